@@ -1,0 +1,170 @@
+// Package config reads the one file that configures a node, and the keys that
+// it points to. A file that Load accepts belongs to a node of the network that
+// it names; nothing missing is ever made up or recreated.
+package config
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// File is a node's TOML file. Paths are relative to the file's folder. The
+// certificate says which node this is.
+type File struct {
+	Network string `toml:"network"` // the signed description
+	Cert    string `toml:"cert"`    // the node's certificate, PEM
+	Key     string `toml:"key"`     // its private key, PEM
+
+	// Data is the folder for a replica's or a worker's state. It must exist. It
+	// may be empty or old: the node then catches up from the others.
+	Data string `toml:"data,omitempty"`
+	// SigningKey is the position's key for announcements, PEM. Replicas only.
+	SigningKey string `toml:"signing_key,omitempty"`
+
+	// Listen and LedgerListen are the addresses to bind, if they differ from
+	// those in the description.
+	Listen       string `toml:"listen,omitempty"`
+	LedgerListen string `toml:"ledger_listen,omitempty"`
+	// Routes gives other addresses at which this node reaches its peers, such
+	// as "worker0.p2" = "192.0.2.7:7000".
+	Routes map[string]string `toml:"routes,omitempty"`
+}
+
+// A Node is a file with everything that it points to loaded and checked. Paths
+// in File are resolved, and the listen addresses filled in.
+type Node struct {
+	File
+	ID      network.ID
+	Net     *network.Network
+	TLS     tls.Certificate
+	Signing ed25519.PrivateKey
+}
+
+// Load reads a node's file.
+func Load(path string) (*Node, error) {
+	n, err := load(path)
+	if err != nil {
+		return nil, fmt.Errorf("config %s: %w", path, err)
+	}
+	return n, nil
+}
+
+func load(path string) (*Node, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	n := new(Node)
+	if err := network.DecodeTOML(text, &n.File); err != nil {
+		return nil, err
+	}
+	if n.Network == "" || n.Cert == "" || n.Key == "" {
+		return nil, errors.New("network, cert and key must all be set")
+	}
+	for _, p := range []*string{&n.Network, &n.Cert, &n.Key, &n.Data, &n.SigningKey} {
+		if *p != "" && !filepath.IsAbs(*p) {
+			*p = filepath.Join(filepath.Dir(path), *p)
+		}
+	}
+	if n.Net, err = network.Load(n.Network); err != nil {
+		return nil, err
+	}
+	if n.TLS, err = tls.LoadX509KeyPair(n.Cert, n.Key); err != nil {
+		return nil, fmt.Errorf("load cert and key: %w", err)
+	}
+	if n.ID, err = n.Net.Identify(n.TLS.Leaf); err != nil {
+		return nil, fmt.Errorf("%w; is it expired, or from another network?", err)
+	}
+	for name := range n.Routes {
+		if _, err := network.ParseID(name); err != nil {
+			return nil, fmt.Errorf("routes: %w", err)
+		}
+	}
+	return n, n.complete()
+}
+
+// complete checks and fills in what depends on the node's role.
+func (n *Node) complete() error {
+	listed, _ := n.Net.Node(n.ID)
+	if n.Listen == "" {
+		n.Listen = listed.Address
+	}
+	if n.LedgerListen == "" {
+		n.LedgerListen = listed.Ledger
+	}
+	if n.ID.Role == network.Replica || n.ID.Role == network.Worker {
+		if info, err := os.Stat(n.Data); err != nil || !info.IsDir() {
+			return fmt.Errorf("data folder %q does not exist; mount or create it", n.Data)
+		}
+	}
+	if n.ID.Role != network.Replica {
+		return nil
+	}
+	var err error
+	if n.Signing, err = readKey(n.SigningKey); err != nil {
+		return fmt.Errorf("signing_key: %w", err)
+	}
+	if !ed25519.PublicKey(n.Net.Positions[n.ID.Position-1].SigningKey).Equal(n.Signing.Public()) {
+		return errors.New("signing_key is not the one in the network description")
+	}
+	return nil
+}
+
+func readKey(path string) (ed25519.PrivateKey, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if block, _ := pem.Decode(text); block != nil {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if key, ok := parsed.(ed25519.PrivateKey); ok {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM", path)
+}
+
+// Write saves f as node.toml in dir, beside the keys, and returns its path. The
+// signing key is nil for all but replicas.
+func Write(dir string, f File, cert tls.Certificate, signing ed25519.PrivateKey) (string, error) {
+	f.Cert, f.Key = "cert.pem", "key.pem"
+	files := map[string][]byte{f.Cert: CertPEM(cert.Certificate[0])}
+	keys := map[string]any{f.Key: cert.PrivateKey}
+	if signing != nil {
+		f.SigningKey = "signing.pem"
+		keys[f.SigningKey] = signing
+	}
+	for name, key := range keys {
+		der, err := x509.MarshalPKCS8PrivateKey(key)
+		if err != nil {
+			return "", err
+		}
+		files[name] = pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
+	}
+	text, err := toml.Marshal(f)
+	if err != nil {
+		return "", err
+	}
+	files["node.toml"] = text
+	for name, data := range files {
+		if err := os.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
+			return "", err
+		}
+	}
+	return filepath.Join(dir, "node.toml"), nil
+}
+
+// CertPEM encodes a DER certificate.
+func CertPEM(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+}

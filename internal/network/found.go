@@ -1,0 +1,38 @@
+package network
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// Founders are the private keys of all three organisations. Whoever holds them
+// all is every position at once, so they serve only for trials and tests.
+type Founders struct {
+	Authorities [onion.Positions]*Authority
+	SigningKeys [onion.Positions]ed25519.PrivateKey
+}
+
+// Found makes keys for a description that has none, and signs it with them.
+func Found(d Description, now time.Time) (*Network, *Founders, error) {
+	f := new(Founders)
+	d.Positions, d.Signatures = slices.Clone(d.Positions), nil
+	for i := range min(len(d.Positions), onion.Positions) {
+		a, err := NewAuthority(i+1, now)
+		if err != nil {
+			return nil, nil, err
+		}
+		public, key, _ := ed25519.GenerateKey(nil)
+		f.Authorities[i], f.SigningKeys[i] = a, key
+		d.Positions[i].CA, d.Positions[i].SigningKey = a.Cert.Raw, Bytes(public)
+	}
+	for _, a := range f.Authorities {
+		if a != nil {
+			d.Signatures = append(d.Signatures, a.Sign(d))
+		}
+	}
+	n, err := d.Verify()
+	return n, f, err
+}

@@ -1,0 +1,53 @@
+package network
+
+import "time"
+
+// Retention is for how many later rounds an outcome can still be claimed.
+const Retention = 24
+
+// A Schedule says when each step of a round happens. For round r, in periods
+// from its deadline:
+//
+//	-2.5   Plan     positions draw their secrets and agree on the keys
+//	-1     Opens    intake opens
+//	-0.6   Prepare  workers make noise, while no earlier round needs them
+//	-0.1   Start    pieces may be asked for, so that requests wait warm
+//	 0     Deadline intake closes
+//	+5/6   Cutoff   a round that has not committed aborts; secrets are erased
+type Schedule struct {
+	genesis time.Time
+	period  time.Duration
+}
+
+// Deadline is when intake closes for a round.
+func (s Schedule) Deadline(round uint64) time.Time {
+	return s.genesis.Add(time.Duration(round) * s.period)
+}
+
+// RoundAt is the round whose intake is open at t. Rounds count from 1.
+func (s Schedule) RoundAt(t time.Time) uint64 {
+	return uint64(max(0, t.Sub(s.genesis)/s.period)) + 1
+}
+
+// Oldest is the first round whose outcome can still be claimed at t.
+func (s Schedule) Oldest(t time.Time) uint64 {
+	return max(s.RoundAt(t), Retention+2) - Retention - 1
+}
+
+// Plan is when a position opens the round.
+func (s Schedule) Plan(round uint64) time.Time { return s.Deadline(round).Add(-s.period * 5 / 2) }
+
+// Opens is when intake opens.
+func (s Schedule) Opens(round uint64) time.Time { return s.Deadline(round).Add(-s.period) }
+
+// Prepare is when workers start on what needs no input.
+func (s Schedule) Prepare(round uint64) time.Time { return s.Deadline(round).Add(-s.period * 6 / 10) }
+
+// Start is when workers begin to serve the round's pieces.
+func (s Schedule) Start(round uint64) time.Time { return s.Deadline(round).Add(-s.period / 10) }
+
+// Cutoff is when the round ends, one way or the other.
+func (s Schedule) Cutoff(round uint64) time.Time { return s.Deadline(round).Add(s.period * 5 / 6) }
+
+// Overdue is when a gateway that has no outcome yet tells its clients so.
+func (s Schedule) Overdue(round uint64) time.Time { return s.Deadline(round).Add(s.period / 5) }

@@ -1,0 +1,49 @@
+package onion
+
+import (
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+)
+
+// A Payload is what one partner hands the other in a round.
+type Payload [PayloadSize]byte
+
+// A Drop is where two partners meet in one round, as one of them sees it.
+type Drop struct {
+	mailbox    [MailboxSize]byte
+	send, recv [32]byte
+}
+
+// Format keeps the mailbox and keys out of logs.
+func (Drop) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
+
+// Drop derives this round's meeting from a pair's secret. Exactly one partner
+// is first. Each direction has its own key: under one key, the XOR of two
+// bodies would tell a real pair from noise.
+func (r *Route) Drop(secret *[32]byte, first bool) Drop {
+	info := binary.BigEndian.AppendUint64([]byte("deaddrop drop"), r.set.Round)
+	info = append(info, r.hash[:]...)
+	b := must(hkdf.Key(sha256.New, secret[:], nil, string(info), MailboxSize+2*32))
+	defer clear(b)
+	d := Drop{[MailboxSize]byte(b), [32]byte(b[MailboxSize:]), [32]byte(b[MailboxSize+32:])}
+	if !first {
+		d.send, d.recv = d.recv, d.send
+	}
+	return d
+}
+
+// Seal makes the core that carries a payload. Call it once for a drop.
+func (d *Drop) Seal(p *Payload) (c Core) {
+	copy(c[:], d.mailbox[:])
+	newAEAD(d.send[:]).Seal(c[MailboxSize:MailboxSize], zeroNonce(), p[:], nil)
+	return c
+}
+
+// Open reports false unless the partner sealed this body for this round.
+func (d *Drop) Open(b Body) (p Payload, ok bool) {
+	_, err := newAEAD(d.recv[:]).Open(p[:0], zeroNonce(), b[:], nil)
+	return p, err == nil
+}

@@ -1,0 +1,38 @@
+package onion
+
+import (
+	"fmt"
+	"io"
+
+	"golang.org/x/crypto/chacha20poly1305"
+)
+
+// A ReplyKey is exported from one layer's HPKE context. It seals one plaintext
+// only, which the ledger's replies record enforces, so the nonce is zero.
+type ReplyKey [chacha20poly1305.KeySize]byte
+
+// Format keeps the key out of logs.
+func (ReplyKey) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
+
+// Seal fills dst, which is TagSize longer than inner.
+func (k *ReplyKey) Seal(dst, inner []byte) {
+	newAEAD(k[:]).Seal(dst[:0], zeroNonce(), inner, nil)
+}
+
+// ReplyKeys are an onion's reply keys, in the order of the positions.
+type ReplyKeys [Positions]ReplyKey
+
+// Open removes the three seals. It reports false if the reply is not the one
+// that the chain made for this onion.
+func (k *ReplyKeys) Open(reply Reply) (Body, bool) {
+	buf := reply[:]
+	for i := range k {
+		var err error
+		if buf, err = newAEAD(k[i][:]).Open(buf[:0], zeroNonce(), buf, nil); err != nil {
+			return Body{}, false
+		}
+	}
+	return Body(buf), true
+}
+
+func zeroNonce() []byte { return make([]byte, chacha20poly1305.NonceSize) }
