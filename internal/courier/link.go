@@ -1,0 +1,257 @@
+package courier
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// maxFrames is the most that a gateway may send in a period. An honest one that
+// owes every round that can be claimed sends under a third of it.
+const maxFrames = 512
+
+// Why a courier left a gateway.
+var (
+	errDropped    = errors.New("the connection was dropped on request")
+	errSilent     = errors.New("the gateway fell silent")
+	errUnanswered = errors.New("the gateway did not answer an upload")
+	errCutOff     = errors.New("the gateway cannot reach its position")
+	errProtocol   = errors.New("the gateway broke the protocol")
+)
+
+// A link is one connection.
+type link struct {
+	conn    net.Conn
+	gateway int
+	// writing is a lock that can be waited for with a context.
+	writing chan struct{}
+
+	// The courier's lock guards the rest.
+	heard  time.Time // the last Waiting or Outcome
+	useful bool      // it brought a receipt or an outcome
+	err    error     // why it ended
+}
+
+// TLS makes a Config.Dial from a raw dial function, such as net.Dialer's
+// DialContext. The connection is to the gateway named, and to nobody else.
+func TLS(n *network.Network, dial func(ctx context.Context, network, address string) (net.Conn, error)) func(context.Context, int) (net.Conn, error) {
+	var configs []*tls.Config
+	for _, id := range n.All(1, network.Gateway) {
+		config := n.DialTLS(id)
+		config.NextProtos = []string{frame.ALPN}
+		configs = append(configs, config)
+	}
+	return func(ctx context.Context, gateway int) (net.Conn, error) {
+		raw, err := dial(ctx, "tcp", n.Positions[0].Gateways[gateway].Address)
+		if err != nil {
+			return nil, err
+		}
+		conn := tls.Client(raw, configs[gateway])
+		if err = conn.HandshakeContext(ctx); err == nil && conn.ConnectionState().NegotiatedProtocol != frame.ALPN {
+			err = fmt.Errorf("it does not speak %s", frame.ALPN)
+		}
+		if err != nil {
+			raw.Close()
+			return nil, fmt.Errorf("handshake with gateway %d: %w", gateway, err)
+		}
+		return conn, nil
+	}
+}
+
+// Run keeps one connection up until ctx ends, and returns ctx's error.
+func (c *Courier) Run(ctx context.Context) error {
+	r := retry{period: c.cfg.Net.Period, gateways: c.cfg.Net.Positions[0].Gateways}
+	gateway := c.cfg.Gateway
+	if gateway < 0 || gateway >= len(r.gateways) {
+		gateway = r.pick()
+	}
+	for ctx.Err() == nil {
+		if err := c.visit(ctx, gateway, &r); err != errDropped {
+			r.blame(gateway, time.Now())
+		}
+		wait(ctx, nil, time.Now().Add(r.pause()))
+		gateway = r.pick()
+	}
+	return ctx.Err()
+}
+
+// visit connects to a gateway, and returns why that connection ended.
+func (c *Courier) visit(ctx context.Context, gateway int, r *retry) error {
+	giveUp := time.Now().Add(r.dialTimeout())
+	dialCtx, cancel := context.WithDeadline(ctx, giveUp)
+	conn, err := c.cfg.Dial(dialCtx, gateway)
+	cancel()
+
+	c.mu.Lock()
+	c.status.Gateway, c.status.Err = gateway, err
+	if err != nil {
+		c.status.State = Offline
+		c.mu.Unlock()
+		if !time.Now().Before(giveUp) {
+			r.timeouts++
+		}
+		return err
+	}
+	l := &link{conn: conn, gateway: gateway, writing: make(chan struct{}, 1)}
+	c.link, c.status.State = l, Connected
+	c.notify()
+	c.mu.Unlock()
+
+	defer context.AfterFunc(ctx, func() { c.leave(l, errDropped) })()
+	c.leave(l, c.read(l, r.greeting()))
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if l.useful {
+		r.strikes, r.timeouts = 0, 0
+	}
+	return l.err
+}
+
+// leave ends a link. The first reason given stands.
+func (c *Courier) leave(l *link, why error) {
+	c.mu.Lock()
+	if c.link != l {
+		c.mu.Unlock()
+		return
+	}
+	c.link, l.err = nil, why
+	c.status.State, c.status.Err = Connecting, why
+	c.notify()
+	c.mu.Unlock()
+
+	// TLS would first write a farewell, and wait on a gateway that reads nothing.
+	if conn, ok := l.conn.(*tls.Conn); ok {
+		conn.NetConn().Close()
+	} else {
+		l.conn.Close()
+	}
+}
+
+func (c *Courier) write(ctx context.Context, l *link, f frame.Frame) {
+	select {
+	case l.writing <- struct{}{}:
+		defer func() { <-l.writing }()
+	case <-ctx.Done():
+		return
+	}
+	c.observe(true, l, f)
+	l.conn.SetWriteDeadline(time.Now().Add(patience(c.cfg.Net.Period)))
+	if _, err := l.conn.Write(frame.Append(nil, f)); err != nil {
+		c.leave(l, err)
+	}
+}
+
+// read takes frames until there is a reason to leave.
+func (c *Courier) read(l *link, greeting time.Duration) error {
+	n := c.cfg.Net
+	l.conn.SetReadDeadline(later(time.Now(), n.Opens(1)).Add(greeting))
+	var since time.Time
+	for frames := 0; frames <= maxFrames; frames++ {
+		f, err := frame.Read(l.conn)
+		if err != nil {
+			return err
+		}
+		c.observe(false, l, f)
+		now := time.Now()
+		if now.Sub(since) >= n.Period {
+			since, frames = now, 0
+		}
+		l.conn.SetReadDeadline(now.Add(idleLimit(n.Period)))
+		if a, ok := f.(frame.Announce); ok {
+			err = c.announced(a.Announcement, now)
+		} else {
+			err = c.answered(l, f, now)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errProtocol
+}
+
+func (c *Courier) announced(a network.Announcement, now time.Time) error {
+	round, open := a.Keys.Round, c.cfg.Net.RoundAt(now)
+	stray := round < open-1 || round > open+lookahead
+	c.mu.Lock()
+	c.status.ClockWrong = c.status.ClockWrong || stray
+	known := c.route(round) != nil
+	c.mu.Unlock()
+	if stray || known {
+		return nil
+	}
+	route, err := c.cfg.Route(a)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.routes[round%keptRoutes] = route
+	c.notify()
+	return nil
+}
+
+// answered records what the gateway said. Answers to nothing that we asked on
+// this link are dropped.
+func (c *Courier) answered(l *link, f frame.Frame, now time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.link != l {
+		return l.err
+	}
+	defer c.notify()
+	switch f := f.(type) {
+	case frame.Accepted:
+		if e := c.asked(l, f.Round); e != nil && e.step == uploaded {
+			e.step, e.accepted, e.shard = owed, true, f.Shard
+			l.useful, c.status.ClockWrong = true, false
+		}
+	case frame.Outcome:
+		if f.Status < frame.Replied || f.Status > frame.Expired {
+			return errProtocol
+		}
+		if e := c.asked(l, f.Round); e != nil && e.outcome == nil {
+			e.outcome = &f
+			l.useful, l.heard, c.status.State = true, now, Connected
+		}
+	case frame.Waiting:
+		switch l.heard = now; f.State {
+		case frame.Slow:
+			c.status.State = Slow
+		case frame.Stalled:
+			c.status.State = Stalled
+		default:
+			return errCutOff
+		}
+	case frame.Refused:
+		return c.refused(l, f, now)
+	default:
+		return errProtocol
+	}
+	return nil
+}
+
+func (c *Courier) refused(l *link, f frame.Refused, now time.Time) error {
+	n, slack := c.cfg.Net, patience(c.cfg.Net.Period)
+	if f.Reason == frame.Late || f.Reason == frame.Early {
+		c.status.ClockWrong = f.Open < n.RoundAt(now.Add(-slack)) || f.Open > n.RoundAt(now.Add(slack))
+	}
+	stay := f.Reason == frame.Late || f.Reason == frame.Early || f.Reason == frame.Second
+	switch e := c.asked(l, f.Round); {
+	case e == nil:
+	case e.step == uploaded:
+		e.step, e.refusal = refused, &RefusedError{f}
+	default: // a claim, or an upload that it had accepted
+		stay = false
+	}
+	if stay {
+		return nil
+	}
+	return &RefusedError{f}
+}

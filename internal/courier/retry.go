@@ -1,0 +1,108 @@
+package courier
+
+import (
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// patience is how long a healthy gateway may take to answer. The floor is for
+// short periods on a busy machine.
+func patience(period time.Duration) time.Duration { return max(period/10, time.Second) }
+
+// silence is how long a gateway that owes an overdue outcome may say nothing:
+// the gap between two Waiting frames, and some patience.
+func silence(period time.Duration) time.Duration { return period/5 + patience(period) }
+
+// idleLimit is longer than a gateway keeps a connection that carries nothing.
+func idleLimit(period time.Duration) time.Duration { return 5*period + patience(period) }
+
+// A retry decides where and when to connect next. The first try is quick, so
+// that one failed gateway's clients have their replies in time. Later ones
+// spread out, since by then the trouble is likely to be everyone's.
+type retry struct {
+	period   time.Duration
+	gateways []network.Node
+
+	strikes  int   // connections and attempts since one was of use
+	timeouts int   // attempts that timed out since then
+	failed   []int // the gateways to avoid, the latest last
+	failedAt time.Time
+}
+
+const (
+	avoided    = 4 // how many failed gateways are remembered
+	avoidedFor = 4 // and for how many periods
+)
+
+func doubled(d time.Duration, times int, limit time.Duration) time.Duration {
+	return min(d<<min(times, 10), limit)
+}
+
+// dialTimeout bounds TCP and TLS together, since a paused gateway completes
+// the first. It grows: in a storm a handshake waits in a long queue, and if
+// everyone gave up early, gateways would do nothing but abandoned handshakes.
+func (r *retry) dialTimeout() time.Duration {
+	return doubled(max(r.period/10, 2*time.Second), r.timeouts, max(2*r.period, time.Minute))
+}
+
+// greeting is how long a new connection may bring nothing at all. That is a
+// gateway cut off from its position, or a network that announces no rounds.
+func (r *retry) greeting() time.Duration {
+	return doubled(r.period+patience(r.period), r.strikes, idleLimit(r.period))
+}
+
+// pause is the wait before the next attempt.
+func (r *retry) pause() time.Duration {
+	most := doubled(r.period/30, r.strikes, r.period/2)
+	r.strikes++
+	return most/4 + rand.N(most*3/4)
+}
+
+func (r *retry) blame(gateway int, now time.Time) {
+	if now.Sub(r.failedAt) > avoidedFor*r.period {
+		r.failed = r.failed[:0]
+	}
+	r.failed = slices.DeleteFunc(r.failed, func(g int) bool { return g == gateway })
+	if len(r.failed) == avoided {
+		r.failed = slices.Delete(r.failed, 0, 1)
+	}
+	r.failed, r.failedAt = append(r.failed, gateway), now
+}
+
+// pick draws evenly among the gateways that are least suspect.
+func (r *retry) pick() (gateway int) {
+	least, ties := 0, 0
+	for g := range r.gateways {
+		s := r.suspicion(g)
+		if ties == 0 || s < least {
+			least, ties = s, 0
+		}
+		if s == least {
+			if ties++; rand.N(ties) == 0 {
+				gateway = g
+			}
+		}
+	}
+	return gateway
+}
+
+// suspicion is highest for the latest failure. A machine's gateways fail
+// together, so sharing a host with a failed one counts a little.
+func (r *retry) suspicion(gateway int) int {
+	if i := slices.Index(r.failed, gateway); i >= 0 {
+		return 2 + i
+	}
+	if slices.ContainsFunc(r.failed, func(g int) bool { return r.host(g) == r.host(gateway) }) {
+		return 1
+	}
+	return 0
+}
+
+func (r *retry) host(gateway int) string {
+	host, _, _ := net.SplitHostPort(r.gateways[gateway].Address)
+	return host
+}
