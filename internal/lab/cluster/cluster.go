@@ -1,0 +1,121 @@
+// Package cluster runs a whole network on loopback, each node as a process of
+// its own with its own keys, ports and folder. It touches nodes only from
+// outside, as an operator or a power cut would, and none outlives the caller.
+package cluster
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/lab/proc"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// startLimit is generous because twenty processes may share two busy cores.
+const startLimit = 2 * time.Minute
+
+// A Cluster is a network's nodes. Different nodes may be worked on concurrently.
+type Cluster struct {
+	Net         *network.Network
+	NetworkFile string
+	Founders    *network.Founders
+
+	cfg       Config
+	ports     ports
+	nodes     map[network.ID]*Node
+	servers   []*Node
+	operators [onion.Positions]tls.Certificate
+	failed    chan error
+}
+
+// Start runs every node for the first time. It returns once all of them answer
+// and each gateway announces a round, which takes all three ledgers.
+func (c *Cluster) Start(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, startLimit)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	for _, n := range c.servers {
+		group.Go(func() error {
+			if n.ID.Role == network.Replica {
+				if err := n.Command(ctx, "ledger", "init", n.Config()); err != nil {
+					return err
+				}
+			}
+			if err := n.Start(); err != nil {
+				return err
+			}
+			return n.Ready(ctx)
+		})
+	}
+	ready := make(chan error, 1)
+	go func() { ready <- group.Wait() }()
+	select {
+	case err := <-ready:
+		return err
+	case err := <-c.failed: // perhaps a node that was ready, while others wait for it
+		cancel()
+		<-ready
+		return err
+	}
+}
+
+// Stop kills every node and frees the ports. The folders stay.
+func (c *Cluster) Stop() {
+	Kill(c.servers...)
+	c.ports.release()
+}
+
+// Kill crashes several nodes at once, and waits until all are gone.
+func Kill(nodes ...*Node) {
+	var wg sync.WaitGroup
+	for _, n := range nodes {
+		wg.Go(n.Kill)
+	}
+	wg.Wait()
+}
+
+// Failed receives an error when a node ends without having been killed.
+func (c *Cluster) Failed() <-chan error { return c.failed }
+
+// Node returns nil for a node that the network does not list.
+func (c *Cluster) Node(id network.ID) *Node { return c.nodes[id] }
+
+// Nodes lists every node that has a process: all but the played gateways.
+func (c *Cluster) Nodes() []*Node { return slices.Clone(c.servers) }
+
+// Position lists the nodes of one position.
+func (c *Cluster) Position(position int) []*Node {
+	return slices.DeleteFunc(c.Nodes(), func(n *Node) bool { return n.ID.Position != position })
+}
+
+// Machine lists the nodes that fail together: worker k, replica k if there is
+// one, and a share of the gateways.
+func (c *Cluster) Machine(position, k int) []*Node {
+	return slices.DeleteFunc(c.Position(position), func(n *Node) bool { return n.ID.Index%c.cfg.Machines != k })
+}
+
+// Identity issues a certificate under any name, so that a test can play a node.
+func (c *Cluster) Identity(id network.ID) (tls.Certificate, error) {
+	cert, err := c.Founders.Authorities[id.Position-1].Issue(id, time.Now(), 365*24*time.Hour)
+	if err != nil {
+		return cert, fmt.Errorf("identity of %v: %w", id, err)
+	}
+	return cert, nil
+}
+
+// Usage adds up what the nodes have cost since they first started.
+func (c *Cluster) Usage() (sum proc.Usage) {
+	for _, n := range c.servers {
+		u := n.Usage()
+		sum.CPU += u.CPU
+		sum.PeakRSS += u.PeakRSS
+	}
+	return sum
+}

@@ -1,0 +1,163 @@
+package cluster
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// MaxConnections is the most clients of one gateway or load process. It leaves
+// room under a limit of 20,000 open files.
+const MaxConnections = 18_000
+
+// MinMachines is the smallest position that can lose a machine and still keep
+// two copies of everything.
+const MinMachines = 3
+
+// Config says what to lay out.
+type Config struct {
+	Binary string   // the deaddrop program
+	Dir    string   // an empty folder for every node's keys, state and log
+	Env    []string // added to each node's environment
+
+	Period   time.Duration
+	Noise    int
+	Clients  int // sizes the network's capacity and its gateways
+	Machines int // a position; MinMachines if zero
+
+	// Lead is the time from New until the intake of round 1 opens. The nodes
+	// need not be up by then: they open any round whose deadline is still ahead.
+	Lead time.Duration
+	// Played, if not zero, is a number of gateways that get keys and a folder
+	// but no process, for the caller to play. There are then no others.
+	Played int
+}
+
+// gateways is enough to hold every client while the fullest machine is down.
+func (c Config) gateways() int {
+	if c.Played > 0 {
+		return c.Played
+	}
+	n := 2
+	for (n-(n+c.Machines-1)/c.Machines)*MaxConnections < c.Clients {
+		n++
+	}
+	return n
+}
+
+// New makes three organisations' keys, their signed description and a folder
+// for each node. It starts nothing. The caller must call Stop.
+func New(cfg Config) (c *Cluster, err error) {
+	cfg.Machines = cmp.Or(cfg.Machines, MinMachines)
+	if cfg.Machines < MinMachines || cfg.Machines > onion.MaxShards {
+		return nil, fmt.Errorf("machines must be between %d and %d", MinMachines, onion.MaxShards)
+	}
+	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
+		return nil, err
+	}
+	c = &Cluster{cfg: cfg, nodes: map[network.ID]*Node{}, failed: make(chan error, 1)}
+	c.NetworkFile = filepath.Join(cfg.Dir, "network.toml")
+	if err := c.layOut(); err != nil {
+		c.Stop()
+		return nil, fmt.Errorf("lay out the cluster: %w", err)
+	}
+	return c, nil
+}
+
+func (c *Cluster) layOut() error {
+	d, err := c.describe()
+	if err != nil {
+		return err
+	}
+	if c.Net, c.Founders, err = network.Found(d, time.Now()); err != nil {
+		return err
+	}
+	text, err := c.Net.Description.Marshal()
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(c.NetworkFile, text, 0o644); err != nil {
+		return err
+	}
+	for p := 1; p <= onion.Positions; p++ {
+		if c.operators[p-1], err = c.Identity(network.ID{Position: p, Role: network.Operator}); err != nil {
+			return err
+		}
+		for _, role := range []network.Role{network.Replica, network.Worker, network.Gateway} {
+			for _, id := range c.Net.All(p, role) {
+				if err := c.add(id); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) describe() (d network.Description, err error) {
+	address := func() (a string) {
+		if err == nil {
+			a, err = c.ports.take()
+		}
+		return a
+	}
+	d = network.Description{
+		Name:    "trial",
+		Genesis: time.Now().Add(c.cfg.Lead).Round(time.Millisecond),
+		Period:  c.cfg.Period,
+		Noise:   c.cfg.Noise,
+		// Resends count, and people may join a trial's crowd.
+		Capacity:  c.cfg.Clients + c.cfg.Clients/2 + 1000,
+		Positions: make([]network.Position, onion.Positions),
+	}
+	for i := range d.Positions {
+		p := &d.Positions[i]
+		p.Shards = c.cfg.Machines
+		for range network.Replicas {
+			p.Replicas = append(p.Replicas, network.Node{Address: address(), Ledger: address()})
+		}
+		for range c.cfg.Machines {
+			p.Workers = append(p.Workers, network.Node{Address: address()})
+		}
+	}
+	for range c.cfg.gateways() {
+		d.Positions[0].Gateways = append(d.Positions[0].Gateways, network.Node{Address: address()})
+	}
+	return d, err
+}
+
+func (c *Cluster) add(id network.ID) (err error) {
+	listed, _ := c.Net.Node(id)
+	n := &Node{ID: id, Address: listed.Address, Dir: filepath.Join(c.cfg.Dir, id.String()), cluster: c}
+	n.File.Network = filepath.Join("..", filepath.Base(c.NetworkFile))
+	if id.Role != network.Gateway {
+		n.File.Data = "data"
+	}
+	if n.cert, err = c.Identity(id); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Join(n.Dir, n.File.Data), 0o700); err != nil {
+		return err
+	}
+	c.nodes[id] = n
+	if id.Role != network.Gateway || c.cfg.Played == 0 {
+		c.servers = append(c.servers, n)
+	}
+	return n.write()
+}
+
+func (n *Node) write() error {
+	var signing ed25519.PrivateKey
+	if n.ID.Role == network.Replica {
+		signing = n.cluster.Founders.SigningKeys[n.ID.Position-1]
+	}
+	_, err := config.Write(n.Dir, n.File, n.cert, signing)
+	return err
+}

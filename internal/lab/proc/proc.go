@@ -1,0 +1,148 @@
+// Package proc runs the test bed's child processes. A child never outlives its
+// parent, and what it used is read from the operating system, not from the child.
+package proc
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Usage is what a process has cost so far.
+type Usage struct {
+	CPU     time.Duration // user and system
+	PeakRSS int64         // bytes
+}
+
+// A Process is one run of a program. It is safe for concurrent use.
+type Process struct {
+	cmd  *exec.Cmd
+	log  string
+	done chan struct{}
+
+	mu     sync.Mutex
+	usage  Usage
+	killed bool
+}
+
+// Start runs cmd, and appends to the file log whatever output cmd does not
+// already send elsewhere.
+func Start(cmd *exec.Cmd, log string) (*Process, error) {
+	out, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer out.Close()
+	cmd.Stderr = out
+	if cmd.Stdout == nil {
+		cmd.Stdout = out
+	}
+	// In a group of its own, a child misses the terminal's Ctrl-C, which would
+	// look like a crash to the parent that is about to stop it.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	p := &Process{cmd: cmd, log: log, done: make(chan struct{})}
+	started := make(chan error, 1)
+	go func() {
+		// Linux ties a child to the thread that started it.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		untie, err := startTied(cmd)
+		started <- err
+		if err == nil {
+			cmd.Wait()
+			untie()
+			close(p.done)
+		}
+	}()
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// Done is closed once the process has ended.
+func (p *Process) Done() <-chan struct{} { return p.done }
+
+// Running reports whether the process is alive. A paused one is.
+func (p *Process) Running() bool {
+	select {
+	case <-p.done:
+		return false
+	default:
+		return true
+	}
+}
+
+// Kill ends the process as a crash would, and waits until it is gone.
+func (p *Process) Kill() {
+	p.Usage() // the peak cannot be read afterwards
+	p.mu.Lock()
+	p.killed = p.killed || p.Running()
+	p.mu.Unlock()
+	p.cmd.Process.Kill()
+	<-p.done
+}
+
+// Killed reports whether it was Kill that ended the process.
+func (p *Process) Killed() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.killed
+}
+
+// Pause freezes the process. Its connections stay open.
+func (p *Process) Pause() error { return p.cmd.Process.Signal(syscall.SIGSTOP) }
+
+// Resume undoes Pause.
+func (p *Process) Resume() error { return p.cmd.Process.Signal(syscall.SIGCONT) }
+
+// Wait returns nil if the process ended with status 0.
+func (p *Process) Wait() error {
+	<-p.done
+	if p.cmd.ProcessState.Success() {
+		return nil
+	}
+	return fmt.Errorf("%v; %s ends:\n%s", p.cmd.ProcessState, p.log, Tail(p.log))
+}
+
+// Usage asks the operating system.
+func (p *Process) Usage() Usage {
+	var now Usage
+	if p.Running() {
+		now = measure(p.cmd.Process.Pid)
+	} else {
+		now.CPU = p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.usage = Usage{max(p.usage.CPU, now.CPU), max(p.usage.PeakRSS, now.PeakRSS)}
+	return p.usage
+}
+
+// Tail returns the last lines of a log or, if the program crashed, the first
+// lines of its last crash.
+func Tail(path string) []byte {
+	const lines, limit = 15, 1 << 20
+	f, err := os.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil
+	}
+	text := make([]byte, min(info.Size(), limit))
+	f.ReadAt(text, info.Size()-int64(len(text)))
+	crash := max(bytes.LastIndex(text, []byte("panic: ")), bytes.LastIndex(text, []byte("fatal error: ")))
+	split := bytes.SplitAfter(bytes.TrimSpace(text[max(crash, 0):]), []byte("\n"))
+	if crash >= 0 {
+		return bytes.Join(split[:min(len(split), lines)], nil)
+	}
+	return bytes.Join(split[max(len(split)-lines, 0):], nil)
+}

@@ -1,0 +1,40 @@
+package proc
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+func startTied(cmd *exec.Cmd) (untie func(), err error) {
+	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	return func() {}, cmd.Start()
+}
+
+// tick is the unit of the times in /proc, on every architecture that Go runs on.
+const tick = time.Second / 100
+
+// measure returns zeros for a process that has gone.
+func measure(pid int) (u Usage) {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	// The program's name, in brackets, may hold spaces. utime and stime are the
+	// 12th and 13th fields after it.
+	if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > 12 {
+		for _, f := range fields[11:13] {
+			ticks, _ := strconv.ParseInt(string(f), 10, 64)
+			u.CPU += time.Duration(ticks) * tick
+		}
+	}
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	for _, name := range []string{"VmRSS:", "VmHWM:"} { // some sandboxes lack the peak
+		var kib int64
+		_, rest, _ := bytes.Cut(status, []byte(name))
+		fmt.Sscan(string(rest), &kib)
+		u.PeakRSS = max(u.PeakRSS, kib<<10)
+	}
+	return u
+}
