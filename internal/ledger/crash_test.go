@@ -1,0 +1,203 @@
+//go:build unix
+
+package ledger
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "first seed of TestRandomFaults")
+	seeds     = flag.Uint64("seeds", 2, "how many seeds TestRandomFaults runs")
+)
+
+// Replica 2 runs on, cut off, while 0 and 1 commit a record. Then 0 goes down and 1 loses its disk.
+func TestForgetfulMeetsLaggingSurvivor(t *testing.T) {
+	t.Parallel()
+	c := newProcesses(t)
+	c.start(0, 1, 2)
+	c.must(0, "put", 0, "first")
+	c.holds(0, "first")
+	c.pause(2)
+	// Enough that the sockets of the paused replica cannot hold it all, so that it truly lags.
+	for round := range uint64(100) {
+		c.must(0, "put", 100+round, strings.Repeat("x", 100<<10))
+	}
+	c.must(0, "put", 1, "first")
+	c.kill(0, 1)
+	c.restore(1, "")
+	c.resume(2)
+	c.start(1)
+	for _, i := range []int{1, 2} {
+		if got, err := c.put(c.within(quiet), i, 1, "a second draw"); err == nil && got != "first" {
+			t.Fatalf("replica %d answered %q", i, got)
+		}
+	}
+	c.start(0)
+	c.holds(1, "first")
+}
+
+func TestFullDisk(t *testing.T) {
+	t.Parallel()
+	c := newProcesses(t)
+	c.start(0, 1, 2)
+	c.must(0, "put", 0, "first")
+	c.holds(0, "first")
+	c.must(2, "fill-disk", 0, "")
+	c.must(0, "put", 1, "first")
+	c.exits(2, "file too large")
+	c.start(2)
+	c.holds(1, "first")
+}
+
+// history is every answer that a client got. It judges by nothing else.
+type history struct {
+	t     *testing.T
+	floor atomic.Uint64 // the highest that was asked for
+
+	mu      sync.Mutex
+	answers map[uint64]string
+}
+
+func (h *history) saw(replica int, round uint64, answer string) {
+	if answer == goneAnswer {
+		if round >= h.floor.Load() {
+			h.t.Errorf("replica %d says that round %d is gone, and nobody forgot it", replica, round)
+		}
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if first, ok := h.answers[round]; ok && first != answer {
+		h.t.Errorf("round %d was %q, and replica %d now says %q", round, first, replica, answer)
+	}
+	h.answers[round] = answer
+}
+
+// write offers a value that was never offered before, in turn for a new round and for an earlier one,
+// so that a record that was lost shows up as one that changed.
+func (h *history) write(ctx context.Context, c *processes, replica int, latest *atomic.Uint64) {
+	for n := 0; sleep(ctx, 10*time.Millisecond); n++ {
+		round := latest.Load() + 1
+		if n%2 == 1 {
+			round -= rand.N(min(round, 1<<rand.N(10)))
+		}
+		attempt, cancel := context.WithTimeout(ctx, time.Second)
+		if answer, err := c.put(attempt, replica, round, fmt.Sprint(replica, "/", n)); err == nil {
+			h.saw(replica, round, answer)
+			latest.CompareAndSwap(round-1, round)
+		}
+		cancel()
+	}
+}
+
+// audit has every replica answer for every round.
+func (h *history) audit(c *processes, latest uint64) {
+	for i := range replicas {
+		for round := max(h.floor.Load(), 1); round <= latest; round++ {
+			h.saw(i, round, c.must(i, "put", round, "audit"))
+		}
+	}
+}
+
+// TestRandomFaults kills, pauses and restarts replicas under writes, at any moment of a first boot, a
+// rejoin or a cold start. In each episode one replica may lose its disk, any number of times; by the
+// end of it all three must be answering again, with no operator. A seed fixes the faults, not the timing.
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := newProcesses(t)
+			h := &history{t: t, answers: map[uint64]string{}}
+			s := &schedule{processes: c, rng: rand.New(rand.NewPCG(seed, 0))}
+			var latest atomic.Uint64
+			var writers sync.WaitGroup
+			ctx, cancel := context.WithCancel(t.Context())
+			defer writers.Wait()
+			defer cancel()
+			for i := range replicas {
+				s.backups[i] = []string{"", c.backup(i)}
+				writers.Go(func() { h.write(ctx, c, i, &latest) })
+			}
+			c.start(0, 1, 2)
+			for episode := range 4 {
+				s.episode()
+				goal := latest.Load() + 50
+				c.eventually("writes go on", func() bool { return latest.Load() > goal })
+				h.audit(c, latest.Load())
+				h.floor.Store(latest.Load() / 4)
+				c.must(episode%replicas, "forget", h.floor.Load(), "")
+			}
+			t.Logf("%d rounds checked", latest.Load())
+		})
+	}
+}
+
+type schedule struct {
+	*processes
+	rng     *rand.Rand
+	backups [replicas][]string
+}
+
+func (s *schedule) episode() {
+	forgetful := s.rng.IntN(replicas)
+	for range 8 {
+		time.Sleep(time.Duration(s.rng.Int64N(int64(20 * time.Millisecond << s.rng.IntN(8)))))
+		i := s.rng.IntN(replicas)
+		switch s.rng.IntN(8) {
+		case 0:
+			s.t.Logf("kill %d and copy its disk", i)
+			s.kill(i)
+			s.backups[i] = append(s.backups[i], s.backup(i))
+		case 1:
+			s.t.Logf("restart %d", i)
+			s.kill(i)
+			s.start(i)
+		case 2:
+			s.t.Logf("restart all but %d", i)
+			s.kill((i+1)%replicas, (i+2)%replicas)
+			s.start((i+1)%replicas, (i+2)%replicas)
+		case 3:
+			s.t.Logf("pause %d", i)
+			s.pause(i)
+		case 4:
+			s.t.Log("repair all")
+			s.repair()
+		case 5: // the worst order: one lags, then all go down, and the one that knows best returns last
+			lagging := (forgetful + 1 + i%2) % replicas
+			s.t.Logf("kill %d, then all; return it with %d", lagging, forgetful)
+			s.kill(lagging)
+			time.Sleep(300 * time.Millisecond)
+			s.kill(0, 1, 2)
+			s.forget(forgetful)
+			s.start(lagging)
+		default:
+			s.forget(forgetful)
+		}
+	}
+	s.repair()
+}
+
+func (s *schedule) forget(i int) {
+	disk := s.rng.IntN(len(s.backups[i]))
+	s.t.Logf("restart %d with its disk %d (0 is empty)", i, disk)
+	s.kill(i)
+	s.restore(i, s.backups[i][disk])
+	s.start(i)
+}
+
+func (s *schedule) repair() {
+	for i := range replicas {
+		s.resume(i)
+		s.start(i)
+	}
+}

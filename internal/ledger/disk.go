@@ -1,0 +1,201 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+)
+
+// A replica's folder holds one etcd data folder, from-N, where N is the floor that its ledger began
+// with. Only Init, or the word of replicas that run that ledger, creates it. That folder without a
+// log in it is a member that has not yet acknowledged anything.
+
+const (
+	epochPrefix = "from-"
+	trashName   = "trash"
+	probeName   = "probe"
+	roomToStart = 4 * walSegment
+)
+
+// Init starts a new ledger that refuses rounds under floor, and discards any earlier one in dir.
+// Run it on each stopped replica with the same floor: at first boot, or when two disks are lost.
+//
+// The floor also names the ledger, so it must be higher than that of any ledger before it, and above
+// every round that one of those could have opened. Init can check only what dir still shows.
+func Init(dir string, floor uint64) error {
+	epoch, found, err := latestEpoch(dir)
+	if err != nil {
+		return fmt.Errorf("ledger: %w", err)
+	}
+	if found && (epoch > floor || epoch == floor && wal.Exist(datadir.ToWALDir(dataDir(dir, epoch)))) {
+		return fmt.Errorf("ledger: %s already holds a ledger from round %d; a new one needs a higher floor", dir, epoch)
+	}
+	if err := reset(dir, floor); err != nil {
+		return fmt.Errorf("ledger: %w", err)
+	}
+	return nil
+}
+
+func dataDir(dir string, epoch uint64) string {
+	return filepath.Join(dir, epochPrefix+strconv.FormatUint(epoch, 10))
+}
+
+// epochs lists the ledgers in dir. There are two only after a crash inside reset.
+func epochs(dir string) (found []uint64, err error) {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if digits, ok := strings.CutPrefix(entry.Name(), epochPrefix); ok {
+			if epoch, err := strconv.ParseUint(digits, 10, 64); err == nil {
+				found = append(found, epoch)
+			}
+		}
+	}
+	return found, err
+}
+
+func latestEpoch(dir string) (epoch uint64, found bool, err error) {
+	all, err := epochs(dir)
+	for _, e := range all {
+		epoch = max(epoch, e)
+	}
+	return epoch, len(all) > 0, err
+}
+
+// reset leaves dir with the given ledger and no log.
+func reset(dir string, epoch uint64) error {
+	data, trash := dataDir(dir, epoch), filepath.Join(dir, trashName)
+	if err := errors.Join(os.MkdirAll(data, 0o700), os.RemoveAll(trash)); err != nil {
+		return err
+	}
+	// Rename first, so that a crash leaves all of a log or none.
+	if err := os.Rename(datadir.ToMemberDir(data), trash); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := syncDirs(data, dir, filepath.Dir(filepath.Clean(dir))); err != nil {
+		return err
+	}
+	all, err := epochs(dir)
+	for _, e := range all {
+		if e < epoch {
+			err = errors.Join(err, os.RemoveAll(dataDir(dir, e)))
+		}
+	}
+	return errors.Join(err, os.RemoveAll(trash))
+}
+
+// survey reads what etcd would start from. It changes no log.
+func survey(cfg Config) (disk, error) {
+	// Each admission moves the leader, so a replica that would only fail again must not ask for one.
+	if err := checkRoom(cfg.Dir); err != nil {
+		return disk{}, fmt.Errorf("cannot write %d MiB; free some space or check the disk: %w", roomToStart>>20, err)
+	}
+	epoch, found, err := latestEpoch(cfg.Dir)
+	if err != nil || !found {
+		return disk{}, err
+	}
+	walDir := datadir.ToWALDir(dataDir(cfg.Dir, epoch))
+	if !wal.Exist(walDir) {
+		return disk{Valid: true, Epoch: epoch}, nil
+	}
+	owner, term, index, err := readLog(walDir)
+	if err != nil {
+		cfg.Log.Warn("the ledger's log is damaged, and counts as lost", "err", err)
+		return disk{Epoch: epoch}, nil
+	}
+	cluster, _, _, err := clusterOf(cfg, epoch)
+	if err != nil {
+		return disk{}, err
+	}
+	if owner != memberID(cluster, cfg.Self) {
+		return disk{}, errors.New("the log is of another replica, network or address; check the configuration, or empty the folder")
+	}
+	if index <= replicas {
+		// At most the entries that add the members. A crash may have left only some, so begin again.
+		term, index = 0, 0
+	}
+	return disk{Valid: true, Epoch: epoch, Term: term, Index: index}, nil
+}
+
+// readLog finds a log's member and last entry as etcd will, leaving out a torn tail.
+func readLog(walDir string) (owner, term, index uint64, err error) {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDir)
+	if err != nil {
+		return 0, 0, 0, err
+	}
+	if len(snapshots) == 0 {
+		return 0, 0, 0, errors.New("no starting point")
+	}
+	start := snapshots[len(snapshots)-1]
+	log, err := wal.OpenForRead(zap.NewNop(), walDir, start)
+	if err != nil {
+		return 0, 0, 0, err
+	}
+	defer log.Close()
+	header, _, entries, err := log.ReadAll()
+	if err != nil {
+		return 0, 0, 0, err
+	}
+	var metadata etcdserverpb.Metadata
+	if err := proto.Unmarshal(header, &metadata); err != nil {
+		return 0, 0, 0, err
+	}
+	if len(entries) == 0 {
+		return metadata.GetNodeID(), start.GetTerm(), start.GetIndex(), nil
+	}
+	last := entries[len(entries)-1]
+	return metadata.GetNodeID(), last.GetTerm(), last.GetIndex(), nil
+}
+
+func checkRoom(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(filepath.Join(dir, probeName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(fileutil.Preallocate(f, roomToStart, true), f.Truncate(0), f.Close())
+}
+
+// timeSync measures one small synced write, which is what each entry of the log costs.
+func timeSync(dir string) (time.Duration, error) {
+	f, err := os.OpenFile(filepath.Join(dir, probeName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	began := time.Now()
+	if _, err := f.Write(make([]byte, 4096)); err != nil {
+		return 0, err
+	}
+	err = fileutil.Fdatasync(f)
+	return time.Since(began), err
+}
+
+func syncDirs(dirs ...string) error {
+	for _, dir := range dirs {
+		f, err := os.Open(dir)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(f.Sync(), f.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

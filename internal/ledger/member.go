@@ -1,0 +1,211 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"runtime"
+	"strconv"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+)
+
+const (
+	walSegment  = 2 << 20 // etcd preallocates two of these, by default 64 MB each
+	stopTimeout = 20 * time.Second
+)
+
+func init() { wal.SegmentSizeBytes = walSegment } // etcd has no setting for it but this
+
+var (
+	errStopped       = errors.New("etcd was stopped")
+	errStoppedItself = errors.New("etcd stopped by itself")
+)
+
+// A member is one life of an embedded etcd. It has no client listener.
+type member struct {
+	epoch   uint64
+	cluster *membership.RaftCluster
+	server  *etcdserver.EtcdServer
+	client  *clientv3.Client
+	handler http.Handler
+
+	ctx  context.Context // ends when the member stops or fails
+	fail context.CancelCauseFunc
+}
+
+// clusterOf derives the members and IDs of a ledger. With the epoch in the token, etcd itself
+// refuses traffic between one ledger and the next.
+func clusterOf(cfg Config, epoch uint64) (c *membership.RaftCluster, urls types.URLsMap, token string, err error) {
+	urls = types.URLsMap{}
+	for i, addr := range cfg.Peers {
+		if urls[strconv.Itoa(i)], err = types.NewURLs([]string{"https://" + addr}); err != nil {
+			return nil, nil, "", err
+		}
+	}
+	token = fmt.Sprintf("%s/%d", cfg.Cluster, epoch)
+	c, err = membership.NewClusterFromURLsMap(zap.NewNop(), token, urls)
+	return c, urls, token, err
+}
+
+func memberID(c *membership.RaftCluster, replica int) uint64 {
+	return uint64(c.MemberByName(strconv.Itoa(replica)).ID)
+}
+
+// startMember starts etcd from the log on disk if keep is set, and otherwise from the beginning.
+func startMember(cfg Config, epoch uint64, keep bool) (*member, error) {
+	cluster, urls, token, err := clusterOf(cfg, epoch)
+	if err != nil {
+		return nil, err
+	}
+	if !keep {
+		if err := reset(cfg.Dir, epoch); err != nil {
+			return nil, err
+		}
+	}
+	m := &member{epoch: epoch, cluster: cluster}
+	m.ctx, m.fail = context.WithCancelCause(context.Background())
+	log := zap.New(zapcore.NewNopCore(), zap.WithFatalHook(m), zap.WithPanicHook(m))
+	self := strconv.Itoa(cfg.Self)
+	settings := config.ServerConfig{
+		Name: self, PeerURLs: urls[self], PeerTLSInfo: peerTLS(cfg), DataDir: dataDir(cfg.Dir, epoch),
+		Logger: log, ServerFeatureGate: features.NewDefaultServerFeatureGate(self, log),
+
+		// Without a log, etcd writes the same first entries that every member began with, so an empty
+		// disk is only the oldest of disks. Its check for an earlier life has nothing to find, as we
+		// publish no client URLs, and need not wait for an answer.
+		InitialPeerURLsMap: urls, InitialClusterToken: token, NewCluster: true, BootstrapTimeout: time.Millisecond,
+
+		TickMs: 100, ElectionTicks: 10, PreVote: true,
+
+		SnapshotCount: 256, SnapshotCatchUpEntries: 64, MaxSnapFiles: 2, MaxWALFiles: 2,
+		QuotaBackendBytes: 1 << 30, MaxRequestBytes: 2 * maxRecord, MaxTxnOps: 16,
+		WarningApplyDuration: time.Minute, WarningUnaryRequestDuration: time.Minute,
+	}
+	// On its own goroutine, which OnWrite may end.
+	opened := make(chan struct{})
+	go func() {
+		if err := m.open(settings); err != nil {
+			m.fail(err)
+			return
+		}
+		close(opened)
+	}()
+	select {
+	case <-opened:
+		return m, nil
+	case <-m.ctx.Done():
+		return nil, context.Cause(m.ctx)
+	}
+}
+
+func (m *member) open(settings config.ServerConfig) (err error) {
+	if m.server, err = etcdserver.NewServer(settings); err != nil {
+		return err
+	}
+	// etcd does not sync all the folders that it makes, and a power cut must not take the log with one.
+	if err := syncDirs(settings.SnapDir(), settings.MemberDir(), settings.DataDir); err != nil {
+		return err
+	}
+	m.server.Start()
+	m.client = v3client.New(m.server)
+	m.handler = etcdhttp.NewPeerHandler(settings.Logger, m.server)
+	return nil
+}
+
+// OnWrite is where etcd would end the process, as when a write to its log fails. It ends only the
+// goroutine, which must not go on to acknowledge that write, and leaves Run to report the cause.
+func (m *member) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
+	err := fmt.Errorf("etcd failed: %s", entry.Message)
+	for _, f := range fields {
+		if cause, ok := f.Interface.(error); ok {
+			err = fmt.Errorf("%w: %w", err, cause)
+		}
+	}
+	m.fail(err)
+	runtime.Goexit()
+}
+
+// stop ends etcd as a crash would, with no word to its peers, after waitForUsers has returned.
+// It returns the reason if etcd had failed.
+func (m *member) stop(waitForUsers func()) error {
+	m.fail(errStopped)
+	cause, limit := context.Cause(m.ctx), time.Second // a failed etcd may never finish stopping
+	if cause == errStopped {
+		cause, limit = nil, stopTimeout
+	}
+	stopped := make(chan struct{})
+	go func() {
+		waitForUsers()
+		m.client.Close()
+		m.server.HardStop()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+		return cause
+	case <-time.After(limit):
+		return errors.Join(cause, errors.New("etcd did not stop; check the disk"))
+	}
+}
+
+func (m *member) leads() bool { return m.server.Leader() == m.server.MemberID() }
+
+// attempt bounds one request. It ends early if the leader changes, which may have dropped the request.
+func (m *member) attempt(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	newLeader := m.server.LeaderChangedNotify()
+	go func() {
+		select {
+		case <-newLeader:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}
+
+// commit puts a fresh entry through a majority's logs, and returns the term that it reached.
+// Deleting a key that never exists leaves nothing to clean up.
+func (m *member) commit(ctx context.Context) (term uint64, err error) {
+	for limit := retryAfter; ; limit *= 2 {
+		attempt, cancel := m.attempt(ctx, limit)
+		_, err := m.client.Delete(attempt, "nothing")
+		cancel()
+		if err == nil {
+			return m.server.Term(), nil
+		}
+		if !sleep(ctx, 10*time.Millisecond) {
+			return 0, err
+		}
+		limit = min(limit, admitTimeout)
+	}
+}
+
+// handOver moves the lead from this member to a peer.
+func (m *member) handOver(ctx context.Context, peer int) error {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	return m.server.MoveLeader(ctx, uint64(m.server.MemberID()), memberID(m.cluster, peer))
+}
+
+// compact drops the history before revision, unless that is done already.
+func (m *member) compact(ctx context.Context, revision int64) error {
+	if _, err := m.client.Compact(ctx, revision); !errors.Is(err, rpctypes.ErrCompacted) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// ErrGone is returned for a round under the floor. Its records, if it had any, are deleted.
+var ErrGone = errors.New("ledger: round is under the floor")
+
+const (
+	maxRecord = 256 << 10 // bytes of kind and value
+
+	// A write that went to a dead leader gets no answer, so it is sent again after this long.
+	retryAfter = 250 * time.Millisecond
+
+	floorKey     = "floor" // absent until the first Forget
+	recordPrefix = "r"     // then the round, big-endian, then the kind
+)
+
+type name struct {
+	round uint64
+	kind  string
+}
+
+func (n name) key() string { return recordPrefix + ordered(n.round) + n.kind }
+
+// ordered encodes a round so that etcd's byte order is numeric order.
+func ordered(round uint64) string { return string(binary.BigEndian.AppendUint64(nil, round)) }
+
+// Put logs value unless the round already has a record of that kind, and returns the one that is
+// logged. It retries until ctx ends; after that error, value may or may not yet become the record.
+func (l *Ledger) Put(ctx context.Context, round uint64, kind string, value []byte) (logged []byte, err error) {
+	if size := len(kind) + len(value); size > maxRecord {
+		return nil, fmt.Errorf("ledger: record of %d bytes is over the limit of %d", size, maxRecord)
+	}
+	n := name{round, kind}
+	known := func() bool { return l.knows(n) }
+	// Only one caller at a time proposes a record. If it gives up, the next takes over.
+	var ours bool
+	if err := l.await(ctx, func() bool {
+		if ours = !known() && !l.proposed[n]; ours {
+			l.proposed[n] = true
+		}
+		return ours || known()
+	}); err != nil {
+		return nil, err
+	}
+	if ours {
+		defer l.update(func() { delete(l.proposed, n) })
+		putIfAbsent := clientv3.OpTxn(
+			[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(n.key()), "=", 0)},
+			[]clientv3.Op{clientv3.OpPut(n.key(), string(value))}, nil)
+		if err := l.propose(ctx, unlessGone(round, putIfAbsent), known); err != nil {
+			return nil, err
+		}
+	}
+	return l.Wait(ctx, round, kind)
+}
+
+// Wait blocks until the record is committed and has reached this replica.
+func (l *Ledger) Wait(ctx context.Context, round uint64, kind string) ([]byte, error) {
+	n := name{round, kind}
+	var value []byte
+	var gone bool
+	if err := l.await(ctx, func() bool {
+		value, gone = l.records[n], round < l.floor
+		return l.knows(n)
+	}); err != nil {
+		return nil, err
+	}
+	if gone {
+		return nil, ErrGone
+	}
+	return bytes.Clone(value), nil
+}
+
+// Forget raises the floor to below, deletes the records under it and frees their space.
+// It never lowers the floor. It retries until ctx ends.
+func (l *Ledger) Forget(ctx context.Context, below uint64) error {
+	if below == 0 {
+		return nil
+	}
+	raise := unlessGone(below-1,
+		clientv3.OpPut(floorKey, ordered(below)),
+		clientv3.OpDelete(recordPrefix, clientv3.WithRange(name{round: below}.key())))
+	return l.propose(ctx, raise, func() bool { return l.floor >= below })
+}
+
+// unlessGone guards ops by the floor, in the same transaction. Comparing an absent key is false.
+// The floor that Init set needs no guard here: a joined view is never under it.
+func unlessGone(round uint64, ops ...clientv3.Op) clientv3.Op {
+	gone := clientv3.Compare(clientv3.Value(floorKey), ">", ordered(round))
+	return clientv3.OpTxn([]clientv3.Cmp{gone}, nil, ops)
+}
+
+// knows reports whether the view has the final answer for n. The lock must be held.
+func (l *Ledger) knows(n name) bool {
+	_, ok := l.records[n]
+	return ok || n.round < l.floor
+}
+
+// propose sends op, which must be harmless when repeated or late, until the view satisfies done.
+// Judging by the view means that a write slower than retryAfter still counts when it lands.
+func (l *Ledger) propose(ctx context.Context, op clientv3.Op, done func() bool) error {
+	for {
+		var m *member
+		var finished bool
+		if err := l.await(ctx, func() bool {
+			m, finished = l.member, done()
+			return finished || l.joined
+		}); err != nil || finished {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		attempt, cancel := m.attempt(ctx, retryAfter)
+		if _, err := m.client.Do(attempt, op); err != nil && attempt.Err() == nil {
+			l.cfg.Log.Debug("ledger write will be retried", "err", err)
+		}
+		_ = l.await(attempt, done) // the loop checks again
+		cancel()
+	}
+}
+
+// follow keeps the view equal to m's store until ctx ends.
+func (l *Ledger) follow(ctx context.Context, m *member) {
+	for {
+		// This read is linearizable, so an old disk has caught up by the time it returns.
+		attempt, cancel := m.attempt(ctx, peerTimeout)
+		all, err := m.client.Get(attempt, "", clientv3.WithPrefix())
+		cancel()
+		if err == nil {
+			l.load(m, all)
+			l.watch(ctx, m, all.Header.Revision+1)
+		}
+		if !sleep(ctx, 10*time.Millisecond) {
+			return
+		}
+	}
+}
+
+func (l *Ledger) load(m *member, all *clientv3.GetResponse) {
+	var first bool
+	l.update(func() {
+		clear(l.records)
+		l.floor = m.epoch
+		for _, kv := range all.Kvs {
+			l.learn(kv.Key, kv.Value)
+		}
+		first = !l.joined
+		l.joined, l.inTouch = true, time.Now()
+	})
+	if first {
+		l.cfg.Log.Info("joined the ledger")
+	}
+}
+
+// watch returns when ctx ends, or when compaction has overtaken it.
+func (l *Ledger) watch(ctx context.Context, m *member, from int64) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for batch := range m.client.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(from), clientv3.WithFilterDelete()) {
+		if batch.Err() != nil {
+			return
+		}
+		l.update(func() {
+			for _, event := range batch.Events {
+				l.learn(event.Kv.Key, event.Kv.Value)
+			}
+		})
+	}
+}
+
+// learn adds a committed write to the view. The lock must be held.
+func (l *Ledger) learn(key, value []byte) {
+	if string(key) == floorKey {
+		l.floor = max(l.floor, binary.BigEndian.Uint64(value))
+		maps.DeleteFunc(l.records, func(n name, _ []byte) bool { return n.round < l.floor })
+		return
+	}
+	key = key[len(recordPrefix):]
+	l.records[name{binary.BigEndian.Uint64(key), string(key[8:])}] = value
+}

@@ -1,0 +1,236 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+)
+
+func TestRejoinWithOldOrEmptyDisk(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	c.stop(2)
+	old := c.backup(2)
+	c.start(2)
+	for round, backup := range []string{old, ""} {
+		c.put(2, uint64(round), "first", "first")
+		c.stop(2)
+		c.restore(2, backup)
+		c.start(2)
+		c.holds(uint64(round), "first")
+	}
+	c.stop(0, 1, 2)
+	c.start(0, 1, 2)
+	c.holds(1, "first")
+}
+
+// The record is on replicas 0 and 1 when 1 loses it. It and replica 2, which lagged, are a majority
+// that has never seen the record.
+func TestForgetfulMeetsLagging(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name  string
+		empty bool
+	}{{"old disk", false}, {"empty disk", true}} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			c := bootCluster(t)
+			c.stop(1)
+			backup := c.backup(1)
+			if test.empty {
+				backup = ""
+			}
+			c.start(1)
+			c.joined(1)
+			c.stop(2)
+			c.put(0, 1, "first", "first")
+			c.stop(0, 1)
+			c.restore(1, backup)
+			c.start(1, 2)
+			c.stalls(1, 1, 2)
+			c.start(0)
+			c.put(2, 1, "a second draw", "first")
+			c.holds(1, "first")
+		})
+	}
+}
+
+func TestSurvivorAloneWhileTwoRestart(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	for round, survivor := range []func() int{c.leader, func() int { return (c.leader() + 1) % replicas }} {
+		s := survivor()
+		a, b := (s+1)%replicas, (s+2)%replicas
+		c.put(a, uint64(round), "first", "first")
+		c.stop(a, b)
+		c.restore(a, "")
+		c.start(a, b)
+		c.holds(uint64(round), "first")
+		c.put(s, 10+uint64(round), "next", "next")
+	}
+}
+
+func TestEmptyDiskAfterCompaction(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	var writers sync.WaitGroup
+	for w := range uint64(20) { // several of etcd's snapshots
+		writers.Go(func() {
+			for round := w * 40; round < (w+1)*40; round++ {
+				if _, err := c.node(0).Put(c.within(patience), round, "plan", []byte("first")); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	check(t, c.node(0).Forget(c.within(patience), 700))
+	c.stop(2)
+	c.restore(2, "")
+	c.start(2)
+	c.holds(799, "first")
+	c.put(2, 800, "next", "next")
+
+	// The log that began with a snapshot must do for a cold start.
+	c.stop(1)
+	c.put(2, 801, "last", "last")
+	c.stop(0, 2)
+	c.restore(0, "")
+	c.start(0, 1, 2)
+	c.gone(699)
+	c.holds(700, "first")
+	c.holds(801, "last")
+}
+
+func TestEmptyFoldersNeverStart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.start(0, 1, 2)
+	c.stalls(0, 0, 1, 2)
+}
+
+func TestLostLedger(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	c.put(0, 5, "first", "first")
+	c.holds(5, "first")
+	c.put(0, 100, "of the old ledger", "of the old ledger")
+	c.stop(0, 1, 2)
+	old := c.backup(2)
+	c.restore(0, "")
+	c.restore(1, "")
+	c.start(0, 1, 2)
+	c.stalls(5, 0, 1, 2) // the one disk left may have lagged
+
+	c.stop(0, 1, 2)
+	if err := Init(c.cfg[2].Dir, 0); err == nil {
+		t.Fatal("Init replaced a ledger without raising the floor")
+	}
+	c.init(100, 0, 1, 2, 2)
+	c.restore(2, old) // the longest log, but of the wrong ledger
+	c.start(0, 1, 2)
+	c.gone(5)
+	c.gone(99)
+	c.put(2, 100, "new", "new")
+	c.stop(2)
+	c.restore(2, old)
+	c.start(2)
+	c.holds(100, "new")
+	c.gone(5)
+}
+
+// The operator goes round one replica at a time, and never gets to the last.
+func TestNewLedgerWhileTheOldRuns(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	c.put(2, 5, "first", "first")
+	c.stop(0)
+	c.init(100, 0)
+	c.start(0)
+	c.stalls(5, 0)
+	c.stop(1)
+	c.init(100, 1)
+	c.start(1)
+	c.put(2, 100, "new", "new")
+	c.gone(5)
+}
+
+// logFile returns the path and the written bytes of a replica's only log segment.
+func (c *cluster) logFile(i int) (string, []byte) {
+	paths, err := filepath.Glob(filepath.Join(datadir.ToWALDir(dataDir(c.cfg[i].Dir, 0)), "*.wal"))
+	check(c.t, err)
+	b, err := os.ReadFile(paths[0])
+	check(c.t, err)
+	return paths[0], b[:(len(bytes.TrimRight(b, "\x00"))+7)&^7]
+}
+
+// A power cut can tear the last write on all three disks at once, and none has forgotten anything.
+func TestTornTails(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	c.put(0, 1, "first", "first")
+	c.stop(0, 1, 2)
+	for i := range replicas {
+		path, b := c.logFile(i)
+		b = binary.LittleEndian.AppendUint64(b, 4096) // a record of which only the start was written
+		b = append(b, bytes.Repeat([]byte{0xAB}, 100)...)
+		if i > 0 {
+			b = append(b, make([]byte, walSegment-len(b))...)
+		}
+		check(t, os.WriteFile(path, b, 0o600))
+	}
+	c.start(0, 1, 2)
+	c.holds(1, "first")
+	c.put(1, 2, "next", "next")
+}
+
+func TestDamagedFiles(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	c.put(0, 1, "first", "first")
+	c.holds(1, "first")
+	c.stop(0, 1, 2)
+	path, b := c.logFile(0)
+	check(t, os.WriteFile(path, bytes.Replace(b, []byte("first"), []byte("wrong"), 1), 0o600))
+	c.start(0, 1, 2)
+	c.holds(1, "first")
+
+	c.stop(1)
+	check(t, os.WriteFile(datadir.ToBackendFileName(dataDir(c.cfg[1].Dir, 0)), bytes.Repeat([]byte{1}, 1<<15), 0o600))
+	c.start(1)
+	c.holds(1, "first")
+}
+
+func TestSlowLeaderIsMoved(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	slow := c.leader()
+	c.slow[slow].Store(true)
+	c.eventually("the lead has moved", func() bool { return c.leader() != slow })
+}
+
+func TestBadStartsAreExplained(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	fails := func(cfg Config, want string) {
+		l, err := New(cfg)
+		if err == nil {
+			err = l.Run(c.within(patience))
+		}
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+	fails(c.cfg[0], "port taken")
+	c.stop(0, 1)
+	c.restore(0, c.backup(1))
+	fails(c.cfg[0], "of another replica")
+	c.cfg[0].KeyFile = c.cfg[0].CAFile
+	fails(c.cfg[0], "load certificates")
+}

@@ -1,0 +1,123 @@
+package ledger
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const pollEvery = 100 * time.Millisecond
+
+// Run joins the ledger when that is safe and takes part until ctx ends, when it returns nil.
+// Call it once. After an error the process should exit, as a failed etcd may still hold its files.
+func (l *Ledger) Run(ctx context.Context) error {
+	stopListening, err := l.listen()
+	if err != nil {
+		return fmt.Errorf("ledger: listen on %s (is another replica running, or the port taken?): %w", l.cfg.Listen, err)
+	}
+	defer stopListening()
+	defer l.update(func() { l.status = status{Phase: silent} })
+	for ctx.Err() == nil {
+		if err := l.runOnce(ctx); err != nil {
+			return fmt.Errorf("ledger in %s: %w", l.cfg.Dir, err)
+		}
+	}
+	return nil
+}
+
+// runOnce is one life of the etcd member. A crash at any point of it is just another restart.
+func (l *Ledger) runOnce(ctx context.Context) error {
+	d, err := survey(l.cfg)
+	if err != nil {
+		return err
+	}
+	l.update(func() { l.status = status{Phase: waiting, ID: rand.Text(), Disk: d} })
+	mv, ok := l.awaitTurn(ctx)
+	if !ok {
+		return nil
+	}
+	keep := d.Valid && d.Epoch == mv.epoch && d.Index > 0
+	m, err := startMember(l.cfg, mv.epoch, keep)
+	if err != nil && keep && mv.action == askAdmission {
+		l.cfg.Log.Warn("etcd cannot start from this disk; copying the ledger from the others", "err", err)
+		m, err = startMember(l.cfg, mv.epoch, false)
+	}
+	if err != nil {
+		return fmt.Errorf("start etcd (if the other replicas are well, empty the folder): %w", err)
+	}
+	l.update(func() { l.member = m })
+	defer l.update(func() { l.member, l.joined, l.status = nil, false, status{} })
+	return l.takePart(ctx, m)
+}
+
+// awaitTurn blocks until this replica may start etcd, and leaves its status at running.
+func (l *Ledger) awaitTurn(ctx context.Context) (move, bool) {
+	var why string
+	for began := time.Now(); ; {
+		all := l.collect(ctx)
+		mv := next(l.cfg.Self, all)
+		if mv.action != wait && l.confirm(ctx, mv, all) {
+			return mv, true
+		}
+		if mv.why != "" && mv.why != why && time.Since(began) > 3*time.Second {
+			why = mv.why
+			l.cfg.Log.Warn("waiting to join the ledger", "reason", why)
+		}
+		if !sleep(ctx, pollEvery) {
+			return move{}, false
+		}
+	}
+}
+
+// confirm turns busy, and only then gets the evidence for a move.
+func (l *Ledger) confirm(ctx context.Context, mv move, before [replicas]status) (ok bool) {
+	l.update(func() { l.status.Phase = busy })
+	if mv.action == askAdmission {
+		_, err := l.call(ctx, mv.peer, request{Op: opAdmit, Epoch: mv.epoch}, admitTimeout)
+		if ok = err == nil; !ok && ctx.Err() == nil {
+			l.cfg.Log.Info("not admitted to the ledger yet", "err", err)
+		}
+	} else {
+		// Answers come at different moments. The same answers twice were all true at one moment.
+		after := l.collect(ctx)
+		ok = next(l.cfg.Self, after) == mv
+		for i := range after {
+			ok = ok && after[i].ID == before[i].ID
+		}
+	}
+	l.update(func() {
+		if !ok {
+			l.status.Phase = waiting
+			return
+		}
+		l.status.Phase, l.status.Disk = running, disk{Epoch: mv.epoch}
+		if mv.action == startFirst {
+			l.status.Second = before[mv.peer].ID
+		}
+	})
+	return ok
+}
+
+// takePart serves from m until ctx ends, m fails or this replica is stranded, and then stops m.
+func (l *Ledger) takePart(ctx context.Context, m *member) error {
+	var loops sync.WaitGroup
+	for _, loop := range []func(context.Context, *member){l.follow, l.keepInTouch, l.compact, l.shedSlowLeader} {
+		loops.Go(func() { loop(m.ctx, m) })
+	}
+	for {
+		select {
+		case <-l.peerWaits:
+			if !stranded(l.cfg.Self, l.collect(ctx)) {
+				continue
+			}
+			l.cfg.Log.Info("both other replicas restarted; stopping etcd to compare logs")
+		case <-m.ctx.Done():
+		case <-m.server.StopNotify():
+			m.fail(errStoppedItself)
+		case <-ctx.Done():
+		}
+		return m.stop(loops.Wait)
+	}
+}
