@@ -1,0 +1,31 @@
+// Deaddrop is a messenger in which nobody learns who talks to whom: its servers,
+// its client, and the tools to try and to measure them.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands has a field for each subcommand, and each has a file of its own.
+type commands struct {
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second Ctrl-C ends the process at once
+	command := kong.Parse(new(commands),
+		kong.Name("deaddrop"),
+		kong.Description("A messenger in which nobody learns who talks to whom."),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	if err := command.Run(); err != nil {
+		fmt.Fprintln(os.Stderr, "deaddrop:", err)
+		os.Exit(1)
+	}
+}

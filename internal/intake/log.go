@@ -1,0 +1,212 @@
+// Package intake is position 1's memory of its clients: the log of a shard's
+// onions on the way in, and the table of their replies on the way out.
+//
+// A shard has two holders. The head puts batches in order and passes them to
+// the tail, so each copy is a prefix of one sequence. A batch is confirmed when
+// both have synced it and neither is sealed. So sealing either holder fences the
+// shard, and its sealed copy has every confirmed onion, unless it has restarted.
+package intake
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/disk"
+	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+const (
+	// MaxBatch is the most onions that a gateway sends at once.
+	MaxBatch = 4096
+	// MaxBacklog is the most that a head holds unconfirmed.
+	MaxBacklog = 8 * MaxBatch
+)
+
+var (
+	errSealed = errors.New("the shard is sealed")
+	errFull   = errors.New("the shard is full")
+)
+
+// A Log is one holder's copy of one shard. It is safe for concurrent use.
+type Log struct {
+	folder disk.Folder
+	name   string
+	limit  int // in bytes, like every length below
+	state  State
+
+	writing chan struct{} // held while writing to disk
+	written int
+	broken  error // after a failed write the file's length is unknown
+
+	mu        sync.Mutex
+	data      []byte // only ever appended to, so any prefix can be shared
+	confirmed int
+	sealed    bool
+}
+
+// A State says how far a copy can be trusted.
+type State int
+
+// The states.
+const (
+	Whole     State = iota + 1 // held by one process from the start
+	Restarted                  // read back from a disk that may be old
+	Lost                       // the holder restarted, and found no file
+)
+
+// Create starts an empty log, of at most limit onions. If the disk fails, the
+// log takes nothing, but can still be sealed.
+func Create(folder disk.Folder, name string, limit int) *Log {
+	return &Log{
+		folder: folder, name: name, limit: limit * onion.Size, state: Whole,
+		writing: make(chan struct{}, 1), broken: folder.Write(name, nil),
+	}
+}
+
+// Recover reads the log of a holder that has restarted. It is sealed, because
+// the holder cannot know what it has forgotten.
+func Recover(folder disk.Folder, name string) (*Log, error) {
+	l := &Log{state: Restarted, sealed: true, writing: make(chan struct{}, 1)}
+	data, err := disk.Read(folder, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		l.state = Lost
+	} else if err != nil {
+		return nil, fmt.Errorf("recover intake: %w", err)
+	}
+	l.confirmed = len(data) - len(data)%onion.Size
+	l.data = data[:l.confirmed]
+	return l, nil
+}
+
+// Append is the head's side. It returns nil once the onions are confirmed.
+// After an error they may still end up in the round. forward calls the tail's
+// Copy. Batches that arrive during one sync share the next.
+func (l *Log) Append(ctx context.Context, onions []byte, forward func(offset int, onions []byte) error) error {
+	end, err := l.add(onions)
+	if err != nil {
+		return err
+	}
+	return l.exclusively(ctx, func() error {
+		l.mu.Lock()
+		data, from := l.data, l.confirmed
+		l.mu.Unlock()
+		if from >= end {
+			return nil
+		}
+		forwarded := make(chan error)
+		go func() { forwarded <- forward(from/onion.Size, data[from:]) }()
+		if err := errors.Join(l.sync(data), <-forwarded); err != nil {
+			return err
+		}
+		return l.confirm(len(data))
+	})
+}
+
+func (l *Log) add(onions []byte) (end int, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	end = len(l.data) + len(onions)
+	switch {
+	case len(onions)%onion.Size != 0:
+		return 0, errors.New("a batch must be whole onions")
+	case l.sealed:
+		return 0, errSealed
+	case end > l.limit || end-l.confirmed > MaxBacklog*onion.Size:
+		return 0, errFull
+	}
+	l.data = append(l.data, onions...)
+	return end, nil
+}
+
+// Copy is the tail's side: it syncs the head's onions from an offset on. The
+// head may repeat what it has sent before.
+func (l *Log) Copy(ctx context.Context, offset int, onions []byte) error {
+	return l.exclusively(ctx, func() error {
+		have := len(l.All()) - offset*onion.Size
+		if have < 0 {
+			return errors.New("the batch would leave a gap")
+		}
+		if _, err := l.add(onions[min(have, len(onions)):]); err != nil {
+			return err
+		}
+		data := l.All()
+		if err := l.sync(data); err != nil {
+			return err
+		}
+		return l.confirm(len(data))
+	})
+}
+
+func (l *Log) exclusively(ctx context.Context, f func() error) error {
+	select {
+	case l.writing <- struct{}{}:
+		defer func() { <-l.writing }()
+		return f()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l *Log) sync(data []byte) error {
+	if l.broken == nil && len(data) > l.written {
+		l.broken, l.written = l.folder.Append(l.name, data[l.written:]), len(data)
+	}
+	return l.broken
+}
+
+func (l *Log) confirm(length int) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.sealed {
+		return errSealed
+	}
+	l.confirmed = length
+	return nil
+}
+
+// All returns every onion that this holder has, confirmed or not.
+func (l *Log) All() []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.data[:len(l.data):len(l.data)]
+}
+
+// A Sealed is one holder's final word on a shard.
+type Sealed struct {
+	mix.Source
+	State State
+}
+
+// Seal fences the log, without waiting for a write under way. It names only the
+// confirmed onions, which the other holder has too.
+func (l *Log) Seal() Sealed {
+	l.mu.Lock()
+	l.sealed = true
+	data := l.data[:l.confirmed]
+	l.mu.Unlock()
+	return Sealed{mix.SourceOf(data, onion.Size), l.state}
+}
+
+// Choose picks a copy that holds every accepted onion, if the answers so far
+// allow that. A holder that has not answered is the zero Sealed.
+func Choose(a, b Sealed) (mix.Source, bool) {
+	if b.State == Whole && (a.State != Whole || b.Len < a.Len) {
+		return b.Source, true
+	}
+	if a.State == Whole {
+		return a.Source, true
+	}
+	// Both have restarted. At most one has forgotten anything, so the longer is
+	// right; but if both files are gone, that was not so, and the round aborts.
+	if a.State == 0 || b.State == 0 || a.State == Lost && b.State == Lost {
+		return mix.Source{}, false
+	}
+	if b.Len > a.Len {
+		return b.Source, true
+	}
+	return a.Source, true
+}

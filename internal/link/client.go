@@ -1,0 +1,211 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// A Call is one request to one node.
+type Call struct {
+	To    network.ID
+	Path  string
+	Body  []byte
+	Limit int // the longest answer to accept
+	// Check, if set, rejects a wrong answer, which then counts as a failure.
+	Check func([]byte) error
+}
+
+// Each returns the call addressed to each of the nodes.
+func (c Call) Each(nodes []network.ID) []Call {
+	calls := make([]Call, len(nodes))
+	for i, id := range nodes {
+		calls[i], calls[i].To = c, id
+	}
+	return calls
+}
+
+// A Client makes calls. It is safe for concurrent use.
+type Client struct {
+	transport http.RoundTripper
+	wan       atomic.Int64
+
+	mu     sync.Mutex
+	silent map[network.ID]time.Time // when a call last found the node silent
+}
+
+// NewClient calls over any transport. A request's host is the node's name.
+func NewClient(transport http.RoundTripper) *Client {
+	return &Client{transport: transport, silent: map[network.ID]time.Time{}}
+}
+
+// Connect returns a client that calls over mutual TLS as the given node.
+func Connect(node *config.Node) *Client {
+	c := NewClient(nil)
+	c.transport = &http.Transport{
+		DialTLSContext: func(ctx context.Context, _, host string) (net.Conn, error) {
+			return c.dial(ctx, node, strings.TrimSuffix(host, ":443"))
+		},
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: 16,
+		// Connections stay warm from one round to the next.
+		IdleConnTimeout:        2*node.Net.Period + time.Minute,
+		MaxResponseHeaderBytes: 4 << 10,
+	}
+	return c
+}
+
+func (c *Client) dial(ctx context.Context, node *config.Node, name string) (net.Conn, error) {
+	to, err := network.ParseID(name)
+	if err != nil {
+		return nil, err
+	}
+	address, routed := node.Routes[name]
+	if !routed {
+		listed, _ := node.Net.Node(to)
+		address = listed.Address
+	}
+	ctx, cancel := context.WithTimeout(ctx, giveUp)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if to.Position != node.ID.Position {
+		raw = counted{raw, &c.wan}
+	}
+	cfg := node.Net.DialTLS(to)
+	cfg.Certificates = []tls.Certificate{node.TLS}
+	cfg.DynamicRecordSizingDisabled = true
+	conn := tls.Client(raw, cfg)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// Stats reports the client's counters.
+func (c *Client) Stats() Stats { return Stats{WANBytes: c.wan.Load()} }
+
+// Do makes one call, once.
+func (c *Client) Do(ctx context.Context, call Call) ([]byte, error) {
+	return c.do(ctx, call, false, func() {})
+}
+
+var errSilent = errors.New("fell silent")
+
+// do calls doubt when the node falls silent, but listens a while longer: an
+// overloaded node that had to start again would only fall further behind.
+func (c *Client) do(ctx context.Context, call Call, late bool, doubt func()) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	quiet := time.AfterFunc(silence, func() { c.setSilent(call.To, true); doubt() })
+	defer quiet.Stop()
+	dead := time.AfterFunc(giveUp, func() { cancel(errSilent) })
+	defer dead.Stop()
+	if c.wasSilent(call.To) {
+		doubt()
+	}
+	body, err := c.roundTrip(ctx, call, late, func() {
+		quiet.Reset(silence)
+		dead.Reset(giveUp)
+		c.setSilent(call.To, false)
+	})
+	quiet.Stop() // Check may take its time
+	if err == nil && call.Check != nil {
+		err = call.Check(body)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("ask %v for %s: %w", call.To, call.Path, err)
+	}
+	return body, nil
+}
+
+func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func()) ([]byte, error) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		Got1xxResponse: func(int, textproto.MIMEHeader) error { heard(); return nil },
+	})
+	method := http.MethodGet
+	if call.Body != nil {
+		method = http.MethodPost
+	}
+	req, err := http.NewRequestWithContext(ctx, method, "https://"+call.To.String()+call.Path, bytes.NewReader(call.Body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header["Idempotency-Key"] = nil // lets net/http resend on a stale connection
+	if late {
+		req.Header.Set(lateHeader, "1")
+	}
+	resp, err := c.transport.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	heard()
+	if resp.StatusCode != http.StatusOK {
+		return nil, Status(resp.StatusCode)
+	}
+	if resp.ContentLength < 0 || resp.ContentLength > int64(call.Limit) {
+		return nil, fmt.Errorf("an answer of %d bytes is not within the limit of %d", resp.ContentLength, call.Limit)
+	}
+	body := make([]byte, resp.ContentLength)
+	for rest := body; len(rest) > 0; heard() {
+		n, err := io.ReadFull(resp.Body, rest[:min(len(rest), 64<<10)])
+		if err != nil {
+			return nil, err
+		}
+		rest = rest[n:]
+	}
+	return body, nil
+}
+
+func (c *Client) setSilent(id network.ID, silent bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if silent {
+		c.silent[id] = time.Now()
+	} else {
+		delete(c.silent, id)
+	}
+}
+
+// wasSilent spares each stage of a round from waiting out the same dead node.
+func (c *Client) wasSilent(id network.ID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	at, ok := c.silent[id]
+	return ok && time.Since(at) < giveUp
+}
+
+type counted struct {
+	net.Conn
+	total *atomic.Int64
+}
+
+func (c counted) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.total.Add(int64(n))
+	return n, err
+}
+
+func (c counted) Write(b []byte) (int, error) {
+	n, err := c.Conn.Write(b)
+	c.total.Add(int64(n))
+	return n, err
+}

@@ -1,0 +1,147 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// A Group is every node of one role in one position.
+type Group struct {
+	Position int
+	Role     network.Role
+}
+
+// A Request is a call that has passed its route's checks.
+type Request struct {
+	From  network.ID
+	Round uint64 // the path's {round}
+	I, J  int    // its {i} and {j}; never negative
+	Late  bool   // the caller is asking because another node is late
+	Body  []byte
+}
+
+// A Handler may block until its answer exists. It must not change the answer
+// after it returns.
+type Handler func(context.Context, Request) ([]byte, error)
+
+// A Mux is a node's routes. Each names who may call it.
+type Mux struct{ mux http.ServeMux }
+
+// NewMux returns the routes that every serving node has.
+func NewMux(position int, c *Client) *Mux {
+	m := new(Mux)
+	m.Handle("/stats", 0, func(context.Context, Request) ([]byte, error) {
+		return json.Marshal(c.Stats())
+	}, Group{position, network.Operator})
+	return m
+}
+
+type callerKey struct{}
+
+// WithCaller records who a request is from. Whoever calls it vouches for that.
+func WithCaller(ctx context.Context, id network.ID) context.Context {
+	return context.WithValue(ctx, callerKey{}, id)
+}
+
+// ServeHTTP answers a request whose context is from WithCaller.
+func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) { m.mux.ServeHTTP(w, r) }
+
+// Handle adds a route, which takes bodies of at most limit bytes.
+func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {
+	m.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		var body []byte
+		req, err := parse(r, limit, allowed)
+		if err == nil {
+			body, err = await(r.Context(), w, h, req)
+		}
+		// A caller that never reads must not hold a piece in memory for good.
+		control := http.NewResponseController(w)
+		control.SetWriteDeadline(time.Now().Add(2 * time.Minute))
+		defer control.SetWriteDeadline(time.Time{})
+		if err != nil {
+			w.WriteHeader(int(statusOf(err))) // the reason stays here: the caller may be the adversary
+			return
+		}
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		w.Write(body)
+	})
+}
+
+func parse(r *http.Request, limit int, allowed []Group) (req Request, err error) {
+	req.From, _ = r.Context().Value(callerKey{}).(network.ID)
+	if !slices.Contains(allowed, Group{req.From.Position, req.From.Role}) {
+		return req, ErrForbidden
+	}
+	number := func(name string, bits int) uint64 {
+		if r.PathValue(name) == "" {
+			return 0
+		}
+		n, bad := strconv.ParseUint(r.PathValue(name), 10, bits)
+		err = errors.Join(err, bad)
+		return n
+	}
+	req.Round, req.I, req.J = number("round", 64), int(number("i", 31)), int(number("j", 31))
+	req.Late = r.Header.Get(lateHeader) != ""
+	if err != nil || r.ContentLength < 0 || r.ContentLength > int64(limit) {
+		return req, ErrBadRequest
+	}
+	req.Body = make([]byte, r.ContentLength)
+	if _, err := io.ReadFull(r.Body, req.Body); err != nil {
+		return req, ErrBadRequest
+	}
+	return req, nil
+}
+
+// await runs a handler, and beats until it returns.
+func await(ctx context.Context, w http.ResponseWriter, h Handler, req Request) (body []byte, err error) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		body, err = h(ctx, req)
+	}()
+	beats := time.NewTicker(beat)
+	defer beats.Stop()
+	for {
+		select {
+		case <-done:
+			return body, err
+		case <-beats.C:
+			w.WriteHeader(http.StatusProcessing)
+		}
+	}
+}
+
+// Serve answers calls over mutual TLS until ctx ends.
+func Serve(ctx context.Context, l net.Listener, node *config.Node, h http.Handler, log *slog.Logger) error {
+	cfg := node.Net.ListenTLS(node.TLS)
+	cfg.DynamicRecordSizingDisabled = true
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			from, _ := network.Named(r.TLS.PeerCertificates[0]) // the handshake verified it
+			h.ServeHTTP(w, r.WithContext(WithCaller(r.Context(), from)))
+		}),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 2 * giveUp,
+		IdleTimeout:       2*node.Net.Period + 2*time.Minute,
+		MaxHeaderBytes:    4 << 10,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(tls.NewListener(l, cfg)); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package mix
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/bits"
+)
+
+var (
+	// ErrChanged is a cell made from other bytes than the logged ones.
+	ErrChanged = errors.New("the batch differs from the one that is logged for this round")
+	// ErrOverflow is a cell with too little room. The round must abort.
+	ErrOverflow = errors.New("a cell overflowed")
+
+	errMalformed = errors.New("malformed piece")
+)
+
+// A Digest is a SHA-256.
+type Digest [sha256.Size]byte
+
+func (d Digest) String() string { return hex.EncodeToString(d[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Digest) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Digest) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(d)) {
+		return fmt.Errorf("a digest has %d hex digits", hex.EncodedLen(len(d)))
+	}
+	_, err := hex.Decode(d[:], text)
+	return err
+}
+
+// A Source names a shard that came from outside the position.
+type Source struct {
+	Len    int // in items
+	Digest Digest
+}
+
+// SourceOf names a shard of items of the given size.
+func SourceOf(shard []byte, size int) Source {
+	return Source{len(shard) / size, sha256.Sum256(shard)}
+}
+
+// A Manifest names every shard of a batch. The input and replies records are
+// manifests.
+type Manifest []Source
+
+// A cell, forward or back, is a header and then slots, the unused ones zero.
+// The header is the Source that it was made from and, going forward, how many
+// slots are used: a secret, which only the link's encryption hides.
+const headerSize = sha256.Size + 4 + 4
+
+func putHeader(cell []byte, from Source, used int) {
+	copy(cell, from.Digest[:])
+	binary.BigEndian.PutUint32(cell[sha256.Size:], uint32(from.Len))
+	binary.BigEndian.PutUint32(cell[sha256.Size+4:], uint32(used))
+}
+
+func usedSlots(cell []byte) int { return int(binary.BigEndian.Uint32(cell[sha256.Size+4:])) }
+
+// CellSource is the shard that a cell says it was made from.
+func CellSource(cell []byte) (Source, error) {
+	if len(cell) < headerSize {
+		return Source{}, errMalformed
+	}
+	return Source{int(binary.BigEndian.Uint32(cell[sha256.Size:])), Digest(cell)}, nil
+}
+
+// Sources is the manifest to propose for a full set of cells.
+func Sources(cells [][]byte) (Manifest, error) {
+	m := make(Manifest, len(cells))
+	for i, cell := range cells {
+		var err error
+		if m[i], err = CellSource(cell); err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
+}
+
+// check is the guard on everything that leaves a position.
+func (m Manifest) check(cells [][]byte, want int) error {
+	if len(m) != want || len(cells) != want {
+		return errMalformed
+	}
+	for i, cell := range cells {
+		if from, err := CellSource(cell); err != nil || from != m[i] {
+			return ErrChanged
+		}
+	}
+	return nil
+}
+
+// A tag is 128 bits of a keyed hash, so two different results share one with
+// probability about 2^-85 a round.
+type tag struct{ hi, lo uint64 }
+
+const tagSize = 16
+
+func readTag(b []byte) tag { return tag{binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:])} }
+
+func (t tag) put(b []byte) {
+	binary.BigEndian.PutUint64(b, t.hi)
+	binary.BigEndian.PutUint64(b[8:], t.lo)
+}
+
+func (t tag) compare(u tag) int {
+	if t.hi != u.hi {
+		return cmp.Compare(t.hi, u.hi)
+	}
+	return cmp.Compare(t.lo, u.lo)
+}
+
+// bucket cuts the range of tags into equal parts, so that the output shards,
+// one after another, are in order of tag too.
+func (t tag) bucket(buckets int) int {
+	j, _ := bits.Mul64(t.hi, uint64(buckets))
+	return int(j)
+}
+
+// An entry is a tag, and the index of what it tags.
+type entry struct {
+	tag
+	index int32
+}
+
+func byTag(a, b entry) int { return a.compare(b.tag) }
+
+// runs yields each stretch of sorted entries that share a tag.
+func runs(entries []entry) func(yield func([]entry) bool) {
+	return func(yield func([]entry) bool) {
+		for rest := entries; len(rest) > 0; {
+			n := 1
+			for n < len(rest) && rest[n].tag == rest[0].tag {
+				n++
+			}
+			if !yield(rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
+}

@@ -1,0 +1,161 @@
+// Package mix is one position's part in a round, as pure functions of the
+// round's secret, its key set and its input. Any worker that calls them gets the
+// same bytes, so replay after a crash and standing in for a slow worker need no
+// code of their own.
+//
+//	input shard i ─ Shard.Scatter ─ cell (i, j) ─ Round.Gather ─ output shard j
+//	reply shard i ─ Peeled.Replies ─ back cell (i, j) ─ Bucket.Return ─ replies j
+//
+// Each result is tagged with a keyed hash, and the output is in order of tag:
+// one permutation of the whole batch, whatever the shards. The size of a cell
+// depends on public numbers only. The two functions that make bytes which may
+// leave the position, Gather and Replies, take the logged record and refuse
+// cells that were made from anything else.
+//
+// Buffers are flat arrays of fixed-size items. Nothing changes a buffer that it
+// was given or has returned.
+package mix
+
+import (
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harborline/deaddrop/internal/noise"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// Format changes whenever the same secret and input would give other bytes. A
+// worker stays out of a round whose plan names another format.
+const Format = 1
+
+const seedSize = 32
+
+// A Secret is all the chance in one position's round: a seed, then the counts
+// of noise pairs and singles at fixed width.
+type Secret [seedSize + 4 + 4]byte
+
+// Format keeps the secret out of logs.
+func (Secret) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
+
+// NewSecret draws a round's secret.
+func NewSecret(law noise.Law, random io.Reader) (*Secret, error) {
+	counts, err := law.Draw(random)
+	if err != nil {
+		return nil, err
+	}
+	s := new(Secret)
+	if _, err := io.ReadFull(random, s[:seedSize]); err != nil {
+		return nil, fmt.Errorf("draw round secret: %w", err)
+	}
+	binary.BigEndian.PutUint32(s[seedSize:], counts.Pairs)
+	binary.BigEndian.PutUint32(s[seedSize+4:], counts.Singles)
+	return s, nil
+}
+
+func (s *Secret) counts() noise.Counts {
+	return noise.Counts{Pairs: binary.BigEndian.Uint32(s[seedSize:]), Singles: binary.BigEndian.Uint32(s[seedSize+4:])}
+}
+
+func (s *Secret) derive(purpose string) [32]byte {
+	key, err := hkdf.Expand(sha256.New, s[:seedSize], "deaddrop "+purpose, 32)
+	if err != nil {
+		panic(err)
+	}
+	defer clear(key)
+	return [32]byte(key)
+}
+
+// Hash names the secret in the plan record.
+func (s *Secret) Hash() Digest { return sha256.Sum256(s[:]) }
+
+// PublicKey is the round key that the position offers.
+func (s *Secret) PublicKey() onion.PublicKey {
+	key := onion.PrivateKey(s.derive("round key"))
+	defer clear(key[:])
+	return key.Public()
+}
+
+// A Round is one position's keys for one round. It is safe for concurrent use.
+type Round struct {
+	Shape
+	route  *onion.Route
+	opener *onion.Opener
+	counts noise.Counts
+
+	shuffleKey, noiseKey, junkKey [32]byte
+}
+
+// NewRound derives the round's keys. The key set must be the logged one, or the
+// noise would stand out from the clients' onions.
+func NewRound(position int, keys onion.KeySet, secret *Secret, law noise.Law) (*Round, error) {
+	if !law.Allows(secret.counts()) {
+		return nil, errors.New("the round's noise was not drawn from this network's law")
+	}
+	route, err := onion.NewRoute(keys)
+	if err != nil {
+		return nil, err
+	}
+	private := onion.PrivateKey(secret.derive("round key"))
+	defer clear(private[:])
+	opener, err := route.Opener(position, &private)
+	if err != nil {
+		return nil, err
+	}
+	return &Round{
+		Shape: NewShape(position, keys, law), route: route, opener: opener, counts: secret.counts(),
+		shuffleKey: secret.derive("shuffle"), noiseKey: secret.derive("noise"), junkKey: secret.derive("junk"),
+	}, nil
+}
+
+// Format keeps the keys out of logs.
+func (Round) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
+
+// Erase forgets the keys, as far as Go allows. Any later use panics rather than
+// run on zeros.
+func (r *Round) Erase() { *r = Round{} }
+
+// keyed is HMAC-SHA256 for one goroutine.
+type keyed struct {
+	hash.Hash
+	out [sha256.Size]byte
+}
+
+func newKeyed(key *[32]byte) *keyed { return &keyed{Hash: hmac.New(sha256.New, key[:])} }
+
+func (k *keyed) sum(b []byte) [sha256.Size]byte {
+	k.Reset()
+	k.Write(b)
+	k.Sum(k.out[:0])
+	return k.out
+}
+
+// parallel calls f on pieces of [0, n), each at most chunk long, on all cores.
+func parallel(n, chunk int, f func(from, to int)) {
+	var next atomic.Int64
+	var wg sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), (n+chunk-1)/chunk) {
+		wg.Go(func() {
+			for {
+				from := int(next.Add(int64(chunk))) - chunk
+				if from >= n {
+					return
+				}
+				f(from, min(from+chunk, n))
+				runtime.Gosched() // the node's beats must not queue behind this
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// item is the i'th of the fixed-size items in a flat buffer.
+func item(flat []byte, size, i int) []byte { return flat[i*size : (i+1)*size : (i+1)*size] }

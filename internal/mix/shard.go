@@ -1,0 +1,223 @@
+package mix
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// A Shard peels one input shard. It is for one goroutine.
+type Shard struct {
+	round *Round
+	index int
+	noise []byte
+
+	input   []byte // what has been peeled so far
+	results []byte
+	keys    []onion.ReplyKey
+	opened  []bool
+}
+
+// NewShard makes the shard's part of the noise. There is no shard without it.
+func (r *Round) NewShard(index int) *Shard {
+	return &Shard{round: r, index: index, noise: r.makeNoise(index)}
+}
+
+// Peel opens an input, or as much of it as has arrived. Work on a prefix that an
+// earlier call saw is kept, which is how position 1 peels during intake.
+func (s *Shard) Peel(input []byte) {
+	r := s.round
+	n := len(input) / r.inputSize()
+	done := min(n, len(s.keys))
+	if same := done * r.inputSize(); !bytes.Equal(input[:same], s.input[:same]) {
+		done = 0
+	}
+	s.input = input
+	s.results = resize(s.results, n*r.resultSize())
+	s.keys, s.opened = resize(s.keys, n), resize(s.opened, n)
+	parallel(n-done, 64, func(from, to int) {
+		for k := done + from; k < done+to; k++ {
+			sealed := item(input, r.inputSize(), k)
+			s.keys[k], s.opened[k] = r.opener.Open(item(s.results, r.resultSize(), k), sealed)
+			if !s.opened[k] {
+				// Zeros sealed under this key look like any other reply, and
+				// copies get equal replies, as copies of a good onion do.
+				s.keys[k] = newKeyed(&r.junkKey).sum(sealed)
+			}
+		}
+	})
+}
+
+func resize[T any](s []T, n int) []T { return slices.Grow(s, max(0, n-len(s)))[:n] }
+
+// result is the k'th of the opened onions followed by the noise.
+func (s *Shard) result(k int32) []byte {
+	if n := len(s.keys); int(k) >= n {
+		return item(s.noise, s.round.resultSize(), int(k)-n)
+	}
+	return item(s.results, s.round.resultSize(), int(k))
+}
+
+func (s *Shard) body(e entry) []byte { return s.result(e.index)[onion.MailboxSize:] }
+
+// tagged returns the results in order of tag. The last position tags mailboxes.
+func (s *Shard) tagged() []entry {
+	r := s.round
+	entries := make([]entry, 0, len(s.keys)+len(s.noise)/r.resultSize())
+	for k := range cap(entries) {
+		if k >= len(s.opened) || s.opened[k] {
+			entries = append(entries, entry{index: int32(k)})
+		}
+	}
+	parallel(len(entries), 4096, func(from, to int) {
+		mac := newKeyed(&r.shuffleKey)
+		for k := from; k < to; k++ {
+			result := s.result(entries[k].index)
+			if r.Last() {
+				result = result[:onion.MailboxSize]
+			}
+			sum := mac.sum(result)
+			entries[k].tag = readTag(sum[:])
+		}
+	})
+	slices.SortFunc(entries, byTag)
+	return entries
+}
+
+// Peeled is a scattered shard: its cells, and what the way back needs.
+type Peeled struct {
+	// Cells holds one cell for each bucket.
+	Cells [][]byte
+
+	shape  Shape
+	index  int
+	source Source
+	keys   []onion.ReplyKey
+	places []place // where each onion's answer will be
+}
+
+type place struct{ bucket, slot int32 }
+
+// nowhere is the place of an onion that did not open.
+var nowhere = place{-1, -1}
+
+// Scatter peels the whole input, and deals it and the noise into padded cells.
+// The Shard must not be used afterwards.
+func (s *Shard) Scatter(input []byte) (*Peeled, error) {
+	r := s.round
+	if len(input)%r.inputSize() != 0 {
+		return nil, errMalformed
+	}
+	s.Peel(input)
+	n := len(s.keys)
+	p := &Peeled{
+		Cells: make([][]byte, r.Buckets), shape: r.Shape, index: s.index,
+		source: SourceOf(input, r.inputSize()), keys: s.keys, places: slices.Repeat([]place{nowhere}, n),
+	}
+	for j := range p.Cells {
+		p.Cells[j] = make([]byte, r.CellSize(n))
+	}
+	used, room := make([]int, r.Buckets), r.Slots(n)
+	for run := range runs(s.tagged()) {
+		// A run is copies of one result, which fold into one slot; or at the last
+		// position, all accesses to one mailbox, which fold into two at most.
+		j, kept := run[0].bucket(r.Buckets), visitors{}
+		if r.Last() {
+			for _, e := range run {
+				kept.add(s.body(e))
+			}
+		} else {
+			kept.add(s.result(run[0].index))
+		}
+		if used[j]+kept.n > room {
+			return nil, ErrOverflow
+		}
+		for _, e := range run {
+			if at := (place{int32(j), int32(used[j])}); int(e.index) < n {
+				if kept.n == 2 && bytes.Equal(s.body(e), kept.items[1]) {
+					at.slot++
+				}
+				p.places[e.index] = at
+			}
+		}
+		for _, content := range kept.items[:kept.n] {
+			slot := item(p.Cells[j][headerSize:], r.slotSize(), used[j])
+			run[0].put(slot)
+			if kept.crowd { // no body of a crowd matters
+				slot[len(slot)-1] = 1
+			} else {
+				copy(slot[tagSize:], content)
+			}
+			used[j]++
+		}
+	}
+	for j, cell := range p.Cells {
+		putHeader(cell, p.source, used[j])
+	}
+	clear(s.results)
+	clear(s.noise)
+	return p, nil
+}
+
+// visitors is the distinct bodies in one mailbox: none, one, two, or a crowd,
+// which takes one slot. The state does not depend on the order of arrival.
+type visitors struct {
+	items [2][]byte // in byte order
+	n     int
+	crowd bool
+}
+
+func (v *visitors) add(body []byte) {
+	switch {
+	case v.crowd, v.n > 0 && bytes.Equal(body, v.items[0]), v.n > 1 && bytes.Equal(body, v.items[1]):
+	case v.n == 2:
+		v.n, v.crowd = 1, true
+	case v.n == 1 && bytes.Compare(body, v.items[0]) < 0:
+		v.items, v.n = [2][]byte{body, v.items[0]}, 2
+	default:
+		v.items[v.n] = body
+		v.n++
+	}
+}
+
+// Replies seals an answer for each onion of the shard, in the shard's order.
+// Answers to noise end here. input and replies are the logged records; the last
+// position has no replies record, since nothing reaches it from downstream.
+func (p *Peeled) Replies(back [][]byte, input, replies Manifest) ([]byte, error) {
+	s, n := p.shape, len(p.keys)
+	if len(input) != s.Shards || input[p.index] != p.source {
+		return nil, ErrChanged
+	}
+	if s.Last() {
+		replies = make(Manifest, s.Buckets)
+	}
+	if err := replies.check(back, s.Buckets); err != nil {
+		return nil, err
+	}
+	for _, cell := range back {
+		if len(cell) != s.BackCellSize(n) {
+			return nil, errMalformed
+		}
+	}
+	size, empty := onion.ReplySizeAt(s.Position), make([]byte, s.answerSize())
+	out := make([]byte, n*size)
+	parallel(n, 4096, func(from, to int) {
+		for k := from; k < to; k++ {
+			answer := empty
+			if at := p.places[k]; at != nowhere {
+				answer = item(back[at.bucket][headerSize:], s.answerSize(), int(at.slot))
+			}
+			p.keys[k].Seal(item(out, size, k), answer)
+		}
+	})
+	return out, nil
+}
+
+// Erase forgets the reply keys and the shard's part of the permutation. Cells
+// may still be on their way out, so they are left to the garbage collector.
+func (p *Peeled) Erase() {
+	clear(p.keys)
+	clear(p.places)
+	p.source = Source{} // Replies now refuses
+}

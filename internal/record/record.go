@@ -1,0 +1,103 @@
+// Package record defines what a position logs about a round. Each record is
+// written once and never changes, so a copy from any replica is the truth, and
+// only its absence says nothing.
+//
+//	record        logged before
+//	plan          the round key is published
+//	keys          the key set is signed, or noise is made
+//	announcement  clients get the keys (position 1)
+//	intake        any onion is accepted (position 1)
+//	input         any output leaves
+//	replies       any reply leaves (positions 1 and 2)
+//	outcome       any client is told (position 1)
+//
+// No record holds a secret: etcd keeps old values on disk.
+package record
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// MaxSize bounds an encoded record.
+const MaxSize = 256 * onion.MaxShards
+
+// A Kind is a record's name, and the type of its value.
+type Kind[T any] string
+
+// The records of a round.
+const (
+	Plan         Kind[Planned]              = "plan"
+	Keys         Kind[onion.KeySet]         = "keys"
+	Announcement Kind[network.Announcement] = "announcement"
+	Intake       Kind[[][2]Holder]          = "intake" // each shard's head and tail
+	Input        Kind[mix.Manifest]         = "input"
+	Replies      Kind[mix.Manifest]         = "replies"
+	Outcome      Kind[Ended]                = "outcome"
+)
+
+// Planned fixes a position's chance for a round.
+type Planned struct {
+	Format int        // mix.Format
+	Secret mix.Digest // the secret's hash
+	Offer  onion.Offer
+}
+
+// A Holder is one life of a worker. After a restart its Boot differs, which it
+// can see even if it has lost its disk.
+type Holder struct {
+	Worker int
+	Boot   uint64
+}
+
+// Ended says whether a round committed, and then which two workers keep the
+// replies of each shard.
+type Ended struct {
+	Committed bool
+	Keepers   [][2]int `json:",omitempty"`
+}
+
+// Path is where a replica serves the record.
+func (k Kind[T]) Path(round uint64) string { return fmt.Sprintf("/%s/%d", k, round) }
+
+// Encode returns the bytes that are logged.
+func (k Kind[T]) Encode(v T) []byte {
+	b, err := json.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return b
+}
+
+// Decode reverses Encode.
+func (k Kind[T]) Decode(b []byte) (v T, err error) {
+	if err = json.Unmarshal(b, &v); err != nil {
+		err = fmt.Errorf("decode %s record: %w", k, err)
+	}
+	return v, err
+}
+
+// Workers names workers of position 1 by the numbers that records use.
+func Workers(indexes ...int) []network.ID {
+	ids := make([]network.ID, len(indexes))
+	for i, index := range indexes {
+		ids[i] = network.ID{Position: 1, Role: network.Worker, Index: index}
+	}
+	return ids
+}
+
+// Order is the order of position 1's workers for a shard: first the two that
+// have its onions at hand.
+func Order(n *network.Network, holders [2]Holder) []network.ID {
+	order := Workers(holders[0].Worker, holders[1].Worker)
+	for _, id := range n.Order(1, holders[1].Worker) {
+		if id != order[0] && id != order[1] {
+			order = append(order, id)
+		}
+	}
+	return order
+}

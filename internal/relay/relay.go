@@ -1,0 +1,263 @@
+// Package relay is a gateway's side of position 1: it hands onions to the intake
+// shards, and fetches their outcomes. It never guesses. Accepted means synced on
+// two machines, and every outcome follows from the ledger's outcome record.
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/intake"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/record"
+)
+
+// MaxBatch is the most onions for one Submit.
+const MaxBatch = intake.MaxBatch
+
+// shunFor is how long a shard that was slow or failed is tried last.
+const shunFor = 3 * time.Second
+
+// A Relay is safe for concurrent use.
+type Relay struct {
+	*clerk.Clerk
+	net    *network.Network
+	client *link.Client
+
+	mu      sync.Mutex
+	round   uint64 // of the two fields below
+	holders [][2]record.Holder
+	shunned []time.Time
+	turn    int
+}
+
+// Connect returns the relay of a gateway.
+func Connect(node *config.Node) *Relay { return New(node.Net, node.ID, link.Connect(node)) }
+
+// New is Connect over any client. Run must be running while it is used.
+func New(n *network.Network, self network.ID, client *link.Client) *Relay {
+	return &Relay{Clerk: clerk.New(n, 1, client), net: n, client: client, turn: self.Index}
+}
+
+// Announcement waits for a round's signed keys.
+func (r *Relay) Announcement(ctx context.Context, round uint64) (network.Announcement, error) {
+	return clerk.Get(ctx, r.Clerk, record.Announcement, round)
+}
+
+// Open waits until a round's intake is logged.
+func (r *Relay) Open(ctx context.Context, round uint64) error {
+	if r.IsOpen(round) {
+		return nil
+	}
+	holders, err := clerk.Get(ctx, r.Clerk, record.Intake, round)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err == nil && round > r.round {
+		r.round, r.holders, r.shunned = round, holders, make([]time.Time, len(holders))
+	}
+	return err
+}
+
+// IsOpen reports whether Open would return at once.
+func (r *Relay) IsOpen(round uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.round >= round
+}
+
+// Submit returns nil once a shard has accepted the onions. On trouble it sends
+// them to other shards too, since copies fold. After an error they may or may
+// not be in the round; only Outcomes can tell.
+func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion) (shard uint16, err error) {
+	ctx, cancel := r.Until(ctx, r.net.Seal(round).Add(time.Second))
+	defer cancel()
+	if err := r.Open(ctx, round); err != nil {
+		return 0, err
+	}
+	body := make([]byte, 0, len(onions)*onion.Size)
+	for i := range onions {
+		body = append(body, onions[i][:]...)
+	}
+	overdue := make(chan struct{})
+	close(overdue)
+	for {
+		shards, calls := r.nextShards(round, body)
+		if len(shards) == 0 {
+			return 0, errors.New("intake has closed")
+		}
+		answers, err := r.client.Race(ctx, link.Race{Calls: calls, Once: true, Late: overdue, Patience: r.net.Period / 60})
+		if err == nil {
+			r.shun(round, shards[:answers[0].Index])
+			return uint16(shards[answers[0].Index]), nil
+		}
+		if !r.Now().Before(r.net.Seal(round)) || !clerk.Sleep(ctx, link.Patience) {
+			return 0, err
+		}
+	}
+}
+
+// nextShards takes the good shards in turn, with the shunned ones last.
+func (r *Relay) nextShards(round uint64, body []byte) (shards []int, calls []link.Call) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if round != r.round {
+		return nil, nil
+	}
+	var good, bad []int
+	for i, at := range r.shunned {
+		if time.Since(at) < shunFor {
+			bad = append(bad, i)
+		} else {
+			good = append(good, i)
+		}
+	}
+	r.turn++
+	first := r.turn % max(1, len(good))
+	shards = slices.Concat(good[first:], good[:first], bad)
+	for _, i := range shards {
+		head := record.Workers(r.holders[i][0].Worker)[0]
+		calls = append(calls, link.Call{To: head, Path: fmt.Sprintf("/append/%d/%d", round, i), Body: body})
+	}
+	return shards, calls
+}
+
+func (r *Relay) shun(round uint64, shards []int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, i := range shards {
+		if round == r.round {
+			r.shunned[i] = time.Now()
+		}
+	}
+}
+
+// An Ending is how a round ended for everyone. Status is Replied if it committed.
+type Ending struct {
+	Round   uint64
+	Status  frame.Status
+	keepers [][2]int
+}
+
+// End waits for a round's outcome record.
+func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
+	switch ended, err := clerk.Get(ctx, r.Clerk, record.Outcome, round); {
+	case errors.Is(err, link.ErrGone):
+		return Ending{Round: round, Status: frame.Expired}, nil
+	case err != nil:
+		return Ending{}, err
+	case !ended.Committed:
+		return Ending{Round: round, Status: frame.Aborted}, nil
+	default:
+		return Ending{round, frame.Replied, ended.Keepers}, nil
+	}
+}
+
+// Outcomes is End, then Answer.
+func (r *Relay) Outcomes(ctx context.Context, round uint64, claims []frame.Claim, tell func(int, frame.Outcome)) error {
+	end, err := r.End(ctx, round)
+	if err != nil {
+		return err
+	}
+	return r.Answer(ctx, end, claims, tell)
+}
+
+// Answer calls tell with each claim's index and outcome, as they arrive and from
+// several goroutines: at most once for a claim, and exactly once if it returns nil.
+func (r *Relay) Answer(ctx context.Context, end Ending, claims []frame.Claim, tell func(int, frame.Outcome)) error {
+	told := make([]atomic.Bool, len(claims))
+	once := func(i int, o frame.Outcome) {
+		if !told[i].Swap(true) {
+			tell(i, o)
+		}
+	}
+	untold := func() (rest []int) {
+		for i := range told {
+			if !told[i].Load() {
+				rest = append(rest, i)
+			}
+		}
+		return rest
+	}
+	if end.Status == frame.Replied {
+		// A receipt is only a hint. An onion is absent once every shard says so.
+		hinted := make([][]int, len(end.keepers))
+		for i, c := range claims {
+			if int(c.Shard) < len(hinted) {
+				hinted[c.Shard] = append(hinted[c.Shard], i)
+			}
+		}
+		if err := r.search(ctx, end, claims, hinted, once); err != nil {
+			return err
+		}
+		if err := r.search(ctx, end, claims, slices.Repeat([][]int{untold()}, len(hinted)), once); err != nil {
+			return err
+		}
+		end.Status = frame.NotIncluded
+	}
+	for _, i := range untold() {
+		tell(i, frame.Outcome{Round: end.Round, Status: end.Status})
+	}
+	return nil
+}
+
+// search asks each shard for the claims that wanted lists for it.
+func (r *Relay) search(ctx context.Context, end Ending, claims []frame.Claim, wanted [][]int, found func(int, frame.Outcome)) error {
+	overdue := make(chan struct{})
+	close(overdue)
+	var g errgroup.Group
+	for shard, all := range wanted {
+		for some := range slices.Chunk(all, intake.MaxLookup) {
+			g.Go(func() error {
+				call := link.Call{Path: fmt.Sprintf("/lookup/%d/%d", end.Round, shard), Limit: len(some) * intake.AnswerSize}
+				for _, i := range some {
+					call.Body = append(call.Body, claims[i].ID[:]...)
+				}
+				answers, err := r.client.First(ctx, link.Race{Calls: call.Each(record.Workers(end.keepers[shard][:]...)), Late: overdue})
+				if err != nil {
+					return err
+				}
+				if len(answers) != call.Limit {
+					return errors.New("a lookup's answer is too short")
+				}
+				for k, i := range some {
+					if answer := answers[k*intake.AnswerSize:]; answer[0] == 1 {
+						found(i, frame.Outcome{Round: end.Round, Status: frame.Replied, Reply: onion.Reply(answer[1:])})
+					}
+				}
+				return nil
+			})
+		}
+	}
+	return g.Wait()
+}
+
+// State is why an outcome may be late. It tells a position that has lost its
+// ledger from a gateway that has lost its position: clients should leave only
+// the second.
+func (r *Relay) State(ctx context.Context) frame.State {
+	heard, healthy := r.Contact()
+	if healthy {
+		return frame.Slow
+	}
+	if heard < 2 {
+		ctx, cancel := context.WithTimeout(ctx, min(time.Second, r.net.Period/10))
+		defer cancel()
+		calls := link.Call{Path: "/ping"}.Each(r.net.All(1, network.Worker))
+		if _, err := r.client.Race(ctx, link.Race{Calls: calls, Need: len(calls)/2 + 1, Width: len(calls), Once: true}); err != nil {
+			return frame.CutOff
+		}
+	}
+	return frame.Stalled
+}
