@@ -14,6 +14,9 @@ import (
 
 // commands has a field for each subcommand, and each has a file of its own.
 type commands struct {
+	Dev   devCommand   `cmd:"" help:"Run a whole network on this machine, to try things out."`
+	Bench benchCommand `cmd:"" help:"Load a local network, and check every promise."`
+	Load  loadCommand  `cmd:"" hidden:"" help:"Play some of a bench's clients."`
 }
 
 func main() {

@@ -13,7 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/lab/proc"
+	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -31,7 +33,7 @@ type Cluster struct {
 	ports     ports
 	nodes     map[network.ID]*Node
 	servers   []*Node
-	operators [onion.Positions]tls.Certificate
+	operators [onion.Positions]*link.Client
 	failed    chan error
 }
 
@@ -108,6 +110,15 @@ func (c *Cluster) Identity(id network.ID) (tls.Certificate, error) {
 		return cert, fmt.Errorf("identity of %v: %w", id, err)
 	}
 	return cert, nil
+}
+
+// Connect makes calls under any name.
+func (c *Cluster) Connect(id network.ID) (*link.Client, error) {
+	cert, err := c.Identity(id)
+	if err != nil {
+		return nil, err
+	}
+	return link.Connect(&config.Node{ID: id, Net: c.Net, TLS: cert}), nil
 }
 
 // Usage adds up what the nodes have cost since they first started.

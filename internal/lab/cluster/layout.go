@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -31,6 +32,7 @@ type Config struct {
 	Noise    int
 	Clients  int // sizes the network's capacity and its gateways
 	Machines int // a position; MinMachines if zero
+	Cores    int // a position, shared with no other; if zero, all share all
 
 	// Lead is the time from New until the intake of round 1 opens. The nodes
 	// need not be up by then: they open any round whose deadline is still ahead.
@@ -58,6 +60,9 @@ func New(cfg Config) (c *Cluster, err error) {
 	cfg.Machines = cmp.Or(cfg.Machines, MinMachines)
 	if cfg.Machines < MinMachines || cfg.Machines > onion.MaxShards {
 		return nil, fmt.Errorf("machines must be between %d and %d", MinMachines, onion.MaxShards)
+	}
+	if have := len(proc.Cores()); cfg.Cores*onion.Positions > have {
+		return nil, fmt.Errorf("cannot give each position %d cores: this system can set aside %d in all", cfg.Cores, have)
 	}
 	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
 		return nil, err
@@ -87,7 +92,7 @@ func (c *Cluster) layOut() error {
 		return err
 	}
 	for p := 1; p <= onion.Positions; p++ {
-		if c.operators[p-1], err = c.Identity(network.ID{Position: p, Role: network.Operator}); err != nil {
+		if c.operators[p-1], err = c.Connect(network.ID{Position: p, Role: network.Operator}); err != nil {
 			return err
 		}
 		for _, role := range []network.Role{network.Replica, network.Worker, network.Gateway} {

@@ -31,6 +31,8 @@ type Node struct {
 	mu      sync.Mutex
 	process *proc.Process // the latest, running or not
 	earlier proc.Usage    // of those before it
+
+	wan, earlierWAN int64 // likewise
 }
 
 // Config is the path of the node's file.
@@ -56,7 +58,11 @@ func (n *Node) launch(args ...string) (*proc.Process, error) {
 	}
 	cmd := exec.Command(n.cluster.cfg.Binary, args...)
 	cmd.Env = append(os.Environ(), n.cluster.cfg.Env...)
-	return proc.Start(cmd, n.Log())
+	var cores []int
+	if each := n.cluster.cfg.Cores; each > 0 {
+		cores = proc.Cores()[(n.ID.Position-1)*each:][:each]
+	}
+	return proc.Start(cmd, n.Log(), cores)
 }
 
 // Command runs an operator's command, with its output in the node's log.
@@ -84,6 +90,7 @@ func (n *Node) Start() error {
 		return fmt.Errorf("start %v: %w", n.ID, err)
 	}
 	n.earlier, n.process = n.usage(), p
+	n.earlierWAN, n.wan = n.earlierWAN+n.wan, 0
 	go func() {
 		if <-p.Done(); !p.Killed() {
 			select {
@@ -139,7 +146,7 @@ func (n *Node) probe(ctx context.Context) error {
 	if n.ID.Role == network.Gateway {
 		dialer.Config.NextProtos = []string{frame.ALPN}
 	} else {
-		dialer.Config.Certificates = []tls.Certificate{n.cluster.operators[n.ID.Position-1]}
+		dialer.Config.Certificates = []tls.Certificate{n.cert}
 	}
 	conn, err := dialer.DialContext(ctx, "tcp", n.Address)
 	if err != nil {

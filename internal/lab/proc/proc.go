@@ -31,8 +31,8 @@ type Process struct {
 }
 
 // Start runs cmd, and appends to the file log whatever output cmd does not
-// already send elsewhere.
-func Start(cmd *exec.Cmd, log string) (*Process, error) {
+// already send elsewhere. Unless cores is nil, the process runs only on those.
+func Start(cmd *exec.Cmd, log string, cores []int) (*Process, error) {
 	out, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -48,10 +48,10 @@ func Start(cmd *exec.Cmd, log string) (*Process, error) {
 	p := &Process{cmd: cmd, log: log, done: make(chan struct{})}
 	started := make(chan error, 1)
 	go func() {
-		// Linux ties a child to the thread that started it.
+		// Linux ties a child to the thread that started it, and hands down that
+		// thread's cores. The thread ends with this goroutine.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		untie, err := startTied(cmd)
+		untie, err := startTied(cmd, cores)
 		started <- err
 		if err == nil {
 			cmd.Wait()

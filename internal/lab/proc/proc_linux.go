@@ -8,9 +8,32 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-func startTied(cmd *exec.Cmd) (untie func(), err error) {
+// Cores lists the cores that a process can be held to.
+func Cores() (cores []int) {
+	var set unix.CPUSet
+	unix.SchedGetaffinity(0, &set)
+	for i := 0; len(cores) < set.Count(); i++ {
+		if set.IsSet(i) {
+			cores = append(cores, i)
+		}
+	}
+	return cores
+}
+
+func startTied(cmd *exec.Cmd, cores []int) (untie func(), err error) {
+	if cores != nil {
+		var set unix.CPUSet
+		for _, core := range cores {
+			set.Set(core)
+		}
+		if err := unix.SchedSetaffinity(0, &set); err != nil {
+			return nil, fmt.Errorf("choose cores: %w", err)
+		}
+	}
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	return func() {}, cmd.Start()
 }

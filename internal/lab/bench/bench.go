@@ -1,0 +1,224 @@
+// Package bench is one whole run on one machine: a cluster, load processes, and
+// the checker's verdict on their record. Its figures come from the clients and
+// the operating system, all but the bytes between positions.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/load"
+	"github.com/harborline/deaddrop/internal/lab/proc"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// perPlayed is the most clients of one played gateway.
+const perPlayed = 250_000
+
+// What one client costs a processor, with room to spare: a handshake at both
+// ends, and an onion. They only decide how long a run waits for its first round.
+const connectCost, buildCost = 3 * time.Millisecond, 500 * time.Microsecond
+
+// A Bench is a run that is laid out. Until Run, its cluster's files may be
+// changed; during Run, its nodes may be failed.
+type Bench struct {
+	Cluster *cluster.Cluster
+	// Measuring, if set, runs beside the load and is given the first measured
+	// round. It returns the number of faults that it injected.
+	Measuring func(ctx context.Context, first uint64) (faults int, err error)
+
+	workload    workload.Workload
+	binary, dir string
+	generators  int
+}
+
+// New lays out a run of the program binary in an empty folder. The caller must
+// call Run, or stop the cluster.
+func New(w workload.Workload, binary, dir string) (*Bench, error) {
+	if err := w.Validate(); err != nil {
+		return nil, err
+	}
+	b := &Bench{workload: w, binary: binary, generators: (w.Clients-1)/cluster.MaxConnections + 1}
+	cfg := cluster.Config{Binary: binary, Dir: dir, Period: w.Period, Noise: w.Noise, Clients: w.Clients, Machines: w.Machines, Cores: w.Cores}
+	if w.Direct {
+		b.generators = (w.Clients-1)/perPlayed + 1
+		cfg.Played = b.generators
+	}
+	// Have round 1 close as soon as the nodes and the load can be ready for it.
+	cfg.Lead = max(4*time.Second+b.preparation()-b.windowLead(), -w.Period/2)
+	var err error
+	if b.Cluster, err = cluster.New(cfg); err != nil {
+		return nil, err
+	}
+	b.dir = filepath.Dir(b.Cluster.NetworkFile)
+	return b, nil
+}
+
+func (b *Bench) connecting() time.Duration {
+	if b.workload.Direct {
+		return 0
+	}
+	return connectCost * time.Duration(b.workload.Clients) / time.Duration(runtime.GOMAXPROCS(0))
+}
+
+// preparation is the time from the start of the load to its first upload.
+// Onions are built in the order in which they are due, so half need to be ready.
+func (b *Bench) preparation() time.Duration {
+	building := buildCost * time.Duration(b.workload.Clients/2) / time.Duration(runtime.GOMAXPROCS(0))
+	return time.Second/2 + max(b.connecting(), building)
+}
+
+// windowLead is the time from the opening of intake to the first upload.
+func (b *Bench) windowLead() time.Duration {
+	return time.Duration((1 + b.workload.At(1-b.workload.Warmup).Timing.From) * float64(b.workload.Period))
+}
+
+// Run starts everything, drives the workload, stops everything and judges. An
+// error means that there is no verdict; broken promises are in the Result.
+func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
+	c, w := b.Cluster, b.workload
+	defer c.Stop()
+	fmt.Fprintf(progress, "starting %d nodes\n", len(c.Nodes()))
+	if err := c.Start(ctx); err != nil {
+		return nil, err
+	}
+	spec := load.Spec{
+		Workload: w,
+		Network:  c.NetworkFile,
+		Records:  filepath.Join(b.dir, "record"),
+		Connect:  b.connecting(),
+		Builders: (runtime.GOMAXPROCS(0)-1)/b.generators + 1,
+	}
+	for spec.First = 1; time.Until(c.Net.Opens(spec.First)) < b.preparation()-b.windowLead(); {
+		spec.First++
+	}
+	measured := spec.First + uint64(w.Warmup)
+	fmt.Fprintf(progress, "%d clients in %d load processes; measuring rounds %d to %d, which closes in %v\n",
+		w.Clients, b.generators, measured, spec.Last(), time.Until(c.Net.Deadline(spec.Last())).Round(time.Second))
+
+	var cost costs
+	var faults int
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return b.drive(running, spec, progress) })
+	group.Go(func() (err error) { cost, err = measure(running, c, measured, spec.Last()); return err })
+	if b.Measuring != nil {
+		group.Go(func() (err error) { faults, err = b.Measuring(running, measured); return err })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	c.Stop()
+
+	run := check.Run{Clients: w.Clients, First: spec.First, Last: spec.Last(), Deadline: c.Net.Deadline}
+	report, err := check.Check(run, check.Dir(spec.Records))
+	if err != nil {
+		return nil, fmt.Errorf("check the record: %w", err)
+	}
+	result := summarise(w, report, cost)
+	result.FaultsInjected = faults
+	return result, nil
+}
+
+// drive runs the load processes to their end. A node that dies unasked is a bug
+// that no figure should hide, so it ends the run.
+func (b *Bench) drive(ctx context.Context, spec load.Spec, out io.Writer) error {
+	if err := os.Mkdir(spec.Records, 0o700); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	board := &board{out: out, generators: b.generators, rounds: map[uint64][]load.Progress{}}
+	for k := range b.generators {
+		spec := spec
+		spec.From, spec.To = k*b.workload.Clients/b.generators, (k+1)*b.workload.Clients/b.generators
+		if b.workload.Direct {
+			spec.Gateway = b.Cluster.Node(b.Cluster.Net.All(1, network.Gateway)[k]).Config()
+		}
+		group.Go(func() error {
+			if err := b.generate(ctx, spec, filepath.Join(b.dir, fmt.Sprint("load", k)), board); err != nil {
+				return fmt.Errorf("load process %d: %w", k, err)
+			}
+			return nil
+		})
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- group.Wait() }()
+	select {
+	case err := <-ended:
+		return err
+	case err := <-b.Cluster.Failed():
+		cancel()
+		<-ended
+		return err
+	}
+}
+
+func (b *Bench) generate(ctx context.Context, spec load.Spec, name string, board *board) error {
+	text, err := json.Marshal(spec)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(name+".json", text, 0o600); err != nil {
+		return err
+	}
+	lines, stdout, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer lines.Close()
+	cmd := exec.Command(b.binary, "load", name+".json")
+	cmd.Stdout = stdout
+	p, err := proc.Start(cmd, name+".log", nil)
+	stdout.Close()
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, p.Kill)()
+	for decoder := json.NewDecoder(lines); ; {
+		var progress load.Progress
+		if decoder.Decode(&progress) != nil {
+			break
+		}
+		board.post(progress)
+	}
+	return cmp.Or(ctx.Err(), p.Wait())
+}
+
+// A board prints a round once every generator has reported it.
+type board struct {
+	out        io.Writer
+	generators int
+
+	mu     sync.Mutex
+	rounds map[uint64][]load.Progress
+}
+
+func (b *board) post(p load.Progress) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	earlier := b.rounds[p.Round]
+	if len(earlier)+1 < b.generators {
+		b.rounds[p.Round] = append(earlier, p)
+		return
+	}
+	for _, q := range earlier {
+		p.Add(q)
+	}
+	delete(b.rounds, p.Round)
+	fmt.Fprintln(b.out, p)
+}

@@ -1,0 +1,132 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+)
+
+// Seconds is a latency. JSON has no infinity, so an infinite one is null.
+type Seconds float64
+
+// MarshalJSON implements json.Marshaler.
+func (s Seconds) MarshalJSON() ([]byte, error) {
+	if math.IsInf(float64(s), 0) {
+		return []byte("null"), nil
+	}
+	return json.Marshal(math.Round(float64(s)*1000) / 1000)
+}
+
+// A Result covers the measured rounds, except that violations in the warm-up
+// count too. docs/bench.md explains each field.
+type Result struct {
+	Clients int     `json:"clients"`
+	Rounds  int     `json:"rounds"`
+	Period  Seconds `json:"period_s"`
+	Noise   int     `json:"noise"`
+	Direct  bool    `json:"direct"`
+
+	Committed int `json:"committed"`
+	Aborted   int `json:"aborted"`
+	Stalled   int `json:"stalled"`
+
+	Violations int                  `json:"violations"`
+	Breaches   map[check.Breach]int `json:"breaches,omitempty"`
+	Examples   []check.Violation    `json:"examples,omitempty"`
+
+	Accepted          int `json:"accepted"`
+	Refused           int `json:"refused"`
+	Missed            int `json:"missed"`
+	Unanswered        int `json:"unanswered"`
+	RepliesChecked    int `json:"replies_checked"`
+	MessagesDelivered int `json:"messages_delivered"`
+	FaultsInjected    int `json:"faults_injected"`
+
+	LatencyP50   Seconds `json:"latency_p50_s"`
+	LatencyP999  Seconds `json:"latency_p999_s"`
+	LatencyMax   Seconds `json:"latency_max_s"`
+	GeneratorLag Seconds `json:"generator_lag_s"`
+
+	ServerCPU     Seconds `json:"server_cpu_s_per_round"`
+	ServerPeakRSS int64   `json:"server_peak_rss_bytes"`
+	WANBytes      int64   `json:"wan_bytes_per_round"`
+}
+
+func summarise(w workload.Workload, report *check.Report, cost costs) *Result {
+	r := &Result{
+		Clients: w.Clients, Rounds: w.Rounds, Period: Seconds(w.Period.Seconds()), Noise: w.Noise, Direct: w.Direct,
+		Violations: report.Violations(), Breaches: report.Breaches, Examples: report.Examples,
+		ServerCPU:     Seconds(cost.cpu.Seconds() / float64(w.Rounds)),
+		ServerPeakRSS: cost.peakRSS,
+		WANBytes:      cost.wan / int64(w.Rounds),
+	}
+	for i, round := range report.Rounds[w.Warmup:] {
+		switch {
+		case round.Verdict == check.Committed:
+			r.Committed++
+			r.LatencyP50 = max(r.LatencyP50, Seconds(round.P50))
+			r.LatencyP999 = max(r.LatencyP999, Seconds(round.P999))
+			r.LatencyMax = max(r.LatencyMax, Seconds(round.Max))
+		case round.Verdict == check.Aborted:
+			r.Aborted++
+		case w.At(i+1).Sending > 0: // or else there was nobody to tell
+			r.Stalled++
+		}
+		r.Accepted += round.Accepted
+		r.Refused += round.Refused
+		r.Missed += round.Missed
+		r.Unanswered += round.Unanswered
+		r.RepliesChecked += round.Replies
+		r.MessagesDelivered += round.Delivered
+		r.GeneratorLag = max(r.GeneratorLag, Seconds(round.Lag.Seconds()))
+	}
+	if never := Seconds(math.Inf(1)); r.Committed == 0 {
+		r.LatencyP50, r.LatencyP999, r.LatencyMax = never, never, never
+	}
+	return r
+}
+
+func (r *Result) String() string {
+	var s strings.Builder
+	fmt.Fprintf(&s, "rounds      %d committed, %d aborted, %d stalled\n", r.Committed, r.Aborted, r.Stalled)
+	fmt.Fprintf(&s, "uploads     %d accepted, %d refused, %d unanswered, %d never sent; at most %.2f s behind schedule\n",
+		r.Accepted, r.Refused, r.Unanswered, r.Missed, r.GeneratorLag)
+	fmt.Fprintf(&s, "replies     %d checked, %d of them messages\n", r.RepliesChecked, r.MessagesDelivered)
+	fmt.Fprintf(&s, "latency     half in %.2f s, 99.9%% in %.2f s, all in %.2f s (worst committed round)\n",
+		r.LatencyP50, r.LatencyP999, r.LatencyMax)
+	fmt.Fprintf(&s, "servers     %.1f CPU-seconds and %.1f MB between positions a round; peak memory %.0f MB\n",
+		r.ServerCPU, float64(r.WANBytes)/1e6, float64(r.ServerPeakRSS)/1e6)
+	fmt.Fprintf(&s, "violations  %d", r.Violations)
+	for _, v := range r.Examples {
+		fmt.Fprintf(&s, "\n  %v (one of %d)", v, r.Breaches[v.Breach])
+	}
+	return s.String()
+}
+
+type costs struct {
+	cpu          time.Duration
+	peakRSS, wan int64
+}
+
+// measure covers whole periods, from just before the servers begin on the first
+// round's noise. So it counts everything that they do, each thing once a round.
+func measure(ctx context.Context, c *cluster.Cluster, first, last uint64) (costs, error) {
+	var at [2]costs
+	for i, round := range []uint64{first, last + 1} {
+		select {
+		case <-ctx.Done():
+			return costs{}, ctx.Err()
+		case <-time.After(time.Until(c.Net.Prepare(round)) - c.Net.Period/100):
+		}
+		usage := c.Usage()
+		at[i] = costs{usage.CPU, usage.PeakRSS, c.WANBytes(ctx)}
+	}
+	return costs{at[1].cpu - at[0].cpu, at[1].peakRSS, at[1].wan - at[0].wan}, nil
+}

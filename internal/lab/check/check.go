@@ -1,0 +1,158 @@
+// Package check judges a run from nothing but what its clients sent and got.
+//
+// It works out what the mailbox rule demands of the onions that were in each
+// round, and holds every reply to that. It shares no logic with the servers,
+// and reads no clock. It keeps one round in memory at a time, about 100 bytes a
+// client.
+package check
+
+import (
+	"fmt"
+	"time"
+)
+
+// A Breach is a way to break a promise.
+type Breach string
+
+// The breaches.
+const (
+	Lost            Breach = "lost"             // an empty reply where the partner's message was due
+	Doubled         Breach = "doubled"          // an outcome that was not asked for again
+	Misrouted       Breach = "misrouted"        // a message of this round that was not due here
+	WrongRound      Breach = "wrong round"      // a message of another round
+	Invented        Breach = "invented"         // a message that nobody sent
+	Unreadable      Breach = "unreadable"       // a reply that does not open
+	Split           Breach = "split outcome"    // one round ended in two ways, for one client or for two
+	NoOutcome       Breach = "no outcome"       // an accepted onion never learnt its fate
+	LeftOut         Breach = "left out"         // an accepted onion was not in its committed round
+	LateAccepted    Breach = "late accepted"    // an onion first sent after the deadline was taken
+	RefusedIncluded Breach = "refused included" // an onion was refused for good, yet taken
+	Stray           Breach = "stray"            // an answer to a client that had sent nothing
+)
+
+// A Violation is one breach, as one client saw it.
+type Violation struct {
+	Breach Breach `json:"breach"`
+	Round  uint64 `json:"round"`
+	Client uint32 `json:"client"`
+}
+
+func (v Violation) String() string {
+	return fmt.Sprintf("%s: round %d, client %d", v.Breach, v.Round, v.Client)
+}
+
+// A Verdict is how a round ended, as far as its clients know.
+type Verdict string
+
+// The verdicts.
+const (
+	Committed Verdict = "committed"
+	Aborted   Verdict = "aborted"
+	Undecided Verdict = "stalled" // nobody got an outcome
+)
+
+// A Round is what the clients saw of one round.
+type Round struct {
+	Round   uint64
+	Verdict Verdict
+
+	Uploaded   int // clients that sent their onion
+	Missed     int // clients that had one, and no way to send it
+	Accepted   int
+	Refused    int // for good
+	Unanswered int // neither accepted nor refused for good, and given no outcome
+	Replies    int // each of them checked
+	Delivered  int // replies that held the right partner's message
+
+	// Seconds from the scheduled deadline until that share of the accepted
+	// clients held a reply. A missing reply makes it infinite.
+	P50, P999, Max float64
+	// Lag is the furthest that an upload fell behind the generator's schedule.
+	Lag time.Duration
+}
+
+// A Report is the judgement on a run.
+type Report struct {
+	Rounds   []Round
+	Breaches map[Breach]int
+	Examples []Violation // the first few of each breach
+}
+
+// Violations counts every breach.
+func (r *Report) Violations() (n int) {
+	for _, count := range r.Breaches {
+		n += count
+	}
+	return n
+}
+
+const examples = 5
+
+func (r *Report) add(b Breach, round uint64, client uint32) {
+	if r.Breaches[b]++; r.Breaches[b] <= examples {
+		r.Examples = append(r.Examples, Violation{b, round, client})
+	}
+}
+
+// A Run says what a record covers.
+type Run struct {
+	Clients     int
+	First, Last uint64
+	Deadline    func(round uint64) time.Time
+}
+
+// Check judges a record. It fails only if the record cannot be read.
+func Check(run Run, record Record) (*Report, error) {
+	c := &checker{Report: Report{Breaches: map[Breach]int{}}, clients: make([]client, run.Clients), wrong: map[Digest][]Violation{}}
+	for round := run.First; round <= run.Last; round++ {
+		if err := c.read(round, record); err != nil {
+			return nil, err
+		}
+		c.Rounds = append(c.Rounds, c.judge(round, run.Deadline(round).UnixNano()))
+	}
+	for e, err := range record(0) {
+		if err != nil {
+			return nil, err
+		}
+		if e.Kind == Accepted || e.Kind == Outcome {
+			c.add(Stray, 0, e.Client)
+		}
+	}
+	if err := c.trace(run, record); err != nil {
+		return nil, err
+	}
+	return &c.Report, nil
+}
+
+type checker struct {
+	Report
+	clients []client // of the round in hand
+	// wrong holds the replies that were not due, by what they held, until trace
+	// finds out where that came from.
+	wrong map[Digest][]Violation
+}
+
+// trace reads the record again to name each wrong reply. A sound run has none.
+func (c *checker) trace(run Run, record Record) error {
+	for round := run.First; round <= run.Last && len(c.wrong) > 0; round++ {
+		for e, err := range record(round) {
+			if err != nil {
+				return err
+			}
+			if e.Kind != Built {
+				continue
+			}
+			for i, v := range c.wrong[e.Body] {
+				if v.Round == round {
+					c.wrong[e.Body][i].Breach = Misrouted
+				} else if v.Breach == Invented {
+					c.wrong[e.Body][i].Breach = WrongRound
+				}
+			}
+		}
+	}
+	for _, v := range sorted(c.wrong) {
+		c.add(v.Breach, v.Round, v.Client)
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package check
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/frame"
+)
+
+// A record on disk is a folder with one file for each round and writer, so the
+// records of many hosts are joined by copying them into one folder. An event is
+// a header, then the mailbox and the body if its kind has them.
+const headerSize = 16
+
+func prefix(round uint64) string { return fmt.Sprintf("round%d.", round) }
+
+// tail lists the fields that follow the header.
+func (e *Event) tail() (mailbox, body []byte) {
+	switch e.Kind {
+	case Built:
+		return e.Mailbox[:], e.Body[:]
+	case Outcome:
+		return nil, e.Body[:]
+	}
+	return nil, nil
+}
+
+// A Writer adds to a record on disk. It is safe for concurrent use.
+type Writer struct {
+	dir, name string
+
+	mu      sync.Mutex
+	buffers map[uint64]*bufio.Writer
+	files   []*os.File
+	err     error
+}
+
+// NewWriter needs a name that no other writer of the run has.
+func NewWriter(dir, name string) *Writer {
+	return &Writer{dir: dir, name: name, buffers: map[uint64]*bufio.Writer{}}
+}
+
+// Add writes an event. Close reports whether it could.
+func (w *Writer) Add(round uint64, e Event) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err != nil {
+		return
+	}
+	out := w.buffers[round]
+	if out == nil {
+		var f *os.File
+		if f, w.err = os.OpenFile(filepath.Join(w.dir, prefix(round)+w.name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); w.err != nil {
+			return
+		}
+		out = bufio.NewWriterSize(f, 64<<10)
+		w.buffers[round], w.files = out, append(w.files, f)
+	}
+	b := append(out.AvailableBuffer(), byte(e.Kind), byte(e.Status))
+	b = binary.BigEndian.AppendUint16(b, e.Gateway)
+	b = binary.BigEndian.AppendUint32(b, e.Client)
+	b = binary.BigEndian.AppendUint64(b, uint64(e.At))
+	mailbox, body := e.tail()
+	_, w.err = out.Write(append(append(b, mailbox...), body...))
+}
+
+// Close returns nil only if every event reached its file.
+func (w *Writer) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	err := w.err
+	for _, out := range w.buffers {
+		err = errors.Join(err, out.Flush())
+	}
+	for _, f := range w.files {
+		err = errors.Join(err, f.Close())
+	}
+	w.err = os.ErrClosed
+	if err != nil {
+		return fmt.Errorf("write the record: %w", err)
+	}
+	return nil
+}
+
+// Dir is the record that writers left in a folder.
+func Dir(dir string) Record {
+	return func(round uint64) iter.Seq2[Event, error] {
+		return func(yield func(Event, error) bool) {
+			entries, err := os.ReadDir(dir)
+			for i := 0; err == nil && i < len(entries); i++ {
+				if name := entries[i].Name(); strings.HasPrefix(name, prefix(round)) {
+					err = readFile(filepath.Join(dir, name), yield)
+				}
+			}
+			if err != nil && err != errEnough {
+				yield(Event{}, err)
+			}
+		}
+	}
+}
+
+var errEnough = errors.New("the reader has had enough")
+
+func readFile(path string, yield func(Event, error) bool) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	in := bufio.NewReaderSize(f, 64<<10)
+	var e Event
+	var h [headerSize]byte
+	for {
+		_, err := io.ReadFull(in, h[:])
+		if err == io.EOF {
+			return nil
+		}
+		be := binary.BigEndian
+		e = Event{Kind: Kind(h[0]), Status: frame.Status(h[1]), Gateway: be.Uint16(h[2:]), Client: be.Uint32(h[4:]), At: int64(be.Uint64(h[8:]))}
+		mailbox, body := e.tail()
+		for _, field := range [][]byte{mailbox, body} {
+			if err == nil {
+				_, err = io.ReadFull(in, field)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("%s is cut short: %w", path, err)
+		}
+		if !yield(e, nil) {
+			return errEnough
+		}
+	}
+}

@@ -1,0 +1,256 @@
+package check
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// A client is one client's round.
+type client struct {
+	mailbox   [onion.MailboxSize]byte
+	body, got Digest
+
+	due, sent, asked, answered int64 // sent is the first upload; asked, the last upload or claim
+
+	id                        uint32
+	uploads, claims, outcomes uint16
+	gateway                   uint16 // of the last outcome
+	status                    frame.Status
+
+	built, accepted, refused, stalled bool
+}
+
+// refusedForGood is so only if the gateway that refused was the only one to
+// see the onion.
+func (s *client) refusedForGood() bool { return s.refused && s.uploads == 1 }
+
+func (s *client) informed() bool {
+	return s.status == frame.Replied || s.status == frame.Aborted || s.status == frame.NotIncluded
+}
+
+// read folds a round's events into c.clients.
+func (c *checker) read(round uint64, record Record) error {
+	clear(c.clients)
+	for e, err := range record(round) {
+		if err != nil {
+			return err
+		}
+		if int(e.Client) >= len(c.clients) {
+			return fmt.Errorf("round %d of the record names client %d, of %d", round, e.Client, len(c.clients))
+		}
+		s := &c.clients[e.Client]
+		switch s.id = e.Client; e.Kind {
+		case Built:
+			if s.built {
+				return fmt.Errorf("round %d of the record has two onions of client %d; are two runs mixed?", round, e.Client)
+			}
+			s.built, s.mailbox, s.body, s.due = true, e.Mailbox, e.Body, e.At
+		case Uploaded:
+			s.uploads++
+			s.sent, s.asked = cmp.Or(s.sent, e.At), e.At
+		case Claimed:
+			s.claims++
+			s.asked = e.At
+		case Accepted:
+			s.accepted = true
+		case Refused:
+			s.refused = s.refused || !s.accepted && s.claims == 0 // else it answers a claim
+		case Stalled:
+			s.stalled = true
+		case Outcome:
+			c.outcome(round, s, e)
+		default:
+			return fmt.Errorf("round %d of the record has an event of unknown kind %d", round, e.Kind)
+		}
+	}
+	return nil
+}
+
+// outcome allows a client that asked again, over a new connection, to be told
+// the same thing again.
+func (c *checker) outcome(round uint64, s *client, e Event) {
+	if s.outcomes++; s.outcomes > 1 {
+		if s.outcomes > s.uploads+s.claims || e.Gateway == s.gateway && s.asked < s.answered {
+			c.add(Doubled, round, s.id)
+		}
+		if s.informed() && e.Status != frame.Expired && (e.Status != s.status || e.Body != s.got) {
+			c.add(Split, round, s.id)
+		}
+	}
+	if s.gateway = e.Gateway; !s.informed() {
+		s.status, s.got, s.answered = e.Status, e.Body, e.At
+	}
+}
+
+func (c *checker) judge(round uint64, deadline int64) Round {
+	r := Round{Round: round, Verdict: Undecided}
+	for i := range c.clients {
+		switch status := c.clients[i].status; {
+		case status == frame.Replied || status == frame.NotIncluded:
+			r.Verdict = Committed
+		case status == frame.Aborted && r.Verdict == Undecided:
+			r.Verdict = Aborted
+		}
+	}
+	var latencies []float64
+	for i := range c.clients {
+		s := &c.clients[i]
+		if b := s.breach(r.Verdict, deadline); b != "" {
+			c.add(b, round, s.id)
+		}
+		if s.uploads == 0 {
+			if s.built {
+				r.Missed++
+			}
+			continue
+		}
+		r.Uploaded++
+		r.Lag = max(r.Lag, time.Duration(s.sent-s.due))
+		switch {
+		case s.accepted && s.status == frame.Replied:
+			latencies = append(latencies, time.Duration(s.answered-deadline).Seconds())
+		case s.accepted:
+			latencies = append(latencies, math.Inf(1))
+		case s.refusedForGood():
+			r.Refused++
+		case !s.informed():
+			r.Unanswered++
+		}
+	}
+	if r.Accepted = len(latencies); r.Accepted > 0 {
+		slices.Sort(latencies)
+		at := func(thousandths int) float64 { return latencies[(r.Accepted*thousandths+999)/1000-1] }
+		r.P50, r.P999, r.Max = at(500), at(999), at(1000)
+	}
+	if r.Verdict == Committed {
+		c.match(&r)
+	}
+	return r
+}
+
+// breach holds a client to the promises about intake and outcome.
+func (s *client) breach(verdict Verdict, deadline int64) Breach {
+	taken := s.accepted || s.status == frame.Replied
+	switch {
+	case s.uploads == 0 && (s.accepted || s.outcomes > 0):
+		return Stray
+	case taken && s.sent > deadline:
+		return LateAccepted
+	case taken && s.refusedForGood():
+		return RefusedIncluded
+	case s.status == frame.Aborted && verdict == Committed:
+		return Split
+	case s.accepted && s.status == frame.NotIncluded:
+		return LeftOut
+	case s.accepted && !s.informed() && !(verdict == Undecided && s.stalled):
+		return NoOutcome
+	}
+	return ""
+}
+
+// A presence is whether an onion was in its committed round.
+type presence uint8
+
+const (
+	absent  presence = iota
+	unknown          // its sender never found out
+	present
+)
+
+func (s *client) presence() presence {
+	switch {
+	case s.uploads == 0:
+		return absent
+	case s.accepted || s.status == frame.Replied:
+		return present
+	case s.status == frame.NotIncluded || s.refusedForGood():
+		return absent
+	}
+	return unknown
+}
+
+// match checks every reply of a committed round. It leaves c.clients in disorder.
+func (c *checker) match(r *Round) {
+	in := slices.DeleteFunc(c.clients, func(s client) bool { return s.presence() == absent })
+	slices.SortFunc(in, func(a, b client) int { return bytes.Compare(a.mailbox[:], b.mailbox[:]) })
+	for len(in) > 0 {
+		n := 1
+		for n < len(in) && in[n].mailbox == in[0].mailbox {
+			n++
+		}
+		c.mailbox(r, in[:n])
+		in = in[n:]
+	}
+}
+
+func (c *checker) mailbox(r *Round, visitors []client) {
+	pair, swap := swapped(visitors)
+	for i := range visitors {
+		s := &visitors[i]
+		if s.status != frame.Replied {
+			continue
+		}
+		want := empty
+		if swap {
+			if want = pair[0]; want == s.body {
+				want = pair[1]
+			}
+		}
+		switch r.Replies++; s.got {
+		case want:
+			if swap {
+				r.Delivered++
+			}
+		case Digest{}:
+			c.add(Unreadable, r.Round, s.id)
+		case empty:
+			c.add(Lost, r.Round, s.id)
+		default:
+			c.wrong[s.got] = append(c.wrong[s.got], Violation{Invented, r.Round, s.id})
+		}
+	}
+}
+
+// swapped is the mailbox rule: exactly two distinct bodies swap, and any other
+// number get empty replies. An onion whose sender never learnt its fate is
+// taken to be in the round if that explains the replies, and otherwise not.
+func swapped(visitors []client) (pair [2]Digest, swap bool) {
+	bodies, heard := make([]Digest, 0, 3), empty
+	for i := range visitors {
+		s := &visitors[i]
+		if s.presence() == present && !slices.Contains(bodies, s.body) {
+			if bodies = append(bodies, s.body); len(bodies) == 3 {
+				return pair, false
+			}
+		}
+		if s.status == frame.Replied && s.got != empty {
+			heard = s.got
+		}
+	}
+	for i := range visitors {
+		s := &visitors[i]
+		explains := len(bodies) == 1 && s.body == heard || len(bodies) == 2 && heard == empty
+		if explains && s.presence() == unknown && !slices.Contains(bodies, s.body) {
+			bodies = append(bodies, s.body)
+		}
+	}
+	copy(pair[:], bodies)
+	return pair, len(bodies) == 2
+}
+
+// sorted keeps the report independent of the order of a map.
+func sorted(wrong map[Digest][]Violation) []Violation {
+	all := slices.Concat(slices.Collect(maps.Values(wrong))...)
+	slices.SortFunc(all, func(a, b Violation) int {
+		return cmp.Or(cmp.Compare(a.Round, b.Round), cmp.Compare(a.Client, b.Client))
+	})
+	return all
+}

@@ -1,0 +1,94 @@
+package load
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/relay"
+)
+
+// direct is the road of a generator that plays a gateway, with that gateway's
+// keys and its code for the links behind it. It records the frames that the
+// gateway would have traded with the clients.
+type direct struct {
+	g       *generator
+	relay   *relay.Relay
+	gateway int
+
+	mu   sync.Mutex
+	owed map[uint64]*debts
+}
+
+// debts is the onions of a round that were passed on.
+type debts struct {
+	clients []int
+	claims  []frame.Claim
+}
+
+func newDirect(g *generator) (*direct, error) {
+	node, err := config.Load(g.Gateway)
+	if err != nil {
+		return nil, err
+	}
+	g.maxChunk = relay.MaxBatch
+	return &direct{g: g, relay: relay.Connect(node), gateway: node.ID.Index, owed: map[uint64]*debts{}}, nil
+}
+
+func (d *direct) run(ctx context.Context) { d.relay.Run(ctx) }
+
+func (d *direct) route(ctx context.Context, round uint64) (*onion.Route, error) {
+	for ; ctx.Err() == nil; sleep(ctx, time.Now().Add(4*tick)) {
+		if a, err := d.relay.Announcement(ctx, round); err == nil {
+			return d.g.net.Route(a)
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (d *direct) send(ctx context.Context, round uint64, clients []int, onions []onion.Onion) {
+	all := func(f frame.Frame) {
+		for _, c := range clients {
+			d.g.recorder.saw(c, d.gateway, f)
+		}
+	}
+	all(frame.Upload{Round: round})
+	if !time.Now().Before(d.g.net.Deadline(round)) {
+		all(frame.Refused{Round: round, Reason: frame.Late})
+		return
+	}
+	shard, err := d.relay.Submit(ctx, round, onions)
+	if err == nil {
+		all(frame.Accepted{Round: round})
+	} else {
+		shard = frame.NoShard // only the sealed round can say
+	}
+	claims := make([]frame.Claim, len(onions))
+	for i := range onions {
+		claims[i] = frame.Claim{Round: round, ID: onions[i].ID(), Shard: shard}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.owed[round] == nil {
+		d.owed[round] = new(debts)
+	}
+	o := d.owed[round]
+	o.clients, o.claims = append(o.clients, clients...), append(o.claims, claims...)
+}
+
+func (d *direct) collect(ctx context.Context, round uint64) {
+	d.mu.Lock()
+	o := d.owed[round]
+	delete(d.owed, round)
+	d.mu.Unlock()
+	if o == nil {
+		return
+	}
+	// An error leaves clients without an outcome, which the checker reports.
+	d.relay.Outcomes(ctx, round, o.claims, func(i int, outcome frame.Outcome) {
+		d.g.recorder.saw(o.clients[i], d.gateway, outcome)
+	})
+}

@@ -1,0 +1,50 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+)
+
+// RunFile is the whole of a load process. It plays the Spec that a file holds
+// as JSON, and writes each Progress to out as a line of JSON.
+func RunFile(ctx context.Context, path string, out io.Writer) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var spec Spec
+	if err := json.Unmarshal(text, &spec); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if err := spec.Workload.Validate(); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if spec.From < 0 || spec.From >= spec.To || spec.To > spec.Workload.Clients || spec.First < 1 {
+		return fmt.Errorf("%s: its clients or first round are out of range", path)
+	}
+	var mu sync.Mutex
+	return Run(ctx, spec, func(p Progress) {
+		mu.Lock()
+		defer mu.Unlock()
+		json.NewEncoder(out).Encode(p)
+	})
+}
+
+// Add merges another generator's progress in the same round.
+func (p *Progress) Add(q Progress) {
+	*p = Progress{q.Round, p.Sent + q.Sent, p.Replied + q.Replied, p.Aborted + q.Aborted, max(p.Latency, q.Latency)}
+}
+
+func (p Progress) String() string {
+	switch {
+	case p.Replied > 0:
+		return fmt.Sprintf("round %d committed: %d onions, %d replies, the last %.2f s after the deadline", p.Round, p.Sent, p.Replied, p.Latency.Seconds())
+	case p.Aborted > 0:
+		return fmt.Sprintf("round %d aborted: %d onions", p.Round, p.Sent)
+	}
+	return fmt.Sprintf("round %d: %d onions, and no replies", p.Round, p.Sent)
+}

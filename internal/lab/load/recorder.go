@@ -1,0 +1,154 @@
+package load
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// A recorder turns frames into the checker's events.
+type recorder struct {
+	spec Spec
+	net  *network.Network
+	out  *check.Writer // nil if no record is kept
+
+	mu       sync.Mutex
+	rounds   map[uint64]*tally
+	arrivals []arrival // not yet opened
+}
+
+// A tally is a round whose replies can still be opened.
+type tally struct {
+	Progress
+	keys    []onion.ReplyKeys
+	settled time.Time
+}
+
+type arrival struct {
+	frame.Outcome
+	client, gateway int
+	at              time.Time
+}
+
+func newRecorder(spec Spec, n *network.Network) *recorder {
+	r := &recorder{spec: spec, net: n, rounds: map[uint64]*tally{}}
+	if spec.Records != "" {
+		r.out = check.NewWriter(spec.Records, fmt.Sprintf("from%d", spec.From))
+	}
+	return r
+}
+
+func (r *recorder) add(round uint64, client int, e check.Event) {
+	if round < r.spec.First || round > r.spec.Last() {
+		round = 0
+	}
+	if e.Client = uint32(r.spec.From + client); r.out != nil {
+		r.out.Add(round, e)
+	}
+}
+
+// begin returns the place for each client's reply keys.
+func (r *recorder) begin(round uint64) []onion.ReplyKeys {
+	t := &tally{Progress: Progress{Round: round}, keys: make([]onion.ReplyKeys, r.spec.To-r.spec.From)}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.rounds[round] = t
+	return t.keys
+}
+
+// built follows the writing of the client's reply keys.
+func (r *recorder) built(round uint64, client int, due time.Time, core *onion.Core) {
+	r.add(round, client, check.Event{
+		Kind:    check.Built,
+		At:      due.UnixNano(),
+		Mailbox: [onion.MailboxSize]byte(core[:]),
+		Body:    check.DigestOf(onion.Body(core[onion.MailboxSize:])),
+	})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.rounds[round].Sent++
+}
+
+// saw notes a frame that a client is about to write, or has just read.
+func (r *recorder) saw(client, gateway int, f frame.Frame) {
+	now := time.Now()
+	note := func(round uint64, kind check.Kind) {
+		r.add(round, client, check.Event{Kind: kind, Gateway: uint16(gateway), At: now.UnixNano()})
+	}
+	switch f := f.(type) {
+	case frame.Upload:
+		note(f.Round, check.Uploaded)
+	case frame.Claim:
+		note(f.Round, check.Claimed)
+	case frame.Accepted:
+		note(f.Round, check.Accepted)
+	case frame.Refused:
+		note(f.Round, check.Refused)
+	case frame.Waiting:
+		if f.State == frame.Stalled {
+			note(f.Round, check.Stalled)
+		}
+	case frame.Outcome:
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.arrivals = append(r.arrivals, arrival{f, client, gateway, now})
+		if t := r.rounds[f.Round]; t != nil {
+			t.Latency = max(t.Latency, now.Sub(r.net.Deadline(f.Round)))
+			switch f.Status {
+			case frame.Replied:
+				t.Replied++
+			case frame.Aborted:
+				t.Aborted++
+			}
+		}
+	}
+}
+
+// settle says that no client waits for the round any more.
+func (r *recorder) settle(round uint64) Progress {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := r.rounds[round]
+	if t == nil {
+		return Progress{Round: round}
+	}
+	t.settled = time.Now()
+	return t.Progress
+}
+
+// flush opens and writes the outcomes that have arrived. It forgets the keys of
+// a round a period after it settled: any outcome after that is one too many,
+// whatever it holds.
+func (r *recorder) flush() {
+	r.mu.Lock()
+	arrivals, keys := r.arrivals, map[uint64][]onion.ReplyKeys{}
+	r.arrivals = make([]arrival, 0, r.spec.To-r.spec.From)
+	for round, t := range r.rounds {
+		if keys[round] = t.keys; !t.settled.IsZero() && time.Since(t.settled) > r.net.Period {
+			delete(r.rounds, round)
+		}
+	}
+	r.mu.Unlock()
+
+	for _, a := range arrivals {
+		e := check.Event{Kind: check.Outcome, Status: a.Status, Gateway: uint16(a.gateway), At: a.at.UnixNano()}
+		if k := keys[a.Round]; k != nil && a.Status == frame.Replied {
+			if body, ok := k[a.client].Open(a.Reply); ok {
+				e.Body = check.DigestOf(body)
+			}
+		}
+		r.add(a.Round, a.client, e)
+	}
+}
+
+func (r *recorder) close() error {
+	if r.flush(); r.out == nil {
+		return nil
+	}
+	return r.out.Close()
+}

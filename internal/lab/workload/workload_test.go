@@ -1,0 +1,99 @@
+package workload
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestPhasesAreLaidOverTheFile(t *testing.T) {
+	w, err := Parse([]byte(`
+period = "30s"
+talk.share = 0.9
+[[phase]]
+first = 2
+last = 3
+hostile.one_mailbox = 0.5
+`))
+	if err != nil || w.Validate() != nil {
+		t.Fatal(err, w.Validate())
+	}
+	want := Default().Traffic
+	want.Talk.Share = 0.9
+	if w.Period != 30*time.Second || w.At(1) != want || w.At(4) != want {
+		t.Errorf("got %+v", w)
+	}
+	if want.Hostile.OneMailbox = 0.5; w.At(2) != want || w.At(3) != want {
+		t.Errorf("in the phase, got %+v", w.At(2))
+	}
+}
+
+func TestBadFilesAreRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		"client = 5":                   `unknown key "client"`,
+		"[talk]\nshar = 1":             `unknown key "talk.shar"`,
+		"[[phase]]\nclients = 1":       `unknown key "phase.clients"`,
+		"[[phase]]\ntalk.shar = 1":     `unknown key "phase.talk.shar"`,
+		"[[phase]]\nsending = 0":       "phase 1 needs first and last",
+		"talk.share = nan":             "talk.share must be",
+		"timing = {from = 0, to = -1}": "timing.to must be",
+		"clients = 0":                  "clients must be",
+	} {
+		w, err := Parse([]byte(text))
+		if err == nil {
+			err = w.Validate()
+		}
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %s", text, err, want)
+		}
+	}
+}
+
+func TestTownIsUnevenAndRepeatable(t *testing.T) {
+	const clients = 10_000
+	traffic := Default().Traffic
+	town, same, other := NewTown(1, clients), NewTown(1, clients), NewTown(2, clients)
+	lengths := map[uint64]int{}
+	for range 30 {
+		parts := town.Next(traffic)
+		if !slices.Equal(parts, same.Next(traffic)) || slices.Equal(parts, other.Next(traffic)) {
+			t.Fatal("the seed alone must decide who talks")
+		}
+		acts, seen, present := map[Act]int{}, map[Part]bool{}, map[uint64]int{}
+		for _, p := range parts {
+			if acts[p.Act]++; p.Act == Call || p.Act == Answer {
+				if seen[p] {
+					t.Fatalf("two clients play %+v", p)
+				}
+				seen[p] = true
+				present[p.Conversation]++
+			}
+		}
+		alone := 0
+		for conversation, n := range present {
+			lengths[conversation]++
+			alone += n % 2
+		}
+		if talking := acts[Call] + acts[Answer]; acts[Silent] != 0 || acts[Crowd] != 100 || talking < 5500 || talking > 5900 || alone < 200 || alone > 1500 {
+			t.Fatalf("got acts %v, with %d waiting alone", acts, alone)
+		}
+	}
+	distinct := map[int]bool{}
+	for _, n := range lengths {
+		distinct[n] = true
+	}
+	if len(distinct) < 15 {
+		t.Errorf("conversations have only %d lengths", len(distinct))
+	}
+}
+
+func TestTownAtTheLimits(t *testing.T) {
+	for _, share := range []float64{0, 1} {
+		for clients := 1; clients < 5; clients++ {
+			town := NewTown(1, clients)
+			town.Next(Traffic{Sending: share, Talk: Talk{Share: 1, Length: 1, ToDesks: share, Desks: 1, DeskLines: share}})
+			town.Next(Traffic{Sending: 1, Talk: Talk{Share: share, Length: 1, Desks: 9, DeskLines: 1}, Hostile: Hostile{OneMailbox: share}})
+		}
+	}
+}
