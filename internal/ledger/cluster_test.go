@@ -69,13 +69,18 @@ func (a *authority) issue(t testing.TB, name string) (certFile, keyFile string) 
 
 var nextPort atomic.Int32
 
-// freeAddress avoids the ephemeral range, where any connection could take a stopped replica's port.
+// freeAddress must stay free while its replica is stopped. So it avoids the ephemeral ports, and where
+// the system allows it, uses a loopback address that belongs to this process alone.
 func freeAddress(t testing.TB) string {
+	pid := os.Getpid()
+	own := net.IPv4(127, byte(pid>>16)|0x80, byte(pid>>8), byte(pid))
 	for range 1000 {
-		addr := fmt.Sprintf("127.0.0.1:%d", 2000+(os.Getpid()%30*200+int(nextPort.Add(1)))%6000)
-		if l, err := net.Listen("tcp", addr); err == nil {
-			l.Close()
-			return addr
+		port := 2000 + nextPort.Add(1)%6000
+		for _, host := range []string{own.String(), "127.0.0.1"} {
+			if l, err := net.Listen("tcp", fmt.Sprint(host, ":", port)); err == nil {
+				l.Close()
+				return l.Addr().String()
+			}
 		}
 	}
 	t.Fatal("no free port")

@@ -129,8 +129,8 @@ func TestRandomFaults(t *testing.T) {
 				writers.Go(func() { h.write(ctx, c, i, &latest) })
 			}
 			c.start(0, 1, 2)
-			for episode := range 4 {
-				s.episode()
+			for episode, faults := range []func(){s.episode, s.episode, s.episode, s.episode, s.ambush} {
+				faults()
 				goal := latest.Load() + 50
 				c.eventually("writes go on", func() bool { return latest.Load() > goal })
 				h.audit(c, latest.Load())
@@ -184,6 +184,24 @@ func (s *schedule) episode() {
 			s.forget(forgetful)
 		}
 	}
+	s.repair()
+}
+
+// ambush plays the worst order on a healthy ledger, where it has fresh records to lose.
+func (s *schedule) ambush() {
+	order := s.rng.Perm(replicas)
+	lagging, forgetful := order[0], order[1]
+	s.t.Logf("%d lags; all go down; it returns with %d on a recent disk", lagging, forgetful)
+	s.kill(forgetful)
+	recent := s.backup(forgetful)
+	s.start(forgetful)
+	s.must(forgetful, "put", 0, "")
+	s.kill(lagging)
+	time.Sleep(quiet)
+	s.kill(0, 1, 2)
+	s.restore(forgetful, recent)
+	s.start(lagging, forgetful)
+	time.Sleep(quiet)
 	s.repair()
 }
 

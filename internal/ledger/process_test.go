@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -35,6 +36,8 @@ func TestMain(m *testing.M) {
 		fmt.Fprintln(os.Stderr, runChild(settings))
 		os.Exit(1)
 	}
+	// These tests mostly wait for elections, so even two cores can run several. The command line wins.
+	flag.Set("test.parallel", "5")
 	m.Run()
 }
 
