@@ -103,7 +103,7 @@ type place struct{ bucket, slot int32 }
 var nowhere = place{-1, -1}
 
 // Scatter peels the whole input, and deals it and the noise into padded cells.
-// The Shard must not be used afterwards.
+// Only Erase may follow.
 func (s *Shard) Scatter(input []byte) (*Peeled, error) {
 	r := s.round
 	if len(input)%r.inputSize() != 0 {
@@ -155,9 +155,16 @@ func (s *Shard) Scatter(input []byte) (*Peeled, error) {
 	for j, cell := range p.Cells {
 		putHeader(cell, p.source, used[j])
 	}
-	clear(s.results)
-	clear(s.noise)
+	s.keys = nil // they are p's now
 	return p, nil
+}
+
+// Erase forgets the opened onions and the noise, whether or not they were scattered.
+func (s *Shard) Erase() {
+	clear(s.results[:cap(s.results)])
+	clear(s.noise)
+	clear(s.keys)
+	*s = Shard{}
 }
 
 // visitors is the distinct bodies in one mailbox: none, one, two, or a crowd,

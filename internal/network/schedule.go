@@ -53,5 +53,8 @@ func (s Schedule) Seal(round uint64) time.Time { return s.Deadline(round).Add(10
 // Cutoff is when the round ends, one way or the other.
 func (s Schedule) Cutoff(round uint64) time.Time { return s.Deadline(round).Add(s.period * 5 / 6) }
 
+// Expiry is when the round's outcome can no longer be claimed.
+func (s Schedule) Expiry(round uint64) time.Time { return s.Deadline(round + Retention + 1) }
+
 // Overdue is when a gateway that has no outcome yet tells its clients so.
 func (s Schedule) Overdue(round uint64) time.Time { return s.Deadline(round).Add(s.period / 5) }

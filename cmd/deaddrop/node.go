@@ -1,0 +1,26 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+
+	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/node"
+)
+
+type nodeCommand struct {
+	File string `arg:"" help:"The node's TOML file. Its certificate says which node this is."`
+}
+
+func (nodeCommand) Help() string {
+	return "Example:\n\n\tdeaddrop node /etc/deaddrop/worker0/node.toml"
+}
+
+func (c nodeCommand) Run(ctx context.Context) error {
+	cfg, err := config.Load(c.File)
+	if err != nil {
+		return err
+	}
+	return node.Run(ctx, cfg, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+}

@@ -1,0 +1,288 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// What one connection may cost.
+const (
+	maxFrames    = 64 // a period
+	maxDebts     = 2 * network.Retention
+	maxOutbox    = 16 << 10
+	idlePeriods  = 4
+	writeTimeout = 10 * time.Second
+)
+
+// A conn is one client's connection.
+type conn struct {
+	gateway *Gateway
+	raw     net.Conn
+
+	// These belong to the reading goroutine.
+	window uint64 // the round in whose intake frames were counted
+	frames int
+	upload *debt // the latest one
+
+	mu        sync.Mutex
+	ready     bool // past the handshake, and not closed
+	outbox    []byte
+	writing   chan struct{} // not nil while a goroutine writes; closed when it stops
+	announced [4]uint64     // the rounds whose keys were sent, by round modulo 4
+	debts     []*debt
+}
+
+// A debt is an outcome that a connection is owed. conn.mu guards its fields.
+type debt struct {
+	conn     *conn
+	claim    frame.Claim
+	since    time.Time
+	payer    *payer
+	accepted bool
+	paid     bool
+}
+
+func (c *conn) read() {
+	g := c.gateway
+	c.mu.Lock()
+	c.ready = true
+	c.mu.Unlock()
+	c.announce(0)
+	for {
+		c.raw.SetReadDeadline(time.Now().Add(idlePeriods * g.Net.Period))
+		f, err := frame.Read(c.raw)
+		if err != nil && !errors.Is(err, frame.ErrMalformed) {
+			return
+		}
+		now := g.Relay.Now() // after the last byte, however slowly that came
+		open := g.Net.RoundAt(now)
+		if c.window != open {
+			c.window, c.frames = open, 0
+		}
+		c.frames++
+		fatal := frame.Malformed
+		switch f := f.(type) {
+		case frame.Upload:
+			fatal = c.takeUpload(f, open)
+		case frame.Claim:
+			fatal = c.takeClaim(f, now)
+		}
+		if c.frames > maxFrames {
+			fatal = frame.Flooding
+		}
+		if fatal != 0 {
+			c.hangUp(frame.Refused{Reason: fatal, Open: open})
+			return
+		}
+	}
+}
+
+// takeUpload and takeClaim return a reason to hang up, or zero.
+func (c *conn) takeUpload(f frame.Upload, open uint64) frame.Reason {
+	refuse := func(why frame.Reason) frame.Reason {
+		c.send(frame.Refused{Round: f.Round, Reason: why, Open: open})
+		return 0
+	}
+	id := f.Onion.ID()
+	if last := c.upload; last != nil && last.claim.Round == f.Round {
+		if last.claim.ID != id {
+			return refuse(frame.Second)
+		}
+		// A repeat must not be refused as late: the first may be in the round.
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if last.accepted && !last.paid {
+			c.push(frame.Accepted{Round: f.Round, Shard: last.claim.Shard})
+		}
+		return 0
+	}
+	switch {
+	case f.Round < open:
+		return refuse(frame.Late)
+	case f.Round > open:
+		return refuse(frame.Early)
+	case !c.gateway.hasRoom():
+		return refuse(frame.Closed)
+	}
+	d := c.owe(frame.Claim{Round: open, ID: id, Shard: frame.NoShard})
+	if d == nil {
+		return frame.Flooding
+	}
+	c.upload = d
+	c.gateway.submit(d, &f.Onion)
+	return 0
+}
+
+func (c *conn) takeClaim(f frame.Claim, now time.Time) frame.Reason {
+	switch open := c.gateway.Net.RoundAt(now); {
+	case f.Round > open:
+		c.send(frame.Refused{Round: f.Round, Reason: frame.Early, Open: open})
+	case f.Round < c.gateway.Net.Oldest(now):
+		c.send(frame.Outcome{Round: f.Round, Status: frame.Expired})
+	case c.owe(f) == nil:
+		return frame.Flooding
+	}
+	return 0
+}
+
+// owe records a debt, or returns nil if there are too many. Asking twice for one
+// onion makes one debt, and so one outcome.
+func (c *conn) owe(claim frame.Claim) *debt {
+	d := &debt{conn: c, claim: claim, since: time.Now(), payer: c.gateway.payerFor(claim.Round)}
+	c.mu.Lock()
+	for _, old := range c.debts {
+		if old.claim.Round == claim.Round && old.claim.ID == claim.ID {
+			c.mu.Unlock()
+			return old
+		}
+	}
+	c.debts = append(c.debts, d)
+	full := len(c.debts) > maxDebts
+	c.mu.Unlock()
+	if full {
+		return nil
+	}
+	d.payer.add(d)
+	return d
+}
+
+func (d *debt) accept(shard uint16) {
+	d.conn.mu.Lock()
+	defer d.conn.mu.Unlock()
+	if !d.paid {
+		d.accepted, d.claim.Shard = true, shard
+		d.conn.push(frame.Accepted{Round: d.claim.Round, Shard: shard})
+	}
+}
+
+// pay sends the outcome, and in the same write any keys that the client lacks.
+func (d *debt) pay(o frame.Outcome) {
+	c := d.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !d.paid {
+		d.paid = true
+		c.debts = slices.DeleteFunc(c.debts, func(other *debt) bool { return other == d })
+		c.push(o)
+		c.pushAnnouncements()
+	}
+}
+
+// owed returns the claim, unless it is paid or the client has left.
+func (d *debt) owed() (frame.Claim, bool) {
+	d.conn.mu.Lock()
+	defer d.conn.mu.Unlock()
+	return d.claim, !d.paid && d.conn.ready
+}
+
+// remind sends Waiting for each outcome that is overdue.
+func (c *conn) remind(now time.Time, state frame.State) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, d := range c.debts {
+		if now.Before(c.gateway.Net.Overdue(d.claim.Round)) {
+			continue
+		}
+		waiting := frame.Waiting{Round: d.claim.Round, State: state}
+		if limit := c.gateway.Net.Period / 10; d.payer.stuck(limit) && time.Since(d.since) > limit {
+			waiting.State = frame.CutOff
+		}
+		c.push(waiting)
+	}
+}
+
+// announce sends the keys that the client lacks, unless it has those of round.
+func (c *conn) announce(round uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if round == 0 || c.announced[round%4] != round {
+		c.pushAnnouncements()
+	}
+}
+
+func (c *conn) pushAnnouncements() {
+	for _, a := range *c.gateway.announcements.Load() {
+		if sent := &c.announced[a.round%4]; c.ready && *sent < a.round {
+			*sent = a.round
+			c.outbox = append(c.outbox, a.frame...)
+			c.flush()
+		}
+	}
+}
+
+func (c *conn) send(f frame.Frame) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.push(f)
+}
+
+// push queues a frame. The caller holds c.mu.
+func (c *conn) push(f frame.Frame) {
+	if c.ready {
+		c.outbox = frame.Append(c.outbox, f)
+		c.flush()
+	}
+}
+
+func (c *conn) flush() {
+	switch {
+	case len(c.outbox) > maxOutbox: // the client does not read
+		c.closeLocked()
+	case c.writing == nil:
+		c.writing = make(chan struct{})
+		go c.write()
+	}
+}
+
+func (c *conn) write() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.outbox) > 0 {
+		out := c.outbox
+		c.outbox = nil
+		c.mu.Unlock()
+		c.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
+		_, err := c.raw.Write(out)
+		c.mu.Lock()
+		if err != nil {
+			c.closeLocked()
+		}
+	}
+	close(c.writing)
+	c.writing = nil
+}
+
+// hangUp says why, and waits until that is written or has timed out.
+func (c *conn) hangUp(why frame.Refused) {
+	c.mu.Lock()
+	c.push(why)
+	c.ready = false
+	writing := c.writing
+	c.mu.Unlock()
+	if writing != nil {
+		<-writing
+	}
+}
+
+func (c *conn) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closeLocked()
+}
+
+// closeLocked closes the socket under TLS, which never waits for the client.
+func (c *conn) closeLocked() {
+	c.ready, c.outbox = false, nil
+	if secure, ok := c.raw.(*tls.Conn); ok {
+		secure.NetConn().Close()
+	} else {
+		c.raw.Close()
+	}
+}

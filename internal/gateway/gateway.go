@@ -1,0 +1,192 @@
+// Package gateway holds clients' connections, and never sees a round secret.
+//
+// It takes one onion a connection a round, strictly before the deadline, and
+// says accepted only when the relay does. Every upload that it passes on and
+// every claim becomes a debt, which exactly one Outcome frame pays.
+//
+//	conn.read ─ uploads ─ batch ─ relay.Submit ─ Accepted
+//	          └ debts ─ payer (one a round) ─ relay.Answer ─ Outcome
+//
+// Each connection has one goroutine that reads, and one that writes only while
+// there is something to write, so no client can make another wait.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/relay"
+)
+
+const handshakeTimeout = 10 * time.Second
+
+// Config is everything that a gateway touches.
+type Config struct {
+	Net   *network.Network
+	Relay *relay.Relay
+	// MaxConns is the most clients at once. Further ones are hung up on.
+	MaxConns int
+	// Handshakes is the most new connections a second, so that a storm of them
+	// leaves the processor to the round.
+	Handshakes int
+	Log        *slog.Logger
+}
+
+// A Gateway serves clients.
+type Gateway struct {
+	Config
+	ctx   context.Context
+	tasks sync.WaitGroup
+
+	// announcements is the open round's and later ones, as frames.
+	announcements atomic.Pointer[[]announcement]
+	unconfirmed   atomic.Int64  // uploads that wait for a shard
+	state         atomic.Uint32 // the frame.State at the last tick
+
+	mu      sync.Mutex
+	conns   map[*conn]struct{}
+	batches map[uint64]*batch
+	payers  map[uint64]*payer
+}
+
+type announcement struct {
+	round uint64
+	frame []byte
+}
+
+// TLS is the configuration for clients' connections. It issues no tickets,
+// which would link one connection of a client to the next.
+func TLS(cert tls.Certificate) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{cert},
+		NextProtos: []string{frame.ALPN}, SessionTicketsDisabled: true,
+	}
+}
+
+// Serve runs a gateway, and its relay, until ctx ends.
+func Serve(ctx context.Context, cfg Config, l net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	g := &Gateway{Config: cfg, ctx: ctx, conns: map[*conn]struct{}{}, batches: map[uint64]*batch{}, payers: map[uint64]*payer{}}
+	g.announcements.Store(new([]announcement))
+	g.state.Store(uint32(frame.Slow))
+	context.AfterFunc(ctx, func() { l.Close() })
+	g.tasks.Go(func() { g.Relay.Run(ctx) })
+	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.follow) })
+	g.tasks.Go(g.tick)
+
+	err := g.accept(l)
+	cancel()
+	for _, c := range g.connections() {
+		c.close()
+	}
+	g.tasks.Wait()
+	return err
+}
+
+func (g *Gateway) accept(l net.Listener) error {
+	pace := rate.NewLimiter(rate.Limit(g.Handshakes), max(1, g.Handshakes/10))
+	for pace.Wait(g.ctx) == nil {
+		raw, err := l.Accept()
+		switch {
+		case g.ctx.Err() != nil && err != nil:
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept clients: %w", err)
+		case err != nil: // out of files, most likely
+			g.Log.Warn("could not accept a client", "err", err)
+			clerk.Sleep(g.ctx, 100*time.Millisecond)
+		default:
+			g.admit(&conn{gateway: g, raw: raw})
+		}
+	}
+	return nil
+}
+
+func (g *Gateway) admit(c *conn) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.conns) >= g.MaxConns {
+		c.close()
+		return
+	}
+	g.conns[c] = struct{}{}
+	g.tasks.Go(func() {
+		c.raw.SetDeadline(time.Now().Add(handshakeTimeout))
+		if secure, ok := c.raw.(*tls.Conn); ok && secure.Handshake() != nil {
+			g.drop(c)
+			return
+		}
+		// A new goroutine, so that the handshake's large stack is not kept.
+		g.tasks.Go(func() {
+			defer g.drop(c)
+			c.read()
+		})
+	})
+}
+
+func (g *Gateway) drop(c *conn) {
+	c.close()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.conns, c)
+}
+
+func (g *Gateway) connections() []*conn {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Collect(maps.Keys(g.conns))
+}
+
+// follow fetches what a round's clients will need, before they need it.
+func (g *Gateway) follow(ctx context.Context, round uint64) {
+	a, err := g.Relay.Announcement(ctx, round)
+	if err != nil {
+		return
+	}
+	open := g.Net.RoundAt(g.Relay.Now())
+	g.mu.Lock()
+	list := append(slices.Clone(*g.announcements.Load()), announcement{round, frame.Append(nil, frame.Announce{Announcement: a})})
+	list = slices.DeleteFunc(list, func(a announcement) bool { return a.round < open })
+	slices.SortFunc(list, func(a, b announcement) int { return int(a.round - b.round) })
+	g.announcements.Store(&list)
+	g.mu.Unlock()
+	if round == open { // it is late, and cannot wait for an outcome to carry it
+		for _, c := range g.connections() {
+			c.announce(open)
+		}
+	}
+	g.Relay.Open(ctx, round)
+}
+
+// tick wakes five times a period, from each round's Overdue on. It tells those
+// who are owed an outcome that this gateway is alive, and gives the open round's
+// keys to those whom no outcome has brought them.
+func (g *Gateway) tick() {
+	step := g.Net.Overdue(0).Sub(g.Net.Deadline(0))
+	for {
+		now := g.Relay.Now()
+		opened := g.Net.Opens(g.Net.RoundAt(now))
+		if !clerk.Sleep(g.ctx, step-max(0, now.Sub(opened))%step) {
+			return
+		}
+		state, now := g.Relay.State(g.ctx), g.Relay.Now()
+		g.state.Store(uint32(state))
+		for _, c := range g.connections() {
+			c.remind(now, state)
+			c.announce(g.Net.RoundAt(now))
+		}
+	}
+}

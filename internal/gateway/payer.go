@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/relay"
+)
+
+const (
+	// Claims that come after a round's end are looked up together, a few lots at
+	// a time, so that one unreachable shard holds up no other's clients.
+	gatherClaims  = 25 * time.Millisecond
+	maxLookups    = 4
+	lookupTimeout = 5 * time.Second
+)
+
+// A payer settles one round's debts, from the first until the round expires.
+type payer struct {
+	wake chan struct{}
+
+	mu      sync.Mutex
+	debts   []*debt
+	tidyAt  int       // the length at which to drop the debts of clients that left
+	ended   time.Time // when the round's outcome became known
+	expired bool
+}
+
+func (g *Gateway) payerFor(round uint64) *payer {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.payers[round] == nil {
+		p := &payer{wake: make(chan struct{}, 1)}
+		g.payers[round] = p
+		g.tasks.Go(func() { g.pay(round, p) })
+	}
+	return g.payers[round]
+}
+
+func (p *payer) add(debts ...*debt) {
+	p.mu.Lock()
+	p.debts = append(p.debts, debts...)
+	expired, tidy := p.expired, len(p.debts) > p.tidyAt+1024
+	p.mu.Unlock()
+	switch {
+	case expired:
+		p.expire()
+	case tidy:
+		live, _ := p.take()
+		p.mu.Lock()
+		p.debts, p.tidyAt = append(p.debts, live...), 2*len(live)
+		p.mu.Unlock()
+	}
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
+}
+
+// take removes all debts, and returns those still owed with their claims.
+func (p *payer) take() (debts []*debt, claims []frame.Claim) {
+	p.mu.Lock()
+	debts, p.debts = p.debts, nil
+	p.mu.Unlock()
+	debts = slices.DeleteFunc(debts, func(d *debt) bool {
+		claim, owed := d.owed()
+		if owed {
+			claims = append(claims, claim)
+		}
+		return !owed
+	})
+	return debts, claims
+}
+
+func (p *payer) expire() {
+	p.mu.Lock()
+	p.expired = true
+	p.mu.Unlock()
+	debts, claims := p.take()
+	for i, d := range debts {
+		d.pay(frame.Outcome{Round: claims[i].Round, Status: frame.Expired})
+	}
+}
+
+// stuck reports whether the round ended more than limit ago. A debt still unpaid
+// then is this gateway's failure, and the client should try another.
+func (p *payer) stuck(limit time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.ended.IsZero() && time.Since(p.ended) > limit
+}
+
+func (g *Gateway) pay(round uint64, p *payer) {
+	ctx, cancel := g.Relay.Until(g.ctx, g.Net.Expiry(round))
+	defer cancel()
+	end, err := g.Relay.End(ctx, round)
+	for err != nil && clerk.Sleep(ctx, time.Second) {
+		end, err = g.Relay.End(ctx, round)
+	}
+	p.mu.Lock()
+	p.ended = time.Now()
+	p.mu.Unlock()
+
+	var lookups sync.WaitGroup
+	for range maxLookups {
+		lookups.Go(func() {
+			for ctx.Err() == nil {
+				select {
+				case <-p.wake:
+					g.answer(ctx, end, p)
+					clerk.Sleep(ctx, maxLookups*gatherClaims)
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+	lookups.Wait()
+
+	g.mu.Lock()
+	delete(g.payers, round)
+	g.mu.Unlock()
+	if g.ctx.Err() == nil {
+		p.expire()
+	}
+}
+
+func (g *Gateway) answer(ctx context.Context, end relay.Ending, p *payer) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	debts, claims := p.take()
+	if err := g.Relay.Answer(ctx, end, claims, func(i int, o frame.Outcome) { debts[i].pay(o) }); err != nil {
+		p.add(debts...)
+	}
+}

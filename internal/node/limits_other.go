@@ -1,0 +1,9 @@
+//go:build !unix
+
+package node
+
+import "errors"
+
+func forbidCoreDumps() error { return errors.New("servers run on Unix systems only") }
+
+func openFileLimit() int { return 1024 }

@@ -1,0 +1,16 @@
+//go:build unix
+
+package node
+
+import "syscall"
+
+// forbidCoreDumps keeps a crash from writing round secrets to disk.
+func forbidCoreDumps() error { return syscall.Setrlimit(syscall.RLIMIT_CORE, &syscall.Rlimit{}) }
+
+func openFileLimit() int {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 1024
+	}
+	return int(min(limit.Cur, 1<<20))
+}

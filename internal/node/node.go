@@ -1,0 +1,129 @@
+// Package node joins a replica, a worker or a gateway to the real world: its
+// sockets, its folder, the machine's clock and its source of randomness.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/disk"
+	"github.com/harborline/deaddrop/internal/gateway"
+	"github.com/harborline/deaddrop/internal/ledger"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/relay"
+	"github.com/harborline/deaddrop/internal/replica"
+	"github.com/harborline/deaddrop/internal/worker"
+)
+
+// Run serves as the node that cfg describes, until ctx ends.
+func Run(ctx context.Context, cfg *config.Node, log *slog.Logger) error {
+	run, ok := map[network.Role]func(context.Context, *config.Node, net.Listener, *slog.Logger) error{
+		network.Replica: runReplica, network.Worker: runWorker, network.Gateway: runGateway,
+	}[cfg.ID.Role]
+	if !ok {
+		return fmt.Errorf("the certificate is for %v, which runs no server", cfg.ID)
+	}
+	if err := forbidCoreDumps(); err != nil {
+		return fmt.Errorf("turn off core dumps: %w", err)
+	}
+	// Links and clients have timeouts of their own, so TCP's probes are not needed.
+	l, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; stop what holds that address, or set listen in the node's file", err)
+	}
+	defer l.Close()
+	log = log.With("node", cfg.ID.String())
+	log.Info("listening", "address", cfg.Listen)
+	return run(ctx, cfg, l, log)
+}
+
+// LedgerDir is where a replica keeps its ledger.
+func LedgerDir(cfg *config.Node) string { return filepath.Join(cfg.Data, "ledger") }
+
+const (
+	rejoinRoute = "/rejoin"
+	rejoinLimit = 64 << 10
+)
+
+func openLedger(cfg *config.Node, client *link.Client, log *slog.Logger) (*ledger.Ledger, error) {
+	p := cfg.ID.Position
+	// etcd reads its CA from a file. This one is public, and made anew each start.
+	ca := filepath.Join(cfg.Data, "ca.pem")
+	want := config.CertPEM(cfg.Net.Positions[p-1].CA)
+	if have, _ := os.ReadFile(ca); string(have) != string(want) {
+		if err := disk.Dir(cfg.Data).Write("ca.pem", want); err != nil {
+			return nil, err
+		}
+	}
+	lc := ledger.Config{
+		Dir: LedgerDir(cfg), Self: cfg.ID.Index, Listen: cfg.LedgerListen,
+		Cluster:  fmt.Sprintf("%s/%d/%d", cfg.Net.Name, cfg.Net.Genesis.UnixNano(), p),
+		CertFile: cfg.Cert, KeyFile: cfg.Key, CAFile: ca, PeerName: network.LedgerHost(p), Log: log,
+		Call: func(ctx context.Context, peer int, req []byte) ([]byte, error) {
+			to := network.ID{Position: p, Role: network.Replica, Index: peer}
+			return client.Do(ctx, link.Call{To: to, Path: rejoinRoute, Body: req, Limit: rejoinLimit})
+		},
+	}
+	for i, r := range cfg.Net.Positions[p-1].Replicas {
+		lc.Peers[i] = r.Ledger
+	}
+	return ledger.New(lc)
+}
+
+func runReplica(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.Logger) error {
+	client := link.Connect(cfg)
+	records, err := openLedger(cfg, client, log)
+	if err != nil {
+		return err
+	}
+	r := replica.New(replica.Config{
+		Net: cfg.Net, Self: cfg.ID, Signing: cfg.Signing, Ledger: records, Client: client,
+		Disk: disk.Dir(cfg.Data), Random: rand.Reader, Wall: time.Now, Log: log,
+	})
+	r.Handle(rejoinRoute, rejoinLimit, func(ctx context.Context, req link.Request) ([]byte, error) {
+		return records.Serve(ctx, req.From.Index, req.Body)
+	}, link.Group{Position: cfg.ID.Position, Role: network.Replica})
+
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return link.Serve(ctx, l, cfg, r, log) })
+	g.Go(func() error { return records.Run(ctx) })
+	r.Run(ctx)
+	return g.Wait()
+}
+
+func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.Logger) error {
+	var boot [8]byte
+	rand.Read(boot[:])
+	w := worker.New(worker.Config{
+		Net: cfg.Net, Self: cfg.ID, Client: link.Connect(cfg), Disk: disk.Dir(cfg.Data),
+		Boot: binary.BigEndian.Uint64(boot[:]), Log: log,
+	})
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return link.Serve(ctx, l, cfg, w, log) })
+	w.Run(ctx)
+	return g.Wait()
+}
+
+func runGateway(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.Logger) error {
+	// Each client takes a file, and the links to the position need some too.
+	files := openFileLimit()
+	reserve := min(files/2, 256+16*len(cfg.Net.Positions[0].Workers))
+	return gateway.Serve(ctx, gateway.Config{
+		Net: cfg.Net, Relay: relay.Connect(cfg), Log: log,
+		MaxConns:   files - reserve,
+		Handshakes: 500 * runtime.GOMAXPROCS(0), // one takes about a millisecond
+	}, tls.NewListener(l, gateway.TLS(cfg.TLS)))
+}

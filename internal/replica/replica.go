@@ -1,0 +1,205 @@
+// Package replica drives a position's rounds through its ledger.
+//
+// All three replicas run the same steps (round.go), and the first write of each
+// record wins, so there is no leader of our own to fail over, and a restarted
+// replica simply runs the steps again and finds most of them done. Nothing is
+// served before it is logged. Without a majority nothing is logged, and rounds
+// stall.
+package replica
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/disk"
+	"github.com/harborline/deaddrop/internal/ledger"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/record"
+)
+
+// A Ledger is write-once records that a majority has synced. Its calls block
+// while there is no majority, and return ledger.ErrGone for a forgotten round.
+type Ledger interface {
+	// Put returns the value that is logged, which may be an earlier writer's.
+	// After an error, value may or may not yet become the record.
+	Put(ctx context.Context, round uint64, kind string, value []byte) ([]byte, error)
+	Wait(ctx context.Context, round uint64, kind string) ([]byte, error)
+	Forget(ctx context.Context, below uint64) error
+	Healthy() bool
+}
+
+// Config is everything that a replica touches.
+type Config struct {
+	Net     *network.Network
+	Self    network.ID
+	Signing ed25519.PrivateKey
+	Ledger  Ledger
+	Client  *link.Client
+	Disk    disk.Folder // for shares of round secrets
+	Random  io.Reader
+	Wall    func() time.Time // this machine's clock: one vote of three
+	Log     *slog.Logger
+}
+
+// A Replica serves calls from New on, and drives rounds while Run runs.
+type Replica struct {
+	Config
+	*link.Mux
+	clock *clerk.Clock
+	vault *vault
+}
+
+// New sets up a replica's routes. Other positions learn only an offer and a
+// signature; gateways learn nothing about the secret.
+func New(cfg Config) *Replica {
+	p := cfg.Self.Position
+	r := &Replica{Config: cfg, Mux: link.NewMux(p, cfg.Client), clock: clerk.New(cfg.Net, p, cfg.Client).Clock}
+	r.vault = newVault(cfg, r.clock)
+	own := func(role network.Role) link.Group { return link.Group{Position: p, Role: role} }
+	replicas, workers, gateways := own(network.Replica), own(network.Worker), own(network.Gateway)
+	var allReplicas []link.Group
+	for position := 1; position <= onion.Positions; position++ {
+		allReplicas = append(allReplicas, link.Group{Position: position, Role: network.Replica})
+	}
+
+	r.Handle("/time", 0, r.serveTime, replicas, workers, gateways, own(network.Operator))
+	r.Handle("/offer/{round}", 0, r.near(r.serveOffer), allReplicas...)
+	r.Handle("/signature/{round}", 0, r.near(r.serveSignature), allReplicas[0])
+	r.Handle("/secret/{round}", 0, r.near(r.vault.serveSecret), replicas, workers)
+	r.Handle("/share/{round}", shareRequestSize, r.near(r.vault.serveShare), replicas)
+	serveRecord(r, record.Plan, workers)
+	serveRecord(r, record.Keys, workers)
+	if p == 1 {
+		serveRecord(r, record.Announcement, gateways)
+		serveRecord(r, record.Intake, workers, gateways)
+		serveRecord(r, record.Input, workers) // only a seal writes it
+		serveRecord(r, record.Outcome, workers, gateways, own(network.Operator))
+	} else {
+		r.serveManifest(record.Input, workers)
+	}
+	if p < onion.Positions {
+		r.serveManifest(record.Replies, workers)
+	}
+	return r
+}
+
+// Run drives rounds until ctx ends.
+func (r *Replica) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { r.clock.Run(ctx) })
+	wg.Go(func() { r.vault.sweep(ctx) })
+	wg.Go(func() { r.tidy(ctx) })
+	r.clock.EachRound(ctx, r.Net.Plan, r.drive)
+}
+
+// tidy follows the cutoffs. Position 1 aborts each round that has not committed
+// by then, also those that passed while it was down, so that every claim has an
+// answer. Then the ledger forgets what can no longer be claimed.
+func (r *Replica) tidy(ctx context.Context) {
+	for round := uint64(1); r.clock.Agreed(ctx) == nil; round++ {
+		round = max(round, r.Net.Oldest(r.clock.Now()))
+		if r.clock.SleepUntil(ctx, r.Net.Cutoff(round)) != nil {
+			return
+		}
+		if r.Self.Position == 1 {
+			ended, err := put(ctx, r, record.Outcome, round, record.Ended{})
+			if err == nil && !ended.Committed {
+				r.Log.Warn("round aborted", "round", round)
+			}
+		}
+		if below := max(r.Net.Oldest(r.clock.Now()), 2) - 2; below > 0 {
+			r.Ledger.Forget(ctx, min(below, round)) // it fails only when ctx ends
+		}
+	}
+}
+
+func put[T any](ctx context.Context, r *Replica, kind record.Kind[T], round uint64, v T) (T, error) {
+	logged, err := r.Ledger.Put(ctx, round, string(kind), kind.Encode(v))
+	if err != nil {
+		return v, err
+	}
+	return kind.Decode(logged)
+}
+
+func wait[T any](ctx context.Context, r *Replica, kind record.Kind[T], round uint64) (v T, err error) {
+	logged, err := r.Ledger.Wait(ctx, round, string(kind))
+	if err != nil {
+		return v, err
+	}
+	return kind.Decode(logged)
+}
+
+// near serves a route for rounds that have opened or soon will. Asking never
+// opens one.
+func (r *Replica) near(serve link.Handler) link.Handler {
+	return func(ctx context.Context, req link.Request) ([]byte, error) {
+		if req.Round > r.Net.RoundAt(r.clock.Now())+4 {
+			return nil, link.ErrEarly
+		}
+		b, err := serve(ctx, req)
+		if errors.Is(err, ledger.ErrGone) {
+			err = link.ErrGone
+		}
+		return b, err
+	}
+}
+
+func serveRecord[T any](r *Replica, kind record.Kind[T], allowed ...link.Group) {
+	r.Handle("/"+string(kind)+"/{round}", 0, r.near(func(ctx context.Context, req link.Request) ([]byte, error) {
+		return r.Ledger.Wait(ctx, req.Round, string(kind))
+	}), allowed...)
+}
+
+// serveManifest is serveRecord for a record that workers may propose.
+func (r *Replica) serveManifest(kind record.Kind[mix.Manifest], workers link.Group) {
+	r.Handle("/"+string(kind)+"/{round}", record.MaxSize, r.near(func(ctx context.Context, req link.Request) ([]byte, error) {
+		if len(req.Body) == 0 {
+			return r.Ledger.Wait(ctx, req.Round, string(kind))
+		}
+		keys, err := wait(ctx, r, record.Keys, req.Round)
+		if err != nil {
+			return nil, err
+		}
+		sender := r.Self.Position - 1 // as an index: the input has this position's shards
+		if kind == record.Replies {
+			sender++
+		}
+		m, err := kind.Decode(req.Body)
+		if err != nil || len(m) != int(keys.Offers[sender].Shards) {
+			return nil, link.ErrBadRequest
+		}
+		return r.Ledger.Put(ctx, req.Round, string(kind), kind.Encode(m))
+	}), workers)
+}
+
+func (r *Replica) serveTime(context.Context, link.Request) ([]byte, error) {
+	return json.Marshal(clerk.Pulse{UnixNano: r.Wall().UnixNano(), Healthy: r.Ledger.Healthy()})
+}
+
+func (r *Replica) serveOffer(ctx context.Context, req link.Request) ([]byte, error) {
+	plan, err := wait(ctx, r, record.Plan, req.Round)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(plan.Offer)
+}
+
+func (r *Replica) serveSignature(ctx context.Context, req link.Request) ([]byte, error) {
+	keys, err := wait(ctx, r, record.Keys, req.Round)
+	if err != nil {
+		return nil, err
+	}
+	signature := network.SignKeys(r.Signing, keys)
+	return signature[:], nil
+}

@@ -1,0 +1,285 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/intake"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/record"
+)
+
+// A round is one replica's pass through a round's records, in order.
+type round struct {
+	*Replica
+	number uint64
+}
+
+// drive runs until the round ends, and then erases its secret.
+func (r *Replica) drive(ctx context.Context, number uint64) {
+	var wg sync.WaitGroup
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	logged := false
+	if r.Self.Position == 1 {
+		wg.Go(func() {
+			_, err := wait(ctx, r, record.Outcome, number)
+			logged = err == nil
+			end()
+		})
+	}
+	if err := (round{r, number}).steps(ctx, &wg); err != nil && ctx.Err() == nil {
+		r.Log.Warn("round given up", "round", number, "err", err)
+	}
+	<-ctx.Done()
+	wg.Wait()
+	r.vault.set(number, nil)
+	// If the process is only stopping, the share stays for its next start.
+	r.vault.eraseFiles(func(n uint64) bool { return n == number && (logged || r.vault.ended(n)) })
+}
+
+func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
+	plan, err := settle(ctx, r, record.Plan, r.plan)
+	if err != nil {
+		return err
+	}
+	wg.Go(func() { r.vault.recover(ctx, r.number, plan.Secret) })
+	keys, err := settle(ctx, r, record.Keys, func(ctx context.Context) (onion.KeySet, error) { return r.keys(ctx, plan) })
+	if err != nil || r.Self.Position > 1 { // there, the workers log the rest
+		return err
+	}
+	_, err = settle(ctx, r, record.Announcement, func(ctx context.Context) (network.Announcement, error) { return r.announce(ctx, keys) })
+	if err != nil {
+		return err
+	}
+	holders, err := settle(ctx, r, record.Intake, func(ctx context.Context) ([][2]record.Holder, error) {
+		return r.assign(ctx, int(plan.Offer.Shards))
+	})
+	if err != nil {
+		return err
+	}
+	// Asking for the replies is what sets the whole chain going, so it starts
+	// before the seal.
+	wg.Go(func() {
+		settle(ctx, r, record.Input, func(ctx context.Context) (mix.Manifest, error) { return r.seal(ctx, holders) })
+	})
+	_, err = settle(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, holders) })
+	return err
+}
+
+// settle returns a record once it is logged. Until then it tries to make one
+// and log it. A crash anywhere leaves the record either absent or final.
+func settle[T any](ctx context.Context, r round, kind record.Kind[T], propose func(context.Context) (T, error)) (T, error) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	proposing, stop := context.WithCancel(ctx)
+	defer stop()
+	wg.Go(func() {
+		for warned := false; ; warned = true {
+			v, err := propose(proposing)
+			if err == nil {
+				put(proposing, r.Replica, kind, r.number, v)
+				return
+			}
+			if !warned && proposing.Err() == nil {
+				r.Log.Info("record is held up", "round", r.number, "record", string(kind), "err", err)
+			}
+			if !clerk.Sleep(proposing, link.Patience) {
+				return
+			}
+		}
+	})
+	return wait(ctx, r.Replica, kind, r.number)
+}
+
+// plan draws the secret, and has a majority sync its shares before the record
+// names it. Shares of a secret that loses are erased with the round.
+func (r round) plan(ctx context.Context) (record.Planned, error) {
+	// Replicas take turns to go first, so that one draw is normally enough.
+	turn := (uint64(r.Self.Index) + r.number) % network.Replicas
+	for clerk.Sleep(ctx, time.Duration(turn)*r.Net.Period/50) && !r.Ledger.Healthy() {
+		turn = max(turn, 1)
+	}
+	if ctx.Err() != nil || !r.clock.Now().Before(r.Net.Deadline(r.number)) {
+		<-ctx.Done() // too late to open; the record may still turn up
+		return record.Planned{}, ctx.Err()
+	}
+	secret, err := mix.NewSecret(r.Net.Law, r.Random)
+	if err != nil {
+		return record.Planned{}, err
+	}
+	defer clear(secret[:])
+	shards := r.Net.Positions[r.Self.Position-1].Shards
+	plan := record.Planned{Format: mix.Format, Secret: secret.Hash(), Offer: onion.Offer{Key: secret.PublicKey(), Shards: uint16(shards)}}
+	return plan, r.vault.deal(ctx, r.number, secret)
+}
+
+// askOthers puts one question to every replica of the other positions, and
+// returns when accept has passed an answer from each position.
+func (r round) askOthers(ctx context.Context, route string, accept func(position int, b []byte) error) ([onion.Positions][]byte, error) {
+	var answers [onion.Positions][]byte
+	g, ctx := errgroup.WithContext(ctx)
+	for p := 1; p <= onion.Positions; p++ {
+		if p == r.Self.Position {
+			continue
+		}
+		g.Go(func() (err error) {
+			call := link.Call{Path: fmt.Sprintf("/%s/%d", route, r.number), Limit: 512, Check: func(b []byte) error { return accept(p, b) }}
+			answers[p-1], err = r.Client.First(ctx, link.Race{Calls: call.Each(r.Net.All(p, network.Replica)), Width: network.Replicas})
+			return err
+		})
+	}
+	err := g.Wait()
+	return answers, err
+}
+
+func parseOffer(b []byte) (o onion.Offer, err error) {
+	if err := json.Unmarshal(b, &o); err != nil {
+		return o, err
+	}
+	return o, o.Validate()
+}
+
+func (r round) keys(ctx context.Context, plan record.Planned) (onion.KeySet, error) {
+	offers, err := r.askOthers(ctx, "offer", func(position int, b []byte) error {
+		offer, err := parseOffer(b)
+		// The next position's shards are this one's buckets. All three signed
+		// that number, so no one of them can thin our buckets or swell our cells.
+		if err == nil && int(offer.Shards) != r.Net.Positions[position-1].Shards {
+			err = errors.New("the offer's shards differ from the network description")
+		}
+		return err
+	})
+	if err != nil {
+		return onion.KeySet{}, err
+	}
+	set := onion.KeySet{Network: r.Net.ID, Round: r.number}
+	for i, b := range offers {
+		set.Offers[i], _ = parseOffer(b)
+	}
+	set.Offers[r.Self.Position-1] = plan.Offer
+	return set, set.Validate()
+}
+
+func (r round) announce(ctx context.Context, keys onion.KeySet) (network.Announcement, error) {
+	signatures, err := r.askOthers(ctx, "signature", func(position int, b []byte) error {
+		if len(b) != len(network.Signature{}) || !r.Net.Signed(position, keys, network.Signature(b)) {
+			return errors.New("it signed other keys")
+		}
+		return nil
+	})
+	a := network.Announcement{Keys: keys}
+	for i, b := range signatures {
+		copy(a.Signatures[i][:], b)
+	}
+	a.Signatures[0] = network.SignKeys(r.Signing, keys)
+	return a, err
+}
+
+// assign gives each shard two holders among the workers that answer now.
+func (r round) assign(ctx context.Context, shards int) ([][2]record.Holder, error) {
+	if err := r.clock.SleepUntil(ctx, r.Net.Opens(r.number).Add(-r.Net.Period/6)); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(time.Second, r.Net.Period/15))
+	defer cancel()
+	workers := r.Net.All(1, network.Worker)
+	boots := make([][]byte, len(workers))
+	var wg sync.WaitGroup
+	for i, id := range workers {
+		wg.Go(func() { boots[i], _ = r.Client.Do(ctx, link.Call{To: id, Path: "/boot", Limit: 8}) })
+	}
+	wg.Wait()
+	var live []record.Holder
+	for i, boot := range boots {
+		if len(boot) == 8 {
+			live = append(live, record.Holder{Worker: i, Boot: binary.BigEndian.Uint64(boot)})
+		}
+	}
+	if len(live) < 2 {
+		return nil, errors.New("fewer than two workers can hold uploads")
+	}
+	holders := make([][2]record.Holder, shards)
+	for i := range holders {
+		holders[i] = [2]record.Holder{live[i%len(live)], live[(i+1)%len(live)]}
+	}
+	return holders, nil
+}
+
+// seal fences every shard, and names a copy of each that has every accepted
+// onion. It never waits for a second holder when the first will do.
+func (r round) seal(ctx context.Context, holders [][2]record.Holder) (mix.Manifest, error) {
+	if err := r.clock.SleepUntil(ctx, r.Net.Seal(r.number)); err != nil {
+		return nil, err
+	}
+	input := make(mix.Manifest, len(holders))
+	var g errgroup.Group
+	for i, pair := range holders {
+		g.Go(func() (err error) {
+			input[i], err = r.sealShard(ctx, i, pair)
+			return err
+		})
+	}
+	return input, g.Wait()
+}
+
+func (r round) sealShard(ctx context.Context, i int, pair [2]record.Holder) (mix.Source, error) {
+	var mu sync.Mutex
+	var copies [2]intake.Sealed
+	calls := link.Call{Path: fmt.Sprintf("/seal/%d/%d", r.number, i), Limit: 512}.Each(record.Workers(pair[0].Worker, pair[1].Worker))
+	for k := range calls {
+		calls[k].Check = func(b []byte) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if copies[k].State != intake.Whole { // a later restart takes nothing from it
+				if err := json.Unmarshal(b, &copies[k]); err != nil {
+					return err
+				}
+			}
+			if _, ok := intake.Choose(copies[0], copies[1]); !ok {
+				return errors.New("it has restarted, so the other holder must answer")
+			}
+			return nil
+		}
+	}
+	_, err := r.Client.First(ctx, link.Race{Calls: calls, Width: 2})
+	mu.Lock()
+	defer mu.Unlock()
+	source, ok := intake.Choose(copies[0], copies[1])
+	if !ok {
+		return source, errors.Join(errors.New("no copy is known to be complete"), err)
+	}
+	return source, nil
+}
+
+// commit waits until two workers have synced each shard's replies.
+func (r round) commit(ctx context.Context, holders [][2]record.Holder) (record.Ended, error) {
+	if err := r.clock.SleepUntil(ctx, r.Net.Start(r.number)); err != nil {
+		return record.Ended{}, err
+	}
+	races := make([]link.Race, len(holders))
+	for i, pair := range holders {
+		call := link.Call{Path: fmt.Sprintf("/keep/%d/%d", r.number, i)}
+		races[i] = link.Race{Calls: call.Each(record.Order(r.Net, pair)), Need: 2, Patience: r.Net.Period / 60}
+	}
+	answers, err := r.Client.Siblings(ctx, races)
+	if err != nil {
+		return record.Ended{}, err
+	}
+	ended := record.Ended{Committed: true, Keepers: make([][2]int, len(holders))}
+	for i, kept := range answers {
+		ended.Keepers[i] = [2]int{races[i].Calls[kept[0].Index].To.Index, races[i].Calls[kept[1].Index].To.Index}
+	}
+	return ended, nil
+}

@@ -1,0 +1,279 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/disk"
+	"github.com/harborline/deaddrop/internal/intake"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/record"
+)
+
+// Position 1's workers keep two kinds of file. Whoever seizes them gets what the
+// clients' own links carried, and nothing that opens without a client's keys.
+const (
+	intakeFile  = "intake"  // a shard's onions, until the round's cutoff
+	repliesFile = "replies" // a shard's table, while its replies can be claimed
+)
+
+// serveBoot volunteers for the next intake, if the disk still takes writes.
+func (w *Worker) serveBoot(context.Context, link.Request) ([]byte, error) {
+	if err := w.Disk.Write("probe", make([]byte, 4096)); err != nil {
+		w.Log.Error("the data folder takes no writes; is the disk full?", "err", err)
+		return nil, err
+	}
+	return binary.BigEndian.AppendUint64(nil, w.Boot), nil
+}
+
+// A holding is this worker's copy of an intake shard.
+type holding struct {
+	*intake.Log
+	head, tail network.ID
+}
+
+// logs opens the shards that the intake record gives to this worker.
+func (r *round) logs() *future[map[int]holding] {
+	return once(r, step{name: "intake"}, func() (map[int]holding, error) {
+		shards, err := fetch(r, record.Intake).wait(r.ctx)
+		if err != nil {
+			return nil, err
+		}
+		held := map[int]holding{}
+		for i, holders := range shards {
+			pair := record.Workers(holders[0].Worker, holders[1].Worker)
+			h, name := holding{head: pair[0], tail: pair[1]}, disk.Name(intakeFile, r.number, i)
+			switch me := slices.Index(pair, r.Self); {
+			case me < 0:
+				continue
+			case holders[me].Boot == r.Boot:
+				h.Log = intake.Create(r.Disk, name, r.Net.ShardLimit(len(shards)))
+			default:
+				if h.Log, err = intake.Recover(r.Disk, name); err != nil {
+					return nil, err
+				}
+			}
+			held[i] = h
+		}
+		return held, nil
+	})
+}
+
+// held serves a route on one of this worker's intake shards.
+func (w *Worker) held(serve func(*round, holding, link.Request) ([]byte, error)) link.Handler {
+	return func(ctx context.Context, req link.Request) ([]byte, error) {
+		r, err := w.round(req.Round)
+		if err != nil {
+			return nil, err
+		}
+		held, err := r.logs().wait(ctx)
+		if err != nil {
+			return nil, err
+		}
+		h, ok := held[req.I]
+		if !ok {
+			return nil, link.ErrMissing
+		}
+		return serve(r, h, req)
+	}
+}
+
+func (r *round) serveAppend(h holding, req link.Request) ([]byte, error) {
+	if h.head != r.Self {
+		return nil, link.ErrConflict
+	}
+	return nil, h.Append(r.ctx, req.Body, func(offset int, onions []byte) error {
+		_, err := r.Client.Do(r.ctx, link.Call{To: h.tail, Path: fmt.Sprintf("/copy/%d/%d/%d", r.number, req.I, offset), Body: onions})
+		return err
+	})
+}
+
+func (r *round) serveCopy(h holding, req link.Request) ([]byte, error) {
+	if h.tail != r.Self || h.head != req.From {
+		return nil, link.ErrConflict
+	}
+	return nil, h.Copy(r.ctx, req.J, req.Body)
+}
+
+func (r *round) serveSeal(h holding, _ link.Request) ([]byte, error) { return json.Marshal(h.Seal()) }
+
+func (r *round) serveOnions(h holding, req link.Request) ([]byte, error) {
+	if all := h.All(); req.J <= len(all)/onion.Size {
+		return all[:req.J*onion.Size], nil
+	}
+	return nil, link.ErrMissing
+}
+
+// peelDuringIntake opens the onions of a shard that this worker holds as they
+// arrive, so that little is left for after the deadline.
+func (r *round) peelDuringIntake(shard *mix.Shard, i int, sealed <-chan struct{}) {
+	held, _ := r.logs().wait(r.ctx)
+	for h, ok := held[i]; ok; {
+		shard.Peel(h.All())
+		select {
+		case <-time.After(100 * time.Millisecond):
+		case <-sealed:
+			return
+		}
+	}
+}
+
+// sealedOnions is an input shard of position 1: the prefix that the input record
+// names, from this worker's own log or from a holder's.
+func (r *round) sealedOnions(i int, late <-chan struct{}) ([]byte, error) {
+	logged, err := r.logged().wait(r.ctx)
+	if err != nil {
+		return nil, err
+	}
+	call := link.Call{
+		Path: fmt.Sprintf("/onions/%d/%d/%d", r.number, i, logged[i].Len), Limit: logged[i].Len * onion.Size,
+		Check: func(b []byte) error {
+			if mix.SourceOf(b, onion.Size) != logged[i] {
+				return mix.ErrChanged
+			}
+			return nil
+		},
+	}
+	held, _ := r.logs().wait(r.ctx)
+	if h, ok := held[i]; ok {
+		if own := h.All(); len(own) >= call.Limit && call.Check(own[:call.Limit]) == nil {
+			return own[:call.Limit], nil
+		}
+	}
+	order, err := r.shardOrder(i)
+	if err != nil {
+		return nil, err
+	}
+	return r.Client.First(r.ctx, link.Race{Calls: call.Each(order[:2]), Late: late})
+}
+
+func (r *round) serveTable(ctx context.Context, shape mix.Shape, req link.Request) ([]byte, error) {
+	i := req.I
+	r.hurry(req, step{"input", i}, step{"keep", i})
+	return once(r, step{"table", i}, func() ([]byte, error) {
+		pending := r.replies(shape, i)
+		onions, err := r.input(shape, i).wait(r.ctx)
+		if err != nil {
+			return nil, err
+		}
+		index := intake.NewIndex(onions)
+		replies, err := pending.wait(r.ctx)
+		if err != nil {
+			return nil, err
+		}
+		return index.Table(replies), nil
+	}).wait(ctx)
+}
+
+// serveKeep answers once a shard's table is synced here.
+func (r *round) serveKeep(ctx context.Context, shape mix.Shape, req link.Request) ([]byte, error) {
+	s := step{"keep", req.I}
+	r.hurry(req, s)
+	return once(r, s, func() ([]byte, error) {
+		order, err := r.shardOrder(s.index)
+		if err != nil {
+			return nil, err
+		}
+		table, err := r.Client.First(r.ctx, link.Race{Calls: r.tableCall("table", r.number, s.index, shape.Shards).Each(order), Late: r.overdue(s)})
+		if err != nil {
+			return nil, err
+		}
+		if err := r.Disk.Write(disk.Name(repliesFile, r.number, s.index), table); err != nil {
+			return nil, err
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.tables[s.index] = table
+		return nil, nil
+	}).wait(ctx)
+}
+
+func (w *Worker) tableCall(route string, round uint64, i, shards int) link.Call {
+	return link.Call{Path: fmt.Sprintf("/%s/%d/%d", route, round, i), Limit: w.Net.ShardLimit(shards) * intake.RowSize}
+}
+
+// serveLookup finds replies by their onions' IDs. A table is whole or missing,
+// so a worker with an old or empty disk never calls an onion absent.
+func (w *Worker) serveLookup(_ context.Context, req link.Request) ([]byte, error) {
+	if r, err := w.round(req.Round); err == nil {
+		r.mu.Lock()
+		table, ok := r.tables[req.I]
+		r.mu.Unlock()
+		if ok {
+			return intake.Lookup(bytes.NewReader(table), int64(len(table)), req.Body)
+		}
+	}
+	file, err := w.Disk.Open(disk.Name(repliesFile, req.Round, req.I))
+	if err != nil {
+		return nil, link.ErrMissing
+	}
+	defer file.Close()
+	return intake.Lookup(file, file.Size(), req.Body)
+}
+
+func (w *Worker) serveKept(_ context.Context, req link.Request) ([]byte, error) {
+	return disk.Read(w.Disk, disk.Name(repliesFile, req.Round, req.I))
+}
+
+// restore fetches, after a start, each table that an outcome record says this
+// worker keeps and that its disk has lost, so that there are two copies again.
+func (w *Worker) restore(ctx context.Context) {
+	if w.clerk.Agreed(ctx) != nil {
+		return
+	}
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	now := w.clerk.Now()
+	for number := w.Net.Oldest(now); number < w.Net.RoundAt(now); number++ {
+		wg.Go(func() {
+			ctx, cancel := w.clerk.Until(ctx, w.Net.Expiry(number))
+			defer cancel()
+			ended, _ := clerk.Get(ctx, w.clerk, record.Outcome, number) // an error leaves no keepers
+			for i, keepers := range ended.Keepers {
+				if me := slices.Index(keepers[:], w.Self.Index); me >= 0 {
+					call := w.tableCall("kept", number, i, len(ended.Keepers))
+					w.restoreTable(ctx, disk.Name(repliesFile, number, i), call.Each(record.Workers(keepers[1-me])))
+				}
+			}
+		})
+	}
+}
+
+func (w *Worker) restoreTable(ctx context.Context, name string, from []link.Call) {
+	if file, err := w.Disk.Open(name); !errors.Is(err, fs.ErrNotExist) {
+		if err == nil {
+			file.Close()
+		}
+		return
+	}
+	table, err := w.Client.First(ctx, link.Race{Calls: from})
+	for err == nil && w.Disk.Write(name, table) != nil {
+		if !clerk.Sleep(ctx, w.Net.Period) {
+			return
+		}
+	}
+}
+
+// sweep removes what is of no more use once a round has passed its cutoff.
+func (w *Worker) sweep() {
+	now := w.clerk.Now()
+	err := errors.Join(
+		disk.Sweep(w.Disk, intakeFile, func(r uint64) bool { return !now.Before(w.Net.Cutoff(r)) }, w.Disk.Remove),
+		disk.Sweep(w.Disk, repliesFile, func(r uint64) bool { return r+1 < w.Net.Oldest(now) }, w.Disk.Remove),
+	)
+	if err != nil {
+		w.Log.Warn("could not remove old files", "err", err)
+	}
+}

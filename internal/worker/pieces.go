@@ -1,0 +1,288 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/record"
+)
+
+// The steps of a round, each with what it pulls and what it serves:
+//
+//	input i     upstream's output i, or intake shard i
+//	peeled i    input i                                          → cells (i, ·)
+//	gathered j  cells (·, j); logs the input record              → output j
+//	returned j  gathered j, downstream's replies j               → back cells (·, j)
+//	replies i   peeled i, back cells (i, ·); logs that record    → replies i
+//
+// Each step posts its calls before it waits for anything else. So when a worker
+// dies, those waiting on it for the way back turn to its stand-in at once, and
+// the stand-in has peeled again by the time the replies arrive.
+
+// shape is the public sizes, from the keys record.
+func (r *round) shape() *future[mix.Shape] {
+	return once(r, step{name: "shape"}, func() (mix.Shape, error) {
+		keys, err := r.keys().wait(r.ctx)
+		if err != nil {
+			return mix.Shape{}, err
+		}
+		return mix.NewShape(r.Self.Position, keys, r.Net.Law), nil
+	})
+}
+
+func fetch[T any](r *round, kind record.Kind[T]) *future[T] {
+	return once(r, step{name: string(kind) + " record"}, func() (T, error) {
+		return clerk.Get(r.ctx, r.clerk, kind, r.number)
+	})
+}
+
+func (r *round) keys() *future[onion.KeySet]   { return fetch(r, record.Keys) }
+func (r *round) logged() *future[mix.Manifest] { return fetch(r, record.Input) }
+
+// mixer is the round's secret keys.
+func (r *round) mixer() *future[*mix.Round] {
+	return once(r, step{name: "secret"}, func() (*mix.Round, error) {
+		plan, err := fetch(r, record.Plan).wait(r.ctx)
+		if err != nil {
+			return nil, err
+		}
+		if plan.Format != mix.Format {
+			return nil, fmt.Errorf("the round has format %d, and this program replays only %d", plan.Format, mix.Format)
+		}
+		keys, err := r.keys().wait(r.ctx)
+		if err != nil {
+			return nil, err
+		}
+		secret, err := r.clerk.Secret(r.ctx, r.number, plan.Secret)
+		if err != nil {
+			return nil, err
+		}
+		defer clear(secret[:])
+		mixer, err := mix.NewRound(r.Self.Position, keys, secret, r.Net.Law)
+		if err == nil {
+			r.eraseAtEnd(mixer.Erase)
+		}
+		return mixer, err
+	})
+}
+
+func (r *round) shardOrder(i int) ([]network.ID, error) {
+	if r.Self.Position > 1 {
+		return r.Net.Order(r.Self.Position, i), nil
+	}
+	holders, err := fetch(r, record.Intake).wait(r.ctx)
+	if err != nil {
+		return nil, err
+	}
+	return record.Order(r.Net, holders[i]), nil
+}
+
+// matchesLog rejects a piece at once if the input record is known and differs,
+// so that a race goes on to find the right one. The guard proper is in mix.
+func (r *round) matchesLog(i int, source func() (mix.Source, error)) error {
+	logged, known := r.logged().known()
+	if !known {
+		return nil
+	}
+	if s, err := source(); err != nil || s != logged[i] {
+		r.Log.Warn("refused a changed batch", "round", r.number, "shard", i)
+		return mix.ErrChanged
+	}
+	return nil
+}
+
+func (r *round) input(shape mix.Shape, i int) *future[[]byte] {
+	s := step{"input", i}
+	return once(r, s, func() ([]byte, error) {
+		if r.Self.Position == 1 {
+			return r.sealedOnions(i, r.overdue(s))
+		}
+		if err := r.clerk.SleepUntil(r.ctx, r.Net.Start(r.number)); err != nil {
+			return nil, err
+		}
+		size := onion.SizeAt(r.Self.Position)
+		call := link.Call{
+			Path: fmt.Sprintf("/output/%d/%d", r.number, i), Limit: r.Net.ShardLimit(shape.Shards) * size,
+			Check: func(b []byte) error {
+				return r.matchesLog(i, func() (mix.Source, error) { return mix.SourceOf(b, size), nil })
+			},
+		}
+		return r.Client.First(r.ctx, link.Race{Calls: call.Each(r.Net.Order(r.Self.Position-1, i)), Late: r.overdue(s)})
+	})
+}
+
+func (r *round) peeled(i int) *future[*mix.Peeled] {
+	return once(r, step{"peel", i}, func() (*mix.Peeled, error) {
+		mixer, err := r.mixer().wait(r.ctx)
+		if err != nil {
+			return nil, err
+		}
+		pending := r.input(mixer.Shape, i)
+		shard := mixer.NewShard(i)
+		defer shard.Erase()
+		if r.Self.Position == 1 {
+			r.peelDuringIntake(shard, i, pending.done)
+		}
+		input, err := pending.wait(r.ctx)
+		if err != nil {
+			return nil, err
+		}
+		start := time.Now()
+		peeled, err := shard.Scatter(input)
+		if err != nil {
+			return nil, err
+		}
+		r.lastPeel.Store(int64(time.Since(start)))
+		r.eraseAtEnd(peeled.Erase)
+		return peeled, nil
+	})
+}
+
+// pullAll gets one piece from each of n shards or buckets.
+func (r *round) pullAll(n int, patience time.Duration, calls func(k int) ([]link.Call, error)) ([][]byte, error) {
+	races := make([]link.Race, n)
+	for k := range races {
+		var err error
+		if races[k].Calls, err = calls(k); err != nil {
+			return nil, err
+		}
+		races[k].Patience = patience
+	}
+	answers, err := r.Client.Siblings(r.ctx, races)
+	if err != nil {
+		return nil, err
+	}
+	pieces := make([][]byte, n)
+	for k := range pieces {
+		pieces[k] = answers[k][0].Body
+	}
+	return pieces, nil
+}
+
+// agree returns a round's manifest, offering the one that these cells make if
+// none is logged yet.
+func (r *round) agree(kind record.Kind[mix.Manifest], cells [][]byte) (mix.Manifest, error) {
+	if logged, known := r.logged().known(); known && kind == record.Input {
+		return logged, nil
+	}
+	proposal, err := mix.Sources(cells)
+	if err != nil {
+		return nil, err
+	}
+	return clerk.Propose(r.ctx, r.clerk, kind, r.number, proposal)
+}
+
+func (r *round) gathered(shape mix.Shape, j int) *future[*mix.Bucket] {
+	return once(r, step{"gather", j}, func() (*mix.Bucket, error) {
+		// Healthy workers finish peeling further apart the longer it takes.
+		patience := link.Patience + min(time.Duration(r.lastPeel.Load())/2, r.Net.Period/20)
+		cells, err := r.pullAll(shape.Shards, patience, func(i int) ([]link.Call, error) {
+			order, err := r.shardOrder(i)
+			return link.Call{
+				Path: fmt.Sprintf("/cell/%d/%d/%d", r.number, i, j), Limit: shape.CellSize(r.Net.ShardLimit(shape.Shards)),
+				Check: func(cell []byte) error {
+					return r.matchesLog(i, func() (mix.Source, error) { return mix.CellSource(cell) })
+				},
+			}.Each(order), err
+		})
+		if err != nil {
+			return nil, err
+		}
+		input, err := r.agree(record.Input, cells)
+		if err != nil {
+			return nil, err
+		}
+		bucket, err := shape.Gather(cells, input)
+		if err == nil {
+			r.eraseAtEnd(bucket.Erase)
+		}
+		return bucket, err
+	})
+}
+
+func (r *round) returned(shape mix.Shape, j int) *future[[][]byte] {
+	s := step{"return", j}
+	return once(r, s, func() (_ [][]byte, err error) {
+		gathered := r.gathered(shape, j)
+		var replies []byte
+		if next := r.Self.Position + 1; !shape.Last() {
+			call := link.Call{
+				Path:  fmt.Sprintf("/reply/%d/%d", r.number, j),
+				Limit: r.Net.ShardLimit(shape.Buckets) * onion.ReplySizeAt(next),
+			}
+			if replies, err = r.Client.First(r.ctx, link.Race{Calls: call.Each(r.Net.Order(next, j)), Late: r.overdue(s)}); err != nil {
+				return nil, err
+			}
+		}
+		bucket, err := gathered.wait(r.ctx)
+		if err != nil {
+			return nil, err
+		}
+		return bucket.Return(replies)
+	})
+}
+
+func (r *round) replies(shape mix.Shape, i int) *future[[]byte] {
+	return once(r, step{"reply", i}, func() ([]byte, error) {
+		pending := r.peeled(i)
+		back, err := r.pullAll(shape.Buckets, link.Patience, func(j int) ([]link.Call, error) {
+			call := link.Call{Path: fmt.Sprintf("/back/%d/%d/%d", r.number, i, j), Limit: shape.BackCellSize(r.Net.ShardLimit(shape.Shards))}
+			return call.Each(r.Net.Order(r.Self.Position, j)), nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		var replies mix.Manifest
+		if !shape.Last() {
+			if replies, err = r.agree(record.Replies, back); err != nil {
+				return nil, err
+			}
+		}
+		input, err := r.logged().wait(r.ctx)
+		if err != nil {
+			return nil, err
+		}
+		peeled, err := pending.wait(r.ctx)
+		if err != nil {
+			return nil, err
+		}
+		return peeled.Replies(back, input, replies)
+	})
+}
+
+func (r *round) serveCell(ctx context.Context, _ mix.Shape, req link.Request) ([]byte, error) {
+	r.hurry(req, step{"input", req.I})
+	peeled, err := r.peeled(req.I).wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return peeled.Cells[req.J], nil
+}
+
+func (r *round) serveOutput(ctx context.Context, shape mix.Shape, req link.Request) ([]byte, error) {
+	bucket, err := r.gathered(shape, req.J).wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return bucket.Output, nil
+}
+
+func (r *round) serveBackCell(ctx context.Context, shape mix.Shape, req link.Request) ([]byte, error) {
+	r.hurry(req, step{"return", req.J})
+	back, err := r.returned(shape, req.J).wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return back[req.I], nil
+}
+
+func (r *round) serveReplies(ctx context.Context, shape mix.Shape, req link.Request) ([]byte, error) {
+	r.hurry(req, step{"input", req.I})
+	return r.replies(shape, req.I).wait(ctx)
+}

@@ -1,0 +1,147 @@
+// Package worker computes and serves the pieces of a round.
+//
+// Pieces are immutable and pulled. A worker computes any piece that it is asked
+// for, once, pulling what that piece needs in turn (pieces.go), so a stand-in
+// needs no orders: being asked is its order. Demand starts at position 1's
+// replicas, which ask for the replies to be kept, and runs down the chain and
+// back before the deadline, so every request is waiting when its data appears.
+//
+// A worker holds a round's secret in memory only, until the round ends. Workers
+// of position 1 also hold intake shards and keep replies on disk (holder.go).
+package worker
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/disk"
+	"github.com/harborline/deaddrop/internal/intake"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// Config is everything that a worker touches.
+type Config struct {
+	Net    *network.Network
+	Self   network.ID
+	Client *link.Client
+	Disk   disk.Folder
+	Boot   uint64 // random, and new each time the process starts
+	Log    *slog.Logger
+}
+
+// A Worker serves calls from New on, and answers them while Run runs.
+type Worker struct {
+	Config
+	http.Handler
+	clerk    *clerk.Clerk
+	lastPeel atomic.Int64 // how long the last shard took, as a time.Duration
+
+	mu     sync.Mutex
+	rounds map[uint64]*round
+}
+
+// New sets up a worker's routes. Cells go only to the position's own workers,
+// output only to the next position, and replies only to the previous one.
+func New(cfg Config) *Worker {
+	p := cfg.Self.Position
+	w := &Worker{Config: cfg, clerk: clerk.New(cfg.Net, p, cfg.Client), rounds: map[uint64]*round{}}
+	group := func(position int, role network.Role) link.Group { return link.Group{Position: position, Role: role} }
+	workers, replicas, gateways := group(p, network.Worker), group(p, network.Replica), group(p, network.Gateway)
+
+	mux := link.NewMux(p, cfg.Client)
+	mux.Handle("/cell/{round}/{i}/{j}", 0, w.piece((*round).serveCell), workers)
+	mux.Handle("/back/{round}/{i}/{j}", 0, w.piece((*round).serveBackCell), workers)
+	if p < onion.Positions {
+		mux.Handle("/output/{round}/{j}", 0, w.piece((*round).serveOutput), group(p+1, network.Worker))
+	}
+	if p > 1 {
+		mux.Handle("/reply/{round}/{i}", 0, w.piece((*round).serveReplies), group(p-1, network.Worker))
+	} else {
+		mux.Handle("/ping", 0, func(context.Context, link.Request) ([]byte, error) { return nil, nil }, gateways)
+		mux.Handle("/boot", 0, w.serveBoot, replicas)
+		mux.Handle("/append/{round}/{i}", intake.MaxBatch*onion.Size, w.held((*round).serveAppend), gateways)
+		mux.Handle("/copy/{round}/{i}/{j}", intake.MaxBacklog*onion.Size, w.held((*round).serveCopy), workers)
+		mux.Handle("/seal/{round}/{i}", 0, w.held((*round).serveSeal), replicas)
+		mux.Handle("/onions/{round}/{i}/{j}", 0, w.held((*round).serveOnions), workers)
+		mux.Handle("/table/{round}/{i}", 0, w.piece((*round).serveTable), workers)
+		mux.Handle("/keep/{round}/{i}", 0, w.piece((*round).serveKeep), replicas)
+		mux.Handle("/kept/{round}/{i}", 0, w.serveKept, workers)
+		mux.Handle("/lookup/{round}/{i}", intake.MaxLookup*intake.IDSize, w.serveLookup, gateways)
+	}
+	w.Handler = mux
+	return w
+}
+
+// Run takes part in rounds until ctx ends.
+func (w *Worker) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { w.clerk.Run(ctx) })
+	if w.Self.Position == 1 {
+		wg.Go(func() { w.restore(ctx) })
+	}
+	begin := func(number uint64) time.Time { return w.Net.Opens(number).Add(-w.Net.Period / 4) }
+	w.clerk.EachRound(ctx, begin, w.runRound)
+}
+
+func (w *Worker) runRound(ctx context.Context, number uint64) {
+	r := newRound(ctx, w, number)
+	w.mu.Lock()
+	w.rounds[number] = r
+	w.mu.Unlock()
+
+	r.run()
+	r.erase()
+	<-ctx.Done() // until the cutoff, lookups are answered from memory
+
+	w.mu.Lock()
+	delete(w.rounds, number)
+	w.mu.Unlock()
+	if w.Self.Position == 1 {
+		w.sweep()
+	}
+}
+
+// round finds a round that this worker's own schedule has begun. No caller can
+// begin one.
+func (w *Worker) round(number uint64) (*round, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if r := w.rounds[number]; r != nil {
+		return r, nil
+	}
+	if number < w.Net.RoundAt(w.clerk.Now()) {
+		return nil, link.ErrGone
+	}
+	return nil, link.ErrEarly
+}
+
+// piece serves a route from the round's Start on. It holds an early caller
+// rather than refuse it, which would send it on to every other worker.
+func (w *Worker) piece(serve func(*round, context.Context, mix.Shape, link.Request) ([]byte, error)) link.Handler {
+	return func(ctx context.Context, req link.Request) ([]byte, error) {
+		r, err := w.round(req.Round)
+		if err != nil {
+			return nil, err
+		}
+		if err := w.clerk.SleepUntil(ctx, w.Net.Start(req.Round)); err != nil {
+			return nil, err
+		}
+		shape, err := r.shape().wait(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if req.I >= shape.Shards || req.J >= shape.Buckets {
+			return nil, link.ErrBadRequest
+		}
+		return serve(r, ctx, shape, req)
+	}
+}
