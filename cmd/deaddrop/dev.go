@@ -70,10 +70,10 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 This network is for trying things out. Its noise of %d onions a position is far
 too small to hide anyone, and one machine holds all three positions' keys.
 
-To chat, run these in two other terminals:
+To chat, run these in two other terminals. The first prints the INVITATION.
 
   %[2]s talk --network %[3]s --state %[4]s
-  %[2]s talk --network %[3]s --state %[5]s
+  %[2]s talk --network %[3]s --state %[5]s INVITATION
 
 A round closes every %[6]v, with a crowd of %[7]d simulated clients. Ctrl-C stops it all.
 
