@@ -36,11 +36,17 @@ type Relay struct {
 	net    *network.Network
 	client *link.Client
 
-	mu      sync.Mutex
-	round   uint64 // of the two fields below
+	mu sync.Mutex
+	// intakes has two rounds: the next one's is logged while this one's is open.
+	intakes [2]opening
+	turn    int
+}
+
+// An opening is where one round's onions go.
+type opening struct {
+	round   uint64
 	holders [][2]record.Holder
 	shunned []time.Time
-	turn    int
 }
 
 // Connect returns the relay of a gateway.
@@ -64,8 +70,8 @@ func (r *Relay) Open(ctx context.Context, round uint64) error {
 	holders, err := clerk.Get(ctx, r.Clerk, record.Intake, round)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err == nil && round > r.round {
-		r.round, r.holders, r.shunned = round, holders, make([]time.Time, len(holders))
+	if s := &r.intakes[round%2]; err == nil && round > s.round {
+		*s = opening{round, holders, make([]time.Time, len(holders))}
 	}
 	return err
 }
@@ -74,7 +80,7 @@ func (r *Relay) Open(ctx context.Context, round uint64) error {
 func (r *Relay) IsOpen(round uint64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.round >= round
+	return r.intakes[round%2].round >= round
 }
 
 // Submit returns nil once a shard has accepted the onions. On trouble it sends
@@ -112,11 +118,12 @@ func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion) 
 func (r *Relay) nextShards(round uint64, body []byte) (shards []int, calls []link.Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if round != r.round {
+	s := r.intakes[round%2]
+	if round != s.round {
 		return nil, nil
 	}
 	var good, bad []int
-	for i, at := range r.shunned {
+	for i, at := range s.shunned {
 		if time.Since(at) < shunFor {
 			bad = append(bad, i)
 		} else {
@@ -127,7 +134,7 @@ func (r *Relay) nextShards(round uint64, body []byte) (shards []int, calls []lin
 	first := r.turn % max(1, len(good))
 	shards = slices.Concat(good[first:], good[:first], bad)
 	for _, i := range shards {
-		head := record.Workers(r.holders[i][0].Worker)[0]
+		head := record.Workers(s.holders[i][0].Worker)[0]
 		calls = append(calls, link.Call{To: head, Path: fmt.Sprintf("/append/%d/%d", round, i), Body: body})
 	}
 	return shards, calls
@@ -137,8 +144,8 @@ func (r *Relay) shun(round uint64, shards []int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, i := range shards {
-		if round == r.round {
-			r.shunned[i] = time.Now()
+		if s := r.intakes[round%2]; round == s.round {
+			s.shunned[i] = time.Now()
 		}
 	}
 }
