@@ -21,5 +21,10 @@ for each round and process: the checker holds one round at a time, and hosts' re
 **Limits.** If a sender never learnt its onion's fate and had no receipt, the checker allows either. Such onions are
 counted as `unanswered`. "Late" is judged by the load's clock, which on one machine is the servers' too.
 
+**What the first run showed.** It had no violations, and 16,353 replies of 20,000. Every upload in the last sixth of the
+window got no receipt and then "not included", which breaks no promise, and which no figure counted. The gateway dropped a
+round's shards as soon as the next round's were logged. The first guess, the earlier round's cutoff, falls at the same
+moment; but round 1 has no earlier round, and failed too. `not_included` is now in the figures.
+
 **The generator** runs the whole town's conversations from the seed in every process, and keeps its own share. That costs
 a pass over all clients a round, and spares the processes any word with each other.

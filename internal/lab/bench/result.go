@@ -44,6 +44,7 @@ type Result struct {
 	Accepted          int `json:"accepted"`
 	Refused           int `json:"refused"`
 	Missed            int `json:"missed"`
+	NotIncluded       int `json:"not_included"`
 	Unanswered        int `json:"unanswered"`
 	RepliesChecked    int `json:"replies_checked"`
 	MessagesDelivered int `json:"messages_delivered"`
@@ -81,6 +82,7 @@ func summarise(w workload.Workload, report *check.Report, cost costs) *Result {
 		}
 		r.Accepted += round.Accepted
 		r.Refused += round.Refused
+		r.NotIncluded += round.Excluded
 		r.Missed += round.Missed
 		r.Unanswered += round.Unanswered
 		r.RepliesChecked += round.Replies
@@ -96,8 +98,8 @@ func summarise(w workload.Workload, report *check.Report, cost costs) *Result {
 func (r *Result) String() string {
 	var s strings.Builder
 	fmt.Fprintf(&s, "rounds      %d committed, %d aborted, %d stalled\n", r.Committed, r.Aborted, r.Stalled)
-	fmt.Fprintf(&s, "uploads     %d accepted, %d refused, %d unanswered, %d never sent; at most %.2f s behind schedule\n",
-		r.Accepted, r.Refused, r.Unanswered, r.Missed, r.GeneratorLag)
+	fmt.Fprintf(&s, "uploads     %d accepted, %d refused, %d not included, %d unanswered, %d never sent; at most %.2f s behind schedule\n",
+		r.Accepted, r.Refused, r.NotIncluded, r.Unanswered, r.Missed, r.GeneratorLag)
 	fmt.Fprintf(&s, "replies     %d checked, %d of them messages\n", r.RepliesChecked, r.MessagesDelivered)
 	fmt.Fprintf(&s, "latency     half in %.2f s, 99.9%% in %.2f s, all in %.2f s (worst committed round)\n",
 		r.LatencyP50, r.LatencyP999, r.LatencyMax)

@@ -60,7 +60,8 @@ type Round struct {
 	Missed     int // clients that had one, and no way to send it
 	Accepted   int
 	Refused    int // for good
-	Unanswered int // neither accepted nor refused for good, and given no outcome
+	Excluded   int // neither, and then told that the round committed without them
+	Unanswered int // neither, and given no outcome
 	Replies    int // each of them checked
 	Delivered  int // replies that held the right partner's message
 

@@ -121,6 +121,8 @@ func (c *checker) judge(round uint64, deadline int64) Round {
 			latencies = append(latencies, math.Inf(1))
 		case s.refusedForGood():
 			r.Refused++
+		case s.status == frame.NotIncluded:
+			r.Excluded++
 		case !s.informed():
 			r.Unanswered++
 		}
