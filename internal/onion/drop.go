@@ -43,7 +43,20 @@ func (d *Drop) Seal(p *Payload) (c Core) {
 }
 
 // Open reports false unless the partner sealed this body for this round.
-func (d *Drop) Open(b Body) (p Payload, ok bool) {
-	_, err := newAEAD(d.recv[:]).Open(p[:0], zeroNonce(), b[:], nil)
+func (d *Drop) Open(b Body) (p Payload, ok bool) { return d.Incoming().Open(b) }
+
+// A BodyKey opens what the partner sent in one round. A client stores it in
+// place of the drop, since it tells neither the mailbox nor the pair's secret.
+type BodyKey [32]byte
+
+// Format keeps the key out of logs.
+func (BodyKey) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
+
+// Incoming is the key that Open uses.
+func (d *Drop) Incoming() BodyKey { return d.recv }
+
+// Open reports false unless the body was sealed under this key.
+func (k BodyKey) Open(b Body) (p Payload, ok bool) {
+	_, err := newAEAD(k[:]).Open(p[:0], zeroNonce(), b[:], nil)
 	return p, err == nil
 }

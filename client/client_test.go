@@ -1,0 +1,425 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+type memoryStore struct {
+	mu   sync.Mutex
+	data []byte
+	// around, if set, decides when and whether a save lands.
+	around func(land func()) error
+}
+
+func (s *memoryStore) Load() ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.data, nil
+}
+
+func (s *memoryStore) Save(data []byte) error {
+	land := func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.data = data
+	}
+	if s.around != nil {
+		return s.around(land)
+	}
+	land()
+	return nil
+}
+
+// A write is what an observer of the link sees, under TLS.
+type write struct {
+	at   time.Duration // from genesis
+	size int
+}
+
+type tap struct {
+	net.Conn
+	u *user
+}
+
+func (c tap) Write(b []byte) (int, error) {
+	c.u.mu.Lock()
+	c.u.wire = append(c.u.wire, write{time.Since(c.u.w.Net.Genesis), len(b)})
+	c.u.mu.Unlock()
+	return c.Conn.Write(b)
+}
+
+// A user runs lines on one store. Each sends 20.25 s into a window, and a new
+// one's first round is 2.
+type user struct {
+	t       *testing.T
+	w       *gw.World
+	store   memoryStore
+	compose func(uint64) *Message
+	report  func(Result)
+
+	mu      sync.Mutex
+	results []Result
+	wire    []write
+}
+
+func newUser(t *testing.T, w *gw.World, compose func(uint64) *Message) *user {
+	u := &user{t: t, w: w, compose: compose}
+	u.store.data = (&state{header: header{Version: stateVersion, Network: w.Net.ID, Phase: 1 << 15}}).encode()
+	return u
+}
+
+func says(text string, first bool) func(uint64) *Message {
+	return func(round uint64) *Message {
+		m := &Message{Secret: [32]byte{byte(round)}, First: first}
+		copy(m.Payload[:], text)
+		return m
+	}
+}
+
+// run runs a line until some seconds from a round's deadline.
+func (u *user) run(round uint64, seconds time.Duration) error {
+	line, err := New(Config{
+		Network: &Network{u.w.Net}, Store: &u.store, Compose: u.compose,
+		Report: func(r Result) {
+			u.results = append(u.results, r)
+			if u.report != nil {
+				u.report(r)
+			}
+		},
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := u.w.Dial(ctx, network, address)
+			return tap{conn, u}, err
+		},
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(u.t.Context(), u.w.Net.Deadline(round).Add(seconds*time.Second))
+	defer cancel()
+	if err := line.Run(ctx); err != context.DeadlineExceeded {
+		return err
+	}
+	return nil
+}
+
+// crash is run, but the store keeps only what it held at the last moment.
+func (u *user) crash(round uint64, seconds time.Duration) {
+	end := u.w.Net.Deadline(round).Add(seconds * time.Second)
+	u.store.around = func(land func()) error {
+		if time.Now().Before(end) {
+			land()
+		}
+		return nil
+	}
+	u.must(u.run(round, seconds))
+	u.store.around = nil
+}
+
+func (u *user) must(err error) {
+	if err != nil {
+		u.t.Error(err)
+	}
+}
+
+func (u *user) want(first uint64, outcomes ...Outcome) {
+	u.t.Helper()
+	var got []Outcome
+	for i, r := range u.results {
+		if got = append(got, r.Outcome); r.Round != first+uint64(i) {
+			u.t.Errorf("result %d is for round %d", i, r.Round)
+		}
+	}
+	if !slices.Equal(got, outcomes) {
+		u.t.Fatalf("got %v, want %v", got, outcomes)
+	}
+}
+
+// onions fails the test if a round has two.
+func onions(t *testing.T, w *gw.World) map[uint64]onion.Onion {
+	t.Helper()
+	byRound := map[uint64]onion.Onion{}
+	for _, e := range gw.Seen[frame.Upload](w) {
+		u := e.Frame.(frame.Upload)
+		if before, ok := byRound[u.Round]; ok && before != u.Onion {
+			t.Errorf("two onions in round %d", u.Round)
+		}
+		byRound[u.Round] = u.Onion
+	}
+	return byRound
+}
+
+func TestEveryOutcome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := gw.New(t, 2)
+		w.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round == 3 }
+		w.Script = func(c *gw.Conn, f frame.Frame) bool {
+			u, _ := f.(frame.Upload)
+			answer, ok := map[uint64]frame.Frame{
+				6: frame.Outcome{Round: 6, Status: frame.NotIncluded},
+				7: frame.Refused{Round: 7, Reason: frame.Late, Open: 8},
+				8: frame.Outcome{Round: 8, Status: frame.Expired},
+				9: frame.Outcome{Round: 9, Status: frame.Replied},
+			}[u.Round]
+			if ok {
+				c.Send(answer, w.Announce(u.Round+2))
+			}
+			return ok
+		}
+		alice := newUser(t, w, func(round uint64) *Message {
+			if round == 5 {
+				return nil
+			}
+			return says("from alice", true)(round)
+		})
+		bob := newUser(t, w, says("from bob", false))
+		var wg sync.WaitGroup
+		wg.Go(func() { bob.must(bob.run(3, 5)) })
+		alice.must(alice.run(9, 5))
+		wg.Wait()
+
+		alice.want(2, Delivered, Aborted, PartnerAbsent, Idle, NotIncluded, Missed, Expired, Garbled)
+		bob.want(2, Delivered, Aborted)
+		if alice.results[0].Payload != bob.compose(2).Payload || bob.results[0].Payload != alice.compose(2).Payload {
+			t.Error("the payloads were not swapped")
+		}
+	})
+}
+
+// Promise: what a line puts on the wire, and when, does not depend on talking,
+// on replies, or on the application's speed.
+func TestTheWireIsTheSameWhateverTheApplicationDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rounds = Backlog + 10
+		w := gw.New(t, 1)
+		w.Takes = func(round uint64) (time.Duration, bool) {
+			return time.Duration(round%4*7) * time.Second, round%5 == 0
+		}
+		slow := func(d time.Duration) func(uint64) *Message {
+			return func(uint64) *Message { time.Sleep(d); return &Message{Secret: [32]byte{1, byte(d / time.Second)}} }
+		}
+		users := map[string]*user{
+			"idle":            newUser(t, w, nil),
+			"alice":           newUser(t, w, says("a", true)),
+			"bob":             newUser(t, w, says("b", false)),
+			"slowish compose": newUser(t, w, slow(time.Second)),
+			"slow compose":    newUser(t, w, slow(2*time.Second)),
+			"stuck compose":   newUser(t, w, slow(100*time.Second)),
+			"stuck reader":    newUser(t, w, nil),
+			"slow disk":       newUser(t, w, nil),
+		}
+		users["stuck reader"].report = func(r Result) { time.Sleep(time.Until(w.Net.Deadline(rounds - 2))) }
+		users["slow disk"].store.around = func(land func()) error { time.Sleep(2 * time.Second); land(); return nil }
+		var wg sync.WaitGroup
+		for _, u := range users {
+			wg.Go(func() { u.must(u.run(rounds, 15)) })
+		}
+		wg.Wait()
+
+		idle := users["idle"].wire
+		for name, u := range users {
+			if !slices.Equal(u.wire, idle) {
+				t.Errorf("%s wrote\n%v, and an idle line\n%v", name, u.wire, idle)
+			}
+		}
+		for i, got := range idle[len(idle)-rounds+1:] {
+			if want := time.Duration(i+1)*gw.Period + 20250*time.Millisecond; got.at != want {
+				t.Errorf("upload %d at %v, want %v", i, got.at, want)
+			}
+		}
+		if users["alice"].results[0].Outcome != Delivered || !users["slowish compose"].results[0].Talked || users["slow compose"].results[0].Talked {
+			t.Error("the lines did not talk as planned")
+		}
+		accounted := 0
+		for _, r := range users["stuck reader"].results {
+			accounted += 1 + r.Dropped
+		}
+		if got := len(users["stuck reader"].results); accounted != rounds-1 || got == accounted {
+			t.Errorf("a stuck reader had %d results, accounting for %d rounds", got, accounted)
+		}
+	})
+}
+
+func TestIdleOnionsHoldFreshCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		var wg sync.WaitGroup
+		for range 2 {
+			u := newUser(t, w, nil)
+			wg.Go(func() { u.must(u.run(5, 0)) })
+		}
+		wg.Wait()
+		blocks := map[[16]byte]bool{}
+		for _, e := range gw.Seen[frame.Upload](w) {
+			core, _ := w.Peel(e.Frame.(frame.Upload))
+			for block := range slices.Chunk(core[:], 16) {
+				blocks[[16]byte(block)] = true
+			}
+		}
+		if want := 2 * 4 * onion.CoreSize / 16; len(blocks) != want {
+			t.Errorf("%d distinct blocks, want %d", len(blocks), want)
+		}
+	})
+}
+
+// Promise: at most one onion for a round, ever, and its result survives a crash.
+func TestACrashAtAnySecond(t *testing.T) {
+	for crashAt := time.Duration(-16); crashAt <= 8; crashAt++ {
+		for _, downFor := range []time.Duration{0, 12 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				w := gw.New(t, 2)
+				u := newUser(t, w, says("hello", true))
+				u.crash(3, crashAt)
+				time.Sleep(downFor)
+				u.must(u.run(5, 5))
+				_, sent := onions(t, w)[3]
+				if sent && !slices.ContainsFunc(u.results, func(r Result) bool { return r.Round == 3 && r.Outcome == PartnerAbsent }) {
+					t.Errorf("crash at %d s: results %v", crashAt, u.results)
+				}
+				if last := u.results[len(u.results)-1]; last.Round != 5 {
+					t.Errorf("crash at %d s: the last result is for round %d", crashAt, last.Round)
+				}
+			})
+		}
+	}
+}
+
+func TestNoSecondOnionAfterTheStoreIsWipedOrOld(t *testing.T) {
+	for i := range 10 { // a new store draws a new offset
+		synctest.Test(t, func(t *testing.T) {
+			w := gw.New(t, 1)
+			u := newUser(t, w, says("hello", true))
+			u.store.data = (&state{header: header{Version: stateVersion, Network: w.Net.ID, Spent: 1}}).encode()
+			old := u.store.data
+			u.must(u.run(3, -14))
+			if u.store.data = nil; i == 0 {
+				u.store.data = old
+			}
+			u.must(u.run(4, 0))
+			if got := len(onions(t, w)); got != 3 {
+				t.Errorf("onions in %d rounds", got)
+			}
+		})
+	}
+}
+
+func TestASpentRoundIsNotPlayedAgain(t *testing.T) { // as after the clock is set back
+	synctest.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		u := newUser(t, w, nil)
+		u.store.data = (&state{header: header{Version: stateVersion, Network: w.Net.ID, Spent: 5}}).encode()
+		u.must(u.run(6, 5))
+		u.want(6, Idle)
+	})
+}
+
+func TestNothingIsSentUnlessStored(t *testing.T) {
+	for _, lands := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := gw.New(t, 1)
+			u, full := newUser(t, w, nil), errors.New("disk full")
+			u.store.around = func(land func()) error {
+				if lands {
+					land()
+				}
+				return full
+			}
+			if err := u.run(3, 0); !errors.Is(err, full) || len(onions(t, w)) > 0 {
+				t.Fatalf("got %v, and %d onions", err, len(onions(t, w)))
+			}
+			u.store.around = nil
+			u.must(u.run(3, 5))
+			if _, sent := onions(t, w)[2]; sent != lands {
+				t.Errorf("landed: %v; sent after the restart: %v", lands, sent)
+			}
+		})
+	}
+}
+
+func TestOfflineAndBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		u := newUser(t, w, nil)
+		time.AfterFunc(65*time.Second, func() { w.Set(0, gw.Down) })
+		time.AfterFunc(151*time.Second, func() { w.Set(0, gw.Up) })
+		u.must(u.run(6, 5))
+		u.want(2, Idle, Missed, Missed, Missed, Idle)
+	})
+}
+
+func TestAnOnionFromLongAgoExpiresUnclaimed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		u := newUser(t, w, nil)
+		u.must(u.run(2, 1))
+		time.Sleep(100 * gw.Period)
+		u.must(u.run(102, 5))
+		if u.want(2, Expired); len(gw.Seen[frame.Claim](w)) > 0 {
+			t.Error("a useless claim linked the new connection to the old")
+		}
+	})
+}
+
+func TestTheStateIsCheckedAndKeepsTheOffset(t *testing.T) {
+	n, other := gw.New(t, 1).Net, gw.New(t, 1).Net
+	store := new(memoryStore)
+	first, _ := loadState(store, n)
+	if again, err := loadState(store, n); err != nil || again.Phase != first.Phase {
+		t.Fatalf("the offset was drawn again: %v", err)
+	}
+	if _, err := loadState(store, other); err == nil {
+		t.Error("another network's state was accepted")
+	}
+	good := store.data
+	for _, bad := range [][]byte{good[:100], good[:len(good)-1], append(good[:40:40], append([]byte{good[40] ^ 1}, good[41:]...)...)} {
+		if _, err := loadState(&memoryStore{data: bad}, n); err == nil {
+			t.Error("a damaged state was accepted")
+		}
+	}
+	early, late := state{}, state{header: header{Phase: 1<<16 - 1}}
+	if early.offset(time.Hour) != 30*time.Minute || late.offset(time.Hour).Round(time.Second) != 51*time.Minute {
+		t.Errorf("offsets run from %v to %v of an hour", early.offset(time.Hour), late.offset(time.Hour))
+	}
+}
+
+func TestFileStore(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "new", "line")
+	s, err := OpenFileStore(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if data, err := s.Load(); data != nil || err != nil {
+		t.Fatalf("a new store holds %q, %v", data, err)
+	}
+	if err := errors.Join(s.Save([]byte("a long one")), s.Save([]byte("two"))); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := OpenFileStore(path); !errors.Is(err, ErrLocked) {
+		t.Fatalf("opening it twice: %v", err)
+	}
+	if info, _ := os.Stat(path); os.PathSeparator == '/' && info.Mode().Perm() != 0o600 {
+		t.Errorf("mode %v", info.Mode())
+	}
+	if s.Close(); s.Save([]byte("three")) == nil {
+		t.Error("saved without the lock")
+	}
+	if s, err = OpenFileStore(path); err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	if data, _ := s.Load(); string(data) != "two" {
+		t.Fatalf("it holds %q", data)
+	}
+}

@@ -1,0 +1,270 @@
+package client
+
+// A line's round, counted back from its own moment T in the window:
+//
+//	T - 3/20 period   ask    Compose starts, on a goroutine that nothing waits for
+//	T - 2/20 period   build  take its answer or none, wrap the onion, store it
+//	T                 send   hand the onion to the courier
+//
+// The gaps hide how long the application, the cryptography and the disk take.
+// Each round in flight has a goroutine that waits for its outcome. One more
+// calls Report. They meet only in the state, whose lock is never held across
+// a callback or a write.
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/courier"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// A Line is one client: one onion a round, for one partner or for nobody.
+type Line struct {
+	cfg     Config
+	net     *network.Network
+	courier *courier.Courier
+	offset  time.Duration // from the opening of a round's window to T
+
+	started   atomic.Bool
+	composing atomic.Bool
+	tasks     sync.WaitGroup
+	settled   chan struct{} // wakes the reporter
+
+	mu    sync.Mutex
+	state *state
+}
+
+// Run sends an onion in every round until ctx ends, and returns ctx's error
+// once the callbacks have returned. It stops early only if the store fails,
+// since it can then no longer promise one onion a round. A line runs once; to
+// go on, make a new one from the same store.
+func (l *Line) Run(ctx context.Context) error {
+	if l.started.Swap(true) {
+		return errors.New("the line has run before; make a new one")
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	for _, e := range slices.Clone(l.state.entries) {
+		if e.Outcome == pending {
+			l.tasks.Go(func() { l.follow(ctx, e, true) })
+		}
+	}
+	l.tasks.Go(func() { l.courier.Run(ctx) })
+	l.tasks.Go(func() { l.report(ctx) })
+
+	// A line that has never sent sits out the open round, in case its store was
+	// wiped after an onion went out at some earlier offset.
+	if l.state.Spent == 0 {
+		l.sleepUntil(ctx, l.net.Opens(l.net.RoundAt(time.Now())+1))
+	}
+	var err error
+	for err == nil {
+		err = l.play(ctx, l.nextRound())
+	}
+	stop()
+	l.tasks.Wait()
+	if errors.Is(err, errStore) {
+		return err
+	}
+	return cmp.Or(l.save(), err)
+}
+
+func (l *Line) sendAt(round uint64) time.Time  { return l.net.Opens(round).Add(l.offset) }
+func (l *Line) buildAt(round uint64) time.Time { return l.sendAt(round).Add(-l.net.Period * 2 / 20) }
+func (l *Line) askAt(round uint64) time.Time   { return l.sendAt(round).Add(-l.net.Period * 3 / 20) }
+
+// nextRound is the next round that can be played from its start. It is never
+// one that has an onion, whatever the clock does.
+func (l *Line) nextRound() uint64 {
+	now := time.Now()
+	round := l.net.RoundAt(now)
+	if now.After(l.askAt(round)) {
+		round++
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(round, l.state.Spent+1)
+}
+
+// play takes a round as far as its stored onion.
+func (l *Line) play(ctx context.Context, round uint64) error {
+	if !l.sleepUntil(ctx, l.askAt(round)) {
+		return ctx.Err()
+	}
+	answer := l.ask(round)
+	l.sleepUntil(ctx, l.buildAt(round))
+	var m *Message
+	select {
+	case m = <-answer:
+	default:
+	}
+	window, cancel := context.WithTimeout(ctx, l.net.Period)
+	defer cancel()
+	route, err := l.courier.Route(window, round)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if err != nil || !time.Now().Before(l.net.Deadline(round)) {
+		l.update(func(s *state) { s.add(entry{Round: round, Outcome: Missed}) })
+		return nil
+	}
+	e, err := build(route, m)
+	if err != nil {
+		return err
+	}
+	// A crash before the save has sent nothing. After it, these bytes are the
+	// only ones that the round will ever get.
+	l.update(func(s *state) { s.add(e) })
+	if err := l.save(); err != nil {
+		return err
+	}
+	l.tasks.Go(func() { l.follow(ctx, e, false) })
+	return nil
+}
+
+func (l *Line) ask(round uint64) <-chan *Message {
+	if l.composing.Swap(true) {
+		return nil
+	}
+	answer := make(chan *Message, 1)
+	l.tasks.Go(func() {
+		defer l.composing.Store(false)
+		if m := l.cfg.Compose(round); m != nil {
+			answer <- new(*m)
+		}
+	})
+	return answer
+}
+
+// build wraps a message. An idle onion is a message under a secret that is
+// drawn here and forgotten: a fresh random mailbox and body, for the same work.
+func build(route *onion.Route, m *Message) (e entry, err error) {
+	var idle Message
+	rand.Read(idle.Secret[:])
+	e.Round, e.Talked = route.Round(), m != nil
+	if m == nil {
+		m = &idle
+	}
+	drop := route.Drop(&m.Secret, m.First)
+	core := drop.Seal((*onion.Payload)(&m.Payload))
+	*m = Message{}
+	e.BodyKey = drop.Incoming()
+	e.Onion, e.ReplyKeys, err = route.Wrap(&core, rand.Reader)
+	return e, err
+}
+
+// follow sends a stored onion at its time, and records how the round ended.
+func (l *Line) follow(running context.Context, e entry, resumed bool) {
+	ctx, cancel := context.WithDeadline(running, l.net.Deadline(e.Round+network.Retention+1))
+	defer cancel()
+	l.sleepUntil(ctx, l.sendAt(e.Round))
+	out, err := l.send(ctx, &e, resumed)
+	done := entry{Round: e.Round, Talked: e.Talked}
+	switch {
+	case err == nil:
+		done.Outcome, done.Payload = e.open(out)
+	case running.Err() != nil:
+		return // still pending, for the next run
+	case ctx.Err() != nil:
+		done.Outcome = Expired
+	default:
+		done.Outcome = Missed
+	}
+	l.update(func(s *state) { s.settle(done) })
+}
+
+// send takes no refusal as final for a resumed onion, which an earlier run may
+// have sent.
+func (l *Line) send(ctx context.Context, e *entry, resumed bool) (frame.Outcome, error) {
+	if !resumed || time.Now().Before(l.net.Deadline(e.Round)) {
+		if out, err := l.courier.Deliver(ctx, e.Round, &e.Onion); err == nil || !resumed {
+			return out, err
+		}
+	}
+	return l.courier.Claim(ctx, e.Round, e.Onion.ID())
+}
+
+func (e *entry) open(out frame.Outcome) (Outcome, onion.Payload) {
+	switch out.Status {
+	case frame.Aborted:
+		return Aborted, onion.Payload{}
+	case frame.NotIncluded:
+		return NotIncluded, onion.Payload{}
+	case frame.Expired:
+		return Expired, onion.Payload{}
+	}
+	body, genuine := e.ReplyKeys.Open(out.Reply)
+	payload, met := e.BodyKey.Open(body)
+	switch {
+	case !genuine:
+		return Garbled, onion.Payload{}
+	case !e.Talked:
+		return Idle, onion.Payload{}
+	case !met:
+		return PartnerAbsent, onion.Payload{}
+	}
+	return Delivered, payload
+}
+
+// report hands results to the application, oldest first.
+func (l *Line) report(ctx context.Context) {
+	for ctx.Err() == nil {
+		l.mu.Lock()
+		r, ok := l.state.oldest()
+		l.mu.Unlock()
+		if ok {
+			l.cfg.Report(r)
+			l.update(func(s *state) { s.reported(r) })
+			continue
+		}
+		select {
+		case <-l.settled:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (l *Line) update(change func(*state)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change(l.state)
+	select {
+	case l.settled <- struct{}{}:
+	default:
+	}
+}
+
+// save is called by Run's own goroutine only, once a round, so the disk is
+// never busy on the application's account when an onion must be stored.
+func (l *Line) save() error {
+	l.mu.Lock()
+	data := l.state.encode()
+	l.mu.Unlock()
+	return saveState(l.cfg.Store, data)
+}
+
+// sleepUntil reports whether the wall clock reached t. Timers stand still while
+// a laptop sleeps, so it looks again every few seconds; and a clock can be set
+// back, so it gives up after longer than any step of a round.
+func (l *Line) sleepUntil(ctx context.Context, t time.Time) bool {
+	for start := time.Now(); ctx.Err() == nil && time.Since(start) < 2*l.net.Period; {
+		left := time.Until(t)
+		if left <= 0 {
+			return true
+		}
+		select {
+		case <-time.After(min(left, 5*time.Second)):
+		case <-ctx.Done():
+		}
+	}
+	return false
+}

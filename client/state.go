@@ -1,0 +1,139 @@
+package client
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+const stateVersion = 1
+
+var errStore = errors.New("the line's store failed")
+
+// pending is the outcome of a round that has none yet.
+const pending Outcome = 0
+
+// An entry is a round that has not been reported. While it is pending it holds
+// the onion and the keys; once settled, only the result.
+type entry struct {
+	Round     uint64
+	Outcome   Outcome
+	Talked    bool
+	Onion     onion.Onion
+	ReplyKeys onion.ReplyKeys
+	BodyKey   onion.BodyKey
+	Payload   onion.Payload
+}
+
+type header struct {
+	Version uint8
+	Network [32]byte
+	Phase   uint16 // where in its range the line's offset lies
+	Spent   uint64 // no onion may be built for this round or an earlier one
+	Dropped uint32 // results lost since the last report
+}
+
+// A state is all that a line remembers.
+type state struct {
+	header
+	entries []entry // by round; at most Backlog
+}
+
+// A record is a state as stored, before its checksum. Its size never varies.
+type record struct {
+	Header  header
+	Entries [Backlog]entry // unused ones have round 0
+}
+
+func loadState(store Store, n *network.Network) (*state, error) {
+	data, err := store.Load()
+	if err != nil {
+		return nil, fmt.Errorf("load the line's state: %w", err)
+	}
+	if len(data) == 0 {
+		var phase [2]byte
+		rand.Read(phase[:])
+		s := &state{header: header{Version: stateVersion, Network: n.ID, Phase: binary.BigEndian.Uint16(phase[:])}}
+		return s, saveState(store, s.encode())
+	}
+	var r record
+	size, err := binary.Decode(data, binary.BigEndian, &r)
+	sum := sha256.Sum256(data[:size])
+	switch {
+	case err != nil || !bytes.Equal(sum[:], data[size:]) || r.Header.Version != stateVersion:
+		return nil, errors.New("the line's state is damaged, or from another version; delete it to start afresh")
+	case r.Header.Network != n.ID:
+		return nil, errors.New("the line's state belongs to another network; give each network its own")
+	}
+	return &state{r.Header, slices.DeleteFunc(r.Entries[:], func(e entry) bool { return e.Round == 0 })}, nil
+}
+
+func saveState(store Store, data []byte) error {
+	if err := store.Save(data); err != nil {
+		return fmt.Errorf("%w: %w", errStore, err)
+	}
+	return nil
+}
+
+func (s *state) encode() []byte {
+	r := record{Header: s.header}
+	copy(r.Entries[:], s.entries)
+	data, _ := binary.Append(nil, binary.BigEndian, &r) // every field has a fixed size
+	sum := sha256.Sum256(data)
+	return append(data, sum[:]...)
+}
+
+// offset lies between 50% and 85% of the window: late enough that the last
+// reply is normally in, and early enough to try a second gateway.
+func (s *state) offset(period time.Duration) time.Duration {
+	return period/2 + period*35/100*time.Duration(s.Phase)>>16
+}
+
+// add makes room if it must. Backlog exceeds the rounds for which an outcome
+// is awaited, so a slow reader changes nothing on the wire.
+func (s *state) add(e entry) {
+	if len(s.entries) == Backlog {
+		s.entries = slices.Delete(s.entries, 0, 1)
+		s.Dropped++
+	}
+	s.entries = append(s.entries, e)
+	// A missed round spends nothing, or a clock that was once a year fast
+	// would silence the line for a year.
+	if e.Outcome == pending {
+		s.Spent = e.Round
+	}
+}
+
+func (s *state) settle(done entry) {
+	for i := range s.entries {
+		if e := &s.entries[i]; e.Round == done.Round && e.Outcome == pending {
+			*e = done
+		}
+	}
+}
+
+// oldest is the next result to report, if its round has ended.
+func (s *state) oldest() (Result, bool) {
+	if len(s.entries) == 0 || s.entries[0].Outcome == pending {
+		return Result{}, false
+	}
+	e := &s.entries[0]
+	return Result{e.Round, e.Outcome, e.Talked, e.Payload, int(s.Dropped)}, true
+}
+
+func (s *state) reported(r Result) {
+	s.Dropped -= uint32(r.Dropped)
+	if s.entries[0].Round == r.Round {
+		s.entries = slices.Delete(s.entries, 0, 1)
+	} else {
+		s.Dropped-- // it was pushed out while Report had it
+	}
+}

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// A Store keeps one line's state: about 18 KB, always the same size, replaced
+// once a round. Whoever reads it learns the line's offset, and for the last few
+// rounds whether it talked and what it received; never a pair's secret.
+//
+// One store must serve one line at a time, across all processes and machines.
+// Two lines with copies of one state would each send an onion.
+type Store interface {
+	// Load returns what was last saved, or nothing if nothing ever was.
+	Load() ([]byte, error)
+	// Save replaces it. Once it returns nil the data must survive a power
+	// cut; until then a cut must leave either the old data or the new.
+	Save(data []byte) error
+}
+
+// ErrLocked says that a FileStore is open elsewhere.
+var ErrLocked = errors.New("it is in use by another process; stop that one first")
+
+// A FileStore is a Store in one file, which only its owner can read. It is not
+// encrypted. A lock on a second file keeps other processes out until Close, or
+// until this process dies.
+type FileStore struct {
+	path string
+	lock *os.File
+}
+
+// OpenFileStore opens the store at path, and makes its folder if need be.
+func OpenFileStore(path string) (*FileStore, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, fmt.Errorf("open store: %w", err)
+	}
+	f, err := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("open store: %w", err)
+	}
+	if err := lock(f); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("lock %s: %w", path, err)
+	}
+	return &FileStore{path, f}, nil
+}
+
+// Load implements Store.
+func (s *FileStore) Load() ([]byte, error) {
+	data, err := os.ReadFile(s.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return data, err
+}
+
+// Save implements Store.
+func (s *FileStore) Save(data []byte) error {
+	if _, err := s.lock.Stat(); err != nil {
+		return err // closed, so another process may own the file
+	}
+	f, err := os.OpenFile(s.path+".new", os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return replace(f.Name(), s.path)
+}
+
+// Close releases the lock.
+func (s *FileStore) Close() error { return s.lock.Close() }

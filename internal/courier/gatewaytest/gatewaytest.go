@@ -1,0 +1,316 @@
+// Package gatewaytest scripts gateways for the tests of clients. Connections
+// are in memory, with real TLS, so everything can run under testing/synctest.
+// Unscripted, the gateways are healthy, and the chain behind them opens real
+// onions and swaps their bodies.
+package gatewaytest
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// Period is the length of a round, and Latency how long after its deadline a
+// round ends unless scripted otherwise.
+const (
+	Period  = 30 * time.Second
+	Latency = 4 * time.Second
+)
+
+// A Mode is the health of one gateway.
+type Mode int
+
+// The modes.
+const (
+	Up     Mode = iota
+	Down        // refuses connections
+	Paused      // completes TCP, and then does nothing
+)
+
+// An Event is a frame that a gateway read, or, with no frame, a dial.
+type Event struct {
+	At      time.Time
+	Gateway int
+	Frame   frame.Frame
+}
+
+// A World is a network's gateways and the chain behind them. Round 1 opens when
+// it is made. Set the hooks before any client connects.
+type World struct {
+	Net *network.Network
+
+	// Greet, if it returns true, replaces the first announcements.
+	Greet func(*Conn) bool
+	// Script sees each frame first. If it returns true, that is all that happens.
+	Script func(*Conn, frame.Frame) bool
+	// Takes says how long after its deadline a round ends, and whether it aborts.
+	Takes func(round uint64) (latency time.Duration, aborts bool)
+
+	ctx      context.Context
+	tasks    sync.WaitGroup
+	founders *network.Founders
+	key      onion.PrivateKey // of every position, in every round
+
+	mu     sync.Mutex
+	modes  []Mode
+	conns  []*Conn
+	events []Event
+	intake map[uint64]map[onion.ID]onion.Onion
+}
+
+// Describe returns an unsigned description with each gateway on its own host.
+func Describe(gateways int, genesis time.Time) network.Description {
+	d := network.Description{Name: "test", Genesis: genesis, Period: Period, Noise: 3000, Capacity: 1000}
+	for range onion.Positions {
+		nodes := slices.Repeat([]network.Node{{Address: "node:1", Ledger: "node:2"}}, network.Replicas)
+		d.Positions = append(d.Positions, network.Position{Shards: 2, Replicas: nodes, Workers: nodes})
+	}
+	for g := range gateways {
+		d.Positions[0].Gateways = append(d.Positions[0].Gateways, network.Node{Address: fmt.Sprintf("gateway%d:443", g)})
+	}
+	return d
+}
+
+// New makes a world that lasts as long as the test.
+func New(t *testing.T, gateways int) *World {
+	w := &World{ctx: t.Context(), modes: make([]Mode, gateways), intake: map[uint64]map[onion.ID]onion.Onion{}}
+	w.Net, w.founders = must2(network.Found(Describe(gateways, time.Now()), time.Now()))
+	w.Takes = func(uint64) (time.Duration, bool) { return Latency, false }
+	rand.Read(w.key[:])
+	t.Cleanup(w.tasks.Wait)
+	return w
+}
+
+// Announce signs a round's keys.
+func (w *World) Announce(round uint64) (a frame.Announce) {
+	a.Keys = onion.KeySet{Network: w.Net.ID, Round: round}
+	for i := range a.Keys.Offers {
+		a.Keys.Offers[i] = onion.Offer{Key: w.key.Public(), Shards: 2}
+	}
+	for i, key := range w.founders.SigningKeys {
+		a.Signatures[i] = network.SignKeys(key, a.Keys)
+	}
+	return a
+}
+
+// Set changes a gateway's health. Down also closes its connections.
+func (w *World) Set(gateway int, m Mode) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.modes[gateway] = m
+	for _, c := range w.conns {
+		if c.Gateway == gateway && m == Down {
+			c.Close()
+		}
+	}
+}
+
+func (w *World) mode(gateway int) Mode {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.modes[gateway]
+}
+
+func (w *World) record(gateway int, f frame.Frame) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.events = append(w.events, Event{time.Now(), gateway, f})
+}
+
+// Seen lists the events whose frame has type F.
+func Seen[F frame.Frame](w *World) []Event {
+	return w.filter(func(e Event) bool { _, ok := e.Frame.(F); return ok })
+}
+
+// Dials lists the attempts to connect.
+func (w *World) Dials() []Event { return w.filter(func(e Event) bool { return e.Frame == nil }) }
+
+func (w *World) filter(keep func(Event) bool) []Event {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(w.events), func(e Event) bool { return !keep(e) })
+}
+
+// Dial stands in for net.Dialer's DialContext.
+func (w *World) Dial(_ context.Context, _, address string) (net.Conn, error) {
+	g := slices.Index(w.Net.Positions[0].Gateways, network.Node{Address: address})
+	if w.record(g, nil); w.mode(g) == Down || w.ctx.Err() != nil {
+		return nil, errors.New("connection refused")
+	}
+	near, far := net.Pipe()
+	cert := must(w.founders.Authorities[0].Issue(network.ID{Position: 1, Role: network.Gateway, Index: g}, time.Now(), 24*time.Hour))
+	c := &Conn{Gateway: g, w: w, out: make(chan frame.Frame, 4096)}
+	c.ctx, c.Close = context.WithCancel(w.ctx)
+	context.AfterFunc(c.ctx, func() { far.Close() })
+	if w.mode(g) != Paused {
+		config := &tls.Config{Certificates: []tls.Certificate{cert}, NextProtos: []string{frame.ALPN}, SessionTicketsDisabled: true}
+		w.tasks.Go(func() { c.serve(tls.Server(far, config)) })
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.conns = append(w.conns, c)
+	return near, nil
+}
+
+// A Conn is a gateway's end of a connection.
+type Conn struct {
+	Gateway int
+	Close   func()
+
+	w   *World
+	ctx context.Context
+	out chan frame.Frame
+}
+
+// Send queues frames. A paused gateway sends none.
+func (c *Conn) Send(frames ...frame.Frame) {
+	for _, f := range frames {
+		if c.w.mode(c.Gateway) == Up {
+			c.out <- f
+		}
+	}
+}
+
+func (c *Conn) serve(conn *tls.Conn) {
+	defer c.Close()
+	if conn.Handshake() != nil {
+		return
+	}
+	c.w.tasks.Go(func() {
+		for {
+			select {
+			case f := <-c.out:
+				conn.Write(frame.Append(nil, f))
+			case <-c.ctx.Done():
+				return
+			}
+		}
+	})
+	if open := c.w.Net.RoundAt(time.Now()); c.w.Greet == nil || !c.w.Greet(c) {
+		c.Send(c.w.Announce(open), c.w.Announce(open+1))
+	}
+	for {
+		conn.SetReadDeadline(time.Now().Add(4 * Period))
+		f, err := frame.Read(conn)
+		if err != nil {
+			return
+		}
+		if c.w.mode(c.Gateway) == Up {
+			if c.w.record(c.Gateway, f); c.w.Script == nil || !c.w.Script(c, f) {
+				c.answer(f)
+			}
+		}
+	}
+}
+
+func (c *Conn) answer(f frame.Frame) {
+	switch f := f.(type) {
+	case frame.Claim:
+		c.Owe(f.Round, f.ID)
+	case frame.Upload:
+		open := c.w.Net.RoundAt(time.Now())
+		if f.Round < open {
+			c.Send(frame.Refused{Round: f.Round, Reason: frame.Late, Open: open})
+		} else if f.Round > open {
+			c.Send(frame.Refused{Round: f.Round, Reason: frame.Early, Open: open})
+		} else {
+			c.w.Take(f)
+			c.Send(frame.Accepted{Round: f.Round, Shard: 1})
+			c.Owe(f.Round, f.Onion.ID())
+		}
+	}
+}
+
+// Owe sends an onion's outcome when the round ends, and Waiting until then.
+func (c *Conn) Owe(round uint64, id onion.ID) {
+	latency, aborts := c.w.Takes(round)
+	end, overdue := c.w.Net.Deadline(round).Add(latency), c.w.Net.Overdue(round)
+	c.w.tasks.Go(func() {
+		for ; overdue.Before(end); overdue = overdue.Add(Period / 5) {
+			if time.Until(overdue) >= 0 && c.sleepUntil(overdue) {
+				c.Send(frame.Waiting{Round: round, State: frame.Slow})
+			}
+		}
+		if c.sleepUntil(end) {
+			out := frame.Outcome{Round: round, Status: frame.Aborted}
+			if !aborts {
+				out = c.w.Outcome(round, id)
+			}
+			open := c.w.Net.RoundAt(time.Now())
+			c.Send(out, c.w.Announce(open), c.w.Announce(open+1))
+		}
+	})
+}
+
+func (c *Conn) sleepUntil(t time.Time) bool {
+	select {
+	case <-time.After(time.Until(t)):
+	case <-c.ctx.Done():
+	}
+	return c.ctx.Err() == nil
+}
+
+// Take puts an upload in its round.
+func (w *World) Take(u frame.Upload) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.intake[u.Round] == nil {
+		w.intake[u.Round] = map[onion.ID]onion.Onion{}
+	}
+	w.intake[u.Round][u.Onion.ID()] = u.Onion
+}
+
+// Peel opens all three layers, if it can.
+func (w *World) Peel(u frame.Upload) (core onion.Core, keys onion.ReplyKeys) {
+	route, sealed := must(onion.NewRoute(w.Announce(u.Round).Keys)), u.Onion[:]
+	for i := range keys {
+		inner := make([]byte, onion.SizeAt(i+2))
+		keys[i], _ = must(route.Opener(i+1, &w.key)).Open(inner, sealed)
+		sealed = inner
+	}
+	return onion.Core(sealed), keys
+}
+
+// Outcome is what a committed round answers.
+func (w *World) Outcome(round uint64, id onion.ID) frame.Outcome {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	o, ok := w.intake[round][id]
+	if !ok {
+		return frame.Outcome{Round: round, Status: frame.NotIncluded}
+	}
+	core, keys := w.Peel(frame.Upload{Round: round, Onion: o})
+	reply := make([]byte, onion.BodySize)
+	for _, other := range w.intake[round] {
+		c, _ := w.Peel(frame.Upload{Round: round, Onion: other})
+		if c != core && slices.Equal(c[:onion.MailboxSize], core[:onion.MailboxSize]) {
+			reply = c[onion.MailboxSize:]
+		}
+	}
+	for _, key := range slices.Backward(keys[:]) {
+		outer := make([]byte, len(reply)+onion.TagSize)
+		key.Seal(outer, reply)
+		reply = outer
+	}
+	return frame.Outcome{Round: round, Status: frame.Replied, Reply: onion.Reply(reply)}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func must2[A, B any](a A, b B, err error) (A, B) { return a, must(b, err) }
