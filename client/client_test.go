@@ -275,8 +275,9 @@ func TestIdleOnionsHoldFreshCores(t *testing.T) {
 }
 
 // Promise: at most one onion for a round, ever, and its result survives a crash.
-func TestACrashAtAnySecond(t *testing.T) {
-	for crashAt := time.Duration(-16); crashAt <= 8; crashAt++ {
+func TestACrashAtEachStep(t *testing.T) {
+	// Before asking, building, sending, the deadline and the reply; and after it.
+	for _, crashAt := range []time.Duration{-16, -13, -11, -5, 2, 6} {
 		for _, downFor := range []time.Duration{0, 12 * time.Second} {
 			synctest.Test(t, func(t *testing.T) {
 				w := gw.New(t, 2)

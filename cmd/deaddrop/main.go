@@ -19,6 +19,7 @@ type commands struct {
 	Dev    devCommand    `cmd:"" help:"Run a whole network on this machine, to try things out."`
 	Bench  benchCommand  `cmd:"" help:"Load a local network, and check every promise."`
 	Load   loadCommand   `cmd:"" hidden:"" help:"Play some of a bench's clients."`
+	Talk   talkCommand   `cmd:"" help:"Trade lines of text with one other person."`
 }
 
 func main() {

@@ -15,13 +15,13 @@ import (
 	"github.com/harborline/deaddrop/internal/talk"
 )
 
-type talkCmd struct {
+type talkCommand struct {
 	Network    string `required:"" placeholder:"FILE" help:"The network's signed description."`
 	State      string `required:"" placeholder:"DIR" help:"A folder for this side of the conversation. Use it again to carry on."`
 	Invitation string `arg:"" optional:"" help:"What the other side printed. Leave it out to invite someone."`
 }
 
-func (talkCmd) Help() string {
+func (talkCommand) Help() string {
 	return `Lines that you type go to your partner, and theirs are printed. Both of you must
 be running. The folder holds the conversation's one secret, unencrypted: whoever
 gets it, or the invitation, can read all of it that they recorded.
@@ -32,7 +32,7 @@ Example, in two terminals:
   deaddrop talk --network network.toml --state bob INVITATION`
 }
 
-func (c *talkCmd) Run(ctx context.Context) error {
+func (c *talkCommand) Run(ctx context.Context) error {
 	network, err := client.LoadNetwork(c.Network)
 	if err != nil {
 		return err

@@ -61,12 +61,13 @@ type World struct {
 	tasks    sync.WaitGroup
 	founders *network.Founders
 	key      onion.PrivateKey // of every position, in every round
+	public   onion.PublicKey
 
 	mu     sync.Mutex
 	modes  []Mode
 	conns  []*Conn
 	events []Event
-	intake map[uint64]map[onion.ID]onion.Onion
+	intake map[uint64]map[onion.ID]peeled
 }
 
 // Describe returns an unsigned description with each gateway on its own host.
@@ -84,10 +85,11 @@ func Describe(gateways int, genesis time.Time) network.Description {
 
 // New makes a world that lasts as long as the test.
 func New(t *testing.T, gateways int) *World {
-	w := &World{ctx: t.Context(), modes: make([]Mode, gateways), intake: map[uint64]map[onion.ID]onion.Onion{}}
+	w := &World{ctx: t.Context(), modes: make([]Mode, gateways), intake: map[uint64]map[onion.ID]peeled{}}
 	w.Net, w.founders = must2(network.Found(Describe(gateways, time.Now()), time.Now()))
 	w.Takes = func(uint64) (time.Duration, bool) { return Latency, false }
 	rand.Read(w.key[:])
+	w.public = w.key.Public()
 	t.Cleanup(w.tasks.Wait)
 	return w
 }
@@ -96,7 +98,7 @@ func New(t *testing.T, gateways int) *World {
 func (w *World) Announce(round uint64) (a frame.Announce) {
 	a.Keys = onion.KeySet{Network: w.Net.ID, Round: round}
 	for i := range a.Keys.Offers {
-		a.Keys.Offers[i] = onion.Offer{Key: w.key.Public(), Shards: 2}
+		a.Keys.Offers[i] = onion.Offer{Key: w.public, Shards: 2}
 	}
 	for i, key := range w.founders.SigningKeys {
 		a.Signatures[i] = network.SignKeys(key, a.Keys)
@@ -261,14 +263,20 @@ func (c *Conn) sleepUntil(t time.Time) bool {
 	return c.ctx.Err() == nil
 }
 
+type peeled struct {
+	core onion.Core
+	keys onion.ReplyKeys
+}
+
 // Take puts an upload in its round.
 func (w *World) Take(u frame.Upload) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.intake[u.Round] == nil {
-		w.intake[u.Round] = map[onion.ID]onion.Onion{}
+		w.intake[u.Round] = map[onion.ID]peeled{}
 	}
-	w.intake[u.Round][u.Onion.ID()] = u.Onion
+	core, keys := w.Peel(u)
+	w.intake[u.Round][u.Onion.ID()] = peeled{core, keys}
 }
 
 // Peel opens all three layers, if it can.
@@ -290,15 +298,13 @@ func (w *World) Outcome(round uint64, id onion.ID) frame.Outcome {
 	if !ok {
 		return frame.Outcome{Round: round, Status: frame.NotIncluded}
 	}
-	core, keys := w.Peel(frame.Upload{Round: round, Onion: o})
 	reply := make([]byte, onion.BodySize)
 	for _, other := range w.intake[round] {
-		c, _ := w.Peel(frame.Upload{Round: round, Onion: other})
-		if c != core && slices.Equal(c[:onion.MailboxSize], core[:onion.MailboxSize]) {
+		if c := other.core; c != o.core && slices.Equal(c[:onion.MailboxSize], o.core[:onion.MailboxSize]) {
 			reply = c[onion.MailboxSize:]
 		}
 	}
-	for _, key := range slices.Backward(keys[:]) {
+	for _, key := range slices.Backward(o.keys[:]) {
 		outer := make([]byte, len(reply)+onion.TagSize)
 		key.Seal(outer, reply)
 		reply = outer
