@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -85,12 +86,31 @@ func load(path string) (*Node, error) {
 	if n.ID, err = n.Net.Identify(n.TLS.Leaf); err != nil {
 		return nil, fmt.Errorf("%w; is it expired, or from another network?", err)
 	}
-	for name := range n.Routes {
-		if _, err := network.ParseID(name); err != nil {
-			return nil, fmt.Errorf("routes: %w", err)
-		}
+	if err := n.checkAddresses(); err != nil {
+		return nil, err
 	}
 	return n, n.complete()
+}
+
+func (n *Node) checkAddresses() error {
+	for key, address := range map[string]string{"listen": n.Listen, "ledger_listen": n.LedgerListen} {
+		if _, _, err := net.SplitHostPort(address); err != nil && address != "" {
+			return fmt.Errorf("%s: %q is not host:port", key, address)
+		}
+	}
+	for name, address := range n.Routes {
+		id, err := network.ParseID(name)
+		if err != nil {
+			return fmt.Errorf("routes: %w", err)
+		}
+		if _, listed := n.Net.Node(id); !listed {
+			return fmt.Errorf("routes: %v is not in the network description", id)
+		}
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("routes: %q is not host:port", address)
+		}
+	}
+	return nil
 }
 
 // complete checks and fills in what depends on the node's role.
@@ -103,12 +123,18 @@ func (n *Node) complete() error {
 		n.LedgerListen = listed.Ledger
 	}
 	if n.ID.Role == network.Replica || n.ID.Role == network.Worker {
+		if n.Data == "" {
+			return fmt.Errorf("data must be set for a %s", n.ID.Role)
+		}
 		if info, err := os.Stat(n.Data); err != nil || !info.IsDir() {
 			return fmt.Errorf("data folder %q does not exist; mount or create it", n.Data)
 		}
 	}
 	if n.ID.Role != network.Replica {
 		return nil
+	}
+	if n.SigningKey == "" {
+		return errors.New("signing_key must be set for a replica")
 	}
 	var err error
 	if n.Signing, err = readKey(n.SigningKey); err != nil {

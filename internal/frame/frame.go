@@ -200,7 +200,9 @@ func Read(r io.Reader) (Frame, error) {
 		return nil, ErrMalformed
 	}
 	b := make([]byte, size)
-	if _, err := io.ReadFull(r, b); err != nil {
+	if _, err := io.ReadFull(r, b); err == io.EOF {
+		return nil, io.ErrUnexpectedEOF
+	} else if err != nil {
 		return nil, err
 	}
 	round, b := be.Uint64(b), b[8:]

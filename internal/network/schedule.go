@@ -1,6 +1,9 @@
 package network
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Retention is for how many later rounds an outcome can still be claimed.
 const Retention = 24
@@ -19,8 +22,10 @@ type Schedule struct {
 	period  time.Duration
 }
 
-// Deadline is when intake closes for a round.
+// Deadline is when intake closes for a round. Anyone can name a round, so one
+// too large to reckon with lies centuries ahead, and never wraps around.
 func (s Schedule) Deadline(round uint64) time.Time {
+	round = min(round, uint64(math.MaxInt64/max(s.period, 1)))
 	return s.genesis.Add(time.Duration(round) * s.period)
 }
 

@@ -1,0 +1,122 @@
+package noise
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func choose(n, k int) int { return int(new(big.Int).Binomial(int64(n), int64(k)).Int64()) }
+
+// everyDraw calls f with each sequence of Draws distinct values below limit, or
+// with only the rising ones.
+func everyDraw(limit int, rising bool, prefix []byte, f func([]byte)) {
+	if len(prefix) == Draws {
+		f(prefix)
+		return
+	}
+	for v := range byte(limit) {
+		if !slices.Contains(prefix, v) && (!rising || len(prefix) == 0 || v > prefix[len(prefix)-1]) {
+			everyDraw(limit, rising, append(prefix, v), f)
+		}
+	}
+}
+
+// For so small an n each byte is one draw, so every case can be counted. The
+// beta-binomial(n, 4, 4) law is C(k+3, 3) C(n-k+3, 3) / C(n+7, 7).
+func TestDiceHasTheExactLaw(t *testing.T) {
+	for n := range 11 {
+		counts, total := make([]int, n+1), 0
+		everyDraw(n+Draws, n > 1, nil, func(draws []byte) {
+			k, err := Dice(bytes.NewReader(draws), n)
+			if err != nil {
+				t.Fatal(err)
+			}
+			counts[k]++
+			total++
+		})
+		for k, count := range counts {
+			if count*choose(n+7, 7) != total*choose(k+3, 3)*choose(n-k+3, 3) {
+				t.Errorf("n = %d: %d came %d times in %d", n, k, count, total)
+			}
+		}
+	}
+}
+
+func TestDiceDrawsAgainRatherThanFolding(t *testing.T) {
+	// With n = 3, values from 10 up are out of range, and 9 is repeated.
+	if k, err := Dice(bytes.NewReader([]byte{9, 9, 10, 11, 15, 8, 7, 6, 9, 5, 4, 3}), 3); k != 3 || err != nil {
+		t.Errorf("got %d, %v", k, err)
+	}
+}
+
+func TestNoRandomnessNoNoise(t *testing.T) {
+	for n := range 2 * Draws {
+		random := []byte{0, 1, 2, 3, 4, 5, 6, 0, 1, 2, 3, 4, 5, 6}[:n]
+		if _, err := (Law{29, 4}).Draw(bytes.NewReader(random)); err == nil {
+			t.Errorf("drew from %d bytes", n)
+		}
+	}
+}
+
+func TestForMean(t *testing.T) {
+	if law, _ := ForMean(300_000); law != (Law{145_000, 20_000}) {
+		t.Errorf("got %+v", law)
+	}
+	for _, mean := range []int{MinMean, 61, 3000, 14_999, MaxMean} {
+		if law, err := ForMean(mean); err != nil || 4*law.L+law.E != 2*mean || law.E <= 0 {
+			t.Errorf("mean %d: %+v, %v", mean, law, err)
+		}
+	}
+	for _, mean := range []int{-1, 0, MinMean - 1, MaxMean + 1} {
+		if _, err := ForMean(mean); err == nil {
+			t.Errorf("mean %d was accepted", mean)
+		}
+	}
+}
+
+// The total is public, so it must say nothing about the split.
+func TestDrawAtFullSize(t *testing.T) {
+	const draws = 20_000
+	law, random := Law{145_000, 20_000}, rand.NewChaCha8([32]byte{1})
+	standard := func(v, n int) float64 {
+		return (float64(v) - float64(n)/2) / math.Sqrt(float64(n)*float64(n+8)/36)
+	}
+	var got [5]float64
+	for range draws {
+		c, err := law.Draw(random)
+		if err != nil || !law.Allows(c) {
+			t.Fatalf("a draw that the law does not allow: %v", err)
+		}
+		p, e := standard(int(c.Pairs), law.L), standard(c.Total()-2*law.L, law.E)
+		for i, v := range [...]float64{p, e, p*p - 1, e*e - 1, p * e} {
+			got[i] += v / draws
+		}
+	}
+	for i, name := range []string{"mean of pairs", "mean total", "variance of pairs", "variance of the total", "correlation"} {
+		if math.Abs(got[i]) > 0.04 {
+			t.Errorf("the %s is off by %.3f", name, got[i])
+		}
+	}
+}
+
+func TestAllows(t *testing.T) {
+	for c, want := range map[Counts]bool{
+		{0, 58}: true, {29, 0}: true, {29, 4}: true,
+		{}: false, {0, 57}: false, {29, 5}: false, {30, 0}: false, {1 << 31, 58}: false,
+	} {
+		if (Law{29, 4}).Allows(c) != want {
+			t.Errorf("%d pairs and %d singles: want %v", c.Pairs, c.Singles, want)
+		}
+	}
+}
+
+func TestTheSplitDoesNotPrint(t *testing.T) {
+	if got := fmt.Sprintf("%v %+v %d", Counts{1, 2}, &Counts{1, 2}, Counts{1, 2}); got != "[redacted] [redacted] [redacted]" {
+		t.Error(got)
+	}
+}
