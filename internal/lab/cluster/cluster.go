@@ -13,11 +13,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/record"
 )
 
 // startLimit is generous because twenty processes may share two busy cores.
@@ -38,7 +40,7 @@ type Cluster struct {
 }
 
 // Start runs every node for the first time. It returns once all of them answer
-// and each gateway announces a round, which takes all three ledgers.
+// and a round is announced, which takes all three ledgers.
 func (c *Cluster) Start(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startLimit)
 	defer cancel()
@@ -56,6 +58,9 @@ func (c *Cluster) Start(ctx context.Context) error {
 			return n.Ready(ctx)
 		})
 	}
+	if c.cfg.Played > 0 {
+		group.Go(func() error { return c.announced(ctx) })
+	}
 	ready := make(chan error, 1)
 	go func() { ready <- group.Wait() }()
 	select {
@@ -66,6 +71,22 @@ func (c *Cluster) Start(ctx context.Context) error {
 		<-ready
 		return err
 	}
+}
+
+// announced waits as a gateway would, where there is none to ask.
+func (c *Cluster) announced(ctx context.Context) error {
+	client, err := c.Connect(network.ID{Position: 1, Role: network.Gateway})
+	if err != nil {
+		return err
+	}
+	for asker := clerk.New(c.Net, 1, client); ctx.Err() == nil; {
+		try, cancel := context.WithTimeout(ctx, time.Second)
+		_, err := clerk.Get(try, asker, record.Announcement, c.Net.RoundAt(time.Now()))
+		if cancel(); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("no round is announced: %w; see the replicas' logs in %s", ctx.Err(), c.cfg.Dir)
 }
 
 // Stop kills every node and frees the ports. The folders stay.

@@ -56,8 +56,8 @@ type road interface {
 	route(ctx context.Context, round uint64) (*onion.Route, error)
 	// send takes the onions of clients, which it numbers from 0.
 	send(ctx context.Context, round uint64, clients []int, onions []onion.Onion)
-	// collect follows the return of a round's last send. When it returns, every
-	// outcome is in or ctx has ended.
+	// collect follows the return of every send that was due in time. When it
+	// returns, their outcomes are in or ctx has ended.
 	collect(ctx context.Context, round uint64)
 }
 
@@ -146,7 +146,7 @@ func (g *generator) play(ctx context.Context, round uint64, timing workload.Timi
 	size := min(len(parts)/int(window/tick+1)+1, g.maxChunk)
 
 	var next atomic.Int64
-	var wg sync.WaitGroup
+	var wg, late sync.WaitGroup
 	for range max(g.Builders, 1) {
 		wg.Go(func() {
 			for ctx.Err() == nil {
@@ -155,17 +155,12 @@ func (g *generator) play(ctx context.Context, round uint64, timing workload.Timi
 					return
 				}
 				due := from.Add(time.Duration(float64(window) * float64(start) / float64(len(parts))))
-				clients, onions := make([]int, 0, size), make([]onion.Onion, 0, size)
-				for c := start; c < min(start+size, len(parts)); c++ {
-					if parts[c].Act == workload.Silent {
-						continue
-					}
-					core := g.core(route, parts[c])
-					o, k, _ := route.Wrap(&core, rand.Reader) // which never fails
-					clients, onions, keys[c] = append(clients, c), append(onions, o), k
-					g.recorder.built(round, c, due, &core)
+				clients, onions := g.build(route, parts[:min(start+size, len(parts))], start, due, keys)
+				senders := &wg
+				if !due.Before(g.net.Deadline(round)) {
+					senders = &late
 				}
-				wg.Go(func() {
+				senders.Go(func() {
 					if sleep(ctx, due); len(clients) > 0 {
 						g.road.send(ctx, round, clients, onions)
 					}
@@ -175,6 +170,22 @@ func (g *generator) play(ctx context.Context, round uint64, timing workload.Timi
 	}
 	wg.Wait()
 	g.road.collect(ctx, round)
+	late.Wait()
+}
+
+// build wraps the onions of the clients from start on, and saves their reply keys.
+func (g *generator) build(route *onion.Route, parts []workload.Part, start int, due time.Time, keys []onion.ReplyKeys) ([]int, []onion.Onion) {
+	clients, onions := make([]int, 0, len(parts)-start), make([]onion.Onion, 0, len(parts)-start)
+	for c := start; c < len(parts); c++ {
+		if parts[c].Act == workload.Silent {
+			continue
+		}
+		core := g.core(route, parts[c])
+		o, k, _ := route.Wrap(&core, rand.Reader) // which never fails
+		clients, onions, keys[c] = append(clients, c), append(onions, o), k
+		g.recorder.built(route.Round(), c, due, &core)
+	}
+	return clients, onions
 }
 
 // core holds fresh random bytes every time. The seed gives only the pairs'
