@@ -1,0 +1,105 @@
+package intake
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/harborline/deaddrop/internal/disk"
+	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+func onions(n int) []byte {
+	b := make([]byte, n*onion.Size)
+	rand.Read(b)
+	return b
+}
+
+// Whatever is lost, sealed or restarted, and when, a copy that Choose picks
+// holds every batch that was confirmed, before or after the choice.
+func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
+	ctx, root := t.Context(), t
+	rapid.Check(t, func(t *rapid.T) {
+		folders := [2]disk.Dir{disk.Dir(root.TempDir()), disk.Dir(root.TempDir())}
+		logs := [2]*Log{Create(folders[0], "log", 1000), Create(folders[1], "log", 1000)}
+		var confirmed, chosen [][]byte
+		var answers [2]Sealed
+		var copies [2][]byte
+		seal := func(k int) {
+			answers[k] = logs[k].Seal()
+			copies[k] = logs[k].All()[:answers[k].Len*onion.Size]
+			if source, ok := Choose(answers[0], answers[1]); ok {
+				chosen = append(chosen, copies[slices.IndexFunc(answers[:], func(a Sealed) bool { return a.Source == source })])
+			}
+		}
+		holder, forgetful := rapid.IntRange(0, 1), rapid.IntRange(0, 1).Draw(t, "forgetful")
+		for range rapid.IntRange(1, 10).Draw(t, "steps") {
+			switch rapid.IntRange(0, 7).Draw(t, "step") {
+			case 0:
+				seal(holder.Draw(t, "sealed"))
+			case 1:
+				k := holder.Draw(t, "restarted")
+				if old, _ := disk.Read(folders[k], "log"); k == forgetful {
+					folders[k].Write("log", old[:rapid.IntRange(0, len(old)).Draw(t, "kept")])
+				}
+				logs[k], _ = Recover(folders[k], "log")
+			default:
+				batch, trouble := onions(2), rapid.IntRange(0, 9).Draw(t, "trouble")
+				err := logs[0].Append(ctx, batch, func(offset int, b []byte) error {
+					if trouble == 0 {
+						return errors.New("the call was lost")
+					}
+					err := logs[1].Copy(ctx, offset, b)
+					if trouble == 1 {
+						return errors.New("the answer was lost")
+					}
+					if trouble < 4 {
+						seal(trouble - 2)
+					}
+					return err
+				})
+				if err == nil {
+					confirmed = append(confirmed, batch)
+				}
+			}
+		}
+		seal(0)
+		seal(1)
+		if len(chosen) == 0 {
+			t.Fatal("both holders answered, and no copy was chosen")
+		}
+		for _, c := range chosen {
+			for _, batch := range confirmed {
+				if !bytes.Contains(c, batch) {
+					t.Fatal("a confirmed batch is not in the chosen copy")
+				}
+			}
+		}
+	})
+}
+
+func TestTwoLostFilesAreNotAnEmptyShard(t *testing.T) {
+	lost := Sealed{mix.SourceOf(nil, onion.Size), Lost}
+	if _, ok := Choose(lost, lost); ok {
+		t.Error("a copy was chosen")
+	}
+}
+
+func TestLookup(t *testing.T) {
+	in := onions(100)
+	replies := onions(100)[:100*onion.ReplySize]
+	table := NewIndex(in).Table(replies)
+	for k := range 100 {
+		id := (*onion.Onion)(in[k*onion.Size:]).ID()
+		got, err := Lookup(bytes.NewReader(table), int64(len(table)), slices.Concat(id[:], onions(1)[:IDSize]))
+		want := slices.Concat([]byte{1}, replies[k*onion.ReplySize:][:onion.ReplySize], make([]byte, AnswerSize))
+		if err != nil || !bytes.Equal(got, want) {
+			t.Fatalf("onion %d: %x, %v", k, got, err)
+		}
+	}
+}

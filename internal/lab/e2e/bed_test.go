@@ -1,0 +1,151 @@
+package e2e
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/courier"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/tap"
+	"github.com/harborline/deaddrop/internal/network"
+	_ "github.com/harborline/deaddrop/internal/node" // so that go test sees a change to the servers
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+var binary string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "deaddrop-e2e")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	binary = filepath.Join(dir, "deaddrop")
+	if out, err := exec.Command("go", "build", "-o", binary, "../../../cmd/deaddrop").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("%v: %s", err, out))
+	}
+	m.Run()
+}
+
+// A bed is a cluster with one round under test. The period is long, so that a
+// busy machine still has time for restarts before the cutoff, and the first
+// deadline is soon.
+type bed struct {
+	*cluster.Cluster
+	t     *testing.T
+	round uint64
+}
+
+func newBed(t *testing.T) *bed {
+	const period = 90 * time.Second
+	c, err := cluster.New(cluster.Config{
+		Binary: binary, Dir: t.TempDir(), Period: period, Noise: 600, Clients: 100, Lead: 18*time.Second - period,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		c.Stop()
+		for _, n := range c.Nodes() {
+			if text, _ := os.ReadFile(n.Log()); t.Failed() {
+				t.Logf("%v:\n%s", n.ID, text)
+			}
+		}
+	})
+	return &bed{Cluster: c, t: t}
+}
+
+func (b *bed) must(err error) {
+	b.t.Helper()
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// tapChain puts hook on every link between the workers of two positions.
+func (b *bed) tapChain(hook tap.Hook) {
+	for p := 1; p < onion.Positions; p++ {
+		up, down := b.Net.All(p, network.Worker), b.Net.All(p+1, network.Worker)
+		b.must(tap.Between(b.t.Context(), b.Cluster, up, down, hook))
+		b.must(tap.Between(b.t.Context(), b.Cluster, down, up, hook))
+	}
+}
+
+func (b *bed) start() {
+	b.must(b.Start(b.t.Context()))
+	b.round = b.Net.RoundAt(time.Now().Add(8 * time.Second))
+	time.Sleep(time.Until(b.Net.Opens(b.round).Add(100 * time.Millisecond)))
+}
+
+func (b *bed) restart(nodes []*cluster.Node) {
+	for _, n := range nodes {
+		b.must(n.Start())
+	}
+}
+
+// talk has pairs of clients trade payloads in the round under test. The function
+// that it returns waits for each to get its partner's.
+func (b *bed) talk(pairs int) (wait func()) {
+	ctx, cancel := context.WithDeadline(b.t.Context(), b.Net.Deadline(b.round+1))
+	var wg sync.WaitGroup
+	for range pairs {
+		var secret [32]byte
+		var payloads [2]onion.Payload
+		rand.Read(secret[:])
+		for side := range payloads {
+			rand.Read(payloads[side][:])
+		}
+		for side := range payloads {
+			wg.Go(func() {
+				if got, err := b.exchange(ctx, &secret, side == 0, &payloads[side]); err != nil || got != payloads[1-side] {
+					b.t.Errorf("a client did not get its partner's payload: %v", err)
+				}
+			})
+		}
+	}
+	wait = func() { wg.Wait(); cancel() }
+	b.t.Cleanup(wait)
+	return wait
+}
+
+func (b *bed) exchange(ctx context.Context, secret *[32]byte, first bool, send *onion.Payload) (got onion.Payload, err error) {
+	c := courier.New(courier.Config{Net: b.Net, Dial: courier.TLS(b.Net, new(net.Dialer).DialContext), Gateway: -1})
+	go c.Run(ctx)
+	route, err := c.Route(ctx, b.round)
+	if err != nil {
+		return got, err
+	}
+	drop := route.Drop(secret, first)
+	core := drop.Seal(send)
+	o, keys, err := route.Wrap(&core, rand.Reader)
+	if err != nil {
+		return got, err
+	}
+	outcome, err := c.Deliver(ctx, b.round, &o)
+	if err != nil || outcome.Status != frame.Replied {
+		return got, fmt.Errorf("outcome %v, error %v", outcome.Status, err)
+	}
+	body, _ := keys.Open(outcome.Reply)
+	got, _ = drop.Open(body)
+	return got, nil
+}
+
+// await fails the test if the round's cutoff comes before the event.
+func (b *bed) await(what string, happened func() bool) {
+	b.t.Helper()
+	for !happened() {
+		if time.Now().After(b.Net.Cutoff(b.round)) {
+			b.t.Fatalf("the round ended before %s", what)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}

@@ -1,0 +1,95 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httptrace"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// A peer behaves in one way on every call.
+type peer struct {
+	after  time.Duration // when it answers
+	status int           // 200 if zero
+	mute   bool          // it sends no beats
+}
+
+type peers struct {
+	list []peer
+
+	mu    sync.Mutex
+	asked []int
+}
+
+func (p *peers) RoundTrip(r *http.Request) (*http.Response, error) {
+	id, _ := network.ParseID(r.Host)
+	p.mu.Lock()
+	p.asked = append(p.asked, id.Index)
+	p.mu.Unlock()
+	for me, due := p.list[id.Index], time.After(p.list[id.Index].after); ; {
+		select {
+		case <-due:
+			resp := httptest.NewRecorder().Result()
+			resp.StatusCode, resp.ContentLength = max(me.status, http.StatusOK), 0
+			return resp, nil
+		case <-r.Context().Done():
+			return nil, r.Context().Err()
+		case <-time.After(beat):
+			if !me.mute {
+				httptrace.ContextClientTrace(r.Context()).Got1xxResponse(http.StatusProcessing, nil)
+			}
+		}
+	}
+}
+
+func TestRace(t *testing.T) {
+	late := make(chan struct{})
+	close(late)
+	busy, paused, dead, quick := peer{after: time.Minute}, peer{after: time.Hour, mute: true}, peer{status: 503}, peer{}
+	for name, c := range map[string]struct {
+		peers []peer
+		race  Race
+		asked []int
+		took  time.Duration
+		err   error
+	}{
+		"a busy node is waited for":  {[]peer{busy, quick}, Race{}, []int{0}, time.Minute, nil},
+		"a dead one costs nothing":   {[]peer{dead, quick, quick}, Race{}, []int{0, 1}, 0, nil},
+		"a paused one costs silence": {[]peer{paused, quick, quick}, Race{}, []int{0, 1}, silence, nil},
+		"a late one costs patience":  {[]peer{busy, quick, quick}, Race{Late: late}, []int{0, 1}, Patience, nil},
+		"a stand-in is left to work": {[]peer{dead, busy, quick}, Race{}, []int{0, 1}, time.Minute, nil},
+		"two answers":                {[]peer{quick, paused, quick}, Race{Need: 2}, []int{0, 1, 2}, silence, nil},
+		"once":                       {[]peer{dead, dead}, Race{Once: true}, []int{0, 1}, 0, ErrUnavailable},
+		"final":                      {[]peer{{status: 410}, busy}, Race{Width: 2, Final: ErrGone}, []int{0, 1}, 0, ErrGone},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				p, start := &peers{list: c.peers}, time.Now()
+				for i := range c.peers {
+					c.race.Calls = append(c.race.Calls, Call{To: network.ID{Position: 1, Role: network.Worker, Index: i}, Path: "/"})
+				}
+				if c.race.Late != nil {
+					closed := make(chan struct{})
+					close(closed)
+					c.race.Late = closed
+				}
+				_, err := NewClient(p).Race(context.Background(), c.race)
+				took := time.Since(start)
+				time.Sleep(2 * linger)
+				synctest.Wait()
+				slices.Sort(p.asked)
+				if !errors.Is(err, c.err) || took != c.took || !slices.Equal(p.asked, c.asked) {
+					t.Errorf("asked %v, took %v, error %v", p.asked, took, err)
+				}
+			})
+		})
+	}
+}
