@@ -32,6 +32,7 @@ type errand struct {
 
 	link   *link // where it last sent a frame
 	sentAt time.Time
+	heldAt time.Time // the last Waiting for its round on that link
 	step   step
 
 	uploads  int
@@ -123,6 +124,7 @@ func (c *Courier) next(e *errand, now time.Time) move {
 	case l != e.link && (unsent || e.onion != nil && !e.accepted && open):
 		// The first upload goes out even if it seems late: the gateway's clock decides.
 		e.link, e.sentAt, e.step, e.refusal = l, now, uploaded, nil
+		e.heldAt = time.Time{}
 		e.uploads++
 		return move{send: frame.Upload{Round: e.round, Onion: *e.onion}}
 	case e.step == refused && l == e.link && e.refusal.Reason == frame.Closed:
@@ -136,7 +138,8 @@ func (c *Courier) next(e *errand, now time.Time) move {
 	// Leaving over an upload helps only while another gateway could take it.
 	// Patience doubles, in case intake is slow for everyone.
 	if e.step == uploaded {
-		if by := e.sentAt.Add(doubled(patience(period), e.uploads-1, period)); by.Before(deadline) {
+		by := later(e.sentAt.Add(doubled(patience(period), e.uploads-1, period)), e.heldAt.Add(silence(period)))
+		if by.Before(deadline) {
 			until, why = by, errUnanswered
 		}
 	}

@@ -221,6 +221,9 @@ func (c *Courier) answered(l *link, f frame.Frame, now time.Time) error {
 			l.useful, l.heard, c.status.State = true, now, Connected
 		}
 	case frame.Waiting:
+		if e := c.asked(l, f.Round); e != nil {
+			e.heldAt = now
+		}
 		switch l.heard = now; f.State {
 		case frame.Slow:
 			c.status.State = Slow

@@ -182,12 +182,13 @@ func (d *debt) owed() (frame.Claim, bool) {
 	return d.claim, !d.paid && d.conn.ready
 }
 
-// remind sends Waiting for each outcome that is overdue.
+// remind sends Waiting for each outcome that is overdue, and for each upload
+// whose round has no intake yet.
 func (c *conn) remind(now time.Time, state frame.State) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, d := range c.debts {
-		if now.Before(c.gateway.Net.Overdue(d.claim.Round)) {
+		if now.Before(c.gateway.Net.Overdue(d.claim.Round)) && c.gateway.Relay.IsOpen(d.claim.Round) {
 			continue
 		}
 		waiting := frame.Waiting{Round: d.claim.Round, State: state}
