@@ -11,7 +11,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
-	"encoding/json"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -38,7 +38,7 @@ type Description struct {
 	Noise    int           `toml:"noise"`    // mean noise onions a position
 	Capacity int           `toml:"capacity"` // most uploads a round, resends included
 	// Signatures holds one signature by each position's root key, in order.
-	Signatures []Bytes    `toml:"signatures" json:"-"`
+	Signatures []Bytes    `toml:"signatures"`
 	Positions  []Position `toml:"position"`
 }
 
@@ -51,7 +51,7 @@ type Position struct {
 	// Workers must each be on a machine of their own: any two of position 1
 	// may hold the only copies of an upload or a reply.
 	Workers  []Node `toml:"worker"`
-	Gateways []Node `toml:"gateway,omitempty" json:",omitempty"` // position 1 only
+	Gateways []Node `toml:"gateway,omitempty"` // position 1 only
 }
 
 // A Node is where one process is reached.
@@ -73,10 +73,36 @@ func (b *Bytes) UnmarshalText(text []byte) (err error) {
 }
 
 // Hash covers everything but the signatures, however the file is laid out.
-func (d Description) Hash() [32]byte {
-	d.Genesis = d.Genesis.UTC()
-	canonical, _ := json.Marshal(d) // fails only for a genesis that Verify refuses
-	return sha256.Sum256(append([]byte("deaddrop network"), canonical...))
+func (d Description) Hash() [32]byte { return sha256.Sum256(d.Canonical()) }
+
+// Canonical is the encoding that docs/protocol.md specifies: every field in
+// order, each number in 8 bytes, and each string or list after its length.
+func (d Description) Canonical() []byte {
+	b := []byte("deaddrop network")
+	number := func(n int64) { b = binary.BigEndian.AppendUint64(b, uint64(n)) }
+	text := func(s string) {
+		number(int64(len(s)))
+		b = append(b, s...)
+	}
+	text(d.Name)
+	number(d.Genesis.UnixNano()) // Verify refuses a year that would not fit
+	number(int64(d.Period))
+	number(int64(d.Noise))
+	number(int64(d.Capacity))
+	number(int64(len(d.Positions)))
+	for _, p := range d.Positions {
+		text(string(p.CA))
+		text(string(p.SigningKey))
+		number(int64(p.Shards))
+		for _, nodes := range [][]Node{p.Replicas, p.Workers, p.Gateways} {
+			number(int64(len(nodes)))
+			for _, node := range nodes {
+				text(node.Address)
+				text(node.Ledger)
+			}
+		}
+	}
+	return b
 }
 
 // Marshal returns the description as a TOML file.
@@ -135,7 +161,7 @@ func (d Description) Verify() (*Network, error) {
 		return nil, err
 	case d.Period < time.Second || d.Period > time.Hour:
 		return nil, fmt.Errorf("period %v is not between 1s and 1h", d.Period)
-	case d.Genesis.Year() < 2000 || d.Genesis.Year() > 2200:
+	case d.Genesis.UTC().Year() < 2000 || d.Genesis.UTC().Year() > 2200:
 		return nil, errors.New("genesis is missing, or not between the years 2000 and 2200")
 	case d.Capacity < 1 || d.Capacity > MaxCapacity:
 		return nil, fmt.Errorf("capacity %d is not between 1 and %d", d.Capacity, MaxCapacity)
