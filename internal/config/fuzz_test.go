@@ -1,0 +1,38 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+)
+
+func FuzzFiles(f *testing.F) {
+	n, founders := nt.Found()
+	self, dir := network.ID{Position: 1, Role: network.Replica}, f.TempDir()
+	cert := nt.Must(founders.Authorities[0].Issue(self, n.Genesis, 150*365*24*time.Hour))
+	file := File{Network: "network.toml", Data: ".", Listen: ":1", Routes: map[string]string{"worker0.p2": "a:1"}}
+	path := nt.Must(Write(dir, file, cert, founders.SigningKeys[0]))
+	get := func(name string) []byte { return nt.Must(os.ReadFile(filepath.Join(dir, name))) }
+	f.Add(get("node.toml"), get("cert.pem"), get("key.pem"), get("signing.pem"))
+	description := nt.Must(n.Marshal())
+	f.Fuzz(func(t *testing.T, text, cert, key, signing []byte) {
+		var named File
+		network.DecodeTOML(text, &named)
+		if strings.ContainsAny(named.Network+named.Cert+named.Key+named.SigningKey, `/\`) {
+			return // the fuzzer must not read this machine's other files
+		}
+		for name, b := range map[string][]byte{"network.toml": description, "node.toml": text, "cert.pem": cert, "key.pem": key, "signing.pem": signing} {
+			if err := os.WriteFile(filepath.Join(dir, name), b, 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if node, err := Load(path); err == nil && (node.ID != self || node.Listen == "" || !node.Signing.Equal(founders.SigningKeys[0])) {
+			t.Fatalf("loaded %v, %+v", node.ID, node.File)
+		}
+	})
+}

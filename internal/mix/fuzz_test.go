@@ -1,0 +1,124 @@
+package mix
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/noise"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// A stage is one position of a sound round, whose pieces the fuzzer replaces.
+type stage struct {
+	*Round
+	input      []byte
+	peeled     *Peeled
+	bucket     *Bucket
+	replies    []byte // from downstream
+	cell, back []byte
+}
+
+// stages is the same in every process. Each position has one shard.
+func stages() (all [onion.Positions]stage) {
+	random, law := rand.NewChaCha8([32]byte{}), noise.Law{L: 1, E: 1}
+	set := onion.KeySet{Round: 7}
+	var secrets [onion.Positions]*Secret
+	for i := range secrets {
+		secrets[i] = must(NewSecret(law, random))
+		set.Offers[i] = onion.Offer{Key: secrets[i].PublicKey(), Shards: 1}
+	}
+	var input, replies []byte
+	for body := range 2 {
+		o, _, _ := must(onion.NewRoute(set)).Wrap(new(core(1, body)), random)
+		input = append(input, o[:]...)
+	}
+	for i := range all {
+		s := &all[i]
+		s.Round, s.input = must(NewRound(i+1, set, secrets[i], law)), input
+		s.peeled = must(s.NewShard(0).Scatter(input))
+		s.cell, s.bucket = s.peeled.Cells[0], must(s.Gather(s.peeled.Cells, Manifest{s.peeled.source}))
+		input = s.bucket.Output
+	}
+	for i := range slices.Backward(all[:]) {
+		s := &all[i]
+		back := must(s.bucket.Return(replies))
+		s.replies, s.back = replies, back[0]
+		replies = must(s.peeled.Replies(back, Manifest{s.peeled.source}, must(Sources(back))))
+	}
+	return all
+}
+
+// fuzzPiece starts from one sound piece of each position.
+func fuzzPiece(f *testing.F, sound func(stage) []byte, try func(*testing.T, stage, []byte)) {
+	all := stages()
+	for i, s := range all {
+		f.Add(uint8(i), sound(s))
+	}
+	f.Fuzz(func(t *testing.T, index uint8, piece []byte) { try(t, all[index%onion.Positions], piece) })
+}
+
+// Any whole onions get one reply each, and cells whose size tells nothing more.
+func FuzzInputShard(f *testing.F) {
+	fuzzPiece(f, func(s stage) []byte { return s.input }, func(t *testing.T, s stage, input []byte) {
+		input = input[:min(len(input), 16*s.inputSize())]
+		n := len(input) / s.inputSize()
+		shard := s.NewShard(0)
+		shard.Peel(s.input) // an earlier version of the shard must leave no trace
+		p, err := shard.Scatter(input)
+		if (err == nil) != (len(input)%s.inputSize() == 0) {
+			t.Fatalf("%d bytes: %v", len(input), err)
+		} else if err != nil {
+			return
+		}
+		if len(p.Cells[0]) != s.CellSize(n) || !bytes.Equal(p.Cells[0], must(s.NewShard(0).Scatter(input)).Cells[0]) {
+			t.Fatal("the cell has the wrong size, or does not replay")
+		}
+		b := must(s.Gather(p.Cells, Manifest{p.source}))
+		back := must(b.Return(make([]byte, b.RepliesSize())))
+		if got := must(p.Replies(back, Manifest{p.source}, must(Sources(back)))); len(got) != n*onion.ReplySizeAt(s.Position) {
+			t.Fatalf("%d bytes of replies for %d onions", len(got), n)
+		}
+	})
+}
+
+func FuzzCell(f *testing.F) {
+	fuzzPiece(f, func(s stage) []byte { return s.cell }, func(t *testing.T, s stage, cell []byte) {
+		cells := [][]byte{cell}
+		named, _ := Sources(cells)
+		if _, err := s.Gather(cells, Manifest{s.peeled.source}); err == nil && named[0] != s.peeled.source {
+			t.Fatal("a cell of another input was gathered")
+		}
+		if b, err := s.Gather(cells, named); err == nil {
+			if back := must(b.Return(make([]byte, b.RepliesSize()))); len(back[0]) != s.BackCellSize(named[0].Len) {
+				t.Fatal("the back cell has the wrong size")
+			}
+		}
+	})
+}
+
+func FuzzReplyShard(f *testing.F) {
+	fuzzPiece(f, func(s stage) []byte { return s.replies }, func(t *testing.T, s stage, replies []byte) {
+		back, err := s.bucket.Return(replies)
+		if (err == nil) != (len(replies) == len(s.replies)) {
+			t.Fatalf("%d bytes in place of %d: %v", len(replies), len(s.replies), err)
+		} else if err != nil {
+			return
+		}
+		_, err = s.peeled.Replies(back, Manifest{s.peeled.source}, must(Sources([][]byte{s.back})))
+		if (err == nil) != bytes.Equal(replies, s.replies) {
+			t.Fatalf("held against the replies record: %v", err)
+		}
+	})
+}
+
+func FuzzBackCell(f *testing.F) {
+	fuzzPiece(f, func(s stage) []byte { return s.back }, func(t *testing.T, s stage, cell []byte) {
+		named, _ := Sources([][]byte{cell})
+		got, err := s.peeled.Replies([][]byte{cell}, Manifest{s.peeled.source}, named)
+		if err == nil && (len(cell) != len(s.back) || len(got) != s.peeled.source.Len*onion.ReplySizeAt(s.Position)) {
+			t.Fatalf("a back cell of %d bytes gave %d bytes of replies", len(cell), len(got))
+		}
+	})
+}

@@ -1,0 +1,105 @@
+package worker_test
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/disk"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/link/linktest"
+	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/record"
+	"github.com/harborline/deaddrop/internal/worker"
+)
+
+// A lone worker stands in for all of its position in round 1. Its replicas are
+// sound, and its neighbours in the chain answer with the fuzzer's piece.
+type lone struct {
+	*worker.Worker
+	piece []byte
+
+	mu      sync.Mutex
+	records map[string][]byte // by path
+}
+
+func newLone(n *network.Network, position int, folder disk.Folder, piece []byte) *lone {
+	secret, keys := nt.Must(mix.NewSecret(n.Law, rand.NewChaCha8([32]byte{}))), nt.Keys(n, 1)
+	keys.Offers[position-1].Key = secret.PublicKey()
+	l := &lone{piece: piece, records: map[string][]byte{
+		"/plan/1":   record.Plan.Encode(record.Planned{Format: mix.Format, Secret: secret.Hash()}),
+		"/keys/1":   record.Keys.Encode(keys),
+		"/secret/1": secret[:],
+		"/intake/1": record.Intake.Encode([][2]record.Holder{{{Worker: 0}, {Worker: 1}}, {{Worker: 1}, {Worker: 0}}}),
+	}}
+	if empty := mix.SourceOf(nil, onion.Size); position == 1 {
+		l.records["/input/1"] = record.Input.Encode(mix.Manifest{empty, empty})
+	}
+	l.Worker = worker.New(worker.Config{
+		Net: n, Self: network.ID{Position: position, Role: network.Worker}, Client: link.NewClient(linktest.Peers(l.answer)),
+		Disk: folder, Log: slog.New(slog.DiscardHandler),
+	})
+	return l
+}
+
+func (l *lone) answer(ctx context.Context, to network.ID, path string, body []byte) []byte {
+	switch {
+	case path == "/time":
+		return linktest.Pulse()
+	case to.Position != l.Self.Position:
+		return l.piece
+	case to.Role == network.Worker:
+		return linktest.Call(ctx, l, l.Self, path, body)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.records[path] == nil && len(body) > 0 {
+		l.records[path] = body
+	}
+	return l.records[path]
+}
+
+// Output goes only to the next position's workers, replies only to the previous
+// one's, and nothing else leaves the position.
+func FuzzRoutes(f *testing.F) {
+	n, _ := nt.Found()
+	for _, call := range [][2]string{
+		{"worker1.p1", "/cell/1/1/1"}, {"worker1.p1", "/onions/1/0/0"}, {"worker1.p1", "/kept/1/0"},
+		{"replica0.p1", "/seal/1/0"}, {"replica0.p1", "/keep/1/0"}, {"replica0.p1", "/boot"}, {"worker0.p2", "/output/1/1"},
+	} {
+		f.Add(uint8(0), call[0], call[1], []byte{}, []byte{})
+	}
+	f.Add(uint8(0), "gateway0.p1", "/append/1/0", make([]byte, onion.Size), []byte{})
+	f.Add(uint8(0), "gateway0.p1", "/lookup/1/0", make([]byte, 16), []byte{})
+	f.Add(uint8(0), "worker1.p1", "/copy/1/1/0", make([]byte, onion.Size), []byte{})
+	f.Add(uint8(1), "worker0.p3", "/output/1/0", []byte{}, make([]byte, onion.SizeAt(2)))
+	f.Add(uint8(2), "worker0.p2", "/reply/1/1", []byte{}, make([]byte, onion.SizeAt(3)))
+	folder := disk.Dir(f.TempDir())
+	f.Fuzz(func(t *testing.T, index uint8, caller, path string, body, piece []byte) {
+		from, _ := network.ParseID(caller)
+		p := int(index)%onion.Positions + 1
+		synctest.Test(t, func(t *testing.T) {
+			l := newLone(n, p, folder, piece)
+			ctx, stop := context.WithDeadline(t.Context(), n.Deadline(1))
+			defer stop()
+			var running sync.WaitGroup
+			running.Go(func() { l.Run(ctx) })
+			synctest.Wait()
+			answer, route := linktest.Call(ctx, l, from, path, body), linktest.Route(path)
+			neighbour := from.Role == network.Worker && (route == "output" && from.Position == p+1 || route == "reply" && from.Position == p-1)
+			if answer != nil && from.Position != p && !neighbour {
+				t.Errorf("position %d gave %s to %v", p, path, from)
+			}
+			stop()
+			running.Wait()
+			time.Sleep(time.Minute) // the losers of races linger
+		})
+	})
+}
