@@ -1,0 +1,179 @@
+package vectors
+
+import (
+	"bytes"
+	"encoding/hex"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"filippo.io/edwards25519"
+
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+const round = 1_000_000
+
+// writeInputs writes each case's inputs, and whether it is valid.
+func writeInputs() {
+	n, f := nt.Found(func(d *network.Description) {
+		d.Genesis, d.Period, d.Noise = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), 30*time.Second, 300_000
+	})
+	nt.Must(0, os.WriteFile("network.toml", nt.Must(n.Marshal()), 0o644))
+	write("descriptions", descriptions(n, f))
+	write("schedule", []vector{
+		{Name: "long before genesis", Valid: true, Time: n.Genesis.Add(-time.Hour)},
+		{Name: "genesis", Valid: true, Time: n.Genesis},
+		{Name: "just before a deadline", Valid: true, Time: n.Deadline(round).Add(-time.Millisecond)},
+		{Name: "at that deadline", Valid: true, Time: n.Deadline(round)},
+	})
+	write("round_keys", roundKeys())
+	write("announcements", announcements(n, f))
+	write("frames", frames(nt.Announce(nt.Keys(n, round), f)))
+	pair := []vector{partner("the first partner", true), partner("the second partner", false)}
+	write("onions", pair)
+	write("replies", replies(workOnion(nt.Keys(n, round), pair[0]), workOnion(nt.Keys(n, round), pair[1])))
+}
+
+func descriptions(n *network.Network, f *network.Founders) []vector {
+	type D = network.Description
+	text := string(nt.Must(n.Marshal()))
+	edited := func(name string, valid bool, pairs ...string) vector {
+		return vector{Name: name, Valid: valid, TOML: strings.NewReplacer(pairs...).Replace(text)}
+	}
+	signed := func(name string, valid bool, change func(*D)) vector {
+		d := n.Description
+		d.Positions = slices.Clone(d.Positions)
+		change(&d)
+		return vector{Name: name, Valid: valid, TOML: string(nt.Must(nt.Sign(d, f).Marshal()))}
+	}
+	signature := func(i int) string { return `"` + string(nt.Must(n.Signatures[i].MarshalText())) + `"` }
+	return []vector{
+		edited("network.toml", true),
+		edited("the same, spelt otherwise", true, "00:00:00Z", "01:00:00+01:00", `"30s"`, `"0.25m15000ms"`, "300000", "300_000 # mean"),
+		edited("the same, with the period in nanoseconds", true, `"30s"`, "30000000000"),
+		signed("fractions, and a name in UTF-8", true, func(d *D) {
+			d.Name, d.Genesis, d.Period = "Zürich", d.Genesis.Add(123456789), 61500*time.Millisecond
+		}),
+		edited("noise changed after signing", false, "300000", "60"),
+		edited("a gateway changed after signing", false, "gateway.example.org", "gateway.example.com"),
+		edited("two signatures only", false, ", "+signature(2), ""),
+		edited("signatures out of order", false, signature(0), signature(1), signature(1), signature(0)),
+		edited("an unknown key", false, "noise =", "colour = 1\nnoise ="),
+		signed("too little noise", false, func(d *D) { d.Noise = 59 }),
+		signed("too short a period", false, func(d *D) { d.Period = 999 * time.Millisecond }),
+		signed("two positions", false, func(d *D) { d.Positions = d.Positions[:2] }),
+		signed("a short signing key", false, func(d *D) { d.Positions[1].SigningKey = d.Positions[1].SigningKey[:31] }),
+		signed("no gateway", false, func(d *D) { d.Positions[0].Gateways = nil }),
+	}
+}
+
+func roundKeys() []vector {
+	good := nt.RoundKey(1).Public()
+	highBit := good
+	highBit[31] |= 0x80
+	nearP := func(low byte) []byte { return slices.Concat([]byte{low}, bytes.Repeat([]byte{0xff}, 30), []byte{0x7f}) }
+	order4 := nt.Must(new(edwards25519.Point).SetBytes(make([]byte, 32)))
+	mixed := func(torsion *edwards25519.Point) []byte {
+		return new(edwards25519.Point).Add(edwards25519.NewGeneratorPoint(), torsion).BytesMontgomery()
+	}
+	return []vector{
+		{Name: "an ordinary key", Valid: true, Key: good[:]},
+		{Name: "the base point", Valid: true, Key: new([32]byte{9})[:]},
+		{Name: "the ordinary key with its top bit set", Key: highBit[:]},
+		{Name: "the base point plus the prime", Key: nearP(0xed + 9)},
+		{Name: "zero, of order 2", Key: make([]byte, 32)},
+		{Name: "one, of order 4", Key: new([32]byte{1})[:]},
+		{Name: "order 8", Key: nt.Must(hex.DecodeString("e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800"))},
+		{Name: "minus one, on the twist", Key: nearP(0xec)},
+		{Name: "two, on the twist", Key: new([32]byte{2})[:]},
+		{Name: "mixed order: the base point plus a point of order 2", Key: mixed(new(edwards25519.Point).Add(order4, order4))},
+		{Name: "mixed order: the base point plus a point of order 4", Key: mixed(order4)},
+	}
+}
+
+func announcements(n *network.Network, f *network.Founders) []vector {
+	type A = network.Announcement
+	edited := func(name string, change func(*A)) vector {
+		a := nt.Announce(nt.Keys(n, round), f)
+		change(&a)
+		return vector{Name: name, Frame: frame.Append(nil, frame.Announce{Announcement: a})}
+	}
+	signed := func(name string, change func(*onion.KeySet)) vector {
+		return edited("signed by all, but "+name, func(a *A) { change(&a.Keys); *a = nt.Announce(a.Keys, f) })
+	}
+	sound := edited("sound", func(*A) {})
+	sound.Valid = true
+	keys := roundKeys()
+	return []vector{
+		sound,
+		edited("the round changed after signing", func(a *A) { a.Keys.Round++ }),
+		edited("a key changed after signing", func(a *A) { a.Keys.Offers[2].Key = onion.PublicKey{9} }),
+		edited("position 1's signature is spoilt", func(a *A) { a.Signatures[0][0] ^= 1 }),
+		edited("position 2 signed another set", func(a *A) { a.Signatures[1] = network.SignKeys(f.SigningKeys[1], nt.Keys(n, round+1)) }),
+		edited("position 2 signed for position 3", func(a *A) { a.Signatures[2] = a.Signatures[1] }),
+		signed("for another network", func(s *onion.KeySet) { s.Network[0] ^= 1 }),
+		signed("with no shards", func(s *onion.KeySet) { s.Offers[0].Shards = 0 }),
+		signed("with 513 shards", func(s *onion.KeySet) { s.Offers[1].Shards = 513 }),
+		signed("with a key that is not canonical", func(s *onion.KeySet) { s.Offers[0].Key[31] |= 0x80 }),
+		signed("with a key of small order", func(s *onion.KeySet) { s.Offers[1].Key = onion.PublicKey{1} }),
+		signed("with a key of mixed order", func(s *onion.KeySet) { s.Offers[2].Key = onion.PublicKey(keys[len(keys)-1].Key) }),
+	}
+}
+
+func frames(a network.Announcement) []vector {
+	sound := func(name string, f frame.Frame) vector {
+		return vector{Name: name, Valid: true, Frame: frame.Append(nil, f)}
+	}
+	return []vector{
+		sound("Upload", frame.Upload{Round: round, Onion: onion.Onion{0xaa, 255: 0xbb}}),
+		sound("Claim", frame.Claim{Round: round, ID: onion.ID{0xaa, 15: 0xbb}, Shard: frame.NoShard}),
+		sound("Announce", frame.Announce{Announcement: a}),
+		sound("Accepted", frame.Accepted{Round: round, Shard: 258}),
+		sound("Refused", frame.Refused{Round: round, Reason: frame.Late, Open: round + 1}),
+		sound("Outcome", frame.Outcome{Round: round, Status: frame.Replied, Reply: onion.Reply{0xaa, 143: 0xbb}}),
+		sound("Waiting", frame.Waiting{Round: round, State: frame.Stalled}),
+		{Name: "type 0", Frame: []byte{0, 0, 0}},
+		{Name: "type 8", Frame: []byte{8, 0, 9, 11: 1}},
+		{Name: "a Waiting that is too short", Frame: []byte{7, 0, 8, 10: 1}},
+		{Name: "a Waiting that is too long", Frame: []byte{7, 0, 10, 11: 1, 0}},
+		{Name: "a Waiting that is cut off", Frame: []byte{7, 0, 9, 10: 1}},
+	}
+}
+
+func partner(name string, first bool) vector {
+	v := vector{Name: name, Valid: true, Secret: new(nt.Seed("secret"))[:], First: &first, Payload: make([]byte, onion.PayloadSize)}
+	copy(v.Payload, "from "+name)
+	for p := 1; p <= onion.Positions; p++ {
+		v.Layers = append(v.Layers, layer{RoundKey: nt.RoundKey(p)[:], Ephemeral: new(nt.Seed(name, p))[:]})
+	}
+	return v
+}
+
+// replies are for the first partner.
+func replies(own, other vector) []vector {
+	reply := func(name string, valid bool, body []byte, spoilAt int) vector {
+		v := vector{Name: name, Valid: valid, ReceiveKey: own.ReceiveKey, Reply: body}
+		for i, l := range slices.Backward(own.Layers) {
+			sealed := make([]byte, len(v.Reply)+onion.TagSize)
+			if (*onion.ReplyKey)(l.ReplyKey).Seal(sealed, v.Reply); i+1 == spoilAt {
+				sealed[0] ^= 1
+			}
+			v.Reply, v.ReplyKeys = sealed, slices.Insert(v.ReplyKeys, 0, l.ReplyKey)
+		}
+		return v
+	}
+	body := other.Core[onion.MailboxSize:]
+	return []vector{
+		reply("the partner's body", true, body, 0),
+		reply("the empty reply", true, make([]byte, onion.BodySize), 0),
+		reply("one's own body, reflected", true, own.Core[onion.MailboxSize:], 0),
+		reply("changed after position 1", false, body, 1),
+		reply("changed after position 2", false, body, 2),
+		reply("changed after position 3", false, body, 3),
+	}
+}

@@ -1,0 +1,197 @@
+// Package vectors holds our code to the data files beside it.
+package vectors
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+var update = flag.Bool("update", false, "write the vectors anew")
+
+type hexBytes []byte
+
+func (h hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
+
+func (h *hexBytes) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.AppendDecode(nil, text)
+	return err
+}
+
+// A vector has the fields that its file needs.
+type vector struct {
+	Name  string `json:"name"`
+	Valid bool   `json:"valid"`
+
+	TOML      string    `json:"toml,omitzero"`
+	Canonical hexBytes  `json:"canonical,omitzero"`
+	NetworkID hexBytes  `json:"network_id,omitzero"`
+	Time      time.Time `json:"time,omitzero"`
+	Open      uint64    `json:"open,omitzero"`
+	Key       hexBytes  `json:"key,omitzero"`
+	Frame     hexBytes  `json:"frame,omitzero"`
+	Fields    []string  `json:"fields,omitzero"`
+	SetHash   hexBytes  `json:"set_hash,omitzero"`
+
+	Secret     hexBytes   `json:"secret,omitzero"`
+	First      *bool      `json:"first,omitzero"`
+	Payload    hexBytes   `json:"payload,omitzero"`
+	ReceiveKey hexBytes   `json:"receive_key,omitzero"`
+	Core       hexBytes   `json:"core,omitzero"`
+	Layers     []layer    `json:"layers,omitzero"`
+	Onion      hexBytes   `json:"onion,omitzero"`
+	OnionID    hexBytes   `json:"onion_id,omitzero"`
+	ReplyKeys  []hexBytes `json:"reply_keys,omitzero"`
+	Reply      hexBytes   `json:"reply,omitzero"`
+	Result     string     `json:"result,omitzero"`
+}
+
+type layer struct {
+	RoundKey  hexBytes `json:"round_private_key"`
+	Ephemeral hexBytes `json:"ephemeral_private_key"`
+	Info      hexBytes `json:"info,omitzero"`
+	Inside    hexBytes `json:"inside,omitzero"`
+	ReplyKey  hexBytes `json:"reply_key,omitzero"`
+}
+
+// TestVectors works each case out from its inputs alone, and compares.
+func TestVectors(t *testing.T) {
+	if *update {
+		writeInputs()
+	}
+	n := nt.Must(network.Load("network.toml"))
+	set := nt.Must(frame.Read(bytes.NewReader(read("announcements")[0].Frame))).(frame.Announce).Keys
+	for file, work := range map[string]func(vector) vector{
+		"descriptions":  workDescription,
+		"schedule":      func(v vector) vector { return vector{Valid: true, Time: v.Time, Open: n.RoundAt(v.Time)} },
+		"round_keys":    func(v vector) vector { return vector{Valid: onion.PublicKey(v.Key).Validate() == nil, Key: v.Key} },
+		"frames":        workFrame,
+		"announcements": func(v vector) vector { return workAnnouncement(n, v) },
+		"onions":        func(v vector) vector { return workOnion(set, v) },
+		"replies":       workReply,
+	} {
+		vectors := read(file)
+		for i, want := range vectors {
+			got := work(want)
+			// Validity is stated by hand, so not even -update can change it.
+			if got.Name = want.Name; got.Valid != want.Valid || !*update && !reflect.DeepEqual(got, want) {
+				t.Errorf("%s, %s: got %s", file, want.Name, nt.Must(json.Marshal(got)))
+			} else {
+				vectors[i] = got
+			}
+		}
+		if *update {
+			write(file, vectors)
+		}
+	}
+}
+
+func read(file string) (vectors []vector) {
+	nt.Must(0, json.Unmarshal(nt.Must(os.ReadFile(file+".json")), &vectors))
+	return vectors
+}
+
+func write(file string, vectors []vector) {
+	nt.Must(0, os.WriteFile(file+".json", append(nt.Must(json.MarshalIndent(vectors, "", " ")), '\n'), 0o644))
+}
+
+func workDescription(v vector) vector {
+	n, err := network.Parse([]byte(v.TOML))
+	if err != nil {
+		return vector{TOML: v.TOML}
+	}
+	return vector{Valid: true, TOML: v.TOML, Canonical: n.Canonical(), NetworkID: n.ID[:]}
+}
+
+func workFrame(v vector) vector {
+	f, err := frame.Read(bytes.NewReader(v.Frame))
+	if err != nil {
+		return vector{Frame: v.Frame}
+	}
+	var fields []any
+	switch f := f.(type) {
+	case frame.Upload:
+		fields = []any{f.Round, f.Onion}
+	case frame.Claim:
+		fields = []any{f.Round, f.ID, f.Shard}
+	case frame.Announce:
+		fields = []any{f.Keys.Round, f.Keys.Network}
+		for i, o := range f.Keys.Offers {
+			fields = append(fields, o.Key, o.Shards, f.Signatures[i])
+		}
+	case frame.Accepted:
+		fields = []any{f.Round, f.Shard}
+	case frame.Refused:
+		fields = []any{f.Round, f.Reason, f.Open}
+	case frame.Outcome:
+		fields = []any{f.Round, f.Status, f.Reply}
+	case frame.Waiting:
+		fields = []any{f.Round, f.State}
+	}
+	got := vector{Valid: true, Frame: frame.Append(nil, f)}
+	for _, field := range fields {
+		format := "%d"
+		if reflect.TypeOf(field).Kind() == reflect.Array {
+			format = "%x"
+		}
+		got.Fields = append(got.Fields, fmt.Sprintf(format, field))
+	}
+	return got
+}
+
+func workAnnouncement(n *network.Network, v vector) vector {
+	a := nt.Must(frame.Read(bytes.NewReader(v.Frame))).(frame.Announce)
+	if _, err := n.Route(a.Announcement); err != nil {
+		return vector{Frame: v.Frame}
+	}
+	return vector{Valid: true, Frame: v.Frame, SetHash: new(a.Keys.Hash())[:]}
+}
+
+func workOnion(set onion.KeySet, v vector) vector {
+	route := nt.Must(onion.NewRoute(set))
+	drop := route.Drop((*[32]byte)(v.Secret), *v.First)
+	core := drop.Seal((*onion.Payload)(v.Payload))
+	var ephemeral bytes.Buffer
+	for _, l := range v.Layers {
+		ephemeral.Write(l.Ephemeral)
+	}
+	o, keys, err := route.Wrap(&core, &ephemeral)
+	got := vector{
+		Valid: err == nil, Secret: v.Secret, First: v.First, Payload: v.Payload,
+		ReceiveKey: new(drop.Incoming())[:], Core: core[:], Onion: o[:], OnionID: new(o.ID())[:],
+	}
+	sealed := o[:]
+	for i, l := range v.Layers {
+		inside := make([]byte, onion.SizeAt(i+2))
+		key, ok := nt.Must(route.Opener(i+1, (*onion.PrivateKey)(l.RoundKey))).Open(inside, sealed)
+		got.Valid, sealed = got.Valid && ok && key == keys[i], inside
+		got.Layers = append(got.Layers, layer{l.RoundKey, l.Ephemeral, set.Info(i + 1), inside, key[:]})
+	}
+	return got
+}
+
+func workReply(v vector) vector {
+	var keys onion.ReplyKeys
+	for i := range keys {
+		keys[i] = onion.ReplyKey(v.ReplyKeys[i])
+	}
+	body, genuine := keys.Open(onion.Reply(v.Reply))
+	got := vector{Valid: genuine, ReplyKeys: v.ReplyKeys, ReceiveKey: v.ReceiveKey, Reply: v.Reply, Result: "garbled"}
+	if payload, met := onion.BodyKey(v.ReceiveKey).Open(body); met {
+		got.Result, got.Payload = "delivered", payload[:]
+	} else if genuine {
+		got.Result = "absent"
+	}
+	return got
+}
