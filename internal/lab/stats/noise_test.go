@@ -1,0 +1,126 @@
+package stats
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/noise"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// A census is how many mailboxes had one access, two, and more.
+type census struct{ singles, pairs, crowds int }
+
+func (c *census) add(accesses int) {
+	switch accesses {
+	case 1:
+		c.singles++
+	case 2:
+		c.pairs++
+	default:
+		c.crowds++
+	}
+}
+
+// noiseAmong counts the mailboxes that the honest position adds to a crowd's.
+func (tr *trial) noiseAmong(c crowd, name ...any) (n census) {
+	random := seeded(name...)
+	inputs := tr.deal(c.cores(tr.route, random), random)
+	if tr.mixer.Last() {
+		for _, accesses := range tr.matched(inputs) {
+			n.add(accesses)
+		}
+	} else {
+		for _, mailbox := range tr.unwrap(tr.output(inputs)) {
+			n.add(len(mailbox))
+		}
+	}
+	n.singles -= c.idle
+	n.pairs -= c.pairs
+	return n
+}
+
+// matched counts the accesses to each mailbox at the last position. Its noise
+// never leaves it, so this alone reads cells, as the worker that matches does.
+func (tr *trial) matched(inputs [][]byte) map[string]int {
+	const header, tag, slot = sha256.Size + 4 + 4, 16, 16 + onion.BodySize + 1
+	accesses := map[string]int{}
+	for _, peeled := range tr.forward(inputs).peeled {
+		for _, cell := range peeled.Cells {
+			for k := range int(binary.BigEndian.Uint32(cell[header-4:])) {
+				accesses[string(cell[header+k*slot:][:tag])]++
+			}
+		}
+	}
+	return accesses
+}
+
+// diceAtMost is P(dice(n) ≤ k), from the definition: three of the seven distinct
+// integers lie below the median, and three above.
+func diceAtMost(n, k int) (p float64) {
+	for x := range k + 1 {
+		p += math.Exp(logChoose(x+3, 3) + logChoose(n-x+3, 3) - logChoose(n+7, 7))
+	}
+	return p
+}
+
+// addDraw tallies one round's noise against the law: pairs = dice(L) and, on its
+// own, the public total = 2L + dice(E).
+func (y tally) addDraw(t *testing.T, law noise.Law, n census) {
+	extra := n.singles + 2*n.pairs - 2*law.L
+	if n.crowds != 0 || n.pairs < 0 || n.pairs > law.L || extra < 0 || extra > law.E {
+		t.Fatalf("the law %+v cannot draw %+v", law, n)
+	}
+	for k := range law.L + 1 {
+		for e := range law.E + 1 {
+			if k < law.L || e < law.E {
+				y.add(n.pairs <= k && extra <= e, diceAtMost(law.L, k)*diceAtMost(law.E, e), "at most %d pairs and %d extra singles", k, e)
+			}
+		}
+	}
+}
+
+var loads = []crowd{{}, {idle: 1}, {idle: 12}, {pairs: 6}}
+
+// Promise: the noise that shows at the mailboxes follows the law, at every load.
+// Rounds are cheapest at the last position, so it gets the most, and the next
+// test ties the other two to it.
+func TestNoiseFollowsItsLaw(t *testing.T) {
+	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
+		random, y := seeded(t.Name()), tally{}
+		for round := range samples([]int{150, 250, 3000}[honest-1]) {
+			tr := newTrial(honest, 3, leastNoise, must(mix.NewSecret(leastNoise, random)))
+			load := crowd{}
+			if honest < onion.Positions || round%5 == 0 {
+				load = loads[round%len(loads)]
+			}
+			y.addDraw(t, leastNoise, tr.noiseAmong(load, t.Name(), round))
+		}
+		y.check(t)
+	})
+}
+
+// Promise: noise is independent of load. A secret is drawn before any client
+// sends, and it gives the same counts whoever then does, at any position and in
+// any number of shards. There is no chance in this test.
+func TestNoiseIsFixedByTheSecretAlone(t *testing.T) {
+	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
+		random := seeded(t.Name())
+		for round := range samples(5) {
+			secret := must(mix.NewSecret(leastNoise, random))
+			want := newTrial(onion.Positions, 3, leastNoise, secret).noiseAmong(crowd{})
+			if total := want.singles + 2*want.pairs; total < 2*leastNoise.L {
+				t.Fatalf("with no clients there are %d noise onions, and the least is %d", total, 2*leastNoise.L)
+			}
+			for k, load := range append([]crowd{{idle: 100, pairs: 100}}, loads...) {
+				tr := newTrial(honest, 1+(round+k)%7, leastNoise, secret)
+				if got := tr.noiseAmong(load, t.Name(), round, k); got != want {
+					t.Errorf("among %+v the noise is %+v; with no clients, at the last position, it is %+v", load, got, want)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,5 @@
+//go:build race
+
+package stats
+
+func init() { racing = true }

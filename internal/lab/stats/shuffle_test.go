@@ -1,0 +1,167 @@
+package stats
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/noise"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// The last position emits nothing but replies, in the order of its input, so
+// only the first two have a permutation to recover.
+
+var leastNoise = must(noise.ForMean(noise.MinMean))
+
+// trace sends marked onions through, marks[i] into shard i, and finds each again.
+func (tr *trial) trace(t *testing.T, marks [][][]byte, random *rand.ChaCha8) (found []sighting, total int) {
+	inputs := make([][]byte, len(marks))
+	for i, shard := range marks {
+		for _, mark := range shard {
+			inputs[i] = append(inputs[i], tr.seal(mark, random)...)
+		}
+	}
+	seen := map[string]sighting{}
+	for _, s := range tr.output(inputs) {
+		seen[string(s.layers[0])] = s
+	}
+	for _, mark := range slices.Concat(marks...) {
+		s, ok := seen[string(mark)]
+		if !ok {
+			t.Fatal("an onion went in and did not come out")
+		}
+		found = append(found, s)
+	}
+	return found, len(seen)
+}
+
+func newMarks(honest int, random *rand.ChaCha8, lengths ...int) [][][]byte {
+	marks := make([][][]byte, len(lengths))
+	for i, n := range lengths {
+		for range n {
+			marks[i] = append(marks[i], randomBytes(random, onion.SizeAt(honest+1)))
+		}
+	}
+	return marks
+}
+
+// ranks gives each onion's place among these alone.
+func ranks(found ...sighting) []int {
+	r := make([]int, len(found))
+	for i, a := range found {
+		for _, b := range found {
+			if b.place < a.place {
+				r[i]++
+			}
+		}
+	}
+	return r
+}
+
+// Promise: the permutation is uniform over the whole position, and new each
+// round. The same twelve onions enter at the same places every time.
+func TestTheShuffleIsUniformAndNewEachRound(t *testing.T) {
+	eachHonest(t, 2, func(t *testing.T, honest int) {
+		const shards, n = 3, 12
+		random, y := seeded(t.Name()), tally{}
+		marks := newMarks(honest, random, 4, 4, 4)
+		var last []int
+		for round := range samples(600) {
+			tr := newTrial(honest, shards, leastNoise, must(mix.NewSecret(leastNoise, random)))
+			found, total := tr.trace(t, marks, random)
+			rank := ranks(found...)
+			for i, a := range found {
+				at := fraction(a.place, total, random)
+				for k := range n {
+					y.add(rank[i] == k, 1.0/n, "onion %d has rank %d", i, k)
+					y.add(at < float64(k+1)/(n+1), float64(k+1)/(n+1), "onion %d is in the first %d/%d of the output", i, k+1, n+1)
+				}
+				for j := range shards {
+					y.add(a.shard == j, 1.0/shards, "onion %d leaves by shard %d", i, j)
+				}
+				for k, b := range found[:i] {
+					y.add(rank[k] < rank[i], 0.5, "onion %d is before %d", k, i)
+					y.add(rank[k]+1 == rank[i], 1.0/n, "onion %d is just before %d", k, i)
+					y.add(a.shard == b.shard, 1.0/shards, "onions %d and %d leave by one shard", k, i)
+					if round%2 == 1 {
+						y.add(rank[k] < rank[i] == (last[k] < last[i]), 0.5, "onions %d and %d keep the last round's order", k, i)
+					}
+				}
+			}
+			// Three from one shard, one from each, and two with a stranger.
+			for _, who := range [][3]int{{0, 1, 2}, {5, 6, 7}, {0, 4, 8}, {3, 7, 11}, {2, 3, 4}} {
+				got := ranks(found[who[0]], found[who[1]], found[who[2]])
+				for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+					y.add(slices.Equal(got, order), 1.0/6, "onions %v leave in order %v", who, order)
+				}
+			}
+			last = rank
+		}
+		y.check(t)
+	})
+}
+
+// publicOrders are sort keys that an adversary could work out. No test can try
+// them all; these are the ones that a slip in the code would give.
+func publicOrders(keys onion.KeySet, honest int, plan mix.Digest) map[string]func([]byte) []byte {
+	orders := map[string]func([]byte) []byte{
+		"its bytes":   func(b []byte) []byte { return b },
+		"its SHA-256": func(b []byte) []byte { sum := sha256.Sum256(b); return sum[:] },
+	}
+	for name, key := range map[string][32]byte{
+		"zeros": {}, "the round key": keys.Offers[honest-1].Key, "the key set's hash": keys.Hash(), "the secret's hash": plan,
+	} {
+		orders["its HMAC under "+name] = func(b []byte) []byte {
+			mac := hmac.New(sha256.New, key[:])
+			mac.Write(b)
+			return mac.Sum(nil)
+		}
+	}
+	return orders
+}
+
+// One large round, in shards of very unequal lengths, shows biases that twelve
+// onions cannot, and any order that follows from public values.
+func TestTheShuffleOfALargeBatch(t *testing.T) {
+	eachHonest(t, 2, func(t *testing.T, honest int) {
+		const parts = 8
+		random, y, unit := seeded(t.Name()), tally{}, samples(500)
+		marks := newMarks(honest, random, 8*unit, 0, 4*unit, 2*unit, unit, unit, 1)
+		secret := must(mix.NewSecret(leastNoise, random))
+		tr := newTrial(honest, len(marks), leastNoise, secret)
+		found, total := tr.trace(t, marks, random)
+		orders := publicOrders(tr.keys, honest, secret.Hash())
+		for i, shard := range marks {
+			mine := found[:len(shard)]
+			found = found[len(shard):]
+			for k, s := range mine {
+				part := int(parts * fraction(s.place, total, random))
+				for p := range parts {
+					y.add(part == p, 1.0/parts, "shard %d leaves in part %d of the output", i, p)
+					y.add(part == p, 1.0/parts, "part %d of a shard leaves in part %d of the output", parts*k/len(mine), p)
+				}
+				if k%2 == 0 {
+					continue
+				}
+				// Neighbours at the input, two by two, so that the trials are independent.
+				other := mine[k-1]
+				before := other.place < s.place
+				y.add(before, 0.5, "neighbours keep their order")
+				y.add(other.shard == s.shard, 1/float64(len(marks)), "neighbours leave by one shard")
+				if other.shard == s.shard {
+					y.add(before, 0.5, "neighbours that leave by one shard keep their order")
+				}
+				for name, key := range orders {
+					sorted := bytes.Compare(key(other.layers[0]), key(s.layers[0])) < 0
+					y.add(before == sorted, 0.5, "an onion's place follows %s", name)
+				}
+			}
+		}
+		y.check(t)
+	})
+}

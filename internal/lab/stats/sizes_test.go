@@ -1,0 +1,88 @@
+package stats
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/noise"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// sizes runs a position forward and back, and measures each piece but the output
+// shards, whose lengths are public and left to chance.
+func (tr *trial) sizes(inputs [][]byte) map[string]int {
+	p, sizes := tr.forward(inputs), map[string]int{}
+	back := make([][][]byte, len(inputs))
+	for j, bucket := range p.buckets {
+		for i, cell := range must(bucket.Return(randomBytes(seeded(j), bucket.RepliesSize()))) {
+			back[i] = append(back[i], cell)
+			sizes[fmt.Sprintf("cell %d to %d", i, j)] = len(p.peeled[i].Cells[j])
+			sizes[fmt.Sprintf("back cell %d to %d", j, i)] = len(cell)
+		}
+	}
+	for i, peeled := range p.peeled {
+		sizes[fmt.Sprint("reply shard ", i)] = len(must(peeled.Replies(back[i], p.input, must(mix.Sources(back[i])))))
+	}
+	return sizes
+}
+
+// extremes returns the secrets with the fewest and the most pairs of many drawn.
+func extremes(t *testing.T, law noise.Law) []*mix.Secret {
+	random, byPairs := seeded(t.Name()), map[int]*mix.Secret{}
+	for range 30 {
+		secret := must(mix.NewSecret(law, random))
+		byPairs[newTrial(onion.Positions, 1, law, secret).noiseAmong(crowd{}).pairs] = secret
+	}
+	pairs := slices.Sorted(maps.Keys(byPairs))
+	fewest, most := pairs[0], pairs[len(pairs)-1]
+	if most-fewest < law.L/10 { // by chance, under 1e-17
+		t.Fatalf("30 secrets hold only %d to %d pairs", fewest, most)
+	}
+	return []*mix.Secret{byPairs[fewest], byPairs[most]}
+}
+
+// Promise: inside a position, every length follows from the lengths of the input
+// shards, whoever talks and however the noise is split.
+func TestPiecesHaveTheSameSizesWhoeverTalks(t *testing.T) {
+	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
+		const shards, n = 4, 96
+		law, random := must(noise.ForMean(600)), seeded(t.Name())
+		var want map[string]int
+		for k, secret := range extremes(t, law) {
+			tr := newTrial(honest, shards, law, secret)
+			silent, talking := crowd{idle: n}.cores(tr.route, random), crowd{pairs: n / 2}.cores(tr.route, random)
+			var together []onion.Core // so that partners enter by one shard
+			for some := range slices.Chunk(talking, 2*shards) {
+				for i := range some {
+					together = append(together, some[i%shards*2+i/shards])
+				}
+			}
+			hot := slices.Clone(silent)
+			for i := range hot {
+				clear(hot[i][:onion.MailboxSize])
+			}
+			one := tr.deal(silent[:1], random)[0]
+			for name, inputs := range map[string][][]byte{
+				"nobody talks":            tr.deal(silent, random),
+				"everybody talks":         tr.deal(talking, random),
+				"partners share a shard":  tr.deal(together, random),
+				"all use one mailbox":     tr.deal(hot, random),
+				"all are copies of one":   slices.Repeat([][]byte{slices.Repeat(one, n/shards)}, shards),
+				"none of the onions open": slices.Repeat([][]byte{randomBytes(random, len(one)*n/shards)}, shards),
+			} {
+				got := tr.sizes(inputs)
+				if want == nil {
+					want = got
+				}
+				for piece, size := range want {
+					if got[piece] != size {
+						t.Fatalf("%s has %d bytes when %s under secret %d, and %d otherwise", piece, got[piece], name, k, size)
+					}
+				}
+			}
+		}
+	})
+}
