@@ -151,3 +151,7 @@ func (c *Cluster) Usage() (sum proc.Usage) {
 	}
 	return sum
 }
+
+// SpareAddress is a loopback address that stays free until Stop, for a node that
+// listens behind a proxy.
+func (c *Cluster) SpareAddress() (string, error) { return c.ports.take() }
