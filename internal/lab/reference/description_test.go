@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -60,6 +61,12 @@ func readDescription(text string) (*network, error) {
 	}
 	if keys := meta.Undecoded(); len(keys) > 0 {
 		return nil, fmt.Errorf("unknown keys %v", keys)
+	}
+	for _, key := range meta.Keys() {
+		// The TOML reader ignores case.
+		if name := key.String(); name != strings.ToLower(name) {
+			return nil, fmt.Errorf("unknown key %s", name)
+		}
 	}
 	if !n.withinLimits() {
 		return nil, errors.New("the description breaks a limit")
