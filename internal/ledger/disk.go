@@ -60,7 +60,8 @@ func epochs(dir string) (found []uint64, err error) {
 	}
 	for _, entry := range entries {
 		if digits, ok := strings.CutPrefix(entry.Name(), epochPrefix); ok {
-			if epoch, err := strconv.ParseUint(digits, 10, 64); err == nil {
+			// A stray from-007 must not vouch for a ledger 7 whose own folder is gone.
+			if epoch, err := strconv.ParseUint(digits, 10, 64); err == nil && strconv.FormatUint(epoch, 10) == digits {
 				found = append(found, epoch)
 			}
 		}
