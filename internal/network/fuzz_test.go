@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/x509"
 	"encoding/binary"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,4 +83,22 @@ func FuzzCertificate(f *testing.F) {
 			t.Fatalf("it passed as %v", got)
 		}
 	})
+}
+
+// These are too large for a fuzzer to find. Unchecked, the first takes a
+// gigabyte, and the last overflows the stack.
+func TestHostileFilesAreNotParsed(t *testing.T) {
+	for _, c := range [][2]string{
+		{strings.Repeat("a.", 5000) + "a = 1", "too deeply"},
+		{"a = " + strings.Repeat("{a = ", 3000), "too deeply"},
+		{"a = " + strings.Repeat("{\"}\" = [ '''}]''', # }]\n", 3000), "too deeply"},
+		{"a = " + strings.Repeat("[", 4<<20), "too long"},
+	} {
+		_, err := network.Parse([]byte(c[0]))
+		wantError(t, err, c[1])
+	}
+	var v struct{ A string }
+	if err := network.DecodeTOML([]byte(`a = "\"[[[[[[[[[[.........." # {{{{{{{{{{`), &v); err != nil {
+		t.Errorf("strings and comments nest nothing: %v", err)
+	}
 }

@@ -6,7 +6,6 @@
 package network
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
@@ -138,19 +137,6 @@ func Parse(text []byte) (*Network, error) {
 		return nil, err
 	}
 	return d.Verify()
-}
-
-// DecodeTOML is toml.Unmarshal, but refuses unknown keys: a misspelt setting
-// must not pass for a default.
-func DecodeTOML(text []byte, v any) error {
-	meta, err := toml.NewDecoder(bytes.NewReader(text)).Decode(v)
-	if err != nil {
-		return err
-	}
-	if unknown := meta.Undecoded(); len(unknown) > 0 {
-		return fmt.Errorf("unknown key %q; check its spelling", unknown[0].String())
-	}
-	return nil
 }
 
 // Verify checks the description and all three signatures.
