@@ -14,12 +14,13 @@ import (
 
 // commands has a field for each subcommand, and each has a file of its own.
 type commands struct {
-	Node   nodeCommand   `cmd:"" help:"Run one replica, worker or gateway."`
-	Ledger ledgerCommand `cmd:"" help:"Start a position's ledger."`
-	Dev    devCommand    `cmd:"" help:"Run a whole network on this machine, to try things out."`
-	Bench  benchCommand  `cmd:"" help:"Load a local network, and check every promise."`
-	Load   loadCommand   `cmd:"" hidden:"" help:"Play some of a bench's clients."`
-	Talk   talkCommand   `cmd:"" help:"Trade lines of text with one other person."`
+	Node    nodeCommand    `cmd:"" help:"Run one replica, worker or gateway."`
+	Ledger  ledgerCommand  `cmd:"" help:"Start a position's ledger."`
+	Dev     devCommand     `cmd:"" help:"Run a whole network on this machine, to try things out."`
+	Bench   benchCommand   `cmd:"" help:"Load a local network, and check every promise."`
+	Load    loadCommand    `cmd:"" hidden:"" help:"Play some of a bench's clients."`
+	Talk    talkCommand    `cmd:"" help:"Trade lines of text with one other person."`
+	Privacy privacyCommand `cmd:"" help:"Work out how long the noise hides a conversation."`
 }
 
 func main() {
