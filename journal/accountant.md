@@ -16,7 +16,7 @@ to a grid was useless.
    only raise δ. Ratio 0 is a grid point, so the edge of the range needs no special case. All terms are positive and summed with
    compensation, so a round adds a relative error under 2⁻⁴⁶ (4 × 10⁻⁷ in all), which is charged to both ε and δ.
 
-Cell overflow, (1 + e^ε) × 2⁻⁵² a round, is charged to δ as well. It is nothing at δ = 10⁻⁴, but allows at most 1.5 million rounds for each 10⁻⁹ of δ.
+Cell overflow, (1 + e^ε) × 2⁻⁵² a round, is charged to δ as well. It is nothing at δ = 10⁻⁴, but allows only about 2 million rounds for each 10⁻⁹ of δ.
 
 **Expected and obtained.** Expected figures are earlier measurements; `figures_test.go` holds each within 2%. Rounds at ε = ln 2, δ = 10⁻⁴:
 

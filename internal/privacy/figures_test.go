@@ -1,4 +1,4 @@
-// The package has no goroutines, and the race detector slows these sums thirtyfold.
+// The package has no goroutines, and the race detector makes these sums take minutes.
 //go:build !race
 
 package privacy
