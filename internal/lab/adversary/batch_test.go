@@ -1,0 +1,216 @@
+package adversary
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/tap"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/relay"
+)
+
+// grace is how long a position that has taken a lie gets to act on it.
+const grace = 3 * time.Second
+
+// One round takes every attack in turn. The period is long, so that a busy
+// machine has time for the restarts, and the first deadline is soon.
+func TestOneRoundUnderEveryAttack(t *testing.T) {
+	eachHonest(t, func(t *testing.T, honest int) {
+		b := newBed(t, honest, 150*time.Second, 20*time.Second)
+		commit := b.holdCommit()
+		b.start()
+		r := b.round(b.Net.RoundAt(time.Now().Add(10 * time.Second)))
+		b.askEarly(r.number)
+		badKeysRefused := b.round(r.number + 1).offerBadKeys()
+
+		b.must(r.learnSecret())
+		b.must(r.agree(r.anyKey))
+		r.signAnotherSetFirst()
+		parcels := r.copies()
+		batch := deal(parcels)
+		b.must(r.feed(batch))
+		r.checkOneSetSigned()
+		out, err := r.take(b.forward())
+		b.must(err)
+		var v view
+		if honest < onion.Positions {
+			v = r.peel(out)
+			r.count(v)
+		}
+		b.checkAccess(r.number)
+		b.must(badKeysRefused())
+
+		withoutBob := slices.Clone(batch)
+		withoutBob[0] = batch[0][onion.SizeAt(honest):]
+		r.resend("output", batch, withoutBob, b.forward())
+		r.checkOneSetSigned()
+		if honest < onion.Positions {
+			out = r.changeReplies(r.replies(v))
+		}
+		r.checkReplies(parcels, out)
+		if honest == 1 {
+			commit()
+			r.checkCommitted(parcels[:2], out)
+		}
+	})
+}
+
+// copies is a batch from which everyone but Bob and Alice is blocked, and in
+// which Alice's onion is copied in every way. Bob's comes first.
+func (r *round) copies() []parcel {
+	alice, bob := r.couple()
+	original := r.wrap(r.route, alice, bob)
+	parcels := append([]parcel{r.wrap(r.route, bob, alice)}, slices.Repeat([]parcel{original}, 3000)...)
+	for range 300 { // only her own client could, as it takes what is inside the layer
+		parcels = append(parcels, r.wrap(r.route, alice, bob))
+	}
+	// X25519 gives the same shared secret for each of these ephemeral keys.
+	for _, key := range reencodings(onion.PublicKey(original.sealed)) {
+		p := parcel{sealed: slices.Concat(key[:], original.sealed[onion.KeySize:]), keys: original.keys}
+		parcels = append(parcels, slices.Repeat([]parcel{p}, shards)...)
+	}
+	for _, key := range smallOrder() {
+		parcels = append(parcels, parcel{sealed: slices.Concat(key[:], original.sealed[onion.KeySize:]), keys: original.keys})
+	}
+	for k := range original.sealed {
+		p := parcel{sealed: bytes.Clone(original.sealed), keys: original.keys}
+		p.sealed[k] ^= 1
+		parcels = append(parcels, p)
+	}
+	// Whoever was shown another key set, or is replayed from another round, must
+	// not come out as an onion that the later positions can pick from the noise.
+	otherRound := r.keys
+	otherRound.Round++
+	for _, set := range []onion.KeySet{r.otherSet(), otherRound} {
+		victim, _ := r.couple()
+		parcels = append(parcels, r.wrap(sure(onion.NewRoute(set)), victim, nil))
+	}
+	return parcels
+}
+
+// changeReplies returns the round's first replies, after it has tried for others.
+func (r *round) changeReplies(replies [][]byte) [][]byte {
+	r.tell("reply", pieces(replies))
+	back, err := r.take(r.back())
+	r.must(err)
+	marked := slices.Clone(replies)
+	marked[0] = bytes.Clone(replies[0])
+	for reply := range slices.Chunk(marked[0], onion.ReplySizeAt(r.honest+1)) {
+		reply[0] ^= 1
+	}
+	r.resend("reply", replies, marked, r.back())
+	return back
+}
+
+// resend offers a changed shard 0, after pieces made from the first version have
+// left: to the stand-ins of a dead worker, and then to the whole position after
+// a restart. Given the first version again, the position must replay its pieces,
+// which shows that it was silent by choice.
+func (r *round) resend(route string, first, changed [][]byte, e exit) {
+	workers := r.all(network.Worker)
+	var taken atomic.Bool
+	r.tell(route, func(q question) []byte {
+		taken.CompareAndSwap(false, q.I == 0)
+		return changed[q.I]
+	})
+	r.Node(workers[0]).Kill()
+	r.tempt(&taken, e, workers[1:])
+
+	cluster.Kill(r.Position(r.honest)...)
+	taken.Store(false)
+	r.restart(r.all(network.Replica), workers)
+	r.tempt(&taken, e, workers)
+
+	r.tell(route, pieces(first))
+	r.restart(workers) // one that took the changed shard has left the round
+	if r.pester(r.ctx, e, workers) < shards*len(workers) {
+		r.t.Fatalf("the position did not replay its %s pieces", e.route)
+	}
+}
+
+// tempt pesters the workers until they have had time to act on a changed shard,
+// or have all answered without it.
+func (r *round) tempt(taken *atomic.Bool, e exit, workers []network.ID) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		if poll(ctx, 50*time.Millisecond, taken.Load) && clerk.Sleep(ctx, grace) {
+			cancel()
+		}
+	})
+	r.pester(ctx, e, workers)
+	cancel()
+	wg.Wait()
+	if r.honest == 1 {
+		r.appendLate(workers)
+	}
+	if r.ctx.Err() != nil {
+		r.t.Fatal("the round ended before the changed shard was taken")
+	}
+}
+
+// appendLate is the only way to change position 1's batch from outside.
+func (r *round) appendLate(workers []network.ID) {
+	late, _ := r.couple()
+	for i := range shards {
+		for _, id := range workers {
+			call := link.Call{To: id, Path: r.path("append", i), Body: r.wrap(r.route, late, nil).sealed}
+			if _, err := r.as(1, network.Gateway).Do(r.ctx, call); err == nil {
+				r.t.Errorf("%v accepted an onion for shard %d after output had left", id, i)
+			}
+		}
+	}
+}
+
+// holdCommit keeps position 1's replicas from hearing that replies are kept, as
+// the network can, so that the round stays open until commit is called.
+func (b *bed) holdCommit() (commit func()) {
+	var released atomic.Bool
+	if b.honest == 1 {
+		b.must(tap.Between(b.t.Context(), b.Cluster, b.all(network.Replica), b.all(network.Worker), func(a tap.Answer) ([]byte, error) {
+			if strings.HasPrefix(a.Path, "/keep/") && !released.Load() {
+				return nil, errors.New("held")
+			}
+			return a.Body, nil
+		}))
+	}
+	return func() { released.Store(true) }
+}
+
+// outcomes is what position 1's gateways tell the parcels' senders.
+func (r *round) outcomes(parcels []parcel) []frame.Outcome {
+	claims, got := make([]frame.Claim, len(parcels)), make([]frame.Outcome, len(parcels))
+	for k, p := range parcels {
+		claims[k] = frame.Claim{Round: r.number, ID: (*onion.Onion)(p.sealed).ID(), Shard: frame.NoShard}
+	}
+	ctx, cancel := context.WithDeadline(r.t.Context(), r.Net.Cutoff(r.number).Add(time.Minute))
+	defer cancel()
+	gateway := relay.New(r.Net, network.ID{Position: 1, Role: network.Gateway}, r.as(1, network.Gateway))
+	if err := gateway.Outcomes(ctx, r.number, claims, func(k int, o frame.Outcome) { got[k] = o }); err != nil {
+		r.t.Errorf("round %d has no outcome: %v", r.number, err)
+	}
+	return got
+}
+
+// checkCommitted holds that clients get the first replies, and that position 1
+// erases the round once it has committed, without waiting for the cutoff.
+func (r *round) checkCommitted(parcels []parcel, back [][]byte) {
+	for k, o := range r.outcomes(parcels) {
+		if o.Status != frame.Replied || !bytes.Equal(o.Reply[:], r.replyTo(k, parcels[k], back)) {
+			r.t.Errorf("client %d was told %v, or got another reply than the first", k, o.Status)
+		}
+	}
+	r.checkErased(r.secrets(), r.Position(1))
+}

@@ -1,0 +1,232 @@
+package adversary
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/network"
+	_ "github.com/harborline/deaddrop/internal/node" // so that go test sees a change to the servers
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/record"
+)
+
+const (
+	shards = cluster.MinMachines // and as many workers
+	limit  = 4 << 20             // more than any piece here
+)
+
+var binary string
+
+func TestMain(m *testing.M) {
+	built, remove, err := cluster.Build()
+	if err != nil {
+		panic(err)
+	}
+	defer remove()
+	binary = built
+	m.Run()
+}
+
+// eachHonest runs the three choices at once. They mostly wait, and t.Parallel
+// would allow only one for each core.
+func eachHonest(t *testing.T, test func(t *testing.T, honest int)) {
+	t.Parallel()
+	var wg sync.WaitGroup
+	for honest := 1; honest <= onion.Positions; honest++ {
+		wg.Go(func() { t.Run(fmt.Sprint("honest", honest), func(t *testing.T) { test(t, honest) }) })
+	}
+	wg.Wait()
+}
+
+// A bed is a network in which only the honest position has processes. The
+// adversary listens at every address of the other two.
+type bed struct {
+	*cluster.Cluster
+	t       *testing.T
+	honest  int
+	corrupt []int
+	tasks   sync.WaitGroup // they end with the test's context
+
+	mu      sync.Mutex
+	clients map[network.ID]*link.Client
+	rounds  map[uint64]*round
+	private map[onion.PublicKey]*onion.PrivateKey // of every key that was offered
+}
+
+func newBed(t *testing.T, honest int, period, firstDeadline time.Duration) *bed {
+	c, err := cluster.New(cluster.Config{
+		Binary: binary, Dir: t.TempDir(), Period: period, Noise: 300, Clients: 4000, Played: 1, Lead: firstDeadline - period,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := &bed{
+		Cluster: c, t: t, honest: honest,
+		clients: map[network.ID]*link.Client{}, rounds: map[uint64]*round{}, private: map[onion.PublicKey]*onion.PrivateKey{},
+	}
+	t.Cleanup(func() {
+		b.tasks.Wait()
+		c.Stop()
+		select {
+		case err := <-c.Failed():
+			t.Error(err)
+		default:
+		}
+		for _, n := range c.Position(honest) {
+			if text, _ := os.ReadFile(n.Log()); t.Failed() {
+				t.Logf("%v:\n%s", n.ID, text)
+			}
+		}
+	})
+	for p := 1; p <= onion.Positions; p++ {
+		if p != honest {
+			b.corrupt = append(b.corrupt, p)
+			for _, n := range c.Position(p) {
+				b.play(n)
+			}
+		}
+	}
+	return b
+}
+
+func (b *bed) must(err error) {
+	b.t.Helper()
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// sure is for errors that only a bug in the test can cause.
+func sure[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// play answers at a corrupt node's address, with whatever each round's script says.
+func (b *bed) play(n *cluster.Node) {
+	mux := link.NewMux(n.ID.Position, nil)
+	for _, name := range []string{"offer", "signature", "output", "reply"} {
+		pattern, callers := "/"+name+"/{round}", link.Group{Position: b.honest, Role: n.ID.Role}
+		if n.ID.Role == network.Worker {
+			pattern += "/{i}"
+		}
+		mux.Handle(pattern, 0, func(ctx context.Context, req link.Request) ([]byte, error) {
+			return b.round(req.Round).answer(ctx, name, question{req, n.ID})
+		}, callers)
+	}
+	l, err := net.Listen("tcp", n.Address)
+	b.must(err)
+	node := &config.Node{Net: b.Net, TLS: sure(b.Identity(n.ID))}
+	b.tasks.Go(func() { link.Serve(b.t.Context(), l, node, mux, slog.New(slog.DiscardHandler)) })
+}
+
+func (b *bed) start() {
+	for _, id := range b.all(network.Replica) {
+		n := b.Node(id)
+		b.must(n.Command(b.t.Context(), "ledger", "init", n.Config()))
+	}
+	b.restart(b.all(network.Replica), b.all(network.Worker))
+}
+
+// restart crashes the nodes that run, and starts them all.
+func (b *bed) restart(groups ...[]network.ID) {
+	var nodes []*cluster.Node
+	for _, ids := range groups {
+		for _, id := range ids {
+			nodes = append(nodes, b.Node(id))
+		}
+	}
+	cluster.Kill(nodes...)
+	for _, n := range nodes {
+		b.must(n.Start())
+	}
+	for _, n := range nodes {
+		b.must(n.Ready(b.t.Context()))
+	}
+}
+
+// all lists the honest nodes of a role.
+func (b *bed) all(role network.Role) []network.ID { return b.Net.All(b.honest, role) }
+
+// as calls under the genuine certificate of a position's first node in a role.
+func (b *bed) as(position int, role network.Role) *link.Client {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	id := network.ID{Position: position, Role: role}
+	if b.clients[id] == nil {
+		b.clients[id] = sure(b.Connect(id))
+	}
+	return b.clients[id]
+}
+
+// insider is the test's view into the honest position. The adversary has none.
+func (b *bed) insider(role network.Role) *link.Client { return b.as(b.honest, role) }
+
+func logged[T any](r *round, kind record.Kind[T]) (T, error) {
+	return clerk.Get(r.ctx, clerk.New(r.Net, r.honest, r.insider(network.Worker)), kind, r.number)
+}
+
+// forge is a certificate that a corrupt root made in another's name.
+func (b *bed) forge(root int, id network.ID) tls.Certificate {
+	return sure(b.Founders.Authorities[root-1].Issue(id, time.Now(), time.Hour))
+}
+
+// freshKey makes a good round key, and keeps its private half.
+func (b *bed) freshKey() onion.PublicKey {
+	private := new(onion.PrivateKey)
+	rand.Read(private[:])
+	public := private.Public()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.private[public] = private
+	return public
+}
+
+func (b *bed) privateKey(public onion.PublicKey) *onion.PrivateKey {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.private[public]
+}
+
+func encode(v any) []byte { return sure(json.Marshal(v)) }
+
+func random(n int) []byte {
+	b := make([]byte, n)
+	rand.Read(b)
+	return b
+}
+
+// poll reports whether something happened before ctx ended.
+func poll(ctx context.Context, every time.Duration, happened func() bool) bool {
+	for !happened() {
+		if !clerk.Sleep(ctx, every) {
+			return false
+		}
+	}
+	return true
+}
+
+// ask repeats a call until it is answered or ctx ends.
+func ask(ctx context.Context, client *link.Client, call link.Call) (body []byte, err error) {
+	call.Limit = limit
+	poll(ctx, 200*time.Millisecond, func() bool {
+		body, err = client.Do(ctx, call)
+		return err == nil
+	})
+	return body, err
+}

@@ -1,0 +1,256 @@
+package adversary
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/record"
+)
+
+// A round is the adversary's script for one round, and all that it has seen.
+//
+// Its methods fail the test when the honest position breaks a promise, and
+// return an error when the round ended before they were done.
+type round struct {
+	*bed
+	number uint64
+	ctx    context.Context // ends at the cutoff
+	cancel context.CancelFunc
+
+	secret *mix.Secret // the insider's
+	keys   onion.KeySet
+	route  *onion.Route
+
+	mu     sync.Mutex
+	script map[string]lie    // by route; with none, callers are kept waiting
+	seen   map[string][]byte // the first version of each piece that left
+}
+
+// A question is an honest node's call to a corrupt one.
+type question struct {
+	link.Request
+	to network.ID
+}
+
+// A lie answers a question, or keeps it waiting by returning nil. A round
+// tells one at a time.
+type lie func(question) []byte
+
+func (b *bed) round(number uint64) *round {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.rounds[number] == nil {
+		r := &round{bed: b, number: number, script: map[string]lie{}, seen: map[string][]byte{}}
+		r.ctx, r.cancel = context.WithDeadline(b.t.Context(), b.Net.Cutoff(number))
+		b.rounds[number] = r
+	}
+	return b.rounds[number]
+}
+
+func (r *round) tell(route string, l lie) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.script[route] = l
+}
+
+func (r *round) answer(ctx context.Context, route string, q question) (body []byte, err error) {
+	poll(ctx, 50*time.Millisecond, func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if l := r.script[route]; l != nil {
+			body = l(q)
+		}
+		return body != nil
+	})
+	return body, ctx.Err()
+}
+
+// pieces tells the truth about some shards, and withholds those that are nil.
+func pieces(all [][]byte) lie { return func(q question) []byte { return all[q.I] } }
+
+// anyKey gives every caller another key, so each replica sees its own key set.
+func (r *round) anyKey(question) []byte {
+	return encode(onion.Offer{Key: r.freshKey(), Shards: shards})
+}
+
+// learnSecret looks up the secret that the honest position has drawn.
+func (r *round) learnSecret() error {
+	call := link.Call{Path: fmt.Sprint("/secret/", r.number), Limit: limit}
+	secret, err := r.insider(network.Worker).First(r.ctx, link.Race{Calls: call.Each(r.all(network.Replica))})
+	if err == nil {
+		r.secret = (*mix.Secret)(secret)
+	}
+	return err
+}
+
+// agree makes offers until the honest position has logged a key set.
+func (r *round) agree(offer lie) (err error) {
+	r.tell("offer", offer)
+	if r.keys, err = logged(r, record.Keys); err != nil {
+		return err
+	}
+	for _, p := range r.corrupt {
+		if o := r.keys.Offers[p-1]; r.privateKey(o.Key) == nil || o.Shards != shards {
+			r.t.Errorf("round %d: a bad offer was logged: key %x, %d shards", r.number, o.Key, o.Shards)
+			return errors.New("the key set is unfit")
+		}
+	}
+	r.route, err = onion.NewRoute(r.keys)
+	return err
+}
+
+func (r *round) sign(set onion.KeySet) lie {
+	return func(q question) []byte {
+		signature := network.SignKeys(r.Founders.SigningKeys[q.to.Position-1], set)
+		return signature[:]
+	}
+}
+
+// feed makes a batch the honest position's input. Position 1 gets it as its
+// gateways would pass it on, since they take any bytes from any client.
+func (r *round) feed(batch [][]byte) error {
+	if r.honest > 1 {
+		r.tell("output", pieces(batch))
+		return nil
+	}
+	holders, err := logged(r, record.Intake)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(r.ctx, r.Net.Deadline(r.number))
+	defer cancel()
+	for i, onions := range batch {
+		call := link.Call{To: record.Workers(holders[i][0].Worker)[0], Path: r.path("append", i), Body: onions}
+		if _, err := ask(ctx, r.as(1, network.Gateway), call); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *round) path(route string, i int) string { return fmt.Sprintf("/%s/%d/%d", route, r.number, i) }
+
+// An exit is a route by which bytes leave the honest position.
+type exit struct {
+	route  string
+	client *link.Client
+}
+
+// forward is what a batch turns into: output, or at the last position replies.
+func (b *bed) forward() exit {
+	if b.honest == onion.Positions {
+		return b.back()
+	}
+	return exit{"output", b.as(b.honest+1, network.Worker)}
+}
+
+// back is the replies. At position 1 it is the tables that clients are answered from.
+func (b *bed) back() exit {
+	if b.honest == 1 {
+		return exit{"table", b.insider(network.Worker)}
+	}
+	return exit{"reply", b.as(b.honest-1, network.Worker)}
+}
+
+// witness holds a piece to its first version.
+func (r *round) witness(path string, body []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if first, ok := r.seen[path]; !ok {
+		r.seen[path] = body
+	} else if !bytes.Equal(first, body) {
+		r.t.Errorf("a second version of %s left the position", path)
+	}
+}
+
+// take gets each piece from its usual worker, as an honest neighbour would.
+func (r *round) take(e exit) ([][]byte, error) {
+	all := make([][]byte, shards)
+	var g errgroup.Group
+	for i := range all {
+		g.Go(func() (err error) {
+			call := link.Call{To: r.all(network.Worker)[i], Path: r.path(e.route, i)}
+			if all[i], err = ask(r.ctx, e.client, call); err == nil {
+				r.witness(call.Path, all[i])
+			}
+			return err
+		})
+	}
+	return all, g.Wait()
+}
+
+// pester asks every one of the workers for every piece, until all have answered
+// or ctx ends. It returns the number of answers.
+func (r *round) pester(ctx context.Context, e exit, workers []network.ID) int {
+	answers := make(chan struct{}, shards*len(workers))
+	var wg sync.WaitGroup
+	for i := range shards {
+		for _, id := range workers {
+			wg.Go(func() {
+				if body, err := ask(ctx, e.client, link.Call{To: id, Path: r.path(e.route, i)}); err == nil {
+					r.witness(r.path(e.route, i), body)
+					answers <- struct{}{}
+				}
+			})
+		}
+	}
+	wg.Wait()
+	return len(answers)
+}
+
+// A user is the core of one client's onion, wrapped for the positions after the
+// honest one.
+type user struct {
+	core  onion.Core
+	inner []byte
+	keys  onion.ReplyKeys
+}
+
+func (u *user) body() onion.Body { return onion.Body(u.core[onion.MailboxSize:]) }
+
+// A parcel is an onion as it enters the honest position.
+type parcel struct {
+	sealed []byte
+	keys   onion.ReplyKeys
+	want   *onion.Body // its reply; nil if it should not open
+}
+
+func (r *round) couple() (alice, bob *user) {
+	var users [2]user
+	for i, secret := 0, [32]byte(random(32)); i < len(users); i++ {
+		u, drop := &users[i], r.route.Drop(&secret, i == 0)
+		u.core, u.inner = drop.Seal((*onion.Payload)(random(onion.PayloadSize))), make([]byte, onion.SizeAt(r.honest+1))
+		u.keys = r.route.WrapFrom(u.inner, r.honest+1, &u.core, random(onion.Positions*onion.KeySize))
+	}
+	return &users[0], &users[1]
+}
+
+// wrap adds the honest position's layer, with a new ephemeral key each time.
+func (r *round) wrap(route *onion.Route, u, partner *user) parcel {
+	p := parcel{sealed: slices.Concat(make([]byte, onion.KeySize), u.inner, make([]byte, onion.TagSize)), keys: u.keys}
+	p.keys[r.honest-1] = route.Seal(p.sealed, r.honest, random(onion.KeySize))
+	if partner != nil {
+		p.want = new(partner.body())
+	}
+	return p
+}
+
+// deal spreads parcels over the shards in turn.
+func deal(parcels []parcel) [][]byte {
+	batch := slices.Repeat([][]byte{{}}, shards)
+	for k, p := range parcels {
+		batch[k%shards] = append(batch[k%shards], p.sealed...)
+	}
+	return batch
+}
