@@ -55,7 +55,7 @@ func (l *Line) Run(ctx context.Context) error {
 	defer stop()
 	for _, e := range slices.Clone(l.state.entries) {
 		if e.Outcome == pending {
-			l.tasks.Go(func() { l.follow(ctx, e, true) })
+			l.tasks.Go(func() { l.follow(ctx, e, l.sendAt(e.Round), true) })
 		}
 	}
 	l.tasks.Go(func() { l.courier.Run(ctx) })
@@ -113,7 +113,13 @@ func (l *Line) play(ctx context.Context, round uint64) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if err != nil || !time.Now().Before(l.net.Deadline(round)) {
+	// A gateway can hold the keys back until it sends an outcome. The upload must
+	// not then leave as soon as it is stored, which the reply's handling may delay.
+	due := l.sendAt(round)
+	if soonest := time.Now().Add(due.Sub(l.buildAt(round)) / 2); soonest.After(due) {
+		due = soonest
+	}
+	if err != nil || !due.Before(l.net.Deadline(round)) {
 		l.update(func(s *state) { s.add(entry{Round: round, Outcome: Missed}) })
 		return nil
 	}
@@ -127,7 +133,7 @@ func (l *Line) play(ctx context.Context, round uint64) error {
 	if err := l.save(); err != nil {
 		return err
 	}
-	l.tasks.Go(func() { l.follow(ctx, e, false) })
+	l.tasks.Go(func() { l.follow(ctx, e, due, false) })
 	return nil
 }
 
@@ -163,10 +169,10 @@ func build(route *onion.Route, m *Message) (e entry, err error) {
 }
 
 // follow sends a stored onion at its time, and records how the round ended.
-func (l *Line) follow(running context.Context, e entry, resumed bool) {
+func (l *Line) follow(running context.Context, e entry, due time.Time, resumed bool) {
 	ctx, cancel := context.WithDeadline(running, l.net.Deadline(e.Round+network.Retention+1))
 	defer cancel()
-	l.sleepUntil(ctx, l.sendAt(e.Round))
+	l.sleepUntil(ctx, due)
 	out, err := l.send(ctx, &e, resumed)
 	done := entry{Round: e.Round, Talked: e.Talked}
 	switch {

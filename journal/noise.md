@@ -24,7 +24,9 @@ one line that matters. Five covers 5% more rounds than seven, but its tails are 
 - Sampling uses `crypto/rand.Int` and nothing else: no floats, and no tail to clip.
 - The counts are stored in the secret at fixed width, not derived from its seed. A later change to the sampler then cannot
   change a logged round.
-- Noise onions are numbered across the position, and shard i makes a range that follows from the public total. Giving each
+- Noise onions are numbered across the position, and dealt to the shards two at a time, so a shard's count follows from the public
+  total. (At first each shard took one range. Then the first shards had only pairs and the last only singles, so the noise covered
+  nothing of a shard's timing.) Giving each
   shard its own pairs and singles would have made its load depend on the split.
 - A pair's second onion takes its partner's mailbox by a constant-time copy, so that pairs and singles cost the same.
 - The least mean is 60. There is no way to ask for none.

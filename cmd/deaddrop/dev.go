@@ -70,10 +70,10 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 This network is for trying things out. Its noise of %d onions a position is far
 too small to hide anyone, and one machine holds all three positions' keys.
 
-To chat, run these in two other terminals. The first prints the INVITATION.
+To chat, run these in two other terminals. The first prints an invitation; paste it into the second.
 
   %[2]s talk --network %[3]s --state %[4]s
-  %[2]s talk --network %[3]s --state %[5]s INVITATION
+  %[2]s talk --network %[3]s --state %[5]s -
 
 A round closes every %[6]v, with a crowd of %[7]d simulated clients. Ctrl-C stops it all.
 

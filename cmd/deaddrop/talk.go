@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/harborline/deaddrop/client"
@@ -18,7 +21,7 @@ import (
 type talkCommand struct {
 	Network    string `required:"" placeholder:"FILE" help:"The network's signed description."`
 	State      string `required:"" placeholder:"DIR" help:"A folder for this side of the conversation. Use it again to carry on."`
-	Invitation string `arg:"" optional:"" help:"What the other side printed. Leave it out to invite someone."`
+	Invitation string `arg:"" optional:"" help:"What the other side printed. Give - to paste it instead, which keeps it from ps and the shell's history. Leave it out to invite someone."`
 }
 
 func (talkCommand) Help() string {
@@ -29,10 +32,20 @@ gets it, or the invitation, can read all of it that they recorded.
 Example, in two terminals:
 
   deaddrop talk --network network.toml --state alice
-  deaddrop talk --network network.toml --state bob INVITATION`
+  deaddrop talk --network network.toml --state bob -`
 }
 
 func (c *talkCommand) Run(ctx context.Context) error {
+	// Dying of a closed pipe would show the network that a line had just arrived.
+	signal.Ignore(syscall.SIGPIPE)
+	input := bufio.NewScanner(os.Stdin)
+	if c.Invitation == "-" {
+		notice("Paste the invitation, and press Enter.")
+		if !input.Scan() || strings.TrimSpace(input.Text()) == "" {
+			return errors.New("no invitation was given")
+		}
+		c.Invitation = strings.TrimSpace(input.Text())
+	}
 	network, err := client.LoadNetwork(c.Network)
 	if err != nil {
 		return err
@@ -63,7 +76,7 @@ func (c *talkCommand) Run(ctx context.Context) error {
 	ctx, t.fail = context.WithCancelCause(ctx)
 	defer t.fail(nil)
 	// The end of input does not stop the line: that would show when we last spoke.
-	go t.read()
+	go t.read(input)
 	go watchLine(ctx, line)
 	if err := line.Run(ctx); !errors.Is(err, context.Canceled) {
 		return err
@@ -151,25 +164,27 @@ func (t *talker) report(r client.Result) {
 			notice("A round was lost (%v). Your lines will be sent again.", r.Outcome)
 		}
 	}
+	// Nothing is printed under the lock: a blocked terminal must not stop compose.
+	var lines []string
+	var arrived bool
 	t.change(func(c *talk.Conversation) {
-		lines, delivered := c.Hear(r)
-		for _, line := range lines {
-			fmt.Println("them:", line)
-		}
-		if delivered > 0 && len(c.Outbox) == 0 {
-			notice("All your lines have arrived.")
-		}
+		heard, delivered := c.Hear(r)
+		lines, arrived = heard, delivered > 0 && len(c.Outbox) == 0
 	})
+	for _, line := range lines {
+		fmt.Println("them:", line)
+	}
+	if arrived {
+		notice("All your lines have arrived.")
+	}
 }
 
-func (t *talker) read() {
-	input := bufio.NewScanner(os.Stdin)
+func (t *talker) read(input *bufio.Scanner) {
 	for input.Scan() {
-		t.change(func(c *talk.Conversation) {
-			if err := c.Say(input.Text()); err != nil {
-				notice("Not sent: %v.", err)
-			}
-		})
+		var err error
+		if t.change(func(c *talk.Conversation) { err = c.Say(input.Text()) }); err != nil {
+			notice("Not sent: %v.", err)
+		}
 	}
 	if err := input.Err(); err != nil {
 		notice("No more input will be read: %v.", err)

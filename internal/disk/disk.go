@@ -83,7 +83,7 @@ func (d Dir) Write(name string, data []byte) error {
 		err = os.Rename(f.Name(), d.path(name))
 	}
 	if err != nil {
-		os.Remove(f.Name())
+		d.Erase(filepath.Base(f.Name()))
 		return err
 	}
 	dir, err := os.Open(string(d))

@@ -9,13 +9,11 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/network"
 )
 
 // What one connection may cost.
 const (
 	maxFrames    = 64 // a period
-	maxDebts     = 2 * network.Retention
 	maxOutbox    = 16 << 10
 	idlePeriods  = 4
 	writeTimeout = 10 * time.Second
@@ -67,12 +65,14 @@ func (c *conn) read() {
 			c.window, c.frames = open, 0
 		}
 		c.frames++
-		fatal := frame.Malformed
+		var fatal frame.Reason
 		switch f := f.(type) {
 		case frame.Upload:
-			fatal = c.takeUpload(f, open)
+			c.takeUpload(f, open)
 		case frame.Claim:
-			fatal = c.takeClaim(f, now)
+			c.takeClaim(f, now)
+		default:
+			fatal = frame.Malformed
 		}
 		if c.frames > maxFrames {
 			fatal = frame.Flooding
@@ -84,73 +84,77 @@ func (c *conn) read() {
 	}
 }
 
-// takeUpload and takeClaim return a reason to hang up, or zero.
-func (c *conn) takeUpload(f frame.Upload, open uint64) frame.Reason {
-	refuse := func(why frame.Reason) frame.Reason {
-		c.send(frame.Refused{Round: f.Round, Reason: why, Open: open})
-		return 0
-	}
-	id := f.Onion.ID()
-	if last := c.upload; last != nil && last.claim.Round == f.Round {
-		if last.claim.ID != id {
-			return refuse(frame.Second)
-		}
+func (c *conn) takeUpload(f frame.Upload, open uint64) {
+	refuse := func(why frame.Reason) { c.send(frame.Refused{Round: f.Round, Reason: why, Open: open}) }
+	claim := frame.Claim{Round: f.Round, ID: f.Onion.ID(), Shard: frame.NoShard}
+	switch again := c.upload != nil && c.upload.claim.Round == f.Round; {
+	case again && c.upload.claim.ID == claim.ID:
 		// A repeat must not be refused as late: the first may be in the round.
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if last.accepted && !last.paid {
-			c.push(frame.Accepted{Round: f.Round, Shard: last.claim.Shard})
+		if c.upload.accepted && !c.upload.paid {
+			c.push(frame.Accepted{Round: f.Round, Shard: c.upload.claim.Shard})
 		}
-		return 0
-	}
-	switch {
+	case again:
+		refuse(frame.Second)
 	case f.Round < open:
-		return refuse(frame.Late)
+		refuse(frame.Late)
 	case f.Round > open:
-		return refuse(frame.Early)
+		refuse(frame.Early)
 	case !c.gateway.hasRoom():
-		return refuse(frame.Closed)
+		refuse(frame.Closed)
+	default:
+		if d := c.owe(claim); d == nil {
+			refuse(frame.Second)
+		} else {
+			c.upload = d
+			c.gateway.submit(d, &f.Onion)
+		}
 	}
-	d := c.owe(frame.Claim{Round: open, ID: id, Shard: frame.NoShard})
-	if d == nil {
-		return frame.Flooding
-	}
-	c.upload = d
-	c.gateway.submit(d, &f.Onion)
-	return 0
 }
 
-func (c *conn) takeClaim(f frame.Claim, now time.Time) frame.Reason {
+func (c *conn) takeClaim(f frame.Claim, now time.Time) {
 	switch open := c.gateway.Net.RoundAt(now); {
 	case f.Round > open:
 		c.send(frame.Refused{Round: f.Round, Reason: frame.Early, Open: open})
 	case f.Round < c.gateway.Net.Oldest(now):
 		c.send(frame.Outcome{Round: f.Round, Status: frame.Expired})
 	case c.owe(f) == nil:
-		return frame.Flooding
+		c.send(frame.Refused{Round: f.Round, Reason: frame.Second, Open: open})
 	}
-	return 0
 }
 
-// owe records a debt, or returns nil if there are too many. Asking twice for one
-// onion makes one debt, and so one outcome.
+// owe records a debt. Asking twice for one onion makes one debt, and so one
+// outcome. It returns nil if another onion's is owed for the round, so there are
+// never more debts than rounds that can be claimed.
 func (c *conn) owe(claim frame.Claim) *debt {
 	d := &debt{conn: c, claim: claim, since: time.Now(), payer: c.gateway.payerFor(claim.Round)}
 	c.mu.Lock()
 	for _, old := range c.debts {
-		if old.claim.Round == claim.Round && old.claim.ID == claim.ID {
-			c.mu.Unlock()
+		if old.claim.Round == claim.Round {
+			defer c.mu.Unlock()
+			if old.claim.ID != claim.ID {
+				return nil
+			}
 			return old
 		}
 	}
 	c.debts = append(c.debts, d)
-	full := len(c.debts) > maxDebts
 	c.mu.Unlock()
-	if full {
-		return nil
-	}
 	d.payer.add(d)
 	return d
+}
+
+func (d *debt) wasAccepted() bool {
+	d.conn.mu.Lock()
+	defer d.conn.mu.Unlock()
+	return d.accepted
+}
+
+func (d *debt) dropReceipt() {
+	d.conn.mu.Lock()
+	defer d.conn.mu.Unlock()
+	d.claim.Shard = frame.NoShard
 }
 
 func (d *debt) accept(shard uint16) {

@@ -49,8 +49,9 @@ type Config struct {
 // A Gateway serves clients.
 type Gateway struct {
 	Config
-	ctx   context.Context
-	tasks sync.WaitGroup
+	ctx      context.Context
+	tasks    sync.WaitGroup
+	searches *rate.Limiter
 
 	// announcements is the open round's and later ones, as frames.
 	announcements atomic.Pointer[[]announcement]
@@ -81,6 +82,7 @@ func TLS(cert tls.Certificate) *tls.Config {
 func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	g := &Gateway{Config: cfg, ctx: ctx, conns: map[*conn]struct{}{}, batches: map[uint64]*batch{}, payers: map[uint64]*payer{}}
+	g.searches = rate.NewLimiter(searchesPerSecond, searchBurst)
 	g.announcements.Store(new([]announcement))
 	g.state.Store(uint32(frame.Slow))
 	context.AfterFunc(ctx, func() { l.Close() })

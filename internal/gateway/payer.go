@@ -17,6 +17,12 @@ const (
 	gatherClaims  = 25 * time.Millisecond
 	maxLookups    = 4
 	lookupTimeout = 5 * time.Second
+
+	// Anyone can claim invented onions, and each costs every shard a search on
+	// disk. So all but this gateway's own accepted uploads share a budget, with
+	// a burst that covers the clients of a failed machine.
+	searchesPerSecond = 5_000
+	searchBurst       = 50_000
 )
 
 // A payer settles one round's debts, from the first until the round expires.
@@ -131,8 +137,28 @@ func (g *Gateway) pay(round uint64, p *payer) {
 func (g *Gateway) answer(ctx context.Context, end relay.Ending, p *payer) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	debts, claims := p.take()
-	if err := g.Relay.Answer(ctx, end, claims, func(i int, o frame.Outcome) { debts[i].pay(o) }); err != nil {
-		p.add(debts...)
+	var lot, put []*debt
+	var claims []frame.Claim
+	debts, all := p.take()
+	for i, d := range debts {
+		cost := 1
+		if int(all[i].Shard) >= end.Shards() {
+			cost = end.Shards()
+		}
+		if d.wasAccepted() || g.searches.AllowN(time.Now(), cost) {
+			lot, claims = append(lot, d), append(claims, all[i])
+		} else {
+			put = append(put, d)
+		}
+	}
+	missed, err := g.Relay.Answer(ctx, end, claims, func(i int, o frame.Outcome) { lot[i].pay(o) })
+	for _, i := range missed {
+		lot[i].dropReceipt()
+	}
+	if len(put) > 0 {
+		clerk.Sleep(ctx, time.Second/2)
+	}
+	if err != nil || len(missed)+len(put) > 0 {
+		p.add(append(put, lot...)...)
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"github.com/harborline/deaddrop/internal/door"
 )
 
 // Replicas talk in two ways: etcd's own traffic on Config.Listen, and our requests through Config.Call.
@@ -181,7 +183,7 @@ func (l *Ledger) listen() (stop func(), err error) {
 		ErrorLog:          slog.NewLogLogger(l.cfg.Log.Handler(), slog.LevelDebug),
 	}
 	var serving sync.WaitGroup
-	serving.Go(func() { _ = server.Serve(tls.NewListener(tcp, l.tls)) })
+	serving.Go(func() { _ = server.Serve(door.Listen(tcp, l.tls, func(tls.ConnectionState) int { return 0 })) })
 	return func() {
 		server.Close()
 		serving.Wait()

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/door"
 	"github.com/harborline/deaddrop/internal/network"
 )
 
@@ -140,7 +141,13 @@ func Serve(ctx context.Context, l net.Listener, node *config.Node, h http.Handle
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(tls.NewListener(l, cfg)); ctx.Err() == nil {
+	guest := func(s tls.ConnectionState) int {
+		if from, _ := network.Named(s.PeerCertificates[0]); from.Position != node.ID.Position {
+			return from.Position
+		}
+		return 0
+	}
+	if err := server.Serve(door.Listen(l, cfg, guest)); ctx.Err() == nil {
 		return err
 	}
 	return nil

@@ -35,7 +35,7 @@ import (
 
 // Format changes whenever the same secret and input would give other bytes. A
 // worker stays out of a round whose plan names another format.
-const Format = 1
+const Format = 2
 
 const seedSize = 32
 

@@ -197,6 +197,17 @@ func TestPeelingAheadChangesNothing(t *testing.T) {
 	}
 }
 
+// Work that is done for each copy would multiply what the position's timing says
+// about the onion's content.
+func TestCopiesAreSetAsideBeforeTheyAreOpened(t *testing.T) {
+	c := newChain([3]int{1, 2, 2})
+	s := c.rounds[0].NewShard(0)
+	s.Peel(bytes.Repeat(c.idle(2), 500))
+	if got, want := len(s.tagged()), 2+c.rounds[0].counts.Total(); got != want {
+		t.Errorf("%d results were tagged, want %d", got, want)
+	}
+}
+
 func TestEveryNoiseOnionLeavesWithNoClients(t *testing.T) {
 	c := newChain([3]int{3, 2, 2})
 	r := c.rounds[0]

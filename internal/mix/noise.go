@@ -12,16 +12,16 @@ import (
 // makeNoise returns a shard's part of the noise, as it leaves the position.
 //
 // Noise onions are numbered across the position, and the first 2×Pairs of them
-// share mailboxes two by two. A shard's range follows from the public total, and
-// a pair costs the same work as two singles, so neither tells the split.
+// share mailboxes two by two. They are dealt to the shards two at a time, so that
+// every shard has its part of the pairs. How many a shard gets follows from the
+// public total, and a pair costs the same work as two singles.
 func (r *Round) makeNoise(shard int) []byte {
-	total := int64(r.counts.Total())
-	first := int(total * int64(shard) / int64(r.Shards))
-	n := int(total*int64(shard+1)/int64(r.Shards)) - first
+	total, lap := r.counts.Total(), 2*r.Shards
+	n := 2*(total/lap) + min(2, max(0, total%lap-2*shard))
 	out := make([]byte, n*r.resultSize())
 	parallel(n, 64, func(from, to int) {
 		for k := from; k < to; k++ {
-			r.noiseOnion(item(out, r.resultSize(), k), first+k)
+			r.noiseOnion(item(out, r.resultSize(), k), k/2*lap+2*shard+k%2)
 		}
 	})
 	return out

@@ -21,7 +21,7 @@ type Shape struct {
 func NewShape(position int, keys onion.KeySet, law noise.Law) Shape {
 	shards := int(keys.Offers[position-1].Shards)
 	buckets := int(keys.Offers[min(position, onion.Positions-1)].Shards)
-	return Shape{position, shards, buckets, (law.Max() + shards - 1) / shards}
+	return Shape{position, shards, buckets, 2 * ((law.Max() + 2*shards - 1) / (2 * shards))}
 }
 
 // Last reports whether this is the position that matches.

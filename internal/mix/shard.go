@@ -2,6 +2,7 @@ package mix
 
 import (
 	"bytes"
+	"hash/maphash"
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/onion"
@@ -17,11 +18,17 @@ type Shard struct {
 	results []byte
 	keys    []onion.ReplyKey
 	opened  []bool
+	// original is, for each onion, the first one with the same bytes. Only that
+	// one is opened and tagged: otherwise 100,000 copies each of two onions would
+	// show, in milliseconds, whether they share a mailbox.
+	original []int32
+	seen     map[uint64]int32 // by a hash that the sender cannot aim at
+	seed     maphash.Seed
 }
 
 // NewShard makes the shard's part of the noise. There is no shard without it.
 func (r *Round) NewShard(index int) *Shard {
-	return &Shard{round: r, index: index, noise: r.makeNoise(index)}
+	return &Shard{round: r, index: index, noise: r.makeNoise(index), seed: maphash.MakeSeed()}
 }
 
 // Peel opens an input, or as much of it as has arrived. Work on a prefix that an
@@ -36,8 +43,12 @@ func (s *Shard) Peel(input []byte) {
 	s.input = input
 	s.results = resize(s.results, n*r.resultSize())
 	s.keys, s.opened = resize(s.keys, n), resize(s.opened, n)
+	s.findCopies(done, n)
 	parallel(n-done, 64, func(from, to int) {
 		for k := done + from; k < done+to; k++ {
+			if s.opened[k] = false; int(s.original[k]) != k {
+				continue
+			}
 			sealed := item(input, r.inputSize(), k)
 			s.keys[k], s.opened[k] = r.opener.Open(item(s.results, r.resultSize(), k), sealed)
 			if !s.opened[k] {
@@ -47,6 +58,25 @@ func (s *Shard) Peel(input []byte) {
 			}
 		}
 	})
+}
+
+// findCopies fills in original from onion done on. A copy that a collision hides
+// is still folded by its tag, so the seed changes no output.
+func (s *Shard) findCopies(done, n int) {
+	size := s.round.inputSize()
+	if s.original = resize(s.original, n); done == 0 {
+		s.seen = make(map[uint64]int32, n)
+	}
+	for k := done; k < n; k++ {
+		sealed := item(s.input, size, k)
+		hash := maphash.Bytes(s.seed, sealed)
+		first, ok := s.seen[hash]
+		if !ok || int(first) >= k || !bytes.Equal(sealed, item(s.input, size, int(first))) {
+			first = int32(k)
+			s.seen[hash] = first
+		}
+		s.original[k] = first
+	}
 }
 
 func resize[T any](s []T, n int) []T { return slices.Grow(s, max(0, n-len(s)))[:n] }
@@ -154,6 +184,9 @@ func (s *Shard) Scatter(input []byte) (*Peeled, error) {
 	}
 	for j, cell := range p.Cells {
 		putHeader(cell, p.source, used[j])
+	}
+	for k, first := range s.original {
+		p.keys[k], p.places[k] = p.keys[first], p.places[first]
 	}
 	s.keys = nil // they are p's now
 	return p, nil

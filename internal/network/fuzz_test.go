@@ -32,7 +32,7 @@ func FuzzDescription(f *testing.F) {
 		if again, err := network.Parse(nt.Must(n.Marshal())); err != nil || again.ID != n.ID {
 			t.Fatalf("it did not survive its file: %v", err)
 		}
-		if n.RoundAt(n.Opens(7)) != 7 || n.ShardLimit(n.Positions[0].Shards) < 1 || len(n.Order(3, 7)) < 2 {
+		if n.RoundAt(n.Opens(7)) != 7 || n.ShardLimit(3) < 1 || len(n.Order(3, 7)) < 2 {
 			t.Fatal("it verified, and cannot be used")
 		}
 	})

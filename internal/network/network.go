@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -189,6 +190,9 @@ func (p Position) validate(position int) error {
 	case (position == 1) != (len(p.Gateways) > 0):
 		return errors.New("position 1, and no other, must have gateways")
 	}
+	if slices.ContainsFunc(slices.Concat(p.Workers, p.Gateways), func(n Node) bool { return n.Ledger != "" }) {
+		return errors.New("only replicas have a ledger address")
+	}
 	var addresses []string
 	for _, r := range p.Replicas {
 		addresses = append(addresses, r.Ledger)
@@ -206,10 +210,14 @@ func (p Position) validate(position int) error {
 	return nil
 }
 
-// ShardLimit is the most onions in one input shard of a position with that
-// many shards. It leaves room for intake to lean on a few shards while the
-// holders of the others are down.
-func (n *Network) ShardLimit(shards int) int {
-	total := n.Capacity + (onion.Positions-1)*n.Law.Max()
-	return min(total, 4*total/shards+1024)
+// ShardLimit is the most onions in one input shard of a position. Intake has
+// room to lean on a few shards while the holders of the others are down. Later
+// positions have room for all that intake can take, or a flood would abort the round.
+func (n *Network) ShardLimit(position int) int {
+	shards := n.Positions[position-1].Shards
+	if position == 1 {
+		return min(n.Capacity, 4*n.Capacity/shards+1024)
+	}
+	total := n.Positions[0].Shards*n.ShardLimit(1) + (position-1)*n.Law.Max()
+	return min(total, 2*total/shards+1024)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 
 	"github.com/BurntSushi/toml"
 )
@@ -53,6 +54,12 @@ func DecodeTOML(text []byte, v any) error {
 	}
 	if unknown := meta.Undecoded(); len(unknown) > 0 {
 		return fmt.Errorf("unknown key %q; check its spelling", unknown[0].String())
+	}
+	// The parser ignores case, so NOISE could override the noise that a signer read.
+	for _, key := range meta.Keys() {
+		if name := key.String(); name != strings.ToLower(name) {
+			return fmt.Errorf("unknown key %q; keys are in lower case", name)
+		}
 	}
 	return nil
 }

@@ -171,52 +171,62 @@ func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
 	}
 }
 
-// Outcomes is End, then Answer.
+// Shards is how many lookups it takes to answer a claim that has no receipt.
+func (e Ending) Shards() int { return len(e.keepers) }
+
+// Outcomes waits for the round's end, and calls tell once for each claim.
 func (r *Relay) Outcomes(ctx context.Context, round uint64, claims []frame.Claim, tell func(int, frame.Outcome)) error {
 	end, err := r.End(ctx, round)
 	if err != nil {
 		return err
 	}
-	return r.Answer(ctx, end, claims, tell)
+	missed, err := r.Answer(ctx, end, claims, tell)
+	again := make([]frame.Claim, len(missed))
+	for k, i := range missed {
+		again[k] = frame.Claim{Round: round, ID: claims[i].ID, Shard: frame.NoShard}
+	}
+	_, failed := r.Answer(ctx, end, again, func(k int, o frame.Outcome) { tell(missed[k], o) })
+	return errors.Join(err, failed)
 }
 
-// Answer calls tell with each claim's index and outcome, as they arrive and from
-// several goroutines: at most once for a claim, and exactly once if it returns nil.
-func (r *Relay) Answer(ctx context.Context, end Ending, claims []frame.Claim, tell func(int, frame.Outcome)) error {
+// Answer calls tell with claims' indexes and outcomes, as they arrive and from
+// several goroutines, and at most once for a claim. A receipt is only a hint, and
+// an onion is absent once every shard says so; so Answer returns the claims whose
+// receipt led to nothing, to be made again without one. It tells all others,
+// unless it fails.
+func (r *Relay) Answer(ctx context.Context, end Ending, claims []frame.Claim, tell func(int, frame.Outcome)) (missed []int, err error) {
+	if end.Status != frame.Replied {
+		for i := range claims {
+			tell(i, frame.Outcome{Round: end.Round, Status: end.Status})
+		}
+		return nil, nil
+	}
+	wanted := make([][]int, end.Shards())
+	for i, c := range claims {
+		if int(c.Shard) < len(wanted) {
+			wanted[c.Shard] = append(wanted[c.Shard], i)
+			continue
+		}
+		for shard := range wanted {
+			wanted[shard] = append(wanted[shard], i)
+		}
+	}
 	told := make([]atomic.Bool, len(claims))
-	once := func(i int, o frame.Outcome) {
-		if !told[i].Swap(true) {
+	err = r.search(ctx, end, claims, wanted, func(i int, o frame.Outcome) {
+		if !told[i].Swap(true) { // a resent onion is in several shards
 			tell(i, o)
 		}
-	}
-	untold := func() (rest []int) {
-		for i := range told {
-			if !told[i].Load() {
-				rest = append(rest, i)
-			}
+	})
+	for i, c := range claims {
+		switch {
+		case err != nil || told[i].Load():
+		case int(c.Shard) < len(wanted):
+			missed = append(missed, i)
+		default:
+			tell(i, frame.Outcome{Round: end.Round, Status: frame.NotIncluded})
 		}
-		return rest
 	}
-	if end.Status == frame.Replied {
-		// A receipt is only a hint. An onion is absent once every shard says so.
-		hinted := make([][]int, len(end.keepers))
-		for i, c := range claims {
-			if int(c.Shard) < len(hinted) {
-				hinted[c.Shard] = append(hinted[c.Shard], i)
-			}
-		}
-		if err := r.search(ctx, end, claims, hinted, once); err != nil {
-			return err
-		}
-		if err := r.search(ctx, end, claims, slices.Repeat([][]int{untold()}, len(hinted)), once); err != nil {
-			return err
-		}
-		end.Status = frame.NotIncluded
-	}
-	for _, i := range untold() {
-		tell(i, frame.Outcome{Round: end.Round, Status: end.Status})
-	}
-	return nil
+	return missed, err
 }
 
 // search asks each shard for the claims that wanted lists for it.

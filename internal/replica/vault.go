@@ -27,7 +27,8 @@ const (
 // the secret itself in memory. Neither ever enters the ledger.
 type vault struct {
 	Config
-	clock *clerk.Clock
+	clock   *clerk.Clock
+	storing chan struct{} // held while a share is written
 
 	mu      sync.Mutex
 	secrets map[uint64]*held
@@ -39,7 +40,7 @@ type held struct {
 }
 
 func newVault(cfg Config, clock *clerk.Clock) *vault {
-	return &vault{Config: cfg, clock: clock, secrets: map[uint64]*held{}}
+	return &vault{Config: cfg, clock: clock, storing: make(chan struct{}, 1), secrets: map[uint64]*held{}}
 }
 
 func (v *vault) ended(round uint64) bool { return !v.clock.Now().Before(v.Net.Cutoff(round)) }
@@ -78,7 +79,7 @@ func (v *vault) serveShare(_ context.Context, req link.Request) ([]byte, error) 
 	case n:
 		return disk.Read(v.Disk, disk.Name(shareFile, req.Round, mix.Digest(req.Body)))
 	case shareRequestSize:
-		return nil, v.Disk.Write(disk.Name(shareFile, req.Round, mix.Digest(req.Body)), req.Body[n:])
+		return nil, v.store(disk.Name(shareFile, req.Round, mix.Digest(req.Body)), req.Body[n:])
 	}
 	return nil, link.ErrBadRequest
 }
@@ -119,14 +120,23 @@ func (v *vault) recover(ctx context.Context, round uint64, hash mix.Digest) {
 	own, name := share(secret, v.Self.Index), disk.Name(shareFile, round, hash)
 	defer clear(own)
 	v.set(round, secret)
-	for {
-		if stored, _ := disk.Read(v.Disk, name); bytes.Equal(stored, own) || v.Disk.Write(name, own) == nil {
-			return
-		}
-		if !clerk.Sleep(ctx, time.Second) {
-			return
-		}
+	for v.store(name, own) != nil && clerk.Sleep(ctx, time.Second) {
 	}
+}
+
+// store syncs a share. It never writes over one, which would free the old
+// file's blocks with the share still in them.
+func (v *vault) store(name string, share []byte) error {
+	v.storing <- struct{}{}
+	defer func() { <-v.storing }()
+	if stored, err := disk.Read(v.Disk, name); err == nil && bytes.Equal(stored, share) {
+		return nil
+	}
+	err := v.Disk.Write(name, share)
+	if err != nil {
+		v.Disk.Erase(name) // it may be there, and not synced
+	}
+	return err
 }
 
 // set releases those who wait for a round's secret. nil ends the round.

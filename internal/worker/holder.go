@@ -59,7 +59,7 @@ func (r *round) logs() *future[map[int]holding] {
 			case me < 0:
 				continue
 			case holders[me].Boot == r.Boot:
-				h.Log = intake.Create(r.Disk, name, r.Net.ShardLimit(len(shards)))
+				h.Log = intake.Create(r.Disk, name, r.Net.ShardLimit(1))
 			default:
 				if h.Log, err = intake.Recover(r.Disk, name); err != nil {
 					return nil, err
@@ -178,7 +178,7 @@ func (r *round) serveTable(ctx context.Context, shape mix.Shape, req link.Reques
 }
 
 // serveKeep answers once a shard's table is synced here.
-func (r *round) serveKeep(ctx context.Context, shape mix.Shape, req link.Request) ([]byte, error) {
+func (r *round) serveKeep(ctx context.Context, _ mix.Shape, req link.Request) ([]byte, error) {
 	s := step{"keep", req.I}
 	r.hurry(req, s)
 	return once(r, s, func() ([]byte, error) {
@@ -186,7 +186,7 @@ func (r *round) serveKeep(ctx context.Context, shape mix.Shape, req link.Request
 		if err != nil {
 			return nil, err
 		}
-		table, err := r.Client.First(r.ctx, link.Race{Calls: r.tableCall("table", r.number, s.index, shape.Shards).Each(order), Late: r.overdue(s)})
+		table, err := r.Client.First(r.ctx, link.Race{Calls: r.tableCall("table", r.number, s.index).Each(order), Late: r.overdue(s)})
 		if err != nil {
 			return nil, err
 		}
@@ -200,8 +200,8 @@ func (r *round) serveKeep(ctx context.Context, shape mix.Shape, req link.Request
 	}).wait(ctx)
 }
 
-func (w *Worker) tableCall(route string, round uint64, i, shards int) link.Call {
-	return link.Call{Path: fmt.Sprintf("/%s/%d/%d", route, round, i), Limit: w.Net.ShardLimit(shards) * intake.RowSize}
+func (w *Worker) tableCall(route string, round uint64, i int) link.Call {
+	return link.Call{Path: fmt.Sprintf("/%s/%d/%d", route, round, i), Limit: w.Net.ShardLimit(1) * intake.RowSize}
 }
 
 // serveLookup finds replies by their onions' IDs. A table is whole or missing,
@@ -243,7 +243,7 @@ func (w *Worker) restore(ctx context.Context) {
 			ended, _ := clerk.Get(ctx, w.clerk, record.Outcome, number) // an error leaves no keepers
 			for i, keepers := range ended.Keepers {
 				if me := slices.Index(keepers[:], w.Self.Index); me >= 0 {
-					call := w.tableCall("kept", number, i, len(ended.Keepers))
+					call := w.tableCall("kept", number, i)
 					w.restoreTable(ctx, disk.Name(repliesFile, number, i), call.Each(record.Workers(keepers[1-me])))
 				}
 			}

@@ -108,7 +108,7 @@ func (r *round) input(shape mix.Shape, i int) *future[[]byte] {
 		}
 		size := onion.SizeAt(r.Self.Position)
 		call := link.Call{
-			Path: fmt.Sprintf("/output/%d/%d", r.number, i), Limit: r.Net.ShardLimit(shape.Shards) * size,
+			Path: fmt.Sprintf("/output/%d/%d", r.number, i), Limit: r.Net.ShardLimit(shape.Position) * size,
 			Check: func(b []byte) error {
 				return r.matchesLog(i, func() (mix.Source, error) { return mix.SourceOf(b, size), nil })
 			},
@@ -185,7 +185,7 @@ func (r *round) gathered(shape mix.Shape, j int) *future[*mix.Bucket] {
 		cells, err := r.pullAll(shape.Shards, patience, func(i int) ([]link.Call, error) {
 			order, err := r.shardOrder(i)
 			return link.Call{
-				Path: fmt.Sprintf("/cell/%d/%d/%d", r.number, i, j), Limit: shape.CellSize(r.Net.ShardLimit(shape.Shards)),
+				Path: fmt.Sprintf("/cell/%d/%d/%d", r.number, i, j), Limit: shape.CellSize(r.Net.ShardLimit(shape.Position)),
 				Check: func(cell []byte) error {
 					return r.matchesLog(i, func() (mix.Source, error) { return mix.CellSource(cell) })
 				},
@@ -214,7 +214,7 @@ func (r *round) returned(shape mix.Shape, j int) *future[[][]byte] {
 		if next := r.Self.Position + 1; !shape.Last() {
 			call := link.Call{
 				Path:  fmt.Sprintf("/reply/%d/%d", r.number, j),
-				Limit: r.Net.ShardLimit(shape.Buckets) * onion.ReplySizeAt(next),
+				Limit: r.Net.ShardLimit(next) * onion.ReplySizeAt(next),
 			}
 			if replies, err = r.Client.First(r.ctx, link.Race{Calls: call.Each(r.Net.Order(next, j)), Late: r.overdue(s)}); err != nil {
 				return nil, err
@@ -232,7 +232,7 @@ func (r *round) replies(shape mix.Shape, i int) *future[[]byte] {
 	return once(r, step{"reply", i}, func() ([]byte, error) {
 		pending := r.peeled(i)
 		back, err := r.pullAll(shape.Buckets, link.Patience, func(j int) ([]link.Call, error) {
-			call := link.Call{Path: fmt.Sprintf("/back/%d/%d/%d", r.number, i, j), Limit: shape.BackCellSize(r.Net.ShardLimit(shape.Shards))}
+			call := link.Call{Path: fmt.Sprintf("/back/%d/%d/%d", r.number, i, j), Limit: shape.BackCellSize(r.Net.ShardLimit(shape.Position))}
 			return call.Each(r.Net.Order(r.Self.Position, j)), nil
 		})
 		if err != nil {

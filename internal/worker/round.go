@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/clerk"
@@ -20,6 +21,7 @@ type round struct {
 	mu      sync.Mutex
 	futures map[step]any
 	late    map[step]chan struct{}
+	duties  map[duty][]int
 	erasers []func()
 	tables  map[int][]byte // the reply tables that this worker has synced
 }
@@ -31,7 +33,7 @@ type step struct {
 }
 
 func newRound(ctx context.Context, w *Worker, number uint64) *round {
-	r := &round{Worker: w, number: number, futures: map[step]any{}, late: map[step]chan struct{}{}, tables: map[int][]byte{}}
+	r := &round{Worker: w, number: number, futures: map[step]any{}, late: map[step]chan struct{}{}, duties: map[duty][]int{}, tables: map[int][]byte{}}
 	r.ctx, r.end = context.WithCancel(ctx)
 	return r
 }
@@ -74,6 +76,15 @@ func (r *round) eraseAtEnd(erase func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.erasers = append(r.erasers, erase)
+}
+
+func (r *round) takeOn(d duty, index, limit int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !slices.Contains(r.duties[d], index) && len(r.duties[d]) < limit {
+		r.duties[d] = append(r.duties[d], index)
+	}
+	return slices.Contains(r.duties[d], index)
 }
 
 // A future is the result of a step.

@@ -57,13 +57,13 @@ func New(cfg Config) *Worker {
 	workers, replicas, gateways := group(p, network.Worker), group(p, network.Replica), group(p, network.Gateway)
 
 	mux := link.NewMux(p, cfg.Client)
-	mux.Handle("/cell/{round}/{i}/{j}", 0, w.piece((*round).serveCell), workers)
-	mux.Handle("/back/{round}/{i}/{j}", 0, w.piece((*round).serveBackCell), workers)
+	mux.Handle("/cell/{round}/{i}/{j}", 0, w.piece(ofShard, (*round).serveCell), workers)
+	mux.Handle("/back/{round}/{i}/{j}", 0, w.piece(ofBucket, (*round).serveBackCell), workers)
 	if p < onion.Positions {
-		mux.Handle("/output/{round}/{j}", 0, w.piece((*round).serveOutput), group(p+1, network.Worker))
+		mux.Handle("/output/{round}/{j}", 0, w.piece(ofBucket, (*round).serveOutput), group(p+1, network.Worker))
 	}
 	if p > 1 {
-		mux.Handle("/reply/{round}/{i}", 0, w.piece((*round).serveReplies), group(p-1, network.Worker))
+		mux.Handle("/reply/{round}/{i}", 0, w.piece(ofShard, (*round).serveReplies), group(p-1, network.Worker))
 	} else {
 		mux.Handle("/ping", 0, func(context.Context, link.Request) ([]byte, error) { return nil, nil }, gateways)
 		mux.Handle("/boot", 0, w.serveBoot, replicas)
@@ -71,8 +71,8 @@ func New(cfg Config) *Worker {
 		mux.Handle("/copy/{round}/{i}/{j}", intake.MaxBacklog*onion.Size, w.held((*round).serveCopy), workers)
 		mux.Handle("/seal/{round}/{i}", 0, w.held((*round).serveSeal), replicas)
 		mux.Handle("/onions/{round}/{i}/{j}", 0, w.held((*round).serveOnions), workers)
-		mux.Handle("/table/{round}/{i}", 0, w.piece((*round).serveTable), workers)
-		mux.Handle("/keep/{round}/{i}", 0, w.piece((*round).serveKeep), replicas)
+		mux.Handle("/table/{round}/{i}", 0, w.piece(ofShard, (*round).serveTable), workers)
+		mux.Handle("/keep/{round}/{i}", 0, w.piece(ofKeeper, (*round).serveKeep), replicas)
 		mux.Handle("/kept/{round}/{i}", 0, w.serveKept, workers)
 		mux.Handle("/lookup/{round}/{i}", intake.MaxLookup*intake.IDSize, w.serveLookup, gateways)
 	}
@@ -124,9 +124,22 @@ func (w *Worker) round(number uint64) (*round, error) {
 	return nil, link.ErrEarly
 }
 
+// A duty is what a worker takes on by serving a piece.
+type duty string
+
+const (
+	ofShard  duty = "shard"
+	ofBucket duty = "bucket"
+	ofKeeper duty = "keeper"
+)
+
+// maxLoad is how many times its fair share of each duty a worker takes on in a
+// round. Without it, a corrupt neighbour could have each hold the whole batch.
+const maxLoad = 5
+
 // piece serves a route from the round's Start on. It holds an early caller
 // rather than refuse it, which would send it on to every other worker.
-func (w *Worker) piece(serve func(*round, context.Context, mix.Shape, link.Request) ([]byte, error)) link.Handler {
+func (w *Worker) piece(d duty, serve func(*round, context.Context, mix.Shape, link.Request) ([]byte, error)) link.Handler {
 	return func(ctx context.Context, req link.Request) ([]byte, error) {
 		r, err := w.round(req.Round)
 		if err != nil {
@@ -141,6 +154,13 @@ func (w *Worker) piece(serve func(*round, context.Context, mix.Shape, link.Reque
 		}
 		if req.I >= shape.Shards || req.J >= shape.Buckets {
 			return nil, link.ErrBadRequest
+		}
+		index, among := req.I, shape.Shards
+		if d == ofBucket {
+			index, among = req.J, shape.Buckets
+		}
+		if !r.takeOn(d, index, maxLoad*(1+(among-1)/len(w.Net.Positions[w.Self.Position-1].Workers))) {
+			return nil, link.ErrUnavailable
 		}
 		return serve(r, ctx, shape, req)
 	}

@@ -75,7 +75,7 @@ func Describe(gateways int, genesis time.Time) network.Description {
 	d := network.Description{Name: "test", Genesis: genesis, Period: Period, Noise: 3000, Capacity: 1000}
 	for range onion.Positions {
 		nodes := slices.Repeat([]network.Node{{Address: "node:1", Ledger: "node:2"}}, network.Replicas)
-		d.Positions = append(d.Positions, network.Position{Shards: 2, Replicas: nodes, Workers: nodes})
+		d.Positions = append(d.Positions, network.Position{Shards: 2, Replicas: nodes, Workers: slices.Repeat([]network.Node{{Address: "node:3"}}, 3)})
 	}
 	for g := range gateways {
 		d.Positions[0].Gateways = append(d.Positions[0].Gateways, network.Node{Address: fmt.Sprintf("gateway%d:443", g)})

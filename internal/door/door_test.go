@@ -1,0 +1,36 @@
+package door_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/door"
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+)
+
+func TestIdleStrangersNeitherPileUpNorKeepAPeerOut(t *testing.T) {
+	n, founders := nt.Found()
+	id := network.ID{Position: 1, Role: network.Worker}
+	cert := nt.Must(founders.Authorities[0].Issue(id, time.Now(), time.Hour))
+	l := door.Listen(nt.Must(net.Listen("tcp", "127.0.0.1:0")), &tls.Config{Certificates: []tls.Certificate{cert}}, func(tls.ConnectionState) int { return 0 })
+	defer l.Close()
+
+	var strangers []net.Conn
+	for range door.MaxStrangers + 10 {
+		strangers = append(strangers, nt.Must(net.Dial("tcp", l.Addr().String())))
+		defer strangers[len(strangers)-1].Close()
+	}
+	defer nt.Must(tls.Dial("tcp", l.Addr().String(), n.DialTLS(id))).Close()
+	nt.Must(l.Accept()).Close()
+	for _, c := range strangers[:10] {
+		c.SetReadDeadline(time.Now().Add(time.Second))
+		if _, err := c.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal("an old stranger still holds a file")
+		}
+	}
+}

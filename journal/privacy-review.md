@@ -1,0 +1,32 @@
+# The first privacy review
+
+The code at c66a51b was read against docs/privacy.md by a reviewer who had written none of it. It found no second sample, no
+reused nonce and no missing authorisation. It found these, none of which a delivery test had shown.
+
+| | finding | what it would have cost | now |
+|---|---|---|---|
+| 1 | Anyone could use up a replica's files with idle sockets. Run: etcd died, and shares outlived their rounds. | a position down, and secrets on disk | `internal/door` limits unfinished handshakes, oldest out first, and each other organisation's connections |
+| 2 | Each copy of an onion was opened, tagged and compared. With 100,000 copies each of two onions, position 3 took 67.9 ms if they talked and 63.2 ms if not. | a corrupt position 2 tests a pair by timing, with no noise in the way | copies are set aside by their ciphertext before anything is opened |
+| 3 | The page's first sentence read (ε, δ) as "the odds at most double, except with chance δ". That chance is about 1 in 600. | a false claim | reworded |
+| 4 | `talk \| head -1` died of SIGPIPE when the partner's first line came. | the network sees who just received | ignored; nothing is printed under the lock |
+| 5 | Claims for invented onions went to every shard without limit: 0.7 MB in made 221 MB of lookups. | a gateway's memory, every worker's disk | one claim a round on a connection, and a budget of searches that a gateway's own uploads do not share |
+| 6 | "Disks seized after a round" promised too much: some rounds are always open. | a false claim | the threat model says so |
+| 7 | A gateway could hold back the keys until it sent a reply, so that the upload left while the reply was being handled. | upload time depends on receiving | a late announcement moves the upload by a fixed gap |
+| 8 | A corrupt neighbour could have every worker compute every piece. | out of memory; more timing samples | five times a fair share at most |
+| 9 | Intake could take more than position 2 would accept. | hostile clients abort rounds | each limit covers the one before |
+| 10 | The invitation was an argument; a share could be replaced without being overwritten; one unreachable shard held up other claims. | | `talk -` reads it; shares are written once; searches run together |
+
+For 2 the reviewer proposed refusing a shard that holds copies, since an honest neighbour never sends any. Setting them aside
+works at position 1 too, where resends are normal, and saves their X25519 operations.
+
+Writing the privacy argument found that noise pairs all went to the first shards (noise.md). Writing a second client found that
+`NOISE = 60` was read as `noise`. Both are mended.
+
+**Recorded, not mended.**
+
+- No operator's floor on noise yet: a node accepts any description that its own root signed, down to 60. It belongs with the tool
+  that signs descriptions, which does not exist yet.
+- `talk` has one secret for a whole conversation, and no ratchet.
+- The budget of searches is first come, first served, so many hostile connections can delay honest *claims* on that gateway.
+  Uploads accepted there are not affected.
+- What is left of the timing channel is described in docs/privacy.md, and is not bounded.
