@@ -105,16 +105,19 @@ func (r *round) changeReplies(replies [][]byte) [][]byte {
 	r.tell("reply", pieces(replies))
 	back, err := r.take(r.back())
 	r.must(err)
-	marked := slices.Clone(replies)
-	marked[0] = bytes.Clone(replies[0])
-	for reply := range slices.Chunk(marked[0], onion.ReplySizeAt(r.honest+1)) {
-		reply[0] ^= 1
+	// All are marked, since a mark on a reply to noise would never come back.
+	marked := make([][]byte, shards)
+	for j := range marked {
+		marked[j] = bytes.Clone(replies[j])
+		for reply := range slices.Chunk(marked[j], onion.ReplySizeAt(r.honest+1)) {
+			reply[0] ^= 1
+		}
 	}
 	r.resend("reply", replies, marked, r.back())
 	return back
 }
 
-// resend offers a changed shard 0, after pieces made from the first version have
+// resend offers changed shards, after pieces made from the first version have
 // left: to the stand-ins of a dead worker, and then to the whole position after
 // a restart. Given the first version again, the position must replay its pieces,
 // which shows that it was silent by choice.
@@ -140,7 +143,7 @@ func (r *round) resend(route string, first, changed [][]byte, e exit) {
 	}
 }
 
-// tempt pesters the workers until they have had time to act on a changed shard,
+// tempt pesters the workers until they have had time to act on a changed shard 0,
 // or have all answered without it.
 func (r *round) tempt(taken *atomic.Bool, e exit, workers []network.ID) {
 	ctx, cancel := context.WithCancel(r.ctx)
