@@ -1,6 +1,6 @@
 // Package stats holds tests only: the privacy claims that no delivery test
 // touches, checked from what an adversary would see. The tests hold the keys of
-// two positions, run the third, and never look inside it.
+// two positions, and run the third; the two that must look inside it say so.
 //
 // Every statistical check counts an event and applies the Chernoff bound, which
 // is not an approximation. One check raises a false alarm with probability under

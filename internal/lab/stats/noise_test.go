@@ -89,9 +89,10 @@ var loads = []crowd{{}, {idle: 1}, {idle: 12}, {pairs: 6}}
 // Rounds are cheapest at the last position, so it gets the most, and the next
 // test ties the other two to it.
 func TestNoiseFollowsItsLaw(t *testing.T) {
+	skipIfRacing(t)
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		random, y := seeded(t.Name()), tally{}
-		for round := range samples([]int{150, 250, 3000}[honest-1]) {
+		for round := range []int{samples(150), samples(250), 3000}[honest-1] {
 			tr := newTrial(honest, 3, leastNoise, must(mix.NewSecret(leastNoise, random)))
 			load := crowd{}
 			if honest < onion.Positions || round%5 == 0 {

@@ -2,11 +2,14 @@ package stats
 
 import (
 	"bytes"
+	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"golang.org/x/crypto/chacha20"
 
 	"github.com/harborline/deaddrop/internal/mix"
 	"github.com/harborline/deaddrop/internal/noise"
@@ -66,6 +69,7 @@ func ranks(found ...sighting) []int {
 // Promise: the permutation is uniform over the whole position, and new each
 // round. The same twelve onions enter at the same places every time.
 func TestTheShuffleIsUniformAndNewEachRound(t *testing.T) {
+	skipIfRacing(t)
 	eachHonest(t, 2, func(t *testing.T, honest int) {
 		const shards, n = 3, 12
 		random, y := seeded(t.Name()), tally{}
@@ -116,25 +120,36 @@ func publicOrders(keys onion.KeySet, honest int, plan mix.Digest) map[string]fun
 	for name, key := range map[string][32]byte{
 		"zeros": {}, "the round key": keys.Offers[honest-1].Key, "the key set's hash": keys.Hash(), "the secret's hash": plan,
 	} {
-		orders["its HMAC under "+name] = func(b []byte) []byte {
-			mac := hmac.New(sha256.New, key[:])
-			mac.Write(b)
-			return mac.Sum(nil)
-		}
+		orders["its HMAC under "+name] = func(b []byte) []byte { return mac(key[:], b) }
 	}
 	return orders
+}
+
+func mac(key, b []byte) []byte {
+	h := hmac.New(sha256.New, key)
+	h.Write(b)
+	return h.Sum(nil)
 }
 
 // One large round, in shards of very unequal lengths, shows biases that twelve
 // onions cannot, and any order that follows from public values.
 func TestTheShuffleOfALargeBatch(t *testing.T) {
+	skipIfRacing(t)
 	eachHonest(t, 2, func(t *testing.T, honest int) {
 		const parts = 8
-		random, y, unit := seeded(t.Name()), tally{}, samples(500)
+		random, y, unit := seeded(t.Name()), tally{}, 500
 		marks := newMarks(honest, random, 8*unit, 0, 4*unit, 2*unit, unit, unit, 1)
 		secret := must(mix.NewSecret(leastNoise, random))
 		tr := newTrial(honest, len(marks), leastNoise, secret)
 		found, total := tr.trace(t, marks, random)
+		// Neighbours at the output, two by two, came in either order.
+		byPlace := make([]int, len(found))
+		for i, rank := range ranks(found...) {
+			byPlace[rank] = i
+		}
+		for k := 1; k < len(byPlace); k += 2 {
+			y.add(byPlace[k-1] < byPlace[k], 0.5, "neighbours at the output came in that order")
+		}
 		orders := publicOrders(tr.keys, honest, secret.Hash())
 		for i, shard := range marks {
 			mine := found[:len(shard)]
@@ -153,9 +168,6 @@ func TestTheShuffleOfALargeBatch(t *testing.T) {
 				before := other.place < s.place
 				y.add(before, 0.5, "neighbours keep their order")
 				y.add(other.shard == s.shard, 1/float64(len(marks)), "neighbours leave by one shard")
-				if other.shard == s.shard {
-					y.add(before, 0.5, "neighbours that leave by one shard keep their order")
-				}
 				for name, key := range orders {
 					sorted := bytes.Compare(key(other.layers[0]), key(s.layers[0])) < 0
 					y.add(before == sorted, 0.5, "an onion's place follows %s", name)
@@ -163,5 +175,29 @@ func TestTheShuffleOfALargeBatch(t *testing.T) {
 			}
 		}
 		y.check(t)
+	})
+}
+
+// A shuffle or noise keyed by some hash of public values would pass every test
+// from outside, and hide nothing. So this one holds the secret, and finds that
+// both follow from its seed. It changes whenever mix.Format changes how.
+func TestTheOrderAndTheNoiseComeFromTheSeed(t *testing.T) {
+	eachHonest(t, 2, func(t *testing.T, honest int) {
+		secret := must(mix.NewSecret(leastNoise, seeded(t.Name())))
+		key := func(purpose string) []byte {
+			return must(hkdf.Expand(sha256.New, secret[:32], "deaddrop "+purpose, 32))
+		}
+		tr := newTrial(honest, 3, leastNoise, secret)
+		output := tr.output(make([][]byte, 3))
+		if !slices.IsSortedFunc(output, func(a, b sighting) int {
+			return bytes.Compare(mac(key("shuffle"), a.layers[0]), mac(key("shuffle"), b.layers[0]))
+		}) {
+			t.Error("the output is not in order of its HMAC under the seed's shuffle key")
+		}
+		var first onion.Core
+		must(chacha20.NewUnauthenticatedCipher(key("noise"), make([]byte, chacha20.NonceSize))).XORKeyStream(first[:], first[:])
+		if !slices.ContainsFunc(slices.Concat(tr.unwrap(output)...), func(s sighting) bool { return s.core() == first }) {
+			t.Error("no noise onion holds the start of the stream of the seed's noise key")
+		}
 	})
 }

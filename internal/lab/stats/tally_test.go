@@ -13,9 +13,17 @@ const falseAlarm = 1e-15
 
 var racing bool
 
-// samples is n, or a fifth of it where the cryptography is slow or time short.
+// skipIfRacing is for the tests that take many samples. Their seeds are fixed, so
+// under the race detector they would find the same, ten times as slowly.
+func skipIfRacing(t *testing.T) {
+	if racing {
+		t.Skip("run it without -race")
+	}
+}
+
+// samples is n, or a fifth of it under -short.
 func samples(n int) int {
-	if racing || testing.Short() {
+	if testing.Short() {
 		return n / 5
 	}
 	return n
