@@ -21,7 +21,8 @@ numbers predict. Routes, JSON fields and log attributes are listed, and a new on
 
 ## Each test bites
 
-Each defence was taken out by hand in a scratch copy. Every row also fails under `-short`. *Uniform*, *large* and *seed* are the
+Each defence was taken out by hand in a scratch copy. Only the likely tests were run, and each row also fails with the fewer
+samples of `-short`. *Uniform*, *large* and *seed* are the
 tests in `shuffle_test.go`, *law* and *fixed* those in `noise_test.go`, and the rest are named by their files.
 
 | taken out | fails | one of the findings |
@@ -66,7 +67,7 @@ it, so it is counted in its cells. The clients here are the test's own; `client`
 
 Lengths say nothing, but the adversary can time the links too. We timed `mix` alone at full size: 32 shards, 2.6 million onions,
 300,000 noise, two threads, already peeled. Cases ran interleaved in random order, on a 32-core machine with a load of 65 to 140.
-Differences are medians of paired runs, with 95% intervals.
+This was before copies were set aside ahead of peeling. Differences are medians of paired runs, with 95% intervals.
 
 | step | runs | median (IQR), ms | change | difference, ms |
 |---|---|---|---|---|
