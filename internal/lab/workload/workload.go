@@ -14,7 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/network"
 )
 
-// A Workload is a workload file. docs/bench.md describes it for its writers.
+// A Workload is a workload file. docs/workloads.md describes it for its writers.
 type Workload struct {
 	Seed     uint64        `toml:"seed"` // never reaches the servers
 	Clients  int           `toml:"clients"`
@@ -26,6 +26,7 @@ type Workload struct {
 	Cores    int           `toml:"cores"`    // a position; 0 shares all of them
 	Direct   bool          `toml:"direct"`   // the generator plays the gateways
 	Traffic
+	Trouble
 	Phases []Phase `toml:"-"`
 }
 
@@ -135,6 +136,9 @@ func (w Workload) Validate() error {
 		if err := p.validate(); err != nil {
 			return fmt.Errorf("phase %d: %w", i+1, err)
 		}
+	}
+	if err := w.validateTrouble(); err != nil {
+		return err
 	}
 	return w.validate()
 }
