@@ -18,6 +18,7 @@ type commands struct {
 	Ledger  ledgerCommand  `cmd:"" help:"Start a position's ledger."`
 	Dev     devCommand     `cmd:"" help:"Run a whole network on this machine, to try things out."`
 	Bench   benchCommand   `cmd:"" help:"Load a local network, and check every promise."`
+	Fleet   fleetCommand   `cmd:"" help:"Do what bench does on many hosts."`
 	Load    loadCommand    `cmd:"" hidden:"" help:"Play some of a bench's clients."`
 	Talk    talkCommand    `cmd:"" help:"Trade lines of text with one other person."`
 	Privacy privacyCommand `cmd:"" help:"Work out how long the noise hides a conversation."`

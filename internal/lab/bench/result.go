@@ -60,6 +60,12 @@ type Result struct {
 	WANBytes      int64   `json:"wan_bytes_per_round"`
 }
 
+// Summarise gives the figures of a run that was not on this machine, from what
+// its servers used over the measured rounds.
+func Summarise(w workload.Workload, report *check.Report, cpu time.Duration, peakRSS, wan int64) *Result {
+	return summarise(w, report, costs{cpu, peakRSS, wan})
+}
+
 func summarise(w workload.Workload, report *check.Report, cost costs) *Result {
 	r := &Result{
 		Clients: w.Clients, Rounds: w.Rounds, Period: Seconds(w.Period.Seconds()), Noise: w.Noise, Direct: w.Direct,

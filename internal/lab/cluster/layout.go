@@ -40,6 +40,9 @@ type Config struct {
 	// Played, if not zero, is a number of gateways that get keys and a folder
 	// but no process, for the caller to play. There are then no others.
 	Played int
+	// Address, if set, hands out a machine's next address in place of one on
+	// loopback. Each machine of position 1 then gets as many gateways as any other.
+	Address func(position, machine int) string
 }
 
 // gateways is enough to hold every client while the fullest machine is down.
@@ -48,7 +51,7 @@ func (c Config) gateways() int {
 		return c.Played
 	}
 	n := 2
-	for (n-(n+c.Machines-1)/c.Machines)*MaxConnections < c.Clients {
+	for (n-(n+c.Machines-1)/c.Machines)*MaxConnections < c.Clients || c.Address != nil && n%c.Machines != 0 {
 		n++
 	}
 	return n
@@ -107,7 +110,10 @@ func (c *Cluster) layOut() error {
 }
 
 func (c *Cluster) describe() (d network.Description, err error) {
-	address := func() (a string) {
+	address := func(position, index int) (a string) {
+		if c.cfg.Address != nil {
+			return c.cfg.Address(position, index%c.cfg.Machines)
+		}
 		if err == nil {
 			a, err = c.ports.take()
 		}
@@ -125,15 +131,15 @@ func (c *Cluster) describe() (d network.Description, err error) {
 	for i := range d.Positions {
 		p := &d.Positions[i]
 		p.Shards = c.cfg.Machines
-		for range network.Replicas {
-			p.Replicas = append(p.Replicas, network.Node{Address: address(), Ledger: address()})
+		for k := range network.Replicas {
+			p.Replicas = append(p.Replicas, network.Node{Address: address(i+1, k), Ledger: address(i+1, k)})
 		}
-		for range c.cfg.Machines {
-			p.Workers = append(p.Workers, network.Node{Address: address()})
+		for k := range c.cfg.Machines {
+			p.Workers = append(p.Workers, network.Node{Address: address(i+1, k)})
 		}
 	}
-	for range c.cfg.gateways() {
-		d.Positions[0].Gateways = append(d.Positions[0].Gateways, network.Node{Address: address()})
+	for k := range c.cfg.gateways() {
+		d.Positions[0].Gateways = append(d.Positions[0].Gateways, network.Node{Address: address(1, k)})
 	}
 	return d, err
 }

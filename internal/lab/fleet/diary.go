@@ -1,0 +1,73 @@
+package fleet
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+)
+
+// A diary is what a host tells the judge, one line of JSON at a time, through
+// all its restarts.
+const diaryFile = "diary.jsonl"
+
+// An entry has one of the groups of fields after Host.
+type entry struct {
+	At      time.Time
+	Network string // the run's name
+	Host    string
+
+	Started  bool   `json:",omitempty"`
+	Finished bool   `json:",omitempty"` // the load has written its whole record
+	Bytes    int64  `json:",omitempty"` // and that is its size
+	Died     string `json:",omitempty"` // how a node ended unasked
+
+	// What the host's nodes used in the period of one round.
+	Round        uint64        `json:",omitempty"`
+	CPU          time.Duration `json:",omitempty"`
+	PeakRSS, WAN int64         `json:",omitempty"`
+}
+
+// openDiary also locks it, so that a host never runs twice at once.
+func openDiary(dir string) (*os.File, error) {
+	f, err := os.OpenFile(filepath.Join(dir, diaryFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("%s is locked (%w); is this host running already?", f.Name(), err)
+	}
+	return f, nil
+}
+
+func (h *host) note(e entry) error {
+	e.At, e.Network, e.Host = time.Now(), runName(h.net.ID), h.name
+	line, err := json.Marshal(e)
+	if err == nil {
+		// The newline comes first, to end any line that a power cut tore.
+		_, err = h.diary.Write(append([]byte("\n"), line...))
+	}
+	return errors.Join(err, h.diary.Sync())
+}
+
+func runName(id [32]byte) string { return fmt.Sprintf("%x", id[:8]) }
+
+func readDiary(dir string, id [32]byte) (entries []entry, err error) {
+	text, err := os.ReadFile(filepath.Join(dir, diaryFile))
+	for line := range bytes.Lines(text) {
+		var e entry
+		if json.Unmarshal(line, &e) != nil {
+			continue
+		}
+		if e.Network != runName(id) {
+			return nil, fmt.Errorf("%s is from another plan; give each run folders of its own", dir)
+		}
+		entries = append(entries, e)
+	}
+	return entries, err
+}

@@ -1,0 +1,165 @@
+package fleet
+
+import (
+	"fmt"
+	"io/fs"
+	"iter"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/bench"
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// A Result is bench's, and what only a fleet has. Faults come from outside, so
+// it counts none.
+type Result struct {
+	*bench.Result
+	EachRound []Round  `json:"each_round"`
+	Restarts  int      `json:"restarts"`
+	Deaths    []string `json:"deaths,omitempty"`        // nodes that ended while their host ran on
+	Missing   []string `json:"hosts_missing,omitempty"` // servers whose costs are in no figure
+}
+
+// A Round is one measured round.
+type Round struct {
+	Round       uint64        `json:"round"`
+	Deadline    time.Time     `json:"deadline"`
+	Verdict     check.Verdict `json:"verdict"`
+	Accepted    int           `json:"accepted"`
+	Replies     int           `json:"replies_checked"`
+	LatencyP50  bench.Seconds `json:"latency_p50_s"`
+	LatencyP999 bench.Seconds `json:"latency_p999_s"`
+	LatencyMax  bench.Seconds `json:"latency_max_s"`
+	Lag         bench.Seconds `json:"generator_lag_s"`
+	ServerCPU   bench.Seconds `json:"server_cpu_s"`
+}
+
+// evidence is the sum of the hosts' diaries.
+type evidence struct {
+	records  []string // folders
+	starts   map[string]int
+	finished map[string]bool
+	deaths   []string
+	cpu      map[uint64]time.Duration // by round
+	peakRSS  map[string]int64         // by host
+	wan      int64
+}
+
+// Judge finds the hosts' output anywhere under gathered, and checks it against
+// the plan in dir, or in any host's folder of it.
+func Judge(dir, gathered string) (*Result, error) {
+	p, n, err := readPlan(dir)
+	if err != nil {
+		return nil, err
+	}
+	ev, err := gather(p, n, gathered)
+	if err != nil {
+		return nil, err
+	}
+	r := &Result{Deaths: ev.deaths}
+	var cpu time.Duration
+	var peakRSS int64
+	for _, host := range slices.Sorted(maps.Keys(p.Hosts)) {
+		switch {
+		case len(p.Hosts[host].Loads) > 0 && !ev.finished[host]:
+			return nil, fmt.Errorf("no whole record of load host %s is under %s; let it finish, and gather its output", host, gathered)
+		case ev.starts[host] == 0:
+			r.Missing = append(r.Missing, host)
+		default:
+			r.Restarts, peakRSS = r.Restarts+ev.starts[host]-1, peakRSS+ev.peakRSS[host]
+		}
+	}
+	w := p.Spec.Workload
+	report, err := check.Check(check.Run{Clients: w.Clients, First: p.Spec.First, Last: p.Spec.Last(), Deadline: n.Deadline}, ev.record)
+	if err != nil {
+		return nil, fmt.Errorf("check the record: %w", err)
+	}
+	for _, c := range report.Rounds[w.Warmup:] {
+		cpu += ev.cpu[c.Round]
+		r.EachRound = append(r.EachRound, Round{
+			Round: c.Round, Deadline: n.Deadline(c.Round), Verdict: c.Verdict, Accepted: c.Accepted, Replies: c.Replies,
+			LatencyP50: bench.Seconds(c.P50), LatencyP999: bench.Seconds(c.P999), LatencyMax: bench.Seconds(c.Max),
+			Lag: bench.Seconds(c.Lag.Seconds()), ServerCPU: bench.Seconds(ev.cpu[c.Round].Seconds()),
+		})
+	}
+	r.Result = bench.Summarise(w, report, cpu, peakRSS, ev.wan)
+	return r, nil
+}
+
+func gather(p *plan, n *network.Network, root string) (*evidence, error) {
+	ev := &evidence{starts: map[string]int{}, finished: map[string]bool{}, cpu: map[uint64]time.Duration{}, peakRSS: map[string]int64{}}
+	return ev, filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
+		if err != nil || d.Name() != diaryFile {
+			return err
+		}
+		entries, err := readDiary(filepath.Dir(path), n.ID)
+		if len(entries) > 0 && ev.starts[entries[0].Host] > 0 {
+			return fmt.Errorf("%s holds the output of %s twice", root, entries[0].Host)
+		}
+		for _, e := range entries {
+			switch {
+			case e.Started:
+				ev.starts[e.Host]++
+			case e.Finished:
+				ev.finished[e.Host], ev.records = true, append(ev.records, filepath.Join(filepath.Dir(path), recordDir))
+				err = whole(ev.records[len(ev.records)-1], e.Bytes)
+			case e.Died != "":
+				ev.deaths = append(ev.deaths, e.Died)
+			case p.measured() <= e.Round && e.Round <= p.Spec.Last():
+				ev.cpu[e.Round] += e.CPU
+				ev.wan, ev.peakRSS[e.Host] = ev.wan+e.WAN, max(ev.peakRSS[e.Host], e.PeakRSS)
+			}
+		}
+		return err
+	})
+}
+
+// whole catches a copy that lost a file, which would look like a quiet round.
+func whole(dir string, want int64) error {
+	have, err := size(dir)
+	if err == nil && have != want {
+		err = fmt.Errorf("%s holds %d bytes, and its host wrote %d; copy it again", dir, have, want)
+	}
+	return err
+}
+
+func size(dir string) (total int64, err error) {
+	err = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			total += info.Size()
+		}
+		return err
+	})
+	return total, err
+}
+
+func (ev *evidence) record(round uint64) iter.Seq2[check.Event, error] {
+	return func(yield func(check.Event, error) bool) {
+		for _, dir := range ev.records {
+			for e, err := range check.Dir(dir)(round) {
+				if !yield(e, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (r *Result) String() string {
+	var s strings.Builder
+	s.WriteString("round  deadline  verdict    accepted    half   99.9%     all     lag     CPU\n")
+	for _, c := range r.EachRound {
+		fmt.Fprintf(&s, "%5d  %s  %-9s %9d %7.2f %7.2f %7.2f %7.2f %7.1f\n", c.Round, c.Deadline.UTC().Format(time.TimeOnly),
+			c.Verdict, c.Accepted, c.LatencyP50, c.LatencyP999, c.LatencyMax, c.Lag, c.ServerCPU)
+	}
+	fmt.Fprintf(&s, "hosts       %d restarts, %d nodes died unasked\n", r.Restarts, len(r.Deaths))
+	if len(r.Missing) > 0 {
+		fmt.Fprintf(&s, "            no output from %s\n", strings.Join(r.Missing, ", "))
+	}
+	return s.String() + r.Result.String()
+}

@@ -1,0 +1,214 @@
+// Package fleet is a bench on many hosts. Plan writes a folder for each host,
+// Run plays one host's part, and Judge gives one verdict on what they left.
+//
+// Hosts share a schedule and nothing else: none listens for orders, and the
+// operator's own tools copy the folders, run the commands and cause the faults.
+// Judge gives no verdict on a record that is not whole.
+package fleet
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/load"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// perAddress is the most connections from one host to one gateway: some hosts
+// have only 16,384 outgoing ports. It is also the size of a load process.
+const perAddress = 15_000
+
+const planFile, networkFile = "plan.json", "network.toml"
+
+// Hosts is the file that lists the machines, by name or IP address.
+type Hosts struct {
+	Positions [onion.Positions][]string `toml:"positions"`
+	Load      []string                  `toml:"load"`
+	Port      int                       `toml:"port"`    // the first of each server's ports
+	Connect   time.Duration             `toml:"connect"` // the time over which clients first connect
+}
+
+// LoadHosts reads a list of hosts.
+func LoadHosts(path string) (Hosts, error) {
+	h := Hosts{Port: 7000, Connect: 30 * time.Second}
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = network.DecodeTOML(text, &h)
+	}
+	if err != nil {
+		return h, fmt.Errorf("hosts %s: %w", path, err)
+	}
+	return h, nil
+}
+
+var hostForm = regexp.MustCompile(`^[0-9A-Za-z:][0-9A-Za-z:.-]*$`)
+
+func (h Hosts) validate(w workload.Workload) error {
+	all := slices.Concat(h.Positions[0], h.Positions[1], h.Positions[2], h.Load)
+	for i, name := range all {
+		if !hostForm.MatchString(name) || slices.Contains(all[:i], name) || name == planFile || name == networkFile {
+			return fmt.Errorf("host %q is listed twice, or is no name or IP address", name)
+		}
+	}
+	switch machines := len(h.Positions[0]); {
+	case machines < cluster.MinMachines || len(h.Positions[1]) != machines || len(h.Positions[2]) != machines:
+		return fmt.Errorf("every position needs the same number of hosts, at least %d", cluster.MinMachines)
+	case len(h.Load) == 0 || len(h.Load) > w.Clients:
+		return errors.New("list at least one load host, and no more than there are clients")
+	case w.Clients/len(h.Load) > perAddress*(machines-1):
+		return fmt.Errorf("a host would hold more than %d connections to one address; list more load hosts", perAddress)
+	case h.Port < 1 || h.Port > 60_000 || h.Connect < 0:
+		return errors.New("port must be between 1 and 60000, and connect must not be negative")
+	case w.Direct:
+		return errors.New("direct is for one machine; use bench, or real connections")
+	}
+	return w.Validate()
+}
+
+// A plan is what every host is told, and the judge too.
+type plan struct {
+	Spec  load.Spec // without paths and clients
+	Hosts map[string]part
+}
+
+// A part is what one host runs: nodes, or a load process for each range of clients.
+type part struct {
+	Nodes []network.ID `json:",omitempty"`
+	Loads [][2]int     `json:",omitempty"`
+}
+
+// measured is the first measured round.
+func (p *plan) measured() uint64 { return p.Spec.First + uint64(p.Spec.Workload.Warmup) }
+
+// begins is when the first round may be opened. Before it, a ledger has nothing to lose.
+func begins(n *network.Network) time.Time { return n.Plan(1) }
+
+func readPlan(dir string) (*plan, *network.Network, error) {
+	p := new(plan)
+	if err := readJSON(filepath.Join(dir, planFile), p); err != nil {
+		return nil, nil, fmt.Errorf("%w; give a folder that \"fleet plan\" wrote", err)
+	}
+	n, err := network.Load(filepath.Join(dir, networkFile))
+	return p, n, err
+}
+
+// A Timetable is when things happen in a planned run.
+type Timetable struct {
+	StartBy       time.Time // every host must be running by then
+	First, Last   uint64    // the measured rounds
+	FirstDeadline time.Time
+	Ends          time.Time // unless the last round stalls
+}
+
+// Plan makes dir, and in it a folder named after each host, with that host's
+// keys and no others. All hosts must be running within the given time.
+func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Timetable, error) {
+	w.Machines, w.Cores = len(h.Positions[0]), 0
+	if err := h.validate(w); err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("%w; each run needs a new plan in a new folder", err)
+	}
+	taken := map[string]int{}
+	c, err := cluster.New(cluster.Config{
+		Dir: dir, Period: w.Period, Noise: w.Noise, Clients: w.Clients, Machines: w.Machines, Lead: within + w.Period*3/2,
+		Address: func(position, machine int) string {
+			host := h.Positions[position-1][machine]
+			taken[host]++
+			return net.JoinHostPort(host, strconv.Itoa(h.Port+taken[host]-1))
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer c.Stop()
+
+	p := &plan{Spec: load.Spec{Workload: w, Connect: h.Connect, First: 1}, Hosts: map[string]part{}}
+	for c.Net.Opens(p.Spec.First).Before(begins(c.Net).Add(h.Connect)) {
+		p.Spec.First++
+	}
+	for i, host := range h.Load {
+		p.Hosts[host] = part{Loads: split(i*w.Clients/len(h.Load), (i+1)*w.Clients/len(h.Load))}
+	}
+	for i, hosts := range h.Positions {
+		for k, host := range hosts {
+			if p.Hosts[host], err = furnish(c, i+1, k, filepath.Join(dir, host)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	err = p.write(c.Net, dir)
+	for host := range p.Hosts {
+		err = errors.Join(err, p.write(c.Net, filepath.Join(dir, host)), writeJSON(filepath.Join(dir, host, "host.json"), host))
+	}
+	return &Timetable{begins(c.Net), p.measured(), p.Spec.Last(), c.Net.Deadline(p.measured()), c.Net.Prepare(p.Spec.Last() + 1)}, err
+}
+
+// split cuts a range of clients into as few equal load processes as will do.
+func split(from, to int) (ranges [][2]int) {
+	n := (to-from-1)/perAddress + 1
+	for k := range n {
+		ranges = append(ranges, [2]int{from + k*(to-from)/n, from + (k+1)*(to-from)/n})
+	}
+	return ranges
+}
+
+// furnish moves one machine's nodes into its host's folder, and adds an
+// operator's key with which to read their counters.
+func furnish(c *cluster.Cluster, position, machine int, dir string) (p part, err error) {
+	operator := filepath.Join(dir, string(network.Operator))
+	if err := os.MkdirAll(operator, 0o700); err != nil {
+		return p, err
+	}
+	for _, n := range c.Machine(position, machine) {
+		p.Nodes = append(p.Nodes, n.ID)
+		if err := errors.Join(os.RemoveAll(n.Data()), os.Rename(n.Dir, filepath.Join(dir, n.ID.String()))); err != nil {
+			return p, err
+		}
+	}
+	cert, err := c.Identity(network.ID{Position: position, Role: network.Operator})
+	if err == nil {
+		_, err = config.Write(operator, config.File{Network: filepath.Join("..", networkFile)}, cert, nil)
+	}
+	return p, err
+}
+
+func (p *plan) write(n *network.Network, dir string) error {
+	text, err := n.Description.Marshal()
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, networkFile), text, 0o644), writeJSON(filepath.Join(dir, planFile), p))
+}
+
+func writeJSON(path string, v any) error {
+	text, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o600)
+}
+
+func readJSON(path string, v any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, v); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,240 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/BurntSushi/toml"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/lab/proc"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+const recordDir = "record"
+
+// Paths is where things are on one host.
+type Paths struct {
+	Binary string // the deaddrop program
+	Plan   string // the host's folder of the plan, which is only read
+	Data   string // the nodes' disks
+	Out    string // logs and records, to be gathered
+}
+
+type host struct {
+	Paths
+	*plan
+	name  string
+	net   *network.Network
+	diary *os.File
+}
+
+// Run plays one host's part. A load host returns when its record is whole. A
+// server runs its nodes, on whatever its disk holds, until ctx ends.
+func Run(ctx context.Context, at Paths) (err error) {
+	for _, path := range []*string{&at.Plan, &at.Data, &at.Out} {
+		if *path, err = filepath.Abs(*path); err != nil {
+			return err
+		}
+	}
+	h := &host{Paths: at}
+	if h.plan, h.net, err = readPlan(at.Plan); err != nil {
+		return err
+	}
+	if err := readJSON(filepath.Join(at.Plan, "host.json"), &h.name); err != nil {
+		return fmt.Errorf("%w; give one host's folder of the plan", err)
+	}
+	if err := os.MkdirAll(at.Out, 0o700); err != nil {
+		return err
+	}
+	if h.diary, err = openDiary(at.Out); err != nil {
+		return err
+	}
+	defer h.diary.Close()
+	earlier, err := readDiary(at.Out, h.net.ID)
+	if err != nil {
+		return err
+	}
+	mine := h.Hosts[h.name]
+	if len(mine.Loads) > 0 && len(earlier) > 0 {
+		return errors.New("a load host cannot be restarted, since its clients are gone; plan a new run")
+	}
+	if err := h.note(entry{Started: true}); err != nil {
+		return err
+	}
+	if len(mine.Loads) > 0 {
+		return h.load(ctx, mine.Loads)
+	}
+	// Only a first start, before any round can have been opened, founds a ledger.
+	// Any other empty disk is a lost one, and must catch up from the others.
+	return h.serve(ctx, mine.Nodes, len(earlier) == 0 && time.Now().Before(begins(h.net)))
+}
+
+func (h *host) start(name string, args ...string) (*proc.Process, error) {
+	return proc.Start(exec.Command(h.Binary, args...), filepath.Join(h.Out, name+".log"), nil)
+}
+
+// complete runs a command to its end.
+func (h *host) complete(ctx context.Context, name string, args ...string) error {
+	p, err := h.start(name, args...)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, p.Kill)()
+	if err := p.Wait(); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+func (h *host) load(ctx context.Context, ranges [][2]int) error {
+	spec := h.Spec
+	spec.Network, spec.Records = filepath.Join(h.Plan, networkFile), filepath.Join(h.Out, recordDir)
+	spec.Builders = (runtime.GOMAXPROCS(0)-1)/len(ranges) + 1
+	if err := os.Mkdir(spec.Records, 0o700); err != nil {
+		return err
+	}
+	if !clerk.Sleep(ctx, time.Until(begins(h.net))) {
+		return ctx.Err()
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for k, clients := range ranges {
+		spec, name := spec, fmt.Sprint("load", k)
+		spec.From, spec.To = clients[0], clients[1]
+		group.Go(func() error {
+			file := filepath.Join(h.Out, name+".json")
+			if err := writeJSON(file, spec); err != nil {
+				return err
+			}
+			return h.complete(ctx, name, "load", file)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	written, err := size(spec.Records)
+	if err != nil {
+		return err
+	}
+	return h.note(entry{Finished: true, Bytes: written})
+}
+
+func (h *host) serve(ctx context.Context, nodes []network.ID, found bool) error {
+	group, ctx := errgroup.WithContext(ctx)
+	running := map[network.ID]*proc.Process{}
+	for _, id := range nodes {
+		file, err := h.configure(id)
+		if err == nil && found && id.Role == network.Replica {
+			err = h.complete(ctx, id.String(), "ledger", "init", file)
+		}
+		if err != nil {
+			return err
+		}
+		p, err := h.start(id.String(), "node", file)
+		if err != nil {
+			return err
+		}
+		defer p.Kill()
+		running[id] = p
+		group.Go(func() error { return h.mourn(ctx, id, p) })
+	}
+	group.Go(func() error { return h.measure(ctx, running) })
+	return group.Wait()
+}
+
+// configure writes a node's file with this host's paths in it.
+func (h *host) configure(id network.ID) (string, error) {
+	var f config.File
+	keys := filepath.Join(h.Plan, id.String())
+	if _, err := toml.DecodeFile(filepath.Join(keys, "node.toml"), &f); err != nil {
+		return "", err
+	}
+	for _, path := range []*string{&f.Network, &f.Cert, &f.Key, &f.SigningKey} {
+		if *path != "" {
+			*path = filepath.Join(keys, *path)
+		}
+	}
+	if f.Data != "" {
+		f.Data = filepath.Join(h.Data, id.String())
+		if err := os.MkdirAll(f.Data, 0o700); err != nil {
+			return "", err
+		}
+	}
+	listed, _ := h.net.Node(id)
+	f.Listen, f.LedgerListen = anyAddress(listed.Address), anyAddress(listed.Ledger)
+	text, err := toml.Marshal(f)
+	if err != nil {
+		return "", err
+	}
+	file := filepath.Join(h.Out, id.String()+".toml")
+	return file, os.WriteFile(file, text, 0o600)
+}
+
+// anyAddress is what to bind: the name by which others reach a host need not be
+// that of one of its interfaces. Hosts on loopback differ only in their address.
+func anyAddress(listed string) string {
+	host, port, err := net.SplitHostPort(listed)
+	if err != nil || net.ParseIP(host).IsLoopback() {
+		return listed
+	}
+	return net.JoinHostPort("0.0.0.0", port)
+}
+
+// mourn tells the judge of a node that ends while its host runs on.
+func (h *host) mourn(ctx context.Context, id network.ID, p *proc.Process) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-p.Done():
+	}
+	// A fault that takes the whole host may have reached the node first.
+	if !clerk.Sleep(ctx, time.Second) {
+		return nil
+	}
+	died := fmt.Errorf("%v ended unasked: %v", id, p.Wait())
+	return errors.Join(died, h.note(entry{Died: died.Error()}))
+}
+
+// measure notes what the nodes used in each period, cut where bench cuts it.
+func (h *host) measure(ctx context.Context, running map[network.ID]*proc.Process) error {
+	operator, err := config.Load(filepath.Join(h.Plan, string(network.Operator), "node.toml"))
+	if err != nil {
+		return err
+	}
+	client := link.Connect(operator)
+	end := func(round uint64) time.Time { return h.net.Prepare(round + 1).Add(-h.net.Period / 100) }
+	cpu, wan := map[network.ID]time.Duration{}, map[network.ID]int64{}
+	for round := uint64(0); ; round++ {
+		if time.Now().After(end(round)) {
+			continue
+		}
+		if !clerk.Sleep(ctx, time.Until(end(round))) {
+			return nil
+		}
+		e := entry{Round: round}
+		for id, p := range running {
+			u := p.Usage()
+			e.CPU, e.PeakRSS, cpu[id] = e.CPU+u.CPU-cpu[id], e.PeakRSS+u.PeakRSS, u.CPU
+			if id.Role == network.Gateway {
+				continue
+			}
+			var stats link.Stats
+			body, err := client.Do(ctx, link.Call{To: id, Path: "/stats", Limit: 4 << 10})
+			if err == nil && json.Unmarshal(body, &stats) == nil {
+				e.WAN, wan[id] = e.WAN+stats.WANBytes-wan[id], stats.WANBytes
+			}
+		}
+		h.note(e) // a full disk is a fault to live through
+	}
+}
