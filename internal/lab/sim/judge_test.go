@@ -1,0 +1,213 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/disk"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/record"
+)
+
+// A judge is what the checks remember.
+type judge struct {
+	violations []string
+	pieces     map[string][]byte              // by position and path
+	holders    map[string]map[network.ID]bool // who has synced a file or an onion, ever
+	uploads    map[[2]int]*upload             // by round and client
+}
+
+// An upload is what one client sent in one round, and was told.
+type upload struct {
+	onion   onion.Onion
+	keys    onion.ReplyKeys
+	body    onion.Body
+	mailbox int
+	sent    time.Time
+
+	accepted, refused bool
+	outcome           *frame.Outcome
+	told              time.Time
+}
+
+func newJudge() judge {
+	return judge{pieces: map[string][]byte{}, holders: map[string]map[network.ID]bool{}, uploads: map[[2]int]*upload{}}
+}
+
+func (w *world) breach(format string, args ...any) {
+	w.violations = append(w.violations, fmt.Sprintf(format, args...))
+	w.tell("VIOLATION: "+format, args...)
+}
+
+func (w *world) value(position int, round uint64, kind string) []byte {
+	return w.ledgers[position-1].values[key{round, kind}]
+}
+
+// emitted checks that a piece has one version, and follows the record that guards it.
+func (w *world) emitted(from network.ID, path string, body []byte) {
+	parts := strings.Split(path, "/")
+	guards, isPiece := map[string][]string{
+		"offer": {"plan"}, "signature": {"keys"}, "cell": {"plan", "keys"}, "output": {"input"}, "back": {"input"},
+		"reply": {"input", "replies"}, "table": {"input", "replies"},
+	}[parts[1]]
+	if !isPiece {
+		return
+	}
+	round, _ := strconv.ParseUint(parts[2], 10, 64)
+	for _, kind := range guards {
+		if w.value(from.Position, round, kind) == nil && (kind != "replies" || from.Position < onion.Positions) {
+			w.breach("%v emitted %s before the %s record", from, path, kind)
+		}
+	}
+	name := fmt.Sprint(from.Position, path)
+	if first, seen := w.pieces[name]; seen && !bytes.Equal(first, body) {
+		w.breach("%v emitted a second version of %s", from, path)
+	}
+	w.pieces[name] = bytes.Clone(body)
+}
+
+func (w *world) synced(by network.ID, name string, data []byte) {
+	held := []string{name}
+	if strings.HasPrefix(name, "intake") {
+		for o := range slices.Chunk(data, onion.Size) {
+			held = append(held, string(o))
+		}
+	}
+	for _, what := range held {
+		if w.holders[what] == nil {
+			w.holders[what] = map[network.ID]bool{}
+		}
+		w.holders[what][by] = true
+	}
+}
+
+// logged checks that what a record names was synced on two machines first.
+func (w *world) logged(position int, k key, value []byte) {
+	w.tell("position %d logged %s %d", position, k.kind, k.round)
+	switch k.kind {
+	case string(record.Plan):
+		if plan, _ := record.Plan.Decode(value); len(w.holders[disk.Name("share", k.round, plan.Secret)]) < 2 {
+			w.breach("position %d planned round %d before two shares were synced", position, k.round)
+		}
+	case string(record.Input):
+		if time.Now().Before(w.net.Deadline(k.round)) {
+			w.breach("position %d closed round %d early", position, k.round)
+		}
+	case string(record.Outcome):
+		ended, _ := record.Outcome.Decode(value)
+		if !ended.Committed && time.Now().Before(w.net.Cutoff(k.round).Add(-10*time.Millisecond)) {
+			w.breach("round %d aborted early", k.round)
+		}
+		for i, keepers := range ended.Keepers {
+			held, ids := w.holders[disk.Name("replies", k.round, i)], record.Workers(keepers[:]...)
+			if ids[0] == ids[1] || !held[ids[0]] || !held[ids[1]] {
+				w.breach("round %d committed before two machines had synced shard %d", k.round, i)
+			}
+		}
+	}
+}
+
+func (w *world) committed(round uint64) (committed, ended bool) {
+	outcome, err := record.Outcome.Decode(w.value(1, round, string(record.Outcome)))
+	return outcome.Committed, err == nil
+}
+
+// heard checks a frame as a client gets it.
+func (w *world) heard(client int, f frame.Frame) {
+	switch f := f.(type) {
+	case frame.Accepted:
+		u := w.uploads[[2]int{int(f.Round), client}]
+		if u.accepted = true; len(w.holders[string(u.onion[:])]) < 2 {
+			w.breach("round %d: client %d was accepted before two machines had synced", f.Round, client)
+		}
+	case frame.Outcome:
+		u := w.uploads[[2]int{int(f.Round), client}]
+		if committed, ended := w.committed(f.Round); !ended || committed == (f.Status == frame.Aborted) || f.Status == frame.Expired {
+			w.breach("round %d: client %d was told %v, which is not what is logged", f.Round, client, f.Status)
+		}
+		if u.outcome == nil {
+			u.outcome, u.told = &f, time.Now()
+		} else if *u.outcome != f {
+			w.breach("round %d: client %d was told two things", f.Round, client)
+		}
+	}
+}
+
+// verdict makes the checks that need the whole run.
+func (w *world) verdict(s schedule) {
+	for at, u := range w.uploads {
+		w.judgeUpload(s, at[0], at[1], u)
+	}
+	for round := uint64(1); round <= lastRound; round++ {
+		if committed, _ := w.committed(round); !committed && (s.mild || round == lastRound) {
+			w.breach("round %d did not commit", round)
+		}
+		for p := 1; p < onion.Positions; p++ {
+			w.judgeNoise(p, round)
+		}
+	}
+	for _, n := range w.nodes {
+		for name := range maps.Keys(n.files) {
+			var round uint64
+			if _, err := fmt.Sscanf(name, "share-%d-", &round); err == nil && round < lastRound {
+				w.breach("%v still has %s", n.id, name)
+			}
+		}
+	}
+}
+
+// judgeNoise checks each whole output that was seen, in aborted rounds too.
+func (w *world) judgeNoise(position int, round uint64) {
+	total := 0
+	for j := range w.net.Positions[position].Shards {
+		piece, seen := w.pieces[fmt.Sprintf("%d/output/%d/%d", position, round, j)]
+		if !seen {
+			return
+		}
+		total += len(piece) / onion.SizeAt(position+1)
+	}
+	if total < position*2*w.net.Law.L {
+		w.breach("round %d: only %d onions left position %d", round, total, position)
+	}
+}
+
+func (w *world) judgeUpload(s schedule, round, client int, u *upload) {
+	breach := func(what string) { w.breach("round %d: client %d %s", round, client, what) }
+	deadline, replied := w.net.Deadline(uint64(round)), u.outcome != nil && u.outcome.Status == frame.Replied
+	switch {
+	case u.outcome == nil && (u.accepted || !u.refused):
+		breach("never learnt its outcome")
+	case u.accepted && u.outcome.Status == frame.NotIncluded:
+		breach("was accepted, and left out")
+	case u.refused && replied:
+		breach("was refused, and included")
+	case u.sent.After(deadline) && (u.accepted || replied):
+		breach("was late, and taken")
+	case round == lastRound && u.sent.Before(deadline.Add(-time.Second)) && !replied:
+		breach("was not served two periods after the repair")
+	case s.mild && u.accepted && u.told.Sub(deadline) > 15*time.Second:
+		breach(fmt.Sprint("waited ", u.told.Sub(deadline)))
+	}
+	if !replied {
+		return
+	}
+	var others []onion.Body
+	for at, v := range w.uploads {
+		if at[0] == round && v != u && v.mailbox == u.mailbox && v.outcome != nil && v.outcome.Status == frame.Replied {
+			others = append(others, v.body)
+		}
+	}
+	if len(others) != 1 {
+		others = []onion.Body{{}}
+	}
+	if got, ok := u.keys.Open(u.outcome.Reply); !ok || got != others[0] {
+		breach("got the wrong reply")
+	}
+}

@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	mrand "math/rand/v2"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/gateway"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/noise"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/relay"
+	"github.com/harborline/deaddrop/internal/replica"
+	"github.com/harborline/deaddrop/internal/worker"
+)
+
+const period = 30 * time.Second
+
+// A world is one simulated network. Its lock guards everything in it.
+type world struct {
+	ctx      context.Context
+	net      *network.Network
+	founders *network.Founders
+	running  sync.WaitGroup
+
+	mu      sync.Mutex
+	changed chan struct{}
+	random  *mrand.Rand
+	nodes   map[network.ID]*node
+	cuts    map[*cut]bool
+	ledgers [onion.Positions]records
+	story   []string
+	judge
+}
+
+// A node is a place for a process, and what outlives it.
+type node struct {
+	id      network.ID
+	process *process // nil while it is down
+	files   map[string][]byte
+
+	paused, slow int // faults in force
+	flaky, full  int
+	skew         time.Duration
+	// onWrite, if set, crashes the node in the middle of its next durable write.
+	onWrite func()
+}
+
+// A process is one life of a node. Once its context has ended, nothing that it
+// does has any effect.
+type process struct {
+	*node
+	w       *world
+	ctx     context.Context
+	kill    context.CancelFunc
+	handler http.Handler
+	clients chan net.Conn
+	joined  bool // the replica's ledger has rejoined
+}
+
+// A cut stops what from sends to to. The zero ID is the clients.
+type cut struct{ blocks func(from, to network.ID) bool }
+
+func newWorld(ctx context.Context, s schedule) *world {
+	d := network.Description{Name: "sim", Genesis: time.Now(), Period: period, Noise: noise.MinMean, Capacity: 100}
+	nodes := func(n int) []network.Node {
+		list := make([]network.Node, n)
+		for k := range list {
+			list[k] = network.Node{Address: fmt.Sprintf("machine%d:1", k), Ledger: "ledger:1"}
+		}
+		return list
+	}
+	for p := range onion.Positions {
+		d.Positions = append(d.Positions, network.Position{Shards: s.shards[p], Replicas: nodes(network.Replicas), Workers: nodes(s.machines[p])})
+	}
+	d.Positions[0].Gateways = nodes(s.machines[0])
+	n, founders, err := network.Found(d, time.Now())
+	if err != nil {
+		panic(err)
+	}
+	w := &world{
+		ctx: ctx, net: n, founders: founders, changed: make(chan struct{}), random: mrand.New(mrand.NewPCG(s.seed, 1)),
+		nodes: map[network.ID]*node{}, cuts: map[*cut]bool{}, judge: newJudge(),
+	}
+	for p := 1; p <= onion.Positions; p++ {
+		w.ledgers[p-1].values = map[key][]byte{}
+		for _, role := range []network.Role{network.Replica, network.Worker, network.Gateway} {
+			for _, id := range n.All(p, role) {
+				w.nodes[id] = &node{id: id, files: map[string][]byte{}}
+			}
+		}
+	}
+	w.change(func() {
+		for _, n := range w.nodes {
+			w.start(n)
+		}
+	})
+	return w
+}
+
+// do runs f under the lock.
+func (w *world) do(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f()
+}
+
+// change is do, for what others may be waiting on.
+func (w *world) change(f func()) {
+	w.do(func() {
+		f()
+		w.wake()
+	})
+}
+
+func (w *world) wake() {
+	w.rejoin()
+	close(w.changed)
+	w.changed = make(chan struct{})
+}
+
+// await returns nil once ready, which runs under the lock, reports true.
+func (w *world) await(ctx context.Context, ready func() bool) error {
+	for ctx.Err() == nil {
+		w.mu.Lock()
+		ok, changed := ready(), w.changed
+		w.mu.Unlock()
+		if ok {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// upTo draws a duration. It needs the lock, like every method without a context.
+func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.random.Int64N(int64(d))) }
+
+func (w *world) tell(format string, args ...any) {
+	w.story = append(w.story, fmt.Sprintf("%8.3f ", time.Since(w.net.Genesis).Seconds())+fmt.Sprintf(format, args...))
+}
+
+// Write takes the nodes' logs.
+func (w *world) Write(line []byte) (int, error) {
+	_, text, _ := strings.Cut(strings.TrimSpace(string(line)), " ")
+	w.do(func() { w.tell("%s", text) })
+	return len(line), nil
+}
+
+func (w *world) start(n *node) {
+	if n.process != nil {
+		return
+	}
+	p := &process{node: n, w: w, clients: make(chan net.Conn, 64)}
+	p.ctx, p.kill = context.WithCancel(w.ctx)
+	n.process = p
+	client, log := link.NewClient(p), slog.New(slog.NewTextHandler(w, nil)).With("node", n.id.String())
+	switch n.id.Role {
+	case network.Replica:
+		r := replica.New(replica.Config{
+			Net: w.net, Self: n.id, Signing: w.founders.SigningKeys[n.id.Position-1], Ledger: ledgerOf{p}, Client: client,
+			Disk: diskOf{p}, Random: rand.Reader, Wall: p.wall, Log: log,
+		})
+		p.handler = r
+		w.running.Go(func() { r.Run(p.ctx) })
+	case network.Worker:
+		k := worker.New(worker.Config{Net: w.net, Self: n.id, Client: client, Disk: diskOf{p}, Boot: w.random.Uint64(), Log: log})
+		p.handler = k
+		w.running.Go(func() { k.Run(p.ctx) })
+	case network.Gateway:
+		cfg := gateway.Config{Net: w.net, Relay: relay.New(w.net, n.id, client), MaxConns: 100, Handshakes: 100, Log: log}
+		w.running.Go(func() { gateway.Serve(p.ctx, cfg, listenerOf{p}) })
+	}
+}
+
+func (w *world) stop(n *node) {
+	if n.process != nil {
+		n.process.kill()
+		n.process, n.onWrite = nil, nil
+	}
+}
+
+func (p *process) wall() (now time.Time) {
+	p.w.do(func() { now = time.Now().Add(p.skew) })
+	return now
+}
+
+// work stands for the time that a process takes over something. It waits out a
+// pause, and fails if the process has died.
+func (p *process) work(most time.Duration) error {
+	var d time.Duration
+	p.w.do(func() {
+		if d = p.w.upTo(most); p.slow > 0 {
+			d = 10 * (most + d) / 2
+		}
+	})
+	clerk.Sleep(p.ctx, d)
+	return p.w.await(p.ctx, func() bool { return p.paused == 0 })
+}
