@@ -48,6 +48,11 @@ func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 					folders[k].Write("log", old[:rapid.IntRange(0, len(old)).Draw(t, "kept")])
 				}
 				logs[k], _ = Recover(folders[k], "log")
+				if rapid.Bool().Draw(t, "catches up") {
+					if other := logs[1-k].Seal(); other.State == Whole {
+						logs[k].CatchUp(logs[1-k].All()[:other.Len*onion.Size])
+					}
+				}
 			default:
 				batch, trouble := onions(2), rapid.IntRange(0, 9).Draw(t, "trouble")
 				err := logs[0].Append(ctx, batch, func(offset int, b []byte) error {

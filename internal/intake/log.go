@@ -8,6 +8,7 @@
 package intake
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,6 @@ type Log struct {
 	folder disk.Folder
 	name   string
 	limit  int // in bytes, like every length below
-	state  State
 
 	writing chan struct{} // held while writing to disk
 	written int
@@ -46,6 +46,7 @@ type Log struct {
 	data      []byte // only ever appended to, so any prefix can be shared
 	confirmed int
 	sealed    bool
+	state     State
 }
 
 // A State says how far a copy can be trusted.
@@ -53,7 +54,7 @@ type State int
 
 // The states.
 const (
-	Whole     State = iota + 1 // held by one process from the start
+	Whole     State = iota + 1 // held by one process from the start, or caught up from such a copy
 	Restarted                  // read back from a disk that may be old
 	Lost                       // the holder restarted, and found no file
 )
@@ -70,7 +71,7 @@ func Create(folder disk.Folder, name string, limit int) *Log {
 // Recover reads the log of a holder that has restarted. It is sealed, because
 // the holder cannot know what it has forgotten.
 func Recover(folder disk.Folder, name string) (*Log, error) {
-	l := &Log{state: Restarted, sealed: true, writing: make(chan struct{}, 1)}
+	l := &Log{folder: folder, name: name, state: Restarted, sealed: true, writing: make(chan struct{}, 1)}
 	data, err := disk.Read(folder, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		l.state = Lost
@@ -80,6 +81,19 @@ func Recover(folder disk.Folder, name string) (*Log, error) {
 	l.confirmed = len(data) - len(data)%onion.Size
 	l.data = data[:l.confirmed]
 	return l, nil
+}
+
+// CatchUp makes a recovered log whole, from the other holder's whole and sealed
+// copy, so that the shard can lose that holder next. It stays sealed.
+func (l *Log) CatchUp(onions []byte) (err error) {
+	data := l.All()
+	if !bytes.HasPrefix(data, onions) {
+		data, err = onions, l.folder.Write(l.name, onions)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.data, l.confirmed, l.state = data, len(onions), Whole
+	return err
 }
 
 // Append is the head's side. It returns nil once the onions are confirmed.
@@ -186,9 +200,9 @@ type Sealed struct {
 func (l *Log) Seal() Sealed {
 	l.mu.Lock()
 	l.sealed = true
-	data := l.data[:l.confirmed]
+	data, state := l.data[:l.confirmed], l.state
 	l.mu.Unlock()
-	return Sealed{mix.SourceOf(data, onion.Size), l.state}
+	return Sealed{mix.SourceOf(data, onion.Size), state}
 }
 
 // Choose picks a copy that holds every accepted onion, if the answers so far

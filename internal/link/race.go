@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -142,7 +143,10 @@ func (c *Client) Race(ctx context.Context, race Race) ([]Answer, error) {
 		}
 		select {
 		case e := <-events:
-			r.handle(e)
+			// When several answers are needed, the first is the others' sibling.
+			if r.handle(e); len(r.answers) > 0 && overdue == nil {
+				r.Late, overdue = nil, time.After(r.Patience)
+			}
 		case <-again:
 			again, r.cursor = nil, 0
 		case <-r.Late:
@@ -158,10 +162,12 @@ func (c *Client) Race(ctx context.Context, race Race) ([]Answer, error) {
 	return r.answers, nil
 }
 
-// Siblings runs races whose answers are due at about the same time. Once two
-// thirds are in, the rest count as late.
+// Siblings runs races whose answers are due at about the same time. The rest
+// count as late once two thirds are in; or, since one machine may owe more than
+// a third, long after the first.
 func (c *Client) Siblings(ctx context.Context, races []Race) ([][]Answer, error) {
 	answers, late := make([][]Answer, len(races)), make(chan struct{})
+	overdue := sync.OnceFunc(func() { close(late) })
 	var missing atomic.Int64
 	missing.Store(int64(len(races)))
 	g, ctx := errgroup.WithContext(ctx)
@@ -169,8 +175,11 @@ func (c *Client) Siblings(ctx context.Context, races []Race) ([][]Answer, error)
 		r.Late = late
 		g.Go(func() (err error) {
 			answers[i], err = c.Race(ctx, r)
-			if missing.Add(-1) == int64(max(1, len(races)/3)) {
-				close(late)
+			switch left := int(missing.Add(-1)); {
+			case left <= max(1, len(races)/3):
+				overdue()
+			case left == len(races)-1:
+				time.AfterFunc(8*max(r.Patience, Patience), overdue)
 			}
 			return err
 		})

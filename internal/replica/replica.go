@@ -124,12 +124,17 @@ func (r *Replica) tidy(ctx context.Context) {
 	}
 }
 
+// put repeats a write whose result is unknown, which write-once makes harmless.
 func put[T any](ctx context.Context, r *Replica, kind record.Kind[T], round uint64, v T) (T, error) {
-	logged, err := r.Ledger.Put(ctx, round, string(kind), kind.Encode(v))
-	if err != nil {
-		return v, err
+	for {
+		logged, err := r.Ledger.Put(ctx, round, string(kind), kind.Encode(v))
+		if err == nil {
+			return kind.Decode(logged)
+		}
+		if errors.Is(err, ledger.ErrGone) || !clerk.Sleep(ctx, link.Patience) {
+			return v, err
+		}
 	}
-	return kind.Decode(logged)
 }
 
 func wait[T any](ctx context.Context, r *Replica, kind record.Kind[T], round uint64) (v T, err error) {

@@ -64,11 +64,42 @@ func (r *round) logs() *future[map[int]holding] {
 				if h.Log, err = intake.Recover(r.Disk, name); err != nil {
 					return nil, err
 				}
+				once(r, step{"catch up", i}, func() (any, error) { return nil, r.catchUp(h.Log, i, pair[1-me]) })
 			}
 			held[i] = h
 		}
 		return held, nil
 	})
+}
+
+// catchUp seals the other copy of a shard that this worker held before it
+// restarted, and takes it over. The shard could accept nothing more anyway.
+func (r *round) catchUp(log *intake.Log, i int, other network.ID) error {
+	var sealed intake.Sealed
+	b, err := r.Client.First(r.ctx, link.Race{Calls: []link.Call{{To: other, Path: fmt.Sprintf("/seal/%d/%d", r.number, i), Limit: 512}}})
+	if err == nil {
+		err = json.Unmarshal(b, &sealed)
+	}
+	if err != nil || sealed.State != intake.Whole {
+		return err
+	}
+	onions, err := r.Client.First(r.ctx, link.Race{Calls: r.onionsCall(i, sealed.Source).Each([]network.ID{other})})
+	if err != nil {
+		return err
+	}
+	return log.CatchUp(onions)
+}
+
+func (r *round) onionsCall(i int, want mix.Source) link.Call {
+	return link.Call{
+		Path: fmt.Sprintf("/onions/%d/%d/%d", r.number, i, want.Len), Limit: want.Len * onion.Size,
+		Check: func(b []byte) error {
+			if mix.SourceOf(b, onion.Size) != want {
+				return mix.ErrChanged
+			}
+			return nil
+		},
+	}
 }
 
 // held serves a route on one of this worker's intake shards.
@@ -137,15 +168,7 @@ func (r *round) sealedOnions(i int, late <-chan struct{}) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	call := link.Call{
-		Path: fmt.Sprintf("/onions/%d/%d/%d", r.number, i, logged[i].Len), Limit: logged[i].Len * onion.Size,
-		Check: func(b []byte) error {
-			if mix.SourceOf(b, onion.Size) != logged[i] {
-				return mix.ErrChanged
-			}
-			return nil
-		},
-	}
+	call := r.onionsCall(i, logged[i])
 	held, _ := r.logs().wait(r.ctx)
 	if h, ok := held[i]; ok {
 		if own := h.All(); len(own) >= call.Limit && call.Check(own[:call.Limit]) == nil {

@@ -69,7 +69,7 @@ func New(cfg Config) *Worker {
 		mux.Handle("/boot", 0, w.serveBoot, replicas)
 		mux.Handle("/append/{round}/{i}", intake.MaxBatch*onion.Size, w.held((*round).serveAppend), gateways)
 		mux.Handle("/copy/{round}/{i}/{j}", intake.MaxBacklog*onion.Size, w.held((*round).serveCopy), workers)
-		mux.Handle("/seal/{round}/{i}", 0, w.held((*round).serveSeal), replicas)
+		mux.Handle("/seal/{round}/{i}", 0, w.held((*round).serveSeal), replicas, workers)
 		mux.Handle("/onions/{round}/{i}/{j}", 0, w.held((*round).serveOnions), workers)
 		mux.Handle("/table/{round}/{i}", 0, w.piece(ofShard, (*round).serveTable), workers)
 		mux.Handle("/keep/{round}/{i}", 0, w.piece(ofKeeper, (*round).serveKeep), replicas)

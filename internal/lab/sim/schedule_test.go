@@ -203,7 +203,9 @@ func (w *world) afflict(f fault, by int) {
 		case "kill", "power loss":
 			crash()
 		case "crash in a write":
-			n.onWrite = crash
+			if n.onWrite = nil; by > 0 {
+				n.onWrite = crash
+			}
 		case "pause":
 			n.paused += by
 		case "slow":

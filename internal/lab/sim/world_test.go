@@ -8,6 +8,7 @@ import (
 	mrand "math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -75,12 +76,13 @@ func newWorld(ctx context.Context, s schedule) *world {
 	nodes := func(n int) []network.Node {
 		list := make([]network.Node, n)
 		for k := range list {
-			list[k] = network.Node{Address: fmt.Sprintf("machine%d:1", k), Ledger: "ledger:1"}
+			list[k].Address = fmt.Sprintf("machine%d:1", k)
 		}
 		return list
 	}
+	replicas := slices.Repeat([]network.Node{{Address: "replica:1", Ledger: "replica:2"}}, network.Replicas)
 	for p := range onion.Positions {
-		d.Positions = append(d.Positions, network.Position{Shards: s.shards[p], Replicas: nodes(network.Replicas), Workers: nodes(s.machines[p])})
+		d.Positions = append(d.Positions, network.Position{Shards: s.shards[p], Replicas: replicas, Workers: nodes(s.machines[p])})
 	}
 	d.Positions[0].Gateways = nodes(s.machines[0])
 	n, founders, err := network.Found(d, time.Now())
