@@ -16,6 +16,11 @@ boot nonce, so a worker sees from the ledger that it is not the process that was
 longer copy; if both files are gone the round aborts, rather than commit an empty shard. `intake_test.go` checks these rules
 under random losses, seals and restarts.
 
+**Catching up.** At first a restarted holder just stayed out for the round. The simulation showed what that costs: a machine
+restarts during round r, after r+1's intake is logged; its neighbour fails in r+1; their shard cannot be sealed, and the round aborts,
+though only one machine was ever down. Now a restarted holder seals the other copy and takes it over. Resuming appends was
+rejected: a holder that has forgotten that it was sealed would confirm onions that the input record leaves out.
+
 **Claims.** A receipt could have been a shard and an index, with a second path by digest for clients that never got one. We
 kept only the digest. Reply tables are sorted by it, which is done while the worker waits for the way back, and the receipt
 is just a hint of the shard. A gateway's own clients and those of a dead gateway are then served by the same code. It costs

@@ -63,7 +63,7 @@ at neighbours in the output. With nothing taken out, no test has failed.
 **Not covered.** The etcd links are counted but not opened, and nothing is asserted about them. Position 3's noise never leaves
 it, so it is counted in its cells. The clients here are the test's own; `client` has its own test of the wire.
 
-## Timing: measured, and not mended
+## Timing
 
 Lengths say nothing, but the adversary can time the links too. We timed `mix` alone at full size: 32 shards, 2.6 million onions,
 300,000 noise, two threads, already peeled. Cases ran interleaved in random order, on a 32-core machine with a load of 65 to 140.
@@ -96,7 +96,10 @@ The law hides one pair as well as a Gaussian with σ = 22,400 pairs would. So an
 0.3 to 0.7 ms learns as much in a round as the noise lets through, and at 0.1 ms it learns 10 to 45 times as much. Here the
 jitter was about 1.2 ms with no network at all; a quiet machine will have less. This is arithmetic, not an attack that we ran.
 
-Sorting and folding cannot be made equal to the nanosecond in Go. The likeliest mend is for the last position to hold each
-shard's cells for `dice(50 ms)`, drawn from the round's secret so that stand-ins give no second sample. That is as good as
-σ = 7.7 ms, and would bring the scatter down to about 2% of the budget, if nothing else shows when a worker is busy. It is not
-built, and needs an experiment on real links.
+Sorting and folding cannot be made equal to the nanosecond in Go, so the last position now holds each shard's cells for
+`dice(80 ms)` (`worker/pieces.go`, `dawdle`), which is as good as σ = 12 ms: one look at 30 ns tells 0.3% of what the noise lets through
+in a round. Our first idea was to derive the delay from the round's secret, so that stand-ins give no second sample. That is worse: the
+adversary offers two workers the same shard with and without the suspects, and equal delays cancel. So it is drawn afresh each time.
+The adversary can have at most five shards peeled by each of 60 workers, which is 88% of a round's allowance; and when the last position
+is the honest one, nothing else spends it. It costs about 60 ms of latency. This too is arithmetic: it has not been tried on real links,
+and it does nothing if something else shows when a worker is busy.

@@ -66,7 +66,7 @@ func TestRace(t *testing.T) {
 		"a paused one costs silence": {[]peer{paused, quick, quick}, Race{}, []int{0, 1}, silence, nil},
 		"a late one costs patience":  {[]peer{busy, quick, quick}, Race{Late: late}, []int{0, 1}, Patience, nil},
 		"a stand-in is left to work": {[]peer{dead, busy, quick}, Race{}, []int{0, 1}, time.Minute, nil},
-		"two answers":                {[]peer{quick, paused, quick}, Race{Need: 2}, []int{0, 1, 2}, silence, nil},
+		"two answers":                {[]peer{quick, paused, quick}, Race{Need: 2}, []int{0, 1, 2}, Patience, nil},
 		"once":                       {[]peer{dead, dead}, Race{Once: true}, []int{0, 1}, 0, ErrUnavailable},
 		"final":                      {[]peer{{status: 410}, busy}, Race{Width: 2, Final: ErrGone}, []int{0, 1}, 0, ErrGone},
 	} {

@@ -184,7 +184,13 @@ func (r *round) sealedOnions(i int, late <-chan struct{}) ([]byte, error) {
 
 func (r *round) serveTable(ctx context.Context, shape mix.Shape, req link.Request) ([]byte, error) {
 	i := req.I
-	r.hurry(req, step{"input", i}, step{"keep", i})
+	order, err := r.shardOrder(i)
+	if err != nil {
+		return nil, err
+	}
+	r.hurry(step{"input", i}, req.Late)
+	// If a stand-in is asked, this worker must not go on waiting for the first.
+	r.hurry(step{"keep", i}, order[0] != r.Self)
 	return once(r, step{"table", i}, func() ([]byte, error) {
 		pending := r.replies(shape, i)
 		onions, err := r.input(shape, i).wait(r.ctx)
@@ -203,7 +209,7 @@ func (r *round) serveTable(ctx context.Context, shape mix.Shape, req link.Reques
 // serveKeep answers once a shard's table is synced here.
 func (r *round) serveKeep(ctx context.Context, _ mix.Shape, req link.Request) ([]byte, error) {
 	s := step{"keep", req.I}
-	r.hurry(req, s)
+	r.hurry(s, req.Late)
 	return once(r, s, func() ([]byte, error) {
 		order, err := r.shardOrder(s.index)
 		if err != nil {

@@ -2,6 +2,8 @@ package worker
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/mix"
 	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/noise"
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/internal/record"
 )
@@ -140,8 +143,29 @@ func (r *round) peeled(i int) *future[*mix.Peeled] {
 		}
 		r.lastPeel.Store(int64(time.Since(start)))
 		r.eraseAtEnd(peeled.Erase)
+		if mixer.Last() {
+			return peeled, r.dawdle()
+		}
 		return peeled, nil
 	})
+}
+
+// dawdle blurs how long the last position took to scatter. Two onions that share
+// a mailbox change that by some 30 ns, the previous position chooses which share
+// a shard, and no noise covers it. The delay has the noise's own law. Timers wake
+// in whole milliseconds, which would keep the fraction, so some of it is work.
+func (r *round) dawdle() error {
+	sleep, err := noise.Dice(rand.Reader, int(80*time.Millisecond))
+	if err != nil {
+		return err
+	}
+	work, err := noise.Dice(rand.Reader, 40_000)
+	var sum [sha256.Size]byte
+	for range work {
+		sum = sha256.Sum256(sum[:])
+	}
+	clerk.Sleep(r.ctx, time.Duration(sleep))
+	return err
 }
 
 // pullAll gets one piece from each of n shards or buckets.
@@ -257,7 +281,7 @@ func (r *round) replies(shape mix.Shape, i int) *future[[]byte] {
 }
 
 func (r *round) serveCell(ctx context.Context, _ mix.Shape, req link.Request) ([]byte, error) {
-	r.hurry(req, step{"input", req.I})
+	r.hurry(step{"input", req.I}, req.Late)
 	peeled, err := r.peeled(req.I).wait(ctx)
 	if err != nil {
 		return nil, err
@@ -274,7 +298,7 @@ func (r *round) serveOutput(ctx context.Context, shape mix.Shape, req link.Reque
 }
 
 func (r *round) serveBackCell(ctx context.Context, shape mix.Shape, req link.Request) ([]byte, error) {
-	r.hurry(req, step{"return", req.J})
+	r.hurry(step{"return", req.J}, req.Late)
 	back, err := r.returned(shape, req.J).wait(ctx)
 	if err != nil {
 		return nil, err
@@ -283,6 +307,6 @@ func (r *round) serveBackCell(ctx context.Context, shape mix.Shape, req link.Req
 }
 
 func (r *round) serveReplies(ctx context.Context, shape mix.Shape, req link.Request) ([]byte, error) {
-	r.hurry(req, step{"input", req.I})
+	r.hurry(step{"input", req.I}, req.Late)
 	return r.replies(shape, req.I).wait(ctx)
 }

@@ -149,11 +149,9 @@ func (r *round) overdue(s step) chan struct{} {
 	return r.late[s]
 }
 
-func (r *round) hurry(req link.Request, steps ...step) {
-	for _, s := range steps {
-		if req.Late {
-			late := r.overdue(s)
-			once(r, step{"hurry " + s.name, s.index}, func() (any, error) { close(late); return nil, nil })
-		}
+func (r *round) hurry(s step, isLate bool) {
+	if isLate {
+		late := r.overdue(s)
+		once(r, step{"hurry " + s.name, s.index}, func() (any, error) { close(late); return nil, nil })
 	}
 }

@@ -45,7 +45,7 @@ func routes(p int) map[string][]link.Group {
 
 		"/cell/R/0/0": own(worker), "/back/R/0/0": own(worker), "/copy/R/0/0": own(worker), "/onions/R/0/0": own(worker),
 		"/table/R/0": own(worker), "/kept/R/0": own(worker),
-		"/boot": own(replica), "/seal/R/0": own(replica), "/keep/R/0": own(replica),
+		"/boot": own(replica), "/seal/R/0": own(replica, worker), "/keep/R/0": own(replica),
 		"/ping": own(gateway), "/append/R/0": own(gateway), "/lookup/R/0": own(gateway),
 	}
 }
