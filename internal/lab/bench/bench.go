@@ -52,7 +52,7 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 	if err := w.Validate(); err != nil {
 		return nil, err
 	}
-	b := &Bench{workload: w, binary: binary, generators: (w.Clients-1)/cluster.MaxConnections + 1}
+	b := &Bench{workload: w, binary: binary, generators: min((w.Sockets()-1)/cluster.MaxConnections+1, w.Clients)}
 	cfg := cluster.Config{Binary: binary, Dir: dir, Period: w.Period, Noise: w.Noise, Clients: w.Clients, Machines: w.Machines, Cores: w.Cores}
 	if w.Direct {
 		b.generators = (w.Clients-1)/perPlayed + 1
@@ -84,7 +84,7 @@ func (b *Bench) preparation() time.Duration {
 
 // windowLead is the time from the opening of intake to the first upload.
 func (b *Bench) windowLead() time.Duration {
-	return time.Duration((1 + b.workload.At(1-b.workload.Warmup).Timing.From) * float64(b.workload.Period))
+	return time.Duration((1 + b.workload.At(1-b.workload.Warmup).Earliest()) * float64(b.workload.Period))
 }
 
 // Run starts everything, drives the workload, stops everything and judges. An

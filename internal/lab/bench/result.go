@@ -55,6 +55,8 @@ type Result struct {
 	LatencyMax   Seconds `json:"latency_max_s"`
 	GeneratorLag Seconds `json:"generator_lag_s"`
 
+	Sides
+
 	ServerCPU     Seconds `json:"server_cpu_s_per_round"`
 	ServerPeakRSS int64   `json:"server_peak_rss_bytes"`
 	WANBytes      int64   `json:"wan_bytes_per_round"`
@@ -83,9 +85,10 @@ func summarise(w workload.Workload, report *check.Report, cost costs) *Result {
 			r.LatencyMax = max(r.LatencyMax, Seconds(round.Max))
 		case round.Verdict == check.Aborted:
 			r.Aborted++
-		case w.At(i+1).Sending > 0: // or else there was nobody to tell
+		case w.At(i+1).Sending*w.At(i+1).Connected > 0: // or else there was nobody to tell
 			r.Stalled++
 		}
+		r.Sides.add(round)
 		r.Accepted += round.Accepted
 		r.Refused += round.Refused
 		r.NotIncluded += round.Excluded
@@ -106,6 +109,7 @@ func (r *Result) String() string {
 	fmt.Fprintf(&s, "rounds      %d committed, %d aborted, %d stalled\n", r.Committed, r.Aborted, r.Stalled)
 	fmt.Fprintf(&s, "uploads     %d accepted, %d refused, %d not included, %d unanswered, %d never sent; at most %.2f s behind schedule\n",
 		r.Accepted, r.Refused, r.NotIncluded, r.Unanswered, r.Missed, r.GeneratorLag)
+	s.WriteString(r.Sides.lines())
 	fmt.Fprintf(&s, "replies     %d checked, %d of them messages\n", r.RepliesChecked, r.MessagesDelivered)
 	fmt.Fprintf(&s, "latency     half in %.2f s, 99.9%% in %.2f s, all in %.2f s (worst committed round)\n",
 		r.LatencyP50, r.LatencyP999, r.LatencyMax)

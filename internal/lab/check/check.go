@@ -28,6 +28,8 @@ const (
 	LateAccepted    Breach = "late accepted"    // an onion first sent after the deadline was taken
 	RefusedIncluded Breach = "refused included" // an onion was refused for good, yet taken
 	Stray           Breach = "stray"            // an answer to a client that had sent nothing
+	BadAccepted     Breach = "bad accepted"     // a frame that must be refused was taken, or refused for another reason
+	JunkOpened      Breach = "junk opened"      // the reply to a bad onion did not fail at the bad layer
 )
 
 // A Violation is one breach, as one client saw it.
@@ -56,20 +58,12 @@ type Round struct {
 	Round   uint64
 	Verdict Verdict
 
-	Uploaded   int // clients that sent their onion
-	Missed     int // clients that had one, and no way to send it
-	Accepted   int
-	Refused    int // for good
-	Excluded   int // neither, and then told that the round committed without them
-	Unanswered int // neither, and given no outcome
-	Replies    int // each of them checked
-	Delivered  int // replies that held the right partner's message
-
-	// Seconds from the scheduled deadline until that share of the accepted
-	// clients held a reply. A missing reply makes it infinite.
-	P50, P999, Max float64
-	// Lag is the furthest that an upload fell behind the generator's schedule.
+	Tally           // of all clients
+	Honest, Hostile Tally
+	// Lag is the furthest that the generator fell behind its schedule.
 	Lag time.Duration
+	// Rejoin is the time from a drop that the workload ordered to the next connection.
+	Rejoin Spread
 }
 
 // A Report is the judgement on a run.

@@ -94,7 +94,8 @@ func (s script) check(t *testing.T) *Report {
 
 func TestSoundRun(t *testing.T) {
 	report := sound().check(t)
-	want := Round{Round: 2, Verdict: Committed, Uploaded: 8, Accepted: 8, Replies: 8, Delivered: 4, P50: 4, P999: 8, Max: 8, Lag: time.Second / 2}
+	all := Tally{Uploaded: 8, Accepted: 8, Replies: 8, Delivered: 4, Spread: Spread{P50: 4, P999: 8, Max: 8}}
+	want := Round{Round: 2, Verdict: Committed, Tally: all, Honest: all, Lag: time.Second / 2}
 	if report.Violations() != 0 || report.Rounds[1] != want {
 		t.Errorf("got %v and %+v, want no violations and %+v", report.Examples, report.Rounds[1], want)
 	}
@@ -137,6 +138,16 @@ func TestEachBreachIsReported(t *testing.T) {
 		{"accepted but not included", func(s script) { s.tell(alone, frame.NotIncluded, Digest{}) }, LeftOut, alone},
 		{"a late upload", func(s script) { s.event(alice, Uploaded).At = at(2, 0.001) }, LateAccepted, alice},
 		{"refused but included", func(s script) { s.event(alice, Accepted).Kind = Refused }, RefusedIncluded, alice},
+		{"a frame of the wrong length is taken", func(s script) { s.event(alone, Built).Reason = frame.Malformed }, BadAccepted, alone},
+		{"a frame is refused for the wrong reason", func(s script) {
+			s.drop(alone, Outcome)
+			s.event(alone, Built).Reason = frame.Early
+			*s.event(alone, Accepted) = Event{Kind: Refused, Client: alone, Reason: frame.Late}
+		}, BadAccepted, alone},
+		{"a bad onion fails at the wrong layer", func(s script) {
+			s.event(alone, Built).Marks, s.event(alone, Built).Body = Junk, Unopened(2)
+			s.tell(alone, frame.Replied, Unopened(3))
+		}, JunkOpened, alone},
 		{"an outcome for nothing", func(s script) { s.add(2, Event{Kind: Outcome, Client: spare, Status: frame.NotIncluded}) }, Stray, spare},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
@@ -181,6 +192,11 @@ func TestWhatIsNoBreach(t *testing.T) {
 			s.event(alone, Built).Mailbox, s.event(alone, Built).Body = [16]byte{1}, message(2, alice)
 			s.tell(alone, frame.Replied, message(2, bob))
 		}, Committed, 5},
+		{"a bad onion is no third visitor", func(s script) {
+			e := s.event(alone, Built)
+			e.Marks, e.Mailbox, e.Body = Junk, [16]byte{1}, Unopened(2)
+			s.tell(alone, frame.Replied, Unopened(2))
+		}, Committed, 4},
 		{"a claim repeats the outcome", func(s script) {
 			s.add(2, Event{Kind: Claimed, Client: alice, At: at(2, 19)},
 				Event{Kind: Outcome, Client: alice, At: at(2, 20), Status: frame.Replied, Body: message(2, bob)})
@@ -201,6 +217,21 @@ func TestAMissingReplyIsInfinitelyLate(t *testing.T) {
 	s := sound()
 	s.drop(alice, Outcome)
 	if r := s.check(t).Rounds[1]; r.P50 != 5 || !math.IsInf(r.P999, 1) || !math.IsInf(r.Max, 1) {
+		t.Errorf("got %+v", r)
+	}
+}
+
+func TestHonestOnionsThatMissTheirRoundAreCounted(t *testing.T) {
+	s := sound()
+	for _, c := range []uint32{alice, bob, carol, dave, alone} {
+		s.drop(c, Accepted)
+		s.tell(c, frame.NotIncluded, Digest{})
+	}
+	s.event(bob, Uploaded).At = at(2, -0.01)
+	s.drop(carol, Uploaded, Outcome)
+	s.event(dave, Built).At, s.event(dave, Uploaded).At = at(2, -0.02), at(2, -0.01)
+	s.event(alone, Built).Marks = Hostile
+	if r := s.check(t).Rounds[1]; r.Honest.Stranded != 1 || r.Honest.Delayed != 2 || r.Hostile.Stranded != 1 || r.Stranded != 2 {
 		t.Errorf("got %+v", r)
 	}
 }

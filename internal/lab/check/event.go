@@ -18,7 +18,9 @@ type Record func(round uint64) iter.Seq2[Event, error]
 type Event struct {
 	Kind    Kind
 	Status  frame.Status // Outcome only
-	Gateway uint16
+	Reason  frame.Reason // Refused: the one given. Built: the one that the protocol demands, if any
+	Marks   Marks        // Built only
+	Gateway uint16       // or any other number that tells a client's connections apart
 	Client  uint32
 	At      int64 // Unix nanoseconds
 
@@ -26,7 +28,7 @@ type Event struct {
 	Body    Digest                  // Built: what the onion holds. Outcome: what the reply held
 }
 
-// A Kind is a sort of event. All but Built stand for a frame.
+// A Kind is a sort of event. Those from Uploaded to Outcome stand for a frame.
 type Kind uint8
 
 // The kinds.
@@ -38,9 +40,23 @@ const (
 	Refused
 	Stalled
 	Outcome
+	Handed   // the generator gave the onion to the client, which may have no connection
+	Dropped  // the workload ended the client's connection
+	Rejoined // and it has another
 )
 
-// A Digest stands for a body. The zero Digest is a reply that did not open.
+// Marks say what is special about an onion or its sender.
+type Marks uint8
+
+// The marks.
+const (
+	Hostile Marks = 1 << iota // counted apart from the honest
+	Slow                      // it reads slowly, so its latency is in no total
+	Junk                      // it must reach no mailbox; Body is the Unopened that its reply must be
+	Twin                      // another client may send the same bytes, so a reply does not prove that these were taken
+)
+
+// A Digest stands for a body.
 type Digest [16]byte
 
 // DigestOf shortens a body.
@@ -50,3 +66,9 @@ func DigestOf(b onion.Body) Digest {
 }
 
 var empty = DigestOf(onion.Body{})
+
+// Unopened stands for a reply that opens under the keys of the positions before
+// this one, and not under its key.
+func Unopened(position int) Digest { return Digest{byte(position - 1)} }
+
+func (d Digest) unopened() bool { return d == Digest{d[0]} && d[0] < onion.Positions }

@@ -18,7 +18,7 @@ import (
 // A record on disk is a folder with one file for each round and writer, so the
 // records of many hosts are joined by copying them into one folder. An event is
 // a header, then the mailbox and the body if its kind has them.
-const headerSize = 16
+const headerSize = 18
 
 func prefix(round uint64) string { return fmt.Sprintf("round%d.", round) }
 
@@ -68,6 +68,7 @@ func (w *Writer) Add(round uint64, e Event) {
 	b = binary.BigEndian.AppendUint16(b, e.Gateway)
 	b = binary.BigEndian.AppendUint32(b, e.Client)
 	b = binary.BigEndian.AppendUint64(b, uint64(e.At))
+	b = append(b, byte(e.Reason), byte(e.Marks))
 	mailbox, body := e.tail()
 	_, w.err = out.Write(append(append(b, mailbox...), body...))
 }
@@ -125,6 +126,7 @@ func readFile(path string, yield func(Event, error) bool) error {
 		}
 		be := binary.BigEndian
 		e = Event{Kind: Kind(h[0]), Status: frame.Status(h[1]), Gateway: be.Uint16(h[2:]), Client: be.Uint32(h[4:]), At: int64(be.Uint64(h[8:]))}
+		e.Reason, e.Marks = frame.Reason(h[16]), Marks(h[17])
 		mailbox, body := e.tail()
 		for _, field := range [][]byte{mailbox, body} {
 			if err == nil {

@@ -5,9 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/onion"
@@ -19,18 +17,20 @@ type client struct {
 	body, got Digest
 
 	due, sent, asked, answered int64 // sent is the first upload; asked, the last upload or claim
+	handed, dropped, rejoined  int64
 
-	id                        uint32
-	uploads, claims, outcomes uint16
-	gateway                   uint16 // of the last outcome
-	status                    frame.Status
+	id                                  uint32
+	uploads, claims, outcomes, refusals uint16
+	gateway                             uint16 // of the last outcome
+	status                              frame.Status
+	marks                               Marks
+	demanded                            frame.Reason
 
-	built, accepted, refused, stalled bool
+	built, accepted, wrongReason, stalled bool
 }
 
-// refusedForGood is so only if the gateway that refused was the only one to
-// see the onion.
-func (s *client) refusedForGood() bool { return s.refused && s.uploads == 1 }
+// refusedForGood is so only if every upload of the onion was refused.
+func (s *client) refusedForGood() bool { return s.uploads > 0 && s.refusals >= s.uploads }
 
 func (s *client) informed() bool {
 	return s.status == frame.Replied || s.status == frame.Aborted || s.status == frame.NotIncluded
@@ -53,16 +53,26 @@ func (c *checker) read(round uint64, record Record) error {
 				return fmt.Errorf("round %d of the record has two onions of client %d; are two runs mixed?", round, e.Client)
 			}
 			s.built, s.mailbox, s.body, s.due = true, e.Mailbox, e.Body, e.At
+			s.marks, s.demanded = e.Marks, e.Reason
+		case Handed:
+			s.handed = e.At
+		case Dropped:
+			s.dropped = e.At
+		case Rejoined:
+			s.rejoined = e.At
 		case Uploaded:
 			s.uploads++
-			s.sent, s.asked = cmp.Or(s.sent, e.At), e.At
+			s.sent, s.asked = min(cmp.Or(s.sent, e.At), e.At), e.At
 		case Claimed:
 			s.claims++
 			s.asked = e.At
 		case Accepted:
 			s.accepted = true
 		case Refused:
-			s.refused = s.refused || !s.accepted && s.claims == 0 // else it answers a claim
+			if !s.accepted && s.claims == 0 { // else it may answer a claim
+				s.refusals++
+			}
+			s.wrongReason = s.wrongReason || s.demanded != 0 && e.Reason != s.demanded
 		case Stalled:
 			s.stalled = true
 		case Outcome:
@@ -100,38 +110,12 @@ func (c *checker) judge(round uint64, deadline int64) Round {
 			r.Verdict = Aborted
 		}
 	}
-	var latencies []float64
 	for i := range c.clients {
-		s := &c.clients[i]
-		if b := s.breach(r.Verdict, deadline); b != "" {
-			c.add(b, round, s.id)
-		}
-		if s.uploads == 0 {
-			if s.built {
-				r.Missed++
-			}
-			continue
-		}
-		r.Uploaded++
-		r.Lag = max(r.Lag, time.Duration(s.sent-s.due))
-		switch {
-		case s.accepted && s.status == frame.Replied:
-			latencies = append(latencies, time.Duration(s.answered-deadline).Seconds())
-		case s.accepted:
-			latencies = append(latencies, math.Inf(1))
-		case s.refusedForGood():
-			r.Refused++
-		case s.status == frame.NotIncluded:
-			r.Excluded++
-		case !s.informed():
-			r.Unanswered++
+		if b := c.clients[i].breach(r.Verdict, deadline); b != "" {
+			c.add(b, round, c.clients[i].id)
 		}
 	}
-	if r.Accepted = len(latencies); r.Accepted > 0 {
-		slices.Sort(latencies)
-		at := func(thousandths int) float64 { return latencies[(r.Accepted*thousandths+999)/1000-1] }
-		r.P50, r.P999, r.Max = at(500), at(999), at(1000)
-	}
+	r.count(c.clients, deadline)
 	if r.Verdict == Committed {
 		c.match(&r)
 	}
@@ -140,10 +124,12 @@ func (c *checker) judge(round uint64, deadline int64) Round {
 
 // breach holds a client to the promises about intake and outcome.
 func (s *client) breach(verdict Verdict, deadline int64) Breach {
-	taken := s.accepted || s.status == frame.Replied
+	taken := s.accepted || s.status == frame.Replied && s.marks&Twin == 0
 	switch {
 	case s.uploads == 0 && (s.accepted || s.outcomes > 0):
 		return Stray
+	case s.demanded != 0 && (taken || s.wrongReason):
+		return BadAccepted
 	case taken && s.sent > deadline:
 		return LateAccepted
 	case taken && s.refusedForGood():
@@ -181,7 +167,14 @@ func (s *client) presence() presence {
 
 // match checks every reply of a committed round. It leaves c.clients in disorder.
 func (c *checker) match(r *Round) {
-	in := slices.DeleteFunc(c.clients, func(s client) bool { return s.presence() == absent })
+	for i := range c.clients {
+		if s := &c.clients[i]; s.marks&Junk != 0 && s.status == frame.Replied {
+			if r.replied(s, false); s.got != s.body {
+				c.add(JunkOpened, r.Round, s.id)
+			}
+		}
+	}
+	in := slices.DeleteFunc(c.clients, func(s client) bool { return s.presence() == absent || s.marks&Junk != 0 })
 	slices.SortFunc(in, func(a, b client) int { return bytes.Compare(a.mailbox[:], b.mailbox[:]) })
 	for len(in) > 0 {
 		n := 1
@@ -206,14 +199,11 @@ func (c *checker) mailbox(r *Round, visitors []client) {
 				want = pair[1]
 			}
 		}
-		switch r.Replies++; s.got {
-		case want:
-			if swap {
-				r.Delivered++
-			}
-		case Digest{}:
+		switch r.replied(s, swap && s.got == want); {
+		case s.got == want:
+		case s.got.unopened():
 			c.add(Unreadable, r.Round, s.id)
-		case empty:
+		case s.got == empty:
 			c.add(Lost, r.Round, s.id)
 		default:
 			c.wrong[s.got] = append(c.wrong[s.got], Violation{Invented, r.Round, s.id})

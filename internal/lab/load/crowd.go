@@ -10,15 +10,19 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/courier"
-	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
 // A crowd is the road of real clients: a courier and a TLS connection each.
 type crowd struct {
-	g        *generator
-	couriers []*courier.Courier
+	g       *generator
+	clients []*client
+	tasks   sync.WaitGroup // all that outlives the call that started it
+	start   time.Time
+	// loiterers is the sockets of each kind that are nobody's; only arrange touches it.
+	loiterers [loiterKinds][]context.CancelFunc
 
 	mu sync.Mutex
 	// routes spares all but one client the check of an announcement.
@@ -30,10 +34,11 @@ type crowd struct {
 const perSource = 2000
 
 func newCrowd(g *generator) *crowd {
-	c := &crowd{g: g, routes: map[network.Announcement]*onion.Route{}}
+	c := &crowd{g: g, start: time.Now(), routes: map[network.Announcement]*onion.Route{}}
 	gateways := g.net.Positions[0].Gateways
 	to, _ := netip.ParseAddrPort(gateways[0].Address)
-	var dial func(context.Context, int) (net.Conn, error)
+	var dial func(context.Context, string, string) (net.Conn, error)
+	var secure func(context.Context, int) (net.Conn, error)
 	for i := range g.To - g.From {
 		if i%perSource == 0 {
 			dialer := &net.Dialer{KeepAlive: -1}
@@ -41,27 +46,37 @@ func newCrowd(g *generator) *crowd {
 			if k := (g.From + i) / perSource; to.Addr().IsLoopback() && to.Addr().Is4() && runtime.GOOS == "linux" {
 				dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 1, byte(k/250), byte(k%250+1))}
 			}
-			dial = courier.TLS(g.net, dialer.DialContext)
+			dial = dialSocket(dialer)
+			secure = courier.TLS(g.net, dial)
 		}
-		c.couriers = append(c.couriers, courier.New(courier.Config{
-			Net:     g.net,
-			Dial:    dial,
-			Gateway: (g.From + i) % len(gateways),
-			Route:   c.verify,
-			Observe: func(_ bool, gateway int, f frame.Frame) { g.recorder.saw(i, gateway, f) },
-		}))
+		c.clients = append(c.clients, &client{crowd: c, number: i, dialTCP: dial, dialTLS: secure})
 	}
 	return c
 }
 
 func (c *crowd) run(ctx context.Context) {
-	var wg sync.WaitGroup
-	start := time.Now()
-	for i, each := range c.couriers {
-		sleep(ctx, start.Add(c.g.Connect*time.Duration(i)/time.Duration(len(c.couriers))))
-		wg.Go(func() { each.Run(ctx) })
+	<-ctx.Done()
+	c.tasks.Wait()
+}
+
+// at runs f at a time, unless ctx ends first.
+func (c *crowd) at(ctx context.Context, when time.Time, f func()) {
+	c.tasks.Go(func() {
+		if sleep(ctx, when); ctx.Err() == nil {
+			f()
+		}
+	})
+}
+
+func (c *crowd) arrange(ctx context.Context, p *plan) {
+	for i, each := range c.clients {
+		part := p.parts[i]
+		each.arrange(ctx, part, p.Hostile.Gateway)
+		if part.Churn != workload.Stay {
+			c.at(ctx, c.g.at(p.round, part.ChurnAt), func() { each.churn(ctx, p.round, part) })
+		}
 	}
-	wg.Wait()
+	c.loiter(ctx, p)
 }
 
 func (c *crowd) verify(a network.Announcement) (*onion.Route, error) {
@@ -97,16 +112,10 @@ func (c *crowd) route(ctx context.Context, round uint64) (route *onion.Route, er
 	return nil, ctx.Err()
 }
 
-func (c *crowd) send(ctx context.Context, round uint64, clients []int, onions []onion.Onion) {
+func (c *crowd) send(ctx context.Context, p *plan, clients []int, onions []onion.Onion) {
 	var wg sync.WaitGroup
 	for i, client := range clients {
-		wg.Go(func() {
-			// A real client could not have built its onion without being told the
-			// keys itself. What Deliver returns, the recorder has already seen.
-			if _, err := c.couriers[client].Route(ctx, round); err == nil {
-				c.couriers[client].Deliver(ctx, round, &onions[i])
-			}
-		})
+		wg.Go(func() { c.clients[client].send(ctx, p, &onions[i]) })
 	}
 	wg.Wait()
 }

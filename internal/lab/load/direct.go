@@ -49,7 +49,10 @@ func (d *direct) route(ctx context.Context, round uint64) (*onion.Route, error) 
 	return nil, ctx.Err()
 }
 
-func (d *direct) send(ctx context.Context, round uint64, clients []int, onions []onion.Onion) {
+func (d *direct) arrange(context.Context, *plan) {}
+
+func (d *direct) send(ctx context.Context, p *plan, clients []int, onions []onion.Onion) {
+	round := p.round
 	all := func(f frame.Frame) {
 		for _, c := range clients {
 			d.g.recorder.saw(c, d.gateway, f)

@@ -11,10 +11,10 @@
 package load
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
-	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,10 +52,12 @@ type Progress struct {
 // A road takes onions to the chain, and tells the recorder what happens.
 type road interface {
 	run(ctx context.Context)
+	// arrange starts what a round's plan does to connections. It does not wait.
+	arrange(ctx context.Context, p *plan)
 	// route waits for a round's keys, until ctx ends.
 	route(ctx context.Context, round uint64) (*onion.Route, error)
 	// send takes the onions of clients, which it numbers from 0.
-	send(ctx context.Context, round uint64, clients []int, onions []onion.Onion)
+	send(ctx context.Context, p *plan, clients []int, onions []onion.Onion)
 	// collect follows the return of every send that was due in time. When it
 	// returns, their outcomes are in or ctx has ended.
 	collect(ctx context.Context, round uint64)
@@ -70,6 +72,16 @@ type generator struct {
 	road     road
 	recorder *recorder
 	maxChunk int
+	last     atomic.Pointer[script] // of the latest round that had keys
+}
+
+// A plan is one round of the workload.
+type plan struct {
+	workload.Traffic
+	script
+	round uint64
+	parts []workload.Part // this generator's
+	older *script         // an earlier round's, if any
 }
 
 // Run plays every round of the spec, or stops early with ctx. It calls progress
@@ -95,11 +107,13 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 	town := workload.NewTown(spec.Workload.Seed, spec.Workload.Clients)
 	for round := spec.First; round <= spec.Last() && run.Err() == nil; round++ {
 		g.recorder.flush()
-		traffic := g.traffic(round)
-		parts := town.Next(traffic)[spec.From:spec.To]
-		quiet, settle := context.WithDeadline(run, g.at(round+1, min(g.traffic(round+1).Timing.From, -0.5)-0.1))
+		p := &plan{round: round, Traffic: g.traffic(round), older: g.last.Load()}
+		p.everyone = town.Next(p.Traffic)
+		p.parts = p.everyone[spec.From:spec.To]
+		g.road.arrange(run, p)
+		quiet, settle := context.WithDeadline(run, g.at(round+1, min(g.traffic(round+1).Earliest(), -0.5)-0.1))
 		rounds.Go(func() {
-			g.play(run, round, traffic.Timing, parts)
+			g.play(run, p)
 			if p := g.recorder.settle(round); ctx.Err() == nil {
 				progress(p)
 			}
@@ -124,7 +138,11 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 }
 
 func (g *generator) traffic(round uint64) workload.Traffic {
-	return g.Workload.At(int(round-g.First) - g.Workload.Warmup + 1)
+	t := g.Workload.At(int(round-g.First) - g.Workload.Warmup + 1)
+	if g.Workload.Direct {
+		t, _ = t.WithoutConnections()
+	}
+	return t
 }
 
 // at is a time given in periods from a round's deadline.
@@ -133,72 +151,75 @@ func (g *generator) at(round uint64, periods float64) time.Time {
 }
 
 // play returns when each of the round's onions has had its answer.
-func (g *generator) play(ctx context.Context, round uint64, timing workload.Timing, parts []workload.Part) {
-	open, cancel := context.WithDeadline(ctx, g.net.Deadline(round))
+func (g *generator) play(ctx context.Context, p *plan) {
+	open, cancel := context.WithDeadline(ctx, g.net.Deadline(p.round))
 	defer cancel()
-	route, err := g.road.route(open, round)
+	route, err := g.road.route(open, p.round)
 	if err != nil {
 		return // the record shows a round in which nobody could send
 	}
-	keys := g.recorder.begin(round)
-	from := g.at(round, timing.From)
-	window := g.at(round, timing.To).Sub(from)
-	size := min(len(parts)/int(window/tick+1)+1, g.maxChunk)
+	p.route, p.seed = route, g.Workload.Seed
+	g.last.Store(new(p.script))
+	keys, chunks := g.recorder.begin(p.round), g.chunks(p.parts)
 
 	var next atomic.Int64
 	var wg, late sync.WaitGroup
 	for range max(g.Builders, 1) {
 		wg.Go(func() {
-			for ctx.Err() == nil {
-				start := int(next.Add(int64(size))) - size
-				if start >= len(parts) {
-					return
-				}
-				due := from.Add(time.Duration(float64(window) * float64(start) / float64(len(parts))))
-				clients, onions := g.build(route, parts[:min(start+size, len(parts))], start, due, keys)
+			for k := next.Add(1); int(k) <= len(chunks) && ctx.Err() == nil; k = next.Add(1) {
+				clients := chunks[k-1]
+				due := g.at(p.round, p.parts[clients[0]].Due)
+				onions := g.build(p, clients, due, keys)
 				senders := &wg
-				if !due.Before(g.net.Deadline(round)) {
+				if !due.Before(g.net.Deadline(p.round)) {
 					senders = &late
 				}
 				senders.Go(func() {
-					if sleep(ctx, due); len(clients) > 0 {
-						g.road.send(ctx, round, clients, onions)
-					}
+					sleep(ctx, due)
+					g.road.send(ctx, p, clients, onions)
 				})
 			}
 		})
 	}
 	wg.Wait()
-	g.road.collect(ctx, round)
+	g.road.collect(ctx, p.round)
 	late.Wait()
 }
 
-// build wraps the onions of the clients from start on, and saves their reply keys.
-func (g *generator) build(route *onion.Route, parts []workload.Part, start int, due time.Time, keys []onion.ReplyKeys) ([]int, []onion.Onion) {
-	clients, onions := make([]int, 0, len(parts)-start), make([]onion.Onion, 0, len(parts)-start)
-	for c := start; c < len(parts); c++ {
-		if parts[c].Act == workload.Silent {
-			continue
+// chunks lists the clients that send, earliest first. A chunk is due within one
+// tick, and on one side of the deadline.
+func (g *generator) chunks(parts []workload.Part) (chunks [][]int) {
+	senders := make([]int, 0, len(parts))
+	for c := range parts {
+		if parts[c].Act != workload.Silent {
+			senders = append(senders, c)
 		}
-		core := g.core(route, parts[c])
-		o, k, _ := route.Wrap(&core, rand.Reader) // which never fails
-		clients, onions, keys[c] = append(clients, c), append(onions, o), k
-		g.recorder.built(route.Round(), c, due, &core)
 	}
-	return clients, onions
+	slices.SortFunc(senders, func(a, b int) int { return cmp.Compare(parts[a].Due, parts[b].Due) })
+	slot := func(c int) float64 { return math.Floor(parts[c].Due * float64(g.net.Period) / float64(tick)) }
+	for len(senders) > 0 {
+		n := 1
+		for n < min(len(senders), g.maxChunk) && slot(senders[n]) == slot(senders[0]) {
+			n++
+		}
+		chunks, senders = append(chunks, senders[:n]), senders[n:]
+	}
+	return chunks
 }
 
-// core holds fresh random bytes every time. The seed gives only the pairs'
-// secrets, from which mailboxes derive as a messenger's do.
-func (g *generator) core(route *onion.Route, part workload.Part) (core onion.Core) {
-	rand.Read(core[:])
-	if part.Act == workload.Idle {
-		return core
+// build wraps the clients' onions, and saves their reply keys.
+func (g *generator) build(p *plan, clients []int, due time.Time, keys []onion.ReplyKeys) []onion.Onion {
+	onions := make([]onion.Onion, len(clients))
+	for i, c := range clients {
+		var heard quote
+		if p.parts[c].Quote {
+			heard = g.recorder.quote(c)
+		}
+		f := p.forge(g.From+c, heard)
+		onions[i], keys[c] = f.onion, f.keys
+		g.recorder.built(p.round, c, f.event(p, p.parts[c], due, g.net.Period))
 	}
-	// The crowd shares conversation 0, which no pair has.
-	secret := sha256.Sum256(fmt.Append(nil, g.Workload.Seed, part.Conversation))
-	drop := route.Drop(&secret, part.Act == workload.Call)
-	return drop.Seal((*onion.Payload)(core[:]))
+	return onions
 }
 
 func sleep(ctx context.Context, until time.Time) {

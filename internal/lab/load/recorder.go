@@ -5,8 +5,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/crypto/chacha20poly1305"
+
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -20,6 +23,7 @@ type recorder struct {
 	mu       sync.Mutex
 	rounds   map[uint64]*tally
 	arrivals []arrival // not yet opened
+	quotes   []quote   // by client; nil unless the workload quotes
 }
 
 // A tally is a round whose replies can still be opened.
@@ -29,6 +33,9 @@ type tally struct {
 	settled time.Time
 }
 
+// A quote is the start of the last reply's body.
+type quote [32]byte
+
 type arrival struct {
 	frame.Outcome
 	client, gateway int
@@ -37,6 +44,9 @@ type arrival struct {
 
 func newRecorder(spec Spec, n *network.Network) *recorder {
 	r := &recorder{spec: spec, net: n, rounds: map[uint64]*tally{}}
+	if spec.Workload.Most(func(t workload.Traffic) float64 { return t.Talk.Quote }) > 0 {
+		r.quotes = make([]quote, spec.To-spec.From)
+	}
 	if spec.Records != "" {
 		r.out = check.NewWriter(spec.Records, fmt.Sprintf("from%d", spec.From))
 	}
@@ -62,16 +72,25 @@ func (r *recorder) begin(round uint64) []onion.ReplyKeys {
 }
 
 // built follows the writing of the client's reply keys.
-func (r *recorder) built(round uint64, client int, due time.Time, core *onion.Core) {
-	r.add(round, client, check.Event{
-		Kind:    check.Built,
-		At:      due.UnixNano(),
-		Mailbox: [onion.MailboxSize]byte(core[:]),
-		Body:    check.DigestOf(onion.Body(core[onion.MailboxSize:])),
-	})
+func (r *recorder) built(round uint64, client int, e check.Event) {
+	r.add(round, client, e)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.rounds[round].Sent++
+}
+
+// mark notes something that is no frame.
+func (r *recorder) mark(round uint64, client int, kind check.Kind) {
+	r.add(round, client, check.Event{Kind: kind, At: time.Now().UnixNano()})
+}
+
+func (r *recorder) quote(client int) quote {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.quotes == nil {
+		return quote{}
+	}
+	return r.quotes[client]
 }
 
 // saw notes a frame that a client is about to write, or has just read.
@@ -88,7 +107,7 @@ func (r *recorder) saw(client, gateway int, f frame.Frame) {
 	case frame.Accepted:
 		note(f.Round, check.Accepted)
 	case frame.Refused:
-		note(f.Round, check.Refused)
+		r.add(f.Round, client, check.Event{Kind: check.Refused, Reason: f.Reason, Gateway: uint16(gateway), At: now.UnixNano()})
 	case frame.Waiting:
 		if f.State == frame.Stalled {
 			note(f.Round, check.Stalled)
@@ -138,12 +157,28 @@ func (r *recorder) flush() {
 	for _, a := range arrivals {
 		e := check.Event{Kind: check.Outcome, Status: a.Status, Gateway: uint16(a.gateway), At: a.at.UnixNano()}
 		if k := keys[a.Round]; k != nil && a.Status == frame.Replied {
-			if body, ok := k[a.client].Open(a.Reply); ok {
-				e.Body = check.DigestOf(body)
+			body, digest := open(&k[a.client], a.Reply)
+			if e.Body = digest; r.quotes != nil {
+				r.mu.Lock()
+				r.quotes[a.client] = quote(body[:])
+				r.mu.Unlock()
 			}
 		}
 		r.add(a.Round, a.client, e)
 	}
+}
+
+// open removes a reply's seals, or says at whose it failed.
+func open(keys *onion.ReplyKeys, reply onion.Reply) (onion.Body, check.Digest) {
+	buf := reply[:]
+	for i := range keys {
+		aead, _ := chacha20poly1305.New(keys[i][:]) // the key has the right length
+		var err error
+		if buf, err = aead.Open(buf[:0], make([]byte, aead.NonceSize()), buf, nil); err != nil {
+			return onion.Body{}, check.Unopened(i + 1)
+		}
+	}
+	return onion.Body(buf), check.DigestOf(onion.Body(buf))
 }
 
 func (r *recorder) close() error {

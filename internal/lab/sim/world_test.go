@@ -69,7 +69,9 @@ type process struct {
 }
 
 // A cut stops what from sends to to. The zero ID is the clients.
-type cut struct{ blocks func(from, to network.ID) bool }
+type cut struct {
+	blocks func(from, to network.ID) bool
+}
 
 func newWorld(ctx context.Context, s schedule) *world {
 	d := network.Description{Name: "sim", Genesis: time.Now(), Period: period, Noise: noise.MinMean, Capacity: 100}

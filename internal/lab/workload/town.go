@@ -6,32 +6,15 @@ import (
 	"slices"
 )
 
-// An Act is what a client does in one round.
-type Act uint8
-
-// The acts.
-const (
-	Silent Act = iota // sends nothing
-	Idle              // sends to a mailbox of its own
-	Call              // sends to its conversation's mailbox, as the first partner
-	Answer            // the same, as the second
-	Crowd             // sends to the one crowded mailbox
-)
-
-// A Part is one client's share of a round.
-type Part struct {
-	Act          Act
-	Conversation uint64 // Call and Answer only
-}
-
 // A Town is every client's conversations, moving on a round at a time.
 type Town struct {
 	random *rand.Rand
 	// order lists the clients at random, so that no role follows from a client's
-	// gateway. The crowd is at its start, and the desks' lines at its end.
+	// gateway. The hostile are at its start, and the desks' lines at its end.
 	order  []uint32
-	parts  []Part
-	until  []int // the first round after each client's conversation
+	parts  []Part // in their conversations
+	last   []Part // as played in the last round
+	until  []int  // the first round after each client's conversation
 	round  int
 	talked uint64 // conversations so far
 }
@@ -53,28 +36,30 @@ func (t *Town) shuffle(s []uint32) {
 // Next returns each client's part in the next round.
 func (t *Town) Next(traffic Traffic) []Part {
 	t.round++
-	count := func(share float64) int { return int(math.Round(share * float64(len(t.order)))) }
-	crowd := count(traffic.Hostile.OneMailbox)
-	honest := t.order[crowd:]
-	people := honest[:max(0, len(honest)-count(traffic.Talk.DeskLines))]
-	t.converse(traffic.Talk, people, honest[len(people):], count(traffic.Talk.Share))
+	parts := make([]Part, len(t.order))
+	talkers := t.order[t.cast(traffic, parts):]
+	people := talkers[:max(0, len(talkers)-t.count(traffic.Talk.DeskLines))]
+	t.converse(traffic.Talk, people, talkers[len(people):])
 
-	parts := slices.Clone(t.parts)
-	for i, c := range t.order {
-		switch {
-		case t.random.Float64() >= traffic.Sending:
-			parts[c] = Part{Act: Silent}
-		case i < crowd:
-			parts[c] = Part{Act: Crowd}
-		case t.until[c] <= t.round || t.random.Float64() < traffic.Talk.NoShow:
-			parts[c] = Part{Act: Idle}
+	for _, c := range talkers {
+		p := &parts[c]
+		if p.Act = Idle; t.until[c] > t.round && t.random.Float64() >= traffic.Talk.NoShow {
+			p.Act, p.Number, p.Quote = t.parts[c].Act, t.parts[c].Number, t.parts[c].Quote
 		}
 	}
+	for c := range parts {
+		t.behave(traffic, c, &parts[c])
+	}
+	t.aim(parts)
+	t.last = parts
 	return parts
 }
 
-// converse starts conversations until that many clients are in one.
-func (t *Town) converse(talk Talk, people, lines []uint32, want int) {
+func (t *Town) count(share float64) int { return int(math.Round(share * float64(len(t.order)))) }
+
+// converse starts conversations until talk.Share of the clients are in one.
+func (t *Town) converse(talk Talk, people, lines []uint32) {
+	want := t.count(talk.Share)
 	busy := func(c uint32) bool { return t.until[c] > t.round }
 	free := slices.DeleteFunc(slices.Clone(people), busy)
 	t.shuffle(free)
@@ -94,22 +79,28 @@ func (t *Town) converse(talk Talk, people, lines []uint32, want int) {
 		fame[k] = total
 	}
 
-	for want > 0 && len(free) > 0 {
+	call := func(until int, callee *[]uint32) (joined int) {
 		t.talked++
-		until := t.round + 1 + int(t.random.ExpFloat64()/-math.Log(1-1/talk.Length)) // geometric
-		join := func(from *[]uint32, act Act) {
+		part := Part{Act: Call, Number: t.talked, Quote: t.random.Float64() < talk.Quote}
+		for _, from := range []*[]uint32{&free, callee} {
 			if len(*from) > 0 {
 				c := (*from)[0]
-				*from, t.parts[c], t.until[c] = (*from)[1:], Part{act, t.talked}, until
-				want--
+				*from, t.parts[c], t.until[c] = (*from)[1:], part, until
+				joined++
 			}
+			part.Act = Answer
 		}
-		join(&free, Call)
+		return joined
+	}
+	for range min(t.count(talk.Surge), len(free)) {
+		call(t.round+1, &desks[talk.SurgeDesk-1])
+	}
+	for want > 0 && len(free) > 0 {
+		callee := &free
 		if t.random.Float64() < talk.ToDesks {
 			k, _ := slices.BinarySearch(fame, t.random.Float64()*total)
-			join(&desks[k], Answer)
-		} else {
-			join(&free, Answer)
+			callee = &desks[k]
 		}
+		want -= call(t.round+1+int(t.random.ExpFloat64()/-math.Log(1-1/talk.Length)), callee) // geometric
 	}
 }

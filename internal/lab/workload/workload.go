@@ -30,38 +30,6 @@ type Workload struct {
 	Phases []Phase `toml:"-"`
 }
 
-// Traffic is the settings that a phase can change.
-type Traffic struct {
-	Sending float64 `toml:"sending"` // the share of clients that upload at all
-	Talk    Talk    `toml:"talk"`
-	Timing  Timing  `toml:"timing"`
-	Hostile Hostile `toml:"hostile"`
-}
-
-// Talk is what honest clients do.
-type Talk struct {
-	Share  float64 `toml:"share"`   // of clients, in a conversation at any time
-	Length float64 `toml:"length"`  // mean rounds a conversation
-	NoShow float64 `toml:"no_show"` // chance that a partner is idle in a round
-	// ToDesks is the share of conversations that are with a desk. Desk k is
-	// called in proportion to k^-Zipf; if its lines are busy, the caller waits alone.
-	ToDesks   float64 `toml:"to_desks"`
-	Desks     int     `toml:"desks"`
-	DeskLines float64 `toml:"desk_lines"` // share of clients that are desks' lines
-	Zipf      float64 `toml:"zipf"`
-}
-
-// Timing is when uploads are due: evenly over a window, in periods from the deadline.
-type Timing struct {
-	From float64 `toml:"from"`
-	To   float64 `toml:"to"`
-}
-
-// Hostile is what the other clients do.
-type Hostile struct {
-	OneMailbox float64 `toml:"one_mailbox"` // share of clients that crowd one mailbox
-}
-
 // A Phase is the traffic of a range of rounds, counted from 1 after the warm-up.
 type Phase struct {
 	First int `toml:"first"`
@@ -73,12 +41,7 @@ type Phase struct {
 func Default() Workload {
 	return Workload{
 		Seed: 1, Clients: 5000, Rounds: 4, Warmup: 1, Period: 6 * time.Second, Noise: 3000, Machines: 3,
-		Traffic: Traffic{
-			Sending: 1,
-			Talk:    Talk{Share: 0.6, Length: 5, NoShow: 0.05, ToDesks: 0.2, Desks: 20, DeskLines: 0.1, Zipf: 1.2},
-			Timing:  Timing{From: -0.5, To: -0.1},
-			Hostile: Hostile{OneMailbox: 0.01},
-		},
+		Traffic: defaultTraffic(),
 	}
 }
 
@@ -107,10 +70,11 @@ func Parse(text []byte) (Workload, error) {
 		return Workload{}, err
 	}
 	for _, raw := range file.Phase {
-		phase := Phase{Traffic: file.Traffic}
+		phase := Phase{Traffic: file.withoutLists()}
 		if err := meta.PrimitiveDecode(raw, &phase); err != nil {
 			return Workload{}, err
 		}
+		phase.inheritLists(file.Traffic)
 		file.Phases = append(file.Phases, phase)
 	}
 	if unknown := meta.Undecoded(); len(unknown) > 0 {
@@ -141,30 +105,6 @@ func (w Workload) Validate() error {
 		return err
 	}
 	return w.validate()
-}
-
-func (t Traffic) validate() error {
-	for _, s := range []struct {
-		key              string
-		value, low, high float64
-	}{
-		{"sending", t.Sending, 0, 1},
-		{"talk.share", t.Talk.Share, 0, 1},
-		{"talk.length", t.Talk.Length, 1, 1e6},
-		{"talk.no_show", t.Talk.NoShow, 0, 1},
-		{"talk.to_desks", t.Talk.ToDesks, 0, 1},
-		{"talk.desks", float64(t.Talk.Desks), 1, 1e6},
-		{"talk.desk_lines", t.Talk.DeskLines, 0, 1},
-		{"talk.zipf", t.Talk.Zipf, 0, 10},
-		{"timing.from", t.Timing.From, -1, 0.5},
-		{"timing.to", t.Timing.To, t.Timing.From, 0.5},
-		{"hostile.one_mailbox", t.Hostile.OneMailbox, 0, 1},
-	} {
-		if !(s.value >= s.low && s.value <= s.high) {
-			return fmt.Errorf("%s must be between %v and %v", s.key, s.low, s.high)
-		}
-	}
-	return nil
 }
 
 // At is the traffic of a round, counted from 1 after the warm-up.

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -21,24 +22,30 @@ hostile.one_mailbox = 0.5
 	}
 	want := Default().Traffic
 	want.Talk.Share = 0.9
-	if w.Period != 30*time.Second || w.At(1) != want || w.At(4) != want {
+	if w.Period != 30*time.Second || !reflect.DeepEqual(w.At(1), want) || !reflect.DeepEqual(w.At(4), want) {
 		t.Errorf("got %+v", w)
 	}
-	if want.Hostile.OneMailbox = 0.5; w.At(2) != want || w.At(3) != want {
+	if want.Hostile.OneMailbox = 0.5; !reflect.DeepEqual(w.At(2), want) || !reflect.DeepEqual(w.At(3), want) {
 		t.Errorf("in the phase, got %+v", w.At(2))
 	}
 }
 
 func TestBadFilesAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"client = 5":                   `unknown key "client"`,
-		"[talk]\nshar = 1":             `unknown key "talk.shar"`,
-		"[[phase]]\nclients = 1":       `unknown key "phase.clients"`,
-		"[[phase]]\ntalk.shar = 1":     `unknown key "phase.talk.shar"`,
-		"[[phase]]\nsending = 0":       "phase 1 needs first and last",
-		"talk.share = nan":             "talk.share must be",
-		"timing = {from = 0, to = -1}": "timing.to must be",
-		"clients = 0":                  "clients must be",
+		"client = 5":                                    `unknown key "client"`,
+		"[talk]\nshar = 1":                              `unknown key "talk.shar"`,
+		"[[phase]]\nclients = 1":                        `unknown key "phase.clients"`,
+		"[[phase]]\ntalk.shar = 1":                      `unknown key "phase.talk.shar"`,
+		"[[phase]]\nsending = 0":                        "phase 1 needs first and last",
+		"talk.share = nan":                              "talk.share must be",
+		"timing = {from = 0, to = -1}":                  "timing.to must be",
+		"[[timing.group]]\nshar = 1":                    `unknown key "timing.group.shar"`,
+		"[[phase]]\ntiming.group = [{retry = 1}]":       `unknown key "phase.timing.group.retry"`,
+		"timing.group = [{share = 0.6}, {share = 0.6}]": "add up to more than 1",
+		"bad = {corrupt = 0.5, copies_old = 0.5}":       "add up to more than 1",
+		"churn.how = 'rudely'":                          "churn.how must be",
+		"hostile.crowd_sizes = []":                      "hostile.crowd_sizes",
+		"clients = 0":                                   "clients must be",
 	} {
 		w, err := Parse([]byte(text))
 		if err == nil {
@@ -63,11 +70,11 @@ func TestTownIsUnevenAndRepeatable(t *testing.T) {
 		acts, seen, present := map[Act]int{}, map[Part]bool{}, map[uint64]int{}
 		for _, p := range parts {
 			if acts[p.Act]++; p.Act == Call || p.Act == Answer {
-				if seen[p] {
+				if p = (Part{Act: p.Act, Number: p.Number}); seen[p] {
 					t.Fatalf("two clients play %+v", p)
 				}
 				seen[p] = true
-				present[p.Conversation]++
+				present[p.Number]++
 			}
 		}
 		alone := 0
@@ -92,8 +99,34 @@ func TestTownAtTheLimits(t *testing.T) {
 	for _, share := range []float64{0, 1} {
 		for clients := 1; clients < 5; clients++ {
 			town := NewTown(1, clients)
-			town.Next(Traffic{Sending: share, Talk: Talk{Share: 1, Length: 1, ToDesks: share, Desks: 1, DeskLines: share}})
-			town.Next(Traffic{Sending: 1, Talk: Talk{Share: share, Length: 1, Desks: 9, DeskLines: 1}, Hostile: Hostile{OneMailbox: share}})
+			town.Next(Traffic{Connected: 1, Sending: share, Talk: Talk{Share: 1, Length: 1, ToDesks: share, Desks: 1, DeskLines: share}})
+			town.Next(Traffic{Connected: 1, Sending: 1, Talk: Talk{Share: share, Length: 1, Desks: 9, DeskLines: 1}, Hostile: Hostile{OneMailbox: share}})
+		}
+	}
+}
+
+func TestAPhaseReplacesAListWhole(t *testing.T) {
+	w, err := Parse([]byte(`
+timing.group = [{share = 0.5, from = -0.2, to = -0.1, retries = 2}]
+[[phase]]
+first = 1
+last = 1
+timing.group = [{share = 0.1}]
+[[phase]]
+first = 2
+last = 2
+timing.group = []
+[[phase]]
+first = 3
+last = 3
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	base := []Group{{Share: 0.5, From: -0.2, To: -0.1, Retries: 2}}
+	for i, want := range [][]Group{{{Share: 0.1}}, {}, base, base} {
+		if got := w.At(i + 1).Timing.Groups; !slices.Equal(got, want) {
+			t.Errorf("round %d has groups %+v, want %+v", i+1, got, want)
 		}
 	}
 }

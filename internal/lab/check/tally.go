@@ -1,0 +1,119 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/frame"
+)
+
+// GoodTime is how long before the deadline an upload has every right to be in
+// the round. A later one races the deadline, and may lose.
+const GoodTime = 100 * time.Millisecond
+
+// A Tally is what became of some clients' onions.
+type Tally struct {
+	Uploaded   int // clients that sent their onion
+	Missed     int // clients that had one, and no way to send it
+	Accepted   int
+	Refused    int // for good
+	Excluded   int // neither, and then told that the round committed without them
+	Unanswered int // neither, and given no outcome
+	Replies    int // each of them checked
+	Delivered  int // replies that held the right partner's message
+
+	// These two count onions that are not known to be in their committed round.
+	Stranded int // sent in good time
+	Delayed  int // due in good time, but sent later or never
+
+	// Seconds from the scheduled deadline until that share of the accepted
+	// clients held a reply. A missing reply makes it infinite.
+	Spread
+}
+
+// A Spread is the median, the 99.9th percentile and the greatest of some times.
+type Spread struct{ P50, P999, Max float64 }
+
+func spread(seconds []float64) Spread {
+	if len(seconds) == 0 {
+		return Spread{}
+	}
+	slices.Sort(seconds)
+	at := func(thousandths int) float64 { return seconds[(len(seconds)*thousandths+999)/1000-1] }
+	return Spread{at(500), at(999), at(1000)}
+}
+
+// tallies returns the two that a client counts in.
+func (r *Round) tallies(s *client) [2]*Tally {
+	if s.marks&Hostile != 0 {
+		return [2]*Tally{&r.Tally, &r.Hostile}
+	}
+	return [2]*Tally{&r.Tally, &r.Honest}
+}
+
+func (r *Round) count(clients []client, deadline int64) {
+	latencies := map[*Tally][]float64{}
+	var away []float64
+	for i := range clients {
+		s := &clients[i]
+		if s.dropped != 0 {
+			away = append(away, since(s.dropped, s.rejoined, s.rejoined != 0))
+		}
+		if began := cmp.Or(s.handed, s.sent); began != 0 {
+			r.Lag = max(r.Lag, time.Duration(began-s.due))
+		}
+		for _, t := range r.tallies(s) {
+			t.add(s, r.Verdict, deadline)
+			if s.uploads > 0 && s.accepted && (t != &r.Tally || s.marks&Slow == 0) {
+				latencies[t] = append(latencies[t], since(deadline, s.answered, s.status == frame.Replied))
+			}
+		}
+	}
+	for t, seconds := range latencies {
+		t.Spread = spread(seconds)
+	}
+	r.Rejoin = spread(away)
+}
+
+func since(from, to int64, happened bool) float64 {
+	if !happened {
+		return math.Inf(1)
+	}
+	return time.Duration(to - from).Seconds()
+}
+
+func (t *Tally) add(s *client, verdict Verdict, deadline int64) {
+	if good := deadline - int64(GoodTime); verdict == Committed && s.built && s.demanded == 0 && s.presence() != present {
+		if s.uploads > 0 && s.sent <= good {
+			t.Stranded++
+		} else if s.due <= good {
+			t.Delayed++
+		}
+	}
+	if s.uploads == 0 {
+		if s.built {
+			t.Missed++
+		}
+		return
+	}
+	switch t.Uploaded++; {
+	case s.accepted:
+		t.Accepted++
+	case s.refusedForGood():
+		t.Refused++
+	case s.status == frame.NotIncluded:
+		t.Excluded++
+	case !s.informed():
+		t.Unanswered++
+	}
+}
+
+func (r *Round) replied(s *client, delivered bool) {
+	for _, t := range r.tallies(s) {
+		if t.Replies++; delivered {
+			t.Delivered++
+		}
+	}
+}

@@ -1,0 +1,217 @@
+package load
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/courier"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// A client is a real courier, and a hand on its connection.
+type client struct {
+	*crowd
+	number  int
+	dialTCP func(context.Context, string, string) (net.Conn, error)
+	dialTLS func(context.Context, int) (net.Conn, error)
+
+	mu       sync.Mutex
+	life     *life // nil while it is away
+	conn     *tls.Conn
+	gateway  int // of conn
+	pin      int // the only gateway that it dials, from 1; 0 for any
+	away     bool
+	errands  int
+	uploaded uint64   // the latest round for which its courier uploaded
+	dropped  []uint64 // the rounds whose churn it has not come back from
+	deaf     net.Conn // kept from round to round, and never read
+}
+
+// A life is one courier, until it is replaced or goes away.
+type life struct {
+	*courier.Courier
+	ctx context.Context
+	end context.CancelFunc
+}
+
+func (c *client) gateways() int { return len(c.g.net.Positions[0].Gateways) }
+
+// live starts a courier. It needs c.mu held.
+func (c *client) live(ctx context.Context, gateway int) {
+	l := &life{Courier: courier.New(courier.Config{Net: c.g.net, Dial: c.dial, Gateway: gateway, Route: c.verify, Observe: c.observe})}
+	l.ctx, l.end = context.WithCancel(ctx)
+	c.life = l
+	c.at(l.ctx, c.start.Add(c.g.Connect*time.Duration(c.number)/time.Duration(len(c.clients))), func() { l.Run(l.ctx) })
+}
+
+func (c *client) pinned(gateway int) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pin != 0 {
+		return c.pin - 1
+	}
+	return gateway
+}
+
+func (c *client) dial(ctx context.Context, gateway int) (net.Conn, error) {
+	gateway = c.pinned(gateway)
+	conn, err := c.dialTLS(ctx, gateway)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.conn, c.gateway = conn.(*tls.Conn), gateway
+	for _, round := range c.dropped {
+		c.g.recorder.mark(round, c.number, check.Rejoined)
+	}
+	c.dropped = nil
+	return conn, nil
+}
+
+func (c *client) observe(_ bool, gateway int, f frame.Frame) {
+	if u, ok := f.(frame.Upload); ok {
+		c.mu.Lock()
+		c.uploaded = max(c.uploaded, u.Round)
+		c.mu.Unlock()
+	}
+	c.g.recorder.saw(c.number, gateway, f)
+}
+
+// arrange brings the client to a round's start.
+func (c *client) arrange(ctx context.Context, part workload.Part, gateway int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.away, c.pin = part.Away, 0
+	if part.Pinned {
+		if c.pin = 1 + gateway%c.gateways(); c.life != nil && c.gateway != c.pin-1 {
+			c.tasks.Go(c.life.Drop)
+		}
+	}
+	if c.deaf != nil && (part.Reader != workload.Never || part.Away) {
+		socketOf(c.deaf).Close()
+		c.deaf = nil
+	}
+	if !c.away && c.life == nil {
+		c.live(ctx, (c.g.From+c.number)%c.gateways())
+	}
+	c.retire()
+}
+
+// retire lets a client go away once it has its outcomes. It needs c.mu held.
+func (c *client) retire() {
+	if c.away && c.errands == 0 && c.life != nil {
+		c.life.end()
+		c.life = nil
+	}
+}
+
+func (c *client) churn(ctx context.Context, round uint64, part workload.Part) {
+	c.mu.Lock()
+	old, conn := c.life, c.conn
+	if old == nil || c.away {
+		c.mu.Unlock()
+		return
+	}
+	c.g.recorder.mark(round, c.number, check.Dropped)
+	c.dropped = append(c.dropped, round)
+	if conn != nil {
+		socketOf(conn).partBy(ctx, part.Parting, workload.Haunt*c.g.net.Period)
+	}
+	if part.Churn == workload.Replace {
+		c.live(ctx, -1)
+		defer old.end()
+	}
+	c.mu.Unlock()
+	if conn != nil && part.Parting == workload.Clean {
+		conn.CloseWrite()
+	}
+	old.Drop()
+}
+
+// send returns when the onion's fate is known, or can no longer be.
+func (c *client) send(ctx context.Context, p *plan, o *onion.Onion) {
+	c.g.recorder.mark(p.round, c.number, check.Handed)
+	c.mu.Lock()
+	c.errands++
+	c.mu.Unlock()
+	defer func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.errands--
+		c.retire()
+	}()
+	part := p.parts[c.number]
+	group := p.group(part)
+	if part.Act == workload.WrongLength || part.Act == workload.WrongRound {
+		c.trick(ctx, p, o, 0)
+		return
+	}
+	var retries sync.WaitGroup
+	defer retries.Wait()
+	for k := range group.Retries {
+		retries.Go(func() { c.retry(ctx, p, o, k+1) })
+	}
+	if part.Act != workload.Many && part.Reader == workload.Prompt && group.Withhold == 0 {
+		c.deliver(ctx, p.round, o, true)
+	} else if doubt := c.trick(ctx, p, o, 0); doubt {
+		c.deliver(ctx, p.round, o, false)
+	}
+}
+
+// deliver sees an onion through, however often the courier is replaced. Without
+// upload it only claims. What the courier returns, the recorder has already seen.
+func (c *client) deliver(ctx context.Context, round uint64, o *onion.Onion, upload bool) {
+	for ctx.Err() == nil {
+		c.mu.Lock()
+		l, sent := c.life, !upload || c.uploaded >= round
+		c.mu.Unlock()
+		if l == nil {
+			return
+		}
+		err := courier.ErrMissed
+		// A real client could not have built its onion without being told the keys.
+		if !sent {
+			_, err = l.Route(l.ctx, round)
+		}
+		if err == nil || upload && sent && time.Now().Before(c.g.net.Deadline(round)) {
+			_, err = l.Deliver(l.ctx, round, o)
+		}
+		if err != nil && sent {
+			_, err = l.Claim(l.ctx, round, o.ID())
+		}
+		if err == nil || l.ctx.Err() == nil {
+			return
+		}
+	}
+}
+
+// retry sends the same bytes for the k'th time, behind the courier's back.
+func (c *client) retry(ctx context.Context, p *plan, o *onion.Onion, k int) {
+	part := p.parts[c.number]
+	group := p.group(part)
+	if sleep(ctx, c.g.at(p.round, part.Due+group.Withhold+float64(k)*group.RetryGap)); group.RetryElsewhere {
+		c.trick(ctx, p, o, k)
+		return
+	}
+	// Only once the courier has uploaded is it waiting for the answer.
+	for ctx.Err() == nil && time.Now().Before(c.g.at(p.round, 0.5)) {
+		c.mu.Lock()
+		conn, gateway, sent := c.conn, c.gateway, c.uploaded >= p.round
+		c.mu.Unlock()
+		if sent {
+			f := frame.Upload{Round: p.round, Onion: *o}
+			c.g.recorder.saw(c.number, gateway, f)
+			conn.SetWriteDeadline(time.Now().Add(c.g.net.Period))
+			conn.Write(frame.Append(nil, f))
+			return
+		}
+		sleep(ctx, time.Now().Add(tick))
+	}
+}

@@ -1,0 +1,220 @@
+package load
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// A script is all that decides a round's onions. They derive from the seed and
+// the round's keys, so a generator can steal an onion that another one sends.
+type script struct {
+	seed     uint64
+	route    *onion.Route
+	everyone []workload.Part
+}
+
+// A forged onion comes with what the protocol says of it.
+type forged struct {
+	core   onion.Core
+	onion  onion.Onion // the layers so far, at its end
+	keys   onion.ReplyKeys
+	layer  int // the position that the outermost layer so far is for
+	badAt  int // the position at which it must not open, if any
+	refuse frame.Reason
+	random *rand.ChaCha8
+}
+
+// secret is one of the round's shared secrets.
+func (s *script) secret(kind workload.Act, number uint64) *[32]byte {
+	b := binary.BigEndian.AppendUint64([]byte{byte(kind)}, s.seed)
+	return new(sha256.Sum256(binary.BigEndian.AppendUint64(b, number)))
+}
+
+// stream is random bytes that differ with each round and network.
+func (s *script) stream(kind workload.Act, number uint64) *rand.ChaCha8 {
+	drop := s.route.Drop(s.secret(kind, number), true)
+	return rand.NewChaCha8(drop.Incoming())
+}
+
+// begin returns a client's core, unwrapped: a message, or else random bytes.
+func (s *script) begin(client int, heard quote) *forged {
+	f := &forged{random: s.stream(workload.Idle, uint64(client)), layer: onion.Positions + 1}
+	f.random.Read(f.core[:])
+	if part := s.everyone[client]; part.Act == workload.Call || part.Act == workload.Answer {
+		if part.Quote {
+			copy(f.core[:], heard[:])
+		}
+		drop := s.route.Drop(s.secret(workload.Call, part.Number), part.Act == workload.Call)
+		f.core = drop.Seal((*onion.Payload)(f.core[:]))
+	}
+	return f
+}
+
+// outer is the onion as it would enter the position of its outermost layer.
+func (f *forged) outer() []byte {
+	if f.layer > onion.Positions {
+		return f.core[:]
+	}
+	return f.onion[(f.layer-1)*onion.KeySize:][:onion.SizeAt(f.layer)]
+}
+
+// wrap adds layers, up to that of a position.
+func (f *forged) wrap(route *onion.Route, position int) *forged {
+	if f.layer > onion.Positions {
+		copy(f.onion[onion.Positions*onion.KeySize:], f.core[:])
+	}
+	for f.layer > position {
+		var ephemeral [onion.KeySize]byte
+		f.random.Read(ephemeral[:])
+		f.layer--
+		f.keys[f.layer-1] = route.Seal(f.outer(), f.layer, ephemeral[:])
+	}
+	return f
+}
+
+// forge builds the onion of a client, numbered among all of the workload's.
+func (p *plan) forge(client int, heard quote) *forged {
+	part, f := p.everyone[client], p.begin(client, heard)
+	if part.Act >= workload.Near {
+		return p.attack(part, f).wrap(p.route, 1)
+	}
+	mailbox := f.core[:onion.MailboxSize]
+	switch pair := part.Number / 2; part.Act {
+	case workload.Crowd:
+		p.stream(part.Act, 0).Read(mailbox)
+	case workload.Huddle:
+		p.stream(part.Act, part.Number).Read(mailbox)
+	case workload.SharedBits:
+		p.stream(part.Act, pair).Read(mailbox)
+		for bit := range p.Hostile.SharedBitCount {
+			if pair%2 == 1 {
+				bit = 8*len(mailbox) - 1 - bit
+			}
+			mailbox[bit/8] &^= 0x80 >> (bit % 8)
+		}
+	case workload.Special: // 0, -1, 1, -2 and so on
+		sign := -(pair % 2)
+		binary.BigEndian.PutUint64(mailbox, sign)
+		binary.BigEndian.PutUint64(mailbox[8:], sign^(pair/2))
+	case workload.Grind:
+		p.grind(f, int(part.Layer))
+	case workload.SameKey:
+		f.random = p.stream(part.Act, 0)
+	}
+	return f.wrap(p.route, 1)
+}
+
+// grind aims at the first shard of any position that would deal its input by a
+// hash that has no secret key.
+func (p *plan) grind(f *forged, layer int) {
+	for f.wrap(p.route, layer+1); ; {
+		try := *f
+		ground := try.wrap(p.route, layer).outer()
+		if layer > onion.Positions {
+			ground = ground[:onion.MailboxSize]
+			f.random.Read(ground)
+		}
+		if sum := sha256.Sum256(ground); binary.BigEndian.Uint32(sum[:])>>(32-p.Hostile.GrindBits) == 0 {
+			*f = try
+			return
+		}
+	}
+}
+
+// smallOrder is the X25519 points of small order, and two of their other encodings.
+var smallOrder = []string{
+	"00", "01",
+	"e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+	"5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+	"ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+	"edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+	"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+}
+
+// attack turns a client's own core, or its victim's onion, against the victim.
+func (p *plan) attack(part workload.Part, own *forged) *forged {
+	layer := int(part.Layer)
+	if part.Act == workload.CopyOld {
+		if p.older != nil { // or else no round so far had keys
+			own = p.older.begin(int(part.Victim), quote{}).wrap(p.older.route, 1)
+			own.badAt = 1
+		}
+		return own
+	}
+	stolen := p.begin(int(part.Victim), quote{})
+	copy(own.core[:], stolen.core[:onion.MailboxSize])
+	switch part.Act {
+	case workload.Near:
+		own.core[part.Number/8%onion.MailboxSize] ^= 1 << (part.Number % 8)
+	case workload.WrongLength:
+		own.refuse = frame.Malformed
+	case workload.WrongRound:
+		if own.refuse = frame.Late; wrongRound(p.round, part) > p.round {
+			own.refuse = frame.Early
+		}
+	case workload.Corrupt:
+		outer := own.wrap(p.route, layer).outer()
+		outer[own.random.Uint64()%uint64(len(outer))] ^= 1
+		own.badAt = layer
+	case workload.Degenerate:
+		key := own.wrap(p.route, layer).outer()[:onion.KeySize]
+		clear(key)
+		hex.Decode(key, []byte(smallOrder[part.Number%uint64(len(smallOrder))]))
+		own.badAt = layer
+	case workload.Reencode: // X25519 ignores the top bit, and HPKE does not
+		stolen.wrap(p.route, layer).outer()[onion.KeySize-1] ^= 0x80
+		stolen.badAt, stolen.random = layer, own.random
+		return stolen
+	case workload.Rewrap:
+		stolen.wrap(p.route, layer+1).random = own.random
+		return stolen
+	default:
+		return stolen
+	}
+	return own
+}
+
+// wrongRound is far enough from the right one that no clock makes it right.
+func wrongRound(round uint64, part workload.Part) uint64 {
+	return [...]uint64{max(round, 2) - 2, round + 3, 0, math.MaxUint64}[part.Number%4]
+}
+
+// event tells the checker what was built.
+func (f *forged) event(p *plan, part workload.Part, due time.Time, period time.Duration) check.Event {
+	e := check.Event{
+		Kind:    check.Built,
+		At:      due.Add(time.Duration(p.group(part).Withhold * float64(period))).UnixNano(),
+		Reason:  f.refuse,
+		Mailbox: [onion.MailboxSize]byte(f.core[:]),
+		Body:    check.DigestOf(onion.Body(f.core[onion.MailboxSize:])),
+	}
+	if part.Hostile() {
+		e.Marks |= check.Hostile
+	}
+	if part.Reader == workload.Slowly {
+		e.Marks |= check.Slow
+	}
+	if part.Copied || part.Act >= workload.CopyBefore && part.Act <= workload.Reencode {
+		e.Marks |= check.Twin
+	}
+	if f.badAt != 0 {
+		e.Marks, e.Body = e.Marks|check.Junk, check.Unopened(f.badAt)
+	}
+	return e
+}
+
+func (p *plan) group(part workload.Part) workload.Group {
+	if part.Group == 0 {
+		return workload.Group{}
+	}
+	return p.Timing.Groups[part.Group-1]
+}

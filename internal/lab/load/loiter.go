@@ -1,0 +1,95 @@
+package load
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/frame"
+)
+
+// The kinds of socket that take a gateway's seats and never upload.
+const (
+	mute       = iota // TCP, and then nothing
+	abandoning        // the start of a handshake, and then a reset
+	idle              // a whole handshake, and then nothing
+	trickling         // then claims, a byte at a time
+	loiterKinds
+)
+
+// loiter starts or ends sockets until there are as many as the round asks for.
+func (c *crowd) loiter(ctx context.Context, p *plan) {
+	h := p.Hostile
+	for kind, each := range [loiterKinds]float64{h.Mute, h.Abandoning, h.Idle, h.Trickling} {
+		have, want := c.loiterers[kind], int(each*float64(len(c.clients))+0.5)
+		for ; len(have) > want; have = have[1:] {
+			have[0]()
+		}
+		for len(have) < want {
+			ctx, end := context.WithCancel(ctx)
+			from := c.clients[len(have)%len(c.clients)] // lends its address, and its pin
+			have = append(have, end)
+			c.tasks.Go(func() {
+				for sleep(ctx, time.Now().Add(rand.N(c.g.net.Period/5))); ctx.Err() == nil; {
+					from.hang(ctx, kind)
+					sleep(ctx, time.Now().Add(c.g.net.Period/5+rand.N(c.g.net.Period/5)))
+				}
+			})
+		}
+		c.loiterers[kind] = have
+	}
+}
+
+// hang holds one socket until the gateway closes it.
+func (c *client) hang(ctx context.Context, kind int) {
+	gateway := c.pinned(rand.N(c.gateways()))
+	dialing, cancel := context.WithTimeout(ctx, c.g.net.Period)
+	defer cancel()
+	var conn, raw net.Conn
+	var err error
+	if kind == mute || kind == abandoning {
+		conn, err = c.dialTCP(dialing, "tcp", c.g.net.Positions[0].Gateways[gateway].Address)
+		raw = conn
+	} else if conn, err = c.dialTLS(dialing, gateway); err == nil {
+		raw = socketOf(conn)
+	}
+	if err != nil {
+		return
+	}
+	raw.(*socket).SetLinger(0) // so that no port is held afterwards
+	defer raw.Close()
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	switch kind {
+	case abandoning:
+		conn.Write(hello())
+		sleep(ctx, time.Now().Add(tick))
+	case trickling:
+		claim, buf := frame.Append(nil, frame.Claim{}), make([]byte, 256)
+		for i := 0; ; i++ {
+			conn.Write(claim[i%len(claim):][:1])
+			conn.SetReadDeadline(time.Now().Add(c.g.net.Period / 10))
+			for err = nil; err == nil; {
+				_, err = conn.Read(buf)
+			}
+			if timeout, ok := err.(net.Error); !ok || !timeout.Timeout() {
+				return
+			}
+		}
+	default:
+		io.Copy(io.Discard, conn)
+	}
+}
+
+// hello is a real ClientHello. Sending it again costs an attacker nothing.
+var hello = sync.OnceValue(func() []byte {
+	near, far := net.Pipe()
+	defer far.Close()
+	go tls.Client(near, &tls.Config{ServerName: "gateway", MinVersion: tls.VersionTLS13, NextProtos: []string{frame.ALPN}}).Handshake()
+	buf := make([]byte, 16<<10)
+	n, _ := far.Read(buf)
+	return buf[:n]
+})

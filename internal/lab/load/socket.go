@@ -1,0 +1,77 @@
+package load
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/workload"
+)
+
+// A socket is a TCP connection that can be made to end badly.
+type socket struct {
+	*net.TCPConn
+
+	mu    sync.Mutex
+	ghost func() // if set, Close calls it in place of closing
+	gone  bool
+}
+
+func dialSocket(d *net.Dialer) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := d.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &socket{TCPConn: conn.(*net.TCPConn)}, nil
+	}
+}
+
+func socketOf(conn net.Conn) *socket { return conn.(*tls.Conn).NetConn().(*socket) }
+
+// partBy says what Close will do. A socket that vanishes stays open and unread
+// for a time, so that the gateway gets no sign.
+func (s *socket) partBy(ctx context.Context, how workload.Parting, haunt time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch how {
+	case workload.Reset:
+		s.SetLinger(0)
+	case workload.Vanish:
+		s.ghost = func() {
+			ctx, cancel := context.WithTimeout(ctx, haunt)
+			context.AfterFunc(ctx, func() { cancel(); s.TCPConn.Close() })
+		}
+	}
+}
+
+func (s *socket) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ghost == nil {
+		return s.TCPConn.Close()
+	}
+	if !s.gone {
+		s.gone = true
+		s.ghost()
+	}
+	return s.SetDeadline(time.Now())
+}
+
+func (s *socket) SetReadDeadline(t time.Time) error {
+	return s.unlessGone(s.TCPConn.SetReadDeadline, t)
+}
+func (s *socket) SetWriteDeadline(t time.Time) error {
+	return s.unlessGone(s.TCPConn.SetWriteDeadline, t)
+}
+
+func (s *socket) unlessGone(set func(time.Time) error, t time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.gone {
+		return net.ErrClosed
+	}
+	return set(t)
+}

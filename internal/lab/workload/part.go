@@ -1,0 +1,227 @@
+package workload
+
+import (
+	"math"
+
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// An Act is what a client sends in one round.
+type Act uint8
+
+// The acts. Those from Crowd on are hostile, and those from Near on have a victim.
+const (
+	Silent Act = iota // sends nothing
+	Idle              // sends to a mailbox of its own
+	Call              // sends to its conversation's mailbox, as the first partner
+	Answer            // the same, as the second
+
+	Crowd      // sends to the one crowded mailbox
+	Huddle     // sends to the mailbox of crowd Number
+	SharedBits // in pairs, to mailboxes that start or end alike
+	Special    // in pairs, to mailboxes of nearly all zeros or ones
+	Grind      // tries until its layer's digest starts with zeros
+	SameKey    // uses the same ephemeral keys as all its kind
+	Many       // follows its onion with others
+	Lone       // found no victim, and idles
+
+	Near        // sends to a mailbox one bit from its victim's
+	WrongLength // these four would spoil the victim's mailbox, if they got there
+	WrongRound
+	Corrupt
+	Degenerate
+	CopyBefore
+	CopyAfter
+	CopyOne // all have one victim
+	CopyOld // the victim's onion of the round before
+	Reencode
+	Rewrap
+)
+
+// A Reader is how a client takes what its gateway sends.
+type Reader uint8
+
+// The readers.
+const (
+	Prompt Reader = iota
+	Slowly
+	Never
+)
+
+// A Change is what happens to a client's connection in a round.
+type Change uint8
+
+// The changes.
+const (
+	Stay      Change = iota
+	Reconnect        // it remembers its receipts and keys
+	Replace          // a new client takes over, with nothing but the onion
+)
+
+// A Parting is how a connection ends.
+type Parting uint8
+
+// The partings, in the order of their names.
+const (
+	Clean Parting = iota
+	Reset
+	Vanish
+	mixed
+)
+
+var partings = []string{"clean", "reset", "silent", "mixed"}
+
+// A Part is one client's share of a round.
+type Part struct {
+	Number       uint64  // of its conversation or crowd, or its place among those with its act
+	Due, ChurnAt float64 // in periods from the deadline
+	Victim       uint32
+
+	Act     Act
+	Layer   uint8 // that it grinds or spoils, from 1
+	Group   uint8 // from 1; 0 for none
+	Reader  Reader
+	Churn   Change
+	Parting Parting
+
+	Away   bool // it has no connection
+	Pinned bool // to one gateway
+	Quote  bool // its payload quotes its last reply
+	Copied bool // it is the victim of a copy
+}
+
+// Hostile reports whether the client is counted apart from the honest.
+func (p Part) Hostile() bool { return p.Act >= Crowd || p.Reader != Prompt || p.Pinned }
+
+// cast deals out the roles, and returns how many clients hold no conversations.
+func (t *Town) cast(traffic Traffic, parts []Part) (mute int) {
+	for _, c := range t.order[:t.count(traffic.Hostile.OneGateway)] {
+		parts[c].Pinned = true
+	}
+	next := 0
+	for _, r := range traffic.roles() {
+		n := min(t.count(r.share), len(t.order)-next)
+		crowds, room := 0, 0
+		for k, c := range t.order[next : next+n] {
+			p := &parts[c]
+			p.Act, p.Reader, p.Number = r.Act, r.Reader, uint64(k)
+			switch sizes := traffic.Hostile.CrowdSizes; r.Act {
+			case Huddle:
+				if room == 0 {
+					room, crowds = sizes[crowds%len(sizes)], crowds+1
+				}
+				p.Number, room = uint64(crowds), room-1
+			case Grind:
+				p.Layer = layer(traffic.Hostile.GrindLayer, k, onion.Positions+1)
+			default:
+				p.Layer = layer(traffic.Bad.Layer, k, onion.Positions)
+			}
+		}
+		if next += n; r.Act != Silent {
+			mute = next
+		}
+	}
+	return mute
+}
+
+func layer(chosen, k, layers int) uint8 {
+	if chosen == 0 {
+		chosen = 1 + k%layers
+	}
+	return uint8(chosen)
+}
+
+// spread gives each client a lasting place in [0, 1), evenly within any range of
+// clients. Different square roots give unrelated places.
+func spread(client int, square float64) float64 {
+	_, place := math.Modf(float64(client+1) * math.Sqrt(square))
+	return place
+}
+
+// behave settles when a client sends, and what becomes of its connection.
+func (t *Town) behave(traffic Traffic, c int, p *Part) {
+	p.Away = spread(c, 2) >= traffic.Connected
+	if p.Away || t.random.Float64() >= traffic.Sending {
+		p.Act = Silent
+	}
+	from, to, place := traffic.Timing.From, traffic.Timing.To, spread(c, 3)
+	for i, g := range traffic.Timing.Groups {
+		if place -= g.Share; place < 0 {
+			from, to, p.Group = g.From, g.To, uint8(i+1)
+			break
+		}
+	}
+	p.Due = from + (to-from)*spread(c, 5)
+
+	churn := traffic.Churn
+	if p.Away || churn.Storm+churn.Reconnect+churn.Replace == 0 {
+		return
+	}
+	p.ChurnAt = churn.From + (churn.To-churn.From)*t.random.Float64()
+	switch chance := t.random.Float64(); {
+	case t.random.Float64() < churn.Storm:
+		p.Churn, p.ChurnAt = Reconnect, churn.StormAt
+	case chance < churn.Reconnect:
+		p.Churn = Reconnect
+	case chance < churn.Reconnect+churn.Replace:
+		p.Churn = Replace
+	}
+	for partings[p.Parting] != churn.How {
+		p.Parting++
+	}
+	if p.Parting == mixed {
+		p.Parting = Parting(t.random.IntN(int(mixed)))
+	}
+}
+
+// copyGap is how long before or after its victim a copy is due.
+const copyGap = 0.02
+
+// aim finds the victims. Any generator must be able to rebuild a victim's onion,
+// so a victim does not quote.
+func (t *Town) aim(parts []Part) {
+	var now, old []uint32
+	for c, p := range parts {
+		if p.Act == Call || p.Act == Answer {
+			now = append(now, uint32(c))
+		}
+	}
+	for c := 0; len(now) == 0 && c < len(parts); c++ {
+		if parts[c].Act == Idle {
+			now = append(now, uint32(c))
+		}
+	}
+	for c, p := range t.last {
+		if p.Act >= Idle && p.Act <= Answer && !p.Quote {
+			old = append(old, uint32(c))
+		}
+	}
+	for c := range parts {
+		p, victims := &parts[c], now
+		switch p.Act {
+		case CopyOld:
+			victims = old
+		case CopyOne:
+			victims = now[:min(1, len(now))]
+		}
+		if p.Act < Near {
+			continue
+		} else if len(victims) == 0 {
+			p.Act = Lone
+			continue
+		}
+		if p.Victim = victims[t.random.IntN(len(victims))]; p.Act == CopyOld {
+			continue
+		}
+		v := &parts[p.Victim]
+		v.Quote, v.Copied = false, v.Copied || p.Act >= CopyBefore && p.Act <= CopyOne
+		switch {
+		case p.Act == CopyBefore:
+			p.Due, p.Group = max(-1, v.Due-copyGap), 0
+		case p.Act == CopyAfter && v.Due < 0:
+			p.Due, p.Group = min(v.Due+copyGap, v.Due/2), 0
+		case p.Act == CopyAfter:
+			p.Due, p.Group = v.Due+copyGap, 0
+		}
+	}
+}
