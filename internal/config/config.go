@@ -36,6 +36,9 @@ type File struct {
 	// those in the description.
 	Listen       string `toml:"listen,omitempty"`
 	LedgerListen string `toml:"ledger_listen,omitempty"`
+	// Source is the local IPv4 address from which to reach peers, on a machine
+	// that has several.
+	Source string `toml:"source,omitempty"`
 	// Routes gives other addresses at which this node reaches its peers, such
 	// as "worker0.p2" = "192.0.2.7:7000".
 	Routes map[string]string `toml:"routes,omitempty"`
@@ -97,6 +100,9 @@ func (n *Node) checkAddresses() error {
 		if _, _, err := net.SplitHostPort(address); err != nil && address != "" {
 			return fmt.Errorf("%s: %q is not host:port", key, address)
 		}
+	}
+	if n.Source != "" && net.ParseIP(n.Source).To4() == nil {
+		return fmt.Errorf("source: %q is not an IPv4 address", n.Source)
 	}
 	for name, address := range n.Routes {
 		id, err := network.ParseID(name)

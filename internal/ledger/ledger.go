@@ -28,6 +28,7 @@ type Config struct {
 	Self    int              // this replica's index in Peers
 	Peers   [replicas]string // advertised host:port of each etcd peer listener
 	Listen  string           // host:port to bind for etcd peer traffic
+	Source  string           // local IP address from which to reach peers; may be empty
 	Cluster string           // names the network and the position
 
 	// PEM files. CAFile is the position's own CA.
@@ -99,6 +100,9 @@ func (l *Ledger) Healthy() bool {
 	defer l.mu.Unlock()
 	return l.joined && time.Since(l.inTouch) < healthyFor
 }
+
+// Leads reports whether this replica believes that it is etcd's leader.
+func (l *Ledger) Leads() bool { return l.ownStatus().Leader }
 
 // update runs f under the lock and wakes everyone who waits for a change.
 func (l *Ledger) update(f func()) {

@@ -159,6 +159,7 @@ func peerTLS(cfg Config) transport.TLSInfo {
 		ClientCertAuth:   true,
 		ServerName:       cfg.PeerName,
 		AllowedHostnames: []string{cfg.PeerName},
+		LocalAddr:        cfg.Source,
 		MinVersion:       tls.VersionTLS13,
 	}
 }

@@ -81,7 +81,11 @@ func (c *Client) dial(ctx context.Context, node *config.Node, name string) (net.
 	}
 	ctx, cancel := context.WithTimeout(ctx, giveUp)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	var dialer net.Dialer
+	if node.Source != "" {
+		dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(node.Source)}
+	}
+	raw, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

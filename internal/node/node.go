@@ -69,7 +69,7 @@ func openLedger(cfg *config.Node, client *link.Client, log *slog.Logger) (*ledge
 		}
 	}
 	lc := ledger.Config{
-		Dir: LedgerDir(cfg), Self: cfg.ID.Index, Listen: cfg.LedgerListen,
+		Dir: LedgerDir(cfg), Self: cfg.ID.Index, Listen: cfg.LedgerListen, Source: cfg.Source,
 		Cluster:  fmt.Sprintf("%s/%d/%d", cfg.Net.Name, cfg.Net.Genesis.UnixNano(), p),
 		CertFile: cfg.Cert, KeyFile: cfg.Key, CAFile: ca, PeerName: network.LedgerHost(p), Log: log,
 		Call: func(ctx context.Context, peer int, req []byte) ([]byte, error) {
@@ -96,6 +96,12 @@ func runReplica(ctx context.Context, cfg *config.Node, l net.Listener, log *slog
 	r.Handle(rejoinRoute, rejoinLimit, func(ctx context.Context, req link.Request) ([]byte, error) {
 		return records.Serve(ctx, req.From.Index, req.Body)
 	}, link.Group{Position: cfg.ID.Position, Role: network.Replica})
+	r.Handle("/leader", 0, func(context.Context, link.Request) ([]byte, error) {
+		if !records.Leads() {
+			return nil, link.ErrMissing
+		}
+		return nil, nil
+	}, link.Group{Position: cfg.ID.Position, Role: network.Operator})
 
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return link.Serve(ctx, l, cfg, r, log) })

@@ -92,7 +92,7 @@ func (n *Node) Start() error {
 	n.earlier, n.process = n.usage(), p
 	n.earlierWAN, n.wan = n.earlierWAN+n.wan, 0
 	go func() {
-		if <-p.Done(); !p.Killed() {
+		if <-p.Done(); !p.Killed() && !p.Starved() {
 			select {
 			case n.cluster.failed <- n.died(p):
 			default:

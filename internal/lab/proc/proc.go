@@ -25,9 +25,10 @@ type Process struct {
 	log  string
 	done chan struct{}
 
-	mu     sync.Mutex
-	usage  Usage
-	killed bool
+	mu      sync.Mutex
+	usage   Usage
+	killed  bool
+	starved bool
 }
 
 // Start runs cmd, and appends to the file log whatever output cmd does not
@@ -93,6 +94,24 @@ func (p *Process) Killed() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.killed
+}
+
+// FillDisk makes every write to a file fail, or work again.
+func (p *Process) FillDisk(full bool) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.Running() {
+		return nil
+	}
+	p.starved = p.starved || full
+	return limitFiles(p.cmd.Process.Pid, full)
+}
+
+// Starved reports whether the process has ever had a full disk.
+func (p *Process) Starved() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.starved
 }
 
 // Pause freezes the process. Its connections stay open.

@@ -61,3 +61,24 @@ func measure(pid int) (u Usage) {
 	}
 	return u
 }
+
+// Files is how many files and sockets the process has open.
+func (p *Process) Files() int {
+	entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", p.cmd.Process.Pid))
+	return len(entries)
+}
+
+// limitFiles sets the size past which a write fails: zero, or what was inherited.
+func limitFiles(pid int, zero bool) error {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_FSIZE, &limit); err != nil {
+		return err
+	}
+	if zero {
+		limit.Cur = 0
+	}
+	if err := unix.Prlimit(pid, unix.RLIMIT_FSIZE, &limit, nil); err != nil && err != unix.ESRCH {
+		return fmt.Errorf("limit the size of files: %w", err)
+	}
+	return nil
+}

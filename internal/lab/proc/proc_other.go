@@ -40,3 +40,8 @@ func measure(pid int) Usage {
 	fmt.Sscanf(string(out), "%d %d:%f", &kib, &minutes, &seconds)
 	return Usage{time.Duration(minutes)*time.Minute + time.Duration(seconds*float64(time.Second)), kib << 10}
 }
+
+// Files is unknown here.
+func (p *Process) Files() int { return 0 }
+
+func limitFiles(int, bool) error { return fmt.Errorf("a full disk needs Linux") }

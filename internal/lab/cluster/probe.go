@@ -1,0 +1,48 @@
+package cluster
+
+import (
+	"context"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// Leader asks a position's replicas, as its operator, which of them leads the ledger.
+func (c *Cluster) Leader(ctx context.Context, position int) (replica int, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	calls := link.Call{Path: "/leader"}.Each(c.Net.All(position, network.Replica))
+	answers, err := c.operators[position-1].Race(ctx, link.Race{Calls: calls, Width: len(calls)})
+	if err != nil {
+		return 0, false
+	}
+	return answers[0].Index, true
+}
+
+// Save writes the node's file now, for a node that is played and never started.
+func (n *Node) Save() error { return n.write() }
+
+// Running reports whether the node's process is alive.
+func (n *Node) Running() bool {
+	p, err := n.latest()
+	return err == nil && p.Running()
+}
+
+// Files is how many files and sockets the node has open, or 0 if that is unknown.
+func (n *Node) Files() int {
+	if p, err := n.latest(); err == nil {
+		return p.Files()
+	}
+	return 0
+}
+
+// FillDisk makes each of the running process's writes to a file fail, or work
+// again. Its exit is no failure of the cluster while the disk is full.
+func (n *Node) FillDisk(full bool) error {
+	p, err := n.latest()
+	if err != nil {
+		return err
+	}
+	return p.FillDisk(full)
+}

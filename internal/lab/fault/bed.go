@@ -1,0 +1,246 @@
+// Package fault does to a local cluster what a workload's links, skews and faults
+// ask for. It works from outside the nodes, with no privileges, and reports as not
+// run whatever it could not do.
+//
+//	caller ─ wire (delay, cuts) ─ tap (between positions, or to a skewed clock) ─ server
+//
+// The wire listens at the addresses in the description, and the servers at spare
+// ones. Each node connects from a loopback address of its own, by which the wire
+// knows it. Clients reach the gateways directly; see wire.Gate.
+package fault
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"net/http"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/tap"
+	"github.com/harborline/deaddrop/internal/lab/wire"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// Wired is whether this system has more than one loopback address. Without that
+// there are no proxies.
+const Wired = runtime.GOOS == "linux"
+
+// A Bed is a cluster with the means to fail it.
+type Bed struct {
+	// Gates is the file that the clients' wire.Gate must follow, if any.
+	Gates string
+
+	cluster  *cluster.Cluster
+	workload workload.Workload
+	faults   []workload.Fault
+	dir      string
+	victims  map[network.ID]*victim
+	stages   *stages
+
+	wire    *wire.Wire
+	watcher *tap.Watcher
+	stop    context.CancelFunc
+	serving sync.WaitGroup
+
+	mu       sync.Mutex
+	skews    map[network.ID]time.Duration
+	behind   time.Duration
+	tampers  map[*tamper]bool
+	outcomes []Outcome
+}
+
+// Lay puts proxies into a cluster that has not started. They record what passes
+// between positions in the folder records. The caller must call Close.
+func Lay(c *cluster.Cluster, w workload.Workload, records string) (*Bed, error) {
+	b := &Bed{
+		cluster: c, workload: w, faults: w.Schedule(), dir: filepath.Dir(c.NetworkFile), stages: newStages(c.Net),
+		victims: map[network.ID]*victim{}, skews: map[network.ID]time.Duration{}, tampers: map[*tamper]bool{},
+		wire: wire.New(wire.Conditions{Delay: w.Links.Delay, Jitter: w.Links.Jitter, BytesPerSecond: w.Links.Mbit * 1e6 / 8}),
+	}
+	for _, n := range c.Nodes() {
+		b.victims[n.ID] = &victim{Node: n}
+	}
+	for _, s := range w.Skews {
+		for _, p := range s.Position.List() {
+			b.skew(network.ID{Position: p, Role: network.Replica, Index: s.Replica}, s.By)
+		}
+	}
+	if b.any(func(f workload.Fault) bool {
+		return f.Position[0] == 1 && (f.What.Cuts() || f.What == workload.PowerLoss)
+	}) {
+		b.Gates = filepath.Join(b.dir, "gates")
+	}
+	var err error
+	if b.watcher, err = tap.NewWatcher(records, "bed"); err != nil {
+		return nil, err
+	}
+	b.watcher.Progress = b.stages.passed
+	ctx, stop := context.WithCancel(context.Background())
+	if b.stop = stop; Wired {
+		if err := b.interpose(ctx); err != nil {
+			b.Close()
+			return nil, err
+		}
+	}
+	return b, nil
+}
+
+func (b *Bed) any(is func(workload.Fault) bool) bool { return slices.ContainsFunc(b.faults, is) }
+
+// Close removes the proxies, and returns nil only if their record is complete.
+func (b *Bed) Close() error {
+	b.stop()
+	b.serving.Wait()
+	return b.watcher.Close()
+}
+
+func (b *Bed) interpose(ctx context.Context) error {
+	callers := map[string]network.ID{}
+	var servers []*cluster.Node
+	for p := 1; p <= onion.Positions; p++ {
+		for _, role := range []network.Role{network.Replica, network.Worker, network.Gateway} {
+			for _, id := range b.cluster.Net.All(p, role) {
+				n, k := b.cluster.Node(id), len(callers)
+				n.File.Source = net.IPv4(127, 2, byte(k/250), byte(k%250+1)).String()
+				if callers[n.File.Source] = id; role != network.Gateway {
+					servers = append(servers, n)
+				} else if err := n.Save(); err != nil { // a played one is never started
+					return err
+				}
+			}
+		}
+	}
+	for _, n := range servers {
+		if err := b.front(ctx, n, callers); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// front puts the wire and a tap before one server.
+func (b *Bed) front(ctx context.Context, n *cluster.Node, callers map[string]network.ID) (err error) {
+	if n.File.Listen, err = b.cluster.SpareAddress(); err != nil {
+		return err
+	}
+	tapped, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	t := &tap.Tap{Net: b.cluster.Net, Server: n.ID, Address: n.File.Listen, Identity: b.cluster.Identity, Modify: b.modify}
+	b.serving.Go(func() { t.Serve(ctx, tapped) })
+	_, skewed := b.skews[n.ID]
+	skewed = skewed || n.ID.Role == network.Replica &&
+		b.any(func(f workload.Fault) bool { return f.What == workload.Skewed && f.Position[0] == n.ID.Position })
+
+	serve := func(public, own string, viaTap bool) error {
+		l, err := net.Listen("tcp", public)
+		if err != nil {
+			return err
+		}
+		b.serving.Go(func() {
+			b.wire.Serve(ctx, l, n.ID, func(from net.Addr) (network.ID, string) {
+				caller, known := callers[from.(*net.TCPAddr).IP.String()]
+				switch {
+				case !known: // the test bed itself, which is never cut off
+					return n.ID, own
+				case viaTap && (skewed || caller.Position != n.ID.Position):
+					return caller, tapped.Addr().String()
+				}
+				return caller, own
+			})
+		})
+		return nil
+	}
+	if listed, _ := b.cluster.Net.Node(n.ID); listed.Ledger != "" {
+		if n.File.LedgerListen, err = b.cluster.SpareAddress(); err != nil {
+			return err
+		}
+		if err := serve(listed.Ledger, n.File.LedgerListen, false); err != nil {
+			return err
+		}
+	}
+	return serve(n.Address, n.File.Listen, true)
+}
+
+// A tamper is a position that is sent changed copies of its input.
+type tamper struct {
+	position int
+	round    uint64
+	sent     *Outcome // not run, until a copy is sent
+}
+
+func (b *Bed) modify(caller, server network.ID, resp *http.Response) error {
+	if resp.Request.URL.Path == "/time" {
+		return tap.Rewrite(resp, func(body []byte) ([]byte, error) {
+			var pulse clerk.Pulse
+			if err := json.Unmarshal(body, &pulse); err != nil {
+				return nil, err
+			}
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			pulse.UnixNano += int64(b.skews[server])
+			return json.Marshal(pulse)
+		})
+	}
+	piece, _ := tap.PieceOf(server, resp)
+	change := piece.Kind == tap.Output && b.stages.whole(piece) && b.tampered(piece)
+	if err := b.watcher.Modify(caller, server, resp); err != nil || !change {
+		return err
+	}
+	return tap.Rewrite(resp, func(body []byte) ([]byte, error) {
+		return body[min(onion.SizeAt(caller.Position), len(body)):], nil
+	})
+}
+
+func (b *Bed) tampered(p tap.Piece) (yes bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for t := range b.tampers {
+		if t.round == p.Round && t.position == p.Position+1 {
+			t.sent.NotRun, yes = "", true
+		}
+	}
+	return yes
+}
+
+func (b *Bed) skew(replica network.ID, by time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.skews[replica] += by
+	var clocks []time.Duration
+	for _, id := range b.cluster.Net.All(1, network.Replica) {
+		clocks = append(clocks, b.skews[id])
+	}
+	slices.Sort(clocks)
+	b.behind = max(b.behind, -clocks[1])
+}
+
+// Behind is the most that position 1's median clock was ever set back.
+func (b *Bed) Behind() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.behind
+}
+
+// cut adds a cut, for servers and clients alike.
+func (b *Bed) cut(c wire.Cut) (heal func() error, err error) {
+	publish := func() error {
+		if b.Gates == "" {
+			return nil
+		}
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return b.wire.Publish(b.cluster.Net, b.Gates)
+	}
+	mend := b.wire.Cut(c)
+	return func() error { mend(); return publish() }, publish()
+}

@@ -1,0 +1,142 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// A victim is a node under any number of faults at once. It counts them, so that
+// the repair of one undoes no other.
+type victim struct {
+	*cluster.Node
+
+	mu                 sync.Mutex
+	down, paused, full int
+}
+
+// kill takes the node down until a revive.
+func (v *victim) kill() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.down++
+	v.Kill()
+}
+
+// revive gives the node a disk: its own, an empty one, or the folder old.
+func (v *victim) revive(disk workload.Disk, old string) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if disk != workload.KeptDisk && v.ID.Role != network.Gateway {
+		err := os.RemoveAll(v.Data())
+		if disk == workload.OldDisk {
+			err = errors.Join(err, os.Rename(old, v.Data()))
+		}
+		if err := errors.Join(err, os.MkdirAll(v.Data(), 0o700)); err != nil {
+			return err
+		}
+	}
+	v.down--
+	return v.start()
+}
+
+// start needs v.mu held.
+func (v *victim) start() error {
+	if v.down > 0 || v.Running() {
+		return nil
+	}
+	if err := v.Start(); err != nil {
+		return err
+	}
+	if v.paused > 0 {
+		v.Pause()
+	}
+	if v.full > 0 {
+		return v.FillDisk(true)
+	}
+	return nil
+}
+
+// pause adds one reason to stand still, or with -1 takes one away. A signal fails
+// only if the process is gone.
+func (v *victim) pause(n int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.paused += n; v.paused > 0 {
+		v.Pause()
+	} else {
+		v.Resume()
+	}
+}
+
+// fill is like pause. A node that gave up over its disk is then started again,
+// as its supervisor would.
+func (v *victim) fill(n int) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.full += n
+	return errors.Join(v.FillDisk(v.full > 0), v.start())
+}
+
+const dutyCycle = 100 * time.Millisecond
+
+// slow lets the nodes run for a part of each cycle, until ctx ends.
+func slow(ctx context.Context, victims []*victim, factor float64) {
+	running := time.Duration(float64(dutyCycle) / factor)
+	for ctx.Err() == nil {
+		for _, step := range []struct {
+			n int
+			d time.Duration
+		}{{1, dutyCycle - running}, {-1, running}} {
+			for _, v := range victims {
+				v.pause(step.n)
+			}
+			sleep(ctx, time.Now().Add(step.d))
+		}
+	}
+}
+
+// copyDisk copies the node's folder as a crash would have left it. A replica
+// stands still meanwhile, since etcd's files must agree. A worker's are each
+// written once or appended to.
+func (v *victim) copyDisk(to string) error {
+	if v.ID.Role == network.Replica {
+		v.pause(1)
+		defer v.pause(-1)
+		time.Sleep(5 * time.Millisecond) // for its threads to leave their writes
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return filepath.WalkDir(v.Data(), func(path string, e fs.DirEntry, err error) error {
+		name, _ := filepath.Rel(v.Data(), path)
+		var data []byte
+		if err == nil && e.IsDir() {
+			return os.MkdirAll(filepath.Join(to, name), 0o700)
+		} else if err == nil {
+			data, err = os.ReadFile(path)
+		}
+		if err == nil {
+			return os.WriteFile(filepath.Join(to, name), data, 0o600)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+func sleep(ctx context.Context, until time.Time) bool {
+	select {
+	case <-time.After(time.Until(until)):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,70 @@
+package fault
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// choose names a fault's victims. used is each worker's processor time a period ago.
+func (b *Bed) choose(ctx context.Context, f workload.Fault, used map[network.ID]time.Duration) ([]*victim, error) {
+	c, p := b.cluster, f.Position[0]
+	nodes, index := c.Position(p), 0
+	if f.Index != nil {
+		index = *f.Index
+	}
+	if f.Who == workload.Leader || f.Who == workload.Minority || f.Who == workload.Majority || f.Who == workload.Machine && f.Index == nil {
+		var led bool
+		if index, led = c.Leader(ctx, p); !led && f.Who == workload.Leader {
+			return nil, errors.New("the ledger had no leader")
+		}
+	}
+	keep := func(role network.Role, indexes ...int) {
+		nodes = slices.DeleteFunc(nodes, func(n *cluster.Node) bool {
+			return n.ID.Role != role || len(indexes) > 0 && !slices.Contains(indexes, n.ID.Index)
+		})
+	}
+	most := func(role network.Role, size func(*cluster.Node) int64) {
+		keep(role)
+		sizes := map[*cluster.Node]int64{}
+		for _, n := range nodes {
+			sizes[n] = size(n)
+		}
+		slices.SortStableFunc(nodes, func(a, b *cluster.Node) int { return cmp.Compare(sizes[b], sizes[a]) })
+		nodes = nodes[:min(1, len(nodes))]
+	}
+	switch follower := (index + 1) % network.Replicas; f.Who {
+	case workload.Machine:
+		nodes = c.Machine(p, index)
+	case workload.Replica, workload.Worker, workload.Gateway:
+		keep(network.Role(f.Who), index)
+	case workload.Leader:
+		keep(network.Replica, index)
+	case workload.Minority:
+		keep(network.Replica, follower)
+	case workload.Majority:
+		keep(network.Replica, index, follower)
+	case workload.BusiestWorker:
+		most(network.Worker, func(n *cluster.Node) int64 { return int64(n.Usage().CPU - used[n.ID]) })
+	case workload.FullestGateway:
+		most(network.Gateway, func(n *cluster.Node) int64 { return int64(n.Files()) })
+	}
+	var victims []*victim
+	for _, n := range c.Position(p) {
+		if slices.ContainsFunc(nodes, func(m *cluster.Node) bool {
+			return m == n || f.Whole && m.ID.Index%b.workload.Machines == n.ID.Index%b.workload.Machines
+		}) {
+			victims = append(victims, b.victims[n.ID])
+		}
+	}
+	if len(victims) == 0 {
+		return nil, errors.New("the run has no such process")
+	}
+	return victims, nil
+}
