@@ -20,6 +20,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/fault"
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/workload"
@@ -37,13 +38,11 @@ const connectCost, buildCost = 3 * time.Millisecond, 500 * time.Microsecond
 // changed; during Run, its nodes may be failed.
 type Bench struct {
 	Cluster *cluster.Cluster
-	// Measuring, if set, runs beside the load and is given the first measured
-	// round. It returns the number of faults that it injected.
-	Measuring func(ctx context.Context, first uint64) (faults int, err error)
 
 	workload    workload.Workload
 	binary, dir string
 	generators  int
+	bed         *fault.Bed // nil if the workload is calm
 }
 
 // New lays out a run of the program binary in an empty folder. The caller must
@@ -92,6 +91,17 @@ func (b *Bench) windowLead() time.Duration {
 func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	c, w := b.Cluster, b.workload
 	defer c.Stop()
+	records := filepath.Join(b.dir, "record")
+	if err := os.Mkdir(records, 0o700); err != nil {
+		return nil, err
+	}
+	if !w.Calm() {
+		var err error
+		if b.bed, err = fault.Lay(c, w, records); err != nil {
+			return nil, err
+		}
+		defer b.bed.Close()
+	}
 	fmt.Fprintf(progress, "starting %d nodes\n", len(c.Nodes()))
 	if err := c.Start(ctx); err != nil {
 		return nil, err
@@ -99,7 +109,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	spec := load.Spec{
 		Workload: w,
 		Network:  c.NetworkFile,
-		Records:  filepath.Join(b.dir, "record"),
+		Records:  records,
 		Connect:  b.connecting(),
 		Builders: (runtime.GOMAXPROCS(0)-1)/b.generators + 1,
 	}
@@ -111,38 +121,53 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		w.Clients, b.generators, measured, spec.Last(), time.Until(c.Net.Deadline(spec.Last())).Round(time.Second))
 
 	var cost costs
-	var faults int
+	loaded, endFaults := context.WithCancel(ctx)
+	defer endFaults()
 	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return b.drive(running, spec, progress) })
-	group.Go(func() (err error) { cost, err = measure(running, c, measured, spec.Last()); return err })
-	if b.Measuring != nil {
-		group.Go(func() (err error) { faults, err = b.Measuring(running, measured); return err })
+	if b.bed != nil {
+		spec.Gates, spec.Halves = b.bed.Gates, len(w.Faults) > 0
+		group.Go(func() error { return b.bed.Run(loaded, measured) })
 	}
+	group.Go(func() error { defer endFaults(); return b.drive(running, spec, progress) })
+	group.Go(func() (err error) { cost, err = measure(running, c, measured, spec.Last()); return err })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	c.Stop()
+	return b.judge(spec, cost, progress)
+}
 
-	run := check.Run{Clients: w.Clients, First: spec.First, Last: spec.Last(), Deadline: c.Net.Deadline}
+func (b *Bench) judge(spec load.Spec, cost costs, progress io.Writer) (*Result, error) {
+	w := b.workload
+	run := check.Run{Clients: w.Clients, First: spec.First, Last: spec.Last(), Deadline: b.Cluster.Net.Deadline}
+	if b.bed != nil {
+		if err := b.bed.Close(); err != nil {
+			return nil, err
+		}
+		run.Grace = b.bed.Behind()
+	}
 	report, err := check.Check(run, check.Dir(spec.Records))
 	if err != nil {
 		return nil, fmt.Errorf("check the record: %w", err)
 	}
+	watched, err := b.watch(report, spec.Records)
+	if err != nil {
+		return nil, err
+	}
 	result := summarise(w, report, cost)
-	result.FaultsInjected = faults
+	result.Watch = watched
+	b.account(result, report.Rounds[w.Warmup:])
+	fmt.Fprint(progress, result.table())
 	return result, nil
 }
 
 // drive runs the load processes to their end. A node that dies unasked is a bug
 // that no figure should hide, so it ends the run.
 func (b *Bench) drive(ctx context.Context, spec load.Spec, out io.Writer) error {
-	if err := os.Mkdir(spec.Records, 0o700); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	board := &board{out: out, generators: b.generators, rounds: map[uint64][]load.Progress{}}
+	board := &board{Bench: b, out: out, first: spec.First + uint64(b.workload.Warmup), rounds: map[uint64][]load.Progress{}, halves: map[load.Progress]int{}}
 	for k := range b.generators {
 		spec := spec
 		spec.From, spec.To = k*b.workload.Clients/b.generators, (k+1)*b.workload.Clients/b.generators
@@ -201,16 +226,23 @@ func (b *Bench) generate(ctx context.Context, spec load.Spec, name string, board
 
 // A board prints a round once every generator has reported it.
 type board struct {
-	out        io.Writer
-	generators int
+	*Bench
+	out   io.Writer
+	first uint64 // the first measured round
 
 	mu     sync.Mutex
 	rounds map[uint64][]load.Progress
+	halves map[load.Progress]int
 }
 
 func (b *board) post(p load.Progress) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if p.Half != "" {
+		b.halves[p]++
+		b.halfway(p, b.halves[p])
+		return
+	}
 	earlier := b.rounds[p.Round]
 	if len(earlier)+1 < b.generators {
 		b.rounds[p.Round] = append(earlier, p)
@@ -220,5 +252,5 @@ func (b *board) post(p load.Progress) {
 		p.Add(q)
 	}
 	delete(b.rounds, p.Round)
-	fmt.Fprintln(b.out, p)
+	fmt.Fprintf(b.out, "%v%s\n", p, b.faultsOf(int(p.Round-b.first)+1))
 }

@@ -46,6 +46,7 @@ type Result struct {
 	Missed            int `json:"missed"`
 	NotIncluded       int `json:"not_included"`
 	Unanswered        int `json:"unanswered"`
+	Uninformed        int `json:"uninformed"`
 	RepliesChecked    int `json:"replies_checked"`
 	MessagesDelivered int `json:"messages_delivered"`
 	FaultsInjected    int `json:"faults_injected"`
@@ -60,6 +61,8 @@ type Result struct {
 	ServerCPU     Seconds `json:"server_cpu_s_per_round"`
 	ServerPeakRSS int64   `json:"server_peak_rss_bytes"`
 	WANBytes      int64   `json:"wan_bytes_per_round"`
+
+	Trouble
 }
 
 // Summarise gives the figures of a run that was not on this machine, from what
@@ -94,6 +97,7 @@ func summarise(w workload.Workload, report *check.Report, cost costs) *Result {
 		r.NotIncluded += round.Excluded
 		r.Missed += round.Missed
 		r.Unanswered += round.Unanswered
+		r.Uninformed += round.Uninformed
 		r.RepliesChecked += round.Replies
 		r.MessagesDelivered += round.Delivered
 		r.GeneratorLag = max(r.GeneratorLag, Seconds(round.Lag.Seconds()))
@@ -110,11 +114,12 @@ func (r *Result) String() string {
 	fmt.Fprintf(&s, "uploads     %d accepted, %d refused, %d not included, %d unanswered, %d never sent; at most %.2f s behind schedule\n",
 		r.Accepted, r.Refused, r.NotIncluded, r.Unanswered, r.Missed, r.GeneratorLag)
 	s.WriteString(r.Sides.lines())
-	fmt.Fprintf(&s, "replies     %d checked, %d of them messages\n", r.RepliesChecked, r.MessagesDelivered)
+	fmt.Fprintf(&s, "replies     %d checked, %d of them messages; %d accepted onions had no outcome\n", r.RepliesChecked, r.MessagesDelivered, r.Uninformed)
 	fmt.Fprintf(&s, "latency     half in %.2f s, 99.9%% in %.2f s, all in %.2f s (worst committed round)\n",
 		r.LatencyP50, r.LatencyP999, r.LatencyMax)
 	fmt.Fprintf(&s, "servers     %.1f CPU-seconds and %.1f MB between positions a round; peak memory %.0f MB\n",
 		r.ServerCPU, float64(r.WANBytes)/1e6, float64(r.ServerPeakRSS)/1e6)
+	s.WriteString(r.Trouble.lines())
 	fmt.Fprintf(&s, "violations  %d", r.Violations)
 	for _, v := range r.Examples {
 		fmt.Fprintf(&s, "\n  %v (one of %d)", v, r.Breaches[v.Breach])

@@ -37,9 +37,13 @@ type Violation struct {
 	Breach Breach `json:"breach"`
 	Round  uint64 `json:"round"`
 	Client uint32 `json:"client"`
+	Piece  string `json:"piece,omitempty"` // in place of a client, between positions
 }
 
 func (v Violation) String() string {
+	if v.Piece != "" {
+		return fmt.Sprintf("%s: round %d, %s", v.Breach, v.Round, v.Piece)
+	}
 	return fmt.Sprintf("%s: round %d, client %d", v.Breach, v.Round, v.Client)
 }
 
@@ -85,7 +89,14 @@ const examples = 5
 
 func (r *Report) add(b Breach, round uint64, client uint32) {
 	if r.Breaches[b]++; r.Breaches[b] <= examples {
-		r.Examples = append(r.Examples, Violation{b, round, client})
+		r.Examples = append(r.Examples, Violation{Breach: b, Round: round, Client: client})
+	}
+}
+
+// AddBetween adds a breach that showed between positions, where no client sees.
+func (r *Report) AddBetween(b Breach, round uint64, piece string) {
+	if r.Breaches[b]++; r.Breaches[b] <= examples {
+		r.Examples = append(r.Examples, Violation{Breach: b, Round: round, Piece: piece})
 	}
 }
 
@@ -94,11 +105,13 @@ type Run struct {
 	Clients     int
 	First, Last uint64
 	Deadline    func(round uint64) time.Time
+	// Grace is how far position 1's clock was set back, and so how late an upload may be.
+	Grace time.Duration
 }
 
 // Check judges a record. It fails only if the record cannot be read.
 func Check(run Run, record Record) (*Report, error) {
-	c := &checker{Report: Report{Breaches: map[Breach]int{}}, clients: make([]client, run.Clients), wrong: map[Digest][]Violation{}}
+	c := &checker{Report: Report{Breaches: map[Breach]int{}}, clients: make([]client, run.Clients), grace: int64(run.Grace), wrong: map[Digest][]Violation{}}
 	for round := run.First; round <= run.Last; round++ {
 		if err := c.read(round, record); err != nil {
 			return nil, err
@@ -121,6 +134,7 @@ func Check(run Run, record Record) (*Report, error) {
 
 type checker struct {
 	Report
+	grace   int64
 	clients []client // of the round in hand
 	// wrong holds the replies that were not due, by what they held, until trace
 	// finds out where that came from.

@@ -153,7 +153,7 @@ func TestEachBreachIsReported(t *testing.T) {
 		t.Run(tc.name, func(t *testing.T) {
 			s := sound()
 			tc.change(s)
-			report, want := s.check(t), []Violation{{tc.breach, 2, tc.client}}
+			report, want := s.check(t), []Violation{{Breach: tc.breach, Round: 2, Client: tc.client}}
 			if !slices.Equal(report.Examples, want) || !maps.Equal(report.Breaches, map[Breach]int{tc.breach: 1}) {
 				t.Errorf("got %v, want %v", report.Examples, want)
 			}

@@ -111,7 +111,7 @@ func (c *checker) judge(round uint64, deadline int64) Round {
 		}
 	}
 	for i := range c.clients {
-		if b := c.clients[i].breach(r.Verdict, deadline); b != "" {
+		if b := c.clients[i].breach(r.Verdict, deadline+c.grace); b != "" {
 			c.add(b, round, c.clients[i].id)
 		}
 	}
@@ -206,7 +206,7 @@ func (c *checker) mailbox(r *Round, visitors []client) {
 		case s.got == empty:
 			c.add(Lost, r.Round, s.id)
 		default:
-			c.wrong[s.got] = append(c.wrong[s.got], Violation{Invented, r.Round, s.id})
+			c.wrong[s.got] = append(c.wrong[s.got], Violation{Breach: Invented, Round: r.Round, Client: s.id})
 		}
 	}
 }

@@ -21,6 +21,7 @@ type Tally struct {
 	Refused    int // for good
 	Excluded   int // neither, and then told that the round committed without them
 	Unanswered int // neither, and given no outcome
+	Uninformed int // accepted, and given no outcome
 	Replies    int // each of them checked
 	Delivered  int // replies that held the right partner's message
 
@@ -100,7 +101,9 @@ func (t *Tally) add(s *client, verdict Verdict, deadline int64) {
 	}
 	switch t.Uploaded++; {
 	case s.accepted:
-		t.Accepted++
+		if t.Accepted++; !s.informed() {
+			t.Uninformed++
+		}
 	case s.refusedForGood():
 		t.Refused++
 	case s.status == frame.NotIncluded:

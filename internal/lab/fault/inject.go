@@ -216,7 +216,12 @@ func (j *job) strike(ctx context.Context) (repair func() error, err error) {
 		return twice(func(v *victim, sign int) error { v.pause(sign); return nil })
 	case workload.FullDisk:
 		j.needs("a gateway has no disk", network.Replica, network.Worker)
-		return twice((*victim).fill)
+		return twice(func(v *victim, sign int) error {
+			if err := v.fill(sign); err != nil || sign > 0 {
+				return err
+			}
+			return v.supervise(ctx)
+		})
 	case workload.Skewed:
 		j.needs("only a replica's clock can be set", network.Replica)
 		return twice(func(v *victim, sign int) error { j.skew(v.ID, time.Duration(sign)*j.By); return nil })

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/network"
 )
@@ -77,13 +78,23 @@ func (v *victim) pause(n int) {
 	}
 }
 
-// fill is like pause. A node that gave up over its disk is then started again,
-// as its supervisor would.
+// fill is like pause.
 func (v *victim) fill(n int) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.full += n
-	return errors.Join(v.FillDisk(v.full > 0), v.start())
+	return v.FillDisk(v.full > 0)
+}
+
+// supervise starts the node again if it gave up over a full disk, or is about to.
+func (v *victim) supervise(ctx context.Context) (err error) {
+	for end := time.Now().Add(proc.Hunger + time.Second); err == nil && ctx.Err() == nil && time.Now().Before(end); {
+		v.mu.Lock()
+		err = v.start()
+		v.mu.Unlock()
+		sleep(ctx, time.Now().Add(dutyCycle))
+	}
+	return err
 }
 
 const dutyCycle = 100 * time.Millisecond

@@ -46,7 +46,7 @@ func newCrowd(g *generator) *crowd {
 			if k := (g.From + i) / perSource; to.Addr().IsLoopback() && to.Addr().Is4() && runtime.GOOS == "linux" {
 				dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 1, byte(k/250), byte(k%250+1))}
 			}
-			dial = dialSocket(dialer)
+			dial = dialSocket(g.gate.Around(dialer.DialContext))
 			secure = courier.TLS(g.net, dial)
 		}
 		c.clients = append(c.clients, &client{crowd: c, number: i, dialTCP: dial, dialTLS: secure})

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/wire"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
@@ -36,6 +37,9 @@ type Spec struct {
 	First    uint64        // the first round, warm-up included
 	Connect  time.Duration // the time over which connections are opened
 	Builders int           // processors to build onions on
+
+	Gates  string // the file that says which gateways are cut off; see wire.Gate
+	Halves bool   // report when half of a round is sent, and half replied to
 }
 
 // Last is the run's last round.
@@ -47,6 +51,7 @@ type Progress struct {
 	Round                  uint64
 	Sent, Replied, Aborted int
 	Latency                time.Duration // of the last outcome
+	Half                   string        `json:",omitempty"` // if set, this is no more than that news
 }
 
 // A road takes onions to the chain, and tells the recorder what happens.
@@ -72,6 +77,7 @@ type generator struct {
 	road     road
 	recorder *recorder
 	maxChunk int
+	gate     *wire.Gate
 	last     atomic.Pointer[script] // of the latest round that had keys
 }
 
@@ -92,6 +98,10 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 		return err
 	}
 	g := &generator{Spec: spec, net: n, recorder: newRecorder(spec, n), maxChunk: 64}
+	g.recorder.halves = newHalves(g, progress)
+	watching, unwatch := context.WithCancel(ctx)
+	defer unwatch()
+	g.gate = wire.Follow(watching, spec.Gates)
 	if spec.Workload.Direct {
 		g.road, err = newDirect(g)
 	} else {

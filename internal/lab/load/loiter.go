@@ -60,7 +60,7 @@ func (c *client) hang(ctx context.Context, kind int) {
 	if err != nil {
 		return
 	}
-	raw.(*socket).SetLinger(0) // so that no port is held afterwards
+	raw.(*socket).tcp().SetLinger(0) // so that no port is held afterwards
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	switch kind {

@@ -36,7 +36,7 @@ func RunFile(ctx context.Context, path string, out io.Writer) error {
 
 // Add merges another generator's progress in the same round.
 func (p *Progress) Add(q Progress) {
-	*p = Progress{q.Round, p.Sent + q.Sent, p.Replied + q.Replied, p.Aborted + q.Aborted, max(p.Latency, q.Latency)}
+	*p = Progress{q.Round, p.Sent + q.Sent, p.Replied + q.Replied, p.Aborted + q.Aborted, max(p.Latency, q.Latency), ""}
 }
 
 func (p Progress) String() string {

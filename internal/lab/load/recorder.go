@@ -16,9 +16,10 @@ import (
 
 // A recorder turns frames into the checker's events.
 type recorder struct {
-	spec Spec
-	net  *network.Network
-	out  *check.Writer // nil if no record is kept
+	spec   Spec
+	net    *network.Network
+	out    *check.Writer // nil if no record is kept
+	halves *halves
 
 	mu       sync.Mutex
 	rounds   map[uint64]*tally
@@ -96,6 +97,7 @@ func (r *recorder) quote(client int) quote {
 // saw notes a frame that a client is about to write, or has just read.
 func (r *recorder) saw(client, gateway int, f frame.Frame) {
 	now := time.Now()
+	r.halves.saw(f)
 	note := func(round uint64, kind check.Kind) {
 		r.add(round, client, check.Event{Kind: kind, Gateway: uint16(gateway), At: now.UnixNano()})
 	}

@@ -7,27 +7,30 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/wire"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 )
 
 // A socket is a TCP connection that can be made to end badly.
 type socket struct {
-	*net.TCPConn
+	net.Conn
 
 	mu    sync.Mutex
 	ghost func() // if set, Close calls it in place of closing
 	gone  bool
 }
 
-func dialSocket(d *net.Dialer) func(context.Context, string, string) (net.Conn, error) {
+func dialSocket(dial wire.Dial) wire.Dial {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := d.DialContext(ctx, network, address)
+		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return &socket{TCPConn: conn.(*net.TCPConn)}, nil
+		return &socket{Conn: conn}, nil
 	}
 }
+
+func (s *socket) tcp() *net.TCPConn { return wire.TCP(s.Conn) }
 
 func socketOf(conn net.Conn) *socket { return conn.(*tls.Conn).NetConn().(*socket) }
 
@@ -38,11 +41,11 @@ func (s *socket) partBy(ctx context.Context, how workload.Parting, haunt time.Du
 	defer s.mu.Unlock()
 	switch how {
 	case workload.Reset:
-		s.SetLinger(0)
+		s.tcp().SetLinger(0)
 	case workload.Vanish:
 		s.ghost = func() {
 			ctx, cancel := context.WithTimeout(ctx, haunt)
-			context.AfterFunc(ctx, func() { cancel(); s.TCPConn.Close() })
+			context.AfterFunc(ctx, func() { cancel(); s.Conn.Close() })
 		}
 	}
 }
@@ -51,7 +54,7 @@ func (s *socket) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ghost == nil {
-		return s.TCPConn.Close()
+		return s.Conn.Close()
 	}
 	if !s.gone {
 		s.gone = true
@@ -61,10 +64,10 @@ func (s *socket) Close() error {
 }
 
 func (s *socket) SetReadDeadline(t time.Time) error {
-	return s.unlessGone(s.TCPConn.SetReadDeadline, t)
+	return s.unlessGone(s.Conn.SetReadDeadline, t)
 }
 func (s *socket) SetWriteDeadline(t time.Time) error {
-	return s.unlessGone(s.TCPConn.SetWriteDeadline, t)
+	return s.unlessGone(s.Conn.SetWriteDeadline, t)
 }
 
 func (s *socket) unlessGone(set func(time.Time) error, t time.Time) error {

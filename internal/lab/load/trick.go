@@ -74,7 +74,7 @@ func (c *client) side(ctx context.Context, round uint64, deaf bool) (conn net.Co
 		if conn, err = c.dialTLS(ctx, c.pinned(rand.N(c.gateways()))); err != nil {
 			sleep(ctx, time.Now().Add(c.g.net.Period/30))
 		} else if deaf {
-			socketOf(conn).SetReadBuffer(1)
+			socketOf(conn).tcp().SetReadBuffer(1)
 		}
 	}
 	return conn

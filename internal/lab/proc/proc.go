@@ -28,7 +28,7 @@ type Process struct {
 	mu      sync.Mutex
 	usage   Usage
 	killed  bool
-	starved bool
+	starved time.Time // until when
 }
 
 // Start runs cmd, and appends to the file log whatever output cmd does not
@@ -103,15 +103,20 @@ func (p *Process) FillDisk(full bool) error {
 	if !p.Running() {
 		return nil
 	}
-	p.starved = p.starved || full
+	if p.starved = time.Now().Add(Hunger); full {
+		p.starved = p.starved.AddDate(1, 0, 0)
+	}
 	return limitFiles(p.cmd.Process.Pid, full)
 }
 
-// Starved reports whether the process has ever had a full disk.
+// Hunger is how long a process may take to exit over a write that failed.
+const Hunger = 3 * time.Second
+
+// Starved reports whether the process has a full disk, or has just had one.
 func (p *Process) Starved() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.starved
+	return time.Now().Before(p.starved)
 }
 
 // Pause freezes the process. Its connections stay open.

@@ -124,8 +124,13 @@ type gated struct {
 	held    []byte // written, and not yet sent
 }
 
-// NetConn is the socket underneath.
-func (c *gated) NetConn() net.Conn { return c.Conn }
+// TCP is the socket under a connection that may have a gate on it.
+func TCP(conn net.Conn) *net.TCPConn {
+	if c, ok := conn.(*gated); ok {
+		conn = c.Conn
+	}
+	return conn.(*net.TCPConn)
+}
 
 func (c *gated) Close() error {
 	c.close()

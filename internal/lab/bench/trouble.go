@@ -1,0 +1,173 @@
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/fault"
+	"github.com/harborline/deaddrop/internal/lab/load"
+	"github.com/harborline/deaddrop/internal/lab/tap"
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// Trouble is the part of a Result that says what was done to the servers, and
+// how each round took it. Rounds count from 1, after the warm-up.
+type Trouble struct {
+	NotRun []string     `json:"not_run,omitempty"`
+	Faults []Injected   `json:"faults,omitempty"`
+	Rows   []Row        `json:"by_round,omitempty"`
+	Watch  *tap.Verdict `json:"between_positions,omitempty"`
+	// Recovery is the longest of the faults'.
+	Recovery *Seconds `json:"recovery_max_s,omitempty"`
+}
+
+// Injected is a fault that happened. Its times are from its round's deadline.
+type Injected struct {
+	Round    int          `json:"round"`
+	Fault    string       `json:"fault"`
+	Victims  []network.ID `json:"victims"`
+	At       Seconds      `json:"at_s"`
+	Repaired *Seconds     `json:"repaired_s,omitempty"`
+	// Recovery is from the repair until half of the replies were out, in the first
+	// round to close after it and commit. It is infinite if none committed, and
+	// absent if none closed.
+	Recovery *Seconds `json:"recovery_s,omitempty"`
+}
+
+// A Row is one measured round.
+type Row struct {
+	Round    int           `json:"round"`
+	Verdict  check.Verdict `json:"verdict"`
+	Accepted int           `json:"accepted"`
+	Outside  int           `json:"outside"` // honest onions, due in good time, that the round committed without
+	P50      Seconds       `json:"latency_p50_s"`
+	P999     Seconds       `json:"latency_p999_s"`
+	Max      Seconds       `json:"latency_max_s"`
+}
+
+// halfway passes on the clients' stages, once half of the generators are there.
+func (b *Bench) halfway(p load.Progress, generators int) {
+	switch {
+	case generators != (b.generators+1)/2:
+	case p.Half == load.HalfSent:
+		b.bed.HalfSent(p.Round)
+	default:
+		b.bed.HalfReplied(p.Round)
+	}
+}
+
+// faultsOf lists what has been injected in a measured round, to end a line with.
+func (b *Bench) faultsOf(round int) (text string) {
+	if b.bed == nil {
+		return ""
+	}
+	for _, o := range b.bed.Outcomes() {
+		if o.Round.N == round && o.NotRun == "" {
+			text += fmt.Sprintf("; %v", o)
+		}
+	}
+	return text
+}
+
+// watch adds the breaches that showed between positions.
+func (b *Bench) watch(report *check.Report, records string) (*tap.Verdict, error) {
+	if b.bed == nil || !fault.Wired {
+		return nil, nil
+	}
+	sound := map[uint64]int{}
+	for _, r := range report.Rounds {
+		sound[r.Round] = r.Honest.Accepted
+	}
+	verdict, err := tap.Judge(b.Cluster.Net, records, func(round uint64) int { return sound[round] })
+	if err != nil {
+		return nil, fmt.Errorf("check what passed between positions: %w", err)
+	}
+	for _, f := range verdict.Findings {
+		report.AddBetween(check.Breach(f.Breach), f.Round, fmt.Sprintf("%s %d of position %d", f.Kind, f.Index, f.Position))
+	}
+	return verdict, nil
+}
+
+// account fills in a result's Trouble from the measured rounds.
+func (b *Bench) account(r *Result, rounds []check.Round) {
+	for i, round := range rounds {
+		row := Row{i + 1, round.Verdict, round.Accepted, round.Honest.Stranded + round.Honest.Delayed, Seconds(round.P50), Seconds(round.P999), Seconds(round.Max)}
+		r.Rows = append(r.Rows, row)
+	}
+	if b.bed == nil {
+		return
+	}
+	if !fault.Wired {
+		r.NotRun = append(r.NotRun, "links, skew and the watch between positions: they need Linux")
+	}
+	for _, o := range b.bed.Outcomes() {
+		if why := cmp.Or(o.NotRun, o.Partly); why != "" {
+			r.NotRun = append(r.NotRun, fmt.Sprintf("round %d, %v: %s", o.Round.N, o, why))
+		}
+		if o.NotRun != "" {
+			continue
+		}
+		deadline := b.Cluster.Net.Deadline(rounds[o.Round.N-1].Round)
+		f := Injected{Round: o.Round.N, Fault: o.String(), Victims: o.Victims, At: Seconds(o.At.Sub(deadline).Seconds())}
+		if !o.Repaired.IsZero() {
+			f.Repaired, f.Recovery = new(Seconds(o.Repaired.Sub(deadline).Seconds())), b.recovery(o.Repaired, rounds)
+		}
+		if f.Recovery != nil && (r.Recovery == nil || *f.Recovery > *r.Recovery) {
+			r.Recovery = f.Recovery
+		}
+		r.Faults = append(r.Faults, f)
+	}
+	r.FaultsInjected += len(r.Faults)
+}
+
+func (b *Bench) recovery(repaired time.Time, rounds []check.Round) (s *Seconds) {
+	for i, r := range rounds {
+		if wait := b.Cluster.Net.Deadline(r.Round).Sub(repaired); wait > 0 && b.workload.At(i+1).Sending*b.workload.At(i+1).Connected > 0 {
+			if r.Verdict == check.Committed {
+				return new(Seconds(wait.Seconds() + r.P50))
+			}
+			s = new(Seconds(math.Inf(1)))
+		}
+	}
+	return s
+}
+
+// table has a line for each round, with its latencies and faults.
+func (t Trouble) table() string {
+	var s strings.Builder
+	for _, row := range t.Rows {
+		fmt.Fprintf(&s, "%4d %-9s %7d accepted", row.Round, row.Verdict, row.Accepted)
+		if row.Verdict == check.Committed {
+			fmt.Fprintf(&s, ", %d outside; half in %5.2f s, 99.9%% in %5.2f s, all in %5.2f s", row.Outside, row.P50, row.P999, row.Max)
+		}
+		for _, f := range t.Faults {
+			if f.Round == row.Round {
+				fmt.Fprintf(&s, "; %s (%+.1f s)", f.Fault, f.At)
+			}
+		}
+		s.WriteByte('\n')
+	}
+	return s.String()
+}
+
+func (t Trouble) lines() string {
+	var s strings.Builder
+	if len(t.Faults) > 0 {
+		fmt.Fprintf(&s, "faults      %d injected", len(t.Faults))
+		if t.Recovery != nil {
+			fmt.Fprintf(&s, "; a new round committed within %.1f s of each repair", *t.Recovery)
+		}
+		s.WriteByte('\n')
+	}
+	if v := t.Watch; v != nil {
+		fmt.Fprintf(&s, "watched     %d pieces between positions, %d repeats of them, %d whole outputs\n", v.Pieces, v.Repeats, v.WholeOutputs)
+	}
+	for _, why := range t.NotRun {
+		fmt.Fprintf(&s, "not run     %s\n", why)
+	}
+	return s.String()
+}

@@ -1,0 +1,62 @@
+package load
+
+import (
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/frame"
+)
+
+// The values of Progress.Half.
+const (
+	HalfSent    = "sent"
+	HalfReplied = "replied"
+)
+
+// halves reports the two moments of a round that only clients can see, so that
+// a fault can be set off by them. A nil halves reports nothing.
+type halves struct {
+	senders func(round uint64) int
+	report  func(Progress)
+
+	mu     sync.Mutex
+	rounds map[uint64]*struct{ sent, accepted, replied int }
+}
+
+func newHalves(g *generator, report func(Progress)) *halves {
+	if !g.Halves {
+		return nil
+	}
+	senders := func(round uint64) int {
+		t := g.traffic(round)
+		return int(t.Connected * t.Sending * float64(g.To-g.From))
+	}
+	return &halves{senders: senders, report: report, rounds: map[uint64]*struct{ sent, accepted, replied int }{}}
+}
+
+func (h *halves) saw(f frame.Frame) {
+	if h == nil {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch f := f.(type) {
+	case frame.Upload:
+		if h.rounds[f.Round] == nil {
+			h.rounds[f.Round] = new(struct{ sent, accepted, replied int })
+		}
+		r := h.rounds[f.Round]
+		if r.sent++; r.sent == h.senders(f.Round)/2+1 {
+			h.report(Progress{Round: f.Round, Half: HalfSent})
+		}
+	case frame.Accepted:
+		if r := h.rounds[f.Round]; r != nil && r.replied == 0 {
+			r.accepted++
+		}
+	case frame.Outcome:
+		if r := h.rounds[f.Round]; r != nil && f.Status == frame.Replied {
+			if r.replied++; r.replied == r.accepted/2+1 {
+				h.report(Progress{Round: f.Round, Half: HalfReplied})
+			}
+		}
+	}
+}
