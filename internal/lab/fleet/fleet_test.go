@@ -67,6 +67,7 @@ func paths(binary, dir, host string) Paths {
 func TestARunWithALostDisk(t *testing.T) {
 	binary, dir, h, w := build(t), t.TempDir(), hosts(3, 2), workload.Default()
 	w.Clients, w.Noise, w.Rounds, w.Warmup, w.Period = 100, 300, 4, 0, 5*time.Second
+	w.Links.Watch = true
 	plan, out := filepath.Join(dir, "plan"), filepath.Join(dir, "out")
 	times, err := Plan(h, w, plan, 3*time.Second)
 	must(t, err)
@@ -100,7 +101,7 @@ func TestARunWithALostDisk(t *testing.T) {
 	r, err := Judge(plan, out)
 	must(t, err)
 	if r.Violations+len(r.Deaths)+len(r.Missing) > 0 || r.Restarts != 1 || len(r.EachRound) != w.Rounds ||
-		r.MessagesDelivered == 0 || r.ServerCPU == 0 || r.WANBytes == 0 {
+		r.MessagesDelivered == 0 || r.ServerCPU == 0 || r.WANBytes == 0 || r.Watched.WholeOutputs == 0 {
 		t.Errorf("%v\n%q", r, r.Deaths)
 	}
 	files, _ := filepath.Glob(filepath.Join(out, "load1", recordDir, "*"))

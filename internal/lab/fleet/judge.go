@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/tap"
 	"github.com/harborline/deaddrop/internal/network"
 )
 
@@ -19,10 +20,11 @@ import (
 // it counts none.
 type Result struct {
 	*bench.Result
-	EachRound []Round  `json:"each_round"`
-	Restarts  int      `json:"restarts"`
-	Deaths    []string `json:"deaths,omitempty"`        // nodes that ended while their host ran on
-	Missing   []string `json:"hosts_missing,omitempty"` // servers whose costs are in no figure
+	EachRound []Round      `json:"each_round"`
+	Watched   *tap.Verdict `json:"watched,omitempty"`
+	Restarts  int          `json:"restarts"`
+	Deaths    []string     `json:"deaths,omitempty"`        // nodes that ended while their host ran on
+	Missing   []string     `json:"hosts_missing,omitempty"` // servers whose costs and sightings are in no figure
 }
 
 // A Round is one measured round.
@@ -41,13 +43,13 @@ type Round struct {
 
 // evidence is the sum of the hosts' diaries.
 type evidence struct {
-	records  []string // folders
-	starts   map[string]int
-	finished map[string]bool
-	deaths   []string
-	cpu      map[uint64]time.Duration // by round
-	peakRSS  map[string]int64         // by host
-	wan      int64
+	outputs, records []string // folders
+	starts           map[string]int
+	finished         map[string]bool
+	deaths           []string
+	cpu              map[uint64]time.Duration // by round
+	peakRSS          map[string]int64         // by host
+	wan              int64
 }
 
 // Judge finds the hosts' output anywhere under gathered, and checks it against
@@ -79,6 +81,11 @@ func Judge(dir, gathered string) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("check the record: %w", err)
 	}
+	if w.Links.Watch {
+		if r.Watched, err = judgeWatched(n, ev.outputs, report); err != nil {
+			return nil, err
+		}
+	}
 	for _, c := range report.Rounds[w.Warmup:] {
 		cpu += ev.cpu[c.Round]
 		r.EachRound = append(r.EachRound, Round{
@@ -101,6 +108,7 @@ func gather(p *plan, n *network.Network, root string) (*evidence, error) {
 		if len(entries) > 0 && ev.starts[entries[0].Host] > 0 {
 			return fmt.Errorf("%s holds the output of %s twice", root, entries[0].Host)
 		}
+		ev.outputs = append(ev.outputs, filepath.Dir(path))
 		for _, e := range entries {
 			switch {
 			case e.Started:
@@ -160,6 +168,9 @@ func (r *Result) String() string {
 	fmt.Fprintf(&s, "hosts       %d restarts, %d nodes died unasked\n", r.Restarts, len(r.Deaths))
 	if len(r.Missing) > 0 {
 		fmt.Fprintf(&s, "            no output from %s\n", strings.Join(r.Missing, ", "))
+	}
+	if v := r.Watched; v != nil {
+		fmt.Fprintf(&s, "watched     %d pieces, %d repeats compared, %d outputs counted for noise\n", v.Pieces, v.Repeats, v.WholeOutputs)
 	}
 	return s.String() + r.Result.String()
 }

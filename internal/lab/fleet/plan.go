@@ -71,6 +71,8 @@ func (h Hosts) validate(w workload.Workload) error {
 		return fmt.Errorf("a host would hold more than %d connections to one address; list more load hosts", perAddress)
 	case h.Port < 1 || h.Port > 60_000 || h.Connect < 0:
 		return errors.New("port must be between 1 and 60000, and connect must not be negative")
+	case w.Links != workload.Links{Watch: w.Links.Watch} || len(w.Skews)+len(w.Faults) > 0:
+		return errors.New("a fleet's delays, skew and faults come from your own tools; take them out of the workload")
 	case w.Direct:
 		return errors.New("direct is for one machine; use bench, or real connections")
 	}
@@ -112,8 +114,8 @@ type Timetable struct {
 	Ends          time.Time // unless the last round stalls
 }
 
-// Plan makes dir, and in it a folder named after each host, with that host's
-// keys and no others. All hosts must be running within the given time.
+// Plan makes dir, and in it a folder named after each host, with the keys
+// that it needs. All hosts must be running within the given time.
 func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Timetable, error) {
 	w.Machines, w.Cores = len(h.Positions[0]), 0
 	if err := h.validate(w); err != nil {
@@ -145,7 +147,11 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 	}
 	for i, hosts := range h.Positions {
 		for k, host := range hosts {
-			if p.Hosts[host], err = furnish(c, i+1, k, filepath.Join(dir, host)); err != nil {
+			p.Hosts[host], err = furnish(c, i+1, k, filepath.Join(dir, host))
+			if err == nil && w.Links.Watch {
+				err = writeDisguises(c, p.Hosts[host].Nodes, filepath.Join(dir, host))
+			}
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/lab/proc"
+	"github.com/harborline/deaddrop/internal/lab/tap"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
 )
@@ -38,6 +39,8 @@ type host struct {
 	name  string
 	net   *network.Network
 	diary *os.File
+
+	watcher *tap.Watcher // nil unless the run is watched
 }
 
 // Run plays one host's part. A load host returns when its record is whole. A
@@ -130,11 +133,19 @@ func (h *host) load(ctx context.Context, ranges [][2]int) error {
 	return h.note(entry{Finished: true, Bytes: written})
 }
 
-func (h *host) serve(ctx context.Context, nodes []network.ID, found bool) error {
+func (h *host) serve(ctx context.Context, nodes []network.ID, found bool) (err error) {
+	if h.Spec.Workload.Links.Watch {
+		if h.watcher, err = tap.NewWatcher(h.Out, h.name); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, h.watcher.Close()) }()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	running := map[network.ID]*proc.Process{}
 	for _, id := range nodes {
-		file, err := h.configure(id)
+		file, err := h.configure(ctx, id)
 		if err == nil && found && id.Role == network.Replica {
 			err = h.complete(ctx, id.String(), "ledger", "init", file)
 		}
@@ -153,8 +164,8 @@ func (h *host) serve(ctx context.Context, nodes []network.ID, found bool) error 
 	return group.Wait()
 }
 
-// configure writes a node's file with this host's paths in it.
-func (h *host) configure(id network.ID) (string, error) {
+// configure writes a node's file with this host's paths and taps in it.
+func (h *host) configure(ctx context.Context, id network.ID) (file string, err error) {
 	var f config.File
 	keys := filepath.Join(h.Plan, id.String())
 	if _, err := toml.DecodeFile(filepath.Join(keys, "node.toml"), &f); err != nil {
@@ -171,13 +182,18 @@ func (h *host) configure(id network.ID) (string, error) {
 			return "", err
 		}
 	}
+	if h.watcher != nil {
+		if f.Routes, err = h.watch(ctx, id, h.watcher); err != nil {
+			return "", err
+		}
+	}
 	listed, _ := h.net.Node(id)
 	f.Listen, f.LedgerListen = anyAddress(listed.Address), anyAddress(listed.Ledger)
 	text, err := toml.Marshal(f)
 	if err != nil {
 		return "", err
 	}
-	file := filepath.Join(h.Out, id.String()+".toml")
+	file = filepath.Join(h.Out, id.String()+".toml")
 	return file, os.WriteFile(file, text, 0o600)
 }
 

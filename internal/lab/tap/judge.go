@@ -40,9 +40,18 @@ type Verdict struct {
 // made onions that were surely in a round's input: an output must hold those,
 // and the least noise of every position so far.
 func Judge(n *network.Network, dir string, sound func(round uint64) int) (*Verdict, error) {
-	sightings, err := read(dir)
-	if err != nil {
-		return nil, err
+	return JudgeAll(n, []string{dir}, sound)
+}
+
+// JudgeAll is Judge for the folders of many hosts.
+func JudgeAll(n *network.Network, dirs []string, sound func(round uint64) int) (*Verdict, error) {
+	var sightings []Sighting
+	for _, dir := range dirs {
+		some, err := read(dir)
+		if err != nil {
+			return nil, err
+		}
+		sightings = append(sightings, some...)
 	}
 	v := new(Verdict)
 	known := map[Piece]Sighting{}

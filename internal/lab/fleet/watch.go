@@ -1,0 +1,94 @@
+package fleet
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/tap"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// In a watched run, a host's calls to other positions pass through taps on that
+// same host. So a transfer is still recorded if its sender loses power halfway.
+const watchFile = "watch.json"
+
+// A disguise is a certificate in a node's name, and its key.
+type disguise struct{ Cert, Key []byte }
+
+// neighbours lists the nodes of other positions that a node calls.
+func neighbours(n *network.Network, id network.ID) (all []network.ID) {
+	for p := 1; p <= onion.Positions; p++ {
+		if id.Role == network.Replica && p != id.Position || id.Role == network.Worker && (p == id.Position-1 || p == id.Position+1) {
+			all = append(all, n.All(p, id.Role)...)
+		}
+	}
+	return all
+}
+
+// writeDisguises gives a host both ends' keys for the calls of its nodes.
+func writeDisguises(c *cluster.Cluster, nodes []network.ID, dir string) error {
+	all := map[network.ID]disguise{}
+	for _, caller := range nodes {
+		for _, id := range append(neighbours(c.Net, caller), caller) {
+			cert, err := c.Identity(id)
+			if err != nil {
+				return err
+			}
+			key, err := x509.MarshalPKCS8PrivateKey(cert.PrivateKey)
+			if err != nil {
+				return err
+			}
+			all[id] = disguise{cert.Certificate[0], key}
+		}
+	}
+	return writeJSON(filepath.Join(dir, watchFile), all)
+}
+
+// watch serves taps for a node until ctx ends, and returns the routes to them.
+func (h *host) watch(ctx context.Context, caller network.ID, w *tap.Watcher) (map[string]string, error) {
+	var all map[network.ID]disguise
+	if err := readJSON(filepath.Join(h.Plan, watchFile), &all); err != nil {
+		return nil, err
+	}
+	identity := func(id network.ID) (tls.Certificate, error) {
+		key, err := x509.ParsePKCS8PrivateKey(all[id].Key)
+		return tls.Certificate{Certificate: [][]byte{all[id].Cert}, PrivateKey: key}, err
+	}
+	routes := map[string]string{}
+	for _, server := range neighbours(h.net, caller) {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, err
+		}
+		listed, _ := h.net.Node(server)
+		routes[server.String()] = l.Addr().String()
+		go (&tap.Tap{Net: h.net, Server: server, Address: listed.Address, Identity: identity, Modify: w.Modify}).Serve(ctx, l)
+	}
+	return routes, nil
+}
+
+// judgeWatched adds what the watchers found to the clients' report.
+func judgeWatched(n *network.Network, dirs []string, report *check.Report) (*tap.Verdict, error) {
+	v, err := tap.JudgeAll(n, dirs, func(round uint64) int {
+		if i := slices.IndexFunc(report.Rounds, func(r check.Round) bool { return r.Round == round }); i >= 0 {
+			return report.Rounds[i].Accepted
+		}
+		return 0
+	})
+	if err != nil {
+		return nil, fmt.Errorf("check the watchers' record: %w", err)
+	}
+	for _, f := range v.Findings {
+		report.Breaches[check.Breach(f.Breach)]++
+		report.Examples = append(report.Examples, check.Violation{Breach: check.Breach(f.Breach), Round: f.Round})
+	}
+	return v, nil
+}
