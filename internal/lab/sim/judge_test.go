@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,9 +12,11 @@ import (
 
 	"github.com/harborline/deaddrop/internal/disk"
 	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/internal/record"
+	"github.com/harborline/deaddrop/internal/relay"
 )
 
 // A judge is what the checks remember.
@@ -138,6 +141,52 @@ func (w *world) heard(client int, f frame.Frame) {
 			w.breach("round %d: client %d was told two things", f.Round, client)
 		}
 	}
+}
+
+// caughtUp checks, soon after the last repair, that every copy is back: a share
+// of each open round on each replica, and each table on both its keepers.
+func (w *world) caughtUp() {
+	want := func(id network.ID, name string) {
+		if w.nodes[id].files[name] == nil {
+			w.breach("%v has not caught up on %s", id, name)
+		}
+	}
+	for round := uint64(1); round <= lastRound; round++ {
+		ended, _ := record.Outcome.Decode(w.value(1, round, string(record.Outcome)))
+		for i, keepers := range ended.Keepers {
+			for _, id := range record.Workers(keepers[:]...) {
+				want(id, disk.Name("replies", round, i))
+			}
+		}
+		for p := 1; p <= onion.Positions && time.Now().Before(w.net.Deadline(round)); p++ {
+			if plan, err := record.Plan.Decode(w.value(p, round, string(record.Plan))); err == nil {
+				for _, id := range w.net.All(p, network.Replica) {
+					want(id, disk.Name("share", round, plan.Secret))
+				}
+			}
+		}
+	}
+}
+
+// reclaim asks again for every outcome that has been told, just as nodes come
+// back and before they can have caught up. It runs beside the first gateway.
+func (w *world) reclaim() {
+	id := network.ID{Position: 1, Role: network.Gateway}
+	ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
+	r := relay.New(w.net, id, link.NewClient(&process{node: w.nodes[id], w: w, ctx: ctx}))
+	claims, clients := map[uint64][]frame.Claim{}, map[uint64][]int{}
+	for at, u := range w.uploads {
+		if round := uint64(at[0]); u.outcome != nil {
+			claims[round] = append(claims[round], frame.Claim{ID: u.onion.ID(), Shard: frame.NoShard})
+			clients[round] = append(clients[round], at[1])
+		}
+	}
+	for round := range claims {
+		w.running.Go(func() {
+			r.Outcomes(ctx, round, claims[round], func(i int, o frame.Outcome) { w.do(func() { w.heard(clients[round][i], o) }) })
+		})
+	}
+	context.AfterFunc(ctx, cancel)
 }
 
 // verdict makes the checks that need the whole run.

@@ -189,6 +189,9 @@ func (w *world) inflict(f fault) {
 				w.start(n)
 			}
 		}
+		if f.disk != "" && f.who[0].Position == 1 {
+			w.reclaim()
+		}
 	})
 }
 

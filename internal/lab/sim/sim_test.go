@@ -76,6 +76,8 @@ func run(ctx context.Context, s schedule) *world {
 	for client := range mailboxes {
 		w.running.Go(func() { w.play(client, mrand.New(mrand.NewPCG(s.seed, uint64(2+client)))) })
 	}
+	w.sleepUntil(repaired + period/3)
+	w.do(w.caughtUp)
 	w.sleepUntil(lastRound*period + period/3)
 	w.do(func() { w.verdict(s) })
 	cancel()
