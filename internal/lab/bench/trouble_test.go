@@ -1,0 +1,73 @@
+package bench_test
+
+import (
+	"flag"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/bench"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/fault"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	_ "github.com/harborline/deaddrop/internal/node" // so that go test sees a change to the servers
+)
+
+var long = flag.Bool("long", false, "give rounds time enough, and demand that they commit; it needs an idle machine")
+
+// trouble runs a short form, and holds it to what is promised however slow the
+// machine is.
+func trouble(t *testing.T, file string) (workload.Workload, *bench.Result) {
+	t.Parallel()
+	w, err := workload.Load("testdata/" + file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if *long {
+		w.Period, w.Clients, w.Warmup = 20*time.Second, 2000, 1
+	}
+	binary, remove, err := cluster.Build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer remove()
+	b, err := bench.New(w, binary, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := b.Run(t.Context(), t.Output())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log("\n", r)
+	if r.Violations > 0 || r.Uninformed > 0 {
+		t.Error("a promise was broken")
+	}
+	if r.FaultsInjected == 0 || fault.Wired && r.Watch.Repeats == 0 {
+		t.Error("the run tested nothing")
+	}
+	if want := len(w.Schedule()); r.FaultsInjected+len(r.NotRun) < want || *long && r.FaultsInjected != want {
+		t.Errorf("%d of %d faults were injected", r.FaultsInjected, want)
+	}
+	return w, r
+}
+
+func TestMachinesFail(t *testing.T) {
+	w, r := trouble(t, "faults.toml")
+	if !strings.Contains(strings.Join(r.NotRun, "\n"), string(workload.PowerLoss)) {
+		t.Error("a power loss passed for a real one")
+	}
+	if *long && (r.Committed != w.Rounds || r.LatencyP999 > 15) {
+		t.Error("every round must commit, with 99.9% of its replies within 15 s")
+	}
+}
+
+func TestDisasters(t *testing.T) {
+	w, r := trouble(t, "disasters.toml")
+	if *long && r.Committed == w.Rounds {
+		t.Error("no disaster cost a round")
+	}
+	if *long && (r.Recovery == nil || *r.Recovery > bench.Seconds(2*w.Period.Seconds())) {
+		t.Error("a round must commit within two periods of each repair")
+	}
+}

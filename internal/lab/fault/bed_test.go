@@ -1,0 +1,50 @@
+package fault
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/network"
+	_ "github.com/harborline/deaddrop/internal/node" // so that go test sees a change to the servers
+)
+
+// etcd dials for itself, so a cut could miss it and no workload would notice.
+func TestCutDeposesLeader(t *testing.T) {
+	if !Wired {
+		t.Skip("cuts need Linux")
+	}
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	binary, remove, err := cluster.Build()
+	must(err)
+	defer remove()
+	c, err := cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: time.Minute, Noise: 60, Clients: 1})
+	must(err)
+	defer c.Stop()
+	b, err := Lay(c, workload.Default(), t.TempDir())
+	must(err)
+	defer b.Close()
+	must(c.Start(t.Context()))
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	leaderBut := func(not int) int {
+		for sleep(ctx, time.Now().Add(100*time.Millisecond)) {
+			if leader, ok := c.Leader(ctx, 2); ok && leader != not {
+				return leader
+			}
+		}
+		t.Fatalf("no replica but %d took the lead", not)
+		return not
+	}
+	old := network.ID{Position: 2, Role: network.Replica, Index: leaderBut(-1)}
+	b.wire.Cut(func(from, to network.ID) bool { return from == old && to != old })
+	leaderBut(old.Index)
+}
