@@ -335,6 +335,21 @@ func TestGatewaysOnAFailedHostAreAvoided(t *testing.T) {
 	}
 }
 
+// After a few failures the room is all on one machine, and the rest are full.
+func TestTheOnlyGatewayWithRoomIsSoonFound(t *testing.T) {
+	for range 1000 {
+		r := retry{period: gw.Period, gateways: gw.Describe(8, time.Time{}).Positions[0].Gateways}
+		var took time.Duration
+		for gateway := 0; gateway != 7; gateway = r.pick() {
+			r.blame(gateway, time.Now())
+			took += r.pause()
+		}
+		if took > 3*time.Second {
+			t.Fatalf("it took %v", took)
+		}
+	}
+}
+
 // storm plays the retry rules against gateways that each work through a queue
 // of handshakes at a fixed rate, abandoned ones included, and that lose what
 // their queue cannot hold. It returns when each client got through, in order.

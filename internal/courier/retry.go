@@ -21,21 +21,24 @@ func silence(period time.Duration) time.Duration { return period/5 + patience(pe
 func idleLimit(period time.Duration) time.Duration { return 5*period + patience(period) }
 
 // A retry decides where and when to connect next. The first try is quick, so
-// that one failed gateway's clients have their replies in time. Later ones
+// that one failed gateway's clients have their replies in time, and so are a few
+// more: the next gateway may be full, or have failed with the first. Later ones
 // spread out, since by then the trouble is likely to be everyone's.
 type retry struct {
 	period   time.Duration
 	gateways []network.Node
 
 	strikes  int   // connections and attempts since one was of use
+	spent    int   // spare tries since then
 	timeouts int   // attempts that timed out since then
 	failed   []int // the gateways to avoid, the latest last
 	failedAt time.Time
 }
 
 const (
-	avoided    = 4 // how many failed gateways are remembered
-	avoidedFor = 4 // and for how many periods
+	spares     = 8          // quick tries after the first
+	avoided    = spares + 1 // how many failed gateways are remembered
+	avoidedFor = 4          // and for how many periods
 )
 
 func doubled(d time.Duration, times int, limit time.Duration) time.Duration {
@@ -58,7 +61,12 @@ func (r *retry) greeting() time.Duration {
 // pause is the wait before the next attempt.
 func (r *retry) pause() time.Duration {
 	most := doubled(r.period/30, r.strikes, r.period/2)
-	r.strikes++
+	if r.strikes == 1 && r.timeouts <= 1 && r.spent < min(spares, len(r.gateways)-1) {
+		most = r.period / 150
+		r.spent++
+	} else {
+		r.strikes++
+	}
 	return most/4 + rand.N(most*3/4)
 }
 
