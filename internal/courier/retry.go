@@ -31,6 +31,7 @@ type retry struct {
 	strikes  int   // connections and attempts since one was of use
 	spent    int   // spare tries since then
 	timeouts int   // attempts that timed out since then
+	forgave  bool  // a timeout that is not in that count
 	failed   []int // the gateways to avoid, the latest last
 	failedAt time.Time
 }
@@ -61,9 +62,10 @@ func (r *retry) greeting() time.Duration {
 // pause is the wait before the next attempt.
 func (r *retry) pause() time.Duration {
 	most := doubled(r.period/30, r.strikes, r.period/2)
-	if r.strikes == 1 && r.timeouts <= 1 && r.spent < min(spares, len(r.gateways)-1) {
-		most = r.period / 150
-		r.spent++
+	if r.strikes == 1 && r.spent < min(spares, len(r.gateways)-1) && (r.timeouts == 0 || !r.forgave) {
+		// One timeout is a paused neighbour. A second is a storm.
+		most, r.spent = r.period/150, r.spent+1
+		r.forgave, r.timeouts = r.forgave || r.timeouts > 0, 0
 	} else {
 		r.strikes++
 	}
