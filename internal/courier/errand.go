@@ -65,6 +65,9 @@ func (c *Courier) see(ctx context.Context, e *errand) (frame.Outcome, error) {
 		return frame.Outcome{}, fmt.Errorf("round %d is already outstanding", e.round)
 	}
 	c.errands = append(c.errands, e)
+	if c.link == nil {
+		c.notify() // Run may be resting
+	}
 	c.mu.Unlock()
 	defer func() {
 		c.mu.Lock()

@@ -75,10 +75,28 @@ func (c *Courier) Run(ctx context.Context) error {
 		if err := c.visit(ctx, gateway, &r); err != errDropped {
 			r.blame(gateway, time.Now())
 		}
-		wait(ctx, nil, time.Now().Add(r.pause()))
+		c.rest(ctx, r.pause())
 		gateway = r.pick()
 	}
 	return ctx.Err()
+}
+
+// rest pauses between attempts. While an onion waits for a gateway, the pause
+// shrinks with the time that is left, so that backing off does not cost the round.
+func (c *Courier) rest(ctx context.Context, pause time.Duration) {
+	n, start := c.cfg.Net, time.Now()
+	for until := start.Add(pause); ctx.Err() == nil && time.Now().Before(until); {
+		c.mu.Lock()
+		for _, e := range c.errands {
+			if deadline := n.Deadline(e.round); e.onion != nil && !e.accepted && time.Now().Before(deadline) {
+				left := deadline.Sub(start).Seconds() / n.Period.Seconds()
+				until = start.Add(min(pause, max(time.Duration(left*float64(pause)), firstPause(n.Period))))
+			}
+		}
+		changed := c.nextChange()
+		c.mu.Unlock()
+		wait(ctx, changed, until)
+	}
 }
 
 // visit connects to a gateway, and returns why that connection ended.
@@ -94,7 +112,7 @@ func (c *Courier) visit(ctx context.Context, gateway int, r *retry) error {
 		c.status.State = Offline
 		c.mu.Unlock()
 		if !time.Now().Before(giveUp) {
-			r.timeouts++
+			r.timedOut()
 		}
 		return err
 	}

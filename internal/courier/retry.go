@@ -17,6 +17,9 @@ func patience(period time.Duration) time.Duration { return max(period/10, time.S
 // the gap between two Waiting frames, and some patience.
 func silence(period time.Duration) time.Duration { return period/5 + patience(period) }
 
+// firstPause is the longest wait before the first attempt to connect again.
+func firstPause(period time.Duration) time.Duration { return period / 30 }
+
 // idleLimit is longer than a gateway keeps a connection that carries nothing.
 func idleLimit(period time.Duration) time.Duration { return 5*period + patience(period) }
 
@@ -32,6 +35,7 @@ type retry struct {
 	spent    int   // spare tries since then
 	timeouts int   // attempts that timed out since then
 	forgave  bool  // a timeout that is not in that count
+	waited   bool  // the last attempt timed out
 	failed   []int // the gateways to avoid, the latest last
 	failedAt time.Time
 }
@@ -47,11 +51,15 @@ func doubled(d time.Duration, times int, limit time.Duration) time.Duration {
 }
 
 // dialTimeout bounds TCP and TLS together, since a paused gateway completes
-// the first. It grows: in a storm a handshake waits in a long queue, and if
-// everyone gave up early, gateways would do nothing but abandoned handshakes.
+// the first. It grows: in a storm a handshake waits in a long queue, and
+// whoever gives up goes to the back of another.
 func (r *retry) dialTimeout() time.Duration {
 	return doubled(max(r.period/10, 2*time.Second), r.timeouts, max(2*r.period, time.Minute))
 }
+
+// timedOut follows an attempt that used up dialTimeout. That was a wait already,
+// and in a queue that costs the gateway nothing, so the next pause does not grow.
+func (r *retry) timedOut() { r.timeouts, r.waited = r.timeouts+1, true }
 
 // greeting is how long a new connection may bring nothing at all. That is a
 // gateway cut off from its position, or a network that announces no rounds.
@@ -61,14 +69,15 @@ func (r *retry) greeting() time.Duration {
 
 // pause is the wait before the next attempt.
 func (r *retry) pause() time.Duration {
-	most := doubled(r.period/30, r.strikes, r.period/2)
+	most := doubled(firstPause(r.period), r.strikes, r.period/2)
 	if r.strikes == 1 && r.spent < min(spares, len(r.gateways)-1) && (r.timeouts == 0 || !r.forgave) {
 		// One timeout is a paused neighbour. A second is a storm.
 		most, r.spent = r.period/150, r.spent+1
 		r.forgave, r.timeouts = r.forgave || r.timeouts > 0, 0
-	} else {
+	} else if !r.waited || r.strikes == 0 {
 		r.strikes++
 	}
+	r.waited = false
 	return most/4 + rand.N(most*3/4)
 }
 

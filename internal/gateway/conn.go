@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/tls"
 	"errors"
 	"net"
 	"slices"
@@ -22,7 +21,9 @@ const (
 // A conn is one client's connection.
 type conn struct {
 	gateway *Gateway
-	raw     net.Conn
+	socket  net.Conn
+	raw     net.Conn    // the socket, under TLS once that is ready
+	seat    seat[*conn] // guarded by the gateway's lock
 
 	// These belong to the reading goroutine.
 	window uint64 // the round in whose intake frames were counted
@@ -109,6 +110,7 @@ func (c *conn) takeUpload(f frame.Upload, open uint64) {
 		} else {
 			c.upload = d
 			c.gateway.submit(d, &f.Onion)
+			c.gateway.reseat(c, c.gateway.seats.upload)
 		}
 	}
 }
@@ -285,9 +287,5 @@ func (c *conn) close() {
 // closeLocked closes the socket under TLS, which never waits for the client.
 func (c *conn) closeLocked() {
 	c.ready, c.outbox = false, nil
-	if secure, ok := c.raw.(*tls.Conn); ok {
-		secure.NetConn().Close()
-	} else {
-		c.raw.Close()
-	}
+	c.socket.Close()
 }

@@ -17,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -32,15 +31,15 @@ import (
 	"github.com/harborline/deaddrop/internal/relay"
 )
 
-const handshakeTimeout = 10 * time.Second
-
 // Config is everything that a gateway touches.
 type Config struct {
 	Net   *network.Network
 	Relay *relay.Relay
-	// MaxConns is the most clients at once. Further ones are hung up on.
+	// TLS secures each connection. It is nil only where there is no network.
+	TLS *tls.Config
+	// MaxConns is the most connections at once; see seats for who then leaves.
 	MaxConns int
-	// Handshakes is the most new connections a second, so that a storm of them
+	// Handshakes is the most handshakes a second, so that a storm of them
 	// leaves the processor to the round.
 	Handshakes int
 	Log        *slog.Logger
@@ -52,6 +51,8 @@ type Gateway struct {
 	ctx      context.Context
 	tasks    sync.WaitGroup
 	searches *rate.Limiter
+	pace     *rate.Limiter // of handshakes
+	head     chan struct{} // held by the handshake that is next
 
 	// announcements is the open round's and later ones, as frames.
 	announcements atomic.Pointer[[]announcement]
@@ -59,7 +60,7 @@ type Gateway struct {
 	state         atomic.Uint32 // the frame.State at the last tick
 
 	mu      sync.Mutex
-	conns   map[*conn]struct{}
+	seats   seats[*conn]
 	batches map[uint64]*batch
 	payers  map[uint64]*payer
 }
@@ -81,8 +82,10 @@ func TLS(cert tls.Certificate) *tls.Config {
 // Serve runs a gateway, and its relay, until ctx ends.
 func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
-	g := &Gateway{Config: cfg, ctx: ctx, conns: map[*conn]struct{}{}, batches: map[uint64]*batch{}, payers: map[uint64]*payer{}}
+	g := &Gateway{Config: cfg, ctx: ctx, batches: map[uint64]*batch{}, payers: map[uint64]*payer{}}
 	g.searches = rate.NewLimiter(searchesPerSecond, searchBurst)
+	g.pace, g.head = rate.NewLimiter(rate.Limit(g.Handshakes), max(1, g.Handshakes/10)), make(chan struct{}, 1)
+	g.seats.limit, g.seats.lapse = g.MaxConns, g.Net.Period*5/4
 	g.announcements.Store(new([]announcement))
 	g.state.Store(uint32(frame.Slow))
 	context.AfterFunc(ctx, func() { l.Close() })
@@ -100,8 +103,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 }
 
 func (g *Gateway) accept(l net.Listener) error {
-	pace := rate.NewLimiter(rate.Limit(g.Handshakes), max(1, g.Handshakes/10))
-	for pace.Wait(g.ctx) == nil {
+	for g.ctx.Err() == nil {
 		raw, err := l.Accept()
 		switch {
 		case g.ctx.Err() != nil && err != nil:
@@ -111,26 +113,24 @@ func (g *Gateway) accept(l net.Listener) error {
 			g.Log.Warn("could not accept a client", "err", err)
 			clerk.Sleep(g.ctx, 100*time.Millisecond)
 		default:
-			g.admit(&conn{gateway: g, raw: raw})
+			g.admit(&conn{gateway: g, socket: raw, raw: raw})
 		}
 	}
 	return nil
 }
 
 func (g *Gateway) admit(c *conn) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if len(g.conns) >= g.MaxConns {
-		c.close()
-		return
-	}
-	g.conns[c] = struct{}{}
+	c.seat.holder = c
+	g.reseat(c, g.seats.arrive)
 	g.tasks.Go(func() {
-		c.raw.SetDeadline(time.Now().Add(handshakeTimeout))
-		if secure, ok := c.raw.(*tls.Conn); ok && secure.Handshake() != nil {
-			g.drop(c)
-			return
+		if g.TLS != nil {
+			var err error
+			if c.raw, err = g.handshake(c.socket); err != nil {
+				g.drop(c)
+				return
+			}
 		}
+		g.reseat(c, g.seats.greet)
 		// A new goroutine, so that the handshake's large stack is not kept.
 		g.tasks.Go(func() {
 			defer g.drop(c)
@@ -139,17 +139,27 @@ func (g *Gateway) admit(c *conn) {
 	})
 }
 
+// reseat takes a step of seats, and hangs up on whoever loses by it.
+func (g *Gateway) reseat(c *conn, step func(*seat[*conn], time.Time) *seat[*conn]) {
+	g.mu.Lock()
+	out := step(&c.seat, time.Now())
+	g.mu.Unlock()
+	if out != nil {
+		out.holder.close()
+	}
+}
+
 func (g *Gateway) drop(c *conn) {
 	c.close()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	delete(g.conns, c)
+	c.seat.leave()
 }
 
 func (g *Gateway) connections() []*conn {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return slices.Collect(maps.Keys(g.conns))
+	return g.seats.all()
 }
 
 // follow fetches what a round's clients will need, before they need it.

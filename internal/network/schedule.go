@@ -51,9 +51,14 @@ func (s Schedule) Prepare(round uint64) time.Time { return s.Deadline(round).Add
 // Start is when workers begin to serve the round's pieces.
 func (s Schedule) Start(round uint64) time.Time { return s.Deadline(round).Add(-s.period / 10) }
 
-// Seal is when the intake shards are sealed: just long enough after the deadline
-// for the gateways to pass on what reached them in time.
+// Seal is when the intake shards are sealed, unless the gateways are still passing
+// on what reached them in time.
 func (s Schedule) Seal(round uint64) time.Time { return s.Deadline(round).Add(100 * time.Millisecond) }
+
+// LastSeal is when a shard is sealed even if gateways are still passing onions on.
+func (s Schedule) LastSeal(round uint64) time.Time {
+	return s.Seal(round).Add(min(s.period/8, 1500*time.Millisecond))
+}
 
 // Cutoff is when the round ends, one way or the other.
 func (s Schedule) Cutoff(round uint64) time.Time { return s.Deadline(round).Add(s.period * 5 / 6) }

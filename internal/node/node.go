@@ -5,7 +5,6 @@ package node
 import (
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
@@ -128,8 +127,8 @@ func runGateway(ctx context.Context, cfg *config.Node, l net.Listener, log *slog
 	files := openFileLimit()
 	reserve := min(files/2, 256+16*len(cfg.Net.Positions[0].Workers))
 	return gateway.Serve(ctx, gateway.Config{
-		Net: cfg.Net, Relay: relay.Connect(cfg), Log: log,
+		Net: cfg.Net, Relay: relay.Connect(cfg), TLS: gateway.TLS(cfg.TLS), Log: log,
 		MaxConns:   files - reserve,
 		Handshakes: 500 * runtime.GOMAXPROCS(0), // one takes about a millisecond
-	}, tls.NewListener(l, gateway.TLS(cfg.TLS)))
+	}, l)
 }

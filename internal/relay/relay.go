@@ -87,7 +87,7 @@ func (r *Relay) IsOpen(round uint64) bool {
 // them to other shards too, since copies fold. After an error they may or may
 // not be in the round; only Outcomes can tell.
 func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion) (shard uint16, err error) {
-	ctx, cancel := r.Until(ctx, r.net.Seal(round).Add(time.Second))
+	ctx, cancel := r.Until(ctx, r.net.LastSeal(round).Add(time.Second))
 	defer cancel()
 	if err := r.Open(ctx, round); err != nil {
 		return 0, err

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/clerk"
@@ -42,7 +43,13 @@ func (w *Worker) serveBoot(context.Context, link.Request) ([]byte, error) {
 type holding struct {
 	*intake.Log
 	head, tail network.ID
+	busy       *atomic.Pointer[time.Time] // when a batch last came, or was confirmed
 }
+
+// lull is how long a shard must have had no batch before it is sealed.
+const lull = 250 * time.Millisecond
+
+func (h holding) touch() { h.busy.Store(new(time.Now())) }
 
 // logs opens the shards that the intake record gives to this worker.
 func (r *round) logs() *future[map[int]holding] {
@@ -54,7 +61,7 @@ func (r *round) logs() *future[map[int]holding] {
 		held := map[int]holding{}
 		for i, holders := range shards {
 			pair := record.Workers(holders[0].Worker, holders[1].Worker)
-			h, name := holding{head: pair[0], tail: pair[1]}, disk.Name(intakeFile, r.number, i)
+			h, name := holding{head: pair[0], tail: pair[1], busy: new(atomic.Pointer[time.Time])}, disk.Name(intakeFile, r.number, i)
 			switch me := slices.Index(pair, r.Self); {
 			case me < 0:
 				continue
@@ -125,8 +132,12 @@ func (r *round) serveAppend(h holding, req link.Request) ([]byte, error) {
 	if h.head != r.Self {
 		return nil, link.ErrConflict
 	}
+	h.touch()
 	return nil, h.Append(r.ctx, req.Body, func(offset int, onions []byte) error {
 		_, err := r.Client.Do(r.ctx, link.Call{To: h.tail, Path: fmt.Sprintf("/copy/%d/%d/%d", r.number, req.I, offset), Body: onions})
+		if err == nil {
+			h.touch()
+		}
 		return err
 	})
 }
@@ -135,10 +146,22 @@ func (r *round) serveCopy(h holding, req link.Request) ([]byte, error) {
 	if h.tail != r.Self || h.head != req.From {
 		return nil, link.ErrConflict
 	}
+	h.touch()
+	defer h.touch()
 	return nil, h.Copy(r.ctx, req.J, req.Body)
 }
 
-func (r *round) serveSeal(h holding, _ link.Request) ([]byte, error) { return json.Marshal(h.Seal()) }
+// serveSeal lets the gateways finish passing on what reached them in time: after
+// the deadline it waits for a lull, but never past LastSeal.
+func (r *round) serveSeal(h holding, _ link.Request) ([]byte, error) {
+	for h.busy.Load() != nil && !r.clerk.Now().Before(r.Net.Deadline(r.number)) {
+		left := min(time.Until(h.busy.Load().Add(lull)), r.Net.LastSeal(r.number).Sub(r.clerk.Now()))
+		if left <= 0 || !clerk.Sleep(r.ctx, left) {
+			break
+		}
+	}
+	return json.Marshal(h.Seal())
+}
 
 func (r *round) serveOnions(h holding, req link.Request) ([]byte, error) {
 	if all := h.All(); req.J <= len(all)/onion.Size {

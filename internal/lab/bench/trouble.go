@@ -98,7 +98,7 @@ func (b *Bench) account(r *Result, rounds []check.Round) {
 		row := Row{i + 1, round.Verdict, round.Accepted, round.Honest.Stranded + round.Honest.Delayed, Seconds(round.P50), Seconds(round.P999), Seconds(round.Max)}
 		r.Rows = append(r.Rows, row)
 	}
-	if b.bed == nil {
+	if r.NotRun = b.workload.TrafficNotRun(); b.bed == nil {
 		return
 	}
 	if !fault.Wired {

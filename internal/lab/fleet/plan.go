@@ -143,7 +143,7 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 		p.Spec.First++
 	}
 	for i, host := range h.Load {
-		p.Hosts[host] = part{Loads: split(i*w.Clients/len(h.Load), (i+1)*w.Clients/len(h.Load))}
+		p.Hosts[host] = part{Loads: split(i*w.Clients/len(h.Load), (i+1)*w.Clients/len(h.Load), max(1, perAddress*w.Clients/w.Sockets()))}
 	}
 	for i, hosts := range h.Positions {
 		for k, host := range hosts {
@@ -164,8 +164,8 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 }
 
 // split cuts a range of clients into as few equal load processes as will do.
-func split(from, to int) (ranges [][2]int) {
-	n := (to-from-1)/perAddress + 1
+func split(from, to, most int) (ranges [][2]int) {
+	n := (to-from-1)/most + 1
 	for k := range n {
 		ranges = append(ranges, [2]int{from + k*(to-from)/n, from + (k+1)*(to-from)/n})
 	}

@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+)
+
+func TestOnlyLiveHandshakesTakeATurn(t *testing.T) {
+	n, _ := nt.Found()
+	synctest.Test(t, func(t *testing.T) {
+		reached := make(chan time.Time, 100)
+		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			reached <- time.Now()
+			return nil, net.ErrClosed
+		}}
+		g := &Gateway{Config: Config{Net: n, TLS: config}, ctx: t.Context(), pace: rate.NewLimiter(10, 1), head: make(chan struct{}, 1)}
+		dial := func(hello bool) net.Conn {
+			near, far := net.Pipe()
+			go func() { g.handshake(far); far.Close() }()
+			if hello {
+				go tls.Client(near, &tls.Config{ServerName: "gateway"}).Handshake()
+			}
+			synctest.Wait()
+			return near
+		}
+		start := time.Now()
+		dial(true)
+		for i := range 50 {
+			if conn := dial(i%2 == 0); i%2 == 0 {
+				conn.Close()
+			}
+		}
+		dial(true)
+		dial(true)
+		time.Sleep(time.Minute)
+		if len(reached) != 3 {
+			t.Fatalf("%d handshakes were worked on, want 3", len(reached))
+		}
+		for turn := range 3 {
+			if at := (<-reached).Sub(start).Round(time.Millisecond); at != time.Duration(turn)*time.Second/10 {
+				t.Errorf("turn %d came after %v", turn, at)
+			}
+		}
+	})
+}

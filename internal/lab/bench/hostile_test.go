@@ -1,0 +1,54 @@
+package bench_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/bench"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+)
+
+func TestHostileClients(t *testing.T) {
+	t.Parallel()
+	w, err := workload.Load("testdata/hostile.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if *long {
+		w.Period, w.Clients = 15*time.Second, 4000
+	}
+	binary, remove, err := cluster.Build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer remove()
+	run := func(w workload.Workload) *bench.Result {
+		b, err := bench.New(w, binary, t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		r, err := b.Run(t.Context(), t.Output())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if t.Log("\n", r); r.Violations > 0 {
+			t.Error("a promise was broken")
+		}
+		return r
+	}
+	r := run(w)
+	if r.Honest.MessagesDelivered == 0 || r.Hostile.RepliesChecked == 0 || r.Refused == 0 || r.RejoinMax == 0 || len(r.NotRun) > 0 {
+		t.Error("the run did not test all that it should")
+	}
+	if !*long {
+		return
+	}
+	if r.Committed != w.Rounds || r.Honest.Stranded+r.Honest.Delayed+r.Honest.Unanswered > 0 {
+		t.Error("every round must commit, with every honest onion that was due in good time")
+	}
+	w.Traffic, w.Phases = workload.Default().Traffic, nil
+	if calm := run(w); r.ServerPeakRSS > 2*calm.ServerPeakRSS {
+		t.Error("the servers took more than twice their calm memory")
+	}
+}
