@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
@@ -28,9 +29,9 @@ type client struct {
 	pin      int // the only gateway that it dials, from 1; 0 for any
 	away     bool
 	errands  int
-	uploaded uint64   // the latest round for which its courier uploaded
-	dropped  []uint64 // the rounds whose churn it has not come back from
-	deaf     net.Conn // kept from round to round, and never read
+	uploaded [network.Retention + 2]uint64 // the rounds for which its courier uploaded, by round modulo the length
+	dropped  []uint64                      // the rounds whose churn it has not come back from
+	deaf     net.Conn                      // kept from round to round, and never read
 }
 
 // A life is one courier, until it is replaced or goes away.
@@ -41,6 +42,8 @@ type life struct {
 }
 
 func (c *client) gateways() int { return len(c.g.net.Positions[0].Gateways) }
+
+func (c *client) slot(round uint64) *uint64 { return &c.uploaded[round%uint64(len(c.uploaded))] }
 
 // live starts a courier. It needs c.mu held.
 func (c *client) live(ctx context.Context, gateway int) {
@@ -78,7 +81,7 @@ func (c *client) dial(ctx context.Context, gateway int) (net.Conn, error) {
 func (c *client) observe(_ bool, gateway int, f frame.Frame) {
 	if u, ok := f.(frame.Upload); ok {
 		c.mu.Lock()
-		c.uploaded = max(c.uploaded, u.Round)
+		*c.slot(u.Round) = u.Round
 		c.mu.Unlock()
 	}
 	c.g.recorder.saw(c.number, gateway, f)
@@ -170,7 +173,7 @@ func (c *client) send(ctx context.Context, p *plan, o *onion.Onion) {
 func (c *client) deliver(ctx context.Context, round uint64, o *onion.Onion, upload bool) {
 	for ctx.Err() == nil {
 		c.mu.Lock()
-		l, sent := c.life, !upload || c.uploaded >= round
+		l, sent := c.life, !upload || *c.slot(round) == round
 		c.mu.Unlock()
 		if l == nil {
 			return
@@ -203,7 +206,7 @@ func (c *client) retry(ctx context.Context, p *plan, o *onion.Onion, k int) {
 	// Only once the courier has uploaded is it waiting for the answer.
 	for ctx.Err() == nil && time.Now().Before(c.g.at(p.round, 0.5)) {
 		c.mu.Lock()
-		conn, gateway, sent := c.conn, c.gateway, c.uploaded >= p.round
+		conn, gateway, sent := c.conn, c.gateway, *c.slot(p.round) == p.round
 		c.mu.Unlock()
 		if sent {
 			f := frame.Upload{Round: p.round, Onion: *o}
