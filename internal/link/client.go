@@ -44,13 +44,13 @@ type Client struct {
 	transport http.RoundTripper
 	wan       atomic.Int64
 
-	mu     sync.Mutex
-	silent map[network.ID]time.Time // when a call last found the node silent
+	mu    sync.Mutex
+	peers map[network.ID]standing
 }
 
 // NewClient calls over any transport. A request's host is the node's name.
 func NewClient(transport http.RoundTripper) *Client {
-	return &Client{transport: transport, silent: map[network.ID]time.Time{}}
+	return &Client{transport: transport, peers: map[network.ID]standing{}}
 }
 
 // Connect returns a client that calls over mutual TLS as the given node.
@@ -118,17 +118,21 @@ var errSilent = errors.New("fell silent")
 func (c *Client) do(ctx context.Context, call Call, late bool, doubt func()) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	quiet := time.AfterFunc(silence, func() { c.setSilent(call.To, true); doubt() })
+	quiet := time.AfterFunc(silence, func() { c.fellSilent(call.To); doubt() })
 	defer quiet.Stop()
 	dead := time.AfterFunc(giveUp, func() { cancel(errSilent) })
 	defer dead.Stop()
 	if c.wasSilent(call.To) {
 		doubt()
 	}
-	body, err := c.roundTrip(ctx, call, late, func() {
+	sent := time.Now()
+	body, err := c.roundTrip(ctx, call, late, func(onlyBeat bool) {
+		if c.deaf(ctx, call.To, sent, onlyBeat) && onlyBeat {
+			doubt()
+			return
+		}
 		quiet.Reset(silence)
 		dead.Reset(giveUp)
-		c.setSilent(call.To, false)
 	})
 	quiet.Stop() // Check may take its time
 	if err == nil && call.Check != nil {
@@ -140,9 +144,9 @@ func (c *Client) do(ctx context.Context, call Call, late bool, doubt func()) ([]
 	return body, nil
 }
 
-func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func()) ([]byte, error) {
+func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func(onlyBeat bool)) ([]byte, error) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		Got1xxResponse: func(int, textproto.MIMEHeader) error { heard(); return nil },
+		Got1xxResponse: func(int, textproto.MIMEHeader) error { heard(true); return nil },
 	})
 	method := http.MethodGet
 	if call.Body != nil {
@@ -161,7 +165,7 @@ func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func
 		return nil, err
 	}
 	defer resp.Body.Close()
-	heard()
+	heard(false)
 	if resp.StatusCode != http.StatusOK {
 		return nil, Status(resp.StatusCode)
 	}
@@ -169,7 +173,7 @@ func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func
 		return nil, fmt.Errorf("an answer of %d bytes is not within the limit of %d", resp.ContentLength, call.Limit)
 	}
 	body := make([]byte, resp.ContentLength)
-	for rest := body; len(rest) > 0; heard() {
+	for rest := body; len(rest) > 0; heard(false) {
 		n, err := io.ReadFull(resp.Body, rest[:min(len(rest), 64<<10)])
 		if err != nil {
 			return nil, err
@@ -177,24 +181,6 @@ func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func
 		rest = rest[n:]
 	}
 	return body, nil
-}
-
-func (c *Client) setSilent(id network.ID, silent bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if silent {
-		c.silent[id] = time.Now()
-	} else {
-		delete(c.silent, id)
-	}
-}
-
-// wasSilent spares each stage of a round from waiting out the same dead node.
-func (c *Client) wasSilent(id network.ID) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	at, ok := c.silent[id]
-	return ok && time.Since(at) < giveUp
 }
 
 type counted struct {

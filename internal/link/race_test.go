@@ -20,6 +20,7 @@ type peer struct {
 	after  time.Duration // when it answers
 	status int           // 200 if zero
 	mute   bool          // it sends no beats
+	deaf   bool          // it hears nothing after its first call
 }
 
 type peers struct {
@@ -31,6 +32,12 @@ type peers struct {
 
 func (p *peers) RoundTrip(r *http.Request) (*http.Response, error) {
 	id, _ := network.ParseID(r.Host)
+	if r.URL.Path == echoPath && p.list[id.Index].deaf {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	} else if r.URL.Path == echoPath {
+		return httptest.NewRecorder().Result(), nil
+	}
 	p.mu.Lock()
 	p.asked = append(p.asked, id.Index)
 	p.mu.Unlock()
@@ -64,6 +71,7 @@ func TestRace(t *testing.T) {
 		"a busy node is waited for":  {[]peer{busy, quick}, Race{}, []int{0}, time.Minute, nil},
 		"a dead one costs nothing":   {[]peer{dead, quick, quick}, Race{}, []int{0, 1}, 0, nil},
 		"a paused one costs silence": {[]peer{paused, quick, quick}, Race{}, []int{0, 1}, silence, nil},
+		"a deaf one costs an echo":   {[]peer{{after: time.Hour, deaf: true}, quick}, Race{}, []int{0, 1}, 7 * beat, nil},
 		"a late one costs patience":  {[]peer{busy, quick, quick}, Race{Late: late}, []int{0, 1}, Patience, nil},
 		"a stand-in is left to work": {[]peer{dead, busy, quick}, Race{}, []int{0, 1}, time.Minute, nil},
 		"two answers":                {[]peer{quick, paused, quick}, Race{Need: 2}, []int{0, 1, 2}, Patience, nil},

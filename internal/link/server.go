@@ -43,6 +43,7 @@ type Mux struct{ mux http.ServeMux }
 // NewMux returns the routes that every serving node has.
 func NewMux(position int, c *Client) *Mux {
 	m := new(Mux)
+	m.mux.HandleFunc(echoPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	m.Handle("/stats", 0, func(context.Context, Request) ([]byte, error) {
 		return json.Marshal(c.Stats())
 	}, Group{position, network.Operator})

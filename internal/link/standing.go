@@ -1,0 +1,75 @@
+package link
+
+import (
+	"context"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// A beat shows that a node can speak, not that it can hear, and a deaf one would
+// beat for ever over calls that it cannot finish. So while a node only beats, it
+// is asked for an echo now and then.
+const (
+	echoPath  = "/echo"
+	echoEvery = 2 * beat
+)
+
+// A standing is what calls have shown about one node.
+type standing struct {
+	silent  time.Time // when a call last found it silent; zero if it has spoken since
+	reached time.Time // when the latest call that it is known to have heard was sent
+	asked   time.Time // the first echo asked for since then
+	asking  bool
+}
+
+func (c *Client) change(id network.ID, f func(*standing)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := c.peers[id]
+	f(&p)
+	c.peers[id] = p
+}
+
+func (c *Client) fellSilent(id network.ID) { c.change(id, func(p *standing) { p.silent = time.Now() }) }
+
+// wasSilent spares each stage of a round from waiting out the same dead node.
+func (c *Client) wasSilent(id network.ID) (was bool) {
+	c.change(id, func(p *standing) { was = time.Since(p.silent) < giveUp })
+	return was
+}
+
+// deaf takes a sign of life, on a call that was sent at the given time, and
+// reports whether the node has left an echo unanswered for too long.
+func (c *Client) deaf(ctx context.Context, id network.ID, sent time.Time, onlyBeat bool) (deaf bool) {
+	c.change(id, func(p *standing) {
+		if sent.After(p.reached) {
+			p.reached = sent
+		}
+		if !p.reached.Before(p.asked) {
+			p.asked = time.Time{}
+		}
+		if deaf = !p.asked.IsZero() && time.Since(p.asked) > silence; deaf {
+			p.silent = time.Now()
+		} else {
+			p.silent = time.Time{}
+		}
+		if onlyBeat && !p.asking && time.Since(p.reached) > echoEvery {
+			if p.asking = true; p.asked.IsZero() {
+				p.asked = time.Now()
+			}
+			go c.echo(ctx, id)
+		}
+	})
+	return deaf
+}
+
+// echo ends with the call that prompted it, which says nothing of the node.
+func (c *Client) echo(ctx context.Context, id network.ID) {
+	c.Do(ctx, Call{To: id, Path: echoPath})
+	c.change(id, func(p *standing) {
+		if p.asking = false; ctx.Err() != nil && time.Since(p.asked) <= silence {
+			p.asked = time.Time{}
+		}
+	})
+}
