@@ -17,3 +17,11 @@ What each would have cost if it had shipped. Privacy holes are in privacy-review
 - **A stand-in made a reply table, and went on waiting for the stuck worker's** (seed 19). With three machines nobody else could keep
   it, and the round aborted.
 - Seen while writing it: **a failed ledger write was not repeated.** Today's ledger retries by itself, so this cost nothing yet.
+
+## The baseline runs
+
+- **Late uploads were accepted: 124, in one run of three** (baseline.md). The logs were lost, so the cause is inferred. The host had
+  frozen the whole machine, which stops the monotonic clock; the wall clock is then set forward. Nodes count monotonic time between
+  readings of the replicas' clocks, so for up to a second all of them, the seal too, ran behind. It broke the promise on late uploads,
+  and gave no wrong reply. A gateway now counts a jump of its wall clock against the deadline until it has read two replicas again
+  (`clerk.Clock.Latest`). A freeze that no clock on the machine shows is still caught only by the seal.

@@ -32,8 +32,11 @@ type Clock struct {
 	replicas []network.ID
 
 	start  time.Time
+	wall   func() time.Time
 	offset atomic.Int64
-	agreed chan struct{} // closed once two replicas have answered
+	// checked is the drift that two readings have seen.
+	checked atomic.Int64
+	agreed  chan struct{} // closed once two replicas have answered
 
 	mu       sync.Mutex
 	readings [network.Replicas]reading
@@ -42,13 +45,14 @@ type Clock struct {
 type reading struct {
 	offset  time.Duration
 	at      time.Time
+	drift   time.Duration
 	healthy bool
 }
 
 func newClock(n *network.Network, position int, client *link.Client) *Clock {
 	return &Clock{
 		schedule: n.Schedule, client: client, replicas: n.All(position, network.Replica),
-		start: time.Now(), agreed: make(chan struct{}),
+		start: time.Now(), wall: time.Now, agreed: make(chan struct{}),
 	}
 }
 
@@ -59,6 +63,17 @@ func (c *Clock) local() time.Time { return c.start.Round(0).Add(time.Since(c.sta
 // Now is the position's time, or this machine's until two replicas have answered.
 func (c *Clock) Now() time.Time { return c.local().Add(time.Duration(c.offset.Load())) }
 
+// drift is how far this machine's clock has been set forward since start.
+func (c *Clock) drift() time.Duration { return c.wall().Sub(c.local()) }
+
+// Latest is the latest that the position's time can be. A frozen or suspended
+// machine's monotonic clock stops, and all that shows it is a jump of its wall
+// clock; so a jump counts here, until two replicas have been asked again.
+func (c *Clock) Latest() time.Time {
+	jump := c.drift() - time.Duration(c.checked.Load())
+	return c.Now().Add(max(0, jump))
+}
+
 // Run reads the replicas' clocks until ctx ends.
 func (c *Clock) Run(ctx context.Context) {
 	var wg sync.WaitGroup
@@ -67,10 +82,10 @@ func (c *Clock) Run(ctx context.Context) {
 		wg.Go(func() {
 			for retry := pollEvery / 16; ctx.Err() == nil; retry = min(2*retry, pollEvery) {
 				var p Pulse
-				sent := c.local()
+				drift, sent := c.drift(), c.local()
 				b, err := c.client.Do(ctx, link.Call{To: id, Path: "/time", Limit: 256})
 				if err == nil && json.Unmarshal(b, &p) == nil {
-					c.record(i, p, sent, c.local())
+					c.record(i, p, drift, sent, c.local())
 					retry = pollEvery
 				}
 				Sleep(ctx, retry)
@@ -79,19 +94,19 @@ func (c *Clock) Run(ctx context.Context) {
 	}
 }
 
-func (c *Clock) record(i int, p Pulse, sent, received time.Time) {
+func (c *Clock) record(i int, p Pulse, drift time.Duration, sent, received time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// The replica read its clock between sent and received. Move the estimate
 	// only as far as that demands, so that a slow answer cannot bend it.
 	theirs := time.Unix(0, p.UnixNano)
 	offset := min(max(c.readings[i].offset, theirs.Sub(received)), theirs.Sub(sent))
-	c.readings[i] = reading{offset, time.Now(), p.Healthy}
+	c.readings[i] = reading{offset, time.Now(), drift, p.Healthy}
 
-	var offsets []time.Duration
+	var offsets, drifts []time.Duration
 	for _, r := range c.readings {
 		if !r.at.IsZero() { // an old reading still holds: clocks tick alike
-			offsets = append(offsets, r.offset)
+			offsets, drifts = append(offsets, r.offset), append(drifts, r.drift)
 		}
 	}
 	if len(offsets) < 2 {
@@ -99,6 +114,8 @@ func (c *Clock) record(i int, p Pulse, sent, received time.Time) {
 	}
 	slices.Sort(offsets)
 	c.offset.Store(int64(offsets[len(offsets)-2])) // the latest time that two have reached
+	slices.Sort(drifts)
+	c.checked.Store(int64(drifts[len(drifts)-2]))
 	select {
 	case <-c.agreed:
 	default:

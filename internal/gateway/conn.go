@@ -102,7 +102,7 @@ func (c *conn) takeUpload(f frame.Upload, open uint64) {
 		refuse(frame.Late)
 	case f.Round > open:
 		refuse(frame.Early)
-	case !c.gateway.hasRoom():
+	case !c.gateway.hasRoom(), !c.gateway.Relay.Latest().Before(c.gateway.Net.Deadline(open)):
 		refuse(frame.Closed)
 	default:
 		if d := c.owe(claim); d == nil {

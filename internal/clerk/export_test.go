@@ -1,0 +1,5 @@
+package clerk
+
+import "time"
+
+func (c *Clock) SetWall(wall func() time.Time) { c.wall = wall }
