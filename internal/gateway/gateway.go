@@ -92,6 +92,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.tasks.Go(func() { g.Relay.Run(ctx) })
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.follow) })
 	g.tasks.Go(g.tick)
+	g.tasks.Go(g.watchLinks)
 
 	err := g.accept(l)
 	cancel()
@@ -181,6 +182,19 @@ func (g *Gateway) follow(ctx context.Context, round uint64) {
 		}
 	}
 	g.Relay.Open(ctx, round)
+}
+
+// watchLinks sends clients away as soon as this gateway finds itself cut off. The
+// next tick would be too late for them to have their replies in time.
+func (g *Gateway) watchLinks() {
+	for clerk.Sleep(g.ctx, max(g.Net.Period/60, 200*time.Millisecond)) {
+		now := g.Relay.Now()
+		if now.After(g.Net.Overdue(g.Net.RoundAt(now)-1)) && g.Relay.State(g.ctx) == frame.CutOff {
+			for _, c := range g.connections() {
+				c.remind(now, frame.CutOff)
+			}
+		}
+	}
 }
 
 // tick wakes five times a period, from each round's Overdue on. It tells those
