@@ -39,8 +39,8 @@ type Config struct {
 	TLS *tls.Config
 	// MaxConns is the most connections at once; see seats for who then leaves.
 	MaxConns int
-	// Handshakes is the most handshakes a second, so that a storm of them
-	// leaves the processor to the round.
+	// Handshakes is the most that compute at once, so that a storm of them
+	// leaves processors to the round.
 	Handshakes int
 	Log        *slog.Logger
 }
@@ -51,8 +51,7 @@ type Gateway struct {
 	ctx      context.Context
 	tasks    sync.WaitGroup
 	searches *rate.Limiter
-	pace     *rate.Limiter // of handshakes
-	head     chan struct{} // held by the handshake that is next
+	turns    chan struct{} // one for each handshake that is computing
 
 	// announcements is the open round's and later ones, as frames.
 	announcements atomic.Pointer[[]announcement]
@@ -84,7 +83,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	g := &Gateway{Config: cfg, ctx: ctx, batches: map[uint64]*batch{}, payers: map[uint64]*payer{}}
 	g.searches = rate.NewLimiter(searchesPerSecond, searchBurst)
-	g.pace, g.head = rate.NewLimiter(rate.Limit(g.Handshakes), max(1, g.Handshakes/10)), make(chan struct{}, 1)
+	g.turns = make(chan struct{}, g.Handshakes)
 	g.seats.limit, g.seats.lapse = g.MaxConns, g.Net.Period*5/4
 	g.announcements.Store(new([]announcement))
 	g.state.Store(uint32(frame.Slow))

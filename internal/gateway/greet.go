@@ -14,77 +14,108 @@ const (
 	// maxHello is what a client may send before it is answered. A ClientHello
 	// with a post-quantum key share is about 1,500 bytes.
 	maxHello = 4 << 10
+	// minAnswer is more than a request for another hello, and less than any
+	// answer with a certificate.
+	minAnswer = 384
 )
 
-// An early connection is one whose first bytes have been read ahead.
-type early struct {
+// A greeter lies under TLS. Until the hello is answered, which is the costly part
+// of a handshake, it lets TLS compute only while it holds one of the gateway's
+// turns, and gives that up before it waits for the client. So a storm goes as
+// fast as the processor really does, in order of arrival; a socket that says
+// nothing never joins the queue; and one that hangs up leaves it at no cost.
+type greeter struct {
 	net.Conn
-	ahead []byte
+	gateway *Gateway
+	limit   time.Time // for the answer, however the hello is cut up
+
+	ahead    []byte
+	heard    int
+	turn     bool
+	answered bool
 }
 
-func (e *early) Read(b []byte) (int, error) {
-	if e.ahead == nil {
-		return e.Conn.Read(b)
+func (g *Gateway) handshake(raw net.Conn) (net.Conn, error) {
+	under := &greeter{Conn: raw, gateway: g, limit: time.Now().Add(max(g.Net.Period, handshakeTimeout))}
+	defer under.release()
+	raw.SetDeadline(time.Now().Add(handshakeTimeout))
+	secure := tls.Server(under, g.TLS)
+	return secure, secure.Handshake()
+}
+
+func (c *greeter) release() {
+	if c.turn {
+		c.turn = false
+		<-c.gateway.turns
 	}
-	n := copy(b, e.ahead)
-	if e.ahead = e.ahead[n:]; len(e.ahead) == 0 {
-		e.ahead = nil
+}
+
+func (c *greeter) Write(b []byte) (int, error) {
+	if c.release(); !c.answered && len(b) >= minAnswer {
+		c.answered = true
+	}
+	return c.Conn.Write(b)
+}
+
+func (c *greeter) Read(b []byte) (int, error) {
+	if len(c.ahead) == 0 && c.answered {
+		return c.Conn.Read(b)
+	}
+	if len(c.ahead) == 0 {
+		c.release()
+		if err := c.readAhead(maxHello / 2); err != nil {
+			return 0, err
+		}
+		if err := c.queue(); err != nil {
+			return 0, err
+		}
+	}
+	n := copy(b, c.ahead)
+	if c.ahead = c.ahead[n:]; len(c.ahead) == 0 {
+		c.ahead = nil
 	}
 	return n, nil
 }
 
-func (e *early) readAhead(limit int) error {
-	if len(e.ahead) >= maxHello {
+func (c *greeter) readAhead(most int) error {
+	buf := make([]byte, most)
+	n, err := c.Conn.Read(buf)
+	if c.ahead, c.heard = append(c.ahead, buf[:n]...), c.heard+n; c.heard > maxHello {
 		return errors.New("the hello is too long")
 	}
-	buf := make([]byte, limit)
-	n, err := e.Conn.Read(buf)
-	e.ahead = append(e.ahead, buf[:n]...)
 	return err
 }
 
-// handshake takes its turn at the gateway's pace. A socket that says nothing
-// never joins the queue, and one that hangs up leaves it, so no turn is wasted.
-func (g *Gateway) handshake(raw net.Conn) (net.Conn, error) {
-	e := &early{Conn: raw}
-	raw.SetDeadline(time.Now().Add(handshakeTimeout))
-	if err := e.readAhead(1); err != nil {
-		return nil, err
+// queue waits for a turn. It reads meanwhile, which is the only way to learn
+// that the client has given up.
+func (c *greeter) queue() error {
+	g := c.gateway
+	select {
+	case g.turns <- struct{}{}:
+		c.turn = true
+		return nil
+	default:
 	}
-	if !g.pace.Allow() {
-		if err := g.queue(e); err != nil {
-			return nil, err
-		}
-		raw.SetDeadline(time.Now().Add(handshakeTimeout))
-	}
-	secure := tls.Server(e, g.TLS)
-	return secure, secure.Handshake()
-}
-
-// queue waits for a turn, first come first served. It reads meanwhile, which is
-// the only way to learn that the client has given up.
-func (g *Gateway) queue(e *early) error {
-	ctx, leave := context.WithTimeout(g.ctx, max(g.Net.Period, handshakeTimeout))
+	ctx, leave := context.WithDeadline(g.ctx, c.limit)
 	defer leave()
-	e.SetDeadline(time.Time{})
-	turn := make(chan error, 1)
+	c.SetDeadline(time.Time{})
+	ended := make(chan error)
 	go func() {
 		var err error
-		select {
-		case g.head <- struct{}{}:
-			err = g.pace.Wait(ctx)
-			<-g.head
-		case <-ctx.Done():
-			err = ctx.Err()
+		for err == nil {
+			err = c.readAhead(64)
 		}
-		e.SetReadDeadline(time.Now())
-		turn <- err
+		leave()
+		ended <- err
 	}()
-	for {
-		if err := e.readAhead(maxHello / 8); errors.Is(err, os.ErrDeadlineExceeded) {
-			return <-turn
-		} else if err != nil {
-			return err
-		}
+	select {
+	case g.turns <- struct{}{}:
+		c.turn = true
+	case <-ctx.Done():
 	}
+	c.SetReadDeadline(time.Now())
+	if err := <-ended; !c.turn || !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
+	}
+	return c.SetDeadline(time.Now().Add(handshakeTimeout))
 }

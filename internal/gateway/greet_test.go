@@ -7,8 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	nt "github.com/harborline/deaddrop/internal/network/networktest"
 )
 
@@ -18,9 +16,10 @@ func TestOnlyLiveHandshakesTakeATurn(t *testing.T) {
 		reached := make(chan time.Time, 100)
 		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 			reached <- time.Now()
+			time.Sleep(time.Second / 10)
 			return nil, net.ErrClosed
 		}}
-		g := &Gateway{Config: Config{Net: n, TLS: config}, ctx: t.Context(), pace: rate.NewLimiter(10, 1), head: make(chan struct{}, 1)}
+		g := &Gateway{Config: Config{Net: n, TLS: config}, ctx: t.Context(), turns: make(chan struct{}, 1)}
 		dial := func(hello bool) net.Conn {
 			near, far := net.Pipe()
 			go func() { g.handshake(far); far.Close() }()

@@ -129,6 +129,6 @@ func runGateway(ctx context.Context, cfg *config.Node, l net.Listener, log *slog
 	return gateway.Serve(ctx, gateway.Config{
 		Net: cfg.Net, Relay: relay.Connect(cfg), TLS: gateway.TLS(cfg.TLS), Log: log,
 		MaxConns:   files - reserve,
-		Handshakes: 500 * runtime.GOMAXPROCS(0), // one takes about a millisecond
+		Handshakes: min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four fill every seat in a few seconds
 	}, l)
 }

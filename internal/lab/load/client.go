@@ -47,8 +47,13 @@ func (c *client) slot(round uint64) *uint64 { return &c.uploaded[round%uint64(le
 
 // live starts a courier. It needs c.mu held.
 func (c *client) live(ctx context.Context, gateway int) {
-	l := &life{Courier: courier.New(courier.Config{Net: c.g.net, Dial: c.dial, Gateway: gateway, Route: c.verify, Observe: c.observe})}
+	l := new(life)
 	l.ctx, l.end = context.WithCancel(ctx)
+	dial := func(ctx context.Context, gateway int) (net.Conn, error) {
+		giveUp, _ := ctx.Deadline()
+		return c.dial(l.ctx, gateway, time.Until(giveUp))
+	}
+	l.Courier = courier.New(courier.Config{Net: c.g.net, Dial: dial, Gateway: gateway, Route: c.verify, Observe: c.observe})
 	c.life = l
 	c.at(l.ctx, c.start.Add(c.g.Connect*time.Duration(c.number)/time.Duration(len(c.clients))), func() { l.Run(l.ctx) })
 }
@@ -62,9 +67,26 @@ func (c *client) pinned(gateway int) int {
 	return gateway
 }
 
-func (c *client) dial(ctx context.Context, gateway int) (net.Conn, error) {
+// connect starts a client's patience only once the generator has a processor for
+// it. Otherwise a crowd would give up on its own delay, and never get through. No
+// server can hold the line up for more than a few milliseconds.
+func (c *client) connect(ctx context.Context, gateway int, patience time.Duration) (net.Conn, error) {
+	select {
+	case c.hellos <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	next := sync.OnceFunc(func() { <-c.hellos })
+	defer next()
+	defer time.AfterFunc(2*time.Millisecond, next).Stop() // a busy generator's timers are late
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return c.dialTLS(ctx, gateway)
+}
+
+func (c *client) dial(ctx context.Context, gateway int, patience time.Duration) (net.Conn, error) {
 	gateway = c.pinned(gateway)
-	conn, err := c.dialTLS(ctx, gateway)
+	conn, err := c.connect(ctx, gateway, patience)
 	if err != nil {
 		return nil, err
 	}

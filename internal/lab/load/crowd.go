@@ -21,6 +21,7 @@ type crowd struct {
 	clients []*client
 	tasks   sync.WaitGroup // all that outlives the call that started it
 	start   time.Time
+	hellos  chan struct{} // one for each ClientHello that is being made
 	// loiterers is the sockets of each kind that are nobody's; only arrange touches it.
 	loiterers [loiterKinds][]context.CancelFunc
 
@@ -34,7 +35,7 @@ type crowd struct {
 const perSource = 2000
 
 func newCrowd(g *generator) *crowd {
-	c := &crowd{g: g, start: time.Now(), routes: map[network.Announcement]*onion.Route{}}
+	c := &crowd{g: g, start: time.Now(), hellos: make(chan struct{}, 4*max(g.Builders, 1)), routes: map[network.Announcement]*onion.Route{}}
 	gateways := g.net.Positions[0].Gateways
 	to, _ := netip.ParseAddrPort(gateways[0].Address)
 	var dial func(context.Context, string, string) (net.Conn, error)

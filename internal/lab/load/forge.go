@@ -183,9 +183,9 @@ func (p *plan) attack(part workload.Part, own *forged) *forged {
 	return own
 }
 
-// wrongRound is far enough from the right one that no clock makes it right.
+// wrongRound is far enough from the right one that no clock, and no lag, makes it right.
 func wrongRound(round uint64, part workload.Part) uint64 {
-	return [...]uint64{max(round, 2) - 2, round + 3, 0, math.MaxUint64}[part.Number%4]
+	return [...]uint64{max(round, 2) - 2, round + 1000, 0, math.MaxUint64}[part.Number%4]
 }
 
 // event tells the checker what was built.

@@ -54,7 +54,7 @@ func (c *client) hang(ctx context.Context, kind int) {
 	if kind == mute || kind == abandoning {
 		conn, err = c.dialTCP(dialing, "tcp", c.g.net.Positions[0].Gateways[gateway].Address)
 		raw = conn
-	} else if conn, err = c.dialTLS(dialing, gateway); err == nil {
+	} else if conn, err = c.connect(ctx, gateway, c.g.net.Period); err == nil {
 		raw = socketOf(conn)
 	}
 	if err != nil {

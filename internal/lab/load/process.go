@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"sync"
 )
 
@@ -26,6 +27,9 @@ func RunFile(ctx context.Context, path string, out io.Writer) error {
 	if spec.From < 0 || spec.From >= spec.To || spec.To > spec.Workload.Clients || spec.First < 1 {
 		return fmt.Errorf("%s: its clients or first round are out of range", path)
 	}
+	// Real clients bring their own processors. With a thread for each core in each
+	// generator, a busy crowd would starve the servers beside it.
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), spec.Builders+1))
 	var mu sync.Mutex
 	return Run(ctx, spec, func(p Progress) {
 		mu.Lock()
