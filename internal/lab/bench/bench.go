@@ -157,7 +157,7 @@ func (b *Bench) judge(spec load.Spec, cost costs, progress io.Writer) (*Result, 
 	result := summarise(w, report, cost)
 	result.Watch = watched
 	b.account(result, report.Rounds[w.Warmup:])
-	fmt.Fprint(progress, result.table())
+	fmt.Fprint(progress, result.Table())
 	return result, nil
 }
 

@@ -78,6 +78,7 @@ func summarise(w workload.Workload, report *check.Report, cost costs) *Result {
 		ServerCPU:     Seconds(cost.cpu.Seconds() / float64(w.Rounds)),
 		ServerPeakRSS: cost.peakRSS,
 		WANBytes:      cost.wan / int64(w.Rounds),
+		Trouble:       Trouble{NotRun: w.TrafficNotRun(), Rows: rows(report.Rounds[w.Warmup:])},
 	}
 	for i, round := range report.Rounds[w.Warmup:] {
 		switch {

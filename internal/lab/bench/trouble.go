@@ -78,11 +78,16 @@ func (b *Bench) watch(report *check.Report, records string) (*tap.Verdict, error
 	if b.bed == nil || !fault.Wired {
 		return nil, nil
 	}
+	return JudgeBetween(b.Cluster.Net, report, records)
+}
+
+// JudgeBetween adds to the clients' report what watchers left in some folders.
+func JudgeBetween(n *network.Network, report *check.Report, dirs ...string) (*tap.Verdict, error) {
 	sound := map[uint64]int{}
 	for _, r := range report.Rounds {
 		sound[r.Round] = r.Honest.Accepted
 	}
-	verdict, err := tap.Judge(b.Cluster.Net, records, func(round uint64) int { return sound[round] })
+	verdict, err := tap.Judge(n, dirs, func(round uint64) int { return sound[round] })
 	if err != nil {
 		return nil, fmt.Errorf("check what passed between positions: %w", err)
 	}
@@ -92,13 +97,16 @@ func (b *Bench) watch(report *check.Report, records string) (*tap.Verdict, error
 	return verdict, nil
 }
 
-// account fills in a result's Trouble from the measured rounds.
-func (b *Bench) account(r *Result, rounds []check.Round) {
-	for i, round := range rounds {
-		row := Row{i + 1, round.Verdict, round.Accepted, round.Honest.Stranded + round.Honest.Delayed, Seconds(round.P50), Seconds(round.P999), Seconds(round.Max)}
-		r.Rows = append(r.Rows, row)
+func rows(rounds []check.Round) (all []Row) {
+	for i, r := range rounds {
+		all = append(all, Row{i + 1, r.Verdict, r.Accepted, r.Honest.Stranded + r.Honest.Delayed, Seconds(r.P50), Seconds(r.P999), Seconds(r.Max)})
 	}
-	if r.NotRun = b.workload.TrafficNotRun(); b.bed == nil {
+	return all
+}
+
+// account adds the faults of the measured rounds to a result.
+func (b *Bench) account(r *Result, rounds []check.Round) {
+	if b.bed == nil {
 		return
 	}
 	if !fault.Wired {
@@ -136,8 +144,8 @@ func (b *Bench) recovery(repaired time.Time, rounds []check.Round) (s *Seconds) 
 	return s
 }
 
-// table has a line for each round, with its latencies and faults.
-func (t Trouble) table() string {
+// Table has a line for each round, with its latencies and faults.
+func (t Trouble) Table() string {
 	var s strings.Builder
 	for _, row := range t.Rows {
 		fmt.Fprintf(&s, "%4d %-9s %7d accepted", row.Round, row.Verdict, row.Accepted)

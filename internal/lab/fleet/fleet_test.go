@@ -100,8 +100,8 @@ func TestARunWithALostDisk(t *testing.T) {
 
 	r, err := Judge(plan, out)
 	must(t, err)
-	if r.Violations+len(r.Deaths)+len(r.Missing) > 0 || r.Restarts != 1 || len(r.EachRound) != w.Rounds ||
-		r.MessagesDelivered == 0 || r.ServerCPU == 0 || r.WANBytes == 0 || r.Watched.WholeOutputs == 0 {
+	if r.Violations+len(r.Deaths)+len(r.Missing) > 0 || r.Restarts != 1 || len(r.Rows) != w.Rounds ||
+		r.MessagesDelivered == 0 || r.ServerCPU == 0 || r.WANBytes == 0 || r.Watch.WholeOutputs == 0 {
 		t.Errorf("%v\n%q", r, r.Deaths)
 	}
 	files, _ := filepath.Glob(filepath.Join(out, "load1", recordDir, "*"))

@@ -20,25 +20,10 @@ import (
 // it counts none.
 type Result struct {
 	*bench.Result
-	EachRound []Round      `json:"each_round"`
-	Watched   *tap.Verdict `json:"watched,omitempty"`
-	Restarts  int          `json:"restarts"`
-	Deaths    []string     `json:"deaths,omitempty"`        // nodes that ended while their host ran on
-	Missing   []string     `json:"hosts_missing,omitempty"` // servers whose costs and sightings are in no figure
-}
-
-// A Round is one measured round.
-type Round struct {
-	Round       uint64        `json:"round"`
-	Deadline    time.Time     `json:"deadline"`
-	Verdict     check.Verdict `json:"verdict"`
-	Accepted    int           `json:"accepted"`
-	Replies     int           `json:"replies_checked"`
-	LatencyP50  bench.Seconds `json:"latency_p50_s"`
-	LatencyP999 bench.Seconds `json:"latency_p999_s"`
-	LatencyMax  bench.Seconds `json:"latency_max_s"`
-	Lag         bench.Seconds `json:"generator_lag_s"`
-	ServerCPU   bench.Seconds `json:"server_cpu_s"`
+	FirstDeadline time.Time `json:"first_deadline"` // of the first measured round
+	Restarts      int       `json:"restarts"`
+	Deaths        []string  `json:"deaths,omitempty"`        // nodes that ended while their host ran on
+	Missing       []string  `json:"hosts_missing,omitempty"` // servers whose costs and sightings are in no figure
 }
 
 // evidence is the sum of the hosts' diaries.
@@ -47,8 +32,8 @@ type evidence struct {
 	starts           map[string]int
 	finished         map[string]bool
 	deaths           []string
-	cpu              map[uint64]time.Duration // by round
-	peakRSS          map[string]int64         // by host
+	cpu              time.Duration
+	peakRSS          map[string]int64 // by host
 	wan              int64
 }
 
@@ -63,8 +48,7 @@ func Judge(dir, gathered string) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Result{Deaths: ev.deaths}
-	var cpu time.Duration
+	r := &Result{FirstDeadline: n.Deadline(p.measured()), Deaths: ev.deaths}
 	var peakRSS int64
 	for _, host := range slices.Sorted(maps.Keys(p.Hosts)) {
 		switch {
@@ -81,25 +65,19 @@ func Judge(dir, gathered string) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("check the record: %w", err)
 	}
+	var between *tap.Verdict
 	if w.Links.Watch {
-		if r.Watched, err = judgeWatched(n, ev.outputs, report); err != nil {
+		if between, err = bench.JudgeBetween(n, report, ev.outputs...); err != nil {
 			return nil, err
 		}
 	}
-	for _, c := range report.Rounds[w.Warmup:] {
-		cpu += ev.cpu[c.Round]
-		r.EachRound = append(r.EachRound, Round{
-			Round: c.Round, Deadline: n.Deadline(c.Round), Verdict: c.Verdict, Accepted: c.Accepted, Replies: c.Replies,
-			LatencyP50: bench.Seconds(c.P50), LatencyP999: bench.Seconds(c.P999), LatencyMax: bench.Seconds(c.Max),
-			Lag: bench.Seconds(c.Lag.Seconds()), ServerCPU: bench.Seconds(ev.cpu[c.Round].Seconds()),
-		})
-	}
-	r.Result = bench.Summarise(w, report, cpu, peakRSS, ev.wan)
+	r.Result = bench.Summarise(w, report, ev.cpu, peakRSS, ev.wan)
+	r.Watch = between
 	return r, nil
 }
 
 func gather(p *plan, n *network.Network, root string) (*evidence, error) {
-	ev := &evidence{starts: map[string]int{}, finished: map[string]bool{}, cpu: map[uint64]time.Duration{}, peakRSS: map[string]int64{}}
+	ev := &evidence{starts: map[string]int{}, finished: map[string]bool{}, peakRSS: map[string]int64{}}
 	return ev, filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
 		if err != nil || d.Name() != diaryFile {
 			return err
@@ -119,7 +97,7 @@ func gather(p *plan, n *network.Network, root string) (*evidence, error) {
 			case e.Died != "":
 				ev.deaths = append(ev.deaths, e.Died)
 			case p.measured() <= e.Round && e.Round <= p.Spec.Last():
-				ev.cpu[e.Round] += e.CPU
+				ev.cpu += e.CPU
 				ev.wan, ev.peakRSS[e.Host] = ev.wan+e.WAN, max(ev.peakRSS[e.Host], e.PeakRSS)
 			}
 		}
@@ -160,17 +138,10 @@ func (ev *evidence) record(round uint64) iter.Seq2[check.Event, error] {
 
 func (r *Result) String() string {
 	var s strings.Builder
-	s.WriteString("round  deadline  verdict    accepted    half   99.9%     all     lag     CPU\n")
-	for _, c := range r.EachRound {
-		fmt.Fprintf(&s, "%5d  %s  %-9s %9d %7.2f %7.2f %7.2f %7.2f %7.1f\n", c.Round, c.Deadline.UTC().Format(time.TimeOnly),
-			c.Verdict, c.Accepted, c.LatencyP50, c.LatencyP999, c.LatencyMax, c.Lag, c.ServerCPU)
-	}
+	s.WriteString(r.Table())
 	fmt.Fprintf(&s, "hosts       %d restarts, %d nodes died unasked\n", r.Restarts, len(r.Deaths))
 	if len(r.Missing) > 0 {
 		fmt.Fprintf(&s, "            no output from %s\n", strings.Join(r.Missing, ", "))
-	}
-	if v := r.Watched; v != nil {
-		fmt.Fprintf(&s, "watched     %d pieces, %d repeats compared, %d outputs counted for noise\n", v.Pieces, v.Repeats, v.WholeOutputs)
 	}
 	return s.String() + r.Result.String()
 }

@@ -4,12 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
 	"net"
 	"path/filepath"
-	"slices"
 
-	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/tap"
 	"github.com/harborline/deaddrop/internal/network"
@@ -73,22 +70,4 @@ func (h *host) watch(ctx context.Context, caller network.ID, w *tap.Watcher) (ma
 		go (&tap.Tap{Net: h.net, Server: server, Address: listed.Address, Identity: identity, Modify: w.Modify}).Serve(ctx, l)
 	}
 	return routes, nil
-}
-
-// judgeWatched adds what the watchers found to the clients' report.
-func judgeWatched(n *network.Network, dirs []string, report *check.Report) (*tap.Verdict, error) {
-	v, err := tap.JudgeAll(n, dirs, func(round uint64) int {
-		if i := slices.IndexFunc(report.Rounds, func(r check.Round) bool { return r.Round == round }); i >= 0 {
-			return report.Rounds[i].Accepted
-		}
-		return 0
-	})
-	if err != nil {
-		return nil, fmt.Errorf("check the watchers' record: %w", err)
-	}
-	for _, f := range v.Findings {
-		report.Breaches[check.Breach(f.Breach)]++
-		report.Examples = append(report.Examples, check.Violation{Breach: check.Breach(f.Breach), Round: f.Round})
-	}
-	return v, nil
 }

@@ -36,15 +36,10 @@ type Verdict struct {
 	Findings []Finding `json:"-"`
 }
 
-// Judge reads what watchers left in a folder. sound is a number of distinct, well
+// Judge reads what watchers left in some folders. sound is a number of distinct, well
 // made onions that were surely in a round's input: an output must hold those,
 // and the least noise of every position so far.
-func Judge(n *network.Network, dir string, sound func(round uint64) int) (*Verdict, error) {
-	return JudgeAll(n, []string{dir}, sound)
-}
-
-// JudgeAll is Judge for the folders of many hosts.
-func JudgeAll(n *network.Network, dirs []string, sound func(round uint64) int) (*Verdict, error) {
+func Judge(n *network.Network, dirs []string, sound func(round uint64) int) (*Verdict, error) {
 	var sightings []Sighting
 	for _, dir := range dirs {
 		some, err := read(dir)

@@ -47,7 +47,7 @@ func TestJudge(t *testing.T) {
 			tr.pass(t, dir, "one")
 		}
 		tc.then.pass(t, dir, "another")
-		v, err := Judge(n, dir, func(uint64) int { return sound })
+		v, err := Judge(n, []string{dir}, func(uint64) int { return sound })
 		if err != nil {
 			t.Fatal(err)
 		}
