@@ -50,9 +50,14 @@ func (g *Gateway) send(round uint64, b *batch) {
 	}
 	g.mu.Unlock()
 	defer g.unconfirmed.Add(-int64(len(b.onions)))
+	held := func() {
+		for _, d := range b.debts {
+			d.conn.send(frame.Waiting{Round: round, State: frame.Slow})
+		}
+	}
 	// After an error the onions may still be in the round, so nothing is said:
 	// the outcome will tell.
-	if shard, err := g.Relay.Submit(g.ctx, round, b.onions); err == nil {
+	if shard, err := g.Relay.Submit(g.ctx, round, b.onions, held); err == nil {
 		for _, d := range b.debts {
 			d.accept(shard)
 		}

@@ -86,7 +86,10 @@ func (r *Relay) IsOpen(round uint64) bool {
 // Submit returns nil once a shard has accepted the onions. On trouble it sends
 // them to other shards too, since copies fold. After an error they may or may
 // not be in the round; only Outcomes can tell.
-func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion) (shard uint16, err error) {
+//
+// While the workers answer, but no shard takes anything, it calls held a few times
+// a period: another gateway would do no better.
+func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, held func()) (shard uint16, err error) {
 	ctx, cancel := r.Until(ctx, r.net.LastSeal(round).Add(time.Second))
 	defer cancel()
 	if err := r.Open(ctx, round); err != nil {
@@ -98,7 +101,7 @@ func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion) 
 	}
 	overdue := make(chan struct{})
 	close(overdue)
-	for {
+	for told := (time.Time{}); ; {
 		shards, calls := r.nextShards(round, body)
 		if len(shards) == 0 {
 			return 0, errors.New("intake has closed")
@@ -107,6 +110,11 @@ func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion) 
 		if err == nil {
 			r.shun(round, shards[:answers[0].Index])
 			return uint16(shards[answers[0].Index]), nil
+		}
+		// A silent shard fails last, so a refusal here says that none was out of reach.
+		if _, refused := errors.AsType[link.Status](err); refused && ctx.Err() == nil && time.Since(told) > r.net.Period/6 && r.Now().Before(r.net.Deadline(round)) {
+			told = time.Now()
+			held()
 		}
 		if !r.Now().Before(r.net.Seal(round)) || !clerk.Sleep(ctx, link.Patience) {
 			return 0, err

@@ -63,7 +63,7 @@ func (d *direct) send(ctx context.Context, p *plan, clients []int, onions []onio
 		all(frame.Refused{Round: round, Reason: frame.Late})
 		return
 	}
-	shard, err := d.relay.Submit(ctx, round, onions)
+	shard, err := d.relay.Submit(ctx, round, onions, func() {})
 	if err == nil {
 		all(frame.Accepted{Round: round})
 	} else {
