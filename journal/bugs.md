@@ -25,3 +25,12 @@ What each would have cost if it had shipped. Privacy holes are in privacy-review
   readings of the replicas' clocks, so for up to a second all of them, the seal too, ran behind. It broke the promise on late uploads,
   and gave no wrong reply. A gateway now counts a jump of its wall clock against the deadline until it has read two replicas again
   (`clerk.Clock.Latest`). A freeze that no clock on the machine shows is still caught only by the seal.
+
+## The independent check
+
+It has its own client, faults and checker, and cuts links by dropping packets.
+
+- **With half of position 1's machines down, gateways said *cut off* instead of *stalled*.** They wanted a majority of the workers. Every
+  client kept changing gateway while the position was trying to recover. Two workers now suffice.
+- **After `ledger replace`, claims for older rounds hung** for up to 25 periods, if their replies were lost too: gateways remembered that
+  the round had committed. They now ask again when a lookup is slow, and say *expired*.

@@ -111,13 +111,24 @@ func (g *Gateway) pay(round uint64, p *payer) {
 	p.ended = time.Now()
 	p.mu.Unlock()
 
+	// If the replies cannot be had, the position may have lost its disks and been
+	// given a new ledger. The round has then expired early.
+	forgotten := func() {
+		asking, stop := context.WithTimeout(ctx, lookupTimeout)
+		defer stop()
+		if again, err := g.Relay.End(asking, round); err == nil && again.Status == frame.Expired {
+			cancel()
+		}
+	}
 	var lookups sync.WaitGroup
 	for range maxLookups {
 		lookups.Go(func() {
 			for ctx.Err() == nil {
 				select {
 				case <-p.wake:
+					slow := time.AfterFunc(time.Second, forgotten)
 					g.answer(ctx, end, p)
+					slow.Stop()
 					clerk.Sleep(ctx, maxLookups*gatherClaims)
 				case <-ctx.Done():
 				}

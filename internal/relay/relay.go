@@ -270,7 +270,8 @@ func (r *Relay) search(ctx context.Context, end Ending, claims []frame.Claim, wa
 
 // State is why an outcome may be late. It tells a position that has lost its
 // ledger from a gateway that has lost its position: clients should leave only
-// the second.
+// the second. A gateway that reaches any machine besides its own is not the one
+// machine that has failed.
 func (r *Relay) State(ctx context.Context) frame.State {
 	heard, healthy := r.Contact()
 	if healthy {
@@ -280,7 +281,7 @@ func (r *Relay) State(ctx context.Context) frame.State {
 		ctx, cancel := context.WithTimeout(ctx, min(time.Second, r.net.Period/10))
 		defer cancel()
 		calls := link.Call{Path: "/ping"}.Each(r.net.All(1, network.Worker))
-		if _, err := r.client.Race(ctx, link.Race{Calls: calls, Need: len(calls)/2 + 1, Width: len(calls), Once: true}); err != nil {
+		if _, err := r.client.Race(ctx, link.Race{Calls: calls, Need: 2, Width: len(calls), Once: true}); err != nil {
 			return frame.CutOff
 		}
 	}
