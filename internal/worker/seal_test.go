@@ -1,0 +1,50 @@
+package worker_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/disk"
+	"github.com/harborline/deaddrop/internal/intake"
+	"github.com/harborline/deaddrop/internal/link/linktest"
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// A tail is sent an onion every 150 ms from the deadline on.
+func TestTheSealWaitsForALullButNotForEver(t *testing.T) {
+	n, _ := nt.Found()
+	for _, tc := range []struct {
+		sent, kept int
+		by         time.Time
+	}{{0, 0, n.Seal(1)}, {4, 4, n.Deadline(1).Add(700 * time.Millisecond)}, {40, 11, n.LastSeal(1)}} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newLone(n, 1, disk.Dir(t.TempDir()), nil)
+			ctx, stop := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			running.Go(func() { l.Run(ctx) })
+			running.Go(func() {
+				time.Sleep(time.Until(n.Deadline(1)))
+				for k := range tc.sent {
+					linktest.Call(ctx, l, network.ID{Position: 1, Role: network.Worker, Index: 1}, fmt.Sprint("/copy/1/1/", k), make([]byte, onion.Size))
+					time.Sleep(150 * time.Millisecond)
+				}
+			})
+			time.Sleep(time.Until(n.Seal(1)))
+			var sealed intake.Sealed
+			err := json.Unmarshal(linktest.Call(ctx, l, network.ID{Position: 1, Role: network.Replica}, "/seal/1/1", nil), &sealed)
+			if late := time.Since(tc.by); err != nil || sealed.Len != tc.kept || late > 0 {
+				t.Errorf("of %d onions %d were sealed in, want %d; %v late; %v", tc.sent, sealed.Len, tc.kept, late, err)
+			}
+			stop()
+			running.Wait()
+			time.Sleep(time.Minute) // the losers of races linger
+		})
+	}
+}
