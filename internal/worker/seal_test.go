@@ -17,13 +17,13 @@ import (
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
-// A tail is sent an onion every 150 ms from the deadline on.
+// A tail is sent an onion every 150 ms from the deadline on. With this period, LastSeal is at 350 ms.
 func TestTheSealWaitsForALullButNotForEver(t *testing.T) {
 	n, _ := nt.Found()
 	for _, tc := range []struct {
 		sent, kept int
 		by         time.Time
-	}{{0, 0, n.Seal(1)}, {4, 4, n.Deadline(1).Add(700 * time.Millisecond)}, {40, 11, n.LastSeal(1)}} {
+	}{{0, 0, n.Seal(1)}, {1, 1, n.Deadline(1).Add(250 * time.Millisecond)}, {3, 3, n.LastSeal(1)}, {10, 3, n.LastSeal(1)}} {
 		synctest.Test(t, func(t *testing.T) {
 			l := newLone(n, 1, disk.Dir(t.TempDir()), nil)
 			ctx, stop := context.WithCancel(t.Context())
