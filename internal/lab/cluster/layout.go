@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strings"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/config"
@@ -139,7 +141,13 @@ func (c *Cluster) describe() (d network.Description, err error) {
 		}
 	}
 	for k := range c.cfg.gateways() {
-		d.Positions[0].Gateways = append(d.Positions[0].Gateways, network.Node{Address: address(1, k)})
+		a := address(1, k)
+		// Clients tell by the host which gateways fail together. Other systems have
+		// only one loopback address.
+		if m := k % c.cfg.Machines; c.cfg.Address == nil && runtime.GOOS == "linux" {
+			a = strings.Replace(a, "127.0.0.1", fmt.Sprintf("127.3.%d.%d", m/250, m%250+1), 1)
+		}
+		d.Positions[0].Gateways = append(d.Positions[0].Gateways, network.Node{Address: a})
 	}
 	return d, err
 }
