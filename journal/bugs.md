@@ -34,3 +34,13 @@ It has its own client, faults and checker, and cuts links by dropping packets.
   client kept changing gateway while the position was trying to recover. Two workers now suffice.
 - **After `ledger replace`, claims for older rounds hung** for up to 25 periods, if their replies were lost too: gateways remembered that
   the round had committed. They now ask again when a lookup is slow, and say *expired*.
+
+## Hostile clients (hostile-clients.md)
+
+- **Idle sockets took a gateway's seats.** Strangers with 70,000 sockets, and one storm, kept 97% of the honest onions out of a round.
+  They needed to send nothing.
+- **Handshakes were paced by a guessed rate, abandoned ones included.** On the full network's share of processor, a storm kept a third of
+  the clients out of the next round, and replies took 22 s. With less processor than guessed, it did not end.
+- **The seal cut off uploads that had reached a gateway in time**: up to 18% of the honest onions in a round, when most came in the last
+  second. Their senders were told "not included".
+- Seen while reading: **a client that was backing off slept through its upload**, for up to half a period, though a gateway had room.

@@ -27,4 +27,4 @@ is just a hint of the shard. A gateway's own clients and those of a dead gateway
 16 bytes an onion on disk and in each request.
 
 **The seal is 100 ms after the deadline.** Gateways refuse by the deadline itself. Without the gap, an upload that arrived just
-in time would race the seal.
+in time would race the seal. Under load the gap was too short, so a busy shard now waits for a lull (hostile-clients.md).

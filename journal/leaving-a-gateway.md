@@ -31,6 +31,8 @@ target. The tests check the first two under a fake clock, where a handshake take
 
 ## A storm, in a model
 
+This came first. hostile-clients.md has real storms, and the gateway's queue that followed from them.
+
 `TestAStormConverges` plays the real retry rules against a model, not against real gateways: 100,000 clients lose
 their connections at once, and 6 gateways each finish 500 handshakes a second, abandoned ones included. With no waste
 that takes 33 s. One run:
