@@ -37,8 +37,8 @@ It has its own client, faults and checker, and cuts links by dropping packets.
 
 ## Hostile clients (hostile-clients.md)
 
-- **Idle sockets took a gateway's seats.** Strangers with 70,000 sockets, and one storm, kept 97% of the honest onions out of a round.
-  They needed to send nothing.
+- **Idle sockets took a gateway's seats.** Strangers who sent nothing could shut out everyone who had to reconnect. With 70,000 such
+  sockets and a storm, 97% of the honest onions missed a round, though an overloaded generator shares the blame.
 - **Handshakes were paced by a guessed rate, abandoned ones included.** On the full network's share of processor, a storm kept a third of
   the clients out of the next round, and replies took 22 s. With less processor than guessed, it did not end.
 - **The seal cut off uploads that had reached a gateway in time**: up to 18% of the honest onions in a round, when most came in the last

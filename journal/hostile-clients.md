@@ -30,7 +30,7 @@ the gateway's change alone is worth.
 
 **Problem.** A full gateway hung up on newcomers, and an idle socket kept its seat for four periods. With 70,000 strangers'
 sockets and a storm, 1,170 of 48,000 honest onions were accepted. It is now 38,898, against about 40,300 when there are none
-(the rest are late on purpose).
+(the rest are late on purpose). The generator was 18 s behind in the first figure's round, so not all of that loss is the seats'.
 
 Only reasoned through: *a limit for each address* punishes Tor exits and offices, which is where our users are. *Evicting the
 oldest connection with no upload* evicts honest clients between a storm and their upload. *Evicting only after a period with no
@@ -40,7 +40,7 @@ from, and an upload wins a seat from whoever has never made one. Strangers who d
 ## The seal
 
 With two thirds of the uploads in the last second, a seal fixed at 100 ms cut off batches that were still on their way: 259 of 48,000
-honest onions in the quietest round, and 8,762 in the worst. They broke no promise, having no receipt. A longer fixed gap would cost
+honest onions in the quietest round, and 8,762 in the worst, a warm-up. They broke no promise, having no receipt. A longer fixed gap would cost
 every round. A holder now seals after 250 ms with no batch, and 1.5 s late at most, which costs a calm round nothing. In the last run
 no honest onion that was sent before the deadline went without an answer. Anyone can add up to 250 ms by uploading at the deadline.
 
