@@ -46,7 +46,8 @@ no honest onion that was sent before the deadline went without an answer. Anyone
 
 ## The last run of `hostile.toml`
 
-8 rounds of 8 committed, with no violation in 657,525 replies; peak memory 7.3 GB. Everyone was back 6.2 s after each storm.
+8 rounds of 8 committed, with no violation in 657,525 replies; peak memory 7.34 GB, against 6.03 GB for `hostile-calm.toml`.
+Everyone was back 6.2 s after each storm.
 
 **Not met: 2 honest onions were stranded** (and 16 in the warm-up). Each was written 0.1 to 0.2 s before the deadline, and refused
 as late, since a gateway goes by when it reads a frame, and the machine had no core free. The kernel's receive timestamps would mend
