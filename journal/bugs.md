@@ -44,3 +44,17 @@ It has its own client, faults and checker, and cuts links by dropping packets.
 - **The seal cut off uploads that had reached a gateway in time**: up to 18% of the honest onions in a round, when most came in the last
   second. Their senders were told "not included".
 - Seen while reading: **a client that was backing off slept through its upload**, for up to half a period, though a gateway had room.
+
+## The fault workloads
+
+None gave a wrong answer. The runs are in fault-injection.md.
+
+- **A full gateway cost a client as much patience as an outage.** After one failure the room is all on the repaired machine. At the
+  next, clients drew among eight gateways of which two had room, and doubled their pause at each miss, to 15 s. Last replies came after 61
+  and 98 s (on an overloaded machine), and thousands missed later rounds: so would any second failure, or a rolling upgrade. A client now
+  tries up to eight others at once. The first version of that fix doubled the dial timeout too early, and failed `TestAStormConverges`.
+- **A machine that could speak but not hear looked healthy.** Its beats on old calls wiped out the silence that new calls found, so each
+  stage waited for it afresh. With one in each position the round stood for 13 s or more, and last replies took 21.6 s. Callers now ask a node
+  that only beats for an echo; the same round took 6 s.
+- **A gateway that was cut off said so only every 6 s.** Cut 3 s after the deadline, it said *slow* at 6 s and *cut off* at 13 s, too late
+  for its clients to move in time. It now looks twice a second.
