@@ -1,0 +1,12 @@
+//go:build !purego
+
+package aead16
+
+import "golang.org/x/sys/cpu"
+
+var hasAVX512 = cpu.X86.HasAVX512F
+
+// streams16 puts lane i's blocks stride × i bytes after dst. It uses up states.
+//
+//go:noescape
+func streams16(dst *byte, stride int, states *[Lanes][block]byte, blocks int)

@@ -1,0 +1,8 @@
+// Package asmgen holds the programs that write the project's assembly. It is a
+// module of its own, so that avo is no dependency of the product. Run
+// "go generate" in this folder.
+package asmgen
+
+//go:generate go run ./x25519 -out ../x25519/wide_amd64.s
+//go:generate go run ./sha256 -out ../hmac16/wide_amd64.s
+//go:generate go run ./chacha20 -out ../aead16/wide_amd64.s
