@@ -4,7 +4,7 @@ package x25519
 
 import "golang.org/x/sys/cpu"
 
-var hasIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512IFMA
+var hasIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
 
 //go:noescape
 func mul8(dst, a, b *vector)

@@ -24,21 +24,19 @@ type field struct {
 	frame       reg.Register // aligned to 64 bytes
 	slots, used int
 
-	nineteen, wrap, low47, at52 reg.VecVirtual
-	lowByte                     reg.OpmaskVirtual
-	bias                        element
+	nineteen, wrap, low47 reg.VecVirtual
+	bias                  element
 }
 
 const vector = 64 // bytes
 
 // newField makes room for so many elements in the frame.
 func newField(slots int) *field {
-	f := &field{frame: build.GP64(), slots: slots, lowByte: build.K()}
+	f := &field{frame: build.GP64(), slots: slots}
 	build.LEAQ(build.AllocLocal((5*slots+1)*vector).Offset(vector-1), f.frame)
 	build.ANDQ(operand.I8(-vector), f.frame)
 	f.nineteen, f.wrap = broadcast(19), broadcast(19<<5) // 2^255 and 2^260, modulo p
-	f.low47, f.at52 = broadcast(1<<47-1), broadcast(52)
-	build.KMOVQ(constant(0x0101010101010101), f.lowByte)
+	f.low47 = broadcast(1<<47 - 1)
 	rest := broadcast(1<<57 - 32)
 	f.bias = element{broadcast(1<<57 - 19*1024), rest, rest, rest, rest}
 	return f
@@ -126,13 +124,11 @@ func (f *field) sub(a, b element) element {
 	return each(build.VPSUBQ, add(a, f.bias), b)
 }
 
-// ripple adds each limb's bits from 52 up to the next. Limbs must stay under
-// 2^60, because a carry is picked out as one byte: on Intel processors a shift
-// would compete with IFMA for its one port.
-func (f *field) ripple(limbs []operand.Op) {
+// ripple adds each limb's bits from 52 up to the next, and leaves them as junk.
+func ripple(limbs []operand.Op) {
 	for i := range len(limbs) - 1 {
 		c := build.ZMM()
-		build.VPMULTISHIFTQB_Z(limbs[i], f.at52, f.lowByte, c)
+		build.VPSRLQ(operand.U8(52), limbs[i], c)
 		build.VPADDQ(c, limbs[i+1], limbs[i+1])
 	}
 }
@@ -144,7 +140,7 @@ func (f *field) carry(a element) element {
 	build.VPSRLQ(operand.U8(47), a[4], c) // < 2^12
 	build.VPANDQ(f.low47, a[4], a[4])
 	build.VPMADD52LUQ(f.nineteen, c, a[0])
-	f.ripple(a[:]) // limb 4 gains less than 2^8
+	ripple(a[:]) // limb 4 gains less than 2^8
 	return a
 }
 
@@ -175,7 +171,7 @@ func (z *columns) accumulate(a, b element, from int, want func(i, j int) bool) {
 func (f *field) product(fill func(z *columns, from int)) element {
 	var z columns
 	fill(&z, 5)
-	f.ripple(z[5:])
+	ripple(z[5:])
 	fill(&z, 0)
 	for k := range 5 {
 		build.VPMADD52LUQ(f.wrap, z[k+5], z[k])
