@@ -18,12 +18,10 @@ package mix
 
 import (
 	"crypto/hkdf"
-	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"runtime"
 	"sync"
@@ -122,21 +120,6 @@ func (Round) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
 // Erase forgets the keys, as far as Go allows. Any later use panics rather than
 // run on zeros.
 func (r *Round) Erase() { *r = Round{} }
-
-// keyed is HMAC-SHA256 for one goroutine.
-type keyed struct {
-	hash.Hash
-	out [sha256.Size]byte
-}
-
-func newKeyed(key *[32]byte) *keyed { return &keyed{Hash: hmac.New(sha256.New, key[:])} }
-
-func (k *keyed) sum(b []byte) [sha256.Size]byte {
-	k.Reset()
-	k.Write(b)
-	k.Sum(k.out[:0])
-	return k.out
-}
 
 // parallel calls f on pieces of [0, n), each at most chunk long, on all cores.
 func parallel(n, chunk int, f func(from, to int)) {

@@ -19,22 +19,30 @@ func (r *Round) makeNoise(shard int) []byte {
 	total, lap := r.counts.Total(), 2*r.Shards
 	n := 2*(total/lap) + min(2, max(0, total%lap-2*shard))
 	out := make([]byte, n*r.resultSize())
-	parallel(n, 64, func(from, to int) {
-		for k := from; k < to; k++ {
-			r.noiseOnion(item(out, r.resultSize(), k), k/2*lap+2*shard+k%2)
+	parallel(n, onion.Batch, func(from, to int) {
+		var cores [onion.Batch]onion.Core
+		var ephemeral [onion.Batch * (onion.Positions - 1) * onion.KeySize]byte
+		for i := range to - from {
+			k := from + i
+			r.drawNoise(&cores[i], item(ephemeral[:], (onion.Positions-r.Position)*onion.KeySize, i), k/2*lap+2*shard+k%2)
 		}
+		r.route.WrapBatch(out[from*r.resultSize():], r.Position+1, cores[:to-from], ephemeral[:], nil)
+		clear(cores[:])
+		clear(ephemeral[:])
 	})
 	return out
 }
 
-func (r *Round) noiseOnion(dst []byte, number int) {
+// drawNoise fills in one noise onion's core and private keys.
+func (r *Round) drawNoise(core *onion.Core, ephemeral []byte, number int) {
 	var own [onion.CoreSize + (onion.Positions-1)*onion.KeySize]byte
 	var partner [onion.MailboxSize]byte
 	r.noiseBytes(own[:], number)
 	r.noiseBytes(partner[:], number&^1)
 	paired := subtle.ConstantTimeLessOrEq(number+1, 2*int(r.counts.Pairs))
 	subtle.ConstantTimeCopy(paired, own[:onion.MailboxSize], partner[:])
-	r.route.WrapFrom(dst, r.Position+1, (*onion.Core)(own[:]), own[onion.CoreSize:])
+	*core = onion.Core(own[:])
+	copy(ephemeral, own[onion.CoreSize:])
 }
 
 // noiseBytes fills a zeroed buffer from the stream of one noise onion.

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/harborline/deaddrop/internal/hmac16"
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
@@ -44,20 +45,29 @@ func (s *Shard) Peel(input []byte) {
 	s.results = resize(s.results, n*r.resultSize())
 	s.keys, s.opened = resize(s.keys, n), resize(s.opened, n)
 	s.findCopies(done, n)
-	parallel(n-done, 64, func(from, to int) {
-		for k := done + from; k < done+to; k++ {
-			if s.opened[k] = false; int(s.original[k]) != k {
-				continue
-			}
-			sealed := item(input, r.inputSize(), k)
-			s.keys[k], s.opened[k] = r.opener.Open(item(s.results, r.resultSize(), k), sealed)
-			if !s.opened[k] {
-				// Zeros sealed under this key look like any other reply, and
-				// copies get equal replies, as copies of a good onion do.
-				s.keys[k] = newKeyed(&r.junkKey).sum(sealed)
-			}
+	parallel(n-done, onion.Batch, func(from, to int) { s.open(done+from, done+to) })
+}
+
+// open peels a range of the input, but for the copies in it.
+func (s *Shard) open(from, to int) {
+	r := s.round
+	for k := from; k < to; k++ {
+		s.opened[k] = int(s.original[k]) == k
+	}
+	in, out := r.inputSize(), r.resultSize()
+	r.opener.OpenBatch(s.results[from*out:to*out], s.input[from*in:to*in], s.keys[from:to], s.opened[from:to])
+	var junk hmac16.MAC
+	defer junk.Erase()
+	junk.Key(r.junkKey)
+	for k := from; k < to; k++ {
+		if !s.opened[k] && int(s.original[k]) == k {
+			// Zeros sealed under this key look like any other reply, and
+			// copies get equal replies, as copies of a good onion do.
+			var key [1][32]byte
+			junk.Sum(key[:], item(s.input, in, k))
+			s.keys[k] = key[0]
 		}
-	})
+	}
 }
 
 // findCopies fills in original from onion done on. A copy that a collision hides
@@ -100,19 +110,29 @@ func (s *Shard) tagged() []entry {
 			entries = append(entries, entry{index: int32(k)})
 		}
 	}
-	parallel(len(entries), 4096, func(from, to int) {
-		mac := newKeyed(&r.shuffleKey)
-		for k := from; k < to; k++ {
-			result := s.result(entries[k].index)
-			if r.Last() {
-				result = result[:onion.MailboxSize]
-			}
-			sum := mac.sum(result)
-			entries[k].tag = readTag(sum[:])
-		}
-	})
+	parallel(len(entries), 4096, func(from, to int) { s.tag(entries[from:to]) })
 	slices.SortFunc(entries, byTag)
 	return entries
+}
+
+// tag fills in the entries' tags.
+func (s *Shard) tag(entries []entry) {
+	var mac hmac16.MAC
+	var results [hmac16.Lanes][]byte
+	var sums [hmac16.Lanes][32]byte
+	defer mac.Erase()
+	mac.Key(s.round.shuffleKey)
+	for group := range slices.Chunk(entries, hmac16.Lanes) {
+		for i, e := range group {
+			if results[i] = s.result(e.index); s.round.Last() {
+				results[i] = results[i][:onion.MailboxSize]
+			}
+		}
+		mac.Sum(sums[:len(group)], results[:len(group)]...)
+		for i := range group {
+			group[i].tag = readTag(sums[i][:])
+		}
+	}
 }
 
 // Peeled is a scattered shard: its cells, and what the way back needs.
@@ -243,13 +263,12 @@ func (p *Peeled) Replies(back [][]byte, input, replies Manifest) ([]byte, error)
 	size, empty := onion.ReplySizeAt(s.Position), make([]byte, s.answerSize())
 	out := make([]byte, n*size)
 	parallel(n, 4096, func(from, to int) {
-		for k := from; k < to; k++ {
-			answer := empty
-			if at := p.places[k]; at != nowhere {
-				answer = item(back[at.bucket][headerSize:], s.answerSize(), int(at.slot))
+		onion.SealReplies(out[from*size:to*size], p.keys[from:to], func(k int) []byte {
+			if at := p.places[from+k]; at != nowhere {
+				return item(back[at.bucket][headerSize:], s.answerSize(), int(at.slot))
 			}
-			p.keys[k].Seal(item(out, size, k), answer)
-		}
+			return empty
+		})
 	})
 	return out, nil
 }

@@ -7,58 +7,94 @@ import (
 	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/harborline/deaddrop/internal/aead16"
+	"github.com/harborline/deaddrop/internal/hmac16"
 )
 
 // This is the key schedule of RFC 9180 in base mode, for X25519, HKDF-SHA256
 // and ChaCha20-Poly1305. crypto/hpke draws its own ephemeral keys, so it cannot
 // rebuild noise; the tests hold this file to it in both directions.
+//
+// No output is longer than a hash, so each Extract and Expand is one HMAC.
 
 const (
-	kemSuite  = "KEM\x00\x20"
-	hpkeSuite = "HPKE\x00\x20\x00\x01\x00\x03"
+	kemLabel  = "HPKE-v1KEM\x00\x20"
+	hpkeLabel = "HPKE-v1HPKE\x00\x20\x00\x01\x00\x03"
 
 	replyExport = "deaddrop reply"
+
+	// An Expand's message is the output's length, a label, the info, and a 1.
+	prkPrefix     = kemLabel + "eae_prk"
+	sharedPrefix  = "\x00\x20" + kemLabel + "shared_secret"
+	secretMessage = hpkeLabel + "secret"
+	replyMessage  = "\x00\x20" + hpkeLabel + "sec" + replyExport + "\x01"
+
+	lanes = min(hmac16.Lanes, aead16.Lanes)
 )
 
 // layer is the part of the schedule that all onions of a round share.
 type layer struct {
-	recipient PublicKey
-	schedule  []byte // key_schedule_context
+	recipient            PublicKey
+	key, nonce, exporter []byte // the messages that expand to these
 }
 
 func newLayer(info []byte, recipient PublicKey) layer {
-	return layer{recipient, slices.Concat(
-		[]byte{0}, // mode_base
-		extract(hpkeSuite, nil, "psk_id_hash", nil),
-		extract(hpkeSuite, nil, "info_hash", info),
-	)}
-}
-
-type hpkeContext struct {
-	aead  cipher.AEAD
-	nonce []byte
-	reply ReplyKey
-}
-
-func (l *layer) context(dh, enc []byte) hpkeContext {
-	prk := extract(kemSuite, nil, "eae_prk", dh)
-	shared := expand(kemSuite, prk, "shared_secret", slices.Concat(enc, l.recipient[:]), sha256.Size)
-	secret := extract(hpkeSuite, shared, "secret", nil)
-	exporter := expand(hpkeSuite, secret, "exp", l.schedule, sha256.Size)
-	return hpkeContext{
-		aead:  newAEAD(expand(hpkeSuite, secret, "key", l.schedule, chacha20poly1305.KeySize)),
-		nonce: expand(hpkeSuite, secret, "base_nonce", l.schedule, chacha20poly1305.NonceSize),
-		reply: ReplyKey(expand(hpkeSuite, exporter, "sec", []byte(replyExport), len(ReplyKey{}))),
+	extract := func(label string, ikm []byte) []byte {
+		return must(hkdf.Extract(sha256.New, append([]byte(hpkeLabel+label), ikm...), nil))
+	}
+	context := slices.Concat([]byte{0}, extract("psk_id_hash", nil), extract("info_hash", info)) // 0 is mode_base
+	expand := func(label string, n byte) []byte {
+		return slices.Concat([]byte{0, n}, []byte(hpkeLabel+label), context, []byte{1})
+	}
+	return layer{
+		recipient, expand("key", chacha20poly1305.KeySize),
+		expand("base_nonce", chacha20poly1305.NonceSize), expand("exp", sha256.Size),
 	}
 }
 
-func extract(suite string, salt []byte, label string, ikm []byte) []byte {
-	return must(hkdf.Extract(sha256.New, append([]byte("HPKE-v1"+suite+label), ikm...), salt))
+// A schedule is the room to derive the keys of as many onions as there are lanes.
+type schedule struct {
+	mac      hmac16.MAC
+	sums     [lanes][32]byte
+	texts    [lanes][len(sharedPrefix) + 2*KeySize + 1]byte
+	messages [lanes]aead16.Message
 }
 
-func expand(suite string, prk []byte, label string, info []byte, n int) []byte {
-	length := string([]byte{0, byte(n)})
-	return must(hkdf.Expand(sha256.New, prk, length+"HPKE-v1"+suite+label+string(info), n))
+// derive returns a message with its Key and Nonce set, and a reply key, for each
+// X25519 result and ephemeral public key. They last until the next call.
+func (s *schedule) derive(l *layer, dh, enc [][32]byte) (messages []aead16.Message, replyKeys [][32]byte) {
+	var texts [lanes][]byte
+	mac, sums, messages := &s.mac, s.sums[:len(dh)], s.messages[:len(dh)]
+	for i := range dh {
+		texts[i] = append(append(s.texts[i][:0], prkPrefix...), dh[i][:]...)
+	}
+	mac.Key([32]byte{})
+	mac.Sum(sums, texts[:len(dh)]...)
+	for i := range enc {
+		text := append(append(s.texts[i][:0], sharedPrefix...), enc[i][:]...)
+		texts[i] = append(append(text, l.recipient[:]...), 1)
+	}
+	mac.Key(sums...)
+	mac.Sum(sums, texts[:len(dh)]...)
+	mac.Key(sums...)
+	mac.Sum(sums, []byte(secretMessage))
+
+	mac.Key(sums...)
+	mac.Sum(sums, l.key)
+	for i := range sums {
+		messages[i].Key = sums[i]
+	}
+	mac.Sum(sums, l.nonce)
+	for i := range sums {
+		copy(messages[i].Nonce[:], sums[i][:])
+	}
+	mac.Sum(sums, l.exporter)
+	mac.Key(sums...)
+	mac.Sum(sums, []byte(replyMessage))
+	return messages, sums
 }
+
+func (s *schedule) erase() { *s = schedule{} }
 
 func newAEAD(key []byte) cipher.AEAD { return must(chacha20poly1305.New(key)) }

@@ -11,6 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/harborline/deaddrop/internal/aead16"
+	"github.com/harborline/deaddrop/internal/x25519"
 )
 
 // Sizes on the wire, in bytes.
@@ -62,6 +65,7 @@ type Route struct {
 	hash   [32]byte
 	keys   [Positions]*ecdh.PublicKey
 	layers [Positions]layer
+	tables [Positions]func() *x25519.Table
 }
 
 // NewRoute prepares for the round of a key set, which it validates.
@@ -73,6 +77,7 @@ func NewRoute(set KeySet) (*Route, error) {
 	for i, offer := range set.Offers {
 		r.keys[i] = must(ecdh.X25519().NewPublicKey(offer.Key[:]))
 		r.layers[i] = newLayer(set.Info(i+1), offer.Key)
+		r.tables[i] = lazyTable(offer.Key)
 	}
 	return r, nil
 }
@@ -92,8 +97,8 @@ func (r *Route) Wrap(core *Core, random io.Reader) (o Onion, keys ReplyKeys, err
 }
 
 // WrapFrom fills dst with an onion as it would enter a position. It takes one
-// private key from ephemeral for each layer, outermost first. Noise is made by
-// this same code, so that no later layer can tell it from a client's onion.
+// private key from ephemeral for each layer, outermost first. Noise has these
+// same bytes, so that no later layer can tell it from a client's onion.
 func (r *Route) WrapFrom(dst []byte, position int, core *Core, ephemeral []byte) (keys ReplyKeys) {
 	copy(dst[(Positions+1-position)*KeySize:], core[:])
 	for p := Positions; p >= position; p-- {
@@ -108,26 +113,31 @@ func (r *Route) WrapFrom(dst []byte, position int, core *Core, ephemeral []byte)
 func (r *Route) Seal(buf []byte, position int, ephemeral []byte) ReplyKey {
 	private := must(ecdh.X25519().NewPrivateKey(ephemeral))
 	shared := must(private.ECDH(r.keys[position-1])) // the key has prime order
-	copy(buf, private.PublicKey().Bytes())
-	c := r.layers[position-1].context(shared, buf[:KeySize])
-	plain := buf[KeySize : len(buf)-TagSize]
-	c.aead.Seal(plain[:0], c.nonce, plain, nil)
-	return c.reply
+	defer clear(shared)
+	var s schedule
+	defer s.erase()
+	enc := [32]byte(private.PublicKey().Bytes())
+	messages, replyKeys := s.derive(&r.layers[position-1], [][32]byte{[32]byte(shared)}, [][32]byte{enc})
+	frame(&messages[0], buf, &enc)
+	aead16.Seal(messages)
+	return replyKeys[0]
 }
 
 // An Opener removes one position's layer. It is safe for concurrent use.
 type Opener struct {
-	key   *ecdh.PrivateKey
+	key   PrivateKey
 	layer layer
 }
 
+// Format keeps the key out of logs.
+func (Opener) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
+
 // Opener checks that key is the position's key in this round.
 func (r *Route) Opener(position int, key *PrivateKey) (*Opener, error) {
-	private := must(ecdh.X25519().NewPrivateKey(key[:]))
-	if !private.PublicKey().Equal(r.keys[position-1]) {
+	if key.Public() != r.set.Offers[position-1].Key {
 		return nil, errors.New("the key set does not hold this position's round key")
 	}
-	return &Opener{private, r.layers[position-1]}, nil
+	return &Opener{*key, r.layers[position-1]}, nil
 }
 
 // Open writes what is inside the layer to dst, which is LayerSize shorter than
@@ -137,15 +147,9 @@ func (o *Opener) Open(dst, sealed []byte) (ReplyKey, bool) {
 	if len(sealed) != len(dst)+LayerSize {
 		return ReplyKey{}, false
 	}
-	shared, err := o.key.ECDH(must(ecdh.X25519().NewPublicKey(sealed[:KeySize])))
-	if err != nil { // a point of small order
-		return ReplyKey{}, false
-	}
-	c := o.layer.context(shared, sealed[:KeySize])
-	if _, err := c.aead.Open(dst[:0], c.nonce, sealed[KeySize:], nil); err != nil {
-		return ReplyKey{}, false
-	}
-	return c.reply, true
+	keys, ok := []ReplyKey{{}}, []bool{true}
+	o.OpenBatch(dst, sealed, keys, ok)
+	return keys[0], ok[0]
 }
 
 // must is for errors that only a bug of ours can cause, such as a key length.

@@ -25,14 +25,11 @@ type ReplyKeys [Positions]ReplyKey
 // Open removes the three seals. It reports false if the reply is not the one
 // that the chain made for this onion.
 func (k *ReplyKeys) Open(reply Reply) (Body, bool) {
-	buf := reply[:]
-	for i := range k {
-		var err error
-		if buf, err = newAEAD(k[i][:]).Open(buf[:0], zeroNonce(), buf, nil); err != nil {
-			return Body{}, false
-		}
+	replies, failedAt := []Reply{reply}, []int{0}
+	if OpenReplies(replies, []ReplyKeys{*k}, failedAt); failedAt[0] != 0 {
+		return Body{}, false
 	}
-	return Body(buf), true
+	return Body(replies[0][:]), true
 }
 
 func zeroNonce() []byte { return make([]byte, chacha20poly1305.NonceSize) }

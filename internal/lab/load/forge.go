@@ -81,11 +81,35 @@ func (f *forged) wrap(route *onion.Route, position int) *forged {
 	return f
 }
 
-// forge builds the onion of a client, numbered among all of the workload's.
+// finish adds the layers that each onion lacks. Those that have none yet, which
+// is nearly all, are wrapped together, to the bytes that wrap would give.
+func finish(route *onion.Route, all []*forged) {
+	const each = onion.Positions * onion.KeySize
+	bare, cores := make([]*forged, 0, len(all)), make([]onion.Core, 0, len(all))
+	ephemeral := make([]byte, len(all)*each)
+	for _, f := range all {
+		if f.layer <= onion.Positions {
+			f.wrap(route, 1)
+			continue
+		}
+		for ; f.layer > 1; f.layer-- {
+			f.random.Read(ephemeral[len(bare)*each+(f.layer-2)*onion.KeySize:][:onion.KeySize])
+		}
+		bare, cores = append(bare, f), append(cores, f.core)
+	}
+	onions, keys := make([]byte, len(bare)*onion.Size), make([]onion.ReplyKeys, len(bare))
+	route.WrapBatch(onions, 1, cores, ephemeral, keys)
+	for i, f := range bare {
+		f.onion, f.keys = onion.Onion(onions[i*onion.Size:]), keys[i]
+	}
+}
+
+// forge builds the onion of a client, numbered among all of the workload's, but
+// for the layers that finish adds.
 func (p *plan) forge(client int, heard quote) *forged {
 	part, f := p.everyone[client], p.begin(client, heard)
 	if part.Act >= workload.Near {
-		return p.attack(part, f).wrap(p.route, 1)
+		return p.attack(part, f)
 	}
 	mailbox := f.core[:onion.MailboxSize]
 	switch pair := part.Number / 2; part.Act {
@@ -110,7 +134,7 @@ func (p *plan) forge(client int, heard quote) *forged {
 	case workload.SameKey:
 		f.random = p.stream(part.Act, 0)
 	}
-	return f.wrap(p.route, 1)
+	return f
 }
 
 // grind aims at the first shard of any position that would deal its input by a

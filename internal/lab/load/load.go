@@ -219,13 +219,17 @@ func (g *generator) chunks(parts []workload.Part) (chunks [][]int) {
 
 // build wraps the clients' onions, and saves their reply keys.
 func (g *generator) build(p *plan, clients []int, due time.Time, keys []onion.ReplyKeys) []onion.Onion {
-	onions := make([]onion.Onion, len(clients))
+	onions, all := make([]onion.Onion, len(clients)), make([]*forged, len(clients))
 	for i, c := range clients {
 		var heard quote
 		if p.parts[c].Quote {
 			heard = g.recorder.quote(c)
 		}
-		f := p.forge(g.From+c, heard)
+		all[i] = p.forge(g.From+c, heard)
+	}
+	finish(p.route, all)
+	for i, c := range clients {
+		f := all[i]
 		onions[i], keys[c] = f.onion, f.keys
 		g.recorder.built(p.round, c, f.event(p, p.parts[c], due, g.net.Period))
 	}

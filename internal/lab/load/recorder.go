@@ -2,10 +2,9 @@ package load
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/check"
@@ -156,11 +155,31 @@ func (r *recorder) flush() {
 	}
 	r.mu.Unlock()
 
-	for _, a := range arrivals {
-		e := check.Event{Kind: check.Outcome, Status: a.Status, Gateway: uint16(a.gateway), At: a.at.UnixNano()}
+	for group := range slices.Chunk(arrivals, onion.Batch) {
+		r.open(group, keys)
+	}
+}
+
+// open writes outcomes, each reply with its body's digest or
+// with the position at whose seal it failed.
+func (r *recorder) open(arrivals []arrival, keys map[uint64][]onion.ReplyKeys) {
+	n := len(arrivals)
+	replies, own, failedAt := make([]onion.Reply, n), make([]onion.ReplyKeys, n), make([]int, n)
+	for i, a := range arrivals {
 		if k := keys[a.Round]; k != nil && a.Status == frame.Replied {
-			body, digest := open(&k[a.client], a.Reply)
-			if e.Body = digest; r.quotes != nil {
+			replies[i], own[i] = a.Reply, k[a.client]
+		}
+	}
+	onion.OpenReplies(replies, own, failedAt)
+	for i, a := range arrivals {
+		e := check.Event{Kind: check.Outcome, Status: a.Status, Gateway: uint16(a.gateway), At: a.at.UnixNano()}
+		if keys[a.Round] != nil && a.Status == frame.Replied {
+			var body onion.Body
+			if e.Body = check.Unopened(failedAt[i]); failedAt[i] == 0 {
+				body = onion.Body(replies[i][:])
+				e.Body = check.DigestOf(body)
+			}
+			if r.quotes != nil {
 				r.mu.Lock()
 				r.quotes[a.client] = quote(body[:])
 				r.mu.Unlock()
@@ -168,19 +187,6 @@ func (r *recorder) flush() {
 		}
 		r.add(a.Round, a.client, e)
 	}
-}
-
-// open removes a reply's seals, or says at whose it failed.
-func open(keys *onion.ReplyKeys, reply onion.Reply) (onion.Body, check.Digest) {
-	buf := reply[:]
-	for i := range keys {
-		aead, _ := chacha20poly1305.New(keys[i][:]) // the key has the right length
-		var err error
-		if buf, err = aead.Open(buf[:0], make([]byte, aead.NonceSize()), buf, nil); err != nil {
-			return onion.Body{}, check.Unopened(i + 1)
-		}
-	}
-	return onion.Body(buf), check.DigestOf(onion.Body(buf))
 }
 
 func (r *recorder) close() error {
