@@ -10,9 +10,12 @@ package intake
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/disk"
@@ -45,6 +48,7 @@ type Log struct {
 	mu        sync.Mutex
 	data      []byte // only ever appended to, so any prefix can be shared
 	confirmed int
+	digest    hash.Hash // of the confirmed onions, so that sealing takes no time
 	sealed    bool
 	state     State
 }
@@ -63,7 +67,7 @@ const (
 // log takes nothing, but can still be sealed.
 func Create(folder disk.Folder, name string, limit int) *Log {
 	return &Log{
-		folder: folder, name: name, limit: limit * onion.Size, state: Whole,
+		folder: folder, name: name, limit: limit * onion.Size, state: Whole, digest: sha256.New(),
 		writing: make(chan struct{}, 1), broken: folder.Write(name, nil),
 	}
 }
@@ -71,15 +75,15 @@ func Create(folder disk.Folder, name string, limit int) *Log {
 // Recover reads the log of a holder that has restarted. It is sealed, because
 // the holder cannot know what it has forgotten.
 func Recover(folder disk.Folder, name string) (*Log, error) {
-	l := &Log{folder: folder, name: name, state: Restarted, sealed: true, writing: make(chan struct{}, 1)}
+	l := &Log{folder: folder, name: name, state: Restarted, digest: sha256.New(), sealed: true, writing: make(chan struct{}, 1)}
 	data, err := disk.Read(folder, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		l.state = Lost
 	} else if err != nil {
 		return nil, fmt.Errorf("recover intake: %w", err)
 	}
-	l.confirmed = len(data) - len(data)%onion.Size
-	l.data = data[:l.confirmed]
+	l.data = data[:len(data)-len(data)%onion.Size]
+	l.advance(len(l.data))
 	return l, nil
 }
 
@@ -92,7 +96,9 @@ func (l *Log) CatchUp(onions []byte) (err error) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.data, l.confirmed, l.state = data, len(onions), Whole
+	l.data, l.confirmed, l.state = data, 0, Whole
+	l.digest.Reset()
+	l.advance(len(onions))
 	return err
 }
 
@@ -178,8 +184,36 @@ func (l *Log) confirm(length int) error {
 	if l.sealed {
 		return errSealed
 	}
-	l.confirmed = length
+	l.advance(length)
 	return nil
+}
+
+func (l *Log) advance(confirmed int) {
+	l.digest.Write(l.data[l.confirmed:confirmed])
+	l.confirmed = confirmed
+}
+
+// Reserve makes room for n onions, which spares the log from growing by copies.
+func (l *Log) Reserve(n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.data = slices.Grow(l.data, min(n*onion.Size, l.limit))
+}
+
+// Prefix returns the onions that a source names, if this holder has them.
+func (l *Log) Prefix(want mix.Source) ([]byte, bool) {
+	l.mu.Lock()
+	data, confirmed := l.data, l.source()
+	l.mu.Unlock()
+	size := want.Len * onion.Size
+	if size > len(data) || want != confirmed && want != mix.SourceOf(data[:size], onion.Size) {
+		return nil, false
+	}
+	return data[:size:size], true
+}
+
+func (l *Log) source() mix.Source {
+	return mix.Source{Len: l.confirmed / onion.Size, Digest: mix.Digest(l.digest.Sum(nil))}
 }
 
 // All returns every onion that this holder has, confirmed or not.
@@ -199,10 +233,9 @@ type Sealed struct {
 // confirmed onions, which the other holder has too.
 func (l *Log) Seal() Sealed {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.sealed = true
-	data, state := l.data[:l.confirmed], l.state
-	l.mu.Unlock()
-	return Sealed{mix.SourceOf(data, onion.Size), state}
+	return Sealed{l.source(), l.state}
 }
 
 // Choose picks a copy that holds every accepted onion, if the answers so far

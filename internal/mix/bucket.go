@@ -2,7 +2,6 @@ package mix
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -44,7 +43,7 @@ func (s Shape) Gather(cells [][]byte, input Manifest) (*Bucket, error) {
 			contents = append(contents, slot[tagSize:])
 		}
 	}
-	slices.SortFunc(entries, byTag)
+	entries = sorted(entries)
 	b.answers = make([]int32, total)
 	if s.Last() {
 		b.match(entries, contents)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 )
 
 var (
@@ -130,7 +131,37 @@ type entry struct {
 	index int32
 }
 
-func byTag(a, b entry) int { return a.compare(b.tag) }
+// sorted returns the entries in order of tag. Tags are uniform over their range,
+// and nobody can aim them, so one pass of counting leaves only tiny groups to sort.
+func sorted(entries []entry) []entry {
+	low, high := ^uint64(0), uint64(0)
+	for _, e := range entries {
+		low, high = min(low, e.hi), max(high, e.hi)
+	}
+	groups := bits.Len(uint(len(entries) / 2)) // as a power of two
+	shift := max(0, bits.Len64(high-low)-groups)
+	ends := make([]int32, 1<<groups+1)
+	for _, e := range entries {
+		ends[(e.hi-low)>>shift+1]++
+	}
+	for g := 1; g < len(ends); g++ {
+		ends[g] += ends[g-1]
+	}
+	out := make([]entry, len(entries))
+	for _, e := range entries {
+		at := &ends[(e.hi-low)>>shift]
+		out[*at] = e
+		*at++
+	}
+	start := int32(0)
+	for _, end := range ends {
+		if end-start > 1 {
+			slices.SortFunc(out[start:end], func(a, b entry) int { return a.compare(b.tag) })
+		}
+		start = end
+	}
+	return out
+}
 
 // runs yields each stretch of sorted entries that share a tag.
 func runs(entries []entry) func(yield func([]entry) bool) {

@@ -32,6 +32,11 @@ func (r *Round) NewShard(index int) *Shard {
 	return &Shard{round: r, index: index, noise: r.makeNoise(index), seed: maphash.MakeSeed()}
 }
 
+// Reserve makes room for an input of n onions that will come in parts.
+func (s *Shard) Reserve(n int) {
+	s.results, s.keys = slices.Grow(s.results, n*s.round.resultSize()), slices.Grow(s.keys, n)
+}
+
 // Peel opens an input, or as much of it as has arrived. Work on a prefix that an
 // earlier call saw is kept, which is how position 1 peels during intake.
 func (s *Shard) Peel(input []byte) {
@@ -111,8 +116,7 @@ func (s *Shard) tagged() []entry {
 		}
 	}
 	parallel(len(entries), 4096, func(from, to int) { s.tag(entries[from:to]) })
-	slices.SortFunc(entries, byTag)
-	return entries
+	return sorted(entries)
 }
 
 // tag fills in the entries' tags.
@@ -159,11 +163,13 @@ func (s *Shard) Scatter(input []byte) (*Peeled, error) {
 	if len(input)%r.inputSize() != 0 {
 		return nil, errMalformed
 	}
+	source := make(chan Source, 1)
+	go func() { source <- SourceOf(input, r.inputSize()) }()
 	s.Peel(input)
 	n := len(s.keys)
 	p := &Peeled{
 		Cells: make([][]byte, r.Buckets), shape: r.Shape, index: s.index,
-		source: SourceOf(input, r.inputSize()), keys: s.keys, places: slices.Repeat([]place{nowhere}, n),
+		keys: s.keys, places: slices.Repeat([]place{nowhere}, n),
 	}
 	for j := range p.Cells {
 		p.Cells[j] = make([]byte, r.CellSize(n))
@@ -202,6 +208,7 @@ func (s *Shard) Scatter(input []byte) (*Peeled, error) {
 			used[j]++
 		}
 	}
+	p.source = <-source
 	for j, cell := range p.Cells {
 		putHeader(cell, p.source, used[j])
 	}

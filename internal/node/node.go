@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -110,6 +111,11 @@ func runReplica(ctx context.Context, cfg *config.Node, l net.Listener, log *slog
 }
 
 func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.Logger) error {
+	// A worker's heap is a few large buffers with no pointers in them. Collecting
+	// it costs next to nothing, and letting it double costs gigabytes.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(25)
+	}
 	var boot [8]byte
 	rand.Read(boot[:])
 	w := worker.New(worker.Config{

@@ -30,6 +30,9 @@ const (
 	repliesFile = "replies" // a shard's table, while its replies can be claimed
 )
 
+// expected is a guess at the length of an intake shard.
+func (w *Worker) expected() int { return int(w.lastShard.Load()) * 9 / 8 }
+
 // serveBoot volunteers for the next intake, if the disk still takes writes.
 func (w *Worker) serveBoot(context.Context, link.Request) ([]byte, error) {
 	if err := w.Disk.Write("probe", make([]byte, 4096)); err != nil {
@@ -67,6 +70,7 @@ func (r *round) logs() *future[map[int]holding] {
 				continue
 			case holders[me].Boot == r.Boot:
 				h.Log = intake.Create(r.Disk, name, r.Net.ShardLimit(1))
+				h.Reserve(r.expected())
 			default:
 				if h.Log, err = intake.Recover(r.Disk, name); err != nil {
 					return nil, err
@@ -174,6 +178,7 @@ func (r *round) serveOnions(h holding, req link.Request) ([]byte, error) {
 // arrive, so that little is left for after the deadline.
 func (r *round) peelDuringIntake(shard *mix.Shard, i int, sealed <-chan struct{}) {
 	held, _ := r.logs().wait(r.ctx)
+	shard.Reserve(r.expected())
 	for h, ok := held[i]; ok; {
 		shard.Peel(h.All())
 		select {
@@ -191,18 +196,18 @@ func (r *round) sealedOnions(i int, late <-chan struct{}) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	call := r.onionsCall(i, logged[i])
+	r.lastShard.Store(int64(logged[i].Len))
 	held, _ := r.logs().wait(r.ctx)
 	if h, ok := held[i]; ok {
-		if own := h.All(); len(own) >= call.Limit && call.Check(own[:call.Limit]) == nil {
-			return own[:call.Limit], nil
+		if own, ok := h.Prefix(logged[i]); ok {
+			return own, nil
 		}
 	}
 	order, err := r.shardOrder(i)
 	if err != nil {
 		return nil, err
 	}
-	return r.Client.First(r.ctx, link.Race{Calls: call.Each(order[:2]), Late: late})
+	return r.Client.First(r.ctx, link.Race{Calls: r.onionsCall(i, logged[i]).Each(order[:2]), Late: late})
 }
 
 func (r *round) serveTable(ctx context.Context, shape mix.Shape, req link.Request) ([]byte, error) {

@@ -41,8 +41,9 @@ type Config struct {
 type Worker struct {
 	Config
 	http.Handler
-	clerk    *clerk.Clerk
-	lastPeel atomic.Int64 // how long the last shard took, as a time.Duration
+	clerk     *clerk.Clerk
+	lastPeel  atomic.Int64 // how long the last shard took, as a time.Duration
+	lastShard atomic.Int64 // how many onions the last intake shard had
 
 	mu     sync.Mutex
 	rounds map[uint64]*round

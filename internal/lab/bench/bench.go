@@ -53,6 +53,10 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 	}
 	b := &Bench{workload: w, binary: binary, generators: min((w.Sockets()-1)/cluster.MaxConnections+1, w.Clients)}
 	cfg := cluster.Config{Binary: binary, Dir: dir, Period: w.Period, Noise: w.Noise, Clients: w.Clients, Machines: w.Machines, Cores: w.Cores}
+	// Sorting and copying a shard is one core's work, so a big machine wants
+	// several, as long as they are large enough for padding to stay small.
+	cores := cmp.Or(w.Cores, runtime.GOMAXPROCS(0))
+	cfg.Shards = cmp.Or(w.Shards, w.Machines*max(1, min(cores/2, w.Clients/50_000)/w.Machines))
 	if w.Direct {
 		b.generators = (w.Clients-1)/perPlayed + 1
 		cfg.Played = b.generators

@@ -34,6 +34,7 @@ type Config struct {
 	Noise    int
 	Clients  int // sizes the network's capacity and its gateways
 	Machines int // a position; MinMachines if zero
+	Shards   int // a position; one a machine if zero
 	Cores    int // a position, shared with no other; if zero, all share all
 
 	// Lead is the time from New until the intake of round 1 opens. The nodes
@@ -132,7 +133,7 @@ func (c *Cluster) describe() (d network.Description, err error) {
 	}
 	for i := range d.Positions {
 		p := &d.Positions[i]
-		p.Shards = c.cfg.Machines
+		p.Shards = cmp.Or(c.cfg.Shards, c.cfg.Machines)
 		for k := range network.Replicas {
 			p.Replicas = append(p.Replicas, network.Node{Address: address(i+1, k), Ledger: address(i+1, k)})
 		}

@@ -126,7 +126,7 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 	}
 	taken := map[string]int{}
 	c, err := cluster.New(cluster.Config{
-		Dir: dir, Period: w.Period, Noise: w.Noise, Clients: w.Clients, Machines: w.Machines, Lead: within + w.Period*3/2,
+		Dir: dir, Period: w.Period, Noise: w.Noise, Clients: w.Clients, Machines: w.Machines, Shards: w.Shards, Lead: within + w.Period*3/2,
 		Address: func(position, machine int) string {
 			host := h.Positions[position-1][machine]
 			taken[host]++

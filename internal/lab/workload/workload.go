@@ -23,6 +23,7 @@ type Workload struct {
 	Period   time.Duration `toml:"period"`
 	Noise    int           `toml:"noise"`
 	Machines int           `toml:"machines"` // a position
+	Shards   int           `toml:"shards"`   // a position; chosen by the test bed if zero
 	Cores    int           `toml:"cores"`    // a position; 0 shares all of them
 	Direct   bool          `toml:"direct"`   // the generator plays the gateways
 	Traffic
