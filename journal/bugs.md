@@ -58,3 +58,8 @@ None gave a wrong answer. The runs are in fault-injection.md.
   that only beats for an echo; the same round took 6 s.
 - **A gateway that was cut off said so only every 6 s.** Cut 3 s after the deadline, it said *slow* at 6 s and *cut off* at 13 s, too late
   for its clients to move in time. It now looks twice a second.
+
+## Left over from those runs
+
+- **A gateway that paused just after its waiting frame held its clients until 15 s**, so their replies came later still. Waiting
+  frames now repeat every 3 s instead of 6, and a client leaves 6 s after the last. Only rounds slower than 9 s pay for the extra frames.

@@ -8,7 +8,7 @@ merely slow, quick moves are a flood of TLS handshakes, which cost a gateway abo
 
 | what happens | the client |
 |---|---|
-| nothing heard 9 s after the deadline, or after the last waiting frame | leaves |
+| nothing heard 9 s after the deadline, or 6 s after the last waiting frame | leaves |
 | an upload has no answer in 3 s (then 6, 12) | leaves, but only if the deadline has not passed |
 | waiting: slow, or stalled | stays |
 | waiting: cut off; refused: closed; a bad frame or signature; over 512 frames a period | leaves |

@@ -137,7 +137,7 @@ func (c *Courier) next(e *errand, now time.Time) move {
 		return move{send: frame.Claim{Round: e.round, ID: e.id, Shard: e.shard}}
 	}
 
-	until, why := later(deadline, later(e.sentAt, l.heard)).Add(silence(period)), errSilent
+	until, why := later(c.cfg.Net.Overdue(e.round).Add(patience(period)), later(e.sentAt, l.heard).Add(silence(period))), errSilent
 	// Leaving over an upload helps only while another gateway could take it.
 	// Patience doubles, in case intake is slow for everyone.
 	if e.step == uploaded {

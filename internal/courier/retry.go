@@ -15,7 +15,7 @@ func patience(period time.Duration) time.Duration { return max(period/10, time.S
 
 // silence is how long a gateway that owes an overdue outcome may say nothing:
 // the gap between two Waiting frames, and some patience.
-func silence(period time.Duration) time.Duration { return period/5 + patience(period) }
+func silence(period time.Duration) time.Duration { return period/10 + patience(period) }
 
 // firstPause is the longest wait before the first attempt to connect again.
 func firstPause(period time.Duration) time.Duration { return period / 30 }

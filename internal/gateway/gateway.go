@@ -196,11 +196,11 @@ func (g *Gateway) watchLinks() {
 	}
 }
 
-// tick wakes five times a period, from each round's Overdue on. It tells those
+// tick wakes ten times a period, and at each round's Overdue. It tells those
 // who are owed an outcome that this gateway is alive, and gives the open round's
 // keys to those whom no outcome has brought them.
 func (g *Gateway) tick() {
-	step := g.Net.Overdue(0).Sub(g.Net.Deadline(0))
+	step := g.Net.Overdue(0).Sub(g.Net.Deadline(0)) / 2
 	for {
 		now := g.Relay.Now()
 		opened := g.Net.Opens(g.Net.RoundAt(now))

@@ -226,7 +226,7 @@ func (r *round) serveTable(ctx context.Context, shape mix.Shape, req link.Reques
 			return nil, err
 		}
 		index := intake.NewIndex(onions)
-		replies, err := pending.wait(r.ctx)
+		replies, err := pending.take(r.ctx)
 		if err != nil {
 			return nil, err
 		}

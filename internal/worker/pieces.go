@@ -129,10 +129,12 @@ func (r *round) peeled(i int) *future[*mix.Peeled] {
 		pending := r.input(mixer.Shape, i)
 		shard := mixer.NewShard(i)
 		defer shard.Erase()
+		receive := pending.take
 		if r.Self.Position == 1 {
 			r.peelDuringIntake(shard, i, pending.done)
+			receive = pending.wait // the table needs the onions too
 		}
-		input, err := pending.wait(r.ctx)
+		input, err := receive(r.ctx)
 		if err != nil {
 			return nil, err
 		}

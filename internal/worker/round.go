@@ -128,6 +128,16 @@ func (f *future[T]) wait(ctx context.Context) (v T, err error) {
 	}
 }
 
+// take is wait for a step that has one user only. The round then no longer keeps
+// the value in memory.
+func (f *future[T]) take(ctx context.Context) (T, error) {
+	v, err := f.wait(ctx)
+	if err == nil {
+		f.value = *new(T)
+	}
+	return v, err
+}
+
 // known returns the value if the step has already succeeded.
 func (f *future[T]) known() (v T, ok bool) {
 	select {

@@ -239,7 +239,7 @@ func (c *Conn) Owe(round uint64, id onion.ID) {
 	latency, aborts := c.w.Takes(round)
 	end, overdue := c.w.Net.Deadline(round).Add(latency), c.w.Net.Overdue(round)
 	c.w.tasks.Go(func() {
-		for ; overdue.Before(end); overdue = overdue.Add(Period / 5) {
+		for ; overdue.Before(end); overdue = overdue.Add(Period / 10) {
 			if time.Until(overdue) >= 0 && c.sleepUntil(overdue) {
 				c.Send(frame.Waiting{Round: round, State: frame.Slow})
 			}
