@@ -29,7 +29,7 @@ That projects to 45 CPU-seconds a round, or 320 without IFMA. To repeat the part
    bit 52, so this radix doubles every high half and masks every limb: about 930 instructions a step on paper, against 750.
 3. *Radix 2^52, carries picked out with `VPMULTISHIFTQB`.* 5.2 µs; tables 0.99. We guessed that IFMA and shifts compete for one
    port, and that moving 80 shifts a step off it would save a seventh. It cost 8% instead; we did not find out why. Commit
-   @HASH@.
+   d371675.
 4. *Radix 2^52, plain shifts.* **4.8 µs**; tables 0.91. Chosen. IFMA ignores a lane's top 12 bits, so a carry needs no mask.
    Products stay uncarried through the additions, and are carried once, just before the next product.
 
