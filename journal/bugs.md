@@ -63,3 +63,13 @@ None gave a wrong answer. The runs are in fault-injection.md.
 
 - **A gateway that paused just after its waiting frame held its clients until 15 s**, so their replies came later still. Waiting
   frames now repeat every 3 s instead of 6, and a client leaves 6 s after the last. Only rounds slower than 9 s pay for the extra frames.
+
+## Separate machines (real-machines.md)
+
+- **Gateways fill up unevenly, and a client that met a full one backed off.** After a few faults, one killed or paused machine delayed 0.1% of
+  the replies by over 28 s, the last by 57 s, and hundreds of clients missed the next round. Quick tries of the other gateways brought that to
+  16 s. Nothing evens the gateways out yet.
+- **When no shard took uploads, every client changed gateway**, though none could do better: a second storm after each restart of position 1.
+  Gateways now say *waiting*.
+- Open: **a restart of all of position 1 costs the uploads of the round whose intake was already logged**, even if it is back 25 s before
+  that deadline. The round commits empty, and everyone is told.
