@@ -18,7 +18,7 @@ mends below, and others made meanwhile, at dcf47d0.
 | replies checked; messages among them | 3,357,057; 1,732,858 | 3,465,643; 1,793,570 |
 | pieces between positions; repeats, all identical | 1,375; 1,797 | 1,347; 1,700 |
 | machines restarted; nodes that died unasked | 86; 0 | 86; 0 |
-| the 21 rounds\* with at most one machine of a position at fault: committed; 99.9% later than 15 s; worst | 21; 6; 35.9 s | 21; 2; 16.3 s |
+| the 21 rounds\* with at most one machine of a position at fault: committed; 99.9% later than 15 s; worst | 21; 6; 35.9 s | 21; 2; 16.2 s |
 | 99.9% in the worst round of all | 108 s | 34 s |
 | servers' CPU a round; peak memory | 65 s; 8.7 GB | 73 s; 9.0 GB |
 
@@ -26,14 +26,14 @@ mends below, and others made meanwhile, at dcf47d0.
 
 In round 22 all of position 1 lost power during intake, and each of the 74,027 onions accepted before got its right reply. In 19, 24 and 28 a
 whole position lost power within 2 s of the deadline, and the round committed after a cold start of its ledger. The second run's two
-aborts had a whole position down for 20 s and more.
+aborts had a whole position down for 20 and 26 s.
 
 ## What was slow, and why
 
 - **Full gateways.** A gateway that returns stays empty, since nobody leaves a working one. After three faults most gateways were full, so a
   displaced client was mostly turned away, and doubled its pause each time. Claims were answered in 0.1 s; the rest was finding a seat.
-  Clients now try the other gateways quickly first (d175293). Round 10 went from 35.9 to 16.3 s.
-- **Rounds 10 and 18 still miss 15 s**, by 1.3 and 0.2 s. A silent gateway's clients leave it after 9 s, and up to 19,600 of them then need
+  Clients now try the other gateways quickly first (d175293). Round 10 went from 35.9 to 16.2 s.
+- **Rounds 10 and 18 still miss 15 s**, by 1.2 and 0.2 s. A silent gateway's clients leave it after 9 s, and up to 19,600 of them then need
   a handshake with one of the few gateways that have room. The latest were on the busiest load machine; the other six had 99.9% within
   15.0 s. Nothing evens the gateways out yet. With 120 gateways, a client's eight quick tries will not always find the empty ones.
 - **A restart of all of position 1 after the next intake is logged empties that round** (27, 29; in 26 it was down for nearly all of intake).
