@@ -73,3 +73,14 @@ None gave a wrong answer. The runs are in fault-injection.md.
   Gateways now say *waiting*.
 - Open: **a restart of all of position 1 costs the uploads of the round whose intake was already logged**, even if it is back 25 s before
   that deadline. The round commits empty, and everyone is told.
+- **Clients never went back to a gateway that had recovered.** One machine came to hold 39% of them, and when it failed their
+  handshakes took the round past 15 s. A client now goes back, with chance one half, just after each prompt outcome; it backs off if its
+  gateway is still down, and stays where it is if many gateways failed at once.
+
+## Not explained
+
+- One run of `hostile.toml`, at a load average of 1,000, ended with 2 aborts and 9,807 violations: 4,846 stray, 4,933 split, 14 bad onions
+  accepted and 14 unreadable. Its record was deleted. Reading the load generator then found three faults of its own that give such reports
+  when it is rounds behind: a client claimed an onion that it had never sent; an onion meant for a wrong round (r+3) reached that round; and a
+  reply whose keys had been dropped passed for unreadable. All three are mended. An independent reading found no way for the servers to cause
+  the first and third kinds, and could not rule it out for *split* and *unreadable*.

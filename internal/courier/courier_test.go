@@ -129,7 +129,7 @@ func TestAnOutcomeThroughFaults(t *testing.T) {
 	play(t, "paused after a waiting frame", func(s *scene) {
 		s.Takes = func(uint64) (time.Duration, bool) { return 10 * time.Second, false }
 		s.after(7, func() { s.Set(0, gw.Paused) })
-		s.wantOutcome(-10, frame.Replied, 16*time.Second)
+		s.wantOutcome(-10, frame.Replied, 13*time.Second)
 	})
 	play(t, "passed on but unconfirmed, just before the deadline", func(s *scene) {
 		s.onUpload(func(c *gw.Conn, u frame.Upload) { s.Take(u); c.Owe(1, u.Onion.ID()) })
@@ -404,4 +404,21 @@ func TestAStormConverges(t *testing.T) {
 			t.Errorf("backlog %d: too slow", backlog)
 		}
 	}
+}
+
+func TestAClientGoesBackToItsGateway(t *testing.T) {
+	play(t, "down for one round", func(s *scene) {
+		s.after(1, func() { s.Set(0, gw.Down) })
+		s.after(20, func() { s.Set(0, gw.Up) })
+		s.start()
+		for r := uint64(1); r <= 40; r++ {
+			s.at(float64(r)*30 - 40)
+			if out, err := s.c.Deliver(s.Context(), r, &anOnion); err != nil || out.Status != frame.Replied {
+				s.Fatalf("round %d: %v, %v", r, out.Status, err)
+			}
+		}
+		if got := s.c.Status().Gateway; got != 0 {
+			s.Errorf("it is at gateway %d", got)
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/frame"
@@ -19,6 +20,7 @@ const maxFrames = 512
 // Why a courier left a gateway.
 var (
 	errDropped    = errors.New("the connection was dropped on request")
+	errHomeward   = errors.New("going back to the first gateway")
 	errSilent     = errors.New("the gateway fell silent")
 	errUnanswered = errors.New("the gateway did not answer an upload")
 	errCutOff     = errors.New("the gateway cannot reach its position")
@@ -71,12 +73,18 @@ func (c *Courier) Run(ctx context.Context) error {
 	if gateway < 0 || gateway >= len(r.gateways) {
 		gateway = r.pick()
 	}
+	r.home = gateway
 	for ctx.Err() == nil {
-		if err := c.visit(ctx, gateway, &r); err != errDropped {
+		err := c.visit(ctx, gateway, &r)
+		if err != errDropped && err != errHomeward {
 			r.blame(gateway, time.Now())
 		}
 		c.rest(ctx, r.pause())
-		gateway = r.pick()
+		if gateway = r.pick(); err == errHomeward {
+			gateway = r.home
+		} else if err == errDropped || len(r.failed) > maxStrayed {
+			r.home, r.homeFailures = gateway, 0
+		}
 	}
 	return ctx.Err()
 }
@@ -122,7 +130,7 @@ func (c *Courier) visit(ctx context.Context, gateway int, r *retry) error {
 	c.mu.Unlock()
 
 	defer context.AfterFunc(ctx, func() { c.leave(l, errDropped) })()
-	c.leave(l, c.read(l, r.greeting()))
+	c.leave(l, c.read(l, r))
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -167,9 +175,9 @@ func (c *Courier) write(ctx context.Context, l *link, f frame.Frame) {
 }
 
 // read takes frames until there is a reason to leave.
-func (c *Courier) read(l *link, greeting time.Duration) error {
+func (c *Courier) read(l *link, r *retry) error {
 	n := c.cfg.Net
-	l.conn.SetReadDeadline(later(time.Now(), n.Opens(1)).Add(greeting))
+	l.conn.SetReadDeadline(later(time.Now(), n.Opens(1)).Add(r.greeting()))
 	var since time.Time
 	for frames := 0; frames <= maxFrames; frames++ {
 		f, err := frame.Read(l.conn)
@@ -190,8 +198,19 @@ func (c *Courier) read(l *link, greeting time.Duration) error {
 		if err != nil {
 			return err
 		}
+		// Just after a prompt outcome, a move has most of a period to go wrong in.
+		if o, ok := f.(frame.Outcome); ok && now.Before(n.Overdue(o.Round)) && c.idle() && r.homesick(l.gateway, now) {
+			return errHomeward
+		}
 	}
 	return errProtocol
+}
+
+// idle reports whether every errand has its outcome.
+func (c *Courier) idle() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !slices.ContainsFunc(c.errands, func(e *errand) bool { return e.outcome == nil })
 }
 
 func (c *Courier) announced(a network.Announcement, now time.Time) error {

@@ -38,13 +38,30 @@ type retry struct {
 	waited   bool  // the last attempt timed out
 	failed   []int // the gateways to avoid, the latest last
 	failedAt time.Time
+
+	home         int // the gateway to go back to
+	homeFailures int
+	homeAt       time.Time // and not before this
 }
 
 const (
 	spares     = 8          // quick tries after the first
 	avoided    = spares + 1 // how many failed gateways are remembered
 	avoidedFor = 4          // and for how many periods
+	// After more failures than this, all clients are likely to have moved, and are
+	// spread evenly where they are.
+	maxStrayed = 3
 )
+
+// homesick says when to go back to the first gateway. If nobody did, a machine
+// that had failed would stay empty, and the next to fail would hold ever more.
+func (r *retry) homesick(gateway int, now time.Time) bool {
+	if gateway == r.home {
+		r.homeFailures = 0
+		return false
+	}
+	return now.After(r.homeAt) && rand.N(2) == 0
+}
 
 func doubled(d time.Duration, times int, limit time.Duration) time.Duration {
 	return min(d<<min(times, 10), limit)
@@ -82,6 +99,10 @@ func (r *retry) pause() time.Duration {
 }
 
 func (r *retry) blame(gateway int, now time.Time) {
+	if gateway == r.home {
+		r.homeAt = now.Add(doubled(r.period/2, r.homeFailures, 64*r.period))
+		r.homeFailures++
+	}
 	if now.Sub(r.failedAt) > avoidedFor*r.period {
 		r.failed = r.failed[:0]
 	}

@@ -50,7 +50,9 @@ type Position struct {
 	Replicas   []Node `toml:"replica"`
 	// Workers must each be on a machine of their own: any two of position 1
 	// may hold the only copies of an upload or a reply.
-	Workers  []Node `toml:"worker"`
+	Workers []Node `toml:"worker"`
+	// Gateways on one machine should share a host name, and no others: a client
+	// that leaves a gateway avoids the rest on that host.
 	Gateways []Node `toml:"gateway,omitempty"` // position 1 only
 }
 

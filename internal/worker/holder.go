@@ -157,7 +157,10 @@ func (r *round) serveCopy(h holding, req link.Request) ([]byte, error) {
 
 // serveSeal lets the gateways finish passing on what reached them in time: after
 // the deadline it waits for a lull, but never past LastSeal.
-func (r *round) serveSeal(h holding, _ link.Request) ([]byte, error) {
+func (r *round) serveSeal(h holding, req link.Request) ([]byte, error) {
+	if req.From.Role == network.Worker && req.From != h.head && req.From != h.tail {
+		return nil, link.ErrConflict // only the other holder, to catch up
+	}
 	for h.busy.Load() != nil && !r.clerk.Now().Before(r.Net.Deadline(r.number)) {
 		left := min(time.Until(h.busy.Load().Add(lull)), r.Net.LastSeal(r.number).Sub(r.clerk.Now()))
 		if left <= 0 || !clerk.Sleep(r.ctx, left) {

@@ -22,6 +22,7 @@ const (
 	WrongRound      Breach = "wrong round"      // a message of another round
 	Invented        Breach = "invented"         // a message that nobody sent
 	Unreadable      Breach = "unreadable"       // a reply that does not open
+	Forgotten       Breach = "forgotten"        // a reply that came after its client had dropped the keys
 	Split           Breach = "split outcome"    // one round ended in two ways, for one client or for two
 	NoOutcome       Breach = "no outcome"       // an accepted onion never learnt its fate
 	LeftOut         Breach = "left out"         // an accepted onion was not in its committed round

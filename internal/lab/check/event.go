@@ -71,4 +71,7 @@ var empty = DigestOf(onion.Body{})
 // this one, and not under its key.
 func Unopened(position int) Digest { return Digest{byte(position - 1)} }
 
+// Unjudged stands for a reply that came so late that its keys were forgotten.
+func Unjudged() Digest { return Digest{onion.Positions} }
+
 func (d Digest) unopened() bool { return d == Digest{d[0]} && d[0] < onion.Positions }

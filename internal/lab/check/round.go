@@ -201,6 +201,8 @@ func (c *checker) mailbox(r *Round, visitors []client) {
 		}
 		switch r.replied(s, swap && s.got == want); {
 		case s.got == want:
+		case s.got == Unjudged():
+			c.add(Forgotten, r.Round, s.id)
 		case s.got.unopened():
 			c.add(Unreadable, r.Round, s.id)
 		case s.got == empty:

@@ -2,9 +2,10 @@ package load
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/check"
@@ -155,30 +156,19 @@ func (r *recorder) flush() {
 	}
 	r.mu.Unlock()
 
-	for group := range slices.Chunk(arrivals, onion.Batch) {
-		r.open(group, keys)
-	}
+	r.open(arrivals, keys)
 }
 
 // open writes outcomes, each reply with its body's digest or
 // with the position at whose seal it failed.
 func (r *recorder) open(arrivals []arrival, keys map[uint64][]onion.ReplyKeys) {
-	n := len(arrivals)
-	replies, own, failedAt := make([]onion.Reply, n), make([]onion.ReplyKeys, n), make([]int, n)
-	for i, a := range arrivals {
-		if k := keys[a.Round]; k != nil && a.Status == frame.Replied {
-			replies[i], own[i] = a.Reply, k[a.client]
-		}
-	}
-	onion.OpenReplies(replies, own, failedAt)
-	for i, a := range arrivals {
+	for _, a := range arrivals {
 		e := check.Event{Kind: check.Outcome, Status: a.Status, Gateway: uint16(a.gateway), At: a.at.UnixNano()}
-		if keys[a.Round] != nil && a.Status == frame.Replied {
+		if keys[a.Round] == nil && a.Status == frame.Replied {
+			e.Body = check.Unjudged()
+		} else if a.Status == frame.Replied {
 			var body onion.Body
-			if e.Body = check.Unopened(failedAt[i]); failedAt[i] == 0 {
-				body = onion.Body(replies[i][:])
-				e.Body = check.DigestOf(body)
-			}
+			body, e.Body = unseal(&keys[a.Round][a.client], a.Reply)
 			if r.quotes != nil {
 				r.mu.Lock()
 				r.quotes[a.client] = quote(body[:])
@@ -187,6 +177,21 @@ func (r *recorder) open(arrivals []arrival, keys map[uint64][]onion.ReplyKeys) {
 		}
 		r.add(a.Round, a.client, e)
 	}
+}
+
+// unseal opens a reply with a library, and not with the code that sealed it.
+func unseal(keys *onion.ReplyKeys, reply onion.Reply) (onion.Body, check.Digest) {
+	buf, nonce := reply[:], make([]byte, chacha20poly1305.NonceSize)
+	for i := range keys {
+		aead, err := chacha20poly1305.New(keys[i][:])
+		if err == nil {
+			buf, err = aead.Open(buf[:0], nonce, buf, nil)
+		}
+		if err != nil {
+			return onion.Body{}, check.Unopened(i + 1)
+		}
+	}
+	return onion.Body(buf), check.DigestOf(onion.Body(buf))
 }
 
 func (r *recorder) close() error {
