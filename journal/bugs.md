@@ -84,3 +84,15 @@ None gave a wrong answer. The runs are in fault-injection.md.
   when it is rounds behind: a client claimed an onion that it had never sent; an onion meant for a wrong round (r+3) reached that round; and a
   reply whose keys had been dropped passed for unreadable. All three are mended. An independent reading found no way for the servers to cause
   the first and third kinds, and could not rule it out for *split* and *unreadable*.
+
+## 10,000 simulated schedules
+
+The first such run (seeds from 5,000,000) failed 13 times, all on the check that copies are back ten seconds after the last repair.
+
+- **A worker that started with a slow replica's time skipped the latest round when it fetched its lost reply tables** (seeds 5000962,
+  5003615, 5007704). That round's replies then had one copy for good, and one more lost disk would have lost them. It now follows every round.
+- **It waited a whole period before writing again to a disk that had been full** (5000700, 5006116). Now a second. These two mends also
+  cleared 5002532 and 5006191.
+- **Six were the check's fault.** A secret had reached only two disks, because the third replica was cut off or could not write; then all three
+  stopped, and one of the two came back without its share. One share says nothing, by design, so the round aborts, and nothing is drawn again.
+  The check now excuses that case and no other, and docs/promises.md lists it.

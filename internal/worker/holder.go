@@ -287,16 +287,19 @@ func (w *Worker) serveKept(_ context.Context, req link.Request) ([]byte, error) 
 	return disk.Read(w.Disk, disk.Name(repliesFile, req.Round, req.I))
 }
 
-// restore fetches, after a start, each table that an outcome record says this
-// worker keeps and that its disk has lost, so that there are two copies again.
+// restore fetches each table that an outcome record says this worker keeps and
+// that its disk has lost, so that there are two copies again. It follows every
+// round, since at a start the time may be that of a slow clock.
 func (w *Worker) restore(ctx context.Context) {
 	if w.clerk.Agreed(ctx) != nil {
 		return
 	}
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	now := w.clerk.Now()
-	for number := w.Net.Oldest(now); number < w.Net.RoundAt(now); number++ {
+	for number := w.Net.Oldest(w.clerk.Now()); w.clerk.SleepUntil(ctx, w.Net.Deadline(number)) == nil; number++ {
+		if number < w.Net.Oldest(w.clerk.Now()) {
+			continue
+		}
 		wg.Go(func() {
 			ctx, cancel := w.clerk.Until(ctx, w.Net.Expiry(number))
 			defer cancel()
@@ -320,7 +323,7 @@ func (w *Worker) restoreTable(ctx context.Context, name string, from []link.Call
 	}
 	table, err := w.Client.First(ctx, link.Race{Calls: from})
 	for err == nil && w.Disk.Write(name, table) != nil {
-		if !clerk.Sleep(ctx, w.Net.Period) {
+		if !clerk.Sleep(ctx, time.Second) {
 			return
 		}
 	}

@@ -160,12 +160,32 @@ func (w *world) caughtUp() {
 		}
 		for p := 1; p <= onion.Positions && time.Now().Before(w.net.Deadline(round)); p++ {
 			if plan, err := record.Plan.Decode(w.value(p, round, string(record.Plan))); err == nil {
+				name := disk.Name("share", round, plan.Secret)
 				for _, id := range w.net.All(p, network.Replica) {
-					want(id, disk.Name("share", round, plan.Secret))
+					if !w.beyondRepair(name) {
+						want(id, name)
+					}
 				}
 			}
 		}
 	}
+}
+
+// beyondRepair reports whether a secret was only ever synced on two disks, and a
+// fault took it from one of those. One share must say nothing, so it cannot come back.
+func (w *world) beyondRepair(share string) bool {
+	left, wiped, other := 0, 0, 0
+	for id := range w.holders[share] {
+		switch n := w.nodes[id]; {
+		case n.files[share] != nil:
+			left++
+		case n.wiped[share]:
+			wiped++
+		case n.confirmed[share]:
+			other++
+		}
+	}
+	return left == 1 && wiped == 1 && other == 0
 }
 
 // reclaim asks again for every outcome that has been told, just as nodes come

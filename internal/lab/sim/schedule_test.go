@@ -183,6 +183,9 @@ func (w *world) inflict(f fault) {
 		for _, id := range f.who {
 			if n := w.nodes[id]; f.disk != "" {
 				if w.stop(n); f.disk != "kept" {
+					for name := range n.files {
+						n.wiped[name] = true
+					}
 					n.files = map[string][]byte{}
 					maps.Copy(n.files, old[id])
 				}

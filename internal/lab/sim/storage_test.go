@@ -46,7 +46,8 @@ func (p *process) durably(write func(halves int) error) (err error) {
 // diskOf is a process's disk.Folder.
 type diskOf struct{ *process }
 
-func (d diskOf) Write(name string, data []byte) error {
+func (d diskOf) Write(name string, data []byte) (err error) {
+	defer d.w.do(func() { d.confirmed[name] = d.confirmed[name] || err == nil })
 	return d.durably(func(halves int) error {
 		switch {
 		case d.full > 0:

@@ -45,9 +45,11 @@ type world struct {
 
 // A node is a place for a process, and what outlives it.
 type node struct {
-	id      network.ID
-	process *process // nil while it is down
-	files   map[string][]byte
+	id        network.ID
+	process   *process // nil while it is down
+	files     map[string][]byte
+	confirmed map[string]bool // the files that it was ever told were synced
+	wiped     map[string]bool // the files that it had when a fault replaced its disk
 
 	paused, slow int // faults in force
 	flaky, full  int
@@ -99,7 +101,7 @@ func newWorld(ctx context.Context, s schedule) *world {
 		w.ledgers[p-1].values = map[key][]byte{}
 		for _, role := range []network.Role{network.Replica, network.Worker, network.Gateway} {
 			for _, id := range n.All(p, role) {
-				w.nodes[id] = &node{id: id, files: map[string][]byte{}}
+				w.nodes[id] = &node{id: id, files: map[string][]byte{}, confirmed: map[string]bool{}, wiped: map[string]bool{}}
 			}
 		}
 	}
