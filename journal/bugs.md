@@ -95,4 +95,5 @@ The first such run (seeds from 5,000,000) failed 13 times, all on the check that
   cleared 5002532 and 5006191.
 - **Six were the check's fault.** A secret had reached only two disks, because the third replica was cut off or could not write; then all three
   stopped, and one of the two came back without its share. One share says nothing, by design, so the round aborts, and nothing is drawn again.
-  The check now excuses that case and no other, and docs/promises.md lists it.
+  The check now excuses that case, and docs/promises.md lists it. An independent reading found the first form of the excuse too wide: it now
+  also demands that no running replica has the secret in memory.

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/deaddrop/internal/disk"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/link/linktest"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/internal/record"
@@ -89,6 +90,7 @@ func (w *world) synced(by network.ID, name string, data []byte) {
 		}
 		w.holders[what][by] = true
 	}
+	delete(w.nodes[by].wiped, name)
 }
 
 // logged checks that what a record names was synced on two machines first.
@@ -145,7 +147,7 @@ func (w *world) heard(client int, f frame.Frame) {
 
 // caughtUp checks, soon after the last repair, that every copy is back: a share
 // of each open round on each replica, and each table on both its keepers.
-func (w *world) caughtUp() {
+func (w *world) caughtUp(inMemory map[key]bool) {
 	want := func(id network.ID, name string) {
 		if w.nodes[id].files[name] == nil {
 			w.breach("%v has not caught up on %s", id, name)
@@ -162,7 +164,7 @@ func (w *world) caughtUp() {
 			if plan, err := record.Plan.Decode(w.value(p, round, string(record.Plan))); err == nil {
 				name := disk.Name("share", round, plan.Secret)
 				for _, id := range w.net.All(p, network.Replica) {
-					if !w.beyondRepair(name) {
+					if inMemory[key{round, fmt.Sprint(p)}] || !w.beyondRepair(name) {
 						want(id, name)
 					}
 				}
@@ -171,8 +173,27 @@ func (w *world) caughtUp() {
 	}
 }
 
+// secretsInMemory asks every replica for the open rounds' secrets. The keys are
+// rounds and positions.
+func (w *world) secretsInMemory() map[key]bool {
+	found, open := map[key]bool{}, w.net.RoundAt(time.Now())
+	for id, n := range w.nodes {
+		var p *process
+		w.do(func() { p = n.process })
+		for round := open; round <= lastRound && id.Role == network.Replica && p != nil; round++ {
+			ctx, cancel := context.WithTimeout(w.ctx, time.Millisecond)
+			if linktest.Call(ctx, p.handler, id, fmt.Sprint("/secret/", round), nil) != nil {
+				found[key{round, fmt.Sprint(id.Position)}] = true
+			}
+			cancel()
+		}
+	}
+	return found
+}
+
 // beyondRepair reports whether a secret was only ever synced on two disks, and a
-// fault took it from one of those. One share must say nothing, so it cannot come back.
+// fault took it from one of those. One share must say nothing, so it can come back
+// only from a replica's memory.
 func (w *world) beyondRepair(share string) bool {
 	left, wiped, other := 0, 0, 0
 	for id := range w.holders[share] {

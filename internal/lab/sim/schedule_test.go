@@ -184,7 +184,7 @@ func (w *world) inflict(f fault) {
 			if n := w.nodes[id]; f.disk != "" {
 				if w.stop(n); f.disk != "kept" {
 					for name := range n.files {
-						n.wiped[name] = true
+						n.wiped[name] = old[id][name] == nil
 					}
 					n.files = map[string][]byte{}
 					maps.Copy(n.files, old[id])

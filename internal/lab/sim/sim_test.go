@@ -77,7 +77,8 @@ func run(ctx context.Context, s schedule) *world {
 		w.running.Go(func() { w.play(client, mrand.New(mrand.NewPCG(s.seed, uint64(2+client)))) })
 	}
 	w.sleepUntil(repaired + period/3)
-	w.do(w.caughtUp)
+	inMemory := w.secretsInMemory()
+	w.do(func() { w.caughtUp(inMemory) })
 	w.sleepUntil(lastRound*period + period/3)
 	w.do(func() { w.verdict(s) })
 	cancel()

@@ -49,7 +49,7 @@ type node struct {
 	process   *process // nil while it is down
 	files     map[string][]byte
 	confirmed map[string]bool // the files that it was ever told were synced
-	wiped     map[string]bool // the files that it had when a fault replaced its disk
+	wiped     map[string]bool // the files that a fault took, and that it has not synced since
 
 	paused, slow int // faults in force
 	flaky, full  int
