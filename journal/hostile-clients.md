@@ -44,7 +44,7 @@ honest onions in the quietest round, and 8,762 in the worst, a warm-up. They bro
 every round. A holder now seals after 250 ms with no batch, and 1.5 s late at most, which costs a calm round nothing. In the last run
 no honest onion that was sent before the deadline went without an answer. Anyone can add up to 250 ms by uploading at the deadline.
 
-## The last run of `hostile.toml`
+## `hostile.toml` at dcf47d0
 
 8 rounds of 8 committed, with no violation in 657,525 replies; peak memory 7.34 GB, against 6.03 GB for `hostile-calm.toml`.
 Everyone was back 6.2 s after each storm.
@@ -53,5 +53,8 @@ Everyone was back 6.2 s after each storm.
 as late, since a gateway goes by when it reads a frame, and the machine had no core free. The kernel's receive timestamps would mend
 that; not tried. Another 507 were due in good time and sent later, nearly all in the round with both strangers and a storm, when the
 generator was up to 0.47 s behind.
+
+At 697b539, with the faster cryptography leaving cores free: 8 of 8 committed, no violation in 662,478 replies, no honest onion
+stranded, 68 sent later than they were due, and 6.47 GB. The gateway still goes by when it reads. The calm run was not repeated.
 
 **Not tested:** a flood of claims, which share one budget with honest clients' claims.
