@@ -70,3 +70,5 @@ re-encoding where the format is canonical, a stable second encoding for JSON and
   as many shards as the keys record. The same goes for a holder's answer to a seal.
 - Workload files skip the bound on nesting, and the messages between the lab's own processes have no target.
 - The running gateway, courier and worker manage a few hundred to a thousand inputs a second, so their ten minutes are shallow.
+
+At ec8f6ec the three targets for the faster cryptography, and the fifteen whose code had changed most, ran ten minutes each with no finding.
