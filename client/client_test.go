@@ -9,9 +9,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/bubble"
 	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/onion"
@@ -162,7 +162,7 @@ func onions(t *testing.T, w *gw.World) map[uint64]onion.Onion {
 }
 
 func TestEveryOutcome(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 2)
 		w.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round == 3 }
 		w.Script = func(c *gw.Conn, f frame.Frame) bool {
@@ -201,7 +201,7 @@ func TestEveryOutcome(t *testing.T) {
 // Promise: what a line puts on the wire, and when, does not depend on talking,
 // on replies, or on the application's speed.
 func TestTheWireIsTheSameWhateverTheApplicationDoes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const rounds = Backlog + 10
 		w := gw.New(t, 1)
 		w.Takes = func(round uint64) (time.Duration, bool) {
@@ -253,7 +253,7 @@ func TestTheWireIsTheSameWhateverTheApplicationDoes(t *testing.T) {
 }
 
 func TestIdleOnionsHoldFreshCores(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
 		var wg sync.WaitGroup
 		for range 2 {
@@ -279,7 +279,7 @@ func TestACrashAtEachStep(t *testing.T) {
 	// Before asking, building, sending, the deadline and the reply; and after it.
 	for _, crashAt := range []time.Duration{-16, -13, -11, -5, 2, 6} {
 		for _, downFor := range []time.Duration{0, 12 * time.Second} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				w := gw.New(t, 2)
 				u := newUser(t, w, says("hello", true))
 				u.crash(3, crashAt)
@@ -299,7 +299,7 @@ func TestACrashAtEachStep(t *testing.T) {
 
 func TestNoSecondOnionAfterTheStoreIsWipedOrOld(t *testing.T) {
 	for i := range 10 { // a new store draws a new offset
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			w := gw.New(t, 1)
 			u := newUser(t, w, says("hello", true))
 			u.store.data = (&state{header: header{Version: stateVersion, Network: w.Net.ID, Spent: 1}}).encode()
@@ -317,7 +317,7 @@ func TestNoSecondOnionAfterTheStoreIsWipedOrOld(t *testing.T) {
 }
 
 func TestASpentRoundIsNotPlayedAgain(t *testing.T) { // as after the clock is set back
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
 		u := newUser(t, w, nil)
 		u.store.data = (&state{header: header{Version: stateVersion, Network: w.Net.ID, Spent: 5}}).encode()
@@ -328,7 +328,7 @@ func TestASpentRoundIsNotPlayedAgain(t *testing.T) { // as after the clock is se
 
 func TestNothingIsSentUnlessStored(t *testing.T) {
 	for _, lands := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			w := gw.New(t, 1)
 			u, full := newUser(t, w, nil), errors.New("disk full")
 			u.store.around = func(land func()) error {
@@ -350,7 +350,7 @@ func TestNothingIsSentUnlessStored(t *testing.T) {
 }
 
 func TestOfflineAndBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
 		u := newUser(t, w, nil)
 		time.AfterFunc(65*time.Second, func() { w.Set(0, gw.Down) })
@@ -361,7 +361,7 @@ func TestOfflineAndBack(t *testing.T) {
 }
 
 func TestAnOnionFromLongAgoExpiresUnclaimed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
 		u := newUser(t, w, nil)
 		u.must(u.run(2, 1))

@@ -5,9 +5,9 @@ import (
 	"encoding/json"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/bubble"
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/link/linktest"
@@ -20,7 +20,7 @@ import (
 func TestAJumpOfTheWallClock(t *testing.T) {
 	n, _ := nt.Found()
 	for _, everywhere := range []time.Duration{0, time.Minute} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var jumped atomic.Int64
 			c := clerk.New(n, 1, link.NewClient(linktest.Peers(func(context.Context, network.ID, string, []byte) []byte {
 				return nt.Must(json.Marshal(clerk.Pulse{UnixNano: time.Now().UnixNano() + jumped.Load()*int64(everywhere)}))

@@ -3,9 +3,9 @@ package clerk_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/bubble"
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/link/linktest"
@@ -19,7 +19,7 @@ func FuzzPulse(f *testing.F) {
 	f.Add([]byte(`{"UnixNano":946684900000000000,"Healthy":true}`))
 	f.Add([]byte(`{"UnixNano":-9223372036854775808}`))
 	f.Fuzz(func(t *testing.T, pulse []byte) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			c := clerk.New(n, 1, link.NewClient(linktest.Peers(func(_ context.Context, to network.ID, _ string, _ []byte) []byte {
 				if to.Index == 0 {
 					return pulse

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/bubble"
 	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/network"
@@ -25,7 +26,7 @@ type scene struct {
 
 func play(t *testing.T, name string, f func(*scene)) {
 	t.Run(name, func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			w := gw.New(t, 3)
 			f(&scene{t, w, New(Config{Net: w.Net, Dial: TLS(w.Net, w.Dial)})})
 		})

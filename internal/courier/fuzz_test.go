@@ -7,9 +7,9 @@ import (
 	"net"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/bubble"
 	"github.com/harborline/deaddrop/internal/frame"
 	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
@@ -28,7 +28,7 @@ func FuzzGatewayStream(f *testing.F) {
 		f.Add(frame.Append(frame.Append(slices.Clone(greeting), fr), frame.Outcome{Round: 1, Status: frame.Replied}), []byte{1, 1, 1, 1, 1, 200})
 	}
 	f.Fuzz(func(t *testing.T, stream, pauses []byte) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 3*n.Period)
 			defer time.Sleep(time.Minute) // for the gateways' pauses to end
 			defer cancel()

@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/bubble"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/gateway"
 	"github.com/harborline/deaddrop/internal/intake"
@@ -102,7 +102,7 @@ func FuzzClientStream(f *testing.F) {
 				asked[fr.Round]++
 			}
 		}
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			near, far := net.Pipe()
 			l := oneConn{conns: make(chan net.Conn, 1)}
 			l.conns <- far

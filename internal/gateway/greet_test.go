@@ -7,12 +7,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/bubble"
 	nt "github.com/harborline/deaddrop/internal/network/networktest"
 )
 
 func TestOnlyLiveHandshakesTakeATurn(t *testing.T) {
 	n, _ := nt.Found()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		reached := make(chan time.Time, 100)
 		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 			reached <- time.Now()

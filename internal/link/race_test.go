@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/bubble"
 	"github.com/harborline/deaddrop/internal/network"
 )
 
@@ -79,7 +80,7 @@ func TestRace(t *testing.T) {
 		"final":                      {[]peer{{status: 410}, busy}, Race{Width: 2, Final: ErrGone}, []int{0, 1}, 0, ErrGone},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				p, start := &peers{list: c.peers}, time.Now()
 				for i := range c.peers {
 					c.race.Calls = append(c.race.Calls, Call{To: network.ID{Position: 1, Role: network.Worker, Index: i}, Path: "/"})

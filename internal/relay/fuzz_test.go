@@ -5,9 +5,9 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/bubble"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/intake"
 	"github.com/harborline/deaddrop/internal/link"
@@ -22,7 +22,7 @@ func FuzzAnswers(f *testing.F) {
 	f.Add([]byte(`{"Committed":true,"Keepers":[[0,1],[1,0]]}`), bytes.Repeat([]byte{1}, intake.AnswerSize), uint16(1))
 	f.Add([]byte(`{}`), []byte{}, uint16(frame.NoShard))
 	f.Fuzz(func(t *testing.T, outcome, lookup []byte, hint uint16) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			r := New(n, network.ID{}, link.NewClient(linktest.Peers(func(_ context.Context, _ network.ID, path string, _ []byte) []byte {
 				if linktest.Route(path) == "outcome" {
 					return outcome

@@ -5,9 +5,9 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/bubble"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/network/networktest"
@@ -30,7 +30,7 @@ func (p refusing) RoundTrip(req *http.Request) (*http.Response, error) {
 // that left their gateways over that would only add a second storm to the first.
 func TestClientsAreHeldOnlyIfEveryShardRefuses(t *testing.T) {
 	for _, silent := range []string{"", "worker0.p1"} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			n, _ := networktest.Found(func(d *network.Description) { d.Period = 30 * time.Second })
 			r := New(n, network.ID{Position: 1, Role: network.Gateway}, link.NewClient(refusing{silent}))
 			round := n.RoundAt(time.Now()) + 1

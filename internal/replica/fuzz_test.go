@@ -6,9 +6,9 @@ import (
 	"encoding/json"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/bubble"
 	"github.com/harborline/deaddrop/internal/disk"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/link/linktest"
@@ -83,7 +83,7 @@ func FuzzRoutes(f *testing.F) {
 	folder := disk.Dir(f.TempDir())
 	f.Fuzz(func(t *testing.T, caller, path string, body []byte) {
 		from, _ := network.ParseID(caller)
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			r := New(Config{
 				Net: n, Self: network.ID{Position: 2, Role: network.Replica}, Signing: founders.SigningKeys[1], Ledger: log,
 				Client: link.NewClient(nil), Disk: folder, Wall: time.Now, Log: slog.New(slog.DiscardHandler),

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/bubble"
 	"github.com/harborline/deaddrop/internal/disk"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/link/linktest"
@@ -85,7 +86,7 @@ func FuzzRoutes(f *testing.F) {
 	f.Fuzz(func(t *testing.T, index uint8, caller, path string, body, piece []byte) {
 		from, _ := network.ParseID(caller)
 		p := int(index)%onion.Positions + 1
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			l := newLone(n, p, folder, piece)
 			ctx, stop := context.WithDeadline(t.Context(), n.Deadline(1))
 			defer stop()

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/bubble"
 	"github.com/harborline/deaddrop/internal/disk"
 	"github.com/harborline/deaddrop/internal/intake"
 	"github.com/harborline/deaddrop/internal/link/linktest"
@@ -24,7 +24,7 @@ func TestTheSealWaitsForALullButNotForEver(t *testing.T) {
 		sent, kept int
 		by         time.Time
 	}{{0, 0, n.Seal(1)}, {1, 1, n.Deadline(1).Add(250 * time.Millisecond)}, {3, 3, n.LastSeal(1)}, {10, 3, n.LastSeal(1)}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			l := newLone(n, 1, disk.Dir(t.TempDir()), nil)
 			ctx, stop := context.WithCancel(t.Context())
 			var running sync.WaitGroup

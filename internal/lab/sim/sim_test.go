@@ -10,9 +10,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/bubble"
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/courier"
 	"github.com/harborline/deaddrop/internal/frame"
@@ -44,7 +44,7 @@ func TestSchedules(t *testing.T) {
 		}
 		t.Run(fmt.Sprint(s.seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				w := run(t.Context(), s)
 				if len(w.violations) > 0 {
 					t.Errorf("%s\n%v\n\n%s", w.violations[0], s, strings.Join(w.story, "\n"))
