@@ -125,6 +125,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		w.Clients, b.generators, measured, spec.Last(), time.Until(c.Net.Deadline(spec.Last())).Round(time.Second))
 
 	var cost costs
+	var growth *Growth
 	loaded, endFaults := context.WithCancel(ctx)
 	defer endFaults()
 	group, running := errgroup.WithContext(ctx)
@@ -134,14 +135,15 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	}
 	group.Go(func() error { defer endFaults(); return b.drive(running, spec, progress) })
 	group.Go(func() (err error) { cost, err = measure(running, c, measured, spec.Last()); return err })
+	group.Go(func() (err error) { growth, err = followGrowth(running, c, measured, spec.Last()); return err })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	c.Stop()
-	return b.judge(spec, cost, progress)
+	return b.judge(spec, cost, growth, progress)
 }
 
-func (b *Bench) judge(spec load.Spec, cost costs, progress io.Writer) (*Result, error) {
+func (b *Bench) judge(spec load.Spec, cost costs, growth *Growth, progress io.Writer) (*Result, error) {
 	w := b.workload
 	run := check.Run{Clients: w.Clients, First: spec.First, Last: spec.Last(), Deadline: b.Cluster.Net.Deadline}
 	if b.bed != nil {
@@ -159,7 +161,7 @@ func (b *Bench) judge(spec load.Spec, cost costs, progress io.Writer) (*Result, 
 		return nil, err
 	}
 	result := summarise(w, report, cost)
-	result.Watch = watched
+	result.Watch, result.Growth = watched, growth
 	b.account(result, report.Rounds[w.Warmup:])
 	fmt.Fprint(progress, result.Table())
 	return result, nil

@@ -61,6 +61,7 @@ type Result struct {
 	ServerCPU     Seconds `json:"server_cpu_s_per_round"`
 	ServerPeakRSS int64   `json:"server_peak_rss_bytes"`
 	WANBytes      int64   `json:"wan_bytes_per_round"`
+	Growth        *Growth `json:"growth,omitempty"`
 
 	Trouble
 }
@@ -120,6 +121,7 @@ func (r *Result) String() string {
 		r.LatencyP50, r.LatencyP999, r.LatencyMax)
 	fmt.Fprintf(&s, "servers     %.1f CPU-seconds and %.1f MB between positions a round; peak memory %.0f MB\n",
 		r.ServerCPU, float64(r.WANBytes)/1e6, float64(r.ServerPeakRSS)/1e6)
+	s.WriteString(r.Growth.lines())
 	s.WriteString(r.Trouble.lines())
 	fmt.Fprintf(&s, "violations  %d", r.Violations)
 	for _, v := range r.Examples {

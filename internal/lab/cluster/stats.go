@@ -3,6 +3,8 @@ package cluster
 import (
 	"context"
 	"encoding/json"
+	"io/fs"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -33,4 +35,32 @@ func (n *Node) wanBytes(ctx context.Context) int64 {
 		n.wan = stats.WANBytes
 	}
 	return n.earlierWAN + n.wan
+}
+
+// A Footprint is what some nodes hold at one moment, as seen from outside.
+type Footprint struct {
+	Memory int64 `json:"memory_bytes"` // resident
+	Disk   int64 `json:"disk_bytes"`   // the lengths of the files in their data folders
+	Files  int64 `json:"open_files"`   // sockets too; Linux only
+}
+
+// Footprints adds up the nodes of each role.
+func (c *Cluster) Footprints() map[network.Role]Footprint {
+	all := map[network.Role]Footprint{}
+	for _, n := range c.servers {
+		f := all[n.ID.Role]
+		if p, err := n.latest(); err == nil && p.Running() {
+			f.Memory += p.Resident()
+			f.Files += int64(p.Files())
+		}
+		// Files come and go meanwhile, so errors mean nothing.
+		filepath.Walk(n.Data(), func(_ string, info fs.FileInfo, err error) error {
+			if err == nil && !info.IsDir() {
+				f.Disk += info.Size()
+			}
+			return nil
+		})
+		all[n.ID.Role] = f
+	}
+	return all
 }

@@ -62,6 +62,14 @@ func measure(pid int) (u Usage) {
 	return u
 }
 
+// Resident is the process's memory now, in bytes.
+func (p *Process) Resident() int64 {
+	var size, pages int64
+	statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", p.cmd.Process.Pid))
+	fmt.Sscan(string(statm), &size, &pages)
+	return pages * int64(os.Getpagesize())
+}
+
 // Files is how many files and sockets the process has open.
 func (p *Process) Files() int {
 	entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", p.cmd.Process.Pid))

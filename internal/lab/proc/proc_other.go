@@ -41,6 +41,9 @@ func measure(pid int) Usage {
 	return Usage{time.Duration(minutes)*time.Minute + time.Duration(seconds*float64(time.Second)), kib << 10}
 }
 
+// Resident is the process's memory now, in bytes.
+func (p *Process) Resident() int64 { return measure(p.cmd.Process.Pid).PeakRSS }
+
 // Files is unknown here.
 func (p *Process) Files() int { return 0 }
 

@@ -1,0 +1,67 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// A Holding is what the servers of each role hold between them.
+type Holding map[network.Role]cluster.Footprint
+
+// Growth shows whether the servers hold more as the rounds pass.
+type Growth struct {
+	// Early and Late are the medians over the first and the last fifth of the rounds.
+	Early   Holding   `json:"early"`
+	Late    Holding   `json:"late"`
+	ByRound []Holding `json:"by_round"`
+}
+
+// followGrowth looks at the same point of each round, when the servers are least busy.
+func followGrowth(ctx context.Context, c *cluster.Cluster, first, last uint64) (*Growth, error) {
+	var all []Holding
+	for round := first; round <= last; round++ {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(time.Until(c.Net.Prepare(round)) - c.Net.Period/20):
+		}
+		all = append(all, c.Footprints())
+	}
+	fifth := max(1, len(all)/5)
+	return &Growth{median(all[:fifth]), median(all[len(all)-fifth:]), all}, nil
+}
+
+func median(samples []Holding) Holding {
+	middle := func(values []int64) int64 { slices.Sort(values); return values[len(values)/2] }
+	h := Holding{}
+	for role := range samples[0] {
+		var memory, disk, files []int64
+		for _, s := range samples {
+			memory, disk, files = append(memory, s[role].Memory), append(disk, s[role].Disk), append(files, s[role].Files)
+		}
+		h[role] = cluster.Footprint{Memory: middle(memory), Disk: middle(disk), Files: middle(files)}
+	}
+	return h
+}
+
+// lines says nothing of a run that ends while the disks are still filling.
+func (g *Growth) lines() string {
+	if g == nil || len(g.ByRound) <= network.Retention {
+		return ""
+	}
+	var s strings.Builder
+	for _, role := range []network.Role{network.Replica, network.Worker, network.Gateway} {
+		if early, ok := g.Early[role]; ok {
+			late := g.Late[role]
+			fmt.Fprintf(&s, "%-11s from early to late: memory %.0f to %.0f MB, disk %.1f to %.1f MB, %d to %d open files\n", role+"s",
+				float64(early.Memory)/1e6, float64(late.Memory)/1e6, float64(early.Disk)/1e6, float64(late.Disk)/1e6, early.Files, late.Files)
+		}
+	}
+	return s.String()
+}
