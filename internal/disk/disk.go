@@ -68,6 +68,18 @@ func Sweep(f Folder, kind string, ended func(round uint64) bool, drop func(name 
 	return err
 }
 
+// Tidy removes what crashes have left of writes to a file that belongs to no
+// round, and so is never swept. Call it before the first such write.
+func Tidy(f Folder, name string) error {
+	names, err := f.List()
+	for _, other := range names {
+		if strings.HasPrefix(other, name+".") && strings.HasSuffix(other, ".tmp") {
+			err = errors.Join(err, f.Remove(other))
+		}
+	}
+	return err
+}
+
 // Dir is a Folder on the real file system.
 type Dir string
 

@@ -99,6 +99,17 @@ func reset(dir string, epoch uint64) error {
 	return errors.Join(err, os.RemoveAll(trash))
 }
 
+// dropBroken removes the copies that etcd sets aside when it repairs a torn file. It never reads or
+// removes them itself. One that cannot be removed does no harm, and is tried again at the next start.
+func dropBroken(data string) {
+	for _, dir := range []string{datadir.ToWALDir(data), datadir.ToSnapDir(data)} {
+		names, _ := fileutil.ReadDir(dir, fileutil.WithExt(".broken"))
+		for _, name := range names {
+			os.Remove(filepath.Join(dir, name))
+		}
+	}
+}
+
 // survey reads what etcd would start from. It changes no log.
 func survey(cfg Config) (disk, error) {
 	// Each admission moves the leader, so a replica that would only fail again must not ask for one.

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"flag"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
 	"testing"
 
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
@@ -93,4 +95,28 @@ func (c *cluster) life() (l life) {
 		l.Database, l.Rest = max(l.Database, database), max(l.Rest, rest)
 	}
 	return l
+}
+
+// Each power cut may leave a copy of a torn file.
+func TestCrashesLeaveNoPile(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	c.put(0, 1, "first", "first")
+	c.holds(1, "first")
+	c.stop(0)
+	data := dataDir(c.cfg[0].Dir, 0)
+	left := []string{
+		filepath.Join(datadir.ToWALDir(data), "0000000000000000-0000000000000000.wal.broken"),
+		filepath.Join(datadir.ToSnapDir(data), "0000000000000001-0000000000000001.snap.broken"),
+	}
+	for _, path := range left {
+		check(t, os.WriteFile(path, []byte("left over"), 0o600))
+	}
+	c.start(0)
+	c.holds(1, "first")
+	for _, path := range left {
+		if _, err := os.Stat(path); err == nil {
+			t.Errorf("%s is still there", filepath.Base(path))
+		}
+	}
 }

@@ -76,6 +76,7 @@ func startMember(cfg Config, epoch uint64, keep bool) (*member, error) {
 			return nil, err
 		}
 	}
+	dropBroken(dataDir(cfg.Dir, epoch))
 	m := &member{epoch: epoch, cluster: cluster}
 	m.ctx, m.fail = context.WithCancelCause(context.Background())
 	log := zap.New(zapcore.NewNopCore(), zap.WithFatalHook(m), zap.WithPanicHook(m))

@@ -116,6 +116,9 @@ func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(25)
 	}
+	if err := disk.Tidy(disk.Dir(cfg.Data), worker.ProbeFile); err != nil {
+		log.Warn("could not remove old files", "err", err)
+	}
 	var boot [8]byte
 	rand.Read(boot[:])
 	w := worker.New(worker.Config{

@@ -30,12 +30,15 @@ const (
 	repliesFile = "replies" // a shard's table, while its replies can be claimed
 )
 
+// ProbeFile is written each round, to see whether the disk works.
+const ProbeFile = "probe"
+
 // expected is a guess at the length of an intake shard.
 func (w *Worker) expected() int { return int(w.lastShard.Load()) * 9 / 8 }
 
 // serveBoot volunteers for the next intake, if the disk still takes writes.
 func (w *Worker) serveBoot(context.Context, link.Request) ([]byte, error) {
-	if err := w.Disk.Write("probe", make([]byte, 4096)); err != nil {
+	if err := w.Disk.Write(ProbeFile, make([]byte, 4096)); err != nil {
 		w.Log.Error("the data folder takes no writes; is the disk full?", "err", err)
 		return nil, err
 	}
