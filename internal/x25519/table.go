@@ -24,19 +24,21 @@ const (
 // An entry is a point of the Edwards curve as y+x, y-x and 2dxy.
 type entry [3]field.Element
 
-// A Table multiplies one point by many scalars. It takes 160 KiB and about a
+// A Table multiplies one point by many scalars. It takes up to 190 KiB and about a
 // millisecond to build, and is safe for concurrent use.
 type Table struct {
 	start [4]field.Element // X, Y, Z, T
-	rows  *[windows][perRow]entry
-	wide  *wideTable // if set, there are no rows
+	// Only one of these is set.
+	rows   *[windows][perRow]entry
+	floats *floatTable
+	wide   *wideTable
 }
 
 // NewTable refuses a point of the twist, which has no Edwards form. The point
 // is taken to be public.
-func NewTable(point *[32]byte) (*Table, error) { return newTable(point, hasIFMA) }
+func NewTable(point *[32]byte) (*Table, error) { return newTable(point, fastest) }
 
-func newTable(point *[32]byte, wide bool) (*Table, error) {
+func newTable(point *[32]byte, via path) (*Table, error) {
 	var u, y, one field.Element
 	u.SetBytes(point[:])
 	y.Invert(y.Add(&u, one.One()))
@@ -51,8 +53,11 @@ func newTable(point *[32]byte, wide bool) (*Table, error) {
 		fillRow(&t.rows[i], p)
 	}
 	X, Y, Z, T := start.Add(start, p).ExtendedCoordinates()
-	if t.start = [4]field.Element{*X, *Y, *Z, *T}; wide {
+	switch t.start = [4]field.Element{*X, *Y, *Z, *T}; via {
+	case ifma:
 		t.wide, t.rows = widen(t), nil
+	case avx2:
+		t.floats, t.rows = toFloats(t), nil
 	}
 	return t, nil
 }
@@ -88,9 +93,12 @@ var twoD = func() *field.Element {
 // Mul sets each dst[i] to X25519(scalars[i], point). dst may be scalars.
 func (t *Table) Mul(dst, scalars [][32]byte) {
 	for i := 0; i < len(scalars); i += Batch {
-		if j := min(i+Batch, len(scalars)); t.wide != nil {
+		switch j := min(i+Batch, len(scalars)); {
+		case t.wide != nil:
 			t.wide.mul(dst[i:j], scalars[i:j])
-		} else {
+		case t.floats != nil:
+			t.floats.mul(dst[i:j], scalars[i:j])
+		default:
 			t.mulPortable(dst[i:j], scalars[i:j])
 		}
 	}

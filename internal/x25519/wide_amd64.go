@@ -4,7 +4,15 @@ package x25519
 
 import "golang.org/x/sys/cpu"
 
-var hasIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
+var fastest = func() path {
+	switch x := &cpu.X86; {
+	case !x.HasAVX2 || !x.HasFMA:
+		return portable
+	case !x.HasAVX512F || !x.HasAVX512DQ || !x.HasAVX512IFMA:
+		return avx2
+	}
+	return ifma
+}()
 
 //go:noescape
 func mul8(dst, a, b *vector)
@@ -16,3 +24,14 @@ func ladder8(x, z, u *vector, swaps *[255]uint16)
 
 //go:noescape
 func comb8(num, den *vector, digits *[6][lanes]uint64, start *[4]vector, rows *[windows][3][5][perRow]uint64)
+
+// mul4 lets the tests reach the limb bounds.
+//
+//go:noescape
+func mul4(dst, a, b *quad)
+
+//go:noescape
+func ladder4(x, z, u *quad, swaps *[255]uint16)
+
+//go:noescape
+func comb4(num, den *quad, digits *[6][4]uint64, start *[4]quad, rows *[windows][3][6][perRow]float64)

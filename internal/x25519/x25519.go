@@ -1,9 +1,9 @@
 // Package x25519 computes the X25519 function of RFC 7748 many times at once.
 //
-// Where the processor has AVX-512 IFMA it works on eight points side by side;
-// elsewhere, or with GODEBUG=cpu.avx512ifma=off, on one at a time. Both give
-// the bytes of the RFC for every input, so any machine can replay another's
-// work. Neither branches on a scalar nor uses one in an address, and neither
+// It works on eight points side by side with AVX-512 IFMA, on four with AVX2 and
+// FMA, and otherwise on one; GODEBUG=cpu.avx512f=off,cpu.avx2=off steps down. All
+// three give the bytes of the RFC for every input, so any machine can replay
+// another's work. None branches on a scalar or uses one in an address, and none
 // allocates. internal/asmgen writes the assembly, and states its limb bounds.
 package x25519
 
@@ -12,11 +12,20 @@ import "filippo.io/edwards25519/field"
 // Batch is how many results share one inversion. Longer calls gain nothing.
 const Batch = 128
 
+// A path is one of the implementations. A processor that has one has those before it.
+type path int
+
+const (
+	portable path = iota
+	avx2
+	ifma
+)
+
 // Mul sets each dst[i] to X25519(scalar, points[i]), which is all zeros for a
 // point of small order. dst may be points.
-func Mul(dst, points [][32]byte, scalar *[32]byte) { mul(dst, points, scalar, hasIFMA) }
+func Mul(dst, points [][32]byte, scalar *[32]byte) { mul(dst, points, scalar, fastest) }
 
-func mul(dst, points [][32]byte, scalar *[32]byte, wide bool) {
+func mul(dst, points [][32]byte, scalar *[32]byte, via path) {
 	// swaps is all ones for each step whose bit differs from the last step's.
 	var swaps [255]uint16
 	k, last := clamp(scalar), byte(0)
@@ -25,9 +34,12 @@ func mul(dst, points [][32]byte, scalar *[32]byte, wide bool) {
 		swaps[i], last = -uint16(bit^last), bit
 	}
 	for i := 0; i < len(points); i += Batch {
-		if j := min(i+Batch, len(points)); wide {
+		switch j := min(i+Batch, len(points)); via {
+		case ifma:
 			mulWide(dst[i:j], points[i:j], &swaps)
-		} else {
+		case avx2:
+			mulFloats(dst[i:j], points[i:j], &swaps)
+		default:
 			mulPortable(dst[i:j], points[i:j], &swaps)
 		}
 	}

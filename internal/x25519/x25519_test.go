@@ -4,18 +4,22 @@ import (
 	"bytes"
 	"crypto/ecdh"
 	"encoding/hex"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"filippo.io/edwards25519/field"
 )
 
 // paths names each implementation that this processor can run.
-func paths() map[string]bool {
-	if hasIFMA {
-		return map[string]bool{"portable": false, "ifma": true}
+func paths() map[string]path {
+	all := map[string]path{}
+	for via, name := range []string{"portable", "avx2", "ifma"}[:fastest+1] {
+		all[name] = path(via)
 	}
-	return map[string]bool{"portable": false}
+	return all
 }
 
 func unhex(s string) (b [32]byte) {
@@ -47,7 +51,7 @@ func encode(n *big.Int) (b [32]byte) {
 }
 
 // edges is the points of small order, the numbers around 0, p and each limb's
-// ends in both radixes, and all of these with the top bit set.
+// ends in every radix, and all of these with the top bit set.
 func edges() [][32]byte {
 	all := [][32]byte{
 		unhex("e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800"),
@@ -56,7 +60,7 @@ func edges() [][32]byte {
 	for d := range int64(22) {
 		all = append(all, encode(big.NewInt(d)), encode(new(big.Int).Add(prime, big.NewInt(d-3))))
 	}
-	for _, bit := range []uint{51, 52, 102, 104, 153, 156, 204, 208, 254} {
+	for _, bit := range []uint{42, 43, 51, 52, 84, 85, 102, 104, 127, 128, 153, 156, 169, 170, 204, 208, 212, 213, 254} {
 		n := new(big.Int).Lsh(big.NewInt(1), bit)
 		all = append(all, encode(n), encode(new(big.Int).Sub(n, big.NewInt(1))), encode(new(big.Int).Sub(prime, n)))
 	}
@@ -68,10 +72,10 @@ func edges() [][32]byte {
 }
 
 func TestRFC7748(t *testing.T) {
-	for name, wide := range paths() {
+	for name, via := range paths() {
 		one := func(k, u [32]byte) [32]byte {
 			out := [][32]byte{u}
-			mul(out, out, &k, wide)
+			mul(out, out, &k, via)
 			return out[0]
 		}
 		for _, v := range [][3]string{{
@@ -94,7 +98,7 @@ func TestRFC7748(t *testing.T) {
 		if k != unhex("684cf59ba83309552800ef566f2f4d3c1c3887c49360e3875f2eb94d99532c51") {
 			t.Errorf("%s: %x after 1,000 iterations", name, k)
 		}
-		table, _ := newTable(&[32]byte{9}, wide)
+		table, _ := newTable(&[32]byte{9}, via)
 		alice := [][32]byte{unhex("77076d0a7318a57d3c16c17251b26645df4c2f87ebc0992ab177fba51db92c2a")}
 		if table.Mul(alice, alice); alice[0] != unhex("8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a98eaa9b4e6a") {
 			t.Errorf("%s: Alice's public key is %x", name, alice[0])
@@ -116,12 +120,12 @@ func compare(t *testing.T, one [32]byte, many [][32]byte) {
 	for _, other := range many {
 		asScalar, asPoint = append(asScalar, oracle(one, other)), append(asPoint, oracle(other, one))
 	}
-	for name, wide := range paths() {
+	for name, via := range paths() {
 		got := make([][32]byte, len(many))
-		if mul(got, many, &one, wide); !slices.Equal(got, asScalar) {
+		if mul(got, many, &one, via); !slices.Equal(got, asScalar) {
 			t.Fatalf("%s: scalar %x differs from crypto/ecdh", name, one)
 		}
-		table, err := newTable(&one, wide)
+		table, err := newTable(&one, via)
 		if (err == nil) != onCurve(one) {
 			t.Fatalf("%s: table of %x: %v", name, one, err)
 		} else if err != nil {
@@ -152,7 +156,7 @@ func TestAZeroSpoilsNoOtherResultOfItsBatch(t *testing.T) {
 // Points cannot be chosen to reach the limb bounds inside a ladder, so the
 // multiplication is given them directly, junk bits included.
 func TestLimbBounds(t *testing.T) {
-	if !hasIFMA {
+	if fastest < ifma {
 		t.Skip("this processor has no IFMA")
 	}
 	const top = 1<<47 + 1<<8 - 1
@@ -179,6 +183,52 @@ func TestLimbBounds(t *testing.T) {
 		for lane := range lanes {
 			x, y := value(&a, lane), value(&b, lane)
 			if a.get(lane) != encode(x.Mod(x, prime)) || c.get(lane) != encode(x.Mul(x, y).Mod(x, prime)) || c[4][lane] > top {
+				t.Fatalf("lane %d of %x times %x is %x", lane, a, b, c)
+			}
+		}
+	}
+}
+
+// The columns are fullest when all limbs are at their bounds, with one sign.
+func TestFloatLimbBounds(t *testing.T) {
+	if fastest < avx2 {
+		t.Skip("this processor has no AVX2")
+	}
+	value := func(q *quad, lane int) *big.Int {
+		n := new(big.Int)
+		for k := range q {
+			limb, _ := big.NewFloat(q[k][lane]).Int(nil)
+			n.Add(n, limb)
+		}
+		return n
+	}
+	r := rand.New(rand.NewPCG(1, 2))
+	draw := func() (q quad) {
+		for k := range q {
+			top := int64(1) << (place[k+1] - place[k])
+			edge := []int64{0, 1, top, top - 1, top / 2, top/2 + 1, top - 19, r.Int64N(top)}[r.IntN(8)]
+			for lane, limb := range []int64{top - r.Int64N(3), r.Int64N(1<<30) - top, edge, edge * (1 - 2*r.Int64N(2))} {
+				q[k][lane] = float64(limb) * unit[k]
+			}
+		}
+		return q
+	}
+	for range 20_000 {
+		a, b, c := draw(), draw(), quad{}
+		for k := range b { // so that each kind meets each
+			b[k] = [4]float64(append(b[k][:], b[k][:]...)[int64(a[0][1])&3:])
+		}
+		mul4(&c, &a, &b)
+		for lane := range 4 {
+			var e field.Element
+			x, y := value(&a, lane), value(&b, lane)
+			c.get(lane, &e)
+			good := [32]byte(e.Bytes()) == encode(x.Mul(x, y).Mod(x, prime))
+			for k := range c {
+				limb := math.Abs(c[k][lane]) * perUnit[k]
+				good = good && limb == math.Trunc(limb) && limb < float64(int64(1)<<(place[k+1]-place[k]-1)+1<<16)
+			}
+			if !good {
 				t.Fatalf("lane %d of %x times %x is %x", lane, a, b, c)
 			}
 		}
@@ -217,10 +267,10 @@ func BenchmarkX25519(b *testing.B) {
 	}
 	private, _ := ecdh.X25519().NewPrivateKey(in[0][:])
 	run("ecdh", 1, func() { private.ECDH(private.PublicKey()) })
-	for name, wide := range paths() {
-		table, _ := newTable(&[32]byte{9}, wide)
-		run("ladder/"+name, Batch, func() { mul(out, in, &in[0], wide) })
+	for name, via := range paths() {
+		table, _ := newTable(&[32]byte{9}, via)
+		run("ladder/"+name, Batch, func() { mul(out, in, &in[0], via) })
 		run("table/"+name, Batch, func() { table.Mul(out, in) })
-		run("build/"+name, 1, func() { newTable(&[32]byte{9}, wide) })
+		run("build/"+name, 1, func() { newTable(&[32]byte{9}, via) })
 	}
 }
