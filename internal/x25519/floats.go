@@ -6,15 +6,22 @@ import (
 	"filippo.io/edwards25519/field"
 )
 
-// A quad is four field elements for the AVX2 assembly, in radix 2^25.5.
-type quad [10][4]uint64
+// A quad is four field elements for the AVX2 assembly. Each is the sum of its six
+// limbs, and limb k is a whole multiple of 2^place[k].
+type quad [6][4]float64
 
-func place(k int) int { return (51*k + 1) / 2 }
+var (
+	place   = [7]uint{0, 43, 85, 128, 170, 213, 255}
+	unit    = [6]float64{1, 0x1p43, 0x1p85, 0x1p128, 0x1p170, 0x1p213}
+	perUnit = [6]float64{1, 0x1p-43, 0x1p-85, 0x1p-128, 0x1p-170, 0x1p-213}
+)
 
-func floats(b *[32]byte) (limbs [10]uint64) {
+// floats ignores the top bit, as the RFC does.
+func floats(b *[32]byte) (limbs [6]float64) {
 	for k := range limbs {
-		at := min(place(k)/8, 24)
-		limbs[k] = binary.LittleEndian.Uint64(b[at:]) >> (place(k) - 8*at) & (1<<(26-k%2) - 1)
+		at := min(place[k]/8, 24)
+		limb := binary.LittleEndian.Uint64(b[at:]) >> (place[k] - 8*at) & (1<<(place[k+1]-place[k]) - 1)
+		limbs[k] = float64(int64(limb)) * unit[k]
 	}
 	return limbs
 }
@@ -25,19 +32,26 @@ func (q *quad) set(lane int, b *[32]byte) {
 	}
 }
 
+// get takes a lane as the assembly leaves it, between -p and p.
 func (q *quad) get(lane int, e *field.Element) {
-	var l [5]uint64
+	var l [6]int64
 	for k := range l {
-		l[k] = q[2*k][lane] + q[2*k+1][lane]<<26
+		l[k] = int64(q[k][lane] * perUnit[k])
 	}
+	// A negative value borrows 2^255, and then pays 19 back.
 	for range 2 {
-		for k := range 4 {
-			l[k], l[k+1] = l[k]&(1<<51-1), l[k+1]+l[k]>>51
+		for k := 0; k < 6; k += 2 {
+			l[k+1] += l[k] >> 43
+			over := l[k+1] >> 42
+			if l[k], l[k+1] = l[k]&(1<<43-1), l[k+1]&(1<<42-1); k < 4 {
+				l[k+2] += over
+			} else {
+				l[0] += 19 * over
+			}
 		}
-		l[4], l[0] = l[4]&(1<<51-1), l[0]+l[4]>>51*19
 	}
 	var b [32]byte
-	for i, word := range [4]uint64{l[0] | l[1]<<51, l[1]>>13 | l[2]<<38, l[2]>>26 | l[3]<<25, l[3]>>39 | l[4]<<12} {
+	for i, word := range [4]int64{l[0] | l[1]<<43, l[1]>>21 | l[2]<<21, l[3] | l[4]<<42, l[4]>>22 | l[5]<<21} {
 		binary.LittleEndian.PutUint64(b[8*i:], uint64(word))
 	}
 	e.SetBytes(b[:])
@@ -69,7 +83,7 @@ func mulFloats(dst, points [][32]byte, swaps *[255]uint16) {
 
 // A floatTable is laid out as a wideTable is.
 type floatTable struct {
-	rows  [windows][3][10][2 * perRow]uint32
+	rows  [windows][3][6][perRow]float64
 	start [4]quad
 }
 
@@ -84,7 +98,7 @@ func toFloats(t *Table) *floatTable {
 		for j, e := range &t.rows[i] {
 			for k := range e {
 				for l, limb := range floats((*[32]byte)(e[k].Bytes())) {
-					f.rows[i][k][l][j] = uint32(limb)
+					f.rows[i][k][l][j] = limb
 				}
 			}
 		}

@@ -34,4 +34,4 @@ func mul4(dst, a, b *quad)
 func ladder4(x, z, u *quad, swaps *[255]uint16)
 
 //go:noescape
-func comb4(num, den *quad, digits *[6][4]uint64, start *[4]quad, rows *[windows][3][10][2 * perRow]uint32)
+func comb4(num, den *quad, digits *[6][4]uint64, start *[4]quad, rows *[windows][3][6][perRow]float64)

@@ -16,6 +16,6 @@ func mul4(_, _, _ *quad) { panic("no assembly") }
 
 func ladder4(_, _, _ *quad, _ *[255]uint16) { panic("no assembly") }
 
-func comb4(_, _ *quad, _ *[6][4]uint64, _ *[4]quad, _ *[windows][3][10][2 * perRow]uint32) {
+func comb4(_, _ *quad, _ *[6][4]uint64, _ *[4]quad, _ *[windows][3][6][perRow]float64) {
 	panic("no assembly")
 }

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"crypto/ecdh"
 	"encoding/hex"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"filippo.io/edwards25519/field"
 )
 
 // paths names each implementation that this processor can run.
@@ -180,6 +183,52 @@ func TestLimbBounds(t *testing.T) {
 		for lane := range lanes {
 			x, y := value(&a, lane), value(&b, lane)
 			if a.get(lane) != encode(x.Mod(x, prime)) || c.get(lane) != encode(x.Mul(x, y).Mod(x, prime)) || c[4][lane] > top {
+				t.Fatalf("lane %d of %x times %x is %x", lane, a, b, c)
+			}
+		}
+	}
+}
+
+// The columns are fullest when all limbs are at their bounds, with one sign.
+func TestFloatLimbBounds(t *testing.T) {
+	if fastest < avx2 {
+		t.Skip("this processor has no AVX2")
+	}
+	value := func(q *quad, lane int) *big.Int {
+		n := new(big.Int)
+		for k := range q {
+			limb, _ := big.NewFloat(q[k][lane]).Int(nil)
+			n.Add(n, limb)
+		}
+		return n
+	}
+	r := rand.New(rand.NewPCG(1, 2))
+	draw := func() (q quad) {
+		for k := range q {
+			top := int64(1) << (place[k+1] - place[k])
+			edge := []int64{0, 1, top, top - 1, top / 2, top/2 + 1, top - 19, r.Int64N(top)}[r.IntN(8)]
+			for lane, limb := range []int64{top - r.Int64N(3), r.Int64N(1<<30) - top, edge, edge * (1 - 2*r.Int64N(2))} {
+				q[k][lane] = float64(limb) * unit[k]
+			}
+		}
+		return q
+	}
+	for range 20_000 {
+		a, b, c := draw(), draw(), quad{}
+		for k := range b { // so that each kind meets each
+			b[k] = [4]float64(append(b[k][:], b[k][:]...)[int64(a[0][1])&3:])
+		}
+		mul4(&c, &a, &b)
+		for lane := range 4 {
+			var e field.Element
+			x, y := value(&a, lane), value(&b, lane)
+			c.get(lane, &e)
+			good := [32]byte(e.Bytes()) == encode(x.Mul(x, y).Mod(x, prime))
+			for k := range c {
+				limb := math.Abs(c[k][lane]) * perUnit[k]
+				good = good && limb == math.Trunc(limb) && limb < float64(int64(1)<<(place[k+1]-place[k]-1)+1<<16)
+			}
+			if !good {
 				t.Fatalf("lane %d of %x times %x is %x", lane, a, b, c)
 			}
 		}

@@ -2,30 +2,53 @@ package main
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/mmcloughlin/avo/attr"
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 )
 
-// avx2 is the field on AVX2: four lanes, and ten limbs in radix 2^25.5. A tight limb
-// is just over its width, a loose one under 2^60, and a sum's under 2^63.
+// avx2 is the field on AVX2 and FMA: four lanes, and six signed limbs in radix
+// 2^42.5. A limb is a float64 that includes its place: limb k is a whole number of
+// unit(k), and the element is the plain sum of the six.
+//
+// Nothing is lost to rounding. A column's high part starts as rounder(k), whose last
+// bit is worth unit(k+1), so adding a product to it rounds at just that place. A
+// second fused multiplication recovers the remainder exactly, for the low part.
+// That holds while the column is under 2^51 unit(k+1). The states are:
+//
+//	tight  |limb k| <= unit(k+1). carry gives half of that, and under 2^16 units more.
+//	loose  |limb k| < 2^51 unit(k). product checks this, and its columns, for the
+//	       worst tight factors, and writes no assembly if it fails.
+//	sum    |limb k| < 3 × 2^51 unit(k), which a float64 still holds exactly.
+//
+// Every value is zero, or between 2^-255 and 2^570 in size. So none is subnormal,
+// infinite or NaN, the only operands that slow these instructions down. Go's ABI
+// fixes the rounding to nearest.
 type avx2 struct {
 	*frame
-	spare, wraps element
+	spare element // for a factor that comes in registers
+	half  element // of a product
+	wraps element // a square's factor, times wrap
 }
 
 func newAVX2(slots int) field {
-	f := &avx2{frame: &frame{limbs: 10, lanes: 4, register: build.YMM, move: build.VMOVUPD}}
-	f.open(slots + 2)
-	f.spare, f.wraps = f.slot(), f.slot()
+	f := &avx2{frame: &frame{limbs: 6, lanes: 4, register: build.YMM, move: build.VMOVUPD}}
+	f.open(slots + 3)
+	f.spare, f.half, f.wraps = f.slot(), f.slot(), f.slot()
 	return f
 }
 
-func width(k int) int { return 26 - k%2 }
+const wrap = 19 * 0x1p-255 // 1, modulo p
+
+func unit(k int) float64 { return math.Ldexp(1, (85*k+1)/2) }
+
+func rounder(k int) operand.Op { return float(3 << 51 * unit(k+1)) }
 
 var constants = map[uint64]operand.Mem{}
 
+// bits is a constant in memory, the same in every lane.
 func bits(c uint64) operand.Op {
 	if _, ok := constants[c]; !ok {
 		constants[c] = build.GLOBL(fmt.Sprintf("c%x", c), attr.RODATA|attr.NOPTR)
@@ -36,21 +59,15 @@ func bits(c uint64) operand.Op {
 	return constants[c]
 }
 
-func and(o ...operand.Op) { build.VPAND(o[0], o[1], o[2]) }
+func float(c float64) operand.Op { return bits(math.Float64bits(c)) }
 
-func (f *avx2) number(c uint64) operand.Op { return bits(c) }
+func (f *avx2) number(c uint64) operand.Op { return float(float64(c)) }
 
-func (f *avx2) add(a, b element) element { return f.each(build.VPADDQ, a, b) }
+func (f *avx2) add(a, b element) element { return f.each(build.VADDPD, a, b) }
 
-func (f *avx2) sub(a, b element) element {
-	var bias element
-	for k := range a {
-		bias = append(bias, bits((1<<width(k)-1)<<35))
-	}
-	bias[0] = bits((1<<26 - 19) << 35)
-	return f.each(build.VPSUBQ, f.add(a, bias), b)
-}
+func (f *avx2) sub(a, b element) element { return f.each(build.VSUBPD, a, b) }
 
+// spill frees a register, since a product needs nearly all.
 func (f *avx2) spill(r operand.Op) operand.Op { return f.keep(element{r})[0] }
 
 func (f *avx2) mask(word operand.Mem) operand.Op { return f.spill(f.apply(build.VPBROADCASTW, word)) }
@@ -63,84 +80,171 @@ func (f *avx2) choose(mask operand.Op, a, b element) element {
 	return a
 }
 
+// raise adds what overflowed limb k to the next.
+func (f *avx2) raise(a element, k int, over operand.Op) {
+	if k == 5 {
+		build.VFMADD231PD(float(wrap), over, a[0])
+	} else {
+		build.VADDPD(over, a[k+1], a[k+1])
+	}
+}
+
+// carry rounds all limbs at once. It uses up a's registers.
 func (f *avx2) carry(a element) element {
+	var over element
 	a = f.load(a)
-	low := f.load(element{bits(1<<26 - 1), bits(1<<25 - 1)})
-	for _, k := range []int{0, 5, 1, 6, 2, 7, 3, 8, 4, 9, 5, 0} {
-		c := f.apply(build.VPSRLQ, operand.U8(width(k)), a[k])
-		and(low[k%2], a[k], a[k])
-		if k == 9 {
-			build.VPADDQ(f.apply(build.VPSLLQ, operand.U8(4), c), a[0], a[0])
-			build.VPADDQ(f.apply(build.VPADDQ, c, c), c, c)
-		}
-		build.VPADDQ(c, a[(k+1)%10], a[(k+1)%10])
+	one := f.apply(f.move, float(1))
+	for k := range a {
+		r := f.apply(f.move, rounder(k))
+		over = append(over, f.apply(build.VADDPD, r, a[k]))
+		build.VFNMADD231PD(one, r, over[k]) // AMD's adders are busier than its multipliers
+		build.VFNMADD231PD(one, over[k], a[k])
+	}
+	for k := range a {
+		f.raise(a, k, over[k])
 	}
 	return a
 }
 
-// product multiplies a[i] by b[j] where times(i, j) is not zero, and by that.
-func (f *avx2) product(a, b element, firstWrap int, times func(i, j int) int) element {
-	loaded := f.load(b)
-	nineteen := f.apply(f.move, bits(19))
-	for j := firstWrap; j < 10; j++ {
-		f.move(f.apply(build.VPMULUDQ, nineteen, loaded[j]), f.wraps[j])
+// A column is the sum of the products that fall on one limb.
+type column struct {
+	high, low operand.Op
+	bound     float64
+}
+
+// accumulate adds x × y, which is at most bound in size. x is a register.
+func (f *avx2) accumulate(z *[6]column, k int, x, y operand.Op, bound float64) {
+	c := &z[k%6]
+	if c.high == nil {
+		c.high = f.apply(f.move, rounder(k%6))
 	}
-	if !operand.IsMem(b[0]) {
-		b = f.store(f.spare, b)
+	high := f.apply(build.VMOVAPD, x)
+	build.VFMADD132PD(y, c.high, high)
+	rest := f.apply(build.VSUBPD, high, c.high)
+	build.VFMADD231PD(y, x, rest)
+	if c.low != nil {
+		build.VADDPD(c.low, rest, rest)
 	}
-	if a == nil {
-		a = b
+	*c = column{high, rest, c.bound + bound}
+}
+
+// tight is the most that limb i times limb j adds to its column.
+func tight(i, j int) float64 {
+	if i+j >= 6 {
+		return unit(i+1) * unit(j+1) * wrap
 	}
-	z := make(element, 10)
-	for i := range a {
-		x := map[int]operand.Op{1: f.apply(f.move, a[i])}
-		for j, y := range b {
-			n := times(i, j) << (i & j & 1)
-			if n == 0 {
-				continue
-			} else if x[n] == nil {
-				x[n] = f.apply(build.VPSLLQ, operand.U8(n/2), x[1])
+	return unit(i+1) * unit(j+1)
+}
+
+// product joins each column's low part with the high part of the one before.
+func (f *avx2) product(z *[6]column) (r element) {
+	for _, c := range z {
+		r = append(r, c.low)
+	}
+	for k, c := range z {
+		next, high := (k+1)%6, c.bound/unit(k+1)+3
+		if next == 0 {
+			high *= 19
+		}
+		if high+6<<42 >= 1<<51 { // and six remainders
+			panic("a product is not loose")
+		}
+		f.raise(r, k, f.apply(build.VSUBPD, rounder(k), c.high))
+	}
+	return r
+}
+
+func (f *avx2) inMemory(a element) element {
+	if operand.IsMem(a[0]) {
+		return a
+	}
+	return f.store(f.spare, a)
+}
+
+// mul takes an a in memory. It fills three columns at a time, which leaves
+// registers for the three limbs of b that each limb of a meets there.
+func (f *avx2) mul(a, b element) element {
+	var z [6]column
+	b = f.inMemory(b)
+	for _, from := range []int{0, 3} {
+		held := map[int]operand.Op{}
+		for i := range a {
+			x := f.apply(f.move, a[i])
+			for k := from + 2; k >= from; k-- {
+				j := (k - i + 6) % 6
+				if held[k-i] == nil {
+					if held[k-i] = f.apply(f.move, b[j]); k < i {
+						build.VMULPD(float(wrap), held[k-i], held[k-i])
+					}
+				}
+				f.accumulate(&z, k, x, held[k-i], tight(i, j))
 			}
-			if i+j >= 10 {
-				y = f.wraps[j]
-			}
-			if k, p := (i+j)%10, f.apply(build.VPMULUDQ, y, x[n]); z[k] == nil {
-				z[k] = p
-			} else {
-				build.VPADDQ(p, z[k], z[k])
+		}
+		if from == 0 {
+			for k := range 3 {
+				f.move(z[k].high, f.half[k])
+				f.move(z[k].low, f.half[k+3])
+				z[k].high, z[k].low = f.half[k], f.half[k+3]
 			}
 		}
 	}
-	return z
+	for k := range 3 {
+		z[k].high, z[k].low = f.apply(f.move, z[k].high), f.apply(f.move, z[k].low)
+	}
+	return f.product(&z)
 }
 
-func (f *avx2) mul(a, b element) element { return f.product(a, b, 1, func(i, j int) int { return 1 }) }
-
 func (f *avx2) square(a element) element {
-	return f.product(nil, a, 5, func(i, j int) int { return min(max(j-i+1, 0), 2) })
+	var z [6]column
+	loaded := f.load(a)
+	for j := 3; j < 6; j++ {
+		f.move(f.apply(build.VMULPD, float(wrap), loaded[j]), f.wraps[j])
+	}
+	a = f.inMemory(a)
+	for i := range a {
+		x, times := f.apply(f.move, a[i]), 1.0
+		for j := i; j < 6; j++ {
+			if j == i+1 {
+				x, times = f.apply(build.VADDPD, x, x), 2
+			}
+			y := a[j]
+			if i+j >= 6 {
+				y = f.wraps[j]
+			}
+			f.accumulate(&z, i+j, x, y, times*tight(i, j))
+		}
+	}
+	return f.product(&z)
 }
 
 func (f *avx2) addScaled(a, b element, small operand.Op) element {
+	var z [6]column
 	small = f.apply(f.move, small)
-	return f.add(f.each(build.VPMULUDQ, b, f.fill(small, small)), a)
+	for k := range b {
+		f.accumulate(&z, k, small, b[k], 1<<17*unit(k+1))
+	}
+	return f.add(f.product(&z), a)
 }
 
+// windows finds an entry in two steps: a permutation picks one of each four, and
+// then one of those eight is multiplied by 1 and the others by 0.
 func (f *avx2) windows(digits operand.Mem) func() (operand.Op, lookup) {
 	saved := f.spill(digits)
 	return func() (operand.Op, lookup) {
 		word := f.apply(f.move, saved)
 		f.move(f.apply(build.VPSRLQ, operand.U8(6), word), saved)
-		negative := f.apply(build.VPCMPEQQ, bits(0), f.apply(and, bits(32), word))
+		negative := f.apply(build.VPCMPEQQ, bits(0), f.apply(build.VANDPD, bits(32), word))
 		index := f.apply(build.VXORPD, negative, word)
-		eight, masks := f.apply(and, bits(24), index), f.slot()[:4]
-		for g, mask := range masks {
-			f.move(f.apply(build.VPCMPEQQ, bits(uint64(8*g)), eight), mask)
+		four, weights := f.apply(build.VANDPD, bits(28), index), append(f.slot(), f.slot()...)[:8]
+		for g, weight := range weights {
+			f.move(f.apply(build.VANDPD, float(1), f.apply(build.VPCMPEQQ, bits(uint64(4*g)), four)), weight)
 		}
-		index = f.spill(index)
+		index = f.apply(build.VPSHUFD, operand.U8(0xa0), f.apply(build.VPADDD, index, index))
+		halves := f.spill(f.apply(build.VORPD, bits(1<<32), index))
 		return f.spill(negative), func(entries operand.Mem) operand.Op {
-			order, sum := f.apply(f.move, index), f.zero()
-			for g, mask := range masks {
-				build.VPOR(f.apply(and, mask, f.apply(build.VPERMD, entries.Offset(g*f.vector()), order)), sum, sum)
+			order, sum := f.apply(f.move, halves), f.zero()
+			for g, weight := range weights {
+				build.VFMADD231PD(weight, f.apply(build.VPERMPS, entries.Offset(g*f.vector()), order), sum)
 			}
 			return sum
 		}

@@ -48,7 +48,7 @@ type lookup func(entries operand.Mem) operand.Op
 func main() {
 	build.ConstraintExpr("!purego")
 	emit(8, "[5][8]uint64", "[5][32]uint64", 20, newIFMA)
-	emit(4, "[10][4]uint64", "[10][64]uint32", 25, newAVX2)
+	emit(4, "[6][4]float64", "[6][32]float64", 25, newAVX2)
 	build.Generate()
 }
 
