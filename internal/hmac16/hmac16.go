@@ -1,13 +1,15 @@
 // Package hmac16 computes HMAC-SHA256 of up to sixteen short messages at once.
 //
-// It uses the lanes of AVX-512 where it can, and crypto/sha256 otherwise or with
-// GODEBUG=cpu.avx512f=off. The bytes are those of crypto/hmac either way, the
-// time depends only on counts and lengths, and nothing is allocated.
+// It uses the lanes of AVX-512, or else the SHA extensions on two messages at a
+// time, or else crypto/sha256; GODEBUG=cpu.avx512f=off,cpu.avx2=off steps down. The
+// bytes are always those of crypto/hmac, the time depends only on counts and
+// lengths, and nothing is allocated.
 package hmac16
 
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 )
 
 const (
@@ -18,11 +20,23 @@ const (
 
 	block   = sha256.BlockSize
 	rowSize = 5 * block
-	// minWide is the fewest messages for which sixteen lanes are the faster way.
-	minWide = 4
 )
 
-// A state is SHA-256's eight words, for each lane.
+// A path is one of the implementations.
+type path int
+
+const (
+	portable path = iota
+	pairs
+	avx512
+)
+
+var fastest = slices.Max(paths())
+
+// fewest is how many messages make it worth working on all sixteen lanes.
+var fewest = [...]int{portable: Lanes + 1, pairs: 8, avx512: 4}
+
+// A state is SHA-256's eight words, for each lane. The pairs path orders them its own way.
 type state [8][Lanes]uint32
 
 // A MAC holds keys, and room to work in. It is for one goroutine.
@@ -42,7 +56,9 @@ func (m *MAC) Erase() { *m = MAC{} }
 
 // Sum fills dst. It takes a message for each element, all of one length, or one
 // for them all.
-func (m *MAC) Sum(dst [][32]byte, messages ...[]byte) {
+func (m *MAC) Sum(dst [][32]byte, messages ...[]byte) { m.sum(dst, messages, fastest) }
+
+func (m *MAC) sum(dst [][32]byte, messages [][]byte, via path) {
 	if len(dst) > Lanes || m.count != 1 && m.count < len(dst) || len(messages) != 1 && len(messages) != len(dst) {
 		panic("hmac16: the counts of keys, messages and sums differ")
 	}
@@ -51,8 +67,8 @@ func (m *MAC) Sum(dst [][32]byte, messages ...[]byte) {
 			panic("hmac16: wrong message length")
 		}
 	}
-	if hasAVX512 && len(dst) >= minWide {
-		m.sumWide(dst, messages)
+	if len(dst) >= fewest[via] {
+		m.sumWide(dst, messages, via)
 		return
 	}
 	var buf [block + MaxMessage]byte
@@ -76,10 +92,11 @@ func pad(dst []byte, key *[32]byte, with uint64) {
 	}
 }
 
-var initial = func() (s state) {
+var initial = func() (s [avx512 + 1]state) {
 	for i, word := range []uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19} {
 		for lane := range Lanes {
-			s[i][lane] = word
+			at := 8*lane + [8]int{3, 2, 7, 6, 1, 0, 5, 4}[i]
+			s[avx512][i][lane], s[pairs][at/Lanes][at%Lanes] = word, word
 		}
 	}
 	return s
@@ -88,14 +105,22 @@ var initial = func() (s state) {
 // stride is the distance between the lanes' rows, when count of them are filled.
 func stride(count int) int { return min(count-1, 1) * rowSize }
 
-func (m *MAC) sumWide(dst [][32]byte, messages [][]byte) {
+func (via path) compress(dst, src *state, block *byte, stride int) {
+	if via == avx512 {
+		compress16(dst, src, block, stride)
+	} else {
+		compressPairs(dst, src, block, stride)
+	}
+}
+
+func (m *MAC) sumWide(dst [][32]byte, messages [][]byte, via path) {
 	if !m.padded {
 		for i := range m.count {
 			pad(m.rows[i][:], &m.keys[i], 0x36)
 			pad(m.rows[i][block:], &m.keys[i], 0x5c)
 		}
-		compress16(&m.inner, &initial, &m.rows[0][0], stride(m.count))
-		compress16(&m.outer, &initial, &m.rows[0][block], stride(m.count))
+		via.compress(&m.inner, &initial[via], &m.rows[0][0], stride(m.count))
+		via.compress(&m.outer, &initial[via], &m.rows[0][block], stride(m.count))
 		m.padded = true
 	}
 	n := len(messages[0])
@@ -109,9 +134,13 @@ func (m *MAC) sumWide(dst [][32]byte, messages [][]byte) {
 	}
 	s := m.inner
 	for at := 0; at < end; at += block {
-		compress16(&s, &s, &m.rows[0][at], stride(len(messages)))
+		via.compress(&s, &s, &m.rows[0][at], stride(len(messages)))
 	}
-	finish16(&m.rows[0][0], rowSize, &m.outer, &s)
+	if via == avx512 {
+		finish16(&m.rows[0][0], rowSize, &m.outer, &s)
+	} else {
+		finishPairs(&m.rows[0][0], rowSize, &m.outer, &s)
+	}
 	for i := range dst {
 		dst[i] = [32]byte(m.rows[i][:])
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // compare shares the key if bit 0 of shared is set, and the message if bit 1 is.
-func compare(t *testing.T, m *MAC, random *rand.ChaCha8, n, length int, shared uint8) {
+func compare(t *testing.T, m *MAC, via path, random *rand.ChaCha8, n, length int, shared uint8) {
 	keys, messages, got := make([][32]byte, n), make([][]byte, n), make([][32]byte, n)
 	if shared&1 != 0 {
 		keys = keys[:1]
@@ -25,11 +25,11 @@ func compare(t *testing.T, m *MAC, random *rand.ChaCha8, n, length int, shared u
 			messages[i] = make([]byte, length)
 			random.Read(messages[i])
 		}
-		m.Sum(got, messages...)
+		m.sum(got, messages, via)
 		for i := range got {
 			want := hmac.New(sha256.New, keys[i%len(keys)][:])
 			if want.Write(messages[i%len(messages)]); got[i] != [32]byte(want.Sum(nil)) {
-				t.Fatalf("message %d of %d, with %d bytes, differs from crypto/hmac", i, n, length)
+				t.Fatalf("path %d: message %d of %d, with %d bytes, differs from crypto/hmac", via, i, n, length)
 			}
 		}
 	}
@@ -39,7 +39,9 @@ func TestEveryCountAndLength(t *testing.T) {
 	m, random := new(MAC), rand.NewChaCha8([32]byte{})
 	for length := MaxMessage; length >= 0; length-- {
 		for n := 1; n <= Lanes; n++ {
-			compare(t, m, random, n, length, uint8(random.Uint64()))
+			for _, via := range paths() {
+				compare(t, m, via, random, n, length, uint8(random.Uint64()))
+			}
 		}
 	}
 }

@@ -7,7 +7,11 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"filippo.io/edwards25519/field"
@@ -230,6 +234,25 @@ func TestFloatLimbBounds(t *testing.T) {
 			}
 			if !good {
 				t.Fatalf("lane %d of %x times %x is %x", lane, a, b, c)
+			}
+		}
+	}
+}
+
+// Short of registers, avo would use those of AVX-512 without a word, and no other
+// test on a processor that has them would notice.
+func TestAssemblyForAVX2KeepsToSixteenRegisters(t *testing.T) {
+	files, _ := filepath.Glob("../*/*_amd64.s")
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for function := range strings.SplitSeq(string(text), "// func ") {
+			name, _, _ := strings.Cut(function, "(")
+			wide := regexp.MustCompile(`\bZ\d`).MatchString(function)
+			if !wide && regexp.MustCompile(`AVX512|\b[XY](1[6-9]|[23]\d)\b`).MatchString(function) {
+				t.Errorf("%s in %s needs AVX-512", name, file)
 			}
 		}
 	}

@@ -1,5 +1,5 @@
-// Command sha256 writes the AVX-512 assembly of internal/hmac16: the compression
-// function of FIPS 180-4, with one message in each of sixteen 32-bit lanes.
+// Command sha256 writes the assembly of internal/hmac16: the compression function
+// of FIPS 180-4, with one message in each of the sixteen 32-bit lanes of AVX-512.
 package main
 
 import (
@@ -28,6 +28,9 @@ func main() {
 	constants := roundConstants()
 	compress(swap, constants)
 	finish(swap, constants)
+	compressPairs(swap, constants)
+	finishPairs(swap, constants)
+	features()
 	build.Generate()
 }
 
@@ -116,12 +119,14 @@ func rounds(src reg.Register, w [16]reg.VecVirtual, constants operand.Mem) (s [8
 	return s
 }
 
+var outerPadding = [8]operand.U32{0: 1 << 31, 7: (64 + 32) * 8}
+
 // finish is HMAC's outer hash, whose one block is the inner state and padding.
 func finish(swap, constants operand.Mem) {
 	build.TEXT("finish16", attr.NOSPLIT, "func(dst *byte, stride int, outer, inner *[8][16]uint32)")
 	dst, stride, outer, inner := words.Param("dst"), words.Param("stride"), words.Param("outer"), words.Param("inner")
 	var w [16]reg.VecVirtual
-	for i, padding := range [8]operand.U32{0: 1 << 31, 7: (64 + 32) * 8} {
+	for i, padding := range outerPadding {
 		word := build.GP32()
 		build.MOVL(padding, word)
 		w[i], w[i+8] = words.Fetch(inner, i), words.Apply(build.VPBROADCASTD, word)
