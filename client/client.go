@@ -126,7 +126,8 @@ type Config struct {
 	// Report gets one result for each round that the line was running in, in
 	// order, one at a time; it may run at the same time as Compose. A result
 	// stays in the store until Report returns, so after a crash one may come
-	// again: tell by its round.
+	// again: tell by its round. Work that takes over a twentieth of a period, or
+	// that an attacker probes for, can show in the timing of a busy machine.
 	Report func(Result)
 
 	// Dial reaches a gateway, for instance through Tor; the line adds TLS. The

@@ -7,6 +7,7 @@ package client
 //	T                 send   hand the onion to the courier
 //
 // The gaps hide how long the application, the cryptography and the disk take.
+// No reply is opened within 1/20 period of T.
 // Each round in flight has a goroutine that waits for its outcome. One more
 // calls Report. They meet only in the state, whose lock is never held across
 // a callback or a write.
@@ -81,6 +82,17 @@ func (l *Line) Run(ctx context.Context) error {
 func (l *Line) sendAt(round uint64) time.Time  { return l.net.Opens(round).Add(l.offset) }
 func (l *Line) buildAt(round uint64) time.Time { return l.sendAt(round).Add(-l.net.Period * 2 / 20) }
 func (l *Line) askAt(round uint64) time.Time   { return l.sendAt(round).Add(-l.net.Period * 3 / 20) }
+
+// clearOfUpload is the first moment from t on at which a reply may be opened and
+// reported. Whoever can delay a reply could otherwise have that work compete
+// with an upload for the processor, and read it from the upload's timing.
+func (l *Line) clearOfUpload(t time.Time) time.Time {
+	send, gap := l.sendAt(l.net.RoundAt(t)), l.net.Period/20
+	if t.Sub(send).Abs() <= gap {
+		return send.Add(gap)
+	}
+	return t
+}
 
 // nextRound is the next round that can be played from its start. It is never
 // one that has an onion, whatever the clock does.
@@ -177,6 +189,7 @@ func (l *Line) follow(running context.Context, e entry, due time.Time, resumed b
 	done := entry{Round: e.Round, Talked: e.Talked}
 	switch {
 	case err == nil:
+		l.sleepUntil(ctx, l.clearOfUpload(time.Now()))
 		done.Outcome, done.Payload = e.open(out)
 	case running.Err() != nil:
 		return // still pending, for the next run

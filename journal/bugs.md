@@ -74,7 +74,7 @@ None gave a wrong answer. The runs are in fault-injection.md.
 - Open: **a restart of all of position 1 costs the uploads of the round whose intake was already logged**, even if it is back 25 s before
   that deadline. The round commits empty, and everyone is told.
 - **Clients never went back to a gateway that had recovered.** One machine came to hold 39% of them, and when it failed their
-  handshakes took the round past 15 s. A client now goes back, with chance one half, just after each prompt outcome; it backs off if its
+  handshakes took the round past 15 s. A client now goes back, with chance one half, after each prompt outcome; it backs off if its
   gateway is still down, and stays where it is if many gateways failed at once.
 
 ## Not explained

@@ -22,6 +22,11 @@ works at position 1 too, where resends are normal, and saves their X25519 operat
 Writing the privacy argument found that noise pairs all went to the first shards (noise.md). Writing a second client found that
 `NOISE = 60` was read as `noise`. Both are mended.
 
+**Found later.** A client went back to its first gateway by closing the connection as an outcome arrived, and shook hands within the
+next second: just while the application had the reply, so on a busy processor their timing could show a message. It now goes at a fixed
+moment, 7.5 s after the deadline. Likewise a reply held back until just before the upload was handled during it; it now waits until 1.5 s
+after. `client/processor_test.go` fails on both old forms. No leak was measured on a real machine. A forced reconnect can still probe.
+
 **Recorded, not mended.**
 
 - No operator's floor on noise yet: a node accepts any description that its own root signed, down to 60. It belongs with the tool

@@ -2,7 +2,8 @@
 // a round to the chain and exactly one outcome back, through reconnects.
 //
 // A courier never opens a reply, so nothing that it sends, and no moment at
-// which it sends, can depend on one. It starts no goroutine of its own: Run
+// which it sends, can depend on one; and an outcome sets nothing off at once,
+// while its caller is busy with it. It keeps no goroutine of its own: Run
 // dials and reads, and each Deliver or Claim writes its own frames and keeps
 // its own timer. A gateway can make it hold one frame and a few routes, and
 // nothing else.

@@ -179,6 +179,8 @@ func (c *Courier) read(l *link, r *retry) error {
 	n := c.cfg.Net
 	l.conn.SetReadDeadline(later(time.Now(), n.Opens(1)).Add(r.greeting()))
 	var since time.Time
+	stay := func() bool { return false }
+	defer func() { stay() }()
 	for frames := 0; frames <= maxFrames; frames++ {
 		f, err := frame.Read(l.conn)
 		if err != nil {
@@ -198,19 +200,27 @@ func (c *Courier) read(l *link, r *retry) error {
 		if err != nil {
 			return err
 		}
-		// Just after a prompt outcome, a move has most of a period to go wrong in.
-		if o, ok := f.(frame.Outcome); ok && now.Before(n.Overdue(o.Round)) && c.idle() && r.homesick(l.gateway, now) {
-			return errHomeward
+		if o, ok := f.(frame.Outcome); ok && now.Before(n.Overdue(o.Round)) && r.homesick(l.gateway, now) {
+			stay()
+			stay = c.goHome(l, n.Overdue(o.Round)).Stop
 		}
 	}
 	return errProtocol
 }
 
-// idle reports whether every errand has its outcome.
-func (c *Courier) idle() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !slices.ContainsFunc(c.errands, func(e *errand) bool { return e.outcome == nil })
+// goHome ends a link at a fixed moment of the round, if every outcome was in by
+// overdue. Sooner, the close and the handshake would share a processor with
+// whatever is done about the reply, and their timing would show it. Later, they
+// would meet the next message's composing, and leave a move less time to go wrong in.
+func (c *Courier) goHome(l *link, overdue time.Time) *time.Timer {
+	return time.AfterFunc(time.Until(overdue.Add(c.cfg.Net.Period/20)), func() {
+		c.mu.Lock()
+		busy := l.heard.After(overdue) || slices.ContainsFunc(c.errands, func(e *errand) bool { return e.outcome == nil })
+		c.mu.Unlock()
+		if !busy {
+			c.leave(l, errHomeward)
+		}
+	})
 }
 
 func (c *Courier) announced(a network.Announcement, now time.Time) error {

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/bubble"
+	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
+)
+
+// A processor is a machine's only one. Whatever goes on the wire while the
+// application has it would be late, and so tell what the application is doing.
+type processor struct {
+	t *testing.T
+	w *gw.World
+
+	mu    sync.Mutex
+	tasks []span
+	wire  []act
+}
+
+type span struct{ from, to time.Time }
+
+type act struct {
+	what string
+	at   time.Time
+}
+
+// work takes just under what a callback is allowed.
+func (p *processor) work() {
+	const length = gw.Period/20 - time.Millisecond
+	p.mu.Lock()
+	p.tasks = append(p.tasks, span{time.Now(), time.Now().Add(length)})
+	p.mu.Unlock()
+	time.Sleep(length)
+}
+
+func (p *processor) note(what string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.wire = append(p.wire, act{what, time.Now()})
+}
+
+func (p *processor) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	p.note("dial")
+	conn, err := p.w.Dial(ctx, network, address)
+	return watched{conn, p}, err
+}
+
+func (p *processor) check() {
+	for _, a := range p.wire {
+		for _, task := range p.tasks {
+			if !a.at.Before(task.from) && !a.at.After(task.to) {
+				p.t.Errorf("a %s at %v came %v into a callback", a.what, a.at.Sub(p.w.Net.Genesis), a.at.Sub(task.from))
+			}
+		}
+	}
+}
+
+type watched struct {
+	net.Conn
+	p *processor
+}
+
+func (c watched) Write(b []byte) (int, error) { c.p.note("write"); return c.Conn.Write(b) }
+func (c watched) Close() error                { c.p.note("close"); return c.Conn.Close() }
+
+// share runs a line, whose callbacks keep the processor busy, until a round has opened.
+func share(t *testing.T, w *gw.World, phase uint16, round uint64) {
+	p := &processor{t: t, w: w}
+	var reports atomic.Uint64
+	line, err := New(Config{
+		Network: &Network{w.Net}, Dial: p.dial,
+		Store:   &memoryStore{data: (&state{header: header{Version: stateVersion, Network: w.Net.ID, Phase: phase}}).encode()},
+		Compose: func(uint64) *Message { p.work(); return nil },
+		Report:  func(Result) { reports.Add(1); p.work() },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithDeadline(t.Context(), w.Net.Opens(round))
+	defer cancel()
+	line.Run(ctx)
+	time.Sleep(time.Second)
+	if p.check(); reports.Load() != round-3 {
+		t.Errorf("%d results before round %d", reports.Load(), round)
+	}
+}
+
+// Promise: the wire does not depend on the application, even on one processor.
+func TestGoingHomeKeepsClearOfCallbacks(t *testing.T) {
+	for _, latency := range []time.Duration{time.Second, gw.Period/5 - time.Millisecond} {
+		bubble.Test(t, func(t *testing.T) {
+			w := gw.New(t, 2)
+			w.Takes = func(uint64) (time.Duration, bool) { return latency, false }
+			time.AfterFunc(time.Second, func() {
+				home := w.Dials()[0].Gateway
+				w.Set(home, gw.Down)
+				w.Set(home, gw.Up)
+			})
+			share(t, w, 0, 45) // the earliest line, for enough tosses of the coin
+			if dials := w.Dials(); len(dials) != 3 || dials[2].Gateway != dials[0].Gateway {
+				t.Errorf("the line did not leave and go home: %v", dials)
+			}
+		})
+	}
+}
+
+func TestAReplyAimedAtAnUploadKeepsClearOfIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		w.Takes = func(round uint64) (time.Duration, bool) { // from 2 s before the upload to 2 s after
+			return 17750*time.Millisecond + time.Duration(round)*250*time.Millisecond, false
+		}
+		share(t, w, 1<<15, 20)
+	})
+}
