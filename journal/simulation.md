@@ -41,4 +41,5 @@ later and never came back. That was mended in the simulation, and no check was c
 
 **10,000 schedules.** At ec8f6ec, seeds from 5,000,000: no violation; 58,536 of 60,000 rounds committed, and 510,184 replies were checked.
 bugs.md has the first run of those seeds, which failed 13 times. One more defence was taken out then, and **survived** 200 schedules:
-fetching a secret from another replica's memory. It is needed too rarely, and wants a test of its own.
+fetching a secret from another replica's memory. It is needed too rarely, so `TestASecretIsRecoveredFromAPeersMemory` now stages it,
+and fails without it.
