@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/network"
@@ -36,7 +37,7 @@ func TestCutDeposesLeader(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	leaderBut := func(not int) int {
-		for sleep(ctx, time.Now().Add(100*time.Millisecond)) {
+		for clerk.Sleep(ctx, 100*time.Millisecond) {
 			if leader, ok := c.Leader(ctx, 2); ok && leader != not {
 				return leader
 			}

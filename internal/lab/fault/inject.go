@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/lab/wire"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/network"
@@ -126,7 +127,7 @@ func (j *job) run(ctx context.Context) error {
 		o.At = began
 	})
 	repair, err := j.strike(ctx)
-	if err != nil || j.Repair.Never || !sleep(ctx, began.Add(j.Repair.Of(period))) {
+	if err != nil || j.Repair.Never || !clerk.Sleep(ctx, time.Until(began.Add(j.Repair.Of(period)))) {
 		return err
 	}
 	j.note(func(o *Outcome) { o.Repaired = time.Now() })
@@ -142,7 +143,7 @@ func (j *job) await(ctx context.Context, at time.Time) (why string, err error) {
 	choose := at.Add(-choosing)
 	var before errgroup.Group
 	before.Go(func() error {
-		sleep(ctx, at.Add(-period))
+		clerk.Sleep(ctx, time.Until(at.Add(-period)))
 		for _, n := range j.cluster.Position(j.Position[0]) {
 			used[n.ID] = n.Usage().CPU
 		}
@@ -152,7 +153,7 @@ func (j *job) await(ctx context.Context, at time.Time) (why string, err error) {
 	for _, n := range j.cluster.Position(j.Position[0]) {
 		if j.Disk == workload.OldDisk && n.ID.Role != network.Gateway && (j.Index == nil || n.ID.Index == *j.Index%j.workload.Machines) {
 			before.Go(func() error {
-				sleep(ctx, at.Add(-j.DiskAge.Of(period)))
+				clerk.Sleep(ctx, time.Until(at.Add(-j.DiskAge.Of(period))))
 				return j.victims[n.ID].copyDisk(filepath.Join(j.copies, n.ID.String()))
 			})
 		}
@@ -172,7 +173,7 @@ func (j *job) await(ctx context.Context, at time.Time) (why string, err error) {
 			}
 		}()
 	}
-	sleep(early, choose)
+	clerk.Sleep(early, time.Until(choose))
 	if err := before.Wait(); err != nil {
 		return "", err
 	}
@@ -180,8 +181,8 @@ func (j *job) await(ctx context.Context, at time.Time) (why string, err error) {
 		return err.Error(), nil
 	}
 	if j.When.Stage == "" {
-		sleep(ctx, at)
-	} else if sleep(early, at.Add(period)) {
+		clerk.Sleep(ctx, time.Until(at))
+	} else if clerk.Sleep(early, time.Until(at.Add(period))) {
 		return "its stage never came", nil
 	}
 	return "", nil

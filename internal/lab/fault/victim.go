@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/workload"
@@ -92,7 +93,7 @@ func (v *victim) supervise(ctx context.Context) (err error) {
 		v.mu.Lock()
 		err = v.start()
 		v.mu.Unlock()
-		sleep(ctx, time.Now().Add(dutyCycle))
+		clerk.Sleep(ctx, dutyCycle)
 	}
 	return err
 }
@@ -110,7 +111,7 @@ func slow(ctx context.Context, victims []*victim, factor float64) {
 			for _, v := range victims {
 				v.pause(step.n)
 			}
-			sleep(ctx, time.Now().Add(step.d))
+			clerk.Sleep(ctx, step.d)
 		}
 	}
 }
@@ -142,12 +143,4 @@ func (v *victim) copyDisk(to string) error {
 		}
 		return err
 	})
-}
-
-func sleep(ctx context.Context, until time.Time) bool {
-	select {
-	case <-time.After(time.Until(until)):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/courier"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/check"
@@ -221,7 +222,7 @@ func (c *client) deliver(ctx context.Context, round uint64, o *onion.Onion, uplo
 func (c *client) retry(ctx context.Context, p *plan, o *onion.Onion, k int) {
 	part := p.parts[c.number]
 	group := p.group(part)
-	if sleep(ctx, c.g.at(p.round, part.Due+group.Withhold+float64(k)*group.RetryGap)); group.RetryElsewhere {
+	if clerk.Sleep(ctx, time.Until(c.g.at(p.round, part.Due+group.Withhold+float64(k)*group.RetryGap))); group.RetryElsewhere {
 		c.trick(ctx, p, o, k)
 		return
 	}
@@ -237,6 +238,6 @@ func (c *client) retry(ctx context.Context, p *plan, o *onion.Onion, k int) {
 			conn.Write(frame.Append(nil, f))
 			return
 		}
-		sleep(ctx, time.Now().Add(tick))
+		clerk.Sleep(ctx, tick)
 	}
 }

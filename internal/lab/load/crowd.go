@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/courier"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/network"
@@ -63,7 +64,7 @@ func (c *crowd) run(ctx context.Context) {
 // at runs f at a time, unless ctx ends first.
 func (c *crowd) at(ctx context.Context, when time.Time, f func()) {
 	c.tasks.Go(func() {
-		if sleep(ctx, when); ctx.Err() == nil {
+		if clerk.Sleep(ctx, time.Until(when)); ctx.Err() == nil {
 			f()
 		}
 	})
@@ -98,7 +99,7 @@ func (c *crowd) verify(a network.Announcement) (*onion.Route, error) {
 
 // route returns the keys as soon as any client has been told them.
 func (c *crowd) route(ctx context.Context, round uint64) (route *onion.Route, err error) {
-	for ; ctx.Err() == nil; sleep(ctx, time.Now().Add(tick)) {
+	for ; ctx.Err() == nil; clerk.Sleep(ctx, tick) {
 		c.mu.Lock()
 		for _, r := range c.routes {
 			if r.Round() == round {

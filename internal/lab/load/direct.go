@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/onion"
@@ -41,7 +42,7 @@ func newDirect(g *generator) (*direct, error) {
 func (d *direct) run(ctx context.Context) { d.relay.Run(ctx) }
 
 func (d *direct) route(ctx context.Context, round uint64) (*onion.Route, error) {
-	for ; ctx.Err() == nil; sleep(ctx, time.Now().Add(4*tick)) {
+	for ; ctx.Err() == nil; clerk.Sleep(ctx, 4*tick) {
 		if a, err := d.relay.Announcement(ctx, round); err == nil {
 			return d.g.net.Route(a)
 		}

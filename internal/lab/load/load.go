@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/lab/wire"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/network"
@@ -128,14 +129,14 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 				progress(p)
 			}
 			// Other generators' replies may still be on their way.
-			sleep(quiet, later(time.Now(), n.Deadline(round)).Add(n.Period/20))
+			clerk.Sleep(quiet, time.Until(later(time.Now(), n.Deadline(round)).Add(n.Period/20)))
 			settle()
 		})
 		<-quiet.Done()
 	}
 	// Stay for a whole last period, so that the servers' costs are those of a
 	// steady round, and an outcome sent twice is still seen.
-	sleep(run, n.Prepare(spec.Last()+1).Add(time.Second/4))
+	clerk.Sleep(run, time.Until(n.Prepare(spec.Last()+1).Add(time.Second/4)))
 	giveUp := time.AfterFunc(max(2*n.Period, 10*time.Second), stop)
 	rounds.Wait()
 	giveUp.Stop()
@@ -185,7 +186,7 @@ func (g *generator) play(ctx context.Context, p *plan) {
 					senders = &late
 				}
 				senders.Go(func() {
-					sleep(ctx, due)
+					clerk.Sleep(ctx, time.Until(due))
 					g.road.send(ctx, p, clients, onions)
 				})
 			}
@@ -234,15 +235,6 @@ func (g *generator) build(p *plan, clients []int, due time.Time, keys []onion.Re
 		g.recorder.built(p.round, c, f.event(p, p.parts[c], due, g.net.Period))
 	}
 	return onions
-}
-
-func sleep(ctx context.Context, until time.Time) {
-	timer := time.NewTimer(time.Until(until))
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-	case <-timer.C:
-	}
 }
 
 func later(a, b time.Time) time.Time {

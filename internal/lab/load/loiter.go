@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/frame"
 )
 
@@ -34,9 +35,9 @@ func (c *crowd) loiter(ctx context.Context, p *plan) {
 			from := c.clients[len(have)%len(c.clients)] // lends its address, and its pin
 			have = append(have, end)
 			c.tasks.Go(func() {
-				for sleep(ctx, time.Now().Add(rand.N(c.g.net.Period/5))); ctx.Err() == nil; {
+				for clerk.Sleep(ctx, rand.N(c.g.net.Period/5)); ctx.Err() == nil; {
 					from.hang(ctx, kind)
-					sleep(ctx, time.Now().Add(c.g.net.Period/5+rand.N(c.g.net.Period/5)))
+					clerk.Sleep(ctx, c.g.net.Period/5+rand.N(c.g.net.Period/5))
 				}
 			})
 		}
@@ -66,7 +67,7 @@ func (c *client) hang(ctx context.Context, kind int) {
 	switch kind {
 	case abandoning:
 		conn.Write(hello())
-		sleep(ctx, time.Now().Add(tick))
+		clerk.Sleep(ctx, tick)
 	case trickling:
 		claim, buf := frame.Append(nil, frame.Claim{}), make([]byte, 256)
 		for i := 0; ; i++ {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/onion"
@@ -44,7 +45,7 @@ func (c *client) trick(ctx context.Context, p *plan, o *onion.Onion, try int) (d
 	if hold := p.group(part).Withhold; hold > 0 {
 		conn.Write(wire[:len(wire)-1])
 		wire = wire[len(wire)-1:]
-		sleep(ctx, c.g.at(p.round, part.Due+hold))
+		clerk.Sleep(ctx, time.Until(c.g.at(p.round, part.Due+hold)))
 	}
 	note(frame.Upload{Round: p.round})
 	if part.Reader == workload.Never {
@@ -53,7 +54,7 @@ func (c *client) trick(ctx context.Context, p *plan, o *onion.Onion, try int) (d
 		}
 		_, err := conn.Write(wire)
 		c.keepDeaf(ctx, conn, err == nil)
-		sleep(ctx, c.g.at(p.round, 0.1))
+		clerk.Sleep(ctx, time.Until(c.g.at(p.round, 0.1)))
 		return true
 	}
 	conn.Write(wire)
@@ -72,7 +73,7 @@ func (c *client) side(ctx context.Context, round uint64, deaf bool) (conn net.Co
 	for conn == nil && ctx.Err() == nil {
 		var err error
 		if conn, err = c.dialTLS(ctx, c.pinned(rand.N(c.gateways()))); err != nil {
-			sleep(ctx, time.Now().Add(c.g.net.Period/30))
+			clerk.Sleep(ctx, c.g.net.Period/30)
 		} else if deaf {
 			socketOf(conn).tcp().SetReadBuffer(1)
 		}
@@ -166,6 +167,6 @@ type slowReader struct {
 
 func (r slowReader) Read(b []byte) (int, error) {
 	n, err := r.from.Read(b)
-	sleep(r.ctx, time.Now().Add(time.Duration(n)*r.perByte))
+	clerk.Sleep(r.ctx, time.Duration(n)*r.perByte)
 	return n, err
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/network"
 )
 
@@ -50,7 +51,7 @@ func Follow(ctx context.Context, path string) *Gate {
 	}
 	g := &Gate{changed: make(chan struct{})}
 	go func() {
-		for sleep(ctx, time.Now().Add(GatePoll)) {
+		for clerk.Sleep(ctx, GatePoll) {
 			if text, err := os.ReadFile(path); err == nil && string(text) != g.text {
 				g.mu.Lock()
 				close(g.changed)

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/network"
 )
 
@@ -93,7 +94,7 @@ func (w *Wire) Serve(ctx context.Context, l net.Listener, server network.ID, rou
 	for ctx.Err() == nil {
 		near, err := l.Accept()
 		if err != nil {
-			sleep(ctx, time.Now().Add(50*time.Millisecond))
+			clerk.Sleep(ctx, 50*time.Millisecond)
 			continue
 		}
 		caller, address := route(near.RemoteAddr())
@@ -119,7 +120,7 @@ func (w *Wire) carry(ctx context.Context, near net.Conn, caller, server network.
 	}
 	far, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
-		sleep(ctx, time.Now().Add(2*there.Delay))
+		clerk.Sleep(ctx, 2*there.Delay)
 		return
 	}
 	context.AfterFunc(ctx, func() { far.Close() })
@@ -192,7 +193,7 @@ func (y *way) transmit(ctx context.Context, n int) time.Time {
 	left = left.Add(time.Duration(float64(n) / y.BytesPerSecond * float64(time.Second)))
 	w.free[link] = left
 	w.mu.Unlock()
-	sleep(ctx, left.Add(-5*time.Millisecond))
+	clerk.Sleep(ctx, time.Until(left.Add(-5*time.Millisecond)))
 	return left
 }
 
@@ -202,7 +203,7 @@ func (y *way) write(ctx context.Context, dst net.Conn) {
 	for {
 		select {
 		case c := <-y.queue:
-			if !sleep(ctx, c.due) || !y.wire.await(ctx.Done(), y.from, y.to) {
+			if !clerk.Sleep(ctx, time.Until(c.due)) || !y.wire.await(ctx.Done(), y.from, y.to) {
 				return
 			}
 			if len(c.data) == 0 {
@@ -215,14 +216,4 @@ func (y *way) write(ctx context.Context, dst net.Conn) {
 			return
 		}
 	}
-}
-
-func sleep(ctx context.Context, until time.Time) bool {
-	if d := time.Until(until); d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }
