@@ -93,12 +93,11 @@ func (f *avx2) raise(a element, k int, over operand.Op) {
 func (f *avx2) carry(a element) element {
 	var over element
 	a = f.load(a)
-	one := f.apply(f.move, float(1))
 	for k := range a {
 		r := f.apply(f.move, rounder(k))
 		over = append(over, f.apply(build.VADDPD, r, a[k]))
-		build.VFNMADD231PD(one, r, over[k]) // AMD's adders are busier than its multipliers
-		build.VFNMADD231PD(one, over[k], a[k])
+		build.VSUBPD(r, over[k], over[k])
+		build.VSUBPD(over[k], a[k], a[k])
 	}
 	for k := range a {
 		f.raise(a, k, over[k])
