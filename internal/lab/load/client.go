@@ -16,6 +16,9 @@ import (
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
+// lifeLane is added to the gateway's number in the record, for every other courier of a client.
+const lifeLane = sideLane / 2
+
 // A client is a real courier, and a hand on its connection.
 type client struct {
 	*crowd
@@ -25,6 +28,7 @@ type client struct {
 
 	mu       sync.Mutex
 	life     *life // nil while it is away
+	lives    int   // how many it has had
 	conn     *tls.Conn
 	gateway  int // of conn
 	pin      int // the only gateway that it dials, from 1; 0 for any
@@ -54,7 +58,12 @@ func (c *client) live(ctx context.Context, gateway int) {
 		giveUp, _ := ctx.Deadline()
 		return c.dial(l.ctx, gateway, time.Until(giveUp))
 	}
-	l.Courier = courier.New(courier.Config{Net: c.g.net, Dial: dial, Gateway: gateway, Route: c.verify, Observe: c.observe})
+	// A courier that was replaced may still be reading its last frame when the
+	// next has claimed, at the same gateway. The record must tell the two apart.
+	lane := c.lives % 2 * lifeLane
+	c.lives++
+	observe := func(_ bool, gateway int, f frame.Frame) { c.observe(lane+gateway, f) }
+	l.Courier = courier.New(courier.Config{Net: c.g.net, Dial: dial, Gateway: gateway, Route: c.verify, Observe: observe})
 	c.life = l
 	c.at(l.ctx, c.start.Add(c.g.Connect*time.Duration(c.number)/time.Duration(len(c.clients))), func() { l.Run(l.ctx) })
 }
@@ -101,13 +110,13 @@ func (c *client) dial(ctx context.Context, gateway int, patience time.Duration) 
 	return conn, nil
 }
 
-func (c *client) observe(_ bool, gateway int, f frame.Frame) {
+func (c *client) observe(lane int, f frame.Frame) {
 	if u, ok := f.(frame.Upload); ok {
 		c.mu.Lock()
 		*c.slot(u.Round) = u.Round
 		c.mu.Unlock()
 	}
-	c.g.recorder.saw(c.number, gateway, f)
+	c.g.recorder.saw(c.number, lane, f)
 }
 
 // arrange brings the client to a round's start.
