@@ -26,6 +26,10 @@ type Call struct {
 	Path  string
 	Body  []byte
 	Limit int // the longest answer to accept
+	// Lane, if set, names a connection that carries only this piece, round after
+	// round. TCP takes most of a second to learn a long link, and a shared pool
+	// would hand the piece a connection that has only ever carried small calls.
+	Lane string
 	// Check, if set, rejects a wrong answer, which then counts as a failure.
 	Check func([]byte) error
 }
@@ -41,32 +45,47 @@ func (c Call) Each(nodes []network.ID) []Call {
 
 // A Client makes calls. It is safe for concurrent use.
 type Client struct {
-	transport http.RoundTripper
-	wan       atomic.Int64
+	newPool func() http.RoundTripper
+	wan     atomic.Int64
 
 	mu    sync.Mutex
+	pools map[string]http.RoundTripper // by lane
 	peers map[network.ID]standing
 }
 
 // NewClient calls over any transport. A request's host is the node's name.
 func NewClient(transport http.RoundTripper) *Client {
-	return &Client{transport: transport, peers: map[network.ID]standing{}}
+	return &Client{
+		newPool: func() http.RoundTripper { return transport },
+		pools:   map[string]http.RoundTripper{}, peers: map[network.ID]standing{},
+	}
 }
 
 // Connect returns a client that calls over mutual TLS as the given node.
 func Connect(node *config.Node) *Client {
 	c := NewClient(nil)
-	c.transport = &http.Transport{
-		DialTLSContext: func(ctx context.Context, _, host string) (net.Conn, error) {
-			return c.dial(ctx, node, strings.TrimSuffix(host, ":443"))
-		},
-		DisableCompression:  true,
-		MaxIdleConnsPerHost: 16,
-		// Connections stay warm from one round to the next.
-		IdleConnTimeout:        2*node.Net.Period + time.Minute,
-		MaxResponseHeaderBytes: 4 << 10,
+	c.newPool = func() http.RoundTripper {
+		return &http.Transport{
+			DialTLSContext: func(ctx context.Context, _, host string) (net.Conn, error) {
+				return c.dial(ctx, node, strings.TrimSuffix(host, ":443"))
+			},
+			DisableCompression:  true,
+			MaxIdleConnsPerHost: 16,
+			// Connections stay warm from one round to the next.
+			IdleConnTimeout:        2*node.Net.Period + time.Minute,
+			MaxResponseHeaderBytes: 4 << 10,
+		}
 	}
 	return c
+}
+
+func (c *Client) pool(lane string) http.RoundTripper {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pools[lane] == nil {
+		c.pools[lane] = c.newPool()
+	}
+	return c.pools[lane]
 }
 
 func (c *Client) dial(ctx context.Context, node *config.Node, name string) (net.Conn, error) {
@@ -160,7 +179,7 @@ func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func
 	if late {
 		req.Header.Set(lateHeader, "1")
 	}
-	resp, err := c.transport.RoundTrip(req)
+	resp, err := c.pool(call.Lane).RoundTrip(req)
 	if err != nil {
 		return nil, err
 	}

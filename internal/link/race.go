@@ -18,7 +18,9 @@ const (
 	maxLate    = 2 // extra nodes asked because the first are late
 	maxDoubted = 4 // calls left open to silent nodes
 	// linger lets the losers of a race finish, which keeps their connections.
+	// A lane's is worth more: one that was closed would be cold, and lose again.
 	linger     = 250 * time.Millisecond
+	laneLinger = 2 * time.Second
 	minBackoff = 50 * time.Millisecond
 	maxBackoff = time.Second
 )
@@ -113,7 +115,13 @@ func (c *Client) Race(ctx context.Context, race Race) ([]Answer, error) {
 	r := racer{Race: race, states: make([]callState, len(race.Calls))}
 	r.Need, r.Patience = max(r.Need, 1), max(r.Patience, Patience)
 	calls, cancel := context.WithCancel(ctx)
-	defer time.AfterFunc(linger, cancel)
+	defer func() {
+		if len(race.Calls) > 0 && race.Calls[0].Lane != "" {
+			time.AfterFunc(laneLinger, cancel)
+		} else {
+			time.AfterFunc(linger, cancel)
+		}
+	}()
 	events, done := make(chan event), make(chan struct{})
 	defer close(done)
 	report := func(e event) {

@@ -102,3 +102,28 @@ func TestRace(t *testing.T) {
 		})
 	}
 }
+
+// A lane is only warm if nothing else borrows its connection, and if losing a
+// race does not close it.
+func TestALaneKeepsItsConnection(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var pools []*peers
+		c := NewClient(nil)
+		c.newPool = func() http.RoundTripper {
+			pools = append(pools, &peers{list: []peer{{after: time.Second}, {}}})
+			return pools[len(pools)-1]
+		}
+		c.Do(t.Context(), Call{To: network.ID{Position: 1, Role: network.Worker, Index: 1}})
+		finished := make(chan bool, 4)
+		calls := Call{Lane: "a", Check: func([]byte) error { finished <- true; return nil }}.Each([]network.ID{
+			{Position: 1, Role: network.Worker}, {Position: 1, Role: network.Worker, Index: 1},
+		})
+		for range 2 {
+			c.First(t.Context(), Race{Calls: calls, Width: 2})
+			time.Sleep(giveUp)
+		}
+		if len(pools) != 2 || len(pools[0].asked) != 1 || len(finished) != 4 {
+			t.Errorf("%d pools, %d calls on the shared one, %d transfers finished; want 2, 1 and 4", len(pools), len(pools[0].asked), len(finished))
+		}
+	})
+}

@@ -40,7 +40,7 @@ func Run(ctx context.Context, cfg *config.Node, log *slog.Logger) error {
 		return fmt.Errorf("turn off core dumps: %w", err)
 	}
 	// Links and clients have timeouts of their own, so TCP's probes are not needed.
-	l, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", cfg.Listen)
+	l, err := (&net.ListenConfig{KeepAlive: -1, Control: pace(cfg.PaceMbit)}).Listen(ctx, "tcp", cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; stop what holds that address, or set listen in the node's file", err)
 	}

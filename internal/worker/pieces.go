@@ -111,7 +111,7 @@ func (r *round) input(shape mix.Shape, i int) *future[[]byte] {
 		}
 		size := onion.SizeAt(r.Self.Position)
 		call := link.Call{
-			Path: fmt.Sprintf("/output/%d/%d", r.number, i), Limit: r.Net.ShardLimit(shape.Position) * size,
+			Path: fmt.Sprintf("/output/%d/%d", r.number, i), Lane: fmt.Sprint("output ", i), Limit: r.Net.ShardLimit(shape.Position) * size,
 			Check: func(b []byte) error {
 				return r.matchesLog(i, func() (mix.Source, error) { return mix.SourceOf(b, size), nil })
 			},
@@ -240,6 +240,7 @@ func (r *round) returned(shape mix.Shape, j int) *future[[][]byte] {
 		if next := r.Self.Position + 1; !shape.Last() {
 			call := link.Call{
 				Path:  fmt.Sprintf("/reply/%d/%d", r.number, j),
+				Lane:  fmt.Sprint("reply ", j),
 				Limit: r.Net.ShardLimit(next) * onion.ReplySizeAt(next),
 			}
 			if replies, err = r.Client.First(r.ctx, link.Race{Calls: call.Each(r.Net.Order(next, j)), Late: r.overdue(s)}); err != nil {

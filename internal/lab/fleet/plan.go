@@ -36,8 +36,9 @@ const planFile, networkFile = "plan.json", "network.toml"
 type Hosts struct {
 	Positions [onion.Positions][]string `toml:"positions"`
 	Load      []string                  `toml:"load"`
-	Port      int                       `toml:"port"`    // the first of each server's ports
-	Connect   time.Duration             `toml:"connect"` // the time over which clients first connect
+	Port      int                       `toml:"port"`      // the first of each server's ports
+	Connect   time.Duration             `toml:"connect"`   // the time over which clients first connect
+	PaceMbit  uint16                    `toml:"pace_mbit"` // for the workers; see config.File
 }
 
 // LoadHosts reads a list of hosts.
@@ -83,6 +84,7 @@ func (h Hosts) validate(w workload.Workload) error {
 type plan struct {
 	Spec  load.Spec // without paths and clients
 	Hosts map[string]part
+	Pace  uint16
 }
 
 // A part is what one host runs: nodes, or a load process for each range of clients.
@@ -138,7 +140,7 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 	}
 	defer c.Stop()
 
-	p := &plan{Spec: load.Spec{Workload: w, Connect: h.Connect, First: 1}, Hosts: map[string]part{}}
+	p := &plan{Spec: load.Spec{Workload: w, Connect: h.Connect, First: 1}, Hosts: map[string]part{}, Pace: h.PaceMbit}
 	for c.Net.Opens(p.Spec.First).Before(begins(c.Net).Add(h.Connect)) {
 		p.Spec.First++
 	}

@@ -187,6 +187,9 @@ func (h *host) configure(ctx context.Context, id network.ID) (file string, err e
 			return "", err
 		}
 	}
+	if id.Role == network.Worker {
+		f.PaceMbit = h.Pace
+	}
 	listed, _ := h.net.Node(id)
 	f.Listen, f.LedgerListen = anyAddress(listed.Address), anyAddress(listed.Ledger)
 	text, err := toml.Marshal(f)
