@@ -39,9 +39,10 @@ type File struct {
 	// Source is the local IPv4 address from which to reach peers, on a machine
 	// that has several.
 	Source string `toml:"source,omitempty"`
-	// PaceMbit is the most megabits a second that the node sends on one connection
-	// (Linux only). A piece sent in one burst can overrun a queue on a long link, and
-	// each loss costs round trips. Set it a little under what the link carries.
+	// PaceMbit fits a worker's connections to a long link (Linux only): each sends
+	// at most this many megabits a second, and has buffers for that rate. A burst
+	// overruns queues, and each loss costs round trips. Set it a little under what
+	// the link carries. See docs/performance.md for the kernel settings it needs.
 	PaceMbit uint16 `toml:"pace_mbit,omitempty"`
 	// Routes gives other addresses at which this node reaches its peers, such
 	// as "worker0.p2" = "192.0.2.7:7000".

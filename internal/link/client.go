@@ -100,7 +100,7 @@ func (c *Client) dial(ctx context.Context, node *config.Node, name string) (net.
 	}
 	ctx, cancel := context.WithTimeout(ctx, giveUp)
 	defer cancel()
-	var dialer net.Dialer
+	dialer := net.Dialer{Control: tune(node.PaceMbit)}
 	if node.Source != "" {
 		dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(node.Source)}
 	}

@@ -5,12 +5,14 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/config"
@@ -124,6 +126,16 @@ func await(ctx context.Context, w http.ResponseWriter, h Handler, req Request) (
 			w.WriteHeader(http.StatusProcessing)
 		}
 	}
+}
+
+// Listen binds a node's address.
+func Listen(ctx context.Context, node *config.Node) (net.Listener, error) {
+	// Links and clients have timeouts of their own, so TCP's probes are not needed.
+	l, err := (&net.ListenConfig{KeepAlive: -1, Control: tune(node.PaceMbit)}).Listen(ctx, "tcp", node.Listen)
+	if errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+		err = fmt.Errorf("%w; stop what holds that address, or set listen in the node's file", err)
+	}
+	return l, err
 }
 
 // Serve answers calls over mutual TLS until ctx ends.

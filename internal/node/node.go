@@ -39,10 +39,9 @@ func Run(ctx context.Context, cfg *config.Node, log *slog.Logger) error {
 	if err := forbidCoreDumps(); err != nil {
 		return fmt.Errorf("turn off core dumps: %w", err)
 	}
-	// Links and clients have timeouts of their own, so TCP's probes are not needed.
-	l, err := (&net.ListenConfig{KeepAlive: -1, Control: pace(cfg.PaceMbit)}).Listen(ctx, "tcp", cfg.Listen)
+	l, err := link.Listen(ctx, cfg)
 	if err != nil {
-		return fmt.Errorf("%w; stop what holds that address, or set listen in the node's file", err)
+		return err
 	}
 	defer l.Close()
 	log = log.With("node", cfg.ID.String())
