@@ -35,7 +35,7 @@ func TestLongLife(t *testing.T) {
 	var revision int64
 	for round := uint64(1); round <= *lifetime; round++ {
 		var writes sync.WaitGroup
-		writer := c.node(int(round % replicas))
+		writer := c.node(int(round % replicas)) // in turn, so that none falls behind
 		for kind, size := range sizes {
 			writes.Go(func() {
 				if _, err := writer.Put(t.Context(), round, kind, bytes.Repeat([]byte{byte(round)}, size)); err != nil {

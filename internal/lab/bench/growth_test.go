@@ -1,0 +1,51 @@
+package bench_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/intake"
+	"github.com/harborline/deaddrop/internal/lab/bench"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// A short form of workloads/soak.toml, with a tenth of the clients and ten times the churn.
+// Its limits leave room for pools of connections and heaps that a slow round has widened.
+func TestNoGrowth(t *testing.T) {
+	if !*long {
+		t.Skip("it needs -long")
+	}
+	w, err := workload.Load("../../../workloads/soak.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Clients, w.Rounds, w.Period = w.Clients/10, 80, time.Second
+	w.Churn.Reconnect, w.Churn.Replace = 10*w.Churn.Reconnect, 10*w.Churn.Replace
+	binary, remove, err := cluster.Build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer remove()
+	b, err := bench.New(w, binary, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := b.Run(t.Context(), t.Output())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if t.Log("\n", r); r.Violations > 0 || r.Committed == 0 {
+		t.Error("a promise was broken, or nothing was tested")
+	}
+	// Aborted rounds leave no replies, so an early disk is no measure. This is twice what two copies need.
+	limits := map[network.Role]int64{network.Worker: int64(4 * (network.Retention + 4) * w.Clients * intake.RowSize)}
+	limits[network.Replica] = r.Growth.Early[network.Replica].Disk * 11 / 10
+	for role, early := range r.Growth.Early {
+		late := r.Growth.Late[role]
+		if late.Memory > early.Memory*3/2 || late.Files > early.Files*3/2+50 || late.Disk > limits[role] {
+			t.Errorf("%ss grew from %+v to %+v", role, early, late)
+		}
+	}
+}
