@@ -32,6 +32,9 @@ type Call struct {
 	Lane string
 	// Check, if set, rejects a wrong answer, which then counts as a failure.
 	Check func([]byte) error
+	// Arriving, if set, is shown each longer prefix of an answer, whose capacity is
+	// the whole length. The answer may yet fail or lose its race. It must not block.
+	Arriving func(prefix []byte)
 }
 
 // Each returns the call addressed to each of the nodes.
@@ -47,6 +50,8 @@ func (c Call) Each(nodes []network.ID) []Call {
 type Client struct {
 	newPool func() http.RoundTripper
 	wan     atomic.Int64
+	self    network.ID
+	own     *Mux // nil without a Shortcut
 
 	mu    sync.Mutex
 	pools map[string]http.RoundTripper // by lane
@@ -132,9 +137,24 @@ func (c *Client) Do(ctx context.Context, call Call) ([]byte, error) {
 
 var errSilent = errors.New("fell silent")
 
-// do calls doubt when the node falls silent, but listens a while longer: an
+func (c *Client) do(ctx context.Context, call Call, late bool, doubt func()) (body []byte, err error) {
+	if c.own != nil && call.To == c.self {
+		body, err = c.askSelf(ctx, call, late)
+	} else {
+		body, err = c.askOther(ctx, call, late, doubt)
+	}
+	if err == nil && call.Check != nil {
+		err = call.Check(body)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("ask %v for %s: %w", call.To, call.Path, err)
+	}
+	return body, nil
+}
+
+// askOther calls doubt when the node falls silent, but listens a while longer: an
 // overloaded node that had to start again would only fall further behind.
-func (c *Client) do(ctx context.Context, call Call, late bool, doubt func()) ([]byte, error) {
+func (c *Client) askOther(ctx context.Context, call Call, late bool, doubt func()) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	quiet := time.AfterFunc(silence, func() { c.fellSilent(call.To); doubt() })
@@ -145,7 +165,7 @@ func (c *Client) do(ctx context.Context, call Call, late bool, doubt func()) ([]
 		doubt()
 	}
 	sent := time.Now()
-	body, err := c.roundTrip(ctx, call, late, func(onlyBeat bool) {
+	return c.roundTrip(ctx, call, late, func(onlyBeat bool) {
 		if c.deaf(ctx, call.To, sent, onlyBeat) && onlyBeat {
 			doubt()
 			return
@@ -153,20 +173,9 @@ func (c *Client) do(ctx context.Context, call Call, late bool, doubt func()) ([]
 		quiet.Reset(silence)
 		dead.Reset(giveUp)
 	})
-	quiet.Stop() // Check may take its time
-	if err == nil && call.Check != nil {
-		err = call.Check(body)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("ask %v for %s: %w", call.To, call.Path, err)
-	}
-	return body, nil
 }
 
-func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func(onlyBeat bool)) ([]byte, error) {
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		Got1xxResponse: func(int, textproto.MIMEHeader) error { heard(true); return nil },
-	})
+func newRequest(ctx context.Context, call Call, late bool) (*http.Request, error) {
 	method := http.MethodGet
 	if call.Body != nil {
 		method = http.MethodPost
@@ -179,6 +188,24 @@ func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func
 	if late {
 		req.Header.Set(lateHeader, "1")
 	}
+	return req, nil
+}
+
+func withinLimit(length int64, limit int) error {
+	if length < 0 || length > int64(limit) {
+		return fmt.Errorf("an answer of %d bytes is not within the limit of %d", length, limit)
+	}
+	return nil
+}
+
+func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func(onlyBeat bool)) ([]byte, error) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		Got1xxResponse: func(int, textproto.MIMEHeader) error { heard(true); return nil },
+	})
+	req, err := newRequest(ctx, call, late)
+	if err != nil {
+		return nil, err
+	}
 	resp, err := c.pool(call.Lane).RoundTrip(req)
 	if err != nil {
 		return nil, err
@@ -188,8 +215,8 @@ func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func
 	if resp.StatusCode != http.StatusOK {
 		return nil, Status(resp.StatusCode)
 	}
-	if resp.ContentLength < 0 || resp.ContentLength > int64(call.Limit) {
-		return nil, fmt.Errorf("an answer of %d bytes is not within the limit of %d", resp.ContentLength, call.Limit)
+	if err := withinLimit(resp.ContentLength, call.Limit); err != nil {
+		return nil, err
 	}
 	body := make([]byte, resp.ContentLength)
 	for rest := body; len(rest) > 0; heard(false) {
@@ -197,7 +224,9 @@ func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func
 		if err != nil {
 			return nil, err
 		}
-		rest = rest[n:]
+		if rest = rest[n:]; call.Arriving != nil {
+			call.Arriving(body[:len(body)-len(rest)])
+		}
 	}
 	return body, nil
 }

@@ -2,8 +2,8 @@ package mix
 
 import (
 	"bytes"
-	"hash/maphash"
 	"slices"
+	"sort"
 
 	"github.com/harborline/deaddrop/internal/hmac16"
 	"github.com/harborline/deaddrop/internal/onion"
@@ -11,34 +11,52 @@ import (
 
 // A Shard peels one input shard. It is for one goroutine.
 type Shard struct {
-	round *Round
-	index int
-	noise []byte
+	round     *Round
+	index     int
+	noise     []byte
+	noiseTags []tag
 
 	input   []byte // what has been peeled so far
 	results []byte
 	keys    []onion.ReplyKey
+	tags    []tag
 	opened  []bool
 	// original is, for each onion, the first one with the same bytes. Only that
 	// one is opened and tagged: otherwise 100,000 copies each of two onions would
 	// show, in milliseconds, whether they share a mailbox.
 	original []int32
-	seen     map[uint64]int32 // by a hash that the sender cannot aim at
-	seed     maphash.Seed
+	seen     sightings
 }
 
 // NewShard makes the shard's part of the noise. There is no shard without it.
 func (r *Round) NewShard(index int) *Shard {
-	return &Shard{round: r, index: index, noise: r.makeNoise(index), seed: maphash.MakeSeed()}
+	s := &Shard{round: r, index: index, noise: r.makeNoise(index)}
+	size := r.resultSize()
+	s.noiseTags = make([]tag, len(s.noise)/size)
+	parallel(len(s.noiseTags), 4096, func(from, to int) {
+		r.tag(s.noiseTags[from:to], s.noise[from*size:], func(int) bool { return true })
+	})
+	return s
 }
 
 // Reserve makes room for an input of n onions that will come in parts.
 func (s *Shard) Reserve(n int) {
-	s.results, s.keys = slices.Grow(s.results, n*s.round.resultSize()), slices.Grow(s.keys, n)
+	s.results = reserve(s.results, n*s.round.resultSize())
+	s.keys, s.tags, s.opened, s.original = reserve(s.keys, n), reserve(s.tags, n), reserve(s.opened, n), reserve(s.original, n)
+	s.seen.reserve(n)
+}
+
+// reserve leaves no secrets behind in a buffer that it replaces.
+func reserve[T any](s []T, n int) []T {
+	if n <= cap(s) {
+		return s
+	}
+	defer clear(s[:cap(s)])
+	return append(make([]T, 0, max(n, cap(s)*5/4)), s...)
 }
 
 // Peel opens an input, or as much of it as has arrived. Work on a prefix that an
-// earlier call saw is kept, which is how position 1 peels during intake.
+// earlier call saw is kept, and all of it is dropped if the prefix has changed.
 func (s *Shard) Peel(input []byte) {
 	r := s.round
 	n := len(input) / r.inputSize()
@@ -46,14 +64,19 @@ func (s *Shard) Peel(input []byte) {
 	if same := done * r.inputSize(); !bytes.Equal(input[:same], s.input[:same]) {
 		done = 0
 	}
-	s.input = input
-	s.results = resize(s.results, n*r.resultSize())
-	s.keys, s.opened = resize(s.keys, n), resize(s.opened, n)
-	s.findCopies(done, n)
+	if done < len(s.keys) {
+		s.seen.forget(done)
+	}
+	s.Reserve(n)
+	s.input, s.results = input, s.results[:n*r.resultSize()]
+	s.keys, s.tags, s.opened, s.original = s.keys[:n], s.tags[:n], s.opened[:n], s.original[:n]
+	for k := done; k < n; k++ {
+		s.original[k] = s.seen.first(input, r.inputSize(), k)
+	}
 	parallel(n-done, onion.Batch, func(from, to int) { s.open(done+from, done+to) })
 }
 
-// open peels a range of the input, but for the copies in it.
+// open peels and tags a range of the input, but for the copies in it.
 func (s *Shard) open(from, to int) {
 	r := s.round
 	for k := from; k < to; k++ {
@@ -61,6 +84,7 @@ func (s *Shard) open(from, to int) {
 	}
 	in, out := r.inputSize(), r.resultSize()
 	r.opener.OpenBatch(s.results[from*out:to*out], s.input[from*in:to*in], s.keys[from:to], s.opened[from:to])
+	r.tag(s.tags[from:to], s.results[from*out:], func(k int) bool { return s.opened[from+k] })
 	var junk hmac16.MAC
 	defer junk.Erase()
 	junk.Key(r.junkKey)
@@ -75,26 +99,34 @@ func (s *Shard) open(from, to int) {
 	}
 }
 
-// findCopies fills in original from onion done on. A copy that a collision hides
-// is still folded by its tag, so the seed changes no output.
-func (s *Shard) findCopies(done, n int) {
-	size := s.round.inputSize()
-	if s.original = resize(s.original, n); done == 0 {
-		s.seen = make(map[uint64]int32, n)
-	}
-	for k := done; k < n; k++ {
-		sealed := item(s.input, size, k)
-		hash := maphash.Bytes(s.seed, sealed)
-		first, ok := s.seen[hash]
-		if !ok || int(first) >= k || !bytes.Equal(sealed, item(s.input, size, int(first))) {
-			first = int32(k)
-			s.seen[hash] = first
+// tag sets the tags of the wanted results. The last position tags mailboxes.
+func (r *Round) tag(tags []tag, results []byte, wanted func(k int) bool) {
+	var (
+		mac   hmac16.MAC
+		index [hmac16.Lanes]int
+		texts [hmac16.Lanes][]byte
+		sums  [hmac16.Lanes][32]byte
+	)
+	defer mac.Erase()
+	mac.Key(r.shuffleKey)
+	for k := 0; k < len(tags); {
+		n := 0
+		for ; k < len(tags) && n < hmac16.Lanes; k++ {
+			if wanted(k) {
+				if index[n], texts[n] = k, item(results, r.resultSize(), k); r.Last() {
+					texts[n] = texts[n][:onion.MailboxSize]
+				}
+				n++
+			}
 		}
-		s.original[k] = first
+		if n > 0 {
+			mac.Sum(sums[:n], texts[:n]...)
+		}
+		for i, k := range index[:n] {
+			tags[k] = readTag(sums[i][:])
+		}
 	}
 }
-
-func resize[T any](s []T, n int) []T { return slices.Grow(s, max(0, n-len(s)))[:n] }
 
 // result is the k'th of the opened onions followed by the noise.
 func (s *Shard) result(k int32) []byte {
@@ -106,37 +138,18 @@ func (s *Shard) result(k int32) []byte {
 
 func (s *Shard) body(e entry) []byte { return s.result(e.index)[onion.MailboxSize:] }
 
-// tagged returns the results in order of tag. The last position tags mailboxes.
+// tagged returns the results in order of tag.
 func (s *Shard) tagged() []entry {
-	r := s.round
-	entries := make([]entry, 0, len(s.keys)+len(s.noise)/r.resultSize())
-	for k := range cap(entries) {
-		if k >= len(s.opened) || s.opened[k] {
-			entries = append(entries, entry{index: int32(k)})
+	entries := make([]entry, 0, len(s.tags)+len(s.noiseTags))
+	for k, t := range s.tags {
+		if s.opened[k] {
+			entries = append(entries, entry{t, int32(k)})
 		}
 	}
-	parallel(len(entries), 4096, func(from, to int) { s.tag(entries[from:to]) })
+	for k, t := range s.noiseTags {
+		entries = append(entries, entry{t, int32(len(s.tags) + k)})
+	}
 	return sorted(entries)
-}
-
-// tag fills in the entries' tags.
-func (s *Shard) tag(entries []entry) {
-	var mac hmac16.MAC
-	var results [hmac16.Lanes][]byte
-	var sums [hmac16.Lanes][32]byte
-	defer mac.Erase()
-	mac.Key(s.round.shuffleKey)
-	for group := range slices.Chunk(entries, hmac16.Lanes) {
-		for i, e := range group {
-			if results[i] = s.result(e.index); s.round.Last() {
-				results[i] = results[i][:onion.MailboxSize]
-			}
-		}
-		mac.Sum(sums[:len(group)], results[:len(group)]...)
-		for i := range group {
-			group[i].tag = readTag(sums[i][:])
-		}
-	}
 }
 
 // Peeled is a scattered shard: its cells, and what the way back needs.
@@ -171,42 +184,13 @@ func (s *Shard) Scatter(input []byte) (*Peeled, error) {
 		Cells: make([][]byte, r.Buckets), shape: r.Shape, index: s.index,
 		keys: s.keys, places: slices.Repeat([]place{nowhere}, n),
 	}
-	for j := range p.Cells {
-		p.Cells[j] = make([]byte, r.CellSize(n))
+	entries, used := s.tagged(), make([]int, r.Buckets)
+	start := func(j int) int {
+		return sort.Search(len(entries), func(k int) bool { return entries[k].bucket(r.Buckets) >= j })
 	}
-	used, room := make([]int, r.Buckets), r.Slots(n)
-	for run := range runs(s.tagged()) {
-		// A run is copies of one result, which fold into one slot; or at the last
-		// position, all accesses to one mailbox, which fold into two at most.
-		j, kept := run[0].bucket(r.Buckets), visitors{}
-		if r.Last() {
-			for _, e := range run {
-				kept.add(s.body(e))
-			}
-		} else {
-			kept.add(s.result(run[0].index))
-		}
-		if used[j]+kept.n > room {
-			return nil, ErrOverflow
-		}
-		for _, e := range run {
-			if at := (place{int32(j), int32(used[j])}); int(e.index) < n {
-				if kept.n == 2 && bytes.Equal(s.body(e), kept.items[1]) {
-					at.slot++
-				}
-				p.places[e.index] = at
-			}
-		}
-		for _, content := range kept.items[:kept.n] {
-			slot := item(p.Cells[j][headerSize:], r.slotSize(), used[j])
-			run[0].put(slot)
-			if kept.crowd { // no body of a crowd matters
-				slot[len(slot)-1] = 1
-			} else {
-				copy(slot[tagSize:], content)
-			}
-			used[j]++
-		}
+	parallel(r.Buckets, 1, func(j, _ int) { used[j] = s.deal(p, j, entries[start(j):start(j+1)]) })
+	if slices.Contains(used, overflow) {
+		return nil, ErrOverflow
 	}
 	p.source = <-source
 	for j, cell := range p.Cells {
@@ -219,11 +203,57 @@ func (s *Shard) Scatter(input []byte) (*Peeled, error) {
 	return p, nil
 }
 
+const overflow = -1
+
+// deal makes cell j from its sorted entries, and returns how many slots they
+// take, or overflow.
+func (s *Shard) deal(p *Peeled, j int, entries []entry) (used int) {
+	r, n := s.round, len(s.keys)
+	p.Cells[j] = make([]byte, r.CellSize(n))
+	room := r.Slots(n)
+	for run := range runs(entries) {
+		// A run is copies of one result, which fold into one slot; or at the last
+		// position, all accesses to one mailbox, which fold into two at most.
+		var kept visitors
+		if r.Last() {
+			for _, e := range run {
+				kept.add(s.body(e))
+			}
+		} else {
+			kept.add(s.result(run[0].index))
+		}
+		if used+kept.n > room {
+			return overflow
+		}
+		for _, e := range run {
+			if at := (place{int32(j), int32(used)}); int(e.index) < n {
+				if kept.n == 2 && bytes.Equal(s.body(e), kept.items[1]) {
+					at.slot++
+				}
+				p.places[e.index] = at
+			}
+		}
+		for _, content := range kept.items[:kept.n] {
+			slot := item(p.Cells[j][headerSize:], r.slotSize(), used)
+			run[0].put(slot)
+			if kept.crowd { // no body of a crowd matters
+				slot[len(slot)-1] = 1
+			} else {
+				copy(slot[tagSize:], content)
+			}
+			used++
+		}
+	}
+	return used
+}
+
 // Erase forgets the opened onions and the noise, whether or not they were scattered.
 func (s *Shard) Erase() {
 	clear(s.results[:cap(s.results)])
 	clear(s.noise)
 	clear(s.keys)
+	clear(s.tags[:cap(s.tags)])
+	clear(s.noiseTags)
 	*s = Shard{}
 }
 

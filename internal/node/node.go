@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -110,11 +109,10 @@ func runReplica(ctx context.Context, cfg *config.Node, l net.Listener, log *slog
 }
 
 func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.Logger) error {
-	// A worker's heap is a few large buffers with no pointers in them. Collecting
-	// it costs next to nothing, and letting it double costs gigabytes.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(25)
+	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
+		go holdHeap(ctx, cfg.Net.Schedule)
 	}
+	go preferHugePages(ctx)
 	if err := disk.Tidy(disk.Dir(cfg.Data), worker.ProbeFile); err != nil {
 		log.Warn("could not remove old files", "err", err)
 	}

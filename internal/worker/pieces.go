@@ -112,12 +112,22 @@ func (r *round) input(shape mix.Shape, i int) *future[[]byte] {
 		size := onion.SizeAt(r.Self.Position)
 		call := link.Call{
 			Path: fmt.Sprintf("/output/%d/%d", r.number, i), Lane: fmt.Sprint("output ", i), Limit: r.Net.ShardLimit(shape.Position) * size,
+			Arriving: r.arrival(i).grow,
 			Check: func(b []byte) error {
 				return r.matchesLog(i, func() (mix.Source, error) { return mix.SourceOf(b, size), nil })
 			},
 		}
 		return r.Client.First(r.ctx, link.Race{Calls: call.Each(r.Net.Order(r.Self.Position-1, i)), Late: r.overdue(s)})
 	})
+}
+
+func (r *round) arrival(i int) *arrival {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.arrivals[i] == nil {
+		r.arrivals[i] = &arrival{grown: make(chan struct{}, 1)}
+	}
+	return r.arrivals[i]
 }
 
 func (r *round) peeled(i int) *future[*mix.Peeled] {
@@ -129,10 +139,12 @@ func (r *round) peeled(i int) *future[*mix.Peeled] {
 		pending := r.input(mixer.Shape, i)
 		shard := mixer.NewShard(i)
 		defer shard.Erase()
-		receive := pending.take
+		receive, spent := pending.take, time.Duration(0)
 		if r.Self.Position == 1 {
 			r.peelDuringIntake(shard, i, pending.done)
 			receive = pending.wait // the table needs the onions too
+		} else {
+			spent = r.arrival(i).peel(shard, onion.SizeAt(r.Self.Position), pending.done)
 		}
 		input, err := receive(r.ctx)
 		if err != nil {
@@ -143,7 +155,7 @@ func (r *round) peeled(i int) *future[*mix.Peeled] {
 		if err != nil {
 			return nil, err
 		}
-		r.lastPeel.Store(int64(time.Since(start)))
+		r.lastPeel.Store(int64(spent + time.Since(start)))
 		r.eraseAtEnd(peeled.Erase)
 		if mixer.Last() {
 			return peeled, r.dawdle()

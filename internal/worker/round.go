@@ -17,13 +17,14 @@ type round struct {
 	ctx    context.Context // ends with the round
 	end    context.CancelFunc
 
-	steps   sync.WaitGroup
-	mu      sync.Mutex
-	futures map[step]any
-	late    map[step]chan struct{}
-	duties  map[duty][]int
-	erasers []func()
-	tables  map[int][]byte // the reply tables that this worker has synced
+	steps    sync.WaitGroup
+	mu       sync.Mutex
+	futures  map[step]any
+	late     map[step]chan struct{}
+	duties   map[duty][]int
+	arrivals map[int]*arrival
+	erasers  []func()
+	tables   map[int][]byte // the reply tables that this worker has synced
 }
 
 // A step is one computation: its name, and the index of its shard or bucket.
@@ -34,6 +35,7 @@ type step struct {
 
 func newRound(ctx context.Context, w *Worker, number uint64) *round {
 	r := &round{Worker: w, number: number, futures: map[step]any{}, late: map[step]chan struct{}{}, duties: map[duty][]int{}, tables: map[int][]byte{}}
+	r.arrivals = map[int]*arrival{}
 	r.ctx, r.end = context.WithCancel(ctx)
 	return r
 }

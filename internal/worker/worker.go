@@ -78,6 +78,7 @@ func New(cfg Config) *Worker {
 		mux.Handle("/lookup/{round}/{i}", intake.MaxLookup*intake.IDSize, w.serveLookup, gateways)
 	}
 	w.Handler = mux
+	cfg.Client.Shortcut(cfg.Self, mux)
 	return w
 }
 

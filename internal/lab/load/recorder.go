@@ -146,9 +146,14 @@ func (r *recorder) settle(round uint64) Progress {
 // a round a period after it settled: any outcome after that is one too many,
 // whatever it holds.
 func (r *recorder) flush() {
+	// The room is touched now, or its page faults would be timed as the servers'.
+	room := make([]arrival, r.spec.To-r.spec.From)
+	for i := range room {
+		room[i].client = i
+	}
 	r.mu.Lock()
 	arrivals, keys := r.arrivals, map[uint64][]onion.ReplyKeys{}
-	r.arrivals = make([]arrival, 0, r.spec.To-r.spec.From)
+	r.arrivals = room[:0]
 	for round, t := range r.rounds {
 		if keys[round] = t.keys; !t.settled.IsZero() && time.Since(t.settled) > r.net.Period {
 			delete(r.rounds, round)
