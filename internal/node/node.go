@@ -112,7 +112,6 @@ func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
 		go holdHeap(ctx, cfg.Net.Schedule)
 	}
-	go preferHugePages(ctx)
 	if err := disk.Tidy(disk.Dir(cfg.Data), worker.ProbeFile); err != nil {
 		log.Warn("could not remove old files", "err", err)
 	}
