@@ -108,3 +108,15 @@ func TestLookup(t *testing.T) {
 		}
 	}
 }
+
+func TestGroundIDsCostFewReads(t *testing.T) {
+	const rows = 1 << 14
+	idAt := func(k int) []byte { return append(make([]byte, IDSize-2), byte(k>>8), byte(k)) }
+	for want := range rows + 1 {
+		reads := 0
+		k, found := search(rows, idAt(want), func(k int) []byte { reads++; return idAt(k) })
+		if found != (want < rows) || found && k != want || reads > 8+15 {
+			t.Fatalf("row %d: got %d, %v after %d reads", want, k, found, reads)
+		}
+	}
+}

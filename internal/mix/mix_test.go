@@ -197,6 +197,23 @@ func TestPeelingAheadChangesNothing(t *testing.T) {
 	}
 }
 
+func TestPeelingInPartsChangesNothing(t *testing.T) {
+	c := newChain([3]int{1, 2, 2})
+	some, others := c.idle(20), c.idle(20)
+	input := slices.Concat(some, some[:7*onion.Size], make([]byte, onion.Size), others, some)
+	want := must(c.rounds[0].NewShard(0).Scatter(input))
+	s := c.rounds[0].NewShard(0)
+	s.Peel(slices.Concat(others, some)) // the loser of a race
+	for n := 0; n < len(input); n += 1000 {
+		s.Peel(input[:n])
+	}
+	s.Peel(slices.Concat(input, others))
+	got := must(s.Scatter(input))
+	if !slices.EqualFunc(got.Cells, want.Cells, bytes.Equal) || !slices.Equal(got.keys, want.keys) || !slices.Equal(got.places, want.places) {
+		t.Error("the cells, reply keys or places differ")
+	}
+}
+
 // Work that is done for each copy would multiply what the position's timing says
 // about the onion's content.
 func TestCopiesAreSetAsideBeforeTheyAreOpened(t *testing.T) {
