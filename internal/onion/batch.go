@@ -121,6 +121,11 @@ func SealReplies(dst []byte, keys []ReplyKey, inner func(k int) []byte) {
 			m.Key, m.Plain = keys[k], inner(k)
 			m.Sealed = item(dst, len(m.Plain)+TagSize, k)
 		}
+		// The answers lie all over memory. Fetched together, their cache misses overlap.
+		for i := range n {
+			m := &messages[i]
+			m.Plain = m.Sealed[:copy(m.Sealed, m.Plain)]
+		}
 		aead16.Seal(messages[:n])
 	}
 	clear(messages[:])
