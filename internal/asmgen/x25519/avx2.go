@@ -19,7 +19,7 @@ import (
 // That holds while the column is under 2^51 unit(k+1). The states are:
 //
 //	tight  |limb k| <= unit(k+1). carry gives half of that, and under 2^16 units more.
-//	loose  |limb k| < 2^51 unit(k). product checks this, and its columns, for the
+//	loose  |limb k| < 2^51 unit(k). join checks this, and its columns, for the
 //	       worst tight factors, and writes no assembly if it fails.
 //	sum    |limb k| < 3 × 2^51 unit(k), which a float64 still holds exactly.
 //
@@ -29,14 +29,13 @@ import (
 type avx2 struct {
 	*frame
 	spare element // for a factor that comes in registers
-	half  element // of a product
 	wraps element // a square's factor, times wrap
 }
 
 func newAVX2(slots int) field {
 	f := &avx2{frame: &frame{limbs: 6, lanes: 4, register: build.YMM, move: build.VMOVUPD}}
-	f.open(slots + 3)
-	f.spare, f.half, f.wraps = f.slot(), f.slot(), f.slot()
+	f.open(slots + 2)
+	f.spare, f.wraps = f.slot(), f.slot()
 	return f
 }
 
@@ -114,17 +113,18 @@ type column struct {
 // accumulate adds x × y, which is at most bound in size. x is a register.
 func (f *avx2) accumulate(z *[6]column, k int, x, y operand.Op, bound float64) {
 	c := &z[k%6]
-	if c.high == nil {
+	if c.bound += bound; c.high == nil {
 		c.high = f.apply(f.move, rounder(k%6))
+		build.VFMADD231PD(y, x, c.high)
+		c.low = f.apply(build.VSUBPD, rounder(k%6), c.high)
+		build.VFMSUB231PD(y, x, c.low)
+		return
 	}
 	high := f.apply(build.VMOVAPD, x)
 	build.VFMADD132PD(y, c.high, high)
 	rest := f.apply(build.VSUBPD, high, c.high)
 	build.VFMADD231PD(y, x, rest)
-	if c.low != nil {
-		build.VADDPD(c.low, rest, rest)
-	}
-	*c = column{high, rest, c.bound + bound}
+	c.high, c.low = high, f.apply(build.VADDPD, c.low, rest)
 }
 
 // tight is the most that limb i times limb j adds to its column.
@@ -135,20 +135,20 @@ func tight(i, j int) float64 {
 	return unit(i+1) * unit(j+1)
 }
 
-// product joins each column's low part with the high part of the one before.
-func (f *avx2) product(z *[6]column) (r element) {
+// join adds the high parts of some columns to the low parts of those after them.
+func (f *avx2) join(z *[6]column, from, to int) (r element) {
 	for _, c := range z {
 		r = append(r, c.low)
 	}
-	for k, c := range z {
-		next, high := (k+1)%6, c.bound/unit(k+1)+3
-		if next == 0 {
+	for k := from; k < to; k++ {
+		high := z[k].bound/unit(k+1) + 3
+		if k == 5 {
 			high *= 19
 		}
 		if high+6<<42 >= 1<<51 { // and six remainders
 			panic("a product is not loose")
 		}
-		f.raise(r, k, f.apply(build.VSUBPD, rounder(k), c.high))
+		f.raise(r, k, f.apply(build.VSUBPD, rounder(k), z[k].high))
 	}
 	return r
 }
@@ -180,17 +180,10 @@ func (f *avx2) mul(a, b element) element {
 			}
 		}
 		if from == 0 {
-			for k := range 3 {
-				f.move(z[k].high, f.half[k])
-				f.move(z[k].low, f.half[k+3])
-				z[k].high, z[k].low = f.half[k], f.half[k+3]
-			}
+			f.join(&z, 0, 2) // frees two registers
 		}
 	}
-	for k := range 3 {
-		z[k].high, z[k].low = f.apply(f.move, z[k].high), f.apply(f.move, z[k].low)
-	}
-	return f.product(&z)
+	return f.join(&z, 2, 6)
 }
 
 func (f *avx2) square(a element) element {
@@ -213,7 +206,7 @@ func (f *avx2) square(a element) element {
 			f.accumulate(&z, i+j, x, y, times*tight(i, j))
 		}
 	}
-	return f.product(&z)
+	return f.join(&z, 0, 6)
 }
 
 func (f *avx2) addScaled(a, b element, small operand.Op) element {
@@ -222,7 +215,7 @@ func (f *avx2) addScaled(a, b element, small operand.Op) element {
 	for k := range b {
 		f.accumulate(&z, k, small, b[k], 1<<17*unit(k+1))
 	}
-	return f.add(f.product(&z), a)
+	return f.add(f.join(&z, 0, 6), a)
 }
 
 // windows finds an entry in two steps: a permutation picks one of each four, and
