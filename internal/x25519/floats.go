@@ -57,28 +57,32 @@ func (q *quad) get(lane int, e *field.Element) {
 	e.SetBytes(b[:])
 }
 
-// byFours has work make the fractions of four inputs at a time, and divides them.
-func byFours(dst, in [][32]byte, work func(four [][32]byte) (num, den quad)) {
-	var num, den [Batch]field.Element
-	for i := 0; i < len(in); i += 4 {
-		n, d := work(in[i:min(i+4, len(in))])
-		for lane := range 4 {
-			n.get(lane, &num[i+lane])
-			d.get(lane, &den[i+lane])
-		}
+// A fours collects a batch of results, four at a time, for the portable division.
+type fours struct {
+	num, den   quad
+	nums, dens [Batch]field.Element
+}
+
+// take moves num and den to the results from i on.
+func (f *fours) take(i int) {
+	for lane := range 4 {
+		f.num.get(lane, &f.nums[i+lane])
+		f.den.get(lane, &f.dens[i+lane])
 	}
-	divide(dst, num[:], den[:])
+	f.num, f.den = quad{}, quad{}
 }
 
 func mulFloats(dst, points [][32]byte, swaps *[255]uint16) {
-	byFours(dst, points, func(four [][32]byte) (x, z quad) {
+	var f fours
+	for i := 0; i < len(points); i += 4 {
 		var u quad
-		for lane := range four {
-			u.set(lane, &four[lane])
+		for lane := range min(4, len(points)-i) {
+			u.set(lane, &points[i+lane])
 		}
-		ladder4(&x, &z, &u, swaps)
-		return x, z
-	})
+		ladder4(&f.num, &f.den, &u, swaps)
+		f.take(i)
+	}
+	divide(dst, f.nums[:], f.dens[:])
 }
 
 // A floatTable is laid out as a wideTable is.
@@ -106,16 +110,18 @@ func toFloats(t *Table) *floatTable {
 	return f
 }
 
-func (f *floatTable) mul(dst, scalars [][32]byte) {
+func (t *floatTable) mul(dst, scalars [][32]byte) {
+	var f fours
 	var words [windows / perWord][4]uint64
-	byFours(dst, scalars, func(four [][32]byte) (num, den quad) {
-		for lane := range four {
-			for k, word := range digits(&four[lane]) {
+	for i := 0; i < len(scalars); i += 4 {
+		for lane := range min(4, len(scalars)-i) {
+			for k, word := range digits(&scalars[i+lane]) {
 				words[k][lane] = word
 			}
 		}
-		comb4(&num, &den, &words, &f.start, &f.rows)
-		return num, den
-	})
+		comb4(&f.num, &f.den, &words, &t.start, &t.rows)
+		f.take(i)
+	}
 	clear(words[:])
+	divide(dst, f.nums[:], f.dens[:])
 }

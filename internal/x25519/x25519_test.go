@@ -258,6 +258,21 @@ func TestAssemblyForAVX2KeepsToSixteenRegisters(t *testing.T) {
 	}
 }
 
+// A carried element is near zero, of either sign, so these borrow through every limb.
+func TestFloatsAroundZero(t *testing.T) {
+	for k := range unit {
+		for n := int64(-20); n <= 20; n++ {
+			var q quad
+			var e field.Element
+			q[k][0] = float64(n) * unit[k]
+			want := new(big.Int).Lsh(big.NewInt(n), place[k])
+			if q.get(0, &e); [32]byte(e.Bytes()) != encode(want.Mod(want, prime)) {
+				t.Errorf("%d in limb %d is %x", n, k, e.Bytes())
+			}
+		}
+	}
+}
+
 func FuzzAgainstECDH(f *testing.F) {
 	for part := range slices.Chunk(edges(), 17) {
 		var many []byte
