@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"hash"
 	"io/fs"
-	"slices"
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/disk"
@@ -47,6 +46,7 @@ type Log struct {
 
 	mu        sync.Mutex
 	data      []byte // only ever appended to, so any prefix can be shared
+	expected  int
 	confirmed int
 	digest    hash.Hash // of the confirmed onions, so that sealing takes no time
 	sealed    bool
@@ -138,6 +138,9 @@ func (l *Log) add(onions []byte) (end int, err error) {
 	case end > l.limit || end-l.confirmed > MaxBacklog*onion.Size:
 		return 0, errFull
 	}
+	if end > l.expected/16 && cap(l.data) < l.expected {
+		l.data = append(make([]byte, 0, l.expected), l.data...)
+	}
 	l.data = append(l.data, onions...)
 	return end, nil
 }
@@ -193,11 +196,13 @@ func (l *Log) advance(confirmed int) {
 	l.confirmed = confirmed
 }
 
-// Reserve makes room for n onions, which spares the log from growing by copies.
-func (l *Log) Reserve(n int) {
+// Expect has the log make room for n onions at once, which spares it from growing
+// by copies. It waits until a sixteenth have come: by then the previous round has
+// normally ended, and its memory can be used again.
+func (l *Log) Expect(n int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.data = slices.Grow(l.data, min(n*onion.Size, l.limit))
+	l.expected = min(n*onion.Size, l.limit)
 }
 
 // Prefix returns the onions that a source names, if this holder has them.

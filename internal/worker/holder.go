@@ -73,7 +73,7 @@ func (r *round) logs() *future[map[int]holding] {
 				continue
 			case holders[me].Boot == r.Boot:
 				h.Log = intake.Create(r.Disk, name, r.Net.ShardLimit(1))
-				h.Reserve(r.expected())
+				h.Expect(r.expected())
 			default:
 				if h.Log, err = intake.Recover(r.Disk, name); err != nil {
 					return nil, err
