@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
@@ -12,34 +13,38 @@ import (
 )
 
 // holdHeap keeps a worker's memory at a little over the most that its last few
-// rounds needed, neither more nor less.
+// rounds needed.
 //
 // The heap is a few large buffers with no pointers in them. Collecting it costs
-// next to nothing, and letting it double costs gigabytes. And left alone, Go
-// gives it back between rounds, to fault it in again while clients wait. So it
-// is collected only when it is full, and "full" follows what was live.
-func holdHeap(ctx context.Context, schedule network.Schedule) {
+// next to nothing, and letting it double costs gigabytes. And with any goal or
+// limit of its own, Go gives memory back that it must fault in again while
+// clients wait. So this decides when to collect, and when to give back.
+func holdHeap(ctx context.Context, n *network.Network) {
 	const spare, rounds = 32 << 20, 8
 	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
-		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/heap/live:bytes"},
 	}
-	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
-	var needs [rounds]int64
-	var limit int64
-	var round uint64
-	debug.SetMemoryLimit(spare)
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	for clerk.Sleep(ctx, 20*time.Millisecond) {
-		if now := schedule.RoundAt(time.Now()); now != round {
-			round, needs[now%rounds] = now, 0
-		}
+	read := func() (used, free, live uint64) {
 		metrics.Read(samples)
-		need := value(0)*9/8 + value(1) - value(2) - value(3) - value(4) + spare
-		needs[round%rounds] = max(needs[round%rounds], need)
-		if most := slices.Max(needs[:]) &^ (1<<20 - 1); most != limit {
-			limit = most
-			debug.SetMemoryLimit(limit)
+		return samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	}
+	var needs [rounds]uint64
+	var round, tidied uint64
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	for clerk.Sleep(ctx, 10*time.Millisecond) {
+		room := slices.Max(needs[:])*17/16 + spare
+		if next := n.RoundAt(time.Now()); next != tidied && time.Now().After(n.Start(next)) {
+			tidied, room = next, room*7/8 // or the input would land on top of the last round's garbage
+		}
+		used, free, _ := read()
+		if now := n.RoundAt(time.Now().Add(n.Period / 2)); now != round { // far from any deadline
+			if round, needs[now%rounds] = now, 0; used+free > 2*room {
+				debug.FreeOSMemory()
+			}
+		} else if used > room {
+			runtime.GC()
+			_, _, live := read()
+			needs[round%rounds] = max(needs[round%rounds], live)
 		}
 	}
 }

@@ -110,7 +110,7 @@ func runReplica(ctx context.Context, cfg *config.Node, l net.Listener, log *slog
 
 func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.Logger) error {
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
-		go holdHeap(ctx, cfg.Net.Schedule)
+		go holdHeap(ctx, cfg.Net)
 	}
 	if err := disk.Tidy(disk.Dir(cfg.Data), worker.ProbeFile); err != nil {
 		log.Warn("could not remove old files", "err", err)
