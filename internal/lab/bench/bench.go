@@ -27,12 +27,13 @@ import (
 	"github.com/harborline/deaddrop/internal/network"
 )
 
-// perPlayed is the most clients of one played gateway.
-const perPlayed = 250_000
+// A played gateway has perPlayed clients, until there are maxPlayed of them: each
+// plans every client's round, so more would need memory with the square of the load.
+const perPlayed, maxPlayed = 250_000, 8
 
 // What one client costs a processor, with room to spare: a handshake at both
 // ends, and an onion. They only decide how long a run waits for its first round.
-const connectCost, buildCost = 3 * time.Millisecond, 500 * time.Microsecond
+const connectCost, buildCost = 3 * time.Millisecond, 250 * time.Microsecond
 
 // A Bench is a run that is laid out. Until Run, its cluster's files may be
 // changed; during Run, its nodes may be failed.
@@ -58,7 +59,7 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 	cores := cmp.Or(w.Cores, runtime.GOMAXPROCS(0))
 	cfg.Shards = cmp.Or(w.Shards, w.Machines*max(1, min(cores/2, w.Clients/50_000)/w.Machines))
 	if w.Direct {
-		b.generators = (w.Clients-1)/perPlayed + 1
+		b.generators = min((w.Clients-1)/perPlayed+1, maxPlayed)
 		cfg.Played = b.generators
 	}
 	// Have round 1 close as soon as the nodes and the load can be ready for it.
