@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -189,26 +190,30 @@ func (c *client) send(ctx context.Context, p *plan, o *onion.Onion) {
 		return
 	}
 	var retries sync.WaitGroup
-	defer retries.Wait()
-	for k := range group.Retries {
-		retries.Go(func() { c.retry(ctx, p, o, k+1) })
+	doubts, told := make([]bool, group.Retries), false
+	for k := range doubts {
+		retries.Go(func() { doubts[k] = c.retry(ctx, p, o, k+1) })
 	}
 	if part.Act != workload.Many && part.Reader == workload.Prompt && group.Withhold == 0 {
-		c.deliver(ctx, p.round, o, true)
+		told = c.deliver(ctx, p.round, o, true)
 	} else if doubt := c.trick(ctx, p, o, 0); doubt {
+		told = c.deliver(ctx, p.round, o, false)
+	}
+	// A retry may be in the round though the first try never left, or was refused.
+	if retries.Wait(); !told && slices.Contains(doubts, true) {
 		c.deliver(ctx, p.round, o, false)
 	}
 }
 
 // deliver sees an onion through, however often the courier is replaced. Without
-// upload it only claims. What the courier returns, the recorder has already seen.
-func (c *client) deliver(ctx context.Context, round uint64, o *onion.Onion, upload bool) {
+// upload it only claims. It reports whether an outcome came, which the recorder has then seen.
+func (c *client) deliver(ctx context.Context, round uint64, o *onion.Onion, upload bool) bool {
 	for ctx.Err() == nil {
 		c.mu.Lock()
 		l, sent := c.life, !upload || *c.slot(round) == round
 		c.mu.Unlock()
 		if l == nil {
-			return
+			break
 		}
 		err := courier.ErrMissed
 		// A real client could not have built its onion without being told the keys.
@@ -222,18 +227,19 @@ func (c *client) deliver(ctx context.Context, round uint64, o *onion.Onion, uplo
 			_, err = l.Claim(l.ctx, round, o.ID())
 		}
 		if err == nil || l.ctx.Err() == nil {
-			return
+			return err == nil
 		}
 	}
+	return false
 }
 
-// retry sends the same bytes for the k'th time, behind the courier's back.
-func (c *client) retry(ctx context.Context, p *plan, o *onion.Onion, k int) {
+// retry sends the same bytes for the k'th time, behind the courier's back. It
+// reports doubt as trick does.
+func (c *client) retry(ctx context.Context, p *plan, o *onion.Onion, k int) (doubt bool) {
 	part := p.parts[c.number]
 	group := p.group(part)
 	if clerk.Sleep(ctx, time.Until(c.g.at(p.round, part.Due+group.Withhold+float64(k)*group.RetryGap))); group.RetryElsewhere {
-		c.trick(ctx, p, o, k)
-		return
+		return c.trick(ctx, p, o, k)
 	}
 	// Only once the courier has uploaded is it waiting for the answer.
 	for ctx.Err() == nil && time.Now().Before(c.g.at(p.round, 0.5)) {
@@ -245,8 +251,9 @@ func (c *client) retry(ctx context.Context, p *plan, o *onion.Onion, k int) {
 			c.g.recorder.saw(c.number, gateway, f)
 			conn.SetWriteDeadline(time.Now().Add(c.g.net.Period))
 			conn.Write(frame.Append(nil, f))
-			return
+			break
 		}
 		clerk.Sleep(ctx, tick)
 	}
+	return false
 }
