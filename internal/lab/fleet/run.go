@@ -46,6 +46,7 @@ type host struct {
 // Run plays one host's part. A load host returns when its record is whole. A
 // server runs its nodes, on whatever its disk holds, until ctx ends.
 func Run(ctx context.Context, at Paths) (err error) {
+	started := time.Now() // before the diary's sync, which a busy disk can hold up for seconds
 	for _, path := range []*string{&at.Plan, &at.Data, &at.Out} {
 		if *path, err = filepath.Abs(*path); err != nil {
 			return err
@@ -81,7 +82,7 @@ func Run(ctx context.Context, at Paths) (err error) {
 	}
 	// Only a first start, before any round can have been opened, founds a ledger.
 	// Any other empty disk is a lost one, and must catch up from the others.
-	return h.serve(ctx, mine.Nodes, len(earlier) == 0 && time.Now().Before(begins(h.net)))
+	return h.serve(ctx, mine.Nodes, len(earlier) == 0 && started.Before(begins(h.net)))
 }
 
 func (h *host) start(name string, args ...string) (*proc.Process, error) {
