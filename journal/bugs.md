@@ -77,13 +77,31 @@ None gave a wrong answer. The runs are in fault-injection.md.
   handshakes took the round past 15 s. A client now goes back, with chance one half, after each prompt outcome; it backs off if its
   gateway is still down, and stays where it is if many gateways failed at once.
 
-## Not explained
+## An overloaded hostile run
 
-- One run of `hostile.toml`, at a load average of 1,000, ended with 2 aborts and 9,807 violations: 4,846 stray, 4,933 split, 14 bad onions
-  accepted and 14 unreadable. Its record was deleted. Reading the load generator then found three faults of its own that give such reports
-  when it is rounds behind: a client claimed an onion that it had never sent; an onion meant for a wrong round (r+3) reached that round; and a
-  reply whose keys had been dropped passed for unreadable. All three are mended. An independent reading found no way for the servers to cause
-  the first and third kinds, and could not rule it out for *split* and *unreadable*.
+One run of `hostile.toml`, at a load average of 1,000, ended with 2 aborts and 9,807 violations: 4,846 stray, 4,933 split, 14 bad onions
+accepted and 14 unreadable. Its record was deleted. Reading the load generator found three faults of its own that show when it is rounds
+behind, and they were mended: a client claimed an onion that it had never sent; an onion meant for a wrong round (r+3) reached that round; and a
+reply whose keys had been dropped passed for unreadable. That left *split* open.
+
+**The second fault gives the splits too.** A wrong-round onion that reaches r+3 is rightly accepted there, and answered as junk. The generator
+filed that reply under r: one bad onion accepted, and one unreadable. If r had aborted, the checker now took it for committed, and counted every
+client that was told of the abort as split. We staged it with 6,000 clients and 8 s rounds: the load stopped for 2.6 periods amid its
+uploads, and position 2's workers until that round's cutoff. The tree before those mends gave 8 bad accepted, 8 unreadable and 760 split; the
+tree after them, an abort and no violation. The strays did not come back. That the lost run went the same way is an inference from its counts.
+
+**Starving it on purpose**, 8 s rounds, all 26 or more nodes and the load on two cores, the generator up to 77 s behind:
+
+| | runs | clients | violations |
+|---|---|---|---|
+| load, gateways, workers, replicas or whole positions stopped at random, for up to 3.5 periods | 12 | 3,000 to 8,000 | *no outcome* in two: 7 and 46 |
+| the seeds of those two, after the mend below | 2 | 8,000 | none |
+| nothing stopped | 4 | 15,000 to 30,000 | *no outcome* in three: 520, 370 and 561 |
+| two of those three, with the load waiting 110 s at the end instead of 16 | 2 | 20,000 and 25,000 | none |
+
+None gave a wrong or split answer. The 53 were the generator's: a retry on a side connection was accepted and lost its connection, the client's
+courier had sent nothing, and nobody claimed. It now claims. The others, as far as we read their records, were clients that had found no lasting
+connection when the run ended. The bench still waits only two periods, and still reports them.
 
 ## 10,000 simulated schedules
 

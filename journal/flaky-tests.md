@@ -1,0 +1,23 @@
+# Tests that failed by chance
+
+**The race detector crashed in the simulation**, once, in CI: `ThreadSanitizer: CHECK failed: tsan_rtl.cpp:346`. In Go 1.26.8 a bubble's timers
+all run under one race context (`unlockAndRun` in runtime/time.go), and a timer that is already due is run by whichever goroutine receives from
+it (`maybeRunChan`). Two processors can so be inside one context at once. Sixteen goroutines that receive from `time.After(0)` crashed in 40 runs
+of 40 on eight cores, 14 of them at that line. With one processor, 0 of 40: a timer keeps its processor while it runs.
+
+| option | |
+|---|---|
+| skip bubbles under `-race` | loses the best race coverage that we have |
+| avoid timers that are already due | any `select` on a deadline can meet one, in libraries too |
+| one processor while a bubble is open, under `-race` only | chosen: `internal/bubble`, whose test also forbids calling `synctest.Test` directly |
+
+The detector goes by missing synchronisation, so it needs no two goroutines to run at once; without `-race` the bubbles still have every core.
+The price is that the simulation's 12 schedules take 99 s under `-race`, on any number of cores.
+
+**A search for others.** The 22 quick packages passed 60 times each on eight starved cores. The whole tree was run with 32 packages at once on
+eight cores, four times as crowded as CI: it passed without `-race`, and with it two tests failed before they reached their faults.
+
+- `TestARunWithALostDisk` saw no round at all. Its logs were not kept. It fits hosts that missed their 3 s in which to found a ledger; a host read
+  the clock only after syncing its diary, and one sync on that machine took 6.3 s. It now reads the clock first. The test is unchanged.
+- **Open:** `TestOneRoundUnderEveryAttack` has 20 s to start a position and upload its batch. Under `-race` that takes 10 s on one idle core,
+  nearly half of it wrapping the copies, and on about a quarter of a core it missed the deadline. The test is unchanged.
