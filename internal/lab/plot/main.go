@@ -1,10 +1,13 @@
-// Plot draws a CSV file as lines, in SVG:
+// Plot draws a CSV file as lines or bars, in SVG:
 //
 //	go run ./internal/lab/plot docs/data/soak.csv > docs/soak.svg
 //
 // The first column is x. Each other is named "panel: series", and those of one
 // panel share its axes, which start at zero. An empty cell is skipped. Where x
 // goes back, as for another run, new lines begin. A row that starts with # is a comment.
+//
+// Under the header "title,from,to" each row is a bar instead, as in a timeline.
+// Bars labelled "group: name" share their group's colour.
 package main
 
 import (
@@ -49,13 +52,7 @@ type panel struct {
 	most          point
 }
 
-func read(in io.Reader) (panels []*panel, err error) {
-	table := csv.NewReader(in)
-	table.Comment = '#'
-	rows, err := table.ReadAll()
-	if err != nil || len(rows) < 2 {
-		return nil, errors.Join(err, errors.New("give a header and at least one row, all of one length"))
-	}
+func readPanels(rows [][]string) (panels []*panel, err error) {
 	for column := 1; column < len(rows[0]); column++ {
 		title, name, _ := strings.Cut(rows[0][column], ": ")
 		i := slices.IndexFunc(panels, func(p *panel) bool { return p.title == title })
@@ -98,27 +95,34 @@ func ticks(most float64) []float64 {
 	return all
 }
 
+func text(out io.Writer, x, y float64, anchor, colour, text string) {
+	fmt.Fprintf(out, `<text x="%.0f" y="%.0f" text-anchor="%s" fill="%s">%s</text>`+"\n", x, y, anchor, colour, html.EscapeString(text))
+}
+
+func number(v float64) string { return strconv.FormatFloat(v, 'f', -1, 32) }
+
+func begin(out io.Writer, height int) {
+	fmt.Fprintf(out, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`+"\n", width, height)
+	fmt.Fprintln(out, `<rect width="100%" height="100%" fill="#fff"/>`)
+}
+
 func (p *panel) draw(out io.Writer) {
-	text := func(x, y float64, anchor, colour, text string) {
-		fmt.Fprintf(out, `<text x="%.0f" y="%.0f" text-anchor="%s" fill="%s">%s</text>`+"\n", x, y, anchor, colour, html.EscapeString(text))
-	}
-	number := func(v float64) string { return strconv.FormatFloat(v, 'f', -1, 32) }
 	xs, ys := ticks(p.most.x), ticks(p.most.y)
 	x := func(v float64) float64 { return left + (right-left)*v/slices.Max(xs) }
 	y := func(v float64) float64 { return bottom - (bottom-top)*v/slices.Max(ys) }
-	text(left, top-12, "start", "#333", p.title)
-	text(right+45, bottom+18, "start", "#333", p.across)
+	text(out, left, top-12, "start", "#333", p.title)
+	text(out, right+45, bottom+18, "start", "#333", p.across)
 	for _, v := range xs {
 		fmt.Fprintf(out, `<path d="M%.1f %dV%d" stroke="#ddd"/>`+"\n", x(v), top, bottom)
-		text(x(v), bottom+18, "middle", "#333", number(v))
+		text(out, x(v), bottom+18, "middle", "#333", number(v))
 	}
 	for _, v := range ys {
 		fmt.Fprintf(out, `<path d="M%d %.1fH%d" stroke="#ddd"/>`+"\n", left, y(v), right)
-		text(left-8, y(v)+4, "end", "#333", number(v))
+		text(out, left-8, y(v)+4, "end", "#333", number(v))
 	}
 	for i, s := range p.series {
 		colour := colours[i%len(colours)]
-		text(right+12, float64(top+12+18*i), "start", colour, s.name)
+		text(out, right+12, float64(top+12+18*i), "start", colour, s.name)
 		for _, line := range s.lines {
 			var points, marks strings.Builder
 			for _, at := range line {
@@ -140,16 +144,32 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	panels, err := read(in)
-	if err != nil {
+	if err := plot(os.Stdout, in); err != nil {
 		log.Fatal(err)
 	}
-	fmt.Printf(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`+"\n", width, height*len(panels))
-	fmt.Println(`<rect width="100%" height="100%" fill="#fff"/>`)
-	for i, p := range panels {
-		fmt.Printf(`<g transform="translate(0 %d)">`+"\n", i*height)
-		p.draw(os.Stdout)
-		fmt.Println("</g>")
-	}
 	fmt.Println("</svg>")
+}
+
+func plot(out io.Writer, in io.Reader) error {
+	table := csv.NewReader(in)
+	table.Comment = '#'
+	rows, err := table.ReadAll()
+	if err != nil || len(rows) < 2 {
+		return errors.Join(err, errors.New("give a header and at least one row, all of one length"))
+	}
+	if slices.Equal(rows[0][1:], []string{"from", "to"}) {
+		bars, err := readBars(rows[1:])
+		if err == nil {
+			drawBars(out, rows[0][0], bars)
+		}
+		return err
+	}
+	panels, err := readPanels(rows)
+	begin(out, height*len(panels))
+	for i, p := range panels {
+		fmt.Fprintf(out, `<g transform="translate(0 %d)">`+"\n", i*height)
+		p.draw(out)
+		fmt.Fprintln(out, "</g>")
+	}
+	return err
 }
