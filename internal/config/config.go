@@ -44,6 +44,10 @@ type File struct {
 	// overruns queues, and each loss costs round trips. Set it a little under what
 	// the link carries. See docs/performance.md for the kernel settings it needs.
 	PaceMbit uint16 `toml:"pace_mbit,omitempty"`
+	// PaceWrites is the most writes a second that a gateway makes to its clients.
+	// A round's replies are one packet each. Sent all at once they overflow the
+	// machine's queue, and each one lost waits 200 ms or more to be sent again.
+	PaceWrites uint32 `toml:"pace_writes,omitempty"`
 	// Routes gives other addresses at which this node reaches its peers, such
 	// as "worker0.p2" = "192.0.2.7:7000".
 	Routes map[string]string `toml:"routes,omitempty"`

@@ -252,6 +252,9 @@ func (c *conn) write() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.outbox) > 0 {
+		c.mu.Unlock()
+		time.Sleep(c.gateway.writes.Reserve().Delay())
+		c.mu.Lock()
 		out := c.outbox
 		c.outbox = nil
 		c.mu.Unlock()

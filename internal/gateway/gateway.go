@@ -42,7 +42,10 @@ type Config struct {
 	// Handshakes is the most that compute at once, so that a storm of them
 	// leaves processors to the round.
 	Handshakes int
-	Log        *slog.Logger
+	// Writes, if not zero, is the most a second to all clients together. Each
+	// connection waits for one at a time, so none waits long for another.
+	Writes int
+	Log    *slog.Logger
 }
 
 // A Gateway serves clients.
@@ -51,6 +54,7 @@ type Gateway struct {
 	ctx      context.Context
 	tasks    sync.WaitGroup
 	searches *rate.Limiter
+	writes   *rate.Limiter
 	turns    chan struct{} // one for each handshake that is computing
 
 	// announcements is the open round's and later ones, as frames.
@@ -83,6 +87,10 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	g := &Gateway{Config: cfg, ctx: ctx, batches: map[uint64]*batch{}, payers: map[uint64]*payer{}}
 	g.searches = rate.NewLimiter(searchesPerSecond, searchBurst)
+	g.writes = rate.NewLimiter(rate.Inf, 0)
+	if g.Writes > 0 {
+		g.writes = rate.NewLimiter(rate.Limit(g.Writes), 1+g.Writes/200)
+	}
 	g.turns = make(chan struct{}, g.Handshakes)
 	g.seats.limit, g.seats.lapse = g.MaxConns, g.Net.Period*5/4
 	g.announcements.Store(new([]announcement))

@@ -118,12 +118,17 @@ func await(ctx context.Context, w http.ResponseWriter, h Handler, req Request) (
 	}()
 	beats := time.NewTicker(beat)
 	defer beats.Stop()
-	for {
+	for first := true; ; first = false {
 		select {
 		case <-done:
 			return body, err
 		case <-beats.C:
 			w.WriteHeader(http.StatusProcessing)
+			// BBR learns no round-trip time from a lone small packet. Without a
+			// fresh one it would stop to measure in the middle of the answer.
+			if first {
+				w.WriteHeader(http.StatusProcessing)
+			}
 		}
 	}
 }

@@ -133,6 +133,7 @@ func runGateway(ctx context.Context, cfg *config.Node, l net.Listener, log *slog
 	reserve := min(files/2, 256+16*len(cfg.Net.Positions[0].Workers))
 	return gateway.Serve(ctx, gateway.Config{
 		Net: cfg.Net, Relay: relay.Connect(cfg), TLS: gateway.TLS(cfg.TLS), Log: log,
+		Writes:     int(cfg.PaceWrites),
 		MaxConns:   files - reserve,
 		Handshakes: min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four fill every seat in a few seconds
 	}, l)

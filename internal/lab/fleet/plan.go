@@ -36,9 +36,15 @@ const planFile, networkFile = "plan.json", "network.toml"
 type Hosts struct {
 	Positions [onion.Positions][]string `toml:"positions"`
 	Load      []string                  `toml:"load"`
-	Port      int                       `toml:"port"`      // the first of each server's ports
-	Connect   time.Duration             `toml:"connect"`   // the time over which clients first connect
-	PaceMbit  uint16                    `toml:"pace_mbit"` // for the workers; see config.File
+	Port      int                       `toml:"port"`    // the first of each server's ports
+	Connect   time.Duration             `toml:"connect"` // the time over which clients first connect
+	Pace
+}
+
+// Pace is given to the workers and to the gateways; config.File explains it.
+type Pace struct {
+	Mbit   uint16 `toml:"pace_mbit"`
+	Writes uint32 `toml:"pace_writes"`
 }
 
 // LoadHosts reads a list of hosts.
@@ -84,7 +90,7 @@ func (h Hosts) validate(w workload.Workload) error {
 type plan struct {
 	Spec  load.Spec // without paths and clients
 	Hosts map[string]part
-	Pace  uint16
+	Pace  Pace
 }
 
 // A part is what one host runs: nodes, or a load process for each range of clients.
@@ -140,7 +146,7 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 	}
 	defer c.Stop()
 
-	p := &plan{Spec: load.Spec{Workload: w, Connect: h.Connect, First: 1}, Hosts: map[string]part{}, Pace: h.PaceMbit}
+	p := &plan{Spec: load.Spec{Workload: w, Connect: h.Connect, First: 1}, Hosts: map[string]part{}, Pace: h.Pace}
 	for c.Net.Opens(p.Spec.First).Before(begins(c.Net).Add(h.Connect)) {
 		p.Spec.First++
 	}

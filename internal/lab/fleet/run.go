@@ -188,8 +188,11 @@ func (h *host) configure(ctx context.Context, id network.ID) (file string, err e
 			return "", err
 		}
 	}
-	if id.Role == network.Worker {
-		f.PaceMbit = h.Pace
+	switch id.Role {
+	case network.Worker:
+		f.PaceMbit = h.Pace.Mbit
+	case network.Gateway:
+		f.PaceWrites = h.Pace.Writes
 	}
 	listed, _ := h.net.Node(id)
 	f.Listen, f.LedgerListen = anyAddress(listed.Address), anyAddress(listed.Ledger)
