@@ -8,6 +8,8 @@ round may cost 137.
 and new builds in turn, three times. Each figure is the middle one of the three runs' fastest repeats; a run's median was
 usually within a tenth of that, and at worst 70% above. Nothing here was run on all cores, or on an AMD processor.
 
+The last two columns are from before [without-ifma.md](without-ifma.md), which replaced them.
+
 | µs for each onion | before | now | without IFMA | without AVX-512 |
 |---|---|---|---|---|
 | `Shard.Peel`, position 1 | 49.2 | **5.8** | 41.7 | 44.3 |
@@ -33,7 +35,7 @@ That projects to 45 CPU-seconds a round, or 320 without IFMA. To repeat the part
 4. *Radix 2^52, plain shifts.* **4.8 µs**; tables 0.91. Chosen. IFMA ignores a lane's top 12 bits, so a carry needs no mask.
    Products stay uncarried through the additions, and are carried once, just before the next product.
 
-The limb bounds are in `internal/asmgen/x25519/field.go`. In short: a factor has four limbs that count modulo 2^52, and a fifth
+The limb bounds are in `internal/asmgen/x25519/ifma.go`. In short: a factor has four limbs that count modulo 2^52, and a fifth
 under 2^47 + 2^8; a product's limbs are under 2^56; a sum's, with the 1024p that a subtraction adds, under 2^58.
 `TestLimbBounds` drives the multiplication and the encoding at these bounds. Squaring and subtraction are tested only through
 whole ladders and tables; their bounds rest on the argument.

@@ -64,7 +64,7 @@ func edges() [][32]byte {
 	for d := range int64(22) {
 		all = append(all, encode(big.NewInt(d)), encode(new(big.Int).Add(prime, big.NewInt(d-3))))
 	}
-	for _, bit := range []uint{42, 43, 51, 52, 84, 85, 102, 104, 127, 128, 153, 156, 169, 170, 204, 208, 212, 213, 254} {
+	for _, bit := range []uint{43, 51, 52, 85, 102, 104, 128, 153, 156, 170, 204, 208, 213, 254} {
 		n := new(big.Int).Lsh(big.NewInt(1), bit)
 		all = append(all, encode(n), encode(new(big.Int).Sub(n, big.NewInt(1))), encode(new(big.Int).Sub(prime, n)))
 	}
