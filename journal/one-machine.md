@@ -17,7 +17,7 @@ These went in together, so their gains cannot be told apart.
 ## Second pass: mostly memory
 
 Each row is **one run**: 2,000,000 clients, 15 s rounds, with a profiler and a log line for each step, on a 32-core Xeon. That build is
-slower than the plain one, and must never be shipped: step times would undo the last position's blur. Up to three cores did other work,
+slower than the plain one, and must never be shipped: step times would undo the last position's blur. A few cores may have had other work,
 and the machine's own speed drifts by a tenth or more, so small differences mean nothing. Each row adds to the one above, unless it says not.
 
 | | latency of each round, s | CPU, s | memory, GB |
