@@ -46,6 +46,9 @@ Thirty, one a machine. Sixty would halve each transfer, but pad cells by 35% in 
 
 With 8 machines a position (250,000 connections each, opened over 115 s) the network never came up. The gateways' machines sent SYN cookies,
 came under TCP memory pressure and dropped 1.7 million packets, so calls inside position 1 were lost too. Clients timed out and dialled again,
-and three minutes later nothing had improved. Nothing was accepted and no promise was broken. **Overload at the door feeds itself**, and
+and three minutes later nothing had improved. Nothing was accepted and no promise was broken.
+
+We tried 10 machines with a gentler start, over 175 s. That was a mistake: the load sends nothing until all are connected, a gateway hangs up after
+four idle periods, and the same collapse began just then. We stopped the run unjudged. It leaves open whether 10 would do, but not this: **overload at the door feeds itself**, and
 gateways cannot turn clients away more cheaply than the kernel takes them in. A limit on new connections in front of each machine, and a
 separate interface for the position's own traffic, are the obvious cures; neither was tried.
