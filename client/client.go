@@ -48,6 +48,9 @@ func (n *Network) ID() [32]byte { return n.n.ID }
 // Period is the time between two rounds.
 func (n *Network) Period() time.Duration { return n.n.Period }
 
+// Noise is the mean number of noise onions that each position adds to a round.
+func (n *Network) Noise() int { return n.n.Noise }
+
 // Deadline is when a round stops taking onions. Its results follow in seconds.
 func (n *Network) Deadline(round uint64) time.Time { return n.n.Deadline(round) }
 
@@ -66,6 +69,8 @@ type Message struct {
 	// First is true for exactly one of the two.
 	First   bool
 	Payload [PayloadSize]byte
+	// Knock, if set, is sent instead, and the fields above are unused.
+	Knock *Knock
 }
 
 // Format keeps the secret and the payload out of logs.
@@ -87,10 +92,11 @@ const (
 	Missed                // no gateway took an onion in time
 	Expired               // no gateway said in time; the partner may have the message
 	Garbled               // a server changed the reply; the partner may have the message
+	Posted                // the round committed with our knock in it
 )
 
 func (o Outcome) String() string {
-	names := [...]string{"delivered", "partner absent", "idle", "aborted", "not included", "missed", "expired", "garbled"}
+	names := [...]string{"delivered", "partner absent", "idle", "aborted", "not included", "missed", "expired", "garbled", "posted"}
 	if o < Delivered || int(o) > len(names) {
 		return fmt.Sprintf("unknown (%d)", uint8(o))
 	}

@@ -157,7 +157,11 @@ func (l *Line) ask(round uint64) <-chan *Message {
 	l.tasks.Go(func() {
 		defer l.composing.Store(false)
 		if m := l.cfg.Compose(round); m != nil {
-			answer <- new(*m)
+			own := *m
+			if m.Knock != nil {
+				own.Knock = new(*m.Knock)
+			}
+			answer <- &own
 		}
 	})
 	return answer
@@ -165,6 +169,7 @@ func (l *Line) ask(round uint64) <-chan *Message {
 
 // build wraps a message. An idle onion is a message under a secret that is
 // drawn here and forgotten: a fresh random mailbox and body, for the same work.
+// For that reason too a drop and a knock are both sealed, and one is thrown away.
 func build(route *onion.Route, m *Message) (e entry, err error) {
 	var idle Message
 	rand.Read(idle.Secret[:])
@@ -174,8 +179,21 @@ func build(route *onion.Route, m *Message) (e entry, err error) {
 	}
 	drop := route.Drop(&m.Secret, m.First)
 	core := drop.Seal((*onion.Payload)(&m.Payload))
-	*m = Message{}
 	e.BodyKey = drop.Incoming()
+
+	var ephemeral [onion.KeySize]byte
+	rand.Read(ephemeral[:])
+	k := cmp.Or(m.Knock, &Knock{To: [32]byte{9}})
+	knock, err := route.SealKnock(k.To, &k.Note, ephemeral[:])
+	clear(ephemeral[:])
+	knocks := m.Knock != nil
+	*m, *k = Message{}, Knock{}
+	if err != nil {
+		return build(route, nil)
+	}
+	if knocks {
+		core, e.BodyKey = knock, onion.BodyKey{}
+	}
 	e.Onion, e.ReplyKeys, err = route.Wrap(&core, rand.Reader)
 	return e, err
 }
@@ -228,6 +246,8 @@ func (e *entry) open(out frame.Outcome) (Outcome, onion.Payload) {
 		return Garbled, onion.Payload{}
 	case !e.Talked:
 		return Idle, onion.Payload{}
+	case e.BodyKey == onion.BodyKey{}:
+		return Posted, onion.Payload{}
 	case !met:
 		return PartnerAbsent, onion.Payload{}
 	}

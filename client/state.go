@@ -29,7 +29,7 @@ type entry struct {
 	Talked    bool
 	Onion     onion.Onion
 	ReplyKeys onion.ReplyKeys
-	BodyKey   onion.BodyKey
+	BodyKey   onion.BodyKey // zeros for a knock
 	Payload   onion.Payload
 }
 

@@ -68,3 +68,6 @@ func (s Schedule) Expiry(round uint64) time.Time { return s.Deadline(round + Ret
 
 // Overdue is when a gateway that has no outcome yet tells its clients so.
 func (s Schedule) Overdue(round uint64) time.Time { return s.Deadline(round).Add(s.period / 5) }
+
+// BoardsKept is how long after its deadline a round's board can be read.
+const BoardsKept = 24 * time.Hour

@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/harborline/deaddrop/internal/courier"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// NoteSize is how many bytes a knock carries.
+const NoteSize = onion.NoteSize
+
+// BoardsKept is how long after its round's deadline a board can be read.
+const BoardsKept = network.BoardsKept
+
+// ErrExpired says that a round's board is no longer kept. A flood of knocks can
+// push a board out before BoardsKept has passed.
+var ErrExpired = courier.ErrExpired
+
+// A Knock is a note to someone who shares no secret with us, and reads the
+// boards. Far less noise covers knocks than conversations: count them.
+type Knock struct {
+	To   [32]byte // the reader's X25519 public key; if it has small order, the line idles
+	Note [NoteSize]byte
+}
+
+// Format keeps the reader and the note out of logs.
+func (Knock) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
+
+// A Board is every knock of one round, real and fake.
+type Board struct {
+	network [32]byte
+	round   uint64
+	boxes   []byte
+}
+
+// Len is the number of knocks. It is zero if the round aborted or never ran.
+func (b Board) Len() int { return len(b.boxes) / onion.BoxSize }
+
+// Open returns the notes that were sent to an X25519 key. It does the same
+// cryptography on every knock. Anyone can knock, so a note may hold anything.
+func (b Board) Open(private [32]byte) [][NoteSize]byte {
+	defer clear(private[:])
+	return onion.OpenKnocks(b.network, b.round, (*onion.PrivateKey)(&private), b.boxes)
+}
+
+// Boards reads a network's boards, on connections that no line uses. That one
+// reads boards is no secret from whoever watches; so read every one, whole.
+type Boards struct {
+	net    *network.Network
+	reader *courier.Reader
+}
+
+// NewBoards connects to nothing until Read. dial is as in Config, and may be nil.
+func NewBoards(n *Network, dial func(ctx context.Context, network, address string) (net.Conn, error)) *Boards {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	return &Boards{n.n, courier.NewReader(n.n, dial)}
+}
+
+// Read waits for a round to end, and returns its whole board or an error. After
+// any error but ErrExpired, wait a little and ask again. It is safe for
+// concurrent use.
+func (b *Boards) Read(ctx context.Context, round uint64) (Board, error) {
+	boxes, err := b.reader.Read(ctx, round)
+	if err != nil && !errors.Is(err, ErrExpired) {
+		err = fmt.Errorf("read the board of round %d: %w", round, err)
+	}
+	return Board{b.net.ID, round, boxes}, err
+}
