@@ -1,0 +1,59 @@
+package gateway_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/bubble"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/gateway"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/link/linktest"
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	"github.com/harborline/deaddrop/internal/relay"
+)
+
+// Every other client never reads. The rest still hear at the set pace.
+func TestWritesArePaced(t *testing.T) {
+	const clients, perSecond = 40, 100
+	n, _ := nt.Found()
+	bubble.Test(t, func(t *testing.T) {
+		l := oneConn{conns: make(chan net.Conn, clients)}
+		peers := link.NewClient(linktest.Peers((&committer{T: t, net: n}).answer))
+		ctx, stop := context.WithCancel(t.Context())
+		var served, readers sync.WaitGroup
+		served.Go(func() {
+			gateway.Serve(ctx, gateway.Config{
+				Net: n, Relay: relay.New(n, network.ID{Position: 1, Role: network.Gateway}, peers),
+				MaxConns: clients, Handshakes: 1, Writes: perSecond, Log: slog.New(slog.DiscardHandler),
+			}, l)
+		})
+		time.Sleep(n.Period / 4) // for the keys, with which it greets each client
+		start, heard := time.Now(), make([]time.Duration, clients/2)
+		for i := range clients {
+			near, far := net.Pipe()
+			if l.conns <- far; i%2 == 0 {
+				readers.Go(func() {
+					frame.Read(near)
+					heard[i/2] = time.Since(start)
+				})
+			}
+		}
+		readers.Wait()
+		slices.Sort(heard)
+		for k, at := range heard {
+			if at < time.Duration(k)*time.Second/perSecond || at > clients*time.Second/perSecond {
+				t.Errorf("reader %d heard after %v", k, at)
+			}
+		}
+		stop()
+		served.Wait()
+		time.Sleep(time.Minute) // the losers of races linger
+	})
+}
