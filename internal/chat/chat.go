@@ -1,0 +1,149 @@
+// Package chat serves the messenger as a page in the user's own browser.
+//
+// It listens on loopback only, and answers only requests that carry a secret,
+// new at each start, and come from no other site. The page loads nothing from
+// outside, stores nothing in the browser, and never treats text as markup.
+// Opening or closing the page changes nothing on the wire: the lines run for as
+// long as the store is open.
+//
+// It cannot protect against the browser's extensions, or other programs of the
+// same user.
+package chat
+
+import (
+	"context"
+	"crypto/rand"
+	"embed"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync"
+
+	"github.com/harborline/deaddrop/messenger"
+)
+
+//go:embed page
+var files embed.FS
+
+// Config says which store to serve, and where.
+type Config struct {
+	Dir string // the store's folder
+	// Listen is a loopback address. The default is a free port of 127.0.0.1.
+	Listen string
+	// Dial reaches the network, for instance through Tor. It may be nil.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Passphrase opens the store at once, and creates it if there is none. If it
+	// is nil the page asks.
+	Passphrase []byte
+
+	// Network is the description for a new store. If it is nil the page asks.
+	Network []byte
+	// Options has a new store's lines and desk, which the page may change.
+	Options messenger.Options
+	// Cards are desks' cards that the page offers to knock at.
+	Cards []string
+}
+
+// A Server is the page, and the messenger behind it once the store is open.
+type Server struct {
+	cfg  Config
+	url  string
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	done chan struct{}
+
+	mu   sync.Mutex // held while the store is opened, closed or wiped
+	open *session   // nil while the store is locked or missing
+}
+
+// Start serves the page until ctx ends.
+func Start(ctx context.Context, cfg Config) (*Server, error) {
+	listener, err := listen(cfg.Listen)
+	if err != nil {
+		return nil, err
+	}
+	if cfg.Network != nil {
+		cfg.Options.Network = cfg.Network
+	}
+	// Browsers leave the default port out of Host and Origin.
+	host, secret := strings.TrimSuffix(listener.Addr().String(), ":80"), strings.ToLower(rand.Text())
+	s := &Server{cfg: cfg, url: "http://" + host + "/" + secret + "/", done: make(chan struct{})}
+	s.cfg.Passphrase = nil
+	s.ctx, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))
+	if cfg.Passphrase != nil {
+		if !messenger.Exists(cfg.Dir) {
+			err = messenger.Create(cfg.Dir, cfg.Passphrase, cfg.Options)
+		}
+		if err == nil {
+			err = s.unlock(cfg.Passphrase)
+		}
+		if err != nil {
+			listener.Close()
+			return nil, err
+		}
+	}
+	web := &http.Server{
+		Handler:        guard(host, secret, s.routes()),
+		ReadTimeout:    3 * longestWatch,
+		WriteTimeout:   6 * longestWatch,
+		MaxHeaderBytes: 64 << 10,
+		ErrorLog:       log.New(io.Discard, "", 0), // its lines may quote a request
+	}
+	go func() { s.stop(web.Serve(listener)) }()
+	go func() {
+		defer close(s.done)
+		select {
+		case <-ctx.Done():
+			s.stop(nil)
+		case <-s.ctx.Done():
+		}
+		web.Close()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.shut((*messenger.Messenger).Close)
+	}()
+	return s, nil
+}
+
+// URL is the page's address, which ends in a slash. Whoever has it, on this
+// machine, can read and write the user's messages.
+func (s *Server) URL() string { return s.url }
+
+// Wait returns once the server has stopped and the store is closed: with nil if
+// Start's context ended, or else with what went wrong.
+func (s *Server) Wait() error {
+	<-s.done
+	if err := context.Cause(s.ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func listen(address string) (net.Listener, error) {
+	if address == "" {
+		address = "127.0.0.1:0"
+	}
+	at, err := netip.ParseAddrPort(strings.Replace(address, "localhost:", "127.0.0.1:", 1))
+	if err != nil || !at.Addr().IsLoopback() {
+		return nil, fmt.Errorf("the page is served on loopback only, not on %q; try 127.0.0.1:8080", address)
+	}
+	return net.Listen("tcp", at.String())
+}
+
+func (s *Server) routes() http.Handler {
+	page, _ := fs.Sub(files, "page")
+	mux := http.NewServeMux()
+	mux.Handle("/", http.FileServerFS(page))
+	mux.HandleFunc("/api/", s.forward)
+	mux.Handle("GET /api/setup", route(s.setup))
+	mux.Handle("POST /api/create", route(s.create))
+	mux.Handle("POST /api/wipe", route(s.wipe))
+	mux.Handle("POST /api/unlock", route(func(r Request) (any, error) { return nil, s.unlock([]byte(r.Passphrase)) }))
+	return mux
+}

@@ -1,0 +1,116 @@
+package chat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/harborline/deaddrop/messenger"
+)
+
+const addressFile = "chat-address"
+
+// Address is the URL of the chat that has the store in dir open. A crash leaves
+// an old one behind, so ask only after messenger.ErrLocked.
+func Address(dir string) (string, error) {
+	url, err := os.ReadFile(filepath.Join(dir, addressFile))
+	return string(url), err
+}
+
+// A session is an open store with its lines running.
+type session struct {
+	m       *messenger.Messenger
+	api     http.Handler
+	ctx     context.Context
+	stop    context.CancelFunc
+	stopped chan struct{}
+}
+
+func (s *Server) session() *session {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.open
+}
+
+func (s *Server) create(r Request) (any, error) {
+	o := s.cfg.Options
+	o.Desk, o.Lines = r.Desk, r.Lines
+	if o.Network == nil {
+		o.Network = []byte(r.Network)
+	}
+	if err := messenger.Create(s.cfg.Dir, []byte(r.Passphrase), o); err != nil {
+		return nil, err
+	}
+	return nil, s.unlock([]byte(r.Passphrase))
+}
+
+func (s *Server) unlock(passphrase []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open != nil || s.ctx.Err() != nil {
+		return s.ctx.Err()
+	}
+	m, err := messenger.Open(s.cfg.Dir, passphrase)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(s.cfg.Dir, addressFile), []byte(s.url), 0o600); err != nil {
+		m.Close()
+		return fmt.Errorf("leaving the page's address for other commands: %w", err)
+	}
+	open := &session{m: m, api: API(m), stopped: make(chan struct{})}
+	open.ctx, open.stop = context.WithCancel(s.ctx)
+	go func() {
+		defer close(open.stopped)
+		if err := m.Run(open.ctx, s.cfg.Dial); open.ctx.Err() == nil {
+			s.stop(err)
+		}
+	}()
+	s.open = open
+	return nil
+}
+
+// shut stops the lines of an open store, and ends it with end. The caller holds s.mu.
+func (s *Server) shut(end func(*messenger.Messenger) error) error {
+	open := s.open
+	if open == nil {
+		return nil
+	}
+	s.open = nil
+	open.stop()
+	<-open.stopped
+	os.Remove(filepath.Join(s.cfg.Dir, addressFile))
+	return end(open.m)
+}
+
+// wipe needs no passphrase: someone in a hurry, or who has forgotten it, must
+// still be able to. The page is then as on a first run.
+func (s *Server) wipe(Request) (any, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open == nil {
+		return nil, messenger.Wipe(s.cfg.Dir)
+	}
+	return nil, s.shut((*messenger.Messenger).Wipe)
+}
+
+// forward hands a request to the open store, and ends it if the store closes.
+func (s *Server) forward(w http.ResponseWriter, r *http.Request) {
+	open := s.session()
+	if open == nil {
+		fail(w, http.StatusLocked, errors.New("the store is not open; unlock it on the chat page"))
+		return
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(open.ctx, cancel)()
+	open.api.ServeHTTP(w, r.WithContext(ctx))
+}
+
+// setup tells the page what does not change while a store stays open.
+func (s *Server) setup(Request) (any, error) {
+	return map[string]any{"open": s.session() != nil, "exists": messenger.Exists(s.cfg.Dir)}, nil
+}
