@@ -11,8 +11,8 @@ import (
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
-// Promise: any machine replays a round exactly. The digest was made with
-// crypto/ecdh and crypto/hmac, one onion at a time. It changes only with Format.
+// Promise: any machine replays a round exactly. The digest changes only with
+// Format.
 func TestTheBytesOfThisFormat(t *testing.T) {
 	random, law := rand.NewChaCha8([32]byte{}), must(noise.ForMean(600))
 	set, c := onion.KeySet{Round: 7}, new(chain)
@@ -41,7 +41,7 @@ func TestTheBytesOfThisFormat(t *testing.T) {
 		_, inputs = gather(r, cells, input)
 		all = slices.Concat(all, slices.Concat(slices.Concat(cells...)...), slices.Concat(inputs...))
 	}
-	if got := fmt.Sprintf("%d %x", Format, sha256.Sum256(all)); got != "2 604fd7ca49fac65857a0ba339880765d31e1801de34349300df659f1d843ca7b" {
+	if got := fmt.Sprintf("%d %x", Format, sha256.Sum256(all)); got != "3 fb662a599e208ea8bc0272b5923847048149ed7dfd56cc5da45632f0bd4a373f" {
 		t.Errorf("got %s", got)
 	}
 }

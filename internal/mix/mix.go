@@ -33,13 +33,13 @@ import (
 
 // Format changes whenever the same secret and input would give other bytes. A
 // worker stays out of a round whose plan names another format.
-const Format = 2
+const Format = 3
 
 const seedSize = 32
 
 // A Secret is all the chance in one position's round: a seed, then the counts
-// of noise pairs and singles at fixed width.
-type Secret [seedSize + 4 + 4]byte
+// of noise pairs, singles and knocks at fixed width.
+type Secret [seedSize + 3*4]byte
 
 // Format keeps the secret out of logs.
 func (Secret) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
@@ -56,11 +56,13 @@ func NewSecret(law noise.Law, random io.Reader) (*Secret, error) {
 	}
 	binary.BigEndian.PutUint32(s[seedSize:], counts.Pairs)
 	binary.BigEndian.PutUint32(s[seedSize+4:], counts.Singles)
+	binary.BigEndian.PutUint32(s[seedSize+8:], counts.Knocks)
 	return s, nil
 }
 
 func (s *Secret) counts() noise.Counts {
-	return noise.Counts{Pairs: binary.BigEndian.Uint32(s[seedSize:]), Singles: binary.BigEndian.Uint32(s[seedSize+4:])}
+	field := func(i int) uint32 { return binary.BigEndian.Uint32(s[seedSize+4*i:]) }
+	return noise.Counts{Pairs: field(0), Singles: field(1), Knocks: field(2)}
 }
 
 func (s *Secret) derive(purpose string) [32]byte {
@@ -87,6 +89,7 @@ type Round struct {
 	Shape
 	route  *onion.Route
 	opener *onion.Opener
+	law    noise.Law
 	counts noise.Counts
 
 	shuffleKey, noiseKey, junkKey [32]byte
@@ -109,7 +112,7 @@ func NewRound(position int, keys onion.KeySet, secret *Secret, law noise.Law) (*
 		return nil, err
 	}
 	return &Round{
-		Shape: NewShape(position, keys, law), route: route, opener: opener, counts: secret.counts(),
+		Shape: NewShape(position, keys, law), route: route, opener: opener, law: law, counts: secret.counts(),
 		shuffleKey: secret.derive("shuffle"), noiseKey: secret.derive("noise"), junkKey: secret.derive("junk"),
 	}, nil
 }

@@ -1,14 +1,16 @@
 // Package noise is the law of a position's cover traffic.
 //
 // One user's choice moves the counts of mailboxes with (one, two) accesses by
-// (0, 0) or ±(-2, +1), so the noise is spent along that line:
+// (0, 0) or ±(-2, +1), so most of the noise is spent along that line:
 //
 //	pairs   = dice(L)
-//	singles = 2 × (L - pairs) + dice(E)
+//	knocks  = dice(K)
+//	singles = 2 × (L - pairs) + (K - knocks) + dice(E)
 //
-// The total is public. The split into pairs and singles is the secret. Sampling
-// is exact: integers only, and no tail is clipped. The law is this project's
-// own, and has had no outside review.
+// A knock takes the place of a single access, and so does a fake one. The total
+// is public. Its split into pairs, knocks and singles is the secret. The three
+// draws are independent and exact: integers only, and no tail is clipped. The
+// law is this project's own, and has had no outside review.
 package noise
 
 import (
@@ -29,47 +31,51 @@ const (
 // Draws is how many distinct integers Dice takes the median of.
 const Draws = 7
 
-// A Law is the two ranges that noise is drawn from.
-type Law struct{ L, E int }
+// A Law is the three ranges that noise is drawn from.
+type Law struct{ L, K, E int }
 
-// ForMean gives 29/60 of the mean to L, and sets E so that the mean is exact.
+// ForMean gives 29/60 of the mean to L and 1/300 to K, and sets E so that the
+// mean is exact.
 func ForMean(mean int) (Law, error) {
 	if mean < MinMean || mean > MaxMean {
 		return Law{}, fmt.Errorf("noise %d is not between %d and %d", mean, MinMean, MaxMean)
 	}
-	l := int(int64(mean) * 29 / 60)
-	return Law{L: l, E: 2 * (mean - 2*l)}, nil
+	l, k := int(int64(mean)*29/60), max(1, mean/300)
+	return Law{L: l, K: k, E: 2 * (mean - 2*l - k)}, nil
 }
 
+// Min is the smallest total that the law can draw.
+func (l Law) Min() int { return 2*l.L + l.K }
+
 // Max is the largest total that the law can draw.
-func (l Law) Max() int { return 2*l.L + l.E }
+func (l Law) Max() int { return l.Min() + l.E }
 
 // Counts is one draw. The fields have a fixed width, so that no length tells
 // the split.
-type Counts struct{ Pairs, Singles uint32 }
+type Counts struct{ Pairs, Knocks, Singles uint32 }
 
 // Format keeps the split out of logs.
 func (Counts) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
 
 // Total is the number of noise onions.
-func (c Counts) Total() int { return 2*int(c.Pairs) + int(c.Singles) }
+func (c Counts) Total() int { return 2*int(c.Pairs) + int(c.Knocks) + int(c.Singles) }
 
 // Allows reports whether the law can draw c.
 func (l Law) Allows(c Counts) bool {
-	return int(c.Pairs) <= l.L && c.Total() >= 2*l.L && c.Total() <= l.Max()
+	return int(c.Pairs) <= l.L && int(c.Knocks) <= l.K && c.Total() >= l.Min() && c.Total() <= l.Max()
 }
 
 // Draw samples one round's noise.
 func (l Law) Draw(random io.Reader) (Counts, error) {
-	pairs, err := Dice(random, l.L)
-	if err != nil {
-		return Counts{}, err
+	var drawn [3]int
+	for i, n := range [...]int{l.L, l.K, l.E} {
+		var err error
+		if drawn[i], err = Dice(random, n); err != nil {
+			return Counts{}, err
+		}
 	}
-	extra, err := Dice(random, l.E)
-	if err != nil {
-		return Counts{}, err
-	}
-	return Counts{Pairs: uint32(pairs), Singles: uint32(2*(l.L-pairs) + extra)}, nil
+	pairs, knocks, extra := drawn[0], drawn[1], drawn[2]
+	return Counts{uint32(pairs), uint32(knocks), uint32(2*(l.L-pairs) + l.K - knocks + extra)}, nil
 }
 
 // Dice returns a number in 0..n with the beta-binomial(n, 4, 4) law: the median

@@ -55,20 +55,20 @@ func TestDiceDrawsAgainRatherThanFolding(t *testing.T) {
 }
 
 func TestNoRandomnessNoNoise(t *testing.T) {
-	for n := range 2 * Draws {
-		random := []byte{0, 1, 2, 3, 4, 5, 6, 0, 1, 2, 3, 4, 5, 6}[:n]
-		if _, err := (Law{29, 4}).Draw(bytes.NewReader(random)); err == nil {
+	for n := range 3 * Draws {
+		random := bytes.Repeat([]byte{0, 1, 2, 3, 4, 5, 6}, 3)[:n]
+		if _, err := (Law{29, 1, 2}).Draw(bytes.NewReader(random)); err == nil {
 			t.Errorf("drew from %d bytes", n)
 		}
 	}
 }
 
 func TestForMean(t *testing.T) {
-	if law, _ := ForMean(300_000); law != (Law{145_000, 20_000}) {
+	if law, _ := ForMean(300_000); law != (Law{145_000, 1000, 18_000}) {
 		t.Errorf("got %+v", law)
 	}
 	for _, mean := range []int{MinMean, 61, 3000, 14_999, MaxMean} {
-		if law, err := ForMean(mean); err != nil || 4*law.L+law.E != 2*mean || law.E <= 0 {
+		if law, err := ForMean(mean); err != nil || law.Min()+law.Max() != 2*mean || law.K < 1 || law.E <= 0 {
 			t.Errorf("mean %d: %+v, %v", mean, law, err)
 		}
 	}
@@ -82,22 +82,25 @@ func TestForMean(t *testing.T) {
 // The total is public, so it must say nothing about the split.
 func TestDrawAtFullSize(t *testing.T) {
 	const draws = 20_000
-	law, random := Law{145_000, 20_000}, rand.NewChaCha8([32]byte{1})
+	law, random := Law{145_000, 1000, 18_000}, rand.NewChaCha8([32]byte{1})
 	standard := func(v, n int) float64 {
 		return (float64(v) - float64(n)/2) / math.Sqrt(float64(n)*float64(n+8)/36)
 	}
-	var got [5]float64
+	var got [9]float64
 	for range draws {
 		c, err := law.Draw(random)
 		if err != nil || !law.Allows(c) {
 			t.Fatalf("a draw that the law does not allow: %v", err)
 		}
-		p, e := standard(int(c.Pairs), law.L), standard(c.Total()-2*law.L, law.E)
-		for i, v := range [...]float64{p, e, p*p - 1, e*e - 1, p * e} {
+		p, k, e := standard(int(c.Pairs), law.L), standard(int(c.Knocks), law.K), standard(c.Total()-law.Min(), law.E)
+		for i, v := range [...]float64{p, e, p*p - 1, e*e - 1, p * e, k, k*k - 1, k * p, k * e} {
 			got[i] += v / draws
 		}
 	}
-	for i, name := range []string{"mean of pairs", "mean total", "variance of pairs", "variance of the total", "correlation"} {
+	for i, name := range []string{
+		"mean of pairs", "mean total", "variance of pairs", "variance of the total", "correlation of pairs and the total",
+		"mean of knocks", "variance of knocks", "correlation of knocks and pairs", "correlation of knocks and the total",
+	} {
 		if math.Abs(got[i]) > 0.04 {
 			t.Errorf("the %s is off by %.3f", name, got[i])
 		}
@@ -106,17 +109,17 @@ func TestDrawAtFullSize(t *testing.T) {
 
 func TestAllows(t *testing.T) {
 	for c, want := range map[Counts]bool{
-		{0, 58}: true, {29, 0}: true, {29, 4}: true,
-		{}: false, {0, 57}: false, {29, 5}: false, {30, 0}: false, {1 << 31, 58}: false,
+		{0, 0, 59}: true, {0, 1, 58}: true, {29, 1, 0}: true, {29, 0, 3}: true,
+		{}: false, {0, 0, 58}: false, {29, 1, 3}: false, {30, 0, 0}: false, {1 << 31, 0, 59}: false, {0, 2, 58}: false,
 	} {
-		if (Law{29, 4}).Allows(c) != want {
-			t.Errorf("%d pairs and %d singles: want %v", c.Pairs, c.Singles, want)
+		if (Law{29, 1, 2}).Allows(c) != want {
+			t.Errorf("%d pairs, %d knocks and %d singles: want %v", c.Pairs, c.Knocks, c.Singles, want)
 		}
 	}
 }
 
 func TestTheSplitDoesNotPrint(t *testing.T) {
-	if got := fmt.Sprintf("%v %+v %d", Counts{1, 2}, &Counts{1, 2}, Counts{1, 2}); got != "[redacted] [redacted] [redacted]" {
+	if got := fmt.Sprintf("%v %+v %d", Counts{1, 2, 3}, &Counts{1, 2, 3}, Counts{1, 2, 3}); got != "[redacted] [redacted] [redacted]" {
 		t.Error(got)
 	}
 }

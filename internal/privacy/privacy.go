@@ -1,7 +1,8 @@
 // Package privacy is the accountant: it says how much k rounds of a position's
 // noise can tell about one line, or a group of lines. docs/privacy.md argues that
 // a round shows at worst one draw of noise.Dice, shifted by the group's size or
-// not; this package composes that pair of laws.
+// not; this package composes that pair of laws. Knocks hide behind a second,
+// much smaller draw, and so have a budget of their own.
 //
 // Every approximation, floating-point rounding included, errs against us: the
 // true δ is never above the one reported. At the default settings that costs
@@ -33,13 +34,16 @@ type Accountant struct {
 }
 
 // New accounts for group lines that change together, under one honest position.
-func New(law noise.Law, group int) *Accountant {
-	// The law's Fisher information is about 42/L².
-	shift := float64(group) / float64(law.L)
+func New(law noise.Law, group int) *Accountant { return ofDice(law.L, group) }
+
+// ofDice composes dice(n) against itself moved up by group.
+func ofDice(n, group int) *Accountant {
+	// The law's Fisher information is about 42/n².
+	shift := float64(group) / float64(n)
 	round := newTally(42 * shift * shift)
-	for x := range law.L + 1 {
-		p := dice(law.L, x)
-		round.add(dice(law.L, x-group)/p, p)
+	for x := range n + 1 {
+		p := dice(n, x)
+		round.add(dice(n, x-group)/p, p)
 	}
 	return &Accountant{[]*ratios{round.finish(1)}}
 }
@@ -81,16 +85,19 @@ func (a *Accountant) Delta(rounds int64, epsilon float64) float64 {
 // Epsilon is the least ε that covers 1 to MaxRounds rounds, or +Inf if none up
 // to MaxEpsilon does.
 func (a *Accountant) Epsilon(rounds int64, delta float64) float64 {
-	all := a.after(rounds)
+	return a.after(rounds).epsilon(delta)
+}
+
+func (r *ratios) epsilon(delta float64) float64 {
 	switch {
-	case all.delta(0) <= delta:
+	case r.delta(0) <= delta:
 		return 0
-	case all.delta(MaxEpsilon) > delta:
+	case r.delta(MaxEpsilon) > delta:
 		return math.Inf(1)
 	}
 	low, high := 0.0, float64(MaxEpsilon)
 	for range 60 {
-		if mid := (low + high) / 2; all.delta(mid) <= delta {
+		if mid := (low + high) / 2; r.delta(mid) <= delta {
 			high = mid
 		} else {
 			low = mid

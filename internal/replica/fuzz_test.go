@@ -70,7 +70,7 @@ func (l firstRound) Wait(_ context.Context, round uint64, kind string) ([]byte, 
 // Another position gets an offer and a signature from a replica, and no more.
 func FuzzRoutes(f *testing.F) {
 	n, founders := nt.Found()
-	keys, secret := nt.Keys(n, 1), mix.Secret(bytes.Repeat([]byte("secret! "), 5))
+	keys, secret := nt.Keys(n, 1), mix.Secret(bytes.Repeat([]byte("secret! "), 6))
 	plan := record.Planned{Format: mix.Format, Secret: secret.Hash(), Offer: keys.Offers[1]}
 	log := firstRound{records: map[string][]byte{"plan": record.Plan.Encode(plan), "keys": record.Keys.Encode(keys)}}
 	for _, path := range []string{"/time", "/offer/1", "/signature/1", "/secret/1", "/plan/1", "/input/1"} {

@@ -20,7 +20,7 @@ import (
 // left, so the round lives on only through replica 0's memory.
 func TestASecretIsRecoveredFromAPeersMemory(t *testing.T) {
 	n, _ := nt.Found()
-	secret := mix.Secret(bytes.Repeat([]byte("secret! "), 5))
+	secret := mix.Secret(bytes.Repeat([]byte("secret! "), 6))
 	for name, c := range map[string]struct {
 		memory    *mix.Secret
 		recovered bool

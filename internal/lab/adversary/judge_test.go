@@ -55,12 +55,18 @@ func (r *round) peel(output [][]byte) view {
 // was drawn, and no mailbox that stands out.
 func (r *round) count(v view) {
 	var accesses [4]int // mailboxes with one, two, and more
-	for _, bodies := range v.mailboxes {
-		accesses[min(len(bodies), 3)]++
+	board := r.route.Board()
+	for name, bodies := range v.mailboxes {
+		if name != board {
+			accesses[min(len(bodies), 3)]++
+		}
 	}
-	drawn := r.secret[len(r.secret)-8:]
-	pairs, singles := int(bin.BigEndian.Uint32(drawn)), int(bin.BigEndian.Uint32(drawn[4:]))
-	if want := [4]int{0, singles, pairs + 1, 0}; accesses != want || singles+2*pairs < 2*r.Net.Law.L {
+	drawn := func(i int) int { return int(bin.BigEndian.Uint32(r.secret[len(r.secret)-12+4*i:])) }
+	pairs, singles, knocks := drawn(0), drawn(1), drawn(2)
+	if got := len(v.mailboxes[board]); got != knocks {
+		r.t.Errorf("round %d: %d knocks, want the %d fake ones", r.number, got, knocks)
+	}
+	if want := [4]int{0, singles, pairs + 1, 0}; accesses != want || singles+knocks+2*pairs < r.Net.Law.Min() {
 		r.t.Errorf("round %d: mailboxes with one, two and more accesses: %v, want %v", r.number, accesses[1:], want[1:])
 	}
 }
@@ -71,7 +77,7 @@ func (r *round) replies(v view) [][]byte {
 	for j, visits := range v.shards {
 		for _, at := range visits {
 			reply := make([]byte, onion.BodySize)
-			if bodies := v.mailboxes[mailbox(at.core[:])]; len(bodies) == 2 {
+			if bodies := v.mailboxes[mailbox(at.core[:])]; len(bodies) == 2 && mailbox(at.core[:]) != r.route.Board() {
 				if reply = bodies[0][:]; bytes.Equal(reply, at.core[onion.MailboxSize:]) {
 					reply = bodies[1][:]
 				}

@@ -263,7 +263,7 @@ func (w *world) judgeNoise(position int, round uint64) {
 		}
 		total += len(piece) / onion.SizeAt(position+1)
 	}
-	if total < position*2*w.net.Law.L {
+	if total < position*w.net.Law.Min() {
 		w.breach("round %d: only %d onions left position %d", round, total, position)
 	}
 }

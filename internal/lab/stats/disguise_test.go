@@ -135,6 +135,9 @@ func TestNoiseLooksLikeClients(t *testing.T) {
 			cores := crowd{idle: 200, pairs: 100}.cores(tr.route, random)
 			output := tr.output(tr.deal(cores, random))
 			for _, mailbox := range tr.unwrap(output) {
+				if tr.onBoard(mailbox[0]) {
+					continue // TestFakeKnocksLookLikeRealOnes has these
+				}
 				k := kind{len(mailbox), slices.Contains(cores, mailbox[0].core())}
 				if profiles[k] == nil {
 					profiles[k] = &profile{traits: map[trait][]int{}}

@@ -68,9 +68,9 @@ func diceAtMost(n, k int) (p float64) {
 }
 
 // addDraw tallies one round's noise against the law: pairs = dice(L) and, on its
-// own, the public total = 2L + dice(E).
+// own, the public total = 2L + K + dice(E).
 func (y tally) addDraw(t *testing.T, law noise.Law, n census) {
-	extra := n.singles + 2*n.pairs - 2*law.L
+	extra := n.singles + 2*n.pairs - law.Min()
 	if n.crowds != 0 || n.pairs < 0 || n.pairs > law.L || extra < 0 || extra > law.E {
 		t.Fatalf("the law %+v cannot draw %+v", law, n)
 	}
@@ -113,8 +113,8 @@ func TestNoiseIsFixedByTheSecretAlone(t *testing.T) {
 		for round := range samples(5) {
 			secret := must(mix.NewSecret(leastNoise, random))
 			want := newTrial(onion.Positions, 3, leastNoise, secret).noiseAmong(crowd{})
-			if total := want.singles + 2*want.pairs; total < 2*leastNoise.L {
-				t.Fatalf("with no clients there are %d noise onions, and the least is %d", total, 2*leastNoise.L)
+			if total := want.singles + 2*want.pairs; total < leastNoise.Min() {
+				t.Fatalf("with no clients there are %d noise onions, and the least is %d", total, leastNoise.Min())
 			}
 			for k, load := range append([]crowd{{idle: 100, pairs: 100}}, loads...) {
 				tr := newTrial(honest, 1+(round+k)%7, leastNoise, secret)

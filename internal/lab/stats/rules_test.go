@@ -192,7 +192,7 @@ func (v *view) checkRounds(t *testing.T, rounds []played) {
 			for _, shard := range v.inputs[stage{r.number, p + 1}] {
 				after += shard.Len
 			}
-			if added := after - before; added < 2*v.net.Law.L || added > v.net.Law.Max() {
+			if added := after - before; added < v.net.Law.Min() || added > v.net.Law.Max() {
 				t.Errorf("among %+v position %d added %d onions, which the law %+v cannot draw", r.crowd, p, added, v.net.Law)
 			}
 			before = after

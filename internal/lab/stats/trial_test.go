@@ -162,6 +162,11 @@ type sighting struct {
 
 func (s sighting) core() onion.Core { return onion.Core(s.layers[len(s.layers)-1]) }
 
+func (tr *trial) onBoard(s sighting) bool {
+	core := s.core()
+	return [onion.MailboxSize]byte(core[:]) == tr.route.Board()
+}
+
 func (tr *trial) output(inputs [][]byte) (seen []sighting) {
 	for j, bucket := range tr.forward(inputs).buckets {
 		for o := range slices.Chunk(bucket.Output, onion.SizeAt(tr.honest+1)) {

@@ -92,7 +92,7 @@ func (v *Verdict) count(n *network.Network, known map[Piece]Sighting, first Piec
 		}
 		onions += int(s.Len) / onion.SizeAt(p.Position+1)
 	}
-	if v.WholeOutputs++; onions < sound+first.Position*2*n.Law.L {
+	if v.WholeOutputs++; onions < sound+first.Position*n.Law.Min() {
 		v.Findings = append(v.Findings, Finding{ShortOfNoise, first})
 	}
 }
