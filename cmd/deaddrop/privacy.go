@@ -7,10 +7,10 @@ import (
 	"io"
 	"math"
 	"os"
-	"strconv"
 	"text/tabwriter"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/noise"
 	"github.com/harborline/deaddrop/internal/privacy"
 )
 
@@ -18,6 +18,7 @@ type privacyCommand struct {
 	Noise   *int          `placeholder:"M" help:"Mean noise onions a position (300000)."`
 	Epsilon *float64      `placeholder:"E" help:"Talking makes anything that an observer sees at most e^E times as likely (ln 2: twice)."`
 	Rounds  *int64        `placeholder:"K" help:"Rounds to cover, aborted ones included."`
+	Knocks  *int64        `placeholder:"J" help:"Knocks to work out an ε for (as many as the same ε covers)."`
 	Delta   float64       `placeholder:"D" default:"1e-4" help:"A chance allowed on top of that (1e-4)."`
 	Group   int           `placeholder:"G" default:"1" help:"Lines whose conversations are hidden together (1)."`
 	Period  time.Duration `placeholder:"P" default:"30s" help:"Time between rounds (30s)."`
@@ -25,12 +26,13 @@ type privacyCommand struct {
 }
 
 func (*privacyCommand) Help() string {
-	return `Give two of --noise, --epsilon and --rounds, and it works out the third. With fewer, it uses the defaults. The figures hold while one position is honest; docs/privacy.md says what they leave out.
+	return `Give two of --noise, --epsilon and --rounds, and it works out the third. With fewer, it uses the defaults. Knocks have their own, much smaller budget, which it adds. The figures hold while one position is honest; docs/privacy.md says what they leave out.
 
 Example:
 
   deaddrop privacy --noise 300000 --epsilon 0.693147 --delta 1e-4
-  deaddrop privacy --epsilon 0.5 --rounds 1051920 --group 10`
+  deaddrop privacy --epsilon 0.5 --rounds 1051920 --group 10
+  deaddrop privacy --rounds 1051920 --knocks 3`
 }
 
 const (
@@ -47,6 +49,46 @@ type privacyAnswer struct {
 	Years         float64 `json:"years"`
 	Vuvuzela      int64   `json:"vuvuzela_rounds"`
 	VuvuzelaTuned int64   `json:"vuvuzela_tuned_rounds"`
+
+	Knocks       int64 `json:"knocks"`
+	KnockEpsilon bound `json:"knock_epsilon"`
+	BothEpsilon  bound `json:"both_epsilon"` // of the rounds and the knocks together
+}
+
+// A bound is an ε. JSON has no infinity, so where none was found it is null.
+type bound float64
+
+func (b bound) MarshalJSON() ([]byte, error) {
+	if b > privacy.MaxEpsilon {
+		return []byte("null"), nil
+	}
+	return json.Marshal(float64(b))
+}
+
+// addKnocks works out the second budget, for a given number of knocks or for the most.
+func (a *privacyAnswer) addKnocks(talk *privacy.Accountant, knocks *int64) error {
+	law, err := noise.ForMean(a.Noise)
+	if err != nil {
+		return err
+	}
+	board := privacy.NewKnocks(law, a.Group)
+	if knocks == nil {
+		knocks = new(board.Rounds(a.Epsilon, a.Delta))
+	}
+	if a.Knocks = *knocks; a.Knocks < 0 || a.Knocks > privacy.MaxRounds {
+		return fmt.Errorf("knocks %d is not between 0 and %d", a.Knocks, int64(privacy.MaxRounds))
+	}
+	a.KnockEpsilon = bound(privacy.Together(talk, 0, board, a.Knocks, a.Delta))
+	a.BothEpsilon = bound(privacy.Together(talk, a.Rounds, board, a.Knocks, a.Delta))
+	return nil
+}
+
+func (a privacyAnswer) knocking() string {
+	if a.Knocks == 0 {
+		return "No knocks are covered by that: they have their own, much smaller budget."
+	}
+	return fmt.Sprintf(`Knocks have their own, much smaller budget. At the same δ, ε is %s for %s of them alone,
+and %s for those and all that talk together.`, showEpsilon(float64(a.KnockEpsilon)), privacy.Commas(a.Knocks), showEpsilon(float64(a.BothEpsilon)))
 }
 
 func (c *privacyCommand) Run() error {
@@ -74,8 +116,11 @@ func (c *privacyCommand) Run() error {
 	}
 	laplace, seconds := privacy.Vuvuzela(b.Noise, b.Group), float64(b.Rounds)*c.Period.Seconds()
 	answer := privacyAnswer{
-		b, c.Period.Seconds(), seconds / day, seconds / year,
-		laplace.Rounds(b.Epsilon, b.Delta), laplace.TunedRounds(b.Epsilon, b.Delta),
+		Budget: b, Period: c.Period.Seconds(), Days: seconds / day, Years: seconds / year,
+		Vuvuzela: laplace.Rounds(b.Epsilon, b.Delta), VuvuzelaTuned: laplace.TunedRounds(b.Epsilon, b.Delta),
+	}
+	if err := answer.addKnocks(accountant, c.Knocks); err != nil {
+		return err
 	}
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(answer)
@@ -95,7 +140,7 @@ func (a privacyAnswer) print(w io.Writer, accountant *privacy.Accountant) error 
 That means: if a way of spying wrongly accuses a share p of those who did not talk, it catches
 at most %.4g × p + %g of those who did. The last column is for p = 1%%.
 
-`, commas(int64(a.Noise)), a.Period, who, a.span(a.Rounds), a.Epsilon, a.Delta, roundUp(math.Exp(a.Epsilon), 4), a.Delta)
+`, privacy.Commas(int64(a.Noise)), a.Period, who, a.span(a.Rounds), a.Epsilon, a.Delta, roundUp(math.Exp(a.Epsilon), 4), a.Delta)
 
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "talking for\trounds\tVuvuzela's best ε\tour ε\tcaught, at most\t")
@@ -105,7 +150,7 @@ at most %.4g × p + %g of those who did. The last column is for p = 1%%.
 		epsilon := accountant.Epsilon(rounds, a.Delta)
 		caught := roundUp(min(100, math.Exp(epsilon)+100*a.Delta), 3)
 		theirs := privacy.Vuvuzela(a.Noise, a.Group).Tuned(rounds, a.Delta).Epsilon(rounds, a.Delta)
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%.3g%%\t\n", names[i], commas(rounds), showEpsilon(theirs), showEpsilon(epsilon), caught)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%.3g%%\t\n", names[i], privacy.Commas(rounds), showEpsilon(theirs), showEpsilon(epsilon), caught)
 	}
 	if err := table.Flush(); err != nil {
 		return err
@@ -114,9 +159,11 @@ at most %.4g × p + %g of those who did. The last column is for p = 1%%.
 With as much noise, Vuvuzela's Laplace bound covers %s,
 or %s with its scale tuned.
 
+%s
+
 This holds while one of the three positions is honest. It does not hide that you use the service,
 or when, and hides nothing from your partner. The noise law has had no outside review.
-`, a.span(a.Vuvuzela), a.span(a.VuvuzelaTuned))
+`, a.span(a.Vuvuzela), a.span(a.VuvuzelaTuned), a.knocking())
 	return err
 }
 
@@ -137,7 +184,7 @@ func (a privacyAnswer) span(rounds int64) string {
 	default:
 		length, unit = length/60, "minutes"
 	}
-	return fmt.Sprintf("%s rounds (%.1f %s)", commas(rounds), math.Floor(10*length)/10, unit)
+	return fmt.Sprintf("%s rounds (%.1f %s)", privacy.Commas(rounds), math.Floor(10*length)/10, unit)
 }
 
 func showEpsilon(epsilon float64) string {
@@ -154,12 +201,4 @@ func roundUp(v float64, digits int) float64 {
 	}
 	scale := math.Pow10(digits - 1 - int(math.Floor(math.Log10(v))))
 	return math.Ceil(v*scale*(1-1e-12)) / scale // e^(ln 2) is 2, whatever its last bit
-}
-
-func commas(n int64) string {
-	s := strconv.FormatInt(n, 10)
-	for i := len(s) - 3; i > 0; i -= 3 {
-		s = s[:i] + "," + s[i:]
-	}
-	return s
 }

@@ -54,7 +54,7 @@ func Describe(mean int, period time.Duration) (Level, error) {
 		Knocking: "This network makes too little cover traffic to hide that you knocked on a desk.",
 		Meaning: "Hidden means that someone who watches the whole network, and runs two of its three organisations, " +
 			"is at most about twice as likely to pick you out as if you had done nothing. " +
-			"Talking and knocking draw on the same protection, and past these limits it fades slowly. " +
+			"Reaching both limits makes that nearly three times, and past them the protection fades slowly. " +
 			"That you use this service is not hidden, and the person you talk to could find you with the network's help.",
 	}
 	l.Rounds, l.Knocks = solve.(func() (int64, int64))()
@@ -86,10 +86,10 @@ func lasting(seconds float64) string {
 	return counted(seconds, "second")
 }
 
-// counted keeps two digits of n, rounding down.
+// counted keeps three digits of n, rounding down.
 func counted(n float64, unit string) string {
 	kept, scale := int64(n), int64(1)
-	for kept >= 100 {
+	for kept >= 1000 {
 		kept, scale = kept/10, scale*10
 	}
 	if kept != 1 {
