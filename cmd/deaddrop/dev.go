@@ -7,12 +7,18 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/chat"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/messenger"
 )
+
+// devPassphrase guards nothing: the stores last only as long as the network.
+const devPassphrase = "only for trying"
 
 type devCommand struct {
 	Period  time.Duration `default:"3s" help:"Time between deadlines."`
@@ -21,8 +27,9 @@ type devCommand struct {
 }
 
 func (*devCommand) Help() string {
-	return `Every node is a process of its own, with its own keys, ports and folder. The
-network is new each time, and is deleted when it stops.
+	return `Every node is a process of its own, with its own keys, ports and folder. A source
+and a desk are on the network from the start, each with a chat page. All is new
+each time, and is deleted when it stops.
 
 Example:
 
@@ -62,27 +69,40 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 	if err := nodes.Start(ctx); err != nil {
 		return err
 	}
-	program := os.Args[0]
-	if strings.Contains(program, "go-build") {
-		program = "go run ./cmd/deaddrop"
+	ctx, stop := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait() // the stores are closed before their folders go
+	defer stop()
+	ended := make(chan error, 3)
+	start := func(name string, cfg chat.Config) (url string, err error) {
+		cfg.Dir, cfg.Passphrase = filepath.Join(dir, name), []byte(devPassphrase)
+		if cfg.Network, err = os.ReadFile(nodes.NetworkFile); err != nil {
+			return "", err
+		}
+		server, err := chat.Start(ctx, cfg)
+		if err != nil {
+			return "", fmt.Errorf("start the %s: %w", name, err)
+		}
+		tasks.Go(func() { ended <- server.Wait() })
+		return server.URL(), nil
 	}
-	fmt.Printf(`
-This network is for trying things out. Its noise of %d onions a position is far
-too small to hide anyone, and one machine holds all three positions' keys.
-
-To chat, run these in two other terminals. The first prints an invitation; paste it into the second.
-
-  %[2]s talk --network %[3]s --state %[4]s
-  %[2]s talk --network %[3]s --state %[5]s -
-
-A round closes every %[6]v, with a crowd of %[7]d simulated clients. Ctrl-C stops it all.
-
-`, c.Noise, program, nodes.NetworkFile, filepath.Join(dir, "alice"), filepath.Join(dir, "bob"), c.Period, c.Clients)
+	desk, err := start("desk", chat.Config{Options: messenger.Options{Desk: "The Harbor Times", Lines: 4}})
+	if err != nil {
+		return err
+	}
+	card, err := chatAt(ctx, desk).card()
+	if err != nil {
+		return err
+	}
+	source, err := start("source", chat.Config{Cards: []string{card}})
+	if err != nil {
+		return err
+	}
+	c.greet(source, desk, nodes.NetworkFile)
 
 	w := workload.Default()
 	w.Clients, w.Rounds = c.Clients, math.MaxInt32-w.Warmup
 	spec := load.Spec{Workload: w, Network: nodes.NetworkFile, To: c.Clients, First: nodes.Net.RoundAt(time.Now().Add(c.Period / 2))}
-	ended := make(chan error, 1)
 	go func() { ended <- load.Run(ctx, spec, func(p load.Progress) { fmt.Println(p) }) }()
 	select {
 	case err := <-ended:
@@ -90,4 +110,28 @@ A round closes every %[6]v, with a crowd of %[7]d simulated clients. Ctrl-C stop
 	case err := <-nodes.Failed():
 		return err
 	}
+}
+
+func (c *devCommand) greet(source, desk, network string) {
+	program, dir := os.Args[0], filepath.Dir(network)
+	if strings.Contains(program, "go-build") {
+		program = "go run ./cmd/deaddrop"
+	}
+	fmt.Printf(`
+This network is for trying things out. Its noise of %d onions a position hides
+nobody, and one machine holds all three positions' keys.
+
+Open these in two browser windows. Knock as the source, and accept as the desk.
+
+  source  %s
+  desk    %s
+
+Or use a terminal, or join as a third person:
+
+  %[4]s inbox --store %[5]s
+  %[4]s chat --store %[6]s --network %[7]s
+
+A round closes every %[8]v, with a crowd of %[9]d simulated clients. Ctrl-C stops it all.
+
+`, c.Noise, source, desk, program, filepath.Join(dir, "desk"), filepath.Join(dir, "guest"), network, c.Period, c.Clients)
 }

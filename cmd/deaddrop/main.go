@@ -12,16 +12,30 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// commands has a field for each subcommand, and each has a file of its own.
+// commands has a field for each subcommand.
 type commands struct {
-	Node    nodeCommand    `cmd:"" help:"Run one replica, worker or gateway."`
-	Ledger  ledgerCommand  `cmd:"" help:"Start a position's ledger."`
-	Dev     devCommand     `cmd:"" help:"Run a whole network on this machine, to try things out."`
-	Bench   benchCommand   `cmd:"" help:"Load a local network, and check every promise."`
-	Fleet   fleetCommand   `cmd:"" help:"Do what bench does on many hosts."`
+	Chat    chatCommand    `cmd:"" group:"Messenger" help:"Run the messenger, with a page for your browser."`
+	Init    initCommand    `cmd:"" group:"Messenger" help:"Make a store for contacts and messages."`
+	Invite  inviteCommand  `cmd:"" group:"Messenger" help:"Make a one-time invitation, as text and a QR code."`
+	Join    joinCommand    `cmd:"" group:"Messenger" help:"Take up an invitation."`
+	Knock   knockCommand   `cmd:"" group:"Messenger" help:"Ask a desk, by its card, to talk to you."`
+	Send    sendCommand    `cmd:"" group:"Messenger" help:"Send a message."`
+	Inbox   inboxCommand   `cmd:"" group:"Messenger" help:"Show contacts, knocks and messages."`
+	Park    parkCommand    `cmd:"" group:"Messenger" help:"Take a contact off its line, and keep the conversation."`
+	Resume  resumeCommand  `cmd:"" group:"Messenger" help:"Put a parked contact back on a line."`
+	Remove  removeCommand  `cmd:"" group:"Messenger" help:"Delete one contact."`
+	Wipe    wipeCommand    `cmd:"" group:"Messenger" help:"Destroy the store."`
+	Card    cardCommand    `cmd:"" group:"Desk" help:"Print the desk's card, for sources to knock with."`
+	Accept  acceptCommand  `cmd:"" group:"Desk" help:"Answer a source's knock."`
+	Decline declineCommand `cmd:"" group:"Desk" help:"Drop a source's knock."`
+
+	Dev     devCommand     `cmd:"" group:"Network" help:"Run a whole network, a source and a desk on this machine, to try things out."`
+	Node    nodeCommand    `cmd:"" group:"Network" help:"Run one replica, worker or gateway."`
+	Ledger  ledgerCommand  `cmd:"" group:"Network" help:"Start a position's ledger."`
+	Bench   benchCommand   `cmd:"" group:"Network" help:"Load a local network, and check every promise."`
+	Fleet   fleetCommand   `cmd:"" group:"Network" help:"Do what bench does on many hosts."`
 	Load    loadCommand    `cmd:"" hidden:"" help:"Play some of a bench's clients."`
-	Talk    talkCommand    `cmd:"" help:"Trade lines of text with one other person."`
-	Privacy privacyCommand `cmd:"" help:"Work out how long the noise hides a conversation."`
+	Privacy privacyCommand `cmd:"" group:"Network" help:"Work out how long the noise hides a conversation."`
 }
 
 func main() {
@@ -30,6 +44,7 @@ func main() {
 	command := kong.Parse(new(commands),
 		kong.Name("deaddrop"),
 		kong.Description("A messenger in which nobody learns who talks to whom."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	if err := command.Run(); err != nil {

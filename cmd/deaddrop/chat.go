@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/chat"
+	"github.com/harborline/deaddrop/internal/socks"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+// newStoreFlags are the settings that a store is made with.
+type newStoreFlags struct {
+	Network string `placeholder:"FILE" help:"For a new store: the network's signed description."`
+	Desk    string `placeholder:"NAME" help:"For a new store: make it a desk of this name, at which sources can knock."`
+	Lines   int    `placeholder:"N" default:"1" help:"For a new store: how many conversations it can hold at once (1). Every line always sends."`
+}
+
+func (f *newStoreFlags) options() (o messenger.Options, err error) {
+	o.Desk, o.Lines = f.Desk, f.Lines
+	if f.Lines < 1 || f.Lines > messenger.MaxLines {
+		return o, fmt.Errorf("--lines must be between 1 and %d", messenger.MaxLines)
+	}
+	if f.Network == "" {
+		return o, nil
+	}
+	if o.Network, err = os.ReadFile(f.Network); err == nil {
+		_, err = client.ParseNetwork(o.Network)
+	}
+	if err != nil {
+		err = fmt.Errorf("--network: %w", err)
+	}
+	return o, err
+}
+
+var errNoNetwork = errors.New("a new store needs --network, the description that the network's operators publish")
+
+type chatCommand struct {
+	newStoreFlags
+	Card   []string `placeholder:"FILE" sep:"none" help:"A desk's card for the page to offer. May be repeated."`
+	Socks5 *string  `name:"socks5" env:"DEADDROP_SOCKS5" placeholder:"HOST:PORT" help:"Connect only through this proxy. Tor's is 127.0.0.1:9050, and Tor Browser's 127.0.0.1:9150."`
+	Listen string   `placeholder:"HOST:PORT" help:"Where to serve the page, on loopback only. The default is a free port."`
+	Ask    bool     `help:"Ask for the passphrase on the terminal, and not on the page."`
+	storeFlags
+}
+
+func (*chatCommand) Help() string {
+	return `Prints the address of a page to open in your browser. From the moment that the store is unlocked until Ctrl-C, every line sends in every round, whether the page is open or not. Leave it running: when you start and stop it is not hidden. docs/sources.md says what else is not.
+
+While it runs, invite, knock, send, inbox and the others work through it, and need no passphrase.
+
+Example:
+
+  deaddrop chat --network network.toml --card newsroom.card
+  deaddrop chat --socks5 127.0.0.1:9050`
+}
+
+func (c *chatCommand) Run(ctx context.Context) error {
+	server, err := c.start(ctx)
+	if err != nil {
+		return c.print(answer{}, err)
+	}
+	notice("Open this address in a browser on this machine, and give it to nobody. Ctrl-C quits.")
+	// A closed output is no reason to stop the lines.
+	c.print(answer{map[string]string{"url": server.URL()}, server.URL()}, nil)
+	if err := server.Wait(); err != nil {
+		return c.print(answer{}, err)
+	}
+	return nil
+}
+
+func (c *chatCommand) start(ctx context.Context) (_ *chat.Server, err error) {
+	cfg := chat.Config{Dir: c.Store, Listen: c.Listen}
+	// An empty value is more likely a slip in a script than a wish to go without Tor.
+	if c.Socks5 != nil {
+		proxy := socks.Proxy(*c.Socks5)
+		if err := proxy.Check(); err != nil {
+			return nil, fmt.Errorf("--socks5: %w", err)
+		}
+		cfg.Dial = proxy.Dial
+	}
+	if cfg.Options, err = c.options(); err != nil {
+		return nil, err
+	}
+	for _, arg := range c.Card {
+		card, err := readText(ctx, arg, "card")
+		if err != nil {
+			return nil, err
+		}
+		cfg.Cards = append(cfg.Cards, card)
+	}
+	if runningChat(ctx, c.Store) != nil {
+		return nil, fmt.Errorf("%w: another deaddrop chat has it open; use that one's page, or stop it first", messenger.ErrLocked)
+	}
+	fresh := !messenger.Exists(c.Store)
+	if cfg.Passphrase, err = c.givenPassphrase(); c.Ask {
+		cfg.Passphrase, err = c.passphrase(ctx, fresh)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if fresh && cfg.Passphrase != nil && c.Network == "" {
+		return nil, errNoNetwork
+	}
+	if !fresh && c.newStoreFlags != (newStoreFlags{Lines: 1}) {
+		notice("The store in %s keeps the network, desk and lines that it has.", c.Store)
+	}
+	return chat.Start(ctx, cfg)
+}
+
+type initCommand struct {
+	newStoreFlags
+	storeFlags
+}
+
+func (*initCommand) Help() string {
+	return `The store holds your contacts and messages, encrypted under a passphrase that nobody can reset. The chat page can make one too.
+
+Example:
+
+  deaddrop init --network network.toml
+  deaddrop init --network network.toml --store desk --desk "The Harbor Times" --lines 500`
+}
+
+func (c *initCommand) Run(ctx context.Context) error {
+	return c.print(answer{map[string]string{"store": c.Store}, "Made a store in " + c.Store + "."}, c.create(ctx))
+}
+
+func (c *initCommand) create(ctx context.Context) error {
+	o, err := c.options()
+	switch {
+	case err != nil:
+		return err
+	case o.Network == nil:
+		return errNoNetwork
+	case messenger.Exists(c.Store):
+		return fmt.Errorf("there is a store in %s already; name another folder with --store", c.Store)
+	}
+	passphrase, err := c.passphrase(ctx, true)
+	if err != nil {
+		return err
+	}
+	return messenger.Create(c.Store, passphrase, o)
+}

@@ -1,0 +1,208 @@
+package main
+
+// The commands that make, change and end a contact. With --json each prints the
+// contact, as package messenger defines it.
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/harborline/deaddrop/internal/chat"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+// add makes a contact by one of the API's routes.
+func (s *store) add(route string, r chat.Request) (c messenger.Contact, err error) {
+	if err = s.post(route, r, &c); err == nil {
+		s.remind(c)
+	}
+	return c, err
+}
+
+// change does something to a contact, and shows what has become of it.
+func (s *store) change(who, verb string, r chat.Request) (answer, error) {
+	c, err := s.find(who)
+	if err == nil {
+		err = s.post("contacts/"+string(c.ID)+"/"+verb, r, nil)
+	}
+	if err != nil {
+		return answer{}, err
+	}
+	if verb == "decline" || verb == "remove" {
+		return answer{map[string]messenger.ID{"removed": c.ID}, "Removed " + c.Name + "."}, nil
+	}
+	if c, err = s.find(string(c.ID)); err == nil && verb != "park" {
+		s.remind(c)
+	}
+	return answer{c, describe(c)}, err
+}
+
+type inviteCommand struct {
+	Name string `arg:"" help:"What to call the person. It stays on this machine."`
+	storeFlags
+}
+
+func (*inviteCommand) Help() string {
+	return `Prints an invitation, and draws it as a QR code on standard error. It works once, for whoever uses it first, so hand it over in private, and afterwards compare the safety numbers that inbox shows.
+
+Example:
+
+  deaddrop invite Bob > invitation.txt`
+}
+
+func (c *inviteCommand) Run(ctx context.Context) error {
+	return c.use(ctx, func(s *store) (answer, error) {
+		made, err := s.add("invite", chat.Request{Name: c.Name})
+		if err != nil || c.JSON {
+			return answer{value: made}, err
+		}
+		code, err := drawQR(made.Invitation, isTerminal(os.Stderr))
+		notice("%sGive this invitation to one person, in private.", code)
+		return answer{text: made.Invitation}, err
+	})
+}
+
+type joinCommand struct {
+	Name       string `arg:"" help:"What to call the person who invited you. It stays on this machine."`
+	Invitation string `arg:"" optional:"" help:"The invitation, or a file that holds it. Leave it out to use standard input, which keeps it from ps and the shell's history."`
+	storeFlags
+}
+
+func (*joinCommand) Help() string {
+	return `You meet once both of you have deaddrop chat running.
+
+Example:
+
+  deaddrop join Alice invitation.txt`
+}
+
+func (c *joinCommand) Run(ctx context.Context) error {
+	invitation, err := readToken(ctx, c.Invitation, "invitation")
+	if err != nil {
+		return c.print(answer{}, err)
+	}
+	return c.use(ctx, func(s *store) (answer, error) {
+		made, err := s.add("join", chat.Request{Name: c.Name, Invitation: invitation})
+		return answer{made, describe(made)}, err
+	})
+}
+
+type cardCommand struct{ storeFlags }
+
+func (*cardCommand) Help() string {
+	return `The card is public. Put it where sources can be sure that it is yours, and replace it from time to time: its keys are dated, and each new copy lasts longer.
+
+Example:
+
+  deaddrop card --store desk > newsroom.card`
+}
+
+func (c *cardCommand) Run(ctx context.Context) error {
+	return c.use(ctx, func(s *store) (answer, error) {
+		card, err := s.card()
+		return answer{map[string]string{"card": card}, card}, err
+	})
+}
+
+func (s *store) card() (string, error) {
+	var out struct{ Card string }
+	err := s.get("card", &out)
+	return out.Card, err
+}
+
+type knockCommand struct {
+	Card  string `arg:"" optional:"" help:"The desk's card, or a file that holds it. Leave it out to use standard input."`
+	Name  string `help:"What to call the desk. The default is the name on its card."`
+	Again string `placeholder:"CONTACT" help:"Knock once more at a desk that has not answered."`
+	storeFlags
+}
+
+func (*knockCommand) Help() string {
+	return `The desk learns only that somebody has knocked. You can send at once: messages wait until it accepts. Knocks have a far smaller privacy budget than messages, so do not knock in a loop.
+
+Example:
+
+  deaddrop knock newsroom.card --name Newsroom`
+}
+
+func (c *knockCommand) Run(ctx context.Context) error {
+	if c.Again != "" {
+		if c.Card != "" {
+			return c.print(answer{}, errors.New("give a card or --again, not both"))
+		}
+		return c.use(ctx, func(s *store) (answer, error) { return s.change(c.Again, "knock", chat.Request{}) })
+	}
+	card, err := readToken(ctx, c.Card, "card")
+	if err != nil {
+		return c.print(answer{}, err)
+	}
+	return c.use(ctx, func(s *store) (answer, error) {
+		made, err := s.add("knock", chat.Request{Name: c.Name, Card: card})
+		return answer{made, describe(made)}, err
+	})
+}
+
+// contactArgs are for a command that takes one contact.
+type contactArgs struct {
+	Contact string `arg:"" help:"A name or an ID, as inbox shows them."`
+	storeFlags
+}
+
+func (c *contactArgs) do(ctx context.Context, verb string, r chat.Request) error {
+	return c.use(ctx, func(s *store) (answer, error) { return s.change(c.Contact, verb, r) })
+}
+
+type acceptCommand struct {
+	contactArgs
+	Name string `help:"What to call the source from now on."`
+}
+
+func (*acceptCommand) Help() string {
+	return `The source takes one of the desk's lines, until you park or remove it.
+
+Example:
+
+  deaddrop inbox --wait 1h
+  deaddrop accept 5f3a9c1e --name "Port source"`
+}
+
+func (c *acceptCommand) Run(ctx context.Context) error {
+	return c.do(ctx, "accept", chat.Request{Name: c.Name})
+}
+
+type declineCommand struct{ contactArgs }
+
+func (*declineCommand) Help() string {
+	return "The source is not told, and goes on waiting.\n\nExample:\n\n  deaddrop decline 5f3a9c1e"
+}
+
+func (c *declineCommand) Run(ctx context.Context) error { return c.do(ctx, "decline", chat.Request{}) }
+
+type parkCommand struct{ contactArgs }
+
+func (*parkCommand) Help() string {
+	return `The line goes on sending, so the network sees no change. But the contact sees that you have gone, and whoever gets the line sees when it came free. Never park someone because they fell silent just now: an attacker can make them.
+
+Example:
+
+  deaddrop park Bob`
+}
+
+func (c *parkCommand) Run(ctx context.Context) error { return c.do(ctx, "park", chat.Request{}) }
+
+type resumeCommand struct{ contactArgs }
+
+func (*resumeCommand) Help() string {
+	return "It needs a free line.\n\nExample:\n\n  deaddrop park Bob\n  deaddrop resume Carol"
+}
+
+func (c *resumeCommand) Run(ctx context.Context) error { return c.do(ctx, "resume", chat.Request{}) }
+
+type removeCommand struct{ contactArgs }
+
+func (*removeCommand) Help() string {
+	return "Its messages and keys are deleted from this store, and its line is free.\n\nExample:\n\n  deaddrop remove Bob"
+}
+
+func (c *removeCommand) Run(ctx context.Context) error { return c.do(ctx, "remove", chat.Request{}) }

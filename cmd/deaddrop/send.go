@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/harborline/deaddrop/internal/chat"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+type sendCommand struct {
+	contactArgs
+	Text string        `arg:"" optional:"" default:"-" help:"Up to 4,000 bytes. Leave it out to use standard input, which keeps it from ps and the shell's history."`
+	Wait time.Duration `placeholder:"TIME" help:"Wait this long for it to be delivered, and fail if it is not. It stays in the queue either way."`
+}
+
+func (*sendCommand) Help() string {
+	return `Puts a message in the queue, on the disk. It travels about 76 bytes a round, while both of you have deaddrop chat running.
+
+Example:
+
+  deaddrop send Bob "The file is real."
+  deaddrop send Bob --wait 10m --json < note.txt`
+}
+
+func (c *sendCommand) Run(ctx context.Context) (err error) {
+	if c.Text == "-" {
+		c.Text, err = readText(ctx, "-", "message")
+	}
+	if err == nil && !utf8.ValidString(c.Text) { // JSON would change it without a word
+		err = errors.New("the message is not text in UTF-8")
+	}
+	if err != nil {
+		return c.print(answer{}, err)
+	}
+	return c.use(ctx, c.send)
+}
+
+func (c *sendCommand) send(s *store) (answer, error) {
+	to, err := s.find(c.Contact)
+	if err != nil {
+		return answer{}, err
+	}
+	var sent messenger.Message
+	if err := s.post("contacts/"+string(to.ID)+"/send", chat.Request{Text: c.Text}, &sent); err != nil {
+		return answer{}, err
+	}
+	s.remind(to)
+	delivered := func(state chat.State) bool {
+		if i := slices.IndexFunc(state.Messages, func(m messenger.Message) bool { return m.Number == sent.Number }); i >= 0 {
+			sent = state.Messages[i]
+		}
+		return sent.State == messenger.Delivered
+	}
+	if _, err := s.await(to.ID, c.Wait, delivered); err != nil {
+		return answer{}, fmt.Errorf("message %d is saved, so do not send it again, but it is not known to be delivered: %w", sent.Number, err)
+	}
+	return answer{struct {
+		Contact messenger.ID `json:"contact"`
+		messenger.Message
+	}{to.ID, sent}, fmt.Sprintf("Message %d to %s: %s.", sent.Number, to.Name, progress(sent))}, nil
+}
