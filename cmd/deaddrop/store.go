@@ -114,7 +114,10 @@ func runningChat(ctx context.Context, dir string) *store {
 	if err != nil {
 		return nil
 	}
-	return chatAt(ctx, url)
+	if s := chatAt(ctx, url); s.get("setup", nil) == nil {
+		return s
+	}
+	return nil
 }
 
 // chatAt has a transport of its own, which ignores HTTP_PROXY and follows no redirect.

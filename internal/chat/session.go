@@ -13,11 +13,22 @@ import (
 
 const addressFile = "chat-address"
 
-// Address is the URL of the chat that has the store in dir open. A crash leaves
-// an old one behind, so ask only after messenger.ErrLocked.
+// Address is the URL of the chat that has the store in dir open. One that a
+// crash left behind is deleted, since anybody may have that port now.
 func Address(dir string) (string, error) {
-	url, err := os.ReadFile(filepath.Join(dir, addressFile))
-	return string(url), err
+	path := filepath.Join(dir, addressFile)
+	url, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	m, err := messenger.Open(dir, nil)
+	if errors.Is(err, messenger.ErrLocked) {
+		return string(url), nil
+	} else if err == nil {
+		m.Close()
+	}
+	os.Remove(path)
+	return "", errors.New("no chat has the store open")
 }
 
 // A session is an open store with its lines running.
