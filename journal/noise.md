@@ -20,7 +20,8 @@ one line that matters. Five covers 5% more rounds than seven, but its tails are 
 
 **In the code.**
 
-- `L = ⌊29 × mean / 60⌋` and `E = 2 × (mean − 2L)`, so the mean is exact for any setting. At 300,000 they are 145,000 and 20,000.
+- `L = ⌊29 × mean / 60⌋` and `E = 2 × (mean − 2L)`, so the mean is exact for any setting. At 300,000 they were 145,000 and 20,000;
+  [fake knocks](knock-noise.md) have since taken 2,000 of E.
 - Sampling uses `crypto/rand.Int` and nothing else: no floats, and no tail to clip.
 - The counts are stored in the secret at fixed width, not derived from its seed. A later change to the sampler then cannot
   change a logged round.
