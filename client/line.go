@@ -7,7 +7,7 @@ package client
 //	T                 send   hand the onion to the courier
 //
 // The gaps hide how long the application, the cryptography and the disk take.
-// No reply is opened within 1/20 period of T.
+// No reply is opened from the build until 1/20 period after the upload.
 // Each round in flight has a goroutine that waits for its outcome. One more
 // calls Report. They meet only in the state, whose lock is never held across
 // a callback or a write.
@@ -37,6 +37,7 @@ type Line struct {
 
 	started   atomic.Bool
 	composing atomic.Bool
+	building  atomic.Pointer[chan struct{}] // closed once the latest upload is clear
 	tasks     sync.WaitGroup
 	settled   chan struct{} // wakes the reporter
 
@@ -114,6 +115,12 @@ func (l *Line) play(ctx context.Context, round uint64) error {
 	}
 	answer := l.ask(round)
 	l.sleepUntil(ctx, l.buildAt(round))
+	// Late keys move the upload, so replies wait for it and not only for the clock.
+	due, sent := l.sendAt(round), make(chan struct{})
+	l.building.Store(&sent)
+	defer func() {
+		l.tasks.Go(func() { l.sleepUntil(ctx, due.Add(l.net.Period/20)); close(sent) })
+	}()
 	var m *Message
 	select {
 	case m = <-answer:
@@ -127,7 +134,6 @@ func (l *Line) play(ctx context.Context, round uint64) error {
 	}
 	// A gateway can hold the keys back until it sends an outcome. The upload must
 	// not then leave as soon as it is stored, which the reply's handling may delay.
-	due := l.sendAt(round)
 	if soonest := time.Now().Add(due.Sub(l.buildAt(round)) / 2); soonest.After(due) {
 		due = soonest
 	}
@@ -208,6 +214,9 @@ func (l *Line) follow(running context.Context, e entry, due time.Time, resumed b
 	switch {
 	case err == nil:
 		l.sleepUntil(ctx, l.clearOfUpload(time.Now()))
+		if sent := l.building.Load(); sent != nil {
+			<-*sent
+		}
 		done.Outcome, done.Payload = e.open(out)
 	case running.Err() != nil:
 		return // still pending, for the next run

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/bubble"
 	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
+	"github.com/harborline/deaddrop/internal/frame"
 )
 
 // A processor is a machine's only one. Whatever goes on the wire while the
@@ -117,5 +118,38 @@ func TestAReplyAimedAtAnUploadKeepsClearOfIt(t *testing.T) {
 			return 17750*time.Millisecond + time.Duration(round)*250*time.Millisecond, false
 		}
 		share(t, w, 1<<15, 20)
+	})
+}
+
+// Keys come 1 s after the line's moment, which moves its upload by 2.5 s; the last
+// reply comes just before that.
+func TestLateKeysDoNotMoveAnUploadOntoAReply(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const rounds = 6
+		w := gw.New(t, 1)
+		at := func(c *gw.Conn, when time.Time, f func() frame.Frame) {
+			if when.Before(w.Net.Opens(rounds)) {
+				time.AfterFunc(time.Until(when), func() { c.Send(f()) })
+			}
+		}
+		w.Greet = func(c *gw.Conn) bool {
+			for r := uint64(1); r < rounds; r++ {
+				at(c, w.Net.Opens(r).Add(16*time.Second), func() frame.Frame { return w.Announce(r) })
+			}
+			return true
+		}
+		w.Script = func(c *gw.Conn, f frame.Frame) bool {
+			if u, ok := f.(frame.Upload); ok {
+				w.Take(u)
+				c.Send(frame.Accepted{Round: u.Round, Shard: 1})
+				deadline := w.Net.Deadline(u.Round)
+				for s := 6 * time.Second; s < 17*time.Second; s += 2 * time.Second {
+					at(c, deadline.Add(s), func() frame.Frame { return frame.Waiting{Round: u.Round, State: frame.Slow} })
+				}
+				at(c, deadline.Add(17400*time.Millisecond), func() frame.Frame { return w.Outcome(u.Round, u.Onion.ID()) })
+			}
+			return true
+		}
+		share(t, w, 0, rounds)
 	})
 }

@@ -35,3 +35,15 @@ after. `client/processor_test.go` fails on both old forms. No leak was measured 
 - The budget of searches is first come, first served, so many hostile connections can delay honest *claims* on that gateway.
   Uploads accepted there are not affected.
 - What is left of the timing channel is described in docs/privacy.md, and is not bounded.
+
+## A second review, of the speed work
+
+An independent reading of 0566d3a..6194926 found no second output and no wrong answer, and these:
+
+| finding | mend |
+|---|---|
+| A worker's patience with its siblings followed its last scatter's time, so the network could read that time to 1 ms, past the last position's random delay. | At the last position it follows the peeling alone. |
+| Dealing cells on every core let a neighbour time the end of that scatter by its echoes, to about 0.5 ms. | The last position deals on one core again. The channel is older and **still there**, about twice as coarse; privacy.md says so. |
+| After a long batch was replaced by a short one, 990 of 1,000 reply keys outlived erasure. Copies of the tags did too. | Cleared; `TestNoReplyKeyOutlivesAnInputThatShrank`. |
+| A gateway could move an upload with late keys, and aim a reply's handling at it, every round. | Replies wait for the upload itself; `TestLateKeysDoNotMoveAnUploadOntoAReply`. |
+| Clients that left kept their turns in a gateway's paced writes, without limit. | The line has a limit. |

@@ -253,7 +253,10 @@ func (c *conn) write() {
 	defer c.mu.Unlock()
 	for len(c.outbox) > 0 {
 		c.mu.Unlock()
-		time.Sleep(c.gateway.writes.Reserve().Delay())
+		// Clients that have left keep their turns, so the line has a limit.
+		if g := c.gateway; g.writes.Tokens() > -float64(g.MaxConns) {
+			time.Sleep(g.writes.Reserve().Delay())
+		}
 		c.mu.Lock()
 		out := c.outbox
 		c.outbox = nil

@@ -44,6 +44,7 @@ func (s Shape) Gather(cells [][]byte, input Manifest) (*Bucket, error) {
 		}
 	}
 	entries = sorted(entries)
+	defer clear(entries)
 	b.answers = make([]int32, total)
 	if s.Last() {
 		b.match(entries, contents)

@@ -134,6 +134,7 @@ type entry struct {
 // sorted returns the entries in order of tag. Tags are uniform over their range,
 // and nobody can aim them, so one pass of counting leaves only tiny groups to sort.
 func sorted(entries []entry) []entry {
+	defer clear(entries) // a copy of the permutation
 	low, high := ^uint64(0), uint64(0)
 	for _, e := range entries {
 		low, high = min(low, e.hi), max(high, e.hi)

@@ -66,6 +66,7 @@ func (s *Shard) Peel(input []byte) {
 	}
 	if done < len(s.keys) {
 		s.seen.forget(done)
+		clear(s.keys[done:]) // Erase will not reach them if the input has shrunk
 	}
 	s.Reserve(n)
 	s.input, s.results = input, s.results[:n*r.resultSize()]
@@ -188,7 +189,16 @@ func (s *Shard) Scatter(input []byte) (*Peeled, error) {
 	start := func(j int) int {
 		return sort.Search(len(entries), func(k int) bool { return entries[k].bucket(r.Buckets) >= j })
 	}
-	parallel(r.Buckets, 1, func(j, _ int) { used[j] = s.deal(p, j, entries[start(j):start(j+1)]) })
+	defer clear(entries)
+	deal := func(j, _ int) { used[j] = s.deal(p, j, entries[start(j):start(j+1)]) }
+	if r.Last() {
+		// With every core busy, a neighbour could time this step by the echoes that it holds up.
+		for j := range r.Buckets {
+			deal(j, j+1)
+		}
+	} else {
+		parallel(r.Buckets, 1, deal)
+	}
 	if slices.Contains(used, overflow) {
 		return nil, ErrOverflow
 	}

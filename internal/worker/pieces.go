@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/clerk"
@@ -150,12 +151,19 @@ func (r *round) peeled(i int) *future[*mix.Peeled] {
 		if err != nil {
 			return nil, err
 		}
+		// lastPeel sets timers that the network can read, so it leaves out the last
+		// position's scatter, which dawdle hides.
 		start := time.Now()
+		timed := sync.OnceFunc(func() { r.lastPeel.Store(int64(spent + time.Since(start))) })
+		if mixer.Last() {
+			shard.Peel(input)
+			timed()
+		}
 		peeled, err := shard.Scatter(input)
 		if err != nil {
 			return nil, err
 		}
-		r.lastPeel.Store(int64(spent + time.Since(start)))
+		timed()
 		r.eraseAtEnd(peeled.Erase)
 		if mixer.Last() {
 			return peeled, r.dawdle()
