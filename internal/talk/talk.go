@@ -1,145 +1,230 @@
-// Package talk carries lines of text over a client's payloads. Each line is
-// shown once and in order, whichever rounds are lost in whichever direction.
-// The partner may be hostile: what it sends is bounded and made safe to print.
+// Package talk is the messenger's protocol: meeting by invitation or by knock,
+// keys that are erased as rounds pass, and messages carried a piece a round.
+// It has no socket, disk or clock. docs/messenger.md gives the formats.
 //
-// Each side sends a stream of bytes. A payload says where its piece starts, how
-// much of the other stream has arrived, and how long the piece is. The package
-// has no socket, disk or clock.
+// Each message arrives once and in order, whichever rounds are lost in whichever
+// direction, and is called delivered only once the partner has stored it. The
+// partner may be hostile: what it sends is bounded, and cleaned of everything
+// but markup. All this holds if the caller keeps three rules:
+//
+//   - Call Compose only on a Conversation that is on disk. To change one, change
+//     a Clone, save that, and then use it in place of the old.
+//   - Give a conversation to one line a round, and that round's result to that
+//     conversation only, also after a restart. Results may be late or repeated.
+//   - Never go back to an older saved state, and never run two copies of one.
 package talk
 
 import (
-	"bytes"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/base32"
-	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
-	"strings"
-	"unicode"
+	"time"
 
 	"github.com/harborline/deaddrop/client"
 )
 
-// Limits, in bytes.
-const (
-	MaxLine   = 4000
-	maxOutbox = 16 * MaxLine
+// A Network is what this package needs of a *client.Network.
+type Network interface {
+	ID() [32]byte
+	Period() time.Duration
+}
 
-	headerSize = 4 + 4 + 1
-	pieceSize  = client.PayloadSize - headerSize
+func rounds(n Network, d time.Duration) uint64 { return max(1, uint64(d/n.Period())) }
+
+// A State is how far two partners are with meeting.
+type State string
+
+// The states.
+const (
+	Invited  State = "invited"  // nobody has used our invitation yet
+	Joining  State = "joining"  // we have taken an invitation or a knock, and not yet met its maker
+	Knocking State = "knocking" // our knock is not on a board yet
+	Waiting  State = "waiting"  // it is, or the tries are used up (see Posted); the desk has not answered
+	Active   State = "active"
+	Expired  State = "expired" // the invitation ran out before we met
 )
 
-// A Conversation is one side's state. Its exported fields must be stored after
-// Say and Hear, before the next Compose. It is not safe for concurrent use.
+// A Conversation is one side's state. Invite, Join, Knock and Desk.Accept make
+// one, and it is stored as JSON, which holds secrets. Methods that change it are
+// marked; the others, Compose among them, may run at the same time as each other.
 type Conversation struct {
-	Secret [32]byte
-	First  bool // this side made the invitation
-	Met    bool // the partner has been heard from
-
-	Outbox  []byte // what the partner has not acknowledged
-	Acked   uint32 // how much it has
-	Heard   uint32 // how much of the partner's stream has arrived
-	Partial []byte // the end of that, if it is not yet a whole line
-
-	round    uint64 // the last one composed
-	from, to uint32 // and its piece
-	ahead    bool   // that piece has most likely arrived
+	s     saved
+	trail *trail
 }
 
-// New starts a conversation that a partner can join.
-func New() *Conversation {
-	c := &Conversation{First: true}
-	rand.Read(c.Secret[:])
-	return c
+type saved struct {
+	ID      ID
+	Host    bool   // this side made the invitation or the knock
+	Safety  string `json:",omitzero"`
+	Met     bool   `json:",omitzero"` // the partner has been heard, and the meeting's secrets are gone
+	Settled bool   `json:",omitzero"` // every round after Round was composed after Met
+	Round   uint64 // of the last result
+	HeardAt uint64 // the last round in which the partner was heard
+
+	Meeting *meeting `json:",omitzero"` // nil once met or expired
+	Keys    *ratchet `json:",omitzero"` // nil until both public keys are known
+	Out     outbox
+	In      inbox
 }
 
-var invitationText = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+// Format keeps secrets out of logs.
+func (Conversation) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
 
-// Invitation is the secret, and a checksum that also covers the network.
-func (c *Conversation) Invitation(network [32]byte) string {
-	sum := sha256.Sum256(slices.Concat([]byte("deaddrop talk"), network[:], c.Secret[:]))
-	return invitationText.EncodeToString(slices.Concat(c.Secret[:], sum[:3]))
-}
+// MarshalJSON implements json.Marshaler.
+func (c Conversation) MarshalJSON() ([]byte, error) { return json.Marshal(c.s) }
 
-// Join starts the other side of an invitation.
-func Join(invitation string, network [32]byte) (*Conversation, error) {
-	invitation = strings.ToLower(strings.TrimSpace(invitation))
-	raw, _ := invitationText.DecodeString(invitation) // the comparison catches it
-	c := new(Conversation)
-	if copy(c.Secret[:], raw); c.Invitation(network) != invitation {
-		return nil, errors.New("the invitation is mistyped, or is for another network")
+// UnmarshalJSON is for a restart. It is no substitute for Clone.
+func (c *Conversation) UnmarshalJSON(data []byte) error {
+	var s saved
+	if err := json.Unmarshal(data, &s); err != nil {
+		return err
 	}
-	return c, nil
-}
-
-// Say queues a line.
-func (c *Conversation) Say(line string) error {
-	switch {
-	case len(line) > MaxLine:
-		return fmt.Errorf("that line has over %d bytes; split it", MaxLine)
-	case len(c.Outbox)+len(line) >= maxOutbox:
-		return errors.New("too much is waiting to be sent; try again later")
+	if !s.Out.valid() || s.Met && (s.Keys == nil || s.Meeting != nil) || s.Meeting != nil && !s.Host && s.Keys == nil {
+		return errors.New("the conversation's state is damaged")
 	}
-	c.Outbox = append(append(c.Outbox, line...), '\n')
+	*c = Conversation{s, &trail{restarted: true}}
 	return nil
 }
 
-// Compose makes a round's message.
-func (c *Conversation) Compose(round uint64) *client.Message {
-	// An acknowledgement takes a round more. Not waiting for it doubles the speed.
-	if c.from = c.Acked; c.ahead {
-		c.from = max(c.Acked, c.to)
+// Clone returns a copy that can be changed while c goes on composing. The two
+// share their memory of what was composed, so either may hear the result.
+func (c *Conversation) Clone() *Conversation {
+	d := *c
+	if c.s.Meeting != nil {
+		d.s.Meeting = new(*c.s.Meeting)
 	}
-	m := &client.Message{Secret: c.Secret, First: c.First}
-	n := copy(m.Payload[headerSize:], c.Outbox[c.from-c.Acked:])
-	binary.BigEndian.PutUint32(m.Payload[0:], c.from)
-	binary.BigEndian.PutUint32(m.Payload[4:], c.Heard)
-	m.Payload[8] = byte(n)
-	c.round, c.to, c.ahead = round, c.from+uint32(n), false
+	if c.s.Keys != nil {
+		d.s.Keys = new(*c.s.Keys)
+	}
+	d.s.Out.Queue = slices.Clone(c.s.Out.Queue)
+	d.s.In.Partial = slices.Clone(c.s.In.Partial)
+	return &d
+}
+
+// ID is the same for both partners, and for every use of one invitation or knock.
+func (c *Conversation) ID() ID { return c.s.ID }
+
+// SafetyNumber is 24 digits, equal on both sides unless someone is in between.
+// It is empty until the conversation is active.
+func (c *Conversation) SafetyNumber() string {
+	if !c.s.Met {
+		return ""
+	}
+	return c.s.Safety
+}
+
+// LastHeard is the last round in which the partner was there, or 0.
+func (c *Conversation) LastHeard() uint64 { return c.s.HeardAt }
+
+// State says how far the meeting is.
+func (c *Conversation) State() State {
+	switch m := c.s.Meeting; {
+	case c.s.Met:
+		return Active
+	case m == nil:
+		return Expired
+	case !c.s.Host:
+		return Joining
+	case m.Card == "":
+		return Invited
+	case m.Tries > 0:
+		return Knocking
+	}
+	return Waiting
+}
+
+// Compose makes a round's message, or nil if there is nowhere to go. It erases
+// nothing, so a wrong clock does no harm.
+func (c *Conversation) Compose(round uint64) *client.Message {
+	s := &c.s
+	if round <= s.Round {
+		return nil
+	}
+	if knock := c.knock(round); knock != nil {
+		return &client.Message{Knock: knock}
+	}
+	m := &client.Message{First: s.Host}
+	keys, step := s.Keys, step{round: round, met: s.Met}
+	switch {
+	case s.Met:
+		step.piece, step.carried = c.choose(round)
+		m.Payload = s.Out.frame(step, s.In.Count).encode()
+	case s.Meeting != nil && s.Meeting.open(round) && (s.Host || round%2 == 0):
+		keys, step.rendezvous = &s.Meeting.Keys, true
+		m.Payload = s.Meeting.hello(s.Host)
+	case keys == nil:
+		return nil
+	default:
+		// A guest cannot know whether its hello was heard, so it looks in both
+		// places by turns. It says nothing yet: the host may still hold its key.
+	}
+	var ok bool
+	if m.Secret, ok = keys.at(round); !ok {
+		return nil
+	}
+	c.trail.add(step)
 	return m
 }
 
-// Hear takes a round's result. It returns the partner's new lines, and how many
-// more of ours the partner has acknowledged. A repeated result does no harm.
-func (c *Conversation) Hear(r client.Result) (lines []string, delivered int) {
-	if r.Outcome != client.Delivered {
-		return nil, 0
-	}
-	c.Met = true
-	from, ack := binary.BigEndian.Uint32(r.Payload[0:]), binary.BigEndian.Uint32(r.Payload[4:])
-	piece := r.Payload[headerSize:][:min(r.Payload[8], pieceSize)]
-
-	if n := ack - c.Acked; ack > c.Acked && n <= uint32(len(c.Outbox)) {
-		delivered = bytes.Count(c.Outbox[:n], []byte{'\n'})
-		c.Outbox, c.Acked = c.Outbox[n:], ack
-	}
-	c.ahead = r.Round == c.round && ack >= c.from
-
-	if from > c.Heard || c.Heard-from >= uint32(len(piece)) {
-		return nil, delivered
-	}
-	for _, b := range piece[c.Heard-from:] {
-		if c.Heard++; b == '\n' {
-			lines, c.Partial = append(lines, printable(c.Partial)), nil
-		} else if len(c.Partial) < MaxLine {
-			c.Partial = append(c.Partial, b)
-		}
-	}
-	return lines, delivered
+// News is what a result brought.
+type News struct {
+	Arrived   []Item   // from the partner, in order
+	Delivered []uint64 // the numbers of our items that the partner has now stored
+	Knocked   bool     // a knock of ours went out, or may have, and spent privacy budget
 }
 
-// printable drops whatever could move the cursor, command the terminal, or
-// reorder the text around it.
-func printable(text []byte) string {
-	return strings.Map(func(r rune) rune {
-		switch {
-		case r == '\t':
-			return ' '
-		case unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp, unicode.Bidi_Control):
-			return -1
+// Hear takes the result of a round that c composed, and advances past that round
+// if the network vouched for it. It changes c. Save c and the news together.
+func (c *Conversation) Hear(r client.Result) (news News) {
+	s := &c.s
+	if r.Round <= s.Round {
+		return news
+	}
+	step, known := c.trail.find(r.Round)
+	if !r.Talked && !Vouched(r.Outcome) && !(known && step.knock) {
+		return news // the round's number is only our own clock's word
+	}
+	news.Knocked = c.countKnock(r, step, known)
+	s.Settled = s.Settled || known && step.met
+	switch {
+	case r.Outcome != client.Delivered || !r.Talked:
+	case s.Host && s.Meeting != nil:
+		c.greet(r)
+	case s.Keys != nil && (s.Settled || known && !step.rendezvous && !step.knock):
+		// Whoever has a copy of the invitation can speak at the rendezvous, so a
+		// payload counts only if we know that we were not there.
+		s.Met, s.Meeting = true, nil
+		f := decodeFrame(&r.Payload)
+		news.Delivered = s.Out.hear(f.ack, step, r.Round-s.HeardAt)
+		news.Arrived = s.In.hear(f)
+		s.HeardAt = r.Round
+	}
+	if r.Talked || Vouched(r.Outcome) {
+		s.Round = r.Round
+	} else {
+		c.trail.cancelKnock(r.Round)
+	}
+	if Vouched(r.Outcome) {
+		c.Advance(r.Round)
+	}
+	return news
+}
+
+// Vouched reports whether an outcome shows that its round is really over.
+func Vouched(o client.Outcome) bool { return o != client.Missed && o != client.Expired }
+
+// Advance erases the keys of every round up to and including this one, and an
+// invitation that has run out. It changes c. Call it for conversations that had
+// no line, and only with a round that is Vouched for: it cannot be undone.
+func (c *Conversation) Advance(round uint64) {
+	if c.s.Keys != nil {
+		c.s.Keys.erase(round)
+	}
+	if m := c.s.Meeting; m != nil {
+		if m.Keys.erase(round); !m.open(round + 1) {
+			*m, c.s.Meeting = meeting{}, nil
 		}
-		return r
-	}, strings.ToValidUTF8(string(text), "\uFFFD"))
+	}
 }
