@@ -24,7 +24,7 @@ func Knock(n Network, card string, round uint64) (*Conversation, error) {
 	}
 	c, note := host(n.ID(), desk.identity)
 	m := c.s.Meeting
-	m.Card, m.Note, m.Tries = card, note, MaxTries
+	m.Card, m.Note, c.s.Tries = card, note, MaxTries
 	return c, nil
 }
 
@@ -37,17 +37,12 @@ func (c *Conversation) KnockAgain(round uint64) error {
 	if _, err := m.deskKey(round); err != nil {
 		return err
 	}
-	m.Tries, m.Posted = MaxTries, false
+	c.s.Tries, m.Posted = MaxTries, false
 	return nil
 }
 
-// Knocks is how many knocks have gone out, while the desk has not answered.
-func (c *Conversation) Knocks() int {
-	if c.s.Meeting == nil {
-		return 0
-	}
-	return c.s.Meeting.Knocks
-}
+// Knocks is how many knocks have gone out.
+func (c *Conversation) Knocks() int { return c.s.Knocks }
 
 // Posted reports whether the knock is known to have reached a board. If the state
 // is Waiting and it has not, the user should be offered KnockAgain.
@@ -66,7 +61,7 @@ func (m *meeting) deskKey(round uint64) ([32]byte, error) {
 // knock sends one knock at a time, so that each is counted before the next.
 func (c *Conversation) knock(round uint64) *client.Knock {
 	m := c.s.Meeting
-	if m == nil || m.Tries <= 0 || !c.trail.counted(c.s.Round) {
+	if m == nil || c.s.Tries <= 0 || !c.trail.counted(c.s.Round) {
 		return nil
 	}
 	key, err := m.deskKey(round)
@@ -78,24 +73,22 @@ func (c *Conversation) knock(round uint64) *client.Knock {
 }
 
 // countKnock reports whether a result cost a try. In doubt it did: a knock whose
-// result was dropped, or a failed round from before a restart.
-func (c *Conversation) countKnock(r client.Result, s step, known bool) bool {
-	m := c.s.Meeting
-	if m == nil || m.Card == "" {
-		return false
-	}
-	last := c.trail.lastKnock()
-	unsure := !known && m.Tries > 0 && r.Outcome != client.PartnerAbsent && r.Outcome != client.Delivered
-	spent := r.Outcome == client.Posted || r.Talked && (s.knock || unsure) || c.s.Round < last && last < r.Round
+// result was dropped, or a failed round from before a restart. One may still be
+// outstanding when the desk has answered an earlier one.
+func (c *Conversation) countKnock(r client.Result, step step, known bool) bool {
+	s, last := &c.s, c.trail.lastKnock()
+	unsure := !known && s.Tries > 0 && r.Outcome != client.PartnerAbsent && r.Outcome != client.Delivered
+	spent := r.Outcome == client.Posted || r.Talked && (step.knock || unsure) || s.Round < last && last < r.Round
 	if spent {
-		m.Knocks++
-		m.Tries = max(m.Tries-1, 0)
+		s.Knocks++
+		s.Tries = max(s.Tries-1, 0)
 	}
-	if r.Outcome == client.Posted {
-		m.Tries, m.Posted = 0, true
-	}
-	if _, err := m.deskKey(r.Round + 1); errors.Is(err, ErrCardExpired) {
-		m.Tries = 0
+	if m := s.Meeting; m != nil && r.Outcome == client.Posted {
+		s.Tries, m.Posted = 0, true
+	} else if m != nil && s.Tries > 0 {
+		if _, err := m.deskKey(r.Round + 1); errors.Is(err, ErrCardExpired) {
+			s.Tries = 0
+		}
 	}
 	return spent
 }

@@ -52,8 +52,6 @@ type meeting struct {
 
 	Card   string `json:",omitzero"`
 	Note   Note   `json:",omitzero"`
-	Tries  int    `json:",omitzero"` // knocks still allowed
-	Knocks int    `json:",omitzero"` // knocks made
 	Posted bool   `json:",omitzero"`
 }
 

@@ -62,6 +62,8 @@ type saved struct {
 	Settled bool   `json:",omitzero"` // every round after Round was composed after Met
 	Round   uint64 // of the last result
 	HeardAt uint64 // the last round in which the partner was heard
+	Tries   int    `json:",omitzero"` // knocks still allowed
+	Knocks  int    `json:",omitzero"` // knocks made
 
 	Meeting *meeting `json:",omitzero"` // nil once met or expired
 	Keys    *ratchet `json:",omitzero"` // nil until both public keys are known
@@ -129,7 +131,7 @@ func (c *Conversation) State() State {
 		return Joining
 	case m.Card == "":
 		return Invited
-	case m.Tries > 0:
+	case c.s.Tries > 0:
 		return Knocking
 	}
 	return Waiting
@@ -187,7 +189,9 @@ func (c *Conversation) Hear(r client.Result) (news News) {
 		return news // the round's number is only our own clock's word
 	}
 	news.Knocked = c.countKnock(r, step, known)
-	s.Settled = s.Settled || known && step.met
+	if known && step.met {
+		s.Settled, s.Tries = true, 0
+	}
 	switch {
 	case r.Outcome != client.Delivered || !r.Talked:
 	case s.Host && s.Meeting != nil:

@@ -1,0 +1,87 @@
+package talk
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harborline/deaddrop/client"
+)
+
+// FuzzPayloads is a partner who sends anything, at each stage of meeting.
+func FuzzPayloads(f *testing.F) {
+	for _, fr := range []frame{{kindLast, 0, 1, []byte("hi\xff")}, {kindExpiry, 0, 0, []byte{255, 255, 255, 255}}, {kindHello, 0, 0, slices.Repeat([]byte{9}, 32)}} {
+		p := fr.encode()
+		f.Add(p[:])
+	}
+	w := byInvitation(f)
+	stages := []*Conversation{w.sides[0].saved.C, w.sides[1].saved.C, met(f).sides[0].saved.C}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, c := range stages {
+			c = reload(c)
+			must(c.Say(strings.Repeat("a", 200)))
+			for chunk := range slices.Chunk(data, client.PayloadSize) {
+				var p [client.PayloadSize]byte
+				copy(p[:], chunk)
+				for _, it := range tellPayload(c, p).Arrived {
+					if !safe(it) {
+						t.Fatalf("shown: %+v", it)
+					}
+				}
+			}
+			reload(c).Pending()
+		}
+	})
+}
+
+// FuzzPasted tries its input as text, and as a body under a good checksum.
+func FuzzPasted(f *testing.F) {
+	invitation, card := Invite(net, 1).Invitation(), must(NewDesk(net, "desk")).Card(1)
+	f.Add([]byte(invitation))
+	f.Add([]byte(card))
+	f.Add(must(invitationText.decode(net, invitation)))
+	f.Add(must(cardText.decode(net, card)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, text := range []string{string(data), invitationText.encode(net, data), cardText.encode(net, data)} {
+			if c, err := Join(net, text, 1, nil); err == nil {
+				reload(c).Compose(2)
+			}
+			if c, err := Knock(net, text, 1); err == nil {
+				reload(c).Compose(2)
+			}
+		}
+		if c, ok := splitCard(data); ok { // as a desk might sign it
+			must(c.key(c.From))
+			must(c.key(c.Until))
+		}
+	})
+}
+
+func FuzzNote(f *testing.F) {
+	d := must(NewDesk(net, "desk"))
+	f.Add(slices.Repeat([]byte{9}, client.NoteSize))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var note Note
+		copy(note[:], data)
+		id, ok := d.Request(note)
+		if c, err := d.Accept(note, nil); ok != (err == nil) || ok && c.ID() != id {
+			t.Fatal("Request and Accept disagree")
+		}
+	})
+}
+
+func FuzzState(f *testing.F) {
+	for _, w := range []*world{byInvitation(f), byKnock(f), met(f)} {
+		w.sides[0].say("queued")
+		f.Add(must(json.Marshal(w.sides[0].change().C)))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		c := new(Conversation)
+		if json.Unmarshal(data, c) == nil {
+			tell(c, frame{kindLast, 0, 1, []byte("hi")})
+			tell(c, frame{})
+			c.Pending()
+		}
+	})
+}
