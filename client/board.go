@@ -61,7 +61,7 @@ func NewBoards(n *Network, dial func(ctx context.Context, network, address strin
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
-	return &Boards{n.n, courier.NewReader(n.n, dial)}
+	return &Boards{n.n, courier.NewReader(n.n, courier.TLS(n.n, dial))}
 }
 
 // Read waits for a round to end, and returns its whole board or an error. After

@@ -48,6 +48,10 @@ type File struct {
 	// A round's replies are one packet each. Sent all at once they overflow the
 	// machine's queue, and each one lost waits 200 ms or more to be sent again.
 	PaceWrites uint32 `toml:"pace_writes,omitempty"`
+	// BoardMiB is the most disk that a worker of position 1 gives to boards; 2048
+	// if zero. In a flood of knocks the oldest then go before their day is over.
+	// Leave the disk that much room, and two rounds' more: a full one costs rounds.
+	BoardMiB uint32 `toml:"board_mib,omitempty"`
 	// Routes gives other addresses at which this node reaches its peers, such
 	// as "worker0.p2" = "192.0.2.7:7000".
 	Routes map[string]string `toml:"routes,omitempty"`

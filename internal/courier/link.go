@@ -151,13 +151,16 @@ func (c *Courier) leave(l *link, why error) {
 	c.status.State, c.status.Err = Connecting, why
 	c.notify()
 	c.mu.Unlock()
+	hangUp(l.conn)
+}
 
-	// TLS would first write a farewell, and wait on a gateway that reads nothing.
-	if conn, ok := l.conn.(*tls.Conn); ok {
-		conn.NetConn().Close()
-	} else {
-		l.conn.Close()
+// hangUp goes under TLS, which would first write a farewell, and wait on a
+// gateway that reads nothing.
+func hangUp(conn net.Conn) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
 	}
+	conn.Close()
 }
 
 func (c *Courier) write(ctx context.Context, l *link, f frame.Frame) {

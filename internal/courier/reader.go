@@ -3,23 +3,177 @@ package courier
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
 	"net"
+	"slices"
+	"sync"
+	"time"
 
+	"github.com/harborline/deaddrop/internal/board"
+	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
 )
 
 // ErrExpired is a board that the network no longer keeps.
 var ErrExpired = errors.New("the board of that round is no longer kept")
 
-// A Reader fetches boards.
-type Reader struct{}
+const (
+	readTimeout = 20 * time.Second // for a connection, or for one leaf
+	maxFailures = 4                // in a row, with no leaf gained
+)
 
-// NewReader connects to nothing until Read.
-func NewReader(n *network.Network, dial func(ctx context.Context, network, address string) (net.Conn, error)) *Reader {
-	return &Reader{}
+// A Reader fetches boards, on a connection that it keeps from one to the next. If
+// that breaks, it goes on at another gateway from the leaf that it had reached. A
+// gateway can make it hold no more than the largest board that the network allows.
+// It is safe for concurrent use.
+type Reader struct {
+	net  *network.Network
+	dial func(ctx context.Context, gateway int) (net.Conn, error)
+
+	mu      sync.Mutex
+	gateway int
+	idle    net.Conn
+	expiry  *time.Timer // closes idle
 }
 
-// Read returns a round's boxes.
+// NewReader connects to nothing until Read. dial is as in Config.
+func NewReader(n *network.Network, dial func(ctx context.Context, gateway int) (net.Conn, error)) *Reader {
+	return &Reader{net: n, dial: dial, gateway: rand.N(len(n.Positions[0].Gateways))}
+}
+
+// A reading is a board on its way in.
+type reading struct {
+	next  frame.Fetch
+	boxes []byte
+}
+
+// Read waits for a round to end, and returns all its boxes or an error. An aborted
+// round has none.
 func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
-	return nil, errors.New("this network's gateways give out no boards")
+	// Timers stand still while a laptop sleeps.
+	for deadline := r.net.Deadline(round); time.Now().Before(deadline); {
+		if err := wait(ctx, nil, time.Now().Add(min(time.Until(deadline), 5*time.Second))); err != nil {
+			return nil, err
+		}
+	}
+	in := reading{next: frame.Fetch{Round: round}}
+	for failures := 1; ; failures++ {
+		reached := in.next
+		err := r.try(ctx, &in)
+		if in.next != reached {
+			failures = 1
+		}
+		switch {
+		case err == nil:
+			return in.boxes, nil
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case errors.Is(err, ErrExpired), failures == maxFailures:
+			return nil, err
+		}
+		wait(ctx, nil, time.Now().Add(rand.N(r.net.Period/30*time.Duration(failures)+1)))
+	}
+}
+
+// try goes on with a reading for as long as one connection lasts.
+func (r *Reader) try(ctx context.Context, in *reading) (err error) {
+	conn, gateway := r.take()
+	if conn == nil {
+		dialing, cancel := context.WithTimeout(ctx, readTimeout)
+		conn, err = r.dial(dialing, gateway)
+		cancel()
+	}
+	if err == nil {
+		stop := context.AfterFunc(ctx, func() { hangUp(conn) })
+		if err = in.from(conn, r.net); stop() && (err == nil || err == ErrExpired) {
+			r.keep(conn)
+			return err
+		}
+		hangUp(conn)
+	}
+	if others := len(r.net.Positions[0].Gateways) - 1; err != nil && others > 0 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.gateway = (gateway + 1 + rand.N(others)) % (others + 1)
+	}
+	return err
+}
+
+func (r *Reader) take() (conn net.Conn, gateway int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.idle != nil && r.expiry.Stop() {
+		conn = r.idle
+	}
+	r.idle = nil
+	return conn, r.gateway
+}
+
+func (r *Reader) keep(conn net.Conn) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.idle != nil {
+		r.expiry.Reset(0)
+	}
+	r.idle, r.expiry = conn, time.AfterFunc(2*r.net.Period, func() { hangUp(conn) })
+}
+
+func (in *reading) from(conn net.Conn, n *network.Network) error {
+	conn.SetWriteDeadline(time.Now().Add(readTimeout))
+	if _, err := conn.Write(frame.Append(nil, in.next)); err != nil {
+		return err
+	}
+	// An honest gateway sends Waiting ten times a period, until the cutoff.
+	for idle := 0; int(in.next.Page) < board.Pages(n); {
+		conn.SetReadDeadline(time.Now().Add(readTimeout + n.Period/10))
+		f, err := frame.Read(conn)
+		if err != nil {
+			return err
+		}
+		switch f := f.(type) {
+		case frame.Announce, frame.Waiting:
+			if w, _ := f.(frame.Waiting); w.State == frame.CutOff {
+				return errCutOff
+			}
+			if idle++; idle > 32 {
+				return errors.New("the round has no outcome yet; the network may be stalled")
+			}
+		case frame.Refused:
+			return fmt.Errorf("%w; is this machine's clock right?", &RefusedError{f})
+		case frame.Leaf:
+			if err := in.take(conn, n, f); err != nil {
+				return err
+			}
+		default:
+			return errProtocol
+		}
+	}
+	return nil
+}
+
+// take changes the reading only if the whole leaf arrives.
+func (in *reading) take(conn io.Reader, n *network.Network, f frame.Leaf) error {
+	at, size := &in.next, int(f.Boxes)*onion.BoxSize
+	switch {
+	case f.Round != at.Round, size > board.LeafSize, f.Status != frame.Replied && size > 0:
+		return errProtocol
+	case f.Status == frame.Expired:
+		return ErrExpired
+	case f.Status == frame.Aborted && at.Page == 0 && at.Leaf == 0:
+		at.Page = uint16(board.Pages(n))
+		return nil
+	case f.Status != frame.Replied, int(at.Leaf)*board.LeafSize+size > board.PageLimit(n, int(at.Page)):
+		return errProtocol
+	}
+	grown := slices.Grow(in.boxes, size)[:len(in.boxes)+size]
+	if _, err := io.ReadFull(conn, grown[len(in.boxes):]); err != nil {
+		return err
+	}
+	if in.boxes, at.Leaf = grown, at.Leaf+1; size < board.LeafSize {
+		at.Page, at.Leaf = at.Page+1, 0
+	}
+	return nil
 }

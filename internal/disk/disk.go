@@ -52,14 +52,23 @@ func Name(kind string, round uint64, part any) string {
 	return fmt.Sprintf("%s-%d-%v", kind, round, part)
 }
 
+// RoundOf is the round that a file belongs to, if it is of that kind.
+func RoundOf(name, kind string) (round uint64, ok bool) {
+	rest, ok := strings.CutPrefix(name, kind+"-")
+	if !ok {
+		return 0, false
+	}
+	number, _, _ := strings.Cut(rest, "-")
+	round, err := strconv.ParseUint(number, 10, 64)
+	return round, err == nil
+}
+
 // Sweep calls drop on every file of a kind, temporary ones too, whose round has
 // ended.
 func Sweep(f Folder, kind string, ended func(round uint64) bool, drop func(name string) error) error {
 	names, err := f.List()
 	for _, name := range names {
-		rest, ok := strings.CutPrefix(name, kind+"-")
-		number, _, _ := strings.Cut(rest, "-")
-		if round, bad := strconv.ParseUint(number, 10, 64); ok && bad == nil && ended(round) {
+		if round, ok := RoundOf(name, kind); ok && ended(round) {
 			if failed := drop(name); !errors.Is(failed, os.ErrNotExist) {
 				err = errors.Join(err, failed)
 			}

@@ -3,7 +3,7 @@
 // A frame is a type byte, a 16-bit length, and that type's fields in order,
 // with integers big-endian. Each type has exactly one length, so no frame's
 // size says anything about what it holds. Whatever Read accepts, Append turns
-// back into the same bytes.
+// back into the same bytes. Only a Leaf has more behind it: boxes of a board.
 package frame
 
 import (
@@ -82,6 +82,22 @@ type Waiting struct {
 	State State
 }
 
+// Fetch asks for a round's board, from one leaf of one page to the board's end. It
+// makes a reader's connection, which then carries nothing else.
+type Fetch struct {
+	Round uint64
+	Page  uint16
+	Leaf  uint32
+}
+
+// Leaf answers a Fetch. With Replied, that many boxes follow the frame; any other
+// status ends the answer.
+type Leaf struct {
+	Round  uint64
+	Status Status // Replied, Aborted or Expired
+	Boxes  uint16
+}
+
 // A Reason is why an upload or a claim was refused.
 type Reason uint8
 
@@ -137,6 +153,8 @@ const (
 	kindRefused
 	kindOutcome
 	kindWaiting
+	kindFetch
+	kindLeaf
 )
 
 func (Upload) kind() byte   { return kindUpload }
@@ -146,6 +164,8 @@ func (Accepted) kind() byte { return kindAccepted }
 func (Refused) kind() byte  { return kindRefused }
 func (Outcome) kind() byte  { return kindOutcome }
 func (Waiting) kind() byte  { return kindWaiting }
+func (Fetch) kind() byte    { return kindFetch }
+func (Leaf) kind() byte     { return kindLeaf }
 
 var be = binary.BigEndian
 
@@ -163,6 +183,12 @@ func (f Outcome) appendTo(b []byte) []byte {
 	return append(append(be.AppendUint64(b, f.Round), byte(f.Status)), f.Reply[:]...)
 }
 func (f Waiting) appendTo(b []byte) []byte { return append(be.AppendUint64(b, f.Round), byte(f.State)) }
+func (f Fetch) appendTo(b []byte) []byte {
+	return be.AppendUint32(be.AppendUint16(be.AppendUint64(b, f.Round), f.Page), f.Leaf)
+}
+func (f Leaf) appendTo(b []byte) []byte {
+	return be.AppendUint16(append(be.AppendUint64(b, f.Round), byte(f.Status)), f.Boxes)
+}
 func (f Announce) appendTo(b []byte) []byte {
 	b = append(be.AppendUint64(b, f.Keys.Round), f.Keys.Network[:]...)
 	for i, o := range f.Keys.Offers {
@@ -182,7 +208,7 @@ func Append(b []byte, f Frame) []byte {
 // sizes holds the length of each type's fields.
 var sizes = func() map[byte]int {
 	m := map[byte]int{}
-	for _, f := range []Frame{Upload{}, Claim{}, Announce{}, Accepted{}, Refused{}, Outcome{}, Waiting{}} {
+	for _, f := range []Frame{Upload{}, Claim{}, Announce{}, Accepted{}, Refused{}, Outcome{}, Waiting{}, Fetch{}, Leaf{}} {
 		m[f.kind()] = len(f.appendTo(nil))
 	}
 	return m
@@ -219,6 +245,10 @@ func Read(r io.Reader) (Frame, error) {
 		return Outcome{round, Status(b[0]), onion.Reply(b[1:])}, nil
 	case kindWaiting:
 		return Waiting{round, State(b[0])}, nil
+	case kindFetch:
+		return Fetch{round, be.Uint16(b), be.Uint32(b[2:])}, nil
+	case kindLeaf:
+		return Leaf{round, Status(b[0]), be.Uint16(b[1:])}, nil
 	}
 	return decodeAnnounce(round, b), nil
 }

@@ -54,7 +54,7 @@ func (c *conn) read() {
 	c.ready = true
 	c.mu.Unlock()
 	c.announce(0)
-	for {
+	for first := true; ; first = false {
 		c.raw.SetReadDeadline(time.Now().Add(idlePeriods * g.Net.Period))
 		f, err := frame.Read(c.raw)
 		if err != nil && !errors.Is(err, frame.ErrMalformed) {
@@ -72,6 +72,12 @@ func (c *conn) read() {
 			c.takeUpload(f, open)
 		case frame.Claim:
 			c.takeClaim(f, now)
+		case frame.Fetch:
+			if first {
+				c.serveReader(f)
+				return
+			}
+			fatal = frame.Malformed
 		default:
 			fatal = frame.Malformed
 		}
@@ -274,8 +280,13 @@ func (c *conn) write() {
 
 // hangUp says why, and waits until that is written or has timed out.
 func (c *conn) hangUp(why frame.Refused) {
+	c.send(why)
+	c.drain()
+}
+
+// drain takes no more frames for the outbox, and waits for those that are in it.
+func (c *conn) drain() {
 	c.mu.Lock()
-	c.push(why)
 	c.ready = false
 	writing := c.writing
 	c.mu.Unlock()

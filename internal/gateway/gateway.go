@@ -8,7 +8,8 @@
 //	          └ debts ─ payer (one a round) ─ relay.Answer ─ Outcome
 //
 // Each connection has one goroutine that reads, and one that writes only while
-// there is something to write, so no client can make another wait.
+// there is something to write, so no client can make another wait. Those who read
+// boards do so on connections of their own (reader.go).
 package gateway
 
 import (
@@ -25,6 +26,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/harborline/deaddrop/internal/board"
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/network"
@@ -56,6 +58,8 @@ type Gateway struct {
 	searches *rate.Limiter
 	writes   *rate.Limiter
 	turns    chan struct{} // one for each handshake that is computing
+	pace     board.Pace
+	fetches  chan struct{} // one for each call that is made for a reader
 
 	// announcements is the open round's and later ones, as frames.
 	announcements atomic.Pointer[[]announcement]
@@ -66,6 +70,7 @@ type Gateway struct {
 	seats   seats[*conn]
 	batches map[uint64]*batch
 	payers  map[uint64]*payer
+	readers []*reader // oldest first
 }
 
 type announcement struct {
@@ -92,6 +97,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 		g.writes = rate.NewLimiter(rate.Limit(g.Writes), 1+g.Writes/200)
 	}
 	g.turns = make(chan struct{}, g.Handshakes)
+	g.pace, g.fetches = board.NewPace(), make(chan struct{}, maxFetches)
 	g.seats.limit, g.seats.lapse = g.MaxConns, g.Net.Period*5/4
 	g.announcements.Store(new([]announcement))
 	g.state.Store(uint32(frame.Slow))

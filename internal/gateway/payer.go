@@ -27,7 +27,9 @@ const (
 
 // A payer settles one round's debts, from the first until the round expires.
 type payer struct {
-	wake chan struct{}
+	wake  chan struct{}
+	known chan struct{} // closed once end is set, or never will be
+	end   relay.Ending
 
 	mu      sync.Mutex
 	debts   []*debt
@@ -40,7 +42,7 @@ func (g *Gateway) payerFor(round uint64) *payer {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.payers[round] == nil {
-		p := &payer{wake: make(chan struct{}, 1)}
+		p := &payer{wake: make(chan struct{}, 1), known: make(chan struct{})}
 		g.payers[round] = p
 		g.tasks.Go(func() { g.pay(round, p) })
 	}
@@ -108,8 +110,9 @@ func (g *Gateway) pay(round uint64, p *payer) {
 		end, err = g.Relay.End(ctx, round)
 	}
 	p.mu.Lock()
-	p.ended = time.Now()
+	p.ended, p.end = time.Now(), end
 	p.mu.Unlock()
+	close(p.known)
 
 	// If the replies cannot be had, the position may have lost its disks and been
 	// given a new ledger. The round has then expired early.

@@ -40,6 +40,9 @@ type Race struct {
 
 	Once  bool  // give up when each call has failed, instead of starting over
 	Final error // give up at once on this error
+	// Lacking, with Once, is how many nodes must say ErrMissing for the race to end
+	// with ErrGone.
+	Lacking int
 }
 
 // An Answer is the body that Calls[Index] returned.
@@ -78,6 +81,7 @@ type racer struct {
 	states  []callState
 	cursor  int // the next call of this pass through the list
 	extra   int // calls added for lateness
+	missing int // calls that failed with ErrMissing
 	answers []Answer
 	lastErr error
 }
@@ -104,6 +108,9 @@ func (r *racer) handle(e event) {
 	case e.doubt:
 	case e.err != nil:
 		r.states[e.Index], r.lastErr = idle, e.err
+		if errors.Is(e.err, ErrMissing) {
+			r.missing++
+		}
 	default:
 		r.states[e.Index], r.answers = answered, append(r.answers, e.Answer)
 	}
@@ -144,6 +151,8 @@ func (c *Client) Race(ctx context.Context, race Race) ([]Answer, error) {
 			}
 		}
 		switch {
+		case r.Lacking > 0 && r.missing >= r.Lacking:
+			return nil, ErrGone
 		case r.Final != nil && errors.Is(r.lastErr, r.Final), r.Once && r.count(trusted)+r.count(doubted) == 0:
 			return nil, errors.Join(errors.New("no node answered"), r.lastErr)
 		case !r.Once && again == nil && r.short() && slices.Contains(r.states, idle):

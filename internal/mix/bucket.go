@@ -10,6 +10,8 @@ import (
 type Bucket struct {
 	// Output is the next position's input shard. The last position has none.
 	Output []byte
+	// Board is the last position's part of the board: the knocks' boxes.
+	Board []byte
 
 	shape Shape
 	input Manifest
@@ -60,14 +62,18 @@ func (s Shape) Gather(cells [][]byte, input Manifest) (*Bucket, error) {
 	return b, nil
 }
 
-// match swaps the bodies of each mailbox that holds exactly two distinct ones.
+// match swaps the bodies of each mailbox that holds exactly two distinct ones. A
+// knock is alone under its tag, but for copies, and so gets the empty reply.
 func (b *Bucket) match(entries []entry, contents [][]byte) {
 	b.swapped = make([]byte, 0, len(entries)*onion.BodySize)
 	for run := range runs(entries) {
 		var v visitors
 		for _, e := range run {
 			v.add(contents[e.index][:onion.BodySize])
-			v.crowd = v.crowd || contents[e.index][onion.BodySize] != 0
+			v.crowd = v.crowd || contents[e.index][onion.BodySize] == crowdMark
+		}
+		if slot := contents[run[0].index]; slot[onion.BodySize] == knockMark {
+			b.Board = append(b.Board, slot[:onion.BodySize]...)
 		}
 		first, pair := int32(len(b.swapped)/onion.BodySize), v.n == 2 && !v.crowd
 		if pair {

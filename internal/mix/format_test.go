@@ -41,7 +41,7 @@ func TestTheBytesOfThisFormat(t *testing.T) {
 		_, inputs = gather(r, cells, input)
 		all = slices.Concat(all, slices.Concat(slices.Concat(cells...)...), slices.Concat(inputs...))
 	}
-	if got := fmt.Sprintf("%d %x", Format, sha256.Sum256(all)); got != "3 fb662a599e208ea8bc0272b5923847048149ed7dfd56cc5da45632f0bd4a373f" {
+	if got := fmt.Sprintf("%d %x", Format, sha256.Sum256(all)); got != "3 b66200297d44198456913e82c1b3279246dc83873c459f52b9436100ad263622" {
 		t.Errorf("got %s", got)
 	}
 }

@@ -89,6 +89,7 @@ type Round struct {
 	Shape
 	route  *onion.Route
 	opener *onion.Opener
+	board  [onion.MailboxSize]byte
 	law    noise.Law
 	counts noise.Counts
 
@@ -112,7 +113,7 @@ func NewRound(position int, keys onion.KeySet, secret *Secret, law noise.Law) (*
 		return nil, err
 	}
 	return &Round{
-		Shape: NewShape(position, keys, law), route: route, opener: opener, law: law, counts: secret.counts(),
+		Shape: NewShape(position, keys, law), route: route, opener: opener, board: route.Board(), law: law, counts: secret.counts(),
 		shuffleKey: secret.derive("shuffle"), noiseKey: secret.derive("noise"), junkKey: secret.derive("junk"),
 	}, nil
 }

@@ -32,7 +32,7 @@ func (s Shape) resultSize() int { return onion.SizeAt(s.Position + 1) }
 func (s Shape) answerSize() int { return onion.ReplySizeAt(s.Position + 1) }
 
 // slotSize is a tag and a result; or at the last position, where the tag stands
-// for the mailbox, a tag, a body and the crowd flag.
+// for the mailbox, a tag, a body and a mark.
 func (s Shape) slotSize() int {
 	if s.Last() {
 		return tagSize + onion.BodySize + 1

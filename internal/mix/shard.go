@@ -2,6 +2,7 @@ package mix
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"sort"
 
@@ -100,22 +101,26 @@ func (s *Shard) open(from, to int) {
 	}
 }
 
-// tag sets the tags of the wanted results. The last position tags mailboxes.
+// tag sets the tags of the wanted results. The last position tags mailboxes;
+// but a knock with its body, so that knocks spread over the buckets and never
+// meet. Each result costs the same work, whichever it is.
 func (r *Round) tag(tags []tag, results []byte, wanted func(k int) bool) {
 	var (
 		mac   hmac16.MAC
 		index [hmac16.Lanes]int
 		texts [hmac16.Lanes][]byte
 		sums  [hmac16.Lanes][32]byte
+		cores [hmac16.Lanes]onion.Core
 	)
 	defer mac.Erase()
+	defer clear(cores[:])
 	mac.Key(r.shuffleKey)
 	for k := 0; k < len(tags); {
 		n := 0
 		for ; k < len(tags) && n < hmac16.Lanes; k++ {
 			if wanted(k) {
 				if index[n], texts[n] = k, item(results, r.resultSize(), k); r.Last() {
-					texts[n] = texts[n][:onion.MailboxSize]
+					texts[n] = r.tagText(&cores[n], texts[n])
 				}
 				n++
 			}
@@ -127,6 +132,23 @@ func (r *Round) tag(tags []tag, results []byte, wanted func(k int) bool) {
 			tags[k] = readTag(sums[i][:])
 		}
 	}
+}
+
+// tagText is a core with its body zeroed, unless it is a knock.
+func (r *Round) tagText(text *onion.Core, core []byte) []byte {
+	le, mask := binary.LittleEndian, -r.isKnock(core)
+	copy(text[:onion.MailboxSize], core)
+	for at := onion.MailboxSize; at < onion.CoreSize; at += 8 {
+		le.PutUint64(text[at:], le.Uint64(core[at:])&mask)
+	}
+	return text[:]
+}
+
+// isKnock is 1 or 0, in constant time.
+func (r *Round) isKnock(core []byte) uint64 {
+	le := binary.LittleEndian
+	differ := le.Uint64(core) ^ le.Uint64(r.board[:]) | le.Uint64(core[8:]) ^ le.Uint64(r.board[8:])
+	return (differ|-differ)>>63 ^ 1
 }
 
 // result is the k'th of the opened onions followed by the noise.
@@ -215,6 +237,12 @@ func (s *Shard) Scatter(input []byte) (*Peeled, error) {
 
 const overflow = -1
 
+// At the last position a slot ends with zero, or one of these.
+const (
+	crowdMark = 1
+	knockMark = 2
+)
+
 // deal makes cell j from its sorted entries, and returns how many slots they
 // take, or overflow.
 func (s *Shard) deal(p *Peeled, j int, entries []entry) (used int) {
@@ -247,9 +275,9 @@ func (s *Shard) deal(p *Peeled, j int, entries []entry) (used int) {
 			slot := item(p.Cells[j][headerSize:], r.slotSize(), used)
 			run[0].put(slot)
 			if kept.crowd { // no body of a crowd matters
-				slot[len(slot)-1] = 1
-			} else {
-				copy(slot[tagSize:], content)
+				slot[len(slot)-1] = crowdMark
+			} else if copy(slot[tagSize:], content); r.Last() {
+				slot[len(slot)-1] = knockMark * byte(r.isKnock(s.result(run[0].index)))
 			}
 			used++
 		}

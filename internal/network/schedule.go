@@ -8,6 +8,9 @@ import (
 // Retention is for how many later rounds an outcome can still be claimed.
 const Retention = 24
 
+// BoardsKept is how long after its deadline a round's board can be read.
+const BoardsKept = 24 * time.Hour
+
 // A Schedule says when each step of a round happens. For round r, in periods
 // from its deadline:
 //
@@ -39,6 +42,9 @@ func (s Schedule) Oldest(t time.Time) uint64 {
 	return max(s.RoundAt(t), Retention+2) - Retention - 1
 }
 
+// OldestBoard is the first round whose board can still be read at t.
+func (s Schedule) OldestBoard(t time.Time) uint64 { return s.RoundAt(t.Add(-BoardsKept)) }
+
 // Plan is when a position opens the round.
 func (s Schedule) Plan(round uint64) time.Time { return s.Deadline(round).Add(-s.period * 5 / 2) }
 
@@ -68,6 +74,3 @@ func (s Schedule) Expiry(round uint64) time.Time { return s.Deadline(round + Ret
 
 // Overdue is when a gateway that has no outcome yet tells its clients so.
 func (s Schedule) Overdue(round uint64) time.Time { return s.Deadline(round).Add(s.period / 5) }
-
-// BoardsKept is how long after its deadline a round's board can be read.
-const BoardsKept = 24 * time.Hour

@@ -119,7 +119,7 @@ func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.
 	rand.Read(boot[:])
 	w := worker.New(worker.Config{
 		Net: cfg.Net, Self: cfg.ID, Client: link.Connect(cfg), Disk: disk.Dir(cfg.Data),
-		Boot: binary.BigEndian.Uint64(boot[:]), Log: log,
+		Boot: binary.BigEndian.Uint64(boot[:]), Log: log, BoardRoom: int64(cfg.BoardMiB) << 20,
 	})
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return link.Serve(ctx, l, cfg, w, log) })

@@ -167,7 +167,12 @@ type Ending struct {
 
 // End waits for a round's outcome record.
 func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
-	switch ended, err := clerk.Get(ctx, r.Clerk, record.Outcome, round); {
+	ended, err := clerk.Get(ctx, r.Clerk, record.Outcome, round)
+	return ending(round, ended, err)
+}
+
+func ending(round uint64, ended record.Ended, err error) (Ending, error) {
+	switch {
 	case errors.Is(err, link.ErrGone):
 		return Ending{Round: round, Status: frame.Expired}, nil
 	case err != nil:

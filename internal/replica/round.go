@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -263,14 +264,15 @@ func (r round) sealShard(ctx context.Context, i int, pair [2]record.Holder) (mix
 	return source, nil
 }
 
-// commit waits until two workers have synced each shard's replies.
+// commit waits until two workers have synced each shard's replies, and its page
+// of the board.
 func (r round) commit(ctx context.Context, holders [][2]record.Holder) (record.Ended, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Start(r.number)); err != nil {
 		return record.Ended{}, err
 	}
 	races := make([]link.Race, len(holders))
 	for i, pair := range holders {
-		call := link.Call{Path: fmt.Sprintf("/keep/%d/%d", r.number, i)}
+		call := link.Call{Path: fmt.Sprintf("/keep/%d/%d", r.number, i), Limit: len(mix.Digest{})}
 		races[i] = link.Race{Calls: call.Each(record.Order(r.Net, pair)), Need: 2, Patience: r.Net.Period / 60}
 	}
 	answers, err := r.Client.Siblings(ctx, races)
@@ -279,6 +281,10 @@ func (r round) commit(ctx context.Context, holders [][2]record.Holder) (record.E
 	}
 	ended := record.Ended{Committed: true, Keepers: make([][2]int, len(holders))}
 	for i, kept := range answers {
+		// Otherwise position 3 could choose which readers see which knocks.
+		if !bytes.Equal(kept[0].Body, kept[1].Body) {
+			return record.Ended{}, errors.New("the last position gave out two versions of the board")
+		}
 		ended.Keepers[i] = [2]int{races[i].Calls[kept[0].Index].To.Index, races[i].Calls[kept[1].Index].To.Index}
 	}
 	return ended, nil

@@ -240,11 +240,14 @@ func (r *round) serveTable(ctx context.Context, shape mix.Shape, req link.Reques
 	}).wait(ctx)
 }
 
-// serveKeep answers once a shard's table is synced here.
+// serveKeep answers once a shard's table and page are synced here, with the
+// page's digest.
 func (r *round) serveKeep(ctx context.Context, _ mix.Shape, req link.Request) ([]byte, error) {
 	s := step{"keep", req.I}
 	r.hurry(s, req.Late)
+	r.hurry(step{"page", s.index}, req.Late)
 	return once(r, s, func() ([]byte, error) {
+		page := r.paged(s.index)
 		order, err := r.shardOrder(s.index)
 		if err != nil {
 			return nil, err
@@ -253,13 +256,18 @@ func (r *round) serveKeep(ctx context.Context, _ mix.Shape, req link.Request) ([
 		if err != nil {
 			return nil, err
 		}
+		r.hurry(step{"page", s.index}, true) // the replies came the long way
 		if err := r.Disk.Write(disk.Name(repliesFile, r.number, s.index), table); err != nil {
+			return nil, err
+		}
+		digest, err := page.wait(r.ctx)
+		if err != nil {
 			return nil, err
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.tables[s.index] = table
-		return nil, nil
+		return digest[:], nil
 	}).wait(ctx)
 }
 
@@ -290,7 +298,7 @@ func (w *Worker) serveKept(_ context.Context, req link.Request) ([]byte, error) 
 	return disk.Read(w.Disk, disk.Name(repliesFile, req.Round, req.I))
 }
 
-// restore fetches each table that an outcome record says this worker keeps and
+// restore fetches each table and page that an outcome record says this worker keeps and
 // that its disk has lost, so that there are two copies again. It follows every
 // round, since at a start the time may be that of a slow clock.
 func (w *Worker) restore(ctx context.Context) {
@@ -306,12 +314,16 @@ func (w *Worker) restore(ctx context.Context) {
 		wg.Go(func() {
 			ctx, cancel := w.clerk.Until(ctx, w.Net.Expiry(number))
 			defer cancel()
-			ended, _ := clerk.Get(ctx, w.clerk, record.Outcome, number) // an error leaves no keepers
-			for i, keepers := range ended.Keepers {
-				if me := slices.Index(keepers[:], w.Self.Index); me >= 0 {
-					call := w.tableCall("kept", number, i)
-					w.restoreTable(ctx, disk.Name(repliesFile, number, i), call.Each(record.Workers(keepers[1-me])))
-				}
+			ended, err := clerk.Get(ctx, w.clerk, record.Outcome, number)
+			if err != nil {
+				return
+			}
+			var pages sync.WaitGroup
+			defer pages.Wait()
+			pages.Go(func() { w.shelve(ctx, number, ended) })
+			pages.Go(func() { w.dropPages(ctx, number, ended) })
+			for i, other := range w.kept(ended) {
+				w.restoreTable(ctx, disk.Name(repliesFile, number, i), w.tableCall("kept", number, i).Each([]network.ID{other}))
 			}
 		})
 	}

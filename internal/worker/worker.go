@@ -7,10 +7,12 @@
 // back before the deadline, so every request is waiting when its data appears.
 //
 // A worker holds a round's secret in memory only, until the round ends. Workers
-// of position 1 also hold intake shards and keep replies on disk (holder.go).
+// of position 1 also hold intake shards and keep replies on disk (holder.go), and
+// boards (boards.go).
 package worker
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -18,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/board"
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/disk"
 	"github.com/harborline/deaddrop/internal/intake"
@@ -35,6 +38,8 @@ type Config struct {
 	Disk   disk.Folder
 	Boot   uint64 // random, and new each time the process starts
 	Log    *slog.Logger
+	// BoardRoom is the most bytes of boards to keep; board.DefaultRoom if zero.
+	BoardRoom int64
 }
 
 // A Worker serves calls from New on, and answers them while Run runs.
@@ -42,6 +47,9 @@ type Worker struct {
 	Config
 	http.Handler
 	clerk     *clerk.Clerk
+	shelf     *board.Shelf
+	readers   board.Pace
+	stocked   atomic.Bool  // the shelf has caught up with most other workers'
 	lastPeel  atomic.Int64 // how long the last shard took, as a time.Duration
 	lastShard atomic.Int64 // how many onions the last intake shard had
 
@@ -50,10 +58,12 @@ type Worker struct {
 }
 
 // New sets up a worker's routes. Cells go only to the position's own workers,
-// output only to the next position, and replies only to the previous one.
+// output only to the next position, replies only to the previous one, and the
+// board's parts only to the first.
 func New(cfg Config) *Worker {
 	p := cfg.Self.Position
 	w := &Worker{Config: cfg, clerk: clerk.New(cfg.Net, p, cfg.Client), rounds: map[uint64]*round{}}
+	w.shelf, w.readers = board.NewShelf(cfg.Disk, cmp.Or(cfg.BoardRoom, board.DefaultRoom)), board.NewPace()
 	group := func(position int, role network.Role) link.Group { return link.Group{Position: position, Role: role} }
 	workers, replicas, gateways := group(p, network.Worker), group(p, network.Replica), group(p, network.Gateway)
 
@@ -62,6 +72,8 @@ func New(cfg Config) *Worker {
 	mux.Handle("/back/{round}/{i}/{j}", 0, w.piece(ofBucket, (*round).serveBackCell), workers)
 	if p < onion.Positions {
 		mux.Handle("/output/{round}/{j}", 0, w.piece(ofBucket, (*round).serveOutput), group(p+1, network.Worker))
+	} else {
+		mux.Handle("/board/{round}/{j}", 0, w.piece(ofBucket, (*round).servePart), group(1, network.Worker))
 	}
 	if p > 1 {
 		mux.Handle("/reply/{round}/{i}", 0, w.piece(ofShard, (*round).serveReplies), group(p-1, network.Worker))
@@ -76,6 +88,10 @@ func New(cfg Config) *Worker {
 		mux.Handle("/keep/{round}/{i}", 0, w.piece(ofKeeper, (*round).serveKeep), replicas)
 		mux.Handle("/kept/{round}/{i}", 0, w.serveKept, workers)
 		mux.Handle("/lookup/{round}/{i}", intake.MaxLookup*intake.IDSize, w.serveLookup, gateways)
+		mux.Handle("/leaf/{round}/{i}/{j}", 0, w.serveLeaf, gateways)
+		mux.Handle("/page/{round}/{i}", 0, w.servePage, workers)
+		mux.Handle("/ended/{round}", 0, w.serveEnded, workers, gateways)
+		mux.Handle("/shelf", 0, w.serveShelf, workers)
 	}
 	w.Handler = mux
 	cfg.Client.Shortcut(cfg.Self, mux)
@@ -89,6 +105,7 @@ func (w *Worker) Run(ctx context.Context) {
 	wg.Go(func() { w.clerk.Run(ctx) })
 	if w.Self.Position == 1 {
 		wg.Go(func() { w.restore(ctx) })
+		wg.Go(func() { w.restock(ctx) })
 	}
 	begin := func(number uint64) time.Time { return w.Net.Opens(number).Add(-w.Net.Period / 4) }
 	w.clerk.EachRound(ctx, begin, w.runRound)
@@ -109,6 +126,7 @@ func (w *Worker) runRound(ctx context.Context, number uint64) {
 	w.mu.Unlock()
 	if w.Self.Position == 1 {
 		w.sweep()
+		w.sweepShelf()
 	}
 }
 

@@ -34,6 +34,7 @@ func routes(p int) map[string][]link.Group {
 	return map[string][]link.Group{
 		"/output/R/0":  {{Position: p + 1, Role: worker}},
 		"/reply/R/0":   {{Position: p - 1, Role: worker}},
+		"/board/R/0":   {{Position: 1, Role: worker}},
 		"/offer/R":     {{Position: 1, Role: replica}, {Position: 2, Role: replica}, {Position: 3, Role: replica}},
 		"/signature/R": {{Position: 1, Role: replica}},
 
@@ -47,6 +48,7 @@ func routes(p int) map[string][]link.Group {
 		"/table/R/0": own(worker), "/kept/R/0": own(worker),
 		"/boot": own(replica), "/seal/R/0": own(replica, worker), "/keep/R/0": own(replica),
 		"/ping": own(gateway), "/append/R/0": own(gateway), "/lookup/R/0": own(gateway),
+		"/leaf/R/0/0": own(gateway), "/page/R/0": own(worker), "/ended/R": own(worker, gateway), "/shelf": own(worker),
 	}
 }
 

@@ -73,6 +73,7 @@ func (b *bed) tapChain(hook tap.Hook) {
 		b.must(tap.Between(b.t.Context(), b.Cluster, up, down, hook))
 		b.must(tap.Between(b.t.Context(), b.Cluster, down, up, hook))
 	}
+	b.must(tap.Between(b.t.Context(), b.Cluster, b.Net.All(1, network.Worker), b.Net.All(onion.Positions, network.Worker), hook))
 }
 
 func (b *bed) start() {

@@ -16,7 +16,7 @@ import (
 
 // The breaches that show between positions.
 const (
-	SecondOutput = "second output"    // two versions of an output or reply shard
+	SecondOutput = "second output"    // two versions of an output shard, a reply shard or a board part
 	RoundReused  = "round used twice" // two offers, or signatures, for one round
 	ShortOfNoise = "short of noise"   // a whole output with less than the least noise
 )

@@ -24,6 +24,7 @@ const (
 	Signature = "signature"
 	Output    = "output"
 	Reply     = "reply"
+	Board     = "board"
 )
 
 // A Piece is something of which a position may only ever emit one version.
@@ -40,7 +41,7 @@ func PieceOf(server network.ID, resp *http.Response) (p Piece, ok bool) {
 	round, err := strconv.ParseUint(parts[2], 10, 64)
 	index, _ := strconv.Atoi(parts[3])
 	kind := parts[1]
-	return Piece{round, server.Position, kind, index}, err == nil && (kind == Offer || kind == Signature || kind == Output || kind == Reply)
+	return Piece{round, server.Position, kind, index}, err == nil && (kind == Offer || kind == Signature || kind == Output || kind == Reply || kind == Board)
 }
 
 // headSize is enough to tell two shuffles apart, when a transfer is cut short.

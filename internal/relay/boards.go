@@ -1,0 +1,44 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/harborline/deaddrop/internal/board"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/record"
+)
+
+// PastEnd is End for a round that the ledger has forgotten. Every worker keeps a
+// copy of its outcome, so the round has expired if most of them have none.
+func (r *Relay) PastEnd(ctx context.Context, round uint64) (Ending, error) {
+	workers := r.net.Order(1, rand.N(len(r.net.Positions[0].Workers)))
+	call := link.Call{Path: fmt.Sprintf("/ended/%d", round), Limit: record.MaxSize}
+	var ended record.Ended
+	b, err := r.shelved(ctx, call.Each(workers), len(workers)/2+1)
+	if err == nil {
+		ended, err = record.Outcome.Decode(b)
+	}
+	return ending(round, ended, err)
+}
+
+// Leaf returns a leaf of a committed round's board, or link.ErrGone if both of
+// its keepers say that they no longer have it.
+func (r *Relay) Leaf(ctx context.Context, end Ending, page, leaf int) ([]byte, error) {
+	if page >= len(end.keepers) {
+		return nil, errors.New("the round has no such page")
+	}
+	keepers, first := end.keepers[page], rand.N(2)
+	call := link.Call{Path: fmt.Sprintf("/leaf/%d/%d/%d", end.Round, page, leaf), Limit: board.LeafSize}
+	return r.shelved(ctx, call.Each(record.Workers(keepers[first], keepers[1-first])), 2)
+}
+
+// shelved returns the first answer, or link.ErrGone once enough workers have said
+// that they lack the file. Silence says nothing.
+func (r *Relay) shelved(ctx context.Context, calls []link.Call, enough int) ([]byte, error) {
+	overdue := make(chan struct{})
+	close(overdue)
+	return r.client.First(ctx, link.Race{Calls: calls, Late: overdue, Once: true, Lacking: enough})
+}
