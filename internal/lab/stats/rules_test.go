@@ -27,7 +27,7 @@ import (
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal input replies outcome")
+	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal input replies outcome ended")
 	publicFields = strings.Fields(`UnixNano Healthy Format Secret Offer Key Shards Network Round Offers Keys
 		Signatures Worker Boot Len Digest State Committed Keepers`)
 	// These have one length of request and of answer; a share has two.
@@ -110,6 +110,10 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = asked == 0 && (got == size || size < 0)
 		case x.route == "append", x.route == "copy":
 			ok = asked%onion.Size == 0 && got == 0
+		case x.route == "board", x.route == "page", x.route == "leaf": // bare boxes, which any reader can count
+			ok = asked == 0 && got%onion.BoxSize == 0
+		case x.route == "shelf": // round numbers
+			ok = asked == 0 && got%8 == 0
 		case x.route == "lookup":
 			ok = got == asked/intake.IDSize*intake.AnswerSize
 		case slices.Contains(jsonRoutes, x.route):
