@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/harborline/deaddrop/internal/privacy"
+	"github.com/harborline/deaddrop/internal/talk"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -121,7 +123,45 @@ func (s *Server) forward(w http.ResponseWriter, r *http.Request) {
 	open.api.ServeHTTP(w, r.WithContext(ctx))
 }
 
-// setup tells the page what does not change while a store stays open.
-func (s *Server) setup(Request) (any, error) {
-	return map[string]any{"open": s.session() != nil, "exists": messenger.Exists(s.cfg.Dir)}, nil
+// A setup is what the page needs to start. The last two fields wait for the
+// store to open, since the network is in it.
+type setup struct {
+	Exists        bool          `json:"exists"`
+	Open          bool          `json:"open"`
+	HasNetwork    bool          `json:"hasNetwork"`
+	Desk          string        `json:"desk"`
+	Lines         int           `json:"lines"`
+	MaxLines      int           `json:"maxLines"`
+	MaxMessage    int           `json:"maxMessage"`
+	BytesPerRound int           `json:"bytesPerRound"`
+	Level         privacy.Level `json:"level"`
+	Cards         []offer       `json:"cards"`
+}
+
+type offer struct {
+	Name string `json:"name"`
+	Card string `json:"card"`
+}
+
+func (s *Server) setup(Request) (_ any, err error) {
+	o, open := s.cfg.Options, s.session()
+	out := setup{
+		Exists: messenger.Exists(s.cfg.Dir), Open: open != nil, HasNetwork: o.Network != nil,
+		Desk: o.Desk, Lines: max(o.Lines, 1), Cards: []offer{},
+		MaxLines: messenger.MaxLines, MaxMessage: messenger.MaxMessage, BytesPerRound: talk.PieceSize,
+	}
+	if open == nil {
+		return out, nil
+	}
+	n := open.m.Network()
+	for _, text := range s.cfg.Cards {
+		// A bad card is offered too, so that knocking says what is wrong with it.
+		name := "a desk"
+		if card, err := talk.ParseCard(n, text); err == nil {
+			name = card.Name
+		}
+		out.Cards = append(out.Cards, offer{name, text})
+	}
+	out.Level, err = privacy.Describe(n.Noise(), n.Period())
+	return out, err
 }

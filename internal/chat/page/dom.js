@@ -1,0 +1,70 @@
+// Small helpers for the document. Text only ever enters it as text.
+
+export const $ = (selector, within = document) => within.querySelector(selector);
+export const $$ = (selector, within = document) => [...within.querySelectorAll(selector)];
+
+// put leaves unchanged text alone, so that a selection survives and a screen
+// reader does not repeat itself.
+export function put(element, text) {
+  if (element.textContent !== String(text)) element.textContent = text;
+}
+
+export const clone = template => $(template).content.firstElementChild.cloneNode(true);
+
+// reconcile gives a list one child for each item, and keeps the children that it
+// can, with their focus.
+export function reconcile(list, items, keyOf, make, update) {
+  const keys = new Set(items.map(item => String(keyOf(item))));
+  const kept = new Map();
+  for (const child of [...list.children]) {
+    if (keys.has(child.dataset.key)) kept.set(child.dataset.key, child);
+    else child.remove();
+  }
+  const focused = list.contains(document.activeElement) && document.activeElement;
+  let next = list.firstElementChild;
+  items.forEach((item, i) => {
+    const key = String(keyOf(item));
+    const child = kept.get(key) ?? make();
+    child.dataset.key = key;
+    update(child, item, i);
+    if (child === next) next = next.nextElementSibling;
+    else list.insertBefore(child, next);
+  });
+  if (focused && focused !== document.activeElement) focused.focus();
+}
+
+export function paintAvatar(element, contact) {
+  const words = contact.name.match(/[\p{L}\p{N}]+/gu) ?? ["?"];
+  put(element, words.slice(0, 2).map(word => [...word][0]).join("").toUpperCase());
+  element.dataset.hue = [...contact.id].reduce((sum, c) => sum + c.charCodeAt(0), 0) % 6;
+  element.classList.toggle("present", contact.present && !contact.parked);
+}
+
+export function announce(text) {
+  const line = document.createElement("p");
+  line.textContent = text;
+  $("#announcer").append(line);
+  setTimeout(() => line.remove(), 5000);
+}
+
+export function complain(form, message) {
+  const capital = message.charAt(0).toUpperCase() + message.slice(1);
+  put($(".error", form), capital.replace(/([^.?!])$/, "$1."));
+}
+
+// onSubmit runs action with a form's fields, once at a time, and shows in the
+// form what it throws. What the user typed stays.
+export function onSubmit(form, action) {
+  form.addEventListener("submit", async event => {
+    event.preventDefault();
+    if (form.ariaBusy) return;
+    form.ariaBusy = "true";
+    complain(form, "");
+    try {
+      await action(Object.fromEntries(new FormData(form)));
+    } catch (error) {
+      complain(form, error.message);
+    }
+    form.ariaBusy = null;
+  });
+}
