@@ -11,8 +11,11 @@ import (
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
-// A census is how many mailboxes had one access, two, and more.
-type census struct{ singles, pairs, crowds int }
+// A census is how many mailboxes had one access, two, and more; and apart
+// from those, how many knocks there were.
+type census struct{ singles, pairs, crowds, knocks int }
+
+func (c census) total() int { return c.singles + 2*c.pairs + c.knocks }
 
 func (c *census) add(accesses int) {
 	switch accesses {
@@ -30,28 +33,39 @@ func (tr *trial) noiseAmong(c crowd, name ...any) (n census) {
 	random := seeded(name...)
 	inputs := tr.deal(c.cores(tr.route, random), random)
 	if tr.mixer.Last() {
-		for _, accesses := range tr.matched(inputs) {
+		p := tr.forward(inputs)
+		for _, accesses := range p.matched() {
 			n.add(accesses)
+		}
+		for _, bucket := range p.buckets {
+			n.knocks += len(bucket.Board) / onion.BoxSize
 		}
 	} else {
 		for _, mailbox := range tr.unwrap(tr.output(inputs)) {
-			n.add(len(mailbox))
+			if tr.onBoard(mailbox[0]) {
+				n.knocks = len(mailbox)
+			} else {
+				n.add(len(mailbox))
+			}
 		}
 	}
 	n.singles -= c.idle
 	n.pairs -= c.pairs
+	n.knocks -= c.knocks
 	return n
 }
 
-// matched counts the accesses to each mailbox at the last position. Its noise
-// never leaves it, so this alone reads cells, as the worker that matches does.
-func (tr *trial) matched(inputs [][]byte) map[string]int {
-	const header, tag, slot = sha256.Size + 4 + 4, 16, 16 + onion.BodySize + 1
+// matched counts the accesses to each mailbox but the board at the last position.
+// That noise never leaves it, so this alone reads cells, as the worker that matches does.
+func (p pass) matched() map[string]int {
+	const header, tag, slot, knockMark = sha256.Size + 4 + 4, 16, 16 + onion.BodySize + 1, 2
 	accesses := map[string]int{}
-	for _, peeled := range tr.forward(inputs).peeled {
+	for _, peeled := range p.peeled {
 		for _, cell := range peeled.Cells {
 			for k := range int(binary.BigEndian.Uint32(cell[header-4:])) {
-				accesses[string(cell[header+k*slot:][:tag])]++
+				if s := cell[header+k*slot:][:slot]; s[slot-1] != knockMark {
+					accesses[string(s[:tag])]++
+				}
 			}
 		}
 	}
@@ -67,17 +81,21 @@ func diceAtMost(n, k int) (p float64) {
 	return p
 }
 
-// addDraw tallies one round's noise against the law: pairs = dice(L) and, on its
-// own, the public total = 2L + K + dice(E).
+// addDraw tallies one round's noise against the law: pairs = dice(L), knocks =
+// dice(K) and, each on its own, the public total = 2L + K + dice(E).
 func (y tally) addDraw(t *testing.T, law noise.Law, n census) {
-	extra := n.singles + 2*n.pairs - law.Min()
-	if n.crowds != 0 || n.pairs < 0 || n.pairs > law.L || extra < 0 || extra > law.E {
+	extra := n.total() - law.Min()
+	if n.crowds != 0 || n.pairs < 0 || n.pairs > law.L || n.knocks < 0 || n.knocks > law.K || extra < 0 || extra > law.E {
 		t.Fatalf("the law %+v cannot draw %+v", law, n)
 	}
-	for k := range law.L + 1 {
-		for e := range law.E + 1 {
-			if k < law.L || e < law.E {
-				y.add(n.pairs <= k && extra <= e, diceAtMost(law.L, k)*diceAtMost(law.E, e), "at most %d pairs and %d extra singles", k, e)
+	for p := range law.L + 1 {
+		few := diceAtMost(law.L, p)
+		for k := range law.K + 1 {
+			for e := range law.E + 1 {
+				if p < law.L || k < law.K || e < law.E {
+					y.add(n.pairs <= p && n.knocks <= k && extra <= e, few*diceAtMost(law.K, k)*diceAtMost(law.E, e),
+						"at most %d pairs, %d knocks and %d extra singles", p, k, e)
+				}
 			}
 		}
 	}
@@ -113,7 +131,7 @@ func TestNoiseIsFixedByTheSecretAlone(t *testing.T) {
 		for round := range samples(5) {
 			secret := must(mix.NewSecret(leastNoise, random))
 			want := newTrial(onion.Positions, 3, leastNoise, secret).noiseAmong(crowd{})
-			if total := want.singles + 2*want.pairs; total < leastNoise.Min() {
+			if total := want.total(); total < leastNoise.Min() {
 				t.Fatalf("with no clients there are %d noise onions, and the least is %d", total, leastNoise.Min())
 			}
 			for k, load := range append([]crowd{{idle: 100, pairs: 100}}, loads...) {

@@ -12,7 +12,7 @@ import (
 )
 
 // sizes runs a position forward and back, and measures each piece but the output
-// shards, whose lengths are public and left to chance.
+// shards and the board, whose lengths are public and left to chance.
 func (tr *trial) sizes(inputs [][]byte) map[string]int {
 	p, sizes := tr.forward(inputs), map[string]int{}
 	back := make([][][]byte, len(inputs))
@@ -29,23 +29,29 @@ func (tr *trial) sizes(inputs [][]byte) map[string]int {
 	return sizes
 }
 
-// extremes returns the secrets with the fewest and the most pairs of many drawn.
+// extremes returns the secrets with the fewest and the most pairs of many drawn,
+// and those with the fewest and the most knocks.
 func extremes(t *testing.T, law noise.Law) []*mix.Secret {
-	random, byPairs := seeded(t.Name()), map[int]*mix.Secret{}
+	random, byPairs, byKnocks := seeded(t.Name()), map[int]*mix.Secret{}, map[int]*mix.Secret{}
 	for range 30 {
 		secret := must(mix.NewSecret(law, random))
-		byPairs[newTrial(onion.Positions, 1, law, secret).noiseAmong(crowd{}).pairs] = secret
+		n := newTrial(onion.Positions, 1, law, secret).noiseAmong(crowd{})
+		byPairs[n.pairs], byKnocks[n.knocks] = secret, secret
 	}
 	pairs := slices.Sorted(maps.Keys(byPairs))
 	fewest, most := pairs[0], pairs[len(pairs)-1]
 	if most-fewest < law.L/10 { // by chance, under 1e-17
 		t.Fatalf("30 secrets hold only %d to %d pairs", fewest, most)
 	}
-	return []*mix.Secret{byPairs[fewest], byPairs[most]}
+	knocks := slices.Sorted(maps.Keys(byKnocks))
+	if len(knocks) < 2 {
+		t.Fatalf("30 secrets all hold %d knocks", knocks[0])
+	}
+	return []*mix.Secret{byPairs[fewest], byPairs[most], byKnocks[knocks[0]], byKnocks[knocks[len(knocks)-1]]}
 }
 
 // Promise: inside a position, every length follows from the lengths of the input
-// shards, whoever talks and however the noise is split.
+// shards, whoever talks or knocks and however the noise is split.
 func TestPiecesHaveTheSameSizesWhoeverTalks(t *testing.T) {
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		const shards, n = 4, 96
@@ -68,6 +74,7 @@ func TestPiecesHaveTheSameSizesWhoeverTalks(t *testing.T) {
 			for name, inputs := range map[string][][]byte{
 				"nobody talks":            tr.deal(silent, random),
 				"everybody talks":         tr.deal(talking, random),
+				"everybody knocks":        tr.deal(crowd{knocks: n}.cores(tr.route, random), random),
 				"partners share a shard":  tr.deal(together, random),
 				"all use one mailbox":     tr.deal(hot, random),
 				"all are copies of one":   slices.Repeat([][]byte{slices.Repeat(one, n/shards)}, shards),

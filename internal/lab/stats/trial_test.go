@@ -3,8 +3,10 @@ package stats
 import (
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/mix"
@@ -83,10 +85,10 @@ func (tr *trial) seal(inner []byte, random *rand.ChaCha8) []byte {
 	return buf
 }
 
-// A crowd is how many clients idle, and how many pairs talk.
-type crowd struct{ idle, pairs int }
+// A crowd is how many clients idle, how many pairs talk, and how many knock.
+type crowd struct{ idle, pairs, knocks int }
 
-func (c crowd) size() int { return c.idle + 2*c.pairs }
+func (c crowd) size() int { return c.idle + 2*c.pairs + c.knocks }
 
 // cores seals a crowd's messages as a line does. Those who talk say the worst
 // thing for hiding it: something that the adversary knows, and both the same.
@@ -99,8 +101,20 @@ func (c crowd) cores(route *onion.Route, random *rand.ChaCha8) (cores []onion.Co
 			cores = append(cores, second.Seal(&payload))
 		}
 	}
+	for range c.knocks {
+		cores = append(cores, knock(route, random))
+	}
 	return cores
 }
+
+// knock is the worst for hiding it: to one desk, with a note that the adversary knows.
+func knock(route *onion.Route, random io.Reader) onion.Core {
+	var ephemeral [onion.KeySize]byte
+	random.Read(ephemeral[:])
+	return must(route.SealKnock(desk(), new(onion.Note), ephemeral[:]))
+}
+
+var desk = sync.OnceValue(func() onion.PublicKey { return new(onion.PrivateKey{1, 2, 3}).Public() })
 
 // deal wraps cores as clients do, strips the layers of earlier positions, and
 // gives them to the shards in turn.
