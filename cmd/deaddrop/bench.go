@@ -19,6 +19,7 @@ type benchCommand struct {
 	Rounds  *int           `placeholder:"R" help:"Rounds to measure, after the warm-up (4)."`
 	Period  *time.Duration `placeholder:"D" help:"Time between deadlines (6s)."`
 	Noise   *int           `placeholder:"M" help:"Mean noise onions a position (3000)."`
+	Knocks  *float64       `placeholder:"S" help:"Share of clients that knock in each round (0.001, or what the file says)."`
 	Direct  *bool          `help:"Have the load generator play the gateways, so that millions of onions fit on one machine."`
 	JSON    bool           `help:"End standard output with one JSON object."`
 	Keep    bool           `help:"Keep the folder of logs and records even if all went well."`
@@ -40,6 +41,7 @@ func override[T any](setting, flag *T) {
 
 func (c *benchCommand) Run(ctx context.Context) (err error) {
 	w := workload.Default()
+	w.Knock.Share = workload.UsualKnocks
 	if c.File != "" {
 		if w, err = workload.Load(c.File); err != nil {
 			return err
@@ -49,6 +51,7 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 	override(&w.Rounds, c.Rounds)
 	override(&w.Period, c.Period)
 	override(&w.Noise, c.Noise)
+	override(&w.Knock.Share, c.Knocks)
 	override(&w.Direct, c.Direct)
 
 	binary, err := os.Executable()

@@ -25,6 +25,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
 )
 
 // A played gateway has perPlayed clients, until there are maxPlayed of them: each
@@ -146,7 +147,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 
 func (b *Bench) judge(spec load.Spec, cost costs, growth *Growth, progress io.Writer) (*Result, error) {
 	w := b.workload
-	run := check.Run{Clients: w.Clients, First: spec.First, Last: spec.Last(), Deadline: b.Cluster.Net.Deadline}
+	run := check.Run{Clients: w.Clients, First: spec.First, Last: spec.Last(), Deadline: b.Cluster.Net.Deadline, MaxFakes: onion.Positions * b.Cluster.Net.Law.K}
 	if b.bed != nil {
 		if err := b.bed.Close(); err != nil {
 			return nil, err

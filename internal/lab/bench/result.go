@@ -51,6 +51,11 @@ type Result struct {
 	MessagesDelivered int `json:"messages_delivered"`
 	FaultsInjected    int `json:"faults_injected"`
 
+	BoardsRead    int     `json:"boards_read"`
+	KnocksChecked int     `json:"knocks_checked"`
+	FakeKnocks    int     `json:"fake_knocks"`
+	BoardLatency  Seconds `json:"board_latency_max_s"`
+
 	LatencyP50   Seconds `json:"latency_p50_s"`
 	LatencyP999  Seconds `json:"latency_p999_s"`
 	LatencyMax   Seconds `json:"latency_max_s"`
@@ -85,6 +90,10 @@ func summarise(w workload.Workload, report *check.Report, cost costs) *Result {
 		switch {
 		case round.Verdict == check.Committed:
 			r.Committed++
+			r.BoardsRead += round.Board.Reads
+			r.KnocksChecked += round.Board.Knocks
+			r.FakeKnocks += round.Board.Fakes
+			r.BoardLatency = max(r.BoardLatency, Seconds(round.Board.Last))
 			r.LatencyP50 = max(r.LatencyP50, Seconds(round.P50))
 			r.LatencyP999 = max(r.LatencyP999, Seconds(round.P999))
 			r.LatencyMax = max(r.LatencyMax, Seconds(round.Max))
@@ -117,6 +126,10 @@ func (r *Result) String() string {
 		r.Accepted, r.Refused, r.NotIncluded, r.Unanswered, r.Missed, r.GeneratorLag)
 	s.WriteString(r.Sides.lines())
 	fmt.Fprintf(&s, "replies     %d checked, %d of them messages; %d accepted onions had no outcome\n", r.RepliesChecked, r.MessagesDelivered, r.Uninformed)
+	if r.BoardsRead > 0 {
+		fmt.Fprintf(&s, "boards      %d read, the last %.2f s after its deadline; %d knocks found, among %d fakes\n",
+			r.BoardsRead, r.BoardLatency, r.KnocksChecked, r.FakeKnocks)
+	}
 	fmt.Fprintf(&s, "latency     half in %.2f s, 99.9%% in %.2f s, all in %.2f s (worst committed round)\n",
 		r.LatencyP50, r.LatencyP999, r.LatencyMax)
 	fmt.Fprintf(&s, "servers     %.1f CPU-seconds and %.1f MB between positions a round; peak memory %.0f MB\n",

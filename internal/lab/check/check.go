@@ -1,9 +1,9 @@
 // Package check judges a run from nothing but what its clients sent and got.
 //
 // It works out what the mailbox rule demands of the onions that were in each
-// round, and holds every reply to that. It shares no logic with the servers,
-// and reads no clock. It keeps one round in memory at a time, about 100 bytes a
-// client.
+// round, and holds every reply and board to that. It shares no logic with the
+// servers, and reads no clock. It keeps one round in memory at a time, about 100
+// bytes a client, and the fake knocks of all rounds.
 package check
 
 import (
@@ -69,6 +69,7 @@ type Round struct {
 	Lag time.Duration
 	// Rejoin is the time from a drop that the workload ordered to the next connection.
 	Rejoin Spread
+	Board  Board
 }
 
 // A Report is the judgement on a run.
@@ -108,11 +109,14 @@ type Run struct {
 	Deadline    func(round uint64) time.Time
 	// Grace is how far position 1's clock was set back, and so how late an upload may be.
 	Grace time.Duration
+	// MaxFakes is the most fake knocks that the positions together add to a round.
+	MaxFakes int
 }
 
 // Check judges a record. It fails only if the record cannot be read.
 func Check(run Run, record Record) (*Report, error) {
 	c := &checker{Report: Report{Breaches: map[Breach]int{}}, clients: make([]client, run.Clients), grace: int64(run.Grace), wrong: map[Digest][]Violation{}}
+	c.fakes, c.maxFakes = map[Digest]uint64{}, run.MaxFakes
 	for round := run.First; round <= run.Last; round++ {
 		if err := c.read(round, record); err != nil {
 			return nil, err
@@ -130,6 +134,9 @@ func Check(run Run, record Record) (*Report, error) {
 	if err := c.trace(run, record); err != nil {
 		return nil, err
 	}
+	if err := c.traceFakes(run, record); err != nil {
+		return nil, err
+	}
 	return &c.Report, nil
 }
 
@@ -140,6 +147,10 @@ type checker struct {
 	// wrong holds the replies that were not due, by what they held, until trace
 	// finds out where that came from.
 	wrong map[Digest][]Violation
+
+	reading  reading
+	fakes    map[Digest]uint64 // the boxes that no client of their round sent, and that round
+	maxFakes int
 }
 
 // trace reads the record again to name each wrong reply. A sound run has none.

@@ -43,6 +43,11 @@ const (
 	Handed   // the generator gave the onion to the client, which may have no connection
 	Dropped  // the workload ended the client's connection
 	Rejoined // and it has another
+
+	// These are of a reader of boards, whom Gateway numbers from 0.
+	BoardAsked
+	BoardRead // Body stands for the whole board
+	Posted    // Body is one box of the board that reader 0 got
 )
 
 // Marks say what is special about an onion or its sender.
@@ -54,6 +59,7 @@ const (
 	Slow                      // it reads slowly, so its latency is in no total
 	Junk                      // it must reach no mailbox; Body is the Unopened that its reply must be
 	Twin                      // another client may send the same bytes, so a reply does not prove that these were taken
+	Knock                     // its mailbox is the board
 )
 
 // A Digest stands for a body.

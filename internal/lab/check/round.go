@@ -39,9 +39,13 @@ func (s *client) informed() bool {
 // read folds a round's events into c.clients.
 func (c *checker) read(round uint64, record Record) error {
 	clear(c.clients)
+	c.reading = reading{}
 	for e, err := range record(round) {
 		if err != nil {
 			return err
+		}
+		if c.reading.add(e) {
+			continue
 		}
 		if int(e.Client) >= len(c.clients) {
 			return fmt.Errorf("round %d of the record names client %d, of %d", round, e.Client, len(c.clients))
@@ -116,6 +120,7 @@ func (c *checker) judge(round uint64, deadline int64) Round {
 		}
 	}
 	r.count(c.clients, deadline)
+	c.judgeBoard(&r, deadline)
 	if r.Verdict == Committed {
 		c.match(&r)
 	}
@@ -188,6 +193,7 @@ func (c *checker) match(r *Round) {
 
 func (c *checker) mailbox(r *Round, visitors []client) {
 	pair, swap := swapped(visitors)
+	swap = swap && visitors[0].marks&Knock == 0 // the board matches nothing
 	for i := range visitors {
 		s := &visitors[i]
 		if s.status != frame.Replied {

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/tap"
 	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
 )
 
 // A Result is bench's, and what only a fleet has. Faults come from outside, so
@@ -61,7 +62,8 @@ func Judge(dir, gathered string) (*Result, error) {
 		}
 	}
 	w := p.Spec.Workload
-	report, err := check.Check(check.Run{Clients: w.Clients, First: p.Spec.First, Last: p.Spec.Last(), Deadline: n.Deadline}, ev.record)
+	run := check.Run{Clients: w.Clients, First: p.Spec.First, Last: p.Spec.Last(), Deadline: n.Deadline, MaxFakes: onion.Positions * n.Law.K}
+	report, err := check.Check(run, ev.record)
 	if err != nil {
 		return nil, fmt.Errorf("check the record: %w", err)
 	}

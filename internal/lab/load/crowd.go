@@ -21,6 +21,7 @@ type crowd struct {
 	g       *generator
 	clients []*client
 	tasks   sync.WaitGroup // all that outlives the call that started it
+	readers []*courier.Reader
 	start   time.Time
 	hellos  chan struct{} // one for each ClientHello that is being made
 	// loiterers is the sockets of each kind that are nobody's; only arrange touches it.
@@ -52,6 +53,9 @@ func newCrowd(g *generator) *crowd {
 			secure = courier.TLS(g.net, dial)
 		}
 		c.clients = append(c.clients, &client{crowd: c, number: i, dialTCP: dial, dialTLS: secure})
+	}
+	for range g.Workload.BoardReaders() {
+		c.readers = append(c.readers, courier.NewReader(g.net, dial))
 	}
 	return c
 }
@@ -120,6 +124,10 @@ func (c *crowd) send(ctx context.Context, p *plan, clients []int, onions []onion
 		wg.Go(func() { c.clients[client].send(ctx, p, &onions[i]) })
 	}
 	wg.Wait()
+}
+
+func (c *crowd) board(ctx context.Context, round uint64, reader int) ([]byte, error) {
+	return c.readers[reader].Read(ctx, round)
 }
 
 func (c *crowd) collect(context.Context, uint64) {}

@@ -83,6 +83,10 @@ func (d *direct) send(ctx context.Context, p *plan, clients []int, onions []onio
 	o.clients, o.claims = append(o.clients, clients...), append(o.claims, claims...)
 }
 
+func (d *direct) board(ctx context.Context, round uint64, _ int) ([]byte, error) {
+	return d.relay.Board(ctx, round)
+}
+
 func (d *direct) collect(ctx context.Context, round uint64) {
 	d.mu.Lock()
 	o := d.owed[round]

@@ -45,7 +45,7 @@ func (s *script) stream(kind workload.Act, number uint64) *rand.ChaCha8 {
 	return rand.NewChaCha8(drop.Incoming())
 }
 
-// begin returns a client's core, unwrapped: a message, or else random bytes.
+// begin returns a client's core, unwrapped: a message, a knock, or else random bytes.
 func (s *script) begin(client int, heard quote) *forged {
 	f := &forged{random: s.stream(workload.Idle, uint64(client)), layer: onion.Positions + 1}
 	f.random.Read(f.core[:])
@@ -55,6 +55,14 @@ func (s *script) begin(client int, heard quote) *forged {
 		}
 		drop := s.route.Drop(s.secret(workload.Call, part.Number), part.Act == workload.Call)
 		f.core = drop.Seal((*onion.Payload)(f.core[:]))
+	} else if part.Knock { // to a key of chance, since the checker knows a box by its digest
+		var note onion.Note
+		f.random.Read(note[:])
+		core, err := s.route.SealKnock(onion.PublicKey(f.core[:]), &note, f.core[onion.KeySize:2*onion.KeySize])
+		if err != nil {
+			panic(err) // one key in 2^250 has small order
+		}
+		f.core = core
 	}
 	return f
 }
@@ -220,6 +228,9 @@ func (f *forged) event(p *plan, part workload.Part, due time.Time, period time.D
 		Reason:  f.refuse,
 		Mailbox: [onion.MailboxSize]byte(f.core[:]),
 		Body:    check.DigestOf(onion.Body(f.core[onion.MailboxSize:])),
+	}
+	if e.Mailbox == p.board {
+		e.Marks |= check.Knock
 	}
 	if part.Hostile() {
 		e.Marks |= check.Hostile

@@ -67,6 +67,8 @@ type road interface {
 	// collect follows the return of every send that was due in time. When it
 	// returns, their outcomes are in or ctx has ended.
 	collect(ctx context.Context, round uint64)
+	// board waits for a round to end, and returns its whole board.
+	board(ctx context.Context, round uint64, reader int) ([]byte, error)
 }
 
 // tick is the grain of the upload schedule.
@@ -87,6 +89,7 @@ type plan struct {
 	workload.Traffic
 	script
 	round uint64
+	board [onion.MailboxSize]byte
 	parts []workload.Part // this generator's
 	older *script         // an earlier round's, if any
 }
@@ -123,6 +126,7 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 		p.parts = p.everyone[spec.From:spec.To]
 		g.road.arrange(run, p)
 		quiet, settle := context.WithDeadline(run, g.at(round+1, min(g.traffic(round+1).Earliest(), -0.5)-0.1))
+		rounds.Go(func() { g.readBoards(run, round) })
 		rounds.Go(func() {
 			g.play(run, p)
 			if p := g.recorder.settle(round); ctx.Err() == nil {
@@ -169,7 +173,7 @@ func (g *generator) play(ctx context.Context, p *plan) {
 	if err != nil {
 		return // the record shows a round in which nobody could send
 	}
-	p.route, p.seed = route, g.Workload.Seed
+	p.route, p.seed, p.board = route, g.Workload.Seed, route.Board()
 	g.last.Store(new(p.script))
 	keys, chunks := g.recorder.begin(p.round), g.chunks(p.parts)
 

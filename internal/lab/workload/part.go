@@ -87,6 +87,7 @@ type Part struct {
 	Away   bool // it has no connection
 	Pinned bool // to one gateway
 	Quote  bool // its payload quotes its last reply
+	Knock  bool // it would idle, and knocks
 	Copied bool // it is the victim of a copy
 }
 
@@ -174,6 +175,25 @@ func (t *Town) behave(traffic Traffic, c int, p *Part) {
 	}
 }
 
+// knock picks among the idle. With no share it draws nothing, and so changes
+// nothing else that the seed decides.
+func (t *Town) knock(share float64, parts []Part) {
+	want := t.count(share)
+	if want == 0 {
+		return
+	}
+	var idle []uint32
+	for c := range parts {
+		if parts[c].Act == Idle {
+			idle = append(idle, uint32(c))
+		}
+	}
+	for k := range min(want, len(idle)) {
+		pick := k + t.random.IntN(len(idle)-k)
+		parts[idle[pick]].Knock, idle[pick] = true, idle[k]
+	}
+}
+
 // copyGap is how long before or after its victim a copy is due.
 const copyGap = 0.02
 
@@ -182,7 +202,7 @@ const copyGap = 0.02
 func (t *Town) aim(parts []Part) {
 	var now, old []uint32
 	for c, p := range parts {
-		if p.Act == Call || p.Act == Answer {
+		if p.Act == Call || p.Act == Answer || p.Knock {
 			now = append(now, uint32(c))
 		}
 	}

@@ -50,6 +50,7 @@ func (t *Town) Next(traffic Traffic) []Part {
 	for c := range parts {
 		t.behave(traffic, c, &parts[c])
 	}
+	t.knock(traffic.Knock.Share, parts)
 	t.aim(parts)
 	t.last = parts
 	return parts

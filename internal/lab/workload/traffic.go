@@ -14,6 +14,7 @@ type Traffic struct {
 	Connected float64 `toml:"connected"` // the share of clients that are there at all
 	Sending   float64 `toml:"sending"`   // the share of those that upload
 	Talk      Talk    `toml:"talk"`
+	Knock     Knock   `toml:"knock"`
 	Timing    Timing  `toml:"timing"`
 	Hostile   Hostile `toml:"hostile"`
 	Bad       Bad     `toml:"bad"`
@@ -35,6 +36,24 @@ type Talk struct {
 	Zipf      float64 `toml:"zipf"`
 	Surge     float64 `toml:"surge"` // further clients that call one desk, for one round each
 	SurgeDesk int     `toml:"surge_desk"`
+}
+
+// Knock is first contact.
+type Knock struct {
+	Share float64 `toml:"share"` // of clients, drawn anew each round from those that would idle
+	// Readers read every board, in a run in which anyone ever knocks.
+	Readers int `toml:"readers"`
+}
+
+// UsualKnocks is the share that knock in a bench that has no workload file.
+const UsualKnocks = 0.001
+
+// BoardReaders is how many read each board.
+func (w Workload) BoardReaders() int {
+	if w.Most(func(t Traffic) float64 { return t.Knock.Share }) == 0 {
+		return 0
+	}
+	return int(w.Most(func(t Traffic) float64 { return float64(t.Knock.Readers) }))
 }
 
 // Timing is when uploads are due: evenly over a window, except in a group.
@@ -117,6 +136,7 @@ func defaultTraffic() Traffic {
 	return Traffic{
 		Connected: 1, Sending: 1,
 		Talk:    Talk{Share: 0.6, Length: 5, NoShow: 0.05, ToDesks: 0.2, Desks: 20, DeskLines: 0.1, Zipf: 1.2, SurgeDesk: 1},
+		Knock:   Knock{Readers: 1},
 		Timing:  Timing{From: -0.5, To: -0.1},
 		Hostile: Hostile{OneMailbox: 0.01, CrowdSizes: []int{2, 3, 4, 100}, SharedBitCount: 64, GrindBits: 3, OnionsEach: 8},
 		Churn:   Churn{From: -0.5, To: 0.5, StormAt: -0.5, How: "clean"},
@@ -194,6 +214,8 @@ func (t Traffic) bounds() []bound {
 		{"talk.zipf", t.Talk.Zipf, 0, 10},
 		{"talk.surge", t.Talk.Surge, 0, 1},
 		{"talk.surge_desk", float64(t.Talk.SurgeDesk), 1, float64(t.Talk.Desks)},
+		{"knock.share", t.Knock.Share, 0, 1},
+		{"knock.readers", float64(t.Knock.Readers), 1, 1000},
 		{"timing.from", t.Timing.From, -1, 0.5},
 		{"timing.to", t.Timing.To, t.Timing.From, 0.5},
 		{"timing.group's length", float64(len(t.Timing.Groups)), 0, 100},
