@@ -55,7 +55,7 @@ func newCrowd(g *generator) *crowd {
 		c.clients = append(c.clients, &client{crowd: c, number: i, dialTCP: dial, dialTLS: secure})
 	}
 	for range g.Workload.BoardReaders() {
-		c.readers = append(c.readers, courier.NewReader(g.net, dial))
+		c.readers = append(c.readers, courier.NewReader(g.net, secure))
 	}
 	return c
 }

@@ -5,8 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/board"
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/courier"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/internal/relay"
@@ -83,8 +85,24 @@ func (d *direct) send(ctx context.Context, p *plan, clients []int, onions []onio
 	o.clients, o.claims = append(o.clients, clients...), append(o.claims, claims...)
 }
 
-func (d *direct) board(ctx context.Context, round uint64, _ int) ([]byte, error) {
-	return d.relay.Board(ctx, round)
+func (d *direct) board(ctx context.Context, round uint64, _ int) (boxes []byte, err error) {
+	end, err := d.relay.End(ctx, round)
+	switch {
+	case err != nil, end.Status == frame.Aborted:
+		return nil, err
+	case end.Status != frame.Replied:
+		return nil, courier.ErrExpired
+	}
+	for page, leaf := 0, 0; page < board.Pages(d.g.net); {
+		some, err := d.relay.Leaf(ctx, end, page, leaf)
+		if err != nil {
+			return nil, err
+		}
+		if boxes, leaf = append(boxes, some...), leaf+1; len(some) < board.LeafSize {
+			page, leaf = page+1, 0
+		}
+	}
+	return boxes, nil
 }
 
 func (d *direct) collect(ctx context.Context, round uint64) {

@@ -25,9 +25,10 @@ import (
 const clients = 40
 
 var (
-	nobody  = crowd{}
-	silent  = crowd{idle: clients}
-	talking = crowd{pairs: clients / 2}
+	nobody   = crowd{}
+	silent   = crowd{idle: clients}
+	talking  = crowd{pairs: clients / 2}
+	knocking = crowd{knocks: clients}
 )
 
 // A played round committed, with the whole of its crowd in it.
@@ -42,8 +43,8 @@ type played struct {
 type visit struct{ up, down int }
 
 // Promise: on real processes, the bytes on every link and the lines in every log
-// are alike when nobody talks and when everybody does; and the noise is there
-// with no clients at all.
+// are alike when nobody talks, when everybody does and when everybody knocks, but
+// for the length of the board; and the noise is there with no clients at all.
 //
 // Totals of bytes cannot be compared exactly, since the public lengths are new
 // each round, and a busy machine repeats calls. So each message's length on the
@@ -65,7 +66,7 @@ func TestLinksAndLogsAreAlikeWhoeverTalks(t *testing.T) {
 	// not count as one of these.
 	var rounds []played
 	var last uint64
-	for todo := []crowd{silent, talking, nobody, talking, silent}; len(todo) > 0; {
+	for todo := []crowd{silent, talking, nobody, knocking, talking, silent}; len(todo) > 0; {
 		round, err := w.play(ctx, todo[0], last)
 		if last = round.number; err == nil {
 			rounds, todo = append(rounds, round), todo[1:]
@@ -101,7 +102,7 @@ func (w *wiretap) play(ctx context.Context, who crowd, last uint64) (played, err
 		}
 		secret := secret
 		g.Go(func() error {
-			met, err := w.visit(ctx, &round.visits[k], round.number, k, &secret)
+			met, err := w.visit(ctx, &round.visits[k], round.number, k, &secret, who.knocks > 0)
 			if err == nil && met != (who.pairs > 0) {
 				err = errors.New("a client's partner was missing")
 			}
@@ -125,7 +126,7 @@ func (w *wiretap) play(ctx context.Context, who crowd, last uint64) (played, err
 
 // visit is client k's round. It leaves out of its count the frames that only the
 // clock brings: announcements, waiting, and the receipt, which may come too late.
-func (w *wiretap) visit(ctx context.Context, v *visit, round uint64, k int, secret *[32]byte) (met bool, err error) {
+func (w *wiretap) visit(ctx context.Context, v *visit, round uint64, k int, secret *[32]byte, knocks bool) (met bool, err error) {
 	n, m := w.cluster.Net, new(meter)
 	conn, err := courier.TLS(n, func(ctx context.Context, network, address string) (_ net.Conn, err error) {
 		m.Conn, err = new(net.Dialer).DialContext(ctx, network, address)
@@ -150,7 +151,11 @@ func (w *wiretap) visit(ctx context.Context, v *visit, round uint64, k int, secr
 			if f.Keys.Round == round && v.up == 0 {
 				route, upload := must(n.Route(f.Announcement)), frame.Upload{Round: round}
 				drop = route.Drop(secret, k%2 == 0)
-				upload.Onion, keys, _ = route.Wrap(new(drop.Seal(new(onion.Payload))), rand.Reader)
+				core := drop.Seal(new(onion.Payload))
+				if knocks {
+					core = knock(route, rand.Reader)
+				}
+				upload.Onion, keys, _ = route.Wrap(&core, rand.Reader)
 				v.up, _ = conn.Write(frame.Append(nil, upload))
 			}
 		case frame.Outcome:

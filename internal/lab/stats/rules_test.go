@@ -201,12 +201,26 @@ func (v *view) checkRounds(t *testing.T, rounds []played) {
 			}
 			before = after
 		}
+		v.checkBoard(t, r)
 		bytes := 0
 		for _, n := range pieces {
 			bytes += n
 		}
 		t.Logf("round %d, %+v: %d onions reach position 3; %d pieces take %d bytes of TLS, and the ledgers %d",
 			r.number, r.crowd, before, len(pieces), bytes, r.ledger)
+	}
+}
+
+// checkBoard finds that all that grows with knocks is the board, by a box each.
+func (v *view) checkBoard(t *testing.T, r played) {
+	parts, boxes := map[int]bool{}, 0
+	for _, x := range v.exchanges {
+		if x.route == "board" && x.round == r.number && x.status == http.StatusOK && !parts[x.numbers[0]] {
+			parts[x.numbers[0]], boxes = true, boxes+len(x.answer.body)/onion.BoxSize
+		}
+	}
+	if fakes := boxes - r.crowd.knocks; len(parts) != v.net.Positions[onion.Positions-1].Shards || fakes < 0 || fakes > onion.Positions*v.net.Law.K {
+		t.Errorf("among %+v the board has %d boxes in %d parts", r.crowd, boxes, len(parts))
 	}
 }
 
