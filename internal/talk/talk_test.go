@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -113,7 +114,7 @@ func TestForwardSecrecy(t *testing.T) {
 			// Take each stored key for a node of any height, and walk to each past round.
 			for _, node := range append(c.s.Keys.Later[:], c.s.Keys.Leaf) {
 				for height := range depth + 1 {
-					for round := uint64(firstRound); round <= w.round; round++ {
+					for round := firstRound; round <= w.round; round++ {
 						var r ratchet
 						if r.descend(node, height, round); past[r.Leaf] {
 							t.Fatalf("%s: the state gives the key of a past round", name)
@@ -386,6 +387,22 @@ func TestSayErrors(t *testing.T) {
 	}
 	if got := fmt.Sprintf("%v %+v", c, must(NewDesk(net, "d"))); got != "[redacted] [redacted]" {
 		t.Errorf("secrets print as %.40s", got)
+	}
+}
+
+// The document's values were worked out apart from this code.
+func TestDocumentedValues(t *testing.T) {
+	fill := func(b byte, n int) []byte { return bytes.Repeat([]byte{b}, n) }
+	seed := newSeed([32]byte(fill(1, 32)), nil, (*Note)(fill(2, client.NoteSize)))
+	var s saved
+	s.agree(fill(4, 32), seed.salt(), [32]byte(fill(3, 32)))
+	rendezvous, _ := seed.rendezvous().at(1000)
+	key, _ := s.Keys.at(1000)
+	doc := string(must(os.ReadFile("../../docs/messenger.md")))
+	for _, want := range []string{string(seed.id()), fmt.Sprintf("%x", rendezvous), fmt.Sprintf("%x", key), s.Safety} {
+		if !strings.Contains(doc, want) {
+			t.Errorf("the document lacks %s", want)
+		}
 	}
 }
 

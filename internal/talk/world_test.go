@@ -15,7 +15,7 @@ func (testNetwork) Period() time.Duration { return 30 * time.Second }
 
 const (
 	net        testNetwork = 1
-	firstRound             = 1_000_000
+	firstRound uint64      = 1_000_000
 )
 
 type failer interface {
