@@ -336,6 +336,19 @@ func TestGatewaysOnAFailedHostAreAvoided(t *testing.T) {
 	}
 }
 
+// When machines fail in turn, a client soon has a failure on record for each.
+func TestAFreshFailureOutweighsOldOnes(t *testing.T) {
+	r := retry{period: gw.Period, gateways: []network.Node{{Address: "a:1"}, {Address: "a:2"}, {Address: "b:1"}, {Address: "b:2"}}}
+	r.blame(2, time.Now())
+	r.fresh = 0
+	r.blame(0, time.Now())
+	for range 100 {
+		if picked := r.pick(); picked != 3 {
+			t.Fatalf("picked %d", picked)
+		}
+	}
+}
+
 // After a few failures the room is all on one machine, and the rest are full.
 func TestTheOnlyGatewayWithRoomIsSoonFound(t *testing.T) {
 	for range 1000 {

@@ -135,7 +135,7 @@ func (c *Courier) visit(ctx context.Context, gateway int, r *retry) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if l.useful {
-		r.strikes, r.spent, r.timeouts, r.forgave = 0, 0, 0, false
+		r.strikes, r.spent, r.timeouts, r.fresh, r.forgave = 0, 0, 0, 0, false
 	}
 	return l.err
 }

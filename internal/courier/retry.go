@@ -37,6 +37,7 @@ type retry struct {
 	forgave  bool  // a timeout that is not in that count
 	waited   bool  // the last attempt timed out
 	failed   []int // the gateways to avoid, the latest last
+	fresh    int   // how many of those failed since a connection was of use
 	failedAt time.Time
 
 	home         int // the gateway to go back to
@@ -111,6 +112,7 @@ func (r *retry) blame(gateway int, now time.Time) {
 		r.failed = slices.Delete(r.failed, 0, 1)
 	}
 	r.failed, r.failedAt = append(r.failed, gateway), now
+	r.fresh = min(r.fresh+1, len(r.failed))
 }
 
 // pick draws evenly among the gateways that are least suspect.
@@ -130,16 +132,22 @@ func (r *retry) pick() (gateway int) {
 	return gateway
 }
 
-// suspicion is highest for the latest failure. A machine's gateways fail
-// together, so sharing a host with a failed one counts a little.
+// suspicion is highest for the latest failure. A machine's gateways fail together,
+// so one that shares a host with a fresh failure is worse than any that failed in an
+// earlier round, which is probably back.
 func (r *retry) suspicion(gateway int) int {
+	old := len(r.failed) - r.fresh
+	near := func(g int) bool { return r.host(g) == r.host(gateway) }
+	rank := 0
 	if i := slices.Index(r.failed, gateway); i >= 0 {
-		return 2 + i
+		rank = 2 + i
+	} else if slices.ContainsFunc(r.failed[:old], near) {
+		rank = 1
 	}
-	if slices.ContainsFunc(r.failed, func(g int) bool { return r.host(g) == r.host(gateway) }) {
-		return 1
+	if slices.ContainsFunc(r.failed[old:], near) {
+		rank += 2 + avoided
 	}
-	return 0
+	return rank
 }
 
 func (r *retry) host(gateway int) string {
