@@ -51,7 +51,8 @@ type Client struct {
 	newPool func() http.RoundTripper
 	wan     atomic.Int64
 	self    network.ID
-	own     *Mux // nil without a Shortcut
+	own     http.Handler // nil without a Shortcut
+	detour  bool
 
 	mu    sync.Mutex
 	pools map[string]http.RoundTripper // by lane
@@ -69,6 +70,7 @@ func NewClient(transport http.RoundTripper) *Client {
 // Connect returns a client that calls over mutual TLS as the given node.
 func Connect(node *config.Node) *Client {
 	c := NewClient(nil)
+	_, c.detour = node.Routes[node.ID.String()]
 	c.newPool = func() http.RoundTripper {
 		return &http.Transport{
 			DialTLSContext: func(ctx context.Context, _, host string) (net.Conn, error) {

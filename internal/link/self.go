@@ -9,8 +9,13 @@ import (
 
 // Shortcut has the client's calls to its own node answered in memory, by the same
 // routes and checks. The answer is the handler's own buffer, so the caller must
-// not change it. Call it before the client is used.
-func (c *Client) Shortcut(self network.ID, m *Mux) { c.self, c.own = self, m }
+// not change it. Call it before the client is used. A node whose file gives a route
+// to itself takes that route instead.
+func (c *Client) Shortcut(self network.ID, h http.Handler) {
+	if !c.detour {
+		c.self, c.own = self, h
+	}
+}
 
 func (c *Client) askSelf(ctx context.Context, call Call, late bool) ([]byte, error) {
 	req, err := newRequest(WithCaller(ctx, c.self), call, late)

@@ -143,7 +143,8 @@ func Check(run Run, record Record) (*Report, error) {
 type checker struct {
 	Report
 	grace   int64
-	clients []client // of the round in hand
+	clients []client     // of the round in hand
+	owed    map[lane]int // by its other lanes
 	// wrong holds the replies that were not due, by what they held, until trace
 	// finds out where that came from.
 	wrong map[Digest][]Violation

@@ -120,6 +120,10 @@ func TestEachBreachIsReported(t *testing.T) {
 			again(s, 1, message(2, bob))
 			again(s, 1, message(2, bob))
 		}, Doubled, alice},
+		{"an answer on a connection that never asked", func(s script) {
+			s.add(2, claim)
+			again(s, 2, message(2, bob))
+		}, Doubled, alice},
 		{"another pair's message", func(s script) { s.tell(alice, frame.Replied, message(2, carol)) }, Misrouted, alice},
 		{"one's own message", func(s script) { s.tell(alone, frame.Replied, message(2, alone)) }, Misrouted, alone},
 		{"a swap inside a crowd", func(s script) { s.tell(crowd1, frame.Replied, message(2, crowd2)) }, Misrouted, crowd1},

@@ -20,6 +20,7 @@ type client struct {
 	handed, dropped, rejoined  int64
 
 	id                                  uint32
+	lane, owed                          int32 // its first lane, from 1, and what that is owed
 	uploads, claims, outcomes, refusals uint16
 	gateway                             uint16 // of the last outcome
 	status                              frame.Status
@@ -39,6 +40,7 @@ func (s *client) informed() bool {
 // read folds a round's events into c.clients.
 func (c *checker) read(round uint64, record Record) error {
 	clear(c.clients)
+	c.owed = map[lane]int{}
 	c.reading = reading{}
 	for e, err := range record(round) {
 		if err != nil {
@@ -66,9 +68,11 @@ func (c *checker) read(round uint64, record Record) error {
 			s.rejoined = e.At
 		case Uploaded:
 			s.uploads++
+			c.owe(s, e.Gateway, 1)
 			s.sent, s.asked = min(cmp.Or(s.sent, e.At), e.At), e.At
 		case Claimed:
 			s.claims++
+			c.owe(s, e.Gateway, 1)
 			s.asked = e.At
 		case Accepted:
 			s.accepted = true
@@ -88,11 +92,29 @@ func (c *checker) read(round uint64, record Record) error {
 	return nil
 }
 
+// A lane is one of a client's connections.
+type lane struct {
+	client  uint32
+	gateway uint16
+}
+
+// owe changes how many outcomes a lane has asked for and not had, and returns that.
+// Most clients use one lane, which needs no map.
+func (c *checker) owe(s *client, gateway uint16, change int) int {
+	if s.lane == 0 || s.lane == 1+int32(gateway) {
+		s.lane, s.owed = 1+int32(gateway), s.owed+int32(change)
+		return int(s.owed)
+	}
+	c.owed[lane{s.id, gateway}] += change
+	return c.owed[lane{s.id, gateway}]
+}
+
 // outcome allows a client that asked again, over a new connection, to be told
 // the same thing again.
 func (c *checker) outcome(round uint64, s *client, e Event) {
+	unasked := c.owe(s, e.Gateway, -1) < 0
 	if s.outcomes++; s.outcomes > 1 {
-		if s.outcomes > s.uploads+s.claims || e.Gateway == s.gateway && s.asked < s.answered {
+		if unasked || s.outcomes > s.uploads+s.claims || e.Gateway == s.gateway && s.asked < s.answered {
 			c.add(Doubled, round, s.id)
 		}
 		if s.informed() && e.Status != frame.Expired && (e.Status != s.status || e.Body != s.got) {

@@ -32,6 +32,7 @@ type client struct {
 	lives    int   // how many it has had
 	conn     *tls.Conn
 	gateway  int // of conn
+	lane     int // what the record calls conn
 	pin      int // the only gateway that it dials, from 1; 0 for any
 	away     bool
 	errands  int
@@ -55,14 +56,14 @@ func (c *client) slot(round uint64) *uint64 { return &c.uploaded[round%uint64(le
 func (c *client) live(ctx context.Context, gateway int) {
 	l := new(life)
 	l.ctx, l.end = context.WithCancel(ctx)
-	dial := func(ctx context.Context, gateway int) (net.Conn, error) {
-		giveUp, _ := ctx.Deadline()
-		return c.dial(l.ctx, gateway, time.Until(giveUp))
-	}
 	// A courier that was replaced may still be reading its last frame when the
 	// next has claimed, at the same gateway. The record must tell the two apart.
 	lane := c.lives % 2 * lifeLane
 	c.lives++
+	dial := func(ctx context.Context, gateway int) (net.Conn, error) {
+		giveUp, _ := ctx.Deadline()
+		return c.dial(l.ctx, gateway, lane+gateway, time.Until(giveUp))
+	}
 	observe := func(_ bool, gateway int, f frame.Frame) { c.observe(lane+gateway, f) }
 	l.Courier = courier.New(courier.Config{Net: c.g.net, Dial: dial, Gateway: gateway, Route: c.verify, Observe: observe})
 	c.life = l
@@ -95,7 +96,7 @@ func (c *client) connect(ctx context.Context, gateway int, patience time.Duratio
 	return c.dialTLS(ctx, gateway)
 }
 
-func (c *client) dial(ctx context.Context, gateway int, patience time.Duration) (net.Conn, error) {
+func (c *client) dial(ctx context.Context, gateway, lane int, patience time.Duration) (net.Conn, error) {
 	gateway = c.pinned(gateway)
 	conn, err := c.connect(ctx, gateway, patience)
 	if err != nil {
@@ -103,7 +104,7 @@ func (c *client) dial(ctx context.Context, gateway int, patience time.Duration) 
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.conn, c.gateway = conn.(*tls.Conn), gateway
+	c.conn, c.gateway, c.lane = conn.(*tls.Conn), gateway, lane
 	for _, round := range c.dropped {
 		c.g.recorder.mark(round, c.number, check.Rejoined)
 	}
@@ -244,7 +245,7 @@ func (c *client) retry(ctx context.Context, p *plan, o *onion.Onion, k int) (dou
 	// Only once the courier has uploaded is it waiting for the answer.
 	for ctx.Err() == nil && time.Now().Before(c.g.at(p.round, 0.5)) {
 		c.mu.Lock()
-		conn, gateway, sent := c.conn, c.gateway, *c.slot(p.round) == p.round
+		conn, gateway, sent := c.conn, c.lane, *c.slot(p.round) == p.round
 		c.mu.Unlock()
 		if sent {
 			f := frame.Upload{Round: p.round, Onion: *o}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"strings"
 	"time"
 
@@ -187,3 +188,18 @@ func (l listenerOf) Accept() (net.Conn, error) {
 
 func (listenerOf) Close() error   { return nil }
 func (listenerOf) Addr() net.Addr { return nil }
+
+// serveSelf takes a worker's calls to itself. They cross no link, but cost the same
+// time and meet the same judge.
+func (p *process) serveSelf(out http.ResponseWriter, req *http.Request) {
+	var r *response
+	if p.w.await(req.Context(), func() bool { return p.paused == 0 }) == nil && p.ctx.Err() == nil {
+		noBeats := &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error { return nil }}
+		r = p.w.serve(req.WithContext(httptrace.WithClientTrace(req.Context(), noBeats)), p.id, p.id)
+	}
+	if r == nil {
+		r = &response{status: http.StatusServiceUnavailable}
+	}
+	out.WriteHeader(r.status)
+	out.Write(r.Bytes())
+}

@@ -184,6 +184,7 @@ func (w *world) start(n *node) {
 	case network.Worker:
 		k := worker.New(worker.Config{Net: w.net, Self: n.id, Client: client, Disk: diskOf{p}, Boot: w.random.Uint64(), Log: log})
 		p.handler = k
+		client.Shortcut(n.id, http.HandlerFunc(p.serveSelf))
 		w.running.Go(func() { k.Run(p.ctx) })
 	case network.Gateway:
 		cfg := gateway.Config{Net: w.net, Relay: relay.New(w.net, n.id, client), MaxConns: 100, Handshakes: 100, Log: log}
