@@ -1,33 +1,71 @@
-// Package messenger is contacts and messages over a deaddrop network.
+// Package messenger is contacts and messages over a deaddrop network, kept in a
+// store that is encrypted under a passphrase.
+//
+// Every message is shown once and in order, through aborted rounds, absences and
+// crashes. One that Send has confirmed is on the disk, and one is called
+// delivered only once it is on the partner's. Both ends must be online at once.
+//
+// A messenger runs a number of lines that its user chose, and all of them send
+// in every round, whatever is said. A line serves one contact or nobody, and only
+// the user moves it. So nothing that one contact does, or fails to do, changes
+// what the network or another contact sees.
+//
+// What it cannot hide is that it runs, with how many lines, and whether it is a
+// desk. Nor does it hide you from your contacts, who see when you are online and
+// when you park them, and can find you by blocking clients.
 package messenger
 
+// Who waits for whom:
+//
+//	Compose   nothing: it reads its contact's last saved snapshot
+//	Report    its own contact's lock and record
+//	a line    its own record, which has a fixed size and place
+//	the user  Messenger.admin, to add, remove or move a contact; then that contact's lock
+//
+// Messenger.mu guards maps and lists, and is never held across a write.
+
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"net"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/talk"
+	"github.com/harborline/deaddrop/internal/vault"
 )
 
 // Limits.
 const (
-	MaxMessage = 4000 // bytes of UTF-8
-	MaxLines   = 1000
-	MaxName    = 100 // bytes
+	MaxMessage  = talk.MaxText    // bytes of UTF-8
+	MaxQueued   = 16 * MaxMessage // bytes not yet delivered to one contact
+	MaxName     = 100             // bytes
+	MaxLines    = 1000
+	MaxContacts = 5000
+	MaxRequests = 1000 // knocks that a desk has neither accepted nor declined
 )
 
 // Errors that a caller may want to tell apart, with errors.Is. Like all of this
 // package's errors, they are fit to show a user.
 var (
-	ErrPassphrase = errors.New("that passphrase is wrong")
-	ErrDamaged    = errors.New("the store is damaged")
-	ErrLocked     = errors.New("the store is in use by another process")
-	ErrNoStore    = errors.New("there is no store here")
-	ErrExists     = errors.New("there is a store here already")
+	ErrPassphrase = vault.ErrPassphrase
+	ErrDamaged    = vault.ErrDamaged
+	ErrLocked     = vault.ErrLocked
+	ErrNoStore    = vault.ErrMissing
+	ErrExists     = vault.ErrExists
+	ErrTooLong    = talk.ErrTooLong
+	ErrQueueFull  = talk.ErrFull
 	ErrNoContact  = errors.New("there is no such contact")
-	ErrNoLine     = errors.New("every line is taken")
+	ErrNoLine     = errors.New("every line is taken; park another contact, or add a line")
+	ErrNoDesk     = errors.New("this messenger is not a desk")
 	ErrClosed     = errors.New("the messenger is closed")
+
+	errLines = fmt.Errorf("the number of lines must be from 1 to %d", MaxLines)
 )
 
 // Options are a new store's settings.
@@ -40,37 +78,181 @@ type Options struct {
 // A Dial reaches a gateway, for instance through Tor.
 type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// A Messenger is an open store.
-type Messenger struct{}
+// A Messenger is an open store. It is safe for concurrent use, and everything
+// but sending and receiving works without Run.
+type Messenger struct {
+	dir    string
+	vault  *vault.Vault
+	net    *client.Network
+	origin origin
+	desk   *desk // nil unless it is one
 
-var errSoon = errors.ErrUnsupported
+	life    context.Context // ends with Close
+	end     context.CancelFunc
+	calls   sync.WaitGroup // those that may write
+	closing sync.Mutex
 
-func Create(dir string, passphrase []byte, o Options) error   { return errSoon }
-func Exists(dir string) bool                                  { return false }
-func Open(dir string, passphrase []byte) (*Messenger, error)  { return nil, errSoon }
-func Wipe(dir string) error                                   { return errSoon }
-func (m *Messenger) Run(ctx context.Context, dial Dial) error { return errSoon }
-func (m *Messenger) Close() error                             { return errSoon }
-func (m *Messenger) Wipe() error                              { return errSoon }
-func (m *Messenger) Network() *client.Network                 { return nil }
-func (m *Messenger) Invite(name string) (ID, error)           { return "", errSoon }
-func (m *Messenger) Join(name, invitation string) (ID, error) { return "", errSoon }
-func (m *Messenger) Knock(name, card string) (ID, error)      { return "", errSoon }
-func (m *Messenger) KnockAgain(id ID) error                   { return errSoon }
-func (m *Messenger) Card() (string, error)                    { return "", errSoon }
-func (m *Messenger) Accept(id ID, name string) error          { return errSoon }
-func (m *Messenger) Decline(id ID) error                      { return errSoon }
-func (m *Messenger) Send(id ID, text string) (uint64, error)  { return 0, errSoon }
-func (m *Messenger) MarkRead(id ID) error                     { return errSoon }
-func (m *Messenger) Rename(id ID, name string) error          { return errSoon }
-func (m *Messenger) Remove(id ID) error                       { return errSoon }
-func (m *Messenger) Park(id ID) error                         { return errSoon }
-func (m *Messenger) Resume(id ID) error                       { return errSoon }
-func (m *Messenger) SetVerified(id ID, verified bool) error   { return errSoon }
-func (m *Messenger) SetExpiry(id ID, d time.Duration) error   { return errSoon }
-func (m *Messenger) SetLines(n int) error                     { return errSoon }
-func (m *Messenger) Contact(id ID) (Contact, error)           { return Contact{}, errSoon }
-func (m *Messenger) Contacts() []Contact                      { return nil }
-func (m *Messenger) Messages(id ID) []Message                 { return nil }
-func (m *Messenger) Status() Status                           { return Status{} }
-func (m *Messenger) Changed() <-chan struct{}                 { return nil }
+	changed atomic.Pointer[chan struct{}]
+	vouched atomic.Uint64 // the last round that the network has shown to be over
+
+	admin sync.Mutex
+
+	mu       sync.Mutex
+	settings settings // changed under admin too
+	contacts map[ID]*contact
+	lines    []*line // changed under admin too
+	run      *run    // nil unless Run is running
+	ran      bool
+	warnings map[string]string // by topic
+}
+
+// Exists reports whether dir holds a store, even a damaged one.
+func Exists(dir string) bool { return vault.Exists(dir) }
+
+// Create makes a store, whole or not at all. Nothing can recover its passphrase.
+func Create(dir string, passphrase []byte, o Options) error {
+	n, err := client.ParseNetwork(o.Network)
+	o.Lines = cmp.Or(o.Lines, 1)
+	switch {
+	case err != nil:
+		return fmt.Errorf("the network's description cannot be used: %w", err)
+	case len(passphrase) == 0:
+		return errors.New("the passphrase is empty; choose one of several words")
+	case o.Lines < 1 || o.Lines > MaxLines:
+		return errLines
+	}
+	first := origin{Format: format, Network: o.Network, Salt: rand.Text()}
+	records := map[string][]byte{settingsRecord: encode(settings{Lines: o.Lines})}
+	if o.Desk != "" {
+		keys, err := talk.NewDesk(n, o.Desk)
+		if err != nil {
+			return err
+		}
+		first.Desk = keys.Name
+		records[deskRecord], records[boardsRecord] = encode(keys), encode(progress{Next: n.RoundAt(time.Now())})
+	}
+	for _, name := range originRecords {
+		records[name] = encode(first)
+	}
+	for i := range o.Lines {
+		records[lineRecord(i+1)] = tally{}.encode(nil)
+	}
+	return vault.Create(dir, passphrase, records)
+}
+
+// Open unlocks a store, and keeps other processes out of it until Close. Damage
+// that leaves it usable is no error: Status tells of it.
+func Open(dir string, passphrase []byte) (*Messenger, error) { return open(dir, passphrase, nil) }
+
+func open(dir string, passphrase []byte, tap vault.Tap) (*Messenger, error) {
+	v, contents, err := vault.Open(dir, passphrase, tap)
+	if err != nil {
+		return nil, err
+	}
+	m := &Messenger{dir: dir, vault: v, contacts: map[ID]*contact{}, warnings: map[string]string{}}
+	m.changed.Store(new(make(chan struct{})))
+	if err := m.load(contents); err != nil {
+		v.Close()
+		return nil, err
+	}
+	m.life, m.end = context.WithCancel(context.Background())
+	return m, nil
+}
+
+// Close stops Run, and releases the store.
+func (m *Messenger) Close() error {
+	m.closing.Lock()
+	defer m.closing.Unlock()
+	if m.life.Err() != nil {
+		return nil
+	}
+	m.halt()
+	if !m.ran {
+		m.tidy(true)
+	}
+	m.forget()
+	return m.vault.Close()
+}
+
+// Wipe destroys a store that nobody has open, its key first. It needs no
+// passphrase. A disk may keep what was overwritten, and backups are not touched.
+func Wipe(dir string) error { return vault.Wipe(dir) }
+
+// Wipe is Close and the function Wipe, but destroys the key before it waits for
+// the lines to stop.
+func (m *Messenger) Wipe() error {
+	m.closing.Lock()
+	defer m.closing.Unlock()
+	if m.life.Err() != nil {
+		return Wipe(m.dir)
+	}
+	vault.DestroyKey(m.dir) // if this fails, the vault's Wipe tries again and says so
+	m.halt()
+	m.forget()
+	return m.vault.Wipe()
+}
+
+// halt refuses new calls, and waits for those under way.
+func (m *Messenger) halt() {
+	m.mu.Lock()
+	m.end()
+	m.mu.Unlock()
+	m.calls.Wait()
+}
+
+func (m *Messenger) forget() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	clear(m.contacts)
+	for _, l := range m.lines {
+		l.seat(nil)
+	}
+	m.notify()
+}
+
+// do runs a call that may write, unless the messenger is closed.
+func (m *Messenger) do(call func() error) error {
+	m.mu.Lock()
+	if m.life.Err() != nil {
+		m.mu.Unlock()
+		return ErrClosed
+	}
+	m.calls.Add(1)
+	m.mu.Unlock()
+	defer m.calls.Done()
+	defer m.notify()
+	return call()
+}
+
+// arrange is do, for calls that add, remove or move contacts and lines.
+func (m *Messenger) arrange(call func() error) error {
+	return m.do(func() error {
+		m.admin.Lock()
+		defer m.admin.Unlock()
+		return call()
+	})
+}
+
+// Network is the network that the store was made for.
+func (m *Messenger) Network() *client.Network { return m.net }
+
+// Changed returns a channel that is closed at the next change to anything that
+// Contacts, Messages or Status return. Take it before looking.
+func (m *Messenger) Changed() <-chan struct{} { return *m.changed.Load() }
+
+func (m *Messenger) notify() { close(*m.changed.Swap(new(make(chan struct{})))) }
+
+// warn sets the warning on a topic, or with an empty text ends it.
+func (m *Messenger) warn(topic, text string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.warnings[topic] == text {
+		return
+	}
+	if m.warnings[topic] = text; text == "" {
+		delete(m.warnings, topic)
+	}
+	m.notify()
+}
+
+func (m *Messenger) round() uint64 { return m.net.RoundAt(time.Now()) }

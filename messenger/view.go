@@ -1,9 +1,13 @@
 package messenger
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/talk"
 )
 
 // An ID names a contact within one store.
@@ -20,7 +24,7 @@ const (
 	Waiting  State = "waiting"  // it is, and the desk has not answered
 	Request  State = "request"  // at a desk: a source has knocked; Accept or Decline
 	Active   State = "active"
-	Expired  State = "expired" // the invitation or the card ran out first
+	Expired  State = "expired" // the invitation ran out first, or damage took the keys
 )
 
 // A Contact is one conversation, as of one moment.
@@ -68,7 +72,7 @@ type Message struct {
 	Text   string       `json:"text"`
 	At     time.Time    `json:"at"`
 	State  MessageState `json:"state"`
-	// Sent of Total bytes have been acknowledged. Left is how long the rest
+	// Sent of Total bytes have gone. Left is how long the rest
 	// takes if both ends stay online. All are zero for a received message.
 	Sent  int           `json:"sent"`
 	Total int           `json:"total"`
@@ -97,4 +101,184 @@ type Status struct {
 	// RoundsUsed and KnocksUsed are what has been spent of the privacy budgets.
 	RoundsUsed uint64 `json:"roundsUsed"`
 	KnocksUsed int    `json:"knocksUsed"`
+}
+
+// presentFor is how many rounds a partner may miss and still count as there.
+const presentFor = 3
+
+func (s *snapshot) state() State {
+	switch {
+	case s.Note != nil:
+		return Request
+	case s.Talk == nil:
+		return Expired
+	}
+	return State(s.Talk.State())
+}
+
+func (m *Messenger) present(s *snapshot) bool {
+	return s.Line > 0 && s.Talk.LastHeard() > 0 && s.Talk.LastHeard()+presentFor >= m.round()
+}
+
+// Contacts lists all contacts and requests, the most recently active first.
+func (m *Messenger) Contacts() []Contact {
+	list := []Contact{}
+	for _, c := range m.all() {
+		list = append(list, c.view())
+	}
+	active := func(c Contact) time.Time {
+		if c.Last != nil {
+			return c.Last.At
+		}
+		return c.Added
+	}
+	slices.SortFunc(list, func(a, b Contact) int { return cmp.Or(active(b).Compare(active(a)), cmp.Compare(a.ID, b.ID)) })
+	return list
+}
+
+// Contact is one of Contacts.
+func (m *Messenger) Contact(id ID) (Contact, error) {
+	c, err := m.find(id)
+	if err != nil {
+		return Contact{}, err
+	}
+	return c.view(), nil
+}
+
+func (c *contact) view() Contact {
+	m, s := c.m, c.now.Load()
+	v := Contact{
+		ID: c.id, Name: s.Name, State: s.state(), Parked: s.Line == 0 && s.Note == nil, Verified: s.Verified,
+		Knocks: s.Knocks, Added: s.Added, Present: m.present(s), Expiry: s.Expiry, Problem: c.problem(s),
+	}
+	v.Unread, _ = s.unread()
+	if s.Talk != nil {
+		v.Invitation, v.SafetyNumber = s.Talk.Invitation(), s.Talk.SafetyNumber()
+		if round := s.Talk.LastHeard(); round > 0 {
+			v.LastHeard = m.net.Deadline(round)
+		}
+	}
+	var last entry
+	for _, entries := range [][]entry{s.history, s.Recent} {
+		for _, e := range slices.Backward(entries) {
+			if !e.expired(time.Now()) {
+				last = slices.MaxFunc([]entry{last, e}, byNumber)
+				break
+			}
+		}
+	}
+	if last.Number > 0 {
+		v.Last = &m.show(s, []entry{last})[0]
+	}
+	return v
+}
+
+func (c *contact) problem(s *snapshot) string {
+	_, unread := s.unread()
+	switch state := s.state(); {
+	case c.failing.Load():
+		return "This conversation could not be saved, and waits until it can be. Check that the disk has room."
+	case state == Expired && s.Talk == nil:
+		return "This conversation's keys and latest messages were lost to damage in the store. What is shown is intact. To go on, start a new one."
+	case state == Expired:
+		return "The invitation ran out before you were both online. Remove this contact, and start again with a new invitation."
+	case unread >= maxUnread:
+		return "So much is unread that this conversation waits until you have looked at it."
+	case state == Waiting && !s.Talk.Posted():
+		return "The knock may not have reached the desk, and is not tried again unless you ask."
+	case state == Joining && s.Line > 0 && c.m.vouched.Load() > s.From+4*presentFor && c.m.desk == nil:
+		return "Nobody has answered yet. You must both be online. An invitation works once, so if someone else has used this one, ask for another."
+	}
+	return ""
+}
+
+// Messages lists a contact's messages, oldest first.
+func (m *Messenger) Messages(id ID) []Message {
+	c, err := m.find(id)
+	if err != nil {
+		return []Message{}
+	}
+	s, now := c.now.Load(), time.Now()
+	entries := slices.DeleteFunc(slices.Concat(s.history, s.Recent), func(e entry) bool { return e.expired(now) })
+	slices.SortFunc(entries, byNumber)
+	return m.show(s, entries)
+}
+
+func (m *Messenger) show(s *snapshot, entries []entry) []Message {
+	var pending []talk.Progress
+	if s.Talk != nil {
+		pending = s.Talk.Pending()
+	}
+	list := make([]Message, len(entries))
+	for i, e := range entries {
+		v := &list[i]
+		*v = Message{Number: e.Number, Mine: e.Mine, Text: e.Text, At: e.At, State: Received, Expires: e.Expires}
+		if !e.Mine {
+			continue
+		}
+		v.State, v.Sent, v.Total = Delivered, len(e.Text), len(e.Text)
+		if at := slices.IndexFunc(pending, func(p talk.Progress) bool { return p.Number == e.Item }); at >= 0 {
+			p := pending[at]
+			v.State, v.Sent, v.Left = Queued, min(v.Total, p.Sent*talk.PieceSize), time.Duration(p.Rounds)*m.net.Period()
+			if m.present(s) && (at == 0 || pending[at-1].Sent == pending[at-1].Total) {
+				v.State = Sending
+			}
+		}
+	}
+	return list
+}
+
+// Status returns the present state.
+func (m *Messenger) Status() Status {
+	s := Status{State: client.Offline, Desk: m.origin.Desk, Round: m.round()}
+	s.NextDeadline = m.net.Deadline(s.Round)
+	m.mu.Lock()
+	lines := m.lines
+	s.Running, s.Lines, s.KnocksUsed = m.run != nil, len(lines), m.settings.Knocks
+	s.Warnings = slices.Sorted(maps.Values(m.warnings))
+	m.mu.Unlock()
+	if m.desk != nil {
+		m.desk.describe(&s)
+	}
+	describeLines(&s, lines)
+	return s
+}
+
+func describeLines(s *Status, lines []*line) {
+	var last client.Result
+	var failing, why error
+	states, wrong := map[client.State]int{}, 0
+	for _, l := range lines {
+		l.mu.Lock()
+		if l.serves == nil {
+			s.FreeLines++
+		}
+		if l.last.Round > last.Round {
+			last = l.last
+		}
+		s.RoundsUsed, s.KnocksUsed = max(s.RoundsUsed, l.spent.Rounds), s.KnocksUsed+int(l.spent.Knocks)
+		c := l.client
+		failing = cmp.Or(failing, l.failing)
+		l.mu.Unlock()
+		now := client.Status{State: client.Connecting}
+		if c != nil {
+			now = c.Status()
+		}
+		if states[now.State]++; s.Running && states[now.State] > states[s.State] {
+			s.State = now.State
+		}
+		if why = cmp.Or(why, now.Err); now.ClockWrong {
+			wrong++
+		}
+	}
+	if last.Round > 0 {
+		s.LastOutcome = last.Outcome.String()
+	}
+	if why != nil && (s.State == client.Offline || s.State == client.Connecting) {
+		s.Err = why.Error()
+	}
+	s.ClockWrong = 2*wrong > len(lines)
+	if failing != nil {
+		s.Warnings = append(s.Warnings, "A line is missing rounds, since "+failing.Error()+".")
+	}
 }

@@ -1,0 +1,320 @@
+package messenger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/talk"
+)
+
+var (
+	errRequest    = errors.New("accept this request first")
+	errNotRequest = errors.New("this contact is not a request")
+	errEnded      = errors.New("this conversation cannot go on; remove it, and start another")
+	errCrowded    = fmt.Errorf("there are %d contacts already; remove some", MaxContacts)
+)
+
+func cleanName(name, otherwise string) (string, error) {
+	name = cmp.Or(strings.Join(strings.Fields(talk.Clean(name)), " "), otherwise)
+	if name == "" || len(name) > MaxName {
+		return "", fmt.Errorf("a name must have from 1 to %d bytes", MaxName)
+	}
+	return name, nil
+}
+
+// usable says why nothing can be sent to a contact, if that is so.
+func (s *snapshot) usable() error {
+	switch s.state() {
+	case Request:
+		return errRequest
+	case Expired:
+		return errEnded
+	}
+	return nil
+}
+
+func (m *Messenger) find(id ID) (*contact, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.life.Err() != nil {
+		return nil, ErrClosed
+	} else if m.contacts[id] == nil {
+		return nil, ErrNoContact
+	}
+	return m.contacts[id], nil
+}
+
+func (m *Messenger) all() []*contact {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Collect(maps.Values(m.contacts))
+}
+
+// known reports whether there is such a contact, or lately was.
+func (m *Messenger) known(id ID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	_, removed := m.settings.Removed[id]
+	return removed || m.contacts[id] != nil
+}
+
+func (m *Messenger) requests() (ids []ID) {
+	for _, c := range m.all() {
+		if c.now.Load().Note != nil {
+			ids = append(ids, c.id)
+		}
+	}
+	return ids
+}
+
+func (m *Messenger) crowded() bool { return len(m.all())-len(m.requests()) >= MaxContacts }
+
+// edit changes one contact's record.
+func (m *Messenger) edit(id ID, change func(*snapshot) error) error {
+	return m.do(func() error {
+		c, err := m.find(id)
+		if err != nil {
+			return err
+		}
+		return c.update(change)
+	})
+}
+
+// Invite makes a contact whose Invitation one person can use. Like every new
+// contact it takes a free line, or else starts parked.
+func (m *Messenger) Invite(name string) (ID, error) {
+	return m.add(name, "New contact", func() (*talk.Conversation, error) { return talk.Invite(m.net, m.round()), nil })
+}
+
+// Join takes someone's invitation.
+func (m *Messenger) Join(name, invitation string) (ID, error) {
+	return m.add(name, "New contact", func() (*talk.Conversation, error) {
+		var others []*talk.Conversation
+		for _, c := range m.all() {
+			if t := c.now.Load().Talk; t != nil {
+				others = append(others, t)
+			}
+		}
+		return talk.Join(m.net, invitation, m.round(), others)
+	})
+}
+
+// Knock asks a card's desk for a conversation. An empty name stands for the
+// card's. The knock is tried until it reaches a board, but three times at most.
+func (m *Messenger) Knock(name, card string) (ID, error) {
+	desk, err := talk.ParseCard(m.net, card)
+	if err != nil {
+		return "", err
+	}
+	return m.add(name, desk.Name, func() (*talk.Conversation, error) { return talk.Knock(m.net, card, m.round()) })
+}
+
+// KnockAgain allows three more tries. The desk still sees one request.
+func (m *Messenger) KnockAgain(id ID) error {
+	return m.edit(id, func(s *snapshot) error {
+		if err := s.usable(); err != nil {
+			return err
+		}
+		return s.Talk.KnockAgain(m.round())
+	})
+}
+
+func (m *Messenger) add(name, otherwise string, start func() (*talk.Conversation, error)) (ID, error) {
+	name, err := cleanName(name, otherwise)
+	if err != nil {
+		return "", err
+	}
+	var id ID
+	err = m.arrange(func() error {
+		t, err := start()
+		switch {
+		case err != nil:
+			return err
+		case m.known(m.localID(t.ID())):
+			return talk.ErrUsed
+		case m.crowded():
+			return errCrowded
+		}
+		c := m.newContact(m.localID(t.ID()), saved{Name: name, Added: time.Now(), Talk: t})
+		if err := m.move(c, m.freeLine(), nil); err != nil {
+			m.vault.Delete(contactRecord(c.id))
+			return err
+		}
+		id = m.admit(c)
+		return nil
+	})
+	return id, err
+}
+
+func (m *Messenger) newContact(id ID, s saved) *contact {
+	c := &contact{m: m, id: id}
+	c.now.Store(&snapshot{saved: s})
+	return c
+}
+
+func (m *Messenger) admit(c *contact) ID {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.contacts[c.id] = c
+	return c.id
+}
+
+// Send queues a message, and returns its number once it is on the disk. After an
+// error from the disk and then a crash, it may turn out to have been queued.
+func (m *Messenger) Send(id ID, text string) (number uint64, err error) {
+	err = m.edit(id, func(s *snapshot) error {
+		if err := s.usable(); err != nil {
+			return err
+		}
+		item, err := s.Talk.Say(text)
+		if err != nil {
+			return err
+		}
+		s.add(entry{Mine: true, Text: talk.Clean(text), Item: item}, time.Now())
+		queued := 0
+		for _, e := range s.Recent {
+			if e.Item != 0 {
+				queued += len(e.Text)
+			}
+		}
+		if number = s.Count; queued > MaxQueued {
+			return ErrQueueFull
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return number, nil
+}
+
+// MarkRead says that the user has seen a contact's messages. The partner is not told.
+func (m *Messenger) MarkRead(id ID) error { return m.MarkReadTo(id, ^uint64(0)) }
+
+// MarkReadTo is MarkRead up to a message's number, which spares any that has
+// arrived since the caller looked.
+func (m *Messenger) MarkReadTo(id ID, number uint64) error {
+	c, err := m.find(id)
+	if err != nil {
+		return err
+	}
+	if s := c.now.Load(); min(number, s.Count) <= s.Read {
+		return nil
+	}
+	return m.do(func() error {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		err := c.updateLocked(func(s *snapshot) error {
+			s.Read = max(s.Read, min(number, s.Count))
+			s.Recent, _ = s.aged(s.Recent, time.Now(), false)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return c.ageHistory(time.Now(), false)
+	})
+}
+
+// Rename changes a contact's name, which only this store knows.
+func (m *Messenger) Rename(id ID, name string) error {
+	return m.edit(id, func(s *snapshot) (err error) {
+		s.Name, err = cleanName(name, "")
+		return err
+	})
+}
+
+// SetVerified records whether the user has compared safety numbers.
+func (m *Messenger) SetVerified(id ID, verified bool) error {
+	return m.edit(id, func(s *snapshot) error {
+		if s.Verified = verified; verified && s.state() != Active {
+			return errors.New("there is no safety number until you have met")
+		}
+		return nil
+	})
+}
+
+// SetExpiry makes later messages disappear, on both sides, that long after they
+// are delivered or read. Zero keeps them. Either side can change the setting, and
+// nothing makes a partner honour it.
+func (m *Messenger) SetExpiry(id ID, d time.Duration) error {
+	return m.edit(id, func(s *snapshot) error {
+		if err := s.usable(); err != nil {
+			return err
+		}
+		return s.setExpiry(d)
+	})
+}
+
+// Remove erases a contact with its messages, and frees its line. To the partner
+// it looks as if we had gone offline.
+func (m *Messenger) Remove(id ID) error {
+	return m.arrange(func() error { return m.remove(id) })
+}
+
+// remove needs m.admin held.
+func (m *Messenger) remove(ids ...ID) (err error) {
+	gone := make([]*contact, len(ids))
+	for i, id := range ids {
+		if gone[i], err = m.find(id); err != nil {
+			return err
+		}
+	}
+	err = m.configure(func(s *settings) {
+		oldest := slices.SortedFunc(maps.Keys(s.Removed), func(a, b ID) int { return s.Removed[a].Compare(s.Removed[b]) })
+		for _, id := range oldest[:max(0, len(oldest)+len(ids)-maxRemoved)] {
+			delete(s.Removed, id)
+		}
+		for _, id := range ids {
+			s.Removed[id] = time.Now().UTC().Truncate(time.Hour).Add(time.Hour)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, c := range gone {
+		if line := c.now.Load().Line; line > 0 {
+			m.lines[line-1].seat(nil)
+		}
+		m.mu.Lock()
+		delete(m.contacts, c.id)
+		m.mu.Unlock()
+		err = cmp.Or(c.erase(), err)
+	}
+	return err
+}
+
+// Park takes a contact's line away; the line goes on sending. The network sees
+// nothing. The contact sees us go offline, and two contacts who compare notes
+// can tell that one's line went to the other.
+func (m *Messenger) Park(id ID) error {
+	return m.arrange(func() error {
+		c, err := m.find(id)
+		if err != nil {
+			return err
+		}
+		return m.move(c, nil, nil)
+	})
+}
+
+// Resume gives a parked contact a free line, from the next round.
+func (m *Messenger) Resume(id ID) error {
+	return m.arrange(func() error {
+		c, err := m.find(id)
+		if err != nil || c.now.Load().Line > 0 {
+			return err
+		}
+		if err := c.now.Load().usable(); err != nil {
+			return err
+		}
+		if l := m.freeLine(); l != nil {
+			return m.move(c, l, nil)
+		}
+		return ErrNoLine
+	})
+}

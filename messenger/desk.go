@@ -1,0 +1,258 @@
+package messenger
+
+// A desk has two goroutines. The reader fetches and opens every board, which is
+// the same work whoever knocks. The filer saves what was found. A queue lies
+// between them, so that the next fetch's timing shows nothing of the last.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/talk"
+)
+
+const (
+	filerQueue = 32 // boards
+	// maxNotes is how many different notes of one board are looked at: enough to
+	// fill the inbox even if all that the desk knows already are among them.
+	maxNotes = MaxRequests + MaxContacts + maxRemoved
+)
+
+var errDeskLost = errors.New("the desk's keys were lost to damage, so nobody new can reach it; make a new desk, and publish its card")
+
+// progress is how far the boards have been read.
+type progress struct {
+	Next     uint64    // the first round whose knocks may not all be filed
+	MissedAt time.Time `json:",omitzero"` // when a board was last found gone
+	FullAt   time.Time `json:",omitzero"` // when a knock last found the inbox full
+}
+
+type desk struct {
+	m        *Messenger
+	keys     atomic.Pointer[talk.Desk]
+	progress atomic.Pointer[progress] // as saved
+	filed    atomic.Uint64            // the last board's round
+}
+
+// A batch is what one board held for the desk.
+type batch struct {
+	round  uint64
+	notes  []talk.Note
+	missed bool // this board, or one just before, was no longer kept
+}
+
+func (m *Messenger) loadDesk(has func(name string, into any) bool) {
+	d, keys, p := &desk{m: m}, new(talk.Desk), new(progress)
+	if !has(deskRecord, keys) {
+		m.warn("desk", "The desk's keys were lost to damage, so nobody new can reach it. Its conversations go on. Make a new desk, and publish its card.")
+		return
+	}
+	has(boardsRecord, p) // if it is lost, every board is read again
+	d.keys.Store(keys)
+	d.progress.Store(p)
+	d.filed.Store(max(p.Next, 1) - 1)
+	m.desk = d
+}
+
+func (m *Messenger) deskKeys() (*talk.Desk, error) {
+	switch {
+	case m.life.Err() != nil:
+		return nil, ErrClosed
+	case m.desk != nil:
+		return m.desk.keys.Load(), nil
+	case m.origin.Desk != "":
+		return nil, errDeskLost
+	}
+	return nil, ErrNoDesk
+}
+
+// Card is the text that a desk publishes. It is good for about half a year from
+// now, and older cards stay good until they run out: publish it every few months.
+func (m *Messenger) Card() (string, error) {
+	keys, err := m.deskKeys()
+	if err != nil {
+		return "", err
+	}
+	return keys.Card(m.round()), nil
+}
+
+// Accept turns a request into a contact, on a free line or else parked. An empty
+// name keeps the request's.
+func (m *Messenger) Accept(id ID, name string) error {
+	return m.arrange(func() error {
+		keys, err := m.deskKeys()
+		c, missing := m.find(id)
+		if err = cmp.Or(err, missing); err != nil {
+			return err
+		} else if m.crowded() {
+			return errCrowded
+		}
+		return m.move(c, m.freeLine(), func(s *snapshot) (err error) {
+			if s.Note == nil {
+				return errNotRequest
+			}
+			if s.Name, err = cleanName(name, s.Name); err == nil {
+				s.Talk, err = keys.Accept(*s.Note, nil) // IDs keep a note from being taken twice
+			}
+			s.Note = nil
+			return err
+		})
+	})
+}
+
+// Decline erases a request. The source is told nothing, and the same knock is
+// ignored for about a week.
+func (m *Messenger) Decline(id ID) error {
+	return m.arrange(func() error {
+		if c, err := m.find(id); err == nil && c.now.Load().Note == nil {
+			return errNotRequest
+		}
+		return m.remove(id)
+	})
+}
+
+// DeclineAll empties the inbox of requests, as after a flood.
+func (m *Messenger) DeclineAll() error {
+	return m.arrange(func() error { return m.remove(m.requests()...) })
+}
+
+// A reader returns the notes that a round's board holds for a key.
+type reader func(ctx context.Context, round uint64, key [32]byte) ([]talk.Note, error)
+
+func (d *desk) run(ctx context.Context, dial Dial) {
+	boards := client.NewBoards(d.m.net, dial)
+	d.serve(ctx, func(ctx context.Context, round uint64, key [32]byte) ([]talk.Note, error) {
+		board, err := boards.Read(ctx, round)
+		if err != nil {
+			return nil, err
+		}
+		return board.Open(key), nil
+	})
+}
+
+func (d *desk) serve(ctx context.Context, read reader) {
+	queue := make(chan batch, filerQueue)
+	var filer sync.WaitGroup
+	defer filer.Wait()
+	defer close(queue)
+	filer.Go(func() {
+		p := *d.progress.Load()
+		for b := range queue {
+			for ctx.Err() == nil && d.file(ctx, b, &p, len(queue) == 0) != nil {
+				sleep(ctx, d.m.net.Period()/4)
+			}
+		}
+	})
+	n, next := d.m.net, d.progress.Load().Next
+	for ctx.Err() == nil {
+		oldest := n.RoundAt(time.Now().Add(-client.BoardsKept))
+		if next > d.m.round()+1 { // the clock was ahead, or is behind
+			next = min(d.progress.Load().Next, oldest)
+		}
+		b := batch{round: max(next, oldest), missed: next < oldest}
+		if wait := time.Until(n.Deadline(b.round)); wait > 0 {
+			sleep(ctx, min(wait, n.Period()))
+			continue
+		}
+		key, kept := d.keys.Load().Key(b.round)
+		notes, err := read(ctx, b.round, key)
+		if errors.Is(err, client.ErrExpired) {
+			b.missed = true
+		} else if err != nil {
+			sleep(ctx, n.Period()/10)
+			continue
+		}
+		if kept {
+			b.notes = distinct(notes)
+		}
+		select {
+		case queue <- b:
+		case <-ctx.Done():
+		}
+		next = b.round + 1
+	}
+}
+
+func distinct(notes []talk.Note) (few []talk.Note) {
+	seen := map[talk.Note]bool{}
+	for _, note := range notes {
+		if !seen[note] && len(few) < maxNotes {
+			seen[note], few = true, append(few, note)
+		}
+	}
+	return few
+}
+
+// file saves a board's new requests, and only then that the board was read. A
+// crash in between reads it again, and finds them known.
+func (d *desk) file(ctx context.Context, b batch, p *progress, caughtUp bool) error {
+	m, keys := d.m, d.keys.Load()
+	defer m.notify()
+	room := MaxRequests - len(m.requests())
+	for _, note := range b.notes {
+		name, ok := keys.Request(note)
+		id := m.localID(name)
+		if err := ctx.Err(); err != nil {
+			return err
+		} else if !ok || m.known(id) {
+			continue
+		} else if room <= 0 {
+			p.FullAt = time.Now() // those that came first stay: a flood pushes nobody out
+			break
+		}
+		c := m.newContact(id, saved{Name: "Source " + string(id[:6]), Added: m.net.Deadline(b.round), Note: &note})
+		if err := c.update(func(*snapshot) error { return nil }); err != nil {
+			return err
+		}
+		m.admit(c)
+		room--
+	}
+	if d.filed.Store(b.round); b.missed {
+		p.MissedAt = time.Now()
+	}
+	if !caughtUp {
+		return nil
+	}
+	return d.advance(b.round, p)
+}
+
+// advance saves the progress, and erases the keys that it has left behind. It
+// goes no further than the lines have seen the network go, so neither a wrong
+// clock nor a gateway that calls every board expired can destroy a later key.
+func (d *desk) advance(round uint64, p *progress) error {
+	if round = min(round, d.m.vouched.Load()); round > 0 {
+		p.Next = round + 1
+	}
+	if err := d.m.put(boardsRecord, encode(p)); err != nil {
+		return err
+	}
+	d.progress.Store(new(*p))
+	keys := *d.keys.Load()
+	if keys.Advance(round); keys == *d.keys.Load() {
+		return nil
+	}
+	if err := d.m.put(deskRecord, encode(keys)); err != nil {
+		return err
+	}
+	d.keys.Store(&keys)
+	return nil
+}
+
+func (d *desk) describe(s *Status) {
+	oldest := d.m.net.RoundAt(time.Now().Add(-client.BoardsKept))
+	// The board of the round that has just closed is not due yet.
+	s.BoardsBehind = max(0, int(s.Round)-int(max(d.filed.Load()+1, oldest))-1)
+	p := d.progress.Load()
+	if time.Since(p.MissedAt) < client.BoardsKept {
+		s.Warnings = append(s.Warnings, "Some boards were gone before the desk could read them, and any knocks in them are lost. Boards are kept for a day at most, so keep the desk running.")
+	}
+	if time.Since(p.FullAt) < client.BoardsKept {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("The inbox reached %d requests, and later knocks were dropped. Someone may be flooding the desk. Accept or decline requests to make room.", MaxRequests))
+	}
+}

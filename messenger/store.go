@@ -1,0 +1,215 @@
+package messenger
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/talk"
+	"github.com/harborline/deaddrop/internal/vault"
+)
+
+// The vault's records. All but the lines' are JSON.
+const (
+	format = 1
+
+	settingsRecord = "settings"
+	deskRecord     = "desk"   // a talk.Desk
+	boardsRecord   = "boards" // a progress
+	linePrefix     = "line/"
+	contactPrefix  = "contact/"
+	historyPrefix  = "history/"
+)
+
+// Nothing works without the origin, so it is kept twice.
+var originRecords = [2]string{"origin", "origin again"}
+
+func lineRecord(number int) string         { return fmt.Sprint(linePrefix, number) }
+func contactRecord(id ID) string           { return contactPrefix + string(id) }
+func historyRecord(id ID, part int) string { return fmt.Sprintf("%s%s/%d", historyPrefix, id, part) }
+
+// An origin is what never changes.
+type origin struct {
+	Format  int
+	Network []byte
+	Salt    string // makes contacts' IDs differ from their partners'
+	Desk    string
+}
+
+type settings struct {
+	Lines  int
+	Knocks int // of lines that are gone
+	// Removed holds contacts for a while after their removal, so that an
+	// invitation or a knock is not taken twice. Entry here is what removes one.
+	Removed map[ID]time.Time `json:",omitzero"`
+	Lost    int              // pages that the user has been told of
+	LostAt  time.Time        `json:",omitzero"`
+}
+
+const (
+	removedFor = talk.InvitationLife + client.BoardsKept
+	maxRemoved = MaxContacts + MaxRequests
+	warnFor    = 7 * 24 * time.Hour
+
+	// spareRoom is kept free in a record, for when the disk has filled up.
+	spareRoom = 2 * MaxMessage
+)
+
+func encode(v any) []byte {
+	data, err := json.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// put tries a few times, so that a passing fault costs no round.
+func (m *Messenger) put(name string, data []byte) (err error) {
+	for range 3 {
+		if err = m.vault.Put(name, data); err == nil {
+			return nil
+		}
+	}
+	return diskError(err)
+}
+
+func diskError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("the store could not be written; check that the disk has room: %w", err)
+}
+
+// configure changes the settings. It needs m.admin held.
+func (m *Messenger) configure(change func(*settings)) error {
+	s := m.settings
+	s.Removed = map[ID]time.Time{}
+	maps.Copy(s.Removed, m.settings.Removed)
+	change(&s)
+	data := encode(s)
+	if err := m.put(settingsRecord, data); err != nil {
+		return err
+	}
+	m.vault.Reserve(settingsRecord, len(data)+spareRoom)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.settings = s
+	return nil
+}
+
+func (m *Messenger) localID(id talk.ID) ID {
+	mac := hmac.New(sha256.New, []byte(m.origin.Salt))
+	mac.Write([]byte(id))
+	return ID(hex.EncodeToString(mac.Sum(nil)[:6]))
+}
+
+// load builds the messenger from its records. A record that is missing was lost
+// to damage, which the vault has counted.
+func (m *Messenger) load(c vault.Contents) (err error) {
+	has := func(name string, into any) bool { return json.Unmarshal(c.Records[name], into) == nil }
+	if !has(originRecords[0], &m.origin) && !has(originRecords[1], &m.origin) {
+		return fmt.Errorf("%w: it no longer says which network it is for", ErrDamaged)
+	}
+	if m.origin.Format != format {
+		return fmt.Errorf("the store is in format %d; open it with the version of deaddrop that made it", m.origin.Format)
+	}
+	if m.net, err = client.ParseNetwork(m.origin.Network); err != nil {
+		return fmt.Errorf("the store's network cannot be used with this version of deaddrop: %w", err)
+	}
+	names := slices.Sorted(maps.Keys(c.Records))
+	if !has(settingsRecord, &m.settings) {
+		m.settings = settings{Lines: 1}
+		for number := 1; number <= MaxLines; number++ {
+			if c.Records[lineRecord(number)] != nil {
+				m.settings.Lines = number
+			}
+		}
+	}
+	m.reportDamage(c)
+	m.loadLines(c.Records)
+	if err := m.loadContacts(names, c.Records); err != nil {
+		return err
+	}
+	if m.origin.Desk != "" {
+		m.loadDesk(has)
+	}
+	return nil
+}
+
+func (m *Messenger) reportDamage(c vault.Contents) {
+	m.vault.Reserve(settingsRecord, len(c.Records[settingsRecord])+spareRoom)
+	if c.Lost != m.settings.Lost {
+		m.settings.Lost, m.settings.LostAt = c.Lost, time.Now()
+		m.configure(func(*settings) {}) // if this fails, the next opening finds the loss again
+		for _, name := range originRecords {
+			m.put(name, encode(m.origin))
+		}
+	}
+	if c.Lost > 0 && time.Since(m.settings.LostAt) < warnFor {
+		m.warn("damage", "Part of the store is damaged beyond repair. A contact or some old messages may be missing; all else is intact. Have the disk checked.")
+	} else if c.Mended > 0 {
+		m.warn("damage", "Part of the store was damaged or half written, and has been restored from its second copy. Nothing was lost.")
+	}
+}
+
+func (m *Messenger) loadLines(records map[string][]byte) {
+	for number := 1; number <= MaxLines; number++ {
+		data := records[lineRecord(number)]
+		if number > m.settings.Lines {
+			if data != nil {
+				m.vault.Delete(lineRecord(number)) // SetLines was cut short
+			}
+			continue
+		}
+		l := m.newLine(number)
+		if !l.decode(data) {
+			m.warn("line", lineLost)
+		}
+		m.lines = append(m.lines, l)
+	}
+}
+
+func (m *Messenger) loadContacts(names []string, records map[string][]byte) error {
+	found := map[ID]*snapshot{}
+	for _, name := range names { // sorted, so contacts come before their histories
+		kind, rest, _ := strings.Cut(name, "/")
+		if kind += "/"; kind != contactPrefix && kind != historyPrefix {
+			continue
+		}
+		text, part, _ := strings.Cut(rest, "/")
+		id := ID(text)
+		if _, gone := m.settings.Removed[id]; gone {
+			m.vault.Delete(name) // Remove was cut short
+			continue
+		}
+		if found[id] == nil {
+			found[id] = &snapshot{saved: saved{Name: "Damaged conversation"}}
+		}
+		if err := found[id].decode(part, records[name]); err != nil {
+			return fmt.Errorf("%w, or is from another version of deaddrop: %w", ErrDamaged, err)
+		}
+	}
+	// A failed write may have landed, so two contacts can claim one line. The later has it.
+	order := slices.SortedFunc(maps.Keys(found), func(a, b ID) int { return cmp.Compare(found[b].Seated, found[a].Seated) })
+	for _, id := range order {
+		c, s := &contact{m: m, id: id}, found[id]
+		c.stale = s.settle()
+		if s.Line > len(m.lines) || s.Line > 0 && m.lines[s.Line-1].contact() != nil {
+			s.Line, c.stale = 0, true
+		}
+		c.now.Store(s)
+		if m.contacts[id] = c; s.Line > 0 {
+			m.lines[s.Line-1].seat(c)
+			m.vault.Reserve(contactRecord(id), len(records[contactRecord(id)])+spareRoom)
+		}
+	}
+	return nil
+}
