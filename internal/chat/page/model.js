@@ -65,7 +65,7 @@ export async function watch(onChange) {
       if (error.status === 423) return location.reload();
       model.gone = true;
     }
-    draw();
+    queueMicrotask(draw); // so that a fault in drawing does not end the loop
     if ((model.gone || !model.state) && !signal.aborted) {
       await new Promise(resume => {
         signal.onabort = resume;

@@ -11,10 +11,11 @@ export function span(s) {
   return counted(Math.max(1, Math.round(s)), "second");
 }
 
+const times = new Intl.DateTimeFormat([], { hour: "numeric", minute: "2-digit" });
+const dates = new Intl.DateTimeFormat([], { month: "short", day: "numeric" });
 const sameDay = (a, b) => new Date(a).toDateString() === new Date(b).toDateString();
-export const clock = at => new Date(at).toLocaleTimeString([], { hour: "numeric", minute: "2-digit" });
-export const day = at =>
-  sameDay(at, Date.now()) ? "Today" : new Date(at).toLocaleDateString([], { month: "short", day: "numeric" });
+export const clock = at => times.format(new Date(at));
+export const day = at => (sameDay(at, Date.now()) ? "Today" : dates.format(new Date(at)));
 export const when = at => (sameDay(at, Date.now()) ? clock(at) : day(at));
 
 export const parking =
