@@ -19,5 +19,6 @@ func TestScripts(t *testing.T) {
 			env.Setenv("GORACE", "halt_on_error=1") // a race in a node must not hide in its log
 			return nil
 		},
+		Cmds: scriptCommands(t),
 	})
 }
