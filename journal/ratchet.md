@@ -10,8 +10,8 @@ Partners may be apart for months, and must then find the same mailbox with no me
 
 | | next round | after a year away | stored |
 |---|---|---|---|
-| hash chain | one hash | 106 ms | 40 bytes |
-| binary tree of hashes (chosen) | 0.18 µs for all of `Compose` | 3.6 µs | 1,320 bytes |
+| hash chain | one hash | 108 ms | 40 bytes |
+| binary tree of hashes (chosen) | 0.04 µs | 3.6 µs | 1,320 bytes |
 
 The plan was the chain. But `Compose` has a twentieth of a period, and must not erase, since the clock may be wrong: it would pay for the whole
 gap in each round until a result came, for each of a desk's 500 lines. A chain also needs an agreed first round, which a hostile invitation could
@@ -31,7 +31,10 @@ waits where nobody comes. It now alternates from the start, by the round's parit
 
 A result does not say which mailbox it came from, and may arrive after the state has moved on. A thief of the invitation could then have text from
 the rendezvous shown as the partner's. There is no room for a second tag, so a conversation remembers in memory where it went in the last 64 rounds.
-After a restart early in a conversation it drops results that it cannot place, which is one more lost round.
+It believes no payload from a round that it does not remember, so a restart loses the rounds in flight, and the partner sends them again.
+
+At first that rule held only until the partners had met. Reading the `messenger` package showed the mistake: a line's store can hold a result from days
+ago, for a contact that has since given up the line, and the new contact would have shown that text as its partner's.
 
 ## Frames
 

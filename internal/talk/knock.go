@@ -73,17 +73,17 @@ func (c *Conversation) knock(round uint64) *client.Knock {
 }
 
 // countKnock reports whether a result cost a try. In doubt it did: a knock whose
-// result was dropped, or a failed round from before a restart. One may still be
-// outstanding when the desk has answered an earlier one.
+// result was dropped, or a round from before a restart that may have held one.
+// One may still be outstanding when the desk has answered an earlier one.
 func (c *Conversation) countKnock(r client.Result, step step, known bool) bool {
 	s, last := &c.s, c.trail.lastKnock()
-	unsure := !known && s.Tries > 0 && r.Outcome != client.PartnerAbsent && r.Outcome != client.Delivered
-	spent := r.Outcome == client.Posted || r.Talked && (step.knock || unsure) || s.Round < last && last < r.Round
+	unsure := !known && c.trail.restarted && s.Tries > 0 && r.Outcome != client.PartnerAbsent && r.Outcome != client.Delivered
+	spent := r.Talked && (step.knock || unsure) || s.Round < last && last < r.Round
 	if spent {
 		s.Knocks++
 		s.Tries = max(s.Tries-1, 0)
 	}
-	if m := s.Meeting; m != nil && r.Outcome == client.Posted {
+	if m := s.Meeting; m != nil && step.knock && r.Outcome == client.Posted {
 		s.Tries, m.Posted = 0, true
 	} else if m != nil && s.Tries > 0 {
 		if _, err := m.deskKey(r.Round + 1); errors.Is(err, ErrCardExpired) {

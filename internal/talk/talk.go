@@ -9,8 +9,8 @@
 //
 //   - Call Compose only on a Conversation that is on disk. To change one, change
 //     a Clone, save that, and then use it in place of the old.
-//   - Give a conversation to one line a round, and that round's result to that
-//     conversation only, also after a restart. Results may be late or repeated.
+//   - Give a conversation to one line a round, and do not give it another line's
+//     result for that round. Results may be late or repeated.
 //   - Never go back to an older saved state, and never run two copies of one.
 package talk
 
@@ -59,7 +59,6 @@ type saved struct {
 	Host    bool   // this side made the invitation or the knock
 	Safety  string `json:",omitzero"`
 	Met     bool   `json:",omitzero"` // the partner has been heard, and the meeting's secrets are gone
-	Settled bool   `json:",omitzero"` // every round after Round was composed after Met
 	Round   uint64 // of the last result
 	HeardAt uint64 // the last round in which the partner was heard
 	Tries   int    `json:",omitzero"` // knocks still allowed
@@ -138,10 +137,11 @@ func (c *Conversation) State() State {
 }
 
 // Compose makes a round's message, or nil if there is nowhere to go. It erases
-// nothing, so a wrong clock does no harm.
+// nothing, so a wrong clock does no harm. It answers once for a round: a second
+// line would be a third visitor to the mailbox.
 func (c *Conversation) Compose(round uint64) *client.Message {
 	s := &c.s
-	if round <= s.Round {
+	if _, twice := c.trail.find(round); twice || round <= s.Round {
 		return nil
 	}
 	if knock := c.knock(round); knock != nil {
@@ -190,15 +190,17 @@ func (c *Conversation) Hear(r client.Result) (news News) {
 	}
 	news.Knocked = c.countKnock(r, step, known)
 	if known && step.met {
-		s.Settled, s.Tries = true, 0
+		s.Tries = 0 // no knock is outstanding
 	}
 	switch {
-	case r.Outcome != client.Delivered || !r.Talked:
-	case s.Host && s.Meeting != nil:
-		c.greet(r)
-	case s.Keys != nil && (s.Settled || known && !step.rendezvous && !step.knock):
-		// Whoever has a copy of the invitation can speak at the rendezvous, so a
-		// payload counts only if we know that we were not there.
+	case r.Outcome != client.Delivered || !r.Talked || !known || step.knock:
+		// A result from before a restart may be another contact's, or come from
+		// the rendezvous. It counts as lost, and the partner sends it again.
+	case step.rendezvous: // where anyone with a copy of the note can speak
+		if s.Host && s.Meeting != nil {
+			c.greet(r)
+		}
+	case s.Keys != nil:
 		s.Met, s.Meeting = true, nil
 		f := decodeFrame(&r.Payload)
 		news.Delivered = s.Out.hear(f.ack, step, r.Round-s.HeardAt)

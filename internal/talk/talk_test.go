@@ -225,11 +225,39 @@ func TestInvitationWorksOnce(t *testing.T) {
 	}
 }
 
+// A line's store may hold results from when it served someone else.
+func TestAnotherContactsResult(t *testing.T) {
+	key := public(random())
+	active, invited, knocking := met(t).sides[0].saved.C, Invite(net, firstRound), byKnock(t).sides[0].saved.C
+	must(active.Say("unsent"))
+	for _, c := range []*Conversation{active, invited, knocking} {
+		for _, r := range []client.Result{
+			{Outcome: client.Delivered, Payload: frame{kindLast, 0, 1, []byte("not for you")}.encode()},
+			{Outcome: client.Delivered, Payload: frame{kind: kindHello, data: key[:]}.encode()},
+			{Outcome: client.Posted},
+		} {
+			r.Round, r.Talked = firstRound+10, true
+			d := reload(c)
+			if news := d.Hear(r); news.Arrived != nil || news.Delivered != nil || d.State() != c.State() {
+				t.Errorf("%v: took %+v, and is now %v", c.State(), news, d.State())
+			}
+		}
+	}
+}
+
+func TestOneVisitARound(t *testing.T) {
+	w := met(t)
+	if c := w.sides[0].saved.C; c.Compose(w.round+1) == nil || c.Clone().Compose(w.round+1) != nil {
+		t.Error("a round must get one message")
+	}
+}
+
 func TestOneNoteAtTwoDesks(t *testing.T) {
 	_, note := host(net.ID(), nil)
 	a, b := must(NewDesk(net, "a")), must(NewDesk(net, "b"))
 	first := must(a.Accept(note, nil))
-	if first.Compose(2).Secret == must(b.Accept(note, nil)).Compose(2).Secret {
+	mailbox := first.Compose(2).Secret
+	if mailbox == must(b.Accept(note, nil)).Compose(2).Secret {
 		t.Error("two desks share a mailbox")
 	}
 	if id, ok := a.Request(note); !ok || id != first.ID() {
@@ -239,7 +267,7 @@ func TestOneNoteAtTwoDesks(t *testing.T) {
 		t.Errorf("accepting twice gives %v", err)
 	}
 	note[client.NoteSize-1] ^= 0x80 // X25519 ignores this bit
-	if first.Compose(2).Secret == must(a.Accept(note, []*Conversation{first})).Compose(2).Secret {
+	if mailbox == must(a.Accept(note, []*Conversation{first})).Compose(2).Secret {
 		t.Error("two notes share a mailbox")
 	}
 }
@@ -406,12 +434,12 @@ func TestDocumentedValues(t *testing.T) {
 	}
 }
 
-func BenchmarkCompose(b *testing.B) {
+func BenchmarkKey(b *testing.B) {
 	for _, gap := range []uint64{1, 1_051_200} { // a round, a year
 		b.Run(fmt.Sprint(gap), func(b *testing.B) {
 			w := met(b)
 			for b.Loop() {
-				w.sides[0].saved.C.Compose(w.round + gap)
+				w.sides[0].saved.C.s.Keys.at(w.round + gap)
 			}
 		})
 	}

@@ -17,7 +17,7 @@ type step struct {
 }
 
 // A trail remembers the last steps. Compose cannot wait for a disk, so the trail
-// is never saved; losing it costs a round or two and nothing else.
+// is never saved; losing it costs a few rounds and nothing else.
 type trail struct {
 	restarted bool // an earlier process may have results outstanding
 
