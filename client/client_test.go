@@ -89,6 +89,11 @@ func says(text string, first bool) func(uint64) *Message {
 	}
 }
 
+func knocks(to [32]byte) func(uint64) *Message {
+	k := &Knock{To: to, Note: [NoteSize]byte{7}} // the line must leave it as it is
+	return func(uint64) *Message { return &Message{Knock: k} }
+}
+
 // run runs a line until some seconds from a round's deadline.
 func (u *user) run(round uint64, seconds time.Duration) error {
 	line, err := New(Config{
@@ -214,6 +219,8 @@ func TestTheWireIsTheSameWhateverTheApplicationDoes(t *testing.T) {
 			"idle":            newUser(t, w, nil),
 			"alice":           newUser(t, w, says("a", true)),
 			"bob":             newUser(t, w, says("b", false)),
+			"knocking":        newUser(t, w, knocks((&onion.PrivateKey{1: 1}).Public())),
+			"bad knock":       newUser(t, w, knocks([32]byte{})),
 			"slowish compose": newUser(t, w, slow(time.Second)),
 			"slow compose":    newUser(t, w, slow(2*time.Second)),
 			"stuck compose":   newUser(t, w, slow(100*time.Second)),
@@ -252,6 +259,29 @@ func TestTheWireIsTheSameWhateverTheApplicationDoes(t *testing.T) {
 	})
 }
 
+func TestAKnockIsPostedThroughACrash(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, desk := gw.New(t, 1), onion.PrivateKey{1: 1}
+		w.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round == 3 }
+		u := newUser(t, w, knocks(desk.Public()))
+		u.crash(2, -1)
+		u.must(u.run(4, 5))
+		u.want(2, Posted, Aborted, Posted)
+		for round, o := range onions(t, w) {
+			core, _ := w.Peel(frame.Upload{Round: round, Onion: o})
+			route, _ := w.Net.Route(w.Announce(round).Announcement)
+			notes := Board{w.Net.ID, round, core[onion.MailboxSize:]}.Open(desk)
+			if [onion.MailboxSize]byte(core[:]) != route.Board() || !slices.Equal(notes, [][NoteSize]byte{{7}}) {
+				t.Errorf("round %d's onion is no knock to the desk", round)
+			}
+		}
+
+		u = newUser(t, w, knocks([32]byte{1})) // of small order
+		u.must(u.run(6, 5))
+		u.want(6, Idle)
+	})
+}
+
 func TestIdleOnionsHoldFreshCores(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
@@ -284,7 +314,7 @@ func TestACrashAtEachStep(t *testing.T) {
 				u := newUser(t, w, says("hello", true))
 				u.crash(3, crashAt)
 				time.Sleep(downFor)
-				u.must(u.run(5, 5))
+				u.must(u.run(6, 5))
 				_, sent := onions(t, w)[3]
 				if sent && !slices.ContainsFunc(u.results, func(r Result) bool { return r.Round == 3 && r.Outcome == PartnerAbsent }) {
 					t.Errorf("crash at %d s: results %v", crashAt, u.results)

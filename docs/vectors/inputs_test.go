@@ -37,6 +37,27 @@ func writeInputs() {
 	pair := []vector{partner("the first partner", true), partner("the second partner", false)}
 	write("onions", pair)
 	write("replies", replies(workOnion(nt.Keys(n, round), pair[0]), workOnion(nt.Keys(n, round), pair[1])))
+	write("knocks", knocks(nt.Keys(n, round)))
+}
+
+func knocks(set onion.KeySet) []vector {
+	sound := vector{Name: "a knock", Valid: true, Secret: new(nt.Seed("desk"))[:], Ephemeral: new(nt.Seed("knock"))[:], Payload: make([]byte, onion.NoteSize)}
+	copy(sound.Payload, "a note")
+	spoilt := func(name string, set onion.KeySet, change func(box []byte)) vector {
+		box := workKnock(set, sound).Box
+		change(box)
+		return vector{Name: name, Secret: sound.Secret, Box: box}
+	}
+	earlier, elsewhere := set, set
+	earlier.Round--
+	elsewhere.Network[0] ^= 1
+	return []vector{
+		sound,
+		spoilt("a box of the round before", earlier, func([]byte) {}),
+		spoilt("a box of another network", elsewhere, func([]byte) {}),
+		spoilt("a changed box", set, func(box []byte) { box[onion.KeySize] ^= 1 }),
+		spoilt("a box whose key has small order", set, func(box []byte) { clear(box[:onion.KeySize]) }),
+	}
 }
 
 func descriptions(n *network.Network, f *network.Founders) []vector {
@@ -137,8 +158,10 @@ func frames(a network.Announcement) []vector {
 		sound("Refused", frame.Refused{Round: round, Reason: frame.Late, Open: round + 1}),
 		sound("Outcome", frame.Outcome{Round: round, Status: frame.Replied, Reply: onion.Reply{0xaa, 143: 0xbb}}),
 		sound("Waiting", frame.Waiting{Round: round, State: frame.Stalled}),
+		sound("Fetch", frame.Fetch{Round: round, Page: 258, Leaf: 3}),
+		sound("Leaf, without the boxes that follow it", frame.Leaf{Round: round, Status: frame.Replied, Boxes: 1024}),
 		{Name: "type 0", Frame: []byte{0, 0, 0}},
-		{Name: "type 8", Frame: []byte{8, 0, 9, 11: 1}},
+		{Name: "type 10", Frame: []byte{10, 0, 9, 11: 1}},
 		{Name: "a Waiting that is too short", Frame: []byte{7, 0, 8, 10: 1}},
 		{Name: "a Waiting that is too long", Frame: []byte{7, 0, 10, 11: 1, 0}},
 		{Name: "a Waiting that is cut off", Frame: []byte{7, 0, 9, 10: 1}},

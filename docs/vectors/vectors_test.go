@@ -55,6 +55,9 @@ type vector struct {
 	ReplyKeys  []hexBytes `json:"reply_keys,omitzero"`
 	Reply      hexBytes   `json:"reply,omitzero"`
 	Result     string     `json:"result,omitzero"`
+
+	Ephemeral hexBytes `json:"ephemeral_private_key,omitzero"`
+	Box       hexBytes `json:"box,omitzero"`
 }
 
 type layer struct {
@@ -80,6 +83,7 @@ func TestVectors(t *testing.T) {
 		"announcements": func(v vector) vector { return workAnnouncement(n, v) },
 		"onions":        func(v vector) vector { return workOnion(set, v) },
 		"replies":       workReply,
+		"knocks":        func(v vector) vector { return workKnock(set, v) },
 	} {
 		vectors := read(file)
 		for i, want := range vectors {
@@ -138,6 +142,10 @@ func workFrame(v vector) vector {
 		fields = []any{f.Round, f.Status, f.Reply}
 	case frame.Waiting:
 		fields = []any{f.Round, f.State}
+	case frame.Fetch:
+		fields = []any{f.Round, f.Page, f.Leaf}
+	case frame.Leaf:
+		fields = []any{f.Round, f.Status, f.Boxes}
 	}
 	got := vector{Valid: true, Frame: frame.Append(nil, f)}
 	for _, field := range fields {
@@ -192,6 +200,19 @@ func workReply(v vector) vector {
 		got.Result, got.Payload = "delivered", payload[:]
 	} else if genuine {
 		got.Result = "absent"
+	}
+	return got
+}
+
+func workKnock(set onion.KeySet, v vector) vector {
+	desk := (*onion.PrivateKey)(v.Secret)
+	got := vector{Secret: v.Secret, Key: new(desk.Public())[:], Ephemeral: v.Ephemeral, Box: v.Box}
+	if v.Ephemeral != nil {
+		core := nt.Must(nt.Must(onion.NewRoute(set)).SealKnock(desk.Public(), (*onion.Note)(v.Payload), v.Ephemeral))
+		got.Core, got.Box = core[:], core[onion.MailboxSize:]
+	}
+	for _, note := range onion.OpenKnocks(set.Network, set.Round, desk, got.Box) {
+		got.Valid, got.Payload = true, note[:]
 	}
 	return got
 }

@@ -42,6 +42,8 @@ var vectors = []struct {
 	{Refused{round, Closed, 0x0b0c}, "050011" + roundHex + "04" + "0000000000000b0c"},
 	{Outcome{round, NotIncluded, onion.Reply{0xaa}}, "060099" + roundHex + "03" + padded("aa", 144)},
 	{Waiting{round, Stalled}, "070009" + roundHex + "02"},
+	{Fetch{round, 0x0b0c, 0x0d0e0f10}, "08000e" + roundHex + "0b0c" + "0d0e0f10"},
+	{Leaf{round, Replied, 0x0b0c}, "09000b" + roundHex + "01" + "0b0c"},
 }
 
 func TestVectors(t *testing.T) {

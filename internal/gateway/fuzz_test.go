@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"path"
@@ -69,9 +70,11 @@ func (p *committer) answer(ctx context.Context, _ network.ID, at string, body []
 	case "outcome":
 		select {
 		case <-time.After(time.Until(p.net.Overdue(round).Add(time.Millisecond))):
-			return record.Outcome.Encode(record.Ended{Committed: true, Keepers: [][2]int{{0, 1}}})
+			return record.Outcome.Encode(record.Ended{Committed: true, Keepers: [][2]int{{0, 1}, {1, 0}}})
 		case <-ctx.Done():
 		}
+	case "leaf":
+		return make([]byte, onion.BoxSize)
 	case "lookup":
 		return bytes.Repeat([]byte{1}, len(body)/intake.IDSize*intake.AnswerSize)
 	}
@@ -92,6 +95,12 @@ func FuzzClientStream(f *testing.F) {
 	f.Add(stream, []byte{})
 	f.Add(stream, []byte{20, 200, 200, 20})
 	f.Add(bytes.Repeat(frame.Append(nil, frame.Claim{Round: 1}), 70), []byte{})
+	var fetches []byte
+	for _, fr := range []frame.Fetch{{Round: 1}, {Round: 1, Page: 1}, {}, {Round: 9}, {Round: 1, Leaf: 1 << 31}} {
+		fetches = frame.Append(fetches, fr)
+	}
+	f.Add(fetches, []byte{})
+	f.Add(append(stream[:frame.HeaderSize+8+onion.Size:frame.HeaderSize+8+onion.Size], fetches...), []byte{})
 	f.Fuzz(func(t *testing.T, stream, pauses []byte) {
 		asked := map[uint64]int{}
 		for r := bytes.NewReader(stream); r.Len() > 0; {
@@ -99,6 +108,8 @@ func FuzzClientStream(f *testing.F) {
 			case frame.Upload:
 				asked[fr.Round]++
 			case frame.Claim:
+				asked[fr.Round]++
+			case frame.Fetch:
 				asked[fr.Round]++
 			}
 		}
@@ -139,7 +150,11 @@ func listen(t *testing.T, conn net.Conn, asked map[uint64]int) {
 			if asked[fr.Round]--; asked[fr.Round] < 0 {
 				t.Errorf("an outcome too many for round %d", fr.Round)
 			}
-		case frame.Upload, frame.Claim:
+		case frame.Leaf:
+			if io.CopyN(io.Discard, conn, int64(fr.Boxes)*onion.BoxSize); asked[fr.Round] == 0 {
+				t.Errorf("%+v, unasked", fr)
+			}
+		case frame.Upload, frame.Claim, frame.Fetch:
 			t.Errorf("the gateway sent a %T", fr)
 		case nil:
 			if err == frame.ErrMalformed {

@@ -68,7 +68,7 @@ func (l *lone) answer(ctx context.Context, to network.ID, path string, body []by
 }
 
 // Output goes only to the next position's workers, replies only to the previous
-// one's, and nothing else leaves the position.
+// one's, the board only to the first one's, and nothing else leaves the position.
 func FuzzRoutes(f *testing.F) {
 	n, _ := nt.Found()
 	for _, call := range [][2]string{
@@ -82,6 +82,11 @@ func FuzzRoutes(f *testing.F) {
 	f.Add(uint8(0), "worker1.p1", "/copy/1/1/0", make([]byte, onion.Size), []byte{})
 	f.Add(uint8(1), "worker0.p3", "/output/1/0", []byte{}, make([]byte, onion.SizeAt(2)))
 	f.Add(uint8(2), "worker0.p2", "/reply/1/1", []byte{}, make([]byte, onion.SizeAt(3)))
+	f.Add(uint8(2), "worker0.p1", "/board/1/1", []byte{}, make([]byte, onion.SizeAt(3)))
+	f.Add(uint8(0), "replica0.p1", "/keep/1/1", []byte{}, make([]byte, onion.BoxSize))
+	for _, path := range []string{"/leaf/1/0/0", "/ended/1", "/page/1/0", "/shelf"} {
+		f.Add(uint8(0), "gateway0.p1", path, []byte{}, []byte{})
+	}
 	folder := disk.Dir(f.TempDir())
 	f.Fuzz(func(t *testing.T, index uint8, caller, path string, body, piece []byte) {
 		from, _ := network.ParseID(caller)
@@ -94,7 +99,8 @@ func FuzzRoutes(f *testing.F) {
 			running.Go(func() { l.Run(ctx) })
 			synctest.Wait()
 			answer, route := linktest.Call(ctx, l, from, path, body), linktest.Route(path)
-			neighbour := from.Role == network.Worker && (route == "output" && from.Position == p+1 || route == "reply" && from.Position == p-1)
+			neighbour := from.Role == network.Worker && (route == "output" && from.Position == p+1 || route == "reply" && from.Position == p-1 ||
+				route == "board" && from.Position == 1 && p == 3)
 			if answer != nil && from.Position != p && !neighbour {
 				t.Errorf("position %d gave %s to %v", p, path, from)
 			}

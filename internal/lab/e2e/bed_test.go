@@ -40,10 +40,11 @@ type bed struct {
 	round uint64
 }
 
-func newBed(t *testing.T) *bed {
-	const period = 90 * time.Second
+func newBed(t *testing.T) *bed { return newBedOf(t, 90*time.Second, 100) }
+
+func newBedOf(t *testing.T, period time.Duration, clients int) *bed {
 	c, err := cluster.New(cluster.Config{
-		Binary: binary, Dir: t.TempDir(), Period: period, Noise: 600, Clients: 100, Lead: 18*time.Second - period,
+		Binary: binary, Dir: t.TempDir(), Period: period, Noise: 600, Clients: clients, Lead: 18*time.Second - period,
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -1,18 +1,30 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/board"
+	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/courier"
+	"github.com/harborline/deaddrop/internal/disk"
 	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/lab/tap"
+	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/record"
+	"github.com/harborline/deaddrop/internal/relay"
 )
 
 // knock sends one note to a desk in the round under test.
@@ -84,10 +96,14 @@ func (b *bed) checkNotes(board client.Board, desk *onion.PrivateKey, want []onio
 	}
 }
 
-// Promise: a knock reaches its desk, and no other.
+// Promise: a knock reaches its desk, and no other. Parts that are too long or
+// malformed are refused, and asked of a stand-in.
 func TestADeskReadsItsKnocks(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
+	b.tapBoard(func(a tap.Answer) []byte {
+		return append(a.Body, make([]byte, []int{board.PartLimit(b.Net) + onion.BoxSize, 1, 0}[a.Server.Index])...)
+	})
 	b.start()
 	desk, other := &onion.PrivateKey{1: 1}, &onion.PrivateKey{1: 2}
 	talked, ours, theirs := b.talk(3), b.knocks(5, desk, frame.Replied), b.knocks(2, other, frame.Replied)
@@ -95,4 +111,105 @@ func TestADeskReadsItsKnocks(t *testing.T) {
 	b.checkNotes(board, desk, ours())
 	b.checkNotes(board, other, theirs())
 	talked()
+}
+
+// tapBoard has position 3 answer position 1 with whatever change makes of a part.
+func (b *bed) tapBoard(change func(tap.Answer) []byte) {
+	b.must(tap.Between(b.t.Context(), b.Cluster, b.Net.All(1, network.Worker), b.Net.All(3, network.Worker), func(a tap.Answer) ([]byte, error) {
+		if strings.HasPrefix(a.Path, "/board/") {
+			return change(a), nil
+		}
+		return a.Body, nil
+	}))
+}
+
+// Promise: a round with two versions of its board aborts, and an aborted round has
+// no board, though its pages were on the keepers' disks.
+func TestTwoVersionsOfABoardAbortTheRound(t *testing.T) {
+	t.Parallel()
+	b := newBedOf(t, 30*time.Second, 100)
+	b.tapBoard(func(a tap.Answer) []byte {
+		return append(a.Body, bytes.Repeat([]byte{byte(a.Caller.Index)}, onion.BoxSize)...)
+	})
+	b.start()
+	told := b.knocks(3, &onion.PrivateKey{1: 1}, frame.Aborted)
+	b.await("a page was synced", func() bool { return len(b.pages(0)) > 0 })
+	if board := b.read(); board.Len() != 0 {
+		t.Errorf("an aborted round has a board of %d", board.Len())
+	}
+	told()
+}
+
+// pages lists what a worker of position 1 keeps of the board under test.
+func (b *bed) pages(worker int) []string {
+	names, _ := filepath.Glob(filepath.Join(b.Node(record.Workers(worker)[0]).Data(), disk.Name(board.PageFile, b.round, "?")))
+	return names
+}
+
+// Promise: a flood of knocks, with more readers than a gateway seats and none of
+// them reading, costs no round, message or knock. The board then outlasts the loss
+// of a disk, and after it of a machine.
+func TestAFloodOfKnocksThenALostDisk(t *testing.T) {
+	t.Parallel()
+	const flood = 4 * board.LeafBoxes // so that pages have several leaves
+	b := newBedOf(t, 90*time.Second, flood)
+	b.start()
+	desk := &onion.PrivateKey{1: 1}
+	talked, knocked := b.talk(3), b.knocks(3, desk, frame.Replied)
+	notes := b.flood(desk.Public(), flood)
+	for range 300 {
+		conn, err := courier.TLS(b.Net, new(net.Dialer).DialContext)(t.Context(), 0)
+		b.must(err)
+		defer conn.Close()
+		conn.Write(bytes.Repeat(frame.Append(nil, frame.Fetch{Round: b.round}), 100))
+	}
+	talked()
+	notes = append(notes, knocked()...)
+	b.checkNotes(b.read(), desk, notes)
+
+	operator, err := b.Connect(network.ID{Position: 1, Role: network.Operator})
+	b.must(err)
+	ended, err := clerk.Get(t.Context(), clerk.New(b.Net, 1, operator), record.Outcome, b.round)
+	b.must(err)
+	keepers := record.Workers(ended.Keepers[0][:]...)
+	first, second := b.Node(keepers[0]), b.Node(keepers[1])
+	first.Kill()
+	b.must(errors.Join(os.RemoveAll(first.Data()), os.Mkdir(first.Data(), 0o700), first.Start()))
+	b.checkNotes(b.read(), desk, notes)
+	kept := len(slices.DeleteFunc(ended.Keepers, func(pair [2]int) bool { return !slices.Contains(pair[:], first.ID.Index) }))
+	b.await("the pages were restored", func() bool { return len(b.pages(first.ID.Index)) == kept })
+	second.Kill()
+	b.checkNotes(b.read(), desk, notes)
+}
+
+// flood hands knocks to the intake shards as a gateway would, and returns their notes.
+func (b *bed) flood(desk onion.PublicKey, n int) []onion.Note {
+	ctx, cancel := context.WithCancel(b.t.Context())
+	defer cancel()
+	self := network.ID{Position: 1, Role: network.Gateway}
+	link, err := b.Connect(self)
+	b.must(err)
+	r := relay.New(b.Net, self, link)
+	go r.Run(ctx)
+	announced, err := r.Announcement(ctx, b.round)
+	b.must(err)
+	route, err := b.Net.Route(announced)
+	b.must(err)
+	notes, cores, ephemeral := make([]onion.Note, n), make([]onion.Core, n), make([]byte, 4*n*onion.KeySize)
+	rand.Read(ephemeral)
+	for i := range notes {
+		rand.Read(notes[i][:])
+		cores[i], _ = route.SealKnock(desk, &notes[i], ephemeral[(3*n+i)*onion.KeySize:][:onion.KeySize])
+	}
+	flat := make([]byte, n*onion.Size)
+	route.WrapBatch(flat, 1, cores, ephemeral, nil)
+	var onions []onion.Onion
+	for o := range slices.Chunk(flat, onion.Size) {
+		onions = append(onions, onion.Onion(o))
+	}
+	for some := range slices.Chunk(onions, min(relay.MaxBatch, 1024)) {
+		_, err := r.Submit(ctx, b.round, some, func() {})
+		b.must(err)
+	}
+	return notes
 }

@@ -48,12 +48,17 @@ func (w *witness) hook(a tap.Answer) ([]byte, error) {
 	if w.b.round == 0 || !strings.Contains(a.Path, fmt.Sprintf("/%d/", w.b.round)) {
 		return a.Body, nil
 	}
+	// A board's parts are held and compared too, but the tests wait for shards.
+	shard := 1
+	if strings.HasPrefix(a.Path, "/board/") {
+		shard = 0
+	}
 	if first, ok := w.first[key]; !ok {
 		w.first[key] = a.Body
-	} else if w.repeats[p]++; !bytes.Equal(first, a.Body) {
+	} else if w.repeats[p] += shard; !bytes.Equal(first, a.Body) {
 		w.b.t.Errorf("%v emitted a second version of %s", a.Server, a.Path)
 	}
-	if w.seen[p]++; w.held[p] {
+	if w.seen[p] += shard; w.held[p] {
 		return nil, errors.New("held")
 	}
 	if w.change != nil {

@@ -20,6 +20,8 @@ const (
 	typeRefused
 	typeOutcome
 	typeWaiting
+	typeFetch
+	typeLeaf
 )
 
 const (
@@ -33,7 +35,7 @@ const (
 	noShard = 0xffff
 )
 
-var gatewayLengths = map[byte]int{typeAnnounce: 334, typeAccepted: 10, typeRefused: 17, typeOutcome: 153, typeWaiting: 9}
+var gatewayLengths = map[byte]int{typeAnnounce: 334, typeAccepted: 10, typeRefused: 17, typeOutcome: 153, typeWaiting: 9, typeLeaf: 11}
 
 // errMissed marks what the protocol allows to go wrong in a round. Any other
 // error means that the page and the network disagree.
@@ -50,6 +52,10 @@ func uploadFrame(round uint64, onion []byte) frame {
 
 func claimFrame(round uint64, id []byte, shard uint16) frame {
 	return frame{typeClaim, join(u64(round), id, u16(shard))}
+}
+
+func fetchFrame(round uint64, page uint16, leaf uint32) frame {
+	return frame{typeFetch, binary.BigEndian.AppendUint32(join(u64(round), u16(page)), leaf)}
 }
 
 func (f frame) round() uint64 { return binary.BigEndian.Uint64(f.fields) }

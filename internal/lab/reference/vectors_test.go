@@ -29,7 +29,7 @@ type vector struct {
 	Open               uint64
 	Fields             []string
 
-	Canonical, Key, Frame, Secret, Payload, Core, Onion, Reply hexBytes
+	Canonical, Key, Frame, Secret, Payload, Core, Onion, Reply, Box hexBytes
 
 	NetworkID  hexBytes   `json:"network_id"`
 	SetHash    hexBytes   `json:"set_hash"`
@@ -102,11 +102,13 @@ func TestFrameVectors(t *testing.T) {
 			f = uploadFrame(number(0), raw(1))
 		case v.Valid && v.Frame[0] == typeClaim:
 			f = claimFrame(number(0), raw(1), uint16(number(2)))
+		case v.Valid && v.Frame[0] == typeFetch:
+			f = fetchFrame(number(0), uint16(number(1)), uint32(number(2)))
 		case err != nil || !v.Valid:
 			return err == nil
 		}
 		same(t, "the frame", f.encode(), v.Frame)
-		return f.round() == number(0) && (f.kind < typeRefused || uint64(f.code()) == number(1))
+		return f.round() == number(0) && (f.kind < typeRefused || f.kind == typeFetch || uint64(f.code()) == number(1))
 	})
 }
 
@@ -152,6 +154,19 @@ func TestReplyVectors(t *testing.T) {
 		same(t, "the payload", payload, v.Payload)
 		if (err != nil) != (v.Result == "garbled") || (payload != nil) != (v.Result == "delivered") {
 			t.Errorf("got %x and the error %v, want %s", payload, err, v.Result)
+		}
+		return err == nil
+	})
+}
+
+func TestKnockVectors(t *testing.T) {
+	set := must(vectorNetwork().readAnnouncement(readVectors(t, "announcements.json")[0].Frame[3:]))
+	eachVector(t, "knocks.json", func(t *testing.T, v vector) bool {
+		key, info := must(hpke.DHKEM(ecdh.X25519()).NewPrivateKey(v.Secret)), join([]byte("deaddrop knock"), set.networkID, u64(set.round))
+		note, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info, v.Box)
+		if err == nil {
+			same(t, "the note", note, v.Payload)
+			same(t, "the core", join(hash([]byte("deaddrop board"), set.hash)[:16], v.Box), v.Core)
 		}
 		return err == nil
 	})

@@ -26,6 +26,7 @@ type judge struct {
 	pieces     map[string][]byte              // by position and path
 	holders    map[string]map[network.ID]bool // who has synced a file or an onion, ever
 	uploads    map[[2]int]*upload             // by round and client
+	boards     map[uint64][]byte              // as read
 }
 
 // An upload is what one client sent in one round, and was told.
@@ -42,7 +43,7 @@ type upload struct {
 }
 
 func newJudge() judge {
-	return judge{pieces: map[string][]byte{}, holders: map[string]map[network.ID]bool{}, uploads: map[[2]int]*upload{}}
+	return judge{pieces: map[string][]byte{}, holders: map[string]map[network.ID]bool{}, uploads: map[[2]int]*upload{}, boards: map[uint64][]byte{}}
 }
 
 func (w *world) breach(format string, args ...any) {
@@ -58,7 +59,7 @@ func (w *world) value(position int, round uint64, kind string) []byte {
 func (w *world) emitted(from network.ID, path string, body []byte) {
 	parts := strings.Split(path, "/")
 	guards, isPiece := map[string][]string{
-		"offer": {"plan"}, "signature": {"keys"}, "cell": {"plan", "keys"}, "output": {"input"}, "back": {"input"},
+		"offer": {"plan"}, "signature": {"keys"}, "cell": {"plan", "keys"}, "output": {"input"}, "back": {"input"}, "board": {"input"},
 		"reply": {"input", "replies"}, "table": {"input", "replies"},
 	}[parts[1]]
 	if !isPiece {
@@ -115,6 +116,9 @@ func (w *world) logged(position int, k key, value []byte) {
 			if ids[0] == ids[1] || !held[ids[0]] || !held[ids[1]] {
 				w.breach("round %d committed before two machines had synced shard %d", k.round, i)
 			}
+			if held = w.holders[disk.Name("page", k.round, i)]; !held[ids[0]] || !held[ids[1]] {
+				w.breach("round %d committed before two machines had synced page %d", k.round, i)
+			}
 		}
 	}
 }
@@ -146,7 +150,7 @@ func (w *world) heard(client int, f frame.Frame) {
 }
 
 // caughtUp checks, soon after the last repair, that every copy is back: a share
-// of each open round on each replica, and each table on both its keepers.
+// of each open round on each replica, and each table and page on both its keepers.
 func (w *world) caughtUp(inMemory map[key]bool) {
 	want := func(id network.ID, name string) {
 		if w.nodes[id].files[name] == nil {
@@ -158,6 +162,7 @@ func (w *world) caughtUp(inMemory map[key]bool) {
 		for i, keepers := range ended.Keepers {
 			for _, id := range record.Workers(keepers[:]...) {
 				want(id, disk.Name("replies", round, i))
+				want(id, disk.Name("page", round, i))
 			}
 		}
 		for p := 1; p <= onion.Positions && time.Now().Before(w.net.Deadline(round)); p++ {
@@ -234,6 +239,9 @@ func (w *world) reclaim() {
 func (w *world) verdict(s schedule) {
 	for at, u := range w.uploads {
 		w.judgeUpload(s, at[0], at[1], u)
+		if at[1] == knocker {
+			w.judgeKnock(uint64(at[0]), u)
+		}
 	}
 	for round := uint64(1); round <= lastRound; round++ {
 		if committed, _ := w.committed(round); !committed && (s.mild || round == lastRound) {

@@ -25,8 +25,10 @@ var (
 	same      = flag.Bool("same", false, "run the one seed every time")
 )
 
-// Clients 0 to 5 talk in pairs, 6 to 8 crowd one mailbox, and 9 is idle.
-var mailboxes = []int{0, 0, 1, 1, 2, 2, 3, 3, 3, 4}
+// Clients 0 to 5 talk in pairs, 6 to 8 crowd one mailbox, 9 is idle, and 10 knocks.
+var mailboxes = []int{0, 0, 1, 1, 2, 2, 3, 3, 3, 4, 5}
+
+const knocker = 10
 
 func TestSchedules(t *testing.T) {
 	seed := *firstSeed
@@ -76,6 +78,9 @@ func run(ctx context.Context, s schedule) *world {
 	for client := range mailboxes {
 		w.running.Go(func() { w.play(client, mrand.New(mrand.NewPCG(s.seed, uint64(2+client)))) })
 	}
+	for round := uint64(1); round <= lastRound; round++ {
+		w.running.Go(func() { w.desk(round) })
+	}
 	w.sleepUntil(repaired + period/3)
 	inMemory := w.secretsInMemory()
 	w.do(func() { w.caughtUp(inMemory) })
@@ -105,6 +110,9 @@ func (w *world) play(client int, r *mrand.Rand) {
 		early, close := between(r, -period/2, -period/7), between(r, -400*time.Millisecond, 100*time.Millisecond)
 		w.sleepUntil(time.Duration(round)*period + pick(r, []time.Duration{early, early, close}))
 		core := onion.Core{byte(round), byte(mailboxes[client])}
+		if client == knocker {
+			copy(core[:], new(route.Board())[:])
+		}
 		rand.Read(core[onion.MailboxSize:])
 		u := &upload{body: onion.Body(core[onion.MailboxSize:]), mailbox: mailboxes[client], sent: time.Now()}
 		u.onion, u.keys, _ = route.Wrap(&core, rand.Reader)

@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/board"
+	"github.com/harborline/deaddrop/internal/bubble"
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/courier"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// desk reads each round's board through the faults, and again after the repair.
+func (w *world) desk(round uint64) {
+	reader := courier.NewReader(w.net, w.dial)
+	for w.ctx.Err() == nil && w.read(w.ctx, reader, round) != nil {
+		clerk.Sleep(w.ctx, time.Second)
+	}
+	w.sleepUntil(lastRound*period + time.Second)
+	ctx, cancel := context.WithTimeout(w.ctx, 8*time.Second)
+	defer cancel()
+	if err := w.read(ctx, reader, round); err != nil {
+		w.do(func() { w.breach("round %d: no board long after the repair: %v", round, err) })
+	}
+}
+
+// read holds a board to the parts that position 3 emitted, and to the outcome.
+func (w *world) read(ctx context.Context, reader *courier.Reader, round uint64) error {
+	boxes, err := reader.Read(ctx, round)
+	w.do(func() {
+		var want []byte
+		committed, ended := w.committed(round)
+		for j := 0; committed && j < w.net.Positions[2].Shards; j++ {
+			want = append(want, w.pieces[fmt.Sprintf("3/board/%d/%d", round, j)]...)
+		}
+		switch {
+		case errors.Is(err, courier.ErrExpired) && time.Since(w.net.Deadline(round)) < network.BoardsKept:
+			w.breach("round %d: the board expired early", round)
+		case err != nil:
+		case !ended || !bytes.Equal(boxes, want):
+			w.breach("round %d: a reader got %d bytes of board, and not the %d that are logged", round, len(boxes), len(want))
+		default:
+			w.boards[round] = boxes
+		}
+	})
+	return err
+}
+
+// judgeKnock finds a knock on its round's board once if it was in the round, and else not at all.
+func (w *world) judgeKnock(round uint64, u *upload) {
+	want, found := 0, 0
+	if u.outcome != nil && u.outcome.Status == frame.Replied {
+		want = 1
+	}
+	for box := range slices.Chunk(w.boards[round], onion.BoxSize) {
+		if onion.Body(box) == u.body {
+			found++
+		}
+	}
+	if found != want {
+		w.breach("round %d: a knock is on the board %d times, and should be %d", round, found, want)
+	}
+}
+
+// Promise: a board outlasts the ledger's memory of its round, the loss of a disk
+// and then of a machine. After a day it is gone.
+func TestABoardLastsADay(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 4}})
+		workers, reader := w.net.All(1, network.Worker), courier.NewReader(w.net, w.dial)
+		each := func(f func(*node)) {
+			w.change(func() {
+				for _, n := range w.nodes {
+					f(n)
+				}
+			})
+		}
+		check := func(when string, round uint64, want error) {
+			if err := w.read(ctx, reader, round); err != want {
+				t.Errorf("%s, round %d: got %v, want %v", when, round, err, want)
+			}
+		}
+		w.knockInBulk(1, 40)
+		check("at once", 1, nil)
+		if len(w.boards[1]) < 40*onion.BoxSize {
+			t.Errorf("the board has %d bytes", len(w.boards[1]))
+		}
+		w.sleepUntil(2*period - time.Second)
+		w.change(func() { w.cuts[&cut{func(from, _ network.ID) bool { return from.Position == 2 }}] = true })
+		check("aborted", 2, nil)
+		w.sleepUntil(3*period + time.Second)
+		w.do(func() {
+			if pages := w.filesOf(board.PageFile + "-2-"); len(pages) > 0 {
+				t.Errorf("an aborted round left %v", pages)
+			}
+			clear(w.cuts)
+		})
+
+		each(w.stop)
+		w.sleepUntil(23 * time.Hour)
+		w.do(func() { clear(w.nodes[workers[0]].files) })
+		each(w.start)
+		time.Sleep(period + period/3)
+		w.change(func() { w.stop(w.nodes[workers[1]]) })
+		check("after a lost disk and a lost machine", 1, nil)
+		check("aborted long ago", 2, nil)
+		if _, err := reader.Read(ctx, 100); err != courier.ErrExpired {
+			t.Errorf("a round that never ran: %v", err)
+		}
+
+		each(w.stop)
+		w.sleepUntil(network.BoardsKept + 3*period)
+		each(w.start)
+		time.Sleep(period / 3)
+		check("after a day", 1, courier.ErrExpired)
+		w.do(func() {
+			if left := append(w.filesOf(board.PageFile+"-1-"), w.filesOf(board.OutcomeFile+"-1-")...); len(left)+len(w.violations) > 0 {
+				t.Errorf("files %v are left after a day; breaches: %v", left, w.violations)
+			}
+		})
+		cancel()
+		w.running.Wait()
+		time.Sleep(3 * period) // the reader's connection, and the losers of races, linger
+	})
+}
+
+func (w *world) filesOf(prefix string) (names []string) {
+	for _, n := range w.nodes {
+		names = slices.AppendSeq(names, maps.Keys(n.files))
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
+}
+
+func (w *world) knockInBulk(round uint64, n int) {
+	ctx, cancel := context.WithDeadline(w.ctx, w.net.Cutoff(round))
+	context.AfterFunc(ctx, cancel)
+	for k := range n {
+		c := courier.New(courier.Config{Net: w.net, Dial: w.dial, Gateway: k % len(w.net.Positions[0].Gateways)})
+		w.running.Go(func() { c.Run(ctx) })
+		w.running.Go(func() {
+			if route, err := c.Route(ctx, round); err == nil {
+				var core onion.Core
+				rand.Read(core[copy(core[:], new(route.Board())[:]):])
+				o, _, _ := route.Wrap(&core, rand.Reader)
+				c.Deliver(ctx, round, &o)
+			}
+		})
+	}
+}
