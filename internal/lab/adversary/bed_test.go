@@ -129,6 +129,8 @@ func (b *bed) play(n *cluster.Node) {
 			return b.round(req.Round).answer(ctx, name, question{req, n.ID})
 		}, callers)
 	}
+	// No round commits without its board. This position 3 has dropped every knock.
+	mux.Handle("/board/{round}/{i}", 0, func(context.Context, link.Request) ([]byte, error) { return nil, nil }, link.Group{Position: 1, Role: network.Worker})
 	l, err := net.Listen("tcp", n.Address)
 	b.must(err)
 	node := &config.Node{Net: b.Net, TLS: sure(b.Identity(n.ID))}
