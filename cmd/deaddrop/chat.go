@@ -92,8 +92,8 @@ func (c *chatCommand) start(ctx context.Context) (_ *chat.Server, err error) {
 		}
 		cfg.Cards = append(cfg.Cards, card)
 	}
-	if runningChat(ctx, c.Store) != nil {
-		return nil, fmt.Errorf("%w: another deaddrop chat has it open; use that one's page, or stop it first", messenger.ErrLocked)
+	if runningChat(ctx, c.Store) != nil { // or else only the page would say so, at unlocking
+		return nil, messenger.ErrLocked
 	}
 	fresh := !messenger.Exists(c.Store)
 	if cfg.Passphrase, err = c.givenPassphrase(); c.Ask {

@@ -164,7 +164,7 @@ func (*acceptCommand) Help() string {
 Example:
 
   deaddrop inbox --wait 1h
-  deaddrop accept 5f3a9c1e --name "Port source"`
+  deaddrop accept 6ee18067407e --name "Port source"`
 }
 
 func (c *acceptCommand) Run(ctx context.Context) error {
@@ -174,7 +174,7 @@ func (c *acceptCommand) Run(ctx context.Context) error {
 type declineCommand struct{ contactArgs }
 
 func (*declineCommand) Help() string {
-	return "The source is not told, and goes on waiting.\n\nExample:\n\n  deaddrop decline 5f3a9c1e"
+	return "The source is not told, and goes on waiting.\n\nExample:\n\n  deaddrop decline 6ee18067407e"
 }
 
 func (c *declineCommand) Run(ctx context.Context) error { return c.do(ctx, "decline", chat.Request{}) }

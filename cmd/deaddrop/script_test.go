@@ -33,7 +33,7 @@ func scriptCommands(t *testing.T) map[string]func(*testscript.TestScript, bool, 
 	commands := map[string]func(*testscript.TestScript, bool, []string){}
 	for name, f := range map[string]func(*testscript.TestScript, []string){
 		"until": until, "capture": capture, "field": field, "repeat": repeat, "scramble": scramble, "typo": typo,
-		"start": start, "proxy": proxy, "oldnetwork": oldNetwork, "hostile": hostile,
+		"start": start, "signal": sendSignal, "proxy": proxy, "oldnetwork": oldNetwork, "hostile": hostile,
 		"skewed": func(ts *testscript.TestScript, args []string) { skewed(t, ts, args[0]) },
 	} {
 		commands[name] = func(ts *testscript.TestScript, negated bool, args []string) {
@@ -58,7 +58,7 @@ func until(ts *testscript.TestScript, args []string) {
 	for begin := time.Now(); time.Since(begin) < patience; time.Sleep(500 * time.Millisecond) {
 		cmd := command(ts, args[1], args[2:]...)
 		out, _ := cmd.CombinedOutput()
-		if regexp.MustCompile("(?m)"+args[0]).Match(out) {
+		if regexp.MustCompile("(?m)" + args[0]).Match(out) {
 			ts.Stdout().Write(out)
 			return
 		}
@@ -91,6 +91,12 @@ func start(ts *testscript.TestScript, args []string) {
 		cmd.Process.Signal(os.Interrupt)
 		<-ended
 	})
+}
+
+// signal KILL|INT PID is kill(1), which small systems lack.
+func sendSignal(ts *testscript.TestScript, args []string) {
+	process := checked(os.FindProcess(checked(strconv.Atoi(args[1]))))
+	ts.Check(process.Signal(map[string]os.Signal{"KILL": os.Kill, "INT": os.Interrupt}[args[0]]))
 }
 
 // capture NAME PATTERN sets a variable to the pattern's group in the last output.
