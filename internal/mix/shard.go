@@ -147,7 +147,7 @@ func (r *Round) tagText(text *onion.Core, core []byte) []byte {
 // isKnock is 1 or 0, in constant time.
 func (r *Round) isKnock(core []byte) uint64 {
 	le := binary.LittleEndian
-	differ := le.Uint64(core) ^ le.Uint64(r.board[:]) | le.Uint64(core[8:]) ^ le.Uint64(r.board[8:])
+	differ := (le.Uint64(core) ^ le.Uint64(r.board[:])) | (le.Uint64(core[8:]) ^ le.Uint64(r.board[8:]))
 	return (differ|-differ)>>63 ^ 1
 }
 

@@ -209,3 +209,20 @@ func TestACopiedKnockAppearsOnce(t *testing.T) {
 		}
 	})
 }
+
+// Promise: only the board's own mailbox is published.
+func TestNoMailboxOneBitFromTheBoardIsPublished(t *testing.T) {
+	t.Parallel()
+	random := seeded(t.Name())
+	tr := newTrial(onion.Positions, 1, fewKnocks, must(mix.NewSecret(fewKnocks, random)))
+	var input []byte
+	for bit := range 8 * onion.MailboxSize {
+		core := knock(tr.route, random)
+		core[bit/8] ^= 1 << (bit % 8)
+		input = append(input, tr.seal(core[:], random)...)
+	}
+	_, fakes := tr.knocks([][]byte{nil})
+	if _, got := tr.knocks([][]byte{input}); got != fakes {
+		t.Errorf("%d bodies of other mailboxes are on the board", got-fakes)
+	}
+}
