@@ -18,7 +18,8 @@ package chat
 //	POST   api/contacts/ID/rename      {"name"}
 //	POST   api/contacts/ID/verify      {"verified"}
 //	POST   api/contacts/ID/expiry      {"seconds"}
-//	POST   api/contacts/ID/VERB        decline, knock, park, read, remove or resume
+//	POST   api/contacts/ID/read        {"number"}            up to that message, or all
+//	POST   api/contacts/ID/VERB        decline, knock, park, remove or resume
 //
 // A Server answers those with 423 until its store is open, and adds:
 //
@@ -27,10 +28,12 @@ package chat
 //	POST   api/unlock                  {"passphrase"}
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"image/png"
 	"io"
+	"math"
 	"net/http"
 	"time"
 
@@ -48,6 +51,7 @@ type Request struct {
 	Invitation string `json:"invitation,omitempty"`
 	Card       string `json:"card,omitempty"`
 	Text       string `json:"text,omitempty"`
+	Number     uint64 `json:"number,omitempty"`
 	Verified   bool   `json:"verified,omitempty"`
 	Seconds    int32  `json:"seconds,omitempty"`
 	Lines      int    `json:"lines,omitempty"`
@@ -92,9 +96,11 @@ func API(m *messenger.Messenger) http.Handler {
 		"POST /api/contacts/{id}/decline": func(r Request) (any, error) { return nil, m.Decline(r.id) },
 		"POST /api/contacts/{id}/knock":   func(r Request) (any, error) { return nil, m.KnockAgain(r.id) },
 		"POST /api/contacts/{id}/park":    func(r Request) (any, error) { return nil, m.Park(r.id) },
-		"POST /api/contacts/{id}/read":    func(r Request) (any, error) { return nil, m.MarkRead(r.id) },
 		"POST /api/contacts/{id}/remove":  func(r Request) (any, error) { return nil, m.Remove(r.id) },
 		"POST /api/contacts/{id}/resume":  func(r Request) (any, error) { return nil, m.Resume(r.id) },
+		"POST /api/contacts/{id}/read": func(r Request) (any, error) {
+			return nil, m.MarkReadTo(r.id, cmp.Or(r.Number, math.MaxUint64))
+		},
 		"POST /api/contacts/{id}/expiry": func(r Request) (any, error) {
 			return nil, m.SetExpiry(r.id, time.Duration(r.Seconds)*time.Second)
 		},

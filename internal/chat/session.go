@@ -35,11 +35,10 @@ func Address(dir string) (string, error) {
 
 // A session is an open store with its lines running.
 type session struct {
-	m       *messenger.Messenger
-	api     http.Handler
-	ctx     context.Context
-	stop    context.CancelFunc
-	stopped chan struct{}
+	m    *messenger.Messenger
+	api  http.Handler
+	ctx  context.Context
+	stop context.CancelFunc
 }
 
 func (s *Server) session() *session {
@@ -74,10 +73,9 @@ func (s *Server) unlock(passphrase []byte) error {
 		m.Close()
 		return fmt.Errorf("leaving the page's address for other commands: %w", err)
 	}
-	open := &session{m: m, api: API(m), stopped: make(chan struct{})}
+	open := &session{m: m, api: API(m)}
 	open.ctx, open.stop = context.WithCancel(s.ctx)
 	go func() {
-		defer close(open.stopped)
 		if err := m.Run(open.ctx, s.cfg.Dial); open.ctx.Err() == nil {
 			s.stop(err)
 		}
@@ -86,7 +84,7 @@ func (s *Server) unlock(passphrase []byte) error {
 	return nil
 }
 
-// shut stops the lines of an open store, and ends it with end. The caller holds s.mu.
+// shut ends an open store with end, which waits for its lines. The caller holds s.mu.
 func (s *Server) shut(end func(*messenger.Messenger) error) error {
 	open := s.open
 	if open == nil {
@@ -94,7 +92,6 @@ func (s *Server) shut(end func(*messenger.Messenger) error) error {
 	}
 	s.open = nil
 	open.stop()
-	<-open.stopped
 	os.Remove(filepath.Join(s.cfg.Dir, addressFile))
 	return end(open.m)
 }

@@ -23,6 +23,12 @@ const dialogs = {
   remove: { submit: end("remove") },
   card: { fill: async () => put($("#card-text"), (await get("card")).card) },
 
+  clear: {
+    async submit() {
+      for (const c of model.state.contacts) if (c.state === "request") await tell(c.id, "decline");
+    },
+  },
+
   details: {
     fill(fields, c) {
       fields.name.value = c.name;

@@ -20,7 +20,8 @@ export function drawList() {
     reconcile(list, contacts, c => c.id, () => clone("#row"), (row, c) => drawRow(row, c, c === stop));
   }
   put($("#inbox-title"), `Inbox · ${words.counted(requests.length, "knock")}`);
-  $("#inbox-title").hidden = $("#inbox").hidden = !requests.length;
+  $("#inbox-head").hidden = $("#inbox").hidden = !requests.length;
+  $("#clear-button").hidden = requests.length < 5 || !!query;
   $("#contacts-title").hidden = !requests.length || !others.length;
   put($("#none"), shown.length ? "" : query ? "Nothing matches." : "No conversations yet.");
 }

@@ -45,7 +45,7 @@ export function drawThread() {
   if ((atEnd || arrived) && messages.length) scroll.scrollTop = scroll.scrollHeight;
   if (c.unread && messages.length && !document.hidden && !marking) {
     marking = true;
-    tell(c.id, "read").catch(() => {}).finally(() => (marking = false));
+    tell(c.id, "read", { number: messages.at(-1).number }).catch(() => {}).finally(() => (marking = false));
   }
 }
 
@@ -60,7 +60,7 @@ function switchTo(id) {
 }
 
 function drawStage(c) {
-  const [title, text] = words.stages[c.state] ?? ["", ""];
+  const [title, text] = words.stage(c);
   $("#stage").hidden = !title;
   put($("#stage-title"), title);
   put($("#stage-text"), text);

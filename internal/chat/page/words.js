@@ -82,14 +82,18 @@ export function preview(c) {
 }
 
 // stages explain each state before a conversation is under way.
-export const stages = {
+const stages = {
   invited: ["Hand over this invitation", "In person is best: sending it by mail or chat shows that you two know each other. It works once, and you meet when you are both online."],
   joining: ["Waiting to meet", "You meet when you are both online. If they are and nothing happens, the invitation may have been used already: ask for a new one."],
   knocking: ["Knocking…", "Your knock goes out in a coming round, and looks like any other packet. You can write your message now."],
   waiting: ["Your knock is out", "Someone at the desk has to accept it, which may take hours or days. Leave deaddrop running. What you write now goes out once they answer."],
   request: ["Someone has knocked", "You know nothing about them yet. If you accept, they get one of your lines, and what they wrote arrives once you are both online."],
-  expired: ["This ran out before you met", "Delete this conversation, and start again with a new invitation or the desk's newest card."],
 };
+
+export function stage(c) {
+  if (c.state === "waiting" && c.problem) return ["Your knock may not have arrived", "If the desk does not answer, knock again."];
+  return stages[c.state] ?? ["", ""];
+}
 
 // notice says why messages are not moving, if they are not.
 export function notice(c, status, waiting) {
