@@ -314,7 +314,7 @@ func TestACrashAtEachStep(t *testing.T) {
 				u := newUser(t, w, says("hello", true))
 				u.crash(3, crashAt)
 				time.Sleep(downFor)
-				u.must(u.run(6, 5))
+				u.must(u.run(5, 5))
 				_, sent := onions(t, w)[3]
 				if sent && !slices.ContainsFunc(u.results, func(r Result) bool { return r.Round == 3 && r.Outcome == PartnerAbsent }) {
 					t.Errorf("crash at %d s: results %v", crashAt, u.results)
