@@ -48,7 +48,7 @@ func TestBrowserConversation(t *testing.T) {
 
 	source := newTab(t, chromium, serve(t, Config{Network: network, Cards: []string{card}}).URL())
 	source.create()
-	source.sees("#level", "Too little cover")
+	source.sees("#banners", "This network hides nothing")
 	source.sees(".countdown", "Next round in")
 	source.screen("home")
 	source.press("Write to The Harbor Ledger")
@@ -88,6 +88,11 @@ func TestBrowserConversation(t *testing.T) {
 		t.Errorf("safety numbers %q and %q", a, b)
 	}
 	source.sees("#presence", "Verified")
+	source.work("[data-open=details]", "")
+	source.focus("#details select", "")
+	source.do(chromedp.KeyEvent(kb.ArrowDown))
+	source.finish("Save")
+	desk.sees("#presence", "Disappears after 5 minutes")
 
 	nodes.Stop()
 	source.sees("#banners", "You are offline")

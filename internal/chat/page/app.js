@@ -23,6 +23,7 @@ function draw() {
   $("#thread").hidden = !open;
   $("#home").hidden = open;
   $("#app").classList.toggle("inside", open || atHome);
+  drawOffers();
   drawList();
   drawThread();
   drawStatus();
@@ -40,10 +41,6 @@ function enter(next) {
     $("#show-card").hidden = !state.status.desk;
     put($("#level-text"), setup.level.headline);
     $("#level").classList.toggle("weak", setup.level.weak);
-    reconcile($("#offers"), setup.cards, offer => offer.card, () => clone("#offer"), (button, { name, card }) => {
-      put($("b", button), `Write to ${name}`);
-      button.onclick = () => openDialog("knock", { card });
-    });
     return;
   }
   const fields = $("#create").elements;
@@ -51,7 +48,16 @@ function enter(next) {
   fields.desk.value = setup.desk;
   fields.lines.value = setup.lines;
   $("#desk-fields").open = !!setup.desk;
-  $(`#${screen} input`).focus();
+  $(`#${screen} input`).focus({ preventScroll: true });
+}
+
+// drawOffers leaves out a desk that we have knocked at, since knocks cost privacy.
+function drawOffers() {
+  const offers = model.setup.cards.filter(offer => !model.state.contacts.some(c => c.name === offer.name));
+  reconcile($("#offers"), offers, offer => offer.card, () => clone("#offer"), (button, { name, card }) => {
+    put($("b", button), `Write to ${name}`);
+    button.onclick = () => openDialog("knock", { card });
+  });
 }
 
 function drawStatus() {

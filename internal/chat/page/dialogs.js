@@ -75,7 +75,8 @@ const dialogs = {
 
   settings: {
     fill(fields) {
-      const { lines, freeLines } = model.state.status;
+      const { lines, freeLines, err } = model.state.status;
+      put($("#why-offline"), err ? `Why there is no connection: ${err}` : "");
       fields.lines.value = lines;
       put($("#lines-used"), `${lines - freeLines} of ${lines} in use.`);
     },
@@ -106,6 +107,7 @@ export async function openDialog(name, values = {}) {
     complain(form, error.message);
   }
   dialog.showModal();
+  if (Object.keys(values).length) $(".primary", form).focus();
 }
 
 for (const [name, { submit }] of Object.entries(dialogs)) {

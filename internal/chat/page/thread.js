@@ -15,8 +15,6 @@ export function drawThread() {
   const arrived = shown !== (c?.id ?? "");
   if (arrived) switchTo(c?.id ?? "");
   if (!c) return;
-  const scroll = $("#scroll");
-  const atEnd = scroll.scrollHeight - scroll.scrollTop - scroll.clientHeight < 60;
   const messages = model.loaded === c.id ? model.state.messages : [];
   const { status } = model.state;
 
@@ -40,9 +38,9 @@ export function drawThread() {
 
   if (arrived) {
     fit();
+    $("#scroll").scrollTop = c.last ? 0 : -$("#scroll").scrollHeight;
     (composer.hidden ? $("#name") : field).focus();
   }
-  if ((atEnd || arrived) && messages.length) scroll.scrollTop = scroll.scrollHeight;
   if (c.unread && messages.length && !document.hidden && !marking) {
     marking = true;
     tell(c.id, "read", { number: messages.at(-1).number }).catch(() => {}).finally(() => (marking = false));
@@ -112,7 +110,7 @@ onSubmit(composer, async () => {
   if (id !== shown) return;
   if (field.value.startsWith(text)) field.value = field.value.slice(text.length);
   fit();
-  $("#scroll").scrollTop = $("#scroll").scrollHeight;
+  $("#scroll").scrollTop = 0;
 });
 
 onSubmit($("#request"), async ({ name }) => {

@@ -20,7 +20,7 @@ export const when = at => (sameDay(at, Date.now()) ? clock(at) : day(at));
 
 export const parking =
   "What parking shows: the network sees no change, but the person you park sees you fall silent, and when. " +
-  "If they can watch or disturb other people, that moment may tell them who took their place. " +
+  "If they compare notes with someone else you talk to, or watch the network, that moment may tell them who took their place. " +
   "So do not park in answer to someone coming or going.";
 
 export const connection = {
@@ -44,15 +44,19 @@ const lostRounds = {
   "garbled": "A server damaged the last round's reply. Anything unconfirmed is sent again.",
 };
 
+// hidesNothing is true of a toy network, whose cover would not last a day.
+export const hidesNothing = (level, state) => level.rounds * seconds(state.period) < 86400;
+
 // banners lists what is wrong, the worst first.
-export function banners({ gone, state }) {
+export function banners({ gone, setup, state }) {
   if (gone) return ["deaddrop has stopped, so nothing comes or goes. Start it again, and open the address that it prints."];
   if (!state) return [];
   const { status } = state;
   return [
     status.clockWrong && "This computer's clock is wrong, so it misses rounds. Set the date and time, and messages will move again.",
     ...(status.warnings ?? []),
-    troubles[status.state] && troubles[status.state] + (status.err ? ` (${status.err})` : ""),
+    troubles[status.state],
+    hidesNothing(setup.level, state) && "This network hides nothing. Use it only to try things out.",
   ].filter(Boolean);
 }
 
@@ -87,7 +91,7 @@ const stages = {
   joining: ["Waiting to meet", "You meet when you are both online. If they are and nothing happens, the invitation may have been used already: ask for a new one."],
   knocking: ["Knocking…", "Your knock goes out in a coming round, and looks like any other packet. You can write your message now."],
   waiting: ["Your knock is out", "Someone at the desk has to accept it, which may take hours or days. Leave deaddrop running. What you write now goes out once they answer."],
-  request: ["Someone has knocked", "You know nothing about them yet. If you accept, they get one of your lines, and what they wrote arrives once you are both online."],
+  request: ["Someone has knocked", "You know nothing about them yet. If you accept, they get a free line, and what they wrote arrives once you are both online."],
 };
 
 export function stage(c) {
