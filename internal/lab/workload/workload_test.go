@@ -130,3 +130,25 @@ last = 3
 		}
 	}
 }
+
+func TestKnocksComeFromTheIdle(t *testing.T) {
+	w := Default()
+	if w.BoardReaders() != 0 {
+		t.Error("a file that says nothing of knocks has boards read")
+	}
+	quiet := NewTown(1, 1000).Next(w.Traffic)
+	w.Knock.Share = 0.1
+	knocks := 0
+	for c, p := range NewTown(1, 1000).Next(w.Traffic) {
+		if p.Knock && p.Act == Idle {
+			knocks++
+			p.Knock = false
+		}
+		if p != quiet[c] {
+			t.Fatalf("client %d does %+v, and without knocks %+v", c, p, quiet[c])
+		}
+	}
+	if knocks != 100 || w.BoardReaders() != 1 {
+		t.Errorf("%d knock and %d read", knocks, w.BoardReaders())
+	}
+}
