@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/board"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
@@ -152,7 +153,7 @@ func (w *World) Dial(_ context.Context, _, address string) (net.Conn, error) {
 	}
 	near, far := net.Pipe()
 	cert := must(w.founders.Authorities[0].Issue(network.ID{Position: 1, Role: network.Gateway, Index: g}, time.Now(), 24*time.Hour))
-	c := &Conn{Gateway: g, w: w, out: make(chan frame.Frame, 4096)}
+	c := &Conn{Gateway: g, w: w, out: make(chan []byte, 4096)}
 	c.ctx, c.Close = context.WithCancel(w.ctx)
 	context.AfterFunc(c.ctx, func() { far.Close() })
 	if w.mode(g) != Paused {
@@ -172,14 +173,14 @@ type Conn struct {
 
 	w   *World
 	ctx context.Context
-	out chan frame.Frame
+	out chan []byte
 }
 
 // Send queues frames. A paused gateway sends none.
 func (c *Conn) Send(frames ...frame.Frame) {
 	for _, f := range frames {
 		if c.w.mode(c.Gateway) == Up {
-			c.out <- f
+			c.out <- frame.Append(nil, f)
 		}
 	}
 }
@@ -192,8 +193,8 @@ func (c *Conn) serve(conn *tls.Conn) {
 	c.w.tasks.Go(func() {
 		for {
 			select {
-			case f := <-c.out:
-				conn.Write(frame.Append(nil, f))
+			case data := <-c.out:
+				conn.Write(data)
 			case <-c.ctx.Done():
 				return
 			}
@@ -218,6 +219,8 @@ func (c *Conn) serve(conn *tls.Conn) {
 
 func (c *Conn) answer(f frame.Frame) {
 	switch f := f.(type) {
+	case frame.Fetch:
+		c.w.tasks.Go(func() { c.sendBoard(f.Round) })
 	case frame.Claim:
 		c.Owe(f.Round, f.ID)
 	case frame.Upload:
@@ -253,6 +256,35 @@ func (c *Conn) Owe(round uint64, id onion.ID) {
 			c.Send(out, c.w.Announce(open), c.w.Announce(open+1))
 		}
 	})
+}
+
+// sendBoard sends a round's knocks when it ends, all on the first page.
+func (c *Conn) sendBoard(round uint64) {
+	latency, aborts := c.w.Takes(round)
+	if !c.sleepUntil(c.w.Net.Deadline(round).Add(latency)) {
+		return
+	} else if aborts {
+		c.Send(frame.Leaf{Round: round, Status: frame.Aborted})
+		return
+	}
+	boxes := c.w.Board(round)
+	c.out <- append(frame.Append(nil, frame.Leaf{Round: round, Status: frame.Replied, Boxes: uint16(len(boxes) / onion.BoxSize)}), boxes...)
+	for range board.Pages(c.w.Net) - 1 {
+		c.Send(frame.Leaf{Round: round, Status: frame.Replied})
+	}
+}
+
+// Board is a round's knocks so far. There are no fakes among them.
+func (w *World) Board(round uint64) (boxes []byte) {
+	mailbox := must(onion.NewRoute(w.Announce(round).Keys)).Board()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, o := range w.intake[round] {
+		if [onion.MailboxSize]byte(o.core[:]) == mailbox {
+			boxes = append(boxes, o.core[onion.MailboxSize:]...)
+		}
+	}
+	return boxes
 }
 
 func (c *Conn) sleepUntil(t time.Time) bool {

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/network"
 )
 
 var long = flag.Bool("long", false, "measure real processes at the real period and noise; it needs ss and four free cores")
@@ -39,14 +41,25 @@ type cost struct {
 	up, down, packets float64 // the bytes are TCP's payload, so TLS is in them
 	cpu               time.Duration
 	sockets           string
+	at                time.Time
 }
 
-func (p *process) cost() (c cost) {
+func (p *process) cost(n *network.Network) (c cost) {
 	var now unix.Timespec
 	check(unix.ClockGettime(int32(^p.pid<<3|2), &now)) // as clock_getcpuclockid makes it
 	c.cpu = time.Duration(now.Nano())
-	for line := range strings.Lines(string(must(exec.Command("ss", "-HOtinp", "state", "established").Output()))) {
-		if !strings.Contains(line, fmt.Sprintf("pid=%d,", p.pid)) {
+	// With -p, ss would take minutes on a machine that has many sockets.
+	var open []string
+	for _, fd := range must(filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.pid))) {
+		target, _ := os.Readlink(fd)
+		open = append(open, target)
+	}
+	var table []byte
+	for _, gateway := range n.Positions[0].Gateways {
+		table = append(table, must(exec.Command("ss", "-HOtine", "state", "established", "dst", gateway.Address).Output())...)
+	}
+	for line := range strings.Lines(string(table)) {
+		if inode := regexp.MustCompile(` ino:(\d+)`).FindStringSubmatch(line); !slices.Contains(open, "socket:["+inode[1]+"]") {
 			continue
 		}
 		count := func(name string) float64 {
@@ -56,6 +69,7 @@ func (p *process) cost() (c cost) {
 		c.packets += count("segs_in") + count("segs_out")
 		c.sockets += strings.Fields(line)[2] + " "
 	}
+	c.at = time.Now()
 	return c
 }
 
@@ -91,7 +105,7 @@ func TestCostOfStayingOnline(t *testing.T) {
 	during(first)
 	before := map[string]cost{}
 	for name, p := range watched {
-		before[name] = p.cost()
+		before[name] = p.cost(c.Net)
 	}
 
 	during(first + 2)
@@ -105,9 +119,9 @@ func TestCostOfStayingOnline(t *testing.T) {
 
 	during(first + rounds)
 	for name, p := range watched {
-		from, to := before[name], p.cost()
-		if from.sockets != to.sockets {
-			t.Errorf("%s changed connections, so the counts are not whole", name)
+		from, to := before[name], p.cost(c.Net)
+		if from.sockets == "" || from.sockets != to.sockets || (to.at.Sub(from.at)-rounds*period).Abs() > time.Second {
+			t.Errorf("%s changed connections, or was read late: these are not the counts of %d rounds", name, rounds)
 		}
 		const header = 52 // IPv4, and TCP with timestamps
 		up, down, packets, cpu := (to.up-from.up)/rounds, (to.down-from.down)/rounds, (to.packets-from.packets)/rounds, (to.cpu-from.cpu)/rounds

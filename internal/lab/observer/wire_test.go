@@ -8,7 +8,6 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
-	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -35,14 +34,9 @@ func sameList[T comparable](t *testing.T, what string, got, want []T) {
 	}
 }
 
-// knocks counts the onions that went to a board.
 func (b bed) knocks() (n int) {
-	for _, e := range gw.Seen[frame.Upload](b.World) {
-		upload := e.Frame.(frame.Upload)
-		core, _ := b.Peel(upload)
-		if must(onion.NewRoute(b.Announce(upload.Round).Keys)).Board() == [onion.MailboxSize]byte(core[:]) {
-			n++
-		}
+	for round := range b.Net.RoundAt(time.Now()) - 1 {
+		n += len(b.Board(round+1)) / onion.BoxSize
 	}
 	return n
 }
@@ -110,6 +104,54 @@ func fidget(u *user) {
 	} {
 		time.Sleep(13 * time.Second)
 		check(act())
+	}
+}
+
+// Promise: a desk's link does not show whether anyone knocks, nor what it does then.
+func TestADeskLooksTheSameWhetherItIsKnockedAtOrNot(t *testing.T) {
+	const start, sources = 4, 3
+	deskDir, otherCard := t.TempDir(), ""
+	inBed(t, func(b bed) {
+		otherCard = must(b.create(t.TempDir(), messenger.Options{Desk: "Another"}).Card())
+		b.create(deskDir, messenger.Options{Desk: "A desk", Lines: 2}).run()
+		b.after(start - 1)
+	})
+	// The same people knock in both stories, so the boards are equally long.
+	play := func(here bool) (seen []sighting, heard int) {
+		inBed(t, func(b bed) {
+			b.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round%7 == 0 }
+			b.after(start)
+			desk, card := b.twin(deskDir).run(), otherCard
+			if here {
+				card = must(desk.Card())
+			}
+			for range sources {
+				source := b.create(t.TempDir(), messenger.Options{}).run()
+				must(source.Send(must(source.Knock("", card)), "a tip"))
+			}
+			b.after(start + 6)
+			for i, c := range desk.Contacts() {
+				if i == 0 {
+					check(desk.Decline(c.ID))
+					continue
+				}
+				check(desk.Accept(c.ID, ""))
+				must(desk.Send(c.ID, "go on"))
+			}
+			b.after(start + 20)
+			for _, c := range desk.Contacts() {
+				heard += len(desk.received(c.ID))
+			}
+			if seen = desk.seen(); b.knocks() < sources {
+				t.Errorf("%d knocks", b.knocks())
+			}
+		})
+		return seen, heard
+	}
+	want, none := play(false)
+	got, heard := play(true)
+	if sameList(t, "a busy desk beside a quiet one", got, want); none != 0 || heard != sources-1 {
+		t.Errorf("the desks heard %d and %d sources", none, heard)
 	}
 }
 
