@@ -38,9 +38,14 @@ All on one 32-core machine that other work shared. 100,000 connections unless sa
 | b2d73c1 | faults | **Failed**: 18 of 18 committed, no violation, but 99.9% took 15.49 s in round 2 (all: 16.56 s), beside the disasters run. The next worst were 14.52, 14.37, 14.14 and 14.06 s. |
 | d2008db | faults | Passed, with the faster cryptography and more frequent waiting frames: 18 of 18 committed, no violation, 99.9% in 13.87 s (all: 15.04 s). |
 | eec0f1c | faults | Passed, with clients going back to their gateways: 18 of 18, no violation, 99.9% in 14.32 s (all: 14.85 s), beside a simulation and a test run. |
+| 0bb18ab | faults | **Failed**: 18 of 18 committed, no violation, but 99.9% took 15.35 s in round 16, at a load of 25 to 40. |
+| 5243ad1 | faults | Passed, with the change below, at a load of 40 to 50: 18 of 18, no violation, 99.9% in 14.14 s (all: 14.31 s). Rounds 16 and 18 fell from 15.35 and 13.45 s to 13.67 and 10.60 s; round 11 rose from 13.55 s. |
 
 The first guess was that overload explained the long tails. The record said otherwise: the late clients all ended at the same two
 gateways, which were the only ones with room. bugs.md has that, and the two about deaf machines.
+
+The failure at 0bb18ab was mended in the client (9108f99). With a fault in every round, it soon had a failure on record for each host, and
+then thought the silent machine's other gateway as good as any. A fresh failure now outweighs old ones. We found that by reading, and one run of each cannot show its worth.
 
 ## A change to the test bed after a failure
 

@@ -16,6 +16,7 @@ merely slow, quick moves are a flood of TLS handshakes, which cost a gateway abo
 | before each new attempt | pauses 0.25 to 1 s, doubling to at most 15 s, until some gateway is of use |
 
 The next gateway is drawn evenly from those that are not among the last nine to fail and share no host with them.
+If there are none, the host that has just failed comes last.
 Up to eight more are tried at once before the pause starts to double (fault-injection.md says why).
 One paused gateway costs 9 s plus the pause. Drawing a second paused one makes that at most 15 s; a third misses the
 target. The tests check the first two under a fake clock, where a handshake takes no time.
