@@ -78,6 +78,12 @@ func (r *reader) answer(f frame.Fetch) error {
 	if err := g.pace.Wait(r.ctx, 0); err != nil {
 		return err
 	}
+	// A desk takes "expired" as final, so it must not come from this machine's own clock.
+	agreeing, cancel := context.WithTimeout(r.ctx, lookupTimeout)
+	defer cancel()
+	if err := g.Relay.Agreed(agreeing); err != nil {
+		return err
+	}
 	if open := g.Net.RoundAt(g.Relay.Now()); f.Round > open {
 		return r.write(frame.Refused{Round: f.Round, Reason: frame.Early, Open: open}, nil)
 	}
