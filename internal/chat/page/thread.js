@@ -33,10 +33,11 @@ export function drawThread() {
   const notice = words.notice(c, status, messages.some(m => m.mine && m.state !== "delivered"));
   put($("#notice-text"), notice);
   $("#notice").hidden = !notice;
+  const accepted = composer.hidden && c.state === "active";
   composer.hidden = c.state === "request" || c.state === "expired";
   $("#resume").hidden = !c.parked || composer.hidden;
 
-  if (arrived) {
+  if (arrived || accepted) {
     fit();
     $("#scroll").scrollTop = c.last ? 0 : -$("#scroll").scrollHeight;
     (composer.hidden ? $("#name") : field).focus();
@@ -113,7 +114,4 @@ onSubmit(composer, async () => {
   $("#scroll").scrollTop = 0;
 });
 
-onSubmit($("#request"), async ({ name }) => {
-  await tell(shown, "accept", { name });
-  $("#name").focus();
-});
+onSubmit($("#request"), ({ name }) => tell(shown, "accept", { name }));
