@@ -1,0 +1,50 @@
+# The board
+
+Knocks end at position 3, and desks can reach only position 1's gateways. A board must leave only with a committed outcome, last a
+day where the ledger remembers 24 rounds, and cost a round next to nothing, also when everyone knocks (192 MB at full size).
+
+The options below were weighed on paper. Only the chosen one was built and measured.
+
+**How it travels.** Back through position 2 with the replies, it would cross two more links and lie on the round's path. Kept at
+position 3, gateways would need a link there, and position 3 would need disks and the outcome. So position 1's keepers pull it straight
+from the buckets, and have two positions' worth of return trip in which to sync it. The price is a third link that a round needs.
+
+**Who keeps it.** Replicas were ruled out: a flood would share a disk with etcd. Keepers of its own would need a second list in the
+outcome record, and a second set of races. Giving each reply shard a run of parts (a page) needed neither. A page whose source is
+slow is asked of a stand-in once the table has come, since that took the long way.
+
+**Two versions.** A corrupt position 3 could give the two keepers different parts, and a reader who changed keeper midway would get a
+board that never was. Each keeper now answers with its page's digest, and the round aborts if they differ. Position 3 could abort it anyway.
+
+**After 24 rounds.** Keeping outcomes in etcd for a day meant a second floor in the ledger, whose restart rules are the hardest code
+we have. Every worker copies the record to a file instead. In the first draft a worker with an empty disk said "missing" at once, and
+counted towards the majority that makes a round *expired*; it now abstains until it has gone through most of the others' shelves.
+Likewise a gateway could have said *expired* by its own wrong clock, just after a start. Both were found by reading, not by a test.
+
+**Tags.** Hashing the body only for knocks would have made them slower to tag, and position 2 chooses which onions share a shard. Every
+result at position 3 is now hashed as 112 bytes, with the body masked in constant time unless it is a knock.
+
+**Readers.** Refusing readers when full lets 256 idle connections shut a gateway's boards. Ending the oldest instead would cut long
+reads short, so a Fetch names the leaf to go on from.
+
+## Measured
+
+On a machine that was busy with other work, so small differences mean nothing.
+
+| 20,000 clients, direct, noise 3,000, 4 cores; two runs of 8 rounds each, alternating | before | with the board |
+|---|---|---|
+| mean time until the last reply | 0.36 s, 0.37 s | 0.37 s, 0.38 s |
+| worst round | 0.38 s, 0.44 s | 0.40 s, 0.50 s |
+| server CPU a round | 3.0 s | 3.0 s |
+
+- `workloads/knock-flood.toml`, direct, on 6 cores (100,000 clients; 95% knock in five rounds of six; 20 desks): every round committed,
+  with no breach. The calm round took 0.79 s, and the flooded ones 0.70 to 0.82 s. All 469,253 knocks were found. The last desk had
+  its board 7.4 s after the deadline; twenty boards of 9 MB come through the workers' pace.
+- Opening a board of 1,500 boxes, a calm round's at full noise, takes 10.6 ms on one core.
+- 600 simulated schedules of faults, with a knocking client and a reader of every board: no breach.
+
+Not measured here: the board at full size, or over long links.
+
+## What broke
+
+The adversary's tests play position 3 themselves. It served no board, so with position 1 honest no round committed. It now serves an empty one.
