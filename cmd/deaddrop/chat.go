@@ -42,7 +42,7 @@ type chatCommand struct {
 	newStoreFlags
 	Card   []string `placeholder:"FILE" sep:"none" help:"A desk's card for the page to offer. May be repeated."`
 	Socks5 *string  `name:"socks5" env:"DEADDROP_SOCKS5" placeholder:"HOST:PORT" help:"Connect only through this proxy. Tor's is 127.0.0.1:9050, and Tor Browser's 127.0.0.1:9150."`
-	Listen string   `placeholder:"HOST:PORT" help:"Where to serve the page, on loopback only. The default is a free port."`
+	Listen string   `placeholder:"HOST:PORT" help:"Where to serve the page, on loopback only. The default, a new address each time, is safest: another user of this machine can lie in wait at a fixed one."`
 	Ask    bool     `help:"Ask for the passphrase on the terminal, and not on the page."`
 	storeFlags
 }

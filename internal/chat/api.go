@@ -23,6 +23,7 @@ package chat
 //
 // A Server answers those with 423 until its store is open, and adds:
 //
+//	GET    api/alive                                         {}
 //	GET    api/setup                                         what the page needs to start
 //	POST   api/create                  {"passphrase","desk","lines","network"}
 //	POST   api/unlock                  {"passphrase"}

@@ -222,6 +222,9 @@ func TestBrowserAlone(t *testing.T) {
 	b.sees("dialog#wipe", "")
 	b.screen("wipe")
 	b.press("Wipe everything now")
+	b.sees("#banners", "Everything has been wiped")
+	b.until("!document.body.textContent.includes('Maya')")
+	b.do(chromedp.Reload())
 	b.sees("#create", "Choose a passphrase")
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Errorf("a wipe left %v", left)

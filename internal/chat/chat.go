@@ -7,7 +7,8 @@
 // long as the store is open.
 //
 // It cannot protect against the browser's extensions, or other programs of the
-// same user.
+// same user. Once it stops, another user may take its port: the page then stops
+// for good, but cannot keep its reader from reloading it.
 package chat
 
 import (
@@ -34,7 +35,7 @@ var files embed.FS
 // Config says which store to serve, and where.
 type Config struct {
 	Dir string // the store's folder
-	// Listen is a loopback address. The default is a free port of 127.0.0.1.
+	// Listen is a loopback address. The default is a random one, with a free port.
 	Listen string
 	// Dial reaches the network, for instance through Tor. It may be nil.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -127,11 +128,18 @@ func (s *Server) Wait() error {
 
 func listen(address string) (net.Listener, error) {
 	if address == "" {
-		address = "127.0.0.1:0"
+		// A browser keeps a service worker for an origin, and anybody may have had
+		// an address before us. So take one that nobody could have guessed.
+		var b [3]byte
+		rand.Read(b[:])
+		if l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+b[0]%254, b[1], 1+b[2]%254)); err == nil {
+			return l, nil
+		}
+		address = "127.0.0.1:0" // macOS and the BSDs have no other
 	}
 	at, err := netip.ParseAddrPort(strings.Replace(address, "localhost:", "127.0.0.1:", 1))
 	if err != nil || !at.Addr().IsLoopback() {
-		return nil, fmt.Errorf("the page is served on loopback only, not on %q; try 127.0.0.1:8080", address)
+		return nil, fmt.Errorf("the page is served on loopback only, not on %q; leave the address out", address)
 	}
 	return net.Listen("tcp", at.String())
 }
@@ -141,6 +149,7 @@ func (s *Server) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", http.FileServerFS(page))
 	mux.HandleFunc("/api/", s.forward)
+	mux.Handle("GET /api/alive", route(func(Request) (any, error) { return nil, nil }))
 	mux.Handle("GET /api/setup", route(s.setup))
 	mux.Handle("POST /api/create", route(s.create))
 	mux.Handle("POST /api/wipe", route(s.wipe))

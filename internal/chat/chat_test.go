@@ -71,7 +71,7 @@ func TestLoopbackOnly(t *testing.T) {
 		}
 	}
 	a, b := serve(t, Config{Listen: "localhost:0"}).URL(), serve(t, Config{}).URL()
-	shape := regexp.MustCompile(`^http://127\.0\.0\.1:\d+/[a-z2-7]{26,}/$`)
+	shape := regexp.MustCompile(`^http://127[.\d]+:\d+/[a-z2-7]{26,}/$`)
 	if !shape.MatchString(a) || !shape.MatchString(b) || a[len(a)-26:] == b[len(b)-26:] {
 		t.Errorf("addresses %s and %s", a, b)
 	}
@@ -123,7 +123,7 @@ func TestGuards(t *testing.T) {
 
 // The policy stops these too, or cannot: it has no word for storage.
 func TestPageKeepsToItself(t *testing.T) {
-	banned := regexp.MustCompile(`(?i)https?://|innerHTML|insertAdjacentHTML|(local|session)Storage|indexedDB|\.cookie|serviceWorker|caches\.|console\.`)
+	banned := regexp.MustCompile(`(?i)https?://|innerHTML|insertAdjacentHTML|(local|session)Storage|indexedDB|\.cookie|serviceWorker|location\.|caches\.|console\.`)
 	names, _ := fs.Glob(files, "page/*")
 	for _, name := range names {
 		text, _ := files.ReadFile(name)

@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"crypto/rand"
 	"crypto/subtle"
 	"net/http"
 	"strings"
@@ -17,8 +18,12 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 // so a probe does not learn that this is deaddrop.
 //
 // The secret is no cookie, because a browser sends those to every port.
+//
+// Each answer has a proof that no request repeats. Whoever takes the port after
+// us is sent the secret, but cannot pass for us without the proof.
 func guard(host, secret string, next http.Handler) http.Handler {
 	next = http.StripPrefix("/"+secret, next)
+	proof := rand.Text()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
 		h.Set("Cache-Control", "no-store")
@@ -32,6 +37,7 @@ func guard(host, secret string, next http.Handler) http.Handler {
 			http.Redirect(w, r, r.URL.Path+"/", http.StatusSeeOther)
 			return
 		}
+		h.Set("Proof", proof)
 		h.Set("Content-Security-Policy", policy)
 		h.Set("Referrer-Policy", "no-referrer")
 		h.Set("Cross-Origin-Opener-Policy", "same-origin")

@@ -14,6 +14,11 @@ let before = null; // the contacts at the last drawing
 function draw() {
   const { setup, state } = model;
   reconcile($("#banners"), words.banners(model), text => text, () => document.createElement("p"), put);
+  if (model.wiped) {
+    put($("title"), "Chat");
+    before = null;
+    return document.body.replaceChildren($("#banners"));
+  }
   const next = state ? "app" : !setup || setup.open ? screen : setup.exists ? "locked" : "welcome";
   if (next !== screen) enter(next);
   if (!state) return;
@@ -114,7 +119,7 @@ $("#new").addEventListener("click", () => leave(true, "#home-title"));
 for (const back of $$(".back")) back.addEventListener("click", () => leave(false, "#search"));
 
 document.addEventListener("keydown", event => {
-  if (event.key !== "k" || !(event.ctrlKey || event.metaKey) || screen !== "app") return;
+  if (event.key !== "k" || !(event.ctrlKey || event.metaKey) || !model.state) return;
   event.preventDefault();
   if ($("#search").checkVisibility()) $("#search").focus();
   else leave(false, "#search");

@@ -3,7 +3,7 @@
 // conversation as it was on opening.
 
 import { $, $$, announce, clone, complain, onSubmit, put } from "./dom.js";
-import { current, get, model, post, select, tell } from "./model.js";
+import { current, forget, get, model, post, select, tell } from "./model.js";
 import * as words from "./words.js";
 
 const start = route => async values => select((await post(route, values)).id);
@@ -86,7 +86,7 @@ const dialogs = {
   wipe: {
     async submit() {
       await post("wipe");
-      location.reload();
+      forget();
     },
   },
 };

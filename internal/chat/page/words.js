@@ -47,9 +47,14 @@ const lostRounds = {
 // hidesNothing is true of a toy network, whose cover would not last a day.
 export const hidesNothing = (level, state) => level.rounds * seconds(state.period) < 86400;
 
+export const stopped =
+  "deaddrop has stopped, or this page has lost it. Close this tab, and do not reload it: another program may answer in its place. " +
+  "Start deaddrop again if need be, and paste the address that it prints into a new tab.";
+
 // banners lists what is wrong, the worst first.
-export function banners({ gone, setup, state }) {
-  if (gone) return ["deaddrop has stopped, so nothing comes or goes. Start it again, and open the address that it prints."];
+export function banners({ gone, wiped, setup, state }) {
+  if (wiped) return ["Everything has been wiped. Close this tab. To start afresh, paste the address that deaddrop printed into a new one."];
+  if (gone) return [stopped];
   if (!state) return [];
   const { status } = state;
   return [
