@@ -104,9 +104,12 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 			s.stop(nil)
 		case <-s.ctx.Done():
 		}
-		web.Close()
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		if s.open != nil {
+			withdraw(s.open.address) // before the port is free for others
+		}
+		web.Close()
 		s.shut((*messenger.Messenger).Close)
 	}()
 	return s, nil

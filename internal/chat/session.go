@@ -6,39 +6,19 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
 
 	"github.com/harborline/deaddrop/internal/privacy"
 	"github.com/harborline/deaddrop/internal/talk"
 	"github.com/harborline/deaddrop/messenger"
 )
 
-const addressFile = "chat-address"
-
-// Address is the URL of the chat that has the store in dir open. One that a
-// crash left behind is deleted, since anybody may have that port now.
-func Address(dir string) (string, error) {
-	path := filepath.Join(dir, addressFile)
-	url, err := os.ReadFile(path)
-	if err != nil {
-		return "", err
-	}
-	m, err := messenger.Open(dir, nil)
-	if errors.Is(err, messenger.ErrLocked) {
-		return string(url), nil
-	} else if err == nil {
-		m.Close()
-	}
-	os.Remove(path)
-	return "", errors.New("no chat has the store open")
-}
-
 // A session is an open store with its lines running.
 type session struct {
-	m    *messenger.Messenger
-	api  http.Handler
-	ctx  context.Context
-	stop context.CancelFunc
+	m       *messenger.Messenger
+	api     http.Handler
+	address *os.File
+	ctx     context.Context
+	stop    context.CancelFunc
 }
 
 func (s *Server) session() *session {
@@ -69,11 +49,12 @@ func (s *Server) unlock(passphrase []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(s.cfg.Dir, addressFile), []byte(s.url), 0o600); err != nil {
+	address, err := publish(s.cfg.Dir, s.url)
+	if err != nil {
 		m.Close()
 		return fmt.Errorf("leaving the page's address for other commands: %w", err)
 	}
-	open := &session{m: m, api: API(m)}
+	open := &session{m: m, api: API(m), address: address}
 	open.ctx, open.stop = context.WithCancel(s.ctx)
 	go func() {
 		if err := m.Run(open.ctx, s.cfg.Dial); open.ctx.Err() == nil {
@@ -92,7 +73,7 @@ func (s *Server) shut(end func(*messenger.Messenger) error) error {
 	}
 	s.open = nil
 	open.stop()
-	os.Remove(filepath.Join(s.cfg.Dir, addressFile))
+	withdraw(open.address)
 	return end(open.m)
 }
 

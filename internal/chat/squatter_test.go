@@ -9,12 +9,15 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/vault"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -86,5 +89,24 @@ func TestFreshOrigin(t *testing.T) {
 	}
 	if len(hosts) < 3 || hosts["127.0.0.1"] {
 		t.Errorf("four starts were at %v", hosts)
+	}
+}
+
+// A chat has crashed. One command has the store, and another is looking at the address.
+func TestStaleAddress(t *testing.T) {
+	_, network := newNetwork(t, "")
+	dir := t.TempDir()
+	must(t, messenger.Create(dir, []byte(passphrase), messenger.Options{Network: network}))
+	path := filepath.Join(dir, addressFile)
+	must(t, os.WriteFile(path, []byte("http://127.0.0.1:1/stale/"), 0o600))
+	m, err := messenger.Open(dir, []byte(passphrase))
+	must(t, err)
+	defer m.Close()
+	other, err := os.Open(path)
+	must(t, err)
+	defer other.Close()
+	must(t, vault.Lock(other, true))
+	if address, err := Address(dir); err == nil {
+		t.Errorf("no chat runs, but a command trusts %s", address)
 	}
 }

@@ -208,7 +208,7 @@ func lockFolder(dir string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = lock(f); err == nil {
+	if err = Lock(f, false); err == nil {
 		// A wipe may have removed the file that we opened.
 		ours, _ := f.Stat()
 		if named, _ := os.Stat(path); !os.SameFile(ours, named) {
