@@ -40,6 +40,20 @@ func (m *Messenger) Run(ctx context.Context, dial Dial) error {
 	})
 }
 
+// RequireProxy records for good that this store is used through a proxy, since
+// one direct connection would tie the user's address to those sessions.
+func (m *Messenger) RequireProxy() error {
+	return m.arrange(func() error { return m.configure(func(s *settings) { s.Proxy = true }) })
+}
+
+// ProxyRequired reports whether RequireProxy was ever called, or damage has left
+// that unknown. Run cannot tell what a dial does, so its caller must ask first.
+func (m *Messenger) ProxyRequired() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.settings.Proxy
+}
+
 func (m *Messenger) begin(r *run) error {
 	m.admin.Lock()
 	defer m.admin.Unlock()

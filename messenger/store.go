@@ -46,7 +46,8 @@ type origin struct {
 
 type settings struct {
 	Lines  int
-	Knocks int // of lines that are gone
+	Knocks int  // of lines that are gone
+	Proxy  bool `json:",omitzero"` // see RequireProxy
 	// Removed holds contacts for a while after their removal, so that an
 	// invitation or a knock is not taken twice. Entry here is what removes one.
 	Removed map[ID]time.Time `json:",omitzero"`
@@ -126,7 +127,7 @@ func (m *Messenger) load(c vault.Contents) (err error) {
 	}
 	names := slices.Sorted(maps.Keys(c.Records))
 	if !has(settingsRecord, &m.settings) {
-		m.settings = settings{Lines: 1}
+		m.settings = settings{Lines: 1, Proxy: true} // in doubt, the safe side
 		for number := 1; number <= MaxLines; number++ {
 			if c.Records[lineRecord(number)] != nil {
 				m.settings.Lines = number

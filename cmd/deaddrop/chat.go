@@ -41,7 +41,8 @@ var errNoNetwork = errors.New("a new store needs --network, the description that
 type chatCommand struct {
 	newStoreFlags
 	Card   []string `placeholder:"FILE" sep:"none" help:"A desk's card for the page to offer. May be repeated."`
-	Socks5 *string  `name:"socks5" env:"DEADDROP_SOCKS5" placeholder:"HOST:PORT" help:"Connect only through this proxy. Tor's is 127.0.0.1:9050, and Tor Browser's 127.0.0.1:9150."`
+	Socks5 *string  `name:"socks5" env:"DEADDROP_SOCKS5" placeholder:"HOST:PORT" help:"Connect only through this proxy, and require one from now on. Tor's is 127.0.0.1:9050, and Tor Browser's 127.0.0.1:9150."`
+	Direct bool     `help:"Connect without a proxy this once, though the store requires one. That can tie your address to your sessions through Tor."`
 	Listen string   `placeholder:"HOST:PORT" help:"Where to serve the page, on loopback only. The default, a new address each time, is safest: another user of this machine can lie in wait at a fixed one."`
 	Ask    bool     `help:"Ask for the passphrase on the terminal, and not on the page."`
 	storeFlags
@@ -73,9 +74,12 @@ func (c *chatCommand) Run(ctx context.Context) error {
 }
 
 func (c *chatCommand) start(ctx context.Context) (_ *chat.Server, err error) {
-	cfg := chat.Config{Dir: c.Store, Listen: c.Listen}
+	cfg := chat.Config{Dir: c.Store, Listen: c.Listen, Direct: c.Direct}
 	// An empty value is more likely a slip in a script than a wish to go without Tor.
 	if c.Socks5 != nil {
+		if c.Direct {
+			return nil, errors.New("give --direct or a proxy, not both; DEADDROP_SOCKS5 names one too")
+		}
 		proxy := socks.Proxy(*c.Socks5)
 		if err := proxy.Check(); err != nil {
 			return nil, fmt.Errorf("--socks5: %w", err)

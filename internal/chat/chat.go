@@ -37,8 +37,10 @@ type Config struct {
 	Dir string // the store's folder
 	// Listen is a loopback address. The default is a random one, with a free port.
 	Listen string
-	// Dial reaches the network, for instance through Tor. It may be nil.
-	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Dial reaches the network through a proxy, such as Tor. It may be nil. A
+	// store that has once had one refuses to open without, unless Direct is set.
+	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+	Direct bool
 	// Passphrase opens the store at once, and creates it if there is none. If it
 	// is nil the page asks.
 	Passphrase []byte

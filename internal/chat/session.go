@@ -49,6 +49,10 @@ func (s *Server) unlock(passphrase []byte) error {
 	if err != nil {
 		return err
 	}
+	if err := s.checkProxy(m); err != nil {
+		m.Close()
+		return err
+	}
 	address, err := publish(s.cfg.Dir, s.url)
 	if err != nil {
 		m.Close()
@@ -62,6 +66,18 @@ func (s *Server) unlock(passphrase []byte) error {
 		}
 	}()
 	s.open = open
+	return nil
+}
+
+// checkProxy comes before any connection.
+func (s *Server) checkProxy(m *messenger.Messenger) error {
+	switch required := m.ProxyRequired(); {
+	case s.cfg.Dial != nil && !required:
+		return m.RequireProxy()
+	case s.cfg.Dial == nil && required && !s.cfg.Direct:
+		return errors.New("this store requires a proxy, since connecting without one would show your address; " +
+			"start deaddrop chat with --socks5, or with --direct if you mean to show it")
+	}
 	return nil
 }
 
