@@ -122,21 +122,7 @@ func (m *Messenger) DeclineAll() error {
 	return m.arrange(func() error { return m.remove(m.requests()...) })
 }
 
-// A reader returns the notes that a round's board holds for a key.
-type reader func(ctx context.Context, round uint64, key [32]byte) ([]talk.Note, error)
-
 func (d *desk) run(ctx context.Context, dial Dial) {
-	boards := client.NewBoards(d.m.net, dial)
-	d.serve(ctx, func(ctx context.Context, round uint64, key [32]byte) ([]talk.Note, error) {
-		board, err := boards.Read(ctx, round)
-		if err != nil {
-			return nil, err
-		}
-		return board.Open(key), nil
-	})
-}
-
-func (d *desk) serve(ctx context.Context, read reader) {
 	queue := make(chan batch, filerQueue)
 	var filer sync.WaitGroup
 	defer filer.Wait()
@@ -149,6 +135,11 @@ func (d *desk) serve(ctx context.Context, read reader) {
 			}
 		}
 	})
+	d.read(ctx, client.NewBoards(d.m.net, dial), queue)
+}
+
+// read takes the boards in order, the oldest first since it will be gone first.
+func (d *desk) read(ctx context.Context, boards *client.Boards, queue chan<- batch) {
 	n, next := d.m.net, d.progress.Load().Next
 	for ctx.Err() == nil {
 		oldest := n.RoundAt(time.Now().Add(-client.BoardsKept))
@@ -160,16 +151,15 @@ func (d *desk) serve(ctx context.Context, read reader) {
 			sleep(ctx, min(wait, n.Period()))
 			continue
 		}
-		key, kept := d.keys.Load().Key(b.round)
-		notes, err := read(ctx, b.round, key)
+		board, err := boards.Read(ctx, b.round)
 		if errors.Is(err, client.ErrExpired) {
 			b.missed = true
 		} else if err != nil {
 			sleep(ctx, n.Period()/10)
 			continue
 		}
-		if kept {
-			b.notes = distinct(notes)
+		if key, kept := d.keys.Load().Key(b.round); kept {
+			b.notes = distinct(board.Open(key))
 		}
 		select {
 		case queue <- b:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/privacy"
 	"github.com/harborline/deaddrop/internal/talk"
 )
 
@@ -226,6 +227,14 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 		}
 	}
 	return list
+}
+
+// Budget is how many rounds of talk, and how many knocks, the network's noise
+// hides: compare Status's RoundsUsed and KnocksUsed. Past that the protection fades
+// slowly. The first call takes half a second.
+func (m *Messenger) Budget() (rounds, knocks int64, err error) {
+	level, err := privacy.Describe(m.net.Noise(), m.net.Period())
+	return level.Rounds, level.Knocks, err
 }
 
 // Status returns the present state.

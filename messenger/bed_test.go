@@ -1,0 +1,262 @@
+package messenger
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/bubble"
+	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/vault"
+)
+
+const pageSize = 4096
+
+var (
+	passphrase = []byte("correct horse battery")
+	errDisk    = errors.New("the disk failed")
+)
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// A bed is a network on a fake clock, with real onions, TLS and stores.
+type bed struct {
+	*gw.World
+	*testing.T
+}
+
+func inBed(t *testing.T, f func(bed)) {
+	bubble.Test(t, func(t *testing.T) { f(bed{gw.New(t, 1), t}) })
+}
+
+// rounds sleeps until n more rounds have ended, and before the next is composed.
+func (b bed) rounds(n int) {
+	last := b.Net.RoundAt(time.Now()) + uint64(n) - 1
+	time.Sleep(time.Until(b.Net.Deadline(last).Add(gw.Latency + time.Second)))
+}
+
+func (b bed) until(what string, done func() bool) {
+	b.Helper()
+	for range 400 {
+		if done() {
+			return
+		}
+		b.rounds(1)
+	}
+	b.Fatalf("it never happened: %s", what)
+}
+
+func (b bed) want(got, want error) {
+	b.Helper()
+	if !errors.Is(got, want) {
+		b.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+// onions lists each round's different onions.
+func (b bed) onions() map[uint64][]frame.Upload {
+	all := map[uint64][]frame.Upload{}
+	for _, e := range gw.Seen[frame.Upload](b.World) {
+		if u := e.Frame.(frame.Upload); !slices.Contains(all[u.Round], u) {
+			all[u.Round] = append(all[u.Round], u)
+		}
+	}
+	return all
+}
+
+// checkOnions fails if a line sent two onions in a round, or a mailbox had three visitors.
+func (b bed) checkOnions(lines int) {
+	b.Helper()
+	for round, uploads := range b.onions() {
+		if len(uploads) > lines {
+			b.Errorf("round %d has %d onions from %d lines", round, len(uploads), lines)
+		}
+		visitors := map[string]int{}
+		for _, u := range uploads {
+			core, _ := b.Peel(u)
+			mailbox := string(core[:onion.MailboxSize])
+			if visitors[mailbox]++; visitors[mailbox] > 2 {
+				b.Errorf("round %d has a mailbox with three visitors", round)
+			}
+		}
+	}
+}
+
+// A user is a store, and the messenger that has it open.
+type user struct {
+	*Messenger
+	bed  bed
+	dir  string
+	disk *disk
+}
+
+func (b bed) create(o Options) *user {
+	dir := filepath.Join(b.TempDir(), "store")
+	o.Network = must(b.Net.Description.Marshal())
+	check(Create(dir, passphrase, o))
+	return b.open(dir)
+}
+
+func (b bed) open(dir string) *user {
+	u := &user{bed: b, dir: dir}
+	b.Cleanup(func() { u.Close() })
+	return u.reopen()
+}
+
+func (u *user) reopen() *user {
+	if u.Messenger != nil {
+		check(u.Close())
+	}
+	u.disk = new(disk)
+	u.Messenger = must(open(u.dir, passphrase, u.disk.tap))
+	return u
+}
+
+func (u *user) start() *user {
+	go u.Run(context.Background(), u.bed.Dial)
+	time.Sleep(time.Millisecond)
+	return u
+}
+
+func (u *user) sees(id ID) Contact { return must(u.Contact(id)) }
+
+func (u *user) texts(id ID, mine bool) (texts []string) {
+	for _, m := range u.Messages(id) {
+		if m.Mine == mine {
+			texts = append(texts, m.Text)
+		}
+	}
+	return texts
+}
+
+func (u *user) warned(of string) bool {
+	return strings.Contains(strings.Join(u.Status().Warnings, " "), of)
+}
+
+// records closes the messenger, and returns all that the passphrase gives away.
+func (u *user) records() map[string][]byte {
+	check(u.Close())
+	v, contents, err := vault.Open(u.dir, passphrase, nil)
+	check(err)
+	check(v.Close())
+	return contents.Records
+}
+
+// pagesOf returns the offsets that a call writes to.
+func (u *user) pagesOf(call func()) (offsets []int64) {
+	u.disk.set(func(at int64) error { offsets = append(offsets, at); return nil })
+	defer u.disk.set(nil)
+	call()
+	return slices.DeleteFunc(offsets, func(at int64) bool { return at < 0 })
+}
+
+// damage closes the messenger, and spoils a page in both mirrors.
+func (u *user) damage(at int64) {
+	check(u.Close())
+	for _, path := range must(filepath.Glob(filepath.Join(u.dir, "pages.*"))) {
+		f := must(os.OpenFile(path, os.O_WRONLY, 0))
+		must(f.WriteAt([]byte("damage"), at+100))
+		f.Close()
+	}
+}
+
+// introduce returns what a calls b, and what b calls a.
+func introduce(a, b *user) (ID, ID) {
+	id := must(a.Invite("b"))
+	return id, must(b.Join("a", a.sees(id).Invitation))
+}
+
+func (b bed) pair() (alice, bob *user, toBob, toAlice ID) {
+	alice, bob = b.create(Options{}).start(), b.create(Options{}).start()
+	toBob, toAlice = introduce(alice, bob)
+	b.until("they meet", func() bool { return alice.sees(toBob).State == Active && bob.sees(toAlice).State == Active })
+	return alice, bob, toBob, toAlice
+}
+
+// A disk lies under a store's real files. It keeps what a power cut would undo, so
+// it has no need of real syncs.
+type disk struct {
+	mu     sync.Mutex
+	before func(at int64) error // sees each write, and each sync as offset -1
+	files  []*file
+}
+
+type file struct {
+	vault.File
+	disk     *disk
+	unsynced map[int64][]byte // what the pages held before
+}
+
+func (d *disk) tap(f vault.File) vault.File {
+	d.files = append(d.files, &file{f, d, map[int64][]byte{}})
+	return d.files[len(d.files)-1]
+}
+
+func (d *disk) set(before func(at int64) error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.before = before
+}
+
+func (d *disk) ask(at int64) error {
+	d.mu.Lock()
+	before := d.before
+	d.mu.Unlock()
+	if before == nil {
+		return nil
+	}
+	return before(at)
+}
+
+func (f *file) WriteAt(data []byte, at int64) (int, error) {
+	if err := f.disk.ask(at); err != nil {
+		return 0, err
+	}
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	if f.unsynced[at] == nil {
+		f.unsynced[at] = make([]byte, pageSize)
+		f.ReadAt(f.unsynced[at], at)
+	}
+	return f.File.WriteAt(data, at)
+}
+
+func (f *file) Sync() error {
+	if err := f.disk.ask(-1); err != nil {
+		return err
+	}
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	clear(f.unsynced)
+	return nil
+}
+
+// cutPower keeps, undoes or tears each write that was not synced.
+func (d *disk) cutPower(rng *rand.Rand) {
+	d.set(func(int64) error { return errDisk })
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, f := range d.files {
+		for at, old := range f.unsynced {
+			must(f.File.WriteAt(old[:[]int{0, 512, pageSize}[rng.IntN(3)]], at))
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package messenger
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/talk"
+)
+
+// knock puts valid knocks into the open round.
+func (b bed) knock(desk *user, notes ...talk.Note) {
+	round := desk.round()
+	route := must(b.Net.Route(b.Announce(round).Announcement))
+	private, _ := desk.desk.keys.Load().Key(round)
+	to := (*onion.PrivateKey)(&private).Public()
+	for _, note := range notes {
+		core := must(route.SealKnock(to, &note, []byte(rand.Text() + rand.Text())[:32]))
+		o, _, err := route.Wrap(&core, rand.Reader)
+		check(err)
+		b.Take(frame.Upload{Round: round, Onion: o})
+	}
+}
+
+func randomNotes(n int) []talk.Note {
+	notes := make([]talk.Note, n)
+	for i := range notes {
+		rand.Read(notes[i][:])
+	}
+	return notes
+}
+
+// knocksSent counts the onions that went to a board.
+func (b bed) knocksSent() (count int) {
+	for round, uploads := range b.onions() {
+		for _, u := range uploads {
+			if core, _ := b.Peel(u); [onion.MailboxSize]byte(core[:]) == must(b.Net.Route(b.Announce(round).Announcement)).Board() {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestADeskAcceptsDeclinesAndAnswers(t *testing.T) {
+	inBed(t, func(b bed) {
+		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{Lines: 2}).start()
+		knock := func() (ID, ID) {
+			id := must(source.Knock("", must(desk.Card())))
+			b.until("a request", func() bool { return len(desk.requests()) == 1 })
+			return id, desk.requests()[0]
+		}
+		declined, request := knock()
+		b.want(errorOf(desk.Send(request, "too soon")), errRequest)
+		check(desk.Decline(request))
+		desk.reopen().start()
+		check(source.KnockAgain(declined))
+		if b.rounds(4); len(desk.Contacts()) != 0 || source.sees(declined).State != Waiting || source.sees(declined).Knocks != 2 {
+			t.Fatalf("%+v\n%+v", desk.Contacts(), source.Contacts())
+		}
+
+		toDesk, toSource := knock()
+		must(source.Send(toDesk, "I have documents"))
+		check(source.KnockAgain(toDesk))
+		b.rounds(3)
+		check(desk.Accept(toSource, "Deep Throat"))
+		b.want(desk.Accept(toSource, ""), errNotRequest)
+		b.want(desk.Decline(toSource), errNotRequest)
+		must(desk.Send(toSource, "go on"))
+		b.until("both are delivered", func() bool { return desk.sees(toSource).Unread == 1 && source.sees(toDesk).Unread == 1 })
+		check(source.Remove(declined))
+		check(source.SetLines(1))
+		if used := source.reopen().Status().KnocksUsed; len(desk.Contacts()) != 1 || used != 4 || b.knocksSent() != 4 {
+			t.Fatalf("%d contacts; %d knocks counted, %d sent", len(desk.Contacts()), used, b.knocksSent())
+		}
+	})
+}
+
+func TestAKnockIsTriedThreeTimesUnasked(t *testing.T) {
+	inBed(t, func(b bed) {
+		var aborting atomic.Bool
+		aborting.Store(true)
+		b.Takes = func(uint64) (time.Duration, bool) { return gw.Latency, aborting.Load() }
+		desk, source := b.create(Options{Desk: "Desk"}), b.create(Options{})
+		id := must(source.Knock("", must(desk.Card())))
+
+		b.Set(0, gw.Down) // what never leaves costs nothing
+		source.start()
+		b.rounds(5)
+		b.Set(0, gw.Up)
+		for i := range 8 { // and restarts buy no more
+			time.Sleep(time.Duration(61+4*i) * time.Second)
+			source.reopen().start()
+		}
+		b.rounds(10)
+		if c := source.sees(id); b.knocksSent() != 3 || c.Knocks != 3 || c.State != Waiting || c.Problem == "" {
+			t.Fatalf("%d knocks sent; %+v", b.knocksSent(), c)
+		}
+		aborting.Store(false)
+		check(source.KnockAgain(id))
+		if b.rounds(5); b.knocksSent() != 4 || source.Status().KnocksUsed != 4 || source.sees(id).Problem != "" {
+			t.Fatalf("%d knocks sent; %+v", b.knocksSent(), source.Status())
+		}
+	})
+}
+
+func TestADeskCatchesUpAndDeletesOldKeys(t *testing.T) {
+	inBed(t, func(b bed) {
+		desk := b.create(Options{Desk: "Desk"})
+		first := must(desk.Card())
+		b.knock(desk, randomNotes(1)...) // this one will be too old
+		time.Sleep(talk.KeyLife - 12*time.Hour)
+		early := desk.round()
+		b.knock(desk, randomNotes(1)...)
+		time.Sleep(client.BoardsKept - time.Hour) // the first key's time ends meanwhile
+		b.knock(desk, randomNotes(1)...)
+		if behind := desk.Status().BoardsBehind; behind < 2800 {
+			t.Fatalf("%d boards behind", behind)
+		}
+		desk.start()
+		b.rounds(4)
+		if len(desk.requests()) != 2 || desk.Status().BoardsBehind != 0 || !desk.warned("boards were gone") || must(desk.Card()) == first {
+			t.Fatalf("%d requests; %+v", len(desk.requests()), desk.Status())
+		}
+		var stolen talk.Desk
+		check(json.Unmarshal(desk.records()[deskRecord], &stolen))
+		if _, kept := stolen.Key(early); kept {
+			t.Fatal("a key whose boards are all read is still in the store")
+		}
+		check(desk.reopen().Accept(desk.requests()[0], ""))
+	})
+}
+
+func TestAFloodOfKnocksCostsNoRoundAndNoEarlierRequest(t *testing.T) {
+	inBed(t, func(b bed) {
+		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
+		_, toDesk := introduce(desk, source)
+		b.knock(desk, slices.Repeat(randomNotes(1), 5)...)
+		b.rounds(8)
+		honest := desk.requests()
+		for range 3 {
+			b.knock(desk, randomNotes(MaxRequests*2/5)...)
+			must(source.Send(toDesk, "through the flood"))
+			if source.heard(toDesk, 1) != 1 {
+				t.Fatal("the desk missed a round")
+			}
+		}
+		b.rounds(1)
+		if len(honest) != 1 || len(desk.requests()) != MaxRequests || !desk.warned("flooding") || source.sees(toDesk).Last.State != Delivered {
+			t.Fatalf("%d, then %d requests; %+v", len(honest), len(desk.requests()), desk.Status())
+		}
+		check(desk.Accept(honest[0], ""))
+		check(desk.DeclineAll())
+		b.knock(desk, randomNotes(1)...)
+		if b.rounds(1); len(desk.reopen().Contacts()) != 3 {
+			t.Fatalf("%d contacts", len(desk.Contacts()))
+		}
+	})
+}
+
+func TestADeskLosesNoKnockToItsDisk(t *testing.T) {
+	inBed(t, func(b bed) {
+		desk := b.create(Options{Desk: "Desk"})
+		for i := range 12 {
+			desk.start()
+			b.knock(desk, randomNotes(2)...)
+			time.Sleep(time.Until(b.Net.Deadline(desk.round())))
+			left := new(atomic.Int32)
+			left.Store(int32(i))
+			desk.disk.set(func(int64) error {
+				if left.Add(-1) < 0 {
+					return errDisk
+				}
+				return nil
+			})
+			b.rounds(1)
+			desk.reopen()
+		}
+		desk.start()
+		if b.rounds(1); len(desk.requests()) != 24 {
+			t.Fatalf("%d requests of 24", len(desk.requests()))
+		}
+	})
+}

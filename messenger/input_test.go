@@ -1,0 +1,249 @@
+package messenger
+
+// Promise: each bad input gets a clear message, and loses nothing.
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/cryptotest"
+	"time"
+	"unicode/utf8"
+
+	"github.com/harborline/deaddrop/client"
+	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
+	"github.com/harborline/deaddrop/internal/talk"
+)
+
+func errorOf[T any](_ T, err error) error { return err }
+
+func TestWrongPassphraseAndSecondOpening(t *testing.T) {
+	inBed(t, func(b bed) {
+		u := b.create(Options{})
+		id := must(u.Invite("x"))
+		b.want(errorOf(Open(u.dir, passphrase)), ErrLocked)
+		u.Close()
+		b.want(errorOf(Open(u.dir, []byte("wrong"))), ErrPassphrase)
+		b.want(Create(u.dir, passphrase, Options{Network: u.origin.Network}), ErrExists)
+		u.reopen().sees(id)
+	})
+}
+
+func TestDamageToAContactSparesItsHistoryAndTheRest(t *testing.T) {
+	inBed(t, func(b bed) {
+		alice, _, toBob, _ := b.pair()
+		other := must(alice.Invite("other"))
+		must(alice.Send(toBob, strings.Repeat("x", partSize)))
+		b.until("delivery", func() bool { return alice.sees(toBob).Last.State == Delivered })
+		b.rounds(1)
+		alice.reopen()
+		alice.damage(alice.pagesOf(func() { check(alice.Rename(toBob, "Bob")) })[0])
+		for range 2 {
+			c := alice.reopen().sees(toBob)
+			if c.State != Expired || !strings.Contains(c.Problem, "damage") || len(alice.Messages(toBob)) != 1 || !alice.warned("beyond repair") {
+				t.Fatalf("%+v; warnings: %q", c, alice.Status().Warnings)
+			}
+		}
+		b.want(errorOf(alice.Send(toBob, "hello")), errEnded)
+		check(alice.Resume(other))
+	})
+}
+
+// Whichever record is lost, the store opens, says so, and keeps the other contact.
+func TestDamageToAnyRecord(t *testing.T) {
+	inBed(t, func(b bed) {
+		for _, name := range []string{originRecords[0], settingsRecord, deskRecord, boardsRecord} {
+			u := b.create(Options{Lines: 3, Desk: "Desk"})
+			id := must(u.Invite("x"))
+			data := u.records()[name]
+			u.reopen()
+			u.damage(u.pagesOf(func() { check(u.put(name, data)) })[0])
+			u.reopen().start()
+			b.rounds(1)
+			_, err := u.Card()
+			if s := u.Status(); !u.warned("beyond repair") || s.Lines != 3 || u.sees(id).Parked || (err == errDeskLost) != (name == deskRecord) {
+				t.Fatalf("without %q: %+v, %v", name, s, err)
+			}
+			u.Close()
+		}
+	})
+}
+
+func TestALineWhoseStateIsLostSendsNoSecondOnion(t *testing.T) {
+	inBed(t, func(b bed) {
+		u := b.create(Options{})
+		for range 12 { // each time it draws a new offset, which may be later
+			at := u.pagesOf(func() { check(u.lines[0].Save(u.lines[0].state)) })[0]
+			u.start()
+			for sent := len(b.onions()); len(b.onions()) == sent; {
+				time.Sleep(100 * time.Millisecond)
+			}
+			u.damage(at)
+			if u.reopen(); !u.warned("line's saved state was lost") {
+				t.Fatalf("warnings: %q", u.Status().Warnings)
+			}
+			u.start()
+			b.rounds(1)
+			u.reopen()
+		}
+		b.checkOnions(1)
+	})
+}
+
+func TestMistypedAndReusedInvitations(t *testing.T) {
+	inBed(t, func(b bed) {
+		alice, bob, eve := b.create(Options{}).start(), b.create(Options{}).start(), b.create(Options{}).start()
+		toBob := must(alice.Invite("Bob"))
+		text := alice.sees(toBob).Invitation
+		b.want(errorOf(bob.Join("", text[:30]+text[31:])), talk.ErrMistyped)
+		b.want(errorOf(bob.Knock("", text)), talk.ErrKind)
+		b.want(errorOf(alice.Join("", text)), talk.ErrOwn)
+		toAlice := must(bob.Join("", text))
+		b.want(errorOf(bob.Join("", text)), talk.ErrUsed)
+		b.until("they meet", func() bool { return bob.sees(toAlice).State == Active })
+
+		late := must(eve.Join("", text))
+		must(alice.Send(toBob, "for Bob"))
+		b.rounds(20)
+		if c := eve.sees(late); c.State != Joining || c.Last != nil || !strings.Contains(c.Problem, "works once") || bob.sees(toAlice).Unread != 1 {
+			t.Fatalf("%+v", c)
+		}
+		check(bob.Remove(toAlice))
+		b.want(errorOf(bob.reopen().Join("", text)), talk.ErrUsed)
+		alice.Close()
+		eve.Close()
+		time.Sleep(talk.InvitationLife)
+		b.want(errorOf(bob.Join("", text)), talk.ErrExpired)
+	})
+}
+
+func TestExpiredCard(t *testing.T) {
+	inBed(t, func(b bed) {
+		desk, source := b.create(Options{Desk: "Desk"}), b.create(Options{})
+		old := must(desk.Card())
+		b.want(errorOf(source.Card()), ErrNoDesk)
+		time.Sleep(200 * 24 * time.Hour)
+		b.want(errorOf(source.Knock("", old)), talk.ErrCardExpired)
+		if id := must(source.Knock("", must(desk.Card()))); len(source.Contacts()) != 1 || source.sees(id).Name != "Desk" {
+			t.Fatalf("%+v", source.Contacts())
+		}
+	})
+}
+
+func TestLongMessagesAndFullQueues(t *testing.T) {
+	inBed(t, func(b bed) {
+		u := b.create(Options{})
+		id := must(u.Invite("x"))
+		b.want(errorOf(u.Send(id, strings.Repeat("é", MaxMessage/2+1))), ErrTooLong)
+		b.want(errorOf(u.Send(id, "\xff")), talk.ErrNotText)
+		b.want(errorOf(u.Send("nobody", "hello")), ErrNoContact)
+		for range MaxQueued / MaxMessage {
+			must(u.Send(id, strings.Repeat("é", MaxMessage/2)))
+		}
+		b.want(errorOf(u.Send(id, "more")), ErrQueueFull)
+		if got := len(u.reopen().Messages(id)); got != MaxQueued/MaxMessage {
+			t.Fatalf("%d messages", got)
+		}
+	})
+}
+
+// Each bed's clock starts at the same moment, so the stores can go back in time.
+func TestAWrongClockLosesNothing(t *testing.T) {
+	var dirs [2]string
+	var ids [2]ID
+	var card string
+	inSameBed := func(f func(b bed, desk, source *user)) {
+		cryptotest.SetGlobalRandom(t, 1)
+		inBed(t, func(b bed) {
+			if dirs[0] == "" {
+				for i, o := range []Options{{Desk: "Desk", Lines: 2}, {Lines: 2}} {
+					dirs[i], o.Network = t.TempDir(), must(b.Net.Description.Marshal())
+					check(Create(dirs[i], passphrase, o))
+				}
+			}
+			f(b, b.open(dirs[0]), b.open(dirs[1]))
+		})
+	}
+	inSameBed(func(b bed, desk, source *user) {
+		card = must(desk.Card())
+		ids[0], ids[1] = introduce(desk.start(), source.start())
+		check(desk.SetExpiry(ids[0], 24*time.Hour))
+		must(desk.Send(ids[0], "before"))
+		b.rounds(12)
+	})
+	inSameBed(func(b bed, desk, _ *user) { // the desk's clock is a month ahead
+		b.Greet = func(c *gw.Conn) bool { c.Send(b.Announce(15), b.Announce(16)); return true }
+		time.Sleep(30 * 24 * time.Hour)
+		desk.start()
+		must(desk.Send(ids[0], "during"))
+		check(desk.Park(ids[0]))
+		b.rounds(2 * parkedLag)
+		if check(desk.Resume(ids[0])); !desk.Status().ClockWrong {
+			b.Fatalf("%+v", desk.Status())
+		}
+	})
+	inSameBed(func(b bed, desk, source *user) {
+		b.rounds(20)
+		desk.start()
+		must(source.start().Knock("", card))
+		b.rounds(6)
+		want := []string{"before", "during"}
+		if !slices.Equal(desk.texts(ids[0], true), want) || !slices.Equal(source.texts(ids[1], false), want) || len(desk.requests()) != 1 {
+			b.Fatalf("%q, %q, %d requests", desk.texts(ids[0], true), source.texts(ids[1], false), len(desk.requests()))
+		}
+	})
+}
+
+// A hostile partner has the conversation's keys, and makes its own payloads.
+func TestHostileBytesAndMarkup(t *testing.T) {
+	inBed(t, func(b bed) {
+		alice, mallory, toMallory, toAlice := b.pair()
+		keys := mallory.contacts[toAlice].now.Load().Talk
+		mallory.Close()
+		store := must(client.OpenFileStore(filepath.Join(t.TempDir(), "line")))
+		defer store.Close()
+		const markup = "<img src=x onerror=alert(1)>"
+		pieces := []string{"\x02" + markup, "\x02\x1b[2J\u202eevil\x00\xff\xc3", "\x02\x00", "\xee?", "\x03\xff"}
+		pieces = append(append(pieces, slices.Repeat([]string{"\x01" + strings.Repeat("\xff ", 38)}, 60)...), "\x02end")
+		sent := 0
+		line := must(client.New(client.Config{Network: alice.net, Store: store, Dial: b.Dial, Compose: func(round uint64) *client.Message {
+			m, piece := keys.Compose(round), pieces[min(sent, len(pieces)-1)]
+			m.Payload = [client.PayloadSize]byte{piece[0], byte(min(sent, len(pieces)-1)), 200, byte(len(piece) - 1)}
+			copy(m.Payload[4:], piece[1:])
+			sent++
+			return m
+		}}))
+		ctx, cancel := context.WithTimeout(b.Context(), time.Duration(len(pieces)+5)*gw.Period)
+		defer cancel()
+		must(alice.Send(toMallory, "never acknowledged"))
+		line.Run(ctx)
+
+		got := alice.reopen().texts(toMallory, false)
+		if len(got) != 3 || got[0] != markup || alice.Messages(toMallory)[0].State == Delivered {
+			t.Fatalf("%.100q", got)
+		}
+		for _, text := range got {
+			if len(text) > MaxMessage || !utf8.ValidString(text) || strings.ContainsAny(text, "\x00\x1b\u202e") {
+				t.Errorf("%.100q", text)
+			}
+		}
+	})
+}
+
+func TestUnreadMessagesAreBounded(t *testing.T) {
+	inBed(t, func(b bed) {
+		alice, bob, toBob, toAlice := b.pair()
+		check(alice.edit(toBob, func(s *snapshot) error { // as if Bob had written for five days
+			s.add(entry{Text: strings.Repeat("x", maxUnread)}, time.Now())
+			return nil
+		}))
+		must(bob.Send(toAlice, "more"))
+		if b.rounds(5); bob.sees(toAlice).Last.State == Delivered || alice.sees(toBob).Unread != 1 || alice.sees(toBob).Problem == "" {
+			t.Fatal("the message was taken, or nobody is told why not")
+		}
+		check(alice.MarkRead(toBob))
+		b.until("it goes on", func() bool { return alice.sees(toBob).Last.Text == "more" })
+	})
+}
