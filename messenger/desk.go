@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,14 +38,15 @@ type desk struct {
 	m        *Messenger
 	keys     atomic.Pointer[talk.Desk]
 	progress atomic.Pointer[progress] // as saved
-	filed    atomic.Uint64            // the last board's round
+	counted  atomic.Uint64            // the round that would be read next if none had been put back
 }
 
 // A batch is what one board held for the desk.
 type batch struct {
-	round  uint64
-	notes  []talk.Note
-	missed bool // this board, or one just before, was no longer kept
+	round   uint64
+	notes   []talk.Note
+	missed  bool   // this board, or one just before, was no longer kept
+	through uint64 // no board up to this round's is still to be read
 }
 
 func (m *Messenger) loadDesk(has func(name string, into any) bool) {
@@ -56,7 +58,7 @@ func (m *Messenger) loadDesk(has func(name string, into any) bool) {
 	has(boardsRecord, p) // if it is lost, every board is read again
 	d.keys.Store(keys)
 	d.progress.Store(p)
-	d.filed.Store(max(p.Next, 1) - 1)
+	d.counted.Store(p.Next)
 	m.desk = d
 }
 
@@ -138,34 +140,43 @@ func (d *desk) run(ctx context.Context, dial Dial) {
 	d.read(ctx, client.NewBoards(d.m.net, dial), queue)
 }
 
-// read takes the boards in order, the oldest first since it will be gone first.
+// read takes the oldest boards first, since they will be gone first. One that
+// cannot be read goes to the back, and so holds up no other.
 func (d *desk) read(ctx context.Context, boards *client.Boards, queue chan<- batch) {
 	n, next := d.m.net, d.progress.Load().Next
-	for ctx.Err() == nil {
-		oldest := n.RoundAt(time.Now().Add(-client.BoardsKept))
-		if next > d.m.round()+1 { // the clock was ahead, or is behind
-			next = min(d.progress.Load().Next, oldest)
+	var due []uint64 // ended, and not read; a day's worth at most
+	for missed := false; ctx.Err() == nil; {
+		open, oldest := d.m.round(), n.RoundAt(time.Now().Add(-client.BoardsKept))
+		if next > open+1 { // the clock was ahead, or is behind
+			next, due = oldest, nil
 		}
-		b := batch{round: max(next, oldest), missed: next < oldest}
-		if wait := time.Until(n.Deadline(b.round)); wait > 0 {
-			sleep(ctx, min(wait, n.Period()))
+		had := len(due)
+		due = slices.DeleteFunc(due, func(round uint64) bool { return round < oldest })
+		missed = missed || next < oldest || len(due) < had
+		for next = max(next, oldest); next < open; next++ {
+			due = append(due, next)
+		}
+		if len(due) == 0 {
+			sleep(ctx, min(time.Until(n.Deadline(next)), n.Period()))
 			continue
 		}
-		board, err := boards.Read(ctx, b.round)
-		if errors.Is(err, client.ErrExpired) {
-			b.missed = true
-		} else if err != nil {
-			sleep(ctx, n.Period()/10)
+		round := due[0]
+		board, err := boards.Read(ctx, round)
+		if due = due[1:]; err != nil && !errors.Is(err, client.ErrExpired) {
+			due = append(due, round)
+			sleep(ctx, n.Period()/4)
 			continue
 		}
-		if key, kept := d.keys.Load().Key(b.round); kept {
+		b := batch{round: round, missed: missed || err != nil, through: slices.Min(append(due, next)) - 1}
+		if key, kept := d.keys.Load().Key(round); kept {
 			b.notes = distinct(board.Open(key))
 		}
 		select {
 		case queue <- b:
 		case <-ctx.Done():
 		}
-		next = b.round + 1
+		missed = false
+		d.counted.Store(next - uint64(len(due)))
 	}
 }
 
@@ -203,13 +214,13 @@ func (d *desk) file(ctx context.Context, b batch, p *progress, caughtUp bool) er
 		m.admit(c)
 		room--
 	}
-	if d.filed.Store(b.round); b.missed {
+	if b.missed {
 		p.MissedAt = time.Now()
 	}
 	if !caughtUp {
 		return nil
 	}
-	return d.advance(b.round, p)
+	return d.advance(b.through, p)
 }
 
 // advance saves the progress, and erases the keys that it has left behind. It
@@ -237,7 +248,7 @@ func (d *desk) advance(round uint64, p *progress) error {
 func (d *desk) describe(s *Status) {
 	oldest := d.m.net.RoundAt(time.Now().Add(-client.BoardsKept))
 	// The board of the round that has just closed is not due yet.
-	s.BoardsBehind = max(0, int(s.Round)-int(max(d.filed.Load()+1, oldest))-1)
+	s.BoardsBehind = max(0, int(s.Round)-int(max(d.counted.Load(), oldest))-1)
 	p := d.progress.Load()
 	if time.Since(p.MissedAt) < client.BoardsKept {
 		s.Warnings = append(s.Warnings, "Some boards were gone before the desk could read them, and any knocks in them are lost. Boards are kept for a day at most, so keep the desk running.")

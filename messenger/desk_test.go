@@ -189,3 +189,30 @@ func TestADeskLosesNoKnockToItsDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnreadableBoardHoldsUpNoOtherAndIsNotForgotten(t *testing.T) {
+	inBed(t, func(b bed) {
+		var mended atomic.Bool
+		b.Script = func(c *gw.Conn, f frame.Frame) bool {
+			fetch, _ := f.(frame.Fetch)
+			if fetch.Round == 1 && !mended.Load() {
+				c.Close()
+				return true
+			}
+			return false
+		}
+		desk := b.create(Options{Desk: "Desk"}).start()
+		b.knock(desk, randomNotes(1)...)
+		b.rounds(2)
+		b.knock(desk, randomNotes(1)...)
+		if b.rounds(3); len(desk.requests()) != 1 {
+			t.Fatalf("%d requests while one board is out", len(desk.requests()))
+		}
+		desk.reopen()
+		mended.Store(true)
+		desk.start()
+		if b.rounds(1); len(desk.requests()) != 2 || len(desk.Status().Warnings) > 0 {
+			t.Fatalf("%d requests; %+v", len(desk.requests()), desk.Status())
+		}
+	})
+}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// lineRoom is set aside for a line's record, which is a little smaller.
+	// lineRoom is set aside for a line's record, which is never larger.
 	lineRoom = 19000
 
 	lineLost = "A line's saved state was lost. To be safe the line sits out one round, and then starts afresh. No message is lost."
@@ -23,9 +23,24 @@ const (
 // onion, before that leaves, so it can err only upwards.
 type tally struct{ Rounds, Knocks uint64 }
 
+// A lineHeader begins a line's record. The client's state follows, less its longest
+// run of zeros: the room for a backlog, which would be four pages in every write.
+type lineHeader struct {
+	Spent     tally
+	At, Zeros uint32
+}
+
 func (t tally) encode(state []byte) []byte {
-	data, _ := binary.Append(nil, binary.BigEndian, t)
-	return append(data, state...)
+	h, run := lineHeader{Spent: t}, uint32(0)
+	for i, b := range state {
+		if run++; b != 0 {
+			run = 0
+		} else if run > h.Zeros {
+			h.At, h.Zeros = uint32(i)+1-run, run
+		}
+	}
+	data, _ := binary.Append(nil, binary.BigEndian, h)
+	return slices.Concat(data, state[:h.At], state[h.At+h.Zeros:])
 }
 
 // A line is one client, its place in the store, and the contact that it serves.
@@ -54,9 +69,13 @@ func (m *Messenger) newLine(number int) *line {
 // decode reports whether the record was there. Without it the client gets an empty
 // state, and then sends nothing in the open round, which may have had an onion.
 func (l *line) decode(data []byte) bool {
-	size, err := binary.Decode(data, binary.BigEndian, &l.spent)
-	l.state = data[size:]
-	return err == nil
+	var h lineHeader
+	size, err := binary.Decode(data, binary.BigEndian, &h)
+	if data = data[size:]; err != nil || int(h.At) > len(data) || h.Zeros > lineRoom {
+		return false
+	}
+	l.spent, l.state = h.Spent, slices.Concat(data[:h.At], make([]byte, h.Zeros), data[h.At:])
+	return true
 }
 
 func (l *line) contact() *contact {

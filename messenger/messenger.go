@@ -19,7 +19,7 @@ package messenger
 //
 //	Compose   nothing: it reads its contact's last saved snapshot
 //	Report    its own contact's lock and record
-//	a line    its own record, which has a fixed size and place
+//	a line    its own record, whose room is set aside
 //	the user  Messenger.admin, to add, remove or move a contact; then that contact's lock
 //
 // Messenger.mu guards maps and lists, and is never held across a write.
