@@ -88,12 +88,12 @@ func (m *Messenger) edit(id ID, change func(*snapshot) error) error {
 // Invite makes a contact whose Invitation one person can use. Like every new
 // contact it takes a free line, or else starts parked.
 func (m *Messenger) Invite(name string) (ID, error) {
-	return m.add(name, "New contact", func() (*talk.Conversation, error) { return talk.Invite(m.net, m.round()), nil })
+	return m.add(name, "New contact", "", func() (*talk.Conversation, error) { return talk.Invite(m.net, m.round()), nil })
 }
 
 // Join takes someone's invitation.
 func (m *Messenger) Join(name, invitation string) (ID, error) {
-	return m.add(name, "New contact", func() (*talk.Conversation, error) {
+	return m.add(name, "New contact", "", func() (*talk.Conversation, error) {
 		var others []*talk.Conversation
 		for _, c := range m.all() {
 			if t := c.now.Load().Talk; t != nil {
@@ -104,6 +104,22 @@ func (m *Messenger) Join(name, invitation string) (ID, error) {
 	})
 }
 
+// A Claim is whose a card says it is. Anybody can make a card with any name: only
+// the fingerprint tells desks apart, so show it before knocking.
+type Claim struct {
+	Name        string `json:"name"`
+	Fingerprint string `json:"fingerprint"`
+}
+
+// Inspect reads a card, and sends nothing.
+func (m *Messenger) Inspect(card string) (Claim, error) {
+	desk, err := talk.ParseCard(m.net, card)
+	if err != nil {
+		return Claim{}, err
+	}
+	return Claim{desk.Name, desk.Fingerprint}, nil
+}
+
 // Knock asks a card's desk for a conversation. An empty name stands for the
 // card's. The knock is tried until it reaches a board, but three times at most.
 func (m *Messenger) Knock(name, card string) (ID, error) {
@@ -111,7 +127,7 @@ func (m *Messenger) Knock(name, card string) (ID, error) {
 	if err != nil {
 		return "", err
 	}
-	return m.add(name, desk.Name, func() (*talk.Conversation, error) { return talk.Knock(m.net, card, m.round()) })
+	return m.add(name, desk.Name, desk.Fingerprint, func() (*talk.Conversation, error) { return talk.Knock(m.net, card, m.round()) })
 }
 
 // KnockAgain allows three more tries. The desk still sees one request.
@@ -124,7 +140,7 @@ func (m *Messenger) KnockAgain(id ID) error {
 	})
 }
 
-func (m *Messenger) add(name, otherwise string, start func() (*talk.Conversation, error)) (ID, error) {
+func (m *Messenger) add(name, otherwise, fingerprint string, start func() (*talk.Conversation, error)) (ID, error) {
 	name, err := cleanName(name, otherwise)
 	if err != nil {
 		return "", err
@@ -140,7 +156,7 @@ func (m *Messenger) add(name, otherwise string, start func() (*talk.Conversation
 		case m.crowded():
 			return errCrowded
 		}
-		c := m.newContact(m.localID(t.ID()), saved{Name: name, Added: time.Now(), Talk: t})
+		c := m.newContact(m.localID(t.ID()), saved{Name: name, Added: time.Now(), Talk: t, Fingerprint: fingerprint})
 		if err := m.move(c, m.freeLine(), nil); err != nil {
 			m.vault.Delete(contactRecord(c.id))
 			return err

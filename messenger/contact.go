@@ -49,12 +49,13 @@ type snapshot struct {
 // saved is a contact's record. A message arrives in the same write as the state
 // that acknowledges it.
 type saved struct {
-	Name     string
-	Added    time.Time
-	Verified bool               `json:",omitzero"`
-	Talk     *talk.Conversation `json:",omitzero"` // nil in a request, or if the record was lost
-	Note     *talk.Note         `json:",omitzero"` // a request's
-	Knocks   int                `json:",omitzero"`
+	Name        string
+	Added       time.Time
+	Verified    bool               `json:",omitzero"`
+	Talk        *talk.Conversation `json:",omitzero"` // nil in a request, or if the record was lost
+	Note        *talk.Note         `json:",omitzero"` // a request's
+	Fingerprint string             `json:",omitzero"` // of the card that we knocked with
+	Knocks      int                `json:",omitzero"`
 
 	Line   int    // from 1; 0 if it has none
 	From   uint64 // its first round on that line

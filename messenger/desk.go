@@ -246,6 +246,7 @@ func (d *desk) advance(round uint64, p *progress) error {
 }
 
 func (d *desk) describe(s *Status) {
+	s.Fingerprint = d.keys.Load().Fingerprint()
 	oldest := d.m.net.RoundAt(time.Now().Add(-client.BoardsKept))
 	// The board of the round that has just closed is not due yet.
 	s.BoardsBehind = max(0, int(s.Round)-int(max(d.counted.Load(), oldest))-1)

@@ -38,8 +38,10 @@ type Contact struct {
 	// Invitation is the text to hand over, while the state is Invited.
 	Invitation   string `json:"invitation,omitempty"`
 	SafetyNumber string `json:"safetyNumber,omitempty"`
-	Unread       int    `json:"unread"`
-	Knocks       int    `json:"knocks"` // how many we have sent to it
+	// Fingerprint is that of the card that we knocked with, if we did.
+	Fingerprint string `json:"fingerprint,omitempty"`
+	Unread      int    `json:"unread"`
+	Knocks      int    `json:"knocks"` // how many we have sent to it
 	// Added is when the contact was made, or when its knock was posted.
 	Added     time.Time `json:"added"`
 	LastHeard time.Time `json:"lastHeard,omitzero"`
@@ -94,6 +96,8 @@ type Status struct {
 	Lines     int      `json:"lines"`
 	FreeLines int      `json:"freeLines"`
 	Desk      string   `json:"desk,omitempty"`
+	// Fingerprint is a desk's own, for sources to compare.
+	Fingerprint string `json:"fingerprint,omitempty"`
 	// BoardsBehind is how many ended rounds' boards a desk has yet to read.
 	BoardsBehind int       `json:"boardsBehind,omitempty"`
 	Round        uint64    `json:"round"` // the one that is taking onions
@@ -150,7 +154,7 @@ func (c *contact) view() Contact {
 	m, s := c.m, c.now.Load()
 	v := Contact{
 		ID: c.id, Name: s.Name, State: s.state(), Parked: s.Line == 0 && s.Note == nil, Verified: s.Verified,
-		Knocks: s.Knocks, Added: s.Added, Present: m.present(s), Expiry: s.Expiry, Problem: c.problem(s),
+		Fingerprint: s.Fingerprint, Knocks: s.Knocks, Added: s.Added, Present: m.present(s), Expiry: s.Expiry, Problem: c.problem(s),
 	}
 	v.Unread, _ = s.unread()
 	if s.Talk != nil {

@@ -6,6 +6,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/harborline/deaddrop/internal/chat"
@@ -100,8 +101,12 @@ Example:
 
 func (c *cardCommand) Run(ctx context.Context) error {
 	return c.use(ctx, func(s *store) (answer, error) {
-		card, err := s.card()
-		return answer{map[string]string{"card": card}, card}, err
+		var out map[string]string
+		err := s.get("card", &out)
+		if err == nil && !c.JSON {
+			notice("Publish its fingerprint in other places too: %s", out["fingerprint"])
+		}
+		return answer{out, out["card"]}, err
 	})
 }
 
@@ -114,15 +119,19 @@ func (s *store) card() (string, error) {
 type knockCommand struct {
 	Card  string `arg:"" optional:"" help:"The desk's card, or a file that holds it. Leave it out to use standard input."`
 	Name  string `help:"What to call the desk. The default is the name on its card."`
-	Again string `placeholder:"CONTACT" help:"Knock once more at a desk that has not answered."`
+	Check bool   `xor:"check" help:"Only show the card's name and fingerprint."`
+	Again string `xor:"check" placeholder:"CONTACT" help:"Knock once more at a desk that has not answered."`
 	storeFlags
 }
 
 func (*knockCommand) Help() string {
 	return `The desk learns only that somebody has knocked. You can send at once: messages wait until it accepts. Knocks have a far smaller privacy budget than messages, so do not knock in a loop.
 
+Anybody can make a card with a newsroom's name. Compare its fingerprint with the one that the newsroom gives somewhere else. On a terminal you are asked to; a script should use --check first.
+
 Example:
 
+  deaddrop knock newsroom.card --check
   deaddrop knock newsroom.card --name Newsroom`
 }
 
@@ -138,6 +147,16 @@ func (c *knockCommand) Run(ctx context.Context) error {
 		return c.print(answer{}, err)
 	}
 	return c.use(ctx, func(s *store) (answer, error) {
+		var claim messenger.Claim
+		err := s.post("inspect", chat.Request{Card: card}, &claim)
+		text := fmt.Sprintf("The card says that it is from %q. Its fingerprint is %s", claim.Name, claim.Fingerprint)
+		if err != nil || c.Check {
+			return answer{claim, text}, err
+		}
+		notice("%s", text)
+		if isTerminal(os.Stdin) && !c.JSON && !confirm(ctx, "Does the newsroom give the same fingerprint?") {
+			return answer{}, errors.New("no knock was sent")
+		}
 		made, err := s.add("knock", chat.Request{Name: c.Name, Card: card})
 		return answer{made, describe(made)}, err
 	})

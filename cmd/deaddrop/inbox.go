@@ -99,6 +99,9 @@ func (box inbox) String() string {
 	}
 	for _, c := range box.Contacts {
 		lines = append(lines, "", describe(c.Contact))
+		if c.Fingerprint != "" {
+			lines = append(lines, "  card's fingerprint "+c.Fingerprint)
+		}
 		if c.SafetyNumber != "" {
 			lines = append(lines, "  safety number "+c.SafetyNumber)
 		}
@@ -130,6 +133,9 @@ func explain(s messenger.Status) []string {
 		state = "Not running: nothing comes or goes until deaddrop chat runs."
 	}
 	lines := []string{fmt.Sprintf("%s Free lines: %d of %d.", state, s.FreeLines, s.Lines)}
+	if s.Fingerprint != "" {
+		lines = append(lines, "This desk's fingerprint is "+s.Fingerprint)
+	}
 	if s.ClockWrong {
 		lines = append(lines, "This machine's clock looks wrong. Set it, or you will miss rounds.")
 	}

@@ -95,6 +95,12 @@ func interruptible[T any](ctx context.Context, read func() (T, error)) (none T, 
 	}
 }
 
+func confirm(ctx context.Context, question string) bool {
+	fmt.Fprint(os.Stderr, question, " Type yes: ")
+	word, _ := interruptible(ctx, func() (string, error) { return firstLine(os.Stdin) })
+	return word == "yes"
+}
+
 func firstLine(r io.Reader) (string, error) {
 	lines := bufio.NewScanner(r)
 	lines.Scan()

@@ -35,8 +35,7 @@ func (c *wipeCommand) wipe(ctx context.Context) error {
 		if !isTerminal(os.Stdin) {
 			return errors.New("nothing was wiped; add --yes if you mean it")
 		}
-		fmt.Fprintf(os.Stderr, "Destroy everything in the store in %s? Type yes: ", c.Store)
-		if word, _ := interruptible(ctx, func() (string, error) { return firstLine(os.Stdin) }); word != "yes" {
+		if !confirm(ctx, "Destroy everything in the store in "+c.Store+"?") {
 			return errors.New("nothing was wiped")
 		}
 	}

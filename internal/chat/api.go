@@ -5,7 +5,8 @@ package chat
 //
 //	GET    api/state                                         State
 //	GET    api/state?open=ID&seen=VERSION                    State with ID's messages, once it differs from VERSION
-//	GET    api/card                                          {"card"}
+//	GET    api/card                                          {"card","fingerprint"}
+//	POST   api/inspect                 {"card"}              {"name","fingerprint"}
 //	POST   api/invite                  {"name"}              Contact
 //	POST   api/join                    {"name","invitation"} Contact
 //	POST   api/knock                   {"name","card"}       Contact
@@ -76,13 +77,14 @@ func API(m *messenger.Messenger) http.Handler {
 	for pattern, f := range map[string]route{
 		"GET /api/card": func(Request) (any, error) {
 			card, err := m.Card()
-			return map[string]string{"card": card}, err
+			return map[string]string{"card": card, "fingerprint": m.Status().Fingerprint}, err
 		},
-		"POST /api/invite": func(r Request) (any, error) { return made(m.Invite(r.Name)) },
-		"POST /api/join":   func(r Request) (any, error) { return made(m.Join(r.Name, r.Invitation)) },
-		"POST /api/knock":  func(r Request) (any, error) { return made(m.Knock(r.Name, r.Card)) },
-		"POST /api/lines":  func(r Request) (any, error) { return nil, m.SetLines(r.Lines) },
-		"POST /api/wipe":   func(Request) (any, error) { return nil, m.Wipe() },
+		"POST /api/inspect": func(r Request) (any, error) { return m.Inspect(r.Card) },
+		"POST /api/invite":  func(r Request) (any, error) { return made(m.Invite(r.Name)) },
+		"POST /api/join":    func(r Request) (any, error) { return made(m.Join(r.Name, r.Invitation)) },
+		"POST /api/knock":   func(r Request) (any, error) { return made(m.Knock(r.Name, r.Card)) },
+		"POST /api/lines":   func(r Request) (any, error) { return nil, m.SetLines(r.Lines) },
+		"POST /api/wipe":    func(Request) (any, error) { return nil, m.Wipe() },
 		"GET /api/contacts/{id}/messages": func(r Request) (any, error) {
 			_, err := m.Contact(r.id)
 			return append([]messenger.Message{}, m.Messages(r.id)...), err

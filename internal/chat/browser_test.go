@@ -239,3 +239,32 @@ func (b tab) invite(name string) {
 	b.finish("Make invitation")
 	b.sees("#name", name)
 }
+
+// Two desks have one name. The source is shown which of them a card is from.
+func TestBrowserFingerprint(t *testing.T) {
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	var cards, prints [2]string
+	for i := range cards {
+		desk := newTab(t, chromium, serve(t, Config{
+			Network: network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "The Harbor Ledger"},
+		}).URL())
+		desk.press("Publish this desk's card")
+		desk.sees("#card-fingerprint", " ")
+		desk.screen("card")
+		cards[i] = desk.eval("document.querySelector('#card-text').textContent")
+		prints[i] = desk.eval("document.querySelector('#card-fingerprint').textContent")
+	}
+	if prints[0] == prints[1] {
+		t.Fatal("both desks have the fingerprint", prints[0])
+	}
+	source := newTab(t, chromium, serve(t, Config{Network: network, Passphrase: []byte(passphrase), Cards: cards[:1]}).URL())
+	source.press("Write to The Harbor Ledger")
+	source.sees("#claim", prints[0])
+	source.fill("#knock [name=card]", cards[1])
+	source.sees("#claim", prints[1])
+	source.screen("fingerprint")
+	source.finish("Knock")
+	source.work("[data-open=details]", "")
+	source.sees("#their-card", prints[1])
+}

@@ -67,6 +67,11 @@ func (d *Desk) identity() []byte {
 	return ed25519.NewKeyFromSeed(d.Identity[:]).Public().(ed25519.PublicKey)
 }
 
+// Fingerprint is that of all the desk's cards.
+func (d *Desk) Fingerprint() string { return fingerprint(d.identity()) }
+
+func fingerprint(identity []byte) string { return digits(derive(identity, nil, "fingerprint")) }
+
 // Card is the text to publish. It is good for about half a year from this round.
 func (d *Desk) Card(round uint64) string {
 	first := max(round/d.Span, d.Keys.From)
@@ -153,7 +158,7 @@ func splitCard(body []byte) (*Card, bool) {
 		return nil, false
 	}
 	return &Card{
-		Name: name, Fingerprint: digits(derive(body[:32], nil, "fingerprint")),
+		Name: name, Fingerprint: fingerprint(body[:32]),
 		From: first * span, Until: (first+uint64(len(keys)/32))*span - 1,
 		identity: body[:32], span: span, keys: keys,
 	}, true

@@ -13,15 +13,48 @@ const end = verb => async (_, c) => {
   select();
 };
 
+const cardField = $("#knock [name=card]");
+let inspected; // the card whose fingerprint is on show
+
+async function inspect() {
+  const card = cardField.value;
+  inspected = null;
+  $("#claim").hidden = true;
+  if (!card) return;
+  const { name, fingerprint } = await post("inspect", { card });
+  if (card !== cardField.value) return;
+  put($("#claim-name"), `Fingerprint of “${name}”`);
+  put($("#claim-fingerprint"), fingerprint);
+  $("#claim").hidden = false;
+  inspected = card;
+}
+
+cardField.addEventListener("input", () => inspect().catch(() => {})); // knocking says what is wrong
+
 const dialogs = {
-  knock: { submit: start("knock") },
+  knock: {
+    fill: inspect,
+    async submit(values) {
+      if (cardField.value === inspected) return start("knock")(values);
+      await inspect();
+      throw new Error("compare the fingerprint first, and then knock");
+    },
+  },
+
   invite: { submit: start("invite") },
   join: { submit: start("join") },
   reknock: { submit: (_, c) => tell(c.id, "knock") },
   park: { submit: (_, c) => tell(c.id, "park") },
   decline: { submit: end("decline") },
   remove: { submit: end("remove") },
-  card: { fill: async () => put($("#card-text"), (await get("card")).card) },
+
+  card: {
+    async fill() {
+      const { card, fingerprint } = await get("card");
+      put($("#card-text"), card);
+      put($("#card-fingerprint"), fingerprint);
+    },
+  },
 
   clear: {
     async submit() {
@@ -38,6 +71,8 @@ const dialogs = {
       fields.seconds.value = kept;
       put($("#safety-number"), c.safetyNumber ?? "");
       $("#safety").hidden = !c.safetyNumber;
+      put($("#their-fingerprint"), c.fingerprint ?? "");
+      $("#their-card").hidden = !c.fingerprint;
       $("#park-button").hidden = c.parked || c.state === "request";
     },
     async submit({ name, verified, seconds }, c) {
