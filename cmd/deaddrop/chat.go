@@ -49,7 +49,7 @@ type chatCommand struct {
 }
 
 func (*chatCommand) Help() string {
-	return `Prints the address of a page to open in your browser. From the moment that the store is unlocked until Ctrl-C, every line sends in every round, whether the page is open or not. Leave it running: when you start and stop it is not hidden. docs/sources.md says what else is not.
+	return `Prints the address of a page to paste into your browser. Clicking it, or handing it to a command, shows its secret to this machine's other users. From the moment that the store is unlocked until Ctrl-C, every line sends in every round, whether the page is open or not. Leave it running: when you start and stop it is not hidden. docs/sources.md says what else is not.
 
 While it runs, invite, knock, send, inbox and the others work through it, and need no passphrase.
 
@@ -64,7 +64,8 @@ func (c *chatCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return c.print(answer{}, err)
 	}
-	notice("Open this address in a browser on this machine, and give it to nobody. Ctrl-C quits.")
+	notice("Copy this address, and paste it into a browser on this machine. Do not click it: that shows\n" +
+		"its secret to the machine's other users. Give it to nobody. Ctrl-C quits; then close the tab.")
 	// A closed output is no reason to stop the lines.
 	c.print(answer{map[string]string{"url": server.URL()}, server.URL()}, nil)
 	if err := server.Wait(); err != nil {

@@ -121,7 +121,8 @@ func (c *devCommand) greet(source, desk, network string) {
 This network is for trying things out. Its noise of %d onions a position hides
 nobody, and one machine holds all three positions' keys.
 
-Open these in two browser windows. Knock as the source, and accept as the desk.
+Paste these into two browser windows; a click would show their secrets to this
+machine's other users. Knock as the source, and accept as the desk.
 
   source  %s
   desk    %s
