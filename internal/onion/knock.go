@@ -55,11 +55,12 @@ func (r *Route) SealKnock(to PublicKey, note *Note, ephemeral []byte) (c Core, e
 
 // OpenKnocks returns the notes in those of a round's boxes that were sealed to
 // key. It does the same cryptography on every box, whether or not it opens.
+// Copies of a box are set aside first, or they would multiply the little that differs.
 func OpenKnocks(network [32]byte, round uint64, key *PrivateKey, boxes []byte) (notes []Note) {
 	const step = 8 * Batch
 	o := Opener{*key, knockLayer(network, round, key.Public())}
 	plain, keys, ok := make([]byte, step*NoteSize), make([]ReplyKey, step), make([]bool, step)
-	for some := range slices.Chunk(boxes[:len(boxes)/BoxSize*BoxSize], step*BoxSize) {
+	for some := range slices.Chunk(distinctBoxes(boxes), step*BoxSize) {
 		n := len(some) / BoxSize
 		for k := range n {
 			ok[k] = true
@@ -75,6 +76,16 @@ func OpenKnocks(network [32]byte, round uint64, key *PrivateKey, boxes []byte) (
 	clear(plain)
 	clear(keys)
 	return notes
+}
+
+func distinctBoxes(boxes []byte) []byte {
+	few, seen := make([]byte, 0, len(boxes)), make(map[[sha256.Size]byte]bool)
+	for box := range slices.Chunk(boxes[:len(boxes)/BoxSize*BoxSize], BoxSize) {
+		if sum := sha256.Sum256(box); !seen[sum] {
+			seen[sum], few = true, append(few, box...)
+		}
+	}
+	return few
 }
 
 // FakeBoxes turns bodies of random bytes into boxes that no key opens and that

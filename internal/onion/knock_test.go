@@ -54,22 +54,31 @@ func TestAFakeBoxHasARealKey(t *testing.T) {
 	}
 }
 
-// Whatever a board holds, we open just what crypto/hpke opens.
+// Whatever a board holds, we open just what crypto/hpke opens, each box once.
 func FuzzBoard(f *testing.F) {
 	n, _ := nt.Found()
 	f.Add(slices.Concat(fakes(1), knock(nt.Keys(n, 7), desk.Public(), onion.Note{1}), make([]byte, onion.BoxSize+5)))
 	key, info := nt.Must(hpke.DHKEM(ecdh.X25519()).NewPrivateKey(desk[:])), binary.BigEndian.AppendUint64(append([]byte("deaddrop knock"), n.ID[:]...), 7)
 	f.Fuzz(func(t *testing.T, boxes []byte) {
 		var want []byte
+		seen := map[string]bool{}
 		for box := range slices.Chunk(boxes, onion.BoxSize) {
-			if note, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info, box); err == nil && len(box) == onion.BoxSize {
-				want = append(want, note...)
+			if note, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info, box); err == nil && len(box) == onion.BoxSize && !seen[string(box)] {
+				want, seen[string(box)] = append(want, note...), true
 			}
 		}
 		if got := nt.Must(binary.Append(nil, binary.BigEndian, onion.OpenKnocks(n.ID, 7, desk, boxes))); !bytes.Equal(got, want) {
 			t.Errorf("opened %x, want %x", got, want)
 		}
 	})
+}
+
+func TestCopiesOfABoxAreOpenedOnce(t *testing.T) {
+	n, _ := nt.Found()
+	box := knock(nt.Keys(n, 7), desk.Public(), onion.Note{1})
+	if got := onion.OpenKnocks(n.ID, 7, desk, bytes.Repeat(box, 1000)); len(got) != 1 {
+		t.Errorf("%d notes", len(got))
+	}
 }
 
 func BenchmarkOpenKnocks(b *testing.B) {

@@ -1,0 +1,229 @@
+package messenger
+
+// A desk has three goroutines. The reader fetches every board, the opener tries
+// every box, and the filer saves what opened. The gateway times the reader, which
+// never waits for the filer, and for the opener only in coarse steps.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/talk"
+)
+
+const (
+	// The reader pauses while this much is unopened.
+	aheadBoards = 256
+	aheadBoxes  = 250_000
+
+	// maxNotes is how many different notes wait for the filer: enough to fill
+	// the inbox even if all that the desk knows already are among them.
+	maxNotes = MaxRequests + MaxContacts + maxRemoved
+)
+
+// A fetched is a board on its way to the opener.
+type fetched struct {
+	client.Board
+	round   uint64
+	through uint64    // no board up to this round's is still to be read
+	key     *[32]byte // nil if it has been erased
+	missed  bool      // this board, or one just before, was no longer kept
+}
+
+// A knock is a note, and the round of its board.
+type knock struct {
+	Note  talk.Note
+	Round uint64
+}
+
+// A batch is what some boards held for the desk, each note once.
+type batch struct {
+	boards       int
+	through      uint64 // the last one's
+	knocks       []knock
+	seen         map[talk.Note]bool
+	missed, full bool
+}
+
+// A tray holds a batch until the filer takes it. Neither side waits for the other.
+type tray struct {
+	mu sync.Mutex
+	batch
+}
+
+func (t *tray) add(f fetched, notes []talk.Note) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.boards, t.through, t.missed = t.boards+1, f.through, t.missed || f.missed; t.seen == nil {
+		t.seen = map[talk.Note]bool{}
+	}
+	for _, note := range notes {
+		switch {
+		case t.seen[note]:
+		case len(t.knocks) < maxNotes:
+			t.seen[note], t.knocks = true, append(t.knocks, knock{note, f.round})
+		default:
+			t.full = true
+		}
+	}
+}
+
+func (t *tray) take() (b batch) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	b, t.batch = t.batch, batch{}
+	return b
+}
+
+func (d *desk) run(ctx context.Context, dial Dial) {
+	var (
+		tasks    sync.WaitGroup
+		found    tray
+		unopened atomic.Int64 // boxes
+		queue    = make(chan fetched, aheadBoards)
+	)
+	defer tasks.Wait()
+	defer close(queue)
+	tasks.Go(func() {
+		for f := range queue {
+			var notes []talk.Note
+			if ctx.Err() != nil {
+				return
+			} else if f.key != nil {
+				notes = f.Open(*f.key)
+				clear(f.key[:])
+			}
+			found.add(f, notes)
+			unopened.Add(-int64(f.Len()))
+		}
+	})
+	tasks.Go(func() { d.keepFiling(ctx, &found) })
+	d.read(ctx, client.NewBoards(d.m.net, dial), func(f fetched) {
+		unopened.Add(int64(f.Len()))
+		queue <- f
+		for (len(queue) == aheadBoards || unopened.Load() > aheadBoxes) && sleep(ctx, d.m.net.Period()/100) {
+		}
+	})
+}
+
+// read takes the oldest boards first, since they will be gone first. One that
+// cannot be read goes to the back, and so holds up no other.
+func (d *desk) read(ctx context.Context, boards *client.Boards, handOn func(fetched)) {
+	n, next := d.m.net, d.progress.Load().Next
+	var due []uint64 // ended, and not read; a day's worth at most
+	for missed := false; ctx.Err() == nil; {
+		open, oldest := d.m.round(), n.RoundAt(time.Now().Add(-client.BoardsKept))
+		if next > open+1 { // the clock was ahead, or is behind
+			next, due = oldest, nil
+		}
+		had := len(due)
+		due = slices.DeleteFunc(due, func(round uint64) bool { return round < oldest })
+		missed = missed || next < oldest || len(due) < had
+		for next = max(next, oldest); next < open; next++ {
+			due = append(due, next)
+		}
+		if len(due) == 0 {
+			sleep(ctx, min(time.Until(n.Deadline(next)), n.Period()))
+			continue
+		}
+		round := due[0]
+		board, err := boards.Read(ctx, round)
+		if due = due[1:]; err != nil && !errors.Is(err, client.ErrExpired) {
+			due = append(due, round)
+			sleep(ctx, n.Period()/4)
+			continue
+		}
+		f := fetched{round: round, missed: missed || err != nil, through: slices.Min(append(due, next)) - 1}
+		if key, kept := d.keys.Load().Key(round); kept {
+			f.Board, f.key = board, &key
+		}
+		handOn(f)
+		missed = false
+		d.counted.Store(next - uint64(len(due)))
+	}
+}
+
+// keepFiling works to its own clock, and holds on to a batch until it is saved.
+func (d *desk) keepFiling(ctx context.Context, found *tray) {
+	var b batch
+	p := *d.progress.Load()
+	for sleep(ctx, d.m.net.Period()/30) {
+		if b.boards == 0 {
+			b = found.take()
+		}
+		if b.boards > 0 && d.file(ctx, b, &p) == nil {
+			b = batch{}
+		}
+	}
+}
+
+// file saves new requests, and only then that their boards were read. A crash in
+// between reads those again, and finds them known.
+func (d *desk) file(ctx context.Context, b batch, p *progress) error {
+	m, keys := d.m, d.keys.Load()
+	defer m.notify()
+	room := MaxRequests - len(m.requests())
+	for _, k := range b.knocks {
+		name, ok := keys.Request(k.Note)
+		id := m.localID(name)
+		if err := ctx.Err(); err != nil {
+			return err
+		} else if !ok || m.known(id) {
+			continue
+		} else if room <= 0 {
+			b.full = true // those that came first stay: a flood pushes nobody out
+			break
+		}
+		if err := d.request(id, k); err != nil {
+			return err
+		}
+		room--
+	}
+	if b.missed {
+		p.MissedAt = time.Now()
+	}
+	if b.full {
+		p.FullAt = time.Now()
+	}
+	return d.advance(b.through, p)
+}
+
+func (d *desk) request(id ID, k knock) error {
+	c := d.m.newContact(id, saved{Name: "Source " + string(id[:6]), Added: d.m.net.Deadline(k.Round), Note: &k.Note})
+	if err := c.update(func(*snapshot) error { return nil }); err != nil {
+		return err
+	}
+	d.m.admit(c)
+	return nil
+}
+
+// advance saves the progress, and erases the keys that it has left behind. It
+// goes no further than the lines have seen the network go, so neither a wrong
+// clock nor a gateway that calls every board expired can destroy a later key.
+func (d *desk) advance(round uint64, p *progress) error {
+	if round = min(round, d.m.vouched.Load()); round > 0 {
+		p.Next = round + 1
+	}
+	if err := d.m.put(boardsRecord, encode(p)); err != nil {
+		return err
+	}
+	d.progress.Store(new(*p))
+	return d.eraseKeys(round)
+}
+
+func (d *desk) eraseKeys(round uint64) error {
+	keys := *d.keys.Load()
+	if keys.Advance(round); keys == *d.keys.Load() {
+		return nil
+	}
+	if err := d.m.put(deskRecord, encode(keys)); err != nil {
+		return err
+	}
+	d.keys.Store(&keys)
+	return nil
+}

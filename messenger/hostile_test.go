@@ -1,0 +1,52 @@
+package messenger
+
+// What a hostile gateway, or hostile contacts, could learn or prevent.
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
+	"github.com/harborline/deaddrop/internal/frame"
+)
+
+// slowDisk has one arm, which serves syncs in the order of their coming.
+func (u *user) slowDisk(each time.Duration) {
+	arm := make(chan struct{}, 1)
+	u.disk.set(func(at int64) error {
+		if at < 0 {
+			arm <- struct{}{}
+			time.Sleep(each)
+			<-arm
+		}
+		return nil
+	})
+}
+
+// The adversary knocks once on each board of a backlog. Board 10 may hold Alice's knock too.
+func TestFetchesDoNotShowAKnock(t *testing.T) {
+	var times [2][]time.Duration
+	for alice := range 2 {
+		inBed(t, func(b bed) {
+			desk := b.create(Options{Desk: "Desk"})
+			for round := 1; round <= 60; round++ {
+				if b.knock(desk, randomNotes(1)...); round == 10 {
+					b.knock(desk, randomNotes(alice)...)
+				}
+				b.rounds(1)
+			}
+			desk.slowDisk(5 * time.Millisecond)
+			desk.start()
+			if b.rounds(1); len(desk.requests()) != 60+alice {
+				t.Fatalf("%d requests", len(desk.requests()))
+			}
+			for _, e := range gw.Seen[frame.Fetch](b.World) {
+				times[alice] = append(times[alice], e.At.Sub(b.Net.Genesis))
+			}
+		})
+	}
+	if len(times[0]) < 60 || !slices.Equal(times[0], times[1]) {
+		t.Errorf("fetches without Alice's knock: %v\nand with it: %v", times[0], times[1])
+	}
+}
