@@ -227,13 +227,13 @@ func (m *Messenger) MarkReadTo(id ID, number uint64) error {
 		defer c.mu.Unlock()
 		err := c.updateLocked(func(s *snapshot) error {
 			s.Read = max(s.Read, min(number, s.Count))
-			s.Recent, _ = s.aged(s.Recent, time.Now(), false)
+			s.Recent, _ = s.aged(s.Recent, time.Now(), time.Time{})
 			return nil
 		})
 		if err != nil {
 			return err
 		}
-		return c.ageHistory(time.Now(), false)
+		return c.ageHistory(time.Now(), time.Time{})
 	})
 }
 

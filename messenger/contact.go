@@ -205,7 +205,7 @@ func (s *snapshot) apply(news talk.News, now time.Time) {
 			s.setExpiry(item.Expiry)
 		}
 	}
-	s.Recent, _ = s.aged(s.Recent, now, false)
+	s.Recent, _ = s.aged(s.Recent, now, time.Time{})
 }
 
 func (s *snapshot) add(e entry, now time.Time) {
@@ -222,21 +222,21 @@ func (s *snapshot) setExpiry(d time.Duration) error {
 	return err
 }
 
-// aged starts the time of messages that have been delivered or read, and may
-// erase those whose time is up. It returns the parts in which anything changed,
+// aged starts the time of messages that have been delivered or read, and drops
+// those whose time was up at erase. It returns the parts in which anything changed,
 // and leaves its argument alone.
-func (s *snapshot) aged(entries []entry, now time.Time, erase bool) ([]entry, []int) {
+func (s *snapshot) aged(entries []entry, now, erase time.Time) ([]entry, []int) {
 	starts := func(e entry) bool {
 		return e.Keep > 0 && e.Expires.IsZero() && e.Item == 0 && (e.Mine || e.Number <= s.Read)
 	}
-	if !slices.ContainsFunc(entries, func(e entry) bool { return starts(e) || erase && e.expired(now) }) {
+	if !slices.ContainsFunc(entries, func(e entry) bool { return starts(e) || e.expired(erase) }) {
 		return entries, nil
 	}
 	var kept []entry
 	var changed []int
 	for _, e := range entries {
 		switch {
-		case erase && e.expired(now):
+		case e.expired(erase):
 			changed = append(changed, e.part)
 			continue
 		case starts(e):
@@ -251,7 +251,7 @@ func (s *snapshot) aged(entries []entry, now time.Time, erase bool) ([]entry, []
 // tidy does what no round waits for: it ages messages, moves settled ones to the
 // history, and erases the old keys of a contact without a line. What fails is
 // tried again the next time. It needs c.mu held.
-func (c *contact) tidy(erase bool) error {
+func (c *contact) tidy(erase time.Time) error {
 	if c.removed {
 		return nil
 	}
@@ -276,7 +276,7 @@ func (c *contact) tidy(erase bool) error {
 	return errors.Join(err, failed)
 }
 
-func (c *contact) ageHistory(now time.Time, erase bool) error {
+func (c *contact) ageHistory(now, erase time.Time) error {
 	s := *c.now.Load()
 	history, changed := s.aged(s.history, now, erase)
 	for _, part := range changed {

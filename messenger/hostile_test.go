@@ -3,7 +3,9 @@ package messenger
 // What a hostile gateway, or hostile contacts, could learn or prevent.
 
 import (
+	"bytes"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,5 +50,37 @@ func TestFetchesDoNotShowAKnock(t *testing.T) {
 	}
 	if len(times[0]) < 60 || !slices.Equal(times[0], times[1]) {
 		t.Errorf("fetches without Alice's knock: %v\nand with it: %v", times[0], times[1])
+	}
+}
+
+func TestAGatewayCannotStopErasure(t *testing.T) {
+	for _, signed := range []bool{false, true} {
+		inBed(t, func(b bed) {
+			var lying atomic.Bool
+			b.Script = func(c *gw.Conn, f frame.Frame) bool {
+				u, ok := f.(frame.Upload)
+				if !ok || !lying.Load() {
+					return false
+				}
+				var stray frame.Announce
+				if signed {
+					stray = b.Announce(1)
+				}
+				b.Take(u)
+				c.Send(frame.Accepted{Round: u.Round, Shard: 1}, stray)
+				c.Owe(u.Round, u.Onion.ID())
+				return true
+			}
+			alice, _, toBob, _ := b.pair()
+			check(alice.SetExpiry(toBob, time.Minute))
+			lying.Store(true)
+			must(alice.Send(toBob, "the secret"))
+			if b.rounds(20); alice.Status().ClockWrong != signed {
+				t.Errorf("signed: %v; %+v", signed, alice.Status())
+			}
+			if bytes.Contains(alice.records()[contactRecord(toBob)], []byte("the secret")) {
+				t.Errorf("signed: %v; the message is still in the store", signed)
+			}
+		})
 	}
 }

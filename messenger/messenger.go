@@ -168,7 +168,7 @@ func (m *Messenger) Close() error {
 	}
 	m.halt()
 	if !m.ran {
-		m.tidy(true)
+		m.tidy(time.Now())
 	}
 	m.forget()
 	return m.vault.Close()

@@ -90,12 +90,20 @@ func (m *Messenger) upkeep(ctx context.Context) {
 		}
 		was = s
 		// A clock that is ahead would erase messages early, so the gateways get a
-		// round in which to say that it is.
-		m.tidy(!s.ClockWrong && time.Since(start) >= m.net.Period())
+		// round in which to say that it is. Their word saves nothing that had
+		// expired by the end of a round which they have answered.
+		erase := time.Now()
+		if s.ClockWrong || time.Since(start) < m.net.Period() {
+			if ended := m.net.Deadline(m.vouched.Load()); ended.Before(erase) {
+				erase = ended
+			}
+		}
+		m.tidy(erase)
 	}
 }
 
-func (m *Messenger) tidy(erase bool) {
+// tidy erases what had expired by the given time.
+func (m *Messenger) tidy(erase time.Time) {
 	err := diskError(m.vault.Grow())
 	for _, c := range m.all() {
 		if c.mu.TryLock() {
@@ -103,8 +111,8 @@ func (m *Messenger) tidy(erase bool) {
 			c.mu.Unlock()
 		}
 	}
-	if erase && m.admin.TryLock() {
-		err = cmp.Or(m.forgetRemoved(), err)
+	if m.admin.TryLock() {
+		err = cmp.Or(m.forgetRemoved(erase), err)
 		m.admin.Unlock()
 	}
 	if err != nil {
@@ -114,8 +122,8 @@ func (m *Messenger) tidy(erase bool) {
 	}
 }
 
-func (m *Messenger) forgetRemoved() error {
-	old := func(_ ID, at time.Time) bool { return time.Since(at) > removedFor }
+func (m *Messenger) forgetRemoved(now time.Time) error {
+	old := func(_ ID, at time.Time) bool { return now.Sub(at) > removedFor }
 	for id, at := range m.settings.Removed {
 		if old(id, at) {
 			return m.configure(func(s *settings) { maps.DeleteFunc(s.Removed, old) })

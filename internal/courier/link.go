@@ -230,10 +230,9 @@ func (c *Courier) announced(a network.Announcement, now time.Time) error {
 	round, open := a.Keys.Round, c.cfg.Net.RoundAt(now)
 	stray := round < open-1 || round > open+lookahead
 	c.mu.Lock()
-	c.status.ClockWrong = c.status.ClockWrong || stray
-	known := c.route(round) != nil
+	known := stray && c.status.ClockWrong || !stray && c.route(round) != nil
 	c.mu.Unlock()
-	if stray || known {
+	if known {
 		return nil
 	}
 	route, err := c.cfg.Route(a)
@@ -242,6 +241,10 @@ func (c *Courier) announced(a network.Announcement, now time.Time) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if stray { // a signed one may still be a replay, so this proves nothing
+		c.status.ClockWrong = true
+		return nil
+	}
 	c.routes[round%keptRoutes] = route
 	c.notify()
 	return nil
