@@ -151,13 +151,17 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, handOn func(fetc
 // keepFiling works to its own clock, and holds on to a batch until it is saved.
 func (d *desk) keepFiling(ctx context.Context, found *tray) {
 	var b batch
-	p := *d.progress.Load()
+	p, kept := *d.progress.Load(), uint64(client.BoardsKept/d.m.net.Period())+1
 	for sleep(ctx, d.m.net.Period()/30) {
 		if b.boards == 0 {
 			b = found.take()
 		}
 		if b.boards > 0 && d.file(ctx, b, &p) == nil {
 			b = batch{}
+		}
+		// Boards that are gone need no key, even if they were never read.
+		if vouched := d.m.vouched.Load(); vouched > kept {
+			d.eraseKeys(vouched - kept) // or else the next time
 		}
 	}
 }

@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
 	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/talk"
 )
 
 // slowDisk has one arm, which serves syncs in the order of their coming.
@@ -83,4 +85,19 @@ func TestAGatewayCannotStopErasure(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBlockedBoardsKeepNoOldKey(t *testing.T) {
+	inBed(t, func(b bed) {
+		b.Script = func(_ *gw.Conn, f frame.Frame) bool { _, fetch := f.(frame.Fetch); return fetch }
+		desk := b.create(Options{Desk: "Desk"})
+		time.Sleep(talk.KeyLife + client.BoardsKept - 10*gw.Period)
+		desk.start()
+		for _, want := range []bool{true, false} {
+			b.rounds(7)
+			if _, kept := desk.desk.keys.Load().Key(1); kept != want {
+				t.Fatalf("round %d: the first key is kept: %v", desk.round(), kept)
+			}
+		}
+	})
 }
