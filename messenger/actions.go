@@ -157,7 +157,7 @@ func (m *Messenger) add(name, otherwise, fingerprint string, start func() (*talk
 			return errCrowded
 		}
 		c := m.newContact(m.localID(t.ID()), saved{Name: name, Added: time.Now(), Talk: t, Fingerprint: fingerprint})
-		if err := m.move(c, m.freeLine(), nil); err != nil {
+		if err := m.move(c, freeLine(m.lines), nil); err != nil {
 			m.vault.Delete(contactRecord(c.id))
 			return err
 		}
@@ -328,7 +328,7 @@ func (m *Messenger) Resume(id ID) error {
 		if err := c.now.Load().usable(); err != nil {
 			return err
 		}
-		if l := m.freeLine(); l != nil {
+		if l := freeLine(m.lines); l != nil {
 			return m.move(c, l, nil)
 		}
 		return ErrNoLine

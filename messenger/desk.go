@@ -73,7 +73,7 @@ func (m *Messenger) Accept(id ID, name string) error {
 		} else if m.crowded() {
 			return errCrowded
 		}
-		return m.move(c, m.freeLine(), func(s *snapshot) (err error) {
+		return m.move(c, freeLine(m.lines), func(s *snapshot) (err error) {
 			if s.Note == nil {
 				return errNotRequest
 			}

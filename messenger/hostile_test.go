@@ -101,3 +101,27 @@ func TestBlockedBoardsKeepNoOldKey(t *testing.T) {
 		}
 	})
 }
+
+func TestLinesAreGivenOutInNoOrder(t *testing.T) {
+	inBed(t, func(b bed) {
+		u, given := b.create(Options{Lines: 4}), map[int]bool{}
+		lineOf := func(id ID) int { return must(u.find(id)).now.Load().Line }
+		first := must(u.Invite(""))
+		for range 100 {
+			id := must(u.Invite(""))
+			given[lineOf(id)] = true
+			check(u.Remove(id))
+		}
+		if len(given) != 3 || given[lineOf(first)] {
+			t.Errorf("with line %d taken, these were given: %v", lineOf(first), given)
+		}
+		for range 20 {
+			check(u.SetLines(4))
+			check(u.Park(first))
+			check(u.Resume(first))
+			if check(u.SetLines(1)); lineOf(first) != 1 {
+				t.Fatalf("the contact is on line %d of 1", lineOf(first))
+			}
+		}
+	})
+}

@@ -2,8 +2,10 @@ package messenger
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"math/big"
 	"slices"
 	"sync"
 	"time"
@@ -185,12 +187,15 @@ func (l *line) halt() {
 	}
 }
 
-// freeLine needs m.admin held, as does move.
-func (m *Messenger) freeLine() *line {
-	if i := slices.IndexFunc(m.lines, func(l *line) bool { return l.contact() == nil }); i >= 0 {
-		return m.lines[i]
+// freeLine draws one of the free lines. A contact can find its own line, and any
+// order would let two of them count who came in between. It needs m.admin held, as does move.
+func freeLine(lines []*line) *line {
+	free := slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return l.contact() != nil })
+	if len(free) == 0 {
+		return nil
 	}
-	return nil
+	i, _ := rand.Int(rand.Reader, big.NewInt(int64(len(free)))) // this reader never fails
+	return free[i.Int64()]
 }
 
 // move gives a contact a free line, or none, and saves it with any other change.
@@ -275,7 +280,7 @@ func (m *Messenger) dropLines(n int) error {
 			if err := m.move(c, nil, nil); err != nil {
 				return err
 			}
-			if err := m.move(c, m.freeLine(), nil); err != nil {
+			if err := m.move(c, freeLine(m.lines[:n]), nil); err != nil {
 				return err
 			}
 		}
