@@ -169,8 +169,9 @@ func (c *contact) updateLocked(change func(*snapshot) error) error {
 
 // hear takes a round's result. If it cannot be saved, it is as if the reply had
 // been lost on the way: nothing is acknowledged, and the partner sends it again.
-func (c *contact) hear(line int, r client.Result) {
-	c.update(func(s *snapshot) error {
+// It reports whether the round was this contact's.
+func (c *contact) hear(line int, r client.Result) bool {
+	err := c.update(func(s *snapshot) error {
 		if !s.owns(line, r.Round) {
 			return ErrNoContact
 		}
@@ -180,6 +181,7 @@ func (c *contact) hear(line int, r client.Result) {
 		s.apply(s.Talk.Hear(r), time.Now())
 		return nil
 	})
+	return !errors.Is(err, ErrNoContact)
 }
 
 func (s *snapshot) apply(news talk.News, now time.Time) {

@@ -125,3 +125,57 @@ func TestLinesAreGivenOutInNoOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestAFreeLineSyncsAsOftenAsATakenOne(t *testing.T) {
+	var syncs [2]atomic.Int32
+	for taken := range syncs {
+		inBed(t, func(b bed) {
+			u := b.create(Options{})
+			for range taken {
+				must(u.Invite(""))
+			}
+			u.disk.set(func(at int64) error {
+				if at < 0 {
+					syncs[taken].Add(1)
+				}
+				return nil
+			})
+			u.start()
+			b.rounds(10)
+		})
+	}
+	if free, taken := syncs[0].Load(), syncs[1].Load(); free != taken {
+		t.Errorf("a free line synced %d times, and a taken one %d", free, taken)
+	}
+}
+
+// The gateway holds round 3's outcome, and lets four rounds' results go as round 7 is built.
+func TestABacklogOfResultsMovesNoUpload(t *testing.T) {
+	const lines = 300
+	inBed(t, func(b bed) {
+		b.Takes = func(round uint64) (time.Duration, bool) {
+			if round == 3 {
+				return 3*gw.Period + 11*time.Second, false
+			}
+			return gw.Latency, false
+		}
+		u := b.create(Options{Lines: lines})
+		for range lines {
+			must(u.Invite(""))
+		}
+		check(u.vault.Grow())
+		u.slowDisk(8 * time.Millisecond)
+		u.start()
+		b.rounds(7)
+		u.disk.set(nil)
+		at := map[uint64][]time.Duration{}
+		for _, e := range gw.Seen[frame.Upload](b.World) {
+			round := e.Frame.(frame.Upload).Round
+			at[round] = append(at[round], e.At.Sub(b.Net.Opens(round)))
+		}
+		moved := slices.DeleteFunc(slices.Clone(at[7]), func(d time.Duration) bool { return slices.Contains(at[3], d) })
+		if len(at[7]) != lines || len(moved) > 0 {
+			t.Errorf("%d of %d uploads left their moment", len(moved), len(at[7]))
+		}
+	})
+}

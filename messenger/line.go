@@ -17,6 +17,8 @@ import (
 const (
 	// lineRoom is set aside for a line's record, which is never larger.
 	lineRoom = 19000
+	// coverSize is about that of a quiet contact's record.
+	coverSize = 3000
 
 	lineLost = "A line's saved state was lost. To be safe the line sits out one round, and then starts afresh. No message is lost."
 )
@@ -65,6 +67,7 @@ type line struct {
 
 func (m *Messenger) newLine(number int) *line {
 	m.vault.Reserve(lineRecord(number), lineRoom)
+	m.vault.Reserve(coverRecord(number), coverSize)
 	return &line{m: m, number: number, asked: m.round()}
 }
 
@@ -105,7 +108,7 @@ func (l *line) Save(state []byte) error {
 	spent := tally{l.spent.Rounds + l.cost.Rounds, l.spent.Knocks + l.cost.Knocks}
 	l.cost = tally{}
 	l.mu.Unlock()
-	err := l.m.put(lineRecord(l.number), spent.encode(state))
+	err := l.m.putNow(lineRecord(l.number), spent.encode(state))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.failing = err; err == nil {
@@ -138,8 +141,9 @@ func (l *line) report(r client.Result) {
 		l.cost = tally{} // no onion was built, or it has been counted
 	}
 	l.mu.Unlock()
-	if c != nil {
-		c.hear(l.number, r)
+	if c == nil || !c.hear(l.number, r) {
+		// A gateway chooses when results come, and could time the disk's work on them.
+		l.m.put(coverRecord(l.number), make([]byte, coverSize))
 	}
 	for was := l.m.vouched.Load(); talk.Vouched(r.Outcome) && was < r.Round; was = l.m.vouched.Load() {
 		l.m.vouched.CompareAndSwap(was, r.Round)
@@ -296,6 +300,7 @@ func (m *Messenger) dropLines(n int) error {
 	m.mu.Unlock()
 	for _, l := range dropped {
 		l.halt()
+		m.vault.Delete(coverRecord(l.number))
 		m.vault.Delete(lineRecord(l.number)) // or else the next opening does
 	}
 	return nil

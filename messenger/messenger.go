@@ -18,7 +18,7 @@ package messenger
 // Who waits for whom:
 //
 //	Compose   nothing: it reads its contact's last saved snapshot
-//	Report    its own contact's lock and record
+//	Report    its own contact's lock and record, and a place among the writers
 //	a line    its own record, whose room is set aside
 //	the user  Messenger.admin, to add, remove or move a contact; then that contact's lock
 //
@@ -95,7 +95,8 @@ type Messenger struct {
 	changed atomic.Pointer[chan struct{}]
 	vouched atomic.Uint64 // the last round that the network has shown to be over
 
-	admin sync.Mutex
+	writers chan struct{} // a place for each put under way
+	admin   sync.Mutex
 
 	mu       sync.Mutex
 	settings settings // changed under admin too
@@ -150,6 +151,7 @@ func open(dir string, passphrase []byte, tap vault.Tap) (*Messenger, error) {
 		return nil, err
 	}
 	m := &Messenger{dir: dir, vault: v, contacts: map[ID]*contact{}, warnings: map[string]string{}}
+	m.writers = make(chan struct{}, maxWriters)
 	m.changed.Store(new(make(chan struct{})))
 	if err := m.load(contents); err != nil {
 		v.Close()

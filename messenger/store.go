@@ -17,7 +17,7 @@ import (
 	"github.com/harborline/deaddrop/internal/vault"
 )
 
-// The vault's records. All but the lines' are JSON.
+// The vault's records. All but the lines' and covers are JSON.
 const (
 	format = 1
 
@@ -25,6 +25,7 @@ const (
 	deskRecord     = "desk"   // a talk.Desk
 	boardsRecord   = "boards" // a progress
 	linePrefix     = "line/"
+	coverPrefix    = "cover/" // zeros, which a free line writes in place of a contact
 	contactPrefix  = "contact/"
 	historyPrefix  = "history/"
 )
@@ -33,6 +34,7 @@ const (
 var originRecords = [2]string{"origin", "origin again"}
 
 func lineRecord(number int) string         { return fmt.Sprint(linePrefix, number) }
+func coverRecord(number int) string        { return fmt.Sprint(coverPrefix, number) }
 func contactRecord(id ID) string           { return contactPrefix + string(id) }
 func historyRecord(id ID, part int) string { return fmt.Sprintf("%s%s/%d", historyPrefix, id, part) }
 
@@ -72,8 +74,18 @@ func encode(v any) []byte {
 	return data
 }
 
-// put tries a few times, so that a passing fault costs no round.
-func (m *Messenger) put(name string, data []byte) (err error) {
+// maxWriters bounds the writes that can be ahead of a line's own at the disk.
+const maxWriters = 16
+
+// put waits its turn. Only a line's own record does not.
+func (m *Messenger) put(name string, data []byte) error {
+	m.writers <- struct{}{}
+	defer func() { <-m.writers }()
+	return m.putNow(name, data)
+}
+
+// putNow tries a few times, so that a passing fault costs no round.
+func (m *Messenger) putNow(name string, data []byte) (err error) {
 	for range 3 {
 		if err = m.vault.Put(name, data); err == nil {
 			return nil
@@ -166,6 +178,7 @@ func (m *Messenger) loadLines(records map[string][]byte) {
 		data := records[lineRecord(number)]
 		if number > m.settings.Lines {
 			if data != nil {
+				m.vault.Delete(coverRecord(number))
 				m.vault.Delete(lineRecord(number)) // SetLines was cut short
 			}
 			continue
