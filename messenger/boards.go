@@ -22,8 +22,8 @@ const (
 	aheadBoxes  = 250_000
 
 	// maxNotes is how many different notes wait for the filer: enough to fill
-	// the inbox even if all that the desk knows already are among them.
-	maxNotes = MaxRequests + MaxContacts + maxRemoved
+	// the inbox and the overflow even if all that the desk knows are among them.
+	maxNotes = MaxRequests + MaxOverflow + MaxContacts + maxRemoved
 )
 
 // A fetched is a board on its way to the opener.
@@ -159,6 +159,7 @@ func (d *desk) keepFiling(ctx context.Context, found *tray) {
 		if b.boards > 0 && d.file(ctx, b, &p) == nil {
 			b = batch{}
 		}
+		d.refill(ctx)
 		// Boards that are gone need no key, even if they were never read.
 		if vouched := d.m.vouched.Load(); vouched > kept {
 			d.eraseKeys(vouched - kept) // or else the next time
@@ -169,24 +170,21 @@ func (d *desk) keepFiling(ctx context.Context, found *tray) {
 // file saves new requests, and only then that their boards were read. A crash in
 // between reads those again, and finds them known.
 func (d *desk) file(ctx context.Context, b batch, p *progress) error {
-	m, keys := d.m, d.keys.Load()
-	defer m.notify()
-	room := MaxRequests - len(m.requests())
-	for _, k := range b.knocks {
-		name, ok := keys.Request(k.Note)
-		id := m.localID(name)
-		if err := ctx.Err(); err != nil {
-			return err
-		} else if !ok || m.known(id) {
-			continue
-		} else if room <= 0 {
-			b.full = true // those that came first stay: a flood pushes nobody out
-			break
-		}
-		if err := d.request(id, k); err != nil {
+	defer d.m.notify()
+	rest, room := b.knocks, MaxOverflow-int(d.overflow.size.Load())
+	if room == MaxOverflow { // nobody is waiting
+		n, err := d.requestAll(ctx, rest)
+		if err != nil {
 			return err
 		}
-		room--
+		rest = rest[n:]
+	}
+	rest = slices.DeleteFunc(slices.Clone(rest), func(k knock) bool { _, fresh := d.name(k); return !fresh || d.overflow.has[k.Note] })
+	if len(rest) > room {
+		rest, b.full = rest[:room], true // those that came first stay: a flood pushes nobody out
+	}
+	if err := d.overflow.push(rest); err != nil {
+		return err
 	}
 	if b.missed {
 		p.MissedAt = time.Now()
@@ -197,13 +195,40 @@ func (d *desk) file(ctx context.Context, b batch, p *progress) error {
 	return d.advance(b.through, p)
 }
 
-func (d *desk) request(id ID, k knock) error {
-	c := d.m.newContact(id, saved{Name: "Source " + string(id[:6]), Added: d.m.net.Deadline(k.Round), Note: &k.Note})
-	if err := c.update(func(*snapshot) error { return nil }); err != nil {
-		return err
+// name reports a knock's ID, and whether it is usable and no contact's yet.
+func (d *desk) name(k knock) (ID, bool) {
+	name, ok := d.keys.Load().Request(k.Note)
+	id := d.m.localID(name)
+	return id, ok && !d.m.known(id)
+}
+
+// requestAll makes requests until the inbox is full, and returns how many knocks it is done with.
+func (d *desk) requestAll(ctx context.Context, knocks []knock) (int, error) {
+	m, room := d.m, MaxRequests-len(d.m.requests())
+	for i, k := range knocks {
+		if room <= 0 || ctx.Err() != nil {
+			return i, ctx.Err()
+		}
+		if id, fresh := d.name(k); fresh {
+			c := m.newContact(id, saved{Name: "Source " + string(id[:6]), Added: m.net.Deadline(k.Round), Note: &k.Note})
+			if err := c.update(func(*snapshot) error { return nil }); err != nil {
+				return i, err
+			}
+			m.admit(c)
+			room--
+		}
 	}
-	d.m.admit(c)
-	return nil
+	return len(knocks), nil
+}
+
+// refill moves knocks from the overflow to the inbox. What fails is tried again the next time.
+func (d *desk) refill(ctx context.Context) {
+	for o := &d.overflow; len(o.parts) > 0; d.m.notify() {
+		n, _ := d.requestAll(ctx, o.parts[0])
+		if n == 0 && len(o.parts[0]) > 0 || o.drop(n) != nil {
+			return
+		}
+	}
 }
 
 // advance saves the progress, and erases the keys that it has left behind. It

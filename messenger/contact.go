@@ -56,6 +56,7 @@ type saved struct {
 	Note        *talk.Note         `json:",omitzero"` // a request's
 	Fingerprint string             `json:",omitzero"` // of the card that we knocked with
 	Knocks      int                `json:",omitzero"`
+	Knocked     time.Time          `json:",omitzero"` // the last of them, rounded up to the hour
 
 	Line   int    // from 1; 0 if it has none
 	From   uint64 // its first round on that line
@@ -186,7 +187,7 @@ func (c *contact) hear(line int, r client.Result) bool {
 
 func (s *snapshot) apply(news talk.News, now time.Time) {
 	if news.Knocked {
-		s.Knocks++
+		s.Knocks, s.Knocked = s.Knocks+1, now.UTC().Truncate(time.Hour).Add(time.Hour)
 	}
 	for _, item := range news.Delivered {
 		if item == s.Setting {

@@ -17,7 +17,7 @@ var errDeskLost = errors.New("the desk's keys were lost to damage, so nobody new
 type progress struct {
 	Next     uint64    // the first round whose knocks may not all be filed
 	MissedAt time.Time `json:",omitzero"` // when a board was last found gone
-	FullAt   time.Time `json:",omitzero"` // when a knock last found the inbox full
+	FullAt   time.Time `json:",omitzero"` // when a knock last found the overflow full
 }
 
 type desk struct {
@@ -25,15 +25,17 @@ type desk struct {
 	keys     atomic.Pointer[talk.Desk]
 	progress atomic.Pointer[progress] // as saved
 	counted  atomic.Uint64            // the round that would be read next if none had been put back
+	overflow overflow
 }
 
-func (m *Messenger) loadDesk(has func(name string, into any) bool) {
+func (m *Messenger) loadDesk(has func(name string, into any) bool, records map[string][]byte) {
 	d, keys, p := &desk{m: m}, new(talk.Desk), new(progress)
 	if !has(deskRecord, keys) {
 		m.warn("desk", "The desk's keys were lost to damage, so nobody new can reach it. Its conversations go on. Make a new desk, and publish its card.")
 		return
 	}
 	has(boardsRecord, p) // if it is lost, every board is read again
+	d.overflow.load(m, records)
 	d.keys.Store(keys)
 	d.progress.Store(p)
 	d.counted.Store(p.Next)
@@ -97,7 +99,8 @@ func (m *Messenger) Decline(id ID) error {
 	})
 }
 
-// DeclineAll empties the inbox of requests, as after a flood.
+// DeclineAll empties the inbox of requests, as after a flood. Knocks that were
+// waiting for room then take their place.
 func (m *Messenger) DeclineAll() error {
 	return m.arrange(func() error { return m.remove(m.requests()...) })
 }
@@ -111,7 +114,10 @@ func (d *desk) describe(s *Status) {
 	if time.Since(p.MissedAt) < client.BoardsKept {
 		s.Warnings = append(s.Warnings, "Some boards were gone before the desk could read them, and any knocks in them are lost. Boards are kept for a day at most, so keep the desk running.")
 	}
+	if waiting := d.overflow.size.Load(); waiting > 0 {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("The inbox is full, and %d more knocks are waiting. Someone may be flooding the desk. Accept or decline requests to make room.", waiting))
+	}
 	if time.Since(p.FullAt) < client.BoardsKept {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("The inbox reached %d requests, and later knocks were dropped. Someone may be flooding the desk. Accept or decline requests to make room.", MaxRequests))
+		s.Warnings = append(s.Warnings, fmt.Sprintf("Over %d knocks were waiting, and later ones were dropped. Their senders are not told, and must knock again.", MaxOverflow))
 	}
 }

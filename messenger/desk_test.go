@@ -159,7 +159,8 @@ func TestAFloodOfKnocksCostsNoRoundAndNoEarlierRequest(t *testing.T) {
 		check(desk.Accept(honest[0], ""))
 		check(desk.DeclineAll())
 		b.knock(desk, randomNotes(1)...)
-		if b.rounds(1); len(desk.reopen().Contacts()) != 3 {
+		waited := 3*(MaxRequests*2/5) - (MaxRequests - 1)
+		if b.rounds(1); len(desk.reopen().Contacts()) != 3+waited {
 			t.Fatalf("%d contacts", len(desk.Contacts()))
 		}
 	})

@@ -5,6 +5,7 @@ package messenger
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -177,5 +178,41 @@ func TestABacklogOfResultsMovesNoUpload(t *testing.T) {
 		if len(at[7]) != lines || len(moved) > 0 {
 			t.Errorf("%d of %d uploads left their moment", len(moved), len(at[7]))
 		}
+	})
+}
+
+func TestAKnockOutlastsAFlood(t *testing.T) {
+	inBed(t, func(b bed) {
+		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
+		flood := randomNotes(MaxRequests + 150)
+		for page := range slices.Chunk(flood, 600) { // the scripted gateway serves one page a board
+			b.knock(desk, page...)
+			b.rounds(1)
+		}
+		b.knock(desk, flood[MaxRequests/2:]...) // repeats take no room
+		toDesk := must(source.Knock("", must(desk.Card())))
+		if b.rounds(4); !desk.warned(" 151 more") || source.sees(toDesk).Problem != "" {
+			t.Fatalf("%+v\n%+v", desk.Status(), source.sees(toDesk))
+		}
+		check(desk.Close())
+		source.reopen()
+		if time.Sleep(client.BoardsKept + 2*time.Hour); !strings.Contains(source.sees(toDesk).Problem, "Knock again") {
+			t.Errorf("after a day: %+v", source.sees(toDesk))
+		}
+		for _, id := range desk.reopen().requests()[:150] {
+			check(desk.Decline(id))
+		}
+		desk.start()
+		if b.rounds(1); len(desk.requests()) != MaxRequests || !desk.warned(" 1 more") {
+			t.Fatalf("%d requests; %+v", len(desk.requests()), desk.Status())
+		}
+		check(desk.reopen().DeclineAll())
+		desk.start()
+		if b.rounds(1); len(desk.requests()) != 1 || desk.warned("flooding") {
+			t.Fatalf("%d requests; %+v", len(desk.requests()), desk.Status())
+		}
+		check(desk.Accept(desk.requests()[0], ""))
+		source.start()
+		b.until("the source is answered", func() bool { return source.sees(toDesk).State == Active })
 	})
 }

@@ -47,7 +47,8 @@ const (
 	MaxName     = 100             // bytes
 	MaxLines    = 1000
 	MaxContacts = 5000
-	MaxRequests = 1000 // knocks that a desk has neither accepted nor declined
+	MaxRequests = 1000    // knocks that a desk has neither accepted nor declined
+	MaxOverflow = 100_000 // knocks that wait for room among the requests
 )
 
 // Errors that a caller may want to tell apart, with errors.Is. Like all of this

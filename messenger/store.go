@@ -25,6 +25,7 @@ const (
 	deskRecord     = "desk"   // a talk.Desk
 	boardsRecord   = "boards" // a progress
 	linePrefix     = "line/"
+	overflowPrefix = "overflow/"
 	coverPrefix    = "cover/" // zeros, which a free line writes in place of a contact
 	contactPrefix  = "contact/"
 	historyPrefix  = "history/"
@@ -152,7 +153,7 @@ func (m *Messenger) load(c vault.Contents) (err error) {
 		return err
 	}
 	if m.origin.Desk != "" {
-		m.loadDesk(has)
+		m.loadDesk(has, c.Records)
 	}
 	return nil
 }

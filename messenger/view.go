@@ -191,6 +191,8 @@ func (c *contact) problem(s *snapshot) string {
 		return "So much is unread that this conversation waits until you have looked at it."
 	case state == Waiting && !s.Talk.Posted():
 		return "The knock may not have reached the desk, and is not tried again unless you ask."
+	case state == Waiting && time.Since(s.Knocked) > client.BoardsKept:
+		return "The desk has not answered for a day. It may be busy, or may never have seen your knock, which is gone by now. Knock again."
 	case state == Joining && s.Line > 0 && c.m.vouched.Load() > s.From+4*presentFor && c.m.desk == nil:
 		return "Nobody has answered yet. You must both be online. An invitation works once, so if someone else has used this one, ask for another."
 	}

@@ -1,0 +1,97 @@
+package messenger
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/harborline/deaddrop/internal/talk"
+)
+
+// overflowPart is how many knocks share a record, so that one more is a small write.
+const overflowPart = 100
+
+// An overflow is the knocks that found the inbox full, in the order of their
+// coming. It changes only once the store has. All but size is the filer's.
+type overflow struct {
+	m     *Messenger
+	parts [][]knock
+	first int // the record of parts[0]
+	has   map[talk.Note]bool
+	size  atomic.Int64
+}
+
+func overflowRecord(part int) string { return fmt.Sprint(overflowPrefix, part) }
+
+func (o *overflow) load(m *Messenger, records map[string][]byte) {
+	o.m, o.has = m, map[talk.Note]bool{}
+	found := map[int][]knock{}
+	for name, data := range records {
+		text, ours := strings.CutPrefix(name, overflowPrefix)
+		var part []knock
+		if number, err := strconv.Atoi(text); ours && err == nil && json.Unmarshal(data, &part) == nil {
+			found[number] = part
+		}
+	}
+	if len(found) == 0 {
+		return
+	}
+	numbers := slices.Sorted(maps.Keys(found))
+	o.first = numbers[0]
+	o.parts = make([][]knock, numbers[len(numbers)-1]-o.first+1) // damage may have left gaps
+	for number, part := range found {
+		o.set(number-o.first, part)
+	}
+}
+
+func (o *overflow) set(i int, part []knock) {
+	if i == len(o.parts) {
+		o.parts = append(o.parts, nil)
+	}
+	for _, k := range o.parts[i] {
+		delete(o.has, k.Note)
+	}
+	for _, k := range part {
+		o.has[k.Note] = true
+	}
+	o.size.Add(int64(len(part) - len(o.parts[i])))
+	o.parts[i] = part
+}
+
+func (o *overflow) push(knocks []knock) error {
+	for len(knocks) > 0 {
+		i, part := len(o.parts), []knock(nil)
+		if i > 0 && len(o.parts[i-1]) < overflowPart {
+			i, part = i-1, o.parts[i-1]
+		}
+		n := min(len(knocks), overflowPart-len(part))
+		part, knocks = slices.Concat(part, knocks[:n]), knocks[n:]
+		if err := o.m.put(overflowRecord(o.first+i), encode(part)); err != nil {
+			return err
+		}
+		o.set(i, part)
+	}
+	return nil
+}
+
+// drop forgets the first n knocks of the first part.
+func (o *overflow) drop(n int) error {
+	name, rest := overflowRecord(o.first), o.parts[0][n:]
+	if len(rest) > 0 {
+		err := o.m.put(name, encode(rest))
+		if err == nil {
+			o.set(0, rest)
+		}
+		return err
+	}
+	err := o.m.vault.Delete(name)
+	if err == nil {
+		o.set(0, nil)
+		o.parts, o.first = o.parts[1:], o.first+1
+	}
+	return diskError(err)
+}
