@@ -185,7 +185,7 @@ func New(cfg Config) (*Line, error) {
 		cfg:     cfg,
 		net:     n,
 		courier: courier.New(courier.Config{Net: n, Dial: courier.TLS(n, cfg.Dial), Gateway: -1}),
-		offset:  s.offset(n.Period),
+		phase:   drawPhase(),
 		state:   s,
 		settled: make(chan struct{}, 1),
 	}, nil

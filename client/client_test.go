@@ -96,6 +96,7 @@ func knocks(to [32]byte) func(uint64) *Message {
 
 // run runs a line until some seconds from a round's deadline.
 func (u *user) run(round uint64, seconds time.Duration) error {
+	scripted := len(u.store.data) > 0
 	line, err := New(Config{
 		Network: &Network{u.w.Net}, Store: &u.store, Compose: u.compose,
 		Report: func(r Result) {
@@ -111,6 +112,9 @@ func (u *user) run(round uint64, seconds time.Duration) error {
 	})
 	if err != nil {
 		return err
+	}
+	if scripted {
+		line.phase = line.state.Phase
 	}
 	ctx, cancel := context.WithDeadline(u.t.Context(), u.w.Net.Deadline(round).Add(seconds*time.Second))
 	defer cancel()
@@ -403,12 +407,12 @@ func TestAnOnionFromLongAgoExpiresUnclaimed(t *testing.T) {
 	})
 }
 
-func TestTheStateIsCheckedAndKeepsTheOffset(t *testing.T) {
+func TestTheStateIsChecked(t *testing.T) {
 	n, other := gw.New(t, 1).Net, gw.New(t, 1).Net
 	store := new(memoryStore)
-	first, _ := loadState(store, n)
-	if again, err := loadState(store, n); err != nil || again.Phase != first.Phase {
-		t.Fatalf("the offset was drawn again: %v", err)
+	loadState(store, n)
+	if _, err := loadState(store, n); err != nil {
+		t.Fatal(err)
 	}
 	if _, err := loadState(store, other); err == nil {
 		t.Error("another network's state was accepted")
@@ -419,10 +423,49 @@ func TestTheStateIsCheckedAndKeepsTheOffset(t *testing.T) {
 			t.Error("a damaged state was accepted")
 		}
 	}
-	early, late := state{}, state{header: header{Phase: 1<<16 - 1}}
-	if early.offset(time.Hour) != 30*time.Minute || late.offset(time.Hour).Round(time.Second) != 51*time.Minute {
-		t.Errorf("offsets run from %v to %v of an hour", early.offset(time.Hour), late.offset(time.Hour))
+	if early, late := offset(0, time.Hour), offset(1<<16-1, time.Hour); early != 30*time.Minute || late.Round(time.Second) != 51*time.Minute {
+		t.Errorf("offsets run from %v to %v of an hour", early, late)
 	}
+}
+
+// Each run ends at another moment of a round, some between a build and its upload.
+// Those that end just after an upload lose all that they stored.
+func TestEachRunHasItsOwnOffsetAndNoSecondOnion(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, store := gw.New(t, 1), new(memoryStore)
+		built := map[uint64]time.Time{} // when each round's onion was due
+		for i := range 60 {
+			line, err := New(Config{Network: &Network{w.Net}, Store: store, Dial: w.Dial})
+			if err != nil {
+				t.Fatal(err)
+			}
+			last := w.Net.RoundAt(time.Now()) + 2
+			ctx, cancel := context.WithDeadline(t.Context(), line.sendAt(last).Add(time.Duration(i%3-2)*2*time.Second+time.Second/2))
+			old := store.data
+			line.Run(ctx)
+			if cancel(); i%3 == 2 {
+				store.data = old
+			}
+			for round := last - 2; round <= line.state.Spent; round++ {
+				if built[round].IsZero() {
+					built[round] = line.sendAt(round)
+				}
+			}
+		}
+		onions, offsets := map[uint64]frame.Upload{}, map[time.Duration]bool{}
+		for _, e := range gw.Seen[frame.Upload](w) {
+			u := e.Frame.(frame.Upload)
+			if first, again := onions[u.Round]; again && first != u {
+				t.Errorf("round %d has two onions", u.Round)
+			} else if !again && !e.At.Equal(built[u.Round]) {
+				t.Errorf("round %d left %v from its moment", u.Round, e.At.Sub(built[u.Round]))
+			}
+			onions[u.Round], offsets[e.At.Sub(w.Net.Opens(u.Round))] = u, true
+		}
+		if len(offsets) < 50 {
+			t.Errorf("60 runs had %d offsets", len(offsets))
+		}
+	})
 }
 
 func TestFileStore(t *testing.T) {

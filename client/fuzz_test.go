@@ -28,7 +28,7 @@ func FuzzStore(f *testing.F) {
 			if again, err := loadState(&memoryStore{data: s.encode()}, n); err != nil || again.header != s.header || !slices.Equal(again.entries, s.entries) {
 				t.Fatalf("it did not survive a save: %v", err)
 			}
-			if offset := s.offset(n.Period); offset < n.Period/2 || offset > n.Period*85/100 {
+			if offset := offset(s.Phase, n.Period); offset < n.Period/2 || offset > n.Period*85/100 {
 				t.Fatalf("its offset is %v", offset)
 			}
 			s.add(entry{Round: s.Spent + 1})

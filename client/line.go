@@ -33,7 +33,9 @@ type Line struct {
 	cfg     Config
 	net     *network.Network
 	courier *courier.Courier
-	offset  time.Duration // from the opening of a round's window to T
+	// phase places T in the window. Each run draws its own, or the moment of its
+	// uploads would link a line's sessions, through Tor too.
+	phase uint16
 
 	started   atomic.Bool
 	composing atomic.Bool
@@ -57,16 +59,17 @@ func (l *Line) Run(ctx context.Context) error {
 	defer stop()
 	for _, e := range slices.Clone(l.state.entries) {
 		if e.Outcome == pending {
-			l.tasks.Go(func() { l.follow(ctx, e, l.sendAt(e.Round), true) })
+			due := l.net.Opens(e.Round).Add(offset(l.state.Phase, l.net.Period)) // as when it was built
+			l.tasks.Go(func() { l.follow(ctx, e, due, true) })
 		}
 	}
 	l.tasks.Go(func() { l.courier.Run(ctx) })
 	l.tasks.Go(func() { l.report(ctx) })
 
-	// A line that has never sent sits out the open round, in case its store was
-	// wiped after an onion went out at some earlier offset.
-	if l.state.Spent == 0 {
-		l.sleepUntil(ctx, l.net.Opens(l.net.RoundAt(time.Now())+1))
+	// A line sits out the open round if it has never sent, or if an onion can have
+	// gone out at some earlier offset: its store may be wiped, or an old copy.
+	if open := l.net.RoundAt(time.Now()); l.state.Spent == 0 || time.Since(l.net.Opens(open)) >= offset(0, l.net.Period) {
+		l.sleepUntil(ctx, l.net.Opens(open+1))
 	}
 	var err error
 	for err == nil {
@@ -80,7 +83,9 @@ func (l *Line) Run(ctx context.Context) error {
 	return cmp.Or(l.save(), err)
 }
 
-func (l *Line) sendAt(round uint64) time.Time  { return l.net.Opens(round).Add(l.offset) }
+func (l *Line) sendAt(round uint64) time.Time {
+	return l.net.Opens(round).Add(offset(l.phase, l.net.Period))
+}
 func (l *Line) buildAt(round uint64) time.Time { return l.sendAt(round).Add(-l.net.Period * 2 / 20) }
 func (l *Line) askAt(round uint64) time.Time   { return l.sendAt(round).Add(-l.net.Period * 3 / 20) }
 
@@ -147,7 +152,7 @@ func (l *Line) play(ctx context.Context, round uint64) error {
 	}
 	// A crash before the save has sent nothing. After it, these bytes are the
 	// only ones that the round will ever get.
-	l.update(func(s *state) { s.add(e) })
+	l.update(func(s *state) { s.Phase = l.phase; s.add(e) })
 	if err := l.save(); err != nil {
 		return err
 	}

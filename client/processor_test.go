@@ -83,6 +83,7 @@ func share(t *testing.T, w *gw.World, phase uint16, round uint64) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	line.phase = phase
 	ctx, cancel := context.WithDeadline(t.Context(), w.Net.Opens(round))
 	defer cancel()
 	line.Run(ctx)

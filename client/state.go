@@ -36,7 +36,7 @@ type entry struct {
 type header struct {
 	Version uint8
 	Network [32]byte
-	Phase   uint16 // where in its range the line's offset lies
+	Phase   uint16 // where in its range the offset of round Spent lies
 	Spent   uint64 // no onion may be built for this round or an earlier one
 	Dropped uint32 // results lost since the last report
 }
@@ -59,9 +59,7 @@ func loadState(store Store, n *network.Network) (*state, error) {
 		return nil, fmt.Errorf("load the line's state: %w", err)
 	}
 	if len(data) == 0 {
-		var phase [2]byte
-		rand.Read(phase[:])
-		s := &state{header: header{Version: stateVersion, Network: n.ID, Phase: binary.BigEndian.Uint16(phase[:])}}
+		s := &state{header: header{Version: stateVersion, Network: n.ID}}
 		return s, saveState(store, s.encode())
 	}
 	var r record
@@ -91,10 +89,16 @@ func (s *state) encode() []byte {
 	return append(data, sum[:]...)
 }
 
+func drawPhase() uint16 {
+	var phase [2]byte
+	rand.Read(phase[:])
+	return binary.BigEndian.Uint16(phase[:])
+}
+
 // offset lies between 50% and 85% of the window: late enough that the last
 // reply is normally in, and early enough to try a second gateway.
-func (s *state) offset(period time.Duration) time.Duration {
-	return period/2 + period*35/100*time.Duration(s.Phase)>>16
+func offset(phase uint16, period time.Duration) time.Duration {
+	return period/2 + period*35/100*time.Duration(phase)>>16
 }
 
 // add makes room if it must. Backlog exceeds the rounds for which an outcome

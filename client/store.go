@@ -9,7 +9,7 @@ import (
 )
 
 // A Store keeps one line's state: about 18 KB, always the same size, replaced
-// once a round. Whoever reads it learns the line's offset, and for the last few
+// once a round. Whoever reads it learns the line's last offset, and for the last few
 // rounds whether it talked and what it received; never a pair's secret.
 //
 // One store must serve one line at a time, across all processes and machines.

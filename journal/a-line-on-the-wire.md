@@ -14,6 +14,9 @@ hide it. These choices in `client` came from asking what could move it; none was
   onions, and a queue with no limit is not allowed.
 - **A new store sits out the open round.** Otherwise wiping a store and restarting draws a later offset, and builds a
   second onion for the same round. The price is that a first round takes up to one period longer.
+- **Each start draws a new offset.** It was once kept for life: sixteen bits that named a line across Tor sessions. The stored number of
+  the last round built is what rules out a second onion, and that onion keeps its old moment. In case the store is an old copy, a start
+  in the second half of a window sits that round out.
 - **The store holds one round's incoming body key, not the pair's secret,** so it does not undo a ratchet.
 
 `TestTheWireIsTheSameWhateverTheApplicationDoes` runs eight lines for 42 rounds under a fake clock, over real TLS:
