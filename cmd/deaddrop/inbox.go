@@ -62,10 +62,12 @@ func (c *inboxCommand) read(s *store) (_ answer, err error) {
 			continue
 		}
 		shown := conversation{k, []messenger.Message{}}
-		if c.New && k.Unread > 0 {
-			shown.Messages, err = s.takeUnread(k)
-		} else if !c.New && k.Last != nil {
+		switch {
+		case k.Last == nil:
+		case !c.New:
 			err = s.get("contacts/"+string(k.ID)+"/messages", &shown.Messages)
+		case k.Unread > 0:
+			shown.Messages, err = s.takeUnread(k)
 		}
 		if err != nil {
 			return answer{}, err
@@ -75,21 +77,13 @@ func (c *inboxCommand) read(s *store) (_ answer, err error) {
 	return answer{box, box.String()}, nil
 }
 
-// takeUnread marks before it fetches, so that a message that arrives meanwhile
-// may be shown next time too, but is never marked without being shown.
+// takeUnread leaves a message that has arrived since c was seen for the next time.
 func (s *store) takeUnread(c messenger.Contact) (messages []messenger.Message, err error) {
-	if err := s.post("contacts/"+string(c.ID)+"/read", chat.Request{}, nil); err != nil {
+	if err := s.get("contacts/"+string(c.ID)+"/messages", &messages); err != nil {
 		return nil, err
 	}
-	err = s.get("contacts/"+string(c.ID)+"/messages", &messages)
-	messages = slices.DeleteFunc(messages, func(m messenger.Message) bool { return m.Mine })
-	known := 0
-	for _, m := range messages {
-		if c.Last != nil && m.Number <= c.Last.Number {
-			known++
-		}
-	}
-	return messages[max(known-c.Unread, 0):], err
+	messages = slices.DeleteFunc(messages, func(m messenger.Message) bool { return m.Mine || m.Number > c.Last.Number })
+	return messages[max(len(messages)-c.Unread, 0):], s.post("contacts/"+string(c.ID)+"/read", chat.Request{Number: c.Last.Number}, nil)
 }
 
 func (box inbox) String() string {
