@@ -48,6 +48,24 @@ An independent reading of 0566d3a..6194926 found no second output and no wrong a
 | A gateway could move an upload with late keys, and aim a reply's handling at it, every round. | Replies wait for the upload itself; `TestLateKeysDoNotMoveAnUploadOntoAReply`. |
 | Clients that left kept their turns in a gateway's paced writes, without limit. | The line has a limit. |
 
+## A third review, of the messenger
+
+Again by a reader who had written none of it. Each mend has a test that fails on the code before it: in `messenger/hostile_test.go`,
+but for `onion.TestCopiesOfABoxAreOpenedOnce` and `client.TestEachRunHasItsOwnOffsetAndNoSecondOnion`. The timings are on a fake clock.
+
+| finding | mend | what is left |
+|---|---|---|
+| With a backlog, a desk's next fetch waited for the last knocks to be saved, so the gateway could see whether a board held one for it. Copies of a box multiplied the time of opening it. | Fetching, opening and saving are three goroutines, and nothing waits for the saving. Copies are set aside first. | They share a processor. |
+| An unsigned announcement made the clock look wrong, and disappearing messages then stayed in the store. | What expired by the last answered round is erased regardless. Only a signed announcement counts. | A gateway that calls the clock wrong and answers no round. |
+| Blocking the boards kept a desk's dated keys for ever. | Keys go a day behind the last answered round, read or not. | A desk that is off, or wholly cut off. |
+| Contacts got the first free line, so two of them could count and place a third. | A line is drawn at random. | Many contacts in turn can count the taken lines. |
+| Only a taken line synced for a result. Released all at once, results moved 300 of 300 uploads on a disk with 8 ms syncs. | A free line writes too, and at most 16 writes go ahead of a line's own. None moves. | A longer record has more pages. |
+| 1,000 knocks filled the inbox, later ones were lost, and no source was told. | 100,000 more wait in the store. After a day a source is told to knock again. | A larger flood; and the desk must still work through it. |
+| A line kept its upload offset for life, which named it across Tor sessions. | Each start draws one. A stored onion keeps its own. | A claim after a quick restart links the two runs. |
+
+A new offset alone would have let an old copy of the store build a second onion, at a later moment of the same round. So a start in the
+second half of a window now sits that round out.
+
 ## A review of the chat page and the commands
 
 | finding | mend |

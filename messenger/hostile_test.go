@@ -185,8 +185,8 @@ func TestAKnockOutlastsAFlood(t *testing.T) {
 	inBed(t, func(b bed) {
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
 		flood := randomNotes(MaxRequests + 150)
-		for page := range slices.Chunk(flood, 600) { // the scripted gateway serves one page a board
-			b.knock(desk, page...)
+		for leaf := range slices.Chunk(flood, 600) { // the scripted gateway serves one leaf a board
+			b.knock(desk, leaf...)
 			b.rounds(1)
 		}
 		b.knock(desk, flood[MaxRequests/2:]...) // repeats take no room
