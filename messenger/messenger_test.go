@@ -109,6 +109,22 @@ func TestMovingAContactMakesNoThirdVisitor(t *testing.T) {
 	})
 }
 
+func TestMovingAContactAcrossARestartMakesNoThirdVisitor(t *testing.T) {
+	inBed(t, func(b bed) {
+		u := b.create(Options{Lines: 2})
+		id := must(u.Invite("x"))
+		b.rounds(2)
+		round := u.round()
+		before := u.lines[0].compose(round)
+		check(u.Park(id))
+		must(u.reopen().Invite("takes the first line"))
+		check(u.Resume(id))
+		if before == nil || u.lines[1].compose(round) != nil || u.lines[1].compose(round+1) == nil {
+			t.Fatal("it is on two lines in one round, or on none in the next")
+		}
+	})
+}
+
 // heard is the rounds in which a user hears a contact, over the next few.
 func (u *user) heard(id ID, rounds int) (count int) {
 	for range rounds {

@@ -94,6 +94,7 @@ func (s *side) act(rng *rand.Rand, step int) {
 		})
 		s.Send(s.id, fmt.Sprint("perhaps ", step))
 		time.Sleep(time.Duration(rng.Int64N(int64(gw.Period))))
+		s.shown = s.Messages(s.id)
 		s.disk.cutPower(rng)
 		s.reopen()
 		if s.up = rng.IntN(2) == 0; s.up {

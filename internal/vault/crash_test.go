@@ -19,6 +19,7 @@ type machine struct {
 	failAt int  // 0 for never
 	lands  bool // the failed call takes effect
 	dies   bool // and no later call does
+	lasts  int  // but for this many
 	full   bool // the files cannot grow
 }
 
@@ -53,7 +54,7 @@ func (m *machine) do(effect func()) error {
 	case m.calls == m.failAt && m.lands:
 		effect()
 		return errDisk
-	case m.calls == m.failAt, m.dies && m.failAt > 0 && m.calls > m.failAt:
+	case m.calls == m.failAt, m.dies && m.failAt > 0 && m.calls > m.failAt+m.lasts:
 		return errDisk
 	}
 	effect()
@@ -148,6 +149,7 @@ var script = []struct {
 }{
 	{"a", filled(3, 5000)}, {"c", filled(4, 6000)}, {"a", filled(5, 10000)}, {"b", filled(6, 10)},
 	{"b", nil}, {"d", filled(7, 5000)}, {"grow", nil}, {"c", filled(8, pieceSize)}, {"a", nil}, {"a", filled(9, 1)},
+	{"d", filled(10, 9000)}, {"d", filled(11, 9000)}, {"d", filled(12, 9000)}, {"d", filled(13, 9000)},
 }
 
 // play returns the values that each record may have afterwards.
@@ -175,8 +177,8 @@ func play(v *Vault, start map[string][]byte) map[string][][]byte {
 	return may
 }
 
-// Every write and sync fails, lost and landed. The program then dies or carries
-// on; the power is cut or not; and the recovery is itself cut short.
+// Every write and sync fails, lost and landed. The program then dies, at once or
+// in its next write, or carries on; the power is cut or not; and the recovery is itself cut short.
 func TestEveryWriteFailsBothWays(t *testing.T) {
 	base, start := started(t)
 	dry := base.clone()
@@ -184,18 +186,21 @@ func TestEveryWriteFailsBothWays(t *testing.T) {
 	dry.calls = 0
 	play(v, start)
 	t.Logf("%d writes and syncs", dry.calls)
-	for mode := range 4 {
-		t.Run(fmt.Sprintf("lands=%v,dies=%v", mode&1 != 0, mode&2 != 0), func(t *testing.T) {
+	for mode := range 6 {
+		t.Run(fmt.Sprintf("lands=%v,%s", mode&1 != 0, []string{"lives", "dies", "dies later"}[mode/2]), func(t *testing.T) {
 			t.Parallel()
 			for n := 1; n <= dry.calls; n++ {
 				rng, m := rand.New(rand.NewPCG(uint64(n), uint64(mode))), base.clone()
 				v, _ := m.open(t)
-				m.calls, m.failAt, m.lands, m.dies = 0, n, mode&1 != 0, mode&2 != 0
+				m.calls, m.failAt, m.lands, m.dies = 0, n, mode&1 != 0, mode >= 2
+				if mode >= 4 {
+					m.lasts = 1 + rng.IntN(4)
+				}
 				may := play(v, start)
 				if rng.IntN(4) > 0 {
 					m.cutPower(rng)
 				}
-				m.calls, m.failAt, m.dies = 0, 1+rng.IntN(8), true
+				m.calls, m.failAt, m.dies, m.lasts = 0, 1+rng.IntN(8), true, 0
 				m.attach().recover()
 				m.cutPower(rng)
 
