@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/bubble"
@@ -51,6 +52,7 @@ func inBed(t *testing.T, f func(bed)) {
 func (b bed) rounds(n int) {
 	last := b.Net.RoundAt(time.Now()) + uint64(n) - 1
 	time.Sleep(time.Until(b.Net.Deadline(last).Add(gw.Latency + time.Second)))
+	synctest.Wait() // a desk files once a second, so at this very moment too
 }
 
 func (b bed) until(what string, done func() bool) {
