@@ -203,7 +203,8 @@ func build(route *onion.Route, m *Message) (e entry, err error) {
 		return build(route, nil)
 	}
 	if knocks {
-		core, e.BodyKey = knock, onion.BodyKey{}
+		core = knock
+		copy(e.BodyKey[:], knockMark)
 	}
 	e.Onion, e.ReplyKeys, err = route.Wrap(&core, rand.Reader)
 	return e, err
@@ -260,7 +261,7 @@ func (e *entry) open(out frame.Outcome) (Outcome, onion.Payload) {
 		return Garbled, onion.Payload{}
 	case !e.Talked:
 		return Idle, onion.Payload{}
-	case e.BodyKey == onion.BodyKey{}:
+	case string(e.BodyKey[:len(knockMark)]) == knockMark:
 		return Posted, onion.Payload{}
 	case !met:
 		return PartnerAbsent, onion.Payload{}

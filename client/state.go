@@ -21,6 +21,9 @@ var errStore = errors.New("the line's store failed")
 // pending is the outcome of a round that has none yet.
 const pending Outcome = 0
 
+// knockMark is not zeros, which a store might squeeze out and so write less for a knock.
+const knockMark = "this was a knock"
+
 // An entry is a round that has not been reported. While it is pending it holds
 // the onion and the keys; once settled, only the result.
 type entry struct {
@@ -29,7 +32,7 @@ type entry struct {
 	Talked    bool
 	Onion     onion.Onion
 	ReplyKeys onion.ReplyKeys
-	BodyKey   onion.BodyKey // zeros for a knock
+	BodyKey   onion.BodyKey // begins with knockMark for a knock
 	Payload   onion.Payload
 }
 
