@@ -29,19 +29,21 @@ processor's load, since work takes no time on their clock, and they have one gat
 ## What staying online costs
 
 `go test ./internal/lab/observer -run Cost -long -v`: real processes on loopback, 30 s rounds, 300,000 noise a position, no browser.
-Eight rounds after the connections were up, in one run, on four cores of a busy machine. The counts are the kernel's.
+Eight rounds after the connections were up, in two runs, on four cores of a busy machine. The counts are the kernel's.
 
 | `deaddrop chat` | up, a round | down | packets | CPU | 30 days: up + down | with headers | CPU |
 |---|---|---|---|---|---|---|---|
 | an idle source | 289 B | 550 B | 8.0 | 7.9 ms | 25 + 48 MB | 108 MB | 682 s |
+| again | 289 B | 550 B | 8.0 | 8.8 ms | 25 + 48 MB | 108 MB | 760 s |
 | a desk with one line | 328 B | 149 kB | 38.6 | 19.5 ms | 28 MB + 12.9 GB | 13.1 GB | 1,688 s |
+| again | 328 B | 133 kB | 30.6 | 25.4 ms | 28 MB + 11.5 GB | 11.7 GB | 2,194 s |
 
 Bytes include TLS. Headers are 52 bytes of IPv4 and TCP for each packet counted, acknowledgements and keep-alives too: a third of a
 source's total. Loopback's packets are large, so on a real link a desk would pay about 5% more. Reconnects are not counted. A desk's
-traffic is nearly all fake knocks, 1,500 of 96 bytes a round on average; each real one adds 96 bytes. In the same run a message of
+traffic is nearly all fake knocks, 1,500 of 96 bytes a round on average, which is 12.4 GB a month; each real one adds 96 bytes. In both runs a message of
 280 characters arrived in 4 rounds.
 
-The first run gave 325 bytes up for the source and 219 kB down for the desk, where the sums said 289 and 144. The counts were those
+An earlier run gave 325 bytes up for the source and 219 kB down for the desk, where the sums said 289 and 144. The counts were those
 of nine and twelve rounds, not eight: they had been read late, by `ss -p`, on a machine full of other sockets. The test now asks for its
 own sockets only, and fails if it reads them late.
 
@@ -51,7 +53,8 @@ The obvious `deaddrop send` connects, sends and quits, and so tells an observer 
 directly or through the running chat, and say so when no chat is running.
 
 The chat leaves its address in the store's folder. After a crash anybody could take that port and be handed messages, so the address
-counts only while the store is locked, and is otherwise deleted. While a chat runs, commands need no passphrase and check none: whoever can
+counts only while the chat holds a lock on that file, and is otherwise deleted. (We first went by the store's lock, but commands take that
+too.) While a chat runs, commands need no passphrase and check none: whoever can
 read the folder can use the open store, as they could the page.
 
 ## Tor

@@ -93,6 +93,7 @@ func (f *storeFlags) open(ctx context.Context) (*store, error) {
 	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		m, err := messenger.Open(f.Store, passphrase)
 		if err == nil {
+			chat.Address(f.Store) // deletes that of a chat that was still dying at the first look
 			return &store{ctx: ctx, url: "http://store/", carrier: inProcess{chat.API(m)}, own: m}, nil
 		}
 		if !errors.Is(err, messenger.ErrLocked) || time.Since(start) > busyLimit || ctx.Err() != nil {
