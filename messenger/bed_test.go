@@ -27,6 +27,9 @@ var (
 	errDisk    = errors.New("the disk failed")
 )
 
+// secret stands in for a passphrase, which takes the race detector a second to stretch.
+func secret([]byte) []byte { return make([]byte, 32) }
+
 func must[T any](v T, err error) T {
 	check(err)
 	return v
@@ -113,7 +116,7 @@ type user struct {
 func (b bed) create(o Options) *user {
 	dir := filepath.Join(b.TempDir(), "store")
 	o.Network = must(b.Net.Description.Marshal())
-	check(Create(dir, passphrase, o))
+	check(create(dir, secret, o))
 	return b.open(dir)
 }
 
@@ -128,7 +131,7 @@ func (u *user) reopen() *user {
 		check(u.Close())
 	}
 	u.disk = new(disk)
-	u.Messenger = must(open(u.dir, passphrase, u.disk.tap))
+	u.Messenger = must(open(u.dir, secret, u.disk.tap))
 	return u
 }
 
@@ -156,7 +159,7 @@ func (u *user) warned(of string) bool {
 // records closes the messenger, and returns all that the passphrase gives away.
 func (u *user) records() map[string][]byte {
 	check(u.Close())
-	v, contents, err := vault.Open(u.dir, passphrase, nil)
+	v, contents, err := vault.Open(u.dir, secret, nil)
 	check(err)
 	check(v.Close())
 	return contents.Records

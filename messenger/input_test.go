@@ -21,13 +21,17 @@ func errorOf[T any](_ T, err error) error { return err }
 
 func TestWrongPassphraseAndSecondOpening(t *testing.T) {
 	inBed(t, func(b bed) {
-		u := b.create(Options{})
-		id := must(u.Invite("x"))
-		b.want(errorOf(Open(u.dir, passphrase)), ErrLocked)
-		u.Close()
-		b.want(errorOf(Open(u.dir, []byte("wrong"))), ErrPassphrase)
-		b.want(Create(u.dir, passphrase, Options{Network: u.origin.Network}), ErrExists)
-		u.reopen().sees(id)
+		dir, o := b.TempDir(), Options{Network: must(b.Net.Description.Marshal())}
+		check(Create(dir, passphrase, o))
+		m := must(Open(dir, passphrase))
+		id := must(m.Invite("x"))
+		b.want(errorOf(Open(dir, passphrase)), ErrLocked)
+		m.Close()
+		b.want(errorOf(Open(dir, []byte("wrong"))), ErrPassphrase)
+		b.want(Create(dir, passphrase, o), ErrExists)
+		m = must(Open(dir, passphrase))
+		defer m.Close()
+		must(m.Contact(id))
 	})
 }
 
@@ -160,7 +164,7 @@ func TestAWrongClockLosesNothing(t *testing.T) {
 			if dirs[0] == "" {
 				for i, o := range []Options{{Desk: "Desk", Lines: 2}, {Lines: 2}} {
 					dirs[i], o.Network = t.TempDir(), must(b.Net.Description.Marshal())
-					check(Create(dirs[i], passphrase, o))
+					check(create(dirs[i], secret, o))
 				}
 			}
 			f(b, b.open(dirs[0]), b.open(dirs[1]))

@@ -113,13 +113,18 @@ func Exists(dir string) bool { return vault.Exists(dir) }
 
 // Create makes a store, whole or not at all. Nothing can recover its passphrase.
 func Create(dir string, passphrase []byte, o Options) error {
+	if len(passphrase) == 0 {
+		return errors.New("the passphrase is empty; choose one of several words")
+	}
+	return create(dir, vault.Passphrase(passphrase), o)
+}
+
+func create(dir string, secret vault.Secret, o Options) error {
 	n, err := client.ParseNetwork(o.Network)
 	o.Lines = cmp.Or(o.Lines, 1)
 	switch {
 	case err != nil:
 		return fmt.Errorf("the network's description cannot be used: %w", err)
-	case len(passphrase) == 0:
-		return errors.New("the passphrase is empty; choose one of several words")
 	case o.Lines < 1 || o.Lines > MaxLines:
 		return errLines
 	}
@@ -139,15 +144,17 @@ func Create(dir string, passphrase []byte, o Options) error {
 	for i := range o.Lines {
 		records[lineRecord(i+1)] = tally{}.encode(nil)
 	}
-	return vault.Create(dir, passphrase, records)
+	return vault.Create(dir, secret, records)
 }
 
 // Open unlocks a store, and keeps other processes out of it until Close. Damage
 // that leaves it usable is no error: Status tells of it.
-func Open(dir string, passphrase []byte) (*Messenger, error) { return open(dir, passphrase, nil) }
+func Open(dir string, passphrase []byte) (*Messenger, error) {
+	return open(dir, vault.Passphrase(passphrase), nil)
+}
 
-func open(dir string, passphrase []byte, tap vault.Tap) (*Messenger, error) {
-	v, contents, err := vault.Open(dir, passphrase, tap)
+func open(dir string, secret vault.Secret, tap vault.Tap) (*Messenger, error) {
+	v, contents, err := vault.Open(dir, secret, tap)
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func Exists(dir string) bool {
 }
 
 // Create makes a store with its first records, whole or not at all.
-func Create(dir string, passphrase []byte, records map[string][]byte) error {
+func Create(dir string, secret Secret, records map[string][]byte) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func Create(dir string, passphrase []byte, records map[string][]byte) error {
 	if Exists(dir) {
 		return ErrExists
 	}
-	aead, key := newKey(passphrase)
+	aead, key := newKey(secret)
 	if err := errors.Join(overwrite(filepath.Join(dir, newFile), os.O_CREATE, 0, key), syncFolder(dir)); err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (v *Vault) fill(records map[string][]byte) error {
 }
 
 // Open locks a store, reads it, and mends what a crash or damage has left.
-func Open(dir string, passphrase []byte, tap Tap) (_ *Vault, c Contents, err error) {
+func Open(dir string, secret Secret, tap Tap) (_ *Vault, c Contents, err error) {
 	if !Exists(dir) {
 		return nil, c, ErrMissing
 	}
@@ -86,7 +86,7 @@ func Open(dir string, passphrase []byte, tap Tap) (_ *Vault, c Contents, err err
 			lock.Close()
 		}
 	}()
-	aead, mended, err := loadKey(filepath.Join(dir, keyFile), passphrase)
+	aead, mended, err := loadKey(filepath.Join(dir, keyFile), secret)
 	if err != nil {
 		return nil, c, err
 	}
@@ -103,7 +103,7 @@ func Open(dir string, passphrase []byte, tap Tap) (_ *Vault, c Contents, err err
 	return v, c, nil
 }
 
-func loadKey(path string, passphrase []byte) (aead cipher.AEAD, mended int, err error) {
+func loadKey(path string, secret Secret) (aead cipher.AEAD, mended int, err error) {
 	file := make([]byte, 2*pageSize)
 	f, err := os.Open(path)
 	if err == nil {
@@ -113,7 +113,7 @@ func loadKey(path string, passphrase []byte) (aead cipher.AEAD, mended int, err 
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, 0, err
 	}
-	aead, sound, err := openKey(file, passphrase)
+	aead, sound, err := openKey(file, secret)
 	for at := 0; at < len(file) && err == nil; at += pageSize {
 		if !bytes.Equal(file[at:][:summedSize+32], sound[:summedSize+32]) {
 			mended, err = 1, overwrite(path, 0, int64(at), sound)

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	passphrase = []byte("correct horse")
+	passphrase = Passphrase([]byte("correct horse"))
 	secret     = []byte("meet me at the harbour")
 )
 
@@ -33,7 +33,7 @@ func mustOpen(t testing.TB, dir string) (*Vault, Contents) {
 	return v, c
 }
 
-func wantOpenError(t *testing.T, dir string, passphrase []byte, want error) {
+func wantOpenError(t *testing.T, dir string, passphrase Secret, want error) {
 	t.Helper()
 	if _, _, err := Open(dir, passphrase, nil); !errors.Is(err, want) {
 		t.Fatalf("got %v, want %v", err, want)
@@ -43,10 +43,10 @@ func wantOpenError(t *testing.T, dir string, passphrase []byte, want error) {
 func TestWrongPassphraseIsToldFromDamage(t *testing.T) {
 	dir := created(t)
 	key := filepath.Join(dir, keyFile)
-	wantOpenError(t, dir, []byte("wrong"), ErrPassphrase)
+	wantOpenError(t, dir, Passphrase([]byte("wrong")), ErrPassphrase)
 	for _, at := range []int64{20, pageSize + 60} {
 		overwrite(key, 0, at, []byte("damage"))
-		wantOpenError(t, dir, []byte("wrong"), ErrPassphrase)
+		wantOpenError(t, dir, Passphrase([]byte("wrong")), ErrPassphrase)
 		v, c := mustOpen(t, dir)
 		if v.Close(); c.Mended != 1 {
 			t.Fatalf("%d pages mended", c.Mended)

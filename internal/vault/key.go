@@ -38,23 +38,29 @@ func newCipher(key []byte) cipher.AEAD {
 	return aead
 }
 
-func stretch(passphrase, salt []byte) cipher.AEAD {
-	return newCipher(argon2.IDKey(passphrase, salt, argonPasses, argonKiB, argonLanes, chacha20poly1305.KeySize))
+// A Secret gives the 32 bytes that seal a store's master key.
+type Secret func(salt []byte) []byte
+
+// Passphrase stretches one with Argon2id.
+func Passphrase(passphrase []byte) Secret {
+	return func(salt []byte) []byte {
+		return argon2.IDKey(passphrase, salt, argonPasses, argonKiB, argonLanes, chacha20poly1305.KeySize)
+	}
 }
 
 // newKey draws a master key, and returns it with its file.
-func newKey(passphrase []byte) (cipher.AEAD, []byte) {
+func newKey(secret Secret) (cipher.AEAD, []byte) {
 	master, salt := make([]byte, chacha20poly1305.KeySize), make([]byte, saltSize)
 	rand.Read(master)
 	rand.Read(salt)
-	page := stretch(passphrase, salt).Seal(append([]byte(magic), salt...), zeroNonce, master, nil)
+	page := newCipher(secret(salt)).Seal(append([]byte(magic), salt...), zeroNonce, master, nil)
 	sum := sha256.Sum256(page)
 	page = slices.Concat(page, sum[:], make([]byte, pageSize-summedSize-len(sum)))
 	return newCipher(master), slices.Concat(page, page)
 }
 
 // openKey returns the master key, and a sound copy of the page that held it.
-func openKey(file, passphrase []byte) (cipher.AEAD, []byte, error) {
+func openKey(file []byte, secret Secret) (cipher.AEAD, []byte, error) {
 	for page := range slices.Chunk(file[:min(len(file), 2*pageSize)], pageSize) {
 		if len(page) < pageSize || !bytes.HasPrefix(page, []byte(magic)) {
 			continue
@@ -63,7 +69,7 @@ func openKey(file, passphrase []byte) (cipher.AEAD, []byte, error) {
 			continue
 		}
 		rest := page[len(magic):summedSize]
-		master, err := stretch(passphrase, rest[:saltSize]).Open(nil, zeroNonce, rest[saltSize:], nil)
+		master, err := newCipher(secret(rest[:saltSize])).Open(nil, zeroNonce, rest[saltSize:], nil)
 		if err != nil {
 			return nil, nil, ErrPassphrase
 		}
