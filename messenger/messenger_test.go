@@ -115,11 +115,15 @@ func TestMovingAContactAcrossARestartMakesNoThirdVisitor(t *testing.T) {
 		id := must(u.Invite("x"))
 		b.rounds(2)
 		round := u.round()
-		before := u.lines[0].compose(round)
+		first := slices.IndexFunc(u.lines, func(l *line) bool { return l.contact() != nil })
+		before := u.lines[first].compose(round)
 		check(u.Park(id))
-		must(u.reopen().Invite("takes the first line"))
+		// Lines are drawn at random, and another contact must take that one.
+		for other := must(u.reopen().Invite("y")); u.lines[first].contact() == nil; other = must(u.Invite("y")) {
+			check(u.Remove(other))
+		}
 		check(u.Resume(id))
-		if before == nil || u.lines[1].compose(round) != nil || u.lines[1].compose(round+1) == nil {
+		if second := u.lines[1-first]; before == nil || second.compose(round) != nil || second.compose(round+1) == nil {
 			t.Fatal("it is on two lines in one round, or on none in the next")
 		}
 	})
