@@ -15,7 +15,7 @@ The rejected options were ruled out by argument, and not built.
 | a reply that cannot be saved | keep it in memory, and acknowledge it | drop it, as if lost; the partner sends it again |
 | a line that cannot save | send anyway | three tries, and then miss the round |
 | where knocks are counted | with the result, which parking or a crash can lose | in the write that stores the onion |
-| a full inbox (1,000 requests) | drop the oldest: a flood then erases honest requests | drop the newest, and say so |
+| a full inbox (1,000 requests) | drop the oldest: a flood then erases honest requests | keep later ones in a bounded overflow (`MaxOverflow`); past that drop the newest, and say so |
 | a board that cannot be read | wait for it: one bad board stops all first contact for a day | put it at the back of the queue |
 | filing knocks | between two fetches, whose timing would then show a knock | on another goroutine |
 
@@ -30,7 +30,7 @@ clock, and overwritten unless the gateways say that this clock is wrong.
 
 `go test ./messenger -run BigDesk -long -v`: a real local cluster with 4 s rounds and 3,000 noise, the desk in its own process, and 500
 sources as the lines of a second messenger, all on 4 cores of a busy machine. In each phase every source sends 280 bytes and gets 284 back.
-One run; every message arrived once, in order.
+One run, before the privacy review changed how lines write; every message arrived once, in order.
 
 | phase | rounds until all were answered | desk, CPU-s a round |
 |---|---|---|
@@ -56,6 +56,6 @@ pages. That is a limit too, and the first below.
 
 - Contacts share a processor and a disk. A line has a tenth of a round to store its onion; a disk slower than that shows on the wire.
 - On a full disk each conversation has about 8 KB of room of its own. Past that, when it stalls depends on what others have stored.
-- While the inbox is full, honest knocks are dropped with the rest. The source must knock again.
+- While the inbox and its overflow are full, honest knocks are dropped with the rest. The source must knock again.
 - One gateway's word that a board has expired is believed. The desk then warns that knocks may be lost.
 - With a clock that is ahead and no gateway to say so, disappearing messages go early. A lying gateway can put off their overwriting.
