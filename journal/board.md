@@ -21,6 +21,10 @@ we have. Every worker copies the record to a file instead. In the first draft a 
 counted towards the majority that makes a round *expired*; it now abstains until it has gone through most of the others' shelves.
 Likewise a gateway could have said *expired* by its own wrong clock, just after a start. Both were found by reading, not by a test.
 
+That copy left a gap, which we first wrote down as a limit and the independent check called a loss: if every worker died between the commit
+and its copy, and stayed down for 24 rounds, the board expired. Now the ledger forgets nothing of the last day until another round commits, and
+a worker that starts with a page but no outcome asks for it (`sim.TestABoardOutlastsAnOutageThatBeginsAtItsCommit`).
+
 **Tags.** Hashing the body only for knocks would have made them slower to tag, and position 2 chooses which onions share a shard. Every
 result at position 3 is now hashed as 112 bytes, with the body masked in constant time unless it is a knock.
 

@@ -115,6 +115,20 @@ func (s *Shelf) Rounds() (rounds []uint64, err error) {
 	return rounds, err
 }
 
+// Undecided lists the rounds that have a page here, but no outcome.
+func (s *Shelf) Undecided() (rounds []uint64, err error) {
+	names, err := s.folder.List()
+	slices.Sort(names)
+	for _, name := range names {
+		if round, ok := disk.RoundOf(name, PageFile); ok && !slices.Contains(rounds, round) {
+			if _, ended := slices.BinarySearch(names, disk.Name(OutcomeFile, round, 0)); !ended {
+				rounds = append(rounds, round)
+			}
+		}
+	}
+	return rounds, err
+}
+
 // Sweep removes everything from before round first. Then it removes pages, oldest
 // round first, until the rest fit the room; but none from round spared on. It
 // returns how many rounds lost their pages in that way.

@@ -112,13 +112,19 @@ func (r *Replica) tidy(ctx context.Context) {
 		if r.clock.SleepUntil(ctx, r.Net.Cutoff(round)) != nil {
 			return
 		}
+		below := max(r.Net.Oldest(r.clock.Now()), 2) - 2
 		if r.Self.Position == 1 {
 			ended, err := put(ctx, r, record.Outcome, round, record.Ended{})
 			if err == nil && !ended.Committed {
 				r.Log.Warn("round aborted", "round", round)
 			}
+			// The workers may have died before they copied the last commit, which
+			// releases its board. Another commit shows that they are back.
+			if !ended.Committed {
+				below = min(below, r.Net.OldestBoard(r.clock.Now())-1)
+			}
 		}
-		if below := max(r.Net.Oldest(r.clock.Now()), 2) - 2; below > 0 {
+		if below > 0 {
 			r.Ledger.Forget(ctx, min(below, round)) // it fails only when ctx ends
 		}
 	}

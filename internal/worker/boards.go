@@ -9,6 +9,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -94,8 +95,9 @@ func (w *Worker) serveEnded(ctx context.Context, req link.Request) ([]byte, erro
 		}
 	}
 	stocked := w.stocked.Load()
+	_, undecided := w.undecided.Load(req.Round)
 	ended, err := w.shelf.Ended(req.Round)
-	if err != nil && !stocked {
+	if err != nil && (!stocked || undecided) {
 		return nil, link.ErrUnavailable // an old disk has no say in whether a round is forgotten
 	}
 	return shelved(record.Outcome.Encode(ended), err)
@@ -175,6 +177,15 @@ func (w *Worker) restock(ctx context.Context) {
 		return
 	}
 	w.sweepShelf()
+	var deciding sync.WaitGroup
+	defer deciding.Wait()
+	undecided, _ := w.shelf.Undecided()
+	for _, number := range undecided {
+		if number < w.Net.RoundAt(w.clerk.Now()) {
+			w.undecided.Store(number, nil)
+			deciding.Go(func() { w.decide(ctx, number) })
+		}
+	}
 	peers := slices.Clone(w.Net.All(1, network.Worker))
 	known := map[uint64]record.Ended{}
 	for {
@@ -184,6 +195,17 @@ func (w *Worker) restock(ctx context.Context) {
 			return
 		}
 		clear(known)
+	}
+}
+
+// decide asks the ledger about a page that was synced just before this worker
+// stopped. If all stopped together, nobody else knows that the round committed.
+func (w *Worker) decide(ctx context.Context, number uint64) {
+	defer w.undecided.Delete(number)
+	if ended, err := clerk.Get(ctx, w.clerk, record.Outcome, number); err == nil {
+		ctx, cancel := w.clerk.Until(ctx, w.Net.Deadline(number).Add(network.BoardsKept))
+		defer cancel()
+		w.shelve(ctx, number, ended)
 	}
 }
 

@@ -50,6 +50,7 @@ type Worker struct {
 	shelf     *board.Shelf
 	readers   board.Pace
 	stocked   atomic.Bool  // the shelf has caught up with most other workers'
+	undecided sync.Map     // the rounds that decide is asking about
 	lastPeel  atomic.Int64 // how long the last shard took, as a time.Duration
 	lastShard atomic.Int64 // how many onions the last intake shard had
 

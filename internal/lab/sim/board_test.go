@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/deaddrop/internal/bubble"
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/courier"
+	"github.com/harborline/deaddrop/internal/disk"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
@@ -157,6 +158,49 @@ func (w *world) knockInBulk(round uint64, n int) {
 				o, _, _ := route.Wrap(&core, rand.Reader)
 				c.Deliver(ctx, round, &o)
 			}
+		})
+	}
+}
+
+// The ledger alone knows of the commit, and the outage lasts longer than any claim.
+func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
+	t.Parallel()
+	for _, replicasToo := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 4}})
+			w.knockInBulk(1, 40)
+			if err := w.read(ctx, courier.NewReader(w.net, w.dial), 1); err != nil {
+				t.Error(err)
+			}
+			w.change(func() {
+				for _, n := range w.nodes {
+					if replicasToo || n.id.Role != network.Replica || n.id.Position > 1 {
+						w.stop(n)
+						delete(n.files, disk.Name(board.OutcomeFile, 1, 0))
+					}
+				}
+			})
+			w.sleepUntil((network.Retention + 6) * period)
+			w.change(func() {
+				for _, n := range w.nodes {
+					w.start(n)
+				}
+			})
+			for _, wait := range []time.Duration{0, 4 * period} {
+				time.Sleep(wait)
+				if err := w.read(ctx, courier.NewReader(w.net, w.dial), 1); err != nil {
+					t.Errorf("%v after the start, with replicas down %v: %v", wait, replicasToo, err)
+				}
+			}
+			w.do(func() {
+				if len(w.violations) > 0 {
+					t.Error(w.violations)
+				}
+			})
+			cancel()
+			w.running.Wait()
+			time.Sleep(3 * period)
 		})
 	}
 }
