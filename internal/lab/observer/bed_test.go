@@ -2,7 +2,9 @@ package observer
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -38,7 +40,19 @@ type bed struct {
 
 func inBed(t *testing.T, f func(bed)) {
 	cryptotest.SetGlobalRandom(t, 1)
+	rand.Reader = oneOffset{rand.Reader} // SetGlobalRandom puts the old one back
 	bubble.Test(t, func(t *testing.T) { f(bed{gw.New(t, 1), t}) })
+}
+
+// oneOffset gives every line the same luck when it draws its upload offset, which
+// is its only draw of two bytes. Stories can then be compared to the nanosecond.
+type oneOffset struct{ io.Reader }
+
+func (r oneOffset) Read(b []byte) (int, error) {
+	if len(b) == 2 {
+		return copy(b, "\x5a\x3c"), nil
+	}
+	return r.Reader.Read(b)
 }
 
 // after sleeps until a round has ended, and before anybody composes for the next.
@@ -52,7 +66,7 @@ func (b bed) create(dir string, o messenger.Options) *user {
 	return b.open(dir)
 }
 
-// twin opens a copy of a store. Its lines upload at the same offsets as the original's.
+// twin opens a copy of a store.
 func (b bed) twin(dir string) *user {
 	to := b.t.TempDir()
 	check(os.CopyFS(to, os.DirFS(dir)))
