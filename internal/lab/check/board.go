@@ -13,6 +13,7 @@ const (
 	KnockLost    Breach = "knock lost"       // a knock of a committed round is not on its board
 	KnockDoubled Breach = "knock doubled"    // a box is on one board twice
 	WrongBoard   Breach = "wrong board"      // a board holds what was not a knock of that round, or a box of another board
+	BareBoard    Breach = "bare board"       // no fake knocks at all
 	BoardTooLong Breach = "too many unknown" // more boxes that nobody sent than the noise allows
 )
 
@@ -94,6 +95,10 @@ func (c *checker) judgeBoard(r *Round, deadline int64) {
 	}
 	if r.Board.Fakes > c.maxFakes {
 		c.add(BoardTooLong, r.Round, 0)
+	}
+	// With this much noise, all three positions draw none less than once in a billion rounds.
+	if r.Verdict == Committed && r.Board.Fakes == 0 && c.maxFakes >= 90 {
+		c.add(BareBoard, r.Round, 0)
 	}
 }
 

@@ -76,3 +76,12 @@ func TestBoards(t *testing.T) {
 		}
 	}
 }
+
+func TestABoardWithoutNoise(t *testing.T) {
+	s, run := knocking(), run
+	s[2] = slices.DeleteFunc(s[2], func(e Event) bool { return e.Kind == Posted && e.Body == message(2, 100) })
+	run.MaxFakes = 3000
+	if report, err := Check(run, s.record); err != nil || !maps.Equal(report.Breaches, map[Breach]int{BareBoard: 1}) {
+		t.Errorf("got %+v, %v", report, err)
+	}
+}
