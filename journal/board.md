@@ -23,7 +23,8 @@ Likewise a gateway could have said *expired* by its own wrong clock, just after 
 
 That copy left a gap, which we first wrote down as a limit and the independent check called a loss: if every worker died between the commit
 and its copy, and stayed down for 24 rounds, the board expired. Now the ledger forgets nothing of the last day until another round commits, and
-a worker that starts with a page but no outcome asks for it (`sim.TestABoardOutlastsAnOutageThatBeginsAtItsCommit`).
+a worker with a page but no outcome keeps asking for it (`sim.TestABoardOutlastsAnOutageThatBeginsAtItsCommit`).
+The first mend (cc25fec) asked only at a start, and so missed workers that were cut off, and one that came back with an empty disk.
 
 **Tags.** Hashing the body only for knocks would have made them slower to tag, and position 2 chooses which onions share a shard. Every
 result at position 3 is now hashed as 112 bytes, with the body masked in constant time unless it is a knock.

@@ -12,12 +12,13 @@ import (
 )
 
 // PastEnd is End for a round that the ledger has forgotten. Every worker keeps a
-// copy of its outcome, so the round has expired if most of them have none.
+// copy of its outcome, or at least its two keepers do. So the round has expired if
+// all but one have none.
 func (r *Relay) PastEnd(ctx context.Context, round uint64) (Ending, error) {
 	workers := r.net.Order(1, rand.N(len(r.net.Positions[0].Workers)))
 	call := link.Call{Path: fmt.Sprintf("/ended/%d", round), Limit: record.MaxSize}
 	var ended record.Ended
-	b, err := r.shelved(ctx, call.Each(workers), len(workers)/2+1)
+	b, err := r.shelved(ctx, call.Each(workers), max(len(workers)-1, len(workers)/2+1))
 	if err == nil {
 		ended, err = record.Outcome.Decode(b)
 	}

@@ -95,15 +95,28 @@ func (w *Worker) serveEnded(ctx context.Context, req link.Request) ([]byte, erro
 		}
 	}
 	stocked := w.stocked.Load()
-	_, undecided := w.undecided.Load(req.Round)
 	ended, err := w.shelf.Ended(req.Round)
-	if err != nil && (!stocked || undecided) {
+	if err != nil && (!stocked || w.mayHaveCommitted(req.Round)) {
 		return nil, link.ErrUnavailable // an old disk has no say in whether a round is forgotten
 	}
 	return shelved(record.Outcome.Encode(ended), err)
 }
 
+// mayHaveCommitted reports whether a page is here that the ledger may yet release.
+func (w *Worker) mayHaveCommitted(number uint64) bool {
+	for i := range board.Pages(w.Net) {
+		if w.shelf.Has(number, i) {
+			_, forgotten := w.forgotten.Load(number)
+			return !forgotten
+		}
+	}
+	return false
+}
+
 func (w *Worker) serveShelf(context.Context, link.Request) ([]byte, error) {
+	if len(w.undecided()) > 0 {
+		return nil, link.ErrUnavailable // the caller reads this list only once
+	}
 	rounds, err := w.shelf.Rounds()
 	if err != nil {
 		return nil, err
@@ -177,15 +190,6 @@ func (w *Worker) restock(ctx context.Context) {
 		return
 	}
 	w.sweepShelf()
-	var deciding sync.WaitGroup
-	defer deciding.Wait()
-	undecided, _ := w.shelf.Undecided()
-	for _, number := range undecided {
-		if number < w.Net.RoundAt(w.clerk.Now()) {
-			w.undecided.Store(number, nil)
-			deciding.Go(func() { w.decide(ctx, number) })
-		}
-	}
 	peers := slices.Clone(w.Net.All(1, network.Worker))
 	known := map[uint64]record.Ended{}
 	for {
@@ -198,14 +202,36 @@ func (w *Worker) restock(ctx context.Context) {
 	}
 }
 
-// decide asks the ledger about a page that was synced just before this worker
-// stopped. If all stopped together, nobody else knows that the round committed.
-func (w *Worker) decide(ctx context.Context, number uint64) {
-	defer w.undecided.Delete(number)
-	if ended, err := clerk.Get(ctx, w.clerk, record.Outcome, number); err == nil {
-		ctx, cancel := w.clerk.Until(ctx, w.Net.Deadline(number).Add(network.BoardsKept))
-		defer cancel()
-		w.shelve(ctx, number, ended)
+// undecided lists the rounds that restore has given up on, with a page here but no
+// outcome. An outage began at about their commit, and the ledger may be alone in
+// knowing of it.
+func (w *Worker) undecided() []uint64 {
+	rounds, _ := w.shelf.Undecided()
+	return slices.DeleteFunc(rounds, func(number uint64) bool {
+		_, forgotten := w.forgotten.Load(number)
+		return forgotten || number+network.Retention >= w.Net.RoundAt(w.clerk.Now())
+	})
+}
+
+// decide asks the ledger about undecided rounds, until ctx ends.
+func (w *Worker) decide(ctx context.Context) {
+	for w.clerk.Agreed(ctx) == nil {
+		var asking sync.WaitGroup
+		turn, next := context.WithTimeout(ctx, w.Net.Period/3)
+		for _, number := range w.undecided() {
+			asking.Go(func() {
+				if ended, err := clerk.Get(turn, w.clerk, record.Outcome, number); err == nil {
+					w.shelve(turn, number, ended)
+				} else if errors.Is(err, link.ErrGone) {
+					w.forgotten.Store(number, nil)
+				}
+			})
+		}
+		<-turn.Done()
+		next()
+		if asking.Wait(); ctx.Err() != nil {
+			return
+		}
 	}
 }
 

@@ -50,7 +50,7 @@ type Worker struct {
 	shelf     *board.Shelf
 	readers   board.Pace
 	stocked   atomic.Bool  // the shelf has caught up with most other workers'
-	undecided sync.Map     // the rounds that decide is asking about
+	forgotten sync.Map     // undecided rounds that the ledger no longer has
 	lastPeel  atomic.Int64 // how long the last shard took, as a time.Duration
 	lastShard atomic.Int64 // how many onions the last intake shard had
 
@@ -107,6 +107,7 @@ func (w *Worker) Run(ctx context.Context) {
 	if w.Self.Position == 1 {
 		wg.Go(func() { w.restore(ctx) })
 		wg.Go(func() { w.restock(ctx) })
+		wg.Go(func() { w.decide(ctx) })
 	}
 	begin := func(number uint64) time.Time { return w.Net.Opens(number).Add(-w.Net.Period / 4) }
 	w.clerk.EachRound(ctx, begin, w.runRound)

@@ -165,34 +165,41 @@ func (w *world) knockInBulk(round uint64, n int) {
 // The ledger alone knows of the commit, and the outage lasts longer than any claim.
 func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 	t.Parallel()
-	for _, replicasToo := range []bool{false, true} {
+	for _, outage := range []string{"workers die", "all die", "replicas die", "all die and a disk is lost"} {
 		bubble.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 4}})
-			w.knockInBulk(1, 40)
-			if err := w.read(ctx, courier.NewReader(w.net, w.dial), 1); err != nil {
-				t.Error(err)
-			}
-			w.change(func() {
-				for _, n := range w.nodes {
-					if replicasToo || n.id.Role != network.Replica || n.id.Position > 1 {
-						w.stop(n)
-						delete(n.files, disk.Name(board.OutcomeFile, 1, 0))
+			workers := w.net.All(1, network.Worker)
+			each := func(replicas, others bool, f func(*node)) {
+				w.change(func() {
+					for _, n := range w.nodes {
+						if is := n.id.Role == network.Replica && n.id.Position == 1; is && replicas || !is && others {
+							f(n)
+						}
 					}
-				}
-			})
-			w.sleepUntil((network.Retention + 6) * period)
-			w.change(func() {
-				for _, n := range w.nodes {
-					w.start(n)
-				}
-			})
-			for _, wait := range []time.Duration{0, 4 * period} {
-				time.Sleep(wait)
+				})
+			}
+			read := func(when string) {
 				if err := w.read(ctx, courier.NewReader(w.net, w.dial), 1); err != nil {
-					t.Errorf("%v after the start, with replicas down %v: %v", wait, replicasToo, err)
+					t.Errorf("%s, %s: %v", outage, when, err)
 				}
 			}
+			w.knockInBulk(1, 40)
+			read("before")
+			time.Sleep(time.Second) // so that no copy of the outcome is still being written
+			each(outage != "workers die", outage != "replicas die", w.stop)
+			each(false, true, func(n *node) { delete(n.files, disk.Name(board.OutcomeFile, 1, 0)) })
+			if outage == "all die and a disk is lost" {
+				w.do(func() { clear(w.nodes[workers[0]].files) })
+			}
+			w.sleepUntil((network.Retention + 6) * period)
+			each(false, true, w.start)
+			time.Sleep(period / 2)
+			each(true, false, w.start)
+			read("at once")
+			time.Sleep(5 * period)
+			w.change(func() { w.stop(w.nodes[workers[1]]) })
+			read("after more commits, and with a machine down")
 			w.do(func() {
 				if len(w.violations) > 0 {
 					t.Error(w.violations)
