@@ -49,7 +49,8 @@ func playHistory(b bed, seed uint64) {
 	sides := [2]*side{{user: b.create(Options{Lines: 2})}, {user: b.create(Options{Lines: 2})}}
 	sides[0].id, sides[1].id = introduce(sides[0].user, sides[1].user)
 	for step := range steps {
-		sides[rng.IntN(2)].act(rng, step)
+		who := rng.IntN(2)
+		sides[who].act(sides[1-who], rng, step)
 		time.Sleep(time.Duration(rng.Int64N(int64(gw.Period))))
 		sides[0].look(sides[1])
 		sides[1].look(sides[0])
@@ -73,7 +74,7 @@ func playHistory(b bed, seed uint64) {
 	b.Logf("%d messages in %d rounds", len(sides[0].shown), b.Net.RoundAt(time.Now()))
 }
 
-func (s *side) act(rng *rand.Rand, step int) {
+func (s *side) act(partner *side, rng *rand.Rand, step int) {
 	switch dice := rng.IntN(100); {
 	case !s.up && dice < 60:
 		s.up = true
@@ -94,7 +95,7 @@ func (s *side) act(rng *rand.Rand, step int) {
 		})
 		s.Send(s.id, fmt.Sprint("perhaps ", step))
 		time.Sleep(time.Duration(rng.Int64N(int64(gw.Period))))
-		s.shown = s.Messages(s.id)
+		s.look(partner)
 		s.disk.cutPower(rng)
 		s.reopen()
 		if s.up = rng.IntN(2) == 0; s.up {

@@ -149,12 +149,12 @@ var script = []struct {
 }{
 	{"a", filled(3, 5000)}, {"c", filled(4, 6000)}, {"a", filled(5, 10000)}, {"b", filled(6, 10)},
 	{"b", nil}, {"d", filled(7, 5000)}, {"grow", nil}, {"c", filled(8, pieceSize)}, {"a", nil}, {"a", filled(9, 1)},
-	{"d", filled(10, 9000)}, {"d", filled(11, 9000)}, {"d", filled(12, 9000)}, {"d", filled(13, 9000)},
+	{"e", filled(14, 5000)}, {"e", filled(10, 9000)}, {"e", filled(11, 9000)}, {"e", filled(12, 9000)}, {"e", filled(13, 9000)},
 }
 
 // play returns the values that each record may have afterwards.
 func play(v *Vault, start map[string][]byte) map[string][][]byte {
-	may := map[string][][]byte{"c": {nil}, "d": {nil}}
+	may := map[string][][]byte{"c": {nil}, "d": {nil}, "e": {nil}}
 	for name, data := range start {
 		may[name] = [][]byte{data}
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/bubble"
@@ -35,24 +36,35 @@ func check(err error) {
 // same moment, so a store that was made in one can be run in any other.
 type bed struct {
 	*gw.World
-	t *testing.T
+	t    *testing.T
+	luck *offsets
 }
 
 func inBed(t *testing.T, f func(bed)) {
 	cryptotest.SetGlobalRandom(t, 1)
-	rand.Reader = oneOffset{rand.Reader} // SetGlobalRandom puts the old one back
-	bubble.Test(t, func(t *testing.T) { f(bed{gw.New(t, 1), t}) })
+	luck := &offsets{Reader: rand.Reader, t: t}
+	rand.Reader = luck // SetGlobalRandom puts the old one back
+	bubble.Test(t, func(t *testing.T) { f(bed{gw.New(t, 1), t, luck}) })
 }
 
-// oneOffset gives every line the same luck when it draws its upload offset, which
-// is its only draw of two bytes. Stories can then be compared to the nanosecond.
-type oneOffset struct{ io.Reader }
+// offsets gives every messenger's lines the same upload offsets, which are their only
+// draws of two bytes, so that stories can be compared to the nanosecond. Each line
+// may draw once, at its start.
+type offsets struct {
+	io.Reader
+	t    *testing.T
+	left atomic.Int32
+}
 
-func (r oneOffset) Read(b []byte) (int, error) {
-	if len(b) == 2 {
-		return copy(b, "\x5a\x3c"), nil
+func (r *offsets) Read(b []byte) (int, error) {
+	if len(b) != 2 {
+		return r.Reader.Read(b)
 	}
-	return r.Reader.Read(b)
+	line := r.left.Add(-1)
+	if line < 0 {
+		r.t.Error("a line drew a new offset")
+	}
+	return copy(b, []byte{byte(0x3a + 0x61*line), 0x3c}), nil
 }
 
 // after sleeps until a round has ended, and before anybody composes for the next.
@@ -107,6 +119,8 @@ func (u *user) run() *user {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	u.halt = func() { cancel(); <-done }
+	u.bed.luck.left.Store(int32(u.Status().Lines))
+	defer synctest.Wait()
 	go func() {
 		defer close(done)
 		if err := u.Run(ctx, u.dial); ctx.Err() == nil {

@@ -1,6 +1,7 @@
 package observer
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -119,11 +120,12 @@ type spy struct {
 	mu      sync.Mutex
 	closed  bool
 	hostile []*gw.Conn
+	sent    map[onion.Core]bool
 	theirs  map[[onion.MailboxSize]byte]bool
 }
 
 func newSpy(b bed) *spy {
-	s := &spy{b: b, theirs: map[[onion.MailboxSize]byte]bool{}}
+	s := &spy{b: b, sent: map[onion.Core]bool{}, theirs: map[[onion.MailboxSize]byte]bool{}}
 	b.Script = func(c *gw.Conn, f frame.Frame) bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -132,7 +134,7 @@ func newSpy(b bed) *spy {
 		}
 		if upload, ok := f.(frame.Upload); ok && slices.Contains(s.hostile, c) {
 			core, _ := b.Peel(upload)
-			s.theirs[[onion.MailboxSize]byte(core[:])] = true
+			s.theirs[[onion.MailboxSize]byte(core[:])], s.sent[core] = true, true
 		}
 		return false
 	}
@@ -148,9 +150,18 @@ func (s *spy) enough() {
 func (s *spy) mailboxes() (visits []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	var first time.Duration
 	for _, e := range gw.Seen[frame.Upload](s.b.World) {
 		if core, _ := s.b.Peel(e.Frame.(frame.Upload)); s.theirs[[onion.MailboxSize]byte(core[:])] {
-			visits = append(visits, fmt.Sprintf("%s %x", e.At.Format(time.RFC3339Nano), core[:]))
+			// Which of the reporter's offsets Mallory's line has is luck, so it is
+			// taken from the first visit. Any later move shows.
+			round := e.Frame.(frame.Upload).Round
+			offset := e.At.Sub(s.b.Net.Opens(round))
+			if !s.sent[core] {
+				first = cmp.Or(first, offset)
+				offset -= first
+			}
+			visits = append(visits, fmt.Sprintf("%d %v %x", round, offset, core[:]))
 		}
 	}
 	slices.Sort(visits)
