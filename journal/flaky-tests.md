@@ -19,5 +19,7 @@ eight cores, four times as crowded as CI: it passed without `-race`, and with it
 
 - `TestARunWithALostDisk` saw no round at all. Its logs were not kept. It fits hosts that missed their 3 s in which to found a ledger; a host read
   the clock only after syncing its diary, and one sync on that machine took 6.3 s. It now reads the clock first. The test is unchanged.
+- Later, `TestAFloodOfKnocksThenALostDisk` sealed its 4,096 knocks on one core, missed the deadline under `-race`, and was rightly refused.
+  It now seals them on all cores. Running fewer packages at once had hidden that, and was undone: it took load off the fault tests.
 - **Open:** `TestOneRoundUnderEveryAttack` has 20 s to start a position and upload its batch. Under `-race` that takes 10 s on one idle core,
   nearly half of it wrapping the copies, and on about a quarter of a core it missed the deadline. The test is unchanged.

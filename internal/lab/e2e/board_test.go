@@ -197,12 +197,20 @@ func (b *bed) flood(desk onion.PublicKey, n int) []onion.Note {
 	b.must(err)
 	notes, cores, ephemeral := make([]onion.Note, n), make([]onion.Core, n), make([]byte, 4*n*onion.KeySize)
 	rand.Read(ephemeral)
-	for i := range notes {
-		rand.Read(notes[i][:])
-		cores[i], _ = route.SealKnock(desk, &notes[i], ephemeral[(3*n+i)*onion.KeySize:][:onion.KeySize])
-	}
+	// On one core, under the race detector, this would outlast the intake.
 	flat := make([]byte, n*onion.Size)
-	route.WrapBatch(flat, 1, cores, ephemeral, nil)
+	var sealing sync.WaitGroup
+	for from := 0; from < n; from += onion.Batch {
+		sealing.Go(func() {
+			to := min(n, from+onion.Batch)
+			for i := from; i < to; i++ {
+				rand.Read(notes[i][:])
+				cores[i], _ = route.SealKnock(desk, &notes[i], ephemeral[(3*n+i)*onion.KeySize:][:onion.KeySize])
+			}
+			route.WrapBatch(flat[from*onion.Size:], 1, cores[from:to], ephemeral[3*from*onion.KeySize:], nil)
+		})
+	}
+	sealing.Wait()
 	var onions []onion.Onion
 	for o := range slices.Chunk(flat, onion.Size) {
 		onions = append(onions, onion.Onion(o))

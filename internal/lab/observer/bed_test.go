@@ -3,6 +3,7 @@ package observer
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -64,7 +65,15 @@ func (r *offsets) Read(b []byte) (int, error) {
 	if line < 0 {
 		r.t.Error("a line drew a new offset")
 	}
-	return copy(b, []byte{byte(0x3a + 0x61*line), 0x3c}), nil
+	binary.BigEndian.PutUint16(b, phase(line))
+	return len(b), nil
+}
+
+func phase(line int32) uint16 { return uint16(0x3a3c + 0x6100*line) }
+
+// scripted is the offset that follows from a line's draw.
+func scripted(line int32) time.Duration {
+	return gw.Period/2 + gw.Period*35/100*time.Duration(phase(line))>>16
 }
 
 // after sleeps until a round has ended, and before anybody composes for the next.

@@ -164,6 +164,9 @@ func (s *spy) mailboxes() (visits []string) {
 			visits = append(visits, fmt.Sprintf("%d %v %x", round, offset, core[:]))
 		}
 	}
+	if first != scripted(0) && first != scripted(1) {
+		s.b.t.Errorf("the reporter first came %v into a round, which is neither line's offset", first)
+	}
 	slices.Sort(visits)
 	return visits
 }

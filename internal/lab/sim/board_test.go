@@ -194,8 +194,10 @@ func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 			}
 			w.sleepUntil((network.Retention + 6) * period)
 			each(false, true, w.start)
-			time.Sleep(period / 2)
-			each(true, false, w.start)
+			if outage != "workers die" {
+				time.Sleep(period / 2)
+				each(true, false, w.start)
+			}
 			read("at once")
 			time.Sleep(5 * period)
 			w.change(func() { w.stop(w.nodes[workers[1]]) })
