@@ -40,6 +40,9 @@ const connectCost, buildCost = 3 * time.Millisecond, 250 * time.Microsecond
 // changed; during Run, its nodes may be failed.
 type Bench struct {
 	Cluster *cluster.Cluster
+	// Meanwhile, if set, runs beside the load, and is told the first measured round.
+	// Its error ends the run.
+	Meanwhile func(ctx context.Context, first uint64) error
 
 	workload    workload.Workload
 	binary, dir string
@@ -134,6 +137,9 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	if b.bed != nil {
 		spec.Gates, spec.Halves = b.bed.Gates, len(w.Faults) > 0
 		group.Go(func() error { return b.bed.Run(loaded, measured) })
+	}
+	if b.Meanwhile != nil {
+		group.Go(func() error { return b.Meanwhile(running, measured) })
 	}
 	group.Go(func() error { defer endFaults(); return b.drive(running, spec, progress) })
 	group.Go(func() (err error) { cost, err = measure(running, c, measured, spec.Last()); return err })

@@ -89,7 +89,19 @@ func (p *Process) Kill() {
 	<-p.done
 }
 
-// Killed reports whether it was Kill that ended the process.
+// Stop asks the process to end, as a service manager would, and kills it if it has
+// not within the limit. It returns nil only if the process ended with status 0.
+func (p *Process) Stop(limit time.Duration) error {
+	p.Usage()
+	p.mu.Lock()
+	p.killed = p.killed || p.Running()
+	p.mu.Unlock()
+	p.cmd.Process.Signal(syscall.SIGTERM)
+	defer time.AfterFunc(limit, p.Kill).Stop()
+	return p.Wait()
+}
+
+// Killed reports whether it was Kill or Stop that ended the process.
 func (p *Process) Killed() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
