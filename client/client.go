@@ -49,7 +49,7 @@ func (n *Network) ID() [32]byte { return n.n.ID }
 func (n *Network) Period() time.Duration { return n.n.Period }
 
 // Noise is the mean number of noise onions that each position adds to a round.
-func (n *Network) Noise() int { return n.n.Noise }
+func (n *Network) Noise() int { return n.n.Current().Noise }
 
 // Deadline is when a round stops taking onions. Its results follow in seconds.
 func (n *Network) Deadline(round uint64) time.Time { return n.n.Deadline(round) }

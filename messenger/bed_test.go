@@ -115,7 +115,7 @@ type user struct {
 
 func (b bed) create(o Options) *user {
 	dir := filepath.Join(b.TempDir(), "store")
-	o.Network = must(b.Net.Description.Marshal())
+	o.Network = must(b.Net.Newest().Description.Marshal())
 	check(create(dir, secret, o))
 	return b.open(dir)
 }

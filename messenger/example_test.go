@@ -75,5 +75,5 @@ var description = func() []byte {
 	d := gatewaytest.Describe(1, time.Now())
 	d.Positions[0].Gateways[0].Address = "127.0.0.1:1"
 	n, _, err := network.Found(d, time.Now())
-	return must(must(n, err).Description.Marshal())
+	return must(must(n, err).Newest().Description.Marshal())
 }()

@@ -21,7 +21,7 @@ func errorOf[T any](_ T, err error) error { return err }
 
 func TestWrongPassphraseAndSecondOpening(t *testing.T) {
 	inBed(t, func(b bed) {
-		dir, o := b.TempDir(), Options{Network: must(b.Net.Description.Marshal())}
+		dir, o := b.TempDir(), Options{Network: must(b.Net.Newest().Description.Marshal())}
 		check(Create(dir, passphrase, o))
 		m := must(Open(dir, passphrase))
 		id := must(m.Invite("x"))
@@ -163,7 +163,7 @@ func TestAWrongClockLosesNothing(t *testing.T) {
 		inBed(t, func(b bed) {
 			if dirs[0] == "" {
 				for i, o := range []Options{{Desk: "Desk", Lines: 2}, {Lines: 2}} {
-					dirs[i], o.Network = t.TempDir(), must(b.Net.Description.Marshal())
+					dirs[i], o.Network = t.TempDir(), must(b.Net.Newest().Description.Marshal())
 					check(create(dirs[i], secret, o))
 				}
 			}

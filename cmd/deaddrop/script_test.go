@@ -177,7 +177,7 @@ func background(ts *testscript.TestScript, f func(context.Context)) {
 func oldNetwork(ts *testscript.TestScript, args []string) {
 	n, _, err := network.Found(gatewaytest.Describe(1, time.Now().AddDate(-1, 0, 0)), time.Now())
 	ts.Check(err)
-	text := checked(n.Description.Marshal())
+	text := checked(n.Newest().Description.Marshal())
 	parsed := checked(client.ParseNetwork(text))
 	for ending, content := range map[string]string{
 		".toml":       string(text),
@@ -197,7 +197,7 @@ func skewed(t *testing.T, ts *testscript.TestScript, dir string) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	server := checked(chat.Start(ctx, chat.Config{
-		Dir: ts.MkAbs(dir), Dial: w.Dial, Network: checked(w.Net.Description.Marshal()), Passphrase: []byte(ts.Getenv("DEADDROP_PASSPHRASE")),
+		Dir: ts.MkAbs(dir), Dial: w.Dial, Network: checked(w.Net.Newest().Description.Marshal()), Passphrase: []byte(ts.Getenv("DEADDROP_PASSPHRASE")),
 	}))
 	ts.Defer(func() { stop(); server.Wait() })
 }

@@ -23,7 +23,7 @@ func writeInputs() {
 	n, f := nt.Found(func(d *network.Description) {
 		d.Genesis, d.Period, d.Noise = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), 30*time.Second, 300_000
 	})
-	nt.Must(0, os.WriteFile("network.toml", nt.Must(n.Marshal()), 0o644))
+	nt.Must(0, os.WriteFile("network.toml", nt.Must(n.Newest().Marshal()), 0o644))
 	write("descriptions", descriptions(n, f))
 	write("schedule", []vector{
 		{Name: "long before genesis", Valid: true, Time: n.Genesis.Add(-time.Hour)},
@@ -62,17 +62,17 @@ func knocks(set onion.KeySet) []vector {
 
 func descriptions(n *network.Network, f *network.Founders) []vector {
 	type D = network.Description
-	text := string(nt.Must(n.Marshal()))
+	text := string(nt.Must(n.Newest().Marshal()))
 	edited := func(name string, valid bool, pairs ...string) vector {
 		return vector{Name: name, Valid: valid, TOML: strings.NewReplacer(pairs...).Replace(text)}
 	}
 	signed := func(name string, valid bool, change func(*D)) vector {
-		d := n.Description
+		d := n.Newest().Description
 		d.Positions = slices.Clone(d.Positions)
 		change(&d)
 		return vector{Name: name, Valid: valid, TOML: string(nt.Must(nt.Sign(d, f).Marshal()))}
 	}
-	signature := func(i int) string { return `"` + string(nt.Must(n.Signatures[i].MarshalText())) + `"` }
+	signature := func(i int) string { return `"` + string(nt.Must(n.Newest().Signatures[i].MarshalText())) + `"` }
 	return []vector{
 		edited("network.toml", true),
 		edited("the same, spelt otherwise", true, "00:00:00Z", "01:00:00+01:00", `"30s"`, `"0.25m15000ms"`, "300000", "300_000 # mean"),

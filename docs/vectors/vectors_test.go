@@ -115,7 +115,7 @@ func workDescription(v vector) vector {
 	if err != nil {
 		return vector{TOML: v.TOML}
 	}
-	return vector{Valid: true, TOML: v.TOML, Canonical: n.Canonical(), NetworkID: n.ID[:]}
+	return vector{Valid: true, TOML: v.TOML, Canonical: n.Newest().Canonical(), NetworkID: n.ID[:]}
 }
 
 func workFrame(v vector) vector {

@@ -22,26 +22,26 @@ const (
 )
 
 // Pages is how many pages each board has.
-func Pages(n *network.Network) int { return n.Positions[0].Shards }
+func Pages(e *network.Edition) int { return e.Positions[0].Shards }
 
-func parts(n *network.Network) int { return n.Positions[onion.Positions-1].Shards }
+func parts(e *network.Edition) int { return e.Positions[onion.Positions-1].Shards }
 
 // Parts is the range of parts that make a page. It may be empty.
-func Parts(n *network.Network, page int) (from, to int) {
-	return page * parts(n) / Pages(n), (page + 1) * parts(n) / Pages(n)
+func Parts(e *network.Edition, page int) (from, to int) {
+	return page * parts(e) / Pages(e), (page + 1) * parts(e) / Pages(e)
 }
 
 // PartLimit is the most bytes in a part. If all that intake can take is knocks,
 // that is still 32 standard deviations above the mean, and nobody can aim at a part.
-func PartLimit(n *network.Network) int {
-	total := Pages(n)*n.ShardLimit(1) + onion.Positions*n.Law.K
-	return min(total, total/parts(n)*5/4+1026) * onion.BoxSize
+func PartLimit(e *network.Edition) int {
+	total := Pages(e)*e.ShardLimit(1) + onion.Positions*e.Law.K
+	return min(total, total/parts(e)*5/4+1026) * onion.BoxSize
 }
 
 // PageLimit is the most bytes in a page.
-func PageLimit(n *network.Network, page int) int {
-	from, to := Parts(n, page)
-	return (to - from) * PartLimit(n)
+func PageLimit(e *network.Edition, page int) int {
+	from, to := Parts(e, page)
+	return (to - from) * PartLimit(e)
 }
 
 // A Pace bounds what all readers together cost one node, so that they leave its

@@ -64,7 +64,7 @@ type Node struct {
 	ID      network.ID
 	Net     *network.Network
 	TLS     tls.Certificate
-	Signing ed25519.PrivateKey
+	Signing []ed25519.PrivateKey // the present key, and perhaps the next
 }
 
 // Load reads a node's file.
@@ -156,27 +156,40 @@ func (n *Node) complete() error {
 		return errors.New("signing_key must be set for a replica")
 	}
 	var err error
-	if n.Signing, err = readKey(n.SigningKey); err != nil {
+	if n.Signing, err = readKeys(n.SigningKey); err != nil {
 		return fmt.Errorf("signing_key: %w", err)
 	}
-	if !ed25519.PublicKey(n.Net.Positions[n.ID.Position-1].SigningKey).Equal(n.Signing.Public()) {
+	if n.SigningKeyFor(n.Net.Newest().Positions[n.ID.Position-1].SigningKey) == nil {
 		return errors.New("signing_key is not the one in the network description")
 	}
 	return nil
 }
 
-func readKey(path string) (ed25519.PrivateKey, error) {
+// SigningKeyFor returns nil if the node does not have that key.
+func (n *Node) SigningKeyFor(public []byte) ed25519.PrivateKey {
+	for _, key := range n.Signing {
+		if ed25519.PublicKey(public).Equal(key.Public()) {
+			return key
+		}
+	}
+	return nil
+}
+
+func readKeys(path string) (keys []ed25519.PrivateKey, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	if block, _ := pem.Decode(text); block != nil {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
 		if key, ok := parsed.(ed25519.PrivateKey); ok {
-			return key, nil
+			keys = append(keys, key)
 		}
 	}
-	return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM", path)
+	if len(keys) == 0 {
+		return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM", path)
+	}
+	return keys, nil
 }
 
 // Write saves f as node.toml in dir, beside the keys, and returns its path. The

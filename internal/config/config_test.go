@@ -23,7 +23,7 @@ func newFolder(t *testing.T, role network.Role) *folder {
 	n, founders, err := network.Found(gatewaytest.Describe(1, time.Now()), time.Now())
 	f := &folder{t, t.TempDir(), founders}
 	f.check(err)
-	text, err := n.Marshal()
+	text, err := n.Newest().Marshal()
 	f.check(err)
 	f.put("network.toml", string(text))
 	f.check(os.Mkdir(filepath.Join(f.dir, "data"), 0o700))
@@ -69,7 +69,7 @@ func TestLoad(t *testing.T) {
 	n, err := f.load()
 	f.check(err)
 	if n.ID.String() != "replica0.p1" || n.Listen != "node:1" || n.LedgerListen != ":9" || n.Data != filepath.Join(f.dir, "data") ||
-		!n.Signing.Equal(f.founders.SigningKeys[0]) || n.Routes["worker0.p2"] != "192.0.2.7:7000" {
+		!n.Signing[0].Equal(f.founders.SigningKeys[0]) || n.Routes["worker0.p2"] != "192.0.2.7:7000" {
 		t.Errorf("loaded %v, %+v", n.ID, n.File)
 	}
 

@@ -19,7 +19,7 @@ func FuzzFiles(f *testing.F) {
 	path := nt.Must(Write(dir, file, cert, founders.SigningKeys[0]))
 	get := func(name string) []byte { return nt.Must(os.ReadFile(filepath.Join(dir, name))) }
 	f.Add(get("node.toml"), get("cert.pem"), get("key.pem"), get("signing.pem"))
-	description := nt.Must(n.Marshal())
+	description := nt.Must(n.Newest().Marshal())
 	f.Fuzz(func(t *testing.T, text, cert, key, signing []byte) {
 		var named File
 		network.DecodeTOML(text, &named)
@@ -31,7 +31,7 @@ func FuzzFiles(f *testing.F) {
 				t.Fatal(err)
 			}
 		}
-		if node, err := Load(path); err == nil && (node.ID != self || node.Listen == "" || !node.Signing.Equal(founders.SigningKeys[0])) {
+		if node, err := Load(path); err == nil && (node.ID != self || node.Listen == "" || !node.Signing[0].Equal(founders.SigningKeys[0])) {
 			t.Fatalf("loaded %v, %+v", node.ID, node.File)
 		}
 	})

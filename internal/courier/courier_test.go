@@ -304,7 +304,7 @@ func TestAHostileGatewayIsLeft(t *testing.T) {
 	})
 	play(t, "another gateway's certificate", func(s *scene) {
 		dial := TLS(s.Net, func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return s.Dial(ctx, "tcp", s.Net.Positions[0].Gateways[1].Address)
+			return s.Dial(ctx, "tcp", s.Net.Newest().Positions[0].Gateways[1].Address)
 		})
 		ctx, cancel := context.WithTimeout(s.Context(), time.Second)
 		defer cancel()

@@ -50,7 +50,7 @@ func TLS(n *network.Network, dial func(ctx context.Context, network, address str
 		configs = append(configs, config)
 	}
 	return func(ctx context.Context, gateway int) (net.Conn, error) {
-		raw, err := dial(ctx, "tcp", n.Positions[0].Gateways[gateway].Address)
+		raw, err := dial(ctx, "tcp", n.Newest().Positions[0].Gateways[gateway].Address)
 		if err != nil {
 			return nil, err
 		}
@@ -68,7 +68,7 @@ func TLS(n *network.Network, dial func(ctx context.Context, network, address str
 
 // Run keeps one connection up until ctx ends, and returns ctx's error.
 func (c *Courier) Run(ctx context.Context) error {
-	r := retry{period: c.cfg.Net.Period, gateways: c.cfg.Net.Positions[0].Gateways}
+	r := retry{period: c.cfg.Net.Period, gateways: c.cfg.Net.Newest().Positions[0].Gateways}
 	gateway := c.cfg.Gateway
 	if gateway < 0 || gateway >= len(r.gateways) {
 		gateway = r.pick()

@@ -41,7 +41,7 @@ type Reader struct {
 
 // NewReader connects to nothing until Read. dial is as in Config.
 func NewReader(n *network.Network, dial func(ctx context.Context, gateway int) (net.Conn, error)) *Reader {
-	return &Reader{net: n, dial: dial, gateway: rand.N(len(n.Positions[0].Gateways))}
+	return &Reader{net: n, dial: dial, gateway: rand.N(len(n.Newest().Positions[0].Gateways))}
 }
 
 // A reading is a board on its way in.
@@ -94,7 +94,7 @@ func (r *Reader) try(ctx context.Context, in *reading) (err error) {
 		}
 		hangUp(conn)
 	}
-	if others := len(r.net.Positions[0].Gateways) - 1; err != nil && others > 0 {
+	if others := len(r.net.Newest().Positions[0].Gateways) - 1; err != nil && others > 0 {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.gateway = (gateway + 1 + rand.N(others)) % (others + 1)
@@ -127,7 +127,7 @@ func (in *reading) from(conn net.Conn, n *network.Network) error {
 		return err
 	}
 	// An honest gateway sends Waiting ten times a period, until the cutoff.
-	for idle := 0; int(in.next.Page) < board.Pages(n); {
+	for idle := 0; int(in.next.Page) < board.Pages(n.At(in.next.Round)); {
 		conn.SetReadDeadline(time.Now().Add(readTimeout + n.Period/10))
 		f, err := frame.Read(conn)
 		if err != nil {
@@ -163,9 +163,9 @@ func (in *reading) take(conn io.Reader, n *network.Network, f frame.Leaf) error 
 	case f.Status == frame.Expired:
 		return ErrExpired
 	case f.Status == frame.Aborted && at.Page == 0 && at.Leaf == 0:
-		at.Page = uint16(board.Pages(n))
+		at.Page = uint16(board.Pages(n.At(at.Round)))
 		return nil
-	case f.Status != frame.Replied, int(at.Leaf)*board.LeafSize+size > board.PageLimit(n, int(at.Page)):
+	case f.Status != frame.Replied, int(at.Leaf)*board.LeafSize+size > board.PageLimit(n.At(at.Round), int(at.Page)):
 		return errProtocol
 	}
 	grown := slices.Grow(in.boxes, size)[:len(in.boxes)+size]

@@ -94,7 +94,7 @@ func FuzzBoardStream(f *testing.F) {
 	f.Add(frame.Append(nil, frame.Refused{Round: 1, Reason: frame.Early}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		boxes, err := readFrom(t, n, func(_ frame.Fetch, w io.Writer) { w.Write(stream) })
-		if err != nil && boxes != nil || len(boxes)%onion.BoxSize != 0 || len(boxes) > board.Pages(n)*board.PageLimit(n, 0) {
+		if err != nil && boxes != nil || len(boxes)%onion.BoxSize != 0 || len(boxes) > board.Pages(n.Newest())*board.PageLimit(n.Newest(), 0) {
 			t.Errorf("%d bytes, %v", len(boxes), err)
 		}
 	})

@@ -72,7 +72,7 @@ func (g *Gateway) admitReader(r *reader) (leave func()) {
 // answer gives out no box before it has seen the round's committed outcome.
 func (r *reader) answer(f frame.Fetch) error {
 	g := r.gateway
-	if int(f.Page) >= board.Pages(g.Net) || int64(f.Leaf)*board.LeafSize > int64(board.PageLimit(g.Net, int(f.Page))) {
+	if int(f.Page) >= board.Pages(g.Net.At(f.Round)) || int64(f.Leaf)*board.LeafSize > int64(board.PageLimit(g.Net.At(f.Round), int(f.Page))) {
 		return frame.ErrMalformed
 	}
 	if err := g.pace.Wait(r.ctx, 0); err != nil {
@@ -103,7 +103,7 @@ func (r *reader) answer(f frame.Fetch) error {
 		if leaf++; len(boxes) < board.LeafSize {
 			page, leaf = page+1, 0
 		}
-		if err != nil || page == board.Pages(g.Net) {
+		if err != nil || page == board.Pages(g.Net.At(f.Round)) {
 			return err
 		}
 	}

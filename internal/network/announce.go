@@ -29,7 +29,7 @@ func SignKeys(key ed25519.PrivateKey, set onion.KeySet) Signature {
 
 // Signed reports whether a position signed this set.
 func (n *Network) Signed(position int, set onion.KeySet, sig Signature) bool {
-	return ed25519.Verify(ed25519.PublicKey(n.Positions[position-1].SigningKey), keySetMessage(set), sig[:])
+	return ed25519.Verify(ed25519.PublicKey(n.At(set.Round).Positions[position-1].SigningKey), keySetMessage(set), sig[:])
 }
 
 // Route verifies an announcement. An honest position signs one set a round, so

@@ -15,6 +15,11 @@ type Founders struct {
 	SigningKeys [onion.Positions]ed25519.PrivateKey
 }
 
+// Signing finds a position's one signing key.
+func (f *Founders) Signing(position int) func(public []byte) ed25519.PrivateKey {
+	return func([]byte) ed25519.PrivateKey { return f.SigningKeys[position-1] }
+}
+
 // Found makes keys for a description that has none, and signs it with them.
 func Found(d Description, now time.Time) (*Network, *Founders, error) {
 	f := new(Founders)

@@ -16,9 +16,9 @@ import (
 // The fuzzer cannot forge a signature, so what it decodes is also signed for it.
 func FuzzDescription(f *testing.F) {
 	genuine, founders := nt.Found()
-	f.Add(nt.Must(genuine.Marshal()))
+	f.Add(nt.Must(genuine.Newest().Marshal()))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if n, err := network.Parse(text); err == nil && !bytes.Equal(n.Canonical(), genuine.Canonical()) {
+		if n, err := network.Parse(text); err == nil && !bytes.Equal(n.Newest().Canonical(), genuine.Newest().Canonical()) {
 			t.Fatal("a changed description verified")
 		}
 		var d network.Description
@@ -29,10 +29,10 @@ func FuzzDescription(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := network.Parse(nt.Must(n.Marshal())); err != nil || again.ID != n.ID {
+		if again, err := network.Parse(nt.Must(n.Newest().Marshal())); err != nil || again.ID != n.ID {
 			t.Fatalf("it did not survive its file: %v", err)
 		}
-		if n.RoundAt(n.Opens(7)) != 7 || n.ShardLimit(3) < 1 || len(n.Order(3, 7)) < 2 {
+		if n.RoundAt(n.Opens(7)) != 7 || n.Newest().ShardLimit(3) < 1 || len(n.Newest().Order(3, 7)) < 2 {
 			t.Fatal("it verified, and cannot be used")
 		}
 	})

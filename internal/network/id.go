@@ -3,7 +3,9 @@ package network
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -39,6 +41,9 @@ func (id ID) Host() string { return id.String() + domain }
 // and in no others. It is how etcd recognises its peers.
 func LedgerHost(position int) string { return fmt.Sprintf("ledger.p%d%s", position, domain) }
 
+// maxNodes is as many of one role as have a name.
+const maxNodes = 10_000
+
 var idForm = regexp.MustCompile(`^(replica|worker|gateway|operator)(0|[1-9][0-9]{0,3})\.p([1-3])$`)
 
 // ParseID reverses String.
@@ -61,11 +66,12 @@ func (id *ID) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-func (n *Network) nodes(position int, role Role) []Node {
+// Nodes is a position's list for one role, vacant places included.
+func (d *Description) Nodes(position int, role Role) []Node {
 	if position < 1 || position > onion.Positions {
 		return nil
 	}
-	switch p := &n.Positions[position-1]; role {
+	switch p := &d.Positions[position-1]; role {
 	case Replica:
 		return p.Replicas
 	case Worker:
@@ -76,28 +82,30 @@ func (n *Network) nodes(position int, role Role) []Node {
 	return nil
 }
 
-// Node looks a node up in the description.
+// present is the editions whose rounds have not all ended.
+func (n *Network) present() []*Edition { return n.Since(n.RoundAt(time.Now()) - 1) }
+
+// Node looks up a node that is listed for now or for later, in the newest edition
+// that has it.
 func (n *Network) Node(id ID) (Node, bool) {
-	nodes := n.nodes(id.Position, id.Role)
-	if id.Index < 0 || id.Index >= len(nodes) {
-		return Node{}, false
+	for _, e := range slices.Backward(n.present()) {
+		if nodes := e.Nodes(id.Position, id.Role); id.Index >= 0 && id.Index < len(nodes) && nodes[id.Index].Address != "" {
+			return nodes[id.Index], true
+		}
 	}
-	return nodes[id.Index], true
+	return Node{}, false
 }
 
-// All lists the nodes of one role in a position.
-func (n *Network) All(position int, role Role) []ID {
-	ids := make([]ID, len(n.nodes(position, role)))
-	for i := range ids {
-		ids[i] = ID{position, role, i}
+// All lists the nodes of one role that Node finds, drained ones too.
+func (n *Network) All(position int, role Role) (ids []ID) {
+	places := 0
+	for _, e := range n.present() {
+		places = max(places, len(e.Nodes(position, role)))
+	}
+	for i := range places {
+		if _, listed := n.Node(ID{position, role, i}); listed {
+			ids = append(ids, ID{position, role, i})
+		}
 	}
 	return ids
-}
-
-// Order is the agreed order in which a position's workers are asked for the
-// pieces of a shard or bucket.
-func (n *Network) Order(position, piece int) []ID {
-	workers := n.All(position, Worker)
-	first := piece % len(workers)
-	return append(workers[first:], workers[:first]...)
 }

@@ -34,7 +34,7 @@ func wantError(t *testing.T, err error, part string) {
 
 func TestTheFile(t *testing.T) {
 	n, _ := found(t)
-	text, _ := n.Marshal()
+	text, _ := n.Newest().Marshal()
 	again, err := network.Parse(append([]byte("# a comment\n"), text...))
 	if err != nil || again.ID != n.ID || !again.Deadline(9).Equal(n.Deadline(9)) {
 		t.Fatalf("it did not survive its file: %v", err)
@@ -63,7 +63,7 @@ func TestTheFile(t *testing.T) {
 func TestEveryPositionMustSign(t *testing.T) {
 	n, f := found(t)
 	for i := range onion.Positions {
-		d := n.Description
+		d := n.Newest().Description
 		d.Signatures = slices.Clone(d.Signatures)
 		d.Signatures[i] = f.Authorities[(i+1)%onion.Positions].Sign(d)
 		_, err := d.Verify()
@@ -185,7 +185,7 @@ func TestNames(t *testing.T) {
 			t.Errorf("found %v", absent)
 		}
 	}
-	if got := n.Order(2, 4); !slices.Equal(got, []network.ID{id("worker1.p2"), id("worker2.p2"), id("worker0.p2")}) {
+	if got := n.Newest().Order(2, 4); !slices.Equal(got, []network.ID{id("worker1.p2"), id("worker2.p2"), id("worker0.p2")}) {
 		t.Errorf("order %v", got)
 	}
 }

@@ -60,7 +60,7 @@ func openLedger(cfg *config.Node, client *link.Client, log *slog.Logger) (*ledge
 	p := cfg.ID.Position
 	// etcd reads its CA from a file. This one is public, and made anew each start.
 	ca := filepath.Join(cfg.Data, "ca.pem")
-	want := config.CertPEM(cfg.Net.Positions[p-1].CA)
+	want := config.CertPEM(cfg.Net.Newest().Positions[p-1].CA)
 	if have, _ := os.ReadFile(ca); string(have) != string(want) {
 		if err := disk.Dir(cfg.Data).Write("ca.pem", want); err != nil {
 			return nil, err
@@ -75,7 +75,7 @@ func openLedger(cfg *config.Node, client *link.Client, log *slog.Logger) (*ledge
 			return client.Do(ctx, link.Call{To: to, Path: rejoinRoute, Body: req, Limit: rejoinLimit})
 		},
 	}
-	for i, r := range cfg.Net.Positions[p-1].Replicas {
+	for i, r := range cfg.Net.Newest().Positions[p-1].Replicas {
 		lc.Peers[i] = r.Ledger
 	}
 	return ledger.New(lc)
@@ -88,7 +88,7 @@ func runReplica(ctx context.Context, cfg *config.Node, l net.Listener, log *slog
 		return err
 	}
 	r := replica.New(replica.Config{
-		Net: cfg.Net, Self: cfg.ID, Signing: cfg.Signing, Ledger: records, Client: client,
+		Net: cfg.Net, Self: cfg.ID, Signing: cfg.SigningKeyFor, Ledger: records, Client: client,
 		Disk: disk.Dir(cfg.Data), Random: rand.Reader, Wall: time.Now, Log: log,
 	})
 	r.Handle(rejoinRoute, rejoinLimit, func(ctx context.Context, req link.Request) ([]byte, error) {
@@ -130,7 +130,7 @@ func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.
 func runGateway(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.Logger) error {
 	// Each client takes a file, and the links to the position need some too.
 	files := openFileLimit()
-	reserve := min(files/2, 256+16*len(cfg.Net.Positions[0].Workers))
+	reserve := min(files/2, 256+16*len(cfg.Net.Newest().Positions[0].Workers))
 	return gateway.Serve(ctx, gateway.Config{
 		Net: cfg.Net, Relay: relay.Connect(cfg), TLS: gateway.TLS(cfg.TLS), Log: log,
 		Writes:     int(cfg.PaceWrites),

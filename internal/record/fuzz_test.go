@@ -23,7 +23,7 @@ func settles[T any](t *testing.T, kind Kind[T], b []byte) {
 func FuzzRecord(f *testing.F) {
 	n, founders := nt.Found()
 	keys := nt.Keys(n, 7)
-	f.Add(Plan.Encode(Planned{mix.Format, mix.Digest{1}, keys.Offers[0]}))
+	f.Add(Plan.Encode(Planned{mix.Format, mix.Digest{2}, mix.Digest{1}, keys.Offers[0]}))
 	f.Add(Keys.Encode(keys))
 	f.Add(Announcement.Encode(nt.Announce(keys, founders)))
 	f.Add(Intake.Encode([][2]Holder{{{0, 1}, {1, 2}}}))

@@ -42,9 +42,24 @@ const (
 
 // Planned fixes a position's chance for a round.
 type Planned struct {
-	Format int        // mix.Format
-	Secret mix.Digest // the secret's hash
-	Offer  onion.Offer
+	Format  int        // mix.Format
+	Edition mix.Digest // of the network description
+	Secret  mix.Digest // the secret's hash
+	Offer   onion.Offer
+}
+
+// Under returns an error unless the round was planned under this edition.
+func (p Planned) Under(e *network.Edition) error {
+	if e.Digest != p.Edition {
+		return fmt.Errorf("the round was not planned under edition %d of the network description", e.Edition)
+	}
+	return nil
+}
+
+// Offered is what a position tells the other two of its plan.
+type Offered struct {
+	onion.Offer
+	Edition mix.Digest
 }
 
 // A Holder is one life of a worker. After a restart its Boot differs, which it
@@ -92,9 +107,9 @@ func Workers(indexes ...int) []network.ID {
 
 // Order is the order of position 1's workers for a shard: first the two that
 // have its onions at hand.
-func Order(n *network.Network, holders [2]Holder) []network.ID {
+func Order(e *network.Edition, holders [2]Holder) []network.ID {
 	order := Workers(holders[0].Worker, holders[1].Worker)
-	for _, id := range n.Order(1, holders[1].Worker) {
+	for _, id := range e.Order(1, holders[1].Worker) {
 		if id != order[0] && id != order[1] {
 			order = append(order, id)
 		}

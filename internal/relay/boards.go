@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/board"
 	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/record"
 )
 
@@ -15,7 +16,8 @@ import (
 // copy of its outcome, or at least its two keepers do. So the round has expired if
 // all but one have none.
 func (r *Relay) PastEnd(ctx context.Context, round uint64) (Ending, error) {
-	workers := r.net.Order(1, rand.N(len(r.net.Positions[0].Workers)))
+	workers := r.net.All(1, network.Worker)
+	rand.Shuffle(len(workers), func(i, j int) { workers[i], workers[j] = workers[j], workers[i] })
 	call := link.Call{Path: fmt.Sprintf("/ended/%d", round), Limit: record.MaxSize}
 	var ended record.Ended
 	b, err := r.shelved(ctx, call.Each(workers), max(len(workers)-1, len(workers)/2+1))

@@ -30,7 +30,7 @@ func FuzzOffer(f *testing.F) {
 		if again, err := parseOffer(nt.Must(json.Marshal(o))); err != nil || again != o {
 			t.Fatalf("%v came back as %v, %v", o, again, err)
 		}
-		nt.Must(onion.NewRoute(onion.KeySet{Offers: [...]onion.Offer{o, o, o}})).Wrap(new(onion.Core), bytes.NewReader(make([]byte, 96)))
+		nt.Must(onion.NewRoute(onion.KeySet{Offers: [...]onion.Offer{o.Offer, o.Offer, o.Offer}})).Wrap(new(onion.Core), bytes.NewReader(make([]byte, 96)))
 	})
 }
 
@@ -85,7 +85,7 @@ func FuzzRoutes(f *testing.F) {
 		from, _ := network.ParseID(caller)
 		bubble.Test(t, func(t *testing.T) {
 			r := New(Config{
-				Net: n, Self: network.ID{Position: 2, Role: network.Replica}, Signing: founders.SigningKeys[1], Ledger: log,
+				Net: n, Self: network.ID{Position: 2, Role: network.Replica}, Signing: founders.Signing(2), Ledger: log,
 				Client: link.NewClient(nil), Disk: folder, Wall: time.Now, Log: slog.New(slog.DiscardHandler),
 			})
 			r.vault.set(1, new(secret))

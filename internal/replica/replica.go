@@ -42,7 +42,7 @@ type Ledger interface {
 type Config struct {
 	Net     *network.Network
 	Self    network.ID
-	Signing ed25519.PrivateKey
+	Signing func(public []byte) ed25519.PrivateKey // nil if this replica lacks that key
 	Ledger  Ledger
 	Client  *link.Client
 	Disk    disk.Folder // for shares of round secrets
@@ -203,7 +203,7 @@ func (r *Replica) serveOffer(ctx context.Context, req link.Request) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(plan.Offer)
+	return json.Marshal(record.Offered{Offer: plan.Offer, Edition: plan.Edition})
 }
 
 func (r *Replica) serveSignature(ctx context.Context, req link.Request) ([]byte, error) {
@@ -211,6 +211,15 @@ func (r *Replica) serveSignature(ctx context.Context, req link.Request) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	signature := network.SignKeys(r.Signing, keys)
-	return signature[:], nil
+	signature, err := r.sign(keys)
+	return signature[:], err
+}
+
+// sign must be given a set that the position has logged.
+func (r *Replica) sign(keys onion.KeySet) (network.Signature, error) {
+	key := r.Signing(r.Net.At(keys.Round).Positions[r.Self.Position-1].SigningKey)
+	if key == nil {
+		return network.Signature{}, errors.New("signing_key lacks the key of this round's edition")
+	}
+	return network.SignKeys(key, keys), nil
 }

@@ -116,13 +116,14 @@ func (r round) plan(ctx context.Context) (record.Planned, error) {
 		<-ctx.Done() // too late to open; the record may still turn up
 		return record.Planned{}, ctx.Err()
 	}
-	secret, err := mix.NewSecret(r.Net.Law, r.Random)
+	edition := r.Net.At(r.number)
+	secret, err := mix.NewSecret(edition.Law, r.Random)
 	if err != nil {
 		return record.Planned{}, err
 	}
 	defer clear(secret[:])
-	shards := r.Net.Positions[r.Self.Position-1].Shards
-	plan := record.Planned{Format: mix.Format, Secret: secret.Hash(), Offer: onion.Offer{Key: secret.PublicKey(), Shards: uint16(shards)}}
+	offer := onion.Offer{Key: secret.PublicKey(), Shards: uint16(edition.Positions[r.Self.Position-1].Shards)}
+	plan := record.Planned{Format: mix.Format, Edition: edition.Digest, Secret: secret.Hash(), Offer: offer}
 	return plan, r.vault.deal(ctx, r.number, secret)
 }
 
@@ -145,7 +146,7 @@ func (r round) askOthers(ctx context.Context, route string, accept func(position
 	return answers, err
 }
 
-func parseOffer(b []byte) (o onion.Offer, err error) {
+func parseOffer(b []byte) (o record.Offered, err error) {
 	if err := json.Unmarshal(b, &o); err != nil {
 		return o, err
 	}
@@ -153,11 +154,19 @@ func parseOffer(b []byte) (o onion.Offer, err error) {
 }
 
 func (r round) keys(ctx context.Context, plan record.Planned) (onion.KeySet, error) {
+	edition := r.Net.At(r.number)
+	if err := plan.Under(edition); err != nil {
+		return onion.KeySet{}, err
+	}
 	offers, err := r.askOthers(ctx, "offer", func(position int, b []byte) error {
 		offer, err := parseOffer(b)
+		switch {
+		case err != nil:
+		case offer.Edition != plan.Edition:
+			err = errors.New("the offer is under another edition of the network description")
 		// The next position's shards are this one's buckets. All three signed
 		// that number, so no one of them can thin our buckets or swell our cells.
-		if err == nil && int(offer.Shards) != r.Net.Positions[position-1].Shards {
+		case int(offer.Shards) != edition.Positions[position-1].Shards:
 			err = errors.New("the offer's shards differ from the network description")
 		}
 		return err
@@ -167,7 +176,8 @@ func (r round) keys(ctx context.Context, plan record.Planned) (onion.KeySet, err
 	}
 	set := onion.KeySet{Network: r.Net.ID, Round: r.number}
 	for i, b := range offers {
-		set.Offers[i], _ = parseOffer(b)
+		offer, _ := parseOffer(b)
+		set.Offers[i] = offer.Offer
 	}
 	set.Offers[r.Self.Position-1] = plan.Offer
 	return set, set.Validate()
@@ -181,10 +191,13 @@ func (r round) announce(ctx context.Context, keys onion.KeySet) (network.Announc
 		return nil
 	})
 	a := network.Announcement{Keys: keys}
+	if err != nil {
+		return a, err
+	}
 	for i, b := range signatures {
 		copy(a.Signatures[i][:], b)
 	}
-	a.Signatures[0] = network.SignKeys(r.Signing, keys)
+	a.Signatures[0], err = r.sign(keys)
 	return a, err
 }
 
@@ -195,7 +208,7 @@ func (r round) assign(ctx context.Context, shards int) ([][2]record.Holder, erro
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(time.Second, r.Net.Period/15))
 	defer cancel()
-	workers := r.Net.All(1, network.Worker)
+	workers := r.Net.At(r.number).Serving(1, network.Worker)
 	boots := make([][]byte, len(workers))
 	var wg sync.WaitGroup
 	for i, id := range workers {
@@ -205,7 +218,7 @@ func (r round) assign(ctx context.Context, shards int) ([][2]record.Holder, erro
 	var live []record.Holder
 	for i, boot := range boots {
 		if len(boot) == 8 {
-			live = append(live, record.Holder{Worker: i, Boot: binary.BigEndian.Uint64(boot)})
+			live = append(live, record.Holder{Worker: workers[i].Index, Boot: binary.BigEndian.Uint64(boot)})
 		}
 	}
 	if len(live) < 2 {
@@ -273,7 +286,7 @@ func (r round) commit(ctx context.Context, holders [][2]record.Holder) (record.E
 	races := make([]link.Race, len(holders))
 	for i, pair := range holders {
 		call := link.Call{Path: fmt.Sprintf("/keep/%d/%d", r.number, i), Limit: len(mix.Digest{})}
-		races[i] = link.Race{Calls: call.Each(record.Order(r.Net, pair)), Need: 2, Patience: r.Net.Period / 60}
+		races[i] = link.Race{Calls: call.Each(record.Order(r.Net.At(r.number), pair)), Need: 2, Patience: r.Net.Period / 60}
 	}
 	answers, err := r.Client.Siblings(ctx, races)
 	if err != nil {

@@ -43,13 +43,13 @@ func (r *round) servePart(ctx context.Context, shape mix.Shape, req link.Request
 func (r *round) paged(i int) *future[mix.Digest] {
 	s := step{"page", i}
 	return once(r, s, func() (mix.Digest, error) {
-		from, to := board.Parts(r.Net, i)
+		from, to := board.Parts(r.edition, i)
 		parts := make([][]byte, to-from)
 		var g errgroup.Group
 		for j := from; j < to; j++ {
-			call := link.Call{Path: fmt.Sprintf("/board/%d/%d", r.number, j), Limit: board.PartLimit(r.Net), Check: wholeBoxes}
+			call := link.Call{Path: fmt.Sprintf("/board/%d/%d", r.number, j), Limit: board.PartLimit(r.edition), Check: wholeBoxes}
 			g.Go(func() (err error) {
-				parts[j-from], err = r.Client.First(r.ctx, link.Race{Calls: call.Each(r.Net.Order(onion.Positions, j)), Late: r.overdue(s)})
+				parts[j-from], err = r.Client.First(r.ctx, link.Race{Calls: call.Each(r.edition.Order(onion.Positions, j)), Late: r.overdue(s)})
 				return err
 			})
 		}
@@ -104,7 +104,7 @@ func (w *Worker) serveEnded(ctx context.Context, req link.Request) ([]byte, erro
 
 // mayHaveCommitted reports whether a page is here that the ledger may yet release.
 func (w *Worker) mayHaveCommitted(number uint64) bool {
-	for i := range board.Pages(w.Net) {
+	for i := range board.Pages(w.Net.At(number)) {
 		if w.shelf.Has(number, i) {
 			_, forgotten := w.forgotten.Load(number)
 			return !forgotten
@@ -160,7 +160,7 @@ func (w *Worker) restorePage(ctx context.Context, number uint64, i int, other ne
 	if w.shelf.Has(number, i) {
 		return nil
 	}
-	page, err := w.Client.Do(ctx, link.Call{To: other, Path: fmt.Sprintf("/page/%d/%d", number, i), Limit: board.PageLimit(w.Net, i)})
+	page, err := w.Client.Do(ctx, link.Call{To: other, Path: fmt.Sprintf("/page/%d/%d", number, i), Limit: board.PageLimit(w.Net.At(number), i)})
 	if errors.Is(err, link.ErrMissing) {
 		return nil
 	} else if err != nil {
@@ -176,7 +176,7 @@ func (w *Worker) dropPages(ctx context.Context, number uint64, ended record.Ende
 		return
 	}
 	kept := maps.Collect(w.kept(ended))
-	for i := range board.Pages(w.Net) {
+	for i := range board.Pages(w.Net.At(number)) {
 		if _, ours := kept[i]; !ours && w.shelf.Has(number, i) {
 			w.shelf.Drop(number, i) // or else Sweep will
 		}
@@ -194,7 +194,7 @@ func (w *Worker) restock(ctx context.Context) {
 	known := map[uint64]record.Ended{}
 	for {
 		peers = slices.DeleteFunc(peers, func(id network.ID) bool { return id == w.Self || w.restockFrom(ctx, id, known) == nil })
-		w.stocked.Store(2*len(peers) < len(w.Net.Positions[0].Workers))
+		w.stocked.Store(2*len(peers) < len(w.Net.All(1, network.Worker)))
 		if len(peers) == 0 || !clerk.Sleep(ctx, w.Net.Period) {
 			return
 		}

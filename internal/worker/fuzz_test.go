@@ -32,7 +32,7 @@ type lone struct {
 }
 
 func newLone(n *network.Network, position int, folder disk.Folder, piece []byte) *lone {
-	secret, keys := nt.Must(mix.NewSecret(n.Law, rand.NewChaCha8([32]byte{}))), nt.Keys(n, 1)
+	secret, keys := nt.Must(mix.NewSecret(n.Newest().Law, rand.NewChaCha8([32]byte{}))), nt.Keys(n, 1)
 	keys.Offers[position-1].Key = secret.PublicKey()
 	l := &lone{piece: piece, records: map[string][]byte{
 		"/plan/1":   record.Plan.Encode(record.Planned{Format: mix.Format, Secret: secret.Hash()}),

@@ -72,7 +72,7 @@ func (r *round) logs() *future[map[int]holding] {
 			case me < 0:
 				continue
 			case holders[me].Boot == r.Boot:
-				h.Log = intake.Create(r.Disk, name, r.Net.ShardLimit(1))
+				h.Log = intake.Create(r.Disk, name, r.edition.ShardLimit(1))
 				h.Expect(r.expected())
 			default:
 				if h.Log, err = intake.Recover(r.Disk, name); err != nil {
@@ -272,7 +272,7 @@ func (r *round) serveKeep(ctx context.Context, _ mix.Shape, req link.Request) ([
 }
 
 func (w *Worker) tableCall(route string, round uint64, i int) link.Call {
-	return link.Call{Path: fmt.Sprintf("/%s/%d/%d", route, round, i), Limit: w.Net.ShardLimit(1) * intake.RowSize}
+	return link.Call{Path: fmt.Sprintf("/%s/%d/%d", route, round, i), Limit: w.Net.At(round).ShardLimit(1) * intake.RowSize}
 }
 
 // serveLookup finds replies by their onions' IDs. A table is whole or missing,

@@ -29,14 +29,25 @@ import (
 // dies, those waiting on it for the way back turn to its stand-in at once, and
 // the stand-in has peeled again by the time the replies arrive.
 
-// shape is the public sizes, from the keys record.
+// shape is the public sizes, from the keys record. Every piece waits for it, so
+// here a worker stays out of a round whose bytes it might not replay.
 func (r *round) shape() *future[mix.Shape] {
 	return once(r, step{name: "shape"}, func() (mix.Shape, error) {
+		plan, err := fetch(r, record.Plan).wait(r.ctx)
+		switch {
+		case err != nil:
+			return mix.Shape{}, err
+		case plan.Format != mix.Format:
+			return mix.Shape{}, fmt.Errorf("the round has format %d, and this program replays only %d", plan.Format, mix.Format)
+		}
+		if err := plan.Under(r.edition); err != nil {
+			return mix.Shape{}, err
+		}
 		keys, err := r.keys().wait(r.ctx)
 		if err != nil {
 			return mix.Shape{}, err
 		}
-		return mix.NewShape(r.Self.Position, keys, r.Net.Law), nil
+		return mix.NewShape(r.Self.Position, keys, r.edition.Law), nil
 	})
 }
 
@@ -52,12 +63,12 @@ func (r *round) logged() *future[mix.Manifest] { return fetch(r, record.Input) }
 // mixer is the round's secret keys.
 func (r *round) mixer() *future[*mix.Round] {
 	return once(r, step{name: "secret"}, func() (*mix.Round, error) {
+		if _, err := r.shape().wait(r.ctx); err != nil {
+			return nil, err
+		}
 		plan, err := fetch(r, record.Plan).wait(r.ctx)
 		if err != nil {
 			return nil, err
-		}
-		if plan.Format != mix.Format {
-			return nil, fmt.Errorf("the round has format %d, and this program replays only %d", plan.Format, mix.Format)
 		}
 		keys, err := r.keys().wait(r.ctx)
 		if err != nil {
@@ -68,7 +79,7 @@ func (r *round) mixer() *future[*mix.Round] {
 			return nil, err
 		}
 		defer clear(secret[:])
-		mixer, err := mix.NewRound(r.Self.Position, keys, secret, r.Net.Law)
+		mixer, err := mix.NewRound(r.Self.Position, keys, secret, r.edition.Law)
 		if err == nil {
 			r.eraseAtEnd(mixer.Erase)
 		}
@@ -78,13 +89,13 @@ func (r *round) mixer() *future[*mix.Round] {
 
 func (r *round) shardOrder(i int) ([]network.ID, error) {
 	if r.Self.Position > 1 {
-		return r.Net.Order(r.Self.Position, i), nil
+		return r.edition.Order(r.Self.Position, i), nil
 	}
 	holders, err := fetch(r, record.Intake).wait(r.ctx)
 	if err != nil {
 		return nil, err
 	}
-	return record.Order(r.Net, holders[i]), nil
+	return record.Order(r.edition, holders[i]), nil
 }
 
 // matchesLog rejects a piece at once if the input record is known and differs,
@@ -112,13 +123,13 @@ func (r *round) input(shape mix.Shape, i int) *future[[]byte] {
 		}
 		size := onion.SizeAt(r.Self.Position)
 		call := link.Call{
-			Path: fmt.Sprintf("/output/%d/%d", r.number, i), Lane: fmt.Sprint("output ", i), Limit: r.Net.ShardLimit(shape.Position) * size,
+			Path: fmt.Sprintf("/output/%d/%d", r.number, i), Lane: fmt.Sprint("output ", i), Limit: r.edition.ShardLimit(shape.Position) * size,
 			Arriving: r.arrival(i).grow,
 			Check: func(b []byte) error {
 				return r.matchesLog(i, func() (mix.Source, error) { return mix.SourceOf(b, size), nil })
 			},
 		}
-		return r.Client.First(r.ctx, link.Race{Calls: call.Each(r.Net.Order(r.Self.Position-1, i)), Late: r.overdue(s)})
+		return r.Client.First(r.ctx, link.Race{Calls: call.Each(r.edition.Order(r.Self.Position-1, i)), Late: r.overdue(s)})
 	})
 }
 
@@ -231,7 +242,7 @@ func (r *round) gathered(shape mix.Shape, j int) *future[*mix.Bucket] {
 		cells, err := r.pullAll(shape.Shards, patience, func(i int) ([]link.Call, error) {
 			order, err := r.shardOrder(i)
 			return link.Call{
-				Path: fmt.Sprintf("/cell/%d/%d/%d", r.number, i, j), Limit: shape.CellSize(r.Net.ShardLimit(shape.Position)),
+				Path: fmt.Sprintf("/cell/%d/%d/%d", r.number, i, j), Limit: shape.CellSize(r.edition.ShardLimit(shape.Position)),
 				Check: func(cell []byte) error {
 					return r.matchesLog(i, func() (mix.Source, error) { return mix.CellSource(cell) })
 				},
@@ -261,9 +272,9 @@ func (r *round) returned(shape mix.Shape, j int) *future[[][]byte] {
 			call := link.Call{
 				Path:  fmt.Sprintf("/reply/%d/%d", r.number, j),
 				Lane:  fmt.Sprint("reply ", j),
-				Limit: r.Net.ShardLimit(next) * onion.ReplySizeAt(next),
+				Limit: r.edition.ShardLimit(next) * onion.ReplySizeAt(next),
 			}
-			if replies, err = r.Client.First(r.ctx, link.Race{Calls: call.Each(r.Net.Order(next, j)), Late: r.overdue(s)}); err != nil {
+			if replies, err = r.Client.First(r.ctx, link.Race{Calls: call.Each(r.edition.Order(next, j)), Late: r.overdue(s)}); err != nil {
 				return nil, err
 			}
 		}
@@ -279,8 +290,8 @@ func (r *round) replies(shape mix.Shape, i int) *future[[]byte] {
 	return once(r, step{"reply", i}, func() ([]byte, error) {
 		pending := r.peeled(i)
 		back, err := r.pullAll(shape.Buckets, link.Patience, func(j int) ([]link.Call, error) {
-			call := link.Call{Path: fmt.Sprintf("/back/%d/%d/%d", r.number, i, j), Limit: shape.BackCellSize(r.Net.ShardLimit(shape.Position))}
-			return call.Each(r.Net.Order(r.Self.Position, j)), nil
+			call := link.Call{Path: fmt.Sprintf("/back/%d/%d/%d", r.number, i, j), Limit: shape.BackCellSize(r.edition.ShardLimit(shape.Position))}
+			return call.Each(r.edition.Order(r.Self.Position, j)), nil
 		})
 		if err != nil {
 			return nil, err

@@ -7,15 +7,17 @@ import (
 
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/record"
 )
 
 // A round is a worker's memory of the steps that it has begun for one round.
 type round struct {
 	*Worker
-	number uint64
-	ctx    context.Context // ends with the round
-	end    context.CancelFunc
+	number  uint64
+	edition *network.Edition // as known when the round began; shape checks it against the plan
+	ctx     context.Context  // ends with the round
+	end     context.CancelFunc
 
 	steps    sync.WaitGroup
 	mu       sync.Mutex
@@ -34,7 +36,7 @@ type step struct {
 }
 
 func newRound(ctx context.Context, w *Worker, number uint64) *round {
-	r := &round{Worker: w, number: number, futures: map[step]any{}, late: map[step]chan struct{}{}, duties: map[duty][]int{}, tables: map[int][]byte{}}
+	r := &round{Worker: w, number: number, edition: w.Net.At(number), futures: map[step]any{}, late: map[step]chan struct{}{}, duties: map[duty][]int{}, tables: map[int][]byte{}}
 	r.arrivals = map[int]*arrival{}
 	r.ctx, r.end = context.WithCancel(ctx)
 	return r

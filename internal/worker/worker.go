@@ -181,7 +181,7 @@ func (w *Worker) piece(d duty, serve func(*round, context.Context, mix.Shape, li
 		if d == ofBucket {
 			index, among = req.J, shape.Buckets
 		}
-		if !r.takeOn(d, index, maxLoad*(1+(among-1)/len(w.Net.Positions[w.Self.Position-1].Workers))) {
+		if !r.takeOn(d, index, maxLoad*(1+(among-1)/len(r.edition.Serving(w.Self.Position, network.Worker)))) {
 			return nil, link.ErrUnavailable
 		}
 		return serve(r, ctx, shape, req)

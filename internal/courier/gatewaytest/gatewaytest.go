@@ -147,7 +147,7 @@ func (w *World) filter(keep func(Event) bool) []Event {
 
 // Dial stands in for net.Dialer's DialContext.
 func (w *World) Dial(_ context.Context, _, address string) (net.Conn, error) {
-	g := slices.Index(w.Net.Positions[0].Gateways, network.Node{Address: address})
+	g := slices.Index(w.Net.Newest().Positions[0].Gateways, network.Node{Address: address})
 	if w.record(g, nil); w.mode(g) == Down || w.ctx.Err() != nil {
 		return nil, errors.New("connection refused")
 	}
@@ -269,7 +269,7 @@ func (c *Conn) sendBoard(round uint64) {
 	}
 	boxes := c.w.Board(round)
 	c.out <- append(frame.Append(nil, frame.Leaf{Round: round, Status: frame.Replied, Boxes: uint16(len(boxes) / onion.BoxSize)}), boxes...)
-	for range board.Pages(c.w.Net) - 1 {
+	for range board.Pages(c.w.Net.At(round)) - 1 {
 		c.Send(frame.Leaf{Round: round, Status: frame.Replied})
 	}
 }

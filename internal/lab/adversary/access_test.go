@@ -122,7 +122,7 @@ func (b *bed) checkForbidden(server, caller network.ID, paths []string) {
 }
 
 func (b *bed) checkLedgerPort() {
-	server, address := b.all(network.Replica)[0], b.Net.Positions[b.honest-1].Replicas[0].Ledger
+	server, address := b.all(network.Replica)[0], b.Net.Newest().Positions[b.honest-1].Replicas[0].Ledger
 	certs := b.fakes()
 	for _, id := range b.callers() {
 		certs[id.String()] = sure(b.Identity(id))
@@ -156,7 +156,7 @@ func (b *bed) fakes() map[string]tls.Certificate {
 		for _, root := range b.corrupt {
 			name, forged := fmt.Sprintf("root %d's %v", root, id), b.forge(root, id)
 			certs[name] = forged
-			forged.Certificate = [][]byte{forged.Certificate[0], b.Net.Positions[root-1].CA, genuine}
+			forged.Certificate = [][]byte{forged.Certificate[0], b.Net.Newest().Positions[root-1].CA, genuine}
 			certs[name+", with that root and the genuine one behind it"] = forged
 			forged.Certificate, forged.Leaf = [][]byte{genuine}, nil
 			certs[fmt.Sprint("the genuine ", id, ", without its key")] = forged

@@ -66,7 +66,7 @@ func (r *round) count(v view) {
 	if got := len(v.mailboxes[board]); got != knocks {
 		r.t.Errorf("round %d: %d knocks, want the %d fake ones", r.number, got, knocks)
 	}
-	if want := [4]int{0, singles, pairs + 1, 0}; accesses != want || singles+knocks+2*pairs < r.Net.Law.Min() {
+	if want := [4]int{0, singles, pairs + 1, 0}; accesses != want || singles+knocks+2*pairs < r.Net.Newest().Law.Min() {
 		r.t.Errorf("round %d: mailboxes with one, two and more accesses: %v, want %v", r.number, accesses[1:], want[1:])
 	}
 }

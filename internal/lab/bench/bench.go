@@ -153,7 +153,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 
 func (b *Bench) judge(spec load.Spec, cost costs, growth *Growth, progress io.Writer) (*Result, error) {
 	w := b.workload
-	run := check.Run{Clients: w.Clients, First: spec.First, Last: spec.Last(), Deadline: b.Cluster.Net.Deadline, MaxFakes: onion.Positions * b.Cluster.Net.Law.K}
+	run := check.Run{Clients: w.Clients, First: spec.First, Last: spec.Last(), Deadline: b.Cluster.Net.Deadline, MaxFakes: onion.Positions * b.Cluster.Net.Newest().Law.K}
 	if b.bed != nil {
 		if err := b.bed.Close(); err != nil {
 			return nil, err

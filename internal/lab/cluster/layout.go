@@ -90,11 +90,7 @@ func (c *Cluster) layOut() error {
 	if c.Net, c.Founders, err = network.Found(d, time.Now()); err != nil {
 		return err
 	}
-	text, err := c.Net.Description.Marshal()
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(c.NetworkFile, text, 0o644); err != nil {
+	if err := os.WriteFile(c.NetworkFile, c.Net.Text(), 0o644); err != nil {
 		return err
 	}
 	for p := 1; p <= onion.Positions; p++ {

@@ -102,7 +102,7 @@ func TestADeskReadsItsKnocks(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
 	b.tapBoard(func(a tap.Answer) []byte {
-		return append(a.Body, make([]byte, []int{board.PartLimit(b.Net) + onion.BoxSize, 1, 0}[a.Server.Index])...)
+		return append(a.Body, make([]byte, []int{board.PartLimit(b.Net.Newest()) + onion.BoxSize, 1, 0}[a.Server.Index])...)
 	})
 	b.start()
 	desk, other := &onion.PrivateKey{1: 1}, &onion.PrivateKey{1: 2}

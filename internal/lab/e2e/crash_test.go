@@ -136,7 +136,7 @@ func offerChangedBatch(b *bed, w *witness) {
 	ctx, cancel := context.WithTimeout(b.t.Context(), 2*time.Second)
 	defer cancel()
 	var wg sync.WaitGroup
-	for j := range b.Net.Positions[2].Shards {
+	for j := range b.Net.Newest().Positions[2].Shards {
 		for _, id := range b.Net.All(2, network.Worker) {
 			wg.Go(func() {
 				if _, err := next.Do(ctx, link.Call{To: id, Path: fmt.Sprintf("/output/%d/%d", b.round, j), Limit: 1 << 20}); err == nil {

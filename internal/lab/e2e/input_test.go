@@ -138,7 +138,7 @@ func TestNodeSaysWhyItCannotStart(t *testing.T) {
 		}
 	}
 	replica := b.Node(network.ID{Position: 1, Role: network.Replica})
-	for _, address := range []string{replica.Address, b.Net.Positions[0].Replicas[0].Ledger} {
+	for _, address := range []string{replica.Address, b.Net.Newest().Positions[0].Replicas[0].Ledger} {
 		l, err := net.Listen("tcp", address)
 		b.must(err)
 		fails(replica.Config(), "address already in use")

@@ -76,9 +76,9 @@ func (s *stages) reach(m mark) {
 }
 
 func (s *stages) passed(p tap.Piece, share float64) {
-	shards := s.net.Positions[p.Position-1].Shards
+	shards := s.net.Newest().Positions[p.Position-1].Shards
 	if p.Kind == tap.Output {
-		shards = s.net.Positions[p.Position].Shards
+		shards = s.net.Newest().Positions[p.Position].Shards
 	}
 	s.mu.Lock()
 	s.shares[p] = max(s.shares[p], share)

@@ -62,7 +62,7 @@ func Judge(dir, gathered string) (*Result, error) {
 		}
 	}
 	w := p.Spec.Workload
-	run := check.Run{Clients: w.Clients, First: p.Spec.First, Last: p.Spec.Last(), Deadline: n.Deadline, MaxFakes: onion.Positions * n.Law.K}
+	run := check.Run{Clients: w.Clients, First: p.Spec.First, Last: p.Spec.Last(), Deadline: n.Deadline, MaxFakes: onion.Positions * n.Newest().Law.K}
 	report, err := check.Check(run, ev.record)
 	if err != nil {
 		return nil, fmt.Errorf("check the record: %w", err)

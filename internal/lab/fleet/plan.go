@@ -201,7 +201,7 @@ func furnish(c *cluster.Cluster, position, machine int, dir string) (p part, err
 }
 
 func (p *plan) write(n *network.Network, dir string) error {
-	text, err := n.Description.Marshal()
+	text, err := n.Newest().Description.Marshal()
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ type life struct {
 	end context.CancelFunc
 }
 
-func (c *client) gateways() int { return len(c.g.net.Positions[0].Gateways) }
+func (c *client) gateways() int { return len(c.g.net.Newest().Positions[0].Gateways) }
 
 func (c *client) slot(round uint64) *uint64 { return &c.uploaded[round%uint64(len(c.uploaded))] }
 

@@ -38,7 +38,7 @@ const perSource = 2000
 
 func newCrowd(g *generator) *crowd {
 	c := &crowd{g: g, start: time.Now(), hellos: make(chan struct{}, 4*max(g.Builders, 1)), routes: map[network.Announcement]*onion.Route{}}
-	gateways := g.net.Positions[0].Gateways
+	gateways := g.net.Newest().Positions[0].Gateways
 	to, _ := netip.ParseAddrPort(gateways[0].Address)
 	var dial func(context.Context, string, string) (net.Conn, error)
 	var secure func(context.Context, int) (net.Conn, error)

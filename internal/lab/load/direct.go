@@ -93,7 +93,7 @@ func (d *direct) board(ctx context.Context, round uint64, _ int) (boxes []byte, 
 	case end.Status != frame.Replied:
 		return nil, courier.ErrExpired
 	}
-	for page, leaf := 0, 0; page < board.Pages(d.g.net); {
+	for page, leaf := 0, 0; page < board.Pages(d.g.net.At(round)); {
 		some, err := d.relay.Leaf(ctx, end, page, leaf)
 		if err != nil {
 			return nil, err

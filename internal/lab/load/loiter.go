@@ -53,7 +53,7 @@ func (c *client) hang(ctx context.Context, kind int) {
 	var conn, raw net.Conn
 	var err error
 	if kind == mute || kind == abandoning {
-		conn, err = c.dialTCP(dialing, "tcp", c.g.net.Positions[0].Gateways[gateway].Address)
+		conn, err = c.dialTCP(dialing, "tcp", c.g.net.Newest().Positions[0].Gateways[gateway].Address)
 		raw = conn
 	} else if conn, err = c.connect(ctx, gateway, c.g.net.Period); err == nil {
 		raw = socketOf(conn)

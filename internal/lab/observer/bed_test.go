@@ -82,7 +82,7 @@ func (b bed) after(round uint64) {
 }
 
 func (b bed) create(dir string, o messenger.Options) *user {
-	o.Network = must(b.Net.Description.Marshal())
+	o.Network = must(b.Net.Newest().Description.Marshal())
 	check(messenger.Create(dir, []byte(passphrase), o))
 	return b.open(dir)
 }

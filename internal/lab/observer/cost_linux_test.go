@@ -55,7 +55,7 @@ func (p *process) cost(n *network.Network) (c cost) {
 		open = append(open, target)
 	}
 	var table []byte
-	for _, gateway := range n.Positions[0].Gateways {
+	for _, gateway := range n.Newest().Positions[0].Gateways {
 		table = append(table, must(exec.Command("ss", "-HOtine", "state", "established", "dst", gateway.Address).Output())...)
 	}
 	for line := range strings.Lines(string(table)) {

@@ -42,7 +42,7 @@ func (w *world) read(ctx context.Context, reader *courier.Reader, round uint64) 
 	w.do(func() {
 		var want []byte
 		committed, ended := w.committed(round)
-		for j := 0; committed && j < w.net.Positions[2].Shards; j++ {
+		for j := 0; committed && j < w.net.Newest().Positions[2].Shards; j++ {
 			want = append(want, w.pieces[fmt.Sprintf("3/board/%d/%d", round, j)]...)
 		}
 		switch {
@@ -149,7 +149,7 @@ func (w *world) knockInBulk(round uint64, n int) {
 	ctx, cancel := context.WithDeadline(w.ctx, w.net.Cutoff(round))
 	context.AfterFunc(ctx, cancel)
 	for k := range n {
-		c := courier.New(courier.Config{Net: w.net, Dial: w.dial, Gateway: k % len(w.net.Positions[0].Gateways)})
+		c := courier.New(courier.Config{Net: w.net, Dial: w.dial, Gateway: k % len(w.net.Newest().Positions[0].Gateways)})
 		w.running.Go(func() { c.Run(ctx) })
 		w.running.Go(func() {
 			if route, err := c.Route(ctx, round); err == nil {

@@ -264,14 +264,14 @@ func (w *world) verdict(s schedule) {
 // judgeNoise checks each whole output that was seen, in aborted rounds too.
 func (w *world) judgeNoise(position int, round uint64) {
 	total := 0
-	for j := range w.net.Positions[position].Shards {
+	for j := range w.net.Newest().Positions[position].Shards {
 		piece, seen := w.pieces[fmt.Sprintf("%d/output/%d/%d", position, round, j)]
 		if !seen {
 			return
 		}
 		total += len(piece) / onion.SizeAt(position+1)
 	}
-	if total < position*w.net.Law.Min() {
+	if total < position*w.net.Newest().Law.Min() {
 		w.breach("round %d: only %d onions left position %d", round, total, position)
 	}
 }

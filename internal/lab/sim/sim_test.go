@@ -95,7 +95,7 @@ func run(ctx context.Context, s schedule) *world {
 // play is one client. Some of its uploads are at the last moment, or just late.
 func (w *world) play(client int, r *mrand.Rand) {
 	c := courier.New(courier.Config{
-		Net: w.net, Dial: w.dial, Gateway: client % len(w.net.Positions[0].Gateways),
+		Net: w.net, Dial: w.dial, Gateway: client % len(w.net.Newest().Positions[0].Gateways),
 		Observe: func(_ bool, _ int, f frame.Frame) { w.do(func() { w.heard(client, f) }) },
 	})
 	w.running.Go(func() { c.Run(w.ctx) })

@@ -176,7 +176,7 @@ func (w *world) start(n *node) {
 	switch n.id.Role {
 	case network.Replica:
 		r := replica.New(replica.Config{
-			Net: w.net, Self: n.id, Signing: w.founders.SigningKeys[n.id.Position-1], Ledger: ledgerOf{p}, Client: client,
+			Net: w.net, Self: n.id, Signing: w.founders.Signing(n.id.Position), Ledger: ledgerOf{p}, Client: client,
 			Disk: diskOf{p}, Random: rand.Reader, Wall: p.wall, Log: log,
 		})
 		p.handler = r

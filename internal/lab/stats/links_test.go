@@ -131,7 +131,7 @@ func (w *wiretap) visit(ctx context.Context, v *visit, round uint64, k int, secr
 	conn, err := courier.TLS(n, func(ctx context.Context, network, address string) (_ net.Conn, err error) {
 		m.Conn, err = new(net.Dialer).DialContext(ctx, network, address)
 		return m, err
-	})(ctx, k/2%len(n.Positions[0].Gateways))
+	})(ctx, k/2%len(n.Newest().Positions[0].Gateways))
 	if err != nil {
 		return false, err
 	}

@@ -73,9 +73,9 @@ func (v *view) pieceSize(x exchange) (size int, isPiece bool) {
 	p := x.server.Position
 	var keys onion.KeySet
 	for i := range keys.Offers {
-		keys.Offers[i].Shards = uint16(v.net.Positions[i].Shards)
+		keys.Offers[i].Shards = uint16(v.net.Newest().Positions[i].Shards)
 	}
-	shape := mix.NewShape(p, keys, v.net.Law)
+	shape := mix.NewShape(p, keys, v.net.Newest().Law)
 	rule, isPiece := map[string]func(n int) int{
 		"cell":   shape.CellSize,
 		"back":   shape.BackCellSize,
@@ -196,8 +196,8 @@ func (v *view) checkRounds(t *testing.T, rounds []played) {
 			for _, shard := range v.inputs[stage{r.number, p + 1}] {
 				after += shard.Len
 			}
-			if added := after - before; added < v.net.Law.Min() || added > v.net.Law.Max() {
-				t.Errorf("among %+v position %d added %d onions, which the law %+v cannot draw", r.crowd, p, added, v.net.Law)
+			if added := after - before; added < v.net.Newest().Law.Min() || added > v.net.Newest().Law.Max() {
+				t.Errorf("among %+v position %d added %d onions, which the law %+v cannot draw", r.crowd, p, added, v.net.Newest().Law)
 			}
 			before = after
 		}
@@ -219,7 +219,7 @@ func (v *view) checkBoard(t *testing.T, r played) {
 			parts[x.numbers[0]], boxes = true, boxes+len(x.answer.body)/onion.BoxSize
 		}
 	}
-	if fakes := boxes - r.crowd.knocks; len(parts) != v.net.Positions[onion.Positions-1].Shards || fakes < 0 || fakes > onion.Positions*v.net.Law.K {
+	if fakes := boxes - r.crowd.knocks; len(parts) != v.net.Newest().Positions[onion.Positions-1].Shards || fakes < 0 || fakes > onion.Positions*v.net.Newest().Law.K {
 		t.Errorf("among %+v the board has %d boxes in %d parts", r.crowd, boxes, len(parts))
 	}
 }

@@ -85,14 +85,14 @@ func differ(a, b string) bool { return a != "" && b != "" && a != b }
 // that is cut short.
 func (v *Verdict) count(n *network.Network, known map[Piece]Sighting, first Piece, sound int) {
 	onions := 0
-	for p := first; p.Index < n.Positions[p.Position].Shards; p.Index++ {
+	for p := first; p.Index < n.At(first.Round).Positions[p.Position].Shards; p.Index++ {
 		s, seen := known[p]
 		if !seen {
 			return
 		}
 		onions += int(s.Len) / onion.SizeAt(p.Position+1)
 	}
-	if v.WholeOutputs++; onions < sound+first.Position*n.Law.Min() {
+	if v.WholeOutputs++; onions < sound+first.Position*n.At(first.Round).Law.Min() {
 		v.Findings = append(v.Findings, Finding{ShortOfNoise, first})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/noise"
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -22,8 +23,8 @@ type transfer struct {
 }
 
 func TestJudge(t *testing.T) {
-	n := &network.Network{Law: noise.Law{L: 5}}
-	n.Positions = []network.Position{{Shards: 2}, {Shards: 2}, {Shards: 2}}
+	n, _ := networktest.Found() // two shards a position
+	n.Newest().Law = noise.Law{L: 5}
 	const sound = 10
 	first := transfer{path: "/output/7/0", onions: 10}
 	for name, tc := range map[string]struct {

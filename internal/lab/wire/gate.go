@@ -24,10 +24,10 @@ func (w *Wire) Publish(n *network.Network, path string) error {
 	var text strings.Builder
 	for i, id := range n.All(1, network.Gateway) {
 		if w.Stalled(network.ID{}, id) != nil {
-			text.WriteString("to " + n.Positions[0].Gateways[i].Address + "\n")
+			text.WriteString("to " + n.Newest().Positions[0].Gateways[i].Address + "\n")
 		}
 		if w.Stalled(id, network.ID{}) != nil {
-			text.WriteString("from " + n.Positions[0].Gateways[i].Address + "\n")
+			text.WriteString("from " + n.Newest().Positions[0].Gateways[i].Address + "\n")
 		}
 	}
 	if err := os.WriteFile(path+".new", []byte(text.String()), 0o600); err != nil {

@@ -83,7 +83,7 @@ func TestOneWayCut(t *testing.T) {
 func TestGate(t *testing.T) {
 	far, path := must(net.Listen("tcp", "127.0.0.1:0")), filepath.Join(t.TempDir(), "gates")
 	n := new(network.Network)
-	n.Positions = []network.Position{{Gateways: []network.Node{{Address: far.Addr().String()}}}}
+	n.Newest().Positions = []network.Position{{Gateways: []network.Node{{Address: far.Addr().String()}}}}
 	w, gate := New(Conditions{}), Follow(t.Context(), path)
 	a, b := pair(t, w, gate, far)
 	publish := func(stalled bool) {

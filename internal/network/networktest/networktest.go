@@ -73,7 +73,7 @@ func RoundKey(position int) *onion.PrivateKey {
 // Keys is a sound key set for a round.
 func Keys(n *network.Network, round uint64) onion.KeySet {
 	set := onion.KeySet{Network: n.ID, Round: round}
-	for i, p := range n.Positions {
+	for i, p := range n.Newest().Positions {
 		set.Offers[i] = onion.Offer{Key: RoundKey(i + 1).Public(), Shards: uint16(p.Shards)}
 	}
 	return set
