@@ -99,8 +99,12 @@ func load(path string) (*Node, error) {
 	if n.TLS, err = tls.LoadX509KeyPair(n.Cert, n.Key); err != nil {
 		return nil, fmt.Errorf("load cert and key: %w", err)
 	}
-	if n.ID, err = n.Net.Identify(n.TLS.Leaf); err != nil {
-		return nil, fmt.Errorf("%w; is it expired, or from another network?", err)
+	chain, err := network.Chain(n.TLS)
+	if err != nil {
+		return nil, err
+	}
+	if n.ID, err = n.Net.Identify(chain...); err != nil {
+		return nil, err
 	}
 	if err := n.checkAddresses(); err != nil {
 		return nil, err
@@ -196,7 +200,7 @@ func readKeys(path string) (keys []ed25519.PrivateKey, err error) {
 // signing key is nil for all but replicas.
 func Write(dir string, f File, cert tls.Certificate, signing ed25519.PrivateKey) (string, error) {
 	f.Cert, f.Key = "cert.pem", "key.pem"
-	files := map[string][]byte{f.Cert: CertPEM(cert.Certificate[0])}
+	files := map[string][]byte{f.Cert: CertPEM(cert.Certificate...)}
 	keys := map[string]any{f.Key: cert.PrivateKey}
 	if signing != nil {
 		f.SigningKey = "signing.pem"
@@ -222,7 +226,10 @@ func Write(dir string, f File, cert tls.Certificate, signing ed25519.PrivateKey)
 	return filepath.Join(dir, "node.toml"), nil
 }
 
-// CertPEM encodes a DER certificate.
-func CertPEM(der []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+// CertPEM encodes a chain of DER certificates.
+func CertPEM(chain ...[]byte) (text []byte) {
+	for _, der := range chain {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
+	}
+	return text
 }

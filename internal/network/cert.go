@@ -1,6 +1,7 @@
 package network
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -12,8 +13,16 @@ import (
 	"time"
 )
 
-// An Authority is one organisation's root key. It signs the description and
-// the certificates of that organisation's nodes.
+// The usual lives of certificates. A lost key that nobody misses is of use no longer.
+const (
+	IssuerLife = 365 * 24 * time.Hour
+	NodeLife   = 7 * 24 * time.Hour
+
+	backdate = 24 * time.Hour // for clocks that are behind
+)
+
+// An Authority is one organisation's root key. It signs descriptions and
+// issuers, and can stay offline in between.
 type Authority struct {
 	Position int
 	Cert     *x509.Certificate
@@ -25,12 +34,12 @@ func NewAuthority(position int, now time.Time) (*Authority, error) {
 	public, key, _ := ed25519.GenerateKey(nil)
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: fmt.Sprintf("deaddrop position %d", position)},
-		NotBefore:             now.Add(-24 * time.Hour),
+		NotBefore:             now.Add(-backdate),
 		NotAfter:              now.AddDate(30, 0, 0),
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,
-		MaxPathLenZero:        true,
+		MaxPathLen:            1,
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, public, key)
 	if err != nil {
@@ -45,26 +54,91 @@ func (a *Authority) Sign(d Description) Bytes {
 	return ed25519.Sign(a.Key, descriptionMessage(d.Hash()))
 }
 
-// Issue makes a key and a certificate for a node.
-func (a *Authority) Issue(id ID, now time.Time, life time.Duration) (tls.Certificate, error) {
+// An Issuer signs and revokes the certificates of one organisation's nodes. It
+// cannot sign a description, and the root can revoke it.
+type Issuer struct {
+	Position int
+	Cert     *x509.Certificate
+	Key      ed25519.PrivateKey
+}
+
+// Delegate makes an issuer.
+func (a *Authority) Delegate(now time.Time, life time.Duration) (*Issuer, error) {
 	public, key, _ := ed25519.GenerateKey(nil)
+	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
+		Subject:               pkix.Name{CommonName: fmt.Sprintf("deaddrop position %d issuer", a.Position)},
+		NotBefore:             now.Add(-backdate),
+		NotAfter:              now.Add(life),
+		KeyUsage:              x509.KeyUsageCertSign,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+	}, a.Cert, public, a.Key)
+	if err != nil {
+		return nil, fmt.Errorf("make issuer certificate: %w", err)
+	}
+	cert, err := x509.ParseCertificate(der)
+	return &Issuer{a.Position, cert, key}, err
+}
+
+// Issue is Issuer.Issue by the root itself, for those who hold it anyway.
+func (a *Authority) Issue(id ID, now time.Time, life time.Duration) (tls.Certificate, error) {
+	return (*Issuer)(a).Issue(id, now, life)
+}
+
+// Issue makes a key and a certificate for a node. It ends no later than the issuer's own.
+func (i *Issuer) Issue(id ID, now time.Time, life time.Duration) (tls.Certificate, error) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	chain, err := i.certify(id, public, now, life)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	leaf, err := x509.ParseCertificate(chain[0])
+	return tls.Certificate{Certificate: chain, PrivateKey: key, Leaf: leaf}, err
+}
+
+// Renew certifies the same name and key again, so that nothing secret has to
+// travel. It does not check old: take it from the operator's own records.
+func (i *Issuer) Renew(old *x509.Certificate, now time.Time, life time.Duration) (chain [][]byte, err error) {
+	id, err := Named(old)
+	if err != nil {
+		return nil, err
+	}
+	return i.certify(id, old.PublicKey, now, life)
+}
+
+func (i *Issuer) certify(id ID, public any, now time.Time, life time.Duration) ([][]byte, error) {
+	if now.After(i.Cert.NotAfter) {
+		return nil, fmt.Errorf("the issuer expired on %s; make a new one with the root key", day(i.Cert.NotAfter))
+	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: id.String()},
 		DNSNames:    []string{id.Host()},
-		NotBefore:   now.Add(-24 * time.Hour),
-		NotAfter:    now.Add(life),
+		NotBefore:   now.Add(-backdate),
+		NotAfter:    now.Add(min(life, i.Cert.NotAfter.Sub(now))),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 	if id.Role == Replica {
 		template.DNSNames = append(template.DNSNames, LedgerHost(id.Position))
 	}
-	der, err := x509.CreateCertificate(rand.Reader, template, a.Cert, public, a.Key)
+	der, err := x509.CreateCertificate(rand.Reader, template, i.Cert, public, i.Key)
 	if err != nil {
-		return tls.Certificate{}, fmt.Errorf("issue certificate for %v: %w", id, err)
+		return nil, fmt.Errorf("issue certificate for %v: %w", id, err)
 	}
-	leaf, err := x509.ParseCertificate(der)
-	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}, err
+	if i.isRoot() {
+		return [][]byte{der}, nil
+	}
+	return [][]byte{der, i.Cert.Raw}, nil
+}
+
+func (i *Issuer) isRoot() bool { return bytes.Equal(i.Cert.RawIssuer, i.Cert.RawSubject) }
+
+func day(t time.Time) string { return t.UTC().Format("2006-01-02 15:04 MST") }
+
+// Chain parses the certificates that a node presents, its own first.
+func Chain(cert tls.Certificate) ([]*x509.Certificate, error) {
+	return x509.ParseCertificates(bytes.Join(cert.Certificate, nil))
 }
 
 func (n *Network) pool(position int) *x509.CertPool {
@@ -81,31 +155,69 @@ func Named(cert *x509.Certificate) (ID, error) {
 	return ParseID(strings.TrimSuffix(cert.DNSNames[0], domain))
 }
 
-// Identify returns the node that a certificate names, if the root of that very
-// position issued it. Any root can write any name, so one pool of all three
-// would let a corrupt position pass as an honest one's worker.
-func (n *Network) Identify(cert *x509.Certificate) (ID, error) {
-	id, err := Named(cert)
+// Identify returns the node that a chain names, if it leads to the root of that
+// very position and no key in it is revoked. Any root can write any name, so one
+// pool of all three would let a corrupt position pass as an honest one's worker.
+func (n *Network) Identify(chain ...*x509.Certificate) (ID, error) {
+	if len(chain) == 0 || len(chain) > 2 {
+		return ID{}, errors.New("a certificate must come with its issuer's and no other")
+	}
+	id, err := Named(chain[0])
 	if err != nil {
 		return ID{}, err
 	}
-	if _, listed := n.Node(id); !listed && id.Role != Operator {
-		return ID{}, fmt.Errorf("%v is not in the network description", id)
+	issuers := x509.NewCertPool()
+	for _, cert := range chain[1:] {
+		issuers.AddCert(cert)
 	}
-	_, err = cert.Verify(x509.VerifyOptions{
-		Roots:     n.pool(id.Position),
+	_, err = chain[0].Verify(x509.VerifyOptions{
+		Roots: n.pool(id.Position), Intermediates: issuers,
 		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	})
+	if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown && inDate(id, chain) == nil {
+		return ID{}, fmt.Errorf("the certificate of %v is from another network, or lacks its issuer's; check that these files belong together", id)
+	}
+	if lapsed := n.standing(id, chain); lapsed != nil {
+		return ID{}, lapsed
+	}
 	if err != nil {
 		return ID{}, fmt.Errorf("certificate of %v: %w", id, err)
 	}
 	return id, nil
 }
 
+// standing checks what can change about a chain that was once good.
+func (n *Network) standing(id ID, chain []*x509.Certificate) error {
+	if err := inDate(id, chain); err != nil {
+		return err
+	}
+	if _, listed := n.Node(id); !listed && id.Role != Operator {
+		return fmt.Errorf("%v is not in the network description; use the edition that lists it", id)
+	}
+	if n.trust.shutOut(id.Position, chain) {
+		return fmt.Errorf("the key of %v, or its issuer, is revoked; enrol the node again with a new key", id)
+	}
+	return nil
+}
+
+func inDate(id ID, chain []*x509.Certificate) error {
+	for _, cert := range chain {
+		if now := time.Now(); now.After(cert.NotAfter) {
+			return fmt.Errorf("the certificate of %v expired on %s; renew it, or check this machine's clock", id, day(cert.NotAfter))
+		} else if now.Before(cert.NotBefore) {
+			return fmt.Errorf("the certificate of %v is not valid before %s; check this machine's clock", id, day(cert.NotBefore))
+		}
+	}
+	return nil
+}
+
 // DialTLS is the configuration that accepts the named node and no other. It
 // has no session cache, so nothing in TLS links two connections of one client.
 func (n *Network) DialTLS(to ID) *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: n.pool(to.Position), ServerName: to.Host()}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, RootCAs: n.pool(to.Position), ServerName: to.Host(),
+		VerifyConnection: func(s tls.ConnectionState) error { return n.standing(to, s.PeerCertificates) },
+	}
 }
 
 // ListenTLS is the configuration that admits only the network's own nodes.
@@ -116,7 +228,7 @@ func (n *Network) ListenTLS(cert tls.Certificate) *tls.Config {
 		SessionTicketsDisabled: true,
 		ClientAuth:             tls.RequireAnyClientCert,
 		VerifyConnection: func(s tls.ConnectionState) error {
-			_, err := n.Identify(s.PeerCertificates[0])
+			_, err := n.Identify(s.PeerCertificates...)
 			return err
 		},
 	}

@@ -29,6 +29,7 @@ type Network struct {
 	Schedule
 
 	roots [onion.Positions]*x509.Certificate
+	trust trust
 	known atomic.Pointer[verified]
 }
 
