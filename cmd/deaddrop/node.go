@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"log/slog"
 	"os"
 
 	"github.com/harborline/deaddrop/internal/config"
@@ -22,5 +21,9 @@ func (c nodeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return node.Run(ctx, cfg, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	log, err := cfg.Logger(os.Stderr)
+	if err != nil {
+		return err
+	}
+	return node.Run(ctx, cfg, log)
 }

@@ -55,6 +55,15 @@ type File struct {
 	// Routes gives other addresses at which this node reaches its peers, such
 	// as "worker0.p2" = "192.0.2.7:7000".
 	Routes map[string]string `toml:"routes,omitempty"`
+
+	// Metrics is the address at which to serve /metrics, /healthz and /readyz, in
+	// plain HTTP. Keep it from other organisations and the public (docs/alerts.md).
+	Metrics string `toml:"metrics,omitempty"`
+	// Profile is a loopback address at which to serve /debug/pprof/. Leave it unset
+	// while real people use the network: profiles can show round secrets.
+	Profile   string `toml:"profile,omitempty"`
+	LogLevel  string `toml:"log_level,omitempty"`  // debug, info (if empty), warn or error
+	LogFormat string `toml:"log_format,omitempty"` // text (if empty) or json
 }
 
 // A Node is a file with everything that it points to loaded and checked. Paths
@@ -113,6 +122,9 @@ func load(path string) (*Node, error) {
 }
 
 func (n *Node) checkAddresses() error {
+	if err := n.checkSeeing(); err != nil {
+		return err
+	}
 	for key, address := range map[string]string{"listen": n.Listen, "ledger_listen": n.LedgerListen} {
 		if _, _, err := net.SplitHostPort(address); err != nil && address != "" {
 			return fmt.Errorf("%s: %q is not host:port", key, address)

@@ -29,6 +29,7 @@ import (
 	"github.com/harborline/deaddrop/internal/board"
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/relay"
 )
@@ -48,6 +49,7 @@ type Config struct {
 	// connection waits for one at a time, so none waits long for another.
 	Writes int
 	Log    *slog.Logger
+	Diary  *health.Diary // may be nil
 }
 
 // A Gateway serves clients.
@@ -101,6 +103,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.seats.limit, g.seats.lapse = g.MaxConns, g.Net.Period*5/4
 	g.announcements.Store(new([]announcement))
 	g.state.Store(uint32(frame.Slow))
+	g.Diary.Follow(g.Relay.Now, g.report)
 	context.AfterFunc(ctx, func() { l.Close() })
 	g.tasks.Go(func() { g.Relay.Run(ctx) })
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.follow) })

@@ -7,3 +7,5 @@ import "errors"
 func forbidCoreDumps() error { return errors.New("servers run on Unix systems only") }
 
 func openFileLimit() int { return 1024 }
+
+func diskFree(string) (float64, bool) { return 0, false }

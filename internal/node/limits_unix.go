@@ -14,3 +14,12 @@ func openFileLimit() int {
 	}
 	return int(min(limit.Cur, 1<<20))
 }
+
+// diskFree is the free share of a folder's disk, in whole hundredths.
+func diskFree(dir string) (float64, bool) {
+	var fs syscall.Statfs_t
+	if syscall.Statfs(dir, &fs) != nil || fs.Blocks == 0 {
+		return 0, false
+	}
+	return float64(100*uint64(fs.Bavail)/fs.Blocks) / 100, true
+}

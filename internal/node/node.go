@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/disk"
 	"github.com/harborline/deaddrop/internal/gateway"
+	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/ledger"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
@@ -29,7 +30,7 @@ import (
 
 // Run serves as the node that cfg describes, until ctx ends.
 func Run(ctx context.Context, cfg *config.Node, log *slog.Logger) error {
-	run, ok := map[network.Role]func(context.Context, *config.Node, net.Listener, *slog.Logger) error{
+	run, ok := map[network.Role]func(context.Context, *config.Node, net.Listener, *health.Diary, *slog.Logger) error{
 		network.Replica: runReplica, network.Worker: runWorker, network.Gateway: runGateway,
 	}[cfg.ID.Role]
 	if !ok {
@@ -44,8 +45,14 @@ func Run(ctx context.Context, cfg *config.Node, log *slog.Logger) error {
 	}
 	defer l.Close()
 	log = log.With("node", cfg.ID.String())
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	diary, err := openDiary(ctx, cfg, log)
+	if err != nil {
+		return err
+	}
 	log.Info("listening", "address", cfg.Listen)
-	return run(ctx, cfg, l, log)
+	return run(ctx, cfg, l, diary, log)
 }
 
 // LedgerDir is where a replica keeps its ledger.
@@ -81,7 +88,7 @@ func openLedger(cfg *config.Node, client *link.Client, log *slog.Logger) (*ledge
 	return ledger.New(lc)
 }
 
-func runReplica(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.Logger) error {
+func runReplica(ctx context.Context, cfg *config.Node, l net.Listener, diary *health.Diary, log *slog.Logger) error {
 	client := link.Connect(cfg)
 	records, err := openLedger(cfg, client, log)
 	if err != nil {
@@ -89,8 +96,10 @@ func runReplica(ctx context.Context, cfg *config.Node, l net.Listener, log *slog
 	}
 	r := replica.New(replica.Config{
 		Net: cfg.Net, Self: cfg.ID, Signing: cfg.SigningKeyFor, Ledger: records, Client: client,
-		Disk: disk.Dir(cfg.Data), Random: rand.Reader, Wall: time.Now, Log: log,
+		Disk: disk.Dir(cfg.Data), Random: rand.Reader, Wall: time.Now, Log: log, Diary: diary,
 	})
+	diary.Ask(func(report *health.Report) { report.Leads = report.Majority && records.Leads() })
+	serveStatus(r.Mux, cfg.ID.Position, diary)
 	r.Handle(rejoinRoute, rejoinLimit, func(ctx context.Context, req link.Request) ([]byte, error) {
 		return records.Serve(ctx, req.From.Index, req.Body)
 	}, link.Group{Position: cfg.ID.Position, Role: network.Replica})
@@ -108,7 +117,7 @@ func runReplica(ctx context.Context, cfg *config.Node, l net.Listener, log *slog
 	return g.Wait()
 }
 
-func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.Logger) error {
+func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, diary *health.Diary, log *slog.Logger) error {
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
 		go holdHeap(ctx, cfg.Net)
 	}
@@ -119,20 +128,21 @@ func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.
 	rand.Read(boot[:])
 	w := worker.New(worker.Config{
 		Net: cfg.Net, Self: cfg.ID, Client: link.Connect(cfg), Disk: disk.Dir(cfg.Data),
-		Boot: binary.BigEndian.Uint64(boot[:]), Log: log, BoardRoom: int64(cfg.BoardMiB) << 20,
+		Boot: binary.BigEndian.Uint64(boot[:]), Log: log, BoardRoom: int64(cfg.BoardMiB) << 20, Diary: diary,
 	})
+	serveStatus(w.Mux, cfg.ID.Position, diary)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return link.Serve(ctx, l, cfg, w, log) })
 	w.Run(ctx)
 	return g.Wait()
 }
 
-func runGateway(ctx context.Context, cfg *config.Node, l net.Listener, log *slog.Logger) error {
+func runGateway(ctx context.Context, cfg *config.Node, l net.Listener, diary *health.Diary, log *slog.Logger) error {
 	// Each client takes a file, and the links to the position need some too.
 	files := openFileLimit()
 	reserve := min(files/2, 256+16*len(cfg.Net.Newest().Positions[0].Workers))
 	return gateway.Serve(ctx, gateway.Config{
-		Net: cfg.Net, Relay: relay.Connect(cfg), TLS: gateway.TLS(cfg.TLS), Log: log,
+		Net: cfg.Net, Relay: relay.Connect(cfg), TLS: gateway.TLS(cfg.TLS), Log: log, Diary: diary,
 		Writes:     int(cfg.PaceWrites),
 		MaxConns:   files - reserve,
 		Handshakes: min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four fill every seat in a few seconds

@@ -40,6 +40,15 @@ const (
 	Outcome      Kind[Ended]                = "outcome"
 )
 
+// Steps names the records that a position logs before an outcome, in their order.
+func Steps(position int) []string {
+	return [onion.Positions][]string{
+		{string(Plan), string(Keys), string(Announcement), string(Intake), string(Input), string(Replies)},
+		{string(Plan), string(Keys), string(Input), string(Replies)},
+		{string(Plan), string(Keys), string(Input)},
+	}[position-1]
+}
+
 // Planned fixes a position's chance for a round.
 type Planned struct {
 	Format  int        // mix.Format

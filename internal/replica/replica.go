@@ -19,6 +19,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/disk"
+	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/ledger"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/mix"
@@ -49,6 +50,7 @@ type Config struct {
 	Random  io.Reader
 	Wall    func() time.Time // this machine's clock: one vote of three
 	Log     *slog.Logger
+	Diary   *health.Diary // may be nil
 }
 
 // A Replica serves calls from New on, and drives rounds while Run runs.
@@ -65,6 +67,7 @@ func New(cfg Config) *Replica {
 	p := cfg.Self.Position
 	r := &Replica{Config: cfg, Mux: link.NewMux(p, cfg.Client), clock: clerk.New(cfg.Net, p, cfg.Client).Clock}
 	r.vault = newVault(cfg, r.clock)
+	r.Diary.Follow(r.clock.Now, func(report *health.Report) { report.Majority = r.Ledger.Healthy() })
 	own := func(role network.Role) link.Group { return link.Group{Position: p, Role: role} }
 	replicas, workers, gateways := own(network.Replica), own(network.Worker), own(network.Gateway)
 	var allReplicas []link.Group
@@ -100,6 +103,9 @@ func (r *Replica) Run(ctx context.Context) {
 	wg.Go(func() { r.clock.Run(ctx) })
 	wg.Go(func() { r.vault.sweep(ctx) })
 	wg.Go(func() { r.tidy(ctx) })
+	if r.Diary != nil {
+		wg.Go(func() { r.observe(ctx) })
+	}
 	r.clock.EachRound(ctx, r.Net.Plan, r.drive)
 }
 

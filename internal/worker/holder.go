@@ -311,7 +311,9 @@ func (w *Worker) restore(ctx context.Context) {
 		if number < w.Net.Oldest(w.clerk.Now()) {
 			continue
 		}
+		done := w.checking(number)
 		wg.Go(func() {
+			defer done()
 			ctx, cancel := w.clerk.Until(ctx, w.Net.Expiry(number))
 			defer cancel()
 			ended, err := clerk.Get(ctx, w.clerk, record.Outcome, number)

@@ -162,6 +162,7 @@ func (r *round) peeled(i int) *future[*mix.Peeled] {
 		if err != nil {
 			return nil, err
 		}
+		r.noteShard(i)
 		// lastPeel sets timers that the network can read, so it leaves out the last
 		// position's scatter, which dawdle hides.
 		start := time.Now()

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/record"
@@ -49,6 +50,9 @@ func (r *round) run() {
 		once(r, step{name: "outcome"}, func() (record.Ended, error) {
 			ended, err := clerk.Get(r.ctx, r.clerk, record.Outcome, r.number)
 			r.end()
+			if ended.Committed {
+				r.Diary.Note(r.number, health.Committed, r.clerk.Now())
+			}
 			return ended, err
 		})
 	}

@@ -15,7 +15,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +22,7 @@ import (
 	"github.com/harborline/deaddrop/internal/board"
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/disk"
+	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/intake"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/mix"
@@ -38,6 +38,7 @@ type Config struct {
 	Disk   disk.Folder
 	Boot   uint64 // random, and new each time the process starts
 	Log    *slog.Logger
+	Diary  *health.Diary // may be nil
 	// BoardRoom is the most bytes of boards to keep; board.DefaultRoom if zero.
 	BoardRoom int64
 }
@@ -45,11 +46,13 @@ type Config struct {
 // A Worker serves calls from New on, and answers them while Run runs.
 type Worker struct {
 	Config
-	http.Handler
+	*link.Mux
 	clerk     *clerk.Clerk
 	shelf     *board.Shelf
 	readers   board.Pace
 	stocked   atomic.Bool  // the shelf has caught up with most other workers'
+	restoring atomic.Int64 // rounds from before the start whose copies are still to be checked
+	started   time.Time
 	forgotten sync.Map     // undecided rounds that the ledger no longer has
 	lastPeel  atomic.Int64 // how long the last shard took, as a time.Duration
 	lastShard atomic.Int64 // how many onions the last intake shard had
@@ -69,15 +72,15 @@ func New(cfg Config) *Worker {
 	workers, replicas, gateways := group(p, network.Worker), group(p, network.Replica), group(p, network.Gateway)
 
 	mux := link.NewMux(p, cfg.Client)
-	mux.Handle("/cell/{round}/{i}/{j}", 0, w.piece(ofShard, (*round).serveCell), workers)
-	mux.Handle("/back/{round}/{i}/{j}", 0, w.piece(ofBucket, (*round).serveBackCell), workers)
+	mux.Handle("/cell/{round}/{i}/{j}", 0, w.noted(health.Scattered, w.piece(ofShard, (*round).serveCell)), workers)
+	mux.Handle("/back/{round}/{i}/{j}", 0, w.noted(health.Returned, w.piece(ofBucket, (*round).serveBackCell)), workers)
 	if p < onion.Positions {
-		mux.Handle("/output/{round}/{j}", 0, w.piece(ofBucket, (*round).serveOutput), group(p+1, network.Worker))
+		mux.Handle("/output/{round}/{j}", 0, w.noted(health.Forwarded, w.piece(ofBucket, (*round).serveOutput)), group(p+1, network.Worker))
 	} else {
 		mux.Handle("/board/{round}/{j}", 0, w.piece(ofBucket, (*round).servePart), group(1, network.Worker))
 	}
 	if p > 1 {
-		mux.Handle("/reply/{round}/{i}", 0, w.piece(ofShard, (*round).serveReplies), group(p-1, network.Worker))
+		mux.Handle("/reply/{round}/{i}", 0, w.noted(health.Replied, w.piece(ofShard, (*round).serveReplies)), group(p-1, network.Worker))
 	} else {
 		mux.Handle("/ping", 0, func(context.Context, link.Request) ([]byte, error) { return nil, nil }, gateways)
 		mux.Handle("/boot", 0, w.serveBoot, replicas)
@@ -86,7 +89,7 @@ func New(cfg Config) *Worker {
 		mux.Handle("/seal/{round}/{i}", 0, w.held((*round).serveSeal), replicas, workers)
 		mux.Handle("/onions/{round}/{i}/{j}", 0, w.held((*round).serveOnions), workers)
 		mux.Handle("/table/{round}/{i}", 0, w.piece(ofShard, (*round).serveTable), workers)
-		mux.Handle("/keep/{round}/{i}", 0, w.piece(ofKeeper, (*round).serveKeep), replicas)
+		mux.Handle("/keep/{round}/{i}", 0, w.noted(health.Replied, w.piece(ofKeeper, (*round).serveKeep)), replicas)
 		mux.Handle("/kept/{round}/{i}", 0, w.serveKept, workers)
 		mux.Handle("/lookup/{round}/{i}", intake.MaxLookup*intake.IDSize, w.serveLookup, gateways)
 		mux.Handle("/leaf/{round}/{i}/{j}", 0, w.serveLeaf, gateways)
@@ -94,7 +97,8 @@ func New(cfg Config) *Worker {
 		mux.Handle("/ended/{round}", 0, w.serveEnded, workers, gateways)
 		mux.Handle("/shelf", 0, w.serveShelf, workers)
 	}
-	w.Handler = mux
+	w.Mux, w.started = mux, time.Now()
+	w.Diary.Follow(w.clerk.Now, w.report)
 	cfg.Client.Shortcut(cfg.Self, mux)
 	return w
 }

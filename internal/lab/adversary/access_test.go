@@ -40,6 +40,7 @@ func routes(p int) map[string][]link.Group {
 
 		"/secret/R": own(replica, worker), "/share/R": own(replica), "/rejoin": own(replica),
 		"/time": own(replica, worker, gateway, operator), "/stats": own(operator), "/leader": own(operator),
+		"/status": own(operator),
 
 		"/plan/R": own(worker), "/keys/R": own(worker), "/input/R": own(worker), "/replies/R": own(worker),
 		"/announcement/R": own(gateway), "/intake/R": own(worker, gateway), "/outcome/R": own(worker, gateway, operator),

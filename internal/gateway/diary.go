@@ -1,0 +1,17 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/harborline/deaddrop/internal/health"
+)
+
+func (g *Gateway) report(r *health.Report) {
+	_, r.Majority = g.Relay.Contact()
+	if r.Majority && !slices.ContainsFunc(*g.announcements.Load(), func(a announcement) bool { return a.round == r.Open }) {
+		r.Waiting = "the open round's keys"
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	r.Clients, r.Seats = g.seats.lobby.Len()+g.seats.guests.Len()+g.seats.regulars.Len(), g.MaxConns
+}

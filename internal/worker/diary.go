@@ -1,0 +1,64 @@
+package worker
+
+import (
+	"context"
+
+	"github.com/harborline/deaddrop/internal/health"
+	"github.com/harborline/deaddrop/internal/link"
+)
+
+// noted has the diary note when a route's answer leaves for another machine, which
+// the network sees too. No step's own time may be noted: see dawdle.
+func (w *Worker) noted(m health.Moment, serve link.Handler) link.Handler {
+	return func(ctx context.Context, req link.Request) ([]byte, error) {
+		piece, err := serve(ctx, req)
+		if err == nil && req.From != w.Self {
+			w.Diary.Note(req.Round, m, w.clerk.Now())
+		}
+		return piece, err
+	}
+}
+
+// noteShard notes that a shard's input has arrived, and whose shard it is.
+func (r *round) noteShard(i int) {
+	r.Diary.Note(r.number, health.Received, r.clerk.Now())
+	if order, err := r.shardOrder(i); err == nil && order[0] != r.Self {
+		r.Diary.StoodFor(r.number, order[0])
+	}
+}
+
+// report says what must still happen before the position can spare another worker.
+func (w *Worker) report(report *health.Report) {
+	if _, report.Majority = w.clerk.Contact(); !report.Majority {
+		return
+	}
+	inRound := false
+	if r, err := w.round(report.Open); err == nil {
+		_, inRound = r.shape().known()
+	}
+	switch {
+	case !inRound:
+		report.Waiting = "the open round's keys"
+	case w.Self.Position > 1:
+	case !w.stocked.Load() || w.restoring.Load() > 0:
+		report.Waiting = "its copies of replies and boards"
+	case !w.holds(report.Open):
+		report.Waiting = "a round whose uploads it can hold"
+	}
+}
+
+// holds reports whether this life of the worker was there when a round's holders
+// were chosen. One that was not takes no uploads in it.
+func (w *Worker) holds(round uint64) bool {
+	return w.started.Before(w.Net.Opens(round).Add(-w.Net.Period / 6))
+}
+
+// checking keeps the worker from being ready until done is called, if the round's
+// copies may have been lost with an earlier life.
+func (w *Worker) checking(round uint64) (done func()) {
+	if w.Net.Deadline(round).After(w.started) {
+		return func() {}
+	}
+	w.restoring.Add(1)
+	return func() { w.restoring.Add(-1) }
+}
