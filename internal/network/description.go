@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
@@ -173,7 +174,13 @@ func (d Description) editions() []Description {
 }
 
 // Marshal returns the description as a TOML file.
-func (d Description) Marshal() ([]byte, error) { return toml.Marshal(d) }
+func (d Description) Marshal() ([]byte, error) {
+	d.Signatures = slices.Clone(d.Signatures)
+	for i, s := range d.Signatures {
+		d.Signatures[i] = append(Bytes{}, s...) // TOML has no nil for one that is missing
+	}
+	return toml.Marshal(d)
+}
 
 // SignedBy reports whether a position's root key has signed the description.
 func (d Description) SignedBy(position int) bool {
@@ -210,6 +217,10 @@ func (d Description) Check() error {
 		} else if err != nil {
 			return err
 		}
+	}
+	d.Signatures = nil // it must still fit a file once it has them
+	if text, err := d.Marshal(); err != nil || len(text) > maxFile-1024 {
+		return cmp.Or(err, fmt.Errorf("it is too long; the limit is %d bytes", maxFile))
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ import (
 var (
 	// The length of a JSON body follows its values, so all must be public.
 	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal input replies outcome ended")
-	publicFields = strings.Fields(`UnixNano Healthy Format Secret Offer Key Shards Network Round Offers Keys
+	publicFields = strings.Fields(`UnixNano Healthy Format Edition Secret Offer Key Shards Network Round Offers Keys
 		Signatures Worker Boot Len Digest State Committed Keepers`)
 	// These have one length of request and of answer; a share has two.
 	fixedRoutes = strings.Fields("secret share signature boot keep ping")
