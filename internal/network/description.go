@@ -83,7 +83,9 @@ func (n Node) Serves() bool { return n.Address != "" && !n.Drained }
 type Bytes []byte
 
 // MarshalText implements encoding.TextMarshaler.
-func (b Bytes) MarshalText() ([]byte, error) { return base64.StdEncoding.AppendEncode(nil, b), nil }
+func (b Bytes) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode([]byte{}, b), nil
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (b *Bytes) UnmarshalText(text []byte) (err error) {
