@@ -37,6 +37,7 @@ type Race struct {
 	// zero) one more node is asked, and told that it stands in for a late one.
 	Late     <-chan struct{}
 	Patience time.Duration
+	Hurried  bool // the answer is overdue from the start
 
 	Once  bool  // give up when each call has failed, instead of starting over
 	Final error // give up at once on this error
@@ -143,6 +144,9 @@ func (c *Client) Race(ctx context.Context, race Race) ([]Answer, error) {
 	}
 
 	var again, overdue <-chan time.Time
+	if r.Hurried {
+		overdue = time.After(r.Patience)
+	}
 	for backoff := minBackoff; len(r.answers) < r.Need; {
 		for ; r.cursor < len(r.Calls) && r.short(); r.cursor++ {
 			if r.states[r.cursor] == idle {

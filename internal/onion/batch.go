@@ -131,27 +131,4 @@ func SealReplies(dst []byte, keys []ReplyKey, inner func(k int) []byte) {
 	clear(messages[:])
 }
 
-// OpenReplies removes the seals of each reply in place, leaving its body at its
-// start. failedAt[k] is 0, or the first position whose seal is not genuine.
-func OpenReplies(replies []Reply, keys []ReplyKeys, failedAt []int) {
-	var messages [lanes]aead16.Message
-	clear(failedAt)
-	for first := 0; first < len(replies); first += lanes {
-		n := min(lanes, len(replies)-first)
-		for p := 1; p <= Positions; p++ {
-			for i := range n {
-				m, reply := &messages[i], &replies[first+i]
-				m.Key, m.Plain, m.Sealed = keys[first+i][p-1], reply[:ReplySizeAt(p+1)], reply[:ReplySizeAt(p)]
-			}
-			genuine := aead16.Open(messages[:n])
-			for i := range n {
-				if !genuine[i] && failedAt[first+i] == 0 {
-					failedAt[first+i] = p
-				}
-			}
-		}
-	}
-	clear(messages[:])
-}
-
 func item(flat []byte, size, i int) []byte { return flat[i*size : (i+1)*size : (i+1)*size] }

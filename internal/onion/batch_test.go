@@ -118,14 +118,10 @@ func TestRepliesInBatches(t *testing.T) {
 		}
 		sealed = outer
 	}
-	replies, failedAt := make([]Reply, n), make([]int, n)
-	for k := range replies {
-		replies[k] = Reply(item(sealed, ReplySize, k))
-	}
-	OpenReplies(replies, w.keys, failedAt)
-	for k, at := range failedAt {
-		if at != k%4 || at == 0 && Body(replies[k][:]) != Body(w.cores[k][MailboxSize:]) {
-			t.Errorf("reply %d failed at position %d, or has another body", k, at)
+	for k := range n {
+		body, genuine := w.keys[k].Open(Reply(item(sealed, ReplySize, k)))
+		if genuine != (k%4 == 0) || genuine && body != Body(w.cores[k][MailboxSize:]) {
+			t.Errorf("reply %d opened: %v, or has another body", k, genuine)
 		}
 	}
 }

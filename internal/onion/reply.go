@@ -25,11 +25,14 @@ type ReplyKeys [Positions]ReplyKey
 // Open removes the three seals. It reports false if the reply is not the one
 // that the chain made for this onion.
 func (k *ReplyKeys) Open(reply Reply) (Body, bool) {
-	replies, failedAt := []Reply{reply}, []int{0}
-	if OpenReplies(replies, []ReplyKeys{*k}, failedAt); failedAt[0] != 0 {
-		return Body{}, false
+	sealed := reply[:]
+	for i := range k {
+		var err error
+		if sealed, err = newAEAD(k[i][:]).Open(sealed[:0], zeroNonce(), sealed, nil); err != nil {
+			return Body{}, false
+		}
 	}
-	return Body(replies[0][:]), true
+	return Body(sealed), true
 }
 
 func zeroNonce() []byte { return make([]byte, chacha20poly1305.NonceSize) }

@@ -41,7 +41,5 @@ func (r *Relay) Leaf(ctx context.Context, end Ending, page, leaf int) ([]byte, e
 // shelved returns the first answer, or link.ErrGone once enough workers have said
 // that they lack the file. Silence says nothing.
 func (r *Relay) shelved(ctx context.Context, calls []link.Call, enough int) ([]byte, error) {
-	overdue := make(chan struct{})
-	close(overdue)
-	return r.client.First(ctx, link.Race{Calls: calls, Late: overdue, Once: true, Lacking: enough})
+	return r.client.First(ctx, link.Race{Calls: calls, Hurried: true, Once: true, Lacking: enough})
 }

@@ -99,14 +99,12 @@ func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, 
 	for i := range onions {
 		body = append(body, onions[i][:]...)
 	}
-	overdue := make(chan struct{})
-	close(overdue)
 	for told := (time.Time{}); ; {
 		shards, calls := r.nextShards(round, body)
 		if len(shards) == 0 {
 			return 0, errors.New("intake has closed")
 		}
-		answers, err := r.client.Race(ctx, link.Race{Calls: calls, Once: true, Late: overdue, Patience: r.net.Period / 60})
+		answers, err := r.client.Race(ctx, link.Race{Calls: calls, Once: true, Hurried: true, Patience: r.net.Period / 60})
 		if err == nil {
 			r.shun(round, shards[:answers[0].Index])
 			return uint16(shards[answers[0].Index]), nil
@@ -244,8 +242,6 @@ func (r *Relay) Answer(ctx context.Context, end Ending, claims []frame.Claim, te
 
 // search asks each shard for the claims that wanted lists for it.
 func (r *Relay) search(ctx context.Context, end Ending, claims []frame.Claim, wanted [][]int, found func(int, frame.Outcome)) error {
-	overdue := make(chan struct{})
-	close(overdue)
 	var g errgroup.Group
 	for shard, all := range wanted {
 		for some := range slices.Chunk(all, intake.MaxLookup) {
@@ -254,7 +250,7 @@ func (r *Relay) search(ctx context.Context, end Ending, claims []frame.Claim, wa
 				for _, i := range some {
 					call.Body = append(call.Body, claims[i].ID[:]...)
 				}
-				answers, err := r.client.First(ctx, link.Race{Calls: call.Each(record.Workers(end.keepers[shard][:]...)), Late: overdue})
+				answers, err := r.client.First(ctx, link.Race{Calls: call.Each(record.Workers(end.keepers[shard][:]...)), Hurried: true})
 				if err != nil {
 					return err
 				}
