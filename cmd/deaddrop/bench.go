@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -31,12 +33,6 @@ func (*benchCommand) Help() string {
 Example:
 
   deaddrop bench --clients 5000 --rounds 4 --period 6s --noise 3000 --json`
-}
-
-func override[T any](setting, flag *T) {
-	if flag != nil {
-		*setting = *flag
-	}
 }
 
 func (c *benchCommand) Run(ctx context.Context) (err error) {

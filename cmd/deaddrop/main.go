@@ -29,13 +29,13 @@ type commands struct {
 	Accept  acceptCommand  `cmd:"" group:"Desk" help:"Answer a source's knock."`
 	Decline declineCommand `cmd:"" group:"Desk" help:"Drop a source's knock."`
 
-	Dev     devCommand     `cmd:"" group:"Network" help:"Run a whole network, a source and a desk on this machine, to try things out."`
+	Trials  trialCommands  `embed:""`
 	Node    nodeCommand    `cmd:"" group:"Network" help:"Run one replica, worker or gateway."`
 	Ledger  ledgerCommand  `cmd:"" group:"Network" help:"Start a position's ledger."`
-	Bench   benchCommand   `cmd:"" group:"Network" help:"Load a local network, and check every promise."`
-	Fleet   fleetCommand   `cmd:"" group:"Network" help:"Do what bench does on many hosts."`
-	Load    loadCommand    `cmd:"" hidden:"" help:"Play some of a bench's clients."`
+	Doctor  doctorCommand  `cmd:"" group:"Network" help:"Check that a node can work on this machine."`
 	Privacy privacyCommand `cmd:"" group:"Network" help:"Work out how long the noise hides a conversation."`
+
+	Version versionCommand `cmd:"" help:"Print the version."`
 }
 
 func main() {

@@ -202,3 +202,9 @@ func roundUp(v float64, digits int) float64 {
 	scale := math.Pow10(digits - 1 - int(math.Floor(math.Log10(v))))
 	return math.Ceil(v*scale*(1-1e-12)) / scale // e^(ln 2) is 2, whatever its last bit
 }
+
+func override[T any](setting, flag *T) {
+	if flag != nil {
+		*setting = *flag
+	}
+}

@@ -78,24 +78,25 @@ type Node struct {
 
 // Load reads a node's file.
 func Load(path string) (*Node, error) {
-	n, err := load(path)
+	n, err := Inspect(path)
 	if err != nil {
 		return nil, fmt.Errorf("config %s: %w", path, err)
 	}
 	return n, nil
 }
 
-func load(path string) (*Node, error) {
+// Inspect is Load, but returns with an error as much as it had loaded.
+func Inspect(path string) (*Node, error) {
+	n := new(Node)
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return n, err
 	}
-	n := new(Node)
 	if err := network.DecodeTOML(text, &n.File); err != nil {
-		return nil, err
+		return n, err
 	}
 	if n.Network == "" || n.Cert == "" || n.Key == "" {
-		return nil, errors.New("network, cert and key must all be set")
+		return n, errors.New("network, cert and key must all be set")
 	}
 	for _, p := range []*string{&n.Network, &n.Cert, &n.Key, &n.Data, &n.SigningKey} {
 		if *p != "" && !filepath.IsAbs(*p) {
@@ -103,20 +104,20 @@ func load(path string) (*Node, error) {
 		}
 	}
 	if n.Net, err = network.Load(n.Network); err != nil {
-		return nil, err
+		return n, err
 	}
 	if n.TLS, err = tls.LoadX509KeyPair(n.Cert, n.Key); err != nil {
-		return nil, fmt.Errorf("load cert and key: %w", err)
+		return n, fmt.Errorf("load cert and key: %w", err)
 	}
 	chain, err := network.Chain(n.TLS)
 	if err != nil {
-		return nil, err
+		return n, err
 	}
 	if n.ID, err = n.Net.Identify(chain...); err != nil {
-		return nil, err
+		return n, err
 	}
 	if err := n.checkAddresses(); err != nil {
-		return nil, err
+		return n, err
 	}
 	return n, n.complete()
 }
