@@ -203,7 +203,7 @@ func (n *Network) standing(id ID, chain []*x509.Certificate) error {
 func inDate(id ID, chain []*x509.Certificate) error {
 	for _, cert := range chain {
 		if now := time.Now(); now.After(cert.NotAfter) {
-			return fmt.Errorf("the certificate of %v expired on %s; renew it, or check this machine's clock", id, day(cert.NotAfter))
+			return fmt.Errorf("the certificate of %v has expired (%s); renew it, or check this machine's clock", id, day(cert.NotAfter))
 		} else if now.Before(cert.NotBefore) {
 			return fmt.Errorf("the certificate of %v is not valid before %s; check this machine's clock", id, day(cert.NotBefore))
 		}
