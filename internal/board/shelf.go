@@ -57,8 +57,7 @@ func (s *Shelf) Full() bool {
 
 // Has reports whether a page is here.
 func (s *Shelf) Has(round uint64, page int) bool {
-	_, err := s.size(disk.Name(PageFile, round, page))
-	return err == nil
+	return disk.Has(s.folder, disk.Name(PageFile, round, page))
 }
 
 // Page returns a whole page.
@@ -103,16 +102,18 @@ func (s *Shelf) Ended(round uint64) (record.Ended, error) {
 	return record.Outcome.Decode(b)
 }
 
-// Rounds lists the rounds for which Ended has an answer, oldest first.
+// Rounds lists the rounds that have an outcome or a page here, oldest first.
 func (s *Shelf) Rounds() (rounds []uint64, err error) {
 	names, err := s.folder.List()
 	for _, name := range names {
-		if round, ok := disk.RoundOf(name, OutcomeFile); ok && name == disk.Name(OutcomeFile, round, 0) {
-			rounds = append(rounds, round)
+		for _, kind := range []string{OutcomeFile, PageFile} {
+			if round, ok := disk.RoundOf(name, kind); ok {
+				rounds = append(rounds, round)
+			}
 		}
 	}
 	slices.Sort(rounds)
-	return rounds, err
+	return slices.Compact(rounds), err
 }
 
 // Undecided lists the rounds that have a page here, but no outcome.

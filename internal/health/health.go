@@ -56,6 +56,7 @@ type Report struct {
 	Waiting  string     `json:"waiting,omitempty"` // what it waits for; empty if it is ready
 	Majority bool       `json:"majority"`          // it is in touch with a working ledger
 	Leads    bool       `json:"leads,omitempty"`   // it is the ledger's leader
+	Spare    bool       `json:"spare,omitempty"`   // a drained worker that keeps nothing, and may be switched off
 
 	Format        int       `json:"format"` // of the rounds that it can replay
 	Edition       int       `json:"edition"`

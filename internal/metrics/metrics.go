@@ -76,6 +76,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			send(counter, "rounds_total", float64(r.Aborted), help, "outcome", string(health.Aborted))
 		}
 	case network.Worker:
+		send(gauge, "spare", truth(r.Spare), "1 if the worker is drained and keeps nothing, so that it may be switched off.")
 		send(counter, "stand_ins_total", float64(r.StandIns), "Times that the worker was asked for a slow or silent one's shard.")
 	case network.Gateway:
 		send(gauge, "clients", float64(r.Clients), "Connections that the gateway holds.")

@@ -17,6 +17,7 @@ package record
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/harborline/deaddrop/internal/mix"
 	"github.com/harborline/deaddrop/internal/network"
@@ -112,6 +113,16 @@ func Workers(indexes ...int) []network.ID {
 		ids[i] = network.ID{Position: 1, Role: network.Worker, Index: index}
 	}
 	return ids
+}
+
+// Remaining leaves out the keepers that a later edition has removed. One that the
+// round's edition does not list either stays: then it is n that is out of date.
+func Remaining(n *network.Network, round uint64, keepers [2]int) []network.ID {
+	served := n.At(round).Serving(1, network.Worker)
+	return slices.DeleteFunc(Workers(keepers[:]...), func(id network.ID) bool {
+		_, listed := n.Node(id)
+		return !listed && slices.Contains(served, id)
+	})
 }
 
 // Order is the order of position 1's workers for a shard: first the two that

@@ -16,8 +16,7 @@ import (
 // copy of its outcome, or at least its two keepers do. So the round has expired if
 // all but one have none.
 func (r *Relay) PastEnd(ctx context.Context, round uint64) (Ending, error) {
-	workers := r.net.All(1, network.Worker)
-	rand.Shuffle(len(workers), func(i, j int) { workers[i], workers[j] = workers[j], workers[i] })
+	workers := shuffled(r.net.All(1, network.Worker))
 	call := link.Call{Path: fmt.Sprintf("/ended/%d", round), Limit: record.MaxSize}
 	var ended record.Ended
 	b, err := r.shelved(ctx, call.Each(workers), max(len(workers)-1, len(workers)/2+1))
@@ -27,15 +26,23 @@ func (r *Relay) PastEnd(ctx context.Context, round uint64) (Ending, error) {
 	return ending(round, ended, err)
 }
 
-// Leaf returns a leaf of a committed round's board, or link.ErrGone if both of
-// its keepers say that they no longer have it.
+// Leaf returns a leaf of a committed round's board, or link.ErrGone if each of
+// its keepers has been removed, or says that it no longer has it.
 func (r *Relay) Leaf(ctx context.Context, end Ending, page, leaf int) ([]byte, error) {
 	if page >= len(end.keepers) {
 		return nil, errors.New("the round has no such page")
 	}
-	keepers, first := end.keepers[page], rand.N(2)
+	keepers := record.Remaining(r.net, end.Round, end.keepers[page])
+	if len(keepers) == 0 {
+		return nil, link.ErrGone
+	}
 	call := link.Call{Path: fmt.Sprintf("/leaf/%d/%d/%d", end.Round, page, leaf), Limit: board.LeafSize}
-	return r.shelved(ctx, call.Each(record.Workers(keepers[first], keepers[1-first])), 2)
+	return r.shelved(ctx, call.Each(shuffled(keepers)), len(keepers))
+}
+
+func shuffled(ids []network.ID) []network.ID {
+	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	return ids
 }
 
 // shelved returns the first answer, or link.ErrGone once enough workers have said

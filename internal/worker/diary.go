@@ -29,6 +29,7 @@ func (r *round) noteShard(i int) {
 
 // report says what must still happen before the position can spare another worker.
 func (w *Worker) report(report *health.Report) {
+	report.Spare = !w.Needed()
 	if _, report.Majority = w.clerk.Contact(); !report.Majority {
 		return
 	}
@@ -40,7 +41,7 @@ func (w *Worker) report(report *health.Report) {
 	case !inRound:
 		report.Waiting = "the open round's keys"
 	case w.Self.Position > 1:
-	case !w.stocked.Load() || w.restoring.Load() > 0:
+	case !w.CaughtUp():
 		report.Waiting = "its copies of replies and boards"
 	case !w.holds(report.Open):
 		report.Waiting = "a round whose uploads it can hold"
@@ -51,14 +52,4 @@ func (w *Worker) report(report *health.Report) {
 // were chosen. One that was not takes no uploads in it.
 func (w *Worker) holds(round uint64) bool {
 	return w.started.Before(w.Net.Opens(round).Add(-w.Net.Period / 6))
-}
-
-// checking keeps the worker from being ready until done is called, if the round's
-// copies may have been lost with an earlier life.
-func (w *Worker) checking(round uint64) (done func()) {
-	if w.Net.Deadline(round).After(w.started) {
-		return func() {}
-	}
-	w.restoring.Add(1)
-	return func() { w.restoring.Add(-1) }
 }

@@ -7,9 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -295,55 +293,7 @@ func (w *Worker) serveLookup(_ context.Context, req link.Request) ([]byte, error
 }
 
 func (w *Worker) serveKept(_ context.Context, req link.Request) ([]byte, error) {
-	return disk.Read(w.Disk, disk.Name(repliesFile, req.Round, req.I))
-}
-
-// restore fetches each table and page that an outcome record says this worker keeps and
-// that its disk has lost, so that there are two copies again. It follows every
-// round, since at a start the time may be that of a slow clock.
-func (w *Worker) restore(ctx context.Context) {
-	if w.clerk.Agreed(ctx) != nil {
-		return
-	}
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	for number := w.Net.Oldest(w.clerk.Now()); w.clerk.SleepUntil(ctx, w.Net.Deadline(number)) == nil; number++ {
-		if number < w.Net.Oldest(w.clerk.Now()) {
-			continue
-		}
-		done := w.checking(number)
-		wg.Go(func() {
-			defer done()
-			ctx, cancel := w.clerk.Until(ctx, w.Net.Expiry(number))
-			defer cancel()
-			ended, err := clerk.Get(ctx, w.clerk, record.Outcome, number)
-			if err != nil {
-				return
-			}
-			var pages sync.WaitGroup
-			defer pages.Wait()
-			pages.Go(func() { w.shelve(ctx, number, ended) })
-			pages.Go(func() { w.dropPages(ctx, number, ended) })
-			for i, other := range w.kept(ended) {
-				w.restoreTable(ctx, disk.Name(repliesFile, number, i), w.tableCall("kept", number, i).Each([]network.ID{other}))
-			}
-		})
-	}
-}
-
-func (w *Worker) restoreTable(ctx context.Context, name string, from []link.Call) {
-	if file, err := w.Disk.Open(name); !errors.Is(err, fs.ErrNotExist) {
-		if err == nil {
-			file.Close()
-		}
-		return
-	}
-	table, err := w.Client.First(ctx, link.Race{Calls: from})
-	for err == nil && w.Disk.Write(name, table) != nil {
-		if !clerk.Sleep(ctx, time.Second) {
-			return
-		}
-	}
+	return shelved(disk.Read(w.Disk, disk.Name(repliesFile, req.Round, req.I)))
 }
 
 // sweep removes what is of no more use once a round has passed its cutoff.

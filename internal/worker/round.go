@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/health"
@@ -19,6 +20,8 @@ type round struct {
 	edition *network.Edition // as known when the round began; shape checks it against the plan
 	ctx     context.Context  // ends with the round
 	end     context.CancelFunc
+	outcome *future[record.Ended] // at position 1
+	over    atomic.Bool           // its steps have stopped
 
 	steps    sync.WaitGroup
 	mu       sync.Mutex
@@ -47,7 +50,7 @@ func newRound(ctx context.Context, w *Worker, number uint64) *round {
 func (r *round) run() {
 	if r.Self.Position == 1 {
 		r.logs()
-		once(r, step{name: "outcome"}, func() (record.Ended, error) {
+		r.outcome = once(r, step{name: "outcome"}, func() (record.Ended, error) {
 			ended, err := clerk.Get(r.ctx, r.clerk, record.Outcome, r.number)
 			r.end()
 			if ended.Committed {

@@ -8,7 +8,7 @@
 //
 // A worker holds a round's secret in memory only, until the round ends. Workers
 // of position 1 also hold intake shards and keep replies on disk (holder.go), and
-// boards (boards.go).
+// boards (boards.go), and fetch back what their disks have lost (reconcile.go).
 package worker
 
 import (
@@ -50,10 +50,8 @@ type Worker struct {
 	clerk     *clerk.Clerk
 	shelf     *board.Shelf
 	readers   board.Pace
-	stocked   atomic.Bool  // the shelf has caught up with most other workers'
-	restoring atomic.Int64 // rounds from before the start whose copies are still to be checked
 	started   time.Time
-	forgotten sync.Map     // undecided rounds that the ledger no longer has
+	backlog   backlog
 	lastPeel  atomic.Int64 // how long the last shard took, as a time.Duration
 	lastShard atomic.Int64 // how many onions the last intake shard had
 
@@ -68,6 +66,7 @@ func New(cfg Config) *Worker {
 	p := cfg.Self.Position
 	w := &Worker{Config: cfg, clerk: clerk.New(cfg.Net, p, cfg.Client), rounds: map[uint64]*round{}}
 	w.shelf, w.readers = board.NewShelf(cfg.Disk, cmp.Or(cfg.BoardRoom, board.DefaultRoom)), board.NewPace()
+	w.backlog = backlog{wake: make(chan struct{}, 1), open: map[uint64]bool{}, heard: map[network.ID]bool{}}
 	group := func(position int, role network.Role) link.Group { return link.Group{Position: position, Role: role} }
 	workers, replicas, gateways := group(p, network.Worker), group(p, network.Replica), group(p, network.Gateway)
 
@@ -109,9 +108,7 @@ func (w *Worker) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { w.clerk.Run(ctx) })
 	if w.Self.Position == 1 {
-		wg.Go(func() { w.restore(ctx) })
-		wg.Go(func() { w.restock(ctx) })
-		wg.Go(func() { w.decide(ctx) })
+		wg.Go(func() { w.reconcile(ctx) })
 	}
 	begin := func(number uint64) time.Time { return w.Net.Opens(number).Add(-w.Net.Period / 4) }
 	w.clerk.EachRound(ctx, begin, w.runRound)
@@ -125,6 +122,11 @@ func (w *Worker) runRound(ctx context.Context, number uint64) {
 
 	r.run()
 	r.erase()
+	r.over.Store(true)
+	select {
+	case w.backlog.wake <- struct{}{}:
+	default:
+	}
 	<-ctx.Done() // until the cutoff, lookups are answered from memory
 
 	w.mu.Lock()

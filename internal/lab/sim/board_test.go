@@ -213,3 +213,55 @@ func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 		})
 	}
 }
+
+// The wiped worker goes through the others' shelves before any of them has heard
+// of the commit, and the ledger then stays out for longer than any claim.
+func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 4}})
+		workers, last := w.net.All(1, network.Worker), w.nodes[network.ID{Position: 1, Role: network.Replica, Index: 2}]
+		w.knockInBulk(1, 40)
+		if err := w.read(ctx, courier.NewReader(w.net, w.dial), 1); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Second) // so that no copy of the outcome is still being written
+		var before []string
+		w.change(func() {
+			before = w.filesOf(board.PageFile + "-1-")
+			for _, n := range w.nodes {
+				w.stop(n)
+				delete(n.files, disk.Name(board.OutcomeFile, 1, 0))
+			}
+			clear(w.nodes[workers[0]].files)
+			for _, n := range w.nodes {
+				if n != last { // two replicas tell the time, but cannot rejoin
+					w.start(n)
+				}
+			}
+		})
+		w.sleepUntil((network.Retention + 6) * period)
+		w.change(func() { w.start(last) })
+		time.Sleep(5 * period)
+		w.change(func() {
+			if after := w.filesOf(board.PageFile + "-1-"); len(before) != 6 || len(after) != 6 {
+				t.Errorf("the copies were %v, and are %v", before, after)
+			}
+			w.stop(w.nodes[workers[1]])
+		})
+		reading, stop := context.WithTimeout(ctx, period)
+		defer stop()
+		if err := w.read(reading, courier.NewReader(w.net, w.dial), 1); err != nil {
+			t.Errorf("with a machine down: %v", err)
+		}
+		w.do(func() {
+			if len(w.violations) > 0 {
+				t.Error(w.violations)
+			}
+		})
+		cancel()
+		w.running.Wait()
+		time.Sleep(3 * period)
+	})
+}
