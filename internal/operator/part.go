@@ -1,0 +1,202 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+// A Part is one position as its operator wants it. Changing it changes nothing
+// until all three have signed a draft that holds it.
+type Part struct {
+	Number int `toml:"position"`
+	network.Position
+}
+
+// ReadPart reads a part, which may be another operator's.
+func ReadPart(path string) (p Part, err error) {
+	if err := decode(path, &p); err != nil {
+		return p, fmt.Errorf("%w; give an operator's %s", err, PartFile)
+	}
+	if p.Number < 1 || p.Number > onion.Positions {
+		return p, fmt.Errorf("%s names no position; give an operator's %s", path, PartFile)
+	}
+	return p, nil
+}
+
+// Part is the operator's own.
+func (o *Operator) Part() (Part, error) {
+	p, err := ReadPart(o.path(PartFile))
+	if err == nil && p.Number != o.Position {
+		err = fmt.Errorf("%s is the part of position %d; restore your own from the folder's backup", o.path(PartFile), p.Number)
+	}
+	return p, err
+}
+
+func (o *Operator) writePart(p Part) error {
+	text, err := toml.Marshal(p)
+	if err != nil {
+		return err
+	}
+	const head = "# Public. Change it with deaddrop operator. Edit only shards: 0 is one for each worker.\n"
+	return o.write(PartFile, append([]byte(head), text...))
+}
+
+// Edit changes the operator's own part.
+func (o *Operator) Edit(change func(*Part) error) error {
+	p, err := o.Part()
+	if err == nil {
+		err = change(&p)
+	}
+	if err != nil {
+		return err
+	}
+	listed := addresses(p.Position)
+	for i, a := range listed {
+		if err := checkAddress(a); err != nil {
+			return err
+		} else if slices.Contains(listed[:i], a) {
+			return fmt.Errorf("%s is already listed; each node needs an address of its own", a)
+		}
+	}
+	return o.writePart(p)
+}
+
+// settled is the part as a description holds it.
+func (p Part) settled() network.Position {
+	if p.Shards == 0 {
+		for _, w := range p.Workers {
+			if w.Serves() && p.Shards < onion.MaxShards {
+				p.Shards++
+			}
+		}
+	}
+	return p.Position
+}
+
+func (p *Part) list(role network.Role) *[]network.Node {
+	return map[network.Role]*[]network.Node{network.Replica: &p.Replicas, network.Worker: &p.Workers, network.Gateway: &p.Gateways}[role]
+}
+
+func addresses(p network.Position) (all []string) {
+	for _, n := range slices.Concat(p.Replicas, p.Workers, p.Gateways) {
+		all = append(all, n.Address, n.Ledger)
+	}
+	return slices.DeleteFunc(all, func(a string) bool { return a == "" })
+}
+
+var hostName = regexp.MustCompile(`^[0-9A-Za-z][0-9A-Za-z._-]{0,252}$`)
+
+func checkAddress(a string) error {
+	host, port, _ := net.SplitHostPort(a)
+	ip, notIP := netip.ParseAddr(host)
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 || !hostName.MatchString(host) && (notIP != nil || ip.Zone() != "") {
+		return fmt.Errorf("address %q is not host:port, with a plain name or an IP address", plain(a))
+	}
+	return nil
+}
+
+func checkLedger(role network.Role, n network.Node) error {
+	if n.Address == "" || (role == network.Replica) != (n.Ledger != "") {
+		return errors.New("a node needs an address; a replica, and only a replica, needs a second one with --ledger")
+	}
+	return nil
+}
+
+// Name reads the name of one of the operator's nodes, with or without its position.
+func (o *Operator) Name(name string) (network.ID, error) {
+	if !strings.Contains(name, ".") {
+		name += fmt.Sprint(".p", o.Position)
+	}
+	id, err := network.ParseID(name)
+	if err == nil && id.Position != o.Position {
+		err = fmt.Errorf("%v is not yours: this is the folder of position %d", id, o.Position)
+	}
+	return id, err
+}
+
+// Add lists a new node, and returns its name.
+func (o *Operator) Add(role network.Role, node network.Node) (id network.ID, err error) {
+	err = o.Edit(func(p *Part) error {
+		switch list := p.list(role); {
+		case list == nil, role == network.Gateway && o.Position != 1:
+			return fmt.Errorf("position %d has no %ss", o.Position, role)
+		case role == network.Replica && len(*list) == network.Replicas:
+			return fmt.Errorf("a position has exactly %d replicas; to replace one's machine, use move", network.Replicas)
+		default:
+			// No place is used twice: old records and certificates may still name it.
+			id, *list = network.ID{Position: o.Position, Role: role, Index: len(*list)}, append(*list, node)
+			return checkLedger(role, node)
+		}
+	})
+	return id, err
+}
+
+func (o *Operator) editNode(id network.ID, change func(*network.Node) error) error {
+	return o.Edit(func(p *Part) error {
+		list := p.list(id.Role)
+		if list == nil || id.Position != o.Position || id.Index >= len(*list) || (*list)[id.Index].Address == "" {
+			return fmt.Errorf("%v is not in %s", id, o.path(PartFile))
+		}
+		return change(&(*list)[id.Index])
+	})
+}
+
+// Move gives a node another address, and ends any draining.
+func (o *Operator) Move(id network.ID, to network.Node) error {
+	return o.editNode(id, func(n *network.Node) error {
+		*n = to
+		return checkLedger(id.Role, to)
+	})
+}
+
+var errReplica = errors.New("a replica is never drained or removed; to replace its machine, use move")
+
+// Drain keeps new rounds and clients from a worker or a gateway, or lets them back.
+func (o *Operator) Drain(id network.ID, drained bool) error {
+	if id.Role == network.Replica {
+		return errReplica
+	}
+	return o.editNode(id, func(n *network.Node) error {
+		n.Drained = drained
+		return nil
+	})
+}
+
+// Remove vacates a node's place. Unless the node is lost already, all that it
+// keeps must have expired since it was drained.
+func (o *Operator) Remove(id network.ID, lost bool, now time.Time) error {
+	if id.Role == network.Replica {
+		return errReplica
+	}
+	return o.editNode(id, func(node *network.Node) error {
+		*node = network.Node{}
+		n, err := o.Network()
+		if lost || errors.Is(err, ErrNoNetwork) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		needed, wait := n.RoundAt(now)-1, "a round"
+		if id.Role == network.Worker && id.Position == 1 {
+			needed, wait = n.OldestBoard(now), "a day, since it keeps boards"
+		}
+		for _, e := range n.Since(needed) {
+			if slices.Contains(e.Serving(id.Position, id.Role), id) {
+				return fmt.Errorf("%v is still needed: drain it and wait %s; or, if its machine is gone, give --lost", id, wait)
+			}
+		}
+		return nil
+	})
+}
