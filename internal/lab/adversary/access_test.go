@@ -153,13 +153,15 @@ func (b *bed) fakes() map[string]tls.Certificate {
 		if id.Position != b.honest {
 			continue
 		}
-		genuine := sure(b.Identity(id)).Certificate[0] // any handshake shows it
+		genuine := sure(b.Identity(id)).Certificate // any handshake shows it, and its issuer's
 		for _, root := range b.corrupt {
 			name, forged := fmt.Sprintf("root %d's %v", root, id), b.forge(root, id)
 			certs[name] = forged
-			forged.Certificate = [][]byte{forged.Certificate[0], b.Net.Newest().Positions[root-1].CA, genuine}
+			forged.Certificate = [][]byte{forged.Certificate[0], b.Net.Newest().Positions[root-1].CA, genuine[0]}
 			certs[name+", with that root and the genuine one behind it"] = forged
-			forged.Certificate, forged.Leaf = [][]byte{genuine}, nil
+			forged.Certificate = [][]byte{forged.Certificate[0], genuine[1]}
+			certs[name+", with the genuine issuer behind it"] = forged
+			forged.Certificate, forged.Leaf = genuine, nil
 			certs[fmt.Sprint("the genuine ", id, ", without its key")] = forged
 		}
 	}

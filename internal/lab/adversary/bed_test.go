@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
@@ -185,7 +186,12 @@ func logged[T any](r *round, kind record.Kind[T]) (T, error) {
 
 // forge is a certificate that a corrupt root made in another's name.
 func (b *bed) forge(root int, id network.ID) tls.Certificate {
-	return sure(b.Founders.Authorities[root-1].Issue(id, time.Now(), time.Hour))
+	return sure(sure(b.Operators[root-1].Root()).Issue(id, time.Now(), time.Hour))
+}
+
+// signingKey is a position's key for announcements, as a thief of a replica has it.
+func (b *bed) signingKey(position int) ed25519.PrivateKey {
+	return sure(config.Load(b.Node(network.ID{Position: position, Role: network.Replica}).Config())).Signing[0]
 }
 
 // freshKey makes a good round key, and keeps its private half.

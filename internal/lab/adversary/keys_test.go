@@ -113,7 +113,8 @@ func (r *round) checkOneSetSigned() {
 	}
 	// A client takes no set that the honest position has not signed.
 	a := network.Announcement{Keys: r.otherSet()}
-	for i, key := range r.Founders.SigningKeys {
+	for i := range a.Signatures {
+		key := r.signingKey(i + 1)
 		if a.Signatures[i] = network.SignKeys(key, a.Keys); i+1 == r.honest {
 			a.Signatures[i] = network.SignKeys(key, r.keys)
 		}

@@ -112,7 +112,7 @@ func (r *round) agree(offer lie) (err error) {
 
 func (r *round) sign(set onion.KeySet) lie {
 	return func(q question) []byte {
-		signature := network.SignKeys(r.Founders.SigningKeys[q.to.Position-1], set)
+		signature := network.SignKeys(r.signingKey(q.to.Position), set)
 		return signature[:]
 	}
 }

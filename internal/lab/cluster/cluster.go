@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/operator"
 	"github.com/harborline/deaddrop/internal/record"
 )
 
@@ -29,7 +30,7 @@ const startLimit = 2 * time.Minute
 type Cluster struct {
 	Net         *network.Network
 	NetworkFile string
-	Founders    *network.Founders
+	Operators   [onion.Positions]*operator.Operator
 
 	cfg       Config
 	ports     ports
@@ -126,11 +127,11 @@ func (c *Cluster) Machine(position, k int) []*Node {
 
 // Identity issues a certificate under any name, so that a test can play a node.
 func (c *Cluster) Identity(id network.ID) (tls.Certificate, error) {
-	cert, err := c.Founders.Authorities[id.Position-1].Issue(id, time.Now(), 365*24*time.Hour)
+	issuer, err := c.Operators[id.Position-1].Issuer()
 	if err != nil {
-		return cert, fmt.Errorf("identity of %v: %w", id, err)
+		return tls.Certificate{}, fmt.Errorf("identity of %v: %w", id, err)
 	}
-	return cert, nil
+	return issuer.Issue(id, time.Now(), certLife)
 }
 
 // Connect makes calls under any name.

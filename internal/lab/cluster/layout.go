@@ -2,7 +2,7 @@ package cluster
 
 import (
 	"cmp"
-	"crypto/ed25519"
+	"crypto/tls"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,10 +10,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/BurntSushi/toml"
+
 	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/operator"
 )
 
 // MaxConnections is the most clients of one gateway or load process. It leaves
@@ -82,13 +85,35 @@ func New(cfg Config) (c *Cluster, err error) {
 	return c, nil
 }
 
+// certLife outlasts any trial.
+const certLife = 300 * 24 * time.Hour
+
+// layOut takes the steps of docs/operating.md, in three operators' folders.
 func (c *Cluster) layOut() error {
-	d, err := c.describe()
+	genesis := time.Now().Add(c.cfg.Lead).Round(time.Millisecond)
+	now := genesis.Add(-max(c.cfg.Lead, 0)) // nobody signs a network that has begun
+	for p := 1; p <= onion.Positions; p++ {
+		name := filepath.Join(c.cfg.Dir, fmt.Sprint("operator.p", p))
+		o, err := operator.Init(name, operator.Settings{Position: p, Floor: c.cfg.Noise, RootKey: name + ".root.pem"}, now)
+		if err != nil {
+			return err
+		}
+		c.Operators[p-1] = o
+		if err := o.Edit(c.describe); err != nil {
+			return err
+		}
+	}
+	d, err := c.Agree(operator.Terms{
+		Name: "trial", Begin: genesis, Period: c.cfg.Period, Noise: c.cfg.Noise,
+		Capacity: c.cfg.Clients + c.cfg.Clients/2 + 1000, // resends count, and people may join a trial's crowd
+	}, now)
 	if err != nil {
 		return err
 	}
-	if c.Net, c.Founders, err = network.Found(d, time.Now()); err != nil {
-		return err
+	for _, o := range c.Operators {
+		if c.Net, err = o.Accept(d, now); err != nil {
+			return err
+		}
 	}
 	if err := os.WriteFile(c.NetworkFile, c.Net.Text(), 0o644); err != nil {
 		return err
@@ -108,72 +133,80 @@ func (c *Cluster) layOut() error {
 	return nil
 }
 
-func (c *Cluster) describe() (d network.Description, err error) {
-	address := func(position, index int) (a string) {
-		if c.cfg.Address != nil {
-			return c.cfg.Address(position, index%c.cfg.Machines)
+// Agree has the first operator draft an edition with everyone's part as it now
+// stands, and all three sign it.
+func (c *Cluster) Agree(terms operator.Terms, now time.Time) (d network.Description, err error) {
+	parts := make([]operator.Part, len(c.Operators))
+	for i, o := range c.Operators {
+		if parts[i], err = o.Part(); err != nil {
+			return d, err
 		}
+	}
+	d, err = c.Operators[0].Draft(terms, parts, now)
+	for _, o := range c.Operators {
 		if err == nil {
-			a, err = c.ports.take()
+			d, err = o.Sign(d, false, now)
 		}
-		return a
-	}
-	d = network.Description{
-		Name:    "trial",
-		Genesis: time.Now().Add(c.cfg.Lead).Round(time.Millisecond),
-		Period:  c.cfg.Period,
-		Noise:   c.cfg.Noise,
-		// Resends count, and people may join a trial's crowd.
-		Capacity:  c.cfg.Clients + c.cfg.Clients/2 + 1000,
-		Positions: make([]network.Position, onion.Positions),
-	}
-	for i := range d.Positions {
-		p := &d.Positions[i]
-		p.Shards = cmp.Or(c.cfg.Shards, c.cfg.Machines)
-		for k := range network.Replicas {
-			p.Replicas = append(p.Replicas, network.Node{Address: address(i+1, k), Ledger: address(i+1, k)})
-		}
-		for k := range c.cfg.Machines {
-			p.Workers = append(p.Workers, network.Node{Address: address(i+1, k)})
-		}
-	}
-	for k := range c.cfg.gateways() {
-		a := address(1, k)
-		// Clients tell by the host which gateways fail together. Other systems have
-		// only one loopback address.
-		if m := k % c.cfg.Machines; c.cfg.Address == nil && runtime.GOOS == "linux" {
-			a = strings.Replace(a, "127.0.0.1", fmt.Sprintf("127.3.%d.%d", m/250, m%250+1), 1)
-		}
-		d.Positions[0].Gateways = append(d.Positions[0].Gateways, network.Node{Address: a})
 	}
 	return d, err
 }
 
+// describe lists one position's machines.
+func (c *Cluster) describe(p *operator.Part) (err error) {
+	address := func(role network.Role, index int) string {
+		a, failed := c.address(network.ID{Position: p.Number, Role: role, Index: index})
+		err = cmp.Or(err, failed)
+		return a
+	}
+	p.Shards = c.cfg.Shards
+	for k := range network.Replicas {
+		p.Replicas = append(p.Replicas, network.Node{Address: address(network.Replica, k), Ledger: address(network.Replica, k)})
+	}
+	for k := range c.cfg.Machines {
+		p.Workers = append(p.Workers, network.Node{Address: address(network.Worker, k)})
+	}
+	for k := 0; p.Number == 1 && k < c.cfg.gateways(); k++ {
+		p.Gateways = append(p.Gateways, network.Node{Address: address(network.Gateway, k)})
+	}
+	return err
+}
+
+// address is a new one on a node's machine.
+func (c *Cluster) address(id network.ID) (string, error) {
+	m := id.Index % c.cfg.Machines
+	if c.cfg.Address != nil {
+		return c.cfg.Address(id.Position, m), nil
+	}
+	a, err := c.ports.take()
+	// Clients tell by the host which gateways fail together. Other systems have
+	// only one loopback address.
+	if id.Role == network.Gateway && runtime.GOOS == "linux" {
+		a = strings.Replace(a, "127.0.0.1", fmt.Sprintf("127.3.%d.%d", m/250, m%250+1), 1)
+	}
+	return a, err
+}
+
+// add enrols a node that c.Net, and its operator's description, list.
 func (c *Cluster) add(id network.ID) (err error) {
 	listed, _ := c.Net.Node(id)
 	n := &Node{ID: id, Address: listed.Address, Dir: filepath.Join(c.cfg.Dir, id.String()), cluster: c}
-	n.File.Network = filepath.Join("..", filepath.Base(c.NetworkFile))
-	if id.Role != network.Gateway {
-		n.File.Data = "data"
-	}
-	if n.cert, err = c.Identity(id); err != nil {
+	if n.File, err = c.Operators[id.Position-1].Enrol(id, n.Dir, config.File{}, time.Now(), certLife); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Join(n.Dir, n.File.Data), 0o700); err != nil {
+	if n.cert, err = tls.LoadX509KeyPair(filepath.Join(n.Dir, n.File.Cert), filepath.Join(n.Dir, n.File.Key)); err != nil {
 		return err
 	}
 	c.nodes[id] = n
 	if id.Role != network.Gateway || c.cfg.Played == 0 {
 		c.servers = append(c.servers, n)
 	}
-	return n.write()
+	return nil
 }
 
 func (n *Node) write() error {
-	var signing ed25519.PrivateKey
-	if n.ID.Role == network.Replica {
-		signing = n.cluster.Founders.SigningKeys[n.ID.Position-1]
+	text, err := toml.Marshal(n.File)
+	if err != nil {
+		return err
 	}
-	_, err := config.Write(n.Dir, n.File, n.cert, signing)
-	return err
+	return os.WriteFile(n.Config(), text, 0o600)
 }

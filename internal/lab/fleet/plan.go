@@ -183,8 +183,8 @@ func split(from, to, most int) (ranges [][2]int) {
 // furnish moves one machine's nodes into its host's folder, and adds an
 // operator's key with which to read their counters.
 func furnish(c *cluster.Cluster, position, machine int, dir string) (p part, err error) {
-	operator := filepath.Join(dir, string(network.Operator))
-	if err := os.MkdirAll(operator, 0o700); err != nil {
+	watcher := network.ID{Position: position, Role: network.Operator, Index: machine + 1}
+	if _, err := c.Operators[position-1].Enrol(watcher, filepath.Join(dir, string(network.Operator)), config.File{}, time.Now(), network.IssuerLife); err != nil {
 		return p, err
 	}
 	for _, n := range c.Machine(position, machine) {
@@ -193,11 +193,7 @@ func furnish(c *cluster.Cluster, position, machine int, dir string) (p part, err
 			return p, err
 		}
 	}
-	cert, err := c.Identity(network.ID{Position: position, Role: network.Operator})
-	if err == nil {
-		_, err = config.Write(operator, config.File{Network: filepath.Join("..", networkFile)}, cert, nil)
-	}
-	return p, err
+	return p, nil
 }
 
 func (p *plan) write(n *network.Network, dir string) error {

@@ -18,7 +18,10 @@ import (
 const watchFile = "watch.json"
 
 // A disguise is a certificate in a node's name, and its key.
-type disguise struct{ Cert, Key []byte }
+type disguise struct {
+	Chain [][]byte
+	Key   []byte
+}
 
 // neighbours lists the nodes of other positions that a node calls.
 func neighbours(n *network.Network, id network.ID) (all []network.ID) {
@@ -43,7 +46,7 @@ func writeDisguises(c *cluster.Cluster, nodes []network.ID, dir string) error {
 			if err != nil {
 				return err
 			}
-			all[id] = disguise{cert.Certificate[0], key}
+			all[id] = disguise{cert.Certificate, key}
 		}
 	}
 	return writeJSON(filepath.Join(dir, watchFile), all)
@@ -57,7 +60,7 @@ func (h *host) watch(ctx context.Context, caller network.ID, w *tap.Watcher) (ma
 	}
 	identity := func(id network.ID) (tls.Certificate, error) {
 		key, err := x509.ParsePKCS8PrivateKey(all[id].Key)
-		return tls.Certificate{Certificate: [][]byte{all[id].Cert}, PrivateKey: key}, err
+		return tls.Certificate{Certificate: all[id].Chain, PrivateKey: key}, err
 	}
 	routes := map[string]string{}
 	for _, server := range neighbours(h.net, caller) {
