@@ -98,6 +98,14 @@ type Leaf struct {
 	Boxes  uint16
 }
 
+// Edition is one slice of the network's newest description; see Pack. Nobody asks
+// for it, so no frame of a client's says which edition it has.
+type Edition struct {
+	Number uint64
+	Left   uint16 // slices that follow this one
+	Slice  [SliceSize]byte
+}
+
 // A Reason is why an upload or a claim was refused.
 type Reason uint8
 
@@ -155,6 +163,7 @@ const (
 	kindWaiting
 	kindFetch
 	kindLeaf
+	kindEdition
 )
 
 func (Upload) kind() byte   { return kindUpload }
@@ -166,6 +175,7 @@ func (Outcome) kind() byte  { return kindOutcome }
 func (Waiting) kind() byte  { return kindWaiting }
 func (Fetch) kind() byte    { return kindFetch }
 func (Leaf) kind() byte     { return kindLeaf }
+func (Edition) kind() byte  { return kindEdition }
 
 var be = binary.BigEndian
 
@@ -189,6 +199,9 @@ func (f Fetch) appendTo(b []byte) []byte {
 func (f Leaf) appendTo(b []byte) []byte {
 	return be.AppendUint16(append(be.AppendUint64(b, f.Round), byte(f.Status)), f.Boxes)
 }
+func (f Edition) appendTo(b []byte) []byte {
+	return append(be.AppendUint16(be.AppendUint64(b, f.Number), f.Left), f.Slice[:]...)
+}
 func (f Announce) appendTo(b []byte) []byte {
 	b = append(be.AppendUint64(b, f.Keys.Round), f.Keys.Network[:]...)
 	for i, o := range f.Keys.Offers {
@@ -208,7 +221,7 @@ func Append(b []byte, f Frame) []byte {
 // sizes holds the length of each type's fields.
 var sizes = func() map[byte]int {
 	m := map[byte]int{}
-	for _, f := range []Frame{Upload{}, Claim{}, Announce{}, Accepted{}, Refused{}, Outcome{}, Waiting{}, Fetch{}, Leaf{}} {
+	for _, f := range []Frame{Upload{}, Claim{}, Announce{}, Accepted{}, Refused{}, Outcome{}, Waiting{}, Fetch{}, Leaf{}, Edition{}} {
 		m[f.kind()] = len(f.appendTo(nil))
 	}
 	return m
@@ -249,6 +262,8 @@ func Read(r io.Reader) (Frame, error) {
 		return Fetch{round, be.Uint16(b), be.Uint32(b[2:])}, nil
 	case kindLeaf:
 		return Leaf{round, Status(b[0]), be.Uint16(b[1:])}, nil
+	case kindEdition:
+		return Edition{round, be.Uint16(b), [SliceSize]byte(b[2:])}, nil
 	}
 	return decodeAnnounce(round, b), nil
 }

@@ -44,6 +44,7 @@ var vectors = []struct {
 	{Waiting{round, Stalled}, "070009" + roundHex + "02"},
 	{Fetch{round, 0x0b0c, 0x0d0e0f10}, "08000e" + roundHex + "0b0c" + "0d0e0f10"},
 	{Leaf{round, Replied, 0x0b0c}, "09000b" + roundHex + "01" + "0b0c"},
+	{Edition{round, 0x0b0c, [SliceSize]byte{0xaa}}, "0a040a" + roundHex + "0b0c" + padded("aa", 1024)},
 }
 
 func TestVectors(t *testing.T) {
