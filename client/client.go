@@ -19,43 +19,10 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"time"
 
 	"github.com/harborline/deaddrop/internal/courier"
-	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
 )
-
-// A Network is a description that all three operators signed.
-type Network struct{ n *network.Network }
-
-// LoadNetwork reads and verifies a description file.
-func LoadNetwork(path string) (*Network, error) { return wrap(network.Load(path)) }
-
-// ParseNetwork verifies the text of a description file.
-func ParseNetwork(text []byte) (*Network, error) { return wrap(network.Parse(text)) }
-
-func wrap(n *network.Network, err error) (*Network, error) {
-	if err != nil {
-		return nil, err
-	}
-	return &Network{n}, nil
-}
-
-// ID is the hash of the description.
-func (n *Network) ID() [32]byte { return n.n.ID }
-
-// Period is the time between two rounds.
-func (n *Network) Period() time.Duration { return n.n.Period }
-
-// Noise is the mean number of noise onions that each position adds to a round.
-func (n *Network) Noise() int { return n.n.Current().Noise }
-
-// Deadline is when a round stops taking onions. Its results follow in seconds.
-func (n *Network) Deadline(round uint64) time.Time { return n.n.Deadline(round) }
-
-// RoundAt is the round that is taking onions at t.
-func (n *Network) RoundAt(t time.Time) uint64 { return n.n.RoundAt(t) }
 
 // PayloadSize is how many bytes two partners trade in one round.
 const PayloadSize = onion.PayloadSize

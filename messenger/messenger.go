@@ -72,8 +72,10 @@ var (
 // Options are a new store's settings.
 type Options struct {
 	Network []byte // the text of the network's description
-	Lines   int    // 1 if zero
-	Desk    string // a desk's name, or empty
+	// Fingerprint, if set, is the one that the network must have.
+	Fingerprint string
+	Lines       int    // 1 if zero
+	Desk        string // a desk's name, or empty
 }
 
 // A Dial reaches a gateway, for instance through Tor.
@@ -95,6 +97,10 @@ type Messenger struct {
 
 	changed atomic.Pointer[chan struct{}]
 	vouched atomic.Uint64 // the last round that the network has shown to be over
+
+	following  sync.Mutex
+	followed   followed     // as last saved
+	leastNoise atomic.Int64 // zero until it has been online
 
 	writers chan struct{} // a place for each put under way
 	admin   sync.Mutex
@@ -121,6 +127,9 @@ func Create(dir string, passphrase []byte, o Options) error {
 
 func create(dir string, secret vault.Secret, o Options) error {
 	n, err := client.ParseNetwork(o.Network)
+	if err == nil && o.Fingerprint != "" {
+		err = n.Require(o.Fingerprint)
+	}
 	o.Lines = cmp.Or(o.Lines, 1)
 	switch {
 	case err != nil:

@@ -36,6 +36,7 @@ func (m *Messenger) Run(ctx context.Context, dial Dial) error {
 		}
 		m.upkeep(running)
 		tasks.Wait()
+		m.keepNetwork() // or else a gateway sends it again
 		return cmp.Or(ctx.Err(), ErrClosed)
 	})
 }
@@ -83,12 +84,13 @@ func (m *Messenger) finish() {
 // upkeep does, ten times a round, all the work that no round waits for.
 func (m *Messenger) upkeep(ctx context.Context) {
 	var was Status
+	reached := time.Now()
 	for start := time.Now(); sleep(ctx, m.net.Period()/10); {
 		s := m.Status()
-		if s.State != was.State || s.ClockWrong != was.ClockWrong || s.Round != was.Round {
+		if s.State != was.State || s.ClockWrong != was.ClockWrong || s.Round != was.Round || s.Edition != was.Edition {
 			m.notify()
 		}
-		was = s
+		was, reached = s, m.follow(s, reached)
 		// A clock that is ahead would erase messages early, so the gateways get a
 		// round in which to say that it is. Their word saves nothing that had
 		// expired by the end of a round which they have answered.
@@ -104,7 +106,7 @@ func (m *Messenger) upkeep(ctx context.Context) {
 
 // tidy erases what had expired by the given time.
 func (m *Messenger) tidy(erase time.Time) {
-	err := diskError(m.vault.Grow())
+	err := cmp.Or(diskError(m.vault.Grow()), m.keepNetwork())
 	for _, c := range m.all() {
 		if c.mu.TryLock() {
 			err = cmp.Or(c.tidy(erase), err)

@@ -138,6 +138,9 @@ func (m *Messenger) load(c vault.Contents) (err error) {
 	if m.net, err = client.ParseNetwork(m.origin.Network); err != nil {
 		return fmt.Errorf("the store's network cannot be used with this version of deaddrop: %w", err)
 	}
+	if err := m.loadFollowed(has); err != nil {
+		return fmt.Errorf("the store's network cannot be used with this version of deaddrop: %w", err)
+	}
 	names := slices.Sorted(maps.Keys(c.Records))
 	if !has(settingsRecord, &m.settings) {
 		m.settings = settings{Lines: 1, Proxy: true} // in doubt, the safe side

@@ -96,6 +96,11 @@ type Status struct {
 	Lines     int      `json:"lines"`
 	FreeLines int      `json:"freeLines"`
 	Desk      string   `json:"desk,omitempty"`
+	// Network is the network's fingerprint, and Edition the newest that is known of it.
+	Network string `json:"network"`
+	Edition int    `json:"edition"`
+	// Noise is the least that this store has been online under, or is about to be.
+	Noise int `json:"noise"`
 	// Fingerprint is a desk's own, for sources to compare.
 	Fingerprint string `json:"fingerprint,omitempty"`
 	// BoardsBehind is how many ended rounds' boards a desk has yet to read.
@@ -235,17 +240,18 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 	return list
 }
 
-// Budget is how many rounds of talk, and how many knocks, the network's noise
+// Budget is how many rounds of talk, and how many knocks, Status's Noise
 // hides: compare Status's RoundsUsed and KnocksUsed. Past that the protection fades
 // slowly. The first call takes half a second.
 func (m *Messenger) Budget() (rounds, knocks int64, err error) {
-	level, err := privacy.Describe(m.net.Noise(), m.net.Period())
+	level, err := privacy.Describe(m.noise(), m.net.Period())
 	return level.Rounds, level.Knocks, err
 }
 
 // Status returns the present state.
 func (m *Messenger) Status() Status {
 	s := Status{State: client.Offline, Desk: m.origin.Desk, Round: m.round()}
+	s.Network, s.Edition, s.Noise = m.net.Fingerprint(), m.net.Edition(), m.noise()
 	s.NextDeadline = m.net.Deadline(s.Round)
 	m.mu.Lock()
 	lines := m.lines

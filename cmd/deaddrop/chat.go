@@ -14,9 +14,10 @@ import (
 
 // newStoreFlags are the settings that a store is made with.
 type newStoreFlags struct {
-	Network string `placeholder:"FILE" help:"For a new store: the network's signed description."`
-	Desk    string `placeholder:"NAME" help:"For a new store: make it a desk of this name, at which sources can knock."`
-	Lines   int    `placeholder:"N" default:"1" help:"For a new store: how many conversations it can hold at once (1). Every line always sends."`
+	Network     string  `placeholder:"FILE" help:"The network's signed description. A new store needs it, and one that exists takes it up if it is newer."`
+	Fingerprint *string `placeholder:"TEXT" help:"Refuse any network but the one with this fingerprint, which its operators publish."`
+	Desk        string  `placeholder:"NAME" help:"For a new store: make it a desk of this name, at which sources can knock."`
+	Lines       int     `placeholder:"N" default:"1" help:"For a new store: how many conversations it can hold at once (1). Every line always sends."`
 }
 
 func (f *newStoreFlags) options() (o messenger.Options, err error) {
@@ -24,11 +25,20 @@ func (f *newStoreFlags) options() (o messenger.Options, err error) {
 	if f.Lines < 1 || f.Lines > messenger.MaxLines {
 		return o, fmt.Errorf("--lines must be between 1 and %d", messenger.MaxLines)
 	}
+	if f.Fingerprint != nil {
+		if o.Fingerprint = *f.Fingerprint; o.Fingerprint == "" {
+			return o, errors.New("--fingerprint is empty; give the one that the network's operators publish")
+		}
+	}
 	if f.Network == "" {
 		return o, nil
 	}
+	var n *client.Network
 	if o.Network, err = os.ReadFile(f.Network); err == nil {
-		_, err = client.ParseNetwork(o.Network)
+		n, err = client.ParseNetwork(o.Network)
+	}
+	if err == nil && o.Fingerprint != "" {
+		err = n.Require(o.Fingerprint)
 	}
 	if err != nil {
 		err = fmt.Errorf("--network: %w", err)
@@ -110,8 +120,8 @@ func (c *chatCommand) start(ctx context.Context) (_ *chat.Server, err error) {
 	if fresh && cfg.Passphrase != nil && c.Network == "" {
 		return nil, errNoNetwork
 	}
-	if !fresh && c.newStoreFlags != (newStoreFlags{Lines: 1}) {
-		notice("The store in %s keeps the network, desk and lines that it has.", c.Store)
+	if !fresh && (c.Desk != "" || c.Lines != 1) {
+		notice("The store in %s keeps the desk and lines that it has.", c.Store)
 	}
 	return chat.Start(ctx, cfg)
 }
@@ -126,19 +136,25 @@ func (*initCommand) Help() string {
 
 Example:
 
-  deaddrop init --network network.toml
+  deaddrop init --network network.toml --fingerprint k7q2m-x4dwa-…
   deaddrop init --network network.toml --store desk --desk "The Harbor Times" --lines 500`
 }
 
 func (c *initCommand) Run(ctx context.Context) error {
-	return c.print(answer{map[string]string{"store": c.Store}, "Made a store in " + c.Store + "."}, c.create(ctx))
+	o, err := c.options()
+	if err == nil {
+		err = c.create(ctx, o)
+	}
+	if err != nil {
+		return c.print(answer{}, err)
+	}
+	n, _ := client.ParseNetwork(o.Network) // the store was made from it
+	text := fmt.Sprintf("Made a store in %s.\nThe network's fingerprint is %s.", c.Store, n.Fingerprint())
+	return c.print(answer{map[string]string{"store": c.Store, "network": n.Fingerprint()}, text}, nil)
 }
 
-func (c *initCommand) create(ctx context.Context) error {
-	o, err := c.options()
+func (c *initCommand) create(ctx context.Context, o messenger.Options) error {
 	switch {
-	case err != nil:
-		return err
 	case o.Network == nil:
 		return errNoNetwork
 	case messenger.Exists(c.Store):

@@ -127,6 +127,7 @@ func explain(s messenger.Status) []string {
 		state = "Not running: nothing comes or goes until deaddrop chat runs."
 	}
 	lines := []string{fmt.Sprintf("%s Free lines: %d of %d.", state, s.FreeLines, s.Lines)}
+	lines = append(lines, fmt.Sprintf("The network is %s, edition %d.", s.Network, s.Edition))
 	if s.Fingerprint != "" {
 		lines = append(lines, "This desk's fingerprint is "+s.Fingerprint)
 	}

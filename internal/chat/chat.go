@@ -45,9 +45,11 @@ type Config struct {
 	// is nil the page asks.
 	Passphrase []byte
 
-	// Network is the description for a new store. If it is nil the page asks.
+	// Network is the description for a new store. If it is nil the page asks. A store
+	// that exists takes it up if it is newer, and refuses another network's.
 	Network []byte
-	// Options has a new store's lines and desk, which the page may change.
+	// Options has a new store's lines and desk, which the page may change, and any
+	// fingerprint that a store's network must have.
 	Options messenger.Options
 	// Cards are desks' cards that the page offers to knock at.
 	Cards []string

@@ -49,7 +49,7 @@ func (s *Server) unlock(passphrase []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := s.checkProxy(m); err != nil {
+	if err := s.check(m); err != nil {
 		m.Close()
 		return err
 	}
@@ -69,8 +69,19 @@ func (s *Server) unlock(passphrase []byte) error {
 	return nil
 }
 
-// checkProxy comes before any connection.
-func (s *Server) checkProxy(m *messenger.Messenger) error {
+// check comes before any connection.
+func (s *Server) check(m *messenger.Messenger) error {
+	o := s.cfg.Options
+	if o.Fingerprint != "" {
+		if err := m.Network().Require(o.Fingerprint); err != nil {
+			return err
+		}
+	}
+	if o.Network != nil {
+		if err := m.Adopt(o.Network); err != nil {
+			return fmt.Errorf("%w; give each network a store of its own", err)
+		}
+	}
 	switch required := m.ProxyRequired(); {
 	case s.cfg.Dial != nil && !required:
 		return m.RequireProxy()
@@ -117,7 +128,7 @@ func (s *Server) forward(w http.ResponseWriter, r *http.Request) {
 	open.api.ServeHTTP(w, r.WithContext(ctx))
 }
 
-// A setup is what the page needs to start. The last two fields wait for the
+// A setup is what the page needs to start. The last three fields wait for the
 // store to open, since the network is in it.
 type setup struct {
 	Exists        bool          `json:"exists"`
@@ -128,6 +139,7 @@ type setup struct {
 	MaxLines      int           `json:"maxLines"`
 	MaxMessage    int           `json:"maxMessage"`
 	BytesPerRound int           `json:"bytesPerRound"`
+	Noise         int           `json:"noise"` // that Level is for
 	Level         privacy.Level `json:"level"`
 	Cards         []offer       `json:"cards"`
 }
@@ -156,6 +168,7 @@ func (s *Server) setup(Request) (_ any, err error) {
 		}
 		out.Cards = append(out.Cards, offer{name, text})
 	}
-	out.Level, err = privacy.Describe(n.Noise(), n.Period())
+	out.Noise = open.m.Status().Noise
+	out.Level, err = privacy.Describe(out.Noise, n.Period())
 	return out, err
 }

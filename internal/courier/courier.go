@@ -5,8 +5,8 @@
 // which it sends, can depend on one; and an outcome sets nothing off at once,
 // while its caller is busy with it. It keeps no goroutine of its own: Run
 // dials and reads, and each Deliver or Claim writes its own frames and keeps
-// its own timer. A gateway can make it hold one frame and a few routes, and
-// nothing else.
+// its own timer. A gateway can make it hold one frame, a few routes and one
+// description, and nothing else.
 package courier
 
 import (

@@ -5,8 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/frame"
@@ -35,26 +35,30 @@ type link struct {
 	writing chan struct{}
 
 	// The courier's lock guards the rest.
-	heard  time.Time // the last Waiting or Outcome
-	useful bool      // it brought a receipt or an outcome
-	err    error     // why it ended
+	heard  time.Time   // the last Waiting or Outcome
+	useful bool        // it brought a receipt or an outcome
+	err    error       // why it ended
+	moving *time.Timer // see move
 }
 
 // TLS makes a Config.Dial from a raw dial function, such as net.Dialer's
 // DialContext. The connection is to the gateway named, and to nobody else.
 func TLS(n *network.Network, dial func(ctx context.Context, network, address string) (net.Conn, error)) func(context.Context, int) (net.Conn, error) {
-	var configs []*tls.Config
-	for _, id := range n.All(1, network.Gateway) {
-		config := n.DialTLS(id)
-		config.NextProtos = []string{frame.ALPN}
-		configs = append(configs, config)
-	}
 	return func(ctx context.Context, gateway int) (net.Conn, error) {
-		raw, err := dial(ctx, "tcp", n.Newest().Positions[0].Gateways[gateway].Address)
+		id := network.ID{Position: 1, Role: network.Gateway, Index: gateway}
+		node, listed := n.Node(id)
+		if now := n.Current().Nodes(1, network.Gateway); listed && gateway < len(now) && now[gateway].Address != "" {
+			node = now[gateway] // a later edition's machine may not be up yet
+		} else if !listed {
+			return nil, fmt.Errorf("gateway %d has left the network", gateway)
+		}
+		raw, err := dial(ctx, "tcp", node.Address)
 		if err != nil {
 			return nil, err
 		}
-		conn := tls.Client(raw, configs[gateway])
+		config := n.DialTLS(id)
+		config.NextProtos = []string{frame.ALPN}
+		conn := tls.Client(raw, config)
 		if err = conn.HandshakeContext(ctx); err == nil && conn.ConnectionState().NegotiatedProtocol != frame.ALPN {
 			err = fmt.Errorf("it does not speak %s", frame.ALPN)
 		}
@@ -68,9 +72,10 @@ func TLS(n *network.Network, dial func(ctx context.Context, network, address str
 
 // Run keeps one connection up until ctx ends, and returns ctx's error.
 func (c *Courier) Run(ctx context.Context) error {
-	r := retry{period: c.cfg.Net.Period, gateways: c.cfg.Net.Newest().Positions[0].Gateways}
+	r := retry{period: c.cfg.Net.Period}
+	r.follow(c.cfg.Net.Current())
 	gateway := c.cfg.Gateway
-	if gateway < 0 || gateway >= len(r.gateways) {
+	if gateway < 0 || gateway >= len(r.gateways) || r.barred(gateway) {
 		gateway = r.pick()
 	}
 	r.home = gateway
@@ -80,9 +85,10 @@ func (c *Courier) Run(ctx context.Context) error {
 			r.blame(gateway, time.Now())
 		}
 		c.rest(ctx, r.pause())
+		r.follow(c.cfg.Net.Current())
 		if gateway = r.pick(); err == errHomeward {
 			gateway = r.home
-		} else if err == errDropped || len(r.failed) > maxStrayed {
+		} else if (err == errDropped || len(r.failed) > maxStrayed) && r.gateways[gateway].Serves() {
 			r.home, r.homeFailures = gateway, 0
 		}
 	}
@@ -147,7 +153,9 @@ func (c *Courier) leave(l *link, why error) {
 		c.mu.Unlock()
 		return
 	}
-	c.link, l.err = nil, why
+	if c.link, l.err = nil, why; l.moving != nil {
+		l.moving.Stop()
+	}
 	c.status.State, c.status.Err = Connecting, why
 	c.notify()
 	c.mu.Unlock()
@@ -182,6 +190,8 @@ func (c *Courier) read(l *link, r *retry) error {
 	n := c.cfg.Net
 	l.conn.SetReadDeadline(later(time.Now(), n.Opens(1)).Add(r.greeting()))
 	var since time.Time
+	var editions follower
+	moving := false
 	stay := func() bool { return false }
 	defer func() { stay() }()
 	for frames := 0; frames <= maxFrames; frames++ {
@@ -195,15 +205,23 @@ func (c *Courier) read(l *link, r *retry) error {
 			since, frames = now, 0
 		}
 		l.conn.SetReadDeadline(now.Add(idleLimit(n.Period)))
-		if a, ok := f.(frame.Announce); ok {
-			err = c.announced(a.Announcement, now)
-		} else {
+		switch f := f.(type) {
+		case frame.Edition:
+			editions.take(n, f)
+		case frame.Announce:
+			err = c.announced(f.Announcement, now)
+			rehoused := r.follow(n.Current())
+			if !moving && (rehoused || !r.gateways[l.gateway].Serves() && now.After(r.homeAt)) {
+				moving = true
+				c.move(l, rand.N(moveRounds), moveRounds)
+			}
+		default:
 			err = c.answered(l, f, now)
 		}
 		if err != nil {
 			return err
 		}
-		if o, ok := f.(frame.Outcome); ok && now.Before(n.Overdue(o.Round)) && r.homesick(l.gateway, now) {
+		if o, ok := f.(frame.Outcome); ok && !moving && now.Before(n.Overdue(o.Round)) && r.homesick(l.gateway, now) {
 			stay()
 			stay = c.goHome(l, n.Overdue(o.Round)).Stop
 		}
@@ -217,10 +235,7 @@ func (c *Courier) read(l *link, r *retry) error {
 // would meet the next message's composing, and leave a move less time to go wrong in.
 func (c *Courier) goHome(l *link, overdue time.Time) *time.Timer {
 	return time.AfterFunc(time.Until(overdue.Add(c.cfg.Net.Period/20)), func() {
-		c.mu.Lock()
-		busy := l.heard.After(overdue) || slices.ContainsFunc(c.errands, func(e *errand) bool { return e.outcome == nil })
-		c.mu.Unlock()
-		if !busy {
+		if !c.busy(l, overdue) {
 			c.leave(l, errHomeward)
 		}
 	})

@@ -41,7 +41,7 @@ type Reader struct {
 
 // NewReader connects to nothing until Read. dial is as in Config.
 func NewReader(n *network.Network, dial func(ctx context.Context, gateway int) (net.Conn, error)) *Reader {
-	return &Reader{net: n, dial: dial, gateway: rand.N(len(n.Newest().Positions[0].Gateways))}
+	return &Reader{net: n, dial: dial, gateway: anyOf(n.Current().Serving(1, network.Gateway))}
 }
 
 // A reading is a board on its way in.
@@ -94,12 +94,20 @@ func (r *Reader) try(ctx context.Context, in *reading) (err error) {
 		}
 		hangUp(conn)
 	}
-	if others := len(r.net.Newest().Positions[0].Gateways) - 1; err != nil && others > 0 {
+	if err != nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.gateway = (gateway + 1 + rand.N(others)) % (others + 1)
+		r.gateway = r.another(gateway)
 	}
 	return err
+}
+
+func (r *Reader) another(gateway int) int {
+	others := slices.DeleteFunc(r.net.Current().Serving(1, network.Gateway), func(id network.ID) bool { return id.Index == gateway })
+	if len(others) == 0 {
+		return gateway
+	}
+	return anyOf(others)
 }
 
 func (r *Reader) take() (conn net.Conn, gateway int) {
@@ -109,6 +117,12 @@ func (r *Reader) take() (conn net.Conn, gateway int) {
 		conn = r.idle
 	}
 	r.idle = nil
+	if !slices.ContainsFunc(r.net.Current().Serving(1, network.Gateway), func(id network.ID) bool { return id.Index == r.gateway }) {
+		if conn != nil {
+			hangUp(conn)
+		}
+		conn, r.gateway = nil, r.another(r.gateway)
+	}
 	return conn, r.gateway
 }
 
@@ -126,6 +140,8 @@ func (in *reading) from(conn net.Conn, n *network.Network) error {
 	if _, err := conn.Write(frame.Append(nil, in.next)); err != nil {
 		return err
 	}
+	var editions follower
+	slicesLeft := 2 * frame.MaxSlices // one description on connecting, and one before the board
 	// An honest gateway sends Waiting ten times a period, until the cutoff.
 	for idle := 0; int(in.next.Page) < board.Pages(n.At(in.next.Round)); {
 		conn.SetReadDeadline(time.Now().Add(readTimeout + n.Period/10))
@@ -141,6 +157,11 @@ func (in *reading) from(conn net.Conn, n *network.Network) error {
 			if idle++; idle > 32 {
 				return errors.New("the round has no outcome yet; the network may be stalled")
 			}
+		case frame.Edition:
+			if slicesLeft--; slicesLeft < 0 {
+				return errProtocol
+			}
+			editions.take(n, f)
 		case frame.Refused:
 			return fmt.Errorf("%w; is this machine's clock right?", &RefusedError{f})
 		case frame.Leaf:

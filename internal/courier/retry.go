@@ -29,7 +29,8 @@ func idleLimit(period time.Duration) time.Duration { return 5*period + patience(
 // spread out, since by then the trouble is likely to be everyone's.
 type retry struct {
 	period   time.Duration
-	gateways []network.Node
+	edition  *network.Edition
+	gateways []network.Node // the edition's
 
 	strikes  int   // connections and attempts since one was of use
 	spent    int   // spare tries since then
@@ -119,6 +120,9 @@ func (r *retry) blame(gateway int, now time.Time) {
 func (r *retry) pick() (gateway int) {
 	least, ties := 0, 0
 	for g := range r.gateways {
+		if r.barred(g) {
+			continue
+		}
 		s := r.suspicion(g)
 		if ties == 0 || s < least {
 			least, ties = s, 0

@@ -33,6 +33,8 @@ type conn struct {
 	mu        sync.Mutex
 	ready     bool // past the handshake, and not closed
 	outbox    []byte
+	ahead     []byte        // a description, which is written before the outbox
+	edition   int           // of the last one that was sent
 	writing   chan struct{} // not nil while a goroutine writes; closed when it stops
 	announced [4]uint64     // the rounds whose keys were sent, by round modulo 4
 	debts     []*debt
@@ -52,6 +54,7 @@ func (c *conn) read() {
 	g := c.gateway
 	c.mu.Lock()
 	c.ready = true
+	c.pushDescription()
 	c.mu.Unlock()
 	c.announce(0)
 	for first := true; ; first = false {
@@ -223,6 +226,9 @@ func (c *conn) announce(round uint64) {
 func (c *conn) pushAnnouncements() {
 	for _, a := range *c.gateway.announcements.Load() {
 		if sent := &c.announced[a.round%4]; c.ready && *sent < a.round {
+			if c.edition < c.gateway.Net.At(a.round).Edition { // it may name other signing keys
+				c.pushDescription()
+			}
 			*sent = a.round
 			c.outbox = append(c.outbox, a.frame...)
 			c.flush()
@@ -257,15 +263,17 @@ func (c *conn) flush() {
 func (c *conn) write() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(c.outbox) > 0 {
+	for len(c.ahead)+len(c.outbox) > 0 {
 		c.mu.Unlock()
 		// Clients that have left keep their turns, so the line has a limit.
 		if g := c.gateway; g.writes.Tokens() > -float64(g.MaxConns) {
 			time.Sleep(g.writes.Reserve().Delay())
 		}
 		c.mu.Lock()
-		out := c.outbox
-		c.outbox = nil
+		out := c.ahead
+		if c.ahead = nil; out == nil {
+			out, c.outbox = c.outbox, nil
+		}
 		c.mu.Unlock()
 		c.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
 		_, err := c.raw.Write(out)
@@ -303,6 +311,6 @@ func (c *conn) close() {
 
 // closeLocked closes the socket under TLS, which never waits for the client.
 func (c *conn) closeLocked() {
-	c.ready, c.outbox = false, nil
+	c.ready, c.outbox, c.ahead = false, nil, nil
 	c.socket.Close()
 }

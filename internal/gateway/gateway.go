@@ -68,6 +68,9 @@ type Gateway struct {
 	unconfirmed   atomic.Int64  // uploads that wait for a shard
 	state         atomic.Uint32 // the frame.State at the last tick
 
+	packing sync.Mutex
+	packed  description
+
 	mu      sync.Mutex
 	seats   seats[*conn]
 	batches map[uint64]*batch
@@ -108,6 +111,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.tasks.Go(func() { g.Relay.Run(ctx) })
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.follow) })
 	g.tasks.Go(g.tick)
+	g.tasks.Go(g.spread)
 	g.tasks.Go(g.watchLinks)
 
 	err := g.accept(l)

@@ -88,6 +88,9 @@ func (r *reader) answer(f frame.Fetch) error {
 		return r.write(frame.Refused{Round: f.Round, Reason: frame.Early, Open: open}, nil)
 	}
 	end, err := r.end(f.Round)
+	if err == nil {
+		err = r.describe()
+	}
 	if err != nil {
 		return err
 	}
@@ -155,10 +158,15 @@ func fetch[T any](r *reader, call func(context.Context) (T, error)) (v T, err er
 }
 
 func (r *reader) write(f frame.Frame, boxes []byte) error {
-	r.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
-	_, err := r.raw.Write(frame.Append(nil, f))
+	err := r.writeBytes(frame.Append(nil, f))
 	if err == nil && len(boxes) > 0 {
 		_, err = r.raw.Write(boxes)
 	}
+	return err
+}
+
+func (r *reader) writeBytes(b []byte) error {
+	r.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
+	_, err := r.raw.Write(b)
 	return err
 }

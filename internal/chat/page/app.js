@@ -44,8 +44,6 @@ function enter(next) {
     atHome = !state.contacts.length;
     put($("#brand"), state.status.desk || "deaddrop");
     $("#show-card").hidden = !state.status.desk;
-    put($("#level-text"), setup.level.headline);
-    $("#level").classList.toggle("weak", setup.level.weak);
     return;
   }
   const fields = $("#create").elements;
@@ -67,6 +65,8 @@ function drawOffers() {
 
 function drawStatus() {
   const { status } = model.state;
+  put($("#level-text"), model.setup.level.headline);
+  $("#level").classList.toggle("weak", model.setup.level.weak);
   const state = model.gone ? "offline" : status.state;
   const aborted = state === "connected" && status.lastOutcome === "aborted";
   put($("#connection"), aborted ? "Last round called off" : words.connection[state]);

@@ -99,11 +99,12 @@ const dialogs = {
   privacy: {
     fill() {
       const { level } = model.setup;
-      const { roundsUsed, knocksUsed } = model.state.status;
+      const { roundsUsed, knocksUsed, network, edition } = model.state.status;
       put($("#privacy-headline"), level.headline);
       put($("#privacy-claim"), `${level.talking} ${level.knocking}`);
       $("#privacy-claim").className = level.weak ? "caution" : "";
       put($("#privacy-meaning"), level.meaning);
+      put($("#privacy-network"), `This network's fingerprint is ${network} (edition ${edition}). Compare it with the one that its operators publish.`);
       put($("#privacy-used"), `So far you have used ${words.counted(roundsUsed, "round")} and ${words.counted(knocksUsed, "knock")}.`);
     },
   },

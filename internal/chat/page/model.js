@@ -61,7 +61,7 @@ export function select(id = "") {
 }
 
 async function refresh(signal) {
-  if (!model.state) {
+  if (!model.state || model.state.status.noise !== model.setup.noise) {
     model.setup = await call("setup", { signal });
     if (!model.setup.open) return;
   }

@@ -6,6 +6,7 @@ package gatewaytest
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
@@ -19,6 +20,7 @@ import (
 	"github.com/harborline/deaddrop/internal/board"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
@@ -64,11 +66,12 @@ type World struct {
 	key      onion.PrivateKey // of every position, in every round
 	public   onion.PublicKey
 
-	mu     sync.Mutex
-	modes  []Mode
-	conns  []*Conn
-	events []Event
-	intake map[uint64]map[onion.ID]peeled
+	mu      sync.Mutex
+	modes   map[int]Mode
+	signers map[string]ed25519.PrivateKey // by public key
+	conns   []*Conn
+	events  []Event
+	intake  map[uint64]map[onion.ID]peeled
 }
 
 // Describe returns an unsigned description with each gateway on its own host.
@@ -86,8 +89,11 @@ func Describe(gateways int, genesis time.Time) network.Description {
 
 // New makes a world that lasts as long as the test.
 func New(t *testing.T, gateways int) *World {
-	w := &World{ctx: t.Context(), modes: make([]Mode, gateways), intake: map[uint64]map[onion.ID]peeled{}}
+	w := &World{ctx: t.Context(), modes: map[int]Mode{}, signers: map[string]ed25519.PrivateKey{}, intake: map[uint64]map[onion.ID]peeled{}}
 	w.Net, w.founders = must2(network.Found(Describe(gateways, time.Now()), time.Now()))
+	for _, key := range w.founders.SigningKeys {
+		w.signers[string(key[ed25519.SeedSize:])] = key
+	}
 	w.Takes = func(uint64) (time.Duration, bool) { return Latency, false }
 	rand.Read(w.key[:])
 	w.public = w.key.Public()
@@ -101,10 +107,41 @@ func (w *World) Announce(round uint64) (a frame.Announce) {
 	for i := range a.Keys.Offers {
 		a.Keys.Offers[i] = onion.Offer{Key: w.public, Shards: 2}
 	}
-	for i, key := range w.founders.SigningKeys {
-		a.Signatures[i] = network.SignKeys(key, a.Keys)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, p := range w.Net.At(round).Positions {
+		a.Signatures[i] = network.SignKeys(w.signers[string(p.SigningKey)], a.Keys)
 	}
 	return a
+}
+
+// NewSigningKey returns the public half of a key that an edition may name.
+func (w *World) NewSigningKey() network.Bytes {
+	public, key := must2(ed25519.GenerateKey(nil))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.signers[string(public)] = key
+	return network.Bytes(public)
+}
+
+// Publish signs the next edition, and sends it on every connection. Clients that
+// are to learn of it that way need a Network of their own.
+func (w *World) Publish(from uint64, change func(*network.Description)) {
+	d := w.Net.Newest().Next(from, time.Now())
+	change(&d)
+	must(w.Net.Adopt(must(networktest.Sign(d, w.founders).Marshal())))
+	w.mu.Lock()
+	conns := slices.Clone(w.conns)
+	w.mu.Unlock()
+	for _, c := range conns {
+		c.describe()
+	}
+}
+
+func (c *Conn) describe() {
+	if e := c.w.Net.Newest(); len(e.Earlier) > 0 && c.ctx.Err() == nil {
+		c.out <- must(frame.Pack(uint64(e.Edition), c.w.Net.Text()))
+	}
 }
 
 // Set changes a gateway's health. Down also closes its connections.
@@ -147,8 +184,8 @@ func (w *World) filter(keep func(Event) bool) []Event {
 
 // Dial stands in for net.Dialer's DialContext.
 func (w *World) Dial(_ context.Context, _, address string) (net.Conn, error) {
-	g := slices.Index(w.Net.Newest().Positions[0].Gateways, network.Node{Address: address})
-	if w.record(g, nil); w.mode(g) == Down || w.ctx.Err() != nil {
+	g := slices.IndexFunc(w.Net.Newest().Positions[0].Gateways, func(n network.Node) bool { return n.Address == address })
+	if w.record(g, nil); g < 0 || w.mode(g) == Down || w.ctx.Err() != nil {
 		return nil, errors.New("connection refused")
 	}
 	near, far := net.Pipe()
@@ -200,6 +237,7 @@ func (c *Conn) serve(conn *tls.Conn) {
 			}
 		}
 	})
+	c.describe()
 	if open := c.w.Net.RoundAt(time.Now()); c.w.Greet == nil || !c.w.Greet(c) {
 		c.Send(c.w.Announce(open), c.w.Announce(open+1))
 	}
@@ -302,12 +340,12 @@ type peeled struct {
 
 // Take puts an upload in its round.
 func (w *World) Take(u frame.Upload) {
+	core, keys := w.Peel(u)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.intake[u.Round] == nil {
 		w.intake[u.Round] = map[onion.ID]peeled{}
 	}
-	core, keys := w.Peel(u)
 	w.intake[u.Round][u.Onion.ID()] = peeled{core, keys}
 }
 

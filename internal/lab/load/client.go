@@ -48,7 +48,11 @@ type life struct {
 	end context.CancelFunc
 }
 
-func (c *client) gateways() int { return len(c.g.net.Newest().Positions[0].Gateways) }
+// nth counts round and round the gateways that take clients now.
+func (c *crowd) nth(k int) int {
+	serving := c.g.net.Current().Serving(1, network.Gateway)
+	return serving[k%len(serving)].Index
+}
 
 func (c *client) slot(round uint64) *uint64 { return &c.uploaded[round%uint64(len(c.uploaded))] }
 
@@ -127,7 +131,7 @@ func (c *client) arrange(ctx context.Context, part workload.Part, gateway int) {
 	defer c.mu.Unlock()
 	c.away, c.pin = part.Away, 0
 	if part.Pinned {
-		if c.pin = 1 + gateway%c.gateways(); c.life != nil && c.gateway != c.pin-1 {
+		if c.pin = 1 + c.nth(gateway); c.life != nil && c.gateway != c.pin-1 {
 			c.tasks.Go(c.life.Drop)
 		}
 	}
@@ -136,7 +140,7 @@ func (c *client) arrange(ctx context.Context, part workload.Part, gateway int) {
 		c.deaf = nil
 	}
 	if !c.away && c.life == nil {
-		c.live(ctx, (c.g.From+c.number)%c.gateways())
+		c.live(ctx, c.nth(c.g.From+c.number))
 	}
 	c.retire()
 }

@@ -16,7 +16,8 @@ import (
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
-// A crowd is the road of real clients: a courier and a TLS connection each.
+// A crowd is the road of real clients: a courier and a TLS connection each. They share
+// one Network, so an edition that reaches any of them has reached all.
 type crowd struct {
 	g       *generator
 	clients []*client
@@ -38,8 +39,7 @@ const perSource = 2000
 
 func newCrowd(g *generator) *crowd {
 	c := &crowd{g: g, start: time.Now(), hellos: make(chan struct{}, 4*max(g.Builders, 1)), routes: map[network.Announcement]*onion.Route{}}
-	gateways := g.net.Newest().Positions[0].Gateways
-	to, _ := netip.ParseAddrPort(gateways[0].Address)
+	to, _ := netip.ParseAddrPort(c.address(c.nth(0)))
 	var dial func(context.Context, string, string) (net.Conn, error)
 	var secure func(context.Context, int) (net.Conn, error)
 	for i := range g.To - g.From {
@@ -58,6 +58,11 @@ func newCrowd(g *generator) *crowd {
 		c.readers = append(c.readers, courier.NewReader(g.net, secure))
 	}
 	return c
+}
+
+func (c *crowd) address(gateway int) string {
+	node, _ := c.g.net.Node(network.ID{Position: 1, Role: network.Gateway, Index: gateway})
+	return node.Address
 }
 
 func (c *crowd) run(ctx context.Context) {

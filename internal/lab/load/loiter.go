@@ -47,13 +47,13 @@ func (c *crowd) loiter(ctx context.Context, p *plan) {
 
 // hang holds one socket until the gateway closes it.
 func (c *client) hang(ctx context.Context, kind int) {
-	gateway := c.pinned(rand.N(c.gateways()))
+	gateway := c.pinned(c.nth(rand.Int()))
 	dialing, cancel := context.WithTimeout(ctx, c.g.net.Period)
 	defer cancel()
 	var conn, raw net.Conn
 	var err error
 	if kind == mute || kind == abandoning {
-		conn, err = c.dialTCP(dialing, "tcp", c.g.net.Newest().Positions[0].Gateways[gateway].Address)
+		conn, err = c.dialTCP(dialing, "tcp", c.address(gateway))
 		raw = conn
 	} else if conn, err = c.connect(ctx, gateway, c.g.net.Period); err == nil {
 		raw = socketOf(conn)

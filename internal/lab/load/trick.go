@@ -72,7 +72,7 @@ func (c *client) side(ctx context.Context, round uint64, deaf bool) (conn net.Co
 	defer cancel()
 	for conn == nil && ctx.Err() == nil {
 		var err error
-		if conn, err = c.dialTLS(ctx, c.pinned(rand.N(c.gateways()))); err != nil {
+		if conn, err = c.dialTLS(ctx, c.pinned(c.nth(rand.Int()))); err != nil {
 			clerk.Sleep(ctx, c.g.net.Period/30)
 		} else if deaf {
 			socketOf(conn).tcp().SetReadBuffer(1)

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/network"
+)
+
+// A Network is a description that all three operators signed. Lines and Boards keep
+// it up to date with the newer editions that gateways send, and it never goes back
+// to an older one. It is safe for concurrent use.
+type Network struct{ n *network.Network }
+
+// LoadNetwork reads and verifies a description file.
+func LoadNetwork(path string) (*Network, error) { return wrap(network.Load(path)) }
+
+// ParseNetwork verifies the text of a description file.
+func ParseNetwork(text []byte) (*Network, error) { return wrap(network.Parse(text)) }
+
+func wrap(n *network.Network, err error) (*Network, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &Network{n}, nil
+}
+
+// ID names the network, through all its editions.
+func (n *Network) ID() [32]byte { return n.n.ID }
+
+// Fingerprint is the ID in short, for people to compare.
+func (n *Network) Fingerprint() string { return network.Fingerprint(n.n.ID) }
+
+// Require fails unless the network has this fingerprint. Anyone can sign a
+// description, so only a fingerprint from someone you trust says whose it is.
+func (n *Network) Require(fingerprint string) error {
+	bare := strings.NewReplacer("-", "", " ", "")
+	if strings.EqualFold(bare.Replace(fingerprint), bare.Replace(n.Fingerprint())) {
+		return nil
+	}
+	return fmt.Errorf("this is another network: its fingerprint is %s, not %q; check for a slip, and do not use it", n.Fingerprint(), fingerprint)
+}
+
+// Edition is the number of the newest edition that is known.
+func (n *Network) Edition() int { return n.n.Newest().Edition }
+
+// Text is the newest description, as a file.
+func (n *Network) Text() []byte { return append([]byte(nil), n.n.Text()...) }
+
+// Adopt takes up a description of this network, if it is newer.
+func (n *Network) Adopt(text []byte) error {
+	other, err := ParseNetwork(text)
+	if err != nil {
+		return err
+	}
+	if other.ID() != n.ID() {
+		return fmt.Errorf("the description is of another network, %s; ours is %s", other.Fingerprint(), n.Fingerprint())
+	}
+	_, err = n.n.Adopt(text)
+	return err
+}
+
+// Restore takes up what Keep has saved, if anything. Call it before any line runs.
+func (n *Network) Restore(store Store) error {
+	text, err := store.Load()
+	if err == nil && len(text) > 0 {
+		err = n.Adopt(text)
+	}
+	if err != nil {
+		return fmt.Errorf("restore the network's description: %w", err)
+	}
+	return nil
+}
+
+// Keep saves each new description until ctx ends or the store fails. The store must
+// be no line's. Without Keep, a program starts from its first file each time, and is
+// lost once all the gateways in that have gone.
+func (n *Network) Keep(ctx context.Context, store Store) error {
+	for {
+		changed := n.n.Changed()
+		if err := store.Save(n.Text()); err != nil {
+			return fmt.Errorf("save the network's description: %w", err)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			if changed == n.n.Changed() {
+				return ctx.Err()
+			}
+		}
+	}
+}
+
+// Period is the time between two rounds.
+func (n *Network) Period() time.Duration { return n.n.Period }
+
+// Noise is the mean number of noise onions that each position adds to a round: the
+// least of the open round and of all that are known to come. An edition can change
+// it, and a user is only as well hidden as by the least that they have sent under.
+func (n *Network) Noise() int {
+	editions := n.n.Since(n.RoundAt(time.Now()))
+	least := editions[0].Noise
+	for _, e := range editions {
+		least = min(least, e.Noise)
+	}
+	return least
+}
+
+// Deadline is when a round stops taking onions. Its results follow in seconds.
+func (n *Network) Deadline(round uint64) time.Time { return n.n.Deadline(round) }
+
+// RoundAt is the round that is taking onions at t.
+func (n *Network) RoundAt(t time.Time) uint64 { return n.n.RoundAt(t) }

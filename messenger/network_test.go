@@ -1,0 +1,48 @@
+package messenger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+)
+
+func TestAStoreFollowsEditions(t *testing.T) {
+	inBed(t, func(b bed) {
+		first, u := b.Net.Text(), b.create(Options{}).start()
+		publish := func(noise int, change func(*network.Description)) {
+			b.Publish(b.Net.RoundAt(time.Now())+network.Notice, func(d *network.Description) { d.Noise = noise; change(d) })
+		}
+		expect := func(when string, noise int) {
+			if s := u.Status(); s.Edition != b.Net.Newest().Edition || s.Noise != noise || s.Network != network.Fingerprint(b.Net.ID) {
+				t.Fatalf("%s: %+v", when, s)
+			}
+		}
+		b.rounds(2)
+		publish(2000, func(d *network.Description) { d.Positions[2].SigningKey = b.NewSigningKey() })
+		b.rounds(1)
+		expect("before less noise begins", 2000)
+		publish(9000, func(*network.Description) {})
+		if b.rounds(8); len(b.onions()) != 10 {
+			t.Errorf("it sent in %d rounds of 10", len(b.onions()))
+		}
+		check(u.reopen().Adopt(first))
+		expect("after more noise, a restart and an old file", 2000)
+		if other, _ := nt.Found(); u.Adopt(other.Text()) == nil {
+			t.Error("it took another network's file")
+		}
+
+		publish(9000, func(d *network.Description) { d.Positions[0].Gateways[0].Address = "elsewhere:443" })
+		b.rounds(network.Notice + 1)
+		u.start()
+		b.until("a warning that the gateways may have moved", func() bool { return u.warned("--network") })
+		check(u.Adopt(b.Net.Text()))
+		b.until("a connection", func() bool { return !u.warned("--network") })
+		u.reopen()
+		expect("after a new file", 2000)
+		if s := b.create(Options{}).Status(); s.Noise != 9000 {
+			t.Errorf("a new store counts on a noise of %d", s.Noise)
+		}
+	})
+}
