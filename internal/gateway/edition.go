@@ -35,13 +35,11 @@ func (g *Gateway) newest() description {
 
 // spread hands each new description to the connections that are older than it.
 func (g *Gateway) spread() {
-	for changed := g.Net.Changed(); ; {
-		select {
-		case <-changed:
-		case <-g.ctx.Done():
-			return
+	for spread := 0; clerk.Sleep(g.ctx, g.Net.Period/10); {
+		if g.newest().edition == spread {
+			continue
 		}
-		changed = g.Net.Changed()
+		spread = g.newest().edition
 		all := g.connections()
 		for lot := range slices.Chunk(all, 1+len(all)/editionLots) {
 			for _, c := range lot {

@@ -94,6 +94,9 @@ func (r *reader) answer(f frame.Fetch) error {
 	if err != nil {
 		return err
 	}
+	if end.Status == frame.Replied && end.Shards() != board.Pages(g.Net.At(f.Round)) {
+		return errors.New("the round's edition is not known here yet") // part of its board would pass for the whole
+	}
 	for page, leaf := int(f.Page), int(f.Leaf); end.Status == frame.Replied; {
 		boxes, err := fetch(r, func(ctx context.Context) ([]byte, error) { return g.Relay.Leaf(ctx, end, page, leaf) })
 		if errors.Is(err, link.ErrGone) {
