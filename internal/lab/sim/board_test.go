@@ -42,7 +42,7 @@ func (w *world) read(ctx context.Context, reader *courier.Reader, round uint64) 
 	w.do(func() {
 		var want []byte
 		committed, ended := w.committed(round)
-		for j := 0; committed && j < w.net.Newest().Positions[2].Shards; j++ {
+		for j := 0; committed && j < w.net.At(round).Positions[2].Shards; j++ {
 			want = append(want, w.pieces[fmt.Sprintf("3/board/%d/%d", round, j)]...)
 		}
 		switch {

@@ -66,6 +66,7 @@ func (w *world) emitted(from network.ID, path string, body []byte) {
 		return
 	}
 	round, _ := strconv.ParseUint(parts[2], 10, 64)
+	w.judgeEmitter(from, round, path)
 	for _, kind := range guards {
 		if w.value(from.Position, round, kind) == nil && (kind != "replies" || from.Position < onion.Positions) {
 			w.breach("%v emitted %s before the %s record", from, path, kind)
@@ -97,6 +98,7 @@ func (w *world) synced(by network.ID, name string, data []byte) {
 // logged checks that what a record names was synced on two machines first.
 func (w *world) logged(position int, k key, value []byte) {
 	w.tell("position %d logged %s %d", position, k.kind, k.round)
+	w.judgeDuties(k, value)
 	switch k.kind {
 	case string(record.Plan):
 		if plan, _ := record.Plan.Decode(value); len(w.holders[disk.Name("share", k.round, plan.Secret)]) < 2 {
@@ -264,14 +266,14 @@ func (w *world) verdict(s schedule) {
 // judgeNoise checks each whole output that was seen, in aborted rounds too.
 func (w *world) judgeNoise(position int, round uint64) {
 	total := 0
-	for j := range w.net.Newest().Positions[position].Shards {
+	for j := range w.net.At(round).Positions[position].Shards {
 		piece, seen := w.pieces[fmt.Sprintf("%d/output/%d/%d", position, round, j)]
 		if !seen {
 			return
 		}
 		total += len(piece) / onion.SizeAt(position+1)
 	}
-	if total < position*w.net.Newest().Law.Min() {
+	if total < position*w.net.At(round).Law.Min() {
 		w.breach("round %d: only %d onions left position %d", round, total, position)
 	}
 }

@@ -58,6 +58,9 @@ func (p *process) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err := w.await(req.Context(), func() bool { return p.paused == 0 }); err != nil || p.ctx.Err() != nil {
 		return nil, errReset
 	}
+	if _, listed := p.net.Node(to); !listed {
+		return nil, errReset // it has no address for that node
+	}
 	sending := req.Context()
 	if req.ContentLength > 0 {
 		sending = w.ctx
@@ -88,6 +91,9 @@ func (w *world) serve(req *http.Request, from, to network.ID) *response {
 	var server *process
 	w.do(func() { server = w.nodes[to].process })
 	if server == nil {
+		return nil
+	}
+	if _, listed := server.net.Node(from); !listed {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(link.WithCaller(server.ctx, from))

@@ -29,6 +29,7 @@ type schedule struct {
 	mild             bool
 	machines, shards [onion.Positions]int
 	faults           []fault
+	change           *change // nil if there is one edition
 }
 
 type fault struct {
@@ -40,6 +41,9 @@ type fault struct {
 
 func (s schedule) String() string {
 	lines := []string{fmt.Sprintf("seed %d, mild %v, machines %v, shards %v", s.seed, s.mild, s.machines, s.shards)}
+	if s.change != nil {
+		lines = append(lines, fmt.Sprintf("change %v", *s.change))
+	}
 	for _, f := range s.faults {
 		lines = append(lines, fmt.Sprintf("%8.3f to %7.3f %s %v %s", f.at.Seconds(), f.until.Seconds(), f.what, f.who, f.disk))
 	}

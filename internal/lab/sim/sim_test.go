@@ -30,16 +30,18 @@ var mailboxes = []int{0, 0, 1, 1, 2, 2, 3, 3, 3, 4, 5}
 
 const knocker = 10
 
-func TestSchedules(t *testing.T) {
+func TestSchedules(t *testing.T) { testSchedules(t, *schedules, newSchedule) }
+
+func testSchedules(t *testing.T, count int, newSchedule func(seed uint64) schedule) {
 	seed := *firstSeed
 	if seed == 0 {
 		seed = mrand.Uint64N(1 << 40)
 	}
 	var rounds, committed, replies atomic.Int64
 	t.Cleanup(func() {
-		t.Logf("%d schedules from seed %d: %d of %d rounds committed, %d replies checked", *schedules, seed, committed.Load(), rounds.Load(), replies.Load())
+		t.Logf("%d schedules from seed %d: %d of %d rounds committed, %d replies checked", count, seed, committed.Load(), rounds.Load(), replies.Load())
 	})
-	for i := range uint64(*schedules) {
+	for i := range uint64(count) {
 		s := newSchedule(seed + i)
 		if *same {
 			s = newSchedule(seed)
@@ -72,6 +74,9 @@ func first(a, _ bool) bool { return a }
 func run(ctx context.Context, s schedule) *world {
 	ctx, cancel := context.WithCancel(ctx)
 	w := newWorld(ctx, s)
+	if s.change != nil {
+		w.changeEdition(s.change)
+	}
 	for _, f := range s.faults {
 		w.running.Go(func() { w.inflict(f) })
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/deaddrop/internal/gateway"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/noise"
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/internal/relay"
@@ -46,7 +47,8 @@ type world struct {
 // A node is a place for a process, and what outlives it.
 type node struct {
 	id        network.ID
-	process   *process // nil while it is down
+	net       *network.Network // as far as it knows
+	process   *process         // nil while it is down
 	files     map[string][]byte
 	confirmed map[string]bool // the files that it was ever told were synced
 	wiped     map[string]bool // the files that a fault took, and that it has not synced since
@@ -97,20 +99,26 @@ func newWorld(ctx context.Context, s schedule) *world {
 		ctx: ctx, net: n, founders: founders, changed: make(chan struct{}), random: mrand.New(mrand.NewPCG(s.seed, 1)),
 		nodes: map[network.ID]*node{}, cuts: map[*cut]bool{}, judge: newJudge(),
 	}
+	for i := range w.ledgers {
+		w.ledgers[i].values = map[key][]byte{}
+	}
+	w.change(w.addNodes)
+	return w
+}
+
+// addNodes starts the listed nodes that are new, with an empty disk.
+func (w *world) addNodes() {
 	for p := 1; p <= onion.Positions; p++ {
-		w.ledgers[p-1].values = map[key][]byte{}
 		for _, role := range []network.Role{network.Replica, network.Worker, network.Gateway} {
-			for _, id := range n.All(p, role) {
-				w.nodes[id] = &node{id: id, files: map[string][]byte{}, confirmed: map[string]bool{}, wiped: map[string]bool{}}
+			for _, id := range w.net.All(p, role) {
+				if w.nodes[id] == nil {
+					known := nt.Must(network.Parse(w.net.Text()))
+					w.nodes[id] = &node{id: id, net: known, files: map[string][]byte{}, confirmed: map[string]bool{}, wiped: map[string]bool{}}
+					w.start(w.nodes[id])
+				}
 			}
 		}
 	}
-	w.change(func() {
-		for _, n := range w.nodes {
-			w.start(n)
-		}
-	})
-	return w
 }
 
 // do runs f under the lock.
@@ -176,18 +184,18 @@ func (w *world) start(n *node) {
 	switch n.id.Role {
 	case network.Replica:
 		r := replica.New(replica.Config{
-			Net: w.net, Self: n.id, Signing: w.founders.Signing(n.id.Position), Ledger: ledgerOf{p}, Client: client,
+			Net: n.net, Self: n.id, Signing: w.founders.Signing(n.id.Position), Ledger: ledgerOf{p}, Client: client,
 			Disk: diskOf{p}, Random: rand.Reader, Wall: p.wall, Log: log,
 		})
 		p.handler = r
 		w.running.Go(func() { r.Run(p.ctx) })
 	case network.Worker:
-		k := worker.New(worker.Config{Net: w.net, Self: n.id, Client: client, Disk: diskOf{p}, Boot: w.random.Uint64(), Log: log})
+		k := worker.New(worker.Config{Net: n.net, Self: n.id, Client: client, Disk: diskOf{p}, Boot: w.random.Uint64(), Log: log})
 		p.handler = k
 		client.Shortcut(n.id, http.HandlerFunc(p.serveSelf))
 		w.running.Go(func() { k.Run(p.ctx) })
 	case network.Gateway:
-		cfg := gateway.Config{Net: w.net, Relay: relay.New(w.net, n.id, client), MaxConns: 100, Handshakes: 100, Log: log}
+		cfg := gateway.Config{Net: n.net, Relay: relay.New(n.net, n.id, client), MaxConns: 100, Handshakes: 100, Log: log}
 		w.running.Go(func() { gateway.Serve(p.ctx, cfg, listenerOf{p}) })
 	}
 }
