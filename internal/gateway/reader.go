@@ -109,7 +109,7 @@ func (r *reader) answer(f frame.Fetch) error {
 		if leaf++; len(boxes) < board.LeafSize {
 			page, leaf = page+1, 0
 		}
-		if err != nil || page == board.Pages(g.Net.At(f.Round)) {
+		if err != nil || page == end.Shards() {
 			return err
 		}
 	}

@@ -56,6 +56,9 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 		return err
 	}
 	wg.Go(func() { r.vault.recover(ctx, r.number, plan.Secret) })
+	if err := r.awaitEdition(ctx, plan); err != nil {
+		return err
+	}
 	keys, err := settle(ctx, r, record.Keys, func(ctx context.Context) (onion.KeySet, error) { return r.keys(ctx, plan) })
 	if err != nil || r.Self.Position > 1 { // there, the workers log the rest
 		return err
@@ -77,6 +80,24 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	})
 	_, err = settle(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, holders) })
 	return err
+}
+
+// awaitEdition keeps a replica out of a round that was planned under an edition
+// which it lacks. It would give the uploads to workers that have been drained.
+func (r round) awaitEdition(ctx context.Context, plan record.Planned) error {
+	for {
+		changed := r.Net.Changed()
+		err := plan.Under(r.Net.At(r.number))
+		if err == nil {
+			return nil
+		}
+		r.Log.Warn("staying out of a round", "round", r.number, "err", err)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return err
+		}
+	}
 }
 
 // settle returns a record once it is logged. Until then it tries to make one

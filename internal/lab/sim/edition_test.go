@@ -155,7 +155,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		}
 		read := func(when string, rounds ...uint64) {
 			for _, round := range rounds {
-				if err := w.read(ctx, courier.NewReader(w.net, w.dial), round); err != nil || len(w.boards[round]) == 0 {
+				if err := w.read(ctx, courier.NewReader(w.net, w.dial), round); err != nil || len(w.boards[round]) < 10*onion.BoxSize {
 					t.Errorf("%s, round %d: %d bytes, %v", when, round, len(w.boards[round]), err)
 				}
 			}
@@ -167,7 +167,10 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		each(w.inform)
 		next := w.nodes[network.ID{Position: 2, Role: network.Worker}]
 		state("before its last round", next, true, true)
-		w.sleepUntil(3*period + time.Second)
+		for round := uint64(1); round <= 3; round++ {
+			w.knockInBulk(round, 10)
+			w.sleepUntil(time.Duration(round)*period + time.Second)
+		}
 		state("after its last round", next, true, false)
 		w.change(func() { w.stop(removed) })
 		read("with one keeper drained and the other removed", 1, 2, 3)

@@ -36,7 +36,7 @@ var (
 	publicAttributes = strings.Fields("time level msg node round err step index shard record reason sync to")
 	// Trouble comes with a busy machine, in any round.
 	trouble = []string{
-		"round aborted", "round given up", "record is held up", "step failed", "joined the ledger",
+		"round aborted", "round given up", "staying out of a round", "record is held up", "step failed", "joined the ledger",
 		"waiting to join the ledger", "not admitted to the ledger yet", "gave up the ledger's lead: this disk is slow",
 	}
 )
