@@ -21,10 +21,12 @@ const round = 1_000_000
 // writeInputs writes each case's inputs, and whether it is valid.
 func writeInputs() {
 	n, f := nt.Found(func(d *network.Description) {
+		d.Edition = 1
 		d.Genesis, d.Period, d.Noise = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), 30*time.Second, 300_000
 	})
 	nt.Must(0, os.WriteFile("network.toml", nt.Must(n.Newest().Marshal()), 0o644))
 	write("descriptions", descriptions(n, f))
+	write("editions", editions(n, f))
 	write("schedule", []vector{
 		{Name: "long before genesis", Valid: true, Time: n.Genesis.Add(-time.Hour)},
 		{Name: "genesis", Valid: true, Time: n.Genesis},
@@ -60,6 +62,28 @@ func knocks(set onion.KeySet) []vector {
 	}
 }
 
+// second is the edition after n's, with a gateway drained, a place vacant and a gateway added.
+func second(n *network.Network) network.Description {
+	d := n.Newest().Next(round+1, n.Deadline(round-10))
+	d.Noise, d.Positions[0].Gateways[0].Drained = 400_000, true
+	d.Positions[0].Gateways = append(d.Positions[0].Gateways, network.Node{}, network.Node{Address: "new.example.org:443"})
+	return d
+}
+
+func editions(n *network.Network, f *network.Founders) []vector {
+	packed := func(name string, valid bool, d network.Description) vector {
+		return vector{Name: name, Valid: valid, Frame: nt.Must(frame.Pack(2, nt.Must(d.Marshal())))}
+	}
+	elsewhere := second(n)
+	elsewhere.Name, elsewhere.Earlier = "another", nil
+	return []vector{
+		packed("the second edition", true, nt.Sign(second(n), f)),
+		packed("unsigned", false, second(n)),
+		packed("the first again, under a frame that says 2", false, n.Newest().Description),
+		packed("another network's, signed by the same roots", false, nt.Sign(elsewhere, f)),
+	}
+}
+
 func descriptions(n *network.Network, f *network.Founders) []vector {
 	type D = network.Description
 	text := string(nt.Must(n.Newest().Marshal()))
@@ -80,6 +104,11 @@ func descriptions(n *network.Network, f *network.Founders) []vector {
 		signed("fractions, and a name in UTF-8", true, func(d *D) {
 			d.Name, d.Genesis, d.Period = "Zürich", d.Genesis.Add(123456789), 61500*time.Millisecond
 		}),
+		signed("a second edition", true, func(d *D) { *d = second(n) }),
+		signed("an earlier edition that begins later", false, func(d *D) { *d = second(n); d.Earlier[0].From = d.From }),
+		signed("an earlier edition of another network", false, func(d *D) { *d = second(n); d.Earlier[0].Name = "another" }),
+		signed("every gateway drained", false, func(d *D) { *d = second(n); d.Positions[0].Gateways[2].Drained = true }),
+		{Name: "an earlier edition changed after signing", TOML: strings.Replace(string(nt.Must(nt.Sign(second(n), f).Marshal())), "300000", "60", 1)},
 		edited("noise changed after signing", false, "300000", "60"),
 		edited("a gateway changed after signing", false, "gateway.example.org", "gateway.example.com"),
 		edited("two signatures only", false, ", "+signature(2), ""),
@@ -160,8 +189,9 @@ func frames(a network.Announcement) []vector {
 		sound("Waiting", frame.Waiting{Round: round, State: frame.Stalled}),
 		sound("Fetch", frame.Fetch{Round: round, Page: 258, Leaf: 3}),
 		sound("Leaf, without the boxes that follow it", frame.Leaf{Round: round, Status: frame.Replied, Boxes: 1024}),
+		sound("Edition", frame.Edition{Number: 2, Left: 258, Slice: [frame.SliceSize]byte{0xaa, 1023: 0xbb}}),
 		{Name: "type 0", Frame: []byte{0, 0, 0}},
-		{Name: "type 10", Frame: []byte{10, 0, 9, 11: 1}},
+		{Name: "type 11", Frame: []byte{11, 0, 9, 11: 1}},
 		{Name: "a Waiting that is too short", Frame: []byte{7, 0, 8, 10: 1}},
 		{Name: "a Waiting that is too long", Frame: []byte{7, 0, 10, 11: 1, 0}},
 		{Name: "a Waiting that is cut off", Frame: []byte{7, 0, 9, 10: 1}},

@@ -34,15 +34,16 @@ type vector struct {
 	Name  string `json:"name"`
 	Valid bool   `json:"valid"`
 
-	TOML      string    `json:"toml,omitzero"`
-	Canonical hexBytes  `json:"canonical,omitzero"`
-	NetworkID hexBytes  `json:"network_id,omitzero"`
-	Time      time.Time `json:"time,omitzero"`
-	Open      uint64    `json:"open,omitzero"`
-	Key       hexBytes  `json:"key,omitzero"`
-	Frame     hexBytes  `json:"frame,omitzero"`
-	Fields    []string  `json:"fields,omitzero"`
-	SetHash   hexBytes  `json:"set_hash,omitzero"`
+	TOML        string    `json:"toml,omitzero"`
+	Canonical   hexBytes  `json:"canonical,omitzero"`
+	NetworkID   hexBytes  `json:"network_id,omitzero"`
+	Fingerprint string    `json:"fingerprint,omitzero"`
+	Time        time.Time `json:"time,omitzero"`
+	Open        uint64    `json:"open,omitzero"`
+	Key         hexBytes  `json:"key,omitzero"`
+	Frame       hexBytes  `json:"frame,omitzero"`
+	Fields      []string  `json:"fields,omitzero"`
+	SetHash     hexBytes  `json:"set_hash,omitzero"`
 
 	Secret     hexBytes   `json:"secret,omitzero"`
 	First      *bool      `json:"first,omitzero"`
@@ -77,6 +78,7 @@ func TestVectors(t *testing.T) {
 	set := nt.Must(frame.Read(bytes.NewReader(read("announcements")[0].Frame))).(frame.Announce).Keys
 	for file, work := range map[string]func(vector) vector{
 		"descriptions":  workDescription,
+		"editions":      workEdition,
 		"schedule":      func(v vector) vector { return vector{Valid: true, Time: v.Time, Open: n.RoundAt(v.Time)} },
 		"round_keys":    func(v vector) vector { return vector{Valid: onion.PublicKey(v.Key).Validate() == nil, Key: v.Key} },
 		"frames":        workFrame,
@@ -115,7 +117,22 @@ func workDescription(v vector) vector {
 	if err != nil {
 		return vector{TOML: v.TOML}
 	}
-	return vector{Valid: true, TOML: v.TOML, Canonical: n.Newest().Canonical(), NetworkID: n.ID[:]}
+	return vector{Valid: true, TOML: v.TOML, Canonical: n.Newest().Canonical(), NetworkID: n.ID[:], Fingerprint: network.Fingerprint(n.ID)}
+}
+
+func workEdition(v vector) vector {
+	var packed []byte
+	for r := bytes.NewReader(v.Frame); r.Len() > 0; {
+		f := nt.Must(frame.Read(r)).(frame.Edition)
+		packed = append(packed, f.Slice[:]...)
+	}
+	n := nt.Must(network.Load("network.toml"))
+	if text, err := frame.Unpack(packed); err == nil {
+		if newer, _ := n.Adopt(text); newer {
+			return vector{Valid: true, Frame: v.Frame, Canonical: n.Newest().Canonical()}
+		}
+	}
+	return vector{Frame: v.Frame}
 }
 
 func workFrame(v vector) vector {
@@ -146,6 +163,8 @@ func workFrame(v vector) vector {
 		fields = []any{f.Round, f.Page, f.Leaf}
 	case frame.Leaf:
 		fields = []any{f.Round, f.Status, f.Boxes}
+	case frame.Edition:
+		fields = []any{f.Number, f.Left, f.Slice}
 	}
 	got := vector{Valid: true, Frame: frame.Append(nil, f)}
 	for _, field := range fields {

@@ -22,6 +22,7 @@ const (
 	typeWaiting
 	typeFetch
 	typeLeaf
+	typeEdition
 )
 
 const (
@@ -35,7 +36,7 @@ const (
 	noShard = 0xffff
 )
 
-var gatewayLengths = map[byte]int{typeAnnounce: 334, typeAccepted: 10, typeRefused: 17, typeOutcome: 153, typeWaiting: 9, typeLeaf: 11}
+var gatewayLengths = map[byte]int{typeAnnounce: 334, typeAccepted: 10, typeRefused: 17, typeOutcome: 153, typeWaiting: 9, typeLeaf: 11, typeEdition: 1034}
 
 // errMissed marks what the protocol allows to go wrong in a round. Any other
 // error means that the page and the network disagree.

@@ -2,13 +2,16 @@ package reference
 
 import (
 	"bytes"
+	"compress/zlib"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
+	"encoding/base32"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"strings"
@@ -31,7 +34,10 @@ func (b *base64Bytes) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-type node struct{ Address, Ledger string }
+type node struct {
+	Address, Ledger string
+	Drained         bool
+}
 
 type position struct {
 	CA                       base64Bytes
@@ -45,9 +51,12 @@ type network struct {
 	Name            string
 	Genesis         time.Time
 	Period          time.Duration
+	Edition         int
+	From            int64
 	Noise, Capacity int
 	Signatures      []base64Bytes
 	Position        []position
+	Earlier         []*network
 
 	id    []byte
 	roots [3]*x509.Certificate
@@ -68,34 +77,59 @@ func readDescription(text string) (*network, error) {
 			return nil, fmt.Errorf("unknown key %s", name)
 		}
 	}
-	if !n.withinLimits() {
-		return nil, errors.New("the description breaks a limit")
+	n.id = n.charter()
+	var digests []byte
+	all := n.editions()
+	for i, e := range all {
+		switch {
+		case !e.withinLimits() || len(n.Signatures) != 3 || len(n.Earlier) > 16:
+			return nil, errors.New("the description breaks a limit")
+		case !bytes.Equal(e.charter(), n.id), e != n && len(e.Signatures)+len(e.Earlier) > 0,
+			i > 0 && (e.Edition <= all[i-1].Edition || e.From <= all[i-1].From):
+			return nil, errors.New("its editions do not belong together")
+		}
+		digests = join(digests, hash(e.canonical()))
 	}
-	n.id = hash(n.canonical())
 	for i, p := range n.Position {
 		if n.roots[i], err = x509.ParseCertificate(p.CA); err != nil {
 			return nil, err
 		}
 		key, ok := n.roots[i].PublicKey.(ed25519.PublicKey)
-		if !ok || !ed25519.Verify(key, join([]byte("deaddrop description"), n.id), n.Signatures[i]) {
+		if !ok || !ed25519.Verify(key, join([]byte("deaddrop description"), hash(digests)), n.Signatures[i]) {
 			return nil, fmt.Errorf("position %d did not sign the description", i+1)
 		}
 	}
 	return n, nil
 }
 
+func (n *network) editions() []*network { return append(slices.Clip(n.Earlier), n) }
+
+// at is the edition of a round.
+func (n *network) at(round uint64) *network {
+	all := n.editions()
+	for len(all) > 1 && uint64(all[1].From) <= round {
+		all = all[1:]
+	}
+	return all[0]
+}
+
+func serving(list []node) int {
+	return len(slices.DeleteFunc(slices.Clone(list), func(x node) bool { return x.Address == "" || x.Drained }))
+}
+
 func (n *network) withinLimits() bool {
 	ok := within(n.Genesis.UTC().Year(), 2000, 2200) && time.Second <= n.Period && n.Period <= time.Hour &&
-		within(n.Noise, 60, 100_000_000) && within(n.Capacity, 1, 200_000_000) &&
-		len(n.Position) == 3 && len(n.Signatures) == 3
+		within(n.Edition, 0, 1<<31-1) && n.From >= 0 &&
+		within(n.Noise, 60, 100_000_000) && within(n.Capacity, 1, 200_000_000) && len(n.Position) == 3
 	for i, p := range n.Position {
-		ok = ok && len(p.SigningKey) == 32 && within(p.Shards, 1, 512) &&
-			len(p.Replica) == 3 && len(p.Worker) >= 2 && (len(p.Gateway) > 0) == (i == 0)
+		ok = ok && len(p.SigningKey) == 32 && within(p.Shards, 1, 512) && len(p.Replica) == 3 && serving(p.Replica) == 3 &&
+			serving(p.Worker) >= 2 && max(len(p.Worker), len(p.Gateway)) <= 10_000 &&
+			(i == 0 && serving(p.Gateway) > 0 || i > 0 && len(p.Gateway) == 0)
 		for _, x := range p.Replica {
 			ok = ok && hostPort(x.Address) && hostPort(x.Ledger)
 		}
 		for _, x := range slices.Concat(p.Worker, p.Gateway) {
-			ok = ok && hostPort(x.Address) && x.Ledger == ""
+			ok = ok && (x == node{} || hostPort(x.Address) && x.Ledger == "")
 		}
 	}
 	return ok
@@ -106,19 +140,53 @@ func hostPort(address string) bool {
 	return err == nil
 }
 
-func (n *network) canonical() []byte {
-	b := join([]byte("deaddrop network"), str([]byte(n.Name)), u64(uint64(n.Genesis.UnixNano())),
-		u64(uint64(n.Period)), u64(uint64(n.Noise)), u64(uint64(n.Capacity)), u64(3))
+func (n *network) charter() []byte {
+	b := join([]byte("deaddrop network"), str([]byte(n.Name)), u64(uint64(n.Genesis.UnixNano())), u64(uint64(n.Period)), u64(3))
 	for _, p := range n.Position {
-		b = join(b, str(p.CA), str(p.SigningKey), u64(uint64(p.Shards)))
+		b = join(b, str(p.CA))
+	}
+	return hash(b)
+}
+
+func (n *network) fingerprint() string {
+	var groups [][]byte
+	letters := strings.ToLower(base32.StdEncoding.EncodeToString(n.id))[:30]
+	return string(bytes.Join(slices.AppendSeq(groups, slices.Chunk([]byte(letters), 5)), []byte("-")))
+}
+
+func (n *network) canonical() []byte {
+	b := join([]byte("deaddrop edition"), n.charter(), u64(uint64(n.Edition)), u64(uint64(n.From)), u64(uint64(n.Noise)), u64(uint64(n.Capacity)))
+	for _, p := range n.Position {
+		b = join(b, str(p.SigningKey), u64(uint64(p.Shards)))
 		for _, list := range [][]node{p.Replica, p.Worker, p.Gateway} {
 			b = join(b, u64(uint64(len(list))))
 			for _, x := range list {
-				b = join(b, str([]byte(x.Address)), str([]byte(x.Ledger)))
+				b = join(b, str([]byte(x.Address)), str([]byte(x.Ledger)), u64(map[bool]uint64{true: 1}[x.Drained]))
 			}
 		}
 	}
 	return b
+}
+
+// unpack reads the description that a run of Edition frames carries.
+func unpack(frames io.Reader) (*network, error) {
+	var packed []byte
+	for left := 1; left > 0; {
+		f, err := readFrame(frames)
+		if err != nil || f.kind != typeEdition {
+			return nil, errors.New("the slices end too soon")
+		}
+		packed, left = join(packed, f.fields[10:]), int(binary.BigEndian.Uint16(f.fields[8:]))
+	}
+	r, err := zlib.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return nil, err
+	}
+	text, err := io.ReadAll(io.LimitReader(r, 1<<20))
+	if err != nil {
+		return nil, err
+	}
+	return readDescription(string(text))
 }
 
 func (n *network) deadline(round uint64) time.Time {

@@ -34,7 +34,7 @@ func (n *network) readAnnouncement(fields []byte) (*keySet, error) {
 	for i, part := range parts {
 		set.keys[i] = part[:32]
 		switch {
-		case !ed25519.Verify([]byte(n.Position[i].SigningKey), join([]byte("deaddrop announcement"), set.hash), part[34:]):
+		case !ed25519.Verify([]byte(n.at(set.round).Position[i].SigningKey), join([]byte("deaddrop announcement"), set.hash), part[34:]):
 			return nil, fmt.Errorf("position %d did not sign the announcement", i+1)
 		case !within(int(binary.BigEndian.Uint16(part[32:])), 1, 512):
 			return nil, fmt.Errorf("position %d has a bad number of shards", i+1)

@@ -24,6 +24,7 @@ func (b *hexBytes) UnmarshalText(text []byte) (err error) {
 // A vector has the fields of every file's cases.
 type vector struct {
 	Name, TOML, Result string
+	Fingerprint        string
 	Valid, First       bool
 	Time               time.Time
 	Open               uint64
@@ -78,8 +79,18 @@ func TestDescriptionVectors(t *testing.T) {
 		if err == nil {
 			same(t, "the encoding", n.canonical(), v.Canonical)
 			same(t, "the id", n.id, v.NetworkID)
+			same(t, "the fingerprint", []byte(n.fingerprint()), []byte(v.Fingerprint))
 		}
 		return err == nil
+	})
+	eachVector(t, "editions.json", func(t *testing.T, v vector) bool {
+		old := vectorNetwork()
+		n, err := unpack(bytes.NewReader(v.Frame))
+		if err != nil || !bytes.Equal(n.id, old.id) || n.Edition <= old.Edition {
+			return false
+		}
+		same(t, "the encoding", n.canonical(), v.Canonical)
+		return true
 	})
 }
 
@@ -108,7 +119,7 @@ func TestFrameVectors(t *testing.T) {
 			return err == nil
 		}
 		same(t, "the frame", f.encode(), v.Frame)
-		return f.round() == number(0) && (f.kind < typeRefused || f.kind == typeFetch || uint64(f.code()) == number(1))
+		return f.round() == number(0) && (f.kind < typeRefused || f.kind == typeFetch || f.kind == typeEdition || uint64(f.code()) == number(1))
 	})
 }
 
