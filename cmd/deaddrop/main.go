@@ -29,11 +29,12 @@ type commands struct {
 	Accept  acceptCommand  `cmd:"" group:"Desk" help:"Answer a source's knock."`
 	Decline declineCommand `cmd:"" group:"Desk" help:"Drop a source's knock."`
 
-	Trials  trialCommands  `embed:""`
-	Node    nodeCommand    `cmd:"" group:"Network" help:"Run one replica, worker or gateway."`
-	Ledger  ledgerCommand  `cmd:"" group:"Network" help:"Start a position's ledger."`
-	Doctor  doctorCommand  `cmd:"" group:"Network" help:"Check that a node can work on this machine."`
-	Privacy privacyCommand `cmd:"" group:"Network" help:"Work out how long the noise hides a conversation."`
+	Trials   trialCommands   `embed:""`
+	Operator operatorCommand `cmd:"" group:"Network" help:"Set up and change one organisation's position."`
+	Node     nodeCommand     `cmd:"" group:"Network" help:"Run one replica, worker or gateway."`
+	Ledger   ledgerCommand   `cmd:"" group:"Network" help:"Start a position's ledger."`
+	Doctor   doctorCommand   `cmd:"" group:"Network" help:"Check that a node can work on this machine."`
+	Privacy  privacyCommand  `cmd:"" group:"Network" help:"Work out how long the noise hides a conversation."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`
 }

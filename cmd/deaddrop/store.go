@@ -31,7 +31,7 @@ const (
 type storeFlags struct {
 	Store          string `env:"DEADDROP_STORE" placeholder:"DIR" help:"The store's folder. The default is deaddrop in your configuration folder."`
 	PassphraseFile string `env:"DEADDROP_PASSPHRASE_FILE" placeholder:"FILE" help:"A file whose first line is the passphrase. Otherwise it is DEADDROP_PASSPHRASE, or is asked for."`
-	JSON           bool   `help:"Print one JSON object. After a failure it is {\"error\": ...}."`
+	jsonFlag
 }
 
 // AfterApply is called by kong.
@@ -53,7 +53,11 @@ type answer struct {
 	text  string
 }
 
-func (f *storeFlags) print(a answer, err error) error {
+type jsonFlag struct {
+	JSON bool `help:"Print one JSON object. After a failure it is {\"error\": ...}."`
+}
+
+func (f jsonFlag) print(a answer, err error) error {
 	if err != nil {
 		a = answer{value: map[string]string{"error": err.Error()}}
 	}

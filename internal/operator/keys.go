@@ -60,11 +60,11 @@ func (o *Operator) NewIssuer(now time.Time) error {
 	if err != nil {
 		return err
 	}
-	old, err := readCert(o.path(issuerFile))
+	old, err := o.Issuer()
 	if err != nil {
 		return err
 	}
-	if err := replace(o.path(retiredDir, fmt.Sprintf("issuer.%x.pem", network.KeyHash(old)[:8])), config.CertPEM(old.Raw)); err != nil {
+	if err := replace(o.path(retiredDir, fmt.Sprintf("issuer.%x.pem", network.KeyHash(old.Cert)[:8])), config.CertPEM(old.Cert.Raw)); err != nil {
 		return err
 	}
 	return o.delegate(root, now)
@@ -133,6 +133,22 @@ func (o *Operator) Enrol(id network.ID, dir string, f config.File, now time.Time
 		return create(o.Cert(id), chain)
 	})
 	return f, err
+}
+
+// Unenrolled lists the nodes of the newest edition that have no key.
+func (o *Operator) Unenrolled() (ids []network.ID, err error) {
+	n, err := o.Network()
+	if err != nil {
+		return nil, err
+	}
+	for _, role := range roles {
+		for _, id := range n.Newest().Serving(o.Position, role) {
+			if _, err := os.Stat(o.Cert(id)); err != nil {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids, nil
 }
 
 func (o *Operator) lists(n *network.Network, id network.ID) bool {

@@ -85,6 +85,8 @@ func (p Part) settled() network.Position {
 	return p.Position
 }
 
+var roles = []network.Role{network.Replica, network.Worker, network.Gateway}
+
 func (p *Part) list(role network.Role) *[]network.Node {
 	return map[network.Role]*[]network.Node{network.Replica: &p.Replicas, network.Worker: &p.Workers, network.Gateway: &p.Gateways}[role]
 }
@@ -127,20 +129,34 @@ func (o *Operator) Name(name string) (network.ID, error) {
 }
 
 // Add lists a new node, and returns its name.
-func (o *Operator) Add(role network.Role, node network.Node) (id network.ID, err error) {
+func (o *Operator) Add(role network.Role, node network.Node) (network.ID, error) {
+	ids, err := o.AddAll(role, node)
+	if err != nil {
+		return network.ID{}, err
+	}
+	return ids[0], nil
+}
+
+// AddAll lists several nodes, or none of them.
+func (o *Operator) AddAll(role network.Role, nodes ...network.Node) (ids []network.ID, err error) {
 	err = o.Edit(func(p *Part) error {
-		switch list := p.list(role); {
-		case list == nil, role == network.Gateway && o.Position != 1:
+		list := p.list(role)
+		if list == nil || role == network.Gateway && o.Position != 1 {
 			return fmt.Errorf("position %d has no %ss", o.Position, role)
-		case role == network.Replica && len(*list) == network.Replicas:
-			return fmt.Errorf("a position has exactly %d replicas; to replace one's machine, use move", network.Replicas)
-		default:
-			// No place is used twice: old records and certificates may still name it.
-			id, *list = network.ID{Position: o.Position, Role: role, Index: len(*list)}, append(*list, node)
-			return checkLedger(role, node)
 		}
+		if role == network.Replica && len(*list)+len(nodes) > network.Replicas {
+			return fmt.Errorf("a position has exactly %d replicas; to replace one's machine, use move", network.Replicas)
+		}
+		for _, node := range nodes {
+			if err := checkLedger(role, node); err != nil {
+				return err
+			}
+			// No place is used twice: old records and certificates may still name it.
+			ids, *list = append(ids, network.ID{Position: o.Position, Role: role, Index: len(*list)}), append(*list, node)
+		}
+		return nil
 	})
-	return id, err
+	return ids, err
 }
 
 func (o *Operator) editNode(id network.ID, change func(*network.Node) error) error {

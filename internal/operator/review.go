@@ -84,7 +84,7 @@ func short(key []byte) string { return network.Fingerprint(sha256.Sum256(key)) }
 func partFacts(position int, p network.Position) []Fact {
 	of := fmt.Sprint(".p", position)
 	facts := []Fact{fact("root"+of, short(p.CA)), fact("signing key"+of, short(p.SigningKey)), fact("shards"+of, p.Shards)}
-	for _, role := range []network.Role{network.Replica, network.Worker, network.Gateway} {
+	for _, role := range roles {
 		for i, n := range *(&Part{Position: p}).list(role) {
 			value := plain(n.Address)
 			if n.Address == "" {
