@@ -26,6 +26,23 @@ and its copy, and stayed down for 24 rounds, the board expired. Now the ledger f
 a worker with a page but no outcome keeps asking for it (`sim.TestABoardOutlastsAnOutageThatBeginsAtItsCommit`).
 The first mend (cc25fec) asked only at a start, and so missed workers that were cut off, and one that came back with an empty disk.
 
+**One loop.** By then three loops put outcomes on the shelf: one followed the ledger, one went through the others' shelves once at a start,
+and one asked about pages with no outcome. A case fell between them. A wiped worker read the others' shelves before any had heard of a
+commit, the ledger stayed out for 24 rounds, and nothing made it look again. `sim.TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf`
+showed it: four copies of six, and no board with one more machine down. Now a shelf lists the rounds that it has *any* file of, and one loop
+works through a set of open rounds (171 lines of code for 192). It lists the folder once a round, not three times, and takes a committed
+outcome from the round's own steps, where there had been a second call. Weighed on paper and dropped:
+- Reading every shelf each round needs no memory, but is 80 MB a round among 60 workers.
+- Asking the ledger about every round of the day hangs on those that passed while it was out, which have no record.
+- Deleting a page that neither the ledger nor any worker knows of would do away with that state too, but makes a race into a loss.
+
+In the simulation a wiped worker had 2,769 rounds back, and was caught up, 10 s after its start. On real disks that is not measured.
+
+**Editions.** Giving a removed worker's copies to another would need a second, changeable list of keepers. The place in the description
+already is one: a new machine there is a keeper with an empty disk. A gateway counts a removed keeper as lacking a page, or else a page
+that a flood had pushed out would never be *expired*. It does so only if the round's own edition listed that keeper, since a gateway that is
+behind does not know the new ones either.
+
 **Tags.** Hashing the body only for knocks would have made them slower to tag, and position 2 chooses which onions share a shard. Every
 result at position 3 is now hashed as 112 bytes, with the body masked in constant time unless it is a knock.
 
@@ -51,5 +68,8 @@ On a machine that was busy with other work, so small differences mean nothing.
 Not measured here: the board at full size, or over long links.
 
 ## What broke
+
+The first 150 schedules with a change of edition found one breach (seed 183, and then 29 times in 30). A replica that lacked the edition
+was kept from logging the keys, but once another had logged them it went on, and gave uploads to a drained worker. It now waits after the plan.
 
 The adversary's tests play position 3 themselves. It served no board, so with position 1 honest no round committed. It now serves an empty one.

@@ -5,6 +5,9 @@
 //	go test ./internal/lab/sim -schedules 10000          # new seeds
 //	go test ./internal/lab/sim -schedules 20 -seed 1234 -same
 //
+// TestEditionSchedules runs half as many again with a change of edition, of which
+// one node hears late. The test tells the nodes; they do not tell each other.
+//
 // A seed fixes the network's shape and the faults. It does not fix the order in
 // which goroutines run within one instant, nor the secrets, so a rare failure
 // may need -same to show again.
