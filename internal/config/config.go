@@ -20,7 +20,8 @@ import (
 )
 
 // File is a node's TOML file. Paths are relative to the file's folder. The
-// certificate says which node this is.
+// certificate says which node this is. A running node rereads the files that
+// Network, Cert, Key and SigningKey name, but not this one.
 type File struct {
 	Network string `toml:"network"` // the signed description
 	Cert    string `toml:"cert"`    // the node's certificate, PEM
@@ -72,8 +73,9 @@ type Node struct {
 	File
 	ID      network.ID
 	Net     *network.Network
-	TLS     tls.Certificate
-	Signing []ed25519.PrivateKey // the present key, and perhaps the next
+	TLS     tls.Certificate      // as loaded; see Certificate
+	Signing []ed25519.PrivateKey // the present key, and perhaps the next, as loaded; see SigningKeyFor
+	live
 }
 
 // Load reads a node's file.
@@ -106,15 +108,14 @@ func Inspect(path string) (*Node, error) {
 	if n.Net, err = network.Load(n.Network); err != nil {
 		return n, err
 	}
+	if err := n.recall(); err != nil {
+		return nil, err
+	}
 	if n.TLS, err = tls.LoadX509KeyPair(n.Cert, n.Key); err != nil {
 		return n, fmt.Errorf("load cert and key: %w", err)
 	}
-	chain, err := network.Chain(n.TLS)
-	if err != nil {
-		return n, err
-	}
-	if n.ID, err = n.Net.Identify(chain...); err != nil {
-		return n, err
+	if n.ID, err = n.identify(n.TLS); err != nil {
+		return nil, err
 	}
 	if err := n.checkAddresses(); err != nil {
 		return n, err
@@ -182,31 +183,23 @@ func (n *Node) complete() error {
 	return nil
 }
 
-// SigningKeyFor returns nil if the node does not have that key.
-func (n *Node) SigningKeyFor(public []byte) ed25519.PrivateKey {
-	for _, key := range n.Signing {
-		if ed25519.PublicKey(public).Equal(key.Public()) {
-			return key
-		}
+func readKeys(path string) ([]ed25519.PrivateKey, error) {
+	text, err := os.ReadFile(path)
+	keys := parseKeys(text)
+	if err == nil && len(keys) == 0 {
+		err = fmt.Errorf("%s is not an Ed25519 private key in PEM", path)
 	}
-	return nil
+	return keys, err
 }
 
-func readKeys(path string) (keys []ed25519.PrivateKey, err error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
+func parseKeys(text []byte) (keys []ed25519.PrivateKey) {
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
 		if key, ok := parsed.(ed25519.PrivateKey); ok {
 			keys = append(keys, key)
 		}
 	}
-	if len(keys) == 0 {
-		return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM", path)
-	}
-	return keys, nil
+	return keys
 }
 
 // Write saves f as node.toml in dir, beside the keys, and returns its path. The

@@ -2,11 +2,6 @@ package ledger
 
 import (
 	"context"
-	"crypto/ed25519"
-	"crypto/rand"
-	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,12 +12,15 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 )
 
 const (
-	replicaName = "replica.test"
-	patience    = 60 * time.Second // for things that must happen, on a busy machine
-	quiet       = 3 * time.Second  // for things that must not: longer than an election
+	patience = 60 * time.Second // for things that must happen, on a busy machine
+	quiet    = 3 * time.Second  // for things that must not: longer than an election
 )
 
 func check(t testing.TB, err error) {
@@ -30,41 +28,6 @@ func check(t testing.TB, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-}
-
-type authority struct {
-	dir  string
-	cert *x509.Certificate
-	key  ed25519.PrivateKey
-}
-
-func newAuthority(t testing.TB) *authority {
-	a := &authority{dir: t.TempDir()}
-	a.issue(t, "ca")
-	return a
-}
-
-// issue returns the files of a certificate for name. The first one is the CA's own.
-func (a *authority) issue(t testing.TB, name string) (certFile, keyFile string) {
-	public, key, err := ed25519.GenerateKey(nil)
-	check(t, err)
-	cert := &x509.Certificate{
-		Subject: pkix.Name{CommonName: name}, DNSNames: []string{name},
-		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(24 * time.Hour),
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
-	}
-	if a.cert == nil {
-		cert.IsCA, cert.BasicConstraintsValid = true, true
-		a.cert, a.key = cert, key
-	}
-	certDER, err := x509.CreateCertificate(rand.Reader, cert, a.cert, public, a.key)
-	check(t, err)
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	check(t, err)
-	certFile, keyFile = filepath.Join(a.dir, name+".crt"), filepath.Join(a.dir, name+".key")
-	check(t, os.WriteFile(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER}), 0o600))
-	check(t, os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600))
-	return certFile, keyFile
 }
 
 var nextPort atomic.Int32
@@ -89,10 +52,11 @@ func freeAddress(t testing.TB) string {
 
 // A cluster is three real etcd members on loopback.
 type cluster struct {
-	t    testing.TB
-	ca   *authority
-	cfg  [replicas]Config
-	slow [replicas]atomic.Bool // the disk probe reports a slow disk
+	t        testing.TB
+	founders *network.Founders
+	issuer   *network.Issuer
+	cfg      [replicas]Config
+	slow     [replicas]atomic.Bool // the disk probe reports a slow disk
 
 	mu    sync.Mutex
 	nodes [replicas]*node
@@ -107,13 +71,15 @@ type node struct {
 
 // newCluster makes three empty folders, and starts nothing.
 func newCluster(t testing.TB) *cluster {
-	c := &cluster{t: t, ca: newAuthority(t)}
-	certFile, keyFile := c.ca.issue(t, replicaName)
-	peers := [replicas]string{freeAddress(t), freeAddress(t), freeAddress(t)}
+	n, founders := nt.Found(func(d *network.Description) {
+		for i := range replicas {
+			d.Positions[0].Replicas[i].Ledger = freeAddress(t)
+		}
+	})
+	c := &cluster{t: t, founders: founders, issuer: nt.Must(founders.Authorities[0].Delegate(time.Now(), network.IssuerLife))}
 	for i := range replicas {
 		c.cfg[i] = Config{
-			Dir: filepath.Join(t.TempDir(), "ledger"), Self: i, Peers: peers, Listen: peers[i], Cluster: t.Name(),
-			CertFile: certFile, KeyFile: keyFile, CAFile: filepath.Join(c.ca.dir, "ca.crt"), PeerName: replicaName,
+			Dir: filepath.Join(t.TempDir(), "ledger"), Self: i, Node: c.enrol(i, n.Text()), Cluster: t.Name(),
 			Log: slog.New(slog.NewTextHandler(t.Output(), nil)).With("replica", i),
 			Call: func(ctx context.Context, peer int, req []byte) ([]byte, error) {
 				if n := c.node(peer); n != nil {
@@ -125,6 +91,14 @@ func newCluster(t testing.TB) *cluster {
 	}
 	t.Cleanup(func() { c.stop(0, 1, 2) })
 	return c
+}
+
+// enrol gives a replica a new key, and files of its own.
+func (c *cluster) enrol(i int, description []byte) *config.Node {
+	dir := c.t.TempDir()
+	check(c.t, os.WriteFile(filepath.Join(dir, "network.toml"), description, 0o600))
+	cert := nt.Must(c.issuer.Issue(network.ID{Position: 1, Role: network.Replica, Index: i}, time.Now(), time.Hour))
+	return nt.Must(config.Load(nt.Must(config.Write(dir, config.File{Network: "network.toml", Data: "."}, cert, c.founders.SigningKeys[0]))))
 }
 
 // bootCluster starts a new ledger and waits for all three to join.

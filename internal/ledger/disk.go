@@ -134,7 +134,7 @@ func survey(cfg Config) (disk, error) {
 		return disk{}, err
 	}
 	if owner != memberID(cluster, cfg.Self) {
-		return disk{}, errors.New("the log is of another replica, network or address; check the configuration, or empty the folder")
+		return disk{}, errors.New("the log is of another replica or network; check the configuration, or empty the folder")
 	}
 	if index <= replicas {
 		// At most the entries that add the members. A crash may have left only some, so begin again.

@@ -14,18 +14,24 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 )
 
 // A replica that is not running admits nobody, and whatever its peers answer, it
 // starts first only on the newest of at least two disks.
 func FuzzRejoinMessages(f *testing.F) {
 	peer := []byte(`{"Status":{"Phase":1,"ID":"b","Disk":{"Valid":true,"Epoch":1,"Term":2,"Index":8}}}`)
-	f.Add([]byte(`{"Op":"status","Waiting":true}`), peer, peer)
-	f.Add([]byte(`{"Op":"admit","Epoch":1}`), []byte(`{"Status":{"Phase":2,"Leader":true,"Second":"a","Disk":{"Epoch":1}}}`), peer)
-	f.Add([]byte(`{"Op":"time-disk"}`), peer, []byte(`{"Sync":5}`))
+	f.Add([]byte(`{"Op":"status","Waiting":true,"Address":"192.0.2.11:7001"}`), peer, peer)
+	f.Add([]byte(`{"Op":"admit","Epoch":1,"Address":"192.0.2.11:7001"}`), []byte(`{"Status":{"Phase":2,"Leader":true,"Second":"a","Disk":{"Epoch":1}}}`), peer)
+	f.Add([]byte(`{"Op":"time-disk","Address":"192.0.2.11:7001"}`), peer, []byte(`{"Sync":5}`))
+	n, _ := nt.Found()
+	node := &config.Node{ID: network.ID{Position: 1, Role: network.Replica}, Net: n}
 	f.Fuzz(func(t *testing.T, req, second, third []byte) {
 		l := &Ledger{
-			cfg: Config{Call: func(_ context.Context, peer int, _ []byte) ([]byte, error) {
+			cfg: Config{Node: node, Call: func(_ context.Context, peer int, _ []byte) ([]byte, error) {
 				return [][]byte{nil, second, third}[peer], nil
 			}},
 			status:   status{Phase: waiting, ID: "a", Disk: disk{true, 1, 2, 9}},

@@ -11,30 +11,23 @@ package ledger
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"sync"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/config"
 )
 
 const replicas = 3
 
-// Config describes one replica. Peers and Cluster must be the same on all three, for the ledger's life.
+// Config describes one replica. Cluster must be the same on all three, for the ledger's life.
 type Config struct {
-	Dir     string           // this replica's ledger folder; may be missing, empty or old
-	Self    int              // this replica's index in Peers
-	Peers   [replicas]string // advertised host:port of each etcd peer listener
-	Listen  string           // host:port to bind for etcd peer traffic
-	Source  string           // local IP address from which to reach peers; may be empty
-	Cluster string           // names the network and the position
-
-	// PEM files. CAFile is the position's own CA.
-	CertFile, KeyFile, CAFile string
-	// PeerName is a DNS name that only the certificates of this position's replicas carry.
-	PeerName string
+	Dir     string       // this replica's ledger folder; may be missing, empty or old
+	Self    int          // this replica's index
+	Cluster string       // names the network and the position
+	Node    *config.Node // for certificates and addresses, which may change
 
 	// Call is an authenticated RPC that reaches that peer's Serve. It must obey ctx.
 	Call func(ctx context.Context, peer int, req []byte) ([]byte, error)
@@ -44,7 +37,7 @@ type Config struct {
 // A Ledger is one replica's handle on the records. Its methods are safe for concurrent use.
 type Ledger struct {
 	cfg       Config
-	tls       *tls.Config
+	address   string // ours in the description, when we started
 	timeDisk  func() (time.Duration, error)
 	peerWaits chan struct{} // signalled when a peer that is not running asks for our status
 
@@ -59,33 +52,26 @@ type Ledger struct {
 	changed  chan struct{} // closed and replaced when any of the above changes
 }
 
-// New checks the configuration and loads the certificates. Nothing starts before Run.
+// New checks the configuration. Nothing starts before Run.
 func New(cfg Config) (*Ledger, error) {
 	if cfg.Self < 0 || cfg.Self >= replicas {
 		return nil, fmt.Errorf("ledger: replica index %d is not 0, 1 or 2", cfg.Self)
 	}
-	if cfg.Dir == "" || cfg.Cluster == "" || cfg.PeerName == "" || cfg.Call == nil {
-		return nil, errors.New("ledger: Dir, Cluster, PeerName and Call must all be set")
+	if cfg.Dir == "" || cfg.Cluster == "" || cfg.Node == nil || cfg.Call == nil {
+		return nil, errors.New("ledger: Dir, Cluster, Node and Call must all be set")
 	}
-	for i, addr := range cfg.Peers {
-		if _, _, err := net.SplitHostPort(addr); err != nil {
-			return nil, fmt.Errorf("ledger: replica %d needs a host:port: %w", i, err)
-		}
-		if addr == cfg.Peers[(i+1)%replicas] {
+	peers := cfg.peers()
+	for i, addr := range peers {
+		if addr == peers[(i+1)%replicas] {
 			return nil, fmt.Errorf("ledger: two replicas share the address %s; give each its own", addr)
 		}
 	}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	serverTLS, err := peerTLS(cfg).ServerConfig()
-	if err != nil {
-		return nil, fmt.Errorf("ledger: load certificates: %w", err)
-	}
-	serverTLS.NextProtos = nil // etcd's peers speak HTTP/1.1
 	return &Ledger{
 		cfg:       cfg,
-		tls:       serverTLS,
+		address:   peers[cfg.Self],
 		timeDisk:  func() (time.Duration, error) { return timeSync(cfg.Dir) },
 		peerWaits: make(chan struct{}, 1),
 		records:   map[name][]byte{},

@@ -51,8 +51,8 @@ type member struct {
 // refuses traffic between one ledger and the next.
 func clusterOf(cfg Config, epoch uint64) (c *membership.RaftCluster, urls types.URLsMap, token string, err error) {
 	urls = types.URLsMap{}
-	for i, addr := range cfg.Peers {
-		if urls[strconv.Itoa(i)], err = types.NewURLs([]string{"https://" + addr}); err != nil {
+	for i := range replicas {
+		if urls[strconv.Itoa(i)], err = types.NewURLs([]string{"http://" + standIn(i)}); err != nil {
 			return nil, nil, "", err
 		}
 	}
@@ -66,7 +66,7 @@ func memberID(c *membership.RaftCluster, replica int) uint64 {
 }
 
 // startMember starts etcd from the log on disk if keep is set, and otherwise from the beginning.
-func startMember(cfg Config, epoch uint64, keep bool) (*member, error) {
+func startMember(cfg Config, peers http.RoundTripper, epoch uint64, keep bool) (*member, error) {
 	cluster, urls, token, err := clusterOf(cfg, epoch)
 	if err != nil {
 		return nil, err
@@ -82,7 +82,7 @@ func startMember(cfg Config, epoch uint64, keep bool) (*member, error) {
 	log := zap.New(zapcore.NewNopCore(), zap.WithFatalHook(m), zap.WithPanicHook(m))
 	self := strconv.Itoa(cfg.Self)
 	settings := config.ServerConfig{
-		Name: self, PeerURLs: urls[self], PeerTLSInfo: peerTLS(cfg), DataDir: dataDir(cfg.Dir, epoch),
+		Name: self, PeerURLs: urls[self], DataDir: dataDir(cfg.Dir, epoch),
 		Logger: log, ServerFeatureGate: features.NewDefaultServerFeatureGate(self, log),
 
 		// Without a log, etcd writes the same first entries that every member began with, so an empty
@@ -99,7 +99,7 @@ func startMember(cfg Config, epoch uint64, keep bool) (*member, error) {
 	// On its own goroutine, which OnWrite may end.
 	opened := make(chan struct{})
 	go func() {
-		if err := m.open(settings); err != nil {
+		if err := m.open(settings, peers); err != nil {
 			m.fail(err)
 			return
 		}
@@ -113,12 +113,15 @@ func startMember(cfg Config, epoch uint64, keep bool) (*member, error) {
 	}
 }
 
-func (m *member) open(settings config.ServerConfig) (err error) {
+func (m *member) open(settings config.ServerConfig, peers http.RoundTripper) (err error) {
 	if m.server, err = etcdserver.NewServer(settings); err != nil {
 		return err
 	}
 	// etcd does not sync all the folders that it makes, and a power cut must not take the log with one.
 	if err := syncDirs(settings.SnapDir(), settings.MemberDir(), settings.DataDir); err != nil {
+		return err
+	}
+	if err := reroute(m.server, peers); err != nil {
 		return err
 	}
 	m.server.Start()

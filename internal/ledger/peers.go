@@ -2,21 +2,14 @@ package ledger
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
-	"net/http"
 	"sync"
 	"time"
-
-	"go.etcd.io/etcd/client/pkg/v3/transport"
-
-	"github.com/harborline/deaddrop/internal/door"
 )
 
-// Replicas talk in two ways: etcd's own traffic on Config.Listen, and our requests through Config.Call.
+// Replicas talk in two ways: etcd's own traffic (wire.go), and our requests through Config.Call.
 
 const (
 	peerTimeout  = 2 * time.Second
@@ -27,13 +20,16 @@ const (
 const (
 	opStatus   = "status"
 	opAdmit    = "admit"
+	opCheck    = "check"
 	opTimeDisk = "time-disk"
 )
 
 type request struct {
 	Op      string
-	Waiting bool   // status: the sender's etcd is not running
-	Epoch   uint64 // admit: the ledger that the sender means to join
+	Waiting bool             // status: the sender's etcd is not running
+	Epoch   uint64           // admit: the ledger that the sender means to join
+	Address string           // the sender's own; see wire.go
+	Peers   [replicas]string // check: where the sender believes the replicas are
 }
 
 type response struct {
@@ -50,6 +46,9 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 	if len(req) > maxRequest || json.Unmarshal(req, &r) != nil {
 		return nil, errors.New("ledger: malformed request")
 	}
+	if r.Address != l.cfg.peers()[from] {
+		return nil, errors.New("ledger: the caller is not at that replica's address")
+	}
 	var resp response
 	var err error
 	switch r.Op {
@@ -63,6 +62,10 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 		}
 	case opAdmit:
 		err = l.admit(ctx, from, r.Epoch)
+	case opCheck:
+		if r.Peers != l.cfg.peers() {
+			err = errors.New("the replicas' addresses differ")
+		}
 	case opTimeDisk:
 		resp.Status = l.ownStatus()
 		resp.Sync, err = l.timeDisk()
@@ -78,6 +81,7 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 func (l *Ledger) call(ctx context.Context, peer int, r request, timeout time.Duration) (resp response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	r.Address = l.address
 	b, err := json.Marshal(r)
 	if err != nil {
 		return resp, err
@@ -127,6 +131,10 @@ func (l *Ledger) admit(ctx context.Context, from int, epoch uint64) error {
 	defer cancel()
 	defer context.AfterFunc(m.ctx, cancel)()
 
+	// If the newcomer replaces a machine, neither of us may hear that one any more.
+	if _, err := l.call(ctx, third(l.cfg.Self, from), request{Op: opCheck, Peers: l.cfg.peers()}, peerTimeout); err != nil {
+		return fmt.Errorf("compare addresses with the third replica: %w", err)
+	}
 	// This write is newer than the request, so only we and the third replica can have committed it.
 	term, err := m.commit(ctx)
 	if err != nil {
@@ -148,45 +156,4 @@ func (l *Ledger) runningMember() *member {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.member
-}
-
-// peerTLS demands PeerName of the other end in both directions: the CA also signs for other roles.
-func peerTLS(cfg Config) transport.TLSInfo {
-	return transport.TLSInfo{
-		CertFile:         cfg.CertFile,
-		KeyFile:          cfg.KeyFile,
-		TrustedCAFile:    cfg.CAFile,
-		ClientCertAuth:   true,
-		ServerName:       cfg.PeerName,
-		AllowedHostnames: []string{cfg.PeerName},
-		LocalAddr:        cfg.Source,
-		MinVersion:       tls.VersionTLS13,
-	}
-}
-
-// listen holds the peer port for all of Run, and passes its traffic to whichever member is running.
-func (l *Ledger) listen() (stop func(), err error) {
-	// Without a write timeout, a stream to a peer that was cut off would block its replacement.
-	tcp, err := transport.NewTimeoutListener(l.cfg.Listen, "http", nil, 0, 5*time.Second)
-	if err != nil {
-		return nil, err
-	}
-	server := &http.Server{
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if m := l.runningMember(); m != nil {
-				m.handler.ServeHTTP(w, r)
-				return
-			}
-			http.Error(w, "etcd is not running", http.StatusServiceUnavailable)
-		}),
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       5 * time.Minute, // a snapshot is one request
-		ErrorLog:          slog.NewLogLogger(l.cfg.Log.Handler(), slog.LevelDebug),
-	}
-	var serving sync.WaitGroup
-	serving.Go(func() { _ = server.Serve(door.Listen(tcp, l.tls, func(tls.ConnectionState) int { return 0 })) })
-	return func() {
-		server.Close()
-		serving.Wait()
-	}, nil
 }

@@ -14,11 +14,14 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/config"
 )
 
 // Crashes need real processes, so the test binary can run as one replica behind a small HTTP server.
@@ -26,9 +29,9 @@ import (
 const childEnv = "LEDGER_TEST_REPLICA"
 
 type childConfig struct {
-	Dir, Cluster, CertFile, KeyFile, CAFile string
-	Self                                    int
-	Peers, Control                          [replicas]string
+	Dir, Cluster, File string
+	Self               int
+	Control            [replicas]string
 }
 
 func TestMain(m *testing.M) {
@@ -46,9 +49,12 @@ func runChild(settings string) error {
 	if err := json.Unmarshal([]byte(settings), &c); err != nil {
 		return err
 	}
+	node, err := config.Load(c.File)
+	if err != nil {
+		return err
+	}
 	l, err := New(Config{
-		Dir: c.Dir, Self: c.Self, Peers: c.Peers, Listen: c.Peers[c.Self], Cluster: c.Cluster,
-		CertFile: c.CertFile, KeyFile: c.KeyFile, CAFile: c.CAFile, PeerName: replicaName,
+		Dir: c.Dir, Self: c.Self, Node: node, Cluster: c.Cluster,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("replica", c.Self),
 		Call: func(ctx context.Context, peer int, req []byte) ([]byte, error) {
 			return post(ctx, c.Control[peer], "call", uint64(c.Self), req)
@@ -138,7 +144,7 @@ func (c *processes) start(which ...int) {
 			continue
 		}
 		cfg := c.cfg[i]
-		settings, err := json.Marshal(childConfig{cfg.Dir, cfg.Cluster, cfg.CertFile, cfg.KeyFile, cfg.CAFile, i, cfg.Peers, c.control})
+		settings, err := json.Marshal(childConfig{cfg.Dir, cfg.Cluster, filepath.Join(cfg.Node.Data, "node.toml"), i, c.control})
 		check(c.t, err)
 		ch := &child{exited: make(chan struct{})}
 		cmd := exec.Command(os.Args[0])

@@ -231,6 +231,4 @@ func TestBadStartsAreExplained(t *testing.T) {
 	c.stop(0, 1)
 	c.restore(0, c.backup(1))
 	fails(c.cfg[0], "of another replica")
-	c.cfg[0].KeyFile = c.cfg[0].CAFile
-	fails(c.cfg[0], "load certificates")
 }

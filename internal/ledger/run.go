@@ -15,16 +15,40 @@ const pollEvery = 100 * time.Millisecond
 func (l *Ledger) Run(ctx context.Context) error {
 	stopListening, err := l.listen()
 	if err != nil {
-		return fmt.Errorf("ledger: listen on %s (is another replica running, or the port taken?): %w", l.cfg.Listen, err)
+		return fmt.Errorf("ledger: listen on %s (is another replica running, or the port taken?): %w", l.cfg.Node.LedgerListen, err)
 	}
 	defer stopListening()
 	defer l.update(func() { l.status = status{Phase: silent} })
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for sleep(ctx, probeEvery) {
+			if l.cfg.peers()[l.cfg.Self] != l.address {
+				stop(errReplaced)
+			}
+		}
+	}()
 	for ctx.Err() == nil {
 		if err := l.runOnce(ctx); err != nil {
 			return fmt.Errorf("ledger in %s: %w", l.cfg.Dir, err)
 		}
 	}
+	if context.Cause(ctx) == errReplaced {
+		return fmt.Errorf("ledger: %w", errReplaced)
+	}
 	return nil
+}
+
+// StepDown hands the lead to a peer, if this replica has it. Call it before a planned
+// stop, which then costs no election.
+func (l *Ledger) StepDown(ctx context.Context) {
+	if m := l.runningMember(); m != nil && m.leads() {
+		for peer, s := range l.collect(ctx) {
+			if peer != l.cfg.Self && s.Phase == running && m.handOver(ctx, peer) == nil {
+				return
+			}
+		}
+	}
 }
 
 // runOnce is one life of the etcd member. A crash at any point of it is just another restart.
@@ -33,16 +57,21 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := claim(l.cfg.Dir, l.address); err != nil {
+		return err
+	}
 	l.update(func() { l.status = status{Phase: waiting, ID: rand.Text(), Disk: d} })
 	mv, ok := l.awaitTurn(ctx)
 	if !ok {
 		return nil
 	}
 	keep := d.Valid && d.Epoch == mv.epoch && d.Index > 0
-	m, err := startMember(l.cfg, mv.epoch, keep)
+	peers := l.dialPeers()
+	defer peers.CloseIdleConnections()
+	m, err := startMember(l.cfg, peers, mv.epoch, keep)
 	if err != nil && keep && mv.action == askAdmission {
 		l.cfg.Log.Warn("etcd cannot start from this disk; copying the ledger from the others", "err", err)
-		m, err = startMember(l.cfg, mv.epoch, false)
+		m, err = startMember(l.cfg, peers, mv.epoch, false)
 	}
 	if err != nil {
 		return fmt.Errorf("start etcd (if the other replicas are well, empty the folder): %w", err)

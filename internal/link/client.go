@@ -3,7 +3,6 @@ package link
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -105,28 +104,7 @@ func (c *Client) dial(ctx context.Context, node *config.Node, name string) (net.
 		listed, _ := node.Net.Node(to)
 		address = listed.Address
 	}
-	ctx, cancel := context.WithTimeout(ctx, giveUp)
-	defer cancel()
-	dialer := net.Dialer{Control: tune(node.PaceMbit)}
-	if node.Source != "" {
-		dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(node.Source)}
-	}
-	raw, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	if to.Position != node.ID.Position {
-		raw = counted{raw, &c.wan}
-	}
-	cfg := node.Net.DialTLS(to)
-	cfg.Certificates = []tls.Certificate{node.TLS}
-	cfg.DynamicRecordSizingDisabled = true
-	conn := tls.Client(raw, cfg)
-	if err := conn.HandshakeContext(ctx); err != nil {
-		raw.Close()
-		return nil, err
-	}
-	return conn, nil
+	return dial(ctx, node, to, address, &c.wan)
 }
 
 // Stats reports the client's counters.

@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/config"
-	"github.com/harborline/deaddrop/internal/door"
 	"github.com/harborline/deaddrop/internal/network"
 )
 
@@ -143,13 +141,18 @@ func Listen(ctx context.Context, node *config.Node) (net.Listener, error) {
 	return l, err
 }
 
+// These give away nothing that a revoked node may not have.
+var servedWhileBehind = []string{echoPath, "/time", "/news"}
+
 // Serve answers calls over mutual TLS until ctx ends.
 func Serve(ctx context.Context, l net.Listener, node *config.Node, h http.Handler, log *slog.Logger) error {
-	cfg := node.Net.ListenTLS(node.TLS)
-	cfg.DynamicRecordSizingDisabled = true
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			from, _ := network.Named(r.TLS.PeerCertificates[0]) // the handshake verified it
+			from := Peer(r.TLS)
+			if node.Behind.Load() && from.Role != network.Operator && !slices.Contains(servedWhileBehind, r.URL.Path) {
+				w.WriteHeader(int(ErrUnavailable))
+				return
+			}
 			h.ServeHTTP(w, r.WithContext(WithCaller(r.Context(), from)))
 		}),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
@@ -159,13 +162,7 @@ func Serve(ctx context.Context, l net.Listener, node *config.Node, h http.Handle
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	guest := func(s tls.ConnectionState) int {
-		if from, _ := network.Named(s.PeerCertificates[0]); from.Position != node.ID.Position {
-			return from.Position
-		}
-		return 0
-	}
-	if err := server.Serve(door.Listen(l, cfg, guest)); ctx.Err() == nil {
+	if err := ServeTLS(server, l, node, nil); ctx.Err() == nil {
 		return err
 	}
 	return nil

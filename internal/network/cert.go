@@ -119,9 +119,6 @@ func (i *Issuer) certify(id ID, public any, now time.Time, life time.Duration) (
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	if id.Role == Replica {
-		template.DNSNames = append(template.DNSNames, LedgerHost(id.Position))
-	}
 	der, err := x509.CreateCertificate(rand.Reader, template, i.Cert, public, i.Key)
 	if err != nil {
 		return nil, fmt.Errorf("issue certificate for %v: %w", id, err)

@@ -37,10 +37,6 @@ const domain = ".deaddrop.invalid"
 // Host is the name in the node's certificate. It is never looked up.
 func (id ID) Host() string { return id.String() + domain }
 
-// LedgerHost is a second name in the certificates of a position's replicas,
-// and in no others. It is how etcd recognises its peers.
-func LedgerHost(position int) string { return fmt.Sprintf("ledger.p%d%s", position, domain) }
-
 // maxNodes is as many of one role as have a name.
 const maxNodes = 10_000
 

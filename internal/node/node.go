@@ -23,6 +23,7 @@ import (
 	"github.com/harborline/deaddrop/internal/ledger"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/news"
 	"github.com/harborline/deaddrop/internal/relay"
 	"github.com/harborline/deaddrop/internal/replica"
 	"github.com/harborline/deaddrop/internal/worker"
@@ -30,7 +31,7 @@ import (
 
 // Run serves as the node that cfg describes, until ctx ends.
 func Run(ctx context.Context, cfg *config.Node, log *slog.Logger) error {
-	run, ok := map[network.Role]func(context.Context, *config.Node, net.Listener, *health.Diary, *slog.Logger) error{
+	run, ok := map[network.Role]func(context.Context, *config.Node, net.Listener, *news.Follower, *health.Diary, *slog.Logger) error{
 		network.Replica: runReplica, network.Worker: runWorker, network.Gateway: runGateway,
 	}[cfg.ID.Role]
 	if !ok {
@@ -52,7 +53,9 @@ func Run(ctx context.Context, cfg *config.Node, log *slog.Logger) error {
 		return err
 	}
 	log.Info("listening", "address", cfg.Listen)
-	return run(ctx, cfg, l, diary, log)
+	follower := news.Follow(cfg, log)
+	go follower.Run(ctx)
+	return run(ctx, cfg, l, follower, diary, log)
 }
 
 // LedgerDir is where a replica keeps its ledger.
@@ -65,30 +68,20 @@ const (
 
 func openLedger(cfg *config.Node, client *link.Client, log *slog.Logger) (*ledger.Ledger, error) {
 	p := cfg.ID.Position
-	// etcd reads its CA from a file. This one is public, and made anew each start.
-	ca := filepath.Join(cfg.Data, "ca.pem")
-	want := config.CertPEM(cfg.Net.Newest().Positions[p-1].CA)
-	if have, _ := os.ReadFile(ca); string(have) != string(want) {
-		if err := disk.Dir(cfg.Data).Write("ca.pem", want); err != nil {
-			return nil, err
-		}
-	}
-	lc := ledger.Config{
-		Dir: LedgerDir(cfg), Self: cfg.ID.Index, Listen: cfg.LedgerListen, Source: cfg.Source,
-		Cluster:  fmt.Sprintf("%s/%d/%d", cfg.Net.Name, cfg.Net.Genesis.UnixNano(), p),
-		CertFile: cfg.Cert, KeyFile: cfg.Key, CAFile: ca, PeerName: network.LedgerHost(p), Log: log,
+	return ledger.New(ledger.Config{
+		Dir: LedgerDir(cfg), Self: cfg.ID.Index, Node: cfg, Log: log,
+		Cluster: fmt.Sprintf("%s/%d/%d", cfg.Net.Name, cfg.Net.Genesis.UnixNano(), p),
 		Call: func(ctx context.Context, peer int, req []byte) ([]byte, error) {
+			if cfg.Behind.Load() { // the peer may be revoked, or replaced
+				return nil, link.ErrUnavailable
+			}
 			to := network.ID{Position: p, Role: network.Replica, Index: peer}
 			return client.Do(ctx, link.Call{To: to, Path: rejoinRoute, Body: req, Limit: rejoinLimit})
 		},
-	}
-	for i, r := range cfg.Net.Newest().Positions[p-1].Replicas {
-		lc.Peers[i] = r.Ledger
-	}
-	return ledger.New(lc)
+	})
 }
 
-func runReplica(ctx context.Context, cfg *config.Node, l net.Listener, diary *health.Diary, log *slog.Logger) error {
+func runReplica(stop context.Context, cfg *config.Node, l net.Listener, follower *news.Follower, diary *health.Diary, log *slog.Logger) error {
 	client := link.Connect(cfg)
 	records, err := openLedger(cfg, client, log)
 	if err != nil {
@@ -96,8 +89,9 @@ func runReplica(ctx context.Context, cfg *config.Node, l net.Listener, diary *he
 	}
 	r := replica.New(replica.Config{
 		Net: cfg.Net, Self: cfg.ID, Signing: cfg.SigningKeyFor, Ledger: records, Client: client,
-		Disk: disk.Dir(cfg.Data), Random: rand.Reader, Wall: time.Now, Log: log, Diary: diary,
+		Disk: disk.Dir(cfg.Data), Random: rand.Reader, Wall: time.Now, Log: log, Diary: diary, CatchUp: follower.CatchUp,
 	})
+	follower.Serve(r.Mux)
 	diary.Ask(func(report *health.Report) { report.Leads = report.Majority && records.Leads() })
 	serveStatus(r.Mux, cfg.ID.Position, diary)
 	r.Handle(rejoinRoute, rejoinLimit, func(ctx context.Context, req link.Request) ([]byte, error) {
@@ -110,6 +104,12 @@ func runReplica(ctx context.Context, cfg *config.Node, l net.Listener, diary *he
 		return nil, nil
 	}, link.Group{Position: cfg.ID.Position, Role: network.Operator})
 
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
+	defer cancel()
+	context.AfterFunc(stop, func() {
+		records.StepDown(context.Background())
+		cancel()
+	})
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return link.Serve(ctx, l, cfg, r, log) })
 	g.Go(func() error { return records.Run(ctx) })
@@ -117,7 +117,7 @@ func runReplica(ctx context.Context, cfg *config.Node, l net.Listener, diary *he
 	return g.Wait()
 }
 
-func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, diary *health.Diary, log *slog.Logger) error {
+func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, follower *news.Follower, diary *health.Diary, log *slog.Logger) error {
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
 		go holdHeap(ctx, cfg.Net)
 	}
@@ -133,16 +133,17 @@ func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, diary *hea
 	serveStatus(w.Mux, cfg.ID.Position, diary)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return link.Serve(ctx, l, cfg, w, log) })
+	follower.CatchUp(ctx)
 	w.Run(ctx)
 	return g.Wait()
 }
 
-func runGateway(ctx context.Context, cfg *config.Node, l net.Listener, diary *health.Diary, log *slog.Logger) error {
+func runGateway(ctx context.Context, cfg *config.Node, l net.Listener, _ *news.Follower, diary *health.Diary, log *slog.Logger) error {
 	// Each client takes a file, and the links to the position need some too.
 	files := openFileLimit()
 	reserve := min(files/2, 256+16*len(cfg.Net.Newest().Positions[0].Workers))
 	return gateway.Serve(ctx, gateway.Config{
-		Net: cfg.Net, Relay: relay.Connect(cfg), TLS: gateway.TLS(cfg.TLS), Log: log, Diary: diary,
+		Net: cfg.Net, Relay: relay.Connect(cfg), TLS: cfg.Present(gateway.TLS(cfg.TLS)), Log: log, Diary: diary,
 		Writes:     int(cfg.PaceWrites),
 		MaxConns:   files - reserve,
 		Handshakes: min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four fill every seat in a few seconds

@@ -28,7 +28,7 @@ func openDiary(ctx context.Context, cfg *config.Node, log *slog.Logger) (*health
 	diary := health.NewDiary(cfg.Net, cfg.ID)
 	diary.Ask(func(r *health.Report) {
 		r.Format = mix.Format
-		for _, der := range cfg.TLS.Certificate {
+		for _, der := range cfg.Certificate().Certificate {
 			if cert, err := x509.ParseCertificate(der); err == nil && (r.Expires.IsZero() || cert.NotAfter.Before(r.Expires)) {
 				r.Expires = cert.NotAfter
 			}

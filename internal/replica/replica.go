@@ -50,6 +50,8 @@ type Config struct {
 	Random  io.Reader
 	Wall    func() time.Time // this machine's clock: one vote of three
 	Log     *slog.Logger
+	// CatchUp, if set, returns once Net has what the other replicas know.
+	CatchUp func(context.Context)
 	Diary   *health.Diary // may be nil
 }
 
@@ -105,6 +107,9 @@ func (r *Replica) Run(ctx context.Context) {
 	wg.Go(func() { r.tidy(ctx) })
 	if r.Diary != nil {
 		wg.Go(func() { r.observe(ctx) })
+	}
+	if r.CatchUp != nil {
+		r.CatchUp(ctx)
 	}
 	r.clock.EachRound(ctx, r.Net.Plan, r.drive)
 }

@@ -38,6 +38,9 @@ func routes(p int) map[string][]link.Group {
 		"/offer/R":     {{Position: 1, Role: replica}, {Position: 2, Role: replica}, {Position: 3, Role: replica}},
 		"/signature/R": {{Position: 1, Role: replica}},
 
+		"/news":    append(own(worker, gateway, operator), link.Group{Position: 1, Role: replica}, link.Group{Position: 2, Role: replica}, link.Group{Position: 3, Role: replica}),
+		"/publish": own(operator),
+
 		"/secret/R": own(replica, worker), "/share/R": own(replica), "/rejoin": own(replica),
 		"/time": own(replica, worker, gateway, operator), "/stats": own(operator), "/leader": own(operator),
 		"/status": own(operator),
@@ -60,7 +63,7 @@ func TestEveryRouteIsAttacked(t *testing.T) {
 	}
 	declaration := regexp.MustCompile(`(?:Handle\(|Route += )"/([a-z]+)|(?:serveRecord\(r, |serveManifest\()record\.(\w+)`)
 	found := 0
-	for _, dir := range []string{"link", "node", "replica", "worker"} {
+	for _, dir := range []string{"link", "news", "node", "replica", "worker"} {
 		for _, file := range sure(filepath.Glob(filepath.Join("..", "..", dir, "*.go"))) {
 			if strings.HasSuffix(file, "_test.go") {
 				continue

@@ -27,17 +27,17 @@ import (
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal input replies outcome ended")
+	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal input replies outcome ended news")
 	publicFields = strings.Fields(`UnixNano Healthy Format Edition Secret Offer Key Shards Network Round Offers Keys
-		Signatures Worker Boot Len Digest State Committed Keepers`)
+		Signatures Worker Boot Len Digest State Committed Keepers Behind`)
 	// These have one length of request and of answer; a share has two.
 	fixedRoutes = strings.Fields("secret share signature boot keep ping")
 
-	publicAttributes = strings.Fields("time level msg node round err step index shard record reason sync to")
+	publicAttributes = strings.Fields("time level msg node round err step index shard record reason sync to edition")
 	// Trouble comes with a busy machine, in any round.
 	trouble = []string{
 		"round aborted", "round given up", "staying out of a round", "record is held up", "step failed", "joined the ledger",
-		"waiting to join the ledger", "not admitted to the ledger yet", "gave up the ledger's lead: this disk is slow",
+		"waiting to join the ledger", "not up to date", "not admitted to the ledger yet", "gave up the ledger's lead: this disk is slow",
 	}
 )
 

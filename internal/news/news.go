@@ -1,0 +1,239 @@
+// Package news brings descriptions and revocations to every server within seconds.
+//
+// Both are signed and only ever move forward, so it does not matter who passes them
+// on: a liar can withhold, but cannot forge or undo. Replicas ask all other replicas,
+// and the rest ask their own three. Nothing is pushed but by a position's own operator,
+// so each node sets its own pace.
+//
+// A node that starts may have forgotten. It is behind until two of its own replicas have
+// answered, one of which has all that was published in its position.
+package news
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+)
+
+const (
+	newsRoute = "/news"
+
+	every      = time.Second
+	eagerly    = 100 * time.Millisecond // while behind
+	askTimeout = 10 * time.Second
+	restFactor = 20 // so that one peer's answers take a twentieth of a core at most
+	guestRate  = 6  // answers a second to another position, whose three replicas need three
+
+	maxQuestion = 256
+	maxNews     = 3 << 20 // a description and every position's revocations, in base64
+)
+
+// A question is what the asker has already.
+type question struct {
+	Edition int
+	Digest  []byte // of its revocations
+}
+
+type answer struct {
+	Behind bool `json:",omitempty"`
+	News
+}
+
+// A Follower keeps one node up to date, from its replicas and from its own files.
+type Follower struct {
+	node   *config.Node
+	client *link.Client
+	log    *slog.Logger
+
+	mu       sync.Mutex
+	heard    map[network.ID]bool
+	caughtUp chan struct{}
+}
+
+// Follow marks the node as behind. Call it before the node serves or makes any call.
+func Follow(node *config.Node, log *slog.Logger) *Follower {
+	node.Behind.Store(true)
+	return &Follower{node: node, client: link.Connect(node), log: log, heard: map[network.ID]bool{}, caughtUp: make(chan struct{})}
+}
+
+// CatchUp returns when the node is no longer behind, or ctx ends.
+func (f *Follower) CatchUp(ctx context.Context) {
+	select {
+	case <-f.caughtUp:
+	case <-ctx.Done():
+	}
+}
+
+// Run follows until ctx ends.
+func (f *Follower) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	self := f.node.ID
+	for position := 1; position <= onion.Positions; position++ {
+		for _, id := range f.node.Net.All(position, network.Replica) {
+			if id != self && (position == self.Position || self.Role == network.Replica) {
+				wg.Go(func() { f.pull(ctx, id) })
+			}
+		}
+	}
+	f.upkeep(ctx)
+}
+
+func (f *Follower) question() question {
+	digest := sha256.New()
+	for _, r := range f.node.Net.Revocations() {
+		digest.Write(r.Signature)
+	}
+	return question{f.node.Net.Newest().Edition, digest.Sum(nil)}
+}
+
+func (f *Follower) pull(ctx context.Context, from network.ID) {
+	for rest := time.Duration(0); clerk.Sleep(ctx, rest); {
+		body, _ := json.Marshal(f.question())
+		call, cancel := context.WithTimeout(ctx, askTimeout)
+		body, err := f.client.Do(call, link.Call{To: from, Path: newsRoute, Body: body, Limit: maxNews})
+		cancel()
+		began := time.Now()
+		var a answer
+		if err == nil && json.Unmarshal(body, &a) == nil && f.take(a.News) == nil {
+			f.count(from, a.Behind)
+		}
+		if rest = every; f.node.Behind.Load() {
+			rest = eagerly
+		}
+		if from.Position != f.node.ID.Position {
+			rest = max(rest, restFactor*time.Since(began))
+		}
+	}
+}
+
+func (f *Follower) take(news News) (err error) {
+	if len(news.Description) > 0 {
+		_, err = f.node.Net.Adopt(news.Description)
+	}
+	if len(news.Revocations) > 0 {
+		err = errors.Join(err, f.node.Net.Revoke(news.Revocations...))
+	}
+	return err
+}
+
+// count notes an answer. A replica hears from both others, so it need not mind if
+// they are behind too; or three that start together would wait for ever.
+func (f *Follower) count(from network.ID, behind bool) {
+	if from.Position != f.node.ID.Position || behind && f.node.ID.Role != network.Replica {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.heard[from] = true; len(f.heard) == network.Replicas-1 && f.node.Behind.Swap(false) {
+		close(f.caughtUp)
+	}
+}
+
+// upkeep rereads the node's files, saves what it has learnt, and ends connections
+// that have outlived their certificates.
+func (f *Follower) upkeep(ctx context.Context) {
+	said, revoked := "", f.question()
+	for first := true; first || clerk.Sleep(ctx, every); first = false {
+		cert := f.node.Certificate().Leaf
+		trouble := errors.Join(f.node.Reload(), f.node.Net.Revoke(), f.node.Keep(), f.node.CheckCertificate())
+		if !first && f.node.Behind.Load() {
+			trouble = errors.Join(trouble, errors.New("waiting to hear from two of the position's replicas"))
+		}
+		if trouble == nil {
+			said = ""
+		} else if trouble.Error() != said {
+			said = trouble.Error()
+			f.log.Warn("not up to date", "err", trouble)
+		}
+		if !cert.Equal(f.node.Certificate().Leaf) {
+			f.log.Info("took up a new certificate")
+		}
+		now := f.question()
+		if now.Edition != revoked.Edition {
+			f.log.Info("took up a new description", "edition", now.Edition)
+		}
+		if !slices.Equal(now.Digest, revoked.Digest) {
+			f.log.Info("the revocations have changed")
+		}
+		revoked = now
+	}
+}
+
+// Serve adds a replica's routes.
+func (f *Follower) Serve(m *link.Mux) {
+	own := f.node.ID.Position
+	groups := []link.Group{{Position: own, Role: network.Worker}, {Position: own, Role: network.Gateway}, {Position: own, Role: network.Operator}}
+	guests := map[int]*rate.Limiter{}
+	for position := 1; position <= onion.Positions; position++ {
+		groups = append(groups, link.Group{Position: position, Role: network.Replica})
+		guests[position] = rate.NewLimiter(guestRate, guestRate)
+	}
+	m.Handle(newsRoute, maxQuestion, func(_ context.Context, req link.Request) ([]byte, error) {
+		if req.From.Position != own && !guests[req.From.Position].Allow() {
+			return nil, link.ErrUnavailable
+		}
+		return f.answer(req.Body)
+	}, groups...)
+	m.Handle(publishRoute, maxNews, f.published, link.Group{Position: own, Role: network.Operator})
+}
+
+func (f *Follower) answer(body []byte) ([]byte, error) {
+	var theirs question
+	if json.Unmarshal(body, &theirs) != nil {
+		return nil, link.ErrBadRequest
+	}
+	a := answer{Behind: f.node.Behind.Load()} // first, so that what follows is no older
+	ours := f.question()
+	if ours.Edition > theirs.Edition {
+		a.Description = f.node.Net.Text()
+	}
+	if !slices.Equal(ours.Digest, theirs.Digest) {
+		a.Revocations = f.node.Net.Revocations()
+	}
+	return json.Marshal(a)
+}
+
+func (f *Follower) published(_ context.Context, req link.Request) ([]byte, error) {
+	var news News
+	err := json.Unmarshal(req.Body, &news)
+	if err == nil {
+		err = f.take(news)
+	}
+	if err != nil {
+		f.log.Warn("refused what the operator published", "err", err)
+		return nil, link.ErrBadRequest
+	}
+	if err := f.holds(news); err != nil {
+		f.log.Warn("refused what the operator published", "err", err)
+		return nil, link.ErrConflict
+	}
+	return nil, f.node.Keep()
+}
+
+// holds finds news that is well signed, but has no effect.
+func (f *Follower) holds(news News) error {
+	if n, err := network.Parse(news.Description); err == nil && n.Newest().Hash() != f.node.Net.Newest().Hash() {
+		return errors.New("another description, as new or newer, is in force")
+	}
+	held := f.node.Net.Revocations()
+	for _, r := range news.Revocations {
+		if !slices.ContainsFunc(held, func(h network.Revocation) bool { return slices.Equal(h.Signature, r.Signature) }) {
+			return errors.New("a revocation has no force: its issuer has expired or is revoked, or newer ones fill the list")
+		}
+	}
+	return nil
+}
