@@ -8,8 +8,8 @@ import (
 	"context"
 	"crypto/x509"
 	"fmt"
-	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"time"
@@ -75,6 +75,9 @@ func Examine(ctx context.Context, path string) (r Report) {
 		r.add("network", OK, "", "%s, edition %d, fingerprint %s", n.Net.Name, n.Net.Newest().Edition, network.Fingerprint(n.Net.ID))
 	}
 	r.secrecy(n.Key, n.SigningKey)
+	if n.ID.Role == network.Operator {
+		r.secrecy(filepath.Join(filepath.Dir(path), "issuer.pem"), filepath.Join(filepath.Dir(path), "signing.pem"))
+	}
 	r.expiry(n.TLS.Certificate, time.Now())
 	r.disk(n)
 	if n.ID.Role != network.Operator {
@@ -96,7 +99,7 @@ func (r *Report) secrecy(keys ...string) {
 		}
 		mode := info.Mode().Perm()
 		r.add("key", grade(mode&0o070 != 0, mode&0o007 != 0),
-			"chmod 600 it; if anyone else may have read it, revoke it", "%s has mode %03o", key, mode&fs.ModePerm)
+			"chmod 600 it; if anyone else may have read it, revoke it", "%s has mode %03o", key, mode)
 	}
 }
 
@@ -108,9 +111,9 @@ func (r *Report) expiry(chain [][]byte, now time.Time) {
 		if err != nil {
 			continue
 		}
-		whose, notice, advice := "the node's", 2*day, "renew it with deaddrop operator renew, and see why that did not happen by itself"
+		whose, notice, advice := "the node's", 2*day, "run deaddrop operator renew and copy the certificate here; see why your timer did not"
 		if i > 0 {
-			whose, notice, advice = "the issuer's", 30*day, "make a new issuer with the root key, and renew every node"
+			whose, notice, advice = "the issuer's", 30*day, "make a new issuer with deaddrop operator issuer, and renew every node"
 		}
 		if now.Before(cert.NotBefore) {
 			r.add("certificate", Fail, "set this machine's clock", "%s is not valid until %s", whose, cert.NotBefore.Format(time.RFC3339))

@@ -1,0 +1,17 @@
+# From the repository's root:
+#   docker build -f deploy/Dockerfile --build-arg VERSION=$(git describe --tags --always --abbrev=12) -t deaddrop .
+FROM --platform=$BUILDPLATFORM golang:1.26.8 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+ARG TARGETARCH
+ARG VERSION=unknown
+RUN deploy/release /out "linux/$TARGETARCH" && mv "/out/deaddrop-linux-$TARGETARCH" /out/deaddrop
+
+# Nodes trust only the roots in the network's description, so the image needs nothing else.
+FROM scratch
+COPY --from=build /out/deaddrop /deaddrop
+USER 65532:65532
+ENTRYPOINT ["/deaddrop"]
+CMD ["node", "/etc/deaddrop/node.toml"]

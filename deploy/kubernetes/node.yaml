@@ -1,0 +1,77 @@
+# One node. Fill in NODE (worker0), ROLE (worker) and IMAGE, as ../README.md shows.
+#
+# Each node is a StatefulSet of its own. The pods of one set share their Secrets,
+# so a stolen machine would hold the keys of all.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: NODE, namespace: deaddrop}
+spec:
+  serviceName: nodes
+  replicas: 1
+  selector: {matchLabels: {node: NODE}}
+  template:
+    metadata:
+      labels: {app: deaddrop, role: ROLE, node: NODE}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      affinity:
+        podAntiAffinity: # two copies on one machine are one copy
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector: {matchLabels: {role: ROLE}}
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        runAsGroup: 65532
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      containers:
+        - name: deaddrop
+          image: IMAGE
+          args: [node, /etc/deaddrop/node.toml]
+          ports:
+            - {name: node, containerPort: 7000}
+            - {name: ledger, containerPort: 7001}
+            - {name: metrics, containerPort: 9100}
+          readinessProbe:
+            httpGet: {path: /readyz, port: metrics}
+            periodSeconds: 5
+            timeoutSeconds: 4
+          livenessProbe: # patient, since a round takes every core
+            httpGet: {path: /healthz, port: metrics}
+            timeoutSeconds: 10
+            failureThreshold: 6
+          # No limit on CPU: a round's work comes all at once. A container that
+          # requests all the memory of its limit is given no swap.
+          resources:
+            requests: {cpu: "2", memory: 4Gi}
+            limits: {memory: 4Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: config, mountPath: /etc/deaddrop, readOnly: true}
+            - {name: data, mountPath: /var/lib/deaddrop}
+      volumes:
+        - name: config # mounted whole, so that a renewed certificate arrives without a restart
+          secret: {secretName: NODE, defaultMode: 0440}
+  volumeClaimTemplates:
+    - metadata: {name: data} # use a class without snapshots: they keep what a node has erased
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 20Gi}}
+---
+# The node's address in the description. The balancer must pass TCP through, not end TLS.
+apiVersion: v1
+kind: Service
+metadata: {name: NODE, namespace: deaddrop}
+spec:
+  type: LoadBalancer
+  externalTrafficPolicy: Local # keeps the callers' own addresses
+  publishNotReadyAddresses: true # peers choose for themselves whom to ask
+  selector: {node: NODE}
+  ports:
+    - {name: node, port: 7000}
