@@ -109,13 +109,13 @@ func Inspect(path string) (*Node, error) {
 		return n, err
 	}
 	if err := n.recall(); err != nil {
-		return nil, err
+		return n, err
 	}
 	if n.TLS, err = tls.LoadX509KeyPair(n.Cert, n.Key); err != nil {
 		return n, fmt.Errorf("load cert and key: %w", err)
 	}
 	if n.ID, err = n.identify(n.TLS); err != nil {
-		return nil, err
+		return n, err
 	}
 	if err := n.checkAddresses(); err != nil {
 		return n, err

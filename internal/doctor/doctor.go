@@ -71,6 +71,11 @@ func Examine(ctx context.Context, path string) (r Report) {
 	} else {
 		r.add("config", OK, "", "%v", n.ID)
 	}
+	if admitted {
+		if err := catchUp(ctx, n); err != nil {
+			r.add("certificate", Fail, "enrol the node again, or retire it", "by what the replicas say: %v", err)
+		}
+	}
 	if n.Net != nil {
 		r.add("network", OK, "", "%s, edition %d, fingerprint %s", n.Net.Name, n.Net.Newest().Edition, network.Fingerprint(n.Net.ID))
 	}

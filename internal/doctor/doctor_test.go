@@ -129,6 +129,7 @@ func TestClock(t *testing.T) {
 		{[]time.Duration{-time.Hour, -time.Hour}, Fail, "+3"},
 	} {
 		t.Run(fmt.Sprint(tc.replicas), func(t *testing.T) {
+			t.Parallel()
 			c := layOut(t, "")
 			for i, ahead := range tc.replicas {
 				n := networktest.Must(config.Load(c.Node(id(fmt.Sprintf("replica%d.p1", i))).Config()))

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 	"strings"
@@ -17,14 +18,34 @@ import (
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/news"
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
 const (
+	newsWait  = 2 * time.Second
 	patience  = 10 * time.Second
 	clockWarn = 250 * time.Millisecond
 	clockFail = 2 * time.Second
 )
+
+// catchUp learns the newest edition and revocations, as the node does when it
+// starts, or a gateway's first description would have it call peers long gone.
+// It reports whether the node's certificate still holds.
+func catchUp(ctx context.Context, n *config.Node) error {
+	defer func(data string, pace uint16) { n.Data, n.PaceMbit = data, pace }(n.Data, n.PaceMbit)
+	n.Data, n.PaceMbit = "", 0 // so that nothing is saved
+	ctx, cancel := context.WithTimeout(ctx, newsWait)
+	defer cancel()
+	follower := news.Follow(n, slog.New(slog.DiscardHandler))
+	go func() {
+		follower.CatchUp(ctx)
+		cancel()
+	}()
+	follower.Run(ctx)
+	n.Behind.Store(false) // with the replicas down, the other peers are still worth a call
+	return n.CheckCertificate()
+}
 
 // called lists, by position and role, the other nodes that a node calls.
 func called(n *config.Node) (groups [][]network.ID) {
