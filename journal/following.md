@@ -41,7 +41,7 @@ and moves if its own is drained or the drawn one is new. That leaves equal share
 move is in one of four rounds, after the outcome and before the next message is composed. Waiting for a round that ended on time, as going
 home does, would never empty a gateway while rounds are slow; so after four more rounds the client goes anyway, and claims.
 
-In `TestClientsSpreadOverAnEditionsGateways` (scripted gateways, real TLS) 90 clients lose a gateway, gain one and change a signing key, with
+In `TestClientsSpreadOverAnEditionsGateways` (scripted gateways, real TLS) 60 clients lose a gateway, gain one and change a signing key, with
 no round missed and no claim.
 
 A client that knows only dead gateways but one finds it by the usual random retries. With 130 that may take hours, and we did not shorten

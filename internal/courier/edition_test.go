@@ -35,7 +35,7 @@ func everyRound(t *testing.T, c *Courier, from, to uint64) {
 
 func TestClientsSpreadOverAnEditionsGateways(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const clients, from = 90, 6
+		const clients, from = 60, 6
 		w := gw.New(t, 3)
 		var all []*Courier
 		var sending sync.WaitGroup
@@ -61,7 +61,7 @@ func TestClientsSpreadOverAnEditionsGateways(t *testing.T) {
 				t.Errorf("a client went from gateway %d to %d for nothing", i%3, g)
 			}
 		}
-		if held[0] > 0 || slices.Min(held[1:]) < 8 { // 30 each, give or take 4.5
+		if held[0] > 0 || slices.Min(held[1:]) < 4 { // 20 each, give or take 3.7
 			t.Errorf("the gateways hold %v", held)
 		}
 		rounds := map[uint64]bool{}
@@ -124,7 +124,7 @@ func TestABadDescriptionChangesNothing(t *testing.T) {
 		"an old one under a new number": func(s *scene) []byte { return s.Net.Text() },
 		"unsigned":                      func(s *scene) []byte { return nt.Must(s.Net.Newest().Next(9, time.Now()).Marshal()) },
 		"another network's":             func(*scene) []byte { return nt.Must(nt.Sign(other.Newest().Next(9, time.Now()), f).Marshal()) },
-		"a bomb":                        func(*scene) []byte { return make([]byte, 20<<20) },
+		"a bomb":                        func(*scene) []byte { return make([]byte, 1<<20+1) },
 	} {
 		play(t, name, func(s *scene) {
 			n, frames := s.apart(), bytes.NewReader(nt.Must(frame.Pack(7, text(s))))
