@@ -93,6 +93,6 @@ that order played on a healthy ledger.
   on empty folders: the operator must raise it.
 - If the newest disk of a cold start has a sound log but a broken database, `Run` fails and asks for the
   folder to be emptied.
-- The replicas' addresses are fixed for a ledger's life.
+- A replica gets a new address only with an empty folder, so one at a time ([certificates](certificates.md)).
 - These tests do not cut power, so they do not test the syncs; torn tails are written by hand, and the full
   disk is a file size limit. They pause processes but cut no links.
