@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/courier"
 	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/news"
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/internal/relay"
 )
@@ -20,6 +22,7 @@ import (
 type direct struct {
 	g       *generator
 	relay   *relay.Relay
+	news    *news.Follower
 	gateway int
 
 	mu   sync.Mutex
@@ -37,11 +40,18 @@ func newDirect(g *generator) (*direct, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.maxChunk = relay.MaxBatch
-	return &direct{g: g, relay: relay.Connect(node), gateway: node.ID.Index, owed: map[uint64]*debts{}}, nil
+	g.net, g.maxChunk = node.Net, relay.MaxBatch // it follows editions as that gateway would
+	follower := news.Follow(node, slog.New(slog.DiscardHandler))
+	return &direct{g: g, relay: relay.Connect(node), news: follower, gateway: node.ID.Index, owed: map[uint64]*debts{}}, nil
 }
 
-func (d *direct) run(ctx context.Context) { d.relay.Run(ctx) }
+func (d *direct) run(ctx context.Context) {
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() { d.news.Run(ctx) })
+	d.news.CatchUp(ctx)
+	d.relay.Run(ctx)
+}
 
 func (d *direct) route(ctx context.Context, round uint64) (*onion.Route, error) {
 	for ; ctx.Err() == nil; clerk.Sleep(ctx, 4*tick) {
