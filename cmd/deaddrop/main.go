@@ -34,6 +34,7 @@ type commands struct {
 	Node     nodeCommand     `cmd:"" group:"Network" help:"Run one replica, worker or gateway."`
 	Ledger   ledgerCommand   `cmd:"" group:"Network" help:"Start a position's ledger."`
 	Doctor   doctorCommand   `cmd:"" group:"Network" help:"Check that a node can work on this machine."`
+	Status   statusCommand   `cmd:"" group:"Network" help:"Show how your position is doing, live."`
 	Privacy  privacyCommand  `cmd:"" group:"Network" help:"Work out how long the noise hides a conversation."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`

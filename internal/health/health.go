@@ -10,6 +10,8 @@ package health
 
 import (
 	"cmp"
+	"crypto/x509"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -42,6 +44,24 @@ const (
 	Committed Moment = "committed"
 	Aborted   Moment = "aborted"
 )
+
+// NoMajority is a replica's cutoff, if its ledger was out of touch then.
+const NoMajority Moment = "no_majority"
+
+// Answered is when another position gave a replica its "offer" or its "signature".
+func Answered(route string, position int) Moment {
+	return Moment(fmt.Sprintf("%s_%d", route, position))
+}
+
+// Expiry is when the first of a chain's certificates expires.
+func Expiry(chain []*x509.Certificate) (first time.Time) {
+	for _, cert := range chain {
+		if first.IsZero() || cert.NotAfter.Before(first) {
+			first = cert.NotAfter
+		}
+	}
+	return first
+}
 
 // A Round is one node's part in a round.
 type Round struct {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -28,11 +29,8 @@ func openDiary(ctx context.Context, cfg *config.Node, log *slog.Logger) (*health
 	diary := health.NewDiary(cfg.Net, cfg.ID)
 	diary.Ask(func(r *health.Report) {
 		r.Format = mix.Format
-		for _, der := range cfg.Certificate().Certificate {
-			if cert, err := x509.ParseCertificate(der); err == nil && (r.Expires.IsZero() || cert.NotAfter.Before(r.Expires)) {
-				r.Expires = cert.NotAfter
-			}
-		}
+		chain, _ := x509.ParseCertificates(slices.Concat(cfg.Certificate().Certificate...))
+		r.Expires = health.Expiry(chain)
 		if free, ok := diskFree(cfg.Data); ok {
 			r.DiskFree = &free
 		}

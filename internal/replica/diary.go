@@ -19,9 +19,12 @@ func (r *Replica) observe(ctx context.Context) {
 		}
 		for _, kind := range record.Steps(r.Self.Position) {
 			if _, err := r.Ledger.Wait(untilCutoff, number, kind); err != nil {
-				return
+				break
 			}
 			r.Diary.Note(number, health.Moment(kind), r.clock.Now())
+		}
+		if <-untilCutoff.Done(); ctx.Err() == nil && !r.Ledger.Healthy() {
+			r.Diary.Note(number, health.NoMajority, r.clock.Now())
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/intake"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/mix"
@@ -160,6 +161,9 @@ func (r round) askOthers(ctx context.Context, route string, accept func(position
 		g.Go(func() (err error) {
 			call := link.Call{Path: fmt.Sprintf("/%s/%d", route, r.number), Limit: 512, Check: func(b []byte) error { return accept(p, b) }}
 			answers[p-1], err = r.Client.First(ctx, link.Race{Calls: call.Each(r.Net.All(p, network.Replica)), Width: network.Replicas})
+			if err == nil {
+				r.Diary.Note(r.number, health.Answered(route, p), r.clock.Now())
+			}
 			return err
 		})
 	}

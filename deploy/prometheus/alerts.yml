@@ -1,0 +1,101 @@
+# Each alert has a runbook in docs/alerts.md. After a change: promtool test rules alerts_test.yml
+groups:
+  - name: deaddrop
+    rules:
+      - alert: DeaddropStalled
+        expr: |
+          max by (position) (deaddrop_open_round) - max by (position) (max_over_time(deaddrop_last_good_round[10m])) > 4
+          and max by (position) (deaddrop_open_round - deaddrop_first_round) > 4
+        labels: {severity: page}
+        annotations:
+          summary: "Three rounds in a row have failed at position {{ $labels.position }}."
+          runbook: docs/alerts.md#deaddropstalled
+      - alert: DeaddropNoMajority
+        expr: max by (position) (deaddrop_majority) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The ledger of position {{ $labels.position }} has no majority."
+          runbook: docs/alerts.md#deaddropnomajority
+      - alert: DeaddropNoMetrics
+        expr: absent(deaddrop_open_round)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "No node can be scraped, so no other alert can fire."
+          runbook: docs/alerts.md#deaddropnometrics
+      - alert: DeaddropLedgerAtRisk
+        expr: sum by (position) (deaddrop_majority{role="replica"}) == 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The ledger of position {{ $labels.position }} cannot lose another replica."
+          runbook: docs/alerts.md#deaddropledgeratrisk
+      - alert: DeaddropRoundsAborting
+        expr: max by (position) (increase(deaddrop_rounds_total{outcome="aborted"}[30m])) > 2.5
+        labels: {severity: ticket}
+        annotations:
+          summary: "Three or more rounds have aborted in half an hour."
+          runbook: docs/alerts.md#deaddroproundsaborting
+      - alert: DeaddropRoundsSlow
+        expr: max by (position) (deaddrop_moment_seconds{moment="replied"} > ignoring (moment) deaddrop_period_seconds / 2)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replies leave position {{ $labels.position }} over half a period after the deadline."
+          runbook: docs/alerts.md#deaddroproundsslow
+      - alert: DeaddropStandIns
+        expr: sum by (position) (increase(deaddrop_stand_ins_total[15m])) > 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Workers of position {{ $labels.position }} keep standing in for another."
+          runbook: docs/alerts.md#deaddropstandins
+      - alert: DeaddropNodeDown
+        expr: up{job="deaddrop"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/alerts.md#deaddropnodedown
+      - alert: DeaddropNodeNotReady
+        expr: deaddrop_ready == 0 and on (position) max by (position) (deaddrop_majority) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has not caught up."
+          runbook: docs/alerts.md#deaddropnodenotready
+      - alert: DeaddropCertificateExpiring
+        expr: deaddrop_certificate_expiry_timestamp_seconds - time() < 48 * 3600
+        labels: {severity: page}
+        annotations:
+          summary: "The certificate of {{ $labels.node }}, or of its issuer, expires within two days."
+          runbook: docs/alerts.md#deaddropcertificateexpiring
+      - alert: DeaddropEditionBehind
+        expr: deaddrop_newest_edition < on (position) group_left max by (position) (deaddrop_newest_edition)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} lacks the newest edition."
+          runbook: docs/alerts.md#deaddropeditionbehind
+      - alert: DeaddropClockSkew
+        expr: abs(deaddrop_clock_skew_seconds) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.node }} is off by over a second."
+          runbook: docs/alerts.md#deaddropclockskew
+      - alert: DeaddropDiskFilling
+        expr: deaddrop_disk_free_ratio < 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is over 90% full."
+          runbook: docs/alerts.md#deaddropdiskfilling
+      - alert: DeaddropGatewaysFull
+        expr: sum by (position) (deaddrop_clients) / sum by (position) (deaddrop_seats) > 0.8
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over 80% of the gateways' seats are taken."
+          runbook: docs/alerts.md#deaddropgatewaysfull

@@ -1,0 +1,199 @@
+# Samples are one round apart.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: "DeaddropStalled: the third failed round fires it"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_open_round{node="worker0.p2",role="worker",position="2"}', values: 100+1x20}
+      - {series: 'deaddrop_first_round{node="worker0.p2",role="worker",position="2"}', values: 1+0x20}
+      - {series: 'deaddrop_last_good_round{node="worker0.p2",role="worker",position="2"}', values: 99+1x10 109+0x9}
+    alert_rule_test:
+      - {alertname: DeaddropStalled, eval_time: 5m}
+      - {alertname: DeaddropStalled, eval_time: 6m30s}
+      - alertname: DeaddropStalled
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {position: "2", severity: "page"}
+            exp_annotations: {summary: "Three rounds in a row have failed at position 2.", runbook: "docs/alerts.md#deaddropstalled"}
+  - name: "DeaddropStalled: a node that keeps restarting does not hide it"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_open_round{node="worker0.p2",role="worker",position="2"}', values: 100+1x20}
+      - {series: 'deaddrop_first_round{node="worker0.p2",role="worker",position="2"}', values: 100+1x20}
+      - {series: 'deaddrop_last_good_round{node="worker0.p2",role="worker",position="2"}', values: 0+0x20}
+      - {series: 'deaddrop_open_round{node="replica0.p2",role="replica",position="2"}', values: 100+1x20}
+      - {series: 'deaddrop_first_round{node="replica0.p2",role="replica",position="2"}', values: 100+0x20}
+      - {series: 'deaddrop_last_good_round{node="replica0.p2",role="replica",position="2"}', values: 0+0x20}
+    alert_rule_test:
+      - {alertname: DeaddropStalled, eval_time: 2m}
+      - alertname: DeaddropStalled
+        eval_time: 2m30s
+        exp_alerts:
+          - exp_labels: {position: "2", severity: "page"}
+            exp_annotations: {summary: "Three rounds in a row have failed at position 2.", runbook: "docs/alerts.md#deaddropstalled"}
+  - name: "DeaddropStalled: a restart of every worker does not fire it"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_open_round{node="replica0.p2",role="replica",position="2"}', values: 100+1x20}
+      - {series: 'deaddrop_first_round{node="replica0.p2",role="replica",position="2"}', values: 1+0x20}
+      - {series: 'deaddrop_last_good_round{node="worker0.p2",role="worker",position="2"}', values: 99+1x9 0 0 111+1x8}
+    alert_rule_test:
+      - {alertname: DeaddropStalled, eval_time: 5m30s}
+  - name: "DeaddropNoMajority: one node that is cut off does not fire it"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_majority{node="replica0.p2",role="replica",position="2"}', values: 0+0x20}
+      - {series: 'deaddrop_majority{node="worker0.p2",role="worker",position="2"}', values: 1+0x9 0+0x10}
+    alert_rule_test:
+      - {alertname: DeaddropNoMajority, eval_time: 5m}
+      - alertname: DeaddropNoMajority
+        eval_time: 5m30s
+        exp_alerts:
+          - exp_labels: {position: "2", severity: "page"}
+            exp_annotations: {summary: "The ledger of position 2 has no majority.", runbook: "docs/alerts.md#deaddropnomajority"}
+  - name: "DeaddropNoMetrics: all are gone"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_open_round{node="worker0.p2",role="worker",position="2"}', values: 1+1x9 stale}
+    alert_rule_test:
+      - {alertname: DeaddropNoMetrics, eval_time: 6m30s}
+      - alertname: DeaddropNoMetrics
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: "page"}
+            exp_annotations: {summary: "No node can be scraped, so no other alert can fire.", runbook: "docs/alerts.md#deaddropnometrics"}
+  - name: "DeaddropLedgerAtRisk: one of three is out"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_majority{node="replica0.p2",role="replica",position="2"}', values: 1+0x20}
+      - {series: 'deaddrop_majority{node="replica1.p2",role="replica",position="2"}', values: 1+0x20}
+      - {series: 'deaddrop_majority{node="replica2.p2",role="replica",position="2"}', values: 1 1 stale}
+    alert_rule_test:
+      - {alertname: DeaddropLedgerAtRisk, eval_time: 5m30s}
+      - alertname: DeaddropLedgerAtRisk
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {position: "2", severity: "ticket"}
+            exp_annotations: {summary: "The ledger of position 2 cannot lose another replica.", runbook: "docs/alerts.md#deaddropledgeratrisk"}
+  - name: "DeaddropRoundsAborting: two do not fire it, and three do"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_rounds_total{node="replica0.p1",role="replica",position="1",outcome="aborted"}', values: 0+0x69 1 2+0x9 3+0x9}
+      - {series: 'deaddrop_rounds_total{node="replica0.p1",role="replica",position="1",outcome="committed"}', values: 0+1x90}
+    alert_rule_test:
+      - {alertname: DeaddropRoundsAborting, eval_time: 39m}
+      - alertname: DeaddropRoundsAborting
+        eval_time: 42m
+        exp_alerts:
+          - exp_labels: {position: "1", severity: "ticket"}
+            exp_annotations: {summary: "Three or more rounds have aborted in half an hour.", runbook: "docs/alerts.md#deaddroproundsaborting"}
+  - name: "DeaddropRoundsSlow: from 4 s to 16 s"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_moment_seconds{node="worker0.p2",role="worker",position="2",moment="replied"}', values: 4+0x29 16+0x30}
+      - {series: 'deaddrop_period_seconds{node="worker0.p2",role="worker",position="2"}', values: 30+0x60}
+    alert_rule_test:
+      - {alertname: DeaddropRoundsSlow, eval_time: 24m}
+      - alertname: DeaddropRoundsSlow
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {position: "2", severity: "ticket"}
+            exp_annotations: {summary: "Replies leave position 2 over half a period after the deadline.", runbook: "docs/alerts.md#deaddroproundsslow"}
+  - name: "DeaddropStandIns: one in every round"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_stand_ins_total{node="worker0.p2",role="worker",position="2"}', values: 0+0x40 1+1x40}
+    alert_rule_test:
+      - {alertname: DeaddropStandIns, eval_time: 24m}
+      - alertname: DeaddropStandIns
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {position: "2", severity: "ticket"}
+            exp_annotations: {summary: "Workers of position 2 keep standing in for another.", runbook: "docs/alerts.md#deaddropstandins"}
+  - name: "DeaddropNodeDown: a restart does not fire it"
+    interval: 30s
+    input_series:
+      - {series: 'up{job="deaddrop",instance="a:9100"}', values: 1 0 0 1 0+0x9}
+    alert_rule_test:
+      - {alertname: DeaddropNodeDown, eval_time: 1m}
+      - alertname: DeaddropNodeDown
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: "deaddrop", instance: "a:9100", severity: "ticket"}
+            exp_annotations: {summary: "a:9100 does not answer.", runbook: "docs/alerts.md#deaddropnodedown"}
+  - name: "DeaddropNodeNotReady: only while the ledger works"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_ready{node="worker0.p1",role="worker",position="1"}', values: 0+0x40}
+      - {series: 'deaddrop_majority{node="replica0.p1",role="replica",position="1"}', values: 1+0x40}
+      - {series: 'deaddrop_ready{node="worker0.p2",role="worker",position="2"}', values: 0+0x40}
+      - {series: 'deaddrop_majority{node="replica0.p2",role="replica",position="2"}', values: 0+0x40}
+    alert_rule_test:
+      - {alertname: DeaddropNodeNotReady, eval_time: 14m}
+      - alertname: DeaddropNodeNotReady
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {node: "worker0.p1", role: "worker", position: "1", severity: "ticket"}
+            exp_annotations: {summary: "worker0.p1 has not caught up.", runbook: "docs/alerts.md#deaddropnodenotready"}
+  - name: "DeaddropCertificateExpiring: two days before"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_certificate_expiry_timestamp_seconds{node="worker0.p2",role="worker",position="2"}', values: 173100+0x20}
+    alert_rule_test:
+      - {alertname: DeaddropCertificateExpiring, eval_time: 4m}
+      - alertname: DeaddropCertificateExpiring
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {node: "worker0.p2", role: "worker", position: "2", severity: "page"}
+            exp_annotations: {summary: "The certificate of worker0.p2, or of its issuer, expires within two days.", runbook: "docs/alerts.md#deaddropcertificateexpiring"}
+  - name: "DeaddropEditionBehind: one gets it late, and one never"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_newest_edition{node="replica0.p2",role="replica",position="2"}', values: 2+0x20}
+      - {series: 'deaddrop_newest_edition{node="worker1.p2",role="worker",position="2"}', values: 1 1 2+0x18}
+      - {series: 'deaddrop_newest_edition{node="worker0.p2",role="worker",position="2"}', values: 1+0x20}
+    alert_rule_test:
+      - {alertname: DeaddropEditionBehind, eval_time: 4m}
+      - alertname: DeaddropEditionBehind
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {node: "worker0.p2", role: "worker", position: "2", severity: "page"}
+            exp_annotations: {summary: "worker0.p2 lacks the newest edition.", runbook: "docs/alerts.md#deaddropeditionbehind"}
+  - name: "DeaddropClockSkew: a slow clock"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_clock_skew_seconds{node="worker0.p2",role="worker",position="2"}', values: -1.5+0x30}
+      - {series: 'deaddrop_clock_skew_seconds{node="worker1.p2",role="worker",position="2"}', values: 0.3+0x30}
+    alert_rule_test:
+      - {alertname: DeaddropClockSkew, eval_time: 9m}
+      - alertname: DeaddropClockSkew
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {node: "worker0.p2", role: "worker", position: "2", severity: "ticket"}
+            exp_annotations: {summary: "The clock of worker0.p2 is off by over a second.", runbook: "docs/alerts.md#deaddropclockskew"}
+  - name: "DeaddropDiskFilling: under a tenth"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_disk_free_ratio{node="worker0.p1",role="worker",position="1"}', values: 0.2+0x9 0.09+0x20}
+    alert_rule_test:
+      - {alertname: DeaddropDiskFilling, eval_time: 9m}
+      - alertname: DeaddropDiskFilling
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {node: "worker0.p1", role: "worker", position: "1", severity: "ticket"}
+            exp_annotations: {summary: "The disk of worker0.p1 is over 90% full.", runbook: "docs/alerts.md#deaddropdiskfilling"}
+  - name: "DeaddropGatewaysFull: one full gateway does not fire it"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_clients{node="gateway0.p1",role="gateway",position="1"}', values: 100+0x60}
+      - {series: 'deaddrop_clients{node="gateway1.p1",role="gateway",position="1"}', values: 20+0x29 70+0x30}
+      - {series: 'deaddrop_seats{node="gateway0.p1",role="gateway",position="1"}', values: 100+0x60}
+      - {series: 'deaddrop_seats{node="gateway1.p1",role="gateway",position="1"}', values: 100+0x60}
+    alert_rule_test:
+      - {alertname: DeaddropGatewaysFull, eval_time: 24m}
+      - alertname: DeaddropGatewaysFull
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {position: "1", severity: "ticket"}
+            exp_annotations: {summary: "Over 80% of the gateways' seats are taken.", runbook: "docs/alerts.md#deaddropgatewaysfull"}
