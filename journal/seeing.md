@@ -54,3 +54,11 @@ It counts rounds and not seconds, so it needs no `for`, fits any period, and the
 misses kept by each node would be reset by one that keeps restarting. With 4 s rounds, scraped every 2 s, it fired 4.1 periods after the second replica
 was killed, for all three positions, and not during the five rounds with one replica dead.
 
+
+## Under load
+
+One bench of 10,000 clients, 8 s rounds and 30,000 noise on four cores, with `status` run against all three positions every second. It had a paused
+worker at position 2, a wiped machine at 1, a slow machine at 3, and then position 3's majority killed. The bench found 6 commits, 1 abort and no
+violation, and `status` agreed on every round. It named each victim. For the abort, each operator was pointed to the next: "did not come back from
+position 2", "from position 3", "this position's ledger had no majority". Once it blamed a healthy worker of position 3, whose input was the paused worker's.
+What the notes cost was not measured: they are one timer for each piece served.
