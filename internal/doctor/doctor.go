@@ -66,13 +66,15 @@ func grade(warn, fail bool) Level {
 func Examine(ctx context.Context, path string) (r Report) {
 	n, err := config.Inspect(path)
 	admitted := n.ID != network.ID{}
+	local := &config.Node{File: n.File, ID: n.ID, Net: n.Net}
+	n.Data, n.PaceMbit = "", 0 // calls save nothing, and do not fail over buffers, which have their own check
 	if err != nil {
 		r.add("config", Fail, "the node will not start until this is mended; docs/operating.md says where each file comes from", "%v", err)
 	} else {
 		r.add("config", OK, "", "%v", n.ID)
 	}
 	if admitted {
-		if err := catchUp(ctx, n); err != nil {
+		if err := catchUp(ctx, n, newsWait); err != nil {
 			r.add("certificate", Fail, "enrol the node again, or retire it", "by what the replicas say: %v", err)
 		}
 	}
@@ -84,9 +86,9 @@ func Examine(ctx context.Context, path string) (r Report) {
 		r.secrecy(filepath.Join(filepath.Dir(path), "issuer.pem"), filepath.Join(filepath.Dir(path), "signing.pem"))
 	}
 	r.expiry(n.TLS.Certificate, time.Now())
-	r.disk(n)
+	r.disk(local)
 	if n.ID.Role != network.Operator {
-		r.machine(os.DirFS("/"), n)
+		r.machine(os.DirFS("/"), local)
 	}
 	if admitted {
 		r.peers(ctx, n)

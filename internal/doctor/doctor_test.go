@@ -26,6 +26,7 @@ import (
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/network/networktest"
 	_ "github.com/harborline/deaddrop/internal/node" // so that go test sees when a server changes
+	"github.com/harborline/deaddrop/internal/operator"
 )
 
 func id(name string) network.ID { return networktest.Must(network.ParseID(name)) }
@@ -70,8 +71,17 @@ func TestRunningNetwork(t *testing.T) {
 		expect(t, r, "clock", OK, "+0 ms")
 	}
 	gateway := c.Node(id("gateway0.p1"))
-	caller := networktest.Must(config.Load(c.Node(id("worker0.p1")).Config()))
-	check(t, reach(ctx, link.Connect(caller), caller, gateway.ID))
+	expect(t, Examine(ctx, filepath.Join(c.Operators[0].Dir, operator.NodeFile)), "peers", OK, "gateways of position 1: reached 2 of 2")
+
+	// A gateway keeps no edition but its first, so the doctor must ask the replicas.
+	d, err := c.Agree(operator.Terms{From: c.Net.RoundAt(time.Now().Add(time.Hour)), Noise: 120}, time.Now())
+	check(t, err)
+	networktest.Must(c.Operators[0].Publish(ctx, d, time.Now()))
+	cfg := networktest.Must(config.Load(gateway.Config()))
+	check(t, catchUp(ctx, cfg, time.Minute))
+	if got := cfg.Net.Newest().Edition; got != d.Edition {
+		t.Errorf("it knows edition %d, want %d", got, d.Edition)
+	}
 
 	// A dead peer fails those that call it, and no others.
 	c.Node(id("worker1.p2")).Kill()

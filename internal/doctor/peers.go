@@ -1,8 +1,8 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,7 +15,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/config"
-	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/news"
@@ -32,10 +31,8 @@ const (
 // catchUp learns the newest edition and revocations, as the node does when it
 // starts, or a gateway's first description would have it call peers long gone.
 // It reports whether the node's certificate still holds.
-func catchUp(ctx context.Context, n *config.Node) error {
-	defer func(data string, pace uint16) { n.Data, n.PaceMbit = data, pace }(n.Data, n.PaceMbit)
-	n.Data, n.PaceMbit = "", 0 // so that nothing is saved
-	ctx, cancel := context.WithTimeout(ctx, newsWait)
+func catchUp(ctx context.Context, n *config.Node, wait time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	follower := news.Follow(n, slog.New(slog.DiscardHandler))
 	go func() {
@@ -76,7 +73,6 @@ func called(n *config.Node) (groups [][]network.ID) {
 func (r *Report) peers(ctx context.Context, n *config.Node) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	n.PaceMbit = 0 // small buffers are a finding of their own, and must not fail every call
 	client, groups := link.Connect(n), called(n)
 	var wg sync.WaitGroup
 	var offsets []time.Duration
@@ -108,14 +104,8 @@ func (r *Report) peers(ctx context.Context, n *config.Node) {
 // reach succeeds if the peer proves who it is and admits this node.
 func reach(ctx context.Context, client *link.Client, n *config.Node, to network.ID) error {
 	listed, _ := n.Net.Node(to)
-	dialer := &net.Dialer{}
-	if n.Source != "" {
-		dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(n.Source)}
-	}
-	if to.Role == network.Gateway { // as a client would
-		secure := tls.Dialer{NetDialer: dialer, Config: n.Net.DialTLS(to)}
-		secure.Config.NextProtos = []string{frame.ALPN}
-		return hangUp(secure.DialContext(ctx, "tcp", listed.Address))
+	if to.Role == network.Gateway { // it speaks no HTTP
+		return hangUp(link.Dial(ctx, n, to, cmp.Or(n.Routes[to.String()], listed.Address)))
 	}
 	// Any status will do: it comes only after both certificates were accepted.
 	_, err := client.Do(ctx, link.Call{To: to, Path: "/echo"})
@@ -123,7 +113,7 @@ func reach(ctx context.Context, client *link.Client, n *config.Node, to network.
 		return errors.Unwrap(err)
 	}
 	if n.ID.Role == network.Replica && to.Role == network.Replica && to.Position == n.ID.Position {
-		if err := hangUp(dialer.DialContext(ctx, "tcp", listed.Ledger)); err != nil {
+		if err := hangUp(link.Dial(ctx, n, to, listed.Ledger)); err != nil {
 			return fmt.Errorf("its ledger: %w", err)
 		}
 	}
