@@ -66,7 +66,7 @@ func (r *round) offerBadKeys() (wait func() error) {
 		done <- r.agree(func(q question) []byte {
 			pair := [2]network.ID{q.From, q.to}
 			if asked[pair]++; asked[pair] <= len(bad) {
-				return encode(bad[asked[pair]-1])
+				return r.offer(bad[asked[pair]-1])
 			}
 			return r.anyKey(q)
 		})

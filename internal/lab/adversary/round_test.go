@@ -81,7 +81,12 @@ func pieces(all [][]byte) lie { return func(q question) []byte { return all[q.I]
 
 // anyKey gives every caller another key, so each replica sees its own key set.
 func (r *round) anyKey(question) []byte {
-	return encode(onion.Offer{Key: r.freshKey(), Shards: shards})
+	return r.offer(onion.Offer{Key: r.freshKey(), Shards: shards})
+}
+
+// offer names the right edition, so that a bad offer is refused for its own fault.
+func (r *round) offer(o onion.Offer) []byte {
+	return encode(record.Offered{Offer: o, Edition: r.Net.At(r.number).Digest})
 }
 
 // learnSecret looks up the secret that the honest position has drawn.
