@@ -169,8 +169,10 @@ func TestAnEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	worker, thief := w.start(w.enrol("worker0.p1")), link.Connect(stolen)
 	w.start(w.enrol("replica0.p1"))
 	for range 20 {
-		if _, err := thief.Do(w.Context(), link.Call{To: worker.ID, Path: "/wait"}); err == nil || worker.waiting.Load() > 0 || !worker.Behind.Load() {
-			t.Fatal("a node that knows nothing served a revoked one")
+		ctx, cancel := context.WithTimeout(w.Context(), time.Minute/2)
+		_, err := thief.Do(ctx, link.Call{To: worker.ID, Path: "/wait"})
+		if cancel(); !errors.Is(err, link.ErrUnavailable) || !worker.Behind.Load() {
+			t.Fatal("a node that knows nothing served a revoked one:", err)
 		}
 		time.Sleep(eagerly)
 	}
