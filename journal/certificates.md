@@ -63,3 +63,9 @@ stops as it would in a crash: that path has to cost no round anyway, and it is t
   machine held, or asked for before the revocation.
 - Clients hear of no revocations. Gateways are not trusted, and a revoked one reaches no worker.
 - A node's key is made on the operator's machine and travels once.
+
+## Do the tests bite?
+
+With outgoing connections left unwatched, the revoked leader went on learning records, and its test failed. With incoming
+ones unwatched, or the third replica's check taken out, the tests of those never got past their waits in the 25 s that we
+gave them.
