@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/courier/gatewaytest"
-	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -74,6 +74,6 @@ func must[T any](v T, err error) T {
 var description = func() []byte {
 	d := gatewaytest.Describe(1, time.Now())
 	d.Positions[0].Gateways[0].Address = "127.0.0.1:1"
-	n, _, err := network.Found(d, time.Now())
+	n, _, err := nt.Fresh(d, time.Now())
 	return must(must(n, err).Newest().Description.Marshal())
 }()

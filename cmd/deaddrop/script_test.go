@@ -21,7 +21,7 @@ import (
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/chat"
 	"github.com/harborline/deaddrop/internal/courier/gatewaytest"
-	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/socks/sockstest"
 	"github.com/harborline/deaddrop/internal/talk"
 )
@@ -175,7 +175,7 @@ func background(ts *testscript.TestScript, f func(context.Context)) {
 // oldnetwork NAME describes a network that began a year ago and has no servers,
 // in NAME.toml, with NAME.card and NAME.invitation from its first round.
 func oldNetwork(ts *testscript.TestScript, args []string) {
-	n, _, err := network.Found(gatewaytest.Describe(1, time.Now().AddDate(-1, 0, 0)), time.Now())
+	n, _, err := nt.Fresh(gatewaytest.Describe(1, time.Now().AddDate(-1, 0, 0)), time.Now())
 	ts.Check(err)
 	text := checked(n.Newest().Description.Marshal())
 	parsed := checked(client.ParseNetwork(text))

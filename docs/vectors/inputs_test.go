@@ -70,7 +70,7 @@ func second(n *network.Network) network.Description {
 	return d
 }
 
-func editions(n *network.Network, f *network.Founders) []vector {
+func editions(n *network.Network, f *nt.Founders) []vector {
 	packed := func(name string, valid bool, d network.Description) vector {
 		return vector{Name: name, Valid: valid, Frame: nt.Must(frame.Pack(2, nt.Must(d.Marshal())))}
 	}
@@ -84,7 +84,7 @@ func editions(n *network.Network, f *network.Founders) []vector {
 	}
 }
 
-func descriptions(n *network.Network, f *network.Founders) []vector {
+func descriptions(n *network.Network, f *nt.Founders) []vector {
 	type D = network.Description
 	text := string(nt.Must(n.Newest().Marshal()))
 	edited := func(name string, valid bool, pairs ...string) vector {
@@ -146,7 +146,7 @@ func roundKeys() []vector {
 	}
 }
 
-func announcements(n *network.Network, f *network.Founders) []vector {
+func announcements(n *network.Network, f *nt.Founders) []vector {
 	type A = network.Announcement
 	edited := func(name string, change func(*A)) vector {
 		a := nt.Announce(nt.Keys(n, round), f)

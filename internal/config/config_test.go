@@ -10,17 +10,18 @@ import (
 
 	"github.com/harborline/deaddrop/internal/courier/gatewaytest"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 )
 
 // A folder is one node's files, sound until a test spoils them.
 type folder struct {
 	*testing.T
 	dir      string
-	founders *network.Founders
+	founders *nt.Founders
 }
 
 func newFolder(t *testing.T, role network.Role) *folder {
-	n, founders, err := network.Found(gatewaytest.Describe(1, time.Now()), time.Now())
+	n, founders, err := nt.Fresh(gatewaytest.Describe(1, time.Now()), time.Now())
 	f := &folder{t, t.TempDir(), founders}
 	f.check(err)
 	text, err := n.Newest().Marshal()

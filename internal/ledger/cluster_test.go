@@ -53,7 +53,7 @@ func freeAddress(t testing.TB) string {
 // A cluster is three real etcd members on loopback.
 type cluster struct {
 	t        testing.TB
-	founders *network.Founders
+	founders *nt.Founders
 	issuer   *network.Issuer
 	cfg      [replicas]Config
 	slow     [replicas]atomic.Bool // the disk probe reports a slow disk

@@ -11,7 +11,7 @@ import (
 	nt "github.com/harborline/deaddrop/internal/network/networktest"
 )
 
-func signed(d network.Description, f *network.Founders) []byte {
+func signed(d network.Description, f *nt.Founders) []byte {
 	return nt.Must(nt.Sign(d, f).Marshal())
 }
 

@@ -11,14 +11,15 @@ import (
 
 	"github.com/harborline/deaddrop/internal/courier/gatewaytest"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
 var genesis = time.Date(2026, 1, 2, 3, 4, 5, 678, time.FixedZone("", 3600))
 
-func found(t *testing.T) (*network.Network, *network.Founders) {
+func found(t *testing.T) (*network.Network, *nt.Founders) {
 	t.Helper()
-	n, f, err := network.Found(gatewaytest.Describe(2, genesis), time.Now())
+	n, f, err := nt.Fresh(gatewaytest.Describe(2, genesis), time.Now())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -91,7 +92,7 @@ func TestSignedNonsenseIsRefused(t *testing.T) {
 	} {
 		d := gatewaytest.Describe(2, genesis)
 		change(&d)
-		_, _, err := network.Found(d, time.Now())
+		_, _, err := nt.Fresh(d, time.Now())
 		wantError(t, err, part)
 	}
 }

@@ -15,7 +15,7 @@ import (
 	nt "github.com/harborline/deaddrop/internal/network/networktest"
 )
 
-func issuer(f *network.Founders, position int) *network.Issuer {
+func issuer(f *nt.Founders, position int) *network.Issuer {
 	return nt.Must(f.Authorities[position-1].Delegate(time.Now(), network.IssuerLife))
 }
 

@@ -23,7 +23,7 @@ import (
 type world struct {
 	*testing.T
 	net      *network.Network
-	founders *network.Founders
+	founders *nt.Founders
 	ports    map[string]*net.TCPListener
 }
 

@@ -62,7 +62,7 @@ type World struct {
 
 	ctx      context.Context
 	tasks    sync.WaitGroup
-	founders *network.Founders
+	founders *networktest.Founders
 	key      onion.PrivateKey // of every position, in every round
 	public   onion.PublicKey
 
@@ -90,7 +90,7 @@ func Describe(gateways int, genesis time.Time) network.Description {
 // New makes a world that lasts as long as the test.
 func New(t *testing.T, gateways int) *World {
 	w := &World{ctx: t.Context(), modes: map[int]Mode{}, signers: map[string]ed25519.PrivateKey{}, intake: map[uint64]map[onion.ID]peeled{}}
-	w.Net, w.founders = must2(network.Found(Describe(gateways, time.Now()), time.Now()))
+	w.Net, w.founders = must2(networktest.Fresh(Describe(gateways, time.Now()), time.Now()))
 	for _, key := range w.founders.SigningKeys {
 		w.signers[string(key[ed25519.SeedSize:])] = key
 	}

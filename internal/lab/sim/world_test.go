@@ -31,7 +31,7 @@ const period = 30 * time.Second
 type world struct {
 	ctx      context.Context
 	net      *network.Network
-	founders *network.Founders
+	founders *nt.Founders
 	running  sync.WaitGroup
 
 	mu      sync.Mutex
@@ -91,7 +91,7 @@ func newWorld(ctx context.Context, s schedule) *world {
 		d.Positions = append(d.Positions, network.Position{Shards: s.shards[p], Replicas: replicas, Workers: nodes(s.machines[p])})
 	}
 	d.Positions[0].Gateways = nodes(s.machines[0])
-	n, founders, err := network.Found(d, time.Now())
+	n, founders, err := nt.Fresh(d, time.Now())
 	if err != nil {
 		panic(err)
 	}

@@ -1,5 +1,5 @@
-// Package networktest makes networks whose keys are the same in every process,
-// as test vectors and fuzz corpora need. Anyone can derive these keys.
+// Package networktest makes networks for tests. But for Fresh's, their keys are the
+// same in every process, as test vectors and fuzz corpora need, and anyone can derive them.
 package networktest
 
 import (
@@ -34,10 +34,10 @@ func Describe() network.Description {
 	return d
 }
 
-// Found is network.Found with the fixed keys, for Describe's description after
+// Found is Fresh with the fixed keys, for Describe's description after
 // any changes.
-func Found(changes ...func(*network.Description)) (*network.Network, *network.Founders) {
-	d, f := Describe(), new(network.Founders)
+func Found(changes ...func(*network.Description)) (*network.Network, *Founders) {
+	d, f := Describe(), new(Founders)
 	for i := range d.Positions {
 		root, signing := Seed("root ", i+1), Seed("signing ", i+1)
 		key := ed25519.NewKeyFromSeed(root[:])
@@ -57,7 +57,7 @@ func Found(changes ...func(*network.Description)) (*network.Network, *network.Fo
 }
 
 // Sign has all three positions sign a description, however bad it is.
-func Sign(d network.Description, f *network.Founders) network.Description {
+func Sign(d network.Description, f *Founders) network.Description {
 	d.Signatures = nil
 	for _, a := range f.Authorities {
 		d.Signatures = append(d.Signatures, a.Sign(d))
@@ -80,7 +80,7 @@ func Keys(n *network.Network, round uint64) onion.KeySet {
 }
 
 // Announce has all three positions sign a key set, however bad it is.
-func Announce(set onion.KeySet, f *network.Founders) network.Announcement {
+func Announce(set onion.KeySet, f *Founders) network.Announcement {
 	a := network.Announcement{Keys: set}
 	for i, key := range f.SigningKeys {
 		a.Signatures[i] = network.SignKeys(key, set)

@@ -1,17 +1,18 @@
-package network
+package networktest
 
 import (
 	"crypto/ed25519"
 	"slices"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
 // Founders are the private keys of all three organisations. Whoever holds them
-// all is every position at once, so they serve only for trials and tests.
+// all is every position at once, so they serve only for tests.
 type Founders struct {
-	Authorities [onion.Positions]*Authority
+	Authorities [onion.Positions]*network.Authority
 	SigningKeys [onion.Positions]ed25519.PrivateKey
 }
 
@@ -20,18 +21,18 @@ func (f *Founders) Signing(position int) func(public []byte) ed25519.PrivateKey 
 	return func([]byte) ed25519.PrivateKey { return f.SigningKeys[position-1] }
 }
 
-// Found makes keys for a description that has none, and signs it with them.
-func Found(d Description, now time.Time) (*Network, *Founders, error) {
+// Fresh makes random keys for a description that has none, and signs it with them.
+func Fresh(d network.Description, now time.Time) (*network.Network, *Founders, error) {
 	f := new(Founders)
 	d.Positions, d.Signatures = slices.Clone(d.Positions), nil
 	for i := range min(len(d.Positions), onion.Positions) {
-		a, err := NewAuthority(i+1, now)
+		a, err := network.NewAuthority(i+1, now)
 		if err != nil {
 			return nil, nil, err
 		}
 		public, key, _ := ed25519.GenerateKey(nil)
 		f.Authorities[i], f.SigningKeys[i] = a, key
-		d.Positions[i].CA, d.Positions[i].SigningKey = a.Cert.Raw, Bytes(public)
+		d.Positions[i].CA, d.Positions[i].SigningKey = a.Cert.Raw, network.Bytes(public)
 	}
 	for _, a := range f.Authorities {
 		if a != nil {
