@@ -45,6 +45,12 @@ all 19 nodes started, the ledgers formed, `doctor` reached every peer and a mess
 `TestThreeOperators` covers the step into round 1, after a wait of seconds. No wait of days was run. Two things did need saying: node
 certificates last 7 days, so renewing begins on the day of enrolment; and an operator who is late uses `ledger replace`.
 
+## A race that the script found
+
+It revoked the old issuer a few milliseconds after copying the new certificates, which nodes read once a second. The command failed, and
+that was the right thing: the tool applies a revocation to itself first, so it will not call a replica that the revocation would shut out.
+The error now says what to check, and running it again is enough. Workers and gateways have no such guard; they return with their new file.
+
 ## Keeping the page true
 
 Running the page's own text would need real host names and waits of days. So the script is written apart, and the test compares them:

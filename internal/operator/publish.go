@@ -114,7 +114,11 @@ func (o *Operator) RevokeIssuers(ctx context.Context, now time.Time) error {
 	if done, _ := filepath.Glob(o.path(revokedDir, "issuer.*")); len(paths)+len(done) == 0 {
 		return errors.New("there is no earlier issuer; make a new one first, and give every node its new certificate")
 	}
-	return o.revoke(ctx, (*network.Issuer)(root), paths, now)
+	// A replica that is still under an old issuer cannot be told, so no position cuts itself off.
+	if err := o.revoke(ctx, (*network.Issuer)(root), paths, now); err != nil {
+		return fmt.Errorf("%w\nhas every replica been given its certificate from the new issuer?", err)
+	}
+	return nil
 }
 
 // revoke trades the certificates in some files for their revocations, and publishes those.
