@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -237,9 +238,9 @@ func hostile(ts *testscript.TestScript, args []string) {
 }
 
 func TestEveryCommandHasAnExample(t *testing.T) {
-	for f := range reflect.TypeFor[commands]().Fields() {
+	for _, f := range slices.AppendSeq(slices.Collect(reflect.TypeFor[commands]().Fields()), reflect.TypeFor[trialCommands]().Fields()) {
 		name := strings.ToLower(f.Name)
-		if _, hidden := f.Tag.Lookup("hidden"); hidden {
+		if _, hidden := f.Tag.Lookup("hidden"); hidden || f.Type == reflect.TypeFor[trialCommands]() {
 			continue
 		}
 		out, err := exec.Command("deaddrop", name, "--help").Output()
