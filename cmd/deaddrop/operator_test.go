@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -79,6 +80,7 @@ func TestEveryOperatorCommandHasAnExample(t *testing.T) {
 // parties are the operators 1, 2 and 3, and users such as a and b. Each has a home
 // of its own, and works in the folder "office" there once that exists.
 type parties struct {
+	t       *testing.T
 	ts      *testscript.TestScript
 	ports   cluster.Cluster
 	safes   map[rune][]byte // root keys that are taken away
@@ -86,7 +88,7 @@ type parties struct {
 }
 
 func runParties(t *testing.T, file string) {
-	p, commands := &parties{safes: map[rune][]byte{}, running: map[string]func(){}}, scriptCommands(t)
+	p, commands := &parties{t: t, safes: map[rune][]byte{}, running: map[string]func(){}}, scriptCommands(t)
 	commands["as"] = p.as
 	commands["round"] = p.round
 	commands["latenetwork"] = lateNetwork
@@ -177,18 +179,21 @@ func (p *parties) exec(name string, args []string) error {
 		ts.Stdout().Write(out.Bytes())
 		return err
 	}
-	var log bytes.Buffer
+	// One that ends in & runs on, with its output in a file named after its last argument.
 	cmd, key := command(ts, name, args[:last]...), ts.MkAbs(args[last-1])
-	cmd.Stdout, cmd.Stderr = &log, &log
+	out := checked(os.Create(key + ".log"))
+	cmd.Stdout, cmd.Stderr = out, out
 	if err := cmd.Start(); err != nil {
 		return err
 	}
 	p.running[key] = func() {
 		if cmd.Process.Kill() == nil {
 			cmd.Wait()
-			ts.Logf("%s:\n%s", key, log.Bytes()[max(0, log.Len()-1500):])
-			if bytes.Contains(log.Bytes(), []byte("DATA RACE")) {
-				panic(log.String())
+			log := checked(io.ReadAll(io.NewSectionReader(out, 0, 1<<24)))
+			out.Close()
+			ts.Logf("%s:\n%s", key, log[max(0, len(log)-1500):])
+			if bytes.Contains(log, []byte("DATA RACE")) {
+				p.t.Errorf("%s:\n%s", key, log)
 			}
 		}
 	}
