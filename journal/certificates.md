@@ -69,3 +69,10 @@ stops as it would in a crash: that path has to cost no round anyway, and it is t
 With outgoing connections left unwatched, the revoked leader went on learning records, and its test failed. With incoming
 ones unwatched, or the third replica's check taken out, the tests of those never got past their waits in the 25 s that we
 gave them.
+
+## Under load
+
+With 2,000 clients, 5 s rounds and 20 nodes on four cores: while every certificate ran out three times, each renewed a
+period before, 9 of 9 rounds committed. With a worker and a ledger's leader revoked and replaced, 10 of 10 did, the slowest
+in 1.9 s. Neither run had a violation. One other run of the second failed within its first 14 s; its output was not kept,
+and twelve more runs up to the revocations did not show it again.
