@@ -23,7 +23,6 @@ import (
 
 const (
 	callLimit = time.Minute
-	busyLimit = 10 * time.Second // for another script's command to let go of the store
 	maxAnswer = 256 << 20
 )
 
@@ -100,7 +99,7 @@ func (f *storeFlags) open(ctx context.Context) (*store, error) {
 			chat.Address(f.Store) // deletes that of a chat that was still dying at the first look
 			return &store{ctx: ctx, url: "http://store/", carrier: inProcess{chat.API(m)}, own: m}, nil
 		}
-		if !errors.Is(err, messenger.ErrLocked) || time.Since(start) > busyLimit || ctx.Err() != nil {
+		if !errors.Is(err, messenger.ErrLocked) || time.Since(start) > chat.BusyLimit || ctx.Err() != nil {
 			return nil, err
 		}
 		if s := runningChat(ctx, f.Store); s != nil {

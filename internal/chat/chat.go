@@ -25,9 +25,13 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/harborline/deaddrop/messenger"
 )
+
+// BusyLimit is how long to wait for a script's command to let go of the store.
+const BusyLimit = 10 * time.Second
 
 //go:embed page
 var files embed.FS

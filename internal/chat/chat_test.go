@@ -47,6 +47,16 @@ func serve(t *testing.T, cfg Config) *Server {
 	return s
 }
 
+func TestAChatWaitsForAScriptsCommand(t *testing.T) {
+	_, description := newNetwork(t, "")
+	dir := t.TempDir()
+	must(t, messenger.Create(dir, []byte(passphrase), messenger.Options{Network: description}))
+	m, err := messenger.Open(dir, []byte(passphrase))
+	must(t, err)
+	time.AfterFunc(500*time.Millisecond, func() { m.Close() })
+	serve(t, Config{Dir: dir, Passphrase: []byte(passphrase)})
+}
+
 // call sends a request with headers in pairs of name and value.
 func call(t *testing.T, method, url, body string, headers ...string) (*http.Response, string) {
 	t.Helper()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/privacy"
 	"github.com/harborline/deaddrop/internal/talk"
@@ -46,6 +47,13 @@ func (s *Server) unlock(passphrase []byte) error {
 		return s.ctx.Err()
 	}
 	m, err := messenger.Open(s.cfg.Dir, passphrase)
+	// A script's command holds the store for a moment. Another chat has left its address.
+	for start := time.Now(); errors.Is(err, messenger.ErrLocked) && time.Since(start) < BusyLimit; time.Sleep(100 * time.Millisecond) {
+		if _, none := Address(s.cfg.Dir); none == nil {
+			break
+		}
+		m, err = messenger.Open(s.cfg.Dir, passphrase)
+	}
 	if err != nil {
 		return err
 	}
