@@ -125,8 +125,8 @@ func (c *Courier) visit(ctx context.Context, gateway int, r *retry) error {
 	if err != nil {
 		c.status.State = Offline
 		c.mu.Unlock()
-		if !time.Now().Before(giveUp) {
-			r.timedOut()
+		if now := time.Now(); !now.Before(giveUp) {
+			r.timedOut(now)
 		}
 		return err
 	}

@@ -44,6 +44,7 @@ type retry struct {
 	home         int // the gateway to go back to
 	homeFailures int
 	homeAt       time.Time // and not before this
+	timedOutAt   time.Time
 }
 
 const (
@@ -57,12 +58,13 @@ const (
 
 // homesick says when to go back to the first gateway. If nobody did, a machine
 // that had failed would stay empty, and the next to fail would hold ever more.
+// After a timeout it waits, so as not to give up a seat while a storm lasts.
 func (r *retry) homesick(gateway int, now time.Time) bool {
 	if gateway == r.home {
 		r.homeFailures = 0
 		return false
 	}
-	return now.After(r.homeAt) && rand.N(2) == 0
+	return now.After(r.homeAt) && now.Sub(r.timedOutAt) > avoidedFor*r.period && rand.N(2) == 0
 }
 
 func doubled(d time.Duration, times int, limit time.Duration) time.Duration {
@@ -78,7 +80,7 @@ func (r *retry) dialTimeout() time.Duration {
 
 // timedOut follows an attempt that used up dialTimeout. That was a wait already,
 // and in a queue that costs the gateway nothing, so the next pause does not grow.
-func (r *retry) timedOut() { r.timeouts, r.waited = r.timeouts+1, true }
+func (r *retry) timedOut(now time.Time) { r.timeouts, r.waited, r.timedOutAt = r.timeouts+1, true, now }
 
 // greeting is how long a new connection may bring nothing at all. That is a
 // gateway cut off from its position, or a network that announces no rounds.
@@ -89,7 +91,7 @@ func (r *retry) greeting() time.Duration {
 // pause is the wait before the next attempt.
 func (r *retry) pause() time.Duration {
 	most := doubled(firstPause(r.period), r.strikes, r.period/2)
-	if r.strikes == 1 && r.spent < min(spares, len(r.gateways)-1) && (r.timeouts == 0 || !r.forgave) {
+	if r.strikes == 1 && r.spent < min(spares, len(r.gateways)-1) && (r.timeouts == 0 || r.timeouts == 1 && !r.forgave) {
 		// One timeout is a paused neighbour. A second is a storm.
 		most, r.spent = r.period/150, r.spent+1
 		r.forgave, r.timeouts = r.forgave || r.timeouts > 0, 0

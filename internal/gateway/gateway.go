@@ -140,10 +140,15 @@ func (g *Gateway) accept(l net.Listener) error {
 	return nil
 }
 
+// admit waits in the handshakes' own queue, so connections are accepted no faster
+// than they are answered. The rest of a storm stays with the kernel, which turns it
+// away for next to nothing; taking it in would leave no processor to answer anyone.
 func (g *Gateway) admit(c *conn) {
 	c.seat.holder = c
 	g.reseat(c, g.seats.arrive)
+	g.turns <- struct{}{}
 	g.tasks.Go(func() {
+		<-g.turns // here, so that goroutines cannot pile up unstarted either
 		if g.TLS != nil {
 			var err error
 			if c.raw, err = g.handshake(c.socket); err != nil {
