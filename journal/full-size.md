@@ -51,4 +51,4 @@ and three minutes later nothing had improved. Nothing was accepted and no promis
 We tried 10 machines with a gentler start, over 175 s. That was a mistake: the load sends nothing until all are connected, a gateway hangs up after
 four idle periods, and the same collapse began just then. We stopped the run unjudged. It leaves open whether 10 would do, but not this: **overload at the door feeds itself**, and
 gateways cannot turn clients away more cheaply than the kernel takes them in. A limit on new connections in front of each machine, and a
-separate interface for the position's own traffic, are the obvious cures; neither was tried.
+separate interface for the position's own traffic, are the obvious cures; neither was tried. [storms.md](storms.md) has what was found and done later.
