@@ -48,6 +48,7 @@ func newCrowd(g *generator) *crowd {
 			// Other systems have only 127.0.0.1.
 			if k := (g.From + i) / perSource; to.Addr().IsLoopback() && to.Addr().Is4() && runtime.GOOS == "linux" {
 				dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 1, byte(k/250), byte(k%250+1))}
+				dialer.Control = portLater
 			}
 			dial = dialSocket(g.gate.Around(dialer.DialContext))
 			secure = courier.TLS(g.net, dial)
