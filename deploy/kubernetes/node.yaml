@@ -15,6 +15,7 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
+      terminationGracePeriodSeconds: 90 # a gateway takes up to a period to stop
       affinity:
         podAntiAffinity: # two copies on one machine are one copy
           requiredDuringSchedulingIgnoredDuringExecution:

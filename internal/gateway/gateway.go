@@ -50,6 +50,8 @@ type Config struct {
 	Writes int
 	Log    *slog.Logger
 	Diary  *health.Diary // may be nil
+	// Stop, once closed, ends Serve at the next moment that costs no client its round.
+	Stop <-chan struct{}
 }
 
 // A Gateway serves clients.
@@ -113,6 +115,14 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.tasks.Go(g.tick)
 	g.tasks.Go(g.spread)
 	g.tasks.Go(g.watchLinks)
+	g.tasks.Go(func() {
+		select {
+		case <-g.Stop:
+			g.awaitLull()
+			cancel()
+		case <-ctx.Done():
+		}
+	})
 
 	err := g.accept(l)
 	cancel()

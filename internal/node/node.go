@@ -29,8 +29,9 @@ import (
 	"github.com/harborline/deaddrop/internal/worker"
 )
 
-// Run serves as the node that cfg describes, until ctx ends.
-func Run(ctx context.Context, cfg *config.Node, log *slog.Logger) error {
+// Run serves as the node that cfg describes, until stop ends. A gateway may then
+// take up to a period to return.
+func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
 	run, ok := map[network.Role]func(context.Context, *config.Node, net.Listener, *news.Follower, *health.Diary, *slog.Logger) error{
 		network.Replica: runReplica, network.Worker: runWorker, network.Gateway: runGateway,
 	}[cfg.ID.Role]
@@ -40,13 +41,13 @@ func Run(ctx context.Context, cfg *config.Node, log *slog.Logger) error {
 	if err := forbidCoreDumps(); err != nil {
 		return fmt.Errorf("turn off core dumps: %w", err)
 	}
-	l, err := link.Listen(ctx, cfg)
+	l, err := link.Listen(stop, cfg)
 	if err != nil {
 		return err
 	}
 	defer l.Close()
 	log = log.With("node", cfg.ID.String())
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
 	diary, err := openDiary(ctx, cfg, log)
 	if err != nil {
@@ -55,7 +56,7 @@ func Run(ctx context.Context, cfg *config.Node, log *slog.Logger) error {
 	log.Info("listening", "address", cfg.Listen)
 	follower := news.Follow(cfg, log)
 	go follower.Run(ctx)
-	return run(ctx, cfg, l, follower, diary, log)
+	return run(stop, cfg, l, follower, diary, log)
 }
 
 // LedgerDir is where a replica keeps its ledger.
@@ -138,13 +139,14 @@ func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, follower *
 	return g.Wait()
 }
 
-func runGateway(ctx context.Context, cfg *config.Node, l net.Listener, _ *news.Follower, diary *health.Diary, log *slog.Logger) error {
+func runGateway(stop context.Context, cfg *config.Node, l net.Listener, _ *news.Follower, diary *health.Diary, log *slog.Logger) error {
 	// Each client takes a file, and the links to the position need some too.
 	files := openFileLimit()
 	reserve := min(files/2, 256+16*len(cfg.Net.Newest().Positions[0].Workers))
-	return gateway.Serve(ctx, gateway.Config{
+	return gateway.Serve(context.WithoutCancel(stop), gateway.Config{
 		Net: cfg.Net, Relay: relay.Connect(cfg), TLS: cfg.Present(gateway.TLS(cfg.TLS)), Log: log, Diary: diary,
 		Writes:     int(cfg.PaceWrites),
+		Stop:       stop.Done(),
 		MaxConns:   files - reserve,
 		Handshakes: min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four fill every seat in a few seconds
 	}, l)

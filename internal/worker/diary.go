@@ -39,17 +39,17 @@ func (w *Worker) report(report *health.Report) {
 	}
 	switch {
 	case !inRound:
-		report.Waiting = "the open round's keys"
-	case w.Self.Position > 1:
+		report.Waiting = "the open round's keys, in its own format and edition"
 	case !w.CaughtUp():
 		report.Waiting = "its copies of replies and boards"
 	case !w.holds(report.Open):
-		report.Waiting = "a round whose uploads it can hold"
+		report.Waiting = "a round that opened after its start"
 	}
 }
 
 // holds reports whether this life of the worker was there when a round's holders
-// were chosen. One that was not takes no uploads in it.
+// were chosen. One that was not takes no uploads in it. In any position, waiting for
+// that also means that a round loses one worker at most to a rolling restart.
 func (w *Worker) holds(round uint64) bool {
 	return w.started.Before(w.Net.Opens(round).Add(-w.Net.Period / 6))
 }
