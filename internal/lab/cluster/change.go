@@ -1,8 +1,17 @@
 package cluster
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
+	"os"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/disk"
+	"github.com/harborline/deaddrop/internal/health"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/operator"
 )
 
 // Stop ends the node with SIGTERM, as its operator would, and waits until it is gone.
@@ -13,6 +22,85 @@ func (n *Node) Stop() error {
 	}
 	if err := p.Stop(2*n.cluster.cfg.Period + 10*time.Second); err != nil {
 		return fmt.Errorf("stop %v: %w", n.ID, err)
+	}
+	return nil
+}
+
+// Report asks the node for its own account, as its operator. Gateways give none.
+func (n *Node) Report(ctx context.Context) (r health.Report, err error) {
+	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, link.Call{To: n.ID, Path: "/status", Limit: 64 << 10})
+	if err == nil {
+		err = json.Unmarshal(body, &r)
+	}
+	return r, err
+}
+
+// Place is new addresses for a node, for its operator to list.
+func (c *Cluster) Place(id network.ID) (n network.Node, err error) {
+	if n.Address, err = c.address(id); err == nil && id.Role == network.Replica {
+		n.Ledger, err = c.address(id)
+	}
+	return n, err
+}
+
+// Publish has all three sign their parts as they now stand, from the soonest round
+// that is allowed, which it returns. Only the last operator tells its replicas: the
+// other positions must learn it from them.
+func (c *Cluster) Publish(ctx context.Context, terms operator.Terms) (from uint64, err error) {
+	now := time.Now()
+	terms.From = c.Net.RoundAt(now) + network.Notice
+	d, err := c.Agree(terms, now)
+	if err != nil {
+		return 0, err
+	}
+	n, err := c.Operators[len(c.Operators)-1].Publish(ctx, d, now)
+	for _, o := range c.Operators {
+		if err == nil {
+			_, err = o.Accept(d, now)
+		}
+	}
+	if err == nil {
+		_, err = c.Net.Adopt(n.Text())
+	}
+	return terms.From, err
+}
+
+// Join enrols a listed node on a new machine, with a new key and an empty disk, and
+// starts it. If the name had a key before, that must be revoked.
+func (c *Cluster) Join(id network.ID) (*Node, error) {
+	err := c.add(id, fmt.Sprintf("%v.edition%d", id, c.Net.Newest().Edition))
+	if err == nil {
+		err = c.Watch()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.Node(id), c.Node(id).Start()
+}
+
+// Hand copies one of the operator's files into the node's folder, under a name.
+func (n *Node) Hand(path, name string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return disk.Dir(n.Dir).Write(name, text)
+}
+
+// Renew has each operator certify its nodes' keys until a given time, and hand
+// them the certificates.
+func (c *Cluster) Renew(until time.Time) error {
+	for _, o := range c.Operators {
+		now := time.Now()
+		renewed, err := o.Renew(now, until.Sub(now))
+		for _, r := range renewed {
+			if err == nil {
+				err = c.Node(r.Node).Hand(r.File, operator.CertFile)
+			}
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -34,10 +34,12 @@ type Cluster struct {
 
 	cfg       Config
 	ports     ports
-	nodes     map[network.ID]*Node
-	servers   []*Node
 	operators [onion.Positions]*link.Client
 	failed    chan error
+
+	mu      sync.Mutex
+	nodes   map[network.ID]*Node
+	servers []*Node
 }
 
 // Start runs every node for the first time. It returns once all of them answer
@@ -46,7 +48,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startLimit)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, n := range c.servers {
+	for _, n := range c.Nodes() {
 		group.Go(func() error {
 			if n.ID.Role == network.Replica {
 				if err := n.Command(ctx, "ledger", "init", n.Config()); err != nil {
@@ -92,7 +94,7 @@ func (c *Cluster) announced(ctx context.Context) error {
 
 // Stop kills every node and frees the ports. The folders stay.
 func (c *Cluster) Stop() {
-	Kill(c.servers...)
+	Kill(c.Nodes()...)
 	c.ports.release()
 }
 
@@ -109,10 +111,19 @@ func Kill(nodes ...*Node) {
 func (c *Cluster) Failed() <-chan error { return c.failed }
 
 // Node returns nil for a node that the network does not list.
-func (c *Cluster) Node(id network.ID) *Node { return c.nodes[id] }
+func (c *Cluster) Node(id network.ID) *Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[id]
+}
 
-// Nodes lists every node that has a process: all but the played gateways.
-func (c *Cluster) Nodes() []*Node { return slices.Clone(c.servers) }
+// Nodes lists every node that has a process: all but the played gateways. One
+// whose machine was replaced is listed twice.
+func (c *Cluster) Nodes() []*Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.servers)
+}
 
 // Position lists the nodes of one position.
 func (c *Cluster) Position(position int) []*Node {
@@ -145,7 +156,7 @@ func (c *Cluster) Connect(id network.ID) (*link.Client, error) {
 
 // Usage adds up what the nodes have cost since they first started.
 func (c *Cluster) Usage() (sum proc.Usage) {
-	for _, n := range c.servers {
+	for _, n := range c.Nodes() {
 		u := n.Usage()
 		sum.CPU += u.CPU
 		sum.PeakRSS += u.PeakRSS

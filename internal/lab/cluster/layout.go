@@ -124,7 +124,7 @@ func (c *Cluster) layOut() error {
 		}
 		for _, role := range []network.Role{network.Replica, network.Worker, network.Gateway} {
 			for _, id := range c.Net.All(p, role) {
-				if err := c.add(id); err != nil {
+				if err := c.add(id, id.String()); err != nil {
 					return err
 				}
 			}
@@ -187,15 +187,17 @@ func (c *Cluster) address(id network.ID) (string, error) {
 }
 
 // add enrols a node that c.Net, and its operator's description, list.
-func (c *Cluster) add(id network.ID) (err error) {
+func (c *Cluster) add(id network.ID, folder string) (err error) {
 	listed, _ := c.Net.Node(id)
-	n := &Node{ID: id, Address: listed.Address, Dir: filepath.Join(c.cfg.Dir, id.String()), cluster: c}
+	n := &Node{ID: id, Address: listed.Address, Dir: filepath.Join(c.cfg.Dir, folder), cluster: c}
 	if n.File, err = c.Operators[id.Position-1].Enrol(id, n.Dir, config.File{}, time.Now(), certLife); err != nil {
 		return err
 	}
 	if n.cert, err = tls.LoadX509KeyPair(filepath.Join(n.Dir, n.File.Cert), filepath.Join(n.Dir, n.File.Key)); err != nil {
 		return err
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.nodes[id] = n
 	if id.Role != network.Gateway || c.cfg.Played == 0 {
 		c.servers = append(c.servers, n)

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -24,6 +25,8 @@ type Node struct {
 	// File is written out at each Start, so a change to it, such as a route
 	// through a proxy, holds from the next one.
 	File config.File
+	// Binary, if set, is run in place of the cluster's program from the next Start.
+	Binary string
 
 	cluster *Cluster
 	cert    tls.Certificate
@@ -56,7 +59,7 @@ func (n *Node) launch(args ...string) (*proc.Process, error) {
 	if err := n.write(); err != nil {
 		return nil, err
 	}
-	cmd := exec.Command(n.cluster.cfg.Binary, args...)
+	cmd := exec.Command(cmp.Or(n.Binary, n.cluster.cfg.Binary), args...)
 	cmd.Env = append(os.Environ(), n.cluster.cfg.Env...)
 	var cores []int
 	if each := n.cluster.cfg.Cores; each > 0 {

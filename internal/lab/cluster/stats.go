@@ -17,7 +17,7 @@ import (
 func (c *Cluster) WANBytes(ctx context.Context) int64 {
 	var total atomic.Int64
 	var wg sync.WaitGroup
-	for _, n := range c.servers {
+	for _, n := range c.Nodes() {
 		if n.ID.Role != network.Gateway {
 			wg.Go(func() { total.Add(n.wanBytes(ctx)) })
 		}
@@ -47,7 +47,7 @@ type Footprint struct {
 // Footprints adds up the nodes of each role.
 func (c *Cluster) Footprints() map[network.Role]Footprint {
 	all := map[network.Role]Footprint{}
-	for _, n := range c.servers {
+	for _, n := range c.Nodes() {
 		f := all[n.ID.Role]
 		if p, err := n.latest(); err == nil && p.Running() {
 			f.Memory += p.Resident()

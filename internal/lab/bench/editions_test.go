@@ -1,0 +1,282 @@
+package bench_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/tap"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	"github.com/harborline/deaddrop/internal/noise"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/operator"
+	"github.com/harborline/deaddrop/internal/record"
+)
+
+// The noise is doubled from a named round, and counted on the links. This story has
+// a short form, which demands only what holds however slow the machine is.
+func TestChangeNoise(t *testing.T) {
+	s := newStory(t, 8, func(w *workload.Workload) {
+		if w.Hostile.OneMailbox = 0; !*long { // a crowd would be folded, and not counted
+			w.Clients, w.Noise, w.Period, w.Warmup, w.Rounds = 200, 600, 2*time.Second, 0, 7
+		}
+	})
+	onions := s.countOnions()
+	var from uint64
+	s.tell(func(ctx context.Context) (err error) {
+		from, err = s.Publish(ctx, operator.Terms{Noise: 2 * s.load.Noise})
+		return err
+	})
+	for round := s.first; round <= s.last; round++ {
+		law := nt.Must(noise.ForMean(s.load.Noise))
+		if round >= from {
+			law = nt.Must(noise.ForMean(2 * s.load.Noise))
+		}
+		// An onion that was never accepted may be in the round too.
+		least, most := 0, s.load.Clients
+		for _, n := range s.uploads(round) {
+			least += n
+		}
+		for p := 1; p <= onion.Positions; p++ {
+			count, whole := onions(round, p)
+			if !whole && !*long {
+				break
+			}
+			if t.Logf("round %d, position %d: %d onions, so noise of %d", round, p, count, count-most); count-least < law.Min() || count-most > law.Max() {
+				t.Errorf("that is not between %d and %d; the new edition is from round %d", law.Min(), law.Max(), from)
+			}
+			least, most = count, count
+		}
+	}
+}
+
+// countOnions watches the output of the first two positions, and the cells of the
+// last. Its result says how many onions a position had once it had added its noise.
+func (s *story) countOnions() func(round uint64, position int) (count int, whole bool) {
+	var mu sync.Mutex
+	var seen [onion.Positions]map[string]int // by path
+	workers := func(p int) []network.ID { return s.Net.All(p, network.Worker) }
+	for i := range seen {
+		seen[i] = map[string]int{}
+		callers := workers(min(i+2, onion.Positions))
+		err := tap.Between(s.t.Context(), s.Cluster, callers, workers(i+1), func(a tap.Answer) ([]byte, error) {
+			mu.Lock()
+			defer mu.Unlock()
+			if strings.HasPrefix(a.Path, "/output/") {
+				seen[i][a.Path] = len(a.Body) / onion.SizeAt(i+2)
+			} else if strings.HasPrefix(a.Path, "/cell/") {
+				seen[i][a.Path] = int(binary.BigEndian.Uint32(a.Body[len(mix.Digest{})+4:])) // the slots in use
+			}
+			return a.Body, nil
+		})
+		if err != nil {
+			s.t.Fatal(err)
+		}
+	}
+	return func(round uint64, position int) (count int, whole bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		missing := s.load.Machines
+		if position == onion.Positions {
+			missing *= missing
+		}
+		for path, n := range seen[position-1] {
+			if strings.Split(path, "/")[2] == fmt.Sprint(round) {
+				count, missing = count+n, missing-1
+			}
+		}
+		return count, missing == 0
+	}
+}
+
+// Each position adds a worker and drains another, with other shard counts, and the
+// first does the same with gateways. The drained are then stopped and removed.
+func TestChangeMachines(t *testing.T) {
+	longOnly(t)
+	s := newStory(t, 15)
+	drained := []*cluster.Node{s.node(1, network.Gateway, 0), s.node(1, network.Worker, 0), s.node(2, network.Worker, 1), s.node(3, network.Worker, 2)}
+	shards := [onion.Positions]int{5, 4, 6}
+	var added []*cluster.Node
+	var from, gone uint64
+	s.tell(func(ctx context.Context) error {
+		return inTurn(
+			func() (err error) { from, added, err = s.swap(ctx, drained, shards); return err },
+			func() error { return s.until(ctx, s.Net.Opens(from+2)) },
+			func() (err error) { gone, err = s.remove(ctx, drained); return err },
+			func() error { return s.until(ctx, s.Net.Opens(from+6)) },
+			func() error { return s.workedFrom(ctx, drained[1:], s.first, from) },
+			drained[0].Stop, drained[1].Stop, drained[2].Stop, drained[3].Stop,
+			func() error { return s.until(ctx, s.Net.Cutoff(gone+1)) },
+			func() error { return s.workedFrom(ctx, added[1:], from, gone+2) },
+			func() error { return s.hadShards(ctx, from-1, [...]int{3, 3, 3}) },
+			func() error { return s.hadShards(ctx, from, shards) },
+			func() error { return s.hadShards(ctx, gone, [...]int{3, 3, 3}) },
+		)
+	})
+	for round := s.first; round <= s.last; round++ {
+		uploads := s.uploads(round)
+		t.Logf("round %d: uploads by gateway %v", round, uploads)
+		// Clients move over four rounds, so that they do not all shake hands at once.
+		if old, new := uploads[drained[0].ID.Index], uploads[added[0].ID.Index]; round < from && new > 0 || round > from+4 && (old > 0 || new < s.load.Clients/3) {
+			t.Errorf("the gateways changed at round %d", from)
+		}
+	}
+}
+
+// swap drains some nodes, and adds one for each.
+func (s *story) swap(ctx context.Context, drained []*cluster.Node, shards [onion.Positions]int) (from uint64, added []*cluster.Node, err error) {
+	var ids []network.ID
+	for _, n := range drained {
+		o := s.Operators[n.ID.Position-1]
+		id, err := s.add(n.ID.Position, n.ID.Role)
+		err = errors.Join(err, o.Drain(n.ID, true), o.Edit(func(p *operator.Part) error { p.Shards = shards[p.Number-1]; return nil }))
+		if ids = append(ids, id); err != nil {
+			return 0, nil, err
+		}
+	}
+	if from, err = s.Publish(ctx, operator.Terms{}); err != nil {
+		return 0, nil, err
+	}
+	s.say("%v serve from round %d", ids, from)
+	for _, id := range ids {
+		n, err := s.Join(id)
+		if added = append(added, n); err != nil {
+			return 0, nil, err
+		}
+	}
+	return from, added, nil
+}
+
+// add lists a node in its operator's part.
+func (s *story) add(position int, role network.Role) (network.ID, error) {
+	place, err := s.Place(network.ID{Position: position, Role: role, Index: len(s.Net.Newest().Nodes(position, role))})
+	if err != nil {
+		return network.ID{}, err
+	}
+	return s.Operators[position-1].Add(role, place)
+}
+
+// remove vacates the places of drained nodes, and goes back to a shard a worker.
+func (s *story) remove(ctx context.Context, drained []*cluster.Node) (from uint64, err error) {
+	for _, n := range drained {
+		// Such a worker keeps boards for a day. This test cannot wait, and so leaves one copy.
+		lost := n.ID.Role == network.Worker && n.ID.Position == 1
+		o := s.Operators[n.ID.Position-1]
+		err = errors.Join(err, o.Remove(n.ID, lost, time.Now()), o.Edit(func(p *operator.Part) error { p.Shards = 0; return nil }))
+	}
+	if err != nil {
+		return 0, err
+	}
+	return s.Publish(ctx, operator.Terms{})
+}
+
+// workedFrom demands that, of the measured rounds, each worker had a part in those
+// from one up to another, and in no others.
+func (s *story) workedFrom(ctx context.Context, workers []*cluster.Node, from, to uint64) error {
+	for _, n := range workers {
+		r, err := n.Report(ctx)
+		if err != nil {
+			return err
+		}
+		rounds := slices.DeleteFunc(worked(r), func(round uint64) bool { return round < s.first })
+		if s.say("%v worked in rounds %v", n.ID, rounds); len(rounds) != int(to-from) || rounds[0] != from || slices.Max(rounds) != to-1 {
+			s.t.Errorf("it should have in %d to %d", from, to-1)
+		}
+	}
+	return nil
+}
+
+func (s *story) hadShards(ctx context.Context, round uint64, shards [onion.Positions]int) error {
+	keys, err := logged(ctx, s, 1, record.Keys, round)
+	for i, offer := range keys.Offers {
+		if err == nil && int(offer.Shards) != shards[i] {
+			s.t.Errorf("position %d had %d shards in round %d, and should have had %d", i+1, offer.Shards, round, shards[i])
+		}
+	}
+	return err
+}
+
+// Each position loses the machine of its ledger's leader, and gets another at a new
+// address. Then a second replica stops, so that rounds need the new one's vote.
+func TestChangeReplica(t *testing.T) {
+	longOnly(t)
+	s := newStory(t, 9)
+	s.tell(func(ctx context.Context) error {
+		lost := map[int]network.ID{}
+		for p := 1; p <= onion.Positions; p++ {
+			leader, err := s.leader(ctx, p)
+			if err != nil {
+				return err
+			}
+			leader.Kill()
+			lost[p] = leader.ID
+		}
+		from, err := s.replace(ctx, slices.Collect(maps.Values(lost))...)
+		if err != nil {
+			return err
+		}
+		return eachOperator(ctx, func(ctx context.Context, p int) error {
+			other := s.node(p, network.Replica, (lost[p].Index+1)%network.Replicas)
+			if err := inTurn(other.Stop, func() error { return s.until(ctx, s.Net.Cutoff(from+1)) }); err != nil {
+				return err
+			}
+			return s.knows(ctx, s.Node(lost[p]), s.first)
+		})
+	})
+}
+
+func (s *story) leader(ctx context.Context, position int) (*cluster.Node, error) {
+	index, ok := s.Leader(ctx, position)
+	if !ok {
+		return nil, fmt.Errorf("the ledger of position %d has no leader", position)
+	}
+	return s.node(position, network.Replica, index), nil
+}
+
+// replace gives replicas new machines in one edition, and waits until they are ready.
+func (s *story) replace(ctx context.Context, replicas ...network.ID) (from uint64, err error) {
+	for _, id := range replicas {
+		o := s.Operators[id.Position-1]
+		place, err := s.Place(id)
+		if err = errors.Join(err, o.Revoke(ctx, []network.ID{id}, time.Now()), o.Move(id, place)); err != nil {
+			return 0, err
+		}
+	}
+	if from, err = s.Publish(ctx, operator.Terms{}); err != nil {
+		return 0, err
+	}
+	s.say("%v have new addresses", replicas)
+	for _, id := range replicas {
+		if _, err := s.Join(id); err != nil {
+			return 0, err
+		}
+	}
+	for _, id := range replicas {
+		if err := s.Node(id).Settled(ctx); err != nil {
+			return 0, err
+		}
+		s.say("%v is ready", id)
+	}
+	return from, nil
+}
+
+// knows demands that a replica has the plan of a round from before its time.
+func (s *story) knows(ctx context.Context, replica *cluster.Node, round uint64) error {
+	client, err := s.Connect(s.Net.Newest().Serving(replica.ID.Position, network.Worker)[0])
+	if err == nil {
+		_, err = client.Do(ctx, link.Call{To: replica.ID, Path: record.Plan.Path(round), Limit: record.MaxSize})
+	}
+	return err
+}

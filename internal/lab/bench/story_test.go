@@ -1,0 +1,179 @@
+package bench_test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/health"
+	"github.com/harborline/deaddrop/internal/lab/bench"
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/record"
+)
+
+// A story is what operators do to a network under load, and no client may notice.
+// With -artifacts, the nodes' logs are kept.
+type story struct {
+	*cluster.Cluster
+	t           *testing.T
+	bench       *bench.Bench
+	load        workload.Workload
+	first, last uint64 // the measured rounds
+}
+
+func longOnly(t *testing.T) {
+	if !*long {
+		t.Skip("it needs -long")
+	}
+}
+
+// newStory lays out a network, and a load of so many rounds.
+func newStory(t *testing.T, rounds int, edits ...func(*workload.Workload)) *story {
+	binary := program() // before any story runs, from which it would take the processors
+	t.Parallel()
+	w := nt.Must(workload.Load("testdata/changes.toml"))
+	w.Rounds = rounds
+	for _, edit := range edits {
+		edit(&w)
+	}
+	b := nt.Must(bench.New(w, binary, t.ArtifactDir()))
+	t.Cleanup(b.Cluster.Stop)
+	if err := b.Cluster.Watch(); err != nil {
+		t.Fatal(err)
+	}
+	return &story{Cluster: b.Cluster, t: t, bench: b, load: w}
+}
+
+var removeProgram = func() {}
+
+var program = sync.OnceValue(func() string {
+	binary, remove, err := cluster.Build()
+	removeProgram = nt.Must(remove, err)
+	return binary
+})
+
+func TestMain(m *testing.M) {
+	m.Run()
+	removeProgram()
+}
+
+// tell makes the changes from the opening of the first measured round, and before
+// the last closes. With -long, every client must have its reply in every round.
+func (s *story) tell(changes func(context.Context) error) {
+	s.bench.Meanwhile = func(ctx context.Context, first uint64) error {
+		s.first, s.last = first, first+uint64(s.load.Rounds)-1
+		ctx, cancel := context.WithDeadline(ctx, s.Net.Deadline(s.last))
+		defer cancel()
+		if err := s.until(ctx, s.Net.Opens(first)); err != nil {
+			return err
+		}
+		defer s.say("the changes are over")
+		return changes(ctx)
+	}
+	r, err := s.bench.Run(s.t.Context(), s.t.Output())
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	if s.t.Log("\n", r); r.Violations > 0 || r.Uninformed > 0 {
+		s.t.Error("a promise was broken")
+	}
+	if all := s.load.Rounds * s.load.Clients; *long && (r.Committed != s.load.Rounds || r.RepliesChecked != all) {
+		s.t.Errorf("%d of %d rounds committed, and clients had %d of %d replies", r.Committed, s.load.Rounds, r.RepliesChecked, all)
+	}
+	if *long && (r.MessagesDelivered == 0 || r.KnocksChecked == 0) {
+		s.t.Error("nobody talked, or nobody knocked")
+	}
+}
+
+func (s *story) until(ctx context.Context, t time.Time) error {
+	clerk.Sleep(ctx, time.Until(t))
+	return ctx.Err()
+}
+
+func (s *story) open() uint64 { return s.Net.RoundAt(time.Now()) }
+
+func (s *story) say(format string, args ...any) {
+	s.t.Logf("%.1f s before deadline %d: %s", time.Until(s.Net.Deadline(s.open())).Seconds(), s.open(), fmt.Sprintf(format, args...))
+}
+
+func (s *story) node(position int, role network.Role, index int) *cluster.Node {
+	return s.Node(network.ID{Position: position, Role: role, Index: index})
+}
+
+func (s *story) all(position int, role network.Role) []*cluster.Node {
+	return slices.DeleteFunc(s.Position(position), func(n *cluster.Node) bool { return n.ID.Role != role || n != s.Node(n.ID) })
+}
+
+// eachOperator lets the three work at the same time, as they would not tell each other.
+func eachOperator(ctx context.Context, do func(ctx context.Context, position int) error) error {
+	g, ctx := errgroup.WithContext(ctx)
+	for p := 1; p <= onion.Positions; p++ {
+		g.Go(func() error { return do(ctx, p) })
+	}
+	return g.Wait()
+}
+
+// inTurn takes steps until one fails.
+func inTurn(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restart returns the moment that the node says it is ready.
+func (s *story) restart(ctx context.Context, n *cluster.Node) error {
+	began := time.Now()
+	err := inTurn(n.Stop, n.Start, func() error { return n.Settled(ctx) })
+	s.say("%v restarted in %.2f s", n.ID, time.Since(began).Seconds())
+	return err
+}
+
+// worked lists the rounds in which a node, by its own report, had a piece or a record.
+func worked(r health.Report) (rounds []uint64) {
+	for _, round := range r.Rounds {
+		delete(round.Moments, health.NoMajority)
+		if delete(round.Moments, health.Committed); len(round.Moments) > 0 {
+			rounds = append(rounds, round.Number)
+		}
+	}
+	return rounds
+}
+
+// logged reads a record from a position's ledger, as one of its workers.
+func logged[T any](ctx context.Context, s *story, position int, kind record.Kind[T], round uint64) (v T, err error) {
+	client, err := s.Connect(s.Net.Newest().Serving(position, network.Worker)[0])
+	if err != nil {
+		return v, err
+	}
+	return clerk.Get(ctx, clerk.New(s.Net, position, client), kind, round)
+}
+
+// uploads counts a round's accepted onions by gateway, from the clients' record.
+func (s *story) uploads(round uint64) map[int]int {
+	counts, seen := map[int]int{}, map[uint32]bool{}
+	for e, err := range check.Dir(filepath.Join(filepath.Dir(s.NetworkFile), "record"))(round) {
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		if e.Kind == check.Accepted && !seen[e.Client] {
+			seen[e.Client] = true
+			counts[int(e.Gateway)%128]++ // the rest tells a client's connections apart
+		}
+	}
+	return counts
+}
