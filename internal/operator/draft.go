@@ -29,7 +29,7 @@ type Terms struct {
 func (o *Operator) Draft(t Terms, parts []Part, now time.Time) (d network.Description, err error) {
 	switch n, err := o.Network(); {
 	case errors.Is(err, ErrNoNetwork):
-		if t.Name == "" || t.Period == 0 || t.Noise == 0 || t.Capacity == 0 || t.From != 0 {
+		if t.Name == "" || t.Noise == 0 || t.Capacity == 0 || t.From != 0 {
 			return d, errors.New("a first edition needs --name, --period, --noise, --capacity and --begin, and takes no --from")
 		}
 		d = network.Description{Name: t.Name, Genesis: t.Begin.UTC(), Period: t.Period, Edition: 1, From: 1, Positions: make([]network.Position, onion.Positions)}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/network/networktest"
 )
 
 var caller, server = network.ID{Position: 1}, network.ID{Position: 2}
@@ -82,8 +83,7 @@ func TestOneWayCut(t *testing.T) {
 
 func TestGate(t *testing.T) {
 	far, path := must(net.Listen("tcp", "127.0.0.1:0")), filepath.Join(t.TempDir(), "gates")
-	n := new(network.Network)
-	n.Newest().Positions = []network.Position{{Gateways: []network.Node{{Address: far.Addr().String()}}}}
+	n, _ := networktest.Found(func(d *network.Description) { d.Positions[0].Gateways[0].Address = far.Addr().String() })
 	w, gate := New(Conditions{}), Follow(t.Context(), path)
 	a, b := pair(t, w, gate, far)
 	publish := func(stalled bool) {
