@@ -71,7 +71,7 @@ func (l firstRound) Wait(_ context.Context, round uint64, kind string) ([]byte, 
 func FuzzRoutes(f *testing.F) {
 	n, founders := nt.Found()
 	keys, secret := nt.Keys(n, 1), mix.Secret(bytes.Repeat([]byte("secret! "), 6))
-	plan := record.Planned{Format: mix.Format, Secret: secret.Hash(), Offer: keys.Offers[1]}
+	plan := record.Planned{Format: mix.Format, Edition: n.At(1).Digest, Secret: secret.Hash(), Offer: keys.Offers[1]}
 	log := firstRound{records: map[string][]byte{"plan": record.Plan.Encode(plan), "keys": record.Keys.Encode(keys)}}
 	for _, path := range []string{"/time", "/offer/1", "/signature/1", "/secret/1", "/plan/1", "/input/1"} {
 		f.Add("replica0.p1", path, []byte{})

@@ -35,7 +35,7 @@ func newLone(n *network.Network, position int, folder disk.Folder, piece []byte)
 	secret, keys := nt.Must(mix.NewSecret(n.Newest().Law, rand.NewChaCha8([32]byte{}))), nt.Keys(n, 1)
 	keys.Offers[position-1].Key = secret.PublicKey()
 	l := &lone{piece: piece, records: map[string][]byte{
-		"/plan/1":   record.Plan.Encode(record.Planned{Format: mix.Format, Secret: secret.Hash()}),
+		"/plan/1":   record.Plan.Encode(record.Planned{Format: mix.Format, Edition: n.At(1).Digest, Secret: secret.Hash()}),
 		"/keys/1":   record.Keys.Encode(keys),
 		"/secret/1": secret[:],
 		"/intake/1": record.Intake.Encode([][2]record.Holder{{{Worker: 0}, {Worker: 1}}, {{Worker: 1}, {Worker: 0}}}),
@@ -67,6 +67,30 @@ func (l *lone) answer(ctx context.Context, to network.ID, path string, body []by
 	return l.records[path]
 }
 
+// call runs the worker for the length of one request.
+func (l *lone) call(t *testing.T, from network.ID, path string, body []byte) []byte {
+	ctx, stop := context.WithDeadline(t.Context(), l.Net.Deadline(1))
+	var running sync.WaitGroup
+	running.Go(func() { l.Run(ctx) })
+	synctest.Wait()
+	answer := linktest.Call(ctx, l, from, path, body)
+	stop()
+	running.Wait()
+	time.Sleep(time.Minute) // the losers of races linger
+	return answer
+}
+
+// A worker that stayed out of the round would give nothing to anyone, and pass FuzzRoutes.
+func TestALoneWorkerHasPiecesToGiveAway(t *testing.T) {
+	n, _ := nt.Found()
+	bubble.Test(t, func(t *testing.T) {
+		next := network.ID{Position: 2, Role: network.Worker}
+		if len(newLone(n, 1, disk.Dir(t.TempDir()), nil).call(t, next, "/output/1/1", nil)) == 0 {
+			t.Error("it has no output; bring newLone's records up to date")
+		}
+	})
+}
+
 // Output goes only to the next position's workers, replies only to the previous
 // one's, the board only to the first one's, and nothing else leaves the position.
 func FuzzRoutes(f *testing.F) {
@@ -92,21 +116,12 @@ func FuzzRoutes(f *testing.F) {
 		from, _ := network.ParseID(caller)
 		p := int(index)%onion.Positions + 1
 		bubble.Test(t, func(t *testing.T) {
-			l := newLone(n, p, folder, piece)
-			ctx, stop := context.WithDeadline(t.Context(), n.Deadline(1))
-			defer stop()
-			var running sync.WaitGroup
-			running.Go(func() { l.Run(ctx) })
-			synctest.Wait()
-			answer, route := linktest.Call(ctx, l, from, path, body), linktest.Route(path)
+			answer, route := newLone(n, p, folder, piece).call(t, from, path, body), linktest.Route(path)
 			neighbour := from.Role == network.Worker && (route == "output" && from.Position == p+1 || route == "reply" && from.Position == p-1 ||
 				route == "board" && from.Position == 1 && p == 3)
 			if answer != nil && from.Position != p && !neighbour {
 				t.Errorf("position %d gave %s to %v", p, path, from)
 			}
-			stop()
-			running.Wait()
-			time.Sleep(time.Minute) // the losers of races linger
 		})
 	})
 }
