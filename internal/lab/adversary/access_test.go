@@ -162,6 +162,9 @@ func (b *bed) fakes() map[string]tls.Certificate {
 			certs[name] = forged
 			forged.Certificate = [][]byte{forged.Certificate[0], b.Net.Newest().Positions[root-1].CA, genuine[0]}
 			certs[name+", with that root and the genuine one behind it"] = forged
+			forged.Certificate = forged.Certificate[:2] // a chain of three is refused for its length alone
+			certs[name+", with that root behind it"] = forged
+			certs[name+", through its issuer"] = sure(sure(b.Operators[root-1].Issuer()).Issue(id, time.Now(), time.Hour))
 			forged.Certificate = [][]byte{forged.Certificate[0], genuine[1]}
 			certs[name+", with the genuine issuer behind it"] = forged
 			forged.Certificate, forged.Leaf = genuine, nil
