@@ -39,6 +39,9 @@ func TestChangeNoise(t *testing.T) {
 		from, err = s.Publish(ctx, operator.Terms{Noise: 2 * s.load.Noise})
 		return err
 	})
+	if *long && from > s.last {
+		t.Errorf("the new edition is from round %d, which was not measured", from)
+	}
 	for round := s.first; round <= s.last; round++ {
 		law := nt.Must(noise.ForMean(s.load.Noise))
 		if round >= from {
