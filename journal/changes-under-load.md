@@ -5,7 +5,7 @@ holds them to that, on real processes and through `internal/operator`. Each stor
 rounds (`testdata/changes.toml`: Zipf desks, a surge, half of the uploads in the window's last half second, knocks, churn). A story passes
 only with 0 violations and **a checked reply for every client in every measured round**. Plain `go test` runs a small form of the noise story.
 
-The last run: four stories at a time on 4 cores, 191 s in all. All 88 rounds committed, with 176,000 of 176,000 replies and 0 violations.
+One run: four stories at a time on 4 cores, 191 s in all. All 88 rounds committed, with 176,000 of 176,000 replies and 0 violations.
 
 | story | rounds | worst 99.9% | what shows that it happened |
 |---|---|---|---|
@@ -39,6 +39,13 @@ The last run: four stories at a time on 4 cores, 191 s in all. All 88 rounds com
   profile the earlier two runs, so there the cause is inferred.
 - Two checks were wrong. One wanted work from a worker that is upgraded before its first round; it now wants work in every whole round of its format. One
   took a stolen replica's note that it had no majority for a record.
+
+## Still open
+
+A later run had two stories at a time on **2 cores** of a shared machine (304 s). Six passed. In the restart and the upgrade story every round committed
+with 0 violations, but clients had only 25,051 of 28,000 and 30,938 of 36,000 replies: for four or five rounds many missed their uploads, and the
+slowest reply took 25 s. The cause was not measured. Both stories restart gateways, so suspect handshakes that time out on full processors
+and are tried again. If so, ports were not the whole cause above.
 
 ## Not shown
 
