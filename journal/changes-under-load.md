@@ -44,8 +44,8 @@ One run: four stories at a time on 4 cores, 191 s in all. All 88 rounds committe
 
 A later run had two stories at a time on **2 cores** of a shared machine (304 s). Six passed. In the restart and the upgrade story every round committed
 with 0 violations, but clients had only 25,051 of 28,000 and 30,938 of 36,000 replies: for four or five rounds many missed their uploads, and the
-slowest reply took 25 s. The cause was not measured. Both stories restart gateways, so suspect handshakes that time out on full processors
-and are tried again. If so, ports were not the whole cause above.
+slowest reply took 25 s. The cause was not measured. The generators ran up to 4 s behind, and in the restart story the losses began before any
+gateway was stopped, so suspect full processors first. If so, ports may not have been the whole cause above.
 
 ## Not shown
 
