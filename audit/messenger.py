@@ -1,0 +1,553 @@
+#!/usr/bin/env python3
+"""Audit the messenger and the operators' commands as a black box, from the documents alone.
+
+    go build -o /tmp/deaddrop ./cmd/deaddrop
+    python3 audit/messenger.py /tmp/deaddrop /tmp/run1 --seed 1    # about 5 minutes, 4 cores, 6 GB; Linux, with ss
+    python3 audit/messenger.py --check /tmp/run1                   # judge a record again
+
+Three operators set up a network with 2 s rounds. On it run 37 messengers, one of them a desk, each behind a SOCKS5 proxy that
+notes every TLS record, and 300 idle lines. After a calm spell, nodes and messengers are killed, paused, cut off, revoked and
+given old or empty disks, and an edition is published. The seed draws the faults and the traffic, but not the scheduler's timing.
+All that is sent and shown goes to record.jsonl. The checker reads only that, and must then also catch breaches planted in copies
+of it. The exit status is 0 only if no promise was broken and every plant was caught.
+"""
+import argparse, calendar, collections, copy, hashlib, json, os, random, re, shutil, signal, socket, ssl, statistics
+import subprocess, sys, threading, time, traceback, urllib.error, urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+P, CALM, STORM, TALK = 2, (5, 17), 38, 200  # period; the rounds whose wire is compared; when faults begin and sends end (s)
+READY, SHUT, SLACK = 60, 10, 25  # seconds to be ready; "in seconds" for a revocation; rounds to drain, on top of one a piece
+MARK, PASS = "Qz7leak", "Qz7leak horse battery staple five"  # MARK is in every text, name and passphrase
+HOST = "127.%d.%d." % (64 + os.getpid() // 250 % 60, os.getpid() % 250)
+events, procs, nodes, users, cut = [], {}, {}, {}, set()
+office, over = threading.RLock(), threading.Event()
+now = lambda: time.time() - GENESIS
+until = lambda t: time.sleep(max(0, t - now()))
+draw = lambda name: random.Random(f"{SEED} {name}")
+digest = lambda text: hashlib.sha256(text.encode()).hexdigest()[:12]
+note = lambda kind, **e: events.append(dict(e, kind=kind, t=now()))
+expect = lambda promise, ok, what, saw="": note("expect", promise=promise, ok=bool(ok), what=what, saw=str(saw)[:300])
+
+def dd(*args, text="", env={}):
+    """Runs one command, and returns whether it succeeded and its JSON, or else its output."""
+    r = subprocess.run([BIN, *map(str, args)], input=text, capture_output=True, text=True, timeout=120, env=os.environ | env)
+    return r.returncode == 0, json.loads(r.stdout) if r.stdout.startswith("{") else r.stdout + r.stderr
+
+def must(result):
+    assert result[0], result[1]
+    return result[1]
+
+def refused(what, result, why):
+    expect("refusals", not result[0] and re.search(why, str(result[1])), what, result[1])
+
+def op(p, *args):
+    with office: return dd("operator", *args, "--dir", f"office{p}", "--json")
+
+def within(seconds, test):
+    end = time.time() + seconds
+    while not (got := test()) and time.time() < end: time.sleep(0.25)
+    return got
+
+def spawn(job, *args):
+    def guarded():
+        try: job(*args)
+        except Exception: expect("the run", False, job.__name__, traceback.format_exc()[-300:])
+    thread = threading.Thread(target=guarded, daemon=True)
+    thread.start()
+    return thread
+
+def launch(name, *args):
+    with open(f"logs/{name}.log", "a") as log:
+        procs[name] = subprocess.Popen([BIN, *map(str, args)], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+def kill(*names):
+    for name in names:
+        expect("no crash", procs[name].poll() is None, f"{name} ran until it was killed")
+        procs[name].kill(), procs[name].wait()
+
+def pause(name, during):
+    procs[name].send_signal(signal.SIGSTOP), during(), procs[name].send_signal(signal.SIGCONT)
+
+# ---- Operators, and faults of nodes
+
+def sign(p, file, *more):
+    return op(p, "sign", file, "--approve", must(dd("operator", "show", file, "--json"))["draft"], *more)
+
+def sign_all(file):
+    copies = [shutil.copy(file, f"{p}.{file}") for p in (1, 2, 3)]
+    for p in (1, 2, 3): must(sign(p, copies[p - 1]))
+    return copies
+
+def enrol(p, into, *names):
+    for name, folder in must(op(p, "enrol", *names, "--into", into, "--data", Path(f"data{p}").resolve()))["folders"].items():
+        data, file = Path(f"data{p}", Path(folder).name), Path(folder, "node.toml")
+        metrics = nodes[name]["metrics"] if name in nodes else f"{HOST}{p}:{17100 + len(nodes)}"
+        data.mkdir(parents=True, exist_ok=True)
+        file.write_text(f'metrics = "{metrics}"\n' + file.read_text())
+        nodes[name] = dict(file=file, data=data, metrics=metrics)
+
+def set_up():
+    global GENESIS
+    for p, floor in (1, 200), (2, 400), (3, 400):
+        must(dd("operator", "init", f"office{p}", "--position", p, "--floor", floor, "--root", f"root{p}.pem"))
+        for i in range(3): must(op(p, "add", "replica", f"{HOST}{p}:1700{i}", "--ledger", f"{HOST}{p}:1701{i}"))
+        must(op(p, "add", "worker", *(f"{HOST}{p}:1702{i}" for i in range(4))))
+    must(op(1, "add", "gateway", *(f"{HOST}1:1703{i}" for i in range(3))))
+    first = must(op(1, "draft", "1.toml", "--part", "office2/part.toml", "--part", "office3/part.toml", "--name", "Audit",
+                    "--period", f"{P}s", "--noise", 500, "--capacity", 1000, "--begin", "15s"))
+    GENESIS = calendar.timegm(time.strptime(first["begins"], "%Y-%m-%dT%H:%M:%SZ"))
+    copies = sign_all("1.toml")
+    refused("accept with two signatures", op(1, "accept", *copies[:2]), "sign")
+    for p in 1, 2, 3: must(op(p, "accept", *copies)), enrol(p, f"machines{p}")
+    shutil.copy("office1/network.toml", "network.toml")
+    for name, n in nodes.items():
+        if "replica" in name: must(dd("ledger", "init", n["file"]))
+        launch(name, "node", n["file"])
+    return first["fingerprint"]
+
+def get(name, path):
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{nodes[name]['metrics']}{path}", timeout=3) as r:
+            return r.status, r.read().decode()
+    except urllib.error.HTTPError as e: return e.code, e.read().decode()
+    except OSError as e: return 0, str(e)
+
+status = lambda p: dd("status", f"office{p}/node.toml", "--json")
+shown = lambda name: next(n["state"] for n in status(name[-1])[1]["nodes"] if n["id"] == name)
+
+def back(*names):
+    for name in names:
+        if name not in procs or procs[name].poll() is not None: launch(name, "node", nodes[name]["file"])
+    for name in names:
+        expect("readiness", within(READY, lambda: get(name, "/readyz")[0] == 200), f"{name} is ready again", get(name, "/readyz"))
+
+def disk(name, old=None):
+    shutil.rmtree(nodes[name]["data"])
+    shutil.copytree(old, nodes[name]["data"]) if old else nodes[name]["data"].mkdir()
+
+def fault(how, name, seconds):
+    note("fault", how=how, who=name)
+    if how == "pause": pause(name, lambda: time.sleep(seconds))
+    elif how == "cut": cut.add(17030 + int(name[7])), time.sleep(seconds), cut.discard(17030 + int(name[7]))
+    elif how == "revoke": revoke(name)
+    else:
+        kill(name), time.sleep(seconds / 2)
+        expect("status", shown(name) != "ready", f"dead {name} is not shown as ready")
+        if how != "kill": disk(name, f"old/{name}" if how == "old" else None)
+    back(name)
+
+def revoke(name):
+    """Holds the node's key as a thief would, with a connection open to each other replica and to a worker of each position."""
+    p, folder, tls = name[-1], nodes[name]["file"].parent, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
+    tls.load_cert_chain(folder / "cert.pem", folder / "key.pem")
+    def ask(at, s=None):
+        try:
+            s = s or tls.wrap_socket(socket.create_connection(at, 2))
+            s.sendall(b"GET / HTTP/1.1\r\nHost: x\r\n\r\n")
+            return s if s.recv(4096).startswith(b"HTTP") else None
+        except OSError: return None
+    targets = [(HOST + p, 17000 + i) for i in range(3) if name != f"replica{i}.p{p}"] + [(HOST + q, 17023) for q in "123"]
+    held = {at: s for at in targets if (s := ask(at))}
+    expect("revocation", len(held) >= 2, f"{name}'s key opens doors before it is revoked", list(held))
+    must(op(p, "revoke", name[:-3]))
+    let_in = lambda: [at for at, s in held.items() if ask(at, s) or ask(at)]
+    expect("revocation", within(SHUT, lambda: not let_in()), f"{name} is shut out, on open connections too", let_in())
+    expect("revocation", within(SHUT, lambda: shown(name) != "ready"), f"revoked {name} is not shown as ready")
+    kill(name), disk(name), enrol(p, f"again{p}", name[:-3]), back(name)
+    expect("revocation", not any(map(ask, targets)), f"{name}'s old key stays out once the name has a new one")
+
+def lane(p):
+    """One position's faults, one node at a time. The three lanes run side by side."""
+    r = draw(f"lane {p}")
+    plan = [(how, role) for how in ("kill", "pause", "old", "empty") for role in ("replica", "worker")]
+    plan += [(how, "gateway") for how in ("kill", "pause", "cut")] if p == 1 else []
+    plan += [("revoke", {1: "worker", 2: "replica", 3: "worker"}[p])]
+    r.shuffle(plan)
+    for i, (how, role) in enumerate(plan):
+        if p == 1 and i == 4:  # The desk is away, and every copy of the boards that it has yet to read is lost in turn.
+            for w in range(4): fault("empty", f"worker{w}.p1", 0)
+            users["desk"].may_return.set()
+        fault(how, f"{role}{r.randrange(3)}.p{p}", r.uniform(1, 6))
+        time.sleep(r.uniform(0, 2) if p == 1 else r.uniform(3, 7))
+
+def disasters():
+    r = draw("disasters")
+    p = r.randint(1, 3)
+    a, b, c = r.sample([f"replica{i}.p{p}" for i in range(3)], 3)
+    note("fault", how="no majority", who=f"p{p}"), kill(a, b)
+    since = now()
+    time.sleep(6 * P)
+    ok, view = status(p)
+    expect("status", not ok and view["state"] == "stalled", "no majority is shown as stalled, with status 1", view["state"])
+    disk(a, f"old/{a}"), launch(a, "node", nodes[a]["file"]), time.sleep(3 * P)
+    for name in a, c:
+        expect("readiness", get(name, "/readyz")[0] not in (0, 200) and get(name, "/healthz")[0] == 200, f"{name} waits for {b}")
+    note("stall", since=since), back(a, b, c), time.sleep(4 * P)
+    everyone = [n for n in nodes if n[-1] == "1"]
+    note("fault", how="kill all", who="p1"), kill(*everyone), time.sleep(r.uniform(0, 3)), back(*everyone), time.sleep(3 * P)
+    p = r.randint(1, 3)
+    three = r.sample([f"replica{i}.p{p}" for i in range(3)], 3)
+    note("fault", how="two disks lost", who=f"p{p}"), kill(*three), disk(three[0]), disk(three[1])
+    since, first = now(), int(now() / P) + 8
+    refused("a new ledger from a round that has been", dd("ledger", "replace", nodes[three[0]]["file"], "--from", first - 9), "round")
+    for name in three: must(dd("ledger", "replace", nodes[name]["file"], "--from", first))
+    back(*three), until((first - 1) * P), note("stall", since=since)
+
+def edition():
+    must(op(1, "add", "worker", f"{HOST}1:17024")), must(op(1, "drain", "worker0"))
+    refused("removing a worker that keeps boards", op(1, "remove", "worker0"), "needed")
+    with office:
+        must(op(1, "draft", "2.toml", "--noise", 800, "--begin", "30s")), must(op(1, "draft", "rival.toml", "--noise", 900, "--begin", "30s"))
+        copies = sign_all("2.toml")
+        refused("a second draft under one number", sign(2, "rival.toml"), "sign")
+        refused("publishing with two signatures", op(1, "publish", *copies[:2]), "sign")
+    note("fault", how="edition", who="2")
+    for p in 1, 2, 3: must(op(p, "publish", *copies))
+    enrol(1, "machines1", "worker4"), launch("worker4.p1", "node", nodes["worker4.p1"]["file"])
+    time.sleep(32)
+    with office:
+        late = must(op(1, "draft", "3.toml", "--noise", 900, "--begin", f"{7 * P}s"))
+        copies = sign_all("3.toml")
+    until((late["from"] - 3) * P)
+    refused("publishing in the last four periods", op(1, "publish", *copies), "late|soon")
+
+def refusals():
+    must(op(1, "draft", "good.toml", "--noise", 600, "--begin", "1h"))
+    good = Path("good.toml").read_text()
+    keys, earlier = re.findall(r'signing_key = "(.*)"', good), good.index("[[earlier]]")
+    for what, text, why in [
+            ("noise under the floor", good.replace("noise = 600", "noise = 399"), "floor"),
+            ("a moved worker", good.replace(f"{HOST}2:17020", "127.0.0.9:17020", 1), "part"),
+            ("another's signing key", good.replace(keys[1], keys[2], 1), "part|key"),
+            ("a changed past", good[:earlier] + good[earlier:].replace("noise = 500", "noise = 501"), "earlier|past|edition"),
+            ("a dropped past", good[:earlier], "earlier|past|edition"),
+            ("another period", good.replace('period = "2s"', 'period = "3s"'), "network"),
+            ("a beginning too soon", re.sub(r"from = \d+", f"from = {int(now() / P) + 2}", good, 1), "soon|begun"),
+            ("a beginning too far", re.sub(r"from = \d+", f"from = {91 * 86400 // P}", good, 1), "90 days")]:
+        Path("bad.toml").write_text(text)
+        refused("signing " + what, sign(2, "bad.toml"), why)
+    refused("signing another draft than was read", op(2, "sign", "good.toml", "--approve", "aaaaa"), "draft")
+    refused("signing with another's root", sign(2, "good.toml", "--root", "root3.pem"), "root")
+    refused("a new period", op(1, "draft", "x.toml", "--period", "3s", "--begin", "1h"), "never change")
+    refused("draining a replica", op(2, "drain", "replica0"), "never")
+    refused("removing a worker that is not drained", op(2, "remove", "worker0"), "drain")
+    refused("a fourth replica", op(2, "add", "replica", "127.0.0.9:1", "--ledger", "127.0.0.9:2"), "exactly 3")
+    refused("a gateway at position 2", op(2, "add", "gateway", "127.0.0.9:1"), "no gateways")
+    Path("bad.toml").write_text(Path("network.toml").read_text().replace("noise = 500", "noise = 499"))
+    refused("a changed network file", dd("init", "--store", "no1", "--network", "bad.toml"), "sign")
+    refused("another fingerprint", dd("init", "--store", "no2", "--network", "network.toml", "--fingerprint", "-".join(["aaaaa"] * 6)), "fingerprint")
+    refused("4,001 bytes", users["pair0a"].run("send", MARK + "pair0b", text="a" * 4001), "4,000")
+    refused("a second chat on one store", users["idle0"].run("chat"), "running|in use")
+
+# ---- Messengers
+
+class User:
+    def __init__(self, name, fingerprint, *more):
+        self.name, self.store, self.up, self.busy, self.may_return = name, f"stores/{name}", False, threading.Lock(), threading.Event()
+        must(self.run("init", "--network", "network.toml", "--fingerprint", fingerprint, *more))
+        self.proxy, self.partners, users[name] = socket.create_server(("127.0.0.1", 0)), [], self
+        spawn(self.serve), self.start()
+
+    def run(self, *args, **more):
+        return dd(*args, "--store", self.store, "--json", **more)
+
+    def start(self):
+        log = Path(f"logs/{self.name}.log")
+        pages = lambda: log.read_text().count('"url"') if log.exists() else 0
+        for _ in range(20):  # A command that ran while chat was down may still hold the store.
+            before = pages()
+            launch(self.name, "chat", "--store", self.store, "--json", "--socks5", "127.0.0.1:%d" % self.proxy.getsockname()[1])
+            within(60, lambda: pages() > before or procs[self.name].poll() is not None)
+            if pages() > before: break
+        self.up = True
+
+    def serve(self):
+        while True: spawn(self.tunnel, self.proxy.accept()[0])
+
+    def tunnel(self, near):
+        read = lambda s, n: s.recv(n, socket.MSG_WAITALL)
+        def pump(a, b, way):
+            try:
+                while len(head := read(a, 5)) == 5:
+                    body = read(a, int.from_bytes(head[3:], "big"))
+                    note("wire", who=self.name, way=way, size=len(body) - 17, gateway=port)  # 17: TLS 1.3's type and tag
+                    while self.name in cut or port in cut: time.sleep(0.1)
+                    b.sendall(head + body)
+                b.shutdown(socket.SHUT_RDWR)
+            except OSError: b.close()
+        try:
+            method = 2 if 2 in read(near, read(near, 2)[1]) else 0
+            near.sendall(bytes([5, method]))
+            if method: read(near, read(near, 2)[1]), read(near, read(near, 1)[0]), near.sendall(b"\1\0")
+            host = socket.inet_ntoa(read(near, 4)) if read(near, 4)[3] == 1 else read(near, read(near, 1)[0]).decode()
+            port = int.from_bytes(read(near, 2), "big")
+            far = socket.create_connection((host, port))
+            for s in near, far: s.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            near.sendall(b"\5\0\0\1" + bytes(6))
+        except (OSError, IndexError): return near.close()
+        spawn(pump, far, near, "down"), pump(near, far, "up")
+
+    def view(self, *more):
+        since, (ok, out) = now(), self.run("inbox", *more)
+        if not ok: return note("blind", who=self.name, new=bool(more), error=out)
+        note("new" if more else "view", who=self.name, since=since, status=out["status"], contacts={c["id"]: dict(
+            state=c["state"], safety=c.get("safetyNumber"), out=[[digest(m["text"]), m["state"]] for m in c["messages"] if m["mine"]],
+            got=[digest(m["text"]) for m in c["messages"] if not m["mine"]]) for c in out["contacts"]})
+        return out
+
+    def send(self, contact, size, r, *more):
+        text = f"{MARK}{r.getrandbits(48):x} " + "".join(r.choices([MARK, " ", "é", "\n", "語", "😀", "<b>", "\t", '"'], k=size))
+        text, since = text.encode()[:size].decode(errors="ignore"), now()
+        text += "." * (size - len(text.encode()))
+        ok, out = self.run("send", contact, *more, text=text)
+        # send drops the line ends that close its standard input. A --wait that fails may still say that the message is saved.
+        note("send", who=self.name, contact=contact, text=digest(text.rstrip("\n")), size=size, since=since,
+             ok=ok or "is saved" in str(out), delivered=ok and bool(more), error=None if ok else out)
+
+def talk(u, contact, pieces, gap, first=0):
+    r = draw(f"talk {u.name} {u.partners}")
+    if first: u.send(contact, first, r)
+    while pieces > 0 and now() < TALK:
+        size = r.choice([20, 30, 75, 76, 77, 152, 153, 280, 304, 305, 700]) if "canary" not in u.name else 30
+        u.send(contact, size, r, *(["--wait", "8s"] if r.random() < 0.2 and "canary" not in u.name else []))
+        pieces -= -(-size // 76)
+        time.sleep(gap if "canary" in u.name else min(r.expovariate(1 / gap) * (r.random() < 0.7), max(0, TALK - now())))
+
+def meet(u, partner, contact):
+    u.partners.append(partner), note("meet", who=u.name, contact=contact["id"], partner=partner)
+    return contact["id"]
+
+def pair(a, b, first, pieces, gap):
+    invitation = must(users[a].run("invite", MARK + b))
+    ids = meet(users[a], b, invitation), meet(users[b], a, must(users[b].run("join", MARK + a, text=invitation["invitation"])))
+    for t in [spawn(talk, users[a], ids[0], pieces[0], gap, first), spawn(talk, users[b], ids[1], pieces[1], gap)]: t.join()
+
+def source(u, card, when):
+    until(when)
+    with u.busy: contact = meet(u, "desk", must(u.run("knock", "--name", MARK + "desk", text=card)))
+    talk(u, contact, 8, 20)
+
+def desk(u):
+    r = draw("desk")
+    while not over.wait(1):
+        for c in ((u.up and u.view("--new")) or {}).get("contacts", []):
+            if c["state"] == "request": u.run("accept", c["id"], "--name", MARK + c["id"])
+            elif c["messages"] and now() < TALK: u.send(c["id"], r.choice([30, 100]), r)
+
+def upset(u, how, seconds):
+    with u.busy:
+        note("fault", how=how, who=u.name)
+        if how == "pause": return pause(u.name, lambda: time.sleep(seconds))
+        if how == "cut": return cut.add(u.name), time.sleep(seconds), cut.discard(u.name)
+        u.up = False
+        kill(u.name), time.sleep(seconds)
+        for name in u.partners: users[name].view()  # All that they now call delivered must be on the dead one's disk.
+        u.view()
+        if how == "away": u.may_return.wait(120)
+        u.start()
+
+def watch(u):
+    while not over.wait(draw(u.name).uniform(2, 4)):
+        if u.up: u.view()
+
+def leaks(*folders):
+    return [str(f) for folder in folders for f in Path(folder).rglob("*") if f.is_file() and MARK.encode() in f.read_bytes()]
+
+def last_checks():
+    for name in nodes:
+        text = get(name, "/metrics")[1]
+        Path(f"logs/{name}.metrics").write_text(text)
+        odd = re.findall(r"(?m)^(?!deaddrop_|#).+|^deaddrop_moment_seconds.* \d+\.\d\d+$", text)
+        expect("logs and metrics", text and not odd and get(name, "/debug/pprof/")[0] == 404, f"{name}: own metrics only, in tenths", odd)
+        told = re.findall(r"127\.0\.0\.1:\d+.*|panic.*", Path(f"logs/{name}.log").read_text()) if "gateway" in name else []
+        expect("logs and metrics", not told, f"{name} logs no client's address", told)
+        expect("readiness", get(name, "/readyz")[0] == 200, f"{name} is ready at the end", get(name, "/readyz"))
+    for name in "replica0.p1", "worker1.p3", "gateway0.p1":
+        ok, out = dd("doctor", nodes[name]["file"], "--json")
+        expect("status", ok, f"doctor passes {name}", out)
+    sockets = subprocess.run(["ss", "-Htunp"], capture_output=True, text=True).stdout.splitlines()
+    direct = lambda name: [s for s in sockets if f"pid={procs[name].pid}," in s and HOST in s.split()[5]]
+    expect("socks5", direct("crowd") and not any(map(direct, users)), "only the crowd, which has no proxy, connects directly")
+    for u in users.values(): expect("edition", u.view()["status"]["edition"] == 2, f"{u.name} has followed to edition 2")
+    u, v = users["pair1a"], users["pair1b"]
+    must(dd("wipe", "--yes", "--store", u.store, env={"DEADDROP_PASSPHRASE": ""})), time.sleep(1)
+    since = now()
+    kill(v.name)
+    refused("a wrong passphrase", v.run("inbox", env={"DEADDROP_PASSPHRASE": "wrong"}), "passphrase")
+    refused("chat without the proxy, once it has had one", v.run("chat"), "proxy")
+    until(since + 3 * P)
+    sent = [e for e in events if e["kind"] == "wire" and e["who"] == u.name and e["way"] == "up" and e["t"] > since]
+    expect("wipe", not sent and not list(Path(u.store).glob("*")) and not u.run("inbox")[0], "nothing is left, shown or sent", sent)
+    kill(*(n for n in procs if n not in (u.name, v.name)))
+    Path("planted").mkdir(), Path("planted/x").write_text("x" + MARK)
+    found = leaks("stores", "data1", "data2", "data3", "old", "logs", "tmp", "planted")
+    expect("no plaintext", found == ["planted/x"], "no text, name or passphrase in a store, node or log", found)
+
+def run():
+    fingerprint, r = set_up(), draw("cast")
+    cast = [["desk", "--desk", "Times", "--lines", 14]] + [[f"source{i}"] for i in range(12)] + [[f"idle{i}"] for i in range(4)]
+    cast += [[f"{pair}{side}"] for pair in [f"pair{i}" for i in range(9)] + ["canary"] for side in "ab"]
+    list(ThreadPoolExecutor(4).map(lambda c: User(c[0], fingerprint, *c[1:]), cast))
+    launch("crowd", "chat", "--store", "stores/crowd", "--network", "network.toml", "--lines", 300)
+    card, talkers = must(users["desk"].run("card"))["card"], [spawn(pair, "canarya", "canaryb", 0, (99, 0), 2 * P)]
+    for i in range(9):
+        pieces = (0, 20) if i == 0 else (r.choice([5, 25, 45]), r.choice([0, 10, 45]))
+        talkers.append(spawn(pair, f"pair{i}a", f"pair{i}b", {0: 4000, 1: 1500}.get(i, 0), pieces, r.choice([4, 12, 25])))
+    for i in range(12):
+        talkers.append(spawn(source, users[f"source{i}"], card, r.uniform(*[(12, 22), (STORM, STORM + 12), (60, 170)][i % 3])))
+    spawn(desk, users["desk"]), [spawn(watch, u) for u in users.values()]
+    until(CALM[1] * P + 1), refusals(), until(STORM)
+    for name, n in nodes.items(): pause(name, lambda: shutil.copytree(n["data"], f"old/{name}"))
+    def storm():
+        for t in [spawn(lane, p) for p in (1, 2, 3)] + [spawn(lambda: (time.sleep(r.uniform(5, 40)), edition()))]: t.join()
+        disasters()
+    upsets, s = [spawn(upset, users["desk"], "away", 28 * P)], draw("upsets")
+    faults, victims = spawn(storm), sorted(n for n in users if "canary" not in n)
+    while faults.is_alive():
+        u, how, seconds = users[s.choice(victims + ["desk"] * 2)], s.choice(["kill"] * 4 + ["pause", "cut"]), s.uniform(0, 6)
+        if not u.busy.locked(): upsets.append(spawn(upset, u, how, seconds))
+        time.sleep(s.expovariate(1 / 1.5))
+    for t in upsets + talkers: t.join()
+    drain(), over.set(), time.sleep(2), users["desk"].view("--new"), last_checks()
+
+def drain():
+    """With all faults over, waits a round for each piece of the longest queue, and SLACK more."""
+    def left():
+        contacts = [(u, c) for u in users.values() for c in u.view()["contacts"]]
+        return contacts, max(sum(-(-len(m["text"].encode()) // 76) - m["sent"] // 76 + 1 for m in c["messages"]
+                                 if m["mine"] and m["state"] != "delivered") for _, c in contacts)
+    contacts, pieces = left()
+    for u, c in contacts:  # A knock whose three tries have all failed is the user's to repeat. One that was posted is not.
+        if "source" in u.name and c["state"] not in ("knocking", "waiting", "active"):
+            note("fault", how=f"knock again after {c['state']}", who=u.name), u.run("knock", "--again", c["id"])
+    note("fault", how=f"all healed, {pieces} pieces to go", who="")
+    within((pieces + SLACK) * P, lambda: time.sleep(P) or left()[1] == 0)
+
+# ---- The checker, which sees only the record
+
+def check(record):
+    """Returns how many checks each promise had, and its breaches."""
+    count, bad, of = collections.Counter(), collections.defaultdict(list), collections.defaultdict(list)
+    def hold(promise, ok, *what):
+        count[promise] += 1
+        if not ok: bad[promise].append(" ".join(map(str, what)))
+    for e in record: of[e["kind"]].append(e)
+    for e in of["expect"]: hold(e["promise"], e["ok"], f"{e['t']:.1f}", e["what"], e["saw"])
+    views, sends, ends = collections.defaultdict(list), collections.defaultdict(list), collections.defaultdict(list)
+    for e in of["view"]:
+        hold("right clock not called wrong", not e["status"].get("clockWrong"), f"{e['t']:.1f}", e["who"], e["status"])
+        views[e["who"]].append(e)
+    for e in of["send"]: sends[e["who"], e["contact"]].append(e)
+    last = {(who, i): c for who, vs in views.items() for i, c in vs[-1]["contacts"].items()}
+    for key, c in last.items(): ends[c["safety"]].append(key)
+    at = lambda e, i: e["contacts"].get(i, dict(out=[], got=[]))
+    peer = {a: b for safety, two in ends.items() if safety and len(two) == 2 for a, b in (two, two[::-1])}
+    for e in of["meet"]:
+        hold("knocks" if e["partner"] == "desk" else "right person", peer.get((e["who"], e["contact"]), [0])[0] == e["partner"], e)
+    hold("knocks", len(views["desk"][-1]["contacts"]) == sum(e["partner"] == "desk" for e in of["meet"]), "not one contact a source")
+    for (who, i), c in last.items():
+        mine, out = sends[who, i], [text for text, _ in c["out"]]
+        hold("queued survives", out == [s["text"] for s in mine if s["ok"] or s["text"] in out], who, i, "queue is not what was sent")
+        theirs = [text for text, _ in last[peer[who, i]]["out"]] if (who, i) in peer else []
+        hold("all arrives", c["got"] == theirs and all(s == "delivered" for _, s in c["out"]), who, i, c["state"], len(c["got"]), "of", len(theirs))
+        told = [(v["t"], {t for t, s in at(v, i)["out"] if s == "delivered"}) for v in views[who]]
+        told += [(s["t"], {s["text"]}) for s in mine if s["delivered"]]
+        for v in views[who]:
+            got, queue, where = at(v, i)["got"], dict(at(v, i)["out"]), (who, i, f"at {v['t']:.1f}")
+            hold("right person", set(got) <= set(theirs), *where, "has a text that its partner did not send")
+            hold("once, in order", got == theirs[:len(got)], *where, got, theirs)
+            hold("queued survives", all(s["text"] in queue for s in mine if s["ok"] and s["t"] < v["since"]), *where)
+            hold("nothing goes back", all(len(at(w, i)["got"]) <= len(got) for w in views[who] if w["t"] < v["since"]) and
+                 all(queue.get(x) == "delivered" for t, xs in told if t < v["since"] for x in xs), *where)
+        other, j = peer.get((who, i), (None, None))
+        for v in views.get(other, []):
+            got = set(at(v, j)["got"])
+            hold("delivered means stored", all(xs <= got for t, xs in told if t < v["since"]), who, "to", other, f"at {v['t']:.1f}")
+            for e in (e for e in of["stall"] if e["since"] < v["t"] < e["t"]):
+                for s in (s for s in mine if e["since"] < s["since"] < v["t"]): hold("stall", s["text"] not in got, who, v["t"])
+        if who == "desk":  # A call that died with the desk may have marked messages that it never printed.
+            read, lost = [x for e in of["new"] for x in at(e, i)["got"]], any(e["new"] for e in of["blind"])
+            hold("inbox --new", read == [x for x in c["got"] if x in read or not lost], i, read, c["got"])
+    check_wire(of["wire"], hold)
+    for promise in "stall", "delivered means stored", "equal wire", "inbox --new", "revocation", "wipe":
+        hold("the run", count[promise], promise, "was never put to the test")
+    return count, bad
+
+def check_wire(wire, hold):
+    """In the calm rounds, idle, talking and knocking clients send one 267-byte frame at a fixed offset, and get the same bytes."""
+    lines, down = collections.defaultdict(list), {}
+    for e in wire: lines[e["who"]].append(e)
+    for who in sorted(set(lines) - {"desk"}):
+        home, calm = lines[who][0], [e for e in lines[who] if CALM[0] + 0.45 <= e["t"] / P < CALM[1] + 0.45]
+        for hello in [e for e in calm if (e["way"], e["size"]) == ("up", home["size"])][:1]:
+            # One that had moved may go back to its first gateway, a quarter period after a deadline: a handshake and announcements.
+            burst = [e for e in calm if 0 <= e["t"] - hello["t"] < P / 10 and e["gateway"] == hello["gateway"]]
+            hold("equal wire", calm[0]["gateway"] != hello["gateway"] == home["gateway"] and 0.25 <= hello["t"] / P % 1 < 0.35
+                 and [e["size"] for e in burst[:9]] == [e["size"] for e in lines[who][:9]]
+                 and all(e["way"] == "down" and e["size"] % 337 == 0 for e in burst[9:]), who, "reconnected", burst)
+            calm = [e for e in calm if e not in burst]
+        up = [(e["t"] / P, e["size"]) for e in calm if e["way"] == "up"]
+        hold("equal wire", [(int(t), size) for t, size in up] == [(r, 267) for r in range(*CALM)], who, up)
+        middle = statistics.median([t % 1 for t, _ in up] or [0])
+        hold("equal wire", 0.5 <= middle <= 0.87 and all(abs(t % 1 - middle) < 0.1 for t, _ in up), who, "offsets", up)
+        down[who] = sum(e["size"] for e in calm if e["way"] == "down" and e["size"] != 12)  # 12: Waiting, for a slow round
+    hold("equal wire", len(down) == 36 and len(set(down.values())) == 1, "bytes received", down)
+
+def plants(record):
+    """Breaches to plant, one at a time: each is a promise, the events to pick from, and what to do to the last of them."""
+    one = lambda e: next(iter(e["contacts"].values()))
+    view = lambda who, lo=0, hi=1e9: lambda e: e["kind"] == "view" and e["who"] == who and lo < e["t"] < hi
+    wire = lambda way: lambda e: e["kind"] == "wire" and (e["who"], e["way"]) == ("pair0a", way) and e["t"] < 20 and e["size"] > 12
+    stall = next(e for e in record if e["kind"] == "stall")
+    sent = [e["text"] for e in record if e["kind"] == "send" and e["who"] == "canarya"]
+    return [("once, in order", view("canaryb"), lambda e: one(e)["got"].append(sent[-1])),
+            ("once, in order", view("canaryb"), lambda e: one(e)["got"].reverse()),
+            ("right person", view("pair0b"), lambda e: one(e)["got"].append(sent[0])),
+            ("all arrives", view("canaryb"), lambda e: one(e)["got"].pop()),
+            ("queued survives", view("pair0a", hi=30), lambda e: one(e)["out"].clear()),
+            ("delivered means stored", view("pair0a", hi=30), lambda e: one(e)["out"][0].__setitem__(1, "delivered")),
+            ("nothing goes back", view("canaryb", hi=100), lambda e: one(e)["got"].clear()),
+            ("stall", view("canaryb", hi=stall["t"]), lambda e: one(e).update(got=sent)),
+            ("knocks", view("desk"), lambda e: e["contacts"].popitem()),
+            ("inbox --new", lambda e: e["kind"] == "new" and any(c["got"] for c in e["contacts"].values()),
+             lambda e: [c["got"].extend(c["got"]) for c in e["contacts"].values()]),
+            ("equal wire", wire("up"), lambda e: e.update(size=268)), ("equal wire", wire("up"), lambda e: e.update(t=e["t"] - 0.3)),
+            ("equal wire", wire("down"), lambda e: e.update(way="up", size=next(w["size"] for w in record if w["kind"] == "wire"))),
+            ("equal wire", wire("down"), lambda e: e.update(size=e["size"] + 1))]
+
+def judge(record):
+    count, bad = check(record)
+    tally = lambda kind, key: dict(collections.Counter(key(e) for e in record if e["kind"] == kind))
+    print("faults:", tally("fault", lambda e: re.sub(r"\d.*|(?<=canary).", "", e["who"]) + " " + e["how"]))
+    print("sends that succeeded:", tally("send", lambda e: e["ok"]), "views:", tally("view", lambda e: "live" if e["status"]["running"] else "disk"))
+    for promise in sorted(count):
+        print(f"{'BROKEN' if bad[promise] else 'held':6} {promise}: {len(bad[promise])} of {count[promise]} checks failed")
+        for line in bad[promise][:4]: print("         ", line[:400])
+    missed, planted = [], plants(record)
+    for promise, pick, spoil in planted:
+        changed, i = list(record), max(i for i, e in enumerate(record) if pick(e))
+        changed[i] = copy.deepcopy(record[i])
+        spoil(changed[i])
+        if set(check(changed)[1][promise]) <= set(bad[promise]): missed.append(promise)
+    print(f"planted breaches: {len(planted) - len(missed)} of {len(planted)} caught", *missed)
+    return 1 if missed or any(bad.values()) else 0
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("binary", nargs="?"), parser.add_argument("folder")
+    parser.add_argument("--seed", type=int, default=1), parser.add_argument("--check", action="store_true")
+    args = parser.parse_args()
+    folder = Path(args.folder).resolve()
+    if not args.check:
+        BIN, SEED, GENESIS = os.path.abspath(args.binary), args.seed, time.time()
+        folder.mkdir(parents=True), os.chdir(folder), [os.mkdir(d) for d in ("logs", "stores", "tmp")]
+        os.environ.update(DEADDROP_PASSPHRASE=PASS, TMPDIR=str(folder / "tmp"), HOME=str(folder / "tmp"))
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
+        print(must(dd("version")).strip(), "seed", SEED, flush=True)
+        try: run()
+        finally:
+            for proc in list(procs.values()): proc.kill()
+            Path("record.jsonl").write_text("".join(json.dumps(e) + "\n" for e in list(events)))
+    sys.exit(judge([json.loads(line) for line in (folder / "record.jsonl").open()]))
