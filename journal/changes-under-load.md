@@ -47,6 +47,13 @@ with 0 violations, but clients had only 25,051 of 28,000 and 30,938 of 36,000 re
 slowest reply took 25 s. The cause was not measured. The generators ran up to 4 s behind, and in the restart story the losses began before any
 gateway was stopped, so suspect full processors first. If so, ports may not have been the whole cause above.
 
+## Checked afterwards
+
+Planted bugs were caught: a new edition that keeps the old noise, a revocation that spares open connections, and one aborted round.
+The noise and theft stories each failed once while they were being written, and we do not know why. Each then passed 4 runs of 4. Beside six
+busy loops on their four cores each passed 2 of 3. In the failed run, with two more networks and a compiler there too, the load fell 5 and 8 s
+behind its schedule and clients missed the first rounds; every round committed, with 0 violations. So the stories need their cores.
+
 ## Not shown
 
 Full size, and links with delay. The load's clients share one description, so an edition that reaches one has reached all. The drained worker of
