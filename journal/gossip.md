@@ -14,7 +14,7 @@ Only the last was built.
 - **The ledger.** It needs a majority, which the stolen machine may be part of; it forgets; and a replica needs its
   peers' addresses before it can read it.
 - **Push.** The sender sets the pace, and must remember who was down.
-- **Pull** (`internal/news`). Each second a replica asks the other eight, and any other node its own three, saying which
+- **Pull** (`internal/gossip`). Each second a replica asks the other eight, and any other node its own three, saying which
   edition it has and a digest of its revocations. The usual answer is `{}`. Both kinds of news are signed, so the path
   does not matter, and catching up is the same as keeping up.
 

@@ -5,7 +5,7 @@ reused nonce and no missing authorisation. It found these, none of which a deliv
 
 | | finding | what it would have cost | now |
 |---|---|---|---|
-| 1 | Anyone could use up a replica's files with idle sockets. Run: etcd died, and shares outlived their rounds. | a position down, and secrets on disk | `internal/door` limits unfinished handshakes, oldest out first, and each other organisation's connections |
+| 1 | Anyone could use up a replica's files with idle sockets. Run: etcd died, and shares outlived their rounds. | a position down, and secrets on disk | `internal/link/listener.go` limits unfinished handshakes, oldest out first, and each other organisation's connections |
 | 2 | Each copy of an onion was opened, tagged and compared. With 100,000 copies each of two onions, position 3 took 67.9 ms if they talked and 63.2 ms if not. | a corrupt position 2 tests a pair by timing, with no noise in the way | copies are set aside by their ciphertext before anything is opened |
 | 3 | The page's first sentence read (ε, δ) as "the odds at most double, except with chance δ". That chance is about 1 in 600. | a false claim | reworded |
 | 4 | `talk \| head -1` died of SIGPIPE when the partner's first line came. | the network sees who just received | ignored; nothing is printed under the lock |

@@ -14,8 +14,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/BurntSushi/toml"
-
 	"github.com/harborline/deaddrop/internal/network"
 )
 
@@ -200,36 +198,6 @@ func parseKeys(text []byte) (keys []ed25519.PrivateKey) {
 		}
 	}
 	return keys
-}
-
-// Write saves f as node.toml in dir, beside the keys, and returns its path. The
-// signing key is nil for all but replicas.
-func Write(dir string, f File, cert tls.Certificate, signing ed25519.PrivateKey) (string, error) {
-	f.Cert, f.Key = "cert.pem", "key.pem"
-	files := map[string][]byte{f.Cert: CertPEM(cert.Certificate...)}
-	keys := map[string]any{f.Key: cert.PrivateKey}
-	if signing != nil {
-		f.SigningKey = "signing.pem"
-		keys[f.SigningKey] = signing
-	}
-	for name, key := range keys {
-		der, err := x509.MarshalPKCS8PrivateKey(key)
-		if err != nil {
-			return "", err
-		}
-		files[name] = pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
-	}
-	text, err := toml.Marshal(f)
-	if err != nil {
-		return "", err
-	}
-	files["node.toml"] = text
-	for name, data := range files {
-		if err := os.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
-			return "", err
-		}
-	}
-	return filepath.Join(dir, "node.toml"), nil
 }
 
 // CertPEM encodes a chain of DER certificates.

@@ -37,10 +37,9 @@ func newFolder(t *testing.T, role network.Role) *folder {
 }
 
 func (f *folder) issue(role network.Role, authority int, life time.Duration, signing ed25519.PrivateKey) {
-	cert, err := f.founders.Authorities[authority].Issue(network.ID{Position: 1, Role: role}, time.Now(), life)
+	cert, err := nt.Issue(f.founders.Authorities[authority], network.ID{Position: 1, Role: role}, time.Now(), life)
 	f.check(err)
-	_, err = Write(f.dir, File{Network: "network.toml", Data: "data"}, cert, signing)
-	f.check(err)
+	nt.WriteNode(f.dir, "network.toml", "data", cert, signing)
 }
 
 func (f *folder) check(err error) {

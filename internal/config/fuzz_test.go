@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/BurntSushi/toml"
+
 	"github.com/harborline/deaddrop/internal/network"
 	nt "github.com/harborline/deaddrop/internal/network/networktest"
 )
@@ -14,11 +16,14 @@ import (
 func FuzzFiles(f *testing.F) {
 	n, founders := nt.Found()
 	self, dir := network.ID{Position: 1, Role: network.Replica}, f.TempDir()
-	cert := nt.Must(founders.Authorities[0].Issue(self, n.Genesis, 150*365*24*time.Hour))
-	file := File{Network: "network.toml", Data: ".", Listen: ":1", Routes: map[string]string{"worker0.p2": "a:1"}}
-	path := nt.Must(Write(dir, file, cert, founders.SigningKeys[0]))
+	cert := nt.Must(nt.Issue(founders.Authorities[0], self, n.Genesis, 150*365*24*time.Hour))
+	file := File{
+		Network: "network.toml", Cert: "cert.pem", Key: "key.pem", SigningKey: "signing.pem",
+		Data: ".", Listen: ":1", Routes: map[string]string{"worker0.p2": "a:1"},
+	}
+	path := nt.WriteNode(dir, file.Network, file.Data, cert, founders.SigningKeys[0])
 	get := func(name string) []byte { return nt.Must(os.ReadFile(filepath.Join(dir, name))) }
-	f.Add(get("node.toml"), get("cert.pem"), get("key.pem"), get("signing.pem"))
+	f.Add(nt.Must(toml.Marshal(file)), get("cert.pem"), get("key.pem"), get("signing.pem"))
 	description := nt.Must(n.Newest().Marshal())
 	f.Fuzz(func(t *testing.T, text, cert, key, signing []byte) {
 		var named File

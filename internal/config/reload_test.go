@@ -34,7 +34,7 @@ func TestReloadKeepsTheOldIfTheNewIsBad(t *testing.T) {
 			t.Fatalf("%q: the node lost its keys", want)
 		}
 		f.put("network.toml", description)
-		nt.Must(Write(f.dir, File{Network: "network.toml", Data: "data"}, *first, signing))
+		nt.WriteNode(f.dir, "network.toml", "data", *first, signing)
 		f.check(n.Reload())
 	}
 }

@@ -15,9 +15,9 @@ import (
 
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/gossip"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/news"
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
@@ -34,7 +34,7 @@ const (
 func catchUp(ctx context.Context, n *config.Node, wait time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	follower := news.Follow(n, slog.New(slog.DiscardHandler))
+	follower := gossip.Follow(n, slog.New(slog.DiscardHandler))
 	go func() {
 		follower.CatchUp(ctx)
 		cancel()

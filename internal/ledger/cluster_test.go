@@ -98,7 +98,7 @@ func (c *cluster) enrol(i int, description []byte) *config.Node {
 	dir := c.t.TempDir()
 	check(c.t, os.WriteFile(filepath.Join(dir, "network.toml"), description, 0o600))
 	cert := nt.Must(c.issuer.Issue(network.ID{Position: 1, Role: network.Replica, Index: i}, time.Now(), time.Hour))
-	return nt.Must(config.Load(nt.Must(config.Write(dir, config.File{Network: "network.toml", Data: "."}, cert, c.founders.SigningKeys[0]))))
+	return nt.Must(config.Load(nt.WriteNode(dir, "network.toml", ".", cert, c.founders.SigningKeys[0])))
 }
 
 // bootCluster starts a new ledger and waits for all three to join.

@@ -35,9 +35,9 @@ func TestOnlyReplicasMayConnect(t *testing.T) {
 	stranger := nt.Must(network.NewAuthority(1, time.Now()))
 	for what, cert := range map[string]tls.Certificate{
 		"a worker":                      nt.Must(c.issuer.Issue(worker, time.Now(), time.Hour)),
-		"another position's replica":    nt.Must(c.founders.Authorities[1].Issue(network.ID{Position: 2, Role: network.Replica}, time.Now(), time.Hour)),
-		"another position's forgery":    nt.Must(c.founders.Authorities[1].Issue(c.cfg[0].id(1), time.Now(), time.Hour)),
-		"another network's replica":     nt.Must(stranger.Issue(c.cfg[0].id(1), time.Now(), time.Hour)),
+		"another position's replica":    nt.Must(nt.Issue(c.founders.Authorities[1], network.ID{Position: 2, Role: network.Replica}, time.Now(), time.Hour)),
+		"another position's forgery":    nt.Must(nt.Issue(c.founders.Authorities[1], c.cfg[0].id(1), time.Now(), time.Hour)),
+		"another network's replica":     nt.Must(nt.Issue(stranger, c.cfg[0].id(1), time.Now(), time.Hour)),
 		"a replica with an expired key": nt.Must(c.issuer.Issue(c.cfg[0].id(1), time.Now(), -time.Minute)),
 	} {
 		if c.get(cert) == nil {

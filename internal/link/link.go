@@ -4,7 +4,8 @@
 // Every call is safe to repeat, and may be made before its answer exists. While
 // a server works or waits it sends a beat (102 Processing), so a caller can tell
 // a node that is busy from one that is dead, paused or cut off. Every body has
-// a size limit, and every silence a time limit.
+// a size limit, every silence a time limit, and connections from strangers and
+// from other organisations a limit on their number.
 package link
 
 import (

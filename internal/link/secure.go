@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/harborline/deaddrop/internal/config"
-	"github.com/harborline/deaddrop/internal/door"
 	"github.com/harborline/deaddrop/internal/network"
 )
 
@@ -89,7 +88,7 @@ func ServeTLS(server *http.Server, l net.Listener, node *config.Node, only *Grou
 			}
 		}
 	}
-	return server.Serve(door.Listen(l, cfg, func(s tls.ConnectionState) int {
+	return server.Serve(newListener(l, cfg, func(s tls.ConnectionState) int {
 		if from := Peer(&s); from.Position != node.ID.Position {
 			return from.Position
 		}

@@ -81,11 +81,6 @@ func (a *Authority) Delegate(now time.Time, life time.Duration) (*Issuer, error)
 	return &Issuer{a.Position, cert, key}, err
 }
 
-// Issue is Issuer.Issue by the root itself, for those who hold it anyway.
-func (a *Authority) Issue(id ID, now time.Time, life time.Duration) (tls.Certificate, error) {
-	return (*Issuer)(a).Issue(id, now, life)
-}
-
 // Issue makes a key and a certificate for a node. It ends no later than the issuer's own.
 func (i *Issuer) Issue(id ID, now time.Time, life time.Duration) (tls.Certificate, error) {
 	public, key, _ := ed25519.GenerateKey(nil)

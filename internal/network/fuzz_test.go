@@ -72,7 +72,7 @@ func FuzzCertificate(f *testing.F) {
 	n, founders := nt.Found()
 	for _, a := range founders.Authorities {
 		f.Add(a.Cert.Raw)
-		f.Add(nt.Must(a.Issue(id("replica1.p2"), n.Genesis, 150*365*24*time.Hour)).Leaf.Raw)
+		f.Add(nt.Must(nt.Issue(a, id("replica1.p2"), n.Genesis, 150*365*24*time.Hour)).Leaf.Raw)
 	}
 	f.Fuzz(func(t *testing.T, der []byte) {
 		cert, err := x509.ParseCertificate(der)

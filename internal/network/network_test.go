@@ -218,7 +218,7 @@ func TestACertificateCountsOnlyUnderItsOwnPositionsRoot(t *testing.T) {
 	n, f := found(t)
 	_, strangers := found(t)
 	issue := func(a *network.Authority, name string, life time.Duration) tls.Certificate {
-		cert, err := a.Issue(id(name), time.Now(), life)
+		cert, err := nt.Issue(a, id(name), time.Now(), life)
 		if err != nil {
 			t.Fatal(err)
 		}

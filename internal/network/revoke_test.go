@@ -62,7 +62,7 @@ func TestRevocation(t *testing.T) {
 	revoke(corrupt.Revoke(honest[0], now), f.Authorities[1].Revoke(second.Cert, now), first.Revoke(second.Cert, now))
 	node := nt.Must(first.Issue(id("worker0.p1"), now, time.Hour))
 	byNode := &network.Issuer{Position: 1, Cert: node.Leaf, Key: node.PrivateKey.(ed25519.PrivateKey)}
-	direct := nt.Must(f.Authorities[0].Issue(id("worker0.p1"), now, time.Hour))
+	direct := nt.Must(nt.Issue(f.Authorities[0], id("worker0.p1"), now, time.Hour))
 	byDirect := &network.Issuer{Position: 1, Cert: direct.Leaf, Key: direct.PrivateKey.(ed25519.PrivateKey)}
 	changed := first.Revoke(stolen[0], now)
 	changed.Key = network.KeyHash(honest[0])

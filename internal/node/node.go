@@ -19,11 +19,11 @@ import (
 	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/disk"
 	"github.com/harborline/deaddrop/internal/gateway"
+	"github.com/harborline/deaddrop/internal/gossip"
 	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/ledger"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/news"
 	"github.com/harborline/deaddrop/internal/relay"
 	"github.com/harborline/deaddrop/internal/replica"
 	"github.com/harborline/deaddrop/internal/worker"
@@ -32,7 +32,7 @@ import (
 // Run serves as the node that cfg describes, until stop ends. A gateway may then
 // take up to a period to return.
 func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
-	run, ok := map[network.Role]func(context.Context, *config.Node, net.Listener, *news.Follower, *health.Diary, *slog.Logger) error{
+	run, ok := map[network.Role]func(context.Context, *config.Node, net.Listener, *gossip.Follower, *health.Diary, *slog.Logger) error{
 		network.Replica: runReplica, network.Worker: runWorker, network.Gateway: runGateway,
 	}[cfg.ID.Role]
 	if !ok {
@@ -54,7 +54,7 @@ func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
 		return err
 	}
 	log.Info("listening", "address", cfg.Listen)
-	follower := news.Follow(cfg, log)
+	follower := gossip.Follow(cfg, log)
 	go follower.Run(ctx)
 	return run(stop, cfg, l, follower, diary, log)
 }
@@ -82,7 +82,7 @@ func openLedger(cfg *config.Node, client *link.Client, log *slog.Logger) (*ledge
 	})
 }
 
-func runReplica(stop context.Context, cfg *config.Node, l net.Listener, follower *news.Follower, diary *health.Diary, log *slog.Logger) error {
+func runReplica(stop context.Context, cfg *config.Node, l net.Listener, follower *gossip.Follower, diary *health.Diary, log *slog.Logger) error {
 	client := link.Connect(cfg)
 	records, err := openLedger(cfg, client, log)
 	if err != nil {
@@ -118,7 +118,7 @@ func runReplica(stop context.Context, cfg *config.Node, l net.Listener, follower
 	return g.Wait()
 }
 
-func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, follower *news.Follower, diary *health.Diary, log *slog.Logger) error {
+func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, follower *gossip.Follower, diary *health.Diary, log *slog.Logger) error {
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
 		go holdHeap(ctx, cfg.Net)
 	}
@@ -139,7 +139,7 @@ func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, follower *
 	return g.Wait()
 }
 
-func runGateway(stop context.Context, cfg *config.Node, l net.Listener, _ *news.Follower, diary *health.Diary, log *slog.Logger) error {
+func runGateway(stop context.Context, cfg *config.Node, l net.Listener, _ *gossip.Follower, diary *health.Diary, log *slog.Logger) error {
 	// Each client takes a file, and the links to the position need some too.
 	files := openFileLimit()
 	reserve := min(files/2, 256+16*len(cfg.Net.Newest().Positions[0].Workers))

@@ -14,9 +14,9 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/gossip"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/news"
 )
 
 // Publish hands an edition that all three signed to the operator's replicas, from
@@ -66,7 +66,7 @@ func (o *Operator) tell(ctx context.Context, description []byte, now time.Time) 
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	return news.Publish(ctx, link.Connect(cfg), cfg.Net, o.Position, news.News{Description: description, Revocations: cfg.Net.Revocations()})
+	return gossip.Publish(ctx, link.Connect(cfg), cfg.Net, o.Position, gossip.News{Description: description, Revocations: cfg.Net.Revocations()})
 }
 
 // Revoke shuts nodes out, and frees their names for new keys. If the replicas cannot

@@ -189,7 +189,7 @@ func (w *World) Dial(_ context.Context, _, address string) (net.Conn, error) {
 		return nil, errors.New("connection refused")
 	}
 	near, far := net.Pipe()
-	cert := must(w.founders.Authorities[0].Issue(network.ID{Position: 1, Role: network.Gateway, Index: g}, time.Now(), 24*time.Hour))
+	cert := must(networktest.Issue(w.founders.Authorities[0], network.ID{Position: 1, Role: network.Gateway, Index: g}, time.Now(), 24*time.Hour))
 	c := &Conn{Gateway: g, w: w, out: make(chan []byte, 4096)}
 	c.ctx, c.Close = context.WithCancel(w.ctx)
 	context.AfterFunc(c.ctx, func() { far.Close() })

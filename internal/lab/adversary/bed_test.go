@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	_ "github.com/harborline/deaddrop/internal/node" // so that go test sees a change to the servers
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/internal/record"
@@ -186,7 +187,7 @@ func logged[T any](r *round, kind record.Kind[T]) (T, error) {
 
 // forge is a certificate that a corrupt root made in another's name.
 func (b *bed) forge(root int, id network.ID) tls.Certificate {
-	return sure(sure(b.Operators[root-1].Root()).Issue(id, time.Now(), time.Hour))
+	return sure(nt.Issue(sure(b.Operators[root-1].Root()), id, time.Now(), time.Hour))
 }
 
 // signingKey is a position's key for announcements, as a thief of a replica has it.

@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/courier"
 	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/news"
+	"github.com/harborline/deaddrop/internal/gossip"
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/internal/relay"
 )
@@ -20,10 +20,10 @@ import (
 // keys and its code for the links behind it. It records the frames that the
 // gateway would have traded with the clients.
 type direct struct {
-	g       *generator
-	relay   *relay.Relay
-	news    *news.Follower
-	gateway int
+	g        *generator
+	relay    *relay.Relay
+	follower *gossip.Follower
+	gateway  int
 
 	mu   sync.Mutex
 	owed map[uint64]*debts
@@ -41,15 +41,15 @@ func newDirect(g *generator) (*direct, error) {
 		return nil, err
 	}
 	g.net, g.maxChunk = node.Net, relay.MaxBatch // it follows editions as that gateway would
-	follower := news.Follow(node, slog.New(slog.DiscardHandler))
-	return &direct{g: g, relay: relay.Connect(node), news: follower, gateway: node.ID.Index, owed: map[uint64]*debts{}}, nil
+	follower := gossip.Follow(node, slog.New(slog.DiscardHandler))
+	return &direct{g: g, relay: relay.Connect(node), follower: follower, gateway: node.ID.Index, owed: map[uint64]*debts{}}, nil
 }
 
 func (d *direct) run(ctx context.Context) {
 	var following sync.WaitGroup
 	defer following.Wait()
-	following.Go(func() { d.news.Run(ctx) })
-	d.news.CatchUp(ctx)
+	following.Go(func() { d.follower.Run(ctx) })
+	d.follower.CatchUp(ctx)
 	d.relay.Run(ctx)
 }
 

@@ -1,4 +1,4 @@
-package news
+package gossip
 
 import (
 	"context"
@@ -73,7 +73,7 @@ func (w *world) enrol(name string) *config.Node {
 	w.check(os.WriteFile(filepath.Join(dir, "first.toml"), w.net.Text(), 0o600))
 	issuer := nt.Must(w.founders.Authorities[id.Position-1].Delegate(time.Now(), time.Hour))
 	cert := nt.Must(issuer.Issue(id, time.Now(), time.Hour))
-	return nt.Must(config.Load(nt.Must(config.Write(dir, config.File{Network: "first.toml", Data: "."}, cert, w.founders.SigningKeys[id.Position-1]))))
+	return nt.Must(config.Load(nt.WriteNode(dir, "first.toml", ".", cert, w.founders.SigningKeys[id.Position-1])))
 }
 
 // serve runs a node's routes, and more beside them.

@@ -1,4 +1,4 @@
-package door_test
+package link
 
 import (
 	"crypto/tls"
@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/door"
 	"github.com/harborline/deaddrop/internal/network"
 	nt "github.com/harborline/deaddrop/internal/network/networktest"
 )
@@ -16,12 +15,12 @@ import (
 func TestIdleStrangersNeitherPileUpNorKeepAPeerOut(t *testing.T) {
 	n, founders := nt.Found()
 	id := network.ID{Position: 1, Role: network.Worker}
-	cert := nt.Must(founders.Authorities[0].Issue(id, time.Now(), time.Hour))
-	l := door.Listen(nt.Must(net.Listen("tcp", "127.0.0.1:0")), &tls.Config{Certificates: []tls.Certificate{cert}}, func(tls.ConnectionState) int { return 0 })
+	cert := nt.Must(nt.Issue(founders.Authorities[0], id, time.Now(), time.Hour))
+	l := newListener(nt.Must(net.Listen("tcp", "127.0.0.1:0")), &tls.Config{Certificates: []tls.Certificate{cert}}, func(tls.ConnectionState) int { return 0 })
 	defer l.Close()
 
 	var strangers []net.Conn
-	for range door.MaxStrangers + 10 {
+	for range maxStrangers + 10 {
 		strangers = append(strangers, nt.Must(net.Dial("tcp", l.Addr().String())))
 		defer strangers[len(strangers)-1].Close()
 	}

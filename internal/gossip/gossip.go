@@ -1,4 +1,4 @@
-// Package news brings descriptions and revocations to every server within seconds.
+// Package gossip brings descriptions and revocations to every server within seconds.
 //
 // Both are signed and only ever move forward, so it does not matter who passes them
 // on: a liar can withhold, but cannot forge or undo. Replicas ask all other replicas,
@@ -7,7 +7,7 @@
 //
 // A node that starts may have forgotten. It is behind until two of its own replicas have
 // answered, one of which has all that was published in its position.
-package news
+package gossip
 
 import (
 	"context"
