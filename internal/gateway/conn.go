@@ -223,9 +223,12 @@ func (c *conn) announce(round uint64) {
 	}
 }
 
+// pushAnnouncements leaves out closed rounds, whose keys linger in a stall: they would
+// tell the client that its clock is ahead. The caller holds c.mu.
 func (c *conn) pushAnnouncements() {
+	open := c.gateway.Net.RoundAt(c.gateway.Relay.Now())
 	for _, a := range *c.gateway.announcements.Load() {
-		if sent := &c.announced[a.round%4]; c.ready && *sent < a.round {
+		if sent := &c.announced[a.round%4]; c.ready && *sent < a.round && a.round >= open {
 			if c.edition < c.gateway.Net.At(a.round).Edition { // it may name other signing keys
 				c.pushDescription()
 			}
