@@ -94,6 +94,8 @@ func TestBrowserConversation(t *testing.T) {
 	source.finish("Save")
 	desk.sees("#presence", "Disappears after 5 minutes")
 
+	turnAway(newTab(t, chromium, serve(t, Config{Network: network, Passphrase: []byte(passphrase), Cards: []string{card}}).URL()), desk)
+
 	nodes.Stop()
 	source.sees("#banners", "You are offline")
 	source.say("Are you still there?")
@@ -134,6 +136,27 @@ func awaitKnock(source, desk tab) {
 		}
 	}
 	source.t.Fatalf("no knock arrived; the source sees:\n%s", source.eval("document.body.innerText"))
+}
+
+// turnAway has a stranger knock twice, be declined, and give up.
+func turnAway(stranger, desk tab) {
+	stranger.press("Write to The Harbor Ledger")
+	stranger.sees("#claim", "Fingerprint")
+	stranger.finish("Knock")
+	awaitKnock(stranger, desk)
+	stranger.press("Knock again…")
+	stranger.finish("Knock again")
+	stranger.sees("#stage-title", "Knocking…")
+
+	desk.work("#inbox button", "")
+	desk.work("#request [data-open=decline]", "")
+	desk.finish("Decline")
+	desk.until("document.querySelector('#inbox').hidden && document.querySelectorAll('.contact').length === 1")
+
+	stranger.work("[data-open=details]", "")
+	stranger.press("Remove…")
+	stranger.work("dialog#remove button.danger", "Remove")
+	stranger.sees("#none", "No conversations yet")
 }
 
 // receives waits until the text is shown exactly, and once.
