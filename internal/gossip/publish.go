@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/link"
@@ -48,4 +50,28 @@ func Publish(ctx context.Context, client *link.Client, n *network.Network, posit
 		return fmt.Errorf("%d of %d replicas took it, which is too few to be sure; see their logs and publish again: %w", took, network.Replicas, errors.Join(errs[:]...))
 	}
 	return nil
+}
+
+// LearnRevocations gives n the revocations that a position's replicas hold, for a
+// caller that follows no news. It returns once two have answered, one of which has
+// all that was published; or with what it has, when no more will or ctx ends.
+func LearnRevocations(ctx context.Context, client *link.Client, n *network.Network, position int) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	body, _ := json.Marshal(question{Edition: math.MaxInt32}) // so that no description comes
+	var calls sync.WaitGroup
+	var sure atomic.Int32
+	for _, from := range n.All(position, network.Replica) {
+		calls.Go(func() {
+			var a answer
+			b, err := client.Do(ctx, link.Call{To: from, Path: newsRoute, Body: body, Limit: maxNews})
+			if err != nil || json.Unmarshal(b, &a) != nil || n.Revoke(a.Revocations...) != nil || a.Behind {
+				return
+			}
+			if sure.Add(1) > network.Replicas/2 {
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
 }

@@ -187,7 +187,7 @@ func (n *Network) standing(id ID, chain []*x509.Certificate) error {
 		return fmt.Errorf("%v is not in the network description; use the edition that lists it", id)
 	}
 	if n.trust.shutOut(id.Position, chain) {
-		return fmt.Errorf("the key of %v, or its issuer, is revoked; enrol the node again with a new key", id)
+		return fmt.Errorf("the key of %v, or its issuer, is %w; enrol the node again with a new key", id, ErrRevoked)
 	}
 	return nil
 }

@@ -26,6 +26,9 @@ const (
 	maxIssuerSize = 600 // ours are under 400 bytes
 )
 
+// ErrRevoked is in the error of a handshake with a node that is shut out.
+var ErrRevoked = errors.New("revoked")
+
 // A Revocation is a position's word that one of its own keys is shut out. The
 // root's holds for any key, and for good. An issuer's holds for a node's key, and
 // only until that issuer expires or is revoked, which undoes a thief's work.

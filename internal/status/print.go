@@ -21,7 +21,7 @@ func (p *page) word(state, text string, width int) string {
 	text = fmt.Sprintf("%-*s", width, text)
 	code, coloured := map[string]string{
 		Well: "32", Ready: "32", Committed: "32", Served: "32", Degraded: "33", Waiting: "33", Slow: "33",
-		Stalled: "1;31", Silent: "1;31", Aborted: "1;31", Failed: "1;31", "heading": "2",
+		Stalled: "1;31", Silent: "1;31", Revoked: "1;31", Aborted: "1;31", Failed: "1;31", "heading": "2",
 	}[state]
 	if !p.colour || !coloured {
 		return text
@@ -116,7 +116,7 @@ func (v View) printNodes(p *page) {
 			printed++
 			v.printNode(p, n, width)
 		}
-		for _, state := range []string{Silent, Slow, Waiting, Ready} {
+		for _, state := range []string{Revoked, Silent, Slow, Waiting, Ready} {
 			if rest[state] > 0 {
 				p.line("%-11s %s", fmt.Sprintf("%d %ss", rest[state], role), p.word(state, state, 0))
 			}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/gossip"
 	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
@@ -29,9 +30,14 @@ type Answer struct {
 	Err    error
 }
 
-// Survey asks every node of the operator's position at once.
+// Survey asks every node of the operator's position at once. It first learns who is
+// revoked, so as to take no stolen machine's word.
 func Survey(ctx context.Context, operator *config.Node, client *link.Client) []Answer {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	learning, cancel := context.WithTimeout(ctx, patience)
+	gossip.LearnRevocations(learning, client, operator.Net, operator.ID.Position)
+	cancel()
+
+	ctx, cancel = context.WithTimeout(ctx, patience)
 	defer cancel()
 	var answers []Answer
 	for _, role := range []network.Role{network.Replica, network.Worker, network.Gateway} {

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -23,6 +24,7 @@ const (
 	Waiting = "waiting"
 	Slow    = "slow"
 	Silent  = "silent"
+	Revoked = "revoked" // it is up, with a key that is shut out
 )
 
 const (
@@ -69,7 +71,9 @@ type Node struct {
 	Expires time.Time  `json:"expires,omitzero"`
 }
 
-func (n Node) tellsEdition() bool { return n.State != Silent && n.ID.Role != network.Gateway }
+func (n Node) answers() bool { return n.State != Silent && n.State != Revoked }
+
+func (n Node) tellsEdition() bool { return n.answers() && n.ID.Role != network.Gateway }
 
 // Judge makes one view of the nodes' answers.
 func Judge(n *network.Network, position int, now time.Time, answers []Answer) View {
@@ -129,6 +133,8 @@ func (v *View) judgeNode(n *network.Network, a Answer) Node {
 		}
 	}
 	switch {
+	case errors.Is(a.Err, network.ErrRevoked):
+		node.State, node.Detail = Revoked, "still up with its old key; stop it, and enrol it again"
 	case a.Err != nil:
 		node.State, node.Detail = Silent, brief(a.Err)
 	case a.Report.Waiting != "":
@@ -144,7 +150,7 @@ func (v *View) problem(format string, args ...any) {
 }
 
 func (v *View) judgeRounds() (state string) {
-	if !slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.State != Silent }) {
+	if !slices.ContainsFunc(v.Nodes, Node.answers) {
 		v.problem("No node answers. The fault may be this machine's: try deaddrop doctor with the same file.")
 		return Stalled
 	}
@@ -185,6 +191,7 @@ func (v *View) judgeMachines(n *network.Network, answers []Answer) {
 			v.problem("%s: %s.", problem, few(names))
 		}
 	}
+	those("Revoked", func(n Node, _ Answer) bool { return n.State == Revoked })
 	those("Silent", func(n Node, _ Answer) bool { return n.State == Silent })
 	those("Not ready", func(n Node, _ Answer) bool { return n.State == Waiting && v.State != Stalled })
 	those("Slow", func(n Node, _ Answer) bool { return n.State == Slow })
