@@ -178,7 +178,7 @@ type acceptCommand struct {
 }
 
 func (*acceptCommand) Help() string {
-	return `The source takes one of the desk's lines, until you park or remove it.
+	return `The source takes one of the desk's lines, until you park or remove it. If none is free it starts parked, and nothing comes or goes until you free one and resume it.
 
 Example:
 

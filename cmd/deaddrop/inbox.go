@@ -20,7 +20,7 @@ type inboxCommand struct {
 }
 
 func (*inboxCommand) Help() string {
-	return `Shows how the network stands, and each contact with its messages. At a desk, a contact in the state "request" is a knock to accept or decline. With --json the object has "status" and "contacts", and each contact has "messages".
+	return `Shows how the network stands, and each contact with its messages. At a desk, a contact in the state "request" is a knock to accept or decline. docs/scripts.md explains what --json prints.
 
 Example:
 
