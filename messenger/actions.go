@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -210,7 +211,7 @@ func (m *Messenger) Send(id ID, text string) (number uint64, err error) {
 }
 
 // MarkRead says that the user has seen a contact's messages. The partner is not told.
-func (m *Messenger) MarkRead(id ID) error { return m.MarkReadTo(id, ^uint64(0)) }
+func (m *Messenger) MarkRead(id ID) error { return m.MarkReadTo(id, math.MaxUint64) }
 
 // MarkReadTo is MarkRead up to a message's number, which spares any that has
 // arrived since the caller looked.

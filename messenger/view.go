@@ -67,7 +67,7 @@ const (
 )
 
 // A Message is one message, as of one moment. Text is valid UTF-8 without
-// control characters other than newline; it may hold markup, so escape it.
+// control characters other than newline and tab; it may hold markup, so escape it.
 type Message struct {
 	// Number counts the messages of one contact, both ways, from 1.
 	Number uint64       `json:"number"`

@@ -110,12 +110,6 @@ func (c *cardCommand) Run(ctx context.Context) error {
 	})
 }
 
-func (s *store) card() (string, error) {
-	var out struct{ Card string }
-	err := s.get("card", &out)
-	return out.Card, err
-}
-
 type knockCommand struct {
 	Card  string `arg:"" optional:"" help:"The desk's card, or a file that holds it. Leave it out to use standard input."`
 	Name  string `help:"What to call the desk. The default is the name on its card."`

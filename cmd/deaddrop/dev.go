@@ -92,11 +92,11 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 	if err != nil {
 		return err
 	}
-	card, err := chatAt(ctx, desk).card()
-	if err != nil {
+	var published struct{ Card string }
+	if err := chatAt(ctx, desk).get("card", &published); err != nil {
 		return err
 	}
-	source, err := start("source", chat.Config{Cards: []string{card}})
+	source, err := start("source", chat.Config{Cards: []string{published.Card}})
 	if err != nil {
 		return err
 	}

@@ -117,7 +117,7 @@ func (c operatorAddCommand) Run() error {
 		for _, address := range c.Addresses {
 			nodes = append(nodes, network.Node{Address: address, Ledger: c.Ledger})
 		}
-		ids, err := o.AddAll(c.Role, nodes...)
+		ids, err := o.Add(c.Role, nodes...)
 		return edited(o, fmt.Sprint("Added ", ids), ids...), err
 	})
 }

@@ -95,7 +95,7 @@ func (c *privacyCommand) Run() error {
 	if c.Period < time.Second || c.Period > time.Hour {
 		return fmt.Errorf("period %v is not between 1s and 1h", c.Period)
 	}
-	b := privacy.Budget{Noise: 300_000, Epsilon: math.Ln2, Delta: c.Delta, Group: c.Group}
+	b := privacy.Budget{Noise: 300_000, Epsilon: privacy.UsualEpsilon, Delta: c.Delta, Group: c.Group}
 	override(&b.Noise, c.Noise)
 	override(&b.Epsilon, c.Epsilon)
 	override(&b.Rounds, c.Rounds)

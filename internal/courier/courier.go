@@ -62,7 +62,7 @@ type Status struct {
 	State   State
 	Gateway int // the one in use, or last tried
 	// ClockWrong says that the gateway's idea of the open round is not ours.
-	// It is only the gateway's word, so nothing acts on it.
+	// It is only the gateway's word, so nothing on the wire depends on it.
 	ClockWrong bool
 	// Err is why the last connection or attempt ended, while there is none.
 	Err error

@@ -80,12 +80,9 @@ func plain(text string) string {
 	}, text[:min(len(text), 300)])
 }
 
-func keyPEM(keys ...ed25519.PrivateKey) (text []byte) {
-	for _, key := range keys {
-		der, _ := x509.MarshalPKCS8PrivateKey(key) // it fails only for other kinds of key
-		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})...)
-	}
-	return text
+func keyPEM(key ed25519.PrivateKey) []byte {
+	der, _ := x509.MarshalPKCS8PrivateKey(key) // it fails only for other kinds of key
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
 }
 
 func readCert(path string) (*x509.Certificate, error) {

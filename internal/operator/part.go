@@ -128,17 +128,8 @@ func (o *Operator) Name(name string) (network.ID, error) {
 	return id, err
 }
 
-// Add lists a new node, and returns its name.
-func (o *Operator) Add(role network.Role, node network.Node) (network.ID, error) {
-	ids, err := o.AddAll(role, node)
-	if err != nil {
-		return network.ID{}, err
-	}
-	return ids[0], nil
-}
-
-// AddAll lists several nodes, or none of them.
-func (o *Operator) AddAll(role network.Role, nodes ...network.Node) (ids []network.ID, err error) {
+// Add lists new nodes, all or none, and returns their names.
+func (o *Operator) Add(role network.Role, nodes ...network.Node) (ids []network.ID, err error) {
 	err = o.Edit(func(p *Part) error {
 		list := p.list(role)
 		if list == nil || role == network.Gateway && o.Position != 1 {

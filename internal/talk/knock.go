@@ -41,9 +41,6 @@ func (c *Conversation) KnockAgain(round uint64) error {
 	return nil
 }
 
-// Knocks is how many knocks have gone out.
-func (c *Conversation) Knocks() int { return c.s.Knocks }
-
 // Posted reports whether the knock is known to have reached a board. If the state
 // is Waiting and it has not, the user should be offered KnockAgain.
 func (c *Conversation) Posted() bool { return c.s.Meeting != nil && c.s.Meeting.Posted }

@@ -334,8 +334,8 @@ func TestKnockIsTriedThreeTimes(t *testing.T) {
 		w.play([2]fate{client.Aborted})
 		source.catchUp(t)
 	}
-	if c := source.saved.C; w.knocks != MaxTries || c.Knocks() != MaxTries || c.State() != Waiting || c.Posted() {
-		t.Fatalf("%d knocks, %d counted, %v", w.knocks, c.Knocks(), c.State())
+	if c := source.saved.C; w.knocks != MaxTries || c.s.Knocks != MaxTries || c.State() != Waiting || c.Posted() {
+		t.Fatalf("%d knocks, %d counted, %v", w.knocks, c.s.Knocks, c.State())
 	}
 	must(0, source.change().C.KnockAgain(w.round))
 	if w.run(5, w.active); w.knocks != MaxTries+1 {

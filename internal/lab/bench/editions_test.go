@@ -168,7 +168,11 @@ func (s *story) add(position int, role network.Role) (network.ID, error) {
 	if err != nil {
 		return network.ID{}, err
 	}
-	return s.Operators[position-1].Add(role, place)
+	ids, err := s.Operators[position-1].Add(role, place)
+	if err != nil {
+		return network.ID{}, err
+	}
+	return ids[0], nil
 }
 
 // remove vacates the places of drained nodes, and goes back to a shard a worker.
