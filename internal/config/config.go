@@ -1,6 +1,7 @@
 // Package config reads the one file that configures a node, and the keys that
 // it points to. A file that Load accepts belongs to a node of the network that
-// it names; nothing missing is ever made up or recreated.
+// it names; nothing missing is ever made up or recreated. A running node takes up
+// new certificates and descriptions, and keeps the old where the new is bad.
 package config
 
 import (
@@ -122,7 +123,7 @@ func Inspect(path string) (*Node, error) {
 }
 
 func (n *Node) checkAddresses() error {
-	if err := n.checkSeeing(); err != nil {
+	if err := n.checkMonitoring(); err != nil {
 		return err
 	}
 	for key, address := range map[string]string{"listen": n.Listen, "ledger_listen": n.LedgerListen} {

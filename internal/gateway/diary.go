@@ -16,5 +16,5 @@ func (g *Gateway) report(r *health.Report) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	r.Clients, r.Seats = g.seats.lobby.Len()+g.seats.guests.Len()+g.seats.regulars.Len(), g.MaxConns
+	r.Clients, r.Seats = g.seats.taken(), g.MaxConns
 }

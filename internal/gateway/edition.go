@@ -35,11 +35,11 @@ func (g *Gateway) newest() description {
 
 // spread hands each new description to the connections that are older than it.
 func (g *Gateway) spread() {
-	for spread := 0; clerk.Sleep(g.ctx, g.Net.Period/10); {
-		if g.newest().edition == spread {
+	for sent := 0; clerk.Sleep(g.ctx, g.Net.Period/10); {
+		if g.newest().edition == sent {
 			continue
 		}
-		spread = g.newest().edition
+		sent = g.newest().edition
 		all := g.connections()
 		for lot := range slices.Chunk(all, 1+len(all)/editionLots) {
 			for _, c := range lot {

@@ -39,6 +39,8 @@ func (s *seat[T]) leave() {
 	}
 }
 
+func (h *seats[T]) taken() int { return h.lobby.Len() + h.guests.Len() + h.regulars.Len() }
+
 func (h *seats[T]) first(in *list.List) *seat[T] {
 	if in.Len() == 0 {
 		return nil
@@ -50,7 +52,7 @@ func (h *seats[T]) first(in *list.List) *seat[T] {
 
 // arrive puts a new connection in the lobby.
 func (h *seats[T]) arrive(s *seat[T], now time.Time) (out *seat[T]) {
-	if s.move(&h.lobby, now); h.lobby.Len()+h.guests.Len()+h.regulars.Len() > h.limit {
+	if s.move(&h.lobby, now); h.taken() > h.limit {
 		out = h.first(&h.lobby)
 		out.leave()
 	}
@@ -91,7 +93,7 @@ func (h *seats[T]) promote(s *seat[T], to *list.List, now time.Time) (out *seat[
 }
 
 func (h *seats[T]) all() []T {
-	all := make([]T, 0, h.lobby.Len()+h.guests.Len()+h.regulars.Len())
+	all := make([]T, 0, h.taken())
 	for _, in := range []*list.List{&h.regulars, &h.guests, &h.lobby} {
 		for e := in.Front(); e != nil; e = e.Next() {
 			all = append(all, e.Value.(*seat[T]).holder)

@@ -146,10 +146,12 @@ func (f *Follower) count(from network.ID, behind bool) {
 // upkeep rereads the node's files, saves what it has learnt, and ends connections
 // that have outlived their certificates.
 func (f *Follower) upkeep(ctx context.Context) {
-	said, revoked := "", f.question()
+	said, before := "", f.question()
 	for first := true; first || clerk.Sleep(ctx, every); first = false {
 		cert := f.node.Certificate().Leaf
-		trouble := errors.Join(f.node.Reload(), f.node.Net.Revoke(), f.node.Keep(), f.node.CheckCertificate())
+		trouble := f.node.Reload()
+		f.node.Net.Recheck()
+		trouble = errors.Join(trouble, f.node.Keep(), f.node.CheckCertificate())
 		if !first && f.node.Behind.Load() {
 			trouble = errors.Join(trouble, errors.New("waiting to hear from two of the position's replicas"))
 		}
@@ -163,13 +165,13 @@ func (f *Follower) upkeep(ctx context.Context) {
 			f.log.Info("took up a new certificate")
 		}
 		now := f.question()
-		if now.Edition != revoked.Edition {
+		if now.Edition != before.Edition {
 			f.log.Info("took up a new description", "edition", now.Edition)
 		}
-		if !slices.Equal(now.Digest, revoked.Digest) {
+		if !slices.Equal(now.Digest, before.Digest) {
 			f.log.Info("the revocations have changed")
 		}
-		revoked = now
+		before = now
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/disk"
+	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/mix"
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -232,6 +233,11 @@ func (l *Log) All() []byte {
 type Sealed struct {
 	mix.Source
 	State State
+}
+
+// SealCall has a holder seal its copy of a shard. The answer is a Sealed, in JSON.
+func SealCall(round uint64, shard int) link.Call {
+	return link.Call{Path: fmt.Sprintf("/seal/%d/%d", round, shard), Limit: 512}
 }
 
 // Seal fences the log, without waiting for a write under way. It names only the

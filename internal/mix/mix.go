@@ -3,7 +3,7 @@
 // same bytes, so replay after a crash and standing in for a slow worker need no
 // code of their own.
 //
-//	input shard i ─ Shard.Scatter ─ cell (i, j) ─ Round.Gather ─ output shard j
+//	input shard i ─ Shard.Scatter ─ cell (i, j) ─ Shape.Gather ─ output shard j
 //	reply shard i ─ Peeled.Replies ─ back cell (i, j) ─ Bucket.Return ─ replies j
 //
 // Each result is tagged with a keyed hash, and the output is in order of tag:

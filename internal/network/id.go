@@ -13,7 +13,8 @@ import (
 // A Role is what a certificate entitles its holder to.
 type Role string
 
-// The roles. An operator runs no server, and may only look at a node's health.
+// The roles. An operator runs no server. It may look at its own position's nodes,
+// and publish signed descriptions and revocations to them.
 const (
 	Replica  Role = "replica"
 	Worker   Role = "worker"

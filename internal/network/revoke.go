@@ -141,13 +141,21 @@ func (n *Network) Revoke(list ...Revocation) error {
 		}
 		fresh[r.Position-1] = append(fresh[r.Position-1], v)
 	}
+	n.enforce(fresh)
+	return nil
+}
+
+// enforce adds verified revocations, and then applies all that are in force.
+func (n *Network) enforce(fresh [onion.Positions][]vouched) {
 	n.trust.mu.Lock()
 	for i, held := range n.trust.revoked {
 		n.trust.revoked[i] = inForce(slices.Concat(held, fresh[i]))
 	}
+	all := slices.Collect(maps.Keys(n.trust.watched))
 	n.trust.mu.Unlock()
-	n.Recheck()
-	return nil
+	for _, w := range all {
+		n.recheck(w)
+	}
 }
 
 // inForce puts one position's revocations in order, and drops those that no longer count.
@@ -197,15 +205,9 @@ func (n *Network) Watch(id ID, chain []*x509.Certificate, conn io.Closer) (relea
 	}
 }
 
-// Recheck looks at every watched connection. Call it as time passes and editions change.
-func (n *Network) Recheck() {
-	n.trust.mu.Lock()
-	all := slices.Collect(maps.Keys(n.trust.watched))
-	n.trust.mu.Unlock()
-	for _, w := range all {
-		n.recheck(w)
-	}
-}
+// Recheck drops the revocations that have lapsed, and looks at every watched
+// connection. Call it as time passes and editions change.
+func (n *Network) Recheck() { n.enforce([onion.Positions][]vouched{}) }
 
 func (n *Network) recheck(w *watch) {
 	if n.standing(w.id, w.chain) != nil {

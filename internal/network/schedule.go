@@ -15,6 +15,7 @@ const BoardsKept = 24 * time.Hour
 // from its deadline:
 //
 //	-2.5   Plan     positions draw their secrets and agree on the keys
+//	-7/6   Assign   position 1 chooses each intake shard's holders
 //	-1     Opens    intake opens
 //	-0.6   Prepare  workers make noise, while no earlier round needs them
 //	-0.1   Start    pieces may be asked for, so that requests wait warm
@@ -47,6 +48,9 @@ func (s Schedule) OldestBoard(t time.Time) uint64 { return s.RoundAt(t.Add(-Boar
 
 // Plan is when a position opens the round.
 func (s Schedule) Plan(round uint64) time.Time { return s.Deadline(round).Add(-s.period * 5 / 2) }
+
+// Assign is when the workers that answer are given the round's intake shards.
+func (s Schedule) Assign(round uint64) time.Time { return s.Opens(round).Add(-s.period / 6) }
 
 // Opens is when intake opens.
 func (s Schedule) Opens(round uint64) time.Time { return s.Deadline(round).Add(-s.period) }

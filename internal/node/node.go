@@ -1,5 +1,7 @@
 // Package node joins a replica, a worker or a gateway to the real world: its
-// sockets, its folder, the machine's clock and its source of randomness.
+// sockets, its folder, the machine's clock and its source of randomness. It
+// holds no rule of the protocol, so a simulation that passes in its own runs the same
+// servers. No node starts while core dumps are possible.
 package node
 
 import (
@@ -29,12 +31,23 @@ import (
 	"github.com/harborline/deaddrop/internal/worker"
 )
 
+// A server is what every role starts from.
+type server struct {
+	cfg      *config.Node
+	listener net.Listener
+	follower *gossip.Follower
+	diary    *health.Diary
+	log      *slog.Logger
+}
+
+var roles = map[network.Role]func(server, context.Context) error{
+	network.Replica: server.runReplica, network.Worker: server.runWorker, network.Gateway: server.runGateway,
+}
+
 // Run serves as the node that cfg describes, until stop ends. A gateway may then
 // take up to a period to return.
 func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
-	run, ok := map[network.Role]func(context.Context, *config.Node, net.Listener, *gossip.Follower, *health.Diary, *slog.Logger) error{
-		network.Replica: runReplica, network.Worker: runWorker, network.Gateway: runGateway,
-	}[cfg.ID.Role]
+	run, ok := roles[cfg.ID.Role]
 	if !ok {
 		return fmt.Errorf("the certificate is for %v, which runs no server", cfg.ID)
 	}
@@ -56,7 +69,7 @@ func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
 	log.Info("listening", "address", cfg.Listen)
 	follower := gossip.Follow(cfg, log)
 	go follower.Run(ctx)
-	return run(stop, cfg, l, follower, diary, log)
+	return run(server{cfg, l, follower, diary, log}, stop)
 }
 
 // LedgerDir is where a replica keeps its ledger.
@@ -82,28 +95,28 @@ func openLedger(cfg *config.Node, client *link.Client, log *slog.Logger) (*ledge
 	})
 }
 
-func runReplica(stop context.Context, cfg *config.Node, l net.Listener, follower *gossip.Follower, diary *health.Diary, log *slog.Logger) error {
-	client := link.Connect(cfg)
-	records, err := openLedger(cfg, client, log)
+func (s server) runReplica(stop context.Context) error {
+	client := link.Connect(s.cfg)
+	records, err := openLedger(s.cfg, client, s.log)
 	if err != nil {
 		return err
 	}
 	r := replica.New(replica.Config{
-		Net: cfg.Net, Self: cfg.ID, Signing: cfg.SigningKeyFor, Ledger: records, Client: client,
-		Disk: disk.Dir(cfg.Data), Random: rand.Reader, Wall: time.Now, Log: log, Diary: diary, CatchUp: follower.CatchUp,
+		Net: s.cfg.Net, Self: s.cfg.ID, Signing: s.cfg.SigningKeyFor, Ledger: records, Client: client,
+		Disk: disk.Dir(s.cfg.Data), Random: rand.Reader, Wall: time.Now, Log: s.log, Diary: s.diary, CatchUp: s.follower.CatchUp,
 	})
-	follower.Serve(r.Mux)
-	diary.Ask(func(report *health.Report) { report.Leads = report.Majority && records.Leads() })
-	serveStatus(r.Mux, cfg.ID.Position, diary)
+	s.follower.Serve(r.Mux)
+	s.diary.Ask(func(report *health.Report) { report.Leads = report.Majority && records.Leads() })
+	serveStatus(r.Mux, s.cfg.ID.Position, s.diary)
 	r.Handle(rejoinRoute, rejoinLimit, func(ctx context.Context, req link.Request) ([]byte, error) {
 		return records.Serve(ctx, req.From.Index, req.Body)
-	}, link.Group{Position: cfg.ID.Position, Role: network.Replica})
+	}, link.Group{Position: s.cfg.ID.Position, Role: network.Replica})
 	r.Handle("/leader", 0, func(context.Context, link.Request) ([]byte, error) {
 		if !records.Leads() {
 			return nil, link.ErrMissing
 		}
 		return nil, nil
-	}, link.Group{Position: cfg.ID.Position, Role: network.Operator})
+	}, link.Group{Position: s.cfg.ID.Position, Role: network.Operator})
 
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
@@ -112,42 +125,42 @@ func runReplica(stop context.Context, cfg *config.Node, l net.Listener, follower
 		cancel()
 	})
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return link.Serve(ctx, l, cfg, r, log) })
+	g.Go(func() error { return link.Serve(ctx, s.listener, s.cfg, r, s.log) })
 	g.Go(func() error { return records.Run(ctx) })
 	r.Run(ctx)
 	return g.Wait()
 }
 
-func runWorker(ctx context.Context, cfg *config.Node, l net.Listener, follower *gossip.Follower, diary *health.Diary, log *slog.Logger) error {
+func (s server) runWorker(ctx context.Context) error {
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
-		go holdHeap(ctx, cfg.Net)
+		go holdHeap(ctx, s.cfg.Net)
 	}
-	if err := disk.Tidy(disk.Dir(cfg.Data), worker.ProbeFile); err != nil {
-		log.Warn("could not remove old files", "err", err)
+	if err := disk.Tidy(disk.Dir(s.cfg.Data), worker.ProbeFile); err != nil {
+		s.log.Warn("could not remove old files", "err", err)
 	}
 	var boot [8]byte
 	rand.Read(boot[:])
 	w := worker.New(worker.Config{
-		Net: cfg.Net, Self: cfg.ID, Client: link.Connect(cfg), Disk: disk.Dir(cfg.Data),
-		Boot: binary.BigEndian.Uint64(boot[:]), Log: log, BoardRoom: int64(cfg.BoardMiB) << 20, Diary: diary,
+		Net: s.cfg.Net, Self: s.cfg.ID, Client: link.Connect(s.cfg), Disk: disk.Dir(s.cfg.Data),
+		Boot: binary.BigEndian.Uint64(boot[:]), Log: s.log, BoardRoom: int64(s.cfg.BoardMiB) << 20, Diary: s.diary,
 	})
-	serveStatus(w.Mux, cfg.ID.Position, diary)
+	serveStatus(w.Mux, s.cfg.ID.Position, s.diary)
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return link.Serve(ctx, l, cfg, w, log) })
-	follower.CatchUp(ctx)
+	g.Go(func() error { return link.Serve(ctx, s.listener, s.cfg, w, s.log) })
+	s.follower.CatchUp(ctx)
 	w.Run(ctx)
 	return g.Wait()
 }
 
-func runGateway(stop context.Context, cfg *config.Node, l net.Listener, _ *gossip.Follower, diary *health.Diary, log *slog.Logger) error {
+func (s server) runGateway(stop context.Context) error {
 	// Each client takes a file, and the links to the position need some too.
 	files := openFileLimit()
-	reserve := min(files/2, 256+16*len(cfg.Net.Newest().Positions[0].Workers))
+	reserve := min(files/2, 256+16*len(s.cfg.Net.Newest().Positions[0].Workers))
 	return gateway.Serve(context.WithoutCancel(stop), gateway.Config{
-		Net: cfg.Net, Relay: relay.Connect(cfg), TLS: cfg.Present(gateway.TLS(cfg.TLS)), Log: log, Diary: diary,
-		Writes:     int(cfg.PaceWrites),
+		Net: s.cfg.Net, Relay: relay.Connect(s.cfg), TLS: s.cfg.Present(gateway.TLS(s.cfg.TLS)), Log: s.log, Diary: s.diary,
+		Writes:     int(s.cfg.PaceWrites),
 		Stop:       stop.Done(),
 		MaxConns:   files - reserve,
 		Handshakes: min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four fill every seat in a few seconds
-	}, l)
+	}, s.listener)
 }

@@ -85,7 +85,7 @@ func (r *Relay) IsOpen(round uint64) bool {
 
 // Submit returns nil once a shard has accepted the onions. On trouble it sends
 // them to other shards too, since copies fold. After an error they may or may
-// not be in the round; only Outcomes can tell.
+// not be in the round; only its outcome can tell.
 //
 // While the workers answer, but no shard takes anything, it calls held a few times
 // a period: another gateway would do no better.
@@ -185,7 +185,8 @@ func ending(round uint64, ended record.Ended, err error) (Ending, error) {
 // Shards is how many lookups it takes to answer a claim that has no receipt.
 func (e Ending) Shards() int { return len(e.keepers) }
 
-// Outcomes waits for the round's end, and calls tell once for each claim.
+// Outcomes waits for the round's end, and calls tell once for each claim. It is End
+// and Answer in one, for a caller that need not ration its searches as a gateway must.
 func (r *Relay) Outcomes(ctx context.Context, round uint64, claims []frame.Claim, tell func(int, frame.Outcome)) error {
 	end, err := r.End(ctx, round)
 	if err != nil {

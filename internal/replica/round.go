@@ -228,7 +228,7 @@ func (r round) announce(ctx context.Context, keys onion.KeySet) (network.Announc
 
 // assign gives each shard two holders among the workers that answer now.
 func (r round) assign(ctx context.Context, shards int) ([][2]record.Holder, error) {
-	if err := r.clock.SleepUntil(ctx, r.Net.Opens(r.number).Add(-r.Net.Period/6)); err != nil {
+	if err := r.clock.SleepUntil(ctx, r.Net.Assign(r.number)); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(time.Second, r.Net.Period/15))
@@ -276,7 +276,7 @@ func (r round) seal(ctx context.Context, holders [][2]record.Holder) (mix.Manife
 func (r round) sealShard(ctx context.Context, i int, pair [2]record.Holder) (mix.Source, error) {
 	var mu sync.Mutex
 	var copies [2]intake.Sealed
-	calls := link.Call{Path: fmt.Sprintf("/seal/%d/%d", r.number, i), Limit: 512}.Each(record.Workers(pair[0].Worker, pair[1].Worker))
+	calls := intake.SealCall(r.number, i).Each(record.Workers(pair[0].Worker, pair[1].Worker))
 	for k := range calls {
 		calls[k].Check = func(b []byte) error {
 			mu.Lock()

@@ -89,7 +89,7 @@ func (w *Worker) serveEnded(ctx context.Context, req link.Request) ([]byte, erro
 			return nil, err
 		}
 	}
-	unsure := req.From.Role == network.Gateway && w.unsure(req.Round)
+	unsure := req.From.Role == network.Gateway && w.backlog.unsure(req.Round)
 	ended, err := w.shelf.Ended(req.Round)
 	if err != nil && unsure {
 		return nil, link.ErrUnavailable // an old disk has no say in whether a round is forgotten

@@ -51,5 +51,5 @@ func (w *Worker) report(report *health.Report) {
 // were chosen. One that was not takes no uploads in it. In any position, waiting for
 // that also means that a round loses one worker at most to a rolling restart.
 func (w *Worker) holds(round uint64) bool {
-	return w.started.Before(w.Net.Opens(round).Add(-w.Net.Period / 6))
+	return w.started.Before(w.Net.Assign(round))
 }

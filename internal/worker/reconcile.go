@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -28,50 +27,27 @@ import (
 // maxSettling is more than the rounds that can be waiting for a ledger that is out.
 const maxSettling = network.Retention + 8
 
-// A backlog is what the loop has left to do.
-type backlog struct {
-	wake chan struct{}
-
-	mu sync.Mutex
-	// open is the unsettled rounds. One that may have a file on some shelf is true,
-	// and stays open for a day; the others only while they can be claimed.
-	open map[uint64]bool
-	// heard is the workers whose rounds have been opened. One that then fails to
-	// answer is left alone until it has listed them again.
-	heard   map[network.ID]bool
-	stocked bool   // most workers have been heard
-	started uint64 // the last round that can have had files before this process began
-}
-
-func (b *backlog) do(f func()) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	f()
-}
-
 // reconcile makes a pass each second, and when a round ends, until ctx ends.
 func (w *Worker) reconcile(ctx context.Context) {
 	if w.clerk.Agreed(ctx) != nil {
 		return
 	}
 	w.sweepShelf()
-	b := &w.backlog
-	b.do(func() { b.started = w.Net.RoundAt(w.clerk.Now()) - 1 })
+	w.backlog.start(w.clerk.Now())
 	for next := uint64(0); ctx.Err() == nil; {
 		tick := time.After(time.Second)
 		if now := w.clerk.Now(); next < w.Net.RoundAt(now) {
-			w.takeStock(next, now)
+			undecided, _ := w.shelf.Undecided() // or else next time
+			w.backlog.takeStock(next, undecided, now)
 			next = w.Net.RoundAt(now)
 		}
 		w.hear(ctx)
-		var rounds []uint64
-		b.do(func() { rounds = slices.Sorted(maps.Keys(b.open)) })
 		var g errgroup.Group
 		g.SetLimit(maxSettling)
-		for _, number := range slices.Backward(rounds) { // if room is short, the newest get it
+		for _, number := range slices.Backward(w.backlog.unsettled()) { // if room is short, the newest get it
 			g.Go(func() error {
 				if ctx.Err() == nil && w.settle(ctx, number) == nil {
-					b.do(func() { delete(b.open, number) })
+					w.backlog.settled(number)
 				}
 				return nil
 			})
@@ -79,71 +55,45 @@ func (w *Worker) reconcile(ctx context.Context) {
 		g.Wait()
 		select {
 		case <-tick:
-		case <-b.wake:
+		case <-w.backlog.wake:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// takeStock opens the rounds that have closed since next, and those with a page
-// here but no outcome: the ledger may be alone in knowing that they committed.
-func (w *Worker) takeStock(next uint64, now time.Time) {
-	undecided, _ := w.shelf.Undecided() // or else next time
-	b := &w.backlog
-	b.do(func() {
-		for number := max(next, w.Net.Oldest(now)); number < w.Net.RoundAt(now); number++ {
-			b.open[number] = b.open[number] || number == b.started // its other keeper may still be writing
-		}
-		for _, number := range undecided {
-			b.open[number] = true
-		}
-		maps.DeleteFunc(b.open, func(number uint64, filed bool) bool {
-			return number < w.Net.OldestBoard(now) || !filed && number < w.Net.Oldest(now)
-		})
-	})
-}
-
 // hear opens the rounds on each shelf that it has not heard of, its own included.
 func (w *Worker) hear(ctx context.Context) {
-	b, workers := &w.backlog, w.Net.All(1, network.Worker)
+	workers := w.Net.All(1, network.Worker)
 	var wg sync.WaitGroup
 	for _, id := range w.peers(false) {
 		wg.Go(func() {
-			list, err := w.Client.Do(ctx, link.Call{To: id, Path: "/shelf", Limit: 8 * w.maxRounds()})
-			now := w.clerk.Now()
-			b.do(func() {
-				for b.heard[id] = err == nil; len(list) >= 8; list = list[8:] {
-					if number := binary.BigEndian.Uint64(list); number >= w.Net.OldestBoard(now) && number <= w.Net.RoundAt(now) {
-						b.open[number] = true
-					}
-				}
-			})
+			if list, err := w.Client.Do(ctx, link.Call{To: id, Path: "/shelf", Limit: 8 * w.maxRounds()}); err == nil {
+				rounds := make([]uint64, len(list)/8)
+				binary.Decode(list, binary.BigEndian, rounds) // it is long enough
+				w.backlog.hear(id, rounds, w.clerk.Now())
+			}
 		})
 	}
 	wg.Wait()
-	most := 2*len(w.peers(false)) < len(workers)
-	b.do(func() { b.stocked = b.stocked || most })
+	if 2*len(w.peers(false)) < len(workers) {
+		w.backlog.heardMost()
+	}
 }
 
 // peers lists the workers that have been heard, or those that have not.
 func (w *Worker) peers(heard bool) []network.ID {
-	workers := w.Net.All(1, network.Worker)
-	w.backlog.do(func() {
-		workers = slices.DeleteFunc(workers, func(id network.ID) bool { return w.backlog.heard[id] != heard })
-	})
-	return workers
+	return slices.DeleteFunc(w.Net.All(1, network.Worker), func(id network.ID) bool { return w.backlog.hasHeard(id) != heard })
 }
 
 // ask spends a silent worker's time limit once a pass, and not once a file.
 func (w *Worker) ask(ctx context.Context, id network.ID, call link.Call) ([]byte, error) {
-	b, heard := &w.backlog, false
-	if b.do(func() { heard = b.heard[id] }); !heard {
+	if !w.backlog.hasHeard(id) {
 		return nil, link.ErrUnavailable
 	}
 	call.To = id
 	body, err := w.Client.Do(ctx, call)
 	if _, refused := errors.AsType[link.Status](err); err != nil && !refused {
-		b.do(func() { delete(b.heard, id) })
+		w.backlog.fellSilent(id)
 	}
 	return body, err
 }
@@ -220,24 +170,9 @@ func (w *Worker) copy(ctx context.Context, from []network.ID, call link.Call, sa
 	return failed
 }
 
-// unsure reports whether a round that is not on the shelf may yet get there.
-func (w *Worker) unsure(number uint64) (unsure bool) {
-	w.backlog.do(func() { unsure = !w.backlog.stocked || w.backlog.open[number] })
-	return unsure
-}
-
 // CaughtUp reports whether the disk holds every copy that it should of the rounds
 // before this process began. Only position 1 stores any.
-func (w *Worker) CaughtUp() (ok bool) {
-	b := &w.backlog
-	b.do(func() {
-		ok = b.stocked
-		for number := range b.open {
-			ok = ok && number > b.started
-		}
-	})
-	return ok || w.Self.Position != 1
-}
+func (w *Worker) CaughtUp() bool { return w.Self.Position != 1 || w.backlog.caughtUp() }
 
 // Needed reports whether this worker has rounds to come, or keeps a reply table or
 // a page. A drained worker may be switched off once it is false.

@@ -7,13 +7,14 @@
 // back before the deadline, so every request is waiting when its data appears.
 //
 // A worker holds a round's secret in memory only, until the round ends. Workers
-// of position 1 also hold intake shards and keep replies on disk (holder.go), and
-// boards (boards.go), and fetch back what their disks have lost (reconcile.go).
+// of position 1 also hold intake shards (intake.go), keep replies (tables.go) and
+// boards (boards.go) on disk, and fetch back what they have lost (reconcile.go).
 package worker
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -51,7 +52,7 @@ type Worker struct {
 	shelf     *board.Shelf
 	readers   board.Pace
 	started   time.Time
-	backlog   backlog
+	backlog   *backlog
 	lastPeel  atomic.Int64 // how long the last shard took, as a time.Duration
 	lastShard atomic.Int64 // how many onions the last intake shard had
 
@@ -66,7 +67,7 @@ func New(cfg Config) *Worker {
 	p := cfg.Self.Position
 	w := &Worker{Config: cfg, clerk: clerk.New(cfg.Net, p, cfg.Client), rounds: map[uint64]*round{}}
 	w.shelf, w.readers = board.NewShelf(cfg.Disk, cmp.Or(cfg.BoardRoom, board.DefaultRoom)), board.NewPace()
-	w.backlog = backlog{wake: make(chan struct{}, 1), open: map[uint64]bool{}, heard: map[network.ID]bool{}}
+	w.backlog = newBacklog(cfg.Net.Schedule)
 	group := func(position int, role network.Role) link.Group { return link.Group{Position: position, Role: role} }
 	workers, replicas, gateways := group(p, network.Worker), group(p, network.Replica), group(p, network.Gateway)
 
@@ -135,6 +136,18 @@ func (w *Worker) runRound(ctx context.Context, number uint64) {
 	if w.Self.Position == 1 {
 		w.sweep()
 		w.sweepShelf()
+	}
+}
+
+// sweep removes what is of no more use once a round has passed its cutoff.
+func (w *Worker) sweep() {
+	now := w.clerk.Now()
+	err := errors.Join(
+		disk.Sweep(w.Disk, intakeFile, func(r uint64) bool { return !now.Before(w.Net.Cutoff(r)) }, w.Disk.Remove),
+		disk.Sweep(w.Disk, repliesFile, func(r uint64) bool { return r+1 < w.Net.Oldest(now) }, w.Disk.Remove),
+	)
+	if err != nil {
+		w.Log.Warn("could not remove old files", "err", err)
 	}
 }
 

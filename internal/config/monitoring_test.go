@@ -10,7 +10,7 @@ func TestProfilesStayOnLoopback(t *testing.T) {
 		"": true, "127.0.0.1:6060": true, "[::1]:6060": true,
 		":6060": false, "0.0.0.0:6060": false, "[::]:6060": false, "10.0.0.1:6060": false, "localhost:6060": false, "127.0.0.1": false,
 	} {
-		if err := (File{Profile: address}).checkSeeing(); (err == nil) != allowed {
+		if err := (File{Profile: address}).checkMonitoring(); (err == nil) != allowed {
 			t.Errorf("%q: %v", address, err)
 		}
 	}
@@ -25,7 +25,7 @@ func TestLogger(t *testing.T) {
 		t.Error(text)
 	}
 	for _, f := range []File{{LogLevel: "loud"}, {LogFormat: "xml"}, {Metrics: "9100"}} {
-		if f.checkSeeing() == nil {
+		if f.checkMonitoring() == nil {
 			t.Errorf("%+v was accepted", f)
 		}
 	}

@@ -1,11 +1,9 @@
 package worker
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -21,12 +19,13 @@ import (
 	"github.com/harborline/deaddrop/internal/record"
 )
 
-// Position 1's workers keep two kinds of file. Whoever seizes them gets what the
-// clients' own links carried, and nothing that opens without a client's keys.
-const (
-	intakeFile  = "intake"  // a shard's onions, until the round's cutoff
-	repliesFile = "replies" // a shard's table, while its replies can be claimed
-)
+// The way in, at position 1. A shard's two holders sync its onions (internal/intake).
+//
+//	gateway ─ /append ─ head ─ /copy ─ tail;  replica ─ /seal ─ either;  then input i
+
+// intakeFile is a shard's onions, until the round's cutoff. Whoever seizes it gets
+// what the clients' own links carried.
+const intakeFile = "intake"
 
 // ProbeFile is written each round, to see whether the disk works.
 const ProbeFile = "probe"
@@ -88,7 +87,7 @@ func (r *round) logs() *future[map[int]holding] {
 // restarted, and takes it over. The shard could accept nothing more anyway.
 func (r *round) catchUp(log *intake.Log, i int, other network.ID) error {
 	var sealed intake.Sealed
-	b, err := r.Client.First(r.ctx, link.Race{Calls: []link.Call{{To: other, Path: fmt.Sprintf("/seal/%d/%d", r.number, i), Limit: 512}}})
+	b, err := r.Client.First(r.ctx, link.Race{Calls: intake.SealCall(r.number, i).Each([]network.ID{other})})
 	if err == nil {
 		err = json.Unmarshal(b, &sealed)
 	}
@@ -212,98 +211,4 @@ func (r *round) sealedOnions(i int, late <-chan struct{}) ([]byte, error) {
 		return nil, err
 	}
 	return r.Client.First(r.ctx, link.Race{Calls: r.onionsCall(i, logged[i]).Each(order[:2]), Late: late})
-}
-
-func (r *round) serveTable(ctx context.Context, shape mix.Shape, req link.Request) ([]byte, error) {
-	i := req.I
-	order, err := r.shardOrder(i)
-	if err != nil {
-		return nil, err
-	}
-	r.hurry(step{"input", i}, req.Late)
-	// If a stand-in is asked, this worker must not go on waiting for the first.
-	r.hurry(step{"keep", i}, order[0] != r.Self)
-	return once(r, step{"table", i}, func() ([]byte, error) {
-		pending := r.replies(shape, i)
-		onions, err := r.input(shape, i).wait(r.ctx)
-		if err != nil {
-			return nil, err
-		}
-		index := intake.NewIndex(onions)
-		replies, err := pending.take(r.ctx)
-		if err != nil {
-			return nil, err
-		}
-		return index.Table(replies), nil
-	}).wait(ctx)
-}
-
-// serveKeep answers once a shard's table and page are synced here, with the
-// page's digest.
-func (r *round) serveKeep(ctx context.Context, _ mix.Shape, req link.Request) ([]byte, error) {
-	s := step{"keep", req.I}
-	r.hurry(s, req.Late)
-	r.hurry(step{"page", s.index}, req.Late)
-	return once(r, s, func() ([]byte, error) {
-		page := r.paged(s.index)
-		order, err := r.shardOrder(s.index)
-		if err != nil {
-			return nil, err
-		}
-		table, err := r.Client.First(r.ctx, link.Race{Calls: r.tableCall("table", r.number, s.index).Each(order), Late: r.overdue(s)})
-		if err != nil {
-			return nil, err
-		}
-		r.hurry(step{"page", s.index}, true) // the replies came the long way
-		if err := r.Disk.Write(disk.Name(repliesFile, r.number, s.index), table); err != nil {
-			return nil, err
-		}
-		digest, err := page.wait(r.ctx)
-		if err != nil {
-			return nil, err
-		}
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.tables[s.index] = table
-		return digest[:], nil
-	}).wait(ctx)
-}
-
-func (w *Worker) tableCall(route string, round uint64, i int) link.Call {
-	return link.Call{Path: fmt.Sprintf("/%s/%d/%d", route, round, i), Limit: w.Net.At(round).ShardLimit(1) * intake.RowSize}
-}
-
-// serveLookup finds replies by their onions' IDs. A table is whole or missing,
-// so a worker with an old or empty disk never calls an onion absent.
-func (w *Worker) serveLookup(_ context.Context, req link.Request) ([]byte, error) {
-	if r, err := w.round(req.Round); err == nil {
-		r.mu.Lock()
-		table, ok := r.tables[req.I]
-		r.mu.Unlock()
-		if ok {
-			return intake.Lookup(bytes.NewReader(table), int64(len(table)), req.Body)
-		}
-	}
-	file, err := w.Disk.Open(disk.Name(repliesFile, req.Round, req.I))
-	if err != nil {
-		return nil, link.ErrMissing
-	}
-	defer file.Close()
-	return intake.Lookup(file, file.Size(), req.Body)
-}
-
-func (w *Worker) serveKept(_ context.Context, req link.Request) ([]byte, error) {
-	return shelved(disk.Read(w.Disk, disk.Name(repliesFile, req.Round, req.I)))
-}
-
-// sweep removes what is of no more use once a round has passed its cutoff.
-func (w *Worker) sweep() {
-	now := w.clerk.Now()
-	err := errors.Join(
-		disk.Sweep(w.Disk, intakeFile, func(r uint64) bool { return !now.Before(w.Net.Cutoff(r)) }, w.Disk.Remove),
-		disk.Sweep(w.Disk, repliesFile, func(r uint64) bool { return r+1 < w.Net.Oldest(now) }, w.Disk.Remove),
-	)
-	if err != nil {
-		w.Log.Warn("could not remove old files", "err", err)
-	}
 }

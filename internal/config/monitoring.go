@@ -9,7 +9,7 @@ import (
 	"net/netip"
 )
 
-func (f File) checkSeeing() error {
+func (f File) checkMonitoring() error {
 	if _, _, err := net.SplitHostPort(f.Metrics); err != nil && f.Metrics != "" {
 		return fmt.Errorf("metrics: %q is not host:port", f.Metrics)
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -10,7 +9,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
-	"slices"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -29,7 +27,7 @@ func openDiary(ctx context.Context, cfg *config.Node, log *slog.Logger) (*health
 	diary := health.NewDiary(cfg.Net, cfg.ID)
 	diary.Ask(func(r *health.Report) {
 		r.Format = mix.Format
-		chain, _ := x509.ParseCertificates(slices.Concat(cfg.Certificate().Certificate...))
+		chain, _ := network.Chain(*cfg.Certificate())
 		r.Expires = health.Expiry(chain)
 		if free, ok := diskFree(cfg.Data); ok {
 			r.DiskFree = &free
