@@ -1,0 +1,126 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// sound is a small record that keeps every promise, with a name for each event. Round 3 commits;
+// round 4 aborts while position 2 has no majority.
+func sound() (*Plan, map[string]*Event) {
+	p := &Plan{Genesis: time.UnixMilli(0), Period: time.Second, Skew: 10 * time.Millisecond, Noise: [2]int{6000, 6000}, Last: 4,
+		Steps:  []Step{{At: 0}, {At: 3.9}, {At: 5}},
+		Faults: []Fault{{Name: "no majority", Start: 1, End: 2, Severe: true, Stalls: 2}}}
+	r, conn := map[string]*Event{}, 0
+	send := func(round int, name, habit, mailbox string, status int, got string) {
+		conn++
+		t, hash := int64(round*1000), noReply
+		if status == replied {
+			hash = "reply to " + name
+		}
+		r["built "+name] = &Event{Time: t - 400, Kind: "built", Round: round, Onion: name, Who: habit, Mailbox: mailbox, Body: "from " + name}
+		r["upload "+name] = &Event{Time: t - 300, Kind: "upload", Round: round, Conn: conn, Onion: name}
+		r["accepted "+name] = &Event{Time: t + 50, Kind: "accepted", Round: round, Conn: conn}
+		r["outcome "+name] = &Event{Time: t + 500, Kind: "outcome", Round: round, Conn: conn, Status: status, Hash: hash, Body: got}
+	}
+	send(3, "alice", "pair", "m", replied, "from bob")
+	send(3, "bob", "pair", "m", replied, "from alice")
+	send(3, "source", "knock", "board", replied, "empty")
+	send(3, "tardy", "late", "n", notIncluded, "")
+	r["upload tardy"].Time, r["accepted tardy"].Kind, r["accepted tardy"].Status = 3020, "refused", late
+	for _, name := range []string{"x", "y", "z"} {
+		send(3, name, "crowd", "c", replied, "empty")
+	}
+	send(4, "carol", "pair", "o", aborted, "")
+	send(4, "dan", "pair", "o", aborted, "")
+	maps.Copy(r, map[string]*Event{
+		"claim":      {Time: 20000, Kind: "claim", Round: 3, Conn: 99, Onion: "alice"},
+		"claimed":    {Time: 20010, Kind: "outcome", Round: 3, Conn: 99, Status: replied, Hash: "reply to alice", Body: "from bob"},
+		"keys 3":     {Time: 1000, Kind: "announce", Round: 3, Hash: "k3", Shards: []int{1, 1, 1}},
+		"keys 4":     {Time: 2000, Kind: "announce", Round: 4, Hash: "k4", Shards: []int{1, 2, 1}},
+		"output 1":   {Time: 3100, Kind: "piece", Who: "worker0.p1", Path: "/output/3/0", Hash: "a", N: 6006 * 208},
+		"replayed":   {Time: 3150, Kind: "piece", Who: "worker1.p1", Path: "/output/3/0", Hash: "a", N: 6006 * 208},
+		"output 2":   {Time: 3200, Kind: "piece", Who: "worker0.p2", Path: "/output/3/0", Hash: "b", N: 12006 * 160},
+		"half":       {Time: 4100, Kind: "piece", Who: "worker0.p1", Path: "/output/4/0", Hash: "c", N: 3000 * 208},
+		"board":      {Time: 3600, Kind: "board", Round: 3, Status: replied, Hash: "d", N: 41, Knocks: []string{"from source"}},
+		"board anew": {Time: 9000, Kind: "board", Round: 3, Status: replied, Hash: "d", N: 41, Knocks: []string{"from source"}},
+		"no board":   {Time: 5000, Kind: "board", Round: 4, Status: aborted},
+		"fault":      {Time: 3900, Kind: "step", N: 1},
+	})
+	return p, r
+}
+
+func TestPlantedBreaches(t *testing.T) {
+	type record = map[string]*Event
+	again := func(r record, name string) *Event { e := *r[name]; r["again"] = &e; return &e }
+	without := func(e *Event, status int) { e.Status, e.Hash, e.Body = status, noReply, "" }
+	for i, c := range []struct {
+		rule  string
+		plant func(record)
+	}{
+		{"", func(record) {}},
+		{"lost", func(r record) { without(r["outcome x"], notIncluded) }},
+		{"wrong reply", func(r record) { r["outcome bob"].Body = "empty" }},
+		{"wrong reply", func(r record) { r["outcome bob"].Body = "from carol" }},
+		{"wrong reply", func(r record) { r["outcome bob"].Body = "unreadable" }},
+		{"wrong reply", func(r record) { r["outcome x"].Body = "from y" }},
+		{"doubled", func(r record) { again(r, "outcome bob") }},
+		{"unasked", func(r record) { again(r, "outcome bob").Round = 4 }},
+		{"no outcome", func(r record) { delete(r, "outcome dan") }},
+		{"no outcome", func(r record) { r["claimed"].Kind = "unpaid" }},
+		{"split outcome", func(r record) { without(r["outcome bob"], aborted) }},
+		{"two answers", func(r record) { r["claimed"].Hash = "another" }},
+		{"two answers", func(r record) { without(r["claimed"], notIncluded) }},
+		{"expired early", func(r record) { without(r["claimed"], expired) }},
+		{"late accepted", func(r record) { r["accepted tardy"].Kind = "accepted" }},
+		{"late accepted", func(r record) { r["upload x"].Time = 3020; delete(r, "accepted x") }},
+		{"refused yet included", func(r record) { r["accepted x"].Kind, r["accepted x"].Status = "refused", closed }},
+		{"false refusal", func(r record) { r["upload tardy"].Time, r["accepted tardy"].Time = 2800, 2900 }},
+		{"second key set", func(r record) { again(r, "keys 3").Hash = "another" }},
+		{"second version", func(r record) { r["replayed"].Hash = "another" }},
+		{"noise", func(r record) { r["output 2"].N = 6006 * 160 }},
+		{"noise", func(r record) { r["output 1"].N = 5825 * 208 }},
+		{"noise", func(r record) { r["half"].N = 208 }},
+		{"unseen", func(r record) { delete(r, "output 2") }},
+		{"knocks", func(r record) { r["board"].Knocks = nil }},
+		{"knocks", func(r record) { r["board"].Knocks = []string{"from source", "from source"} }},
+		{"boards differ", func(r record) { r["board anew"].Hash = "another" }},
+		{"board status", func(r record) { r["board anew"].Status = expired }},
+		{"board status", func(r record) { r["no board"].Status = replied }},
+		{"board noise", func(r record) { r["board"].N = 70 }},
+		{"no stall", func(r record) { r["half"].Who = "worker0.p2" }},
+		{"no stall", func(r record) { r["outcome carol"].Status, r["outcome dan"].Status = replied, replied }},
+		{"left out", func(r record) { delete(r, "accepted bob"); without(r["outcome bob"], notIncluded) }},
+		{"round lost", func(r record) { maps.DeleteFunc(r, func(_ string, e *Event) bool { return e.Round == 3 }) }},
+		{"misbehaved", func(r record) { r["outcome dan"].Hash = "not zeros" }},
+		{"misbehaved", func(r record) { again(r, "fault").Kind = "wrong" }},
+	} {
+		t.Run(fmt.Sprint(i, " ", c.rule), func(t *testing.T) {
+			p, r := sound()
+			c.plant(r)
+			var events []Event
+			for _, name := range slices.Sorted(maps.Keys(r)) {
+				events = append(events, *r[name])
+			}
+			if found := check(p, events).breaches; c.rule == "" && len(found) > 0 || c.rule != "" && found[c.rule] == nil {
+				t.Errorf("found %v", found)
+			}
+		})
+	}
+}
+
+func TestScheduleFollowsItsSeed(t *testing.T) {
+	draw := func(seed uint64) string {
+		p := &Plan{Seed: seed}
+		p.lay(strings.Split("abcdefghijk", ""))
+		p.draw()
+		return fmt.Sprint(p.Steps)
+	}
+	if first := draw(1); first != draw(1) || first == draw(2) {
+		t.Error("the seed does not decide the schedule")
+	}
+}

@@ -1,0 +1,202 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"compress/zlib"
+	"crypto/hpke"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A crowd is the clients of one load process. They share the work of checking descriptions and announcements.
+type crowd struct {
+	*Plan
+	rec   *recorder
+	roots *x509.CertPool
+	desk  hpke.PrivateKey
+	known atomic.Pointer[description]
+	sets  sync.Map // an announcement's bytes: its *keySet
+	conns atomic.Int64
+	wg    sync.WaitGroup
+}
+
+// habits is what the lines of every hundred do. Neighbours of an even and the next odd number are partners.
+func habit(i int) string {
+	for _, h := range []struct {
+		below int
+		name  string
+	}{{56, "pair"}, {60, "copy"}, {62, "late"}, {64, "edge"}, {66, "leave"}, {69, "trio"}, {75, "crowd"}, {78, "knock"}, {79, "junk"}, {80, "second"}} {
+		if i%100 < h.below {
+			return h.name
+		}
+	}
+	return "idle"
+}
+
+func load(p *Plan, part int) error {
+	c := &crowd{Plan: p, rec: newRecorder("load", true), roots: x509.NewCertPool()}
+	c.known.Store(must(parseDescription(must(os.ReadFile(filepath.Join(*dir, "1.toml"))))))
+	c.roots.AddCert(c.known.Load().Position[0].root())
+	c.desk = must(kem.DeriveKeyPair(sum([]byte("desk"), u64(int(p.Seed)))))
+	c.conns.Store(int64(part) << 24)
+	for i := range p.Clients {
+		l := c.newLine(habit(i), rand.New(rand.NewPCG(p.Seed, uint64(part*p.Clients+i+1))))
+		l.secret, l.first = sum(u64(part), u64(i/2)), i%2 == 0
+		switch l.habit {
+		case "trio":
+			l.secret = sum([]byte("trio"), u64(part), u64(i/100))
+		case "crowd":
+			l.secret = sum([]byte("crowd"))
+		}
+		c.after(firstRound-2+l.rng.Float64(), l.run)
+	}
+	for r := firstRound; r <= p.Last; r++ {
+		// Each board is read while its round runs, some rounds later, and when all the faults are over.
+		for _, at := range []float64{float64(r) - 0.1, min(float64(r+1+rand.IntN(12)), float64(p.Last)), float64(p.Last) + 2*rand.Float64()} {
+			c.after(at, func() { c.readBoard(r) })
+		}
+	}
+	c.wg.Wait()
+	return c.rec.close()
+}
+
+func (c *crowd) after(at float64, f func()) {
+	c.wg.Go(func() { time.Sleep(time.Until(c.at(at))); f() })
+}
+
+func (c *crowd) over() bool { return c.now() > float64(c.Last+afterwards) }
+
+type conn struct {
+	net.Conn
+	r           *bufio.Reader
+	id, gateway int
+	slices      []byte
+}
+
+// dial tries one gateway, at random, other than the one to avoid.
+func (c *crowd) dial(avoid int) *conn {
+	gateways := c.known.Load().Position[0].Gateway
+	g := rand.IntN(len(gateways))
+	if g == avoid {
+		g = (g + 1 + rand.IntN(len(gateways)-1)) % len(gateways)
+	}
+	name := fmt.Sprintf("gateway%d.p1", g)
+	t, err := tls.DialWithDialer(&net.Dialer{Timeout: c.Period / 2}, "tcp", gateways[g].Address,
+		&tls.Config{ServerName: name + ".deaddrop.invalid", RootCAs: c.roots, MinVersion: tls.VersionTLS13, NextProtos: []string{"deaddrop/1"}})
+	if bad := new(tls.CertificateVerificationError); errors.As(err, &bad) || err == nil && t.ConnectionState().NegotiatedProtocol != "deaddrop/1" {
+		c.rec.wrong(name, "a bad handshake: %v", err)
+	}
+	if err != nil {
+		time.Sleep(rand.N(c.Period / 15))
+		return nil
+	}
+	return &conn{Conn: t, r: bufio.NewReaderSize(t, 1024), id: int(c.conns.Add(1)), gateway: g}
+}
+
+// read gives the next frame, and takes up editions on the way.
+func (c *crowd) read(cn *conn) (frame, error) {
+	for {
+		f, err := readFrame(cn.r)
+		if err == errFrame {
+			c.rec.wrong("gateway", "%v", err)
+		}
+		if err != nil || f.kind != edition {
+			return f, err
+		}
+		if cn.slices = append(cn.slices, f.fields[2:]...); number(f.fields[:2]) > 0 {
+			continue
+		}
+		if known := c.known.Load(); f.round > known.Edition {
+			if d, err := inflate(cn.slices); err != nil || d.Edition != f.round || !bytes.Equal(d.id(), known.id()) {
+				c.rec.wrong("gateway", "a bad edition: %v", err)
+			} else if c.known.CompareAndSwap(known, d) {
+				c.rec.add(Event{Kind: "edition", N: d.Edition})
+			}
+		}
+		cn.slices = nil
+	}
+}
+
+func inflate(b []byte) (*description, error) {
+	z, err := zlib.NewReader(bytes.NewReader(b))
+	if err == nil {
+		b, err = io.ReadAll(io.LimitReader(z, 1<<20))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return parseDescription(b)
+}
+
+func (c *crowd) keySet(f frame) *keySet {
+	key := string(f.bytes())
+	once, _ := c.sets.LoadOrStore(key, sync.OnceValue(func() *keySet {
+		s, err := c.known.Load().keySet(f)
+		if err != nil {
+			c.rec.wrong("gateway", "%v", err)
+			return nil
+		}
+		c.rec.add(Event{Kind: "announce", Round: f.round, Hash: short(s.hash), Shards: s.shards})
+		return s
+	}))
+	return once.(func() *keySet)()
+}
+
+// readBoard reads one round's board, and goes on at another gateway from where a connection broke.
+func (c *crowd) readBoard(round int) {
+	var boxes []byte
+	page, next, gateway := 0, 0, -1
+	for !c.over() {
+		cn := c.dial(gateway)
+		if cn == nil {
+			continue
+		}
+		gateway = cn.gateway
+		_, err := cn.Write(frame{fetch, round, join(u16(page), u64(next)[4:])}.bytes())
+		for err == nil && !c.over() {
+			_ = cn.SetDeadline(time.Now().Add(c.Period))
+			var f frame
+			if f, err = c.read(cn); err != nil || f.kind == refused || f.kind == waiting && f.fields[0] == cutOff {
+				break
+			} else if f.kind != leaf {
+				continue
+			}
+			b := make([]byte, 96*number(f.fields[1:]))
+			if _, err = io.ReadFull(cn.r, b); err != nil {
+				break
+			}
+			if boxes, next = append(boxes, b...), next+1; len(b) < 96*1024 {
+				page, next = page+1, 0
+			}
+			if status := int(f.fields[0]); status != replied || page == c.known.Load().of(round).Position[0].Shards {
+				cn.Close()
+				c.recordBoard(f.round, status, boxes)
+				return
+			}
+		}
+		cn.Close()
+		time.Sleep(c.Period / 20)
+	}
+	c.rec.add(Event{Kind: "board", Round: round})
+}
+
+func (c *crowd) recordBoard(round, status int, boxes []byte) {
+	e := Event{Kind: "board", Round: round, Status: status, Hash: short(boxes), N: len(boxes) / 96}
+	for info := knockInfo(c.known.Load().id(), round); len(boxes) > 0; boxes = boxes[96:] {
+		if _, err := hpke.Open(c.desk, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info, boxes[:96]); err == nil {
+			e.Knocks = append(e.Knocks, short(boxes[:96]))
+		}
+	}
+	c.rec.add(e)
+}

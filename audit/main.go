@@ -1,0 +1,90 @@
+// Command audit checks deaddrop's promises from outside. It shares no code with the product: it runs the binary,
+// speaks docs/protocol.md, records what it sends and gets while nodes fail, and judges that record.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+var (
+	dir     = flag.String("dir", "", "the network's folder: keys, disks and plan.json")
+	out     = flag.String("out", "", "the folder for records and logs (default: out, in -dir)")
+	binary  = flag.String("deaddrop", "deaddrop", "the program under audit")
+	seed    = flag.Uint64("seed", 1, "setup: draws the faults and the clients' habits")
+	clients = flag.Int("clients", 4000, "setup: lines in each load process")
+	period  = flag.Duration("period", 5*time.Second, "setup: time between rounds")
+	begin   = flag.Duration("begin", 10*time.Second, "setup: time until the network begins")
+	hosts   = flag.String("hosts", "", "setup: 11 hosts, with commas (default: loopback addresses)")
+	host    = flag.String("host", "", "play: only this host's nodes, with power and cuts left to the outside")
+	step    = flag.Int("step", 0, "play: the first step; wait, mark: the step")
+	part    = flag.Int("part", 0, "load: a number of its own for each load process")
+	limit   = flag.Duration("limit", time.Hour, "wait: return after this long at the latest")
+)
+
+func main() {
+	if len(os.Args) < 2 || flag.CommandLine.Parse(os.Args[2:]) != nil || *dir == "" {
+		fmt.Fprintln(os.Stderr, "usage: audit run|setup|play|load|wait|mark|check -dir DIR [flags]")
+		flag.PrintDefaults()
+		os.Exit(2)
+	}
+	*dir = must(filepath.Abs(*dir))
+	if *out == "" {
+		*out = filepath.Join(*dir, "out")
+	}
+	if strings.Contains(*binary, "/") {
+		*binary = must(filepath.Abs(*binary))
+	}
+	if err := command(os.Args[1]); err != nil {
+		fmt.Fprintln(os.Stderr, "audit:", err)
+		os.Exit(1)
+	}
+}
+
+func command(verb string) error {
+	if verb == "setup" || verb == "run" {
+		if err := setup(); err != nil || verb == "setup" {
+			return err
+		}
+	}
+	p, err := readPlan()
+	if err != nil {
+		return err
+	}
+	switch verb {
+	case "run":
+		played := make(chan error)
+		go func() { played <- play(p, "", 0) }()
+		if err := errors.Join(load(p, 0), <-played); err != nil {
+			return err
+		}
+		return report(p)
+	case "play":
+		return play(p, *host, *step)
+	case "load":
+		return load(p, *part)
+	case "wait":
+		time.Sleep(min(*limit, time.Until(p.at(p.Steps[*step].At))))
+		return nil
+	case "mark":
+		rec := newRecorder("mark", false)
+		rec.add(Event{Kind: "step", N: *step})
+		return rec.close()
+	case "check":
+		return report(p)
+	}
+	return fmt.Errorf("no command %q; run audit alone for the list", verb)
+}
+
+// must is for failures that are the audit's own, or its machine's.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

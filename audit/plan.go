@@ -1,0 +1,253 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// A Plan is all that the processes of one audit share. Times in it count periods from the genesis,
+// so round r's deadline is at r.
+type Plan struct {
+	Seed    uint64
+	Clients int
+	Genesis time.Time
+	Period  time.Duration
+	Skew    time.Duration // how far the clocks may be apart
+	Noise   [2]int        // of the two editions
+	From    int           // the second edition's first round
+	Expiry  float64       // of the first certificates
+	Last    int           // the last round with uploads
+	Nodes   []Node
+	Steps   []Step
+	Faults  []Fault
+}
+
+// A Node of Machine -1 comes with the second edition, and runs on the operators' host.
+type Node struct {
+	Name, Role, Host        string
+	Position, Machine, Port int
+}
+
+// A Step is done to Nodes, and never before At.
+type Step struct {
+	At     float64
+	Do     string
+	Nodes  []string `json:",omitempty"`
+	Toward int      `json:",omitempty"` // hold: the position that gets no answers
+}
+
+// A Fault lasts from one step to another. Unless it is Severe, it may cost no round.
+// Stalls is the position that it leaves with no majority.
+type Fault struct {
+	Name       string
+	Start, End int
+	Severe     bool
+	Stalls     int
+}
+
+const (
+	firstRound = 3
+	afterwards = 4 // periods after the last upload, for outcomes and boards
+)
+
+func (p *Plan) at(t float64) time.Time { return p.Genesis.Add(time.Duration(t * float64(p.Period))) }
+func (p *Plan) when(t time.Time) float64 {
+	return float64(t.Sub(p.Genesis)) / float64(p.Period)
+}
+func (p *Plan) now() float64 { return p.when(time.Now()) }
+
+func (p *Plan) noise(round int) int {
+	if round >= p.From {
+		return p.Noise[1]
+	}
+	return p.Noise[0]
+}
+
+func readPlan() (*Plan, error) {
+	b, err := os.ReadFile(filepath.Join(*dir, "plan.json"))
+	if err != nil {
+		return nil, err
+	}
+	p := new(Plan)
+	return p, json.Unmarshal(b, p)
+}
+
+func (n Node) short() string  { return strings.Split(n.Name, ".")[0] }
+func (n Node) folder() string { return filepath.Join(*dir, fmt.Sprint("nodes", n.Position), n.short()) }
+
+// lay puts four machines in position 1, three in each other, and the late workers on the eleventh host.
+func (p *Plan) lay(hosts []string) {
+	add := func(role string, i, position, machine, port int, host string) {
+		p.Nodes = append(p.Nodes, Node{fmt.Sprintf("%s%d.p%d", role, i, position), role, host, position, machine, port})
+	}
+	for i, machines := range []int{4, 3, 3} {
+		for m := range machines {
+			if m < 3 {
+				add("replica", m, i+1, m, 7700, hosts[0]) // and 7701, for its ledger
+			}
+			add("worker", m, i+1, m, 7702, hosts[0])
+			if i == 0 {
+				add("gateway", m, 1, m, 7703, hosts[0])
+			}
+			hosts = hosts[1:]
+		}
+	}
+	add("worker", 4, 1, -1, 7704, hosts[0])
+	add("worker", 5, 1, -1, 7705, hosts[0])
+	add("worker", 3, 2, -1, 7706, hosts[0])
+}
+
+func (p *Plan) pick(keep func(Node) bool) (names []string) {
+	for _, n := range p.Nodes {
+		if keep(n) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// A drawing makes the schedule. Its clock is the deadline at which the next fault begins.
+type drawing struct {
+	*Plan
+	rng   *rand.Rand
+	clock float64
+}
+
+func (d *drawing) step(at float64, do string, nodes []string) int {
+	d.Steps = append(d.Steps, Step{At: at, Do: do, Nodes: nodes})
+	return len(d.Steps) - 1
+}
+
+// moment is mostly while the round is in the chain, and otherwise while uploads come in.
+func (d *drawing) moment() float64 {
+	if d.rng.IntN(4) == 0 {
+		return d.clock - 0.15 - 0.3*d.rng.Float64()
+	}
+	return d.clock + 0.01 + 0.07*d.rng.Float64()
+}
+
+func (d *drawing) machine(m int) []string { return d.pick(func(n Node) bool { return n.Machine == m }) }
+
+// fault does one step, and the others after `length` periods.
+func (d *drawing) fault(f Fault, nodes []string, length float64, do string, undo ...string) {
+	at := d.moment()
+	f.Start = d.step(at, do, nodes)
+	for _, u := range undo {
+		f.End = d.step(at+length, u, nodes)
+	}
+	d.done(f, 2)
+}
+
+func (d *drawing) done(f Fault, gap float64) {
+	if f.Severe {
+		gap++
+	}
+	d.Faults = append(d.Faults, f)
+	d.clock = math.Round(d.Steps[f.End].At) + gap
+}
+
+func (d *drawing) majority(position int, do, undo string) {
+	spared := d.rng.IntN(3)
+	nodes := d.pick(func(n Node) bool { return n.Position == position && n.Role == "replica" && n.Machine != spared })
+	f := Fault{Name: fmt.Sprintf("%s two replicas of position %d", do, position), Severe: true, Stalls: position}
+	f.Start = d.step(d.clock-0.3, do, nodes)
+	f.End = d.step(d.clock+2, undo, nodes)
+	d.done(f, 2)
+}
+
+func (d *drawing) whole(position int, do, undo string) {
+	nodes := d.pick(func(n Node) bool { return n.Position == position && n.Machine >= 0 })
+	d.fault(Fault{Name: fmt.Sprintf("%s all of position %d", do, position), Severe: true}, nodes, 1, do, undo)
+}
+
+// replay records a position's output without delivering it, and then restarts all its workers and one replica.
+// The neighbour asks again, and must get the same bytes.
+func (d *drawing) replay(position, toward int) {
+	m := d.rng.IntN(3)
+	nodes := d.pick(func(n Node) bool {
+		return n.Position == position && n.Machine >= 0 && (n.Role == "worker" || n.Role == "replica" && n.Machine == m)
+	})
+	f := Fault{Name: fmt.Sprintf("replay of position %d toward %d", position, toward), Severe: true}
+	f.Start = d.step(d.clock, "hold", nodes)
+	d.Steps[f.Start].Toward = toward
+	d.step(d.clock+0.27, "kill", nodes)
+	d.step(d.clock+0.28, "release", nodes)
+	f.End = d.step(d.clock+0.28, "start", nodes)
+	d.done(f, 1)
+}
+
+// storm kills and pauses nodes of any role, several at a time.
+func (d *drawing) storm() {
+	all := d.pick(func(Node) bool { return true })
+	f := Fault{Name: "storm", Severe: true, Start: len(d.Steps)}
+	for at := d.clock; at < d.clock+3; at += 0.1 + 0.2*d.rng.Float64() {
+		d.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		d.step(at, "kill", []string{all[0], all[1]})
+		d.step(at, "pause", []string{all[2]})
+		d.step(at+0.05, "start", append([]string{}, all[3:15]...))
+		d.step(at+0.05, "resume", append([]string{}, all[3:15]...))
+	}
+	d.step(d.clock+3.1, "resume", all)
+	f.End = d.step(d.clock+3.1, "start", all)
+	d.done(f, 2)
+}
+
+// edition publishes while a machine of each position is off, and cuts another off as the edition begins.
+func (d *drawing) edition(off, cut int) {
+	d.From = int(d.clock) + 7
+	f := Fault{Name: "power, while an edition is published"}
+	f.Start = d.step(d.moment(), "power", d.machine(off))
+	d.step(d.clock+0.5, "publish", d.machine(-1))
+	d.step(d.clock+1.5, "start", d.machine(-1))
+	f.End = d.step(d.clock+2, "start", d.machine(off))
+	d.done(f, 4)
+	d.fault(Fault{Name: "cut, as the edition begins"}, d.machine(cut), 2, "cut", "heal")
+}
+
+// draw makes the schedule. Every seed has every kind of fault; it decides the order, the victims and the moments.
+func (p *Plan) draw() {
+	d := &drawing{p, rand.New(rand.NewPCG(p.Seed, 0)), firstRound + 3}
+	first := p.pick(func(n Node) bool { return n.Machine >= 0 })
+	m, far := d.rng.Perm(3), 2+d.rng.IntN(2)
+	d.step(-1, "start", first)
+	d.step(d.clock-1.6, "snapshot", d.machine(m[1]))
+	mild := func(name string, machine int, do string, undo ...string) func() {
+		return func() { d.fault(Fault{Name: name}, d.machine(machine), 1, do, undo...) }
+	}
+	shuffled := func(episodes ...func()) {
+		for _, i := range d.rng.Perm(len(episodes)) {
+			episodes[i]()
+		}
+	}
+	shuffled(
+		mild("empty disks", m[0], "power", "wipe", "start"),
+		mild("pause", d.rng.IntN(4), "pause", "resume"),
+		mild("cut", d.rng.IntN(3), "cut", "heal"),
+		func() { d.whole(1, "power", "start") },
+		func() { d.whole(far, "cut", "heal") },
+		func() { d.majority(5-far, "pause", "resume") },
+		func() { d.replay(1, 2) },
+		func() { d.replay(2, 3) },
+		func() { d.replay(far, far-1) },
+	)
+	f := Fault{Name: "kill, while certificates are renewed", Start: d.step(d.moment(), "kill", d.machine(m[2]))}
+	d.step(d.clock+0.5, "renew", first)
+	f.End = d.step(d.clock+1, "start", d.machine(m[2]))
+	d.done(f, 2)
+	p.Expiry = d.clock + 4
+	d.edition(d.rng.IntN(3), d.rng.IntN(3))
+	shuffled(
+		mild("old disks", m[1], "power", "restore", "start"),
+		mild("empty disks again", m[2], "power", "wipe", "start"),
+		func() { d.majority(1, "kill", "start") },
+		d.storm,
+	)
+	p.Last = int(d.clock) + 3
+	d.step(float64(p.Last+afterwards)+0.3, "kill", p.pick(func(Node) bool { return true }))
+}

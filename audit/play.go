@@ -1,0 +1,163 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+type process struct {
+	*os.Process
+	killed atomic.Bool
+	gone   chan struct{}
+}
+
+// A player runs the nodes of one host, or of all, and does to them what the schedule says.
+type player struct {
+	*Plan
+	outside bool // power losses and cuts are real, and somebody else's work
+	rec     *recorder
+	tap     *tap
+	running map[string]*process
+}
+
+func play(p *Plan, host string, from int) error {
+	pl := &player{Plan: p, outside: host != "", rec: newRecorder("play", false), running: map[string]*process{}}
+	pl.tap = newTap(pl.rec)
+	mine := slices.DeleteFunc(slices.Clone(p.Nodes), func(n Node) bool { return host != "" && n.Host != host })
+	for _, n := range mine {
+		pl.tap.front(n)
+	}
+	stop := make(chan os.Signal, 1)
+	signal.Notify(stop, os.Interrupt, syscall.SIGTERM)
+	for i := from; i < len(p.Steps); i++ {
+		s := p.Steps[i]
+		nodes := slices.DeleteFunc(slices.Clone(mine), func(n Node) bool { return !slices.Contains(s.Nodes, n.Name) })
+		if len(nodes) == 0 || pl.outside && (s.Do == "cut" || s.Do == "heal") {
+			continue
+		}
+		select {
+		case <-time.After(time.Until(p.at(s.At))):
+		case <-stop:
+			pl.kill(mine)
+			os.Exit(1)
+		}
+		if s.Do == "power" && pl.outside {
+			// The host falls silent at the drawn moment, and waits for the plug to be pulled.
+			pl.signal(nodes, syscall.SIGSTOP)
+			<-stop
+			pl.kill(mine)
+			break
+		}
+		if err := pl.do(i, nodes); err != nil {
+			pl.rec.wrong("operator", "step %d, %s: %v", i, s.Do, err)
+		}
+		pl.rec.add(Event{Kind: "step", N: i})
+	}
+	return pl.rec.close()
+}
+
+func (pl *player) do(i int, nodes []Node) (err error) {
+	switch s := pl.Steps[i]; s.Do {
+	case "start":
+		for _, n := range nodes {
+			err = errors.Join(err, pl.start(n, i))
+		}
+	case "kill", "power":
+		pl.kill(nodes)
+	case "pause":
+		pl.signal(nodes, syscall.SIGSTOP)
+	case "resume":
+		pl.signal(nodes, syscall.SIGCONT)
+	case "cut", "hold", "heal", "release":
+		pl.tap.set(s)
+	case "snapshot":
+		for _, n := range nodes {
+			pl.signal([]Node{n}, syscall.SIGSTOP)
+			err = errors.Join(err, pl.replace(n, "old", "data"))
+			pl.signal([]Node{n}, syscall.SIGCONT)
+		}
+	case "restore", "wipe":
+		for _, n := range nodes {
+			err = errors.Join(err, pl.replace(n, "data", map[string]string{"restore": "old"}[s.Do]))
+		}
+	case "renew":
+		return renew(nodes)
+	case "publish":
+		return publish(pl.Plan, nodes)
+	}
+	return err
+}
+
+// replace makes one of a node's folders a copy of another, or empty.
+func (pl *player) replace(n Node, to, from string) error {
+	if n.Role == "gateway" {
+		return nil
+	}
+	to = filepath.Join(n.folder(), to)
+	if err := os.RemoveAll(to); err != nil {
+		return err
+	}
+	if from == "" {
+		return os.Mkdir(to, 0o700)
+	}
+	if err := exec.Command("cp", "-a", "--sparse=always", filepath.Join(n.folder(), from), to).Run(); err != nil || !pl.outside {
+		return err
+	}
+	return exec.Command("sync", "-f", to).Run() // or a later power loss would spoil our copy
+}
+
+func (pl *player) start(n Node, step int) error {
+	if pl.running[n.Name] != nil {
+		return nil
+	}
+	file := filepath.Join(n.folder(), "node.toml")
+	s := new(shell)
+	if step == 0 && n.Role == "replica" {
+		s.run("ledger init %s", file)
+	}
+	log := must(os.OpenFile(filepath.Join(*out, n.Name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
+	defer log.Close()
+	fmt.Fprintf(log, "audit: step %d starts it at %.2f\n", step, pl.now())
+	cmd := exec.Command(*binary, "node", file)
+	cmd.Stdout, cmd.Stderr = log, log
+	pl.tap.boots.Store(n.Name, step)
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	proc := &process{Process: cmd.Process, gone: make(chan struct{})}
+	pl.running[n.Name] = proc
+	go func() {
+		if err := cmd.Wait(); !proc.killed.Load() {
+			pl.rec.wrong(n.Name, "ended by itself: %v", err)
+		}
+		close(proc.gone)
+	}()
+	return s.err
+}
+
+func (pl *player) signal(nodes []Node, sig syscall.Signal) {
+	for _, n := range nodes {
+		if proc := pl.running[n.Name]; proc != nil {
+			proc.killed.Store(sig == syscall.SIGKILL || sig == syscall.SIGSTOP)
+			_ = proc.Signal(sig) // if it has ended, that is recorded
+		}
+	}
+}
+
+func (pl *player) kill(nodes []Node) {
+	pl.signal(nodes, syscall.SIGKILL)
+	for _, n := range nodes {
+		if proc := pl.running[n.Name]; proc != nil {
+			<-proc.gone
+			delete(pl.running, n.Name)
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package main
+
+// This file is docs/protocol.md, and nothing else.
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/hpke"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
+	bin "encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/BurntSushi/toml"
+	"golang.org/x/crypto/chacha20poly1305"
+)
+
+const (
+	upload, claim, announce, accepted, refused, outcome, waiting, fetch, leaf, edition = 1, 2, 3, 4, 5, 6, 7, 8, 9, 10
+
+	replied, aborted, notIncluded, expired = 1, 2, 3, 4
+	late, early, second, closed            = 1, 2, 3, 4
+	cutOff                                 = 3
+)
+
+var lengths = map[byte]int{announce: 334, accepted: 10, refused: 17, outcome: 153, waiting: 9, leaf: 11, edition: 1034}
+
+func join(parts ...[]byte) []byte { return bytes.Join(parts, nil) }
+func u16(n int) []byte            { return bin.BigEndian.AppendUint16(nil, uint16(n)) }
+func u64(n int) []byte            { return bin.BigEndian.AppendUint64(nil, uint64(n)) }
+func str(b []byte) []byte         { return join(u64(len(b)), b) }
+func sum(parts ...[]byte) []byte  { h := sha256.Sum256(join(parts...)); return h[:] }
+func random(n int) []byte         { b := make([]byte, n); rand.Read(b); return b }
+func decode(s string) []byte      { b, _ := base64.StdEncoding.DecodeString(s); return b }
+
+func number(b []byte) (n int) {
+	for _, c := range b {
+		n = n<<8 | int(c)
+	}
+	return n
+}
+
+type frame struct {
+	kind   byte
+	round  int
+	fields []byte // those after the round
+}
+
+func (f frame) bytes() []byte {
+	return join([]byte{f.kind}, u16(8+len(f.fields)), u64(f.round), f.fields)
+}
+
+var errFrame = errors.New("a frame of no known type and length")
+
+func readFrame(r io.Reader) (frame, error) {
+	head := make([]byte, 3)
+	if _, err := io.ReadFull(r, head); err != nil {
+		return frame{}, err
+	}
+	if n, ok := lengths[head[0]]; !ok || n != number(head[1:]) {
+		return frame{}, errFrame
+	}
+	b := make([]byte, lengths[head[0]])
+	_, err := io.ReadFull(r, b)
+	return frame{head[0], number(b[:8]), b[8:]}, err
+}
+
+type place struct {
+	Address, Ledger string
+	Drained         bool
+}
+
+type position struct {
+	CA                       string
+	SigningKey               string `toml:"signing_key"`
+	Shards                   int
+	Replica, Worker, Gateway []place
+}
+
+func (p position) root() *x509.Certificate { return must(x509.ParseCertificate(decode(p.CA))) }
+
+type description struct {
+	Name                           string
+	Genesis                        time.Time
+	Period                         time.Duration
+	Edition, From, Noise, Capacity int
+	Signatures                     []string
+	Position                       []position
+	Earlier                        []description
+}
+
+func (d *description) id() []byte {
+	b := join([]byte("deaddrop network"), str([]byte(d.Name)), u64(int(d.Genesis.UnixNano())), u64(int(d.Period)), u64(3))
+	for _, p := range d.Position {
+		b = join(b, str(decode(p.CA)))
+	}
+	return sum(b)
+}
+
+func (d *description) canonical() []byte {
+	b := join([]byte("deaddrop edition"), d.id(), u64(d.Edition), u64(d.From), u64(d.Noise), u64(d.Capacity))
+	for _, p := range d.Position {
+		b = join(b, str(decode(p.SigningKey)), u64(p.Shards))
+		for _, list := range [][]place{p.Replica, p.Worker, p.Gateway} {
+			b = join(b, u64(len(list)))
+			for _, n := range list {
+				b = join(b, str([]byte(n.Address)), str([]byte(n.Ledger)), u64(map[bool]int{true: 1}[n.Drained]))
+			}
+		}
+	}
+	return b
+}
+
+func parseDescription(file []byte) (*description, error) {
+	d := new(description)
+	meta, err := toml.Decode(string(file), d)
+	if err != nil || len(meta.Undecoded()) > 0 || len(d.Position) != 3 || len(d.Signatures) != 3 {
+		return nil, fmt.Errorf("not a description: %v %v", err, meta.Undecoded())
+	}
+	var hashes []byte
+	for _, e := range append(slices.Clone(d.Earlier), *d) {
+		hashes = join(hashes, sum(e.canonical()))
+	}
+	for i, p := range d.Position {
+		if !ed25519.Verify(p.root().PublicKey.(ed25519.PublicKey), join([]byte("deaddrop description"), sum(hashes)), decode(d.Signatures[i])) {
+			return nil, fmt.Errorf("position %d did not sign the description", i+1)
+		}
+	}
+	return d, nil
+}
+
+// of gives a round's edition.
+func (d *description) of(round int) *description {
+	for i := len(d.Earlier) - 1; i >= 0 && d.From > round; {
+		if e := &d.Earlier[i]; i == 0 || e.From <= round {
+			return e
+		}
+		i--
+	}
+	return d
+}
+
+type keySet struct {
+	round    int
+	id, hash []byte
+	keys     []hpke.PublicKey
+	shards   []int
+}
+
+var kem = hpke.DHKEM(ecdh.X25519())
+
+func (d *description) keySet(f frame) (*keySet, error) {
+	s := &keySet{round: f.round, id: d.id()}
+	parts := slices.Collect(slices.Chunk(f.fields[32:], 98))
+	s.hash = sum([]byte("deaddrop key set"), s.id, u64(f.round), parts[0][:34], parts[1][:34], parts[2][:34])
+	for i, b := range parts {
+		shards := number(b[32:34])
+		signed := ed25519.Verify(decode(d.of(f.round).Position[i].SigningKey), join([]byte("deaddrop announcement"), s.hash), b[34:])
+		if !signed || !bytes.Equal(f.fields[:32], s.id) || shards < 1 || shards > 512 || !primeOrder(b[:32]) {
+			return nil, fmt.Errorf("round %d: position %d's part of the announcement fails its checks", f.round, i+1)
+		}
+		s.keys, s.shards = append(s.keys, must(kem.NewPublicKey(b[:32]))), append(s.shards, shards)
+	}
+	return s, nil
+}
+
+// primeOrder runs the ladder of RFC 7748 on the group's order.
+func primeOrder(key []byte) bool {
+	p := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
+	order, _ := new(big.Int).SetString("27742317777372353535851937790883648493", 10)
+	order.SetBit(order, 252, 1)
+	key = slices.Clone(key)
+	slices.Reverse(key)
+	u := new(big.Int).SetBytes(key)
+	add := func(a, b *big.Int) *big.Int { return new(big.Int).Add(a, b) }
+	sub := func(a, b *big.Int) *big.Int { return new(big.Int).Sub(a, b) }
+	mul := func(a, b *big.Int) *big.Int { c := new(big.Int).Mul(a, b); return c.Mod(c, p) }
+	square := func(a *big.Int) *big.Int { return mul(a, a) }
+	x, z := [2]*big.Int{big.NewInt(1), u}, [2]*big.Int{big.NewInt(0), big.NewInt(1)}
+	for i := 252; i >= 0; i-- {
+		j := order.Bit(i)
+		a, b := add(x[j], z[j]), sub(x[j], z[j])
+		da, cb := mul(sub(x[1-j], z[1-j]), a), mul(add(x[1-j], z[1-j]), b)
+		e := sub(square(a), square(b))
+		x[1-j], z[1-j] = square(add(da, cb)), mul(u, square(sub(da, cb)))
+		x[j], z[j] = mul(square(a), square(b)), mul(e, add(square(a), mul(big.NewInt(121665), e)))
+	}
+	return u.Sign() != 0 && u.Cmp(p) < 0 && z[0].Sign() == 0
+}
+
+var nonce = make([]byte, 12)
+
+func (s *keySet) drop(secret []byte, first bool, payload []byte) (core []byte) {
+	okm := must(hkdf.Key(sha256.New, secret, nil, string(join([]byte("deaddrop drop"), u64(s.round), s.hash)), 80))
+	key := okm[48:80]
+	if first {
+		key = okm[16:48]
+	}
+	return join(okm[:16], must(chacha20poly1305.New(key)).Seal(nil, nonce, payload, nil))
+}
+
+func knockInfo(id []byte, round int) []byte { return join([]byte("deaddrop knock"), id, u64(round)) }
+
+func (s *keySet) knock(desk hpke.PublicKey, note []byte) (core []byte) {
+	box := must(hpke.Seal(desk, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), knockInfo(s.id, s.round), note))
+	return join(sum([]byte("deaddrop board"), s.hash)[:16], box)
+}
+
+func (s *keySet) wrap(x []byte) (onion []byte, replyKeys [3][]byte) {
+	for p := 2; p >= 0; p-- {
+		info := join([]byte("deaddrop onion"), s.id, u64(s.round), []byte{byte(p + 1)}, s.hash)
+		enc, sender, err := hpke.NewSender(s.keys[p], hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info)
+		x = join(must(enc, err), must(sender.Seal(nil, x)))
+		replyKeys[p] = must(sender.Export("deaddrop reply", 32))
+	}
+	return x, replyKeys
+}
+
+// openReply names the body that a reply holds.
+func openReply(keys [3][]byte, reply []byte) string {
+	for _, key := range keys {
+		var err error
+		if reply, err = must(chacha20poly1305.New(key)).Open(nil, nonce, reply, nil); err != nil {
+			return "unreadable"
+		}
+	}
+	if bytes.Equal(reply, make([]byte, 96)) {
+		return "empty"
+	}
+	return short(reply)
+}

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"bufio"
+	"compress/gzip"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+)
+
+// An Event is one line of the record. Bytes stand in it as the start of their SHA-256.
+//
+//	built     Onion, Round, Who (its habit), Mailbox, Body
+//	upload    Onion on Conn, timed before the write; claim is the same
+//	accepted  on Conn; refused and outcome too, with Status. An outcome has Hash, and Body once opened
+//	unpaid    a line or a claim still had no outcome at the end
+//	announce  Round, Hash of the key set, Shards
+//	edition   a client took up edition N
+//	board     Round, Status, Hash, N boxes, and the Knocks that the desk's key opens
+//	piece     a worker's (Who) whole answer to Path: Hash, N bytes, and the Step that last started it
+//	step      step N of the schedule is done
+//	wrong     Who did something that no rule allows, as Path says
+type Event struct {
+	Time    int64    `json:"t"` // Unix milliseconds
+	Kind    string   `json:"k"`
+	Round   int      `json:"r,omitempty"`
+	Conn    int      `json:"c,omitempty"`
+	Onion   string   `json:"o,omitempty"`
+	Status  int      `json:"s,omitempty"`
+	Who     string   `json:"w,omitempty"`
+	Mailbox string   `json:"m,omitempty"`
+	Body    string   `json:"b,omitempty"`
+	Hash    string   `json:"h,omitempty"`
+	Path    string   `json:"p,omitempty"`
+	N       int      `json:"n,omitempty"`
+	Step    int      `json:"step,omitempty"`
+	Shards  []int    `json:"shards,omitempty"`
+	Knocks  []string `json:"knocks,omitempty"`
+}
+
+func short(b []byte) string {
+	h := sha256.Sum256(b)
+	return hex.EncodeToString(h[:8])
+}
+
+type recorder struct {
+	mu      sync.Mutex
+	enc     *json.Encoder
+	closers []io.Closer
+	err     error
+}
+
+// newRecorder writes each event at once unless it compresses, so a power loss spares what came before it.
+func newRecorder(name string, compress bool) *recorder {
+	_ = os.MkdirAll(*out, 0o755) // Create reports it
+	path := filepath.Join(*out, fmt.Sprintf("%s.%d.jsonl", name, time.Now().UnixNano()))
+	if !compress {
+		f := must(os.Create(path))
+		return &recorder{enc: json.NewEncoder(f), closers: []io.Closer{f}}
+	}
+	f := must(os.Create(path + ".gz"))
+	z := must(gzip.NewWriterLevel(f, 2))
+	return &recorder{enc: json.NewEncoder(z), closers: []io.Closer{z, f}}
+}
+
+func (r *recorder) add(e Event) {
+	if e.Time == 0 {
+		e.Time = time.Now().UnixMilli()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.enc != nil && r.err == nil {
+		r.err = r.enc.Encode(e)
+	}
+}
+
+func (r *recorder) wrong(who, format string, args ...any) {
+	r.add(Event{Kind: "wrong", Who: who, Path: fmt.Sprintf(format, args...)})
+}
+
+func (r *recorder) close() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.enc = nil
+	for _, c := range r.closers {
+		r.err = errors.Join(r.err, c.Close())
+	}
+	return r.err
+}
+
+// readRecord reads every record under root, at any depth.
+func readRecord(root string) (events []Event, err error) {
+	err = filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.Contains(filepath.Base(path), ".jsonl") {
+			return err
+		}
+		f := must(os.Open(path))
+		defer f.Close()
+		var r io.Reader = bufio.NewReader(f)
+		if strings.HasSuffix(path, ".gz") {
+			r = must(gzip.NewReader(r))
+		}
+		for dec := json.NewDecoder(r); ; {
+			var e Event
+			if err := dec.Decode(&e); err == io.EOF {
+				return nil
+			} else if err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+			events = append(events, e)
+		}
+	})
+	return events, err
+}

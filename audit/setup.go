@@ -1,0 +1,155 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// A shell runs the product's commands in the network's folder, and keeps the first failure.
+type shell struct{ err error }
+
+func (s *shell) run(format string, args ...any) []byte {
+	if s.err != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, *binary, strings.Fields(fmt.Sprintf(format, args...))...)
+	var stderr bytes.Buffer
+	cmd.Dir, cmd.Stderr = *dir, &stderr
+	stdout, err := cmd.Output()
+	if err != nil {
+		s.err = fmt.Errorf("%s: %w: %s%s", cmd, err, stdout, &stderr)
+	}
+	return stdout
+}
+
+func (s *shell) add(n Node) {
+	ledger := ""
+	if n.Role == "replica" {
+		ledger = fmt.Sprintf("--ledger %s:%d", n.Host, n.Port+1)
+	}
+	s.run("operator add %s %s:%d %s --dir office%d", n.Role, n.Host, n.Port, ledger, n.Position)
+}
+
+// edition has the first operator draft, and all three sign.
+func (s *shell) edition(file, flags string) (genesis time.Time) {
+	var draft struct {
+		Draft  string
+		Begins time.Time
+	}
+	b := s.run("operator draft %s --dir office1 --part office2/part.toml --part office3/part.toml --json %s", file, flags)
+	if s.err == nil {
+		s.err = json.Unmarshal(b, &draft)
+	}
+	for i := 1; i <= 3; i++ {
+		s.run("operator sign %s --dir office%d --root root%d.pem --approve %s", file, i, i, draft.Draft)
+	}
+	return draft.Begins
+}
+
+// listens gives the address that the description names, as its host binds it, and the one behind the tap.
+func listens(host string, port int) (outer, inner string) {
+	if net.ParseIP(host).IsLoopback() {
+		return fmt.Sprint(host, ":", port), fmt.Sprint(host, ":", port+100)
+	}
+	return fmt.Sprint(":", port), fmt.Sprint("127.0.0.1:", port+100)
+}
+
+func (s *shell) enrol(n Node, life time.Duration) {
+	s.run("operator enrol %s --into nodes%d --dir office%d --life %s", n.short(), n.Position, n.Position, life.Round(time.Second))
+	if s.err != nil {
+		return
+	}
+	outer, inner := listens(n.Host, n.Port)
+	if n.Role == "gateway" {
+		inner = outer
+	}
+	keys := fmt.Sprintf("listen = %q\n", inner)
+	if n.Role == "replica" {
+		_, inner = listens(n.Host, n.Port+1)
+		keys += fmt.Sprintf("ledger_listen = %q\n", inner)
+	}
+	file := filepath.Join(n.folder(), "node.toml")
+	s.err = os.WriteFile(file, append([]byte(keys), must(os.ReadFile(file))...), 0o600)
+}
+
+// setup follows docs/operating.md, as all three operators.
+func setup() error {
+	p := &Plan{Seed: *seed, Clients: *clients, Period: *period, Skew: 100 * time.Millisecond, Noise: [2]int{6000, 9000}}
+	list := strings.Split(*hosts, ",")
+	if *hosts == "" {
+		list, p.Skew = nil, 25*time.Millisecond
+		for i := range 11 {
+			list = append(list, fmt.Sprintf("127.77.%d.%d", *seed%256, i+1))
+		}
+	}
+	if len(list) != 11 {
+		return errors.New("give 11 hosts: four for position 1, three each for 2 and 3, and one for the operators")
+	}
+	p.lay(list)
+	p.draw()
+	s := &shell{os.Mkdir(*dir, 0o700)}
+	for i := 1; i <= 3; i++ {
+		s.run("operator init office%d --position %d --floor %d --root root%d.pem", i, i, p.Noise[0], i)
+	}
+	for _, n := range p.Nodes {
+		if n.Machine >= 0 {
+			s.add(n)
+		}
+	}
+	p.Genesis = s.edition("1.toml", fmt.Sprintf("--name audit --period %s --noise %d --capacity 100000 --begin %s", p.Period, p.Noise[0], *begin))
+	for i := 1; i <= 3; i++ {
+		s.run("operator accept 1.toml --dir office%d", i)
+	}
+	for _, n := range p.Nodes {
+		if n.Machine >= 0 {
+			s.enrol(n, time.Until(p.at(p.Expiry)))
+		}
+	}
+	if s.err != nil {
+		return s.err
+	}
+	return os.WriteFile(filepath.Join(*dir, "plan.json"), must(json.MarshalIndent(p, "", " ")), 0o600)
+}
+
+// publish raises the noise, adds the late workers and drains one.
+func publish(p *Plan, late []Node) error {
+	s := new(shell)
+	for _, n := range late {
+		s.add(n)
+	}
+	s.run("operator drain worker0 --dir office1")
+	s.edition("2.toml", fmt.Sprintf("--noise %d --from %d", p.Noise[1], p.From))
+	for i := 1; i <= 3; i++ {
+		s.run("operator publish 2.toml --dir office%d", i)
+	}
+	for _, n := range late {
+		s.enrol(n, time.Hour)
+	}
+	return s.err
+}
+
+// renew has each operator renew, and copies the files over these nodes' certificates.
+func renew(nodes []Node) error {
+	s := new(shell)
+	for i := 1; i <= 3; i++ {
+		s.run("operator renew --dir office%d", i)
+	}
+	for _, n := range nodes {
+		cert := must(os.ReadFile(filepath.Join(*dir, fmt.Sprint("office", n.Position), "certs", n.Name+".pem")))
+		f := must(os.Create(filepath.Join(n.folder(), "cert.new")))
+		_, err := f.Write(cert)
+		s.err = errors.Join(s.err, err, f.Sync(), f.Close(), os.Rename(f.Name(), filepath.Join(n.folder(), "cert.pem")))
+	}
+	return s.err
+}

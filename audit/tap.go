@@ -1,0 +1,187 @@
+package main
+
+import (
+	"bufio"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A tap stands in front of every replica and worker. With the operators' keys it opens each link, learns who calls,
+// and passes the bytes on unchanged. It records workers' answers, and can cut nodes off or swallow what they say.
+type tap struct {
+	rec       *recorder
+	roots     *x509.CertPool
+	cut, hold atomic.Pointer[Step]
+	boots     sync.Map // a node's name: the step that last started it
+}
+
+func newTap(rec *recorder) *tap {
+	t := &tap{rec: rec, roots: x509.NewCertPool()}
+	for _, p := range must(parseDescription(must(os.ReadFile(filepath.Join(*dir, "1.toml"))))).Position {
+		t.roots.AddCert(p.root())
+	}
+	t.cut.Store(&Step{})
+	t.hold.Store(&Step{})
+	return t
+}
+
+func (t *tap) set(s Step) {
+	switch s.Do {
+	case "cut":
+		t.cut.Store(&s)
+	case "heal":
+		t.cut.Store(&Step{})
+	case "hold":
+		t.hold.Store(&s)
+	case "release":
+		t.hold.Store(&Step{})
+	}
+}
+
+func (t *tap) front(n Node) {
+	for i := range map[string]int{"replica": 2, "worker": 1}[n.Role] {
+		outer, inner := listens(n.Host, n.Port+i)
+		l := must(net.Listen("tcp", outer))
+		go func() {
+			for {
+				go t.link(n, must(l.Accept()), inner)
+			}
+		}()
+	}
+}
+
+// verify refuses what a node would: a certificate that is no operator's, or has expired.
+func (t *tap) verify(s tls.ConnectionState) error {
+	issuers := x509.NewCertPool()
+	for _, c := range s.PeerCertificates[1:] {
+		issuers.AddCert(c)
+	}
+	_, err := s.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: t.roots, Intermediates: issuers})
+	if err != nil && !strings.HasPrefix(s.PeerCertificates[0].Subject.CommonName, "operator") {
+		t.rec.wrong(s.PeerCertificates[0].Subject.CommonName, "showed a bad certificate: %v", err)
+		return err
+	}
+	return nil
+}
+
+// mimic makes a certificate with the caller's name and dates, for a key of the tap's.
+func mimic(caller *x509.Certificate) tls.Certificate {
+	name := caller.Subject.CommonName
+	file := filepath.Join(*dir, "office"+name[len(name)-1:], "issuer.pem")
+	issuer := must(tls.LoadX509KeyPair(file, file))
+	public, private, _ := ed25519.GenerateKey(nil)
+	der := must(x509.CreateCertificate(rand.Reader, caller, issuer.Leaf, public, issuer.PrivateKey))
+	return tls.Certificate{Certificate: [][]byte{der, issuer.Certificate[0]}, PrivateKey: private}
+}
+
+func (t *tap) link(n Node, raw net.Conn, inner string) {
+	defer raw.Close()
+	behind, err := net.Dial("tcp", inner)
+	if err != nil {
+		return
+	}
+	defer behind.Close()
+	own := must(tls.LoadX509KeyPair(filepath.Join(n.folder(), "cert.pem"), filepath.Join(n.folder(), "key.pem")))
+	var hello tls.ClientHelloInfo
+	down := tls.Server(raw, &tls.Config{GetConfigForClient: func(h *tls.ClientHelloInfo) (*tls.Config, error) {
+		hello = *h
+		return &tls.Config{Certificates: []tls.Certificate{own}, ClientAuth: tls.RequireAnyClientCert,
+			VerifyConnection: t.verify, SessionTicketsDisabled: true, NextProtos: h.SupportedProtos}, nil
+	}})
+	if down.Handshake() != nil {
+		return
+	}
+	cert := down.ConnectionState().PeerCertificates[0]
+	caller := cert.Subject.CommonName
+	up := tls.Client(behind, &tls.Config{Certificates: []tls.Certificate{mimic(cert)}, ServerName: hello.ServerName,
+		NextProtos: hello.SupportedProtos, InsecureSkipVerify: true, VerifyConnection: t.verify})
+	if up.Handshake() != nil {
+		return
+	}
+	swallowed := false // after that, the link passes nothing more
+	toNode := writer(func(b []byte) (int, error) { t.wait(caller, n.Name); return up.Write(b) })
+	toCaller := writer(func(b []byte) (int, error) {
+		t.wait(caller, n.Name)
+		h := t.hold.Load()
+		if n.Role == "worker" && slices.Contains(h.Nodes, n.Name) && strings.HasSuffix(caller, fmt.Sprint(".p", h.Toward)) {
+			swallowed = true
+		}
+		if swallowed {
+			return len(b), nil
+		}
+		return down.Write(b)
+	})
+	requests, answers := io.TeeReader(down, toNode), io.TeeReader(up, toCaller)
+	paths := make(chan *http.Request, 16)
+	go func() {
+		defer behind.Close()
+		if n.Role == "worker" {
+			readRequests(requests, paths)
+		}
+		close(paths)
+		_, _ = io.Copy(io.Discard, requests)
+	}()
+	if n.Role == "worker" {
+		t.readAnswers(n, answers, paths)
+	}
+	_, _ = io.Copy(io.Discard, answers)
+}
+
+type writer func([]byte) (int, error)
+
+func (w writer) Write(b []byte) (int, error) { return w(b) }
+
+// wait holds bytes for as long as a cut parts the two, as TCP does.
+func (t *tap) wait(a, b string) {
+	for c := t.cut.Load(); slices.Contains(c.Nodes, a) != slices.Contains(c.Nodes, b); c = t.cut.Load() {
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func readRequests(r io.Reader, to chan<- *http.Request) {
+	for br := bufio.NewReader(r); ; {
+		req, err := http.ReadRequest(br)
+		if err != nil {
+			return
+		}
+		to <- req
+		if _, err := io.Copy(io.Discard, req.Body); err != nil {
+			return
+		}
+	}
+}
+
+func (t *tap) readAnswers(n Node, r io.Reader, requests <-chan *http.Request) {
+	for br := bufio.NewReader(r); ; {
+		resp, err := http.ReadResponse(br, nil)
+		if err != nil {
+			return
+		}
+		if resp.StatusCode < 200 {
+			continue // a beat
+		}
+		req := <-requests
+		body, err := io.ReadAll(resp.Body)
+		if err != nil || req == nil {
+			return
+		}
+		if resp.StatusCode == 200 && req.Method == "GET" {
+			boot, _ := t.boots.Load(n.Name)
+			step, _ := boot.(int)
+			t.rec.add(Event{Kind: "piece", Who: n.Name, Path: req.URL.RequestURI(), Hash: short(body), N: len(body), Step: step})
+		}
+	}
+}
