@@ -266,3 +266,38 @@ func TestRecordOnDisk(t *testing.T) {
 		t.Error("a record that is cut short was judged")
 	}
 }
+
+// A load process has few files to spare, and a run may have any number of rounds.
+func TestALongRecordHoldsFewFilesOpen(t *testing.T) {
+	open := func() int { files, _ := os.ReadDir("/dev/fd"); return len(files) }
+	const rounds = 200
+	dir, before := t.TempDir(), open()
+	w := NewWriter(dir, "a")
+	want := []Event{{Kind: Uploaded}, {Kind: Accepted}}
+	for _, e := range want { // so each round is come back to, long after
+		for round := range uint64(rounds) {
+			w.Add(round, e)
+		}
+	}
+	if held := open() - before; held > rounds/4 {
+		t.Errorf("%d files are open after %d rounds", held, rounds)
+	}
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	for round := range uint64(rounds) {
+		var got []Event
+		for e, err := range Dir(dir)(round) {
+			if got = append(got, e); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !reflect.DeepEqual(got, want) {
+			t.Fatalf("round %d holds %+v", round, got)
+		}
+	}
+	second := NewWriter(dir, "a")
+	if second.Add(1, want[0]); second.Close() == nil {
+		t.Error("a second writer added to the first one's file")
+	}
+}

@@ -33,37 +33,41 @@ func (e *Event) tail() (mailbox, body []byte) {
 	return nil, nil
 }
 
+// maxOpen is the most files that a Writer holds open. It is more than the rounds
+// that a client can still hear of, so a file is seldom opened twice.
+const maxOpen = 32
+
 // A Writer adds to a record on disk. It is safe for concurrent use.
 type Writer struct {
 	dir, name string
 
-	mu      sync.Mutex
-	buffers map[uint64]*bufio.Writer
-	files   []*os.File
-	err     error
+	mu     sync.Mutex
+	rounds map[uint64]*bufio.Writer // nil for a file that was closed again
+	open   []openFile               // oldest first
+	err    error
+}
+
+type openFile struct {
+	*os.File
+	round uint64
 }
 
 // NewWriter needs a name that no other writer of the run has.
 func NewWriter(dir, name string) *Writer {
-	return &Writer{dir: dir, name: name, buffers: map[uint64]*bufio.Writer{}}
+	return &Writer{dir: dir, name: name, rounds: map[uint64]*bufio.Writer{}}
 }
 
 // Add writes an event. Close reports whether it could.
 func (w *Writer) Add(round uint64, e Event) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.err == nil && w.rounds[round] == nil {
+		w.err = w.openRound(round)
+	}
 	if w.err != nil {
 		return
 	}
-	out := w.buffers[round]
-	if out == nil {
-		var f *os.File
-		if f, w.err = os.OpenFile(filepath.Join(w.dir, prefix(round)+w.name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); w.err != nil {
-			return
-		}
-		out = bufio.NewWriterSize(f, 64<<10)
-		w.buffers[round], w.files = out, append(w.files, f)
-	}
+	out := w.rounds[round]
 	b := append(out.AvailableBuffer(), byte(e.Kind), byte(e.Status))
 	b = binary.BigEndian.AppendUint16(b, e.Gateway)
 	b = binary.BigEndian.AppendUint32(b, e.Client)
@@ -73,16 +77,38 @@ func (w *Writer) Add(round uint64, e Event) {
 	_, w.err = out.Write(append(append(b, mailbox...), body...))
 }
 
+func (w *Writer) openRound(round uint64) error {
+	if len(w.open) == maxOpen {
+		if err := w.closeOldest(); err != nil {
+			return err
+		}
+	}
+	flags := os.O_WRONLY | os.O_APPEND
+	if _, made := w.rounds[round]; !made {
+		flags |= os.O_CREATE | os.O_EXCL
+	}
+	f, err := os.OpenFile(filepath.Join(w.dir, prefix(round)+w.name), flags, 0o600)
+	if err != nil {
+		return err
+	}
+	w.rounds[round], w.open = bufio.NewWriterSize(f, 64<<10), append(w.open, openFile{f, round})
+	return nil
+}
+
+func (w *Writer) closeOldest() error {
+	f := w.open[0]
+	err := errors.Join(w.rounds[f.round].Flush(), f.Close())
+	w.rounds[f.round], w.open = nil, w.open[1:]
+	return err
+}
+
 // Close returns nil only if every event reached its file.
 func (w *Writer) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	err := w.err
-	for _, out := range w.buffers {
-		err = errors.Join(err, out.Flush())
-	}
-	for _, f := range w.files {
-		err = errors.Join(err, f.Close())
+	for len(w.open) > 0 {
+		err = errors.Join(err, w.closeOldest())
 	}
 	w.err = os.ErrClosed
 	if err != nil {
