@@ -18,6 +18,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
@@ -64,11 +65,11 @@ func TestEveryRouteIsAttacked(t *testing.T) {
 	declaration := regexp.MustCompile(`(?:Handle\(|Route += )"/([a-z]+)|(?:serveRecord\(r, |serveManifest\()record\.(\w+)`)
 	found := 0
 	for _, dir := range []string{"link", "news", "node", "replica", "worker"} {
-		for _, file := range sure(filepath.Glob(filepath.Join("..", "..", dir, "*.go"))) {
+		for _, file := range nt.Must(filepath.Glob(filepath.Join("..", "..", dir, "*.go"))) {
 			if strings.HasSuffix(file, "_test.go") {
 				continue
 			}
-			for _, m := range declaration.FindAllStringSubmatch(string(sure(os.ReadFile(file))), -1) {
+			for _, m := range declaration.FindAllStringSubmatch(string(nt.Must(os.ReadFile(file))), -1) {
 				if found++; !known[strings.ToLower(m[1]+m[2])] {
 					t.Errorf("%s serves %s; say in routes who may call it", file, m[1]+m[2])
 				}
@@ -89,7 +90,7 @@ func (b *bed) checkAccess(round uint64) {
 			prize = fmt.Sprintf("/cell/%d/0/0", round)
 		}
 		address := b.Node(server).Address
-		if status := b.knock(server, address, sure(b.Identity(b.all(network.Worker)[1])), prize); status != http.StatusOK {
+		if status := b.knock(server, address, nt.Must(b.Identity(b.all(network.Worker)[1])), prize); status != http.StatusOK {
 			b.t.Errorf("%v refuses %s even to its own worker: %d", server, prize, status)
 		}
 		for _, id := range b.callers() {
@@ -129,7 +130,7 @@ func (b *bed) checkLedgerPort() {
 	server, address := b.all(network.Replica)[0], b.Net.Newest().Positions[b.honest-1].Replicas[0].Ledger
 	certs := b.fakes()
 	for _, id := range b.callers() {
-		certs[id.String()] = sure(b.Identity(id))
+		certs[id.String()] = nt.Must(b.Identity(id))
 	}
 	for name, cert := range certs {
 		if status := b.knock(server, address, cert, "/members"); (status != 0) != (name == server.String()) {
@@ -156,7 +157,7 @@ func (b *bed) fakes() map[string]tls.Certificate {
 		if id.Position != b.honest {
 			continue
 		}
-		genuine := sure(b.Identity(id)).Certificate // any handshake shows it, and its issuer's
+		genuine := nt.Must(b.Identity(id)).Certificate // any handshake shows it, and its issuer's
 		for _, root := range b.corrupt {
 			name, forged := fmt.Sprintf("root %d's %v", root, id), b.forge(root, id)
 			certs[name] = forged
@@ -164,7 +165,7 @@ func (b *bed) fakes() map[string]tls.Certificate {
 			certs[name+", with that root and the genuine one behind it"] = forged
 			forged.Certificate = forged.Certificate[:2] // a chain of three is refused for its length alone
 			certs[name+", with that root behind it"] = forged
-			certs[name+", through its issuer"] = sure(sure(b.Operators[root-1].Issuer()).Issue(id, time.Now(), time.Hour))
+			certs[name+", through its issuer"] = nt.Must(nt.Must(b.Operators[root-1].Issuer()).Issue(id, time.Now(), time.Hour))
 			forged.Certificate = [][]byte{forged.Certificate[0], genuine[1]}
 			certs[name+", with the genuine issuer behind it"] = forged
 			forged.Certificate, forged.Leaf = genuine, nil
@@ -195,8 +196,8 @@ func (b *bed) impersonate(id network.ID) {
 	listed, _ := b.Net.Node(id)
 	certs := []tls.Certificate{
 		b.forge(b.corrupt[0], id), b.forge(b.corrupt[1], id),
-		sure(b.Identity(network.ID{Position: b.corrupt[0], Role: network.Replica, Index: id.Index})),
-		sure(b.Identity(network.ID{Position: 1, Role: network.Gateway})),
+		nt.Must(b.Identity(network.ID{Position: b.corrupt[0], Role: network.Replica, Index: id.Index})),
+		nt.Must(b.Identity(network.ID{Position: 1, Role: network.Gateway})),
 	}
 	var wg sync.WaitGroup
 	defer wg.Wait()

@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/tap"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/internal/relay"
 )
@@ -95,7 +96,7 @@ func (r *round) copies() []parcel {
 	otherRound.Round++
 	for _, set := range []onion.KeySet{r.otherSet(), otherRound} {
 		victim, _ := r.couple()
-		parcels = append(parcels, r.wrap(sure(onion.NewRoute(set)), victim, nil))
+		parcels = append(parcels, r.wrap(nt.Must(onion.NewRoute(set)), victim, nil))
 	}
 	return parcels
 }

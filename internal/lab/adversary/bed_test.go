@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"sync"
 	"testing"
 	"time"
@@ -87,10 +86,8 @@ func newBed(t *testing.T, honest int, period, firstDeadline time.Duration) *bed 
 			t.Error(err)
 		default:
 		}
-		for _, n := range c.Position(honest) {
-			if text, _ := os.ReadFile(n.Log()); t.Failed() {
-				t.Logf("%v:\n%s", n.ID, text)
-			}
+		if t.Failed() {
+			t.Log(cluster.Logs(c.Position(honest)))
 		}
 	})
 	for p := 1; p <= onion.Positions; p++ {
@@ -111,14 +108,6 @@ func (b *bed) must(err error) {
 	}
 }
 
-// sure is for errors that only a bug in the test can cause.
-func sure[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 // play answers at a corrupt node's address, with whatever each round's script says.
 func (b *bed) play(n *cluster.Node) {
 	mux := link.NewMux(n.ID.Position, nil)
@@ -135,7 +124,7 @@ func (b *bed) play(n *cluster.Node) {
 	mux.Handle("/board/{round}/{i}", 0, func(context.Context, link.Request) ([]byte, error) { return nil, nil }, link.Group{Position: 1, Role: network.Worker})
 	l, err := net.Listen("tcp", n.Address)
 	b.must(err)
-	node := &config.Node{Net: b.Net, TLS: sure(b.Identity(n.ID))}
+	node := &config.Node{Net: b.Net, TLS: nt.Must(b.Identity(n.ID))}
 	b.tasks.Go(func() { link.Serve(b.t.Context(), l, node, mux, slog.New(slog.DiscardHandler)) })
 }
 
@@ -173,7 +162,7 @@ func (b *bed) as(position int, role network.Role) *link.Client {
 	defer b.mu.Unlock()
 	id := network.ID{Position: position, Role: role}
 	if b.clients[id] == nil {
-		b.clients[id] = sure(b.Connect(id))
+		b.clients[id] = nt.Must(b.Connect(id))
 	}
 	return b.clients[id]
 }
@@ -187,12 +176,12 @@ func logged[T any](r *round, kind record.Kind[T]) (T, error) {
 
 // forge is a certificate that a corrupt root made in another's name.
 func (b *bed) forge(root int, id network.ID) tls.Certificate {
-	return sure(nt.Issue(sure(b.Operators[root-1].Root()), id, time.Now(), time.Hour))
+	return nt.Must(nt.Issue(nt.Must(b.Operators[root-1].Root()), id, time.Now(), time.Hour))
 }
 
 // signingKey is a position's key for announcements, as a thief of a replica has it.
 func (b *bed) signingKey(position int) ed25519.PrivateKey {
-	return sure(config.Load(b.Node(network.ID{Position: position, Role: network.Replica}).Config())).Signing[0]
+	return nt.Must(config.Load(b.Node(network.ID{Position: position, Role: network.Replica}).Config())).Signing[0]
 }
 
 // freshKey makes a good round key, and keeps its private half.
@@ -212,7 +201,7 @@ func (b *bed) privateKey(public onion.PublicKey) *onion.PrivateKey {
 	return b.private[public]
 }
 
-func encode(v any) []byte { return sure(json.Marshal(v)) }
+func encode(v any) []byte { return nt.Must(json.Marshal(v)) }
 
 func random(n int) []byte {
 	b := make([]byte, n)

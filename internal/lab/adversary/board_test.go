@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
@@ -25,7 +26,7 @@ func TestTheBoardOfAnHonestLastPosition(t *testing.T) {
 	b.must(r.agree(r.anyKey))
 	r.tell("signature", r.sign(r.keys))
 
-	source := &user{core: sure(r.route.SealKnock(b.freshKey(), new(onion.Note), random(onion.KeySize)))}
+	source := &user{core: nt.Must(r.route.SealKnock(b.freshKey(), new(onion.Note), random(onion.KeySize)))}
 	source.inner = source.core[:]
 	nobody := new(user) // whose body is the empty reply
 	parcels := slices.Repeat([]parcel{r.wrap(r.route, source, nobody)}, 3000)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
@@ -70,7 +71,7 @@ func search(dir string, needles []needle) (finds []find) {
 		}
 		return err
 	})
-	return sure(finds, err)
+	return nt.Must(finds, err)
 }
 
 func TestSearchFindsEveryForm(t *testing.T) {
@@ -97,7 +98,7 @@ func TestSearchFindsEveryForm(t *testing.T) {
 func (r *round) secrets() []needle {
 	all := needles("the seed", r.secret[:])
 	for _, purpose := range []string{"round key", "shuffle", "noise", "junk"} {
-		key := sure(hkdf.Expand(sha256.New, r.secret[:32], "deaddrop "+purpose, 32))
+		key := nt.Must(hkdf.Expand(sha256.New, r.secret[:32], "deaddrop "+purpose, 32))
 		if purpose == "round key" && (*onion.PrivateKey)(key).Public() != r.secret.PublicKey() {
 			r.t.Error("keys no longer derive from the secret as this test believes")
 		}
@@ -105,7 +106,7 @@ func (r *round) secrets() []needle {
 	}
 	last := bytes.Clone(r.secret[:])
 	for k := range 2 {
-		part := sure(hkdf.Key(sha256.New, r.secret[:], nil, fmt.Sprint("deaddrop share ", k), len(last)))
+		part := nt.Must(hkdf.Key(sha256.New, r.secret[:], nil, fmt.Sprint("deaddrop share ", k), len(last)))
 		subtle.XORBytes(last, last, part)
 		all = append(all, needles(fmt.Sprint("part ", k), part)...)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/intake"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
@@ -27,7 +28,7 @@ func (r *round) peel(output [][]byte) view {
 	v := view{make([][]visit, len(output)), map[mailbox][]onion.Body{}}
 	var openers [onion.Positions]*onion.Opener
 	for _, p := range r.corrupt {
-		openers[p-1] = sure(r.route.Opener(p, r.privateKey(r.keys.Offers[p-1].Key)))
+		openers[p-1] = nt.Must(r.route.Opener(p, r.privateKey(r.keys.Offers[p-1].Key)))
 	}
 	strays := 0
 	for j, shard := range output {
@@ -102,7 +103,7 @@ func (r *round) replyTo(k int, p parcel, back [][]byte) []byte {
 	shard, size := back[k%shards], onion.ReplySizeAt(r.honest)
 	if r.honest == 1 {
 		id := (*onion.Onion)(p.sealed).ID()
-		return sure(intake.Lookup(bytes.NewReader(shard), int64(len(shard)), id[:]))[1:]
+		return nt.Must(intake.Lookup(bytes.NewReader(shard), int64(len(shard)), id[:]))[1:]
 	}
 	return slices.Concat(shard[min(len(shard), k/shards*size):min(len(shard), (k/shards+1)*size)], make([]byte, size))[:size]
 }

@@ -12,13 +12,14 @@ import (
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/internal/record"
 )
 
 // torsion is the seven points whose order is 2, 4 or 8.
 func torsion() []*edwards25519.Point {
-	g := sure(new(edwards25519.Point).SetBytes(sure(hex.DecodeString("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"))))
+	g := nt.Must(new(edwards25519.Point).SetBytes(nt.Must(hex.DecodeString("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"))))
 	points := []*edwards25519.Point{g}
 	for len(points) < 7 {
 		points = append(points, new(edwards25519.Point).Add(points[len(points)-1], g))
@@ -37,10 +38,10 @@ func smallOrder() (keys []onion.PublicKey) {
 // reencodings is other bytes that X25519 treats as the same key: with the top
 // bit set, and of mixed order.
 func reencodings(key onion.PublicKey) []onion.PublicKey {
-	u, one := sure(new(field.Element).SetBytes(key[:])), new(field.Element).One()
+	u, one := nt.Must(new(field.Element).SetBytes(key[:])), new(field.Element).One()
 	y := new(field.Element).Add(u, one)
 	y.Multiply(y.Invert(y), new(field.Element).Subtract(u, one))
-	point := sure(new(edwards25519.Point).SetBytes(y.Bytes()))
+	point := nt.Must(new(edwards25519.Point).SetBytes(y.Bytes()))
 	key[31] |= 0x80
 	keys := []onion.PublicKey{key}
 	for _, p := range torsion() {
@@ -106,7 +107,7 @@ func (r *round) checkOneSetSigned() {
 		}
 		body, err := ask(r.ctx, r.as(1, network.Gateway), link.Call{To: id, Path: record.Announcement.Path(r.number)})
 		r.must(err)
-		a := sure(record.Announcement.Decode(body))
+		a := nt.Must(record.Announcement.Decode(body))
 		if _, err := r.Net.Route(a); err != nil || a.Keys != r.keys {
 			r.t.Errorf("%v announced a second key set, or one that not all had signed: %v", id, err)
 		}

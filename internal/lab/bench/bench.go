@@ -25,7 +25,6 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
 )
 
 // A played gateway has perPlayed clients, until there are maxPlayed of them: each
@@ -125,11 +124,11 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	for spec.First = 1; time.Until(c.Net.Opens(spec.First)) < b.preparation()-b.windowLead(); {
 		spec.First++
 	}
-	measured := spec.First + uint64(w.Warmup)
+	measured := spec.Measured()
 	fmt.Fprintf(progress, "%d clients in %d load processes; measuring rounds %d to %d, which closes in %v\n",
 		w.Clients, b.generators, measured, spec.Last(), time.Until(c.Net.Deadline(spec.Last())).Round(time.Second))
 
-	var cost costs
+	var cost Costs
 	var growth *Growth
 	loaded, endFaults := context.WithCancel(ctx)
 	defer endFaults()
@@ -151,9 +150,9 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	return b.judge(spec, cost, growth, progress)
 }
 
-func (b *Bench) judge(spec load.Spec, cost costs, growth *Growth, progress io.Writer) (*Result, error) {
+func (b *Bench) judge(spec load.Spec, cost Costs, growth *Growth, progress io.Writer) (*Result, error) {
 	w := b.workload
-	run := check.Run{Clients: w.Clients, First: spec.First, Last: spec.Last(), Deadline: b.Cluster.Net.Deadline, MaxFakes: onion.Positions * b.Cluster.Net.Newest().Law.K}
+	run := spec.Covers(b.Cluster.Net)
 	if b.bed != nil {
 		if err := b.bed.Close(); err != nil {
 			return nil, err
@@ -168,7 +167,7 @@ func (b *Bench) judge(spec load.Spec, cost costs, growth *Growth, progress io.Wr
 	if err != nil {
 		return nil, err
 	}
-	result := summarise(w, report, cost)
+	result := Summarise(w, report, cost)
 	result.Watch, result.Growth = watched, growth
 	b.account(result, report.Rounds[w.Warmup:])
 	fmt.Fprint(progress, result.Table())
@@ -181,7 +180,7 @@ func (b *Bench) drive(ctx context.Context, spec load.Spec, out io.Writer) error 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	board := &board{Bench: b, out: out, first: spec.First + uint64(b.workload.Warmup), rounds: map[uint64][]load.Progress{}, halves: map[load.Progress]int{}}
+	glance := &display{Bench: b, out: out, first: spec.Measured(), rounds: map[uint64][]load.Progress{}, halves: map[load.Progress]int{}}
 	for k := range b.generators {
 		spec := spec
 		spec.From, spec.To = k*b.workload.Clients/b.generators, (k+1)*b.workload.Clients/b.generators
@@ -189,7 +188,7 @@ func (b *Bench) drive(ctx context.Context, spec load.Spec, out io.Writer) error 
 			spec.Gateway = b.Cluster.Node(b.Cluster.Net.All(1, network.Gateway)[k]).Config()
 		}
 		group.Go(func() error {
-			if err := b.generate(ctx, spec, filepath.Join(b.dir, fmt.Sprint("load", k)), board); err != nil {
+			if err := b.generate(ctx, spec, filepath.Join(b.dir, fmt.Sprint("load", k)), glance); err != nil {
 				return fmt.Errorf("load process %d: %w", k, err)
 			}
 			return nil
@@ -207,7 +206,7 @@ func (b *Bench) drive(ctx context.Context, spec load.Spec, out io.Writer) error 
 	}
 }
 
-func (b *Bench) generate(ctx context.Context, spec load.Spec, name string, board *board) error {
+func (b *Bench) generate(ctx context.Context, spec load.Spec, name string, glance *display) error {
 	text, err := json.Marshal(spec)
 	if err != nil {
 		return err
@@ -233,13 +232,13 @@ func (b *Bench) generate(ctx context.Context, spec load.Spec, name string, board
 		if decoder.Decode(&progress) != nil {
 			break
 		}
-		board.post(progress)
+		glance.post(progress)
 	}
 	return cmp.Or(ctx.Err(), p.Wait())
 }
 
-// A board prints a round once every generator has reported it.
-type board struct {
+// A display prints a round once every generator has reported it.
+type display struct {
 	*Bench
 	out   io.Writer
 	first uint64 // the first measured round
@@ -249,7 +248,7 @@ type board struct {
 	halves map[load.Progress]int
 }
 
-func (b *board) post(p load.Progress) {
+func (b *display) post(p load.Progress) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if p.Half != "" {

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/intake"
-	"github.com/harborline/deaddrop/internal/lab/bench"
-	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/network"
 )
@@ -14,29 +12,15 @@ import (
 // A short form of workloads/soak.toml, with a tenth of the clients and ten times the churn.
 // Its limits leave room for pools of connections and heaps that a slow round has widened.
 func TestNoGrowth(t *testing.T) {
-	if !*long {
-		t.Skip("it needs -long")
-	}
+	longOnly(t)
 	w, err := workload.Load("../../../workloads/soak.toml")
 	if err != nil {
 		t.Fatal(err)
 	}
 	w.Clients, w.Rounds, w.Period = w.Clients/10, 80, time.Second
 	w.Churn.Reconnect, w.Churn.Replace = 10*w.Churn.Reconnect, 10*w.Churn.Replace
-	binary, remove, err := cluster.Build()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer remove()
-	b, err := bench.New(w, binary, t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	r, err := b.Run(t.Context(), t.Output())
-	if err != nil {
-		t.Fatal(err)
-	}
-	if t.Log("\n", r); r.Violations > 0 || r.Committed == 0 {
+	r := play(t, w)
+	if r.Violations > 0 || r.Committed == 0 {
 		t.Error("a promise was broken, or nothing was tested")
 	}
 	// Aborted rounds leave no replies, so an early disk is no measure. This is twice what two copies need.

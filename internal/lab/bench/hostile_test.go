@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bench"
-	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 )
 
@@ -18,21 +17,9 @@ func TestHostileClients(t *testing.T) {
 	if *long {
 		w.Period, w.Clients = 15*time.Second, 4000
 	}
-	binary, remove, err := cluster.Build()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer remove()
 	run := func(w workload.Workload) *bench.Result {
-		b, err := bench.New(w, binary, t.TempDir())
-		if err != nil {
-			t.Fatal(err)
-		}
-		r, err := b.Run(t.Context(), t.Output())
-		if err != nil {
-			t.Fatal(err)
-		}
-		if t.Log("\n", r); r.Violations > 0 {
+		r := play(t, w)
+		if r.Violations > 0 {
 			t.Error("a promise was broken")
 		}
 		return r

@@ -41,15 +41,9 @@ type Result struct {
 	Breaches   map[check.Breach]int `json:"breaches,omitempty"`
 	Examples   []check.Violation    `json:"examples,omitempty"`
 
-	Accepted          int `json:"accepted"`
-	Refused           int `json:"refused"`
-	Missed            int `json:"missed"`
-	NotIncluded       int `json:"not_included"`
-	Unanswered        int `json:"unanswered"`
-	Uninformed        int `json:"uninformed"`
-	RepliesChecked    int `json:"replies_checked"`
-	MessagesDelivered int `json:"messages_delivered"`
-	FaultsInjected    int `json:"faults_injected"`
+	Counts
+	Uninformed     int `json:"uninformed"`
+	FaultsInjected int `json:"faults_injected"`
 
 	BoardsRead    int     `json:"boards_read"`
 	KnocksChecked int     `json:"knocks_checked"`
@@ -71,19 +65,14 @@ type Result struct {
 	Trouble
 }
 
-// Summarise gives the figures of a run that was not on this machine, from what
-// its servers used over the measured rounds.
-func Summarise(w workload.Workload, report *check.Report, cpu time.Duration, peakRSS, wan int64) *Result {
-	return summarise(w, report, costs{cpu, peakRSS, wan})
-}
-
-func summarise(w workload.Workload, report *check.Report, cost costs) *Result {
+// Summarise gives a run's figures, but for its faults and growth.
+func Summarise(w workload.Workload, report *check.Report, cost Costs) *Result {
 	r := &Result{
 		Clients: w.Clients, Rounds: w.Rounds, Period: Seconds(w.Period.Seconds()), Noise: w.Noise, Direct: w.Direct,
 		Violations: report.Violations(), Breaches: report.Breaches, Examples: report.Examples,
-		ServerCPU:     Seconds(cost.cpu.Seconds() / float64(w.Rounds)),
-		ServerPeakRSS: cost.peakRSS,
-		WANBytes:      cost.wan / int64(w.Rounds),
+		ServerCPU:     Seconds(cost.CPU.Seconds() / float64(w.Rounds)),
+		ServerPeakRSS: cost.PeakRSS,
+		WANBytes:      cost.WAN / int64(w.Rounds),
 		Trouble:       Trouble{NotRun: w.TrafficNotRun(), Rows: rows(report.Rounds[w.Warmup:])},
 	}
 	for i, round := range report.Rounds[w.Warmup:] {
@@ -103,14 +92,8 @@ func summarise(w workload.Workload, report *check.Report, cost costs) *Result {
 			r.Stalled++
 		}
 		r.Sides.add(round)
-		r.Accepted += round.Accepted
-		r.Refused += round.Refused
-		r.NotIncluded += round.Excluded
-		r.Missed += round.Missed
-		r.Unanswered += round.Unanswered
+		r.Counts.add(round.Tally)
 		r.Uninformed += round.Uninformed
-		r.RepliesChecked += round.Replies
-		r.MessagesDelivered += round.Delivered
 		r.GeneratorLag = max(r.GeneratorLag, Seconds(round.Lag.Seconds()))
 	}
 	if never := Seconds(math.Inf(1)); r.Committed == 0 {
@@ -143,23 +126,24 @@ func (r *Result) String() string {
 	return s.String()
 }
 
-type costs struct {
-	cpu          time.Duration
-	peakRSS, wan int64
+// Costs is what the servers used over the measured rounds.
+type Costs struct {
+	CPU          time.Duration
+	PeakRSS, WAN int64 // bytes
 }
 
 // measure covers whole periods, from just before the servers begin on the first
 // round's noise. So it counts everything that they do, each thing once a round.
-func measure(ctx context.Context, c *cluster.Cluster, first, last uint64) (costs, error) {
-	var at [2]costs
+func measure(ctx context.Context, c *cluster.Cluster, first, last uint64) (Costs, error) {
+	var at [2]Costs
 	for i, round := range []uint64{first, last + 1} {
 		select {
 		case <-ctx.Done():
-			return costs{}, ctx.Err()
+			return Costs{}, ctx.Err()
 		case <-time.After(time.Until(c.Net.Prepare(round)) - c.Net.Period/100):
 		}
 		usage := c.Usage()
-		at[i] = costs{usage.CPU, usage.PeakRSS, c.WANBytes(ctx)}
+		at[i] = Costs{usage.CPU, usage.PeakRSS, c.WANBytes(ctx)}
 	}
-	return costs{at[1].cpu - at[0].cpu, at[1].peakRSS, at[1].wan - at[0].wan}, nil
+	return Costs{at[1].CPU - at[0].CPU, at[1].PeakRSS, at[1].WAN - at[0].WAN}, nil
 }

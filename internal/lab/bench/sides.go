@@ -16,19 +16,34 @@ type Sides struct {
 	RejoinMax  Seconds `json:"rejoin_max_s"`
 }
 
-// A Side is what became of one kind of client's onions.
+// Counts is what became of some clients' onions.
+type Counts struct {
+	Accepted          int `json:"accepted"`
+	Refused           int `json:"refused"`
+	Missed            int `json:"missed"`
+	NotIncluded       int `json:"not_included"`
+	Unanswered        int `json:"unanswered"`
+	RepliesChecked    int `json:"replies_checked"`
+	MessagesDelivered int `json:"messages_delivered"`
+}
+
+func (c *Counts) add(t check.Tally) {
+	c.Accepted += t.Accepted
+	c.Refused += t.Refused
+	c.Missed += t.Missed
+	c.NotIncluded += t.Excluded
+	c.Unanswered += t.Unanswered
+	c.RepliesChecked += t.Replies
+	c.MessagesDelivered += t.Delivered
+}
+
+// A Side is the figures of one kind of client.
 type Side struct {
-	Uploaded          int     `json:"uploaded"`
-	Accepted          int     `json:"accepted"`
-	Refused           int     `json:"refused"`
-	Missed            int     `json:"missed"`
-	NotIncluded       int     `json:"not_included"`
-	Unanswered        int     `json:"unanswered"`
-	Stranded          int     `json:"stranded"`
-	Delayed           int     `json:"delayed"`
-	RepliesChecked    int     `json:"replies_checked"`
-	MessagesDelivered int     `json:"messages_delivered"`
-	LatencyP999       Seconds `json:"latency_p999_s"`
+	Uploaded int `json:"uploaded"`
+	Counts
+	Stranded    int     `json:"stranded"`
+	Delayed     int     `json:"delayed"`
+	LatencyP999 Seconds `json:"latency_p999_s"`
 }
 
 func (s *Sides) add(r check.Round) {
@@ -40,16 +55,10 @@ func (s *Sides) add(r check.Round) {
 }
 
 func (s *Side) add(t check.Tally, verdict check.Verdict) {
+	s.Counts.add(t)
 	s.Uploaded += t.Uploaded
-	s.Accepted += t.Accepted
-	s.Refused += t.Refused
-	s.Missed += t.Missed
-	s.NotIncluded += t.Excluded
-	s.Unanswered += t.Unanswered
 	s.Stranded += t.Stranded
 	s.Delayed += t.Delayed
-	s.RepliesChecked += t.Replies
-	s.MessagesDelivered += t.Delivered
 	if verdict == check.Committed {
 		s.LatencyP999 = max(s.LatencyP999, Seconds(t.P999))
 	}

@@ -15,17 +15,8 @@ import (
 
 var long = flag.Bool("long", false, "give rounds time enough, and demand that they commit; it needs an idle machine")
 
-// trouble runs a short form, and holds it to what is promised however slow the
-// machine is.
-func trouble(t *testing.T, file string) (workload.Workload, *bench.Result) {
-	t.Parallel()
-	w, err := workload.Load("testdata/" + file)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if *long {
-		w.Period, w.Clients, w.Warmup = 20*time.Second, 2000, 1
-	}
+// play runs a workload to its verdict.
+func play(t *testing.T, w workload.Workload) *bench.Result {
 	binary, remove, err := cluster.Build()
 	if err != nil {
 		t.Fatal(err)
@@ -40,6 +31,21 @@ func trouble(t *testing.T, file string) (workload.Workload, *bench.Result) {
 		t.Fatal(err)
 	}
 	t.Log("\n", r)
+	return r
+}
+
+// trouble runs a short form, and holds it to what is promised however slow the
+// machine is.
+func trouble(t *testing.T, file string) (workload.Workload, *bench.Result) {
+	t.Parallel()
+	w, err := workload.Load("testdata/" + file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if *long {
+		w.Period, w.Clients, w.Warmup = 20*time.Second, 2000, 1
+	}
+	r := play(t, w)
 	if r.Violations > 0 || r.Uninformed > 0 {
 		t.Error("a promise was broken")
 	}

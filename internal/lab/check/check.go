@@ -89,17 +89,19 @@ func (r *Report) Violations() (n int) {
 
 const examples = 5
 
-func (r *Report) add(b Breach, round uint64, client uint32) {
-	if r.Breaches[b]++; r.Breaches[b] <= examples {
-		r.Examples = append(r.Examples, Violation{Breach: b, Round: round, Client: client})
+func (r *Report) note(v Violation) {
+	if r.Breaches[v.Breach]++; r.Breaches[v.Breach] <= examples {
+		r.Examples = append(r.Examples, v)
 	}
+}
+
+func (r *Report) add(b Breach, round uint64, client uint32) {
+	r.note(Violation{Breach: b, Round: round, Client: client})
 }
 
 // AddBetween adds a breach that showed between positions, where no client sees.
 func (r *Report) AddBetween(b Breach, round uint64, piece string) {
-	if r.Breaches[b]++; r.Breaches[b] <= examples {
-		r.Examples = append(r.Examples, Violation{Breach: b, Round: round, Piece: piece})
-	}
+	r.note(Violation{Breach: b, Round: round, Piece: piece})
 }
 
 // A Run says what a record covers.

@@ -205,7 +205,8 @@ func (c *Cluster) add(id network.ID, folder string) (err error) {
 	return nil
 }
 
-func (n *Node) write() error {
+// Save writes the node's file. Start does too, so only a played node needs it.
+func (n *Node) Save() error {
 	text, err := toml.Marshal(n.File)
 	if err != nil {
 		return err

@@ -56,7 +56,7 @@ func (n *Node) Route(to network.ID, address string) {
 }
 
 func (n *Node) launch(args ...string) (*proc.Process, error) {
-	if err := n.write(); err != nil {
+	if err := n.Save(); err != nil {
 		return nil, err
 	}
 	cmd := exec.Command(cmp.Or(n.Binary, n.cluster.cfg.Binary), args...)

@@ -20,9 +20,6 @@ func (c *Cluster) Leader(ctx context.Context, position int) (replica int, ok boo
 	return answers[0].Index, true
 }
 
-// Save writes the node's file now, for a node that is played and never started.
-func (n *Node) Save() error { return n.write() }
-
 // Running reports whether the node's process is alive.
 func (n *Node) Running() bool {
 	p, err := n.latest()

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net"
-	"os"
 	"sync"
 	"testing"
 	"time"
@@ -51,10 +50,8 @@ func newBedOf(t *testing.T, period time.Duration, clients int) *bed {
 	}
 	t.Cleanup(func() {
 		c.Stop()
-		for _, n := range c.Nodes() {
-			if text, _ := os.ReadFile(n.Log()); t.Failed() {
-				t.Logf("%v:\n%s", n.ID, text)
-			}
+		if t.Failed() {
+			t.Log(cluster.Logs(c.Nodes()))
 		}
 	})
 	return &bed{Cluster: c, t: t}

@@ -14,7 +14,6 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/tap"
 	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
 )
 
 // A Result is bench's, and what only a fleet has. Faults come from outside, so
@@ -49,7 +48,7 @@ func Judge(dir, gathered string) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Result{FirstDeadline: n.Deadline(p.measured()), Deaths: ev.deaths}
+	r := &Result{FirstDeadline: n.Deadline(p.Spec.Measured()), Deaths: ev.deaths}
 	var peakRSS int64
 	for _, host := range slices.Sorted(maps.Keys(p.Hosts)) {
 		switch {
@@ -62,8 +61,7 @@ func Judge(dir, gathered string) (*Result, error) {
 		}
 	}
 	w := p.Spec.Workload
-	run := check.Run{Clients: w.Clients, First: p.Spec.First, Last: p.Spec.Last(), Deadline: n.Deadline, MaxFakes: onion.Positions * n.Newest().Law.K}
-	report, err := check.Check(run, ev.record)
+	report, err := check.Check(p.Spec.Covers(n), ev.record)
 	if err != nil {
 		return nil, fmt.Errorf("check the record: %w", err)
 	}
@@ -73,7 +71,7 @@ func Judge(dir, gathered string) (*Result, error) {
 			return nil, err
 		}
 	}
-	r.Result = bench.Summarise(w, report, ev.cpu, peakRSS, ev.wan)
+	r.Result = bench.Summarise(w, report, bench.Costs{CPU: ev.cpu, PeakRSS: peakRSS, WAN: ev.wan})
 	r.Watch = between
 	return r, nil
 }
@@ -98,7 +96,7 @@ func gather(p *plan, n *network.Network, root string) (*evidence, error) {
 				err = whole(ev.records[len(ev.records)-1], e.Bytes)
 			case e.Died != "":
 				ev.deaths = append(ev.deaths, e.Died)
-			case p.measured() <= e.Round && e.Round <= p.Spec.Last():
+			case p.Spec.Measured() <= e.Round && e.Round <= p.Spec.Last():
 				ev.cpu += e.CPU
 				ev.wan, ev.peakRSS[e.Host] = ev.wan+e.WAN, max(ev.peakRSS[e.Host], e.PeakRSS)
 			}

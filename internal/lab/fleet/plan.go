@@ -99,9 +99,6 @@ type part struct {
 	Loads [][2]int     `json:",omitempty"`
 }
 
-// measured is the first measured round.
-func (p *plan) measured() uint64 { return p.Spec.First + uint64(p.Spec.Workload.Warmup) }
-
 // begins is when the first round may be opened. Before it, a ledger has nothing to lose.
 func begins(n *network.Network) time.Time { return n.Plan(1) }
 
@@ -168,7 +165,7 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 	for host := range p.Hosts {
 		err = errors.Join(err, p.write(c.Net, filepath.Join(dir, host)), writeJSON(filepath.Join(dir, host, "host.json"), host))
 	}
-	return &Timetable{begins(c.Net), p.measured(), p.Spec.Last(), c.Net.Deadline(p.measured()), c.Net.Prepare(p.Spec.Last() + 1)}, err
+	return &Timetable{begins(c.Net), p.Spec.Measured(), p.Spec.Last(), c.Net.Deadline(p.Spec.Measured()), c.Net.Prepare(p.Spec.Last() + 1)}, err
 }
 
 // split cuts a range of clients into as few equal load processes as will do.

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/wire"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/network"
@@ -43,8 +44,16 @@ type Spec struct {
 	Halves bool   // report when half of a round is sent, and half replied to
 }
 
+// Measured is the run's first round after the warm-up.
+func (s Spec) Measured() uint64 { return s.First + uint64(s.Workload.Warmup) }
+
 // Last is the run's last round.
-func (s Spec) Last() uint64 { return s.First + uint64(s.Workload.Warmup+s.Workload.Rounds) - 1 }
+func (s Spec) Last() uint64 { return s.Measured() + uint64(s.Workload.Rounds) - 1 }
+
+// Covers says what the record of all of a run's generators holds.
+func (s Spec) Covers(n *network.Network) check.Run {
+	return check.Run{Clients: s.Workload.Clients, First: s.First, Last: s.Last(), Deadline: n.Deadline, MaxFakes: onion.Positions * n.Newest().Law.K}
+}
 
 // Progress is one generator's glance at a round. It is for people to watch;
 // only the record counts.

@@ -17,15 +17,11 @@ import (
 
 	"github.com/harborline/deaddrop/internal/bubble"
 	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/messenger"
 )
 
 const passphrase = "correct horse battery"
-
-func must[T any](v T, err error) T {
-	check(err)
-	return v
-}
 
 func check(err error) {
 	if err != nil {
@@ -82,7 +78,7 @@ func (b bed) after(round uint64) {
 }
 
 func (b bed) create(dir string, o messenger.Options) *user {
-	o.Network = must(b.Net.Newest().Description.Marshal())
+	o.Network = nt.Must(b.Net.Newest().Description.Marshal())
 	check(messenger.Create(dir, []byte(passphrase), o))
 	return b.open(dir)
 }
@@ -95,7 +91,7 @@ func (b bed) twin(dir string) *user {
 }
 
 func (b bed) open(dir string) *user {
-	u := &user{Messenger: must(messenger.Open(dir, []byte(passphrase))), bed: b, halt: func() {}}
+	u := &user{Messenger: nt.Must(messenger.Open(dir, []byte(passphrase))), bed: b, halt: func() {}}
 	b.t.Cleanup(u.close)
 	return u
 }
@@ -179,8 +175,8 @@ func (c tap) Close() error {
 
 // introduce returns what each will call the other, once they have met.
 func introduce(host, guest *user) (atHost, atGuest messenger.ID) {
-	atHost = must(host.Invite("guest"))
-	return atHost, must(guest.Join("host", must(host.Contact(atHost)).Invitation))
+	atHost = nt.Must(host.Invite("guest"))
+	return atHost, nt.Must(guest.Join("host", nt.Must(host.Contact(atHost)).Invitation))
 }
 
 func (u *user) received(from messenger.ID) (texts []string) {

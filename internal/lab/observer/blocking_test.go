@@ -12,6 +12,7 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
 	"github.com/harborline/deaddrop/internal/frame"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -78,12 +79,12 @@ func (c cast) play(t *testing.T, blocked func(round uint64) bool) (v view, fromA
 			users[alice].blocked.Store(blocked(round - castBy))
 			for who := alice; who <= oscar && round%6 == 0; who++ {
 				text := fmt.Sprint(round, strings.Repeat(".", 50*int(round%5)))
-				must(users[who].Send(c.callee[who], text))
-				must(users[reporter].Send(c.there[who], text))
+				nt.Must(users[who].Send(c.callee[who], text))
+				nt.Must(users[reporter].Send(c.there[who], text))
 			}
 			b.after(round)
 			for _, who := range []int{mallory, oscar} {
-				v.screens = append(v.screens, string(must(json.Marshal([]any{users[who].Contacts(), users[who].Messages(c.callee[who])}))))
+				v.screens = append(v.screens, string(nt.Must(json.Marshal([]any{users[who].Contacts(), users[who].Messages(c.callee[who])}))))
 			}
 		}
 		v.mailboxes, fromAlice = spy.mailboxes(), len(users[reporter].received(c.there[alice]))

@@ -18,6 +18,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 )
 
 var long = flag.Bool("long", false, "measure real processes at the real period and noise; it needs ss and four free cores")
@@ -34,7 +35,7 @@ func (p *process) command(args ...string) *exec.Cmd {
 	return cmd
 }
 
-func (p *process) do(args ...string) string { return string(must(p.command(args...).Output())) }
+func (p *process) do(args ...string) string { return string(nt.Must(p.command(args...).Output())) }
 
 // A cost is a process's since it started, by the kernel's counts.
 type cost struct {
@@ -50,20 +51,20 @@ func (p *process) cost(n *network.Network) (c cost) {
 	c.cpu = time.Duration(now.Nano())
 	// With -p, ss would take minutes on a machine that has many sockets.
 	var open []string
-	for _, fd := range must(filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.pid))) {
+	for _, fd := range nt.Must(filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.pid))) {
 		target, _ := os.Readlink(fd)
 		open = append(open, target)
 	}
 	var table []byte
 	for _, gateway := range n.Newest().Positions[0].Gateways {
-		table = append(table, must(exec.Command("ss", "-HOtine", "state", "established", "dst", gateway.Address).Output())...)
+		table = append(table, nt.Must(exec.Command("ss", "-HOtine", "state", "established", "dst", gateway.Address).Output())...)
 	}
 	for line := range strings.Lines(string(table)) {
 		if inode := regexp.MustCompile(` ino:(\d+)`).FindStringSubmatch(line); !slices.Contains(open, "socket:["+inode[1]+"]") {
 			continue
 		}
 		count := func(name string) float64 {
-			return must(strconv.ParseFloat(regexp.MustCompile(` ` + name + `:(\d+)`).FindStringSubmatch(line)[1], 64))
+			return nt.Must(strconv.ParseFloat(regexp.MustCompile(` ` + name + `:(\d+)`).FindStringSubmatch(line)[1], 64))
 		}
 		c.up, c.down = c.up+count("bytes_sent"), c.down+count("bytes_received")
 		c.packets += count("segs_in") + count("segs_out")
@@ -81,17 +82,17 @@ func TestCostOfStayingOnline(t *testing.T) {
 	binary, remove, err := cluster.Build()
 	check(err)
 	defer remove()
-	c := must(cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: period, Noise: 300_000, Clients: 10}))
+	c := nt.Must(cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: period, Noise: 300_000, Clients: 10}))
 	defer c.Stop()
 	check(c.Start(t.Context()))
 	start := func(args ...string) *process {
 		p := &process{binary: binary, store: filepath.Join(t.TempDir(), "store")}
 		p.do(append([]string{"init", "--network", c.NetworkFile}, args...)...)
 		cmd := p.command("chat")
-		out := must(cmd.StdoutPipe())
+		out := nt.Must(cmd.StdoutPipe())
 		check(cmd.Start())
 		t.Cleanup(func() { cmd.Process.Kill(); cmd.Wait() })
-		must(out.Read(make([]byte, 100))) // its address
+		nt.Must(out.Read(make([]byte, 100))) // its address
 		p.pid = cmd.Process.Pid
 		return p
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -63,17 +64,17 @@ func TestIdleTalkingAndKnockingLookTheSame(t *testing.T) {
 		// Some have their contacts before they connect, and some get them later.
 		toReader, toWriter := introduce(users["writer"], users["reader"])
 		long := strings.Repeat("secret ", 100) + "end"
-		must(users["writer"].Send(toReader, long))
+		nt.Must(users["writer"].Send(toReader, long))
 		for _, u := range users {
 			u.run()
 		}
 		b.after(5)
-		toDesk := must(users["knocker"].Knock("", must(desk.Card()))) // its first knock may abort
-		must(users["knocker"].Send(toDesk, "a tip"))
-		must(users["unanswered"].Send(must(users["unanswered"].Invite("nobody")), "hello?"))
+		toDesk := nt.Must(users["knocker"].Knock("", nt.Must(desk.Card()))) // its first knock may abort
+		nt.Must(users["knocker"].Send(toDesk, "a tip"))
+		nt.Must(users["unanswered"].Send(nt.Must(users["unanswered"].Invite("nobody")), "hello?"))
 		for round := uint64(8); round < last; round += 4 {
 			b.after(round)
-			must(users["reader"].Send(toWriter, "go on"))
+			nt.Must(users["reader"].Send(toWriter, "go on"))
 			fidget(users["fidget"])
 		}
 		check(users["knocker"].KnockAgain(toDesk))
@@ -93,7 +94,7 @@ func TestIdleTalkingAndKnockingLookTheSame(t *testing.T) {
 
 // fidget does what a user can, at all times of a round.
 func fidget(u *user) {
-	id := must(u.Invite("somebody"))
+	id := nt.Must(u.Invite("somebody"))
 	for _, act := range []func() error{
 		func() error { _, err := u.Send(id, "hello"); return err },
 		func() error { return u.Park(id) },
@@ -112,7 +113,7 @@ func TestADeskLooksTheSameWhetherItIsKnockedAtOrNot(t *testing.T) {
 	const start, sources = 4, 3
 	deskDir, otherCard := t.TempDir(), ""
 	inBed(t, func(b bed) {
-		otherCard = must(b.create(t.TempDir(), messenger.Options{Desk: "Another"}).Card())
+		otherCard = nt.Must(b.create(t.TempDir(), messenger.Options{Desk: "Another"}).Card())
 		b.create(deskDir, messenger.Options{Desk: "A desk", Lines: 2}).run()
 		b.after(start - 1)
 	})
@@ -123,11 +124,11 @@ func TestADeskLooksTheSameWhetherItIsKnockedAtOrNot(t *testing.T) {
 			b.after(start)
 			desk, card := b.twin(deskDir).run(), otherCard
 			if here {
-				card = must(desk.Card())
+				card = nt.Must(desk.Card())
 			}
 			for range sources {
 				source := b.create(t.TempDir(), messenger.Options{}).run()
-				must(source.Send(must(source.Knock("", card)), "a tip"))
+				nt.Must(source.Send(nt.Must(source.Knock("", card)), "a tip"))
 			}
 			b.after(start + 6)
 			for i, c := range desk.Contacts() {
@@ -136,7 +137,7 @@ func TestADeskLooksTheSameWhetherItIsKnockedAtOrNot(t *testing.T) {
 					continue
 				}
 				check(desk.Accept(c.ID, ""))
-				must(desk.Send(c.ID, "go on"))
+				nt.Must(desk.Send(c.ID, "go on"))
 			}
 			b.after(start + 20)
 			for _, c := range desk.Contacts() {
@@ -161,8 +162,8 @@ func TestAShortMessageArrivesInFourRounds(t *testing.T) {
 		toBob, toAlice := introduce(alice, bob)
 		text := strings.Repeat("x", 280)
 		b.after(10)
-		must(alice.Send(toBob, text))
-		must(bob.Send(toAlice, text)) // it costs nothing that both talk at once
+		nt.Must(alice.Send(toBob, text))
+		nt.Must(bob.Send(toAlice, text)) // it costs nothing that both talk at once
 		b.after(14)
 		sameList(t, "Bob has", bob.received(toAlice), []string{text})
 		sameList(t, "Alice has", alice.received(toBob), []string{text})

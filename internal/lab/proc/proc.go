@@ -81,24 +81,24 @@ func (p *Process) Running() bool {
 
 // Kill ends the process as a crash would, and waits until it is gone.
 func (p *Process) Kill() {
-	p.Usage() // the peak cannot be read afterwards
-	p.mu.Lock()
-	p.killed = p.killed || p.Running()
-	p.mu.Unlock()
-	p.cmd.Process.Kill()
+	p.end(syscall.SIGKILL)
 	<-p.done
 }
 
 // Stop asks the process to end, as a service manager would, and kills it if it has
 // not within the limit. It returns nil only if the process ended with status 0.
 func (p *Process) Stop(limit time.Duration) error {
-	p.Usage()
+	p.end(syscall.SIGTERM)
+	defer time.AfterFunc(limit, p.Kill).Stop()
+	return p.Wait()
+}
+
+func (p *Process) end(signal os.Signal) {
+	p.Usage() // the peak cannot be read afterwards
 	p.mu.Lock()
 	p.killed = p.killed || p.Running()
 	p.mu.Unlock()
-	p.cmd.Process.Signal(syscall.SIGTERM)
-	defer time.AfterFunc(limit, p.Kill).Stop()
-	return p.Wait()
+	p.cmd.Process.Signal(signal)
 }
 
 // Killed reports whether it was Kill or Stop that ended the process.
@@ -143,7 +143,7 @@ func (p *Process) Wait() error {
 	if p.cmd.ProcessState.Success() {
 		return nil
 	}
-	return fmt.Errorf("%v; %s ends:\n%s", p.cmd.ProcessState, p.log, Tail(p.log))
+	return fmt.Errorf("%v; %s ends:\n%s", p.cmd.ProcessState, p.log, tail(p.log))
 }
 
 // Usage asks the operating system.
@@ -160,9 +160,9 @@ func (p *Process) Usage() Usage {
 	return p.usage
 }
 
-// Tail returns the last lines of a log or, if the program crashed, the first
+// tail returns the last lines of a log or, if the program crashed, the first
 // lines of its last crash.
-func Tail(path string) []byte {
+func tail(path string) []byte {
 	const lines, limit = 15, 1 << 20
 	f, err := os.Open(path)
 	if err != nil {

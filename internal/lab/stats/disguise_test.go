@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/mix"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/noise"
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -128,10 +129,10 @@ func TestNoiseLooksLikeClients(t *testing.T) {
 			accesses int
 			genuine  bool
 		}
-		law, random, seen := must(noise.ForMean(600)), seeded(t.Name()), blocks{}
+		law, random, seen := nt.Must(noise.ForMean(600)), seeded(t.Name()), blocks{}
 		profiles, repeats := map[kind]*profile{}, 0
 		for range samples(10) {
-			tr := newTrial(honest, 3, law, must(mix.NewSecret(law, random)))
+			tr := newTrial(honest, 3, law, nt.Must(mix.NewSecret(law, random)))
 			cores := crowd{idle: 200, pairs: 100}.cores(tr.route, random)
 			output := tr.output(tr.deal(cores, random))
 			for _, mailbox := range tr.unwrap(output) {

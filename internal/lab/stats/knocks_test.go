@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/mix"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/noise"
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -42,7 +43,7 @@ func TestFakeKnocksFollowTheirLaw(t *testing.T) {
 		random, y := seeded(t.Name()), tally{}
 		loads := []crowd{{}, {knocks: 1}, {knocks: 6}, {idle: 1, pairs: 1, knocks: 1}}
 		for round := range []int{samples(200), samples(200), 1500}[honest-1] {
-			tr := newTrial(honest, 3, fewKnocks, must(mix.NewSecret(fewKnocks, random)))
+			tr := newTrial(honest, 3, fewKnocks, nt.Must(mix.NewSecret(fewKnocks, random)))
 			load := crowd{}
 			if honest < onion.Positions || round%5 == 0 {
 				load = loads[round%len(loads)]
@@ -57,7 +58,7 @@ func TestFakeKnocksFollowTheirLaw(t *testing.T) {
 // every shard has its part of them. There is no chance in this test.
 func TestFakeKnocksAreFixedByTheSecretAlone(t *testing.T) {
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
-		secret := must(mix.NewSecret(manyKnocks, seeded(t.Name())))
+		secret := nt.Must(mix.NewSecret(manyKnocks, seeded(t.Name())))
 		want := newTrial(onion.Positions, 1, manyKnocks, secret).noiseAmong(crowd{})
 		for k, load := range []crowd{{}, {knocks: 1}, {knocks: 200}, {idle: 20, pairs: 20, knocks: 20}} {
 			tr := newTrial(honest, 2+k, manyKnocks, secret)
@@ -87,7 +88,7 @@ func TestFakeKnocksLookLikeRealOnes(t *testing.T) {
 		random, seen, repeats := seeded(t.Name()), blocks{}, 0
 		profiles := map[bool]*profile{false: {traits: map[trait][]int{}}, true: {traits: map[trait][]int{}}}
 		for range samples(5) {
-			tr := newTrial(honest, 3, manyKnocks, must(mix.NewSecret(manyKnocks, random)))
+			tr := newTrial(honest, 3, manyKnocks, nt.Must(mix.NewSecret(manyKnocks, random)))
 			cores := crowd{knocks: manyKnocks.K / 2}.cores(tr.route, random)
 			knocks, total := tr.knocks(tr.deal(cores, random))
 			for _, s := range knocks {
@@ -150,7 +151,7 @@ func TestTheBoardIsInANewOrderEachRound(t *testing.T) {
 	random, y, boxes := seeded(t.Name()), tally{}, newBoxes(shards, n/shards)
 	var last []int
 	for round := range samples(600) {
-		tr := newTrial(onion.Positions, shards, fewKnocks, must(mix.NewSecret(fewKnocks, random)))
+		tr := newTrial(onion.Positions, shards, fewKnocks, nt.Must(mix.NewSecret(fewKnocks, random)))
 		found, total := tr.post(t, boxes, t.Name(), round)
 		rank := ranks(found...)
 		for i, a := range found {
@@ -179,8 +180,8 @@ func TestTheBoardIsInANewOrderEachRound(t *testing.T) {
 // the test above. This one holds the secret, and finds that the order follows from it.
 func TestTheBoardsOrderComesFromTheSeed(t *testing.T) {
 	t.Parallel()
-	secret := must(mix.NewSecret(manyKnocks, seeded(t.Name())))
-	key := must(hkdf.Expand(sha256.New, secret[:32], "deaddrop shuffle", 32))
+	secret := nt.Must(mix.NewSecret(manyKnocks, seeded(t.Name())))
+	key := nt.Must(hkdf.Expand(sha256.New, secret[:32], "deaddrop shuffle", 32))
 	tr, random := newTrial(onion.Positions, 3, manyKnocks, secret), seeded(t.Name())
 	board, _ := tr.knocks(tr.deal(crowd{knocks: 50}.cores(tr.route, random), random))
 	if len(board) <= 50 || !slices.IsSortedFunc(board, func(a, b sighting) int { return bytes.Compare(mac(key, a.layers[0]), mac(key, b.layers[0])) }) {
@@ -194,7 +195,7 @@ func TestACopiedKnockAppearsOnce(t *testing.T) {
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		const shards = 4
 		random := seeded(t.Name())
-		tr := newTrial(honest, shards, fewKnocks, must(mix.NewSecret(fewKnocks, random)))
+		tr := newTrial(honest, shards, fewKnocks, nt.Must(mix.NewSecret(fewKnocks, random)))
 		fakes, _ := tr.knocks(make([][]byte, shards))
 		core, inner := knock(tr.route, random), make([]byte, onion.SizeAt(honest+1))
 		tr.route.WrapFrom(inner, honest+1, &core, randomBytes(random, onion.Positions*onion.KeySize))
@@ -214,7 +215,7 @@ func TestACopiedKnockAppearsOnce(t *testing.T) {
 func TestNoMailboxOneBitFromTheBoardIsPublished(t *testing.T) {
 	t.Parallel()
 	random := seeded(t.Name())
-	tr := newTrial(onion.Positions, 1, fewKnocks, must(mix.NewSecret(fewKnocks, random)))
+	tr := newTrial(onion.Positions, 1, fewKnocks, nt.Must(mix.NewSecret(fewKnocks, random)))
 	var input []byte
 	for bit := range 8 * onion.MailboxSize {
 		core := knock(tr.route, random)

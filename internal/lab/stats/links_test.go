@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/deaddrop/internal/courier"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	_ "github.com/harborline/deaddrop/internal/node" // so that go test sees a change to the servers
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/internal/record"
@@ -54,7 +55,7 @@ func TestLinksAndLogsAreAlikeWhoeverTalks(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", binary, "../../../cmd/deaddrop").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	c := must(cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: 4 * time.Second, Noise: 300, Clients: clients}))
+	c := nt.Must(cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: 4 * time.Second, Noise: 300, Clients: clients}))
 	defer c.Stop()
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
@@ -149,7 +150,7 @@ func (w *wiretap) visit(ctx context.Context, v *visit, round uint64, k int, secr
 		switch f := f.(type) {
 		case frame.Announce:
 			if f.Keys.Round == round && v.up == 0 {
-				route, upload := must(n.Route(f.Announcement)), frame.Upload{Round: round}
+				route, upload := nt.Must(n.Route(f.Announcement)), frame.Upload{Round: round}
 				drop = route.Drop(secret, k%2 == 0)
 				core := drop.Seal(new(onion.Payload))
 				if knocks {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/mix"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/noise"
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -111,7 +112,7 @@ func TestNoiseFollowsItsLaw(t *testing.T) {
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		random, y := seeded(t.Name()), tally{}
 		for round := range []int{samples(150), samples(250), 3000}[honest-1] {
-			tr := newTrial(honest, 3, leastNoise, must(mix.NewSecret(leastNoise, random)))
+			tr := newTrial(honest, 3, leastNoise, nt.Must(mix.NewSecret(leastNoise, random)))
 			load := crowd{}
 			if honest < onion.Positions || round%5 == 0 {
 				load = loads[round%len(loads)]
@@ -129,7 +130,7 @@ func TestNoiseIsFixedByTheSecretAlone(t *testing.T) {
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		random := seeded(t.Name())
 		for round := range samples(5) {
-			secret := must(mix.NewSecret(leastNoise, random))
+			secret := nt.Must(mix.NewSecret(leastNoise, random))
 			want := newTrial(onion.Positions, 3, leastNoise, secret).noiseAmong(crowd{})
 			if total := want.total(); total < leastNoise.Min() {
 				t.Fatalf("with no clients there are %d noise onions, and the least is %d", total, leastNoise.Min())

@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/mix"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/internal/record"
 )
@@ -61,7 +62,7 @@ func newView(n *network.Network, exchanges []exchange) *view {
 		}
 		v.exchanges = append(v.exchanges, x)
 		if x.route == "input" && x.status == http.StatusOK {
-			v.inputs[stage{x.round, x.server.Position}] = must(record.Input.Decode(x.answer.body))
+			v.inputs[stage{x.round, x.server.Position}] = nt.Must(record.Input.Decode(x.answer.body))
 		}
 	}
 	return v
@@ -236,7 +237,7 @@ func checkLogs(t *testing.T, c *cluster.Cluster, rounds []played) {
 	var failures []string
 	checks := 0
 	for _, n := range c.Nodes() {
-		_, text, _ := strings.Cut(string(must(os.ReadFile(n.Log()))), "msg=listening")
+		_, text, _ := strings.Cut(string(nt.Must(os.ReadFile(n.Log()))), "msg=listening")
 		for _, line := range slices.Collect(strings.Lines(text))[1:] {
 			checks++
 			values := map[string]string{}

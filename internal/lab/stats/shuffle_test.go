@@ -12,6 +12,7 @@ import (
 	"golang.org/x/crypto/chacha20"
 
 	"github.com/harborline/deaddrop/internal/mix"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/noise"
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -19,7 +20,7 @@ import (
 // The last position emits nothing but replies, in the order of its input, so
 // only the first two have a permutation to recover.
 
-var leastNoise = must(noise.ForMean(noise.MinMean))
+var leastNoise = nt.Must(noise.ForMean(noise.MinMean))
 
 // trace sends marked onions through, marks[i] into shard i, and finds each again.
 func (tr *trial) trace(t *testing.T, marks [][][]byte, random *rand.ChaCha8) (found []sighting, total int) {
@@ -76,7 +77,7 @@ func TestTheShuffleIsUniformAndNewEachRound(t *testing.T) {
 		marks := newMarks(honest, random, 4, 4, 4)
 		var last []int
 		for round := range samples(600) {
-			tr := newTrial(honest, shards, leastNoise, must(mix.NewSecret(leastNoise, random)))
+			tr := newTrial(honest, shards, leastNoise, nt.Must(mix.NewSecret(leastNoise, random)))
 			found, total := tr.trace(t, marks, random)
 			rank := ranks(found...)
 			for i, a := range found {
@@ -139,7 +140,7 @@ func TestTheShuffleOfALargeBatch(t *testing.T) {
 		const parts = 8
 		random, y, unit := seeded(t.Name()), tally{}, 500
 		marks := newMarks(honest, random, 8*unit, 0, 4*unit, 2*unit, unit, unit, 1)
-		secret := must(mix.NewSecret(leastNoise, random))
+		secret := nt.Must(mix.NewSecret(leastNoise, random))
 		tr := newTrial(honest, len(marks), leastNoise, secret)
 		found, total := tr.trace(t, marks, random)
 		// Neighbours at the output, two by two, came in either order.
@@ -183,9 +184,9 @@ func TestTheShuffleOfALargeBatch(t *testing.T) {
 // both follow from its seed. It changes whenever mix.Format changes how.
 func TestTheOrderAndTheNoiseComeFromTheSeed(t *testing.T) {
 	eachHonest(t, 2, func(t *testing.T, honest int) {
-		secret := must(mix.NewSecret(leastNoise, seeded(t.Name())))
+		secret := nt.Must(mix.NewSecret(leastNoise, seeded(t.Name())))
 		key := func(purpose string) []byte {
-			return must(hkdf.Expand(sha256.New, secret[:32], "deaddrop "+purpose, 32))
+			return nt.Must(hkdf.Expand(sha256.New, secret[:32], "deaddrop "+purpose, 32))
 		}
 		tr := newTrial(honest, 3, leastNoise, secret)
 		output := tr.output(make([][]byte, 3))
@@ -195,7 +196,7 @@ func TestTheOrderAndTheNoiseComeFromTheSeed(t *testing.T) {
 			t.Error("the output is not in order of its HMAC under the seed's shuffle key")
 		}
 		var first onion.Core
-		must(chacha20.NewUnauthenticatedCipher(key("noise"), make([]byte, chacha20.NonceSize))).XORKeyStream(first[:], first[:])
+		nt.Must(chacha20.NewUnauthenticatedCipher(key("noise"), make([]byte, chacha20.NonceSize))).XORKeyStream(first[:], first[:])
 		if !slices.ContainsFunc(slices.Concat(tr.unwrap(output)...), func(s sighting) bool { return s.core() == first }) {
 			t.Error("no noise onion holds the start of the stream of the seed's noise key")
 		}

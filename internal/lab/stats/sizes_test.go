@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/mix"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/noise"
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -17,14 +18,14 @@ func (tr *trial) sizes(inputs [][]byte) map[string]int {
 	p, sizes := tr.forward(inputs), map[string]int{}
 	back := make([][][]byte, len(inputs))
 	for j, bucket := range p.buckets {
-		for i, cell := range must(bucket.Return(randomBytes(seeded(j), bucket.RepliesSize()))) {
+		for i, cell := range nt.Must(bucket.Return(randomBytes(seeded(j), bucket.RepliesSize()))) {
 			back[i] = append(back[i], cell)
 			sizes[fmt.Sprintf("cell %d to %d", i, j)] = len(p.peeled[i].Cells[j])
 			sizes[fmt.Sprintf("back cell %d to %d", j, i)] = len(cell)
 		}
 	}
 	for i, peeled := range p.peeled {
-		sizes[fmt.Sprint("reply shard ", i)] = len(must(peeled.Replies(back[i], p.input, must(mix.Sources(back[i])))))
+		sizes[fmt.Sprint("reply shard ", i)] = len(nt.Must(peeled.Replies(back[i], p.input, nt.Must(mix.Sources(back[i])))))
 	}
 	return sizes
 }
@@ -34,7 +35,7 @@ func (tr *trial) sizes(inputs [][]byte) map[string]int {
 func extremes(t *testing.T, law noise.Law) []*mix.Secret {
 	random, byPairs, byKnocks := seeded(t.Name()), map[int]*mix.Secret{}, map[int]*mix.Secret{}
 	for range 30 {
-		secret := must(mix.NewSecret(law, random))
+		secret := nt.Must(mix.NewSecret(law, random))
 		n := newTrial(onion.Positions, 1, law, secret).noiseAmong(crowd{})
 		byPairs[n.pairs], byKnocks[n.knocks] = secret, secret
 	}
@@ -55,7 +56,7 @@ func extremes(t *testing.T, law noise.Law) []*mix.Secret {
 func TestPiecesHaveTheSameSizesWhoeverTalks(t *testing.T) {
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		const shards, n = 4, 96
-		law, random := must(noise.ForMean(600)), seeded(t.Name())
+		law, random := nt.Must(noise.ForMean(600)), seeded(t.Name())
 		var want map[string]int
 		for k, secret := range extremes(t, law) {
 			tr := newTrial(honest, shards, law, secret)

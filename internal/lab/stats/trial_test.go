@@ -10,16 +10,10 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/mix"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/noise"
 	"github.com/harborline/deaddrop/internal/onion"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 func seeded(name ...any) *rand.ChaCha8 {
 	return rand.NewChaCha8(sha256.Sum256(fmt.Appendln(nil, name...)))
@@ -70,10 +64,10 @@ func newTrial(honest, shards int, law noise.Law, secret *mix.Secret) *trial {
 		tr.keys.Offers[i] = onion.Offer{Key: key.public, Shards: uint16(shards)}
 	}
 	tr.keys.Offers[honest-1].Key = secret.PublicKey()
-	tr.route = must(onion.NewRoute(tr.keys))
-	tr.mixer = must(mix.NewRound(honest, tr.keys, secret, law))
+	tr.route = nt.Must(onion.NewRoute(tr.keys))
+	tr.mixer = nt.Must(mix.NewRound(honest, tr.keys, secret, law))
 	for p := honest + 1; p <= onion.Positions; p++ {
-		tr.openers[p] = must(tr.route.Opener(p, &corruptKeys[p-1].private))
+		tr.openers[p] = nt.Must(tr.route.Opener(p, &corruptKeys[p-1].private))
 	}
 	return tr
 }
@@ -111,7 +105,7 @@ func (c crowd) cores(route *onion.Route, random *rand.ChaCha8) (cores []onion.Co
 func knock(route *onion.Route, random io.Reader) onion.Core {
 	var ephemeral [onion.KeySize]byte
 	random.Read(ephemeral[:])
-	return must(route.SealKnock(desk(), new(onion.Note), ephemeral[:]))
+	return nt.Must(route.SealKnock(desk(), new(onion.Note), ephemeral[:]))
 }
 
 var desk = sync.OnceValue(func() onion.PublicKey { return new(onion.PrivateKey{1, 2, 3}).Public() })
@@ -125,7 +119,7 @@ func (tr *trial) deal(cores []onion.Core, random *rand.ChaCha8) [][]byte {
 		o := whole[:]
 		for p := 1; p < tr.honest; p++ {
 			if tr.openers[p] == nil {
-				tr.openers[p] = must(tr.route.Opener(p, &corruptKeys[p-1].private))
+				tr.openers[p] = nt.Must(tr.route.Opener(p, &corruptKeys[p-1].private))
 			}
 			o = tr.open(p, o)
 		}
@@ -151,11 +145,11 @@ type pass struct {
 
 func (tr *trial) forward(inputs [][]byte) (p pass) {
 	for i, input := range inputs {
-		p.peeled = append(p.peeled, must(tr.mixer.NewShard(i).Scatter(input)))
+		p.peeled = append(p.peeled, nt.Must(tr.mixer.NewShard(i).Scatter(input)))
 	}
-	p.input = must(mix.Sources(p.cells(0)))
+	p.input = nt.Must(mix.Sources(p.cells(0)))
 	for j := range tr.mixer.Buckets {
-		p.buckets = append(p.buckets, must(tr.mixer.Gather(p.cells(j), p.input)))
+		p.buckets = append(p.buckets, nt.Must(tr.mixer.Gather(p.cells(j), p.input)))
 	}
 	return p
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 )
 
 // recordOverhead is what TLS 1.3 adds to each record: a header, a type and a tag.
@@ -92,14 +93,14 @@ func newWiretap(ctx context.Context, c *cluster.Cluster) *wiretap {
 		if server.ID.Role == network.Gateway { // only clients call it, and they have meters
 			continue
 		}
-		l := must(net.Listen("tcp", "127.0.0.1:0"))
+		l := nt.Must(net.Listen("tcp", "127.0.0.1:0"))
 		for _, caller := range c.Nodes() {
 			caller.Route(server.ID, l.Addr().String())
 		}
 		w.serve(ctx, l, server.Address, func(down, up net.Conn) { w.calls(server.ID, down, up) })
 		if listed, _ := c.Net.Node(server.ID); listed.Ledger != "" {
-			server.File.LedgerListen = must(c.SpareAddress())
-			w.serve(ctx, must(net.Listen("tcp", listed.Ledger)), server.File.LedgerListen, w.pipe)
+			server.File.LedgerListen = nt.Must(c.SpareAddress())
+			w.serve(ctx, nt.Must(net.Listen("tcp", listed.Ledger)), server.File.LedgerListen, w.pipe)
 		}
 	}
 	return w
@@ -137,13 +138,13 @@ func (w *wiretap) pipe(down, up net.Conn) {
 // calls relays one connection's calls, with both ends' certificates.
 func (w *wiretap) calls(server network.ID, rawDown, rawUp net.Conn) {
 	fromCaller, fromServer := &meter{Conn: rawDown}, &meter{Conn: rawUp}
-	down := tls.Server(fromCaller, w.cluster.Net.ListenTLS(must(w.cluster.Identity(server))))
+	down := tls.Server(fromCaller, w.cluster.Net.ListenTLS(nt.Must(w.cluster.Identity(server))))
 	if down.Handshake() != nil {
 		return
 	}
 	caller, _ := network.Named(down.ConnectionState().PeerCertificates[0])
 	cfg := w.cluster.Net.DialTLS(server)
-	cfg.Certificates = []tls.Certificate{must(w.cluster.Identity(caller))}
+	cfg.Certificates = []tls.Certificate{nt.Must(w.cluster.Identity(caller))}
 	up := tls.Client(fromServer, cfg)
 	if up.Handshake() != nil {
 		return

@@ -27,7 +27,7 @@ type Finding struct {
 	Piece
 }
 
-// A Verdict is the judgement on a watchers' record.
+// A Verdict is the judgement on the watchers' record.
 type Verdict struct {
 	Pieces       int `json:"pieces"`
 	Repeats      int `json:"repeats"`       // further transfers, each compared with the first

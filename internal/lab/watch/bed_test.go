@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	_ "github.com/harborline/deaddrop/internal/node" // so that go test sees a change to the servers
 	"github.com/harborline/deaddrop/internal/operator"
 	"github.com/harborline/deaddrop/internal/status"
@@ -31,13 +31,6 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 // A bed is a cluster whose nodes serve metrics.
 type bed struct {
 	*cluster.Cluster
@@ -45,13 +38,11 @@ type bed struct {
 }
 
 func newBed(t *testing.T) *bed {
-	b := &bed{t: t, Cluster: must(cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: period, Noise: 600, Clients: 10}))}
+	b := &bed{t: t, Cluster: nt.Must(cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: period, Noise: 600, Clients: 10}))}
 	t.Cleanup(func() {
 		b.Stop()
-		for _, n := range b.Nodes() {
-			if text, _ := os.ReadFile(n.Log()); t.Failed() {
-				t.Logf("%v:\n%s", n.ID, text)
-			}
+		if t.Failed() {
+			t.Log(cluster.Logs(b.Nodes()))
 		}
 	})
 	b.must(b.Watch())
@@ -65,7 +56,7 @@ func (b *bed) must(err error) {
 	}
 }
 
-func (b *bed) node(name string) *cluster.Node { return b.Node(must(network.ParseID(name))) }
+func (b *bed) node(name string) *cluster.Node { return b.Node(nt.Must(network.ParseID(name))) }
 
 // start returns once every node is ready and a round has committed.
 func (b *bed) start() {

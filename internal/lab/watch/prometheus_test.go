@@ -15,11 +15,12 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/proc"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 )
 
 const shipped = "../../../deploy/prometheus"
 
-func read(path ...string) string { return string(must(os.ReadFile(filepath.Join(path...)))) }
+func read(path ...string) string { return string(nt.Must(os.ReadFile(filepath.Join(path...)))) }
 
 func needPrometheus(t *testing.T) {
 	for _, program := range []string{"prometheus", "promtool"} {
@@ -98,7 +99,7 @@ func TestPromtoolAcceptsTheRules(t *testing.T) {
 // prometheus runs one on the shipped files, changed only in its targets and its
 // pace. The function that it returns counts the series that a query finds.
 func (b *bed) prometheus() func(query string) (int, error) {
-	dir, address := b.t.TempDir(), must(b.SpareAddress())
+	dir, address := b.t.TempDir(), nt.Must(b.SpareAddress())
 	var targets []string
 	for _, n := range b.Nodes() {
 		targets = append(targets, n.File.Metrics)
@@ -106,12 +107,12 @@ func (b *bed) prometheus() func(query string) (int, error) {
 	for name, text := range map[string]string{
 		"prometheus.yml": strings.ReplaceAll(read(shipped, "prometheus.yml"), "15s", "2s"),
 		"alerts.yml":     read(shipped, "alerts.yml"),
-		"targets.yml":    fmt.Sprintf("- targets: %s", must(json.Marshal(targets))),
+		"targets.yml":    fmt.Sprintf("- targets: %s", nt.Must(json.Marshal(targets))),
 	} {
 		b.must(os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
 	cmd := exec.Command("prometheus", "--config.file="+dir+"/prometheus.yml", "--storage.tsdb.path="+dir+"/data", "--web.listen-address="+address)
-	b.t.Cleanup(must(proc.Start(cmd, filepath.Join(dir, "log"), nil)).Kill)
+	b.t.Cleanup(nt.Must(proc.Start(cmd, filepath.Join(dir, "log"), nil)).Kill)
 	client := http.Client{Timeout: time.Minute}
 	return func(query string) (int, error) {
 		resp, err := client.PostForm("http://"+address+"/api/v1/query", url.Values{"query": {query}})

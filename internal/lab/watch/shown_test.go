@@ -21,6 +21,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/status"
 )
 
@@ -54,7 +55,7 @@ func (b *bed) checkPublic() []string {
 			continue
 		}
 		parser := expfmt.NewTextParser(model.LegacyValidation)
-		for name, family := range must(parser.TextToMetricFamilies(bytes.NewReader(must(n.Get(b.t.Context(), "/metrics"))))) {
+		for name, family := range nt.Must(parser.TextToMetricFamilies(bytes.NewReader(nt.Must(n.Get(b.t.Context(), "/metrics"))))) {
 			short, ours := strings.CutPrefix(name, "deaddrop_")
 			if met[short] = true; !ours || !slices.Contains(publicMetrics, short) {
 				b.t.Errorf("%v shows %s, which is not known to be public", n.ID, name)
@@ -78,7 +79,7 @@ func (b *bed) checkPublic() []string {
 }
 
 func (b *bed) checkReport(n *cluster.Node) {
-	client := must(b.Connect(network.ID{Position: n.ID.Position, Role: network.Operator}))
+	client := nt.Must(b.Connect(network.ID{Position: n.ID.Position, Role: network.Operator}))
 	var report any
 	b.await(func() error {
 		text, err := client.Do(b.t.Context(), link.Call{To: n.ID, Path: "/status", Limit: 1 << 20})
@@ -111,15 +112,15 @@ func (b *bed) checkProfile(n *cluster.Node) {
 		b.t.Error("the metrics address gives profiles")
 	}
 	for host, want := range map[string]int{n.File.Profile: http.StatusOK, "rebound.example:80": http.StatusForbidden} {
-		req := must(http.NewRequest(http.MethodGet, "http://"+n.File.Profile+"/debug/pprof/heap", nil))
+		req := nt.Must(http.NewRequest(http.MethodGet, "http://"+n.File.Profile+"/debug/pprof/heap", nil))
 		req.Host = host
-		resp := must(http.DefaultClient.Do(req))
+		resp := nt.Must(http.DefaultClient.Do(req))
 		if resp.Body.Close(); resp.StatusCode != want {
 			b.t.Errorf("a profile, asked of %s: %s", host, resp.Status)
 		}
 	}
 	var first struct{ Level, Msg string }
-	line, _, _ := bytes.Cut(must(os.ReadFile(n.Log())), []byte("\n"))
+	line, _, _ := bytes.Cut(nt.Must(os.ReadFile(n.Log())), []byte("\n"))
 	if json.Unmarshal(line, &first); first.Level != "WARN" || !strings.Contains(first.Msg, "round secrets") {
 		b.t.Errorf("a node with profiles and JSON logs began with %s", line)
 	}
@@ -139,7 +140,7 @@ func TestWhatNodesShow(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
 	profiled, worker := b.node("worker0.p3"), b.node("worker1.p3")
-	profiled.File.Profile, profiled.File.LogFormat = must(b.SpareAddress()), "json"
+	profiled.File.Profile, profiled.File.LogFormat = nt.Must(b.SpareAddress()), "json"
 	b.start()
 	b.checkProfile(profiled)
 	for p, stages := range []int{5, 5, 4} {

@@ -12,28 +12,21 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/network/networktest"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 )
 
 var caller, server = network.ID{Position: 1}, network.ID{Position: 2}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // pair connects two ends, through a proxy or, with a gate, directly.
 func pair(t *testing.T, w *Wire, gate *Gate, far net.Listener) (a, b net.Conn) {
 	address := far.Addr().String()
 	if gate == nil {
-		l := must(net.Listen("tcp", "127.0.0.1:0"))
+		l := nt.Must(net.Listen("tcp", "127.0.0.1:0"))
 		go w.Serve(t.Context(), l, server, func(net.Addr) (network.ID, string) { return caller, far.Addr().String() })
 		address = l.Addr().String()
 	}
-	a = must(gate.Around(new(net.Dialer).DialContext)(t.Context(), "tcp", address))
-	b = must(far.Accept())
+	a = nt.Must(gate.Around(new(net.Dialer).DialContext)(t.Context(), "tcp", address))
+	b = nt.Must(far.Accept())
 	t.Cleanup(func() { a.Close(); b.Close(); far.Close() })
 	return a, b
 }
@@ -58,7 +51,7 @@ func expect(t *testing.T, what string, c net.Conn, want error) {
 // Only least times are asserted, which no busy machine can spoil.
 func TestDelayAndBandwidth(t *testing.T) {
 	w := New(Conditions{Delay: 50 * time.Millisecond, Jitter: 20 * time.Millisecond, BytesPerSecond: 2e6})
-	a, b := pair(t, w, nil, must(net.Listen("tcp", "127.0.0.1:0")))
+	a, b := pair(t, w, nil, nt.Must(net.Listen("tcp", "127.0.0.1:0")))
 	sent, start := make([]byte, 1e6), time.Now()
 	rand.Read(sent)
 	go func() { b.Write(sent); b.Close() }()
@@ -69,7 +62,7 @@ func TestDelayAndBandwidth(t *testing.T) {
 
 func TestOneWayCut(t *testing.T) {
 	w := New(Conditions{})
-	a, b := pair(t, w, nil, must(net.Listen("tcp", "127.0.0.1:0")))
+	a, b := pair(t, w, nil, nt.Must(net.Listen("tcp", "127.0.0.1:0")))
 	heal := w.Cut(func(from, _ network.ID) bool { return from == server })
 	a.Write([]byte{1})
 	expect(t, "the open way", b, nil)
@@ -82,8 +75,8 @@ func TestOneWayCut(t *testing.T) {
 }
 
 func TestGate(t *testing.T) {
-	far, path := must(net.Listen("tcp", "127.0.0.1:0")), filepath.Join(t.TempDir(), "gates")
-	n, _ := networktest.Found(func(d *network.Description) { d.Positions[0].Gateways[0].Address = far.Addr().String() })
+	far, path := nt.Must(net.Listen("tcp", "127.0.0.1:0")), filepath.Join(t.TempDir(), "gates")
+	n, _ := nt.Found(func(d *network.Description) { d.Positions[0].Gateways[0].Address = far.Addr().String() })
 	w, gate := New(Conditions{}), Follow(t.Context(), path)
 	a, b := pair(t, w, gate, far)
 	publish := func(stalled bool) {
