@@ -68,7 +68,7 @@ None gave a wrong answer. The runs are in fault-injection.md.
 
 - **Gateways fill up unevenly, and a client that met a full one backed off.** After a few faults, one killed or paused machine delayed 0.1% of
   the replies by up to 36 s, the last by 57 s, and hundreds of clients missed the next round. Quick tries of the other gateways brought that to
-  16 s. Nothing evens the gateways out yet.
+  16 s. Nothing evens the gateways out yet. *Later:* clients go back to their own; see the last point here.
 - **When no shard took uploads, every client changed gateway**, though none could do better: a second storm after each restart of position 1.
   Gateways now say *waiting*.
 - Open: **a restart of all of position 1 costs the uploads of the round whose intake was already logged**, even if it is back 25 s before

@@ -55,6 +55,7 @@ the old machine would restart as the new one. `TestTwoMachinesAreNeverOneMember`
 
 On SIGTERM a replica that leads hands the lead to a peer first, which saves the election of one to two seconds. All else
 stops as it would in a crash: that path has to cost no round anyway, and it is the one that is tested most.
+*Later:* a gateway also waits, until its clients have their replies ([changes-under-load.md](changes-under-load.md)).
 
 ## Limits
 

@@ -17,6 +17,7 @@ it into the round, which only the partner's process saw.
 **Choice.** The third. Bodies are kept as 16-byte digests, so a calm round costs 112 bytes a client on disk. There is a file
 for each round and process: the checker holds one round at a time, and hosts' records are joined by copying. Telling
 "misrouted" from "wrong round" needs every round's bodies, so it is a second pass, made only if some reply was wrong.
+*Later:* more events for each client made it about 140 bytes, and `fleet` did join many hosts' records ([real-machines.md](real-machines.md)).
 
 **Limits.** If a sender never learnt its onion's fate and had no receipt, the checker allows either. Such onions are
 counted as `unanswered`. "Late" is judged by the load's clock, which on one machine is the servers' too.

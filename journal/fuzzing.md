@@ -72,3 +72,6 @@ re-encoding where the format is canonical, a stable second encoding for JSON and
 - The running gateway, courier and worker manage a few hundred to a thousand inputs a second, so their ten minutes are shallow.
 
 At ec8f6ec the three targets for the faster cryptography, and the fifteen whose code had changed most, ran ten minutes each with no finding.
+
+*Later:* `talk/FuzzInvitation` went with the first conversation code (8e65766), and more targets came. The table is that one run's;
+`.ci/fuzz` finds today's.

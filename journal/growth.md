@@ -43,3 +43,4 @@ rounds it takes 12 minutes. We changed nothing, and ran a fourth time.
 ## Not mended
 
 A load process keeps one record file and 64 KB of buffer for each round. With 18,000 connections it runs out of files before round 2,000.
+*Later:* mended (211ecee). It holds 32 at most, and opens an older one again if it must.

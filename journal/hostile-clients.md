@@ -20,6 +20,7 @@ the whole of it. Once the guess is too high, every handshake is under way at onc
 the retries keep it so. A limit on how many *compute* at once needs no guess. The turn is given up before any wait for the
 client, so a slow one holds nothing. Two changes to the courier came with it, and were not measured apart: a timeout no
 longer doubles the next pause, and a waiting onion shortens it.
+*Later:* under a larger crowd, accepting starved the handshakes, so it now waits in the same queue ([storms.md](storms.md)).
 
 **The generator collapsed too.** A handshake costs the client about as much as the gateway. Sixteen generators of 32 threads each
 starved the servers, and their clients timed out on the generator's own delay. Each now keeps to its share of the cores, and a

@@ -21,6 +21,9 @@ Up to eight more are tried at once before the pause starts to double (fault-inje
 One paused gateway costs 9 s plus the pause. Drawing a second paused one makes that at most 15 s; a third misses the
 target. The tests check the first two under a fake clock, where a handshake takes no time.
 
+*Later:* a client also goes back to its first gateway once that has recovered ([bugs.md](bugs.md)), at a fixed moment
+([privacy-review.md](privacy-review.md)) and not soon after a timeout ([storms.md](storms.md)).
+
 ## Options not taken
 
 - **Leave whenever an upload is unanswered.** After the deadline no other gateway can take the onion, and uploads in

@@ -32,6 +32,8 @@ and the machine's own speed drifts by a tenth or more, so small differences mean
 | 5 with the limit of 4 | 2.86, 3.23, 2.99 | 106 | 9.1 |
 | **6. a collection before the deadline, if the heap is nearly full** | **2.72, 2.53, 2.52** | **86** | **10.5** |
 
+*Later:* the last position deals its cells on one core again (2b55bfd), since row 1 sharpened a timing channel ([privacy-review.md](privacy-review.md)).
+
 **Wrong guess: huge pages** (635d2bc). Row 1 gained nothing, and `memmove` at position 1 went from 2.8 to 6.4 CPU-seconds. That time is page
 faults. Writing a fresh gigabyte took 0.48 s, and 0.13 s the second time; in huge pages it took 0.16 s once and 2.19 s once. We suspect that
 the host takes back the guest's free pages. So the cure is not cheaper faults but fewer: keep the memory.
@@ -49,6 +51,7 @@ upstream sends two versions.
 
 **Own calls in memory** spare three workers a third of their cells and half of their tables; thirty would save little but the tables.
 They pass the same routes and checks. *The simulation* no longer sees, or delays, a worker's calls to itself.
+*Later:* that made the test weaker, and it sees them again (5243ad1).
 
 **Fetching sixteen answers before sealing them** lets their cache misses overlap: 0.19 µs a reply against 0.33, on one core over 168 MB.
 

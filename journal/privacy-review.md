@@ -30,8 +30,8 @@ after. `client/processor_test.go` fails on both old forms. No leak was measured 
 **Recorded, not mended.**
 
 - No operator's floor on noise yet: a node accepts any description that its own root signed, down to 60. It belongs with the tool
-  that signs descriptions, which does not exist yet.
-- `talk` has one secret for a whole conversation, and no ratchet.
+  that signs descriptions, which does not exist yet. *Later:* `deaddrop operator` refuses to sign under its floor ([set-up.md](set-up.md)).
+- `talk` has one secret for a whole conversation, and no ratchet. *Later:* the messenger replaced that command, and has one ([ratchet.md](ratchet.md)).
 - The budget of searches is first come, first served, so many hostile connections can delay honest *claims* on that gateway.
   Uploads accepted there are not affected.
 - What is left of the timing channel is described in docs/privacy.md, and is not bounded.

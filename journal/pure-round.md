@@ -18,6 +18,7 @@ someone else to produce bytes that a dead process may already have sent.
 
 - `crypto/hpke` draws its own ephemeral keys, so it cannot rebuild noise. `onion/hpke.go` is the RFC 9180 key schedule over
   the standard library's X25519 and HKDF, held to `crypto/hpke` by tests. Clients and noise use the same code.
+  *Later:* servers open and wrap in batches, on our own X25519 and HMAC, to the same bytes ([x25519.md](x25519.md)).
 - Cell sizes must be equal on every processor, so they are computed in integers (shuffle.md).
 - A worker needs no orders. It computes what it is asked for, once (`worker/round.go`, `once`). Position 1's replicas ask for
   the replies before the deadline, and that demand runs down the chain. We had planned a separate failure detector so that a

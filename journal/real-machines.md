@@ -36,6 +36,8 @@ aborts had a whole position down for 20 and 26 s.
 - **Rounds 10 and 18 still miss 15 s**, by 1.2 and 0.2 s. A silent gateway's clients leave it after 9 s, and up to 19,600 of them then need
   a handshake with one of the few gateways that have room. The latest were on the busiest load machine; the other six had 99.9% within
   15.0 s. Nothing evens the gateways out yet. With 120 gateways, a client's eight quick tries will not always find the empty ones.
+  *Later:* clients go back to a gateway that has recovered (eec0f1c). This schedule was not run again; at the full size, one failed machine
+  of each position took 11 s at worst ([full-size.md](full-size.md)).
 - **A restart of all of position 1 after the next intake is logged empties that round** (27, 29; in 26 it was down for nearly all of intake).
   Intake is logged 35 s before the deadline, and a restarted holder takes no uploads. Every sender is told, and no promise breaks, but
   `committed` flatters such a round. Not mended: it needs a second intake record for a round.

@@ -54,7 +54,6 @@ It counts rounds and not seconds, so it needs no `for`, fits any period, and the
 misses kept by each node would be reset by one that keeps restarting. With 4 s rounds, scraped every 2 s, it fired 4.1 periods after the second replica
 was killed, for all three positions, and not during the five rounds with one replica dead.
 
-
 ## Under load
 
 One bench of 10,000 clients, 8 s rounds and 30,000 noise on four cores, with `status` run against all three positions every second. It had a paused

@@ -40,8 +40,8 @@ a hostile operator can publish late, with a program of its own. That costs round
 
 ## Days to sign
 
-I expected trouble from a genesis in the future. With one 72 hours ahead, `ledger init` passed (its five-minute rule only looks back),
-all 19 nodes started, the ledgers formed, `doctor` reached every peer and a messenger connected and waited. I watched that for 12 s;
+We expected trouble from a genesis in the future. With one 72 hours ahead, `ledger init` passed (its five-minute rule only looks back),
+all 19 nodes started, the ledgers formed, `doctor` reached every peer and a messenger connected and waited. We watched that for 12 s;
 `TestThreeOperators` covers the step into round 1, after a wait of seconds. No wait of days was run. Two things did need saying: node
 certificates last 7 days, so renewing begins on the day of enrolment; and an operator who is late uses `ledger replace`.
 

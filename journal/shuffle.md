@@ -35,3 +35,4 @@ path.
 
 **What is left.** Sorting and folding take time that depends on the data. The adversary can time the links, and we have not
 bounded what that tells.
+*Later:* it was measured, and the last position now blurs its scatter ([statistics.md](statistics.md#timing)). There is still no bound.

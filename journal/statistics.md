@@ -95,6 +95,7 @@ suspects alone in the last. Spreading the pairs evenly would not help, since the
 The law hides one pair as well as a Gaussian with σ = 22,400 pairs would. So an adversary who can time that step to about
 0.3 to 0.7 ms learns as much in a round as the noise lets through, and at 0.1 ms it learns 10 to 45 times as much. Here the
 jitter was about 1.2 ms with no network at all; a quiet machine will have less. This is arithmetic, not an attack that we ran.
+*Later:* the pairs are dealt to all shards in turn (4e9927e, [noise.md](noise.md)). We still rely on the delay below, and not on them.
 
 Sorting and folding cannot be made equal to the nanosecond in Go, so the last position now holds each shard's cells for
 `dice(80 ms)` (`worker/pieces.go`, `dawdle`), which is as good as σ = 12 ms: one look at 30 ns tells 0.3% of what the noise lets through

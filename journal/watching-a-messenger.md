@@ -10,6 +10,7 @@ Each line draws its own offset in the window, so two messengers never write at t
 distributions, which would miss a shift of a millisecond, or added a way to set the offset, which is a switch in the product. We
 did neither: the tests run a store for a few rounds, **copy its folder**, and give each copy another part to play. On a fake
 clock every dial, write, read and close must then have the same size and time.
+*Later:* each start draws a new offset, so the tests also fix that one draw of their randomness (107deeb).
 
 For blocking, the whole story is played again from copies, on a network with the same keys. Mailboxes and bodies follow from the
 ratchet and the round's keys, so every byte that reaches the two hostile contacts' mailboxes must be equal in both stories.

@@ -1,0 +1,89 @@
+# The journal
+
+Why deaddrop is as it is: for each decision the problem, the options with their numbers, the choice, and what went wrong. Where an option
+was only reasoned about, the page says so. [docs/design.md](../docs/design.md) describes the result.
+
+A page tells what was known when it was written, and a note marked *Later:* says what has changed since. "Earlier measurements" are trials
+made before there was any product code; their programs are not in this repository. To begin, read [pure-round](pure-round.md),
+[shuffle](shuffle.md), [noise](noise.md) and [ledger](ledger.md).
+
+## The round
+
+| | |
+|---|---|
+| [pure-round](pure-round.md) | Log a 40-byte secret and the input's digests, and derive all else. Replay and standing in are then one path |
+| [onion](onion.md) | Three layers of standard HPKE, 48 bytes each, bound to the round's keys. A second client checks the page |
+| [shuffle](shuffle.md) | Sort by a keyed hash, in one exchange of padded cells: 19% padding at 32 shards, and 27% at the last position |
+| [intake](intake.md) | A head and a tail for each shard, so the first of two answers seals it. Outcomes are claimed by a 16-byte digest |
+| [ledger](ledger.md) | Write-once records on etcd, and three safe ways to restart. None lost in 59,705 rounds of random faults |
+| [stand-ins](stand-ins.md) | Pull each piece, and ask the next worker after 1.5 s of silence. No coordinator |
+| [clocks](clocks.md) | Every server goes by the median of three replicas. With the fastest, 39 of 200 schedules failed |
+| [board](board.md) | Position 1 pulls knocks straight from position 3, and keeps them for a day. About 0.01 s more a round, at 20,000 clients |
+
+## Privacy
+
+| | |
+|---|---|
+| [noise](noise.md) | A median of seven, with a shared total: 25.7 million rounds at ε = ln 2, where Laplace and Vuvuzela's theorems give 68,888 |
+| [accountant](accountant.md) | Compose by direct convolution on a widening grid, never optimistically: within 0.07% of earlier measurements, in 0.4 s |
+| [knock-noise](knock-noise.md) | Fake knocks at every position, at no cost to conversations. They cover 1,194 knocks |
+| [a-line-on-the-wire](a-line-on-the-wire.md) | A client asks, builds and sends at three fixed moments, whatever its application does |
+| [seeing](seeing.md) | A node shows only what its links show, to 0.1 s. No CPU or heap metrics |
+| [privacy-review](privacy-review.md) | What four independent readings found, and what is left. One: copies of two onions took 67.9 ms if they talked, 63.2 if not |
+
+## Speed
+
+| | |
+|---|---|
+| [baseline](baseline.md) | The first whole chain: 19 to 22 s for 2,000,000 onions on 32 cores. One run of six broke a promise |
+| [x25519](x25519.md) | Eight ladders at once on AVX-512 IFMA: an open falls from 49 to 5.8 µs |
+| [without-ifma](without-ifma.md) | Exact floating point on AVX2: 13 µs a ladder, against 19 in integers and 52 in `crypto/ecdh` |
+| [one-machine](one-machine.md) | More shards than workers, and memory that is kept: under 3 s a round. Huge pages gained nothing |
+| [long-links](long-links.md) | One paced connection for each piece, with BBR: a transfer over 80 ms falls from 0.7 to 0.2 s |
+| [full-size](full-size.md) | 2,000,000 connections on 30 machines a position; gateways pace their writes at 14,000 a second. One calm round of 30 missed 5 s |
+| [growth](growth.md) | Memory and disks stay level over 200 rounds. Only crashes left anything behind |
+
+## Clients at the gateways
+
+| | |
+|---|---|
+| [leaving-a-gateway](leaving-a-gateway.md) | Leave a silent gateway 9 s after the deadline, stay with one that says it waits, and try eight others quickly |
+| [hostile-clients](hostile-clients.md) | Limit handshakes by processor and not by rate, keep a lobby, and seal after a lull. A storm ends in 11.9 s, not 22.5 |
+| [storms](storms.md) | Accept no faster than hellos are answered: 62,000 clients on one core are seated in 40 to 45 s, not 64 or more |
+
+## The messenger
+
+| | |
+|---|---|
+| [ratchet](ratchet.md) | Keys step by round, in a tree of hashes: 3.6 µs after a year away, where a chain takes 108 ms. Four bytes of header |
+| [lines](lines.md) | Only the user moves a line. A desk with 500 takes about one CPU-second a round |
+| [store](store.md) | Two mirrors of sealed pages, overwritten in place: 0.5 ms a save |
+| [page](page.md) | The page's secret is in its path, and one held request brings the whole state: 11 ms to draw 600 contacts |
+| [watching-a-messenger](watching-a-messenger.md) | Copies of a store must look exactly alike on the wire; ten planted leaks were caught. A source uses 108 MB a month |
+
+## Running a network
+
+| | |
+|---|---|
+| [set-up](set-up.md) | Three operators sign files that any channel can carry, with a tool that answers ten tricks of the other two |
+| [editions](editions.md) | One signed file carries the editions that still matter, 16 earlier ones at most, so machines and noise change while rounds run |
+| [following](following.md) | Gateways send that file to every client unasked: about 5 KB a connection |
+| [certificates](certificates.md) | An offline root, a year's issuer, and 7 days for a node. Revoking a key closes its open connections |
+| [gossip](gossip.md) | Every server pulls editions and revocations each second. A thief was cut off two hops away in 0.8 s |
+| [changes-under-load](changes-under-load.md) | Eight kinds of change, with 176,000 of 176,000 replies. On two shared cores, two of them cost clients rounds |
+| [shipping](shipping.md) | One 25 MB program, built reproducibly, and why the usual systemd and Kubernetes forms were not used |
+
+## How we know
+
+| | |
+|---|---|
+| [checker](checker.md) | Record every frame, and judge by the mailbox rule alone: about 140 bytes a client a round |
+| [fault-injection](fault-injection.md) | Fail the real program from outside, with no root. Every run, the failed ones too; 15 s is met with under a second to spare |
+| [simulation](simulation.md) | The real servers on a fake clock, network and disk: 10,000 schedules with no violation, after a first run with 13 failures |
+| [real-machines](real-machines.md) | Forty rounds of power cuts and other faults on 28 machines, twice. No violation; two rounds still missed 15 s |
+| [independent-check](independent-check.md) | Another's client, faults and checker: the promises held on 1,605,411 onions. The time limits need processors to spare |
+| [attacks](attacks.md) | Two corrupt positions against an honest one. Each defence was taken out in turn, and a test failed |
+| [statistics](statistics.md) | Tests of shuffle and noise with false alarms under 10⁻⁹, and the timing channel behind a random delay of up to 80 ms |
+| [fuzzing](fuzzing.md) | 82 million inputs to 33 targets. Two bugs, of which fuzzing found one |
+| [bugs](bugs.md) | What the fault tests found, and what each would have cost |
+| [flaky-tests](flaky-tests.md) | Go's race detector crashed in 40 fake-clock runs of 40; on one processor, in none |
