@@ -6,7 +6,8 @@
 // so each node sets its own pace.
 //
 // A node that starts may have forgotten. It is behind until two of its own replicas have
-// answered, one of which has all that was published in its position.
+// answered, one of which has all that was published in its position. A node that runs
+// may be kept from the news, so it catches up again before each round.
 package gossip
 
 import (
@@ -34,8 +35,9 @@ const (
 	every      = time.Second
 	eagerly    = 100 * time.Millisecond // while behind
 	askTimeout = 10 * time.Second
-	restFactor = 20 // so that one peer's answers take a twentieth of a core at most
-	guestRate  = 6  // answers a second to another position, whose three replicas need three
+	freshFor   = 10 * time.Second // how long an answer counts, from when it was asked for
+	restFactor = 20               // so that one peer's answers take a twentieth of a core at most
+	guestRate  = 6                // answers a second to another position, whose three replicas need three
 
 	maxQuestion = 256
 	maxNews     = 3 << 20 // a description and every position's revocations, in base64
@@ -58,23 +60,43 @@ type Follower struct {
 	client *link.Client
 	log    *slog.Logger
 
-	mu       sync.Mutex
-	heard    map[network.ID]bool
-	caughtUp chan struct{}
+	mu    sync.Mutex
+	heard map[network.ID]hearing // the position's own replicas
+}
+
+// A hearing is a replica's latest answer.
+type hearing struct {
+	asked  time.Time
+	behind bool
 }
 
 // Follow marks the node as behind. Call it before the node serves or makes any call.
 func Follow(node *config.Node, log *slog.Logger) *Follower {
 	node.Behind.Store(true)
-	return &Follower{node: node, client: link.Connect(node), log: log, heard: map[network.ID]bool{}, caughtUp: make(chan struct{})}
+	return &Follower{node: node, client: link.Connect(node), log: log, heard: map[network.ID]hearing{}}
 }
 
-// CatchUp returns when the node is no longer behind, or ctx ends.
+// CatchUp returns when the node has all that its position published until freshFor
+// ago, or ctx ends.
 func (f *Follower) CatchUp(ctx context.Context) {
-	select {
-	case <-f.caughtUp:
-	case <-ctx.Done():
+	for !f.fresh() && clerk.Sleep(ctx, eagerly/4) {
 	}
+}
+
+// fresh needs two replicas, as Publish does. A replica is one of the two, if the
+// other has not forgotten; a revoked replica is never among those that Publish counts.
+func (f *Follower) fresh() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	recent := 0
+	for _, h := range f.heard {
+		if time.Since(h.asked) < freshFor {
+			if recent++; f.node.ID.Role == network.Replica && !h.behind {
+				recent++
+			}
+		}
+	}
+	return recent >= network.Replicas-1 && !f.node.Behind.Load()
 }
 
 // Run follows until ctx ends.
@@ -102,6 +124,7 @@ func (f *Follower) question() question {
 
 func (f *Follower) pull(ctx context.Context, from network.ID) {
 	for rest := time.Duration(0); clerk.Sleep(ctx, rest); {
+		asked := time.Now()
 		body, _ := json.Marshal(f.question())
 		call, cancel := context.WithTimeout(ctx, askTimeout)
 		body, err := f.client.Do(call, link.Call{To: from, Path: newsRoute, Body: body, Limit: maxNews})
@@ -109,7 +132,7 @@ func (f *Follower) pull(ctx context.Context, from network.ID) {
 		began := time.Now()
 		var a answer
 		if err == nil && json.Unmarshal(body, &a) == nil && f.take(a.News) == nil {
-			f.count(from, a.Behind)
+			f.count(from, hearing{asked, a.Behind})
 		}
 		if rest = every; f.node.Behind.Load() {
 			rest = eagerly
@@ -132,14 +155,14 @@ func (f *Follower) take(news News) (err error) {
 
 // count notes an answer. A replica hears from both others, so it need not mind if
 // they are behind too; or three that start together would wait for ever.
-func (f *Follower) count(from network.ID, behind bool) {
-	if from.Position != f.node.ID.Position || behind && f.node.ID.Role != network.Replica {
+func (f *Follower) count(from network.ID, h hearing) {
+	if from.Position != f.node.ID.Position || h.behind && f.node.ID.Role != network.Replica {
 		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.heard[from] = true; len(f.heard) == network.Replicas-1 && f.node.Behind.Swap(false) {
-		close(f.caughtUp)
+	if f.heard[from] = h; len(f.heard) == network.Replicas-1 {
+		f.node.Behind.Store(false)
 	}
 }
 
@@ -152,7 +175,7 @@ func (f *Follower) upkeep(ctx context.Context) {
 		trouble := f.node.Reload()
 		f.node.Net.Recheck()
 		trouble = errors.Join(trouble, f.node.Keep(), f.node.CheckCertificate())
-		if !first && f.node.Behind.Load() {
+		if !first && !f.fresh() {
 			trouble = errors.Join(trouble, errors.New("waiting to hear from two of the position's replicas"))
 		}
 		if trouble == nil {

@@ -265,3 +265,30 @@ func FuzzNews(f *testing.F) {
 		}
 	})
 }
+
+// Publish needs only two replicas, and the adversary can keep the news from any node
+// while it lets rounds through. That node must not go on as if it knew who is revoked.
+func TestANodeThatHearsNoNewsDoesNotStayCaughtUp(t *testing.T) {
+	w := newWorld(t)
+	follow := func(name string) *Follower {
+		f := Follow(w.enrol(name), slog.New(slog.DiscardHandler))
+		w.serve(f.node, f.Serve, f.Run)
+		return f
+	}
+	caughtUp := func(f *Follower) bool {
+		ctx, cancel := context.WithTimeout(w.Context(), time.Second)
+		defer cancel()
+		f.CatchUp(ctx)
+		return ctx.Err() == nil
+	}
+	worker, replica := follow("worker0.p1"), follow("replica0.p1")
+	others := w.startAll("replica1.p1", "replica2.p1")
+	w.eventually("both have caught up", func() bool { return caughtUp(worker) && caughtUp(replica) })
+	others[0].stop()
+	others[1].stop()
+	// The worker still hears one replica, but that might be the thief's.
+	w.eventually("both know that they may have missed news", func() bool { return !caughtUp(worker) && !caughtUp(replica) })
+	w.start(others[0].Node)
+	w.start(others[1].Node)
+	w.eventually("both have caught up again", func() bool { return caughtUp(worker) && caughtUp(replica) })
+}

@@ -142,7 +142,7 @@ func (s server) runWorker(ctx context.Context) error {
 	rand.Read(boot[:])
 	w := worker.New(worker.Config{
 		Net: s.cfg.Net, Self: s.cfg.ID, Client: link.Connect(s.cfg), Disk: disk.Dir(s.cfg.Data),
-		Boot: binary.BigEndian.Uint64(boot[:]), Log: s.log, BoardRoom: int64(s.cfg.BoardMiB) << 20, Diary: s.diary,
+		Boot: binary.BigEndian.Uint64(boot[:]), Log: s.log, BoardRoom: int64(s.cfg.BoardMiB) << 20, Diary: s.diary, CatchUp: s.follower.CatchUp,
 	})
 	serveStatus(w.Mux, s.cfg.ID.Position, s.diary)
 	g, ctx := errgroup.WithContext(ctx)

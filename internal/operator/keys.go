@@ -204,8 +204,7 @@ type Renewal struct {
 }
 
 // Renew certifies again the key of each node that is enrolled and still listed. The
-// operator's own key has nowhere to travel, so it gets a new one: that also ends the
-// use of a stolen copy of the folder.
+// operator's own key has nowhere to travel, so it gets a new one.
 func (o *Operator) Renew(now time.Time, life time.Duration) (renewed []Renewal, err error) {
 	n, err := o.Network()
 	if err != nil {

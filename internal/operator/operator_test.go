@@ -262,3 +262,14 @@ func TestARevokedKeyIsNeverRenewed(tt *testing.T) {
 		t.Error("the name was enrolled again with the stolen key")
 	}
 }
+
+// Changes are shown against the edition before, which leaves out one that is accepted and yet to begin.
+func TestASignerIsToldOfACancelledEdition(tt *testing.T) {
+	t := meet(tt)
+	t.agree(t.first)
+	t.agree(t.draft(operator.Terms{From: 1000, Noise: 900}))
+	shown := nt.Must(t.ops[2].Review(t.draft(operator.Terms{From: 999, Noise: 300}), t.now)).String()
+	if !strings.Contains(shown, "edition 2, which you accepted, is cancelled") {
+		t.Error("more noise was called off in silence:\n", shown)
+	}
+}

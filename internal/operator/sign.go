@@ -44,6 +44,9 @@ func (o *Operator) Review(d network.Description, now time.Time) (*Review, error)
 		return nil, err
 	}
 	r := Describe(d)
+	if last := len(d.Earlier) - 1; last >= 0 && d.Earlier[last].Edition < held {
+		r.Changes = append(r.Changes, fmt.Sprintf("edition %d, which you accepted, is cancelled before it begins", held))
+	}
 	for _, s := range signed {
 		switch {
 		case s.Hash() == d.Hash():

@@ -50,7 +50,7 @@ type Config struct {
 	Random  io.Reader
 	Wall    func() time.Time // this machine's clock: one vote of three
 	Log     *slog.Logger
-	// CatchUp, if set, returns once Net has what the other replicas know.
+	// CatchUp, if set, returns once Net has what the other replicas knew just now.
 	CatchUp func(context.Context)
 	Diary   *health.Diary // may be nil
 }
@@ -107,9 +107,6 @@ func (r *Replica) Run(ctx context.Context) {
 	wg.Go(func() { r.tidy(ctx) })
 	if r.Diary != nil {
 		wg.Go(func() { r.observe(ctx) })
-	}
-	if r.CatchUp != nil {
-		r.CatchUp(ctx)
 	}
 	r.clock.EachRound(ctx, r.Net.Plan, r.drive)
 }
@@ -222,12 +219,22 @@ func (r *Replica) serveSignature(ctx context.Context, req link.Request) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	signature, err := r.sign(keys)
+	signature, err := r.sign(ctx, req.Round, keys)
 	return signature[:], err
 }
 
-// sign must be given a set that the position has logged.
-func (r *Replica) sign(keys onion.KeySet) (network.Signature, error) {
+// sign must be given the set that the position has logged for a round. It signs only
+// for a secret that it holds: a stolen replica can log keys of its own for any round
+// to come, but can leave shares only for the next few.
+func (r *Replica) sign(ctx context.Context, round uint64, keys onion.KeySet) (network.Signature, error) {
+	secret, err := r.vault.serveSecret(ctx, link.Request{Round: round})
+	if err != nil {
+		return network.Signature{}, err
+	}
+	defer clear(secret)
+	if keys.Round != round || keys.Offers[r.Self.Position-1].Key != (*mix.Secret)(secret).PublicKey() {
+		return network.Signature{}, errors.New("the logged keys are not those of the round's secret; see deaddrop ledger replace")
+	}
 	key := r.Signing(r.Net.At(keys.Round).Positions[r.Self.Position-1].SigningKey)
 	if key == nil {
 		return network.Signature{}, errors.New("signing_key lacks the key of this round's edition")

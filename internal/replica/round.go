@@ -52,6 +52,9 @@ func (r *Replica) drive(ctx context.Context, number uint64) {
 }
 
 func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
+	if r.CatchUp != nil { // or it might give the secret to a worker that is revoked
+		r.CatchUp(ctx)
+	}
 	plan, err := settle(ctx, r, record.Plan, r.plan)
 	if err != nil {
 		return err
@@ -222,7 +225,7 @@ func (r round) announce(ctx context.Context, keys onion.KeySet) (network.Announc
 	for i, b := range signatures {
 		copy(a.Signatures[i][:], b)
 	}
-	a.Signatures[0], err = r.sign(keys)
+	a.Signatures[0], err = r.sign(ctx, r.number, keys)
 	return a, err
 }
 

@@ -40,6 +40,8 @@ type Config struct {
 	Boot   uint64 // random, and new each time the process starts
 	Log    *slog.Logger
 	Diary  *health.Diary // may be nil
+	// CatchUp, if set, returns once Net has what the replicas knew just now.
+	CatchUp func(context.Context)
 	// BoardRoom is the most bytes of boards to keep; board.DefaultRoom if zero.
 	BoardRoom int64
 }
@@ -116,6 +118,9 @@ func (w *Worker) Run(ctx context.Context) {
 }
 
 func (w *Worker) runRound(ctx context.Context, number uint64) {
+	if w.CatchUp != nil { // or it might serve a revoked worker, or believe a revoked replica
+		w.CatchUp(ctx)
+	}
 	r := newRound(ctx, w, number)
 	w.mu.Lock()
 	w.rounds[number] = r
