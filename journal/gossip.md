@@ -39,6 +39,9 @@ do, as it might be the thief's. Until then the node calls only those replicas, s
 operator, plans no round and does not join the ledger. The ledger already needs both others for a restart, and with fewer
 than two replicas there are no rounds, so this adds little waiting.
 
+A node that runs can be kept from the news as well, so replicas and workers ask the same of the last 10 s before each round
+([why](privacy-review.md#a-review-of-editions-revocation-and-metrics)). A running replica needs only one other that is not behind.
+
 That covers what was published in the node's own position. Another position's revocation may be missing for a second
 more, or for as long as no replica that has it can be reached; a stolen machine of another position can do no more than
 that position could if it were corrupt.

@@ -80,3 +80,22 @@ second half of a window now sits that round out.
 
 Still open: a user who reloads a stopped tab, against its advice, gets the squatter's page. So may one who fixes the address with
 `--listen`. macOS has only 127.0.0.1, so there only the port is fresh. Only Chromium on Linux was tried.
+
+## A review of editions, revocation and metrics
+
+By a reader who had written none of it. Without a theft it found no second output, no round under the floor, and nothing secret in a report.
+
+| finding | mend |
+|---|---|
+| **High.** A node caught up only when it started. `Publish` needs two replicas, and news has connections of its own. By blocking those, the adversary kept the third replica, or any worker, serving secrets and cells to a revoked machine until its certificate ran out. | Replicas and workers catch up before each round. `TestANodeThatHearsNoNewsDoesNotStayCaughtUp`, `TestANodeWithoutNewsStaysOutOfRounds`. Making the whole node behind again would also have stopped claims and boards in a stall. |
+| **High.** A replica signed whatever key set was in the ledger. A stolen one could log its own round keys for years ahead, and have them signed after its revocation, under the new signing key. | A replica signs only for a secret that it holds. `TestKeysThatAThiefLoggedAreNotSigned`. Other planted records need `ledger replace`, and the runbook now says so. |
+| **High.** Descriptions now come from gateways and other positions, and are parsed before their signatures are checked. A long table name with many keys took 612 MB for 120 kB; by arithmetic, some 50 GB for a full one. | Names are limited. `TestAHostileFileCostsLittleMemory`. The worst full-size file that we then found took 596 MB and 1.1 s. |
+| A draft could cancel an accepted edition that had not begun, such as a rise in noise, and show "changes 0". | It is listed as a change. `TestASignerIsToldOfACancelledEdition`. |
+| "May seize one replica's disk at any time" was false if its keys are on that disk. | The threat model says data folders. |
+
+**Stated in privacy.md, not mended.** Two corrupt operators can veto a new signing key. A client can show more noise than its rounds had, and a
+privately released edition marks it. Naming the edition in the announcement would mend the level shown, but would cost a client that is behind
+its rounds, and change the wire format.
+
+Of the earlier mends, these were read again, with no finding: the limit on handshakes, the last position's timers, the line's timing, the desk's reading, the
+choice of line, and the page's stop and proof. Those in the gateway, in `mix` and in the commands were not.

@@ -56,6 +56,7 @@ type node struct {
 	paused, slow int // faults in force
 	flaky, full  int
 	skew         time.Duration
+	deaf         bool // kept from the news, though its other calls pass
 	// onWrite, if set, crashes the node in the middle of its next durable write.
 	onWrite func()
 }
@@ -185,12 +186,12 @@ func (w *world) start(n *node) {
 	case network.Replica:
 		r := replica.New(replica.Config{
 			Net: n.net, Self: n.id, Signing: w.founders.Signing(n.id.Position), Ledger: ledgerOf{p}, Client: client,
-			Disk: diskOf{p}, Random: rand.Reader, Wall: p.wall, Log: log,
+			Disk: diskOf{p}, Random: rand.Reader, Wall: p.wall, Log: log, CatchUp: p.catchUp,
 		})
 		p.handler = r
 		w.running.Go(func() { r.Run(p.ctx) })
 	case network.Worker:
-		k := worker.New(worker.Config{Net: n.net, Self: n.id, Client: client, Disk: diskOf{p}, Boot: w.random.Uint64(), Log: log})
+		k := worker.New(worker.Config{Net: n.net, Self: n.id, Client: client, Disk: diskOf{p}, Boot: w.random.Uint64(), Log: log, CatchUp: p.catchUp})
 		p.handler = k
 		client.Shortcut(n.id, http.HandlerFunc(p.serveSelf))
 		w.running.Go(func() { k.Run(p.ctx) })
@@ -206,6 +207,8 @@ func (w *world) stop(n *node) {
 		n.process, n.onWrite = nil, nil
 	}
 }
+
+func (p *process) catchUp(ctx context.Context) { p.w.await(ctx, func() bool { return !p.deaf }) }
 
 func (p *process) wall() (now time.Time) {
 	p.w.do(func() { now = time.Now().Add(p.skew) })
