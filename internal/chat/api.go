@@ -11,6 +11,7 @@ package chat
 //	POST   api/join                    {"name","invitation"} Contact
 //	POST   api/knock                   {"name","card"}       Contact
 //	POST   api/lines                   {"lines"}
+//	POST   api/wipe
 //	GET    api/contacts/ID/messages                          [Message]
 //	GET    api/contacts/ID/qr                                the invitation as a PNG
 //	POST   api/contacts/ID/send        {"text"}              {"number"}
@@ -27,7 +28,6 @@ package chat
 //	GET    api/setup                                         what the page needs to start
 //	POST   api/create                  {"passphrase","desk","lines","network"}
 //	POST   api/unlock                  {"passphrase"}
-//	POST   api/wipe
 
 import (
 	"cmp"
@@ -84,6 +84,7 @@ func API(m *messenger.Messenger) http.Handler {
 		"POST /api/join":    func(r Request) (any, error) { return made(m.Join(r.Name, r.Invitation)) },
 		"POST /api/knock":   func(r Request) (any, error) { return made(m.Knock(r.Name, r.Card)) },
 		"POST /api/lines":   func(r Request) (any, error) { return nil, m.SetLines(r.Lines) },
+		"POST /api/wipe":    func(Request) (any, error) { return nil, m.Wipe() },
 		"GET /api/contacts/{id}/messages": func(r Request) (any, error) {
 			_, err := m.Contact(r.id)
 			return append([]messenger.Message{}, m.Messages(r.id)...), err
