@@ -64,7 +64,7 @@ func TestEveryRouteIsAttacked(t *testing.T) {
 	}
 	declaration := regexp.MustCompile(`(?:Handle\(|Route += )"/([a-z]+)|(?:serveRecord\(r, |serveManifest\()record\.(\w+)`)
 	found := 0
-	for _, dir := range []string{"link", "news", "node", "replica", "worker"} {
+	for _, dir := range []string{"gossip", "link", "node", "replica", "worker"} {
 		for _, file := range nt.Must(filepath.Glob(filepath.Join("..", "..", dir, "*.go"))) {
 			if strings.HasSuffix(file, "_test.go") {
 				continue
