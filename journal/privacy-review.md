@@ -99,3 +99,6 @@ its rounds, and change the wire format.
 
 Of the earlier mends, these were read again, with no finding: the limit on handshakes, the last position's timers, the line's timing, the desk's reading, the
 choice of line, and the page's stop and proof. Those in the gateway, in `mix` and in the commands were not.
+
+**One failure is unexplained.** With these mends, `lab/e2e` failed once, beside three other packages on four cores of a busy machine. Only the end
+of its output was kept, which shows no restart and no aborted round. A second such run passed, and so did three runs of the likeliest three tests.
