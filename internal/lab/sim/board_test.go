@@ -82,13 +82,6 @@ func TestABoardLastsADay(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 4}})
 		workers, reader := w.net.All(1, network.Worker), courier.NewReader(w.net, w.dial)
-		each := func(f func(*node)) {
-			w.change(func() {
-				for _, n := range w.nodes {
-					f(n)
-				}
-			})
-		}
 		check := func(when string, round uint64, want error) {
 			if err := w.read(ctx, reader, round); err != want {
 				t.Errorf("%s, round %d: got %v, want %v", when, round, err, want)
@@ -110,10 +103,10 @@ func TestABoardLastsADay(t *testing.T) {
 			clear(w.cuts)
 		})
 
-		each(w.stop)
+		w.each(w.stop)
 		w.sleepUntil(23 * time.Hour)
 		w.do(func() { clear(w.nodes[workers[0]].files) })
-		each(w.start)
+		w.each(w.start)
 		time.Sleep(period + period/3)
 		w.change(func() { w.stop(w.nodes[workers[1]]) })
 		check("after a lost disk and a lost machine", 1, nil)
@@ -122,9 +115,9 @@ func TestABoardLastsADay(t *testing.T) {
 			t.Errorf("a round that never ran: %v", err)
 		}
 
-		each(w.stop)
+		w.each(w.stop)
 		w.sleepUntil(network.BoardsKept + 3*period)
-		each(w.start)
+		w.each(w.start)
 		time.Sleep(period / 3)
 		check("after a day", 1, courier.ErrExpired)
 		w.do(func() {
@@ -136,6 +129,18 @@ func TestABoardLastsADay(t *testing.T) {
 		w.running.Wait()
 		time.Sleep(3 * period) // the reader's connection, and the losers of races, linger
 	})
+}
+
+// finish reports any breach, and ends the world.
+func (w *world) finish(t *testing.T, cancel context.CancelFunc) {
+	w.do(func() {
+		if len(w.violations) > 0 {
+			t.Error(w.violations)
+		}
+	})
+	cancel()
+	w.running.Wait()
+	time.Sleep(3 * period) // readers' connections, and the losers of races, linger
 }
 
 func (w *world) filesOf(prefix string) (names []string) {
@@ -202,14 +207,7 @@ func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 			time.Sleep(5 * period)
 			w.change(func() { w.stop(w.nodes[workers[1]]) })
 			read("after more commits, and with a machine down")
-			w.do(func() {
-				if len(w.violations) > 0 {
-					t.Error(w.violations)
-				}
-			})
-			cancel()
-			w.running.Wait()
-			time.Sleep(3 * period)
+			w.finish(t, cancel)
 		})
 	}
 }
@@ -255,13 +253,6 @@ func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 		if err := w.read(reading, courier.NewReader(w.net, w.dial), 1); err != nil {
 			t.Errorf("with a machine down: %v", err)
 		}
-		w.do(func() {
-			if len(w.violations) > 0 {
-				t.Error(w.violations)
-			}
-		})
-		cancel()
-		w.running.Wait()
-		time.Sleep(3 * period)
+		w.finish(t, cancel)
 	})
 }

@@ -139,13 +139,6 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{4, 3, 3}, shards: [3]int{4, 2, 4}})
 		ids := w.net.All(1, network.Worker)
 		drained, removed, third := w.nodes[ids[0]], w.nodes[ids[1]], w.nodes[ids[2]]
-		each := func(f func(*node)) {
-			w.change(func() {
-				for _, n := range w.nodes {
-					f(n)
-				}
-			})
-		}
 		state := func(when string, n *node, caughtUp, needed bool) {
 			var k *worker.Worker
 			w.do(func() { k = n.process.handler.(*worker.Worker) })
@@ -164,7 +157,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 			d.Positions[0].Shards, d.Positions[0].Workers[0].Drained, d.Positions[0].Workers[1] = 2, true, network.Node{}
 			d.Positions[1].Workers[0].Drained = true
 		})
-		each(w.inform)
+		w.each(w.inform)
 		next := w.nodes[network.ID{Position: 2, Role: network.Worker}]
 		state("before its last round", next, true, true)
 		for round := uint64(1); round <= 3; round++ {
@@ -186,7 +179,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 			delete(w.nodes, removed.id)
 		})
 		w.publish(8, func(d *network.Description) { d.Positions[0].Workers[1].Address = "new:1" })
-		each(w.inform)
+		w.each(w.inform)
 		time.Sleep(period / 3)
 		state("while the other keeper is down", w.nodes[removed.id], false, true)
 		w.change(func() { w.start(third) })
@@ -196,18 +189,11 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		w.change(func() { w.stop(drained) })
 		read("from the new machine", 1)
 
-		each(w.stop)
+		w.each(w.stop)
 		w.sleepUntil(network.BoardsKept + 3*period)
-		each(w.start)
+		w.each(w.start)
 		time.Sleep(period)
 		state("after a day", drained, true, false)
-		w.do(func() {
-			if len(w.violations) > 0 {
-				t.Error(w.violations)
-			}
-		})
-		cancel()
-		w.running.Wait()
-		time.Sleep(3 * period)
+		w.finish(t, cancel)
 	})
 }

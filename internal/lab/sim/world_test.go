@@ -137,6 +137,15 @@ func (w *world) change(f func()) {
 	})
 }
 
+// each is change, for every node.
+func (w *world) each(f func(*node)) {
+	w.change(func() {
+		for _, n := range w.nodes {
+			f(n)
+		}
+	})
+}
+
 func (w *world) wake() {
 	w.rejoin()
 	close(w.changed)
