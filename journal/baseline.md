@@ -38,7 +38,7 @@ bin/deaddrop bench --direct --clients 2000000 --rounds 4 --period 90s --noise 30
 | greatest latency | 1.05 | 1.31 | 1.10 | **1.10** | 2.7 |
 | server CPU a round | 1.38 | 1.71 | 1.44 | **1.44** | 2.7 |
 
-Vuvuzela's figures are earlier measurements (commit 55ba49f, a 32-core Xeon), and the work differs. Its latency includes the first
+Vuvuzela's figures are earlier measurements (its commit 55ba49f, a 32-core Xeon), and the work differs. Its latency includes the first
 hop's peeling, which we do during intake; it has no disk and no noise at the last hop, and its onions are 416 bytes. Neither side
 counts client connections.
 

@@ -3,6 +3,7 @@
 Checkers who wrote none of the code listed its promises, wrote their own client, faults and checker from the documents, and judged what
 the clients recorded. A run is three clusters of 10,000 connections and 33 rounds of 10 s: single-machine faults; majorities and whole
 positions; lost disks. Seeds 1 and 2 were used each time. It is not in this repository.
+*Later:* [audit/](../audit) holds a check of the same kind.
 
 | commit | how | 17 promises of right answers | rounds commit, and in time, under single faults |
 |---|---|---|---|
