@@ -183,9 +183,10 @@ func (m *member) attempt(ctx context.Context, limit time.Duration) (context.Cont
 }
 
 // commit puts a fresh entry through a majority's logs, and returns the term that it reached.
-// Deleting a key that never exists leaves nothing to clean up.
-func (m *member) commit(ctx context.Context) (term uint64, err error) {
-	for limit := retryAfter; ; limit *= 2 {
+// Deleting a key that never exists leaves nothing to clean up. A repeat queues behind the
+// first try, so that gets time for syncs of the given length.
+func (m *member) commit(ctx context.Context, sync time.Duration) (term uint64, err error) {
+	for limit := retryAfter + 4*sync; ; limit *= 2 {
 		attempt, cancel := m.attempt(ctx, limit)
 		_, err := m.client.Delete(attempt, "nothing")
 		cancel()

@@ -14,6 +14,7 @@ import (
 const (
 	peerTimeout  = 2 * time.Second
 	admitTimeout = 10 * time.Second
+	slowestVote  = 1200 * time.Millisecond // a vote is synced, and a candidate waits 1 to 2 s for it
 	maxRequest   = 1 << 10
 )
 
@@ -135,19 +136,23 @@ func (l *Ledger) admit(ctx context.Context, from int, epoch uint64) error {
 	if _, err := l.call(ctx, third(l.cfg.Self, from), request{Op: opCheck, Peers: l.cfg.peers()}, peerTimeout); err != nil {
 		return fmt.Errorf("compare addresses with the third replica: %w", err)
 	}
+	// Rounds can go on with two replicas, but not with an election that never ends.
+	took, _ := l.timeDisk() // if it fails, so will etcd
+	if took > slowestVote {
+		return errors.New("the leader's disk is too slow for an election")
+	}
 	// This write is newer than the request, so only we and the third replica can have committed it.
-	term, err := m.commit(ctx)
+	term, err := m.commit(ctx, took)
 	if err != nil {
 		return fmt.Errorf("commit without the newcomer: %w", err)
 	}
 	// A leader remembers how much each follower has, and would never resend it. A new term forgets.
-	if err := m.handOver(ctx, third(l.cfg.Self, from)); err != nil {
-		return fmt.Errorf("move the leader: %w", err)
-	}
-	if now, err := m.commit(ctx); err != nil {
-		return fmt.Errorf("commit in a new term: %w", err)
+	// Only the term counts: on slow disks the handover outlasts the wait for it.
+	moved := m.handOver(ctx, third(l.cfg.Self, from))
+	if now, err := m.commit(ctx, took); err != nil {
+		return fmt.Errorf("commit in a new term: %w", errors.Join(err, moved))
 	} else if now <= term {
-		return errors.New("the term did not change")
+		return errors.Join(errors.New("the term did not change"), moved)
 	}
 	return nil
 }
