@@ -86,6 +86,23 @@ A wrong guess: that random faults alone would find the worst order. The first sc
 and third rows, as its faults come so fast that few fresh records are at risk. Each seed now ends with
 that order played on a healthy ledger.
 
+## Rejoining on slow disks
+
+Both audits lost rounds, and waited over a minute for a replica, while other work slowed their disk. `TestRejoinOnSlowDisks -sync 1s` shows it
+with `strace` holding up every sync: the handover of the lead took two syncs, was given 2 s, and so was reported as failed although it had
+worked. Each new try deposed another leader.
+
+| seconds to rejoin, three runs | syncs of 0.75 s | 1 s |
+|---|---|---|
+| before | 21, 23, 24 | never (60 s), three times |
+| repeat the commit every 250 ms and keep the earlier tries (idle ledger; never committed) | | never, three times |
+| judge by the term and not by the handover's answer; give the first commit four syncs; 15 s in all | 20, 20, 21 | 33, 34, 36 |
+| **the same, with the old 10 s** | 19, 20, 21 | 28, 29, 44 |
+
+The repeats were a wrong guess: they kept the follower behind, and raft hands over only to one that has caught up. We kept 10 s, since a
+newcomer that waits for admission holds up a cold start. At 1.4 s one run of three never got a leader back: a candidate waits 1 to 2 s for a
+vote that must be synced. A longer election timeout would slow every failover, so over 1.2 s the leader now admits nobody, and the two carry on.
+
 ## Limits
 
 - While one replica is down or has a full disk, a restart of another stalls the position until it is back.
