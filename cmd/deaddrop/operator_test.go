@@ -26,6 +26,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/operator"
 )
 
@@ -52,7 +53,10 @@ func TestThreeOperators(t *testing.T) {
 		}
 		run = run[next+1:]
 	}
-	runParties(t, threeOperators)
+	t.Run("run", func(t *testing.T) {
+		nt.Slow(t)
+		runParties(t, threeOperators)
+	})
 }
 
 func TestOperatorsRefuseBadInput(t *testing.T) { runParties(t, "testdata/operators/refusals.txt") }

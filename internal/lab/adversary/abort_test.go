@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
@@ -41,6 +42,7 @@ var stages = map[int][]stage{
 // Everyone but two users is blocked, and a round is left to die at each stage.
 // What leaves holds all of the noise, and afterwards nothing of the secret is left.
 func TestAbortAtEachStageThenSeizeTheDisks(t *testing.T) {
+	nt.Slow(t)
 	eachHonest(t, func(t *testing.T, honest int) {
 		b := newBed(t, honest, 5*time.Second, 0)
 		b.start()

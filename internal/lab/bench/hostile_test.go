@@ -9,6 +9,7 @@ import (
 )
 
 func TestHostileClients(t *testing.T) {
+	slow(t)
 	t.Parallel()
 	w, err := workload.Load("testdata/hostile.toml")
 	if err != nil {

@@ -33,6 +33,12 @@ type story struct {
 	first, last uint64 // the measured rounds
 }
 
+func slow(t *testing.T) {
+	if !*long {
+		nt.Slow(t)
+	}
+}
+
 func longOnly(t *testing.T) {
 	if !*long {
 		t.Skip("it needs -long")

@@ -69,6 +69,7 @@ func TestMachinesFail(t *testing.T) {
 }
 
 func TestDisasters(t *testing.T) {
+	slow(t)
 	w, r := trouble(t, "disasters.toml")
 	if *long && r.Committed == w.Rounds {
 		t.Error("no disaster cost a round")
