@@ -87,3 +87,4 @@ made before there was any product code; their programs are not in this repositor
 | [fuzzing](fuzzing.md) | 82 million inputs to 33 targets. Two bugs, of which fuzzing found one |
 | [bugs](bugs.md) | What the fault tests found, and what each would have cost |
 | [flaky-tests](flaky-tests.md) | Go's race detector crashed in 40 fake-clock runs of 40; on one processor, in none |
+| [new-user](new-user.md) | From a fresh clone on two cores: a message 15 s after the build, and the tests in 8 min 13 s, with four left to CI |

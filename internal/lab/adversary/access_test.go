@@ -121,7 +121,7 @@ func (b *bed) checkForbidden(server, caller network.ID, paths []string) {
 			return err == nil || errors.As(err, &status)
 		})
 		if cancel(); !answered || status != link.ErrForbidden && status != link.ErrMissing {
-			b.t.Fatalf("%v did not forbid %s to %v", server, path, caller)
+			b.t.Fatalf("%v did not forbid %s to %v (it answered in time: %v)", server, path, caller, answered)
 		}
 	}
 }
