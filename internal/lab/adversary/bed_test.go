@@ -59,7 +59,8 @@ type bed struct {
 	t       *testing.T
 	honest  int
 	corrupt []int
-	tasks   sync.WaitGroup // they end with the test's context
+	signing [onion.Positions]ed25519.PrivateKey // read early: a late call can outlive the folders
+	tasks   sync.WaitGroup                      // they end with the test's context
 
 	mu      sync.Mutex
 	clients map[network.ID]*link.Client
@@ -90,6 +91,9 @@ func newBed(t *testing.T, honest int, period, firstDeadline time.Duration) *bed 
 			t.Log(cluster.Logs(c.Position(honest)))
 		}
 	})
+	for p := 1; p <= onion.Positions; p++ {
+		b.signing[p-1] = nt.Must(config.Load(c.Node(network.ID{Position: p, Role: network.Replica}).Config())).Signing[0]
+	}
 	for p := 1; p <= onion.Positions; p++ {
 		if p != honest {
 			b.corrupt = append(b.corrupt, p)
@@ -181,7 +185,7 @@ func (b *bed) forge(root int, id network.ID) tls.Certificate {
 
 // signingKey is a position's key for announcements, as a thief of a replica has it.
 func (b *bed) signingKey(position int) ed25519.PrivateKey {
-	return nt.Must(config.Load(b.Node(network.ID{Position: position, Role: network.Replica}).Config())).Signing[0]
+	return b.signing[position-1]
 }
 
 // freshKey makes a good round key, and keeps its private half.

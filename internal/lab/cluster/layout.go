@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -40,7 +41,7 @@ type Config struct {
 	Shards   int // a position; one a machine if zero
 	Cores    int // a position, shared with no other; if zero, all share all
 
-	// Lead is the time from New until the intake of round 1 opens. The nodes
+	// Lead is the time from New's return until the intake of round 1 opens. The nodes
 	// need not be up by then: they open any round whose deadline is still ahead.
 	Lead time.Duration
 	// Played, if not zero, is a number of gateways that get keys and a folder
@@ -49,6 +50,8 @@ type Config struct {
 	// Address, if set, hands out a machine's next address in place of one on
 	// loopback. Each machine of position 1 then gets as many gateways as any other.
 	Address func(position, machine int) string
+	// Finish, if set, is the caller's last step of each try at laying out.
+	Finish func(*Cluster) error
 }
 
 // gateways is enough to hold every client while the fullest machine is down.
@@ -76,22 +79,42 @@ func New(cfg Config) (c *Cluster, err error) {
 	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
 		return nil, err
 	}
-	c = &Cluster{cfg: cfg, nodes: map[network.ID]*Node{}, failed: make(chan error, 1)}
-	c.NetworkFile = filepath.Join(cfg.Dir, "network.toml")
-	if err := c.layOut(); err != nil {
-		c.Stop()
-		return nil, fmt.Errorf("lay out the cluster: %w", err)
+	if files, _ := os.ReadDir(cfg.Dir); len(files) > 0 && cfg.Lead > 0 {
+		return nil, fmt.Errorf("%s is not empty", cfg.Dir)
 	}
-	return c, nil
+	// The schedule is signed before the nodes get their keys, which on a busy machine
+	// takes seconds. If that ate into the lead, begin again and allow for it.
+	for try, allowed := 1, time.Duration(0); ; try++ {
+		done := time.Now().Add(allowed)
+		c = &Cluster{cfg: cfg, nodes: map[network.ID]*Node{}, failed: make(chan error, 1)}
+		c.NetworkFile = filepath.Join(cfg.Dir, "network.toml")
+		if err = c.layOut(done.Add(cfg.Lead).Round(time.Millisecond)); err == nil && cfg.Finish != nil {
+			err = cfg.Finish(c)
+		}
+		over := time.Since(done)
+		if err == nil && (cfg.Lead <= 0 || over < 300*time.Millisecond || try == 4) {
+			time.Sleep(-over)
+			return c, nil
+		}
+		if c.Stop(); err != nil {
+			return nil, fmt.Errorf("lay out the cluster: %w", err)
+		}
+		if err := errors.Join(os.RemoveAll(cfg.Dir), os.Mkdir(cfg.Dir, 0o700)); err != nil {
+			return nil, err
+		}
+		allowed = (allowed + over) * 3 / 2
+	}
 }
 
 // certLife outlasts any trial.
 const certLife = 300 * 24 * time.Hour
 
 // layOut takes the steps of docs/operating.md, in three operators' folders.
-func (c *Cluster) layOut() error {
-	genesis := time.Now().Add(c.cfg.Lead).Round(time.Millisecond)
-	now := genesis.Add(-max(c.cfg.Lead, 0)) // nobody signs a network that has begun
+func (c *Cluster) layOut(genesis time.Time) error {
+	now := time.Now()
+	if genesis.Before(now) {
+		now = genesis // nobody signs a network that has begun
+	}
 	for p := 1; p <= onion.Positions; p++ {
 		name := filepath.Join(c.cfg.Dir, fmt.Sprint("operator.p", p))
 		o, err := operator.Init(name, operator.Settings{Position: p, Floor: c.cfg.Noise, RootKey: name + ".root.pem"}, now)

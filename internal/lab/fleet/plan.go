@@ -129,6 +129,7 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("%w; each run needs a new plan in a new folder", err)
 	}
+	var p *plan
 	taken := map[string]int{}
 	c, err := cluster.New(cluster.Config{
 		Dir: dir, Period: w.Period, Noise: w.Noise, Clients: w.Clients, Machines: w.Machines, Shards: w.Shards, Lead: within + w.Period*3/2,
@@ -137,13 +138,22 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 			taken[host]++
 			return net.JoinHostPort(host, strconv.Itoa(h.Port+taken[host]-1))
 		},
+		Finish: func(c *cluster.Cluster) (err error) {
+			clear(taken)
+			p, err = h.deal(c, w, dir)
+			return err
+		},
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer c.Stop()
+	return &Timetable{begins(c.Net), p.Spec.Measured(), p.Spec.Last(), c.Net.Deadline(p.Spec.Measured()), c.Net.Prepare(p.Spec.Last() + 1)}, nil
+}
 
-	p := &plan{Spec: load.Spec{Workload: w, Connect: h.Connect, First: 1}, Hosts: map[string]part{}, Pace: h.Pace}
+// deal gives each host its nodes or its clients, in a folder of its own.
+func (h Hosts) deal(c *cluster.Cluster, w workload.Workload, dir string) (p *plan, err error) {
+	p = &plan{Spec: load.Spec{Workload: w, Connect: h.Connect, First: 1}, Hosts: map[string]part{}, Pace: h.Pace}
 	for c.Net.Opens(p.Spec.First).Before(begins(c.Net).Add(h.Connect)) {
 		p.Spec.First++
 	}
@@ -165,7 +175,7 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 	for host := range p.Hosts {
 		err = errors.Join(err, p.write(c.Net, filepath.Join(dir, host)), writeJSON(filepath.Join(dir, host, "host.json"), host))
 	}
-	return &Timetable{begins(c.Net), p.Spec.Measured(), p.Spec.Last(), c.Net.Deadline(p.Spec.Measured()), c.Net.Prepare(p.Spec.Last() + 1)}, err
+	return p, err
 }
 
 // split cuts a range of clients into as few equal load processes as will do.
