@@ -23,3 +23,10 @@ eight cores, four times as crowded as CI: it passed without `-race`, and with it
   It now seals them on all cores. Running fewer packages at once had hidden that, and was undone: it took load off the fault tests.
 - **Open:** `TestOneRoundUnderEveryAttack` has 20 s to start a position and upload its batch. Under `-race` that takes 10 s on one idle core,
   nearly half of it wrapping the copies, and on about a quarter of a core it missed the deadline. The test is unchanged.
+
+**Setting up ate the lead.** Once lab clusters were made by the operators' own code, `fleet.TestARunWithALostDisk` failed under `-race`, beside all
+other packages: no round was announced. A plan gives its hosts 3 s to start, counted from before the keys were made, and making them now takes 384
+syncs and, under `-race` on an idle machine, 1.1 s. A host that starts late founds no ledger. The logs were gone, so that cause is inferred.
+
+More time for the test would have hidden that `fleet plan --within` gave less than it said. Leaving out the syncs needs a switch in the
+operators' code. So a set-up that takes over 0.3 s is done again, with its length allowed for: the same plan now leaves 3.0 s.
