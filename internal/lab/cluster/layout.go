@@ -8,10 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/BurntSushi/toml"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/lab/proc"
@@ -79,7 +81,7 @@ func New(cfg Config) (c *Cluster, err error) {
 	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
 		return nil, err
 	}
-	if files, _ := os.ReadDir(cfg.Dir); len(files) > 0 && cfg.Lead > 0 {
+	if files, _ := os.ReadDir(cfg.Dir); len(files) > 0 && cfg.Lead != 0 {
 		return nil, fmt.Errorf("%s is not empty", cfg.Dir)
 	}
 	// The schedule is signed before the nodes get their keys, which on a busy machine
@@ -92,7 +94,7 @@ func New(cfg Config) (c *Cluster, err error) {
 			err = cfg.Finish(c)
 		}
 		over := time.Since(done)
-		if err == nil && (cfg.Lead <= 0 || over < 300*time.Millisecond || try == 4) {
+		if err == nil && (cfg.Lead == 0 || over < 300*time.Millisecond || try == 4) {
 			time.Sleep(-over)
 			return c, nil
 		}
@@ -115,13 +117,18 @@ func (c *Cluster) layOut(genesis time.Time) error {
 	if genesis.Before(now) {
 		now = genesis // nobody signs a network that has begun
 	}
-	for p := 1; p <= onion.Positions; p++ {
-		name := filepath.Join(c.cfg.Dir, fmt.Sprint("operator.p", p))
-		o, err := operator.Init(name, operator.Settings{Position: p, Floor: c.cfg.Noise, RootKey: name + ".root.pem"}, now)
-		if err != nil {
+	var steps errgroup.Group // each waits for the disk many times, so they go side by side
+	for i := range c.Operators {
+		steps.Go(func() (err error) {
+			name := filepath.Join(c.cfg.Dir, fmt.Sprint("operator.p", i+1))
+			c.Operators[i], err = operator.Init(name, operator.Settings{Position: i + 1, Floor: c.cfg.Noise, RootKey: name + ".root.pem"}, now)
 			return err
-		}
-		c.Operators[p-1] = o
+		})
+	}
+	if err := steps.Wait(); err != nil {
+		return err
+	}
+	for _, o := range c.Operators {
 		if err := o.Edit(c.describe); err != nil {
 			return err
 		}
@@ -133,27 +140,29 @@ func (c *Cluster) layOut(genesis time.Time) error {
 	if err != nil {
 		return err
 	}
-	for _, o := range c.Operators {
-		if c.Net, err = o.Accept(d, now); err != nil {
-			return err
-		}
-	}
-	if err := os.WriteFile(c.NetworkFile, c.Net.Text(), 0o644); err != nil {
+	if c.Net, err = d.Verify(); err != nil {
 		return err
 	}
+	for _, o := range c.Operators {
+		steps.Go(func() error { _, err := o.Accept(d, now); return err })
+	}
+	if err := cmp.Or(steps.Wait(), os.WriteFile(c.NetworkFile, c.Net.Text(), 0o644)); err != nil {
+		return err
+	}
+	var ids []network.ID
 	for p := 1; p <= onion.Positions; p++ {
 		if c.operators[p-1], err = c.Connect(network.ID{Position: p, Role: network.Operator}); err != nil {
 			return err
 		}
-		for _, role := range []network.Role{network.Replica, network.Worker, network.Gateway} {
-			for _, id := range c.Net.All(p, role) {
-				if err := c.add(id, id.String()); err != nil {
-					return err
-				}
-			}
-		}
+		ids = slices.Concat(ids, c.Net.All(p, network.Replica), c.Net.All(p, network.Worker), c.Net.All(p, network.Gateway))
 	}
-	return nil
+	steps.SetLimit(32)
+	for _, id := range ids {
+		steps.Go(func() error { return c.add(id, id.String()) })
+	}
+	err = steps.Wait()
+	slices.SortFunc(c.servers, func(a, b *Node) int { return slices.Index(ids, a.ID) - slices.Index(ids, b.ID) })
+	return err
 }
 
 // Agree has the first operator draft an edition with everyone's part as it now
