@@ -137,7 +137,7 @@ func (c *Client) do(ctx context.Context, call Call, late bool, doubt func()) (bo
 func (c *Client) askOther(ctx context.Context, call Call, late bool, doubt func()) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	quiet := time.AfterFunc(silence, func() { c.fellSilent(call.To); doubt() })
+	quiet := time.AfterFunc(c.allowance(call.To), func() { c.fellSilent(call.To); doubt() })
 	defer quiet.Stop()
 	dead := time.AfterFunc(giveUp, func() { cancel(errSilent) })
 	defer dead.Stop()

@@ -103,6 +103,32 @@ func TestRace(t *testing.T) {
 	}
 }
 
+func TestAWatchedNodeIsNotWaitedForTwice(t *testing.T) {
+	for name, c := range map[string]struct {
+		first peer
+		took  time.Duration
+	}{
+		"silent": {peer{after: time.Hour, mute: true, deaf: true}, silence - time.Second},
+		"busy":   {peer{after: time.Minute}, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				client := NewClient(&peers{list: []peer{c.first, {}}})
+				nodes := []network.ID{{Position: 1, Role: network.Worker}, {Position: 1, Role: network.Worker, Index: 1}}
+				ctx, stop := context.WithCancel(context.Background())
+				go client.Watch(ctx, nodes[0])
+				time.Sleep(time.Second)
+				start := time.Now()
+				if _, err := client.First(ctx, Race{Calls: Call{Path: "/"}.Each(nodes)}); err != nil || time.Since(start) != c.took {
+					t.Errorf("took %v, error %v", time.Since(start), err)
+				}
+				stop()
+				time.Sleep(2 * linger)
+			})
+		})
+	}
+}
+
 // A lane is only warm if nothing else borrows its connection, and if losing a
 // race does not close it.
 func TestALaneKeepsItsConnection(t *testing.T) {

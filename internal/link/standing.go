@@ -21,6 +21,7 @@ type standing struct {
 	reached time.Time // when the latest call that it is known to have heard was sent
 	asked   time.Time // the first echo asked for since then
 	asking  bool
+	watched time.Time // when Watch sent the first echo that is still unanswered
 }
 
 func (c *Client) change(id network.ID, f func(*standing)) {
@@ -33,6 +34,35 @@ func (c *Client) change(id network.ID, f func(*standing)) {
 
 func (c *Client) fellSilent(id network.ID) { c.change(id, func(p *standing) { p.silent = time.Now() }) }
 
+// Watch keeps asking a node for echoes until ctx ends. If it falls silent, a call
+// that is made later need not wait out the whole silence itself.
+func (c *Client) Watch(ctx context.Context, id network.ID) {
+	defer c.change(id, func(p *standing) { p.watched = time.Time{} })
+	for ctx.Err() == nil {
+		next := time.After(beat)
+		c.change(id, func(p *standing) {
+			if p.watched.IsZero() {
+				p.watched = time.Now()
+			}
+		})
+		c.Do(ctx, Call{To: id, Path: echoPath})
+		select {
+		case <-next:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// allowance is how long a new call waits for a sign of life.
+func (c *Client) allowance(id network.ID) (left time.Duration) {
+	c.change(id, func(p *standing) {
+		if left = silence; !p.watched.IsZero() {
+			left -= time.Since(p.watched)
+		}
+	})
+	return max(left, 0)
+}
+
 // wasSilent spares each stage of a round from waiting out the same dead node.
 func (c *Client) wasSilent(id network.ID) (was bool) {
 	c.change(id, func(p *standing) { was = time.Since(p.silent) < giveUp })
@@ -43,6 +73,7 @@ func (c *Client) wasSilent(id network.ID) (was bool) {
 // reports whether the node has left an echo unanswered for too long.
 func (c *Client) deaf(ctx context.Context, id network.ID, sent time.Time, onlyBeat bool) (deaf bool) {
 	c.change(id, func(p *standing) {
+		p.watched = time.Time{}
 		if sent.After(p.reached) {
 			p.reached = sent
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/mix"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/record"
 )
@@ -67,8 +68,34 @@ func (r *round) run() {
 				r.peeled(i)
 			}
 		}
+		r.watch(shape)
 	}
 	<-r.ctx.Done()
+}
+
+// watch follows, while a round is under way, the workers of other positions that this one
+// would call as a stand-in. If machines of two positions fail together, it then does
+// not wait out one silence after the other.
+func (r *round) watch(shape mix.Shape) {
+	p, watched := r.Self.Position, map[network.ID]bool{}
+	for i := range shape.Shards {
+		if p > 1 && r.edition.Order(p, i)[1] == r.Self {
+			watched[r.edition.Order(p-1, i)[0]] = true
+		}
+	}
+	for j := range shape.Buckets {
+		if !shape.Last() && r.edition.Order(p, j)[1] == r.Self {
+			watched[r.edition.Order(p+1, j)[0]] = true
+		}
+	}
+	if r.clerk.SleepUntil(r.ctx, r.Net.Start(r.number)) != nil {
+		return
+	}
+	var watches sync.WaitGroup
+	for id := range watched {
+		watches.Go(func() { r.Client.Watch(r.ctx, id) })
+	}
+	watches.Wait()
 }
 
 // erase waits for the steps to stop, so that none of them computes on a wiped key.
