@@ -216,3 +216,35 @@ func TestAKnockOutlastsAFlood(t *testing.T) {
 		b.until("the source is answered", func() bool { return source.sees(toDesk).State == Active })
 	})
 }
+
+// A machine that has slept finds old keys in its socket.
+func TestOldKeysOnWakingDoNotBlameTheClock(t *testing.T) {
+	inBed(t, func(b bed) {
+		var woke atomic.Bool
+		b.Script = func(c *gw.Conn, f frame.Frame) bool {
+			u, ok := f.(frame.Upload)
+			if !ok || !woke.Swap(false) {
+				return false
+			}
+			b.Take(u)
+			c.Send(frame.Accepted{Round: u.Round, Shard: 1}, b.Announce(1))
+			c.Owe(u.Round, u.Onion.ID())
+			return true
+		}
+		alice, bob, _, _ := b.pair()
+		b.rounds(4)
+		woke.Store(true)
+		suspected := false
+		for range 50 {
+			time.Sleep(b.Net.Period / 10)
+			for _, s := range []Status{alice.Status(), bob.Status()} {
+				if suspected = suspected || s.suspect; s.ClockWrong {
+					t.Fatal("the user was told that the clock is wrong")
+				}
+			}
+		}
+		if !suspected {
+			t.Error("the old keys went unnoticed")
+		}
+	})
+}

@@ -95,8 +95,9 @@ type Messenger struct {
 	calls   sync.WaitGroup // those that may write
 	closing sync.Mutex
 
-	changed atomic.Pointer[chan struct{}]
-	vouched atomic.Uint64 // the last round that the network has shown to be over
+	changed    atomic.Pointer[chan struct{}]
+	vouched    atomic.Uint64 // the last round that the network has shown to be over
+	suspicions atomic.Int64  // turns of upkeep in a row in which the clock seemed wrong
 
 	following  sync.Mutex
 	followed   followed     // as last saved

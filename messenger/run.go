@@ -81,12 +81,19 @@ func (m *Messenger) finish() {
 	m.run = nil
 }
 
+// patientTurns is for how many turns of upkeep a clock is suspected before the user is
+// told. A machine that wakes reads old keys first, and needs a round to see that it is right.
+const patientTurns = 25
+
 // upkeep does, ten times a round, all the work that no round waits for.
 func (m *Messenger) upkeep(ctx context.Context) {
 	var was Status
 	reached := time.Now()
 	for start := time.Now(); sleep(ctx, m.net.Period()/10); {
 		s := m.Status()
+		if m.suspicions.Add(1); !s.suspect {
+			m.suspicions.Store(0)
+		}
 		if s.State != was.State || s.ClockWrong != was.ClockWrong || s.Round != was.Round || s.Edition != was.Edition {
 			m.notify()
 		}
@@ -95,7 +102,7 @@ func (m *Messenger) upkeep(ctx context.Context) {
 		// round in which to say that it is. Their word saves nothing that had
 		// expired by the end of a round which they have answered.
 		erase := time.Now()
-		if s.ClockWrong || time.Since(start) < m.net.Period() {
+		if s.suspect || time.Since(start) < m.net.Period() {
 			if ended := m.net.Deadline(m.vouched.Load()); ended.Before(erase) {
 				erase = ended
 			}

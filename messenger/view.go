@@ -90,6 +90,7 @@ type Status struct {
 	Running    bool         `json:"running"`
 	State      client.State `json:"state"` // that of most lines
 	ClockWrong bool         `json:"clockWrong"`
+	suspect    bool         // as ClockWrong, from the first sign on
 	Err        string       `json:"err,omitempty"` // why there is no connection
 	// Warnings are sentences about damage, a full disk, or an overflowing inbox.
 	Warnings  []string `json:"warnings,omitempty"`
@@ -262,6 +263,7 @@ func (m *Messenger) Status() Status {
 		m.desk.describe(&s)
 	}
 	describeLines(&s, lines)
+	s.ClockWrong = s.suspect && m.suspicions.Load() > patientTurns
 	return s
 }
 
@@ -298,7 +300,7 @@ func describeLines(s *Status, lines []*line) {
 	if why != nil && (s.State == client.Offline || s.State == client.Connecting) {
 		s.Err = why.Error()
 	}
-	s.ClockWrong = 2*wrong > len(lines)
+	s.suspect = 2*wrong > len(lines)
 	if failing != nil {
 		s.Warnings = append(s.Warnings, "A line is missing rounds, since "+failing.Error()+".")
 	}

@@ -25,6 +25,9 @@ func TestEveryKeyIsDocumented(t *testing.T) {
 			t.Fatal(err)
 		}
 		for f := range reflect.TypeOf(c.of).Fields() {
+			if !f.IsExported() {
+				continue
+			}
 			if key, _, _ := strings.Cut(f.Tag.Get(c.tag), ","); !strings.Contains(string(text), "`"+key+"`") {
 				t.Errorf("docs/%s does not explain the key %q of %T", c.page, key, c.of)
 			}

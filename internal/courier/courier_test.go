@@ -217,6 +217,12 @@ func TestARefusalIsFinalOnlyForAnOnionSentNowhereElse(t *testing.T) {
 			s.Error("the clock was not suspected")
 		}
 	})
+	play(t, "late, and read long after", func(s *scene) {
+		s.onUpload(func(c *gw.Conn, _ frame.Upload) { c.Send(frame.Refused{Round: 1, Reason: frame.Late, Open: 0}) })
+		if s.wantRefusal(-10, frame.Late); s.c.Status().ClockWrong {
+			s.Error("an old refusal was blamed on the clock")
+		}
+	})
 	play(t, "closed, with no time for another", func(s *scene) {
 		s.onUpload(func(c *gw.Conn, _ frame.Upload) { c.Send(frame.Refused{Round: 1, Reason: frame.Closed}) })
 		s.wantRefusal(-0.1, frame.Closed)

@@ -311,7 +311,9 @@ func (c *Courier) answered(l *link, f frame.Frame, now time.Time) error {
 func (c *Courier) refused(l *link, f frame.Refused, now time.Time) error {
 	n, slack := c.cfg.Net, patience(c.cfg.Net.Period)
 	if f.Reason == frame.Late || f.Reason == frame.Early {
-		c.status.ClockWrong = f.Open < n.RoundAt(now.Add(-slack)) || f.Open > n.RoundAt(now.Add(slack))
+		// A clock that is ahead is never late. Such a refusal has only waited to be read.
+		ahead := f.Reason == frame.Early && f.Open < n.RoundAt(now.Add(-slack))
+		c.status.ClockWrong = ahead || f.Open > n.RoundAt(now.Add(slack))
 	}
 	stay := f.Reason == frame.Late || f.Reason == frame.Early || f.Reason == frame.Second
 	switch e := c.asked(l, f.Round); {
