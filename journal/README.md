@@ -82,6 +82,7 @@ made before there was any product code; their programs are not in this repositor
 | [simulation](simulation.md) | The real servers on a fake clock, network and disk: 10,000 schedules with no violation, after a first run with 13 failures |
 | [real-machines](real-machines.md) | Forty rounds of power cuts and other faults on 28 machines, twice. No violation; two rounds still missed 15 s |
 | [independent-check](independent-check.md) | Another's client, faults and checker: the promises held on 1,605,411 onions. The time limits need processors to spare |
+| [the audit](../docs/audit.md) | Two auditors, from the documents alone. No message went wrong; rounds were lost on slow disks and at a 6 s period |
 | [attacks](attacks.md) | Two corrupt positions against an honest one. Each defence was taken out in turn, and a test failed |
 | [statistics](statistics.md) | Tests of shuffle and noise with false alarms under 10⁻⁹, and the timing channel behind a random delay of up to 80 ms |
 | [fuzzing](fuzzing.md) | 82 million inputs to 33 targets. Two bugs, of which fuzzing found one |

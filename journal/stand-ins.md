@@ -30,3 +30,22 @@ A server that is working or waiting sends a beat every 400 ms. The next is asked
 
 **Left.** A stand-in starts cold, and must compute its piece. That did not save the one calm round of thirty that missed 5 s
 ([full-size.md](full-size.md)).
+
+## Two silences in a row
+
+The audit lost a round of 6 s when one machine of each position was cut off together; in two runs before, such rounds had taken 4.7 to 5.0 s against
+a cutoff of 5. All three silences are noticed at once, after 1.5 s. But a stand-in then calls the neighbouring position's dead worker, which it
+had never called before, and waits 1.5 s more. That was found by reading the code. We first took it for three silences in turn, and only noted the
+limit in the documents.
+
+| option | |
+|---|---|
+| a shorter silence for short periods | reasoned only: a beat and a cold connection need about 0.7 s, and busy machines would draw needless stand-ins |
+| a stand-in treats its own calls as late from the start | reasoned only: after one early failure it would draft two more workers in each position |
+| every worker watches every neighbour | reasoned only: 150 more calls a second at 30 machines |
+| a worker watches the one or two that it would call as the first stand-in | chosen (6e0c435): an echo to each every 400 ms, while a round is under way |
+
+On one machine, with 80 ms links and a machine of each position paused 20 ms after the deadline, half the replies took 3.37, 3.37 and 3.28 s before,
+and 2.53, 3.44 and 2.50 s after, in one run of each, side by side. We did not find what held up the second; a ledger's election may have.
+On 13 machines the three such rounds then took 4.64, 4.18 and 4.48 s, in one run: a gain of about 0.4 s, well under the 1.5 that we hoped for.
+So something else is slow there too, and the margin is still thin.
