@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/chat"
+	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/socks"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -34,7 +34,7 @@ func (f *newStoreFlags) options() (o messenger.Options, err error) {
 		return o, nil
 	}
 	var n *client.Network
-	if o.Network, err = os.ReadFile(f.Network); err == nil {
+	if o.Network, err = network.ReadFile(f.Network); err == nil {
 		n, err = client.ParseNetwork(o.Network)
 	}
 	if err == nil && o.Fingerprint != "" {

@@ -47,7 +47,7 @@ func (c statusCommand) Run(ctx context.Context) error {
 		for view := look(); ctx.Err() == nil; view = look() {
 			fmt.Print("\x1b[H\x1b[2J" + view.Text(colour))
 			clerk.Sleep(ctx, 2*time.Second)
-			if text, err := os.ReadFile(cfg.Network); err == nil {
+			if text, err := network.ReadFile(cfg.Network); err == nil {
 				cfg.Net.Adopt(text) // a bad file leaves the edition that it has
 			}
 		}

@@ -97,7 +97,7 @@ func descriptions(n *network.Network, f *nt.Founders) []vector {
 		return vector{Name: name, Valid: valid, TOML: string(nt.Must(nt.Sign(d, f).Marshal()))}
 	}
 	signature := func(i int) string { return `"` + string(nt.Must(n.Newest().Signatures[i].MarshalText())) + `"` }
-	return []vector{
+	return append([]vector{
 		edited("network.toml", true),
 		edited("the same, spelt otherwise", true, "00:00:00Z", "01:00:00+01:00", `"30s"`, `"0.25m15000ms"`, "300000", "300_000 # mean"),
 		edited("the same, with the period in nanoseconds", true, `"30s"`, "30000000000"),
@@ -119,7 +119,7 @@ func descriptions(n *network.Network, f *nt.Founders) []vector {
 		signed("two positions", false, func(d *D) { d.Positions = d.Positions[:2] }),
 		signed("a short signing key", false, func(d *D) { d.Positions[1].SigningKey = d.Positions[1].SigningKey[:31] }),
 		signed("no gateway", false, func(d *D) { d.Positions[0].Gateways = nil }),
-	}
+	}, slices.Concat(syntaxCases(n), valueCases(n, f))...)
 }
 
 func roundKeys() []vector {

@@ -91,7 +91,7 @@ func (n *Node) Reload() error {
 func (n *Node) ifChanged(take func(texts [][]byte) error, paths ...string) (err error) {
 	texts := make([][]byte, len(paths))
 	for i, path := range paths {
-		if texts[i], err = os.ReadFile(path); err != nil {
+		if texts[i], err = network.ReadFile(path); err != nil {
 			return err
 		}
 	}

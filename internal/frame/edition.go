@@ -5,6 +5,8 @@ import (
 	"compress/zlib"
 	"errors"
 	"io"
+
+	inflate "github.com/klauspost/compress/zlib"
 )
 
 // A description travels compressed, in slices of one size.
@@ -35,7 +37,9 @@ func Pack(number uint64, text []byte) (frames []byte, err error) {
 // Unpack returns the text that some slices hold, joined in order. Nobody has
 // vouched for it yet.
 func Unpack(slices []byte) ([]byte, error) {
-	r, err := zlib.NewReader(bytes.NewReader(slices))
+	// This decoder reuses its Huffman tables. The standard library's makes new ones for
+	// each block, and a hostile stream of 256 KiB makes it allocate 260 MB.
+	r, err := inflate.NewReader(bytes.NewReader(slices))
 	if err != nil {
 		return nil, err
 	}

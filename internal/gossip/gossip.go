@@ -40,7 +40,7 @@ const (
 	guestRate  = 6                // answers a second to another position, whose three replicas need three
 
 	maxQuestion = 256
-	maxNews     = 3 << 20 // a description and every position's revocations, in base64
+	maxNews     = 2 * network.MaxFile // a description, and every position's revocations in under 600 kB
 )
 
 // A question is what the asker has already.
@@ -50,7 +50,7 @@ type question struct {
 }
 
 type answer struct {
-	Behind bool `json:",omitempty"`
+	Behind bool
 	News
 }
 
@@ -131,7 +131,7 @@ func (f *Follower) pull(ctx context.Context, from network.ID) {
 		cancel()
 		began := time.Now()
 		var a answer
-		if err == nil && json.Unmarshal(body, &a) == nil && f.take(a.News) == nil {
+		if err == nil && a.decode(body) == nil && f.take(a.News) == nil {
 			f.count(from, hearing{asked, a.Behind})
 		}
 		if rest = every; f.node.Behind.Load() {
@@ -229,20 +229,20 @@ func (f *Follower) answer(body []byte) ([]byte, error) {
 	if !slices.Equal(ours.Digest, theirs.Digest) {
 		a.Revocations = f.node.Net.Revocations()
 	}
-	return json.Marshal(a)
+	return a.encode(), nil
 }
 
 func (f *Follower) published(_ context.Context, req link.Request) ([]byte, error) {
-	var news News
-	err := json.Unmarshal(req.Body, &news)
+	var message answer
+	err := message.decode(req.Body)
 	if err == nil {
-		err = f.take(news)
+		err = f.take(message.News)
 	}
 	if err != nil {
 		f.log.Warn("refused what the operator published", "err", err)
 		return nil, link.ErrBadRequest
 	}
-	if err := f.holds(news); err != nil {
+	if err := f.holds(message.News); err != nil {
 		f.log.Warn("refused what the operator published", "err", err)
 		return nil, link.ErrConflict
 	}

@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"net"
@@ -229,7 +228,7 @@ func TestACorruptPosition(t *testing.T) {
 				if req.From == honest[0].ID {
 					asked[i].Add(1)
 				}
-				return json.Marshal(answer{News: lies[i]})
+				return answer{News: lies[i]}.encode(), nil
 			}, link.Group{Position: 1, Role: network.Replica})
 		}, func(context.Context) {})
 	}
@@ -254,7 +253,7 @@ func TestACorruptPosition(t *testing.T) {
 // Without the keys, nothing that a peer says changes a node.
 func FuzzNews(f *testing.F) {
 	n, founders := nt.Found()
-	f.Add(nt.Must(json.Marshal(News{n.Text(), []network.Revocation{{Position: 1, Key: make([]byte, 32), Issuer: founders.Authorities[0].Cert.Raw}}})))
+	f.Add(answer{News: News{n.Text(), []network.Revocation{{Position: 1, Key: make([]byte, 32), Issuer: founders.Authorities[0].Cert.Raw}}}}.encode())
 	f.Add([]byte(`{"Edition":-1,"Digest":"AA=="}`))
 	follower := Follow(&config.Node{Net: n}, slog.New(slog.DiscardHandler))
 	f.Fuzz(func(t *testing.T, body []byte) {

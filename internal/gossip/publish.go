@@ -21,17 +21,14 @@ const (
 
 // News is a signed description, some revocations, or both.
 type News struct {
-	Description []byte               `json:",omitempty"` // the file's text
-	Revocations []network.Revocation `json:",omitempty"`
+	Description []byte // the file's text
+	Revocations []network.Revocation
 }
 
 // Publish hands news to a position's replicas, as its operator. When it returns
 // nil, at least two have it in force and on disk, and all nodes will get it.
 func Publish(ctx context.Context, client *link.Client, n *network.Network, position int, news News) error {
-	body, err := json.Marshal(news)
-	if err != nil {
-		return err
-	}
+	body := answer{News: news}.encode()
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
@@ -65,7 +62,7 @@ func LearnRevocations(ctx context.Context, client *link.Client, n *network.Netwo
 		calls.Go(func() {
 			var a answer
 			b, err := client.Do(ctx, link.Call{To: from, Path: newsRoute, Body: body, Limit: maxNews})
-			if err != nil || json.Unmarshal(b, &a) != nil || n.Revoke(a.Revocations...) != nil || a.Behind {
+			if err != nil || a.decode(b) != nil || n.Revoke(a.Revocations...) != nil || a.Behind {
 				return
 			}
 			if sure.Add(1) > network.Replicas/2 {

@@ -1,34 +1,149 @@
-package network
+package network_test
 
 import (
+	"crypto/x509"
 	"fmt"
+	"math/big"
+	"net/url"
+	"os"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
 )
 
-// Any gateway can send a client a description, and any position a replica.
+// wantCheapRefusal counts every byte allocated, garbage included, which is stricter
+// than the peak.
+func wantCheapRefusal(t *testing.T, name string, refuse func() error) {
+	t.Helper()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := refuse()
+	runtime.ReadMemStats(&after)
+
+	used := float64(after.TotalAlloc-before.TotalAlloc) / 1e6
+	t.Logf("%s: %.1f MB: %.100v", name, used, err)
+	if err == nil || used >= 20 {
+		t.Errorf("%s: took %.0f MB, with the error %.100v", name, used, err)
+	}
+}
+
+// fill repeats a format, with its count as the argument, up to the size limit.
+func fill(head, format, tail string) []byte {
+	text := []byte(head)
+	for i := 0; len(text) < 1<<20-len(tail)-2*len(format); i++ {
+		text = append(text, strings.ReplaceAll(format, "%d", fmt.Sprint(i))...)
+	}
+	return append(text, tail...)
+}
+
+// largest is a valid description with the most editions and places. Its roots are as
+// costly to parse as their size allows.
+func largest(node network.Node, rootNames int) network.Description {
+	n, f := nt.Found()
+	d := n.Newest().Description
+	d.Name = strings.Repeat(`"`, 255)
+	d.Positions = slices.Clone(d.Positions)
+	for i, root := range f.Authorities {
+		template := &x509.Certificate{SerialNumber: big.NewInt(1), URIs: slices.Repeat([]*url.URL{{}}, rootNames)}
+		d.Positions[i].CA = nt.Must(x509.CreateCertificate(nil, template, template, root.Key.Public(), root.Key))
+	}
+
+	room := (384<<10)/(network.MaxEarlier+1) - len(d.Canonical())
+	d.Positions[0].Gateways = append(d.Positions[0].Gateways, slices.Repeat([]network.Node{node}, room/(24+len(node.Address)))...)
+	for range network.MaxEarlier {
+		d = d.Next(d.From+10, d.Genesis)
+	}
+	return nt.Sign(d, f)
+}
+
+// Any gateway can send a client a description, and any position a replica. The costliest
+// get through the whole parser: anyone can sign a description of another network.
 func TestAHostileFileCostsLittleMemory(t *testing.T) {
-	lines := func(n int, format string) string {
-		var b strings.Builder
-		for i := range n {
-			fmt.Fprintf(&b, format, i)
-		}
-		return b.String()
-	}
 	long := strings.Repeat("a", 100_000)
-	for name, text := range map[string]string{
-		"a long table name":  "[" + long + "]\n" + lines(3000, "k%d=1\n"),
-		"a long quoted name": `["` + long + "\"]\n" + lines(3000, "k%d=1\n"),
-		"an inline table":    long + "={" + lines(3000, "k%d=1,") + "z=1}\n",
-		"a quoted one":       "'" + long + "' = {" + lines(3000, "k%d=1,") + "z=1}\n",
+	costlyRoot := largest(network.Node{}, 350_000)
+	costlyRoot.Earlier = nil
+	costlyRoot.Positions = append(costlyRoot.Positions[:1], nt.Describe().Positions[1:]...)
+
+	for name, text := range map[string][]byte{
+		"a long table name":       fill("["+long+"]\n", "k%d=1\n", ""),
+		"a long quoted name":      fill(`["`+long+"\"]\n", "k%d=1\n", ""),
+		"a long inline table":     fill(long+"={", "k%d=1,", "z=1}\n"),
+		"a long quoted one":       fill("'"+long+"' = {", "k%d=1,", "z=1}\n"),
+		"a long key":              fill("", "\u0080", "=1"),
+		"a long header":           fill("[[", "\u0080", "]]"),
+		"a deep key":              fill("", "a.", "a = 1"),
+		"deep inline tables":      fill("a = ", "{a = ", ""),
+		"brackets inside strings": fill("a = ", "{\"}\" = [ '''}]''', # }]\n", ""),
+		"deep lists":              fill("signatures = ", "[", ""),
+		"many dotted keys":        fill("", "k%d.a.a.a.a.a.a.a=1\n", ""),
+		"many inline tables":      fill("earlier=[", "{},", "]"),
+		"many signatures":         fill("signatures = [", `"",`, `""]`),
+		"many lines":              fill("", "\n", ""),
+		"many editions":           fill("", "[[earlier]]\n", ""),
+		"many positions":          fill("", "[[position]]\n", ""),
+		"many places":             fill("", "[[position]]\n"+strings.Repeat("[[position.worker]]\n", 10_000), ""),
+		"many addresses":          fill("", "[[position]]\n"+strings.Repeat("[[position.worker]]\naddress=\"a:1\"\nledger=\"a\"\n", 5000), ""),
+		"a long period":           fill(`period = "`, "1.1s", `"`),
+		"a costly root":           nt.Must(costlyRoot.Marshal()),
+		"the most places":         nt.Must(largest(network.Node{}, 400).Marshal()),
+		"the longest text":        nt.Must(largest(network.Node{Address: "a:1", Drained: true}, 400).Marshal()),
+		"the most IPv6 addresses": nt.Must(largest(network.Node{Address: "[::]:1"}, 400).Marshal()),
 	} {
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		_, err := Parse([]byte(text))
-		runtime.ReadMemStats(&after)
-		if used := after.TotalAlloc - before.TotalAlloc; err == nil || used > 200*uint64(len(text)) {
-			t.Errorf("%s: %d kB took %d MB", name, len(text)>>10, used>>20)
-		}
+		n, _ := nt.Found()
+		frames := nt.Must(frame.Pack(1, text))
+		wantCheapRefusal(t, name, func() error {
+			_, err := n.Adopt(text)
+			return err
+		})
+		wantCheapRefusal(t, name+", compressed", func() error {
+			_, err := n.Adopt(nt.Must(frame.Unpack(joinSlices(frames))))
+			return err
+		})
 	}
+}
+
+func joinSlices(frames []byte) (joined []byte) {
+	size := len(frame.Append(nil, frame.Edition{}))
+	for f := range slices.Chunk(frames, size) {
+		joined = append(joined, f[size-frame.SliceSize:]...)
+	}
+	return joined
+}
+
+func TestAHugeFileIsNotRead(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "network.toml")
+	nt.Must(0, os.WriteFile(path, nil, 0o600))
+	nt.Must(0, os.Truncate(path, 100<<20))
+	wantCheapRefusal(t, "100 MiB", func() error {
+		_, err := network.Load(path)
+		return err
+	})
+}
+
+// Every node passes on the text that it writes itself, so the limit on encodings must
+// keep that text within the limit on files.
+func TestTheLargestDescriptionFitsItsFile(t *testing.T) {
+	d := largest(network.Node{Address: "a:1", Drained: true}, 400)
+	n, err := network.Parse(nt.Must(d.Marshal()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%d bytes, with roots of %d", len(n.Text()), len(d.Positions[0].CA))
+
+	// The limit is exact.
+	spare := 384<<10 - len(d.Canonical())*(network.MaxEarlier+1)
+	for ; spare >= 0; spare-- {
+		if err := d.Check(); err != nil {
+			t.Fatalf("%d bytes below the limit: %v", spare, err)
+		}
+		gateway := &d.Positions[0].Gateways[spare]
+		gateway.Address = "a" + gateway.Address
+	}
+	wantError(t, d.Check(), "too large")
 }

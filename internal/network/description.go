@@ -1,25 +1,17 @@
 package network
 
 import (
-	"cmp"
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"crypto/x509"
 	"encoding/base32"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
-	"net"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/BurntSushi/toml"
-
-	"github.com/harborline/deaddrop/internal/noise"
-	"github.com/harborline/deaddrop/internal/onion"
 )
 
 // Replicas is the number of replicas in every position.
@@ -38,42 +30,42 @@ const MaxEarlier = 16
 // genesis, period and root certificates are the charter, which never changes.
 // The rest is one edition.
 type Description struct {
-	Name     string        `toml:"name"`
-	Genesis  time.Time     `toml:"genesis"`  // the deadline of round 0
-	Period   time.Duration `toml:"period"`   // between two deadlines
-	Edition  int           `toml:"edition"`  // of two descriptions, the higher holds
-	From     uint64        `toml:"from"`     // this edition's first round
-	Noise    int           `toml:"noise"`    // mean noise onions a position
-	Capacity int           `toml:"capacity"` // most uploads a round, resends included
+	Name     string
+	Genesis  time.Time     // the deadline of round 0
+	Period   time.Duration // between two deadlines
+	Edition  int           // of two descriptions, the higher holds
+	From     uint64        // this edition's first round
+	Noise    int           // mean noise onions a position
+	Capacity int           // most uploads a round, resends included
 	// Signatures holds one signature by each position's root key, in order.
-	Signatures []Bytes    `toml:"signatures,omitempty"`
-	Positions  []Position `toml:"position"`
+	Signatures []Bytes
+	Positions  []Position
 	// Earlier is the editions for the rounds before From, oldest first, as far
 	// back as boards are kept. They have no signatures or earlier ones of their own.
-	Earlier []Description `toml:"earlier,omitempty"`
+	Earlier []Description
 }
 
 // A Position is one organisation's part of the description.
 type Position struct {
-	CA         Bytes  `toml:"ca"`          // the root certificate, DER
-	SigningKey Bytes  `toml:"signing_key"` // Ed25519; signs each round's key set
-	Shards     int    `toml:"shards"`      // about one a worker
-	Replicas   []Node `toml:"replica"`
+	CA         Bytes // the root certificate, DER
+	SigningKey Bytes // Ed25519; signs each round's key set
+	Shards     int   // about one a worker
+	Replicas   []Node
 	// Workers must each be on a machine of their own: any two of position 1
 	// may hold the only copies of an upload or a reply.
-	Workers []Node `toml:"worker"`
+	Workers []Node
 	// Gateways on one machine should share a host name, and no others: a client
 	// that leaves a gateway avoids the rest on that host.
-	Gateways []Node `toml:"gateway,omitempty"` // position 1 only
+	Gateways []Node // position 1 only
 }
 
 // A Node is where one process is reached. Records name it by its place in the
 // list, so one that leaves keeps its place, with no address.
 type Node struct {
-	Address string `toml:"address"`          // host:port
-	Ledger  string `toml:"ledger,omitempty"` // replicas only: host:port for etcd's peers
+	Address string // host:port
+	Ledger  string // replicas only: host:port for etcd's peers
 	// A Drained node gets no new rounds or clients, and still serves what it keeps.
-	Drained bool `toml:"drained,omitempty"`
+	Drained bool
 }
 
 // Serves reports whether the node takes part in its edition's rounds.
@@ -87,9 +79,13 @@ func (b Bytes) MarshalText() ([]byte, error) {
 	return base64.StdEncoding.AppendEncode([]byte{}, b), nil
 }
 
-// UnmarshalText implements encoding.TextUnmarshaler.
+// UnmarshalText implements encoding.TextUnmarshaler. It accepts only what
+// MarshalText writes.
 func (b *Bytes) UnmarshalText(text []byte) (err error) {
-	*b, err = base64.StdEncoding.AppendDecode(nil, text)
+	if bytes.ContainsAny(text, "\r\n") { // even the strict decoder skips these
+		return errors.New("illegal line break in base64 data")
+	}
+	*b, err = base64.StdEncoding.Strict().AppendDecode(nil, text)
 	return err
 }
 
@@ -134,7 +130,9 @@ func (d Description) Digest() [32]byte { return sha256.Sum256(d.Canonical()) }
 // Canonical encodes the edition, however its file is laid out.
 func (d Description) Canonical() []byte {
 	id := d.ID()
-	e := append(encoding("deaddrop edition"), id[:]...)
+	e := make(encoding, 0, d.canonicalSize())
+	e = append(e, editionLabel...)
+	e = append(e, id[:]...)
 	e.number(int64(d.Edition))
 	e.number(int64(d.From))
 	e.number(int64(d.Noise))
@@ -158,6 +156,35 @@ func (d Description) Canonical() []byte {
 	return e
 }
 
+const (
+	editionLabel = "deaddrop edition"
+	// encodedNodeSize is the canonical size of a node without its addresses.
+	encodedNodeSize = 3 * 8
+)
+
+// canonicalSize is the length of Canonical.
+func (d Description) canonicalSize() int {
+	size := len(editionLabel) + sha256.Size + 4*8
+	for _, p := range d.Positions {
+		size += len(p.SigningKey) + 5*8
+		for _, nodes := range [][]Node{p.Replicas, p.Workers, p.Gateways} {
+			for _, node := range nodes {
+				size += encodedNodeSize + len(node.Address) + len(node.Ledger)
+			}
+		}
+	}
+	return size
+}
+
+// encodedSize is the canonical size of all its editions together.
+func (d Description) encodedSize() int {
+	size := d.canonicalSize()
+	for _, earlier := range d.Earlier {
+		size += earlier.canonicalSize()
+	}
+	return size
+}
+
 // Hash is what is signed: the digests of all its editions, oldest first.
 func (d Description) Hash() [32]byte {
 	var digests []byte
@@ -175,120 +202,17 @@ func (d Description) editions() []Description {
 	return append(slices.Clip(earlier), d)
 }
 
-// Marshal returns the description as a TOML file.
-func (d Description) Marshal() ([]byte, error) {
-	d.Signatures = slices.Clone(d.Signatures)
-	for i, s := range d.Signatures {
-		d.Signatures[i] = append(Bytes{}, s...) // TOML has no nil for one that is missing
-	}
-	return toml.Marshal(d)
-}
-
 // SignedBy reports whether a position's root key has signed the description.
-func (d Description) SignedBy(position int) bool {
+func (d Description) SignedBy(position int) bool { return d.signedBy(position, d.Hash()) }
+
+func (d Description) signedBy(position int, hash [32]byte) bool {
 	if position > min(len(d.Positions), len(d.Signatures)) {
 		return false
 	}
-	root, err := x509.ParseCertificate(d.Positions[position-1].CA)
-	if err != nil {
-		return false
-	}
-	key, ok := root.PublicKey.(ed25519.PublicKey)
-	return ok && ed25519.Verify(key, descriptionMessage(d.Hash()), d.Signatures[position-1])
-}
-
-// Check finds all that can be wrong with a description, but for its signatures.
-func (d Description) Check() error {
-	if len(d.Earlier) > MaxEarlier {
-		return fmt.Errorf("it has more than %d earlier editions; wait until the oldest is a day behind", MaxEarlier)
-	}
-	all := d.editions()
-	for i, e := range all {
-		err := e.checkEdition()
-		switch {
-		case err != nil:
-		case e.ID() != d.ID():
-			err = errors.New("it belongs to another network")
-		case len(e.Earlier)+len(e.Signatures) > 0:
-			err = errors.New("it has signatures or earlier editions of its own")
-		case i > 0 && (e.Edition <= all[i-1].Edition || e.From <= all[i-1].From):
-			err = errors.New("its number and first round must be above those of the edition before")
-		}
-		if err != nil && i < len(d.Earlier) {
-			return fmt.Errorf("earlier edition %d: %w", e.Edition, err)
-		} else if err != nil {
-			return err
-		}
-	}
-	d.Signatures = nil // it must still fit a file once it has them
-	if text, err := d.Marshal(); err != nil || len(text) > maxFile-1024 {
-		return cmp.Or(err, fmt.Errorf("it is too long; the limit is %d bytes", maxFile))
-	}
-	return nil
-}
-
-func (d Description) checkEdition() error {
-	_, err := noise.ForMean(d.Noise)
-	switch {
-	case err != nil:
-		return err
-	case d.Period < time.Second || d.Period > time.Hour:
-		return fmt.Errorf("period %v is not between 1s and 1h", d.Period)
-	case d.Genesis.UTC().Year() < 2000 || d.Genesis.UTC().Year() > 2200:
-		return errors.New("genesis is missing, or not between the years 2000 and 2200")
-	case d.Edition < 0 || d.Edition > MaxEdition || d.From > math.MaxInt64:
-		return errors.New("edition or from is out of range")
-	case d.Capacity < 1 || d.Capacity > MaxCapacity:
-		return fmt.Errorf("capacity %d is not between 1 and %d", d.Capacity, MaxCapacity)
-	case len(d.Positions) != onion.Positions:
-		return fmt.Errorf("it has %d positions, and needs %d", len(d.Positions), onion.Positions)
-	}
-	for i, p := range d.Positions {
-		if err := p.validate(i + 1); err != nil {
-			return fmt.Errorf("position %d: %w", i+1, err)
-		}
-	}
-	return nil
+	key, err := rootKey(d.Positions[position-1].CA)
+	return err == nil && ed25519.Verify(key, descriptionMessage(hash), d.Signatures[position-1])
 }
 
 func descriptionMessage(hash [32]byte) []byte {
 	return append([]byte("deaddrop description"), hash[:]...)
-}
-
-func (p Position) validate(position int) error {
-	if _, err := x509.ParseCertificate(p.CA); err != nil {
-		return fmt.Errorf("ca: %w", err)
-	}
-	switch {
-	case len(p.SigningKey) != ed25519.PublicKeySize:
-		return errors.New("signing_key is not an Ed25519 public key")
-	case p.Shards < 1 || p.Shards > onion.MaxShards:
-		return fmt.Errorf("shards must be between 1 and %d", onion.MaxShards)
-	case len(p.Replicas) != Replicas || len(serving(p.Replicas)) != Replicas:
-		return fmt.Errorf("it needs exactly %d replicas", Replicas)
-	case len(serving(p.Workers)) < 2:
-		return errors.New("it needs at least 2 workers that are not drained")
-	case max(len(p.Workers), len(p.Gateways)) > maxNodes:
-		return fmt.Errorf("it has more than %d workers or gateways", maxNodes)
-	case position == 1 && len(serving(p.Gateways)) == 0, position > 1 && len(p.Gateways) > 0:
-		return errors.New("position 1, and no other, must have gateways")
-	}
-	if slices.ContainsFunc(slices.Concat(p.Workers, p.Gateways), func(n Node) bool { return n.Ledger != "" }) {
-		return errors.New("only replicas have a ledger address")
-	}
-	var addresses []string
-	for _, r := range p.Replicas {
-		addresses = append(addresses, r.Ledger)
-	}
-	for _, node := range slices.Concat(p.Replicas, p.Workers, p.Gateways) {
-		if node != (Node{}) {
-			addresses = append(addresses, node.Address)
-		}
-	}
-	for _, a := range addresses {
-		if _, _, err := net.SplitHostPort(a); err != nil {
-			return fmt.Errorf("address %q is not host:port", a)
-		}
-	}
-	return nil
 }

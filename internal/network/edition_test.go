@@ -50,7 +50,7 @@ func TestOnlyWhatAllThreeSignedIsAdopted(t *testing.T) {
 		"two charts":  func(d *network.Description) { d.Earlier[0].Period *= 2; *d = nt.Sign(*d, f) },
 		"disorder":    func(d *network.Description) { d.Earlier[0].From = d.From; *d = nt.Sign(*d, f) },
 		"too long": func(d *network.Description) {
-			d.Positions[0].Workers[2].Address = strings.Repeat("a", 1<<20-4000) + ":1"
+			d.Positions[0].Workers = slices.Repeat([]network.Node{{Address: strings.Repeat("a", 200) + ":1"}}, 2000)
 			*d = nt.Sign(*d, f)
 		},
 	} {

@@ -10,7 +10,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -42,7 +41,7 @@ type verified struct {
 
 // Load reads and verifies a description file.
 func Load(path string) (*Network, error) {
-	text, err := os.ReadFile(path)
+	text, err := ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read network description: %w", err)
 	}
@@ -55,8 +54,8 @@ func Load(path string) (*Network, error) {
 
 // Parse verifies the text of a description file.
 func Parse(text []byte) (*Network, error) {
-	var d Description
-	if err := DecodeTOML(text, &d); err != nil {
+	d, err := Decode(text)
+	if err != nil {
 		return nil, err
 	}
 	return d.Verify()
@@ -71,10 +70,11 @@ func (d Description) Verify() (*Network, error) {
 		return nil, fmt.Errorf("it has %d signatures; all %d operators must sign it", len(d.Signatures), onion.Positions)
 	}
 	n := &Network{ID: d.ID(), Name: d.Name, Genesis: d.Genesis, Period: d.Period, Schedule: Schedule{d.Genesis, d.Period}}
+	hash := d.Hash()
 	for i, p := range d.Positions {
 		if len(d.Signatures[i]) == 0 {
 			return nil, fmt.Errorf("position %d has not signed it yet; all %d operators must sign it", i+1, onion.Positions)
-		} else if !d.SignedBy(i + 1) {
+		} else if !d.signedBy(i+1, hash) {
 			return nil, fmt.Errorf("position %d did not sign this description; it was changed, or belongs to another network", i+1)
 		}
 		n.roots[i], _ = x509.ParseCertificate(p.CA) // Check has

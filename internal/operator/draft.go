@@ -72,7 +72,11 @@ func ReadDraft(paths ...string) (d network.Description, err error) {
 	signatures := make([]network.Bytes, onion.Positions)
 	for i, path := range paths {
 		var next network.Description
-		if err := decode(path, &next); err != nil {
+		err := decode(path, func(text []byte) (err error) {
+			next, err = network.Decode(text)
+			return err
+		})
+		if err != nil {
 			return d, err
 		}
 		if err := next.Check(); err != nil {

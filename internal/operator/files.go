@@ -6,7 +6,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -51,21 +50,21 @@ func fresh(dir string, fill func() error) error {
 	return err
 }
 
-// decode reads a TOML file that anyone may have written.
-func decode(path string, v any) error {
-	f, err := os.Open(path)
+// decode parses a file of bounded size, and makes the parser's error safe to print.
+func decode(path string, parse func(text []byte) error) error {
+	text, err := network.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(f, 2<<20)) // over the parser's limit
-	if err != nil {
-		return err
-	}
-	if err := network.DecodeTOML(text, v); err != nil {
+	if err := parse(text); err != nil {
 		return fmt.Errorf("%s: %s", path, plain(err.Error())) // the parser quotes the file
 	}
 	return nil
+}
+
+// decodeOwn reads a TOML file from the operator's own folder.
+func decodeOwn(path string, v any) error {
+	return decode(path, func(text []byte) error { return network.DecodeTOML(text, v) })
 }
 
 func unprintable(r rune) bool { return r < ' ' || r > '~' }

@@ -107,7 +107,7 @@ func (o *Operator) furnish(root *network.Authority, now time.Time) error {
 // step that needs it, so a copy of the folder without keys is enough to sign in.
 func Open(dir string) (*Operator, error) {
 	o := &Operator{Dir: dir}
-	err := decode(o.path(settingsFile), &o.Settings)
+	err := decodeOwn(o.path(settingsFile), &o.Settings)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is no operator's folder; name yours with --dir, or restore it from its backup", dir)
 	} else if err != nil {

@@ -74,9 +74,14 @@ func (t *trio) draft(terms operator.Terms) network.Description {
 	return nt.Must(t.ops[0].Draft(terms, nil, t.now))
 }
 
-func clone(d network.Description) (copied network.Description) {
-	nt.Must(0, network.DecodeTOML(nt.Must(d.Marshal()), &copied))
-	return copied
+func clone(d network.Description) network.Description {
+	return nt.Must(network.Decode(nt.Must(d.Marshal())))
+}
+
+// outsider has well-formed keys that belong to none of the three operators.
+func outsider() network.Position {
+	n, _ := nt.Found()
+	return n.Newest().Positions[0]
 }
 
 type trick struct {
@@ -93,7 +98,7 @@ var tricks = map[string]trick{
 	"a vacant place":        {"not as you wrote it", func(d *network.Description) { d.Positions[2].Workers = append(d.Positions[2].Workers, network.Node{}) }},
 	"our ledger elsewhere":  {"replica0.p3", func(d *network.Description) { d.Positions[2].Replicas[0].Ledger = "evil:1" }},
 	"our shards":            {"shards.p3", func(d *network.Description) { d.Positions[2].Shards = 1 }},
-	"their key as ours":     {"signing key.p3", func(d *network.Description) { d.Positions[2].SigningKey[0]++ }},
+	"their key as ours":     {"signing key.p3", func(d *network.Description) { d.Positions[2].SigningKey = outsider().SigningKey }},
 	"our key as theirs":     {"key of another position", func(d *network.Description) { d.Positions[0].SigningKey = d.Positions[2].SigningKey }},
 	"clients at our worker": {"which is yours", func(d *network.Description) { d.Positions[0].Gateways[0] = d.Positions[2].Workers[0] }},
 	"an escape in a host":   {"not host:port", func(d *network.Description) { d.Positions[0].Workers[0].Address = "\x1bc:1" }},
@@ -127,7 +132,8 @@ func TestASignerResistsAFirstDraft(tt *testing.T) {
 		"begun":                        {"too soon", func(d *network.Description) { d.Genesis = t.now.Add(-time.Second) }},
 		"years off":                    {"days from now", func(d *network.Description) { d.Genesis = t.now.Add(1000 * day) }},
 		"our root twice":               {"key of another position", func(d *network.Description) { d.Positions[1].CA = d.Positions[2].CA }},
-		"another root for us":          {"another's root", func(d *network.Description) { d.Positions[2].CA = d.Positions[1].CA }},
+		"another root for us":          {"another's root", func(d *network.Description) { d.Positions[2].CA = outsider().CA }},
+		"their root twice":             {"key of another position", func(d *network.Description) { d.Positions[2].CA = d.Positions[1].CA }},
 		"a quiet past": {"not a first edition", func(d *network.Description) {
 			*d = d.Next(1000, t.now)
 			d.Earlier[0].Noise = 60

@@ -3,15 +3,9 @@ package operator
 import (
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
-
-	"github.com/BurntSushi/toml"
 
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
@@ -20,13 +14,17 @@ import (
 // A Part is one position as its operator wants it. Changing it changes nothing
 // until all three have signed a draft that holds it.
 type Part struct {
-	Number int `toml:"position"`
+	Number int
 	network.Position
 }
 
 // ReadPart reads a part, which may be another operator's.
 func ReadPart(path string) (p Part, err error) {
-	if err := decode(path, &p); err != nil {
+	err = decode(path, func(text []byte) (err error) {
+		p.Number, p.Position, err = network.DecodePart(text)
+		return err
+	})
+	if err != nil {
 		return p, fmt.Errorf("%w; give an operator's %s", err, PartFile)
 	}
 	if p.Number < 1 || p.Number > onion.Positions {
@@ -45,10 +43,7 @@ func (o *Operator) Part() (Part, error) {
 }
 
 func (o *Operator) writePart(p Part) error {
-	text, err := toml.Marshal(p)
-	if err != nil {
-		return err
-	}
+	text := network.MarshalPart(p.Number, p.Position)
 	const head = "# Public. Change it with deaddrop operator. Edit only shards: 0 is one for each worker.\n"
 	return o.write(PartFile, append([]byte(head), text...))
 }
@@ -64,7 +59,7 @@ func (o *Operator) Edit(change func(*Part) error) error {
 	}
 	listed := addresses(p.Position)
 	for i, a := range listed {
-		if err := checkAddress(a); err != nil {
+		if err := network.CheckAddress(a); err != nil {
 			return err
 		} else if slices.Contains(listed[:i], a) {
 			return fmt.Errorf("%s is already listed; each node needs an address of its own", a)
@@ -96,17 +91,6 @@ func addresses(p network.Position) (all []string) {
 		all = append(all, n.Address, n.Ledger)
 	}
 	return slices.DeleteFunc(all, func(a string) bool { return a == "" })
-}
-
-var hostName = regexp.MustCompile(`^[0-9A-Za-z][0-9A-Za-z._-]{0,252}$`)
-
-func checkAddress(a string) error {
-	host, port, _ := net.SplitHostPort(a)
-	ip, notIP := netip.ParseAddr(host)
-	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 || !hostName.MatchString(host) && (notIP != nil || ip.Zone() != "") {
-		return fmt.Errorf("address %q is not host:port, with a plain name or an IP address", plain(a))
-	}
-	return nil
 }
 
 func checkLedger(role network.Role, n network.Node) error {

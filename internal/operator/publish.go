@@ -59,7 +59,7 @@ func (o *Operator) tell(ctx context.Context, description []byte, now time.Time) 
 	}
 	for _, path := range paths {
 		var r network.Revocation
-		if err := decode(path, &r); err != nil {
+		if err := decodeOwn(path, &r); err != nil {
 			return err
 		}
 		if err := cfg.Net.Revoke(r); err != nil {

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"bytes"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -19,8 +18,8 @@ const (
 	maxSkip = 100
 	// maxAhead keeps a draft from putting off an urgent change, or lying in wait.
 	maxAhead = 90 * 24 * time.Hour
-	// maxEdition is in bytes. The next description must carry this edition too, and fit.
-	maxEdition = 256 << 10
+	// maxEdition is in bytes of canonical encoding. The next description must carry this edition too, and fit.
+	maxEdition = network.MaxEncoded / 3
 	maxName    = 64
 )
 
@@ -64,15 +63,7 @@ func legible(d network.Description) error {
 	if d.Name == "" || len(d.Name) > maxName || strings.ContainsFunc(d.Name, unprintable) {
 		return fmt.Errorf("the name must be 1 to %d printable ASCII characters", maxName)
 	}
-	for _, p := range d.Positions {
-		for _, a := range addresses(p) {
-			if err := checkAddress(a); err != nil {
-				return err
-			}
-		}
-	}
-	d.Earlier = nil
-	if text, err := d.Marshal(); err != nil || len(text) > maxEdition {
+	if len(d.Canonical()) > maxEdition {
 		return fmt.Errorf("one edition may take %d bytes at most", maxEdition)
 	}
 	return nil
@@ -91,15 +82,8 @@ func (o *Operator) checkPlace(d network.Description) error {
 	if wrong := differences(partFacts(o.Position, own), partFacts(o.Position, drafted)); len(wrong) > 0 {
 		return fmt.Errorf("your part is not as you wrote it (%s); send %s to whoever drafts", wrong[0], o.path(PartFile))
 	}
-	keys, ours := map[string]bool{}, addresses(own)
+	ours := addresses(own)
 	for i, p := range d.Positions {
-		root, _ := x509.ParseCertificate(p.CA) // Check has
-		for _, key := range []string{string(root.RawSubjectPublicKeyInfo), string(p.SigningKey)} {
-			if keys[key] {
-				return fmt.Errorf("position %d has the key of another position; each operator must make its own", i+1)
-			}
-			keys[key] = true
-		}
 		// Their peers and all clients would be sent to our machine.
 		for _, n := range slices.Concat(p.Replicas, p.Workers, p.Gateways) {
 			if i+1 != o.Position && slices.Contains(ours, n.Address) {
@@ -159,9 +143,6 @@ func (o *Operator) Sign(d network.Description, abandon bool, now time.Time) (net
 	signatures[o.Position-1] = root.Sign(d)
 	d.Signatures = signatures
 	text, err := d.Marshal()
-	if err == nil {
-		err = network.DecodeTOML(text, new(network.Description)) // it may be too long for a node to read
-	}
 	// The record is synced before the signature can leave.
 	if err == nil {
 		err = replace(o.path(signedDir, fmt.Sprintf("%s.%d.toml", network.Fingerprint(d.ID()), d.Edition)), text)

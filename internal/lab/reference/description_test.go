@@ -12,11 +12,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"slices"
 	"strings"
 	"time"
 
+	"filippo.io/edwards25519"
 	"github.com/BurntSushi/toml"
 )
 
@@ -31,6 +31,9 @@ type base64Bytes []byte
 
 func (b *base64Bytes) UnmarshalText(text []byte) (err error) {
 	*b, err = base64.StdEncoding.DecodeString(string(text))
+	if base64.StdEncoding.EncodeToString(*b) != string(text) {
+		return errors.New("not canonical base64")
+	}
 	return err
 }
 
@@ -50,7 +53,8 @@ type position struct {
 type network struct {
 	Name            string
 	Genesis         time.Time
-	Period          time.Duration
+	Period          time.Duration `toml:"-"`
+	WrittenPeriod   any           `toml:"period"`
 	Edition         int
 	From            int64
 	Noise, Capacity int
@@ -58,11 +62,29 @@ type network struct {
 	Position        []position
 	Earlier         []*network
 
-	id    []byte
-	roots [3]*x509.Certificate
+	id     []byte
+	signed []byte
+	roots  [3]*x509.Certificate
 }
 
 func readDescription(text string) (*network, error) {
+	n, err := readUnverified(text)
+	if err != nil {
+		return nil, err
+	}
+	for i, root := range n.roots {
+		if !ed25519.Verify(root.PublicKey.(ed25519.PublicKey), join([]byte("deaddrop description"), n.signed), n.Signatures[i]) {
+			return nil, fmt.Errorf("position %d did not sign the description", i+1)
+		}
+	}
+	return n, nil
+}
+
+// readUnverified applies every rule but the verification of the signatures.
+func readUnverified(text string) (*network, error) {
+	if err := checkLines(text); err != nil {
+		return nil, err
+	}
 	n := new(network)
 	meta, err := toml.Decode(text, n)
 	if err != nil {
@@ -71,35 +93,54 @@ func readDescription(text string) (*network, error) {
 	if keys := meta.Undecoded(); len(keys) > 0 {
 		return nil, fmt.Errorf("unknown keys %v", keys)
 	}
-	for _, key := range meta.Keys() {
-		// The TOML reader ignores case.
-		if name := key.String(); name != strings.ToLower(name) {
-			return nil, fmt.Errorf("unknown key %s", name)
-		}
+
+	all := n.editions()
+	for _, e := range all {
+		e.Period = readPeriod(e.WrittenPeriod)
 	}
 	n.id = n.charter()
+
 	var digests []byte
-	all := n.editions()
+	size := 0
 	for i, e := range all {
 		switch {
-		case !e.withinLimits() || len(n.Signatures) != 3 || len(n.Earlier) > 16:
+		case !e.withinLimits() || !e.keysAreSound() || len(n.Signatures) != 3 || len(n.Earlier) > 16:
 			return nil, errors.New("the description breaks a limit")
 		case !bytes.Equal(e.charter(), n.id), e != n && len(e.Signatures)+len(e.Earlier) > 0,
 			i > 0 && (e.Edition <= all[i-1].Edition || e.From <= all[i-1].From):
 			return nil, errors.New("its editions do not belong together")
 		}
 		digests = join(digests, hash(e.canonical()))
+		size += len(e.canonical())
 	}
+	if size > 384<<10 {
+		return nil, errors.New("the editions are too large")
+	}
+
+	n.signed = hash(digests)
 	for i, p := range n.Position {
-		if n.roots[i], err = x509.ParseCertificate(p.CA); err != nil {
-			return nil, err
-		}
-		key, ok := n.roots[i].PublicKey.(ed25519.PublicKey)
-		if !ok || !ed25519.Verify(key, join([]byte("deaddrop description"), hash(digests)), n.Signatures[i]) {
-			return nil, fmt.Errorf("position %d did not sign the description", i+1)
-		}
+		n.roots[i] = must(x509.ParseCertificate(p.CA))
 	}
 	return n, nil
+}
+
+func (n *network) keysAreSound() bool {
+	keys := map[string]bool{}
+	for _, p := range n.Position {
+		root, err := x509.ParseCertificate(p.CA)
+		if err != nil || len(p.CA) > 1024 {
+			return false
+		}
+		rootKey, _ := root.PublicKey.(ed25519.PublicKey)
+		for _, key := range [][]byte{rootKey, p.SigningKey} {
+			point, err := new(edwards25519.Point).SetBytes(key)
+			if err != nil || !bytes.Equal(point.Bytes(), key) || !primeOrder(point.BytesMontgomery()) {
+				return false
+			}
+			keys[string(key)] = true
+		}
+	}
+	return len(keys) == 6
 }
 
 func (n *network) editions() []*network { return append(slices.Clip(n.Earlier), n) }
@@ -118,7 +159,7 @@ func serving(list []node) int {
 }
 
 func (n *network) withinLimits() bool {
-	ok := within(n.Genesis.UTC().Year(), 2000, 2200) && time.Second <= n.Period && n.Period <= time.Hour &&
+	ok := len(n.Name) <= 255 && within(n.Genesis.UTC().Year(), 2000, 2200) && time.Second <= n.Period && n.Period <= time.Hour &&
 		within(n.Edition, 0, 1<<31-1) && n.From >= 0 &&
 		within(n.Noise, 60, 100_000_000) && within(n.Capacity, 1, 200_000_000) && len(n.Position) == 3
 	for i, p := range n.Position {
@@ -133,11 +174,6 @@ func (n *network) withinLimits() bool {
 		}
 	}
 	return ok
-}
-
-func hostPort(address string) bool {
-	_, _, err := net.SplitHostPort(address)
-	return err == nil
 }
 
 func (n *network) charter() []byte {
@@ -161,7 +197,7 @@ func (n *network) canonical() []byte {
 		for _, list := range [][]node{p.Replica, p.Worker, p.Gateway} {
 			b = join(b, u64(uint64(len(list))))
 			for _, x := range list {
-				b = join(b, str([]byte(x.Address)), str([]byte(x.Ledger)), u64(map[bool]uint64{true: 1}[x.Drained]))
+				b = append(b, join(str([]byte(x.Address)), str([]byte(x.Ledger)), u64(map[bool]uint64{true: 1}[x.Drained]))...)
 			}
 		}
 	}
@@ -182,7 +218,7 @@ func unpack(frames io.Reader) (*network, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, err := io.ReadAll(io.LimitReader(r, 1<<20))
+	text, err := io.ReadAll(io.LimitReader(r, 1<<20+1))
 	if err != nil {
 		return nil, err
 	}

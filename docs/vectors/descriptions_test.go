@@ -1,0 +1,185 @@
+package vectors
+
+import (
+	"crypto/ed25519"
+	"crypto/sha512"
+	"crypto/x509"
+	"encoding/base64"
+	"math/big"
+	"slices"
+	"strings"
+
+	"filippo.io/edwards25519"
+
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+)
+
+// syntaxCases spell network.toml in other ways. A lenient parser reads the signed
+// values from the invalid ones too, so only their syntax can get them refused.
+func syntaxCases(n *network.Network) (cases []vector) {
+	text := string(n.Text())
+	add := func(valid bool, name, old, replacement string) {
+		if !strings.Contains(text, old) {
+			panic("network.toml does not contain " + old)
+		}
+		cases = append(cases, vector{Name: name, Valid: valid, TOML: strings.ReplaceAll(text, old, replacement)})
+	}
+	const genesis = "2026-01-01T00:00:00Z"
+	key := base64.StdEncoding.EncodeToString(n.Newest().Positions[0].SigningKey)
+
+	add(true, "lines that end in CR LF", "\n", "\r\n")
+	add(true, "tabs and comments", "\n", "\t# \"ü\t\n\t")
+	add(true, "no spaces", " = ", "=")
+	add(true, "defaults left out", "from = 0\n", "")
+	add(true, "defaults written out", "[[position.worker]]\n", "[[position.worker]]\nledger = \"\"\ndrained = false\n")
+	add(true, "genesis with nine decimals, west of UTC", genesis, "2025-12-31T23:30:00.000000000-00:30")
+	add(true, "a period in every unit", `"30s"`, `"0h0m029s999ms998us1.5µs500ns"`)
+
+	add(false, "genesis with no offset", genesis, "2026-01-01T00:00:00")
+	add(false, "genesis as a date", genesis, "2026-01-01")
+	add(false, "genesis as a string", genesis, `"`+genesis+`"`)
+	add(false, "genesis with ten decimals", genesis, "2026-01-01T00:00:00.0000000001Z")
+	add(false, "genesis with a space for the T", genesis, "2026-01-01 00:00:00Z")
+	add(false, "genesis in lower case", genesis, strings.ToLower(genesis))
+	add(false, "genesis with no seconds", genesis, "2026-01-01T00:00Z")
+	add(false, "genesis with an offset of 24 hours", genesis, "2026-01-02T00:00:00+24:00")
+	add(false, "genesis with an offset of 60 minutes", genesis, "2026-01-01T01:00:00+00:60")
+	add(false, "a period with a sign", `"30s"`, `"+30s"`)
+	add(false, "a period with no digit after its point", `"30s"`, `"30.s"`)
+	add(false, "a period with no digit before its point", `"30s"`, `".5m"`)
+	add(false, "a period with a Greek mu, U+03BC", `"30s"`, "\"30000000\u03bcs\"")
+	add(false, "a period with a fraction of a nanosecond", `"30s"`, `"30.0000000001s"`)
+	add(false, "a period of 65 bytes", `"30s"`, `"`+strings.Repeat("0", 62)+`30s"`)
+	add(false, "base64 with a line break", key, key[:20]+`\n`+key[20:])
+	add(false, "base64 with unused bits set", key, key[:42]+string(key[42]+1)+"=")
+	add(false, "base64 with no padding", key, key[:43])
+	add(false, "an integer with a sign", "from = 0", "from = +0")
+	add(false, "an integer in hexadecimal", "shards = 2", "shards = 0x2")
+	add(false, "an integer with a leading zero", "shards = 2", "shards = 02")
+	add(false, "a string in single quotes", `"test"`, `'test'`)
+	add(false, "a string in triple quotes", `"test"`, `"""test"""`)
+	add(false, "a string with a Unicode escape", `"test"`, `"t\u0065st"`)
+	add(false, "a quoted key", "noise =", `"noise" =`)
+	add(false, "a key in upper case", "noise =", "NOISE =")
+	add(false, "a key with a long s, which folds to s", "noise =", "\"noi\u017fe\" =")
+	add(false, "a key set twice", "from = 0\n", "from = 0\nfrom = 0\n")
+	add(false, "a header with spaces", "[[position]]", "[[ position ]]")
+	add(false, "an empty list in place of tables", "from = 0\n", "from = 0\nearlier = []\n")
+	add(false, "a list with a comma at its end", "\"]\n", "\",]\n")
+	add(false, "a list on several lines", `", "`, "\",\n\"")
+	add(false, "a byte order mark", "name =", "\ufeffname =")
+	add(false, "a control character in a comment", "from = 0", "from = 0 # \x1b")
+	add(false, "a CR with no LF", "from = 0\n", "from = 0\r\r\n")
+	return cases
+}
+
+// valueCases are well formed and signed.
+func valueCases(n *network.Network, f *nt.Founders) (cases []vector) {
+	type D = network.Description
+	add := func(valid bool, name string, change func(*D, *nt.Founders)) {
+		d := nt.Must(network.Decode(n.Text()))
+		signers := *f
+		change(&d, &signers)
+		cases = append(cases, vector{Name: name, Valid: valid, TOML: string(nt.Must(nt.Sign(d, &signers).Marshal()))})
+	}
+	name := func(valid bool, what, name string) {
+		add(valid, what, func(d *D, _ *nt.Founders) { d.Name = name })
+	}
+	address := func(valid bool, what, address string) {
+		add(valid, what, func(d *D, _ *nt.Founders) { d.Positions[0].Gateways[0].Address = address })
+	}
+	signingKey := func(what string, key []byte) {
+		add(false, what, func(d *D, _ *nt.Founders) { d.Positions[1].SigningKey = key })
+	}
+	place := func(valid bool, what string, list func(*D) *[]network.Node, node network.Node) {
+		add(valid, what, func(d *D, _ *nt.Founders) { *list(d) = append(*list(d), node) })
+	}
+
+	name(true, "a name with both escapes and a #", `"a" \ #b`)
+	name(true, "a name of 255 bytes", strings.Repeat("n", 255))
+	name(false, "a name of 256 bytes", strings.Repeat("n", 256))
+	name(false, "a name with a control character", "a\x1b")
+
+	address(true, "an IPv6 address, and port 65535", "[2001:db8::1]:65535")
+	address(true, "a host of 253 bytes", strings.Repeat("h", 253)+":1")
+	address(false, "a host of 254 bytes", strings.Repeat("h", 254)+":1")
+	address(false, "port 65536", "example.org:65536")
+	address(false, "port 70000", "example.org:70000")
+	address(false, "port 0", "example.org:0")
+	address(false, "a port with a leading zero", "example.org:0443")
+	address(false, "a port by name", "example.org:https")
+	address(false, "no port", "example.org:")
+	address(false, "no host", ":443")
+	address(false, "a host with a space", "example org:443")
+	address(false, "a host that begins with a hyphen", "-example.org:443")
+	address(false, "a name in brackets", "[example.org]:443")
+	address(false, "an IPv6 address with a zone", "[fe80::1%eth0]:443")
+
+	order4 := nt.Must(new(edwards25519.Point).SetBytes(make([]byte, 32)))
+	signingKey("two positions with one signing key", n.Newest().Positions[0].SigningKey)
+	signingKey("a root's key as a signing key", f.Authorities[0].Key.Public().(ed25519.PublicKey))
+	signingKey("a signing key that is the identity", edwards25519.NewIdentityPoint().Bytes())
+	signingKey("a signing key of mixed order", new(edwards25519.Point).Add(edwards25519.NewGeneratorPoint(), order4).Bytes())
+	signingKey("a signing key that is not on the curve", new([32]byte{2})[:])
+
+	root := func(what, subject string, owner int) {
+		add(false, what, func(d *D, signers *nt.Founders) {
+			template := &x509.Certificate{SerialNumber: big.NewInt(2), NotBefore: d.Genesis, NotAfter: d.Genesis.AddDate(1, 0, 0)}
+			template.Subject.CommonName = subject
+			key := f.Authorities[owner].Key
+			d.Positions[1].CA = nt.Must(x509.CreateCertificate(nil, template, template, key.Public(), key))
+			signers.Authorities[1] = f.Authorities[owner]
+		})
+	}
+	root("two roots with one key", "another", 0)
+	root("a root of over 1,024 bytes", strings.Repeat("r", 500), 1)
+	add(false, "two positions with one root", func(d *D, signers *nt.Founders) {
+		d.Positions[1].CA = d.Positions[0].CA
+		signers.Authorities[1] = f.Authorities[0]
+	})
+
+	replicas := func(d *D) *[]network.Node { return &d.Positions[1].Replicas }
+	workers := func(d *D) *[]network.Node { return &d.Positions[1].Workers }
+	gateways := func(d *D) *[]network.Node { return &d.Positions[1].Gateways }
+	place(true, "a vacant worker", workers, network.Node{})
+	place(false, "a drained worker with no address", workers, network.Node{Drained: true})
+	place(false, "a worker with a ledger", workers, network.Node{Address: "a:1", Ledger: "a:2"})
+	place(false, "a fourth replica that is vacant", replicas, network.Node{})
+	place(false, "a fourth replica that is drained", replicas, network.Node{Address: "a:1", Ledger: "a:2", Drained: true})
+	place(false, "a vacant gateway in position 2", gateways, network.Node{})
+	place(false, "a drained gateway in position 2", gateways, network.Node{Address: "a:1", Drained: true})
+
+	return append(cases, signatureCases(n, f)...)
+}
+
+// signatureCases tell the Ed25519 verification rules apart.
+func signatureCases(n *network.Network, f *nt.Founders) (cases []vector) {
+	add := func(name string, signature []byte) {
+		d := nt.Must(network.Decode(n.Text()))
+		d.Signatures[0] = signature
+		cases = append(cases, vector{Name: name, TOML: string(nt.Must(d.Marshal()))})
+	}
+
+	// S + ℓ satisfies the verification equation as S does.
+	genuine := n.Newest().Signatures[0]
+	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
+	s := slices.Clone(genuine[32:])
+	slices.Reverse(s)
+	order.Add(order, new(big.Int).SetBytes(s)).FillBytes(s)
+	slices.Reverse(s)
+	add("a signature whose S is not reduced", slices.Concat(genuine[:32], s))
+
+	// With R = B + T for a point T of order 4, S = 1 + ka satisfies only the cofactored equation.
+	key := f.Authorities[0].Key
+	hash := n.Newest().Hash()
+	expanded := sha512.Sum512(key.Seed())
+	secret := nt.Must(edwards25519.NewScalar().SetBytesWithClamping(expanded[:32]))
+	one := nt.Must(edwards25519.NewScalar().SetCanonicalBytes(new([32]byte{1})[:]))
+	order4 := nt.Must(new(edwards25519.Point).SetBytes(make([]byte, 32)))
+	r := new(edwards25519.Point).Add(edwards25519.NewGeneratorPoint(), order4).Bytes()
+	challenge := sha512.Sum512(slices.Concat(r, key[32:], []byte("deaddrop description"), hash[:]))
+	k := nt.Must(edwards25519.NewScalar().SetUniformBytes(challenge[:]))
+	add("a signature that passes only the cofactored check", slices.Concat(r, k.MultiplyAdd(k, secret, one).Bytes()))
+	return cases
+}
