@@ -1,6 +1,6 @@
 module github.com/harborline/deaddrop
 
-go 1.26.0
+go 1.26.4
 
 require (
 	filippo.io/edwards25519 v1.2.0
@@ -8,6 +8,7 @@ require (
 	github.com/alecthomas/kong v1.17.0
 	github.com/armon/go-socks5 v0.0.0-20160902184237-e75332964ef5
 	github.com/boombuler/barcode v1.1.1
+	github.com/c2sp/wycheproof v0.0.0-20260902155932-3fa63dd0344a
 	github.com/chromedp/cdproto v0.160.1
 	github.com/chromedp/chromedp v0.24.0
 	github.com/klauspost/compress v1.20.5

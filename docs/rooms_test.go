@@ -70,3 +70,9 @@ func TestPublicPackagesPullInNoServer(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTestsLinkWycheproof(t *testing.T) {
+	if strings.Contains(list(t, "-deps", "../cmd/...", "../client", "../messenger", "../examples/..."), "wycheproof") {
+		t.Error("a program or a public package would link Wycheproof's vectors")
+	}
+}
