@@ -1,0 +1,255 @@
+package connlimit
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A Queue holds connections that are not yet authenticated. It limits how many there are
+// (slots), and how many of them compute at once (turns). It shares both fairly between
+// source addresses, so a flood slows down and displaces its own connections first:
+//
+//   - When the slots are full, the source that holds the most loses the connection that
+//     has made no progress for longest.
+//   - Turns go to the sources in rotation, and within a source to its oldest connection.
+//
+// Both choices scan every slot, so a queue should have no more than a few hundred.
+type Queue struct {
+	slots int
+
+	mu        sync.Mutex
+	freeTurns int
+	pending   []*Pending // oldest first
+	sources   map[netip.Addr]*source
+	clock     uint64 // counts arrivals and turns, to put them in order
+}
+
+type source struct {
+	address  netip.Addr
+	slots    int
+	lastTurn uint64
+}
+
+// NewQueue returns an empty queue.
+func NewQueue(slots, turns int) *Queue {
+	return &Queue{slots: slots, freeTurns: turns, sources: map[netip.Addr]*source{}}
+}
+
+// Source returns the address under which a "host:port" is counted: the IPv4 address, or
+// the /64 prefix of an IPv6 address, since one host can use all of that. It returns the
+// zero address if the host is not an IP address.
+func Source(hostPort string) netip.Addr {
+	parsed, _ := netip.ParseAddrPort(hostPort)
+	address := parsed.Addr().Unmap()
+	if !address.Is6() {
+		return address
+	}
+	prefix, _ := address.Prefix(64)
+	return prefix.Addr()
+}
+
+// A Pending is a connection that holds a slot until it is released or closed.
+type Pending struct {
+	net.Conn
+	queue  *Queue
+	source *source
+
+	// The queue's lock guards the rest.
+	progress uint64    // the queue's clock at its arrival or its latest turn
+	waiter   chan bool // not nil while it waits; receives whether it got a turn
+	left     bool
+}
+
+// Add gives raw a slot, and closes another connection if there was none free.
+func (q *Queue) Add(raw net.Conn) *Pending {
+	address := Source(raw.RemoteAddr().String())
+
+	q.mu.Lock()
+	q.clock++
+	from := q.sources[address]
+	if from == nil {
+		from = &source{address: address, lastTurn: q.clock}
+		q.sources[address] = from
+	}
+	from.slots++
+	p := &Pending{Conn: raw, queue: q, source: from, progress: q.clock}
+	q.pending = append(q.pending, p)
+
+	var evicted *Pending
+	if len(q.pending) > q.slots {
+		evicted = q.victim()
+		q.remove(evicted)
+	}
+	q.mu.Unlock()
+
+	if evicted != nil {
+		evicted.Conn.Close()
+	}
+	return p
+}
+
+func (q *Queue) victim() *Pending {
+	victim := q.pending[0]
+	for _, p := range q.pending[1:] {
+		excess := p.source.slots - victim.source.slots
+		if excess > 0 || (excess == 0 && p.progress < victim.progress) {
+			victim = p
+		}
+	}
+	return victim
+}
+
+func (q *Queue) remove(p *Pending) {
+	p.left = true
+	i := slices.Index(q.pending, p)
+	q.pending = slices.Delete(q.pending, i, i+1)
+
+	p.source.slots--
+	if p.source.slots == 0 {
+		delete(q.sources, p.source.address)
+	}
+
+	if p.waiter != nil {
+		p.waiter <- false
+		p.waiter = nil
+	}
+}
+
+// release frees the slot and leaves the connection open. It reports whether the
+// connection still had its slot.
+func (p *Pending) release() bool {
+	p.queue.mu.Lock()
+	defer p.queue.mu.Unlock()
+
+	if p.left {
+		return false
+	}
+	p.queue.remove(p)
+	return true
+}
+
+// Close frees the slot and closes the connection.
+func (p *Pending) Close() error {
+	p.release()
+	return p.Conn.Close()
+}
+
+// takeTurn waits for a turn. It returns false if the connection loses its slot first.
+func (p *Pending) takeTurn() bool {
+	q := p.queue
+	granted := make(chan bool, 1)
+
+	q.mu.Lock()
+	if p.left {
+		granted <- false
+	} else {
+		p.waiter = granted
+		q.grantTurn()
+	}
+	q.mu.Unlock()
+
+	return <-granted
+}
+
+func (q *Queue) returnTurn() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+
+	q.freeTurns++
+	q.grantTurn()
+}
+
+func (q *Queue) grantTurn() {
+	if q.freeTurns == 0 {
+		return
+	}
+
+	var next *Pending
+	for _, p := range q.pending {
+		if p.waiter != nil && (next == nil || p.source.lastTurn < next.source.lastTurn) {
+			next = p
+		}
+	}
+	if next == nil {
+		return
+	}
+
+	q.freeTurns--
+	q.clock++
+	next.progress = q.clock
+	next.source.lastTurn = q.clock
+	next.waiter <- true
+	next.waiter = nil
+}
+
+// HandshakeQueued is Handshake for a connection in a Queue. It computes only during the
+// connection's turns, gives up after timeout, and frees the slot either way.
+func (s *Server) HandshakeQueued(p *Pending, timeout time.Duration) (*Conn, error) {
+	timer := time.AfterFunc(timeout, func() { p.Close() })
+	defer timer.Stop()
+
+	scheduled := &scheduledConn{Conn: p.Conn, pending: p}
+	conn, err := s.Handshake(scheduled)
+	scheduled.endTurn()
+	scheduled.pending = nil
+
+	if !p.release() && err == nil {
+		return nil, net.ErrClosed
+	}
+	return conn, err
+}
+
+// A scheduledConn returns handshake bytes only while it holds a turn, and gives the turn
+// back before it waits for the network. So a silent or slow peer delays nobody.
+type scheduledConn struct {
+	net.Conn
+	pending *Pending // nil after the handshake
+	unread  []byte
+	hasTurn bool
+}
+
+func (c *scheduledConn) Read(b []byte) (int, error) {
+	if len(c.unread) == 0 {
+		if c.pending == nil {
+			return c.Conn.Read(b)
+		}
+
+		// Read a whole flight of records, so that it takes one turn and not one for each.
+		c.endTurn()
+		flight := make([]byte, 2<<10)
+		n, err := c.Conn.Read(flight)
+		if n == 0 {
+			return 0, err
+		}
+		c.unread = flight[:n]
+	}
+
+	if c.pending != nil && !c.hasTurn {
+		c.hasTurn = c.pending.takeTurn()
+		if !c.hasTurn {
+			return 0, net.ErrClosed
+		}
+	}
+
+	n := copy(b, c.unread)
+	c.unread = c.unread[n:]
+	if len(c.unread) == 0 {
+		c.unread = nil
+	}
+	return n, nil
+}
+
+func (c *scheduledConn) Write(b []byte) (int, error) {
+	c.endTurn()
+	return c.Conn.Write(b)
+}
+
+func (c *scheduledConn) endTurn() {
+	if c.hasTurn {
+		c.hasTurn = false
+		c.pending.queue.returnTurn()
+	}
+}

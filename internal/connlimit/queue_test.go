@@ -1,0 +1,94 @@
+package connlimit
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/bubble"
+)
+
+// An addressedConn claims to come from another address.
+type addressedConn struct {
+	net.Conn
+	from string
+}
+
+func (c addressedConn) RemoteAddr() net.Addr {
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.MustParseAddr(c.from), 1))
+}
+
+func arrive(q *Queue, from string) (near net.Conn, pending *Pending) {
+	near, far := net.Pipe()
+	return near, q.Add(addressedConn{far, from})
+}
+
+func TestAFloodDisplacesOnlyItsOwnConnections(t *testing.T) {
+	q := NewQueue(8, 1)
+	_, peer := arrive(q, "192.0.2.1")
+	for i := range 100 {
+		arrive(q, "198.51.100.1")
+		arrive(q, fmt.Sprintf("2001:db8::%x", i)) // one /64
+	}
+
+	if len(q.pending) != 8 || len(q.sources) != 3 {
+		t.Errorf("the queue holds %d connections from %d sources, want 8 from 3", len(q.pending), len(q.sources))
+	}
+	if !peer.release() {
+		t.Error("the peer lost its slot")
+	}
+}
+
+func TestHandshakesComputeInTurnsThatRotateBetweenSources(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const work = 100 * time.Millisecond
+		start := time.Now()
+		served := make(chan string, 100)
+		server := NewServer(&tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			served <- fmt.Sprint(hello.ServerName, " at ", time.Since(start))
+			time.Sleep(work)
+			return nil, net.ErrClosed
+		}})
+
+		q := NewQueue(100, 1)
+		connect := func(name, from string) {
+			near, pending := arrive(q, from)
+			go server.HandshakeQueued(pending, 450*time.Millisecond)
+			switch name {
+			case "silent":
+			case "slow":
+				near.Write([]byte{22, 3})
+				go io.Copy(io.Discard, near)
+			default:
+				go tls.Client(near, &tls.Config{ServerName: name}).Handshake()
+			}
+			synctest.Wait()
+		}
+		connect("silent", "198.51.100.2")
+		connect("slow", "198.51.100.3")
+		for range 20 {
+			connect("flood", "198.51.100.1")
+		}
+		connect("peer", "192.0.2.1")
+		time.Sleep(time.Minute)
+
+		close(served)
+		var order []string
+		for event := range served {
+			order = append(order, event)
+		}
+		want := []string{"flood at 0s", "flood at 100ms", "peer at 200ms", "flood at 300ms", "flood at 400ms"}
+		if !slices.Equal(order, want) {
+			t.Errorf("got %q, want %q", order, want)
+		}
+		if len(q.pending) != 0 || len(q.sources) != 0 || q.freeTurns != 1 {
+			t.Errorf("left over: %d connections, %d sources, %d free turns", len(q.pending), len(q.sources), q.freeTurns)
+		}
+	})
+}
