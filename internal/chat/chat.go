@@ -27,6 +27,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -58,6 +59,10 @@ type Config struct {
 	// Cards are desks' cards that the page offers to knock at.
 	Cards []string
 }
+
+// maxUnauthenticated is the most connections that have not shown the secret in the
+// page's address. Any user of the machine can open them.
+const maxUnauthenticated = 64
 
 // A Server is the page, and the messenger behind it once the store is open.
 type Server struct {
@@ -98,13 +103,13 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 		}
 	}
 	web := &http.Server{
-		Handler:        guard(host, secret, s.routes()),
+		Handler:        guard(host, secret, connlimit.Authenticated(s.routes())),
 		ReadTimeout:    3 * longestWatch,
 		WriteTimeout:   6 * longestWatch,
 		MaxHeaderBytes: 64 << 10,
 		ErrorLog:       log.New(io.Discard, "", 0), // its lines may quote a request
 	}
-	go func() { s.stop(web.Serve(listener)) }()
+	go func() { s.stop(connlimit.ServeHTTP(web, listener, maxUnauthenticated)) }()
 	go func() {
 		defer close(s.done)
 		select {

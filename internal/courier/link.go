@@ -2,13 +2,13 @@ package courier
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/network"
 )
@@ -58,8 +58,8 @@ func TLS(n *network.Network, dial func(ctx context.Context, network, address str
 		}
 		config := n.DialTLS(id)
 		config.NextProtos = []string{frame.ALPN}
-		conn := tls.Client(raw, config)
-		if err = conn.HandshakeContext(ctx); err == nil && conn.ConnectionState().NegotiatedProtocol != frame.ALPN {
+		conn, err := connlimit.Client(ctx, raw, config)
+		if err == nil && conn.ConnectionState().NegotiatedProtocol != frame.ALPN {
 			err = fmt.Errorf("it does not speak %s", frame.ALPN)
 		}
 		if err != nil {
@@ -165,7 +165,7 @@ func (c *Courier) leave(l *link, why error) {
 // hangUp goes under TLS, which would first write a farewell, and wait on a
 // gateway that reads nothing.
 func hangUp(conn net.Conn) {
-	if secure, ok := conn.(*tls.Conn); ok {
+	if secure, ok := conn.(*connlimit.Conn); ok {
 		conn = secure.NetConn()
 	}
 	conn.Close()

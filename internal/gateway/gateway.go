@@ -28,6 +28,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/board"
 	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/network"
@@ -69,6 +70,9 @@ type Gateway struct {
 	announcements atomic.Pointer[[]announcement]
 	unconfirmed   atomic.Int64  // uploads that wait for a shard
 	state         atomic.Uint32 // the frame.State at the last tick
+
+	securing sync.Once
+	secure   *connlimit.Server // made from TLS at the first handshake
 
 	packing sync.Mutex
 	packed  description
@@ -160,11 +164,12 @@ func (g *Gateway) admit(c *conn) {
 	g.tasks.Go(func() {
 		<-g.turns // here, so that goroutines cannot pile up unstarted either
 		if g.TLS != nil {
-			var err error
-			if c.raw, err = g.handshake(c.socket); err != nil {
+			secure, err := g.handshake(c.socket)
+			if err != nil {
 				g.drop(c)
 				return
 			}
+			c.raw = secure
 		}
 		g.reseat(c, g.seats.greet)
 		// A new goroutine, so that the handshake's large stack is not kept.

@@ -2,11 +2,12 @@ package gateway
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"os"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/connlimit"
 )
 
 const (
@@ -35,12 +36,13 @@ type greeter struct {
 	answered bool
 }
 
-func (g *Gateway) handshake(raw net.Conn) (net.Conn, error) {
+func (g *Gateway) handshake(raw net.Conn) (*connlimit.Conn, error) {
+	g.securing.Do(func() { g.secure = connlimit.NewPublicServer(g.TLS) })
+
 	under := &greeter{Conn: raw, gateway: g, limit: time.Now().Add(max(g.Net.Period, handshakeTimeout))}
 	defer under.release()
 	raw.SetDeadline(time.Now().Add(handshakeTimeout))
-	secure := tls.Server(under, g.TLS)
-	return secure, secure.Handshake()
+	return g.secure.Handshake(under)
 }
 
 func (c *greeter) release() {
@@ -66,6 +68,9 @@ func (c *greeter) Read(b []byte) (int, error) {
 		if err := c.readAhead(maxHello / 2); err != nil {
 			return 0, err
 		}
+	}
+	// A second hello may have been read ahead with the first, and needs a turn too.
+	if !c.turn && !c.answered {
 		if err := c.queue(); err != nil {
 			return 0, err
 		}

@@ -50,3 +50,22 @@ func TestOnlyLiveHandshakesTakeATurn(t *testing.T) {
 		}
 	})
 }
+
+// A client can provoke a HelloRetryRequest and send its second hello with the first.
+func TestAHelloThatWasReadAheadTakesATurn(t *testing.T) {
+	g := &Gateway{ctx: t.Context(), turns: make(chan struct{}, 1)}
+	near, far := net.Pipe()
+	defer near.Close()
+	go func() {
+		near.Write([]byte("12"))
+		near.Read(make([]byte, minAnswer))
+	}()
+
+	c := &greeter{Conn: far, gateway: g}
+	c.Read(make([]byte, 1))
+	c.Write([]byte("retry"))
+	c.Read(make([]byte, 1))
+	if len(g.turns) != 1 {
+		t.Error("the second hello was returned without a turn")
+	}
+}

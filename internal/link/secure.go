@@ -6,10 +6,12 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/internal/network"
 )
 
@@ -40,9 +42,8 @@ func dial(ctx context.Context, node *config.Node, to network.ID, address string,
 	}
 	cfg := node.Present(node.Net.DialTLS(to))
 	cfg.DynamicRecordSizingDisabled = true
-	conn := tls.Client(raw, cfg)
-	if err := conn.HandshakeContext(ctx); err != nil {
-		raw.Close()
+	conn, err := connlimit.Client(ctx, raw, cfg)
+	if err != nil {
 		return nil, err
 	}
 	return watched{conn, node.Net.Watch(to, conn.ConnectionState().PeerCertificates, raw)}, nil
@@ -79,7 +80,7 @@ func ServeTLS(server *http.Server, l net.Listener, node *config.Node, only *Grou
 	server.ConnState = func(c net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew:
-			conn := c.(*tls.Conn)
+			conn := c.(*accepted)
 			s := conn.ConnectionState()
 			releases.Store(c, node.Net.Watch(Peer(&s), s.PeerCertificates, conn.NetConn()))
 		case http.StateClosed:
@@ -88,10 +89,22 @@ func ServeTLS(server *http.Server, l net.Listener, node *config.Node, only *Grou
 			}
 		}
 	}
-	return server.Serve(newListener(l, cfg, func(s tls.ConnectionState) int {
+	guest := func(s tls.ConnectionState) int {
 		if from := Peer(&s); from.Position != node.ID.Position {
 			return from.Position
 		}
 		return 0
-	}))
+	}
+	return server.Serve(newListener(l, cfg, guest, serverAddresses(node.Net)...))
+}
+
+// serverAddresses lists every server in the newest description.
+func serverAddresses(n *network.Network) []string {
+	var addresses []string
+	for _, position := range n.Newest().Positions {
+		for _, server := range slices.Concat(position.Replicas, position.Workers, position.Gateways) {
+			addresses = append(addresses, server.Address)
+		}
+	}
+	return addresses
 }

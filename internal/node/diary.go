@@ -11,9 +11,8 @@ import (
 	"net/netip"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/metrics"
@@ -45,6 +44,13 @@ func openDiary(ctx context.Context, cfg *config.Node, log *slog.Logger) (*health
 	return diary, nil
 }
 
+// Whoever can reach a port that has no authentication must not get the node's files or
+// processors. Each such port holds this many connections, and starts one request in each interval.
+const (
+	plainConnections = 32
+	plainInterval    = 20 * time.Millisecond
+)
+
 // servePlain serves HTTP with no TLS, unless the address is empty.
 func servePlain(ctx context.Context, address string, h http.Handler, longest time.Duration) error {
 	if address == "" {
@@ -54,9 +60,9 @@ func servePlain(ctx context.Context, address string, h http.Handler, longest tim
 	if err != nil {
 		return err
 	}
-	server := &http.Server{Handler: h, ReadTimeout: 5 * time.Second, WriteTimeout: longest, MaxHeaderBytes: 8 << 10}
+	server := &http.Server{Handler: connlimit.Paced(h, plainInterval), ReadTimeout: 5 * time.Second, WriteTimeout: longest, MaxHeaderBytes: 8 << 10}
 	context.AfterFunc(ctx, func() { server.Close() })
-	go server.Serve(netutil.LimitListener(l, 32)) // whoever can reach it must not take the node's files
+	go connlimit.ServeHTTP(server, l, plainConnections)
 	return nil
 }
 

@@ -5,7 +5,6 @@ package status
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"net"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/gossip"
 	"github.com/harborline/deaddrop/internal/health"
@@ -70,15 +70,19 @@ func visit(ctx context.Context, operator *config.Node, id network.ID) (r health.
 		address = listed.Address
 	}
 	open := operator.Net.RoundAt(time.Now())
-	dialer := tls.Dialer{Config: operator.Net.DialTLS(id)}
-	dialer.Config.NextProtos = []string{frame.ALPN}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return r, err
+	}
+	secure := operator.Net.DialTLS(id)
+	secure.NextProtos = []string{frame.ALPN}
+	conn, err := connlimit.Client(ctx, raw, secure)
 	if err != nil {
 		return r, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	r.Expires = health.Expiry(conn.(*tls.Conn).ConnectionState().PeerCertificates)
+	r.Expires = health.Expiry(conn.ConnectionState().PeerCertificates)
 	for {
 		f, err := frame.Read(conn)
 		if err != nil {

@@ -2,13 +2,13 @@ package load
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/internal/courier"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/check"
@@ -30,7 +30,7 @@ type client struct {
 	mu       sync.Mutex
 	life     *life // nil while it is away
 	lives    int   // how many it has had
-	conn     *tls.Conn
+	conn     *connlimit.Conn
 	gateway  int // of conn
 	lane     int // what the record calls conn
 	pin      int // the only gateway that it dials, from 1; 0 for any
@@ -108,7 +108,7 @@ func (c *client) dial(ctx context.Context, gateway, lane int, patience time.Dura
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.conn, c.gateway, c.lane = conn.(*tls.Conn), gateway, lane
+	c.conn, c.gateway, c.lane = conn.(*connlimit.Conn), gateway, lane
 	for _, round := range c.dropped {
 		c.g.recorder.mark(round, c.number, check.Rejoined)
 	}

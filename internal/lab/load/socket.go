@@ -2,11 +2,11 @@ package load
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/internal/lab/wire"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 )
@@ -32,7 +32,7 @@ func dialSocket(dial wire.Dial) wire.Dial {
 
 func (s *socket) tcp() *net.TCPConn { return wire.TCP(s.Conn) }
 
-func socketOf(conn net.Conn) *socket { return conn.(*tls.Conn).NetConn().(*socket) }
+func socketOf(conn net.Conn) *socket { return conn.(*connlimit.Conn).NetConn().(*socket) }
 
 // partBy says what Close will do. A socket that vanishes stays open and unread
 // for a time, so that the gateway gets no sign.
