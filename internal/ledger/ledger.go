@@ -48,6 +48,9 @@ type Ledger struct {
 	inTouch  time.Time // when member last heard from a majority
 	floor    uint64    // floor and records are the local view: committed, but perhaps behind
 	records  map[name][]byte
+	closed   uint64 // closed and summary are the view's too; see Close
+	summary  []byte
+	revision int64         // of the view's latest write
 	proposed map[name]bool // records that some Put is proposing now
 	changed  chan struct{} // closed and replaced when any of the above changes
 }

@@ -9,10 +9,12 @@ import (
 	"maps"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// ErrGone is returned for a round under the floor. Its records, if it had any, are deleted.
+// ErrGone is returned for a round under the floor, whose records are deleted, and for a record
+// that a closed round does not have.
 var ErrGone = errors.New("ledger: round is under the floor")
 
 const (
@@ -21,8 +23,10 @@ const (
 	// A write that went to a dead leader gets no answer, so it is sent again after this long.
 	retryAfter = 250 * time.Millisecond
 
-	floorKey     = "floor" // absent until the first Forget
-	recordPrefix = "r"     // then the round, big-endian, then the kind
+	floorKey     = "floor"  // absent until the first Forget
+	closedKey    = "closed" // this and the next are absent until the first Close
+	summaryKey   = "summary"
+	recordPrefix = "r" // then the round, big-endian, then the kind
 )
 
 type name struct {
@@ -55,28 +59,35 @@ func (l *Ledger) Put(ctx context.Context, round uint64, kind string, value []byt
 	}
 	if ours {
 		defer l.update(func() { delete(l.proposed, n) })
-		putIfAbsent := clientv3.OpTxn(
-			[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(n.key()), "=", 0)},
-			[]clientv3.Op{clientv3.OpPut(n.key(), string(value))}, nil)
-		if err := l.propose(ctx, unlessGone(round, putIfAbsent), known); err != nil {
+		put := putOp(n, value)
+		if err := l.propose(ctx, func() clientv3.Op { return put }, known); err != nil {
 			return nil, err
 		}
 	}
 	return l.Wait(ctx, round, kind)
 }
 
+// putOp writes a record unless it exists, or its round is closed or forgotten.
+func putOp(n name, value []byte) clientv3.Op {
+	putIfAbsent := clientv3.OpTxn(
+		[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(n.key()), "=", 0)},
+		[]clientv3.Op{clientv3.OpPut(n.key(), string(value))}, nil)
+	return unlessGone(n.round, unlessUnder(closedKey, n.round, putIfAbsent))
+}
+
 // Wait blocks until the record is committed and has reached this replica.
 func (l *Ledger) Wait(ctx context.Context, round uint64, kind string) ([]byte, error) {
 	n := name{round, kind}
 	var value []byte
-	var gone bool
+	var found bool
 	if err := l.await(ctx, func() bool {
-		value, gone = l.records[n], round < l.floor
+		value, found = l.records[n]
+		found = found && round >= l.floor
 		return l.knows(n)
 	}); err != nil {
 		return nil, err
 	}
-	if gone {
+	if !found {
 		return nil, ErrGone
 	}
 	return bytes.Clone(value), nil
@@ -91,30 +102,40 @@ func (l *Ledger) Forget(ctx context.Context, below uint64) error {
 	raise := unlessGone(below-1,
 		clientv3.OpPut(floorKey, ordered(below)),
 		clientv3.OpDelete(recordPrefix, clientv3.WithRange(name{round: below}.key())))
-	return l.propose(ctx, raise, func() bool { return l.floor >= below })
+	return l.propose(ctx, func() clientv3.Op { return raise }, func() bool { return l.floor >= below })
 }
 
-// unlessGone guards ops by the floor, in the same transaction. Comparing an absent key is false.
+// unlessGone guards ops by the floor, in the same transaction.
 // The floor that Init set needs no guard here: a joined view is never under it.
 func unlessGone(round uint64, ops ...clientv3.Op) clientv3.Op {
-	gone := clientv3.Compare(clientv3.Value(floorKey), ">", ordered(round))
-	return clientv3.OpTxn([]clientv3.Cmp{gone}, nil, ops)
+	return unlessUnder(floorKey, round, ops...)
+}
+
+// unlessUnder runs ops unless round is under the one stored at key. Comparing an absent key is false.
+func unlessUnder(key string, round uint64, ops ...clientv3.Op) clientv3.Op {
+	under := clientv3.Compare(clientv3.Value(key), ">", ordered(round))
+	return clientv3.OpTxn([]clientv3.Cmp{under}, nil, ops)
 }
 
 // knows reports whether the view has the final answer for n. The lock must be held.
 func (l *Ledger) knows(n name) bool {
 	_, ok := l.records[n]
-	return ok || n.round < l.floor
+	return ok || n.round < l.firstOpen()
 }
 
-// propose sends op, which must be harmless when repeated or late, until the view satisfies done.
+// propose sends an operation until the view satisfies done. build makes it anew for each attempt,
+// under the lock, and it must be harmless when repeated or late.
 // Judging by the view means that a write slower than retryAfter still counts when it lands.
-func (l *Ledger) propose(ctx context.Context, op clientv3.Op, done func() bool) error {
+func (l *Ledger) propose(ctx context.Context, build func() clientv3.Op, done func() bool) error {
 	for {
 		var m *member
+		var op clientv3.Op
 		var finished bool
 		if err := l.await(ctx, func() bool {
 			m, finished = l.member, done()
+			if !finished && l.joined {
+				op = build()
+			}
 			return finished || l.joined
 		}); err != nil || finished {
 			return err
@@ -153,8 +174,11 @@ func (l *Ledger) load(m *member, all *clientv3.GetResponse) {
 	l.update(func() {
 		clear(l.records)
 		l.floor = m.epoch
+		l.closed = 0
+		l.summary = nil
+		l.revision = 0
 		for _, kv := range all.Kvs {
-			l.learn(kv.Key, kv.Value)
+			l.learn(kv)
 		}
 		first = !l.joined
 		l.joined, l.inTouch = true, time.Now()
@@ -174,19 +198,26 @@ func (l *Ledger) watch(ctx context.Context, m *member, from int64) {
 		}
 		l.update(func() {
 			for _, event := range batch.Events {
-				l.learn(event.Kv.Key, event.Kv.Value)
+				l.learn(event.Kv)
 			}
 		})
 	}
 }
 
 // learn adds a committed write to the view. The lock must be held.
-func (l *Ledger) learn(key, value []byte) {
-	if string(key) == floorKey {
-		l.floor = max(l.floor, binary.BigEndian.Uint64(value))
+func (l *Ledger) learn(kv *mvccpb.KeyValue) {
+	l.revision = max(l.revision, kv.ModRevision)
+
+	switch string(kv.Key) {
+	case floorKey:
+		l.floor = max(l.floor, binary.BigEndian.Uint64(kv.Value))
 		maps.DeleteFunc(l.records, func(n name, _ []byte) bool { return n.round < l.floor })
-		return
+	case closedKey:
+		l.closed = binary.BigEndian.Uint64(kv.Value)
+	case summaryKey:
+		l.summary = kv.Value
+	default:
+		key := kv.Key[len(recordPrefix):]
+		l.records[name{binary.BigEndian.Uint64(key), string(key[8:])}] = kv.Value
 	}
-	key = key[len(recordPrefix):]
-	l.records[name{binary.BigEndian.Uint64(key), string(key[8:])}] = value
 }
