@@ -25,6 +25,7 @@ const (
 	Forgotten       Breach = "forgotten"        // a reply that came after its client had dropped the keys
 	Split           Breach = "split outcome"    // one round ended in two ways, for one client or for two
 	NoOutcome       Breach = "no outcome"       // an accepted onion never learnt its fate
+	WronglyExpired  Breach = "wrongly expired"  // "expired" for a round that no client saw commit
 	LeftOut         Breach = "left out"         // an accepted onion was not in its committed round
 	LateAccepted    Breach = "late accepted"    // an onion first sent after the deadline was taken
 	RefusedIncluded Breach = "refused included" // an onion was refused for good, yet taken

@@ -27,7 +27,7 @@ type client struct {
 	marks                               Marks
 	demanded                            frame.Reason
 
-	built, accepted, wrongReason, stalled bool
+	built, accepted, wrongReason, stalled, expired bool
 }
 
 // refusedForGood is so only if every upload of the onion was refused.
@@ -112,6 +112,7 @@ func (c *checker) owe(s *client, gateway uint16, change int) int {
 // outcome allows a client that asked again, over a new connection, to be told
 // the same thing again.
 func (c *checker) outcome(round uint64, s *client, e Event) {
+	s.expired = s.expired || e.Status == frame.Expired
 	unasked := c.owe(s, e.Gateway, -1) < 0
 	if s.outcomes++; s.outcomes > 1 {
 		if unasked || s.outcomes > s.uploads+s.claims || e.Gateway == s.gateway && s.asked < s.answered {
@@ -163,6 +164,8 @@ func (s *client) breach(verdict Verdict, deadline int64) Breach {
 		return RefusedIncluded
 	case s.status == frame.Aborted && verdict == Committed:
 		return Split
+	case s.expired && verdict != Committed:
+		return WronglyExpired
 	case s.accepted && s.status == frame.NotIncluded:
 		return LeftOut
 	case s.accepted && !s.informed() && !(verdict == Undecided && s.stalled):
