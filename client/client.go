@@ -57,7 +57,7 @@ const (
 	Aborted               // nobody got a reply
 	NotIncluded           // the round committed without our onion
 	Missed                // no gateway took an onion in time
-	Expired               // no gateway said in time; the partner may have the message
+	Expired               // the round did or may have committed, and no reply came in time; the partner may have the message
 	Garbled               // a server changed the reply; the partner may have the message
 	Posted                // the round committed with our knock in it
 )
@@ -78,8 +78,9 @@ type Result struct {
 	// false if Compose had none, or was too slow.
 	Talked  bool
 	Payload [PayloadSize]byte // zeros unless Delivered
-	// Dropped counts the results before this one that were never reported,
-	// because Report had fallen more than Backlog rounds behind.
+	// Dropped counts the results that were lost since the last report, because
+	// more than Backlog were waiting. Either Report was slow, and the oldest were
+	// lost; or a stall held back one round's result, and Missed ones after it were.
 	Dropped int
 }
 
@@ -154,6 +155,7 @@ func New(cfg Config) (*Line, error) {
 		courier: courier.New(courier.Config{Net: n, Dial: courier.TLS(n, cfg.Dial), Gateway: -1}),
 		phase:   drawPhase(),
 		state:   s,
+		giveUp:  map[uint64]context.CancelFunc{},
 		settled: make(chan struct{}, 1),
 	}, nil
 }

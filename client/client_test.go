@@ -394,19 +394,6 @@ func TestOfflineAndBack(t *testing.T) {
 	})
 }
 
-func TestAnOnionFromLongAgoExpiresUnclaimed(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := gw.New(t, 1)
-		u := newUser(t, w, nil)
-		u.must(u.run(2, 1))
-		time.Sleep(100 * gw.Period)
-		u.must(u.run(102, 5))
-		if u.want(2, Expired); len(gw.Seen[frame.Claim](w)) > 0 {
-			t.Error("a useless claim linked the new connection to the old")
-		}
-	})
-}
-
 func TestTheStateIsChecked(t *testing.T) {
 	n, other := gw.New(t, 1).Net, gw.New(t, 1).Net
 	store := new(memoryStore)

@@ -45,6 +45,8 @@ type Line struct {
 
 	mu    sync.Mutex
 	state *state
+	// giveUp ends the wait for a pending round's outcome.
+	giveUp map[uint64]context.CancelFunc
 }
 
 // Run sends an onion in every round until ctx ends, and returns ctx's error
@@ -60,7 +62,7 @@ func (l *Line) Run(ctx context.Context) error {
 	for _, e := range slices.Clone(l.state.entries) {
 		if e.Outcome == pending {
 			due := l.net.Opens(e.Round).Add(offset(l.state.Phase, l.net.Period)) // as when it was built
-			l.tasks.Go(func() { l.follow(ctx, e, due, true) })
+			l.startFollowing(ctx, e, due, true)
 		}
 	}
 	l.tasks.Go(func() { l.courier.Run(ctx) })
@@ -156,8 +158,39 @@ func (l *Line) play(ctx context.Context, round uint64) error {
 	if err := l.save(); err != nil {
 		return err
 	}
-	l.tasks.Go(func() { l.follow(ctx, e, due, false) })
+	l.startFollowing(ctx, e, due, false)
+	l.giveUpOvertaken()
 	return nil
+}
+
+// startFollowing runs follow for a pending round. No clock limits the wait, because a
+// stall can last for any time and its rounds must then be reported as aborted.
+func (l *Line) startFollowing(running context.Context, e entry, due time.Time, resumed bool) {
+	waiting, giveUp := context.WithCancel(running)
+	l.mu.Lock()
+	l.giveUp[e.Round] = giveUp
+	l.mu.Unlock()
+
+	l.tasks.Go(func() {
+		defer giveUp()
+		l.follow(running, waiting, e, due, resumed)
+
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.giveUp, e.Round)
+	})
+}
+
+// giveUpOvertaken stops waiting for outcomes that a working network has withheld.
+// Otherwise one gateway could hold back every later result for good.
+func (l *Line) giveUpOvertaken() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for round, giveUp := range l.giveUp {
+		if l.state.onionsAfter(round) > maxOvertaken {
+			giveUp()
+		}
+	}
 }
 
 func (l *Line) ask(round uint64) <-chan *Message {
@@ -210,28 +243,34 @@ func build(route *onion.Route, m *Message) (e entry, err error) {
 	return e, err
 }
 
-// follow sends a stored onion at its time, and records how the round ended.
-func (l *Line) follow(running context.Context, e entry, due time.Time, resumed bool) {
-	ctx, cancel := context.WithDeadline(running, l.net.Deadline(e.Round+network.Retention+1))
-	defer cancel()
-	l.sleepUntil(ctx, due)
-	out, err := l.send(ctx, &e, resumed)
+// follow sends a stored onion at its time, and records how the round ended. running
+// ends with the line, and waiting ends sooner if the line gives up on this round.
+func (l *Line) follow(running, waiting context.Context, e entry, due time.Time, resumed bool) {
+	l.sleepUntil(waiting, due)
+	out, err := l.send(waiting, &e, resumed)
+
 	done := entry{Round: e.Round, Talked: e.Talked}
 	switch {
 	case err == nil:
-		l.sleepUntil(ctx, l.clearOfUpload(time.Now()))
-		if sent := l.building.Load(); sent != nil {
-			<-*sent
-		}
+		l.awaitUpload(running)
 		done.Outcome, done.Payload = e.open(out)
 	case running.Err() != nil:
 		return // still pending, for the next run
-	case ctx.Err() != nil:
+	case waiting.Err() != nil:
+		l.awaitUpload(running)
 		done.Outcome = Expired
 	default:
 		done.Outcome = Missed
 	}
 	l.update(func(s *state) { s.settle(done) })
+}
+
+// awaitUpload returns once results can be handled without delaying an upload.
+func (l *Line) awaitUpload(ctx context.Context) {
+	l.sleepUntil(ctx, l.clearOfUpload(time.Now()))
+	if sent := l.building.Load(); sent != nil {
+		<-*sent
+	}
 }
 
 // send takes no refusal as final for a resumed onion, which an earlier run may
@@ -242,7 +281,17 @@ func (l *Line) send(ctx context.Context, e *entry, resumed bool) (frame.Outcome,
 			return out, err
 		}
 	}
-	return l.courier.Claim(ctx, e.Round, e.Onion.ID())
+	if time.Now().Before(l.net.Expiry(e.Round + 1)) { // one period allows for the clocks
+		return l.courier.Claim(ctx, e.Round, e.Onion.ID())
+	}
+
+	// The replies are gone, so the answer is the same for every onion of the round.
+	// Naming ours would only link this run to the one that sent it.
+	out, err := l.courier.Claim(ctx, e.Round, onion.ID{})
+	if out.Status != frame.Aborted {
+		out.Status = frame.Expired // any other answer is about an onion that is not ours
+	}
+	return out, err
 }
 
 func (e *entry) open(out frame.Outcome) (Outcome, onion.Payload) {

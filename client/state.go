@@ -104,11 +104,32 @@ func offset(phase uint16, period time.Duration) time.Duration {
 	return period/2 + period*35/100*time.Duration(phase)>>16
 }
 
-// add makes room if it must. Backlog exceeds the rounds for which an outcome
-// is awaited, so a slow reader changes nothing on the wire.
+// maxOvertaken is how many later onions a line builds before it gives up on a round's
+// outcome. An onion needs keys that all three positions have signed, so none is built
+// while a position stalls. The number is below Backlog, and long enough for a reply
+// to be claimed for as long as it is kept.
+const maxOvertaken = network.Retention + 1
+
+// onionsAfter counts the unreported rounds after the given one, except missed ones.
+func (s *state) onionsAfter(round uint64) (n int) {
+	for _, e := range s.entries {
+		if e.Round > round && e.Outcome != Missed {
+			n++
+		}
+	}
+	return n
+}
+
+// add makes room if it must, by dropping the oldest result. It keeps a pending round, so
+// a slow reader changes nothing on the wire. Results wait behind such a round, and in
+// a long stall the oldest missed round is dropped instead.
 func (s *state) add(e entry) {
 	if len(s.entries) == Backlog {
-		s.entries = slices.Delete(s.entries, 0, 1)
+		drop := 0
+		if s.entries[0].Outcome == pending {
+			drop = max(0, slices.IndexFunc(s.entries, func(e entry) bool { return e.Outcome == Missed }))
+		}
+		s.entries = slices.Delete(s.entries, drop, drop+1)
 		s.Dropped++
 	}
 	s.entries = append(s.entries, e)

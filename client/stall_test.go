@@ -1,0 +1,109 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/bubble"
+	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
+	"github.com/harborline/deaddrop/internal/frame"
+)
+
+// stall has round 2 abort after 100 periods. No keys are announced meanwhile.
+func stall(w *gw.World) {
+	ends := w.Net.Deadline(102)
+	w.Takes = func(round uint64) (time.Duration, bool) {
+		if round < 102 {
+			return ends.Sub(w.Net.Deadline(round)), true
+		}
+		return gw.Latency, false
+	}
+	w.Greet = func(*gw.Conn) bool { return time.Now().After(w.Net.Opens(2)) && time.Now().Before(ends) }
+}
+
+// Promise: a line does not call a round expired because a stall is long.
+func TestALineWaitsOutAStall(t *testing.T) {
+	for name, restarts := range map[string][]uint64{"running": nil, "restarted": {2, 10, 60}} {
+		t.Run(name, func(t *testing.T) {
+			var wires [2][]write
+			for i, compose := range []func(uint64) *Message{nil, says("hello", true)} {
+				bubble.Test(t, func(t *testing.T) {
+					w := gw.New(t, 1)
+					stall(w)
+					u := newUser(t, w, compose)
+					for _, round := range restarts {
+						u.must(u.run(round, 1))
+					}
+					u.must(u.run(104, 5))
+
+					if first := u.results[0]; first.Round != 2 || first.Outcome != Aborted {
+						t.Errorf("the first result is %v for round %d", first.Outcome, first.Round)
+					}
+					if last := u.results[len(u.results)-1]; last.Round != 104 || last.Outcome == Missed {
+						t.Errorf("the last result is %v for round %d", last.Outcome, last.Round)
+					}
+					wires[i] = u.wire
+				})
+			}
+
+			// Reconnections come at random times, so only the uploads are compared.
+			uploads := func(wire []write) []write {
+				last := wire[len(wire)-1]
+				return slices.DeleteFunc(wire, func(w write) bool { return w.size != last.size })
+			}
+			if idle, talking := uploads(wires[0]), uploads(wires[1]); !slices.Equal(idle, talking) {
+				t.Errorf("an idle line uploaded at %v, and a talking one at %v", idle, talking)
+			}
+		})
+	}
+}
+
+// A gateway that serves later rounds cannot hold their results back for good.
+func TestAWithheldOutcomeExpires(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		w.Takes = func(round uint64) (time.Duration, bool) {
+			if round == 2 {
+				return 1000 * gw.Period, false
+			}
+			return gw.Latency, false
+		}
+		// Keys otherwise come only with an outcome.
+		w.Script = func(c *gw.Conn, f frame.Frame) bool {
+			c.Send(w.Announce(w.Net.RoundAt(time.Now()) + 1))
+			return false
+		}
+		u := newUser(t, w, nil)
+		u.must(u.run(40, 5))
+		u.want(2, append([]Outcome{Expired}, slices.Repeat([]Outcome{Idle}, 38)...)...)
+	})
+}
+
+// A line that restarts long after its last round must ask how that round ended, but
+// has no need to say which onion was its own.
+func TestAnOnionFromLongAgoIsNotNamed(t *testing.T) {
+	for status, want := range map[frame.Status]Outcome{frame.Aborted: Aborted, frame.Expired: Expired, frame.NotIncluded: Expired} {
+		bubble.Test(t, func(t *testing.T) {
+			w := gw.New(t, 1)
+			w.Script = func(c *gw.Conn, f frame.Frame) bool {
+				claim, ok := f.(frame.Claim)
+				if ok {
+					c.Send(frame.Outcome{Round: claim.Round, Status: status})
+				}
+				return ok
+			}
+			u := newUser(t, w, nil)
+			u.must(u.run(2, 1))
+			time.Sleep(100 * gw.Period)
+			u.must(u.run(102, 5))
+
+			u.want(2, want)
+			for _, e := range gw.Seen[frame.Claim](w) {
+				if e.Frame != (frame.Claim{Round: 2, Shard: frame.NoShard}) {
+					t.Errorf("%+v links the new connection to the old", e.Frame)
+				}
+			}
+		})
+	}
+}
