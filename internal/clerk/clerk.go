@@ -48,6 +48,15 @@ func exchange[T any](ctx context.Context, c *Clerk, kind record.Kind[T], round u
 	return kind.Decode(b)
 }
 
+// History waits until position 1's history covers a round.
+func (c *Clerk) History(ctx context.Context, round uint64) (record.History, error) {
+	b, err := c.ask(ctx, link.Call{Path: record.HistoryPath(round), Limit: record.MaxSize}, nil)
+	if err != nil {
+		return record.History{}, err
+	}
+	return record.DecodeHistory(b)
+}
+
 // SecretCall asks a replica for the secret that a round's plan names.
 func SecretCall(round uint64, hash mix.Digest) link.Call {
 	return link.Call{Path: fmt.Sprintf("/secret/%d", round), Limit: len(mix.Secret{}), Check: func(b []byte) error {

@@ -127,7 +127,7 @@ const (
 	Replied     Status = iota + 1 // the round committed, with this onion in it
 	Aborted                       // nobody got a reply
 	NotIncluded                   // the round committed without this onion
-	Expired                       // too old to say
+	Expired                       // the round did or may have committed, and its replies are gone
 )
 
 // A State is why there is no outcome yet.

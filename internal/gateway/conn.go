@@ -13,6 +13,7 @@ import (
 // What one connection may cost.
 const (
 	maxFrames    = 64 // a period
+	maxPending   = 40 // outcomes owed at once; our client waits for 27 at most
 	maxOutbox    = 16 << 10
 	idlePeriods  = 4
 	writeTimeout = 10 * time.Second
@@ -45,7 +46,7 @@ type debt struct {
 	conn     *conn
 	claim    frame.Claim
 	since    time.Time
-	payer    *payer
+	payer    *payer // nil if the round had expired when it was claimed
 	accepted bool
 	paid     bool
 }
@@ -84,7 +85,7 @@ func (c *conn) read() {
 		default:
 			fatal = frame.Malformed
 		}
-		if c.frames > maxFrames {
+		if c.frames > maxFrames || c.pending() > maxPending {
 			fatal = frame.Flooding
 		}
 		if fatal != 0 {
@@ -114,7 +115,7 @@ func (c *conn) takeUpload(f frame.Upload, open uint64) {
 	case !c.gateway.hasRoom(), !c.gateway.Relay.Latest().Before(c.gateway.Net.Deadline(open)):
 		refuse(frame.Closed)
 	default:
-		if d := c.owe(claim); d == nil {
+		if d := c.owe(claim, c.gateway.payerFor(claim.Round)); d == nil {
 			refuse(frame.Second)
 		} else {
 			c.upload = d
@@ -125,21 +126,41 @@ func (c *conn) takeUpload(f frame.Upload, open uint64) {
 }
 
 func (c *conn) takeClaim(f frame.Claim, now time.Time) {
-	switch open := c.gateway.Net.RoundAt(now); {
-	case f.Round > open:
+	g := c.gateway
+	open := g.Net.RoundAt(now)
+	if f.Round > open {
 		c.send(frame.Refused{Round: f.Round, Reason: frame.Early, Open: open})
-	case f.Round < c.gateway.Net.Oldest(now):
-		c.send(frame.Outcome{Round: f.Round, Status: frame.Expired})
-	case c.owe(f) == nil:
+		return
+	}
+
+	var p *payer
+	if f.Round >= g.Net.Oldest(now) {
+		p = g.payerFor(f.Round)
+	}
+	d := c.owe(f, p)
+	if d == nil {
 		c.send(frame.Refused{Round: f.Round, Reason: frame.Second, Open: open})
+		return
+	}
+
+	if p == nil {
+		if o, known := g.oldOutcome(f.Round); known {
+			d.pay(o)
+		}
 	}
 }
 
-// owe records a debt. Asking twice for one onion makes one debt, and so one
-// outcome. It returns nil if another onion's is owed for the round, so there are
-// never more debts than rounds that can be claimed.
-func (c *conn) owe(claim frame.Claim) *debt {
-	d := &debt{conn: c, claim: claim, since: time.Now(), payer: c.gateway.payerFor(claim.Round)}
+func (c *conn) pending() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.debts)
+}
+
+// owe records a debt, and gives it to p unless p is nil. Asking twice for one onion
+// makes one debt, and so one outcome. It returns nil if another onion's is owed for
+// the round.
+func (c *conn) owe(claim frame.Claim, p *payer) *debt {
+	d := &debt{conn: c, claim: claim, since: time.Now(), payer: p}
 	c.mu.Lock()
 	for _, old := range c.debts {
 		if old.claim.Round == claim.Round {
@@ -152,7 +173,9 @@ func (c *conn) owe(claim frame.Claim) *debt {
 	}
 	c.debts = append(c.debts, d)
 	c.mu.Unlock()
-	d.payer.add(d)
+	if p != nil {
+		p.add(d)
+	}
 	return d
 }
 
@@ -207,7 +230,7 @@ func (c *conn) remind(now time.Time, state frame.State) {
 			continue
 		}
 		waiting := frame.Waiting{Round: d.claim.Round, State: state}
-		if limit := c.gateway.Net.Period / 10; d.payer.stuck(limit) && time.Since(d.since) > limit {
+		if limit := c.gateway.Net.Period / 10; d.payer != nil && d.payer.stuck(limit) && time.Since(d.since) > limit {
 			waiting.State = frame.CutOff
 		}
 		c.push(waiting)

@@ -32,6 +32,7 @@ import (
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/record"
 	"github.com/harborline/deaddrop/internal/relay"
 )
 
@@ -68,8 +69,9 @@ type Gateway struct {
 
 	// announcements is the open round's and later ones, as frames.
 	announcements atomic.Pointer[[]announcement]
-	unconfirmed   atomic.Int64  // uploads that wait for a shard
-	state         atomic.Uint32 // the frame.State at the last tick
+	history       atomic.Pointer[record.History] // never nil; see history.go
+	unconfirmed   atomic.Int64                   // uploads that wait for a shard
+	state         atomic.Uint32                  // the frame.State at the last tick
 
 	securing sync.Once
 	secure   *connlimit.Server // made from TLS at the first handshake
@@ -111,11 +113,13 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.pace, g.fetches = board.NewPace(), make(chan struct{}, maxFetches)
 	g.seats.limit, g.seats.lapse = g.MaxConns, g.Net.Period*5/4
 	g.announcements.Store(new([]announcement))
+	g.history.Store(new(record.History))
 	g.state.Store(uint32(frame.Slow))
 	g.Diary.Follow(g.Relay.Now, g.report)
 	context.AfterFunc(ctx, func() { l.Close() })
 	g.tasks.Go(func() { g.Relay.Run(ctx) })
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.follow) })
+	g.tasks.Go(g.followHistory)
 	g.tasks.Go(g.tick)
 	g.tasks.Go(g.spread)
 	g.tasks.Go(g.watchLinks)
@@ -251,6 +255,7 @@ func (g *Gateway) tick() {
 		state, now := g.Relay.State(g.ctx), g.Relay.Now()
 		g.state.Store(uint32(state))
 		for _, c := range g.connections() {
+			c.answerOldClaims(g.Net.Oldest(now))
 			c.remind(now, state)
 			c.announce(g.Net.RoundAt(now))
 		}

@@ -84,13 +84,23 @@ func (p *payer) take() (debts []*debt, claims []frame.Claim) {
 	return debts, claims
 }
 
+// expire gives up on the round's replies. If the round's end never became known, it
+// pays nothing: the debts stay on their connections until the history covers the round.
 func (p *payer) expire() {
 	p.mu.Lock()
 	p.expired = true
+	status := p.end.Status
 	p.mu.Unlock()
+
 	debts, claims := p.take()
+	switch status {
+	case 0:
+		return
+	case frame.Replied:
+		status = frame.Expired
+	}
 	for i, d := range debts {
-		d.pay(frame.Outcome{Round: claims[i].Round, Status: frame.Expired})
+		d.pay(frame.Outcome{Round: claims[i].Round, Status: status})
 	}
 }
 
@@ -109,9 +119,12 @@ func (g *Gateway) pay(round uint64, p *payer) {
 	for err != nil && clerk.Sleep(ctx, time.Second) {
 		end, err = g.Relay.End(ctx, round)
 	}
-	p.mu.Lock()
-	p.ended, p.end = time.Now(), end
-	p.mu.Unlock()
+	if err == nil {
+		p.mu.Lock()
+		p.ended = time.Now()
+		p.end = end
+		p.mu.Unlock()
+	}
 	close(p.known)
 
 	// If the replies cannot be had, the position may have lost its disks and been

@@ -5,11 +5,15 @@ import (
 	"time"
 )
 
-// Retention is for how many later rounds an outcome can still be claimed.
+// Retention is for how many later rounds a reply can still be claimed.
 const Retention = 24
 
 // BoardsKept is how long after its deadline a round's board can be read.
 const BoardsKept = 24 * time.Hour
+
+// AbortsKept is how long after the Expiry of the last round of a stall a claim for any
+// of its rounds is still told "aborted".
+const AbortsKept = 24 * time.Hour
 
 // A Schedule says when each step of a round happens. For round r, in periods
 // from its deadline:
@@ -38,10 +42,13 @@ func (s Schedule) RoundAt(t time.Time) uint64 {
 	return uint64(max(0, t.Sub(s.genesis)/s.period)) + 1
 }
 
-// Oldest is the first round whose outcome can still be claimed at t.
+// Oldest is the first round whose replies can still be claimed at t.
 func (s Schedule) Oldest(t time.Time) uint64 {
 	return max(s.RoundAt(t), Retention+2) - Retention - 1
 }
+
+// OldestAborted is the first round whose abort must still be remembered at t.
+func (s Schedule) OldestAborted(t time.Time) uint64 { return s.Oldest(t.Add(-AbortsKept)) }
 
 // OldestBoard is the first round whose board can still be read at t.
 func (s Schedule) OldestBoard(t time.Time) uint64 { return s.RoundAt(t.Add(-BoardsKept)) }
@@ -73,7 +80,7 @@ func (s Schedule) LastSeal(round uint64) time.Time {
 // Cutoff is when the round ends, one way or the other.
 func (s Schedule) Cutoff(round uint64) time.Time { return s.Deadline(round).Add(s.period * 5 / 6) }
 
-// Expiry is when the round's outcome can no longer be claimed.
+// Expiry is when the round's replies can no longer be claimed.
 func (s Schedule) Expiry(round uint64) time.Time { return s.Deadline(round + Retention + 1) }
 
 // Overdue is when a gateway that has no outcome yet tells its clients so.

@@ -163,10 +163,28 @@ type Ending struct {
 	keepers [][2]int
 }
 
-// End waits for a round's outcome record.
+// End waits for a round's outcome record. If the ledger has none and never will, the
+// history decides.
 func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
 	ended, err := clerk.Get(ctx, r.Clerk, record.Outcome, round)
-	return ending(round, ended, err)
+	if !errors.Is(err, link.ErrGone) {
+		return ending(round, ended, err)
+	}
+
+	h, err := r.History(ctx, round)
+	if err != nil {
+		return Ending{}, err
+	}
+	return Ending{Round: round, Status: OldStatus(h, round)}, nil
+}
+
+// OldStatus is the outcome of every onion of a round that the history covers, once the
+// round's replies cannot be had.
+func OldStatus(h record.History, round uint64) frame.Status {
+	if h.IsAborted(round) {
+		return frame.Aborted
+	}
+	return frame.Expired
 }
 
 func ending(round uint64, ended record.Ended, err error) (Ending, error) {

@@ -35,6 +35,10 @@ type Ledger interface {
 	// After an error, value may or may not yet become the record.
 	Put(ctx context.Context, round uint64, kind string, value []byte) ([]byte, error)
 	Wait(ctx context.Context, round uint64, kind string) ([]byte, error)
+	// Close makes the rounds under below read-only, and folds their records of one
+	// kind into the summary. Summary waits until a round is closed.
+	Close(ctx context.Context, below uint64, kind string, fold ledger.Fold) error
+	Summary(ctx context.Context, round uint64) (ledger.Summary, error)
 	Forget(ctx context.Context, below uint64) error
 	Healthy() bool
 }
@@ -89,6 +93,7 @@ func New(cfg Config) *Replica {
 		serveRecord(r, record.Intake, workers, gateways)
 		serveRecord(r, record.Input, workers) // only a seal writes it
 		serveRecord(r, record.Outcome, workers, gateways, own(network.Operator))
+		r.Handle("/history/{round}", 0, r.near(r.serveHistory), gateways)
 	} else {
 		r.serveManifest(record.Input, workers)
 	}
@@ -112,8 +117,8 @@ func (r *Replica) Run(ctx context.Context) {
 }
 
 // tidy follows the cutoffs. Position 1 aborts each round that has not committed
-// by then, also those that passed while it was down, so that every claim has an
-// answer. Then the ledger forgets what can no longer be claimed.
+// by then, also those that passed while it was down, and adds it to the history, so
+// that every claim has an answer. Then the ledger forgets what can no longer be claimed.
 func (r *Replica) tidy(ctx context.Context) {
 	for round := uint64(1); r.clock.Agreed(ctx) == nil; round++ {
 		round = max(round, r.Net.Oldest(r.clock.Now()))
@@ -125,6 +130,9 @@ func (r *Replica) tidy(ctx context.Context) {
 			ended, err := put(ctx, r, record.Outcome, round, record.Ended{})
 			if err == nil && !ended.Committed {
 				r.Log.Warn("round aborted", "round", round)
+			}
+			if r.closeRounds(ctx, round+1) != nil {
+				return // it fails only when ctx ends
 			}
 			// The workers may have died before they copied the last commit, which
 			// releases its board. Another commit shows that they are back.

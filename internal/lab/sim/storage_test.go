@@ -107,9 +107,13 @@ func (d diskOf) Erase(name string) error { return d.Remove(name) }
 
 // records is a position's ledger, as a majority holds it.
 type records struct {
-	values map[key][]byte
-	floor  uint64
+	values  map[key][]byte
+	floor   uint64
+	closed  uint64
+	summary []byte
 }
+
+func (r *records) firstOpen() uint64 { return max(r.floor, r.closed) }
 
 type key struct {
 	round uint64
@@ -151,7 +155,7 @@ func (l ledgerOf) Put(ctx context.Context, round uint64, kind string, value []by
 		return nil, err
 	}
 	put := func() {
-		if k, r := (key{round, kind}), l.records(); r.values[k] == nil && round >= r.floor {
+		if k, r := (key{round, kind}), l.records(); r.values[k] == nil && round >= r.firstOpen() {
 			r.values[k] = bytes.Clone(value)
 			l.w.logged(l.id.Position, k, value)
 			l.w.wake()
@@ -178,7 +182,8 @@ func (l ledgerOf) Put(ctx context.Context, round uint64, kind string, value []by
 func (l ledgerOf) Wait(ctx context.Context, round uint64, kind string) (value []byte, err error) {
 	gone := false
 	err = l.w.await(ctx, func() bool {
-		value, gone = l.records().values[key{round, kind}], round < l.records().floor
+		value = l.records().values[key{round, kind}]
+		gone = round < l.records().floor || (value == nil && round < l.records().closed)
 		return (value != nil || gone) && l.healthy()
 	})
 	if err == nil && gone {
@@ -193,4 +198,35 @@ func (l ledgerOf) Forget(ctx context.Context, below uint64) error {
 		l.w.change(func() { l.records().floor = max(l.records().floor, below) })
 	}
 	return err
+}
+
+func (l ledgerOf) Close(ctx context.Context, below uint64, kind string, fold ledger.Fold) error {
+	if err := l.w.await(ctx, l.healthy); err != nil {
+		return err
+	}
+	l.w.change(func() {
+		r := l.records()
+		from := r.firstOpen()
+		if from >= below {
+			return
+		}
+
+		closing := map[uint64][]byte{}
+		for k, value := range r.values {
+			if k.kind == kind && from <= k.round && k.round < below {
+				closing[k.round] = value
+			}
+		}
+		r.summary = fold(ledger.Summary{Below: from, Data: r.summary}, closing)
+		r.closed = below
+	})
+	return nil
+}
+
+func (l ledgerOf) Summary(ctx context.Context, round uint64) (s ledger.Summary, err error) {
+	err = l.w.await(ctx, func() bool {
+		s = ledger.Summary{Below: l.records().firstOpen(), Data: l.records().summary}
+		return round < s.Below && l.healthy()
+	})
+	return s, err
 }

@@ -1,0 +1,101 @@
+package gateway_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"path"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/bubble"
+	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/gateway"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/link/linktest"
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	"github.com/harborline/deaddrop/internal/record"
+	"github.com/harborline/deaddrop/internal/relay"
+)
+
+// Anyone can invent claims for old rounds. They cause no call to any server, and a
+// connection can leave only a few of them pending.
+func TestClaimsForOldRoundsAreCheap(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, _ := nt.Found()
+		time.Sleep(time.Until(n.Opens(1000)))
+
+		// Rounds 10 to 19 aborted, and position 1 has been stalled since round 990.
+		history := record.History{Below: 990, Aborted: []record.Span{{10, 20}}}
+		peers := link.NewClient(linktest.Peers(func(_ context.Context, to network.ID, at string, _ []byte) []byte {
+			round, _ := strconv.ParseUint(path.Base(at), 10, 64)
+			switch route := linktest.Route(at); {
+			case route == "time":
+				return linktest.Pulse()
+			case route == "history" && history.Covers(round):
+				return history.Encode()
+			case route == "lookup", route == "outcome":
+				t.Errorf("%v was asked for %s", to, at)
+			}
+			return nil
+		}))
+		l := oneConn{conns: make(chan net.Conn, 1)}
+		ctx, stop := context.WithCancel(t.Context())
+		var served sync.WaitGroup
+		served.Go(func() {
+			gateway.Serve(ctx, gateway.Config{
+				Net: n, Relay: relay.New(n, network.ID{Position: 1, Role: network.Gateway}, peers),
+				MaxConns: 10, Handshakes: 1, Log: slog.New(slog.DiscardHandler),
+			}, l)
+		})
+		time.Sleep(time.Until(n.Opens(1126)))
+
+		outcomes, refusal := claimRounds(l, 1, 61)
+		for round := uint64(1); round < 61; round++ {
+			want := frame.Expired
+			if 10 <= round && round < 20 {
+				want = frame.Aborted
+			}
+			if outcomes[round] != want || refusal != 0 {
+				t.Errorf("round %d: told %v, want %v; refusal: %v", round, outcomes[round], want, refusal)
+			}
+		}
+		if outcomes, refusal := claimRounds(l, 990, 1022); len(outcomes) > 0 || refusal != 0 {
+			t.Errorf("32 claims for rounds of the stall got %v; refusal: %v", outcomes, refusal)
+		}
+		if outcomes, refusal := claimRounds(l, 990, 1050); len(outcomes) > 0 || refusal != frame.Flooding {
+			t.Errorf("60 claims for rounds of the stall got %v; refusal: %v", outcomes, refusal)
+		}
+
+		stop()
+		served.Wait()
+		time.Sleep(time.Minute) // the losers of races linger
+	})
+}
+
+// claimRounds claims each round of a range on a new connection, and listens for a second.
+func claimRounds(l oneConn, from, to uint64) (outcomes map[uint64]frame.Status, refusal frame.Reason) {
+	near, far := net.Pipe()
+	defer near.Close()
+	l.conns <- far
+	go func() {
+		for round := from; round < to; round++ {
+			near.Write(frame.Append(nil, frame.Claim{Round: round, Shard: frame.NoShard}))
+		}
+	}()
+
+	outcomes = map[uint64]frame.Status{}
+	near.SetReadDeadline(time.Now().Add(time.Second))
+	for f, err := frame.Read(near); err == nil; f, err = frame.Read(near) {
+		switch f := f.(type) {
+		case frame.Outcome:
+			outcomes[f.Round] = f.Status
+		case frame.Refused:
+			refusal = f.Reason
+		}
+	}
+	return outcomes, refusal
+}
