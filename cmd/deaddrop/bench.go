@@ -28,7 +28,8 @@ type benchCommand struct {
 }
 
 func (*benchCommand) Help() string {
-	return `Exits with status 1 if a promise was broken.
+	return `Exits with status 1 if a promise was broken. A check that could not be made is listed under
+"not run" (not_run in JSON). docs/bench.md says what a run can and cannot see.
 
 Example:
 

@@ -1,6 +1,6 @@
 // Package bench is one whole run on one machine: a cluster, load processes, and
 // the checker's verdict on their record. Its figures come from the clients and
-// the operating system, all but the bytes between positions.
+// the operating system, all but the bytes and onions between positions.
 package bench
 
 import (
@@ -130,6 +130,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 
 	var cost Costs
 	var growth *Growth
+	var outputs []Output
 	loaded, endFaults := context.WithCancel(ctx)
 	defer endFaults()
 	group, running := errgroup.WithContext(ctx)
@@ -137,6 +138,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		spec.Gates, spec.Halves = b.bed.Gates, len(w.Faults) > 0
 		group.Go(func() error { return b.bed.Run(loaded, measured) })
 	}
+	group.Go(func() (err error) { outputs, err = followOutputs(loaded, c, spec); return err })
 	if b.Meanwhile != nil {
 		group.Go(func() error { return b.Meanwhile(running, measured) })
 	}
@@ -147,10 +149,10 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		return nil, err
 	}
 	c.Stop()
-	return b.judge(spec, cost, growth, progress)
+	return b.judge(spec, cost, growth, outputs, progress)
 }
 
-func (b *Bench) judge(spec load.Spec, cost Costs, growth *Growth, progress io.Writer) (*Result, error) {
+func (b *Bench) judge(spec load.Spec, cost Costs, growth *Growth, outputs []Output, progress io.Writer) (*Result, error) {
 	w := b.workload
 	run := spec.Covers(b.Cluster.Net)
 	if b.bed != nil {
@@ -167,8 +169,11 @@ func (b *Bench) judge(spec load.Spec, cost Costs, growth *Growth, progress io.Wr
 	if err != nil {
 		return nil, err
 	}
+	noise := JudgeNoise(b.Cluster.Net, report, outputs)
+
 	result := Summarise(w, report, cost)
 	result.Watch, result.Growth = watched, growth
+	result.AddNoise(noise)
 	b.account(result, report.Rounds[w.Warmup:])
 	fmt.Fprint(progress, result.Table())
 	return result, nil

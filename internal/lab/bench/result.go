@@ -44,6 +44,7 @@ type Result struct {
 	Counts
 	Uninformed     int `json:"uninformed"`
 	FaultsInjected int `json:"faults_injected"`
+	NoiseChecked   int `json:"noise_checked"`
 
 	BoardsRead    int     `json:"boards_read"`
 	KnocksChecked int     `json:"knocks_checked"`
@@ -113,6 +114,7 @@ func (r *Result) String() string {
 		fmt.Fprintf(&s, "boards      %d read, the last %.2f s after its deadline; %d knocks found, among %d fakes\n",
 			r.BoardsRead, r.BoardLatency, r.KnocksChecked, r.FakeKnocks)
 	}
+	fmt.Fprintf(&s, "noise       counted in %d outputs of positions 1 and 2\n", r.NoiseChecked)
 	fmt.Fprintf(&s, "latency     half in %.2f s, 99.9%% in %.2f s, all in %.2f s (worst committed round)\n",
 		r.LatencyP50, r.LatencyP999, r.LatencyMax)
 	fmt.Fprintf(&s, "servers     %.1f CPU-seconds and %.1f MB between positions a round; peak memory %.0f MB\n",

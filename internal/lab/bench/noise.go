@@ -1,0 +1,147 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/load"
+	"github.com/harborline/deaddrop/internal/lab/tap"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/record"
+)
+
+// Every run checks the noise from the ledgers, which needs no taps on the links. A position
+// logs the length of each input shard, and those shards are the previous position's output.
+// Anyone on the link sees the same lengths, so reading them needs nothing new from the
+// servers, and costs one small call a round.
+
+// An Output is how many onions left a position in a round, as the next position logged.
+type Output struct {
+	Round    uint64
+	Position int
+	Onions   int
+}
+
+// FollowOutputs reads each round's input record with the keys of a worker of position 2 or
+// 3, and passes its size to note, from several goroutines. It returns when ctx ends, or
+// soon after the last round.
+func FollowOutputs(ctx context.Context, worker *config.Node, first, last uint64, note func(Output)) {
+	n := worker.Net
+	replicas := clerk.New(n, worker.ID.Position, link.Connect(worker))
+	read := func(round uint64) {
+		// A round that aborts early never has the record.
+		ctx, cancel := context.WithDeadline(ctx, n.Cutoff(round+1))
+		defer cancel()
+		input, err := clerk.Get(ctx, replicas, record.Input, round)
+		if err != nil {
+			return
+		}
+
+		output := Output{Round: round, Position: worker.ID.Position - 1}
+		for _, shard := range input {
+			output.Onions += shard.Len
+		}
+		note(output)
+	}
+
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	for round := first; round <= last; round++ {
+		if !clerk.Sleep(ctx, time.Until(n.Start(round))) {
+			return
+		}
+		reads.Go(func() { read(round) })
+	}
+}
+
+// followOutputs is FollowOutputs for both positions of a local cluster.
+func followOutputs(ctx context.Context, c *cluster.Cluster, spec load.Spec) ([]Output, error) {
+	var workers []*config.Node
+	for position := 2; position <= onion.Positions; position++ {
+		id := c.Net.All(position, network.Worker)[0]
+		cert, err := c.Identity(id)
+		if err != nil {
+			return nil, err
+		}
+		workers = append(workers, &config.Node{ID: id, Net: c.Net, TLS: cert})
+	}
+
+	var mu sync.Mutex
+	var outputs []Output
+	note := func(o Output) {
+		mu.Lock()
+		defer mu.Unlock()
+		outputs = append(outputs, o)
+	}
+
+	var followers sync.WaitGroup
+	for _, worker := range workers {
+		followers.Go(func() { FollowOutputs(ctx, worker, spec.First, spec.Last(), note) })
+	}
+	followers.Wait()
+	return outputs, nil
+}
+
+// A NoiseCheck says how much of a run was checked for its noise.
+type NoiseCheck struct {
+	Outputs int      // that were counted
+	NotRun  []string // what could not be
+}
+
+// JudgeNoise adds a breach to the report for each output that is short of noise. An output
+// may be listed more than once.
+func JudgeNoise(n *network.Network, report *check.Report, outputs []Output) NoiseCheck {
+	type key struct {
+		round    uint64
+		position int
+	}
+	onions := map[key]int{}
+	for _, o := range outputs {
+		onions[key{o.Round, o.Position}] = o.Onions
+	}
+
+	var result NoiseCheck
+	for position := 1; position < onion.Positions; position++ {
+		unseen := 0
+		for _, r := range report.Rounds {
+			count, seen := onions[key{r.Round, position}]
+			if !seen {
+				if r.Verdict == check.Committed {
+					unseen++
+				}
+				continue
+			}
+
+			result.Outputs++
+			if count < r.Honest.Accepted+position*leastNoise(n.At(r.Round)) {
+				report.AddBetween(tap.ShortOfNoise, r.Round, fmt.Sprintf("output of position %d", position))
+			}
+		}
+		if unseen > 0 {
+			why := fmt.Sprintf("the noise of position %d in %d committed rounds: the size of its output could not be read", position, unseen)
+			result.NotRun = append(result.NotRun, why)
+		}
+	}
+	return result
+}
+
+// leastNoise is the fewest noise onions that a position may add. It is never under nine tenths
+// of the configured mean, so a mistake in the servers' own arithmetic cannot lower it to nothing.
+func leastNoise(e *network.Edition) int { return max(e.Law.Min(), e.Noise*9/10) }
+
+// AddNoise records how much of the run was checked for its noise.
+func (r *Result) AddNoise(c NoiseCheck) {
+	if c.Outputs == 0 && len(c.NotRun) == 0 {
+		c.NotRun = []string{"the noise: no position's whole output was seen"}
+	}
+	r.NoiseChecked = c.Outputs
+	r.NotRun = append(r.NotRun, c.NotRun...)
+}

@@ -1,0 +1,78 @@
+package bench_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/bench"
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/tap"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+)
+
+func TestJudgeNoise(t *testing.T) {
+	n, _ := nt.Found()
+	const accepted = 500
+	least := n.At(1).Law.Min()
+	report := &check.Report{Breaches: map[check.Breach]int{}}
+	for round, verdict := range []check.Verdict{check.Committed, check.Committed, check.Aborted, check.Aborted} {
+		report.Rounds = append(report.Rounds, check.Round{Round: uint64(round + 1), Verdict: verdict, Honest: check.Tally{Accepted: accepted}})
+	}
+
+	got := bench.JudgeNoise(n, report, []bench.Output{
+		{Round: 1, Position: 1, Onions: accepted + least},
+		{Round: 1, Position: 2, Onions: accepted + 2*least - 1}, // short
+		{Round: 2, Position: 1, Onions: accepted + least},       // and position 2's was not read
+		{Round: 3, Position: 1, Onions: accepted},               // short, in an aborted round
+	})
+	if got.Outputs != 4 || report.Breaches[tap.ShortOfNoise] != 2 || report.Violations() != 2 {
+		t.Errorf("%d outputs were counted, with the violations %v", got.Outputs, report.Examples)
+	}
+	if len(got.NotRun) != 1 || !strings.Contains(got.NotRun[0], "position 2 in 1 committed") {
+		t.Errorf("not run: %q", got.NotRun)
+	}
+
+	var nothing bench.Result
+	nothing.AddNoise(bench.NoiseCheck{})
+	if len(nothing.NotRun) != 1 {
+		t.Errorf("a run in which no output was seen lists %q as not run", nothing.NotRun)
+	}
+}
+
+// The program is built with a sampler that always draws no noise, and then benches itself.
+func TestAPlainRunFailsWithoutNoise(t *testing.T) {
+	slow(t)
+	dir := t.TempDir()
+	write := func(name string, data []byte) string {
+		path := filepath.Join(dir, name)
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+
+	source := nt.Must(filepath.Abs("../../noise/noise.go"))
+	text := nt.Must(os.ReadFile(source))
+	law := regexp.MustCompile(`return Law\{L: .*\}, nil`)
+	if !law.Match(text) {
+		t.Fatal("noise.ForMean has changed; find another way to remove the noise")
+	}
+	broken := write("noise.go", law.ReplaceAll(text, []byte("return Law{L: 0 * l, K: 0 * k}, nil")))
+	overlay := write("overlay.json", nt.Must(json.Marshal(map[string]any{"Replace": map[string]string{source: broken}})))
+	binary := filepath.Join(dir, "deaddrop")
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "../../../cmd/deaddrop").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+
+	run := exec.Command(binary, "bench", "--clients", "60", "--rounds", "2", "--period", "4s", "--noise", "300")
+	run.Env = append(os.Environ(), "TMPDIR="+dir) // a failed run keeps its folder
+	out, err := run.CombinedOutput()
+	if err == nil || !strings.Contains(string(out), tap.ShortOfNoise) {
+		t.Errorf("bench ended with %v:\n%s", err, out)
+	}
+}
