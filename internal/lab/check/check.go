@@ -110,7 +110,7 @@ type Run struct {
 	Clients     int
 	First, Last uint64
 	Deadline    func(round uint64) time.Time
-	// Grace is how far position 1's clock was set back, and so how late an upload may be.
+	// Grace is how far position 1's clock may be behind the record's, and so how late an upload may be.
 	Grace time.Duration
 	// MaxFakes is the most fake knocks that the positions together add to a round.
 	MaxFakes int

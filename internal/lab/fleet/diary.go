@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/bench"
 )
 
 // A diary is what a host tells the judge, one line of JSON at a time, through
@@ -30,6 +32,9 @@ type entry struct {
 	Round        uint64        `json:",omitempty"`
 	CPU          time.Duration `json:",omitempty"`
 	PeakRSS, WAN int64         `json:",omitempty"`
+
+	Clock  *offset       `json:",omitempty"` // a load host's clock, during the intake of Round
+	Output *bench.Output `json:",omitempty"` // the input that the host's position logged
 }
 
 // openDiary also locks it, so that a host never runs twice at once.

@@ -101,7 +101,7 @@ func TestARunWithALostDisk(t *testing.T) {
 	r, err := Judge(plan, out)
 	must(t, err)
 	if r.Violations+len(r.Deaths)+len(r.Missing) > 0 || r.Restarts != 1 || len(r.Rows) != w.Rounds ||
-		r.MessagesDelivered == 0 || r.ServerCPU == 0 || r.WANBytes == 0 || r.Watch.WholeOutputs == 0 {
+		r.MessagesDelivered == 0 || r.ServerCPU == 0 || r.WANBytes == 0 || r.Watch.WholeOutputs == 0 || r.NoiseChecked == 0 || len(r.Clocks) != len(h.Load) {
 		t.Errorf("%v\n%q", r, r.Deaths)
 	}
 	files, _ := filepath.Glob(filepath.Join(out, "load1", recordDir, "*"))

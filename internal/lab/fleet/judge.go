@@ -24,17 +24,21 @@ type Result struct {
 	Restarts      int       `json:"restarts"`
 	Deaths        []string  `json:"deaths,omitempty"`        // nodes that ended while their host ran on
 	Missing       []string  `json:"hosts_missing,omitempty"` // servers whose costs and sightings are in no figure
+	// Clocks is how far each load host's clock was from position 1's.
+	Clocks map[string]HostClock `json:"clocks,omitempty"`
 }
 
 // evidence is the sum of the hosts' diaries.
 type evidence struct {
-	outputs, records []string // folders
-	starts           map[string]int
-	finished         map[string]bool
-	deaths           []string
-	cpu              time.Duration
-	peakRSS          map[string]int64 // by host
-	wan              int64
+	outputs []string           // folders
+	records map[string]string  // the folder of each load host that finished
+	clocks  map[string]offsets // by load host
+	noise   []bench.Output
+	starts  map[string]int
+	deaths  []string
+	cpu     time.Duration
+	peakRSS map[string]int64 // by host
+	wan     int64
 }
 
 // Judge finds the hosts' output anywhere under gathered, and checks it against
@@ -52,7 +56,7 @@ func Judge(dir, gathered string) (*Result, error) {
 	var peakRSS int64
 	for _, host := range slices.Sorted(maps.Keys(p.Hosts)) {
 		switch {
-		case len(p.Hosts[host].Loads) > 0 && !ev.finished[host]:
+		case len(p.Hosts[host].Loads) > 0 && ev.records[host] == "":
 			return nil, fmt.Errorf("no whole record of load host %s is under %s; let it finish, and gather its output", host, gathered)
 		case ev.starts[host] == 0:
 			r.Missing = append(r.Missing, host)
@@ -61,7 +65,19 @@ func Judge(dir, gathered string) (*Result, error) {
 		}
 	}
 	w := p.Spec.Workload
-	report, err := check.Check(p.Spec.Covers(n), ev.record)
+	run := p.Spec.Covers(n)
+	clocks := map[string]HostClock{}
+	var unmeasured []string
+	for _, host := range slices.Sorted(maps.Keys(ev.records)) {
+		if len(ev.clocks[host]) == 0 {
+			unmeasured = append(unmeasured, fmt.Sprintf("the clock of %s: it never reached all of position 1's replicas, so its times are taken as they are", host))
+			continue
+		}
+		clocks[host] = ev.clocks[host].summary()
+		run.Grace = max(run.Grace, time.Duration(clocks[host].Error*float64(time.Second)))
+	}
+
+	report, err := check.Check(run, ev.record)
 	if err != nil {
 		return nil, fmt.Errorf("check the record: %w", err)
 	}
@@ -71,13 +87,18 @@ func Judge(dir, gathered string) (*Result, error) {
 			return nil, err
 		}
 	}
+	noise := bench.JudgeNoise(n, report, ev.noise)
+
 	r.Result = bench.Summarise(w, report, bench.Costs{CPU: ev.cpu, PeakRSS: peakRSS, WAN: ev.wan})
 	r.Watch = between
+	r.AddNoise(noise)
+	r.Clocks = clocks
+	r.NotRun = append(r.NotRun, unmeasured...)
 	return r, nil
 }
 
 func gather(p *plan, n *network.Network, root string) (*evidence, error) {
-	ev := &evidence{starts: map[string]int{}, finished: map[string]bool{}, peakRSS: map[string]int64{}}
+	ev := &evidence{starts: map[string]int{}, records: map[string]string{}, clocks: map[string]offsets{}, peakRSS: map[string]int64{}}
 	return ev, filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
 		if err != nil || d.Name() != diaryFile {
 			return err
@@ -92,8 +113,15 @@ func gather(p *plan, n *network.Network, root string) (*evidence, error) {
 			case e.Started:
 				ev.starts[e.Host]++
 			case e.Finished:
-				ev.finished[e.Host], ev.records = true, append(ev.records, filepath.Join(filepath.Dir(path), recordDir))
-				err = whole(ev.records[len(ev.records)-1], e.Bytes)
+				ev.records[e.Host] = filepath.Join(filepath.Dir(path), recordDir)
+				err = whole(ev.records[e.Host], e.Bytes)
+			case e.Clock != nil:
+				if ev.clocks[e.Host] == nil {
+					ev.clocks[e.Host] = offsets{}
+				}
+				ev.clocks[e.Host][e.Round] = *e.Clock
+			case e.Output != nil:
+				ev.noise = append(ev.noise, *e.Output)
 			case e.Died != "":
 				ev.deaths = append(ev.deaths, e.Died)
 			case p.Spec.Measured() <= e.Round && e.Round <= p.Spec.Last():
@@ -124,10 +152,15 @@ func size(dir string) (total int64, err error) {
 	return total, err
 }
 
+// record joins the load hosts' records, with their times converted to position 1's.
 func (ev *evidence) record(round uint64) iter.Seq2[check.Event, error] {
 	return func(yield func(check.Event, error) bool) {
-		for _, dir := range ev.records {
-			for e, err := range check.Dir(dir)(round) {
+		for _, host := range slices.Sorted(maps.Keys(ev.records)) {
+			behind := ev.clocks[host].nearest(round).Behind
+			for e, err := range check.Dir(ev.records[host])(round) {
+				if e.At != 0 {
+					e.At += int64(behind)
+				}
 				if !yield(e, err) {
 					return
 				}
@@ -142,6 +175,10 @@ func (r *Result) String() string {
 	fmt.Fprintf(&s, "hosts       %d restarts, %d nodes died unasked\n", r.Restarts, len(r.Deaths))
 	if len(r.Missing) > 0 {
 		fmt.Fprintf(&s, "            no output from %s\n", strings.Join(r.Missing, ", "))
+	}
+	for _, host := range slices.Sorted(maps.Keys(r.Clocks)) {
+		c := r.Clocks[host]
+		fmt.Fprintf(&s, "clock       %s was up to %+.3f s behind position 1, give or take %.3f s\n", host, c.Behind, c.Error)
 	}
 	return s.String() + r.Result.String()
 }

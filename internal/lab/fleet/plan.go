@@ -159,6 +159,10 @@ func (h Hosts) deal(c *cluster.Cluster, w workload.Workload, dir string) (p *pla
 	}
 	for i, host := range h.Load {
 		p.Hosts[host] = part{Loads: split(i*w.Clients/len(h.Load), (i+1)*w.Clients/len(h.Load), max(1, perAddress*w.Clients/w.Sockets()))}
+		// The key is for reading position 1's clocks. Its index follows those of the servers.
+		if err := enrolOperator(c, 1, len(h.Positions[0])+i, filepath.Join(dir, host)); err != nil {
+			return nil, err
+		}
 	}
 	for i, hosts := range h.Positions {
 		for k, host := range hosts {
@@ -190,8 +194,7 @@ func split(from, to, most int) (ranges [][2]int) {
 // furnish moves one machine's nodes into its host's folder, and adds an
 // operator's key with which to read their counters.
 func furnish(c *cluster.Cluster, position, machine int, dir string) (p part, err error) {
-	watcher := network.ID{Position: position, Role: network.Operator, Index: machine + 1}
-	if _, err := c.Operators[position-1].Enrol(watcher, filepath.Join(dir, string(network.Operator)), config.File{}, time.Now(), network.IssuerLife); err != nil {
+	if err := enrolOperator(c, position, machine, dir); err != nil {
 		return p, err
 	}
 	for _, n := range c.Machine(position, machine) {
@@ -201,6 +204,13 @@ func furnish(c *cluster.Cluster, position, machine int, dir string) (p part, err
 		}
 	}
 	return p, nil
+}
+
+// enrolOperator puts an operator's key of one position into a host's folder.
+func enrolOperator(c *cluster.Cluster, position, index int, dir string) error {
+	id := network.ID{Position: position, Role: network.Operator, Index: index + 1}
+	_, err := c.Operators[position-1].Enrol(id, filepath.Join(dir, string(network.Operator)), config.File{}, time.Now(), network.IssuerLife)
+	return err
 }
 
 func (p *plan) write(n *network.Network, dir string) error {

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/tap"
 	"github.com/harborline/deaddrop/internal/link"
@@ -112,6 +114,16 @@ func (h *host) load(ctx context.Context, ranges [][2]int) error {
 	if !clerk.Sleep(ctx, time.Until(begins(h.net))) {
 		return ctx.Err()
 	}
+	client, err := h.operatorClient()
+	if err != nil {
+		return err
+	}
+	var measuring sync.WaitGroup
+	defer measuring.Wait()
+	loading, stop := context.WithCancel(ctx)
+	defer stop()
+	measuring.Go(func() { h.followClock(loading, client) })
+
 	group, ctx := errgroup.WithContext(ctx)
 	for k, clients := range ranges {
 		spec, name := spec, fmt.Sprint("load", k)
@@ -160,6 +172,7 @@ func (h *host) serve(ctx context.Context, nodes []network.ID, found bool) (err e
 		defer p.Kill()
 		running[id] = p
 		group.Go(func() error { return h.mourn(ctx, id, p) })
+		group.Go(func() error { return h.followOutputs(ctx, id, file) })
 	}
 	group.Go(func() error { return h.measure(ctx, running) })
 	return group.Wait()
@@ -229,13 +242,38 @@ func (h *host) mourn(ctx context.Context, id network.ID, p *proc.Process) error 
 	return errors.Join(died, h.note(entry{Died: died.Error()}))
 }
 
-// measure notes what the nodes used in each period, cut where bench cuts it.
-func (h *host) measure(ctx context.Context, running map[network.ID]*proc.Process) error {
+// operatorClient makes calls with the host's operator key.
+func (h *host) operatorClient() (*link.Client, error) {
 	operator, err := config.Load(filepath.Join(h.Plan, string(network.Operator), "node.toml"))
+	if err != nil {
+		return nil, err
+	}
+	return link.Connect(operator), nil
+}
+
+// followOutputs notes how many onions reached a worker's position in each round. Only the
+// first three hosts of a position do, which is enough to outlast a fault.
+func (h *host) followOutputs(ctx context.Context, id network.ID, file string) error {
+	if id.Role != network.Worker || id.Position == 1 || id.Index >= network.Replicas {
+		return nil
+	}
+
+	worker, err := config.Load(file)
 	if err != nil {
 		return err
 	}
-	client := link.Connect(operator)
+	bench.FollowOutputs(ctx, worker, h.Spec.First, h.Spec.Last(), func(o bench.Output) {
+		h.note(entry{Output: &o}) // if it fails, Judge says that the check was not run
+	})
+	return nil
+}
+
+// measure notes what the nodes used in each period, cut where bench cuts it.
+func (h *host) measure(ctx context.Context, running map[network.ID]*proc.Process) error {
+	client, err := h.operatorClient()
+	if err != nil {
+		return err
+	}
 	end := func(round uint64) time.Time { return h.net.Prepare(round + 1).Add(-h.net.Period / 100) }
 	cpu, wan := map[network.ID]time.Duration{}, map[network.ID]int64{}
 	for round := uint64(0); ; round++ {

@@ -1,0 +1,37 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/bubble"
+	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/link"
+	"github.com/harborline/deaddrop/internal/link/linktest"
+	"github.com/harborline/deaddrop/internal/network"
+	nt "github.com/harborline/deaddrop/internal/network/networktest"
+)
+
+func TestTheOffsetIsFromTheMedianClock(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, _ := nt.Found()
+		ahead := []time.Duration{time.Hour, -2 * time.Second, 300 * time.Millisecond}
+		calls := make([]int, len(ahead))
+		client := link.NewClient(linktest.Peers(func(_ context.Context, to network.ID, _ string, _ []byte) []byte {
+			calls[to.Index]++
+			if calls[to.Index] == 1 {
+				time.Sleep(time.Second) // a handshake, which delays only one direction
+			}
+			time.Sleep(10 * time.Millisecond)
+			defer time.Sleep(10 * time.Millisecond)
+			return nt.Must(json.Marshal(clerk.Pulse{UnixNano: time.Now().Add(ahead[to.Index]).UnixNano()}))
+		}))
+
+		got, ok := measureOffset(t.Context(), client, n.All(1, network.Replica))
+		if want := (offset{Behind: 300 * time.Millisecond, Error: 20 * time.Millisecond}); !ok || got != want {
+			t.Errorf("got %+v, %v; want %+v", got, ok, want)
+		}
+	})
+}
