@@ -34,7 +34,7 @@ func scriptCommands(t *testing.T) map[string]func(*testscript.TestScript, bool, 
 	commands := map[string]func(*testscript.TestScript, bool, []string){}
 	for name, f := range map[string]func(*testscript.TestScript, []string){
 		"until": until, "capture": capture, "field": field, "repeat": repeat, "scramble": scramble, "typo": typo,
-		"start": start, "signal": sendSignal, "proxy": proxy, "oldnetwork": oldNetwork, "hostile": hostile,
+		"start": start, "signal": sendSignal, "proxy": proxy, "oldnetwork": oldNetwork, "hostile": hostile, "hidden": hidden,
 		"skewed": func(ts *testscript.TestScript, args []string) { skewed(t, ts, args[0]) },
 	} {
 		commands[name] = func(ts *testscript.TestScript, negated bool, args []string) {
@@ -136,6 +136,32 @@ func scramble(ts *testscript.TestScript, args []string) {
 		noise := make([]byte, len(ts.ReadFile(name)))
 		rand.Read(noise)
 		ts.Check(os.WriteFile(ts.MkAbs(name), noise, 0o600))
+	}
+}
+
+// hidden DIR TEXT... requires that no file in a folder holds any 8 consecutive bytes of
+// a text. Shorter runs occur in ciphertext by chance: a given 3 bytes in 6% of all 1 MiB
+// files, but a given 8 bytes in one of 10^13.
+func hidden(ts *testscript.TestScript, args []string) {
+	const run = 8
+	files := checked(os.ReadDir(ts.MkAbs(args[0])))
+	searched := 0
+	for _, file := range files {
+		content := ts.ReadFile(filepath.Join(args[0], file.Name()))
+		searched += len(content)
+		for _, text := range args[1:] {
+			if len(text) < run {
+				ts.Fatalf("%q is too short to tell from chance", text)
+			}
+			for i := range len(text) - run + 1 {
+				if at := strings.Index(content, text[i:i+run]); at >= 0 {
+					ts.Fatalf("%s holds %q at byte %d", file.Name(), text[i:i+run], at)
+				}
+			}
+		}
+	}
+	if searched == 0 {
+		ts.Fatalf("there is nothing to search in %s", args[0])
 	}
 }
 
