@@ -369,8 +369,14 @@ func (w *World) Outcome(round uint64, id onion.ID) frame.Outcome {
 		return frame.Outcome{Round: round, Status: frame.NotIncluded}
 	}
 	reply := make([]byte, onion.BodySize)
+	others := map[onion.Core]bool{}
 	for _, other := range w.intake[round] {
 		if c := other.core; c != o.core && slices.Equal(c[:onion.MailboxSize], o.core[:onion.MailboxSize]) {
+			others[c] = true
+		}
+	}
+	if len(others) == 1 { // as at position 3, a mailbox with three different bodies answers nobody
+		for c := range others {
 			reply = c[onion.MailboxSize:]
 		}
 	}
