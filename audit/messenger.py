@@ -26,6 +26,7 @@ now = lambda: time.time() - GENESIS
 until = lambda t: time.sleep(max(0, t - now()))
 draw = lambda name: random.Random(f"{SEED} {name}")
 digest = lambda text: hashlib.sha256(text.encode()).hexdigest()[:12]
+pieces_of = lambda size: -(-(size + 4) // 71)  # a record is a 4-byte ID and the text, and a round carries 71 bytes
 note = lambda kind, **e: events.append(dict(e, kind=kind, t=now()))
 expect = lambda promise, ok, what, saw="": note("expect", promise=promise, ok=bool(ok), what=what, saw=str(saw)[:300])
 
@@ -310,9 +311,9 @@ def talk(u, contact, pieces, gap, first=0):
     r = draw(f"talk {u.name} {u.partners}")
     if first: u.send(contact, first, r)
     while pieces > 0 and now() < TALK:
-        size = r.choice([20, 30, 75, 76, 77, 152, 153, 280, 304, 305, 700]) if "canary" not in u.name else 30
+        size = r.choice([20, 30, 66, 67, 68, 138, 139, 280, 351, 352, 700]) if "canary" not in u.name else 30
         u.send(contact, size, r, *(["--wait", "8s"] if r.random() < 0.2 and "canary" not in u.name else []))
-        pieces -= -(-size // 76)
+        pieces -= pieces_of(size)
         time.sleep(gap if "canary" in u.name else min(r.expovariate(1 / gap) * (r.random() < 0.7), max(0, TALK - now())))
 
 def meet(u, partner, contact):
@@ -416,7 +417,7 @@ def drain():
     """With all faults over, waits a round for each piece of the longest queue, and SLACK more."""
     def left():
         contacts = [(u, c) for u in users.values() for c in u.view()["contacts"]]
-        return contacts, max(sum(-(-len(m["text"].encode()) // 76) - m["sent"] // 76 + 1 for m in c["messages"]
+        return contacts, max(sum(pieces_of(len(m["text"].encode())) - (m["sent"] + 4) // 71 + 1 for m in c["messages"]
                                  if m["mine"] and m["state"] != "delivered") for _, c in contacts)
     contacts, pieces = left()
     for u, c in contacts:  # A knock whose three tries have all failed is the user's to repeat. One that was posted is not.

@@ -65,6 +65,8 @@ type saved struct {
 	Expiry  time.Duration `json:",omitzero"`
 	Setting uint64        `json:",omitzero"` // the item that tells the partner of Expiry, until it is delivered
 
+	Notice notice `json:",omitzero"`
+
 	Count  uint64  // messages so far
 	Read   uint64  // of which the user has seen this many
 	Recent []entry `json:",omitzero"`
@@ -76,7 +78,8 @@ type entry struct {
 	Mine    bool `json:",omitzero"`
 	Text    string
 	At      time.Time
-	Item    uint64        `json:",omitzero"` // its number in the conversation's queue, until it is delivered
+	Item    uint64        `json:",omitzero"` // its number in the conversation's queue, until it is delivered or has failed
+	Failed  bool          `json:",omitzero"`
 	Keep    time.Duration `json:",omitzero"` // how long it stays once delivered or read
 	Expires time.Time     `json:",omitzero"`
 
@@ -155,6 +158,7 @@ func (c *contact) updateLocked(change func(*snapshot) error) error {
 	if err := change(&s); err != nil {
 		return err
 	}
+	s.noteFailures()
 	data := encode(s.saved)
 	defer clear(data)
 	err := c.m.put(contactRecord(c.id), data)
@@ -197,6 +201,7 @@ func (s *snapshot) apply(news talk.News, now time.Time) {
 			s.Recent[i].Item = 0
 		}
 	}
+	s.noteRestore(news)
 	for _, item := range news.Arrived {
 		switch {
 		case item.Text != "":

@@ -4,6 +4,11 @@ package messenger
 
 import (
 	"context"
+	"crypto/aes"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +16,8 @@ import (
 	"testing/cryptotest"
 	"time"
 	"unicode/utf8"
+
+	"github.com/rfjakob/eme"
 
 	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
@@ -209,13 +216,28 @@ func TestHostileBytesAndMarkup(t *testing.T) {
 		store := must(client.OpenFileStore(filepath.Join(t.TempDir(), "line")))
 		defer store.Close()
 		const markup = "<img src=x onerror=alert(1)>"
-		pieces := []string{"\x02" + markup, "\x02\x1b[2J\u202eevil\x00\xff\xc3", "\x02\x00", "\xee?", "\x03\xff"}
-		pieces = append(append(pieces, slices.Repeat([]string{"\x01" + strings.Repeat("\xff ", 38)}, 60)...), "\x02end")
+		// Each piece is its frame's first byte and its data, as docs/messenger.md gives them.
+		const id = "abcd"
+		pieces := []string{"\x44" + id + markup, "\x44" + id + "\x1b[2J\u202eevil\x00\xff\xc3", "\x44" + id + "\x00", "\x6e?", "\x45" + id + "\xff"}
+		pieces = append(append(pieces, slices.Repeat([]string{"\x04" + strings.Repeat("\xff ", 35)}, 60)...), "\x44end")
+		var stored struct {
+			Out struct{ Acked struct{ Hash [16]byte } }
+		}
+		check(json.Unmarshal(encode(keys), &stored))
+		history := stored.Out.Acked.Hash
 		sent := 0
 		line := must(client.New(client.Config{Network: alice.net, Store: store, Dial: b.Dial, Compose: func(round uint64) *client.Message {
 			m, piece := keys.Compose(round), pieces[min(sent, len(pieces)-1)]
-			m.Payload = [client.PayloadSize]byte{piece[0], byte(min(sent, len(pieces)-1)), 200, byte(len(piece) - 1)}
-			copy(m.Payload[4:], piece[1:])
+			follows := sha256.Sum256(binary.BigEndian.AppendUint64(history[:], round))
+			frame := [client.PayloadSize]byte{0x80 | piece[0], follows[0], follows[1], follows[2], follows[3]&0xf0 | byte(min(sent, len(pieces)-1)%16), 8: 200}
+			copy(frame[9:], piece[1:])
+			frame[len(frame)-1] = byte(len(piece) - 1)
+			cipher := eme.New(must(aes.NewCipher(must(hkdf.Key(sha256.New, m.Secret[:], nil, "deaddrop talk 1 guest frame", 32)))))
+			copy(m.Payload[:], cipher.Encrypt(make([]byte, aes.BlockSize), frame[:]))
+			if sent < len(pieces)-1 {
+				next := sha256.Sum256(append(history[:], piece...))
+				history = [16]byte(next[:])
+			}
 			sent++
 			return m
 		}}))

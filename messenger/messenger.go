@@ -5,6 +5,10 @@
 // crashes. One that Send has confirmed is on the disk, and one is called
 // delivered only once it is on the partner's. Both ends must be online at once.
 //
+// If a store is restored from a backup, or copied, no message is shown cut, spliced
+// or twice, and none is called delivered falsely. The conversation resynchronises,
+// and Contact.Problem tells both users what may be missing and what to do.
+//
 // A messenger runs a number of lines that its user chose, and all of them send
 // in every round, whatever is said. A line serves one contact or nobody, and only
 // the user moves it. So nothing that one contact does, or fails to do, changes

@@ -33,7 +33,7 @@ func TestAMessageWaitsThenTakesFourRounds(t *testing.T) {
 		must(alice.Send(toBob, strings.Repeat("x", 280)))
 		for i := range 5 {
 			m := alice.sees(toBob).Last
-			if m.State != Sending || m.Sent != min(280, 76*i) || m.Total != 280 || m.Left != time.Duration(5-i)*gw.Period {
+			if m.State != Sending || m.Sent != []int{0, 67, 138, 209, 280}[i] || m.Total != 280 || m.Left != time.Duration(5-i)*gw.Period {
 				t.Fatalf("after %d rounds: %s, %d of %d, %v left", i, m.State, m.Sent, m.Total, m.Left)
 			}
 			if got := bob.sees(toAlice).Unread; got != 1+i/4 {

@@ -19,7 +19,7 @@ import (
 
 // The vault's records. All but the lines' and covers are JSON.
 const (
-	format = 1
+	format = 2
 
 	settingsRecord = "settings"
 	deskRecord     = "desk"   // a talk.Desk

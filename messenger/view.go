@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborline/deaddrop/client"
@@ -51,8 +52,10 @@ type Contact struct {
 	// Expiry is how long messages are kept; zero is for ever.
 	Expiry time.Duration `json:"expiry"`
 	Last   *Message      `json:"last,omitempty"`
-	// Problem is a sentence about something that the user should know or mend.
+	// Problem is one or more sentences about what the user should know or fix.
 	Problem string `json:"problem,omitempty"`
+	// Dismissible says that some of Problem is about the past, and stays until Dismiss.
+	Dismissible bool `json:"dismissible,omitempty"`
 }
 
 // A MessageState is how far a message has come.
@@ -63,6 +66,7 @@ const (
 	Queued    MessageState = "queued"    // saved here, and waiting its turn or for the partner
 	Sending   MessageState = "sending"   // on its way
 	Delivered MessageState = "delivered" // saved on the partner's disk
+	Failed    MessageState = "failed"    // it will not be delivered; the contact's Problem says why
 	Received  MessageState = "received"  // the partner's
 )
 
@@ -160,8 +164,10 @@ func (c *contact) view() Contact {
 	m, s := c.m, c.now.Load()
 	v := Contact{
 		ID: c.id, Name: s.Name, State: s.state(), Parked: s.Line == 0 && s.Note == nil, Verified: s.Verified,
-		Fingerprint: s.Fingerprint, Knocks: s.Knocks, Added: s.Added, Present: m.present(s), Expiry: s.Expiry, Problem: c.problem(s),
+		Fingerprint: s.Fingerprint, Knocks: s.Knocks, Added: s.Added, Present: m.present(s), Expiry: s.Expiry,
 	}
+	v.Problem = strings.TrimSpace(c.problem(s) + " " + m.explain(s))
+	v.Dismissible = s.Notice != notice{}
 	v.Unread, _ = s.unread()
 	if s.Talk != nil {
 		v.Invitation, v.SafetyNumber = s.Talk.Invitation(), s.Talk.SafetyNumber()
@@ -198,7 +204,12 @@ func (c *contact) problem(s *snapshot) string {
 	case state == Waiting && !s.Talk.Posted():
 		return "The knock may not have reached the desk, and is not tried again unless you ask."
 	case state == Waiting && time.Since(s.Knocked) > client.BoardsKept:
-		return "The desk has not answered for a day. It may be busy, or may never have seen your knock, which is gone by now. Knock again."
+		return "The desk has not answered for a day. It may be busy, or may never have seen your knock, which is gone by now. Knock again. " +
+			"If the desk had already answered and you have since restored a backup, remove this contact and knock afresh."
+	case state == Invited && c.m.waitedLong(s):
+		return "Nobody has used this invitation for over a day. If it had been used and you have since restored a backup, make a new one."
+	case (state == Active || state == Joining) && c.m.waitedLong(s):
+		return neverAnswers
 	case state == Joining && s.Line > 0 && c.m.vouched.Load() > s.From+4*presentFor && c.m.desk == nil:
 		return "Nobody has answered yet. You must both be online. An invitation works once, so if someone else has used this one, ask for another."
 	}
@@ -230,9 +241,13 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 			continue
 		}
 		v.State, v.Sent, v.Total = Delivered, len(e.Text), len(e.Text)
+		if e.Failed {
+			v.State = Failed
+			v.Sent = 0
+		}
 		if at := slices.IndexFunc(pending, func(p talk.Progress) bool { return p.Number == e.Item }); at >= 0 {
 			p := pending[at]
-			v.State, v.Sent, v.Left = Queued, min(v.Total, p.Sent*talk.PieceSize), time.Duration(p.Rounds)*m.net.Period()
+			v.State, v.Sent, v.Left = Queued, p.Bytes, time.Duration(p.Rounds)*m.net.Period()
 			if m.present(s) && (at == 0 || pending[at-1].Sent == pending[at-1].Total) {
 				v.State = Sending
 			}

@@ -212,6 +212,14 @@ func (*resumeCommand) Help() string {
 
 func (c *resumeCommand) Run(ctx context.Context) error { return c.do(ctx, "resume", chat.Request{}) }
 
+type dismissCommand struct{ contactArgs }
+
+func (*dismissCommand) Help() string {
+	return "A notice about a restored store, or about messages that failed, stays in the contact's problem until you dismiss it.\n\nExample:\n\n  deaddrop dismiss Bob"
+}
+
+func (c *dismissCommand) Run(ctx context.Context) error { return c.do(ctx, "dismiss", chat.Request{}) }
+
 type removeCommand struct{ contactArgs }
 
 func (*removeCommand) Help() string {

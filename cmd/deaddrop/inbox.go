@@ -102,6 +102,9 @@ func (box inbox) String() string {
 		if c.Problem != "" {
 			lines = append(lines, "  "+c.Problem)
 		}
+		if c.Dismissible {
+			lines = append(lines, "  Once you have read this, run: deaddrop dismiss "+string(c.ID))
+		}
 		for _, m := range c.Messages {
 			from := "them"
 			if m.Mine {
@@ -156,6 +159,9 @@ func describe(c messenger.Contact) string {
 func progress(m messenger.Message) string {
 	if m.State == messenger.Sending {
 		return fmt.Sprintf("sending (%d of %d bytes, about %v left)", m.Sent, m.Total, m.Left.Round(time.Second))
+	}
+	if m.State == messenger.Failed {
+		return "failed (it will not be delivered)"
 	}
 	return string(m.State)
 }

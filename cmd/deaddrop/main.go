@@ -23,6 +23,7 @@ type commands struct {
 	Inbox   inboxCommand   `cmd:"" group:"Messenger" help:"Show contacts, knocks and messages."`
 	Park    parkCommand    `cmd:"" group:"Messenger" help:"Take a contact off its line, and keep the conversation."`
 	Resume  resumeCommand  `cmd:"" group:"Messenger" help:"Put a parked contact back on a line."`
+	Dismiss dismissCommand `cmd:"" group:"Messenger" help:"Say that you have read a contact's notice."`
 	Remove  removeCommand  `cmd:"" group:"Messenger" help:"Delete one contact."`
 	Wipe    wipeCommand    `cmd:"" group:"Messenger" help:"Destroy the store."`
 	Card    cardCommand    `cmd:"" group:"Desk" help:"Print the desk's card, for sources to knock with."`

@@ -235,6 +235,17 @@ func hostile(ts *testscript.TestScript, args []string) {
 	n := checked(client.LoadNetwork(args[0]))
 	c := checked(talk.Join(n, ts.ReadFile(args[1]), n.RoundAt(time.Now()), nil))
 	checked(c.Say("<img src=x onerror=f()>{[2J}|~\n  9. you, delivered"))
+
+	// Say would clean those bytes, so they go into the stored piece.
+	var stored struct {
+		Out struct{ Window []struct{ Data []byte } }
+	}
+	state := checked(json.Marshal(c))
+	ts.Check(json.Unmarshal(state, &stored))
+	piece := stored.Out.Window[0].Data
+	spoiled := bytes.Replace(piece, []byte("{[2J}|~"), []byte("\x1b[2J\xff\r\x00"), 1)
+	ts.Check(json.Unmarshal(bytes.Replace(state, checked(json.Marshal(piece)), checked(json.Marshal(spoiled)), 1), c))
+
 	store := checked(client.OpenFileStore(filepath.Join(ts.MkAbs("hostile"), "line")))
 	turn := make(chan *talk.Conversation, 1)
 	turn <- c
@@ -243,13 +254,7 @@ func hostile(ts *testscript.TestScript, args []string) {
 		Compose: func(round uint64) *client.Message {
 			c := <-turn
 			defer func() { turn <- c }()
-			m := c.Compose(round)
-			if m != nil {
-				if i := bytes.Index(m.Payload[:], []byte("{[2J}|~")); i >= 0 {
-					copy(m.Payload[i:], "\x1b[2J\xff\r\x00")
-				}
-			}
-			return m
+			return c.Compose(round)
 		},
 		Report: func(r client.Result) {
 			c := <-turn

@@ -15,11 +15,11 @@ import (
 type sendCommand struct {
 	contactArgs
 	Text string        `arg:"" optional:"" default:"-" help:"Up to 4,000 bytes. Leave it out to use standard input, which keeps it from ps and the shell's history; line ends that close it are then dropped."`
-	Wait time.Duration `placeholder:"TIME" help:"Wait this long for it to be delivered, and fail if it is not. It stays in the queue either way."`
+	Wait time.Duration `placeholder:"TIME" help:"Wait this long for it to be delivered, and fail if it is not. It stays in the queue when the time runs out."`
 }
 
 func (*sendCommand) Help() string {
-	return `Puts a message in the queue, on the disk. It travels about 76 bytes a round, while both of you have deaddrop chat running.
+	return `Puts a message in the queue, on the disk. It travels about 70 bytes a round, while both of you have deaddrop chat running.
 
 Example:
 
@@ -50,14 +50,24 @@ func (c *sendCommand) send(s *store) (answer, error) {
 		return answer{}, err
 	}
 	s.remind(to)
-	delivered := func(state chat.State) bool {
+	problem := ""
+	settled := func(state chat.State) bool {
 		if i := slices.IndexFunc(state.Messages, func(m messenger.Message) bool { return m.Number == sent.Number }); i >= 0 {
 			sent = state.Messages[i]
 		}
-		return sent.State == messenger.Delivered
+		if i := slices.IndexFunc(state.Contacts, func(c messenger.Contact) bool { return c.ID == to.ID }); i >= 0 {
+			problem = state.Contacts[i].Problem
+		}
+		return sent.State == messenger.Delivered || sent.State == messenger.Failed
 	}
-	if _, err := s.await(to.ID, c.Wait, delivered); err != nil {
+	if _, err := s.await(to.ID, c.Wait, settled); err != nil {
 		return answer{}, fmt.Errorf("message %d is saved, so do not send it again, but it is not known to be delivered: %w", sent.Number, err)
+	}
+	if sent.State == messenger.Failed {
+		return answer{}, fmt.Errorf("message %d has failed, and will not be delivered. %s", sent.Number, problem)
+	}
+	if problem != "" {
+		notice("%s", problem)
 	}
 	return answer{struct {
 		Contact messenger.ID `json:"contact"`

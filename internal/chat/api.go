@@ -20,7 +20,7 @@ package chat
 //	POST   api/contacts/ID/verify      {"verified"}
 //	POST   api/contacts/ID/expiry      {"seconds"}
 //	POST   api/contacts/ID/read        {"number"}            up to that message, or all
-//	POST   api/contacts/ID/VERB        decline, knock, park, remove or resume
+//	POST   api/contacts/ID/VERB        decline, dismiss, knock, park, remove or resume
 //
 // A Server answers those with 423 until its store is open, and adds:
 //
@@ -97,6 +97,7 @@ func API(m *messenger.Messenger) http.Handler {
 		"POST /api/contacts/{id}/rename":  func(r Request) (any, error) { return nil, m.Rename(r.id, r.Name) },
 		"POST /api/contacts/{id}/verify":  func(r Request) (any, error) { return nil, m.SetVerified(r.id, r.Verified) },
 		"POST /api/contacts/{id}/decline": func(r Request) (any, error) { return nil, m.Decline(r.id) },
+		"POST /api/contacts/{id}/dismiss": func(r Request) (any, error) { return nil, m.Dismiss(r.id) },
 		"POST /api/contacts/{id}/knock":   func(r Request) (any, error) { return nil, m.KnockAgain(r.id) },
 		"POST /api/contacts/{id}/park":    func(r Request) (any, error) { return nil, m.Park(r.id) },
 		"POST /api/contacts/{id}/remove":  func(r Request) (any, error) { return nil, m.Remove(r.id) },

@@ -11,7 +11,14 @@ import (
 
 // FuzzPayloads is a partner who sends anything, at each stage of meeting.
 func FuzzPayloads(f *testing.F) {
-	for _, fr := range []frame{{kindLast, 0, 1, []byte("hi\xff")}, {kindExpiry, 0, 0, []byte{255, 255, 255, 255}}, {kindHello, 0, 0, slices.Repeat([]byte{9}, 32)}} {
+	for _, seed := range []piece{
+		textPiece("hi\xff"),
+		{Control: typeExpiry | flagLast, Data: slices.Repeat([]byte{255}, idSize+4)},
+		{Control: typeHello, Data: slices.Repeat([]byte{9}, 32)},
+		status{Asks: true, At: position{Count: 7}, Forgotten: 1 << 30}.piece(),
+		restart{Resent: 1000}.piece(),
+	} {
+		fr := frame{piece: seed}
 		p := fr.encode()
 		f.Add(p[:])
 	}
@@ -24,7 +31,13 @@ func FuzzPayloads(f *testing.F) {
 			for chunk := range slices.Chunk(data, client.PayloadSize) {
 				var p [client.PayloadSize]byte
 				copy(p[:], chunk)
-				for _, it := range tellPayload(c, p).Arrived {
+				// A fuzzer cannot guess a mark, so the same piece comes again with marks that fit.
+				arrived := tellPayload(c, p).Arrived
+				fitting := forge(c, c.s.Round+1, decodeFrame(&p).piece)
+				if s := new(status); fitting.Control == typeStatus && decodeExactly(fitting.Data, s) {
+					fitting.ack = s.At.mark(c.s.Round + 1)
+				}
+				for _, it := range append(arrived, tell(c, fitting).Arrived...) {
 					if !safe(it) {
 						t.Fatalf("shown: %+v", it)
 					}
@@ -79,7 +92,12 @@ func FuzzState(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := new(Conversation)
 		if json.Unmarshal(data, c) == nil {
-			tell(c, frame{kindLast, 0, 1, []byte("hi")})
+			tellPiece(c, textPiece("hi"))
+			at := c.s.Out.Acked
+			for _, p := range c.s.Out.Window {
+				at = at.after(p)
+			}
+			tell(c, frame{ack: at.mark(c.s.Round + 1)})
 			tell(c, frame{})
 			c.Pending()
 		}

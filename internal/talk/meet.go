@@ -59,9 +59,9 @@ func (m *meeting) open(round uint64) bool { return m.Expires == 0 || round <= m.
 
 func (m *meeting) hello(host bool) [client.PayloadSize]byte {
 	if host {
-		return frame{kind: kindHello}.encode()
+		return frame{piece: piece{Control: typeHello}}.encode()
 	}
-	return frame{kind: kindHello, data: m.Public[:]}.encode()
+	return frame{piece: piece{Control: typeHello, Data: m.Public[:]}}.encode()
 }
 
 func must[T any](v T, err error) T {
@@ -139,6 +139,18 @@ func (s *saved) agree(secret []byte, salt, guest [32]byte) {
 	context := slices.Concat(salt[:], guest[:])
 	s.Keys = new(newRatchet(derive(secret, context, "keys")))
 	s.Safety = digits(derive(secret, context, "safety"))
+
+	// Each stream's hash starts from a secret that its first piece overwrites. A thief
+	// could otherwise test guesses of erased messages against the stored hash.
+	hosts := derive(secret, context, "host stream")
+	guests := derive(secret, context, "guest stream")
+	if s.Host {
+		s.Out.Acked.Hash = [16]byte(hosts[:])
+		s.In.At.Hash = [16]byte(guests[:])
+	} else {
+		s.Out.Acked.Hash = [16]byte(guests[:])
+		s.In.At.Hash = [16]byte(hosts[:])
+	}
 }
 
 // digits gives 80 bits of a hash, as six groups of four.
@@ -153,14 +165,14 @@ func digits(sum [32]byte) string {
 // greet takes what the host heard at the rendezvous.
 func (c *Conversation) greet(r client.Result) {
 	f, m := decodeFrame(&r.Payload), c.s.Meeting
-	if f.kind != kindHello || len(f.data) != 32 {
+	if f.Control != typeHello || len(f.Data) != 32 {
 		return
 	}
-	secret, err := shared(m.Private, [32]byte(f.data))
+	secret, err := shared(m.Private, [32]byte(f.Data))
 	if err != nil {
 		return
 	}
-	c.s.agree(secret, m.Salt, [32]byte(f.data))
+	c.s.agree(secret, m.Salt, [32]byte(f.Data))
 	c.s.Keys.erase(max(m.Keys.From, 1) - 1)
 	*m = meeting{}
 	c.s.Met, c.s.Meeting, c.s.HeardAt = true, nil, r.Round

@@ -46,7 +46,7 @@ func TestExactlyOnceInOrder(t *testing.T) {
 			limit := 12
 			for _, s := range w.sides {
 				if s != nil {
-					limit += int(s.change().C.s.Out.end() - s.change().C.s.Out.Acked)
+					limit += unacknowledged(s.change().C)
 				}
 			}
 			w.run(limit, w.drained)
@@ -55,6 +55,15 @@ func TestExactlyOnceInOrder(t *testing.T) {
 			}
 		}))
 	}
+}
+
+// unacknowledged counts the pieces that c has yet to get through.
+func unacknowledged(c *Conversation) int {
+	count := len(c.s.Out.Window) - c.s.Out.Cut
+	for _, r := range c.s.Out.Queue {
+		count += r.pieces()
+	}
+	return count
 }
 
 // dice is even, unlike rapid's integers, which favour small values.

@@ -5,13 +5,17 @@
 // Each message arrives once and in order, whichever rounds are lost in whichever
 // direction, and is called delivered only once the partner has stored it. The
 // partner may be hostile: what it sends is bounded, and cleaned of everything
-// but markup. All this holds if the caller keeps three rules:
+// but markup. All this holds if the caller keeps two rules:
 //
 //   - Call Compose only on a Conversation that is on disk. To change one, change
 //     a Clone, save that, and then use it in place of the old.
 //   - Give a conversation to one line a round, and do not give it another line's
 //     result for that round. Results may be late or repeated.
-//   - Never go back to an older saved state, and never run two copies of one.
+//
+// A saved state may also be rolled back, or run in two places. Messages still
+// arrive whole and at most once, and delivered still means that the partner stored
+// that very message. Both sides are told (News.Restored, Crowded), and the stream
+// resynchronises. What only the abandoned state held is not recovered.
 package talk
 
 import (
@@ -68,6 +72,7 @@ type saved struct {
 	Keys    *ratchet `json:",omitzero"` // nil until both public keys are known
 	Out     outbox
 	In      inbox
+	Silence silence `json:",omitzero"`
 }
 
 // Format keeps secrets out of logs.
@@ -82,7 +87,7 @@ func (c *Conversation) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &s); err != nil {
 		return err
 	}
-	if !s.Out.valid() || s.Met && (s.Keys == nil || s.Meeting != nil) || s.Meeting != nil && !s.Host && s.Keys == nil {
+	if !s.Out.valid() || !s.In.Seen.valid() || s.Met && (s.Keys == nil || s.Meeting != nil) || s.Meeting != nil && !s.Host && s.Keys == nil {
 		return errors.New("the conversation's state is damaged")
 	}
 	*c = Conversation{s, &trail{restarted: true}}
@@ -100,7 +105,9 @@ func (c *Conversation) Clone() *Conversation {
 		d.s.Keys = new(*c.s.Keys)
 	}
 	d.s.Out.Queue = slices.Clone(c.s.Out.Queue)
+	d.s.Out.Window = slices.Clone(c.s.Out.Window)
 	d.s.In.Partial = slices.Clone(c.s.In.Partial)
+	d.s.In.Seen.New = slices.Clone(c.s.In.Seen.New)
 	return &d
 }
 
@@ -147,24 +154,44 @@ func (c *Conversation) Compose(round uint64) *client.Message {
 	if knock := c.knock(round); knock != nil {
 		return &client.Message{Knock: knock}
 	}
-	m := &client.Message{First: s.Host}
-	keys, step := s.Keys, step{round: round, met: s.Met}
+
+	keys := s.Keys
+	step := step{round: round, met: s.Met}
+	f := frame{ack: s.In.At.mark(round)}
 	switch {
+	case s.Met && (s.Out.Diverged || s.In.Asked):
+		f.piece = s.In.status(s.Out.Diverged).piece()
+		step.status = true
 	case s.Met:
 		step.piece, step.carried = c.choose(round)
-		m.Payload = s.Out.frame(step, s.In.Count).encode()
+		if step.carried {
+			f.piece, f.follows = s.Out.piece(step.piece, round)
+		}
 	case s.Meeting != nil && s.Meeting.open(round) && (s.Host || round%2 == 0):
-		keys, step.rendezvous = &s.Meeting.Keys, true
-		m.Payload = s.Meeting.hello(s.Host)
+		keys = &s.Meeting.Keys
+		step.rendezvous = true
 	case keys == nil:
 		return nil
 	default:
 		// A guest cannot know whether its hello was heard, so it looks in both
 		// places by turns. It says nothing yet: the host may still hold its key.
 	}
-	var ok bool
-	if m.Secret, ok = keys.at(round); !ok {
+
+	secret, ok := keys.at(round)
+	if !ok {
 		return nil
+	}
+	if s.Silence.staysAway(round) {
+		secret = random() // what an idle line sends
+		step.carried = false
+	}
+
+	m := &client.Message{Secret: secret, First: s.Host}
+	if step.rendezvous {
+		m.Payload = s.Meeting.hello(s.Host)
+	} else {
+		m.Payload = newFrameKey(secret, s.Host).encipher(f.encode())
+		step.incoming = newFrameKey(secret, !s.Host)
 	}
 	c.trail.add(step)
 	return m
@@ -175,7 +202,24 @@ type News struct {
 	Arrived   []Item   // from the partner, in order
 	Delivered []uint64 // the numbers of our items that the partner has now stored
 	Knocked   bool     // a knock of ours went out, or may have, and spent privacy budget
+
+	// Restored is not zero if the two sides' histories turned out to differ.
+	Restored Restored
+	// PartnerUntil is, if not zero, the last round of which the partner's restored
+	// state has anything of ours. Items that were delivered later are missing there.
+	PartnerUntil uint64
 }
+
+// Restored says whose state was rolled back, or is one of several copies. It is a
+// set of flags. It rests on the partner's word, and may name only one side if both were.
+type Restored uint8
+
+// The flags of Restored.
+const (
+	RestoredSomewhere Restored = 1 << iota // which side is not known yet
+	RestoredHere
+	RestoredThere
+)
 
 // Hear takes the result of a round that c composed, and advances past that round
 // if the network vouched for it. It changes c. Save c and the news together.
@@ -201,11 +245,14 @@ func (c *Conversation) Hear(r client.Result) (news News) {
 			c.greet(r)
 		}
 	case s.Keys != nil:
-		s.Met, s.Meeting = true, nil
-		f := decodeFrame(&r.Payload)
-		news.Delivered = s.Out.hear(f.ack, step, r.Round-s.HeardAt)
-		news.Arrived = s.In.hear(f)
+		s.Met = true
+		s.Meeting = nil
 		s.HeardAt = r.Round
+		payload := step.incoming.decipher(r.Payload)
+		s.receive(decodeFrame(&payload), step, &news)
+	}
+	if s.Met && known {
+		s.Silence.note(r)
 	}
 	if r.Talked || Vouched(r.Outcome) {
 		s.Round = r.Round
@@ -218,11 +265,29 @@ func (c *Conversation) Hear(r client.Result) (news News) {
 	return news
 }
 
+// receive takes the partner's frame of the step's round.
+func (s *saved) receive(f frame, step step, news *News) {
+	s.In.receive(f, step.round, news)
+	s.Out.acknowledge(f.ack, step, news)
+
+	theirs, ok := decodeStatus(f, step.round)
+	asks := ok && theirs.Asks
+	s.In.Asked = asks && !step.status // if our status crossed the question, that was the answer
+	if asks || s.Out.Diverged {
+		news.Restored |= RestoredSomewhere
+	}
+	if ok && s.Out.Diverged {
+		s.Out.restart(theirs, step.round, news)
+	}
+	s.Out.fill()
+}
+
 // Vouched reports whether an outcome shows that its round is really over.
 func Vouched(o client.Outcome) bool { return o != client.Missed && o != client.Expired }
 
 // Advance erases the keys of every round up to and including this one, and an
-// invitation that has run out. It changes c. Call it for conversations that had
+// invitation that has run out, whose queued items then fail. It changes c.
+// Call it for conversations that had
 // no line, and only with a round that is Vouched for: it cannot be undone.
 func (c *Conversation) Advance(round uint64) {
 	if c.s.Keys != nil {
@@ -231,6 +296,7 @@ func (c *Conversation) Advance(round uint64) {
 	if m := c.s.Meeting; m != nil {
 		if m.Keys.erase(round); !m.open(round + 1) {
 			*m, c.s.Meeting = meeting{}, nil
+			c.s.Out = outbox{Count: c.s.Out.Count, Acked: c.s.Out.Acked} // no piece was sent yet
 		}
 	}
 }

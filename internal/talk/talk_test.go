@@ -23,7 +23,7 @@ func met(t failer) *world {
 }
 
 func TestRoundsForAMessage(t *testing.T) {
-	for size, want := range map[int]int{1: 1, PieceSize: 1, 280: 4, 304: 4, 305: 5, MaxText: 53} {
+	for size, want := range map[int]int{1: 1, 67: 1, 68: 2, 280: 4, 281: 5, MaxText: 57} {
 		w := met(t)
 		for range 6 { // far enough for piece numbers to wrap
 			a, b := w.sides[0], w.sides[1]
@@ -55,7 +55,7 @@ func TestCostOfTrouble(t *testing.T) {
 		{"always late", [2]fate{}, true, 54},
 	} {
 		w := met(t)
-		w.sides[0].say(strings.Repeat("a", MaxText))
+		w.sides[0].say(strings.Repeat("a", 53*PieceSize-idSize))
 		w.sides[0].save()
 		n := 0
 		for ; len(w.sides[1].saved.Shown) == 0 && n < 500; n++ {
@@ -99,7 +99,7 @@ func TestForwardSecrecy(t *testing.T) {
 		past := map[[32]byte]bool{}
 		for _, v := range w.tape {
 			past[v.Secret] = true
-			if key, _ := w.copied.rendezvous().at(v.round); key == v.Secret && v.Payload[0] != kindHello {
+			if key, _ := w.copied.rendezvous().at(v.round); key == v.Secret && v.Payload[0]&typeMask != typeHello {
 				t.Errorf("%s: the note opens a frame of kind %d", name, v.Payload[0])
 			}
 		}
@@ -231,9 +231,11 @@ func TestAnotherContactsResult(t *testing.T) {
 	active, invited, knocking := met(t).sides[0].saved.C, Invite(net, firstRound), byKnock(t).sides[0].saved.C
 	must(active.Say("unsent"))
 	for _, c := range []*Conversation{active, invited, knocking} {
+		text := forge(c, firstRound+10, textPiece("not for you")).encode()
 		for _, r := range []client.Result{
-			{Outcome: client.Delivered, Payload: frame{kindLast, 0, 1, []byte("not for you")}.encode()},
-			{Outcome: client.Delivered, Payload: frame{kind: kindHello, data: key[:]}.encode()},
+			{Outcome: client.Delivered, Payload: text},
+			{Outcome: client.Delivered, Payload: frameKey{}.encipher(text)}, // the key of a step that is not known
+			{Outcome: client.Delivered, Payload: helloFrame(key).encode()},
 			{Outcome: client.Posted},
 		} {
 			r.Round, r.Talked = firstRound+10, true
@@ -282,7 +284,7 @@ func TestDegenerateKeys(t *testing.T) {
 			t.Errorf("a desk takes %x", key)
 		}
 		c := Invite(net, 1)
-		if tell(c, frame{kind: kindHello, data: key[:]}); c.State() != Invited {
+		if tell(c, helloFrame(key)); c.State() != Invited {
 			t.Errorf("a host takes %x", key)
 		}
 		body := must(cardText.decode(net, d.Card(1)))
@@ -349,8 +351,14 @@ func tell(c *Conversation, f frame) News { return tellPayload(c, f.encode()) }
 func tellPayload(c *Conversation, p [client.PayloadSize]byte) News {
 	round := c.s.Round + 1
 	c.Compose(round)
+	if step, _ := c.trail.find(round); !step.rendezvous {
+		p = step.incoming.encipher(p)
+	}
 	return c.Hear(client.Result{Round: round, Outcome: client.Delivered, Talked: true, Payload: p})
 }
+
+// tellPiece is tell, with marks that fit.
+func tellPiece(c *Conversation, p piece) News { return tell(c, forge(c, c.s.Round+1, p)) }
 
 func TestHostileText(t *testing.T) {
 	c := met(t).sides[0].saved.C
@@ -362,18 +370,18 @@ func TestHostileText(t *testing.T) {
 		"a\u202etxt.exe\u2066\u200f": "atxt.exe",
 		"a\xff\xfeb\xe2\x80":         "a\uFFFDb\uFFFD",
 	} {
-		got := tell(c, frame{kindLast, byte(c.s.In.Count), 0, []byte(sent)}).Arrived
+		got := tellPiece(c, textPiece(sent)).Arrived
 		if !slices.Equal(got, []Item{{Text: want}}) {
 			t.Errorf("%q is shown as %v", sent, got)
 		}
 	}
 	for range 1000 {
-		tell(c, frame{kindMore, byte(c.s.In.Count), 0, bytes.Repeat([]byte("a\xff"), 38)})
+		tellPiece(c, piece{Control: typeText, Data: bytes.Repeat([]byte("a\xff"), 38)})
 	}
-	if len(c.s.In.Partial) > MaxText {
+	if len(c.s.In.Partial) > idSize+MaxText {
 		t.Error("an endless message is kept")
 	}
-	if got := tell(c, frame{kind: kindLast, seq: byte(c.s.In.Count)}).Arrived; len(got) != 1 || !safe(got[0]) {
+	if got := tellPiece(c, piece{Control: typeText | flagLast}).Arrived; len(got) != 1 || !safe(got[0]) {
 		t.Error("an endless message is not cut")
 	}
 }
@@ -382,14 +390,20 @@ func safe(it Item) bool {
 	return len(it.Text) <= MaxText && it.Text == Clean(it.Text) && it.Expiry >= 0 && it.Expiry <= MaxExpiry
 }
 
+// An acknowledgement with the right count and another history confirms nothing.
 func TestFalseAcknowledgements(t *testing.T) {
-	for ahead := range 256 {
+	for ahead := range uint64(256) {
 		c := met(t).sides[0].saved.C
-		tell(c, frame{ack: byte(ahead)})
+		lie := func() News {
+			at := position{Count: c.s.Out.Acked.Count + ahead, Hash: c.s.Out.Acked.Hash}
+			return tell(c, frame{ack: at.mark(c.s.Round + 1)})
+		}
+		lie()
+		must(c.Say("one piece"))
 		must(c.Say(strings.Repeat("a", 10*PieceSize)))
-		for n := 1; n < 10; n++ {
-			if len(tell(c, frame{ack: byte(c.s.Out.Acked) + byte(ahead)}).Delivered) > 0 {
-				t.Fatalf("ten pieces were delivered in %d rounds", n)
+		for n := 1; n < 20; n++ {
+			if len(lie().Delivered) > 0 {
+				t.Fatalf("a count that was %d ahead delivered a message in %d rounds", ahead, n)
 			}
 		}
 	}
@@ -422,12 +436,19 @@ func TestSayErrors(t *testing.T) {
 func TestDocumentedValues(t *testing.T) {
 	fill := func(b byte, n int) []byte { return bytes.Repeat([]byte{b}, n) }
 	seed := newSeed([32]byte(fill(1, 32)), nil, (*Note)(fill(2, client.NoteSize)))
-	var s saved
+	s := saved{Host: true}
 	s.agree(fill(4, 32), seed.salt(), [32]byte(fill(3, 32)))
 	rendezvous, _ := seed.rendezvous().at(1000)
 	key, _ := s.Keys.at(1000)
 	doc := string(must(os.ReadFile("../../docs/messenger.md")))
-	for _, want := range []string{string(seed.id()), fmt.Sprintf("%x", rendezvous), fmt.Sprintf("%x", key), s.Safety} {
+	hello := piece{Control: typeText | flagLast, Data: append(fill(5, idSize), "hello"...)}
+	follows, ack := s.Out.Acked.mark(1000), s.In.At.mark(1000)
+	payload := newFrameKey(key, true).encipher(frame{piece: hello, follows: follows, ack: ack}.encode())
+	for _, want := range []string{
+		string(seed.id()), fmt.Sprintf("%x", rendezvous), fmt.Sprintf("%x", key), s.Safety,
+		fmt.Sprintf("%08x %08x", follows, ack), fmt.Sprintf("%08x", s.Out.Acked.after(hello).mark(1001)),
+		fmt.Sprintf("%x", payload[:40]), fmt.Sprintf("%x", payload[40:]),
+	} {
 		if !strings.Contains(doc, want) {
 			t.Errorf("the document lacks %s", want)
 		}

@@ -14,7 +14,7 @@ import (
 var (
 	ErrMistyped = errors.New("it is mistyped or cut short; copy all of it again")
 	ErrForeign  = errors.New("it is for another network")
-	ErrVersion  = errors.New("it was made by a newer version of deaddrop; update this one")
+	ErrVersion  = errors.New("it was made by a version of deaddrop that cannot talk to this one; both of you need the newest")
 	ErrKind     = errors.New("an invitation is for joining a person, and a card for knocking at a desk; this is the other kind")
 )
 
@@ -29,7 +29,7 @@ var (
 )
 
 const (
-	textVersion = 1
+	textVersion = 2
 	tagSize     = 4 // of the network's ID, and of the checksum
 	maxPasted   = 16 << 10
 )

@@ -12,8 +12,10 @@ type step struct {
 	knock      bool
 	rendezvous bool
 	met        bool
+	status     bool
 	carried    bool // the frame held a piece
 	piece      uint64
+	incoming   frameKey // of the partner's frame; the ratchet may have moved on when that comes
 }
 
 // A trail remembers the last steps. Compose cannot wait for a disk, so the trail

@@ -110,6 +110,27 @@ type visit struct {
 	client.Message
 }
 
+// plain undoes the frame cipher on what c composed.
+func plain(c *Conversation, round uint64, m client.Message) client.Message {
+	if step, _ := c.trail.find(round); !step.rendezvous {
+		m.Payload = newFrameKey(m.Secret, m.First).decipher(m.Payload)
+	}
+	return m
+}
+
+// textPiece is a whole message in one piece.
+func textPiece(text string) piece {
+	return piece{Control: typeText | flagLast, Data: []byte("abcd" + text)}
+}
+
+func helloFrame(key [32]byte) frame { return frame{piece: piece{Control: typeHello, Data: key[:]}} }
+
+// forge makes the partner's payload for a round: a piece that fits c's stream, with
+// an acknowledgement that c recognises.
+func forge(c *Conversation, round uint64, p piece) frame {
+	return frame{piece: p, follows: c.s.In.At.mark(round), ack: c.s.Out.Acked.mark(round)}
+}
+
 func byInvitation(t failer) *world {
 	h := Invite(net, firstRound)
 	g := must(Join(net, h.Invitation(), firstRound, nil))
@@ -153,7 +174,7 @@ func (w *world) play(fates [2]fate) {
 		if sent[i].Knock != nil {
 			w.knocks++
 		} else {
-			w.tape = append(w.tape, visit{w.round, *sent[i]})
+			w.tape = append(w.tape, visit{w.round, plain(s.saved.C, w.round, *sent[i])})
 		}
 		// An expired or garbled reply is to an onion that may have got through.
 		if f := fates[i]; f == calm || f == client.Expired || f == client.Garbled {
@@ -189,9 +210,27 @@ func (w *world) answer(m, other *client.Message) client.Result {
 		}
 		return client.Result{Outcome: client.Delivered, Payload: other.Payload}
 	case w.thief && m.Secret == rendezvous:
-		return client.Result{Outcome: client.Delivered, Payload: frame{kindLast, 0, 1, []byte("forged")}.encode()}
+		return client.Result{Outcome: client.Delivered, Payload: w.forgery(m.First)}
 	}
 	return client.Result{Outcome: client.PartnerAbsent}
+}
+
+// forgery is the thief's message to one side. It would be shown if a result from the
+// rendezvous were taken for the partner's: it has the marks that the partner would use,
+// and is enciphered under the empty key that a step at the rendezvous holds.
+func (w *world) forgery(toHost bool) [client.PayloadSize]byte {
+	f := frame{piece: textPiece("forged")}
+	if guest := w.sides[1]; guest != nil && toHost {
+		f.follows = guest.saved.C.s.Out.Acked.mark(w.round)
+	} else if guest != nil {
+		f.follows = guest.saved.C.s.In.At.mark(w.round)
+	}
+
+	payload := frameKey{}.encipher(f.encode())
+	if decodeFrame(&payload).Control == typeHello { // by chance; the thief would be the partner
+		return f.encode()
+	}
+	return payload
 }
 
 // run plays calm rounds until done, and says how many.

@@ -30,9 +30,10 @@ export function drawThread() {
   reconcile($("#messages"), messages, m => m.number, () => clone("#bubble"),
     (item, m, i) => drawBubble(item, m, messages[i - 1], c, moving));
 
-  const notice = words.notice(c, status, messages.some(m => m.mine && m.state !== "delivered"));
+  const notice = words.notice(c, status, messages.some(m => ["queued", "sending"].includes(m.state)));
   put($("#notice-text"), notice);
   $("#notice").hidden = !notice;
+  $("#dismiss").hidden = !c.dismissible;
   const accepted = composer.hidden && c.state === "active";
   composer.hidden = c.state === "request" || c.state === "expired";
   $("#resume").hidden = !c.parked || composer.hidden;
@@ -78,7 +79,7 @@ function drawBubble(item, m, before, c, moving) {
   put($(".who", item), m.mine ? "You:" : `${c.name}:`);
   put($(".text", item), m.text);
   put($(".meta span", item), words.progress(m, moving));
-  $("use", item).setAttribute("href", m.state === "delivered" ? "#i-check" : "#i-clock");
+  $("use", item).setAttribute("href", { delivered: "#i-check", failed: "#i-close" }[m.state] ?? "#i-clock");
   Object.assign($("progress", item), { hidden: m.state !== "sending", max: m.total || 1, value: m.sent });
 }
 
@@ -112,6 +113,11 @@ onSubmit(composer, async () => {
   if (field.value.startsWith(text)) field.value = field.value.slice(text.length);
   fit();
   $("#scroll").scrollTop = 0;
+});
+
+$("#dismiss").addEventListener("click", () => {
+  tell(shown, "dismiss").catch(error => complain(composer, error.message));
+  field.focus(); // the button is about to be hidden
 });
 
 onSubmit($("#request"), ({ name }) => tell(shown, "accept", { name }));

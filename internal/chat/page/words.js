@@ -85,6 +85,7 @@ export function presence(c) {
 }
 
 export function preview(c) {
+  if (c.dismissible) return "Needs your attention";
   const last = c.last && (c.last.mine ? "You: " : "") + c.last.text.slice(0, 120);
   if (c.state !== "active" || !last) return presence(c);
   return c.parked ? "Parked · " + last : last;
@@ -121,12 +122,14 @@ export function progress(m, moving) {
   if (m.state === "sending") return moving ? `Sending ${share}${left}` : `Waiting at ${share}`;
   if (m.state === "queued") return moving ? `Queued${left}` : "Queued";
   const expires = m.expires ? ` · disappears ${when(m.expires)}` : "";
+  if (m.state === "failed") return `${clock(m.at)}${expires} · Failed: it will not be delivered`;
   return clock(m.at) + expires + (m.mine ? " · Delivered" : "");
 }
 
 // news is what a screen reader should say of a change in one contact.
 export function news(was, c, isOpen) {
   if (!was) return c.state === "request" ? "Someone has knocked." : "";
+  if (c.dismissible && !was.dismissible) return `${c.name}: ${c.problem}`;
   if (c.last && !c.last.mine && c.last.number > (was.last?.number ?? 0)) {
     return isOpen ? `${c.name}: ${c.last.text}` : `New message from ${c.name}.`;
   }
