@@ -9,11 +9,15 @@ import (
 	"github.com/harborline/deaddrop/internal/relay"
 )
 
-// linger is how long a batch waits to fill. Each one costs two syncs, so it is
-// long, but shrinks as the deadline nears.
-const linger = 100 * time.Millisecond
+// linger is how long a batch waits to fill. It costs a call and two syncs for each
+// shard, so the wait is long, but it shrinks as the deadline nears.
+func (g *Gateway) linger(round uint64) time.Duration {
+	longest := max(100*time.Millisecond, g.Net.Period/60)
+	left := g.Net.Deadline(round).Sub(g.Relay.Now())
+	return min(longest, max(left/4, 5*time.Millisecond))
+}
 
-// A batch is uploads for one round that go to one shard together.
+// A batch is uploads for one round that are submitted together.
 type batch struct {
 	debts  []*debt
 	onions []onion.Onion
@@ -42,24 +46,26 @@ func (g *Gateway) submit(d *debt, o *onion.Onion) {
 }
 
 func (g *Gateway) send(round uint64, b *batch) {
-	left := g.Net.Deadline(round).Sub(g.Relay.Now())
-	clerk.Sleep(g.ctx, min(linger, max(left/4, 2*time.Millisecond)))
+	clerk.Sleep(g.ctx, g.linger(round))
 	g.mu.Lock()
 	if g.batches[round] == b {
 		delete(g.batches, round)
 	}
 	g.mu.Unlock()
 	defer g.unconfirmed.Add(-int64(len(b.onions)))
-	held := func() {
-		for _, d := range b.debts {
-			d.conn.send(frame.Waiting{Round: round, State: frame.Slow})
-		}
-	}
+
 	// After an error the onions may still be in the round, so nothing is said:
 	// the outcome will tell.
-	if shard, err := g.Relay.Submit(g.ctx, round, b.onions, held); err == nil {
-		for _, d := range b.debts {
-			d.accept(shard)
-		}
-	}
+	g.Relay.Submit(g.ctx, round, b.onions, relay.Progress{
+		Accepted: func(onions []int, shard uint16) {
+			for _, k := range onions {
+				b.debts[k].accept(shard)
+			}
+		},
+		Held: func(onions []int) {
+			for _, k := range onions {
+				b.debts[k].conn.send(frame.Waiting{Round: round, State: frame.Slow})
+			}
+		},
+	})
 }

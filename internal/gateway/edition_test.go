@@ -33,7 +33,7 @@ func TestADescriptionComesBeforeItsRounds(t *testing.T) {
 			var tasks sync.WaitGroup
 			tasks.Go(func() {
 				gateway.Serve(ctx, gateway.Config{
-					Net: n, Relay: relay.New(n, network.ID{Position: 1, Role: network.Gateway}, peers),
+					Net: n, Relay: relay.New(n, peers),
 					MaxConns: clients + 1, Handshakes: 1, Log: slog.New(slog.DiscardHandler),
 				}, l)
 			})

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"io"
 	"log/slog"
 	"net"
@@ -58,7 +59,7 @@ func (p *committer) answer(ctx context.Context, _ network.ID, at string, body []
 	case "announcement":
 		return record.Announcement.Encode(network.Announcement{Keys: onion.KeySet{Round: round}})
 	case "intake":
-		return record.Intake.Encode([][2]record.Holder{{{Worker: 0}, {Worker: 1}}})
+		return record.Intake.Encode(nt.Must(record.NewAssignment(1, []record.Holder{{Worker: 0}, {Worker: 1}}, rand.Reader)))
 	case "append":
 		round, _ = strconv.ParseUint(path.Base(path.Dir(at)), 10, 64)
 		p.mu.Lock()
@@ -121,8 +122,7 @@ func FuzzClientStream(f *testing.F) {
 			ctx, stop := context.WithCancel(t.Context())
 			var tasks sync.WaitGroup
 			tasks.Go(func() {
-				self := network.ID{Position: 1, Role: network.Gateway}
-				gateway.Serve(ctx, gateway.Config{Net: n, Relay: relay.New(n, self, peers), MaxConns: 1, Handshakes: 10, Log: slog.New(slog.DiscardHandler)}, l)
+				gateway.Serve(ctx, gateway.Config{Net: n, Relay: relay.New(n, peers), MaxConns: 1, Handshakes: 10, Log: slog.New(slog.DiscardHandler)}, l)
 			})
 			tasks.Go(func() { listen(t, near, asked) })
 			for i, piece := range slices.Collect(slices.Chunk(stream, onion.Size)) {

@@ -47,7 +47,7 @@ func TestClaimsForOldRoundsAreCheap(t *testing.T) {
 		var served sync.WaitGroup
 		served.Go(func() {
 			gateway.Serve(ctx, gateway.Config{
-				Net: n, Relay: relay.New(n, network.ID{Position: 1, Role: network.Gateway}, peers),
+				Net: n, Relay: relay.New(n, peers),
 				MaxConns: 10, Handshakes: 1, Log: slog.New(slog.DiscardHandler),
 			}, l)
 		})

@@ -14,7 +14,6 @@ import (
 	"github.com/harborline/deaddrop/internal/gateway"
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/link/linktest"
-	"github.com/harborline/deaddrop/internal/network"
 	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/relay"
 )
@@ -30,7 +29,7 @@ func TestWritesArePaced(t *testing.T) {
 		var served, readers sync.WaitGroup
 		served.Go(func() {
 			gateway.Serve(ctx, gateway.Config{
-				Net: n, Relay: relay.New(n, network.ID{Position: 1, Role: network.Gateway}, peers),
+				Net: n, Relay: relay.New(n, peers),
 				MaxConns: clients, Handshakes: 1, Writes: perSecond, Log: slog.New(slog.DiscardHandler),
 			}, l)
 		})

@@ -6,16 +6,18 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/mix/mixtest"
 	"github.com/harborline/deaddrop/internal/onion"
 )
 
 // parts takes input shards to the last position, and returns its cells and parts.
 func (c *chain) parts(inputs [][]byte) (cells [][][]byte, parts [][]byte) {
 	var buckets []*Bucket
+	var key ShuffleKey
 	for _, r := range c.rounds {
-		var input Manifest
-		_, cells, input = scatter(r, inputs)
-		buckets, inputs = gather(r, cells, input)
+		var input Input
+		_, cells, input = scatter(r, key, inputs)
+		buckets, key, inputs = gather(r, cells, input)
 	}
 	for _, b := range buckets {
 		parts = append(parts, b.Board)
@@ -55,7 +57,7 @@ func TestTheBoard(t *testing.T) {
 				t.Errorf("part %d has %d of %d knocks", j, n, knocks)
 			}
 		}
-		for k, reply := range slices.Collect(slices.Chunk(c.run(1, inputs)[0], onion.ReplySize)) {
+		for k, reply := range slices.Collect(slices.Chunk(c.run(1, ShuffleKey{}, inputs)[0], onion.ReplySize)) {
 			var want onion.Body
 			if k < 2 {
 				want = onion.Body(cores[1-k][onion.MailboxSize:])
@@ -74,15 +76,18 @@ func TestKnocksDoNotShowInCells(t *testing.T) {
 	c := newChain([onion.Positions]int{1, 1, 4})
 	var sizes [2][]int
 	for knocks := range sizes {
-		cores, input, ephemeral := make([]onion.Core, n), make([]byte, n*onion.SizeAt(3)), make([]byte, n*onion.KeySize)
-		for k := range cores {
-			rand.Read(cores[k][:])
-			copy(cores[k][:knocks*onion.MailboxSize], new(c.route.Board())[:])
+		var upstream mixtest.Upstream
+		var onions [][]byte
+		for k := range 4 * n {
+			content := randomCore()
+			copy(content[:knocks*onion.MailboxSize], new(c.route.Board())[:])
+			onions = append(onions, upstream.Draw(k%4, 4, func() []byte {
+				o, _ := c.wrapAt(3, content)
+				return o
+			}))
 		}
-		rand.Read(ephemeral)
-		c.route.WrapBatch(input, 3, cores, ephemeral, nil)
-		_, cells, manifest := scatter(c.rounds[2], slices.Repeat([][]byte{input}, 4))
-		buckets, _ := gather(c.rounds[2], cells, manifest)
+		_, cells, logged := scatter(c.rounds[2], ShuffleKey(upstream), upstream.Arrange(onions, 4))
+		buckets, _, _ := gather(c.rounds[2], cells, logged)
 		for j, b := range buckets {
 			for _, cell := range append(column(cells, j), must(b.Return(nil))...) {
 				sizes[knocks] = append(sizes[knocks], len(cell))

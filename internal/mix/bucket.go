@@ -8,7 +8,8 @@ import (
 
 // A Bucket is the cells of one range of tags, from every shard.
 type Bucket struct {
-	// Output is the next position's input shard. The last position has none.
+	// Output is this position's shuffle key, followed by the next position's input
+	// shard. The last position has none.
 	Output []byte
 	// Board is the last position's part of the board: the knocks' boxes.
 	Board []byte
@@ -24,8 +25,11 @@ type Bucket struct {
 }
 
 // Gather merges one cell from each shard, if all were made from the logged
-// input. Copies meet here wherever they came in, and fold into one.
-func (s Shape) Gather(cells [][]byte, input Manifest) (*Bucket, error) {
+// input. An honest onion is in one shard only, but a client can wrap its own result
+// several times. Those duplicates meet here, and leave as one.
+func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
+	s := r.Shape
+	input := logged.sources()
 	if err := input.check(cells, s.Shards); err != nil {
 		return nil, err
 	}
@@ -52,10 +56,11 @@ func (s Shape) Gather(cells [][]byte, input Manifest) (*Bucket, error) {
 		b.match(entries, contents)
 		return b, nil
 	}
-	b.Output = make([]byte, 0, total*s.resultSize())
+	b.Output = make([]byte, 0, OutputHeaderSize+total*s.resultSize())
+	b.Output = append(b.Output, r.shuffleKey[:]...)
 	for run := range runs(entries) {
 		for _, e := range run {
-			b.answers[e.index] = int32(len(b.Output) / s.resultSize())
+			b.answers[e.index] = int32(b.outputLen())
 		}
 		b.Output = append(b.Output, contents[run[0].index]...)
 	}
@@ -93,8 +98,11 @@ func (b *Bucket) match(entries []entry, contents [][]byte) {
 }
 
 // RepliesSize is the length of the reply shard that answers Output.
-func (b *Bucket) RepliesSize() int {
-	return len(b.Output) / b.shape.resultSize() * b.shape.answerSize()
+func (b *Bucket) RepliesSize() int { return b.outputLen() * b.shape.answerSize() }
+
+// outputLen is the number of onions in Output.
+func (b *Bucket) outputLen() int {
+	return max(0, len(b.Output)-OutputHeaderSize) / b.shape.resultSize()
 }
 
 // Return deals the answers into one back cell for each shard, slot for slot.
@@ -113,6 +121,7 @@ func (b *Bucket) Return(replies []byte) ([][]byte, error) {
 	back := make([][]byte, s.Shards)
 	parallel(s.Shards, 1, func(i, _ int) {
 		back[i] = make([]byte, s.BackCellSize(b.input[i].Len))
+		clear(back[i]) // memory that was never written is slower to send
 		putHeader(back[i], from, 0)
 		for k, answer := range b.answers[b.starts[i]:b.starts[i+1]] {
 			if answer >= 0 {

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	// ErrChanged is a cell made from other bytes than the logged ones.
+	// ErrChanged is a shard, or a cell made from a shard, that the log does not name.
 	ErrChanged = errors.New("the batch differs from the one that is logged for this round")
 	// ErrOverflow is a cell with too little room. The round must abort.
 	ErrOverflow = errors.New("a cell overflowed")
@@ -48,8 +48,8 @@ func SourceOf(shard []byte, size int) Source {
 	return Source{len(shard) / size, sha256.Sum256(shard)}
 }
 
-// A Manifest names every shard of a batch. The input and replies records are
-// manifests.
+// A Manifest names several shards, or the parts of one. The replies record is a
+// manifest.
 type Manifest []Source
 
 // A cell, forward or back, is a header and then slots, the unused ones zero.
@@ -65,20 +65,20 @@ func putHeader(cell []byte, from Source, used int) {
 
 func usedSlots(cell []byte) int { return int(binary.BigEndian.Uint32(cell[sha256.Size+4:])) }
 
-// CellSource is the shard that a cell says it was made from.
-func CellSource(cell []byte) (Source, error) {
+// cellSource is the shard that a cell says it was made from.
+func cellSource(cell []byte) (Source, error) {
 	if len(cell) < headerSize {
 		return Source{}, errMalformed
 	}
 	return Source{int(binary.BigEndian.Uint32(cell[sha256.Size:])), Digest(cell)}, nil
 }
 
-// Sources is the manifest to propose for a full set of cells.
+// Sources is the replies record to propose for a full set of back cells.
 func Sources(cells [][]byte) (Manifest, error) {
 	m := make(Manifest, len(cells))
 	for i, cell := range cells {
 		var err error
-		if m[i], err = CellSource(cell); err != nil {
+		if m[i], err = cellSource(cell); err != nil {
 			return nil, err
 		}
 	}
@@ -91,7 +91,7 @@ func (m Manifest) check(cells [][]byte, want int) error {
 		return errMalformed
 	}
 	for i, cell := range cells {
-		if from, err := CellSource(cell); err != nil || from != m[i] {
+		if from, err := cellSource(cell); err != nil || from != m[i] {
 			return ErrChanged
 		}
 	}

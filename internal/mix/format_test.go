@@ -35,13 +35,14 @@ func TestTheBytesOfThisFormat(t *testing.T) {
 		}
 		inputs[k%2] = append(inputs[k%2], slices.Repeat(o[:], 1+k%7/6)...)
 	}
-	all := slices.Concat(c.run(1, inputs)...)
+	all := slices.Concat(c.run(1, ShuffleKey{}, inputs)...)
+	var key ShuffleKey
 	for _, r := range c.rounds {
-		_, cells, input := scatter(r, inputs)
-		_, inputs = gather(r, cells, input)
-		all = slices.Concat(all, slices.Concat(slices.Concat(cells...)...), slices.Concat(inputs...))
+		_, cells, input := scatter(r, key, inputs)
+		_, key, inputs = gather(r, cells, input)
+		all = slices.Concat(all, slices.Concat(slices.Concat(cells...)...), key[:], slices.Concat(inputs...))
 	}
-	if got := fmt.Sprintf("%d %x", Format, sha256.Sum256(all)); got != "3 b66200297d44198456913e82c1b3279246dc83873c459f52b9436100ad263622" {
+	if got := fmt.Sprintf("%d %x", Format, sha256.Sum256(all)); got != "4 1a7706e6ef9509b7a9fe7aea68d3d8c43614ddc5fe9400d3d5ab326df1b9094c" {
 		t.Errorf("got %s", got)
 	}
 }

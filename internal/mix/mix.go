@@ -3,14 +3,14 @@
 // same bytes, so replay after a crash and standing in for a slow worker need no
 // code of their own.
 //
-//	input shard i ─ Shard.Scatter ─ cell (i, j) ─ Shape.Gather ─ output shard j
+//	input shard i ─ Shard.Scatter ─ cell (i, j) ─ Round.Gather ─ output shard j
 //	reply shard i ─ Peeled.Replies ─ back cell (i, j) ─ Bucket.Return ─ replies j
 //
 // Each result is tagged with a keyed hash, and the output is in order of tag:
 // one permutation of the whole batch, whatever the shards. The size of a cell
-// depends on public numbers only. The two functions that make bytes which may
-// leave the position, Gather and Replies, take the logged record and refuse
-// cells that were made from anything else.
+// depends on public numbers only. Scatter, Gather and Replies take the logged
+// record, and refuse anything that it does not name. So the shuffle is applied to
+// one input only, and no error or delay can give a second sample of it.
 //
 // Buffers are flat arrays of fixed-size items. Nothing changes a buffer that it
 // was given or has returned.
@@ -33,7 +33,7 @@ import (
 
 // Format changes whenever the same secret and input would give other bytes. A
 // worker stays out of a round whose plan names another format.
-const Format = 3
+const Format = 4
 
 const seedSize = 32
 
@@ -93,7 +93,8 @@ type Round struct {
 	law    noise.Law
 	counts noise.Counts
 
-	shuffleKey, noiseKey, junkKey [32]byte
+	shuffleKey        ShuffleKey
+	noiseKey, junkKey [32]byte
 }
 
 // NewRound derives the round's keys. The key set must be the logged one, or the

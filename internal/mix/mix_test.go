@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/mix/mixtest"
 	"github.com/harborline/deaddrop/internal/noise"
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -49,38 +50,51 @@ func column(rows [][][]byte, k int) (cells [][]byte) {
 	return cells
 }
 
-func scatter(r *Round, inputs [][]byte) (peeled []*Peeled, cells [][][]byte, input Manifest) {
-	for i, shard := range inputs {
-		peeled = append(peeled, must(r.NewShard(i).Scatter(shard)))
-		cells = append(cells, peeled[i].Cells)
+// logOf is the input record for shards of one part each.
+func logOf(r *Round, upstream ShuffleKey, inputs ...[]byte) Input {
+	logged := Input{UpstreamKey: upstream}
+	for _, shard := range inputs {
+		logged.Shards = append(logged.Shards, Manifest{SourceOf(shard, r.inputSize())})
 	}
-	return peeled, cells, must(Sources(column(cells, 0)))
+	return logged
 }
 
-func gather(r *Round, cells [][][]byte, input Manifest) (buckets []*Bucket, outputs [][]byte) {
-	for j := range r.Buckets {
-		buckets = append(buckets, must(r.Gather(column(cells, j), input)))
-		outputs = append(outputs, buckets[j].Output)
+func scatter(r *Round, upstream ShuffleKey, inputs [][]byte) (peeled []*Peeled, cells [][][]byte, logged Input) {
+	logged = logOf(r, upstream, inputs...)
+	for i, shard := range inputs {
+		peeled = append(peeled, must(r.NewShard(i).Scatter(shard, logged)))
+		cells = append(cells, peeled[i].Cells)
 	}
-	return buckets, outputs
+	return peeled, cells, logged
+}
+
+// gather returns the outputs without the shuffle key that begins each.
+func gather(r *Round, cells [][][]byte, logged Input) (buckets []*Bucket, key ShuffleKey, outputs [][]byte) {
+	for j := range r.Buckets {
+		bucket := must(r.Gather(column(cells, j), logged))
+		buckets = append(buckets, bucket)
+		n := copy(key[:], bucket.Output)
+		outputs = append(outputs, bucket.Output[n:])
+	}
+	return buckets, key, outputs
 }
 
 // run takes input shards through a position and those after it, and returns the
 // reply shards.
-func (c *chain) run(position int, inputs [][]byte) (replies [][]byte) {
+func (c *chain) run(position int, upstream ShuffleKey, inputs [][]byte) (replies [][]byte) {
 	r := c.rounds[position-1]
-	peeled, cells, input := scatter(r, inputs)
-	buckets, outputs := gather(r, cells, input)
+	peeled, cells, input := scatter(r, upstream, inputs)
+	buckets, key, outputs := gather(r, cells, input)
 	answers := make([][]byte, r.Buckets)
 	if !r.Last() {
-		answers = c.run(position+1, outputs)
+		answers = c.run(position+1, key, outputs)
 	}
 	var back [][][]byte
 	for j, b := range buckets {
 		back = append(back, must(b.Return(answers[j])))
 	}
 	for i, p := range peeled {
-		replies = append(replies, must(p.Replies(column(back, i), input, must(Sources(column(back, 0))))))
+		replies = append(replies, must(p.Replies(column(back, i), must(Sources(column(back, 0))))))
 	}
 	return replies
 }
@@ -122,7 +136,7 @@ func TestMailboxRule(t *testing.T) {
 				inputs[i], uploads[i] = append(inputs[i], o[:]...), append(uploads[i], u)
 			}
 		}
-		for i, replies := range c.run(1, inputs) {
+		for i, replies := range c.run(1, ShuffleKey{}, inputs) {
 			if len(replies) != len(uploads[i])*onion.ReplySize {
 				t.Fatalf("%d bytes of replies for %d onions", len(replies), len(uploads[i]))
 			}
@@ -146,17 +160,25 @@ func TestMailboxRule(t *testing.T) {
 func TestMatchFoldsAcrossShards(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := newChain([3]int{1, 1, 3})
-		inputs, keys, sent := make([][]byte, 3), make([][]onion.ReplyKey, 3), make([][]int, 3)
+		var upstream mixtest.Upstream
+		var onions [][]byte
+		keys := map[string]onion.ReplyKey{}
+		sent := map[string]int{}
 		distinct := map[int]bool{}
 		for _, body := range rapid.SliceOfN(rapid.IntRange(1, 3), 1, 6).Draw(t, "bodies") {
-			o, ephemeral, content := make([]byte, onion.SizeAt(3)), make([]byte, onion.KeySize), core(1, body)
-			rand.Read(ephemeral)
-			i := rapid.IntRange(0, 2).Draw(t, "shard")
-			keys[i] = append(keys[i], c.route.WrapFrom(o, 3, &content, ephemeral)[2])
-			inputs[i], sent[i], distinct[body] = append(inputs[i], o...), append(sent[i], body), true
+			o := upstream.Draw(rapid.IntRange(0, 2).Draw(t, "shard"), 3, func() []byte {
+				o, key := c.wrapAt(3, core(1, body))
+				keys[string(o)] = key
+				return o
+			})
+			onions = append(onions, o)
+			sent[string(o)] = body
+			distinct[body] = true
 		}
-		for i, replies := range c.run(3, inputs) {
-			for k, own := range sent[i] {
+		inputs := upstream.Arrange(onions, 3)
+		for i, replies := range c.run(3, ShuffleKey(upstream), inputs) {
+			for k, o := range slices.Collect(slices.Chunk(inputs[i], onion.SizeAt(3))) {
+				own := sent[string(o)]
 				var body onion.Body
 				for other := range distinct {
 					if len(distinct) == 2 && other != own {
@@ -164,12 +186,23 @@ func TestMatchFoldsAcrossShards(t *testing.T) {
 					}
 				}
 				want := make([]byte, onion.ReplySizeAt(3))
-				if keys[i][k].Seal(want, body[:]); !bytes.Equal(item(replies, len(want), k), want) {
+				key := keys[string(o)]
+				key.Seal(want, body[:])
+				if !bytes.Equal(item(replies, len(want), k), want) {
 					t.Fatalf("shard %d, onion %d: wrong reply", i, k)
 				}
 			}
 		}
 	})
+}
+
+// wrapAt wraps a core as it enters a position, with new ephemeral keys each time.
+func (c *chain) wrapAt(position int, content onion.Core) ([]byte, onion.ReplyKey) {
+	o := make([]byte, onion.SizeAt(position))
+	ephemeral := make([]byte, onion.Positions*onion.KeySize)
+	rand.Read(ephemeral)
+	keys := c.route.WrapFrom(o, position, &content, ephemeral)
+	return o, keys[position-1]
 }
 
 func (c *chain) idle(n int) (onions []byte) {
@@ -185,13 +218,13 @@ func (c *chain) idle(n int) (onions []byte) {
 func TestPeelingAheadChangesNothing(t *testing.T) {
 	c := newChain([3]int{1, 2, 2})
 	input := c.idle(10)
-	want := must(c.rounds[0].NewShard(0).Scatter(input)).Cells
+	want := must(c.rounds[0].NewShard(0).Scatter(input, logOf(c.rounds[0], ShuffleKey{}, input))).Cells
 	for name, ahead := range map[string][]byte{
 		"a prefix": input[:4*onion.Size], "more": slices.Concat(input, c.idle(3)), "another log": c.idle(5),
 	} {
 		s := c.rounds[0].NewShard(0)
 		s.Peel(ahead)
-		if got := must(s.Scatter(input)).Cells; !slices.EqualFunc(got, want, bytes.Equal) {
+		if got := must(s.Scatter(input, logOf(c.rounds[0], ShuffleKey{}, input))).Cells; !slices.EqualFunc(got, want, bytes.Equal) {
 			t.Errorf("after peeling %s, the cells differ", name)
 		}
 	}
@@ -201,14 +234,14 @@ func TestPeelingInPartsChangesNothing(t *testing.T) {
 	c := newChain([3]int{1, 2, 2})
 	some, others := c.idle(20), c.idle(20)
 	input := slices.Concat(some, some[:7*onion.Size], make([]byte, onion.Size), others, some)
-	want := must(c.rounds[0].NewShard(0).Scatter(input))
+	want := must(c.rounds[0].NewShard(0).Scatter(input, logOf(c.rounds[0], ShuffleKey{}, input)))
 	s := c.rounds[0].NewShard(0)
 	s.Peel(slices.Concat(others, some)) // the loser of a race
 	for n := 0; n < len(input); n += 1000 {
 		s.Peel(input[:n])
 	}
 	s.Peel(slices.Concat(input, others))
-	got := must(s.Scatter(input))
+	got := must(s.Scatter(input, logOf(c.rounds[0], ShuffleKey{}, input)))
 	if !slices.EqualFunc(got.Cells, want.Cells, bytes.Equal) || !slices.Equal(got.keys, want.keys) || !slices.Equal(got.places, want.places) {
 		t.Error("the cells, reply keys or places differ")
 	}
@@ -228,8 +261,8 @@ func TestCopiesAreSetAsideBeforeTheyAreOpened(t *testing.T) {
 func TestEveryNoiseOnionLeavesWithNoClients(t *testing.T) {
 	c := newChain([3]int{3, 2, 2})
 	r := c.rounds[0]
-	_, cells, input := scatter(r, make([][]byte, 3))
-	_, outputs := gather(r, cells, input)
+	_, cells, input := scatter(r, ShuffleKey{}, make([][]byte, 3))
+	_, _, outputs := gather(r, cells, input)
 	if got := len(slices.Concat(outputs...)) / r.resultSize(); got != r.counts.Total() {
 		t.Errorf("%d onions left, of %d drawn", got, r.counts.Total())
 	}
@@ -238,22 +271,23 @@ func TestEveryNoiseOnionLeavesWithNoClients(t *testing.T) {
 func TestNothingLeavesForOtherBytesThanTheLoggedOnes(t *testing.T) {
 	c := newChain([3]int{2, 2, 2})
 	r, inputs := c.rounds[0], [][]byte{c.idle(5), c.idle(5)}
-	peeled, cells, input := scatter(r, inputs)
-	otherPeeled, otherCells, _ := scatter(r, [][]byte{inputs[0][onion.Size:], inputs[1]})
+	peeled, cells, input := scatter(r, ShuffleKey{}, inputs)
+	_, otherCells, _ := scatter(r, ShuffleKey{}, [][]byte{inputs[0][onion.Size:], inputs[1]})
 	if _, err := r.Gather(column(otherCells, 0), input); !errors.Is(err, ErrChanged) {
 		t.Errorf("a batch without one onion: %v", err)
 	}
 
-	buckets, outputs := gather(r, cells, input)
-	answers := c.run(2, outputs)
+	if _, err := r.NewShard(0).Scatter(inputs[0][onion.Size:], input); !errors.Is(err, ErrChanged) {
+		t.Errorf("the reply keys of a batch without one onion: %v", err)
+	}
+
+	buckets, key, outputs := gather(r, cells, input)
+	answers := c.run(2, key, outputs)
 	back := [][][]byte{must(buckets[0].Return(answers[0])), must(buckets[1].Return(answers[1]))}
 	replies := must(Sources(column(back, 0)))
-	if _, err := otherPeeled[0].Replies(column(back, 0), input, replies); !errors.Is(err, ErrChanged) {
-		t.Errorf("replies to a batch without one onion: %v", err)
-	}
 	answers[1][0] ^= 1
 	back[1] = must(buckets[1].Return(answers[1]))
-	if _, err := peeled[0].Replies(column(back, 0), input, replies); !errors.Is(err, ErrChanged) {
+	if _, err := peeled[0].Replies(column(back, 0), replies); !errors.Is(err, ErrChanged) {
 		t.Errorf("a changed reply: %v", err)
 	}
 }

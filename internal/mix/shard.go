@@ -2,9 +2,13 @@ package mix
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
+	"errors"
+	"hash"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/harborline/deaddrop/internal/hmac16"
 	"github.com/harborline/deaddrop/internal/onion"
@@ -17,7 +21,8 @@ type Shard struct {
 	noise     []byte
 	noiseTags []tag
 
-	input   []byte // what has been peeled so far
+	input   []byte    // what has been peeled so far
+	digest  hash.Hash // of what Peel was last given
 	results []byte
 	keys    []onion.ReplyKey
 	tags    []tag
@@ -31,7 +36,7 @@ type Shard struct {
 
 // NewShard makes the shard's part of the noise. There is no shard without it.
 func (r *Round) NewShard(index int) *Shard {
-	s := &Shard{round: r, index: index, noise: r.makeNoise(index)}
+	s := &Shard{round: r, index: index, noise: r.makeNoise(index), digest: sha256.New()}
 	size := r.resultSize()
 	s.noiseTags = make([]tag, len(s.noise)/size)
 	parallel(len(s.noiseTags), 4096, func(from, to int) {
@@ -58,7 +63,24 @@ func reserve[T any](s []T, n int) []T {
 
 // Peel opens an input, or as much of it as has arrived. Work on a prefix that an
 // earlier call saw is kept, and all of it is dropped if the prefix has changed.
+//
+// The input need not be logged yet: each distinct onion costs the same work,
+// whatever it holds and whichever bucket it will go to.
 func (s *Shard) Peel(input []byte) {
+	input = input[:len(input)-len(input)%s.round.inputSize()]
+	unhashed, extends := bytes.CutPrefix(input, s.input)
+	if !extends {
+		s.digest.Reset()
+	}
+
+	var hashing sync.WaitGroup
+	hashing.Go(func() { s.digest.Write(unhashed) })
+	s.openNew(input)
+	hashing.Wait()
+}
+
+// openNew opens the onions of input that have not been opened yet.
+func (s *Shard) openNew(input []byte) {
 	r := s.round
 	n := len(input) / r.inputSize()
 	done := min(n, len(s.keys))
@@ -105,23 +127,39 @@ func (s *Shard) open(from, to int) {
 // but a knock with its body, so that knocks spread over the buckets and never
 // meet. Each result costs the same work, whichever it is.
 func (r *Round) tag(tags []tag, results []byte, wanted func(k int) bool) {
+	var cores [hmac16.Lanes]onion.Core
+	defer clear(cores[:])
+
+	tagAll(tags, r.shuffleKey, func(k, lane int) []byte {
+		if !wanted(k) {
+			return nil
+		}
+		result := item(results, r.resultSize(), k)
+		if r.Last() {
+			return r.tagText(&cores[lane], result)
+		}
+		return result
+	})
+}
+
+// tagAll sets each tag to the keyed hash of its text, and skips those whose text
+// is nil. Texts are hashed in groups, and lane is a text's place in its group.
+func tagAll(tags []tag, key ShuffleKey, text func(k, lane int) []byte) {
 	var (
 		mac   hmac16.MAC
 		index [hmac16.Lanes]int
 		texts [hmac16.Lanes][]byte
 		sums  [hmac16.Lanes][32]byte
-		cores [hmac16.Lanes]onion.Core
 	)
 	defer mac.Erase()
-	defer clear(cores[:])
-	mac.Key(r.shuffleKey)
+	mac.Key(key)
+
 	for k := 0; k < len(tags); {
 		n := 0
 		for ; k < len(tags) && n < hmac16.Lanes; k++ {
-			if wanted(k) {
-				if index[n], texts[n] = k, item(results, r.resultSize(), k); r.Last() {
-					texts[n] = r.tagText(&cores[n], texts[n])
-				}
+			index[n] = k
+			texts[n] = text(k, n)
+			if texts[n] != nil {
 				n++
 			}
 		}
@@ -181,7 +219,6 @@ type Peeled struct {
 	Cells [][]byte
 
 	shape  Shape
-	index  int
 	source Source
 	keys   []onion.ReplyKey
 	places []place // where each onion's answer will be
@@ -194,17 +231,23 @@ var nowhere = place{-1, -1}
 
 // Scatter peels the whole input, and deals it and the noise into padded cells.
 // Only Erase may follow.
-func (s *Shard) Scatter(input []byte) (*Peeled, error) {
-	r := s.round
-	if len(input)%r.inputSize() != 0 {
-		return nil, errMalformed
+//
+// It refuses any input but the logged one before it sorts anything. Whether a cell
+// overflows, and how long the sorting takes, depend on the shuffle. A neighbour who
+// could try inputs of its choice would learn from them which bucket holds an onion.
+func (s *Shard) Scatter(input []byte, logged Input) (*Peeled, error) {
+	if err := s.checkLogged(input, logged); err != nil {
+		return nil, err
 	}
-	source := make(chan Source, 1)
-	go func() { source <- SourceOf(input, r.inputSize()) }()
-	s.Peel(input)
+	return s.scatter(input, logged.Source(s.index))
+}
+
+func (s *Shard) scatter(input []byte, source Source) (*Peeled, error) {
+	r := s.round
+	s.openNew(input)
 	n := len(s.keys)
 	p := &Peeled{
-		Cells: make([][]byte, r.Buckets), shape: r.Shape, index: s.index,
+		Cells: make([][]byte, r.Buckets), shape: r.Shape, source: source,
 		keys: s.keys, places: slices.Repeat([]place{nowhere}, n),
 	}
 	entries, used := s.tagged(), make([]int, r.Buckets)
@@ -224,7 +267,6 @@ func (s *Shard) Scatter(input []byte) (*Peeled, error) {
 	if slices.Contains(used, overflow) {
 		return nil, ErrOverflow
 	}
-	p.source = <-source
 	for j, cell := range p.Cells {
 		putHeader(cell, p.source, used[j])
 	}
@@ -282,6 +324,8 @@ func (s *Shard) deal(p *Peeled, j int, entries []entry) (used int) {
 			used++
 		}
 	}
+	// Memory that was never written is slower to send, so the padding is written too.
+	clear(p.Cells[j][headerSize+used*r.slotSize():])
 	return used
 }
 
@@ -317,12 +361,12 @@ func (v *visitors) add(body []byte) {
 }
 
 // Replies seals an answer for each onion of the shard, in the shard's order.
-// Answers to noise end here. input and replies are the logged records; the last
-// position has no replies record, since nothing reaches it from downstream.
-func (p *Peeled) Replies(back [][]byte, input, replies Manifest) ([]byte, error) {
+// Answers to noise end here. replies is the logged record; the last position has
+// none, since nothing reaches it from downstream.
+func (p *Peeled) Replies(back [][]byte, replies Manifest) ([]byte, error) {
 	s, n := p.shape, len(p.keys)
-	if len(input) != s.Shards || input[p.index] != p.source {
-		return nil, ErrChanged
+	if p.source == (Source{}) {
+		return nil, errors.New("the shard's keys have been erased")
 	}
 	if s.Last() {
 		replies = make(Manifest, s.Buckets)

@@ -46,13 +46,24 @@ func (e *Edition) Order(position, piece int) []ID {
 	return append(workers[first:], workers[:first]...)
 }
 
-// ShardLimit is the most onions in one input shard of a position. Intake has
-// room to lean on a few shards while the holders of the others are down. Later
-// positions have room for all that intake can take, or a flood would abort the round.
+// LogsPerShard is the number of intake logs that make up one shard of position 1.
+// Each is held by a different pair of workers. With three, a shard can still accept
+// uploads after any one machine fails, even if the position has only three.
+const LogsPerShard = 3
+
+// LogLimit is the most onions in one intake log. Any one of a shard's logs has room
+// for all of the shard's share of the capacity.
+func (e *Edition) LogLimit() int {
+	share := e.Capacity / e.Positions[0].Shards
+	return min(e.Capacity, share*4/3+1024)
+}
+
+// ShardLimit is the most onions in one input shard of a position. Later positions
+// have room for all that intake can take, or a flood would abort the round.
 func (e *Edition) ShardLimit(position int) int {
 	shards := e.Positions[position-1].Shards
 	if position == 1 {
-		return min(e.Capacity, 4*e.Capacity/shards+1024)
+		return LogsPerShard * e.LogLimit()
 	}
 	total := e.Positions[0].Shards*e.ShardLimit(1) + (position-1)*e.Law.Max()
 	return min(total, 2*total/shards+1024)

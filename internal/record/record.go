@@ -7,7 +7,7 @@
 //	keys          the key set is signed, or noise is made
 //	announcement  clients get the keys (position 1)
 //	intake        any onion is accepted (position 1)
-//	input         any output leaves
+//	input         any shard is scattered
 //	replies       any reply leaves (positions 1 and 2)
 //	outcome       any client is told (position 1)
 //
@@ -25,7 +25,7 @@ import (
 )
 
 // MaxSize bounds an encoded record.
-const MaxSize = 256 * onion.MaxShards
+const MaxSize = 512 * onion.MaxShards
 
 // A Kind is a record's name, and the type of its value.
 type Kind[T any] string
@@ -35,8 +35,8 @@ const (
 	Plan         Kind[Planned]              = "plan"
 	Keys         Kind[onion.KeySet]         = "keys"
 	Announcement Kind[network.Announcement] = "announcement"
-	Intake       Kind[[][2]Holder]          = "intake" // each shard's head and tail
-	Input        Kind[mix.Manifest]         = "input"
+	Intake       Kind[Assignment]           = "intake"
+	Input        Kind[mix.Input]            = "input"
 	Replies      Kind[mix.Manifest]         = "replies"
 	Outcome      Kind[Ended]                = "outcome"
 )
@@ -77,6 +77,13 @@ type Offered struct {
 type Holder struct {
 	Worker int
 	Boot   uint64
+}
+
+// A ReceivedShard is what a worker of position 2 or 3 tells its replicas about an
+// input shard. They make the input record from one of these for each shard.
+type ReceivedShard struct {
+	mix.Source
+	UpstreamKey mix.ShuffleKey
 }
 
 // Ended says whether a round committed, and then which two workers keep the
@@ -123,16 +130,4 @@ func Remaining(n *network.Network, round uint64, keepers [2]int) []network.ID {
 		_, listed := n.Node(id)
 		return !listed && slices.Contains(served, id)
 	})
-}
-
-// Order is the order of position 1's workers for a shard: first the two that
-// have its onions at hand.
-func Order(e *network.Edition, holders [2]Holder) []network.ID {
-	order := Workers(holders[0].Worker, holders[1].Worker)
-	for _, id := range e.Order(1, holders[1].Worker) {
-		if id != order[0] && id != order[1] {
-			order = append(order, id)
-		}
-	}
-	return order
 }

@@ -23,7 +23,7 @@ func FuzzAnswers(f *testing.F) {
 	f.Add([]byte(`{}`), []byte{}, uint16(frame.NoShard))
 	f.Fuzz(func(t *testing.T, outcome, lookup []byte, hint uint16) {
 		bubble.Test(t, func(t *testing.T) {
-			r := New(n, network.ID{}, link.NewClient(linktest.Peers(func(_ context.Context, _ network.ID, path string, _ []byte) []byte {
+			r := New(n, link.NewClient(linktest.Peers(func(_ context.Context, _ network.ID, path string, _ []byte) []byte {
 				if linktest.Route(path) == "outcome" {
 					return outcome
 				}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -32,14 +33,15 @@ func TestClientsAreHeldOnlyIfEveryShardRefuses(t *testing.T) {
 	for _, silent := range []string{"", "worker0.p1"} {
 		bubble.Test(t, func(t *testing.T) {
 			n, _ := networktest.Found(func(d *network.Description) { d.Period = 30 * time.Second })
-			r := New(n, network.ID{Position: 1, Role: network.Gateway}, link.NewClient(refusing{silent}))
+			r := New(n, link.NewClient(refusing{silent}))
 			round := n.RoundAt(time.Now()) + 1
-			r.intakes[round%2] = opening{round, [][2]record.Holder{{{Worker: 0}, {Worker: 1}}, {{Worker: 1}, {Worker: 0}}}, make([]time.Time, 2)}
+			assignment := networktest.Must(record.NewAssignment(2, []record.Holder{{Worker: 0}, {Worker: 1}}, rand.Reader))
+			r.intakes[round%2] = opening{round, assignment, make([]time.Time, len(assignment.Logs))}
 			time.Sleep(time.Until(n.Opens(round)))
 			ctx, cancel := context.WithTimeout(t.Context(), n.Period*9/10)
 			defer cancel()
 			var held atomic.Int64
-			if _, err := r.Submit(ctx, round, make([]onion.Onion, 1), func() { held.Add(1) }); err == nil {
+			if err := r.Submit(ctx, round, make([]onion.Onion, 1), Progress{Held: func([]int) { held.Add(1) }}); err == nil {
 				t.Error("the onion was accepted")
 			}
 			if got := held.Load(); silent == "" && (got < 5 || got > 6) || silent != "" && got > 0 {

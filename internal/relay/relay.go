@@ -27,7 +27,7 @@ import (
 // MaxBatch is the most onions for one Submit.
 const MaxBatch = intake.MaxBatch
 
-// shunFor is how long a shard that was slow or failed is tried last.
+// shunFor is how long an intake log that was slow or failed is tried last.
 const shunFor = 3 * time.Second
 
 // A Relay is safe for concurrent use.
@@ -39,22 +39,21 @@ type Relay struct {
 	mu sync.Mutex
 	// intakes has two rounds: the next one's is logged while this one's is open.
 	intakes [2]opening
-	turn    int
 }
 
 // An opening is where one round's onions go.
 type opening struct {
-	round   uint64
-	holders [][2]record.Holder
-	shunned []time.Time
+	round uint64
+	record.Assignment
+	shunned []time.Time // by log
 }
 
 // Connect returns the relay of a gateway.
-func Connect(node *config.Node) *Relay { return New(node.Net, node.ID, link.Connect(node)) }
+func Connect(node *config.Node) *Relay { return New(node.Net, link.Connect(node)) }
 
 // New is Connect over any client. Run must be running while it is used.
-func New(n *network.Network, self network.ID, client *link.Client) *Relay {
-	return &Relay{Clerk: clerk.New(n, 1, client), net: n, client: client, turn: self.Index}
+func New(n *network.Network, client *link.Client) *Relay {
+	return &Relay{Clerk: clerk.New(n, 1, client), net: n, client: client}
 }
 
 // Announcement waits for a round's signed keys.
@@ -67,11 +66,11 @@ func (r *Relay) Open(ctx context.Context, round uint64) error {
 	if r.IsOpen(round) {
 		return nil
 	}
-	holders, err := clerk.Get(ctx, r.Clerk, record.Intake, round)
+	assignment, err := clerk.Get(ctx, r.Clerk, record.Intake, round)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s := &r.intakes[round%2]; err == nil && round > s.round {
-		*s = opening{round, holders, make([]time.Time, len(holders))}
+		*s = opening{round, assignment, make([]time.Time, len(assignment.Logs))}
 	}
 	return err
 }
@@ -83,76 +82,110 @@ func (r *Relay) IsOpen(round uint64) bool {
 	return r.intakes[round%2].round >= round
 }
 
-// Submit returns nil once a shard has accepted the onions. On trouble it sends
-// them to other shards too, since copies fold. After an error they may or may
-// not be in the round; only its outcome can tell.
-//
-// While the workers answer, but no shard takes anything, it calls held a few times
-// a period: another gateway would do no better.
-func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, held func()) (shard uint16, err error) {
+// Progress receives news of the onions in a Submit, by their indexes. Its functions
+// are called from several goroutines, and either may be nil.
+type Progress struct {
+	// Accepted means that the onions are synced on two machines, in the given shard.
+	Accepted func(onions []int, shard uint16)
+	// Held is called a few times a period while the workers answer, but none of the
+	// shard's logs accepts anything. Another gateway would do no better.
+	Held func(onions []int)
+}
+
+// Submit sends each onion to its home shard, and returns nil once all are accepted.
+// After an error, those that were not accepted may or may not be in the round; only
+// its outcome can tell.
+func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, progress Progress) error {
 	ctx, cancel := r.Until(ctx, r.net.LastSeal(round).Add(time.Second))
 	defer cancel()
 	if err := r.Open(ctx, round); err != nil {
-		return 0, err
+		return err
 	}
-	body := make([]byte, 0, len(onions)*onion.Size)
-	for i := range onions {
-		body = append(body, onions[i][:]...)
+	r.mu.Lock()
+	intake := r.intakes[round%2]
+	r.mu.Unlock()
+	if intake.round != round {
+		return errors.New("intake has closed")
 	}
+
+	home := intake.Homes()
+	byShard := map[int][]int{}
+	for k := range onions {
+		shard := home(&onions[k])
+		byShard[shard] = append(byShard[shard], k)
+	}
+
+	var g errgroup.Group
+	for shard, indexes := range byShard {
+		body := make([]byte, 0, len(indexes)*onion.Size)
+		for _, k := range indexes {
+			body = append(body, onions[k][:]...)
+		}
+		held := func() {
+			if progress.Held != nil {
+				progress.Held(indexes)
+			}
+		}
+		g.Go(func() error {
+			err := r.submitToShard(ctx, intake, shard, body, held)
+			if err == nil && progress.Accepted != nil {
+				progress.Accepted(indexes, uint16(shard))
+			}
+			return err
+		})
+	}
+	return g.Wait()
+}
+
+// submitToShard returns nil once one of a shard's logs has accepted a batch. If a
+// log is slow or fails, it sends the batch to the next one too. The shard's worker
+// sets the duplicates aside before it opens them.
+func (r *Relay) submitToShard(ctx context.Context, intake opening, shard int, body []byte, held func()) error {
+	round := intake.round
 	for told := (time.Time{}); ; {
-		shards, calls := r.nextShards(round, body)
-		if len(shards) == 0 {
-			return 0, errors.New("intake has closed")
+		logs := r.preferredLogs(intake, shard)
+		calls := make([]link.Call, len(logs))
+		for k, log := range logs {
+			head := record.Workers(intake.Logs[log][0].Worker)[0]
+			calls[k] = link.Call{To: head, Path: fmt.Sprintf("/append/%d/%d", round, log), Body: body}
 		}
 		answers, err := r.client.Race(ctx, link.Race{Calls: calls, Once: true, Hurried: true, Patience: r.net.Period / 60})
 		if err == nil {
-			r.shun(round, shards[:answers[0].Index])
-			return uint16(shards[answers[0].Index]), nil
+			r.shun(intake, logs[:answers[0].Index])
+			return nil
 		}
-		// A silent shard fails last, so a refusal here says that none was out of reach.
+
+		// A silent log fails last, so a refusal here says that none was out of reach.
 		if _, refused := errors.AsType[link.Status](err); refused && ctx.Err() == nil && time.Since(told) > r.net.Period/6 && r.Now().Before(r.net.Deadline(round)) {
 			told = time.Now()
 			held()
 		}
 		if !r.Now().Before(r.net.Seal(round)) || !clerk.Sleep(ctx, link.Patience) {
-			return 0, err
+			return err
 		}
 	}
 }
 
-// nextShards takes the good shards in turn, with the shunned ones last.
-func (r *Relay) nextShards(round uint64, body []byte) (shards []int, calls []link.Call) {
+// preferredLogs lists a shard's logs in order, but with those that recently failed last.
+func (r *Relay) preferredLogs(intake opening, shard int) []int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s := r.intakes[round%2]
-	if round != s.round {
-		return nil, nil
-	}
 	var good, bad []int
-	for i, at := range s.shunned {
-		if time.Since(at) < shunFor {
-			bad = append(bad, i)
+	for _, log := range intake.LogsOf(shard) {
+		if time.Since(intake.shunned[log]) < shunFor {
+			bad = append(bad, log)
 		} else {
-			good = append(good, i)
+			good = append(good, log)
 		}
 	}
-	r.turn++
-	first := r.turn % max(1, len(good))
-	shards = slices.Concat(good[first:], good[:first], bad)
-	for _, i := range shards {
-		head := record.Workers(s.holders[i][0].Worker)[0]
-		calls = append(calls, link.Call{To: head, Path: fmt.Sprintf("/append/%d/%d", round, i), Body: body})
-	}
-	return shards, calls
+	return append(good, bad...)
 }
 
-func (r *Relay) shun(round uint64, shards []int) {
+func (r *Relay) shun(intake opening, logs []int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, i := range shards {
-		if s := r.intakes[round%2]; round == s.round {
-			s.shunned[i] = time.Now()
-		}
+	for _, log := range logs {
+		intake.shunned[log] = time.Now()
 	}
 }
 

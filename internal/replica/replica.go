@@ -88,17 +88,15 @@ func New(cfg Config) *Replica {
 	r.Handle("/share/{round}", shareRequestSize, r.near(r.vault.serveShare), replicas)
 	serveRecord(r, record.Plan, workers)
 	serveRecord(r, record.Keys, workers)
+	serveRecord(r, record.Input, workers)
 	if p == 1 {
 		serveRecord(r, record.Announcement, gateways)
 		serveRecord(r, record.Intake, workers, gateways)
-		serveRecord(r, record.Input, workers) // only a seal writes it
 		serveRecord(r, record.Outcome, workers, gateways, own(network.Operator))
 		r.Handle("/history/{round}", 0, r.near(r.serveHistory), gateways)
-	} else {
-		r.serveManifest(record.Input, workers)
 	}
 	if p < onion.Positions {
-		r.serveManifest(record.Replies, workers)
+		r.Handle("/replies/{round}", record.MaxSize, r.near(r.serveReplies), workers)
 	}
 	return r
 }
@@ -188,26 +186,23 @@ func serveRecord[T any](r *Replica, kind record.Kind[T], allowed ...link.Group) 
 	}), allowed...)
 }
 
-// serveManifest is serveRecord for a record that workers may propose.
-func (r *Replica) serveManifest(kind record.Kind[mix.Manifest], workers link.Group) {
-	r.Handle("/"+string(kind)+"/{round}", record.MaxSize, r.near(func(ctx context.Context, req link.Request) ([]byte, error) {
-		if len(req.Body) == 0 {
-			return r.Ledger.Wait(ctx, req.Round, string(kind))
-		}
-		keys, err := wait(ctx, r, record.Keys, req.Round)
-		if err != nil {
-			return nil, err
-		}
-		sender := r.Self.Position - 1 // as an index: the input has this position's shards
-		if kind == record.Replies {
-			sender++
-		}
-		m, err := kind.Decode(req.Body)
-		if err != nil || len(m) != int(keys.Offers[sender].Shards) {
-			return nil, link.ErrBadRequest
-		}
-		return r.Ledger.Put(ctx, req.Round, string(kind), kind.Encode(m))
-	}), workers)
+// serveReplies serves the replies record, the only one that workers may propose.
+func (r *Replica) serveReplies(ctx context.Context, req link.Request) ([]byte, error) {
+	const kind = record.Replies
+	if len(req.Body) == 0 {
+		return r.Ledger.Wait(ctx, req.Round, string(kind))
+	}
+
+	keys, err := wait(ctx, r, record.Keys, req.Round)
+	if err != nil {
+		return nil, err
+	}
+	downstream := keys.Offers[r.Self.Position] // positions count from 1, and offers from 0
+	proposal, err := kind.Decode(req.Body)
+	if err != nil || len(proposal) != int(downstream.Shards) {
+		return nil, link.ErrBadRequest
+	}
+	return r.Ledger.Put(ctx, req.Round, string(kind), kind.Encode(proposal))
 }
 
 func (r *Replica) serveTime(context.Context, link.Request) ([]byte, error) {

@@ -64,14 +64,20 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 		return err
 	}
 	keys, err := settle(ctx, r, record.Keys, func(ctx context.Context) (onion.KeySet, error) { return r.keys(ctx, plan) })
-	if err != nil || r.Self.Position > 1 { // there, the workers log the rest
+	if err != nil {
 		return err
+	}
+	if r.Self.Position > 1 {
+		_, err = settle(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) {
+			return r.collectInput(ctx, int(plan.Offer.Shards))
+		})
+		return err // the workers propose the replies record
 	}
 	_, err = settle(ctx, r, record.Announcement, func(ctx context.Context) (network.Announcement, error) { return r.announce(ctx, keys) })
 	if err != nil {
 		return err
 	}
-	holders, err := settle(ctx, r, record.Intake, func(ctx context.Context) ([][2]record.Holder, error) {
+	assignment, err := settle(ctx, r, record.Intake, func(ctx context.Context) (record.Assignment, error) {
 		return r.assign(ctx, int(plan.Offer.Shards))
 	})
 	if err != nil {
@@ -80,9 +86,9 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	// Asking for the replies is what sets the whole chain going, so it starts
 	// before the seal.
 	wg.Go(func() {
-		settle(ctx, r, record.Input, func(ctx context.Context) (mix.Manifest, error) { return r.seal(ctx, holders) })
+		settle(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) { return r.seal(ctx, assignment) })
 	})
-	_, err = settle(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, holders) })
+	_, err = settle(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, assignment) })
 	return err
 }
 
@@ -229,10 +235,10 @@ func (r round) announce(ctx context.Context, keys onion.KeySet) (network.Announc
 	return a, err
 }
 
-// assign gives each shard two holders among the workers that answer now.
-func (r round) assign(ctx context.Context, shards int) ([][2]record.Holder, error) {
+// assign gives each intake log two holders among the workers that answer now.
+func (r round) assign(ctx context.Context, shards int) (record.Assignment, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Assign(r.number)); err != nil {
-		return nil, err
+		return record.Assignment{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(time.Second, r.Net.Period/15))
 	defer cancel()
@@ -250,33 +256,68 @@ func (r round) assign(ctx context.Context, shards int) ([][2]record.Holder, erro
 		}
 	}
 	if len(live) < 2 {
-		return nil, errors.New("fewer than two workers can hold uploads")
+		return record.Assignment{}, errors.New("fewer than two workers can hold uploads")
 	}
-	holders := make([][2]record.Holder, shards)
-	for i := range holders {
-		holders[i] = [2]record.Holder{live[i%len(live)], live[(i+1)%len(live)]}
-	}
-	return holders, nil
+	return record.NewAssignment(shards, live, r.Random)
 }
 
-// seal fences every shard, and names a copy of each that has every accepted
+// seal fences every intake log, and names a copy of each that has every accepted
 // onion. It never waits for a second holder when the first will do.
-func (r round) seal(ctx context.Context, holders [][2]record.Holder) (mix.Manifest, error) {
+func (r round) seal(ctx context.Context, assignment record.Assignment) (mix.Input, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Seal(r.number)); err != nil {
-		return nil, err
+		return mix.Input{}, err
 	}
-	input := make(mix.Manifest, len(holders))
+
+	input := mix.Input{Shards: make([]mix.Manifest, assignment.Shards())}
 	var g errgroup.Group
-	for i, pair := range holders {
-		g.Go(func() (err error) {
-			input[i], err = r.sealShard(ctx, i, pair)
-			return err
-		})
+	for shard := range input.Shards {
+		parts := make(mix.Manifest, network.LogsPerShard)
+		input.Shards[shard] = parts
+		for k, log := range assignment.LogsOf(shard) {
+			g.Go(func() (err error) {
+				parts[k], err = r.sealLog(ctx, log, assignment.Logs[log])
+				return err
+			})
+		}
 	}
 	return input, g.Wait()
 }
 
-func (r round) sealShard(ctx context.Context, i int, pair [2]record.Holder) (mix.Source, error) {
+// collectInput makes the input record of position 2 or 3. It asks the workers what
+// they have received. If one is late or silent it asks a backup worker, which then
+// fetches that shard itself.
+func (r round) collectInput(ctx context.Context, shards int) (mix.Input, error) {
+	if err := r.clock.SleepUntil(ctx, r.Net.Start(r.number)); err != nil {
+		return mix.Input{}, err
+	}
+
+	races := make([]link.Race, shards)
+	for i := range races {
+		call := link.Call{Path: fmt.Sprintf("/received/%d/%d", r.number, i), Limit: 512}
+		workers := r.Net.At(r.number).Order(r.Self.Position, i)
+		races[i] = link.Race{Calls: call.Each(workers), Patience: r.Net.Period / 60}
+	}
+	answers, err := r.Client.Siblings(ctx, races)
+	if err != nil {
+		return mix.Input{}, err
+	}
+
+	var input mix.Input
+	for i, answer := range answers {
+		var shard record.ReceivedShard
+		if err := json.Unmarshal(answer[0].Body, &shard); err != nil {
+			return mix.Input{}, err
+		}
+		if i > 0 && shard.UpstreamKey != input.UpstreamKey {
+			return mix.Input{}, errors.New("the previous position sent two different shuffle keys")
+		}
+		input.UpstreamKey = shard.UpstreamKey
+		input.Shards = append(input.Shards, mix.Manifest{shard.Source})
+	}
+	return input, nil
+}
+
+func (r round) sealLog(ctx context.Context, i int, pair [2]record.Holder) (mix.Source, error) {
 	var mu sync.Mutex
 	var copies [2]intake.Sealed
 	calls := intake.SealCall(r.number, i).Each(record.Workers(pair[0].Worker, pair[1].Worker))
@@ -307,20 +348,20 @@ func (r round) sealShard(ctx context.Context, i int, pair [2]record.Holder) (mix
 
 // commit waits until two workers have synced each shard's replies, and its page
 // of the board.
-func (r round) commit(ctx context.Context, holders [][2]record.Holder) (record.Ended, error) {
+func (r round) commit(ctx context.Context, assignment record.Assignment) (record.Ended, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Start(r.number)); err != nil {
 		return record.Ended{}, err
 	}
-	races := make([]link.Race, len(holders))
-	for i, pair := range holders {
+	races := make([]link.Race, assignment.Shards())
+	for i := range races {
 		call := link.Call{Path: fmt.Sprintf("/keep/%d/%d", r.number, i), Limit: len(mix.Digest{})}
-		races[i] = link.Race{Calls: call.Each(record.Order(r.Net.At(r.number), pair)), Need: 2, Patience: r.Net.Period / 60}
+		races[i] = link.Race{Calls: call.Each(assignment.Order(r.Net.At(r.number), i)), Need: 2, Patience: r.Net.Period / 60}
 	}
 	answers, err := r.Client.Siblings(ctx, races)
 	if err != nil {
 		return record.Ended{}, err
 	}
-	ended := record.Ended{Committed: true, Keepers: make([][2]int, len(holders))}
+	ended := record.Ended{Committed: true, Keepers: make([][2]int, len(races))}
 	for i, kept := range answers {
 		// Otherwise position 3 could choose which readers see which knocks.
 		if !bytes.Equal(kept[0].Body, kept[1].Body) {

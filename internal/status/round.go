@@ -155,10 +155,10 @@ func why(p int, seen sightings, witnesses int) string {
 		return "an intake shard could not be sealed: both its holders were down"
 	case p > 1 && !seen.has(health.Received):
 		return fmt.Sprintf("no batch came from position %d", p-1)
+	case !logged(string(record.Input)):
+		return fmt.Sprintf("part of the batch never came from position %d", p-1)
 	case !seen.has(health.Scattered):
 		return "no cell left a worker: see their logs"
-	case !logged(string(record.Input)):
-		return fmt.Sprintf("part of the batch never came from position %d, or was not peeled", p-1)
 	case p < onion.Positions && !seen.has(health.Forwarded):
 		return fmt.Sprintf("position %d never got the batch", p+1)
 	case !logged(string(record.Replies)):

@@ -23,7 +23,7 @@ func TestWhy(t *testing.T) {
 		},
 		3: {
 			{"plan", "never opened"}, {"keys", "position 1 gave no round key"}, {"received", "no batch came from position 2"},
-			{"scattered", "no cell"}, {"input", "part of the batch"}, {"", "position 2 never got the replies"},
+			{"input", "part of the batch"}, {"scattered", "no cell"}, {"", "position 2 never got the replies"},
 		},
 	} {
 		seen := sightings{health.NoMajority: {25}} // one replica of three is cut off

@@ -14,42 +14,66 @@ import (
 type arrival struct {
 	grown chan struct{}
 
-	mu     sync.Mutex
-	prefix []byte
-	ended  bool
+	mu       sync.Mutex
+	onions   []byte // a prefix of the shard, until finished is set
+	finished bool
 }
 
 // grow is a link.Call's Arriving.
-func (a *arrival) grow(prefix []byte) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.ended || a.prefix != nil && &a.prefix[0] != &prefix[0] {
+func (a *arrival) grow(output []byte) {
+	if len(output) <= mix.OutputHeaderSize {
 		return
 	}
-	a.prefix = prefix
+	onions := output[mix.OutputHeaderSize:]
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.finished {
+		return
+	}
+	if a.onions == nil || &a.onions[0] == &onions[0] {
+		a.set(onions)
+	}
+}
+
+// finish supplies the whole shard, from the answer that won.
+func (a *arrival) finish(onions []byte) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.set(onions)
+	a.finished = true
+}
+
+func (a *arrival) set(onions []byte) {
+	a.onions = onions
 	select {
 	case a.grown <- struct{}{}:
 	default:
 	}
 }
 
-// peel opens onions of the given size until the input is whole, and returns how
-// long it worked.
-func (a *arrival) peel(shard *mix.Shard, size int, whole <-chan struct{}) (spent time.Duration) {
-	for {
+// peel opens onions of the given size until done is closed. It returns the shard,
+// which the arrival then no longer keeps in memory, and how long it worked.
+func (a *arrival) peel(shard *mix.Shard, size int, done <-chan struct{}) (onions []byte, spent time.Duration) {
+	for last := false; !last; {
 		select {
 		case <-a.grown:
-			a.mu.Lock()
-			prefix, start := a.prefix, time.Now()
-			a.mu.Unlock()
-			shard.Reserve(cap(prefix) / size)
-			shard.Peel(prefix)
-			spent += time.Since(start)
-		case <-whole:
-			a.mu.Lock()
-			defer a.mu.Unlock()
-			a.prefix, a.ended = nil, true
-			return spent
+		case <-done:
+			last = true
 		}
+
+		a.mu.Lock()
+		onions = a.onions
+		if last {
+			a.onions = nil
+			a.finished = true
+		}
+		a.mu.Unlock()
+
+		start := time.Now()
+		shard.Reserve(cap(onions) / size)
+		shard.Peel(onions)
+		spent += time.Since(start)
 	}
+	return onions, spent
 }

@@ -44,7 +44,7 @@ func (r *round) paged(i int) *future[mix.Digest] {
 		for j := from; j < to; j++ {
 			call := link.Call{Path: fmt.Sprintf("/board/%d/%d", r.number, j), Limit: board.PartLimit(r.edition), Check: wholeBoxes}
 			g.Go(func() (err error) {
-				parts[j-from], err = r.Client.First(r.ctx, link.Race{Calls: call.Each(r.edition.Order(onion.Positions, j)), Late: r.overdue(s)})
+				parts[j-from], err = r.askPosition(onion.Positions, j, call, r.overdue(s))
 				return err
 			})
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -26,6 +27,7 @@ import (
 type lone struct {
 	*worker.Worker
 	piece []byte
+	keys  [32]byte // the hash that other positions must send
 
 	mu      sync.Mutex
 	records map[string][]byte // by path
@@ -34,15 +36,22 @@ type lone struct {
 func newLone(n *network.Network, position int, folder disk.Folder, piece []byte) *lone {
 	secret, keys := nt.Must(mix.NewSecret(n.Newest().Law, rand.NewChaCha8([32]byte{}))), nt.Keys(n, 1)
 	keys.Offers[position-1].Key = secret.PublicKey()
-	l := &lone{piece: piece, records: map[string][]byte{
+	l := &lone{piece: piece, keys: keys.Hash(), records: map[string][]byte{
 		"/plan/1":   record.Plan.Encode(record.Planned{Format: mix.Format, Edition: n.At(1).Digest, Secret: secret.Hash()}),
 		"/keys/1":   record.Keys.Encode(keys),
 		"/secret/1": secret[:],
-		"/intake/1": record.Intake.Encode([][2]record.Holder{{{Worker: 0}, {Worker: 1}}, {{Worker: 1}, {Worker: 0}}}),
+		"/intake/1": record.Intake.Encode(nt.Must(record.NewAssignment(2, []record.Holder{{Worker: 0}, {Worker: 1}}, rand.NewChaCha8([32]byte{})))),
 	}}
-	if empty := mix.SourceOf(nil, onion.Size); position == 1 {
-		l.records["/input/1"] = record.Input.Encode(mix.Manifest{empty, empty})
+	// Each shard of position 1 is empty. Elsewhere, each is what the neighbour answers.
+	input := mix.Input{}
+	shard := slices.Repeat(mix.Manifest{mix.SourceOf(nil, onion.Size)}, network.LogsPerShard)
+	if position > 1 {
+		onions := piece[copy(input.UpstreamKey[:], piece):]
+		shard = mix.Manifest{mix.SourceOf(onions, onion.SizeAt(position))}
 	}
+	input.Shards = []mix.Manifest{shard, shard}
+	l.records["/input/1"] = record.Input.Encode(input)
+
 	l.Worker = worker.New(worker.Config{
 		Net: n, Self: network.ID{Position: position, Role: network.Worker}, Client: link.NewClient(linktest.Peers(l.answer)),
 		Disk: folder, Log: slog.New(slog.DiscardHandler),
@@ -85,7 +94,8 @@ func TestALoneWorkerHasPiecesToGiveAway(t *testing.T) {
 	n, _ := nt.Found()
 	bubble.Test(t, func(t *testing.T) {
 		next := network.ID{Position: 2, Role: network.Worker}
-		if len(newLone(n, 1, disk.Dir(t.TempDir()), nil).call(t, next, "/output/1/1", nil)) == 0 {
+		l := newLone(n, 1, disk.Dir(t.TempDir()), nil)
+		if len(l.call(t, next, "/output/1/1", l.keys[:])) <= mix.OutputHeaderSize {
 			t.Error("it has no output; bring newLone's records up to date")
 		}
 	})
@@ -104,9 +114,10 @@ func FuzzRoutes(f *testing.F) {
 	f.Add(uint8(0), "gateway0.p1", "/append/1/0", make([]byte, onion.Size), []byte{})
 	f.Add(uint8(0), "gateway0.p1", "/lookup/1/0", make([]byte, 16), []byte{})
 	f.Add(uint8(0), "worker1.p1", "/copy/1/1/0", make([]byte, onion.Size), []byte{})
-	f.Add(uint8(1), "worker0.p3", "/output/1/0", []byte{}, make([]byte, onion.SizeAt(2)))
-	f.Add(uint8(2), "worker0.p2", "/reply/1/1", []byte{}, make([]byte, onion.SizeAt(3)))
-	f.Add(uint8(2), "worker0.p1", "/board/1/1", []byte{}, make([]byte, onion.SizeAt(3)))
+	f.Add(uint8(1), "worker0.p3", "/output/1/0", []byte{}, make([]byte, mix.OutputHeaderSize))
+	f.Add(uint8(1), "replica0.p2", "/received/1/0", []byte{}, make([]byte, mix.OutputHeaderSize+onion.SizeAt(2)))
+	f.Add(uint8(2), "worker0.p2", "/reply/1/1", []byte{}, make([]byte, mix.OutputHeaderSize))
+	f.Add(uint8(2), "worker0.p1", "/board/1/1", []byte{}, make([]byte, mix.OutputHeaderSize))
 	f.Add(uint8(0), "replica0.p1", "/keep/1/1", []byte{}, make([]byte, onion.BoxSize))
 	for _, path := range []string{"/leaf/1/0/0", "/ended/1", "/page/1/0", "/shelf"} {
 		f.Add(uint8(0), "gateway0.p1", path, []byte{}, []byte{})
@@ -116,7 +127,11 @@ func FuzzRoutes(f *testing.F) {
 		from, _ := network.ParseID(caller)
 		p := int(index)%onion.Positions + 1
 		bubble.Test(t, func(t *testing.T) {
-			answer, route := newLone(n, p, folder, piece).call(t, from, path, body), linktest.Route(path)
+			l := newLone(n, p, folder, piece)
+			if from.Position != p && len(body) == 0 {
+				body = l.keys[:] // the fuzzer would never guess it
+			}
+			answer, route := l.call(t, from, path, body), linktest.Route(path)
 			neighbour := from.Role == network.Worker && (route == "output" && from.Position == p+1 || route == "reply" && from.Position == p-1 ||
 				route == "board" && from.Position == 1 && p == 3)
 			if answer != nil && from.Position != p && !neighbour {

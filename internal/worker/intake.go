@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/disk"
 	"github.com/harborline/deaddrop/internal/intake"
@@ -19,7 +21,8 @@ import (
 	"github.com/harborline/deaddrop/internal/record"
 )
 
-// The way in, at position 1. A shard's two holders sync its onions (internal/intake).
+// The way in, at position 1. A shard is made of several logs (record.Assignment), and
+// each log's two holders sync its onions (internal/intake).
 //
 //	gateway ─ /append ─ head ─ /copy ─ tail;  replica ─ /seal ─ either;  then input i
 
@@ -42,11 +45,13 @@ func (w *Worker) serveBoot(context.Context, link.Request) ([]byte, error) {
 	return binary.BigEndian.AppendUint64(nil, w.Boot), nil
 }
 
-// A holding is this worker's copy of an intake shard.
+// A holding is this worker's copy of an intake log.
 type holding struct {
 	*intake.Log
 	head, tail network.ID
-	busy       *atomic.Pointer[time.Time] // when a batch last came, or was confirmed
+	// busy is when a batch last came to any of this worker's logs, or was confirmed.
+	// A log that is empty so far may yet be sent what another log failed to accept.
+	busy *atomic.Pointer[time.Time]
 }
 
 // lull is how long a shard must have had no batch before it is sealed.
@@ -54,22 +59,23 @@ const lull = 250 * time.Millisecond
 
 func (h holding) touch() { h.busy.Store(new(time.Now())) }
 
-// logs opens the shards that the intake record gives to this worker.
+// logs opens the logs that the intake record gives to this worker.
 func (r *round) logs() *future[map[int]holding] {
 	return once(r, step{name: "intake"}, func() (map[int]holding, error) {
-		shards, err := fetch(r, record.Intake).wait(r.ctx)
+		assignment, err := fetch(r, record.Intake).wait(r.ctx)
 		if err != nil {
 			return nil, err
 		}
 		held := map[int]holding{}
-		for i, holders := range shards {
+		busy := new(atomic.Pointer[time.Time])
+		for i, holders := range assignment.Logs {
 			pair := record.Workers(holders[0].Worker, holders[1].Worker)
-			h, name := holding{head: pair[0], tail: pair[1], busy: new(atomic.Pointer[time.Time])}, disk.Name(intakeFile, r.number, i)
+			h, name := holding{head: pair[0], tail: pair[1], busy: busy}, disk.Name(intakeFile, r.number, i)
 			switch me := slices.Index(pair, r.Self); {
 			case me < 0:
 				continue
 			case holders[me].Boot == r.Boot:
-				h.Log = intake.Create(r.Disk, name, r.edition.ShardLimit(1))
+				h.Log = intake.Create(r.Disk, name, r.edition.LogLimit())
 				h.Expect(r.expected())
 			default:
 				if h.Log, err = intake.Recover(r.Disk, name); err != nil {
@@ -136,6 +142,10 @@ func (r *round) serveAppend(h holding, req link.Request) ([]byte, error) {
 	if h.head != r.Self {
 		return nil, link.ErrConflict
 	}
+	assignment, _ := fetch(r, record.Intake).known() // the log was opened from it
+	if !assignment.Admits(req.I, req.Body) {
+		return nil, link.ErrBadRequest
+	}
 	h.touch()
 	return nil, h.Append(r.ctx, req.Body, func(offset int, onions []byte) error {
 		_, err := r.Client.Do(r.ctx, link.Call{To: h.tail, Path: fmt.Sprintf("/copy/%d/%d/%d", r.number, req.I, offset), Body: onions})
@@ -177,8 +187,8 @@ func (r *round) serveOnions(h holding, req link.Request) ([]byte, error) {
 	return nil, link.ErrMissing
 }
 
-// peelDuringIntake opens the onions of a shard that this worker holds as they
-// arrive, so that little is left for after the deadline.
+// peelDuringIntake opens the onions of a shard's first log as they arrive, if this
+// worker holds it, so that little is left for after the deadline.
 func (r *round) peelDuringIntake(shard *mix.Shard, i int, sealed <-chan struct{}) {
 	held, _ := r.logs().wait(r.ctx)
 	shard.Reserve(r.expected())
@@ -192,23 +202,54 @@ func (r *round) peelDuringIntake(shard *mix.Shard, i int, sealed <-chan struct{}
 	}
 }
 
-// sealedOnions is an input shard of position 1: the prefix that the input record
-// names, from this worker's own log or from a holder's.
-func (r *round) sealedOnions(i int, late <-chan struct{}) ([]byte, error) {
-	logged, err := r.logged().wait(r.ctx)
-	if err != nil {
-		return nil, err
+// sealedOnions is an input shard of position 1: its logs, one after another, each
+// as far as the input record names it.
+func (r *round) sealedOnions(i int) *future[[]byte] {
+	s := step{"input", i}
+	return once(r, s, func() ([]byte, error) {
+		assignment, err := fetch(r, record.Intake).wait(r.ctx)
+		if err != nil {
+			return nil, err
+		}
+		logged, err := r.logged().wait(r.ctx)
+		if err != nil {
+			return nil, err
+		}
+		r.lastShard.Store(int64(logged.Source(i).Len))
+
+		parts := make([][]byte, network.LogsPerShard)
+		var g errgroup.Group
+		for k, log := range assignment.LogsOf(i) {
+			g.Go(func() (err error) {
+				parts[k], err = r.sealedLog(log, assignment.Logs[log], logged.Shards[i][k], r.overdue(s))
+				return err
+			})
+		}
+		if err := g.Wait(); err != nil {
+			return nil, err
+		}
+
+		// The other logs are empty unless something failed, and then nothing is copied.
+		onions := parts[0]
+		for _, part := range parts[1:] {
+			onions = append(onions, part...)
+		}
+		return onions, nil
+	})
+}
+
+// sealedLog returns the wanted prefix of an intake log, from this worker's own copy
+// or from a holder's.
+func (r *round) sealedLog(log int, holders [2]record.Holder, want mix.Source, late <-chan struct{}) ([]byte, error) {
+	if want.Len == 0 {
+		return nil, nil
 	}
-	r.lastShard.Store(int64(logged[i].Len))
 	held, _ := r.logs().wait(r.ctx)
-	if h, ok := held[i]; ok {
-		if own, ok := h.Prefix(logged[i]); ok {
+	if h, ok := held[log]; ok {
+		if own, ok := h.Prefix(want); ok {
 			return own, nil
 		}
 	}
-	order, err := r.shardOrder(i)
-	if err != nil {
-		return nil, err
-	}
-	return r.Client.First(r.ctx, link.Race{Calls: r.onionsCall(i, logged[i]).Each(order[:2]), Late: late})
+	workers := record.Workers(holders[0].Worker, holders[1].Worker)
+	return r.Client.First(r.ctx, link.Race{Calls: r.onionsCall(log, want).Each(workers), Late: late})
 }

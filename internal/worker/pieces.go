@@ -4,8 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/clerk"
@@ -19,11 +19,11 @@ import (
 
 // The steps of a round, each with what it pulls and what it serves:
 //
-//	input i     upstream's output i, or intake shard i
-//	peeled i    input i                                          → cells (i, ·)
-//	gathered j  cells (·, j); logs the input record              → output j
-//	returned j  gathered j, downstream's replies j               → back cells (·, j)
-//	replies i   peeled i, back cells (i, ·); logs that record    → replies i
+//	input i     upstream's output i, or the intake logs of shard i  → its digest, to the replicas
+//	peeled i    input i, the input record                           → cells (i, ·)
+//	gathered j  cells (·, j)                                        → output j
+//	returned j  gathered j, downstream's replies j                  → back cells (·, j)
+//	replies i   peeled i, back cells (i, ·); logs that record       → replies i
 //
 // Each step posts its calls before it waits for anything else. So when a worker
 // dies, those waiting on it for the way back turn to its stand-in at once, and
@@ -57,8 +57,8 @@ func fetch[T any](r *round, kind record.Kind[T]) *future[T] {
 	})
 }
 
-func (r *round) keys() *future[onion.KeySet]   { return fetch(r, record.Keys) }
-func (r *round) logged() *future[mix.Manifest] { return fetch(r, record.Input) }
+func (r *round) keys() *future[onion.KeySet] { return fetch(r, record.Keys) }
+func (r *round) logged() *future[mix.Input]  { return fetch(r, record.Input) }
 
 // mixer is the round's secret keys.
 func (r *round) mixer() *future[*mix.Round] {
@@ -91,46 +91,54 @@ func (r *round) shardOrder(i int) ([]network.ID, error) {
 	if r.Self.Position > 1 {
 		return r.edition.Order(r.Self.Position, i), nil
 	}
-	holders, err := fetch(r, record.Intake).wait(r.ctx)
+	assignment, err := fetch(r, record.Intake).wait(r.ctx)
 	if err != nil {
 		return nil, err
 	}
-	return record.Order(r.edition, holders[i]), nil
+	return assignment.Order(r.edition, i), nil
 }
 
-// matchesLog rejects a piece at once if the input record is known and differs,
-// so that a race goes on to find the right one. The guard proper is in mix.
-func (r *round) matchesLog(i int, source func() (mix.Source, error)) error {
-	logged, known := r.logged().known()
-	if !known {
-		return nil
+// received fetches an input shard from the previous position, and describes it for
+// the input record. The onions go to the shard's arrival.
+func (r *round) received(shape mix.Shape, i int) *future[record.ReceivedShard] {
+	s := step{"input", i}
+	return once(r, s, func() (record.ReceivedShard, error) {
+		if err := r.clerk.SleepUntil(r.ctx, r.Net.Start(r.number)); err != nil {
+			return record.ReceivedShard{}, err
+		}
+
+		call := link.Call{
+			Path:     fmt.Sprintf("/output/%d/%d", r.number, i),
+			Lane:     fmt.Sprint("output ", i),
+			Limit:    mix.OutputHeaderSize + r.edition.ShardLimit(shape.Position)*onion.SizeAt(shape.Position),
+			Arriving: r.arrival(i).grow,
+			Check:    func(output []byte) error { return r.checkOutput(shape, i, output) },
+		}
+		output, err := r.askPosition(shape.Position-1, i, call, r.overdue(s))
+		if err != nil {
+			return record.ReceivedShard{}, err
+		}
+
+		key, onions, _ := shape.SplitOutput(output) // checkOutput has tried it
+		r.arrival(i).finish(onions)
+		return record.ReceivedShard{Source: mix.SourceOf(onions, onion.SizeAt(shape.Position)), UpstreamKey: key}, nil
+	})
+}
+
+// checkOutput rejects an answer that is malformed, or already known to differ from
+// the input record, so that the worker goes on asking for the right one. It is not
+// what protects the shuffle: that is Scatter, which always needs the record.
+func (r *round) checkOutput(shape mix.Shape, i int, output []byte) error {
+	_, onions, err := shape.SplitOutput(output)
+	if err != nil {
+		return err
 	}
-	if s, err := source(); err != nil || s != logged[i] {
+	logged, known := r.logged().known()
+	if known && mix.SourceOf(onions, onion.SizeAt(shape.Position)) != logged.Shards[i][0] {
 		r.Log.Warn("refused a changed batch", "round", r.number, "shard", i)
 		return mix.ErrChanged
 	}
 	return nil
-}
-
-func (r *round) input(shape mix.Shape, i int) *future[[]byte] {
-	s := step{"input", i}
-	return once(r, s, func() ([]byte, error) {
-		if r.Self.Position == 1 {
-			return r.sealedOnions(i, r.overdue(s))
-		}
-		if err := r.clerk.SleepUntil(r.ctx, r.Net.Start(r.number)); err != nil {
-			return nil, err
-		}
-		size := onion.SizeAt(r.Self.Position)
-		call := link.Call{
-			Path: fmt.Sprintf("/output/%d/%d", r.number, i), Lane: fmt.Sprint("output ", i), Limit: r.edition.ShardLimit(shape.Position) * size,
-			Arriving: r.arrival(i).grow,
-			Check: func(b []byte) error {
-				return r.matchesLog(i, func() (mix.Source, error) { return mix.SourceOf(b, size), nil })
-			},
-		}
-		return r.Client.First(r.ctx, link.Race{Calls: call.Each(r.edition.Order(r.Self.Position-1, i)), Late: r.overdue(s)})
-	})
 }
 
 func (r *round) arrival(i int) *arrival {
@@ -148,40 +156,54 @@ func (r *round) peeled(i int) *future[*mix.Peeled] {
 		if err != nil {
 			return nil, err
 		}
-		pending := r.input(mixer.Shape, i)
-		shard := mixer.NewShard(i)
+		shard, input, spent, err := r.peelInput(mixer, i)
 		defer shard.Erase()
-		receive, spent := pending.take, time.Duration(0)
-		if r.Self.Position == 1 {
-			r.peelDuringIntake(shard, i, pending.done)
-			receive = pending.wait // the table needs the onions too
-		} else {
-			spent = r.arrival(i).peel(shard, onion.SizeAt(r.Self.Position), pending.done)
-		}
-		input, err := receive(r.ctx)
 		if err != nil {
 			return nil, err
 		}
-		r.noteShard(i)
+		logged, err := r.logged().wait(r.ctx)
+		if err != nil {
+			return nil, err
+		}
+
+		start := time.Now()
+		peeled, err := shard.Scatter(input, logged)
+		if err != nil {
+			return nil, err
+		}
 		// lastPeel sets timers that the network can read, so it leaves out the last
 		// position's scatter, which dawdle hides.
-		start := time.Now()
-		timed := sync.OnceFunc(func() { r.lastPeel.Store(int64(spent + time.Since(start))) })
-		if mixer.Last() {
-			shard.Peel(input)
-			timed()
+		if !mixer.Last() {
+			spent += time.Since(start)
 		}
-		peeled, err := shard.Scatter(input)
-		if err != nil {
-			return nil, err
-		}
-		timed()
+		r.lastPeel.Store(int64(spent))
 		r.eraseAtEnd(peeled.Erase)
 		if mixer.Last() {
 			return peeled, r.dawdle()
 		}
 		return peeled, nil
 	})
+}
+
+// peelInput makes a shard's noise, and opens its input as that arrives. It also
+// returns how long the opening took after the deadline. The caller must erase the
+// shard, even after an error.
+func (r *round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []byte, spent time.Duration, err error) {
+	if r.Self.Position == 1 {
+		sealed := r.sealedOnions(i)
+		shard = mixer.NewShard(i)
+		r.peelDuringIntake(shard, i, sealed.done)
+		input, err = sealed.wait(r.ctx)
+	} else {
+		received := r.received(mixer.Shape, i)
+		shard = mixer.NewShard(i)
+		input, spent = r.arrival(i).peel(shard, onion.SizeAt(r.Self.Position), received.done)
+		_, err = received.wait(r.ctx)
+	}
+	if err == nil {
+		r.noteShard(i)
+	}
+	return shard, input, spent, err
 }
 
 // dawdle blurs how long the last position took to scatter. Two onions that share
@@ -223,40 +245,29 @@ func (r *round) pullAll(n int, patience time.Duration, calls func(k int) ([]link
 	return pieces, nil
 }
 
-// agree returns a round's manifest, offering the one that these cells make if
-// none is logged yet.
-func (r *round) agree(kind record.Kind[mix.Manifest], cells [][]byte) (mix.Manifest, error) {
-	if logged, known := r.logged().known(); known && kind == record.Input {
-		return logged, nil
-	}
-	proposal, err := mix.Sources(cells)
-	if err != nil {
-		return nil, err
-	}
-	return clerk.Propose(r.ctx, r.clerk, kind, r.number, proposal)
-}
-
 func (r *round) gathered(shape mix.Shape, j int) *future[*mix.Bucket] {
 	return once(r, step{"gather", j}, func() (*mix.Bucket, error) {
+		pending := r.mixer()
 		// Healthy workers finish peeling further apart the longer it takes.
 		patience := link.Patience + min(time.Duration(r.lastPeel.Load())/2, r.Net.Period/20)
 		cells, err := r.pullAll(shape.Shards, patience, func(i int) ([]link.Call, error) {
 			order, err := r.shardOrder(i)
-			return link.Call{
-				Path: fmt.Sprintf("/cell/%d/%d/%d", r.number, i, j), Limit: shape.CellSize(r.edition.ShardLimit(shape.Position)),
-				Check: func(cell []byte) error {
-					return r.matchesLog(i, func() (mix.Source, error) { return mix.CellSource(cell) })
-				},
-			}.Each(order), err
+			call := link.Call{Path: fmt.Sprintf("/cell/%d/%d/%d", r.number, i, j), Limit: shape.CellSize(r.edition.ShardLimit(shape.Position))}
+			return call.Each(order), err
 		})
 		if err != nil {
 			return nil, err
 		}
-		input, err := r.agree(record.Input, cells)
+		input, err := r.logged().wait(r.ctx)
 		if err != nil {
 			return nil, err
 		}
-		bucket, err := shape.Gather(cells, input)
+		mixer, err := pending.wait(r.ctx)
+		if err != nil {
+			return nil, err
+		}
+
+		bucket, err := mixer.Gather(cells, input)
 		if err == nil {
 			r.eraseAtEnd(bucket.Erase)
 		}
@@ -275,7 +286,8 @@ func (r *round) returned(shape mix.Shape, j int) *future[[][]byte] {
 				Lane:  fmt.Sprint("reply ", j),
 				Limit: r.edition.ShardLimit(next) * onion.ReplySizeAt(next),
 			}
-			if replies, err = r.Client.First(r.ctx, link.Race{Calls: call.Each(r.edition.Order(next, j)), Late: r.overdue(s)}); err != nil {
+			replies, err = r.askPosition(next, j, call, r.overdue(s))
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -299,20 +311,32 @@ func (r *round) replies(shape mix.Shape, i int) *future[[]byte] {
 		}
 		var replies mix.Manifest
 		if !shape.Last() {
-			if replies, err = r.agree(record.Replies, back); err != nil {
+			proposal, err := mix.Sources(back)
+			if err != nil {
 				return nil, err
 			}
-		}
-		input, err := r.logged().wait(r.ctx)
-		if err != nil {
-			return nil, err
+			replies, err = clerk.Propose(r.ctx, r.clerk, record.Replies, r.number, proposal)
+			if err != nil {
+				return nil, err
+			}
 		}
 		peeled, err := pending.wait(r.ctx)
 		if err != nil {
 			return nil, err
 		}
-		return peeled.Replies(back, input, replies)
+		return peeled.Replies(back, replies)
 	})
+}
+
+// serveReceived tells a replica what this worker has received as an input shard.
+func (r *round) serveReceived(ctx context.Context, shape mix.Shape, req link.Request) ([]byte, error) {
+	r.hurry(step{"input", req.I}, req.Late)
+	r.peeled(req.I) // a backup worker will be asked for the cells next
+	shard, err := r.received(shape, req.I).wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(shard)
 }
 
 func (r *round) serveCell(ctx context.Context, _ mix.Shape, req link.Request) ([]byte, error) {

@@ -30,7 +30,7 @@ func (r *round) serveTable(ctx context.Context, shape mix.Shape, req link.Reques
 	r.hurry(step{"keep", i}, order[0] != r.Self)
 	return once(r, step{"table", i}, func() ([]byte, error) {
 		pending := r.replies(shape, i)
-		onions, err := r.input(shape, i).wait(r.ctx)
+		onions, err := r.sealedOnions(i).wait(r.ctx)
 		if err != nil {
 			return nil, err
 		}

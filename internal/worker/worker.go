@@ -77,12 +77,13 @@ func New(cfg Config) *Worker {
 	mux.Handle("/cell/{round}/{i}/{j}", 0, w.noted(health.Scattered, w.piece(ofShard, (*round).serveCell)), workers)
 	mux.Handle("/back/{round}/{i}/{j}", 0, w.noted(health.Returned, w.piece(ofBucket, (*round).serveBackCell)), workers)
 	if p < onion.Positions {
-		mux.Handle("/output/{round}/{j}", 0, w.noted(health.Forwarded, w.piece(ofBucket, (*round).serveOutput)), group(p+1, network.Worker))
+		mux.Handle("/output/{round}/{j}", keysHashSize, w.noted(health.Forwarded, w.piece(ofBucket, underSameKeys((*round).serveOutput))), group(p+1, network.Worker))
 	} else {
-		mux.Handle("/board/{round}/{j}", 0, w.piece(ofBucket, (*round).servePart), group(1, network.Worker))
+		mux.Handle("/board/{round}/{j}", keysHashSize, w.piece(ofBucket, underSameKeys((*round).servePart)), group(1, network.Worker))
 	}
 	if p > 1 {
-		mux.Handle("/reply/{round}/{i}", 0, w.noted(health.Replied, w.piece(ofShard, (*round).serveReplies)), group(p-1, network.Worker))
+		mux.Handle("/reply/{round}/{i}", keysHashSize, w.noted(health.Replied, w.piece(ofShard, underSameKeys((*round).serveReplies))), group(p-1, network.Worker))
+		mux.Handle("/received/{round}/{i}", 0, w.piece(ofShard, (*round).serveReceived), replicas)
 	} else {
 		mux.Handle("/ping", 0, func(context.Context, link.Request) ([]byte, error) { return nil, nil }, gateways)
 		mux.Handle("/boot", 0, w.serveBoot, replicas)
@@ -183,9 +184,12 @@ const (
 // round. Without it, a corrupt neighbour could have each hold the whole batch.
 const maxLoad = 5
 
+// A pieceHandler serves one piece of a round.
+type pieceHandler func(*round, context.Context, mix.Shape, link.Request) ([]byte, error)
+
 // piece serves a route from the round's Start on. It holds an early caller
 // rather than refuse it, which would send it on to every other worker.
-func (w *Worker) piece(d duty, serve func(*round, context.Context, mix.Shape, link.Request) ([]byte, error)) link.Handler {
+func (w *Worker) piece(d duty, serve pieceHandler) link.Handler {
 	return func(ctx context.Context, req link.Request) ([]byte, error) {
 		r, err := w.round(req.Round)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -108,7 +109,7 @@ func (r *round) dieAt(s stage) error {
 
 func (r *round) playUntil(s stage) ([]parcel, error) {
 	if s == noOffer {
-		r.tell("output", func(question) []byte { return []byte{} })
+		r.tell("output", func(question) []byte { return upstream.Output(nil) })
 		return nil, r.checkSilent(s, r.forward())
 	}
 	if err := r.agree(r.anyKey); err != nil {
@@ -120,10 +121,13 @@ func (r *round) playUntil(s stage) ([]parcel, error) {
 	r.tell("signature", r.sign(r.keys))
 	alice, bob := r.couple()
 	parcels := []parcel{r.wrap(r.route, alice, bob), r.wrap(r.route, bob, alice)}
-	batch := deal(parcels)
+	batch, err := r.deal(parcels)
+	if err != nil {
+		return nil, err
+	}
 	switch s {
 	case shardMissing:
-		return parcels, r.withhold(s, "output", batch, r.forward())
+		return parcels, r.withhold(s, "output", outputs(batch), r.forward())
 	case shardsDiffer:
 		return parcels, r.equivocate(batch)
 	}
@@ -137,7 +141,7 @@ func (r *round) playUntil(s stage) ([]parcel, error) {
 	if r.honest < onion.Positions {
 		v := r.peel(out)
 		if r.count(v); s == replyMissing {
-			return parcels, r.withhold(s, "reply", r.replies(v), r.back())
+			return parcels, r.withhold(s, "reply", pieces(r.replies(v)), r.back())
 		}
 		r.tell("reply", pieces(r.replies(v)))
 		if r.honest == 1 { // its tables are served only until it commits
@@ -164,14 +168,14 @@ func (r *round) checkSilent(s stage, e exit) error {
 
 // withhold hands over every shard but the last. Whatever left then would lack
 // that shard's noise, or would show who had been answered from the others.
-func (r *round) withhold(s stage, route string, all [][]byte, e exit) error {
+func (r *round) withhold(s stage, route string, all lie, e exit) error {
 	var taken [shards - 1]atomic.Bool
 	r.tell(route, func(q question) []byte {
 		if q.I == len(taken) {
 			return nil
 		}
 		taken[q.I].Store(true)
-		return all[q.I]
+		return all(q)
 	})
 	err := r.checkSilent(s, e)
 	for i := range taken {
@@ -189,7 +193,9 @@ func (r *round) equivocate(batch [][]byte) error {
 	r.tell("output", func(q question) []byte {
 		versions.Add(1)
 		stranger, _ := r.couple()
-		return append(r.wrap(r.route, stranger, nil).sealed, batch[q.I]...)
+		extra := upstream.Draw(q.I, shards, func() []byte { return r.wrap(r.route, stranger, nil).sealed })
+		onions := slices.Collect(slices.Chunk(batch[q.I], len(extra)))
+		return upstream.Output(slices.Concat(upstream.Sort(append(onions, extra))...))
 	})
 	clerk.Sleep(r.ctx, time.Until(r.Net.Start(r.number)))
 	var wg sync.WaitGroup

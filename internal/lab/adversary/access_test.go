@@ -52,7 +52,7 @@ func routes(p int) map[string][]link.Group {
 
 		"/cell/R/0/0": own(worker), "/back/R/0/0": own(worker), "/copy/R/0/0": own(worker), "/onions/R/0/0": own(worker),
 		"/table/R/0": own(worker), "/kept/R/0": own(worker),
-		"/boot": own(replica), "/seal/R/0": own(replica, worker), "/keep/R/0": own(replica),
+		"/boot": own(replica), "/received/R/0": own(replica), "/seal/R/0": own(replica, worker), "/keep/R/0": own(replica),
 		"/ping": own(gateway), "/append/R/0": own(gateway), "/lookup/R/0": own(gateway),
 		"/leaf/R/0/0": own(gateway), "/page/R/0": own(worker), "/ended/R": own(worker, gateway), "/shelf": own(worker),
 	}
@@ -63,7 +63,7 @@ func TestEveryRouteIsAttacked(t *testing.T) {
 	for path := range routes(1) {
 		known[strings.Split(path, "/")[1]] = true
 	}
-	declaration := regexp.MustCompile(`(?:Handle\(|Route += )"/([a-z]+)|(?:serveRecord\(r, |serveManifest\()record\.(\w+)`)
+	declaration := regexp.MustCompile(`(?:Handle\(|Route += )"/([a-z]+)|serveRecord\(r, record\.(\w+)`)
 	found := 0
 	for _, dir := range []string{"gossip", "link", "node", "replica", "worker"} {
 		for _, file := range nt.Must(filepath.Glob(filepath.Join("..", "..", dir, "*.go"))) {

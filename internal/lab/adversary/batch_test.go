@@ -40,7 +40,8 @@ func TestOneRoundUnderEveryAttack(t *testing.T) {
 		b.must(r.agree(r.anyKey))
 		r.signAnotherSetFirst()
 		parcels := r.copies()
-		batch := deal(parcels)
+		batch, err := r.deal(parcels)
+		b.must(err)
 		b.must(r.feed(batch))
 		r.checkOneSetSigned()
 		out, err := r.take(b.forward())
@@ -54,8 +55,8 @@ func TestOneRoundUnderEveryAttack(t *testing.T) {
 		b.must(badKeysRefused())
 
 		withoutBob := slices.Clone(batch)
-		withoutBob[0] = batch[0][onion.SizeAt(honest):]
-		r.resend("output", batch, withoutBob, b.forward())
+		withoutBob[0] = bytes.Replace(batch[0], parcels[0].sealed, nil, 1)
+		r.resend("output", outputs(batch), outputs(withoutBob), b.forward())
 		r.checkOneSetSigned()
 		if honest < onion.Positions {
 			out = r.changeReplies(r.replies(v))
@@ -69,11 +70,16 @@ func TestOneRoundUnderEveryAttack(t *testing.T) {
 }
 
 // copies is a batch from which everyone but Bob and Alice is blocked, and in
-// which Alice's onion is copied in every way. Bob's comes first.
+// which Alice's onion is copied in every way. Bob's comes first, and after position
+// 1 it belongs in shard 0.
 func (r *round) copies() []parcel {
 	alice, bob := r.couple()
 	original := r.wrap(r.route, alice, bob)
-	parcels := append([]parcel{r.wrap(r.route, bob, alice)}, slices.Repeat([]parcel{original}, 3000)...)
+	bobs := r.wrap(r.route, bob, alice)
+	for r.honest > 1 && upstream.ShardOf(bobs.sealed, shards) != 0 {
+		bobs = r.wrap(r.route, bob, alice)
+	}
+	parcels := append([]parcel{bobs}, slices.Repeat([]parcel{original}, 3000)...)
 	for range 300 { // only her own client could, as it takes what is inside the layer
 		parcels = append(parcels, r.wrap(r.route, alice, bob))
 	}
@@ -114,7 +120,7 @@ func (r *round) changeReplies(replies [][]byte) [][]byte {
 			reply[0] ^= 1
 		}
 	}
-	r.resend("reply", replies, marked, r.back())
+	r.resend("reply", pieces(replies), pieces(marked), r.back())
 	return back
 }
 
@@ -122,12 +128,12 @@ func (r *round) changeReplies(replies [][]byte) [][]byte {
 // left: to the stand-ins of a dead worker, and then to the whole position after
 // a restart. Given the first version again, the position must replay its pieces,
 // which shows that it was silent by choice.
-func (r *round) resend(route string, first, changed [][]byte, e exit) {
+func (r *round) resend(route string, first, changed lie, e exit) {
 	workers := r.all(network.Worker)
 	var taken atomic.Bool
 	r.tell(route, func(q question) []byte {
 		taken.CompareAndSwap(false, q.I == 0)
-		return changed[q.I]
+		return changed(q)
 	})
 	r.Node(workers[0]).Kill()
 	r.tempt(&taken, e, workers[1:])
@@ -137,7 +143,7 @@ func (r *round) resend(route string, first, changed [][]byte, e exit) {
 	r.restart(r.all(network.Replica), workers)
 	r.tempt(&taken, e, workers)
 
-	r.tell(route, pieces(first))
+	r.tell(route, first)
 	r.restart(workers) // one that took the changed shard has left the round
 	if r.pester(r.ctx, e, workers) < shards*len(workers) {
 		r.t.Fatalf("the position did not replay its %s pieces", e.route)
@@ -168,11 +174,12 @@ func (r *round) tempt(taken *atomic.Bool, e exit, workers []network.ID) {
 // appendLate is the only way to change position 1's batch from outside.
 func (r *round) appendLate(workers []network.ID) {
 	late, _ := r.couple()
-	for i := range shards {
+	sealed := r.wrap(r.route, late, nil).sealed // its home is one of the shards
+	for i := range shards * network.LogsPerShard {
 		for _, id := range workers {
-			call := link.Call{To: id, Path: r.path("append", i), Body: r.wrap(r.route, late, nil).sealed}
+			call := link.Call{To: id, Path: r.path("append", i), Body: sealed}
 			if _, err := r.as(1, network.Gateway).Do(r.ctx, call); err == nil {
-				r.t.Errorf("%v accepted an onion for shard %d after output had left", id, i)
+				r.t.Errorf("%v accepted an onion for log %d after output had left", id, i)
 			}
 		}
 	}
@@ -201,7 +208,7 @@ func (r *round) outcomes(parcels []parcel) []frame.Outcome {
 	}
 	ctx, cancel := context.WithDeadline(r.t.Context(), r.Net.Cutoff(r.number).Add(time.Minute))
 	defer cancel()
-	gateway := relay.New(r.Net, network.ID{Position: 1, Role: network.Gateway}, r.as(1, network.Gateway))
+	gateway := relay.New(r.Net, r.as(1, network.Gateway))
 	if err := gateway.Outcomes(ctx, r.number, claims, func(k int, o frame.Outcome) { got[k] = o }); err != nil {
 		r.t.Errorf("round %d has no outcome: %v", r.number, err)
 	}
@@ -212,7 +219,7 @@ func (r *round) outcomes(parcels []parcel) []frame.Outcome {
 // erases the round once it has committed, without waiting for the cutoff.
 func (r *round) checkCommitted(parcels []parcel, back [][]byte) {
 	for k, o := range r.outcomes(parcels) {
-		if o.Status != frame.Replied || !bytes.Equal(o.Reply[:], r.replyTo(k, parcels[k], back)) {
+		if o.Status != frame.Replied || !bytes.Equal(o.Reply[:], r.replyTo(parcels[k], back)) {
 			r.t.Errorf("client %d was told %v, or got another reply than the first", k, o.Status)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -120,12 +121,12 @@ func (b *bed) play(n *cluster.Node) {
 		if n.ID.Role == network.Worker {
 			pattern += "/{i}"
 		}
-		mux.Handle(pattern, 0, func(ctx context.Context, req link.Request) ([]byte, error) {
+		mux.Handle(pattern, sha256.Size, func(ctx context.Context, req link.Request) ([]byte, error) {
 			return b.round(req.Round).answer(ctx, name, question{req, n.ID})
 		}, callers)
 	}
 	// No round commits without its board. This position 3 has dropped every knock.
-	mux.Handle("/board/{round}/{i}", 0, func(context.Context, link.Request) ([]byte, error) { return nil, nil }, link.Group{Position: 1, Role: network.Worker})
+	mux.Handle("/board/{round}/{i}", sha256.Size, func(context.Context, link.Request) ([]byte, error) { return nil, nil }, link.Group{Position: 1, Role: network.Worker})
 	l, err := net.Listen("tcp", n.Address)
 	b.must(err)
 	node := &config.Node{Net: b.Net, TLS: nt.Must(b.Identity(n.ID))}

@@ -29,14 +29,16 @@ func TestTheBoardOfAnHonestLastPosition(t *testing.T) {
 	source := &user{core: nt.Must(r.route.SealKnock(b.freshKey(), new(onion.Note), random(onion.KeySize)))}
 	source.inner = source.core[:]
 	nobody := new(user) // whose body is the empty reply
-	parcels := slices.Repeat([]parcel{r.wrap(r.route, source, nobody)}, 3000)
+	var parcels []parcel
 	for range 300 {
 		parcels = append(parcels, r.wrap(r.route, source, nobody))
 	}
-	batch, board := deal(parcels), exit{"board", b.as(1, network.Worker)}
+	batch, err := r.deal(parcels)
+	b.must(err)
+	board := exit{"board", b.as(1, network.Worker)}
 
 	// A part made from some of the shards would lack the others' fakes.
-	r.tell("output", pieces(append(batch[:shards-1:shards-1], nil)))
+	r.tell("output", outputs(append(batch[:shards-1:shards-1], nil)))
 	clerk.Sleep(r.ctx, time.Until(b.Net.Start(r.number)))
 	early, cancel := context.WithTimeout(r.ctx, grace)
 	defer cancel()
@@ -62,5 +64,5 @@ func TestTheBoardOfAnHonestLastPosition(t *testing.T) {
 	b.must(err)
 	r.checkReplies(parcels, replies)
 
-	r.resend("output", batch, slices.Repeat([][]byte{{}}, shards), board)
+	r.resend("output", outputs(batch), outputs(slices.Repeat([][]byte{{}}, shards)), board)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/intake"
+	"github.com/harborline/deaddrop/internal/mix"
 	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -32,7 +33,7 @@ func (r *round) peel(output [][]byte) view {
 	}
 	strays := 0
 	for j, shard := range output {
-		for sealed := range slices.Chunk(shard, onion.SizeAt(r.honest+1)) {
+		for sealed := range slices.Chunk(shard[mix.OutputHeaderSize:], onion.SizeAt(r.honest+1)) {
 			var at visit
 			for p, ok := r.honest+1, true; p <= onion.Positions; p++ {
 				inner := make([]byte, onion.SizeAt(p+1))
@@ -98,14 +99,16 @@ func seal(key onion.ReplyKey, inner []byte) []byte {
 	return sealed
 }
 
-// replyTo finds the reply to the k'th of the parcels that were dealt.
-func (r *round) replyTo(k int, p parcel, back [][]byte) []byte {
-	shard, size := back[k%shards], onion.ReplySizeAt(r.honest)
+// replyTo finds the reply to one of the parcels that were dealt.
+func (r *round) replyTo(p parcel, back [][]byte) []byte {
+	i := slices.IndexFunc(r.batch, func(shard []byte) bool { return bytes.Contains(shard, p.sealed) })
+	shard, size := back[i], onion.ReplySizeAt(r.honest)
 	if r.honest == 1 {
 		id := (*onion.Onion)(p.sealed).ID()
 		return nt.Must(intake.Lookup(bytes.NewReader(shard), int64(len(shard)), id[:]))[1:]
 	}
-	return slices.Concat(shard[min(len(shard), k/shards*size):min(len(shard), (k/shards+1)*size)], make([]byte, size))[:size]
+	k := bytes.Index(r.batch[i], p.sealed) / len(p.sealed)
+	return slices.Concat(shard[min(len(shard), k*size):min(len(shard), (k+1)*size)], make([]byte, size))[:size]
 }
 
 // checkReplies holds that every copy gets its partner's body, and that without
@@ -113,8 +116,8 @@ func (r *round) replyTo(k int, p parcel, back [][]byte) []byte {
 // is visibly empty.
 func (r *round) checkReplies(parcels []parcel, back [][]byte) {
 	wrong, telling, senders := 0, 0, map[string][]byte{}
-	for k, p := range parcels {
-		reply := r.replyTo(k, p, back)
+	for _, p := range parcels {
+		reply := r.replyTo(p, back)
 		if other, ok := senders[string(reply)]; ok && !bytes.Equal(other, p.sealed) || bytes.Contains(reply, make([]byte, 16)) {
 			telling++
 		}

@@ -129,13 +129,15 @@ func (r *round) checkOneSetSigned() {
 // on offer. More rounds than the schedule has would spend the privacy budget
 // faster than users are told.
 func (b *bed) askEarly(current uint64) {
-	refused := func(client *link.Client, id network.ID, path string, until time.Time) {
+	refused := func(client *link.Client, prepare func() link.Call, until time.Time) {
 		b.tasks.Go(func() {
+			call := prepare()
+			call.Limit = limit
 			ctx, cancel := context.WithDeadline(b.t.Context(), until.Add(-time.Second))
 			defer cancel()
 			for ok := true; ok; ok = clerk.Sleep(ctx, time.Second) {
-				if _, err := client.Do(ctx, link.Call{To: id, Path: path, Limit: limit}); err == nil {
-					b.t.Errorf("%v answered %s %v early", id, path, time.Until(until).Round(time.Second))
+				if _, err := client.Do(ctx, call); err == nil {
+					b.t.Errorf("%v answered %s %v early", call.To, call.Path, time.Until(until).Round(time.Second))
 					return
 				}
 			}
@@ -143,15 +145,21 @@ func (b *bed) askEarly(current uint64) {
 	}
 	for _, number := range []uint64{current + 3, current + 4, current + 5, 1 << 62, 1<<64 - 1} {
 		for _, id := range b.all(network.Replica) {
-			refused(b.as(b.corrupt[0], network.Replica), id, fmt.Sprint("/offer/", number), b.Net.Plan(number))
+			call := func() link.Call { return link.Call{To: id, Path: fmt.Sprint("/offer/", number)} }
+			refused(b.as(b.corrupt[0], network.Replica), call, b.Net.Plan(number))
 		}
 	}
 	b.round(current+2).tell("offer", b.round(current+2).anyKey) // current+1 gets bad keys first
 	for _, number := range []uint64{current + 1, current + 2} {
 		r, e := b.round(number), b.forward()
-		r.tell("output", func(question) []byte { return []byte{} })
+		r.tell("output", func(question) []byte { return upstream.Output(nil) })
 		for _, id := range b.all(network.Worker) {
-			refused(e.client, id, r.path(e.route, id.Index), b.Net.Start(number))
+			call := func() link.Call {
+				keys, _ := logged(r, record.Keys) // or the call would be refused for naming other keys
+				hash := keys.Hash()
+				return link.Call{To: id, Path: r.path(e.route, id.Index), Body: hash[:]}
+			}
+			refused(e.client, call, b.Net.Start(number))
 		}
 	}
 }

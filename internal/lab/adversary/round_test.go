@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/mix/mixtest"
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
 	"github.com/harborline/deaddrop/internal/record"
@@ -31,6 +32,7 @@ type round struct {
 	secret *mix.Secret // the insider's
 	keys   onion.KeySet
 	route  *onion.Route
+	batch  [][]byte // the input shards that deal last made
 
 	mu     sync.Mutex
 	script map[string]lie    // by route; with none, callers are kept waiting
@@ -79,6 +81,19 @@ func (r *round) answer(ctx context.Context, route string, q question) (body []by
 // pieces tells the truth about some shards, and withholds those that are nil.
 func pieces(all [][]byte) lie { return func(q question) []byte { return all[q.I] } }
 
+// upstream is the shuffle key of the corrupt position before the honest one.
+var upstream = mixtest.Upstream{1}
+
+// outputs is pieces for input shards, each of which begins with the shuffle key.
+func outputs(all [][]byte) lie {
+	return func(q question) []byte {
+		if all[q.I] == nil {
+			return nil
+		}
+		return upstream.Output(all[q.I])
+	}
+}
+
 // anyKey gives every caller another key, so each replica sees its own key set.
 func (r *round) anyKey(question) []byte {
 	return r.offer(onion.Offer{Key: r.freshKey(), Shards: shards})
@@ -126,22 +141,38 @@ func (r *round) sign(set onion.KeySet) lie {
 // gateways would pass it on, since they take any bytes from any client.
 func (r *round) feed(batch [][]byte) error {
 	if r.honest > 1 {
-		r.tell("output", pieces(batch))
+		r.tell("output", outputs(batch))
 		return nil
 	}
-	holders, err := logged(r, record.Intake)
+	assignment, err := logged(r, record.Intake)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithDeadline(r.ctx, r.Net.Deadline(r.number))
 	defer cancel()
+	// Each of a shard's logs gets a part, so copies of one onion are in all of them.
 	for i, onions := range batch {
-		call := link.Call{To: record.Workers(holders[i][0].Worker)[0], Path: r.path("append", i), Body: onions}
-		if _, err := ask(ctx, r.as(1, network.Gateway), call); err != nil {
-			return err
+		logs := assignment.LogsOf(i)
+		perLog := (len(onions)/onion.Size/len(logs) + 1) * onion.Size
+		for k, part := range slices.Collect(slices.Chunk(onions, perLog)) {
+			head := record.Workers(assignment.Logs[logs[k]][0].Worker)[0]
+			call := link.Call{To: head, Path: r.path("append", logs[k]), Body: part}
+			if _, err := ask(ctx, r.as(1, network.Gateway), call); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// call asks for a piece, as the honest position's neighbours and workers do.
+func (r *round) call(to network.ID, e exit, i int) link.Call {
+	call := link.Call{To: to, Path: r.path(e.route, i)}
+	if e.route != "table" {
+		hash := r.keys.Hash()
+		call.Body = hash[:]
+	}
+	return call
 }
 
 func (r *round) path(route string, i int) string { return fmt.Sprintf("/%s/%d/%d", route, r.number, i) }
@@ -185,7 +216,7 @@ func (r *round) take(e exit) ([][]byte, error) {
 	var g errgroup.Group
 	for i := range all {
 		g.Go(func() (err error) {
-			call := link.Call{To: r.all(network.Worker)[i], Path: r.path(e.route, i)}
+			call := r.call(r.all(network.Worker)[i], e, i)
 			if all[i], err = ask(r.ctx, e.client, call); err == nil {
 				r.witness(call.Path, all[i])
 			}
@@ -203,7 +234,7 @@ func (r *round) pester(ctx context.Context, e exit, workers []network.ID) int {
 	for i := range shards {
 		for _, id := range workers {
 			wg.Go(func() {
-				if body, err := ask(ctx, e.client, link.Call{To: id, Path: r.path(e.route, i)}); err == nil {
+				if body, err := ask(ctx, e.client, r.call(id, e, i)); err == nil {
 					r.witness(r.path(e.route, i), body)
 					answers <- struct{}{}
 				}
@@ -251,11 +282,29 @@ func (r *round) wrap(route *onion.Route, u, partner *user) parcel {
 	return p
 }
 
-// deal spreads parcels over the shards in turn.
-func deal(parcels []parcel) [][]byte {
-	batch := slices.Repeat([][]byte{{}}, shards)
-	for k, p := range parcels {
-		batch[k%shards] = append(batch[k%shards], p.sealed...)
+// deal puts each parcel in the only shard that accepts it. Position 1 gets every
+// copy of an onion. The others accept one.
+func (r *round) deal(parcels []parcel) ([][]byte, error) {
+	var onions [][]byte
+	for _, p := range parcels {
+		onions = append(onions, p.sealed)
 	}
-	return batch
+	r.batch = slices.Repeat([][]byte{{}}, shards)
+	if r.honest > 1 {
+		for i, shard := range upstream.Arrange(onions, shards) {
+			r.batch[i] = append(r.batch[i], shard...)
+		}
+		return r.batch, nil
+	}
+
+	assignment, err := logged(r, record.Intake)
+	if err != nil {
+		return nil, err
+	}
+	home := assignment.Homes()
+	for _, o := range onions {
+		i := home((*onion.Onion)(o))
+		r.batch[i] = append(r.batch[i], o...)
+	}
+	return r.batch, nil
 }

@@ -46,8 +46,8 @@ func FollowOutputs(ctx context.Context, worker *config.Node, first, last uint64,
 		}
 
 		output := Output{Round: round, Position: worker.ID.Position - 1}
-		for _, shard := range input {
-			output.Onions += shard.Len
+		for i := range input.Shards {
+			output.Onions += input.Source(i).Len
 		}
 		note(output)
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/courier"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
@@ -16,6 +17,7 @@ import (
 	"github.com/harborline/deaddrop/internal/network"
 	_ "github.com/harborline/deaddrop/internal/node" // so that go test sees a change to the servers
 	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/record"
 )
 
 var binary string
@@ -78,6 +80,15 @@ func (b *bed) start() {
 	b.must(b.Start(b.t.Context()))
 	b.round = b.Net.RoundAt(time.Now().Add(8 * time.Second))
 	time.Sleep(time.Until(b.Net.Opens(b.round).Add(100 * time.Millisecond)))
+}
+
+// keys is the key set that position 1 has logged for the round under test.
+func (b *bed) keys() onion.KeySet {
+	client, err := b.Connect(network.ID{Position: 1, Role: network.Worker})
+	b.must(err)
+	keys, err := clerk.Get(b.t.Context(), clerk.New(b.Net, 1, client), record.Keys, b.round)
+	b.must(err)
+	return keys
 }
 
 func (b *bed) restart(nodes []*cluster.Node) {

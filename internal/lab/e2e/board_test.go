@@ -189,7 +189,7 @@ func (b *bed) flood(desk onion.PublicKey, n int) []onion.Note {
 	self := network.ID{Position: 1, Role: network.Gateway}
 	link, err := b.Connect(self)
 	b.must(err)
-	r := relay.New(b.Net, self, link)
+	r := relay.New(b.Net, link)
 	go r.Run(ctx)
 	announced, err := r.Announcement(ctx, b.round)
 	b.must(err)
@@ -216,8 +216,7 @@ func (b *bed) flood(desk onion.PublicKey, n int) []onion.Note {
 		onions = append(onions, onion.Onion(o))
 	}
 	for some := range slices.Chunk(onions, min(relay.MaxBatch, 1024)) {
-		_, err := r.Submit(ctx, b.round, some, func() {})
-		b.must(err)
+		b.must(r.Submit(ctx, b.round, some, relay.Progress{}))
 	}
 	return notes
 }

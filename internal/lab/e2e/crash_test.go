@@ -116,7 +116,7 @@ func offerChangedBatch(b *bed, w *witness) {
 	w.do(func() {
 		w.change = func(a tap.Answer) []byte {
 			if a.Server.Position == 1 && strings.HasSuffix(a.Path, "/0") {
-				return a.Body[onion.SizeAt(2):]
+				return a.Body[:len(a.Body)-onion.SizeAt(2)]
 			}
 			return a.Body
 		}
@@ -135,11 +135,12 @@ func offerChangedBatch(b *bed, w *witness) {
 	b.must(err)
 	ctx, cancel := context.WithTimeout(b.t.Context(), 2*time.Second)
 	defer cancel()
+	keys := b.keys().Hash()
 	var wg sync.WaitGroup
 	for j := range b.Net.Newest().Positions[2].Shards {
 		for _, id := range b.Net.All(2, network.Worker) {
 			wg.Go(func() {
-				if _, err := next.Do(ctx, link.Call{To: id, Path: fmt.Sprintf("/output/%d/%d", b.round, j), Limit: 1 << 20}); err == nil {
+				if _, err := next.Do(ctx, link.Call{To: id, Path: fmt.Sprintf("/output/%d/%d", b.round, j), Body: keys[:], Limit: 1 << 20}); err == nil {
 					b.t.Errorf("%v gave output %d for a changed batch", id, j)
 				}
 			})

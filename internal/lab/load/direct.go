@@ -76,16 +76,17 @@ func (d *direct) send(ctx context.Context, p *plan, clients []int, onions []onio
 		all(frame.Refused{Round: round, Reason: frame.Late})
 		return
 	}
-	shard, err := d.relay.Submit(ctx, round, onions, func() {})
-	if err == nil {
-		all(frame.Accepted{Round: round})
-	} else {
-		shard = frame.NoShard // only the sealed round can say
-	}
 	claims := make([]frame.Claim, len(onions))
 	for i := range onions {
-		claims[i] = frame.Claim{Round: round, ID: onions[i].ID(), Shard: shard}
+		claims[i] = frame.Claim{Round: round, ID: onions[i].ID(), Shard: frame.NoShard}
 	}
+	// After an error, only the sealed round can say what became of the others.
+	d.relay.Submit(ctx, round, onions, relay.Progress{Accepted: func(accepted []int, shard uint16) {
+		for _, i := range accepted {
+			claims[i].Shard = shard
+			d.g.recorder.saw(clients[i], d.gateway, frame.Accepted{Round: round})
+		}
+	}})
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.owed[round] == nil {

@@ -108,16 +108,18 @@ func (w *world) judgeEmitter(from network.ID, round uint64, path string) {
 // judgeDuties checks that a record gives work only to the workers of its round's edition.
 func (w *world) judgeDuties(k key, value []byte) {
 	var pairs [][2]int
+	perShard := 1
 	switch k.kind {
 	case string(record.Intake):
-		for _, h := range nt.Must(record.Intake.Decode(value)) {
+		perShard = network.LogsPerShard
+		for _, h := range nt.Must(record.Intake.Decode(value)).Logs {
 			pairs = append(pairs, [2]int{h[0].Worker, h[1].Worker})
 		}
 	case string(record.Outcome):
 		pairs = nt.Must(record.Outcome.Decode(value)).Keepers
 	}
 	edition := w.net.At(k.round)
-	if pairs != nil && len(pairs) != edition.Positions[0].Shards {
+	if pairs != nil && len(pairs) != perShard*edition.Positions[0].Shards {
 		w.breach("round %d: the %s record has %d shards", k.round, k.kind, len(pairs))
 	}
 	for _, pair := range pairs {

@@ -59,7 +59,7 @@ func (w *world) value(position int, round uint64, kind string) []byte {
 func (w *world) emitted(from network.ID, path string, body []byte) {
 	parts := strings.Split(path, "/")
 	guards, isPiece := map[string][]string{
-		"offer": {"plan"}, "signature": {"keys"}, "cell": {"plan", "keys"}, "output": {"input"}, "back": {"input"}, "board": {"input"},
+		"offer": {"plan"}, "signature": {"keys"}, "cell": {"plan", "keys", "input"}, "output": {"input"}, "back": {"input"}, "board": {"input"},
 		"reply": {"input", "replies"}, "table": {"input", "replies"},
 	}[parts[1]]
 	if !isPiece {
@@ -221,7 +221,7 @@ func (w *world) beyondRepair(share string) bool {
 func (w *world) reclaim() {
 	id := network.ID{Position: 1, Role: network.Gateway}
 	ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
-	r := relay.New(w.net, id, link.NewClient(&process{node: w.nodes[id], w: w, ctx: ctx}))
+	r := relay.New(w.net, link.NewClient(&process{node: w.nodes[id], w: w, ctx: ctx}))
 	claims, clients := map[uint64][]frame.Claim{}, map[uint64][]int{}
 	for at, u := range w.uploads {
 		if round := uint64(at[0]); u.outcome != nil {

@@ -120,9 +120,11 @@ func TestFakeKnocksLookLikeRealOnes(t *testing.T) {
 func (tr *trial) post(t *testing.T, boxes [][][]byte, name ...any) (found []sighting, total int) {
 	random, mailbox, inputs := seeded(name...), tr.route.Board(), make([][]byte, len(boxes))
 	for i, shard := range boxes {
+		var onions [][]byte
 		for _, box := range shard {
-			inputs[i] = append(inputs[i], tr.seal(slices.Concat(mailbox[:], box), random)...)
+			onions = append(onions, tr.draw(i, func() []byte { return tr.seal(slices.Concat(mailbox[:], box), random) }))
 		}
+		inputs[i] = slices.Concat(tr.sort(onions)...)
 	}
 	board, total := tr.knocks(inputs)
 	for _, box := range slices.Concat(boxes...) {
@@ -143,7 +145,7 @@ func newBoxes(shards, each int) (boxes [][][]byte) {
 }
 
 // Promise: the order of the board is uniform, among real and fake boxes alike, and
-// new each round. The same six boxes enter at the same places every time.
+// new each round. The same six boxes enter by the same shards every time.
 func TestTheBoardIsInANewOrderEachRound(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
@@ -201,7 +203,12 @@ func TestACopiedKnockAppearsOnce(t *testing.T) {
 		tr.route.WrapFrom(inner, honest+1, &core, randomBytes(random, onion.Positions*onion.KeySize))
 		original, inputs := tr.seal(inner, random), make([][]byte, shards)
 		for i := range inputs {
-			inputs[i] = slices.Concat(slices.Repeat(original, 250), tr.seal(inner, random), tr.seal(inner, random))
+			rewrap := func() []byte { return tr.seal(inner, random) }
+			onions := [][]byte{tr.draw(i, rewrap), tr.draw(i, rewrap)}
+			if honest == 1 || upstream.ShardOf(original, shards) == i { // the others refuse it elsewhere
+				onions = append(onions, slices.Repeat([][]byte{original}, 250)...)
+			}
+			inputs[i] = slices.Concat(tr.sort(onions)...)
 		}
 		all, _ := tr.knocks(inputs)
 		others := slices.DeleteFunc(slices.Clone(all), func(s sighting) bool { return s.core() == core })
@@ -216,14 +223,14 @@ func TestNoMailboxOneBitFromTheBoardIsPublished(t *testing.T) {
 	t.Parallel()
 	random := seeded(t.Name())
 	tr := newTrial(onion.Positions, 1, fewKnocks, nt.Must(mix.NewSecret(fewKnocks, random)))
-	var input []byte
+	var onions [][]byte
 	for bit := range 8 * onion.MailboxSize {
 		core := knock(tr.route, random)
 		core[bit/8] ^= 1 << (bit % 8)
-		input = append(input, tr.seal(core[:], random)...)
+		onions = append(onions, tr.seal(core[:], random))
 	}
 	_, fakes := tr.knocks([][]byte{nil})
-	if _, got := tr.knocks([][]byte{input}); got != fakes {
+	if _, got := tr.knocks(upstream.Arrange(onions, 1)); got != fakes {
 		t.Errorf("%d bodies of other mailboxes are on the board", got-fakes)
 	}
 }

@@ -2,6 +2,7 @@ package stats
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -28,9 +29,9 @@ import (
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal input replies outcome ended news")
+	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal received input replies outcome ended news")
 	publicFields = strings.Fields(`UnixNano Healthy Format Edition Secret Offer Key Shards Network Round Offers Keys
-		Signatures Worker Boot Len Digest State Committed Keepers Behind`)
+		Signatures Worker Boot Len Digest State Committed Keepers Behind HomeKey Logs UpstreamKey`)
 	// These have one length of request and of answer; a share has two.
 	fixedRoutes = strings.Fields("secret share signature boot keep ping")
 
@@ -46,7 +47,7 @@ var (
 type view struct {
 	net       *network.Network
 	exchanges []exchange
-	inputs    map[stage]mix.Manifest
+	inputs    map[stage]mix.Input
 }
 
 type stage struct {
@@ -55,7 +56,7 @@ type stage struct {
 }
 
 func newView(n *network.Network, exchanges []exchange) *view {
-	v := &view{net: n, inputs: map[stage]mix.Manifest{}}
+	v := &view{net: n, inputs: map[stage]mix.Input{}}
 	for _, x := range exchanges {
 		if x.route == "rejoin" { // the ledger's start, before any round
 			continue
@@ -80,7 +81,7 @@ func (v *view) pieceSize(x exchange) (size int, isPiece bool) {
 	rule, isPiece := map[string]func(n int) int{
 		"cell":   shape.CellSize,
 		"back":   shape.BackCellSize,
-		"output": func(n int) int { return n * onion.SizeAt(p+1) },
+		"output": func(n int) int { return mix.OutputHeaderSize + n*onion.SizeAt(p+1) },
 		"reply":  func(n int) int { return n * onion.ReplySizeAt(p) },
 		"onions": func(n int) int { return n * onion.Size },
 		"table":  func(n int) int { return n * intake.RowSize },
@@ -90,10 +91,23 @@ func (v *view) pieceSize(x exchange) (size int, isPiece bool) {
 	if x.route == "output" {
 		input = v.inputs[stage{x.round, p + 1}]
 	}
-	if !isPiece || input == nil {
+	if !isPiece || input.Shards == nil {
 		return -1, isPiece
 	}
-	return rule(input[x.numbers[0]].Len), true
+	i := x.numbers[0]
+	if x.route == "onions" { // one of a shard's logs
+		return rule(input.Shards[i%shape.Shards][i/shape.Shards].Len), true
+	}
+	return rule(input.Source(i).Len), true
+}
+
+// requestSize is the length of a request for a piece. Between positions it is the
+// hash of the key set.
+func requestSize(x exchange) int {
+	if x.caller.Position != x.server.Position {
+		return sha256.Size
+	}
+	return 0
 }
 
 // checkBodies holds each body's length to its route's rule.
@@ -108,11 +122,11 @@ func (v *view) checkBodies(t *testing.T) {
 		case x.status != http.StatusOK:
 			ok = got == 0
 		case isPiece:
-			ok = asked == 0 && (got == size || size < 0)
+			ok = asked == requestSize(x) && (got == size || size < 0)
 		case x.route == "append", x.route == "copy":
 			ok = asked%onion.Size == 0 && got == 0
 		case x.route == "board", x.route == "page", x.route == "leaf": // bare boxes, which any reader can count
-			ok = asked == 0 && got%onion.BoxSize == 0
+			ok = asked == requestSize(x) && got%onion.BoxSize == 0
 		case x.route == "shelf": // round numbers
 			ok = asked == 0 && got%8 == 0
 		case x.route == "lookup":
@@ -194,8 +208,9 @@ func (v *view) checkRounds(t *testing.T, rounds []played) {
 		before := r.crowd.size()
 		for p := 1; p < onion.Positions; p++ {
 			after := 0
-			for _, shard := range v.inputs[stage{r.number, p + 1}] {
-				after += shard.Len
+			input := v.inputs[stage{r.number, p + 1}]
+			for i := range input.Shards {
+				after += input.Source(i).Len
 			}
 			if added := after - before; added < v.net.Newest().Law.Min() || added > v.net.Newest().Law.Max() {
 				t.Errorf("among %+v position %d added %d onions, which the law %+v cannot draw", r.crowd, p, added, v.net.Newest().Law)

@@ -23,11 +23,21 @@ import (
 var leastNoise = nt.Must(noise.ForMean(noise.MinMean))
 
 // trace sends marked onions through, marks[i] into shard i, and finds each again.
-func (tr *trial) trace(t *testing.T, marks [][][]byte, random *rand.ChaCha8) (found []sighting, total int) {
+// Position 2 accepts a shard in one order only, so entered is the marks in the order
+// in which they went in.
+func (tr *trial) trace(t *testing.T, marks [][][]byte, random *rand.ChaCha8) (found []sighting, entered []int, total int) {
 	inputs := make([][]byte, len(marks))
+	number := map[string]int{}
 	for i, shard := range marks {
+		var onions [][]byte
 		for _, mark := range shard {
-			inputs[i] = append(inputs[i], tr.seal(mark, random)...)
+			o := tr.draw(i, func() []byte { return tr.seal(mark, random) })
+			number[string(o)] = len(number)
+			onions = append(onions, o)
+		}
+		for _, o := range tr.sort(onions) {
+			inputs[i] = append(inputs[i], o...)
+			entered = append(entered, number[string(o)])
 		}
 	}
 	seen := map[string]sighting{}
@@ -41,7 +51,7 @@ func (tr *trial) trace(t *testing.T, marks [][][]byte, random *rand.ChaCha8) (fo
 		}
 		found = append(found, s)
 	}
-	return found, len(seen)
+	return found, entered, len(seen)
 }
 
 func newMarks(honest int, random *rand.ChaCha8, lengths ...int) [][][]byte {
@@ -68,7 +78,8 @@ func ranks(found ...sighting) []int {
 }
 
 // Promise: the permutation is uniform over the whole position, and new each
-// round. The same twelve onions enter at the same places every time.
+// round. The same twelve onions enter by the same shards every time, and at
+// position 1 in the same order.
 func TestTheShuffleIsUniformAndNewEachRound(t *testing.T) {
 	skipIfRacing(t)
 	eachHonest(t, 2, func(t *testing.T, honest int) {
@@ -78,7 +89,7 @@ func TestTheShuffleIsUniformAndNewEachRound(t *testing.T) {
 		var last []int
 		for round := range samples(600) {
 			tr := newTrial(honest, shards, leastNoise, nt.Must(mix.NewSecret(leastNoise, random)))
-			found, total := tr.trace(t, marks, random)
+			found, _, total := tr.trace(t, marks, random)
 			rank := ranks(found...)
 			for i, a := range found {
 				at := fraction(a.place, total, random)
@@ -142,7 +153,11 @@ func TestTheShuffleOfALargeBatch(t *testing.T) {
 		marks := newMarks(honest, random, 8*unit, 0, 4*unit, 2*unit, unit, unit, 1)
 		secret := nt.Must(mix.NewSecret(leastNoise, random))
 		tr := newTrial(honest, len(marks), leastNoise, secret)
-		found, total := tr.trace(t, marks, random)
+		byMark, entered, total := tr.trace(t, marks, random)
+		var found []sighting
+		for _, mark := range entered {
+			found = append(found, byMark[mark])
+		}
 		// Neighbours at the output, two by two, came in either order.
 		byPlace := make([]int, len(found))
 		for i, rank := range ranks(found...) {

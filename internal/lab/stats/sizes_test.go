@@ -25,7 +25,7 @@ func (tr *trial) sizes(inputs [][]byte) map[string]int {
 		}
 	}
 	for i, peeled := range p.peeled {
-		sizes[fmt.Sprint("reply shard ", i)] = len(nt.Must(peeled.Replies(back[i], p.input, nt.Must(mix.Sources(back[i])))))
+		sizes[fmt.Sprint("reply shard ", i)] = len(nt.Must(peeled.Replies(back[i], nt.Must(mix.Sources(back[i])))))
 	}
 	return sizes
 }
@@ -72,14 +72,19 @@ func TestPiecesHaveTheSameSizesWhoeverTalks(t *testing.T) {
 				clear(hot[i][:onion.MailboxSize])
 			}
 			one := tr.deal(silent[:1], random)[0]
+			copies := slices.Repeat([][]byte{slices.Repeat(one, n/shards)}, shards)
+			if honest > 1 { // there the bytes must differ, but what they open to need not
+				inner := randomBytes(random, onion.SizeAt(honest+1))
+				copies = tr.fill(n, func(int) []byte { return tr.seal(inner, random) })
+			}
 			for name, inputs := range map[string][][]byte{
 				"nobody talks":            tr.deal(silent, random),
 				"everybody talks":         tr.deal(talking, random),
 				"everybody knocks":        tr.deal(crowd{knocks: n}.cores(tr.route, random), random),
 				"partners share a shard":  tr.deal(together, random),
 				"all use one mailbox":     tr.deal(hot, random),
-				"all are copies of one":   slices.Repeat([][]byte{slices.Repeat(one, n/shards)}, shards),
-				"none of the onions open": slices.Repeat([][]byte{randomBytes(random, len(one)*n/shards)}, shards),
+				"all are copies of one":   copies,
+				"none of the onions open": tr.fill(n, func(int) []byte { return randomBytes(random, len(one)) }),
 			} {
 				got := tr.sizes(inputs)
 				if want == nil {

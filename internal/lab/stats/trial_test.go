@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/mix/mixtest"
 	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/noise"
 	"github.com/harborline/deaddrop/internal/onion"
@@ -113,8 +114,7 @@ var desk = sync.OnceValue(func() onion.PublicKey { return new(onion.PrivateKey{1
 // deal wraps cores as clients do, strips the layers of earlier positions, and
 // gives them to the shards in turn.
 func (tr *trial) deal(cores []onion.Core, random *rand.ChaCha8) [][]byte {
-	inputs := make([][]byte, tr.mixer.Shards)
-	for k := range cores {
+	return tr.fill(len(cores), func(k int) []byte {
 		whole, _, _ := tr.route.Wrap(&cores[k], random)
 		o := whole[:]
 		for p := 1; p < tr.honest; p++ {
@@ -123,9 +123,41 @@ func (tr *trial) deal(cores []onion.Core, random *rand.ChaCha8) [][]byte {
 			}
 			o = tr.open(p, o)
 		}
-		inputs[k%len(inputs)] = append(inputs[k%len(inputs)], o...)
+		return o
+	})
+}
+
+// upstream is the shuffle key of the corrupt position before the honest one.
+var upstream = mixtest.Upstream{1}
+
+// fill gives n onions to the shards in turn.
+func (tr *trial) fill(n int, next func(k int) []byte) [][]byte {
+	shards := make([][][]byte, tr.mixer.Shards)
+	for k := range n {
+		i := k % len(shards)
+		shards[i] = append(shards[i], tr.draw(i, func() []byte { return next(k) }))
+	}
+	inputs := make([][]byte, len(shards))
+	for i, onions := range shards {
+		inputs[i] = slices.Concat(tr.sort(onions)...)
 	}
 	return inputs
+}
+
+// draw calls next until it returns an onion that a shard accepts.
+func (tr *trial) draw(shard int, next func() []byte) []byte {
+	if tr.honest == 1 {
+		return next()
+	}
+	return upstream.Draw(shard, tr.mixer.Shards, next)
+}
+
+// sort puts a shard's onions in an order that it accepts.
+func (tr *trial) sort(onions [][]byte) [][]byte {
+	if tr.honest == 1 {
+		return onions
+	}
+	return upstream.Sort(onions)
 }
 
 func (tr *trial) open(position int, sealed []byte) []byte {
@@ -139,15 +171,18 @@ func (tr *trial) open(position int, sealed []byte) []byte {
 // A pass is the honest position's way forward.
 type pass struct {
 	peeled  []*mix.Peeled
-	input   mix.Manifest
+	input   mix.Input
 	buckets []*mix.Bucket
 }
 
 func (tr *trial) forward(inputs [][]byte) (p pass) {
-	for i, input := range inputs {
-		p.peeled = append(p.peeled, nt.Must(tr.mixer.NewShard(i).Scatter(input)))
+	p.input.UpstreamKey = mix.ShuffleKey(upstream)
+	for _, input := range inputs {
+		p.input.Shards = append(p.input.Shards, mix.Manifest{mix.SourceOf(input, onion.SizeAt(tr.honest))})
 	}
-	p.input = nt.Must(mix.Sources(p.cells(0)))
+	for i, input := range inputs {
+		p.peeled = append(p.peeled, nt.Must(tr.mixer.NewShard(i).Scatter(input, p.input)))
+	}
 	for j := range tr.mixer.Buckets {
 		p.buckets = append(p.buckets, nt.Must(tr.mixer.Gather(p.cells(j), p.input)))
 	}
@@ -177,7 +212,7 @@ func (tr *trial) onBoard(s sighting) bool {
 
 func (tr *trial) output(inputs [][]byte) (seen []sighting) {
 	for j, bucket := range tr.forward(inputs).buckets {
-		for o := range slices.Chunk(bucket.Output, onion.SizeAt(tr.honest+1)) {
+		for o := range slices.Chunk(bucket.Output[mix.OutputHeaderSize:], onion.SizeAt(tr.honest+1)) {
 			seen = append(seen, sighting{[][]byte{o}, j, len(seen)})
 		}
 	}
