@@ -29,6 +29,7 @@ made before there was any product code; their programs are not in this repositor
 | [knock-noise](knock-noise.md) | Fake knocks at every position, at no cost to conversations. They cover 1,194 knocks |
 | [a-line-on-the-wire](a-line-on-the-wire.md) | A client asks, builds and sends at three fixed moments, whatever its application does |
 | [seeing](seeing.md) | A node shows only what its links show, to 0.1 s. No CPU or heap metrics |
+| [one-shard-per-onion](one-shard-per-onion.md) | Duplicates across shards, and an unlogged input, each showed which bucket holds an onion. Now an onion has one shard, and only logged input is scattered |
 | [privacy-review](privacy-review.md) | What five independent readings found, and what is left. One: copies of two onions took 67.9 ms if they talked, 63.2 if not |
 
 ## Speed

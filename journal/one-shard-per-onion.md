@@ -1,0 +1,63 @@
+# One shard for each onion, and only logged input is scattered
+
+Built in 90359a3.
+
+## The problem
+
+The noise hides the total number of pairs with a standard deviation of about 24,000. It hides the number in one bucket with only about 35.
+So any hint of which bucket holds Alice's onion defeats it. Testing from outside found three such defects.
+
+1. **Duplicates across shards.** Duplicates were set aside only within a shard. With a copy of Alice's onion in each of 60 shards, her bucket
+   sorted 59 more entries than its public length predicts. A corrupt neighbour could arrange that, and at position 1 so could the network alone,
+   by dropping acknowledgements until the gateway had tried every shard.
+2. **The same copies at position 3** made one real pair weigh as much as many noise pairs in the time of the match.
+3. **An unlogged input.** A worker that had not heard the input record scattered whatever it was given. A corrupt neighbour could read the
+   output, and then offer that worker a shard built to fill one cell exactly. Whether Alice's onion made the cell overflow named her bucket.
+
+A fourth defect was in the same calls. A position whose machines were all restored from snapshots planned an announced round again, under a new
+key, and the round committed with a garbled reply for every client.
+
+## How they got past the earlier reviews
+
+- The rule was stated for *bytes*: no output before the input record. Every test and every review checked bytes. An error and a delay are also
+  outputs, and the scatter that produces them ran before the record, since the record was made from the scattered cells.
+- An earlier review did find that copies multiply a timing signal ([privacy-review](privacy-review.md)). The fix was for the step that had been
+  measured, the scatter of one shard. Nobody asked where else a copy costs work. The test that put copies in every shard checked that they
+  *folded*, so it recorded the attack's precondition as correct behaviour.
+- docs/privacy.md said that timing tells "a little about the permutation", and nobody worked out what a little is worth.
+- Restoring a whole position was outside the fault model, so no test asked whether it fails loudly.
+
+## Who writes the input record
+
+| option | why or why not |
+|---|---|
+| One write-once record for each shard and one for the key, proposed by workers, with the digest sent ahead of the shard. This was the plan | Only reasoned about. It needs 61 writes a round at 60 shards, from each of three replicas, and a second kind of input record. Upstream must hash a shard before it sends the first byte |
+| **One record, which the replicas make from what the workers report** | Chosen. It is how position 1 already worked, so all three positions now have one rule, and workers no longer propose an input. No shard is scattered until the last has arrived, but no bucket could be gathered until then anyway. The write overlaps the opening of the last onions |
+
+The replicas now notice a late shard, and ask a backup worker for it, where the gathering workers used to.
+
+Our first version dropped the early rejection of an answer that differs from a record already known, since `Scatter` now refuses it anyway. The
+crash test then failed: a worker that had taken the wrong shard could not go back for the right one, and the round aborted. The rejection is back,
+for availability only.
+
+## Duplicates at positions 2 and 3
+
+The output begins with the shuffle key, and the next position checks that each shard is strictly increasing under it and within the shard's range.
+That costs one more HMAC for each onion. An unkeyed order would need no key to be sent, but then a client could search for onions that overflow one
+cell. An exchange of digests between workers would also work, at the price of two more all-to-all steps in every round.
+
+## Duplicates at position 1
+
+| option | copies | why or why not |
+|---|---|---|
+| Any shard, as before | 60 | The leak |
+| A home shard and one fallback shard with no machine in common. This was the plan | 2 | Only reasoned about, but its leak is measured below. Three machines have no two shards without a machine in common, so one failure would shut a third of the clients out of the round |
+| A first try anywhere, and resends to a home shard | 2 | Keeps the large batches. But a gateway cannot know that a client has already tried another gateway |
+| Deduplicate across shards after the seal | 1 | Two more all-to-all steps in every round |
+| **One home shard, made of three logs on different pairs of workers** | 1 | Chosen. A resend goes to another log of the same shard, where the existing deduplication sets it aside. Shards also stay equal in size when a machine fails |
+
+It has two costs. A gateway's batch is split among the shards, so it makes more and smaller calls; to offset that a batch now waits a sixtieth of
+the period, not 100 ms. And there are three times as many logs to create and seal.
+
+While reading for other hints we also saw that a cell's padding could be memory that had never been written, which is slower to send. That would
+show how full a cell is. We did not measure it; the padding is now written.
