@@ -53,7 +53,7 @@ func (c operatorEnrolCommand) Run() error {
 		made := map[network.ID]string{}
 		for _, id := range ids {
 			name, f := fmt.Sprint(id.Role, id.Index), config.File{Metrics: c.Metrics}
-			if c.Data != "" && (id.Role == network.Replica || id.Role == network.Worker) {
+			if c.Data != "" && id.Role != network.Operator {
 				f.Data = filepath.Join(c.Data, name)
 			}
 			made[id] = filepath.Join(c.Into, name)

@@ -1,4 +1,5 @@
-// Package board lays out a round's board, and keeps boards on a worker's disk.
+// Package board lays out a round's board, and keeps boards on the disks of
+// workers (Shelf) and of gateways (Archive).
 //
 // A board is every knock's box, in order of the last position's tags. Each of that
 // position's buckets makes one part. Each shard of position 1 has one page, a run
@@ -7,10 +8,6 @@
 package board
 
 import (
-	"context"
-
-	"golang.org/x/time/rate"
-
 	"github.com/harborline/deaddrop/internal/network"
 	"github.com/harborline/deaddrop/internal/onion"
 )
@@ -44,19 +41,16 @@ func PageLimit(e *network.Edition, page int) int {
 	return (to - from) * PartLimit(e)
 }
 
-// A Pace bounds what all readers together cost one node, so that they leave its
-// processor, disk and link to the rounds. Callers take turns in order of arrival.
-type Pace struct{ limiter *rate.Limiter }
+// Homes lists the two gateways that keep a round's board the longest. Every gateway
+// keeps every board while it has room. In a flood of knocks none has, and each then
+// prefers the boards whose home it is, so that together they keep many times more
+// than one could. The edition is the current one, not the round's.
+func Homes(current *network.Edition, round uint64) []network.ID {
+	gateways := current.Serving(1, network.Gateway)
+	if len(gateways) <= 2 {
+		return gateways
+	}
 
-const (
-	bytesPerSecond = 16 << 20
-	callCost       = 16 << 10 // in bytes; so at most 1,024 calls a second
-)
-
-// NewPace returns the pace of one node.
-func NewPace() Pace { return Pace{rate.NewLimiter(bytesPerSecond, LeafSize+callCost)} }
-
-// Wait charges for one call that moves at most LeafSize bytes.
-func (p Pace) Wait(ctx context.Context, bytes int) error {
-	return p.limiter.WaitN(ctx, callCost+bytes)
+	first := int(round % uint64(len(gateways)))
+	return []network.ID{gateways[first], gateways[(first+1)%len(gateways)]}
 }

@@ -26,7 +26,7 @@ type File struct {
 	Cert    string `toml:"cert"`    // the node's certificate, PEM
 	Key     string `toml:"key"`     // its private key, PEM
 
-	// Data is the folder for a replica's or a worker's state. It must exist. It
+	// Data is the folder for the node's state. It must exist. It
 	// may be empty or old: the node then catches up from the others.
 	Data string `toml:"data,omitempty"`
 	// SigningKey is the position's key for announcements, PEM. Replicas only.
@@ -48,10 +48,14 @@ type File struct {
 	// A round's replies are one packet each. Sent all at once they overflow the
 	// machine's queue, and each one lost waits 200 ms or more to be sent again.
 	PaceWrites uint32 `toml:"pace_writes,omitempty"`
-	// BoardMiB is the most disk that a worker of position 1 gives to boards; 2048
-	// if zero. In a flood of knocks the oldest then go before their day is over.
+	// BoardMiB is the most disk that a gateway, or a worker of position 1, gives to
+	// boards; 2048 if zero.
+	// In a flood of knocks the oldest then go before their day is over.
 	// Leave the disk that much room, and two rounds' more: a full one costs rounds.
 	BoardMiB uint32 `toml:"board_mib,omitempty"`
+	// BoardMbit is the most megabits a second that a gateway sends to all readers of
+	// boards together; 256 if zero. The rest of its link is left to the rounds.
+	BoardMbit uint16 `toml:"board_mbit,omitempty"`
 	// Routes gives other addresses at which this node reaches its peers, such
 	// as "worker0.p2" = "192.0.2.7:7000".
 	Routes map[string]string `toml:"routes,omitempty"`
@@ -158,7 +162,7 @@ func (n *Node) complete() error {
 	if n.LedgerListen == "" {
 		n.LedgerListen = listed.Ledger
 	}
-	if n.ID.Role == network.Replica || n.ID.Role == network.Worker {
+	if n.ID.Role != network.Operator {
 		if n.Data == "" {
 			return fmt.Errorf("data must be set for a %s", n.ID.Role)
 		}

@@ -74,9 +74,12 @@ func TestLoad(t *testing.T) {
 	}
 
 	f = newFolder(t, network.Gateway)
-	f.remove("data")
 	if n, err := f.load(); err != nil || n.Signing != nil {
-		t.Errorf("a gateway needs no data folder and no signing key: %v", err)
+		t.Errorf("a gateway needs no signing key: %v", err)
+	}
+	f.remove("data")
+	if _, err := f.load(); err == nil {
+		t.Error("a gateway was loaded with no data folder for its boards")
 	}
 }
 

@@ -60,22 +60,56 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 		}
 	}
 	in := reading{next: frame.Fetch{Round: round}}
-	for failures := 1; ; failures++ {
+	for failures := 0; ; {
 		reached := in.next
 		err := r.try(ctx, &in)
-		if in.next != reached {
-			failures = 1
-		}
 		switch {
 		case err == nil:
 			return in.boxes, nil
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
-		case errors.Is(err, ErrExpired), failures == maxFailures:
+		case errors.Is(err, ErrExpired):
 			return nil, err
 		}
+
+		switch {
+		case in.next != reached:
+			failures = 0
+		case hungUp(err) && time.Now().Before(r.net.Cutoff(round)):
+			// A crowded gateway ends the connections that are waiting for the round's end.
+			failures = min(failures+1, 2)
+		default:
+			failures++
+			r.preferHome(round, failures)
+		}
+		if failures == maxFailures {
+			return nil, err
+		}
+
 		wait(ctx, nil, time.Now().Add(rand.N(r.net.Period/30*time.Duration(failures)+1)))
 	}
+}
+
+// hungUp reports whether an error is the end of a connection that had been made.
+func hungUp(err error) bool {
+	if failed, ok := errors.AsType[*net.OpError](err); ok {
+		return failed.Op == "read" || failed.Op == "write"
+	}
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// preferHome directs the next tries for an old board to its home gateways, which
+// after a flood of knocks may be the only ones that still have it.
+func (r *Reader) preferHome(round uint64, failures int) {
+	homes := board.Homes(r.net.Current(), round)
+	recent := round+board.Recent >= r.net.RoundAt(time.Now())
+	if recent || failures > len(homes) {
+		return
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.gateway = homes[failures-1].Index
 }
 
 // try goes on with a reading for as long as one connection lasts.

@@ -91,6 +91,8 @@ func roomFor(n *config.Node) int64 {
 	switch {
 	case n.ID.Role == network.Replica:
 		return ledgerRoom
+	case n.ID.Role == network.Gateway:
+		return cmp.Or(int64(n.BoardMiB)<<20, board.DefaultRoom) + 2*onion.BoxSize*int64(n.Net.Current().Capacity)
 	case n.ID.Role == network.Worker && n.ID.Position == 1:
 		e := n.Net.Current()
 		each := int64(2*onion.Size + (network.Retention+2)*intake.RowSize)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/bubble"
+	"github.com/harborline/deaddrop/internal/disk"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/gateway"
 	"github.com/harborline/deaddrop/internal/intake"
@@ -122,7 +123,11 @@ func FuzzClientStream(f *testing.F) {
 			ctx, stop := context.WithCancel(t.Context())
 			var tasks sync.WaitGroup
 			tasks.Go(func() {
-				gateway.Serve(ctx, gateway.Config{Net: n, Relay: relay.New(n, peers), MaxConns: 1, Handshakes: 10, Log: slog.New(slog.DiscardHandler)}, l)
+				self := network.ID{Position: 1, Role: network.Gateway}
+				gateway.Serve(ctx, gateway.Config{
+					Net: n, Relay: relay.New(n, peers), MaxConns: 1, Handshakes: 10, Log: slog.New(slog.DiscardHandler),
+					Self: self, Disk: disk.Dir(t.TempDir()),
+				}, l)
 			})
 			tasks.Go(func() { listen(t, near, asked) })
 			for i, piece := range slices.Collect(slices.Chunk(stream, onion.Size)) {

@@ -9,7 +9,8 @@
 //
 // Each connection has one goroutine that reads, and one that writes only while
 // there is something to write, so no client can make another wait. Those who read
-// boards do so on connections of their own (reader.go).
+// boards do so on connections of their own (reader.go), and are served from the
+// gateway's own copies (mirror.go).
 package gateway
 
 import (
@@ -26,9 +27,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/harborline/deaddrop/internal/board"
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/disk"
 	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/network"
@@ -52,6 +53,14 @@ type Config struct {
 	Writes int
 	Log    *slog.Logger
 	Diary  *health.Diary // may be nil
+	// Self is this gateway's name, which decides the boards that it keeps the longest.
+	Self network.ID
+	// Disk holds the gateway's copies of the boards. If it is nil, readers are turned away.
+	Disk disk.Folder
+	// BoardRoom is the most bytes of boards to keep; board.DefaultRoom if zero.
+	BoardRoom int64
+	// BoardRate is the most bytes a second to all readers together; defaultBoardRate if zero.
+	BoardRate int
 	// Stop, once closed, ends Serve at the next moment that costs no client its round.
 	Stop <-chan struct{}
 }
@@ -64,8 +73,8 @@ type Gateway struct {
 	searches *rate.Limiter
 	writes   *rate.Limiter
 	turns    chan struct{} // one for each handshake that is computing
-	pace     board.Pace
-	fetches  chan struct{} // one for each call that is made for a reader
+	mirror   *mirror       // nil without a Disk
+	readers  *readers
 
 	// announcements is the open round's and later ones, as frames.
 	announcements atomic.Pointer[[]announcement]
@@ -83,7 +92,6 @@ type Gateway struct {
 	seats   seats[*conn]
 	batches map[uint64]*batch
 	payers  map[uint64]*payer
-	readers []*reader // oldest first
 }
 
 type announcement struct {
@@ -110,7 +118,11 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 		g.writes = rate.NewLimiter(rate.Limit(g.Writes), 1+g.Writes/200)
 	}
 	g.turns = make(chan struct{}, g.Handshakes)
-	g.pace, g.fetches = board.NewPace(), make(chan struct{}, maxFetches)
+	g.readers = newReaders(cfg.BoardRate)
+	if g.Disk != nil {
+		g.mirror = newMirror(g)
+		g.tasks.Go(func() { g.mirror.run(ctx) })
+	}
 	g.seats.limit, g.seats.lapse = g.MaxConns, g.Net.Period*5/4
 	g.announcements.Store(new([]announcement))
 	g.history.Store(new(record.History))

@@ -1,172 +1,267 @@
 package gateway
 
 import (
+	"bufio"
+	"container/list"
 	"context"
 	"errors"
+	"io"
 	"net"
-	"slices"
+	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harborline/deaddrop/internal/board"
-	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/onion"
-	"github.com/harborline/deaddrop/internal/relay"
 )
 
-// What readers may cost, besides board.Pace. Each holds one leaf in memory and a
-// small socket buffer, however large the board and however slowly it reads.
+// What readers may cost. Each holds one chunk in memory, however large the board and
+// however slowly it reads.
 const (
-	// One more reader ends the oldest, so that idle ones keep nobody out. A reader
-	// goes on elsewhere from the leaf that it had reached.
-	maxReaders   = 256
-	readerBuffer = 256 << 10
-	maxFetches   = 8 // calls to workers at once
+	maxReaders   = 1024
+	chunkSize    = 8 << 10
+	socketBuffer = 256 << 10 // for bytes that have been sent, and are not yet acknowledged
+
+	defaultBoardRate = 32_000_000 // bytes a second
+
+	// Requests are rationed apart from bytes, so that asking for nothing uses up no
+	// bandwidth. A connection's first request is free: its handshake cost far more.
+	fetchesPerSecond = 1024
 )
+
+// readers shares the gateway among those who read boards. Bandwidth goes round-robin,
+// a chunk at a time, to the readers whose sockets have room; so one that reads
+// slowly or not at all takes nothing from the others.
+type readers struct {
+	bytes   *fairLimiter
+	fetches *fairLimiter
+	buffers sync.Pool // of *bufio.Writer
+
+	mu sync.Mutex
+	// byProgress holds each *reader. At the front is the one that has gone the longest
+	// since it arrived or took a whole chunk.
+	byProgress list.List
+}
+
+func newReaders(bytesPerSecond int) *readers {
+	if bytesPerSecond == 0 {
+		bytesPerSecond = defaultBoardRate
+	}
+	return &readers{
+		bytes:   newFairLimiter(bytesPerSecond, max(chunkSize, bytesPerSecond/100)),
+		fetches: newFairLimiter(fetchesPerSecond, fetchesPerSecond/100),
+		buffers: sync.Pool{New: func() any { return bufio.NewWriterSize(nil, chunkSize) }},
+	}
+}
+
+// A fairLimiter is a token bucket whose callers wait in order of arrival. Only the
+// first in the queue reserves tokens. With a bare rate.Limiter everyone would, and
+// those who hang up would leave their reservations in front of everyone else.
+type fairLimiter struct {
+	queue  chan struct{} // a semaphore
+	tokens *rate.Limiter
+}
+
+func newFairLimiter(perSecond, burst int) *fairLimiter {
+	return &fairLimiter{queue: make(chan struct{}, 1), tokens: rate.NewLimiter(rate.Limit(perSecond), burst)}
+}
+
+func (l *fairLimiter) wait(ctx context.Context, tokens int) error {
+	select {
+	case l.queue <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-l.queue }()
+
+	return l.tokens.WaitN(ctx, tokens)
+}
+
+// admit always makes room for a new reader, or idle connections could keep desks out.
+// It ends the reader that has gone the longest without progress, so a place can be
+// held only by really taking bytes. A desk resumes elsewhere, at the leaf it lacks.
+func (all *readers) admit(r *reader) {
+	var evicted *reader
+	all.mu.Lock()
+	r.place = all.byProgress.PushBack(r)
+	if all.byProgress.Len() > maxReaders {
+		evicted = all.byProgress.Remove(all.byProgress.Front()).(*reader)
+	}
+	all.mu.Unlock()
+
+	if evicted != nil {
+		evicted.stop()
+		evicted.close()
+	}
+}
+
+func (all *readers) progressed(r *reader) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.byProgress.MoveToBack(r.place) // this does nothing if r has been evicted
+}
+
+func (all *readers) leave(r *reader) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.byProgress.Remove(r.place)
+}
 
 // A reader is a connection that began with a Fetch. Its one goroutine reads and
 // writes in turn, and at any trouble hangs up.
 type reader struct {
 	*conn
-	ctx  context.Context
-	stop context.CancelFunc
+	ctx   context.Context
+	stop  context.CancelFunc
+	place *list.Element
 }
+
+var errNotHere = errors.New("this gateway does not have the board")
 
 func (c *conn) serveReader(f frame.Fetch) {
-	g, r := c.gateway, &reader{conn: c}
+	g := c.gateway
+	if g.mirror == nil {
+		return
+	}
+
+	r := &reader{conn: c}
 	r.ctx, r.stop = context.WithCancel(g.ctx)
 	defer r.stop()
-	defer g.admitReader(r)()
 	if tcp, ok := c.socket.(*net.TCPConn); ok {
-		tcp.SetWriteBuffer(readerBuffer)
+		tcp.SetWriteBuffer(socketBuffer)
 		tcp.SetLinger(0) // what it has not read goes with the connection
+		limitUnsent(tcp, chunkSize)
 	}
+	g.readers.admit(r)
+	defer g.readers.leave(r)
 	c.drain()
-	for ok := true; ok && r.answer(f) == nil; {
+
+	for r.answer(f) == nil {
 		c.raw.SetReadDeadline(time.Now().Add(idlePeriods * g.Net.Period))
 		next, _ := frame.Read(c.raw)
-		f, ok = next.(frame.Fetch)
+		fetch, ok := next.(frame.Fetch)
+		if !ok || g.readers.fetches.wait(r.ctx, 1) != nil {
+			return
+		}
+		f = fetch
 	}
 }
 
-func (g *Gateway) admitReader(r *reader) (leave func()) {
-	var out *reader
-	g.mu.Lock()
-	if g.readers = append(g.readers, r); len(g.readers) > maxReaders {
-		out = g.readers[0]
-		g.readers = slices.Delete(g.readers, 0, 1)
-	}
-	g.mu.Unlock()
-	if out != nil {
-		out.stop()
-		out.close()
-	}
-	return func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.readers = slices.DeleteFunc(g.readers, func(other *reader) bool { return other == r })
-	}
-}
-
-// answer gives out no box before it has seen the round's committed outcome.
+// answer serves one Fetch from the mirror, which holds only rounds that have ended.
 func (r *reader) answer(f frame.Fetch) error {
 	g := r.gateway
-	if int(f.Page) >= board.Pages(g.Net.At(f.Round)) || int64(f.Leaf)*board.LeafSize > int64(board.PageLimit(g.Net.At(f.Round), int(f.Page))) {
+	edition := g.Net.At(f.Round)
+	if int(f.Page) >= board.Pages(edition) || int64(f.Leaf)*board.LeafSize > int64(board.PageLimit(edition, int(f.Page))) {
 		return frame.ErrMalformed
 	}
-	if err := g.pace.Wait(r.ctx, 0); err != nil {
-		return err
-	}
+
 	// A desk takes "expired" as final, so it must not come from this machine's own clock.
-	agreeing, cancel := context.WithTimeout(r.ctx, lookupTimeout)
+	agreeing, cancel := context.WithTimeout(r.ctx, callTimeout)
 	defer cancel()
 	if err := g.Relay.Agreed(agreeing); err != nil {
 		return err
 	}
 	if open := g.Net.RoundAt(g.Relay.Now()); f.Round > open {
-		return r.write(frame.Refused{Round: f.Round, Reason: frame.Early, Open: open}, nil)
+		return r.write(frame.Refused{Round: f.Round, Reason: frame.Early, Open: open})
 	}
-	end, err := r.end(f.Round)
-	if err == nil {
-		err = r.describe()
-	}
+
+	stored, err := r.awaitBoard(f.Round)
 	if err != nil {
 		return err
 	}
-	if end.Status == frame.Replied && end.Shards() != board.Pages(g.Net.At(f.Round)) {
-		return errors.New("the round's edition is not known here yet") // part of its board would pass for the whole
+	if err := r.describe(); err != nil {
+		return err
 	}
-	for page, leaf := int(f.Page), int(f.Leaf); end.Status == frame.Replied; {
-		boxes, err := fetch(r, func(ctx context.Context) ([]byte, error) { return g.Relay.Leaf(ctx, end, page, leaf) })
-		if errors.Is(err, link.ErrGone) {
-			end.Status = frame.Expired
-			break
+
+	switch {
+	case stored == nil:
+		return r.write(frame.Leaf{Round: f.Round, Status: frame.Expired})
+	case stored.Aborted():
+		return r.write(frame.Leaf{Round: f.Round, Status: frame.Aborted})
+	case stored.Pages() != board.Pages(g.Net.At(f.Round)) || int(f.Page) >= stored.Pages():
+		return errors.New("the round's edition is not known here yet") // part of its board would pass for the whole
+	default:
+		return r.sendBoard(stored, f)
+	}
+}
+
+// awaitBoard returns the mirror's copy of a round, or nil if the board has expired.
+func (r *reader) awaitBoard(round uint64) (*board.Copy, error) {
+	g := r.gateway
+	reminders := time.NewTicker(g.Net.Period / 10)
+	defer reminders.Stop()
+
+	for reminded := 0; ; {
+		state, c, changed := g.mirror.look(round)
+		switch {
+		case state == stored || state == expired:
+			return c, nil
+		case state == elsewhere || (state == delayed && reminded >= 2):
+			return nil, errNotHere
 		}
-		if err = errors.Join(err, g.pace.Wait(r.ctx, len(boxes))); err == nil {
-			err = r.write(frame.Leaf{Round: f.Round, Status: frame.Replied, Boxes: uint16(len(boxes) / onion.BoxSize)}, boxes)
+
+		select {
+		case <-changed:
+		case <-reminders.C:
+			reminded++
+			if err := r.write(frame.Waiting{Round: round, State: frame.State(g.state.Load())}); err != nil {
+				return nil, err
+			}
+		case <-r.ctx.Done():
+			return nil, r.ctx.Err()
 		}
-		if leaf++; len(boxes) < board.LeafSize {
-			page, leaf = page+1, 0
-		}
-		if err != nil || page == end.Shards() {
+	}
+}
+
+// sendBoard sends every leaf from the one that f names, packed into chunks.
+func (r *reader) sendBoard(c *board.Copy, f frame.Fetch) error {
+	buffers := &r.gateway.readers.buffers
+	out := buffers.Get().(*bufio.Writer)
+	out.Reset(chunkWriter{r})
+	defer buffers.Put(out)
+	defer out.Reset(nil)
+
+	leaf := int(f.Leaf)
+	for page := int(f.Page); page < c.Pages(); {
+		boxes := c.Leaf(page, leaf)
+		header := frame.Leaf{Round: f.Round, Status: frame.Replied, Boxes: uint16(boxes.Size() / onion.BoxSize)}
+		if _, err := out.Write(frame.Append(nil, header)); err != nil {
 			return err
 		}
-	}
-	return r.write(frame.Leaf{Round: f.Round, Status: end.Status}, nil)
-}
-
-// end waits for a round's outcome. Readers share the payer's one call to the
-// ledger, and let the replies go out first.
-func (r *reader) end(round uint64) (relay.Ending, error) {
-	g, now := r.gateway, r.gateway.Relay.Now()
-	if round < g.Net.OldestBoard(now) {
-		return relay.Ending{Round: round, Status: frame.Expired}, nil
-	}
-	if round >= g.Net.Oldest(now) {
-		p := g.payerFor(round)
-		for known := false; !known; {
-			select {
-			case <-p.known:
-				known = true
-			case <-time.After(g.Net.Period / 10):
-				if err := r.write(frame.Waiting{Round: round, State: frame.State(g.state.Load())}, nil); err != nil {
-					return relay.Ending{}, err
-				}
-			case <-r.ctx.Done():
-				return relay.Ending{}, r.ctx.Err()
-			}
+		if _, err := io.Copy(out, boxes); err != nil {
+			return err
 		}
-		if status := p.end.Status; status == frame.Replied || status == frame.Aborted {
-			if now.Before(g.Net.Cutoff(round)) {
-				clerk.Sleep(r.ctx, time.Until(p.ended.Add(g.Net.Period/30)))
-			}
-			return p.end, nil
+
+		leaf++
+		if boxes.Size() < board.LeafSize {
+			page++
+			leaf = 0
 		}
 	}
-	return fetch(r, func(ctx context.Context) (relay.Ending, error) { return g.Relay.PastEnd(ctx, round) })
+	return out.Flush()
 }
 
-// fetch makes a call to the workers when its turn comes.
-func fetch[T any](r *reader, call func(context.Context) (T, error)) (v T, err error) {
-	select {
-	case r.gateway.fetches <- struct{}{}:
-		defer func() { <-r.gateway.fetches }()
-	case <-r.ctx.Done():
-		return v, r.ctx.Err()
+// A chunkWriter writes up to chunkSize bytes to a reader, when its turn comes.
+type chunkWriter struct{ reader *reader }
+
+func (w chunkWriter) Write(chunk []byte) (int, error) {
+	r := w.reader
+	if err := r.gateway.readers.bytes.wait(r.ctx, len(chunk)); err != nil {
+		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, lookupTimeout)
-	defer cancel()
-	return call(ctx)
+	if err := r.writeBytes(chunk); err != nil {
+		return 0, err
+	}
+
+	if len(chunk) == chunkSize {
+		r.gateway.readers.progressed(r)
+	}
+	return len(chunk), nil
 }
 
-func (r *reader) write(f frame.Frame, boxes []byte) error {
-	err := r.writeBytes(frame.Append(nil, f))
-	if err == nil && len(boxes) > 0 {
-		_, err = r.raw.Write(boxes)
-	}
-	return err
-}
+func (r *reader) write(f frame.Frame) error { return r.writeBytes(frame.Append(nil, f)) }
 
 func (r *reader) writeBytes(b []byte) error {
 	r.raw.SetWriteDeadline(time.Now().Add(writeTimeout))

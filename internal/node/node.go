@@ -159,6 +159,10 @@ func (s server) runGateway(stop context.Context) error {
 	return gateway.Serve(context.WithoutCancel(stop), gateway.Config{
 		Net: s.cfg.Net, Relay: relay.Connect(s.cfg), TLS: s.cfg.Present(gateway.TLS(s.cfg.TLS)), Log: s.log, Diary: s.diary,
 		Writes:     int(s.cfg.PaceWrites),
+		Self:       s.cfg.ID,
+		Disk:       disk.Dir(s.cfg.Data),
+		BoardRoom:  int64(s.cfg.BoardMiB) << 20,
+		BoardRate:  int(s.cfg.BoardMbit) * 1_000_000 / 8,
 		Stop:       stop.Done(),
 		MaxConns:   files - reserve,
 		Handshakes: min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four fill every seat in a few seconds

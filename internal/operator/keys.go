@@ -157,7 +157,7 @@ func (o *Operator) lists(n *network.Network, id network.ID) bool {
 }
 
 func (o *Operator) furnishRole(role network.Role, dir string, f *config.File) error {
-	if f.Data == "" && (role == network.Replica || role == network.Worker) {
+	if f.Data == "" && role != network.Operator {
 		f.Data = "data"
 		if err := os.Mkdir(filepath.Join(dir, f.Data), 0o700); err != nil {
 			return err

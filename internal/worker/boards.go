@@ -63,7 +63,7 @@ func wholeBoxes(b []byte) error {
 	return nil
 }
 
-// shelved says Missing only if there is no such file, since readers take that as final.
+// shelved says Missing only if there is no such file, since gateways take that as final.
 func shelved(b []byte, err error) ([]byte, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = link.ErrMissing
@@ -71,24 +71,16 @@ func shelved(b []byte, err error) ([]byte, error) {
 	return b, err
 }
 
-func (w *Worker) serveLeaf(ctx context.Context, req link.Request) ([]byte, error) {
-	leaf, err := shelved(w.shelf.Leaf(req.Round, req.I, req.J))
-	if late := w.readers.Wait(ctx, len(leaf)); late != nil {
-		return nil, late
-	}
-	return leaf, err
+// serveLeaf answers a gateway that is copying a board. Readers never cause this call.
+func (w *Worker) serveLeaf(_ context.Context, req link.Request) ([]byte, error) {
+	return shelved(w.shelf.Leaf(req.Round, req.I, req.J))
 }
 
 func (w *Worker) servePage(_ context.Context, req link.Request) ([]byte, error) {
 	return shelved(w.shelf.Page(req.Round, req.I))
 }
 
-func (w *Worker) serveEnded(ctx context.Context, req link.Request) ([]byte, error) {
-	if req.From.Role == network.Gateway {
-		if err := w.readers.Wait(ctx, 0); err != nil {
-			return nil, err
-		}
-	}
+func (w *Worker) serveEnded(_ context.Context, req link.Request) ([]byte, error) {
 	unsure := req.From.Role == network.Gateway && w.backlog.unsure(req.Round)
 	ended, err := w.shelf.Ended(req.Round)
 	if err != nil && unsure {

@@ -52,7 +52,6 @@ type Worker struct {
 	*link.Mux
 	clerk     *clerk.Clerk
 	shelf     *board.Shelf
-	readers   board.Pace
 	started   time.Time
 	backlog   *backlog
 	lastPeel  atomic.Int64 // how long the last shard took, as a time.Duration
@@ -68,7 +67,7 @@ type Worker struct {
 func New(cfg Config) *Worker {
 	p := cfg.Self.Position
 	w := &Worker{Config: cfg, clerk: clerk.New(cfg.Net, p, cfg.Client), rounds: map[uint64]*round{}}
-	w.shelf, w.readers = board.NewShelf(cfg.Disk, cmp.Or(cfg.BoardRoom, board.DefaultRoom)), board.NewPace()
+	w.shelf = board.NewShelf(cfg.Disk, cmp.Or(cfg.BoardRoom, board.DefaultRoom))
 	w.backlog = newBacklog(cfg.Net.Schedule)
 	group := func(position int, role network.Role) link.Group { return link.Group{Position: position, Role: role} }
 	workers, replicas, gateways := group(p, network.Worker), group(p, network.Replica), group(p, network.Gateway)

@@ -44,9 +44,14 @@ type bed struct {
 func newBed(t *testing.T) *bed { return newBedOf(t, 90*time.Second, 100) }
 
 func newBedOf(t *testing.T, period time.Duration, clients int) *bed {
-	c, err := cluster.New(cluster.Config{
-		Binary: binary, Dir: t.TempDir(), Period: period, Noise: 600, Clients: clients, Lead: 18*time.Second - period,
-	})
+	return newBedFrom(t, cluster.Config{Binary: binary, Period: period, Clients: clients})
+}
+
+func newBedFrom(t *testing.T, cfg cluster.Config) *bed {
+	cfg.Dir = t.TempDir()
+	cfg.Noise = 600
+	cfg.Lead = 18*time.Second - cfg.Period
+	c, err := cluster.New(cfg)
 	if err != nil {
 		t.Fatal(err)
 	}

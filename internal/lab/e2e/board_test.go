@@ -157,7 +157,7 @@ func TestAFloodOfKnocksThenALostDisk(t *testing.T) {
 	desk := &onion.PrivateKey{1: 1}
 	talked, knocked := b.talk(3), b.knocks(3, desk, frame.Replied)
 	notes := b.flood(desk.Public(), flood)
-	for range 300 {
+	for range 1100 {
 		conn, err := courier.TLS(b.Net, new(net.Dialer).DialContext)(t.Context(), 0)
 		b.must(err)
 		defer conn.Close()
@@ -175,11 +175,23 @@ func TestAFloodOfKnocksThenALostDisk(t *testing.T) {
 	first, second := b.Node(keepers[0]), b.Node(keepers[1])
 	first.Kill()
 	b.must(errors.Join(os.RemoveAll(first.Data()), os.Mkdir(first.Data(), 0o700), first.Start()))
+	b.wipeGateways()
 	b.checkNotes(b.read(), desk, notes)
 	kept := len(slices.DeleteFunc(ended.Keepers, func(pair [2]int) bool { return !slices.Contains(pair[:], first.ID.Index) }))
 	b.await("the pages were restored", func() bool { return len(b.pages(first.ID.Index)) == kept })
 	second.Kill()
+	b.wipeGateways()
 	b.checkNotes(b.read(), desk, notes)
+}
+
+// wipeGateways restarts every gateway on an empty disk, so that the next reader
+// gets what the workers still have.
+func (b *bed) wipeGateways() {
+	for _, id := range b.Net.All(1, network.Gateway) {
+		n := b.Node(id)
+		n.Kill()
+		b.must(errors.Join(os.RemoveAll(n.Data()), os.Mkdir(n.Data(), 0o700), n.Start()))
+	}
 }
 
 // flood hands knocks to the intake shards as a gateway would, and returns their notes.

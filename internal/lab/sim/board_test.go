@@ -106,6 +106,7 @@ func TestABoardLastsADay(t *testing.T) {
 		w.each(w.stop)
 		w.sleepUntil(23 * time.Hour)
 		w.do(func() { clear(w.nodes[workers[0]].files) })
+		w.wipeGateways()
 		w.each(w.start)
 		time.Sleep(period + period/3)
 		w.change(func() { w.stop(w.nodes[workers[1]]) })
@@ -115,12 +116,21 @@ func TestABoardLastsADay(t *testing.T) {
 			t.Errorf("a round that never ran: %v", err)
 		}
 
+		// The gateways may have copied the board before the machine was lost.
+		w.wipeGateways()
+		time.Sleep(period + period/3)
+		check("from the one keeper that is left", 1, nil)
+		check("aborted long ago, with a machine down", 2, nil)
+
 		w.each(w.stop)
 		w.sleepUntil(network.BoardsKept + 3*period)
 		w.each(w.start)
 		time.Sleep(period / 3)
 		check("after a day", 1, courier.ErrExpired)
 		w.do(func() {
+			if copies := append(w.filesOf(board.BoxesFile+"-1-"), w.filesOf(board.IndexFile+"-1-")...); len(copies) > 0 {
+				t.Errorf("the gateways' files %v are left after a day", copies)
+			}
 			if left := append(w.filesOf(board.PageFile+"-1-"), w.filesOf(board.OutcomeFile+"-1-")...); len(left)+len(w.violations) > 0 {
 				t.Errorf("files %v are left after a day; breaches: %v", left, w.violations)
 			}
@@ -128,6 +138,22 @@ func TestABoardLastsADay(t *testing.T) {
 		cancel()
 		w.running.Wait()
 		time.Sleep(3 * period) // the reader's connection, and the losers of races, linger
+	})
+}
+
+// wipeGateways empties every gateway's disk, and restarts those that are running, so
+// that the next reader gets what the workers still have.
+func (w *world) wipeGateways() {
+	w.each(func(n *node) {
+		if n.id.Role != network.Gateway {
+			return
+		}
+		running := n.process != nil
+		w.stop(n)
+		clear(n.files)
+		if running {
+			w.start(n)
+		}
 	})
 }
 
@@ -198,6 +224,7 @@ func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 				w.do(func() { clear(w.nodes[workers[0]].files) })
 			}
 			w.sleepUntil((network.Retention + 6) * period)
+			w.wipeGateways()
 			each(false, true, w.start)
 			if outage != "workers die" {
 				time.Sleep(period / 2)
@@ -206,6 +233,7 @@ func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 			read("at once")
 			time.Sleep(5 * period)
 			w.change(func() { w.stop(w.nodes[workers[1]]) })
+			w.wipeGateways()
 			read("after more commits, and with a machine down")
 			w.finish(t, cancel)
 		})
@@ -248,6 +276,7 @@ func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 			}
 			w.stop(w.nodes[workers[1]])
 		})
+		w.wipeGateways()
 		reading, stop := context.WithTimeout(ctx, period)
 		defer stop()
 		if err := w.read(reading, courier.NewReader(w.net, w.dial), 1); err != nil {

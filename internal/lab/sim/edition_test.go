@@ -149,6 +149,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 			}
 		}
 		read := func(when string, rounds ...uint64) {
+			w.wipeGateways()
 			for _, round := range rounds {
 				if err := w.read(ctx, courier.NewReader(w.net, w.dial), round); err != nil || len(w.boards[round]) < 10*onion.BoxSize {
 					t.Errorf("%s, round %d: %d bytes, %v", when, round, len(w.boards[round]), err)
@@ -172,6 +173,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 
 		// As a flood would, push out a page whose other keeper is gone for good.
 		w.do(func() { delete(drained.files, disk.Name(board.PageFile, 2, 0)) })
+		w.wipeGateways()
 		if _, err := courier.NewReader(w.net, w.dial).Read(ctx, 2); err != courier.ErrExpired {
 			t.Errorf("a board with a page that nobody has: %v", err)
 		}

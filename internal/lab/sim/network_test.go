@@ -108,6 +108,9 @@ func (w *world) serve(req *http.Request, from, to network.ID) *response {
 	server.handler.ServeHTTP(r, req.WithContext(ctx))
 	// A piece takes time to compute, and the server beats meanwhile.
 	route := strings.Split(req.URL.Path, "/")[1]
+	if from.Role == network.Gateway && (route == "leaf" || route == "ended") {
+		w.do(func() { w.boardCalls++ })
+	}
 	for range map[string]int{"cell": 8, "output": 2, "board": 2, "back": 2, "reply": 2, "table": 2}[route] {
 		server.work(30 * time.Millisecond)
 		r.beat()

@@ -23,6 +23,8 @@ const (
 
 // A schedule is all that a seed decides.
 type schedule struct {
+	gateways gatewayLimits
+
 	seed uint64
 	// mild schedules fail one machine of a position at a time. Every round must
 	// then commit, and in time.
