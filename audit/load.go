@@ -93,8 +93,8 @@ func (c *crowd) dial(avoid int) *conn {
 	}
 	name := fmt.Sprintf("gateway%d.p1", g)
 	t, err := tls.DialWithDialer(&net.Dialer{Timeout: c.Period / 2}, "tcp", gateways[g].Address,
-		&tls.Config{ServerName: name + ".deaddrop.invalid", RootCAs: c.roots, MinVersion: tls.VersionTLS13, NextProtos: []string{"deaddrop/1"}})
-	if bad := new(tls.CertificateVerificationError); errors.As(err, &bad) || err == nil && t.ConnectionState().NegotiatedProtocol != "deaddrop/1" {
+		&tls.Config{ServerName: name + ".deaddrop.invalid", RootCAs: c.roots, MinVersion: tls.VersionTLS13, NextProtos: []string{"deaddrop/2"}})
+	if bad := new(tls.CertificateVerificationError); errors.As(err, &bad) || err == nil && t.ConnectionState().NegotiatedProtocol != "deaddrop/2" {
 		c.rec.wrong(name, "a bad handshake: %v", err)
 	}
 	if err != nil {
@@ -176,7 +176,7 @@ func (c *crowd) readBoard(round int) {
 			if _, err = io.ReadFull(cn.r, b); err != nil {
 				break
 			}
-			if boxes, next = append(boxes, b...), next+1; len(b) < 96*1024 {
+			if boxes, next = append(boxes, b...), next+len(b)/96; len(b) < 96*1024 {
 				page, next = page+1, 0
 			}
 			if status := int(f.fields[0]); status != replied || page == c.known.Load().of(round).Position[0].Shards {

@@ -187,7 +187,7 @@ func frames(a network.Announcement) []vector {
 		sound("Refused", frame.Refused{Round: round, Reason: frame.Late, Open: round + 1}),
 		sound("Outcome", frame.Outcome{Round: round, Status: frame.Replied, Reply: onion.Reply{0xaa, 143: 0xbb}}),
 		sound("Waiting", frame.Waiting{Round: round, State: frame.Stalled}),
-		sound("Fetch", frame.Fetch{Round: round, Page: 258, Leaf: 3}),
+		sound("Fetch", frame.Fetch{Round: round, Page: 258, Box: 3}),
 		sound("Leaf, without the boxes that follow it", frame.Leaf{Round: round, Status: frame.Replied, Boxes: 1024}),
 		sound("Edition", frame.Edition{Number: 2, Left: 258, Slice: [frame.SliceSize]byte{0xaa, 1023: 0xbb}}),
 		{Name: "type 0", Frame: []byte{0, 0, 0}},

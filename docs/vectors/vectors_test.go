@@ -160,7 +160,7 @@ func workFrame(v vector) vector {
 	case frame.Waiting:
 		fields = []any{f.Round, f.State}
 	case frame.Fetch:
-		fields = []any{f.Round, f.Page, f.Leaf}
+		fields = []any{f.Round, f.Page, f.Box}
 	case frame.Leaf:
 		fields = []any{f.Round, f.Status, f.Boxes}
 	case frame.Edition:

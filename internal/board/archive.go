@@ -280,15 +280,16 @@ func (c *Copy) footprint() int64 {
 	return c.size() + 2*blockSize
 }
 
-// Leaf returns one leaf of a page, which is empty past the page's end. It holds no
-// file open between reads, and fails if the copy has been evicted meanwhile.
-func (c *Copy) Leaf(page, leaf int) *io.SectionReader {
+// Leaf returns the leaf that begins at a given box of a page, which is empty past the
+// page's end. It holds no file open between reads, and fails if the copy has been
+// evicted meanwhile.
+func (c *Copy) Leaf(page int, box int64) *io.SectionReader {
 	var start int64
 	for before := c.First; before != page; before = (before + 1) % c.Pages() {
 		start += c.pageSize(before)
 	}
 
-	from := min(int64(leaf)*LeafSize, c.pageSize(page))
+	from := min(box*onion.BoxSize, c.pageSize(page))
 	return io.NewSectionReader(c, start+from, min(LeafSize, c.pageSize(page)-from))
 }
 

@@ -41,7 +41,7 @@ func TestAnArchiveReturnsItsPagesAfterARestart(t *testing.T) {
 		for page, want := range pages {
 			var got []byte
 			for leaf := 0; len(got) == leaf*LeafSize; leaf++ {
-				got = append(got, nt.Must(io.ReadAll(a.Get(1).Leaf(page, leaf)))...)
+				got = append(got, nt.Must(io.ReadAll(a.Get(1).Leaf(page, int64(leaf)*LeafBoxes)))...)
 			}
 			if !bytes.Equal(got, want) || a.Get(1).Leaf(page, 1<<31-1).Size() != 0 {
 				t.Errorf("stored from page %d, page %d came back wrong", first, page)

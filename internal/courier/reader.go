@@ -22,11 +22,11 @@ var ErrExpired = errors.New("the board of that round is no longer kept")
 
 const (
 	readTimeout = 20 * time.Second // for a connection, or for one leaf
-	maxFailures = 4                // in a row, with no leaf gained
+	maxFailures = 4                // in a row, with nothing gained
 )
 
 // A Reader fetches boards, on a connection that it keeps from one to the next. If
-// that breaks, it goes on at another gateway from the leaf that it had reached. A
+// that breaks, it goes on at another gateway from the box that it had reached. A
 // gateway can make it hold no more than the largest board that the network allows.
 // It is safe for concurrent use.
 type Reader struct {
@@ -77,7 +77,7 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 			failures = 0
 		case hungUp(err) && time.Now().Before(r.net.Cutoff(round)):
 			// A crowded gateway ends the connections that are waiting for the round's end.
-			failures = min(failures+1, 2)
+			failures = 1
 		default:
 			failures++
 			r.preferHome(round, failures)
@@ -209,26 +209,33 @@ func (in *reading) from(conn net.Conn, n *network.Network) error {
 	return nil
 }
 
-// take changes the reading only if the whole leaf arrives.
+// take adds a leaf to the reading. If the connection breaks, it keeps the boxes that
+// arrived whole: a crowded gateway may end every connection in the middle of a leaf.
 func (in *reading) take(conn io.Reader, n *network.Network, f frame.Leaf) error {
-	at, size := &in.next, int(f.Boxes)*onion.BoxSize
+	at := &in.next
+	size := int(f.Boxes) * onion.BoxSize
 	switch {
 	case f.Round != at.Round, size > board.LeafSize, f.Status != frame.Replied && size > 0:
 		return errProtocol
 	case f.Status == frame.Expired:
 		return ErrExpired
-	case f.Status == frame.Aborted && at.Page == 0 && at.Leaf == 0:
+	case f.Status == frame.Aborted && at.Page == 0 && at.Box == 0:
 		at.Page = uint16(board.Pages(n.At(at.Round)))
 		return nil
-	case f.Status != frame.Replied, int(at.Leaf)*board.LeafSize+size > board.PageLimit(n.At(at.Round), int(at.Page)):
+	case f.Status != frame.Replied, int(at.Box)*onion.BoxSize+size > board.PageLimit(n.At(at.Round), int(at.Page)):
 		return errProtocol
 	}
-	grown := slices.Grow(in.boxes, size)[:len(in.boxes)+size]
-	if _, err := io.ReadFull(conn, grown[len(in.boxes):]); err != nil {
-		return err
+
+	had := len(in.boxes)
+	grown := slices.Grow(in.boxes, size)[:had+size]
+	arrived, err := io.ReadFull(conn, grown[had:])
+	whole := arrived / onion.BoxSize
+	in.boxes = grown[:had+whole*onion.BoxSize]
+	at.Box += uint32(whole)
+
+	if err == nil && size < board.LeafSize {
+		at.Page++
+		at.Box = 0
 	}
-	if in.boxes, at.Leaf = grown, at.Leaf+1; size < board.LeafSize {
-		at.Page, at.Leaf = at.Page+1, 0
-	}
-	return nil
+	return err
 }

@@ -45,14 +45,29 @@ func TestAReaderGoesOnFromWhereItWasCut(t *testing.T) {
 	want := make([]byte, 7*board.LeafSize+onion.BoxSize)
 	rand.Read(want)
 	pages := [][]byte{want[:4*board.LeafSize], want[4*board.LeafSize:]}
-	got, err := readFrom(t, n, func(f frame.Fetch, w io.Writer) {
-		rest := pages[f.Page][int(f.Leaf)*board.LeafSize:]
-		w.Write(leaf(rest[:min(len(rest), board.LeafSize)]))
-		w.Write(leaf(make([]byte, board.LeafSize))[:1000])
-	})
-	if err != nil || !bytes.Equal(got, want) {
-		t.Errorf("got %d bytes of %d: %v", len(got), len(want), err)
+	// With the second cut, no connection lasts for a whole leaf.
+	for _, cut := range []int{board.LeafSize + 1000, 8 << 10} {
+		got, err := readFrom(t, n, func(f frame.Fetch, w io.Writer) {
+			w.Write(answerUpTo(cut, pages, f))
+		})
+		if err != nil || !bytes.Equal(got, want) {
+			t.Errorf("cut after %d bytes: got %d bytes of %d: %v", cut, len(got), len(want), err)
+		}
 	}
+}
+
+// answerUpTo is the beginning of an honest answer to a Fetch.
+func answerUpTo(length int, pages [][]byte, f frame.Fetch) (answer []byte) {
+	for i, page := range pages[f.Page:] {
+		if i == 0 {
+			page = page[int(f.Box)*onion.BoxSize:]
+		}
+		for ; len(page) >= board.LeafSize && len(answer) < length; page = page[board.LeafSize:] {
+			answer = append(answer, leaf(page[:board.LeafSize])...)
+		}
+		answer = append(answer, leaf(page[:min(len(page), board.LeafSize)])...)
+	}
+	return answer[:min(len(answer), length)]
 }
 
 // Promise: a board comes whole or not at all, and a gateway cannot go on for ever.

@@ -17,7 +17,7 @@ import (
 )
 
 // ALPN names this version of the protocol in the TLS handshake.
-const ALPN = "deaddrop/1"
+const ALPN = "deaddrop/2"
 
 // HeaderSize is the type byte and the length.
 const HeaderSize = 3
@@ -82,12 +82,12 @@ type Waiting struct {
 	State State
 }
 
-// Fetch asks for a round's board, from one leaf of one page to the board's end. It
+// Fetch asks for a round's board, from one box of one page to the board's end. It
 // makes a reader's connection, which then carries nothing else.
 type Fetch struct {
 	Round uint64
 	Page  uint16
-	Leaf  uint32
+	Box   uint32
 }
 
 // Leaf answers a Fetch. With Replied, that many boxes follow the frame; any other
@@ -194,7 +194,7 @@ func (f Outcome) appendTo(b []byte) []byte {
 }
 func (f Waiting) appendTo(b []byte) []byte { return append(be.AppendUint64(b, f.Round), byte(f.State)) }
 func (f Fetch) appendTo(b []byte) []byte {
-	return be.AppendUint32(be.AppendUint16(be.AppendUint64(b, f.Round), f.Page), f.Leaf)
+	return be.AppendUint32(be.AppendUint16(be.AppendUint64(b, f.Round), f.Page), f.Box)
 }
 func (f Leaf) appendTo(b []byte) []byte {
 	return be.AppendUint16(append(be.AppendUint64(b, f.Round), byte(f.Status)), f.Boxes)

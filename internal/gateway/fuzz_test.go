@@ -98,7 +98,7 @@ func FuzzClientStream(f *testing.F) {
 	f.Add(stream, []byte{20, 200, 200, 20})
 	f.Add(bytes.Repeat(frame.Append(nil, frame.Claim{Round: 1}), 70), []byte{})
 	var fetches []byte
-	for _, fr := range []frame.Fetch{{Round: 1}, {Round: 1, Page: 1}, {}, {Round: 9}, {Round: 1, Leaf: 1 << 31}} {
+	for _, fr := range []frame.Fetch{{Round: 1}, {Round: 1, Page: 1}, {}, {Round: 9}, {Round: 1, Box: 1 << 31}} {
 		fetches = frame.Append(fetches, fr)
 	}
 	f.Add(fetches, []byte{})

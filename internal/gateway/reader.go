@@ -81,7 +81,7 @@ func (l *fairLimiter) wait(ctx context.Context, tokens int) error {
 
 // admit always makes room for a new reader, or idle connections could keep desks out.
 // It ends the reader that has gone the longest without progress, so a place can be
-// held only by really taking bytes. A desk resumes elsewhere, at the leaf it lacks.
+// held only by really taking bytes. A desk resumes elsewhere, at the box it lacks.
 func (all *readers) admit(r *reader) {
 	var evicted *reader
 	all.mu.Lock()
@@ -153,7 +153,7 @@ func (c *conn) serveReader(f frame.Fetch) {
 func (r *reader) answer(f frame.Fetch) error {
 	g := r.gateway
 	edition := g.Net.At(f.Round)
-	if int(f.Page) >= board.Pages(edition) || int64(f.Leaf)*board.LeafSize > int64(board.PageLimit(edition, int(f.Page))) {
+	if int(f.Page) >= board.Pages(edition) || int64(f.Box)*onion.BoxSize > int64(board.PageLimit(edition, int(f.Page))) {
 		return frame.ErrMalformed
 	}
 
@@ -215,7 +215,7 @@ func (r *reader) awaitBoard(round uint64) (*board.Copy, error) {
 	}
 }
 
-// sendBoard sends every leaf from the one that f names, packed into chunks.
+// sendBoard sends everything from the box that f names, packed into chunks.
 func (r *reader) sendBoard(c *board.Copy, f frame.Fetch) error {
 	buffers := &r.gateway.readers.buffers
 	out := buffers.Get().(*bufio.Writer)
@@ -223,9 +223,9 @@ func (r *reader) sendBoard(c *board.Copy, f frame.Fetch) error {
 	defer buffers.Put(out)
 	defer out.Reset(nil)
 
-	leaf := int(f.Leaf)
+	box := int64(f.Box)
 	for page := int(f.Page); page < c.Pages(); {
-		boxes := c.Leaf(page, leaf)
+		boxes := c.Leaf(page, box)
 		header := frame.Leaf{Round: f.Round, Status: frame.Replied, Boxes: uint16(boxes.Size() / onion.BoxSize)}
 		if _, err := out.Write(frame.Append(nil, header)); err != nil {
 			return err
@@ -234,10 +234,10 @@ func (r *reader) sendBoard(c *board.Copy, f frame.Fetch) error {
 			return err
 		}
 
-		leaf++
+		box += board.LeafBoxes
 		if boxes.Size() < board.LeafSize {
 			page++
-			leaf = 0
+			box = 0
 		}
 	}
 	return out.Flush()

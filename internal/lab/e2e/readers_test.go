@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/board"
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/courier"
 	"github.com/harborline/deaddrop/internal/frame"
@@ -58,7 +59,7 @@ func awaitLeaf(conn net.Conn) bool {
 
 var readerAttacks = []readerAttack{
 	{"empty leaves", func(conn net.Conn, round uint64) {
-		empty := frame.Append(nil, frame.Fetch{Round: round, Page: attackedPages - 1, Leaf: 1})
+		empty := frame.Append(nil, frame.Fetch{Round: round, Page: attackedPages - 1, Box: board.LeafBoxes})
 		for conn.Write(empty); awaitLeaf(conn); {
 			conn.Write(empty)
 		}
@@ -159,8 +160,8 @@ func (b *bed) roundWithDesks(name string) time.Duration {
 		desks.Go(func() {
 			// After an error it waits as long as the messenger's desk does.
 			for boards := client.NewBoards(n, nil); ctx.Err() == nil; clerk.Sleep(ctx, b.Net.Period/4) {
-				if board, err := boards.Read(ctx, b.round); err == nil {
-					b.checkNotes(board, key, notes)
+				if got, err := boards.Read(ctx, b.round); err == nil {
+					b.checkNotes(got, key, notes)
 					return
 				}
 			}

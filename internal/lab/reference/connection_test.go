@@ -55,8 +55,8 @@ func claimFrame(round uint64, id []byte, shard uint16) frame {
 	return frame{typeClaim, join(u64(round), id, u16(shard))}
 }
 
-func fetchFrame(round uint64, page uint16, leaf uint32) frame {
-	return frame{typeFetch, binary.BigEndian.AppendUint32(join(u64(round), u16(page)), leaf)}
+func fetchFrame(round uint64, page uint16, box uint32) frame {
+	return frame{typeFetch, binary.BigEndian.AppendUint32(join(u64(round), u16(page)), box)}
 }
 
 func (f frame) round() uint64 { return binary.BigEndian.Uint64(f.fields) }
@@ -90,7 +90,7 @@ func (n *network) dial(gateway int, until time.Time) (connection, error) {
 	roots.AddCert(n.roots[0])
 	c, err := tls.DialWithDialer(&net.Dialer{Deadline: until}, "tcp", n.Position[0].Gateway[gateway].Address, &tls.Config{
 		MinVersion: tls.VersionTLS13,
-		NextProtos: []string{"deaddrop/1"},
+		NextProtos: []string{"deaddrop/2"},
 		ServerName: fmt.Sprintf("gateway%d.p1.deaddrop.invalid", gateway),
 		RootCAs:    roots,
 	})
@@ -99,9 +99,9 @@ func (n *network) dial(gateway int, until time.Time) (connection, error) {
 	} else if err != nil {
 		return connection{}, fmt.Errorf("%w: %v", errMissed, err)
 	}
-	if c.ConnectionState().NegotiatedProtocol != "deaddrop/1" {
+	if c.ConnectionState().NegotiatedProtocol != "deaddrop/2" {
 		c.Close()
-		return connection{}, errors.New("the gateway did not select deaddrop/1")
+		return connection{}, errors.New("the gateway did not select deaddrop/2")
 	}
 	c.SetDeadline(until)
 	return connection{c}, nil

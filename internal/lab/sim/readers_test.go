@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/board"
 	"github.com/harborline/deaddrop/internal/bubble"
 	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/courier"
@@ -30,7 +31,9 @@ func TestHostileReadersCannotStarveADesk(t *testing.T) {
 
 		attack, stopAttack := context.WithCancel(ctx)
 		for i := range gateways * readersEach {
-			w.running.Go(func() { w.fetchForever(attack, i%gateways, frame.Fetch{Round: 1, Page: pages - 1, Leaf: 1}) })
+			w.running.Go(func() {
+				w.fetchForever(attack, i%gateways, frame.Fetch{Round: 1, Page: pages - 1, Box: board.LeafBoxes})
+			})
 		}
 		time.Sleep(time.Second)
 
@@ -137,7 +140,7 @@ func TestGatewaysShareBoardsThatOutgrowOne(t *testing.T) {
 		w.sleepUntil(rounds*period + period/3)
 
 		w.do(func() {
-			if copies := w.filesOf("boxes-1-"); len(copies) != 2 {
+			if copies := w.filesOf(board.BoxesFile + "-1-"); len(copies) != 2 {
 				t.Errorf("the oldest board has %d copies on gateways; want 2", len(copies))
 			}
 		})
