@@ -19,7 +19,7 @@ re-encoding where the format is canonical, a stable second encoding for JSON and
    would have told its peers that it held a valid, empty log. Names must now be canonical, and the input is a seed.
 2. **By hand; ten minutes of `network/FuzzDescription` did not find it.** The TOML parser has no limit on nesting, and a
    description is parsed before its signatures are checked. 10 KB of `a.a.a…` allocated 993 MB, and 4 MB of `[` overflowed the
-   stack. `DecodeTOML` now bounds size and nesting first (`TestHostileFilesAreNotParsed`).
+   stack. `DecodeTOML` then bounded size and nesting first. That was not enough: see [configuration-parser](configuration-parser.md).
 
 ## Ten minutes each
 

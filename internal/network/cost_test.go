@@ -116,6 +116,22 @@ func joinSlices(frames []byte) (joined []byte) {
 	return joined
 }
 
+// A corrupt position can sign any revocations of its own, each under a costly issuer.
+func TestHostileRevocationsCostLittleMemory(t *testing.T) {
+	n, f := nt.Found()
+	root := f.Authorities[1]
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1), IsCA: true, BasicConstraintsValid: true, SubjectKeyId: []byte{1},
+		URIs: slices.Repeat([]*url.URL{{}}, 150),
+	}
+	der := nt.Must(x509.CreateCertificate(nil, template, root.Cert, f.SigningKeys[1].Public(), root.Key))
+	issuer := network.Issuer{Position: 2, Cert: nt.Must(x509.ParseCertificate(der)), Key: f.SigningKeys[1]}
+
+	list := slices.Repeat([]network.Revocation{issuer.Revoke(root.Cert, n.Genesis)}, 3*network.MaxRevocations)
+	list[len(list)-1].Signature = nil
+	wantCheapRefusal(t, "revocations", func() error { return n.Revoke(list...) })
+}
+
 func TestAHugeFileIsNotRead(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "network.toml")
 	nt.Must(0, os.WriteFile(path, nil, 0o600))

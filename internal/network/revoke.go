@@ -124,14 +124,19 @@ func (n *Network) verify(r Revocation) (v vouched, err error) {
 // Revoke takes in revocations, all or none, and ends the watched connections of
 // those whom they name. The result does not depend on the order of arrival.
 func (n *Network) Revoke(list ...Revocation) error {
-	if len(list) > onion.Positions*MaxRevocations {
-		return errors.New("too many revocations at once")
-	}
+	var counts [onion.Positions]int
 	var fresh [onion.Positions][]vouched
 	for _, r := range list {
 		if r.Position < 1 || r.Position > onion.Positions || len(r.Key) != sha256.Size || len(r.Issuer) > maxIssuerSize {
 			return errors.New("a revocation is malformed")
 		}
+
+		// Each may cost 30 kB to verify, and no node holds more than this to pass on.
+		counts[r.Position-1]++
+		if counts[r.Position-1] > MaxRevocations {
+			return errors.New("too many revocations of one position at once")
+		}
+
 		if slices.ContainsFunc(n.trust.list(r.Position), func(v vouched) bool { return v.same(r) }) {
 			continue
 		}

@@ -62,6 +62,7 @@ type visit struct {
 	first           bool
 	secret, payload []byte
 	want            []byte // the partner's payload; nil when idle
+	repeats         bool   // uploads again after Accepted
 
 	set    *keySet
 	onion  *onion
@@ -75,13 +76,14 @@ func random(n int) []byte {
 	return b
 }
 
-// tryRound has two partners on different gateways, and an idle client, take part in a round.
+// tryRound has two partners on different gateways, and two idle clients, take part in a round.
 func tryRound(n *network, round uint64) error {
 	secret, ping, pong := random(32), random(80), random(80)
 	visits := []*visit{
 		{gateway: 0, first: true, secret: secret, payload: ping, want: pong},
 		{gateway: 1, secret: secret, payload: pong, want: ping},
 		{gateway: 0, first: true, secret: random(32), payload: make([]byte, 80)},
+		{gateway: 1, first: true, secret: random(32), payload: make([]byte, 80), repeats: true},
 	}
 	var wg sync.WaitGroup
 	for _, v := range visits {
@@ -104,7 +106,10 @@ func tryRound(n *network, round uint64) error {
 			return fmt.Errorf("client %d: %w", i, err)
 		}
 	}
-	return checkLate(n, visits[0].set)
+	if err := checkLate(n, visits[0].set); err != nil {
+		return err
+	}
+	return checkFetchRange(n, round)
 }
 
 // run returns nil only if the round committed with the onion in it.
@@ -123,11 +128,21 @@ func (v *visit) run(n *network, round uint64) error {
 	}
 	v.onion = v.set.build(v.secret, v.first, v.payload)
 	time.Sleep(time.Until(n.deadline(round).Add(-n.Period / 2)))
+	if v.repeats {
+		if _, err := c.Write(uploadFrame(round, v.onion.bytes).encode()); err != nil {
+			return fmt.Errorf("%w: %v", errMissed, err)
+		}
+		if first, err := c.await(round, typeAccepted, typeRefused, typeOutcome); err != nil || first.kind != typeAccepted {
+			return fmt.Errorf("%w: the first upload got type %d, %v", errMissed, first.kind, err)
+		}
+	}
 	if v.answer, err = c.ask(uploadFrame(round, v.onion.bytes)); err != nil {
 		return err
 	}
 	a := v.answer
 	switch {
+	case v.repeats && a.shard == noShard: // as happens if the Outcome was sent before the repeat arrived
+		return fmt.Errorf("%w: a repeated upload got no second Accepted", errMissed)
 	case a.is(typeOutcome, statusReplied):
 		return nil
 	case a.is(typeRefused, reasonLate), a.is(typeRefused, reasonClosed),
@@ -184,6 +199,39 @@ func checkLate(n *network, set *keySet) error {
 	}
 	if !a.is(typeOutcome, statusNotIncluded) || !bytes.Equal(a.fields[9:], make([]byte, 144)) {
 		return fmt.Errorf("a claim for a refused upload got %x", a.encode())
+	}
+	return nil
+}
+
+// checkFetchRange asks for a committed round's last page, at and beyond the edges of the range.
+func checkFetchRange(n *network, round uint64) error {
+	pages := uint16(n.at(round).Position[0].Shards)
+	fetch := func(page uint16, leaf uint32) (frame, error) {
+		c, err := n.dial(0, time.Now().Add(time.Minute))
+		if err != nil {
+			return frame{}, err
+		}
+		defer c.Close()
+		c.Write(fetchFrame(round, page, leaf).encode()) // an error shows in the read
+		return c.await(round, typeLeaf, typeRefused)
+	}
+
+	// This network's boards are small, so leaf 1 is in range and past the page's end.
+	f, err := fetch(pages-1, 1)
+	if err != nil {
+		return err
+	}
+	if f.kind != typeLeaf || f.code() != statusReplied || binary.BigEndian.Uint16(f.fields[9:]) != 0 {
+		return fmt.Errorf("a fetch past the page's end got %x", f.encode())
+	}
+
+	for _, place := range []struct {
+		page uint16
+		leaf uint32
+	}{{pages, 0}, {pages - 1, 1 << 31}} {
+		if f, err := fetch(place.page, place.leaf); !errors.Is(err, errMissed) || strings.Contains(err.Error(), "timeout") {
+			return fmt.Errorf("a fetch of %+v got the frame %x and the error %v, and not a hang-up", place, f.fields, err)
+		}
 	}
 	return nil
 }
