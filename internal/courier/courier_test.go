@@ -261,20 +261,32 @@ func TestNoTightLoop(t *testing.T) {
 		"hang up": func(c *gw.Conn) { c.Close() },
 		"silence": func(*gw.Conn) {},
 	}
+	// The pauses are random. One run makes up to 43 dials on average, with a standard
+	// deviation of 2.1, so a limit on one run must be loose or fail by chance. A limit on
+	// the mean can be tight: it is over seven of the mean's standard deviations away.
+	const runs, meanLimit = 20, 46
 	for name, answer := range answers {
-		play(t, name, func(s *scene) {
-			s.Script = func(c *gw.Conn, _ frame.Frame) bool { answer(c); return true }
-			s.start()
-			s.at(-10)
-			ctx, cancel := context.WithTimeout(s.Context(), 10*gw.Period)
-			defer cancel()
-			if _, err := s.c.Deliver(ctx, 1, &anOnion); err != context.DeadlineExceeded {
-				s.Errorf("got %v", err)
-			}
-			if n := len(s.Dials()); n < 10 || n > 50 {
-				s.Errorf("%d dials in ten rounds", n)
-			}
-		})
+		total := 0
+		for range runs {
+			play(t, name, func(s *scene) {
+				s.Script = func(c *gw.Conn, _ frame.Frame) bool { answer(c); return true }
+				s.start()
+				s.at(-10)
+				ctx, cancel := context.WithTimeout(s.Context(), 10*gw.Period)
+				defer cancel()
+				if _, err := s.c.Deliver(ctx, 1, &anOnion); err != context.DeadlineExceeded {
+					s.Errorf("got %v", err)
+				}
+
+				total += len(s.Dials())
+				if n := len(s.Dials()); n < 10 {
+					s.Errorf("%d dials in ten rounds", n)
+				}
+			})
+		}
+		if total > runs*meanLimit {
+			t.Errorf("%s: %.1f dials in ten rounds on average", name, float64(total)/runs)
+		}
 	}
 }
 
