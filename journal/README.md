@@ -89,4 +89,7 @@ made before there was any product code; their programs are not in this repositor
 | [fuzzing](fuzzing.md) | 82 million inputs to 33 targets. Two bugs, of which fuzzing found one |
 | [bugs](bugs.md) | What the fault tests found, and what each would have cost |
 | [flaky-tests](flaky-tests.md) | Go's race detector crashed in 40 fake-clock runs of 40; on one processor, in none |
+| [chance-failures](chance-failures.md) | Each random test's chance of a false failure. Two were above one in a million, at 6% and 0.02% |
+| [configuration-parser](configuration-parser.md) | A subset of TOML, read line by line. Refusing a hostile configuration takes 8 MB, where it took up to 596 |
+| [wycheproof](wycheproof.md) | Outside test vectors in every lane of the assembly. They found no defect, and caught 16 of 16 planted ones |
 | [new-user](new-user.md) | From a fresh clone on two cores: a message 15 s after the build, and the tests in 8 min 13 s, with four left to CI |
