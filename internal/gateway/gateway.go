@@ -238,6 +238,7 @@ func (g *Gateway) follow(ctx context.Context, round uint64) {
 		}
 	}
 	g.Relay.Open(ctx, round)
+	g.Relay.ReportAccepted(ctx, round)
 }
 
 // watchLinks sends clients away as soon as this gateway finds itself cut off. The

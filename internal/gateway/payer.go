@@ -31,6 +31,8 @@ type payer struct {
 	known chan struct{} // closed once end is set, or never will be
 	end   relay.Ending
 
+	leftOut sync.Once // logs that an accepted onion was not in the round
+
 	mu      sync.Mutex
 	debts   []*debt
 	tidyAt  int       // the length at which to drop the debts of clients that left
@@ -178,7 +180,14 @@ func (g *Gateway) answer(ctx context.Context, end relay.Ending, p *payer) {
 			put = append(put, d)
 		}
 	}
-	missed, err := g.Relay.Answer(ctx, end, claims, func(i int, o frame.Outcome) { lot[i].pay(o) })
+	missed, err := g.Relay.Answer(ctx, end, claims, func(i int, o frame.Outcome) {
+		if o.Status == frame.NotIncluded && lot[i].wasAccepted() {
+			p.leftOut.Do(func() {
+				g.Log.Error("a round committed without onions that were accepted; were several workers' disks rolled back?", "round", end.Round)
+			})
+		}
+		lot[i].pay(o)
+	})
 	for _, i := range missed {
 		lot[i].dropReceipt()
 	}

@@ -222,6 +222,13 @@ func (l *Log) source() mix.Source {
 	return mix.Source{Len: l.confirmed / onion.Size, Digest: mix.Digest(l.digest.Sum(nil))}
 }
 
+// Confirmed is how many onions both holders have synced.
+func (l *Log) Confirmed() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.confirmed / onion.Size
+}
+
 // All returns every onion that this holder has, confirmed or not.
 func (l *Log) All() []byte {
 	l.mu.Lock()

@@ -36,6 +36,8 @@ type Relay struct {
 	net    *network.Network
 	client *link.Client
 
+	accepted acceptedLengths
+
 	mu sync.Mutex
 	// intakes has two rounds: the next one's is logged while this one's is open.
 	intakes [2]opening
@@ -147,10 +149,11 @@ func (r *Relay) submitToShard(ctx context.Context, intake opening, shard int, bo
 		calls := make([]link.Call, len(logs))
 		for k, log := range logs {
 			head := record.Workers(intake.Logs[log][0].Worker)[0]
-			calls[k] = link.Call{To: head, Path: fmt.Sprintf("/append/%d/%d", round, log), Body: body}
+			calls[k] = link.Call{To: head, Path: fmt.Sprintf("/append/%d/%d", round, log), Body: body, Limit: 4}
 		}
 		answers, err := r.client.Race(ctx, link.Race{Calls: calls, Once: true, Hurried: true, Patience: r.net.Period / 60})
 		if err == nil {
+			r.accepted.note(round, logs[answers[0].Index], answers[0].Body)
 			r.shun(intake, logs[:answers[0].Index])
 			return nil
 		}

@@ -65,6 +65,8 @@ type Replica struct {
 	*link.Mux
 	clock *clerk.Clock
 	vault *vault
+
+	reported reportedLengths // at position 1
 }
 
 // New sets up a replica's routes. Other positions learn only an offer and a
@@ -73,6 +75,7 @@ func New(cfg Config) *Replica {
 	p := cfg.Self.Position
 	r := &Replica{Config: cfg, Mux: link.NewMux(p, cfg.Client), clock: clerk.New(cfg.Net, p, cfg.Client).Clock}
 	r.vault = newVault(cfg, r.clock)
+	r.reported.rounds = map[uint64][]int{}
 	r.Diary.Follow(r.clock.Now, func(report *health.Report) { report.Majority = r.Ledger.Healthy() })
 	own := func(role network.Role) link.Group { return link.Group{Position: p, Role: role} }
 	replicas, workers, gateways := own(network.Replica), own(network.Worker), own(network.Gateway)
@@ -94,6 +97,7 @@ func New(cfg Config) *Replica {
 		serveRecord(r, record.Intake, workers, gateways)
 		serveRecord(r, record.Outcome, workers, gateways, own(network.Operator))
 		r.Handle("/history/{round}", 0, r.near(r.serveHistory), gateways)
+		r.Handle("/accepted/{round}", record.MaxSize, r.near(r.serveAccepted), gateways)
 	}
 	if p < onion.Positions {
 		r.Handle("/replies/{round}", record.MaxSize, r.near(r.serveReplies), workers)

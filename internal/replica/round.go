@@ -337,13 +337,17 @@ func (r round) sealLog(ctx context.Context, i int, pair [2]record.Holder) (mix.S
 		}
 	}
 	_, err := r.Client.First(ctx, link.Race{Calls: calls, Width: 2})
+
+	// The loser of the race may still answer, and must not wait for checkRollback.
 	mu.Lock()
-	defer mu.Unlock()
-	source, ok := intake.Choose(copies[0], copies[1])
+	answered := copies
+	mu.Unlock()
+
+	source, ok := intake.Choose(answered[0], answered[1])
 	if !ok {
 		return source, errors.Join(errors.New("no copy is known to be complete"), err)
 	}
-	return source, nil
+	return source, r.checkRollback(ctx, i, answered, source.Len)
 }
 
 // commit waits until two workers have synced each shard's replies, and its page

@@ -147,13 +147,14 @@ func (r *round) serveAppend(h holding, req link.Request) ([]byte, error) {
 		return nil, link.ErrBadRequest
 	}
 	h.touch()
-	return nil, h.Append(r.ctx, req.Body, func(offset int, onions []byte) error {
+	err := h.Append(r.ctx, req.Body, func(offset int, onions []byte) error {
 		_, err := r.Client.Do(r.ctx, link.Call{To: h.tail, Path: fmt.Sprintf("/copy/%d/%d/%d", r.number, req.I, offset), Body: onions})
 		if err == nil {
 			h.touch()
 		}
 		return err
 	})
+	return binary.BigEndian.AppendUint32(nil, uint32(h.Confirmed())), err
 }
 
 func (r *round) serveCopy(h holding, req link.Request) ([]byte, error) {

@@ -239,6 +239,10 @@ func (w *world) reclaim() {
 
 // verdict makes the checks that need the whole run.
 func (w *world) verdict(s schedule) {
+	// Schedules keep to the fault model, so this would be a false alarm that costs a round.
+	if slices.ContainsFunc(w.story, func(line string) bool { return strings.Contains(line, "disks were rolled back") }) {
+		w.breach("a replica reported a rollback of two disks")
+	}
 	for at, u := range w.uploads {
 		w.judgeUpload(s, at[0], at[1], u)
 		if at[1] == knocker {
