@@ -16,6 +16,8 @@ made before there was any product code; their programs are not in this repositor
 | [shuffle](shuffle.md) | Sort by a keyed hash, in one exchange of padded cells: 19% padding at 32 shards, and 27% at the last position |
 | [intake](intake.md) | A head and a tail for each shard, so the first of two answers seals it. Outcomes are claimed by a 16-byte digest |
 | [ledger](ledger.md) | Write-once records on etcd, and three safe ways to restart. None lost in 59,705 rounds of random faults |
+| [long-stalls](long-stalls.md) | Keep a run-length encoded list of the rounds that never committed, so that a stall of any length ends in *aborted* |
+| [rolled-back-intake](rolled-back-intake.md) | Two old disks cannot show that they are old. Gateways report what they saw accepted, and the round aborts |
 | [stand-ins](stand-ins.md) | Pull each piece, and ask the next worker after 1.5 s of silence. No coordinator |
 | [clocks](clocks.md) | Every server goes by the median of three replicas. With the fastest, 39 of 200 schedules failed |
 | [board](board.md) | Position 1 pulls knocks straight from position 3, and keeps them for a day. About 0.01 s more a round, at 20,000 clients |
@@ -79,6 +81,7 @@ made before there was any product code; their programs are not in this repositor
 | | |
 |---|---|
 | [checker](checker.md) | Record every frame, and judge by the mailbox rule alone: about 140 bytes a client a round |
+| [noise-and-clocks-in-the-lab](noise-and-clocks-in-the-lab.md) | Count the noise from the ledgers in every run, and convert each load host's record to position 1's time |
 | [fault-injection](fault-injection.md) | Fail the real program from outside, with no root. Every run, the failed ones too; 15 s is met with under a second to spare |
 | [simulation](simulation.md) | The real servers on a fake clock, network and disk: 10,000 schedules with no violation, after a first run with 13 failures |
 | [real-machines](real-machines.md) | Forty rounds of power cuts and other faults on 28 machines, twice. No violation; two rounds still missed 15 s |
