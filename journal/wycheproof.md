@@ -13,7 +13,7 @@ target known mistakes. They found no defect here, and now run in every `go test`
 The onion's key schedule is the only HKDF that we compute ourselves. Its labels are fixed, so the HKDF vectors cannot enter it directly. The 12 that
 `hmac16` leaves out have salts of 33 to 64 bytes, which it cannot take as keys, or ask for too much output.
 
-**Do the tests catch bugs?** We planted 16, one at a time, and each was caught: a changed instruction in each of the ten assembly functions that these packages call,
+**Do the tests catch bugs?** We planted 16, one at a time, and each was caught: a changed instruction in each of ten assembly functions,
 a mistake in the portable X25519 and HMAC, and four mistakes confined to the last lane. Two of them first showed at vectors 32 (a zero result in lane 7) and 66 (a set top bit).
 
 **How the vectors get here.** Copying the four files would have left them without a checksum or a way to update. Fetching them during the test would have

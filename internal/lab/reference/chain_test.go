@@ -206,18 +206,18 @@ func checkLate(n *network, set *keySet) error {
 // checkFetchRange asks for a committed round's last page, at and beyond the edges of the range.
 func checkFetchRange(n *network, round uint64) error {
 	pages := uint16(n.at(round).Position[0].Shards)
-	fetch := func(page uint16, leaf uint32) (frame, error) {
+	fetch := func(page uint16, box uint32) (frame, error) {
 		c, err := n.dial(0, time.Now().Add(time.Minute))
 		if err != nil {
 			return frame{}, err
 		}
 		defer c.Close()
-		c.Write(fetchFrame(round, page, leaf).encode()) // an error shows in the read
+		c.Write(fetchFrame(round, page, box).encode()) // an error shows in the read
 		return c.await(round, typeLeaf, typeRefused)
 	}
 
-	// This network's boards are small, so leaf 1 is in range and past the page's end.
-	f, err := fetch(pages-1, 1)
+	// This network's boards are small, so box 1,024 is in range and past the page's end.
+	f, err := fetch(pages-1, 1024)
 	if err != nil {
 		return err
 	}
@@ -227,9 +227,9 @@ func checkFetchRange(n *network, round uint64) error {
 
 	for _, place := range []struct {
 		page uint16
-		leaf uint32
+		box  uint32
 	}{{pages, 0}, {pages - 1, 1 << 31}} {
-		if f, err := fetch(place.page, place.leaf); !errors.Is(err, errMissed) || strings.Contains(err.Error(), "timeout") {
+		if f, err := fetch(place.page, place.box); !errors.Is(err, errMissed) || strings.Contains(err.Error(), "timeout") {
 			return fmt.Errorf("a fetch of %+v got the frame %x and the error %v, and not a hang-up", place, f.fields, err)
 		}
 	}
