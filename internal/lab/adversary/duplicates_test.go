@@ -79,7 +79,7 @@ func TestDuplicatesAcrossShardsAreRefused(t *testing.T) {
 func (r *round) shardsThatAccept(sealed []byte) (accepting []int) {
 	assignment := nt.Must(logged(r, record.Intake))
 	for log, holders := range assignment.Logs {
-		call := link.Call{To: record.Workers(holders[0].Worker)[0], Path: r.path("append", log), Body: sealed}
+		call := link.Call{To: record.Workers(holders[0].Worker)[0], Path: r.path("append", log), Body: sealed, Limit: 4}
 		var err error
 		poll(r.ctx, 100*time.Millisecond, func() bool {
 			_, err = r.as(1, network.Gateway).Do(r.ctx, call)
