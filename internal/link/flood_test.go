@@ -21,7 +21,7 @@ func (l renumberingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return renumberedConn{conn, <-l.sources}, nil
+	return &renumberedConn{conn, <-l.sources}, nil
 }
 
 type renumberedConn struct {
