@@ -10,12 +10,13 @@ import (
 
 // A Queue holds connections that are not yet authenticated. It limits how many there are
 // (slots), and how many of them compute at once (turns). It shares both fairly between
-// source addresses, so a flood slows down and displaces its own connections first:
+// sources, so a flood slows down and displaces its own connections first:
 //
 //   - When the slots are full, the source that holds the most loses the connection that
 //     has made no progress for longest.
 //   - Turns go to the sources in rotation, and within a source to its oldest connection.
 //
+// A source is a remote address, or a group of addresses that the caller has numbered.
 // Both choices scan every slot, so a queue should have no more than a few hundred.
 type Queue struct {
 	slots int
@@ -23,19 +24,25 @@ type Queue struct {
 	mu        sync.Mutex
 	freeTurns int
 	pending   []*Pending // oldest first
-	sources   map[netip.Addr]*source
+	sources   map[sourceKey]*source
 	clock     uint64 // counts arrivals and turns, to put them in order
 }
 
+// A sourceKey has either an address or a group.
+type sourceKey struct {
+	address netip.Addr
+	group   int
+}
+
 type source struct {
-	address  netip.Addr
+	key      sourceKey
 	slots    int
 	lastTurn uint64
 }
 
 // NewQueue returns an empty queue.
 func NewQueue(slots, turns int) *Queue {
-	return &Queue{slots: slots, freeTurns: turns, sources: map[netip.Addr]*source{}}
+	return &Queue{slots: slots, freeTurns: turns, sources: map[sourceKey]*source{}}
 }
 
 // Source returns the address under which a "host:port" is counted: the IPv4 address, or
@@ -65,14 +72,35 @@ type Pending struct {
 
 // Add gives raw a slot, and closes another connection if there was none free.
 func (q *Queue) Add(raw net.Conn) *Pending {
-	address := Source(raw.RemoteAddr().String())
+	return q.add(raw, sourceKey{address: Source(raw.RemoteAddr().String())})
+}
 
+// AddToGroup is Add for a connection whose address the caller knows to be one of many
+// with the same owner. The whole group gets one source's share.
+func (q *Queue) AddToGroup(raw net.Conn, group int) *Pending {
+	return q.add(raw, sourceKey{group: group})
+}
+
+// Backlogged reports whether one more connection would displace one of the group's that
+// is only waiting for its turn. That never lasts, since turns are short.
+func (q *Queue) Backlogged(group int) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+
+	if len(q.pending) < q.slots {
+		return false
+	}
+	victim := q.victim()
+	return victim.source.key == sourceKey{group: group} && victim.waiter != nil
+}
+
+func (q *Queue) add(raw net.Conn, key sourceKey) *Pending {
 	q.mu.Lock()
 	q.clock++
-	from := q.sources[address]
+	from := q.sources[key]
 	if from == nil {
-		from = &source{address: address, lastTurn: q.clock}
-		q.sources[address] = from
+		from = &source{key: key, lastTurn: q.clock}
+		q.sources[key] = from
 	}
 	from.slots++
 	p := &Pending{Conn: raw, queue: q, source: from, progress: q.clock}
@@ -109,7 +137,7 @@ func (q *Queue) remove(p *Pending) {
 
 	p.source.slots--
 	if p.source.slots == 0 {
-		delete(q.sources, p.source.address)
+		delete(q.sources, p.source.key)
 	}
 
 	if p.waiter != nil {

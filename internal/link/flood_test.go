@@ -38,7 +38,13 @@ func TestAFloodDoesNotDisplaceAPeersHandshake(t *testing.T) {
 	id := network.ID{Position: 1, Role: network.Worker}
 	cert := nt.Must(nt.Issue(founders.Authorities[0], id, time.Now(), time.Hour))
 	tcp := renumberingListener{nt.Must(net.Listen("tcp", "127.0.0.1:0")), make(chan net.IP)}
-	l := newListener(tcp, &tls.Config{Certificates: []tls.Certificate{cert}}, func(tls.ConnectionState) int { return 0 })
+	guest := func(s tls.ConnectionState) int {
+		if s.NegotiatedProtocol == "corrupt" {
+			return 2
+		}
+		return 0
+	}
+	l := newListener(tcp, &tls.Config{Certificates: []tls.Certificate{cert}, NextProtos: []string{"corrupt"}}, guest)
 	defer l.Close()
 
 	connect := func(source net.IP) net.Conn {
@@ -61,4 +67,17 @@ func TestAFloodDoesNotDisplaceAPeersHandshake(t *testing.T) {
 	outlast("one address", func(int) net.IP { return net.IPv4(10, 0, 0, 0) })
 	// The peer has now authenticated once, so its address is known.
 	outlast("many addresses", func(i int) net.IP { return net.IPv4(10, 1, byte(i>>8), byte(i)) })
+
+	corruptAddress := func(i int) net.IP { return net.IPv4(10, 2, byte(i>>8), byte(i)) }
+	corrupt := n.DialTLS(id)
+	corrupt.NextProtos = []string{"corrupt"}
+	for i := range maxStrangers + 10 {
+		conn := tls.Client(connect(corruptAddress(i)), corrupt)
+		if err := conn.Handshake(); err != nil {
+			t.Fatal(err)
+		}
+		nt.Must(l.Accept()).Close()
+		conn.Close()
+	}
+	outlast("a corrupt organisation's many known addresses", corruptAddress)
 }

@@ -28,7 +28,8 @@ const (
 // Handshakes from known addresses have a queue of their own, so that a flood from
 // elsewhere cannot displace them, however many addresses it uses. An address is known if
 // the network description lists it, or if a node has authenticated from it. That gives
-// priority and nothing else: every connection must still authenticate.
+// priority and nothing else: every connection must still authenticate. The queue is shared
+// between organisations, so a corrupt one gains nothing from having many addresses.
 type listener struct {
 	net.Listener
 	server  *connlimit.Server
@@ -39,17 +40,22 @@ type listener struct {
 	closed  chan struct{}
 	close   func() error
 
-	listed map[netip.Addr]bool
+	listed map[netip.Addr]int // see owners
 
 	mu      sync.Mutex
 	guests  map[int]int                 // open connections, by organisation
 	learned map[int]map[netip.Addr]bool // by organisation, so that one cannot push out another's
 }
 
+// A listedAddress is a server's "host:port" in the network description.
+type listedAddress struct {
+	organisation int
+	address      string
+}
+
 // newListener returns a listener whose connections are *accepted, past the handshake.
-// guest says which other organisation a peer belongs to, or 0 for our own. listed holds
-// the peers' addresses, as "host:port".
-func newListener(tcp net.Listener, config *tls.Config, guest func(tls.ConnectionState) int, listed ...string) net.Listener {
+// guest says which other organisation a peer belongs to, or 0 for our own.
+func newListener(tcp net.Listener, config *tls.Config, guest func(tls.ConnectionState) int, listed ...listedAddress) net.Listener {
 	processors := runtime.GOMAXPROCS(0)
 	l := &listener{
 		Listener: tcp,
@@ -59,12 +65,12 @@ func newListener(tcp net.Listener, config *tls.Config, guest func(tls.Connection
 		unknown:  connlimit.NewQueue(maxStrangers, 1),
 		ready:    make(chan net.Conn),
 		closed:   make(chan struct{}),
-		listed:   map[netip.Addr]bool{},
+		listed:   map[netip.Addr]int{},
 		guests:   map[int]int{},
 		learned:  map[int]map[netip.Addr]bool{},
 	}
-	for _, address := range listed {
-		l.listed[connlimit.Source(address)] = true
+	for _, server := range listed {
+		l.listed[connlimit.Source(server.address)] |= 1 << server.organisation
 	}
 	l.close = sync.OnceValue(func() error {
 		close(l.closed)
@@ -99,23 +105,40 @@ func (l *listener) run() {
 		}
 
 		source := connlimit.Source(raw.RemoteAddr().String())
-		pending := l.queueFor(source).Add(raw)
-		go l.admit(pending, source)
+		go l.admit(l.enqueue(raw, source), source)
 	}
 }
 
-func (l *listener) queueFor(source netip.Addr) *connlimit.Queue {
+func (l *listener) enqueue(raw net.Conn, source netip.Addr) *connlimit.Pending {
+	owners := l.owners(source)
+	if owners == 0 {
+		return l.unknown.Add(raw)
+	}
+
+	// A flood from one of our own addresses means that a proxy or NAT hides who is calling.
+	// Displacing the flood would displace our own nodes with it. So accept no faster than
+	// handshakes are answered, and let the rest wait in the kernel's queue.
+	const ourOrganisation = 1 << 0
+	for owners&ourOrganisation != 0 && l.known.Backlogged(owners) {
+		time.Sleep(time.Millisecond)
+	}
+	return l.known.AddToGroup(raw, owners)
+}
+
+// owners returns a set with a bit for each organisation that lists the address or has
+// authenticated from it. Each set is a group of its own in the queue. So a corrupt
+// organisation that lists another's address does not bring it into its own group.
+func (l *listener) owners(source netip.Addr) int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 
-	known := l.listed[source]
-	for _, addresses := range l.learned {
-		known = known || addresses[source]
+	owners := l.listed[source]
+	for organisation, addresses := range l.learned {
+		if addresses[source] {
+			owners |= 1 << organisation
+		}
 	}
-	if known {
-		return l.known
-	}
-	return l.unknown
+	return owners
 }
 
 func (l *listener) admit(pending *connlimit.Pending, source netip.Addr) {

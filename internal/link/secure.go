@@ -89,22 +89,25 @@ func ServeTLS(server *http.Server, l net.Listener, node *config.Node, only *Grou
 			}
 		}
 	}
-	guest := func(s tls.ConnectionState) int {
-		if from := Peer(&s); from.Position != node.ID.Position {
-			return from.Position
-		}
+	guest := func(s tls.ConnectionState) int { return organisation(node, Peer(&s).Position) }
+	return server.Serve(newListener(l, cfg, guest, serverAddresses(node)...))
+}
+
+// organisation numbers a position as a listener does: 0 is the node's own.
+func organisation(node *config.Node, position int) int {
+	if position == node.ID.Position {
 		return 0
 	}
-	return server.Serve(newListener(l, cfg, guest, serverAddresses(node.Net)...))
+	return position
 }
 
 // serverAddresses lists every server in the newest description.
-func serverAddresses(n *network.Network) []string {
-	var addresses []string
-	for _, position := range n.Newest().Positions {
+func serverAddresses(node *config.Node) []listedAddress {
+	var listed []listedAddress
+	for i, position := range node.Net.Newest().Positions {
 		for _, server := range slices.Concat(position.Replicas, position.Workers, position.Gateways) {
-			addresses = append(addresses, server.Address)
+			listed = append(listed, listedAddress{organisation(node, i+1), server.Address})
 		}
 	}
-	return addresses
+	return listed
 }

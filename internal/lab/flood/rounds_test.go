@@ -31,7 +31,7 @@ type attack func(ctx context.Context, c *cluster.Cluster, p port) int64
 // 100 MB, a peer can still make a new connection, and a client's every round commits.
 func TestFloodsCostNoRoundAndLittleMemory(t *testing.T) {
 	nt.Slow(t)
-	if probe, err := dialFrom(t.Context(), 0, listen(t)); err != nil {
+	if probe, err := dialFrom(t.Context(), attackerAddress(0), listen(t)); err != nil {
 		t.Skip("this system has only one loopback address:", err)
 	} else {
 		probe.Close()
@@ -47,6 +47,7 @@ func TestFloodsCostNoRoundAndLittleMemory(t *testing.T) {
 		{"unfinished handshake messages", beginMessages},
 		{"P-521 hellos", replayHello(tls.CurveP521, 500, 1)},
 		{"ordinary hellos from many addresses", replayHello(tls.X25519MLKEM768, 1000, 1000)},
+		{"ordinary hellos from the nodes' own address", replayHello(tls.X25519MLKEM768, 1000, 0)},
 	}
 	for _, a := range attacks {
 		t.Run(a.name, func(t *testing.T) { withstand(t, a.run) })
@@ -162,10 +163,14 @@ func connect(p port, cert tls.Certificate) error {
 	return err
 }
 
-// dialFrom connects from the attacker's nth address. The nodes are all on 127.0.0.1.
-// The connection is closed when ctx ends, at the latest.
-func dialFrom(ctx context.Context, nth int, address string) (net.Conn, error) {
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 66, byte(nth/250), byte(nth%250+1))}}
+// nodeAddress is where all the nodes are.
+var nodeAddress = net.IPv4(127, 0, 0, 1)
+
+func attackerAddress(nth int) net.IP { return net.IPv4(127, 66, byte(nth/250), byte(nth%250+1)) }
+
+// dialFrom returns a connection that is closed when ctx ends, at the latest.
+func dialFrom(ctx context.Context, source net.IP, address string) (net.Conn, error) {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: source}}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -184,14 +189,19 @@ func (c boundConn) Close() error {
 	return c.Conn.Close()
 }
 
-// repeat keeps some sockets busy with one step each, on a new connection every time.
+// repeat keeps some sockets busy with one step each, on a new connection every time. The
+// attacker has so many addresses of its own; with none, it uses that of the nodes.
 func repeat(ctx context.Context, p port, sockets, addresses int, step func(net.Conn)) int64 {
 	var attempts atomic.Int64
 	var running sync.WaitGroup
 	for i := range sockets {
+		source := nodeAddress
+		if addresses > 0 {
+			source = attackerAddress(i % addresses)
+		}
 		running.Go(func() {
 			for ctx.Err() == nil {
-				if conn, err := dialFrom(ctx, i%addresses, p.address); err == nil {
+				if conn, err := dialFrom(ctx, source, p.address); err == nil {
 					attempts.Add(1)
 					step(conn)
 					conn.Close()
@@ -240,7 +250,7 @@ func (c *volleyConn) Write(b []byte) (int, error) {
 // hold opens connections one at a time, and keeps them until ctx ends.
 func hold(ctx context.Context, p port, count int, step func(net.Conn)) (attempts int64) {
 	for range count {
-		if conn, err := dialFrom(ctx, 0, p.address); err == nil {
+		if conn, err := dialFrom(ctx, attackerAddress(0), p.address); err == nil {
 			attempts++
 			step(conn)
 		}
