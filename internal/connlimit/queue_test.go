@@ -77,6 +77,7 @@ func TestHandshakesComputeInTurnsThatRotateBetweenSources(t *testing.T) {
 		}
 		connect("peer", "192.0.2.1")
 		time.Sleep(time.Minute)
+		synctest.Wait()
 
 		close(served)
 		var order []string
