@@ -65,7 +65,7 @@ type Pending struct {
 	source *source
 
 	// The queue's lock guards the rest.
-	progress uint64    // the queue's clock at its arrival or its latest turn
+	progress time.Time // its arrival or its latest turn
 	waiter   chan bool // not nil while it waits; receives whether it got a turn
 	left     bool
 }
@@ -81,8 +81,13 @@ func (q *Queue) AddToGroup(raw net.Conn, group int) *Pending {
 	return q.add(raw, sourceKey{group: group})
 }
 
+// gracePeriod is how long a peer may take to answer before it counts as stalled. It
+// covers a long round trip and a busy machine.
+const gracePeriod = 500 * time.Millisecond
+
 // Backlogged reports whether one more connection would displace one of the group's that
-// is only waiting for its turn. That never lasts, since turns are short.
+// has not stalled: it is waiting for its turn, or has made progress within gracePeriod.
+// That never lasts if no more are added, since turns are short.
 func (q *Queue) Backlogged(group int) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -91,7 +96,10 @@ func (q *Queue) Backlogged(group int) bool {
 		return false
 	}
 	victim := q.victim()
-	return victim.source.key == sourceKey{group: group} && victim.waiter != nil
+	if victim.source.key != (sourceKey{group: group}) {
+		return false
+	}
+	return victim.waiter != nil || time.Since(victim.progress) < gracePeriod
 }
 
 func (q *Queue) add(raw net.Conn, key sourceKey) *Pending {
@@ -103,7 +111,7 @@ func (q *Queue) add(raw net.Conn, key sourceKey) *Pending {
 		q.sources[key] = from
 	}
 	from.slots++
-	p := &Pending{Conn: raw, queue: q, source: from, progress: q.clock}
+	p := &Pending{Conn: raw, queue: q, source: from, progress: time.Now()}
 	q.pending = append(q.pending, p)
 
 	var evicted *Pending
@@ -123,7 +131,7 @@ func (q *Queue) victim() *Pending {
 	victim := q.pending[0]
 	for _, p := range q.pending[1:] {
 		excess := p.source.slots - victim.source.slots
-		if excess > 0 || (excess == 0 && p.progress < victim.progress) {
+		if excess > 0 || (excess == 0 && p.progress.Before(victim.progress)) {
 			victim = p
 		}
 	}
@@ -207,7 +215,7 @@ func (q *Queue) grantTurn() {
 
 	q.freeTurns--
 	q.clock++
-	next.progress = q.clock
+	next.progress = time.Now()
 	next.source.lastTurn = q.clock
 	next.waiter <- true
 	next.waiter = nil

@@ -93,3 +93,28 @@ func TestHandshakesComputeInTurnsThatRotateBetweenSources(t *testing.T) {
 		}
 	})
 }
+
+// A connection that is not waiting for a turn may only be waiting for a round trip.
+func TestAGroupIsBackloggedUntilAConnectionStalls(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		q := NewQueue(2, 1)
+		for range 2 {
+			if q.Backlogged(1) {
+				t.Error("a queue with a free slot is backlogged")
+			}
+			_, far := net.Pipe()
+			q.AddToGroup(far, 1)
+		}
+
+		if !q.Backlogged(1) {
+			t.Error("a connection that has just arrived would be displaced")
+		}
+		if q.Backlogged(2) {
+			t.Error("one group's connections hold up another's")
+		}
+		time.Sleep(gracePeriod)
+		if q.Backlogged(1) {
+			t.Error("a stalled connection holds up its group")
+		}
+	})
+}
