@@ -52,6 +52,7 @@ made before there was any product code; their programs are not in this repositor
 |---|---|
 | [leaving-a-gateway](leaving-a-gateway.md) | Leave a silent gateway 9 s after the deadline, stay with one that says it waits, and try eight others quickly |
 | [hostile-clients](hostile-clients.md) | Limit handshakes by processor and not by rate, keep a lobby, and seal after a lull. A storm ends in 11.9 s, not 22.5 |
+| [before-authentication](before-authentication.md) | Meter the bytes below TLS, on every listener and dial. Attacks that took a node 2 to 4 GB now take under 80 MB |
 | [storms](storms.md) | Accept no faster than hellos are answered: 62,000 clients on one core are seated in 40 to 45 s, not 64 or more |
 
 ## The messenger
