@@ -177,7 +177,7 @@ func (r *round) appendLate(workers []network.ID) {
 	sealed := r.wrap(r.route, late, nil).sealed // its home is one of the shards
 	for i := range shards * network.LogsPerShard {
 		for _, id := range workers {
-			call := link.Call{To: id, Path: r.path("append", i), Body: sealed}
+			call := link.Call{To: id, Path: r.path("append", i), Body: sealed, Limit: limit}
 			if _, err := r.as(1, network.Gateway).Do(r.ctx, call); err == nil {
 				r.t.Errorf("%v accepted an onion for log %d after output had left", id, i)
 			}

@@ -29,9 +29,9 @@ import (
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal received input replies outcome ended news")
+	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal received input replies outcome history ended news")
 	publicFields = strings.Fields(`UnixNano Healthy Format Edition Secret Offer Key Shards Network Round Offers Keys
-		Signatures Worker Boot Len Digest State Committed Keepers Behind HomeKey Logs UpstreamKey`)
+		Signatures Worker Boot Len Digest State Committed Keepers Below Aborted Behind HomeKey Logs UpstreamKey`)
 	// These have one length of request and of answer; a share has two.
 	fixedRoutes = strings.Fields("secret share signature boot keep ping")
 
@@ -123,7 +123,11 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = got == 0
 		case isPiece:
 			ok = asked == requestSize(x) && (got == size || size < 0)
-		case x.route == "append", x.route == "copy":
+		case x.route == "append": // the answer is the log's length
+			ok = asked%onion.Size == 0 && got == 4
+		case x.route == "accepted": // the logs' lengths
+			ok = json.Unmarshal(x.request.body, new([]int)) == nil && got == 0
+		case x.route == "copy":
 			ok = asked%onion.Size == 0 && got == 0
 		case x.route == "board", x.route == "page", x.route == "leaf": // bare boxes, which any reader can count
 			ok = asked == requestSize(x) && got%onion.BoxSize == 0
