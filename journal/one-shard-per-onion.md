@@ -61,3 +61,19 @@ the period, not 100 ms. And there are three times as many logs to create and sea
 
 While reading for other hints we also saw that a cell's padding could be memory that had never been written, which is slower to send. That would
 show how full a cell is. We did not measure it; the padding is now written.
+
+## What an independent attack on this change found
+
+**Repeated tags amplified the sort.** The adversary cannot copy Alice's onion any more, but it can wrap one result of *its own* 280,000 times, in a
+shard that is distinct, ordered and logged. If her tag fell next to that one, the sort moved her past the whole run, and the scatter took 34.52 ms
+instead of 33.64. The output then shows the one or two onions that could be hers. The reviewer estimated that with 20 timings a round this spends
+the privacy budget ten times too fast. We had assumed that the adversary's own onions can tell it nothing.
+
+Equal tags are now grouped before the sort, in a hash table whose hash is new each time. A table indexed by the tag itself would have brought
+the leak back, since tags become public. `TestLeakOfRepeatedTags` times the sort alone: 5,048 µs against 6,031 before, and 2,734 against 2,733 after.
+
+**One client could fill a shard.** Copies of an onion all have one home. With 3 shards, 12,384 copies left 209 of 600 other uploads out. A log's head
+now acknowledges a copy without storing it again.
+
+The reviewer found no leak in the time of the replies by slot (at most 6 µs in 9,900), and did not measure pings, page faults or metrics. It also
+found that two fuzz tests had become weaker with this change; both were restored.

@@ -120,3 +120,20 @@ func TestGroundIDsCostFewReads(t *testing.T) {
 		}
 	}
 }
+
+// Every copy of an onion has the same home shard. If each took room there, one client
+// could shut out everyone else whose home it is.
+func TestCopiesOfAnOnionTakeNoRoom(t *testing.T) {
+	log := Create(disk.Dir(t.TempDir()), "log", 2)
+	forward := func(int, []byte) error { return nil }
+	copies := make([]byte, 100*onion.Size)
+	another := bytes.Repeat([]byte{1}, onion.Size)
+	for _, batch := range [][]byte{copies, copies, another, copies} {
+		if err := log.Append(t.Context(), batch, forward); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := log.Seal().Len; got != 2 {
+		t.Errorf("the log has %d onions, want 2", got)
+	}
+}

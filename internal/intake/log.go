@@ -14,7 +14,9 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"hash/maphash"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/disk"
@@ -31,14 +33,16 @@ const (
 )
 
 var (
-	errSealed = errors.New("the shard is sealed")
-	errFull   = errors.New("the shard is full")
+	errSealed    = errors.New("the shard is sealed")
+	errNotOnions = errors.New("a batch must be whole onions")
+	errFull      = errors.New("the shard is full")
 )
 
 // A Log is one holder's copy of one shard. It is safe for concurrent use.
 type Log struct {
 	folder disk.Folder
 	name   string
+	seed   maphash.Seed
 	limit  int // in bytes, like every length below
 
 	writing chan struct{} // held while writing to disk
@@ -48,6 +52,7 @@ type Log struct {
 	mu        sync.Mutex
 	data      []byte // only ever appended to, so any prefix can be shared
 	expected  int
+	offsets   map[uint64]int32 // at the head: the index of each onion, by its hash
 	confirmed int
 	digest    hash.Hash // of the confirmed onions, so that sealing takes no time
 	sealed    bool
@@ -69,6 +74,7 @@ const (
 func Create(folder disk.Folder, name string, limit int) *Log {
 	return &Log{
 		folder: folder, name: name, limit: limit * onion.Size, state: Whole, digest: sha256.New(),
+		seed: maphash.MakeSeed(), offsets: map[uint64]int32{},
 		writing: make(chan struct{}, 1), broken: folder.Write(name, nil),
 	}
 }
@@ -107,7 +113,7 @@ func (l *Log) CatchUp(onions []byte) (err error) {
 // After an error they may still end up in the round. forward calls the tail's
 // Copy. Batches that arrive during one sync share the next.
 func (l *Log) Append(ctx context.Context, onions []byte, forward func(offset int, onions []byte) error) error {
-	end, err := l.add(onions)
+	end, err := l.addNew(onions)
 	if err != nil {
 		return err
 	}
@@ -127,23 +133,49 @@ func (l *Log) Append(ctx context.Context, onions []byte, forward func(offset int
 	})
 }
 
-func (l *Log) add(onions []byte) (end int, err error) {
+// addNew appends the onions that the log does not have yet, and returns its length.
+// All copies of an onion have one home shard, so without this a client could fill
+// that shard by sending one onion again and again.
+func (l *Log) addNew(onions []byte) (end int, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	end = len(l.data) + len(onions)
+	if len(onions)%onion.Size != 0 {
+		return 0, errNotOnions
+	}
+	if l.sealed {
+		return 0, errSealed
+	}
+
+	for o := range slices.Chunk(onions, onion.Size) {
+		hash := maphash.Bytes(l.seed, o)
+		index, known := l.offsets[hash]
+		if known && bytes.HasPrefix(l.data[int(index)*onion.Size:], o) {
+			continue
+		}
+		if err := l.add(o); err != nil {
+			return 0, err
+		}
+		l.offsets[hash] = int32(len(l.data)/onion.Size - 1)
+	}
+	return len(l.data), nil
+}
+
+// add appends onions. The caller holds l.mu.
+func (l *Log) add(onions []byte) error {
+	end := len(l.data) + len(onions)
 	switch {
 	case len(onions)%onion.Size != 0:
-		return 0, errors.New("a batch must be whole onions")
+		return errNotOnions
 	case l.sealed:
-		return 0, errSealed
+		return errSealed
 	case end > l.limit || end-l.confirmed > MaxBacklog*onion.Size:
-		return 0, errFull
+		return errFull
 	}
 	if end > l.expected/16 && cap(l.data) < l.expected {
 		l.data = append(make([]byte, 0, l.expected), l.data...)
 	}
 	l.data = append(l.data, onions...)
-	return end, nil
+	return nil
 }
 
 // Copy is the tail's side: it syncs the head's onions from an offset on. The
@@ -154,7 +186,10 @@ func (l *Log) Copy(ctx context.Context, offset int, onions []byte) error {
 		if have < 0 {
 			return errors.New("the batch would leave a gap")
 		}
-		if _, err := l.add(onions[min(have, len(onions)):]); err != nil {
+		l.mu.Lock()
+		err := l.add(onions[min(have, len(onions)):])
+		l.mu.Unlock()
+		if err != nil {
 			return err
 		}
 		data := l.All()
@@ -253,6 +288,7 @@ func (l *Log) Seal() Sealed {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sealed = true
+	l.offsets = nil
 	return Sealed{l.source(), l.state}
 }
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -131,9 +132,59 @@ type entry struct {
 	index int32
 }
 
-// sorted returns the entries in order of tag. Tags are uniform over their range,
-// and nobody can aim them, so one pass of counting leaves only tiny groups to sort.
+// sorted returns the entries in order of tag.
+//
+// Only the first entry with each tag takes part in the sort. A sender can repeat a
+// tag of its own 100,000 times, and the time to sort those would otherwise show
+// whether Alice's tag lies next to it. The output then shows which onion that is.
 func sorted(entries []entry) []entry {
+	defer clear(entries) // a copy of the permutation
+	distinct, next := groupByTag(entries)
+	defer clear(next)
+	distinct = sortDistinct(distinct)
+	defer clear(distinct)
+
+	out := make([]entry, 0, len(entries))
+	for _, first := range distinct {
+		for k := first.index; k != endOfGroup; k = next[k] {
+			out = append(out, entry{first.tag, entries[k].index})
+		}
+	}
+	return out
+}
+
+const endOfGroup = -1
+
+// groupByTag returns each tag once, with the position in entries at which its group
+// begins. next links each entry to the following one of its group.
+func groupByTag(entries []entry) (distinct []entry, next []int32) {
+	// An open-addressing hash table of positions in distinct, plus one. Its hash is
+	// new each time, so which tags collide in it says nothing about the tags.
+	size := bits.Len(uint(2 * len(entries)))
+	table := make([]int32, 1<<size)
+	multiplier := rand.Uint64() | 1
+
+	distinct = make([]entry, 0, len(entries))
+	next = make([]int32, len(entries))
+	for k, e := range slices.Backward(entries) {
+		slot := int((e.lo * multiplier) >> (64 - size))
+		for table[slot] != 0 && distinct[table[slot]-1].tag != e.tag {
+			slot = (slot + 1) & (len(table) - 1)
+		}
+		if table[slot] == 0 {
+			distinct = append(distinct, entry{e.tag, endOfGroup})
+			table[slot] = int32(len(distinct))
+		}
+		group := &distinct[table[slot]-1]
+		next[k] = group.index
+		group.index = int32(k)
+	}
+	return distinct, next
+}
+
+// sortDistinct sorts entries whose tags all differ. Those are uniform over their range,
+// and nobody can aim them, so one pass of counting leaves only tiny groups to sort.
+func sortDistinct(entries []entry) []entry {
 	defer clear(entries) // a copy of the permutation
 	low, high := ^uint64(0), uint64(0)
 	for _, e := range entries {

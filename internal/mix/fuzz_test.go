@@ -107,7 +107,14 @@ func FuzzCell(f *testing.F) {
 		if _, err := s.Gather(cells, s.logged); err == nil && named[0] != s.peeled.source {
 			t.Fatal("a cell of another input was gathered")
 		}
-		if b, err := s.Gather(cells, s.logged); err == nil {
+		// Give the cell a record of the length that it claims, so that any length is tried.
+		if named == nil {
+			return
+		}
+		logged := Input{Shards: []Manifest{named}}
+		cells[0] = slices.Clone(cell)
+		putHeader(cells[0], logged.Source(0), usedSlots(cell))
+		if b, err := s.Gather(cells, logged); err == nil {
 			if back := must(b.Return(make([]byte, b.RepliesSize()))); len(back[0]) != s.BackCellSize(named[0].Len) {
 				t.Fatal("the back cell has the wrong size")
 			}

@@ -302,3 +302,27 @@ func bucketOf(r *Round, core onion.Core) int {
 	r.tag(tags[:], core[:], func(int) bool { return true })
 	return tags[0].bucket(r.Buckets)
 }
+
+// The adversary repeats a tag of its own. Does the sort take longer if Alice's is next to it?
+func TestLeakOfRepeatedTags(t *testing.T) {
+	const repeats, others = 280_000, 5000
+	until := measuring(t)
+	repeated := tag{mrand.Uint64(), mrand.Uint64()}
+	entries := slices.Repeat([]entry{{tag: repeated}}, 1+repeats)
+	for range others {
+		entries = append(entries, entry{tag: tag{mrand.Uint64(), mrand.Uint64()}})
+	}
+
+	var took [2][]float64
+	for time.Now().Before(until) {
+		for _, k := range mrand.Perm(len(took)) {
+			input := slices.Clone(entries)
+			input[0].tag = tag{repeated.hi + [...]uint64{1 << 63, 1 << 30}[k], mrand.Uint64()}
+			runtime.GC()
+			start := time.Now()
+			sorted(input)
+			took[k] = append(took[k], float64(time.Since(start).Microseconds()))
+		}
+	}
+	t.Logf("%d sorts each: %.0f µs with her tag far away, %.0f µs with it next door", len(took[0]), median(took[0]), median(took[1]))
+}

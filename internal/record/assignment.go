@@ -22,7 +22,7 @@ import (
 // are set aside before they are opened.
 type Assignment struct {
 	// HomeKey chooses the home shards. Clients do not know it, so they cannot
-	// prepare onions that fill one shard. Privacy does not depend on its secrecy.
+	// prepare distinct onions that fill one shard. Privacy does not depend on its secrecy.
 	HomeKey [16]byte
 	// Logs holds the head and the tail of each intake log. See LogsOf.
 	Logs [][2]Holder

@@ -2,6 +2,7 @@ package worker_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/harborline/deaddrop/internal/link"
 	"github.com/harborline/deaddrop/internal/link/linktest"
 	"github.com/harborline/deaddrop/internal/mix"
+	"github.com/harborline/deaddrop/internal/mix/mixtest"
 	"github.com/harborline/deaddrop/internal/network"
 	nt "github.com/harborline/deaddrop/internal/network/networktest"
 	"github.com/harborline/deaddrop/internal/onion"
@@ -42,14 +44,16 @@ func newLone(n *network.Network, position int, folder disk.Folder, piece []byte)
 		"/secret/1": secret[:],
 		"/intake/1": record.Intake.Encode(nt.Must(record.NewAssignment(2, []record.Holder{{Worker: 0}, {Worker: 1}}, rand.NewChaCha8([32]byte{})))),
 	}}
-	// Each shard of position 1 is empty. Elsewhere, each is what the neighbour answers.
-	input := mix.Input{}
-	shard := slices.Repeat(mix.Manifest{mix.SourceOf(nil, onion.Size)}, network.LogsPerShard)
-	if position > 1 {
-		onions := piece[copy(input.UpstreamKey[:], piece):]
-		shard = mix.Manifest{mix.SourceOf(onions, onion.SizeAt(position))}
+	// Each shard of position 1 is empty. Elsewhere the shards are what the neighbour answers.
+	var input mix.Input
+	for i := range 2 {
+		shard := slices.Repeat(mix.Manifest{mix.SourceOf(nil, onion.Size)}, network.LogsPerShard)
+		if position > 1 {
+			onions := l.output(position, i)[mix.OutputHeaderSize:]
+			shard = mix.Manifest{mix.SourceOf(onions, onion.SizeAt(position))}
+		}
+		input.Shards = append(input.Shards, shard)
 	}
-	input.Shards = []mix.Manifest{shard, shard}
 	l.records["/input/1"] = record.Input.Encode(input)
 
 	l.Worker = worker.New(worker.Config{
@@ -59,10 +63,20 @@ func newLone(n *network.Network, position int, folder disk.Folder, piece []byte)
 	return l
 }
 
+// output is the previous position's answer for a shard: the piece, cut into onions and
+// put in order, so that the worker goes on to mix them.
+func (l *lone) output(position, shard int) []byte {
+	var upstream mixtest.Upstream
+	onions := slices.Collect(slices.Chunk(l.piece, onion.SizeAt(position)))
+	return upstream.Output(upstream.Arrange(onions, 2)[shard])
+}
+
 func (l *lone) answer(ctx context.Context, to network.ID, path string, body []byte) []byte {
 	switch {
 	case path == "/time":
 		return linktest.Pulse()
+	case linktest.Route(path) == "output":
+		return l.output(l.Self.Position, int(path[len(path)-1]-'0'))
 	case to.Position != l.Self.Position:
 		return l.piece
 	case to.Role == network.Worker:
@@ -99,6 +113,14 @@ func TestALoneWorkerHasPiecesToGiveAway(t *testing.T) {
 			t.Error("it has no output; bring newLone's records up to date")
 		}
 	})
+	bubble.Test(t, func(t *testing.T) {
+		previous := network.ID{Position: 2, Role: network.Worker}
+		l := newLone(n, 3, disk.Dir(t.TempDir()), make([]byte, onion.SizeAt(3)))
+		shard := mixtest.Upstream{}.ShardOf(l.piece, 2)
+		if len(l.call(t, previous, fmt.Sprint("/reply/1/", shard), l.keys[:])) != onion.ReplySizeAt(3) {
+			t.Error("it does not answer the previous position's onion; bring newLone's records up to date")
+		}
+	})
 }
 
 // Output goes only to the next position's workers, replies only to the previous
@@ -114,10 +136,10 @@ func FuzzRoutes(f *testing.F) {
 	f.Add(uint8(0), "gateway0.p1", "/append/1/0", make([]byte, onion.Size), []byte{})
 	f.Add(uint8(0), "gateway0.p1", "/lookup/1/0", make([]byte, 16), []byte{})
 	f.Add(uint8(0), "worker1.p1", "/copy/1/1/0", make([]byte, onion.Size), []byte{})
-	f.Add(uint8(1), "worker0.p3", "/output/1/0", []byte{}, make([]byte, mix.OutputHeaderSize))
-	f.Add(uint8(1), "replica0.p2", "/received/1/0", []byte{}, make([]byte, mix.OutputHeaderSize+onion.SizeAt(2)))
-	f.Add(uint8(2), "worker0.p2", "/reply/1/1", []byte{}, make([]byte, mix.OutputHeaderSize))
-	f.Add(uint8(2), "worker0.p1", "/board/1/1", []byte{}, make([]byte, mix.OutputHeaderSize))
+	f.Add(uint8(1), "worker0.p3", "/output/1/0", []byte{}, make([]byte, onion.SizeAt(2)))
+	f.Add(uint8(1), "replica0.p2", "/received/1/0", []byte{}, make([]byte, onion.SizeAt(2)))
+	f.Add(uint8(2), "worker0.p2", "/reply/1/1", []byte{}, make([]byte, onion.SizeAt(3)))
+	f.Add(uint8(2), "worker0.p1", "/board/1/1", []byte{}, make([]byte, onion.SizeAt(3)))
 	f.Add(uint8(0), "replica0.p1", "/keep/1/1", []byte{}, make([]byte, onion.BoxSize))
 	for _, path := range []string{"/leaf/1/0/0", "/ended/1", "/page/1/0", "/shelf"} {
 		f.Add(uint8(0), "gateway0.p1", path, []byte{}, []byte{})
@@ -128,10 +150,11 @@ func FuzzRoutes(f *testing.F) {
 		p := int(index)%onion.Positions + 1
 		bubble.Test(t, func(t *testing.T) {
 			l := newLone(n, p, folder, piece)
-			if from.Position != p && len(body) == 0 {
+			route := linktest.Route(path)
+			if slices.Contains([]string{"output", "reply", "board"}, route) && len(body) == 0 {
 				body = l.keys[:] // the fuzzer would never guess it
 			}
-			answer, route := l.call(t, from, path, body), linktest.Route(path)
+			answer := l.call(t, from, path, body)
 			neighbour := from.Role == network.Worker && (route == "output" && from.Position == p+1 || route == "reply" && from.Position == p-1 ||
 				route == "board" && from.Position == 1 && p == 3)
 			if answer != nil && from.Position != p && !neighbour {
