@@ -29,9 +29,9 @@ import (
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal received input replies outcome history ended news")
+	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal received input replies outcome history ended")
 	publicFields = strings.Fields(`UnixNano Healthy Format Edition Secret Offer Key Shards Network Round Offers Keys
-		Signatures Worker Boot Len Digest State Committed Keepers Below Aborted Behind HomeKey Logs UpstreamKey`)
+		Signatures Worker Boot Len Digest State Committed Keepers Below Aborted HomeKey Logs UpstreamKey`)
 	// These have one length of request and of answer; a share has two.
 	fixedRoutes = strings.Fields("secret share signature boot keep ping")
 
@@ -133,6 +133,8 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = asked == requestSize(x) && got%onion.BoxSize == 0
 		case x.route == "shelf": // round numbers
 			ok = asked == 0 && got%8 == 0
+		case x.route == "news": // a version, a flag and an empty description, since nothing is published
+			ok = onlyPublicFields(x.request.body) && got == 5
 		case x.route == "lookup":
 			ok = got == asked/intake.IDSize*intake.AnswerSize
 		case slices.Contains(jsonRoutes, x.route):
