@@ -163,6 +163,8 @@ func (s *side) look(partner *side) {
 		s.bed.Fatalf("what arrived is not the start of what was sent")
 	case delivered > len(partner.texts(partner.id, false)):
 		s.bed.Fatalf("%d are called delivered, and the partner lacks some", delivered)
+	case s.sees(s.id).Dismissible:
+		s.bed.Fatalf("a crash passed for a restore: %q", s.sees(s.id).Problem)
 	case s.warned("beyond repair") || s.warned("line's saved state"):
 		s.bed.Fatalf("a crash passed for damage: %q", s.Status().Warnings)
 	}

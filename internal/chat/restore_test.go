@@ -51,6 +51,13 @@ func TestBrowserTellsOfARestoredStore(t *testing.T) {
 	alice.screen("restored")
 	alice.press("Got it")
 	alice.until("document.querySelector('#notice').hidden")
+
+	// Making a message fail takes hundreds of rounds, so the page's model is told that one has.
+	alice.eval(`Promise.all([import("./model.js"), import("./thread.js")]).then(([{ model }, { drawThread }]) => {
+		setInterval(() => { model.state.messages[0].state = "failed"; drawThread(); }, 20);
+	}), ""`)
+	alice.sees(".failed .meta", "Failed: it will not be delivered")
+	alice.screen("failed")
 }
 
 // introduce makes two stores, of which the second has taken the first's invitation.

@@ -363,3 +363,27 @@ func TestTwoCopiesDoNotGiveAwayTheText(t *testing.T) {
 		t.Errorf("the XOR of the payloads is %q", xor)
 	}
 }
+
+// A receiver's status is a promise about which IDs it remembers. New records among the
+// resent ones must not break it, and neither must a second restart.
+func TestNoIDIsForgottenWhileRecordsAreResent(t *testing.T) {
+	c := met(t).sides[0].saved.C
+	arrives := func(id int) bool {
+		p := piece{Control: typeText | flagLast, Data: fmt.Appendf(nil, "%04dtext", id)}
+		return len(tellPiece(c, p).Arrived) == 1
+	}
+	for id := range 2*remembered - 1 {
+		arrives(id)
+	}
+
+	tellPiece(c, restart{Resent: 4}.piece())
+	if !arrives(1000) || !arrives(1001) || arrives(0) {
+		t.Fatal("a new record was skipped, or the oldest was shown again")
+	}
+
+	promised := c.s.In.status(false).Forgotten
+	tellPiece(c, restart{Resent: 1}.piece())
+	if got := c.s.In.Seen.Forgotten; got == 0 || got != promised {
+		t.Errorf("the status said that IDs up to round %d would be forgotten, and those up to %d were", promised, got)
+	}
+}

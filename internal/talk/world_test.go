@@ -80,6 +80,9 @@ func (s *side) hear(t failer, result client.Result) {
 			t.Fatalf("item %d was delivered in place of %d", n, r.Delivered)
 		}
 	}
+	if news.Restored != 0 {
+		t.Fatalf("a restore was reported in round %d, and there was none", result.Round)
+	}
 	if news.Knocked {
 		r.Knocks++
 	}
