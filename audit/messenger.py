@@ -73,7 +73,8 @@ def pause(name, during):
 # ---- Operators, and faults of nodes
 
 def sign(p, file, *more):
-    return op(p, "sign", file, "--approve", must(dd("operator", "show", file, "--json"))["draft"], *more)
+    ok, shown = dd("operator", "show", file, "--json")  # A draft that does not parse has no hash, and sign must refuse it too.
+    return op(p, "sign", file, "--approve", shown["draft"] if ok else "aaaaa", *more)
 
 def sign_all(file):
     copies = [shutil.copy(file, f"{p}.{file}") for p in (1, 2, 3)]
