@@ -4,6 +4,7 @@ package messenger
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -255,6 +256,19 @@ func playRestores(b bed, seed uint64, forks bool) {
 			}
 		}
 	}
+
+	// A machine that is now stopped may have stored a message, and its acknowledgement may
+	// still be on the way. Such a message is rightly called delivered, and is not sent again.
+	var inFlight [2][]string
+	storedBefore := [2]map[string]bool{maps.Clone(people[0].stored), maps.Clone(people[1].stored)}
+	time.Sleep(time.Until(b.Net.Deadline(alice.round()).Add(25 * time.Second))) // no later round has ended by then
+	for i, p := range people {
+		for _, m := range p.machines[0].Messages(p.id) {
+			if m.State == Delivered && storedBefore[1-i][m.Text] {
+				inFlight[i] = append(inFlight[i], m.Text)
+			}
+		}
+	}
 	b.until("nothing waits", func() bool {
 		checkCopies(b, people)
 		return !slices.ContainsFunc(people[:], func(p *person) bool { return p.machines[0].waiting(p.id) })
@@ -263,8 +277,11 @@ func playRestores(b bed, seed uint64, forks bool) {
 	for i, p := range people {
 		partner := people[1-i]
 		sent, got := p.machines[0].texts(p.id, true), partner.machines[0].texts(partner.id, false)
-		if slices.ContainsFunc(queued[i], func(text string) bool { return !slices.Contains(got, text) }) {
-			b.Fatalf("%q were queued, and the partner has %q", queued[i], got)
+		for _, text := range queued[i] {
+			explained := slices.Contains(inFlight[i], text) && p.machines[0].told(p.id, "may lack")
+			if !slices.Contains(got, text) && !explained {
+				b.Fatalf("%q was queued, and the partner has %q", text, got)
+			}
 		}
 		told := p.machines[0].told(p.id, "restored") && partner.machines[0].told(partner.id, "restored")
 		if !slices.Equal(sent, got) && !told {
