@@ -60,6 +60,7 @@ made before there was any product code; their programs are not in this repositor
 | | |
 |---|---|
 | [ratchet](ratchet.md) | Keys step by round, in a tree of hashes: 3.6 µs after a year away, where a chain takes 108 ms. Four bytes of header |
+| [restored-stores](restored-stores.md) | Pieces name a hash of the stream before them, so a restored or copied store is noticed and recovers in a few rounds. The header grows to nine bytes |
 | [lines](lines.md) | Only the user moves a line. A desk with 500 takes about one CPU-second a round |
 | [store](store.md) | Two mirrors of sealed pages, overwritten in place: 0.5 ms a save |
 | [page](page.md) | The page's secret is in its path, and one held request brings the whole state: 11 ms to draw 600 contacts |

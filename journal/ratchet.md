@@ -38,6 +38,8 @@ ago, for a contact that has since given up the line, and the new contact would h
 
 ## Frames
 
+The four-byte header has since been [replaced](restored-stores.md), because it failed after a restore. The figures here are for the old one.
+
 Waiting for each acknowledgement would carry 280 bytes in 7 rounds. Sending ahead, with up to four pieces unacknowledged, takes 4.
 Rounds for 4,000 bytes (53 pieces):
 
