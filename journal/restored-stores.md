@@ -64,6 +64,9 @@ invitation could then see when the guest is online. Both users are told after a 
 - The property test with real stores first demanded that the surviving copy get every message that was still queued at the end. One history in the second
   hundred that we ran failed. Replaying its seed showed 12 such messages in 150 runs, and each had been stored by the copy that was then stopped, with its
   acknowledgement still on the way, and both users had been told. The test now accepts exactly that case. Its seeds and workload are unchanged.
+- We overlooked `observer.TestBlockingOneContactShowsNothingToAnother`, which compares mailboxes byte for byte between runs, and the new format failed it. Message IDs
+  and the backoff are random, and must be, since two copies of a store have all else in common. The test's fixture already fixed the lines' random offsets, and now
+  fixes these two draws too. Its comparisons are unchanged.
 
 ## What was run
 

@@ -8,7 +8,11 @@ package talk
 // The line then sends what an idle line sends, at its usual moment, so the network
 // sees no change. A partner who was really offline is met at most one round later.
 
-import "github.com/harborline/deaddrop/client"
+import (
+	"crypto/rand"
+
+	"github.com/harborline/deaddrop/client"
+)
 
 const (
 	backoffEvery = 3 // rounds
@@ -30,7 +34,21 @@ func (s silence) backsOff(round uint64) bool {
 	return round%backoffEvery == 0 && s.Rounds >= backoffEvery-1
 }
 
-func (s silence) staysAway(round uint64) bool { return s.backsOff(round) && random()[0]&1 == 1 }
+// staysAway reports whether to miss a round, and if so replaces the round's secret with
+// one that nobody shares. The draw must be random: two copies have all else in common.
+func (s silence) staysAway(round uint64, secret *[32]byte) bool {
+	if !s.backsOff(round) {
+		return false
+	}
+
+	var draw [1 + 32]byte // a coin, and a salt
+	rand.Read(draw[:])
+	if draw[0]&1 == 0 {
+		return false
+	}
+	*secret = derive(secret[:], draw[1:], "stay away")
+	return true
+}
 
 func (s *silence) note(r client.Result) {
 	switch {

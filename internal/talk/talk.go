@@ -181,8 +181,7 @@ func (c *Conversation) Compose(round uint64) *client.Message {
 	if !ok {
 		return nil
 	}
-	if s.Silence.staysAway(round) {
-		secret = random() // what an idle line sends
+	if s.Silence.staysAway(round, &secret) {
 		step.carried = false
 	}
 

@@ -3,6 +3,7 @@ package observer
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha512"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -46,7 +47,9 @@ func inBed(t *testing.T, f func(bed)) {
 
 // offsets gives every messenger's lines the same upload offsets, which are their only
 // draws of two bytes, so that stories can be compared to the nanosecond. Each line
-// may draw once, at its start.
+// may draw once, at its start. It also makes the two other draws that reach a mailbox,
+// a message's ID and a backoff, depend on the time alone, so that mailboxes can be
+// compared byte for byte.
 type offsets struct {
 	io.Reader
 	t    *testing.T
@@ -54,6 +57,11 @@ type offsets struct {
 }
 
 func (r *offsets) Read(b []byte) (int, error) {
+	const messageID, backoff = 4, 33 // the sizes of those draws
+	if len(b) == messageID || len(b) == backoff {
+		sum := sha512.Sum512(binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano())))
+		return copy(b, sum[:]), nil
+	}
 	if len(b) != 2 {
 		return r.Reader.Read(b)
 	}
