@@ -21,6 +21,7 @@ made before there was any product code; their programs are not in this repositor
 | [stand-ins](stand-ins.md) | Pull each piece, and ask the next worker after 1.5 s of silence. No coordinator |
 | [clocks](clocks.md) | Every server goes by the median of three replicas. With the fastest, 39 of 200 schedules failed |
 | [board](board.md) | Position 1 pulls knocks straight from position 3, and keeps them for a day. About 0.01 s more a round, at 20,000 clients |
+| [hostile-readers](hostile-readers.md) | Each gateway copies each board once, and serves it by itself. Against 15,360 hostile sockets a desk had its board in 14 s |
 
 ## Privacy
 

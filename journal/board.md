@@ -47,7 +47,7 @@ behind does not know the new ones either.
 result at position 3 is now hashed as 112 bytes, with the body masked in constant time unless it is a knock.
 
 **Readers.** Refusing readers when full lets 256 idle connections shut a gateway's boards. Ending the oldest instead would cut long
-reads short, so a Fetch names the leaf to go on from.
+reads short, so a Fetch names the leaf to go on from. *Later:* this did not stand up to an attack, and was [replaced](hostile-readers.md).
 
 ## Measured
 
