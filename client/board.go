@@ -7,20 +7,20 @@ import (
 	"io"
 	"net"
 
-	"github.com/harborline/deaddrop/internal/courier"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 // NoteSize is how many bytes a knock carries.
 const NoteSize = onion.NoteSize
 
 // BoardsKept is how long after its round's deadline a board can be read.
-const BoardsKept = network.BoardsKept
+const BoardsKept = netconf.BoardsKept
 
 // ErrExpired says that a round's board is no longer kept. A flood of knocks can
 // push a board out before BoardsKept has passed.
-var ErrExpired = courier.ErrExpired
+var ErrExpired = session.ErrExpired
 
 // A Knock is a note to someone who shares no secret with us, and reads the
 // boards. Far less noise covers knocks than conversations: count them.
@@ -52,8 +52,8 @@ func (b Board) Open(private [32]byte) [][NoteSize]byte {
 // Boards reads a network's boards, on connections that no line uses. That one
 // reads boards is no secret from whoever watches; so read every one, whole.
 type Boards struct {
-	net    *network.Network
-	reader *courier.Reader
+	net    *netconf.Network
+	reader *session.Reader
 }
 
 // NewBoards connects to nothing until Read. dial is as in Config, and may be nil.
@@ -61,7 +61,7 @@ func NewBoards(n *Network, dial func(ctx context.Context, network, address strin
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
-	return &Boards{n.n, courier.NewReader(n.n, courier.TLS(n.n, dial))}
+	return &Boards{n.n, session.NewReader(n.n, session.TLS(n.n, dial))}
 }
 
 // Read waits for a round to end, and returns its whole board or an error. After

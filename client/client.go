@@ -20,8 +20,8 @@ import (
 	"io"
 	"net"
 
-	"github.com/harborline/deaddrop/internal/courier"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 // PayloadSize is how many bytes two partners trade in one round.
@@ -152,7 +152,7 @@ func New(cfg Config) (*Line, error) {
 	return &Line{
 		cfg:     cfg,
 		net:     n,
-		courier: courier.New(courier.Config{Net: n, Dial: courier.TLS(n, cfg.Dial), Gateway: -1}),
+		courier: session.New(session.Config{Net: n, Dial: session.TLS(n, cfg.Dial), Gateway: -1}),
 		phase:   drawPhase(),
 		state:   s,
 		giveUp:  map[uint64]context.CancelFunc{},

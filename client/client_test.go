@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/bubble"
-	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
-	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/onion"
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 type memoryStore struct {
@@ -160,8 +160,8 @@ func (u *user) want(first uint64, outcomes ...Outcome) {
 func onions(t *testing.T, w *gw.World) map[uint64]onion.Onion {
 	t.Helper()
 	byRound := map[uint64]onion.Onion{}
-	for _, e := range gw.Seen[frame.Upload](w) {
-		u := e.Frame.(frame.Upload)
+	for _, e := range gw.Seen[wire.Upload](w) {
+		u := e.Frame.(wire.Upload)
 		if before, ok := byRound[u.Round]; ok && before != u.Onion {
 			t.Errorf("two onions in round %d", u.Round)
 		}
@@ -174,13 +174,13 @@ func TestEveryOutcome(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 2)
 		w.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round == 3 }
-		w.Script = func(c *gw.Conn, f frame.Frame) bool {
-			u, _ := f.(frame.Upload)
-			answer, ok := map[uint64]frame.Frame{
-				6: frame.Outcome{Round: 6, Status: frame.NotIncluded},
-				7: frame.Refused{Round: 7, Reason: frame.Late, Open: 8},
-				8: frame.Outcome{Round: 8, Status: frame.Expired},
-				9: frame.Outcome{Round: 9, Status: frame.Replied},
+		w.Script = func(c *gw.Conn, f wire.Frame) bool {
+			u, _ := f.(wire.Upload)
+			answer, ok := map[uint64]wire.Frame{
+				6: wire.Outcome{Round: 6, Status: wire.NotIncluded},
+				7: wire.Refused{Round: 7, Reason: wire.Late, Open: 8},
+				8: wire.Outcome{Round: 8, Status: wire.Expired},
+				9: wire.Outcome{Round: 9, Status: wire.Replied},
 			}[u.Round]
 			if ok {
 				c.Send(answer, w.Announce(u.Round+2))
@@ -272,7 +272,7 @@ func TestAKnockIsPostedThroughACrash(t *testing.T) {
 		u.must(u.run(4, 5))
 		u.want(2, Posted, Aborted, Posted)
 		for round, o := range onions(t, w) {
-			core, _ := w.Peel(frame.Upload{Round: round, Onion: o})
+			core, _ := w.Peel(wire.Upload{Round: round, Onion: o})
 			route, _ := w.Net.Route(w.Announce(round).Announcement)
 			notes := Board{w.Net.ID, round, core[onion.MailboxSize:]}.Open(desk)
 			if [onion.MailboxSize]byte(core[:]) != route.Board() || !slices.Equal(notes, [][NoteSize]byte{{7}}) {
@@ -296,8 +296,8 @@ func TestIdleOnionsHoldFreshCores(t *testing.T) {
 		}
 		wg.Wait()
 		blocks := map[[16]byte]bool{}
-		for _, e := range gw.Seen[frame.Upload](w) {
-			core, _ := w.Peel(e.Frame.(frame.Upload))
+		for _, e := range gw.Seen[wire.Upload](w) {
+			core, _ := w.Peel(e.Frame.(wire.Upload))
 			for block := range slices.Chunk(core[:], 16) {
 				blocks[[16]byte(block)] = true
 			}
@@ -439,9 +439,9 @@ func TestEachRunHasItsOwnOffsetAndNoSecondOnion(t *testing.T) {
 				}
 			}
 		}
-		onions, offsets := map[uint64]frame.Upload{}, map[time.Duration]bool{}
-		for _, e := range gw.Seen[frame.Upload](w) {
-			u := e.Frame.(frame.Upload)
+		onions, offsets := map[uint64]wire.Upload{}, map[time.Duration]bool{}
+		for _, e := range gw.Seen[wire.Upload](w) {
+			u := e.Frame.(wire.Upload)
 			if first, again := onions[u.Round]; again && first != u {
 				t.Errorf("round %d has two onions", u.Round)
 			} else if !again && !e.At.Equal(built[u.Round]) {

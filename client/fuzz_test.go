@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 // The bytes are tried as they are, and as the start of a record whose checksum

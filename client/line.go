@@ -22,17 +22,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/courier"
-	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A Line is one client: one onion a round, for one partner or for nobody.
 type Line struct {
 	cfg     Config
-	net     *network.Network
-	courier *courier.Courier
+	net     *netconf.Network
+	courier *session.Courier
 	// phase places T in the window. Each run draws its own, or the moment of its
 	// uploads would link a line's sessions, through Tor too.
 	phase uint16
@@ -275,7 +275,7 @@ func (l *Line) awaitUpload(ctx context.Context) {
 
 // send takes no refusal as final for a resumed onion, which an earlier run may
 // have sent.
-func (l *Line) send(ctx context.Context, e *entry, resumed bool) (frame.Outcome, error) {
+func (l *Line) send(ctx context.Context, e *entry, resumed bool) (wire.Outcome, error) {
 	if !resumed || time.Now().Before(l.net.Deadline(e.Round)) {
 		if out, err := l.courier.Deliver(ctx, e.Round, &e.Onion); err == nil || !resumed {
 			return out, err
@@ -288,19 +288,19 @@ func (l *Line) send(ctx context.Context, e *entry, resumed bool) (frame.Outcome,
 	// The replies are gone, so the answer is the same for every onion of the round.
 	// Naming ours would only link this run to the one that sent it.
 	out, err := l.courier.Claim(ctx, e.Round, onion.ID{})
-	if out.Status != frame.Aborted {
-		out.Status = frame.Expired // any other answer is about an onion that is not ours
+	if out.Status != wire.Aborted {
+		out.Status = wire.Expired // any other answer is about an onion that is not ours
 	}
 	return out, err
 }
 
-func (e *entry) open(out frame.Outcome) (Outcome, onion.Payload) {
+func (e *entry) open(out wire.Outcome) (Outcome, onion.Payload) {
 	switch out.Status {
-	case frame.Aborted:
+	case wire.Aborted:
 		return Aborted, onion.Payload{}
-	case frame.NotIncluded:
+	case wire.NotIncluded:
 		return NotIncluded, onion.Payload{}
-	case frame.Expired:
+	case wire.Expired:
 		return Expired, onion.Payload{}
 	}
 	body, genuine := e.ReplyKeys.Open(out.Reply)

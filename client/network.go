@@ -6,21 +6,21 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // A Network is a description that all three operators signed. Lines and Boards keep
 // it up to date with the newer editions that gateways send, and it never goes back
 // to an older one. It is safe for concurrent use.
-type Network struct{ n *network.Network }
+type Network struct{ n *netconf.Network }
 
 // LoadNetwork reads and verifies a description file.
-func LoadNetwork(path string) (*Network, error) { return wrap(network.Load(path)) }
+func LoadNetwork(path string) (*Network, error) { return wrap(netconf.Load(path)) }
 
 // ParseNetwork verifies the text of a description file.
-func ParseNetwork(text []byte) (*Network, error) { return wrap(network.Parse(text)) }
+func ParseNetwork(text []byte) (*Network, error) { return wrap(netconf.Parse(text)) }
 
-func wrap(n *network.Network, err error) (*Network, error) {
+func wrap(n *netconf.Network, err error) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +31,7 @@ func wrap(n *network.Network, err error) (*Network, error) {
 func (n *Network) ID() [32]byte { return n.n.ID }
 
 // Fingerprint is the ID in short, for people to compare.
-func (n *Network) Fingerprint() string { return network.Fingerprint(n.n.ID) }
+func (n *Network) Fingerprint() string { return netconf.Fingerprint(n.n.ID) }
 
 // Require fails unless the network has this fingerprint. Anyone can sign a
 // description, so only a fingerprint from someone you trust says whose it is.

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/bubble"
-	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
-	"github.com/harborline/deaddrop/internal/network"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 func TestAnEditionIsKeptAcrossRuns(t *testing.T) {
@@ -20,7 +20,7 @@ func TestAnEditionIsKeptAcrossRuns(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), gw.Period)
 		defer stop()
 		go nt.Must(New(Config{Network: n, Store: new(memoryStore), Dial: w.Dial})).Run(ctx)
-		time.AfterFunc(time.Second, func() { w.Publish(9, func(*network.Description) {}) })
+		time.AfterFunc(time.Second, func() { w.Publish(9, func(*netconf.Description) {}) })
 		n.Keep(ctx, kept)
 
 		n = nt.Must(ParseNetwork(first))

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/bubble"
-	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
-	"github.com/harborline/deaddrop/internal/frame"
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A processor is a machine's only one. Whatever goes on the wire while the
@@ -128,26 +128,26 @@ func TestLateKeysDoNotMoveAnUploadOntoAReply(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const rounds = 6
 		w := gw.New(t, 1)
-		at := func(c *gw.Conn, when time.Time, f func() frame.Frame) {
+		at := func(c *gw.Conn, when time.Time, f func() wire.Frame) {
 			if when.Before(w.Net.Opens(rounds)) {
 				time.AfterFunc(time.Until(when), func() { c.Send(f()) })
 			}
 		}
 		w.Greet = func(c *gw.Conn) bool {
 			for r := uint64(1); r < rounds; r++ {
-				at(c, w.Net.Opens(r).Add(16*time.Second), func() frame.Frame { return w.Announce(r) })
+				at(c, w.Net.Opens(r).Add(16*time.Second), func() wire.Frame { return w.Announce(r) })
 			}
 			return true
 		}
-		w.Script = func(c *gw.Conn, f frame.Frame) bool {
-			if u, ok := f.(frame.Upload); ok {
+		w.Script = func(c *gw.Conn, f wire.Frame) bool {
+			if u, ok := f.(wire.Upload); ok {
 				w.Take(u)
-				c.Send(frame.Accepted{Round: u.Round, Shard: 1})
+				c.Send(wire.Accepted{Round: u.Round, Shard: 1})
 				deadline := w.Net.Deadline(u.Round)
 				for s := 6 * time.Second; s < 17*time.Second; s += 2 * time.Second {
-					at(c, deadline.Add(s), func() frame.Frame { return frame.Waiting{Round: u.Round, State: frame.Slow} })
+					at(c, deadline.Add(s), func() wire.Frame { return wire.Waiting{Round: u.Round, State: wire.Slow} })
 				}
-				at(c, deadline.Add(17400*time.Millisecond), func() frame.Frame { return w.Outcome(u.Round, u.Onion.ID()) })
+				at(c, deadline.Add(17400*time.Millisecond), func() wire.Frame { return w.Outcome(u.Round, u.Onion.ID()) })
 			}
 			return true
 		}

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/bubble"
-	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
-	"github.com/harborline/deaddrop/internal/frame"
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // stall has round 2 abort after 100 periods. No keys are announced meanwhile.
@@ -70,7 +70,7 @@ func TestAWithheldOutcomeExpires(t *testing.T) {
 			return gw.Latency, false
 		}
 		// Keys otherwise come only with an outcome.
-		w.Script = func(c *gw.Conn, f frame.Frame) bool {
+		w.Script = func(c *gw.Conn, f wire.Frame) bool {
 			c.Send(w.Announce(w.Net.RoundAt(time.Now()) + 1))
 			return false
 		}
@@ -83,13 +83,13 @@ func TestAWithheldOutcomeExpires(t *testing.T) {
 // A line that restarts long after its last round must ask how that round ended, but
 // has no need to say which onion was its own.
 func TestAnOnionFromLongAgoIsNotNamed(t *testing.T) {
-	for status, want := range map[frame.Status]Outcome{frame.Aborted: Aborted, frame.Expired: Expired, frame.NotIncluded: Expired} {
+	for status, want := range map[wire.Status]Outcome{wire.Aborted: Aborted, wire.Expired: Expired, wire.NotIncluded: Expired} {
 		bubble.Test(t, func(t *testing.T) {
 			w := gw.New(t, 1)
-			w.Script = func(c *gw.Conn, f frame.Frame) bool {
-				claim, ok := f.(frame.Claim)
+			w.Script = func(c *gw.Conn, f wire.Frame) bool {
+				claim, ok := f.(wire.Claim)
 				if ok {
-					c.Send(frame.Outcome{Round: claim.Round, Status: status})
+					c.Send(wire.Outcome{Round: claim.Round, Status: status})
 				}
 				return ok
 			}
@@ -99,8 +99,8 @@ func TestAnOnionFromLongAgoIsNotNamed(t *testing.T) {
 			u.must(u.run(102, 5))
 
 			u.want(2, want)
-			for _, e := range gw.Seen[frame.Claim](w) {
-				if e.Frame != (frame.Claim{Round: 2, Shard: frame.NoShard}) {
+			for _, e := range gw.Seen[wire.Claim](w) {
+				if e.Frame != (wire.Claim{Round: 2, Shard: wire.NoShard}) {
 					t.Errorf("%+v links the new connection to the old", e.Frame)
 				}
 			}

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 const stateVersion = 1
@@ -56,7 +56,7 @@ type record struct {
 	Entries [Backlog]entry // unused ones have round 0
 }
 
-func loadState(store Store, n *network.Network) (*state, error) {
+func loadState(store Store, n *netconf.Network) (*state, error) {
 	data, err := store.Load()
 	if err != nil {
 		return nil, fmt.Errorf("load the line's state: %w", err)
@@ -108,7 +108,7 @@ func offset(phase uint16, period time.Duration) time.Duration {
 // outcome. An onion needs keys that all three positions have signed, so none is built
 // while a position stalls. The number is below Backlog, and long enough for a reply
 // to be claimed for as long as it is kept.
-const maxOvertaken = network.Retention + 1
+const maxOvertaken = netconf.Retention + 1
 
 // onionsAfter counts the unreported rounds after the given one, except missed ones.
 func (s *state) onionsAfter(round uint64) (n int) {

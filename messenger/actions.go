@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/talk"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 var (
@@ -21,7 +21,7 @@ var (
 )
 
 func cleanName(name, otherwise string) (string, error) {
-	name = cmp.Or(strings.Join(strings.Fields(talk.Clean(name)), " "), otherwise)
+	name = cmp.Or(strings.Join(strings.Fields(convo.Clean(name)), " "), otherwise)
 	if name == "" || len(name) > MaxName {
 		return "", fmt.Errorf("a name must have from 1 to %d bytes", MaxName)
 	}
@@ -89,19 +89,19 @@ func (m *Messenger) edit(id ID, change func(*snapshot) error) error {
 // Invite makes a contact whose Invitation one person can use. Like every new
 // contact it takes a free line, or else starts parked.
 func (m *Messenger) Invite(name string) (ID, error) {
-	return m.add(name, "New contact", "", func() (*talk.Conversation, error) { return talk.Invite(m.net, m.round()), nil })
+	return m.add(name, "New contact", "", func() (*convo.Conversation, error) { return convo.Invite(m.net, m.round()), nil })
 }
 
 // Join takes someone's invitation.
 func (m *Messenger) Join(name, invitation string) (ID, error) {
-	return m.add(name, "New contact", "", func() (*talk.Conversation, error) {
-		var others []*talk.Conversation
+	return m.add(name, "New contact", "", func() (*convo.Conversation, error) {
+		var others []*convo.Conversation
 		for _, c := range m.all() {
 			if t := c.now.Load().Talk; t != nil {
 				others = append(others, t)
 			}
 		}
-		return talk.Join(m.net, invitation, m.round(), others)
+		return convo.Join(m.net, invitation, m.round(), others)
 	})
 }
 
@@ -114,7 +114,7 @@ type Claim struct {
 
 // Inspect reads a card, and sends nothing.
 func (m *Messenger) Inspect(card string) (Claim, error) {
-	desk, err := talk.ParseCard(m.net, card)
+	desk, err := convo.ParseCard(m.net, card)
 	if err != nil {
 		return Claim{}, err
 	}
@@ -124,11 +124,11 @@ func (m *Messenger) Inspect(card string) (Claim, error) {
 // Knock asks a card's desk for a conversation. An empty name stands for the
 // card's. The knock is tried until it reaches a board, but three times at most.
 func (m *Messenger) Knock(name, card string) (ID, error) {
-	desk, err := talk.ParseCard(m.net, card)
+	desk, err := convo.ParseCard(m.net, card)
 	if err != nil {
 		return "", err
 	}
-	return m.add(name, desk.Name, desk.Fingerprint, func() (*talk.Conversation, error) { return talk.Knock(m.net, card, m.round()) })
+	return m.add(name, desk.Name, desk.Fingerprint, func() (*convo.Conversation, error) { return convo.Knock(m.net, card, m.round()) })
 }
 
 // KnockAgain allows three more tries. The desk still sees one request.
@@ -141,7 +141,7 @@ func (m *Messenger) KnockAgain(id ID) error {
 	})
 }
 
-func (m *Messenger) add(name, otherwise, fingerprint string, start func() (*talk.Conversation, error)) (ID, error) {
+func (m *Messenger) add(name, otherwise, fingerprint string, start func() (*convo.Conversation, error)) (ID, error) {
 	name, err := cleanName(name, otherwise)
 	if err != nil {
 		return "", err
@@ -153,7 +153,7 @@ func (m *Messenger) add(name, otherwise, fingerprint string, start func() (*talk
 		case err != nil:
 			return err
 		case m.known(m.localID(t.ID())):
-			return talk.ErrUsed
+			return convo.ErrUsed
 		case m.crowded():
 			return errCrowded
 		}
@@ -192,7 +192,7 @@ func (m *Messenger) Send(id ID, text string) (number uint64, err error) {
 		if err != nil {
 			return err
 		}
-		s.add(entry{Mine: true, Text: talk.Clean(text), Item: item}, time.Now())
+		s.add(entry{Mine: true, Text: convo.Clean(text), Item: item}, time.Now())
 		queued := 0
 		for _, e := range s.Recent {
 			if e.Item != 0 {

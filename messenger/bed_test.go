@@ -13,11 +13,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/bubble"
-	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
-	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/onion"
-	"github.com/harborline/deaddrop/internal/vault"
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/app/store"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 const pageSize = 4096
@@ -77,10 +77,10 @@ func (b bed) want(got, want error) {
 }
 
 // onions lists each round's different onions.
-func (b bed) onions() map[uint64][]frame.Upload {
-	all := map[uint64][]frame.Upload{}
-	for _, e := range gw.Seen[frame.Upload](b.World) {
-		if u := e.Frame.(frame.Upload); !slices.Contains(all[u.Round], u) {
+func (b bed) onions() map[uint64][]wire.Upload {
+	all := map[uint64][]wire.Upload{}
+	for _, e := range gw.Seen[wire.Upload](b.World) {
+		if u := e.Frame.(wire.Upload); !slices.Contains(all[u.Round], u) {
 			all[u.Round] = append(all[u.Round], u)
 		}
 	}
@@ -159,7 +159,7 @@ func (u *user) warned(of string) bool {
 // records closes the messenger, and returns all that the passphrase gives away.
 func (u *user) records() map[string][]byte {
 	check(u.Close())
-	v, contents, err := vault.Open(u.dir, secret, nil)
+	v, contents, err := store.Open(u.dir, secret, nil)
 	check(err)
 	check(v.Close())
 	return contents.Records
@@ -205,12 +205,12 @@ type disk struct {
 }
 
 type file struct {
-	vault.File
+	store.File
 	disk     *disk
 	unsynced map[int64][]byte // what the pages held before
 }
 
-func (d *disk) tap(f vault.File) vault.File {
+func (d *disk) tap(f store.File) store.File {
 	d.files = append(d.files, &file{f, d, map[int64][]byte{}})
 	return d.files[len(d.files)-1]
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/talk"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 const (
@@ -37,7 +37,7 @@ type fetched struct {
 
 // A knock is a note, and the round of its board.
 type knock struct {
-	Note  talk.Note
+	Note  convo.Note
 	Round uint64
 }
 
@@ -46,7 +46,7 @@ type batch struct {
 	boards       int
 	through      uint64 // the last one's
 	knocks       []knock
-	seen         map[talk.Note]bool
+	seen         map[convo.Note]bool
 	missed, full bool
 }
 
@@ -56,11 +56,11 @@ type tray struct {
 	batch
 }
 
-func (t *tray) add(f fetched, notes []talk.Note) {
+func (t *tray) add(f fetched, notes []convo.Note) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.boards, t.through, t.missed = t.boards+1, f.through, t.missed || f.missed; t.seen == nil {
-		t.seen = map[talk.Note]bool{}
+		t.seen = map[convo.Note]bool{}
 	}
 	for _, note := range notes {
 		switch {
@@ -91,7 +91,7 @@ func (d *desk) run(ctx context.Context, dial Dial) {
 	defer close(queue)
 	tasks.Go(func() {
 		for f := range queue {
-			var notes []talk.Note
+			var notes []convo.Note
 			if ctx.Err() != nil {
 				return
 			} else if f.key != nil {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/talk"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 const (
@@ -51,12 +51,12 @@ type snapshot struct {
 type saved struct {
 	Name        string
 	Added       time.Time
-	Verified    bool               `json:",omitzero"`
-	Talk        *talk.Conversation `json:",omitzero"` // nil in a request, or if the record was lost
-	Note        *talk.Note         `json:",omitzero"` // a request's
-	Fingerprint string             `json:",omitzero"` // of the card that we knocked with
-	Knocks      int                `json:",omitzero"`
-	Knocked     time.Time          `json:",omitzero"` // the last of them, rounded up to the hour
+	Verified    bool                `json:",omitzero"`
+	Talk        *convo.Conversation `json:",omitzero"` // nil in a request, or if the record was lost
+	Note        *convo.Note         `json:",omitzero"` // a request's
+	Fingerprint string              `json:",omitzero"` // of the card that we knocked with
+	Knocks      int                 `json:",omitzero"`
+	Knocked     time.Time           `json:",omitzero"` // the last of them, rounded up to the hour
 
 	Line   int    // from 1; 0 if it has none
 	From   uint64 // its first round on that line
@@ -189,7 +189,7 @@ func (c *contact) hear(line int, r client.Result) bool {
 	return !errors.Is(err, ErrNoContact)
 }
 
-func (s *snapshot) apply(news talk.News, now time.Time) {
+func (s *snapshot) apply(news convo.News, now time.Time) {
 	if news.Knocked {
 		s.Knocks, s.Knocked = s.Knocks+1, now.UTC().Truncate(time.Hour).Add(time.Hour)
 	}

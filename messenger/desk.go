@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/talk"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 var errDeskLost = errors.New("the desk's keys were lost to damage, so nobody new can reach it; make a new desk, and publish its card")
@@ -22,14 +22,14 @@ type progress struct {
 
 type desk struct {
 	m        *Messenger
-	keys     atomic.Pointer[talk.Desk]
+	keys     atomic.Pointer[convo.Desk]
 	progress atomic.Pointer[progress] // as saved
 	counted  atomic.Uint64            // the round that would be read next if none had been put back
 	overflow overflow
 }
 
 func (m *Messenger) loadDesk(has func(name string, into any) bool, records map[string][]byte) {
-	d, keys, p := &desk{m: m}, new(talk.Desk), new(progress)
+	d, keys, p := &desk{m: m}, new(convo.Desk), new(progress)
 	if !has(deskRecord, keys) {
 		m.warn("desk", "The desk's keys were lost to damage, so nobody new can reach it. Its conversations go on. Make a new desk, and publish its card.")
 		return
@@ -42,7 +42,7 @@ func (m *Messenger) loadDesk(has func(name string, into any) bool, records map[s
 	m.desk = d
 }
 
-func (m *Messenger) deskKeys() (*talk.Desk, error) {
+func (m *Messenger) deskKeys() (*convo.Desk, error) {
 	switch {
 	case m.life.Err() != nil:
 		return nil, ErrClosed

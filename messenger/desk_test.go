@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
-	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/onion"
-	"github.com/harborline/deaddrop/internal/talk"
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // knock puts valid knocks into the open round.
-func (b bed) knock(desk *user, notes ...talk.Note) {
+func (b bed) knock(desk *user, notes ...convo.Note) {
 	round := desk.round()
 	route := must(b.Net.Route(b.Announce(round).Announcement))
 	private, _ := desk.desk.keys.Load().Key(round)
@@ -25,12 +25,12 @@ func (b bed) knock(desk *user, notes ...talk.Note) {
 		core := must(route.SealKnock(to, &note, []byte(rand.Text() + rand.Text())[:32]))
 		o, _, err := route.Wrap(&core, rand.Reader)
 		check(err)
-		b.Take(frame.Upload{Round: round, Onion: o})
+		b.Take(wire.Upload{Round: round, Onion: o})
 	}
 }
 
-func randomNotes(n int) []talk.Note {
-	notes := make([]talk.Note, n)
+func randomNotes(n int) []convo.Note {
+	notes := make([]convo.Note, n)
 	for i := range notes {
 		rand.Read(notes[i][:])
 	}
@@ -116,7 +116,7 @@ func TestADeskCatchesUpAndDeletesOldKeys(t *testing.T) {
 		desk := b.create(Options{Desk: "Desk"})
 		first := must(desk.Card())
 		b.knock(desk, randomNotes(1)...) // this one will be too old
-		time.Sleep(talk.KeyLife - 12*time.Hour)
+		time.Sleep(convo.KeyLife - 12*time.Hour)
 		early := desk.round()
 		b.knock(desk, randomNotes(1)...)
 		time.Sleep(client.BoardsKept - time.Hour) // the first key's time ends meanwhile
@@ -129,7 +129,7 @@ func TestADeskCatchesUpAndDeletesOldKeys(t *testing.T) {
 		if len(desk.requests()) != 2 || desk.Status().BoardsBehind != 0 || !desk.warned("boards were gone") || must(desk.Card()) == first {
 			t.Fatalf("%d requests; %+v", len(desk.requests()), desk.Status())
 		}
-		var stolen talk.Desk
+		var stolen convo.Desk
 		check(json.Unmarshal(desk.records()[deskRecord], &stolen))
 		if _, kept := stolen.Key(early); kept {
 			t.Fatal("a key whose boards are all read is still in the store")
@@ -194,8 +194,8 @@ func TestADeskLosesNoKnockToItsDisk(t *testing.T) {
 func TestAnUnreadableBoardHoldsUpNoOtherAndIsNotForgotten(t *testing.T) {
 	inBed(t, func(b bed) {
 		var mended atomic.Bool
-		b.Script = func(c *gw.Conn, f frame.Frame) bool {
-			fetch, _ := f.(frame.Fetch)
+		b.Script = func(c *gw.Conn, f wire.Frame) bool {
+			fetch, _ := f.(wire.Fetch)
 			if fetch.Round == 1 && !mended.Load() {
 				c.Close()
 				return true

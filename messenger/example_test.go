@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/courier/gatewaytest"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	"github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/messenger"
 )
 

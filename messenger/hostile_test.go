@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
-	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/talk"
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // slowDisk has one arm, which serves syncs in the order of their coming.
@@ -46,7 +46,7 @@ func TestFetchesDoNotShowAKnock(t *testing.T) {
 			if b.rounds(1); len(desk.requests()) != 60+alice {
 				t.Fatalf("%d requests", len(desk.requests()))
 			}
-			for _, e := range gw.Seen[frame.Fetch](b.World) {
+			for _, e := range gw.Seen[wire.Fetch](b.World) {
 				times[alice] = append(times[alice], e.At.Sub(b.Net.Genesis))
 			}
 		})
@@ -60,17 +60,17 @@ func TestAGatewayCannotStopErasure(t *testing.T) {
 	for _, signed := range []bool{false, true} {
 		inBed(t, func(b bed) {
 			var lying atomic.Bool
-			b.Script = func(c *gw.Conn, f frame.Frame) bool {
-				u, ok := f.(frame.Upload)
+			b.Script = func(c *gw.Conn, f wire.Frame) bool {
+				u, ok := f.(wire.Upload)
 				if !ok || !lying.Load() {
 					return false
 				}
-				var stray frame.Announce
+				var stray wire.Announce
 				if signed {
 					stray = b.Announce(1)
 				}
 				b.Take(u)
-				c.Send(frame.Accepted{Round: u.Round, Shard: 1}, stray)
+				c.Send(wire.Accepted{Round: u.Round, Shard: 1}, stray)
 				c.Owe(u.Round, u.Onion.ID())
 				return true
 			}
@@ -90,9 +90,9 @@ func TestAGatewayCannotStopErasure(t *testing.T) {
 
 func TestBlockedBoardsKeepNoOldKey(t *testing.T) {
 	inBed(t, func(b bed) {
-		b.Script = func(_ *gw.Conn, f frame.Frame) bool { _, fetch := f.(frame.Fetch); return fetch }
+		b.Script = func(_ *gw.Conn, f wire.Frame) bool { _, fetch := f.(wire.Fetch); return fetch }
 		desk := b.create(Options{Desk: "Desk"})
-		time.Sleep(talk.KeyLife + client.BoardsKept - 10*gw.Period)
+		time.Sleep(convo.KeyLife + client.BoardsKept - 10*gw.Period)
 		desk.start()
 		for _, want := range []bool{true, false} {
 			b.rounds(7)
@@ -170,8 +170,8 @@ func TestABacklogOfResultsMovesNoUpload(t *testing.T) {
 		b.rounds(7)
 		u.disk.set(nil)
 		at := map[uint64][]time.Duration{}
-		for _, e := range gw.Seen[frame.Upload](b.World) {
-			round := e.Frame.(frame.Upload).Round
+		for _, e := range gw.Seen[wire.Upload](b.World) {
+			round := e.Frame.(wire.Upload).Round
 			at[round] = append(at[round], e.At.Sub(b.Net.Opens(round)))
 		}
 		moved := slices.DeleteFunc(slices.Clone(at[7]), func(d time.Duration) bool { return slices.Contains(at[3], d) })
@@ -221,13 +221,13 @@ func TestAKnockOutlastsAFlood(t *testing.T) {
 func TestOldKeysOnWakingDoNotBlameTheClock(t *testing.T) {
 	inBed(t, func(b bed) {
 		var woke atomic.Bool
-		b.Script = func(c *gw.Conn, f frame.Frame) bool {
-			u, ok := f.(frame.Upload)
+		b.Script = func(c *gw.Conn, f wire.Frame) bool {
+			u, ok := f.(wire.Upload)
 			if !ok || !woke.Swap(false) {
 				return false
 			}
 			b.Take(u)
-			c.Send(frame.Accepted{Round: u.Round, Shard: 1}, b.Announce(1))
+			c.Send(wire.Accepted{Round: u.Round, Shard: 1}, b.Announce(1))
 			c.Owe(u.Round, u.Onion.ID())
 			return true
 		}

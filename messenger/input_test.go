@@ -20,8 +20,8 @@ import (
 	"github.com/rfjakob/eme"
 
 	"github.com/harborline/deaddrop/client"
-	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
-	"github.com/harborline/deaddrop/internal/talk"
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 func errorOf[T any](_ T, err error) error { return err }
@@ -108,11 +108,11 @@ func TestMistypedAndReusedInvitations(t *testing.T) {
 		alice, bob, eve := b.create(Options{}).start(), b.create(Options{}).start(), b.create(Options{}).start()
 		toBob := must(alice.Invite("Bob"))
 		text := alice.sees(toBob).Invitation
-		b.want(errorOf(bob.Join("", text[:30]+text[31:])), talk.ErrMistyped)
-		b.want(errorOf(bob.Knock("", text)), talk.ErrKind)
-		b.want(errorOf(alice.Join("", text)), talk.ErrOwn)
+		b.want(errorOf(bob.Join("", text[:30]+text[31:])), convo.ErrMistyped)
+		b.want(errorOf(bob.Knock("", text)), convo.ErrKind)
+		b.want(errorOf(alice.Join("", text)), convo.ErrOwn)
 		toAlice := must(bob.Join("", text))
-		b.want(errorOf(bob.Join("", text)), talk.ErrUsed)
+		b.want(errorOf(bob.Join("", text)), convo.ErrUsed)
 		b.until("they meet", func() bool { return bob.sees(toAlice).State == Active })
 
 		late := must(eve.Join("", text))
@@ -122,11 +122,11 @@ func TestMistypedAndReusedInvitations(t *testing.T) {
 			t.Fatalf("%+v", c)
 		}
 		check(bob.Remove(toAlice))
-		b.want(errorOf(bob.reopen().Join("", text)), talk.ErrUsed)
+		b.want(errorOf(bob.reopen().Join("", text)), convo.ErrUsed)
 		alice.Close()
 		eve.Close()
-		time.Sleep(talk.InvitationLife)
-		b.want(errorOf(bob.Join("", text)), talk.ErrExpired)
+		time.Sleep(convo.InvitationLife)
+		b.want(errorOf(bob.Join("", text)), convo.ErrExpired)
 	})
 }
 
@@ -136,7 +136,7 @@ func TestExpiredCard(t *testing.T) {
 		old := must(desk.Card())
 		b.want(errorOf(source.Card()), ErrNoDesk)
 		time.Sleep(200 * 24 * time.Hour)
-		b.want(errorOf(source.Knock("", old)), talk.ErrCardExpired)
+		b.want(errorOf(source.Knock("", old)), convo.ErrCardExpired)
 		if id := must(source.Knock("", must(desk.Card()))); len(source.Contacts()) != 1 || source.sees(id).Name != "Desk" {
 			t.Fatalf("%+v", source.Contacts())
 		}
@@ -148,7 +148,7 @@ func TestLongMessagesAndFullQueues(t *testing.T) {
 		u := b.create(Options{})
 		id := must(u.Invite("x"))
 		b.want(errorOf(u.Send(id, strings.Repeat("é", MaxMessage/2+1))), ErrTooLong)
-		b.want(errorOf(u.Send(id, "\xff")), talk.ErrNotText)
+		b.want(errorOf(u.Send(id, "\xff")), convo.ErrNotText)
 		b.want(errorOf(u.Send("nobody", "hello")), ErrNoContact)
 		for range MaxQueued / MaxMessage {
 			must(u.Send(id, strings.Repeat("é", MaxMessage/2)))

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/talk"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 const (
@@ -145,7 +145,7 @@ func (l *line) report(r client.Result) {
 		// A gateway chooses when results come, and could time the disk's work on them.
 		l.m.put(coverRecord(l.number), make([]byte, coverSize))
 	}
-	for was := l.m.vouched.Load(); talk.Vouched(r.Outcome) && was < r.Round; was = l.m.vouched.Load() {
+	for was := l.m.vouched.Load(); convo.Vouched(r.Outcome) && was < r.Round; was = l.m.vouched.Load() {
 		l.m.vouched.CompareAndSwap(was, r.Round)
 	}
 	l.m.notify()

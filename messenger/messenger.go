@@ -40,13 +40,13 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/talk"
-	"github.com/harborline/deaddrop/internal/vault"
+	"github.com/harborline/deaddrop/internal/app/store"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 // Limits.
 const (
-	MaxMessage  = talk.MaxText    // bytes of UTF-8
+	MaxMessage  = convo.MaxText   // bytes of UTF-8
 	MaxQueued   = 16 * MaxMessage // bytes not yet delivered to one contact
 	MaxName     = 100             // bytes
 	MaxLines    = 1000
@@ -58,13 +58,13 @@ const (
 // Errors that a caller may want to tell apart, with errors.Is. Like all of this
 // package's errors, they are fit to show a user.
 var (
-	ErrPassphrase = vault.ErrPassphrase
-	ErrDamaged    = vault.ErrDamaged
-	ErrLocked     = vault.ErrLocked
-	ErrNoStore    = vault.ErrMissing
-	ErrExists     = vault.ErrExists
-	ErrTooLong    = talk.ErrTooLong
-	ErrQueueFull  = talk.ErrFull
+	ErrPassphrase = store.ErrPassphrase
+	ErrDamaged    = store.ErrDamaged
+	ErrLocked     = store.ErrLocked
+	ErrNoStore    = store.ErrMissing
+	ErrExists     = store.ErrExists
+	ErrTooLong    = convo.ErrTooLong
+	ErrQueueFull  = convo.ErrFull
 	ErrNoContact  = errors.New("there is no such contact")
 	ErrNoLine     = errors.New("every line is taken; park another contact, or add a line")
 	ErrNoDesk     = errors.New("this messenger is not a desk")
@@ -89,7 +89,7 @@ type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
 // but sending and receiving works without Run.
 type Messenger struct {
 	dir    string
-	vault  *vault.Vault
+	vault  *store.Vault
 	net    *client.Network
 	origin origin
 	desk   *desk // nil unless it is one
@@ -120,17 +120,17 @@ type Messenger struct {
 }
 
 // Exists reports whether dir holds a store, even a damaged one.
-func Exists(dir string) bool { return vault.Exists(dir) }
+func Exists(dir string) bool { return store.Exists(dir) }
 
 // Create makes a store, whole or not at all. Nothing can recover its passphrase.
 func Create(dir string, passphrase []byte, o Options) error {
 	if len(passphrase) == 0 {
 		return errors.New("the passphrase is empty; choose one of several words")
 	}
-	return create(dir, vault.Passphrase(passphrase), o)
+	return create(dir, store.Passphrase(passphrase), o)
 }
 
-func create(dir string, secret vault.Secret, o Options) error {
+func create(dir string, secret store.Secret, o Options) error {
 	n, err := client.ParseNetwork(o.Network)
 	if err == nil && o.Fingerprint != "" {
 		err = n.Require(o.Fingerprint)
@@ -145,7 +145,7 @@ func create(dir string, secret vault.Secret, o Options) error {
 	first := origin{Format: format, Network: o.Network, Salt: rand.Text()}
 	records := map[string][]byte{settingsRecord: encode(settings{Lines: o.Lines})}
 	if o.Desk != "" {
-		keys, err := talk.NewDesk(n, o.Desk)
+		keys, err := convo.NewDesk(n, o.Desk)
 		if err != nil {
 			return err
 		}
@@ -158,17 +158,17 @@ func create(dir string, secret vault.Secret, o Options) error {
 	for i := range o.Lines {
 		records[lineRecord(i+1)] = tally{}.encode(nil)
 	}
-	return vault.Create(dir, secret, records)
+	return store.Create(dir, secret, records)
 }
 
 // Open unlocks a store, and keeps other processes out of it until Close. Damage
 // that leaves it usable is no error: Status tells of it.
 func Open(dir string, passphrase []byte) (*Messenger, error) {
-	return open(dir, vault.Passphrase(passphrase), nil)
+	return open(dir, store.Passphrase(passphrase), nil)
 }
 
-func open(dir string, secret vault.Secret, tap vault.Tap) (*Messenger, error) {
-	v, contents, err := vault.Open(dir, secret, tap)
+func open(dir string, secret store.Secret, tap store.Tap) (*Messenger, error) {
+	v, contents, err := store.Open(dir, secret, tap)
 	if err != nil {
 		return nil, err
 	}
@@ -200,7 +200,7 @@ func (m *Messenger) Close() error {
 
 // Wipe destroys a store that nobody has open, its key first. It needs no
 // passphrase. A disk may keep what was overwritten, and backups are not touched.
-func Wipe(dir string) error { return vault.Wipe(dir) }
+func Wipe(dir string) error { return store.Wipe(dir) }
 
 // Wipe is Close and the function Wipe, but destroys the key before it waits for
 // the lines to stop.
@@ -210,7 +210,7 @@ func (m *Messenger) Wipe() error {
 	if m.life.Err() != nil {
 		return Wipe(m.dir)
 	}
-	vault.DestroyKey(m.dir) // if this fails, the vault's Wipe tries again and says so
+	store.DestroyKey(m.dir) // if this fails, the vault's Wipe tries again and says so
 	m.halt()
 	m.forget()
 	return m.vault.Wipe()

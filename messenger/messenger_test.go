@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
 )
 
 func TestAMessageWaitsThenTakesFourRounds(t *testing.T) {

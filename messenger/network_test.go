@@ -4,26 +4,26 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/network"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 func TestAStoreFollowsEditions(t *testing.T) {
 	inBed(t, func(b bed) {
 		first, u := b.Net.Text(), b.create(Options{}).start()
-		publish := func(noise int, change func(*network.Description)) {
-			b.Publish(b.Net.RoundAt(time.Now())+network.Notice, func(d *network.Description) { d.Noise = noise; change(d) })
+		publish := func(noise int, change func(*netconf.Description)) {
+			b.Publish(b.Net.RoundAt(time.Now())+netconf.Notice, func(d *netconf.Description) { d.Noise = noise; change(d) })
 		}
 		expect := func(when string, noise int) {
-			if s := u.Status(); s.Edition != b.Net.Newest().Edition || s.Noise != noise || s.Network != network.Fingerprint(b.Net.ID) {
+			if s := u.Status(); s.Edition != b.Net.Newest().Edition || s.Noise != noise || s.Network != netconf.Fingerprint(b.Net.ID) {
 				t.Fatalf("%s: %+v", when, s)
 			}
 		}
 		b.rounds(2)
-		publish(2000, func(d *network.Description) { d.Positions[2].SigningKey = b.NewSigningKey() })
+		publish(2000, func(d *netconf.Description) { d.Positions[2].SigningKey = b.NewSigningKey() })
 		b.rounds(1)
 		expect("before less noise begins", 2000)
-		publish(9000, func(*network.Description) {})
+		publish(9000, func(*netconf.Description) {})
 		if b.rounds(8); len(b.onions()) != 10 {
 			t.Errorf("it sent in %d rounds of 10", len(b.onions()))
 		}
@@ -33,8 +33,8 @@ func TestAStoreFollowsEditions(t *testing.T) {
 			t.Error("it took another network's file")
 		}
 
-		publish(9000, func(d *network.Description) { d.Positions[0].Gateways[0].Address = "elsewhere:443" })
-		b.rounds(network.Notice + 1)
+		publish(9000, func(d *netconf.Description) { d.Positions[0].Gateways[0].Address = "elsewhere:443" })
+		b.rounds(netconf.Notice + 1)
 		u.start()
 		b.until("a warning that the gateways may have moved", func() bool { return u.warned("--network") })
 		check(u.Adopt(b.Net.Text()))

@@ -5,14 +5,14 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/talk"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 // A notice is what the user must be told about a conversation's past. It is saved
 // in the write that causes it, and is part of Contact.Problem until Dismiss.
 type notice struct {
-	Restored     talk.Restored `json:",omitzero"`
-	PartnerUntil uint64        `json:",omitzero"` // the earliest that talk.News has named
+	Restored     convo.Restored `json:",omitzero"`
+	PartnerUntil uint64         `json:",omitzero"` // the earliest that convo.News has named
 	// Messages have failed because the partner may have had them before a restore,
 	// or because the invitation ran out.
 	FailedAsRepeat bool `json:",omitzero"`
@@ -29,7 +29,7 @@ func (m *Messenger) Dismiss(id ID) error {
 }
 
 // noteRestore records that the two sides' histories differ.
-func (s *snapshot) noteRestore(news talk.News) {
+func (s *snapshot) noteRestore(news convo.News) {
 	s.Notice.Restored |= news.Restored
 	until := news.PartnerUntil
 	if until != 0 && (s.Notice.PartnerUntil == 0 || until < s.Notice.PartnerUntil) {
@@ -37,7 +37,7 @@ func (s *snapshot) noteRestore(news talk.News) {
 	}
 
 	// A restored store may have lost the setting for disappearing messages.
-	resynchronised := news.Restored&(talk.RestoredHere|talk.RestoredThere) != 0
+	resynchronised := news.Restored&(convo.RestoredHere|convo.RestoredThere) != 0
 	if resynchronised && s.Expiry != 0 && s.Setting == 0 {
 		s.setExpiry(s.Expiry)
 	}
@@ -50,7 +50,7 @@ func (s *snapshot) noteFailures() {
 	}
 	pending := s.Talk.Pending()
 	dropped := func(item uint64) bool {
-		return item != 0 && !slices.ContainsFunc(pending, func(p talk.Progress) bool { return p.Number == item })
+		return item != 0 && !slices.ContainsFunc(pending, func(p convo.Progress) bool { return p.Number == item })
 	}
 
 	for i := range s.Recent {
@@ -80,8 +80,8 @@ func (m *Messenger) explain(s *snapshot) string {
 	say := func(text string) { sentences = append(sentences, text) }
 
 	n := s.Notice
-	here := n.Restored&talk.RestoredHere != 0
-	there := n.Restored&talk.RestoredThere != 0
+	here := n.Restored&convo.RestoredHere != 0
+	there := n.Restored&convo.RestoredThere != 0
 	if here {
 		say("This store seems to have been restored from a backup, or a copy of it has been used. Messages that only the other copy sent or received are missing here. Ask them to repeat anything recent.")
 	}

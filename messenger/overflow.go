@@ -9,7 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/harborline/deaddrop/internal/talk"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 // overflowPart is how many knocks share a record, so that one more is a small write.
@@ -21,14 +21,14 @@ type overflow struct {
 	m     *Messenger
 	parts [][]knock
 	first int // the record of parts[0]
-	has   map[talk.Note]bool
+	has   map[convo.Note]bool
 	size  atomic.Int64
 }
 
 func overflowRecord(part int) string { return fmt.Sprint(overflowPrefix, part) }
 
 func (o *overflow) load(m *Messenger, records map[string][]byte) {
-	o.m, o.has = m, map[talk.Note]bool{}
+	o.m, o.has = m, map[convo.Note]bool{}
 	found := map[int][]knock{}
 	for name, data := range records {
 		text, ours := strings.CutPrefix(name, overflowPrefix)

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
 )
 
 var histories = flag.Int("histories", 6, "random histories in the property test")

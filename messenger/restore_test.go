@@ -14,9 +14,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	gw "github.com/harborline/deaddrop/internal/courier/gatewaytest"
-	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/talk"
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // copyStore copies a store's folder as it is now, whether or not it is running.
@@ -153,7 +153,7 @@ func TestABackupFromBeforeTheMeetingIsNotLeftInSilence(t *testing.T) {
 			t.Errorf("they are told %q and %q", alice.sees(toBob).Problem, bob.sees(toAlice).Problem)
 		}
 
-		time.Sleep(talk.InvitationLife)
+		time.Sleep(convo.InvitationLife)
 		alice.start()
 		b.rounds(3)
 		if c := alice.sees(toBob); c.Last.State != Failed || !alice.told(toBob, "marked as failed") {
@@ -181,8 +181,8 @@ func TestTwoRunningCopiesAreToldAndSendAsBefore(t *testing.T) {
 		}
 		moments := map[time.Duration]bool{}
 		count := uint64(0)
-		for _, e := range gw.Seen[frame.Upload](b.World) {
-			if round := e.Frame.(frame.Upload).Round; round >= first {
+		for _, e := range gw.Seen[wire.Upload](b.World) {
+			if round := e.Frame.(wire.Upload).Round; round >= first {
 				moments[e.At.Sub(b.Net.Opens(round))] = true
 				count++
 			}

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/talk"
-	"github.com/harborline/deaddrop/internal/vault"
+	"github.com/harborline/deaddrop/internal/app/store"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 // The vault's records. All but the lines' and covers are JSON.
@@ -22,7 +22,7 @@ const (
 	format = 2
 
 	settingsRecord = "settings"
-	deskRecord     = "desk"   // a talk.Desk
+	deskRecord     = "desk"   // a convo.Desk
 	boardsRecord   = "boards" // a progress
 	linePrefix     = "line/"
 	overflowPrefix = "overflow/"
@@ -59,7 +59,7 @@ type settings struct {
 }
 
 const (
-	removedFor = talk.InvitationLife + client.BoardsKept
+	removedFor = convo.InvitationLife + client.BoardsKept
 	maxRemoved = MaxContacts + MaxRequests
 	warnFor    = 7 * 24 * time.Hour
 
@@ -119,7 +119,7 @@ func (m *Messenger) configure(change func(*settings)) error {
 	return nil
 }
 
-func (m *Messenger) localID(id talk.ID) ID {
+func (m *Messenger) localID(id convo.ID) ID {
 	mac := hmac.New(sha256.New, []byte(m.origin.Salt))
 	mac.Write([]byte(id))
 	return ID(hex.EncodeToString(mac.Sum(nil)[:6]))
@@ -127,7 +127,7 @@ func (m *Messenger) localID(id talk.ID) ID {
 
 // load builds the messenger from its records. A record that is missing was lost
 // to damage, which the vault has counted.
-func (m *Messenger) load(c vault.Contents) (err error) {
+func (m *Messenger) load(c store.Contents) (err error) {
 	has := func(name string, into any) bool { return json.Unmarshal(c.Records[name], into) == nil }
 	if !has(originRecords[0], &m.origin) && !has(originRecords[1], &m.origin) {
 		return fmt.Errorf("%w: it no longer says which network it is for", ErrDamaged)
@@ -161,7 +161,7 @@ func (m *Messenger) load(c vault.Contents) (err error) {
 	return nil
 }
 
-func (m *Messenger) reportDamage(c vault.Contents) {
+func (m *Messenger) reportDamage(c store.Contents) {
 	m.vault.Reserve(settingsRecord, len(c.Records[settingsRecord])+spareRoom)
 	if c.Lost != m.settings.Lost {
 		m.settings.Lost, m.settings.LostAt = c.Lost, time.Now()

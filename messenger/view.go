@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/privacy"
-	"github.com/harborline/deaddrop/internal/talk"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+	"github.com/harborline/deaddrop/internal/protocol/privacy"
 )
 
 // An ID names a contact within one store.
@@ -229,7 +229,7 @@ func (m *Messenger) Messages(id ID) []Message {
 }
 
 func (m *Messenger) show(s *snapshot, entries []entry) []Message {
-	var pending []talk.Progress
+	var pending []convo.Progress
 	if s.Talk != nil {
 		pending = s.Talk.Pending()
 	}
@@ -245,7 +245,7 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 			v.State = Failed
 			v.Sent = 0
 		}
-		if at := slices.IndexFunc(pending, func(p talk.Progress) bool { return p.Number == e.Item }); at >= 0 {
+		if at := slices.IndexFunc(pending, func(p convo.Progress) bool { return p.Number == e.Item }); at >= 0 {
 			p := pending[at]
 			v.State, v.Sent, v.Left = Queued, p.Bytes, time.Duration(p.Rounds)*m.net.Period()
 			if m.present(s) && (at == 0 || pending[at-1].Sent == pending[at-1].Total) {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/chat"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/socks"
+	"github.com/harborline/deaddrop/internal/app/socks"
+	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -34,7 +34,7 @@ func (f *newStoreFlags) options() (o messenger.Options, err error) {
 		return o, nil
 	}
 	var n *client.Network
-	if o.Network, err = network.ReadFile(f.Network); err == nil {
+	if o.Network, err = netconf.ReadFile(f.Network); err == nil {
 		n, err = client.ParseNetwork(o.Network)
 	}
 	if err == nil && o.Fingerprint != "" {
@@ -84,8 +84,8 @@ func (c *chatCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *chatCommand) start(ctx context.Context) (_ *chat.Server, err error) {
-	cfg := chat.Config{Dir: c.Store, Listen: c.Listen, Direct: c.Direct}
+func (c *chatCommand) start(ctx context.Context) (_ *web.Server, err error) {
+	cfg := web.Config{Dir: c.Store, Listen: c.Listen, Direct: c.Direct}
 	// An empty value is more likely a slip in a script than a wish to go without Tor.
 	if c.Socks5 != nil {
 		if c.Direct {
@@ -123,7 +123,7 @@ func (c *chatCommand) start(ctx context.Context) (_ *chat.Server, err error) {
 	if !fresh && (c.Desk != "" || c.Lines != 1) {
 		notice("The store in %s keeps the desk and lines that it has.", c.Store)
 	}
-	return chat.Start(ctx, cfg)
+	return web.Start(ctx, cfg)
 }
 
 type initCommand struct {

@@ -9,12 +9,12 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/harborline/deaddrop/internal/chat"
+	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/messenger"
 )
 
 // add makes a contact by one of the API's routes.
-func (s *store) add(route string, r chat.Request) (c messenger.Contact, err error) {
+func (s *store) add(route string, r web.Request) (c messenger.Contact, err error) {
 	if err = s.post(route, r, &c); err == nil {
 		s.remind(c)
 	}
@@ -22,7 +22,7 @@ func (s *store) add(route string, r chat.Request) (c messenger.Contact, err erro
 }
 
 // change does something to a contact, and shows what has become of it.
-func (s *store) change(who, verb string, r chat.Request) (answer, error) {
+func (s *store) change(who, verb string, r web.Request) (answer, error) {
 	c, err := s.find(who)
 	if err == nil {
 		err = s.post("contacts/"+string(c.ID)+"/"+verb, r, nil)
@@ -54,7 +54,7 @@ Example:
 
 func (c *inviteCommand) Run(ctx context.Context) error {
 	return c.use(ctx, func(s *store) (answer, error) {
-		made, err := s.add("invite", chat.Request{Name: c.Name})
+		made, err := s.add("invite", web.Request{Name: c.Name})
 		if err != nil || c.JSON {
 			return answer{value: made}, err
 		}
@@ -84,7 +84,7 @@ func (c *joinCommand) Run(ctx context.Context) error {
 		return c.print(answer{}, err)
 	}
 	return c.use(ctx, func(s *store) (answer, error) {
-		made, err := s.add("join", chat.Request{Name: c.Name, Invitation: invitation})
+		made, err := s.add("join", web.Request{Name: c.Name, Invitation: invitation})
 		return answer{made, describe(made)}, err
 	})
 }
@@ -134,7 +134,7 @@ func (c *knockCommand) Run(ctx context.Context) error {
 		if c.Card != "" {
 			return c.print(answer{}, errors.New("give a card or --again, not both"))
 		}
-		return c.use(ctx, func(s *store) (answer, error) { return s.change(c.Again, "knock", chat.Request{}) })
+		return c.use(ctx, func(s *store) (answer, error) { return s.change(c.Again, "knock", web.Request{}) })
 	}
 	card, err := readToken(ctx, c.Card, "card")
 	if err != nil {
@@ -142,7 +142,7 @@ func (c *knockCommand) Run(ctx context.Context) error {
 	}
 	return c.use(ctx, func(s *store) (answer, error) {
 		var claim messenger.Claim
-		err := s.post("inspect", chat.Request{Card: card}, &claim)
+		err := s.post("inspect", web.Request{Card: card}, &claim)
 		text := fmt.Sprintf("The card says that it is from %q. Its fingerprint is %s", claim.Name, claim.Fingerprint)
 		if err != nil || c.Check {
 			return answer{claim, text}, err
@@ -151,7 +151,7 @@ func (c *knockCommand) Run(ctx context.Context) error {
 		if isTerminal(os.Stdin) && !c.JSON && !confirm(ctx, "Does the newsroom give the same fingerprint?") {
 			return answer{}, errors.New("no knock was sent")
 		}
-		made, err := s.add("knock", chat.Request{Name: c.Name, Card: card})
+		made, err := s.add("knock", web.Request{Name: c.Name, Card: card})
 		return answer{made, describe(made)}, err
 	})
 }
@@ -162,7 +162,7 @@ type contactArgs struct {
 	storeFlags
 }
 
-func (c *contactArgs) do(ctx context.Context, verb string, r chat.Request) error {
+func (c *contactArgs) do(ctx context.Context, verb string, r web.Request) error {
 	return c.use(ctx, func(s *store) (answer, error) { return s.change(c.Contact, verb, r) })
 }
 
@@ -181,7 +181,7 @@ Example:
 }
 
 func (c *acceptCommand) Run(ctx context.Context) error {
-	return c.do(ctx, "accept", chat.Request{Name: c.Name})
+	return c.do(ctx, "accept", web.Request{Name: c.Name})
 }
 
 type declineCommand struct{ contactArgs }
@@ -190,7 +190,7 @@ func (*declineCommand) Help() string {
 	return "The source is not told, and goes on waiting.\n\nExample:\n\n  deaddrop decline 6ee18067407e"
 }
 
-func (c *declineCommand) Run(ctx context.Context) error { return c.do(ctx, "decline", chat.Request{}) }
+func (c *declineCommand) Run(ctx context.Context) error { return c.do(ctx, "decline", web.Request{}) }
 
 type parkCommand struct{ contactArgs }
 
@@ -202,7 +202,7 @@ Example:
   deaddrop park Bob`
 }
 
-func (c *parkCommand) Run(ctx context.Context) error { return c.do(ctx, "park", chat.Request{}) }
+func (c *parkCommand) Run(ctx context.Context) error { return c.do(ctx, "park", web.Request{}) }
 
 type resumeCommand struct{ contactArgs }
 
@@ -210,7 +210,7 @@ func (*resumeCommand) Help() string {
 	return "It needs a free line.\n\nExample:\n\n  deaddrop park Bob\n  deaddrop resume Carol"
 }
 
-func (c *resumeCommand) Run(ctx context.Context) error { return c.do(ctx, "resume", chat.Request{}) }
+func (c *resumeCommand) Run(ctx context.Context) error { return c.do(ctx, "resume", web.Request{}) }
 
 type dismissCommand struct{ contactArgs }
 
@@ -218,7 +218,7 @@ func (*dismissCommand) Help() string {
 	return "A notice about a restored store, or about messages that failed, stays in the contact's problem until you dismiss it.\n\nExample:\n\n  deaddrop dismiss Bob"
 }
 
-func (c *dismissCommand) Run(ctx context.Context) error { return c.do(ctx, "dismiss", chat.Request{}) }
+func (c *dismissCommand) Run(ctx context.Context) error { return c.do(ctx, "dismiss", web.Request{}) }
 
 type removeCommand struct{ contactArgs }
 
@@ -226,4 +226,4 @@ func (*removeCommand) Help() string {
 	return "Its messages and keys are deleted from this store, and its line is free.\n\nExample:\n\n  deaddrop remove Bob"
 }
 
-func (c *removeCommand) Run(ctx context.Context) error { return c.do(ctx, "remove", chat.Request{}) }
+func (c *removeCommand) Run(ctx context.Context) error { return c.do(ctx, "remove", web.Request{}) }

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/chat"
+	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/workload"
@@ -76,19 +76,19 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 	defer tasks.Wait() // the stores are closed before their folders go
 	defer stop()
 	ended := make(chan error, 3)
-	start := func(name string, cfg chat.Config) (url string, err error) {
+	start := func(name string, cfg web.Config) (url string, err error) {
 		cfg.Dir, cfg.Passphrase = filepath.Join(dir, name), []byte(devPassphrase)
 		if cfg.Network, err = os.ReadFile(nodes.NetworkFile); err != nil {
 			return "", err
 		}
-		server, err := chat.Start(ctx, cfg)
+		server, err := web.Start(ctx, cfg)
 		if err != nil {
 			return "", fmt.Errorf("start the %s: %w", name, err)
 		}
 		tasks.Go(func() { ended <- server.Wait() })
 		return server.URL(), nil
 	}
-	desk, err := start("desk", chat.Config{Options: messenger.Options{Desk: "The Harbor Times", Lines: 4}})
+	desk, err := start("desk", web.Config{Options: messenger.Options{Desk: "The Harbor Times", Lines: 4}})
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 	if err := chatAt(ctx, desk).get("card", &published); err != nil {
 		return err
 	}
-	source, err := start("source", chat.Config{Cards: []string{published.Card}})
+	source, err := start("source", web.Config{Cards: []string{published.Card}})
 	if err != nil {
 		return err
 	}

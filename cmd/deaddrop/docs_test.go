@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/deaddrop/internal/config"
+	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/messenger"
 )
 

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/harborline/deaddrop/internal/doctor"
+	"github.com/harborline/deaddrop/internal/ops/doctor"
 )
 
 type doctorCommand struct {

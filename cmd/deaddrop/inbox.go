@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/chat"
+	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -48,7 +48,7 @@ func (c *inboxCommand) read(s *store) (_ answer, err error) {
 		}
 	}
 	wanted := func(k messenger.Contact) bool { return only.ID == "" || k.ID == only.ID }
-	state, err := s.await("", c.Wait, func(state chat.State) bool {
+	state, err := s.await("", c.Wait, func(state web.State) bool {
 		return slices.ContainsFunc(state.Contacts, func(k messenger.Contact) bool {
 			return wanted(k) && (k.Unread > 0 || k.State == messenger.Request)
 		})
@@ -83,7 +83,7 @@ func (s *store) takeUnread(c messenger.Contact) (messages []messenger.Message, e
 		return nil, err
 	}
 	messages = slices.DeleteFunc(messages, func(m messenger.Message) bool { return m.Mine || m.Number > c.Last.Number })
-	return messages[max(len(messages)-c.Unread, 0):], s.post("contacts/"+string(c.ID)+"/read", chat.Request{Number: c.Last.Number}, nil)
+	return messages[max(len(messages)-c.Unread, 0):], s.post("contacts/"+string(c.ID)+"/read", web.Request{Number: c.Last.Number}, nil)
 }
 
 func (box inbox) String() string {

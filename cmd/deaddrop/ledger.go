@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/config"
-	"github.com/harborline/deaddrop/internal/ledger"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/node"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/ledger"
+	"github.com/harborline/deaddrop/internal/server/node"
 )
 
 type ledgerCommand struct {
@@ -67,7 +67,7 @@ func (c ledgerReplaceCommand) Run() error {
 
 func loadReplica(path string) (*config.Node, error) {
 	cfg, err := config.Load(path)
-	if err == nil && cfg.ID.Role != network.Replica {
+	if err == nil && cfg.ID.Role != netconf.Replica {
 		err = fmt.Errorf("%s is the file of %v; only replicas keep a ledger", path, cfg.ID)
 	}
 	return cfg, err

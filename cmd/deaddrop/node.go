@@ -4,8 +4,8 @@ import (
 	"context"
 	"os"
 
-	"github.com/harborline/deaddrop/internal/config"
-	"github.com/harborline/deaddrop/internal/node"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/node"
 )
 
 type nodeCommand struct {

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/operator"
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 type operatorCommand struct {
@@ -63,7 +63,7 @@ func (f rootFlag) apply(o *operator.Operator) {
 	}
 }
 
-func nodeNames(o *operator.Operator, names []string) (ids []network.ID, err error) {
+func nodeNames(o *operator.Operator, names []string) (ids []netconf.ID, err error) {
 	for _, name := range names {
 		id, err := o.Name(name)
 		if err != nil {
@@ -75,7 +75,7 @@ func nodeNames(o *operator.Operator, names []string) (ids []network.ID, err erro
 }
 
 // edited is the answer of every command that changes the operator's part.
-func edited(o *operator.Operator, done string, ids ...network.ID) answer {
+func edited(o *operator.Operator, done string, ids ...netconf.ID) answer {
 	part := filepath.Join(o.Dir, operator.PartFile)
 	return answer{map[string]any{"nodes": ids, "part": part}, done + ". That waits for an edition: draft one, or send " + part + " to whoever does."}
 }
@@ -100,7 +100,7 @@ func (c operatorInitCommand) Run() error {
 }
 
 type operatorAddCommand struct {
-	Role      network.Role `arg:"" enum:"replica,worker,gateway" help:"replica, worker or gateway."`
+	Role      netconf.Role `arg:"" enum:"replica,worker,gateway" help:"replica, worker or gateway."`
 	Addresses []string     `arg:"" help:"HOST:PORT of each new node."`
 	Ledger    string       `placeholder:"HOST:PORT" help:"A replica's second address, for its ledger."`
 	folderFlags
@@ -113,9 +113,9 @@ func (operatorAddCommand) Help() string {
 
 func (c operatorAddCommand) Run() error {
 	return c.use(func(o *operator.Operator) (answer, error) {
-		var nodes []network.Node
+		var nodes []netconf.Node
 		for _, address := range c.Addresses {
-			nodes = append(nodes, network.Node{Address: address, Ledger: c.Ledger})
+			nodes = append(nodes, netconf.Node{Address: address, Ledger: c.Ledger})
 		}
 		ids, err := o.Add(c.Role, nodes...)
 		return edited(o, fmt.Sprint("Added ", ids), ids...), err
@@ -123,7 +123,7 @@ func (c operatorAddCommand) Run() error {
 }
 
 // editNodes changes each named node in turn.
-func (f folderFlags) editNodes(names []string, done string, edit func(*operator.Operator, network.ID) error) error {
+func (f folderFlags) editNodes(names []string, done string, edit func(*operator.Operator, netconf.ID) error) error {
 	return f.use(func(o *operator.Operator) (answer, error) {
 		ids, err := nodeNames(o, names)
 		for i, id := range ids {
@@ -148,7 +148,7 @@ func (operatorDrainCommand) Help() string {
 }
 
 func (c operatorDrainCommand) Run() error {
-	return c.editNodes(c.Nodes, map[bool]string{false: "Drained", true: "Restored"}[c.Undo], func(o *operator.Operator, id network.ID) error {
+	return c.editNodes(c.Nodes, map[bool]string{false: "Drained", true: "Restored"}[c.Undo], func(o *operator.Operator, id netconf.ID) error {
 		return o.Drain(id, !c.Undo)
 	})
 }
@@ -164,7 +164,7 @@ func (operatorRemoveCommand) Help() string {
 }
 
 func (c operatorRemoveCommand) Run() error {
-	return c.editNodes(c.Nodes, "Removed", func(o *operator.Operator, id network.ID) error { return o.Remove(id, c.Lost, time.Now()) })
+	return c.editNodes(c.Nodes, "Removed", func(o *operator.Operator, id netconf.ID) error { return o.Remove(id, c.Lost, time.Now()) })
 }
 
 type operatorMoveCommand struct {
@@ -180,8 +180,8 @@ func (operatorMoveCommand) Help() string {
 }
 
 func (c operatorMoveCommand) Run() error {
-	return c.editNodes([]string{c.Node}, "Moved", func(o *operator.Operator, id network.ID) error {
-		return o.Move(id, network.Node{Address: c.Address, Ledger: c.Ledger})
+	return c.editNodes([]string{c.Node}, "Moved", func(o *operator.Operator, id netconf.ID) error {
+		return o.Move(id, netconf.Node{Address: c.Address, Ledger: c.Ledger})
 	})
 }
 

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/config"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/operator"
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
 )
 
 type lifeFlag struct {
@@ -50,10 +50,10 @@ func (c operatorEnrolCommand) Run() error {
 		if err != nil {
 			return answer{}, err
 		}
-		made := map[network.ID]string{}
+		made := map[netconf.ID]string{}
 		for _, id := range ids {
 			name, f := fmt.Sprint(id.Role, id.Index), config.File{Metrics: c.Metrics}
-			if c.Data != "" && id.Role != network.Operator {
+			if c.Data != "" && id.Role != netconf.Operator {
 				f.Data = filepath.Join(c.Data, name)
 			}
 			made[id] = filepath.Join(c.Into, name)
@@ -143,7 +143,7 @@ func (c operatorRevokeCommand) Run(ctx context.Context) error {
 			return answer{}, err
 		}
 		text := fmt.Sprintf("Shut out %v.", ids)
-		if strings.Contains(text, string(network.Replica)) {
+		if strings.Contains(text, string(netconf.Replica)) {
 			text += "\nA thief of a replica also has your signing key, which clients still trust: if it was stolen, run deaddrop operator rekey."
 		}
 		return answer{map[string]any{"nodes": ids}, text}, o.Revoke(ctx, ids, time.Now())

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/operator"
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // A moment is a time, or a time from now.
@@ -123,7 +123,7 @@ type signedFiles struct {
 	folderFlags
 }
 
-func (f signedFiles) take(done string, take func(*operator.Operator, network.Description) (*network.Network, error)) error {
+func (f signedFiles) take(done string, take func(*operator.Operator, netconf.Description) (*netconf.Network, error)) error {
 	return f.use(func(o *operator.Operator) (answer, error) {
 		d, err := operator.ReadDraft(f.Files...)
 		if err != nil {
@@ -143,7 +143,7 @@ func (operatorAcceptCommand) Help() string {
 }
 
 func (c operatorAcceptCommand) Run() error {
-	return c.take("Accepted", func(o *operator.Operator, d network.Description) (*network.Network, error) {
+	return c.take("Accepted", func(o *operator.Operator, d netconf.Description) (*netconf.Network, error) {
 		return o.Accept(d, time.Now())
 	})
 }
@@ -156,7 +156,7 @@ func (operatorPublishCommand) Help() string {
 }
 
 func (c operatorPublishCommand) Run(ctx context.Context) error {
-	return c.take("Published", func(o *operator.Operator, d network.Description) (*network.Network, error) {
+	return c.take("Published", func(o *operator.Operator, d netconf.Description) (*netconf.Network, error) {
 		return o.Publish(ctx, d, time.Now())
 	})
 }

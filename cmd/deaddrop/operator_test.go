@@ -25,9 +25,9 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/network"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
-	"github.com/harborline/deaddrop/internal/operator"
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 const threeOperators = "testdata/operators/three.txt"
@@ -244,7 +244,7 @@ func (p *parties) public(who rune, path string, text []byte) error {
 
 // round NAME WAIT sets a variable to the round that is open after a wait.
 func (p *parties) round(ts *testscript.TestScript, _ bool, args []string) {
-	n := checked(network.Load(filepath.Join(p.home('1'), "office", operator.NetworkFile)))
+	n := checked(netconf.Load(filepath.Join(p.home('1'), "office", operator.NetworkFile)))
 	ts.Setenv(args[0], fmt.Sprint(n.RoundAt(time.Now().Add(checked(time.ParseDuration(args[1]))))))
 }
 

@@ -10,8 +10,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/noise"
-	"github.com/harborline/deaddrop/internal/privacy"
+	"github.com/harborline/deaddrop/internal/protocol/noise"
+	"github.com/harborline/deaddrop/internal/protocol/privacy"
 )
 
 type privacyCommand struct {

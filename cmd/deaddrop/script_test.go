@@ -20,11 +20,11 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/chat"
-	"github.com/harborline/deaddrop/internal/courier/gatewaytest"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
-	"github.com/harborline/deaddrop/internal/socks/sockstest"
-	"github.com/harborline/deaddrop/internal/talk"
+	"github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/app/socks/sockstest"
+	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 // patience is generous because a whole network may share two busy cores.
@@ -208,8 +208,8 @@ func oldNetwork(ts *testscript.TestScript, args []string) {
 	parsed := checked(client.ParseNetwork(text))
 	for ending, content := range map[string]string{
 		".toml":       string(text),
-		".card":       checked(talk.NewDesk(parsed, "Old desk")).Card(1),
-		".invitation": talk.Invite(parsed, 1).Invitation(),
+		".card":       checked(convo.NewDesk(parsed, "Old desk")).Card(1),
+		".invitation": convo.Invite(parsed, 1).Invitation(),
 	} {
 		ts.Check(os.WriteFile(ts.MkAbs(args[0]+ending), []byte(content), 0o600))
 	}
@@ -223,7 +223,7 @@ func skewed(t *testing.T, ts *testscript.TestScript, dir string) {
 		return true
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	server := checked(chat.Start(ctx, chat.Config{
+	server := checked(web.Start(ctx, web.Config{
 		Dir: ts.MkAbs(dir), Dial: w.Dial, Network: checked(w.Net.Newest().Description.Marshal()), Passphrase: []byte(ts.Getenv("DEADDROP_PASSPHRASE")),
 	}))
 	ts.Defer(func() { stop(); server.Wait() })
@@ -233,7 +233,7 @@ func skewed(t *testing.T, ts *testscript.TestScript, dir string) {
 // terminal commands, broken UTF-8 and a line that looks like one of inbox's.
 func hostile(ts *testscript.TestScript, args []string) {
 	n := checked(client.LoadNetwork(args[0]))
-	c := checked(talk.Join(n, ts.ReadFile(args[1]), n.RoundAt(time.Now()), nil))
+	c := checked(convo.Join(n, ts.ReadFile(args[1]), n.RoundAt(time.Now()), nil))
 	checked(c.Say("<img src=x onerror=f()>{[2J}|~\n  9. you, delivered"))
 
 	// Say would clean those bytes, so they go into the stored piece.
@@ -247,7 +247,7 @@ func hostile(ts *testscript.TestScript, args []string) {
 	ts.Check(json.Unmarshal(bytes.Replace(state, checked(json.Marshal(piece)), checked(json.Marshal(spoiled)), 1), c))
 
 	store := checked(client.OpenFileStore(filepath.Join(ts.MkAbs("hostile"), "line")))
-	turn := make(chan *talk.Conversation, 1)
+	turn := make(chan *convo.Conversation, 1)
 	turn <- c
 	line := checked(client.New(client.Config{
 		Network: n, Store: store,

@@ -8,7 +8,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/harborline/deaddrop/internal/chat"
+	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -46,12 +46,12 @@ func (c *sendCommand) send(s *store) (answer, error) {
 		return answer{}, err
 	}
 	var sent messenger.Message
-	if err := s.post("contacts/"+string(to.ID)+"/send", chat.Request{Text: c.Text}, &sent); err != nil {
+	if err := s.post("contacts/"+string(to.ID)+"/send", web.Request{Text: c.Text}, &sent); err != nil {
 		return answer{}, err
 	}
 	s.remind(to)
 	problem := ""
-	settled := func(state chat.State) bool {
+	settled := func(state web.State) bool {
 		if i := slices.IndexFunc(state.Messages, func(m messenger.Message) bool { return m.Number == sent.Number }); i >= 0 {
 			sent = state.Messages[i]
 		}

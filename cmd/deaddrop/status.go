@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/harborline/deaddrop/internal/clerk"
-	"github.com/harborline/deaddrop/internal/config"
-	"github.com/harborline/deaddrop/internal/link"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/status"
+	"github.com/harborline/deaddrop/internal/ops/status"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 type statusCommand struct {
@@ -33,10 +33,10 @@ func (c statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if cfg.ID.Role != network.Operator {
+	if cfg.ID.Role != netconf.Operator {
 		return fmt.Errorf("%s is the file of %v; give the node.toml in the operator's own folder", c.File, cfg.ID)
 	}
-	client := link.Connect(cfg)
+	client := rpc.Connect(cfg)
 	look := func() status.View {
 		answers := status.Survey(ctx, cfg, client)
 		return status.Judge(cfg.Net, cfg.ID.Position, time.Now(), answers)
@@ -46,8 +46,8 @@ func (c statusCommand) Run(ctx context.Context) error {
 	if terminal && !c.Once && !c.JSON {
 		for view := look(); ctx.Err() == nil; view = look() {
 			fmt.Print("\x1b[H\x1b[2J" + view.Text(colour))
-			clerk.Sleep(ctx, 2*time.Second)
-			if text, err := network.ReadFile(cfg.Network); err == nil {
+			sleep.For(ctx, 2*time.Second)
+			if text, err := netconf.ReadFile(cfg.Network); err == nil {
 				cfg.Net.Adopt(text) // a bad file leaves the edition that it has
 			}
 		}

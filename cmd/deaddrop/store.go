@@ -17,7 +17,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/chat"
+	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -96,10 +96,10 @@ func (f *storeFlags) open(ctx context.Context) (*store, error) {
 	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		m, err := messenger.Open(f.Store, passphrase)
 		if err == nil {
-			chat.Address(f.Store) // deletes that of a chat that was still dying at the first look
-			return &store{ctx: ctx, url: "http://store/", carrier: inProcess{chat.API(m)}, own: m}, nil
+			web.Address(f.Store) // deletes that of a chat that was still dying at the first look
+			return &store{ctx: ctx, url: "http://store/", carrier: inProcess{web.API(m)}, own: m}, nil
 		}
-		if !errors.Is(err, messenger.ErrLocked) || time.Since(start) > chat.BusyLimit || ctx.Err() != nil {
+		if !errors.Is(err, messenger.ErrLocked) || time.Since(start) > web.BusyLimit || ctx.Err() != nil {
 			return nil, err
 		}
 		if s := runningChat(ctx, f.Store); s != nil {
@@ -114,7 +114,7 @@ func (f *storeFlags) noStore() error {
 
 // runningChat returns nil unless a chat has the store open.
 func runningChat(ctx context.Context, dir string) *store {
-	url, err := chat.Address(dir)
+	url, err := web.Address(dir)
 	if err != nil {
 		return nil
 	}
@@ -139,7 +139,7 @@ type store struct {
 
 func (s *store) get(path string, out any) error { return s.call(http.MethodGet, path, nil, out) }
 
-func (s *store) post(path string, in chat.Request, out any) error {
+func (s *store) post(path string, in web.Request, out any) error {
 	body, _ := json.Marshal(in) // it has only strings and numbers
 	return s.call(http.MethodPost, path, body, out)
 }
@@ -167,7 +167,7 @@ func (s *store) call(method, path string, body []byte, out any) error {
 
 // find returns the contact with an ID, or the only one with a name.
 func (s *store) find(who string) (messenger.Contact, error) {
-	var state chat.State
+	var state web.State
 	if err := s.get("state", &state); err != nil {
 		return messenger.Contact{}, err
 	}
@@ -185,7 +185,7 @@ func (s *store) find(who string) (messenger.Contact, error) {
 }
 
 // await returns the state, with one contact's messages, as soon as it is ready.
-func (s *store) await(open messenger.ID, limit time.Duration, ready func(chat.State) bool) (chat.State, error) {
+func (s *store) await(open messenger.ID, limit time.Duration, ready func(web.State) bool) (web.State, error) {
 	watch := *s
 	if limit > 0 {
 		var cancel context.CancelFunc
@@ -193,7 +193,7 @@ func (s *store) await(open messenger.ID, limit time.Duration, ready func(chat.St
 		defer cancel()
 	}
 	for seen := ""; ; {
-		var state chat.State
+		var state web.State
 		switch err := watch.get("state?open="+string(open)+"&seen="+seen, &state); {
 		case errors.Is(err, context.DeadlineExceeded) && limit > 0:
 			return state, fmt.Errorf("gave up after %v", limit)

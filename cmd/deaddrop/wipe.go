@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/harborline/deaddrop/internal/chat"
+	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -40,7 +40,7 @@ func (c *wipeCommand) wipe(ctx context.Context) error {
 		}
 	}
 	if s := runningChat(ctx, c.Store); s != nil {
-		return s.post("wipe", chat.Request{}, nil)
+		return s.post("wipe", web.Request{}, nil)
 	}
 	return messenger.Wipe(c.Store)
 }

@@ -11,13 +11,13 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/harborline/deaddrop/internal/network"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 // syntaxCases spell network.toml in other ways. A lenient parser reads the signed
 // values from the invalid ones too, so only their syntax can get them refused.
-func syntaxCases(n *network.Network) (cases []vector) {
+func syntaxCases(n *netconf.Network) (cases []vector) {
 	text := string(n.Text())
 	add := func(valid bool, name, old, replacement string) {
 		if !strings.Contains(text, old) {
@@ -75,10 +75,10 @@ func syntaxCases(n *network.Network) (cases []vector) {
 }
 
 // valueCases are well formed and signed.
-func valueCases(n *network.Network, f *nt.Founders) (cases []vector) {
-	type D = network.Description
+func valueCases(n *netconf.Network, f *nt.Founders) (cases []vector) {
+	type D = netconf.Description
 	add := func(valid bool, name string, change func(*D, *nt.Founders)) {
-		d := nt.Must(network.Decode(n.Text()))
+		d := nt.Must(netconf.Decode(n.Text()))
 		signers := *f
 		change(&d, &signers)
 		cases = append(cases, vector{Name: name, Valid: valid, TOML: string(nt.Must(nt.Sign(d, &signers).Marshal()))})
@@ -92,7 +92,7 @@ func valueCases(n *network.Network, f *nt.Founders) (cases []vector) {
 	signingKey := func(what string, key []byte) {
 		add(false, what, func(d *D, _ *nt.Founders) { d.Positions[1].SigningKey = key })
 	}
-	place := func(valid bool, what string, list func(*D) *[]network.Node, node network.Node) {
+	place := func(valid bool, what string, list func(*D) *[]netconf.Node, node netconf.Node) {
 		add(valid, what, func(d *D, _ *nt.Founders) { *list(d) = append(*list(d), node) })
 	}
 
@@ -139,24 +139,24 @@ func valueCases(n *network.Network, f *nt.Founders) (cases []vector) {
 		signers.Authorities[1] = f.Authorities[0]
 	})
 
-	replicas := func(d *D) *[]network.Node { return &d.Positions[1].Replicas }
-	workers := func(d *D) *[]network.Node { return &d.Positions[1].Workers }
-	gateways := func(d *D) *[]network.Node { return &d.Positions[1].Gateways }
-	place(true, "a vacant worker", workers, network.Node{})
-	place(false, "a drained worker with no address", workers, network.Node{Drained: true})
-	place(false, "a worker with a ledger", workers, network.Node{Address: "a:1", Ledger: "a:2"})
-	place(false, "a fourth replica that is vacant", replicas, network.Node{})
-	place(false, "a fourth replica that is drained", replicas, network.Node{Address: "a:1", Ledger: "a:2", Drained: true})
-	place(false, "a vacant gateway in position 2", gateways, network.Node{})
-	place(false, "a drained gateway in position 2", gateways, network.Node{Address: "a:1", Drained: true})
+	replicas := func(d *D) *[]netconf.Node { return &d.Positions[1].Replicas }
+	workers := func(d *D) *[]netconf.Node { return &d.Positions[1].Workers }
+	gateways := func(d *D) *[]netconf.Node { return &d.Positions[1].Gateways }
+	place(true, "a vacant worker", workers, netconf.Node{})
+	place(false, "a drained worker with no address", workers, netconf.Node{Drained: true})
+	place(false, "a worker with a ledger", workers, netconf.Node{Address: "a:1", Ledger: "a:2"})
+	place(false, "a fourth replica that is vacant", replicas, netconf.Node{})
+	place(false, "a fourth replica that is drained", replicas, netconf.Node{Address: "a:1", Ledger: "a:2", Drained: true})
+	place(false, "a vacant gateway in position 2", gateways, netconf.Node{})
+	place(false, "a drained gateway in position 2", gateways, netconf.Node{Address: "a:1", Drained: true})
 
 	return append(cases, signatureCases(n, f)...)
 }
 
 // signatureCases tell the Ed25519 verification rules apart.
-func signatureCases(n *network.Network, f *nt.Founders) (cases []vector) {
+func signatureCases(n *netconf.Network, f *nt.Founders) (cases []vector) {
 	add := func(name string, signature []byte) {
-		d := nt.Must(network.Decode(n.Text()))
+		d := nt.Must(netconf.Decode(n.Text()))
 		d.Signatures[0] = signature
 		cases = append(cases, vector{Name: name, TOML: string(nt.Must(d.Marshal()))})
 	}

@@ -10,17 +10,17 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/network"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 const round = 1_000_000
 
 // writeInputs writes each case's inputs, and whether it is valid.
 func writeInputs() {
-	n, f := nt.Found(func(d *network.Description) {
+	n, f := nt.Found(func(d *netconf.Description) {
 		d.Edition = 1
 		d.Genesis, d.Period, d.Noise = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), 30*time.Second, 300_000
 	})
@@ -63,16 +63,16 @@ func knocks(set onion.KeySet) []vector {
 }
 
 // second is the edition after n's, with a gateway drained, a place vacant and a gateway added.
-func second(n *network.Network) network.Description {
+func second(n *netconf.Network) netconf.Description {
 	d := n.Newest().Next(round+1, n.Deadline(round-10))
 	d.Noise, d.Positions[0].Gateways[0].Drained = 400_000, true
-	d.Positions[0].Gateways = append(d.Positions[0].Gateways, network.Node{}, network.Node{Address: "new.example.org:443"})
+	d.Positions[0].Gateways = append(d.Positions[0].Gateways, netconf.Node{}, netconf.Node{Address: "new.example.org:443"})
 	return d
 }
 
-func editions(n *network.Network, f *nt.Founders) []vector {
-	packed := func(name string, valid bool, d network.Description) vector {
-		return vector{Name: name, Valid: valid, Frame: nt.Must(frame.Pack(2, nt.Must(d.Marshal())))}
+func editions(n *netconf.Network, f *nt.Founders) []vector {
+	packed := func(name string, valid bool, d netconf.Description) vector {
+		return vector{Name: name, Valid: valid, Frame: nt.Must(wire.Pack(2, nt.Must(d.Marshal())))}
 	}
 	elsewhere := second(n)
 	elsewhere.Name, elsewhere.Earlier = "another", nil
@@ -84,8 +84,8 @@ func editions(n *network.Network, f *nt.Founders) []vector {
 	}
 }
 
-func descriptions(n *network.Network, f *nt.Founders) []vector {
-	type D = network.Description
+func descriptions(n *netconf.Network, f *nt.Founders) []vector {
+	type D = netconf.Description
 	text := string(nt.Must(n.Newest().Marshal()))
 	edited := func(name string, valid bool, pairs ...string) vector {
 		return vector{Name: name, Valid: valid, TOML: strings.NewReplacer(pairs...).Replace(text)}
@@ -146,12 +146,12 @@ func roundKeys() []vector {
 	}
 }
 
-func announcements(n *network.Network, f *nt.Founders) []vector {
-	type A = network.Announcement
+func announcements(n *netconf.Network, f *nt.Founders) []vector {
+	type A = netconf.Announcement
 	edited := func(name string, change func(*A)) vector {
 		a := nt.Announce(nt.Keys(n, round), f)
 		change(&a)
-		return vector{Name: name, Frame: frame.Append(nil, frame.Announce{Announcement: a})}
+		return vector{Name: name, Frame: wire.Append(nil, wire.Announce{Announcement: a})}
 	}
 	signed := func(name string, change func(*onion.KeySet)) vector {
 		return edited("signed by all, but "+name, func(a *A) { change(&a.Keys); *a = nt.Announce(a.Keys, f) })
@@ -164,7 +164,7 @@ func announcements(n *network.Network, f *nt.Founders) []vector {
 		edited("the round changed after signing", func(a *A) { a.Keys.Round++ }),
 		edited("a key changed after signing", func(a *A) { a.Keys.Offers[2].Key = onion.PublicKey{9} }),
 		edited("position 1's signature is spoilt", func(a *A) { a.Signatures[0][0] ^= 1 }),
-		edited("position 2 signed another set", func(a *A) { a.Signatures[1] = network.SignKeys(f.SigningKeys[1], nt.Keys(n, round+1)) }),
+		edited("position 2 signed another set", func(a *A) { a.Signatures[1] = netconf.SignKeys(f.SigningKeys[1], nt.Keys(n, round+1)) }),
 		edited("position 2 signed for position 3", func(a *A) { a.Signatures[2] = a.Signatures[1] }),
 		signed("for another network", func(s *onion.KeySet) { s.Network[0] ^= 1 }),
 		signed("with no shards", func(s *onion.KeySet) { s.Offers[0].Shards = 0 }),
@@ -175,21 +175,21 @@ func announcements(n *network.Network, f *nt.Founders) []vector {
 	}
 }
 
-func frames(a network.Announcement) []vector {
-	sound := func(name string, f frame.Frame) vector {
-		return vector{Name: name, Valid: true, Frame: frame.Append(nil, f)}
+func frames(a netconf.Announcement) []vector {
+	sound := func(name string, f wire.Frame) vector {
+		return vector{Name: name, Valid: true, Frame: wire.Append(nil, f)}
 	}
 	return []vector{
-		sound("Upload", frame.Upload{Round: round, Onion: onion.Onion{0xaa, 255: 0xbb}}),
-		sound("Claim", frame.Claim{Round: round, ID: onion.ID{0xaa, 15: 0xbb}, Shard: frame.NoShard}),
-		sound("Announce", frame.Announce{Announcement: a}),
-		sound("Accepted", frame.Accepted{Round: round, Shard: 258}),
-		sound("Refused", frame.Refused{Round: round, Reason: frame.Late, Open: round + 1}),
-		sound("Outcome", frame.Outcome{Round: round, Status: frame.Replied, Reply: onion.Reply{0xaa, 143: 0xbb}}),
-		sound("Waiting", frame.Waiting{Round: round, State: frame.Stalled}),
-		sound("Fetch", frame.Fetch{Round: round, Page: 258, Box: 3}),
-		sound("Leaf, without the boxes that follow it", frame.Leaf{Round: round, Status: frame.Replied, Boxes: 1024}),
-		sound("Edition", frame.Edition{Number: 2, Left: 258, Slice: [frame.SliceSize]byte{0xaa, 1023: 0xbb}}),
+		sound("Upload", wire.Upload{Round: round, Onion: onion.Onion{0xaa, 255: 0xbb}}),
+		sound("Claim", wire.Claim{Round: round, ID: onion.ID{0xaa, 15: 0xbb}, Shard: wire.NoShard}),
+		sound("Announce", wire.Announce{Announcement: a}),
+		sound("Accepted", wire.Accepted{Round: round, Shard: 258}),
+		sound("Refused", wire.Refused{Round: round, Reason: wire.Late, Open: round + 1}),
+		sound("Outcome", wire.Outcome{Round: round, Status: wire.Replied, Reply: onion.Reply{0xaa, 143: 0xbb}}),
+		sound("Waiting", wire.Waiting{Round: round, State: wire.Stalled}),
+		sound("Fetch", wire.Fetch{Round: round, Page: 258, Box: 3}),
+		sound("Leaf, without the boxes that follow it", wire.Leaf{Round: round, Status: wire.Replied, Boxes: 1024}),
+		sound("Edition", wire.Edition{Number: 2, Left: 258, Slice: [wire.SliceSize]byte{0xaa, 1023: 0xbb}}),
 		{Name: "type 0", Frame: []byte{0, 0, 0}},
 		{Name: "type 11", Frame: []byte{11, 0, 9, 11: 1}},
 		{Name: "a Waiting that is too short", Frame: []byte{7, 0, 8, 10: 1}},

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/network"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 var update = flag.Bool("update", false, "write the vectors anew")
@@ -74,8 +74,8 @@ func TestVectors(t *testing.T) {
 	if *update {
 		writeInputs()
 	}
-	n := nt.Must(network.Load("network.toml"))
-	set := nt.Must(frame.Read(bytes.NewReader(read("announcements")[0].Frame))).(frame.Announce).Keys
+	n := nt.Must(netconf.Load("network.toml"))
+	set := nt.Must(wire.Read(bytes.NewReader(read("announcements")[0].Frame))).(wire.Announce).Keys
 	for file, work := range map[string]func(vector) vector{
 		"descriptions":  workDescription,
 		"editions":      workEdition,
@@ -113,21 +113,21 @@ func write(file string, vectors []vector) {
 }
 
 func workDescription(v vector) vector {
-	n, err := network.Parse([]byte(v.TOML))
+	n, err := netconf.Parse([]byte(v.TOML))
 	if err != nil {
 		return vector{TOML: v.TOML}
 	}
-	return vector{Valid: true, TOML: v.TOML, Canonical: n.Newest().Canonical(), NetworkID: n.ID[:], Fingerprint: network.Fingerprint(n.ID)}
+	return vector{Valid: true, TOML: v.TOML, Canonical: n.Newest().Canonical(), NetworkID: n.ID[:], Fingerprint: netconf.Fingerprint(n.ID)}
 }
 
 func workEdition(v vector) vector {
 	var packed []byte
 	for r := bytes.NewReader(v.Frame); r.Len() > 0; {
-		f := nt.Must(frame.Read(r)).(frame.Edition)
+		f := nt.Must(wire.Read(r)).(wire.Edition)
 		packed = append(packed, f.Slice[:]...)
 	}
-	n := nt.Must(network.Load("network.toml"))
-	if text, err := frame.Unpack(packed); err == nil {
+	n := nt.Must(netconf.Load("network.toml"))
+	if text, err := wire.Unpack(packed); err == nil {
 		if newer, _ := n.Adopt(text); newer {
 			return vector{Valid: true, Frame: v.Frame, Canonical: n.Newest().Canonical()}
 		}
@@ -136,37 +136,37 @@ func workEdition(v vector) vector {
 }
 
 func workFrame(v vector) vector {
-	f, err := frame.Read(bytes.NewReader(v.Frame))
+	f, err := wire.Read(bytes.NewReader(v.Frame))
 	if err != nil {
 		return vector{Frame: v.Frame}
 	}
 	var fields []any
 	switch f := f.(type) {
-	case frame.Upload:
+	case wire.Upload:
 		fields = []any{f.Round, f.Onion}
-	case frame.Claim:
+	case wire.Claim:
 		fields = []any{f.Round, f.ID, f.Shard}
-	case frame.Announce:
+	case wire.Announce:
 		fields = []any{f.Keys.Round, f.Keys.Network}
 		for i, o := range f.Keys.Offers {
 			fields = append(fields, o.Key, o.Shards, f.Signatures[i])
 		}
-	case frame.Accepted:
+	case wire.Accepted:
 		fields = []any{f.Round, f.Shard}
-	case frame.Refused:
+	case wire.Refused:
 		fields = []any{f.Round, f.Reason, f.Open}
-	case frame.Outcome:
+	case wire.Outcome:
 		fields = []any{f.Round, f.Status, f.Reply}
-	case frame.Waiting:
+	case wire.Waiting:
 		fields = []any{f.Round, f.State}
-	case frame.Fetch:
+	case wire.Fetch:
 		fields = []any{f.Round, f.Page, f.Box}
-	case frame.Leaf:
+	case wire.Leaf:
 		fields = []any{f.Round, f.Status, f.Boxes}
-	case frame.Edition:
+	case wire.Edition:
 		fields = []any{f.Number, f.Left, f.Slice}
 	}
-	got := vector{Valid: true, Frame: frame.Append(nil, f)}
+	got := vector{Valid: true, Frame: wire.Append(nil, f)}
 	for _, field := range fields {
 		format := "%d"
 		if reflect.TypeOf(field).Kind() == reflect.Array {
@@ -177,8 +177,8 @@ func workFrame(v vector) vector {
 	return got
 }
 
-func workAnnouncement(n *network.Network, v vector) vector {
-	a := nt.Must(frame.Read(bytes.NewReader(v.Frame))).(frame.Announce)
+func workAnnouncement(n *netconf.Network, v vector) vector {
+	a := nt.Must(wire.Read(bytes.NewReader(v.Frame))).(wire.Announce)
 	if _, err := n.Route(a.Announcement); err != nil {
 		return vector{Frame: v.Frame}
 	}

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/bubble"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 )
 
 // An addressedConn claims to come from another address.

@@ -12,14 +12,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/network"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 // configs returns the two ends of a link between workers.
 func configs() (client, server *tls.Config) {
 	n, founders := nt.Found()
-	id := network.ID{Position: 1, Role: network.Worker}
+	id := netconf.ID{Position: 1, Role: netconf.Worker}
 	issuer := nt.Must(founders.Authorities[0].Delegate(time.Now(), time.Hour))
 	cert := nt.Must(issuer.Issue(id, time.Now(), time.Hour))
 
@@ -83,8 +83,8 @@ func TestHonestDataIsNeverCountedAsOverhead(t *testing.T) {
 
 // Client replaces the verification of crypto/tls with its own.
 func TestClientVerifiesTheServer(t *testing.T) {
-	otherRoot := nt.Must(network.NewAuthority(1, time.Now()))
-	selfMade := nt.Must(nt.Issue(otherRoot, network.ID{Position: 1, Role: network.Worker}, time.Now(), time.Hour))
+	otherRoot := nt.Must(netconf.NewAuthority(1, time.Now()))
+	selfMade := nt.Must(nt.Issue(otherRoot, netconf.ID{Position: 1, Role: netconf.Worker}, time.Now(), time.Hour))
 	changes := map[string]func(client, server *tls.Config){
 		"another name": func(client, _ *tls.Config) { client.ServerName = "worker1.p1.deaddrop.invalid" },
 		"no name":      func(client, _ *tls.Config) { client.ServerName = "" },

@@ -36,7 +36,7 @@ func TestNoOtherPackageMakesATLSConnection(t *testing.T) {
 	for line := range strings.Lines(string(listing)) {
 		pkg, file, _ := strings.Cut(strings.TrimSpace(line), " ")
 		// The lab and the test helpers play attackers and taps.
-		forTests := strings.HasPrefix(pkg, module+"internal/lab/") || strings.HasSuffix(pkg, "test") || strings.HasSuffix(file, "_test.go")
+		forTests := strings.HasPrefix(pkg, module+"internal/lab/") || strings.HasPrefix(pkg, module+"test/") || strings.HasSuffix(pkg, "test") || strings.HasSuffix(file, "_test.go")
 		if !forTests && pkg != module+"internal/connlimit" {
 			checkFile(t, file)
 		}

@@ -24,7 +24,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // A played gateway has perPlayed clients, until there are maxPlayed of them: each
@@ -190,7 +190,7 @@ func (b *Bench) drive(ctx context.Context, spec load.Spec, out io.Writer) error 
 		spec := spec
 		spec.From, spec.To = k*b.workload.Clients/b.generators, (k+1)*b.workload.Clients/b.generators
 		if b.workload.Direct {
-			spec.Gateway = b.Cluster.Node(b.Cluster.Net.All(1, network.Gateway)[k]).Config()
+			spec.Gateway = b.Cluster.Node(b.Cluster.Net.All(1, netconf.Gateway)[k]).Config()
 		}
 		group.Go(func() error {
 			if err := b.generate(ctx, spec, filepath.Join(b.dir, fmt.Sprint("load", k)), glance); err != nil {

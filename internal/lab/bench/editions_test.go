@@ -13,16 +13,16 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/lab/tap"
+	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/link"
-	"github.com/harborline/deaddrop/internal/mix"
-	"github.com/harborline/deaddrop/internal/network"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
-	"github.com/harborline/deaddrop/internal/noise"
-	"github.com/harborline/deaddrop/internal/onion"
-	"github.com/harborline/deaddrop/internal/operator"
-	"github.com/harborline/deaddrop/internal/record"
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/noise"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // The noise is doubled from a named round, and counted on the links. This story has
@@ -70,7 +70,7 @@ func TestChangeNoise(t *testing.T) {
 func (s *story) countOnions() func(round uint64, position int) (count int, whole bool) {
 	var mu sync.Mutex
 	var seen [onion.Positions]map[string]int // by path
-	workers := func(p int) []network.ID { return s.Net.All(p, network.Worker) }
+	workers := func(p int) []netconf.ID { return s.Net.All(p, netconf.Worker) }
 	for i := range seen {
 		seen[i] = map[string]int{}
 		callers := workers(min(i+2, onion.Positions))
@@ -109,7 +109,7 @@ func (s *story) countOnions() func(round uint64, position int) (count int, whole
 func TestChangeMachines(t *testing.T) {
 	longOnly(t)
 	s := newStory(t, 15)
-	drained := []*cluster.Node{s.node(1, network.Gateway, 0), s.node(1, network.Worker, 0), s.node(2, network.Worker, 1), s.node(3, network.Worker, 2)}
+	drained := []*cluster.Node{s.node(1, netconf.Gateway, 0), s.node(1, netconf.Worker, 0), s.node(2, netconf.Worker, 1), s.node(3, netconf.Worker, 2)}
 	shards := [onion.Positions]int{5, 4, 6}
 	var added []*cluster.Node
 	var from, gone uint64
@@ -140,7 +140,7 @@ func TestChangeMachines(t *testing.T) {
 
 // swap drains some nodes, and adds one for each.
 func (s *story) swap(ctx context.Context, drained []*cluster.Node, shards [onion.Positions]int) (from uint64, added []*cluster.Node, err error) {
-	var ids []network.ID
+	var ids []netconf.ID
 	for _, n := range drained {
 		o := s.Operators[n.ID.Position-1]
 		id, err := s.add(n.ID.Position, n.ID.Role)
@@ -163,14 +163,14 @@ func (s *story) swap(ctx context.Context, drained []*cluster.Node, shards [onion
 }
 
 // add lists a node in its operator's part.
-func (s *story) add(position int, role network.Role) (network.ID, error) {
-	place, err := s.Place(network.ID{Position: position, Role: role, Index: len(s.Net.Newest().Nodes(position, role))})
+func (s *story) add(position int, role netconf.Role) (netconf.ID, error) {
+	place, err := s.Place(netconf.ID{Position: position, Role: role, Index: len(s.Net.Newest().Nodes(position, role))})
 	if err != nil {
-		return network.ID{}, err
+		return netconf.ID{}, err
 	}
 	ids, err := s.Operators[position-1].Add(role, place)
 	if err != nil {
-		return network.ID{}, err
+		return netconf.ID{}, err
 	}
 	return ids[0], nil
 }
@@ -179,7 +179,7 @@ func (s *story) add(position int, role network.Role) (network.ID, error) {
 func (s *story) remove(ctx context.Context, drained []*cluster.Node) (from uint64, err error) {
 	for _, n := range drained {
 		// Such a worker keeps boards for a day. This test cannot wait, and so leaves one copy.
-		lost := n.ID.Role == network.Worker && n.ID.Position == 1
+		lost := n.ID.Role == netconf.Worker && n.ID.Position == 1
 		o := s.Operators[n.ID.Position-1]
 		err = errors.Join(err, o.Remove(n.ID, lost, time.Now()), o.Edit(func(p *operator.Part) error { p.Shards = 0; return nil }))
 	}
@@ -221,7 +221,7 @@ func TestChangeReplica(t *testing.T) {
 	longOnly(t)
 	s := newStory(t, 9)
 	s.tell(func(ctx context.Context) error {
-		lost := map[int]network.ID{}
+		lost := map[int]netconf.ID{}
 		for p := 1; p <= onion.Positions; p++ {
 			leader, err := s.leader(ctx, p)
 			if err != nil {
@@ -235,7 +235,7 @@ func TestChangeReplica(t *testing.T) {
 			return err
 		}
 		return eachOperator(ctx, func(ctx context.Context, p int) error {
-			other := s.node(p, network.Replica, (lost[p].Index+1)%network.Replicas)
+			other := s.node(p, netconf.Replica, (lost[p].Index+1)%netconf.Replicas)
 			if err := inTurn(other.Stop, func() error { return s.until(ctx, s.Net.Cutoff(from+1)) }); err != nil {
 				return err
 			}
@@ -249,15 +249,15 @@ func (s *story) leader(ctx context.Context, position int) (*cluster.Node, error)
 	if !ok {
 		return nil, fmt.Errorf("the ledger of position %d has no leader", position)
 	}
-	return s.node(position, network.Replica, index), nil
+	return s.node(position, netconf.Replica, index), nil
 }
 
 // replace gives replicas new machines in one edition, and waits until they are ready.
-func (s *story) replace(ctx context.Context, replicas ...network.ID) (from uint64, err error) {
+func (s *story) replace(ctx context.Context, replicas ...netconf.ID) (from uint64, err error) {
 	for _, id := range replicas {
 		o := s.Operators[id.Position-1]
 		place, err := s.Place(id)
-		if err = errors.Join(err, o.Revoke(ctx, []network.ID{id}, time.Now()), o.Move(id, place)); err != nil {
+		if err = errors.Join(err, o.Revoke(ctx, []netconf.ID{id}, time.Now()), o.Move(id, place)); err != nil {
 			return 0, err
 		}
 	}
@@ -281,9 +281,9 @@ func (s *story) replace(ctx context.Context, replicas ...network.ID) (from uint6
 
 // knows demands that a replica has the plan of a round from before its time.
 func (s *story) knows(ctx context.Context, replica *cluster.Node, round uint64) error {
-	client, err := s.Connect(s.Net.Newest().Serving(replica.ID.Position, network.Worker)[0])
+	client, err := s.Connect(s.Net.Newest().Serving(replica.ID.Position, netconf.Worker)[0])
 	if err == nil {
-		_, err = client.Do(ctx, link.Call{To: replica.ID, Path: record.Plan.Path(round), Limit: record.MaxSize})
+		_, err = client.Do(ctx, rpc.Call{To: replica.ID, Path: record.Plan.Path(round), Limit: record.MaxSize})
 	}
 	return err
 }

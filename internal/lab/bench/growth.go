@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // A Holding is what the servers of each role hold between them.
-type Holding map[network.Role]cluster.Footprint
+type Holding map[netconf.Role]cluster.Footprint
 
 // Growth shows whether the servers hold more as the rounds pass.
 type Growth struct {
@@ -52,11 +52,11 @@ func median(samples []Holding) Holding {
 
 // lines says nothing of a run that ends while the disks are still filling.
 func (g *Growth) lines() string {
-	if g == nil || len(g.ByRound) <= network.Retention {
+	if g == nil || len(g.ByRound) <= netconf.Retention {
 		return ""
 	}
 	var s strings.Builder
-	for _, role := range []network.Role{network.Replica, network.Worker, network.Gateway} {
+	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway} {
 		if early, ok := g.Early[role]; ok {
 			late := g.Late[role]
 			fmt.Fprintf(&s, "%-11s from early to late: memory %.0f to %.0f MB, disk %.1f to %.1f MB, %d to %d open files\n", role+"s",

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/intake"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/entry/intake"
 )
 
 // A short form of workloads/soak.toml, with a tenth of the clients and ten times the churn.
@@ -24,8 +24,8 @@ func TestNoGrowth(t *testing.T) {
 		t.Error("a promise was broken, or nothing was tested")
 	}
 	// Aborted rounds leave no replies, so an early disk is no measure. This is twice what two copies need.
-	limits := map[network.Role]int64{network.Worker: int64(4 * (network.Retention + 4) * w.Clients * intake.RowSize)}
-	limits[network.Replica] = r.Growth.Early[network.Replica].Disk * 11 / 10
+	limits := map[netconf.Role]int64{netconf.Worker: int64(4 * (netconf.Retention + 4) * w.Clients * intake.RowSize)}
+	limits[netconf.Replica] = r.Growth.Early[netconf.Replica].Disk * 11 / 10
 	for role, early := range r.Growth.Early {
 		late := r.Growth.Late[role]
 		if late.Memory > early.Memory*3/2 || late.Files > early.Files*3/2+50 || late.Disk > limits[role] {

@@ -14,15 +14,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/config"
-	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/link"
-	"github.com/harborline/deaddrop/internal/network"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
-	"github.com/harborline/deaddrop/internal/operator"
-	"github.com/harborline/deaddrop/internal/record"
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // Every certificate of every node runs out three times: while clients upload, at a
@@ -37,8 +37,8 @@ func TestChangeCertificates(t *testing.T) {
 	}
 	s.tell(func(ctx context.Context) error {
 		for i, end := range ends[:3] {
-			old := nt.Must(config.Load(s.node(1, network.Worker, 0).Config()))
-			asOld := func() (*line, error) { return s.dial(old.TLS, s.node(1, network.Replica, 0)) }
+			old := nt.Must(config.Load(s.node(1, netconf.Worker, 0).Config()))
+			asOld := func() (*line, error) { return s.dial(old.TLS, s.node(1, netconf.Replica, 0)) }
 			var open *line
 			err := inTurn(
 				func() error { return s.until(ctx, end.Add(-s.Net.Period)) },
@@ -81,8 +81,8 @@ type line struct {
 
 func (s *story) dial(as tls.Certificate, to *cluster.Node) (*line, error) {
 	dialer := tls.Dialer{Config: s.Net.DialTLS(to.ID)}
-	if dialer.Config.Certificates = []tls.Certificate{as}; to.ID.Role == network.Gateway {
-		dialer.Config.NextProtos = []string{frame.ALPN}
+	if dialer.Config.Certificates = []tls.Certificate{as}; to.ID.Role == netconf.Gateway {
+		dialer.Config.NextProtos = []string{wire.ALPN}
 	}
 	ctx, cancel := context.WithTimeout(s.t.Context(), s.Net.Period)
 	defer cancel()
@@ -138,14 +138,14 @@ func TestChangeStolen(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		thieves := []*thief{{machine: s.node(1, network.Worker, 0)}, {machine: leader}}
-		var added network.ID
+		thieves := []*thief{{machine: s.node(1, netconf.Worker, 0)}, {machine: leader}}
+		var added netconf.ID
 		var cut, from uint64
 		return inTurn(
 			func() error { return errors.Join(s.steal(thieves[0]), s.steal(thieves[1])) },
 			func() error { return s.until(ctx, s.Net.Deadline(s.first)) }, // with a round in their hands
 			func() error { cut = s.open(); return s.shutOut(ctx, thieves) },
-			func() (err error) { added, err = s.add(1, network.Worker); return err },
+			func() (err error) { added, err = s.add(1, netconf.Worker); return err },
 			func() error { return s.Operators[0].Remove(thieves[0].machine.ID, true, time.Now()) },
 			func() error { return s.rotate(2, leader) },
 			func() (err error) { from, err = s.replace(ctx, leader.ID); return err },
@@ -166,13 +166,13 @@ func (s *story) steal(t *thief) (err error) {
 	}
 	t.open = map[*cluster.Node]*line{}
 	for _, n := range s.Nodes() {
-		if n == t.machine || n.ID.Role == network.Gateway {
+		if n == t.machine || n.ID.Role == netconf.Gateway {
 			continue
 		}
 		if t.open[n], err = s.dial(t.keys.TLS, n); err == nil {
 			err = t.open[n].get("/echo")
 		}
-		if err == nil && n.ID.Role == network.Replica && n.ID.Position == t.machine.ID.Position {
+		if err == nil && n.ID.Role == netconf.Replica && n.ID.Position == t.machine.ID.Position {
 			err = t.open[n].get(fmt.Sprint("/secret/", s.first))
 			t.waiting = append(t.waiting, nt.Must(s.dial(t.keys.TLS, n)))
 		}
@@ -191,12 +191,12 @@ func (s *story) shutOut(ctx context.Context, thieves []*thief) error {
 		for _, l := range t.waiting {
 			l.ask(fmt.Sprint("/secret/", s.open()+2))
 		}
-		if err := s.Operators[id.Position-1].Revoke(ctx, []network.ID{id}, time.Now()); err != nil {
+		if err := s.Operators[id.Position-1].Revoke(ctx, []netconf.ID{id}, time.Now()); err != nil {
 			return err
 		}
 		s.say("%v is revoked", id)
 		for n, l := range t.open {
-			if n.ID.Role == network.Replica && n.ID.Position == id.Position && l.get(fmt.Sprint("/secret/", s.open())) == nil {
+			if n.ID.Role == netconf.Replica && n.ID.Position == id.Position && l.get(fmt.Sprint("/secret/", s.open())) == nil {
 				s.t.Errorf("%v gave a secret to %v", n.ID, id)
 			}
 		}
@@ -220,10 +220,10 @@ func (s *story) shutOut(ctx context.Context, thieves []*thief) error {
 // getsNothing tries new connections to every server that is not itself stolen.
 func (s *story) getsNothing(t *thief) error {
 	for _, n := range s.Nodes() {
-		if listed, _ := s.Net.Node(n.ID); listed.Address != n.Address || n.ID.Role == network.Gateway {
+		if listed, _ := s.Net.Node(n.ID); listed.Address != n.Address || n.ID.Role == netconf.Gateway {
 			continue
 		}
-		honest, err := s.dial(nt.Must(s.Identity(network.ID{Position: n.ID.Position, Role: network.Operator})), n)
+		honest, err := s.dial(nt.Must(s.Identity(netconf.ID{Position: n.ID.Position, Role: netconf.Operator})), n)
 		if err == nil {
 			err = honest.get("/echo")
 		}
@@ -241,13 +241,13 @@ func (s *story) getsNothing(t *thief) error {
 // record of a round after the given one.
 func (s *story) idle(ctx context.Context, t *thief, last uint64) error {
 	// Its own idea of the network is the one in which it is still listed, and where.
-	cert, err := s.Identity(network.ID{Position: t.keys.ID.Position, Role: network.Operator})
+	cert, err := s.Identity(netconf.ID{Position: t.keys.ID.Position, Role: netconf.Operator})
 	if err != nil {
 		return err
 	}
 	var r health.Report
-	client := link.Connect(&config.Node{ID: t.keys.ID, Net: t.keys.Net, TLS: cert})
-	body, err := client.Do(ctx, link.Call{To: t.keys.ID, Path: "/status", Limit: 64 << 10})
+	client := rpc.Connect(&config.Node{ID: t.keys.ID, Net: t.keys.Net, TLS: cert})
+	body, err := client.Do(ctx, rpc.Call{To: t.keys.ID, Path: "/status", Limit: 64 << 10})
 	if err = errors.Join(err, json.Unmarshal(body, &r)); err != nil {
 		return err
 	}
@@ -262,7 +262,7 @@ func (s *story) idle(ctx context.Context, t *thief, last uint64) error {
 func (s *story) rotate(position int, stolen *cluster.Node) error {
 	o := s.Operators[position-1]
 	err := o.NewSigningKey()
-	for _, n := range s.all(position, network.Replica) {
+	for _, n := range s.all(position, netconf.Replica) {
 		if n != stolen && err == nil {
 			err = n.Hand(filepath.Join(o.Dir, operator.SigningFile), operator.SigningFile)
 		}
@@ -279,7 +279,7 @@ func (s *story) signedAnew(ctx context.Context, stolen *config.Node, from uint64
 		if err != nil {
 			return err
 		}
-		if good := s.Net.Signed(p, keys, network.SignKeys(stolen.Signing[0], keys)); good != (round < from) {
+		if good := s.Net.Signed(p, keys, netconf.SignKeys(stolen.Signing[0], keys)); good != (round < from) {
 			s.t.Errorf("in round %d the stolen key's signature is good: %v; the new one holds from %d", round, good, from)
 		}
 	}

@@ -6,16 +6,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/clerk"
-	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/load"
-	"github.com/harborline/deaddrop/internal/lab/tap"
-	"github.com/harborline/deaddrop/internal/link"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
-	"github.com/harborline/deaddrop/internal/record"
+	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Every run checks the noise from the ledgers, which needs no taps on the links. A position
@@ -35,7 +36,7 @@ type Output struct {
 // soon after the last round.
 func FollowOutputs(ctx context.Context, worker *config.Node, first, last uint64, note func(Output)) {
 	n := worker.Net
-	replicas := clerk.New(n, worker.ID.Position, link.Connect(worker))
+	replicas := clerk.New(n, worker.ID.Position, rpc.Connect(worker))
 	read := func(round uint64) {
 		// A round that aborts early never has the record.
 		ctx, cancel := context.WithDeadline(ctx, n.Cutoff(round+1))
@@ -55,7 +56,7 @@ func FollowOutputs(ctx context.Context, worker *config.Node, first, last uint64,
 	var reads sync.WaitGroup
 	defer reads.Wait()
 	for round := first; round <= last; round++ {
-		if !clerk.Sleep(ctx, time.Until(n.Start(round))) {
+		if !sleep.For(ctx, time.Until(n.Start(round))) {
 			return
 		}
 		reads.Go(func() { read(round) })
@@ -66,7 +67,7 @@ func FollowOutputs(ctx context.Context, worker *config.Node, first, last uint64,
 func followOutputs(ctx context.Context, c *cluster.Cluster, spec load.Spec) ([]Output, error) {
 	var workers []*config.Node
 	for position := 2; position <= onion.Positions; position++ {
-		id := c.Net.All(position, network.Worker)[0]
+		id := c.Net.All(position, netconf.Worker)[0]
 		cert, err := c.Identity(id)
 		if err != nil {
 			return nil, err
@@ -98,7 +99,7 @@ type NoiseCheck struct {
 
 // JudgeNoise adds a breach to the report for each output that is short of noise. An output
 // may be listed more than once.
-func JudgeNoise(n *network.Network, report *check.Report, outputs []Output) NoiseCheck {
+func JudgeNoise(n *netconf.Network, report *check.Report, outputs []Output) NoiseCheck {
 	type key struct {
 		round    uint64
 		position int
@@ -135,7 +136,7 @@ func JudgeNoise(n *network.Network, report *check.Report, outputs []Output) Nois
 
 // leastNoise is the fewest noise onions that a position may add. It is never under nine tenths
 // of the configured mean, so a mistake in the servers' own arithmetic cannot lower it to nothing.
-func leastNoise(e *network.Edition) int { return max(e.Law.Min(), e.Noise*9/10) }
+func leastNoise(e *netconf.Edition) int { return max(e.Law.Min(), e.Noise*9/10) }
 
 // AddNoise records how much of the run was checked for its noise.
 func (r *Result) AddNoise(c NoiseCheck) {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
-	"github.com/harborline/deaddrop/internal/lab/tap"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 func TestJudgeNoise(t *testing.T) {
@@ -56,7 +56,7 @@ func TestAPlainRunFailsWithoutNoise(t *testing.T) {
 		return path
 	}
 
-	source := nt.Must(filepath.Abs("../../noise/noise.go"))
+	source := nt.Must(filepath.Abs("../../protocol/noise/noise.go"))
 	text := nt.Must(os.ReadFile(source))
 	law := regexp.MustCompile(`return Law\{L: .*\}, nil`)
 	if !law.Match(text) {

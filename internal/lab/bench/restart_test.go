@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/mix"
-	"github.com/harborline/deaddrop/internal/network"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
-	"github.com/harborline/deaddrop/internal/record"
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/health"
 )
 
 // Each operator goes round and round its nodes, as fast as /readyz lets it, so that
@@ -46,7 +46,7 @@ func TestChangeGateway(t *testing.T) {
 	longOnly(t)
 	s := newStory(t, 5)
 	s.tell(func(ctx context.Context) error {
-		for i, n := range s.all(1, network.Gateway) {
+		for i, n := range s.all(1, netconf.Gateway) {
 			busiest := s.Net.Deadline(s.first + 2*uint64(i)).Add(-s.Net.Period / 9)
 			if err := inTurn(func() error { return s.until(ctx, busiest) }, func() error { return s.restart(ctx, n) }); err != nil {
 				return err
@@ -66,7 +66,7 @@ func otherFormat(t *testing.T) string {
 		{"mix.go", `derive("noise")`, `derive("other noise")`},
 		{"bucket.go", "entries = sorted(entries)", "entries = sorted(entries); for i, j := 0, total-1; i < j; i, j = i+1, j-1 { entries[i], entries[j] = entries[j], entries[i] }"},
 	} {
-		source, changed := nt.Must(filepath.Abs("../../mix/"+edit[0])), filepath.Join(dir, edit[0])
+		source, changed := nt.Must(filepath.Abs("../../protocol/mix/"+edit[0])), filepath.Join(dir, edit[0])
 		text, err := os.ReadFile(changed)
 		if err != nil {
 			text = nt.Must(os.ReadFile(source))
@@ -108,7 +108,7 @@ func TestChangeFormat(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			for _, n := range s.all(p, network.Worker) {
+			for _, n := range s.all(p, netconf.Worker) {
 				r, err := n.Report(ctx)
 				if err != nil {
 					return err
@@ -122,11 +122,11 @@ func TestChangeFormat(t *testing.T) {
 
 // upgrade returns the last report of each worker that ran the old program.
 func (s *story) upgrade(ctx context.Context, p int, binary string) (lives []health.Report, err error) {
-	workers, period := s.all(p, network.Worker), s.Net.Period
+	workers, period := s.all(p, netconf.Worker), s.Net.Period
 	each := func(nodes []*cluster.Node, do func(*cluster.Node) error) func() error {
 		return func() (err error) {
 			for _, n := range nodes {
-				if n.ID.Role == network.Worker {
+				if n.ID.Role == netconf.Worker {
 					lives = append(lives, health.Report{})
 					lives[len(lives)-1], err = n.Report(ctx)
 				}
@@ -149,12 +149,12 @@ func (s *story) upgrade(ctx context.Context, p int, binary string) (lives []heal
 			}
 			return err
 		}),
-		each(s.all(p, network.Replica), func(n *cluster.Node) error {
+		each(s.all(p, netconf.Replica), func(n *cluster.Node) error {
 			return inTurn(func() error { return restart(n) }, func() error { return s.until(ctx, time.Now().Add(period)) })
 		}),
 		// Until the rounds that the old program planned are over.
 		func() error { return s.until(ctx, time.Now().Add(3*period)) },
-		each(slices.Concat(workers[2:], s.all(p, network.Gateway)), restart),
+		each(slices.Concat(workers[2:], s.all(p, netconf.Gateway)), restart),
 	)
 	return lives, err
 }

@@ -11,16 +11,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborline/deaddrop/internal/clerk"
-	"github.com/harborline/deaddrop/internal/health"
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
-	"github.com/harborline/deaddrop/internal/onion"
-	"github.com/harborline/deaddrop/internal/record"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // A story is what operators do to a network under load, and no client may notice.
@@ -104,7 +105,7 @@ func (s *story) tell(changes func(context.Context) error) {
 }
 
 func (s *story) until(ctx context.Context, t time.Time) error {
-	clerk.Sleep(ctx, time.Until(t))
+	sleep.For(ctx, time.Until(t))
 	return ctx.Err()
 }
 
@@ -114,11 +115,11 @@ func (s *story) say(format string, args ...any) {
 	s.t.Logf("%.1f s before deadline %d: %s", time.Until(s.Net.Deadline(s.open())).Seconds(), s.open(), fmt.Sprintf(format, args...))
 }
 
-func (s *story) node(position int, role network.Role, index int) *cluster.Node {
-	return s.Node(network.ID{Position: position, Role: role, Index: index})
+func (s *story) node(position int, role netconf.Role, index int) *cluster.Node {
+	return s.Node(netconf.ID{Position: position, Role: role, Index: index})
 }
 
-func (s *story) all(position int, role network.Role) []*cluster.Node {
+func (s *story) all(position int, role netconf.Role) []*cluster.Node {
 	return slices.DeleteFunc(s.Position(position), func(n *cluster.Node) bool { return n.ID.Role != role || n != s.Node(n.ID) })
 }
 
@@ -162,7 +163,7 @@ func worked(r health.Report) (rounds []uint64) {
 
 // logged reads a record from a position's ledger, as one of its workers.
 func logged[T any](ctx context.Context, s *story, position int, kind record.Kind[T], round uint64) (v T, err error) {
-	client, err := s.Connect(s.Net.Newest().Serving(position, network.Worker)[0])
+	client, err := s.Connect(s.Net.Newest().Serving(position, netconf.Worker)[0])
 	if err != nil {
 		return v, err
 	}

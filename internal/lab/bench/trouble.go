@@ -10,8 +10,8 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/fault"
 	"github.com/harborline/deaddrop/internal/lab/load"
-	"github.com/harborline/deaddrop/internal/lab/tap"
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // Trouble is the part of a Result that says what was done to the servers, and
@@ -29,7 +29,7 @@ type Trouble struct {
 type Injected struct {
 	Round    int          `json:"round"`
 	Fault    string       `json:"fault"`
-	Victims  []network.ID `json:"victims"`
+	Victims  []netconf.ID `json:"victims"`
 	At       Seconds      `json:"at_s"`
 	Repaired *Seconds     `json:"repaired_s,omitempty"`
 	// Recovery is from the repair until half of the replies were out, in the first
@@ -82,7 +82,7 @@ func (b *Bench) watch(report *check.Report, records string) (*tap.Verdict, error
 }
 
 // JudgeBetween adds to the clients' report what watchers left in some folders.
-func JudgeBetween(n *network.Network, report *check.Report, dirs ...string) (*tap.Verdict, error) {
+func JudgeBetween(n *netconf.Network, report *check.Report, dirs ...string) (*tap.Verdict, error) {
 	sound := map[uint64]int{}
 	for _, r := range report.Rounds {
 		sound[r.Round] = r.Honest.Accepted

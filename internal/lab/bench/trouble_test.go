@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/fault"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	_ "github.com/harborline/deaddrop/internal/node" // so that go test sees a change to the servers
+	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a change to the servers
 )
 
 var long = flag.Bool("long", false, "give rounds time enough, and demand that they commit; it needs an idle machine")

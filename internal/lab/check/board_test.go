@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // knocking is a sound run in which two of the crowd knock, and two readers find
@@ -33,7 +33,7 @@ func TestBoards(t *testing.T) {
 	}
 	abort := func(s script) {
 		for c := range uint32(spare) {
-			s.tell(c, frame.Aborted, Digest{})
+			s.tell(c, wire.Aborted, Digest{})
 		}
 	}
 	unpost := func(s script) {
@@ -53,11 +53,11 @@ func TestBoards(t *testing.T) {
 		"an old fake is back":   {post(message(1, 100)), WrongBoard},
 		"a message is posted":   {post(message(2, alice)), WrongBoard},
 		"a knock comes early":   {func(s script) { s.add(1, Event{Kind: Posted, Body: message(2, crowd1)}) }, WrongBoard},
-		"an absent knock is in": {func(s script) { s.drop(crowd1, Accepted); s.tell(crowd1, frame.NotIncluded, Digest{}) }, WrongBoard},
+		"an absent knock is in": {func(s script) { s.drop(crowd1, Accepted); s.tell(crowd1, wire.NotIncluded, Digest{}) }, WrongBoard},
 		"boxes are made up":     {func(s script) { post(Digest{1})(s); post(Digest{2})(s) }, BoardTooLong},
 		"no reader gets it":     {func(s script) { s.drop(0, BoardRead, Posted) }, NoBoard},
 		"readers disagree":      {func(s script) { s.event(0, BoardRead).Body = Digest{8} }, BoardsDiffer},
-		"two knocks are paired": {func(s script) { s.tell(crowd1, frame.Replied, message(2, crowd2)) }, Misrouted},
+		"two knocks are paired": {func(s script) { s.tell(crowd1, wire.Replied, message(2, crowd2)) }, Misrouted},
 	} {
 		s, run, want := knocking(), run, map[Breach]int{}
 		if c.change(s); c.want != "" {

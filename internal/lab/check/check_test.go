@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // The cast of a sound run: two pairs, a caller who waits alone, and a crowd.
@@ -51,7 +51,7 @@ func sound() script {
 				Event{Kind: Built, Client: c, At: at(round, -10), Mailbox: [16]byte{mailbox}, Body: message(round, c)},
 				Event{Kind: Uploaded, Client: c, At: at(round, -9.5)},
 				Event{Kind: Accepted, Client: c, At: at(round, -9)},
-				Event{Kind: Outcome, Client: c, At: at(round, float64(1+c)), Status: frame.Replied, Body: got})
+				Event{Kind: Outcome, Client: c, At: at(round, float64(1+c)), Status: wire.Replied, Body: got})
 		}
 	}
 	return s
@@ -68,7 +68,7 @@ func (s script) drop(c uint32, kinds ...Kind) {
 	s[2] = slices.DeleteFunc(s[2], func(e Event) bool { return e.Client == c && slices.Contains(kinds, e.Kind) })
 }
 
-func (s script) tell(c uint32, status frame.Status, body Digest) {
+func (s script) tell(c uint32, status wire.Status, body Digest) {
 	e := s.event(c, Outcome)
 	e.Status, e.Body = status, body
 }
@@ -103,7 +103,7 @@ func TestSoundRun(t *testing.T) {
 
 func TestEachBreachIsReported(t *testing.T) {
 	again := func(s script, gateway uint16, body Digest) {
-		s.add(2, Event{Kind: Outcome, Client: alice, Gateway: gateway, At: at(2, 20), Status: frame.Replied, Body: body})
+		s.add(2, Event{Kind: Outcome, Client: alice, Gateway: gateway, At: at(2, 20), Status: wire.Replied, Body: body})
 	}
 	claim := Event{Kind: Claimed, Client: alice, Gateway: 1, At: at(2, 19)}
 	for _, tc := range []struct {
@@ -112,7 +112,7 @@ func TestEachBreachIsReported(t *testing.T) {
 		breach Breach
 		client uint32
 	}{
-		{"a lost message", func(s script) { s.tell(alice, frame.Replied, empty) }, Lost, alice},
+		{"a lost message", func(s script) { s.tell(alice, wire.Replied, empty) }, Lost, alice},
 		{"a doubled message", func(s script) { again(s, 0, message(2, bob)) }, Doubled, alice},
 		{"two answers to one claim", func(s script) {
 			s.drop(alice, Outcome)
@@ -124,35 +124,35 @@ func TestEachBreachIsReported(t *testing.T) {
 			s.add(2, claim)
 			again(s, 2, message(2, bob))
 		}, Doubled, alice},
-		{"another pair's message", func(s script) { s.tell(alice, frame.Replied, message(2, carol)) }, Misrouted, alice},
-		{"one's own message", func(s script) { s.tell(alone, frame.Replied, message(2, alone)) }, Misrouted, alone},
-		{"a swap inside a crowd", func(s script) { s.tell(crowd1, frame.Replied, message(2, crowd2)) }, Misrouted, crowd1},
+		{"another pair's message", func(s script) { s.tell(alice, wire.Replied, message(2, carol)) }, Misrouted, alice},
+		{"one's own message", func(s script) { s.tell(alone, wire.Replied, message(2, alone)) }, Misrouted, alone},
+		{"a swap inside a crowd", func(s script) { s.tell(crowd1, wire.Replied, message(2, crowd2)) }, Misrouted, crowd1},
 		{"the message of an onion that was not included", func(s script) {
 			s.drop(bob, Accepted)
-			s.tell(bob, frame.NotIncluded, Digest{})
+			s.tell(bob, wire.NotIncluded, Digest{})
 		}, Misrouted, alice},
-		{"the last round's message", func(s script) { s.tell(alice, frame.Replied, message(1, bob)) }, WrongRound, alice},
-		{"a message that nobody sent", func(s script) { s.tell(alone, frame.Replied, message(9, 9)) }, Invented, alone},
-		{"a reply that does not open", func(s script) { s.tell(alice, frame.Replied, Digest{}) }, Unreadable, alice},
-		{"an abort among replies", func(s script) { s.tell(alone, frame.Aborted, Digest{}) }, Split, alone},
+		{"the last round's message", func(s script) { s.tell(alice, wire.Replied, message(1, bob)) }, WrongRound, alice},
+		{"a message that nobody sent", func(s script) { s.tell(alone, wire.Replied, message(9, 9)) }, Invented, alone},
+		{"a reply that does not open", func(s script) { s.tell(alice, wire.Replied, Digest{}) }, Unreadable, alice},
+		{"an abort among replies", func(s script) { s.tell(alone, wire.Aborted, Digest{}) }, Split, alone},
 		{"a claim that gets another reply", func(s script) { s.add(2, claim); again(s, 1, empty) }, Split, alice},
 		{"no outcome", func(s script) { s.drop(alice, Outcome) }, NoOutcome, alice},
 		{"stalled while others have replies", func(s script) { s.event(alice, Outcome).Kind = Stalled }, NoOutcome, alice},
-		{"expired", func(s script) { s.tell(alice, frame.Expired, Digest{}) }, NoOutcome, alice},
-		{"accepted but not included", func(s script) { s.tell(alone, frame.NotIncluded, Digest{}) }, LeftOut, alone},
+		{"expired", func(s script) { s.tell(alice, wire.Expired, Digest{}) }, NoOutcome, alice},
+		{"accepted but not included", func(s script) { s.tell(alone, wire.NotIncluded, Digest{}) }, LeftOut, alone},
 		{"a late upload", func(s script) { s.event(alice, Uploaded).At = at(2, 0.001) }, LateAccepted, alice},
 		{"refused but included", func(s script) { s.event(alice, Accepted).Kind = Refused }, RefusedIncluded, alice},
-		{"a frame of the wrong length is taken", func(s script) { s.event(alone, Built).Reason = frame.Malformed }, BadAccepted, alone},
+		{"a frame of the wrong length is taken", func(s script) { s.event(alone, Built).Reason = wire.Malformed }, BadAccepted, alone},
 		{"a frame is refused for the wrong reason", func(s script) {
 			s.drop(alone, Outcome)
-			s.event(alone, Built).Reason = frame.Early
-			*s.event(alone, Accepted) = Event{Kind: Refused, Client: alone, Reason: frame.Late}
+			s.event(alone, Built).Reason = wire.Early
+			*s.event(alone, Accepted) = Event{Kind: Refused, Client: alone, Reason: wire.Late}
 		}, BadAccepted, alone},
 		{"a bad onion fails at the wrong layer", func(s script) {
 			s.event(alone, Built).Marks, s.event(alone, Built).Body = Junk, Unopened(2)
-			s.tell(alone, frame.Replied, Unopened(3))
+			s.tell(alone, wire.Replied, Unopened(3))
 		}, JunkOpened, alone},
-		{"an outcome for nothing", func(s script) { s.add(2, Event{Kind: Outcome, Client: spare, Status: frame.NotIncluded}) }, Stray, spare},
+		{"an outcome for nothing", func(s script) { s.add(2, Event{Kind: Outcome, Client: spare, Status: wire.NotIncluded}) }, Stray, spare},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			s := sound()
@@ -179,31 +179,31 @@ func TestWhatIsNoBreach(t *testing.T) {
 		verdict   Verdict
 		delivered int
 	}{
-		{"an abort for all", everyone(func(s script, c uint32) { s.tell(c, frame.Aborted, Digest{}) }), Aborted, 0},
+		{"an abort for all", everyone(func(s script, c uint32) { s.tell(c, wire.Aborted, Digest{}) }), Aborted, 0},
 		{"a stall for all", everyone(func(s script, c uint32) { s.event(c, Outcome).Kind = Stalled }), Undecided, 0},
 		{"a late partner is refused", func(s script) {
 			s.event(bob, Uploaded).At, s.event(bob, Accepted).Kind = at(2, 1), Refused
 			s.drop(bob, Outcome)
-			s.tell(alice, frame.Replied, empty)
+			s.tell(alice, wire.Replied, empty)
 		}, Committed, 2},
 		{"a partner in doubt was in", func(s script) { s.drop(bob, Accepted, Outcome) }, Committed, 3},
 		{"a partner in doubt was out", func(s script) {
 			s.drop(bob, Accepted, Outcome)
-			s.tell(alice, frame.Replied, empty)
+			s.tell(alice, wire.Replied, empty)
 		}, Committed, 2},
 		{"a third in doubt was in", func(s script) { s.drop(crowd3, Accepted, Outcome) }, Committed, 4},
 		{"a copy gets the same reply", func(s script) {
 			s.event(alone, Built).Mailbox, s.event(alone, Built).Body = [16]byte{1}, message(2, alice)
-			s.tell(alone, frame.Replied, message(2, bob))
+			s.tell(alone, wire.Replied, message(2, bob))
 		}, Committed, 5},
 		{"a bad onion is no third visitor", func(s script) {
 			e := s.event(alone, Built)
 			e.Marks, e.Mailbox, e.Body = Junk, [16]byte{1}, Unopened(2)
-			s.tell(alone, frame.Replied, Unopened(2))
+			s.tell(alone, wire.Replied, Unopened(2))
 		}, Committed, 4},
 		{"a claim repeats the outcome", func(s script) {
 			s.add(2, Event{Kind: Claimed, Client: alice, At: at(2, 19)},
-				Event{Kind: Outcome, Client: alice, At: at(2, 20), Status: frame.Replied, Body: message(2, bob)})
+				Event{Kind: Outcome, Client: alice, At: at(2, 20), Status: wire.Replied, Body: message(2, bob)})
 		}, Committed, 4},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
@@ -229,7 +229,7 @@ func TestHonestOnionsThatMissTheirRoundAreCounted(t *testing.T) {
 	s := sound()
 	for _, c := range []uint32{alice, bob, carol, dave, alone} {
 		s.drop(c, Accepted)
-		s.tell(c, frame.NotIncluded, Digest{})
+		s.tell(c, wire.NotIncluded, Digest{})
 	}
 	s.event(bob, Uploaded).At = at(2, -0.01)
 	s.drop(carol, Uploaded, Outcome)
@@ -242,7 +242,7 @@ func TestHonestOnionsThatMissTheirRoundAreCounted(t *testing.T) {
 
 func TestRecordOnDisk(t *testing.T) {
 	s, dir := sound(), t.TempDir()
-	s.tell(alice, frame.Replied, message(1, bob))
+	s.tell(alice, wire.Replied, message(1, bob))
 	s.add(0, Event{Kind: Outcome, Client: bob})
 	writers := []*Writer{NewWriter(dir, "a"), NewWriter(dir, "b")}
 	for round, events := range s {

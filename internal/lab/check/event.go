@@ -4,8 +4,8 @@ import (
 	"crypto/sha256"
 	"iter"
 
-	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A Record yields one round's events: each client's in the order written, and
@@ -17,10 +17,10 @@ type Record func(round uint64) iter.Seq2[Event, error]
 // onion in a round.
 type Event struct {
 	Kind    Kind
-	Status  frame.Status // Outcome only
-	Reason  frame.Reason // Refused: the one given. Built: the one that the protocol demands, if any
-	Marks   Marks        // Built only
-	Gateway uint16       // or any other number that tells a client's connections apart
+	Status  wire.Status // Outcome only
+	Reason  wire.Reason // Refused: the one given. Built: the one that the protocol demands, if any
+	Marks   Marks       // Built only
+	Gateway uint16      // or any other number that tells a client's connections apart
 	Client  uint32
 	At      int64 // Unix nanoseconds
 

@@ -4,19 +4,19 @@ import (
 	"maps"
 	"testing"
 
-	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 func TestExpiredIsWrongForARoundThatDidNotCommit(t *testing.T) {
-	for name, others := range map[string]frame.Status{"a stall": frame.Expired, "an abort": frame.Aborted} {
+	for name, others := range map[string]wire.Status{"a stall": wire.Expired, "an abort": wire.Aborted} {
 		s := sound()
 		want := 0
 		for c := range uint32(spare) {
 			status := others
 			if c == alice {
-				status = frame.Expired
+				status = wire.Expired
 			}
-			if status == frame.Expired {
+			if status == wire.Expired {
 				want++
 			}
 			s.add(2, Event{Kind: Stalled, Client: c, At: at(2, 1)})

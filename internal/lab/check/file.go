@@ -12,7 +12,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A record on disk is a folder with one file for each round and writer, so the
@@ -151,8 +151,8 @@ func readFile(path string, yield func(Event, error) bool) error {
 			return nil
 		}
 		be := binary.BigEndian
-		e = Event{Kind: Kind(h[0]), Status: frame.Status(h[1]), Gateway: be.Uint16(h[2:]), Client: be.Uint32(h[4:]), At: int64(be.Uint64(h[8:]))}
-		e.Reason, e.Marks = frame.Reason(h[16]), Marks(h[17])
+		e = Event{Kind: Kind(h[0]), Status: wire.Status(h[1]), Gateway: be.Uint16(h[2:]), Client: be.Uint32(h[4:]), At: int64(be.Uint64(h[8:]))}
+		e.Reason, e.Marks = wire.Reason(h[16]), Marks(h[17])
 		mailbox, body := e.tail()
 		for _, field := range [][]byte{mailbox, body} {
 			if err == nil {

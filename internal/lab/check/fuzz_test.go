@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A file that reads is written back to the same bytes, and can be judged.
@@ -29,7 +29,7 @@ func FuzzRecordFile(f *testing.F) {
 		for kind := Built; kind <= Accepted; kind++ {
 			pair = append(pair, Event{Kind: kind, Client: uint32(c), Body: Digest{1 + c}})
 		}
-		pair = append(pair, Event{Kind: Outcome, Status: frame.Replied, Client: uint32(c), Body: Digest{2 - c}})
+		pair = append(pair, Event{Kind: Outcome, Status: wire.Replied, Client: uint32(c), Body: Digest{2 - c}})
 	}
 	f.Add(write(pair))
 	f.Fuzz(func(t *testing.T, file []byte) {

@@ -7,8 +7,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A client is one client's round.
@@ -23,9 +23,9 @@ type client struct {
 	lane, owed                          int32 // its first lane, from 1, and what that is owed
 	uploads, claims, outcomes, refusals uint16
 	gateway                             uint16 // of the last outcome
-	status                              frame.Status
+	status                              wire.Status
 	marks                               Marks
-	demanded                            frame.Reason
+	demanded                            wire.Reason
 
 	built, accepted, wrongReason, stalled, expired bool
 }
@@ -34,7 +34,7 @@ type client struct {
 func (s *client) refusedForGood() bool { return s.uploads > 0 && s.refusals >= s.uploads }
 
 func (s *client) informed() bool {
-	return s.status == frame.Replied || s.status == frame.Aborted || s.status == frame.NotIncluded
+	return s.status == wire.Replied || s.status == wire.Aborted || s.status == wire.NotIncluded
 }
 
 // read folds a round's events into c.clients.
@@ -112,13 +112,13 @@ func (c *checker) owe(s *client, gateway uint16, change int) int {
 // outcome allows a client that asked again, over a new connection, to be told
 // the same thing again.
 func (c *checker) outcome(round uint64, s *client, e Event) {
-	s.expired = s.expired || e.Status == frame.Expired
+	s.expired = s.expired || e.Status == wire.Expired
 	unasked := c.owe(s, e.Gateway, -1) < 0
 	if s.outcomes++; s.outcomes > 1 {
 		if unasked || s.outcomes > s.uploads+s.claims || e.Gateway == s.gateway && s.asked < s.answered {
 			c.add(Doubled, round, s.id)
 		}
-		if s.informed() && e.Status != frame.Expired && (e.Status != s.status || e.Body != s.got) {
+		if s.informed() && e.Status != wire.Expired && (e.Status != s.status || e.Body != s.got) {
 			c.add(Split, round, s.id)
 		}
 	}
@@ -131,9 +131,9 @@ func (c *checker) judge(round uint64, deadline int64) Round {
 	r := Round{Round: round, Verdict: Undecided}
 	for i := range c.clients {
 		switch status := c.clients[i].status; {
-		case status == frame.Replied || status == frame.NotIncluded:
+		case status == wire.Replied || status == wire.NotIncluded:
 			r.Verdict = Committed
-		case status == frame.Aborted && r.Verdict == Undecided:
+		case status == wire.Aborted && r.Verdict == Undecided:
 			r.Verdict = Aborted
 		}
 	}
@@ -152,7 +152,7 @@ func (c *checker) judge(round uint64, deadline int64) Round {
 
 // breach holds a client to the promises about intake and outcome.
 func (s *client) breach(verdict Verdict, deadline int64) Breach {
-	taken := s.accepted || s.status == frame.Replied && s.marks&Twin == 0
+	taken := s.accepted || s.status == wire.Replied && s.marks&Twin == 0
 	switch {
 	case s.uploads == 0 && (s.accepted || s.outcomes > 0):
 		return Stray
@@ -162,11 +162,11 @@ func (s *client) breach(verdict Verdict, deadline int64) Breach {
 		return LateAccepted
 	case taken && s.refusedForGood():
 		return RefusedIncluded
-	case s.status == frame.Aborted && verdict == Committed:
+	case s.status == wire.Aborted && verdict == Committed:
 		return Split
 	case s.expired && verdict != Committed:
 		return WronglyExpired
-	case s.accepted && s.status == frame.NotIncluded:
+	case s.accepted && s.status == wire.NotIncluded:
 		return LeftOut
 	case s.accepted && !s.informed() && !(verdict == Undecided && s.stalled):
 		return NoOutcome
@@ -187,9 +187,9 @@ func (s *client) presence() presence {
 	switch {
 	case s.uploads == 0:
 		return absent
-	case s.accepted || s.status == frame.Replied:
+	case s.accepted || s.status == wire.Replied:
 		return present
-	case s.status == frame.NotIncluded || s.refusedForGood():
+	case s.status == wire.NotIncluded || s.refusedForGood():
 		return absent
 	}
 	return unknown
@@ -198,7 +198,7 @@ func (s *client) presence() presence {
 // match checks every reply of a committed round. It leaves c.clients in disorder.
 func (c *checker) match(r *Round) {
 	for i := range c.clients {
-		if s := &c.clients[i]; s.marks&Junk != 0 && s.status == frame.Replied {
+		if s := &c.clients[i]; s.marks&Junk != 0 && s.status == wire.Replied {
 			if r.replied(s, false); s.got != s.body {
 				c.add(JunkOpened, r.Round, s.id)
 			}
@@ -221,7 +221,7 @@ func (c *checker) mailbox(r *Round, visitors []client) {
 	swap = swap && visitors[0].marks&Knock == 0 // the board matches nothing
 	for i := range visitors {
 		s := &visitors[i]
-		if s.status != frame.Replied {
+		if s.status != wire.Replied {
 			continue
 		}
 		want := empty
@@ -256,7 +256,7 @@ func swapped(visitors []client) (pair [2]Digest, swap bool) {
 				return pair, false
 			}
 		}
-		if s.status == frame.Replied && s.got != empty {
+		if s.status == wire.Replied && s.got != empty {
 			heard = s.got
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // GoodTime is how long before the deadline an upload has every right to be in
@@ -68,7 +68,7 @@ func (r *Round) count(clients []client, deadline int64) {
 		for _, t := range r.tallies(s) {
 			t.add(s, r.Verdict, deadline)
 			if s.uploads > 0 && s.accepted && (t != &r.Tally || s.marks&Slow == 0) {
-				latencies[t] = append(latencies[t], since(deadline, s.answered, s.status == frame.Replied))
+				latencies[t] = append(latencies[t], since(deadline, s.answered, s.status == wire.Replied))
 			}
 		}
 	}
@@ -106,7 +106,7 @@ func (t *Tally) add(s *client, verdict Verdict, deadline int64) {
 		}
 	case s.refusedForGood():
 		t.Refused++
-	case s.status == frame.NotIncluded:
+	case s.status == wire.NotIncluded:
 		t.Excluded++
 	case !s.informed():
 		t.Unanswered++

@@ -11,7 +11,7 @@ import (
 
 // Build compiles the deaddrop program of the module that holds the working
 // folder, for tests to run. remove deletes it. A test that uses it should import
-// internal/node, so that go test sees some changes to the servers. Its cache misses
+// internal/server/node, so that go test sees some changes to the servers. Its cache misses
 // those in code that the linker drops, so run such tests with -count=1.
 func Build(flags ...string) (binary string, remove func(), err error) {
 	dir, err := os.MkdirTemp("", "deaddrop-build")

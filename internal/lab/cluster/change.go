@@ -7,11 +7,11 @@ import (
 	"os"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/disk"
-	"github.com/harborline/deaddrop/internal/health"
-	"github.com/harborline/deaddrop/internal/link"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/operator"
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // Stop ends the node with SIGTERM, as its operator would, and waits until it is gone.
@@ -28,7 +28,7 @@ func (n *Node) Stop() error {
 
 // Report asks the node for its own account, as its operator. Gateways give none.
 func (n *Node) Report(ctx context.Context) (r health.Report, err error) {
-	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, link.Call{To: n.ID, Path: "/status", Limit: 64 << 10})
+	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, rpc.Call{To: n.ID, Path: "/status", Limit: 64 << 10})
 	if err == nil {
 		err = json.Unmarshal(body, &r)
 	}
@@ -36,8 +36,8 @@ func (n *Node) Report(ctx context.Context) (r health.Report, err error) {
 }
 
 // Place is new addresses for a node, for its operator to list.
-func (c *Cluster) Place(id network.ID) (n network.Node, err error) {
-	if n.Address, err = c.address(id); err == nil && id.Role == network.Replica {
+func (c *Cluster) Place(id netconf.ID) (n netconf.Node, err error) {
+	if n.Address, err = c.address(id); err == nil && id.Role == netconf.Replica {
 		n.Ledger, err = c.address(id)
 	}
 	return n, err
@@ -48,7 +48,7 @@ func (c *Cluster) Place(id network.ID) (n network.Node, err error) {
 // other positions must learn it from them.
 func (c *Cluster) Publish(ctx context.Context, terms operator.Terms) (from uint64, err error) {
 	now := time.Now()
-	terms.From = c.Net.RoundAt(now) + network.Notice
+	terms.From = c.Net.RoundAt(now) + netconf.Notice
 	d, err := c.Agree(terms, now)
 	if err != nil {
 		return 0, err
@@ -67,7 +67,7 @@ func (c *Cluster) Publish(ctx context.Context, terms operator.Terms) (from uint6
 
 // Join enrols a listed node on a new machine, with a new key and an empty disk, and
 // starts it. If the name had a key before, that must be revoked.
-func (c *Cluster) Join(id network.ID) (*Node, error) {
+func (c *Cluster) Join(id netconf.ID) (*Node, error) {
 	err := c.add(id, fmt.Sprintf("%v.edition%d", id, c.Net.Newest().Edition))
 	if err == nil {
 		err = c.Watch()
@@ -84,7 +84,7 @@ func (n *Node) Hand(path, name string) error {
 	if err != nil {
 		return err
 	}
-	return disk.Dir(n.Dir).Write(name, text)
+	return durable.Dir(n.Dir).Write(name, text)
 }
 
 // Renew has each operator certify its nodes' keys until a given time, and hand

@@ -13,14 +13,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborline/deaddrop/internal/clerk"
-	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/lab/proc"
-	"github.com/harborline/deaddrop/internal/link"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
-	"github.com/harborline/deaddrop/internal/operator"
-	"github.com/harborline/deaddrop/internal/record"
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // startLimit is generous because twenty processes may share two busy cores.
@@ -28,17 +28,17 @@ const startLimit = 2 * time.Minute
 
 // A Cluster is a network's nodes. Different nodes may be worked on concurrently.
 type Cluster struct {
-	Net         *network.Network
+	Net         *netconf.Network
 	NetworkFile string
 	Operators   [onion.Positions]*operator.Operator
 
 	cfg       Config
 	ports     ports
-	operators [onion.Positions]*link.Client
+	operators [onion.Positions]*rpc.Client
 	failed    chan error
 
 	mu      sync.Mutex
-	nodes   map[network.ID]*Node
+	nodes   map[netconf.ID]*Node
 	servers []*Node
 }
 
@@ -50,7 +50,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, n := range c.Nodes() {
 		group.Go(func() error {
-			if n.ID.Role == network.Replica {
+			if n.ID.Role == netconf.Replica {
 				if err := n.Command(ctx, "ledger", "init", n.Config()); err != nil {
 					return err
 				}
@@ -78,7 +78,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 
 // announced waits as a gateway would, where there is none to ask.
 func (c *Cluster) announced(ctx context.Context) error {
-	client, err := c.Connect(network.ID{Position: 1, Role: network.Gateway})
+	client, err := c.Connect(netconf.ID{Position: 1, Role: netconf.Gateway})
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func Kill(nodes ...*Node) {
 func (c *Cluster) Failed() <-chan error { return c.failed }
 
 // Node returns nil for a node that the network does not list.
-func (c *Cluster) Node(id network.ID) *Node {
+func (c *Cluster) Node(id netconf.ID) *Node {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.nodes[id]
@@ -137,7 +137,7 @@ func (c *Cluster) Machine(position, k int) []*Node {
 }
 
 // Identity issues a certificate under any name, so that a test can play a node.
-func (c *Cluster) Identity(id network.ID) (tls.Certificate, error) {
+func (c *Cluster) Identity(id netconf.ID) (tls.Certificate, error) {
 	issuer, err := c.Operators[id.Position-1].Issuer()
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("identity of %v: %w", id, err)
@@ -146,12 +146,12 @@ func (c *Cluster) Identity(id network.ID) (tls.Certificate, error) {
 }
 
 // Connect makes calls under any name.
-func (c *Cluster) Connect(id network.ID) (*link.Client, error) {
+func (c *Cluster) Connect(id netconf.ID) (*rpc.Client, error) {
 	cert, err := c.Identity(id)
 	if err != nil {
 		return nil, err
 	}
-	return link.Connect(&config.Node{ID: id, Net: c.Net, TLS: cert}), nil
+	return rpc.Connect(&config.Node{ID: id, Net: c.Net, TLS: cert}), nil
 }
 
 // Usage adds up what the nodes have cost since they first started.

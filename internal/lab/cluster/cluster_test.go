@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/config"
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
 )
 
 func layOut(t *testing.T, cfg Config) *Cluster {
@@ -35,7 +35,7 @@ func TestLayout(t *testing.T) {
 			}
 			addresses[n.Address] = true
 		}
-		left := len(c.Net.All(1, network.Gateway)) - (len(c.Machine(1, 0)) - 2)
+		left := len(c.Net.All(1, netconf.Gateway)) - (len(c.Machine(1, 0)) - 2)
 		if left*MaxConnections < cfg.Clients {
 			t.Errorf("without machine 0, %d gateways are left for %d clients", left, cfg.Clients)
 		}

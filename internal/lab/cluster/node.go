@@ -11,15 +11,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/config"
-	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/proc"
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/config"
 )
 
 // A Node is one server, through all its restarts.
 type Node struct {
-	ID      network.ID
+	ID      netconf.ID
 	Address string // as in the description
 	Dir     string
 	// File is written out at each Start, so a change to it, such as a route
@@ -48,7 +48,7 @@ func (n *Node) Log() string { return filepath.Join(n.Dir, "node.log") }
 func (n *Node) Data() string { return filepath.Join(n.Dir, "data") }
 
 // Route makes the node reach a peer at another address from its next Start.
-func (n *Node) Route(to network.ID, address string) {
+func (n *Node) Route(to netconf.ID, address string) {
 	if n.File.Routes == nil {
 		n.File.Routes = map[string]string{}
 	}
@@ -146,8 +146,8 @@ func (n *Node) probe(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	dialer := tls.Dialer{Config: n.cluster.Net.DialTLS(n.ID)}
-	if n.ID.Role == network.Gateway {
-		dialer.Config.NextProtos = []string{frame.ALPN}
+	if n.ID.Role == netconf.Gateway {
+		dialer.Config.NextProtos = []string{wire.ALPN}
 	} else {
 		dialer.Config.Certificates = []tls.Certificate{n.cert}
 	}
@@ -157,12 +157,12 @@ func (n *Node) probe(ctx context.Context) error {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	for announced := n.ID.Role != network.Gateway; !announced; {
-		f, err := frame.Read(conn)
+	for announced := n.ID.Role != netconf.Gateway; !announced; {
+		f, err := wire.Read(conn)
 		if err != nil {
 			return fmt.Errorf("no round is announced: %w", err)
 		}
-		_, announced = f.(frame.Announce)
+		_, announced = f.(wire.Announce)
 	}
 	return nil
 }

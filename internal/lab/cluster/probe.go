@@ -4,16 +4,16 @@ import (
 	"context"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/link"
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // Leader asks a position's replicas, as its operator, which of them leads the ledger.
 func (c *Cluster) Leader(ctx context.Context, position int) (replica int, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	calls := link.Call{Path: "/leader"}.Each(c.Net.All(position, network.Replica))
-	answers, err := c.operators[position-1].Race(ctx, link.Race{Calls: calls, Width: len(calls)})
+	calls := rpc.Call{Path: "/leader"}.Each(c.Net.All(position, netconf.Replica))
+	answers, err := c.operators[position-1].Race(ctx, rpc.Race{Calls: calls, Width: len(calls)})
 	if err != nil {
 		return 0, false
 	}

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/harborline/deaddrop/internal/link"
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // WANBytes is the traffic between positions so far, by the nodes' own count. A
@@ -18,7 +18,7 @@ func (c *Cluster) WANBytes(ctx context.Context) int64 {
 	var total atomic.Int64
 	var wg sync.WaitGroup
 	for _, n := range c.Nodes() {
-		if n.ID.Role != network.Gateway {
+		if n.ID.Role != netconf.Gateway {
 			wg.Go(func() { total.Add(n.wanBytes(ctx)) })
 		}
 	}
@@ -27,8 +27,8 @@ func (c *Cluster) WANBytes(ctx context.Context) int64 {
 }
 
 func (n *Node) wanBytes(ctx context.Context) int64 {
-	var stats link.Stats
-	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, link.Call{To: n.ID, Path: "/stats", Limit: 4 << 10})
+	var stats rpc.Stats
+	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, rpc.Call{To: n.ID, Path: "/stats", Limit: 4 << 10})
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if err == nil && json.Unmarshal(body, &stats) == nil {
@@ -45,8 +45,8 @@ type Footprint struct {
 }
 
 // Footprints adds up the nodes of each role.
-func (c *Cluster) Footprints() map[network.Role]Footprint {
-	all := map[network.Role]Footprint{}
+func (c *Cluster) Footprints() map[netconf.Role]Footprint {
+	all := map[netconf.Role]Footprint{}
 	for _, n := range c.Nodes() {
 		f := all[n.ID.Role]
 		if p, err := n.latest(); err == nil && p.Running() {

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Watch gives every node that has none a metrics address, File.Metrics, which
@@ -50,7 +50,7 @@ func (n *Node) Settled(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		if !clerk.Sleep(ctx, 100*time.Millisecond) {
+		if !sleep.For(ctx, 100*time.Millisecond) {
 			return fmt.Errorf("%v has not settled: %w; see %s", n.ID, err, n.Log())
 		}
 	}

@@ -20,13 +20,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/lab/tap"
-	"github.com/harborline/deaddrop/internal/lab/wire"
+	"github.com/harborline/deaddrop/internal/lab/proxy/netem"
+	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/clerk"
 )
 
 // Wired is whether this system has more than one loopback address. Without that
@@ -42,16 +42,16 @@ type Bed struct {
 	workload workload.Workload
 	faults   []workload.Fault
 	dir      string
-	victims  map[network.ID]*victim
+	victims  map[netconf.ID]*victim
 	stages   *stages
 
-	wire    *wire.Wire
+	wire    *netem.Wire
 	watcher *tap.Watcher
 	stop    context.CancelFunc
 	serving sync.WaitGroup
 
 	mu       sync.Mutex
-	skews    map[network.ID]time.Duration
+	skews    map[netconf.ID]time.Duration
 	behind   time.Duration
 	tampers  map[*tamper]bool
 	outcomes []Outcome
@@ -62,15 +62,15 @@ type Bed struct {
 func Lay(c *cluster.Cluster, w workload.Workload, records string) (*Bed, error) {
 	b := &Bed{
 		cluster: c, workload: w, faults: w.Schedule(), dir: filepath.Dir(c.NetworkFile), stages: newStages(c.Net),
-		victims: map[network.ID]*victim{}, skews: map[network.ID]time.Duration{}, tampers: map[*tamper]bool{},
-		wire: wire.New(wire.Conditions{Delay: w.Links.Delay, Jitter: w.Links.Jitter, BytesPerSecond: w.Links.Mbit * 1e6 / 8}),
+		victims: map[netconf.ID]*victim{}, skews: map[netconf.ID]time.Duration{}, tampers: map[*tamper]bool{},
+		wire: netem.New(netem.Conditions{Delay: w.Links.Delay, Jitter: w.Links.Jitter, BytesPerSecond: w.Links.Mbit * 1e6 / 8}),
 	}
 	for _, n := range c.Nodes() {
 		b.victims[n.ID] = &victim{Node: n}
 	}
 	for _, s := range w.Skews {
 		for _, p := range s.Position.List() {
-			b.skew(network.ID{Position: p, Role: network.Replica, Index: s.Replica}, s.By)
+			b.skew(netconf.ID{Position: p, Role: netconf.Replica, Index: s.Replica}, s.By)
 		}
 	}
 	if b.any(func(f workload.Fault) bool {
@@ -103,14 +103,14 @@ func (b *Bed) Close() error {
 }
 
 func (b *Bed) interpose(ctx context.Context) error {
-	callers := map[string]network.ID{}
+	callers := map[string]netconf.ID{}
 	var servers []*cluster.Node
 	for p := 1; p <= onion.Positions; p++ {
-		for _, role := range []network.Role{network.Replica, network.Worker, network.Gateway} {
+		for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway} {
 			for _, id := range b.cluster.Net.All(p, role) {
 				n, k := b.cluster.Node(id), len(callers)
 				n.File.Source = net.IPv4(127, 2, byte(k/250), byte(k%250+1)).String()
-				if callers[n.File.Source] = id; role != network.Gateway {
+				if callers[n.File.Source] = id; role != netconf.Gateway {
 					servers = append(servers, n)
 				} else if err := n.Save(); err != nil { // a played one is never started
 					return err
@@ -127,7 +127,7 @@ func (b *Bed) interpose(ctx context.Context) error {
 }
 
 // front puts the wire and a tap before one server.
-func (b *Bed) front(ctx context.Context, n *cluster.Node, callers map[string]network.ID) (err error) {
+func (b *Bed) front(ctx context.Context, n *cluster.Node, callers map[string]netconf.ID) (err error) {
 	if n.File.Listen, err = b.cluster.SpareAddress(); err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (b *Bed) front(ctx context.Context, n *cluster.Node, callers map[string]net
 	t := &tap.Tap{Net: b.cluster.Net, Server: n.ID, Address: n.File.Listen, Identity: b.cluster.Identity, Modify: b.modify}
 	b.serving.Go(func() { t.Serve(ctx, tapped) })
 	_, skewed := b.skews[n.ID]
-	skewed = skewed || n.ID.Role == network.Replica &&
+	skewed = skewed || n.ID.Role == netconf.Replica &&
 		b.any(func(f workload.Fault) bool { return f.What == workload.Skewed && f.Position[0] == n.ID.Position })
 
 	serve := func(public, own string, viaTap bool) error {
@@ -147,7 +147,7 @@ func (b *Bed) front(ctx context.Context, n *cluster.Node, callers map[string]net
 			return err
 		}
 		b.serving.Go(func() {
-			b.wire.Serve(ctx, l, n.ID, func(from net.Addr) (network.ID, string) {
+			b.wire.Serve(ctx, l, n.ID, func(from net.Addr) (netconf.ID, string) {
 				caller, known := callers[from.(*net.TCPAddr).IP.String()]
 				switch {
 				case !known: // the test bed itself, which is never cut off
@@ -178,7 +178,7 @@ type tamper struct {
 	sent     *Outcome // not run, until a copy is sent
 }
 
-func (b *Bed) modify(caller, server network.ID, resp *http.Response) error {
+func (b *Bed) modify(caller, server netconf.ID, resp *http.Response) error {
 	if resp.Request.URL.Path == "/time" {
 		return tap.Rewrite(resp, func(body []byte) ([]byte, error) {
 			var pulse clerk.Pulse
@@ -212,12 +212,12 @@ func (b *Bed) tampered(p tap.Piece) (yes bool) {
 	return yes
 }
 
-func (b *Bed) skew(replica network.ID, by time.Duration) {
+func (b *Bed) skew(replica netconf.ID, by time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.skews[replica] += by
 	var clocks []time.Duration
-	for _, id := range b.cluster.Net.All(1, network.Replica) {
+	for _, id := range b.cluster.Net.All(1, netconf.Replica) {
 		clocks = append(clocks, b.skews[id])
 	}
 	slices.Sort(clocks)
@@ -232,7 +232,7 @@ func (b *Bed) Behind() time.Duration {
 }
 
 // cut adds a cut, for servers and clients alike.
-func (b *Bed) cut(c wire.Cut) (heal func() error, err error) {
+func (b *Bed) cut(c netem.Cut) (heal func() error, err error) {
 	publish := func() error {
 		if b.Gates == "" {
 			return nil

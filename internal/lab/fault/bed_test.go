@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
-	_ "github.com/harborline/deaddrop/internal/node" // so that go test sees a change to the servers
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a change to the servers
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // etcd dials for itself, so a cut could miss it and no workload would notice.
@@ -37,7 +37,7 @@ func TestCutDeposesLeader(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	leaderBut := func(not int) int {
-		for clerk.Sleep(ctx, 100*time.Millisecond) {
+		for sleep.For(ctx, 100*time.Millisecond) {
 			if leader, ok := c.Leader(ctx, 2); ok && leader != not {
 				return leader
 			}
@@ -45,7 +45,7 @@ func TestCutDeposesLeader(t *testing.T) {
 		t.Fatalf("no replica but %d took the lead", not)
 		return not
 	}
-	old := network.ID{Position: 2, Role: network.Replica, Index: leaderBut(-1)}
-	b.wire.Cut(func(from, to network.ID) bool { return from == old && to != old })
+	old := netconf.ID{Position: 2, Role: netconf.Replica, Index: leaderBut(-1)}
+	b.wire.Cut(func(from, to netconf.ID) bool { return from == old && to != old })
 	leaderBut(old.Index)
 }

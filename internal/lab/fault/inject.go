@@ -13,16 +13,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborline/deaddrop/internal/clerk"
-	"github.com/harborline/deaddrop/internal/lab/wire"
+	"github.com/harborline/deaddrop/internal/lab/proxy/netem"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // An Outcome is what became of one fault of the schedule.
 type Outcome struct {
 	workload.Fault
-	Victims      []network.ID
+	Victims      []netconf.ID
 	At, Repaired time.Time // zero if it never was
 	// NotRun is why the fault was not injected; Partly, what was left out of it.
 	NotRun, Partly string
@@ -127,7 +127,7 @@ func (j *job) run(ctx context.Context) error {
 		o.At = began
 	})
 	repair, err := j.strike(ctx)
-	if err != nil || j.Repair.Never || !clerk.Sleep(ctx, time.Until(began.Add(j.Repair.Of(period)))) {
+	if err != nil || j.Repair.Never || !sleep.For(ctx, time.Until(began.Add(j.Repair.Of(period)))) {
 		return err
 	}
 	j.note(func(o *Outcome) { o.Repaired = time.Now() })
@@ -139,11 +139,11 @@ func (j *job) await(ctx context.Context, at time.Time) (why string, err error) {
 	if time.Since(at) > choosing {
 		return "its time was before the load began", nil
 	}
-	period, used := j.workload.Period, map[network.ID]time.Duration{}
+	period, used := j.workload.Period, map[netconf.ID]time.Duration{}
 	choose := at.Add(-choosing)
 	var before errgroup.Group
 	before.Go(func() error {
-		clerk.Sleep(ctx, time.Until(at.Add(-period)))
+		sleep.For(ctx, time.Until(at.Add(-period)))
 		for _, n := range j.cluster.Position(j.Position[0]) {
 			used[n.ID] = n.Usage().CPU
 		}
@@ -151,9 +151,9 @@ func (j *job) await(ctx context.Context, at time.Time) (why string, err error) {
 	})
 	// Nobody knows yet who the victims will be, so all disks are copied.
 	for _, n := range j.cluster.Position(j.Position[0]) {
-		if j.Disk == workload.OldDisk && n.ID.Role != network.Gateway && (j.Index == nil || n.ID.Index == *j.Index%j.workload.Machines) {
+		if j.Disk == workload.OldDisk && n.ID.Role != netconf.Gateway && (j.Index == nil || n.ID.Index == *j.Index%j.workload.Machines) {
 			before.Go(func() error {
-				clerk.Sleep(ctx, time.Until(at.Add(-j.DiskAge.Of(period))))
+				sleep.For(ctx, time.Until(at.Add(-j.DiskAge.Of(period))))
 				return j.victims[n.ID].copyDisk(filepath.Join(j.copies, n.ID.String()))
 			})
 		}
@@ -173,7 +173,7 @@ func (j *job) await(ctx context.Context, at time.Time) (why string, err error) {
 			}
 		}()
 	}
-	clerk.Sleep(early, time.Until(choose))
+	sleep.For(early, time.Until(choose))
 	if err := before.Wait(); err != nil {
 		return "", err
 	}
@@ -181,8 +181,8 @@ func (j *job) await(ctx context.Context, at time.Time) (why string, err error) {
 		return err.Error(), nil
 	}
 	if j.When.Stage == "" {
-		clerk.Sleep(ctx, time.Until(at))
-	} else if clerk.Sleep(early, time.Until(at.Add(period))) {
+		sleep.For(ctx, time.Until(at))
+	} else if sleep.For(early, time.Until(at.Add(period))) {
 		return "its stage never came", nil
 	}
 	return "", nil
@@ -216,7 +216,7 @@ func (j *job) strike(ctx context.Context) (repair func() error, err error) {
 	case workload.Pause:
 		return twice(func(v *victim, sign int) error { v.pause(sign); return nil })
 	case workload.FullDisk:
-		j.needs("a gateway has no disk", network.Replica, network.Worker)
+		j.needs("a gateway has no disk", netconf.Replica, netconf.Worker)
 		return twice(func(v *victim, sign int) error {
 			if err := v.fill(sign); err != nil || sign > 0 {
 				return err
@@ -224,7 +224,7 @@ func (j *job) strike(ctx context.Context) (repair func() error, err error) {
 			return v.supervise(ctx)
 		})
 	case workload.Skewed:
-		j.needs("only a replica's clock can be set", network.Replica)
+		j.needs("only a replica's clock can be set", netconf.Replica)
 		return twice(func(v *victim, sign int) error { j.skew(v.ID, time.Duration(sign)*j.By); return nil })
 	case workload.Slow:
 		var cycle sync.WaitGroup
@@ -234,7 +234,7 @@ func (j *job) strike(ctx context.Context) (repair func() error, err error) {
 	case workload.PowerLoss:
 		j.note(func(o *Outcome) { o.Partly = "unsynced writes were not lost, which takes a real machine" })
 		heal, err := j.cut(j.between())
-		time.Sleep(2 * wire.GatePoll) // or clients would see resets
+		time.Sleep(2 * netem.GatePoll) // or clients would see resets
 		j.kill()
 		return func() error { return errors.Join(j.revive(), heal()) }, err
 	case workload.ChangedBatch:
@@ -244,24 +244,24 @@ func (j *job) strike(ctx context.Context) (repair func() error, err error) {
 }
 
 // needs marks the fault as not run unless some victim has one of the roles.
-func (j *job) needs(why string, roles ...network.Role) {
+func (j *job) needs(why string, roles ...netconf.Role) {
 	if !slices.ContainsFunc(j.chosen, func(v *victim) bool { return slices.Contains(roles, v.ID.Role) }) {
 		j.note(func(o *Outcome) { o.NotRun = why })
 	}
 }
 
 // between is the ways that the fault cuts.
-func (j *job) between() wire.Cut {
-	inside := func(id network.ID) bool {
+func (j *job) between() netem.Cut {
+	inside := func(id netconf.ID) bool {
 		return slices.ContainsFunc(j.chosen, func(v *victim) bool { return v.ID == id })
 	}
-	outside := func(id network.ID) bool { return !inside(id) }
+	outside := func(id netconf.ID) bool { return !inside(id) }
 	if j.Who == workload.Link {
-		outside = func(id network.ID) bool {
+		outside = func(id netconf.ID) bool {
 			return id.Position != 0 && id.Position != j.Position[0] && (j.To == 0 || id.Position == j.To)
 		}
 	}
-	return func(from, to network.ID) bool {
+	return func(from, to netconf.ID) bool {
 		return j.What != workload.CutIn && inside(from) && outside(to) || j.What != workload.CutOut && outside(from) && inside(to)
 	}
 }

@@ -3,10 +3,10 @@ package fault
 import (
 	"sync"
 
-	"github.com/harborline/deaddrop/internal/lab/tap"
+	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 // What the clients' progress is called, beside the kinds of tap.Piece.
@@ -43,14 +43,14 @@ func markOf(stage workload.Stage, round uint64, p int) mark {
 
 // stages follows how far each round has come.
 type stages struct {
-	net *network.Network
+	net *netconf.Network
 
 	mu     sync.Mutex
 	shares map[tap.Piece]float64 // the furthest transfer of each piece
 	marks  map[mark]chan struct{}
 }
 
-func newStages(n *network.Network) *stages {
+func newStages(n *netconf.Network) *stages {
 	return &stages{net: n, shares: map[tap.Piece]float64{}, marks: map[mark]chan struct{}{}}
 }
 

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // A victim is a node under any number of faults at once. It counts them, so that
@@ -37,7 +37,7 @@ func (v *victim) kill() {
 func (v *victim) revive(disk workload.Disk, old string) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if disk != workload.KeptDisk && v.ID.Role != network.Gateway {
+	if disk != workload.KeptDisk && v.ID.Role != netconf.Gateway {
 		err := os.RemoveAll(v.Data())
 		if disk == workload.OldDisk {
 			err = errors.Join(err, os.Rename(old, v.Data()))
@@ -93,7 +93,7 @@ func (v *victim) supervise(ctx context.Context) (err error) {
 		v.mu.Lock()
 		err = v.start()
 		v.mu.Unlock()
-		clerk.Sleep(ctx, dutyCycle)
+		sleep.For(ctx, dutyCycle)
 	}
 	return err
 }
@@ -111,7 +111,7 @@ func slow(ctx context.Context, victims []*victim, factor float64) {
 			for _, v := range victims {
 				v.pause(step.n)
 			}
-			clerk.Sleep(ctx, step.d)
+			sleep.For(ctx, step.d)
 		}
 	}
 }
@@ -120,7 +120,7 @@ func slow(ctx context.Context, victims []*victim, factor float64) {
 // stands still meanwhile, since etcd's files must agree. A worker's are each
 // written once or appended to.
 func (v *victim) copyDisk(to string) error {
-	if v.ID.Role == network.Replica {
+	if v.ID.Role == netconf.Replica {
 		v.pause(1)
 		defer v.pause(-1)
 		time.Sleep(5 * time.Millisecond) // for its threads to leave their writes

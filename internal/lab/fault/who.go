@@ -9,11 +9,11 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // choose names a fault's victims. used is each worker's processor time a period ago.
-func (b *Bed) choose(ctx context.Context, f workload.Fault, used map[network.ID]time.Duration) ([]*victim, error) {
+func (b *Bed) choose(ctx context.Context, f workload.Fault, used map[netconf.ID]time.Duration) ([]*victim, error) {
 	c, p := b.cluster, f.Position[0]
 	nodes, index := c.Position(p), 0
 	if f.Index != nil {
@@ -25,12 +25,12 @@ func (b *Bed) choose(ctx context.Context, f workload.Fault, used map[network.ID]
 			return nil, errors.New("the ledger had no leader")
 		}
 	}
-	keep := func(role network.Role, indexes ...int) {
+	keep := func(role netconf.Role, indexes ...int) {
 		nodes = slices.DeleteFunc(nodes, func(n *cluster.Node) bool {
 			return n.ID.Role != role || len(indexes) > 0 && !slices.Contains(indexes, n.ID.Index)
 		})
 	}
-	most := func(role network.Role, size func(*cluster.Node) int64) {
+	most := func(role netconf.Role, size func(*cluster.Node) int64) {
 		keep(role)
 		sizes := map[*cluster.Node]int64{}
 		for _, n := range nodes {
@@ -39,21 +39,21 @@ func (b *Bed) choose(ctx context.Context, f workload.Fault, used map[network.ID]
 		slices.SortStableFunc(nodes, func(a, b *cluster.Node) int { return cmp.Compare(sizes[b], sizes[a]) })
 		nodes = nodes[:min(1, len(nodes))]
 	}
-	switch follower := (index + 1) % network.Replicas; f.Who {
+	switch follower := (index + 1) % netconf.Replicas; f.Who {
 	case workload.Machine:
 		nodes = c.Machine(p, index)
 	case workload.Replica, workload.Worker, workload.Gateway:
-		keep(network.Role(f.Who), index)
+		keep(netconf.Role(f.Who), index)
 	case workload.Leader:
-		keep(network.Replica, index)
+		keep(netconf.Replica, index)
 	case workload.Minority:
-		keep(network.Replica, follower)
+		keep(netconf.Replica, follower)
 	case workload.Majority:
-		keep(network.Replica, index, follower)
+		keep(netconf.Replica, index, follower)
 	case workload.BusiestWorker:
-		most(network.Worker, func(n *cluster.Node) int64 { return int64(n.Usage().CPU - used[n.ID]) })
+		most(netconf.Worker, func(n *cluster.Node) int64 { return int64(n.Usage().CPU - used[n.ID]) })
 	case workload.FullestGateway:
-		most(network.Gateway, func(n *cluster.Node) int64 { return int64(n.Files()) })
+		most(netconf.Gateway, func(n *cluster.Node) int64 { return int64(n.Files()) })
 	}
 	var victims []*victim
 	for _, n := range c.Position(p) {

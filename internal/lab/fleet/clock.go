@@ -8,9 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/clerk"
-	"github.com/harborline/deaddrop/internal/link"
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Position 1's clock, the median of its replicas' clocks, decides whether an upload is
@@ -32,7 +33,7 @@ const probes = 5
 
 // measureOffset needs answers from all three replicas, because two do not show which
 // clock is the median.
-func measureOffset(ctx context.Context, client *link.Client, replicas []network.ID) (offset, bool) {
+func measureOffset(ctx context.Context, client *rpc.Client, replicas []netconf.ID) (offset, bool) {
 	quickest := make([]*offset, len(replicas))
 	var asking sync.WaitGroup
 	for i, id := range replicas {
@@ -61,9 +62,9 @@ func measureOffset(ctx context.Context, client *link.Client, replicas []network.
 	return median, true
 }
 
-func probe(ctx context.Context, client *link.Client, replica network.ID) (offset, error) {
+func probe(ctx context.Context, client *rpc.Client, replica netconf.ID) (offset, error) {
 	sent := time.Now()
-	body, err := client.Do(ctx, link.Call{To: replica, Path: "/time", Limit: 256})
+	body, err := client.Do(ctx, rpc.Call{To: replica, Path: "/time", Limit: 256})
 	roundTrip := time.Since(sent)
 	if err != nil {
 		return offset{}, err
@@ -78,14 +79,14 @@ func probe(ctx context.Context, client *link.Client, replica network.ID) (offset
 
 // followClock notes an offset for each round until ctx ends. It measures a third of the way
 // into the round's intake, when a load host is least busy.
-func (h *host) followClock(ctx context.Context, client *link.Client) {
+func (h *host) followClock(ctx context.Context, client *rpc.Client) {
 	for round := h.Spec.First; ; round++ {
-		if !clerk.Sleep(ctx, time.Until(h.net.Opens(round).Add(h.net.Period/3))) {
+		if !sleep.For(ctx, time.Until(h.net.Opens(round).Add(h.net.Period/3))) {
 			return
 		}
 
 		asking, cancel := context.WithTimeout(ctx, h.net.Period/2)
-		o, ok := measureOffset(asking, client, h.net.All(1, network.Replica))
+		o, ok := measureOffset(asking, client, h.net.All(1, netconf.Replica))
 		cancel()
 		if ok {
 			h.note(entry{Round: round, Clock: &o}) // if it fails, Judge uses a neighbouring round's

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/bubble"
-	"github.com/harborline/deaddrop/internal/clerk"
-	"github.com/harborline/deaddrop/internal/link"
-	"github.com/harborline/deaddrop/internal/link/linktest"
-	"github.com/harborline/deaddrop/internal/network"
-	nt "github.com/harborline/deaddrop/internal/network/networktest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
 func TestTheOffsetIsFromTheMedianClock(t *testing.T) {
@@ -19,7 +19,7 @@ func TestTheOffsetIsFromTheMedianClock(t *testing.T) {
 		n, _ := nt.Found()
 		ahead := []time.Duration{time.Hour, -2 * time.Second, 300 * time.Millisecond}
 		calls := make([]int, len(ahead))
-		client := link.NewClient(linktest.Peers(func(_ context.Context, to network.ID, _ string, _ []byte) []byte {
+		client := rpc.NewClient(rpctest.Peers(func(_ context.Context, to netconf.ID, _ string, _ []byte) []byte {
 			calls[to.Index]++
 			if calls[to.Index] == 1 {
 				time.Sleep(time.Second) // a handshake, which delays only one direction
@@ -29,7 +29,7 @@ func TestTheOffsetIsFromTheMedianClock(t *testing.T) {
 			return nt.Must(json.Marshal(clerk.Pulse{UnixNano: time.Now().Add(ahead[to.Index]).UnixNano()}))
 		}))
 
-		got, ok := measureOffset(t.Context(), client, n.All(1, network.Replica))
+		got, ok := measureOffset(t.Context(), client, n.All(1, netconf.Replica))
 		if want := (offset{Behind: 300 * time.Millisecond, Error: 20 * time.Millisecond}); !ok || got != want {
 			t.Errorf("got %+v, %v; want %+v", got, ok, want)
 		}

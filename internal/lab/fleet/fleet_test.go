@@ -14,8 +14,8 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
-	_ "github.com/harborline/deaddrop/internal/node" // so that go test sees a server change
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a server change
 )
 
 func must(t *testing.T, err error) {
@@ -162,7 +162,7 @@ func TestAPlanAtFullSize(t *testing.T) {
 			nodes++
 		}
 	}
-	if gateways := len(n.All(1, network.Gateway)); clients != w.Clients || gateways != 120 || nodes != 180+9+gateways {
+	if gateways := len(n.All(1, netconf.Gateway)); clients != w.Clients || gateways != 120 || nodes != 180+9+gateways {
 		t.Errorf("%d clients, %d gateways, %d nodes", clients, gateways, nodes)
 	}
 }

@@ -12,8 +12,8 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
-	"github.com/harborline/deaddrop/internal/lab/tap"
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // A Result is bench's, and what only a fleet has. Faults come from outside, so
@@ -97,7 +97,7 @@ func Judge(dir, gathered string) (*Result, error) {
 	return r, nil
 }
 
-func gather(p *plan, n *network.Network, root string) (*evidence, error) {
+func gather(p *plan, n *netconf.Network, root string) (*evidence, error) {
 	ev := &evidence{starts: map[string]int{}, records: map[string]string{}, clocks: map[string]offsets{}, peakRSS: map[string]int64{}}
 	return ev, filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
 		if err != nil || d.Name() != diaryFile {

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // judgeOneUpload judges a run with one accepted upload. sent is its time from the deadline by
@@ -38,7 +38,7 @@ func judgeOneUpload(t *testing.T, sent time.Duration, clock string) *Result {
 	for _, kind := range []check.Kind{check.Built, check.Uploaded, check.Accepted} {
 		writer.Add(round, check.Event{Kind: kind, At: at})
 	}
-	writer.Add(round, check.Event{Kind: check.Outcome, At: at + 2e9, Status: frame.Replied, Body: check.DigestOf(onion.Body{})})
+	writer.Add(round, check.Event{Kind: check.Outcome, At: at + 2e9, Status: wire.Replied, Body: check.DigestOf(onion.Body{})})
 	must(t, writer.Close())
 	written, err := size(records)
 	must(t, err)

@@ -18,12 +18,12 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/config"
 )
 
 // perAddress is the most connections from one host to one gateway: some hosts
@@ -52,7 +52,7 @@ func LoadHosts(path string) (Hosts, error) {
 	h := Hosts{Port: 7000, Connect: 30 * time.Second}
 	text, err := os.ReadFile(path)
 	if err == nil {
-		err = network.DecodeTOML(text, &h)
+		err = netconf.DecodeTOML(text, &h)
 	}
 	if err != nil {
 		return h, fmt.Errorf("hosts %s: %w", path, err)
@@ -95,19 +95,19 @@ type plan struct {
 
 // A part is what one host runs: nodes, or a load process for each range of clients.
 type part struct {
-	Nodes []network.ID `json:",omitempty"`
+	Nodes []netconf.ID `json:",omitempty"`
 	Loads [][2]int     `json:",omitempty"`
 }
 
 // begins is when the first round may be opened. Before it, a ledger has nothing to lose.
-func begins(n *network.Network) time.Time { return n.Plan(1) }
+func begins(n *netconf.Network) time.Time { return n.Plan(1) }
 
-func readPlan(dir string) (*plan, *network.Network, error) {
+func readPlan(dir string) (*plan, *netconf.Network, error) {
 	p := new(plan)
 	if err := readJSON(filepath.Join(dir, planFile), p); err != nil {
 		return nil, nil, fmt.Errorf("%w; give a folder that \"fleet plan\" wrote", err)
 	}
-	n, err := network.Load(filepath.Join(dir, networkFile))
+	n, err := netconf.Load(filepath.Join(dir, networkFile))
 	return p, n, err
 }
 
@@ -208,12 +208,12 @@ func furnish(c *cluster.Cluster, position, machine int, dir string) (p part, err
 
 // enrolOperator puts an operator's key of one position into a host's folder.
 func enrolOperator(c *cluster.Cluster, position, index int, dir string) error {
-	id := network.ID{Position: position, Role: network.Operator, Index: index + 1}
-	_, err := c.Operators[position-1].Enrol(id, filepath.Join(dir, string(network.Operator)), config.File{}, time.Now(), network.IssuerLife)
+	id := netconf.ID{Position: position, Role: netconf.Operator, Index: index + 1}
+	_, err := c.Operators[position-1].Enrol(id, filepath.Join(dir, string(netconf.Operator)), config.File{}, time.Now(), netconf.IssuerLife)
 	return err
 }
 
-func (p *plan) write(n *network.Network, dir string) error {
+func (p *plan) write(n *netconf.Network, dir string) error {
 	text, err := n.Newest().Description.Marshal()
 	if err != nil {
 		return err

@@ -16,13 +16,13 @@ import (
 	"github.com/BurntSushi/toml"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborline/deaddrop/internal/clerk"
-	"github.com/harborline/deaddrop/internal/config"
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/proc"
-	"github.com/harborline/deaddrop/internal/lab/tap"
-	"github.com/harborline/deaddrop/internal/link"
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 const recordDir = "record"
@@ -39,7 +39,7 @@ type host struct {
 	Paths
 	*plan
 	name  string
-	net   *network.Network
+	net   *netconf.Network
 	diary *os.File
 
 	watcher *tap.Watcher // nil unless the run is watched
@@ -111,7 +111,7 @@ func (h *host) load(ctx context.Context, ranges [][2]int) error {
 	if err := os.Mkdir(spec.Records, 0o700); err != nil {
 		return err
 	}
-	if !clerk.Sleep(ctx, time.Until(begins(h.net))) {
+	if !sleep.For(ctx, time.Until(begins(h.net))) {
 		return ctx.Err()
 	}
 	client, err := h.operatorClient()
@@ -146,7 +146,7 @@ func (h *host) load(ctx context.Context, ranges [][2]int) error {
 	return h.note(entry{Finished: true, Bytes: written})
 }
 
-func (h *host) serve(ctx context.Context, nodes []network.ID, found bool) (err error) {
+func (h *host) serve(ctx context.Context, nodes []netconf.ID, found bool) (err error) {
 	if h.Spec.Workload.Links.Watch {
 		if h.watcher, err = tap.NewWatcher(h.Out, h.name); err != nil {
 			return err
@@ -156,10 +156,10 @@ func (h *host) serve(ctx context.Context, nodes []network.ID, found bool) (err e
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	running := map[network.ID]*proc.Process{}
+	running := map[netconf.ID]*proc.Process{}
 	for _, id := range nodes {
 		file, err := h.configure(ctx, id)
-		if err == nil && found && id.Role == network.Replica {
+		if err == nil && found && id.Role == netconf.Replica {
 			err = h.complete(ctx, id.String(), "ledger", "init", file)
 		}
 		if err != nil {
@@ -179,7 +179,7 @@ func (h *host) serve(ctx context.Context, nodes []network.ID, found bool) (err e
 }
 
 // configure writes a node's file with this host's paths and taps in it.
-func (h *host) configure(ctx context.Context, id network.ID) (file string, err error) {
+func (h *host) configure(ctx context.Context, id netconf.ID) (file string, err error) {
 	var f config.File
 	keys := filepath.Join(h.Plan, id.String())
 	if _, err := toml.DecodeFile(filepath.Join(keys, "node.toml"), &f); err != nil {
@@ -202,9 +202,9 @@ func (h *host) configure(ctx context.Context, id network.ID) (file string, err e
 		}
 	}
 	switch id.Role {
-	case network.Worker:
+	case netconf.Worker:
 		f.PaceMbit = h.Pace.Mbit
-	case network.Gateway:
+	case netconf.Gateway:
 		f.PaceWrites = h.Pace.Writes
 	}
 	listed, _ := h.net.Node(id)
@@ -228,14 +228,14 @@ func anyAddress(listed string) string {
 }
 
 // mourn tells the judge of a node that ends while its host runs on.
-func (h *host) mourn(ctx context.Context, id network.ID, p *proc.Process) error {
+func (h *host) mourn(ctx context.Context, id netconf.ID, p *proc.Process) error {
 	select {
 	case <-ctx.Done():
 		return nil
 	case <-p.Done():
 	}
 	// A fault that takes the whole host may have reached the node first.
-	if !clerk.Sleep(ctx, time.Second) {
+	if !sleep.For(ctx, time.Second) {
 		return nil
 	}
 	died := fmt.Errorf("%v ended unasked: %v", id, p.Wait())
@@ -243,18 +243,18 @@ func (h *host) mourn(ctx context.Context, id network.ID, p *proc.Process) error 
 }
 
 // operatorClient makes calls with the host's operator key.
-func (h *host) operatorClient() (*link.Client, error) {
-	operator, err := config.Load(filepath.Join(h.Plan, string(network.Operator), "node.toml"))
+func (h *host) operatorClient() (*rpc.Client, error) {
+	operator, err := config.Load(filepath.Join(h.Plan, string(netconf.Operator), "node.toml"))
 	if err != nil {
 		return nil, err
 	}
-	return link.Connect(operator), nil
+	return rpc.Connect(operator), nil
 }
 
 // followOutputs notes how many onions reached a worker's position in each round. Only the
 // first three hosts of a position do, which is enough to outlast a fault.
-func (h *host) followOutputs(ctx context.Context, id network.ID, file string) error {
-	if id.Role != network.Worker || id.Position == 1 || id.Index >= network.Replicas {
+func (h *host) followOutputs(ctx context.Context, id netconf.ID, file string) error {
+	if id.Role != netconf.Worker || id.Position == 1 || id.Index >= netconf.Replicas {
 		return nil
 	}
 
@@ -269,29 +269,29 @@ func (h *host) followOutputs(ctx context.Context, id network.ID, file string) er
 }
 
 // measure notes what the nodes used in each period, cut where bench cuts it.
-func (h *host) measure(ctx context.Context, running map[network.ID]*proc.Process) error {
+func (h *host) measure(ctx context.Context, running map[netconf.ID]*proc.Process) error {
 	client, err := h.operatorClient()
 	if err != nil {
 		return err
 	}
 	end := func(round uint64) time.Time { return h.net.Prepare(round + 1).Add(-h.net.Period / 100) }
-	cpu, wan := map[network.ID]time.Duration{}, map[network.ID]int64{}
+	cpu, wan := map[netconf.ID]time.Duration{}, map[netconf.ID]int64{}
 	for round := uint64(0); ; round++ {
 		if time.Now().After(end(round)) {
 			continue
 		}
-		if !clerk.Sleep(ctx, time.Until(end(round))) {
+		if !sleep.For(ctx, time.Until(end(round))) {
 			return nil
 		}
 		e := entry{Round: round}
 		for id, p := range running {
 			u := p.Usage()
 			e.CPU, e.PeakRSS, cpu[id] = e.CPU+u.CPU-cpu[id], e.PeakRSS+u.PeakRSS, u.CPU
-			if id.Role == network.Gateway {
+			if id.Role == netconf.Gateway {
 				continue
 			}
-			var stats link.Stats
-			body, err := client.Do(ctx, link.Call{To: id, Path: "/stats", Limit: 4 << 10})
+			var stats rpc.Stats
+			body, err := client.Do(ctx, rpc.Call{To: id, Path: "/stats", Limit: 4 << 10})
 			if err == nil && json.Unmarshal(body, &stats) == nil {
 				e.WAN, wan[id] = e.WAN+stats.WANBytes-wan[id], stats.WANBytes
 			}

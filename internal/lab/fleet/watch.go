@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/lab/tap"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 // In a watched run, a host's calls to other positions pass through taps on that
@@ -24,9 +24,9 @@ type disguise struct {
 }
 
 // neighbours lists the nodes of other positions that a node calls.
-func neighbours(n *network.Network, id network.ID) (all []network.ID) {
+func neighbours(n *netconf.Network, id netconf.ID) (all []netconf.ID) {
 	for p := 1; p <= onion.Positions; p++ {
-		if id.Role == network.Replica && p != id.Position || id.Role == network.Worker && (p == id.Position-1 || p == id.Position+1) {
+		if id.Role == netconf.Replica && p != id.Position || id.Role == netconf.Worker && (p == id.Position-1 || p == id.Position+1) {
 			all = append(all, n.All(p, id.Role)...)
 		}
 	}
@@ -34,8 +34,8 @@ func neighbours(n *network.Network, id network.ID) (all []network.ID) {
 }
 
 // writeDisguises gives a host both ends' keys for the calls of its nodes.
-func writeDisguises(c *cluster.Cluster, nodes []network.ID, dir string) error {
-	all := map[network.ID]disguise{}
+func writeDisguises(c *cluster.Cluster, nodes []netconf.ID, dir string) error {
+	all := map[netconf.ID]disguise{}
 	for _, caller := range nodes {
 		for _, id := range append(neighbours(c.Net, caller), caller) {
 			cert, err := c.Identity(id)
@@ -53,12 +53,12 @@ func writeDisguises(c *cluster.Cluster, nodes []network.ID, dir string) error {
 }
 
 // watch serves taps for a node until ctx ends, and returns the routes to them.
-func (h *host) watch(ctx context.Context, caller network.ID, w *tap.Watcher) (map[string]string, error) {
-	var all map[network.ID]disguise
+func (h *host) watch(ctx context.Context, caller netconf.ID, w *tap.Watcher) (map[string]string, error) {
+	var all map[netconf.ID]disguise
 	if err := readJSON(filepath.Join(h.Plan, watchFile), &all); err != nil {
 		return nil, err
 	}
-	identity := func(id network.ID) (tls.Certificate, error) {
+	identity := func(id netconf.ID) (tls.Certificate, error) {
 		key, err := x509.ParsePKCS8PrivateKey(all[id].Key)
 		return tls.Certificate{Certificate: all[id].Chain, PrivateKey: key}, err
 	}

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/lab/check"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // readBoards plays the desks that read a round's board. Each asks from the
@@ -19,13 +19,13 @@ func (g *generator) readBoards(ctx context.Context, round uint64) {
 	if g.From != 0 {
 		return
 	}
-	clerk.Sleep(ctx, time.Until(g.net.Deadline(round)))
+	sleep.For(ctx, time.Until(g.net.Deadline(round)))
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	for reader := range g.Workload.BoardReaders() {
 		g.recorder.add(round, 0, check.Event{Kind: check.BoardAsked, Gateway: uint16(reader), At: time.Now().UnixNano()})
 		wg.Go(func() {
-			for ; ctx.Err() == nil; clerk.Sleep(ctx, g.net.Period/10) {
+			for ; ctx.Err() == nil; sleep.For(ctx, g.net.Period/10) {
 				if boxes, err := g.road.board(ctx, round, reader); err == nil {
 					g.recorder.board(round, reader, boxes)
 					return

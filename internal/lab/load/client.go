@@ -7,14 +7,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/clerk"
+	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/connlimit"
-	"github.com/harborline/deaddrop/internal/courier"
-	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // lifeLane is added to the gateway's number in the record, for every other courier of a client.
@@ -36,21 +36,21 @@ type client struct {
 	pin      int // the only gateway that it dials, from 1; 0 for any
 	away     bool
 	errands  int
-	uploaded [network.Retention + 2]uint64 // the rounds for which its courier uploaded, by round modulo the length
+	uploaded [netconf.Retention + 2]uint64 // the rounds for which its courier uploaded, by round modulo the length
 	dropped  []uint64                      // the rounds whose churn it has not come back from
 	deaf     net.Conn                      // kept from round to round, and never read
 }
 
 // A life is one courier, until it is replaced or goes away.
 type life struct {
-	*courier.Courier
+	*session.Courier
 	ctx context.Context
 	end context.CancelFunc
 }
 
 // nth counts round and round the gateways that take clients now.
 func (c *crowd) nth(k int) int {
-	serving := c.g.net.Current().Serving(1, network.Gateway)
+	serving := c.g.net.Current().Serving(1, netconf.Gateway)
 	return serving[k%len(serving)].Index
 }
 
@@ -68,8 +68,8 @@ func (c *client) live(ctx context.Context, gateway int) {
 		giveUp, _ := ctx.Deadline()
 		return c.dial(l.ctx, gateway, lane+gateway, time.Until(giveUp))
 	}
-	observe := func(_ bool, gateway int, f frame.Frame) { c.observe(lane+gateway, f) }
-	l.Courier = courier.New(courier.Config{Net: c.g.net, Dial: dial, Gateway: gateway, Route: c.verify, Observe: observe})
+	observe := func(_ bool, gateway int, f wire.Frame) { c.observe(lane+gateway, f) }
+	l.Courier = session.New(session.Config{Net: c.g.net, Dial: dial, Gateway: gateway, Route: c.verify, Observe: observe})
 	c.life = l
 	c.at(l.ctx, c.start.Add(c.g.Connect*time.Duration(c.number)/time.Duration(len(c.clients))), func() { l.Run(l.ctx) })
 }
@@ -116,8 +116,8 @@ func (c *client) dial(ctx context.Context, gateway, lane int, patience time.Dura
 	return conn, nil
 }
 
-func (c *client) observe(lane int, f frame.Frame) {
-	if u, ok := f.(frame.Upload); ok {
+func (c *client) observe(lane int, f wire.Frame) {
+	if u, ok := f.(wire.Upload); ok {
 		c.mu.Lock()
 		*c.slot(u.Round) = u.Round
 		c.mu.Unlock()
@@ -220,7 +220,7 @@ func (c *client) deliver(ctx context.Context, round uint64, o *onion.Onion, uplo
 		if l == nil {
 			break
 		}
-		err := courier.ErrMissed
+		err := session.ErrMissed
 		// A real client could not have built its onion without being told the keys.
 		if !sent {
 			_, err = l.Route(l.ctx, round)
@@ -243,7 +243,7 @@ func (c *client) deliver(ctx context.Context, round uint64, o *onion.Onion, uplo
 func (c *client) retry(ctx context.Context, p *plan, o *onion.Onion, k int) (doubt bool) {
 	part := p.parts[c.number]
 	group := p.group(part)
-	if clerk.Sleep(ctx, time.Until(c.g.at(p.round, part.Due+group.Withhold+float64(k)*group.RetryGap))); group.RetryElsewhere {
+	if sleep.For(ctx, time.Until(c.g.at(p.round, part.Due+group.Withhold+float64(k)*group.RetryGap))); group.RetryElsewhere {
 		return c.trick(ctx, p, o, k)
 	}
 	// Only once the courier has uploaded is it waiting for the answer.
@@ -252,13 +252,13 @@ func (c *client) retry(ctx context.Context, p *plan, o *onion.Onion, k int) (dou
 		conn, gateway, sent := c.conn, c.lane, *c.slot(p.round) == p.round
 		c.mu.Unlock()
 		if sent {
-			f := frame.Upload{Round: p.round, Onion: *o}
+			f := wire.Upload{Round: p.round, Onion: *o}
 			c.g.recorder.saw(c.number, gateway, f)
 			conn.SetWriteDeadline(time.Now().Add(c.g.net.Period))
-			conn.Write(frame.Append(nil, f))
+			conn.Write(wire.Append(nil, f))
 			break
 		}
-		clerk.Sleep(ctx, tick)
+		sleep.For(ctx, tick)
 	}
 	return false
 }

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/clerk"
-	"github.com/harborline/deaddrop/internal/courier"
+	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // A crowd is the road of real clients: a courier and a TLS connection each. They share
@@ -22,7 +22,7 @@ type crowd struct {
 	g       *generator
 	clients []*client
 	tasks   sync.WaitGroup // all that outlives the call that started it
-	readers []*courier.Reader
+	readers []*session.Reader
 	start   time.Time
 	hellos  chan struct{} // one for each ClientHello that is being made
 	// loiterers is the sockets of each kind that are nobody's; only arrange touches it.
@@ -30,7 +30,7 @@ type crowd struct {
 
 	mu sync.Mutex
 	// routes spares all but one client the check of an announcement.
-	routes map[network.Announcement]*onion.Route
+	routes map[netconf.Announcement]*onion.Route
 }
 
 // perSource is how many clients share a loopback address. The kernel slows
@@ -38,7 +38,7 @@ type crowd struct {
 const perSource = 2000
 
 func newCrowd(g *generator) *crowd {
-	c := &crowd{g: g, start: time.Now(), hellos: make(chan struct{}, 4*max(g.Builders, 1)), routes: map[network.Announcement]*onion.Route{}}
+	c := &crowd{g: g, start: time.Now(), hellos: make(chan struct{}, 4*max(g.Builders, 1)), routes: map[netconf.Announcement]*onion.Route{}}
 	to, _ := netip.ParseAddrPort(c.address(c.nth(0)))
 	var dial func(context.Context, string, string) (net.Conn, error)
 	var secure func(context.Context, int) (net.Conn, error)
@@ -51,18 +51,18 @@ func newCrowd(g *generator) *crowd {
 				dialer.Control = portLater
 			}
 			dial = dialSocket(g.gate.Around(dialer.DialContext))
-			secure = courier.TLS(g.net, dial)
+			secure = session.TLS(g.net, dial)
 		}
 		c.clients = append(c.clients, &client{crowd: c, number: i, dialTCP: dial, dialTLS: secure})
 	}
 	for range g.Workload.BoardReaders() {
-		c.readers = append(c.readers, courier.NewReader(g.net, secure))
+		c.readers = append(c.readers, session.NewReader(g.net, secure))
 	}
 	return c
 }
 
 func (c *crowd) address(gateway int) string {
-	node, _ := c.g.net.Node(network.ID{Position: 1, Role: network.Gateway, Index: gateway})
+	node, _ := c.g.net.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway})
 	return node.Address
 }
 
@@ -74,7 +74,7 @@ func (c *crowd) run(ctx context.Context) {
 // at runs f at a time, unless ctx ends first.
 func (c *crowd) at(ctx context.Context, when time.Time, f func()) {
 	c.tasks.Go(func() {
-		if clerk.Sleep(ctx, time.Until(when)); ctx.Err() == nil {
+		if sleep.For(ctx, time.Until(when)); ctx.Err() == nil {
 			f()
 		}
 	})
@@ -91,7 +91,7 @@ func (c *crowd) arrange(ctx context.Context, p *plan) {
 	c.loiter(ctx, p)
 }
 
-func (c *crowd) verify(a network.Announcement) (*onion.Route, error) {
+func (c *crowd) verify(a netconf.Announcement) (*onion.Route, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if route := c.routes[a]; route != nil {
@@ -102,14 +102,14 @@ func (c *crowd) verify(a network.Announcement) (*onion.Route, error) {
 		return nil, err
 	}
 	open := c.g.net.RoundAt(time.Now())
-	maps.DeleteFunc(c.routes, func(a network.Announcement, _ *onion.Route) bool { return a.Keys.Round+1 < open })
+	maps.DeleteFunc(c.routes, func(a netconf.Announcement, _ *onion.Route) bool { return a.Keys.Round+1 < open })
 	c.routes[a] = route
 	return route, nil
 }
 
 // route returns the keys as soon as any client has been told them.
 func (c *crowd) route(ctx context.Context, round uint64) (route *onion.Route, err error) {
-	for ; ctx.Err() == nil; clerk.Sleep(ctx, tick) {
+	for ; ctx.Err() == nil; sleep.For(ctx, tick) {
 		c.mu.Lock()
 		for _, r := range c.routes {
 			if r.Round() == round {

@@ -6,14 +6,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/board"
-	"github.com/harborline/deaddrop/internal/clerk"
-	"github.com/harborline/deaddrop/internal/config"
-	"github.com/harborline/deaddrop/internal/courier"
-	"github.com/harborline/deaddrop/internal/frame"
-	"github.com/harborline/deaddrop/internal/gossip"
-	"github.com/harborline/deaddrop/internal/onion"
-	"github.com/harborline/deaddrop/internal/relay"
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/config/configsync"
+	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // direct is the road of a generator that plays a gateway, with that gateway's
@@ -22,7 +22,7 @@ import (
 type direct struct {
 	g        *generator
 	relay    *relay.Relay
-	follower *gossip.Follower
+	follower *configsync.Follower
 	gateway  int
 
 	mu   sync.Mutex
@@ -32,7 +32,7 @@ type direct struct {
 // debts is the onions of a round that were passed on.
 type debts struct {
 	clients []int
-	claims  []frame.Claim
+	claims  []wire.Claim
 }
 
 func newDirect(g *generator) (*direct, error) {
@@ -41,7 +41,7 @@ func newDirect(g *generator) (*direct, error) {
 		return nil, err
 	}
 	g.net, g.maxChunk = node.Net, relay.MaxBatch // it follows editions as that gateway would
-	follower := gossip.Follow(node, slog.New(slog.DiscardHandler))
+	follower := configsync.Follow(node, slog.New(slog.DiscardHandler))
 	return &direct{g: g, relay: relay.Connect(node), follower: follower, gateway: node.ID.Index, owed: map[uint64]*debts{}}, nil
 }
 
@@ -54,7 +54,7 @@ func (d *direct) run(ctx context.Context) {
 }
 
 func (d *direct) route(ctx context.Context, round uint64) (*onion.Route, error) {
-	for ; ctx.Err() == nil; clerk.Sleep(ctx, 4*tick) {
+	for ; ctx.Err() == nil; sleep.For(ctx, 4*tick) {
 		if a, err := d.relay.Announcement(ctx, round); err == nil {
 			return d.g.net.Route(a)
 		}
@@ -66,25 +66,25 @@ func (d *direct) arrange(context.Context, *plan) {}
 
 func (d *direct) send(ctx context.Context, p *plan, clients []int, onions []onion.Onion) {
 	round := p.round
-	all := func(f frame.Frame) {
+	all := func(f wire.Frame) {
 		for _, c := range clients {
 			d.g.recorder.saw(c, d.gateway, f)
 		}
 	}
-	all(frame.Upload{Round: round})
+	all(wire.Upload{Round: round})
 	if !time.Now().Before(d.g.net.Deadline(round)) {
-		all(frame.Refused{Round: round, Reason: frame.Late})
+		all(wire.Refused{Round: round, Reason: wire.Late})
 		return
 	}
-	claims := make([]frame.Claim, len(onions))
+	claims := make([]wire.Claim, len(onions))
 	for i := range onions {
-		claims[i] = frame.Claim{Round: round, ID: onions[i].ID(), Shard: frame.NoShard}
+		claims[i] = wire.Claim{Round: round, ID: onions[i].ID(), Shard: wire.NoShard}
 	}
 	// After an error, only the sealed round can say what became of the others.
 	d.relay.Submit(ctx, round, onions, relay.Progress{Accepted: func(accepted []int, shard uint16) {
 		for _, i := range accepted {
 			claims[i].Shard = shard
-			d.g.recorder.saw(clients[i], d.gateway, frame.Accepted{Round: round})
+			d.g.recorder.saw(clients[i], d.gateway, wire.Accepted{Round: round})
 		}
 	}})
 	d.mu.Lock()
@@ -99,10 +99,10 @@ func (d *direct) send(ctx context.Context, p *plan, clients []int, onions []onio
 func (d *direct) board(ctx context.Context, round uint64, _ int) (boxes []byte, err error) {
 	end, err := d.relay.End(ctx, round)
 	switch {
-	case err != nil, end.Status == frame.Aborted:
+	case err != nil, end.Status == wire.Aborted:
 		return nil, err
-	case end.Status != frame.Replied:
-		return nil, courier.ErrExpired
+	case end.Status != wire.Replied:
+		return nil, session.ErrExpired
 	}
 	for page, leaf := 0, 0; page < board.Pages(d.g.net.At(round)); {
 		some, err := d.relay.Leaf(ctx, end, page, leaf)
@@ -125,7 +125,7 @@ func (d *direct) collect(ctx context.Context, round uint64) {
 		return
 	}
 	// An error leaves clients without an outcome, which the checker reports.
-	d.relay.Outcomes(ctx, round, o.claims, func(i int, outcome frame.Outcome) {
+	d.relay.Outcomes(ctx, round, o.claims, func(i int, outcome wire.Outcome) {
 		d.g.recorder.saw(o.clients[i], d.gateway, outcome)
 	})
 }

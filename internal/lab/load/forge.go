@@ -8,10 +8,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A script is all that decides a round's onions. They derive from the seed and
@@ -29,7 +29,7 @@ type forged struct {
 	keys   onion.ReplyKeys
 	layer  int // the position that the outermost layer so far is for
 	badAt  int // the position at which it must not open, if any
-	refuse frame.Reason
+	refuse wire.Reason
 	random *rand.ChaCha8
 }
 
@@ -188,10 +188,10 @@ func (p *plan) attack(part workload.Part, own *forged) *forged {
 	case workload.Near:
 		own.core[part.Number/8%onion.MailboxSize] ^= 1 << (part.Number % 8)
 	case workload.WrongLength:
-		own.refuse = frame.Malformed
+		own.refuse = wire.Malformed
 	case workload.WrongRound:
-		if own.refuse = frame.Late; wrongRound(p.round, part) > p.round {
-			own.refuse = frame.Early
+		if own.refuse = wire.Late; wrongRound(p.round, part) > p.round {
+			own.refuse = wire.Early
 		}
 	case workload.Corrupt:
 		outer := own.wrap(p.route, layer).outer()

@@ -3,7 +3,7 @@ package load
 import (
 	"sync"
 
-	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // The values of Progress.Half.
@@ -33,14 +33,14 @@ func newHalves(g *generator, report func(Progress)) *halves {
 	return &halves{senders: senders, report: report, rounds: map[uint64]*struct{ sent, accepted, replied int }{}}
 }
 
-func (h *halves) saw(f frame.Frame) {
+func (h *halves) saw(f wire.Frame) {
 	if h == nil {
 		return
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	switch f := f.(type) {
-	case frame.Upload:
+	case wire.Upload:
 		if h.rounds[f.Round] == nil {
 			h.rounds[f.Round] = new(struct{ sent, accepted, replied int })
 		}
@@ -48,12 +48,12 @@ func (h *halves) saw(f frame.Frame) {
 		if r.sent++; r.sent == h.senders(f.Round)/2+1 {
 			h.report(Progress{Round: f.Round, Half: HalfSent})
 		}
-	case frame.Accepted:
+	case wire.Accepted:
 		if r := h.rounds[f.Round]; r != nil && r.replied == 0 {
 			r.accepted++
 		}
-	case frame.Outcome:
-		if r := h.rounds[f.Round]; r != nil && f.Status == frame.Replied {
+	case wire.Outcome:
+		if r := h.rounds[f.Round]; r != nil && f.Status == wire.Replied {
 			if r.replied++; r.replied == r.accepted/2+1 {
 				h.report(Progress{Round: f.Round, Half: HalfReplied})
 			}

@@ -19,12 +19,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/clerk"
 	"github.com/harborline/deaddrop/internal/lab/check"
-	"github.com/harborline/deaddrop/internal/lab/wire"
+	"github.com/harborline/deaddrop/internal/lab/proxy/netem"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // A Spec is all that a generator is told. Generators with the same Workload and
@@ -51,7 +51,7 @@ func (s Spec) Measured() uint64 { return s.First + uint64(s.Workload.Warmup) }
 func (s Spec) Last() uint64 { return s.Measured() + uint64(s.Workload.Rounds) - 1 }
 
 // Covers says what the record of all of a run's generators holds.
-func (s Spec) Covers(n *network.Network) check.Run {
+func (s Spec) Covers(n *netconf.Network) check.Run {
 	return check.Run{Clients: s.Workload.Clients, First: s.First, Last: s.Last(), Deadline: n.Deadline, MaxFakes: onion.Positions * n.Newest().Law.K}
 }
 
@@ -85,11 +85,11 @@ const tick = 25 * time.Millisecond
 
 type generator struct {
 	Spec
-	net      *network.Network
+	net      *netconf.Network
 	road     road
 	recorder *recorder
 	maxChunk int
-	gate     *wire.Gate
+	gate     *netem.Gate
 	last     atomic.Pointer[script] // of the latest round that had keys
 }
 
@@ -106,7 +106,7 @@ type plan struct {
 // Run plays every round of the spec, or stops early with ctx. It calls progress
 // once a round, from any goroutine.
 func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
-	n, err := network.Load(spec.Network)
+	n, err := netconf.Load(spec.Network)
 	if err != nil {
 		return err
 	}
@@ -114,7 +114,7 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 	g.recorder.halves = newHalves(g, progress)
 	watching, unwatch := context.WithCancel(ctx)
 	defer unwatch()
-	g.gate = wire.Follow(watching, spec.Gates)
+	g.gate = netem.Follow(watching, spec.Gates)
 	if spec.Workload.Direct {
 		g.road, err = newDirect(g)
 	} else {
@@ -142,14 +142,14 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 				progress(p)
 			}
 			// Other generators' replies may still be on their way.
-			clerk.Sleep(quiet, time.Until(later(time.Now(), n.Deadline(round)).Add(n.Period/20)))
+			sleep.For(quiet, time.Until(later(time.Now(), n.Deadline(round)).Add(n.Period/20)))
 			settle()
 		})
 		<-quiet.Done()
 	}
 	// Stay for a whole last period, so that the servers' costs are those of a
 	// steady round, and an outcome sent twice is still seen.
-	clerk.Sleep(run, time.Until(n.Prepare(spec.Last()+1).Add(time.Second/4)))
+	sleep.For(run, time.Until(n.Prepare(spec.Last()+1).Add(time.Second/4)))
 	giveUp := time.AfterFunc(max(2*n.Period, 10*time.Second), stop)
 	rounds.Wait()
 	giveUp.Stop()
@@ -199,7 +199,7 @@ func (g *generator) play(ctx context.Context, p *plan) {
 					senders = &late
 				}
 				senders.Go(func() {
-					clerk.Sleep(ctx, time.Until(due))
+					sleep.For(ctx, time.Until(due))
 					g.road.send(ctx, p, clients, onions)
 				})
 			}

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/clerk"
-	"github.com/harborline/deaddrop/internal/frame"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // The kinds of socket that take a gateway's seats and never upload.
@@ -35,9 +35,9 @@ func (c *crowd) loiter(ctx context.Context, p *plan) {
 			from := c.clients[len(have)%len(c.clients)] // lends its address, and its pin
 			have = append(have, end)
 			c.tasks.Go(func() {
-				for clerk.Sleep(ctx, rand.N(c.g.net.Period/5)); ctx.Err() == nil; {
+				for sleep.For(ctx, rand.N(c.g.net.Period/5)); ctx.Err() == nil; {
 					from.hang(ctx, kind)
-					clerk.Sleep(ctx, c.g.net.Period/5+rand.N(c.g.net.Period/5))
+					sleep.For(ctx, c.g.net.Period/5+rand.N(c.g.net.Period/5))
 				}
 			})
 		}
@@ -67,9 +67,9 @@ func (c *client) hang(ctx context.Context, kind int) {
 	switch kind {
 	case abandoning:
 		conn.Write(hello())
-		clerk.Sleep(ctx, tick)
+		sleep.For(ctx, tick)
 	case trickling:
-		claim, buf := frame.Append(nil, frame.Claim{}), make([]byte, 256)
+		claim, buf := wire.Append(nil, wire.Claim{}), make([]byte, 256)
 		for i := 0; ; i++ {
 			conn.Write(claim[i%len(claim):][:1])
 			conn.SetReadDeadline(time.Now().Add(c.g.net.Period / 10))
@@ -89,7 +89,7 @@ func (c *client) hang(ctx context.Context, kind int) {
 var hello = sync.OnceValue(func() []byte {
 	near, far := net.Pipe()
 	defer far.Close()
-	go tls.Client(near, &tls.Config{ServerName: "gateway", MinVersion: tls.VersionTLS13, NextProtos: []string{frame.ALPN}}).Handshake()
+	go tls.Client(near, &tls.Config{ServerName: "gateway", MinVersion: tls.VersionTLS13, NextProtos: []string{wire.ALPN}}).Handshake()
 	buf := make([]byte, 16<<10)
 	n, _ := far.Read(buf)
 	return buf[:n]

@@ -7,17 +7,17 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A recorder turns frames into the checker's events.
 type recorder struct {
 	spec   Spec
-	net    *network.Network
+	net    *netconf.Network
 	out    *check.Writer // nil if no record is kept
 	halves *halves
 
@@ -38,12 +38,12 @@ type tally struct {
 type quote [32]byte
 
 type arrival struct {
-	frame.Outcome
+	wire.Outcome
 	client, gateway int
 	at              time.Time
 }
 
-func newRecorder(spec Spec, n *network.Network) *recorder {
+func newRecorder(spec Spec, n *netconf.Network) *recorder {
 	r := &recorder{spec: spec, net: n, rounds: map[uint64]*tally{}}
 	if spec.Workload.Most(func(t workload.Traffic) float64 { return t.Talk.Quote }) > 0 {
 		r.quotes = make([]quote, spec.To-spec.From)
@@ -95,35 +95,35 @@ func (r *recorder) quote(client int) quote {
 }
 
 // saw notes a frame that a client is about to write, or has just read.
-func (r *recorder) saw(client, gateway int, f frame.Frame) {
+func (r *recorder) saw(client, gateway int, f wire.Frame) {
 	now := time.Now()
 	r.halves.saw(f)
 	note := func(round uint64, kind check.Kind) {
 		r.add(round, client, check.Event{Kind: kind, Gateway: uint16(gateway), At: now.UnixNano()})
 	}
 	switch f := f.(type) {
-	case frame.Upload:
+	case wire.Upload:
 		note(f.Round, check.Uploaded)
-	case frame.Claim:
+	case wire.Claim:
 		note(f.Round, check.Claimed)
-	case frame.Accepted:
+	case wire.Accepted:
 		note(f.Round, check.Accepted)
-	case frame.Refused:
+	case wire.Refused:
 		r.add(f.Round, client, check.Event{Kind: check.Refused, Reason: f.Reason, Gateway: uint16(gateway), At: now.UnixNano()})
-	case frame.Waiting:
-		if f.State == frame.Stalled {
+	case wire.Waiting:
+		if f.State == wire.Stalled {
 			note(f.Round, check.Stalled)
 		}
-	case frame.Outcome:
+	case wire.Outcome:
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.arrivals = append(r.arrivals, arrival{f, client, gateway, now})
 		if t := r.rounds[f.Round]; t != nil {
 			t.Latency = max(t.Latency, now.Sub(r.net.Deadline(f.Round)))
 			switch f.Status {
-			case frame.Replied:
+			case wire.Replied:
 				t.Replied++
-			case frame.Aborted:
+			case wire.Aborted:
 				t.Aborted++
 			}
 		}
@@ -169,9 +169,9 @@ func (r *recorder) flush() {
 func (r *recorder) open(arrivals []arrival, keys map[uint64][]onion.ReplyKeys) {
 	for _, a := range arrivals {
 		e := check.Event{Kind: check.Outcome, Status: a.Status, Gateway: uint16(a.gateway), At: a.at.UnixNano()}
-		if keys[a.Round] == nil && a.Status == frame.Replied {
+		if keys[a.Round] == nil && a.Status == wire.Replied {
 			e.Body = check.Unjudged()
-		} else if a.Status == frame.Replied {
+		} else if a.Status == wire.Replied {
 			var body onion.Body
 			body, e.Body = unseal(&keys[a.Round][a.client], a.Reply)
 			if r.quotes != nil {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/connlimit"
-	"github.com/harborline/deaddrop/internal/lab/wire"
+	"github.com/harborline/deaddrop/internal/lab/proxy/netem"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 )
 
@@ -20,7 +20,7 @@ type socket struct {
 	gone  bool
 }
 
-func dialSocket(dial wire.Dial) wire.Dial {
+func dialSocket(dial netem.Dial) netem.Dial {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if err != nil {
@@ -30,7 +30,7 @@ func dialSocket(dial wire.Dial) wire.Dial {
 	}
 }
 
-func (s *socket) tcp() *net.TCPConn { return wire.TCP(s.Conn) }
+func (s *socket) tcp() *net.TCPConn { return netem.TCP(s.Conn) }
 
 func socketOf(conn net.Conn) *socket { return conn.(*connlimit.Conn).NetConn().(*socket) }
 

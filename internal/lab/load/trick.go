@@ -8,10 +8,10 @@ import (
 	"net"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/clerk"
-	"github.com/harborline/deaddrop/internal/frame"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // sideLane, plus a try's number, stands in the record for the gateway of a
@@ -38,26 +38,26 @@ func (c *client) trick(ctx context.Context, p *plan, o *onion.Onion, try int) (d
 		defer socketOf(conn).Close()
 		defer context.AfterFunc(ctx, func() { socketOf(conn).Close() })()
 	}
-	note := func(f frame.Frame) { c.g.recorder.saw(c.number, sideLane+try, f) }
+	note := func(f wire.Frame) { c.g.recorder.saw(c.number, sideLane+try, f) }
 	conn.SetDeadline(later(time.Now(), c.g.at(p.round, 0)).Add(2 * c.g.net.Period))
 
-	wire := misframe(p.round, part, o)
+	encoded := misframe(p.round, part, o)
 	if hold := p.group(part).Withhold; hold > 0 {
-		conn.Write(wire[:len(wire)-1])
-		wire = wire[len(wire)-1:]
-		clerk.Sleep(ctx, time.Until(c.g.at(p.round, part.Due+hold)))
+		conn.Write(encoded[:len(encoded)-1])
+		encoded = encoded[len(encoded)-1:]
+		sleep.For(ctx, time.Until(c.g.at(p.round, part.Due+hold)))
 	}
-	note(frame.Upload{Round: p.round})
+	note(wire.Upload{Round: p.round})
 	if part.Reader == workload.Never {
 		for range pestering {
-			wire = frame.Append(wire, frame.Claim{}) // round 0 has always expired
+			encoded = wire.Append(encoded, wire.Claim{}) // round 0 has always expired
 		}
-		_, err := conn.Write(wire)
+		_, err := conn.Write(encoded)
 		c.keepDeaf(ctx, conn, err == nil)
-		clerk.Sleep(ctx, time.Until(c.g.at(p.round, 0.1)))
+		sleep.For(ctx, time.Until(c.g.at(p.round, 0.1)))
 		return true
 	}
-	conn.Write(wire)
+	conn.Write(encoded)
 	return c.listen(ctx, p, part, conn, note)
 }
 
@@ -73,7 +73,7 @@ func (c *client) side(ctx context.Context, round uint64, deaf bool) (conn net.Co
 	for conn == nil && ctx.Err() == nil {
 		var err error
 		if conn, err = c.dialTLS(ctx, c.pinned(c.nth(rand.Int()))); err != nil {
-			clerk.Sleep(ctx, c.g.net.Period/30)
+			sleep.For(ctx, c.g.net.Period/30)
 		} else if deaf {
 			socketOf(conn).tcp().SetReadBuffer(1)
 		}
@@ -96,44 +96,44 @@ func misframe(round uint64, part workload.Part, o *onion.Onion) []byte {
 	if part.Act == workload.WrongRound {
 		round = wrongRound(round, part)
 	}
-	wire := frame.Append(nil, frame.Upload{Round: round, Onion: *o})
+	encoded := wire.Append(nil, wire.Upload{Round: round, Onion: *o})
 	if part.Act == workload.WrongLength {
-		right := len(wire) - frame.HeaderSize
+		right := len(encoded) - wire.HeaderSize
 		length := [...]int{right - 1, right + 1, 0, 1<<16 - 1}[part.Number%4]
-		wire = append(wire, make([]byte, max(0, length-right))...)[:frame.HeaderSize+length]
-		binary.BigEndian.PutUint16(wire[1:], uint16(length))
+		encoded = append(encoded, make([]byte, max(0, length-right))...)[:wire.HeaderSize+length]
+		binary.BigEndian.PutUint16(encoded[1:], uint16(length))
 	}
-	return wire
+	return encoded
 }
 
 // listen reads a trick's answers. Whatever round they name, they are about the
 // one onion that was sent.
-func (c *client) listen(ctx context.Context, p *plan, part workload.Part, conn net.Conn, note func(frame.Frame)) (doubt bool) {
+func (c *client) listen(ctx context.Context, p *plan, part workload.Part, conn net.Conn, note func(wire.Frame)) (doubt bool) {
 	var in io.Reader = conn
 	if part.Reader == workload.Slowly {
 		in = slowReader{ctx, conn, c.g.net.Period / time.Duration(p.Readers.Rate)}
 	}
 	for accepted := false; ; {
-		f, err := frame.Read(in)
+		f, err := wire.Read(in)
 		if err != nil {
 			return true
 		}
 		switch f := f.(type) {
-		case frame.Accepted:
-			if note(frame.Accepted{Round: p.round}); part.Act == workload.Many && !accepted {
+		case wire.Accepted:
+			if note(wire.Accepted{Round: p.round}); part.Act == workload.Many && !accepted {
 				conn.Write(p.spoilers(c.g.From + c.number))
 			}
 			accepted = true
-		case frame.Refused:
+		case wire.Refused:
 			if f.Round = p.round; !accepted {
 				note(f)
 				return false
 			}
-		case frame.Waiting:
-			if note(f); f.State == frame.CutOff {
+		case wire.Waiting:
+			if note(f); f.State == wire.CutOff {
 				return true
 			}
-		case frame.Outcome:
+		case wire.Outcome:
 			f.Round = p.round
 			note(f)
 			return false
@@ -144,7 +144,7 @@ func (c *client) listen(ctx context.Context, p *plan, part workload.Part, conn n
 // spoilers is the uploads that follow a client's accepted one. The first and the
 // last go to that one's mailbox with another body, so that its reply shows if
 // they get in. The others are junk, which is cheaper.
-func (p *plan) spoilers(client int) (wire []byte) {
+func (p *plan) spoilers(client int) (encoded []byte) {
 	f := p.begin(client, quote{})
 	f.random.Read(f.core[onion.MailboxSize:])
 	for k := 1; k < p.Hostile.OnionsEach; k++ {
@@ -154,9 +154,9 @@ func (p *plan) spoilers(client int) (wire []byte) {
 		} else {
 			f.random.Read(next.onion[:])
 		}
-		wire = frame.Append(wire, frame.Upload{Round: p.round, Onion: next.onion})
+		encoded = wire.Append(encoded, wire.Upload{Round: p.round, Onion: next.onion})
 	}
-	return wire
+	return encoded
 }
 
 type slowReader struct {
@@ -167,6 +167,6 @@ type slowReader struct {
 
 func (r slowReader) Read(b []byte) (int, error) {
 	n, err := r.from.Read(b)
-	clerk.Sleep(r.ctx, time.Duration(n)*r.perByte)
+	sleep.For(r.ctx, time.Duration(n)*r.perByte)
 	return n, err
 }

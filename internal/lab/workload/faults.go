@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/network"
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 // Trouble is what befalls the servers and their links.
@@ -259,7 +259,7 @@ func (w Workload) validateTrouble() error {
 		return errors.New(`links.delay and links.jitter need a unit, as in "40ms"`)
 	}
 	for i, s := range w.Skews {
-		if s.Replica < 0 || s.Replica >= network.Replicas || s.By.Abs() < time.Microsecond {
+		if s.Replica < 0 || s.Replica >= netconf.Replicas || s.By.Abs() < time.Microsecond {
 			return fmt.Errorf(`skew %d needs a replica from 0 to 2, and by, such as "-5s"`, i+1)
 		}
 	}
@@ -272,7 +272,7 @@ func (w Workload) validateTrouble() error {
 }
 
 func (f Fault) validate(w Workload) error {
-	among := map[Who]int{Machine: w.Machines, Worker: w.Machines, Replica: network.Replicas, Gateway: math.MaxInt}[f.Who]
+	among := map[Who]int{Machine: w.Machines, Worker: w.Machines, Replica: netconf.Replicas, Gateway: math.MaxInt}[f.Who]
 	switch {
 	case !slices.Contains(whos, f.Who):
 		return fmt.Errorf("who must be one of %q", whos)

@@ -3,7 +3,7 @@ package workload
 import (
 	"math"
 
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 // An Act is what a client sends in one round.

@@ -58,7 +58,7 @@ func (t *Town) Next(traffic Traffic) []Part {
 
 func (t *Town) count(share float64) int { return int(math.Round(share * float64(len(t.order)))) }
 
-// converse starts conversations until talk.Share of the clients are in one.
+// converse starts conversations until convo.Share of the clients are in one.
 func (t *Town) converse(talk Talk, people, lines []uint32) {
 	want := t.count(talk.Share)
 	busy := func(c uint32) bool { return t.until[c] > t.round }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harborline/deaddrop/internal/onion"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 // Traffic is the settings that a phase can change. Shares are of all clients,

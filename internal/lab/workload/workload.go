@@ -11,7 +11,7 @@ import (
 
 	"github.com/BurntSushi/toml"
 
-	"github.com/harborline/deaddrop/internal/network"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // A Workload is a workload file. docs/workloads.md describes it for its writers.
@@ -87,8 +87,8 @@ func Parse(text []byte) (Workload, error) {
 // Validate checks what the network's description does not.
 func (w Workload) Validate() error {
 	switch {
-	case w.Clients < 1 || w.Clients > network.MaxCapacity/2:
-		return fmt.Errorf("clients must be between 1 and %d", network.MaxCapacity/2)
+	case w.Clients < 1 || w.Clients > netconf.MaxCapacity/2:
+		return fmt.Errorf("clients must be between 1 and %d", netconf.MaxCapacity/2)
 	case w.Rounds < 1 || w.Warmup < 0:
 		return errors.New("rounds must be at least 1, and warmup at least 0")
 	case w.Cores < 0:

@@ -1,0 +1,456 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// A scene is one courier, which starts at gateway 0 of 3.
+type scene struct {
+	*testing.T
+	*gw.World
+	c *Courier
+}
+
+func play(t *testing.T, name string, f func(*scene)) {
+	t.Run(name, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
+			w := gw.New(t, 3)
+			f(&scene{t, w, New(Config{Net: w.Net, Dial: TLS(w.Net, w.Dial)})})
+		})
+	})
+}
+
+func (s *scene) start() { go s.c.Run(s.Context()) }
+
+// at sleeps until some seconds from round 1's deadline.
+func (s *scene) at(seconds float64) {
+	time.Sleep(time.Until(s.Net.Deadline(1).Add(time.Duration(seconds * float64(time.Second)))))
+	synctest.Wait()
+}
+
+func (s *scene) after(seconds float64, f func()) {
+	time.AfterFunc(time.Until(s.Net.Deadline(1).Add(time.Duration(seconds*float64(time.Second)))), f)
+}
+
+var anOnion = onion.Onion{1, 2, 3}
+
+// deliver starts the courier, and uploads for round 1 at the time given.
+func (s *scene) deliver(seconds float64) (wire.Outcome, error) {
+	s.start()
+	s.at(seconds)
+	return s.c.Deliver(s.Context(), 1, &anOnion)
+}
+
+func (s *scene) wantOutcome(seconds float64, want wire.Status, within time.Duration) {
+	s.Helper()
+	out, err := s.deliver(seconds)
+	if took := time.Since(s.Net.Deadline(1)); err != nil || out.Status != want || out.Round != 1 || took > within {
+		s.Fatalf("got %v, %v after %v; want %v within %v", out.Status, err, took, want, within)
+	}
+}
+
+func (s *scene) wantRefusal(seconds float64, want wire.Reason) {
+	s.Helper()
+	_, err := s.deliver(seconds)
+	if r, ok := errors.AsType[*RefusedError](err); !ok || r.Reason != want {
+		s.Fatalf("got %v, want a refusal: %v", err, want)
+	}
+}
+
+func (s *scene) wantSeen(dials, uploads, claims int) {
+	s.Helper()
+	got := [...]int{len(s.Dials()), len(gw.Seen[wire.Upload](s.World)), len(gw.Seen[wire.Claim](s.World))}
+	if want := [...]int{dials, uploads, claims}; got != want {
+		s.Errorf("dials, uploads and claims: got %v, want %v", got, want)
+	}
+	for _, e := range gw.Seen[wire.Upload](s.World) {
+		if e.Frame.(wire.Upload).Onion != anOnion {
+			s.Error("an upload had other bytes")
+		}
+	}
+}
+
+// onUpload scripts gateway 0's handling of uploads.
+func (s *scene) onUpload(f func(*gw.Conn, wire.Upload)) {
+	s.Script = func(c *gw.Conn, fr wire.Frame) bool {
+		u, ok := fr.(wire.Upload)
+		if ok = ok && c.Gateway == 0; ok {
+			f(c, u)
+		}
+		return ok
+	}
+}
+
+func TestAnOutcomeThroughFaults(t *testing.T) {
+	play(t, "calm", func(s *scene) {
+		s.wantOutcome(-10, wire.Replied, gw.Latency)
+		s.wantSeen(1, 1, 0)
+	})
+	play(t, "killed after the receipt", func(s *scene) {
+		s.after(-8, func() { s.Set(0, gw.Down) })
+		s.wantOutcome(-10, wire.Replied, gw.Latency)
+		s.wantSeen(2, 1, 1)
+		if got := gw.Seen[wire.Claim](s.World)[0].Frame; got != (wire.Claim{Round: 1, ID: anOnion.ID(), Shard: 1}) {
+			s.Errorf("claimed %v", got)
+		}
+	})
+	play(t, "killed before the receipt", func(s *scene) {
+		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Close() })
+		s.wantOutcome(-10, wire.Replied, gw.Latency)
+		s.wantSeen(2, 2, 0)
+	})
+	play(t, "paused before the latest upload", func(s *scene) {
+		s.after(-20, func() { s.Set(0, gw.Paused) })
+		s.wantOutcome(-4.5, wire.Replied, gw.Latency)
+	})
+	play(t, "paused after the receipt", func(s *scene) {
+		s.after(-1, func() { s.Set(0, gw.Paused) })
+		s.wantOutcome(-10, wire.Replied, 10*time.Second)
+		s.wantSeen(2, 1, 1)
+	})
+	for range 10 { // the second gateway is picked at random
+		play(t, "two paused", func(s *scene) {
+			s.after(-1, func() { s.Set(0, gw.Paused); s.Set(1, gw.Paused) })
+			s.wantOutcome(-10, wire.Replied, 15*time.Second)
+		})
+	}
+	play(t, "paused after a waiting frame", func(s *scene) {
+		s.Takes = func(uint64) (time.Duration, bool) { return 10 * time.Second, false }
+		s.after(7, func() { s.Set(0, gw.Paused) })
+		s.wantOutcome(-10, wire.Replied, 13*time.Second)
+	})
+	play(t, "passed on but unconfirmed, just before the deadline", func(s *scene) {
+		s.onUpload(func(c *gw.Conn, u wire.Upload) { s.Take(u); c.Owe(1, u.Onion.ID()) })
+		s.wantOutcome(-1, wire.Replied, gw.Latency)
+		s.wantSeen(1, 1, 0)
+	})
+	play(t, "lost just before the deadline", func(s *scene) {
+		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Close() })
+		s.wantOutcome(-0.1, wire.NotIncluded, gw.Latency)
+		s.wantSeen(2, 1, 1)
+	})
+	play(t, "closed", func(s *scene) {
+		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Send(wire.Refused{Round: 1, Reason: wire.Closed}) })
+		s.wantOutcome(-10, wire.Replied, gw.Latency)
+		s.wantSeen(2, 2, 0)
+	})
+	play(t, "cut off", func(s *scene) {
+		s.onUpload(func(c *gw.Conn, u wire.Upload) {
+			s.Take(u)
+			c.Send(wire.Accepted{Round: 1})
+			s.after(6, func() { c.Send(wire.Waiting{Round: 1, State: wire.CutOff}) })
+		})
+		s.wantOutcome(-10, wire.Replied, 7*time.Second)
+	})
+	play(t, "dropped from outside", func(s *scene) {
+		s.after(1, s.c.Drop)
+		s.wantOutcome(-10, wire.Replied, gw.Latency)
+		s.wantSeen(2, 1, 1)
+	})
+	play(t, "all down for five rounds", func(s *scene) {
+		for g := range 3 {
+			s.after(-1, func() { s.Set(g, gw.Down) })
+			s.after(150, func() { s.Set(g, gw.Up) })
+		}
+		s.wantOutcome(-10, wire.Replied, 150*time.Second+gw.Period/2)
+	})
+}
+
+func TestASlowRoundMakesNobodyReconnect(t *testing.T) {
+	play(t, "slow", func(s *scene) {
+		s.Takes = func(uint64) (time.Duration, bool) { return 25 * time.Second, true }
+		s.after(7, func() {
+			if got := s.c.Status().State; got != Slow {
+				s.Errorf("state %v", got)
+			}
+		})
+		s.wantOutcome(-10, wire.Aborted, 25*time.Second)
+		s.wantSeen(1, 1, 0)
+		if got := s.c.Status().State; got != Connected {
+			s.Errorf("state %v", got)
+		}
+	})
+	play(t, "several rounds outstanding", func(s *scene) {
+		s.Takes = func(r uint64) (time.Duration, bool) { return time.Duration(4-r) * gw.Period, false }
+		s.start()
+		var wg sync.WaitGroup
+		for r := uint64(1); r <= 3; r++ {
+			s.at(float64(r)*30 - 40)
+			wg.Go(func() {
+				if out, err := s.c.Deliver(s.Context(), r, &anOnion); err != nil || out.Round != r {
+					s.Errorf("round %d: got round %d, %v", r, out.Round, err)
+				}
+			})
+		}
+		synctest.Wait()
+		if _, err := s.c.Deliver(s.Context(), 3, &onion.Onion{9}); err == nil {
+			s.Error("a second onion was taken for round 3")
+		}
+		wg.Wait()
+		s.wantSeen(1, 3, 0)
+	})
+}
+
+func TestARefusalIsFinalOnlyForAnOnionSentNowhereElse(t *testing.T) {
+	play(t, "late", func(s *scene) {
+		s.wantRefusal(0.1, wire.Late)
+		if s.wantSeen(1, 1, 0); s.c.Status().ClockWrong {
+			s.Error("a slightly late upload was blamed on the clock")
+		}
+	})
+	play(t, "late by a wrong clock", func(s *scene) {
+		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Send(wire.Refused{Round: 1, Reason: wire.Late, Open: 2}) })
+		if s.wantRefusal(-10, wire.Late); !s.c.Status().ClockWrong {
+			s.Error("the clock was not suspected")
+		}
+	})
+	play(t, "late, and read long after", func(s *scene) {
+		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Send(wire.Refused{Round: 1, Reason: wire.Late, Open: 0}) })
+		if s.wantRefusal(-10, wire.Late); s.c.Status().ClockWrong {
+			s.Error("an old refusal was blamed on the clock")
+		}
+	})
+	play(t, "closed, with no time for another", func(s *scene) {
+		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Send(wire.Refused{Round: 1, Reason: wire.Closed}) })
+		s.wantRefusal(-0.1, wire.Closed)
+	})
+	play(t, "late at the second gateway", func(s *scene) {
+		s.Script = func(c *gw.Conn, f wire.Frame) bool {
+			u, ok := f.(wire.Upload)
+			if ok && c.Gateway == 0 {
+				s.Take(u)
+				c.Close()
+			} else if ok {
+				c.Send(wire.Refused{Round: 1, Reason: wire.Late, Open: 2})
+			}
+			return ok
+		}
+		s.wantOutcome(-2, wire.Replied, gw.Latency)
+		s.wantSeen(2, 2, 1)
+	})
+	play(t, "offline", func(s *scene) {
+		for g := range 3 {
+			s.Set(g, gw.Down)
+		}
+		if _, err := s.deliver(-10); err != ErrMissed || s.c.Status().State != Offline {
+			s.Errorf("got %v, %v", err, s.c.Status())
+		}
+		if _, err := s.c.Route(s.Context(), 2); err != ErrMissed {
+			s.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestNoTightLoop(t *testing.T) {
+	answers := map[string]func(*gw.Conn){
+		"closed":  func(c *gw.Conn) { c.Send(wire.Refused{Round: 1, Reason: wire.Closed}) },
+		"cut off": func(c *gw.Conn) { c.Send(wire.Waiting{Round: 1, State: wire.CutOff}) },
+		"hang up": func(c *gw.Conn) { c.Close() },
+		"silence": func(*gw.Conn) {},
+	}
+	// The pauses are random. One run makes up to 43 dials on average, with a standard
+	// deviation of 2.1, so a limit on one run must be loose or fail by chance. A limit on
+	// the mean can be tight: it is over seven of the mean's standard deviations away.
+	const runs, meanLimit = 20, 46
+	for name, answer := range answers {
+		total := 0
+		for range runs {
+			play(t, name, func(s *scene) {
+				s.Script = func(c *gw.Conn, _ wire.Frame) bool { answer(c); return true }
+				s.start()
+				s.at(-10)
+				ctx, cancel := context.WithTimeout(s.Context(), 10*gw.Period)
+				defer cancel()
+				if _, err := s.c.Deliver(ctx, 1, &anOnion); err != context.DeadlineExceeded {
+					s.Errorf("got %v", err)
+				}
+
+				total += len(s.Dials())
+				if n := len(s.Dials()); n < 10 {
+					s.Errorf("%d dials in ten rounds", n)
+				}
+			})
+		}
+		if total > runs*meanLimit {
+			t.Errorf("%s: %.1f dials in ten rounds on average", name, float64(total)/runs)
+		}
+	}
+}
+
+func TestAHostileGatewayIsLeft(t *testing.T) {
+	greetings := map[string]func(*scene) []wire.Frame{
+		"forged keys": func(s *scene) []wire.Frame {
+			a := s.Announce(2)
+			a.Keys.Offers[1].Shards++
+			return []wire.Frame{a}
+		},
+		"flood":           func(s *scene) []wire.Frame { return slices.Repeat([]wire.Frame{s.Announce(900)}, 2*maxFrames) },
+		"a client's type": func(*scene) []wire.Frame { return []wire.Frame{wire.Upload{}} },
+		"unknown status":  func(*scene) []wire.Frame { return []wire.Frame{wire.Outcome{Round: 1, Status: 99}} },
+		"nothing":         func(*scene) []wire.Frame { return nil },
+	}
+	for name, greeting := range greetings {
+		play(t, name, func(s *scene) {
+			s.Greet = func(c *gw.Conn) bool {
+				if c.Gateway == 0 {
+					c.Send(greeting(s)...)
+				}
+				return c.Gateway == 0
+			}
+			s.start()
+			if route, err := s.c.Route(s.Context(), 2); err != nil || route.Round() != 2 || s.c.Status().Gateway == 0 {
+				s.Errorf("got %v at %+v", err, s.c.Status())
+			}
+		})
+	}
+	play(t, "outcomes nobody asked for", func(s *scene) {
+		s.Greet = func(c *gw.Conn) bool { c.Send(wire.Outcome{Round: 1, Status: wire.Aborted}); return false }
+		s.wantOutcome(-10, wire.Replied, gw.Latency)
+	})
+	play(t, "another gateway's certificate", func(s *scene) {
+		dial := TLS(s.Net, func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return s.Dial(ctx, "tcp", s.Net.Newest().Positions[0].Gateways[1].Address)
+		})
+		ctx, cancel := context.WithTimeout(s.Context(), time.Second)
+		defer cancel()
+		if _, err := dial(ctx, 0); err == nil {
+			s.Error("gateway 1 passed as gateway 0")
+		}
+	})
+}
+
+func TestAnIdleConnectionIsReplacedQuietly(t *testing.T) {
+	play(t, "idle", func(s *scene) {
+		s.start()
+		s.at(95)
+		if s.wantSeen(2, 0, 0); s.c.Status() != (Status{State: Connected, Gateway: s.Dials()[1].Gateway}) {
+			s.Errorf("status %+v", s.c.Status())
+		}
+	})
+}
+
+func TestGatewaysOnAFailedHostAreAvoided(t *testing.T) {
+	r := retry{period: gw.Period, gateways: []netconf.Node{{Address: "a:1"}, {Address: "a:2"}, {Address: "b:1"}, {Address: "c:1"}}}
+	r.blame(0, time.Now())
+	var picked [4]int
+	for range 1000 {
+		picked[r.pick()]++
+	}
+	if picked[0]+picked[1] > 0 || min(picked[2], picked[3]) < 350 {
+		t.Fatalf("picked %v", picked)
+	}
+}
+
+// When machines fail in turn, a client soon has a failure on record for each.
+func TestAFreshFailureOutweighsOldOnes(t *testing.T) {
+	r := retry{period: gw.Period, gateways: []netconf.Node{{Address: "a:1"}, {Address: "a:2"}, {Address: "b:1"}, {Address: "b:2"}}}
+	r.blame(2, time.Now())
+	r.fresh = 0
+	r.blame(0, time.Now())
+	for range 100 {
+		if picked := r.pick(); picked != 3 {
+			t.Fatalf("picked %d", picked)
+		}
+	}
+}
+
+// After a few failures the room is all on one machine, and the rest are full.
+func TestTheOnlyGatewayWithRoomIsSoonFound(t *testing.T) {
+	for range 1000 {
+		r := retry{period: gw.Period, gateways: gw.Describe(8, time.Time{}).Positions[0].Gateways}
+		var took time.Duration
+		for gateway := 0; gateway != 7; gateway = r.pick() {
+			r.blame(gateway, time.Now())
+			took += r.pause()
+		}
+		if took > 3*time.Second {
+			t.Fatalf("it took %v", took)
+		}
+	}
+}
+
+// storm plays the retry rules against gateways that each work through a queue
+// of handshakes at a fixed rate, abandoned ones included, and that lose what
+// their queue cannot hold. It returns when each client got through, in order.
+func storm(clients, gateways, perSecond, backlog int) (done []time.Duration) {
+	const tick = 10 * time.Millisecond
+	type attempt struct {
+		retry
+		gateway int
+		paused  bool
+	}
+	nodes := gw.Describe(gateways, time.Time{}).Positions[0].Gateways
+	busyUntil, cost := make([]time.Duration, gateways), time.Second/time.Duration(perSecond)
+	due := map[time.Duration][]*attempt{}
+	for range clients {
+		due[0] = append(due[0], &attempt{retry: retry{period: gw.Period, gateways: nodes}})
+	}
+	for now := time.Duration(0); len(done) < clients && now < time.Hour; now += tick {
+		for _, a := range due[now] {
+			var wait time.Duration
+			if a.paused = !a.paused; a.paused {
+				wait = a.pause()
+			} else {
+				a.gateway, wait = a.pick(), a.dialTimeout()
+				if queue := max(0, busyUntil[a.gateway]-now); queue < time.Duration(backlog)*cost {
+					if busyUntil[a.gateway] = now + queue + cost; queue < wait {
+						done = append(done, busyUntil[a.gateway])
+						continue
+					}
+				}
+				a.timeouts++
+				a.blame(a.gateway, time.Time{}.Add(now))
+			}
+			next := now + wait.Truncate(tick) + tick
+			due[next] = append(due[next], a)
+		}
+		delete(due, now)
+	}
+	slices.Sort(done)
+	return done
+}
+
+func TestAStormConverges(t *testing.T) {
+	const clients, gateways, perSecond = 100_000, 6, 500
+	ideal := time.Second * clients / gateways / perSecond
+	for _, backlog := range []int{128, 4096, 20_000} {
+		done := storm(clients, gateways, perSecond, backlog)
+		if len(done) < clients {
+			t.Fatalf("backlog %d: only %d clients got through", backlog, len(done))
+		}
+		t.Logf("backlog %d: half by %v, 99.9%% by %v, all by %v; the ideal is %v", backlog, done[clients/2], done[clients*999/1000], done[clients-1], ideal)
+		if done[clients*999/1000] > 5*ideal {
+			t.Errorf("backlog %d: too slow", backlog)
+		}
+	}
+}
+
+func TestAClientGoesBackToItsGateway(t *testing.T) {
+	play(t, "down for one round", func(s *scene) {
+		s.after(1, func() { s.Set(0, gw.Down) })
+		s.after(20, func() { s.Set(0, gw.Up) })
+		s.start()
+		for r := uint64(1); r <= 40; r++ {
+			s.at(float64(r)*30 - 40)
+			if out, err := s.c.Deliver(s.Context(), r, &anOnion); err != nil || out.Status != wire.Replied {
+				s.Fatalf("round %d: %v, %v", r, out.Status, err)
+			}
+		}
+		if got := s.c.Status().Gateway; got != 0 {
+			s.Errorf("it is at gateway %d", got)
+		}
+	})
+}

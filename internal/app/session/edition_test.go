@@ -1,0 +1,143 @@
+package session
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// apart gives the scene's courier a Network that only gateways can bring up to date.
+func (s *scene) apart() *netconf.Network {
+	n := nt.Must(netconf.Parse(s.Net.Text()))
+	s.c = New(Config{Net: n, Dial: TLS(n, s.Dial)})
+	return n
+}
+
+// everyRound sends late in each window, and fails unless all are answered.
+func everyRound(t *testing.T, c *Courier, from, to uint64) {
+	for round := from; round <= to; round++ {
+		time.Sleep(time.Until(c.cfg.Net.Opens(round).Add(gw.Period * 4 / 5)))
+		_, err := c.Route(t.Context(), round)
+		if out, err2 := c.Deliver(t.Context(), round, &onion.Onion{byte(round)}); err != nil || err2 != nil || out.Status != wire.Replied {
+			t.Errorf("round %d: %v, %v, %v", round, out.Status, err, err2)
+		}
+	}
+}
+
+func TestClientsSpreadOverAnEditionsGateways(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const clients, from = 60, 6
+		w := gw.New(t, 3)
+		var all []*Courier
+		var sending sync.WaitGroup
+		for i := range clients {
+			n := nt.Must(netconf.Parse(w.Net.Text()))
+			c := New(Config{Net: n, Dial: TLS(n, w.Dial), Gateway: i % 3})
+			all = append(all, c)
+			go c.Run(t.Context())
+			sending.Go(func() { everyRound(t, c, 1, from+moveRounds) })
+		}
+		time.Sleep(time.Second)
+		w.Publish(from, func(d *netconf.Description) {
+			d.Positions[0].Gateways[0].Drained = true
+			d.Positions[0].Gateways = append(d.Positions[0].Gateways, netconf.Node{Address: "new:443"})
+			d.Positions[1].SigningKey = w.NewSigningKey()
+		})
+		sending.Wait()
+
+		var held [4]int
+		for i, c := range all {
+			g := c.Status().Gateway
+			if held[g]++; i%3 != 0 && g != i%3 && g != 3 {
+				t.Errorf("a client went from gateway %d to %d for nothing", i%3, g)
+			}
+		}
+		if held[0] > 0 || slices.Min(held[1:]) < 4 { // 20 each, give or take 3.7
+			t.Errorf("the gateways hold %v", held)
+		}
+		rounds := map[uint64]bool{}
+		for _, e := range w.Dials()[clients:] {
+			round := w.Net.RoundAt(e.At)
+			if rounds[round] = true; round < from || e.At.Sub(w.Net.Opens(round)) < gw.Period/4 || e.At.Sub(w.Net.Opens(round)) > gw.Period*7/20 {
+				t.Errorf("a move %v into round %d", e.At.Sub(w.Net.Opens(round)), round)
+			}
+		}
+		if moves, claims := len(w.Dials())-clients, len(gw.Seen[wire.Claim](w)); len(rounds) < 3 || moves > clients || claims > 0 {
+			t.Errorf("%d moves in %d rounds, and %d claims", moves, len(rounds), claims)
+		}
+	})
+}
+
+func TestFollowing(t *testing.T) {
+	play(t, "a drained gateway is left even if every round is slow", func(s *scene) {
+		s.Takes = func(uint64) (time.Duration, bool) { return gw.Period / 2, false }
+		s.apart()
+		s.Publish(2, func(d *netconf.Description) { d.Positions[0].Gateways[0].Drained = true })
+		s.start()
+		if everyRound(s.T, s.c, 1, 3+2*moveRounds); s.c.Status().Gateway == 0 {
+			s.Error("it stayed")
+		}
+	})
+	play(t, "after weeks, one known gateway is enough, even a drained one", func(s *scene) {
+		s.Publish(2, func(d *netconf.Description) { d.Positions[0].Gateways[2].Drained = true })
+		n := s.apart()
+		for range 3 {
+			time.Sleep(7 * 24 * time.Hour)
+			s.Publish(s.Net.RoundAt(time.Now())+1, func(d *netconf.Description) {
+				d.Positions[0].Gateways = []netconf.Node{{}, {}, d.Positions[0].Gateways[2], {Address: "new:443"}}
+				d.Positions[0].SigningKey = s.NewSigningKey()
+			})
+		}
+		time.Sleep(2 * gw.Period)
+		s.start()
+		open := n.RoundAt(time.Now())
+		if everyRound(s.T, s.c, open+1, open+moveRounds+2); s.c.Status().Gateway != 3 || !bytes.Equal(n.Text(), s.Net.Text()) {
+			s.Errorf("at gateway %d with edition %d", s.c.Status().Gateway, n.Newest().Edition)
+		}
+	})
+	play(t, "boards on both sides of a change in shards", func(s *scene) {
+		n := s.apart()
+		s.Publish(2, func(d *netconf.Description) { d.Positions[0].Shards = 5 })
+		r := NewReader(n, TLS(n, s.Dial))
+		for _, round := range []uint64{2, 1, 3} {
+			if _, err := r.Read(s.Context(), round); err != nil || len(s.Dials()) != 1 {
+				s.Errorf("round %d: %v, after %d dials", round, err, len(s.Dials()))
+			}
+		}
+	})
+}
+
+// Whatever a gateway sends as a description, the client keeps the one that it has,
+// and shows nothing: else the gateway could find out which that is.
+func TestABadDescriptionChangesNothing(t *testing.T) {
+	other, f := nt.Found()
+	for name, text := range map[string]func(*scene) []byte{
+		"an old one under a new number": func(s *scene) []byte { return s.Net.Text() },
+		"unsigned":                      func(s *scene) []byte { return nt.Must(s.Net.Newest().Next(9, time.Now()).Marshal()) },
+		"another network's":             func(*scene) []byte { return nt.Must(nt.Sign(other.Newest().Next(9, time.Now()), f).Marshal()) },
+		"a bomb":                        func(*scene) []byte { return make([]byte, 1<<20+1) },
+	} {
+		play(t, name, func(s *scene) {
+			n, frames := s.apart(), bytes.NewReader(nt.Must(wire.Pack(7, text(s))))
+			s.Greet = func(c *gw.Conn) bool {
+				for frames.Len() > 0 {
+					c.Send(nt.Must(wire.Read(frames)))
+				}
+				return false
+			}
+			s.wantOutcome(-10, wire.Replied, gw.Latency)
+			if s.wantSeen(1, 1, 0); !bytes.Equal(n.Text(), s.Net.Text()) {
+				s.Error("it was taken up")
+			}
+		})
+	}
+}

@@ -1,0 +1,241 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// ErrExpired is a board that the network no longer keeps.
+var ErrExpired = errors.New("the board of that round is no longer kept")
+
+const (
+	readTimeout = 20 * time.Second // for a connection, or for one leaf
+	maxFailures = 4                // in a row, with nothing gained
+)
+
+// A Reader fetches boards, on a connection that it keeps from one to the next. If
+// that breaks, it goes on at another gateway from the box that it had reached. A
+// gateway can make it hold no more than the largest board that the network allows.
+// It is safe for concurrent use.
+type Reader struct {
+	net  *netconf.Network
+	dial func(ctx context.Context, gateway int) (net.Conn, error)
+
+	mu      sync.Mutex
+	gateway int
+	idle    net.Conn
+	expiry  *time.Timer // closes idle
+}
+
+// NewReader connects to nothing until Read. dial is as in Config.
+func NewReader(n *netconf.Network, dial func(ctx context.Context, gateway int) (net.Conn, error)) *Reader {
+	return &Reader{net: n, dial: dial, gateway: anyOf(n.Current().Serving(1, netconf.Gateway))}
+}
+
+// A reading is a board on its way in.
+type reading struct {
+	next  wire.Fetch
+	boxes []byte
+}
+
+// Read waits for a round to end, and returns all its boxes or an error. An aborted
+// round has none.
+func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
+	// Timers stand still while a laptop sleeps.
+	for deadline := r.net.Deadline(round); time.Now().Before(deadline); {
+		if err := wait(ctx, nil, time.Now().Add(min(time.Until(deadline), 5*time.Second))); err != nil {
+			return nil, err
+		}
+	}
+	in := reading{next: wire.Fetch{Round: round}}
+	for failures := 0; ; {
+		reached := in.next
+		err := r.try(ctx, &in)
+		switch {
+		case err == nil:
+			return in.boxes, nil
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case errors.Is(err, ErrExpired):
+			return nil, err
+		}
+
+		switch {
+		case in.next != reached:
+			failures = 0
+		case hungUp(err) && time.Now().Before(r.net.Cutoff(round)):
+			// A crowded gateway ends the connections that are waiting for the round's end.
+			failures = 1
+		default:
+			failures++
+			r.preferHome(round, failures)
+		}
+		if failures == maxFailures {
+			return nil, err
+		}
+
+		wait(ctx, nil, time.Now().Add(rand.N(r.net.Period/30*time.Duration(failures)+1)))
+	}
+}
+
+// hungUp reports whether an error is the end of a connection that had been made.
+func hungUp(err error) bool {
+	if failed, ok := errors.AsType[*net.OpError](err); ok {
+		return failed.Op == "read" || failed.Op == "write"
+	}
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// preferHome directs the next tries for an old board to its home gateways, which
+// after a flood of knocks may be the only ones that still have it.
+func (r *Reader) preferHome(round uint64, failures int) {
+	homes := board.Homes(r.net.Current(), round)
+	recent := round+board.Recent >= r.net.RoundAt(time.Now())
+	if recent || failures > len(homes) {
+		return
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.gateway = homes[failures-1].Index
+}
+
+// try goes on with a reading for as long as one connection lasts.
+func (r *Reader) try(ctx context.Context, in *reading) (err error) {
+	conn, gateway := r.take()
+	if conn == nil {
+		dialing, cancel := context.WithTimeout(ctx, readTimeout)
+		conn, err = r.dial(dialing, gateway)
+		cancel()
+	}
+	if err == nil {
+		stop := context.AfterFunc(ctx, func() { hangUp(conn) })
+		if err = in.from(conn, r.net); stop() && (err == nil || err == ErrExpired) {
+			r.keep(conn)
+			return err
+		}
+		hangUp(conn)
+	}
+	if err != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.gateway = r.another(gateway)
+	}
+	return err
+}
+
+func (r *Reader) another(gateway int) int {
+	others := slices.DeleteFunc(r.net.Current().Serving(1, netconf.Gateway), func(id netconf.ID) bool { return id.Index == gateway })
+	if len(others) == 0 {
+		return gateway
+	}
+	return anyOf(others)
+}
+
+func (r *Reader) take() (conn net.Conn, gateway int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.idle != nil && r.expiry.Stop() {
+		conn = r.idle
+	}
+	r.idle = nil
+	if !slices.ContainsFunc(r.net.Current().Serving(1, netconf.Gateway), func(id netconf.ID) bool { return id.Index == r.gateway }) {
+		if conn != nil {
+			hangUp(conn)
+		}
+		conn, r.gateway = nil, r.another(r.gateway)
+	}
+	return conn, r.gateway
+}
+
+func (r *Reader) keep(conn net.Conn) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.idle != nil {
+		r.expiry.Reset(0)
+	}
+	r.idle, r.expiry = conn, time.AfterFunc(2*r.net.Period, func() { hangUp(conn) })
+}
+
+func (in *reading) from(conn net.Conn, n *netconf.Network) error {
+	conn.SetWriteDeadline(time.Now().Add(readTimeout))
+	if _, err := conn.Write(wire.Append(nil, in.next)); err != nil {
+		return err
+	}
+	var editions follower
+	slicesLeft := 2 * wire.MaxSlices // one description on connecting, and one before the board
+	// An honest gateway sends Waiting ten times a period, until the cutoff.
+	for idle := 0; int(in.next.Page) < board.Pages(n.At(in.next.Round)); {
+		conn.SetReadDeadline(time.Now().Add(readTimeout + n.Period/10))
+		f, err := wire.Read(conn)
+		if err != nil {
+			return err
+		}
+		switch f := f.(type) {
+		case wire.Announce, wire.Waiting:
+			if w, _ := f.(wire.Waiting); w.State == wire.CutOff {
+				return errCutOff
+			}
+			if idle++; idle > 32 {
+				return errors.New("the round has no outcome yet; the network may be stalled")
+			}
+		case wire.Edition:
+			if slicesLeft--; slicesLeft < 0 {
+				return errProtocol
+			}
+			editions.take(n, f)
+		case wire.Refused:
+			return fmt.Errorf("%w; is this machine's clock right?", &RefusedError{f})
+		case wire.Leaf:
+			if err := in.take(conn, n, f); err != nil {
+				return err
+			}
+		default:
+			return errProtocol
+		}
+	}
+	return nil
+}
+
+// take adds a leaf to the reading. If the connection breaks, it keeps the boxes that
+// arrived whole: a crowded gateway may end every connection in the middle of a leaf.
+func (in *reading) take(conn io.Reader, n *netconf.Network, f wire.Leaf) error {
+	at := &in.next
+	size := int(f.Boxes) * onion.BoxSize
+	switch {
+	case f.Round != at.Round, size > board.LeafSize, f.Status != wire.Replied && size > 0:
+		return errProtocol
+	case f.Status == wire.Expired:
+		return ErrExpired
+	case f.Status == wire.Aborted && at.Page == 0 && at.Box == 0:
+		at.Page = uint16(board.Pages(n.At(at.Round)))
+		return nil
+	case f.Status != wire.Replied, int(at.Box)*onion.BoxSize+size > board.PageLimit(n.At(at.Round), int(at.Page)):
+		return errProtocol
+	}
+
+	had := len(in.boxes)
+	grown := slices.Grow(in.boxes, size)[:had+size]
+	arrived, err := io.ReadFull(conn, grown[had:])
+	whole := arrived / onion.BoxSize
+	in.boxes = grown[:had+whole*onion.BoxSize]
+	at.Box += uint32(whole)
+
+	if err == nil && size < board.LeafSize {
+		at.Page++
+		at.Box = 0
+	}
+	return err
+}

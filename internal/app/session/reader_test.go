@@ -1,0 +1,116 @@
+package session_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+func leaf(boxes []byte) []byte {
+	return append(wire.Append(nil, wire.Leaf{Round: 1, Status: wire.Replied, Boxes: uint16(len(boxes) / onion.BoxSize)}), boxes...)
+}
+
+// readFrom reads round 1 from gateways that answer a Fetch and hang up.
+func readFrom(t *testing.T, n *netconf.Network, answer func(wire.Fetch, io.Writer)) (boxes []byte, err error) {
+	bubble.Test(t, func(t *testing.T) {
+		boxes, err = session.NewReader(n, func(context.Context, int) (net.Conn, error) {
+			near, far := net.Pipe()
+			go func() {
+				defer far.Close()
+				f, _ := wire.Read(far)
+				answer(f.(wire.Fetch), far)
+			}()
+			return near, nil
+		}).Read(t.Context(), 1)
+		time.Sleep(time.Minute) // the connection is kept a while
+	})
+	return boxes, err
+}
+
+func TestAReaderGoesOnFromWhereItWasCut(t *testing.T) {
+	n, _ := nt.Found(func(d *netconf.Description) { d.Capacity = 10_000 })
+	want := make([]byte, 7*board.LeafSize+onion.BoxSize)
+	rand.Read(want)
+	pages := [][]byte{want[:4*board.LeafSize], want[4*board.LeafSize:]}
+	// With the second cut, no connection lasts for a whole leaf.
+	for _, cut := range []int{board.LeafSize + 1000, 8 << 10} {
+		got, err := readFrom(t, n, func(f wire.Fetch, w io.Writer) {
+			w.Write(answerUpTo(cut, pages, f))
+		})
+		if err != nil || !bytes.Equal(got, want) {
+			t.Errorf("cut after %d bytes: got %d bytes of %d: %v", cut, len(got), len(want), err)
+		}
+	}
+}
+
+// answerUpTo is the beginning of an honest answer to a Fetch.
+func answerUpTo(length int, pages [][]byte, f wire.Fetch) (answer []byte) {
+	for i, page := range pages[f.Page:] {
+		if i == 0 {
+			page = page[int(f.Box)*onion.BoxSize:]
+		}
+		for ; len(page) >= board.LeafSize && len(answer) < length; page = page[board.LeafSize:] {
+			answer = append(answer, leaf(page[:board.LeafSize])...)
+		}
+		answer = append(answer, leaf(page[:min(len(page), board.LeafSize)])...)
+	}
+	return answer[:min(len(answer), length)]
+}
+
+// Promise: a board comes whole or not at all, and a gateway cannot go on for ever.
+func TestAReaderGivesUp(t *testing.T) {
+	n, _ := nt.Found()
+	forever := func(b []byte) func(wire.Fetch, io.Writer) {
+		return func(_ wire.Fetch, w io.Writer) {
+			for _, err := w.Write(b); err == nil; _, err = w.Write(b) {
+			}
+		}
+	}
+	halfThen := func(status wire.Status) func(wire.Fetch, io.Writer) {
+		return func(f wire.Fetch, w io.Writer) {
+			if f.Page == 0 {
+				w.Write(leaf(make([]byte, onion.BoxSize)))
+			}
+			w.Write(wire.Append(nil, wire.Leaf{Round: 1, Status: status}))
+		}
+	}
+	for name, answer := range map[string]func(wire.Fetch, io.Writer){
+		"an endless page":    forever(leaf(make([]byte, board.LeafSize))),
+		"an endless wait":    forever(wire.Append(nil, wire.Waiting{Round: 1, State: wire.Slow})),
+		"a leaf too large":   forever(leaf(make([]byte, board.LeafSize+onion.BoxSize))),
+		"another round":      forever(wire.Append(nil, wire.Leaf{Round: 2, Status: wire.Replied})),
+		"silence":            func(wire.Fetch, io.Writer) { time.Sleep(30 * time.Second) },
+		"half, then aborted": halfThen(wire.Aborted),
+		"half, then expired": halfThen(wire.Expired),
+	} {
+		if boxes, err := readFrom(t, n, answer); err == nil || boxes != nil || (err == session.ErrExpired) != (name == "half, then expired") {
+			t.Errorf("%s: %d bytes, %v", name, len(boxes), err)
+		}
+	}
+}
+
+func FuzzBoardStream(f *testing.F) {
+	n, _ := nt.Found()
+	f.Add(slices.Concat(wire.Append(nil, wire.Waiting{Round: 1, State: wire.Slow}), leaf(make([]byte, onion.BoxSize)), leaf(nil)))
+	f.Add(wire.Append(nil, wire.Leaf{Round: 1, Status: wire.Aborted}))
+	f.Add(wire.Append(nil, wire.Refused{Round: 1, Reason: wire.Early}))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		boxes, err := readFrom(t, n, func(_ wire.Fetch, w io.Writer) { w.Write(stream) })
+		if err != nil && boxes != nil || len(boxes)%onion.BoxSize != 0 || len(boxes) > board.Pages(n.Newest())*board.PageLimit(n.Newest(), 0) {
+			t.Errorf("%d bytes, %v", len(boxes), err)
+		}
+	})
+}

@@ -1,0 +1,223 @@
+package store
+
+import (
+	"bytes"
+	"crypto/cipher"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// The folder's files. The key file comes last and goes first, so a folder
+// holds a store exactly while it holds a key.
+const (
+	keyFile  = "key"
+	newFile  = "key.new" // the key, until Create has finished
+	lockFile = "lock"
+)
+
+var mirrorFiles = [2]string{"pages.1", "pages.2"}
+
+// A Tap stands between a vault and its mirrors, to watch or disturb their
+// writes. It may be nil.
+type Tap func(File) File
+
+// Exists reports whether dir holds a store, or what damage has left of one.
+func Exists(dir string) bool {
+	has := func(name string) bool { _, err := os.Lstat(filepath.Join(dir, name)); return err == nil }
+	return has(keyFile) || !has(newFile) && (has(mirrorFiles[0]) || has(mirrorFiles[1]))
+}
+
+// Create makes a store with its first records, whole or not at all.
+func Create(dir string, secret Secret, records map[string][]byte) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	lock, err := lockFolder(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if Exists(dir) {
+		return ErrExists
+	}
+	aead, key := newKey(secret)
+	if err := errors.Join(overwrite(filepath.Join(dir, newFile), os.O_CREATE, 0, key), syncFolder(dir)); err != nil {
+		return err
+	}
+	v, err := attach(dir, aead, os.O_TRUNC, nil)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(v.fill(records), v.closeMirrors()); err != nil {
+		return err
+	}
+	if err := rename(filepath.Join(dir, newFile), filepath.Join(dir, keyFile)); err != nil {
+		return err
+	}
+	syncFolder(filepath.Dir(filepath.Clean(dir))) // the parent may not be ours to open
+	return nil
+}
+
+func (v *Vault) fill(records map[string][]byte) error {
+	err := v.double(0)
+	for name, data := range records {
+		if err == nil {
+			err = v.Put(name, data)
+		}
+	}
+	return err
+}
+
+// Open locks a store, reads it, and mends what a crash or damage has left.
+func Open(dir string, secret Secret, tap Tap) (_ *Vault, c Contents, err error) {
+	if !Exists(dir) {
+		return nil, c, ErrMissing
+	}
+	lock, err := lockFolder(dir)
+	if err != nil {
+		return nil, c, err
+	}
+	defer func() {
+		if err != nil {
+			lock.Close()
+		}
+	}()
+	aead, mended, err := loadKey(filepath.Join(dir, keyFile), secret)
+	if err != nil {
+		return nil, c, err
+	}
+	v, err := attach(dir, aead, 0, tap)
+	if err != nil {
+		return nil, c, err
+	}
+	if c, err = v.recover(); err != nil {
+		v.closeMirrors()
+		return nil, c, err
+	}
+	v.lock = lock
+	c.Mended += mended
+	return v, c, nil
+}
+
+func loadKey(path string, secret Secret) (aead cipher.AEAD, mended int, err error) {
+	file := make([]byte, 2*pageSize)
+	f, err := os.Open(path)
+	if err == nil {
+		f.ReadAt(file[:pageSize], 0) // what cannot be read fails its checksum
+		f.ReadAt(file[pageSize:], pageSize)
+		f.Close()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, 0, err
+	}
+	aead, sound, err := openKey(file, secret)
+	for at := 0; at < len(file) && err == nil; at += pageSize {
+		if !bytes.Equal(file[at:][:summedSize+32], sound[:summedSize+32]) {
+			mended, err = 1, overwrite(path, 0, int64(at), sound)
+		}
+	}
+	return aead, mended, err
+}
+
+// attach opens the mirrors. A missing one is made, for recover to fill.
+func attach(dir string, aead cipher.AEAD, flags int, tap Tap) (*Vault, error) {
+	v := &Vault{dir: dir, aead: aead, records: map[string]*record{}}
+	for m, name := range mirrorFiles {
+		f, err := os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE|flags, 0o600)
+		if err != nil {
+			v.closeMirrors()
+			return nil, err
+		}
+		if v.mirrors[m] = f; tap != nil {
+			v.mirrors[m] = tap(f)
+		}
+	}
+	if err := syncFolder(dir); err != nil {
+		v.closeMirrors()
+		return nil, err
+	}
+	return v, nil
+}
+
+// Wipe destroys a store that nobody has open. It needs no passphrase, and
+// touches no file but the store's own.
+func Wipe(dir string) error {
+	if _, err := os.Lstat(filepath.Join(dir, newFile)); err != nil && !Exists(dir) {
+		return ErrMissing
+	}
+	lock, err := lockFolder(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(DestroyKey(dir), removeAll(dir, lock))
+}
+
+// Wipe closes the vault and destroys it. No write may be under way.
+func (v *Vault) Wipe() error {
+	err := DestroyKey(v.dir)
+	v.closeMirrors()
+	return errors.Join(err, removeAll(v.dir, v.lock))
+}
+
+// DestroyKey is a wipe's first step, after which the pages are noise. It waits
+// for nothing else, and may be called while the store is in use.
+func DestroyKey(dir string) error {
+	return errors.Join(shred(filepath.Join(dir, keyFile)), shred(filepath.Join(dir, newFile)), syncFolder(dir))
+}
+
+func removeAll(dir string, lock io.Closer) error {
+	// The pages are overwritten too, in case the disk has kept the key.
+	err := errors.Join(shred(filepath.Join(dir, mirrorFiles[0])), shred(filepath.Join(dir, mirrorFiles[1])))
+	err = errors.Join(err, release(lock, filepath.Join(dir, lockFile)), syncFolder(dir))
+	os.Remove(dir) // if nothing else is in it
+	return err
+}
+
+// shred overwrites a file, if it is there, and removes it.
+func shred(path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	noise := make([]byte, min(info.Size(), growStep*pageSize))
+	for at := int64(0); at < info.Size() && err == nil; at += int64(len(noise)) {
+		rand.Read(noise)
+		err = overwrite(path, 0, at, noise)
+	}
+	return errors.Join(err, os.Remove(path))
+}
+
+func overwrite(path string, flags int, at int64, data []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(data, at)
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+// lockFolder keeps other processes out until Close, or until this one dies.
+func lockFolder(dir string) (io.Closer, error) {
+	path := filepath.Join(dir, lockFile)
+	f, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err = Lock(f, false); err == nil {
+		// A wipe may have removed the file that we opened.
+		ours, _ := f.Stat()
+		if named, _ := os.Stat(path); !os.SameFile(ours, named) {
+			err = ErrLocked
+		}
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}

@@ -1,0 +1,79 @@
+package store
+
+import (
+	"bytes"
+	"crypto/cipher"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"golang.org/x/crypto/argon2"
+	"golang.org/x/crypto/chacha20poly1305"
+)
+
+// The key file is two copies of one page:
+//
+//	magic | salt | the master key, sealed under the passphrase | checksum | zeros
+//
+// The checksum needs no passphrase, so damage is never taken for a wrong one.
+// The magic fixes Argon2id's cost, so a hostile file cannot choose it.
+const (
+	magic      = "deaddrop vault 1"
+	saltSize   = 32
+	sealedSize = chacha20poly1305.KeySize + chacha20poly1305.Overhead
+	summedSize = len(magic) + saltSize + sealedSize
+
+	// RFC 9106's second recommendation, which a phone can afford.
+	argonPasses = 3
+	argonKiB    = 64 << 10
+	argonLanes  = 4
+)
+
+var zeroNonce = make([]byte, chacha20poly1305.NonceSizeX) // each salt seals once
+
+func newCipher(key []byte) cipher.AEAD {
+	aead, _ := chacha20poly1305.NewX(key) // fails only for a key of another size
+	clear(key)
+	return aead
+}
+
+// A Secret gives the 32 bytes that seal a store's master key.
+type Secret func(salt []byte) []byte
+
+// Passphrase stretches one with Argon2id.
+func Passphrase(passphrase []byte) Secret {
+	return func(salt []byte) []byte {
+		return argon2.IDKey(passphrase, salt, argonPasses, argonKiB, argonLanes, chacha20poly1305.KeySize)
+	}
+}
+
+// newKey draws a master key, and returns it with its file.
+func newKey(secret Secret) (cipher.AEAD, []byte) {
+	master, salt := make([]byte, chacha20poly1305.KeySize), make([]byte, saltSize)
+	rand.Read(master)
+	rand.Read(salt)
+	page := newCipher(secret(salt)).Seal(append([]byte(magic), salt...), zeroNonce, master, nil)
+	sum := sha256.Sum256(page)
+	page = slices.Concat(page, sum[:], make([]byte, pageSize-summedSize-len(sum)))
+	return newCipher(master), slices.Concat(page, page)
+}
+
+// openKey returns the master key, and a sound copy of the page that held it.
+func openKey(file []byte, secret Secret) (cipher.AEAD, []byte, error) {
+	for page := range slices.Chunk(file[:min(len(file), 2*pageSize)], pageSize) {
+		if len(page) < pageSize || !bytes.HasPrefix(page, []byte(magic)) {
+			continue
+		}
+		if sum := sha256.Sum256(page[:summedSize]); !bytes.HasPrefix(page[summedSize:], sum[:]) {
+			continue
+		}
+		rest := page[len(magic):summedSize]
+		master, err := newCipher(secret(rest[:saltSize])).Open(nil, zeroNonce, rest[saltSize:], nil)
+		if err != nil {
+			return nil, nil, ErrPassphrase
+		}
+		return newCipher(master), page, nil
+	}
+	return nil, nil, fmt.Errorf("%w: its key is unreadable, or from another version", ErrDamaged)
+}

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"os"
+
+	"golang.org/x/sys/windows"
+)
+
+// Lock locks a file until it is closed, or returns ErrLocked. Others can still
+// read it, since the locked byte is far past its end.
+func Lock(f *os.File, shared bool) error {
+	flags := uint32(windows.LOCKFILE_FAIL_IMMEDIATELY)
+	if !shared {
+		flags |= windows.LOCKFILE_EXCLUSIVE_LOCK
+	}
+	err := windows.LockFileEx(windows.Handle(f.Fd()), flags, 0, 1, 0, &windows.Overlapped{Offset: 1 << 30})
+	if errors.Is(err, windows.ERROR_LOCK_VIOLATION) {
+		return ErrLocked
+	}
+	return err
+}
+
+// release closes the lock first, since Windows removes no open file.
+func release(lock io.Closer, path string) error { return errors.Join(lock.Close(), os.Remove(path)) }
+
+// syncFolder has nothing to do: syncing a file on NTFS covers its name.
+func syncFolder(string) error { return nil }
+
+// rename is durable.
+func rename(from, to string) error {
+	source, err := windows.UTF16PtrFromString(from)
+	if err != nil {
+		return err
+	}
+	target, err := windows.UTF16PtrFromString(to)
+	if err != nil {
+		return err
+	}
+	return windows.MoveFileEx(source, target, windows.MOVEFILE_WRITE_THROUGH)
+}

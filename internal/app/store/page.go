@@ -1,0 +1,70 @@
+package store
+
+import (
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
+
+	"golang.org/x/crypto/chacha20poly1305"
+)
+
+// A page is a disk block, so that a torn write harms no other page. On disk it
+// is a random nonce and a sealed box, bound to the page's place in the file.
+const (
+	pageSize   = 4096
+	plainSize  = pageSize - chacha20poly1305.NonceSizeX - chacha20poly1305.Overhead
+	headerSize = 8 + 4 + 4 + 1 + MaxName
+	pieceSize  = plainSize - headerSize
+)
+
+// A page holds one piece of one version of a record. The zero page is free.
+type page struct {
+	version uint64
+	size    int // of the whole record; zero says that it is deleted
+	index   int
+	name    string
+	piece   []byte
+}
+
+// pagesFor is how many pages a record takes.
+func pagesFor(size int) int { return max(1, (size+pieceSize-1)/pieceSize) }
+
+func cut(name string, version uint64, data []byte, index int) page {
+	if index >= pagesFor(len(data)) {
+		return page{}
+	}
+	return page{version, len(data), index, name, data[index*pieceSize : min(len(data), (index+1)*pieceSize)]}
+}
+
+func place(at int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(at)) }
+
+func (p page) seal(aead cipher.AEAD, at int) []byte {
+	out := make([]byte, pageSize)
+	nonce, plain := out[:aead.NonceSize()], out[aead.NonceSize():][:plainSize]
+	rand.Read(nonce)
+	binary.BigEndian.PutUint64(plain, p.version)
+	binary.BigEndian.PutUint32(plain[8:], uint32(p.size))
+	binary.BigEndian.PutUint32(plain[12:], uint32(p.index))
+	plain[16] = byte(copy(plain[17:headerSize], p.name))
+	copy(plain[headerSize:], p.piece)
+	aead.Seal(plain[:0], nonce, plain, place(at))
+	return out
+}
+
+// openPage returns nil for a page that is torn or damaged.
+func openPage(aead cipher.AEAD, sealed []byte, at int) *page {
+	plain, err := aead.Open(nil, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], place(at))
+	if err != nil {
+		return nil
+	}
+	p := &page{
+		version: binary.BigEndian.Uint64(plain),
+		size:    int(binary.BigEndian.Uint32(plain[8:])),
+		index:   int(binary.BigEndian.Uint32(plain[12:])),
+		name:    string(plain[17:][:plain[16]]),
+	}
+	if p.version != 0 {
+		p.piece = plain[headerSize:][:min(pieceSize, p.size-p.index*pieceSize)]
+	}
+	return p
+}

@@ -1,0 +1,247 @@
+// Package store keeps named records in a folder, encrypted under a passphrase.
+//
+// Once Put has returned nil, the record survives a power cut, and the loss of
+// either of its two copies; and its old value has been overwritten in place. A
+// Put that failed, or was cut short, leaves the old value or the new one. What
+// is lost from both copies is counted, and takes no other record with it.
+//
+// Without the passphrase, the folder shows four files with fixed names, a size
+// that is a power of two, and when it was last written. Two looks at it show
+// which pages changed in between. Nothing detects that the whole folder was
+// put back to an older copy.
+//
+// Overwriting is all that a program can do. Flash memory, copy-on-write file
+// systems, snapshots and backups may keep old pages, and whoever recovers one
+// can read it with the passphrase and the key file, old copies of that included.
+package store
+
+// Records are cut into pages. Both mirrors have the same pages in the same
+// places, and a write is synced in one before it begins in the other, so one of
+// them always holds a whole version. Writes to different records share no lock
+// while they wait for the disk, and the files grow ahead of need.
+
+import (
+	"crypto/cipher"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+)
+
+// MaxName is the longest name of a record, in bytes.
+const MaxName = 47
+
+const (
+	firstPages = 256     // a new mirror is 1 MiB
+	maxPages   = 1 << 18 // and none passes 1 GiB
+	growStep   = 256     // pages written between two syncs, which other writes may have to wait for
+	sizeRecord = "\x00"  // how many pages there should be, so that truncation shows
+)
+
+// Errors from Create, Open and Wipe.
+var (
+	ErrPassphrase = errors.New("that passphrase is wrong")
+	ErrDamaged    = errors.New("the store is damaged")
+	ErrLocked     = errors.New("the store is in use by another process; stop that one first")
+	ErrMissing    = errors.New("there is no store here")
+	ErrExists     = errors.New("there is a store here already")
+)
+
+// A File is a mirror, or the key file.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
+	Stat() (os.FileInfo, error)
+}
+
+// A Vault is an open folder. It is safe for concurrent use.
+type Vault struct {
+	dir     string
+	lock    io.Closer
+	aead    cipher.AEAD
+	mirrors [2]File
+	version atomic.Uint64 // the last one given out
+
+	growing sync.Mutex // held across writes
+
+	mu      sync.Mutex // never held across a write
+	pages   int
+	free    []int
+	records map[string]*record
+}
+
+type record struct {
+	mu    sync.Mutex // held across its writes
+	pages []int      // its own, the spare ones last
+	dirty int        // how many of them may hold anything
+	first int        // the mirror to write first, since the other is whole
+}
+
+func (v *Vault) record(name string) *record {
+	if name == "" || len(name) > MaxName {
+		panic("vault: bad record name")
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.records[name] == nil {
+		v.records[name] = new(record)
+	}
+	return v.records[name]
+}
+
+// Put replaces a record. The data must not be empty.
+func (v *Vault) Put(name string, data []byte) error {
+	r := v.record(name)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return v.put(r, name, data)
+}
+
+func (v *Vault) put(r *record, name string, data []byte) error {
+	need := pagesFor(len(data))
+	if err := v.reserve(r, need); err != nil {
+		return err
+	}
+	r.dirty = max(r.dirty, need)
+	version := v.version.Add(1)
+	err := v.write(r, func(i int) page { return cut(name, version, data, i) })
+	if err == nil {
+		r.dirty = need
+	}
+	return err
+}
+
+// write replaces a record's dirty pages in one mirror, and then in the other.
+func (v *Vault) write(r *record, content func(index int) page) error {
+	for range v.mirrors {
+		f := v.mirrors[r.first]
+		for i, at := range r.pages[:r.dirty] {
+			if _, err := f.WriteAt(content(i).seal(v.aead, at), int64(at)*pageSize); err != nil {
+				return err
+			}
+		}
+		if err := f.Sync(); err != nil {
+			return err
+		}
+		r.first = 1 - r.first
+	}
+	return nil
+}
+
+// Delete overwrites a record, if there is one, and frees its pages. It must not
+// run at the same time as another call for that name.
+func (v *Vault) Delete(name string) error {
+	r := v.record(name)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.dirty > 0 {
+		// An empty version goes first: half a record would pass for damage.
+		if err := v.put(r, name, nil); err != nil {
+			return err
+		}
+		if err := v.write(r, func(int) page { return page{} }); err != nil {
+			return err
+		}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.free = append(v.free, r.pages...)
+	delete(v.records, name)
+	return nil
+}
+
+// Reserve sets room aside until Close, so that a Put of up to size bytes needs
+// nothing that other records could have used up.
+func (v *Vault) Reserve(name string, size int) error {
+	r := v.record(name)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return v.reserve(r, pagesFor(size))
+}
+
+func (v *Vault) reserve(r *record, pages int) error {
+	for len(r.pages) < pages {
+		v.mu.Lock()
+		rest, total := len(v.free)-(pages-len(r.pages)), v.pages
+		if rest >= 0 {
+			r.pages, v.free = append(r.pages, v.free[rest:]...), v.free[:rest]
+		}
+		v.mu.Unlock()
+		if rest < 0 {
+			if err := v.double(total); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Grow doubles the files if less than a quarter is free. Called now and then, it
+// keeps that work out of Put, and tells of a full disk while there is still room.
+func (v *Vault) Grow() error {
+	v.mu.Lock()
+	free, total := len(v.free), v.pages
+	v.mu.Unlock()
+	if free >= total/4 {
+		return nil
+	}
+	return v.double(total)
+}
+
+func (v *Vault) double(from int) error {
+	v.growing.Lock()
+	defer v.growing.Unlock()
+	if v.pages != from {
+		return nil // another caller did
+	}
+	to := max(2*from, firstPages)
+	if to > maxPages {
+		return fmt.Errorf("the store has reached %d MiB; remove some conversations", maxPages*pageSize>>20)
+	}
+	for _, f := range v.mirrors {
+		for start := from; start < to; start += growStep {
+			blank := make([]byte, 0, growStep*pageSize)
+			for at := start; at < start+growStep; at++ {
+				blank = append(blank, page{}.seal(v.aead, at)...)
+			}
+			if _, err := f.WriteAt(blank, int64(start)*pageSize); err != nil {
+				return err
+			}
+			if err := f.Sync(); err != nil {
+				return err
+			}
+		}
+	}
+	if r := v.record(sizeRecord); len(r.pages) == 0 {
+		r.pages = []int{from} // the store is new, or this record was lost
+	}
+	if err := v.Put(sizeRecord, binary.BigEndian.AppendUint32(nil, uint32(to))); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for at := to - 1; at >= from; at-- {
+		if at != v.records[sizeRecord].pages[0] {
+			v.free = append(v.free, at)
+		}
+	}
+	v.pages = to
+	return nil
+}
+
+// Close lets another process in. No write may be under way.
+func (v *Vault) Close() error { return errors.Join(v.closeMirrors(), v.lock.Close()) }
+
+func (v *Vault) closeMirrors() (err error) {
+	for _, f := range v.mirrors {
+		if f != nil {
+			err = errors.Join(err, f.Close())
+		}
+	}
+	return err
+}

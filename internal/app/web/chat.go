@@ -1,0 +1,174 @@
+// Package web serves the messenger as a page in the user's own browser.
+//
+// It listens on loopback only, and answers only requests that carry a secret,
+// new at each start, and come from no other site. The page loads nothing from
+// outside, stores nothing in the browser, and never treats text as markup.
+// Opening or closing the page changes nothing on the wire: the lines run for as
+// long as the store is open.
+//
+// It cannot protect against the browser's extensions, or other programs of the
+// same user. Once it stops, another user may take its port: the page then stops
+// for good, but cannot keep its reader from reloading it.
+package web
+
+import (
+	"context"
+	"crypto/rand"
+	"embed"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+// BusyLimit is how long to wait for a script's command to let go of the store.
+const BusyLimit = 10 * time.Second
+
+//go:embed page
+var files embed.FS
+
+// Config says which store to serve, and where.
+type Config struct {
+	Dir string // the store's folder
+	// Listen is a loopback address. The default is a random one, with a free port.
+	Listen string
+	// Dial reaches the network through a proxy, such as Tor. It may be nil. A
+	// store that has once had one refuses to open without, unless Direct is set.
+	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+	Direct bool
+	// Passphrase opens the store at once, and creates it if there is none. If it
+	// is nil the page asks.
+	Passphrase []byte
+
+	// Network is the description for a new store. If it is nil the page asks. A store
+	// that exists takes it up if it is newer, and refuses another network's.
+	Network []byte
+	// Options has a new store's lines and desk, which the page may change, and any
+	// fingerprint that a store's network must have.
+	Options messenger.Options
+	// Cards are desks' cards that the page offers to knock at.
+	Cards []string
+}
+
+// maxUnauthenticated is the most connections that have not shown the secret in the
+// page's address. Any user of the machine can open them.
+const maxUnauthenticated = 64
+
+// A Server is the page, and the messenger behind it once the store is open.
+type Server struct {
+	cfg  Config
+	url  string
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	done chan struct{}
+
+	mu   sync.Mutex // held while the store is opened, closed or wiped
+	open *session   // nil while the store is locked or missing
+}
+
+// Start serves the page until ctx ends.
+func Start(ctx context.Context, cfg Config) (*Server, error) {
+	listener, err := listen(cfg.Listen)
+	if err != nil {
+		return nil, err
+	}
+	if cfg.Network != nil {
+		cfg.Options.Network = cfg.Network
+	}
+	// Browsers leave the default port out of Host and Origin.
+	host, secret := strings.TrimSuffix(listener.Addr().String(), ":80"), strings.ToLower(rand.Text())
+	s := &Server{cfg: cfg, url: "http://" + host + "/" + secret + "/", done: make(chan struct{})}
+	s.cfg.Passphrase = nil
+	s.ctx, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))
+	if cfg.Passphrase != nil {
+		if !messenger.Exists(cfg.Dir) {
+			err = messenger.Create(cfg.Dir, cfg.Passphrase, cfg.Options)
+		}
+		if err == nil {
+			err = s.unlock(cfg.Passphrase)
+		}
+		if err != nil {
+			listener.Close()
+			return nil, err
+		}
+	}
+	web := &http.Server{
+		Handler:        guard(host, secret, connlimit.Authenticated(s.routes())),
+		ReadTimeout:    3 * longestWatch,
+		WriteTimeout:   6 * longestWatch,
+		MaxHeaderBytes: 64 << 10,
+		ErrorLog:       log.New(io.Discard, "", 0), // its lines may quote a request
+	}
+	go func() { s.stop(connlimit.ServeHTTP(web, listener, maxUnauthenticated)) }()
+	go func() {
+		defer close(s.done)
+		select {
+		case <-ctx.Done():
+			s.stop(nil)
+		case <-s.ctx.Done():
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.open != nil {
+			withdraw(s.open.address) // before the port is free for others
+		}
+		web.Close()
+		s.shut((*messenger.Messenger).Close)
+	}()
+	return s, nil
+}
+
+// URL is the page's address, which ends in a slash. Whoever has it, on this
+// machine, can read and write the user's messages.
+func (s *Server) URL() string { return s.url }
+
+// Wait returns once the server has stopped and the store is closed: with nil if
+// Start's context ended, or else with what went wrong.
+func (s *Server) Wait() error {
+	<-s.done
+	if err := context.Cause(s.ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func listen(address string) (net.Listener, error) {
+	if address == "" {
+		// A browser keeps a service worker for an origin, and anybody may have had
+		// an address before us. So take one that nobody could have guessed.
+		var b [3]byte
+		rand.Read(b[:])
+		if l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+b[0]%254, b[1], 1+b[2]%254)); err == nil {
+			return l, nil
+		}
+		address = "127.0.0.1:0" // macOS and the BSDs have no other
+	}
+	at, err := netip.ParseAddrPort(strings.Replace(address, "localhost:", "127.0.0.1:", 1))
+	if err != nil || !at.Addr().IsLoopback() {
+		return nil, fmt.Errorf("the page is served on loopback only, not on %q; leave the address out", address)
+	}
+	return net.Listen("tcp", at.String())
+}
+
+func (s *Server) routes() http.Handler {
+	page, _ := fs.Sub(files, "page")
+	mux := http.NewServeMux()
+	mux.Handle("/", http.FileServerFS(page))
+	mux.HandleFunc("/api/", s.forward)
+	mux.Handle("GET /api/alive", route(func(Request) (any, error) { return nil, nil }))
+	mux.Handle("GET /api/setup", route(s.setup))
+	mux.Handle("POST /api/create", route(s.create))
+	mux.Handle("POST /api/wipe", route(s.wipe))
+	mux.Handle("POST /api/unlock", route(func(r Request) (any, error) { return nil, s.unlock([]byte(r.Passphrase)) }))
+	return mux
+}

@@ -1,0 +1,184 @@
+// Package durable is a flat folder of files that survive a power cut. When a write
+// returns nil it is synced, its name included. When it returns an error, any
+// part of it may or may not have landed.
+package durable
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// A Folder is safe for concurrent use. A missing file is fs.ErrNotExist.
+type Folder interface {
+	// Write replaces a file whole or not at all. A crash may leave a temporary
+	// file, whose name begins with this one.
+	Write(name string, data []byte) error
+	// Append adds to a file that exists.
+	Append(name string, data []byte) error
+	Open(name string) (File, error)
+	List() ([]string, error)
+	Remove(name string) error
+	// Erase overwrites a file before it removes it. Flash memory and some file
+	// systems keep old blocks regardless, so no one file may hold a secret.
+	Erase(name string) error
+}
+
+// A File is open for reading.
+type File interface {
+	io.ReaderAt
+	io.Closer
+	Size() int64
+}
+
+// Read returns a whole file.
+func Read(f Folder, name string) ([]byte, error) {
+	file, err := f.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := make([]byte, file.Size())
+	_, err = io.ReadFull(io.NewSectionReader(file, 0, file.Size()), data)
+	return data, err
+}
+
+// Has reports whether a file can be opened.
+func Has(f Folder, name string) bool {
+	file, err := f.Open(name)
+	if err == nil {
+		file.Close()
+	}
+	return err == nil
+}
+
+// Name is the name of a file that belongs to a round.
+func Name(kind string, round uint64, part any) string {
+	return fmt.Sprintf("%s-%d-%v", kind, round, part)
+}
+
+// RoundOf is the round that a file belongs to, if it is of that kind.
+func RoundOf(name, kind string) (round uint64, ok bool) {
+	rest, ok := strings.CutPrefix(name, kind+"-")
+	if !ok {
+		return 0, false
+	}
+	number, _, _ := strings.Cut(rest, "-")
+	round, err := strconv.ParseUint(number, 10, 64)
+	return round, err == nil
+}
+
+// Sweep calls drop on every file of a kind, temporary ones too, whose round has
+// ended.
+func Sweep(f Folder, kind string, ended func(round uint64) bool, drop func(name string) error) error {
+	names, err := f.List()
+	for _, name := range names {
+		if round, ok := RoundOf(name, kind); ok && ended(round) {
+			if failed := drop(name); !errors.Is(failed, os.ErrNotExist) {
+				err = errors.Join(err, failed)
+			}
+		}
+	}
+	return err
+}
+
+// Tidy removes what crashes have left of writes to a file that belongs to no
+// round, and so is never swept. Call it before the first such write.
+func Tidy(f Folder, name string) error {
+	names, err := f.List()
+	for _, other := range names {
+		if strings.HasPrefix(other, name+".") && strings.HasSuffix(other, ".tmp") {
+			err = errors.Join(err, f.Remove(other))
+		}
+	}
+	return err
+}
+
+// Dir is a Folder on the real file system.
+type Dir string
+
+func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
+
+// Write implements Folder.
+func (d Dir) Write(name string, data []byte) error {
+	f, err := os.CreateTemp(string(d), name+".*.tmp")
+	if err != nil {
+		return err
+	}
+	if err = finish(f, data); err == nil {
+		err = os.Rename(f.Name(), d.path(name))
+	}
+	if err != nil {
+		d.Erase(filepath.Base(f.Name()))
+		return err
+	}
+	dir, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Append implements Folder.
+func (d Dir) Append(name string, data []byte) error {
+	f, err := os.OpenFile(d.path(name), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	return finish(f, data)
+}
+
+func finish(f *os.File, data []byte) error {
+	_, err := f.Write(data)
+	if err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}
+
+// Open implements Folder.
+func (d Dir) Open(name string) (File, error) {
+	f, err := os.Open(d.path(name))
+	if err != nil {
+		return nil, err
+	}
+	info, err := f.Stat()
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return struct {
+		*io.SectionReader
+		io.Closer
+	}{io.NewSectionReader(f, 0, info.Size()), f}, nil
+}
+
+// List implements Folder.
+func (d Dir) List() ([]string, error) {
+	entries, err := os.ReadDir(string(d))
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name()
+	}
+	return names, err
+}
+
+// Remove implements Folder.
+func (d Dir) Remove(name string) error { return os.Remove(d.path(name)) }
+
+// Erase implements Folder.
+func (d Dir) Erase(name string) error {
+	info, err := os.Stat(d.path(name))
+	if err != nil {
+		return err
+	}
+	f, err := os.OpenFile(d.path(name), os.O_WRONLY, 0)
+	if err == nil {
+		err = finish(f, make([]byte, info.Size()))
+	}
+	return errors.Join(err, d.Remove(name))
+}

@@ -1,0 +1,122 @@
+package tap
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+// The breaches that show between positions.
+const (
+	SecondOutput = "second output"    // two versions of an output shard, a reply shard or a board part
+	RoundReused  = "round used twice" // two offers, or signatures, for one round
+	ShortOfNoise = "short of noise"   // a whole output with less than the least noise
+)
+
+// A Finding is a breach, and where it showed.
+type Finding struct {
+	Breach string
+	Piece
+}
+
+// A Verdict is the judgement on the watchers' record.
+type Verdict struct {
+	Pieces       int `json:"pieces"`
+	Repeats      int `json:"repeats"`       // further transfers, each compared with the first
+	WholeOutputs int `json:"whole_outputs"` // each counted for its noise
+
+	Findings []Finding `json:"-"`
+}
+
+// Judge reads what watchers left in some folders. sound is a number of distinct, well
+// made onions that were surely in a round's input: an output must hold those,
+// and the least noise of every position so far.
+func Judge(n *netconf.Network, dirs []string, sound func(round uint64) int) (*Verdict, error) {
+	var sightings []Sighting
+	for _, dir := range dirs {
+		some, err := read(dir)
+		if err != nil {
+			return nil, err
+		}
+		sightings = append(sightings, some...)
+	}
+	v := new(Verdict)
+	known := map[Piece]Sighting{}
+	for _, s := range sightings {
+		first, again := known[s.Piece]
+		if !again {
+			known[s.Piece] = s
+			continue
+		}
+		if v.Repeats++; s.Len != first.Len || differ(s.Head, first.Head) || differ(s.Digest, first.Digest) {
+			breach := SecondOutput
+			if s.Kind == Offer || s.Kind == Signature {
+				breach = RoundReused
+			}
+			v.Findings = append(v.Findings, Finding{breach, s.Piece})
+		}
+		first.Head, first.Digest = cmp.Or(first.Head, s.Head), cmp.Or(first.Digest, s.Digest)
+		known[s.Piece] = first
+	}
+	v.Pieces = len(known)
+	for p := range known {
+		if p.Kind == Output && p.Index == 0 && p.Position < onion.Positions {
+			v.count(n, known, p, sound(p.Round))
+		}
+	}
+	slices.SortFunc(v.Findings, func(a, b Finding) int {
+		return cmp.Or(cmp.Compare(a.Round, b.Round), a.Position-b.Position, cmp.Compare(a.Kind, b.Kind), a.Index-b.Index, cmp.Compare(a.Breach, b.Breach))
+	})
+	v.Findings = slices.Compact(v.Findings)
+	return v, nil
+}
+
+func differ(a, b string) bool { return a != "" && b != "" && a != b }
+
+// count goes by announced lengths, which an observer learns even from a transfer
+// that is cut short.
+func (v *Verdict) count(n *netconf.Network, known map[Piece]Sighting, first Piece, sound int) {
+	onions := 0
+	for p := first; p.Index < n.At(first.Round).Positions[p.Position].Shards; p.Index++ {
+		s, seen := known[p]
+		if !seen {
+			return
+		}
+		onions += int(s.Len) / onion.SizeAt(p.Position+1)
+	}
+	if v.WholeOutputs++; onions < sound+first.Position*n.At(first.Round).Law.Min() {
+		v.Findings = append(v.Findings, Finding{ShortOfNoise, first})
+	}
+}
+
+func read(dir string) (all []Sighting, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if !strings.HasPrefix(e.Name(), filePrefix) {
+			continue
+		}
+		text, err := os.ReadFile(filepath.Join(dir, e.Name()))
+		if err != nil {
+			return nil, err
+		}
+		for line := range bytes.Lines(text) {
+			if !bytes.HasSuffix(line, []byte("}\n")) {
+				continue // the watcher's host crashed here
+			}
+			var s Sighting
+			if err := json.Unmarshal(line, &s); err != nil || s.Position < 1 {
+				return nil, fmt.Errorf("%s has a line that is no sighting: %q", e.Name(), line)
+			}
+			all = append(all, s)
+		}
+	}
+	return all, err
+}

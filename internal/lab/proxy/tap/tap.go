@@ -1,0 +1,128 @@
+// Package tap stands in the middle of the links between servers, with both ends'
+// keys. It sees what a corrupt neighbour would see, and can change it. A Watcher
+// records what passes between positions, and Judge holds that to the promises.
+package tap
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// A Tap answers in one server's name, and passes each call on in the caller's.
+type Tap struct {
+	Net      *netconf.Network
+	Server   netconf.ID
+	Address  string // where the server really listens
+	Identity func(netconf.ID) (tls.Certificate, error)
+	// Modify gets each successful response before its body is read, from many
+	// goroutines. An error fails the call.
+	Modify func(caller, server netconf.ID, resp *http.Response) error
+
+	mu      sync.Mutex
+	proxies map[netconf.ID]http.Handler // by caller
+}
+
+// Serve runs until ctx ends.
+func (t *Tap) Serve(ctx context.Context, l net.Listener) error {
+	cert, err := t.Identity(t.Server)
+	if err != nil {
+		return err
+	}
+	t.proxies = map[netconf.ID]http.Handler{}
+	return rpc.Serve(ctx, l, &config.Node{ID: t.Server, Net: t.Net, TLS: cert}, http.HandlerFunc(t.pass), slog.New(slog.DiscardHandler))
+}
+
+func (t *Tap) pass(w http.ResponseWriter, r *http.Request) {
+	caller, _ := netconf.Named(r.TLS.PeerCertificates[0])
+	t.mu.Lock()
+	if t.proxies[caller] == nil {
+		t.proxies[caller] = t.proxy(caller)
+	}
+	proxy := t.proxies[caller]
+	t.mu.Unlock()
+	proxy.ServeHTTP(w, r)
+}
+
+func (t *Tap) proxy(caller netconf.ID) http.Handler {
+	cfg := t.Net.DialTLS(t.Server)
+	cfg.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		cert, err := t.Identity(caller)
+		return &cert, err
+	}
+	return &httputil.ReverseProxy{
+		Transport: &http.Transport{
+			TLSClientConfig: cfg, MaxIdleConnsPerHost: 16, DisableCompression: true,
+			TLSHandshakeTimeout: 10 * time.Second, IdleConnTimeout: 2*t.Net.Period + time.Minute,
+		},
+		ErrorLog: log.New(io.Discard, "", 0),
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL.Scheme, r.Out.URL.Host = "https", t.Address
+		},
+		ModifyResponse: func(resp *http.Response) error {
+			if resp.StatusCode != http.StatusOK {
+				return nil
+			}
+			return t.Modify(caller, t.Server, resp)
+		},
+	}
+}
+
+// Rewrite reads a response's whole body, and puts change's in its place.
+func Rewrite(resp *http.Response, change func([]byte) ([]byte, error)) error {
+	body, err := io.ReadAll(resp.Body)
+	resp.Body.Close()
+	if err == nil {
+		body, err = change(body)
+	}
+	resp.Body, resp.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	resp.Header.Set("Content-Length", strconv.Itoa(len(body)))
+	return err
+}
+
+// An Answer is a successful response on its way to the node that asked.
+type Answer struct {
+	Caller, Server netconf.ID
+	Path           string
+	Body           []byte
+}
+
+// A Hook returns the body to pass on, or an error to fail the call. It is
+// called from many goroutines.
+type Hook func(Answer) ([]byte, error)
+
+// Between routes the callers' calls to the servers through hook, from each
+// caller's next Start until ctx ends.
+func Between(ctx context.Context, c *cluster.Cluster, callers, servers []netconf.ID, hook Hook) error {
+	modify := func(caller, server netconf.ID, resp *http.Response) error {
+		return Rewrite(resp, func(body []byte) ([]byte, error) {
+			return hook(Answer{caller, server, resp.Request.URL.Path, body})
+		})
+	}
+	for _, server := range servers {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return err
+		}
+		for _, caller := range callers {
+			c.Node(caller).Route(server, l.Addr().String())
+		}
+		t := &Tap{Net: c.Net, Server: server, Address: c.Node(server).Address, Identity: c.Identity, Modify: modify}
+		go t.Serve(ctx, l)
+	}
+	return nil
+}

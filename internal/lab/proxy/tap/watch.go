@@ -1,0 +1,139 @@
+package tap
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// The kinds of piece that leave a position, named as in their paths.
+const (
+	Offer     = "offer"
+	Signature = "signature"
+	Output    = "output"
+	Reply     = "reply"
+	Board     = "board"
+)
+
+// A Piece is something of which a position may only ever emit one version.
+type Piece struct {
+	Round    uint64
+	Position int
+	Kind     string
+	Index    int // of the shard
+}
+
+// PieceOf names what a server's response holds, if it is a Piece.
+func PieceOf(server netconf.ID, resp *http.Response) (p Piece, ok bool) {
+	parts := append(strings.Split(resp.Request.URL.Path, "/"), "0", "0", "0")
+	round, err := strconv.ParseUint(parts[2], 10, 64)
+	index, _ := strconv.Atoi(parts[3])
+	kind := parts[1]
+	return Piece{round, server.Position, kind, index}, err == nil && (kind == Offer || kind == Signature || kind == Output || kind == Reply || kind == Board)
+}
+
+// headSize is enough to tell two shuffles apart, when a transfer is cut short.
+const headSize = 64
+
+// A Sighting is one transfer of a piece, whole or not.
+type Sighting struct {
+	Piece
+	Server netconf.ID
+	Len    int64  // as announced
+	Head   string `json:",omitempty"` // digest of the first bytes, if they passed
+	Digest string `json:",omitempty"` // of all, if all passed
+}
+
+// A Watcher writes a line of JSON for each Sighting, at once, to a file of its
+// own. The records of many hosts are joined by copying them into one folder.
+type Watcher struct {
+	// Progress, if set, is told what share of a piece has passed, just before
+	// those bytes go on.
+	Progress func(p Piece, share float64)
+
+	mu   sync.Mutex
+	file *os.File
+	err  error
+}
+
+const filePrefix = "between."
+
+// NewWatcher adds to the record in dir, which may also hold the clients'.
+func NewWatcher(dir, name string) (*Watcher, error) {
+	f, err := os.OpenFile(filepath.Join(dir, filePrefix+name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err == nil {
+		_, err = f.WriteString("\n") // after a line that a crash cut short
+	}
+	return &Watcher{file: f}, err
+}
+
+// Modify is for a Tap. It changes nothing, and holds nothing up.
+func (w *Watcher) Modify(caller, server netconf.ID, resp *http.Response) error {
+	if p, ok := PieceOf(server, resp); ok && caller.Position != server.Position {
+		resp.Body = &watched{ReadCloser: resp.Body, w: w, Sighting: Sighting{Piece: p, Server: server, Len: resp.ContentLength}, hash: sha256.New()}
+	}
+	return nil
+}
+
+// Close returns nil only if every sighting so far reached the file.
+func (w *Watcher) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err := errors.Join(w.err, w.file.Close()); err != nil {
+		return fmt.Errorf("write the watcher's record: %w", err)
+	}
+	return nil
+}
+
+type watched struct {
+	io.ReadCloser
+	Sighting
+	w       *Watcher
+	hash    hash.Hash
+	passed  int64
+	written bool
+}
+
+func (b *watched) sum() string { return hex.EncodeToString(b.hash.Sum(nil)[:16]) }
+
+func (b *watched) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	head := int(min(max(headSize-b.passed, 0), int64(n)))
+	if b.hash.Write(p[:head]); head > 0 && b.passed+int64(head) == headSize {
+		b.Head = b.sum()
+	}
+	b.hash.Write(p[head:n])
+	if b.passed += int64(n); b.passed == b.Len {
+		b.Digest = b.sum()
+		b.write()
+	}
+	if b.w.Progress != nil && n > 0 {
+		b.w.Progress(b.Piece, float64(b.passed)/float64(b.Len))
+	}
+	return n, err
+}
+
+func (b *watched) Close() error {
+	b.write()
+	return b.ReadCloser.Close()
+}
+
+func (b *watched) write() {
+	b.w.mu.Lock()
+	defer b.w.mu.Unlock()
+	if !b.written && b.w.err == nil {
+		b.written, b.w.err = true, json.NewEncoder(b.w.file).Encode(b.Sighting)
+	}
+}

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package link
-
-import "syscall"
-
-func tune(uint16) func(_, _ string, c syscall.RawConn) error { return nil }

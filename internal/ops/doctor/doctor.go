@@ -1,0 +1,132 @@
+// Package doctor checks whether a node can work on this machine, and says what
+// to do about each thing that is wrong. It goes on past a failure, and reports a
+// check that it could not make as a warning, never as passed. It is safe beside
+// a running node: all it writes is one small file, which it removes.
+package doctor
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
+)
+
+// A Level is how a check came out.
+type Level string
+
+// The levels.
+const (
+	OK   Level = "ok"
+	Warn Level = "warn" // the node will run, but slower, less safely or not for long
+	Fail Level = "fail"
+)
+
+// A Finding is one result. All but those that are OK have advice.
+type Finding struct {
+	Check  string `json:"check"`
+	Level  Level  `json:"level"`
+	Found  string `json:"found"`
+	Advice string `json:"advice,omitempty"`
+}
+
+// A Report is the findings, in the order of the checks.
+type Report []Finding
+
+// Failed reports whether any check failed.
+func (r Report) Failed() bool {
+	return slices.ContainsFunc(r, func(f Finding) bool { return f.Level == Fail })
+}
+
+func (r *Report) add(check string, level Level, advice, format string, args ...any) {
+	if level == OK {
+		advice = ""
+	}
+	*r = append(*r, Finding{check, level, fmt.Sprintf(format, args...), advice})
+}
+
+func grade(warn, fail bool) Level {
+	switch {
+	case fail:
+		return Fail
+	case warn:
+		return Warn
+	}
+	return OK
+}
+
+// Examine checks the node whose file is at path. Limits are those of this
+// process, so it should run as the node does.
+func Examine(ctx context.Context, path string) (r Report) {
+	n, err := config.Inspect(path)
+	admitted := n.ID != netconf.ID{}
+	local := &config.Node{File: n.File, ID: n.ID, Net: n.Net}
+	n.Data, n.PaceMbit = "", 0 // calls save nothing, and do not fail over buffers, which have their own check
+	if err != nil {
+		r.add("config", Fail, "the node will not start until this is mended; docs/operating.md says where each file comes from", "%v", err)
+	} else {
+		r.add("config", OK, "", "%v", n.ID)
+	}
+	if admitted {
+		if err := catchUp(ctx, n, newsWait); err != nil {
+			r.add("certificate", Fail, "enrol the node again, or retire it", "by what the replicas say: %v", err)
+		}
+	}
+	if n.Net != nil {
+		r.add("network", OK, "", "%s, edition %d, fingerprint %s", n.Net.Name, n.Net.Newest().Edition, netconf.Fingerprint(n.Net.ID))
+	}
+	r.secrecy(n.Key, n.SigningKey)
+	if n.ID.Role == netconf.Operator {
+		r.secrecy(filepath.Join(filepath.Dir(path), "issuer.pem"), filepath.Join(filepath.Dir(path), "signing.pem"))
+	}
+	r.expiry(n.TLS.Certificate, time.Now())
+	r.disk(local)
+	if n.ID.Role != netconf.Operator {
+		r.machine(os.DirFS("/"), local)
+	}
+	if admitted {
+		r.peers(ctx, n)
+	} else {
+		r.add("peers", Warn, "mend the config, and run this again", "peers and clock not checked: there is no certificate to call with")
+	}
+	return r
+}
+
+func (r *Report) secrecy(keys ...string) {
+	for _, key := range keys {
+		info, err := os.Stat(key)
+		if err != nil || runtime.GOOS == "windows" {
+			continue // the config's check names a missing key
+		}
+		mode := info.Mode().Perm()
+		r.add("key", grade(mode&0o070 != 0, mode&0o007 != 0),
+			"chmod 600 it; if anyone else may have read it, revoke it", "%s has mode %03o", key, mode)
+	}
+}
+
+// expiry looks at a node's certificate, and at the issuer's after it.
+func (r *Report) expiry(chain [][]byte, now time.Time) {
+	const day = 24 * time.Hour
+	for i, der := range chain {
+		cert, err := x509.ParseCertificate(der)
+		if err != nil {
+			continue
+		}
+		whose, notice, advice := "the node's", 2*day, "run deaddrop operator renew and copy the certificate here; see why your timer did not"
+		if i > 0 {
+			whose, notice, advice = "the issuer's", 30*day, "make a new issuer with deaddrop operator issuer, and renew every node"
+		}
+		if now.Before(cert.NotBefore) {
+			r.add("certificate", Fail, "set this machine's clock", "%s is not valid until %s", whose, cert.NotBefore.Format(time.RFC3339))
+			continue
+		}
+		left := cert.NotAfter.Sub(now)
+		r.add("certificate", grade(left < notice, left < 0), advice, "%s is valid until %s", whose, cert.NotAfter.Format(time.RFC3339))
+	}
+}

@@ -1,0 +1,237 @@
+//go:build linux
+
+package doctor
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/big"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/config"
+	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees when a server changes
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+func id(name string) netconf.ID { return netconftest.Must(netconf.ParseID(name)) }
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// expect demands a finding of that check and level, with the text in it or in its advice.
+func expect(t *testing.T, r Report, check string, level Level, text string) {
+	t.Helper()
+	if !slices.ContainsFunc(r, func(f Finding) bool {
+		return f.Check == check && f.Level == level && (f.Advice == "") == (level == OK) && strings.Contains(f.Found+f.Advice, text)
+	}) {
+		t.Errorf("no %s: %s with %q in\n%s", level, check, text, netconftest.Must(json.MarshalIndent(r, "", " ")))
+	}
+}
+
+func layOut(t *testing.T, binary string) *cluster.Cluster {
+	c, err := cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: 4 * time.Second, Noise: 60})
+	check(t, err)
+	t.Cleanup(c.Stop)
+	return c
+}
+
+func TestRunningNetwork(t *testing.T) {
+	binary, remove, err := cluster.Build()
+	check(t, err)
+	defer remove()
+	c := layOut(t, binary)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	check(t, c.Start(ctx))
+	for _, n := range c.Nodes() {
+		r := Examine(ctx, n.Config())
+		if r.Failed() {
+			t.Errorf("%v: %v", n.ID, r)
+		}
+		expect(t, r, "clock", OK, "+0 ms")
+	}
+	gateway := c.Node(id("gateway0.p1"))
+	expect(t, Examine(ctx, filepath.Join(c.Operators[0].Dir, operator.NodeFile)), "peers", OK, "gateways of position 1: reached 2 of 2")
+
+	// A gateway keeps no edition but its first, so the doctor must ask the replicas.
+	d, err := c.Agree(operator.Terms{From: c.Net.RoundAt(time.Now().Add(time.Hour)), Noise: 120}, time.Now())
+	check(t, err)
+	netconftest.Must(c.Operators[0].Publish(ctx, d, time.Now()))
+	cfg := netconftest.Must(config.Load(gateway.Config()))
+	check(t, catchUp(ctx, cfg, time.Minute))
+	if got := cfg.Net.Newest().Edition; got != d.Edition {
+		t.Errorf("it knows edition %d, want %d", got, d.Edition)
+	}
+
+	// A dead peer fails those that call it, and no others.
+	c.Node(id("worker1.p2")).Kill()
+	r := Examine(ctx, c.Node(id("worker0.p3")).Config())
+	expect(t, r, "peers", Fail, "nothing listens there")
+	expect(t, r, "peers", OK, "workers of position 2: reached 2 of 3")
+	if r := Examine(ctx, gateway.Config()); r.Failed() {
+		t.Errorf("a gateway: %v", r)
+	}
+
+	// Every fault shows in one run, and a missing folder is not made anew.
+	n := c.Node(id("worker1.p2"))
+	n.Route(id("worker0.p2"), c.Node(id("worker2.p2")).Address)
+	check(t, n.Save())
+	check(t, os.RemoveAll(n.Data()))
+	check(t, os.Chmod(filepath.Join(n.Dir, "key.pem"), 0o644))
+	r = Examine(ctx, n.Config())
+	expect(t, r, "config", Fail, "data folder")
+	expect(t, r, "key", Fail, "chmod 600")
+	expect(t, r, "disk", Fail, "mount or create")
+	expect(t, r, "peers", Fail, "another node is at that address")
+	expect(t, r, "peers", OK, "replicas of position 2: reached 3 of 3")
+	if _, err := os.Stat(n.Data()); err == nil {
+		t.Error("the data folder was made anew")
+	}
+}
+
+func TestWrongFiles(t *testing.T) {
+	r := Examine(t.Context(), filepath.Join(t.TempDir(), "node.toml"))
+	expect(t, r, "config", Fail, "no such file")
+	expect(t, r, "peers", Warn, "not checked")
+
+	n, stranger := layOut(t, "").Node(id("worker0.p1")), layOut(t, "").Node(id("worker0.p1"))
+	for _, name := range []string{"cert.pem", "key.pem"} {
+		check(t, os.Rename(filepath.Join(stranger.Dir, name), filepath.Join(n.Dir, name)))
+	}
+	r = Examine(t.Context(), n.Config())
+	expect(t, r, "config", Fail, "another network")
+	expect(t, r, "key", OK, "600")
+	if !r.Failed() || len(netconftest.Must(os.ReadDir(n.Data()))) != 0 {
+		t.Error("it passed, or left a file behind")
+	}
+}
+
+func TestClock(t *testing.T) {
+	for _, tc := range []struct {
+		replicas []time.Duration // how far ahead those are that answer
+		level    Level
+		text     string
+	}{
+		{[]time.Duration{0}, Warn, "not checked"},
+		{[]time.Duration{0, 0, time.Hour}, OK, "+0 ms"},
+		{[]time.Duration{0, 0, time.Hour}, Warn, "apart"},
+		{[]time.Duration{0, time.Hour, time.Hour}, Fail, "NTP"},
+		{[]time.Duration{-time.Hour, -time.Hour}, Fail, "+3"},
+	} {
+		t.Run(fmt.Sprint(tc.replicas), func(t *testing.T) {
+			t.Parallel()
+			c := layOut(t, "")
+			for i, ahead := range tc.replicas {
+				n := netconftest.Must(config.Load(c.Node(id(fmt.Sprintf("replica%d.p1", i))).Config()))
+				mux := rpc.NewMux(1, rpc.Connect(n))
+				mux.Handle("/time", 0, func(context.Context, rpc.Request) ([]byte, error) {
+					return json.Marshal(clerk.Pulse{UnixNano: time.Now().Add(ahead).UnixNano()})
+				}, rpc.Group{Position: 1, Role: netconf.Gateway})
+				go rpc.Serve(t.Context(), netconftest.Must(net.Listen("tcp", n.Listen)), n, mux, slog.New(slog.DiscardHandler))
+			}
+			expect(t, Examine(t.Context(), c.Node(id("gateway0.p1")).Config()), "clock", tc.level, tc.text)
+		})
+	}
+}
+
+func TestCalled(t *testing.T) {
+	net, _ := netconftest.Found()
+	for name, want := range map[string]string{
+		"gateway0.p1":  "replica1 worker1",
+		"operator0.p1": "replica1 worker1 gateway1",
+		"replica0.p1":  "replica1 worker1 replica2 replica3",
+		"replica0.p2":  "replica1 replica2 replica3",
+		"worker0.p1":   "replica1 worker1 worker2 worker3",
+		"worker0.p2":   "worker1 replica2 worker2 worker3",
+		"worker0.p3":   "worker2 replica3 worker3",
+	} {
+		var got []string
+		for _, ids := range called(&config.Node{ID: id(name), Net: net}) {
+			got = append(got, fmt.Sprint(ids[0].Role, ids[0].Position))
+		}
+		if strings.Join(got, " ") != want {
+			t.Errorf("%s calls %v, want %s", name, got, want)
+		}
+	}
+}
+
+func TestJudgements(t *testing.T) {
+	const day, heading = 24 * time.Hour, "Filename Type Size Used Priority\n"
+	now := time.Now()
+	cert := func(from, until time.Duration) []byte {
+		public, key, _ := ed25519.GenerateKey(nil)
+		c := &x509.Certificate{SerialNumber: big.NewInt(1), NotBefore: now.Add(from), NotAfter: now.Add(until)}
+		return netconftest.Must(x509.CreateCertificate(nil, c, c, public, key))
+	}
+	root := func(pairs ...string) fstest.MapFS {
+		files := fstest.MapFS{}
+		for pair := range slices.Chunk(pairs, 2) {
+			files[pair[0]] = &fstest.MapFile{Data: []byte(pair[1] + "\n")}
+		}
+		return files
+	}
+	swapping := func(limit string) fstest.MapFS {
+		return root("proc/swaps", heading+"/swap file 1 0 -2", "proc/self/cgroup", "0::/a/b", "sys/fs/cgroup/a/memory.swap.max", limit)
+	}
+	dumps := func(pattern string) fstest.MapFS { return root("proc/sys/kernel/core_pattern", pattern) }
+	kernel := root("proc/sys/net/core/rmem_max", "16777216", "proc/sys/net/core/wmem_max", "212992", "proc/sys/net/ipv4/tcp_congestion_control", "cubic")
+	net, _ := netconftest.Found(func(d *netconf.Description) { d.Capacity = 15000 })
+	gateway := &config.Node{ID: id("gateway0.p1"), Net: net}
+
+	for _, tc := range []struct {
+		run   func(*Report)
+		check string
+		level Level
+		text  string
+	}{
+		{func(r *Report) { r.expiry([][]byte{cert(-day, 6*day)}, now) }, "certificate", OK, "node's"},
+		{func(r *Report) { r.expiry([][]byte{cert(-day, day)}, now) }, "certificate", Warn, "renew"},
+		{func(r *Report) { r.expiry([][]byte{cert(-2*day, -day)}, now) }, "certificate", Fail, "renew"},
+		{func(r *Report) { r.expiry([][]byte{cert(day, 6*day)}, now) }, "certificate", Fail, "clock"},
+		{func(r *Report) { r.expiry([][]byte{cert(-day, 6*day), cert(-day, 20*day)}, now) }, "certificate", Warn, "new issuer"},
+		{func(r *Report) { r.room(1<<30, 1<<30, 2<<30) }, "disk", OK, "1024 MiB free"},
+		{func(r *Report) { r.room(1<<30, 0, 2<<30) }, "disk", Warn, "enlarge"},
+		{func(r *Report) { r.room(1<<20, 4<<30, 2<<30) }, "disk", Fail, "enlarge"},
+		{func(r *Report) { r.files(20000, gateway) }, "files", OK, "20000"},
+		{func(r *Report) { r.files(4096, gateway) }, "files", Warn, "add gateways"},
+		{func(r *Report) { r.files(256, gateway) }, "files", Fail, "LimitNOFILE"},
+		{func(r *Report) { r.processor(true, true) }, "processor", OK, "IFMA"},
+		{func(r *Report) { r.processor(true, false) }, "processor", Warn, "AVX2 but"},
+		{func(r *Report) { r.processor(false, false) }, "processor", Warn, "slowest"},
+		{func(r *Report) { r.swap(root("proc/swaps", heading)) }, "swap", OK, "none"},
+		{func(r *Report) { r.swap(swapping("0")) }, "swap", OK, "control group"},
+		{func(r *Report) { r.swap(swapping("max")) }, "swap", Warn, "swapped out"},
+		{func(r *Report) { r.swap(root()) }, "swap", Warn, "not checked"},
+		{func(r *Report) { r.coreDumps(dumps("core")) }, "core dumps", OK, ""},
+		{func(r *Report) { r.coreDumps(dumps("|/bin/false")) }, "core dumps", OK, ""},
+		{func(r *Report) { r.coreDumps(dumps("|/usr/share/apport/apport %p")) }, "core dumps", Warn, "apport"},
+		{func(r *Report) { r.longLinks(kernel, 1000) }, "kernel", OK, "rmem_max"},
+		{func(r *Report) { r.longLinks(kernel, 1000) }, "kernel", Fail, "wmem_max=15625000"},
+		{func(r *Report) { r.longLinks(kernel, 1000) }, "kernel", Warn, "=bbr"},
+		{func(r *Report) { r.longLinks(kernel, 1000) }, "kernel", Warn, "idle not checked"},
+	} {
+		var r Report
+		tc.run(&r)
+		expect(t, r, tc.check, tc.level, tc.text)
+	}
+}

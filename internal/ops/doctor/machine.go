@@ -1,0 +1,213 @@
+package doctor
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/cpu"
+
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/entry/intake"
+)
+
+const (
+	leastRoom  = 64 << 20
+	ledgerRoom = 2 << 30               // etcd's quota, and as much for a copy of it
+	slowSync   = 50 * time.Millisecond // a ledger's leader steps down over this
+)
+
+func (r *Report) disk(n *config.Node) {
+	if n.Data == "" {
+		return
+	}
+	took, err := timeSync(durable.Dir(n.Data))
+	if err != nil {
+		r.add("disk", Fail, "mount or create the data folder, and let the node's user write to it", "%v", err)
+		return
+	}
+	r.add("disk", grade(took > slowSync, false), "rounds wait for several syncs; use a local SSD, or move other work off this one",
+		"a sync takes %v", took.Round(10*time.Microsecond))
+	free, inMemory, err := space(n.Data)
+	if err != nil {
+		r.add("disk", Warn, "see to it that the disk has room", "room not checked: %v", err)
+		return
+	}
+	if inMemory {
+		r.add("disk", Warn, "put it on a disk, or a power cut loses what the node has promised to keep", "%s is in memory", n.Data)
+	}
+	r.room(free, used(os.DirFS(n.Data)), roomFor(n))
+}
+
+func (r *Report) room(free, used, need int64) {
+	r.add("disk", grade(free+used < need, free < leastRoom), "free some space or enlarge the disk: a full one costs rounds",
+		"%d MiB free; the node has %d MiB, and may grow to about %d", free>>20, used>>20, need>>20)
+}
+
+// timeSync is the median of a few small durable writes.
+func timeSync(folder durable.Folder) (time.Duration, error) {
+	name := fmt.Sprint("doctor.", os.Getpid())
+	if err := folder.Write(name, nil); err != nil {
+		return 0, err
+	}
+	var times [5]time.Duration
+	var err error
+	for i := range times {
+		start := time.Now()
+		err = cmp.Or(err, folder.Append(name, make([]byte, 4096)))
+		times[i] = time.Since(start)
+	}
+	slices.Sort(times[:])
+	return times[len(times)/2], errors.Join(err, folder.Remove(name))
+}
+
+func used(folder fs.FS) (bytes int64) {
+	fs.WalkDir(folder, ".", func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil { // files come and go under a running node
+			if info, err := entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return nil
+	})
+	return bytes
+}
+
+// roomFor estimates a node's data with the network full. A worker of position 1
+// has boards, and its share of two copies of the onions and of the kept replies.
+func roomFor(n *config.Node) int64 {
+	switch {
+	case n.ID.Role == netconf.Replica:
+		return ledgerRoom
+	case n.ID.Role == netconf.Gateway:
+		return cmp.Or(int64(n.BoardMiB)<<20, board.DefaultRoom) + 2*onion.BoxSize*int64(n.Net.Current().Capacity)
+	case n.ID.Role == netconf.Worker && n.ID.Position == 1:
+		e := n.Net.Current()
+		each := int64(2*onion.Size + (netconf.Retention+2)*intake.RowSize)
+		return cmp.Or(int64(n.BoardMiB)<<20, board.DefaultRoom) + 2*each*int64(e.Capacity)/int64(len(e.Serving(1, netconf.Worker)))
+	}
+	return leastRoom
+}
+
+// machine checks the processor and the kernel, whose /proc and /sys are under root.
+func (r *Report) machine(root fs.FS, n *config.Node) {
+	if n.ID.Role == netconf.Worker || n.ID.Role == "" {
+		x := cpu.X86
+		r.processor(x.HasAVX2 && x.HasFMA, x.HasAVX512F && x.HasAVX512DQ && x.HasAVX512IFMA)
+	}
+	if runtime.GOOS != "linux" {
+		r.add("kernel", Warn, "run servers on Linux", "file limit, swap and core dumps not checked on %s", runtime.GOOS)
+		return
+	}
+	r.files(fileLimit(), n)
+	r.swap(root)
+	r.coreDumps(root)
+	if n.PaceMbit > 0 {
+		r.longLinks(root, int(n.PaceMbit))
+	}
+}
+
+func (r *Report) processor(avx2, ifma bool) {
+	level, path := Warn, "neither AVX2 nor AVX-512 IFMA: the slowest path, not measured at full size"
+	if avx2 && ifma {
+		level, path = OK, "AVX-512 IFMA"
+	} else if avx2 {
+		path = "AVX2 but no AVX-512 IFMA: a round takes about half as much CPU again"
+	}
+	r.add("processor", level, "allow more cores, or use Ice Lake, Zen 4 or later; see docs/performance.md", "%d cores, %s", runtime.GOMAXPROCS(0), path)
+}
+
+func (r *Report) files(limit int, n *config.Node) {
+	const least = 1024
+	need := least
+	if n.ID.Role != "" {
+		need += 16 * len(slices.Concat(called(n)...)) // a pool of connections for each
+	}
+	advice := "raise the hard limit (LimitNOFILE in the unit)"
+	if n.ID.Role == netconf.Gateway {
+		e := n.Net.Current()
+		need += e.Capacity / len(e.Serving(1, netconf.Gateway))
+		advice += ", or add gateways: each client takes a file"
+	}
+	r.add("files", grade(limit < need, limit < least), advice, "the limit is %d open files; with the network full it wants %d", limit, need)
+}
+
+func read(root fs.FS, name string) (string, error) {
+	text, err := fs.ReadFile(root, name)
+	return strings.TrimSpace(string(text)), err
+}
+
+func (r *Report) swap(root fs.FS) {
+	const advice = "a round's secret could reach the disk; turn swap off, or run under the unit of deploy/systemd (MemorySwapMax=0)"
+	swaps, err := read(root, "proc/swaps")
+	switch {
+	case err != nil:
+		r.add("swap", Warn, advice, "not checked: %v", err)
+	case !strings.Contains(swaps, "\n"): // only the heading
+		r.add("swap", OK, "", "there is none")
+	case deniedSwap(root):
+		r.add("swap", OK, "", "this control group may use none")
+	default:
+		r.add("swap", Warn, advice, "this process can be swapped out")
+	}
+}
+
+func deniedSwap(root fs.FS) bool {
+	groups, _ := read(root, "proc/self/cgroup")
+	_, group, found := strings.Cut("\n"+groups, "\n0::/")
+	for group = path.Clean("/" + group); found; group, found = path.Dir(group), group != "/" {
+		if limit, _ := read(root, path.Join("sys/fs/cgroup", group, "memory.swap.max")); limit == "0" {
+			return true
+		}
+	}
+	return false
+}
+
+// coreDumps looks for the one case that a node's own limit of zero does not cover.
+func (r *Report) coreDumps(root fs.FS) {
+	const advice = "a crash could write a round's secret to disk; set kernel.core_pattern as deploy/systemd/60-deaddrop.conf does"
+	pattern, err := read(root, "proc/sys/kernel/core_pattern")
+	switch {
+	case err != nil:
+		r.add("core dumps", Warn, advice, "not checked: %v", err)
+	case strings.IndexAny(pattern, "|@") == 0 && !strings.HasSuffix(pattern, "/false"):
+		r.add("core dumps", Warn, advice, "the kernel hands them to %q, whatever a process's limit", pattern[1:])
+	default:
+		r.add("core dumps", OK, "", "a node turns its own off")
+	}
+}
+
+// longLinks checks the settings of docs/performance.md. Without the buffers a node cannot listen.
+func (r *Report) longLinks(root fs.FS, mbit int) {
+	buffer := int(min(int64(mbit)*1e6/8, 1<<31-1) / 8)
+	for _, s := range [][2]string{
+		{"net.core.rmem_max", strconv.Itoa(buffer)}, {"net.core.wmem_max", strconv.Itoa(buffer)},
+		{"net.ipv4.tcp_congestion_control", "bbr"}, {"net.ipv4.tcp_slow_start_after_idle", "0"},
+	} {
+		name, want := s[0], s[1]
+		advice := fmt.Sprintf("pace_mbit = %d wants sysctl %s=%s; see deploy/systemd/60-deaddrop.conf", mbit, name, want)
+		have, err := read(root, "proc/sys/"+strings.ReplaceAll(name, ".", "/"))
+		if err != nil {
+			r.add("kernel", Warn, advice, "%s not checked: %v", name, err)
+			continue
+		}
+		level := grade(have != want, false)
+		if strings.HasSuffix(name, "mem_max") {
+			size, _ := strconv.Atoi(have)
+			level = grade(false, size < buffer)
+		}
+		r.add("kernel", level, advice, "%s is %s", name, have)
+	}
+}

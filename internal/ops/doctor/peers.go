@@ -1,0 +1,185 @@
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/config/configsync"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+const (
+	newsWait  = 2 * time.Second
+	patience  = 10 * time.Second
+	clockWarn = 250 * time.Millisecond
+	clockFail = 2 * time.Second
+)
+
+// catchUp learns the newest edition and revocations, as the node does when it
+// starts, or a gateway's first description would have it call peers long gone.
+// It reports whether the node's certificate still holds.
+func catchUp(ctx context.Context, n *config.Node, wait time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	follower := configsync.Follow(n, slog.New(slog.DiscardHandler))
+	go func() {
+		follower.CatchUp(ctx)
+		cancel()
+	}()
+	follower.Run(ctx)
+	n.Behind.Store(false) // with the replicas down, the other peers are still worth a call
+	return n.CheckCertificate()
+}
+
+// called lists, by position and role, the other nodes that a node calls.
+func called(n *config.Node) (groups [][]netconf.ID) {
+	self, p := n.ID, n.ID.Position
+	for q := 1; q <= onion.Positions; q++ {
+		workers := q == p && (self.Role != netconf.Replica || p == 1)
+		if self.Role == netconf.Worker { // batches come from before, replies from after, and boards from the last
+			workers = p == 1 || q >= p-1
+		}
+		for _, g := range []struct {
+			role  netconf.Role
+			calls bool
+		}{
+			{netconf.Replica, q == p || self.Role == netconf.Replica},
+			{netconf.Worker, workers},
+			{netconf.Gateway, q == p && self.Role == netconf.Operator},
+		} {
+			ids := slices.DeleteFunc(n.Net.All(q, g.role), func(id netconf.ID) bool { return id == self })
+			if g.calls && len(ids) > 0 {
+				groups = append(groups, ids)
+			}
+		}
+	}
+	return groups
+}
+
+// peers makes all its calls at once, so that dead peers cost one wait in all.
+func (r *Report) peers(ctx context.Context, n *config.Node) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	client, groups := rpc.Connect(n), called(n)
+	var wg sync.WaitGroup
+	var offsets []time.Duration
+	wg.Go(func() { offsets = readClocks(ctx, client, n) })
+	errs := make([][]error, len(groups))
+	for i, ids := range groups {
+		errs[i] = make([]error, len(ids))
+		for k, id := range ids {
+			wg.Go(func() { errs[i][k] = reach(ctx, client, n, id) })
+		}
+	}
+	wg.Wait()
+	r.clock(offsets)
+	for i, ids := range groups {
+		answered := len(ids)
+		for k, err := range errs[i] {
+			if err != nil {
+				answered--
+				listed, _ := n.Net.Node(ids[k])
+				r.add("peers", grade(true, !listed.Drained), remedy(err), "%v: %v", ids[k], err)
+			}
+		}
+		if answered > 0 {
+			r.add("peers", OK, "", "%ss of position %d: reached %d of %d", ids[0].Role, ids[0].Position, answered, len(ids))
+		}
+	}
+}
+
+// reach succeeds if the peer proves who it is and admits this node.
+func reach(ctx context.Context, client *rpc.Client, n *config.Node, to netconf.ID) error {
+	listed, _ := n.Net.Node(to)
+	if to.Role == netconf.Gateway { // it speaks no HTTP
+		return hangUp(rpc.Dial(ctx, n, to, cmp.Or(n.Routes[to.String()], listed.Address)))
+	}
+	// Any status will do: it comes only after both certificates were accepted.
+	_, err := client.Do(ctx, rpc.Call{To: to, Path: "/echo"})
+	if _, answered := errors.AsType[rpc.Status](err); err != nil && !answered {
+		return errors.Unwrap(err)
+	}
+	if n.ID.Role == netconf.Replica && to.Role == netconf.Replica && to.Position == n.ID.Position {
+		if err := hangUp(rpc.Dial(ctx, n, to, listed.Ledger)); err != nil {
+			return fmt.Errorf("its ledger: %w", err)
+		}
+	}
+	return nil
+}
+
+func hangUp(conn net.Conn, err error) error {
+	if err == nil {
+		conn.Close()
+	}
+	return err
+}
+
+func remedy(err error) string {
+	if _, ok := errors.AsType[*net.DNSError](err); ok {
+		return "check this machine's DNS, or give the peer's address under [routes]"
+	}
+	switch text := err.Error(); { // crypto/tls and each system's sockets have no common types
+	case strings.Contains(text, "refused"):
+		return "nothing listens there: start that node, or check its listen setting and the firewall"
+	case strings.Contains(text, "remote error"), strings.Contains(text, "reset"), strings.Contains(text, "broken pipe"):
+		return "it turned this node away: check that it has the newest edition, and that this node's key is not revoked"
+	case strings.Contains(text, "certificate"), strings.Contains(text, "tls:"):
+		return "another node is at that address, or its certificate is expired or revoked: run doctor there"
+	}
+	return "check that its machine is up, and the firewalls and routes between; [routes] can give another address"
+}
+
+// readClocks returns how far this machine is ahead of each replica that answers.
+// Each figure is the least that the answer proves, so a slow one raises no alarm.
+func readClocks(ctx context.Context, client *rpc.Client, n *config.Node) (offsets []time.Duration) {
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, id := range n.Net.All(n.ID.Position, netconf.Replica) {
+		wg.Go(func() {
+			var offset time.Duration
+			for i := 0; i < 2 && id != n.ID; i++ { // the first call has a handshake in it
+				var pulse clerk.Pulse
+				sent := time.Now()
+				b, err := client.Do(ctx, rpc.Call{To: id, Path: "/time", Limit: 1024})
+				if err != nil || json.Unmarshal(b, &pulse) != nil {
+					return
+				}
+				theirs := time.Unix(0, pulse.UnixNano)
+				offset = min(max(0, sent.Sub(theirs)), time.Since(theirs))
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			offsets = append(offsets, offset)
+		})
+	}
+	wg.Wait()
+	return offsets
+}
+
+func (r *Report) clock(offsets []time.Duration) {
+	if len(offsets) < 2 {
+		r.add("clock", Warn, "run this again when two replicas are up", "not checked: it takes two replicas' clocks")
+		return
+	}
+	slices.Sort(offsets)
+	ahead := offsets[1] // of the latest time that two have reached, which rounds follow
+	r.add("clock", grade(ahead.Abs() > clockWarn, ahead.Abs() > clockFail), "keep this machine's time with NTP (chrony or systemd-timesyncd)",
+		"%+d ms from the position's time", ahead.Milliseconds())
+	if apart := offsets[len(offsets)-1] - offsets[0]; apart > clockWarn {
+		r.add("clock", Warn, "run doctor on each replica, and mend the wrong clock before a second goes wrong",
+			"the replicas' clocks are %v apart", apart.Round(time.Millisecond))
+	}
+}

@@ -1,0 +1,109 @@
+package operator
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+func replace(path string, data []byte) error {
+	return durable.Dir(filepath.Dir(path)).Write(filepath.Base(path), data)
+}
+
+func taken(path string, err error) error {
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists, and is never overwritten; name another path", path)
+	}
+	return err
+}
+
+// create syncs a file that must not exist.
+func create(path string, data []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return taken(path, err)
+	}
+	if err = errors.Join(f.Close(), replace(path, data)); err != nil {
+		os.Remove(path)
+	}
+	return err
+}
+
+// fresh fills a folder that must not exist, or leaves none.
+func fresh(dir string, fill func() error) error {
+	if err := errors.Join(os.MkdirAll(filepath.Dir(filepath.Clean(dir)), 0o700), os.Mkdir(dir, 0o700)); err != nil {
+		return taken(dir, err)
+	}
+	err := fill()
+	if err != nil {
+		os.RemoveAll(dir)
+	}
+	return err
+}
+
+// decode parses a file of bounded size, and makes the parser's error safe to print.
+func decode(path string, parse func(text []byte) error) error {
+	text, err := netconf.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := parse(text); err != nil {
+		return fmt.Errorf("%s: %s", path, plain(err.Error())) // the parser quotes the file
+	}
+	return nil
+}
+
+// decodeOwn reads a TOML file from the operator's own folder.
+func decodeOwn(path string, v any) error {
+	return decode(path, func(text []byte) error { return netconf.DecodeTOML(text, v) })
+}
+
+func unprintable(r rune) bool { return r < ' ' || r > '~' }
+
+// plain makes text one short line that cannot command a terminal.
+func plain(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unprintable(r) {
+			return '?'
+		}
+		return r
+	}, text[:min(len(text), 300)])
+}
+
+func keyPEM(key ed25519.PrivateKey) []byte {
+	der, _ := x509.MarshalPKCS8PrivateKey(key) // it fails only for other kinds of key
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
+}
+
+func readCert(path string) (*x509.Certificate, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if block, _ := pem.Decode(text); block != nil {
+		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
+			return cert, nil
+		}
+	}
+	return nil, fmt.Errorf("%s holds no certificate; restore it from the folder's backup", path)
+}
+
+// list gives the paths in one of the operator's folders, but for what a crash left of a write.
+func (o *Operator) list(dir, ending string) (paths []string, err error) {
+	entries, err := os.ReadDir(o.path(dir))
+	for _, e := range entries {
+		if strings.HasSuffix(e.Name(), ending) {
+			paths = append(paths, o.path(dir, e.Name()))
+		}
+	}
+	return paths, err
+}

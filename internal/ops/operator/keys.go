@@ -1,0 +1,243 @@
+package operator
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
+)
+
+// Root reads the root key, from wherever it is kept.
+func (o *Operator) Root() (*netconf.Authority, error) {
+	own, err := o.Part()
+	if err != nil {
+		return nil, err
+	}
+	key, err := os.ReadFile(o.RootKey)
+	if err != nil {
+		return nil, fmt.Errorf("this needs the root key: %w; plug its disk in, or name it with --root", err)
+	}
+	pair, err := tls.X509KeyPair(config.CertPEM(own.CA), key)
+	private, ok := pair.PrivateKey.(ed25519.PrivateKey)
+	if err != nil || !ok {
+		return nil, fmt.Errorf("%s is not the root key of this folder; name the right one with --root", o.RootKey)
+	}
+	return &netconf.Authority{Position: o.Position, Cert: pair.Leaf, Key: private}, nil
+}
+
+// Issuer reads the key that certifies nodes.
+func (o *Operator) Issuer() (*netconf.Issuer, error) {
+	pair, err := tls.LoadX509KeyPair(o.path(issuerFile), o.path(issuerFile))
+	private, ok := pair.PrivateKey.(ed25519.PrivateKey)
+	if err != nil || !ok {
+		return nil, fmt.Errorf("%s is missing or damaged; restore it from the folder's backup", o.path(issuerFile))
+	}
+	return &netconf.Issuer{Position: o.Position, Cert: pair.Leaf, Key: private}, nil
+}
+
+func (o *Operator) delegate(root *netconf.Authority, now time.Time) error {
+	issuer, err := root.Delegate(now, netconf.IssuerLife)
+	if err != nil {
+		return err
+	}
+	return o.write(issuerFile, append(config.CertPEM(issuer.Cert.Raw), keyPEM(issuer.Key)...))
+}
+
+// NewIssuer replaces the issuer. What the old one certified holds until it expires,
+// or until RevokeIssuers.
+func (o *Operator) NewIssuer(now time.Time) error {
+	root, err := o.Root()
+	if err != nil {
+		return err
+	}
+	old, err := o.Issuer()
+	if err != nil {
+		return err
+	}
+	if err := replace(o.path(retiredDir, fmt.Sprintf("issuer.%x.pem", netconf.KeyHash(old.Cert)[:8])), config.CertPEM(old.Cert.Raw)); err != nil {
+		return err
+	}
+	return o.delegate(root, now)
+}
+
+// NewSigningKey puts a new key for announcements into the operator's part. The
+// replicas need SigningFile before an edition with that part is published.
+func (o *Operator) NewSigningKey() error {
+	return o.Edit(func(p *Part) error {
+		keys, err := o.signingKeys()
+		if err != nil {
+			return err
+		}
+		public, key, _ := ed25519.GenerateKey(nil)
+		p.SigningKey = netconf.Bytes(public)
+		return o.write(SigningFile, append(keys, keyPEM(key)...))
+	})
+}
+
+func (o *Operator) signingKeys() ([]byte, error) {
+	text, err := os.ReadFile(o.path(SigningFile))
+	if err != nil {
+		err = fmt.Errorf("%w; restore it from a replica, or from the folder's backup", err)
+	}
+	return text, err
+}
+
+func (o *Operator) self() netconf.ID { return netconf.ID{Position: o.Position, Role: netconf.Operator} }
+
+// withKeys names the files that every node's folder has.
+func withKeys(f config.File) config.File {
+	f.Network, f.Cert, f.Key = NetworkFile, CertFile, keyFile
+	return f
+}
+
+// Cert is the path of a node's newest certificate, which it needs as its CertFile.
+func (o *Operator) Cert(id netconf.ID) string { return o.path(certsDir, id.String()+".pem") }
+
+// Enrol makes a folder with all that a node needs, and returns the node's file.
+// If f names no data folder, an empty one is made inside. An operator from
+// operator1 on gets a folder from which to look at nodes.
+func (o *Operator) Enrol(id netconf.ID, dir string, f config.File, now time.Time, life time.Duration) (config.File, error) {
+	n, err := o.Network()
+	if err != nil {
+		return f, err
+	}
+	if !o.lists(n, id) {
+		return f, fmt.Errorf("%v is not one of your nodes in edition %d; add it, and publish the edition that lists it", id, n.Newest().Edition)
+	}
+	// Two live keys under one name would leave one that nobody could revoke.
+	if _, err := os.Stat(o.Cert(id)); !errors.Is(err, fs.ErrNotExist) {
+		return f, fmt.Errorf("%v is already enrolled; to give it a new key, revoke it first", id)
+	}
+	f = withKeys(f)
+	err = fresh(dir, func() error {
+		if err := o.furnishRole(id.Role, dir, &f); err != nil {
+			return err
+		}
+		chain, err := o.issue(id, dir, now, life)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(replace(filepath.Join(dir, NetworkFile), n.Text()), writeNodeFile(dir, f)); err != nil {
+			return err
+		}
+		return create(o.Cert(id), chain)
+	})
+	return f, err
+}
+
+// Unenrolled lists the nodes of the newest edition that have no key.
+func (o *Operator) Unenrolled() (ids []netconf.ID, err error) {
+	n, err := o.Network()
+	if err != nil {
+		return nil, err
+	}
+	for _, role := range roles {
+		for _, id := range n.Newest().Serving(o.Position, role) {
+			if _, err := os.Stat(o.Cert(id)); err != nil {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids, nil
+}
+
+func (o *Operator) lists(n *netconf.Network, id netconf.ID) bool {
+	_, listed := n.Node(id)
+	return id.Position == o.Position && id != o.self() && (listed || id.Role == netconf.Operator)
+}
+
+func (o *Operator) furnishRole(role netconf.Role, dir string, f *config.File) error {
+	if f.Data == "" && role != netconf.Operator {
+		f.Data = "data"
+		if err := os.Mkdir(filepath.Join(dir, f.Data), 0o700); err != nil {
+			return err
+		}
+	}
+	if role != netconf.Replica {
+		return nil
+	}
+	keys, err := o.signingKeys()
+	if err != nil {
+		return err
+	}
+	f.SigningKey = SigningFile
+	return replace(filepath.Join(dir, SigningFile), keys)
+}
+
+func writeNodeFile(dir string, f config.File) error {
+	text, err := toml.Marshal(f)
+	if err != nil {
+		return err
+	}
+	return replace(filepath.Join(dir, NodeFile), text)
+}
+
+// issue writes a new key and its certificate into a folder, and returns the latter.
+func (o *Operator) issue(id netconf.ID, dir string, now time.Time, life time.Duration) ([]byte, error) {
+	issuer, err := o.Issuer()
+	if err != nil {
+		return nil, err
+	}
+	cert, err := issuer.Issue(id, now, life)
+	if err != nil {
+		return nil, err
+	}
+	chain := config.CertPEM(cert.Certificate...)
+	return chain, errors.Join(replace(filepath.Join(dir, keyFile), keyPEM(cert.PrivateKey.(ed25519.PrivateKey))), replace(filepath.Join(dir, CertFile), chain))
+}
+
+// A Renewal is a certificate to copy to its node.
+type Renewal struct {
+	Node    netconf.ID `json:"node"`
+	File    string     `json:"file"`
+	Expires time.Time  `json:"expires"`
+}
+
+// Renew certifies again the key of each node that is enrolled and still listed. The
+// operator's own key has nowhere to travel, so it gets a new one.
+func (o *Operator) Renew(now time.Time, life time.Duration) (renewed []Renewal, err error) {
+	n, err := o.Network()
+	if err != nil {
+		return nil, err
+	}
+	issuer, err := o.Issuer()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := o.issue(o.self(), o.Dir, now, life); err != nil {
+		return nil, err
+	}
+	paths, err := o.list(certsDir, ".pem")
+	for _, path := range paths {
+		old, err := readCert(path)
+		if err != nil {
+			return renewed, err
+		}
+		id, _ := netconf.Named(old)
+		if path != o.Cert(id) {
+			return renewed, fmt.Errorf("%s is not that node's certificate; restore it from the folder's backup", path)
+		} else if !o.lists(n, id) {
+			continue
+		}
+		chain, err := issuer.Renew(old, now, life)
+		if err == nil {
+			err = replace(path, config.CertPEM(chain...))
+		}
+		if err != nil {
+			return renewed, err
+		}
+		cert, _ := x509.ParseCertificate(chain[0]) // it was just made
+		renewed = append(renewed, Renewal{id, path, cert.NotAfter})
+	}
+	return renewed, err
+}

@@ -1,0 +1,145 @@
+// Package operator is one organisation's side of a network: its keys, its list of
+// machines, and its say in the description that all three sign.
+//
+// It trusts nothing that the other two send. Only a part and a draft, both public,
+// ever go to them. It makes state in Init alone, and never replaces a key that it
+// finds. One folder takes one command at a time.
+package operator
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/noise"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+// The files of an operator's folder. A node's folder uses the same names.
+const (
+	PartFile    = "part.toml"    // public: the position as this operator wants it
+	NetworkFile = "network.toml" // public: the newest description that it accepted
+	NodeFile    = "node.toml"    // with CertFile and keyFile, how it calls its own nodes
+	CertFile    = "cert.pem"
+	SigningFile = "signing.pem" // secret: the keys for announcements, newest last
+
+	keyFile      = "key.pem"
+	settingsFile = "operator.toml"
+	issuerFile   = "issuer.pem" // secret: the issuer's certificate and key
+	signedDir    = "signed"     // every draft that it has signed
+	certsDir     = "certs"      // the one live certificate of each node
+	retiredDir   = "retired"    // the certificates of earlier issuers that are not revoked
+	revokedDir   = "revoked"    // every revocation, as it is published
+)
+
+// Settings are what only this operator decides.
+type Settings struct {
+	Position int    `toml:"position"`
+	Floor    int    `toml:"floor"`    // the least noise that it signs
+	RootKey  string `toml:"root_key"` // where the root key is, while it is needed
+}
+
+func (s Settings) check() error {
+	if s.Position < 1 || s.Position > onion.Positions {
+		return fmt.Errorf("position must be between 1 and %d", onion.Positions)
+	}
+	if _, err := noise.ForMean(s.Floor); err != nil {
+		return fmt.Errorf("floor: %w", err)
+	}
+	return nil
+}
+
+// An Operator is an organisation's folder.
+type Operator struct {
+	Dir string
+	Settings
+}
+
+// Init makes a folder, and a root key at a path outside it. Neither may exist.
+func Init(dir string, s Settings, now time.Time) (o *Operator, err error) {
+	if err := s.check(); err != nil {
+		return nil, err
+	}
+	if dir, err = filepath.Abs(dir); err != nil {
+		return nil, err
+	}
+	if s.RootKey, err = filepath.Abs(s.RootKey); err != nil {
+		return nil, err
+	}
+	if inside, _ := filepath.Rel(dir, s.RootKey); filepath.IsLocal(inside) {
+		return nil, errors.New("the root key must be outside the operator's folder, on a disk that you can take away")
+	}
+	root, err := netconf.NewAuthority(s.Position, now)
+	if err != nil {
+		return nil, err
+	}
+	o = &Operator{dir, s}
+	err = fresh(dir, func() error {
+		if err := o.furnish(root, now); err != nil {
+			return err
+		}
+		return create(s.RootKey, keyPEM(root.Key))
+	})
+	return o, err
+}
+
+func (o *Operator) furnish(root *netconf.Authority, now time.Time) error {
+	public, signing, _ := ed25519.GenerateKey(nil)
+	settings, err := toml.Marshal(o.Settings)
+	for _, name := range []string{signedDir, certsDir, retiredDir, revokedDir} {
+		err = errors.Join(err, os.Mkdir(o.path(name), 0o700))
+	}
+	return errors.Join(err,
+		o.delegate(root, now),
+		o.write(SigningFile, keyPEM(signing)),
+		o.writePart(Part{o.Position, netconf.Position{CA: root.Cert.Raw, SigningKey: netconf.Bytes(public)}}),
+		o.write(settingsFile, settings))
+}
+
+// Open reads the settings of a folder that Init made. Each key is read only by the
+// step that needs it, so a copy of the folder without keys is enough to sign in.
+func Open(dir string) (*Operator, error) {
+	o := &Operator{Dir: dir}
+	err := decodeOwn(o.path(settingsFile), &o.Settings)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is no operator's folder; name yours with --dir, or restore it from its backup", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := o.check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", o.path(settingsFile), err)
+	}
+	for _, name := range []string{PartFile, signedDir, certsDir, retiredDir, revokedDir} {
+		if _, err := os.Stat(o.path(name)); err != nil {
+			return nil, fmt.Errorf("%w; restore it from the folder's backup", err)
+		}
+	}
+	return o, nil
+}
+
+// ErrNoNetwork means that the operator has accepted no description yet.
+var ErrNoNetwork = errors.New("no description is accepted yet; when all three have signed one, run deaddrop operator accept")
+
+// Network is the newest description that the operator has accepted.
+func (o *Operator) Network() (*netconf.Network, error) {
+	n, err := netconf.Load(o.path(NetworkFile))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return n, err
+	}
+	// Without its description, a signer would take any draft for the first.
+	if _, joined := os.Stat(o.path(NodeFile)); joined == nil {
+		return nil, fmt.Errorf("%w; copy the newest one back from a node or another operator", err)
+	}
+	return nil, ErrNoNetwork
+}
+
+func (o *Operator) path(names ...string) string { return filepath.Join(o.Dir, filepath.Join(names...)) }
+
+func (o *Operator) write(name string, data []byte) error { return replace(o.path(name), data) }

@@ -1,0 +1,147 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/config/configsync"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// Publish hands an edition that all three signed to the operator's replicas, from
+// which every node and client learns it, and then accepts it. It refuses one that
+// comes too late: nodes that had planned its first rounds otherwise would lose them.
+func (o *Operator) Publish(ctx context.Context, d netconf.Description, now time.Time) (*netconf.Network, error) {
+	n, err := o.acceptable(d)
+	if err != nil {
+		return nil, err
+	}
+	if len(d.Earlier) == 0 {
+		return nil, errors.New("a first edition has no servers to go to; use deaddrop operator accept")
+	}
+	if d.From < n.RoundAt(now)+netconf.Notice {
+		return nil, fmt.Errorf("it is too late: edition %d had to be published before %s; draft it again or, if deaddrop status shows that another operator has published it, accept it",
+			d.Edition, stamp(Describe(d).PublishBy))
+	}
+	if err := o.tell(ctx, n.Text(), now); err != nil {
+		return nil, err
+	}
+	return o.Accept(d, now)
+}
+
+// tell sends a description, if there is one, and every revocation in force.
+func (o *Operator) tell(ctx context.Context, description []byte, now time.Time) error {
+	if _, err := o.Network(); err != nil {
+		return err
+	}
+	// In an emergency the operator's own certificate must not be what is out of date.
+	if _, err := o.issue(o.self(), o.Dir, now, netconf.NodeLife); err != nil {
+		return err
+	}
+	cfg, err := config.Load(o.path(NodeFile))
+	if err != nil {
+		return err
+	}
+	paths, err := o.list(revokedDir, ".toml")
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		var r netconf.Revocation
+		if err := decodeOwn(path, &r); err != nil {
+			return err
+		}
+		if err := cfg.Net.Revoke(r); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return configsync.Publish(ctx, rpc.Connect(cfg), cfg.Net, o.Position, configsync.News{Description: description, Revocations: cfg.Net.Revocations()})
+}
+
+// Revoke shuts nodes out, and frees their names for new keys. If the replicas cannot
+// be told, the keys are still never renewed, and a second call tells them.
+func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) error {
+	issuer, err := o.Issuer()
+	if err != nil {
+		return err
+	}
+	done, err := o.list(revokedDir, ".toml")
+	if err != nil {
+		return err
+	}
+	var paths []string
+	for _, id := range ids {
+		if _, err := os.Stat(o.Cert(id)); err == nil {
+			paths = append(paths, o.Cert(id))
+		} else if !slices.ContainsFunc(done, func(path string) bool { return strings.HasPrefix(filepath.Base(path), id.String()+".") }) {
+			return fmt.Errorf("%v is not enrolled from this folder; check the name, or replace and revoke the issuer", id)
+		}
+	}
+	return o.revoke(ctx, issuer, slices.Compact(slices.Sorted(slices.Values(paths))), now)
+}
+
+// RevokeIssuers shuts out every issuer before the present one, and so every node that
+// has not been given a certificate from the present one.
+func (o *Operator) RevokeIssuers(ctx context.Context, now time.Time) error {
+	root, err := o.Root()
+	if err != nil {
+		return err
+	}
+	issuer, err := o.Issuer()
+	if err != nil {
+		return err
+	}
+	paths, err := o.list(retiredDir, ".pem")
+	if err != nil {
+		return err
+	}
+	// A crash in NewIssuer can leave the present one among them.
+	paths = slices.DeleteFunc(paths, func(path string) bool {
+		cert, err := readCert(path)
+		return err == nil && bytes.Equal(cert.Raw, issuer.Cert.Raw)
+	})
+	if done, _ := filepath.Glob(o.path(revokedDir, "issuer.*")); len(paths)+len(done) == 0 {
+		return errors.New("there is no earlier issuer; make a new one first, and give every node its new certificate")
+	}
+	// A replica that is still under an old issuer cannot be told, so no position cuts itself off.
+	if err := o.revoke(ctx, (*netconf.Issuer)(root), paths, now); err != nil {
+		return fmt.Errorf("%w\nhas every replica been given its certificate from the new issuer?", err)
+	}
+	return nil
+}
+
+// revoke trades the certificates in some files for their revocations, and publishes those.
+func (o *Operator) revoke(ctx context.Context, by *netconf.Issuer, paths []string, now time.Time) error {
+	for _, path := range paths {
+		cert, err := readCert(path)
+		if err != nil {
+			return err
+		}
+		r := by.Revoke(cert, now)
+		text, err := toml.Marshal(r)
+		if err == nil {
+			err = replace(o.path(revokedDir, fmt.Sprintf("%s.%x.toml", strings.TrimSuffix(filepath.Base(path), ".pem"), r.Key[:8])), text)
+		}
+		if err == nil {
+			err = os.Remove(path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := o.tell(ctx, nil, now); err != nil {
+		return fmt.Errorf("nothing is shut out yet, so run this again: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package operator
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+const (
+	// maxSkip keeps a draft from using up the numbers of all later editions.
+	maxSkip = 100
+	// maxAhead keeps a draft from putting off an urgent change, or lying in wait.
+	maxAhead = 90 * 24 * time.Hour
+	// maxEdition is in bytes of canonical encoding. The next description must carry this edition too, and fit.
+	maxEdition = netconf.MaxEncoded / 3
+	maxName    = 64
+)
+
+// Review returns what the operator must see before it signs a draft, or why it must not sign.
+func (o *Operator) Review(d netconf.Description, now time.Time) (*Review, error) {
+	if err := errors.Join(d.Check(), legible(d)); err != nil {
+		return nil, errors.New(plain(err.Error()))
+	}
+	if err := o.checkPlace(d); err != nil {
+		return nil, err
+	}
+	if d.Noise < o.Floor {
+		return nil, fmt.Errorf("its noise, %d, is under your floor of %d; ask for a draft with more", d.Noise, o.Floor)
+	}
+	held, err := o.checkHistory(d, now)
+	if err != nil {
+		return nil, err
+	}
+	signed, err := o.signed(d.ID())
+	if err != nil {
+		return nil, err
+	}
+	r := Describe(d)
+	if last := len(d.Earlier) - 1; last >= 0 && d.Earlier[last].Edition < held {
+		r.Changes = append(r.Changes, fmt.Sprintf("edition %d, which you accepted, is cancelled before it begins", held))
+	}
+	for _, s := range signed {
+		switch {
+		case s.Hash() == d.Hash():
+		case s.Edition >= d.Edition:
+			return nil, fmt.Errorf("you have signed another draft as edition %d; ask for this one again with a higher --edition", s.Edition)
+		case s.Edition > held:
+			r.Abandons = append(r.Abandons, s.Edition)
+		}
+	}
+	return r, nil
+}
+
+// legible refuses what could not be shown as it is, or carried by later editions.
+func legible(d netconf.Description) error {
+	if d.Name == "" || len(d.Name) > maxName || strings.ContainsFunc(d.Name, unprintable) {
+		return fmt.Errorf("the name must be 1 to %d printable ASCII characters", maxName)
+	}
+	if len(d.Canonical()) > maxEdition {
+		return fmt.Errorf("one edition may take %d bytes at most", maxEdition)
+	}
+	return nil
+}
+
+// checkPlace makes sure that the operator's part is as it wrote it, and that no other passes for it.
+func (o *Operator) checkPlace(d netconf.Description) error {
+	part, err := o.Part()
+	if err != nil {
+		return err
+	}
+	own, drafted := part.settled(), d.Positions[o.Position-1]
+	if !bytes.Equal(drafted.CA, own.CA) {
+		return fmt.Errorf("position %d has another's root in it: %w", o.Position, errNotOurs)
+	}
+	if wrong := differences(partFacts(o.Position, own), partFacts(o.Position, drafted)); len(wrong) > 0 {
+		return fmt.Errorf("your part is not as you wrote it (%s); send %s to whoever drafts", wrong[0], o.path(PartFile))
+	}
+	ours := addresses(own)
+	for i, p := range d.Positions {
+		// Their peers and all clients would be sent to our machine.
+		for _, n := range slices.Concat(p.Replicas, p.Workers, p.Gateways) {
+			if i+1 != o.Position && slices.Contains(ours, n.Address) {
+				return fmt.Errorf("position %d lists %s, which is yours", i+1, n.Address)
+			}
+		}
+	}
+	return nil
+}
+
+// checkHistory returns the number of the edition that d follows.
+func (o *Operator) checkHistory(d netconf.Description, now time.Time) (held int, err error) {
+	switch n, err := o.Network(); {
+	case errors.Is(err, ErrNoNetwork):
+		if len(d.Earlier) > 0 || d.From != 1 {
+			return 0, errors.New("it is not a first edition, and you have accepted none; accept the one before it")
+		}
+		if now.After(d.Genesis) {
+			return 0, fmt.Errorf("it began at %s, which is too soon; draft it again with a later --begin", stamp(d.Genesis))
+		}
+	case err != nil:
+		return 0, err
+	default:
+		held = n.Newest().Edition
+		if last := len(d.Earlier) - 1; last >= 0 && d.ID() == n.ID && d.Earlier[last].Edition > held {
+			return 0, fmt.Errorf("it follows edition %d, and you have only %d; if that one was published, accept it first", d.Earlier[last].Edition, held)
+		}
+		if err := d.Follows(n.Newest().Description, now); err != nil {
+			return 0, err
+		}
+	}
+	if d.Edition <= held || d.Edition > held+maxSkip {
+		return 0, fmt.Errorf("its number, %d, is not between %d and %d", d.Edition, held+1, held+maxSkip)
+	}
+	if begins(d).After(now.Add(maxAhead)) {
+		return 0, fmt.Errorf("it begins more than %d days from now; draft it again with an earlier round", maxAhead/(24*time.Hour))
+	}
+	return held, nil
+}
+
+// Sign adds the operator's signature to a draft that passes Review. If the draft
+// passes over one that was signed here and never accepted, abandon must be true.
+func (o *Operator) Sign(d netconf.Description, abandon bool, now time.Time) (netconf.Description, error) {
+	r, err := o.Review(d, now)
+	if err != nil {
+		return d, err
+	}
+	if len(r.Abandons) > 0 && !abandon {
+		return d, fmt.Errorf("it leaves out edition %d, which you signed: if that was published, accept it and refuse this; if not, give --abandon", r.Abandons[0])
+	}
+	root, err := o.Root()
+	if err != nil {
+		return d, err
+	}
+	signatures := make([]netconf.Bytes, onion.Positions)
+	copy(signatures, d.Signatures)
+	signatures[o.Position-1] = root.Sign(d)
+	d.Signatures = signatures
+	text, err := d.Marshal()
+	// The record is synced before the signature can leave.
+	if err == nil {
+		err = replace(o.path(signedDir, fmt.Sprintf("%s.%d.toml", netconf.Fingerprint(d.ID()), d.Edition)), text)
+	}
+	if err != nil {
+		return netconf.Description{}, err
+	}
+	return d, nil
+}
+
+// signed lists the drafts of one network that the operator has signed.
+func (o *Operator) signed(id [32]byte) (drafts []netconf.Description, err error) {
+	paths, err := o.list(signedDir, ".toml")
+	for _, path := range paths {
+		if strings.HasPrefix(filepath.Base(path), netconf.Fingerprint(id)) {
+			d, err := ReadDraft(path)
+			if err != nil {
+				return nil, fmt.Errorf("%w; restore it from the folder's backup", err)
+			}
+			drafts = append(drafts, d)
+		}
+	}
+	return drafts, err
+}

@@ -1,0 +1,157 @@
+package status
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// listed is how many nodes of a role, and of those in trouble, get a line each.
+const listed = 6
+
+type page struct {
+	strings.Builder
+	colour bool
+}
+
+// word pads a state, and colours it by how bad it is.
+func (p *page) word(state, text string, width int) string {
+	text = fmt.Sprintf("%-*s", width, text)
+	code, coloured := map[string]string{
+		Well: "32", Ready: "32", Committed: "32", Served: "32", Degraded: "33", Waiting: "33", Slow: "33",
+		Stalled: "1;31", Silent: "1;31", Revoked: "1;31", Aborted: "1;31", Failed: "1;31", "heading": "2",
+	}[state]
+	if !p.colour || !coloured {
+		return text
+	}
+	return "\x1b[" + code + "m" + text + "\x1b[0m"
+}
+
+func (p *page) line(format string, args ...any) {
+	p.WriteString(strings.TrimRight(fmt.Sprintf(format, args...), " ") + "\n")
+}
+
+// Text lays the view out for a terminal: the verdict, the rounds, the machines.
+func (v View) Text(colour bool) string {
+	p := &page{colour: colour}
+	p.line("Position %d of %s is %s    %s", v.Position, v.Network, p.word(v.State, strings.ToUpper(v.State), 0), v.Time.UTC().Format("2006-01-02 15:04:05 UTC"))
+	for _, problem := range v.Problems {
+		p.line("  %s %s", p.word(v.State, "!", 0), problem)
+	}
+	ledger, edition := fmt.Sprintf("%d of %d replicas", v.Quorum, netconf.Replicas), fmt.Sprint(v.Edition)
+	if v.Quorum == 0 {
+		ledger = "no majority"
+	} else if v.Leader != "" {
+		ledger += ", led by " + v.Leader
+	}
+	if v.Next > 0 {
+		edition += fmt.Sprintf("; %d from round %d, in %s", v.Next, v.NextFrom, span(time.Duration(float64(v.NextFrom-v.Open)*v.Period*float64(time.Second))))
+	}
+	p.line("\nLedger   %s\nEdition  %s\nNetwork  %s, a round every %gs\n", ledger, edition, v.Fingerprint, v.Period)
+	v.printRounds(p)
+	p.line("")
+	v.printNodes(p)
+	return p.String()
+}
+
+func (v View) printRounds(p *page) {
+	heading := ""
+	for _, s := range stages(v.Position) {
+		heading += fmt.Sprintf("%8s", s.name)
+	}
+	p.line("%s", p.word("heading", fmt.Sprintf("%-9s %-9s%s%8s", "ROUND", "RESULT", strings.ToUpper(heading), "TOTAL"), 0))
+	p.line("%-9d open", v.Open)
+	for _, r := range v.Rounds {
+		rest := "   " + r.Why
+		if r.Why == "" {
+			rest = ""
+			for _, s := range stages(v.Position) {
+				seconds, ended := r.Stages[s.name]
+				rest += cell(seconds, ended)
+			}
+			rest += cell(r.Total, r.good())
+		}
+		if len(r.Slow) > 0 && r.Why == "" {
+			var names []string
+			for _, id := range r.Slow {
+				names = append(names, name(id))
+			}
+			rest += "  " + p.word(Slow, "late: "+few(names), 0)
+		}
+		p.line("%-9d %s%s", r.Number, p.word(r.Result, r.Result, 9), rest)
+	}
+}
+
+func cell(seconds float64, known bool) string {
+	if !known {
+		return fmt.Sprintf("%8s", "")
+	}
+	return fmt.Sprintf("%7.1fs", seconds)
+}
+
+// printNodes fits a large position on a screen: those that are ready share a line.
+func (v View) printNodes(p *page) {
+	width := 0
+	for _, n := range v.Nodes {
+		width = max(width, len(n.Address))
+	}
+	p.line("%s", p.word("heading", fmt.Sprintf("%-11s %-8s %-*s  %-7s  %s", "NODE", "STATE", width, "ADDRESS", "EDITION", "CERT"), 0))
+	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway} {
+		total, printed, rest := 0, 0, map[string]int{}
+		for _, n := range v.Nodes {
+			if n.ID.Role == role {
+				total++
+			}
+		}
+		for _, n := range v.Nodes {
+			if n.ID.Role != role {
+				continue
+			}
+			if total > listed && (printed == listed || n.State == Ready && !n.Drained && !v.due(n)) {
+				rest[n.State]++
+				continue
+			}
+			printed++
+			v.printNode(p, n, width)
+		}
+		for _, state := range []string{Revoked, Silent, Slow, Waiting, Ready} {
+			if rest[state] > 0 {
+				p.line("%-11s %s", fmt.Sprintf("%d %ss", rest[state], role), p.word(state, state, 0))
+			}
+		}
+	}
+}
+
+func (v View) printNode(p *page, n Node, width int) {
+	edition, left, urgency := "", "", ""
+	if n.tellsEdition() {
+		edition = fmt.Sprint(n.Edition)
+	}
+	if !n.Expires.IsZero() {
+		left = span(n.Expires.Sub(v.Time))
+	}
+	if v.due(n) {
+		urgency = Degraded
+	}
+	if n.Spare {
+		n.Detail = "drained; may be switched off"
+	} else if n.Drained {
+		n.Detail = strings.TrimSuffix("drained; "+n.Detail, "; ")
+	}
+	p.line("%-11s %s %-*s  %-7s  %s %s", name(n.ID), p.word(n.State, n.State, 8), width, n.Address, edition, p.word(urgency, left, 5), n.Detail)
+}
+
+// span gives a length of time in its largest useful unit, rounded down.
+func span(d time.Duration) string {
+	switch {
+	case d >= 72*time.Hour:
+		return fmt.Sprintf("%dd", d/(24*time.Hour))
+	case d >= 2*time.Hour:
+		return fmt.Sprintf("%dh", d/time.Hour)
+	case d >= 2*time.Minute:
+		return fmt.Sprintf("%dm", d/time.Minute)
+	}
+	return fmt.Sprintf("%ds", d/time.Second)
+}

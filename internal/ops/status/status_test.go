@@ -1,0 +1,102 @@
+package status
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/health"
+)
+
+// A round is explained by the first thing that it lacks.
+func TestWhy(t *testing.T) {
+	for position, steps := range map[int][][2]string{
+		1: {
+			{"plan", "never opened"}, {"offer_2", "position 2 gave no round key"}, {"offer_3 keys", "position 3 gave no round key"},
+			{"signature_2", "position 2 gave no signature"}, {"signature_3 announcement", "position 3 gave no signature"},
+			{"intake", "fewer than two"}, {"input", "sealed"}, {"received scattered", "no cell"}, {"forwarded", "position 2 never got"},
+			{"replies", "back from position 2"}, {"", "two disks"},
+		},
+		3: {
+			{"plan", "never opened"}, {"keys", "position 1 gave no round key"}, {"received", "no batch came from position 2"},
+			{"input", "part of the batch"}, {"scattered", "no cell"}, {"", "position 2 never got the replies"},
+		},
+	} {
+		seen := sightings{health.NoMajority: {25}} // one replica of three is cut off
+		for _, step := range steps {
+			if got := why(position, seen, 3); !strings.Contains(got, step[1]) {
+				t.Errorf("position %d, with no %s: %s", position, step[0], got)
+			}
+			for _, m := range strings.Fields(step[0]) {
+				seen[health.Moment(m)] = []float64{1}
+			}
+		}
+	}
+}
+
+// calm is three replicas and sixty workers of position 3, while round 101 is open.
+func calm(now time.Time) (answers []Answer) {
+	for i := range 63 {
+		a := Answer{ID: netconf.ID{Position: 3, Role: netconf.Replica, Index: i}}
+		a.Report = health.Report{Majority: true, First: 1, Open: 101, NewestEdition: 1, Expires: now.Add(100 * time.Hour)}
+		for number := uint64(80); number <= 100 && i >= 3; number++ {
+			a.ID.Role, a.ID.Index = netconf.Worker, i-3
+			a.Report.Rounds = append(a.Report.Rounds, health.Round{Number: number, Moments: map[health.Moment]float64{
+				health.Received: 2, health.Scattered: 2.6, health.Returned: 2.9, health.Replied: 3,
+			}})
+		}
+		answers = append(answers, a)
+	}
+	return answers
+}
+
+func TestALargePositionFitsAScreen(t *testing.T) {
+	n, _ := netconftest.Found(func(d *netconf.Description) { d.Edition = 1 })
+	now := time.Now()
+	for want, spoil := range map[string]func(all []Answer, one *health.Report){
+		"60 workers  ready": func([]Answer, *health.Report) {},
+		"Slow: worker7.": func(_ []Answer, one *health.Report) {
+			for _, r := range one.Rounds {
+				r.Moments[health.Scattered] = 4
+			}
+		},
+		"renewal: worker7.":           func(_ []Answer, one *health.Report) { one.Expires = now.Add(47 * time.Hour) },
+		"a second: worker7.":          func(_ []Answer, one *health.Report) { one.Skew = -1.1 },
+		"full: worker7.":              func(_ []Answer, one *health.Report) { one.DiskFree = new(0.09) },
+		"your network file only 1":    func(_ []Answer, one *health.Report) { one.NewestEdition = 2 },
+		"cannot lose another replica": func(all []Answer, _ *health.Report) { all[0].Report.Majority = false },
+		"worker4 and 35 more": func(all []Answer, _ *health.Report) {
+			for i := range 40 {
+				all[3+i] = Answer{ID: all[3+i].ID, Err: context.DeadlineExceeded}
+			}
+		},
+	} {
+		answers := calm(now)
+		spoil(answers, &answers[10].Report)
+		v := Judge(n, 3, now, answers)
+		text := v.Text(false)
+		if !strings.Contains(text, want) || strings.Count(text, "\n") > 32 || (v.State == Well) != strings.HasSuffix(want, "ready") {
+			t.Errorf("wanted %q on one screen, and got\n%s", want, text)
+		}
+		if r := v.Rounds[0]; r.Result != Served || r.Total != 3 || r.Stages["peel"] != 0.6 {
+			t.Errorf("%s: %+v", want, r)
+		}
+	}
+}
+
+func TestNobodyAnswers(t *testing.T) {
+	answers := calm(time.Now())
+	for i, a := range answers {
+		answers[i] = Answer{ID: a.ID, Err: context.DeadlineExceeded}
+	}
+	n, _ := netconftest.Found()
+	v := Judge(n, 3, time.Now(), answers)
+	if v.State != Stalled || len(v.Rounds) > 0 || !strings.Contains(v.Problems[0], "No node answers") ||
+		slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.State != Silent }) {
+		t.Error(v.Text(false))
+	}
+}

@@ -1,0 +1,109 @@
+// Package status shows an operator how its position is doing. It asks each node for
+// its own health.Report, so it needs no majority, and it shows nothing that is not
+// in those. survey.go asks, view.go and round.go judge, and print.go lays it out.
+package status
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/config/configsync"
+	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// patience is how long a node has to answer.
+const patience = 2 * time.Second
+
+// An Answer is a node's report, or why there is none.
+type Answer struct {
+	ID     netconf.ID
+	Report health.Report
+	Err    error
+}
+
+// Survey asks every node of the operator's position at once. It first learns who is
+// revoked, so as to take no stolen machine's word.
+func Survey(ctx context.Context, operator *config.Node, client *rpc.Client) []Answer {
+	learning, cancel := context.WithTimeout(ctx, patience)
+	configsync.LearnRevocations(learning, client, operator.Net, operator.ID.Position)
+	cancel()
+
+	ctx, cancel = context.WithTimeout(ctx, patience)
+	defer cancel()
+	var answers []Answer
+	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway} {
+		for _, id := range operator.Net.All(operator.ID.Position, role) {
+			answers = append(answers, Answer{ID: id})
+		}
+	}
+	var wg sync.WaitGroup
+	for i := range answers {
+		wg.Go(func() {
+			a := &answers[i]
+			if a.ID.Role == netconf.Gateway {
+				a.Report, a.Err = visit(ctx, operator, a.ID)
+				return
+			}
+			var b []byte
+			if b, a.Err = client.Do(ctx, rpc.Call{To: a.ID, Path: "/status", Limit: 1 << 20}); a.Err == nil {
+				a.Err = json.Unmarshal(b, &a.Report)
+			}
+		})
+	}
+	wg.Wait()
+	return answers
+}
+
+// visit sees what a client would, since a gateway serves nobody else.
+func visit(ctx context.Context, operator *config.Node, id netconf.ID) (r health.Report, err error) {
+	address, routed := operator.Routes[id.String()]
+	if listed, _ := operator.Net.Node(id); !routed {
+		address = listed.Address
+	}
+	open := operator.Net.RoundAt(time.Now())
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return r, err
+	}
+	secure := operator.Net.DialTLS(id)
+	secure.NextProtos = []string{wire.ALPN}
+	conn, err := connlimit.Client(ctx, raw, secure)
+	if err != nil {
+		return r, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	r.Expires = health.Expiry(conn.ConnectionState().PeerCertificates)
+	for {
+		f, err := wire.Read(conn)
+		if err != nil {
+			r.Waiting = "the open round's keys"
+			return r, nil
+		}
+		if a, ok := f.(wire.Announce); ok && (a.Keys.Round == open || a.Keys.Round == operator.Net.RoundAt(time.Now())) {
+			return r, nil
+		}
+	}
+}
+
+// brief says why a node gave no answer, in a few words where it can.
+func brief(err error) string {
+	if op, ok := errors.AsType[*net.OpError](err); ok && !op.Timeout() {
+		for err = op; errors.Unwrap(err) != nil; {
+			err = errors.Unwrap(err)
+		}
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return "no answer"
+	}
+	return err.Error()
+}

@@ -1,0 +1,216 @@
+package status
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// The states of a position, besides Stalled: its last two rounds failed, or its
+// ledger has no majority.
+const (
+	Well     = "well"
+	Degraded = "degraded" // rounds go through, but something needs a look
+)
+
+// The states of a node.
+const (
+	Ready   = "ready"
+	Waiting = "waiting"
+	Slow    = "slow"
+	Silent  = "silent"
+	Revoked = "revoked" // it is up, with a key that is shut out
+)
+
+const (
+	shown  = 8 // rounds
+	lately = 3 // rounds that count towards the present state
+
+	// These are the thresholds of the alerts in deploy/prometheus.
+	renewWithin = 48 * time.Hour
+	maxSkew     = 1.0
+	minDiskFree = 0.1
+)
+
+// A View is a position at one moment.
+type View struct {
+	Network     string    `json:"network"`
+	Fingerprint string    `json:"fingerprint"`
+	Position    int       `json:"position"`
+	Time        time.Time `json:"time"`
+	State       string    `json:"state"`
+	Problems    []string  `json:"problems"` // the gravest first
+
+	Quorum int    `json:"quorum"` // replicas that are in touch with a majority
+	Leader string `json:"leader,omitempty"`
+
+	Period   float64 `json:"period_s"`
+	Open     uint64  `json:"open_round"`
+	Edition  int     `json:"edition"`
+	Next     int     `json:"next_edition,omitempty"`
+	NextFrom uint64  `json:"next_edition_from,omitempty"`
+
+	Rounds []Round `json:"rounds"` // newest first
+	Nodes  []Node  `json:"nodes"`
+}
+
+// A Node is one machine's line.
+type Node struct {
+	ID      netconf.ID `json:"id"`
+	Address string     `json:"address"`
+	State   string     `json:"state"`
+	Detail  string     `json:"detail,omitempty"`
+	Drained bool       `json:"drained,omitempty"`
+	Spare   bool       `json:"spare,omitempty"`   // drained, and keeps nothing that is still needed
+	Edition int        `json:"edition,omitempty"` // the newest that it has
+	Expires time.Time  `json:"expires,omitzero"`
+}
+
+func (n Node) answers() bool { return n.State != Silent && n.State != Revoked }
+
+func (n Node) tellsEdition() bool { return n.answers() && n.ID.Role != netconf.Gateway }
+
+// Judge makes one view of the nodes' answers.
+func Judge(n *netconf.Network, position int, now time.Time, answers []Answer) View {
+	v := View{
+		Network: n.Name, Fingerprint: netconf.Fingerprint(n.ID), Position: position, Time: now.Truncate(time.Second),
+		Period: n.Period.Seconds(), Problems: []string{}, Rounds: []Round{},
+	}
+	var opens []uint64
+	first := uint64(math.MaxUint64)
+	for _, a := range answers {
+		if a.Err != nil || a.ID.Role == netconf.Gateway {
+			continue
+		}
+		opens, first = append(opens, a.Report.Open), min(first, a.Report.First)
+		if a.ID.Role == netconf.Replica && a.Report.Majority {
+			if v.Quorum++; a.Report.Leads {
+				v.Leader = name(a.ID)
+			}
+		}
+	}
+	if v.Open = n.RoundAt(now); len(opens) > 0 { // the position's clock, not this machine's
+		slices.Sort(opens)
+		v.Open = opens[len(opens)/2]
+	}
+	v.Edition = n.At(v.Open).Edition
+	if coming := n.Since(v.Open); len(coming) > 1 {
+		v.Next, v.NextFrom = coming[1].Edition, coming[1].From
+	}
+	for number := v.Open - 1; number >= max(first, 1) && number < v.Open && len(v.Rounds) < shown; number-- {
+		v.Rounds = append(v.Rounds, judgeRound(position, number, v.Open, answers))
+	}
+	for _, a := range answers {
+		v.Nodes = append(v.Nodes, v.judgeNode(n, a))
+	}
+	v.State = v.judgeRounds()
+	v.judgeMachines(n, answers)
+	if v.State == Well && len(v.Problems) > 0 {
+		v.State = Degraded
+	}
+	return v
+}
+
+// ended is the last few rounds that are over, newest first.
+func (v *View) ended() []Round {
+	ended := slices.DeleteFunc(slices.Clone(v.Rounds), func(r Round) bool { return r.Result == Running })
+	return ended[:min(len(ended), lately)]
+}
+
+func (v *View) judgeNode(n *netconf.Network, a Answer) Node {
+	listed, _ := n.Node(a.ID)
+	node := Node{ID: a.ID, Address: listed.Address, Drained: listed.Drained, State: Ready, Edition: a.Report.NewestEdition, Expires: a.Report.Expires}
+	node.Spare = a.Report.Spare
+	late := 0
+	for _, r := range v.ended() {
+		if slices.Contains(r.Slow, a.ID) {
+			late++
+		}
+	}
+	switch {
+	case errors.Is(a.Err, netconf.ErrRevoked):
+		node.State, node.Detail = Revoked, "still up with its old key; stop it, and enrol it again"
+	case a.Err != nil:
+		node.State, node.Detail = Silent, brief(a.Err)
+	case a.Report.Waiting != "":
+		node.State, node.Detail = Waiting, "for "+a.Report.Waiting
+	case late > 1:
+		node.State, node.Detail = Slow, fmt.Sprintf("in %d of the last %d rounds", late, len(v.ended()))
+	}
+	return node
+}
+
+func (v *View) problem(format string, args ...any) {
+	v.Problems = append(v.Problems, fmt.Sprintf(format, args...))
+}
+
+func (v *View) judgeRounds() (state string) {
+	if !slices.ContainsFunc(v.Nodes, Node.answers) {
+		v.problem("No node answers. The fault may be this machine's: try deaddrop doctor with the same file.")
+		return Stalled
+	}
+	if v.Quorum == 0 {
+		v.problem("The ledger has no majority, so no round can run. Bring back all three replicas.")
+		return Stalled
+	}
+	ended := v.ended()
+	switch bad := slices.IndexFunc(ended, func(r Round) bool { return !r.good() }); {
+	case bad == 0 && len(ended) > 1 && !ended[1].good():
+		v.problem("Rounds are failing: %s.", ended[0].Why)
+		return Stalled
+	case bad >= 0:
+		v.problem("Round %d %s: %s.", ended[bad].Number, ended[bad].Result, ended[bad].Why)
+	}
+	return Well
+}
+
+func (v *View) judgeMachines(n *netconf.Network, answers []Answer) {
+	if 0 < v.Quorum && v.Quorum < netconf.Replicas {
+		v.problem("The ledger cannot lose another replica. Restart none.")
+	}
+	newest := n.Newest().Edition
+	for _, node := range v.Nodes {
+		newest = max(newest, node.Edition)
+	}
+	if newest > n.Newest().Edition {
+		v.problem("Nodes have edition %d, and your network file only %d. This view may lack machines.", newest, n.Newest().Edition)
+	}
+	those := func(problem string, is func(Node, Answer) bool) {
+		var names []string
+		for i, node := range v.Nodes {
+			if is(node, answers[i]) {
+				names = append(names, name(node.ID))
+			}
+		}
+		if len(names) > 0 {
+			v.problem("%s: %s.", problem, few(names))
+		}
+	}
+	those("Revoked", func(n Node, _ Answer) bool { return n.State == Revoked })
+	those("Silent", func(n Node, _ Answer) bool { return n.State == Silent })
+	those("Not ready", func(n Node, _ Answer) bool { return n.State == Waiting && v.State != Stalled })
+	those("Slow", func(n Node, _ Answer) bool { return n.State == Slow })
+	those(fmt.Sprint("Without edition ", newest), func(n Node, _ Answer) bool { return n.tellsEdition() && n.Edition < newest })
+	those("Certificate due for renewal", func(n Node, _ Answer) bool { return v.due(n) })
+	those("Clock off by over a second", func(_ Node, a Answer) bool { return math.Abs(a.Report.Skew) > maxSkew })
+	those("Disk nearly full", func(_ Node, a Answer) bool { return a.Report.DiskFree != nil && *a.Report.DiskFree < minDiskFree })
+}
+
+func (v *View) due(n Node) bool { return !n.Expires.IsZero() && n.Expires.Sub(v.Time) < renewWithin }
+
+// name leaves out the position, which is the same for all.
+func name(id netconf.ID) string { return fmt.Sprint(id.Role, id.Index) }
+
+func few(names []string) string {
+	if len(names) > 6 {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:5], ", "), len(names)-5)
+	}
+	return strings.Join(names, ", ")
+}
+
+func tenths(seconds float64) float64 { return math.Round(seconds*10) / 10 }

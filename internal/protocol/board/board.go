@@ -1,0 +1,56 @@
+// Package board lays out a round's board, and keeps boards on the disks of
+// workers (Shelf) and of gateways (Archive).
+//
+// A board is every knock's box, in order of the last position's tags. Each of that
+// position's buckets makes one part. Each shard of position 1 has one page, a run
+// of parts, which the shard's two keepers sync beside its replies. Readers get a
+// page leaf by leaf. Sizes are public: whoever reads the board can count it.
+package board
+
+import (
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+// A leaf is LeafBoxes boxes, but for a page's last, which has fewer or none.
+const (
+	LeafBoxes = 1024
+	LeafSize  = LeafBoxes * onion.BoxSize
+)
+
+// Pages is how many pages each board has.
+func Pages(e *netconf.Edition) int { return e.Positions[0].Shards }
+
+func parts(e *netconf.Edition) int { return e.Positions[onion.Positions-1].Shards }
+
+// Parts is the range of parts that make a page. It may be empty.
+func Parts(e *netconf.Edition, page int) (from, to int) {
+	return page * parts(e) / Pages(e), (page + 1) * parts(e) / Pages(e)
+}
+
+// PartLimit is the most bytes in a part. If all that intake can take is knocks,
+// that is still 32 standard deviations above the mean, and nobody can aim at a part.
+func PartLimit(e *netconf.Edition) int {
+	total := Pages(e)*e.ShardLimit(1) + onion.Positions*e.Law.K
+	return min(total, total/parts(e)*5/4+1026) * onion.BoxSize
+}
+
+// PageLimit is the most bytes in a page.
+func PageLimit(e *netconf.Edition, page int) int {
+	from, to := Parts(e, page)
+	return (to - from) * PartLimit(e)
+}
+
+// Homes lists the two gateways that keep a round's board the longest. Every gateway
+// keeps every board while it has room. In a flood of knocks none has, and each then
+// prefers the boards whose home it is, so that together they keep many times more
+// than one could. The edition is the current one, not the round's.
+func Homes(current *netconf.Edition, round uint64) []netconf.ID {
+	gateways := current.Serving(1, netconf.Gateway)
+	if len(gateways) <= 2 {
+		return gateways
+	}
+
+	first := int(round % uint64(len(gateways)))
+	return []netconf.ID{gateways[first], gateways[(first+1)%len(gateways)]}
+}

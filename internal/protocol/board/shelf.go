@@ -1,0 +1,178 @@
+package board
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+)
+
+// The files of a shelf. Whoever seizes them gets what any reader gets, and the
+// pages of a round that has yet to end, which hold all their noise.
+const (
+	PageFile    = "page"
+	OutcomeFile = "outcome" // the round's record, which the ledger soon forgets
+)
+
+// DefaultRoom holds a day of a calm network's pages many times over.
+const DefaultRoom = 2 << 30
+
+// blockSize is the least that a file takes on disk.
+const blockSize = 4 << 10
+
+// A Shelf is the pages that one worker keeps, and how each round ended. It is safe
+// for concurrent use. A file is whole or missing, which is fs.ErrNotExist.
+type Shelf struct {
+	folder durable.Folder
+	room   int64
+
+	mu    sync.Mutex
+	sizes map[string]int64 // of the pages at the last Sweep
+	used  int64
+}
+
+// NewShelf has room for so many bytes of pages, and those of the latest round.
+func NewShelf(folder durable.Folder, room int64) *Shelf { return &Shelf{folder: folder, room: room} }
+
+// Put syncs a page.
+func (s *Shelf) Put(round uint64, page int, boxes []byte) error {
+	err := s.folder.Write(durable.Name(PageFile, round, page), boxes)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.used += int64(len(boxes)) + blockSize
+	return err
+}
+
+// Full reports whether the next Sweep may remove pages before their time.
+func (s *Shelf) Full() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.used >= s.room
+}
+
+// Has reports whether a page is here.
+func (s *Shelf) Has(round uint64, page int) bool {
+	return durable.Has(s.folder, durable.Name(PageFile, round, page))
+}
+
+// Page returns a whole page.
+func (s *Shelf) Page(round uint64, page int) ([]byte, error) {
+	return durable.Read(s.folder, durable.Name(PageFile, round, page))
+}
+
+// Leaf returns one leaf of a page, which is empty past the page's end.
+func (s *Shelf) Leaf(round uint64, page, leaf int) ([]byte, error) {
+	file, err := s.folder.Open(durable.Name(PageFile, round, page))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	from := min(int64(leaf)*LeafSize, file.Size())
+	boxes := make([]byte, min(LeafSize, file.Size()-from))
+	_, err = io.ReadFull(io.NewSectionReader(file, from, int64(len(boxes))), boxes)
+	return boxes, err
+}
+
+// Drop removes a page, if it is here.
+func (s *Shelf) Drop(round uint64, page int) error {
+	return s.remove(durable.Name(PageFile, round, page))
+}
+
+func (s *Shelf) remove(name string) error {
+	if err := s.folder.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// End syncs a copy of a round's outcome record.
+func (s *Shelf) End(round uint64, ended record.Ended) error {
+	return s.folder.Write(durable.Name(OutcomeFile, round, 0), record.Outcome.Encode(ended))
+}
+
+// Ended returns what End was given.
+func (s *Shelf) Ended(round uint64) (record.Ended, error) {
+	b, err := durable.Read(s.folder, durable.Name(OutcomeFile, round, 0))
+	if err != nil {
+		return record.Ended{}, err
+	}
+	return record.Outcome.Decode(b)
+}
+
+// Rounds lists the rounds that have an outcome or a page here, oldest first.
+func (s *Shelf) Rounds() (rounds []uint64, err error) {
+	names, err := s.folder.List()
+	for _, name := range names {
+		for _, kind := range []string{OutcomeFile, PageFile} {
+			if round, ok := durable.RoundOf(name, kind); ok {
+				rounds = append(rounds, round)
+			}
+		}
+	}
+	slices.Sort(rounds)
+	return slices.Compact(rounds), err
+}
+
+// Undecided lists the rounds that have a page here, but no outcome.
+func (s *Shelf) Undecided() (rounds []uint64, err error) {
+	names, err := s.folder.List()
+	slices.Sort(names)
+	for _, name := range names {
+		if round, ok := durable.RoundOf(name, PageFile); ok && !slices.Contains(rounds, round) {
+			if _, ended := slices.BinarySearch(names, durable.Name(OutcomeFile, round, 0)); !ended {
+				rounds = append(rounds, round)
+			}
+		}
+	}
+	return rounds, err
+}
+
+// Sweep removes everything from before round first. Then it removes pages, oldest
+// round first, until the rest fit the room; but none from round spared on. It
+// returns how many rounds lost their pages in that way.
+func (s *Shelf) Sweep(first, spared uint64) (early int, err error) {
+	names, err := s.folder.List()
+	s.mu.Lock()
+	known := s.sizes
+	s.mu.Unlock()
+	sizes, pages, used := map[string]int64{}, map[uint64][]string{}, int64(0)
+	for _, name := range names {
+		round, page := durable.RoundOf(name, PageFile)
+		if ended, ok := durable.RoundOf(name, OutcomeFile); ok && ended < first || page && round < first {
+			err = errors.Join(err, s.remove(name))
+		} else if page {
+			if sizes[name] = known[name]; sizes[name] == 0 {
+				size, _ := s.size(name) // it has just gone
+				sizes[name] = size + blockSize
+			}
+			pages[round], used = append(pages[round], name), used+sizes[name]
+		}
+	}
+	for _, round := range slices.Sorted(maps.Keys(pages)) {
+		if used <= s.room || round >= spared {
+			break
+		}
+		for _, name := range pages[round] {
+			used, err = used-sizes[name], errors.Join(err, s.remove(name))
+		}
+		early++
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sizes, s.used = sizes, used
+	return early, err
+}
+
+func (s *Shelf) size(name string) (int64, error) {
+	file, err := s.folder.Open(name)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.Size(), nil
+}

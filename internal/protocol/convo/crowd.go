@@ -1,0 +1,69 @@
+package convo
+
+// When two copies of a store run at once, the mailbox has three visitors and answers
+// none of them, exactly as if the partner were offline. Random backoff breaks the tie:
+// in every third round, a side that has been hearing nothing stays away if a coin says
+// so. Now and then exactly two are left, and they hear each other.
+//
+// The line then sends what an idle line sends, at its usual moment, so the network
+// sees no change. A partner who was really offline is met at most one round later.
+
+import (
+	"crypto/rand"
+
+	"github.com/harborline/deaddrop/client"
+)
+
+const (
+	backoffEvery = 3 // rounds
+	// crowdEvidence is how many exchanges in a row must have come only in a backoff
+	// round, after silence, before the user is told.
+	crowdEvidence = 3
+	// crowdLapse is after how many silent rounds that evidence is dropped. In a crowd
+	// of three a copy gets through once in 24 rounds, so this is rare while it lasts.
+	crowdLapse = 240
+)
+
+// silence is what a side has noticed about the rounds in which it heard nothing.
+type silence struct {
+	Rounds   int `json:",omitzero"` // committed ones since the partner was heard, up to crowdLapse
+	Evidence int `json:",omitzero"` // up to crowdEvidence
+}
+
+func (s silence) backsOff(round uint64) bool {
+	return round%backoffEvery == 0 && s.Rounds >= backoffEvery-1
+}
+
+// staysAway reports whether to miss a round, and if so replaces the round's secret with
+// one that nobody shares. The draw must be random: two copies have all else in common.
+func (s silence) staysAway(round uint64, secret *[32]byte) bool {
+	if !s.backsOff(round) {
+		return false
+	}
+
+	var draw [1 + 32]byte // a coin, and a salt
+	rand.Read(draw[:])
+	if draw[0]&1 == 0 {
+		return false
+	}
+	*secret = derive(secret[:], draw[1:], "stay away")
+	return true
+}
+
+func (s *silence) note(r client.Result) {
+	switch {
+	case r.Outcome == client.Delivered && s.backsOff(r.Round):
+		*s = silence{Evidence: min(s.Evidence+1, crowdEvidence)}
+	case r.Outcome == client.Delivered && r.Round%backoffEvery == 0:
+		s.Rounds = 0 // a crowd lets this round through too, so it proves nothing
+	case r.Outcome == client.Delivered:
+		*s = silence{}
+	case r.Outcome == client.PartnerAbsent && s.Rounds < crowdLapse:
+		s.Rounds++
+	case r.Outcome == client.PartnerAbsent:
+		s.Evidence = 0
+	}
+}
+
+// Crowded reports whether two copies of one side's state seem to be running now.
+func (c *Conversation) Crowded() bool { return c.s.Silence.Evidence >= crowdEvidence }

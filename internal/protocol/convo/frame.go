@@ -1,0 +1,174 @@
+package convo
+
+// Each direction of a conversation is a stream of pieces, sent with go-back-N. A
+// piece and an acknowledgement name their place in the stream by a hash of all that
+// came before, and not by a number alone: a state that was rolled back uses the same
+// numbers for other pieces.
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/rfjakob/eme"
+
+	"github.com/harborline/deaddrop/client"
+)
+
+const (
+	markSize   = 4
+	headerSize = 1 + 2*markSize
+
+	// PieceSize is how many bytes of a record travel in one round.
+	PieceSize = client.PayloadSize - headerSize
+)
+
+// The parts of a frame's first byte.
+const (
+	flagShort = 0x80 // the data does not fill the frame, whose last byte is its length
+	flagLast  = 0x40 // the piece ends its record
+	// The bits 0x30 are a channel number. Each channel carries one record at a time,
+	// so that records can be interleaved. This version uses channel 0 only.
+	typeMask = 0x0f
+)
+
+// The types of frame. docs/messenger.md lists those that are reserved.
+const (
+	typeNone   = iota // only an acknowledgement
+	typeHello         // at the rendezvous: the guest's public key
+	typeStatus        // a status
+
+	// These are pieces of the stream.
+	typeRestart // a restart
+	typeText    // a record that holds a message
+	typeExpiry  // a record that holds seconds, in four bytes
+)
+
+// A piece is what a frame carries beside its marks. Data is never changed.
+type piece struct {
+	Control byte   // the first byte, without flagShort
+	Data    []byte `json:",omitzero"`
+}
+
+// A position is a place in a stream. Equal positions have equal histories.
+type position struct {
+	Count uint64   // pieces so far
+	Hash  [16]byte // of all of them
+}
+
+func (p position) after(next piece) position {
+	input := append(p.Hash[:], next.Control)
+	sum := sha256.Sum256(append(input, next.Data...))
+	return position{Count: p.Count + 1, Hash: [16]byte(sum[:])}
+}
+
+// A mark is a position as it travels: 28 bits of hash, and the count modulo 16. The
+// count keeps the positions of one window apart for certain. The hash covers the
+// round, so two histories that share a mark by chance differ again in the next round.
+type mark uint32
+
+func (p position) mark(round uint64) mark {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(p.Hash[:], round))
+	return mark(binary.BigEndian.Uint32(sum[:])&^0xf | uint32(p.Count&0xf))
+}
+
+// A frame is one round's payload.
+type frame struct {
+	piece
+	follows mark // the position in the sender's stream just before the piece
+	ack     mark // the position up to which the sender has stored its partner's stream
+}
+
+func (f frame) encode() (p [client.PayloadSize]byte) {
+	p[0] = f.Control
+	binary.BigEndian.PutUint32(p[1:], uint32(f.follows))
+	binary.BigEndian.PutUint32(p[1+markSize:], uint32(f.ack))
+
+	size := copy(p[headerSize:], f.Data)
+	if size < PieceSize {
+		p[0] |= flagShort
+		p[len(p)-1] = byte(size)
+	}
+	return p
+}
+
+func decodeFrame(p *[client.PayloadSize]byte) frame {
+	data := p[headerSize:]
+	if p[0]&flagShort != 0 {
+		data = data[:min(p[len(p)-1], PieceSize-1)]
+	}
+	return frame{
+		piece:   piece{Control: p[0] &^ flagShort, Data: data},
+		follows: mark(binary.BigEndian.Uint32(p[1:])),
+		ack:     mark(binary.BigEndian.Uint32(p[1+markSize:])),
+	}
+}
+
+// A frameKey enciphers one side's frame of one round as a single wide block (EME).
+//
+// The client seals a payload with a stream cipher, under a key that only the round
+// and the side determine. Two running copies of a store therefore share a key stream,
+// and position 3 learns the XOR of their payloads. Under a wide-block cipher that
+// tells it only whether the frames are equal, and a body that it forges deciphers to
+// random bytes.
+type frameKey [32]byte
+
+// Format keeps the key out of logs.
+func (frameKey) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
+
+func newFrameKey(secret [32]byte, host bool) frameKey {
+	if host {
+		return derive(secret[:], nil, "host frame")
+	}
+	return derive(secret[:], nil, "guest frame")
+}
+
+func (k frameKey) encipher(p [client.PayloadSize]byte) [client.PayloadSize]byte {
+	var tweak [aes.BlockSize]byte
+	return [client.PayloadSize]byte(eme.New(must(aes.NewCipher(k[:]))).Encrypt(tweak[:], p[:]))
+}
+
+func (k frameKey) decipher(p [client.PayloadSize]byte) [client.PayloadSize]byte {
+	var tweak [aes.BlockSize]byte
+	return [client.PayloadSize]byte(eme.New(must(aes.NewCipher(k[:]))).Decrypt(tweak[:], p[:]))
+}
+
+// A status is a receiver's full account of where it is. A sender that does not
+// recognise an acknowledgement asks for one, and continues its stream from there.
+type status struct {
+	Asks      bool     // the sender of this status needs its partner's
+	At        position // what the frame's ack stands for
+	LastPiece uint64   // the round in which the last piece was stored
+	Forgotten uint64   // the IDs of records that arrived up to this round are not remembered
+}
+
+func (s status) piece() piece {
+	return piece{Control: typeStatus, Data: must(binary.Append(nil, binary.BigEndian, s))}
+}
+
+func decodeStatus(f frame, round uint64) (s status, ok bool) {
+	ok = f.Control == typeStatus && decodeExactly(f.Data, &s) && s.At.mark(round) == f.ack
+	return s, ok && s.At.Count < maxCount
+}
+
+// maxCount keeps a hostile status from making a count overflow.
+const maxCount = 1 << 62
+
+// A restart is the first piece after a status was adopted. It discards any record
+// that is half received.
+type restart struct {
+	Mine   bool   // it is the sender's state that was restored, as far as it can tell
+	Resent uint16 // so many records follow that may have arrived before
+}
+
+func (r restart) piece() piece {
+	return piece{Control: typeRestart, Data: must(binary.Append(nil, binary.BigEndian, r))}
+}
+
+func decodeExactly(data []byte, into any) bool {
+	r := bytes.NewReader(data)
+	return binary.Read(r, binary.BigEndian, into) == nil && r.Len() == 0
+}

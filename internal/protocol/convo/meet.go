@@ -1,0 +1,226 @@
+package convo
+
+// There is one way to meet. The host makes a note: a secret and a fresh public
+// key. It reaches the guest as an invitation, or in a knock. The two go to a
+// rendezvous that the note gives, where the guest hands over a fresh key of its
+// own, and move on to keys that the note alone does not give.
+
+import (
+	"crypto/ecdh"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+)
+
+// InvitationLife is how long two people have to be online together.
+const InvitationLife = 7 * 24 * time.Hour
+
+// Errors of Join, beside those of any pasted text.
+var (
+	ErrExpired = errors.New("this invitation has expired; ask for a new one, or check this computer's clock")
+	ErrOwn     = errors.New("this is your own invitation; give it to the person you want to talk to")
+	ErrUsed    = errors.New("you have used this invitation already; each works once")
+	ErrBadKey  = errors.New("it holds a key that is not safe to use; ask for a new one")
+)
+
+// An ID names an invitation or a knock, and tells nothing that is in it.
+type ID string
+
+const secretSize = client.NoteSize - 32
+
+// A Note is what a knock or an invitation carries: a secret, then a public key.
+type Note = [client.NoteSize]byte
+
+// A meeting is the part of the state that is erased once the partners have met.
+type meeting struct {
+	Keys    ratchet  // the rendezvous
+	Salt    [32]byte `json:",omitzero"` // the host's; goes into the conversation's keys
+	Private [32]byte `json:",omitzero"` // the host's
+	Public  [32]byte `json:",omitzero"` // the guest's
+	Expires uint64   `json:",omitzero"` // the last round; 0 for a knock, which waits for ever
+
+	Invitation string `json:",omitzero"`
+
+	Card   string `json:",omitzero"`
+	Note   Note   `json:",omitzero"`
+	Posted bool   `json:",omitzero"`
+}
+
+func (m *meeting) open(round uint64) bool { return m.Expires == 0 || round <= m.Expires }
+
+func (m *meeting) hello(host bool) [client.PayloadSize]byte {
+	if host {
+		return frame{piece: piece{Control: typeHello}}.encode()
+	}
+	return frame{piece: piece{Control: typeHello, Data: m.Public[:]}}.encode()
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func derive(secret, salt []byte, label string) [32]byte {
+	return [32]byte(must(hkdf.Key(sha256.New, secret, salt, "deaddrop talk 1 "+label, 32)))
+}
+
+func random() (b [32]byte) {
+	rand.Read(b[:])
+	return b
+}
+
+func public(private [32]byte) [32]byte {
+	return [32]byte(must(ecdh.X25519().NewPrivateKey(private[:])).PublicKey().Bytes())
+}
+
+// shared fails for a key of low order, which would give everyone the same result.
+func shared(private, public [32]byte) ([]byte, error) {
+	return must(ecdh.X25519().NewPrivateKey(private[:])).ECDH(must(ecdh.X25519().NewPublicKey(public[:])))
+}
+
+func usable(public [32]byte) bool {
+	_, err := shared([32]byte{1}, public)
+	return err == nil
+}
+
+// A seed binds a note to its network and, for a knock, to its desk. A hostile
+// host cannot then bring two guests to one mailbox with notes that differ.
+type seed [32]byte
+
+func newSeed(network [32]byte, desk []byte, note *Note) seed {
+	return derive(note[:], slices.Concat(network[:], desk), "seed")
+}
+
+func (s seed) id() ID {
+	id := derive(s[:], nil, "id")
+	return ID(hex.EncodeToString(id[:16]))
+}
+
+func (s seed) rendezvous() ratchet { return newRatchet(derive(s[:], nil, "rendezvous")) }
+func (s seed) salt() [32]byte      { return derive(s[:], nil, "salt") }
+
+func host(network [32]byte, desk []byte) (*Conversation, Note) {
+	private := random()
+	key := public(private)
+	var note Note
+	rand.Read(note[:secretSize])
+	copy(note[secretSize:], key[:])
+	s := newSeed(network, desk, &note)
+	m := &meeting{Keys: s.rendezvous(), Salt: s.salt(), Private: private}
+	return &Conversation{saved{ID: s.id(), Host: true, Meeting: m}, new(trail)}, note
+}
+
+// guest never stores its private key.
+func guest(network [32]byte, desk []byte, note *Note) (*Conversation, error) {
+	private, s := random(), newSeed(network, desk, note)
+	secret, err := shared(private, [32]byte(note[secretSize:]))
+	if err != nil {
+		return nil, ErrBadKey
+	}
+	m := &meeting{Keys: s.rendezvous(), Public: public(private)}
+	c := &Conversation{saved{ID: s.id(), Meeting: m}, new(trail)}
+	c.s.agree(secret, s.salt(), m.Public)
+	return c, nil
+}
+
+func (s *saved) agree(secret []byte, salt, guest [32]byte) {
+	defer clear(secret)
+	context := slices.Concat(salt[:], guest[:])
+	s.Keys = new(newRatchet(derive(secret, context, "keys")))
+	s.Safety = digits(derive(secret, context, "safety"))
+
+	// Each stream's hash starts from a secret that its first piece overwrites. A thief
+	// could otherwise test guesses of erased messages against the stored hash.
+	hosts := derive(secret, context, "host stream")
+	guests := derive(secret, context, "guest stream")
+	if s.Host {
+		s.Out.Acked.Hash = [16]byte(hosts[:])
+		s.In.At.Hash = [16]byte(guests[:])
+	} else {
+		s.Out.Acked.Hash = [16]byte(guests[:])
+		s.In.At.Hash = [16]byte(hosts[:])
+	}
+}
+
+// digits gives 80 bits of a hash, as six groups of four.
+func digits(sum [32]byte) string {
+	groups := make([]string, 6)
+	for i := range groups {
+		groups[i] = fmt.Sprintf("%04d", binary.BigEndian.Uint32(sum[4*i:])%10000)
+	}
+	return strings.Join(groups, " ")
+}
+
+// greet takes what the host heard at the rendezvous.
+func (c *Conversation) greet(r client.Result) {
+	f, m := decodeFrame(&r.Payload), c.s.Meeting
+	if f.Control != typeHello || len(f.Data) != 32 {
+		return
+	}
+	secret, err := shared(m.Private, [32]byte(f.Data))
+	if err != nil {
+		return
+	}
+	c.s.agree(secret, m.Salt, [32]byte(f.Data))
+	c.s.Keys.erase(max(m.Keys.From, 1) - 1)
+	*m = meeting{}
+	c.s.Met, c.s.Meeting, c.s.HeardAt = true, nil, r.Round
+}
+
+// Invite starts a conversation that one person can join. Round is the present one.
+func Invite(n Network, round uint64) *Conversation {
+	c, note := host(n.ID(), nil)
+	m := c.s.Meeting
+	m.Expires = round + rounds(n, InvitationLife)
+	m.Invitation = invitationText.encode(n, append(binary.BigEndian.AppendUint64(nil, m.Expires), note[:]...))
+	return c
+}
+
+// Invitation is the text to hand over, in the characters that make a small QR
+// code. It is empty unless the state is Invited.
+func (c *Conversation) Invitation() string {
+	if c.s.Meeting == nil {
+		return ""
+	}
+	return c.s.Meeting.Invitation
+}
+
+// Join takes an invitation. Others must be all of the user's conversations: a
+// second use of one invitation would put three visitors in its mailbox.
+func Join(n Network, invitation string, round uint64, others []*Conversation) (*Conversation, error) {
+	body, err := invitationText.decode(n, invitation)
+	if err != nil {
+		return nil, err
+	}
+	if len(body) != 8+client.NoteSize {
+		return nil, invitationText.fail(ErrMistyped)
+	}
+	c, err := guest(n.ID(), nil, (*Note)(body[8:]))
+	if err != nil {
+		return nil, invitationText.fail(err)
+	}
+	for _, o := range others {
+		if o.s.ID == c.s.ID && o.s.Host {
+			return nil, ErrOwn
+		} else if o.s.ID == c.s.ID {
+			return nil, ErrUsed
+		}
+	}
+	expires := binary.BigEndian.Uint64(body)
+	if expires < max(round, 1) {
+		return nil, ErrExpired
+	}
+	c.s.Meeting.Expires = expires
+	return c, nil
+}

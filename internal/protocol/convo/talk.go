@@ -1,0 +1,301 @@
+// Package convo is the messenger's protocol: meeting by invitation or by knock,
+// keys that are erased as rounds pass, and messages carried a piece a round.
+// It has no socket, disk or clock. docs/messenger.md gives the formats.
+//
+// Each message arrives once and in order, whichever rounds are lost in whichever
+// direction, and is called delivered only once the partner has stored it. The
+// partner may be hostile: what it sends is bounded, and cleaned of everything
+// but markup. All this holds if the caller keeps two rules:
+//
+//   - Call Compose only on a Conversation that is on disk. To change one, change
+//     a Clone, save that, and then use it in place of the old.
+//   - Give a conversation to one line a round, and do not give it another line's
+//     result for that round. Results may be late or repeated.
+//
+// A saved state may also be rolled back, or run in two places. Messages still
+// arrive whole and at most once, and delivered still means that the partner stored
+// that very message. Both sides are told (News.Restored, Crowded), and the stream
+// resynchronises. What only the abandoned state held is not recovered.
+package convo
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+)
+
+// A Network is what this package needs of a *client.Network.
+type Network interface {
+	ID() [32]byte
+	Period() time.Duration
+}
+
+func rounds(n Network, d time.Duration) uint64 { return max(1, uint64(d/n.Period())) }
+
+// A State is how far two partners are with meeting.
+type State string
+
+// The states.
+const (
+	Invited  State = "invited"  // nobody has used our invitation yet
+	Joining  State = "joining"  // we have taken an invitation or a knock, and not yet met its maker
+	Knocking State = "knocking" // our knock is not on a board yet
+	Waiting  State = "waiting"  // it is, or the tries are used up (see Posted); the desk has not answered
+	Active   State = "active"
+	Expired  State = "expired" // the invitation ran out before we met
+)
+
+// A Conversation is one side's state. Invite, Join, Knock and Desk.Accept make
+// one, and it is stored as JSON, which holds secrets. Methods that change it are
+// marked; the others, Compose among them, may run at the same time as each other.
+type Conversation struct {
+	s     saved
+	trail *trail
+}
+
+type saved struct {
+	ID      ID
+	Host    bool   // this side made the invitation or the knock
+	Safety  string `json:",omitzero"`
+	Met     bool   `json:",omitzero"` // the partner has been heard, and the meeting's secrets are gone
+	Round   uint64 // of the last result
+	HeardAt uint64 // the last round in which the partner was heard
+	Tries   int    `json:",omitzero"` // knocks still allowed
+	Knocks  int    `json:",omitzero"` // knocks made
+
+	Meeting *meeting `json:",omitzero"` // nil once met or expired
+	Keys    *ratchet `json:",omitzero"` // nil until both public keys are known
+	Out     outbox
+	In      inbox
+	Silence silence `json:",omitzero"`
+}
+
+// Format keeps secrets out of logs.
+func (Conversation) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
+
+// MarshalJSON implements json.Marshaler.
+func (c Conversation) MarshalJSON() ([]byte, error) { return json.Marshal(c.s) }
+
+// UnmarshalJSON is for a restart. It is no substitute for Clone.
+func (c *Conversation) UnmarshalJSON(data []byte) error {
+	var s saved
+	if err := json.Unmarshal(data, &s); err != nil {
+		return err
+	}
+	if !s.Out.valid() || !s.In.Seen.valid() || s.Met && (s.Keys == nil || s.Meeting != nil) || s.Meeting != nil && !s.Host && s.Keys == nil {
+		return errors.New("the conversation's state is damaged")
+	}
+	*c = Conversation{s, &trail{restarted: true}}
+	return nil
+}
+
+// Clone returns a copy that can be changed while c goes on composing. The two
+// share their memory of what was composed, so either may hear the result.
+func (c *Conversation) Clone() *Conversation {
+	d := *c
+	if c.s.Meeting != nil {
+		d.s.Meeting = new(*c.s.Meeting)
+	}
+	if c.s.Keys != nil {
+		d.s.Keys = new(*c.s.Keys)
+	}
+	d.s.Out.Queue = slices.Clone(c.s.Out.Queue)
+	d.s.Out.Window = slices.Clone(c.s.Out.Window)
+	d.s.In.Partial = slices.Clone(c.s.In.Partial)
+	d.s.In.Seen.New = slices.Clone(c.s.In.Seen.New)
+	return &d
+}
+
+// ID is the same for both partners, and for every use of one invitation or knock.
+func (c *Conversation) ID() ID { return c.s.ID }
+
+// SafetyNumber is 24 digits, equal on both sides unless someone is in between.
+// It is empty until the conversation is active.
+func (c *Conversation) SafetyNumber() string {
+	if !c.s.Met {
+		return ""
+	}
+	return c.s.Safety
+}
+
+// LastHeard is the last round in which the partner was there, or 0.
+func (c *Conversation) LastHeard() uint64 { return c.s.HeardAt }
+
+// State says how far the meeting is.
+func (c *Conversation) State() State {
+	switch m := c.s.Meeting; {
+	case c.s.Met:
+		return Active
+	case m == nil:
+		return Expired
+	case !c.s.Host:
+		return Joining
+	case m.Card == "":
+		return Invited
+	case c.s.Tries > 0:
+		return Knocking
+	}
+	return Waiting
+}
+
+// Compose makes a round's message, or nil if there is nowhere to go. It erases
+// nothing, so a wrong clock does no harm. It answers once for a round: a second
+// line would be a third visitor to the mailbox.
+func (c *Conversation) Compose(round uint64) *client.Message {
+	s := &c.s
+	if _, twice := c.trail.find(round); twice || round <= s.Round {
+		return nil
+	}
+	if knock := c.knock(round); knock != nil {
+		return &client.Message{Knock: knock}
+	}
+
+	keys := s.Keys
+	step := step{round: round, met: s.Met}
+	f := frame{ack: s.In.At.mark(round)}
+	switch {
+	case s.Met && (s.Out.Diverged || s.In.Asked):
+		f.piece = s.In.status(s.Out.Diverged).piece()
+		step.status = true
+	case s.Met:
+		step.piece, step.carried = c.choose(round)
+		if step.carried {
+			f.piece, f.follows = s.Out.piece(step.piece, round)
+		}
+	case s.Meeting != nil && s.Meeting.open(round) && (s.Host || round%2 == 0):
+		keys = &s.Meeting.Keys
+		step.rendezvous = true
+	case keys == nil:
+		return nil
+	default:
+		// A guest cannot know whether its hello was heard, so it looks in both
+		// places by turns. It says nothing yet: the host may still hold its key.
+	}
+
+	secret, ok := keys.at(round)
+	if !ok {
+		return nil
+	}
+	if s.Silence.staysAway(round, &secret) {
+		step.carried = false
+	}
+
+	m := &client.Message{Secret: secret, First: s.Host}
+	if step.rendezvous {
+		m.Payload = s.Meeting.hello(s.Host)
+	} else {
+		m.Payload = newFrameKey(secret, s.Host).encipher(f.encode())
+		step.incoming = newFrameKey(secret, !s.Host)
+	}
+	c.trail.add(step)
+	return m
+}
+
+// News is what a result brought.
+type News struct {
+	Arrived   []Item   // from the partner, in order
+	Delivered []uint64 // the numbers of our items that the partner has now stored
+	Knocked   bool     // a knock of ours went out, or may have, and spent privacy budget
+
+	// Restored is not zero if the two sides' histories turned out to differ.
+	Restored Restored
+	// PartnerUntil is, if not zero, the last round of which the partner's restored
+	// state has anything of ours. Items that were delivered later are missing there.
+	PartnerUntil uint64
+}
+
+// Restored says whose state was rolled back, or is one of several copies. It is a
+// set of flags. It rests on the partner's word, and may name only one side if both were.
+type Restored uint8
+
+// The flags of Restored.
+const (
+	RestoredSomewhere Restored = 1 << iota // which side is not known yet
+	RestoredHere
+	RestoredThere
+)
+
+// Hear takes the result of a round that c composed, and advances past that round
+// if the network vouched for it. It changes c. Save c and the news together.
+func (c *Conversation) Hear(r client.Result) (news News) {
+	s := &c.s
+	if r.Round <= s.Round {
+		return news
+	}
+	step, known := c.trail.find(r.Round)
+	if !r.Talked && !Vouched(r.Outcome) && !(known && step.knock) {
+		return news // the round's number is only our own clock's word
+	}
+	news.Knocked = c.countKnock(r, step, known)
+	if known && step.met {
+		s.Tries = 0 // no knock is outstanding
+	}
+	switch {
+	case r.Outcome != client.Delivered || !r.Talked || !known || step.knock:
+		// A result from before a restart may be another contact's, or come from
+		// the rendezvous. It counts as lost, and the partner sends it again.
+	case step.rendezvous: // where anyone with a copy of the note can speak
+		if s.Host && s.Meeting != nil {
+			c.greet(r)
+		}
+	case s.Keys != nil:
+		s.Met = true
+		s.Meeting = nil
+		s.HeardAt = r.Round
+		payload := step.incoming.decipher(r.Payload)
+		s.receive(decodeFrame(&payload), step, &news)
+	}
+	if s.Met && known {
+		s.Silence.note(r)
+	}
+	if r.Talked || Vouched(r.Outcome) {
+		s.Round = r.Round
+	} else {
+		c.trail.cancelKnock(r.Round)
+	}
+	if Vouched(r.Outcome) {
+		c.Advance(r.Round)
+	}
+	return news
+}
+
+// receive takes the partner's frame of the step's round.
+func (s *saved) receive(f frame, step step, news *News) {
+	s.In.receive(f, step.round, news)
+	s.Out.acknowledge(f.ack, step, news)
+
+	theirs, ok := decodeStatus(f, step.round)
+	asks := ok && theirs.Asks
+	s.In.Asked = asks && !step.status // if our status crossed the question, that was the answer
+	if asks || s.Out.Diverged {
+		news.Restored |= RestoredSomewhere
+	}
+	if ok && s.Out.Diverged {
+		s.Out.restart(theirs, step.round, news)
+	}
+	s.Out.fill()
+}
+
+// Vouched reports whether an outcome shows that its round is really over.
+func Vouched(o client.Outcome) bool { return o != client.Missed && o != client.Expired }
+
+// Advance erases the keys of every round up to and including this one, and an
+// invitation that has run out, whose queued items then fail. It changes c.
+// Call it for conversations that had
+// no line, and only with a round that is Vouched for: it cannot be undone.
+func (c *Conversation) Advance(round uint64) {
+	if c.s.Keys != nil {
+		c.s.Keys.erase(round)
+	}
+	if m := c.s.Meeting; m != nil {
+		if m.Keys.erase(round); !m.open(round + 1) {
+			*m, c.s.Meeting = meeting{}, nil
+			c.s.Out = outbox{Count: c.s.Out.Count, Acked: c.s.Out.Acked} // no piece was sent yet
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package mix
+
+import (
+	"bytes"
+
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+// A Bucket is the cells of one range of tags, from every shard.
+type Bucket struct {
+	// Output is this position's shuffle key, followed by the next position's input
+	// shard. The last position has none.
+	Output []byte
+	// Board is the last position's part of the board: the knocks' boxes.
+	Board []byte
+
+	shape Shape
+	input Manifest
+	// Slots are numbered through the cells, and cell i's begin at starts[i].
+	starts []int
+	// answers is, for each slot, the index of its answer: in the reply shard, or
+	// at the last position in swapped. It is -1 for the empty reply.
+	answers []int32
+	swapped []byte
+}
+
+// Gather merges one cell from each shard, if all were made from the logged
+// input. An honest onion is in one shard only, but a client can wrap its own result
+// several times. Those duplicates meet here, and leave as one.
+func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
+	s := r.Shape
+	input := logged.sources()
+	if err := input.check(cells, s.Shards); err != nil {
+		return nil, err
+	}
+	b := &Bucket{shape: s, input: input, starts: make([]int, 1, len(cells)+1)}
+	for i, cell := range cells {
+		if len(cell) != s.CellSize(input[i].Len) || usedSlots(cell) > s.Slots(input[i].Len) {
+			return nil, errMalformed
+		}
+		b.starts = append(b.starts, b.starts[i]+usedSlots(cell))
+	}
+	total := b.starts[len(cells)]
+	entries, contents := make([]entry, 0, total), make([][]byte, 0, total)
+	for _, cell := range cells {
+		for k := range usedSlots(cell) {
+			slot := item(cell[headerSize:], s.slotSize(), k)
+			entries = append(entries, entry{readTag(slot), int32(len(entries))})
+			contents = append(contents, slot[tagSize:])
+		}
+	}
+	entries = sorted(entries)
+	defer clear(entries)
+	b.answers = make([]int32, total)
+	if s.Last() {
+		b.match(entries, contents)
+		return b, nil
+	}
+	b.Output = make([]byte, 0, OutputHeaderSize+total*s.resultSize())
+	b.Output = append(b.Output, r.shuffleKey[:]...)
+	for run := range runs(entries) {
+		for _, e := range run {
+			b.answers[e.index] = int32(b.outputLen())
+		}
+		b.Output = append(b.Output, contents[run[0].index]...)
+	}
+	return b, nil
+}
+
+// match swaps the bodies of each mailbox that holds exactly two distinct ones. A
+// knock is alone under its tag, but for copies, and so gets the empty reply.
+func (b *Bucket) match(entries []entry, contents [][]byte) {
+	b.swapped = make([]byte, 0, len(entries)*onion.BodySize)
+	for run := range runs(entries) {
+		var v visitors
+		for _, e := range run {
+			v.add(contents[e.index][:onion.BodySize])
+			v.crowd = v.crowd || contents[e.index][onion.BodySize] == crowdMark
+		}
+		if slot := contents[run[0].index]; slot[onion.BodySize] == knockMark {
+			b.Board = append(b.Board, slot[:onion.BodySize]...)
+		}
+		first, pair := int32(len(b.swapped)/onion.BodySize), v.n == 2 && !v.crowd
+		if pair {
+			b.swapped = append(append(b.swapped, v.items[0]...), v.items[1]...)
+		}
+		for _, e := range run {
+			switch {
+			case !pair:
+				b.answers[e.index] = -1
+			case bytes.Equal(contents[e.index][:onion.BodySize], v.items[0]):
+				b.answers[e.index] = first + 1
+			default:
+				b.answers[e.index] = first
+			}
+		}
+	}
+}
+
+// RepliesSize is the length of the reply shard that answers Output.
+func (b *Bucket) RepliesSize() int { return b.outputLen() * b.shape.answerSize() }
+
+// outputLen is the number of onions in Output.
+func (b *Bucket) outputLen() int {
+	return max(0, len(b.Output)-OutputHeaderSize) / b.shape.resultSize()
+}
+
+// Return deals the answers into one back cell for each shard, slot for slot.
+// replies is the next position's reply shard, or nil at the last position.
+func (b *Bucket) Return(replies []byte) ([][]byte, error) {
+	s := b.shape
+	if len(replies) != b.RepliesSize() {
+		return nil, errMalformed
+	}
+	var from Source
+	if s.Last() {
+		replies = b.swapped
+	} else {
+		from = SourceOf(replies, s.answerSize())
+	}
+	back := make([][]byte, s.Shards)
+	parallel(s.Shards, 1, func(i, _ int) {
+		back[i] = make([]byte, s.BackCellSize(b.input[i].Len))
+		clear(back[i]) // memory that was never written is slower to send
+		putHeader(back[i], from, 0)
+		for k, answer := range b.answers[b.starts[i]:b.starts[i+1]] {
+			if answer >= 0 {
+				copy(item(back[i][headerSize:], s.answerSize(), k), item(replies, s.answerSize(), int(answer)))
+			}
+		}
+	})
+	return back, nil
+}
+
+// Erase forgets the bucket's part of the permutation. The Bucket must not be
+// used afterwards.
+func (b *Bucket) Erase() {
+	clear(b.answers)
+	clear(b.swapped)
+	b.starts = nil
+}

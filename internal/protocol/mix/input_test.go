@@ -1,0 +1,88 @@
+package mix
+
+import (
+	"crypto/rand"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/protocol/mix/mixtest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+func randomOnions(n, size int) (onions [][]byte) {
+	for range n {
+		o := make([]byte, size)
+		rand.Read(o)
+		onions = append(onions, o)
+	}
+	return onions
+}
+
+func TestOnlyAShardInUpstreamsOrderIsScattered(t *testing.T) {
+	const n = 10_000 // so that the shard is checked in several chunks
+	for position := 2; position <= onion.Positions; position++ {
+		r := newChain([3]int{2, 2, 2}).rounds[position-1]
+		size := r.inputSize()
+		upstream := mixtest.Upstream{7}
+		inputs := upstream.Arrange(randomOnions(n, size), 2)
+		sound := slices.Collect(slices.Chunk(inputs[0], size))
+		swapped := func(k int) [][]byte {
+			onions := slices.Clone(sound)
+			onions[k], onions[k+1] = onions[k+1], onions[k]
+			return onions
+		}
+
+		for name, tc := range map[string]struct {
+			onions [][]byte
+			key    mixtest.Upstream
+			want   error
+		}{
+			"in order":                {sound, upstream, nil},
+			"empty":                   {nil, upstream, nil},
+			"under another key":       {sound, mixtest.Upstream{8}, ErrUnsorted},
+			"an onion twice":          {slices.Insert(slices.Clone(sound), 5, sound[5]), upstream, ErrUnsorted},
+			"the first two swapped":   {swapped(0), upstream, ErrUnsorted},
+			"swapped across chunks":   {swapped(4095), upstream, ErrUnsorted},
+			"the last two swapped":    {swapped(len(sound) - 2), upstream, ErrUnsorted},
+			"an onion of shard 1 too": {append(slices.Clone(sound), inputs[1][:size]), upstream, ErrUnsorted},
+		} {
+			shard := slices.Concat(tc.onions...)
+			_, err := r.NewShard(0).Scatter(shard, logOf(r, ShuffleKey(tc.key), shard, inputs[1]))
+			if !errors.Is(err, tc.want) {
+				t.Errorf("position %d, %s: got %v, want %v", position, name, err, tc.want)
+			}
+		}
+	}
+}
+
+func TestEachPartOfAShardMustBeTheLoggedOne(t *testing.T) {
+	c := newChain([3]int{1, 2, 2})
+	r := c.rounds[0]
+	parts := [][]byte{c.idle(3), nil, c.idle(2)}
+	logged := Input{Shards: make([]Manifest, 1)}
+	for _, part := range parts {
+		logged.Shards[0] = append(logged.Shards[0], SourceOf(part, onion.Size))
+	}
+
+	whole := slices.Concat(parts...)
+	if _, err := r.NewShard(0).Scatter(whole, logged); err != nil {
+		t.Fatal(err)
+	}
+	for k := range len(whole) / onion.Size {
+		changed := slices.Clone(whole)
+		changed[k*onion.Size] ^= 1
+		if _, err := r.NewShard(0).Scatter(changed, logged); !errors.Is(err, ErrChanged) {
+			t.Errorf("with onion %d changed: %v", k, err)
+		}
+	}
+}
+
+// The last position's tags stand for mailboxes, which must never leave it.
+func TestTheLastPositionKeepsItsShuffleKey(t *testing.T) {
+	r := newChain([3]int{1, 1, 1}).rounds[2]
+	_, cells, logged := scatter(r, ShuffleKey{}, make([][]byte, 1))
+	if bucket := must(r.Gather(column(cells, 0), logged)); bucket.Output != nil {
+		t.Errorf("it has an output of %d bytes", len(bucket.Output))
+	}
+}

@@ -1,0 +1,83 @@
+package mix
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"sort"
+
+	"golang.org/x/crypto/chacha20"
+
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+// makeNoise returns a shard's part of the noise, as it leaves the position.
+//
+// Noise onions are numbered across the position, and the first 2×Pairs of them
+// share mailboxes two by two. Of the K that follow the first 2×L, the first Knocks
+// go to the board. They are dealt to the shards two at a time, so that every shard
+// has its part of both. How many a shard gets follows from the public total, and
+// the work is the same for every split.
+func (r *Round) makeNoise(shard int) []byte {
+	total, lap := r.counts.Total(), 2*r.Shards
+	n := 2*(total/lap) + min(2, max(0, total%lap-2*shard))
+	out := make([]byte, n*r.resultSize())
+	parallel(n, onion.Batch, func(from, to int) {
+		var cores [onion.Batch]onion.Core
+		var ephemeral [onion.Batch * (onion.Positions - 1) * onion.KeySize]byte
+		var numbers [onion.Batch]int
+		for i := range to - from {
+			k := from + i
+			numbers[i] = k/2*lap + 2*shard + k%2
+			r.drawNoise(&cores[i], item(ephemeral[:], (onion.Positions-r.Position)*onion.KeySize, i), numbers[i])
+		}
+		r.drawKnocks(cores[:], numbers[:to-from])
+		r.route.WrapBatch(out[from*r.resultSize():], r.Position+1, cores[:to-from], ephemeral[:], nil)
+		clear(cores[:])
+		clear(ephemeral[:])
+	})
+	return out
+}
+
+// drawNoise fills in one noise onion's core and private keys.
+func (r *Round) drawNoise(core *onion.Core, ephemeral []byte, number int) {
+	var own [onion.CoreSize + (onion.Positions-1)*onion.KeySize]byte
+	var partner [onion.MailboxSize]byte
+	r.noiseBytes(own[:], number)
+	r.noiseBytes(partner[:], number&^1)
+	paired := subtle.ConstantTimeLessOrEq(number+1, 2*int(r.counts.Pairs))
+	subtle.ConstantTimeCopy(paired, own[:onion.MailboxSize], partner[:])
+	*core = onion.Core(own[:])
+	copy(ephemeral, own[onion.CoreSize:])
+}
+
+// drawKnocks turns some singles into fake knocks; numbers are theirs, rising. Each
+// of the K that could knock gets a box made, and keeps it or not in constant time.
+func (r *Round) drawKnocks(cores []onion.Core, numbers []int) {
+	first := 2 * r.law.L
+	from, to := sort.SearchInts(numbers, first), sort.SearchInts(numbers, first+r.law.K)
+	if from == to {
+		return
+	}
+	board, boxes := r.route.Board(), make([]onion.Body, to-from)
+	defer clear(boxes)
+	for i := range boxes {
+		boxes[i] = onion.Body(cores[from+i][onion.MailboxSize:])
+	}
+	onion.FakeBoxes(boxes)
+	for i := range boxes {
+		core, knocks := &cores[from+i], subtle.ConstantTimeLessOrEq(numbers[from+i]-first+1, int(r.counts.Knocks))
+		subtle.ConstantTimeCopy(knocks, core[:onion.MailboxSize], board[:])
+		subtle.ConstantTimeCopy(knocks, core[onion.MailboxSize:], boxes[i][:])
+	}
+}
+
+// noiseBytes fills a zeroed buffer from the stream of one noise onion.
+func (r *Round) noiseBytes(dst []byte, number int) {
+	var nonce [chacha20.NonceSize]byte
+	binary.BigEndian.PutUint64(nonce[4:], uint64(number))
+	stream, err := chacha20.NewUnauthenticatedCipher(r.noiseKey[:], nonce[:])
+	if err != nil {
+		panic(err)
+	}
+	stream.XORKeyStream(dst, dst)
+}

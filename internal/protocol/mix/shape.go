@@ -1,0 +1,75 @@
+package mix
+
+import (
+	"math/big"
+	"math/bits"
+
+	"github.com/harborline/deaddrop/internal/protocol/noise"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+// A Shape is the public numbers that fix the size of every piece of a round.
+type Shape struct {
+	Position int
+	Shards   int
+	// Buckets is the next position's Shards, or the last position's own.
+	Buckets  int
+	maxNoise int // the largest that one shard's part can be
+}
+
+// NewShape needs no secret.
+func NewShape(position int, keys onion.KeySet, law noise.Law) Shape {
+	shards := int(keys.Offers[position-1].Shards)
+	buckets := int(keys.Offers[min(position, onion.Positions-1)].Shards)
+	return Shape{position, shards, buckets, 2 * ((law.Max() + 2*shards - 1) / (2 * shards))}
+}
+
+// Last reports whether this is the position that matches.
+func (s Shape) Last() bool { return s.Position == onion.Positions }
+
+func (s Shape) inputSize() int  { return onion.SizeAt(s.Position) }
+func (s Shape) resultSize() int { return onion.SizeAt(s.Position + 1) }
+func (s Shape) answerSize() int { return onion.ReplySizeAt(s.Position + 1) }
+
+// slotSize is a tag and a result; or at the last position, where the tag stands
+// for the mailbox, a tag, a body and a mark.
+func (s Shape) slotSize() int {
+	if s.Last() {
+		return tagSize + onion.BodySize + 1
+	}
+	return tagSize + s.resultSize()
+}
+
+// CellSize is the length of every cell from a shard of n onions.
+func (s Shape) CellSize(n int) int { return headerSize + s.Slots(n)*s.slotSize() }
+
+// BackCellSize is the length of every back cell to a shard of n onions.
+func (s Shape) BackCellSize(n int) int { return headerSize + s.Slots(n)*s.answerSize() }
+
+// overflowBits sets the chance that any cell of a position overflows in a round
+// to 2^-52, and so that of all three positions to under 2^-50.
+const overflowBits = 52
+
+// Slots is the room in each cell of a shard of n onions.
+//
+// Equal results are folded, so each remaining one picks its bucket on its own;
+// but at the last position the two bodies of a mailbox go together. With clumps
+// of at most w, a cell's load X has mean at most m = total/Buckets and variance
+// at most wm, and Bernstein's inequality gives P(X ≥ m + t) ≤ e^-λ for
+//
+//	t = wλ/3 + sqrt((wλ/3)² + 2λwm).
+//
+// It is all in integers, rounded up, because every processor must agree.
+func (s Shape) Slots(n int) int {
+	total, w := int64(n+s.maxNoise), int64(1)
+	if s.Last() {
+		w = 2
+	}
+	cells := uint(s.Shards * s.Buckets)
+	lambda := ceilDiv(int64(overflowBits+bits.Len(cells-1))*6932, 10000) // ln 2 < 0.6932
+	m, a := ceilDiv(total, int64(s.Buckets)), ceilDiv(w*lambda, 3)
+	root := new(big.Int).Sqrt(big.NewInt(a*a+2*lambda*w*m)).Int64() + 1
+	return int(min(total, m+a+root))
+}
+
+func ceilDiv(a, b int64) int64 { return (a + b - 1) / b }

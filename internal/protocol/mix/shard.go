@@ -1,0 +1,401 @@
+package mix
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/crypto/hmac16"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+// A Shard peels one input shard. It is for one goroutine.
+type Shard struct {
+	round     *Round
+	index     int
+	noise     []byte
+	noiseTags []tag
+
+	input   []byte    // what has been peeled so far
+	digest  hash.Hash // of what Peel was last given
+	results []byte
+	keys    []onion.ReplyKey
+	tags    []tag
+	opened  []bool
+	// original is, for each onion, the first one with the same bytes. Only that
+	// one is opened and tagged: otherwise 100,000 copies each of two onions would
+	// show, in milliseconds, whether they share a mailbox.
+	original []int32
+	seen     sightings
+}
+
+// NewShard makes the shard's part of the noise. There is no shard without it.
+func (r *Round) NewShard(index int) *Shard {
+	s := &Shard{round: r, index: index, noise: r.makeNoise(index), digest: sha256.New()}
+	size := r.resultSize()
+	s.noiseTags = make([]tag, len(s.noise)/size)
+	parallel(len(s.noiseTags), 4096, func(from, to int) {
+		r.tag(s.noiseTags[from:to], s.noise[from*size:], func(int) bool { return true })
+	})
+	return s
+}
+
+// Reserve makes room for an input of n onions that will come in parts.
+func (s *Shard) Reserve(n int) {
+	s.results = reserve(s.results, n*s.round.resultSize())
+	s.keys, s.tags, s.opened, s.original = reserve(s.keys, n), reserve(s.tags, n), reserve(s.opened, n), reserve(s.original, n)
+	s.seen.reserve(n)
+}
+
+// reserve leaves no secrets behind in a buffer that it replaces.
+func reserve[T any](s []T, n int) []T {
+	if n <= cap(s) {
+		return s
+	}
+	defer clear(s[:cap(s)])
+	return append(make([]T, 0, max(n, cap(s)*5/4)), s...)
+}
+
+// Peel opens an input, or as much of it as has arrived. Work on a prefix that an
+// earlier call saw is kept, and all of it is dropped if the prefix has changed.
+//
+// The input need not be logged yet: each distinct onion costs the same work,
+// whatever it holds and whichever bucket it will go to.
+func (s *Shard) Peel(input []byte) {
+	input = input[:len(input)-len(input)%s.round.inputSize()]
+	unhashed, extends := bytes.CutPrefix(input, s.input)
+	if !extends {
+		s.digest.Reset()
+	}
+
+	var hashing sync.WaitGroup
+	hashing.Go(func() { s.digest.Write(unhashed) })
+	s.openNew(input)
+	hashing.Wait()
+}
+
+// openNew opens the onions of input that have not been opened yet.
+func (s *Shard) openNew(input []byte) {
+	r := s.round
+	n := len(input) / r.inputSize()
+	done := min(n, len(s.keys))
+	if same := done * r.inputSize(); !bytes.Equal(input[:same], s.input[:same]) {
+		done = 0
+	}
+	if done < len(s.keys) {
+		s.seen.forget(done)
+		clear(s.keys[done:]) // Erase will not reach them if the input has shrunk
+	}
+	s.Reserve(n)
+	s.input, s.results = input, s.results[:n*r.resultSize()]
+	s.keys, s.tags, s.opened, s.original = s.keys[:n], s.tags[:n], s.opened[:n], s.original[:n]
+	for k := done; k < n; k++ {
+		s.original[k] = s.seen.first(input, r.inputSize(), k)
+	}
+	parallel(n-done, onion.Batch, func(from, to int) { s.open(done+from, done+to) })
+}
+
+// open peels and tags a range of the input, but for the copies in it.
+func (s *Shard) open(from, to int) {
+	r := s.round
+	for k := from; k < to; k++ {
+		s.opened[k] = int(s.original[k]) == k
+	}
+	in, out := r.inputSize(), r.resultSize()
+	r.opener.OpenBatch(s.results[from*out:to*out], s.input[from*in:to*in], s.keys[from:to], s.opened[from:to])
+	r.tag(s.tags[from:to], s.results[from*out:], func(k int) bool { return s.opened[from+k] })
+	var junk hmac16.MAC
+	defer junk.Erase()
+	junk.Key(r.junkKey)
+	for k := from; k < to; k++ {
+		if !s.opened[k] && int(s.original[k]) == k {
+			// Zeros sealed under this key look like any other reply, and
+			// copies get equal replies, as copies of a good onion do.
+			var key [1][32]byte
+			junk.Sum(key[:], item(s.input, in, k))
+			s.keys[k] = key[0]
+		}
+	}
+}
+
+// tag sets the tags of the wanted results. The last position tags mailboxes;
+// but a knock with its body, so that knocks spread over the buckets and never
+// meet. Each result costs the same work, whichever it is.
+func (r *Round) tag(tags []tag, results []byte, wanted func(k int) bool) {
+	var cores [hmac16.Lanes]onion.Core
+	defer clear(cores[:])
+
+	tagAll(tags, r.shuffleKey, func(k, lane int) []byte {
+		if !wanted(k) {
+			return nil
+		}
+		result := item(results, r.resultSize(), k)
+		if r.Last() {
+			return r.tagText(&cores[lane], result)
+		}
+		return result
+	})
+}
+
+// tagAll sets each tag to the keyed hash of its text, and skips those whose text
+// is nil. Texts are hashed in groups, and lane is a text's place in its group.
+func tagAll(tags []tag, key ShuffleKey, text func(k, lane int) []byte) {
+	var (
+		mac   hmac16.MAC
+		index [hmac16.Lanes]int
+		texts [hmac16.Lanes][]byte
+		sums  [hmac16.Lanes][32]byte
+	)
+	defer mac.Erase()
+	mac.Key(key)
+
+	for k := 0; k < len(tags); {
+		n := 0
+		for ; k < len(tags) && n < hmac16.Lanes; k++ {
+			index[n] = k
+			texts[n] = text(k, n)
+			if texts[n] != nil {
+				n++
+			}
+		}
+		if n > 0 {
+			mac.Sum(sums[:n], texts[:n]...)
+		}
+		for i, k := range index[:n] {
+			tags[k] = readTag(sums[i][:])
+		}
+	}
+}
+
+// tagText is a core with its body zeroed, unless it is a knock.
+func (r *Round) tagText(text *onion.Core, core []byte) []byte {
+	le, mask := binary.LittleEndian, -r.isKnock(core)
+	copy(text[:onion.MailboxSize], core)
+	for at := onion.MailboxSize; at < onion.CoreSize; at += 8 {
+		le.PutUint64(text[at:], le.Uint64(core[at:])&mask)
+	}
+	return text[:]
+}
+
+// isKnock is 1 or 0, in constant time.
+func (r *Round) isKnock(core []byte) uint64 {
+	le := binary.LittleEndian
+	differ := (le.Uint64(core) ^ le.Uint64(r.board[:])) | (le.Uint64(core[8:]) ^ le.Uint64(r.board[8:]))
+	return (differ|-differ)>>63 ^ 1
+}
+
+// result is the k'th of the opened onions followed by the noise.
+func (s *Shard) result(k int32) []byte {
+	if n := len(s.keys); int(k) >= n {
+		return item(s.noise, s.round.resultSize(), int(k)-n)
+	}
+	return item(s.results, s.round.resultSize(), int(k))
+}
+
+func (s *Shard) body(e entry) []byte { return s.result(e.index)[onion.MailboxSize:] }
+
+// tagged returns the results in order of tag.
+func (s *Shard) tagged() []entry {
+	entries := make([]entry, 0, len(s.tags)+len(s.noiseTags))
+	for k, t := range s.tags {
+		if s.opened[k] {
+			entries = append(entries, entry{t, int32(k)})
+		}
+	}
+	for k, t := range s.noiseTags {
+		entries = append(entries, entry{t, int32(len(s.tags) + k)})
+	}
+	return sorted(entries)
+}
+
+// Peeled is a scattered shard: its cells, and what the way back needs.
+type Peeled struct {
+	// Cells holds one cell for each bucket.
+	Cells [][]byte
+
+	shape  Shape
+	source Source
+	keys   []onion.ReplyKey
+	places []place // where each onion's answer will be
+}
+
+type place struct{ bucket, slot int32 }
+
+// nowhere is the place of an onion that did not open.
+var nowhere = place{-1, -1}
+
+// Scatter peels the whole input, and deals it and the noise into padded cells.
+// Only Erase may follow.
+//
+// It refuses any input but the logged one before it sorts anything. Whether a cell
+// overflows, and how long the sorting takes, depend on the shuffle. A neighbour who
+// could try inputs of its choice would learn from them which bucket holds an onion.
+func (s *Shard) Scatter(input []byte, logged Input) (*Peeled, error) {
+	if err := s.checkLogged(input, logged); err != nil {
+		return nil, err
+	}
+	return s.scatter(input, logged.Source(s.index))
+}
+
+func (s *Shard) scatter(input []byte, source Source) (*Peeled, error) {
+	r := s.round
+	s.openNew(input)
+	n := len(s.keys)
+	p := &Peeled{
+		Cells: make([][]byte, r.Buckets), shape: r.Shape, source: source,
+		keys: s.keys, places: slices.Repeat([]place{nowhere}, n),
+	}
+	entries, used := s.tagged(), make([]int, r.Buckets)
+	start := func(j int) int {
+		return sort.Search(len(entries), func(k int) bool { return entries[k].bucket(r.Buckets) >= j })
+	}
+	defer clear(entries)
+	deal := func(j, _ int) { used[j] = s.deal(p, j, entries[start(j):start(j+1)]) }
+	if r.Last() {
+		// With every core busy, a neighbour could time this step by the echoes that it holds up.
+		for j := range r.Buckets {
+			deal(j, j+1)
+		}
+	} else {
+		parallel(r.Buckets, 1, deal)
+	}
+	if slices.Contains(used, overflow) {
+		return nil, ErrOverflow
+	}
+	for j, cell := range p.Cells {
+		putHeader(cell, p.source, used[j])
+	}
+	for k, first := range s.original {
+		p.keys[k], p.places[k] = p.keys[first], p.places[first]
+	}
+	s.keys = nil // they are p's now
+	return p, nil
+}
+
+const overflow = -1
+
+// At the last position a slot ends with zero, or one of these.
+const (
+	crowdMark = 1
+	knockMark = 2
+)
+
+// deal makes cell j from its sorted entries, and returns how many slots they
+// take, or overflow.
+func (s *Shard) deal(p *Peeled, j int, entries []entry) (used int) {
+	r, n := s.round, len(s.keys)
+	p.Cells[j] = make([]byte, r.CellSize(n))
+	room := r.Slots(n)
+	for run := range runs(entries) {
+		// A run is copies of one result, which fold into one slot; or at the last
+		// position, all accesses to one mailbox, which fold into two at most.
+		var kept visitors
+		if r.Last() {
+			for _, e := range run {
+				kept.add(s.body(e))
+			}
+		} else {
+			kept.add(s.result(run[0].index))
+		}
+		if used+kept.n > room {
+			return overflow
+		}
+		for _, e := range run {
+			if at := (place{int32(j), int32(used)}); int(e.index) < n {
+				if kept.n == 2 && bytes.Equal(s.body(e), kept.items[1]) {
+					at.slot++
+				}
+				p.places[e.index] = at
+			}
+		}
+		for _, content := range kept.items[:kept.n] {
+			slot := item(p.Cells[j][headerSize:], r.slotSize(), used)
+			run[0].put(slot)
+			if kept.crowd { // no body of a crowd matters
+				slot[len(slot)-1] = crowdMark
+			} else if copy(slot[tagSize:], content); r.Last() {
+				slot[len(slot)-1] = knockMark * byte(r.isKnock(s.result(run[0].index)))
+			}
+			used++
+		}
+	}
+	// Memory that was never written is slower to send, so the padding is written too.
+	clear(p.Cells[j][headerSize+used*r.slotSize():])
+	return used
+}
+
+// Erase forgets the opened onions and the noise, whether or not they were scattered.
+func (s *Shard) Erase() {
+	clear(s.results[:cap(s.results)])
+	clear(s.noise)
+	clear(s.keys)
+	clear(s.tags[:cap(s.tags)])
+	clear(s.noiseTags)
+	*s = Shard{}
+}
+
+// visitors is the distinct bodies in one mailbox: none, one, two, or a crowd,
+// which takes one slot. The state does not depend on the order of arrival.
+type visitors struct {
+	items [2][]byte // in byte order
+	n     int
+	crowd bool
+}
+
+func (v *visitors) add(body []byte) {
+	switch {
+	case v.crowd, v.n > 0 && bytes.Equal(body, v.items[0]), v.n > 1 && bytes.Equal(body, v.items[1]):
+	case v.n == 2:
+		v.n, v.crowd = 1, true
+	case v.n == 1 && bytes.Compare(body, v.items[0]) < 0:
+		v.items, v.n = [2][]byte{body, v.items[0]}, 2
+	default:
+		v.items[v.n] = body
+		v.n++
+	}
+}
+
+// Replies seals an answer for each onion of the shard, in the shard's order.
+// Answers to noise end here. replies is the logged record; the last position has
+// none, since nothing reaches it from downstream.
+func (p *Peeled) Replies(back [][]byte, replies Manifest) ([]byte, error) {
+	s, n := p.shape, len(p.keys)
+	if p.source == (Source{}) {
+		return nil, errors.New("the shard's keys have been erased")
+	}
+	if s.Last() {
+		replies = make(Manifest, s.Buckets)
+	}
+	if err := replies.check(back, s.Buckets); err != nil {
+		return nil, err
+	}
+	for _, cell := range back {
+		if len(cell) != s.BackCellSize(n) {
+			return nil, errMalformed
+		}
+	}
+	size, empty := onion.ReplySizeAt(s.Position), make([]byte, s.answerSize())
+	out := make([]byte, n*size)
+	parallel(n, 4096, func(from, to int) {
+		onion.SealReplies(out[from*size:to*size], p.keys[from:to], func(k int) []byte {
+			if at := p.places[from+k]; at != nowhere {
+				return item(back[at.bucket][headerSize:], s.answerSize(), int(at.slot))
+			}
+			return empty
+		})
+	})
+	return out, nil
+}
+
+// Erase forgets the reply keys and the shard's part of the permutation. Cells
+// may still be on their way out, so they are left to the garbage collector.
+func (p *Peeled) Erase() {
+	clear(p.keys)
+	clear(p.places)
+	p.source = Source{} // Replies now refuses
+}

@@ -1,0 +1,227 @@
+package netconf
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// The usual lives of certificates. A lost key that nobody misses is of use no longer.
+const (
+	IssuerLife = 365 * 24 * time.Hour
+	NodeLife   = 7 * 24 * time.Hour
+
+	backdate = 24 * time.Hour // for clocks that are behind
+)
+
+// An Authority is one organisation's root key. It signs descriptions and
+// issuers, and can stay offline in between.
+type Authority struct {
+	Position int
+	Cert     *x509.Certificate
+	Key      ed25519.PrivateKey
+}
+
+// NewAuthority makes a root for a position.
+func NewAuthority(position int, now time.Time) (*Authority, error) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	template := &x509.Certificate{
+		Subject:               pkix.Name{CommonName: fmt.Sprintf("deaddrop position %d", position)},
+		NotBefore:             now.Add(-backdate),
+		NotAfter:              now.AddDate(30, 0, 0),
+		KeyUsage:              x509.KeyUsageCertSign,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+		MaxPathLen:            1,
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, public, key)
+	if err != nil {
+		return nil, fmt.Errorf("make root certificate: %w", err)
+	}
+	cert, err := x509.ParseCertificate(der)
+	return &Authority{position, cert, key}, err
+}
+
+// Sign returns the position's signature for a description.
+func (a *Authority) Sign(d Description) Bytes {
+	return ed25519.Sign(a.Key, descriptionMessage(d.Hash()))
+}
+
+// An Issuer signs and revokes the certificates of one organisation's nodes. It
+// cannot sign a description, and the root can revoke it.
+type Issuer struct {
+	Position int
+	Cert     *x509.Certificate
+	Key      ed25519.PrivateKey
+}
+
+// Delegate makes an issuer.
+func (a *Authority) Delegate(now time.Time, life time.Duration) (*Issuer, error) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
+		Subject:               pkix.Name{CommonName: fmt.Sprintf("deaddrop position %d issuer", a.Position)},
+		NotBefore:             now.Add(-backdate),
+		NotAfter:              now.Add(life),
+		KeyUsage:              x509.KeyUsageCertSign,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+	}, a.Cert, public, a.Key)
+	if err != nil {
+		return nil, fmt.Errorf("make issuer certificate: %w", err)
+	}
+	cert, err := x509.ParseCertificate(der)
+	return &Issuer{a.Position, cert, key}, err
+}
+
+// Issue makes a key and a certificate for a node. It ends no later than the issuer's own.
+func (i *Issuer) Issue(id ID, now time.Time, life time.Duration) (tls.Certificate, error) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	chain, err := i.certify(id, public, now, life)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	leaf, err := x509.ParseCertificate(chain[0])
+	return tls.Certificate{Certificate: chain, PrivateKey: key, Leaf: leaf}, err
+}
+
+// Renew certifies the same name and key again, so that nothing secret has to
+// travel. It does not check old: take it from the operator's own records.
+func (i *Issuer) Renew(old *x509.Certificate, now time.Time, life time.Duration) (chain [][]byte, err error) {
+	id, err := Named(old)
+	if err != nil {
+		return nil, err
+	}
+	return i.certify(id, old.PublicKey, now, life)
+}
+
+func (i *Issuer) certify(id ID, public any, now time.Time, life time.Duration) ([][]byte, error) {
+	if now.After(i.Cert.NotAfter) {
+		return nil, fmt.Errorf("the issuer expired on %s; make a new one with the root key", day(i.Cert.NotAfter))
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: id.String()},
+		DNSNames:    []string{id.Host()},
+		NotBefore:   now.Add(-backdate),
+		NotAfter:    now.Add(min(life, i.Cert.NotAfter.Sub(now))),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, i.Cert, public, i.Key)
+	if err != nil {
+		return nil, fmt.Errorf("issue certificate for %v: %w", id, err)
+	}
+	if i.isRoot() {
+		return [][]byte{der}, nil
+	}
+	return [][]byte{der, i.Cert.Raw}, nil
+}
+
+func (i *Issuer) isRoot() bool { return bytes.Equal(i.Cert.RawIssuer, i.Cert.RawSubject) }
+
+func day(t time.Time) string { return t.UTC().Format("2006-01-02 15:04 MST") }
+
+// Chain parses the certificates that a node presents, its own first.
+func Chain(cert tls.Certificate) ([]*x509.Certificate, error) {
+	return x509.ParseCertificates(bytes.Join(cert.Certificate, nil))
+}
+
+func (n *Network) pool(position int) *x509.CertPool {
+	pool := x509.NewCertPool()
+	pool.AddCert(n.roots[position-1])
+	return pool
+}
+
+// Named is the node that a certificate claims to be. Only Identify checks it.
+func Named(cert *x509.Certificate) (ID, error) {
+	if len(cert.DNSNames) == 0 {
+		return ID{}, errors.New("the certificate names no node")
+	}
+	return ParseID(strings.TrimSuffix(cert.DNSNames[0], domain))
+}
+
+// Identify returns the node that a chain names, if it leads to the root of that
+// very position and no key in it is revoked. Any root can write any name, so one
+// pool of all three would let a corrupt position pass as an honest one's worker.
+func (n *Network) Identify(chain ...*x509.Certificate) (ID, error) {
+	if len(chain) == 0 || len(chain) > 2 {
+		return ID{}, errors.New("a certificate must come with its issuer's and no other")
+	}
+	id, err := Named(chain[0])
+	if err != nil {
+		return ID{}, err
+	}
+	issuers := x509.NewCertPool()
+	for _, cert := range chain[1:] {
+		issuers.AddCert(cert)
+	}
+	_, err = chain[0].Verify(x509.VerifyOptions{
+		Roots: n.pool(id.Position), Intermediates: issuers,
+		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	})
+	if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown && inDate(id, chain) == nil {
+		return ID{}, fmt.Errorf("the certificate of %v is from another network, or lacks its issuer's; check that these files belong together", id)
+	}
+	if lapsed := n.standing(id, chain); lapsed != nil {
+		return ID{}, lapsed
+	}
+	if err != nil {
+		return ID{}, fmt.Errorf("certificate of %v: %w", id, err)
+	}
+	return id, nil
+}
+
+// standing checks what can change about a chain that was once good.
+func (n *Network) standing(id ID, chain []*x509.Certificate) error {
+	if err := inDate(id, chain); err != nil {
+		return err
+	}
+	if _, listed := n.Node(id); !listed && id.Role != Operator {
+		return fmt.Errorf("%v is not in the network description; use the edition that lists it", id)
+	}
+	if n.trust.shutOut(id.Position, chain) {
+		return fmt.Errorf("the key of %v, or its issuer, is %w; enrol the node again with a new key", id, ErrRevoked)
+	}
+	return nil
+}
+
+func inDate(id ID, chain []*x509.Certificate) error {
+	for _, cert := range chain {
+		if now := time.Now(); now.After(cert.NotAfter) {
+			return fmt.Errorf("the certificate of %v has expired (%s); renew it, or check this machine's clock", id, day(cert.NotAfter))
+		} else if now.Before(cert.NotBefore) {
+			return fmt.Errorf("the certificate of %v is not valid before %s; check this machine's clock", id, day(cert.NotBefore))
+		}
+	}
+	return nil
+}
+
+// DialTLS is the configuration that accepts the named node and no other. It
+// has no session cache, so nothing in TLS links two connections of one client.
+func (n *Network) DialTLS(to ID) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, RootCAs: n.pool(to.Position), ServerName: to.Host(),
+		VerifyConnection: func(s tls.ConnectionState) error { return n.standing(to, s.PeerCertificates) },
+	}
+}
+
+// ListenTLS is the configuration that admits only the network's own nodes.
+func (n *Network) ListenTLS(cert tls.Certificate) *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{cert},
+		SessionTicketsDisabled: true,
+		ClientAuth:             tls.RequireAnyClientCert,
+		VerifyConnection: func(s tls.ConnectionState) error {
+			_, err := n.Identify(s.PeerCertificates...)
+			return err
+		},
+	}
+}

@@ -1,0 +1,218 @@
+package netconf
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Replicas is the number of replicas in every position.
+const Replicas = 3
+
+// MaxCapacity keeps every count of onions within 32 bits.
+const MaxCapacity = 200_000_000
+
+// MaxEdition keeps an edition's number within 32 bits.
+const MaxEdition = math.MaxInt32
+
+// MaxEarlier is the most earlier editions in one description.
+const MaxEarlier = 16
+
+// A Description is the public file that the three operators sign. Its name,
+// genesis, period and root certificates are the charter, which never changes.
+// The rest is one edition.
+type Description struct {
+	Name     string
+	Genesis  time.Time     // the deadline of round 0
+	Period   time.Duration // between two deadlines
+	Edition  int           // of two descriptions, the higher holds
+	From     uint64        // this edition's first round
+	Noise    int           // mean noise onions a position
+	Capacity int           // most uploads a round, resends included
+	// Signatures holds one signature by each position's root key, in order.
+	Signatures []Bytes
+	Positions  []Position
+	// Earlier is the editions for the rounds before From, oldest first, as far
+	// back as boards are kept. They have no signatures or earlier ones of their own.
+	Earlier []Description
+}
+
+// A Position is one organisation's part of the description.
+type Position struct {
+	CA         Bytes // the root certificate, DER
+	SigningKey Bytes // Ed25519; signs each round's key set
+	Shards     int   // about one a worker
+	Replicas   []Node
+	// Workers must each be on a machine of their own: any two of position 1
+	// may hold the only copies of an upload or a reply.
+	Workers []Node
+	// Gateways on one machine should share a host name, and no others: a client
+	// that leaves a gateway avoids the rest on that host.
+	Gateways []Node // position 1 only
+}
+
+// A Node is where one process is reached. Records name it by its place in the
+// list, so one that leaves keeps its place, with no address.
+type Node struct {
+	Address string // host:port
+	Ledger  string // replicas only: host:port for etcd's peers
+	// A Drained node gets no new rounds or clients, and still serves what it keeps.
+	Drained bool
+}
+
+// Serves reports whether the node takes part in its edition's rounds.
+func (n Node) Serves() bool { return n.Address != "" && !n.Drained }
+
+// Bytes is binary data that a text file holds in base64.
+type Bytes []byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (b Bytes) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode([]byte{}, b), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler. It accepts only what
+// MarshalText writes.
+func (b *Bytes) UnmarshalText(text []byte) (err error) {
+	if bytes.ContainsAny(text, "\r\n") { // even the strict decoder skips these
+		return errors.New("illegal line break in base64 data")
+	}
+	*b, err = base64.StdEncoding.Strict().AppendDecode(nil, text)
+	return err
+}
+
+// An encoding is the form that docs/protocol.md specifies: each number in 8
+// bytes, and each string or list after its length.
+type encoding []byte
+
+func (e *encoding) number(n int64) { *e = binary.BigEndian.AppendUint64(*e, uint64(n)) }
+
+func (e *encoding) text(s string) {
+	e.number(int64(len(s)))
+	*e = append(*e, s...)
+}
+
+// ID is the hash of the charter. It names the network for life.
+func (d Description) ID() [32]byte {
+	e := encoding("deaddrop network")
+	e.text(d.Name)
+	e.number(d.Genesis.UnixNano()) // Check refuses a year that would not fit
+	e.number(int64(d.Period))
+	e.number(int64(len(d.Positions)))
+	for _, p := range d.Positions {
+		e.text(string(p.CA))
+	}
+	return sha256.Sum256(e)
+}
+
+// Fingerprint is an ID for people to compare: 150 bits, as a thief of the name
+// must match them all, and an operator who wants two charters alike half of them.
+func Fingerprint(id [32]byte) string {
+	letters := strings.ToLower(base32.StdEncoding.EncodeToString(id[:]))
+	var groups []string
+	for i := 0; i < 30; i += 5 {
+		groups = append(groups, letters[i:i+5])
+	}
+	return strings.Join(groups, "-")
+}
+
+// Digest names one edition, whichever file carries it.
+func (d Description) Digest() [32]byte { return sha256.Sum256(d.Canonical()) }
+
+// Canonical encodes the edition, however its file is laid out.
+func (d Description) Canonical() []byte {
+	id := d.ID()
+	e := make(encoding, 0, d.canonicalSize())
+	e = append(e, editionLabel...)
+	e = append(e, id[:]...)
+	e.number(int64(d.Edition))
+	e.number(int64(d.From))
+	e.number(int64(d.Noise))
+	e.number(int64(d.Capacity))
+	for _, p := range d.Positions {
+		e.text(string(p.SigningKey))
+		e.number(int64(p.Shards))
+		for _, nodes := range [][]Node{p.Replicas, p.Workers, p.Gateways} {
+			e.number(int64(len(nodes)))
+			for _, node := range nodes {
+				e.text(node.Address)
+				e.text(node.Ledger)
+				if node.Drained {
+					e.number(1)
+				} else {
+					e.number(0)
+				}
+			}
+		}
+	}
+	return e
+}
+
+const (
+	editionLabel = "deaddrop edition"
+	// encodedNodeSize is the canonical size of a node without its addresses.
+	encodedNodeSize = 3 * 8
+)
+
+// canonicalSize is the length of Canonical.
+func (d Description) canonicalSize() int {
+	size := len(editionLabel) + sha256.Size + 4*8
+	for _, p := range d.Positions {
+		size += len(p.SigningKey) + 5*8
+		for _, nodes := range [][]Node{p.Replicas, p.Workers, p.Gateways} {
+			for _, node := range nodes {
+				size += encodedNodeSize + len(node.Address) + len(node.Ledger)
+			}
+		}
+	}
+	return size
+}
+
+// encodedSize is the canonical size of all its editions together.
+func (d Description) encodedSize() int {
+	size := d.canonicalSize()
+	for _, earlier := range d.Earlier {
+		size += earlier.canonicalSize()
+	}
+	return size
+}
+
+// Hash is what is signed: the digests of all its editions, oldest first.
+func (d Description) Hash() [32]byte {
+	var digests []byte
+	for _, e := range d.editions() {
+		digest := e.Digest()
+		digests = append(digests, digest[:]...)
+	}
+	return sha256.Sum256(digests)
+}
+
+// editions lists the earlier ones, and then this one as it will be listed among them.
+func (d Description) editions() []Description {
+	earlier := d.Earlier
+	d.Earlier, d.Signatures = nil, nil
+	return append(slices.Clip(earlier), d)
+}
+
+// SignedBy reports whether a position's root key has signed the description.
+func (d Description) SignedBy(position int) bool { return d.signedBy(position, d.Hash()) }
+
+func (d Description) signedBy(position int, hash [32]byte) bool {
+	if position > min(len(d.Positions), len(d.Signatures)) {
+		return false
+	}
+	key, err := rootKey(d.Positions[position-1].CA)
+	return err == nil && ed25519.Verify(key, descriptionMessage(hash), d.Signatures[position-1])
+}
+
+func descriptionMessage(hash [32]byte) []byte {
+	return append([]byte("deaddrop description"), hash[:]...)
+}

@@ -1,0 +1,108 @@
+package netconf
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/noise"
+)
+
+// Notice is how many rounds before its first an edition must be published. Rounds
+// are planned 2.5 periods ahead, and every node must have heard by then.
+const Notice = 5
+
+// An Edition is the terms of a run of rounds, which all three operators signed.
+// It must not be changed.
+type Edition struct {
+	Description
+	Digest [32]byte
+	Law    noise.Law
+}
+
+func serving(nodes []Node) (places []int) {
+	for i, node := range nodes {
+		if node.Serves() {
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
+// Serving lists the nodes of one role that take part in the edition's rounds.
+func (e *Edition) Serving(position int, role Role) (ids []ID) {
+	for _, i := range serving(e.Nodes(position, role)) {
+		ids = append(ids, ID{position, role, i})
+	}
+	return ids
+}
+
+// Order is the agreed order in which a position's workers are asked for the
+// pieces of a shard or bucket.
+func (e *Edition) Order(position, piece int) []ID {
+	workers := e.Serving(position, Worker)
+	first := piece % len(workers)
+	return append(workers[first:], workers[:first]...)
+}
+
+// LogsPerShard is the number of intake logs that make up one shard of position 1.
+// Each is held by a different pair of workers. With three, a shard can still accept
+// uploads after any one machine fails, even if the position has only three.
+const LogsPerShard = 3
+
+// LogLimit is the most onions in one intake log. Any one of a shard's logs has room
+// for all of the shard's share of the capacity.
+func (e *Edition) LogLimit() int {
+	share := e.Capacity / e.Positions[0].Shards
+	return min(e.Capacity, share*4/3+1024)
+}
+
+// ShardLimit is the most onions in one input shard of a position. Later positions
+// have room for all that intake can take, or a flood would abort the round.
+func (e *Edition) ShardLimit(position int) int {
+	shards := e.Positions[position-1].Shards
+	if position == 1 {
+		return LogsPerShard * e.LogLimit()
+	}
+	total := e.Positions[0].Shards*e.ShardLimit(1) + (position-1)*e.Law.Max()
+	return min(total, 2*total/shards+1024)
+}
+
+// Next is an unsigned copy to edit, as the edition that begins at a given round.
+func (d Description) Next(from uint64, now time.Time) Description {
+	earlier := d.before(from)
+	for len(earlier) > 1 && earlier[1].From <= (Schedule{d.Genesis, d.Period}).OldestBoard(now) {
+		earlier = earlier[1:]
+	}
+	d.Edition, d.From, d.Signatures, d.Earlier = d.Edition+1, from, nil, earlier
+	d.Positions = slices.Clone(d.Positions)
+	for i := range d.Positions {
+		p := &d.Positions[i]
+		p.Replicas, p.Workers, p.Gateways = slices.Clone(p.Replicas), slices.Clone(p.Workers), slices.Clone(p.Gateways)
+	}
+	return d
+}
+
+// before leaves out the editions that one beginning at from would supplant.
+func (d Description) before(from uint64) []Description {
+	return slices.DeleteFunc(d.editions(), func(e Description) bool { return e.From >= from })
+}
+
+// Follows checks that d may take over from old: it says the same of every round
+// that still matters, up to one that nobody has planned yet.
+func (d Description) Follows(old Description, now time.Time) error {
+	same := func(a, b Description) bool { return a.Digest() == b.Digest() }
+	all, kept := old.before(d.From), len(d.Earlier)
+	switch soonest := (Schedule{old.Genesis, old.Period}).RoundAt(now) + Notice; {
+	case d.ID() != old.ID():
+		return errors.New("it is for another network: the name, genesis, period or a root certificate differs")
+	case d.Edition <= old.Edition:
+		return fmt.Errorf("it is edition %d, and edition %d is already signed", d.Edition, old.Edition)
+	case d.From < soonest:
+		return fmt.Errorf("its first round, %d, is too soon; draft it again from round %d or later", d.From, soonest)
+	case kept < len(old.Next(d.From, now).Earlier) || kept > len(all) || !slices.EqualFunc(d.Earlier, all[len(all)-kept:], same):
+		return fmt.Errorf("it does not keep the editions before it; draft it again from edition %d", old.Edition)
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package netconftest
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// Issue has a root certify a node itself, with no issuer in between.
+func Issue(root *netconf.Authority, id netconf.ID, now time.Time, life time.Duration) (tls.Certificate, error) {
+	return (*netconf.Issuer)(root).Issue(id, now, life)
+}
+
+// WriteNode saves a node's file in dir, beside its keys, and returns its path. The
+// file names the given description and data folder. signing is nil but for replicas.
+func WriteNode(dir, description, data string, cert tls.Certificate, signing ed25519.PrivateKey) string {
+	keyPEM := func(key any) []byte {
+		return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: Must(x509.MarshalPKCS8PrivateKey(key))})
+	}
+	files := map[string][]byte{
+		"node.toml": fmt.Appendf(nil, "network = %q\ncert = \"cert.pem\"\nkey = \"key.pem\"\ndata = %q\n", description, data),
+		"key.pem":   keyPEM(cert.PrivateKey),
+	}
+	for _, der := range cert.Certificate {
+		files["cert.pem"] = append(files["cert.pem"], pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
+	}
+	if signing != nil {
+		files["node.toml"] = append(files["node.toml"], "signing_key = \"signing.pem\"\n"...)
+		files["signing.pem"] = keyPEM(signing)
+	}
+	for name, text := range files {
+		if err := os.WriteFile(filepath.Join(dir, name), text, 0o600); err != nil {
+			panic(err)
+		}
+	}
+	return filepath.Join(dir, "node.toml")
+}

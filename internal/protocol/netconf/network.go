@@ -1,0 +1,138 @@
+// Package netconf is what everyone must agree on: the signed description of the
+// three positions, the schedule, the names and certificates of the nodes, and the
+// announcement of a round's keys.
+//
+// A Network holds only what all three positions signed, and never goes back to an
+// earlier edition.
+package netconf
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/noise"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+// A Network is a charter, and the newest description of it that is known. It is
+// safe for concurrent use.
+type Network struct {
+	ID      [32]byte
+	Name    string
+	Genesis time.Time
+	Period  time.Duration
+	Schedule
+
+	roots [onion.Positions]*x509.Certificate
+	trust trust
+	known atomic.Pointer[verified]
+}
+
+// verified is one description, with its signatures checked.
+type verified struct {
+	text       []byte
+	editions   []*Edition // oldest first; the last is the whole description
+	superseded chan struct{}
+}
+
+// Load reads and verifies a description file.
+func Load(path string) (*Network, error) {
+	text, err := ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read network description: %w", err)
+	}
+	n, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("network description %s: %w", path, err)
+	}
+	return n, nil
+}
+
+// Parse verifies the text of a description file.
+func Parse(text []byte) (*Network, error) {
+	d, err := Decode(text)
+	if err != nil {
+		return nil, err
+	}
+	return d.Verify()
+}
+
+// Verify checks the description and all three signatures.
+func (d Description) Verify() (*Network, error) {
+	if err := d.Check(); err != nil {
+		return nil, err
+	}
+	if len(d.Signatures) != onion.Positions {
+		return nil, fmt.Errorf("it has %d signatures; all %d operators must sign it", len(d.Signatures), onion.Positions)
+	}
+	n := &Network{ID: d.ID(), Name: d.Name, Genesis: d.Genesis, Period: d.Period, Schedule: Schedule{d.Genesis, d.Period}}
+	hash := d.Hash()
+	for i, p := range d.Positions {
+		if len(d.Signatures[i]) == 0 {
+			return nil, fmt.Errorf("position %d has not signed it yet; all %d operators must sign it", i+1, onion.Positions)
+		} else if !d.signedBy(i+1, hash) {
+			return nil, fmt.Errorf("position %d did not sign this description; it was changed, or belongs to another network", i+1)
+		}
+		n.roots[i], _ = x509.ParseCertificate(p.CA) // Check has
+	}
+	// The text is made anew, so that whoever passes it on can add nothing to it.
+	text, err := d.Marshal()
+	v := &verified{text: text, superseded: make(chan struct{})}
+	for _, e := range append(slices.Clip(d.Earlier), d) {
+		law, _ := noise.ForMean(e.Noise)
+		v.editions = append(v.editions, &Edition{e, e.Digest(), law})
+	}
+	n.known.Store(v)
+	return n, err
+}
+
+// Adopt takes up a description of this network if it is newer than the one known.
+func (n *Network) Adopt(text []byte) (newer bool, err error) {
+	other, err := Parse(text)
+	if err != nil {
+		return false, err
+	}
+	if other.ID != n.ID {
+		return false, errors.New("the description is of another network")
+	}
+	for {
+		old := n.known.Load()
+		if other.Newest().Edition <= old.newest().Edition {
+			return false, nil
+		}
+		if n.known.CompareAndSwap(old, other.known.Load()) {
+			close(old.superseded)
+			return true, nil
+		}
+	}
+}
+
+// Text is the newest description, as a file. It must not be changed.
+func (n *Network) Text() []byte { return n.known.Load().text }
+
+// Changed is closed when a newer description is adopted.
+func (n *Network) Changed() <-chan struct{} { return n.known.Load().superseded }
+
+func (v *verified) newest() *Edition { return v.editions[len(v.editions)-1] }
+
+// Newest is the whole of the newest description. Its rounds may not have begun.
+func (n *Network) Newest() *Edition { return n.known.Load().newest() }
+
+// At is the edition of a round. For one too old to have a board, it is the oldest known.
+func (n *Network) At(round uint64) *Edition { return n.Since(round)[0] }
+
+// Current is the edition of the round that is open by this machine's clock.
+func (n *Network) Current() *Edition { return n.At(n.RoundAt(time.Now())) }
+
+// Since lists the edition of a round, and all later ones. It must not be changed.
+func (n *Network) Since(round uint64) []*Edition {
+	editions := n.known.Load().editions
+	for len(editions) > 1 && editions[1].From <= round {
+		editions = editions[1:]
+	}
+	return editions
+}

@@ -1,0 +1,87 @@
+package netconf
+
+import (
+	"math"
+	"time"
+)
+
+// Retention is for how many later rounds a reply can still be claimed.
+const Retention = 24
+
+// BoardsKept is how long after its deadline a round's board can be read.
+const BoardsKept = 24 * time.Hour
+
+// AbortsKept is how long after the Expiry of the last round of a stall a claim for any
+// of its rounds is still told "aborted".
+const AbortsKept = 24 * time.Hour
+
+// A Schedule says when each step of a round happens. For round r, in periods
+// from its deadline:
+//
+//	-2.5   Plan     positions draw their secrets and agree on the keys
+//	-7/6   Assign   position 1 chooses each intake shard's holders
+//	-1     Opens    intake opens
+//	-0.6   Prepare  workers make noise, while no earlier round needs them
+//	-0.1   Start    pieces may be asked for, so that requests wait warm
+//	 0     Deadline intake closes
+//	+5/6   Cutoff   a round that has not committed aborts; secrets are erased
+type Schedule struct {
+	genesis time.Time
+	period  time.Duration
+}
+
+// Deadline is when intake closes for a round. Anyone can name a round, so one
+// too large to reckon with lies centuries ahead, and never wraps around.
+func (s Schedule) Deadline(round uint64) time.Time {
+	round = min(round, uint64(math.MaxInt64/max(s.period, 1)))
+	return s.genesis.Add(time.Duration(round) * s.period)
+}
+
+// RoundAt is the round whose intake is open at t. Rounds count from 1.
+func (s Schedule) RoundAt(t time.Time) uint64 {
+	return uint64(max(0, t.Sub(s.genesis)/s.period)) + 1
+}
+
+// Oldest is the first round whose replies can still be claimed at t.
+func (s Schedule) Oldest(t time.Time) uint64 {
+	return max(s.RoundAt(t), Retention+2) - Retention - 1
+}
+
+// OldestAborted is the first round whose abort must still be remembered at t.
+func (s Schedule) OldestAborted(t time.Time) uint64 { return s.Oldest(t.Add(-AbortsKept)) }
+
+// OldestBoard is the first round whose board can still be read at t.
+func (s Schedule) OldestBoard(t time.Time) uint64 { return s.RoundAt(t.Add(-BoardsKept)) }
+
+// Plan is when a position opens the round.
+func (s Schedule) Plan(round uint64) time.Time { return s.Deadline(round).Add(-s.period * 5 / 2) }
+
+// Assign is when the workers that answer are given the round's intake shards.
+func (s Schedule) Assign(round uint64) time.Time { return s.Opens(round).Add(-s.period / 6) }
+
+// Opens is when intake opens.
+func (s Schedule) Opens(round uint64) time.Time { return s.Deadline(round).Add(-s.period) }
+
+// Prepare is when workers start on what needs no input.
+func (s Schedule) Prepare(round uint64) time.Time { return s.Deadline(round).Add(-s.period * 6 / 10) }
+
+// Start is when workers begin to serve the round's pieces.
+func (s Schedule) Start(round uint64) time.Time { return s.Deadline(round).Add(-s.period / 10) }
+
+// Seal is when the intake shards are sealed, unless the gateways are still passing
+// on what reached them in time.
+func (s Schedule) Seal(round uint64) time.Time { return s.Deadline(round).Add(100 * time.Millisecond) }
+
+// LastSeal is when a shard is sealed even if gateways are still passing onions on.
+func (s Schedule) LastSeal(round uint64) time.Time {
+	return s.Seal(round).Add(min(s.period/8, 1500*time.Millisecond))
+}
+
+// Cutoff is when the round ends, one way or the other.
+func (s Schedule) Cutoff(round uint64) time.Time { return s.Deadline(round).Add(s.period * 5 / 6) }
+
+// Expiry is when the round's replies can no longer be claimed.
+func (s Schedule) Expiry(round uint64) time.Time { return s.Deadline(round + Retention + 1) }
+
+// Overdue is when a gateway that has no outcome yet tells its clients so.
+func (s Schedule) Overdue(round uint64) time.Time { return s.Deadline(round).Add(s.period / 5) }

@@ -1,0 +1,134 @@
+package onion
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/crypto/aead16"
+	"github.com/harborline/deaddrop/internal/crypto/x25519"
+)
+
+// Batch is the number of onions from which the batch forms run at full speed.
+// They take any number, in flat buffers, and give the single forms' bytes.
+const Batch = x25519.Batch
+
+// OpenBatch opens each onion k of sealed for which ok[k] is set. It writes what
+// is inside to dst, and sets keys[k]; or else it zeroes both and clears ok[k].
+func (o *Opener) OpenBatch(dst, sealed []byte, keys []ReplyKey, ok []bool) {
+	if len(ok) == 0 {
+		return
+	}
+	var (
+		s       schedule
+		index   [Batch]int
+		enc, dh [Batch][32]byte
+	)
+	size := len(sealed) / len(ok)
+	for next := 0; next < len(ok); {
+		n := 0
+		for ; next < len(ok) && n < Batch; next++ {
+			if ok[next] {
+				index[n], enc[n] = next, [32]byte(sealed[next*size:])
+				n++
+			}
+		}
+		x25519.Mul(dh[:n], enc[:n], (*[32]byte)(&o.key))
+		for from := 0; from < n; from += lanes {
+			to := min(from+lanes, n)
+			messages, replyKeys := s.derive(&o.layer, dh[from:to], enc[from:to])
+			for i, k := range index[from:to] {
+				messages[i].Plain, messages[i].Sealed = item(dst, size-LayerSize, k), item(sealed, size, k)[KeySize:]
+			}
+			genuine := aead16.Open(messages)
+			for i, k := range index[from:to] {
+				// Anyone can seal under the zeros that a point of small order gives.
+				if keys[k], ok[k] = replyKeys[i], genuine[i] && !isZero(&dh[from+i]); !ok[k] {
+					clear(keys[k][:])
+					clear(messages[i].Plain)
+				}
+			}
+		}
+	}
+	s.erase()
+	clear(dh[:])
+}
+
+// isZero takes the same time for every value.
+func isZero(b *[32]byte) bool {
+	le := binary.LittleEndian
+	return le.Uint64(b[:])|le.Uint64(b[8:])|le.Uint64(b[16:])|le.Uint64(b[24:]) == 0
+}
+
+// lazyTable puts the work off, since a client never needs it.
+func lazyTable(key PublicKey) func() *x25519.Table {
+	return sync.OnceValue(func() *x25519.Table { return must(x25519.NewTable((*[32]byte)(&key))) })
+}
+
+var baseTable = lazyTable(PublicKey{9})
+
+// WrapBatch is WrapFrom for each core, with the onions and their private keys
+// one after another in dst and ephemeral. keys may be nil. A route's first call
+// builds a table for each layer, in about a millisecond each.
+func (r *Route) WrapBatch(dst []byte, position int, cores []Core, ephemeral []byte, keys []ReplyKeys) {
+	var (
+		s       schedule
+		enc, dh [Batch][32]byte
+	)
+	size, layers := SizeAt(position), Positions+1-position
+	for k := range cores {
+		copy(item(dst, size, k)[layers*KeySize:], cores[k][:])
+	}
+	for first := 0; first < len(cores); first += Batch {
+		n := min(Batch, len(cores)-first)
+		for p := Positions; p >= position; p-- {
+			at := (p - position) * KeySize
+			for i := range n {
+				dh[i] = [32]byte(item(ephemeral, layers*KeySize, first+i)[at:])
+			}
+			baseTable().Mul(enc[:n], dh[:n])
+			r.tables[p-1]().Mul(dh[:n], dh[:n])
+			for from := 0; from < n; from += lanes {
+				to := min(from+lanes, n)
+				messages, replyKeys := s.derive(&r.layers[p-1], dh[from:to], enc[from:to])
+				for i := range messages {
+					k := first + from + i
+					frame(&messages[i], item(dst, size, k)[at:][:SizeAt(p)], &enc[from+i])
+					if keys != nil {
+						keys[k][p-1] = replyKeys[i]
+					}
+				}
+				aead16.Seal(messages)
+			}
+		}
+	}
+	s.erase()
+	clear(dh[:])
+}
+
+// frame starts a layer in buf, and points m at the plaintext that lies in it.
+func frame(m *aead16.Message, buf []byte, enc *[32]byte) {
+	copy(buf, enc[:])
+	m.Plain, m.Sealed = buf[KeySize:len(buf)-TagSize], buf[KeySize:]
+}
+
+// SealReplies fills dst with inner(k) sealed under keys[k], for each k in turn.
+func SealReplies(dst []byte, keys []ReplyKey, inner func(k int) []byte) {
+	var messages [lanes]aead16.Message
+	for first := 0; first < len(keys); first += lanes {
+		n := min(lanes, len(keys)-first)
+		for i := range n {
+			m, k := &messages[i], first+i
+			m.Key, m.Plain = keys[k], inner(k)
+			m.Sealed = item(dst, len(m.Plain)+TagSize, k)
+		}
+		// The answers lie all over memory. Fetched together, their cache misses overlap.
+		for i := range n {
+			m := &messages[i]
+			m.Plain = m.Sealed[:copy(m.Sealed, m.Plain)]
+		}
+		aead16.Seal(messages[:n])
+	}
+	clear(messages[:])
+}
+
+func item(flat []byte, size, i int) []byte { return flat[i*size : (i+1)*size : (i+1)*size] }

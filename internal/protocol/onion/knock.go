@@ -1,0 +1,105 @@
+package onion
+
+import (
+	"crypto/ecdh"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/harborline/deaddrop/internal/crypto/aead16"
+	"github.com/harborline/deaddrop/internal/crypto/x25519"
+)
+
+// A knock is an ordinary onion to the round's board mailbox. Its body is a box:
+// one HPKE message to a desk's key. The round's board is every box.
+const (
+	BoxSize  = BodySize
+	NoteSize = BoxSize - LayerSize
+)
+
+// A Note is what a box holds.
+type Note = [NoteSize]byte
+
+// Board is the mailbox of the round's knocks. It is public.
+func (r *Route) Board() [MailboxSize]byte {
+	sum := sha256.Sum256(append([]byte("deaddrop board"), r.hash[:]...))
+	return [MailboxSize]byte(sum[:])
+}
+
+// knockLayer leaves the key set out, so that a desk needs only the board.
+func knockLayer(network [32]byte, round uint64, to PublicKey) layer {
+	return newLayer(binary.BigEndian.AppendUint64(slices.Concat([]byte("deaddrop knock"), network[:]), round), to)
+}
+
+// SealKnock makes the core of a knock. ephemeral is a private key of KeySize
+// bytes, for this box only. It fails only if to has small order.
+func (r *Route) SealKnock(to PublicKey, note *Note, ephemeral []byte) (c Core, err error) {
+	private := must(ecdh.X25519().NewPrivateKey(ephemeral))
+	shared, err := private.ECDH(must(ecdh.X25519().NewPublicKey(to[:])))
+	if err != nil {
+		return c, errors.New("anyone could open a knock to this key")
+	}
+	defer clear(shared)
+	var s schedule
+	defer s.erase()
+	l, enc := knockLayer(r.set.Network, r.set.Round, to), [32]byte(private.PublicKey().Bytes())
+	messages, _ := s.derive(&l, [][32]byte{[32]byte(shared)}, [][32]byte{enc})
+	mailbox := r.Board()
+	box := c[copy(c[:], mailbox[:]):]
+	copy(box[KeySize:], note[:])
+	frame(&messages[0], box, &enc)
+	aead16.Seal(messages)
+	return c, nil
+}
+
+// OpenKnocks returns the notes in those of a round's boxes that were sealed to
+// key. It does the same cryptography on every box, whether or not it opens.
+// Copies of a box are set aside first, or they would multiply the little that differs.
+func OpenKnocks(network [32]byte, round uint64, key *PrivateKey, boxes []byte) (notes []Note) {
+	const step = 8 * Batch
+	o := Opener{*key, knockLayer(network, round, key.Public())}
+	plain, keys, ok := make([]byte, step*NoteSize), make([]ReplyKey, step), make([]bool, step)
+	for some := range slices.Chunk(distinctBoxes(boxes), step*BoxSize) {
+		n := len(some) / BoxSize
+		for k := range n {
+			ok[k] = true
+		}
+		o.OpenBatch(plain[:n*NoteSize], some, keys[:n], ok[:n])
+		for k := range n {
+			if ok[k] {
+				notes = append(notes, Note(item(plain, NoteSize, k)))
+			}
+		}
+	}
+	clear(o.key[:])
+	clear(plain)
+	clear(keys)
+	return notes
+}
+
+func distinctBoxes(boxes []byte) []byte {
+	few, seen := make([]byte, 0, len(boxes)), make(map[[sha256.Size]byte]bool)
+	for box := range slices.Chunk(boxes[:len(boxes)/BoxSize*BoxSize], BoxSize) {
+		if sum := sha256.Sum256(box); !seen[sum] {
+			seen[sum], few = true, append(few, box...)
+		}
+	}
+	return few
+}
+
+// FakeBoxes turns bodies of random bytes into boxes that no key opens and that
+// nobody can tell from real ones: the first KeySize bytes of each are taken as a
+// private key, and replaced with its public key.
+func FakeBoxes(bodies []Body) {
+	var keys [x25519.Batch][32]byte
+	for some := range slices.Chunk(bodies, len(keys)) {
+		for i := range some {
+			keys[i] = [32]byte(some[i][:])
+		}
+		baseTable().Mul(keys[:len(some)], keys[:len(some)])
+		for i := range some {
+			copy(some[i][:], keys[i][:])
+		}
+	}
+}

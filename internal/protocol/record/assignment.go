@@ -1,0 +1,97 @@
+package record
+
+import (
+	"crypto/aes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/bits"
+	"slices"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+// An Assignment says where position 1 stores a round's uploads.
+//
+// Each onion has one home shard, and no other shard accepts it. If it could be in
+// several, its bucket would take longer to gather than the bucket's public length
+// predicts, and the network could cause that just by dropping acknowledgements. So
+// that an upload still has somewhere to go when a machine fails, each shard is made
+// of several logs on different machines. Duplicates within a shard do no harm: they
+// are set aside before they are opened.
+type Assignment struct {
+	// HomeKey chooses the home shards. Clients do not know it, so they cannot
+	// prepare distinct onions that fill one shard. Privacy does not depend on its secrecy.
+	HomeKey [16]byte
+	// Logs holds the head and the tail of each intake log. See LogsOf.
+	Logs [][2]Holder
+}
+
+// NewAssignment spreads the logs over at least two workers. Each log goes to two
+// neighbours on the ring of workers, and a shard's logs are as far apart as possible.
+func NewAssignment(shards int, workers []Holder, random io.Reader) (Assignment, error) {
+	a := Assignment{Logs: make([][2]Holder, shards*netconf.LogsPerShard)}
+	if _, err := io.ReadFull(random, a.HomeKey[:]); err != nil {
+		return Assignment{}, fmt.Errorf("draw the key for home shards: %w", err)
+	}
+
+	n := len(workers)
+	for shard := range shards {
+		for k, log := range a.LogsOf(shard) {
+			head := shard + k*n/netconf.LogsPerShard
+			a.Logs[log] = [2]Holder{workers[head%n], workers[(head+1)%n]}
+		}
+	}
+	return a, nil
+}
+
+// Shards is the number of shards.
+func (a Assignment) Shards() int { return len(a.Logs) / netconf.LogsPerShard }
+
+// LogsOf numbers a shard's logs. The first has the shard's own number, and takes
+// every upload unless it fails.
+func (a Assignment) LogsOf(shard int) (logs [netconf.LogsPerShard]int) {
+	for k := range logs {
+		logs[k] = shard + k*a.Shards()
+	}
+	return logs
+}
+
+// Homes returns the function that gives an onion's home shard.
+func (a Assignment) Homes() func(*onion.Onion) int {
+	block, err := aes.NewCipher(a.HomeKey[:])
+	if err != nil {
+		panic(err) // the key's length is fixed
+	}
+	return func(o *onion.Onion) int {
+		id := o.ID()
+		block.Encrypt(id[:], id[:])
+		shard, _ := bits.Mul64(binary.BigEndian.Uint64(id[:]), uint64(a.Shards()))
+		return int(shard)
+	}
+}
+
+// Admits reports whether a batch consists of whole onions that all belong in a log's shard.
+func (a Assignment) Admits(log int, batch []byte) bool {
+	home := a.Homes()
+	for o := range slices.Chunk(batch, onion.Size) {
+		if len(o) != onion.Size || home((*onion.Onion)(o)) != log%a.Shards() {
+			return false
+		}
+	}
+	return true
+}
+
+// Order is the order in which position 1's workers are asked for a shard's pieces:
+// first the two that hold its first log.
+func (a Assignment) Order(e *netconf.Edition, shard int) []netconf.ID {
+	holders := a.Logs[shard]
+	order := Workers(holders[0].Worker, holders[1].Worker)
+	for _, id := range e.Order(1, holders[1].Worker) {
+		if id != order[0] && id != order[1] {
+			order = append(order, id)
+		}
+	}
+	return order
+}

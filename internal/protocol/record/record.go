@@ -1,0 +1,133 @@
+// Package record defines what a position logs about a round. Each record is
+// written once and never changes, so a copy from any replica is the truth, and
+// only its absence says nothing.
+//
+//	record        logged before
+//	plan          the round key is published
+//	keys          the key set is signed, or noise is made
+//	announcement  clients get the keys (position 1)
+//	intake        any onion is accepted (position 1)
+//	input         any shard is scattered
+//	replies       any reply leaves (positions 1 and 2)
+//	outcome       any client is told (position 1)
+//
+// No record holds a secret: etcd keeps old values on disk.
+package record
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+// MaxSize bounds an encoded record.
+const MaxSize = 512 * onion.MaxShards
+
+// A Kind is a record's name, and the type of its value.
+type Kind[T any] string
+
+// The records of a round.
+const (
+	Plan         Kind[Planned]              = "plan"
+	Keys         Kind[onion.KeySet]         = "keys"
+	Announcement Kind[netconf.Announcement] = "announcement"
+	Intake       Kind[Assignment]           = "intake"
+	Input        Kind[mix.Input]            = "input"
+	Replies      Kind[mix.Manifest]         = "replies"
+	Outcome      Kind[Ended]                = "outcome"
+)
+
+// Steps names the records that a position logs before an outcome, in their order.
+func Steps(position int) []string {
+	return [onion.Positions][]string{
+		{string(Plan), string(Keys), string(Announcement), string(Intake), string(Input), string(Replies)},
+		{string(Plan), string(Keys), string(Input), string(Replies)},
+		{string(Plan), string(Keys), string(Input)},
+	}[position-1]
+}
+
+// Planned fixes a position's chance for a round.
+type Planned struct {
+	Format  int        // mix.Format
+	Edition mix.Digest // of the network description
+	Secret  mix.Digest // the secret's hash
+	Offer   onion.Offer
+}
+
+// Under returns an error unless the round was planned under this edition.
+func (p Planned) Under(e *netconf.Edition) error {
+	if e.Digest != p.Edition {
+		return fmt.Errorf("the round was not planned under edition %d of the network description", e.Edition)
+	}
+	return nil
+}
+
+// Offered is what a position tells the other two of its plan.
+type Offered struct {
+	onion.Offer
+	Edition mix.Digest
+}
+
+// A Holder is one life of a worker. After a restart its Boot differs, which it
+// can see even if it has lost its disk.
+type Holder struct {
+	Worker int
+	Boot   uint64
+}
+
+// A ReceivedShard is what a worker of position 2 or 3 tells its replicas about an
+// input shard. They make the input record from one of these for each shard.
+type ReceivedShard struct {
+	mix.Source
+	UpstreamKey mix.ShuffleKey
+}
+
+// Ended says whether a round committed, and then which two workers keep the
+// replies of each shard.
+type Ended struct {
+	Committed bool
+	Keepers   [][2]int `json:",omitempty"`
+}
+
+// Path is where a replica serves the record.
+func (k Kind[T]) Path(round uint64) string { return fmt.Sprintf("/%s/%d", k, round) }
+
+// Encode returns the bytes that are logged.
+func (k Kind[T]) Encode(v T) []byte {
+	b, err := json.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return b
+}
+
+// Decode reverses Encode.
+func (k Kind[T]) Decode(b []byte) (v T, err error) {
+	if err = json.Unmarshal(b, &v); err != nil {
+		err = fmt.Errorf("decode %s record: %w", k, err)
+	}
+	return v, err
+}
+
+// Workers names workers of position 1 by the numbers that records use.
+func Workers(indexes ...int) []netconf.ID {
+	ids := make([]netconf.ID, len(indexes))
+	for i, index := range indexes {
+		ids[i] = netconf.ID{Position: 1, Role: netconf.Worker, Index: index}
+	}
+	return ids
+}
+
+// Remaining leaves out the keepers that a later edition has removed. One that the
+// round's edition does not list either stays: then it is n that is out of date.
+func Remaining(n *netconf.Network, round uint64, keepers [2]int) []netconf.ID {
+	served := n.At(round).Serving(1, netconf.Worker)
+	return slices.DeleteFunc(Workers(keepers[:]...), func(id netconf.ID) bool {
+		_, listed := n.Node(id)
+		return !listed && slices.Contains(served, id)
+	})
+}

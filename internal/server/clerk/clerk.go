@@ -1,0 +1,77 @@
+// Package clerk gets a node what only its position's replicas can say: the
+// records of a round, and the time. It asks all three and takes the first
+// answer, so one dead replica costs nothing.
+package clerk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// A Clerk is safe for concurrent use. Its Clock must be running.
+type Clerk struct {
+	*Clock
+}
+
+// New returns the clerk of a node in the given position.
+func New(n *netconf.Network, position int, client *rpc.Client) *Clerk {
+	return &Clerk{newClock(n, position, client)}
+}
+
+func (c *Clerk) ask(ctx context.Context, call rpc.Call, final error) ([]byte, error) {
+	return c.client.First(ctx, rpc.Race{Calls: call.Each(c.replicas), Width: len(c.replicas), Final: final})
+}
+
+// Get waits for a record. It returns rpc.ErrGone if the ledger has forgotten
+// the round.
+func Get[T any](ctx context.Context, c *Clerk, kind record.Kind[T], round uint64) (T, error) {
+	return exchange(ctx, c, kind, round, nil)
+}
+
+// Propose offers a value for a record, and returns the one that is logged,
+// which may be another.
+func Propose[T any](ctx context.Context, c *Clerk, kind record.Kind[T], round uint64, v T) (T, error) {
+	return exchange(ctx, c, kind, round, kind.Encode(v))
+}
+
+func exchange[T any](ctx context.Context, c *Clerk, kind record.Kind[T], round uint64, proposal []byte) (v T, err error) {
+	b, err := c.ask(ctx, rpc.Call{Path: kind.Path(round), Body: proposal, Limit: record.MaxSize}, rpc.ErrGone)
+	if err != nil {
+		return v, err
+	}
+	return kind.Decode(b)
+}
+
+// History waits until position 1's history covers a round.
+func (c *Clerk) History(ctx context.Context, round uint64) (record.History, error) {
+	b, err := c.ask(ctx, rpc.Call{Path: record.HistoryPath(round), Limit: record.MaxSize}, nil)
+	if err != nil {
+		return record.History{}, err
+	}
+	return record.DecodeHistory(b)
+}
+
+// SecretCall asks a replica for the secret that a round's plan names.
+func SecretCall(round uint64, hash mix.Digest) rpc.Call {
+	return rpc.Call{Path: fmt.Sprintf("/secret/%d", round), Limit: len(mix.Secret{}), Check: func(b []byte) error {
+		if len(b) != len(mix.Secret{}) || (*mix.Secret)(b).Hash() != hash {
+			return errors.New("not the secret that the plan names")
+		}
+		return nil
+	}}
+}
+
+// Secret waits for a round's secret. The caller must keep it in memory only.
+func (c *Clerk) Secret(ctx context.Context, round uint64, hash mix.Digest) (*mix.Secret, error) {
+	b, err := c.ask(ctx, SecretCall(round, hash), nil)
+	if err != nil {
+		return nil, err
+	}
+	return (*mix.Secret)(b), nil
+}

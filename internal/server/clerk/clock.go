@@ -1,0 +1,187 @@
+package clerk
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+const (
+	pollEvery = time.Second
+	inTouch   = 3 * pollEvery
+)
+
+// A Pulse is a replica's answer at /time.
+type Pulse struct {
+	UnixNano int64 // its own clock
+	Healthy  bool  // its ledger is in touch with a majority
+}
+
+// A Clock tells the position's time: the median of the replicas' clocks, so that
+// no one wrong clock, this node's included, opens, seals or aborts a round.
+// Between readings it runs on the local monotonic clock.
+type Clock struct {
+	schedule netconf.Schedule
+	client   *rpc.Client
+	replicas []netconf.ID
+
+	start  time.Time
+	wall   func() time.Time
+	offset atomic.Int64
+	// checked is the drift that two readings have seen.
+	checked atomic.Int64
+	agreed  chan struct{} // closed once two replicas have answered
+
+	mu       sync.Mutex
+	readings [netconf.Replicas]reading
+}
+
+type reading struct {
+	offset  time.Duration
+	at      time.Time
+	drift   time.Duration
+	healthy bool
+}
+
+func newClock(n *netconf.Network, position int, client *rpc.Client) *Clock {
+	return &Clock{
+		schedule: n.Schedule, client: client, replicas: n.All(position, netconf.Replica),
+		start: time.Now(), wall: time.Now, agreed: make(chan struct{}),
+	}
+}
+
+// local is this machine's time at start, plus what has passed since. Setting
+// the machine's clock does not move it.
+func (c *Clock) local() time.Time { return c.start.Round(0).Add(time.Since(c.start)) }
+
+// Now is the position's time, or this machine's until two replicas have answered.
+func (c *Clock) Now() time.Time { return c.local().Add(time.Duration(c.offset.Load())) }
+
+// drift is how far this machine's clock has been set forward since start.
+func (c *Clock) drift() time.Duration { return c.wall().Sub(c.local()) }
+
+// Latest is the latest that the position's time can be. A frozen or suspended
+// machine's monotonic clock stops, and all that shows it is a jump of its wall
+// clock; so a jump counts here, until two replicas have been asked again.
+func (c *Clock) Latest() time.Time {
+	jump := c.drift() - time.Duration(c.checked.Load())
+	return c.Now().Add(max(0, jump))
+}
+
+// Run reads the replicas' clocks until ctx ends.
+func (c *Clock) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for i, id := range c.replicas {
+		wg.Go(func() {
+			for retry := pollEvery / 16; ctx.Err() == nil; retry = min(2*retry, pollEvery) {
+				var p Pulse
+				drift, sent := c.drift(), c.local()
+				b, err := c.client.Do(ctx, rpc.Call{To: id, Path: "/time", Limit: 256})
+				if err == nil && json.Unmarshal(b, &p) == nil {
+					c.record(i, p, drift, sent, c.local())
+					retry = pollEvery
+				}
+				sleep.For(ctx, retry)
+			}
+		})
+	}
+}
+
+func (c *Clock) record(i int, p Pulse, drift time.Duration, sent, received time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// The replica read its clock between sent and received. Move the estimate
+	// only as far as that demands, so that a slow answer cannot bend it.
+	theirs := time.Unix(0, p.UnixNano)
+	offset := min(max(c.readings[i].offset, theirs.Sub(received)), theirs.Sub(sent))
+	c.readings[i] = reading{offset, time.Now(), drift, p.Healthy}
+
+	var offsets, drifts []time.Duration
+	for _, r := range c.readings {
+		if !r.at.IsZero() { // an old reading still holds: clocks tick alike
+			offsets, drifts = append(offsets, r.offset), append(drifts, r.drift)
+		}
+	}
+	if len(offsets) < 2 {
+		return
+	}
+	slices.Sort(offsets)
+	c.offset.Store(int64(offsets[len(offsets)-2])) // the latest time that two have reached
+	slices.Sort(drifts)
+	c.checked.Store(int64(drifts[len(drifts)-2]))
+	select {
+	case <-c.agreed:
+	default:
+		close(c.agreed)
+	}
+}
+
+// Contact is how many replicas have answered lately, and whether any of those
+// had a working ledger.
+func (c *Clock) Contact() (heard int, healthy bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range c.readings {
+		if time.Since(r.at) < inTouch {
+			heard, healthy = heard+1, healthy || r.healthy
+		}
+	}
+	return heard, healthy
+}
+
+// Agreed waits until Now is the position's time.
+func (c *Clock) Agreed(ctx context.Context) error {
+	select {
+	case <-c.agreed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// SleepUntil waits for the position's time to reach t.
+func (c *Clock) SleepUntil(ctx context.Context, t time.Time) error {
+	for c.Agreed(ctx) == nil && c.Now().Before(t) && ctx.Err() == nil {
+		sleep.For(ctx, min(t.Sub(c.Now()), pollEvery))
+	}
+	return ctx.Err()
+}
+
+// Until returns a context that ends when the position's time reaches t.
+func (c *Clock) Until(ctx context.Context, t time.Time) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		c.SleepUntil(ctx, t)
+		cancel()
+	}()
+	return ctx, cancel
+}
+
+// EachRound calls run, in a goroutine of its own, for every round that has not
+// reached its cutoff, from the time that begin gives. run's context ends at the
+// cutoff. EachRound returns when ctx has ended and every run has returned.
+func (c *Clock) EachRound(ctx context.Context, begin func(uint64) time.Time, run func(context.Context, uint64)) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for next := uint64(1); c.Agreed(ctx) == nil; {
+		round := max(next, c.schedule.RoundAt(c.Now())-1)
+		if c.SleepUntil(ctx, begin(round)) != nil {
+			return
+		}
+		if next = round + 1; c.Now().Before(c.schedule.Cutoff(round)) {
+			wg.Go(func() {
+				ctx, cancel := c.Until(ctx, c.schedule.Cutoff(round))
+				defer cancel()
+				run(ctx, round)
+			})
+		}
+	}
+}

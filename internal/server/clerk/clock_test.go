@@ -1,0 +1,42 @@
+package clerk_test
+
+import (
+	"context"
+	"encoding/json"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
+)
+
+// A freeze looks like a jump of every wall clock. A jump of this machine's alone
+// is a wrong clock. Latest must allow for either until the replicas tell which.
+func TestAJumpOfTheWallClock(t *testing.T) {
+	n, _ := nt.Found()
+	for _, everywhere := range []time.Duration{0, time.Minute} {
+		bubble.Test(t, func(t *testing.T) {
+			var jumped atomic.Int64
+			c := clerk.New(n, 1, rpc.NewClient(rpctest.Peers(func(context.Context, netconf.ID, string, []byte) []byte {
+				return nt.Must(json.Marshal(clerk.Pulse{UnixNano: time.Now().UnixNano() + jumped.Load()*int64(everywhere)}))
+			})))
+			c.SetWall(func() time.Time { return time.Now().Add(time.Duration(jumped.Load()) * time.Minute) })
+			go c.Run(t.Context())
+			time.Sleep(3 * time.Second / 2)
+
+			jumped.Store(1)
+			if ahead := time.Until(c.Latest()); ahead != time.Minute {
+				t.Errorf("just after the jump, Latest is %v ahead", ahead)
+			}
+			time.Sleep(time.Second)
+			if now, latest := time.Until(c.Now()), time.Until(c.Latest()); now != everywhere || latest != everywhere {
+				t.Errorf("after new readings, Now is %v ahead and Latest %v; want %v", now, latest, everywhere)
+			}
+		})
+	}
+}

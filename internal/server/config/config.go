@@ -1,0 +1,214 @@
+// Package config reads the one file that configures a node, and the keys that
+// it points to. A file that Load accepts belongs to a node of the network that
+// it names; nothing missing is ever made up or recreated. A running node takes up
+// new certificates and descriptions, and keeps the old where the new is bad.
+package config
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// File is a node's TOML file. Paths are relative to the file's folder. The
+// certificate says which node this is. A running node rereads the files that
+// Network, Cert, Key and SigningKey name, but not this one.
+type File struct {
+	Network string `toml:"network"` // the signed description
+	Cert    string `toml:"cert"`    // the node's certificate, PEM
+	Key     string `toml:"key"`     // its private key, PEM
+
+	// Data is the folder for the node's state. It must exist. It
+	// may be empty or old: the node then catches up from the others.
+	Data string `toml:"data,omitempty"`
+	// SigningKey is the position's key for announcements, PEM. Replicas only.
+	SigningKey string `toml:"signing_key,omitempty"`
+
+	// Listen and LedgerListen are the addresses to bind, if they differ from
+	// those in the description.
+	Listen       string `toml:"listen,omitempty"`
+	LedgerListen string `toml:"ledger_listen,omitempty"`
+	// Source is the local IPv4 address from which to reach peers, on a machine
+	// that has several.
+	Source string `toml:"source,omitempty"`
+	// PaceMbit fits a worker's connections to a long link (Linux only): each sends
+	// at most this many megabits a second, and has buffers for that rate. A burst
+	// overruns queues, and each loss costs round trips. Set it a little under what
+	// the link carries. See docs/performance.md for the kernel settings it needs.
+	PaceMbit uint16 `toml:"pace_mbit,omitempty"`
+	// PaceWrites is the most writes a second that a gateway makes to its clients.
+	// A round's replies are one packet each. Sent all at once they overflow the
+	// machine's queue, and each one lost waits 200 ms or more to be sent again.
+	PaceWrites uint32 `toml:"pace_writes,omitempty"`
+	// BoardMiB is the most disk that a gateway, or a worker of position 1, gives to
+	// boards; 2048 if zero.
+	// In a flood of knocks the oldest then go before their day is over.
+	// Leave the disk that much room, and two rounds' more: a full one costs rounds.
+	BoardMiB uint32 `toml:"board_mib,omitempty"`
+	// BoardMbit is the most megabits a second that a gateway sends to all readers of
+	// boards together; 256 if zero. The rest of its link is left to the rounds.
+	BoardMbit uint16 `toml:"board_mbit,omitempty"`
+	// Routes gives other addresses at which this node reaches its peers, such
+	// as "worker0.p2" = "192.0.2.7:7000".
+	Routes map[string]string `toml:"routes,omitempty"`
+
+	// Metrics is the address at which to serve /metrics, /healthz and /readyz, in
+	// plain HTTP. Keep it from other organisations and the public (docs/alerts.md).
+	Metrics string `toml:"metrics,omitempty"`
+	// Profile is a loopback address at which to serve /debug/pprof/. Leave it unset
+	// while real people use the network: profiles can show round secrets.
+	Profile   string `toml:"profile,omitempty"`
+	LogLevel  string `toml:"log_level,omitempty"`  // debug, info (if empty), warn or error
+	LogFormat string `toml:"log_format,omitempty"` // text (if empty) or json
+}
+
+// A Node is a file with everything that it points to loaded and checked. Paths
+// in File are resolved, and the listen addresses filled in.
+type Node struct {
+	File
+	ID      netconf.ID
+	Net     *netconf.Network
+	TLS     tls.Certificate      // as loaded; see Certificate
+	Signing []ed25519.PrivateKey // the present key, and perhaps the next, as loaded; see SigningKeyFor
+	live
+}
+
+// Load reads a node's file.
+func Load(path string) (*Node, error) {
+	n, err := Inspect(path)
+	if err != nil {
+		return nil, fmt.Errorf("config %s: %w", path, err)
+	}
+	return n, nil
+}
+
+// Inspect is Load, but returns with an error as much as it had loaded.
+func Inspect(path string) (*Node, error) {
+	n := new(Node)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return n, err
+	}
+	if err := netconf.DecodeTOML(text, &n.File); err != nil {
+		return n, err
+	}
+	if n.Network == "" || n.Cert == "" || n.Key == "" {
+		return n, errors.New("network, cert and key must all be set")
+	}
+	for _, p := range []*string{&n.Network, &n.Cert, &n.Key, &n.Data, &n.SigningKey} {
+		if *p != "" && !filepath.IsAbs(*p) {
+			*p = filepath.Join(filepath.Dir(path), *p)
+		}
+	}
+	if n.Net, err = netconf.Load(n.Network); err != nil {
+		return n, err
+	}
+	if err := n.recall(); err != nil {
+		return n, err
+	}
+	if n.TLS, err = tls.LoadX509KeyPair(n.Cert, n.Key); err != nil {
+		return n, fmt.Errorf("load cert and key: %w", err)
+	}
+	if n.ID, err = n.identify(n.TLS); err != nil {
+		return n, err
+	}
+	if err := n.checkAddresses(); err != nil {
+		return n, err
+	}
+	return n, n.complete()
+}
+
+func (n *Node) checkAddresses() error {
+	if err := n.checkMonitoring(); err != nil {
+		return err
+	}
+	for key, address := range map[string]string{"listen": n.Listen, "ledger_listen": n.LedgerListen} {
+		if _, _, err := net.SplitHostPort(address); err != nil && address != "" {
+			return fmt.Errorf("%s: %q is not host:port", key, address)
+		}
+	}
+	if n.Source != "" && net.ParseIP(n.Source).To4() == nil {
+		return fmt.Errorf("source: %q is not an IPv4 address", n.Source)
+	}
+	for name, address := range n.Routes {
+		id, err := netconf.ParseID(name)
+		if err != nil {
+			return fmt.Errorf("routes: %w", err)
+		}
+		if _, listed := n.Net.Node(id); !listed {
+			return fmt.Errorf("routes: %v is not in the network description", id)
+		}
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("routes: %q is not host:port", address)
+		}
+	}
+	return nil
+}
+
+// complete checks and fills in what depends on the node's role.
+func (n *Node) complete() error {
+	listed, _ := n.Net.Node(n.ID)
+	if n.Listen == "" {
+		n.Listen = listed.Address
+	}
+	if n.LedgerListen == "" {
+		n.LedgerListen = listed.Ledger
+	}
+	if n.ID.Role != netconf.Operator {
+		if n.Data == "" {
+			return fmt.Errorf("data must be set for a %s", n.ID.Role)
+		}
+		if info, err := os.Stat(n.Data); err != nil || !info.IsDir() {
+			return fmt.Errorf("data folder %q does not exist; mount or create it", n.Data)
+		}
+	}
+	if n.ID.Role != netconf.Replica {
+		return nil
+	}
+	if n.SigningKey == "" {
+		return errors.New("signing_key must be set for a replica")
+	}
+	var err error
+	if n.Signing, err = readKeys(n.SigningKey); err != nil {
+		return fmt.Errorf("signing_key: %w", err)
+	}
+	if n.SigningKeyFor(n.Net.Newest().Positions[n.ID.Position-1].SigningKey) == nil {
+		return errors.New("signing_key is not the one in the network description")
+	}
+	return nil
+}
+
+func readKeys(path string) ([]ed25519.PrivateKey, error) {
+	text, err := os.ReadFile(path)
+	keys := parseKeys(text)
+	if err == nil && len(keys) == 0 {
+		err = fmt.Errorf("%s is not an Ed25519 private key in PEM", path)
+	}
+	return keys, err
+}
+
+func parseKeys(text []byte) (keys []ed25519.PrivateKey) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if key, ok := parsed.(ed25519.PrivateKey); ok {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// CertPEM encodes a chain of DER certificates.
+func CertPEM(chain ...[]byte) (text []byte) {
+	for _, der := range chain {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
+	}
+	return text
+}

@@ -1,0 +1,78 @@
+package configsync
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+// An answer, and what an operator publishes, is encoded as
+//
+//	u8(version) u8(behind) u24(length) description
+//
+// and then, for each revocation,
+//
+//	u8(position) u64(time) u16(length) key u16(length) issuer u16(length) signature
+//
+// A corrupt position writes these bytes, so decoding them must be cheap. Version 1
+// was JSON, in which three bytes made the decoder allocate a whole revocation.
+const version = 2
+
+func (a answer) encode() []byte {
+	b := []byte{version, 0}
+	if a.Behind {
+		b[1] = 1
+	}
+	length := binary.BigEndian.AppendUint32(nil, uint32(len(a.Description)))
+	b = append(b, length[1:]...)
+	b = append(b, a.Description...)
+
+	for _, r := range a.Revocations {
+		b = append(b, byte(r.Position))
+		b = binary.BigEndian.AppendUint64(b, uint64(r.Unix))
+		for _, field := range []netconf.Bytes{r.Key, r.Issuer, r.Signature} {
+			b = binary.BigEndian.AppendUint16(b, uint16(len(field)))
+			b = append(b, field...)
+		}
+	}
+	return b
+}
+
+var errMalformed = errors.New("the configuration sync message is malformed")
+
+// decode leaves the description pointing into body. It copies the revocations, which
+// are kept for long.
+func (a *answer) decode(body []byte) error {
+	s := cryptobyte.String(body)
+	var got, behind uint8
+	if !s.ReadUint8(&got) || got != version {
+		return errors.New("the configuration sync message is not of version 2; upgrade the older of the two programs")
+	}
+	if !s.ReadUint8(&behind) || behind > 1 || !s.ReadUint24LengthPrefixed((*cryptobyte.String)(&a.Description)) {
+		return errMalformed
+	}
+	a.Behind = behind == 1
+
+	for !s.Empty() {
+		var position uint8
+		var unix uint64
+		if len(a.Revocations) == onion.Positions*netconf.MaxRevocations || !s.ReadUint8(&position) || !s.ReadUint64(&unix) {
+			return errMalformed
+		}
+
+		r := netconf.Revocation{Position: int(position), Unix: int64(unix)}
+		for _, field := range []*netconf.Bytes{&r.Key, &r.Issuer, &r.Signature} {
+			var value cryptobyte.String
+			if !s.ReadUint16LengthPrefixed(&value) {
+				return errMalformed
+			}
+			*field = append(*field, value...)
+		}
+		a.Revocations = append(a.Revocations, r)
+	}
+	return nil
+}

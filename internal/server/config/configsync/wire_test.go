@@ -1,0 +1,51 @@
+package configsync
+
+import (
+	"log/slog"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+func TestAHostileMessageCostsLittleMemory(t *testing.T) {
+	n, _ := nt.Found()
+	follower := Follow(&config.Node{Net: n}, slog.New(slog.DiscardHandler))
+	for name, body := range map[string]string{
+		"empty revocations in JSON": `{"Revocations":[` + strings.Repeat("{},", maxNews/3-10) + "{}]}",
+		"empty revocations":         "\x02" + strings.Repeat("\x00", maxNews-1),
+		"long revocations":          "\x02\x00\x00\x00\x00" + strings.Repeat("\xff", maxNews-5),
+		"a long description":        "\x02\x00\x0f\x42\x40" + strings.Repeat("[[position.worker]]\n", 50_000),
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := follower.published(t.Context(), rpc.Request{Body: []byte(body)})
+		runtime.ReadMemStats(&after)
+		if used := after.TotalAlloc - before.TotalAlloc; err == nil || used >= 20e6 {
+			t.Errorf("%s: took %d MB, with the error %v", name, used/1e6, err)
+		}
+	}
+}
+
+func TestTheLargestAnswerFitsAndSurvives(t *testing.T) {
+	sent := answer{Behind: true, News: News{Description: make([]byte, netconf.MaxFile)}}
+	for i := range 3 * netconf.MaxRevocations {
+		sent.Revocations = append(sent.Revocations, netconf.Revocation{
+			Position: 1 + i%3, Unix: int64(i - 1), Key: make([]byte, 32), Issuer: make([]byte, 600), Signature: make([]byte, 64),
+		})
+	}
+
+	var got answer
+	body := sent.encode()
+	if err := got.decode(body); err != nil || len(body) > maxNews || !reflect.DeepEqual(got, sent) {
+		t.Errorf("%d bytes came back changed, or are too many: %v", len(body), err)
+	}
+	if new(answer).decode(body[:len(body)-1]) == nil {
+		t.Error("a truncated answer was decoded")
+	}
+}

@@ -1,0 +1,139 @@
+package intake
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+func onions(n int) []byte {
+	b := make([]byte, n*onion.Size)
+	rand.Read(b)
+	return b
+}
+
+// Whatever is lost, sealed or restarted, and when, a copy that Choose picks
+// holds every batch that was confirmed, before or after the choice.
+func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
+	ctx, root := t.Context(), t
+	rapid.Check(t, func(t *rapid.T) {
+		folders := [2]durable.Dir{durable.Dir(root.TempDir()), durable.Dir(root.TempDir())}
+		logs := [2]*Log{Create(folders[0], "log", 1000), Create(folders[1], "log", 1000)}
+		var confirmed, chosen [][]byte
+		var answers [2]Sealed
+		var copies [2][]byte
+		seal := func(k int) {
+			answers[k] = logs[k].Seal()
+			copies[k] = logs[k].All()[:answers[k].Len*onion.Size]
+			if source, ok := Choose(answers[0], answers[1]); ok {
+				chosen = append(chosen, copies[slices.IndexFunc(answers[:], func(a Sealed) bool { return a.Source == source })])
+			}
+		}
+		holder, forgetful := rapid.IntRange(0, 1), rapid.IntRange(0, 1).Draw(t, "forgetful")
+		for range rapid.IntRange(1, 10).Draw(t, "steps") {
+			switch rapid.IntRange(0, 7).Draw(t, "step") {
+			case 0:
+				seal(holder.Draw(t, "sealed"))
+			case 1:
+				k := holder.Draw(t, "restarted")
+				if old, _ := durable.Read(folders[k], "log"); k == forgetful {
+					folders[k].Write("log", old[:rapid.IntRange(0, len(old)).Draw(t, "kept")])
+				}
+				logs[k], _ = Recover(folders[k], "log")
+				if rapid.Bool().Draw(t, "catches up") {
+					if other := logs[1-k].Seal(); other.State == Whole {
+						logs[k].CatchUp(logs[1-k].All()[:other.Len*onion.Size])
+					}
+				}
+			default:
+				batch, trouble := onions(2), rapid.IntRange(0, 9).Draw(t, "trouble")
+				err := logs[0].Append(ctx, batch, func(offset int, b []byte) error {
+					if trouble == 0 {
+						return errors.New("the call was lost")
+					}
+					err := logs[1].Copy(ctx, offset, b)
+					if trouble == 1 {
+						return errors.New("the answer was lost")
+					}
+					if trouble < 4 {
+						seal(trouble - 2)
+					}
+					return err
+				})
+				if err == nil {
+					confirmed = append(confirmed, batch)
+				}
+			}
+		}
+		seal(0)
+		seal(1)
+		if len(chosen) == 0 {
+			t.Fatal("both holders answered, and no copy was chosen")
+		}
+		for _, c := range chosen {
+			for _, batch := range confirmed {
+				if !bytes.Contains(c, batch) {
+					t.Fatal("a confirmed batch is not in the chosen copy")
+				}
+			}
+		}
+	})
+}
+
+func TestTwoLostFilesAreNotAnEmptyShard(t *testing.T) {
+	lost := Sealed{mix.SourceOf(nil, onion.Size), Lost}
+	if _, ok := Choose(lost, lost); ok {
+		t.Error("a copy was chosen")
+	}
+}
+
+func TestLookup(t *testing.T) {
+	in := onions(100)
+	replies := onions(100)[:100*onion.ReplySize]
+	table := NewIndex(in).Table(replies)
+	for k := range 100 {
+		id := (*onion.Onion)(in[k*onion.Size:]).ID()
+		got, err := Lookup(bytes.NewReader(table), int64(len(table)), slices.Concat(id[:], onions(1)[:IDSize]))
+		want := slices.Concat([]byte{1}, replies[k*onion.ReplySize:][:onion.ReplySize], make([]byte, AnswerSize))
+		if err != nil || !bytes.Equal(got, want) {
+			t.Fatalf("onion %d: %x, %v", k, got, err)
+		}
+	}
+}
+
+func TestGroundIDsCostFewReads(t *testing.T) {
+	const rows = 1 << 14
+	idAt := func(k int) []byte { return append(make([]byte, IDSize-2), byte(k>>8), byte(k)) }
+	for want := range rows + 1 {
+		reads := 0
+		k, found := search(rows, idAt(want), func(k int) []byte { reads++; return idAt(k) })
+		if found != (want < rows) || found && k != want || reads > 8+15 {
+			t.Fatalf("row %d: got %d, %v after %d reads", want, k, found, reads)
+		}
+	}
+}
+
+// Every copy of an onion has the same home shard. If each took room there, one client
+// could shut out everyone else whose home it is.
+func TestCopiesOfAnOnionTakeNoRoom(t *testing.T) {
+	log := Create(durable.Dir(t.TempDir()), "log", 2)
+	forward := func(int, []byte) error { return nil }
+	copies := make([]byte, 100*onion.Size)
+	another := bytes.Repeat([]byte{1}, onion.Size)
+	for _, batch := range [][]byte{copies, copies, another, copies} {
+		if err := log.Append(t.Context(), batch, forward); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := log.Seal().Len; got != 2 {
+		t.Errorf("the log has %d onions, want 2", got)
+	}
+}

@@ -1,0 +1,313 @@
+// Package intake is position 1's memory of its clients: the log of a shard's
+// onions on the way in, and the table of their replies on the way out.
+//
+// A shard has two holders. The head puts batches in order and passes them to
+// the tail, so each copy is a prefix of one sequence. A batch is confirmed when
+// both have synced it and neither is sealed. So sealing either holder fences the
+// shard, and its sealed copy has every confirmed onion, unless it has restarted.
+package intake
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"hash/maphash"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+const (
+	// MaxBatch is the most onions that a gateway sends at once.
+	MaxBatch = 4096
+	// MaxBacklog is the most that a head holds unconfirmed.
+	MaxBacklog = 8 * MaxBatch
+)
+
+var (
+	errSealed    = errors.New("the shard is sealed")
+	errNotOnions = errors.New("a batch must be whole onions")
+	errFull      = errors.New("the shard is full")
+)
+
+// A Log is one holder's copy of one shard. It is safe for concurrent use.
+type Log struct {
+	folder durable.Folder
+	name   string
+	seed   maphash.Seed
+	limit  int // in bytes, like every length below
+
+	writing chan struct{} // held while writing to disk
+	written int
+	broken  error // after a failed write the file's length is unknown
+
+	mu        sync.Mutex
+	data      []byte // only ever appended to, so any prefix can be shared
+	expected  int
+	offsets   map[uint64]int32 // at the head: the index of each onion, by its hash
+	confirmed int
+	digest    hash.Hash // of the confirmed onions, so that sealing takes no time
+	sealed    bool
+	state     State
+}
+
+// A State says how far a copy can be trusted.
+type State int
+
+// The states.
+const (
+	Whole     State = iota + 1 // held by one process from the start, or caught up from such a copy
+	Restarted                  // read back from a disk that may be old
+	Lost                       // the holder restarted, and found no file
+)
+
+// Create starts an empty log, of at most limit onions. If the disk fails, the
+// log takes nothing, but can still be sealed.
+func Create(folder durable.Folder, name string, limit int) *Log {
+	return &Log{
+		folder: folder, name: name, limit: limit * onion.Size, state: Whole, digest: sha256.New(),
+		seed: maphash.MakeSeed(), offsets: map[uint64]int32{},
+		writing: make(chan struct{}, 1), broken: folder.Write(name, nil),
+	}
+}
+
+// Recover reads the log of a holder that has restarted. It is sealed, because
+// the holder cannot know what it has forgotten.
+func Recover(folder durable.Folder, name string) (*Log, error) {
+	l := &Log{folder: folder, name: name, state: Restarted, digest: sha256.New(), sealed: true, writing: make(chan struct{}, 1)}
+	data, err := durable.Read(folder, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		l.state = Lost
+	} else if err != nil {
+		return nil, fmt.Errorf("recover intake: %w", err)
+	}
+	l.data = data[:len(data)-len(data)%onion.Size]
+	l.advance(len(l.data))
+	return l, nil
+}
+
+// CatchUp makes a recovered log whole, from the other holder's whole and sealed
+// copy, so that the shard can lose that holder next. It stays sealed.
+func (l *Log) CatchUp(onions []byte) (err error) {
+	data := l.All()
+	if !bytes.HasPrefix(data, onions) {
+		data, err = onions, l.folder.Write(l.name, onions)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.data, l.confirmed, l.state = data, 0, Whole
+	l.digest.Reset()
+	l.advance(len(onions))
+	return err
+}
+
+// Append is the head's side. It returns nil once the onions are confirmed.
+// After an error they may still end up in the round. forward calls the tail's
+// Copy. Batches that arrive during one sync share the next.
+func (l *Log) Append(ctx context.Context, onions []byte, forward func(offset int, onions []byte) error) error {
+	end, err := l.addNew(onions)
+	if err != nil {
+		return err
+	}
+	return l.exclusively(ctx, func() error {
+		l.mu.Lock()
+		data, from := l.data, l.confirmed
+		l.mu.Unlock()
+		if from >= end {
+			return nil
+		}
+		forwarded := make(chan error)
+		go func() { forwarded <- forward(from/onion.Size, data[from:]) }()
+		if err := errors.Join(l.sync(data), <-forwarded); err != nil {
+			return err
+		}
+		return l.confirm(len(data))
+	})
+}
+
+// addNew appends the onions that the log does not have yet, and returns its length.
+// All copies of an onion have one home shard, so without this a client could fill
+// that shard by sending one onion again and again.
+func (l *Log) addNew(onions []byte) (end int, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(onions)%onion.Size != 0 {
+		return 0, errNotOnions
+	}
+	if l.sealed {
+		return 0, errSealed
+	}
+
+	for o := range slices.Chunk(onions, onion.Size) {
+		hash := maphash.Bytes(l.seed, o)
+		index, known := l.offsets[hash]
+		if known && bytes.HasPrefix(l.data[int(index)*onion.Size:], o) {
+			continue
+		}
+		if err := l.add(o); err != nil {
+			return 0, err
+		}
+		l.offsets[hash] = int32(len(l.data)/onion.Size - 1)
+	}
+	return len(l.data), nil
+}
+
+// add appends onions. The caller holds l.mu.
+func (l *Log) add(onions []byte) error {
+	end := len(l.data) + len(onions)
+	switch {
+	case len(onions)%onion.Size != 0:
+		return errNotOnions
+	case l.sealed:
+		return errSealed
+	case end > l.limit || end-l.confirmed > MaxBacklog*onion.Size:
+		return errFull
+	}
+	if end > l.expected/16 && cap(l.data) < l.expected {
+		l.data = append(make([]byte, 0, l.expected), l.data...)
+	}
+	l.data = append(l.data, onions...)
+	return nil
+}
+
+// Copy is the tail's side: it syncs the head's onions from an offset on. The
+// head may repeat what it has sent before.
+func (l *Log) Copy(ctx context.Context, offset int, onions []byte) error {
+	return l.exclusively(ctx, func() error {
+		have := len(l.All()) - offset*onion.Size
+		if have < 0 {
+			return errors.New("the batch would leave a gap")
+		}
+		l.mu.Lock()
+		err := l.add(onions[min(have, len(onions)):])
+		l.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		data := l.All()
+		if err := l.sync(data); err != nil {
+			return err
+		}
+		return l.confirm(len(data))
+	})
+}
+
+func (l *Log) exclusively(ctx context.Context, f func() error) error {
+	select {
+	case l.writing <- struct{}{}:
+		defer func() { <-l.writing }()
+		return f()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l *Log) sync(data []byte) error {
+	if l.broken == nil && len(data) > l.written {
+		l.broken, l.written = l.folder.Append(l.name, data[l.written:]), len(data)
+	}
+	return l.broken
+}
+
+func (l *Log) confirm(length int) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.sealed {
+		return errSealed
+	}
+	l.advance(length)
+	return nil
+}
+
+func (l *Log) advance(confirmed int) {
+	l.digest.Write(l.data[l.confirmed:confirmed])
+	l.confirmed = confirmed
+}
+
+// Expect has the log make room for n onions at once, which spares it from growing
+// by copies. It waits until a sixteenth have come: by then the previous round has
+// normally ended, and its memory can be used again.
+func (l *Log) Expect(n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.expected = min(n*onion.Size, l.limit)
+}
+
+// Prefix returns the onions that a source names, if this holder has them.
+func (l *Log) Prefix(want mix.Source) ([]byte, bool) {
+	l.mu.Lock()
+	data, confirmed := l.data, l.source()
+	l.mu.Unlock()
+	size := want.Len * onion.Size
+	if size > len(data) || want != confirmed && want != mix.SourceOf(data[:size], onion.Size) {
+		return nil, false
+	}
+	return data[:size:size], true
+}
+
+func (l *Log) source() mix.Source {
+	return mix.Source{Len: l.confirmed / onion.Size, Digest: mix.Digest(l.digest.Sum(nil))}
+}
+
+// Confirmed is how many onions both holders have synced.
+func (l *Log) Confirmed() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.confirmed / onion.Size
+}
+
+// All returns every onion that this holder has, confirmed or not.
+func (l *Log) All() []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.data[:len(l.data):len(l.data)]
+}
+
+// A Sealed is one holder's final word on a shard.
+type Sealed struct {
+	mix.Source
+	State State
+}
+
+// SealCall has a holder seal its copy of a shard. The answer is a Sealed, in JSON.
+func SealCall(round uint64, shard int) rpc.Call {
+	return rpc.Call{Path: fmt.Sprintf("/seal/%d/%d", round, shard), Limit: 512}
+}
+
+// Seal fences the log, without waiting for a write under way. It names only the
+// confirmed onions, which the other holder has too.
+func (l *Log) Seal() Sealed {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sealed = true
+	l.offsets = nil
+	return Sealed{l.source(), l.state}
+}
+
+// Choose picks a copy that holds every accepted onion, if the answers so far
+// allow that. A holder that has not answered is the zero Sealed.
+func Choose(a, b Sealed) (mix.Source, bool) {
+	if b.State == Whole && (a.State != Whole || b.Len < a.Len) {
+		return b.Source, true
+	}
+	if a.State == Whole {
+		return a.Source, true
+	}
+	// Both have restarted. At most one has forgotten anything, so the longer is
+	// right; but if both files are gone, that was not so, and the round aborts.
+	if a.State == 0 || b.State == 0 || a.State == Lost && b.State == Lost {
+		return mix.Source{}, false
+	}
+	if b.Len > a.Len {
+		return b.Source, true
+	}
+	return a.Source, true
+}

@@ -1,0 +1,118 @@
+package intake
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+// A table is a shard's replies, each after its onion's ID, in order of ID. It
+// can be searched on disk as it is, and outlives the onions.
+const (
+	IDSize  = len(onion.ID{})
+	RowSize = IDSize + onion.ReplySize
+	// AnswerSize is a byte that says whether an ID was found, and its reply.
+	AnswerSize = 1 + onion.ReplySize
+	// MaxLookup is the most IDs in one lookup.
+	MaxLookup = 1 << 15
+)
+
+// An Index is the order of a shard's table, which is known before its replies.
+type Index []row
+
+type row struct {
+	id    onion.ID
+	onion int32
+}
+
+// NewIndex sorts a shard's onions by ID. IDs are hashes, so one pass of counting
+// leaves small groups, unless a client has ground them.
+func NewIndex(onions []byte) Index {
+	ids := make([]onion.ID, len(onions)/onion.Size)
+	ends := make([]int32, len(ids)/2+2)
+	group := func(id *onion.ID) int { return place(id[:], len(ends)-1) }
+	for k := range ids {
+		ids[k] = (*onion.Onion)(onions[k*onion.Size:]).ID()
+		ends[group(&ids[k])+1]++
+	}
+	for g := 1; g < len(ends); g++ {
+		ends[g] += ends[g-1]
+	}
+	index := make(Index, len(ids))
+	for k := range ids {
+		at := &ends[group(&ids[k])]
+		index[*at] = row{ids[k], int32(k)}
+		*at++
+	}
+	start := int32(0)
+	for _, end := range ends {
+		slices.SortFunc(index[start:end], func(a, b row) int { return bytes.Compare(a.id[:], b.id[:]) })
+		start = end
+	}
+	return index
+}
+
+// place is where an ID is expected among n that are sorted.
+func place(id []byte, n int) int { return int(uint64(binary.BigEndian.Uint32(id)) * uint64(n) >> 32) }
+
+// Table joins the index with the replies, which are in the order of the onions.
+func (index Index) Table(replies []byte) []byte {
+	table := make([]byte, 0, len(index)*RowSize)
+	for _, r := range index {
+		table = append(append(table, r.id[:]...), replies[int(r.onion)*onion.ReplySize:][:onion.ReplySize]...)
+	}
+	return table
+}
+
+// Lookup returns an answer for each ID, in order.
+func Lookup(table io.ReaderAt, size int64, ids []byte) (answers []byte, err error) {
+	if len(ids)%IDSize != 0 || size%int64(RowSize) != 0 {
+		return nil, errors.New("malformed lookup or table")
+	}
+	rows, buf := int(size/int64(RowSize)), make([]byte, IDSize)
+	read := func(dst []byte, k, offset int) []byte {
+		if got, failed := table.ReadAt(dst, int64(k)*int64(RowSize)+int64(offset)); got < len(dst) {
+			err = failed
+		}
+		return dst
+	}
+	answers = make([]byte, len(ids)/IDSize*AnswerSize)
+	for i := range len(ids) / IDSize {
+		if k, found := search(rows, ids[i*IDSize:][:IDSize], func(k int) []byte { return read(buf, k, 0) }); found {
+			answers[i*AnswerSize] = 1
+			read(answers[i*AnswerSize+1:][:onion.ReplySize], k, IDSize)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return answers, nil
+}
+
+// search finds an ID among sorted rows. IDs are hashes, so an ID's value tells
+// where it lies, in about four reads. A client can grind them, so after a few
+// such guesses it halves the range instead.
+func search(rows int, id []byte, idAt func(k int) []byte) (k int, found bool) {
+	const guesses = 8
+	k = place(id, rows)
+	for low, high, reads := 0, rows, 0; low < high; reads++ {
+		if k = min(max(k, low), high-1); reads >= guesses {
+			k = (low + high) / 2
+		}
+		there := idAt(k)
+		switch bytes.Compare(id, there) {
+		case 0:
+			return k, true
+		case -1:
+			high = k
+		default:
+			low = k + 1
+		}
+		k += place(id, rows) - place(there, rows)
+	}
+	return 0, false
+}

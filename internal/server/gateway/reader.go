@@ -1,0 +1,270 @@
+package gateway
+
+import (
+	"bufio"
+	"container/list"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// What readers may cost. Each holds one chunk in memory, however large the board and
+// however slowly it reads.
+const (
+	maxReaders   = 1024
+	chunkSize    = 8 << 10
+	socketBuffer = 256 << 10 // for bytes that have been sent, and are not yet acknowledged
+
+	defaultBoardRate = 32_000_000 // bytes a second
+
+	// Requests are rationed apart from bytes, so that asking for nothing uses up no
+	// bandwidth. A connection's first request is free: its handshake cost far more.
+	fetchesPerSecond = 1024
+)
+
+// readers shares the gateway among those who read boards. Bandwidth goes round-robin,
+// a chunk at a time, to the readers whose sockets have room; so one that reads
+// slowly or not at all takes nothing from the others.
+type readers struct {
+	bytes   *fairLimiter
+	fetches *fairLimiter
+	buffers sync.Pool // of *bufio.Writer
+
+	mu sync.Mutex
+	// byProgress holds each *reader. At the front is the one that has gone the longest
+	// since it arrived or took a whole chunk.
+	byProgress list.List
+}
+
+func newReaders(bytesPerSecond int) *readers {
+	if bytesPerSecond == 0 {
+		bytesPerSecond = defaultBoardRate
+	}
+	return &readers{
+		bytes:   newFairLimiter(bytesPerSecond, max(chunkSize, bytesPerSecond/100)),
+		fetches: newFairLimiter(fetchesPerSecond, fetchesPerSecond/100),
+		buffers: sync.Pool{New: func() any { return bufio.NewWriterSize(nil, chunkSize) }},
+	}
+}
+
+// A fairLimiter is a token bucket whose callers wait in order of arrival. Only the
+// first in the queue reserves tokens. With a bare rate.Limiter everyone would, and
+// those who hang up would leave their reservations in front of everyone else.
+type fairLimiter struct {
+	queue  chan struct{} // a semaphore
+	tokens *rate.Limiter
+}
+
+func newFairLimiter(perSecond, burst int) *fairLimiter {
+	return &fairLimiter{queue: make(chan struct{}, 1), tokens: rate.NewLimiter(rate.Limit(perSecond), burst)}
+}
+
+func (l *fairLimiter) wait(ctx context.Context, tokens int) error {
+	select {
+	case l.queue <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-l.queue }()
+
+	return l.tokens.WaitN(ctx, tokens)
+}
+
+// admit always makes room for a new reader, or idle connections could keep desks out.
+// It ends the reader that has gone the longest without progress, so a place can be
+// held only by really taking bytes. A desk resumes elsewhere, at the box it lacks.
+func (all *readers) admit(r *reader) {
+	var evicted *reader
+	all.mu.Lock()
+	r.place = all.byProgress.PushBack(r)
+	if all.byProgress.Len() > maxReaders {
+		evicted = all.byProgress.Remove(all.byProgress.Front()).(*reader)
+	}
+	all.mu.Unlock()
+
+	if evicted != nil {
+		evicted.stop()
+		evicted.close()
+	}
+}
+
+func (all *readers) progressed(r *reader) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.byProgress.MoveToBack(r.place) // this does nothing if r has been evicted
+}
+
+func (all *readers) leave(r *reader) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.byProgress.Remove(r.place)
+}
+
+// A reader is a connection that began with a Fetch. Its one goroutine reads and
+// writes in turn, and at any trouble hangs up.
+type reader struct {
+	*conn
+	ctx   context.Context
+	stop  context.CancelFunc
+	place *list.Element
+}
+
+var errNotHere = errors.New("this gateway does not have the board")
+
+func (c *conn) serveReader(f wire.Fetch) {
+	g := c.gateway
+	if g.mirror == nil {
+		return
+	}
+
+	r := &reader{conn: c}
+	r.ctx, r.stop = context.WithCancel(g.ctx)
+	defer r.stop()
+	if tcp, ok := c.socket.(*net.TCPConn); ok {
+		tcp.SetWriteBuffer(socketBuffer)
+		tcp.SetLinger(0) // what it has not read goes with the connection
+		limitUnsent(tcp, chunkSize)
+	}
+	g.readers.admit(r)
+	defer g.readers.leave(r)
+	c.drain()
+
+	for r.answer(f) == nil {
+		c.raw.SetReadDeadline(time.Now().Add(idlePeriods * g.Net.Period))
+		next, _ := wire.Read(c.raw)
+		fetch, ok := next.(wire.Fetch)
+		if !ok || g.readers.fetches.wait(r.ctx, 1) != nil {
+			return
+		}
+		f = fetch
+	}
+}
+
+// answer serves one Fetch from the mirror, which holds only rounds that have ended.
+func (r *reader) answer(f wire.Fetch) error {
+	g := r.gateway
+	edition := g.Net.At(f.Round)
+	if int(f.Page) >= board.Pages(edition) || int64(f.Box)*onion.BoxSize > int64(board.PageLimit(edition, int(f.Page))) {
+		return wire.ErrMalformed
+	}
+
+	// A desk takes "expired" as final, so it must not come from this machine's own clock.
+	agreeing, cancel := context.WithTimeout(r.ctx, callTimeout)
+	defer cancel()
+	if err := g.Relay.Agreed(agreeing); err != nil {
+		return err
+	}
+	if open := g.Net.RoundAt(g.Relay.Now()); f.Round > open {
+		return r.write(wire.Refused{Round: f.Round, Reason: wire.Early, Open: open})
+	}
+
+	stored, err := r.awaitBoard(f.Round)
+	if err != nil {
+		return err
+	}
+	if err := r.describe(); err != nil {
+		return err
+	}
+
+	switch {
+	case stored == nil:
+		return r.write(wire.Leaf{Round: f.Round, Status: wire.Expired})
+	case stored.Aborted():
+		return r.write(wire.Leaf{Round: f.Round, Status: wire.Aborted})
+	case stored.Pages() != board.Pages(g.Net.At(f.Round)) || int(f.Page) >= stored.Pages():
+		return errors.New("the round's edition is not known here yet") // part of its board would pass for the whole
+	default:
+		return r.sendBoard(stored, f)
+	}
+}
+
+// awaitBoard returns the mirror's copy of a round, or nil if the board has expired.
+func (r *reader) awaitBoard(round uint64) (*board.Copy, error) {
+	g := r.gateway
+	reminders := time.NewTicker(g.Net.Period / 10)
+	defer reminders.Stop()
+
+	for reminded := 0; ; {
+		state, c, changed := g.mirror.look(round)
+		switch {
+		case state == stored || state == expired:
+			return c, nil
+		case state == elsewhere || (state == delayed && reminded >= 2):
+			return nil, errNotHere
+		}
+
+		select {
+		case <-changed:
+		case <-reminders.C:
+			reminded++
+			if err := r.write(wire.Waiting{Round: round, State: wire.State(g.state.Load())}); err != nil {
+				return nil, err
+			}
+		case <-r.ctx.Done():
+			return nil, r.ctx.Err()
+		}
+	}
+}
+
+// sendBoard sends everything from the box that f names, packed into chunks.
+func (r *reader) sendBoard(c *board.Copy, f wire.Fetch) error {
+	buffers := &r.gateway.readers.buffers
+	out := buffers.Get().(*bufio.Writer)
+	out.Reset(chunkWriter{r})
+	defer buffers.Put(out)
+	defer out.Reset(nil)
+
+	box := int64(f.Box)
+	for page := int(f.Page); page < c.Pages(); {
+		boxes := c.Leaf(page, box)
+		header := wire.Leaf{Round: f.Round, Status: wire.Replied, Boxes: uint16(boxes.Size() / onion.BoxSize)}
+		if _, err := out.Write(wire.Append(nil, header)); err != nil {
+			return err
+		}
+		if _, err := io.Copy(out, boxes); err != nil {
+			return err
+		}
+
+		box += board.LeafBoxes
+		if boxes.Size() < board.LeafSize {
+			page++
+			box = 0
+		}
+	}
+	return out.Flush()
+}
+
+// A chunkWriter writes up to chunkSize bytes to a reader, when its turn comes.
+type chunkWriter struct{ reader *reader }
+
+func (w chunkWriter) Write(chunk []byte) (int, error) {
+	r := w.reader
+	if err := r.gateway.readers.bytes.wait(r.ctx, len(chunk)); err != nil {
+		return 0, err
+	}
+	if err := r.writeBytes(chunk); err != nil {
+		return 0, err
+	}
+
+	if len(chunk) == chunkSize {
+		r.gateway.readers.progressed(r)
+	}
+	return len(chunk), nil
+}
+
+func (r *reader) write(f wire.Frame) error { return r.writeBytes(wire.Append(nil, f)) }
+
+func (r *reader) writeBytes(b []byte) error {
+	r.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
+	_, err := r.raw.Write(b)
+	return err
+}

@@ -1,0 +1,346 @@
+// Package relay is a gateway's side of position 1: it hands onions to the intake
+// shards, and fetches their outcomes. It never guesses. Accepted means synced on
+// two machines, and every outcome follows from the ledger's outcome record.
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/entry/intake"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+// MaxBatch is the most onions for one Submit.
+const MaxBatch = intake.MaxBatch
+
+// shunFor is how long an intake log that was slow or failed is tried last.
+const shunFor = 3 * time.Second
+
+// A Relay is safe for concurrent use.
+type Relay struct {
+	*clerk.Clerk
+	net    *netconf.Network
+	client *rpc.Client
+
+	accepted acceptedLengths
+
+	mu sync.Mutex
+	// intakes has two rounds: the next one's is logged while this one's is open.
+	intakes [2]opening
+}
+
+// An opening is where one round's onions go.
+type opening struct {
+	round uint64
+	record.Assignment
+	shunned []time.Time // by log
+}
+
+// Connect returns the relay of a gateway.
+func Connect(node *config.Node) *Relay { return New(node.Net, rpc.Connect(node)) }
+
+// New is Connect over any client. Run must be running while it is used.
+func New(n *netconf.Network, client *rpc.Client) *Relay {
+	return &Relay{Clerk: clerk.New(n, 1, client), net: n, client: client}
+}
+
+// Announcement waits for a round's signed keys.
+func (r *Relay) Announcement(ctx context.Context, round uint64) (netconf.Announcement, error) {
+	return clerk.Get(ctx, r.Clerk, record.Announcement, round)
+}
+
+// Open waits until a round's intake is logged.
+func (r *Relay) Open(ctx context.Context, round uint64) error {
+	if r.IsOpen(round) {
+		return nil
+	}
+	assignment, err := clerk.Get(ctx, r.Clerk, record.Intake, round)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s := &r.intakes[round%2]; err == nil && round > s.round {
+		*s = opening{round, assignment, make([]time.Time, len(assignment.Logs))}
+	}
+	return err
+}
+
+// IsOpen reports whether Open would return at once.
+func (r *Relay) IsOpen(round uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.intakes[round%2].round >= round
+}
+
+// Progress receives news of the onions in a Submit, by their indexes. Its functions
+// are called from several goroutines, and either may be nil.
+type Progress struct {
+	// Accepted means that the onions are synced on two machines, in the given shard.
+	Accepted func(onions []int, shard uint16)
+	// Held is called a few times a period while the workers answer, but none of the
+	// shard's logs accepts anything. Another gateway would do no better.
+	Held func(onions []int)
+}
+
+// Submit sends each onion to its home shard, and returns nil once all are accepted.
+// After an error, those that were not accepted may or may not be in the round; only
+// its outcome can tell.
+func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, progress Progress) error {
+	ctx, cancel := r.Until(ctx, r.net.LastSeal(round).Add(time.Second))
+	defer cancel()
+	if err := r.Open(ctx, round); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	intake := r.intakes[round%2]
+	r.mu.Unlock()
+	if intake.round != round {
+		return errors.New("intake has closed")
+	}
+
+	home := intake.Homes()
+	byShard := map[int][]int{}
+	for k := range onions {
+		shard := home(&onions[k])
+		byShard[shard] = append(byShard[shard], k)
+	}
+
+	var g errgroup.Group
+	for shard, indexes := range byShard {
+		body := make([]byte, 0, len(indexes)*onion.Size)
+		for _, k := range indexes {
+			body = append(body, onions[k][:]...)
+		}
+		held := func() {
+			if progress.Held != nil {
+				progress.Held(indexes)
+			}
+		}
+		g.Go(func() error {
+			err := r.submitToShard(ctx, intake, shard, body, held)
+			if err == nil && progress.Accepted != nil {
+				progress.Accepted(indexes, uint16(shard))
+			}
+			return err
+		})
+	}
+	return g.Wait()
+}
+
+// submitToShard returns nil once one of a shard's logs has accepted a batch. If a
+// log is slow or fails, it sends the batch to the next one too. The shard's worker
+// sets the duplicates aside before it opens them.
+func (r *Relay) submitToShard(ctx context.Context, intake opening, shard int, body []byte, held func()) error {
+	round := intake.round
+	for told := (time.Time{}); ; {
+		logs := r.preferredLogs(intake, shard)
+		calls := make([]rpc.Call, len(logs))
+		for k, log := range logs {
+			head := record.Workers(intake.Logs[log][0].Worker)[0]
+			calls[k] = rpc.Call{To: head, Path: fmt.Sprintf("/append/%d/%d", round, log), Body: body, Limit: 4}
+		}
+		answers, err := r.client.Race(ctx, rpc.Race{Calls: calls, Once: true, Hurried: true, Patience: r.net.Period / 60})
+		if err == nil {
+			r.accepted.note(round, logs[answers[0].Index], answers[0].Body)
+			r.shun(intake, logs[:answers[0].Index])
+			return nil
+		}
+
+		// A silent log fails last, so a refusal here says that none was out of reach.
+		if _, refused := errors.AsType[rpc.Status](err); refused && ctx.Err() == nil && time.Since(told) > r.net.Period/6 && r.Now().Before(r.net.Deadline(round)) {
+			told = time.Now()
+			held()
+		}
+		if !r.Now().Before(r.net.Seal(round)) || !sleep.For(ctx, rpc.Patience) {
+			return err
+		}
+	}
+}
+
+// preferredLogs lists a shard's logs in order, but with those that recently failed last.
+func (r *Relay) preferredLogs(intake opening, shard int) []int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var good, bad []int
+	for _, log := range intake.LogsOf(shard) {
+		if time.Since(intake.shunned[log]) < shunFor {
+			bad = append(bad, log)
+		} else {
+			good = append(good, log)
+		}
+	}
+	return append(good, bad...)
+}
+
+func (r *Relay) shun(intake opening, logs []int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, log := range logs {
+		intake.shunned[log] = time.Now()
+	}
+}
+
+// An Ending is how a round ended for everyone. Status is Replied if it committed.
+type Ending struct {
+	Round   uint64
+	Status  wire.Status
+	keepers [][2]int
+}
+
+// End waits for a round's outcome record. If the ledger has none and never will, the
+// history decides.
+func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
+	ended, err := clerk.Get(ctx, r.Clerk, record.Outcome, round)
+	if !errors.Is(err, rpc.ErrGone) {
+		return ending(round, ended, err)
+	}
+
+	h, err := r.History(ctx, round)
+	if err != nil {
+		return Ending{}, err
+	}
+	return Ending{Round: round, Status: OldStatus(h, round)}, nil
+}
+
+// OldStatus is the outcome of every onion of a round that the history covers, once the
+// round's replies cannot be had.
+func OldStatus(h record.History, round uint64) wire.Status {
+	if h.IsAborted(round) {
+		return wire.Aborted
+	}
+	return wire.Expired
+}
+
+func ending(round uint64, ended record.Ended, err error) (Ending, error) {
+	switch {
+	case errors.Is(err, rpc.ErrGone):
+		return Ending{Round: round, Status: wire.Expired}, nil
+	case err != nil:
+		return Ending{}, err
+	case !ended.Committed:
+		return Ending{Round: round, Status: wire.Aborted}, nil
+	default:
+		return Ending{round, wire.Replied, ended.Keepers}, nil
+	}
+}
+
+// Shards is how many lookups it takes to answer a claim that has no receipt.
+func (e Ending) Shards() int { return len(e.keepers) }
+
+// Outcomes waits for the round's end, and calls tell once for each claim. It is End
+// and Answer in one, for a caller that need not ration its searches as a gateway must.
+func (r *Relay) Outcomes(ctx context.Context, round uint64, claims []wire.Claim, tell func(int, wire.Outcome)) error {
+	end, err := r.End(ctx, round)
+	if err != nil {
+		return err
+	}
+	missed, err := r.Answer(ctx, end, claims, tell)
+	again := make([]wire.Claim, len(missed))
+	for k, i := range missed {
+		again[k] = wire.Claim{Round: round, ID: claims[i].ID, Shard: wire.NoShard}
+	}
+	_, failed := r.Answer(ctx, end, again, func(k int, o wire.Outcome) { tell(missed[k], o) })
+	return errors.Join(err, failed)
+}
+
+// Answer calls tell with claims' indexes and outcomes, as they arrive and from
+// several goroutines, and at most once for a claim. A receipt is only a hint, and
+// an onion is absent once every shard says so; so Answer returns the claims whose
+// receipt led to nothing, to be made again without one. It tells all others,
+// unless it fails.
+func (r *Relay) Answer(ctx context.Context, end Ending, claims []wire.Claim, tell func(int, wire.Outcome)) (missed []int, err error) {
+	if end.Status != wire.Replied {
+		for i := range claims {
+			tell(i, wire.Outcome{Round: end.Round, Status: end.Status})
+		}
+		return nil, nil
+	}
+	wanted := make([][]int, end.Shards())
+	for i, c := range claims {
+		if int(c.Shard) < len(wanted) {
+			wanted[c.Shard] = append(wanted[c.Shard], i)
+			continue
+		}
+		for shard := range wanted {
+			wanted[shard] = append(wanted[shard], i)
+		}
+	}
+	told := make([]atomic.Bool, len(claims))
+	err = r.search(ctx, end, claims, wanted, func(i int, o wire.Outcome) {
+		if !told[i].Swap(true) { // a resent onion is in several shards
+			tell(i, o)
+		}
+	})
+	for i, c := range claims {
+		switch {
+		case err != nil || told[i].Load():
+		case int(c.Shard) < len(wanted):
+			missed = append(missed, i)
+		default:
+			tell(i, wire.Outcome{Round: end.Round, Status: wire.NotIncluded})
+		}
+	}
+	return missed, err
+}
+
+// search asks each shard for the claims that wanted lists for it.
+func (r *Relay) search(ctx context.Context, end Ending, claims []wire.Claim, wanted [][]int, found func(int, wire.Outcome)) error {
+	var g errgroup.Group
+	for shard, all := range wanted {
+		for some := range slices.Chunk(all, intake.MaxLookup) {
+			g.Go(func() error {
+				call := rpc.Call{Path: fmt.Sprintf("/lookup/%d/%d", end.Round, shard), Limit: len(some) * intake.AnswerSize}
+				for _, i := range some {
+					call.Body = append(call.Body, claims[i].ID[:]...)
+				}
+				answers, err := r.client.First(ctx, rpc.Race{Calls: call.Each(record.Workers(end.keepers[shard][:]...)), Hurried: true})
+				if err != nil {
+					return err
+				}
+				if len(answers) != call.Limit {
+					return errors.New("a lookup's answer is too short")
+				}
+				for k, i := range some {
+					if answer := answers[k*intake.AnswerSize:]; answer[0] == 1 {
+						found(i, wire.Outcome{Round: end.Round, Status: wire.Replied, Reply: onion.Reply(answer[1:])})
+					}
+				}
+				return nil
+			})
+		}
+	}
+	return g.Wait()
+}
+
+// State is why an outcome may be late. It tells a position that has lost its
+// ledger from a gateway that has lost its position: clients should leave only
+// the second. A gateway that reaches any machine besides its own is not the one
+// machine that has failed.
+func (r *Relay) State(ctx context.Context) wire.State {
+	heard, healthy := r.Contact()
+	if healthy {
+		return wire.Slow
+	}
+	if heard < 2 {
+		ctx, cancel := context.WithTimeout(ctx, min(time.Second, r.net.Period/10))
+		defer cancel()
+		calls := rpc.Call{Path: "/ping"}.Each(r.net.All(1, netconf.Worker))
+		if _, err := r.client.Race(ctx, rpc.Race{Calls: calls, Need: 2, Width: len(calls), Once: true}); err != nil {
+			return wire.CutOff
+		}
+	}
+	return wire.Stalled
+}

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+)
+
+// A crowd is a listener at which someone is always waiting, until it has run out.
+// Every other one says nothing.
+type crowd struct {
+	net.Listener
+	size   int64
+	taken  atomic.Int64
+	hellos atomic.Int64
+}
+
+func (c *crowd) Accept() (net.Conn, error) {
+	k := c.taken.Add(1)
+	if k > c.size {
+		return nil, net.ErrClosed
+	}
+	near, far := net.Pipe()
+	if k%2 == 0 {
+		c.hellos.Add(1)
+		go tls.Client(near, &tls.Config{ServerName: "gateway"}).Handshake()
+	}
+	time.Sleep(time.Microsecond) // accepting is quick, but not free
+	return far, nil
+}
+
+func TestAStormIsTakenInNoFasterThanItIsAnswered(t *testing.T) {
+	const turns, hellos, cost = 2, 100, 10 * time.Millisecond
+	n, _ := nt.Found()
+	bubble.Test(t, func(t *testing.T) {
+		var answered atomic.Int64
+		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			time.Sleep(cost)
+			answered.Add(1)
+			return nil, net.ErrClosed
+		}}
+		g := &Gateway{Config: Config{Net: n, TLS: config}, ctx: t.Context(), turns: make(chan struct{}, turns)}
+		g.seats.limit = 10 * hellos
+		l := &crowd{size: 2 * hellos}
+		go g.accept(l)
+		var longest int64
+		for range hellos/turns + 1 {
+			time.Sleep(cost)
+			synctest.Wait()
+			longest = max(longest, l.hellos.Load()-answered.Load())
+		}
+		if longest > 4*turns {
+			t.Errorf("%d hellos were taken in and left waiting", longest)
+		}
+		if got := answered.Load(); got != hellos {
+			t.Errorf("%d were answered in the time that %d need", got, hellos)
+		}
+		g.tasks.Wait()
+	})
+}

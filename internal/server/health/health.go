@@ -1,0 +1,205 @@
+// Package health holds all that a node tells about itself: one Report, from which
+// its metrics, its readiness and its operator's view are made.
+//
+// The adversary reads it. So a Report has only what the node's links already show:
+// which rounds it served, and when a piece arrived or left. A moment is rounded up
+// to a Step, and withheld until then, so that asking often tells no more. Processor
+// time, memory and the timing of any step inside a node are left out, because at
+// position 3 they follow who shares a mailbox (journal/seeing.md).
+package health
+
+import (
+	"cmp"
+	"crypto/x509"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// Step is the finest time that is ever shown.
+const Step = 100 * time.Millisecond
+
+// Kept is how many rounds a Report goes back.
+const Kept = netconf.Retention
+
+// A Moment is something that a node's links show, once in a round. A replica's
+// moments are the names of the records, as it learns of them.
+type Moment string
+
+// A worker's moments. Each is the first of its kind in the round.
+const (
+	Received  Moment = "received"  // an input shard has arrived
+	Scattered Moment = "scattered" // a cell leaves
+	Forwarded Moment = "forwarded" // an output shard leaves
+	Returned  Moment = "returned"  // a cell leaves on the way back
+	Replied   Moment = "replied"   // replies leave; at position 1, they are on disk
+)
+
+// The outcomes, which only position 1 learns.
+const (
+	Committed Moment = "committed"
+	Aborted   Moment = "aborted"
+)
+
+// NoMajority is a replica's cutoff, if its ledger was out of touch then.
+const NoMajority Moment = "no_majority"
+
+// Answered is when another position gave a replica its "offer" or its "signature".
+func Answered(route string, position int) Moment {
+	return Moment(fmt.Sprintf("%s_%d", route, position))
+}
+
+// Expiry is when the first of a chain's certificates expires.
+func Expiry(chain []*x509.Certificate) (first time.Time) {
+	for _, cert := range chain {
+		if first.IsZero() || cert.NotAfter.Before(first) {
+			first = cert.NotAfter
+		}
+	}
+	return first
+}
+
+// A Round is one node's part in a round.
+type Round struct {
+	Number   uint64             `json:"number"`
+	Moments  map[Moment]float64 `json:"moments"`             // in seconds from the deadline
+	StoodFor []netconf.ID       `json:"stood_for,omitempty"` // workers whose shards it peeled in their place
+}
+
+// A Report is a node's own account.
+type Report struct {
+	Node     netconf.ID `json:"node"`
+	Waiting  string     `json:"waiting,omitempty"` // what it waits for; empty if it is ready
+	Majority bool       `json:"majority"`          // it is in touch with a working ledger
+	Leads    bool       `json:"leads,omitempty"`   // it is the ledger's leader
+	Spare    bool       `json:"spare,omitempty"`   // a drained worker that keeps nothing, and may be switched off
+
+	Format        int       `json:"format"` // of the rounds that it can replay
+	Edition       int       `json:"edition"`
+	NewestEdition int       `json:"newest_edition"`
+	Expires       time.Time `json:"expires"`             // its certificate, or the issuer's if that is sooner
+	Skew          float64   `json:"skew_s"`              // how far its clock is ahead of the position's
+	DiskFree      *float64  `json:"disk_free,omitempty"` // as a share of its data folder's disk
+	Clients       int       `json:"clients,omitempty"`
+	Seats         int       `json:"seats,omitempty"`
+
+	Period float64 `json:"period_s"`
+	First  uint64  `json:"first_round"` // open when it started
+	Open   uint64  `json:"open_round"`
+	// Good is the last round that it saw commit or, past position 1, sent replies for.
+	Good      uint64  `json:"last_good_round"`
+	Committed int     `json:"committed,omitempty"` // these three count from its start
+	Aborted   int     `json:"aborted,omitempty"`
+	StandIns  int     `json:"stand_ins,omitempty"`
+	Rounds    []Round `json:"rounds"` // oldest first
+}
+
+// A Diary collects a node's Report. It is safe for concurrent use, and a nil one
+// takes no notes.
+type Diary struct {
+	net *netconf.Network
+
+	mu      sync.Mutex
+	totals  Report
+	rounds  map[uint64]*Round
+	now     func() time.Time // nil until the server runs
+	sources []func(*Report)
+}
+
+// NewDiary begins the diary of a node that is starting.
+func NewDiary(n *netconf.Network, self netconf.ID) *Diary {
+	return &Diary{net: n, totals: Report{Node: self, Period: n.Period.Seconds(), First: n.RoundAt(time.Now())}, rounds: map[uint64]*Round{}}
+}
+
+// Ask has each Report filled in by f, which must not block.
+func (d *Diary) Ask(f func(*Report)) {
+	d.change(func() { d.sources = append(d.sources, f) })
+}
+
+// Follow is Ask for the server itself, which also knows the position's time.
+func (d *Diary) Follow(now func() time.Time, f func(*Report)) {
+	d.change(func() { d.now, d.sources = now, append(d.sources, f) })
+}
+
+func (d *Diary) change(f func()) {
+	if d != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		f()
+	}
+}
+
+// Note records a moment, unless the round has had one of that kind. The caller
+// vouches that the node's links show it.
+func (d *Diary) Note(round uint64, m Moment, now time.Time) {
+	if d == nil {
+		return
+	}
+	since := now.Sub(d.net.Deadline(round))
+	shown := (since + Step/2).Round(Step)
+	time.AfterFunc(shown-since, func() { d.change(func() { d.note(round, m, float64(shown.Milliseconds())/1000) }) })
+}
+
+func (d *Diary) note(round uint64, m Moment, seconds float64) {
+	r := d.round(round)
+	if _, had := r.Moments[m]; had {
+		return
+	}
+	r.Moments[m] = seconds
+	switch m {
+	case Committed:
+		d.totals.Committed++
+	case Aborted:
+		d.totals.Aborted++
+	}
+	if m == Committed || m == Replied && d.totals.Node.Position > 1 {
+		d.totals.Good = max(d.totals.Good, round)
+	}
+}
+
+// StoodFor records that this worker was asked for another's shard.
+func (d *Diary) StoodFor(round uint64, other netconf.ID) {
+	d.change(func() {
+		if r := d.round(round); !slices.Contains(r.StoodFor, other) {
+			r.StoodFor = append(r.StoodFor, other)
+			d.totals.StandIns++
+		}
+	})
+}
+
+func (d *Diary) round(number uint64) *Round {
+	if d.rounds[number] == nil {
+		maps.DeleteFunc(d.rounds, func(n uint64, _ *Round) bool { return n+Kept < number })
+		d.rounds[number] = &Round{Number: number, Moments: map[Moment]float64{}}
+	}
+	return d.rounds[number]
+}
+
+// Report is the node's account now.
+func (d *Diary) Report() Report {
+	d.mu.Lock()
+	report, now, sources := d.totals, d.now, d.sources
+	for _, r := range d.rounds {
+		report.Rounds = append(report.Rounds, Round{r.Number, maps.Clone(r.Moments), slices.Clone(r.StoodFor)})
+	}
+	d.mu.Unlock()
+	slices.SortFunc(report.Rounds, func(a, b Round) int { return cmp.Compare(a.Number, b.Number) })
+	if now == nil {
+		now, report.Waiting = time.Now, "its own start"
+	}
+	at := now()
+	report.Open = d.net.RoundAt(at)
+	report.Edition, report.NewestEdition = d.net.At(report.Open).Edition, d.net.Newest().Edition
+	report.Skew = float64(time.Now().Round(0).Sub(at).Round(Step).Milliseconds()) / 1000
+	for _, fill := range sources {
+		fill(&report)
+	}
+	if !report.Majority && report.Waiting == "" {
+		report.Waiting = "a majority of the replicas"
+	}
+	return report
+}

@@ -1,0 +1,102 @@
+// Package metrics serves a node's health.Report over plain HTTP, to Prometheus and
+// to whatever restarts nodes. It shows nothing else: the registry is its own, so
+// neither etcd's metrics nor those of Go's runtime and the process are in it.
+package metrics
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/health"
+)
+
+// Handler serves /metrics, /healthz and /readyz. A node is healthy if it answers:
+// restarting one that waits for the others would only do harm. It is ready when
+// the position can spare the next node.
+func Handler(report func() health.Report) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector(report))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if waiting := report().Waiting; waiting != "" {
+			http.Error(w, "waiting for "+waiting, http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	return mux
+}
+
+type collector func() health.Report
+
+// Describe sends nothing, since which metrics there are depends on the role.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	r := c()
+	send := func(kind prometheus.ValueType, name string, value float64, help string, label ...string) {
+		labels := prometheus.Labels{"node": r.Node.String(), "role": string(r.Node.Role), "position": strconv.Itoa(r.Node.Position)}
+		if len(label) == 2 {
+			labels[label[0]] = label[1]
+		}
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("deaddrop_"+name, help, nil, labels), kind, value)
+	}
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	send(gauge, "ready", truth(r.Waiting == ""), "1 if the position can spare the next node, as far as this one knows.")
+	send(gauge, "majority", truth(r.Majority), "1 if the node is in touch with a working ledger.")
+	send(gauge, "format", float64(r.Format), "The format of the rounds that this program can replay.")
+	send(gauge, "edition", float64(r.Edition), "The edition of the network description that is in force.")
+	send(gauge, "newest_edition", float64(r.NewestEdition), "The newest edition that the node has.")
+	send(gauge, "certificate_expiry_timestamp_seconds", float64(r.Expires.Unix()), "When the node's certificate, or its issuer's, expires.")
+	send(gauge, "clock_skew_seconds", r.Skew, "How far the machine's clock is ahead of the position's.")
+	send(gauge, "period_seconds", r.Period, "The time between two rounds.")
+	send(gauge, "first_round", float64(r.First), "The round that was open when the node started.")
+	send(gauge, "open_round", float64(r.Open), "The round whose intake is open.")
+	send(gauge, "last_good_round", float64(r.Good), "The last round that the node saw commit or, past position 1, sent replies for; 0 if none.")
+	if r.DiskFree != nil {
+		send(gauge, "disk_free_ratio", *r.DiskFree, "The free share of the data folder's disk.")
+	}
+	for moment, seconds := range latest(r) {
+		send(gauge, "moment_seconds", seconds, "When each thing happened in the last round, from its deadline, to 0.1 s.", "moment", string(moment))
+	}
+	switch r.Node.Role {
+	case netconf.Replica:
+		send(gauge, "ledger_leader", truth(r.Leads), "1 if the replica leads the ledger.")
+		if r.Node.Position == 1 {
+			const help = "Rounds whose outcome the replica has seen."
+			send(counter, "rounds_total", float64(r.Committed), help, "outcome", string(health.Committed))
+			send(counter, "rounds_total", float64(r.Aborted), help, "outcome", string(health.Aborted))
+		}
+	case netconf.Worker:
+		send(gauge, "spare", truth(r.Spare), "1 if the worker is drained and keeps nothing, so that it may be switched off.")
+		send(counter, "stand_ins_total", float64(r.StandIns), "Times that the worker was asked for a slow or silent one's shard.")
+	case netconf.Gateway:
+		send(gauge, "clients", float64(r.Clients), "Connections that the gateway holds.")
+		send(gauge, "seats", float64(r.Seats), "The most connections that the gateway can hold.")
+	}
+}
+
+// latest is the moments of the last round that is over, if the node had a part in it.
+func latest(r health.Report) map[health.Moment]float64 {
+	for _, round := range slices.Backward(r.Rounds) {
+		if round.Number+2 == r.Open || round.Number+1 == r.Open && round.Number == r.Good {
+			return round.Moments
+		}
+	}
+	return nil
+}
+
+func truth(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

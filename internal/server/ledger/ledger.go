@@ -1,0 +1,129 @@
+// Package ledger keeps a position's write-once records on three embedded etcd members.
+//
+// A record that Put or Wait has returned is on two disks and never changes, and once its round is
+// forgotten it can never be written again. That holds through any number of crashes, pauses and cuts,
+// provided that only one replica at a time comes back with an old or empty disk. Without a safe
+// majority, calls block.
+//
+// The price: a replica cannot tell whether its own disk is old, so after a restart it needs both
+// others before it takes part. rules.go says why that is enough.
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/server/config"
+)
+
+const replicas = 3
+
+// Config describes one replica. Cluster must be the same on all three, for the ledger's life.
+type Config struct {
+	Dir     string       // this replica's ledger folder; may be missing, empty or old
+	Self    int          // this replica's index
+	Cluster string       // names the network and the position
+	Node    *config.Node // for certificates and addresses, which may change
+
+	// Call is an authenticated RPC that reaches that peer's Serve. It must obey ctx.
+	Call func(ctx context.Context, peer int, req []byte) ([]byte, error)
+	Log  *slog.Logger
+}
+
+// A Ledger is one replica's handle on the records. Its methods are safe for concurrent use.
+type Ledger struct {
+	cfg       Config
+	address   string // ours in the description, when we started
+	timeDisk  func() (time.Duration, error)
+	peerWaits chan struct{} // signalled when a peer that is not running asks for our status
+
+	mu       sync.Mutex
+	status   status
+	member   *member   // the running etcd, if any
+	joined   bool      // member has caught up, and the view follows it
+	inTouch  time.Time // when member last heard from a majority
+	floor    uint64    // floor and records are the local view: committed, but perhaps behind
+	records  map[name][]byte
+	closed   uint64 // closed and summary are the view's too; see Close
+	summary  []byte
+	revision int64         // of the view's latest write
+	proposed map[name]bool // records that some Put is proposing now
+	changed  chan struct{} // closed and replaced when any of the above changes
+}
+
+// New checks the configuration. Nothing starts before Run.
+func New(cfg Config) (*Ledger, error) {
+	if cfg.Self < 0 || cfg.Self >= replicas {
+		return nil, fmt.Errorf("ledger: replica index %d is not 0, 1 or 2", cfg.Self)
+	}
+	if cfg.Dir == "" || cfg.Cluster == "" || cfg.Node == nil || cfg.Call == nil {
+		return nil, errors.New("ledger: Dir, Cluster, Node and Call must all be set")
+	}
+	peers := cfg.peers()
+	for i, addr := range peers {
+		if addr == peers[(i+1)%replicas] {
+			return nil, fmt.Errorf("ledger: two replicas share the address %s; give each its own", addr)
+		}
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	return &Ledger{
+		cfg:       cfg,
+		address:   peers[cfg.Self],
+		timeDisk:  func() (time.Duration, error) { return timeSync(cfg.Dir) },
+		peerWaits: make(chan struct{}, 1),
+		records:   map[name][]byte{},
+		proposed:  map[name]bool{},
+		changed:   make(chan struct{}),
+	}, nil
+}
+
+// Healthy reports whether this replica has joined and was recently in touch with a majority.
+func (l *Ledger) Healthy() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.joined && time.Since(l.inTouch) < healthyFor
+}
+
+// Leads reports whether this replica believes that it is etcd's leader.
+func (l *Ledger) Leads() bool { return l.ownStatus().Leader }
+
+// update runs f under the lock and wakes everyone who waits for a change.
+func (l *Ledger) update(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f()
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+// await blocks until ready, which runs under the lock, returns true.
+func (l *Ledger) await(ctx context.Context, ready func() bool) error {
+	for {
+		l.mu.Lock()
+		ok, changed := ready(), l.changed
+		l.mu.Unlock()
+		if ok {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// sleep waits for d, and reports whether ctx is still alive.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

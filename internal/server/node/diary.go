@@ -1,0 +1,89 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/health/metrics"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// openDiary begins the node's diary, and serves its metrics and profiles, if its
+// file asks for them, until ctx ends.
+func openDiary(ctx context.Context, cfg *config.Node, log *slog.Logger) (*health.Diary, error) {
+	diary := health.NewDiary(cfg.Net, cfg.ID)
+	diary.Ask(func(r *health.Report) {
+		r.Format = mix.Format
+		chain, _ := netconf.Chain(*cfg.Certificate())
+		r.Expires = health.Expiry(chain)
+		if free, ok := diskFree(cfg.Data); ok {
+			r.DiskFree = &free
+		}
+	})
+	if err := servePlain(ctx, cfg.Metrics, metrics.Handler(diary.Report), 10*time.Second); err != nil {
+		return nil, fmt.Errorf("metrics: %w; stop what holds that address, or change it in the node's file", err)
+	}
+	if err := servePlain(ctx, cfg.Profile, profiler(), 10*time.Minute); err != nil {
+		return nil, fmt.Errorf("profile: %w; stop what holds that address, or change it in the node's file", err)
+	}
+	if cfg.Profile != "" {
+		log.Warn("profiling is on: any user of this machine can take profiles, and they can show round secrets")
+	}
+	return diary, nil
+}
+
+// Whoever can reach a port that has no authentication must not get the node's files or
+// processors. Each such port holds this many connections, and starts one request in each interval.
+const (
+	plainConnections = 32
+	plainInterval    = 20 * time.Millisecond
+)
+
+// servePlain serves HTTP with no TLS, unless the address is empty.
+func servePlain(ctx context.Context, address string, h http.Handler, longest time.Duration) error {
+	if address == "" {
+		return nil
+	}
+	l, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{Handler: connlimit.Paced(h, plainInterval), ReadTimeout: 5 * time.Second, WriteTimeout: longest, MaxHeaderBytes: 8 << 10}
+	context.AfterFunc(ctx, func() { server.Close() })
+	go connlimit.ServeHTTP(server, l, plainConnections)
+	return nil
+}
+
+func profiler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// A web page can point a name of its own at loopback.
+		if at, _ := netip.ParseAddrPort(r.Host); !at.Addr().IsLoopback() {
+			http.Error(w, "ask by the loopback address, not by a name", http.StatusForbidden)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+// serveStatus gives the node's report to its operator.
+func serveStatus(mux *rpc.Mux, position int, diary *health.Diary) {
+	mux.Handle("/status", 0, func(context.Context, rpc.Request) ([]byte, error) {
+		return json.Marshal(diary.Report())
+	}, rpc.Group{Position: position, Role: netconf.Operator})
+}

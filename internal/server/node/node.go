@@ -1,0 +1,170 @@
+// Package node joins a replica, a worker or a gateway to the real world: its
+// sockets, its folder, the machine's clock and its source of randomness. It
+// holds no rule of the protocol, so a simulation that passes in its own runs the same
+// servers. No node starts while core dumps are possible.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/config/configsync"
+	"github.com/harborline/deaddrop/internal/server/gateway"
+	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/ledger"
+	"github.com/harborline/deaddrop/internal/server/replica"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/worker"
+)
+
+// A server is what every role starts from.
+type server struct {
+	cfg      *config.Node
+	listener net.Listener
+	follower *configsync.Follower
+	diary    *health.Diary
+	log      *slog.Logger
+}
+
+var roles = map[netconf.Role]func(server, context.Context) error{
+	netconf.Replica: server.runReplica, netconf.Worker: server.runWorker, netconf.Gateway: server.runGateway,
+}
+
+// Run serves as the node that cfg describes, until stop ends. A gateway may then
+// take up to a period to return.
+func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
+	run, ok := roles[cfg.ID.Role]
+	if !ok {
+		return fmt.Errorf("the certificate is for %v, which runs no server", cfg.ID)
+	}
+	if err := forbidCoreDumps(); err != nil {
+		return fmt.Errorf("turn off core dumps: %w", err)
+	}
+	l, err := rpc.Listen(stop, cfg)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	log = log.With("node", cfg.ID.String())
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
+	defer cancel()
+	diary, err := openDiary(ctx, cfg, log)
+	if err != nil {
+		return err
+	}
+	log.Info("listening", "address", cfg.Listen)
+	follower := configsync.Follow(cfg, log)
+	go follower.Run(ctx)
+	return run(server{cfg, l, follower, diary, log}, stop)
+}
+
+// LedgerDir is where a replica keeps its ledger.
+func LedgerDir(cfg *config.Node) string { return filepath.Join(cfg.Data, "ledger") }
+
+const (
+	rejoinRoute = "/rejoin"
+	rejoinLimit = 64 << 10
+)
+
+func openLedger(cfg *config.Node, client *rpc.Client, log *slog.Logger) (*ledger.Ledger, error) {
+	p := cfg.ID.Position
+	return ledger.New(ledger.Config{
+		Dir: LedgerDir(cfg), Self: cfg.ID.Index, Node: cfg, Log: log,
+		Cluster: fmt.Sprintf("%s/%d/%d", cfg.Net.Name, cfg.Net.Genesis.UnixNano(), p),
+		Call: func(ctx context.Context, peer int, req []byte) ([]byte, error) {
+			if cfg.Behind.Load() { // the peer may be revoked, or replaced
+				return nil, rpc.ErrUnavailable
+			}
+			to := netconf.ID{Position: p, Role: netconf.Replica, Index: peer}
+			return client.Do(ctx, rpc.Call{To: to, Path: rejoinRoute, Body: req, Limit: rejoinLimit})
+		},
+	})
+}
+
+func (s server) runReplica(stop context.Context) error {
+	client := rpc.Connect(s.cfg)
+	records, err := openLedger(s.cfg, client, s.log)
+	if err != nil {
+		return err
+	}
+	r := replica.New(replica.Config{
+		Net: s.cfg.Net, Self: s.cfg.ID, Signing: s.cfg.SigningKeyFor, Ledger: records, Client: client,
+		Disk: durable.Dir(s.cfg.Data), Random: rand.Reader, Wall: time.Now, Log: s.log, Diary: s.diary, CatchUp: s.follower.CatchUp,
+	})
+	s.follower.Serve(r.Mux)
+	s.diary.Ask(func(report *health.Report) { report.Leads = report.Majority && records.Leads() })
+	serveStatus(r.Mux, s.cfg.ID.Position, s.diary)
+	r.Handle(rejoinRoute, rejoinLimit, func(ctx context.Context, req rpc.Request) ([]byte, error) {
+		return records.Serve(ctx, req.From.Index, req.Body)
+	}, rpc.Group{Position: s.cfg.ID.Position, Role: netconf.Replica})
+	r.Handle("/leader", 0, func(context.Context, rpc.Request) ([]byte, error) {
+		if !records.Leads() {
+			return nil, rpc.ErrMissing
+		}
+		return nil, nil
+	}, rpc.Group{Position: s.cfg.ID.Position, Role: netconf.Operator})
+
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
+	defer cancel()
+	context.AfterFunc(stop, func() {
+		records.StepDown(context.Background())
+		cancel()
+	})
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return rpc.Serve(ctx, s.listener, s.cfg, r, s.log) })
+	g.Go(func() error { return records.Run(ctx) })
+	r.Run(ctx)
+	return g.Wait()
+}
+
+func (s server) runWorker(ctx context.Context) error {
+	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
+		go holdHeap(ctx, s.cfg.Net)
+	}
+	if err := durable.Tidy(durable.Dir(s.cfg.Data), worker.ProbeFile); err != nil {
+		s.log.Warn("could not remove old files", "err", err)
+	}
+	var boot [8]byte
+	rand.Read(boot[:])
+	w := worker.New(worker.Config{
+		Net: s.cfg.Net, Self: s.cfg.ID, Client: rpc.Connect(s.cfg), Disk: durable.Dir(s.cfg.Data),
+		Boot: binary.BigEndian.Uint64(boot[:]), Log: s.log, BoardRoom: int64(s.cfg.BoardMiB) << 20, Diary: s.diary, CatchUp: s.follower.CatchUp,
+	})
+	serveStatus(w.Mux, s.cfg.ID.Position, s.diary)
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return rpc.Serve(ctx, s.listener, s.cfg, w, s.log) })
+	s.follower.CatchUp(ctx)
+	w.Run(ctx)
+	return g.Wait()
+}
+
+func (s server) runGateway(stop context.Context) error {
+	// Each client takes a file, and the links to the position need some too.
+	files := openFileLimit()
+	reserve := min(files/2, 256+16*len(s.cfg.Net.Newest().Positions[0].Workers))
+	return gateway.Serve(context.WithoutCancel(stop), gateway.Config{
+		Net: s.cfg.Net, Relay: relay.Connect(s.cfg), TLS: s.cfg.Present(gateway.TLS(s.cfg.TLS)), Log: s.log, Diary: s.diary,
+		Writes:     int(s.cfg.PaceWrites),
+		Self:       s.cfg.ID,
+		Disk:       durable.Dir(s.cfg.Data),
+		BoardRoom:  int64(s.cfg.BoardMiB) << 20,
+		BoardRate:  int(s.cfg.BoardMbit) * 1_000_000 / 8,
+		Stop:       stop.Done(),
+		MaxConns:   files - reserve,
+		Handshakes: min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four fill every seat in a few seconds
+	}, s.listener)
+}

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"context"
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/health"
+)
+
+// observe notes when each of a round's records reaches this replica, until ctx
+// ends. It only reads the ledger, beside the steps that drive the round.
+func (r *Replica) observe(ctx context.Context) {
+	var outcomes sync.WaitGroup
+	defer outcomes.Wait()
+	r.clock.EachRound(ctx, r.Net.Plan, func(untilCutoff context.Context, number uint64) {
+		if r.Self.Position == 1 {
+			outcomes.Go(func() { r.observeOutcome(ctx, number) })
+		}
+		for _, kind := range record.Steps(r.Self.Position) {
+			if _, err := r.Ledger.Wait(untilCutoff, number, kind); err != nil {
+				break
+			}
+			r.Diary.Note(number, health.Moment(kind), r.clock.Now())
+		}
+		if <-untilCutoff.Done(); ctx.Err() == nil && !r.Ledger.Healthy() {
+			r.Diary.Note(number, health.NoMajority, r.clock.Now())
+		}
+	})
+}
+
+// observeOutcome outlasts the cutoff, since a stalled round aborts only later.
+func (r *Replica) observeOutcome(ctx context.Context, number uint64) {
+	ctx, cancel := r.clock.Until(ctx, r.Net.Expiry(number))
+	defer cancel()
+	if ended, err := wait(ctx, r, record.Outcome, number); ended.Committed {
+		r.Diary.Note(number, health.Committed, r.clock.Now())
+	} else if err == nil {
+		r.Diary.Note(number, health.Aborted, r.clock.Now())
+	}
+}

@@ -1,0 +1,229 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
+)
+
+// A Call is one request to one node.
+type Call struct {
+	To    netconf.ID
+	Path  string
+	Body  []byte
+	Limit int // the longest answer to accept
+	// Lane, if set, names a connection that carries only this piece, round after
+	// round. TCP takes most of a second to learn a long link, and a shared pool
+	// would hand the piece a connection that has only ever carried small calls.
+	Lane string
+	// Check, if set, rejects a wrong answer, which then counts as a failure.
+	Check func([]byte) error
+	// Arriving, if set, is shown each longer prefix of an answer, whose capacity is
+	// the whole length. The answer may yet fail or lose its race. It must not block.
+	Arriving func(prefix []byte)
+}
+
+// Each returns the call addressed to each of the nodes.
+func (c Call) Each(nodes []netconf.ID) []Call {
+	calls := make([]Call, len(nodes))
+	for i, id := range nodes {
+		calls[i], calls[i].To = c, id
+	}
+	return calls
+}
+
+// A Client makes calls. It is safe for concurrent use.
+type Client struct {
+	newPool func() http.RoundTripper
+	wan     atomic.Int64
+	self    netconf.ID
+	own     http.Handler // nil without a Shortcut
+	detour  bool
+
+	mu    sync.Mutex
+	pools map[string]http.RoundTripper // by lane
+	peers map[netconf.ID]standing
+}
+
+// NewClient calls over any transport. A request's host is the node's name.
+func NewClient(transport http.RoundTripper) *Client {
+	return &Client{
+		newPool: func() http.RoundTripper { return transport },
+		pools:   map[string]http.RoundTripper{}, peers: map[netconf.ID]standing{},
+	}
+}
+
+// Connect returns a client that calls over mutual TLS as the given node.
+func Connect(node *config.Node) *Client {
+	c := NewClient(nil)
+	_, c.detour = node.Routes[node.ID.String()]
+	c.newPool = func() http.RoundTripper {
+		return &http.Transport{
+			DialTLSContext: func(ctx context.Context, _, host string) (net.Conn, error) {
+				return c.dial(ctx, node, strings.TrimSuffix(host, ":443"))
+			},
+			DisableCompression:  true,
+			MaxIdleConnsPerHost: 16,
+			// Connections stay warm from one round to the next.
+			IdleConnTimeout:        2*node.Net.Period + time.Minute,
+			MaxResponseHeaderBytes: 4 << 10,
+		}
+	}
+	return c
+}
+
+func (c *Client) pool(lane string) http.RoundTripper {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pools[lane] == nil {
+		c.pools[lane] = c.newPool()
+	}
+	return c.pools[lane]
+}
+
+func (c *Client) dial(ctx context.Context, node *config.Node, name string) (net.Conn, error) {
+	to, err := netconf.ParseID(name)
+	if err != nil {
+		return nil, err
+	}
+	address, routed := node.Routes[name]
+	if !routed {
+		listed, _ := node.Net.Node(to)
+		address = listed.Address
+	}
+	return dial(ctx, node, to, address, &c.wan)
+}
+
+// Stats reports the client's counters.
+func (c *Client) Stats() Stats { return Stats{WANBytes: c.wan.Load()} }
+
+// Do makes one call, once.
+func (c *Client) Do(ctx context.Context, call Call) ([]byte, error) {
+	return c.do(ctx, call, false, func() {})
+}
+
+var errSilent = errors.New("fell silent")
+
+func (c *Client) do(ctx context.Context, call Call, late bool, doubt func()) (body []byte, err error) {
+	if c.own != nil && call.To == c.self {
+		body, err = c.askSelf(ctx, call, late)
+	} else {
+		body, err = c.askOther(ctx, call, late, doubt)
+	}
+	if err == nil && call.Check != nil {
+		err = call.Check(body)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("ask %v for %s: %w", call.To, call.Path, err)
+	}
+	return body, nil
+}
+
+// askOther calls doubt when the node falls silent, but listens a while longer: an
+// overloaded node that had to start again would only fall further behind.
+func (c *Client) askOther(ctx context.Context, call Call, late bool, doubt func()) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	quiet := time.AfterFunc(c.allowance(call.To), func() { c.fellSilent(call.To); doubt() })
+	defer quiet.Stop()
+	dead := time.AfterFunc(giveUp, func() { cancel(errSilent) })
+	defer dead.Stop()
+	if c.wasSilent(call.To) {
+		doubt()
+	}
+	sent := time.Now()
+	return c.roundTrip(ctx, call, late, func(onlyBeat bool) {
+		if c.deaf(ctx, call.To, sent, onlyBeat) && onlyBeat {
+			doubt()
+			return
+		}
+		quiet.Reset(silence)
+		dead.Reset(giveUp)
+	})
+}
+
+func newRequest(ctx context.Context, call Call, late bool) (*http.Request, error) {
+	method := http.MethodGet
+	if call.Body != nil {
+		method = http.MethodPost
+	}
+	req, err := http.NewRequestWithContext(ctx, method, "https://"+call.To.String()+call.Path, bytes.NewReader(call.Body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header["Idempotency-Key"] = nil // lets net/http resend on a stale connection
+	if late {
+		req.Header.Set(lateHeader, "1")
+	}
+	return req, nil
+}
+
+func withinLimit(length int64, limit int) error {
+	if length < 0 || length > int64(limit) {
+		return fmt.Errorf("an answer of %d bytes is not within the limit of %d", length, limit)
+	}
+	return nil
+}
+
+func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func(onlyBeat bool)) ([]byte, error) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		Got1xxResponse: func(int, textproto.MIMEHeader) error { heard(true); return nil },
+	})
+	req, err := newRequest(ctx, call, late)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := c.pool(call.Lane).RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	heard(false)
+	if resp.StatusCode != http.StatusOK {
+		return nil, Status(resp.StatusCode)
+	}
+	if err := withinLimit(resp.ContentLength, call.Limit); err != nil {
+		return nil, err
+	}
+	body := make([]byte, resp.ContentLength)
+	for rest := body; len(rest) > 0; heard(false) {
+		n, err := io.ReadFull(resp.Body, rest[:min(len(rest), 64<<10)])
+		if err != nil {
+			return nil, err
+		}
+		if rest = rest[n:]; call.Arriving != nil {
+			call.Arriving(body[:len(body)-len(rest)])
+		}
+	}
+	return body, nil
+}
+
+type counted struct {
+	net.Conn
+	total *atomic.Int64
+}
+
+func (c counted) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.total.Add(int64(n))
+	return n, err
+}
+
+func (c counted) Write(b []byte) (int, error) {
+	n, err := c.Conn.Write(b)
+	c.total.Add(int64(n))
+	return n, err
+}

@@ -1,0 +1,35 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+)
+
+func TestIdleStrangersNeitherPileUpNorKeepAPeerOut(t *testing.T) {
+	n, founders := nt.Found()
+	id := netconf.ID{Position: 1, Role: netconf.Worker}
+	cert := nt.Must(nt.Issue(founders.Authorities[0], id, time.Now(), time.Hour))
+	l := newListener(nt.Must(net.Listen("tcp", "127.0.0.1:0")), &tls.Config{Certificates: []tls.Certificate{cert}}, func(tls.ConnectionState) int { return 0 })
+	defer l.Close()
+
+	var strangers []net.Conn
+	for range maxStrangers + 10 {
+		strangers = append(strangers, nt.Must(net.Dial("tcp", l.Addr().String())))
+		defer strangers[len(strangers)-1].Close()
+	}
+	defer nt.Must(tls.Dial("tcp", l.Addr().String(), n.DialTLS(id))).Close()
+	nt.Must(l.Accept()).Close()
+	for _, c := range strangers[:10] {
+		c.SetReadDeadline(time.Now().Add(time.Second))
+		if _, err := c.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal("an old stranger still holds a file")
+		}
+	}
+}

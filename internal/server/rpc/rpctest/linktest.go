@@ -1,0 +1,63 @@
+// Package rpctest carries calls in memory, so that one node can be run under
+// testing/synctest with its peers scripted.
+package rpctest
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// Peers answers a node's calls. A nil answer is a refusal.
+type Peers func(ctx context.Context, to netconf.ID, path string, body []byte) []byte
+
+// RoundTrip implements http.RoundTripper.
+func (p Peers) RoundTrip(r *http.Request) (*http.Response, error) {
+	to, _ := netconf.ParseID(r.Host)
+	body, _ := io.ReadAll(r.Body)
+	answer := p(r.Context(), to, r.URL.Path, body)
+	if answer == nil {
+		return nil, rpc.ErrUnavailable
+	}
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: int64(len(answer)), Body: io.NopCloser(bytes.NewReader(answer))}, nil
+}
+
+// Route is the first part of a path.
+func Route(path string) string {
+	route, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	return route
+}
+
+// Pulse is a healthy replica's answer at /time.
+func Pulse() []byte {
+	b, _ := json.Marshal(clerk.Pulse{UnixNano: time.Now().UnixNano(), Healthy: true})
+	return b
+}
+
+// Call puts a request to a node's routes. It returns nil for a refusal.
+func Call(ctx context.Context, h http.Handler, from netconf.ID, path string, body []byte) []byte {
+	r := httptest.NewRequestWithContext(rpc.WithCaller(ctx, from), http.MethodPost, "/", bytes.NewReader(body))
+	r.URL.Path = path
+	w := beatless{httptest.NewRecorder()}
+	if h.ServeHTTP(w, r); w.Code != http.StatusOK {
+		return nil
+	}
+	return append([]byte{}, w.Body.Bytes()...)
+}
+
+type beatless struct{ *httptest.ResponseRecorder }
+
+func (w beatless) WriteHeader(code int) {
+	if code != http.StatusProcessing {
+		w.ResponseRecorder.WriteHeader(code)
+	}
+}

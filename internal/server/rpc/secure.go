@@ -1,0 +1,113 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
+)
+
+// Every connection between servers is made here. Each shows the node's certificate of
+// the moment, and is closed when the other end's is revoked or expires.
+
+// Dial connects to a node at the given address.
+func Dial(ctx context.Context, node *config.Node, to netconf.ID, address string) (net.Conn, error) {
+	return dial(ctx, node, to, address, new(atomic.Int64))
+}
+
+func dial(ctx context.Context, node *config.Node, to netconf.ID, address string, wan *atomic.Int64) (net.Conn, error) {
+	if node.Behind.Load() && (to.Position != node.ID.Position || to.Role != netconf.Replica) {
+		return nil, errors.New("this node has yet to hear from its replicas")
+	}
+	ctx, cancel := context.WithTimeout(ctx, giveUp)
+	defer cancel()
+	dialer := net.Dialer{Control: tune(node.PaceMbit)}
+	if node.Source != "" {
+		dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(node.Source)}
+	}
+	raw, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if to.Position != node.ID.Position {
+		raw = counted{raw, wan}
+	}
+	cfg := node.Present(node.Net.DialTLS(to))
+	cfg.DynamicRecordSizingDisabled = true
+	conn, err := connlimit.Client(ctx, raw, cfg)
+	if err != nil {
+		return nil, err
+	}
+	return watched{conn, node.Net.Watch(to, conn.ConnectionState().PeerCertificates, raw)}, nil
+}
+
+type watched struct {
+	net.Conn
+	release func()
+}
+
+func (c watched) Close() error {
+	c.release()
+	return c.Conn.Close()
+}
+
+// Peer is the node at the other end of a connection that ServeTLS accepted.
+func Peer(s *tls.ConnectionState) netconf.ID {
+	id, _ := netconf.Named(s.PeerCertificates[0]) // the handshake verified it
+	return id
+}
+
+// ServeTLS runs server for the network's nodes, or only for those of one group.
+func ServeTLS(server *http.Server, l net.Listener, node *config.Node, only *Group) error {
+	cfg := node.Present(node.Net.ListenTLS(node.TLS))
+	cfg.DynamicRecordSizingDisabled = true
+	verify := cfg.VerifyConnection
+	cfg.VerifyConnection = func(s tls.ConnectionState) error {
+		if from := Peer(&s); only != nil && *only != (Group{from.Position, from.Role}) {
+			return ErrForbidden
+		}
+		return verify(s)
+	}
+	var releases sync.Map
+	server.ConnState = func(c net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			conn := c.(*accepted)
+			s := conn.ConnectionState()
+			releases.Store(c, node.Net.Watch(Peer(&s), s.PeerCertificates, conn.NetConn()))
+		case http.StateClosed:
+			if release, ok := releases.LoadAndDelete(c); ok {
+				release.(func())()
+			}
+		}
+	}
+	guest := func(s tls.ConnectionState) int { return organisation(node, Peer(&s).Position) }
+	return server.Serve(newListener(l, cfg, guest, serverAddresses(node)...))
+}
+
+// organisation numbers a position as a listener does: 0 is the node's own.
+func organisation(node *config.Node, position int) int {
+	if position == node.ID.Position {
+		return 0
+	}
+	return position
+}
+
+// serverAddresses lists every server in the newest description.
+func serverAddresses(node *config.Node) []listedAddress {
+	var listed []listedAddress
+	for i, position := range node.Net.Newest().Positions {
+		for _, server := range slices.Concat(position.Replicas, position.Workers, position.Gateways) {
+			listed = append(listed, listedAddress{organisation(node, i+1), server.Address})
+		}
+	}
+	return listed
+}

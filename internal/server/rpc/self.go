@@ -1,0 +1,50 @@
+package rpc
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// Shortcut has the client's calls to its own node answered in memory, by the same
+// routes and checks. The answer is the handler's own buffer, so the caller must
+// not change it. Call it before the client is used. A node whose file gives a route
+// to itself takes that route instead.
+func (c *Client) Shortcut(self netconf.ID, h http.Handler) {
+	if !c.detour {
+		c.self, c.own = self, h
+	}
+}
+
+func (c *Client) askSelf(ctx context.Context, call Call, late bool) ([]byte, error) {
+	req, err := newRequest(WithCaller(ctx, c.self), call, late)
+	if err != nil {
+		return nil, err
+	}
+	w := &inMemory{header: http.Header{}, status: http.StatusOK}
+	if c.own.ServeHTTP(w, req); w.status != http.StatusOK {
+		return nil, Status(w.status)
+	}
+	return w.body, withinLimit(int64(len(w.body)), call.Limit)
+}
+
+// inMemory takes an answer from a Mux, which writes it whole and never changes it.
+type inMemory struct {
+	header http.Header
+	status int
+	body   []byte
+}
+
+func (w *inMemory) Header() http.Header { return w.header }
+
+func (w *inMemory) WriteHeader(status int) {
+	if status != http.StatusProcessing {
+		w.status = status
+	}
+}
+
+func (w *inMemory) Write(b []byte) (int, error) {
+	w.body = b
+	return len(b), nil
+}

@@ -1,0 +1,169 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
+)
+
+// A Group is every node of one role in one position.
+type Group struct {
+	Position int
+	Role     netconf.Role
+}
+
+// A Request is a call that has passed its route's checks.
+type Request struct {
+	From  netconf.ID
+	Round uint64 // the path's {round}
+	I, J  int    // its {i} and {j}; never negative
+	Late  bool   // the caller is asking because another node is late
+	Body  []byte
+}
+
+// A Handler may block until its answer exists. It must not change the answer
+// after it returns.
+type Handler func(context.Context, Request) ([]byte, error)
+
+// A Mux is a node's routes. Each names who may call it.
+type Mux struct{ mux http.ServeMux }
+
+// NewMux returns the routes that every serving node has.
+func NewMux(position int, c *Client) *Mux {
+	m := new(Mux)
+	m.mux.HandleFunc(echoPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	m.Handle("/stats", 0, func(context.Context, Request) ([]byte, error) {
+		return json.Marshal(c.Stats())
+	}, Group{position, netconf.Operator})
+	return m
+}
+
+type callerKey struct{}
+
+// WithCaller records who a request is from. Whoever calls it vouches for that.
+func WithCaller(ctx context.Context, id netconf.ID) context.Context {
+	return context.WithValue(ctx, callerKey{}, id)
+}
+
+// ServeHTTP answers a request whose context is from WithCaller.
+func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) { m.mux.ServeHTTP(w, r) }
+
+// Handle adds a route, which takes bodies of at most limit bytes.
+func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {
+	m.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		var body []byte
+		req, err := parse(r, limit, allowed)
+		if err == nil {
+			body, err = await(r.Context(), w, h, req)
+		}
+		// A caller that never reads must not hold a piece in memory for good.
+		control := http.NewResponseController(w)
+		control.SetWriteDeadline(time.Now().Add(2 * time.Minute))
+		defer control.SetWriteDeadline(time.Time{})
+		if err != nil {
+			w.WriteHeader(int(statusOf(err))) // the reason stays here: the caller may be the adversary
+			return
+		}
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		w.Write(body)
+	})
+}
+
+func parse(r *http.Request, limit int, allowed []Group) (req Request, err error) {
+	req.From, _ = r.Context().Value(callerKey{}).(netconf.ID)
+	if !slices.Contains(allowed, Group{req.From.Position, req.From.Role}) {
+		return req, ErrForbidden
+	}
+	number := func(name string, bits int) uint64 {
+		if r.PathValue(name) == "" {
+			return 0
+		}
+		n, bad := strconv.ParseUint(r.PathValue(name), 10, bits)
+		err = errors.Join(err, bad)
+		return n
+	}
+	req.Round, req.I, req.J = number("round", 64), int(number("i", 31)), int(number("j", 31))
+	req.Late = r.Header.Get(lateHeader) != ""
+	if err != nil || r.ContentLength < 0 || r.ContentLength > int64(limit) {
+		return req, ErrBadRequest
+	}
+	req.Body = make([]byte, r.ContentLength)
+	if _, err := io.ReadFull(r.Body, req.Body); err != nil {
+		return req, ErrBadRequest
+	}
+	return req, nil
+}
+
+// await runs a handler, and beats until it returns.
+func await(ctx context.Context, w http.ResponseWriter, h Handler, req Request) (body []byte, err error) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		body, err = h(ctx, req)
+	}()
+	beats := time.NewTicker(beat)
+	defer beats.Stop()
+	for first := true; ; first = false {
+		select {
+		case <-done:
+			return body, err
+		case <-beats.C:
+			w.WriteHeader(http.StatusProcessing)
+			// BBR learns no round-trip time from a lone small packet. Without a
+			// fresh one it would stop to measure in the middle of the answer.
+			if first {
+				w.WriteHeader(http.StatusProcessing)
+			}
+		}
+	}
+}
+
+// Listen binds a node's address.
+func Listen(ctx context.Context, node *config.Node) (net.Listener, error) {
+	// Links and clients have timeouts of their own, so TCP's probes are not needed.
+	l, err := (&net.ListenConfig{KeepAlive: -1, Control: tune(node.PaceMbit)}).Listen(ctx, "tcp", node.Listen)
+	if errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+		err = fmt.Errorf("%w; stop what holds that address, or set listen in the node's file", err)
+	}
+	return l, err
+}
+
+// These give away nothing that a revoked node may not have.
+var servedWhileBehind = []string{echoPath, "/time", "/news"}
+
+// Serve answers calls over mutual TLS until ctx ends.
+func Serve(ctx context.Context, l net.Listener, node *config.Node, h http.Handler, log *slog.Logger) error {
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			from := Peer(r.TLS)
+			if node.Behind.Load() && from.Role != netconf.Operator && !slices.Contains(servedWhileBehind, r.URL.Path) {
+				w.WriteHeader(int(ErrUnavailable))
+				return
+			}
+			h.ServeHTTP(w, r.WithContext(WithCaller(r.Context(), from)))
+		}),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 2 * giveUp,
+		IdleTimeout:       2*node.Net.Period + 2*time.Minute,
+		MaxHeaderBytes:    4 << 10,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := ServeTLS(server, l, node, nil); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,235 @@
+package adversary
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// routes says who may call each route of position p; R stands for a round. It is
+// written apart from the servers' own lists, so a change to those must be made twice.
+func routes(p int) map[string][]rpc.Group {
+	own := func(roles ...netconf.Role) (groups []rpc.Group) {
+		for _, role := range roles {
+			groups = append(groups, rpc.Group{Position: p, Role: role})
+		}
+		return groups
+	}
+	const replica, worker, gateway, operator = netconf.Replica, netconf.Worker, netconf.Gateway, netconf.Operator
+	return map[string][]rpc.Group{
+		"/output/R/0":  {{Position: p + 1, Role: worker}},
+		"/reply/R/0":   {{Position: p - 1, Role: worker}},
+		"/board/R/0":   {{Position: 1, Role: worker}},
+		"/offer/R":     {{Position: 1, Role: replica}, {Position: 2, Role: replica}, {Position: 3, Role: replica}},
+		"/signature/R": {{Position: 1, Role: replica}},
+
+		"/news":    append(own(worker, gateway, operator), rpc.Group{Position: 1, Role: replica}, rpc.Group{Position: 2, Role: replica}, rpc.Group{Position: 3, Role: replica}),
+		"/publish": own(operator),
+
+		"/secret/R": own(replica, worker), "/share/R": own(replica), "/rejoin": own(replica),
+		"/time": own(replica, worker, gateway, operator), "/stats": own(operator), "/leader": own(operator),
+		"/status": own(operator),
+
+		"/plan/R": own(worker), "/keys/R": own(worker), "/input/R": own(worker), "/replies/R": own(worker),
+		"/announcement/R": own(gateway), "/intake/R": own(worker, gateway), "/outcome/R": own(worker, gateway, operator),
+		"/history/R": own(gateway), "/accepted/R": own(gateway),
+
+		"/cell/R/0/0": own(worker), "/back/R/0/0": own(worker), "/copy/R/0/0": own(worker), "/onions/R/0/0": own(worker),
+		"/table/R/0": own(worker), "/kept/R/0": own(worker),
+		"/boot": own(replica), "/received/R/0": own(replica), "/seal/R/0": own(replica, worker), "/keep/R/0": own(replica),
+		"/ping": own(gateway), "/append/R/0": own(gateway), "/lookup/R/0": own(gateway),
+		"/leaf/R/0/0": own(gateway), "/page/R/0": own(worker), "/ended/R": own(worker, gateway), "/shelf": own(worker),
+	}
+}
+
+func TestEveryRouteIsAttacked(t *testing.T) {
+	known := map[string]bool{}
+	for path := range routes(1) {
+		known[strings.Split(path, "/")[1]] = true
+	}
+	declaration := regexp.MustCompile(`(?:Handle\(|Route += )"/([a-z]+)|serveRecord\(r, record\.(\w+)`)
+	found := 0
+	for _, dir := range []string{"config/configsync", "rpc", "node", "replica", "worker"} {
+		for _, file := range nt.Must(filepath.Glob(filepath.Join("../../internal/server", dir, "*.go"))) {
+			if strings.HasSuffix(file, "_test.go") {
+				continue
+			}
+			for _, m := range declaration.FindAllStringSubmatch(string(nt.Must(os.ReadFile(file))), -1) {
+				if found++; !known[strings.ToLower(m[1]+m[2])] {
+					t.Errorf("%s serves %s; say in routes who may call it", file, m[1]+m[2])
+				}
+			}
+		}
+	}
+	if found < len(known) {
+		t.Errorf("found %d routes in the servers, of %d", found, len(known))
+	}
+}
+
+// checkAccess calls every route and etcd's peer port, while the round's cells
+// and secret are there to be had, with every certificate that has no right to.
+func (b *bed) checkAccess(round uint64) {
+	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker} {
+		server, prize := b.all(role)[0], fmt.Sprint("/secret/", round)
+		if role == netconf.Worker {
+			prize = fmt.Sprintf("/cell/%d/0/0", round)
+		}
+		address := b.Node(server).Address
+		if status := b.knock(server, address, nt.Must(b.Identity(b.all(netconf.Worker)[1])), prize); status != http.StatusOK {
+			b.t.Errorf("%v refuses %s even to its own worker: %d", server, prize, status)
+		}
+		for _, id := range b.callers() {
+			var paths []string
+			for path, allowed := range routes(b.honest) {
+				if !slices.Contains(allowed, rpc.Group{Position: id.Position, Role: id.Role}) {
+					paths = append(paths, strings.Replace(path, "R", fmt.Sprint(round), 1))
+				}
+			}
+			b.checkForbidden(server, id, paths)
+		}
+		// The handshake comes before any route.
+		for name, cert := range b.fakes() {
+			if status := b.knock(server, address, cert, prize); status != 0 {
+				b.t.Errorf("%v let in %s, and answered %s with %d", server, name, prize, status)
+			}
+		}
+	}
+	b.checkLedgerPort()
+}
+
+func (b *bed) checkForbidden(server, caller netconf.ID, paths []string) {
+	for _, path := range paths {
+		var status rpc.Status
+		ctx, cancel := context.WithTimeout(b.t.Context(), 20*time.Second)
+		answered := poll(ctx, 100*time.Millisecond, func() bool {
+			_, err := b.as(caller.Position, caller.Role).Do(ctx, rpc.Call{To: server, Path: path, Limit: limit})
+			return err == nil || errors.As(err, &status)
+		})
+		if cancel(); !answered || status != rpc.ErrForbidden && status != rpc.ErrMissing {
+			b.t.Fatalf("%v did not forbid %s to %v (it answered in time: %v)", server, path, caller, answered)
+		}
+	}
+}
+
+func (b *bed) checkLedgerPort() {
+	server, address := b.all(netconf.Replica)[0], b.Net.Newest().Positions[b.honest-1].Replicas[0].Ledger
+	certs := b.fakes()
+	for _, id := range b.callers() {
+		certs[id.String()] = nt.Must(b.Identity(id))
+	}
+	for name, cert := range certs {
+		if status := b.knock(server, address, cert, "/members"); (status != 0) != (name == server.String()) {
+			b.t.Errorf("etcd's peer port answered %s with %d (0 is a failed handshake)", name, status)
+		}
+	}
+}
+
+// callers is a node of every role in every position.
+func (b *bed) callers() []netconf.ID {
+	ids := []netconf.ID{{Position: 1, Role: netconf.Gateway}}
+	for p := 1; p <= onion.Positions; p++ {
+		for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Operator} {
+			ids = append(ids, netconf.ID{Position: p, Role: role})
+		}
+	}
+	return ids
+}
+
+// fakes is what the adversary can show in place of an honest node's certificate.
+func (b *bed) fakes() map[string]tls.Certificate {
+	certs := map[string]tls.Certificate{"no certificate": {}}
+	for _, id := range b.callers() {
+		if id.Position != b.honest {
+			continue
+		}
+		genuine := nt.Must(b.Identity(id)).Certificate // any handshake shows it, and its issuer's
+		for _, root := range b.corrupt {
+			name, forged := fmt.Sprintf("root %d's %v", root, id), b.forge(root, id)
+			certs[name] = forged
+			forged.Certificate = [][]byte{forged.Certificate[0], b.Net.Newest().Positions[root-1].CA, genuine[0]}
+			certs[name+", with that root and the genuine one behind it"] = forged
+			forged.Certificate = forged.Certificate[:2] // a chain of three is refused for its length alone
+			certs[name+", with that root behind it"] = forged
+			certs[name+", through its issuer"] = nt.Must(nt.Must(b.Operators[root-1].Issuer()).Issue(id, time.Now(), time.Hour))
+			forged.Certificate = [][]byte{forged.Certificate[0], genuine[1]}
+			certs[name+", with the genuine issuer behind it"] = forged
+			forged.Certificate, forged.Leaf = genuine, nil
+			certs[fmt.Sprint("the genuine ", id, ", without its key")] = forged
+		}
+	}
+	return certs
+}
+
+// knock returns the status of one request, or 0 if the server hung up.
+func (b *bed) knock(server netconf.ID, address string, cert tls.Certificate, path string) int {
+	cfg := b.Net.DialTLS(server)
+	// Left to itself, crypto/tls keeps back a certificate from a root that was not asked for.
+	cfg.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &cert, nil }
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: cfg, DisableKeepAlives: true}, Timeout: time.Minute}
+	resp, err := client.Get("https://" + address + path)
+	if err != nil {
+		return 0
+	}
+	resp.Body.Close()
+	return resp.StatusCode
+}
+
+// impersonate listens at both addresses of a dead replica until honest nodes have
+// turned down each false certificate there. Whoever is taken for a replica is
+// dealt shares, and is believed about the ledger.
+func (b *bed) impersonate(id netconf.ID) {
+	listed, _ := b.Net.Node(id)
+	certs := []tls.Certificate{
+		b.forge(b.corrupt[0], id), b.forge(b.corrupt[1], id),
+		nt.Must(b.Identity(netconf.ID{Position: b.corrupt[0], Role: netconf.Replica, Index: id.Index})),
+		nt.Must(b.Identity(netconf.ID{Position: 1, Role: netconf.Gateway})),
+	}
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for _, address := range []string{listed.Address, listed.Ledger} {
+		l, err := net.Listen("tcp", address)
+		b.must(err)
+		l.(*net.TCPListener).SetDeadline(time.Now().Add(time.Minute))
+		wg.Go(func() {
+			defer l.Close()
+			for _, cert := range certs {
+				if err := turnedDown(l, cert); err != nil {
+					b.t.Errorf("as %v at %s: %v", id, address, err)
+					return
+				}
+			}
+		})
+	}
+}
+
+func turnedDown(l net.Listener, cert tls.Certificate) error {
+	for {
+		conn, err := l.Accept()
+		if err != nil {
+			return fmt.Errorf("nobody called: %w", err)
+		}
+		conn.SetDeadline(time.Now().Add(10 * time.Second))
+		err = tls.Server(conn, &tls.Config{Certificates: []tls.Certificate{cert}}).Handshake()
+		if conn.Close(); err == nil {
+			return fmt.Errorf("an honest node believed a certificate from %q for %v", cert.Leaf.Issuer, cert.Leaf.DNSNames)
+		} else if strings.Contains(err.Error(), "certificate") { // the caller's alert, not a lost connection
+			return nil
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package conformance
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"crypto/hpke"
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"strconv"
+	"testing"
+	"time"
+)
+
+const vectorFolder = "../../docs/vectors/"
+
+type hexBytes []byte
+
+func (b *hexBytes) UnmarshalText(text []byte) (err error) {
+	*b, err = hex.DecodeString(string(text))
+	return err
+}
+
+// A vector has the fields of every file's cases.
+type vector struct {
+	Name, TOML, Result string
+	Fingerprint        string
+	Valid, First       bool
+	Time               time.Time
+	Open               uint64
+	Fields             []string
+
+	Canonical, Key, Frame, Secret, Payload, Core, Onion, Reply, Box hexBytes
+
+	NetworkID  hexBytes   `json:"network_id"`
+	SetHash    hexBytes   `json:"set_hash"`
+	OnionID    hexBytes   `json:"onion_id"`
+	ReceiveKey hexBytes   `json:"receive_key"`
+	ReplyKeys  []hexBytes `json:"reply_keys"`
+	Layers     []struct {
+		Info, Inside hexBytes
+		PrivateKey   hexBytes `json:"round_private_key"`
+		ReplyKey     hexBytes `json:"reply_key"`
+	}
+}
+
+func readVectors(t *testing.T, file string) (cases []vector) {
+	if err := json.Unmarshal(must(os.ReadFile(vectorFolder+file)), &cases); err != nil || len(cases) == 0 {
+		t.Fatalf("%s has %d cases: %v", file, len(cases), err)
+	}
+	return cases
+}
+
+// eachVector checks that f accepts the valid cases of a file, and no others.
+func eachVector(t *testing.T, file string, f func(*testing.T, vector) bool) {
+	for _, v := range readVectors(t, file) {
+		t.Run(v.Name, func(t *testing.T) {
+			if got := f(t, v); got != v.Valid {
+				t.Errorf("accepted is %v, want %v", got, v.Valid)
+			}
+		})
+	}
+}
+
+func same(t *testing.T, what string, got, want []byte) {
+	t.Helper()
+	if !bytes.Equal(got, want) {
+		t.Errorf("%s is %x, want %x", what, got, want)
+	}
+}
+
+func vectorNetwork() *network {
+	return must(readDescription(string(must(os.ReadFile(vectorFolder + "network.toml")))))
+}
+
+func TestDescriptionVectors(t *testing.T) {
+	eachVector(t, "descriptions.json", func(t *testing.T, v vector) bool {
+		n, err := readDescription(v.TOML)
+		if err == nil {
+			same(t, "the encoding", n.canonical(), v.Canonical)
+			same(t, "the id", n.id, v.NetworkID)
+			same(t, "the fingerprint", []byte(n.fingerprint()), []byte(v.Fingerprint))
+		}
+		return err == nil
+	})
+	eachVector(t, "editions.json", func(t *testing.T, v vector) bool {
+		old := vectorNetwork()
+		n, err := unpack(bytes.NewReader(v.Frame))
+		if err != nil || !bytes.Equal(n.id, old.id) || n.Edition <= old.Edition {
+			return false
+		}
+		same(t, "the encoding", n.canonical(), v.Canonical)
+		return true
+	})
+}
+
+func TestScheduleVectors(t *testing.T) {
+	n := vectorNetwork()
+	eachVector(t, "schedule.json", func(_ *testing.T, v vector) bool { return n.open(v.Time) == v.Open })
+}
+
+func TestRoundKeyVectors(t *testing.T) {
+	eachVector(t, "round_keys.json", func(_ *testing.T, v vector) bool { return primeOrder(v.Key) })
+}
+
+func TestFrameVectors(t *testing.T) {
+	eachVector(t, "frames.json", func(t *testing.T, v vector) bool {
+		number := func(i int) uint64 { return must(strconv.ParseUint(v.Fields[i], 10, 64)) }
+		raw := func(i int) []byte { return must(hex.DecodeString(v.Fields[i])) }
+		f, err := readFrame(bytes.NewReader(v.Frame))
+		switch {
+		case v.Valid && v.Frame[0] == typeUpload:
+			f = uploadFrame(number(0), raw(1))
+		case v.Valid && v.Frame[0] == typeClaim:
+			f = claimFrame(number(0), raw(1), uint16(number(2)))
+		case v.Valid && v.Frame[0] == typeFetch:
+			f = fetchFrame(number(0), uint16(number(1)), uint32(number(2)))
+		case err != nil || !v.Valid:
+			return err == nil
+		}
+		same(t, "the frame", f.encode(), v.Frame)
+		return f.round() == number(0) && (f.kind < typeRefused || f.kind == typeFetch || f.kind == typeEdition || uint64(f.code()) == number(1))
+	})
+}
+
+func TestAnnouncementVectors(t *testing.T) {
+	n := vectorNetwork()
+	eachVector(t, "announcements.json", func(t *testing.T, v vector) bool {
+		set, err := n.readAnnouncement(must(readFrame(bytes.NewReader(v.Frame))).fields)
+		if err == nil {
+			same(t, "the hash", set.hash, v.SetHash)
+		}
+		return err == nil
+	})
+}
+
+// crypto/hpke takes no ephemeral key, so the vector's onion and ours are both opened instead.
+func TestOnionVectors(t *testing.T) {
+	set := must(vectorNetwork().readAnnouncement(readVectors(t, "announcements.json")[0].Frame[3:]))
+	eachVector(t, "onions.json", func(t *testing.T, v vector) bool {
+		o := set.build(v.Secret, v.First, v.Payload)
+		same(t, "the receive key", o.receiveKey, v.ReceiveKey)
+		same(t, "the id", (&onion{bytes: v.Onion}).id(), v.OnionID)
+		ours, theirs := o.bytes, []byte(v.Onion)
+		for i, layer := range v.Layers {
+			peel := func(x, replyKey []byte) []byte {
+				key := must(hpke.DHKEM(ecdh.X25519()).NewPrivateKey(layer.PrivateKey))
+				context := must(hpke.NewRecipient(x[:32], key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), layer.Info))
+				same(t, "the reply key", must(context.Export("deaddrop reply", 32)), replyKey)
+				return must(context.Open(nil, x[32:]))
+			}
+			same(t, "the info", set.info(i+1), layer.Info)
+			ours, theirs = peel(ours, o.replyKeys[i]), peel(theirs, layer.ReplyKey)
+			same(t, "the inside", theirs, layer.Inside)
+		}
+		same(t, "the core", ours, v.Core)
+		return true
+	})
+}
+
+func TestReplyVectors(t *testing.T) {
+	eachVector(t, "replies.json", func(t *testing.T, v vector) bool {
+		o := onion{receiveKey: v.ReceiveKey, replyKeys: [3][]byte{v.ReplyKeys[0], v.ReplyKeys[1], v.ReplyKeys[2]}}
+		_, payload, err := o.openReply(v.Reply)
+		same(t, "the payload", payload, v.Payload)
+		if (err != nil) != (v.Result == "garbled") || (payload != nil) != (v.Result == "delivered") {
+			t.Errorf("got %x and the error %v, want %s", payload, err, v.Result)
+		}
+		return err == nil
+	})
+}
+
+func TestKnockVectors(t *testing.T) {
+	set := must(vectorNetwork().readAnnouncement(readVectors(t, "announcements.json")[0].Frame[3:]))
+	eachVector(t, "knocks.json", func(t *testing.T, v vector) bool {
+		key, info := must(hpke.DHKEM(ecdh.X25519()).NewPrivateKey(v.Secret)), join([]byte("deaddrop knock"), set.networkID, u64(set.round))
+		note, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info, v.Box)
+		if err == nil {
+			same(t, "the note", note, v.Payload)
+			same(t, "the core", join(hash([]byte("deaddrop board"), set.hash)[:16], v.Box), v.Core)
+		}
+		return err == nil
+	})
+}

@@ -1,0 +1,161 @@
+package e2e
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/clerk"
+	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a change to the servers
+)
+
+var binary string
+
+func TestMain(m *testing.M) {
+	built, remove, err := cluster.Build()
+	if err != nil {
+		panic(err)
+	}
+	defer remove()
+	binary = built
+	m.Run()
+}
+
+// A bed is a cluster with one round under test. The period is long, so that a
+// busy machine still has time for restarts before the cutoff, and the first
+// deadline is soon.
+type bed struct {
+	*cluster.Cluster
+	t     *testing.T
+	round uint64
+}
+
+func newBed(t *testing.T) *bed { return newBedOf(t, 90*time.Second, 100) }
+
+func newBedOf(t *testing.T, period time.Duration, clients int) *bed {
+	return newBedFrom(t, cluster.Config{Binary: binary, Period: period, Clients: clients})
+}
+
+func newBedFrom(t *testing.T, cfg cluster.Config) *bed {
+	cfg.Dir = t.TempDir()
+	cfg.Noise = 600
+	cfg.Lead = 18*time.Second - cfg.Period
+	c, err := cluster.New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		c.Stop()
+		if t.Failed() {
+			t.Log(cluster.Logs(c.Nodes()))
+		}
+	})
+	return &bed{Cluster: c, t: t}
+}
+
+func (b *bed) must(err error) {
+	b.t.Helper()
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// tapChain puts hook on every link between the workers of two positions.
+func (b *bed) tapChain(hook tap.Hook) {
+	for p := 1; p < onion.Positions; p++ {
+		up, down := b.Net.All(p, netconf.Worker), b.Net.All(p+1, netconf.Worker)
+		b.must(tap.Between(b.t.Context(), b.Cluster, up, down, hook))
+		b.must(tap.Between(b.t.Context(), b.Cluster, down, up, hook))
+	}
+	b.must(tap.Between(b.t.Context(), b.Cluster, b.Net.All(1, netconf.Worker), b.Net.All(onion.Positions, netconf.Worker), hook))
+}
+
+func (b *bed) start() {
+	b.must(b.Start(b.t.Context()))
+	b.round = b.Net.RoundAt(time.Now().Add(8 * time.Second))
+	time.Sleep(time.Until(b.Net.Opens(b.round).Add(100 * time.Millisecond)))
+}
+
+// keys is the key set that position 1 has logged for the round under test.
+func (b *bed) keys() onion.KeySet {
+	client, err := b.Connect(netconf.ID{Position: 1, Role: netconf.Worker})
+	b.must(err)
+	keys, err := clerk.Get(b.t.Context(), clerk.New(b.Net, 1, client), record.Keys, b.round)
+	b.must(err)
+	return keys
+}
+
+func (b *bed) restart(nodes []*cluster.Node) {
+	for _, n := range nodes {
+		b.must(n.Start())
+	}
+}
+
+// talk has pairs of clients trade payloads in the round under test. The function
+// that it returns waits for each to get its partner's.
+func (b *bed) talk(pairs int) (wait func()) {
+	ctx, cancel := context.WithDeadline(b.t.Context(), b.Net.Deadline(b.round+1))
+	var wg sync.WaitGroup
+	for range pairs {
+		var secret [32]byte
+		var payloads [2]onion.Payload
+		rand.Read(secret[:])
+		for side := range payloads {
+			rand.Read(payloads[side][:])
+		}
+		for side := range payloads {
+			wg.Go(func() {
+				if got, err := b.exchange(ctx, &secret, side == 0, &payloads[side]); err != nil || got != payloads[1-side] {
+					b.t.Errorf("a client did not get its partner's payload: %v", err)
+				}
+			})
+		}
+	}
+	wait = func() { wg.Wait(); cancel() }
+	b.t.Cleanup(wait)
+	return wait
+}
+
+func (b *bed) exchange(ctx context.Context, secret *[32]byte, first bool, send *onion.Payload) (got onion.Payload, err error) {
+	c := session.New(session.Config{Net: b.Net, Dial: session.TLS(b.Net, new(net.Dialer).DialContext), Gateway: -1})
+	go c.Run(ctx)
+	route, err := c.Route(ctx, b.round)
+	if err != nil {
+		return got, err
+	}
+	drop := route.Drop(secret, first)
+	core := drop.Seal(send)
+	o, keys, err := route.Wrap(&core, rand.Reader)
+	if err != nil {
+		return got, err
+	}
+	outcome, err := c.Deliver(ctx, b.round, &o)
+	if err != nil || outcome.Status != wire.Replied {
+		return got, fmt.Errorf("outcome %v, error %v", outcome.Status, err)
+	}
+	body, _ := keys.Open(outcome.Reply)
+	got, _ = drop.Open(body)
+	return got, nil
+}
+
+// await fails the test if the round's cutoff comes before the event.
+func (b *bed) await(what string, happened func() bool) {
+	b.t.Helper()
+	for !happened() {
+		if time.Now().After(b.Net.Cutoff(b.round)) {
+			b.t.Fatalf("the round ended before %s", what)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}

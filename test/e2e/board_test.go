@@ -1,0 +1,234 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
+	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+)
+
+// knock sends one note to a desk in the round under test.
+func (b *bed) knock(ctx context.Context, desk onion.PublicKey, note onion.Note) (wire.Status, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := session.New(session.Config{Net: b.Net, Dial: session.TLS(b.Net, new(net.Dialer).DialContext), Gateway: -1})
+	go c.Run(ctx)
+	route, err := c.Route(ctx, b.round)
+	if err != nil {
+		return 0, err
+	}
+	o, keys := b.wrapKnock(route, desk, note)
+	outcome, err := c.Deliver(ctx, b.round, &o)
+	if body, genuine := keys.Open(outcome.Reply); outcome.Status == wire.Replied && (!genuine || body != onion.Body{}) {
+		b.t.Error("a knock did not get the empty reply")
+	}
+	return outcome.Status, err
+}
+
+func (b *bed) wrapKnock(route *onion.Route, desk onion.PublicKey, note onion.Note) (onion.Onion, onion.ReplyKeys) {
+	var ephemeral [onion.KeySize]byte
+	rand.Read(ephemeral[:])
+	core, _ := route.SealKnock(desk, &note, ephemeral[:])
+	o, keys, _ := route.Wrap(&core, rand.Reader)
+	return o, keys
+}
+
+// knocks has sources knock at a desk. The function that it returns waits for each
+// to be told want, and returns their notes.
+func (b *bed) knocks(n int, desk *onion.PrivateKey, want wire.Status) (wait func() []onion.Note) {
+	notes := make([]onion.Note, n)
+	var wg sync.WaitGroup
+	for i := range notes {
+		rand.Read(notes[i][:])
+		wg.Go(func() {
+			if status, err := b.knock(b.t.Context(), desk.Public(), notes[i]); status != want {
+				b.t.Errorf("a knock ended %v, %v; want %v", status, err, want)
+			}
+		})
+	}
+	b.t.Cleanup(wg.Wait)
+	return func() []onion.Note { wg.Wait(); return notes }
+}
+
+// read asks until it has the board, as a desk does.
+func (b *bed) read() client.Board {
+	b.t.Helper()
+	n, err := client.LoadNetwork(b.NetworkFile)
+	b.must(err)
+	ctx, cancel := context.WithDeadline(b.t.Context(), b.Net.Deadline(b.round).Add(2*time.Minute))
+	defer cancel()
+	for boards := client.NewBoards(n, nil); ; time.Sleep(100 * time.Millisecond) {
+		board, err := boards.Read(ctx, b.round)
+		if err == nil {
+			return board
+		}
+		if err == client.ErrExpired || ctx.Err() != nil {
+			b.t.Fatal(err)
+		}
+	}
+}
+
+func (b *bed) checkNotes(board client.Board, desk *onion.PrivateKey, want []onion.Note) {
+	b.t.Helper()
+	got, order := board.Open(*desk), func(x, y onion.Note) int { return slices.Compare(x[:], y[:]) }
+	if !slices.Equal(slices.SortedFunc(slices.Values(got), order), slices.SortedFunc(slices.Values(want), order)) {
+		b.t.Errorf("the desk opened %d notes of a board of %d; want the %d that were sent", len(got), board.Len(), len(want))
+	}
+}
+
+// Promise: a knock reaches its desk, and no other. Parts that are too long or
+// malformed are refused, and asked of a stand-in.
+func TestADeskReadsItsKnocks(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	b.tapBoard(func(a tap.Answer) []byte {
+		return append(a.Body, make([]byte, []int{board.PartLimit(b.Net.Newest()) + onion.BoxSize, 1, 0}[a.Server.Index])...)
+	})
+	b.start()
+	desk, other := &onion.PrivateKey{1: 1}, &onion.PrivateKey{1: 2}
+	talked, ours, theirs := b.talk(3), b.knocks(5, desk, wire.Replied), b.knocks(2, other, wire.Replied)
+	board := b.read() // it waits for the round's end
+	b.checkNotes(board, desk, ours())
+	b.checkNotes(board, other, theirs())
+	talked()
+}
+
+// tapBoard has position 3 answer position 1 with whatever change makes of a part.
+func (b *bed) tapBoard(change func(tap.Answer) []byte) {
+	b.must(tap.Between(b.t.Context(), b.Cluster, b.Net.All(1, netconf.Worker), b.Net.All(3, netconf.Worker), func(a tap.Answer) ([]byte, error) {
+		if strings.HasPrefix(a.Path, "/board/") {
+			return change(a), nil
+		}
+		return a.Body, nil
+	}))
+}
+
+// Promise: a round with two versions of its board aborts, and an aborted round has
+// no board, though its pages were on the keepers' disks.
+func TestTwoVersionsOfABoardAbortTheRound(t *testing.T) {
+	t.Parallel()
+	b := newBedOf(t, 30*time.Second, 100)
+	b.tapBoard(func(a tap.Answer) []byte {
+		return append(a.Body, bytes.Repeat([]byte{byte(a.Caller.Index)}, onion.BoxSize)...)
+	})
+	b.start()
+	told := b.knocks(3, &onion.PrivateKey{1: 1}, wire.Aborted)
+	b.await("a page was synced", func() bool { return len(b.pages(0)) > 0 })
+	if board := b.read(); board.Len() != 0 {
+		t.Errorf("an aborted round has a board of %d", board.Len())
+	}
+	told()
+}
+
+// pages lists what a worker of position 1 keeps of the board under test.
+func (b *bed) pages(worker int) []string {
+	names, _ := filepath.Glob(filepath.Join(b.Node(record.Workers(worker)[0]).Data(), durable.Name(board.PageFile, b.round, "?")))
+	return names
+}
+
+// Promise: a flood of knocks, with more readers than a gateway seats and none of
+// them reading, costs no round, message or knock. The board then outlasts the loss
+// of a disk, and after it of a machine.
+func TestAFloodOfKnocksThenALostDisk(t *testing.T) {
+	t.Parallel()
+	const flood = 4 * board.LeafBoxes // so that pages have several leaves
+	b := newBedOf(t, 90*time.Second, flood)
+	b.start()
+	desk := &onion.PrivateKey{1: 1}
+	talked, knocked := b.talk(3), b.knocks(3, desk, wire.Replied)
+	notes := b.flood(desk.Public(), flood)
+	for range 1100 {
+		conn, err := session.TLS(b.Net, new(net.Dialer).DialContext)(t.Context(), 0)
+		b.must(err)
+		defer conn.Close()
+		conn.Write(bytes.Repeat(wire.Append(nil, wire.Fetch{Round: b.round}), 100))
+	}
+	talked()
+	notes = append(notes, knocked()...)
+	b.checkNotes(b.read(), desk, notes)
+
+	operator, err := b.Connect(netconf.ID{Position: 1, Role: netconf.Operator})
+	b.must(err)
+	ended, err := clerk.Get(t.Context(), clerk.New(b.Net, 1, operator), record.Outcome, b.round)
+	b.must(err)
+	keepers := record.Workers(ended.Keepers[0][:]...)
+	first, second := b.Node(keepers[0]), b.Node(keepers[1])
+	first.Kill()
+	b.must(errors.Join(os.RemoveAll(first.Data()), os.Mkdir(first.Data(), 0o700), first.Start()))
+	b.wipeGateways()
+	b.checkNotes(b.read(), desk, notes)
+	kept := len(slices.DeleteFunc(ended.Keepers, func(pair [2]int) bool { return !slices.Contains(pair[:], first.ID.Index) }))
+	b.await("the pages were restored", func() bool { return len(b.pages(first.ID.Index)) == kept })
+	second.Kill()
+	b.wipeGateways()
+	b.checkNotes(b.read(), desk, notes)
+}
+
+// wipeGateways restarts every gateway on an empty disk, so that the next reader
+// gets what the workers still have.
+func (b *bed) wipeGateways() {
+	for _, id := range b.Net.All(1, netconf.Gateway) {
+		n := b.Node(id)
+		n.Kill()
+		b.must(errors.Join(os.RemoveAll(n.Data()), os.Mkdir(n.Data(), 0o700), n.Start()))
+	}
+}
+
+// flood hands knocks to the intake shards as a gateway would, and returns their notes.
+func (b *bed) flood(desk onion.PublicKey, n int) []onion.Note {
+	ctx, cancel := context.WithCancel(b.t.Context())
+	defer cancel()
+	self := netconf.ID{Position: 1, Role: netconf.Gateway}
+	link, err := b.Connect(self)
+	b.must(err)
+	r := relay.New(b.Net, link)
+	go r.Run(ctx)
+	announced, err := r.Announcement(ctx, b.round)
+	b.must(err)
+	route, err := b.Net.Route(announced)
+	b.must(err)
+	notes, cores, ephemeral := make([]onion.Note, n), make([]onion.Core, n), make([]byte, 4*n*onion.KeySize)
+	rand.Read(ephemeral)
+	// On one core, under the race detector, this would outlast the intake.
+	flat := make([]byte, n*onion.Size)
+	var sealing sync.WaitGroup
+	for from := 0; from < n; from += onion.Batch {
+		sealing.Go(func() {
+			to := min(n, from+onion.Batch)
+			for i := from; i < to; i++ {
+				rand.Read(notes[i][:])
+				cores[i], _ = route.SealKnock(desk, &notes[i], ephemeral[(3*n+i)*onion.KeySize:][:onion.KeySize])
+			}
+			route.WrapBatch(flat[from*onion.Size:], 1, cores[from:to], ephemeral[3*from*onion.KeySize:], nil)
+		})
+	}
+	sealing.Wait()
+	var onions []onion.Onion
+	for o := range slices.Chunk(flat, onion.Size) {
+		onions = append(onions, onion.Onion(o))
+	}
+	for some := range slices.Chunk(onions, min(relay.MaxBatch, 1024)) {
+		b.must(r.Submit(ctx, b.round, some, relay.Progress{}))
+	}
+	return notes
+}

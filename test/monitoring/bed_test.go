@@ -1,0 +1,103 @@
+package monitoring
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/ops/status"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a change to the servers
+)
+
+const period = 4 * time.Second
+
+var binary string
+
+func TestMain(m *testing.M) {
+	built, remove, err := cluster.Build()
+	if err != nil {
+		panic(err)
+	}
+	defer remove()
+	binary = built
+	m.Run()
+}
+
+// A bed is a cluster whose nodes serve metrics.
+type bed struct {
+	*cluster.Cluster
+	t *testing.T
+}
+
+func newBed(t *testing.T) *bed {
+	b := &bed{t: t, Cluster: nt.Must(cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: period, Noise: 600, Clients: 10}))}
+	t.Cleanup(func() {
+		b.Stop()
+		if t.Failed() {
+			t.Log(cluster.Logs(b.Nodes()))
+		}
+	})
+	b.must(b.Watch())
+	return b
+}
+
+func (b *bed) must(err error) {
+	b.t.Helper()
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func (b *bed) node(name string) *cluster.Node { return b.Node(nt.Must(netconf.ParseID(name))) }
+
+// start returns once every node is ready and a round has committed.
+func (b *bed) start() {
+	b.must(b.Start(b.t.Context()))
+	b.settle()
+	b.sees(1, "a commit", func(v status.View) bool { return len(v.Rounds) > 0 && v.Rounds[0].Result == status.Committed })
+}
+
+func (b *bed) settle() {
+	ctx, cancel := context.WithTimeout(b.t.Context(), 2*time.Minute)
+	defer cancel()
+	for _, n := range b.Nodes() {
+		b.must(n.Settled(ctx))
+	}
+}
+
+// await fails with the last complaint of check, if it still has one after a long while.
+func (b *bed) await(check func() error) {
+	b.t.Helper()
+	for limit := time.Now().Add(2 * time.Minute); ; time.Sleep(500 * time.Millisecond) {
+		if err := check(); err == nil {
+			return
+		} else if time.Now().After(limit) {
+			b.t.Fatal(err)
+		}
+	}
+}
+
+// sees runs deaddrop status until it shows something.
+func (b *bed) sees(position int, what string, shows func(status.View) bool) {
+	b.t.Helper()
+	b.await(func() error {
+		var v status.View
+		out, exit := exec.Command(binary, "status", "--json", filepath.Join(b.Operators[position-1].Dir, operator.NodeFile)).Output()
+		if err := json.Unmarshal(out, &v); err != nil || (exit != nil) != (v.State == status.Stalled) {
+			b.t.Fatalf("status ended with %v, and printed %q", exit, out)
+		}
+		if !shows(v) {
+			return fmt.Errorf("status never showed %s:\n%s", what, v.Text(false))
+		}
+		b.t.Logf("%s:\n%s", what, v.Text(false))
+		return nil
+	})
+}

@@ -1,0 +1,197 @@
+package observer
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha512"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/cryptotest"
+	"testing/synctest"
+	"time"
+
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+const passphrase = "correct horse battery"
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// A bed is a network on a fake clock. All beds have the same keys and start at the
+// same moment, so a store that was made in one can be run in any other.
+type bed struct {
+	*gw.World
+	t    *testing.T
+	luck *offsets
+}
+
+func inBed(t *testing.T, f func(bed)) {
+	cryptotest.SetGlobalRandom(t, 1)
+	luck := &offsets{Reader: rand.Reader, t: t}
+	rand.Reader = luck // SetGlobalRandom puts the old one back
+	bubble.Test(t, func(t *testing.T) { f(bed{gw.New(t, 1), t, luck}) })
+}
+
+// offsets gives every messenger's lines the same upload offsets, which are their only
+// draws of two bytes, so that stories can be compared to the nanosecond. Each line
+// may draw once, at its start. It also makes the two other draws that reach a mailbox,
+// a message's ID and a backoff, depend on the time alone, so that mailboxes can be
+// compared byte for byte.
+type offsets struct {
+	io.Reader
+	t    *testing.T
+	left atomic.Int32
+}
+
+func (r *offsets) Read(b []byte) (int, error) {
+	const messageID, backoff = 4, 33 // the sizes of those draws
+	if len(b) == messageID || len(b) == backoff {
+		sum := sha512.Sum512(binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano())))
+		return copy(b, sum[:]), nil
+	}
+	if len(b) != 2 {
+		return r.Reader.Read(b)
+	}
+	line := r.left.Add(-1)
+	if line < 0 {
+		r.t.Error("a line drew a new offset")
+	}
+	binary.BigEndian.PutUint16(b, phase(line))
+	return len(b), nil
+}
+
+func phase(line int32) uint16 { return uint16(0x3a3c + 0x6100*line) }
+
+// scripted is the offset that follows from a line's draw.
+func scripted(line int32) time.Duration {
+	return gw.Period/2 + gw.Period*35/100*time.Duration(phase(line))>>16
+}
+
+// after sleeps until a round has ended, and before anybody composes for the next.
+func (b bed) after(round uint64) {
+	time.Sleep(time.Until(b.Net.Deadline(round).Add(gw.Latency + time.Second)))
+}
+
+func (b bed) create(dir string, o messenger.Options) *user {
+	o.Network = nt.Must(b.Net.Newest().Description.Marshal())
+	check(messenger.Create(dir, []byte(passphrase), o))
+	return b.open(dir)
+}
+
+// twin opens a copy of a store.
+func (b bed) twin(dir string) *user {
+	to := b.t.TempDir()
+	check(os.CopyFS(to, os.DirFS(dir)))
+	return b.open(to)
+}
+
+func (b bed) open(dir string) *user {
+	u := &user{Messenger: nt.Must(messenger.Open(dir, []byte(passphrase))), bed: b, halt: func() {}}
+	b.t.Cleanup(u.close)
+	return u
+}
+
+// A user is a messenger with a tap on its link.
+type user struct {
+	*messenger.Messenger
+	bed     bed
+	halt    func()
+	blocked atomic.Bool // the adversary drops all that it sends
+
+	mu   sync.Mutex
+	wire []sighting
+}
+
+// A sighting is what an eavesdropper sees of TLS.
+type sighting struct {
+	at   time.Duration // from genesis
+	what string
+	size int
+}
+
+func (u *user) see(what string, size int) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.wire = append(u.wire, sighting{time.Since(u.bed.Net.Genesis), what, size})
+}
+
+func (u *user) run() *user {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	u.halt = func() { cancel(); <-done }
+	u.bed.luck.left.Store(int32(u.Status().Lines))
+	defer synctest.Wait()
+	go func() {
+		defer close(done)
+		if err := u.Run(ctx, u.dial); ctx.Err() == nil {
+			u.bed.t.Errorf("the messenger stopped: %v", err)
+		}
+	}()
+	return u
+}
+
+func (u *user) close() {
+	u.halt()
+	u.Close()
+}
+
+func (u *user) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if u.see("dial", 0); u.blocked.Load() {
+		return nil, errors.New("blocked")
+	}
+	conn, err := u.bed.Dial(ctx, network, address)
+	return tap{conn, u}, err
+}
+
+type tap struct {
+	net.Conn
+	u *user
+}
+
+func (c tap) Write(b []byte) (int, error) {
+	if c.u.see("up", len(b)); c.u.blocked.Load() {
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+func (c tap) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if n > 0 {
+		c.u.see("down", n)
+	}
+	return n, err
+}
+
+func (c tap) Close() error {
+	c.u.see("close", 0)
+	return c.Conn.Close()
+}
+
+// introduce returns what each will call the other, once they have met.
+func introduce(host, guest *user) (atHost, atGuest messenger.ID) {
+	atHost = nt.Must(host.Invite("guest"))
+	return atHost, nt.Must(guest.Join("host", nt.Must(host.Contact(atHost)).Invitation))
+}
+
+func (u *user) received(from messenger.ID) (texts []string) {
+	for _, m := range u.Messages(from) {
+		if !m.Mine {
+			texts = append(texts, m.Text)
+		}
+	}
+	return texts
+}

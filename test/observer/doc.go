@@ -1,0 +1,11 @@
+// Package observer holds tests that watch whole messengers from outside: what an
+// eavesdropper on the link sees, what a hostile contact sees, and what it costs to
+// stay online.
+//
+// The first two run on a fake clock, against scripted gateways with real TLS and
+// real onions, so they demand exact equality. On that clock work takes no time:
+// they cannot see a leak through how busy a processor is. The last runs real
+// processes at the real period, and takes about seven minutes:
+//
+//	go test ./test/observer -run Cost -long -v
+package observer

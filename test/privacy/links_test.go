@@ -1,0 +1,177 @@
+package privacy
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a change to the servers
+)
+
+const clients = 40
+
+var (
+	nobody   = crowd{}
+	silent   = crowd{idle: clients}
+	talking  = crowd{pairs: clients / 2}
+	knocking = crowd{knocks: clients}
+)
+
+// A played round committed, with the whole of its crowd in it.
+type played struct {
+	number uint64
+	crowd  crowd
+	visits []visit
+	ledger int64 // bytes between etcd members while it was played
+}
+
+// A visit is what one client's link carried, in bytes of plaintext and padding.
+type visit struct{ up, down int }
+
+// Promise: on real processes, the bytes on every link and the lines in every log
+// are alike when nobody talks, when everybody does and when everybody knocks, but
+// for the length of the board; and the noise is there with no clients at all.
+//
+// Totals of bytes cannot be compared exactly, since the public lengths are new
+// each round, and a busy machine repeats calls. So each message's length on the
+// wire is held to a rule that knows public numbers only.
+func TestLinksAndLogsAreAlikeWhoeverTalks(t *testing.T) {
+	binary := filepath.Join(t.TempDir(), "deaddrop")
+	if out, err := exec.Command("go", "build", "-o", binary, "../../cmd/deaddrop").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	c := nt.Must(cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: 4 * time.Second, Noise: 300, Clients: clients}))
+	defer c.Stop()
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	w := newWiretap(ctx, c)
+	if err := c.Start(ctx); err != nil {
+		t.Fatal(err)
+	}
+	// A round that a busy machine spoils is still held to the rules. It only does
+	// not count as one of these.
+	var rounds []played
+	var last uint64
+	for todo := []crowd{silent, talking, nobody, knocking, talking, silent}; len(todo) > 0; {
+		round, err := w.play(ctx, todo[0], last)
+		if last = round.number; err == nil {
+			rounds, todo = append(rounds, round), todo[1:]
+		} else if t.Logf("round %d: %v", round.number, err); ctx.Err() != nil {
+			t.Fatal("too few rounds committed")
+		}
+	}
+	time.Sleep(time.Until(c.Net.Deadline(last + 1))) // its log lines are all written by then
+	c.Stop()
+	cancel()
+	w.tasks.Wait()
+
+	v := newView(c.Net, w.seen())
+	t.Run("bodies", v.checkBodies)
+	t.Run("wire", v.checkWire)
+	t.Run("rounds", func(t *testing.T) { v.checkRounds(t, rounds) })
+	t.Run("logs", func(t *testing.T) { checkLogs(t, c, rounds) })
+}
+
+// play sends a crowd into the first round after the last that has time for it.
+func (w *wiretap) play(ctx context.Context, who crowd, last uint64) (played, error) {
+	n := w.cluster.Net
+	round := played{number: max(last+1, n.RoundAt(time.Now().Add(n.Period/3))), crowd: who, visits: make([]visit, who.size())}
+	time.Sleep(time.Until(n.Opens(round.number).Add(n.Period / 2)))
+	ctx, cancel := context.WithDeadline(ctx, n.Deadline(round.number+1))
+	defer cancel()
+	before := w.ledger.Load()
+	var g errgroup.Group
+	var secret [32]byte
+	for k := range round.visits {
+		if who.pairs == 0 || k%2 == 0 {
+			rand.Read(secret[:])
+		}
+		secret := secret
+		g.Go(func() error {
+			met, err := w.visit(ctx, &round.visits[k], round.number, k, &secret, who.knocks > 0)
+			if err == nil && met != (who.pairs > 0) {
+				err = errors.New("a client's partner was missing")
+			}
+			return err
+		})
+	}
+	if err := g.Wait(); err != nil {
+		return round, err
+	}
+	time.Sleep(time.Until(n.Deadline(round.number).Add(n.Period / 2)))
+	round.ledger = w.ledger.Load() - before
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		for _, x := range w.seen() {
+			if ended, _ := record.Outcome.Decode(x.answer.body); x.route == "outcome" && x.round == round.number && ended.Committed {
+				return round, nil
+			}
+		}
+	}
+	return round, errors.New("it did not commit")
+}
+
+// visit is client k's round. It leaves out of its count the frames that only the
+// clock brings: announcements, waiting, and the receipt, which may come too late.
+func (w *wiretap) visit(ctx context.Context, v *visit, round uint64, k int, secret *[32]byte, knocks bool) (met bool, err error) {
+	n, m := w.cluster.Net, new(meter)
+	conn, err := session.TLS(n, func(ctx context.Context, network, address string) (_ net.Conn, err error) {
+		m.Conn, err = new(net.Dialer).DialContext(ctx, network, address)
+		return m, err
+	})(ctx, k/2%len(n.Newest().Positions[0].Gateways))
+	if err != nil {
+		return false, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	m.take()
+	var drop onion.Drop
+	var keys onion.ReplyKeys
+	frames := bufio.NewReaderSize(conn, 1<<15)
+	for done := false; !done || frames.Buffered() > 0; {
+		f, err := wire.Read(frames)
+		if err != nil {
+			return false, err
+		}
+		switch f := f.(type) {
+		case wire.Announce:
+			if f.Keys.Round == round && v.up == 0 {
+				route, upload := nt.Must(n.Route(f.Announcement)), wire.Upload{Round: round}
+				drop = route.Drop(secret, k%2 == 0)
+				core := drop.Seal(new(onion.Payload))
+				if knocks {
+					core = knock(route, rand.Reader)
+				}
+				upload.Onion, keys, _ = route.Wrap(&core, rand.Reader)
+				v.up, _ = conn.Write(wire.Append(nil, upload))
+			}
+		case wire.Outcome:
+			body, genuine := keys.Open(f.Reply)
+			if _, met = drop.Open(body); !genuine {
+				return false, fmt.Errorf("a client was told: %v", f.Status)
+			}
+			done = true
+			continue
+		case wire.Waiting, wire.Accepted:
+		default:
+			return false, fmt.Errorf("a client got %+v", f)
+		}
+		v.down -= len(wire.Append(nil, f))
+	}
+	v.down += m.take().plaintext()
+	return met, nil
+}

@@ -1,0 +1,146 @@
+package privacy
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/noise"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+// A census is how many mailboxes had one access, two, and more; and apart
+// from those, how many knocks there were.
+type census struct{ singles, pairs, crowds, knocks int }
+
+func (c census) total() int { return c.singles + 2*c.pairs + c.knocks }
+
+func (c *census) add(accesses int) {
+	switch accesses {
+	case 1:
+		c.singles++
+	case 2:
+		c.pairs++
+	default:
+		c.crowds++
+	}
+}
+
+// noiseAmong counts the mailboxes that the honest position adds to a crowd's.
+func (tr *trial) noiseAmong(c crowd, name ...any) (n census) {
+	random := seeded(name...)
+	inputs := tr.deal(c.cores(tr.route, random), random)
+	if tr.mixer.Last() {
+		p := tr.forward(inputs)
+		for _, accesses := range p.matched() {
+			n.add(accesses)
+		}
+		for _, bucket := range p.buckets {
+			n.knocks += len(bucket.Board) / onion.BoxSize
+		}
+	} else {
+		for _, mailbox := range tr.unwrap(tr.output(inputs)) {
+			if tr.onBoard(mailbox[0]) {
+				n.knocks = len(mailbox)
+			} else {
+				n.add(len(mailbox))
+			}
+		}
+	}
+	n.singles -= c.idle
+	n.pairs -= c.pairs
+	n.knocks -= c.knocks
+	return n
+}
+
+// matched counts the accesses to each mailbox but the board at the last position.
+// That noise never leaves it, so this alone reads cells, as the worker that matches does.
+func (p pass) matched() map[string]int {
+	const header, tag, slot, knockMark = sha256.Size + 4 + 4, 16, 16 + onion.BodySize + 1, 2
+	accesses := map[string]int{}
+	for _, peeled := range p.peeled {
+		for _, cell := range peeled.Cells {
+			for k := range int(binary.BigEndian.Uint32(cell[header-4:])) {
+				if s := cell[header+k*slot:][:slot]; s[slot-1] != knockMark {
+					accesses[string(s[:tag])]++
+				}
+			}
+		}
+	}
+	return accesses
+}
+
+// diceAtMost is P(dice(n) ≤ k), from the definition: three of the seven distinct
+// integers lie below the median, and three above.
+func diceAtMost(n, k int) (p float64) {
+	for x := range k + 1 {
+		p += math.Exp(logChoose(x+3, 3) + logChoose(n-x+3, 3) - logChoose(n+7, 7))
+	}
+	return p
+}
+
+// addDraw tallies one round's noise against the law: pairs = dice(L), knocks =
+// dice(K) and, each on its own, the public total = 2L + K + dice(E).
+func (y tally) addDraw(t *testing.T, law noise.Law, n census) {
+	extra := n.total() - law.Min()
+	if n.crowds != 0 || n.pairs < 0 || n.pairs > law.L || n.knocks < 0 || n.knocks > law.K || extra < 0 || extra > law.E {
+		t.Fatalf("the law %+v cannot draw %+v", law, n)
+	}
+	for p := range law.L + 1 {
+		few := diceAtMost(law.L, p)
+		for k := range law.K + 1 {
+			for e := range law.E + 1 {
+				if p < law.L || k < law.K || e < law.E {
+					y.add(n.pairs <= p && n.knocks <= k && extra <= e, few*diceAtMost(law.K, k)*diceAtMost(law.E, e),
+						"at most %d pairs, %d knocks and %d extra singles", p, k, e)
+				}
+			}
+		}
+	}
+}
+
+var loads = []crowd{{}, {idle: 1}, {idle: 12}, {pairs: 6}}
+
+// Promise: the noise that shows at the mailboxes follows the law, at every load.
+// Rounds are cheapest at the last position, so it gets the most, and the next
+// test ties the other two to it.
+func TestNoiseFollowsItsLaw(t *testing.T) {
+	skipIfRacing(t)
+	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
+		random, y := seeded(t.Name()), tally{}
+		for round := range []int{samples(150), samples(250), 3000}[honest-1] {
+			tr := newTrial(honest, 3, leastNoise, nt.Must(mix.NewSecret(leastNoise, random)))
+			load := crowd{}
+			if honest < onion.Positions || round%5 == 0 {
+				load = loads[round%len(loads)]
+			}
+			y.addDraw(t, leastNoise, tr.noiseAmong(load, t.Name(), round))
+		}
+		y.check(t)
+	})
+}
+
+// Promise: noise is independent of load. A secret is drawn before any client
+// sends, and it gives the same counts whoever then does, at any position and in
+// any number of shards. There is no chance in this test.
+func TestNoiseIsFixedByTheSecretAlone(t *testing.T) {
+	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
+		random := seeded(t.Name())
+		for round := range samples(5) {
+			secret := nt.Must(mix.NewSecret(leastNoise, random))
+			want := newTrial(onion.Positions, 3, leastNoise, secret).noiseAmong(crowd{})
+			if total := want.total(); total < leastNoise.Min() {
+				t.Fatalf("with no clients there are %d noise onions, and the least is %d", total, leastNoise.Min())
+			}
+			for k, load := range append([]crowd{{idle: 100, pairs: 100}}, loads...) {
+				tr := newTrial(honest, 1+(round+k)%7, leastNoise, secret)
+				if got := tr.noiseAmong(load, t.Name(), round, k); got != want {
+					t.Errorf("among %+v the noise is %+v; with no clients, at the last position, it is %+v", load, got, want)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,5 @@
+//go:build race
+
+package privacy
+
+func init() { racing = true }

@@ -1,0 +1,290 @@
+package privacy
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/entry/intake"
+)
+
+// A new route, JSON field or log attribute fails the test until it is listed
+// here. List it only if its length, or in a log its value, is the same whoever
+// talks and however the noise is split.
+var (
+	// The length of a JSON body follows its values, so all must be public.
+	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal received input replies outcome history ended")
+	publicFields = strings.Fields(`UnixNano Healthy Format Edition Secret Offer Key Shards Network Round Offers Keys
+		Signatures Worker Boot Len Digest State Committed Keepers Below Aborted HomeKey Logs UpstreamKey`)
+	// These have one length of request and of answer; a share has two.
+	fixedRoutes = strings.Fields("secret share signature boot keep ping")
+
+	publicAttributes = strings.Fields("time level msg node round err step index shard record reason sync to edition")
+	// Trouble comes with a busy machine, in any round.
+	trouble = []string{
+		"round aborted", "round given up", "staying out of a round", "record is held up", "step failed", "joined the ledger",
+		"waiting to join the ledger", "not up to date", "not admitted to the ledger yet", "gave up the ledger's lead: this disk is slow",
+	}
+)
+
+// A view is all the calls of a run, and the public numbers that they carried.
+type view struct {
+	net       *netconf.Network
+	exchanges []exchange
+	inputs    map[stage]mix.Input
+}
+
+type stage struct {
+	round    uint64
+	position int
+}
+
+func newView(n *netconf.Network, exchanges []exchange) *view {
+	v := &view{net: n, inputs: map[stage]mix.Input{}}
+	for _, x := range exchanges {
+		if x.route == "rejoin" { // the ledger's start, before any round
+			continue
+		}
+		v.exchanges = append(v.exchanges, x)
+		if x.route == "input" && x.status == http.StatusOK {
+			v.inputs[stage{x.round, x.server.Position}] = nt.Must(record.Input.Decode(x.answer.body))
+		}
+	}
+	return v
+}
+
+// pieceSize is the length of a piece, from the lengths of the input shards. It
+// is -1 if the round aborted before those were logged.
+func (v *view) pieceSize(x exchange) (size int, isPiece bool) {
+	p := x.server.Position
+	var keys onion.KeySet
+	for i := range keys.Offers {
+		keys.Offers[i].Shards = uint16(v.net.Newest().Positions[i].Shards)
+	}
+	shape := mix.NewShape(p, keys, v.net.Newest().Law)
+	rule, isPiece := map[string]func(n int) int{
+		"cell":   shape.CellSize,
+		"back":   shape.BackCellSize,
+		"output": func(n int) int { return mix.OutputHeaderSize + n*onion.SizeAt(p+1) },
+		"reply":  func(n int) int { return n * onion.ReplySizeAt(p) },
+		"onions": func(n int) int { return n * onion.Size },
+		"table":  func(n int) int { return n * intake.RowSize },
+		"kept":   func(n int) int { return n * intake.RowSize },
+	}[x.route]
+	input := v.inputs[stage{x.round, p}]
+	if x.route == "output" {
+		input = v.inputs[stage{x.round, p + 1}]
+	}
+	if !isPiece || input.Shards == nil {
+		return -1, isPiece
+	}
+	i := x.numbers[0]
+	if x.route == "onions" { // one of a shard's logs
+		return rule(input.Shards[i%shape.Shards][i/shape.Shards].Len), true
+	}
+	return rule(input.Source(i).Len), true
+}
+
+// requestSize is the length of a request for a piece. Between positions it is the
+// hash of the key set.
+func requestSize(x exchange) int {
+	if x.caller.Position != x.server.Position {
+		return sha256.Size
+	}
+	return 0
+}
+
+// checkBodies holds each body's length to its route's rule.
+func (v *view) checkBodies(t *testing.T) {
+	var failures []string
+	fixed := map[string][][2]int{}
+	for _, x := range v.exchanges {
+		asked, got := len(x.request.body), len(x.answer.body)
+		size, isPiece := v.pieceSize(x)
+		var ok bool
+		switch {
+		case x.status != http.StatusOK:
+			ok = got == 0
+		case isPiece:
+			ok = asked == requestSize(x) && (got == size || size < 0)
+		case x.route == "append": // the answer is the log's length
+			ok = asked%onion.Size == 0 && got == 4
+		case x.route == "accepted": // the logs' lengths
+			ok = json.Unmarshal(x.request.body, new([]int)) == nil && got == 0
+		case x.route == "copy":
+			ok = asked%onion.Size == 0 && got == 0
+		case x.route == "board", x.route == "page", x.route == "leaf": // bare boxes, which any reader can count
+			ok = asked == requestSize(x) && got%onion.BoxSize == 0
+		case x.route == "shelf": // round numbers
+			ok = asked == 0 && got%8 == 0
+		case x.route == "news": // a version, a flag and an empty description, since nothing is published
+			ok = onlyPublicFields(x.request.body) && got == 5
+		case x.route == "lookup":
+			ok = got == asked/intake.IDSize*intake.AnswerSize
+		case slices.Contains(jsonRoutes, x.route):
+			ok = onlyPublicFields(x.request.body) && onlyPublicFields(x.answer.body)
+		case slices.Contains(fixedRoutes, x.route):
+			if lengths := [2]int{asked, got}; !slices.Contains(fixed[x.route], lengths) {
+				fixed[x.route] = append(fixed[x.route], lengths)
+			}
+			ok = len(fixed[x.route]) == 1 || x.route == "share" && len(fixed[x.route]) == 2
+		}
+		if !ok {
+			failures = append(failures, fmt.Sprintf("no rule allows %v to ask %v for /%s/%d%v with %d bytes and get %d: %.200q",
+				x.caller, x.server, x.route, x.round, x.numbers, asked, got, x.answer.body))
+		}
+	}
+	report(t, failures, len(v.exchanges))
+}
+
+var jsonField = regexp.MustCompile(`"([^"]*)":`)
+
+func onlyPublicFields(body []byte) bool {
+	for _, field := range jsonField.FindAllSubmatch(body, -1) {
+		if !slices.Contains(publicFields, string(field[1])) {
+			return false
+		}
+	}
+	return len(body) == 0 || json.Valid(body)
+}
+
+// checkWire finds that HTTP and TLS add nothing to what a body's length tells: no
+// compression, no head that varies, and records cut by length alone.
+func (v *view) checkWire(t *testing.T) {
+	kinds := map[string][]message{}
+	for _, x := range v.exchanges {
+		for _, m := range []message{x.request, x.answer} {
+			kind := x.route + " " + m.form
+			kinds[kind] = append(kinds[kind], m)
+		}
+	}
+	var failures []string
+	head := func(m message) int { return m.plaintext() - len(m.body) - m.variable }
+	for kind, all := range kinds {
+		slices.SortFunc(all, func(a, b message) int { return cmp.Compare(a.plaintext(), b.plaintext()) })
+		for k, b := range all[1:] {
+			a := all[k]
+			if head(a) != head(b) || a.records > b.records || a.plaintext() == b.plaintext() && a.records != b.records {
+				failures = append(failures, fmt.Sprintf("%s: a body of %d bytes took %+v on the wire, and one of %d took %+v",
+					kind, len(a.body), a.cost, len(b.body), b.cost))
+			}
+		}
+	}
+	report(t, failures, 2*len(v.exchanges))
+}
+
+// checkRounds compares the played rounds: the same pieces cross the same links,
+// each client's link carries the same, and the batch grows by the law's noise.
+func (v *view) checkRounds(t *testing.T, rounds []played) {
+	var want map[string]int
+	for _, r := range rounds {
+		pieces := map[string]int{} // each once, though a stand-in may fetch it again
+		for _, x := range v.exchanges {
+			if _, isPiece := v.pieceSize(x); isPiece && x.round == r.number && x.status == http.StatusOK && x.route != "onions" && x.route != "kept" {
+				pieces[fmt.Sprint(x.server.Position, x.route, x.numbers)] = x.request.bytes + x.answer.bytes
+			}
+		}
+		if want == nil {
+			want = pieces
+		}
+		if len(pieces) == 0 || !maps.EqualFunc(pieces, want, func(int, int) bool { return true }) {
+			t.Errorf("round %d moved the pieces %v, and the first %v", r.number, pieces, want)
+		}
+		for _, got := range r.visits {
+			if first := rounds[0].visits[0]; got != first {
+				t.Fatalf("a client's link carried %+v in round %d, and another's %+v", got, r.number, first)
+			}
+		}
+		before := r.crowd.size()
+		for p := 1; p < onion.Positions; p++ {
+			after := 0
+			input := v.inputs[stage{r.number, p + 1}]
+			for i := range input.Shards {
+				after += input.Source(i).Len
+			}
+			if added := after - before; added < v.net.Newest().Law.Min() || added > v.net.Newest().Law.Max() {
+				t.Errorf("among %+v position %d added %d onions, which the law %+v cannot draw", r.crowd, p, added, v.net.Newest().Law)
+			}
+			before = after
+		}
+		v.checkBoard(t, r)
+		bytes := 0
+		for _, n := range pieces {
+			bytes += n
+		}
+		t.Logf("round %d, %+v: %d onions reach position 3; %d pieces take %d bytes of TLS, and the ledgers %d",
+			r.number, r.crowd, before, len(pieces), bytes, r.ledger)
+	}
+}
+
+// checkBoard finds that all that grows with knocks is the board, by a box each.
+func (v *view) checkBoard(t *testing.T, r played) {
+	parts, boxes := map[int]bool{}, 0
+	for _, x := range v.exchanges {
+		if x.route == "board" && x.round == r.number && x.status == http.StatusOK && !parts[x.numbers[0]] {
+			parts[x.numbers[0]], boxes = true, boxes+len(x.answer.body)/onion.BoxSize
+		}
+	}
+	if fakes := boxes - r.crowd.knocks; len(parts) != v.net.Newest().Positions[onion.Positions-1].Shards || fakes < 0 || fakes > onion.Positions*v.net.Newest().Law.K {
+		t.Errorf("among %+v the board has %d boxes in %d parts", r.crowd, boxes, len(parts))
+	}
+}
+
+var logAttribute = regexp.MustCompile(`([^ =]+)=("(?:[^"\\]|\\.)*"|[^ ]*)`)
+
+// checkLogs finds that each line holds public attributes only, and that apart
+// from trouble each played round writes the same lines.
+func checkLogs(t *testing.T, c *cluster.Cluster, rounds []played) {
+	lines := map[uint64]map[string]int{}
+	for _, r := range rounds {
+		lines[r.number] = map[string]int{}
+	}
+	var failures []string
+	checks := 0
+	for _, n := range c.Nodes() {
+		_, text, _ := strings.Cut(string(nt.Must(os.ReadFile(n.Log()))), "msg=listening")
+		for _, line := range slices.Collect(strings.Lines(text))[1:] {
+			checks++
+			values := map[string]string{}
+			for _, pair := range logAttribute.FindAllStringSubmatch(line, -1) {
+				values[pair[1]] = strings.Trim(pair[2], `"`)
+			}
+			at, err := time.Parse(time.RFC3339, values["time"])
+			private := slices.ContainsFunc(slices.Collect(maps.Keys(values)), func(key string) bool { return !slices.Contains(publicAttributes, key) })
+			if err != nil || private {
+				failures = append(failures, fmt.Sprintf("%v logs what is not known to be public: %s", n.ID, line))
+			}
+			round, err := strconv.ParseUint(values["round"], 10, 64)
+			if err != nil { // the round that is being mixed
+				round = c.Net.RoundAt(at) - 1
+			}
+			if lines[round] != nil && !slices.Contains(trouble, values["msg"]) {
+				delete(values, "time")
+				delete(values, "round")
+				lines[round][fmt.Sprint(values)]++
+			}
+		}
+	}
+	for _, r := range rounds {
+		if first := rounds[0]; !maps.Equal(lines[r.number], lines[first.number]) {
+			failures = append(failures, fmt.Sprintf("among %+v the nodes log %v, and among %+v %v", r.crowd, lines[r.number], first.crowd, lines[first.number]))
+		}
+	}
+	report(t, failures, checks+len(rounds))
+}

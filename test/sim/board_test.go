@@ -1,0 +1,287 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+// desk reads each round's board through the faults, and again after the repair.
+func (w *world) desk(round uint64) {
+	reader := session.NewReader(w.net, w.dial)
+	for w.ctx.Err() == nil && w.read(w.ctx, reader, round) != nil {
+		sleep.For(w.ctx, time.Second)
+	}
+	w.sleepUntil(lastRound*period + time.Second)
+	ctx, cancel := context.WithTimeout(w.ctx, 8*time.Second)
+	defer cancel()
+	if err := w.read(ctx, reader, round); err != nil {
+		w.do(func() { w.breach("round %d: no board long after the repair: %v", round, err) })
+	}
+}
+
+// read holds a board to the parts that position 3 emitted, and to the outcome.
+func (w *world) read(ctx context.Context, reader *session.Reader, round uint64) error {
+	boxes, err := reader.Read(ctx, round)
+	w.do(func() {
+		var want []byte
+		committed, ended := w.committed(round)
+		for j := 0; committed && j < w.net.At(round).Positions[2].Shards; j++ {
+			want = append(want, w.pieces[fmt.Sprintf("3/board/%d/%d", round, j)]...)
+		}
+		switch {
+		case errors.Is(err, session.ErrExpired) && time.Since(w.net.Deadline(round)) < netconf.BoardsKept:
+			w.breach("round %d: the board expired early", round)
+		case err != nil:
+		case !ended || !bytes.Equal(boxes, want):
+			w.breach("round %d: a reader got %d bytes of board, and not the %d that are logged", round, len(boxes), len(want))
+		default:
+			w.boards[round] = boxes
+		}
+	})
+	return err
+}
+
+// judgeKnock finds a knock on its round's board once if it was in the round, and else not at all.
+func (w *world) judgeKnock(round uint64, u *upload) {
+	want, found := 0, 0
+	if u.outcome != nil && u.outcome.Status == wire.Replied {
+		want = 1
+	}
+	for box := range slices.Chunk(w.boards[round], onion.BoxSize) {
+		if onion.Body(box) == u.body {
+			found++
+		}
+	}
+	if found != want {
+		w.breach("round %d: a knock is on the board %d times, and should be %d", round, found, want)
+	}
+}
+
+// Promise: a board outlasts the ledger's memory of its round, the loss of a disk
+// and then of a machine. After a day it is gone.
+func TestABoardLastsADay(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 4}})
+		workers, reader := w.net.All(1, netconf.Worker), session.NewReader(w.net, w.dial)
+		check := func(when string, round uint64, want error) {
+			if err := w.read(ctx, reader, round); err != want {
+				t.Errorf("%s, round %d: got %v, want %v", when, round, err, want)
+			}
+		}
+		w.knockInBulk(1, 40)
+		check("at once", 1, nil)
+		if len(w.boards[1]) < 40*onion.BoxSize {
+			t.Errorf("the board has %d bytes", len(w.boards[1]))
+		}
+		w.sleepUntil(2*period - time.Second)
+		w.change(func() { w.cuts[&cut{func(from, _ netconf.ID) bool { return from.Position == 2 }}] = true })
+		check("aborted", 2, nil)
+		w.sleepUntil(3*period + time.Second)
+		w.do(func() {
+			if pages := w.filesOf(board.PageFile + "-2-"); len(pages) > 0 {
+				t.Errorf("an aborted round left %v", pages)
+			}
+			clear(w.cuts)
+		})
+
+		w.each(w.stop)
+		w.sleepUntil(23 * time.Hour)
+		w.do(func() { clear(w.nodes[workers[0]].files) })
+		w.wipeGateways()
+		w.each(w.start)
+		time.Sleep(period + period/3)
+		w.change(func() { w.stop(w.nodes[workers[1]]) })
+		check("after a lost disk and a lost machine", 1, nil)
+		check("aborted long ago", 2, nil)
+		if _, err := reader.Read(ctx, 100); err != session.ErrExpired {
+			t.Errorf("a round that never ran: %v", err)
+		}
+
+		// The gateways may have copied the board before the machine was lost.
+		w.wipeGateways()
+		time.Sleep(period + period/3)
+		check("from the one keeper that is left", 1, nil)
+		check("aborted long ago, with a machine down", 2, nil)
+
+		w.each(w.stop)
+		w.sleepUntil(netconf.BoardsKept + 3*period)
+		w.each(w.start)
+		time.Sleep(period / 3)
+		check("after a day", 1, session.ErrExpired)
+		w.do(func() {
+			if copies := append(w.filesOf(board.BoxesFile+"-1-"), w.filesOf(board.IndexFile+"-1-")...); len(copies) > 0 {
+				t.Errorf("the gateways' files %v are left after a day", copies)
+			}
+			if left := append(w.filesOf(board.PageFile+"-1-"), w.filesOf(board.OutcomeFile+"-1-")...); len(left)+len(w.violations) > 0 {
+				t.Errorf("files %v are left after a day; breaches: %v", left, w.violations)
+			}
+		})
+		cancel()
+		w.running.Wait()
+		time.Sleep(3 * period) // the reader's connection, and the losers of races, linger
+	})
+}
+
+// wipeGateways empties every gateway's disk, and restarts those that are running, so
+// that the next reader gets what the workers still have.
+func (w *world) wipeGateways() {
+	w.each(func(n *node) {
+		if n.id.Role != netconf.Gateway {
+			return
+		}
+		running := n.process != nil
+		w.stop(n)
+		clear(n.files)
+		if running {
+			w.start(n)
+		}
+	})
+}
+
+// finish reports any breach, and ends the world.
+func (w *world) finish(t *testing.T, cancel context.CancelFunc) {
+	w.do(func() {
+		if len(w.violations) > 0 {
+			t.Error(w.violations)
+		}
+	})
+	cancel()
+	w.running.Wait()
+	time.Sleep(3 * period) // readers' connections, and the losers of races, linger
+}
+
+func (w *world) filesOf(prefix string) (names []string) {
+	for _, n := range w.nodes {
+		names = slices.AppendSeq(names, maps.Keys(n.files))
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
+}
+
+func (w *world) knockInBulk(round uint64, n int) {
+	ctx, cancel := context.WithDeadline(w.ctx, w.net.Cutoff(round))
+	context.AfterFunc(ctx, cancel)
+	for k := range n {
+		c := session.New(session.Config{Net: w.net, Dial: w.dial, Gateway: k % len(w.net.Newest().Positions[0].Gateways)})
+		w.running.Go(func() { c.Run(ctx) })
+		w.running.Go(func() {
+			if route, err := c.Route(ctx, round); err == nil {
+				var core onion.Core
+				rand.Read(core[copy(core[:], new(route.Board())[:]):])
+				o, _, _ := route.Wrap(&core, rand.Reader)
+				c.Deliver(ctx, round, &o)
+			}
+		})
+	}
+}
+
+// The ledger alone knows of the commit, and the outage lasts longer than any claim.
+func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []string{"workers die", "all die", "replicas die", "all die and a disk is lost"} {
+		bubble.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 4}})
+			workers := w.net.All(1, netconf.Worker)
+			each := func(replicas, others bool, f func(*node)) {
+				w.change(func() {
+					for _, n := range w.nodes {
+						if is := n.id.Role == netconf.Replica && n.id.Position == 1; is && replicas || !is && others {
+							f(n)
+						}
+					}
+				})
+			}
+			read := func(when string) {
+				if err := w.read(ctx, session.NewReader(w.net, w.dial), 1); err != nil {
+					t.Errorf("%s, %s: %v", outage, when, err)
+				}
+			}
+			w.knockInBulk(1, 40)
+			read("before")
+			time.Sleep(time.Second) // so that no copy of the outcome is still being written
+			each(outage != "workers die", outage != "replicas die", w.stop)
+			each(false, true, func(n *node) { delete(n.files, durable.Name(board.OutcomeFile, 1, 0)) })
+			if outage == "all die and a disk is lost" {
+				w.do(func() { clear(w.nodes[workers[0]].files) })
+			}
+			w.sleepUntil((netconf.Retention + 6) * period)
+			w.wipeGateways()
+			each(false, true, w.start)
+			if outage != "workers die" {
+				time.Sleep(period / 2)
+				each(true, false, w.start)
+			}
+			read("at once")
+			time.Sleep(5 * period)
+			w.change(func() { w.stop(w.nodes[workers[1]]) })
+			w.wipeGateways()
+			read("after more commits, and with a machine down")
+			w.finish(t, cancel)
+		})
+	}
+}
+
+// The wiped worker goes through the others' shelves before any of them has heard
+// of the commit, and the ledger then stays out for longer than any claim.
+func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 4}})
+		workers, last := w.net.All(1, netconf.Worker), w.nodes[netconf.ID{Position: 1, Role: netconf.Replica, Index: 2}]
+		w.knockInBulk(1, 40)
+		if err := w.read(ctx, session.NewReader(w.net, w.dial), 1); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Second) // so that no copy of the outcome is still being written
+		var before []string
+		w.change(func() {
+			before = w.filesOf(board.PageFile + "-1-")
+			for _, n := range w.nodes {
+				w.stop(n)
+				delete(n.files, durable.Name(board.OutcomeFile, 1, 0))
+			}
+			clear(w.nodes[workers[0]].files)
+			for _, n := range w.nodes {
+				if n != last { // two replicas tell the time, but cannot rejoin
+					w.start(n)
+				}
+			}
+		})
+		w.sleepUntil((netconf.Retention + 6) * period)
+		w.change(func() { w.start(last) })
+		time.Sleep(5 * period)
+		w.change(func() {
+			if after := w.filesOf(board.PageFile + "-1-"); len(before) != 6 || len(after) != 6 {
+				t.Errorf("the copies were %v, and are %v", before, after)
+			}
+			w.stop(w.nodes[workers[1]])
+		})
+		w.wipeGateways()
+		reading, stop := context.WithTimeout(ctx, period)
+		defer stop()
+		if err := w.read(reading, session.NewReader(w.net, w.dial), 1); err != nil {
+			t.Errorf("with a machine down: %v", err)
+		}
+		w.finish(t, cancel)
+	})
+}

@@ -1,0 +1,203 @@
+package sim
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/worker"
+)
+
+// changeRound is the second edition's first round. The faults strike while it is
+// planned, while its intake is open, and as it runs.
+const changeRound = faultyRounds
+
+// A change is a second edition, with more noise and other shards. Each position
+// gains a machine, and drains a worker.
+type change struct {
+	shards, drained [onion.Positions]int
+	// late hears of it only when its first round has been planned.
+	late   netconf.ID
+	learns time.Duration
+}
+
+// Promise: every other promise holds across a change of edition.
+func TestEditionSchedules(t *testing.T) { testSchedules(t, (*schedules+1)/2, newEditionSchedule) }
+
+func newEditionSchedule(seed uint64) schedule {
+	r := rand.New(rand.NewPCG(seed, 1<<32))
+	// The late node must know by the time that the last round is planned.
+	c := &change{learns: between(r, period/2, lastRound*period-period*5/2-time.Second)}
+	s := schedule{seed: seed, mild: r.IntN(2) == 0, change: c}
+	lateAt := 1 + r.IntN(onion.Positions)
+	for i := range onion.Positions {
+		old := 3 + r.IntN(2)
+		s.machines[i], s.shards[i] = old+1, old
+		c.drained[i], c.shards[i] = r.IntN(old), pick(r, []int{2, old + 1})
+		if i+1 == lateAt {
+			// A late replica may cost a round, by planning it under the old edition.
+			ids := slices.DeleteFunc(machine(i+1, r.IntN(old)), func(id netconf.ID) bool { return s.mild && id.Role == netconf.Replica })
+			c.late = pick(r, ids)
+		}
+		if !s.mild {
+			s.addWild(r, i+1)
+		} else if i+1 != lateAt { // there, to be late is the one failure
+			s.addMild(r, i+1)
+		}
+		s.machines[i] = old
+	}
+	slices.SortFunc(s.faults, func(a, b fault) int { return int(a.at - b.at) })
+	return s
+}
+
+// publish has all three sign the next edition, and starts the nodes that it adds.
+// The clients and the judge know of it at once; the nodes, when they are told.
+func (w *world) publish(from uint64, edit func(*netconf.Description)) {
+	d := w.net.Newest().Next(from, time.Now())
+	edit(&d)
+	for _, a := range w.founders.Authorities {
+		d.Signatures = append(d.Signatures, a.Sign(d))
+	}
+	nt.Must(w.net.Adopt(nt.Must(d.Marshal())))
+	w.change(w.addNodes)
+}
+
+func (w *world) inform(n *node) { nt.Must(n.net.Adopt(w.net.Text())) }
+
+func (w *world) changeEdition(c *change) {
+	w.publish(changeRound, func(d *netconf.Description) {
+		d.Noise *= 2
+		for i := range d.Positions {
+			p := &d.Positions[i]
+			p.Shards, p.Workers[c.drained[i]].Drained = c.shards[i], true
+			p.Workers = append(p.Workers, netconf.Node{Address: "added:1"})
+		}
+		d.Positions[0].Gateways = append(d.Positions[0].Gateways, netconf.Node{Address: "added:2"})
+	})
+	w.do(func() {
+		for _, n := range w.nodes {
+			at := w.upTo(period / 3)
+			if n.id == c.late {
+				at = c.learns
+			}
+			w.running.Go(func() {
+				w.sleepUntil(at)
+				w.inform(n)
+			})
+		}
+	})
+}
+
+// judgeEmitter checks that a worker which lacks a round's edition stays out of it.
+func (w *world) judgeEmitter(from netconf.ID, round uint64, path string) {
+	if from.Role == netconf.Worker && w.nodes[from].net.At(round).Digest != w.net.At(round).Digest {
+		w.breach("%v emitted %s without the round's edition", from, path)
+	}
+}
+
+// judgeDuties checks that a record gives work only to the workers of its round's edition.
+func (w *world) judgeDuties(k key, value []byte) {
+	var pairs [][2]int
+	perShard := 1
+	switch k.kind {
+	case string(record.Intake):
+		perShard = netconf.LogsPerShard
+		for _, h := range nt.Must(record.Intake.Decode(value)).Logs {
+			pairs = append(pairs, [2]int{h[0].Worker, h[1].Worker})
+		}
+	case string(record.Outcome):
+		pairs = nt.Must(record.Outcome.Decode(value)).Keepers
+	}
+	edition := w.net.At(k.round)
+	if pairs != nil && len(pairs) != perShard*edition.Positions[0].Shards {
+		w.breach("round %d: the %s record has %d shards", k.round, k.kind, len(pairs))
+	}
+	for _, pair := range pairs {
+		for _, id := range record.Workers(pair[:]...) {
+			if !slices.Contains(edition.Serving(1, netconf.Worker), id) {
+				w.breach("round %d: the %s record names %v, which does not serve", k.round, k.kind, id)
+			}
+		}
+	}
+}
+
+// Promise: a board outlives its edition. A drained worker serves its copies until
+// they expire and then says so; a new machine in a vacant place takes over that
+// place's copies.
+func TestBoardsOutliveTheirEdition(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{4, 3, 3}, shards: [3]int{4, 2, 4}})
+		ids := w.net.All(1, netconf.Worker)
+		drained, removed, third := w.nodes[ids[0]], w.nodes[ids[1]], w.nodes[ids[2]]
+		state := func(when string, n *node, caughtUp, needed bool) {
+			var k *worker.Worker
+			w.do(func() { k = n.process.handler.(*worker.Worker) })
+			if k.CaughtUp() != caughtUp || k.Needed() != needed {
+				t.Errorf("%s: %v is caught up: %v, needed: %v", when, n.id, k.CaughtUp(), k.Needed())
+			}
+		}
+		read := func(when string, rounds ...uint64) {
+			w.wipeGateways()
+			for _, round := range rounds {
+				if err := w.read(ctx, session.NewReader(w.net, w.dial), round); err != nil || len(w.boards[round]) < 10*onion.BoxSize {
+					t.Errorf("%s, round %d: %d bytes, %v", when, round, len(w.boards[round]), err)
+				}
+			}
+		}
+		w.publish(3, func(d *netconf.Description) {
+			d.Positions[0].Shards, d.Positions[0].Workers[0].Drained, d.Positions[0].Workers[1] = 2, true, netconf.Node{}
+			d.Positions[1].Workers[0].Drained = true
+		})
+		w.each(w.inform)
+		next := w.nodes[netconf.ID{Position: 2, Role: netconf.Worker}]
+		state("before its last round", next, true, true)
+		for round := uint64(1); round <= 3; round++ {
+			w.knockInBulk(round, 10)
+			w.sleepUntil(time.Duration(round)*period + time.Second)
+		}
+		state("after its last round", next, true, false)
+		w.change(func() { w.stop(removed) })
+		read("with one keeper drained and the other removed", 1, 2, 3)
+
+		// As a flood would, push out a page whose other keeper is gone for good.
+		w.do(func() { delete(drained.files, durable.Name(board.PageFile, 2, 0)) })
+		w.wipeGateways()
+		if _, err := session.NewReader(w.net, w.dial).Read(ctx, 2); err != session.ErrExpired {
+			t.Errorf("a board with a page that nobody has: %v", err)
+		}
+
+		w.change(func() {
+			w.stop(third)
+			delete(w.nodes, removed.id)
+		})
+		w.publish(8, func(d *netconf.Description) { d.Positions[0].Workers[1].Address = "new:1" })
+		w.each(w.inform)
+		time.Sleep(period / 3)
+		state("while the other keeper is down", w.nodes[removed.id], false, true)
+		w.change(func() { w.start(third) })
+		time.Sleep(period / 3)
+		state("when it is back", w.nodes[removed.id], true, true)
+		state("with boards left", drained, true, true)
+		w.change(func() { w.stop(drained) })
+		read("from the new machine", 1)
+
+		w.each(w.stop)
+		w.sleepUntil(netconf.BoardsKept + 3*period)
+		w.each(w.start)
+		time.Sleep(period)
+		state("after a day", drained, true, false)
+		w.finish(t, cancel)
+	})
+}

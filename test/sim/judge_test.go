@@ -1,0 +1,317 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
+)
+
+// A judge is what the checks remember.
+type judge struct {
+	violations []string
+	pieces     map[string][]byte              // by position and path
+	holders    map[string]map[netconf.ID]bool // who has synced a file or an onion, ever
+	uploads    map[[2]int]*upload             // by round and client
+	boards     map[uint64][]byte              // as read
+}
+
+// An upload is what one client sent in one round, and was told.
+type upload struct {
+	onion   onion.Onion
+	keys    onion.ReplyKeys
+	body    onion.Body
+	mailbox int
+	sent    time.Time
+
+	accepted, refused bool
+	outcome           *wire.Outcome
+	told              time.Time
+}
+
+func newJudge() judge {
+	return judge{pieces: map[string][]byte{}, holders: map[string]map[netconf.ID]bool{}, uploads: map[[2]int]*upload{}, boards: map[uint64][]byte{}}
+}
+
+func (w *world) breach(format string, args ...any) {
+	w.violations = append(w.violations, fmt.Sprintf(format, args...))
+	w.tell("VIOLATION: "+format, args...)
+}
+
+func (w *world) value(position int, round uint64, kind string) []byte {
+	return w.ledgers[position-1].values[key{round, kind}]
+}
+
+// emitted checks that a piece has one version, and follows the record that guards it.
+func (w *world) emitted(from netconf.ID, path string, body []byte) {
+	parts := strings.Split(path, "/")
+	guards, isPiece := map[string][]string{
+		"offer": {"plan"}, "signature": {"keys"}, "cell": {"plan", "keys", "input"}, "output": {"input"}, "back": {"input"}, "board": {"input"},
+		"reply": {"input", "replies"}, "table": {"input", "replies"},
+	}[parts[1]]
+	if !isPiece {
+		return
+	}
+	round, _ := strconv.ParseUint(parts[2], 10, 64)
+	w.judgeEmitter(from, round, path)
+	for _, kind := range guards {
+		if w.value(from.Position, round, kind) == nil && (kind != "replies" || from.Position < onion.Positions) {
+			w.breach("%v emitted %s before the %s record", from, path, kind)
+		}
+	}
+	name := fmt.Sprint(from.Position, path)
+	if first, seen := w.pieces[name]; seen && !bytes.Equal(first, body) {
+		w.breach("%v emitted a second version of %s", from, path)
+	}
+	w.pieces[name] = bytes.Clone(body)
+}
+
+func (w *world) synced(by netconf.ID, name string, data []byte) {
+	held := []string{name}
+	if strings.HasPrefix(name, "intake") {
+		for o := range slices.Chunk(data, onion.Size) {
+			held = append(held, string(o))
+		}
+	}
+	for _, what := range held {
+		if w.holders[what] == nil {
+			w.holders[what] = map[netconf.ID]bool{}
+		}
+		w.holders[what][by] = true
+	}
+	delete(w.nodes[by].wiped, name)
+}
+
+// logged checks that what a record names was synced on two machines first.
+func (w *world) logged(position int, k key, value []byte) {
+	w.tell("position %d logged %s %d", position, k.kind, k.round)
+	w.judgeDuties(k, value)
+	switch k.kind {
+	case string(record.Plan):
+		if plan, _ := record.Plan.Decode(value); len(w.holders[durable.Name("share", k.round, plan.Secret)]) < 2 {
+			w.breach("position %d planned round %d before two shares were synced", position, k.round)
+		}
+	case string(record.Input):
+		if time.Now().Before(w.net.Deadline(k.round)) {
+			w.breach("position %d closed round %d early", position, k.round)
+		}
+	case string(record.Outcome):
+		ended, _ := record.Outcome.Decode(value)
+		if !ended.Committed && time.Now().Before(w.net.Cutoff(k.round).Add(-10*time.Millisecond)) {
+			w.breach("round %d aborted early", k.round)
+		}
+		for i, keepers := range ended.Keepers {
+			held, ids := w.holders[durable.Name("replies", k.round, i)], record.Workers(keepers[:]...)
+			if ids[0] == ids[1] || !held[ids[0]] || !held[ids[1]] {
+				w.breach("round %d committed before two machines had synced shard %d", k.round, i)
+			}
+			if held = w.holders[durable.Name("page", k.round, i)]; !held[ids[0]] || !held[ids[1]] {
+				w.breach("round %d committed before two machines had synced page %d", k.round, i)
+			}
+		}
+	}
+}
+
+func (w *world) committed(round uint64) (committed, ended bool) {
+	outcome, err := record.Outcome.Decode(w.value(1, round, string(record.Outcome)))
+	return outcome.Committed, err == nil
+}
+
+// heard checks a frame as a client gets it.
+func (w *world) heard(client int, f wire.Frame) {
+	switch f := f.(type) {
+	case wire.Accepted:
+		u := w.uploads[[2]int{int(f.Round), client}]
+		if u.accepted = true; len(w.holders[string(u.onion[:])]) < 2 {
+			w.breach("round %d: client %d was accepted before two machines had synced", f.Round, client)
+		}
+	case wire.Outcome:
+		u := w.uploads[[2]int{int(f.Round), client}]
+		if committed, ended := w.committed(f.Round); !ended || committed == (f.Status == wire.Aborted) || f.Status == wire.Expired {
+			w.breach("round %d: client %d was told %v, which is not what is logged", f.Round, client, f.Status)
+		}
+		if u.outcome == nil {
+			u.outcome, u.told = &f, time.Now()
+		} else if *u.outcome != f {
+			w.breach("round %d: client %d was told two things", f.Round, client)
+		}
+	}
+}
+
+// caughtUp checks, soon after the last repair, that every copy is back: a share
+// of each open round on each replica, and each table and page on both its keepers.
+func (w *world) caughtUp(inMemory map[key]bool) {
+	want := func(id netconf.ID, name string) {
+		if w.nodes[id].files[name] == nil {
+			w.breach("%v has not caught up on %s", id, name)
+		}
+	}
+	for round := uint64(1); round <= lastRound; round++ {
+		ended, _ := record.Outcome.Decode(w.value(1, round, string(record.Outcome)))
+		for i, keepers := range ended.Keepers {
+			for _, id := range record.Workers(keepers[:]...) {
+				want(id, durable.Name("replies", round, i))
+				want(id, durable.Name("page", round, i))
+			}
+		}
+		for p := 1; p <= onion.Positions && time.Now().Before(w.net.Deadline(round)); p++ {
+			if plan, err := record.Plan.Decode(w.value(p, round, string(record.Plan))); err == nil {
+				name := durable.Name("share", round, plan.Secret)
+				for _, id := range w.net.All(p, netconf.Replica) {
+					if inMemory[key{round, fmt.Sprint(p)}] || !w.beyondRepair(name) {
+						want(id, name)
+					}
+				}
+			}
+		}
+	}
+}
+
+// secretsInMemory asks every replica for the open rounds' secrets. The keys are
+// rounds and positions.
+func (w *world) secretsInMemory() map[key]bool {
+	found, open := map[key]bool{}, w.net.RoundAt(time.Now())
+	for id, n := range w.nodes {
+		var p *process
+		w.do(func() { p = n.process })
+		for round := open; round <= lastRound && id.Role == netconf.Replica && p != nil; round++ {
+			ctx, cancel := context.WithTimeout(w.ctx, time.Millisecond)
+			if rpctest.Call(ctx, p.handler, id, fmt.Sprint("/secret/", round), nil) != nil {
+				found[key{round, fmt.Sprint(id.Position)}] = true
+			}
+			cancel()
+		}
+	}
+	return found
+}
+
+// beyondRepair reports whether a secret was only ever synced on two disks, and a
+// fault took it from one of those. One share must say nothing, so it can come back
+// only from a replica's memory.
+func (w *world) beyondRepair(share string) bool {
+	left, wiped, other := 0, 0, 0
+	for id := range w.holders[share] {
+		switch n := w.nodes[id]; {
+		case n.files[share] != nil:
+			left++
+		case n.wiped[share]:
+			wiped++
+		case n.confirmed[share]:
+			other++
+		}
+	}
+	return left == 1 && wiped == 1 && other == 0
+}
+
+// reclaim asks again for every outcome that has been told, just as nodes come
+// back and before they can have caught up. It runs beside the first gateway.
+func (w *world) reclaim() {
+	id := netconf.ID{Position: 1, Role: netconf.Gateway}
+	ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
+	r := relay.New(w.net, rpc.NewClient(&process{node: w.nodes[id], w: w, ctx: ctx}))
+	claims, clients := map[uint64][]wire.Claim{}, map[uint64][]int{}
+	for at, u := range w.uploads {
+		if round := uint64(at[0]); u.outcome != nil {
+			claims[round] = append(claims[round], wire.Claim{ID: u.onion.ID(), Shard: wire.NoShard})
+			clients[round] = append(clients[round], at[1])
+		}
+	}
+	for round := range claims {
+		w.running.Go(func() {
+			r.Outcomes(ctx, round, claims[round], func(i int, o wire.Outcome) { w.do(func() { w.heard(clients[round][i], o) }) })
+		})
+	}
+	context.AfterFunc(ctx, cancel)
+}
+
+// verdict makes the checks that need the whole run.
+func (w *world) verdict(s schedule) {
+	// Schedules keep to the fault model, so this would be a false alarm that costs a round.
+	if slices.ContainsFunc(w.story, func(line string) bool { return strings.Contains(line, "disks were rolled back") }) {
+		w.breach("a replica reported a rollback of two disks")
+	}
+	for at, u := range w.uploads {
+		w.judgeUpload(s, at[0], at[1], u)
+		if at[1] == knocker {
+			w.judgeKnock(uint64(at[0]), u)
+		}
+	}
+	for round := uint64(1); round <= lastRound; round++ {
+		if committed, _ := w.committed(round); !committed && (s.mild || round == lastRound) {
+			w.breach("round %d did not commit", round)
+		}
+		for p := 1; p < onion.Positions; p++ {
+			w.judgeNoise(p, round)
+		}
+	}
+	for _, n := range w.nodes {
+		for name := range maps.Keys(n.files) {
+			var round uint64
+			if _, err := fmt.Sscanf(name, "share-%d-", &round); err == nil && round < lastRound {
+				w.breach("%v still has %s", n.id, name)
+			}
+		}
+	}
+}
+
+// judgeNoise checks each whole output that was seen, in aborted rounds too.
+func (w *world) judgeNoise(position int, round uint64) {
+	total := 0
+	for j := range w.net.At(round).Positions[position].Shards {
+		piece, seen := w.pieces[fmt.Sprintf("%d/output/%d/%d", position, round, j)]
+		if !seen {
+			return
+		}
+		total += len(piece) / onion.SizeAt(position+1)
+	}
+	if total < position*w.net.At(round).Law.Min() {
+		w.breach("round %d: only %d onions left position %d", round, total, position)
+	}
+}
+
+func (w *world) judgeUpload(s schedule, round, client int, u *upload) {
+	breach := func(what string) { w.breach("round %d: client %d %s", round, client, what) }
+	deadline, replied := w.net.Deadline(uint64(round)), u.outcome != nil && u.outcome.Status == wire.Replied
+	switch {
+	case u.outcome == nil && (u.accepted || !u.refused):
+		breach("never learnt its outcome")
+	case u.accepted && u.outcome.Status == wire.NotIncluded:
+		breach("was accepted, and left out")
+	case u.refused && replied:
+		breach("was refused, and included")
+	case u.sent.After(deadline) && (u.accepted || replied):
+		breach("was late, and taken")
+	case round == lastRound && u.sent.Before(deadline.Add(-time.Second)) && !replied:
+		breach("was not served two periods after the repair")
+	case s.mild && u.accepted && u.told.Sub(deadline) > 15*time.Second:
+		breach(fmt.Sprint("waited ", u.told.Sub(deadline)))
+	}
+	if !replied {
+		return
+	}
+	var others []onion.Body
+	for at, v := range w.uploads {
+		if at[0] == round && v != u && v.mailbox == u.mailbox && v.outcome != nil && v.outcome.Status == wire.Replied {
+			others = append(others, v.body)
+		}
+	}
+	if len(others) != 1 {
+		others = []onion.Body{{}}
+	}
+	if got, ok := u.keys.Open(u.outcome.Reply); !ok || got != others[0] {
+		breach("got the wrong reply")
+	}
+}

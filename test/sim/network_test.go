@@ -1,0 +1,214 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+var errReset = errors.New("connection reset")
+
+// open reports whether bytes pass now.
+func (w *world) open(from, to netconf.ID) bool {
+	for _, id := range []netconf.ID{from, to} {
+		if n := w.nodes[id]; n != nil && n.paused > 0 && n.process != nil {
+			return false
+		}
+	}
+	for c := range w.cuts {
+		if c.blocks(from, to) {
+			return false
+		}
+	}
+	return true
+}
+
+// travel takes bytes over a link. As in TCP, a cut delays them and loses none.
+func (w *world) travel(ctx context.Context, from, to netconf.ID) error {
+	var delay time.Duration
+	err := w.await(ctx, func() bool {
+		if delay = w.upTo(2 * time.Millisecond); from.Position != to.Position {
+			delay += 40 * time.Millisecond
+		}
+		return w.open(from, to)
+	})
+	if err == nil {
+		sleep.For(ctx, delay)
+	}
+	return ctx.Err()
+}
+
+// RoundTrip makes a process an http.RoundTripper. A request that has a body is
+// delivered even if its caller has given up or died meanwhile, as one that
+// waited in a socket would be.
+func (p *process) RoundTrip(req *http.Request) (*http.Response, error) {
+	w := p.w
+	to, _ := netconf.ParseID(req.Host)
+	if err := w.await(req.Context(), func() bool { return p.paused == 0 }); err != nil || p.ctx.Err() != nil {
+		return nil, errReset
+	}
+	if _, listed := p.net.Node(to); !listed {
+		return nil, errReset // it has no address for that node
+	}
+	sending := req.Context()
+	if req.ContentLength > 0 {
+		sending = w.ctx
+	}
+	answered := make(chan *response, 1)
+	w.running.Go(func() {
+		var r *response
+		if w.travel(sending, p.id, to) == nil {
+			r = w.serve(req, p.id, to)
+		}
+		if w.travel(req.Context(), to, p.id) == nil {
+			answered <- r
+		}
+	})
+	select {
+	case r := <-answered:
+		if r == nil {
+			return nil, errReset
+		}
+		return &http.Response{StatusCode: r.status, ContentLength: int64(r.Len()), Body: io.NopCloser(r)}, nil
+	case <-req.Context().Done():
+		return nil, req.Context().Err()
+	}
+}
+
+// serve returns nil if the server is down, or dies before it answers.
+func (w *world) serve(req *http.Request, from, to netconf.ID) *response {
+	var server *process
+	w.do(func() { server = w.nodes[to].process })
+	if server == nil {
+		return nil
+	}
+	if _, listed := server.net.Node(from); !listed {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(rpc.WithCaller(server.ctx, from))
+	defer cancel()
+	defer context.AfterFunc(req.Context(), cancel)()
+	r := &response{status: http.StatusOK, beat: func() {
+		var open bool
+		if w.do(func() { open = w.open(to, from) }); open && ctx.Err() == nil {
+			httptrace.ContextClientTrace(req.Context()).Got1xxResponse(http.StatusProcessing, nil)
+		}
+	}}
+	server.handler.ServeHTTP(r, req.WithContext(ctx))
+	// A piece takes time to compute, and the server beats meanwhile.
+	route := strings.Split(req.URL.Path, "/")[1]
+	if from.Role == netconf.Gateway && (route == "leaf" || route == "ended") {
+		w.do(func() { w.boardCalls++ })
+	}
+	for range map[string]int{"cell": 8, "output": 2, "board": 2, "back": 2, "reply": 2, "table": 2}[route] {
+		server.work(30 * time.Millisecond)
+		r.beat()
+	}
+	if server.ctx.Err() != nil {
+		return nil
+	}
+	if r.status == http.StatusOK {
+		w.do(func() { w.emitted(to, req.URL.Path, r.Bytes()) })
+	}
+	return r
+}
+
+type response struct {
+	bytes.Buffer
+	status int
+	beat   func()
+}
+
+func (r *response) Header() http.Header { return http.Header{} }
+
+func (r *response) WriteHeader(status int) {
+	if status == http.StatusProcessing {
+		r.beat()
+	} else {
+		r.status = status
+	}
+}
+
+// dial connects a client. Like a TLS handshake, it needs an answer.
+func (w *world) dial(ctx context.Context, gateway int) (net.Conn, error) {
+	id := netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway}
+	if err := errors.Join(w.travel(ctx, netconf.ID{}, id), w.travel(ctx, id, netconf.ID{})); err != nil {
+		return nil, err
+	}
+	var p *process
+	if w.do(func() { p = w.nodes[id].process }); p == nil {
+		return nil, errReset
+	}
+	client, near := net.Pipe()
+	server, far := net.Pipe()
+	context.AfterFunc(p.ctx, func() { server.Close() })
+	w.pump(near, far, netconf.ID{}, id)
+	w.pump(far, near, id, netconf.ID{})
+	p.clients <- server
+	return client, nil
+}
+
+// pump carries one direction of a connection, its end included.
+func (w *world) pump(src, dst net.Conn, from, to netconf.ID) {
+	queue := make(chan []byte, 1024)
+	w.running.Go(func() {
+		defer close(queue)
+		for {
+			buf := make([]byte, 2048)
+			n, err := src.Read(buf)
+			if err != nil {
+				return
+			}
+			queue <- buf[:n]
+		}
+	})
+	w.running.Go(func() {
+		defer dst.Close()
+		for chunk := range queue {
+			if w.travel(w.ctx, from, to) == nil {
+				dst.Write(chunk)
+			}
+		}
+		w.travel(w.ctx, from, to)
+	})
+}
+
+type listenerOf struct{ *process }
+
+func (l listenerOf) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.clients:
+		return c, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (listenerOf) Close() error   { return nil }
+func (listenerOf) Addr() net.Addr { return nil }
+
+// serveSelf takes a worker's calls to itself. They cross no link, but cost the same
+// time and meet the same judge.
+func (p *process) serveSelf(out http.ResponseWriter, req *http.Request) {
+	var r *response
+	if p.w.await(req.Context(), func() bool { return p.paused == 0 }) == nil && p.ctx.Err() == nil {
+		noBeats := &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error { return nil }}
+		r = p.w.serve(req.WithContext(httptrace.WithClientTrace(req.Context(), noBeats)), p.id, p.id)
+	}
+	if r == nil {
+		r = &response{status: http.StatusServiceUnavailable}
+	}
+	out.WriteHeader(r.status)
+	out.Write(r.Bytes())
+}

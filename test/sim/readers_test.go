@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+// Promise: readers cause no call to a worker, and cannot keep a desk from its board.
+// The hostile ones ask again and again for the empty leaf behind the last page.
+// e2e has a test of this name with real processes, and with other attacks.
+func TestHostileReadersCannotStarveADesk(t *testing.T) {
+	t.Parallel()
+	const pages, readersEach = 60, 400
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{pages, 2, 2}, gateways: gatewayLimits{connections: 1000}})
+		gateways := len(w.net.All(1, netconf.Gateway))
+		w.knockInBulk(1, 10)
+		w.sleepUntil(period + period/3)
+
+		attack, stopAttack := context.WithCancel(ctx)
+		for i := range gateways * readersEach {
+			w.running.Go(func() {
+				w.fetchForever(attack, i%gateways, wire.Fetch{Round: 1, Page: pages - 1, Box: board.LeafBoxes})
+			})
+		}
+		time.Sleep(time.Second)
+
+		reading, stop := context.WithTimeout(ctx, period/3)
+		defer stop()
+		if err := w.read(reading, session.NewReader(w.net, w.dial), 1); err != nil {
+			t.Errorf("a desk did not get its board: %v", err)
+		}
+		stopAttack()
+
+		w.do(func() {
+			if w.boardCalls != gateways*pages {
+				t.Errorf("the gateways called workers %d times; want %d, once for each page", w.boardCalls, gateways*pages)
+			}
+		})
+		w.finish(t, cancel)
+	})
+}
+
+func (w *world) fetchForever(ctx context.Context, gateway int, f wire.Fetch) {
+	for sleep.For(ctx, 100*time.Millisecond) {
+		conn, err := w.dial(ctx, gateway)
+		if err != nil {
+			continue
+		}
+
+		release := context.AfterFunc(ctx, func() { conn.Close() })
+		for _, err = conn.Write(wire.Append(nil, f)); err == nil; {
+			var answer wire.Frame
+			answer, err = wire.Read(conn)
+			if _, ok := answer.(wire.Leaf); ok {
+				_, err = conn.Write(wire.Append(nil, f))
+			}
+		}
+		release()
+		conn.Close()
+	}
+}
+
+// Promise: a gateway with an empty or old disk never calls a board expired or absent,
+// even while it cannot reach the workers. It then fetches what it lacks.
+func TestAGatewayCatchesUpOnBoards(t *testing.T) {
+	t.Parallel()
+	const pages, rounds = 3, 4
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{pages, 2, 2}})
+		g := w.nodes[netconf.ID{Position: 1, Role: netconf.Gateway}]
+		onlyThere := func(ctx context.Context, _ int) (net.Conn, error) { return w.dial(ctx, g.id.Index) }
+
+		var old map[string][]byte
+		w.knockInBulk(1, 10)
+		w.sleepUntil(period + period/3)
+		w.do(func() { old = maps.Clone(g.files) })
+		w.knockInBulk(2, 10)
+		w.sleepUntil(rounds*period + period/6)
+
+		for _, files := range []map[string][]byte{old, {}} {
+			w.change(func() {
+				w.stop(g)
+				g.files = files
+				w.cuts[&cut{func(from, to netconf.ID) bool { return from == g.id && to.Role == netconf.Worker }}] = true
+				w.start(g)
+			})
+			cutOff, stop := context.WithTimeout(ctx, period/4)
+			if err := w.read(cutOff, session.NewReader(w.net, onlyThere), 2); err == nil || errors.Is(err, session.ErrExpired) {
+				t.Errorf("a gateway that cannot have the board answered: %v", err)
+			}
+			stop()
+
+			w.change(func() { clear(w.cuts) })
+			for round := uint64(1); round <= rounds; round++ {
+				if err := w.read(ctx, session.NewReader(w.net, onlyThere), round); err != nil {
+					t.Errorf("round %d: %v", round, err)
+				}
+			}
+		}
+
+		w.sleepUntil((rounds+2)*period + period/3)
+		w.change(func() {
+			w.stop(g)
+			w.boardCalls = 0
+			w.start(g)
+		})
+		time.Sleep(period / 3)
+		w.do(func() {
+			if w.boardCalls > 0 {
+				t.Errorf("a gateway that had every board made %d calls after a restart", w.boardCalls)
+			}
+		})
+		w.finish(t, cancel)
+	})
+}
+
+// Promise: when boards outgrow a gateway's room, the gateways share them out, and a
+// desk finds the one that it wants.
+func TestGatewaysShareBoardsThatOutgrowOne(t *testing.T) {
+	t.Parallel()
+	// A board here takes a little over 8 KiB, so a gateway has room for 11.
+	const rounds, room = 20, 100 << 10
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{8, 3, 3}, shards: [3]int{2, 2, 2}, gateways: gatewayLimits{boardRoom: room}})
+		w.sleepUntil(rounds*period + period/3)
+
+		w.do(func() {
+			if copies := w.filesOf(board.BoxesFile + "-1-"); len(copies) != 2 {
+				t.Errorf("the oldest board has %d copies on gateways; want 2", len(copies))
+			}
+		})
+		reader := session.NewReader(w.net, w.dial)
+		for round := uint64(1); round <= rounds; round++ {
+			if err := w.read(ctx, reader, round); err != nil {
+				t.Errorf("round %d: %v", round, err)
+			}
+		}
+		w.finish(t, cancel)
+	})
+}

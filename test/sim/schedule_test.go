@@ -1,0 +1,235 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+// Faults strike in the first rounds. All is repaired by the time that the last
+// round's intake opens, less one period.
+const (
+	faultyRounds = 3
+	lastRound    = faultyRounds + 3
+	repaired     = (faultyRounds + 1) * period
+)
+
+// A schedule is all that a seed decides.
+type schedule struct {
+	gateways gatewayLimits
+
+	seed uint64
+	// mild schedules fail one machine of a position at a time. Every round must
+	// then commit, and in time.
+	mild             bool
+	machines, shards [onion.Positions]int
+	faults           []fault
+	change           *change // nil if there is one edition
+}
+
+type fault struct {
+	what      string
+	who       []netconf.ID
+	at, until time.Duration // from genesis
+	disk      string        // what a killed node comes back with
+}
+
+func (s schedule) String() string {
+	lines := []string{fmt.Sprintf("seed %d, mild %v, machines %v, shards %v", s.seed, s.mild, s.machines, s.shards)}
+	if s.change != nil {
+		lines = append(lines, fmt.Sprintf("change %v", *s.change))
+	}
+	for _, f := range s.faults {
+		lines = append(lines, fmt.Sprintf("%8.3f to %7.3f %s %v %s", f.at.Seconds(), f.until.Seconds(), f.what, f.who, f.disk))
+	}
+	return strings.Join(lines, "\n")
+}
+
+var (
+	deaths = []string{"kill", "kill", "power loss", "crash in a write"}
+	ills   = []string{"pause", "slow", "mute", "deaf", "isolate", "flaky writes", "full disk", "fast clock", "slow clock"}
+)
+
+func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }
+
+func between(r *rand.Rand, from, to time.Duration) time.Duration {
+	return from + time.Duration(r.Int64N(int64(to-from)))
+}
+
+// moment is a time in a round's period, most often one at which a lot happens.
+func moment(r *rand.Rand, round int) time.Duration {
+	const ms = time.Millisecond
+	return time.Duration(round)*period + pick(r, []time.Duration{
+		between(r, -period/2, period/6), between(r, -period/2, -period/2+200*ms), between(r, -period/6, -period/6+100*ms),
+		between(r, -300*ms, 150*ms), between(r, 0, 1500*ms), between(r, 0, 1500*ms), between(r, 0, 4000*ms),
+	})
+}
+
+func machine(position, k int) []netconf.ID {
+	ids := []netconf.ID{{Position: position, Role: netconf.Worker, Index: k}}
+	if k < netconf.Replicas {
+		ids = append(ids, netconf.ID{Position: position, Role: netconf.Replica, Index: k})
+	}
+	if position == 1 {
+		ids = append(ids, netconf.ID{Position: 1, Role: netconf.Gateway, Index: k})
+	}
+	return ids
+}
+
+func newSchedule(seed uint64) schedule {
+	r := rand.New(rand.NewPCG(seed, 0))
+	s := schedule{seed: seed, mild: r.IntN(2) == 0}
+	for i := range onion.Positions {
+		s.machines[i] = 3 + r.IntN(2)
+		if s.shards[i] = s.machines[i]; s.mild {
+			s.addMild(r, i+1)
+		} else {
+			s.shards[i] = 1 + r.IntN(4)
+			s.addWild(r, i+1)
+		}
+	}
+	slices.SortFunc(s.faults, func(a, b fault) int { return int(a.at - b.at) })
+	return s
+}
+
+func newFault(r *rand.Rand, who []netconf.ID, at, until time.Duration) fault {
+	f := fault{what: pick(r, slices.Concat(deaths, ills)), who: who, at: at, until: min(until, repaired)}
+	if slices.Contains(deaths, f.what) {
+		f.disk = pick(r, []string{"kept", "empty", "old"})
+	}
+	return f
+}
+
+// addMild fails a machine each round, and gives each five seconds to catch up
+// before the next.
+func (s *schedule) addMild(r *rand.Rand, position int) {
+	free := time.Second
+	for round := 1; round <= faultyRounds; round++ {
+		if at := moment(r, round); at > free {
+			lasts := pick(r, []time.Duration{between(r, 0, 2*time.Second), between(r, 0, period/2), period})
+			f := newFault(r, machine(position, r.IntN(s.machines[position-1])), at, at+lasts)
+			s.faults, free = append(s.faults, f), f.until+5*time.Second
+		}
+	}
+}
+
+// addWild fails anything at any time. It keeps to the fault model only in that
+// one machine of the position forgets, and one has a wrong clock.
+func (s *schedule) addWild(r *rand.Rand, position int) {
+	machines := s.machines[position-1]
+	odd := machine(position, r.IntN(machines))
+	for range r.IntN(5) {
+		var who []netconf.ID
+		for _, k := range r.Perm(machines)[:pick(r, []int{1, 1, 2, machines})] {
+			who = append(who, machine(position, k)...)
+		}
+		if r.IntN(4) == 0 {
+			who = []netconf.ID{pick(r, who)}
+		}
+		at := moment(r, 1+r.IntN(faultyRounds))
+		f := newFault(r, who, at, at+between(r, 0, pick(r, []time.Duration{time.Second, period / 2, 2 * period})))
+		switch {
+		case strings.HasSuffix(f.what, "clock"):
+			f.who = odd
+		case f.disk == "empty" || f.disk == "old":
+			forgets := f
+			forgets.who, f.disk = odd, "kept"
+			s.faults = append(s.faults, forgets)
+		}
+		s.faults = append(s.faults, f)
+	}
+}
+
+func (w *world) sleepUntil(at time.Duration) { sleep.For(w.ctx, time.Until(w.net.Genesis.Add(at))) }
+
+// inflict plays one fault, and its repair.
+func (w *world) inflict(f fault) {
+	old := map[netconf.ID]map[string][]byte{}
+	if f.disk == "old" {
+		var age time.Duration
+		w.do(func() { age = w.upTo(period) })
+		w.sleepUntil(f.at - age)
+		w.do(func() {
+			for _, id := range f.who {
+				old[id] = maps.Clone(w.nodes[id].files)
+			}
+		})
+	}
+	inside := func(id netconf.ID) bool { return slices.Contains(f.who, id) }
+	// Clients still reach a machine that is cut off from the other servers.
+	server := func(id netconf.ID) bool { return id.Position > 0 && !inside(id) }
+	c := &cut{func(from, to netconf.ID) bool {
+		out, in := inside(from) && server(to), server(from) && inside(to)
+		switch f.what {
+		case "mute":
+			return out
+		case "deaf":
+			return in
+		case "isolate":
+			return in || out
+		}
+		return f.what == "power loss" && (inside(from) || inside(to))
+	}}
+	w.sleepUntil(f.at)
+	w.change(func() {
+		w.cuts[c] = true
+		w.afflict(f, +1)
+	})
+	w.sleepUntil(f.until)
+	w.change(func() {
+		delete(w.cuts, c)
+		w.afflict(f, -1)
+		for _, id := range f.who {
+			if n := w.nodes[id]; f.disk != "" {
+				if w.stop(n); f.disk != "kept" {
+					for name := range n.files {
+						n.wiped[name] = old[id][name] == nil
+					}
+					n.files = map[string][]byte{}
+					maps.Copy(n.files, old[id])
+				}
+				w.start(n)
+			}
+		}
+		if f.disk != "" && f.who[0].Position == 1 {
+			w.reclaim()
+		}
+	})
+}
+
+func (w *world) afflict(f fault, by int) {
+	crash := func() {
+		for _, id := range f.who {
+			w.stop(w.nodes[id])
+		}
+	}
+	for _, id := range f.who {
+		switch n := w.nodes[id]; f.what {
+		case "kill", "power loss":
+			crash()
+		case "crash in a write":
+			if n.onWrite = nil; by > 0 {
+				n.onWrite = crash
+			}
+		case "pause":
+			n.paused += by
+		case "slow":
+			n.slow += by
+		case "flaky writes":
+			n.flaky += by
+		case "full disk":
+			n.full += by
+		case "fast clock":
+			n.skew += time.Duration(by) * 47 * time.Second
+		case "slow clock":
+			n.skew -= time.Duration(by) * 47 * time.Second
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"context"
+	"crypto/rand"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// A sender is a client that uploads one onion, and waits for its outcome for any time.
+type sender struct {
+	id       onion.ID
+	accepted chan struct{}
+	outcome  chan wire.Status
+}
+
+// sendOne returns once an onion has been accepted into the round. The client stops with ctx.
+func (w *world) sendOne(ctx context.Context, round uint64) *sender {
+	s := &sender{accepted: make(chan struct{}, 8), outcome: make(chan wire.Status, 1)}
+	c := session.New(session.Config{Net: w.net, Dial: w.dial, Observe: func(_ bool, _ int, f wire.Frame) {
+		if _, ok := f.(wire.Accepted); ok {
+			s.accepted <- struct{}{}
+		}
+	}})
+	time.Sleep(time.Until(w.net.Opens(round).Add(period / 3)))
+	w.running.Go(func() { c.Run(ctx) })
+
+	var core onion.Core
+	rand.Read(core[:])
+	o, _, _ := nt.Must(c.Route(ctx, round)).Wrap(&core, rand.Reader)
+	s.id = o.ID()
+	w.running.Go(func() {
+		out, _ := c.Deliver(ctx, round, &o)
+		s.outcome <- out.Status
+	})
+	<-s.accepted
+	return s
+}
+
+// told is the outcome that the sender has had so far, or 0.
+func (s *sender) told() wire.Status {
+	select {
+	case status := <-s.outcome:
+		return status
+	default:
+		return 0
+	}
+}
+
+// claimAnew claims over a new connection, as a restarted client does. It returns 0 if
+// no outcome comes within a period.
+func (w *world) claimAnew(round uint64, id onion.ID) wire.Status {
+	ctx, cancel := context.WithTimeout(w.ctx, period)
+	defer cancel()
+	c := session.New(session.Config{Net: w.net, Dial: w.dial})
+	w.running.Go(func() { c.Run(ctx) })
+	out, _ := c.Claim(ctx, round, id)
+	return out.Status
+}
+
+// position1 applies f to position 1's nodes of one role.
+func (w *world) position1(role netconf.Role, f func(*node)) {
+	w.change(func() {
+		for _, id := range w.net.All(1, role) {
+			f(w.nodes[id])
+		}
+	})
+}
+
+// skip stops every node for a while. The simulator would take minutes to run a day.
+func (w *world) skip(d time.Duration) {
+	w.each(w.stop)
+	time.Sleep(d)
+	w.each(w.start)
+}
+
+func wantStatus(t *testing.T, what string, got, want wire.Status) {
+	t.Helper()
+	if got != want {
+		t.Errorf("%s: told %v, want %v", what, got, want)
+	}
+}
+
+// Promise: an onion that was accepted into a round that never committed is told
+// "aborted", however long the stall, and for a day after it. "Expired" is only for a
+// round that did or may have committed.
+func TestLongStallIsReportedAsAborted(t *testing.T) {
+	const stallEnds = (netconf.Retention + 10) * period
+
+	// Round 1 commits. Then position 1 loses its majority, with round 2's onions accepted.
+	scenario := func(name string, play func(t *testing.T, w *world, committed, stalled *sender)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithCancel(t.Context())
+				w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{2, 2, 2}})
+				committed := w.sendOne(ctx, 1)
+				stalled := w.sendOne(ctx, 2)
+				wantStatus(t, "round 1", committed.told(), wire.Replied)
+				w.position1(netconf.Replica, func(n *node) {
+					if n.id.Index > 0 {
+						w.stop(n)
+					}
+				})
+
+				w.sleepUntil(stallEnds)
+				wantStatus(t, "during the stall", stalled.told(), 0)
+				wantStatus(t, "a new claim during the stall", w.claimAnew(2, stalled.id), 0)
+				play(t, w, committed, stalled)
+				w.finish(t, cancel)
+			})
+		})
+	}
+
+	scenario("the majority returns", func(t *testing.T, w *world, committed, stalled *sender) {
+		w.position1(netconf.Replica, w.start)
+		time.Sleep(period / 2)
+		wantStatus(t, "the waiting client", stalled.told(), wire.Aborted)
+
+		time.Sleep(4 * period)
+		w.do(func() {
+			if w.ledgers[0].floor <= 2 {
+				t.Error("the ledger has not forgotten the stalled round, so the rest tests nothing")
+			}
+		})
+		w.position1(netconf.Worker, w.stop) // such claims must not need them
+		wantStatus(t, "after later commits", w.claimAnew(2, stalled.id), wire.Aborted)
+		wantStatus(t, "the committed round", w.claimAnew(1, committed.id), wire.Expired)
+
+		w.skip(24 * time.Hour)
+		wantStatus(t, "a day later", w.claimAnew(2, stalled.id), wire.Aborted)
+		wantStatus(t, "the committed round, a day later", w.claimAnew(1, committed.id), wire.Expired)
+	})
+
+	scenario("the stall lasts for three days", func(t *testing.T, w *world, committed, stalled *sender) {
+		w.position1(netconf.Gateway, w.stop)
+		wantStatus(t, "with no gateway", stalled.told(), 0)
+		w.skip(72 * time.Hour)
+		time.Sleep(5 * period)
+		wantStatus(t, "the waiting client", stalled.told(), wire.Aborted)
+
+		w.skip(23 * time.Hour)
+		wantStatus(t, "almost a day later", w.claimAnew(2, stalled.id), wire.Aborted)
+		wantStatus(t, "the committed round", w.claimAnew(1, committed.id), wire.Expired)
+	})
+
+	// Nobody can then know what the lost ledger held.
+	scenario("the ledger is replaced", func(t *testing.T, w *world, committed, stalled *sender) {
+		w.position1(netconf.Replica, w.stop)
+		w.do(func() { w.ledgers[0] = records{values: map[key][]byte{}, floor: w.net.RoundAt(time.Now()) + 4} })
+		w.position1(netconf.Replica, w.start)
+		time.Sleep(period / 2)
+		wantStatus(t, "the waiting client", stalled.told(), wire.Expired)
+
+		time.Sleep(8 * period)
+		w.position1(netconf.Gateway, w.stop)
+		w.position1(netconf.Gateway, w.start)
+		wantStatus(t, "the committed round", w.claimAnew(1, committed.id), wire.Expired)
+		wantStatus(t, "the stalled round", w.claimAnew(2, stalled.id), wire.Expired)
+	})
+}

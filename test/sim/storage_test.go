@@ -1,0 +1,232 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/ledger"
+)
+
+var errWrite = errors.New("the write failed, and may have landed")
+
+// durably makes one durable write. If the node is flaky or is set to crash here,
+// the write fails one of three ways: lost, torn, or landed but reported failed.
+// write is told how many halves of it land.
+func (p *process) durably(write func(halves int) error) (err error) {
+	if err := p.work(10 * time.Millisecond); err != nil {
+		return err
+	}
+	w := p.w
+	w.do(func() {
+		switch crash := p.onWrite; {
+		case p.ctx.Err() != nil:
+			err = errWrite
+		case crash != nil || p.flaky > 0 && w.random.IntN(2) == 0:
+			err = errWrite
+			write(w.random.IntN(3))
+			if crash != nil {
+				crash()
+				w.wake()
+			}
+		default:
+			err = write(2)
+		}
+	})
+	return err
+}
+
+// diskOf is a process's durable.Folder.
+type diskOf struct{ *process }
+
+func (d diskOf) Write(name string, data []byte) (err error) {
+	defer d.w.do(func() { d.confirmed[name] = d.confirmed[name] || err == nil })
+	return d.durably(func(halves int) error {
+		switch {
+		case d.full > 0:
+			return errWrite
+		case halves == 1:
+			d.files[name+".tmp"] = bytes.Clone(data[:len(data)/2])
+		case halves == 2:
+			d.files[name] = append([]byte{}, data...)
+			d.w.synced(d.id, name, data)
+		}
+		return nil
+	})
+}
+
+func (d diskOf) Append(name string, data []byte) error {
+	return d.durably(func(halves int) error {
+		if d.files[name] == nil || d.full > 0 {
+			return errWrite
+		}
+		if halves == 1 { // the length landed, and only some of the bytes
+			data = append(bytes.Clone(data[:len(data)/3]), make([]byte, len(data)/2)...)
+		}
+		if halves > 0 {
+			d.files[name] = append(slices.Clip(d.files[name]), data...)
+			d.w.synced(d.id, name, d.files[name])
+		}
+		return nil
+	})
+}
+
+func (d diskOf) Open(name string) (durable.File, error) {
+	var data []byte
+	if d.w.do(func() { data = d.files[name] }); data == nil {
+		return nil, fs.ErrNotExist
+	}
+	return struct {
+		*bytes.Reader
+		io.Closer
+	}{bytes.NewReader(data), io.NopCloser(nil)}, nil
+}
+
+func (d diskOf) List() (names []string, _ error) {
+	d.w.do(func() { names = slices.Sorted(maps.Keys(d.files)) })
+	return names, nil
+}
+
+func (d diskOf) Remove(name string) error {
+	return d.durably(func(halves int) error {
+		if halves == 2 {
+			delete(d.files, name)
+		}
+		return nil
+	})
+}
+
+func (d diskOf) Erase(name string) error { return d.Remove(name) }
+
+// records is a position's ledger, as a majority holds it.
+type records struct {
+	values  map[key][]byte
+	floor   uint64
+	closed  uint64
+	summary []byte
+}
+
+func (r *records) firstOpen() uint64 { return max(r.floor, r.closed) }
+
+type key struct {
+	round uint64
+	kind  string
+}
+
+// peers counts the other replicas that p can talk to.
+func (w *world) peers(p *process, joinedOnly bool) (n int) {
+	for _, id := range w.net.All(p.id.Position, netconf.Replica) {
+		if q := w.nodes[id].process; q != nil && q != p && (q.joined || !joinedOnly) && w.open(p.id, id) && w.open(id, p.id) {
+			n++
+		}
+	}
+	return n
+}
+
+// rejoin follows the real ledger: after a restart, a replica needs both others.
+func (w *world) rejoin() {
+	for _, n := range w.nodes {
+		if p := n.process; p != nil && n.id.Role == netconf.Replica && !p.joined {
+			p.joined = w.peers(p, false) == netconf.Replicas-1
+		}
+	}
+}
+
+// ledgerOf is a process's replica.Ledger.
+type ledgerOf struct{ *process }
+
+func (l ledgerOf) records() *records { return &l.w.ledgers[l.id.Position-1] }
+func (l ledgerOf) healthy() bool     { return l.joined && l.w.peers(l.process, true) > 0 }
+
+func (l ledgerOf) Healthy() (ok bool) {
+	l.w.do(func() { ok = l.healthy() })
+	return ok
+}
+
+func (l ledgerOf) Put(ctx context.Context, round uint64, kind string, value []byte) ([]byte, error) {
+	if err := l.w.await(ctx, l.healthy); err != nil {
+		return nil, err
+	}
+	put := func() {
+		if k, r := (key{round, kind}), l.records(); r.values[k] == nil && round >= r.firstOpen() {
+			r.values[k] = bytes.Clone(value)
+			l.w.logged(l.id.Position, k, value)
+			l.w.wake()
+		}
+	}
+	err := l.durably(func(halves int) error {
+		if halves == 1 { // it lands long after it was given up
+			delay := l.w.upTo(period)
+			l.w.running.Go(func() {
+				time.Sleep(delay)
+				l.w.do(put)
+			})
+		} else if halves == 2 {
+			put()
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return l.Wait(ctx, round, kind)
+}
+
+func (l ledgerOf) Wait(ctx context.Context, round uint64, kind string) (value []byte, err error) {
+	gone := false
+	err = l.w.await(ctx, func() bool {
+		value = l.records().values[key{round, kind}]
+		gone = round < l.records().floor || (value == nil && round < l.records().closed)
+		return (value != nil || gone) && l.healthy()
+	})
+	if err == nil && gone {
+		return nil, ledger.ErrGone
+	}
+	return value, err
+}
+
+func (l ledgerOf) Forget(ctx context.Context, below uint64) error {
+	err := l.w.await(ctx, l.healthy)
+	if err == nil {
+		l.w.change(func() { l.records().floor = max(l.records().floor, below) })
+	}
+	return err
+}
+
+func (l ledgerOf) Close(ctx context.Context, below uint64, kind string, fold ledger.Fold) error {
+	if err := l.w.await(ctx, l.healthy); err != nil {
+		return err
+	}
+	l.w.change(func() {
+		r := l.records()
+		from := r.firstOpen()
+		if from >= below {
+			return
+		}
+
+		closing := map[uint64][]byte{}
+		for k, value := range r.values {
+			if k.kind == kind && from <= k.round && k.round < below {
+				closing[k.round] = value
+			}
+		}
+		r.summary = fold(ledger.Summary{Below: from, Data: r.summary}, closing)
+		r.closed = below
+	})
+	return nil
+}
+
+func (l ledgerOf) Summary(ctx context.Context, round uint64) (s ledger.Summary, err error) {
+	err = l.w.await(ctx, func() bool {
+		s = ledger.Summary{Below: l.records().firstOpen(), Data: l.records().summary}
+		return round < s.Below && l.healthy()
+	})
+	return s, err
+}

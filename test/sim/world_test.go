@@ -1,0 +1,251 @@
+package sim
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	mrand "math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/noise"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/gateway"
+	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/replica"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/worker"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+const period = 30 * time.Second
+
+// A world is one simulated network. Its lock guards everything in it.
+type world struct {
+	ctx      context.Context
+	net      *netconf.Network
+	founders *nt.Founders
+	running  sync.WaitGroup
+
+	mu      sync.Mutex
+	changed chan struct{}
+	random  *mrand.Rand
+	nodes   map[netconf.ID]*node
+	cuts    map[*cut]bool
+	ledgers [onion.Positions]records
+	story   []string
+	// boardCalls counts the calls for leaves and past outcomes that gateways have made.
+	boardCalls int
+	gateways   gatewayLimits
+	judge
+}
+
+// gatewayLimits replaces the defaults of every gateway, where it is not zero.
+type gatewayLimits struct {
+	connections int
+	boardRoom   int64
+}
+
+// A node is a place for a process, and what outlives it.
+type node struct {
+	id        netconf.ID
+	net       *netconf.Network // as far as it knows
+	process   *process         // nil while it is down
+	files     map[string][]byte
+	confirmed map[string]bool // the files that it was ever told were synced
+	wiped     map[string]bool // the files that a fault took, and that it has not synced since
+
+	paused, slow int // faults in force
+	flaky, full  int
+	skew         time.Duration
+	deaf         bool // kept from the news, though its other calls pass
+	// onWrite, if set, crashes the node in the middle of its next durable write.
+	onWrite func()
+}
+
+// A process is one life of a node. Once its context has ended, nothing that it
+// does has any effect.
+type process struct {
+	*node
+	w       *world
+	ctx     context.Context
+	kill    context.CancelFunc
+	handler http.Handler
+	clients chan net.Conn
+	joined  bool // the replica's ledger has rejoined
+}
+
+// A cut stops what from sends to to. The zero ID is the clients.
+type cut struct {
+	blocks func(from, to netconf.ID) bool
+}
+
+func newWorld(ctx context.Context, s schedule) *world {
+	d := netconf.Description{Name: "sim", Genesis: time.Now(), Period: period, Noise: noise.MinMean, Capacity: 100}
+	nodes := func(n int) []netconf.Node {
+		list := make([]netconf.Node, n)
+		for k := range list {
+			list[k].Address = fmt.Sprintf("machine%d:1", k)
+		}
+		return list
+	}
+	replicas := slices.Repeat([]netconf.Node{{Address: "replica:1", Ledger: "replica:2"}}, netconf.Replicas)
+	for p := range onion.Positions {
+		d.Positions = append(d.Positions, netconf.Position{Shards: s.shards[p], Replicas: replicas, Workers: nodes(s.machines[p])})
+	}
+	d.Positions[0].Gateways = nodes(s.machines[0])
+	n, founders, err := nt.Fresh(d, time.Now())
+	if err != nil {
+		panic(err)
+	}
+	w := &world{
+		ctx: ctx, net: n, founders: founders, changed: make(chan struct{}), random: mrand.New(mrand.NewPCG(s.seed, 1)),
+		nodes: map[netconf.ID]*node{}, cuts: map[*cut]bool{}, judge: newJudge(), gateways: s.gateways,
+	}
+	for i := range w.ledgers {
+		w.ledgers[i].values = map[key][]byte{}
+	}
+	w.change(w.addNodes)
+	return w
+}
+
+// addNodes starts the listed nodes that are new, with an empty disk.
+func (w *world) addNodes() {
+	for p := 1; p <= onion.Positions; p++ {
+		for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway} {
+			for _, id := range w.net.All(p, role) {
+				if w.nodes[id] == nil {
+					known := nt.Must(netconf.Parse(w.net.Text()))
+					w.nodes[id] = &node{id: id, net: known, files: map[string][]byte{}, confirmed: map[string]bool{}, wiped: map[string]bool{}}
+					w.start(w.nodes[id])
+				}
+			}
+		}
+	}
+}
+
+// do runs f under the lock.
+func (w *world) do(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f()
+}
+
+// change is do, for what others may be waiting on.
+func (w *world) change(f func()) {
+	w.do(func() {
+		f()
+		w.wake()
+	})
+}
+
+// each is change, for every node.
+func (w *world) each(f func(*node)) {
+	w.change(func() {
+		for _, n := range w.nodes {
+			f(n)
+		}
+	})
+}
+
+func (w *world) wake() {
+	w.rejoin()
+	close(w.changed)
+	w.changed = make(chan struct{})
+}
+
+// await returns nil once ready, which runs under the lock, reports true.
+func (w *world) await(ctx context.Context, ready func() bool) error {
+	for ctx.Err() == nil {
+		w.mu.Lock()
+		ok, changed := ready(), w.changed
+		w.mu.Unlock()
+		if ok {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// upTo draws a duration. It needs the lock, like every method without a context.
+func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.random.Int64N(int64(d))) }
+
+func (w *world) tell(format string, args ...any) {
+	w.story = append(w.story, fmt.Sprintf("%8.3f ", time.Since(w.net.Genesis).Seconds())+fmt.Sprintf(format, args...))
+}
+
+// Write takes the nodes' logs.
+func (w *world) Write(line []byte) (int, error) {
+	_, text, _ := strings.Cut(strings.TrimSpace(string(line)), " ")
+	w.do(func() { w.tell("%s", text) })
+	return len(line), nil
+}
+
+func (w *world) start(n *node) {
+	if n.process != nil {
+		return
+	}
+	p := &process{node: n, w: w, clients: make(chan net.Conn, 64)}
+	p.ctx, p.kill = context.WithCancel(w.ctx)
+	n.process = p
+	client, log := rpc.NewClient(p), slog.New(slog.NewTextHandler(w, nil)).With("node", n.id.String())
+	switch n.id.Role {
+	case netconf.Replica:
+		r := replica.New(replica.Config{
+			Net: n.net, Self: n.id, Signing: w.founders.Signing(n.id.Position), Ledger: ledgerOf{p}, Client: client,
+			Disk: diskOf{p}, Random: rand.Reader, Wall: p.wall, Log: log, CatchUp: p.catchUp,
+		})
+		p.handler = r
+		w.running.Go(func() { r.Run(p.ctx) })
+	case netconf.Worker:
+		k := worker.New(worker.Config{Net: n.net, Self: n.id, Client: client, Disk: diskOf{p}, Boot: w.random.Uint64(), Log: log, CatchUp: p.catchUp})
+		p.handler = k
+		client.Shortcut(n.id, http.HandlerFunc(p.serveSelf))
+		w.running.Go(func() { k.Run(p.ctx) })
+	case netconf.Gateway:
+		cfg := gateway.Config{Net: n.net, Relay: relay.New(n.net, client), MaxConns: 100, Handshakes: 100, Log: log}
+		cfg.MaxConns = max(cfg.MaxConns, w.gateways.connections)
+		cfg.BoardRoom = w.gateways.boardRoom
+		cfg.Self = n.id
+		cfg.Disk = diskOf{p}
+		w.running.Go(func() { gateway.Serve(p.ctx, cfg, listenerOf{p}) })
+	}
+}
+
+func (w *world) stop(n *node) {
+	if n.process != nil {
+		n.process.kill()
+		n.process, n.onWrite = nil, nil
+	}
+}
+
+func (p *process) catchUp(ctx context.Context) { p.w.await(ctx, func() bool { return !p.deaf }) }
+
+func (p *process) wall() (now time.Time) {
+	p.w.do(func() { now = time.Now().Add(p.skew) })
+	return now
+}
+
+// work stands for the time that a process takes over something. It waits out a
+// pause, and fails if the process has died.
+func (p *process) work(most time.Duration) error {
+	var d time.Duration
+	p.w.do(func() {
+		if d = p.w.upTo(most); p.slow > 0 {
+			d = 10 * (most + d) / 2
+		}
+	})
+	sleep.For(p.ctx, d)
+	return p.w.await(p.ctx, func() bool { return p.paused == 0 })
+}
