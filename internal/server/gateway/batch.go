@@ -19,15 +19,15 @@ func (g *Gateway) linger(round uint64) time.Duration {
 
 // A batch is uploads for one round that are submitted together.
 type batch struct {
-	debts  []*debt
-	onions []onion.Onion
+	replies []*pendingReply
+	onions  []onion.Onion
 }
 
 // hasRoom bounds the uploads that wait for a shard. Each connection has one a
 // round at most, but clients can come and go.
 func (g *Gateway) hasRoom() bool { return g.unconfirmed.Load() < 2*int64(g.MaxConns) }
 
-func (g *Gateway) submit(d *debt, o *onion.Onion) {
+func (g *Gateway) submit(d *pendingReply, o *onion.Onion) {
 	round := d.claim.Round
 	if !g.Relay.IsOpen(round) {
 		// Intake may yet open. Say that the delay is not this gateway's.
@@ -42,7 +42,7 @@ func (g *Gateway) submit(d *debt, o *onion.Onion) {
 		g.batches[round] = b
 		g.tasks.Go(func() { g.send(round, b) })
 	}
-	b.debts, b.onions = append(b.debts, d), append(b.onions, *o)
+	b.replies, b.onions = append(b.replies, d), append(b.onions, *o)
 }
 
 func (g *Gateway) send(round uint64, b *batch) {
@@ -59,12 +59,12 @@ func (g *Gateway) send(round uint64, b *batch) {
 	g.Relay.Submit(g.ctx, round, b.onions, relay.Progress{
 		Accepted: func(onions []int, shard uint16) {
 			for _, k := range onions {
-				b.debts[k].accept(shard)
+				b.replies[k].accept(shard)
 			}
 		},
 		Held: func(onions []int) {
 			for _, k := range onions {
-				b.debts[k].conn.send(wire.Waiting{Round: round, State: wire.Slow})
+				b.replies[k].conn.send(wire.Waiting{Round: round, State: wire.Slow})
 			}
 		},
 	})

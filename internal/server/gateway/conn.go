@@ -24,12 +24,12 @@ type conn struct {
 	gateway *Gateway
 	socket  net.Conn
 	raw     net.Conn    // the socket, under TLS once that is ready
-	seat    seat[*conn] // guarded by the gateway's lock
+	slot    slot[*conn] // guarded by the gateway's lock
 
 	// These belong to the reading goroutine.
 	window uint64 // the round in whose intake frames were counted
 	frames int
-	upload *debt // the latest one
+	upload *pendingReply // the latest one
 
 	mu        sync.Mutex
 	ready     bool // past the handshake, and not closed
@@ -38,17 +38,17 @@ type conn struct {
 	edition   int           // of the last one that was sent
 	writing   chan struct{} // not nil while a goroutine writes; closed when it stops
 	announced [4]uint64     // the rounds whose keys were sent, by round modulo 4
-	debts     []*debt
+	replies   []*pendingReply
 }
 
-// A debt is an outcome that a connection is owed. conn.mu guards its fields.
-type debt struct {
-	conn     *conn
-	claim    wire.Claim
-	since    time.Time
-	payer    *payer // nil if the round had expired when it was claimed
-	accepted bool
-	paid     bool
+// A pendingReply is an outcome that a connection is waiting for. conn.mu guards its fields.
+type pendingReply struct {
+	conn       *conn
+	claim      wire.Claim
+	since      time.Time
+	dispatcher *dispatcher // nil if the round had expired when it was claimed
+	accepted   bool
+	sent       bool
 }
 
 func (c *conn) read() {
@@ -103,7 +103,7 @@ func (c *conn) takeUpload(f wire.Upload, open uint64) {
 		// A repeat must not be refused as late: the first may be in the round.
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.upload.accepted && !c.upload.paid {
+		if c.upload.accepted && !c.upload.sent {
 			c.push(wire.Accepted{Round: f.Round, Shard: c.upload.claim.Shard})
 		}
 	case again:
@@ -115,12 +115,12 @@ func (c *conn) takeUpload(f wire.Upload, open uint64) {
 	case !c.gateway.hasRoom(), !c.gateway.Relay.Latest().Before(c.gateway.Net.Deadline(open)):
 		refuse(wire.Closed)
 	default:
-		if d := c.owe(claim, c.gateway.payerFor(claim.Round)); d == nil {
+		if d := c.expect(claim, c.gateway.dispatcherFor(claim.Round)); d == nil {
 			refuse(wire.Second)
 		} else {
 			c.upload = d
 			c.gateway.submit(d, &f.Onion)
-			c.gateway.reseat(c, c.gateway.seats.upload)
+			c.gateway.moveSlot(c, c.gateway.slots.upload)
 		}
 	}
 }
@@ -133,11 +133,11 @@ func (c *conn) takeClaim(f wire.Claim, now time.Time) {
 		return
 	}
 
-	var p *payer
+	var p *dispatcher
 	if f.Round >= g.Net.Oldest(now) {
-		p = g.payerFor(f.Round)
+		p = g.dispatcherFor(f.Round)
 	}
-	d := c.owe(f, p)
+	d := c.expect(f, p)
 	if d == nil {
 		c.send(wire.Refused{Round: f.Round, Reason: wire.Second, Open: open})
 		return
@@ -145,7 +145,7 @@ func (c *conn) takeClaim(f wire.Claim, now time.Time) {
 
 	if p == nil {
 		if o, known := g.oldOutcome(f.Round); known {
-			d.pay(o)
+			d.deliver(o)
 		}
 	}
 }
@@ -153,16 +153,16 @@ func (c *conn) takeClaim(f wire.Claim, now time.Time) {
 func (c *conn) pending() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.debts)
+	return len(c.replies)
 }
 
-// owe records a debt, and gives it to p unless p is nil. Asking twice for one onion
-// makes one debt, and so one outcome. It returns nil if another onion's is owed for
+// expect records a pending reply, and gives it to p unless p is nil. Asking twice for one onion
+// makes one pending reply, and so one outcome. It returns nil if another onion's is owed for
 // the round.
-func (c *conn) owe(claim wire.Claim, p *payer) *debt {
-	d := &debt{conn: c, claim: claim, since: time.Now(), payer: p}
+func (c *conn) expect(claim wire.Claim, p *dispatcher) *pendingReply {
+	d := &pendingReply{conn: c, claim: claim, since: time.Now(), dispatcher: p}
 	c.mu.Lock()
-	for _, old := range c.debts {
+	for _, old := range c.replies {
 		if old.claim.Round == claim.Round {
 			defer c.mu.Unlock()
 			if old.claim.ID != claim.ID {
@@ -171,7 +171,7 @@ func (c *conn) owe(claim wire.Claim, p *payer) *debt {
 			return old
 		}
 	}
-	c.debts = append(c.debts, d)
+	c.replies = append(c.replies, d)
 	c.mu.Unlock()
 	if p != nil {
 		p.add(d)
@@ -179,45 +179,45 @@ func (c *conn) owe(claim wire.Claim, p *payer) *debt {
 	return d
 }
 
-func (d *debt) wasAccepted() bool {
+func (d *pendingReply) wasAccepted() bool {
 	d.conn.mu.Lock()
 	defer d.conn.mu.Unlock()
 	return d.accepted
 }
 
-func (d *debt) dropReceipt() {
+func (d *pendingReply) dropReceipt() {
 	d.conn.mu.Lock()
 	defer d.conn.mu.Unlock()
 	d.claim.Shard = wire.NoShard
 }
 
-func (d *debt) accept(shard uint16) {
+func (d *pendingReply) accept(shard uint16) {
 	d.conn.mu.Lock()
 	defer d.conn.mu.Unlock()
-	if !d.paid {
+	if !d.sent {
 		d.accepted, d.claim.Shard = true, shard
 		d.conn.push(wire.Accepted{Round: d.claim.Round, Shard: shard})
 	}
 }
 
-// pay sends the outcome, and in the same write any keys that the client lacks.
-func (d *debt) pay(o wire.Outcome) {
+// deliver sends the outcome, and in the same write any keys that the client lacks.
+func (d *pendingReply) deliver(o wire.Outcome) {
 	c := d.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !d.paid {
-		d.paid = true
-		c.debts = slices.DeleteFunc(c.debts, func(other *debt) bool { return other == d })
+	if !d.sent {
+		d.sent = true
+		c.replies = slices.DeleteFunc(c.replies, func(other *pendingReply) bool { return other == d })
 		c.push(o)
 		c.pushAnnouncements()
 	}
 }
 
-// owed returns the claim, unless it is paid or the client has left.
-func (d *debt) owed() (wire.Claim, bool) {
+// owed returns the claim, unless it is sent or the client has left.
+func (d *pendingReply) outstanding() (wire.Claim, bool) {
 	d.conn.mu.Lock()
 	defer d.conn.mu.Unlock()
-	return d.claim, !d.paid && d.conn.ready
+	return d.claim, !d.sent && d.conn.ready
 }
 
 // remind sends Waiting for each outcome that is overdue, and for each upload
@@ -225,12 +225,12 @@ func (d *debt) owed() (wire.Claim, bool) {
 func (c *conn) remind(now time.Time, state wire.State) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, d := range c.debts {
+	for _, d := range c.replies {
 		if now.Before(c.gateway.Net.Overdue(d.claim.Round)) && c.gateway.Relay.IsOpen(d.claim.Round) {
 			continue
 		}
 		waiting := wire.Waiting{Round: d.claim.Round, State: state}
-		if limit := c.gateway.Net.Period / 10; d.payer != nil && d.payer.stuck(limit) && time.Since(d.since) > limit {
+		if limit := c.gateway.Net.Period / 10; d.dispatcher != nil && d.dispatcher.stuck(limit) && time.Since(d.since) > limit {
 			waiting.State = wire.CutOff
 		}
 		c.push(waiting)
@@ -251,11 +251,11 @@ func (c *conn) announce(round uint64) {
 func (c *conn) pushAnnouncements() {
 	open := c.gateway.Net.RoundAt(c.gateway.Relay.Now())
 	for _, a := range *c.gateway.announcements.Load() {
-		if sent := &c.announced[a.round%4]; c.ready && *sent < a.round && a.round >= open {
+		if last := &c.announced[a.round%4]; c.ready && *last < a.round && a.round >= open {
 			if c.edition < c.gateway.Net.At(a.round).Edition { // it may name other signing keys
 				c.pushDescription()
 			}
-			*sent = a.round
+			*last = a.round
 			c.outbox = append(c.outbox, a.frame...)
 			c.flush()
 		}
@@ -291,7 +291,7 @@ func (c *conn) write() {
 	defer c.mu.Unlock()
 	for len(c.ahead)+len(c.outbox) > 0 {
 		c.mu.Unlock()
-		// Clients that have left keep their turns, so the line has a limit.
+		// Clients that have left keep their handshakes, so the line has a limit.
 		if g := c.gateway; g.writes.Tokens() > -float64(g.MaxConns) {
 			time.Sleep(g.writes.Reserve().Delay())
 		}

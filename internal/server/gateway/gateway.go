@@ -1,16 +1,15 @@
 // Package gateway holds clients' connections, and never sees a round secret.
 //
-// It takes one onion a connection a round, strictly before the deadline, and
-// says accepted only when the relay does. Every upload that it passes on and
-// every claim becomes a debt, which exactly one Outcome frame pays.
+// It takes one onion from each connection in each round, strictly before the deadline,
+// and sends Accepted only once the onion is on two disks. Every upload that it passes on,
+// and every claim, becomes a pending reply, which gets exactly one Outcome frame.
 //
 //	conn.read ─ uploads ─ batch ─ relay.Submit ─ Accepted
-//	          └ debts ─ payer (one a round) ─ relay.Answer ─ Outcome
+//	          └ pending replies ─ dispatcher (one for each round) ─ relay.Answer ─ Outcome
 //
 // Each connection has one goroutine that reads, and one that writes only while
-// there is something to write, so no client can make another wait. Those who read
-// boards do so on connections of their own (reader.go), and are served from the
-// gateway's own copies (mirror.go).
+// there is something to write, so no client can make another wait. Board readers use
+// connections of their own (reader.go), and are served from a local copy (mirror.go).
 package gateway
 
 import (
@@ -43,7 +42,7 @@ type Config struct {
 	Relay *relay.Relay
 	// TLS secures each connection. It is nil only where there is no network.
 	TLS *tls.Config
-	// MaxConns is the most connections at once; see seats for who then leaves.
+	// MaxConns is the most connections at once; see slots for who then leaves.
 	MaxConns int
 	// Handshakes is the most that compute at once, so that a storm of them
 	// leaves processors to the round.
@@ -68,13 +67,13 @@ type Config struct {
 // A Gateway serves clients.
 type Gateway struct {
 	Config
-	ctx      context.Context
-	tasks    sync.WaitGroup
-	searches *rate.Limiter
-	writes   *rate.Limiter
-	turns    chan struct{} // one for each handshake that is computing
-	mirror   *mirror       // nil without a Disk
-	readers  *readers
+	ctx        context.Context
+	tasks      sync.WaitGroup
+	searches   *rate.Limiter
+	writes     *rate.Limiter
+	handshakes chan struct{} // one for each handshake that is computing
+	mirror     *mirror       // nil without a Disk
+	readers    *readers
 
 	// announcements is the open round's and later ones, as frames.
 	announcements atomic.Pointer[[]announcement]
@@ -88,10 +87,10 @@ type Gateway struct {
 	packing sync.Mutex
 	packed  description
 
-	mu      sync.Mutex
-	seats   seats[*conn]
-	batches map[uint64]*batch
-	payers  map[uint64]*payer
+	mu          sync.Mutex
+	slots       slots[*conn]
+	batches     map[uint64]*batch
+	dispatchers map[uint64]*dispatcher
 }
 
 type announcement struct {
@@ -111,19 +110,19 @@ func TLS(cert tls.Certificate) *tls.Config {
 // Serve runs a gateway, and its relay, until ctx ends.
 func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
-	g := &Gateway{Config: cfg, ctx: ctx, batches: map[uint64]*batch{}, payers: map[uint64]*payer{}}
+	g := &Gateway{Config: cfg, ctx: ctx, batches: map[uint64]*batch{}, dispatchers: map[uint64]*dispatcher{}}
 	g.searches = rate.NewLimiter(searchesPerSecond, searchBurst)
 	g.writes = rate.NewLimiter(rate.Inf, 0)
 	if g.Writes > 0 {
 		g.writes = rate.NewLimiter(rate.Limit(g.Writes), 1+g.Writes/200)
 	}
-	g.turns = make(chan struct{}, g.Handshakes)
+	g.handshakes = make(chan struct{}, g.Handshakes)
 	g.readers = newReaders(cfg.BoardRate)
 	if g.Disk != nil {
 		g.mirror = newMirror(g)
 		g.tasks.Go(func() { g.mirror.run(ctx) })
 	}
-	g.seats.limit, g.seats.lapse = g.MaxConns, g.Net.Period*5/4
+	g.slots.limit, g.slots.lapse = g.MaxConns, g.Net.Period*5/4
 	g.announcements.Store(new([]announcement))
 	g.history.Store(new(record.History))
 	g.state.Store(uint32(wire.Slow))
@@ -138,7 +137,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.tasks.Go(func() {
 		select {
 		case <-g.Stop:
-			g.awaitLull()
+			g.awaitQuietMoment()
 			cancel()
 		case <-ctx.Done():
 		}
@@ -171,14 +170,14 @@ func (g *Gateway) accept(l net.Listener) error {
 }
 
 // admit waits in the handshakes' own queue, so connections are accepted no faster
-// than they are answered. The rest of a storm stays with the kernel, which turns it
+// than they are answered. The rest of a storm stays with the kernel, which handshakes it
 // away for next to nothing; taking it in would leave no processor to answer anyone.
 func (g *Gateway) admit(c *conn) {
-	c.seat.holder = c
-	g.reseat(c, g.seats.arrive)
-	g.turns <- struct{}{}
+	c.slot.conn = c
+	g.moveSlot(c, g.slots.arrive)
+	g.handshakes <- struct{}{}
 	g.tasks.Go(func() {
-		<-g.turns // here, so that goroutines cannot pile up unstarted either
+		<-g.handshakes // here, so that goroutines cannot pile up unstarted either
 		if g.TLS != nil {
 			secure, err := g.handshake(c.socket)
 			if err != nil {
@@ -187,7 +186,7 @@ func (g *Gateway) admit(c *conn) {
 			}
 			c.raw = secure
 		}
-		g.reseat(c, g.seats.greet)
+		g.moveSlot(c, g.slots.establish)
 		// A new goroutine, so that the handshake's large stack is not kept.
 		g.tasks.Go(func() {
 			defer g.drop(c)
@@ -196,13 +195,13 @@ func (g *Gateway) admit(c *conn) {
 	})
 }
 
-// reseat takes a step of seats, and hangs up on whoever loses by it.
-func (g *Gateway) reseat(c *conn, step func(*seat[*conn], time.Time) *seat[*conn]) {
+// moveSlot takes a step of slots, and closes the connection that loses its slot, if any.
+func (g *Gateway) moveSlot(c *conn, step func(*slot[*conn], time.Time) *slot[*conn]) {
 	g.mu.Lock()
-	out := step(&c.seat, time.Now())
+	out := step(&c.slot, time.Now())
 	g.mu.Unlock()
 	if out != nil {
-		out.holder.close()
+		out.conn.close()
 	}
 }
 
@@ -210,13 +209,13 @@ func (g *Gateway) drop(c *conn) {
 	c.close()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	c.seat.leave()
+	c.slot.leave()
 }
 
 func (g *Gateway) connections() []*conn {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.seats.all()
+	return g.slots.all()
 }
 
 // follow fetches what a round's clients will need, before they need it.

@@ -44,21 +44,21 @@ func (g *Gateway) oldOutcome(round uint64) (o wire.Outcome, known bool) {
 // far as the history allows.
 func (c *conn) answerOldClaims(oldest uint64) {
 	c.mu.Lock()
-	pending := slices.Clone(c.debts)
+	pending := slices.Clone(c.replies)
 	c.mu.Unlock()
 
 	for _, d := range pending {
-		claim, _ := d.owed()
+		claim, _ := d.outstanding()
 		if claim.Round >= oldest {
-			// Without a payer, the round only seemed old, by this machine's own clock
+			// Without a dispatcher, the round only seemed old, by this machine's own clock
 			// before it had the position's. The client will claim again.
-			if d.payer == nil {
+			if d.dispatcher == nil {
 				c.close()
 			}
 			continue
 		}
 		if o, known := c.gateway.oldOutcome(claim.Round); known {
-			d.pay(o)
+			d.deliver(o)
 		}
 	}
 }

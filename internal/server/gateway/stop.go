@@ -6,10 +6,10 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// awaitLull returns when clients can best change gateways: early in a round, once
+// awaitQuietMoment returns when clients can best change gateways: early in a round, once
 // they have the last one's outcomes. Sent away while they upload, some would not be
 // back before the deadline. It waits a period at most, and only for clients.
-func (g *Gateway) awaitLull() {
+func (g *Gateway) awaitQuietMoment() {
 	early, round := g.Net.Period/3, g.Net.RoundAt(g.Relay.Now())
 	if g.Relay.Now().After(g.Net.Opens(round).Add(early)) {
 		round++
@@ -24,5 +24,5 @@ func (g *Gateway) awaitLull() {
 func (c *conn) awaits(round uint64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.writing != nil || slices.ContainsFunc(c.debts, func(d *debt) bool { return d.claim.Round == round })
+	return c.writing != nil || slices.ContainsFunc(c.replies, func(d *pendingReply) bool { return d.claim.Round == round })
 }

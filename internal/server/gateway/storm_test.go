@@ -12,16 +12,16 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
-// A crowd is a listener at which someone is always waiting, until it has run out.
+// A backlog is a listener at which someone is always waiting, until it has run out.
 // Every other one says nothing.
-type crowd struct {
+type backlog struct {
 	net.Listener
 	size   int64
 	taken  atomic.Int64
 	hellos atomic.Int64
 }
 
-func (c *crowd) Accept() (net.Conn, error) {
+func (c *backlog) Accept() (net.Conn, error) {
 	k := c.taken.Add(1)
 	if k > c.size {
 		return nil, net.ErrClosed
@@ -36,7 +36,7 @@ func (c *crowd) Accept() (net.Conn, error) {
 }
 
 func TestAStormIsTakenInNoFasterThanItIsAnswered(t *testing.T) {
-	const turns, hellos, cost = 2, 100, 10 * time.Millisecond
+	const handshakes, hellos, cost = 2, 100, 10 * time.Millisecond
 	n, _ := nt.Found()
 	bubble.Test(t, func(t *testing.T) {
 		var answered atomic.Int64
@@ -45,17 +45,17 @@ func TestAStormIsTakenInNoFasterThanItIsAnswered(t *testing.T) {
 			answered.Add(1)
 			return nil, net.ErrClosed
 		}}
-		g := &Gateway{Config: Config{Net: n, TLS: config}, ctx: t.Context(), turns: make(chan struct{}, turns)}
-		g.seats.limit = 10 * hellos
-		l := &crowd{size: 2 * hellos}
+		g := &Gateway{Config: Config{Net: n, TLS: config}, ctx: t.Context(), handshakes: make(chan struct{}, handshakes)}
+		g.slots.limit = 10 * hellos
+		l := &backlog{size: 2 * hellos}
 		go g.accept(l)
 		var longest int64
-		for range hellos/turns + 1 {
+		for range hellos/handshakes + 1 {
 			time.Sleep(cost)
 			synctest.Wait()
 			longest = max(longest, l.hellos.Load()-answered.Load())
 		}
-		if longest > 4*turns {
+		if longest > 4*handshakes {
 			t.Errorf("%d hellos were taken in and left waiting", longest)
 		}
 		if got := answered.Load(); got != hellos {

@@ -20,7 +20,7 @@ func TestOnlyLiveHandshakesTakeATurn(t *testing.T) {
 			time.Sleep(time.Second / 10)
 			return nil, net.ErrClosed
 		}}
-		g := &Gateway{Config: Config{Net: n, TLS: config}, ctx: t.Context(), turns: make(chan struct{}, 1)}
+		g := &Gateway{Config: Config{Net: n, TLS: config}, ctx: t.Context(), handshakes: make(chan struct{}, 1)}
 		dial := func(hello bool) net.Conn {
 			near, far := net.Pipe()
 			go func() { g.handshake(far); far.Close() }()
@@ -53,7 +53,7 @@ func TestOnlyLiveHandshakesTakeATurn(t *testing.T) {
 
 // A client can provoke a HelloRetryRequest and send its second hello with the first.
 func TestAHelloThatWasReadAheadTakesATurn(t *testing.T) {
-	g := &Gateway{ctx: t.Context(), turns: make(chan struct{}, 1)}
+	g := &Gateway{ctx: t.Context(), handshakes: make(chan struct{}, 1)}
 	near, far := net.Pipe()
 	defer near.Close()
 	go func() {
@@ -61,11 +61,11 @@ func TestAHelloThatWasReadAheadTakesATurn(t *testing.T) {
 		near.Read(make([]byte, minAnswer))
 	}()
 
-	c := &greeter{Conn: far, gateway: g}
+	c := &handshakeGate{Conn: far, gateway: g}
 	c.Read(make([]byte, 1))
 	c.Write([]byte("retry"))
 	c.Read(make([]byte, 1))
-	if len(g.turns) != 1 {
+	if len(g.handshakes) != 1 {
 		t.Error("the second hello was returned without a turn")
 	}
 }

@@ -20,46 +20,48 @@ const (
 	minAnswer = 384
 )
 
-// A greeter lies under TLS. Until the hello is answered, which is the costly part
-// of a handshake, it lets TLS compute only while it holds one of the gateway's
-// turns, and gives that up before it waits for the client. So a storm goes as
-// fast as the processor really does, in order of arrival; a socket that says
-// nothing never joins the queue; and one that hangs up leaves it at no cost.
-type greeter struct {
+// A handshakeGate sits below TLS, and limits how many handshakes compute at once.
+// Answering the ClientHello is the costly part, so until then TLS runs only while it
+// holds a token of the gateway's semaphore, and returns the token before it waits for
+// the client. A reconnect storm is thus served in order of arrival, as fast as the
+// processor allows. A socket that sends nothing never joins the queue, and one that
+// closes leaves it at no cost.
+type handshakeGate struct {
 	net.Conn
 	gateway *Gateway
 	limit   time.Time // for the answer, however the hello is cut up
 
 	ahead    []byte
-	heard    int
-	turn     bool
+	received int
+	hasToken bool
 	answered bool
 }
 
 func (g *Gateway) handshake(raw net.Conn) (*connlimit.Conn, error) {
 	g.securing.Do(func() { g.secure = connlimit.NewPublicServer(g.TLS) })
 
-	under := &greeter{Conn: raw, gateway: g, limit: time.Now().Add(max(g.Net.Period, handshakeTimeout))}
+	under := &handshakeGate{Conn: raw, gateway: g, limit: time.Now().Add(max(g.Net.Period, handshakeTimeout))}
 	defer under.release()
 	raw.SetDeadline(time.Now().Add(handshakeTimeout))
 	return g.secure.Handshake(under)
 }
 
-func (c *greeter) release() {
-	if c.turn {
-		c.turn = false
-		<-c.gateway.turns
+func (c *handshakeGate) release() {
+	if c.hasToken {
+		c.hasToken = false
+		<-c.gateway.handshakes
 	}
 }
 
-func (c *greeter) Write(b []byte) (int, error) {
-	if c.release(); !c.answered && len(b) >= minAnswer {
+func (c *handshakeGate) Write(b []byte) (int, error) {
+	c.release()
+	if !c.answered && len(b) >= minAnswer {
 		c.answered = true
 	}
 	return c.Conn.Write(b)
 }
 
-func (c *greeter) Read(b []byte) (int, error) {
+func (c *handshakeGate) Read(b []byte) (int, error) {
 	if len(c.ahead) == 0 && c.answered {
 		return c.Conn.Read(b)
 	}
@@ -69,35 +71,38 @@ func (c *greeter) Read(b []byte) (int, error) {
 			return 0, err
 		}
 	}
-	// A second hello may have been read ahead with the first, and needs a turn too.
-	if !c.turn && !c.answered {
+	// A second hello may have been read ahead with the first, and needs a token too.
+	if !c.hasToken && !c.answered {
 		if err := c.queue(); err != nil {
 			return 0, err
 		}
 	}
 	n := copy(b, c.ahead)
-	if c.ahead = c.ahead[n:]; len(c.ahead) == 0 {
+	c.ahead = c.ahead[n:]
+	if len(c.ahead) == 0 {
 		c.ahead = nil
 	}
 	return n, nil
 }
 
-func (c *greeter) readAhead(most int) error {
+func (c *handshakeGate) readAhead(most int) error {
 	buf := make([]byte, most)
 	n, err := c.Conn.Read(buf)
-	if c.ahead, c.heard = append(c.ahead, buf[:n]...), c.heard+n; c.heard > maxHello {
+	c.ahead = append(c.ahead, buf[:n]...)
+	c.received += n
+	if c.received > maxHello {
 		return errors.New("the hello is too long")
 	}
 	return err
 }
 
-// queue waits for a turn. It reads meanwhile, which is the only way to learn
+// queue waits for a token. It reads meanwhile, which is the only way to learn
 // that the client has given up.
-func (c *greeter) queue() error {
+func (c *handshakeGate) queue() error {
 	g := c.gateway
 	select {
-	case g.turns <- struct{}{}:
-		c.turn = true
+	case g.handshakes <- struct{}{}:
+		c.hasToken = true
 		return nil
 	default:
 	}
@@ -114,12 +119,12 @@ func (c *greeter) queue() error {
 		ended <- err
 	}()
 	select {
-	case g.turns <- struct{}{}:
-		c.turn = true
+	case g.handshakes <- struct{}{}:
+		c.hasToken = true
 	case <-ctx.Done():
 	}
 	c.SetReadDeadline(time.Now())
-	if err := <-ended; !c.turn || !errors.Is(err, os.ErrDeadlineExceeded) {
+	if err := <-ended; !c.hasToken || !errors.Is(err, os.ErrDeadlineExceeded) {
 		return err
 	}
 	return c.SetDeadline(time.Now().Add(handshakeTimeout))

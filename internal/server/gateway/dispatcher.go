@@ -25,8 +25,8 @@ const (
 	searchBurst       = 50_000
 )
 
-// A payer settles one round's debts, from the first until the round expires.
-type payer struct {
+// A dispatcher sends one round's pending replies, from the first until the round expires.
+type dispatcher struct {
 	wake  chan struct{}
 	known chan struct{} // closed once end is set, or never will be
 	end   relay.Ending
@@ -34,27 +34,27 @@ type payer struct {
 	leftOut sync.Once // logs that an accepted onion was not in the round
 
 	mu      sync.Mutex
-	debts   []*debt
-	tidyAt  int       // the length at which to drop the debts of clients that left
+	replies []*pendingReply
+	tidyAt  int       // the length at which to drop the replies of clients that left
 	ended   time.Time // when the round's outcome became known
 	expired bool
 }
 
-func (g *Gateway) payerFor(round uint64) *payer {
+func (g *Gateway) dispatcherFor(round uint64) *dispatcher {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.payers[round] == nil {
-		p := &payer{wake: make(chan struct{}, 1), known: make(chan struct{})}
-		g.payers[round] = p
-		g.tasks.Go(func() { g.pay(round, p) })
+	if g.dispatchers[round] == nil {
+		p := &dispatcher{wake: make(chan struct{}, 1), known: make(chan struct{})}
+		g.dispatchers[round] = p
+		g.tasks.Go(func() { g.dispatch(round, p) })
 	}
-	return g.payers[round]
+	return g.dispatchers[round]
 }
 
-func (p *payer) add(debts ...*debt) {
+func (p *dispatcher) add(replies ...*pendingReply) {
 	p.mu.Lock()
-	p.debts = append(p.debts, debts...)
-	expired, tidy := p.expired, len(p.debts) > p.tidyAt+1024
+	p.replies = append(p.replies, replies...)
+	expired, tidy := p.expired, len(p.replies) > p.tidyAt+1024
 	p.mu.Unlock()
 	switch {
 	case expired:
@@ -62,7 +62,7 @@ func (p *payer) add(debts ...*debt) {
 	case tidy:
 		live, _ := p.take()
 		p.mu.Lock()
-		p.debts, p.tidyAt = append(p.debts, live...), 2*len(live)
+		p.replies, p.tidyAt = append(p.replies, live...), 2*len(live)
 		p.mu.Unlock()
 	}
 	select {
@@ -71,50 +71,50 @@ func (p *payer) add(debts ...*debt) {
 	}
 }
 
-// take removes all debts, and returns those still owed with their claims.
-func (p *payer) take() (debts []*debt, claims []wire.Claim) {
+// take removes all replies, and returns those still owed with their claims.
+func (p *dispatcher) take() (replies []*pendingReply, claims []wire.Claim) {
 	p.mu.Lock()
-	debts, p.debts = p.debts, nil
+	replies, p.replies = p.replies, nil
 	p.mu.Unlock()
-	debts = slices.DeleteFunc(debts, func(d *debt) bool {
-		claim, owed := d.owed()
+	replies = slices.DeleteFunc(replies, func(d *pendingReply) bool {
+		claim, owed := d.outstanding()
 		if owed {
 			claims = append(claims, claim)
 		}
 		return !owed
 	})
-	return debts, claims
+	return replies, claims
 }
 
 // expire gives up on the round's replies. If the round's end never became known, it
-// pays nothing: the debts stay on their connections until the history covers the round.
-func (p *payer) expire() {
+// pays nothing: the replies stay on their connections until the history covers the round.
+func (p *dispatcher) expire() {
 	p.mu.Lock()
 	p.expired = true
 	status := p.end.Status
 	p.mu.Unlock()
 
-	debts, claims := p.take()
+	replies, claims := p.take()
 	switch status {
 	case 0:
 		return
 	case wire.Replied:
 		status = wire.Expired
 	}
-	for i, d := range debts {
-		d.pay(wire.Outcome{Round: claims[i].Round, Status: status})
+	for i, d := range replies {
+		d.deliver(wire.Outcome{Round: claims[i].Round, Status: status})
 	}
 }
 
-// stuck reports whether the round ended more than limit ago. A debt still unpaid
+// stuck reports whether the round ended more than limit ago. A pending reply still unpaid
 // then is this gateway's failure, and the client should try another.
-func (p *payer) stuck(limit time.Duration) bool {
+func (p *dispatcher) stuck(limit time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return !p.ended.IsZero() && time.Since(p.ended) > limit
 }
 
-func (g *Gateway) pay(round uint64, p *payer) {
+func (g *Gateway) dispatch(round uint64, p *dispatcher) {
 	ctx, cancel := g.Relay.Until(g.ctx, g.Net.Expiry(round))
 	defer cancel()
 	end, err := g.Relay.End(ctx, round)
@@ -156,20 +156,20 @@ func (g *Gateway) pay(round uint64, p *payer) {
 	lookups.Wait()
 
 	g.mu.Lock()
-	delete(g.payers, round)
+	delete(g.dispatchers, round)
 	g.mu.Unlock()
 	if g.ctx.Err() == nil {
 		p.expire()
 	}
 }
 
-func (g *Gateway) answer(ctx context.Context, end relay.Ending, p *payer) {
+func (g *Gateway) answer(ctx context.Context, end relay.Ending, p *dispatcher) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	var lot, put []*debt
+	var lot, put []*pendingReply
 	var claims []wire.Claim
-	debts, all := p.take()
-	for i, d := range debts {
+	replies, all := p.take()
+	for i, d := range replies {
 		cost := 1
 		if int(all[i].Shard) >= end.Shards() {
 			cost = end.Shards()
@@ -186,7 +186,7 @@ func (g *Gateway) answer(ctx context.Context, end relay.Ending, p *payer) {
 				g.Log.Error("a round committed without onions that were accepted; were several workers' disks rolled back?", "round", end.Round)
 			})
 		}
-		lot[i].pay(o)
+		lot[i].deliver(o)
 	})
 	for _, i := range missed {
 		lot[i].dropReceipt()
