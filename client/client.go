@@ -152,7 +152,7 @@ func New(cfg Config) (*Line, error) {
 	return &Line{
 		cfg:     cfg,
 		net:     n,
-		courier: session.New(session.Config{Net: n, Dial: session.TLS(n, cfg.Dial), Gateway: -1}),
+		session: session.New(session.Config{Net: n, Dial: session.TLS(n, cfg.Dial), Gateway: -1}),
 		phase:   drawPhase(),
 		state:   s,
 		giveUp:  map[uint64]context.CancelFunc{},
@@ -162,6 +162,6 @@ func New(cfg Config) (*Line, error) {
 
 // Status returns the present state. It may be called at any time.
 func (l *Line) Status() Status {
-	s := l.courier.Status()
+	s := l.session.Status()
 	return Status{State(s.State.String()), s.ClockWrong, s.Err}
 }

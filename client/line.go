@@ -4,7 +4,7 @@ package client
 //
 //	T - 3/20 period   ask    Compose starts, on a goroutine that nothing waits for
 //	T - 2/20 period   build  take its answer or none, wrap the onion, store it
-//	T                 send   hand the onion to the courier
+//	T                 send   hand the onion to the session
 //
 // The gaps hide how long the application, the cryptography and the disk take.
 // No reply is opened from the build until 1/20 period after the upload.
@@ -32,7 +32,7 @@ import (
 type Line struct {
 	cfg     Config
 	net     *netconf.Network
-	courier *session.Courier
+	session *session.Session
 	// phase places T in the window. Each run draws its own, or the moment of its
 	// uploads would link a line's sessions, through Tor too.
 	phase uint16
@@ -65,7 +65,7 @@ func (l *Line) Run(ctx context.Context) error {
 			l.startFollowing(ctx, e, due, true)
 		}
 	}
-	l.tasks.Go(func() { l.courier.Run(ctx) })
+	l.tasks.Go(func() { l.session.Run(ctx) })
 	l.tasks.Go(func() { l.report(ctx) })
 
 	// A line sits out the open round if it has never sent, or if an onion can have
@@ -135,7 +135,7 @@ func (l *Line) play(ctx context.Context, round uint64) error {
 	}
 	window, cancel := context.WithTimeout(ctx, l.net.Period)
 	defer cancel()
-	route, err := l.courier.Route(window, round)
+	route, err := l.session.Route(window, round)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -277,17 +277,17 @@ func (l *Line) awaitUpload(ctx context.Context) {
 // have sent.
 func (l *Line) send(ctx context.Context, e *entry, resumed bool) (wire.Outcome, error) {
 	if !resumed || time.Now().Before(l.net.Deadline(e.Round)) {
-		if out, err := l.courier.Deliver(ctx, e.Round, &e.Onion); err == nil || !resumed {
+		if out, err := l.session.Deliver(ctx, e.Round, &e.Onion); err == nil || !resumed {
 			return out, err
 		}
 	}
 	if time.Now().Before(l.net.Expiry(e.Round + 1)) { // one period allows for the clocks
-		return l.courier.Claim(ctx, e.Round, e.Onion.ID())
+		return l.session.Claim(ctx, e.Round, e.Onion.ID())
 	}
 
 	// The replies are gone, so the answer is the same for every onion of the round.
 	// Naming ours would only link this run to the one that sent it.
-	out, err := l.courier.Claim(ctx, e.Round, onion.ID{})
+	out, err := l.session.Claim(ctx, e.Round, onion.ID{})
 	if out.Status != wire.Aborted {
 		out.Status = wire.Expired // any other answer is about an onion that is not ours
 	}

@@ -104,7 +104,7 @@ func withstand(t *testing.T, run attack) {
 	}
 }
 
-func exchange(ctx context.Context, n *netconf.Network, client *session.Courier, round uint64) error {
+func exchange(ctx context.Context, n *netconf.Network, client *session.Session, round uint64) error {
 	ctx, cancel := context.WithDeadline(ctx, n.Deadline(round+1))
 	defer cancel()
 	time.Sleep(time.Until(n.Opens(round).Add(period * 6 / 10)))

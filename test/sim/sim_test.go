@@ -128,7 +128,7 @@ func (w *world) play(client int, r *mrand.Rand) {
 
 // deliver claims even a refused onion, to see that it is in no round; and claims
 // everything again at the end, to see that no reply was lost or changed.
-func (w *world) deliver(c *session.Courier, round uint64, u *upload) {
+func (w *world) deliver(c *session.Session, round uint64, u *upload) {
 	_, err := c.Deliver(w.ctx, round, &u.onion)
 	if _, refused := errors.AsType[*session.RefusedError](err); refused || errors.Is(err, session.ErrMissed) {
 		w.do(func() { u.refused = true })

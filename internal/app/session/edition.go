@@ -12,15 +12,15 @@ import (
 // moveRounds is over how many rounds clients leave a drained gateway, or fill a new one.
 const moveRounds = 4
 
-// A follower takes up the descriptions that one connection brings. It never
+// A editionReceiver takes up the descriptions that one connection brings. It never
 // answers, not even a bad one by hanging up: any answer would tell the gateway
 // which edition the client has.
-type follower struct {
+type editionReceiver struct {
 	slices []byte
 	deaf   bool // the gateway has sent a bad one, and gets no more work out of us
 }
 
-func (w *follower) take(n *netconf.Network, f wire.Edition) {
+func (w *editionReceiver) take(n *netconf.Network, f wire.Edition) {
 	if w.deaf || f.Number <= uint64(n.Newest().Edition) {
 		w.slices = nil
 		return
@@ -66,7 +66,7 @@ func (r *retry) barred(gateway int) bool {
 // move ends a link in one of the next few rounds, at a moment of its own drawing
 // between the outcome and the next message's composing. It waits a few rounds more
 // for one with nothing outstanding, and then leaves the outcome to a claim.
-func (c *Courier) move(l *link, rounds, patience int) {
+func (c *Session) move(l *link, rounds, patience int) {
 	n := c.cfg.Net
 	at := n.Opens(n.RoundAt(time.Now())).Add(n.Period/4 + rand.N(n.Period/20))
 	if at.Before(time.Now()) {
@@ -81,14 +81,14 @@ func (c *Courier) move(l *link, rounds, patience int) {
 		if patience > 0 && c.busy(l, time.Now().Add(-n.Period/20)) {
 			c.move(l, 1, patience-1)
 		} else {
-			c.leave(l, errHomeward)
+			c.leave(l, errFailBack)
 		}
 	})
 }
 
 // busy reports whether an outcome is outstanding, or came after the given time.
-func (c *Courier) busy(l *link, since time.Time) bool {
+func (c *Session) busy(l *link, since time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return l.heard.After(since) || slices.ContainsFunc(c.errands, func(e *errand) bool { return e.outcome == nil })
+	return l.heard.After(since) || slices.ContainsFunc(c.requests, func(e *request) bool { return e.outcome == nil })
 }

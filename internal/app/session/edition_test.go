@@ -15,7 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// apart gives the scene's courier a Network that only gateways can bring up to date.
+// apart gives the scene's session a Network that only gateways can bring up to date.
 func (s *scene) apart() *netconf.Network {
 	n := nt.Must(netconf.Parse(s.Net.Text()))
 	s.c = New(Config{Net: n, Dial: TLS(n, s.Dial)})
@@ -23,7 +23,7 @@ func (s *scene) apart() *netconf.Network {
 }
 
 // everyRound sends late in each window, and fails unless all are answered.
-func everyRound(t *testing.T, c *Courier, from, to uint64) {
+func everyRound(t *testing.T, c *Session, from, to uint64) {
 	for round := from; round <= to; round++ {
 		time.Sleep(time.Until(c.cfg.Net.Opens(round).Add(gw.Period * 4 / 5)))
 		_, err := c.Route(t.Context(), round)
@@ -37,7 +37,7 @@ func TestClientsSpreadOverAnEditionsGateways(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const clients, from = 60, 6
 		w := gw.New(t, 3)
-		var all []*Courier
+		var all []*Session
 		var sending sync.WaitGroup
 		for i := range clients {
 			n := nt.Must(netconf.Parse(w.Net.Text()))

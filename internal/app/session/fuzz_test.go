@@ -16,7 +16,7 @@ import (
 )
 
 // Every gateway writes the stream, in pieces with pauses. Whatever it says, the
-// courier sends only its one onion, within bounds, and invents no outcome.
+// session sends only its one onion, within bounds, and invents no outcome.
 func FuzzGatewayStream(f *testing.F) {
 	n, founders := nt.Found()
 	keys := nt.Keys(n, 1)

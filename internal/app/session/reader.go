@@ -174,7 +174,7 @@ func (in *reading) from(conn net.Conn, n *netconf.Network) error {
 	if _, err := conn.Write(wire.Append(nil, in.next)); err != nil {
 		return err
 	}
-	var editions follower
+	var editions editionReceiver
 	slicesLeft := 2 * wire.MaxSlices // one description on connecting, and one before the board
 	// An honest gateway sends Waiting ten times a period, until the cutoff.
 	for idle := 0; int(in.next.Page) < board.Pages(n.At(in.next.Round)); {

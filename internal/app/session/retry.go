@@ -56,10 +56,10 @@ const (
 	maxStrayed = 3
 )
 
-// homesick says when to go back to the first gateway. If nobody did, a machine
+// failBack says when to go back to the first gateway. If nobody did, a machine
 // that had failed would stay empty, and the next to fail would hold ever more.
 // After a timeout it waits, so as not to give up a seat while a storm lasts.
-func (r *retry) homesick(gateway int, now time.Time) bool {
+func (r *retry) failBack(gateway int, now time.Time) bool {
 	if gateway == r.home {
 		r.homeFailures = 0
 		return false

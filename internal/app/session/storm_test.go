@@ -12,7 +12,7 @@ func TestASeatWonInAStormIsKeptUntilItIsOver(t *testing.T) {
 	r.timedOut(start)
 	leaves := func(after time.Duration) (ever bool) {
 		for range 100 {
-			ever = ever || r.homesick(r.home+1, start.Add(after))
+			ever = ever || r.failBack(r.home+1, start.Add(after))
 		}
 		return ever
 	}

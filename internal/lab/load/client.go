@@ -43,7 +43,7 @@ type client struct {
 
 // A life is one courier, until it is replaced or goes away.
 type life struct {
-	*session.Courier
+	*session.Session
 	ctx context.Context
 	end context.CancelFunc
 }
@@ -69,7 +69,7 @@ func (c *client) live(ctx context.Context, gateway int) {
 		return c.dial(l.ctx, gateway, lane+gateway, time.Until(giveUp))
 	}
 	observe := func(_ bool, gateway int, f wire.Frame) { c.observe(lane+gateway, f) }
-	l.Courier = session.New(session.Config{Net: c.g.net, Dial: dial, Gateway: gateway, Route: c.verify, Observe: observe})
+	l.Session = session.New(session.Config{Net: c.g.net, Dial: dial, Gateway: gateway, Route: c.verify, Observe: observe})
 	c.life = l
 	c.at(l.ctx, c.start.Add(c.g.Connect*time.Duration(c.number)/time.Duration(len(c.clients))), func() { l.Run(l.ctx) })
 }

@@ -17,11 +17,11 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A scene is one courier, which starts at gateway 0 of 3.
+// A scene is one session, which starts at gateway 0 of 3.
 type scene struct {
 	*testing.T
 	*gw.World
-	c *Courier
+	c *Session
 }
 
 func play(t *testing.T, name string, f func(*scene)) {
@@ -47,7 +47,7 @@ func (s *scene) after(seconds float64, f func()) {
 
 var anOnion = onion.Onion{1, 2, 3}
 
-// deliver starts the courier, and uploads for round 1 at the time given.
+// deliver starts the session, and uploads for round 1 at the time given.
 func (s *scene) deliver(seconds float64) (wire.Outcome, error) {
 	s.start()
 	s.at(seconds)

@@ -1,7 +1,7 @@
 // Package session is one client's connection to the gateways. It gets one onion
 // a round to the chain and exactly one outcome back, through reconnects.
 //
-// A courier never opens a reply, so nothing that it sends, and no moment at
+// A session never opens a reply, so nothing that it sends, and no moment at
 // which it sends, can depend on one; and an outcome sets nothing off at once,
 // while its caller is busy with it. It keeps no goroutine of its own: Run
 // dials and reads, and each Deliver or Claim writes its own frames and keeps
@@ -21,7 +21,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// Config is what a courier needs. Net and Dial must be set.
+// Config is what a session needs. Net and Dial must be set.
 type Config struct {
 	Net *netconf.Network
 	// Dial returns a connection that is ready for frames; see TLS. It must
@@ -57,7 +57,7 @@ func (s State) String() string {
 	return [...]string{"connecting", "connected", "slow", "stalled", "offline"}[s]
 }
 
-// A Status is a courier's state at one moment.
+// A Status is a session's state at one moment.
 type Status struct {
 	State   State
 	Gateway int // the one in use, or last tried
@@ -75,28 +75,28 @@ const (
 	keptRoutes = lookahead + 2
 )
 
-// A Courier is safe for concurrent use. It does nothing unless Run is running.
-type Courier struct {
+// A Session is safe for concurrent use. It does nothing unless Run is running.
+type Session struct {
 	cfg Config
 
-	mu      sync.Mutex
-	status  Status
-	link    *link // nil between connections
-	errands []*errand
-	routes  [keptRoutes]*onion.Route // by round, modulo the length
-	changed chan struct{}            // closed at the next event; nil if nobody waits
+	mu       sync.Mutex
+	status   Status
+	link     *link // nil between connections
+	requests []*request
+	routes   [keptRoutes]*onion.Route // by round, modulo the length
+	changed  chan struct{}            // closed at the next event; nil if nobody waits
 }
 
-// New returns a courier that has not connected yet.
-func New(cfg Config) *Courier {
+// New returns a session that has not connected yet.
+func New(cfg Config) *Session {
 	if cfg.Route == nil {
 		cfg.Route = cfg.Net.Route
 	}
-	return &Courier{cfg: cfg}
+	return &Session{cfg: cfg}
 }
 
 // Status returns the present state.
-func (c *Courier) Status() Status {
+func (c *Session) Status() Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.status
@@ -104,7 +104,7 @@ func (c *Courier) Status() Status {
 
 // Drop closes the present connection, if any. Run then makes another, without
 // holding it against the gateway.
-func (c *Courier) Drop() {
+func (c *Session) Drop() {
 	c.mu.Lock()
 	l := c.link
 	c.mu.Unlock()
@@ -115,7 +115,7 @@ func (c *Courier) Drop() {
 
 // Route waits for the round's verified announcement. It returns ErrMissed if
 // the round's deadline comes first.
-func (c *Courier) Route(ctx context.Context, round uint64) (*onion.Route, error) {
+func (c *Session) Route(ctx context.Context, round uint64) (*onion.Route, error) {
 	deadline := c.cfg.Net.Deadline(round)
 	for {
 		c.mu.Lock()
@@ -134,28 +134,28 @@ func (c *Courier) Route(ctx context.Context, round uint64) (*onion.Route, error)
 }
 
 // route, nextChange and notify need c.mu held.
-func (c *Courier) route(round uint64) *onion.Route {
+func (c *Session) route(round uint64) *onion.Route {
 	if r := c.routes[round%keptRoutes]; r != nil && r.Round() == round {
 		return r
 	}
 	return nil
 }
 
-func (c *Courier) nextChange() <-chan struct{} {
+func (c *Session) nextChange() <-chan struct{} {
 	if c.changed == nil {
 		c.changed = make(chan struct{})
 	}
 	return c.changed
 }
 
-func (c *Courier) notify() {
+func (c *Session) notify() {
 	if c.changed != nil {
 		close(c.changed)
 		c.changed = nil
 	}
 }
 
-func (c *Courier) observe(sent bool, l *link, f wire.Frame) {
+func (c *Session) observe(sent bool, l *link, f wire.Frame) {
 	if c.cfg.Observe != nil {
 		c.cfg.Observe(sent, l.gateway, f)
 	}

@@ -17,10 +17,10 @@ import (
 // owes every round that can be claimed sends under a third of it.
 const maxFrames = 512
 
-// Why a courier left a gateway.
+// Why a session left a gateway.
 var (
 	errDropped    = errors.New("the connection was dropped on request")
-	errHomeward   = errors.New("going back to the first gateway")
+	errFailBack   = errors.New("going back to the first gateway")
 	errSilent     = errors.New("the gateway fell silent")
 	errUnanswered = errors.New("the gateway did not answer an upload")
 	errCutOff     = errors.New("the gateway cannot reach its position")
@@ -34,7 +34,7 @@ type link struct {
 	// writing is a lock that can be waited for with a context.
 	writing chan struct{}
 
-	// The courier's lock guards the rest.
+	// The session's lock guards the rest.
 	heard  time.Time   // the last Waiting or Outcome
 	useful bool        // it brought a receipt or an outcome
 	err    error       // why it ended
@@ -71,7 +71,7 @@ func TLS(n *netconf.Network, dial func(ctx context.Context, network, address str
 }
 
 // Run keeps one connection up until ctx ends, and returns ctx's error.
-func (c *Courier) Run(ctx context.Context) error {
+func (c *Session) Run(ctx context.Context) error {
 	r := retry{period: c.cfg.Net.Period}
 	r.follow(c.cfg.Net.Current())
 	gateway := c.cfg.Gateway
@@ -81,12 +81,12 @@ func (c *Courier) Run(ctx context.Context) error {
 	r.home = gateway
 	for ctx.Err() == nil {
 		err := c.visit(ctx, gateway, &r)
-		if err != errDropped && err != errHomeward {
+		if err != errDropped && err != errFailBack {
 			r.blame(gateway, time.Now())
 		}
 		c.rest(ctx, r.pause())
 		r.follow(c.cfg.Net.Current())
-		if gateway = r.pick(); err == errHomeward {
+		if gateway = r.pick(); err == errFailBack {
 			gateway = r.home
 		} else if (err == errDropped || len(r.failed) > maxStrayed) && r.gateways[gateway].Serves() {
 			r.home, r.homeFailures = gateway, 0
@@ -97,11 +97,11 @@ func (c *Courier) Run(ctx context.Context) error {
 
 // rest pauses between attempts. While an onion waits for a gateway, the pause
 // shrinks with the time that is left, so that backing off does not cost the round.
-func (c *Courier) rest(ctx context.Context, pause time.Duration) {
+func (c *Session) rest(ctx context.Context, pause time.Duration) {
 	n, start := c.cfg.Net, time.Now()
 	for until := start.Add(pause); ctx.Err() == nil && time.Now().Before(until); {
 		c.mu.Lock()
-		for _, e := range c.errands {
+		for _, e := range c.requests {
 			if deadline := n.Deadline(e.round); e.onion != nil && !e.accepted && time.Now().Before(deadline) {
 				left := deadline.Sub(start).Seconds() / n.Period.Seconds()
 				until = start.Add(min(pause, max(time.Duration(left*float64(pause)), firstPause(n.Period))))
@@ -114,7 +114,7 @@ func (c *Courier) rest(ctx context.Context, pause time.Duration) {
 }
 
 // visit connects to a gateway, and returns why that connection ended.
-func (c *Courier) visit(ctx context.Context, gateway int, r *retry) error {
+func (c *Session) visit(ctx context.Context, gateway int, r *retry) error {
 	giveUp := time.Now().Add(r.dialTimeout())
 	dialCtx, cancel := context.WithDeadline(ctx, giveUp)
 	conn, err := c.cfg.Dial(dialCtx, gateway)
@@ -147,7 +147,7 @@ func (c *Courier) visit(ctx context.Context, gateway int, r *retry) error {
 }
 
 // leave ends a link. The first reason given stands.
-func (c *Courier) leave(l *link, why error) {
+func (c *Session) leave(l *link, why error) {
 	c.mu.Lock()
 	if c.link != l {
 		c.mu.Unlock()
@@ -171,7 +171,7 @@ func hangUp(conn net.Conn) {
 	conn.Close()
 }
 
-func (c *Courier) write(ctx context.Context, l *link, f wire.Frame) {
+func (c *Session) write(ctx context.Context, l *link, f wire.Frame) {
 	select {
 	case l.writing <- struct{}{}:
 		defer func() { <-l.writing }()
@@ -186,11 +186,11 @@ func (c *Courier) write(ctx context.Context, l *link, f wire.Frame) {
 }
 
 // read takes frames until there is a reason to leave.
-func (c *Courier) read(l *link, r *retry) error {
+func (c *Session) read(l *link, r *retry) error {
 	n := c.cfg.Net
 	l.conn.SetReadDeadline(later(time.Now(), n.Opens(1)).Add(r.greeting()))
 	var since time.Time
-	var editions follower
+	var editions editionReceiver
 	moving := false
 	stay := func() bool { return false }
 	defer func() { stay() }()
@@ -221,27 +221,27 @@ func (c *Courier) read(l *link, r *retry) error {
 		if err != nil {
 			return err
 		}
-		if o, ok := f.(wire.Outcome); ok && !moving && now.Before(n.Overdue(o.Round)) && r.homesick(l.gateway, now) {
+		if o, ok := f.(wire.Outcome); ok && !moving && now.Before(n.Overdue(o.Round)) && r.failBack(l.gateway, now) {
 			stay()
-			stay = c.goHome(l, n.Overdue(o.Round)).Stop
+			stay = c.scheduleFailBack(l, n.Overdue(o.Round)).Stop
 		}
 	}
 	return errProtocol
 }
 
-// goHome ends a link at a fixed moment of the round, if every outcome was in by
+// scheduleFailBack ends a link at a fixed moment of the round, if every outcome was in by
 // overdue. Sooner, the close and the handshake would share a processor with
 // whatever is done about the reply, and their timing would show it. Later, they
 // would meet the next message's composing, and leave a move less time to go wrong in.
-func (c *Courier) goHome(l *link, overdue time.Time) *time.Timer {
+func (c *Session) scheduleFailBack(l *link, overdue time.Time) *time.Timer {
 	return time.AfterFunc(time.Until(overdue.Add(c.cfg.Net.Period/20)), func() {
 		if !c.busy(l, overdue) {
-			c.leave(l, errHomeward)
+			c.leave(l, errFailBack)
 		}
 	})
 }
 
-func (c *Courier) announced(a netconf.Announcement, now time.Time) error {
+func (c *Session) announced(a netconf.Announcement, now time.Time) error {
 	round, open := a.Keys.Round, c.cfg.Net.RoundAt(now)
 	stray := round < open-1 || round > open+lookahead
 	c.mu.Lock()
@@ -267,7 +267,7 @@ func (c *Courier) announced(a netconf.Announcement, now time.Time) error {
 
 // answered records what the gateway said. Answers to nothing that we asked on
 // this link are dropped.
-func (c *Courier) answered(l *link, f wire.Frame, now time.Time) error {
+func (c *Session) answered(l *link, f wire.Frame, now time.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.link != l {
@@ -308,7 +308,7 @@ func (c *Courier) answered(l *link, f wire.Frame, now time.Time) error {
 	return nil
 }
 
-func (c *Courier) refused(l *link, f wire.Refused, now time.Time) error {
+func (c *Session) refused(l *link, f wire.Refused, now time.Time) error {
 	n, slack := c.cfg.Net, patience(c.cfg.Net.Period)
 	if f.Reason == wire.Late || f.Reason == wire.Early {
 		// A clock that is ahead is never late. Such a refusal has only waited to be read.

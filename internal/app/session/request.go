@@ -15,7 +15,7 @@ type RefusedError struct{ wire.Refused }
 
 func (e *RefusedError) Error() string { return "the gateway refused: " + e.Reason.String() }
 
-// A step is how far an errand has come on its link.
+// A step is how far a request has come on its link.
 type step uint8
 
 const (
@@ -24,8 +24,8 @@ const (
 	owed // accepted or claimed; awaiting Outcome
 )
 
-// An errand is one call of Deliver or Claim. The courier's lock guards it.
-type errand struct {
+// A request is one call of Deliver or Claim. The session's lock guards it.
+type request struct {
 	round uint64
 	onion *onion.Onion // nil for a bare claim
 	id    onion.ID
@@ -48,23 +48,23 @@ type errand struct {
 //
 // ErrMissed and a *RefusedError both say that this call put the onion in no
 // round. A caller that may have sent it before must then Claim.
-func (c *Courier) Deliver(ctx context.Context, round uint64, o *onion.Onion) (wire.Outcome, error) {
-	return c.see(ctx, &errand{round: round, onion: o, id: o.ID(), shard: wire.NoShard})
+func (c *Session) Deliver(ctx context.Context, round uint64, o *onion.Onion) (wire.Outcome, error) {
+	return c.see(ctx, &request{round: round, onion: o, id: o.ID(), shard: wire.NoShard})
 }
 
 // Claim waits for the outcome of an onion that was sent before a restart.
-func (c *Courier) Claim(ctx context.Context, round uint64, id onion.ID) (wire.Outcome, error) {
-	return c.see(ctx, &errand{round: round, id: id, shard: wire.NoShard})
+func (c *Session) Claim(ctx context.Context, round uint64, id onion.ID) (wire.Outcome, error) {
+	return c.see(ctx, &request{round: round, id: id, shard: wire.NoShard})
 }
 
-// see sees an errand through.
-func (c *Courier) see(ctx context.Context, e *errand) (wire.Outcome, error) {
+// see sees a request through.
+func (c *Session) see(ctx context.Context, e *request) (wire.Outcome, error) {
 	c.mu.Lock()
-	if slices.ContainsFunc(c.errands, func(o *errand) bool { return o.round == e.round }) {
+	if slices.ContainsFunc(c.requests, func(o *request) bool { return o.round == e.round }) {
 		c.mu.Unlock()
 		return wire.Outcome{}, fmt.Errorf("round %d is already outstanding", e.round)
 	}
-	c.errands = append(c.errands, e)
+	c.requests = append(c.requests, e)
 	if c.link == nil {
 		c.notify() // Run may be resting
 	}
@@ -72,7 +72,7 @@ func (c *Courier) see(ctx context.Context, e *errand) (wire.Outcome, error) {
 	defer func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.errands = slices.DeleteFunc(c.errands, func(o *errand) bool { return o == e })
+		c.requests = slices.DeleteFunc(c.requests, func(o *request) bool { return o == e })
 	}()
 
 	for ctx.Err() == nil {
@@ -96,7 +96,7 @@ func (c *Courier) see(ctx context.Context, e *errand) (wire.Outcome, error) {
 	return wire.Outcome{}, ctx.Err()
 }
 
-// A move is the one thing that an errand does next. The zero move waits.
+// A move is the one thing that a request does next. The zero move waits.
 type move struct {
 	fail  error
 	send  wire.Frame
@@ -104,8 +104,8 @@ type move struct {
 	until time.Time
 }
 
-// next decides an errand's move. It needs c.mu held.
-func (c *Courier) next(e *errand, now time.Time) move {
+// next decides a request's move. It needs c.mu held.
+func (c *Session) next(e *request, now time.Time) move {
 	l, period, deadline := c.link, c.cfg.Net.Period, c.cfg.Net.Deadline(e.round)
 	open := now.Before(deadline)
 	// A refusal speaks for one gateway. If another has seen the onion, only
@@ -152,9 +152,9 @@ func (c *Courier) next(e *errand, now time.Time) move {
 	return move{leave: why}
 }
 
-// asked finds the round's errand, if its last frame went out on l.
-func (c *Courier) asked(l *link, round uint64) *errand {
-	for _, e := range c.errands {
+// asked finds the round's request, if its last frame went out on l.
+func (c *Session) asked(l *link, round uint64) *request {
+	for _, e := range c.requests {
 		if e.round == round && e.link == l {
 			return e
 		}
