@@ -17,7 +17,10 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/proc"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 )
+
+func TestMain(m *testing.M) { testnet.Main(m) }
 
 var (
 	long      = flag.Bool("long", false, "run a desk with 500 lines on a local cluster")
@@ -38,12 +41,7 @@ func TestABigDeskOnARealCluster(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")
 	}
-	binary, remove, err := cluster.Build()
-	check(err)
-	defer remove()
-	c := must(cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: *period, Noise: 3000, Clients: 4 * *deskLines}))
-	defer c.Stop()
-	check(c.Start(t.Context()))
+	c := testnet.Start(t, cluster.Config{Period: *period, Noise: 3000, Clients: 4 * *deskLines})
 
 	deskDir, sourceDir := filepath.Join(t.TempDir(), "desk"), t.TempDir()
 	o := Options{Network: must(os.ReadFile(c.NetworkFile)), Lines: *deskLines}

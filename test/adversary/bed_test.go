@@ -15,33 +15,23 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/clerk"
 	"github.com/harborline/deaddrop/internal/server/config"
-	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a change to the servers
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
+
+func TestMain(m *testing.M) { testnet.Main(m, testnet.Server) }
 
 const (
 	shards = cluster.MinMachines // and as many workers
 	limit  = 4 << 20             // more than any piece here
 )
-
-var binary string
-
-func TestMain(m *testing.M) {
-	built, remove, err := cluster.Build()
-	if err != nil {
-		panic(err)
-	}
-	defer remove()
-	binary = built
-	m.Run()
-}
 
 // eachHonest runs the three choices at once. They mostly wait, and t.Parallel
 // would allow only one for each core.
@@ -71,28 +61,12 @@ type bed struct {
 }
 
 func newBed(t *testing.T, honest int, period, firstDeadline time.Duration) *bed {
-	c, err := cluster.New(cluster.Config{
-		Binary: binary, Dir: t.TempDir(), Period: period, Noise: 300, Clients: 4000, Played: 1, Lead: firstDeadline - period,
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	c := testnet.New(t, cluster.Config{Period: period, Noise: 300, Clients: 4000, Played: 1, Lead: firstDeadline - period})
 	b := &bed{
 		Cluster: c, t: t, honest: honest,
 		clients: map[netconf.ID]*rpc.Client{}, rounds: map[uint64]*round{}, private: map[onion.PublicKey]*onion.PrivateKey{},
 	}
-	t.Cleanup(func() {
-		b.tasks.Wait()
-		c.Stop()
-		select {
-		case err := <-c.Failed():
-			t.Error(err)
-		default:
-		}
-		if t.Failed() {
-			t.Log(cluster.Logs(c.Position(honest)))
-		}
-	})
+	t.Cleanup(b.tasks.Wait) // before the network stops
 	for p := 1; p <= onion.Positions; p++ {
 		b.signing[p-1] = nt.Must(config.Load(c.Node(netconf.ID{Position: p, Role: netconf.Replica}).Config())).Signing[0]
 	}

@@ -12,25 +12,15 @@ import (
 	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/clerk"
-	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a change to the servers
 )
 
-var binary string
-
-func TestMain(m *testing.M) {
-	built, remove, err := cluster.Build()
-	if err != nil {
-		panic(err)
-	}
-	defer remove()
-	binary = built
-	m.Run()
-}
+func TestMain(m *testing.M) { testnet.Main(m, testnet.Server) }
 
 // A bed is a cluster with one round under test. The period is long, so that a
 // busy machine still has time for restarts before the cutoff, and the first
@@ -44,24 +34,13 @@ type bed struct {
 func newBed(t *testing.T) *bed { return newBedOf(t, 90*time.Second, 100) }
 
 func newBedOf(t *testing.T, period time.Duration, clients int) *bed {
-	return newBedFrom(t, cluster.Config{Binary: binary, Period: period, Clients: clients})
+	return newBedFrom(t, cluster.Config{Period: period, Clients: clients})
 }
 
 func newBedFrom(t *testing.T, cfg cluster.Config) *bed {
-	cfg.Dir = t.TempDir()
 	cfg.Noise = 600
 	cfg.Lead = 18*time.Second - cfg.Period
-	c, err := cluster.New(cfg)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		c.Stop()
-		if t.Failed() {
-			t.Log(cluster.Logs(c.Nodes()))
-		}
-	})
-	return &bed{Cluster: c, t: t}
+	return &bed{Cluster: testnet.New(t, cfg), t: t}
 }
 
 func (b *bed) must(err error) {

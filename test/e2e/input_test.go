@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -132,7 +133,7 @@ func TestNodeSaysWhyItCannotStart(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
 	fails := func(file, want string) {
-		out, err := exec.CommandContext(t.Context(), binary, "node", file).CombinedOutput()
+		out, err := exec.CommandContext(t.Context(), testnet.Path(t, testnet.Server), "node", file).CombinedOutput()
 		if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 || !strings.Contains(string(out), want) {
 			t.Errorf("want an error with %q, got %v: %s", want, err, out)
 		}

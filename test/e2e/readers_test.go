@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"cmp"
 	"context"
 	"flag"
 	"io"
@@ -93,7 +92,7 @@ func TestHostileReadersCannotStarveADesk(t *testing.T) {
 	if !*long {
 		t.Skip("it takes minutes; give -long to run it")
 	}
-	b := newBedFrom(t, cluster.Config{Binary: cmp.Or(*otherServers, binary), Period: 30 * time.Second, Clients: attackedBoxes, Pages: attackedPages})
+	b := newBedFrom(t, cluster.Config{Binary: *otherServers, Period: 30 * time.Second, Clients: attackedBoxes, Pages: attackedPages})
 	b.start()
 	first := b.round
 	t.Logf("calm: the slowest desk had its board %.1f s after the deadline", b.roundWithDesks("calm").Seconds())

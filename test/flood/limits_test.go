@@ -16,26 +16,16 @@ import (
 	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/ops/status"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/config"
-	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a change to the servers
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-var program string
-
-func TestMain(m *testing.M) {
-	built, remove, err := cluster.Build()
-	if err != nil {
-		panic(err)
-	}
-	defer remove()
-	program = built
-	m.Run()
-}
+func TestMain(m *testing.M) { testnet.Main(m, testnet.Server) }
 
 func node(position int, role netconf.Role, index int) netconf.ID {
 	return netconf.ID{Position: position, Role: role, Index: index}
@@ -43,11 +33,7 @@ func node(position int, role netconf.Role, index int) netconf.ID {
 
 // layOut makes a network and starts none of it.
 func layOut(t *testing.T, period time.Duration) *cluster.Cluster {
-	c := nt.Must(cluster.New(cluster.Config{
-		Binary: program, Dir: t.TempDir(), Period: period, Noise: 600, Clients: 100, Env: []string{"GOMAXPROCS=4"},
-	}))
-	t.Cleanup(c.Stop)
-	return c
+	return testnet.New(t, cluster.Config{Period: period, Noise: 600, Clients: 100, Env: []string{"GOMAXPROCS=4"}})
 }
 
 func start(t *testing.T, c *cluster.Cluster) {

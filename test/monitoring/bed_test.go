@@ -10,26 +10,16 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/ops/status"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a change to the servers
 )
 
+func TestMain(m *testing.M) { testnet.Main(m, testnet.Server) }
+
 const period = 4 * time.Second
-
-var binary string
-
-func TestMain(m *testing.M) {
-	built, remove, err := cluster.Build()
-	if err != nil {
-		panic(err)
-	}
-	defer remove()
-	binary = built
-	m.Run()
-}
 
 // A bed is a cluster whose nodes serve metrics.
 type bed struct {
@@ -38,13 +28,7 @@ type bed struct {
 }
 
 func newBed(t *testing.T) *bed {
-	b := &bed{t: t, Cluster: nt.Must(cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: period, Noise: 600, Clients: 10}))}
-	t.Cleanup(func() {
-		b.Stop()
-		if t.Failed() {
-			t.Log(cluster.Logs(b.Nodes()))
-		}
-	})
+	b := &bed{t: t, Cluster: testnet.New(t, cluster.Config{Period: period, Noise: 600, Clients: 10})}
 	b.must(b.Watch())
 	return b
 }
@@ -90,7 +74,7 @@ func (b *bed) sees(position int, what string, shows func(status.View) bool) {
 	b.t.Helper()
 	b.await(func() error {
 		var v status.View
-		out, exit := exec.Command(binary, "status", "--json", filepath.Join(b.Operators[position-1].Dir, operator.NodeFile)).Output()
+		out, exit := exec.Command(testnet.Path(b.t, testnet.Server), "status", "--json", filepath.Join(b.Operators[position-1].Dir, operator.NodeFile)).Output()
 		if err := json.Unmarshal(out, &v); err != nil || (exit != nil) != (v.State == status.Stalled) {
 			b.t.Fatalf("status ended with %v, and printed %q", exit, out)
 		}

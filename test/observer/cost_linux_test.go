@@ -17,9 +17,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
+
+func TestMain(m *testing.M) { testnet.Main(m) }
 
 var long = flag.Bool("long", false, "measure real processes at the real period and noise; it needs ss and four free cores")
 
@@ -79,12 +82,8 @@ func TestCostOfStayingOnline(t *testing.T) {
 		t.Skip("it needs -long")
 	}
 	const period, rounds, month = 30 * time.Second, 8, 30 * 24 * time.Hour
-	binary, remove, err := cluster.Build()
-	check(err)
-	defer remove()
-	c := nt.Must(cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: period, Noise: 300_000, Clients: 10}))
-	defer c.Stop()
-	check(c.Start(t.Context()))
+	binary := testnet.Path(t, testnet.Messenger)
+	c := testnet.Start(t, cluster.Config{Period: period, Noise: 300_000, Clients: 10})
 	start := func(args ...string) *process {
 		p := &process{binary: binary, store: filepath.Join(t.TempDir(), "store")}
 		p.do(append([]string{"init", "--network", c.NetworkFile}, args...)...)

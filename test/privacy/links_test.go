@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -16,12 +14,14 @@ import (
 
 	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a change to the servers
 )
+
+func TestMain(m *testing.M) { testnet.Main(m) }
 
 const clients = 40
 
@@ -51,12 +51,7 @@ type visit struct{ up, down int }
 // each round, and a busy machine repeats calls. So each message's length on the
 // wire is held to a rule that knows public numbers only.
 func TestLinksAndLogsAreAlikeWhoeverTalks(t *testing.T) {
-	binary := filepath.Join(t.TempDir(), "deaddrop")
-	if out, err := exec.Command("go", "build", "-o", binary, "../../cmd/deaddrop").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	c := nt.Must(cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: 4 * time.Second, Noise: 300, Clients: clients}))
-	defer c.Stop()
+	c := testnet.New(t, cluster.Config{Period: 4 * time.Second, Noise: 300, Clients: clients})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	w := newWiretap(ctx, c)

@@ -12,7 +12,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a change to the servers
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -107,10 +107,7 @@ func TestBrowserConversation(t *testing.T) {
 }
 
 func runningNetwork(t *testing.T) (*cluster.Cluster, []byte) {
-	binary, remove, err := cluster.Build()
-	must(t, err)
-	t.Cleanup(remove)
-	nodes, network := newNetwork(t, binary)
+	nodes, network := newNetwork(t, testnet.Path(t, testnet.Server))
 	must(t, nodes.Start(t.Context()))
 	return nodes, network
 }

@@ -17,8 +17,11 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/messenger"
 )
+
+func TestMain(m *testing.M) { testnet.Main(m) }
 
 const passphrase = "tide lantern gravel ferry moss"
 
@@ -31,9 +34,7 @@ func must(t *testing.T, err error) {
 
 // newNetwork lays out a network, and starts none of it.
 func newNetwork(t *testing.T, binary string) (*cluster.Cluster, []byte) {
-	nodes, err := cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: 1500 * time.Millisecond, Noise: 200, Clients: 100})
-	must(t, err)
-	t.Cleanup(nodes.Stop)
+	nodes := testnet.Files(t, cluster.Config{Binary: binary, Period: 1500 * time.Millisecond, Noise: 200, Clients: 100})
 	description, err := os.ReadFile(nodes.NetworkFile)
 	must(t, err)
 	return nodes, description

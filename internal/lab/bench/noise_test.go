@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
@@ -64,10 +65,7 @@ func TestAPlainRunFailsWithoutNoise(t *testing.T) {
 	}
 	broken := write("noise.go", law.ReplaceAll(text, []byte("return Law{L: 0 * l, K: 0 * k}, nil")))
 	overlay := write("overlay.json", nt.Must(json.Marshal(map[string]any{"Replace": map[string]string{source: broken}})))
-	binary := filepath.Join(dir, "deaddrop")
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "../../../cmd/deaddrop").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
+	binary := testnet.Build(t, testnet.Lab, "-overlay", overlay)
 
 	run := exec.Command(binary, "bench", "--clients", "60", "--rounds", "2", "--period", "4s", "--noise", "300")
 	run.Env = append(os.Environ(), "TMPDIR="+dir) // a failed run keeps its folder

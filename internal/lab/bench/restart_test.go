@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -79,12 +80,7 @@ func otherFormat(t *testing.T) string {
 	}
 	file := filepath.Join(dir, "overlay.json")
 	write(t, file, nt.Must(json.Marshal(map[string]any{"Replace": overlay})))
-	binary, remove, err := cluster.Build("-overlay", file)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(remove)
-	return binary
+	return testnet.Build(t, testnet.Server, "-overlay", file)
 }
 
 func write(t *testing.T, path string, text []byte) {

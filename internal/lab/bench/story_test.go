@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -23,6 +23,8 @@ import (
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
+
+func TestMain(m *testing.M) { testnet.Main(m) }
 
 // A story is what operators do to a network under load, and no client may notice.
 // With -artifacts, the nodes' logs are kept.
@@ -48,7 +50,7 @@ func longOnly(t *testing.T) {
 
 // newStory lays out a network, and a load of so many rounds.
 func newStory(t *testing.T, rounds int, edits ...func(*workload.Workload)) *story {
-	binary := program() // before any story runs, from which it would take the processors
+	binary := testnet.Path(t, testnet.Server) // before any story runs, from which it would take the processors
 	t.Parallel()
 	w := nt.Must(workload.Load("testdata/changes.toml"))
 	w.Rounds = rounds
@@ -56,24 +58,11 @@ func newStory(t *testing.T, rounds int, edits ...func(*workload.Workload)) *stor
 		edit(&w)
 	}
 	b := nt.Must(bench.New(w, binary, t.ArtifactDir()))
-	t.Cleanup(b.Cluster.Stop)
+	testnet.Manage(t, b.Cluster)
 	if err := b.Cluster.Watch(); err != nil {
 		t.Fatal(err)
 	}
 	return &story{Cluster: b.Cluster, t: t, bench: b, load: w}
-}
-
-var removeProgram = func() {}
-
-var program = sync.OnceValue(func() string {
-	binary, remove, err := cluster.Build()
-	removeProgram = nt.Must(remove, err)
-	return binary
-})
-
-func TestMain(m *testing.M) {
-	m.Run()
-	removeProgram()
 }
 
 // tell makes the changes from the opening of the first measured round, and before

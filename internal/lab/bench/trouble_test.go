@@ -7,21 +7,16 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bench"
-	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/fault"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a change to the servers
 )
 
 var long = flag.Bool("long", false, "give rounds time enough, and demand that they commit; it needs an idle machine")
 
 // play runs a workload to its verdict.
 func play(t *testing.T, w workload.Workload) *bench.Result {
-	binary, remove, err := cluster.Build()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer remove()
+	binary := testnet.Path(t, testnet.Server)
 	b, err := bench.New(w, binary, t.TempDir())
 	if err != nil {
 		t.Fatal(err)

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a change to the servers
 	"github.com/harborline/deaddrop/internal/sleep"
 )
+
+func TestMain(m *testing.M) { testnet.Main(m) }
 
 // etcd dials for itself, so a cut could miss it and no workload would notice.
 func TestCutDeposesLeader(t *testing.T) {
@@ -23,12 +25,7 @@ func TestCutDeposesLeader(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	binary, remove, err := cluster.Build()
-	must(err)
-	defer remove()
-	c, err := cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: time.Minute, Noise: 60, Clients: 1})
-	must(err)
-	defer c.Stop()
+	c := testnet.New(t, cluster.Config{Period: time.Minute, Noise: 60, Clients: 1})
 	b, err := Lay(c, workload.Default(), t.TempDir())
 	must(err)
 	defer b.Close()

@@ -12,11 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees a server change
 )
+
+func TestMain(m *testing.M) { testnet.Main(m) }
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -44,10 +45,7 @@ func build(t *testing.T) string {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has many loopback addresses")
 	}
-	binary, remove, err := cluster.Build()
-	must(t, err)
-	t.Cleanup(remove)
-	return binary
+	return testnet.Path(t, testnet.Server)
 }
 
 // launch runs a host until stop, which returns how it ended.

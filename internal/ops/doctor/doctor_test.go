@@ -20,14 +20,16 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/clerk"
 	"github.com/harborline/deaddrop/internal/server/config"
-	_ "github.com/harborline/deaddrop/internal/server/node" // so that go test sees when a server changes
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
+
+func TestMain(m *testing.M) { testnet.Main(m) }
 
 func id(name string) netconf.ID { return netconftest.Must(netconf.ParseID(name)) }
 
@@ -48,18 +50,10 @@ func expect(t *testing.T, r Report, check string, level Level, text string) {
 	}
 }
 
-func layOut(t *testing.T, binary string) *cluster.Cluster {
-	c, err := cluster.New(cluster.Config{Binary: binary, Dir: t.TempDir(), Period: 4 * time.Second, Noise: 60})
-	check(t, err)
-	t.Cleanup(c.Stop)
-	return c
-}
+var smallNetwork = cluster.Config{Period: 4 * time.Second, Noise: 60}
 
 func TestRunningNetwork(t *testing.T) {
-	binary, remove, err := cluster.Build()
-	check(t, err)
-	defer remove()
-	c := layOut(t, binary)
+	c := testnet.New(t, smallNetwork)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	check(t, c.Start(ctx))
@@ -114,7 +108,7 @@ func TestWrongFiles(t *testing.T) {
 	expect(t, r, "config", Fail, "no such file")
 	expect(t, r, "peers", Warn, "not checked")
 
-	n, stranger := layOut(t, "").Node(id("worker0.p1")), layOut(t, "").Node(id("worker0.p1"))
+	n, stranger := testnet.Files(t, smallNetwork).Node(id("worker0.p1")), testnet.Files(t, smallNetwork).Node(id("worker0.p1"))
 	for _, name := range []string{"cert.pem", "key.pem"} {
 		check(t, os.Rename(filepath.Join(stranger.Dir, name), filepath.Join(n.Dir, name)))
 	}
@@ -140,7 +134,7 @@ func TestClock(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(tc.replicas), func(t *testing.T) {
 			t.Parallel()
-			c := layOut(t, "")
+			c := testnet.Files(t, smallNetwork)
 			for i, ahead := range tc.replicas {
 				n := netconftest.Must(config.Load(c.Node(id(fmt.Sprintf("replica%d.p1", i))).Config()))
 				mux := rpc.NewMux(1, rpc.Connect(n))
