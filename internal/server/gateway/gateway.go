@@ -170,7 +170,7 @@ func (g *Gateway) accept(l net.Listener) error {
 }
 
 // admit waits in the handshakes' own queue, so connections are accepted no faster
-// than they are answered. The rest of a storm stays with the kernel, which handshakes it
+// than they are answered. The rest of a storm stays with the kernel, which turns it
 // away for next to nothing; taking it in would leave no processor to answer anyone.
 func (g *Gateway) admit(c *conn) {
 	c.slot.conn = c
