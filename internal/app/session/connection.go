@@ -277,7 +277,7 @@ func (c *Session) answered(l *link, f wire.Frame, now time.Time) error {
 	switch f := f.(type) {
 	case wire.Accepted:
 		if e := c.asked(l, f.Round); e != nil && e.step == uploaded {
-			e.step, e.accepted, e.shard = owed, true, f.Shard
+			e.step, e.accepted = owed, true
 			l.useful, c.status.ClockWrong = true, false
 		}
 	case wire.Outcome:

@@ -37,7 +37,6 @@ type request struct {
 
 	uploads  int
 	accepted bool
-	shard    uint16
 	refusal  *RefusedError // the last answer to an upload, if it was that
 	outcome  *wire.Outcome
 }
@@ -49,12 +48,12 @@ type request struct {
 // ErrMissed and a *RefusedError both say that this call put the onion in no
 // round. A caller that may have sent it before must then Claim.
 func (c *Session) Deliver(ctx context.Context, round uint64, o *onion.Onion) (wire.Outcome, error) {
-	return c.see(ctx, &request{round: round, onion: o, id: o.ID(), shard: wire.NoShard})
+	return c.see(ctx, &request{round: round, onion: o, id: o.ID()})
 }
 
 // Claim waits for the outcome of an onion that was sent before a restart.
 func (c *Session) Claim(ctx context.Context, round uint64, id onion.ID) (wire.Outcome, error) {
-	return c.see(ctx, &request{round: round, id: id, shard: wire.NoShard})
+	return c.see(ctx, &request{round: round, id: id})
 }
 
 // see sees a request through.
@@ -134,7 +133,7 @@ func (c *Session) next(e *request, now time.Time) move {
 		return move{leave: e.refusal}
 	case l != e.link || e.step == refused:
 		e.link, e.sentAt, e.step = l, now, owed
-		return move{send: wire.Claim{Round: e.round, ID: e.id, Shard: e.shard}}
+		return move{send: wire.Claim{Round: e.round, ID: e.id}}
 	}
 
 	until, why := later(c.cfg.Net.Overdue(e.round).Add(patience(period)), later(e.sentAt, l.heard).Add(silence(period))), errSilent

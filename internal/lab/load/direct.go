@@ -32,7 +32,7 @@ type direct struct {
 // debts is the onions of a round that were passed on.
 type debts struct {
 	clients []int
-	claims  []wire.Claim
+	claims  []onion.ID
 }
 
 func newDirect(g *generator) (*direct, error) {
@@ -76,14 +76,13 @@ func (d *direct) send(ctx context.Context, p *plan, clients []int, onions []onio
 		all(wire.Refused{Round: round, Reason: wire.Late})
 		return
 	}
-	claims := make([]wire.Claim, len(onions))
+	claims := make([]onion.ID, len(onions))
 	for i := range onions {
-		claims[i] = wire.Claim{Round: round, ID: onions[i].ID(), Shard: wire.NoShard}
+		claims[i] = onions[i].ID()
 	}
 	// After an error, only the sealed round can say what became of the others.
-	d.relay.Submit(ctx, round, onions, relay.Progress{Accepted: func(accepted []int, shard uint16) {
+	d.relay.Submit(ctx, round, onions, relay.Progress{Accepted: func(accepted []int) {
 		for _, i := range accepted {
-			claims[i].Shard = shard
 			d.g.recorder.saw(clients[i], d.gateway, wire.Accepted{Round: round})
 		}
 	}})

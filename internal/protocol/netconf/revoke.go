@@ -219,3 +219,11 @@ func (n *Network) recheck(w *watch) {
 		w.conn.Close()
 	}
 }
+
+// LastRevocation is the time of a position's latest revocation, or zero if it has none.
+func (n *Network) LastRevocation(position int) (unix int64) {
+	for _, r := range n.trust.list(position) {
+		unix = max(unix, r.Unix)
+	}
+	return unix
+}

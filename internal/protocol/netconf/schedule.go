@@ -85,3 +85,24 @@ func (s Schedule) Expiry(round uint64) time.Time { return s.Deadline(round + Ret
 
 // Overdue is when a gateway that has no outcome yet tells its clients so.
 func (s Schedule) Overdue(round uint64) time.Time { return s.Deadline(round).Add(s.period / 5) }
+
+// GatewaySyncInterval is how often a gateway calls each replica for ticket keys, and
+// for news of the other gateways.
+func (s Schedule) GatewaySyncInterval() time.Duration { return max(s.period/60, 250*time.Millisecond) }
+
+// GatewaySilence is how long a gateway may go without such a call before it counts as down.
+func (s Schedule) GatewaySilence() time.Duration { return 3 * s.GatewaySyncInterval() }
+
+// ticketKeyRotation is how often each replica makes a new key for sealing tickets.
+const ticketKeyRotation = 6 * time.Hour
+
+// TicketKeyDue reports whether a ticket key that was made in one round should be
+// replaced, now that another is open.
+func (s Schedule) TicketKeyDue(made, open uint64) bool {
+	return s.Deadline(open).Sub(s.Deadline(made)) >= ticketKeyRotation
+}
+
+// TicketKeyExpired reports whether such a key must be erased.
+func (s Schedule) TicketKeyExpired(made, open uint64) bool {
+	return s.Deadline(open).Sub(s.Deadline(made)) >= 2*ticketKeyRotation
+}

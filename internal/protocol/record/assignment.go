@@ -21,9 +21,7 @@ import (
 // of several logs on different machines. Duplicates within a shard do no harm: they
 // are set aside before they are opened.
 type Assignment struct {
-	// HomeKey chooses the home shards. Clients do not know it, so they cannot
-	// prepare distinct onions that fill one shard. Privacy does not depend on its secrecy.
-	HomeKey [16]byte
+	HomeKey HomeKey
 	// Logs holds the head and the tail of each intake log. See LogsOf.
 	Logs [][2]Holder
 }
@@ -58,25 +56,30 @@ func (a Assignment) LogsOf(shard int) (logs [netconf.LogsPerShard]int) {
 	return logs
 }
 
-// Homes returns the function that gives an onion's home shard.
-func (a Assignment) Homes() func(*onion.Onion) int {
-	block, err := aes.NewCipher(a.HomeKey[:])
+// A HomeKey chooses a round's home shards. Clients do not know it, so they cannot
+// prepare distinct onions that fill one shard. Privacy does not depend on its secrecy.
+type HomeKey [16]byte
+
+// Homes returns the function that gives an onion's home shard, by its ID.
+func (k HomeKey) Homes(shards int) func(onion.ID) int {
+	block, err := aes.NewCipher(k[:])
 	if err != nil {
 		panic(err) // the key's length is fixed
 	}
-	return func(o *onion.Onion) int {
-		id := o.ID()
-		block.Encrypt(id[:], id[:])
-		shard, _ := bits.Mul64(binary.BigEndian.Uint64(id[:]), uint64(a.Shards()))
+	buffer := new(onion.ID) // so the function is for one goroutine
+	return func(id onion.ID) int {
+		*buffer = id
+		block.Encrypt(buffer[:], buffer[:])
+		shard, _ := bits.Mul64(binary.BigEndian.Uint64(buffer[:]), uint64(shards))
 		return int(shard)
 	}
 }
 
 // Admits reports whether a batch consists of whole onions that all belong in a log's shard.
 func (a Assignment) Admits(log int, batch []byte) bool {
-	home := a.Homes()
+	home := a.HomeKey.Homes(a.Shards())
 	for o := range slices.Chunk(batch, onion.Size) {
-		if len(o) != onion.Size || home((*onion.Onion)(o)) != log%a.Shards() {
+		if len(o) != onion.Size || home((*onion.Onion)(o).ID()) != log%a.Shards() {
 			return false
 		}
 	}

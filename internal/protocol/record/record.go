@@ -91,6 +91,8 @@ type ReceivedShard struct {
 type Ended struct {
 	Committed bool
 	Keepers   [][2]int `json:",omitempty"`
+	// HomeKey is the intake record's. It says in which shard to look for an onion.
+	HomeKey HomeKey `json:",omitzero"`
 }
 
 // Path is where a replica serves the record.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 )
 
 // ALPN names this version of the protocol in the TLS handshake.
@@ -40,14 +41,10 @@ type Upload struct {
 	Onion onion.Onion
 }
 
-// NoShard in a Claim says that the client has no receipt.
-const NoShard = 0xffff
-
 // Claim asks any gateway for the Outcome of an onion that was sent earlier.
 type Claim struct {
 	Round uint64
 	ID    onion.ID
-	Shard uint16 // from Accepted, to spare the gateway a search; or NoShard
 }
 
 // Announce gives the keys of a coming round.
@@ -57,19 +54,40 @@ type Announce struct{ netconf.Announcement }
 // the onion is in it.
 type Accepted struct {
 	Round uint64
-	Shard uint16
+	// AskAfterMillis is how long after the deadline the Outcome should have come.
+	AskAfterMillis uint32
 }
 
-// Refused says that this gateway did not pass an upload on. That is final only
-// if the client has sent the onion nowhere else. With Malformed or Flooding,
-// Round is 0 and the gateway hangs up.
+// Poll asks for a new Ticket, and for a round's announcement.
+type Poll struct{ Round uint64 }
+
+// NoGateway in a Ticket says that the client has no reserved place.
+const NoGateway = 0xffff
+
+// Ticket gives a client what it needs to send datagrams, and to keep its place in the
+// rounds. A client sends it back, unchanged, as the first frame of a new TLS connection.
+type Ticket struct {
+	Edition uint64 // the newest that the gateway knows
+	From    uint64 // that edition's first round
+	// Home and Backup are the gateways that honour the client's place.
+	Home, Backup uint16
+	Key          ticket.ClientKey
+	Ticket       ticket.Ticket
+}
+
+// Refused says that this gateway did not take a request. On TLS that is final if the
+// client has sent the onion only once. By datagram it is never final, since the network
+// can replay an upload after the deadline. With Malformed or Flooding, Round is 0 and
+// the gateway closes the connection.
 type Refused struct {
-	Round  uint64
-	Reason Reason
-	Open   uint64 // the round that the gateway is taking now
+	Round       uint64
+	Reason      Reason
+	Open        uint64 // the round that the gateway is taking now
+	RetryMillis uint32 // with Full and Renew, how long to wait
 }
 
-// Outcome is the one final answer for an onion that was passed on or claimed.
+// Outcome is the final answer for an onion that was passed on or claimed. It may
+// arrive more than once.
 type Outcome struct {
 	Round  uint64
 	Status Status
@@ -113,10 +131,12 @@ type Reason uint8
 const (
 	Late      Reason = iota + 1 // the round's intake has closed
 	Early                       // it has not opened
-	Second                      // this connection has sent another onion for the round
+	Second                      // this client has sent another onion for the round
 	Closed                      // the gateway cannot take uploads now; try another
 	Malformed                   // the bytes were not a frame that a client may send
 	Flooding                    // too many frames in one round
+	Full                        // the round has no place for this client
+	Renew                       // the ticket is no longer good; get another by TLS
 )
 
 // A Status is how a round ended for one onion.
@@ -141,7 +161,7 @@ const (
 )
 
 func (r Reason) String() string {
-	return name(r, "late", "early", "second onion", "closed", "malformed", "flooding")
+	return name(r, "late", "early", "second onion", "closed", "malformed", "flooding", "full", "renew")
 }
 func (s Status) String() string { return name(s, "replied", "aborted", "not included", "expired") }
 func (s State) String() string  { return name(s, "slow", "stalled", "cut off") }
@@ -164,6 +184,8 @@ const (
 	kindFetch
 	kindLeaf
 	kindEdition
+	kindTicket
+	kindPoll
 )
 
 func (Upload) kind() byte   { return kindUpload }
@@ -176,18 +198,25 @@ func (Waiting) kind() byte  { return kindWaiting }
 func (Fetch) kind() byte    { return kindFetch }
 func (Leaf) kind() byte     { return kindLeaf }
 func (Edition) kind() byte  { return kindEdition }
+func (Ticket) kind() byte   { return kindTicket }
+func (Poll) kind() byte     { return kindPoll }
 
 var be = binary.BigEndian
 
 func (f Upload) appendTo(b []byte) []byte { return append(be.AppendUint64(b, f.Round), f.Onion[:]...) }
-func (f Claim) appendTo(b []byte) []byte {
-	return be.AppendUint16(append(be.AppendUint64(b, f.Round), f.ID[:]...), f.Shard)
-}
+func (f Claim) appendTo(b []byte) []byte  { return append(be.AppendUint64(b, f.Round), f.ID[:]...) }
+func (f Poll) appendTo(b []byte) []byte   { return be.AppendUint64(b, f.Round) }
 func (f Accepted) appendTo(b []byte) []byte {
-	return be.AppendUint16(be.AppendUint64(b, f.Round), f.Shard)
+	return be.AppendUint32(be.AppendUint64(b, f.Round), f.AskAfterMillis)
 }
 func (f Refused) appendTo(b []byte) []byte {
-	return be.AppendUint64(append(be.AppendUint64(b, f.Round), byte(f.Reason)), f.Open)
+	b = append(be.AppendUint64(b, f.Round), byte(f.Reason))
+	return be.AppendUint32(be.AppendUint64(b, f.Open), f.RetryMillis)
+}
+func (f Ticket) appendTo(b []byte) []byte {
+	b = be.AppendUint64(be.AppendUint64(b, f.Edition), f.From)
+	b = be.AppendUint16(be.AppendUint16(b, f.Home), f.Backup)
+	return append(append(b, f.Key[:]...), f.Ticket[:]...)
 }
 func (f Outcome) appendTo(b []byte) []byte {
 	return append(append(be.AppendUint64(b, f.Round), byte(f.Status)), f.Reply[:]...)
@@ -210,62 +239,106 @@ func (f Announce) appendTo(b []byte) []byte {
 	return b
 }
 
-// Append adds a frame's bytes to b.
-func Append(b []byte, f Frame) []byte {
+// Append adds a frame's bytes to b. It is generic so that a frame of a known type
+// need not be allocated.
+func Append[F Frame](b []byte, f F) []byte {
 	start := len(b)
 	b = f.appendTo(append(b, f.kind(), 0, 0))
 	be.PutUint16(b[start+1:], uint16(len(b)-start-HeaderSize))
 	return b
 }
 
-// sizes holds the length of each type's fields.
-var sizes = func() map[byte]int {
-	m := map[byte]int{}
-	for _, f := range []Frame{Upload{}, Claim{}, Announce{}, Accepted{}, Refused{}, Outcome{}, Waiting{}, Fetch{}, Leaf{}, Edition{}} {
-		m[f.kind()] = len(f.appendTo(nil))
+// Size is the length of a frame, with its header.
+func Size(f Frame) int { return HeaderSize + fieldSizes[f.kind()] }
+
+// fieldSizes holds the length of each type's fields. It is zero for an unknown type.
+var fieldSizes = func() (sizes [256]int) {
+	for _, f := range []Frame{Upload{}, Claim{}, Announce{}, Accepted{}, Refused{}, Outcome{}, Waiting{}, Fetch{}, Leaf{}, Edition{}, Ticket{}, Poll{}} {
+		sizes[f.kind()] = len(f.appendTo(nil))
 	}
-	return m
+	return sizes
 }()
 
-// Read returns the next frame, by value. It judges the header before it reads
+// checkHeader returns the length of the fields that follow a header.
+func checkHeader(header []byte) (int, error) {
+	size := fieldSizes[header[0]]
+	if size == 0 || int(be.Uint16(header[1:])) != size {
+		return 0, ErrMalformed
+	}
+	return size, nil
+}
+
+// Read returns the next frame, by value. It checks the header before it reads
 // or allocates anything more.
 func Read(r io.Reader) (Frame, error) {
 	var header [HeaderSize]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return nil, err
 	}
-	size, known := sizes[header[0]]
-	if !known || int(be.Uint16(header[1:])) != size {
-		return nil, ErrMalformed
+	size, err := checkHeader(header[:])
+	if err != nil {
+		return nil, err
 	}
-	b := make([]byte, size)
-	if _, err := io.ReadFull(r, b); err == io.EOF {
+
+	fields := make([]byte, size)
+	if _, err := io.ReadFull(r, fields); err == io.EOF {
 		return nil, io.ErrUnexpectedEOF
 	} else if err != nil {
 		return nil, err
 	}
-	round, b := be.Uint64(b), b[8:]
-	switch header[0] {
-	case kindUpload:
-		return Upload{round, onion.Onion(b)}, nil
-	case kindClaim:
-		return Claim{round, onion.ID(b), be.Uint16(b[len(onion.ID{}):])}, nil
-	case kindAccepted:
-		return Accepted{round, be.Uint16(b)}, nil
-	case kindRefused:
-		return Refused{round, Reason(b[0]), be.Uint64(b[1:])}, nil
-	case kindOutcome:
-		return Outcome{round, Status(b[0]), onion.Reply(b[1:])}, nil
-	case kindWaiting:
-		return Waiting{round, State(b[0])}, nil
-	case kindFetch:
-		return Fetch{round, be.Uint16(b), be.Uint32(b[2:])}, nil
-	case kindLeaf:
-		return Leaf{round, Status(b[0]), be.Uint16(b[1:])}, nil
-	case kindEdition:
-		return Edition{round, be.Uint16(b), [SliceSize]byte(b[2:])}, nil
+	return decode(header[0], fields), nil
+}
+
+// Parse returns the first frame in b, by value, and the bytes after it. If b ends
+// within that frame, the error is io.ErrUnexpectedEOF.
+func Parse(b []byte) (f Frame, rest []byte, err error) {
+	if len(b) < HeaderSize {
+		return nil, b, io.ErrUnexpectedEOF
 	}
-	return decodeAnnounce(round, b), nil
+	size, err := checkHeader(b)
+	if err != nil {
+		return nil, b, err
+	}
+	if len(b) < HeaderSize+size {
+		return nil, b, io.ErrUnexpectedEOF
+	}
+	return decode(b[0], b[HeaderSize:][:size]), b[HeaderSize+size:], nil
+}
+
+// RoundOf is the round that an encoded Upload, Claim or Poll names.
+func RoundOf(frame []byte) uint64 { return be.Uint64(frame[HeaderSize:]) }
+
+// decode takes fields of the right length. Every type begins with a 64-bit number.
+func decode(kind byte, fields []byte) Frame {
+	round := be.Uint64(fields)
+	b := fields[8:]
+	switch kind {
+	case kindUpload:
+		return Upload{round, onion.Onion(b)}
+	case kindClaim:
+		return Claim{round, onion.ID(b)}
+	case kindPoll:
+		return Poll{round}
+	case kindAccepted:
+		return Accepted{round, be.Uint32(b)}
+	case kindRefused:
+		return Refused{round, Reason(b[0]), be.Uint64(b[1:]), be.Uint32(b[9:])}
+	case kindOutcome:
+		return Outcome{round, Status(b[0]), onion.Reply(b[1:])}
+	case kindWaiting:
+		return Waiting{round, State(b[0])}
+	case kindFetch:
+		return Fetch{round, be.Uint16(b), be.Uint32(b[2:])}
+	case kindLeaf:
+		return Leaf{round, Status(b[0]), be.Uint16(b[1:])}
+	case kindEdition:
+		return Edition{round, be.Uint16(b), [SliceSize]byte(b[2:])}
+	case kindTicket:
+		f := Ticket{Edition: round, From: be.Uint64(b), Home: be.Uint16(b[8:]), Backup: be.Uint16(b[10:]), Key: ticket.ClientKey(b[12:])}
+		f.Ticket = ticket.Ticket(b[12+len(f.Key):])
+		return f
+	}
+	return decodeAnnounce(round, b)
 }
 
 func decodeAnnounce(round uint64, b []byte) (f Announce) {

@@ -33,18 +33,20 @@ var vectors = []struct {
 	hex   string
 }{
 	{Upload{round, onion.Onion{0xaa}}, "010108" + roundHex + padded("aa", 256)},
-	{Claim{round, onion.ID{0xaa}, 0x0b0c}, "02001a" + roundHex + padded("aa", 16) + "0b0c"},
+	{Claim{round, onion.ID{0xaa}}, "020018" + roundHex + padded("aa", 16)},
 	{announce(), "03014e" + roundHex + padded("aa", 32) +
 		padded("b0", 32) + "0100" + padded("c0", 64) +
 		padded("b1", 32) + "0101" + padded("c1", 64) +
 		padded("b2", 32) + "0102" + padded("c2", 64)},
-	{Accepted{round, 0x0b0c}, "04000a" + roundHex + "0b0c"},
-	{Refused{round, Closed, 0x0b0c}, "050011" + roundHex + "04" + "0000000000000b0c"},
+	{Accepted{round, 0x0b0c}, "04000c" + roundHex + "00000b0c"},
+	{Refused{round, Full, 0x0b0c, 0x0d0e}, "050015" + roundHex + "07" + "0000000000000b0c" + "00000d0e"},
 	{Outcome{round, NotIncluded, onion.Reply{0xaa}}, "060099" + roundHex + "03" + padded("aa", 144)},
 	{Waiting{round, Stalled}, "070009" + roundHex + "02"},
 	{Fetch{round, 0x0b0c, 0x0d0e0f10}, "08000e" + roundHex + "0b0c" + "0d0e0f10"},
 	{Leaf{round, Replied, 0x0b0c}, "09000b" + roundHex + "01" + "0b0c"},
 	{Edition{round, 0x0b0c, [SliceSize]byte{0xaa}}, "0a040a" + roundHex + "0b0c" + padded("aa", 1024)},
+	{Ticket{round, 0x0a, 0x0b0c, 0x0d0e, [32]byte{0xaa}, [128]byte{0xbb}}, "0b00b4" + roundHex + "000000000000000a" + "0b0c" + "0d0e" + padded("aa", 32) + padded("bb", 128)},
+	{Poll{round}, "0c0008" + roundHex},
 }
 
 func TestVectors(t *testing.T) {
@@ -102,6 +104,23 @@ func FuzzWhatParsesEncodesTheSame(f *testing.F) {
 		r := bytes.NewReader(b)
 		if got, err := Read(r); err == nil && !bytes.Equal(Append(nil, got), b[:len(b)-r.Len()]) {
 			t.Fatalf("%x came back as %x", b, Append(nil, got))
+		}
+	})
+}
+
+// Parse, which reads datagrams, agrees with Read on everything.
+func FuzzParse(f *testing.F) {
+	for _, v := range vectors {
+		f.Add(Append(nil, v.frame))
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		parsed, rest, err := Parse(b)
+		read, readErr := Read(bytes.NewReader(b))
+		if parsed != read || (err == nil) != (readErr == nil) {
+			t.Fatalf("Parse gives %v, %v, and Read gives %v, %v", parsed, err, read, readErr)
+		}
+		if err == nil && !bytes.Equal(append(Append(nil, parsed), rest...), b) {
+			t.Fatalf("%v does not encode to the same bytes", parsed)
 		}
 	})
 }

@@ -1,15 +1,19 @@
-// Package gateway holds clients' connections, and never sees a round secret.
+// Package gateway is where clients reach position 1. It never sees a round secret.
 //
-// It takes one onion from each connection in each round, strictly before the deadline,
-// and sends Accepted only once the onion is on two disks. Every upload that it passes on,
-// and every claim, becomes a pending reply, which gets exactly one Outcome frame.
+// Clients send the same frames by UDP (datagram.go) or TLS (stream.go). Either way a
+// frame becomes a request, and takes one path:
 //
-//	conn.read ─ uploads ─ batch ─ relay.Submit ─ Accepted
-//	          └ pending replies ─ dispatcher (one for each round) ─ relay.Answer ─ Outcome
+//	request ─ admission ─ the round's table ─ batch ─ relay.Submit ─ Accepted, Ticket
+//	                              └─ at the round's end ─ relay.Answer ─ Outcome
 //
-// Each connection has one goroutine that reads, and one that writes only while
-// there is something to write, so no client can make another wait. Board readers use
-// connections of their own (reader.go), and are served from a local copy (mirror.go).
+// A gateway takes one onion for each ticket in each round, if it arrived before the
+// deadline, and sends Accepted only once the onion is on two disks. It keeps nothing
+// about a datagram client between rounds: all that is in the client's ticket, which every
+// gateway can open (tickets.go). So a client whose answer is lost, or whose gateway has
+// failed, just asks again, at any gateway.
+//
+// Board readers use TLS connections of their own (reader.go), and are served from a
+// local copy (mirror.go).
 package gateway
 
 import (
@@ -19,7 +23,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,12 +45,14 @@ type Config struct {
 	Relay *relay.Relay
 	// TLS secures each connection. It is nil only where there is no network.
 	TLS *tls.Config
-	// MaxConns is the most connections at once; see slots for who then leaves.
+	// Sockets take datagrams. Serve closes them. Without any, clients can use only TLS.
+	Sockets []Socket
+	// MaxConns is the most TLS connections at once; see slots for who then leaves.
 	MaxConns int
 	// Handshakes is the most that compute at once, so that a storm of them
 	// leaves processors to the round.
 	Handshakes int
-	// Writes, if not zero, is the most a second to all clients together. Each
+	// Writes, if not zero, is the most a second to all TLS clients together. Each
 	// connection waits for one at a time, so none waits long for another.
 	Writes int
 	Log    *slog.Logger
@@ -67,39 +72,46 @@ type Config struct {
 // A Gateway serves clients.
 type Gateway struct {
 	Config
-	ctx        context.Context
-	tasks      sync.WaitGroup
-	searches   *rate.Limiter
+	ctx   context.Context
+	tasks sync.WaitGroup
+
+	// What it knows of the position.
+	announcements atomic.Pointer[map[uint64][]byte] // as frames, by round
+	history       atomic.Pointer[record.History]    // never nil; see history.go
+	state         atomic.Uint32                     // a wire.State
+	peers         atomic.Pointer[topology]
+	roster        *roster
+	commits       commits
+
+	admission *admission
+	restoring sync.Once // takes up the counts from before a restart
+	restored  atomic.Bool
+
+	unconfirmed atomic.Int64    // uploads that wait for an intake log
+	openClaims  [2]atomic.Int64 // see lookups.byClass
+	searches    *rate.Limiter
+	lastTable   atomic.Int64  // how many clients the last round had
+	askAfter    atomic.Uint32 // see wire.Accepted
+	nextSocket  atomic.Uint32
+
+	// TLS connections.
 	writes     *rate.Limiter
-	handshakes chan struct{} // one for each handshake that is computing
-	mirror     *mirror       // nil without a Disk
+	handshakes chan struct{} // one token for each handshake that is computing
+	securing   sync.Once
+	secure     *connlimit.Server // made from TLS at the first handshake
+	packing    sync.Mutex
+	packed     packedEdition
+	mirror     *mirror // nil without a Disk
 	readers    *readers
 
-	// announcements is the open round's and later ones, as frames.
-	announcements atomic.Pointer[[]announcement]
-	history       atomic.Pointer[record.History] // never nil; see history.go
-	unconfirmed   atomic.Int64                   // uploads that wait for a shard
-	state         atomic.Uint32                  // the wire.State at the last tick
-
-	securing sync.Once
-	secure   *connlimit.Server // made from TLS at the first handshake
-
-	packing sync.Mutex
-	packed  description
-
-	mu          sync.Mutex
-	slots       slots[*conn]
-	batches     map[uint64]*batch
-	dispatchers map[uint64]*dispatcher
+	mu        sync.Mutex
+	slots     slots[*stream]
+	rounds    map[uint64]*round
+	latencies [4]time.Duration // of the last few rounds
 }
 
-type announcement struct {
-	round uint64
-	frame []byte
-}
-
-// TLS is the configuration for clients' connections. It issues no tickets,
-// which would link one connection of a client to the next.
+// TLS is the configuration for clients' connections. It issues no TLS session
+// tickets, which would link one connection of a client to the next.
 func TLS(cert tls.Certificate) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{cert},
@@ -107,33 +119,53 @@ func TLS(cert tls.Certificate) *tls.Config {
 	}
 }
 
-// Serve runs a gateway, and its relay, until ctx ends.
-func Serve(ctx context.Context, cfg Config, l net.Listener) error {
-	ctx, cancel := context.WithCancel(ctx)
-	g := &Gateway{Config: cfg, ctx: ctx, batches: map[uint64]*batch{}, dispatchers: map[uint64]*dispatcher{}}
-	g.searches = rate.NewLimiter(searchesPerSecond, searchBurst)
-	g.writes = rate.NewLimiter(rate.Inf, 0)
+func newGateway(ctx context.Context, cfg Config) *Gateway {
+	g := &Gateway{
+		Config:     cfg,
+		ctx:        ctx,
+		roster:     newRoster(cfg.Net.Schedule),
+		admission:  newAdmission(cfg.Self.Index),
+		searches:   rate.NewLimiter(searchesPerSecond, searchBurst),
+		writes:     rate.NewLimiter(rate.Inf, 0),
+		handshakes: make(chan struct{}, cfg.Handshakes),
+		readers:    newReaders(cfg.BoardRate),
+		rounds:     map[uint64]*round{},
+	}
 	if g.Writes > 0 {
 		g.writes = rate.NewLimiter(rate.Limit(g.Writes), 1+g.Writes/200)
 	}
-	g.handshakes = make(chan struct{}, g.Handshakes)
-	g.readers = newReaders(cfg.BoardRate)
+	g.slots.limit = g.MaxConns
+	g.slots.lapse = g.Net.Period * 5 / 4
+	g.announcements.Store(new(map[uint64][]byte))
+	g.history.Store(new(record.History))
+	g.state.Store(uint32(wire.Slow))
+	g.askAfter.Store(millis(g.latestAsk()))
+	return g
+}
+
+// Serve runs a gateway, and its relay, until ctx ends.
+func Serve(ctx context.Context, cfg Config, l net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	g := newGateway(ctx, cfg)
+	g.Diary.Follow(g.Relay.Now, g.report)
+	context.AfterFunc(ctx, func() { l.Close() })
+
 	if g.Disk != nil {
 		g.mirror = newMirror(g)
 		g.tasks.Go(func() { g.mirror.run(ctx) })
 	}
-	g.slots.limit, g.slots.lapse = g.MaxConns, g.Net.Period*5/4
-	g.announcements.Store(new([]announcement))
-	g.history.Store(new(record.History))
-	g.state.Store(uint32(wire.Slow))
-	g.Diary.Follow(g.Relay.Now, g.report)
-	context.AfterFunc(ctx, func() { l.Close() })
 	g.tasks.Go(func() { g.Relay.Run(ctx) })
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.follow) })
+	g.tasks.Go(g.recallCommits)
 	g.tasks.Go(g.followHistory)
-	g.tasks.Go(g.tick)
-	g.tasks.Go(g.spread)
-	g.tasks.Go(g.watchLinks)
+	g.tasks.Go(g.watchPosition)
+	for _, replica := range g.Net.All(1, netconf.Replica) {
+		g.tasks.Go(func() { g.syncWith(replica.Index) })
+	}
+	for _, socket := range g.Sockets {
+		context.AfterFunc(ctx, func() { socket.Close() })
+		g.tasks.Go(func() { g.readDatagrams(socket) })
+	}
 	g.tasks.Go(func() {
 		select {
 		case <-g.Stop:
@@ -145,8 +177,8 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 
 	err := g.accept(l)
 	cancel()
-	for _, c := range g.connections() {
-		c.close()
+	for _, s := range g.connections() {
+		s.close()
 	}
 	g.tasks.Wait()
 	return err
@@ -163,16 +195,16 @@ func (g *Gateway) accept(l net.Listener) error {
 			g.Log.Warn("could not accept a client", "err", err)
 			sleep.For(g.ctx, 100*time.Millisecond)
 		default:
-			g.admit(&conn{gateway: g, socket: raw, raw: raw})
+			g.startStream(&stream{gateway: g, socket: raw, secure: raw})
 		}
 	}
 	return nil
 }
 
-// admit waits in the handshakes' own queue, so connections are accepted no faster
+// startStream waits in the handshakes' own queue, so connections are accepted no faster
 // than they are answered. The rest of a storm stays with the kernel, which turns it
 // away for next to nothing; taking it in would leave no processor to answer anyone.
-func (g *Gateway) admit(c *conn) {
+func (g *Gateway) startStream(c *stream) {
 	c.slot.conn = c
 	g.moveSlot(c, g.slots.arrive)
 	g.handshakes <- struct{}{}
@@ -184,7 +216,7 @@ func (g *Gateway) admit(c *conn) {
 				g.drop(c)
 				return
 			}
-			c.raw = secure
+			c.secure = secure
 		}
 		g.moveSlot(c, g.slots.establish)
 		// A new goroutine, so that the handshake's large stack is not kept.
@@ -196,7 +228,7 @@ func (g *Gateway) admit(c *conn) {
 }
 
 // moveSlot takes a step of slots, and closes the connection that loses its slot, if any.
-func (g *Gateway) moveSlot(c *conn, step func(*slot[*conn], time.Time) *slot[*conn]) {
+func (g *Gateway) moveSlot(c *stream, step func(*slot[*stream], time.Time) *slot[*stream]) {
 	g.mu.Lock()
 	out := step(&c.slot, time.Now())
 	g.mu.Unlock()
@@ -205,14 +237,14 @@ func (g *Gateway) moveSlot(c *conn, step func(*slot[*conn], time.Time) *slot[*co
 	}
 }
 
-func (g *Gateway) drop(c *conn) {
+func (g *Gateway) drop(c *stream) {
 	c.close()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	c.slot.leave()
 }
 
-func (g *Gateway) connections() []*conn {
+func (g *Gateway) connections() []*stream {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.slots.all()
@@ -220,56 +252,43 @@ func (g *Gateway) connections() []*conn {
 
 // follow fetches what a round's clients will need, before they need it.
 func (g *Gateway) follow(ctx context.Context, round uint64) {
+	g.round(round) // it notes whether the round commits
 	a, err := g.Relay.Announcement(ctx, round)
 	if err != nil {
 		return
 	}
-	open := g.Net.RoundAt(g.Relay.Now())
+
 	g.mu.Lock()
-	list := append(slices.Clone(*g.announcements.Load()), announcement{round, wire.Append(nil, wire.Announce{Announcement: a})})
-	list = slices.DeleteFunc(list, func(a announcement) bool { return a.round < open })
-	slices.SortFunc(list, func(a, b announcement) int { return int(a.round - b.round) })
-	g.announcements.Store(&list)
-	g.mu.Unlock()
-	if round == open { // it is late, and cannot wait for an outcome to carry it
-		for _, c := range g.connections() {
-			c.announce(open)
+	known := map[uint64][]byte{round: wire.Append(nil, wire.Announce{Announcement: a})}
+	for other, frame := range *g.announcements.Load() {
+		if other+3 >= round {
+			known[other] = frame
 		}
 	}
+	g.announcements.Store(&known)
+	g.mu.Unlock()
+
 	g.Relay.Open(ctx, round)
 	g.Relay.ReportAccepted(ctx, round)
 }
 
-// watchLinks sends clients away as soon as this gateway finds itself cut off. The
-// next tick would be too late for them to have their replies in time.
-func (g *Gateway) watchLinks() {
-	for sleep.For(g.ctx, max(g.Net.Period/60, 200*time.Millisecond)) {
-		now := g.Relay.Now()
-		if now.After(g.Net.Overdue(g.Net.RoundAt(now)-1)) && g.Relay.State(g.ctx) == wire.CutOff {
-			for _, c := range g.connections() {
-				c.remind(now, wire.CutOff)
-			}
-		}
+// announcement returns a round's Announce frame, or nil.
+func (g *Gateway) announcement(round uint64) []byte { return (*g.announcements.Load())[round] }
+
+// recallCommits finds out which rounds committed before this gateway started.
+func (g *Gateway) recallCommits() {
+	if g.Relay.Agreed(g.ctx) != nil {
+		return
+	}
+	now := g.Relay.Now()
+	for round := g.Net.Oldest(now); round < g.Net.RoundAt(now); round++ {
+		g.round(round)
 	}
 }
 
-// tick wakes ten times a period, and at each round's Overdue. It tells those
-// who are owed an outcome that this gateway is alive, and gives the open round's
-// keys to those whom no outcome has brought them.
-func (g *Gateway) tick() {
-	step := g.Net.Overdue(0).Sub(g.Net.Deadline(0)) / 2
-	for {
-		now := g.Relay.Now()
-		opened := g.Net.Opens(g.Net.RoundAt(now))
-		if !sleep.For(g.ctx, step-max(0, now.Sub(opened))%step) {
-			return
-		}
-		state, now := g.Relay.State(g.ctx), g.Relay.Now()
-		g.state.Store(uint32(state))
-		for _, c := range g.connections() {
-			c.answerOldClaims(g.Net.Oldest(now))
-			c.remind(now, state)
-			c.announce(g.Net.RoundAt(now))
-		}
+// watchPosition keeps the state that Waiting frames report up to date.
+func (g *Gateway) watchPosition() {
+	for sleep.For(g.ctx, g.Net.GatewaySyncInterval()) {
+		g.state.Store(uint32(g.Relay.State(g.ctx)))
 	}
 }

@@ -193,8 +193,8 @@ func (m *mirror) watch(ctx context.Context, round uint64) {
 }
 
 // awaitReplies holds all downloads back until this gateway's clients have a round's
-// replies, and the other gateways have had time to look up theirs. Clients that do
-// not read can stretch that to a tenth of a period.
+// replies, and the other gateways have had time to look up theirs.
+// It waits a tenth of a period at most.
 func (m *mirror) awaitReplies(ctx context.Context, round uint64) {
 	g := m.gateway
 	m.delivering.Add(1)
@@ -202,8 +202,7 @@ func (m *mirror) awaitReplies(ctx context.Context, round uint64) {
 
 	ctx, cancel := context.WithTimeout(ctx, g.Net.Period/10)
 	defer cancel()
-	waiting := func(c *conn) bool { return c.awaits(round) }
-	for sleep.For(ctx, g.Net.Period/30) && slices.ContainsFunc(g.connections(), waiting) {
+	for sleep.For(ctx, g.Net.Period/30) && g.hasWaiters(round) {
 	}
 }
 

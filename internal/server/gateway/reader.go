@@ -112,7 +112,7 @@ func (all *readers) leave(r *reader) {
 // A reader is a connection that began with a Fetch. Its one goroutine reads and
 // writes in turn, and at any trouble hangs up.
 type reader struct {
-	*conn
+	*stream
 	ctx   context.Context
 	stop  context.CancelFunc
 	place *list.Element
@@ -120,13 +120,13 @@ type reader struct {
 
 var errNotHere = errors.New("this gateway does not have the board")
 
-func (c *conn) serveReader(f wire.Fetch) {
+func (c *stream) serveReader(f wire.Fetch) {
 	g := c.gateway
 	if g.mirror == nil {
 		return
 	}
 
-	r := &reader{conn: c}
+	r := &reader{stream: c}
 	r.ctx, r.stop = context.WithCancel(g.ctx)
 	defer r.stop()
 	if tcp, ok := c.socket.(*net.TCPConn); ok {
@@ -139,8 +139,8 @@ func (c *conn) serveReader(f wire.Fetch) {
 	c.drain()
 
 	for r.answer(f) == nil {
-		c.raw.SetReadDeadline(time.Now().Add(idlePeriods * g.Net.Period))
-		next, _ := wire.Read(c.raw)
+		c.secure.SetReadDeadline(time.Now().Add(idlePeriods * g.Net.Period))
+		next, _ := wire.Read(c.secure)
 		fetch, ok := next.(wire.Fetch)
 		if !ok || g.readers.fetches.wait(r.ctx, 1) != nil {
 			return
@@ -206,7 +206,7 @@ func (r *reader) awaitBoard(round uint64) (*board.Copy, error) {
 		case <-changed:
 		case <-reminders.C:
 			reminded++
-			if err := r.write(wire.Waiting{Round: round, State: wire.State(g.state.Load())}); err != nil {
+			if err := r.write(g.waiting(round)); err != nil {
 				return nil, err
 			}
 		case <-r.ctx.Done():
@@ -264,7 +264,7 @@ func (w chunkWriter) Write(chunk []byte) (int, error) {
 func (r *reader) write(f wire.Frame) error { return r.writeBytes(wire.Append(nil, f)) }
 
 func (r *reader) writeBytes(b []byte) error {
-	r.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
-	_, err := r.raw.Write(b)
+	r.secure.SetWriteDeadline(time.Now().Add(writeTimeout))
+	_, err := r.secure.Write(b)
 	return err
 }

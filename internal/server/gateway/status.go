@@ -1,15 +1,15 @@
 package gateway
 
 import (
-	"slices"
-
 	"github.com/harborline/deaddrop/internal/server/health"
 )
 
 func (g *Gateway) report(r *health.Report) {
 	_, r.Majority = g.Relay.Contact()
-	if r.Majority && !slices.ContainsFunc(*g.announcements.Load(), func(a announcement) bool { return a.round == r.Open }) {
+	if r.Majority && g.announcement(r.Open) == nil {
 		r.Waiting = "the open round's keys"
+	} else if r.Majority && g.roster.sealingKey() == nil {
+		r.Waiting = "a key for tickets"
 	} else if r.Majority && r.Open <= r.First {
 		// Its clients are still finding other gateways, and must not be moved twice in a round.
 		r.Waiting = "a round that opened after its start"

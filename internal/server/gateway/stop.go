@@ -7,22 +7,36 @@ import (
 )
 
 // awaitQuietMoment returns when clients can best change gateways: early in a round, once
-// they have the last one's outcomes. Sent away while they upload, some would not be
-// back before the deadline. It waits a period at most, and only for clients.
+// they have the last one's outcomes. If the gateway stopped while they upload, some would
+// not reach another before the deadline. It waits a period at most, and only for clients.
 func (g *Gateway) awaitQuietMoment() {
-	early, round := g.Net.Period/3, g.Net.RoundAt(g.Relay.Now())
-	if g.Relay.Now().After(g.Net.Opens(round).Add(early)) {
-		round++
+	early := g.Net.Period / 3
+	next := g.Net.RoundAt(g.Relay.Now())
+	if g.Relay.Now().After(g.Net.Opens(next).Add(early)) {
+		next++
 	}
-	opens := g.Net.Opens(round)
-	busy := func(c *conn) bool { return g.Relay.Now().Before(opens) || c.awaits(round-1) }
-	for g.Relay.Now().Before(opens.Add(early)) && slices.ContainsFunc(g.connections(), busy) && sleep.For(g.ctx, g.Net.Period/100) {
+	opens := g.Net.Opens(next)
+
+	busy := func() bool {
+		streams := g.connections()
+		if g.Relay.Now().Before(opens) {
+			return len(streams) > 0 || g.lastTable.Load() > 0 || g.hasWaiters(next-1)
+		}
+		return g.hasWaiters(next-1) || slices.ContainsFunc(streams, (*stream).isWriting)
+	}
+	for g.Relay.Now().Before(opens.Add(early)) && busy() && sleep.For(g.ctx, g.Net.Period/100) {
 	}
 }
 
-// awaits reports whether a round's outcome, or anything else, has yet to be written.
-func (c *conn) awaits(round uint64) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.writing != nil || slices.ContainsFunc(c.replies, func(d *pendingReply) bool { return d.claim.Round == round })
+// hasWaiters reports whether any client has yet to be sent a round's outcome.
+func (g *Gateway) hasWaiters(number uint64) bool {
+	r := g.round(number)
+	select {
+	case <-r.done:
+		return false
+	default:
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.table == nil || len(r.table.clients) > 0
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/config/configsync"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/gateway/udp"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/ledger"
 	"github.com/harborline/deaddrop/internal/server/replica"
@@ -153,11 +154,17 @@ func (s server) runWorker(ctx context.Context) error {
 }
 
 func (s server) runGateway(stop context.Context) error {
-	// Each client takes a file, and the links to the position need some too.
+	sockets, err := udp.Listen(stop, s.cfg.Listen, runtime.GOMAXPROCS(0))
+	if err != nil {
+		return fmt.Errorf("listen for datagrams: %w", err)
+	}
+
+	// Each TLS client takes a file, and the links to the position need some too.
 	files := openFileLimit()
 	reserve := min(files/2, 256+16*len(s.cfg.Net.Newest().Positions[0].Workers))
 	return gateway.Serve(context.WithoutCancel(stop), gateway.Config{
 		Net: s.cfg.Net, Relay: relay.Connect(s.cfg), TLS: s.cfg.Present(gateway.TLS(s.cfg.TLS)), Log: s.log, Diary: s.diary,
+		Sockets:    sockets,
 		Writes:     int(s.cfg.PaceWrites),
 		Self:       s.cfg.ID,
 		Disk:       durable.Dir(s.cfg.Data),

@@ -64,8 +64,9 @@ type Config struct {
 type Replica struct {
 	Config
 	*rpc.Mux
-	clock *clerk.Clock
-	vault *vault
+	clock    *clerk.Clock
+	vault    *vault
+	gateways *gatewayRegistry // at position 1
 
 	reported reportedLengths // at position 1
 }
@@ -94,6 +95,8 @@ func New(cfg Config) *Replica {
 	serveRecord(r, record.Keys, workers)
 	serveRecord(r, record.Input, workers)
 	if p == 1 {
+		r.gateways = newGatewayRegistry(r)
+		r.Handle("/gateways", 256, r.gateways.serve, gateways)
 		serveRecord(r, record.Announcement, gateways)
 		serveRecord(r, record.Intake, workers, gateways)
 		serveRecord(r, record.Outcome, workers, gateways, own(netconf.Operator))
@@ -113,6 +116,9 @@ func (r *Replica) Run(ctx context.Context) {
 	wg.Go(func() { r.clock.Run(ctx) })
 	wg.Go(func() { r.vault.sweep(ctx) })
 	wg.Go(func() { r.tidy(ctx) })
+	if r.gateways != nil {
+		wg.Go(func() { r.gateways.rotateKeys(ctx) })
+	}
 	if r.Diary != nil {
 		wg.Go(func() { r.observe(ctx) })
 	}

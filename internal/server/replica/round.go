@@ -365,7 +365,7 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 	if err != nil {
 		return record.Ended{}, err
 	}
-	ended := record.Ended{Committed: true, Keepers: make([][2]int, len(races))}
+	ended := record.Ended{Committed: true, HomeKey: assignment.HomeKey, Keepers: make([][2]int, len(races))}
 	for i, kept := range answers {
 		// Otherwise position 3 could choose which readers see which knocks.
 		if !bytes.Equal(kept[0].Body, kept[1].Body) {

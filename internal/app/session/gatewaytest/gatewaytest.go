@@ -269,7 +269,7 @@ func (c *Conn) answer(f wire.Frame) {
 			c.Send(wire.Refused{Round: f.Round, Reason: wire.Early, Open: open})
 		} else {
 			c.w.Take(f)
-			c.Send(wire.Accepted{Round: f.Round, Shard: 1})
+			c.Send(wire.Accepted{Round: f.Round})
 			c.Owe(f.Round, f.Onion.ID())
 		}
 	}

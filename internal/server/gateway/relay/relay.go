@@ -5,11 +5,11 @@ package relay
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -88,8 +88,8 @@ func (r *Relay) IsOpen(round uint64) bool {
 // Progress receives news of the onions in a Submit, by their indexes. Its functions
 // are called from several goroutines, and either may be nil.
 type Progress struct {
-	// Accepted means that the onions are synced on two machines, in the given shard.
-	Accepted func(onions []int, shard uint16)
+	// Accepted means that the onions are synced on two machines.
+	Accepted func(onions []int)
 	// Held is called a few times a period while the workers answer, but none of the
 	// shard's logs accepts anything. Another gateway would do no better.
 	Held func(onions []int)
@@ -111,10 +111,10 @@ func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, 
 		return errors.New("intake has closed")
 	}
 
-	home := intake.Homes()
+	home := intake.HomeKey.Homes(intake.Shards())
 	byShard := map[int][]int{}
 	for k := range onions {
-		shard := home(&onions[k])
+		shard := home(onions[k].ID())
 		byShard[shard] = append(byShard[shard], k)
 	}
 
@@ -132,7 +132,7 @@ func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, 
 		g.Go(func() error {
 			err := r.submitToShard(ctx, intake, shard, body, held)
 			if err == nil && progress.Accepted != nil {
-				progress.Accepted(indexes, uint16(shard))
+				progress.Accepted(indexes)
 			}
 			return err
 		})
@@ -198,6 +198,7 @@ type Ending struct {
 	Round   uint64
 	Status  wire.Status
 	keepers [][2]int
+	homeKey record.HomeKey
 }
 
 // End waits for a round's outcome record. If the ledger has none and never will, the
@@ -233,96 +234,98 @@ func ending(round uint64, ended record.Ended, err error) (Ending, error) {
 	case !ended.Committed:
 		return Ending{Round: round, Status: wire.Aborted}, nil
 	default:
-		return Ending{round, wire.Replied, ended.Keepers}, nil
+		return Ending{round, wire.Replied, ended.Keepers, ended.HomeKey}, nil
 	}
 }
 
-// Shards is how many lookups it takes to answer a claim that has no receipt.
+// Shards is the number of shards in a round that committed.
 func (e Ending) Shards() int { return len(e.keepers) }
 
-// Outcomes waits for the round's end, and calls tell once for each claim. It is End
-// and Answer in one, for a caller that need not ration its searches as a gateway must.
-func (r *Relay) Outcomes(ctx context.Context, round uint64, claims []wire.Claim, tell func(int, wire.Outcome)) error {
+// Outcomes waits for a round's end, and then calls tell once for each onion. It is End
+// and Answer in one.
+func (r *Relay) Outcomes(ctx context.Context, round uint64, ids []onion.ID, tell func(int, wire.Outcome)) error {
 	end, err := r.End(ctx, round)
 	if err != nil {
 		return err
 	}
-	missed, err := r.Answer(ctx, end, claims, tell)
-	again := make([]wire.Claim, len(missed))
-	for k, i := range missed {
-		again[k] = wire.Claim{Round: round, ID: claims[i].ID, Shard: wire.NoShard}
-	}
-	_, failed := r.Answer(ctx, end, again, func(k int, o wire.Outcome) { tell(missed[k], o) })
-	return errors.Join(err, failed)
-}
-
-// Answer calls tell with claims' indexes and outcomes, as they arrive and from
-// several goroutines, and at most once for a claim. A receipt is only a hint, and
-// an onion is absent once every shard says so; so Answer returns the claims whose
-// receipt led to nothing, to be made again without one. It tells all others,
-// unless it fails.
-func (r *Relay) Answer(ctx context.Context, end Ending, claims []wire.Claim, tell func(int, wire.Outcome)) (missed []int, err error) {
-	if end.Status != wire.Replied {
-		for i := range claims {
-			tell(i, wire.Outcome{Round: end.Round, Status: end.Status})
-		}
-		return nil, nil
-	}
-	wanted := make([][]int, end.Shards())
-	for i, c := range claims {
-		if int(c.Shard) < len(wanted) {
-			wanted[c.Shard] = append(wanted[c.Shard], i)
-			continue
-		}
-		for shard := range wanted {
-			wanted[shard] = append(wanted[shard], i)
-		}
-	}
-	told := make([]atomic.Bool, len(claims))
-	err = r.search(ctx, end, claims, wanted, func(i int, o wire.Outcome) {
-		if !told[i].Swap(true) { // a resent onion is in several shards
-			tell(i, o)
+	return r.Answer(ctx, end, ids, func(indexes []int, outcomes []wire.Outcome) {
+		for k, index := range indexes {
+			tell(index, outcomes[k])
 		}
 	})
-	for i, c := range claims {
-		switch {
-		case err != nil || told[i].Load():
-		case int(c.Shard) < len(wanted):
-			missed = append(missed, i)
-		default:
-			tell(i, wire.Outcome{Round: end.Round, Status: wire.NotIncluded})
-		}
-	}
-	return missed, err
 }
 
-// search asks each shard for the claims that wanted lists for it.
-func (r *Relay) search(ctx context.Context, end Ending, claims []wire.Claim, wanted [][]int, found func(int, wire.Outcome)) error {
+// Answer fetches the outcomes of onions, each from its home shard. It calls tell with
+// some of the indexes at a time, and their outcomes, as they arrive and from several
+// goroutines. Unless it fails, it tells each index once.
+func (r *Relay) Answer(ctx context.Context, end Ending, ids []onion.ID, tell func([]int, []wire.Outcome)) error {
+	if end.Status == wire.Replied && end.Shards() == 0 {
+		return errors.New("the outcome record names no shard")
+	}
+	byShard := make([][]int, max(end.Shards(), 1))
+	home := end.homeKey.Homes(len(byShard))
+	for i, id := range ids {
+		shard := home(id)
+		byShard[shard] = append(byShard[shard], i)
+	}
+
 	var g errgroup.Group
-	for shard, all := range wanted {
-		for some := range slices.Chunk(all, intake.MaxLookup) {
+	for shard, all := range byShard {
+		for indexes := range slices.Chunk(all, intake.MaxLookup) {
 			g.Go(func() error {
-				call := rpc.Call{Path: fmt.Sprintf("/lookup/%d/%d", end.Round, shard), Limit: len(some) * intake.AnswerSize}
-				for _, i := range some {
-					call.Body = append(call.Body, claims[i].ID[:]...)
+				outcomes, err := r.lookup(ctx, end, shard, ids, indexes)
+				if err == nil {
+					tell(indexes, outcomes)
 				}
-				answers, err := r.client.First(ctx, rpc.Race{Calls: call.Each(record.Workers(end.keepers[shard][:]...)), Hurried: true})
-				if err != nil {
-					return err
-				}
-				if len(answers) != call.Limit {
-					return errors.New("a lookup's answer is too short")
-				}
-				for k, i := range some {
-					if answer := answers[k*intake.AnswerSize:]; answer[0] == 1 {
-						found(i, wire.Outcome{Round: end.Round, Status: wire.Replied, Reply: onion.Reply(answer[1:])})
-					}
-				}
-				return nil
+				return err
 			})
 		}
 	}
 	return g.Wait()
+}
+
+// lookup returns the outcomes of some onions that have one home shard.
+func (r *Relay) lookup(ctx context.Context, end Ending, shard int, ids []onion.ID, indexes []int) ([]wire.Outcome, error) {
+	outcomes := slices.Repeat([]wire.Outcome{{Round: end.Round, Status: end.Status}}, len(indexes))
+	if end.Status != wire.Replied {
+		return outcomes, nil
+	}
+
+	call := rpc.Call{Path: fmt.Sprintf("/lookup/%d/%d", end.Round, shard), Limit: len(indexes) * intake.AnswerSize}
+	call.Body = make([]byte, 0, len(indexes)*intake.IDSize)
+	for _, i := range indexes {
+		call.Body = append(call.Body, ids[i][:]...)
+	}
+	answers, err := r.client.First(ctx, rpc.Race{Calls: call.Each(record.Workers(end.keepers[shard][:]...)), Hurried: true})
+	if err != nil {
+		return nil, err
+	}
+	if len(answers) != call.Limit {
+		return nil, errors.New("a lookup's answer is too short")
+	}
+
+	for k := range outcomes {
+		answer := answers[k*intake.AnswerSize:]
+		if answer[0] == 1 {
+			outcomes[k].Reply = onion.Reply(answer[1:])
+		} else {
+			outcomes[k].Status = wire.NotIncluded
+		}
+	}
+	return outcomes, nil
+}
+
+// Sync gives one replica this gateway's count of its places, and returns the replica's news.
+func (r *Relay) Sync(ctx context.Context, replica int, report record.Admissions) (news record.GatewayNews, err error) {
+	body, _ := json.Marshal(report) // a few numbers always encode
+	to := netconf.ID{Position: 1, Role: netconf.Replica, Index: replica}
+	answer, err := r.client.Do(ctx, rpc.Call{To: to, Path: "/gateways", Body: body, Limit: 64 << 10})
+	if err != nil {
+		return news, err
+	}
+	defer clear(answer)
+	err = json.Unmarshal(answer, &news)
+	return news, err
 }
 
 // State is why an outcome may be late. It tells a position that has lost its

@@ -1,0 +1,336 @@
+package gateway
+
+import (
+	"hash/maphash"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// Admission keeps a round within the network's capacity, without letting a flood of
+// newcomers displace those who were already sending.
+//
+// Each gateway has an equal share of the capacity. A client that it admits gets a reserved
+// place, noted in its ticket, and keeps it by coming back. Accepted cannot be taken back,
+// and attackers upload first, so a reserved place stays empty until its client comes.
+// Some places are never reserved, since an attacker never gives one up. When more newcomers
+// come than there are free places, those go by lottery.
+//
+// While a gateway is down, each of its places is honoured at one other gateway, its
+// backup. Those uploads use the share of the gateway that is down. In the round in which
+// it fails, a cheating client can therefore use its place at both.
+
+const (
+	// lotteryDivisor is the part of a share that is never reserved.
+	lotteryDivisor = 16
+	// recentCommits is how many committed rounds a place is kept for without being used.
+	recentCommits = 3
+
+	// While newcomers are being refused, one address prefix may enter the lottery for this
+	// part of the free places. It is generous, because of Tor exits and carrier-grade NAT.
+	prefixDivisor = 8
+	minPerPrefix  = 16
+)
+
+// A placement says where a ticket's place is, as seen from this gateway.
+type placement int
+
+const (
+	nowhere   placement = iota // it has none, or its home no longer takes clients
+	atOthers                   // at two other gateways
+	atBackup                   // this is its backup, but its home is up
+	inherited                  // this is its backup, and its home is down
+	atHome
+)
+
+func (g *Gateway) placeOf(t *ticket.Contents) placement {
+	if t.Admitted < g.commits.nthLatest(recentCommits) {
+		return nowhere
+	}
+	peers := g.topology()
+	home := int(t.Home)
+	switch {
+	case home == g.Self.Index:
+		return atHome
+	case !peers.serves(home):
+		return nowhere
+	case int(peers.backup(t)) != g.Self.Index:
+		return atOthers
+	case g.roster.isDown(home):
+		return inherited
+	default:
+		return atBackup
+	}
+}
+
+// admit decides whether a client may upload in a round, and updates its place in t.
+// If not, it says how long the client should wait.
+func (g *Gateway) admit(t *ticket.Contents, round uint64) (retry time.Duration, admitted bool) {
+	place := g.placeOf(t)
+	share := g.topology().share
+	if g.admission.admit(t, place, round, share, g.commits.nthLatest(recentCommits)) {
+		return 0, true
+	}
+	if place == atBackup {
+		return 2 * g.Net.GatewaySyncInterval(), false // its home may yet be found to be down
+	}
+	return g.Net.Deadline(round).Sub(g.Relay.Now()), false
+}
+
+// An admission counts one gateway's places. It has no clock, and is safe for concurrent use.
+type admission struct {
+	self uint16
+	seed maphash.Seed
+
+	mu sync.Mutex
+	// reserved counts the places by the round in which they were last used, oldest first.
+	reserved []generation
+	// rounds has the open round and the one before, whose last uploads may still be read.
+	rounds [2]usage
+}
+
+type generation struct {
+	round  uint64
+	places int
+}
+
+// A usage is what has happened in one round.
+type usage struct {
+	round      uint64
+	used       int // uploads that count towards this gateway's share
+	unreserved int // those of them that got no reserved place
+
+	contested bool    // newcomers were refused in the last round, or have been in this one
+	chance    float64 // that a newcomer wins the lottery
+	perPrefix int
+	entrants  int // newcomers that got no reserved place, counted up to perPrefix each
+	refused   bool
+	prefixes  []uint16 // newcomers, by the hash of their address prefix
+}
+
+func newAdmission(self int) *admission {
+	return &admission{self: uint16(self), seed: maphash.MakeSeed()}
+}
+
+// admit implements the policy. Places that were last used before recent have lapsed.
+func (a *admission) admit(t *ticket.Contents, place placement, round uint64, share int, recent uint64) bool {
+	if place == inherited {
+		t.Admitted = max(t.Admitted, round)
+		return true
+	}
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	u := a.usage(round, share, recent)
+	if u == nil || u.used >= share {
+		return a.refuse(u, t, place)
+	}
+	if place == atHome {
+		a.release(t.Admitted)
+		a.reserve(u, t)
+		return true
+	}
+
+	full := a.held()+u.unreserved >= share
+	if full || !a.wins(u, t) {
+		return a.refuse(u, t, place)
+	}
+	if place == nowhere && a.held() < share-share/lotteryDivisor {
+		a.reserve(u, t)
+		return true
+	}
+	a.enter(u, t)
+	u.used++
+	u.unreserved++
+	return true
+}
+
+func (a *admission) refuse(u *usage, t *ticket.Contents, place placement) bool {
+	if u != nil && place != atHome {
+		u.refused = true
+		a.enter(u, t)
+	}
+	return false
+}
+
+// wins draws a newcomer's lot. The same serial draws the same lot all round.
+func (a *admission) wins(u *usage, t *ticket.Contents) bool {
+	if u.contested && int(*a.prefixCount(u, t)) >= u.perPrefix {
+		return false
+	}
+	type lot struct {
+		round  uint64
+		serial ticket.Serial
+	}
+	return float64(maphash.Comparable(a.seed, lot{u.round, t.Serial})) <= u.chance*math.MaxUint64
+}
+
+// enter counts a newcomer who is likely to be back in the next round's lottery.
+func (a *admission) enter(u *usage, t *ticket.Contents) {
+	count := a.prefixCount(u, t)
+	if int(*count) < u.perPrefix {
+		*count++
+		u.entrants++
+	}
+}
+
+// prefixCount goes by the address that the ticket was sent to, which cannot be spoofed.
+func (a *admission) prefixCount(u *usage, t *ticket.Contents) *uint16 {
+	if u.prefixes == nil {
+		u.prefixes = make([]uint16, 1<<16)
+	}
+	ip := t.Address.AddrPort().Addr()
+	bits := 48
+	if ip.Is4() {
+		bits = 24
+	}
+	prefix, _ := ip.Prefix(bits) // the length suits the address
+	return &u.prefixes[maphash.Comparable(a.seed, prefix.Addr().As16())%uint64(len(u.prefixes))]
+}
+
+// usage returns a round's counts, which it begins at the round's first upload. It
+// returns nil for a round that is long past.
+func (a *admission) usage(round uint64, share int, recent uint64) *usage {
+	u := &a.rounds[round%2]
+	if u.round > round {
+		return nil
+	}
+	if u.round == round {
+		return u
+	}
+
+	last := a.rounds[(round+1)%2]
+	if last.round < u.round {
+		last = *u
+	}
+	a.expire(recent)
+	free := max(share-a.held(), 1)
+	*u = usage{
+		round:     round,
+		contested: last.refused,
+		chance:    min(1, float64(free)/float64(max(last.entrants, 1))),
+		perPrefix: min(max(free/prefixDivisor, minPerPrefix), math.MaxUint16),
+	}
+	return u
+}
+
+// expire frees the places that have lapsed. The newest few generations always stay:
+// after an outage their clients come back from the backups with fresh tickets.
+func (a *admission) expire(recent uint64) {
+	for len(a.reserved) > recentCommits && (a.reserved[0].round < recent || a.reserved[0].places == 0) {
+		a.reserved = a.reserved[1:]
+	}
+
+	// In a stall nothing lapses, so the oldest generations are merged.
+	const maxGenerations = 16
+	if len(a.reserved) > maxGenerations {
+		a.reserved[1].places += a.reserved[0].places
+		a.reserved = a.reserved[1:]
+	}
+}
+
+func (a *admission) held() (places int) {
+	for _, g := range a.reserved {
+		places += g.places
+	}
+	return places
+}
+
+func (a *admission) reserve(u *usage, t *ticket.Contents) {
+	u.used++
+	t.Home = a.self
+	t.Admitted = max(t.Admitted, u.round)
+
+	k := len(a.reserved)
+	for k > 0 && a.reserved[k-1].round > u.round {
+		k--
+	}
+	if k == 0 || a.reserved[k-1].round != u.round {
+		a.reserved = slices.Insert(a.reserved, k, generation{round: u.round})
+		k++
+	}
+	a.reserved[k-1].places++
+}
+
+// release takes a place out of the generation in which it was last counted: the newest
+// that is not after the given round. If there is none, the place was never counted.
+func (a *admission) release(admitted uint64) {
+	for k, g := range slices.Backward(a.reserved) {
+		if g.round <= admitted && g.places > 0 {
+			a.reserved[k].places--
+			return
+		}
+	}
+}
+
+// report is what the replicas keep for this gateway's next start.
+func (a *admission) report() record.Admissions {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	latest := a.rounds[0]
+	if a.rounds[1].round > latest.round {
+		latest = a.rounds[1]
+	}
+	return record.Admissions{Round: latest.round, Used: latest.used, Reserved: a.held()}
+}
+
+// restore adds the counts from before a restart.
+func (a *admission) restore(before record.Admissions) {
+	if before.Round == 0 {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	// The places' own rounds are not known, and any ticket must find its place here.
+	a.reserved = slices.Insert(a.reserved, 0, generation{round: 1, places: before.Reserved})
+
+	u := &a.rounds[before.Round%2]
+	if u.round < before.Round {
+		*u = usage{round: before.Round, chance: 1, perPrefix: minPerPrefix}
+	}
+	if u.round == before.Round {
+		u.used += before.Used
+	}
+}
+
+// commits remembers the latest rounds that committed. Tickets and places lapse by these,
+// and not by the clock, so that a stall does not cost everyone theirs.
+type commits struct {
+	mu     sync.RWMutex
+	rounds []uint64 // in order
+}
+
+func (c *commits) add(round uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k, known := slices.BinarySearch(c.rounds, round)
+	if !known {
+		c.rounds = slices.Insert(c.rounds, k, round)
+	}
+	c.rounds = c.rounds[max(0, len(c.rounds)-ticketCommits):]
+}
+
+// nthLatest counts from 1. It returns round 1 if too few commits are known.
+func (c *commits) nthLatest(n int) uint64 {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if len(c.rounds) < n {
+		return 1
+	}
+	return c.rounds[len(c.rounds)-n]
+}
+
+// placeFrame fills in where a client's place is.
+func (g *Gateway) placeFrame(f *wire.Ticket, t *ticket.Contents) {
+	f.Home = wire.NoGateway
+	f.Backup = wire.NoGateway
+	if g.placeOf(t) != nowhere {
+		f.Home = t.Home
+		f.Backup = g.topology().backup(t)
+	}
+}

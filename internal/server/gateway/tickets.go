@@ -1,0 +1,188 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+// ticketCommits is how many rounds must commit for an unused ticket to lapse. It is long
+// enough to claim any reply, and too short for a ticket to become an account.
+const ticketCommits = netconf.Retention
+
+var (
+	errLapsed = errors.New("the ticket has lapsed")
+	errStolen = errors.New("the ticket's key is older than a revocation")
+)
+
+// openTicket returns a ticket's contents. They are also returned with errLapsed and
+// errStolen, so that the client can be told to get a new ticket.
+func (g *Gateway) openTicket(t *ticket.Ticket) (ticket.Contents, error) {
+	key, stolen := g.roster.key(t.KeyID())
+	if key == nil {
+		return ticket.Contents{}, ticket.ErrInvalid
+	}
+	contents, err := key.Open(t)
+	switch {
+	case err != nil:
+	case stolen:
+		err = errStolen
+	case contents.Issued < g.commits.nthLatest(ticketCommits):
+		err = errLapsed
+	}
+	return contents, err
+}
+
+// appendTicket appends a Ticket frame with a new key, which proves the route's address.
+// It appends nothing until a replica has supplied a sealing key.
+func (g *Gateway) appendTicket(frames []byte, to *route, contents ticket.Contents, open uint64) []byte {
+	key := g.roster.sealingKey()
+	if key == nil {
+		return frames
+	}
+	rand.Read(contents.Key[:])
+	contents.Address = to.address
+	contents.Issued = open
+
+	newest := g.Net.Newest()
+	f := wire.Ticket{Edition: uint64(newest.Edition), From: newest.From, Key: contents.Key, Ticket: key.Seal(&contents)}
+	g.placeFrame(&f, &contents)
+	return wire.Append(frames, f)
+}
+
+// syncWith exchanges news with one replica until the gateway stops.
+func (g *Gateway) syncWith(replica int) {
+	for g.Relay.Agreed(g.ctx) == nil && g.ctx.Err() == nil {
+		// The replica's copy must not be overwritten before this process has read it.
+		var report record.Admissions
+		if g.restored.Load() {
+			report = g.admission.report()
+		}
+
+		news, err := g.Relay.Sync(g.ctx, replica, report)
+		if err == nil {
+			g.roster.update(replica, news, g.Net.LastRevocation(1), g.Net.RoundAt(g.Relay.Now()))
+			g.restoring.Do(func() { g.admission.restore(news.Admissions) })
+			g.restored.Store(true)
+		}
+		sleep.For(g.ctx, g.Net.GatewaySyncInterval())
+	}
+}
+
+// A roster is what the replicas have said about ticket keys and the other gateways.
+// Each replica makes keys of its own, so they need not agree on anything. It is safe for
+// concurrent use.
+type roster struct {
+	schedule netconf.Schedule
+
+	mu      sync.RWMutex
+	keys    []*knownKey
+	sealing *ticket.SealingKey
+	revoked int64 // when position 1 last revoked a node
+	heard   map[int]hearing
+}
+
+type knownKey struct {
+	record.TicketKey
+	key     ticket.SealingKey
+	replica int
+	learned time.Time
+}
+
+type hearing struct {
+	at   time.Time
+	down []int
+}
+
+// keySpread is more than it takes every working gateway to learn a new key.
+const keySpread = 10 * time.Second
+
+func newRoster(schedule netconf.Schedule) *roster {
+	return &roster{schedule: schedule, heard: map[int]hearing{}}
+}
+
+func (r *roster) update(replica int, news record.GatewayNews, revoked int64, open uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.heard[replica] = hearing{time.Now(), news.Down}
+	r.revoked = revoked
+
+	for _, k := range news.Keys {
+		if !slices.ContainsFunc(r.keys, func(known *knownKey) bool { return known.ID == k.ID }) {
+			key := ticket.SealingKey{ID: k.ID, Secret: k.Secret}
+			clear(k.Secret[:])
+			r.keys = append(r.keys, &knownKey{TicketKey: k, key: key, replica: replica, learned: time.Now()})
+		}
+	}
+	// A key outlives its replica's memory of it, so a lost disk costs nobody a handshake.
+	r.keys = slices.DeleteFunc(r.keys, func(k *knownKey) bool { return r.schedule.TicketKeyExpired(k.Round, open) })
+
+	r.sealing = nil
+	var best *knownKey
+	for _, k := range r.keys {
+		if k.Revoked >= revoked && (best == nil || r.prefers(k, best)) {
+			best = k
+			r.sealing = &k.key
+		}
+	}
+}
+
+// prefers reports whether a is the better key for new tickets. Every gateway should have
+// it already, and one that restarts should be able to get it again.
+func (r *roster) prefers(a, b *knownKey) bool {
+	spread := func(k *knownKey) bool { return time.Since(k.learned) > keySpread }
+	available := func(k *knownKey) bool { return r.fresh(r.heard[k.replica]) }
+	switch {
+	case spread(a) != spread(b):
+		return spread(a)
+	case available(a) != available(b):
+		return available(a)
+	default:
+		return a.Round > b.Round
+	}
+}
+
+func (r *roster) fresh(h hearing) bool { return time.Since(h.at) < r.schedule.GatewaySilence() }
+
+// key returns nil for an unknown key. stolen says that a revoked node may have it.
+func (r *roster) key(id ticket.KeyID) (key *ticket.SealingKey, stolen bool) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, k := range r.keys {
+		if k.ID == id {
+			return &k.key, k.Revoked < r.revoked
+		}
+	}
+	return nil, false
+}
+
+func (r *roster) sealingKey() *ticket.SealingKey {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.sealing
+}
+
+// isDown reports whether every replica that answers has found a gateway silent.
+func (r *roster) isDown(gateway int) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	down := false
+	for _, h := range r.heard {
+		if !r.fresh(h) {
+			continue
+		}
+		if !slices.Contains(h.down, gateway) {
+			return false
+		}
+		down = true
+	}
+	return down
+}
