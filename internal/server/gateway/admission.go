@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"hash/maphash"
 	"math"
 	"slices"
@@ -208,6 +209,7 @@ func (a *admission) usage(round uint64, share int, recent uint64) *usage {
 	if last.round < u.round {
 		last = *u
 	}
+	a.generation(round)
 	a.expire(recent)
 	free := max(share-a.held(), 1)
 	*u = usage{
@@ -219,10 +221,10 @@ func (a *admission) usage(round uint64, share int, recent uint64) *usage {
 	return u
 }
 
-// expire frees the places that have lapsed. The newest few generations always stay:
-// after an outage their clients come back from the backups with fresh tickets.
+// expire frees the places that have lapsed. Those of the last few rounds that this gateway
+// served always stay: after an outage their clients come back from the backups with fresh tickets.
 func (a *admission) expire(recent uint64) {
-	for len(a.reserved) > recentCommits && (a.reserved[0].round < recent || a.reserved[0].places == 0) {
+	for len(a.reserved) > 1+recentCommits && (a.reserved[0].round < recent || a.reserved[0].places == 0) {
 		a.reserved = a.reserved[1:]
 	}
 
@@ -245,16 +247,16 @@ func (a *admission) reserve(u *usage, t *ticket.Contents) {
 	u.used++
 	t.Home = a.self
 	t.Admitted = max(t.Admitted, u.round)
+	a.generation(u.round).places++
+}
 
-	k := len(a.reserved)
-	for k > 0 && a.reserved[k-1].round > u.round {
-		k--
+// generation returns that of a round, which it adds if need be.
+func (a *admission) generation(round uint64) *generation {
+	k, found := slices.BinarySearchFunc(a.reserved, round, func(g generation, round uint64) int { return cmp.Compare(g.round, round) })
+	if !found {
+		a.reserved = slices.Insert(a.reserved, k, generation{round: round})
 	}
-	if k == 0 || a.reserved[k-1].round != u.round {
-		a.reserved = slices.Insert(a.reserved, k, generation{round: u.round})
-		k++
-	}
-	a.reserved[k-1].places++
+	return &a.reserved[k]
 }
 
 // release takes a place out of the generation in which it was last counted: the newest
@@ -287,7 +289,7 @@ func (a *admission) restore(before record.Admissions) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	// The places' own rounds are not known, and any ticket must find its place here.
-	a.reserved = slices.Insert(a.reserved, 0, generation{round: 1, places: before.Reserved})
+	a.generation(1).places += before.Reserved
 
 	u := &a.rounds[before.Round%2]
 	if u.round < before.Round {

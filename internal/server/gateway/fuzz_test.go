@@ -2,95 +2,27 @@ package gateway_test
 
 import (
 	"bytes"
-	"context"
-	"crypto/rand"
 	"io"
-	"log/slog"
 	"net"
-	"path"
+	"net/netip"
 	"slices"
-	"strconv"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/durable"
-	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/entry/intake"
 	"github.com/harborline/deaddrop/internal/server/gateway"
-	"github.com/harborline/deaddrop/internal/server/gateway/relay"
-	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
-
-// oneConn is a listener with a single client.
-type oneConn struct {
-	net.Listener
-	conns chan net.Conn
-}
-
-func (l oneConn) Close() error { close(l.conns); return nil }
-
-func (l oneConn) Accept() (net.Conn, error) {
-	if c, ok := <-l.conns; ok {
-		return c, nil
-	}
-	return nil, net.ErrClosed
-}
-
-// A committer is a position 1 in which every round commits.
-type committer struct {
-	*testing.T
-	net *netconf.Network
-
-	mu     sync.Mutex
-	onions map[uint64][]byte
-}
-
-func (p *committer) answer(ctx context.Context, _ netconf.ID, at string, body []byte) []byte {
-	round, _ := strconv.ParseUint(path.Base(at), 10, 64)
-	switch rpctest.Route(at) {
-	case "time":
-		return rpctest.Pulse()
-	case "announcement":
-		return record.Announcement.Encode(netconf.Announcement{Keys: onion.KeySet{Round: round}})
-	case "intake":
-		return record.Intake.Encode(nt.Must(record.NewAssignment(1, []record.Holder{{Worker: 0}, {Worker: 1}}, rand.Reader)))
-	case "append":
-		round, _ = strconv.ParseUint(path.Base(path.Dir(at)), 10, 64)
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if p.onions[round] = append(p.onions[round], body...); len(p.onions[round]) != onion.Size {
-			p.Errorf("one connection put %d bytes into round %d", len(p.onions[round]), round)
-		}
-		return []byte{}
-	case "outcome":
-		select {
-		case <-time.After(time.Until(p.net.Overdue(round).Add(time.Millisecond))):
-			return record.Outcome.Encode(record.Ended{Committed: true, Keepers: [][2]int{{0, 1}, {1, 0}}})
-		case <-ctx.Done():
-		}
-	case "leaf":
-		return make([]byte, onion.BoxSize)
-	case "lookup":
-		return bytes.Repeat([]byte{1}, len(body)/intake.IDSize*intake.AnswerSize)
-	}
-	return nil
-}
 
 // The client writes its stream in pieces, with a pause after each. Whatever it
 // says, it gets whole frames, and no answer to what it did not ask.
 func FuzzClientStream(f *testing.F) {
-	n, _ := nt.Found()
 	var stream []byte
 	for _, fr := range []wire.Frame{
 		wire.Upload{Round: 1}, wire.Upload{Round: 1}, wire.Upload{Round: 1, Onion: onion.Onion{1}}, wire.Upload{Round: 2},
-		wire.Claim{Round: 1, Shard: wire.NoShard}, wire.Claim{}, wire.Claim{Round: 9}, wire.Waiting{},
+		wire.Claim{Round: 1}, wire.Claim{}, wire.Claim{Round: 9}, wire.Poll{Round: 2}, wire.Ticket{}, wire.Waiting{},
 	} {
 		stream = wire.Append(stream, fr)
 	}
@@ -115,35 +47,62 @@ func FuzzClientStream(f *testing.F) {
 				asked[fr.Round]++
 			}
 		}
-		bubble.Test(t, func(t *testing.T) {
-			near, far := net.Pipe()
-			l := oneConn{conns: make(chan net.Conn, 1)}
-			l.conns <- far
-			peers := rpc.NewClient(rpctest.Peers((&committer{T: t, net: n, onions: map[uint64][]byte{}}).answer))
-			ctx, stop := context.WithCancel(t.Context())
-			var tasks sync.WaitGroup
-			tasks.Go(func() {
-				self := netconf.ID{Position: 1, Role: netconf.Gateway}
-				gateway.Serve(ctx, gateway.Config{
-					Net: n, Relay: relay.New(n, peers), MaxConns: 1, Handshakes: 10, Log: slog.New(slog.DiscardHandler),
-					Self: self, Disk: durable.Dir(t.TempDir()),
-				}, l)
-			})
-			tasks.Go(func() { listen(t, near, asked) })
+		withFixture(t, 1, 1000, func(f *fixture) {
+			s := f.start(0, func(cfg *gateway.Config) { cfg.Disk = durable.Dir(t.TempDir()) })
+			conn := s.connect()
+			f.tasks.Go(func() { checkAnswers(f.T, conn, asked) })
 			for i, piece := range slices.Collect(slices.Chunk(stream, onion.Size)) {
-				if near.Write(piece); i < min(len(pauses), 8) {
-					time.Sleep(n.Period * time.Duration(pauses[i]) / 256)
+				conn.Write(piece)
+				if i < min(len(pauses), 8) {
+					time.Sleep(period * time.Duration(pauses[i]) / 256)
 				}
 			}
-			time.Sleep(n.Period * 3 / 2)
-			stop()
-			tasks.Wait()
-			time.Sleep(time.Minute) // the losers of races linger
+			time.Sleep(period * 3 / 2)
+			for round := range uint64(10) {
+				if f.inRound(round) > 1 {
+					f.Errorf("one connection put %d onions into round %d", f.inRound(round), round)
+				}
+			}
 		})
 	})
 }
 
-func listen(t *testing.T, conn net.Conn, asked map[uint64]int) {
+// The client has a real ticket, and sends each piece of its input as one request from an
+// address that it has not proved.
+func FuzzDatagrams(f *testing.F) {
+	var requests []byte
+	for _, frame := range []wire.Frame{wire.Upload{Round: 1}, wire.Upload{Round: 1, Onion: onion.Onion{1}}, wire.Claim{Round: 1}, wire.Poll{Round: 1}, wire.Ticket{}} {
+		requests = append(requests, append(wire.Append(nil, frame), make([]byte, ticket.RequestRoom)...)[:ticket.RequestRoom]...)
+	}
+	f.Add(requests, []byte{})
+	f.Add(requests, []byte{20, 200, 50, 20})
+	f.Fuzz(func(t *testing.T, requests, pauses []byte) {
+		withFixture(t, 1, 1000, func(f *fixture) {
+			s := f.start(0)
+			c := s.newClient(0)
+			victim := netip.MustParseAddrPort("192.0.2.1:53")
+			balance := 0
+			for i, frame := range slices.Collect(slices.Chunk(requests, ticket.RequestRoom)) {
+				request := ticket.AppendRequest(nil, &c.ticket.Ticket, &c.ticket.Key, 0, ticket.RequestID{}, frame)
+				s.in <- gateway.Datagram{Peer: victim, Data: request}
+				balance += len(request)
+				if i < min(len(pauses), 8) {
+					time.Sleep(period * time.Duration(pauses[i]) / 256)
+				}
+			}
+			time.Sleep(period * 3 / 2)
+
+			for _, response := range s.sentTo(victim) {
+				balance -= len(response)
+			}
+			if balance < 0 || f.inRound(1) > 1 {
+				f.Errorf("the victim got %d bytes more than were sent, and the round has %d onions", -balance, f.inRound(1))
+			}
+		})
+	})
+}
+
+func checkAnswers(t *testing.T, conn net.Conn, asked map[uint64]int) {
 	for {
 		fr, err := wire.Read(conn)
 		switch fr := fr.(type) {

@@ -34,6 +34,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway/eventloop"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/sleep"
@@ -52,8 +53,7 @@ type Config struct {
 	// Handshakes is the most that compute at once, so that a storm of them
 	// leaves processors to the round.
 	Handshakes int
-	// Writes, if not zero, is the most a second to all TLS clients together. Each
-	// connection waits for one at a time, so none waits long for another.
+	// Writes, if not zero, is the most outcomes a second to all TLS clients together.
 	Writes int
 	Log    *slog.Logger
 	Diary  *health.Diary // may be nil
@@ -93,8 +93,10 @@ type Gateway struct {
 	lastTable   atomic.Int64  // how many clients the last round had
 	askAfter    atomic.Uint32 // see wire.Accepted
 	nextSocket  atomic.Uint32
+	outboxes    sync.Pool // of *outbox
 
 	// TLS connections.
+	loop       *eventloop.Loop
 	writes     *rate.Limiter
 	handshakes chan struct{} // one token for each handshake that is computing
 	securing   sync.Once
@@ -126,6 +128,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 		roster:     newRoster(cfg.Net.Schedule),
 		admission:  newAdmission(cfg.Self.Index),
 		searches:   rate.NewLimiter(searchesPerSecond, searchBurst),
+		loop:       eventloop.New(eventloop.Config{BatchDelay: streamBatchDelay}),
 		writes:     rate.NewLimiter(rate.Inf, 0),
 		handshakes: make(chan struct{}, cfg.Handshakes),
 		readers:    newReaders(cfg.BoardRate),
@@ -134,6 +137,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 	if g.Writes > 0 {
 		g.writes = rate.NewLimiter(rate.Limit(g.Writes), 1+g.Writes/200)
 	}
+	g.outboxes.New = func() any { return &outbox{gateway: g} }
 	g.slots.limit = g.MaxConns
 	g.slots.lapse = g.Net.Period * 5 / 4
 	g.announcements.Store(new(map[uint64][]byte))
@@ -180,6 +184,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	for _, s := range g.connections() {
 		s.close()
 	}
+	g.loop.Close()
 	g.tasks.Wait()
 	return err
 }
@@ -195,7 +200,7 @@ func (g *Gateway) accept(l net.Listener) error {
 			g.Log.Warn("could not accept a client", "err", err)
 			sleep.For(g.ctx, 100*time.Millisecond)
 		default:
-			g.startStream(&stream{gateway: g, socket: raw, secure: raw})
+			g.startStream(&stream{gateway: g, conn: g.loop.Wrap(raw)})
 		}
 	}
 	return nil
@@ -210,20 +215,19 @@ func (g *Gateway) startStream(c *stream) {
 	g.handshakes <- struct{}{}
 	g.tasks.Go(func() {
 		<-g.handshakes // here, so that goroutines cannot pile up unstarted either
+		secure := c.conn.Socket()
 		if g.TLS != nil {
-			secure, err := g.handshake(c.socket)
+			var err error
+			secure, err = g.handshake(secure)
 			if err != nil {
 				g.drop(c)
 				return
 			}
-			c.secure = secure
 		}
 		g.moveSlot(c, g.slots.establish)
-		// A new goroutine, so that the handshake's large stack is not kept.
-		g.tasks.Go(func() {
-			defer g.drop(c)
-			c.read()
-		})
+		c.greet()
+		c.conn.Start(secure, c)
+		c.extendDeadline()
 	})
 }
 

@@ -176,7 +176,7 @@ func (r *round) advance(b *batch, onions []int, to progress) {
 	r.mu.Unlock()
 
 	out := r.gateway.newOutbox()
-	defer out.flush()
+	defer out.release()
 	for k := range receipts {
 		r.sendAccepted(out, &receipts[k], &receipts[k].route)
 	}

@@ -21,6 +21,7 @@ import (
 // however slowly it reads.
 const (
 	maxReaders   = 1024
+	writeTimeout = 10 * time.Second
 	chunkSize    = 8 << 10
 	socketBuffer = 256 << 10 // for bytes that have been sent, and are not yet acknowledged
 
@@ -113,34 +114,46 @@ func (all *readers) leave(r *reader) {
 // writes in turn, and at any trouble hangs up.
 type reader struct {
 	*stream
-	ctx   context.Context
-	stop  context.CancelFunc
-	place *list.Element
+	secure net.Conn
+	ctx    context.Context
+	stop   context.CancelFunc
+	place  *list.Element
 }
 
 var errNotHere = errors.New("this gateway does not have the board")
 
-func (c *stream) serveReader(f wire.Fetch) {
-	g := c.gateway
+// becomeReader takes a connection out of the event loop, and gives it a goroutine.
+func (s *stream) becomeReader(f wire.Fetch, unread []byte) {
+	g := s.gateway
 	if g.mirror == nil {
+		s.close()
 		return
 	}
-
-	r := &reader{stream: c}
-	r.ctx, r.stop = context.WithCancel(g.ctx)
-	defer r.stop()
-	if tcp, ok := c.socket.(*net.TCPConn); ok {
+	secure, raw, err := s.conn.Detach(unread)
+	if err != nil {
+		return
+	}
+	if tcp, ok := raw.(*net.TCPConn); ok {
 		tcp.SetWriteBuffer(socketBuffer)
 		tcp.SetLinger(0) // what it has not read goes with the connection
 		limitUnsent(tcp, chunkSize)
 	}
+
+	r := &reader{stream: s, secure: secure}
+	r.ctx, r.stop = context.WithCancel(g.ctx)
+	g.tasks.Go(func() { r.serve(f) })
+}
+
+func (r *reader) serve(f wire.Fetch) {
+	g := r.gateway
+	defer g.drop(r.stream)
+	defer r.stop()
 	g.readers.admit(r)
 	defer g.readers.leave(r)
-	c.drain()
 
 	for r.answer(f) == nil {
-		c.secure.SetReadDeadline(time.Now().Add(idlePeriods * g.Net.Period))
-		next, _ := wire.Read(c.secure)
+		r.secure.SetReadDeadline(time.Now().Add(idlePeriods * g.Net.Period))
+		next, _ := wire.Read(r.secure)
 		fetch, ok := next.(wire.Fetch)
 		if !ok || g.readers.fetches.wait(r.ctx, 1) != nil {
 			return

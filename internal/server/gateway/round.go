@@ -248,7 +248,7 @@ func (r *round) answer(ctx context.Context, l lookups, repeatAfter <-chan struct
 func (r *round) send(l lookups, indexes []int, outcomes []wire.Outcome, wanted func(*route) bool) {
 	g := r.gateway
 	out := g.newOutbox()
-	defer out.flush()
+	defer out.release()
 
 	for k, index := range indexes {
 		if outcomes[k].Status == wire.NotIncluded && l.accepted[index] {
@@ -256,9 +256,14 @@ func (r *round) send(l lookups, indexes []int, outcomes []wire.Outcome, wanted f
 				g.Log.Error("a round committed without onions that were accepted; were several workers' disks rolled back?", "round", r.number)
 			})
 		}
-		if to := &l.routes[index]; wanted(to) {
-			out.reply(to, outcomes[k])
+		to := &l.routes[index]
+		if !wanted(to) {
+			continue
 		}
+		if to.stream != nil && g.writes.Wait(g.ctx) != nil {
+			return
+		}
+		out.reply(to, outcomes[k])
 	}
 }
 

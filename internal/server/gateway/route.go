@@ -63,7 +63,14 @@ type outbox struct {
 // batchSize is the most datagrams for one system call.
 const batchSize = 64
 
-func (g *Gateway) newOutbox() *outbox { return &outbox{gateway: g} }
+// newOutbox returns an outbox, which the caller must release.
+func (g *Gateway) newOutbox() *outbox { return g.outboxes.Get().(*outbox) }
+
+// release sends what is left.
+func (o *outbox) release() {
+	o.flush()
+	o.gateway.outboxes.Put(o)
+}
 
 // scratch returns an empty buffer for frames. It is valid until the next call.
 func (o *outbox) scratch() []byte {

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"slices"
-
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
@@ -18,11 +16,10 @@ func (g *Gateway) awaitQuietMoment() {
 	opens := g.Net.Opens(next)
 
 	busy := func() bool {
-		streams := g.connections()
 		if g.Relay.Now().Before(opens) {
-			return len(streams) > 0 || g.lastTable.Load() > 0 || g.hasWaiters(next-1)
+			return len(g.connections()) > 0 || g.lastTable.Load() > 0 || g.hasWaiters(next-1)
 		}
-		return g.hasWaiters(next-1) || slices.ContainsFunc(streams, (*stream).isWriting)
+		return g.hasWaiters(next - 1)
 	}
 	for g.Relay.Now().Before(opens.Add(early)) && busy() && sleep.For(g.ctx, g.Net.Period/100) {
 	}

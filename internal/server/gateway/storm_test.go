@@ -45,8 +45,7 @@ func TestAStormIsTakenInNoFasterThanItIsAnswered(t *testing.T) {
 			answered.Add(1)
 			return nil, net.ErrClosed
 		}}
-		g := &Gateway{Config: Config{Net: n, TLS: config}, ctx: t.Context(), handshakes: make(chan struct{}, handshakes)}
-		g.slots.limit = 10 * hellos
+		g := newGateway(t.Context(), Config{Net: n, TLS: config, Handshakes: handshakes, MaxConns: 10 * hellos})
 		l := &backlog{size: 2 * hellos}
 		go g.accept(l)
 		var longest int64

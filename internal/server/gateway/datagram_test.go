@@ -1,0 +1,266 @@
+package gateway_test
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway"
+)
+
+func TestARoundByDatagram(t *testing.T) {
+	withFixture(t, 2, 1000, func(f *fixture) {
+		home, other := f.start(0), f.start(1)
+		c := home.provedClient(0)
+		before := c.ticket
+
+		u := upload(1)
+		got := c.ask(home, u)
+		announced := all[wire.Announce](got)
+		if len(all[wire.Accepted](got)) != 1 || len(announced) != 1 || announced[0].Keys.Round != 2 {
+			f.Fatalf("an upload got %v", got)
+		}
+		if c.ticket.Key == before.Key || c.ticket.Home != 0 || c.ticket.Backup != 1 {
+			f.Errorf("the new ticket has the old key, or places %d and %d", c.ticket.Home, c.ticket.Backup)
+		}
+		if again := c.ask(home, u); len(all[wire.Accepted](again)) != 1 {
+			f.Errorf("a repeat got %v", again)
+		}
+		if second := c.ask(home, upload(1)); refusal(second) != wire.Second {
+			f.Errorf("a second onion got %v", second)
+		}
+
+		f.sleepUntil(1, commitTime+time.Second)
+		if n := f.replies(c.receive(home), u); n != 2 || f.inRound(1) != 1 {
+			f.Errorf("the outcome came %d times, and the round has %d onions", n, f.inRound(1))
+		}
+		if f.replies(c.ask(other, claimOf(u)), u) != 1 {
+			f.Error("another gateway did not honour the ticket")
+		}
+	})
+}
+
+// The network drops Accepted, and replays the upload after the deadline.
+func TestLatenessGoesByArrival(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		replayed, backlogged, late := s.provedClient(0), s.provedClient(1), s.provedClient(2)
+		early := upload(1)
+		replayed.ask(s, early)
+
+		f.sleepUntil(1, 50*time.Millisecond)
+		replayed.send(s, early)
+		s.in <- gateway.Datagram{Peer: backlogged.address, Data: backlogged.seal(s, upload(1)), Age: 60 * time.Millisecond}
+		s.in <- gateway.Datagram{Peer: late.address, Data: late.seal(s, upload(1)), Age: 40 * time.Millisecond}
+		time.Sleep(time.Second)
+
+		for name, c := range map[string]*client{"a repeat": replayed, "an upload that was only read late": backlogged} {
+			if got := c.receive(s); len(all[wire.Accepted](got)) != 1 {
+				f.Errorf("%s got %v", name, got)
+			}
+		}
+		if got := late.receive(s); refusal(got) != wire.Late || f.inRound(1) != 2 {
+			f.Errorf("a late upload got %v", got)
+		}
+	})
+}
+
+func TestBadDatagramsGetNoAnswer(t *testing.T) {
+	withFixture(t, 2, 1000, func(f *fixture) {
+		s, other := f.start(0), f.start(1)
+		c := s.provedClient(0)
+		good := c.seal(s, upload(1))
+		c.send(s, wire.Poll{})
+		time.Sleep(time.Second)
+		response := s.sentTo(c.address)[0]
+		foreign := ticket.SealingKey{ID: ticket.KeyID{1}, Secret: [32]byte{2}}
+		forged := foreign.Seal(&ticket.Contents{Key: c.ticket.Key})
+
+		bad := [][]byte{
+			nil, good[:len(good)-1], append(bytes.Clone(good), 0), response, slices.Concat(response, good)[:len(good)],
+			c.seal(other, upload(1)), c.seal(s, wire.Outcome{}), c.seal(s, wire.Fetch{}),
+			ticket.AppendRequest(nil, &forged, &c.ticket.Key, 0, ticket.RequestID{}, wire.Append(nil, upload(1))),
+		}
+		for i := range good {
+			changed := bytes.Clone(good)
+			changed[i] ^= 1
+			bad = append(bad, changed)
+		}
+		for _, datagram := range bad {
+			s.in <- gateway.Datagram{Peer: c.address, Data: datagram}
+		}
+		time.Sleep(time.Second)
+		if got := s.sentTo(c.address); len(got) > 0 || f.inRound(1) > 0 {
+			f.Fatalf("bad datagrams got %d answers", len(got))
+		}
+
+		s.in <- gateway.Datagram{Peer: c.address, Data: good}
+		time.Sleep(time.Second)
+		if got := c.receive(s); len(all[wire.Accepted](got)) != 1 {
+			f.Errorf("they cost the client its round: %v", got)
+		}
+	})
+}
+
+// An attacker with real tickets spoofs a victim's address, with each kind of request at
+// each stage of a round, alone and in pairs.
+func TestAnUnprovedAddressGetsNoMoreThanItSent(t *testing.T) {
+	const headers = 28 // those of IPv4, which favour the attacker
+	kinds := []func(wire.Upload) wire.Frame{
+		nil,
+		func(u wire.Upload) wire.Frame { return u },
+		func(u wire.Upload) wire.Frame { return claimOf(u) },
+		func(u wire.Upload) wire.Frame { return wire.Poll{Round: u.Round} },
+		func(u wire.Upload) wire.Frame { return wire.Poll{Round: u.Round + 9} },
+	}
+	moments := []time.Duration{-20 * time.Second, -20*time.Second + time.Millisecond, -10 * time.Second, time.Second, commitTime + 3*time.Second}
+
+	for _, intakeDelay := range []time.Duration{0, 15 * time.Second} {
+		withFixture(t, 1, 100_000, func(f *fixture) {
+			f.override = func(route string, round uint64) ([]byte, bool) {
+				return nil, route == "intake" && time.Now().Before(f.net.Opens(round).Add(intakeDelay))
+			}
+			s := f.start(0)
+			type attack struct {
+				*client
+				upload    wire.Upload
+				sent, got int
+			}
+			// Each attack has its own digits, which choose the request for each moment.
+			var attacks []*attack
+			for number := range 5 * 5 * 5 * 5 * 5 {
+				attacks = append(attacks, &attack{client: s.newClient(number), upload: upload(2)})
+			}
+			check := func() {
+				for number, a := range attacks {
+					for _, datagram := range s.sentTo(a.address) {
+						a.got += len(datagram) + headers
+					}
+					if a.got > a.sent {
+						f.Fatalf("attack %d sent %d bytes, and its victim got %d", number, a.sent, a.got)
+					}
+				}
+			}
+
+			digit := 1
+			for _, moment := range moments {
+				f.sleepUntil(2, moment)
+				check()
+				for number, a := range attacks {
+					if kind := kinds[number/digit%len(kinds)]; kind != nil {
+						a.send(s, kind(a.upload))
+						a.sent += ticket.RequestSize + headers
+					}
+				}
+				digit *= len(kinds)
+			}
+			f.sleepUntil(3, 0)
+			check()
+		})
+	}
+}
+
+func TestAClientThatMovesKeepsItsRound(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		c := s.provedClient(0)
+		c.address = netip.MustParseAddrPort("[2001:db8::1]:1")
+		u := upload(1)
+		if got := c.ask(s, u); len(all[wire.Accepted](got)) != 1 || len(all[wire.Ticket](got)) != 1 {
+			f.Fatalf("an upload from a new address got %v", got)
+		}
+		f.sleepUntil(1, commitTime+time.Second)
+		if n := f.replies(c.receive(s), u); n != 1 {
+			f.Errorf("the outcome came %d times", n)
+		}
+	})
+}
+
+func TestAReplayFromElsewhereCostsNoReply(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		c, u := s.provedClient(0), upload(1)
+		datagram := c.seal(s, u)
+		replay := func(first int) {
+			for port := range 20 {
+				s.in <- gateway.Datagram{Peer: netip.AddrPortFrom(c.address.Addr(), uint16(first+port)), Data: datagram}
+			}
+		}
+		replay(1) // the copies outrun the original
+		s.in <- gateway.Datagram{Peer: c.address, Data: datagram}
+		replay(100)
+
+		f.sleepUntil(1, commitTime+time.Second)
+		if got := c.receive(s); len(all[wire.Accepted](got)) != 1 || f.replies(got, u) != 2 || f.inRound(1) != 1 {
+			f.Errorf("the real client got %v", got)
+		}
+	})
+}
+
+func TestATicketLapsesByCommitsAndNotByTheClock(t *testing.T) {
+	for _, stalled := range []bool{false, true} {
+		withFixture(t, 1, 1000, func(f *fixture) {
+			f.override = func(route string, _ uint64) ([]byte, bool) {
+				return record.Outcome.Encode(record.Ended{}), stalled && route == "outcome"
+			}
+			s := f.start(0)
+			usable, idle := s.provedClient(0), s.provedClient(1)
+			f.sleepUntil(netconf.Retention, period/2)
+			if got := usable.ask(s, wire.Poll{}); refusal(got) != 0 {
+				f.Errorf("a ticket lapsed early: %v", got)
+			}
+			f.sleepUntil(netconf.Retention+1, period/2)
+			if got := idle.ask(s, wire.Poll{}); (refusal(got) == wire.Renew) == stalled {
+				f.Errorf("stalled: %v; an old ticket got %v", stalled, got)
+			}
+		})
+	}
+}
+
+// A thief has the old key, and can forge any ticket under it.
+func TestAfterARevocationOldTicketsBuyOnlyAHandshake(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		var clients []*client
+		for number := range 50 {
+			clients = append(clients, s.provedClient(number))
+		}
+		clients[0].ask(s, upload(1))
+
+		root := f.founders.Authorities[0]
+		if err := f.net.Revoke(root.Revoke(f.founders.Authorities[1].Cert, time.Now())); err != nil {
+			f.Fatal(err)
+		}
+		newKey := record.TicketKey{ID: ticket.KeyID{2}, Secret: [32]byte{2}, Round: 1, Revoked: f.net.LastRevocation(1)}
+		f.change(func() { f.news.Keys = append(f.news.Keys, newKey) })
+		f.sleepUntil(2, -period/2)
+
+		for _, c := range clients {
+			c.receive(s)
+			c.send(s, upload(2))
+		}
+		time.Sleep(time.Second)
+		var waits []uint32
+		for _, c := range clients {
+			got := c.receive(s)
+			if len(got) != 1 || refusal(got) != wire.Renew {
+				f.Fatalf("an old ticket got %v", got)
+			}
+			waits = append(waits, got[0].(wire.Refused).RetryMillis)
+		}
+		if spread := time.Duration(slices.Max(waits)-slices.Min(waits)) * time.Millisecond; spread < period || f.inRound(2) > 0 {
+			f.Errorf("the handshakes are spread over %v, and the round has %d onions", spread, f.inRound(2))
+		}
+
+		renewed := all[wire.Ticket](listen(s.connect(clients[0].ticket, wire.Poll{}), time.Second))
+		if len(renewed) != 1 || renewed[0].Ticket.KeyID() != newKey.ID || renewed[0].Home != wire.NoGateway {
+			f.Errorf("the handshake gave %d tickets, under the old key or with the old place", len(renewed))
+		}
+	})
+}

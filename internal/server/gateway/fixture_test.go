@@ -1,0 +1,373 @@
+package gateway_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/netip"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway"
+	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+const (
+	period     = 30 * time.Second
+	commitTime = 2 * time.Second // after the deadline
+)
+
+// A fixture is real gateways, on a fake clock, in front of a scripted position 1 in
+// which every round commits.
+type fixture struct {
+	*testing.T
+	net      *netconf.Network
+	founders *nt.Founders
+	ctx      context.Context
+	tasks    sync.WaitGroup
+
+	mu       sync.Mutex
+	onions   map[uint64][]onion.ID // by round
+	news     record.GatewayNews
+	admitted map[int]record.Admissions
+	// override may answer a call in place of the position. It runs without the lock.
+	override func(route string, round uint64) (answer []byte, handled bool)
+}
+
+func withFixture(t *testing.T, gateways, capacity int, test func(*fixture)) {
+	bubble.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		f := &fixture{T: t, ctx: ctx, onions: map[uint64][]onion.ID{}, admitted: map[int]record.Admissions{}}
+		f.net, f.founders = nt.Found(func(d *netconf.Description) {
+			d.Period = period
+			d.Capacity = capacity
+			d.Positions[0].Gateways = nil
+			for k := range gateways {
+				d.Positions[0].Gateways = append(d.Positions[0].Gateways, netconf.Node{Address: "gateway" + strconv.Itoa(k) + ".example.org:443"})
+			}
+		})
+		f.news.Keys = []record.TicketKey{{ID: ticket.KeyID{1}, Secret: [32]byte{1}, Round: 1}}
+		defer func() {
+			stop()
+			f.tasks.Wait()
+			time.Sleep(time.Minute) // hedged calls that lost are still finishing
+		}()
+		test(f)
+	})
+}
+
+func (f *fixture) change(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+}
+
+// sleepUntil takes a time from a round's deadline.
+func (f *fixture) sleepUntil(round uint64, offset time.Duration) {
+	time.Sleep(time.Until(f.net.Deadline(round).Add(offset)))
+}
+
+// answer plays the replicas and the workers. An onion's reply begins with its ID.
+func (f *fixture) answer(ctx context.Context, from int, at string, body []byte) []byte {
+	route := rpctest.Route(at)
+	round, _ := strconv.ParseUint(path.Base(at), 10, 64)
+	if parts := strings.Split(at, "/"); len(parts) > 2 {
+		round, _ = strconv.ParseUint(parts[2], 10, 64)
+	}
+	var override func(string, uint64) ([]byte, bool)
+	f.change(func() { override = f.override })
+	if override != nil {
+		if answer, handled := override(route, round); handled {
+			return answer
+		}
+	}
+	logged := map[string]time.Time{"intake": f.net.Assign(round), "outcome": f.net.Deadline(round).Add(commitTime)}
+	for time.Now().Before(logged[route]) {
+		httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil) // a heartbeat
+		if !sleep.For(ctx, min(time.Until(logged[route]), 400*time.Millisecond)) {
+			return nil
+		}
+	}
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch route {
+	case "echo":
+		return []byte{}
+	case "time":
+		return rpctest.Pulse()
+	case "announcement":
+		return record.Announcement.Encode(netconf.Announcement{Keys: onion.KeySet{Round: round}})
+	case "intake":
+		return record.Intake.Encode(nt.Must(record.NewAssignment(1, []record.Holder{{Worker: 0}, {Worker: 1}}, rand.Reader)))
+	case "gateways":
+		var report record.Admissions
+		if json.Unmarshal(body, &report) == nil && report.Round > 0 {
+			f.admitted[from] = report
+		}
+		news := f.news
+		news.Admissions = f.admitted[from]
+		return nt.Must(json.Marshal(news))
+	case "append":
+		for o := range slices.Chunk(body, onion.Size) {
+			f.onions[round] = append(f.onions[round], (*onion.Onion)(o).ID())
+		}
+		return make([]byte, 4)
+	case "outcome":
+		return record.Outcome.Encode(record.Ended{Committed: true, Keepers: [][2]int{{0, 1}, {1, 0}}})
+	case "leaf":
+		return make([]byte, onion.BoxSize)
+	case "lookup":
+		var answers []byte
+		for id := range slices.Chunk(body, len(onion.ID{})) {
+			answer := make([]byte, 1+onion.ReplySize)
+			if slices.Contains(f.onions[round], onion.ID(id)) {
+				answer[0] = 1
+				copy(answer[1:], id)
+			}
+			answers = append(answers, answer...)
+		}
+		return answers
+	}
+	return nil
+}
+
+func (f *fixture) inRound(round uint64) (n int) {
+	f.change(func() { n = len(f.onions[round]) })
+	return n
+}
+
+// A server is one running gateway, with its listener and its socket.
+type server struct {
+	*fixture
+	index int
+	kill  context.CancelFunc
+	conns chan net.Conn
+	in    chan gateway.Datagram
+
+	outMu sync.Mutex
+	out   map[netip.AddrPort][][]byte
+}
+
+// start returns once the gateway has heard from the replicas.
+func (f *fixture) start(index int, configure ...func(*gateway.Config)) *server {
+	ctx, kill := context.WithCancel(f.ctx)
+	s := &server{
+		fixture: f, index: index, kill: kill,
+		conns: make(chan net.Conn, 100), in: make(chan gateway.Datagram, 10_000), out: map[netip.AddrPort][][]byte{},
+	}
+	peers := rpctest.Peers(func(ctx context.Context, _ netconf.ID, at string, body []byte) []byte {
+		return f.answer(ctx, index, at, body)
+	})
+	cfg := gateway.Config{
+		Net: f.net, Relay: relay.New(f.net, rpc.NewClient(peers)), Self: netconf.ID{Position: 1, Role: netconf.Gateway, Index: index},
+		Sockets: []gateway.Socket{socket{s}}, MaxConns: 100, Handshakes: 10, Log: slog.New(slog.DiscardHandler),
+	}
+	for _, change := range configure {
+		change(&cfg)
+	}
+	f.tasks.Go(func() { gateway.Serve(ctx, cfg, listener{server: s}) })
+	time.Sleep(100 * time.Millisecond)
+	return s
+}
+
+type listener struct {
+	net.Listener
+	server *server
+}
+
+func (l listener) Close() error { close(l.server.conns); return nil }
+
+func (l listener) Accept() (net.Conn, error) {
+	if c, ok := <-l.server.conns; ok {
+		return c, nil
+	}
+	return nil, net.ErrClosed
+}
+
+type socket struct{ *server }
+
+func (s socket) Close() error { close(s.in); return nil }
+
+func (s socket) ReadBatch(datagrams []gateway.Datagram) (n int, err error) {
+	for n == 0 || (n < len(datagrams) && len(s.in) > 0) {
+		d, ok := <-s.in
+		if !ok {
+			return n, net.ErrClosed
+		}
+		buffer := datagrams[n].Data[:cap(datagrams[n].Data)]
+		d.Data = buffer[:copy(buffer, d.Data)]
+		datagrams[n] = d
+		n++
+	}
+	return n, nil
+}
+
+func (s socket) WriteBatch(datagrams []gateway.Datagram) {
+	s.outMu.Lock()
+	defer s.outMu.Unlock()
+	for _, d := range datagrams {
+		s.out[d.Peer] = append(s.out[d.Peer], bytes.Clone(d.Data))
+	}
+}
+
+// sentTo takes the datagrams that have been sent to an address.
+func (s *server) sentTo(address netip.AddrPort) [][]byte {
+	s.outMu.Lock()
+	defer s.outMu.Unlock()
+	defer delete(s.out, address)
+	return s.out[address]
+}
+
+// connect opens a connection, and writes frames to it in the background.
+func (s *server) connect(frames ...wire.Frame) net.Conn {
+	near, far := net.Pipe()
+	s.conns <- far
+	context.AfterFunc(s.ctx, func() { near.Close() })
+	s.tasks.Go(func() {
+		for _, f := range frames {
+			near.Write(wire.Append(nil, f))
+		}
+	})
+	return near
+}
+
+// listen returns the frames that arrive on a connection within a time.
+func listen(conn net.Conn, d time.Duration) (frames []wire.Frame) {
+	conn.SetReadDeadline(time.Now().Add(d))
+	for {
+		f, err := wire.Read(conn)
+		if err != nil {
+			return frames
+		}
+		frames = append(frames, f)
+	}
+}
+
+// all picks out the frames of one type.
+func all[F wire.Frame](frames []wire.Frame) (found []F) {
+	for _, f := range frames {
+		if f, ok := f.(F); ok {
+			found = append(found, f)
+		}
+	}
+	return found
+}
+
+// A client sends datagrams by hand, and always takes up the newest ticket.
+type client struct {
+	address netip.AddrPort
+	ticket  wire.Ticket
+	keys    map[ticket.RequestID]ticket.ClientKey
+}
+
+// newClient gets a ticket on a connection. Each number gives an address in another /24.
+func (s *server) newClient(number int) *client {
+	conn := s.connect(wire.Poll{})
+	defer conn.Close()
+	c := &client{keys: map[ticket.RequestID]ticket.ClientKey{}}
+	c.address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(number >> 8), byte(number), 1}), 1000)
+	for c.ticket == (wire.Ticket{}) {
+		f, err := wire.Read(conn)
+		if err != nil {
+			s.Fatal(err)
+		}
+		c.ticket, _ = f.(wire.Ticket)
+	}
+	return c
+}
+
+// provedClient is newClient, after a datagram each way.
+func (s *server) provedClient(number int) *client {
+	c := s.newClient(number)
+	c.send(s, wire.Poll{})
+	time.Sleep(10 * time.Millisecond)
+	c.receive(s)
+	return c
+}
+
+func (c *client) seal(s *server, f wire.Frame) []byte {
+	var id ticket.RequestID
+	rand.Read(id[:])
+	c.keys[id] = c.ticket.Key
+	return ticket.AppendRequest(nil, &c.ticket.Ticket, &c.ticket.Key, s.index, id, wire.Append(nil, f))
+}
+
+func (c *client) send(s *server, f wire.Frame) {
+	s.in <- gateway.Datagram{Peer: c.address, Data: c.seal(s, f)}
+}
+
+// receive takes the frames that have been sent to the client.
+func (c *client) receive(s *server) (frames []wire.Frame) {
+	for _, datagram := range s.sentTo(c.address) {
+		key := c.keys[nt.Must(ticket.RequestIDOf(datagram))]
+		for rest := nt.Must(ticket.OpenResponse(datagram, &key, s.index)); len(rest) > 0; {
+			f, after, err := wire.Parse(rest)
+			if err != nil {
+				s.Fatal(err)
+			}
+			if newer, ok := f.(wire.Ticket); ok {
+				c.ticket = newer
+			}
+			frames = append(frames, f)
+			rest = after
+		}
+	}
+	return frames
+}
+
+// ask sends a frame, and returns what comes within a second.
+func (c *client) ask(s *server, f wire.Frame) []wire.Frame {
+	c.send(s, f)
+	time.Sleep(time.Second)
+	return c.receive(s)
+}
+
+func upload(round uint64) wire.Upload {
+	f := wire.Upload{Round: round}
+	rand.Read(f.Onion[:])
+	return f
+}
+
+func claimOf(f wire.Upload) wire.Claim { return wire.Claim{Round: f.Round, ID: f.Onion.ID()} }
+
+// replies counts the right outcomes for an upload, and fails on any other.
+func (f *fixture) replies(frames []wire.Frame, u wire.Upload) int {
+	f.Helper()
+	id := u.Onion.ID()
+	outcomes := all[wire.Outcome](frames)
+	for _, o := range outcomes {
+		if o.Round != u.Round || o.Status != wire.Replied || !bytes.HasPrefix(o.Reply[:], id[:]) {
+			f.Errorf("a wrong outcome for round %d: %v", o.Round, o.Status)
+		}
+	}
+	return len(outcomes)
+}
+
+// refusal is the reason in the only Refused frame, or zero.
+func refusal(frames []wire.Frame) wire.Reason {
+	if refusals := all[wire.Refused](frames); len(refusals) == 1 {
+		return refusals[0].Reason
+	}
+	return 0
+}

@@ -1,0 +1,158 @@
+package gateway_test
+
+import (
+	"bytes"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway"
+)
+
+// Every other client never reads. The rest still get their outcomes at the set pace.
+func TestOutcomesArePaced(t *testing.T) {
+	const clients, perSecond = 40, 100
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0, func(cfg *gateway.Config) { cfg.Writes = perSecond })
+		committed := f.net.Deadline(1).Add(commitTime)
+		heard := make([]time.Duration, clients/2)
+		var readers sync.WaitGroup
+		for k := range clients {
+			conn := s.connect(upload(1))
+			if k%2 == 1 {
+				continue
+			}
+			readers.Go(func() {
+				for {
+					frame, err := wire.Read(conn)
+					if _, ok := frame.(wire.Outcome); ok || err != nil {
+						heard[k/2] = time.Since(committed)
+						return
+					}
+				}
+			})
+		}
+		readers.Wait()
+
+		slices.Sort(heard)
+		for k, at := range heard {
+			if at < time.Duration(k)*time.Second/perSecond || at > clients*time.Second/perSecond {
+				f.Errorf("reader %d heard after %v", k, at)
+			}
+		}
+	})
+}
+
+// A client that is given the keys of a round long past takes its own clock to be wrong.
+// So when no more rounds are announced, a gateway announces nothing.
+func TestAStallBringsNoOldKeys(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		stalls := f.net.Opens(2).Add(period / 2)
+		f.override = func(route string, _ uint64) ([]byte, bool) {
+			return nil, route == "announcement" && time.Now().After(stalls)
+		}
+		s := f.start(0)
+		for open := uint64(1); open < 9; open++ {
+			f.sleepUntil(open, -period*3/4)
+			var heard []uint64
+			for _, a := range all[wire.Announce](listen(s.connect(wire.Poll{Round: open - 1}), time.Second)) {
+				heard = append(heard, a.Keys.Round)
+			}
+			if (len(heard) > 0 && slices.Min(heard) < open) || (open <= 2 && !slices.Contains(heard, open)) {
+				f.Errorf("in round %d a client is given the keys of %v", open, heard)
+			}
+		}
+	})
+}
+
+// Each connection gets a new edition once, before the keys of its first round. It comes
+// with the answer to the client's own upload, so it is spread as the uploads are.
+func TestAnEditionComesBeforeItsRounds(t *testing.T) {
+	for _, from := range []uint64{1 + netconf.Notice, 4} {
+		withFixture(t, 1, 1000, func(f *fixture) {
+			s := f.start(0)
+			early := s.connect()
+			f.tasks.Go(func() {
+				for round := uint64(1); round <= from; round++ {
+					f.sleepUntil(round, -period/2)
+					early.Write(wire.Append(nil, upload(round)))
+				}
+			})
+			heard := listen(early, period/4)
+			nt.Must(f.net.Adopt(nt.Must(nt.Sign(f.net.Newest().Next(from, time.Now()), f.founders).Marshal())))
+			heard = append(heard, listen(early, time.Duration(from)*period)...)
+
+			for name, frames := range map[string][]wire.Frame{"an old connection": heard, "a new one": listen(s.connect(), time.Second)} {
+				var packed []byte
+				for _, frame := range frames {
+					switch frame := frame.(type) {
+					case wire.Edition:
+						packed = append(packed, frame.Slice[:]...)
+					case wire.Announce:
+						if frame.Keys.Round >= from && packed == nil {
+							f.Errorf("on %s the keys of round %d came first", name, frame.Keys.Round)
+						}
+					}
+				}
+				text, err := wire.Unpack(packed)
+				if whole := nt.Must(wire.Pack(2, f.net.Text())); !bytes.Equal(text, f.net.Text()) || len(all[wire.Edition](frames)) != len(whole)/wire.Size(wire.Edition{}) {
+					f.Errorf("%s got no edition, a wrong one, or two: %v", name, err)
+				}
+			}
+			if got := s.provedClient(0).ticket; int(got.Edition) != f.net.Newest().Edition || got.From != from {
+				f.Errorf("a datagram client is told of edition %d, from round %d", got.Edition, got.From)
+			}
+		})
+	}
+}
+
+// Anyone can invent claims for old rounds. They cause no call to any server.
+func TestClaimsForOldRoundsAreCheap(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		// Rounds 10 to 19 aborted, and position 1 has been stalled since round 990.
+		history := record.History{Below: 990, Aborted: []record.Span{{10, 20}}}
+		claiming := f.net.Opens(1126)
+		f.override = func(route string, round uint64) ([]byte, bool) {
+			if route == "history" && history.Covers(round) {
+				return history.Encode(), true
+			}
+			if route == "lookup" || (route == "outcome" && round < 1100 && time.Now().After(claiming)) {
+				f.Errorf("a server was asked for %s of round %d", route, round)
+			}
+			return nil, route != "time"
+		}
+		time.Sleep(time.Until(f.net.Opens(1000)))
+		s := f.start(0)
+		time.Sleep(time.Until(claiming))
+		claim := func(from, to uint64) net.Conn {
+			var claims []wire.Frame
+			for round := from; round < to; round++ {
+				claims = append(claims, wire.Claim{Round: round})
+			}
+			return s.connect(claims...)
+		}
+
+		outcomes := all[wire.Outcome](listen(claim(1, 61), time.Second))
+		for _, o := range outcomes {
+			aborted := 10 <= o.Round && o.Round < 20
+			if (aborted && o.Status != wire.Aborted) || (!aborted && o.Status != wire.Expired) {
+				f.Errorf("round %d: told %v", o.Round, o.Status)
+			}
+		}
+		if len(outcomes) != 60 {
+			f.Errorf("60 claims got %d outcomes", len(outcomes))
+		}
+		if got := listen(claim(990, 1022), time.Second); len(got) != 32 || len(all[wire.Waiting](got)) != 32 {
+			f.Errorf("32 claims for rounds of the stall got %v", got)
+		}
+		if got := listen(claim(990, 1060), time.Second); len(all[wire.Outcome](got)) > 0 || refusal(got) != wire.Flooding {
+			f.Errorf("70 claims for rounds of the stall got %v", got)
+		}
+	})
+}
