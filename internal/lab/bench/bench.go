@@ -1,6 +1,6 @@
-// Package bench is one whole run on one machine: a cluster, load processes, and
-// the checker's verdict on their record. Its figures come from the clients and
-// the operating system, all but the bytes and onions between positions.
+// Package bench runs a workload on one machine: it starts a cluster and the load processes, and has
+// the checker evaluate their record. Its figures come from the clients and the operating system,
+// except for the bytes and onions between positions.
 package bench
 
 import (
@@ -27,16 +27,17 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// A played gateway has perPlayed clients, until there are maxPlayed of them: each
-// plans every client's round, so more would need memory with the square of the load.
+// In a direct run, each generator acts as a gateway with perPlayed clients, up to maxPlayed
+// generators. Each plans every client's round, so more of them would need memory in proportion to the
+// square of the load.
 const perPlayed, maxPlayed = 250_000, 8
 
 // What one client costs a processor, with room to spare: a handshake at both
 // ends, and an onion. They only decide how long a run waits for its first round.
 const connectCost, buildCost = 3 * time.Millisecond, 250 * time.Microsecond
 
-// A Bench is a run that is laid out. Until Run, its cluster's files may be
-// changed; during Run, its nodes may be failed.
+// A Bench is a run that has been configured. Before Run, its cluster's files may be changed; during
+// Run, faults may be injected into its nodes.
 type Bench struct {
 	Cluster *cluster.Cluster
 	// Meanwhile, if set, runs beside the load, and is told the first measured round.
@@ -46,7 +47,7 @@ type Bench struct {
 	workload    workload.Workload
 	binary, dir string
 	generators  int
-	bed         *fault.Bed // nil if the workload is calm
+	injector    *fault.Bed // nil if the workload is fault-free
 }
 
 // New lays out a run of the program binary in an empty folder. The caller must
@@ -94,8 +95,8 @@ func (b *Bench) windowLead() time.Duration {
 	return time.Duration((1 + b.workload.At(1-b.workload.Warmup).Earliest()) * float64(b.workload.Period))
 }
 
-// Run starts everything, drives the workload, stops everything and judges. An
-// error means that there is no verdict; broken promises are in the Result.
+// Run starts everything, drives the workload, stops everything and checks the record. An error means
+// that there is no result; broken promises are in the Result.
 func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	c, w := b.Cluster, b.workload
 	defer c.Stop()
@@ -103,12 +104,12 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	if err := os.Mkdir(records, 0o700); err != nil {
 		return nil, err
 	}
-	if !w.Calm() {
+	if !w.FaultFree() {
 		var err error
-		if b.bed, err = fault.Lay(c, w, records); err != nil {
+		if b.injector, err = fault.Lay(c, w, records); err != nil {
 			return nil, err
 		}
-		defer b.bed.Close()
+		defer b.injector.Close()
 	}
 	fmt.Fprintf(progress, "starting %d nodes\n", len(c.Nodes()))
 	if err := c.Start(ctx); err != nil {
@@ -134,9 +135,9 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	loaded, endFaults := context.WithCancel(ctx)
 	defer endFaults()
 	group, running := errgroup.WithContext(ctx)
-	if b.bed != nil {
-		spec.Gates, spec.Halves = b.bed.Gates, len(w.Faults) > 0
-		group.Go(func() error { return b.bed.Run(loaded, measured) })
+	if b.injector != nil {
+		spec.Gates, spec.Halves = b.injector.Gates, len(w.Faults) > 0
+		group.Go(func() error { return b.injector.Run(loaded, measured) })
 	}
 	group.Go(func() (err error) { outputs, err = followOutputs(loaded, c, spec); return err })
 	if b.Meanwhile != nil {
@@ -149,17 +150,17 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		return nil, err
 	}
 	c.Stop()
-	return b.judge(spec, cost, growth, outputs, progress)
+	return b.evaluate(spec, cost, growth, outputs, progress)
 }
 
-func (b *Bench) judge(spec load.Spec, cost Costs, growth *Growth, outputs []Output, progress io.Writer) (*Result, error) {
+func (b *Bench) evaluate(spec load.Spec, cost Costs, growth *Growth, outputs []Output, progress io.Writer) (*Result, error) {
 	w := b.workload
 	run := spec.Covers(b.Cluster.Net)
-	if b.bed != nil {
-		if err := b.bed.Close(); err != nil {
+	if b.injector != nil {
+		if err := b.injector.Close(); err != nil {
 			return nil, err
 		}
-		run.Grace = b.bed.Behind()
+		run.Grace = b.injector.Behind()
 	}
 	report, err := check.Check(run, check.Dir(spec.Records))
 	if err != nil {
@@ -169,7 +170,7 @@ func (b *Bench) judge(spec load.Spec, cost Costs, growth *Growth, outputs []Outp
 	if err != nil {
 		return nil, err
 	}
-	noise := JudgeNoise(b.Cluster.Net, report, outputs)
+	noise := CheckNoise(b.Cluster.Net, report, outputs)
 
 	result := Summarise(w, report, cost)
 	result.Watch, result.Growth = watched, growth
@@ -179,13 +180,13 @@ func (b *Bench) judge(spec load.Spec, cost Costs, growth *Growth, outputs []Outp
 	return result, nil
 }
 
-// drive runs the load processes to their end. A node that dies unasked is a bug
-// that no figure should hide, so it ends the run.
+// drive runs the load processes until they end. A node that exits unexpectedly is a bug that no figure
+// should hide, so it ends the run.
 func (b *Bench) drive(ctx context.Context, spec load.Spec, out io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	glance := &display{Bench: b, out: out, first: spec.Measured(), rounds: map[uint64][]load.Progress{}, halves: map[load.Progress]int{}}
+	progressDisplay := &display{Bench: b, out: out, first: spec.Measured(), rounds: map[uint64][]load.Progress{}, halves: map[load.Progress]int{}}
 	for k := range b.generators {
 		spec := spec
 		spec.From, spec.To = k*b.workload.Clients/b.generators, (k+1)*b.workload.Clients/b.generators
@@ -193,7 +194,7 @@ func (b *Bench) drive(ctx context.Context, spec load.Spec, out io.Writer) error 
 			spec.Gateway = b.Cluster.Node(b.Cluster.Net.All(1, netconf.Gateway)[k]).Config()
 		}
 		group.Go(func() error {
-			if err := b.generate(ctx, spec, filepath.Join(b.dir, fmt.Sprint("load", k)), glance); err != nil {
+			if err := b.generate(ctx, spec, filepath.Join(b.dir, fmt.Sprint("load", k)), progressDisplay); err != nil {
 				return fmt.Errorf("load process %d: %w", k, err)
 			}
 			return nil
@@ -211,7 +212,7 @@ func (b *Bench) drive(ctx context.Context, spec load.Spec, out io.Writer) error 
 	}
 }
 
-func (b *Bench) generate(ctx context.Context, spec load.Spec, name string, glance *display) error {
+func (b *Bench) generate(ctx context.Context, spec load.Spec, name string, progressDisplay *display) error {
 	text, err := json.Marshal(spec)
 	if err != nil {
 		return err
@@ -237,7 +238,7 @@ func (b *Bench) generate(ctx context.Context, spec load.Spec, name string, glanc
 		if decoder.Decode(&progress) != nil {
 			break
 		}
-		glance.post(progress)
+		progressDisplay.post(progress)
 	}
 	return cmp.Or(ctx.Err(), p.Wait())
 }

@@ -25,10 +25,10 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// The noise is doubled from a named round, and counted on the links. This story has
+// The noise is doubled from a named round, and counted on the links. This scenario has
 // a short form, which demands only what holds however slow the machine is.
 func TestChangeNoise(t *testing.T) {
-	s := newStory(t, 8, func(w *workload.Workload) {
+	s := newScenario(t, 8, func(w *workload.Workload) {
 		if w.Hostile.OneMailbox = 0; !*long { // a crowd would be folded, and not counted
 			w.Clients, w.Noise, w.Period, w.Warmup, w.Rounds = 200, 600, 2*time.Second, 0, 7
 		}
@@ -67,7 +67,7 @@ func TestChangeNoise(t *testing.T) {
 
 // countOnions watches the output of the first two positions, and the cells of the
 // last. Its result says how many onions a position had once it had added its noise.
-func (s *story) countOnions() func(round uint64, position int) (count int, whole bool) {
+func (s *scenario) countOnions() func(round uint64, position int) (count int, whole bool) {
 	var mu sync.Mutex
 	var seen [onion.Positions]map[string]int // by path
 	workers := func(p int) []netconf.ID { return s.Net.All(p, netconf.Worker) }
@@ -108,7 +108,7 @@ func (s *story) countOnions() func(round uint64, position int) (count int, whole
 // first does the same with gateways. The drained are then stopped and removed.
 func TestChangeMachines(t *testing.T) {
 	longOnly(t)
-	s := newStory(t, 15)
+	s := newScenario(t, 15)
 	drained := []*cluster.Node{s.node(1, netconf.Gateway, 0), s.node(1, netconf.Worker, 0), s.node(2, netconf.Worker, 1), s.node(3, netconf.Worker, 2)}
 	shards := [onion.Positions]int{5, 4, 6}
 	var added []*cluster.Node
@@ -139,7 +139,7 @@ func TestChangeMachines(t *testing.T) {
 }
 
 // swap drains some nodes, and adds one for each.
-func (s *story) swap(ctx context.Context, drained []*cluster.Node, shards [onion.Positions]int) (from uint64, added []*cluster.Node, err error) {
+func (s *scenario) swap(ctx context.Context, drained []*cluster.Node, shards [onion.Positions]int) (from uint64, added []*cluster.Node, err error) {
 	var ids []netconf.ID
 	for _, n := range drained {
 		o := s.Operators[n.ID.Position-1]
@@ -163,7 +163,7 @@ func (s *story) swap(ctx context.Context, drained []*cluster.Node, shards [onion
 }
 
 // add lists a node in its operator's part.
-func (s *story) add(position int, role netconf.Role) (netconf.ID, error) {
+func (s *scenario) add(position int, role netconf.Role) (netconf.ID, error) {
 	place, err := s.Place(netconf.ID{Position: position, Role: role, Index: len(s.Net.Newest().Nodes(position, role))})
 	if err != nil {
 		return netconf.ID{}, err
@@ -176,7 +176,7 @@ func (s *story) add(position int, role netconf.Role) (netconf.ID, error) {
 }
 
 // remove vacates the places of drained nodes, and goes back to a shard a worker.
-func (s *story) remove(ctx context.Context, drained []*cluster.Node) (from uint64, err error) {
+func (s *scenario) remove(ctx context.Context, drained []*cluster.Node) (from uint64, err error) {
 	for _, n := range drained {
 		// Such a worker keeps boards for a day. This test cannot wait, and so leaves one copy.
 		lost := n.ID.Role == netconf.Worker && n.ID.Position == 1
@@ -191,7 +191,7 @@ func (s *story) remove(ctx context.Context, drained []*cluster.Node) (from uint6
 
 // workedFrom demands that, of the measured rounds, each worker had a part in those
 // from one up to another, and in no others.
-func (s *story) workedFrom(ctx context.Context, workers []*cluster.Node, from, to uint64) error {
+func (s *scenario) workedFrom(ctx context.Context, workers []*cluster.Node, from, to uint64) error {
 	for _, n := range workers {
 		r, err := n.Report(ctx)
 		if err != nil {
@@ -205,7 +205,7 @@ func (s *story) workedFrom(ctx context.Context, workers []*cluster.Node, from, t
 	return nil
 }
 
-func (s *story) hadShards(ctx context.Context, round uint64, shards [onion.Positions]int) error {
+func (s *scenario) hadShards(ctx context.Context, round uint64, shards [onion.Positions]int) error {
 	keys, err := logged(ctx, s, 1, record.Keys, round)
 	for i, offer := range keys.Offers {
 		if err == nil && int(offer.Shards) != shards[i] {
@@ -219,7 +219,7 @@ func (s *story) hadShards(ctx context.Context, round uint64, shards [onion.Posit
 // address. Then a second replica stops, so that rounds need the new one's vote.
 func TestChangeReplica(t *testing.T) {
 	longOnly(t)
-	s := newStory(t, 9)
+	s := newScenario(t, 9)
 	s.tell(func(ctx context.Context) error {
 		lost := map[int]netconf.ID{}
 		for p := 1; p <= onion.Positions; p++ {
@@ -244,7 +244,7 @@ func TestChangeReplica(t *testing.T) {
 	})
 }
 
-func (s *story) leader(ctx context.Context, position int) (*cluster.Node, error) {
+func (s *scenario) leader(ctx context.Context, position int) (*cluster.Node, error) {
 	index, ok := s.Leader(ctx, position)
 	if !ok {
 		return nil, fmt.Errorf("the ledger of position %d has no leader", position)
@@ -253,7 +253,7 @@ func (s *story) leader(ctx context.Context, position int) (*cluster.Node, error)
 }
 
 // replace gives replicas new machines in one edition, and waits until they are ready.
-func (s *story) replace(ctx context.Context, replicas ...netconf.ID) (from uint64, err error) {
+func (s *scenario) replace(ctx context.Context, replicas ...netconf.ID) (from uint64, err error) {
 	for _, id := range replicas {
 		o := s.Operators[id.Position-1]
 		place, err := s.Place(id)
@@ -280,7 +280,7 @@ func (s *story) replace(ctx context.Context, replicas ...netconf.ID) (from uint6
 }
 
 // knows demands that a replica has the plan of a round from before its time.
-func (s *story) knows(ctx context.Context, replica *cluster.Node, round uint64) error {
+func (s *scenario) knows(ctx context.Context, replica *cluster.Node, round uint64) error {
 	client, err := s.Connect(s.Net.Newest().Serving(replica.ID.Position, netconf.Worker)[0])
 	if err == nil {
 		_, err = client.Do(ctx, rpc.Call{To: replica.ID, Path: record.Plan.Path(round), Limit: record.MaxSize})

@@ -11,20 +11,20 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// A Holding is what the servers of each role hold between them.
-type Holding map[netconf.Role]cluster.Footprint
+// A RoleFootprints is the total memory, disk and open files of the servers of each role.
+type RoleFootprints map[netconf.Role]cluster.Footprint
 
 // Growth shows whether the servers hold more as the rounds pass.
 type Growth struct {
 	// Early and Late are the medians over the first and the last fifth of the rounds.
-	Early   Holding   `json:"early"`
-	Late    Holding   `json:"late"`
-	ByRound []Holding `json:"by_round"`
+	Early   RoleFootprints   `json:"early"`
+	Late    RoleFootprints   `json:"late"`
+	ByRound []RoleFootprints `json:"by_round"`
 }
 
 // followGrowth looks at the same point of each round, when the servers are least busy.
 func followGrowth(ctx context.Context, c *cluster.Cluster, first, last uint64) (*Growth, error) {
-	var all []Holding
+	var all []RoleFootprints
 	for round := first; round <= last; round++ {
 		select {
 		case <-ctx.Done():
@@ -37,9 +37,9 @@ func followGrowth(ctx context.Context, c *cluster.Cluster, first, last uint64) (
 	return &Growth{median(all[:fifth]), median(all[len(all)-fifth:]), all}, nil
 }
 
-func median(samples []Holding) Holding {
+func median(samples []RoleFootprints) RoleFootprints {
 	middle := func(values []int64) int64 { slices.Sort(values); return values[len(values)/2] }
-	h := Holding{}
+	h := RoleFootprints{}
 	for role := range samples[0] {
 		var memory, disk, files []int64
 		for _, s := range samples {

@@ -29,7 +29,7 @@ import (
 // deadline, and while the round is mixed. Each time the next was handed over a period before.
 func TestChangeCertificates(t *testing.T) {
 	longOnly(t)
-	s := newStory(t, 9)
+	s := newScenario(t, 9)
 	// Certificates count in whole seconds, and nodes look at them once a second.
 	ends := []time.Time{s.Net.Deadline(4).Add(-time.Second), s.Net.Deadline(6), s.Net.Deadline(8).Add(time.Second), s.Net.Deadline(1000)}
 	if err := s.Renew(ends[0]); err != nil {
@@ -60,7 +60,7 @@ func TestChangeCertificates(t *testing.T) {
 }
 
 // allShow demands that each node shows a certificate that ends at a given time.
-func (s *story) allShow(end time.Time) error {
+func (s *scenario) allShow(end time.Time) error {
 	for _, n := range s.Nodes() {
 		l, err := s.dial(nt.Must(s.Identity(n.ID)), n)
 		if err != nil {
@@ -79,7 +79,7 @@ type line struct {
 	answers *bufio.Reader
 }
 
-func (s *story) dial(as tls.Certificate, to *cluster.Node) (*line, error) {
+func (s *scenario) dial(as tls.Certificate, to *cluster.Node) (*line, error) {
 	dialer := tls.Dialer{Config: s.Net.DialTLS(to.ID)}
 	if dialer.Config.Certificates = []tls.Certificate{as}; to.ID.Role == netconf.Gateway {
 		dialer.Config.NextProtos = []string{wire.ALPN}
@@ -120,8 +120,8 @@ func (l *line) get(path string) error {
 	return l.answer()
 }
 
-// A thief has a node's machine, which goes on running, and uses its keys besides.
-type thief struct {
+// An attacker has a node's machine, which goes on running, and uses its keys besides.
+type attacker struct {
 	machine *cluster.Node
 	keys    *config.Node
 	open    map[*cluster.Node]*line // to every other replica and worker
@@ -132,35 +132,35 @@ type thief struct {
 // operators shut them out, and then replace them and the replica's signing key.
 func TestChangeStolen(t *testing.T) {
 	longOnly(t)
-	s := newStory(t, 10)
+	s := newScenario(t, 10)
 	s.tell(func(ctx context.Context) error {
 		leader, err := s.leader(ctx, 2)
 		if err != nil {
 			return err
 		}
-		thieves := []*thief{{machine: s.node(1, netconf.Worker, 0)}, {machine: leader}}
+		attackers := []*attacker{{machine: s.node(1, netconf.Worker, 0)}, {machine: leader}}
 		var added netconf.ID
 		var cut, from uint64
 		return inTurn(
-			func() error { return errors.Join(s.steal(thieves[0]), s.steal(thieves[1])) },
+			func() error { return errors.Join(s.steal(attackers[0]), s.steal(attackers[1])) },
 			func() error { return s.until(ctx, s.Net.Deadline(s.first)) }, // with a round in their hands
-			func() error { cut = s.open(); return s.shutOut(ctx, thieves) },
+			func() error { cut = s.open(); return s.shutOut(ctx, attackers) },
 			func() (err error) { added, err = s.add(1, netconf.Worker); return err },
-			func() error { return s.Operators[0].Remove(thieves[0].machine.ID, true, time.Now()) },
+			func() error { return s.Operators[0].Remove(attackers[0].machine.ID, true, time.Now()) },
 			func() error { return s.rotate(2, leader) },
 			func() (err error) { from, err = s.replace(ctx, leader.ID); return err },
 			func() error { _, err := s.Join(added); return err },
 			func() error { return s.until(ctx, s.Net.Cutoff(from+1)) },
 			func() error { return s.workedFrom(ctx, []*cluster.Node{s.Node(added)}, from, from+2) },
-			func() error { return s.signedAnew(ctx, thieves[1].keys, from) },
-			func() error { return errors.Join(s.getsNothing(thieves[0]), s.getsNothing(thieves[1])) },
-			func() error { return errors.Join(s.idle(ctx, thieves[0], cut-1), s.idle(ctx, thieves[1], cut+1)) },
+			func() error { return s.signedAnew(ctx, attackers[1].keys, from) },
+			func() error { return errors.Join(s.getsNothing(attackers[0]), s.getsNothing(attackers[1])) },
+			func() error { return errors.Join(s.idle(ctx, attackers[0], cut-1), s.idle(ctx, attackers[1], cut+1)) },
 		)
 	})
 }
 
 // steal shows what the keys are worth: every server answers, and a round's secret comes.
-func (s *story) steal(t *thief) (err error) {
+func (s *scenario) steal(t *attacker) (err error) {
 	if t.keys, err = config.Load(t.machine.Config()); err != nil {
 		return err
 	}
@@ -183,10 +183,10 @@ func (s *story) steal(t *thief) (err error) {
 	return nil
 }
 
-// shutOut demands that a position's replicas refuse a thief at once, and all other
+// shutOut demands that a position's replicas refuse an attacker at once, and all other
 // servers within three seconds.
-func (s *story) shutOut(ctx context.Context, thieves []*thief) error {
-	for _, t := range thieves {
+func (s *scenario) shutOut(ctx context.Context, attackers []*attacker) error {
+	for _, t := range attackers {
 		id := t.machine.ID
 		for _, l := range t.waiting {
 			l.ask(fmt.Sprint("/secret/", s.open()+2))
@@ -202,14 +202,14 @@ func (s *story) shutOut(ctx context.Context, thieves []*thief) error {
 		}
 	}
 	err := s.until(ctx, time.Now().Add(3*time.Second))
-	for _, t := range thieves {
+	for _, t := range attackers {
 		for _, l := range t.waiting {
 			if l.answer() == nil {
 				s.t.Errorf("%v got what it had asked for before it was revoked", t.machine.ID)
 			}
 		}
 		for n, l := range t.open {
-			if !slices.ContainsFunc(thieves, func(t *thief) bool { return t.machine == n }) && l.get("/echo") == nil {
+			if !slices.ContainsFunc(attackers, func(t *attacker) bool { return t.machine == n }) && l.get("/echo") == nil {
 				s.t.Errorf("%v still answers %v on an open connection", n.ID, t.machine.ID)
 			}
 		}
@@ -218,7 +218,7 @@ func (s *story) shutOut(ctx context.Context, thieves []*thief) error {
 }
 
 // getsNothing tries new connections to every server that is not itself stolen.
-func (s *story) getsNothing(t *thief) error {
+func (s *scenario) getsNothing(t *attacker) error {
 	for _, n := range s.Nodes() {
 		if listed, _ := s.Net.Node(n.ID); listed.Address != n.Address || n.ID.Role == netconf.Gateway {
 			continue
@@ -239,7 +239,7 @@ func (s *story) getsNothing(t *thief) error {
 
 // idle demands that the stolen machine, by its own account, has had no piece or
 // record of a round after the given one.
-func (s *story) idle(ctx context.Context, t *thief, last uint64) error {
+func (s *scenario) idle(ctx context.Context, t *attacker, last uint64) error {
 	// Its own idea of the network is the one in which it is still listed, and where.
 	cert, err := s.Identity(netconf.ID{Position: t.keys.ID.Position, Role: netconf.Operator})
 	if err != nil {
@@ -259,7 +259,7 @@ func (s *story) idle(ctx context.Context, t *thief, last uint64) error {
 }
 
 // rotate makes a new signing key, and hands it to the replicas that are not stolen.
-func (s *story) rotate(position int, stolen *cluster.Node) error {
+func (s *scenario) rotate(position int, stolen *cluster.Node) error {
 	o := s.Operators[position-1]
 	err := o.NewSigningKey()
 	for _, n := range s.all(position, netconf.Replica) {
@@ -272,7 +272,7 @@ func (s *story) rotate(position int, stolen *cluster.Node) error {
 
 // signedAnew demands that the stolen key signed the round before a given one, and is
 // worth nothing in that round.
-func (s *story) signedAnew(ctx context.Context, stolen *config.Node, from uint64) error {
+func (s *scenario) signedAnew(ctx context.Context, stolen *config.Node, from uint64) error {
 	p := stolen.ID.Position
 	for _, round := range []uint64{from - 1, from} {
 		keys, err := logged(ctx, s, 1, record.Keys, round)

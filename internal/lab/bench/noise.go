@@ -97,9 +97,9 @@ type NoiseCheck struct {
 	NotRun  []string // what could not be
 }
 
-// JudgeNoise adds a breach to the report for each output that is short of noise. An output
-// may be listed more than once.
-func JudgeNoise(n *netconf.Network, report *check.Report, outputs []Output) NoiseCheck {
+// CheckNoise adds a violation to the report for each output that is short of noise. An output may be
+// listed more than once.
+func CheckNoise(n *netconf.Network, report *check.Report, outputs []Output) NoiseCheck {
 	type key struct {
 		round    uint64
 		position int

@@ -25,7 +25,7 @@ import (
 // restarts meet every stage of a round.
 func TestChangeRestart(t *testing.T) {
 	longOnly(t)
-	s := newStory(t, 14)
+	s := newScenario(t, 14)
 	s.tell(func(ctx context.Context) error {
 		return eachOperator(ctx, func(ctx context.Context, p int) error {
 			nodes, restarts := s.Position(p), 0
@@ -45,7 +45,7 @@ func TestChangeRestart(t *testing.T) {
 // Each gateway is told to stop while the last of its clients upload.
 func TestChangeGateway(t *testing.T) {
 	longOnly(t)
-	s := newStory(t, 5)
+	s := newScenario(t, 5)
 	s.tell(func(ctx context.Context) error {
 		for i, n := range s.all(1, netconf.Gateway) {
 			busiest := s.Net.Deadline(s.first + 2*uint64(i)).Add(-s.Net.Period / 9)
@@ -94,10 +94,10 @@ func write(t *testing.T, path string, text []byte) {
 func TestChangeFormat(t *testing.T) {
 	longOnly(t)
 	binary := otherFormat(t)
-	s := newStory(t, 18, func(w *workload.Workload) { w.Machines = 4 })
+	s := newScenario(t, 18, func(w *workload.Workload) { w.Machines = 4 })
 	s.tell(func(ctx context.Context) error {
 		return eachOperator(ctx, func(ctx context.Context, p int) error {
-			lives, err := s.upgrade(ctx, p, binary)
+			incarnations, err := s.upgrade(ctx, p, binary)
 			if err == nil {
 				err = s.until(ctx, s.Net.Opens(s.last))
 			}
@@ -109,22 +109,22 @@ func TestChangeFormat(t *testing.T) {
 				if err != nil {
 					return err
 				}
-				lives = append(lives, r)
+				incarnations = append(incarnations, r)
 			}
-			return s.judgeFormats(ctx, p, lives)
+			return s.checkFormats(ctx, p, incarnations)
 		})
 	})
 }
 
 // upgrade returns the last report of each worker that ran the old program.
-func (s *story) upgrade(ctx context.Context, p int, binary string) (lives []health.Report, err error) {
+func (s *scenario) upgrade(ctx context.Context, p int, binary string) (incarnations []health.Report, err error) {
 	workers, period := s.all(p, netconf.Worker), s.Net.Period
 	each := func(nodes []*cluster.Node, do func(*cluster.Node) error) func() error {
 		return func() (err error) {
 			for _, n := range nodes {
 				if n.ID.Role == netconf.Worker {
-					lives = append(lives, health.Report{})
-					lives[len(lives)-1], err = n.Report(ctx)
+					incarnations = append(incarnations, health.Report{})
+					incarnations[len(incarnations)-1], err = n.Report(ctx)
 				}
 				if n.Binary = binary; err == nil {
 					err = do(n)
@@ -152,11 +152,11 @@ func (s *story) upgrade(ctx context.Context, p int, binary string) (lives []heal
 		func() error { return s.until(ctx, time.Now().Add(3*period)) },
 		each(slices.Concat(workers[2:], s.all(p, netconf.Gateway)), restart),
 	)
-	return lives, err
+	return incarnations, err
 }
 
-// judgeFormats holds each life of each worker against the formats in the ledger.
-func (s *story) judgeFormats(ctx context.Context, p int, lives []health.Report) error {
+// checkFormats holds each incarnation of each worker against the formats in the ledger.
+func (s *scenario) checkFormats(ctx context.Context, p int, incarnations []health.Report) error {
 	formats := map[uint64]int{}
 	for round := s.first; round < s.last-1; round++ {
 		plan, err := logged(ctx, s, p, record.Plan, round)
@@ -166,7 +166,7 @@ func (s *story) judgeFormats(ctx context.Context, p int, lives []health.Report) 
 		formats[round] = plan.Format
 	}
 	stayedOut := map[int]int{}
-	for _, life := range lives {
+	for _, life := range incarnations {
 		rounds := worked(life)
 		for round, format := range formats {
 			whole := life.First < round && round+1 < life.Open

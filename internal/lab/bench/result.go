@@ -37,9 +37,9 @@ type Result struct {
 	Aborted   int `json:"aborted"`
 	Stalled   int `json:"stalled"`
 
-	Violations int                  `json:"violations"`
-	Breaches   map[check.Breach]int `json:"breaches,omitempty"`
-	Examples   []check.Violation    `json:"examples,omitempty"`
+	Violations int                         `json:"violations"`
+	ByKind     map[check.ViolationKind]int `json:"breaches,omitempty"`
+	Examples   []check.Violation           `json:"examples,omitempty"`
 
 	Counts
 	Uninformed     int `json:"uninformed"`
@@ -56,25 +56,25 @@ type Result struct {
 	LatencyMax   Seconds `json:"latency_max_s"`
 	GeneratorLag Seconds `json:"generator_lag_s"`
 
-	Sides
+	Classes
 
 	ServerCPU     Seconds `json:"server_cpu_s_per_round"`
 	ServerPeakRSS int64   `json:"server_peak_rss_bytes"`
 	WANBytes      int64   `json:"wan_bytes_per_round"`
 	Growth        *Growth `json:"growth,omitempty"`
 
-	Trouble
+	FaultReport
 }
 
-// Summarise gives a run's figures, but for its faults and growth.
+// Summarise computes a run's figures, except for its faults and growth.
 func Summarise(w workload.Workload, report *check.Report, cost Costs) *Result {
 	r := &Result{
 		Clients: w.Clients, Rounds: w.Rounds, Period: Seconds(w.Period.Seconds()), Noise: w.Noise, Direct: w.Direct,
-		Violations: report.Violations(), Breaches: report.Breaches, Examples: report.Examples,
+		Violations: report.Violations(), ByKind: report.ByKind, Examples: report.Examples,
 		ServerCPU:     Seconds(cost.CPU.Seconds() / float64(w.Rounds)),
 		ServerPeakRSS: cost.PeakRSS,
 		WANBytes:      cost.WAN / int64(w.Rounds),
-		Trouble:       Trouble{NotRun: w.TrafficNotRun(), Rows: rows(report.Rounds[w.Warmup:])},
+		FaultReport:   FaultReport{NotRun: w.TrafficNotRun(), Rows: rows(report.Rounds[w.Warmup:])},
 	}
 	for i, round := range report.Rounds[w.Warmup:] {
 		switch {
@@ -92,7 +92,7 @@ func Summarise(w workload.Workload, report *check.Report, cost Costs) *Result {
 		case w.At(i+1).Sending*w.At(i+1).Connected > 0: // or else there was nobody to tell
 			r.Stalled++
 		}
-		r.Sides.add(round)
+		r.Classes.add(round)
 		r.Counts.add(round.Tally)
 		r.Uninformed += round.Uninformed
 		r.GeneratorLag = max(r.GeneratorLag, Seconds(round.Lag.Seconds()))
@@ -108,7 +108,7 @@ func (r *Result) String() string {
 	fmt.Fprintf(&s, "rounds      %d committed, %d aborted, %d stalled\n", r.Committed, r.Aborted, r.Stalled)
 	fmt.Fprintf(&s, "uploads     %d accepted, %d refused, %d not included, %d unanswered, %d never sent; at most %.2f s behind schedule\n",
 		r.Accepted, r.Refused, r.NotIncluded, r.Unanswered, r.Missed, r.GeneratorLag)
-	s.WriteString(r.Sides.lines())
+	s.WriteString(r.Classes.lines())
 	fmt.Fprintf(&s, "replies     %d checked, %d of them messages; %d accepted onions had no outcome\n", r.RepliesChecked, r.MessagesDelivered, r.Uninformed)
 	if r.BoardsRead > 0 {
 		fmt.Fprintf(&s, "boards      %d read, the last %.2f s after its deadline; %d knocks found, among %d fakes\n",
@@ -120,10 +120,10 @@ func (r *Result) String() string {
 	fmt.Fprintf(&s, "servers     %.1f CPU-seconds and %.1f MB between positions a round; peak memory %.0f MB\n",
 		r.ServerCPU, float64(r.WANBytes)/1e6, float64(r.ServerPeakRSS)/1e6)
 	s.WriteString(r.Growth.lines())
-	s.WriteString(r.Trouble.lines())
+	s.WriteString(r.FaultReport.lines())
 	fmt.Fprintf(&s, "violations  %d", r.Violations)
 	for _, v := range r.Examples {
-		fmt.Fprintf(&s, "\n  %v (one of %d)", v, r.Breaches[v.Breach])
+		fmt.Fprintf(&s, "\n  %v (one of %d)", v, r.ByKind[v.Kind])
 	}
 	return s.String()
 }
@@ -134,8 +134,8 @@ type Costs struct {
 	PeakRSS, WAN int64 // bytes
 }
 
-// measure covers whole periods, from just before the servers begin on the first
-// round's noise. So it counts everything that they do, each thing once a round.
+// measure covers whole periods, from just before the servers start on the first round's noise, so that
+// each step of a round is counted exactly once.
 func measure(ctx context.Context, c *cluster.Cluster, first, last uint64) (Costs, error) {
 	var at [2]Costs
 	for i, round := range []uint64{first, last + 1} {

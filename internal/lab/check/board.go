@@ -5,16 +5,16 @@ import (
 	"slices"
 )
 
-// The breaches that show on boards.
+// The violations that show on boards.
 const (
-	NoBoard      Breach = "no board"         // a reader never got the board of a committed round
-	BoardsDiffer Breach = "boards differ"    // two readers got different boards of one round
-	AbortedBoard Breach = "aborted board"    // an aborted round has a board
-	KnockLost    Breach = "knock lost"       // a knock of a committed round is not on its board
-	KnockDoubled Breach = "knock doubled"    // a box is on one board twice
-	WrongBoard   Breach = "wrong board"      // a board holds what was not a knock of that round, or a box of another board
-	BareBoard    Breach = "bare board"       // no fake knocks at all
-	BoardTooLong Breach = "too many unknown" // more boxes that nobody sent than the noise allows
+	NoBoard      ViolationKind = "no board"         // a reader never got the board of a committed round
+	BoardsDiffer ViolationKind = "boards differ"    // two readers got different boards of one round
+	AbortedBoard ViolationKind = "aborted board"    // an aborted round has a board
+	KnockLost    ViolationKind = "knock lost"       // a knock of a committed round is not on its board
+	KnockDoubled ViolationKind = "knock doubled"    // a box is on one board twice
+	WrongBoard   ViolationKind = "wrong board"      // a board holds what was not a knock of that round, or a box of another board
+	BareBoard    ViolationKind = "bare board"       // no fake knocks at all
+	BoardTooLong ViolationKind = "too many unknown" // more boxes that nobody sent than the noise allows
 )
 
 // A Board is what the readers saw of one round's board.
@@ -25,7 +25,7 @@ type Board struct {
 	Last   float64 // seconds from the deadline until the last reader had it
 }
 
-// A reading is the board events of the round in hand.
+// A reading is the board events of the current round.
 type reading struct {
 	asked int
 	reads []Event
@@ -47,8 +47,8 @@ func (b *reading) add(e Event) bool {
 	return true
 }
 
-// judgeBoard holds a round's board to its clients' knocks.
-func (c *checker) judgeBoard(r *Round, deadline int64) {
+// checkBoard compares a round's board with its clients' knocks.
+func (c *checker) checkBoard(r *Round, deadline int64) {
 	b := &c.reading
 	for _, e := range b.reads {
 		if r.Board.Reads++; e.Body != b.reads[0].Body {

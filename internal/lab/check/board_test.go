@@ -8,10 +8,10 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// knocking is a sound run in which two of the crowd knock, and two readers find
+// knocking is a correct run in which two of the crowd knock, and two readers find
 // those knocks and a fake on each board.
 func knocking() script {
-	s := sound()
+	s := correctRun()
 	for round := run.First; round <= run.Last; round++ {
 		for i, e := range s[round] {
 			if e.Kind == Built && (e.Client == crowd1 || e.Client == crowd2) {
@@ -41,7 +41,7 @@ func TestBoards(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		change func(script)
-		want   Breach
+		want   ViolationKind
 	}{
 		"all is well":           {func(script) {}, ""},
 		"a knock is copied":     {func(s script) { unpost(s); s.event(crowd1, Built).Body = message(2, crowd2) }, ""},
@@ -59,7 +59,7 @@ func TestBoards(t *testing.T) {
 		"readers disagree":      {func(s script) { s.event(0, BoardRead).Body = Digest{8} }, BoardsDiffer},
 		"two knocks are paired": {func(s script) { s.tell(crowd1, wire.Replied, message(2, crowd2)) }, Misrouted},
 	} {
-		s, run, want := knocking(), run, map[Breach]int{}
+		s, run, want := knocking(), run, map[ViolationKind]int{}
 		if c.change(s); c.want != "" {
 			want[c.want] = 1
 		}
@@ -68,8 +68,8 @@ func TestBoards(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if !maps.Equal(report.Breaches, want) {
-			t.Errorf("%s: got %v, want %v", name, report.Breaches, want)
+		if !maps.Equal(report.ByKind, want) {
+			t.Errorf("%s: got %v, want %v", name, report.ByKind, want)
 		}
 		if got := report.Rounds[1].Board; name == "all is well" && got != (Board{Reads: 2, Knocks: 2, Fakes: 1, Last: 3}) {
 			t.Errorf("got %+v", got)
@@ -81,7 +81,7 @@ func TestABoardWithoutNoise(t *testing.T) {
 	s, run := knocking(), run
 	s[2] = slices.DeleteFunc(s[2], func(e Event) bool { return e.Kind == Posted && e.Body == message(2, 100) })
 	run.MaxFakes = 3000
-	if report, err := Check(run, s.record); err != nil || !maps.Equal(report.Breaches, map[Breach]int{BareBoard: 1}) {
+	if report, err := Check(run, s.record); err != nil || !maps.Equal(report.ByKind, map[ViolationKind]int{BareBoard: 1}) {
 		t.Errorf("got %+v, %v", report, err)
 	}
 }

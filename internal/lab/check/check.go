@@ -1,9 +1,9 @@
-// Package check judges a run from nothing but what its clients sent and got.
+// Package check is the checker. It decides whether a run kept its promises, from nothing but what the
+// clients sent and received.
 //
-// It works out what the mailbox rule demands of the onions that were in each
-// round, and holds every reply and board to that. It shares no logic with the
-// servers, and reads no clock. It keeps one round in memory at a time, about 100
-// bytes a client, and the fake knocks of all rounds.
+// It works out what the mailbox rule requires of the onions that were in each round, and compares
+// every reply and board with that. It shares no logic with the servers, and reads no clock. It keeps
+// one round in memory at a time, about 100 bytes a client, and the fake knocks of all rounds.
 package check
 
 import (
@@ -11,42 +11,42 @@ import (
 	"time"
 )
 
-// A Breach is a way to break a promise.
-type Breach string
+// A ViolationKind is a way to break a promise.
+type ViolationKind string
 
-// The breaches.
+// The violations that show in receipts and replies.
 const (
-	Lost            Breach = "lost"             // an empty reply where the partner's message was due
-	Doubled         Breach = "doubled"          // an outcome that was not asked for again
-	Misrouted       Breach = "misrouted"        // a message of this round that was not due here
-	WrongRound      Breach = "wrong round"      // a message of another round
-	Invented        Breach = "invented"         // a message that nobody sent
-	Unreadable      Breach = "unreadable"       // a reply that does not open
-	Forgotten       Breach = "forgotten"        // a reply that came after its client had dropped the keys
-	Split           Breach = "split outcome"    // one round ended in two ways, for one client or for two
-	NoOutcome       Breach = "no outcome"       // an accepted onion never learnt its fate
-	WronglyExpired  Breach = "wrongly expired"  // "expired" for a round that no client saw commit
-	LeftOut         Breach = "left out"         // an accepted onion was not in its committed round
-	LateAccepted    Breach = "late accepted"    // an onion first sent after the deadline was taken
-	RefusedIncluded Breach = "refused included" // an onion was refused for good, yet taken
-	Stray           Breach = "stray"            // an answer to a client that had sent nothing
-	BadAccepted     Breach = "bad accepted"     // a frame that must be refused was taken, or refused for another reason
-	JunkOpened      Breach = "junk opened"      // the reply to a bad onion did not fail at the bad layer
+	Lost            ViolationKind = "lost"             // an empty reply where the partner's message was due
+	Doubled         ViolationKind = "doubled"          // an outcome that was not asked for again
+	Misrouted       ViolationKind = "misrouted"        // a message of this round that was not due here
+	WrongRound      ViolationKind = "wrong round"      // a message of another round
+	Invented        ViolationKind = "invented"         // a message that nobody sent
+	Unreadable      ViolationKind = "unreadable"       // a reply that does not open
+	Forgotten       ViolationKind = "forgotten"        // a reply that came after its client had dropped the keys
+	Split           ViolationKind = "split outcome"    // one round ended in two ways, for one client or for two
+	NoOutcome       ViolationKind = "no outcome"       // an accepted onion never learnt its fate
+	WronglyExpired  ViolationKind = "wrongly expired"  // "expired" for a round that no client saw commit
+	LeftOut         ViolationKind = "left out"         // an accepted onion was not in its committed round
+	LateAccepted    ViolationKind = "late accepted"    // an onion first sent after the deadline was taken
+	RefusedIncluded ViolationKind = "refused included" // an onion was refused for good, yet taken
+	Stray           ViolationKind = "stray"            // an answer to a client that had sent nothing
+	BadAccepted     ViolationKind = "bad accepted"     // a frame that must be refused was taken, or refused for another reason
+	JunkOpened      ViolationKind = "junk opened"      // the reply to a bad onion did not fail at the bad layer
 )
 
-// A Violation is one breach, as one client saw it.
+// A Violation is one broken promise, as one client saw it.
 type Violation struct {
-	Breach Breach `json:"breach"`
-	Round  uint64 `json:"round"`
-	Client uint32 `json:"client"`
-	Piece  string `json:"piece,omitempty"` // in place of a client, between positions
+	Kind   ViolationKind `json:"breach"`
+	Round  uint64        `json:"round"`
+	Client uint32        `json:"client"`
+	Piece  string        `json:"piece,omitempty"` // in place of a client, between positions
 }
 
 func (v Violation) String() string {
 	if v.Piece != "" {
-		return fmt.Sprintf("%s: round %d, %s", v.Breach, v.Round, v.Piece)
+		return fmt.Sprintf("%s: round %d, %s", v.Kind, v.Round, v.Piece)
 	}
-	return fmt.Sprintf("%s: round %d, client %d", v.Breach, v.Round, v.Client)
+	return fmt.Sprintf("%s: round %d, client %d", v.Kind, v.Round, v.Client)
 }
 
 // A Verdict is how a round ended, as far as its clients know.
@@ -73,16 +73,16 @@ type Round struct {
 	Board  Board
 }
 
-// A Report is the judgement on a run.
+// A Report is the result of checking a run.
 type Report struct {
 	Rounds   []Round
-	Breaches map[Breach]int
-	Examples []Violation // the first few of each breach
+	ByKind   map[ViolationKind]int
+	Examples []Violation // the first few of each kind
 }
 
-// Violations counts every breach.
+// Violations counts the violations of all kinds.
 func (r *Report) Violations() (n int) {
-	for _, count := range r.Breaches {
+	for _, count := range r.ByKind {
 		n += count
 	}
 	return n
@@ -91,18 +91,18 @@ func (r *Report) Violations() (n int) {
 const examples = 5
 
 func (r *Report) note(v Violation) {
-	if r.Breaches[v.Breach]++; r.Breaches[v.Breach] <= examples {
+	if r.ByKind[v.Kind]++; r.ByKind[v.Kind] <= examples {
 		r.Examples = append(r.Examples, v)
 	}
 }
 
-func (r *Report) add(b Breach, round uint64, client uint32) {
-	r.note(Violation{Breach: b, Round: round, Client: client})
+func (r *Report) add(b ViolationKind, round uint64, client uint32) {
+	r.note(Violation{Kind: b, Round: round, Client: client})
 }
 
-// AddBetween adds a breach that showed between positions, where no client sees.
-func (r *Report) AddBetween(b Breach, round uint64, piece string) {
-	r.note(Violation{Breach: b, Round: round, Piece: piece})
+// AddBetween adds a violation that was observed between positions, where no client can see it.
+func (r *Report) AddBetween(b ViolationKind, round uint64, piece string) {
+	r.note(Violation{Kind: b, Round: round, Piece: piece})
 }
 
 // A Run says what a record covers.
@@ -116,15 +116,15 @@ type Run struct {
 	MaxFakes int
 }
 
-// Check judges a record. It fails only if the record cannot be read.
+// Check evaluates a record. It fails only if the record cannot be read.
 func Check(run Run, record Record) (*Report, error) {
-	c := &checker{Report: Report{Breaches: map[Breach]int{}}, clients: make([]client, run.Clients), grace: int64(run.Grace), wrong: map[Digest][]Violation{}}
+	c := &checker{Report: Report{ByKind: map[ViolationKind]int{}}, clients: make([]client, run.Clients), grace: int64(run.Grace), wrong: map[Digest][]Violation{}}
 	c.fakes, c.maxFakes = map[Digest]uint64{}, run.MaxFakes
 	for round := run.First; round <= run.Last; round++ {
 		if err := c.read(round, record); err != nil {
 			return nil, err
 		}
-		c.Rounds = append(c.Rounds, c.judge(round, run.Deadline(round).UnixNano()))
+		c.Rounds = append(c.Rounds, c.checkRound(round, run.Deadline(round).UnixNano()))
 	}
 	for e, err := range record(0) {
 		if err != nil {
@@ -145,9 +145,9 @@ func Check(run Run, record Record) (*Report, error) {
 
 type checker struct {
 	Report
-	grace   int64
-	clients []client     // of the round in hand
-	owed    map[lane]int // by its other lanes
+	grace    int64
+	clients  []client       // of the current round
+	expected map[stream]int // outcomes asked for and not yet received, on each client's other streams
 	// wrong holds the replies that were not due, by what they held, until trace
 	// finds out where that came from.
 	wrong map[Digest][]Violation
@@ -157,7 +157,7 @@ type checker struct {
 	maxFakes int
 }
 
-// trace reads the record again to name each wrong reply. A sound run has none.
+// trace reads the record again to classify each wrong reply. A correct run has none.
 func (c *checker) trace(run Run, record Record) error {
 	for round := run.First; round <= run.Last && len(c.wrong) > 0; round++ {
 		for e, err := range record(round) {
@@ -169,15 +169,15 @@ func (c *checker) trace(run Run, record Record) error {
 			}
 			for i, v := range c.wrong[e.Body] {
 				if v.Round == round {
-					c.wrong[e.Body][i].Breach = Misrouted
-				} else if v.Breach == Invented {
-					c.wrong[e.Body][i].Breach = WrongRound
+					c.wrong[e.Body][i].Kind = Misrouted
+				} else if v.Kind == Invented {
+					c.wrong[e.Body][i].Kind = WrongRound
 				}
 			}
 		}
 	}
 	for _, v := range sorted(c.wrong) {
-		c.add(v.Breach, v.Round, v.Client)
+		c.add(v.Kind, v.Round, v.Client)
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// The cast of a sound run: two pairs, a caller who waits alone, and a crowd.
+// The clients of a correct run: two pairs, a caller who waits alone, and a crowd.
 const (
 	alice = iota
 	bob
@@ -39,7 +39,7 @@ func message(round uint64, from uint32) Digest { return DigestOf(onion.Body{byte
 
 type script map[uint64][]Event
 
-func sound() script {
+func correctRun() script {
 	s := script{}
 	for round := run.First; round <= run.Last; round++ {
 		for c, mailbox := range []byte{1, 1, 2, 2, 3, 4, 4, 4} {
@@ -92,8 +92,8 @@ func (s script) check(t *testing.T) *Report {
 	return report
 }
 
-func TestSoundRun(t *testing.T) {
-	report := sound().check(t)
+func TestCorrectRun(t *testing.T) {
+	report := correctRun().check(t)
 	all := Tally{Uploaded: 8, Accepted: 8, Replies: 8, Delivered: 4, Spread: Spread{P50: 4, P999: 8, Max: 8}}
 	want := Round{Round: 2, Verdict: Committed, Tally: all, Honest: all, Lag: time.Second / 2}
 	if report.Violations() != 0 || report.Rounds[1] != want {
@@ -101,16 +101,16 @@ func TestSoundRun(t *testing.T) {
 	}
 }
 
-func TestEachBreachIsReported(t *testing.T) {
+func TestEachViolationIsReported(t *testing.T) {
 	again := func(s script, gateway uint16, body Digest) {
 		s.add(2, Event{Kind: Outcome, Client: alice, Gateway: gateway, At: at(2, 20), Status: wire.Replied, Body: body})
 	}
 	claim := Event{Kind: Claimed, Client: alice, Gateway: 1, At: at(2, 19)}
 	for _, tc := range []struct {
-		name   string
-		change func(script)
-		breach Breach
-		client uint32
+		name      string
+		change    func(script)
+		violation ViolationKind
+		client    uint32
 	}{
 		{"a lost message", func(s script) { s.tell(alice, wire.Replied, empty) }, Lost, alice},
 		{"a doubled message", func(s script) { again(s, 0, message(2, bob)) }, Doubled, alice},
@@ -155,17 +155,17 @@ func TestEachBreachIsReported(t *testing.T) {
 		{"an outcome for nothing", func(s script) { s.add(2, Event{Kind: Outcome, Client: spare, Status: wire.NotIncluded}) }, Stray, spare},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
-			s := sound()
+			s := correctRun()
 			tc.change(s)
-			report, want := s.check(t), []Violation{{Breach: tc.breach, Round: 2, Client: tc.client}}
-			if !slices.Equal(report.Examples, want) || !maps.Equal(report.Breaches, map[Breach]int{tc.breach: 1}) {
+			report, want := s.check(t), []Violation{{Kind: tc.violation, Round: 2, Client: tc.client}}
+			if !slices.Equal(report.Examples, want) || !maps.Equal(report.ByKind, map[ViolationKind]int{tc.violation: 1}) {
 				t.Errorf("got %v, want %v", report.Examples, want)
 			}
 		})
 	}
 }
 
-func TestWhatIsNoBreach(t *testing.T) {
+func TestWhatIsNoViolation(t *testing.T) {
 	everyone := func(change func(script, uint32)) func(script) {
 		return func(s script) {
 			for c := range uint32(spare) {
@@ -207,7 +207,7 @@ func TestWhatIsNoBreach(t *testing.T) {
 		}, Committed, 4},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
-			s := sound()
+			s := correctRun()
 			tc.change(s)
 			report := s.check(t)
 			if r := report.Rounds[1]; report.Violations() != 0 || r.Verdict != tc.verdict || r.Delivered != tc.delivered {
@@ -218,7 +218,7 @@ func TestWhatIsNoBreach(t *testing.T) {
 }
 
 func TestAMissingReplyIsInfinitelyLate(t *testing.T) {
-	s := sound()
+	s := correctRun()
 	s.drop(alice, Outcome)
 	if r := s.check(t).Rounds[1]; r.P50 != 5 || !math.IsInf(r.P999, 1) || !math.IsInf(r.Max, 1) {
 		t.Errorf("got %+v", r)
@@ -226,7 +226,7 @@ func TestAMissingReplyIsInfinitelyLate(t *testing.T) {
 }
 
 func TestHonestOnionsThatMissTheirRoundAreCounted(t *testing.T) {
-	s := sound()
+	s := correctRun()
 	for _, c := range []uint32{alice, bob, carol, dave, alone} {
 		s.drop(c, Accepted)
 		s.tell(c, wire.NotIncluded, Digest{})
@@ -241,7 +241,7 @@ func TestHonestOnionsThatMissTheirRoundAreCounted(t *testing.T) {
 }
 
 func TestRecordOnDisk(t *testing.T) {
-	s, dir := sound(), t.TempDir()
+	s, dir := correctRun(), t.TempDir()
 	s.tell(alice, wire.Replied, message(1, bob))
 	s.add(0, Event{Kind: Outcome, Client: bob})
 	writers := []*Writer{NewWriter(dir, "a"), NewWriter(dir, "b")}

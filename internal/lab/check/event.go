@@ -55,11 +55,11 @@ type Marks uint8
 
 // The marks.
 const (
-	Hostile Marks = 1 << iota // counted apart from the honest
-	Slow                      // it reads slowly, so its latency is in no total
-	Junk                      // it must reach no mailbox; Body is the Unopened that its reply must be
-	Twin                      // another client may send the same bytes, so a reply does not prove that these were taken
-	Knock                     // its mailbox is the board
+	Hostile     Marks = 1 << iota // counted apart from the honest
+	Slow                          // it reads slowly, so its latency is in no total
+	Junk                          // it must reach no mailbox; Body is the Unopened that its reply must be
+	MaybeCopied                   // another client may send the same bytes, so a reply does not prove that these were taken
+	Knock                         // its mailbox is the board
 )
 
 // A Digest stands for a body.
@@ -77,7 +77,7 @@ var empty = DigestOf(onion.Body{})
 // this one, and not under its key.
 func Unopened(position int) Digest { return Digest{byte(position - 1)} }
 
-// Unjudged stands for a reply that came so late that its keys were forgotten.
-func Unjudged() Digest { return Digest{onion.Positions} }
+// KeysDiscarded stands for a reply that came so late that its keys had been discarded.
+func KeysDiscarded() Digest { return Digest{onion.Positions} }
 
 func (d Digest) unopened() bool { return d == Digest{d[0]} && d[0] < onion.Positions }

@@ -9,7 +9,7 @@ import (
 
 func TestExpiredIsWrongForARoundThatDidNotCommit(t *testing.T) {
 	for name, others := range map[string]wire.Status{"a stall": wire.Expired, "an abort": wire.Aborted} {
-		s := sound()
+		s := correctRun()
 		want := 0
 		for c := range uint32(spare) {
 			status := others
@@ -23,7 +23,7 @@ func TestExpiredIsWrongForARoundThatDidNotCommit(t *testing.T) {
 			s.tell(c, status, Digest{})
 		}
 
-		if got := s.check(t).Breaches; !maps.Equal(got, map[Breach]int{"wrongly expired": want}) {
+		if got := s.check(t).ByKind; !maps.Equal(got, map[ViolationKind]int{"wrongly expired": want}) {
 			t.Errorf("%s: got %v, want %d wrongly expired", name, got, want)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A file that reads is written back to the same bytes, and can be judged.
+// A file that reads is written back to the same bytes, and can be checked.
 func FuzzRecordFile(f *testing.F) {
 	dir := f.TempDir()
 	path := filepath.Join(dir, prefix(1)+"a")

@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A client is one client's round.
+// A client is what one client did and saw in the current round.
 type client struct {
 	mailbox   [onion.MailboxSize]byte
 	body, got Digest
@@ -20,7 +20,7 @@ type client struct {
 	handed, dropped, rejoined  int64
 
 	id                                  uint32
-	lane, owed                          int32 // its first lane, from 1, and what that is owed
+	stream, expected                    int32 // its first stream, from 1, and the outcomes still expected on it
 	uploads, claims, outcomes, refusals uint16
 	gateway                             uint16 // of the last outcome
 	status                              wire.Status
@@ -30,17 +30,17 @@ type client struct {
 	built, accepted, wrongReason, stalled, expired bool
 }
 
-// refusedForGood is so only if every upload of the onion was refused.
-func (s *client) refusedForGood() bool { return s.uploads > 0 && s.refusals >= s.uploads }
+// finallyRefused reports whether every upload of the onion was refused.
+func (s *client) finallyRefused() bool { return s.uploads > 0 && s.refusals >= s.uploads }
 
 func (s *client) informed() bool {
 	return s.status == wire.Replied || s.status == wire.Aborted || s.status == wire.NotIncluded
 }
 
-// read folds a round's events into c.clients.
+// read accumulates a round's events in c.clients.
 func (c *checker) read(round uint64, record Record) error {
 	clear(c.clients)
-	c.owed = map[lane]int{}
+	c.expected = map[stream]int{}
 	c.reading = reading{}
 	for e, err := range record(round) {
 		if err != nil {
@@ -68,11 +68,11 @@ func (c *checker) read(round uint64, record Record) error {
 			s.rejoined = e.At
 		case Uploaded:
 			s.uploads++
-			c.owe(s, e.Gateway, 1)
+			c.expect(s, e.Gateway, 1)
 			s.sent, s.asked = min(cmp.Or(s.sent, e.At), e.At), e.At
 		case Claimed:
 			s.claims++
-			c.owe(s, e.Gateway, 1)
+			c.expect(s, e.Gateway, 1)
 			s.asked = e.At
 		case Accepted:
 			s.accepted = true
@@ -92,28 +92,28 @@ func (c *checker) read(round uint64, record Record) error {
 	return nil
 }
 
-// A lane is one of a client's connections.
-type lane struct {
+// A stream is one of a client's connections.
+type stream struct {
 	client  uint32
 	gateway uint16
 }
 
-// owe changes how many outcomes a lane has asked for and not had, and returns that.
-// Most clients use one lane, which needs no map.
-func (c *checker) owe(s *client, gateway uint16, change int) int {
-	if s.lane == 0 || s.lane == 1+int32(gateway) {
-		s.lane, s.owed = 1+int32(gateway), s.owed+int32(change)
-		return int(s.owed)
+// expect changes how many outcomes a stream has asked for and not received, and returns that number.
+// Most clients use one stream, which needs no map.
+func (c *checker) expect(s *client, gateway uint16, change int) int {
+	if s.stream == 0 || s.stream == 1+int32(gateway) {
+		s.stream, s.expected = 1+int32(gateway), s.expected+int32(change)
+		return int(s.expected)
 	}
-	c.owed[lane{s.id, gateway}] += change
-	return c.owed[lane{s.id, gateway}]
+	c.expected[stream{s.id, gateway}] += change
+	return c.expected[stream{s.id, gateway}]
 }
 
 // outcome allows a client that asked again, over a new connection, to be told
 // the same thing again.
 func (c *checker) outcome(round uint64, s *client, e Event) {
 	s.expired = s.expired || e.Status == wire.Expired
-	unasked := c.owe(s, e.Gateway, -1) < 0
+	unasked := c.expect(s, e.Gateway, -1) < 0
 	if s.outcomes++; s.outcomes > 1 {
 		if unasked || s.outcomes > s.uploads+s.claims || e.Gateway == s.gateway && s.asked < s.answered {
 			c.add(Doubled, round, s.id)
@@ -127,7 +127,7 @@ func (c *checker) outcome(round uint64, s *client, e Event) {
 	}
 }
 
-func (c *checker) judge(round uint64, deadline int64) Round {
+func (c *checker) checkRound(round uint64, deadline int64) Round {
 	r := Round{Round: round, Verdict: Undecided}
 	for i := range c.clients {
 		switch status := c.clients[i].status; {
@@ -138,21 +138,21 @@ func (c *checker) judge(round uint64, deadline int64) Round {
 		}
 	}
 	for i := range c.clients {
-		if b := c.clients[i].breach(r.Verdict, deadline+c.grace); b != "" {
+		if b := c.clients[i].violation(r.Verdict, deadline+c.grace); b != "" {
 			c.add(b, round, c.clients[i].id)
 		}
 	}
 	r.count(c.clients, deadline)
-	c.judgeBoard(&r, deadline)
+	c.checkBoard(&r, deadline)
 	if r.Verdict == Committed {
 		c.match(&r)
 	}
 	return r
 }
 
-// breach holds a client to the promises about intake and outcome.
-func (s *client) breach(verdict Verdict, deadline int64) Breach {
-	taken := s.accepted || s.status == wire.Replied && s.marks&Twin == 0
+// violation checks a client against the promises about intake and outcome.
+func (s *client) violation(verdict Verdict, deadline int64) ViolationKind {
+	taken := s.accepted || s.status == wire.Replied && s.marks&MaybeCopied == 0
 	switch {
 	case s.uploads == 0 && (s.accepted || s.outcomes > 0):
 		return Stray
@@ -160,7 +160,7 @@ func (s *client) breach(verdict Verdict, deadline int64) Breach {
 		return BadAccepted
 	case taken && s.sent > deadline:
 		return LateAccepted
-	case taken && s.refusedForGood():
+	case taken && s.finallyRefused():
 		return RefusedIncluded
 	case s.status == wire.Aborted && verdict == Committed:
 		return Split
@@ -189,13 +189,13 @@ func (s *client) presence() presence {
 		return absent
 	case s.accepted || s.status == wire.Replied:
 		return present
-	case s.status == wire.NotIncluded || s.refusedForGood():
+	case s.status == wire.NotIncluded || s.finallyRefused():
 		return absent
 	}
 	return unknown
 }
 
-// match checks every reply of a committed round. It leaves c.clients in disorder.
+// match checks every reply of a committed round. It reorders c.clients.
 func (c *checker) match(r *Round) {
 	for i := range c.clients {
 		if s := &c.clients[i]; s.marks&Junk != 0 && s.status == wire.Replied {
@@ -232,14 +232,14 @@ func (c *checker) mailbox(r *Round, visitors []client) {
 		}
 		switch r.replied(s, swap && s.got == want); {
 		case s.got == want:
-		case s.got == Unjudged():
+		case s.got == KeysDiscarded():
 			c.add(Forgotten, r.Round, s.id)
 		case s.got.unopened():
 			c.add(Unreadable, r.Round, s.id)
 		case s.got == empty:
 			c.add(Lost, r.Round, s.id)
 		default:
-			c.wrong[s.got] = append(c.wrong[s.got], Violation{Breach: Invented, Round: r.Round, Client: s.id})
+			c.wrong[s.got] = append(c.wrong[s.got], Violation{Kind: Invented, Round: r.Round, Client: s.id})
 		}
 	}
 }

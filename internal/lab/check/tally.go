@@ -9,8 +9,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// GoodTime is how long before the deadline an upload has every right to be in
-// the round. A later one races the deadline, and may lose.
+// GoodTime is how long before the deadline an upload must be sent to count as on time. A later one may
+// miss the round.
 const GoodTime = 100 * time.Millisecond
 
 // A Tally is what became of some clients' onions.
@@ -18,7 +18,7 @@ type Tally struct {
 	Uploaded   int // clients that sent their onion
 	Missed     int // clients that had one, and no way to send it
 	Accepted   int
-	Refused    int // for good
+	Refused    int // finally
 	Excluded   int // neither, and then told that the round committed without them
 	Unanswered int // neither, and given no outcome
 	Uninformed int // accepted, and given no outcome
@@ -104,7 +104,7 @@ func (t *Tally) add(s *client, verdict Verdict, deadline int64) {
 		if t.Accepted++; !s.informed() {
 			t.Uninformed++
 		}
-	case s.refusedForGood():
+	case s.finallyRefused():
 		t.Refused++
 	case s.status == wire.NotIncluded:
 		t.Excluded++

@@ -23,13 +23,13 @@ type Result struct {
 	FirstDeadline time.Time `json:"first_deadline"` // of the first measured round
 	Restarts      int       `json:"restarts"`
 	Deaths        []string  `json:"deaths,omitempty"`        // nodes that ended while their host ran on
-	Missing       []string  `json:"hosts_missing,omitempty"` // servers whose costs and sightings are in no figure
+	Missing       []string  `json:"hosts_missing,omitempty"` // servers whose output was not gathered
 	// Clocks is how far each load host's clock was from position 1's.
 	Clocks map[string]HostClock `json:"clocks,omitempty"`
 }
 
-// evidence is the sum of the hosts' diaries.
-type evidence struct {
+// hostReports is the combined contents of the hosts' event logs.
+type hostReports struct {
 	outputs []string           // folders
 	records map[string]string  // the folder of each load host that finished
 	clocks  map[string]offsets // by load host
@@ -83,11 +83,11 @@ func Judge(dir, gathered string) (*Result, error) {
 	}
 	var between *tap.Verdict
 	if w.Links.Watch {
-		if between, err = bench.JudgeBetween(n, report, ev.outputs...); err != nil {
+		if between, err = bench.CheckBetween(n, report, ev.outputs...); err != nil {
 			return nil, err
 		}
 	}
-	noise := bench.JudgeNoise(n, report, ev.noise)
+	noise := bench.CheckNoise(n, report, ev.noise)
 
 	r.Result = bench.Summarise(w, report, bench.Costs{CPU: ev.cpu, PeakRSS: peakRSS, WAN: ev.wan})
 	r.Watch = between
@@ -97,13 +97,13 @@ func Judge(dir, gathered string) (*Result, error) {
 	return r, nil
 }
 
-func gather(p *plan, n *netconf.Network, root string) (*evidence, error) {
-	ev := &evidence{starts: map[string]int{}, records: map[string]string{}, clocks: map[string]offsets{}, peakRSS: map[string]int64{}}
+func gather(p *plan, n *netconf.Network, root string) (*hostReports, error) {
+	ev := &hostReports{starts: map[string]int{}, records: map[string]string{}, clocks: map[string]offsets{}, peakRSS: map[string]int64{}}
 	return ev, filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
-		if err != nil || d.Name() != diaryFile {
+		if err != nil || d.Name() != eventLogFile {
 			return err
 		}
-		entries, err := readDiary(filepath.Dir(path), n.ID)
+		entries, err := readEventLog(filepath.Dir(path), n.ID)
 		if len(entries) > 0 && ev.starts[entries[0].Host] > 0 {
 			return fmt.Errorf("%s holds the output of %s twice", root, entries[0].Host)
 		}
@@ -114,7 +114,7 @@ func gather(p *plan, n *netconf.Network, root string) (*evidence, error) {
 				ev.starts[e.Host]++
 			case e.Finished:
 				ev.records[e.Host] = filepath.Join(filepath.Dir(path), recordDir)
-				err = whole(ev.records[e.Host], e.Bytes)
+				err = checkComplete(ev.records[e.Host], e.Bytes)
 			case e.Clock != nil:
 				if ev.clocks[e.Host] == nil {
 					ev.clocks[e.Host] = offsets{}
@@ -133,8 +133,8 @@ func gather(p *plan, n *netconf.Network, root string) (*evidence, error) {
 	})
 }
 
-// whole catches a copy that lost a file, which would look like a quiet round.
-func whole(dir string, want int64) error {
+// checkComplete detects a copy that lost a file, which would look like a round with no traffic.
+func checkComplete(dir string, want int64) error {
 	have, err := size(dir)
 	if err == nil && have != want {
 		err = fmt.Errorf("%s holds %d bytes, and its host wrote %d; copy it again", dir, have, want)
@@ -153,7 +153,7 @@ func size(dir string) (total int64, err error) {
 }
 
 // record joins the load hosts' records, with their times converted to position 1's.
-func (ev *evidence) record(round uint64) iter.Seq2[check.Event, error] {
+func (ev *hostReports) record(round uint64) iter.Seq2[check.Event, error] {
 	return func(yield func(check.Event, error) bool) {
 		for _, host := range slices.Sorted(maps.Keys(ev.records)) {
 			behind := ev.clocks[host].nearest(round).Behind
@@ -172,7 +172,7 @@ func (ev *evidence) record(round uint64) iter.Seq2[check.Event, error] {
 func (r *Result) String() string {
 	var s strings.Builder
 	s.WriteString(r.Table())
-	fmt.Fprintf(&s, "hosts       %d restarts, %d nodes died unasked\n", r.Restarts, len(r.Deaths))
+	fmt.Fprintf(&s, "hosts       %d restarts, %d nodes exited unexpectedly\n", r.Restarts, len(r.Deaths))
 	if len(r.Missing) > 0 {
 		fmt.Fprintf(&s, "            no output from %s\n", strings.Join(r.Missing, ", "))
 	}

@@ -43,11 +43,11 @@ func judgeOneUpload(t *testing.T, sent time.Duration, clock string) *Result {
 	written, err := size(records)
 	must(t, err)
 
-	var diary strings.Builder
+	var eventLog strings.Builder
 	for _, fields := range []string{`"Started":true`, fmt.Sprintf(`"Round":%d,"Clock":%s`, round, clock), fmt.Sprintf(`"Finished":true,"Bytes":%d`, written)} {
-		fmt.Fprintf(&diary, `{"Network":%q,"Host":"load0",%s}`+"\n", runName(n.ID), fields)
+		fmt.Fprintf(&eventLog, `{"Network":%q,"Host":"load0",%s}`+"\n", runName(n.ID), fields)
 	}
-	must(t, os.WriteFile(filepath.Join(out, diaryFile), []byte(diary.String()), 0o600))
+	must(t, os.WriteFile(filepath.Join(out, eventLogFile), []byte(eventLog.String()), 0o600))
 
 	r, err := Judge(planDir, out)
 	must(t, err)
@@ -67,7 +67,7 @@ func TestJudgeUsesTheHostsClockOffsets(t *testing.T) {
 		{"an upload just beyond it", 15 * ms, 0, 1},
 	} {
 		r := judgeOneUpload(t, tc.sent, fmt.Sprintf(`{"Behind":%d,"Error":%d}`, tc.behind, 10*ms))
-		if r.Breaches[check.LateAccepted] != tc.late || r.Violations != tc.late {
+		if r.ByKind[check.LateAccepted] != tc.late || r.Violations != tc.late {
 			t.Errorf("%s: the violations are %v, want %d late", tc.name, r.Examples, tc.late)
 		}
 		if want := (tc.sent + tc.behind + 2*time.Second).Seconds(); float64(r.LatencyMax) != want {

@@ -1,9 +1,8 @@
-// Package fleet is a bench on many hosts. Plan writes a folder for each host,
-// Run plays one host's part, and Judge gives one verdict on what they left.
+// Package fleet runs a workload on many hosts. Plan writes a folder for each host, Run starts one
+// host's nodes or load, and Judge (the "fleet judge" command) checks their combined output.
 //
-// Hosts share a schedule and nothing else: none listens for orders, and the
-// operator's own tools copy the folders, run the commands and cause the faults.
-// Judge gives no verdict on a record that is not whole.
+// Hosts share a schedule and nothing else. None listens for commands: the operator's own tools copy
+// the folders, run the commands and cause the faults. Judge refuses an incomplete record.
 package fleet
 
 import (
@@ -86,7 +85,7 @@ func (h Hosts) validate(w workload.Workload) error {
 	return w.Validate()
 }
 
-// A plan is what every host is told, and the judge too.
+// A plan is what every host, and Judge, is told.
 type plan struct {
 	Spec  load.Spec // without paths and clients
 	Hosts map[string]part
@@ -140,7 +139,7 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 		},
 		Finish: func(c *cluster.Cluster) (err error) {
 			clear(taken)
-			p, err = h.deal(c, w, dir)
+			p, err = h.distribute(c, w, dir)
 			return err
 		},
 	})
@@ -151,8 +150,8 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 	return &Timetable{begins(c.Net), p.Spec.Measured(), p.Spec.Last(), c.Net.Deadline(p.Spec.Measured()), c.Net.Prepare(p.Spec.Last() + 1)}, nil
 }
 
-// deal gives each host its nodes or its clients, in a folder of its own.
-func (h Hosts) deal(c *cluster.Cluster, w workload.Workload, dir string) (p *plan, err error) {
+// distribute gives each host its nodes or its clients, in a folder of its own.
+func (h Hosts) distribute(c *cluster.Cluster, w workload.Workload, dir string) (p *plan, err error) {
 	p = &plan{Spec: load.Spec{Workload: w, Connect: h.Connect, First: 1}, Hosts: map[string]part{}, Pace: h.Pace}
 	for c.Net.Opens(p.Spec.First).Before(begins(c.Net).Add(h.Connect)) {
 		p.Spec.First++
@@ -166,9 +165,9 @@ func (h Hosts) deal(c *cluster.Cluster, w workload.Workload, dir string) (p *pla
 	}
 	for i, hosts := range h.Positions {
 		for k, host := range hosts {
-			p.Hosts[host], err = furnish(c, i+1, k, filepath.Join(dir, host))
+			p.Hosts[host], err = installNodes(c, i+1, k, filepath.Join(dir, host))
 			if err == nil && w.Links.Watch {
-				err = writeDisguises(c, p.Hosts[host].Nodes, filepath.Join(dir, host))
+				err = writeTapIdentities(c, p.Hosts[host].Nodes, filepath.Join(dir, host))
 			}
 			if err != nil {
 				return nil, err
@@ -191,9 +190,9 @@ func split(from, to, most int) (ranges [][2]int) {
 	return ranges
 }
 
-// furnish moves one machine's nodes into its host's folder, and adds an
-// operator's key with which to read their counters.
-func furnish(c *cluster.Cluster, position, machine int, dir string) (p part, err error) {
+// installNodes moves one machine's nodes into its host's folder, and adds an operator's key with which
+// to read their counters.
+func installNodes(c *cluster.Cluster, position, machine int, dir string) (p part, err error) {
 	if err := enrolOperator(c, position, machine, dir); err != nil {
 		return p, err
 	}

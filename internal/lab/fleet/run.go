@@ -38,9 +38,9 @@ type Paths struct {
 type host struct {
 	Paths
 	*plan
-	name  string
-	net   *netconf.Network
-	diary *os.File
+	name     string
+	net      *netconf.Network
+	eventLog *os.File
 
 	watcher *tap.Watcher // nil unless the run is watched
 }
@@ -48,7 +48,7 @@ type host struct {
 // Run plays one host's part. A load host returns when its record is whole. A
 // server runs its nodes, on whatever its disk holds, until ctx ends.
 func Run(ctx context.Context, at Paths) (err error) {
-	started := time.Now() // before the diary's sync, which a busy disk can hold up for seconds
+	started := time.Now() // before the event log's sync, which a busy disk can delay for seconds
 	for _, path := range []*string{&at.Plan, &at.Data, &at.Out} {
 		if *path, err = filepath.Abs(*path); err != nil {
 			return err
@@ -64,11 +64,11 @@ func Run(ctx context.Context, at Paths) (err error) {
 	if err := os.MkdirAll(at.Out, 0o700); err != nil {
 		return err
 	}
-	if h.diary, err = openDiary(at.Out); err != nil {
+	if h.eventLog, err = openEventLog(at.Out); err != nil {
 		return err
 	}
-	defer h.diary.Close()
-	earlier, err := readDiary(at.Out, h.net.ID)
+	defer h.eventLog.Close()
+	earlier, err := readEventLog(at.Out, h.net.ID)
 	if err != nil {
 		return err
 	}
@@ -82,8 +82,8 @@ func Run(ctx context.Context, at Paths) (err error) {
 	if len(mine.Loads) > 0 {
 		return h.load(ctx, mine.Loads)
 	}
-	// Only a first start, before any round can have been opened, founds a ledger.
-	// Any other empty disk is a lost one, and must catch up from the others.
+	// A ledger is initialised only at a host's first start, and only before any round can have been
+	// opened. Any other empty disk is a lost one, and must catch up from the others.
 	return h.serve(ctx, mine.Nodes, len(earlier) == 0 && started.Before(begins(h.net)))
 }
 
@@ -171,7 +171,7 @@ func (h *host) serve(ctx context.Context, nodes []netconf.ID, found bool) (err e
 		}
 		defer p.Kill()
 		running[id] = p
-		group.Go(func() error { return h.mourn(ctx, id, p) })
+		group.Go(func() error { return h.reportExit(ctx, id, p) })
 		group.Go(func() error { return h.followOutputs(ctx, id, file) })
 	}
 	group.Go(func() error { return h.measure(ctx, running) })
@@ -227,8 +227,8 @@ func anyAddress(listed string) string {
 	return net.JoinHostPort("0.0.0.0", port)
 }
 
-// mourn tells the judge of a node that ends while its host runs on.
-func (h *host) mourn(ctx context.Context, id netconf.ID, p *proc.Process) error {
+// reportExit logs a node that exits while its host keeps running.
+func (h *host) reportExit(ctx context.Context, id netconf.ID, p *proc.Process) error {
 	select {
 	case <-ctx.Done():
 		return nil
@@ -238,7 +238,7 @@ func (h *host) mourn(ctx context.Context, id netconf.ID, p *proc.Process) error 
 	if !sleep.For(ctx, time.Second) {
 		return nil
 	}
-	died := fmt.Errorf("%v ended unasked: %v", id, p.Wait())
+	died := fmt.Errorf("%v exited unexpectedly: %v", id, p.Wait())
 	return errors.Join(died, h.note(entry{Died: died.Error()}))
 }
 
@@ -268,7 +268,7 @@ func (h *host) followOutputs(ctx context.Context, id netconf.ID, file string) er
 	return nil
 }
 
-// measure notes what the nodes used in each period, cut where bench cuts it.
+// measure logs what the nodes used in each period, with the same boundaries as bench.
 func (h *host) measure(ctx context.Context, running map[netconf.ID]*proc.Process) error {
 	client, err := h.operatorClient()
 	if err != nil {
@@ -296,6 +296,6 @@ func (h *host) measure(ctx context.Context, running map[netconf.ID]*proc.Process
 				e.WAN, wan[id] = e.WAN+stats.WANBytes-wan[id], stats.WANBytes
 			}
 		}
-		h.note(e) // a full disk is a fault to live through
+		h.note(e) // an error is ignored, since a full disk may be an injected fault
 	}
 }

@@ -17,8 +17,8 @@ import (
 // same host. So a transfer is still recorded if its sender loses power halfway.
 const watchFile = "watch.json"
 
-// A disguise is a certificate in a node's name, and its key.
-type disguise struct {
+// A tapIdentity is a certificate in a node's name, and its key.
+type tapIdentity struct {
 	Chain [][]byte
 	Key   []byte
 }
@@ -33,9 +33,9 @@ func neighbours(n *netconf.Network, id netconf.ID) (all []netconf.ID) {
 	return all
 }
 
-// writeDisguises gives a host both ends' keys for the calls of its nodes.
-func writeDisguises(c *cluster.Cluster, nodes []netconf.ID, dir string) error {
-	all := map[netconf.ID]disguise{}
+// writeTapIdentities gives a host both ends' keys for the calls that its nodes make.
+func writeTapIdentities(c *cluster.Cluster, nodes []netconf.ID, dir string) error {
+	all := map[netconf.ID]tapIdentity{}
 	for _, caller := range nodes {
 		for _, id := range append(neighbours(c.Net, caller), caller) {
 			cert, err := c.Identity(id)
@@ -46,7 +46,7 @@ func writeDisguises(c *cluster.Cluster, nodes []netconf.ID, dir string) error {
 			if err != nil {
 				return err
 			}
-			all[id] = disguise{cert.Certificate, key}
+			all[id] = tapIdentity{cert.Certificate, key}
 		}
 	}
 	return writeJSON(filepath.Join(dir, watchFile), all)
@@ -54,7 +54,7 @@ func writeDisguises(c *cluster.Cluster, nodes []netconf.ID, dir string) error {
 
 // watch serves taps for a node until ctx ends, and returns the routes to them.
 func (h *host) watch(ctx context.Context, caller netconf.ID, w *tap.Watcher) (map[string]string, error) {
-	var all map[netconf.ID]disguise
+	var all map[netconf.ID]tapIdentity
 	if err := readJSON(filepath.Join(h.Plan, watchFile), &all); err != nil {
 		return nil, err
 	}

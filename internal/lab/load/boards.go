@@ -12,9 +12,8 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// readBoards plays the desks that read a round's board. Each asks from the
-// deadline on, until it has the board or the run ends. The generator that has
-// client 0 plays them all.
+// readBoards simulates the desks that read a round's board. Each asks from the deadline on, until it
+// has the board or the run ends. The generator that has client 0 simulates them all.
 func (g *generator) readBoards(ctx context.Context, round uint64) {
 	if g.From != 0 {
 		return
@@ -26,7 +25,7 @@ func (g *generator) readBoards(ctx context.Context, round uint64) {
 		g.recorder.add(round, 0, check.Event{Kind: check.BoardAsked, Gateway: uint16(reader), At: time.Now().UnixNano()})
 		wg.Go(func() {
 			for ; ctx.Err() == nil; sleep.For(ctx, g.net.Period/10) {
-				if boxes, err := g.road.board(ctx, round, reader); err == nil {
+				if boxes, err := g.backend.board(ctx, round, reader); err == nil {
 					g.recorder.board(round, reader, boxes)
 					return
 				}
@@ -35,7 +34,7 @@ func (g *generator) readBoards(ctx context.Context, round uint64) {
 	}
 }
 
-// board notes a digest of the whole, and for the first reader one of each box.
+// board records a digest of the whole board and, for the first reader, a digest of each box.
 func (r *recorder) board(round uint64, reader int, boxes []byte) {
 	e := check.Event{Kind: check.BoardRead, Gateway: uint16(reader), At: time.Now().UnixNano()}
 	sum := sha256.Sum256(boxes)

@@ -17,60 +17,61 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// lifeLane is added to the gateway's number in the record, for every other courier of a client.
-const lifeLane = sideLane / 2
+// sessionStream is added to the gateway's number in the record for every second session of a client.
+const sessionStream = rawStream / 2
 
-// A client is a real courier, and a hand on its connection.
+// A client is one simulated user: a real Session, and access to its connection for injecting churn.
 type client struct {
-	*crowd
+	*clientPool
 	number  int
 	dialTCP func(context.Context, string, string) (net.Conn, error)
 	dialTLS func(context.Context, int) (net.Conn, error)
 
 	mu       sync.Mutex
-	life     *life // nil while it is away
-	lives    int   // how many it has had
+	current  *incarnation // nil while the client is offline
+	sessions int          // how many sessions it has had
 	conn     *connlimit.Conn
 	gateway  int // of conn
-	lane     int // what the record calls conn
+	stream   int // what the record calls conn
 	pin      int // the only gateway that it dials, from 1; 0 for any
 	away     bool
-	errands  int
-	uploaded [netconf.Retention + 2]uint64 // the rounds for which its courier uploaded, by round modulo the length
-	dropped  []uint64                      // the rounds whose churn it has not come back from
-	deaf     net.Conn                      // kept from round to round, and never read
+	pending  int
+	uploaded [netconf.Retention + 2]uint64 // the rounds for which its session uploaded, indexed by round modulo the length
+	dropped  []uint64                      // the rounds in which it was disconnected and has not yet reconnected
+	unread   net.Conn                      // kept from round to round, and never read
 }
 
-// A life is one courier, until it is replaced or goes away.
-type life struct {
+// An incarnation is one Session of a client. It lasts until churn replaces it or the client goes
+// offline.
+type incarnation struct {
 	*session.Session
 	ctx context.Context
 	end context.CancelFunc
 }
 
-// nth counts round and round the gateways that take clients now.
-func (c *crowd) nth(k int) int {
+// nth returns the index of the k'th serving gateway, modulo their number.
+func (c *clientPool) nth(k int) int {
 	serving := c.g.net.Current().Serving(1, netconf.Gateway)
 	return serving[k%len(serving)].Index
 }
 
 func (c *client) slot(round uint64) *uint64 { return &c.uploaded[round%uint64(len(c.uploaded))] }
 
-// live starts a courier. It needs c.mu held.
-func (c *client) live(ctx context.Context, gateway int) {
-	l := new(life)
+// startSession starts a new Session. The caller must hold c.mu.
+func (c *client) startSession(ctx context.Context, gateway int) {
+	l := new(incarnation)
 	l.ctx, l.end = context.WithCancel(ctx)
-	// A courier that was replaced may still be reading its last frame when the
-	// next has claimed, at the same gateway. The record must tell the two apart.
-	lane := c.lives % 2 * lifeLane
-	c.lives++
+	// A replaced session may still be reading its last frame when its successor claims at the same
+	// gateway. The record must tell the two apart.
+	stream := c.sessions % 2 * sessionStream
+	c.sessions++
 	dial := func(ctx context.Context, gateway int) (net.Conn, error) {
 		giveUp, _ := ctx.Deadline()
-		return c.dial(l.ctx, gateway, lane+gateway, time.Until(giveUp))
+		return c.dial(l.ctx, gateway, stream+gateway, time.Until(giveUp))
 	}
-	observe := func(_ bool, gateway int, f wire.Frame) { c.observe(lane+gateway, f) }
+	observe := func(_ bool, gateway int, f wire.Frame) { c.observe(stream+gateway, f) }
 	l.Session = session.New(session.Config{Net: c.g.net, Dial: dial, Gateway: gateway, Route: c.verify, Observe: observe})
-	c.life = l
+	c.current = l
 	c.at(l.ctx, c.start.Add(c.g.Connect*time.Duration(c.number)/time.Duration(len(c.clients))), func() { l.Run(l.ctx) })
 }
 
@@ -83,10 +84,10 @@ func (c *client) pinned(gateway int) int {
 	return gateway
 }
 
-// connect starts a client's patience only once the generator has a processor for
-// it. Otherwise a crowd would give up on its own delay, and never get through. No
-// server can hold the line up for more than a few milliseconds.
-func (c *client) connect(ctx context.Context, gateway int, patience time.Duration) (net.Conn, error) {
+// connect opens a TLS connection. Its timeout starts only once the generator has a processor free for
+// the handshake; otherwise many clients would time out on the generator's own queue. A slow server
+// blocks that queue for at most a few milliseconds.
+func (c *client) connect(ctx context.Context, gateway int, timeout time.Duration) (net.Conn, error) {
 	select {
 	case c.hellos <- struct{}{}:
 	case <-ctx.Done():
@@ -95,20 +96,20 @@ func (c *client) connect(ctx context.Context, gateway int, patience time.Duratio
 	next := sync.OnceFunc(func() { <-c.hellos })
 	defer next()
 	defer time.AfterFunc(2*time.Millisecond, next).Stop() // a busy generator's timers are late
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return c.dialTLS(ctx, gateway)
 }
 
-func (c *client) dial(ctx context.Context, gateway, lane int, patience time.Duration) (net.Conn, error) {
+func (c *client) dial(ctx context.Context, gateway, stream int, timeout time.Duration) (net.Conn, error) {
 	gateway = c.pinned(gateway)
-	conn, err := c.connect(ctx, gateway, patience)
+	conn, err := c.connect(ctx, gateway, timeout)
 	if err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.conn, c.gateway, c.lane = conn.(*connlimit.Conn), gateway, lane
+	c.conn, c.gateway, c.stream = conn.(*connlimit.Conn), gateway, stream
 	for _, round := range c.dropped {
 		c.g.recorder.mark(round, c.number, check.Rejoined)
 	}
@@ -116,46 +117,46 @@ func (c *client) dial(ctx context.Context, gateway, lane int, patience time.Dura
 	return conn, nil
 }
 
-func (c *client) observe(lane int, f wire.Frame) {
+func (c *client) observe(stream int, f wire.Frame) {
 	if u, ok := f.(wire.Upload); ok {
 		c.mu.Lock()
 		*c.slot(u.Round) = u.Round
 		c.mu.Unlock()
 	}
-	c.g.recorder.saw(c.number, lane, f)
+	c.g.recorder.saw(c.number, stream, f)
 }
 
-// arrange brings the client to a round's start.
+// arrange prepares the client for the start of a round.
 func (c *client) arrange(ctx context.Context, part workload.Part, gateway int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.away, c.pin = part.Away, 0
 	if part.Pinned {
-		if c.pin = 1 + c.nth(gateway); c.life != nil && c.gateway != c.pin-1 {
-			c.tasks.Go(c.life.Drop)
+		if c.pin = 1 + c.nth(gateway); c.current != nil && c.gateway != c.pin-1 {
+			c.tasks.Go(c.current.Drop)
 		}
 	}
-	if c.deaf != nil && (part.Reader != workload.Never || part.Away) {
-		socketOf(c.deaf).Close()
-		c.deaf = nil
+	if c.unread != nil && (part.Reader != workload.Never || part.Away) {
+		socketOf(c.unread).Close()
+		c.unread = nil
 	}
-	if !c.away && c.life == nil {
-		c.live(ctx, c.nth(c.g.From+c.number))
+	if !c.away && c.current == nil {
+		c.startSession(ctx, c.nth(c.g.From+c.number))
 	}
 	c.retire()
 }
 
-// retire lets a client go away once it has its outcomes. It needs c.mu held.
+// retire takes a client offline once it has all of its outcomes. The caller must hold c.mu.
 func (c *client) retire() {
-	if c.away && c.errands == 0 && c.life != nil {
-		c.life.end()
-		c.life = nil
+	if c.away && c.pending == 0 && c.current != nil {
+		c.current.end()
+		c.current = nil
 	}
 }
 
 func (c *client) churn(ctx context.Context, round uint64, part workload.Part) {
 	c.mu.Lock()
-	old, conn := c.life, c.conn
+	old, conn := c.current, c.conn
 	if old == nil || c.away {
 		c.mu.Unlock()
 		return
@@ -163,59 +164,59 @@ func (c *client) churn(ctx context.Context, round uint64, part workload.Part) {
 	c.g.recorder.mark(round, c.number, check.Dropped)
 	c.dropped = append(c.dropped, round)
 	if conn != nil {
-		socketOf(conn).partBy(ctx, part.Parting, workload.Haunt*c.g.net.Period)
+		socketOf(conn).setCloseMode(ctx, part.CloseMode, workload.SilentPeriods*c.g.net.Period)
 	}
 	if part.Churn == workload.Replace {
-		c.live(ctx, -1)
+		c.startSession(ctx, -1)
 		defer old.end()
 	}
 	c.mu.Unlock()
-	if conn != nil && part.Parting == workload.Clean {
+	if conn != nil && part.CloseMode == workload.Clean {
 		conn.CloseWrite()
 	}
 	old.Drop()
 }
 
-// send returns when the onion's fate is known, or can no longer be.
+// send returns when the onion's outcome is known, or can no longer be learnt.
 func (c *client) send(ctx context.Context, p *plan, o *onion.Onion) {
 	c.g.recorder.mark(p.round, c.number, check.Handed)
 	c.mu.Lock()
-	c.errands++
+	c.pending++
 	c.mu.Unlock()
 	defer func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.errands--
+		c.pending--
 		c.retire()
 	}()
 	part := p.parts[c.number]
 	group := p.group(part)
 	if part.Act == workload.WrongLength || part.Act == workload.WrongRound {
-		c.trick(ctx, p, o, 0)
+		c.sendRaw(ctx, p, o, 0)
 		return
 	}
 	var retries sync.WaitGroup
-	doubts, told := make([]bool, group.Retries), false
-	for k := range doubts {
-		retries.Go(func() { doubts[k] = c.retry(ctx, p, o, k+1) })
+	unknowns, told := make([]bool, group.Retries), false
+	for k := range unknowns {
+		retries.Go(func() { unknowns[k] = c.retry(ctx, p, o, k+1) })
 	}
 	if part.Act != workload.Many && part.Reader == workload.Prompt && group.Withhold == 0 {
 		told = c.deliver(ctx, p.round, o, true)
-	} else if doubt := c.trick(ctx, p, o, 0); doubt {
+	} else if unknown := c.sendRaw(ctx, p, o, 0); unknown {
 		told = c.deliver(ctx, p.round, o, false)
 	}
 	// A retry may be in the round though the first try never left, or was refused.
-	if retries.Wait(); !told && slices.Contains(doubts, true) {
+	if retries.Wait(); !told && slices.Contains(unknowns, true) {
 		c.deliver(ctx, p.round, o, false)
 	}
 }
 
-// deliver sees an onion through, however often the courier is replaced. Without
-// upload it only claims. It reports whether an outcome came, which the recorder has then seen.
+// deliver uploads an onion and waits for its outcome, however often the session is replaced. If upload
+// is false it only claims. It reports whether an outcome arrived.
 func (c *client) deliver(ctx context.Context, round uint64, o *onion.Onion, upload bool) bool {
 	for ctx.Err() == nil {
 		c.mu.Lock()
-		l, sent := c.life, !upload || *c.slot(round) == round
+		l, sent := c.current, !upload || *c.slot(round) == round
 		c.mu.Unlock()
 		if l == nil {
 			break
@@ -238,18 +239,18 @@ func (c *client) deliver(ctx context.Context, round uint64, o *onion.Onion, uplo
 	return false
 }
 
-// retry sends the same bytes for the k'th time, behind the courier's back. It
-// reports doubt as trick does.
-func (c *client) retry(ctx context.Context, p *plan, o *onion.Onion, k int) (doubt bool) {
+// retry uploads the same bytes for the k'th time, bypassing the session. Its result is that of
+// sendRaw.
+func (c *client) retry(ctx context.Context, p *plan, o *onion.Onion, k int) (unknown bool) {
 	part := p.parts[c.number]
 	group := p.group(part)
 	if sleep.For(ctx, time.Until(c.g.at(p.round, part.Due+group.Withhold+float64(k)*group.RetryGap))); group.RetryElsewhere {
-		return c.trick(ctx, p, o, k)
+		return c.sendRaw(ctx, p, o, k)
 	}
-	// Only once the courier has uploaded is it waiting for the answer.
+	// The session expects an answer only after it has uploaded.
 	for ctx.Err() == nil && time.Now().Before(c.g.at(p.round, 0.5)) {
 		c.mu.Lock()
-		conn, gateway, sent := c.conn, c.lane, *c.slot(p.round) == p.round
+		conn, gateway, sent := c.conn, c.stream, *c.slot(p.round) == p.round
 		c.mu.Unlock()
 		if sent {
 			f := wire.Upload{Round: p.round, Onion: *o}

@@ -16,21 +16,20 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// direct is the road of a generator that plays a gateway, with that gateway's
-// keys and its code for the links behind it. It records the frames that the
-// gateway would have traded with the clients.
+// direct is the backend that acts as a gateway, with that gateway's keys and its relay code. It
+// records the frames that the gateway would have exchanged with the clients.
 type direct struct {
 	g        *generator
 	relay    *relay.Relay
 	follower *configsync.Follower
 	gateway  int
 
-	mu   sync.Mutex
-	owed map[uint64]*debts
+	mu      sync.Mutex
+	pending map[uint64]*pendingReplies
 }
 
-// debts is the onions of a round that were passed on.
-type debts struct {
+// pendingReplies lists the onions of a round that were submitted.
+type pendingReplies struct {
 	clients []int
 	claims  []wire.Claim
 }
@@ -42,7 +41,7 @@ func newDirect(g *generator) (*direct, error) {
 	}
 	g.net, g.maxChunk = node.Net, relay.MaxBatch // it follows editions as that gateway would
 	follower := configsync.Follow(node, slog.New(slog.DiscardHandler))
-	return &direct{g: g, relay: relay.Connect(node), follower: follower, gateway: node.ID.Index, owed: map[uint64]*debts{}}, nil
+	return &direct{g: g, relay: relay.Connect(node), follower: follower, gateway: node.ID.Index, pending: map[uint64]*pendingReplies{}}, nil
 }
 
 func (d *direct) run(ctx context.Context) {
@@ -89,10 +88,10 @@ func (d *direct) send(ctx context.Context, p *plan, clients []int, onions []onio
 	}})
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.owed[round] == nil {
-		d.owed[round] = new(debts)
+	if d.pending[round] == nil {
+		d.pending[round] = new(pendingReplies)
 	}
-	o := d.owed[round]
+	o := d.pending[round]
 	o.clients, o.claims = append(o.clients, clients...), append(o.claims, claims...)
 }
 
@@ -118,8 +117,8 @@ func (d *direct) board(ctx context.Context, round uint64, _ int) (boxes []byte, 
 
 func (d *direct) collect(ctx context.Context, round uint64) {
 	d.mu.Lock()
-	o := d.owed[round]
-	delete(d.owed, round)
+	o := d.pending[round]
+	delete(d.pending, round)
 	d.mu.Unlock()
 	if o == nil {
 		return

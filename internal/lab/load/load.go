@@ -1,5 +1,5 @@
-// Package load plays a share of a workload's clients with real onions, and
-// records what each of them sends and gets. It judges nothing.
+// Package load is the load generator. It simulates a range of a workload's clients with real onions,
+// and records what each of them sends and receives. Package check evaluates the record.
 //
 // It keeps its schedule whatever the servers do. Each round is a pipeline:
 //
@@ -27,8 +27,8 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// A Spec is all that a generator is told. Generators with the same Workload and
-// First, and a range of clients each, make up a run from any number of hosts.
+// A Spec configures one generator. A run consists of generators, on any number of hosts, that have the
+// same Workload and First and a different range of clients each.
 type Spec struct {
 	Workload workload.Workload
 	Network  string // the description's file
@@ -40,7 +40,7 @@ type Spec struct {
 	Connect  time.Duration // the time over which connections are opened
 	Builders int           // processors to build onions on
 
-	Gates  string // the file that says which gateways are cut off; see wire.Gate
+	Gates  string // the file that lists the gateways that are cut off; see netem.Gate
 	Halves bool   // report when half of a round is sent, and half replied to
 }
 
@@ -50,57 +50,56 @@ func (s Spec) Measured() uint64 { return s.First + uint64(s.Workload.Warmup) }
 // Last is the run's last round.
 func (s Spec) Last() uint64 { return s.Measured() + uint64(s.Workload.Rounds) - 1 }
 
-// Covers says what the record of all of a run's generators holds.
+// Covers describes, for the checker, the combined record of all of a run's generators.
 func (s Spec) Covers(n *netconf.Network) check.Run {
 	return check.Run{Clients: s.Workload.Clients, First: s.First, Last: s.Last(), Deadline: n.Deadline, MaxFakes: onion.Positions * n.Newest().Law.K}
 }
 
-// Progress is one generator's glance at a round. It is for people to watch;
-// only the record counts.
+// Progress is one generator's summary of a round. It is only displayed; results come from the record.
 type Progress struct {
 	Round                  uint64
 	Sent, Replied, Aborted int
 	Latency                time.Duration // of the last outcome
-	Half                   string        `json:",omitempty"` // if set, this is no more than that news
+	Half                   string        `json:",omitempty"` // if set, only Round and Half have a meaning
 }
 
-// A road takes onions to the chain, and tells the recorder what happens.
-type road interface {
+// A backend delivers onions to the network, and tells the recorder what happens.
+type backend interface {
 	run(ctx context.Context)
-	// arrange starts what a round's plan does to connections. It does not wait.
+	// arrange starts the connection changes that a round's plan asks for. It does not block.
 	arrange(ctx context.Context, p *plan)
 	// route waits for a round's keys, until ctx ends.
 	route(ctx context.Context, round uint64) (*onion.Route, error)
 	// send takes the onions of clients, which it numbers from 0.
 	send(ctx context.Context, p *plan, clients []int, onions []onion.Onion)
-	// collect follows the return of every send that was due in time. When it
-	// returns, their outcomes are in or ctx has ended.
+	// collect is called after every on-time send has returned. When it returns, their outcomes have been
+	// recorded or ctx has ended.
 	collect(ctx context.Context, round uint64)
 	// board waits for a round to end, and returns its whole board.
 	board(ctx context.Context, round uint64, reader int) ([]byte, error)
 }
 
-// tick is the grain of the upload schedule.
+// tick is the resolution of the upload schedule.
 const tick = 25 * time.Millisecond
 
 type generator struct {
 	Spec
 	net      *netconf.Network
-	road     road
+	backend  backend
 	recorder *recorder
 	maxChunk int
 	gate     *netem.Gate
-	last     atomic.Pointer[script] // of the latest round that had keys
+	last     atomic.Pointer[roundInputs] // of the latest round that had keys
 }
 
 // A plan is one round of the workload.
 type plan struct {
 	workload.Traffic
-	script
+	roundInputs
 	round uint64
 	board [onion.MailboxSize]byte
 	parts []workload.Part // this generator's
-	older *script         // an earlier round's, if any
+	older *roundInputs    // an earlier round's, if any
 }
 
 // Run plays every round of the spec, or stops early with ctx. It calls progress
@@ -111,41 +110,41 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 		return err
 	}
 	g := &generator{Spec: spec, net: n, recorder: newRecorder(spec, n), maxChunk: 64}
-	g.recorder.halves = newHalves(g, progress)
+	g.recorder.milestones = newMilestones(g, progress)
 	watching, unwatch := context.WithCancel(ctx)
 	defer unwatch()
 	g.gate = netem.Follow(watching, spec.Gates)
 	if spec.Workload.Direct {
-		g.road, err = newDirect(g)
+		g.backend, err = newDirect(g)
 	} else {
-		g.road = newCrowd(g)
+		g.backend = newClientPool(g)
 	}
 	if err != nil {
 		return err
 	}
 	run, stop := context.WithCancel(ctx)
-	var road, rounds sync.WaitGroup
-	road.Go(func() { g.road.run(run) })
+	var running, rounds sync.WaitGroup
+	running.Go(func() { g.backend.run(run) })
 
-	town := workload.NewTown(spec.Workload.Seed, spec.Workload.Clients)
+	population := workload.NewPopulation(spec.Workload.Seed, spec.Workload.Clients)
 	for round := spec.First; round <= spec.Last() && run.Err() == nil; round++ {
 		g.recorder.flush()
 		p := &plan{round: round, Traffic: g.traffic(round), older: g.last.Load()}
-		p.everyone = town.Next(p.Traffic)
+		p.everyone = population.Next(p.Traffic)
 		p.parts = p.everyone[spec.From:spec.To]
-		g.road.arrange(run, p)
-		quiet, settle := context.WithDeadline(run, g.at(round+1, min(g.traffic(round+1).Earliest(), -0.5)-0.1))
+		g.backend.arrange(run, p)
+		finished, finish := context.WithDeadline(run, g.at(round+1, min(g.traffic(round+1).Earliest(), -0.5)-0.1))
 		rounds.Go(func() { g.readBoards(run, round) })
 		rounds.Go(func() {
 			g.play(run, p)
-			if p := g.recorder.settle(round); ctx.Err() == nil {
+			if p := g.recorder.finishRound(round); ctx.Err() == nil {
 				progress(p)
 			}
 			// Other generators' replies may still be on their way.
-			sleep.For(quiet, time.Until(later(time.Now(), n.Deadline(round)).Add(n.Period/20)))
-			settle()
+			sleep.For(finished, time.Until(later(time.Now(), n.Deadline(round)).Add(n.Period/20)))
+			finish()
 		})
-		<-quiet.Done()
+		<-finished.Done()
 	}
 	// Stay for a whole last period, so that the servers' costs are those of a
 	// steady round, and an outcome sent twice is still seen.
@@ -154,7 +153,7 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 	rounds.Wait()
 	giveUp.Stop()
 	stop()
-	road.Wait()
+	running.Wait()
 	if err := g.recorder.close(); err != nil {
 		return err
 	}
@@ -178,12 +177,12 @@ func (g *generator) at(round uint64, periods float64) time.Time {
 func (g *generator) play(ctx context.Context, p *plan) {
 	open, cancel := context.WithDeadline(ctx, g.net.Deadline(p.round))
 	defer cancel()
-	route, err := g.road.route(open, p.round)
+	route, err := g.backend.route(open, p.round)
 	if err != nil {
 		return // the record shows a round in which nobody could send
 	}
 	p.route, p.seed, p.board = route, g.Workload.Seed, route.Board()
-	g.last.Store(new(p.script))
+	g.last.Store(new(p.roundInputs))
 	keys, chunks := g.recorder.begin(p.round), g.chunks(p.parts)
 
 	var next atomic.Int64
@@ -200,13 +199,13 @@ func (g *generator) play(ctx context.Context, p *plan) {
 				}
 				senders.Go(func() {
 					sleep.For(ctx, time.Until(due))
-					g.road.send(ctx, p, clients, onions)
+					g.backend.send(ctx, p, clients, onions)
 				})
 			}
 		})
 	}
 	wg.Wait()
-	g.road.collect(ctx, p.round)
+	g.backend.collect(ctx, p.round)
 	late.Wait()
 }
 
@@ -233,13 +232,13 @@ func (g *generator) chunks(parts []workload.Part) (chunks [][]int) {
 
 // build wraps the clients' onions, and saves their reply keys.
 func (g *generator) build(p *plan, clients []int, due time.Time, keys []onion.ReplyKeys) []onion.Onion {
-	onions, all := make([]onion.Onion, len(clients)), make([]*forged, len(clients))
+	onions, all := make([]onion.Onion, len(clients)), make([]*builtOnion, len(clients))
 	for i, c := range clients {
 		var heard quote
 		if p.parts[c].Quote {
 			heard = g.recorder.quote(c)
 		}
-		all[i] = p.forge(g.From+c, heard)
+		all[i] = p.prepare(g.From+c, heard)
 	}
 	finish(p.route, all)
 	for i, c := range clients {

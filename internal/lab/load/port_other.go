@@ -4,4 +4,4 @@ package load
 
 import "syscall"
 
-func portLater(_, _ string, _ syscall.RawConn) error { return nil }
+func deferPortChoice(_, _ string, _ syscall.RawConn) error { return nil }

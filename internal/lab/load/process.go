@@ -10,8 +10,8 @@ import (
 	"sync"
 )
 
-// RunFile is the whole of a load process. It plays the Spec that a file holds
-// as JSON, and writes each Progress to out as a line of JSON.
+// RunFile is the main function of a load process. It runs the Spec that a file holds as JSON, and
+// writes each Progress to out as a line of JSON.
 func RunFile(ctx context.Context, path string, out io.Writer) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -27,8 +27,8 @@ func RunFile(ctx context.Context, path string, out io.Writer) error {
 	if spec.From < 0 || spec.From >= spec.To || spec.To > spec.Workload.Clients || spec.First < 1 {
 		return fmt.Errorf("%s: its clients or first round are out of range", path)
 	}
-	// Real clients bring their own processors. With a thread for each core in each
-	// generator, a busy crowd would starve the servers beside it.
+	// Real clients have their own processors. With a thread for each core in every generator, the load
+	// would starve the servers on the same machine.
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), spec.Builders+1))
 	var mu sync.Mutex
 	return Run(ctx, spec, func(p Progress) {

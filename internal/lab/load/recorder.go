@@ -16,22 +16,22 @@ import (
 
 // A recorder turns frames into the checker's events.
 type recorder struct {
-	spec   Spec
-	net    *netconf.Network
-	out    *check.Writer // nil if no record is kept
-	halves *halves
+	spec       Spec
+	net        *netconf.Network
+	out        *check.Writer // nil if no record is kept
+	milestones *milestones
 
 	mu       sync.Mutex
-	rounds   map[uint64]*tally
+	rounds   map[uint64]*roundState
 	arrivals []arrival // not yet opened
 	quotes   []quote   // by client; nil unless the workload quotes
 }
 
-// A tally is a round whose replies can still be opened.
-type tally struct {
+// A roundState is a round whose replies can still be decrypted.
+type roundState struct {
 	Progress
-	keys    []onion.ReplyKeys
-	settled time.Time
+	keys     []onion.ReplyKeys
+	finished time.Time
 }
 
 // A quote is the start of the last reply's body.
@@ -44,7 +44,7 @@ type arrival struct {
 }
 
 func newRecorder(spec Spec, n *netconf.Network) *recorder {
-	r := &recorder{spec: spec, net: n, rounds: map[uint64]*tally{}}
+	r := &recorder{spec: spec, net: n, rounds: map[uint64]*roundState{}}
 	if spec.Workload.Most(func(t workload.Traffic) float64 { return t.Talk.Quote }) > 0 {
 		r.quotes = make([]quote, spec.To-spec.From)
 	}
@@ -65,14 +65,14 @@ func (r *recorder) add(round uint64, client int, e check.Event) {
 
 // begin returns the place for each client's reply keys.
 func (r *recorder) begin(round uint64) []onion.ReplyKeys {
-	t := &tally{Progress: Progress{Round: round}, keys: make([]onion.ReplyKeys, r.spec.To-r.spec.From)}
+	t := &roundState{Progress: Progress{Round: round}, keys: make([]onion.ReplyKeys, r.spec.To-r.spec.From)}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.rounds[round] = t
 	return t.keys
 }
 
-// built follows the writing of the client's reply keys.
+// built records an onion. The caller has already stored its reply keys.
 func (r *recorder) built(round uint64, client int, e check.Event) {
 	r.add(round, client, e)
 	r.mu.Lock()
@@ -80,7 +80,7 @@ func (r *recorder) built(round uint64, client int, e check.Event) {
 	r.rounds[round].Sent++
 }
 
-// mark notes something that is no frame.
+// mark records an event that is not a frame.
 func (r *recorder) mark(round uint64, client int, kind check.Kind) {
 	r.add(round, client, check.Event{Kind: kind, At: time.Now().UnixNano()})
 }
@@ -94,10 +94,10 @@ func (r *recorder) quote(client int) quote {
 	return r.quotes[client]
 }
 
-// saw notes a frame that a client is about to write, or has just read.
+// saw records a frame that a client is about to write, or has just read.
 func (r *recorder) saw(client, gateway int, f wire.Frame) {
 	now := time.Now()
-	r.halves.saw(f)
+	r.milestones.saw(f)
 	note := func(round uint64, kind check.Kind) {
 		r.add(round, client, check.Event{Kind: kind, Gateway: uint16(gateway), At: now.UnixNano()})
 	}
@@ -130,32 +130,31 @@ func (r *recorder) saw(client, gateway int, f wire.Frame) {
 	}
 }
 
-// settle says that no client waits for the round any more.
-func (r *recorder) settle(round uint64) Progress {
+// finishRound records that no client waits for the round any more.
+func (r *recorder) finishRound(round uint64) Progress {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	t := r.rounds[round]
 	if t == nil {
 		return Progress{Round: round}
 	}
-	t.settled = time.Now()
+	t.finished = time.Now()
 	return t.Progress
 }
 
-// flush opens and writes the outcomes that have arrived. It forgets the keys of
-// a round a period after it settled: any outcome after that is one too many,
-// whatever it holds.
+// flush decrypts and writes the outcomes that have arrived. It discards a round's keys one period
+// after the round finished; the checker reports any reply that comes later.
 func (r *recorder) flush() {
-	// The room is touched now, or its page faults would be timed as the servers'.
-	room := make([]arrival, r.spec.To-r.spec.From)
-	for i := range room {
-		room[i].client = i
+	// The buffer is touched now, or its page faults would be counted in the servers' latency.
+	buffer := make([]arrival, r.spec.To-r.spec.From)
+	for i := range buffer {
+		buffer[i].client = i
 	}
 	r.mu.Lock()
 	arrivals, keys := r.arrivals, map[uint64][]onion.ReplyKeys{}
-	r.arrivals = room[:0]
+	r.arrivals = buffer[:0]
 	for round, t := range r.rounds {
-		if keys[round] = t.keys; !t.settled.IsZero() && time.Since(t.settled) > r.net.Period {
+		if keys[round] = t.keys; !t.finished.IsZero() && time.Since(t.finished) > r.net.Period {
 			delete(r.rounds, round)
 		}
 	}
@@ -170,7 +169,7 @@ func (r *recorder) open(arrivals []arrival, keys map[uint64][]onion.ReplyKeys) {
 	for _, a := range arrivals {
 		e := check.Event{Kind: check.Outcome, Status: a.Status, Gateway: uint16(a.gateway), At: a.at.UnixNano()}
 		if keys[a.Round] == nil && a.Status == wire.Replied {
-			e.Body = check.Unjudged()
+			e.Body = check.KeysDiscarded()
 		} else if a.Status == wire.Replied {
 			var body onion.Body
 			body, e.Body = unseal(&keys[a.Round][a.client], a.Reply)

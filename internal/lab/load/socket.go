@@ -11,13 +11,13 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/workload"
 )
 
-// A socket is a TCP connection that can be made to end badly.
+// A socket is a TCP connection that can be made to end with a reset or in silence.
 type socket struct {
 	net.Conn
 
-	mu    sync.Mutex
-	ghost func() // if set, Close calls it in place of closing
-	gone  bool
+	mu      sync.Mutex
+	abandon func() // if set, Close calls it in place of closing
+	gone    bool
 }
 
 func dialSocket(dial netem.Dial) netem.Dial {
@@ -34,17 +34,17 @@ func (s *socket) tcp() *net.TCPConn { return netem.TCP(s.Conn) }
 
 func socketOf(conn net.Conn) *socket { return conn.(*connlimit.Conn).NetConn().(*socket) }
 
-// partBy says what Close will do. A socket that vanishes stays open and unread
-// for a time, so that the gateway gets no sign.
-func (s *socket) partBy(ctx context.Context, how workload.Parting, haunt time.Duration) {
+// setCloseMode chooses what Close will do. A socket that vanishes stays open and unread for the given
+// time, so that the gateway notices nothing.
+func (s *socket) setCloseMode(ctx context.Context, how workload.CloseMode, linger time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch how {
 	case workload.Reset:
 		s.tcp().SetLinger(0)
 	case workload.Vanish:
-		s.ghost = func() {
-			ctx, cancel := context.WithTimeout(ctx, haunt)
+		s.abandon = func() {
+			ctx, cancel := context.WithTimeout(ctx, linger)
 			context.AfterFunc(ctx, func() { cancel(); s.Conn.Close() })
 		}
 	}
@@ -53,12 +53,12 @@ func (s *socket) partBy(ctx context.Context, how workload.Parting, haunt time.Du
 func (s *socket) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ghost == nil {
+	if s.abandon == nil {
 		return s.Conn.Close()
 	}
 	if !s.gone {
 		s.gone = true
-		s.ghost()
+		s.abandon()
 	}
 	return s.SetDeadline(time.Now())
 }

@@ -14,22 +14,22 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// Trouble is what befalls the servers and their links.
-type Trouble struct {
+// Disruptions is the faults, clock errors and link conditions that are injected into the servers.
+type Disruptions struct {
 	Links  Links   `toml:"links"`
 	Skews  []Skew  `toml:"skew"`
 	Faults []Fault `toml:"fault"`
 }
 
-// Calm reports whether the servers are left alone, with nothing in their path.
-func (t Trouble) Calm() bool { return t.Links == Links{} && len(t.Skews)+len(t.Faults) == 0 }
+// FaultFree reports whether the servers run undisturbed, with no proxy between them.
+func (t Disruptions) FaultFree() bool { return t.Links == Links{} && len(t.Skews)+len(t.Faults) == 0 }
 
 // Links is the network between any two positions, each way.
 type Links struct {
 	Delay  time.Duration `toml:"delay"`
 	Jitter time.Duration `toml:"jitter"` // up to this much more
 	Mbit   float64       `toml:"mbit_s"` // shared by all their machines; 0 is no limit
-	Watch  bool          `toml:"watch"`  // even if the run is otherwise calm
+	Watch  bool          `toml:"watch"`  // even if the run is otherwise fault-free
 }
 
 // A Skew sets a replica's clock wrong for the whole run.
@@ -60,7 +60,7 @@ type Fault struct {
 	DiskAge *Span  `toml:"disk_age"`
 }
 
-// The words of a fault. docs/workloads.md says what each means.
+// The enumerated keys of a fault. docs/workloads.md explains each value.
 type (
 	Who   string
 	What  string
@@ -251,7 +251,7 @@ func (f Fault) withDefaults() Fault {
 	return f
 }
 
-func (w Workload) validateTrouble() error {
+func (w Workload) validateDisruptions() error {
 	if l := w.Links; l.Delay < 0 || l.Jitter < 0 || !(l.Mbit == 0 || l.Mbit >= 0.1 && l.Mbit <= 1e7) {
 		return errors.New("links.delay and links.jitter must not be negative, and links.mbit_s must be 0 or at least 0.1")
 	}

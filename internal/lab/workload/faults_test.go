@@ -37,12 +37,12 @@ func TestSchedule(t *testing.T) {
 		t.Errorf("got\n%swant\n%s", got, want)
 	}
 	var again Workload // as a load process gets it
-	if text, _ := json.Marshal(w); json.Unmarshal(text, &again) != nil || !reflect.DeepEqual(again.Trouble, w.Trouble) {
+	if text, _ := json.Marshal(w); json.Unmarshal(text, &again) != nil || !reflect.DeepEqual(again.Disruptions, w.Disruptions) {
 		t.Error("the faults do not survive JSON")
 	}
 }
 
-func TestBadTrouble(t *testing.T) {
+func TestInvalidDisruptionsAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		`fault = [{ whom = "all" }]`:                  "unknown key",
 		`fault = [{ who = "boss" }]`:                  "who must be",
@@ -72,7 +72,7 @@ func TestBadTrouble(t *testing.T) {
 func TestFaultFilesAreValid(t *testing.T) {
 	for _, name := range []string{"faults.toml", "disasters.toml"} {
 		w, err := Load(filepath.Join("../../../workloads", name))
-		if err != nil || w.Validate() != nil || w.Calm() {
+		if err != nil || w.Validate() != nil || w.FaultFree() {
 			t.Errorf("%s: %v, %v", name, err, w.Validate())
 		}
 	}

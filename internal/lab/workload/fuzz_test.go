@@ -10,9 +10,9 @@ func FuzzFile(f *testing.F) {
 		if err != nil || w.Validate() != nil {
 			return
 		}
-		town := NewTown(w.Seed, min(w.Clients, 50))
+		population := NewPopulation(w.Seed, min(w.Clients, 50))
 		for round := 1; round <= 3; round++ {
-			town.Next(w.At(round))
+			population.Next(w.At(round))
 		}
 	})
 }

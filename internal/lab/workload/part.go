@@ -17,7 +17,7 @@ const (
 	Answer            // the same, as the second
 
 	Crowd      // sends to the one crowded mailbox
-	Huddle     // sends to the mailbox of crowd Number
+	SmallCrowd // sends to the mailbox of crowd Number
 	SharedBits // in pairs, to mailboxes that start or end alike
 	Special    // in pairs, to mailboxes of nearly all zeros or ones
 	Grind      // tries until its layer's digest starts with zeros
@@ -58,31 +58,31 @@ const (
 	Replace          // a new client takes over, with nothing but the onion
 )
 
-// A Parting is how a connection ends.
-type Parting uint8
+// A CloseMode is how a connection ends.
+type CloseMode uint8
 
-// The partings, in the order of their names.
+// The close modes, in the order of closeModes.
 const (
-	Clean Parting = iota
+	Clean CloseMode = iota
 	Reset
 	Vanish
 	mixed
 )
 
-var partings = []string{"clean", "reset", "silent", "mixed"}
+var closeModes = []string{"clean", "reset", "silent", "mixed"}
 
-// A Part is one client's share of a round.
+// A Part is what one client does in one round.
 type Part struct {
 	Number       uint64  // of its conversation or crowd, or its place among those with its act
 	Due, ChurnAt float64 // in periods from the deadline
 	Victim       uint32
 
-	Act     Act
-	Layer   uint8 // that it grinds or spoils, from 1
-	Group   uint8 // from 1; 0 for none
-	Reader  Reader
-	Churn   Change
-	Parting Parting
+	Act       Act
+	Layer     uint8 // that it grinds or spoils, from 1
+	Group     uint8 // from 1; 0 for none
+	Reader    Reader
+	Churn     Change
+	CloseMode CloseMode
 
 	Away   bool // it has no connection
 	Pinned bool // to one gateway
@@ -94,8 +94,8 @@ type Part struct {
 // Hostile reports whether the client is counted apart from the honest.
 func (p Part) Hostile() bool { return p.Act >= Crowd || p.Reader != Prompt || p.Pinned }
 
-// cast deals out the roles, and returns how many clients hold no conversations.
-func (t *Town) cast(traffic Traffic, parts []Part) (mute int) {
+// assignRoles assigns the roles, and returns how many clients hold no conversations.
+func (t *Population) assignRoles(traffic Traffic, parts []Part) (mute int) {
 	for _, c := range t.order[:t.count(traffic.Hostile.OneGateway)] {
 		parts[c].Pinned = true
 	}
@@ -107,7 +107,7 @@ func (t *Town) cast(traffic Traffic, parts []Part) (mute int) {
 			p := &parts[c]
 			p.Act, p.Reader, p.Number = r.Act, r.Reader, uint64(k)
 			switch sizes := traffic.Hostile.CrowdSizes; r.Act {
-			case Huddle:
+			case SmallCrowd:
 				if room == 0 {
 					room, crowds = sizes[crowds%len(sizes)], crowds+1
 				}
@@ -132,15 +132,15 @@ func layer(chosen, k, layers int) uint8 {
 	return uint8(chosen)
 }
 
-// spread gives each client a lasting place in [0, 1), evenly within any range of
-// clients. Different square roots give unrelated places.
+// spread maps each client to a fixed point in [0, 1), evenly within any range of clients (a Weyl
+// sequence). Different values of square give independent points.
 func spread(client int, square float64) float64 {
 	_, place := math.Modf(float64(client+1) * math.Sqrt(square))
 	return place
 }
 
-// behave settles when a client sends, and what becomes of its connection.
-func (t *Town) behave(traffic Traffic, c int, p *Part) {
+// schedule decides when a client sends, and what happens to its connection.
+func (t *Population) schedule(traffic Traffic, c int, p *Part) {
 	p.Away = spread(c, 2) >= traffic.Connected
 	if p.Away || t.random.Float64() >= traffic.Sending {
 		p.Act = Silent
@@ -167,17 +167,17 @@ func (t *Town) behave(traffic Traffic, c int, p *Part) {
 	case chance < churn.Reconnect+churn.Replace:
 		p.Churn = Replace
 	}
-	for partings[p.Parting] != churn.How {
-		p.Parting++
+	for closeModes[p.CloseMode] != churn.How {
+		p.CloseMode++
 	}
-	if p.Parting == mixed {
-		p.Parting = Parting(t.random.IntN(int(mixed)))
+	if p.CloseMode == mixed {
+		p.CloseMode = CloseMode(t.random.IntN(int(mixed)))
 	}
 }
 
-// knock picks among the idle. With no share it draws nothing, and so changes
-// nothing else that the seed decides.
-func (t *Town) knock(share float64, parts []Part) {
+// knock chooses the idle clients that knock. With a share of zero it draws no random numbers, and so
+// changes nothing else that the seed decides.
+func (t *Population) knock(share float64, parts []Part) {
 	want := t.count(share)
 	if want == 0 {
 		return
@@ -197,9 +197,9 @@ func (t *Town) knock(share float64, parts []Part) {
 // copyGap is how long before or after its victim a copy is due.
 const copyGap = 0.02
 
-// aim finds the victims. Any generator must be able to rebuild a victim's onion,
-// so a victim does not quote.
-func (t *Town) aim(parts []Part) {
+// chooseVictims gives each attacker a victim. Any generator must be able to rebuild a victim's onion,
+// so a victim does not quote its last reply.
+func (t *Population) chooseVictims(parts []Part) {
 	var now, old []uint32
 	for c, p := range parts {
 		if p.Act == Call || p.Act == Answer || p.Knock {

@@ -74,7 +74,7 @@ type Group struct {
 	Withhold       float64 `toml:"withhold"`        // for how long the last byte is kept back
 }
 
-// Hostile is clients that send sound onions with ill will, and bare sockets.
+// Hostile is the clients that send valid onions with hostile intent, and sockets that never upload.
 type Hostile struct {
 	OneMailbox       float64 `toml:"one_mailbox"`
 	Crowds           float64 `toml:"crowds"`
@@ -92,7 +92,7 @@ type Hostile struct {
 	OneGateway       float64 `toml:"one_gateway"`
 	Gateway          int     `toml:"gateway"`
 
-	// Sockets that are nobody's, for each client.
+	// Sockets that never upload, as multiples of the number of clients.
 	Mute       float64 `toml:"mute"`
 	Abandoning float64 `toml:"abandoning"`
 	Idle       float64 `toml:"idle"`
@@ -114,7 +114,7 @@ type Bad struct {
 	Layer          int     `toml:"layer"` // 0 is each in turn
 }
 
-// Churn is connections that end, whoever's they are.
+// Churn is the connections that end, of honest and hostile clients alike.
 type Churn struct {
 	Reconnect float64 `toml:"reconnect"`
 	Replace   float64 `toml:"replace"`
@@ -122,10 +122,10 @@ type Churn struct {
 	To        float64 `toml:"to"`
 	Storm     float64 `toml:"storm"`
 	StormAt   float64 `toml:"storm_at"`
-	How       string  `toml:"how"` // one of partings
+	How       string  `toml:"how"` // one of closeModes
 }
 
-// Readers is clients that talk like any other, and are bad at listening.
+// Readers is the clients that upload normally, but read slowly or never.
 type Readers struct {
 	Slow  float64 `toml:"slow"`
 	Rate  int     `toml:"rate"` // bytes a period
@@ -172,7 +172,7 @@ func (t Traffic) roles() []role {
 	h, b := t.Hostile, t.Bad
 	return []role{
 		{"hostile.one_mailbox", h.OneMailbox, Part{Act: Crowd}},
-		{"hostile.crowds", h.Crowds, Part{Act: Huddle}},
+		{"hostile.crowds", h.Crowds, Part{Act: SmallCrowd}},
 		{"hostile.shared_bits", h.SharedBits, Part{Act: SharedBits}},
 		{"hostile.special_mailboxes", h.SpecialMailboxes, Part{Act: Special}},
 		{"hostile.near_honest", h.NearHonest, Part{Act: Near}},
@@ -241,7 +241,7 @@ func (t Traffic) bounds() []bound {
 	}
 }
 
-// slack forgives the rounding of shares that add up to 1.
+// slack allows for rounding in shares that add up to 1.
 const slack = 1e-9
 
 func (t Traffic) validate() error {
@@ -273,8 +273,8 @@ func (t Traffic) validate() error {
 		return errors.New("the shares of hostile, bad and readers add up to more than 1; hostile.one_mailbox is 0.01 unless you set it")
 	case groups > 1+slack:
 		return errors.New("the shares of timing.group add up to more than 1")
-	case !slices.Contains(partings, t.Churn.How):
-		return fmt.Errorf("churn.how must be one of %q", partings)
+	case !slices.Contains(closeModes, t.Churn.How):
+		return fmt.Errorf("churn.how must be one of %q", closeModes)
 	}
 	return nil
 }
@@ -351,9 +351,9 @@ func (w Workload) Most(f func(Traffic) float64) float64 {
 	return most
 }
 
-// Haunt is for how many periods a socket that was left in silence stays open:
+// SilentPeriods is for how many periods a socket that was abandoned without closing stays open. It is
 // longer than a gateway keeps it.
-const Haunt = 5
+const SilentPeriods = 5
 
 // Sockets bounds how many the generators hold at once.
 func (w Workload) Sockets() int {
@@ -374,7 +374,7 @@ func (w Workload) Sockets() int {
 	silent := 0.0
 	for last := 1 - w.Warmup; last <= w.Rounds; last++ {
 		sum := 0.0
-		for round := max(last-Haunt, 1-w.Warmup); round <= last; round++ {
+		for round := max(last-SilentPeriods, 1-w.Warmup); round <= last; round++ {
 			if c := w.At(round).Churn; c.How == "silent" || c.How == "mixed" {
 				sum += min(1, c.Reconnect+c.Replace+c.Storm)
 			}

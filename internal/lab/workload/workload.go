@@ -1,6 +1,6 @@
-// Package workload says what a test run does: the settings of a workload file,
-// and who talks to whom in each round. The same settings and seed give the same
-// conversations on every host, so load processes need no word from each other.
+// Package workload defines what a test run does: the settings of a workload file, and who talks to
+// whom in each round. The same settings and seed give the same conversations on every host, so load
+// processes need not communicate.
 package workload
 
 import (
@@ -27,7 +27,7 @@ type Workload struct {
 	Cores    int           `toml:"cores"`    // a position; 0 shares all of them
 	Direct   bool          `toml:"direct"`   // the generator plays the gateways
 	Traffic
-	Trouble
+	Disruptions
 	Phases []Phase `toml:"-"`
 }
 
@@ -38,7 +38,7 @@ type Phase struct {
 	Traffic
 }
 
-// Default is what a file's settings are laid over.
+// Default returns the values of the keys that a file leaves out.
 func Default() Workload {
 	return Workload{
 		Seed: 1, Clients: 5000, Rounds: 4, Warmup: 1, Period: 6 * time.Second, Noise: 3000, Machines: 3,
@@ -102,7 +102,7 @@ func (w Workload) Validate() error {
 			return fmt.Errorf("phase %d: %w", i+1, err)
 		}
 	}
-	if err := w.validateTrouble(); err != nil {
+	if err := w.validateDisruptions(); err != nil {
 		return err
 	}
 	return w.validate()

@@ -57,13 +57,13 @@ func TestBadFilesAreRefused(t *testing.T) {
 	}
 }
 
-func TestTownIsUnevenAndRepeatable(t *testing.T) {
+func TestPopulationIsUnevenAndRepeatable(t *testing.T) {
 	const clients = 10_000
 	traffic := Default().Traffic
-	town, same, other := NewTown(1, clients), NewTown(1, clients), NewTown(2, clients)
+	population, same, other := NewPopulation(1, clients), NewPopulation(1, clients), NewPopulation(2, clients)
 	lengths := map[uint64]int{}
 	for range 30 {
-		parts := town.Next(traffic)
+		parts := population.Next(traffic)
 		if !slices.Equal(parts, same.Next(traffic)) || slices.Equal(parts, other.Next(traffic)) {
 			t.Fatal("the seed alone must decide who talks")
 		}
@@ -95,12 +95,12 @@ func TestTownIsUnevenAndRepeatable(t *testing.T) {
 	}
 }
 
-func TestTownAtTheLimits(t *testing.T) {
+func TestPopulationAtTheLimits(t *testing.T) {
 	for _, share := range []float64{0, 1} {
 		for clients := 1; clients < 5; clients++ {
-			town := NewTown(1, clients)
-			town.Next(Traffic{Connected: 1, Sending: share, Talk: Talk{Share: 1, Length: 1, ToDesks: share, Desks: 1, DeskLines: share}})
-			town.Next(Traffic{Connected: 1, Sending: 1, Talk: Talk{Share: share, Length: 1, Desks: 9, DeskLines: 1}, Hostile: Hostile{OneMailbox: share}})
+			population := NewPopulation(1, clients)
+			population.Next(Traffic{Connected: 1, Sending: share, Talk: Talk{Share: 1, Length: 1, ToDesks: share, Desks: 1, DeskLines: share}})
+			population.Next(Traffic{Connected: 1, Sending: 1, Talk: Talk{Share: share, Length: 1, Desks: 9, DeskLines: 1}, Hostile: Hostile{OneMailbox: share}})
 		}
 	}
 }
@@ -136,10 +136,10 @@ func TestKnocksComeFromTheIdle(t *testing.T) {
 	if w.BoardReaders() != 0 {
 		t.Error("a file that says nothing of knocks has boards read")
 	}
-	quiet := NewTown(1, 1000).Next(w.Traffic)
+	quiet := NewPopulation(1, 1000).Next(w.Traffic)
 	w.Knock.Share = 0.1
 	knocks := 0
-	for c, p := range NewTown(1, 1000).Next(w.Traffic) {
+	for c, p := range NewPopulation(1, 1000).Next(w.Traffic) {
 		if p.Knock && p.Act == Idle {
 			knocks++
 			p.Knock = false

@@ -16,20 +16,20 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// A crowd is the road of real clients: a courier and a TLS connection each. They share
-// one Network, so an edition that reaches any of them has reached all.
-type crowd struct {
+// A clientPool is the backend that simulates real clients. They share one Network, so an edition that
+// reaches any of them has reached all.
+type clientPool struct {
 	g       *generator
 	clients []*client
-	tasks   sync.WaitGroup // all that outlives the call that started it
+	tasks   sync.WaitGroup // goroutines that outlive the call that started them
 	readers []*session.Reader
 	start   time.Time
-	hellos  chan struct{} // one for each ClientHello that is being made
-	// loiterers is the sockets of each kind that are nobody's; only arrange touches it.
-	loiterers [loiterKinds][]context.CancelFunc
+	hellos  chan struct{} // a semaphore for handshakes that are starting
+	// idlers cancels the idle sockets of each kind. Only arrange uses it.
+	idlers [idlerKinds][]context.CancelFunc
 
 	mu sync.Mutex
-	// routes spares all but one client the check of an announcement.
+	// routes caches verified announcements, so that only one client checks each.
 	routes map[netconf.Announcement]*onion.Route
 }
 
@@ -37,8 +37,8 @@ type crowd struct {
 // down long before an address runs out of ports.
 const perSource = 2000
 
-func newCrowd(g *generator) *crowd {
-	c := &crowd{g: g, start: time.Now(), hellos: make(chan struct{}, 4*max(g.Builders, 1)), routes: map[netconf.Announcement]*onion.Route{}}
+func newClientPool(g *generator) *clientPool {
+	c := &clientPool{g: g, start: time.Now(), hellos: make(chan struct{}, 4*max(g.Builders, 1)), routes: map[netconf.Announcement]*onion.Route{}}
 	to, _ := netip.ParseAddrPort(c.address(c.nth(0)))
 	var dial func(context.Context, string, string) (net.Conn, error)
 	var secure func(context.Context, int) (net.Conn, error)
@@ -48,12 +48,12 @@ func newCrowd(g *generator) *crowd {
 			// Other systems have only 127.0.0.1.
 			if k := (g.From + i) / perSource; to.Addr().IsLoopback() && to.Addr().Is4() && runtime.GOOS == "linux" {
 				dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 1, byte(k/250), byte(k%250+1))}
-				dialer.Control = portLater
+				dialer.Control = deferPortChoice
 			}
 			dial = dialSocket(g.gate.Around(dialer.DialContext))
 			secure = session.TLS(g.net, dial)
 		}
-		c.clients = append(c.clients, &client{crowd: c, number: i, dialTCP: dial, dialTLS: secure})
+		c.clients = append(c.clients, &client{clientPool: c, number: i, dialTCP: dial, dialTLS: secure})
 	}
 	for range g.Workload.BoardReaders() {
 		c.readers = append(c.readers, session.NewReader(g.net, secure))
@@ -61,18 +61,18 @@ func newCrowd(g *generator) *crowd {
 	return c
 }
 
-func (c *crowd) address(gateway int) string {
+func (c *clientPool) address(gateway int) string {
 	node, _ := c.g.net.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway})
 	return node.Address
 }
 
-func (c *crowd) run(ctx context.Context) {
+func (c *clientPool) run(ctx context.Context) {
 	<-ctx.Done()
 	c.tasks.Wait()
 }
 
 // at runs f at a time, unless ctx ends first.
-func (c *crowd) at(ctx context.Context, when time.Time, f func()) {
+func (c *clientPool) at(ctx context.Context, when time.Time, f func()) {
 	c.tasks.Go(func() {
 		if sleep.For(ctx, time.Until(when)); ctx.Err() == nil {
 			f()
@@ -80,7 +80,7 @@ func (c *crowd) at(ctx context.Context, when time.Time, f func()) {
 	})
 }
 
-func (c *crowd) arrange(ctx context.Context, p *plan) {
+func (c *clientPool) arrange(ctx context.Context, p *plan) {
 	for i, each := range c.clients {
 		part := p.parts[i]
 		each.arrange(ctx, part, p.Hostile.Gateway)
@@ -88,10 +88,10 @@ func (c *crowd) arrange(ctx context.Context, p *plan) {
 			c.at(ctx, c.g.at(p.round, part.ChurnAt), func() { each.churn(ctx, p.round, part) })
 		}
 	}
-	c.loiter(ctx, p)
+	c.adjustIdlers(ctx, p)
 }
 
-func (c *crowd) verify(a netconf.Announcement) (*onion.Route, error) {
+func (c *clientPool) verify(a netconf.Announcement) (*onion.Route, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if route := c.routes[a]; route != nil {
@@ -108,7 +108,7 @@ func (c *crowd) verify(a netconf.Announcement) (*onion.Route, error) {
 }
 
 // route returns the keys as soon as any client has been told them.
-func (c *crowd) route(ctx context.Context, round uint64) (route *onion.Route, err error) {
+func (c *clientPool) route(ctx context.Context, round uint64) (route *onion.Route, err error) {
 	for ; ctx.Err() == nil; sleep.For(ctx, tick) {
 		c.mu.Lock()
 		for _, r := range c.routes {
@@ -124,7 +124,7 @@ func (c *crowd) route(ctx context.Context, round uint64) (route *onion.Route, er
 	return nil, ctx.Err()
 }
 
-func (c *crowd) send(ctx context.Context, p *plan, clients []int, onions []onion.Onion) {
+func (c *clientPool) send(ctx context.Context, p *plan, clients []int, onions []onion.Onion) {
 	var wg sync.WaitGroup
 	for i, client := range clients {
 		wg.Go(func() { c.clients[client].send(ctx, p, &onions[i]) })
@@ -132,8 +132,8 @@ func (c *crowd) send(ctx context.Context, p *plan, clients []int, onions []onion
 	wg.Wait()
 }
 
-func (c *crowd) board(ctx context.Context, round uint64, reader int) ([]byte, error) {
+func (c *clientPool) board(ctx context.Context, round uint64, reader int) ([]byte, error) {
 	return c.readers[reader].Read(ctx, round)
 }
 
-func (c *crowd) collect(context.Context, uint64) {}
+func (c *clientPool) collect(context.Context, uint64) {}

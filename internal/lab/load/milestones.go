@@ -12,9 +12,10 @@ const (
 	HalfReplied = "replied"
 )
 
-// halves reports the two moments of a round that only clients can see, so that
-// a fault can be set off by them. A nil halves reports nothing.
-type halves struct {
+// A milestones reports when half of a round's uploads have been sent and when half of its replies have
+// arrived. Only clients can see those moments, and faults can be triggered by them. A nil value
+// reports nothing.
+type milestones struct {
 	senders func(round uint64) int
 	report  func(Progress)
 
@@ -22,7 +23,7 @@ type halves struct {
 	rounds map[uint64]*struct{ sent, accepted, replied int }
 }
 
-func newHalves(g *generator, report func(Progress)) *halves {
+func newMilestones(g *generator, report func(Progress)) *milestones {
 	if !g.Halves {
 		return nil
 	}
@@ -30,10 +31,10 @@ func newHalves(g *generator, report func(Progress)) *halves {
 		t := g.traffic(round)
 		return int(t.Connected * t.Sending * float64(g.To-g.From))
 	}
-	return &halves{senders: senders, report: report, rounds: map[uint64]*struct{ sent, accepted, replied int }{}}
+	return &milestones{senders: senders, report: report, rounds: map[uint64]*struct{ sent, accepted, replied int }{}}
 }
 
-func (h *halves) saw(f wire.Frame) {
+func (h *milestones) saw(f wire.Frame) {
 	if h == nil {
 		return
 	}

@@ -26,9 +26,9 @@ import (
 
 func TestMain(m *testing.M) { testnet.Main(m) }
 
-// A story is what operators do to a network under load, and no client may notice.
+// A scenario is what operators do to a network under load, and no client may notice.
 // With -artifacts, the nodes' logs are kept.
-type story struct {
+type scenario struct {
 	*cluster.Cluster
 	t           *testing.T
 	bench       *bench.Bench
@@ -48,9 +48,9 @@ func longOnly(t *testing.T) {
 	}
 }
 
-// newStory lays out a network, and a load of so many rounds.
-func newStory(t *testing.T, rounds int, edits ...func(*workload.Workload)) *story {
-	binary := testnet.Path(t, testnet.Server) // before any story runs, from which it would take the processors
+// newScenario lays out a network, and a load of so many rounds.
+func newScenario(t *testing.T, rounds int, edits ...func(*workload.Workload)) *scenario {
+	binary := testnet.Path(t, testnet.Server) // before any scenario runs, from which it would take the processors
 	t.Parallel()
 	w := nt.Must(workload.Load("testdata/changes.toml"))
 	w.Rounds = rounds
@@ -62,12 +62,12 @@ func newStory(t *testing.T, rounds int, edits ...func(*workload.Workload)) *stor
 	if err := b.Cluster.Watch(); err != nil {
 		t.Fatal(err)
 	}
-	return &story{Cluster: b.Cluster, t: t, bench: b, load: w}
+	return &scenario{Cluster: b.Cluster, t: t, bench: b, load: w}
 }
 
 // tell makes the changes from the opening of the first measured round, and before
 // the last closes. With -long, every client must have its reply in every round.
-func (s *story) tell(changes func(context.Context) error) {
+func (s *scenario) tell(changes func(context.Context) error) {
 	s.bench.Meanwhile = func(ctx context.Context, first uint64) error {
 		s.first, s.last = first, first+uint64(s.load.Rounds)-1
 		ctx, cancel := context.WithDeadline(ctx, s.Net.Deadline(s.last))
@@ -93,22 +93,22 @@ func (s *story) tell(changes func(context.Context) error) {
 	}
 }
 
-func (s *story) until(ctx context.Context, t time.Time) error {
+func (s *scenario) until(ctx context.Context, t time.Time) error {
 	sleep.For(ctx, time.Until(t))
 	return ctx.Err()
 }
 
-func (s *story) open() uint64 { return s.Net.RoundAt(time.Now()) }
+func (s *scenario) open() uint64 { return s.Net.RoundAt(time.Now()) }
 
-func (s *story) say(format string, args ...any) {
+func (s *scenario) say(format string, args ...any) {
 	s.t.Logf("%.1f s before deadline %d: %s", time.Until(s.Net.Deadline(s.open())).Seconds(), s.open(), fmt.Sprintf(format, args...))
 }
 
-func (s *story) node(position int, role netconf.Role, index int) *cluster.Node {
+func (s *scenario) node(position int, role netconf.Role, index int) *cluster.Node {
 	return s.Node(netconf.ID{Position: position, Role: role, Index: index})
 }
 
-func (s *story) all(position int, role netconf.Role) []*cluster.Node {
+func (s *scenario) all(position int, role netconf.Role) []*cluster.Node {
 	return slices.DeleteFunc(s.Position(position), func(n *cluster.Node) bool { return n.ID.Role != role || n != s.Node(n.ID) })
 }
 
@@ -132,7 +132,7 @@ func inTurn(steps ...func() error) error {
 }
 
 // restart returns the moment that the node says it is ready.
-func (s *story) restart(ctx context.Context, n *cluster.Node) error {
+func (s *scenario) restart(ctx context.Context, n *cluster.Node) error {
 	began := time.Now()
 	err := inTurn(n.Stop, n.Start, func() error { return n.Settled(ctx) })
 	s.say("%v restarted in %.2f s", n.ID, time.Since(began).Seconds())
@@ -151,7 +151,7 @@ func worked(r health.Report) (rounds []uint64) {
 }
 
 // logged reads a record from a position's ledger, as one of its workers.
-func logged[T any](ctx context.Context, s *story, position int, kind record.Kind[T], round uint64) (v T, err error) {
+func logged[T any](ctx context.Context, s *scenario, position int, kind record.Kind[T], round uint64) (v T, err error) {
 	client, err := s.Connect(s.Net.Newest().Serving(position, netconf.Worker)[0])
 	if err != nil {
 		return v, err
@@ -160,7 +160,7 @@ func logged[T any](ctx context.Context, s *story, position int, kind record.Kind
 }
 
 // uploads counts a round's accepted onions by gateway, from the clients' record.
-func (s *story) uploads(round uint64) map[int]int {
+func (s *scenario) uploads(round uint64) map[int]int {
 	counts, seen := map[int]int{}, map[uint32]bool{}
 	for e, err := range check.Dir(filepath.Join(filepath.Dir(s.NetworkFile), "record"))(round) {
 		if err != nil {

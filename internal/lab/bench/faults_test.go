@@ -29,9 +29,9 @@ func play(t *testing.T, w workload.Workload) *bench.Result {
 	return r
 }
 
-// trouble runs a short form, and holds it to what is promised however slow the
+// runFaults runs a short form, and holds it to what is promised however slow the
 // machine is.
-func trouble(t *testing.T, file string) (workload.Workload, *bench.Result) {
+func runFaults(t *testing.T, file string) (workload.Workload, *bench.Result) {
 	t.Parallel()
 	w, err := workload.Load("testdata/" + file)
 	if err != nil {
@@ -54,7 +54,7 @@ func trouble(t *testing.T, file string) (workload.Workload, *bench.Result) {
 }
 
 func TestMachinesFail(t *testing.T) {
-	w, r := trouble(t, "faults.toml")
+	w, r := runFaults(t, "faults.toml")
 	if !strings.Contains(strings.Join(r.NotRun, "\n"), string(workload.PowerLoss)) {
 		t.Error("a power loss passed for a real one")
 	}
@@ -65,7 +65,7 @@ func TestMachinesFail(t *testing.T) {
 
 func TestDisasters(t *testing.T) {
 	slow(t)
-	w, r := trouble(t, "disasters.toml")
+	w, r := runFaults(t, "disasters.toml")
 	if *long && r.Committed == w.Rounds {
 		t.Error("no disaster cost a round")
 	}

@@ -14,23 +14,23 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// sideLane, plus a try's number, stands in the record for the gateway of a
-// connection that is not the courier's.
-const sideLane = 0xff00
+// rawStream, plus the number of the attempt, identifies in the record a connection that is not the
+// session's.
+const rawStream = 0xff00
 
-// pestering is how many frames a client that never reads adds to each upload, to
-// fill its buffers. It is just too few for a gateway to hang up.
-const pestering = 60
+// fillerFrames is how many frames a client that never reads adds to each upload, to fill its buffers.
+// It is just too few for a gateway to close the connection.
+const fillerFrames = 60
 
-// trick sends an onion as no courier would, on a connection of its own. It
-// reports whether the onion may be in the round with no outcome told. Only try 0
-// plays the client's part; the others are plain retries.
-func (c *client) trick(ctx context.Context, p *plan, o *onion.Onion, try int) (doubt bool) {
+// sendRaw sends an onion on a separate connection, in a way that no Session would. It reports whether
+// the onion may be in the round although no outcome arrived. Only attempt 0 misbehaves; the others are
+// plain retries.
+func (c *client) sendRaw(ctx context.Context, p *plan, o *onion.Onion, try int) (unknown bool) {
 	part := p.parts[c.number]
 	if try > 0 {
 		part = workload.Part{}
 	}
-	conn := c.side(ctx, p.round, part.Reader == workload.Never)
+	conn := c.dialRaw(ctx, p.round, part.Reader == workload.Never)
 	if conn == nil {
 		return false
 	}
@@ -38,10 +38,10 @@ func (c *client) trick(ctx context.Context, p *plan, o *onion.Onion, try int) (d
 		defer socketOf(conn).Close()
 		defer context.AfterFunc(ctx, func() { socketOf(conn).Close() })()
 	}
-	note := func(f wire.Frame) { c.g.recorder.saw(c.number, sideLane+try, f) }
+	note := func(f wire.Frame) { c.g.recorder.saw(c.number, rawStream+try, f) }
 	conn.SetDeadline(later(time.Now(), c.g.at(p.round, 0)).Add(2 * c.g.net.Period))
 
-	encoded := misframe(p.round, part, o)
+	encoded := encodeUpload(p.round, part, o)
 	if hold := p.group(part).Withhold; hold > 0 {
 		conn.Write(encoded[:len(encoded)-1])
 		encoded = encoded[len(encoded)-1:]
@@ -49,23 +49,23 @@ func (c *client) trick(ctx context.Context, p *plan, o *onion.Onion, try int) (d
 	}
 	note(wire.Upload{Round: p.round})
 	if part.Reader == workload.Never {
-		for range pestering {
+		for range fillerFrames {
 			encoded = wire.Append(encoded, wire.Claim{}) // round 0 has always expired
 		}
 		_, err := conn.Write(encoded)
-		c.keepDeaf(ctx, conn, err == nil)
+		c.keepUnread(ctx, conn, err == nil)
 		sleep.For(ctx, time.Until(c.g.at(p.round, 0.1)))
 		return true
 	}
 	conn.Write(encoded)
-	return c.listen(ctx, p, part, conn, note)
+	return c.readRaw(ctx, p, part, conn, note)
 }
 
-// side connects, trying until a little after the deadline.
-func (c *client) side(ctx context.Context, round uint64, deaf bool) (conn net.Conn) {
-	if deaf {
+// dialRaw connects, trying until a little after the deadline.
+func (c *client) dialRaw(ctx context.Context, round uint64, unread bool) (conn net.Conn) {
+	if unread {
 		c.mu.Lock()
-		conn, c.deaf = c.deaf, nil
+		conn, c.unread = c.unread, nil
 		c.mu.Unlock()
 	}
 	ctx, cancel := context.WithDeadline(ctx, later(time.Now(), c.g.at(round, 0)).Add(c.g.net.Period/10))
@@ -74,25 +74,25 @@ func (c *client) side(ctx context.Context, round uint64, deaf bool) (conn net.Co
 		var err error
 		if conn, err = c.dialTLS(ctx, c.pinned(c.nth(rand.Int()))); err != nil {
 			sleep.For(ctx, c.g.net.Period/30)
-		} else if deaf {
+		} else if unread {
 			socketOf(conn).tcp().SetReadBuffer(1)
 		}
 	}
 	return conn
 }
 
-func (c *client) keepDeaf(ctx context.Context, conn net.Conn, alive bool) {
+func (c *client) keepUnread(ctx context.Context, conn net.Conn, alive bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !alive || c.deaf != nil || ctx.Err() != nil {
+	if !alive || c.unread != nil || ctx.Err() != nil {
 		socketOf(conn).Close()
 	} else {
-		c.deaf = conn
+		c.unread = conn
 	}
 }
 
-// misframe is an upload's bytes, with the part's fault.
-func misframe(round uint64, part workload.Part, o *onion.Onion) []byte {
+// encodeUpload encodes an upload, with the defect that the part asks for.
+func encodeUpload(round uint64, part workload.Part, o *onion.Onion) []byte {
 	if part.Act == workload.WrongRound {
 		round = wrongRound(round, part)
 	}
@@ -106,9 +106,9 @@ func misframe(round uint64, part workload.Part, o *onion.Onion) []byte {
 	return encoded
 }
 
-// listen reads a trick's answers. Whatever round they name, they are about the
-// one onion that was sent.
-func (c *client) listen(ctx context.Context, p *plan, part workload.Part, conn net.Conn, note func(wire.Frame)) (doubt bool) {
+// readRaw reads the answers on a separate connection. Whatever round they name, they are about the one
+// onion that was sent.
+func (c *client) readRaw(ctx context.Context, p *plan, part workload.Part, conn net.Conn, note func(wire.Frame)) (unknown bool) {
 	var in io.Reader = conn
 	if part.Reader == workload.Slowly {
 		in = slowReader{ctx, conn, c.g.net.Period / time.Duration(p.Readers.Rate)}
@@ -121,7 +121,7 @@ func (c *client) listen(ctx context.Context, p *plan, part workload.Part, conn n
 		switch f := f.(type) {
 		case wire.Accepted:
 			if note(wire.Accepted{Round: p.round}); part.Act == workload.Many && !accepted {
-				conn.Write(p.spoilers(c.g.From + c.number))
+				conn.Write(p.extraUploads(c.g.From + c.number))
 			}
 			accepted = true
 		case wire.Refused:
@@ -141,10 +141,10 @@ func (c *client) listen(ctx context.Context, p *plan, part workload.Part, conn n
 	}
 }
 
-// spoilers is the uploads that follow a client's accepted one. The first and the
-// last go to that one's mailbox with another body, so that its reply shows if
-// they get in. The others are junk, which is cheaper.
-func (p *plan) spoilers(client int) (encoded []byte) {
+// extraUploads encodes the uploads that follow a client's accepted one. The first and the last go to
+// the same mailbox with another body, so that the client's reply shows if they get in. The others are
+// random bytes, which are cheaper.
+func (p *plan) extraUploads(client int) (encoded []byte) {
 	f := p.begin(client, quote{})
 	f.random.Read(f.core[onion.MailboxSize:])
 	for k := 1; k < p.Hostile.OnionsEach; k++ {

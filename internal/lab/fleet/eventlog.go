@@ -13,9 +13,9 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bench"
 )
 
-// A diary is what a host tells the judge, one line of JSON at a time, through
-// all its restarts.
-const diaryFile = "diary.jsonl"
+// The event log is what a host reports to Judge, one line of JSON at a time, across all of its
+// restarts.
+const eventLogFile = "events.jsonl"
 
 // An entry has one of the groups of fields after Host.
 type entry struct {
@@ -26,7 +26,7 @@ type entry struct {
 	Started  bool   `json:",omitempty"`
 	Finished bool   `json:",omitempty"` // the load has written its whole record
 	Bytes    int64  `json:",omitempty"` // and that is its size
-	Died     string `json:",omitempty"` // how a node ended unasked
+	Died     string `json:",omitempty"` // how a node exited unexpectedly
 
 	// What the host's nodes used in the period of one round.
 	Round        uint64        `json:",omitempty"`
@@ -37,9 +37,9 @@ type entry struct {
 	Output *bench.Output `json:",omitempty"` // the input that the host's position logged
 }
 
-// openDiary also locks it, so that a host never runs twice at once.
-func openDiary(dir string) (*os.File, error) {
-	f, err := os.OpenFile(filepath.Join(dir, diaryFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+// openEventLog also locks the file, so that a host never runs twice at once.
+func openEventLog(dir string) (*os.File, error) {
+	f, err := os.OpenFile(filepath.Join(dir, eventLogFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -55,15 +55,15 @@ func (h *host) note(e entry) error {
 	line, err := json.Marshal(e)
 	if err == nil {
 		// The newline comes first, to end any line that a power cut tore.
-		_, err = h.diary.Write(append([]byte("\n"), line...))
+		_, err = h.eventLog.Write(append([]byte("\n"), line...))
 	}
-	return errors.Join(err, h.diary.Sync())
+	return errors.Join(err, h.eventLog.Sync())
 }
 
 func runName(id [32]byte) string { return fmt.Sprintf("%x", id[:8]) }
 
-func readDiary(dir string, id [32]byte) (entries []entry, err error) {
-	text, err := os.ReadFile(filepath.Join(dir, diaryFile))
+func readEventLog(dir string, id [32]byte) (entries []entry, err error) {
+	text, err := os.ReadFile(filepath.Join(dir, eventLogFile))
 	for line := range bytes.Lines(text) {
 		var e entry
 		if json.Unmarshal(line, &e) != nil {

@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// A Town is every client's conversations, moving on a round at a time.
-type Town struct {
+// A Population tracks every client's conversations from round to round.
+type Population struct {
 	random *rand.Rand
 	// order lists the clients at random, so that no role follows from a client's
 	// gateway. The hostile are at its start, and the desks' lines at its end.
@@ -19,9 +19,9 @@ type Town struct {
 	talked uint64 // conversations so far
 }
 
-// NewTown starts with nobody talking.
-func NewTown(seed uint64, clients int) *Town {
-	t := &Town{random: rand.New(rand.NewPCG(seed, 0)), parts: make([]Part, clients), until: make([]int, clients)}
+// NewPopulation starts with nobody talking.
+func NewPopulation(seed uint64, clients int) *Population {
+	t := &Population{random: rand.New(rand.NewPCG(seed, 0)), parts: make([]Part, clients), until: make([]int, clients)}
 	for i := range clients {
 		t.order = append(t.order, uint32(i))
 	}
@@ -29,17 +29,17 @@ func NewTown(seed uint64, clients int) *Town {
 	return t
 }
 
-func (t *Town) shuffle(s []uint32) {
+func (t *Population) shuffle(s []uint32) {
 	t.random.Shuffle(len(s), func(i, j int) { s[i], s[j] = s[j], s[i] })
 }
 
 // Next returns each client's part in the next round.
-func (t *Town) Next(traffic Traffic) []Part {
+func (t *Population) Next(traffic Traffic) []Part {
 	t.round++
 	parts := make([]Part, len(t.order))
-	talkers := t.order[t.cast(traffic, parts):]
+	talkers := t.order[t.assignRoles(traffic, parts):]
 	people := talkers[:max(0, len(talkers)-t.count(traffic.Talk.DeskLines))]
-	t.converse(traffic.Talk, people, talkers[len(people):])
+	t.startConversations(traffic.Talk, people, talkers[len(people):])
 
 	for _, c := range talkers {
 		p := &parts[c]
@@ -48,18 +48,18 @@ func (t *Town) Next(traffic Traffic) []Part {
 		}
 	}
 	for c := range parts {
-		t.behave(traffic, c, &parts[c])
+		t.schedule(traffic, c, &parts[c])
 	}
 	t.knock(traffic.Knock.Share, parts)
-	t.aim(parts)
+	t.chooseVictims(parts)
 	t.last = parts
 	return parts
 }
 
-func (t *Town) count(share float64) int { return int(math.Round(share * float64(len(t.order)))) }
+func (t *Population) count(share float64) int { return int(math.Round(share * float64(len(t.order)))) }
 
-// converse starts conversations until convo.Share of the clients are in one.
-func (t *Town) converse(talk Talk, people, lines []uint32) {
+// startConversations starts conversations until talk.Share of the clients are in one.
+func (t *Population) startConversations(talk Talk, people, lines []uint32) {
 	want := t.count(talk.Share)
 	busy := func(c uint32) bool { return t.until[c] > t.round }
 	free := slices.DeleteFunc(slices.Clone(people), busy)
@@ -74,10 +74,10 @@ func (t *Town) converse(talk Talk, people, lines []uint32) {
 			desks[i%len(desks)] = append(desks[i%len(desks)], c)
 		}
 	}
-	fame, total := make([]float64, len(desks)), 0.0
-	for k := range fame {
+	popularity, total := make([]float64, len(desks)), 0.0
+	for k := range popularity {
 		total += math.Pow(float64(k+1), -talk.Zipf)
-		fame[k] = total
+		popularity[k] = total
 	}
 
 	call := func(until int, callee *[]uint32) (joined int) {
@@ -99,7 +99,7 @@ func (t *Town) converse(talk Talk, people, lines []uint32) {
 	for want > 0 && len(free) > 0 {
 		callee := &free
 		if t.random.Float64() < talk.ToDesks {
-			k, _ := slices.BinarySearch(fame, t.random.Float64()*total)
+			k, _ := slices.BinarySearch(popularity, t.random.Float64()*total)
 			callee = &desks[k]
 		}
 		want -= call(t.round+1+int(t.random.ExpFloat64()/-math.Log(1-1/talk.Length)), callee) // geometric

@@ -6,10 +6,10 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/check"
 )
 
-// Sides is the figures that keep honest and hostile clients apart.
-type Sides struct {
-	Honest  Side `json:"honest"`
-	Hostile Side `json:"hostile"`
+// Classes is the figures that are reported separately for honest and hostile clients.
+type Classes struct {
+	Honest  Class `json:"honest"`
+	Hostile Class `json:"hostile"`
 
 	RejoinP50  Seconds `json:"rejoin_p50_s"`
 	RejoinP999 Seconds `json:"rejoin_p999_s"`
@@ -37,8 +37,8 @@ func (c *Counts) add(t check.Tally) {
 	c.MessagesDelivered += t.Delivered
 }
 
-// A Side is the figures of one kind of client.
-type Side struct {
+// A Class is the figures of one kind of client.
+type Class struct {
 	Uploaded int `json:"uploaded"`
 	Counts
 	Stranded    int     `json:"stranded"`
@@ -46,7 +46,7 @@ type Side struct {
 	LatencyP999 Seconds `json:"latency_p999_s"`
 }
 
-func (s *Sides) add(r check.Round) {
+func (s *Classes) add(r check.Round) {
 	s.Honest.add(r.Honest, r.Verdict)
 	s.Hostile.add(r.Hostile, r.Verdict)
 	s.RejoinP50 = max(s.RejoinP50, Seconds(r.Rejoin.P50))
@@ -54,7 +54,7 @@ func (s *Sides) add(r check.Round) {
 	s.RejoinMax = max(s.RejoinMax, Seconds(r.Rejoin.Max))
 }
 
-func (s *Side) add(t check.Tally, verdict check.Verdict) {
+func (s *Class) add(t check.Tally, verdict check.Verdict) {
 	s.Counts.add(t)
 	s.Uploaded += t.Uploaded
 	s.Stranded += t.Stranded
@@ -65,10 +65,10 @@ func (s *Side) add(t check.Tally, verdict check.Verdict) {
 }
 
 // lines is for the summary that people read.
-func (s *Sides) lines() (text string) {
-	for i, side := range []Side{s.Honest, s.Hostile} {
+func (s *Classes) lines() (text string) {
+	for i, class := range []Class{s.Honest, s.Hostile} {
 		text += fmt.Sprintf("%-11s %d accepted, %d refused; not in their round: %d sent in good time, %d due in good time but sent later\n",
-			[]string{"honest", "hostile"}[i], side.Accepted, side.Refused, side.Stranded, side.Delayed)
+			[]string{"honest", "hostile"}[i], class.Accepted, class.Refused, class.Stranded, class.Delayed)
 	}
 	if s.RejoinMax > 0 {
 		text += fmt.Sprintf("reconnects  half in %.2f s, 99.9%% in %.2f s, all in %.2f s (worst round)\n", s.RejoinP50, s.RejoinP999, s.RejoinMax)

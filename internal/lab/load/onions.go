@@ -14,16 +14,16 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A script is all that decides a round's onions. They derive from the seed and
-// the round's keys, so a generator can steal an onion that another one sends.
-type script struct {
+// A roundInputs is everything that determines a round's onions. They derive from the seed and the
+// round's keys, so one generator can rebuild an onion that another sends.
+type roundInputs struct {
 	seed     uint64
 	route    *onion.Route
 	everyone []workload.Part
 }
 
-// A forged onion comes with what the protocol says of it.
-type forged struct {
+// A builtOnion is an onion, complete or not, with the result that the protocol requires for it.
+type builtOnion struct {
 	core   onion.Core
 	onion  onion.Onion // the layers so far, at its end
 	keys   onion.ReplyKeys
@@ -34,20 +34,20 @@ type forged struct {
 }
 
 // secret is one of the round's shared secrets.
-func (s *script) secret(kind workload.Act, number uint64) *[32]byte {
+func (s *roundInputs) secret(kind workload.Act, number uint64) *[32]byte {
 	b := binary.BigEndian.AppendUint64([]byte{byte(kind)}, s.seed)
 	return new(sha256.Sum256(binary.BigEndian.AppendUint64(b, number)))
 }
 
 // stream is random bytes that differ with each round and network.
-func (s *script) stream(kind workload.Act, number uint64) *rand.ChaCha8 {
+func (s *roundInputs) stream(kind workload.Act, number uint64) *rand.ChaCha8 {
 	drop := s.route.Drop(s.secret(kind, number), true)
 	return rand.NewChaCha8(drop.Incoming())
 }
 
 // begin returns a client's core, unwrapped: a message, a knock, or else random bytes.
-func (s *script) begin(client int, heard quote) *forged {
-	f := &forged{random: s.stream(workload.Idle, uint64(client)), layer: onion.Positions + 1}
+func (s *roundInputs) begin(client int, heard quote) *builtOnion {
+	f := &builtOnion{random: s.stream(workload.Idle, uint64(client)), layer: onion.Positions + 1}
 	f.random.Read(f.core[:])
 	if part := s.everyone[client]; part.Act == workload.Call || part.Act == workload.Answer {
 		if part.Quote {
@@ -55,7 +55,7 @@ func (s *script) begin(client int, heard quote) *forged {
 		}
 		drop := s.route.Drop(s.secret(workload.Call, part.Number), part.Act == workload.Call)
 		f.core = drop.Seal((*onion.Payload)(f.core[:]))
-	} else if part.Knock { // to a key of chance, since the checker knows a box by its digest
+	} else if part.Knock { // to a random key, since the checker recognises a box by its digest
 		var note onion.Note
 		f.random.Read(note[:])
 		core, err := s.route.SealKnock(onion.PublicKey(f.core[:]), &note, f.core[onion.KeySize:2*onion.KeySize])
@@ -68,7 +68,7 @@ func (s *script) begin(client int, heard quote) *forged {
 }
 
 // outer is the onion as it would enter the position of its outermost layer.
-func (f *forged) outer() []byte {
+func (f *builtOnion) outer() []byte {
 	if f.layer > onion.Positions {
 		return f.core[:]
 	}
@@ -76,7 +76,7 @@ func (f *forged) outer() []byte {
 }
 
 // wrap adds layers, up to that of a position.
-func (f *forged) wrap(route *onion.Route, position int) *forged {
+func (f *builtOnion) wrap(route *onion.Route, position int) *builtOnion {
 	if f.layer > onion.Positions {
 		copy(f.onion[onion.Positions*onion.KeySize:], f.core[:])
 	}
@@ -91,9 +91,9 @@ func (f *forged) wrap(route *onion.Route, position int) *forged {
 
 // finish adds the layers that each onion lacks. Those that have none yet, which
 // is nearly all, are wrapped together, to the bytes that wrap would give.
-func finish(route *onion.Route, all []*forged) {
+func finish(route *onion.Route, all []*builtOnion) {
 	const each = onion.Positions * onion.KeySize
-	bare, cores := make([]*forged, 0, len(all)), make([]onion.Core, 0, len(all))
+	bare, cores := make([]*builtOnion, 0, len(all)), make([]onion.Core, 0, len(all))
 	ephemeral := make([]byte, len(all)*each)
 	for _, f := range all {
 		if f.layer <= onion.Positions {
@@ -112,9 +112,9 @@ func finish(route *onion.Route, all []*forged) {
 	}
 }
 
-// forge builds the onion of a client, numbered among all of the workload's, but
-// for the layers that finish adds.
-func (p *plan) forge(client int, heard quote) *forged {
+// prepare builds a client's onion, except for the layers that finish adds. Clients are numbered across
+// the whole workload.
+func (p *plan) prepare(client int, heard quote) *builtOnion {
 	part, f := p.everyone[client], p.begin(client, heard)
 	if part.Act >= workload.Near {
 		return p.attack(part, f)
@@ -123,7 +123,7 @@ func (p *plan) forge(client int, heard quote) *forged {
 	switch pair := part.Number / 2; part.Act {
 	case workload.Crowd:
 		p.stream(part.Act, 0).Read(mailbox)
-	case workload.Huddle:
+	case workload.SmallCrowd:
 		p.stream(part.Act, part.Number).Read(mailbox)
 	case workload.SharedBits:
 		p.stream(part.Act, pair).Read(mailbox)
@@ -145,9 +145,9 @@ func (p *plan) forge(client int, heard quote) *forged {
 	return f
 }
 
-// grind aims at the first shard of any position that would deal its input by a
-// hash that has no secret key.
-func (p *plan) grind(f *forged, layer int) {
+// grind searches for an onion that would land in the first shard of a position that sharded its input
+// by an unkeyed hash.
+func (p *plan) grind(f *builtOnion, layer int) {
 	for f.wrap(p.route, layer+1); ; {
 		try := *f
 		ground := try.wrap(p.route, layer).outer()
@@ -172,8 +172,9 @@ var smallOrder = []string{
 	"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
 }
 
-// attack turns a client's own core, or its victim's onion, against the victim.
-func (p *plan) attack(part workload.Part, own *forged) *forged {
+// attack builds an onion that is aimed at the victim, from the client's own core or from the victim's
+// onion.
+func (p *plan) attack(part workload.Part, own *builtOnion) *builtOnion {
 	layer := int(part.Layer)
 	if part.Act == workload.CopyOld {
 		if p.older != nil { // or else no round so far had keys
@@ -215,13 +216,13 @@ func (p *plan) attack(part workload.Part, own *forged) *forged {
 	return own
 }
 
-// wrongRound is far enough from the right one that no clock, and no lag, makes it right.
+// wrongRound returns a round so far from the right one that no clock error or lag makes it valid.
 func wrongRound(round uint64, part workload.Part) uint64 {
 	return [...]uint64{max(round, 2) - 2, round + 1000, 0, math.MaxUint64}[part.Number%4]
 }
 
 // event tells the checker what was built.
-func (f *forged) event(p *plan, part workload.Part, due time.Time, period time.Duration) check.Event {
+func (f *builtOnion) event(p *plan, part workload.Part, due time.Time, period time.Duration) check.Event {
 	e := check.Event{
 		Kind:    check.Built,
 		At:      due.Add(time.Duration(p.group(part).Withhold * float64(period))).UnixNano(),
@@ -239,7 +240,7 @@ func (f *forged) event(p *plan, part workload.Part, due time.Time, period time.D
 		e.Marks |= check.Slow
 	}
 	if part.Copied || part.Act >= workload.CopyBefore && part.Act <= workload.Reencode {
-		e.Marks |= check.Twin
+		e.Marks |= check.MaybeCopied
 	}
 	if f.badAt != 0 {
 		e.Marks, e.Body = e.Marks|check.Junk, check.Unopened(f.badAt)

@@ -14,9 +14,9 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// Trouble is the part of a Result that says what was done to the servers, and
-// how each round took it. Rounds count from 1, after the warm-up.
-type Trouble struct {
+// FaultReport is the part of a Result that lists the injected faults, and the result of each round.
+// Rounds count from 1, after the warm-up.
+type FaultReport struct {
 	NotRun []string     `json:"not_run,omitempty"`
 	Faults []Injected   `json:"faults,omitempty"`
 	Rows   []Row        `json:"by_round,omitempty"`
@@ -49,23 +49,23 @@ type Row struct {
 	Max      Seconds       `json:"latency_max_s"`
 }
 
-// halfway passes on the clients' stages, once half of the generators are there.
+// halfway tells the fault injector of a milestone, once half of the generators have reached it.
 func (b *Bench) halfway(p load.Progress, generators int) {
 	switch {
 	case generators != (b.generators+1)/2:
 	case p.Half == load.HalfSent:
-		b.bed.HalfSent(p.Round)
+		b.injector.HalfSent(p.Round)
 	default:
-		b.bed.HalfReplied(p.Round)
+		b.injector.HalfReplied(p.Round)
 	}
 }
 
 // faultsOf lists what has been injected in a measured round, to end a line with.
 func (b *Bench) faultsOf(round int) (text string) {
-	if b.bed == nil {
+	if b.injector == nil {
 		return ""
 	}
-	for _, o := range b.bed.Outcomes() {
+	for _, o := range b.injector.Outcomes() {
 		if o.Round.N == round && o.NotRun == "" {
 			text += fmt.Sprintf("; %v", o)
 		}
@@ -73,26 +73,26 @@ func (b *Bench) faultsOf(round int) (text string) {
 	return text
 }
 
-// watch adds the breaches that showed between positions.
+// watch adds the violations that were observed between positions.
 func (b *Bench) watch(report *check.Report, records string) (*tap.Verdict, error) {
-	if b.bed == nil || !fault.Wired {
+	if b.injector == nil || !fault.Wired {
 		return nil, nil
 	}
-	return JudgeBetween(b.Cluster.Net, report, records)
+	return CheckBetween(b.Cluster.Net, report, records)
 }
 
-// JudgeBetween adds to the clients' report what watchers left in some folders.
-func JudgeBetween(n *netconf.Network, report *check.Report, dirs ...string) (*tap.Verdict, error) {
-	sound := map[uint64]int{}
+// CheckBetween adds to the clients' report the violations in the taps' records, which are in dirs.
+func CheckBetween(n *netconf.Network, report *check.Report, dirs ...string) (*tap.Verdict, error) {
+	accepted := map[uint64]int{}
 	for _, r := range report.Rounds {
-		sound[r.Round] = r.Honest.Accepted
+		accepted[r.Round] = r.Honest.Accepted
 	}
-	verdict, err := tap.Judge(n, dirs, func(round uint64) int { return sound[round] })
+	verdict, err := tap.Judge(n, dirs, func(round uint64) int { return accepted[round] })
 	if err != nil {
 		return nil, fmt.Errorf("check what passed between positions: %w", err)
 	}
 	for _, f := range verdict.Findings {
-		report.AddBetween(check.Breach(f.Breach), f.Round, fmt.Sprintf("%s %d of position %d", f.Kind, f.Index, f.Position))
+		report.AddBetween(check.ViolationKind(f.Breach), f.Round, fmt.Sprintf("%s %d of position %d", f.Kind, f.Index, f.Position))
 	}
 	return verdict, nil
 }
@@ -106,13 +106,13 @@ func rows(rounds []check.Round) (all []Row) {
 
 // account adds the faults of the measured rounds to a result.
 func (b *Bench) account(r *Result, rounds []check.Round) {
-	if b.bed == nil {
+	if b.injector == nil {
 		return
 	}
 	if !fault.Wired {
 		r.NotRun = append(r.NotRun, "links, skew and the watch between positions: they need Linux")
 	}
-	for _, o := range b.bed.Outcomes() {
+	for _, o := range b.injector.Outcomes() {
 		if why := cmp.Or(o.NotRun, o.Partly); why != "" {
 			r.NotRun = append(r.NotRun, fmt.Sprintf("round %d, %v: %s", o.Round.N, o, why))
 		}
@@ -145,7 +145,7 @@ func (b *Bench) recovery(repaired time.Time, rounds []check.Round) (s *Seconds) 
 }
 
 // Table has a line for each round, with its latencies and faults.
-func (t Trouble) Table() string {
+func (t FaultReport) Table() string {
 	var s strings.Builder
 	for _, row := range t.Rows {
 		fmt.Fprintf(&s, "%4d %-9s %7d accepted", row.Round, row.Verdict, row.Accepted)
@@ -162,7 +162,7 @@ func (t Trouble) Table() string {
 	return s.String()
 }
 
-func (t Trouble) lines() string {
+func (t FaultReport) lines() string {
 	var s strings.Builder
 	if len(t.Faults) > 0 {
 		fmt.Fprintf(&s, "faults      %d injected", len(t.Faults))

@@ -13,40 +13,40 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// The kinds of socket that take a gateway's seats and never upload.
+// The kinds of socket that occupy a gateway's connection slots and never upload.
 const (
 	mute       = iota // TCP, and then nothing
 	abandoning        // the start of a handshake, and then a reset
 	idle              // a whole handshake, and then nothing
 	trickling         // then claims, a byte at a time
-	loiterKinds
+	idlerKinds
 )
 
-// loiter starts or ends sockets until there are as many as the round asks for.
-func (c *crowd) loiter(ctx context.Context, p *plan) {
+// adjustIdlers opens or closes idle sockets until there are as many as the round asks for.
+func (c *clientPool) adjustIdlers(ctx context.Context, p *plan) {
 	h := p.Hostile
-	for kind, each := range [loiterKinds]float64{h.Mute, h.Abandoning, h.Idle, h.Trickling} {
-		have, want := c.loiterers[kind], int(each*float64(len(c.clients))+0.5)
+	for kind, each := range [idlerKinds]float64{h.Mute, h.Abandoning, h.Idle, h.Trickling} {
+		have, want := c.idlers[kind], int(each*float64(len(c.clients))+0.5)
 		for ; len(have) > want; have = have[1:] {
 			have[0]()
 		}
 		for len(have) < want {
 			ctx, end := context.WithCancel(ctx)
-			from := c.clients[len(have)%len(c.clients)] // lends its address, and its pin
+			from := c.clients[len(have)%len(c.clients)] // supplies the source address and the pinned gateway
 			have = append(have, end)
 			c.tasks.Go(func() {
 				for sleep.For(ctx, rand.N(c.g.net.Period/5)); ctx.Err() == nil; {
-					from.hang(ctx, kind)
+					from.holdIdle(ctx, kind)
 					sleep.For(ctx, c.g.net.Period/5+rand.N(c.g.net.Period/5))
 				}
 			})
 		}
-		c.loiterers[kind] = have
+		c.idlers[kind] = have
 	}
 }
 
-// hang holds one socket until the gateway closes it.
-func (c *client) hang(ctx context.Context, kind int) {
+// holdIdle holds one socket open until the gateway closes it.
+func (c *client) holdIdle(ctx context.Context, kind int) {
 	gateway := c.pinned(c.nth(rand.Int()))
 	dialing, cancel := context.WithTimeout(ctx, c.g.net.Period)
 	defer cancel()
@@ -85,7 +85,7 @@ func (c *client) hang(ctx context.Context, kind int) {
 	}
 }
 
-// hello is a real ClientHello. Sending it again costs an attacker nothing.
+// hello is a real ClientHello. An attacker can replay one at no cost.
 var hello = sync.OnceValue(func() []byte {
 	near, far := net.Pipe()
 	defer far.Close()
