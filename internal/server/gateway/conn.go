@@ -213,7 +213,7 @@ func (d *pendingReply) deliver(o wire.Outcome) {
 	}
 }
 
-// owed returns the claim, unless it is sent or the client has left.
+// outstanding returns the claim, unless it is sent or the client has left.
 func (d *pendingReply) outstanding() (wire.Claim, bool) {
 	d.conn.mu.Lock()
 	defer d.conn.mu.Unlock()
@@ -291,7 +291,7 @@ func (c *conn) write() {
 	defer c.mu.Unlock()
 	for len(c.ahead)+len(c.outbox) > 0 {
 		c.mu.Unlock()
-		// Clients that have left keep their handshakes, so the line has a limit.
+		// Clients that have left keep their turns, so the line has a limit.
 		if g := c.gateway; g.writes.Tokens() > -float64(g.MaxConns) {
 			time.Sleep(g.writes.Reserve().Delay())
 		}

@@ -87,7 +87,7 @@ func (p *dispatcher) take() (replies []*pendingReply, claims []wire.Claim) {
 }
 
 // expire gives up on the round's replies. If the round's end never became known, it
-// pays nothing: the replies stay on their connections until the history covers the round.
+// sends nothing: the replies stay on their connections until the history covers the round.
 func (p *dispatcher) expire() {
 	p.mu.Lock()
 	p.expired = true
@@ -106,7 +106,7 @@ func (p *dispatcher) expire() {
 	}
 }
 
-// stuck reports whether the round ended more than limit ago. A pending reply still unpaid
+// stuck reports whether the round ended more than limit ago. A pending reply still unsent
 // then is this gateway's failure, and the client should try another.
 func (p *dispatcher) stuck(limit time.Duration) bool {
 	p.mu.Lock()
