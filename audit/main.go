@@ -15,7 +15,7 @@ import (
 var (
 	dir     = flag.String("dir", "", "the network's folder: keys, disks and plan.json")
 	out     = flag.String("out", "", "the folder for records and logs (default: out, in -dir)")
-	binary  = flag.String("deaddrop", "deaddrop", "the program under audit")
+	binary  = flag.String("deaddrop", "deaddrop-server", "the deaddrop-server program under audit")
 	seed    = flag.Uint64("seed", 1, "setup: draws the faults and the clients' habits")
 	clients = flag.Int("clients", 4000, "setup: lines in each load process")
 	period  = flag.Duration("period", 5*time.Second, "setup: time between rounds")

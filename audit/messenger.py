@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Audit the messenger and the operators' commands as a black box, from the documents alone.
 
-    go build -o /tmp/deaddrop ./cmd/deaddrop
-    python3 audit/messenger.py /tmp/deaddrop /tmp/run1 --seed 1    # about 5 minutes, 4 cores, 6 GB; Linux, with ss
+    go build -o /tmp/bin/ ./cmd/...    # deaddrop-server must be beside deaddrop
+    python3 audit/messenger.py /tmp/bin/deaddrop /tmp/run1 --seed 1    # about 5 minutes, 4 cores, 6 GB; Linux, with ss
     python3 audit/messenger.py --check /tmp/run1                   # judge a record again
 
 Three operators set up a network with 2 s rounds. On it run 37 messengers, one of them a desk, each behind a SOCKS5 proxy that
@@ -30,9 +30,15 @@ pieces_of = lambda size: -(-(size + 4) // 71)  # a record is a 4-byte ID and the
 note = lambda kind, **e: events.append(dict(e, kind=kind, t=now()))
 expect = lambda promise, ok, what, saw="": note("expect", promise=promise, ok=bool(ok), what=what, saw=str(saw)[:300])
 
+def command_line(args):
+    """Picks the program that has the command args[0]."""
+    for_operators = args[0] in ("node", "ledger", "operator", "status", "doctor")
+    return [BIN + "-server" if for_operators else BIN, *map(str, args)]
+
+
 def dd(*args, text="", env={}):
     """Runs one command, and returns whether it succeeded and its JSON, or else its output."""
-    r = subprocess.run([BIN, *map(str, args)], input=text, capture_output=True, text=True, timeout=120, env=os.environ | env)
+    r = subprocess.run(command_line(args), input=text, capture_output=True, text=True, timeout=120, env=os.environ | env)
     return r.returncode == 0, json.loads(r.stdout) if r.stdout.startswith("{") else r.stdout + r.stderr
 
 def must(result):
@@ -60,7 +66,7 @@ def spawn(job, *args):
 
 def launch(name, *args):
     with open(f"logs/{name}.log", "a") as log:
-        procs[name] = subprocess.Popen([BIN, *map(str, args)], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        procs[name] = subprocess.Popen(command_line(args), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
 def kill(*names):
     for name in names:

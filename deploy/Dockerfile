@@ -7,11 +7,11 @@ RUN go mod download
 COPY . .
 ARG TARGETARCH
 ARG VERSION=unknown
-RUN deploy/release /out "linux/$TARGETARCH" && mv "/out/deaddrop-linux-$TARGETARCH" /out/deaddrop
+RUN deploy/release /out "linux/$TARGETARCH" && mv "/out/deaddrop-server-linux-$TARGETARCH" /out/deaddrop-server
 
 # Nodes trust only the roots in the network's description, so the image needs nothing else.
 FROM scratch
-COPY --from=build /out/deaddrop /deaddrop
+COPY --from=build /out/deaddrop-server /deaddrop-server
 USER 65532:65532
-ENTRYPOINT ["/deaddrop"]
+ENTRYPOINT ["/deaddrop-server"]
 CMD ["node", "/etc/deaddrop/node.toml"]

@@ -13,7 +13,7 @@ import (
 )
 
 // A source knocks at a desk and writes to it. This network has no servers, so the
-// message waits; `deaddrop dev` starts one that has.
+// message waits; `deaddrop-lab dev` starts one that has.
 func Example() {
 	desk := create(messenger.Options{Network: description, Lines: 20, Desk: "The Daily Signal"})
 	defer desk.Wipe()

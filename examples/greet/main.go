@@ -1,5 +1,5 @@
 // Greet shows the client package at work. It runs two lines, which trade a
-// greeting through a network. Start one with "deaddrop dev", then:
+// greeting through a network. Start one with "deaddrop-lab dev", then:
 //
 //	go run ./examples/greet NETWORK-FILE
 package main

@@ -242,13 +242,13 @@ func buildCommand(t *testing.T) string {
 		filepath.WalkDir(tree, func(string, fs.DirEntry, error) error { return nil })
 	}
 	path := filepath.Join(t.TempDir(), "deaddrop")
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "../../cmd/deaddrop").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "../../cmd/deaddrop-lab").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, out)
 	}
 	return path
 }
 
-// startDev runs `deaddrop dev` until the test ends, and returns the network's description.
+// startDev runs `deaddrop-lab dev` until the test ends, and returns the network's description.
 func startDev(t *testing.T) string {
 	cmd := exec.CommandContext(t.Context(), buildCommand(t), "dev", "--period=3s", "--clients=2", "--noise=60")
 	cmd.Env = append(os.Environ(), "TMPDIR="+t.TempDir())
@@ -281,6 +281,6 @@ func startDev(t *testing.T) string {
 	case <-ended:
 	case <-time.After(2 * time.Minute):
 	}
-	t.Fatal("deaddrop dev named no network file")
+	t.Fatal("deaddrop-lab dev named no network file")
 	return ""
 }

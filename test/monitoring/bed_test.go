@@ -69,7 +69,7 @@ func (b *bed) await(check func() error) {
 	}
 }
 
-// sees runs deaddrop status until it shows something.
+// sees runs deaddrop-server status until it shows something.
 func (b *bed) sees(position int, what string, shows func(status.View) bool) {
 	b.t.Helper()
 	b.await(func() error {

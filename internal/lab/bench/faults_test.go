@@ -16,7 +16,7 @@ var long = flag.Bool("long", false, "give rounds time enough, and demand that th
 
 // play runs a workload to its verdict.
 func play(t *testing.T, w workload.Workload) *bench.Result {
-	binary := testnet.Path(t, testnet.Server)
+	binary := testnet.Path(t, testnet.Lab)
 	b, err := bench.New(w, binary, t.TempDir())
 	if err != nil {
 		t.Fatal(err)

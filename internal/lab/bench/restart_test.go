@@ -80,7 +80,7 @@ func otherFormat(t *testing.T) string {
 	}
 	file := filepath.Join(dir, "overlay.json")
 	write(t, file, nt.Must(json.Marshal(map[string]any{"Replace": overlay})))
-	return testnet.Build(t, testnet.Server, "-overlay", file)
+	return testnet.Build(t, testnet.Lab, "-overlay", file)
 }
 
 func write(t *testing.T, path string, text []byte) {

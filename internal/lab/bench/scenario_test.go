@@ -50,7 +50,7 @@ func longOnly(t *testing.T) {
 
 // newScenario lays out a network, and a load of so many rounds.
 func newScenario(t *testing.T, rounds int, edits ...func(*workload.Workload)) *scenario {
-	binary := testnet.Path(t, testnet.Server) // before any scenario runs, from which it would take the processors
+	binary := testnet.Path(t, testnet.Lab) // before any scenario runs, from which it would take the processors
 	t.Parallel()
 	w := nt.Must(workload.Load("testdata/changes.toml"))
 	w.Rounds = rounds

@@ -45,7 +45,7 @@ func build(t *testing.T) string {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has many loopback addresses")
 	}
-	return testnet.Path(t, testnet.Server)
+	return testnet.Path(t, testnet.Lab)
 }
 
 // launch runs a host until stop, which returns how it ended.

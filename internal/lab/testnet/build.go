@@ -18,8 +18,8 @@ type Program string
 // The programs that tests run.
 const (
 	Messenger Program = "deaddrop"
-	Server    Program = "deaddrop"
-	Lab       Program = "deaddrop"
+	Server    Program = "deaddrop-server"
+	Lab       Program = "deaddrop-lab"
 )
 
 // built is the programs that this test binary has compiled.

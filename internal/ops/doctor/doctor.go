@@ -118,9 +118,9 @@ func (r *Report) expiry(chain [][]byte, now time.Time) {
 		if err != nil {
 			continue
 		}
-		whose, notice, advice := "the node's", 2*day, "run deaddrop operator renew and copy the certificate here; see why your timer did not"
+		whose, notice, advice := "the node's", 2*day, "run deaddrop-server operator renew and copy the certificate here; see why your timer did not"
 		if i > 0 {
-			whose, notice, advice = "the issuer's", 30*day, "make a new issuer with deaddrop operator issuer, and renew every node"
+			whose, notice, advice = "the issuer's", 30*day, "make a new issuer with deaddrop-server operator issuer, and renew every node"
 		}
 		if now.Before(cert.NotBefore) {
 			r.add("certificate", Fail, "set this machine's clock", "%s is not valid until %s", whose, cert.NotBefore.Format(time.RFC3339))

@@ -125,7 +125,7 @@ func Open(dir string) (*Operator, error) {
 }
 
 // ErrNoNetwork means that the operator has accepted no description yet.
-var ErrNoNetwork = errors.New("no description is accepted yet; when all three have signed one, run deaddrop operator accept")
+var ErrNoNetwork = errors.New("no description is accepted yet; when all three have signed one, run deaddrop-server operator accept")
 
 // Network is the newest description that the operator has accepted.
 func (o *Operator) Network() (*netconf.Network, error) {

@@ -44,7 +44,7 @@ func (o *Operator) Part() (Part, error) {
 
 func (o *Operator) writePart(p Part) error {
 	text := netconf.MarshalPart(p.Number, p.Position)
-	const head = "# Public. Change it with deaddrop operator. Edit only shards: 0 is one for each worker.\n"
+	const head = "# Public. Change it with deaddrop-server operator. Edit only shards: 0 is one for each worker.\n"
 	return o.write(PartFile, append([]byte(head), text...))
 }
 

@@ -28,10 +28,10 @@ func (o *Operator) Publish(ctx context.Context, d netconf.Description, now time.
 		return nil, err
 	}
 	if len(d.Earlier) == 0 {
-		return nil, errors.New("a first edition has no servers to go to; use deaddrop operator accept")
+		return nil, errors.New("a first edition has no servers to go to; use deaddrop-server operator accept")
 	}
 	if d.From < n.RoundAt(now)+netconf.Notice {
-		return nil, fmt.Errorf("it is too late: edition %d had to be published before %s; draft it again or, if deaddrop status shows that another operator has published it, accept it",
+		return nil, fmt.Errorf("it is too late: edition %d had to be published before %s; draft it again or, if deaddrop-server status shows that another operator has published it, accept it",
 			d.Edition, stamp(Describe(d).PublishBy))
 	}
 	if err := o.tell(ctx, n.Text(), now); err != nil {

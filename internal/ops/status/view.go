@@ -151,7 +151,7 @@ func (v *View) problem(format string, args ...any) {
 
 func (v *View) judgeRounds() (state string) {
 	if !slices.ContainsFunc(v.Nodes, Node.answers) {
-		v.problem("No node answers. The fault may be this machine's: try deaddrop doctor with the same file.")
+		v.problem("No node answers. The fault may be this machine's: try deaddrop-server doctor with the same file.")
 		return Stalled
 	}
 	if v.Quorum == 0 {

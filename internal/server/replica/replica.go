@@ -241,7 +241,7 @@ func (r *Replica) sign(ctx context.Context, round uint64, keys onion.KeySet) (ne
 	}
 	defer clear(secret)
 	if keys.Round != round || keys.Offers[r.Self.Position-1].Key != (*mix.Secret)(secret).PublicKey() {
-		return netconf.Signature{}, errors.New("the logged keys are not those of the round's secret; see deaddrop ledger replace")
+		return netconf.Signature{}, errors.New("the logged keys are not those of the round's secret; see deaddrop-server ledger replace")
 	}
 	key := r.Signing(r.Net.At(keys.Round).Positions[r.Self.Position-1].SigningKey)
 	if key == nil {

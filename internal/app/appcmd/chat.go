@@ -1,0 +1,169 @@
+package appcmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/app/socks"
+	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+// newStoreFlags are the settings that a store is made with.
+type newStoreFlags struct {
+	Network     string  `placeholder:"FILE" help:"The network's signed description. A new store needs it, and one that exists takes it up if it is newer."`
+	Fingerprint *string `placeholder:"TEXT" help:"Refuse any network but the one with this fingerprint, which its operators publish."`
+	Desk        string  `placeholder:"NAME" help:"For a new store: make it a desk of this name, at which sources can knock."`
+	Lines       int     `placeholder:"N" default:"1" help:"For a new store: how many conversations it can hold at once (1). Every line always sends."`
+}
+
+func (f *newStoreFlags) options() (o messenger.Options, err error) {
+	o.Desk, o.Lines = f.Desk, f.Lines
+	if f.Lines < 1 || f.Lines > messenger.MaxLines {
+		return o, fmt.Errorf("--lines must be between 1 and %d", messenger.MaxLines)
+	}
+	if f.Fingerprint != nil {
+		if o.Fingerprint = *f.Fingerprint; o.Fingerprint == "" {
+			return o, errors.New("--fingerprint is empty; give the one that the network's operators publish")
+		}
+	}
+	if f.Network == "" {
+		return o, nil
+	}
+	var n *client.Network
+	if o.Network, err = netconf.ReadFile(f.Network); err == nil {
+		n, err = client.ParseNetwork(o.Network)
+	}
+	if err == nil && o.Fingerprint != "" {
+		err = n.Require(o.Fingerprint)
+	}
+	if err != nil {
+		err = fmt.Errorf("--network: %w", err)
+	}
+	return o, err
+}
+
+var errNoNetwork = errors.New("a new store needs --network, the description that the network's operators publish")
+
+type chatCommand struct {
+	newStoreFlags
+	Card   []string `placeholder:"FILE" sep:"none" help:"A desk's card for the page to offer. May be repeated."`
+	Socks5 *string  `name:"socks5" env:"DEADDROP_SOCKS5" placeholder:"HOST:PORT" help:"Connect only through this proxy, and require one from now on. Tor's is 127.0.0.1:9050, and Tor Browser's 127.0.0.1:9150."`
+	Direct bool     `help:"Connect without a proxy this once, though the store requires one. That can tie your address to your sessions through Tor."`
+	Listen string   `placeholder:"HOST:PORT" help:"Where to serve the page, on loopback only. The default, a new address each time, is safest: another user of this machine can lie in wait at a fixed one."`
+	Ask    bool     `help:"Ask for the passphrase on the terminal, and not on the page."`
+	storeFlags
+}
+
+func (*chatCommand) Help() string {
+	return `Prints the address of a page to paste into your browser. Clicking it, or handing it to a command, shows its secret to this machine's other users. From the moment that the store is unlocked until Ctrl-C, every line sends in every round, whether the page is open or not. Leave it running: when you start and stop it is not hidden. docs/sources.md says what else is not.
+
+While it runs, invite, knock, send, inbox and the others work through it, and need no passphrase.
+
+Example:
+
+  deaddrop chat --network network.toml --card newsroom.card
+  deaddrop chat --socks5 127.0.0.1:9050`
+}
+
+func (c *chatCommand) Run(ctx context.Context) error {
+	server, err := c.start(ctx)
+	if err != nil {
+		return c.Print(cli.Answer{}, err)
+	}
+	cli.Notice("Copy this address, and paste it into a browser on this machine. Do not click it: that shows\n" +
+		"its secret to the machine's other users. Give it to nobody. Ctrl-C quits; then close the tab.")
+	// A closed output is no reason to stop the lines.
+	c.Print(cli.Answer{Value: map[string]string{"url": server.URL()}, Text: server.URL()}, nil)
+	if err := server.Wait(); err != nil {
+		return c.Print(cli.Answer{}, err)
+	}
+	return nil
+}
+
+func (c *chatCommand) start(ctx context.Context) (_ *web.Server, err error) {
+	cfg := web.Config{Dir: c.Store, Listen: c.Listen, Direct: c.Direct}
+	// An empty value is more likely a slip in a script than a wish to go without Tor.
+	if c.Socks5 != nil {
+		if c.Direct {
+			return nil, errors.New("give --direct or a proxy, not both; DEADDROP_SOCKS5 names one too")
+		}
+		proxy := socks.Proxy(*c.Socks5)
+		if err := proxy.Check(); err != nil {
+			return nil, fmt.Errorf("--socks5: %w", err)
+		}
+		cfg.Dial = proxy.Dial
+	}
+	if cfg.Options, err = c.options(); err != nil {
+		return nil, err
+	}
+	for _, arg := range c.Card {
+		card, err := readText(ctx, arg, "card")
+		if err != nil {
+			return nil, err
+		}
+		cfg.Cards = append(cfg.Cards, card)
+	}
+	if runningChat(ctx, c.Store) != nil { // or else only the page would say so, at unlocking
+		return nil, messenger.ErrLocked
+	}
+	fresh := !messenger.Exists(c.Store)
+	if cfg.Passphrase, err = c.givenPassphrase(); c.Ask {
+		cfg.Passphrase, err = c.passphrase(ctx, fresh)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if fresh && cfg.Passphrase != nil && c.Network == "" {
+		return nil, errNoNetwork
+	}
+	if !fresh && (c.Desk != "" || c.Lines != 1) {
+		cli.Notice("The store in %s keeps the desk and lines that it has.", c.Store)
+	}
+	return web.Start(ctx, cfg)
+}
+
+type initCommand struct {
+	newStoreFlags
+	storeFlags
+}
+
+func (*initCommand) Help() string {
+	return `The store holds your contacts and messages, encrypted under a passphrase that nobody can reset. The chat page can make one too.
+
+Example:
+
+  deaddrop init --network network.toml --fingerprint k7q2m-x4dwa-…
+  deaddrop init --network network.toml --store desk --desk "The Harbor Times" --lines 500`
+}
+
+func (c *initCommand) Run(ctx context.Context) error {
+	o, err := c.options()
+	if err == nil {
+		err = c.create(ctx, o)
+	}
+	if err != nil {
+		return c.Print(cli.Answer{}, err)
+	}
+	n, _ := client.ParseNetwork(o.Network) // the store was made from it
+	text := fmt.Sprintf("Made a store in %s.\nThe network's fingerprint is %s.", c.Store, n.Fingerprint())
+	return c.Print(cli.Answer{Value: map[string]string{"store": c.Store, "network": n.Fingerprint()}, Text: text}, nil)
+}
+
+func (c *initCommand) create(ctx context.Context, o messenger.Options) error {
+	switch {
+	case o.Network == nil:
+		return errNoNetwork
+	case messenger.Exists(c.Store):
+		return fmt.Errorf("there is a store in %s already; name another folder with --store", c.Store)
+	}
+	passphrase, err := c.passphrase(ctx, true)
+	if err != nil {
+		return err
+	}
+	return messenger.Create(c.Store, passphrase, o)
+}

@@ -1,0 +1,32 @@
+// Package appcmd implements the commands of the deaddrop program, which sources
+// and desks install. It must not import server code.
+package appcmd
+
+import "github.com/harborline/deaddrop/internal/cli"
+
+// commands has a field for each subcommand.
+type commands struct {
+	Chat    chatCommand    `cmd:"" group:"Messenger" help:"Run the messenger, with a page for your browser."`
+	Init    initCommand    `cmd:"" group:"Messenger" help:"Make a store for contacts and messages."`
+	Invite  inviteCommand  `cmd:"" group:"Messenger" help:"Make a one-time invitation, as text and a QR code."`
+	Join    joinCommand    `cmd:"" group:"Messenger" help:"Take up an invitation."`
+	Knock   knockCommand   `cmd:"" group:"Messenger" help:"Ask a desk, by its card, to talk to you."`
+	Send    sendCommand    `cmd:"" group:"Messenger" help:"Send a message."`
+	Inbox   inboxCommand   `cmd:"" group:"Messenger" help:"Show contacts, knocks and messages."`
+	Park    parkCommand    `cmd:"" group:"Messenger" help:"Take a contact off its line, and keep the conversation."`
+	Resume  resumeCommand  `cmd:"" group:"Messenger" help:"Put a parked contact back on a line."`
+	Dismiss dismissCommand `cmd:"" group:"Messenger" help:"Say that you have read a contact's notice."`
+	Remove  removeCommand  `cmd:"" group:"Messenger" help:"Delete one contact."`
+	Wipe    wipeCommand    `cmd:"" group:"Messenger" help:"Destroy the store."`
+	Card    cardCommand    `cmd:"" group:"Desk" help:"Print the desk's card, for sources to knock with."`
+	Accept  acceptCommand  `cmd:"" group:"Desk" help:"Answer a source's knock."`
+	Decline declineCommand `cmd:"" group:"Desk" help:"Drop a source's knock."`
+
+	Privacy privacyCommand     `cmd:"" help:"Work out how long the noise hides a conversation."`
+	Version cli.VersionCommand `cmd:"" help:"Print the version."`
+}
+
+// Main runs the command that the process's arguments name.
+func Main() {
+	cli.Run("deaddrop", "A messenger in which nobody learns who talks to whom.", new(commands))
+}

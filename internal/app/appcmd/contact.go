@@ -1,0 +1,230 @@
+package appcmd
+
+// The commands that make, change and end a contact. With --json each prints the
+// contact, as package messenger defines it.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+// add makes a contact by one of the API's routes.
+func (s *store) add(route string, r web.Request) (c messenger.Contact, err error) {
+	if err = s.post(route, r, &c); err == nil {
+		s.remind(c)
+	}
+	return c, err
+}
+
+// change does something to a contact, and shows what has become of it.
+func (s *store) change(who, verb string, r web.Request) (cli.Answer, error) {
+	c, err := s.find(who)
+	if err == nil {
+		err = s.post("contacts/"+string(c.ID)+"/"+verb, r, nil)
+	}
+	if err != nil {
+		return cli.Answer{}, err
+	}
+	if verb == "decline" || verb == "remove" {
+		return cli.Answer{Value: map[string]messenger.ID{"removed": c.ID}, Text: "Removed " + c.Name + "."}, nil
+	}
+	if c, err = s.find(string(c.ID)); err == nil && verb != "park" {
+		s.remind(c)
+	}
+	return cli.Answer{Value: c, Text: describe(c)}, err
+}
+
+type inviteCommand struct {
+	Name string `arg:"" help:"What to call the person. It stays on this machine."`
+	storeFlags
+}
+
+func (*inviteCommand) Help() string {
+	return `Prints an invitation, and draws it as a QR code on standard error. It works once, for whoever uses it first, so hand it over in private, and afterwards compare the safety numbers that inbox shows.
+
+Example:
+
+  deaddrop invite Bob > invitation.txt`
+}
+
+func (c *inviteCommand) Run(ctx context.Context) error {
+	return c.use(ctx, func(s *store) (cli.Answer, error) {
+		made, err := s.add("invite", web.Request{Name: c.Name})
+		if err != nil || c.JSON {
+			return cli.Answer{Value: made}, err
+		}
+		code, err := drawQR(made.Invitation, cli.IsTerminal(os.Stderr))
+		cli.Notice("%sGive this invitation to one person, in private.", code)
+		return cli.Answer{Text: made.Invitation}, err
+	})
+}
+
+type joinCommand struct {
+	Name       string `arg:"" help:"What to call the person who invited you. It stays on this machine."`
+	Invitation string `arg:"" optional:"" help:"The invitation, or a file that holds it. Leave it out to use standard input, which keeps it from ps and the shell's history."`
+	storeFlags
+}
+
+func (*joinCommand) Help() string {
+	return `You meet once both of you have deaddrop chat running.
+
+Example:
+
+  deaddrop join Alice invitation.txt`
+}
+
+func (c *joinCommand) Run(ctx context.Context) error {
+	invitation, err := readToken(ctx, c.Invitation, "invitation")
+	if err != nil {
+		return c.Print(cli.Answer{}, err)
+	}
+	return c.use(ctx, func(s *store) (cli.Answer, error) {
+		made, err := s.add("join", web.Request{Name: c.Name, Invitation: invitation})
+		return cli.Answer{Value: made, Text: describe(made)}, err
+	})
+}
+
+type cardCommand struct{ storeFlags }
+
+func (*cardCommand) Help() string {
+	return `The card is public. Put it where sources can be sure that it is yours, and replace it from time to time: its keys are dated, and each new copy lasts longer.
+
+Example:
+
+  deaddrop card --store desk > newsroom.card`
+}
+
+func (c *cardCommand) Run(ctx context.Context) error {
+	return c.use(ctx, func(s *store) (cli.Answer, error) {
+		var out map[string]string
+		err := s.get("card", &out)
+		if err == nil && !c.JSON {
+			cli.Notice("Publish its fingerprint in other places too: %s", out["fingerprint"])
+		}
+		return cli.Answer{Value: out, Text: out["card"]}, err
+	})
+}
+
+type knockCommand struct {
+	Card  string `arg:"" optional:"" help:"The desk's card, or a file that holds it. Leave it out to use standard input."`
+	Name  string `help:"What to call the desk. The default is the name on its card."`
+	Check bool   `xor:"check" help:"Only show the card's name and fingerprint."`
+	Again string `xor:"check" placeholder:"CONTACT" help:"Knock once more at a desk that has not answered."`
+	storeFlags
+}
+
+func (*knockCommand) Help() string {
+	return `The desk learns only that somebody has knocked. You can send at once: messages wait until it accepts. Knocks have a far smaller privacy budget than messages, so do not knock in a loop.
+
+Anybody can make a card with a newsroom's name. Compare its fingerprint with the one that the newsroom gives somewhere else. On a terminal you are asked to; a script should use --check first.
+
+Example:
+
+  deaddrop knock newsroom.card --check
+  deaddrop knock newsroom.card --name Newsroom`
+}
+
+func (c *knockCommand) Run(ctx context.Context) error {
+	if c.Again != "" {
+		if c.Card != "" {
+			return c.Print(cli.Answer{}, errors.New("give a card or --again, not both"))
+		}
+		return c.use(ctx, func(s *store) (cli.Answer, error) { return s.change(c.Again, "knock", web.Request{}) })
+	}
+	card, err := readToken(ctx, c.Card, "card")
+	if err != nil {
+		return c.Print(cli.Answer{}, err)
+	}
+	return c.use(ctx, func(s *store) (cli.Answer, error) {
+		var claim messenger.Claim
+		err := s.post("inspect", web.Request{Card: card}, &claim)
+		text := fmt.Sprintf("The card says that it is from %q. Its fingerprint is %s", claim.Name, claim.Fingerprint)
+		if err != nil || c.Check {
+			return cli.Answer{Value: claim, Text: text}, err
+		}
+		cli.Notice("%s", text)
+		if cli.IsTerminal(os.Stdin) && !c.JSON && !cli.Confirm(ctx, "Does the newsroom give the same fingerprint?") {
+			return cli.Answer{}, errors.New("no knock was sent")
+		}
+		made, err := s.add("knock", web.Request{Name: c.Name, Card: card})
+		return cli.Answer{Value: made, Text: describe(made)}, err
+	})
+}
+
+// contactArgs are for a command that takes one contact.
+type contactArgs struct {
+	Contact string `arg:"" help:"A name or an ID, as inbox shows them."`
+	storeFlags
+}
+
+func (c *contactArgs) do(ctx context.Context, verb string, r web.Request) error {
+	return c.use(ctx, func(s *store) (cli.Answer, error) { return s.change(c.Contact, verb, r) })
+}
+
+type acceptCommand struct {
+	contactArgs
+	Name string `help:"What to call the source from now on."`
+}
+
+func (*acceptCommand) Help() string {
+	return `The source takes one of the desk's lines, until you park or remove it. If none is free it starts parked, and nothing comes or goes until you free one and resume it.
+
+Example:
+
+  deaddrop inbox --wait 1h
+  deaddrop accept 6ee18067407e --name "Port source"`
+}
+
+func (c *acceptCommand) Run(ctx context.Context) error {
+	return c.do(ctx, "accept", web.Request{Name: c.Name})
+}
+
+type declineCommand struct{ contactArgs }
+
+func (*declineCommand) Help() string {
+	return "The source is not told, and goes on waiting.\n\nExample:\n\n  deaddrop decline 6ee18067407e"
+}
+
+func (c *declineCommand) Run(ctx context.Context) error { return c.do(ctx, "decline", web.Request{}) }
+
+type parkCommand struct{ contactArgs }
+
+func (*parkCommand) Help() string {
+	return `The line goes on sending, so the network sees no change. But the contact sees that you have gone, and whoever gets the line sees when it came free. Never park someone because they fell silent just now: an attacker can make them.
+
+Example:
+
+  deaddrop park Bob`
+}
+
+func (c *parkCommand) Run(ctx context.Context) error { return c.do(ctx, "park", web.Request{}) }
+
+type resumeCommand struct{ contactArgs }
+
+func (*resumeCommand) Help() string {
+	return "It needs a free line.\n\nExample:\n\n  deaddrop park Bob\n  deaddrop resume Carol"
+}
+
+func (c *resumeCommand) Run(ctx context.Context) error { return c.do(ctx, "resume", web.Request{}) }
+
+type dismissCommand struct{ contactArgs }
+
+func (*dismissCommand) Help() string {
+	return "A notice about a restored store, or about messages that failed, stays in the contact's problem until you dismiss it.\n\nExample:\n\n  deaddrop dismiss Bob"
+}
+
+func (c *dismissCommand) Run(ctx context.Context) error { return c.do(ctx, "dismiss", web.Request{}) }
+
+type removeCommand struct{ contactArgs }
+
+func (*removeCommand) Help() string {
+	return "Its messages and keys are deleted from this store, and its line is free.\n\nExample:\n\n  deaddrop remove Bob"
+}
+
+func (c *removeCommand) Run(ctx context.Context) error { return c.do(ctx, "remove", web.Request{}) }

@@ -1,0 +1,168 @@
+package appcmd
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+type inboxCommand struct {
+	Contact string        `arg:"" optional:"" help:"Show only the contact with this name or ID."`
+	New     bool          `help:"Show only unread messages, and mark them read."`
+	Wait    time.Duration `placeholder:"TIME" help:"Wait this long for an unread message or an unanswered knock, and fail if there is none."`
+	storeFlags
+}
+
+func (*inboxCommand) Help() string {
+	return `Shows how the network stands, and each contact with its messages. At a desk, a contact in the state "request" is a knock to accept or decline. docs/scripts.md explains what --json prints.
+
+Example:
+
+  deaddrop inbox
+  deaddrop inbox Bob --new --wait 10m --json`
+}
+
+type conversation struct {
+	messenger.Contact
+	Messages []messenger.Message `json:"messages"`
+}
+
+type inbox struct {
+	Status   messenger.Status `json:"status"`
+	Contacts []conversation   `json:"contacts"`
+}
+
+func (c *inboxCommand) Run(ctx context.Context) error { return c.use(ctx, c.read) }
+
+func (c *inboxCommand) read(s *store) (_ cli.Answer, err error) {
+	var only messenger.Contact
+	if c.Contact != "" {
+		if only, err = s.find(c.Contact); err != nil {
+			return cli.Answer{}, err
+		}
+	}
+	wanted := func(k messenger.Contact) bool { return only.ID == "" || k.ID == only.ID }
+	state, err := s.await("", c.Wait, func(state web.State) bool {
+		return slices.ContainsFunc(state.Contacts, func(k messenger.Contact) bool {
+			return wanted(k) && (k.Unread > 0 || k.State == messenger.Request)
+		})
+	})
+	if err != nil {
+		return cli.Answer{}, fmt.Errorf("nothing new: %w", err)
+	}
+	box := inbox{state.Status, []conversation{}}
+	for _, k := range state.Contacts {
+		if !wanted(k) {
+			continue
+		}
+		shown := conversation{k, []messenger.Message{}}
+		switch {
+		case k.Last == nil:
+		case !c.New:
+			err = s.get("contacts/"+string(k.ID)+"/messages", &shown.Messages)
+		case k.Unread > 0:
+			shown.Messages, err = s.takeUnread(k)
+		}
+		if err != nil {
+			return cli.Answer{}, err
+		}
+		box.Contacts = append(box.Contacts, shown)
+	}
+	return cli.Answer{Value: box, Text: box.String()}, nil
+}
+
+// takeUnread leaves a message that has arrived since c was seen for the next time.
+func (s *store) takeUnread(c messenger.Contact) (messages []messenger.Message, err error) {
+	if err := s.get("contacts/"+string(c.ID)+"/messages", &messages); err != nil {
+		return nil, err
+	}
+	messages = slices.DeleteFunc(messages, func(m messenger.Message) bool { return m.Mine || m.Number > c.Last.Number })
+	return messages[max(len(messages)-c.Unread, 0):], s.post("contacts/"+string(c.ID)+"/read", web.Request{Number: c.Last.Number}, nil)
+}
+
+func (box inbox) String() string {
+	lines := explain(box.Status)
+	if len(box.Contacts) == 0 {
+		lines = append(lines, "No contacts yet.")
+	}
+	for _, c := range box.Contacts {
+		lines = append(lines, "", describe(c.Contact))
+		if c.Fingerprint != "" {
+			lines = append(lines, "  card's fingerprint "+c.Fingerprint)
+		}
+		if c.SafetyNumber != "" {
+			lines = append(lines, "  safety number "+c.SafetyNumber)
+		}
+		if c.Problem != "" {
+			lines = append(lines, "  "+c.Problem)
+		}
+		if c.Dismissible {
+			lines = append(lines, "  Once you have read this, run: deaddrop dismiss "+string(c.ID))
+		}
+		for _, m := range c.Messages {
+			from := "them"
+			if m.Mine {
+				from = "you, " + progress(m)
+			}
+			// The margin keeps a partner's text from passing for ours.
+			lines = append(lines, fmt.Sprintf("  %d. %s, %s", m.Number, m.At.Local().Format("2 Jan 15:04"), from),
+				"  | "+strings.ReplaceAll(m.Text, "\n", "\n  | "))
+		}
+	}
+	return strings.Join(lines, "\n")
+}
+
+func explain(s messenger.Status) []string {
+	state := map[client.State]string{
+		client.Connecting: "Connecting.",
+		client.Connected:  "Connected.",
+		client.Slow:       "Connected, but this round is slow.",
+		client.Stalled:    "Rounds have stalled until servers come back. Messages wait.",
+		client.Offline:    fmt.Sprintf("Offline, and still trying: %q.", s.Err), // a gateway chooses some of it
+	}[s.State]
+	if !s.Running {
+		state = "Not running: nothing comes or goes until deaddrop chat runs."
+	}
+	lines := []string{fmt.Sprintf("%s Free lines: %d of %d.", state, s.FreeLines, s.Lines)}
+	lines = append(lines, fmt.Sprintf("The network is %s, edition %d.", s.Network, s.Edition))
+	if s.Fingerprint != "" {
+		lines = append(lines, "This desk's fingerprint is "+s.Fingerprint)
+	}
+	if s.ClockWrong {
+		lines = append(lines, "This machine's clock looks wrong. Set it, or you will miss rounds.")
+	}
+	return append(lines, s.Warnings...)
+}
+
+func describe(c messenger.Contact) string {
+	text := fmt.Sprintf("%s (%s): %s", c.Name, c.ID, c.State)
+	switch {
+	case c.State == messenger.Request:
+		text += "; accept or decline"
+	case c.Parked:
+		text += ", parked"
+	case c.State == messenger.Active && !c.Present:
+		text += ", not online now, so messages wait"
+	}
+	if c.Unread > 0 {
+		text += fmt.Sprintf(", %d unread", c.Unread)
+	}
+	return text
+}
+
+func progress(m messenger.Message) string {
+	if m.State == messenger.Sending {
+		return fmt.Sprintf("sending (%d of %d bytes, about %v left)", m.Sent, m.Total, m.Left.Round(time.Second))
+	}
+	if m.State == messenger.Failed {
+		return "failed (it will not be delivered)"
+	}
+	return string(m.State)
+}

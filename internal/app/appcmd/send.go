@@ -1,0 +1,77 @@
+package appcmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+type sendCommand struct {
+	contactArgs
+	Text string        `arg:"" optional:"" default:"-" help:"Up to 4,000 bytes. Leave it out to use standard input, which keeps it from ps and the shell's history; line ends that close it are then dropped."`
+	Wait time.Duration `placeholder:"TIME" help:"Wait this long for it to be delivered, and fail if it is not. It stays in the queue when the time runs out."`
+}
+
+func (*sendCommand) Help() string {
+	return `Puts a message in the queue, on the disk. It travels about 70 bytes a round, while both of you have deaddrop chat running.
+
+Example:
+
+  deaddrop send Bob "The file is real."
+  deaddrop send Bob --wait 10m --json < note.txt`
+}
+
+func (c *sendCommand) Run(ctx context.Context) (err error) {
+	if c.Text == "-" {
+		c.Text, err = readText(ctx, "-", "message")
+	}
+	if err == nil && !utf8.ValidString(c.Text) { // JSON would change it without a word
+		err = errors.New("the message is not text in UTF-8")
+	}
+	if err != nil {
+		return c.Print(cli.Answer{}, err)
+	}
+	return c.use(ctx, c.send)
+}
+
+func (c *sendCommand) send(s *store) (cli.Answer, error) {
+	to, err := s.find(c.Contact)
+	if err != nil {
+		return cli.Answer{}, err
+	}
+	var sent messenger.Message
+	if err := s.post("contacts/"+string(to.ID)+"/send", web.Request{Text: c.Text}, &sent); err != nil {
+		return cli.Answer{}, err
+	}
+	s.remind(to)
+	problem := ""
+	settled := func(state web.State) bool {
+		if i := slices.IndexFunc(state.Messages, func(m messenger.Message) bool { return m.Number == sent.Number }); i >= 0 {
+			sent = state.Messages[i]
+		}
+		if i := slices.IndexFunc(state.Contacts, func(c messenger.Contact) bool { return c.ID == to.ID }); i >= 0 {
+			problem = state.Contacts[i].Problem
+		}
+		return sent.State == messenger.Delivered || sent.State == messenger.Failed
+	}
+	if _, err := s.await(to.ID, c.Wait, settled); err != nil {
+		return cli.Answer{}, fmt.Errorf("message %d is saved, so do not send it again, but it is not known to be delivered: %w", sent.Number, err)
+	}
+	if sent.State == messenger.Failed {
+		return cli.Answer{}, fmt.Errorf("message %d has failed, and will not be delivered. %s", sent.Number, problem)
+	}
+	if problem != "" {
+		cli.Notice("%s", problem)
+	}
+	return cli.Answer{Value: struct {
+		Contact messenger.ID `json:"contact"`
+		messenger.Message
+	}{to.ID, sent}, Text: fmt.Sprintf("Message %d to %s: %s.", sent.Number, to.Name, progress(sent))}, nil
+}

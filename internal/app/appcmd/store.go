@@ -1,0 +1,212 @@
+package appcmd
+
+// The commands for scripts call the same API as the chat page: through the
+// running chat if it holds the store, and otherwise in this process. They never
+// start a line. One that ran only when someone wrote would show when they write.
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+const (
+	callLimit = time.Minute
+	maxAnswer = 256 << 20
+)
+
+// storeFlags are the flags of every command that uses a store.
+type storeFlags struct {
+	Store          string `env:"DEADDROP_STORE" placeholder:"DIR" help:"The store's folder. The default is deaddrop in your configuration folder."`
+	PassphraseFile string `env:"DEADDROP_PASSPHRASE_FILE" placeholder:"FILE" help:"A file whose first line is the passphrase. Otherwise it is DEADDROP_PASSPHRASE, or is asked for."`
+	cli.JSONFlag
+}
+
+// AfterApply is called by kong.
+func (f *storeFlags) AfterApply() error {
+	if f.Store != "" {
+		return nil
+	}
+	base, err := os.UserConfigDir()
+	if err != nil {
+		return fmt.Errorf("%w; name a folder with --store", err)
+	}
+	f.Store = filepath.Join(base, "deaddrop")
+	return nil
+}
+
+// use runs a command on the open store, and prints its answer.
+func (f *storeFlags) use(ctx context.Context, command func(*store) (cli.Answer, error)) error {
+	s, err := f.open(ctx)
+	if err != nil {
+		return f.Print(cli.Answer{}, err)
+	}
+	a, err := command(s)
+	if s.own != nil {
+		err = errors.Join(err, s.own.Close())
+	}
+	return f.Print(a, err)
+}
+
+func (f *storeFlags) open(ctx context.Context) (*store, error) {
+	if !messenger.Exists(f.Store) {
+		return nil, f.noStore()
+	}
+	if s := runningChat(ctx, f.Store); s != nil {
+		return s, nil
+	}
+	passphrase, err := f.passphrase(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		m, err := messenger.Open(f.Store, passphrase)
+		if err == nil {
+			web.Address(f.Store) // deletes that of a chat that was still dying at the first look
+			return &store{ctx: ctx, url: "http://store/", carrier: inProcess{web.API(m)}, own: m}, nil
+		}
+		if !errors.Is(err, messenger.ErrLocked) || time.Since(start) > web.BusyLimit || ctx.Err() != nil {
+			return nil, err
+		}
+		if s := runningChat(ctx, f.Store); s != nil {
+			return s, nil
+		}
+	}
+}
+
+func (f *storeFlags) noStore() error {
+	return fmt.Errorf("there is no store in %s; make one with deaddrop init or deaddrop chat, or name another with --store", f.Store)
+}
+
+// runningChat returns nil unless a chat has the store open.
+func runningChat(ctx context.Context, dir string) *store {
+	url, err := web.Address(dir)
+	if err != nil {
+		return nil
+	}
+	if s := chatAt(ctx, url); s.get("setup", nil) == nil {
+		return s
+	}
+	return nil
+}
+
+// chatAt has a transport of its own, which ignores HTTP_PROXY and follows no redirect.
+func chatAt(ctx context.Context, url string) *store {
+	return &store{ctx: ctx, url: url, carrier: new(http.Transport)}
+}
+
+// A store is the API of an open store, for the length of one command.
+type store struct {
+	ctx     context.Context
+	url     string
+	carrier http.RoundTripper
+	own     *messenger.Messenger // nil if a chat has it
+}
+
+func (s *store) get(path string, out any) error { return s.call(http.MethodGet, path, nil, out) }
+
+func (s *store) post(path string, in web.Request, out any) error {
+	body, _ := json.Marshal(in) // it has only strings and numbers
+	return s.call(http.MethodPost, path, body, out)
+}
+
+func (s *store) call(method, path string, body []byte, out any) error {
+	ctx, cancel := context.WithTimeout(s.ctx, callLimit)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, method, s.url+"api/"+path, bytes.NewReader(body))
+	if err != nil {
+		return errors.New("the running chat's address is damaged; restart deaddrop chat") // err would quote the secret
+	}
+	resp, err := s.carrier.RoundTrip(req)
+	if err != nil {
+		return fmt.Errorf("the running chat did not answer: %w", err)
+	}
+	defer resp.Body.Close()
+	reply := json.NewDecoder(io.LimitReader(resp.Body, maxAnswer))
+	if resp.StatusCode != http.StatusOK {
+		failure := struct{ Error string }{"the running chat answered " + resp.Status}
+		reply.Decode(&failure)
+		return errors.New(failure.Error)
+	}
+	return reply.Decode(&out)
+}
+
+// find returns the contact with an ID, or the only one with a name.
+func (s *store) find(who string) (messenger.Contact, error) {
+	var state web.State
+	if err := s.get("state", &state); err != nil {
+		return messenger.Contact{}, err
+	}
+	if i := slices.IndexFunc(state.Contacts, func(c messenger.Contact) bool { return string(c.ID) == who }); i >= 0 {
+		return state.Contacts[i], nil
+	}
+	switch named := slices.DeleteFunc(state.Contacts, func(c messenger.Contact) bool { return c.Name != who }); len(named) {
+	case 0:
+		return messenger.Contact{}, fmt.Errorf("no contact is called %q; deaddrop inbox lists them", who)
+	case 1:
+		return named[0], nil
+	default:
+		return messenger.Contact{}, fmt.Errorf("%d contacts are called %q; give an ID, from deaddrop inbox", len(named), who)
+	}
+}
+
+// await returns the state, with one contact's messages, as soon as it is ready.
+func (s *store) await(open messenger.ID, limit time.Duration, ready func(web.State) bool) (web.State, error) {
+	watch := *s
+	if limit > 0 {
+		var cancel context.CancelFunc
+		watch.ctx, cancel = context.WithTimeout(s.ctx, limit)
+		defer cancel()
+	}
+	for seen := ""; ; {
+		var state web.State
+		switch err := watch.get("state?open="+string(open)+"&seen="+seen, &state); {
+		case errors.Is(err, context.DeadlineExceeded) && limit > 0:
+			return state, fmt.Errorf("gave up after %v", limit)
+		case err != nil || ready(state) || limit <= 0:
+			return state, err
+		case s.own != nil:
+			return state, errors.New("nothing comes or goes until deaddrop chat runs")
+		}
+		seen = state.Version
+	}
+}
+
+// remind tells the user when a change will have no effect yet.
+func (s *store) remind(c messenger.Contact) {
+	if c.Parked {
+		cli.Notice("%s is parked, with no line, so nothing comes or goes. Park or remove another contact, and resume this one.", c.Name)
+	}
+	if s.own != nil {
+		cli.Notice("Saved. Nothing comes or goes until deaddrop chat runs.")
+	}
+}
+
+// inProcess answers a request with no socket between.
+type inProcess struct{ http.Handler }
+
+func (p inProcess) RoundTrip(req *http.Request) (*http.Response, error) {
+	w := &recorder{status: http.StatusOK}
+	p.ServeHTTP(w, req)
+	return &http.Response{StatusCode: w.status, Status: http.StatusText(w.status), Body: io.NopCloser(w)}, nil
+}
+
+type recorder struct {
+	bytes.Buffer
+	status int
+}
+
+func (*recorder) Header() http.Header      { return http.Header{} }
+func (r *recorder) WriteHeader(status int) { r.status = status }

@@ -1,0 +1,133 @@
+package appcmd
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"image"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/boombuler/barcode/qr"
+	"golang.org/x/term"
+
+	"github.com/harborline/deaddrop/internal/cli"
+)
+
+const maxInput = 64 << 10
+
+// givenPassphrase is the one in the file or the environment, or nil. No flag takes
+// one, since every user of a machine can see arguments.
+func (f *storeFlags) givenPassphrase() ([]byte, error) {
+	text, given := os.LookupEnv("DEADDROP_PASSPHRASE")
+	if f.PassphraseFile != "" {
+		file, err := os.Open(f.PassphraseFile)
+		if err != nil {
+			return nil, fmt.Errorf("read the passphrase: %w", err)
+		}
+		defer file.Close()
+		if text, err = cli.FirstLine(file); err != nil {
+			return nil, fmt.Errorf("read the passphrase: %w", err)
+		}
+	} else if !given {
+		return nil, nil
+	}
+	if text == "" {
+		return nil, errors.New("the passphrase is empty")
+	}
+	return []byte(text), nil
+}
+
+// passphrase asks on the terminal if none was given, and twice for a new one.
+func (f *storeFlags) passphrase(ctx context.Context, fresh bool) ([]byte, error) {
+	if given, err := f.givenPassphrase(); given != nil || err != nil {
+		return given, err
+	}
+	tty := os.Stdin
+	if own, err := os.Open("/dev/tty"); err == nil { // standard input may be a message
+		defer own.Close()
+		tty = own
+	}
+	if !cli.IsTerminal(tty) {
+		return nil, errors.New("there is no terminal to ask for the passphrase; use --passphrase-file, or set DEADDROP_PASSPHRASE")
+	}
+	passphrase, err := askUnseen(ctx, tty, "Passphrase: ")
+	if err != nil || !fresh {
+		return passphrase, err
+	}
+	again, err := askUnseen(ctx, tty, "The same again: ")
+	if err == nil && !bytes.Equal(passphrase, again) {
+		err = errors.New("the two passphrases differ")
+	}
+	return passphrase, err
+}
+
+func askUnseen(ctx context.Context, tty *os.File, prompt string) ([]byte, error) {
+	fd := int(tty.Fd())
+	if before, err := term.GetState(fd); err == nil {
+		defer term.Restore(fd, before) // Ctrl-C must not leave the echo off
+	}
+	fmt.Fprint(os.Stderr, prompt)
+	defer cli.Notice("")
+	return cli.Interruptible(ctx, func() ([]byte, error) { return term.ReadPassword(fd) })
+}
+
+// readText reads a file, or standard input if path is empty or "-".
+func readText(ctx context.Context, path, what string) (string, error) {
+	file := os.Stdin
+	if path != "" && path != "-" {
+		var err error
+		if file, err = os.Open(path); err != nil {
+			return "", fmt.Errorf("read the %s: %w", what, err)
+		}
+		defer file.Close()
+	} else if cli.IsTerminal(file) {
+		cli.Notice("Type or paste the %s. Then press Enter, and Ctrl-D.", what)
+	}
+	text, err := cli.Interruptible(ctx, func() ([]byte, error) { return io.ReadAll(io.LimitReader(file, maxInput+1)) })
+	if len(text) > maxInput {
+		return "", fmt.Errorf("the %s is far too long", what)
+	}
+	return strings.TrimRight(string(text), "\r\n"), err
+}
+
+// readToken takes an argument as the thing itself, unless it names a file or
+// standard input.
+func readToken(ctx context.Context, arg, what string) (string, error) {
+	if _, err := os.Stat(arg); err != nil && arg != "" && arg != "-" {
+		return arg, nil
+	}
+	return readText(ctx, arg, what)
+}
+
+// drawQR puts two rows of modules in each row of characters. With colour it is
+// black on white whatever the terminal's theme, as some cameras need.
+func drawQR(text string, colour bool) (string, error) {
+	code, err := qr.Encode(text, qr.L, qr.Auto)
+	if err != nil {
+		return "", err
+	}
+	dark := func(x, y int) int {
+		if r := code.Bounds(); image.Pt(x, y).In(r) {
+			if light, _, _, _ := code.At(x, y).RGBA(); light == 0 {
+				return 1
+			}
+		}
+		return 0
+	}
+	var b strings.Builder
+	area := code.Bounds().Inset(-4) // the quiet margin
+	for y := area.Min.Y; y < area.Max.Y; y += 2 {
+		row := ""
+		for x := area.Min.X; x < area.Max.X; x++ {
+			row += [...]string{" ", "▀", "▄", "█"}[dark(x, y)+2*dark(x, y+1)]
+		}
+		if colour {
+			row = "\x1b[38;5;16;48;5;231m" + row + "\x1b[0m"
+		}
+		b.WriteString(row + "\n")
+	}
+	return b.String(), nil
+}

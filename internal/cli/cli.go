@@ -1,0 +1,106 @@
+// Package cli holds what the three programs share: argument parsing, signal
+// handling, JSON output, terminal prompts and the version command.
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+	"golang.org/x/term"
+)
+
+// Run parses the process's arguments into commands, a struct with kong's tags, and
+// runs the chosen command. It exits with status 1 if the command fails.
+func Run(program, description string, commands any) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second Ctrl-C ends the process at once
+
+	command := kong.Parse(commands,
+		kong.Name(program),
+		kong.Description(description),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	if err := command.Run(); err != nil {
+		Notice("%s: %v", program, err)
+		os.Exit(1)
+	}
+}
+
+// Override replaces a setting with a flag's value, if the flag was given.
+func Override[T any](setting, flag *T) {
+	if flag != nil {
+		*setting = *flag
+	}
+}
+
+// An Answer is a command's result: Value is printed with --json, and Text without.
+type Answer struct {
+	Value any
+	Text  string
+}
+
+// JSONFlag gives a command the --json flag.
+type JSONFlag struct {
+	JSON bool `help:"Print one JSON object. After a failure it is {\"error\": ...}."`
+}
+
+// Print writes the answer, or with --json the error, to standard output. It returns err.
+func (f JSONFlag) Print(a Answer, err error) error {
+	if err != nil {
+		a = Answer{Value: map[string]string{"error": err.Error()}}
+	}
+	var failed error
+	if f.JSON {
+		failed = json.NewEncoder(os.Stdout).Encode(a.Value)
+	} else if a.Text != "" {
+		_, failed = fmt.Println(a.Text)
+	}
+	return errors.Join(err, failed)
+}
+
+// Notice prints a line to standard error, so that standard output holds only the answer.
+func Notice(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }
+
+// IsTerminal reports whether f is a terminal.
+func IsTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }
+
+// Interruptible returns the result of a blocking read, or an error at Ctrl-C. It
+// then abandons the read, since the process is about to end.
+func Interruptible[T any](ctx context.Context, read func() (T, error)) (none T, _ error) {
+	var value T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = read()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		return none, errors.New("interrupted")
+	}
+}
+
+// Confirm asks a question, and reports whether the user typed "yes".
+func Confirm(ctx context.Context, question string) bool {
+	fmt.Fprint(os.Stderr, question, " Type yes: ")
+	word, _ := Interruptible(ctx, func() (string, error) { return FirstLine(os.Stdin) })
+	return word == "yes"
+}
+
+// FirstLine returns the first line of r, without its line ending.
+func FirstLine(r io.Reader) (string, error) {
+	lines := bufio.NewScanner(r)
+	lines.Scan()
+	return lines.Text(), lines.Err()
+}

@@ -1,0 +1,77 @@
+package servercmd
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/ledger"
+	"github.com/harborline/deaddrop/internal/server/node"
+)
+
+// LedgerCommand groups the commands that create a replica's ledger.
+type LedgerCommand struct {
+	Init    ledgerInitCommand    `cmd:"" help:"Start the first ledger of a new network."`
+	Replace ledgerReplaceCommand `cmd:"" help:"Start a new ledger after two replicas have lost their disks."`
+}
+
+func (LedgerCommand) Help() string {
+	return "Example:\n\n\tdeaddrop-server ledger init replica0/node.toml"
+}
+
+type ledgerInitCommand struct {
+	File string `arg:"" help:"A replica's TOML file."`
+}
+
+func (ledgerInitCommand) Help() string {
+	return "Run it once for each of a position's three replicas, before their first start. " +
+		"A replica that later loses its disk needs no command: it catches up from the other two.\n\n" +
+		"Example:\n\n\tdeaddrop-server ledger init replica0/node.toml"
+}
+
+func (c ledgerInitCommand) Run() error {
+	cfg, err := loadReplica(c.File)
+	if err != nil {
+		return err
+	}
+	// A first ledger refuses no round, so it must not follow a lost one.
+	if time.Since(cfg.Net.Genesis) > 5*time.Minute {
+		return fmt.Errorf("this network's rounds began at %v; use \"deaddrop-server ledger replace\"", cfg.Net.Genesis)
+	}
+	return ledger.Init(node.LedgerDir(cfg), 0)
+}
+
+type ledgerReplaceCommand struct {
+	File string `arg:"" help:"A replica's TOML file."`
+	From uint64 `help:"The first round of the new ledger. Give the same on all three replicas."`
+}
+
+func (ledgerReplaceCommand) Help() string {
+	return "Stop all three replicas, check their clocks, and run this on each with the same --from. " +
+		"The new ledger refuses every earlier round, since the lost one may have opened it. " +
+		"Without --from, it says which round to choose.\n\n" +
+		"Example:\n\n\tdeaddrop-server ledger replace replica0/node.toml --from 90210"
+}
+
+func (c ledgerReplaceCommand) Run() error {
+	cfg, err := loadReplica(c.File)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	// Rounds open 2.5 periods ahead; one period more allows for the clocks.
+	if safe := cfg.Net.RoundAt(now) + 4; c.From < safe {
+		return fmt.Errorf("the lost ledger may have opened rounds up to %d; give --from %d to leave ten minutes for all three replicas",
+			safe-1, cfg.Net.RoundAt(now.Add(10*time.Minute))+4)
+	}
+	return ledger.Init(node.LedgerDir(cfg), c.From)
+}
+
+func loadReplica(path string) (*config.Node, error) {
+	cfg, err := config.Load(path)
+	if err == nil && cfg.ID.Role != netconf.Replica {
+		err = fmt.Errorf("%s is the file of %v; only replicas keep a ledger", path, cfg.ID)
+	}
+	return cfg, err
+}

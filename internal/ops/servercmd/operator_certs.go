@@ -1,0 +1,152 @@
+package servercmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/config"
+)
+
+type lifeFlag struct {
+	Life time.Duration `default:"168h" help:"How long the certificates hold. A stolen key that nobody misses is of use for that long."`
+}
+
+// Validate is called by kong.
+func (f lifeFlag) Validate() error {
+	if f.Life < time.Second {
+		return errors.New("--life must be a second or more")
+	}
+	return nil
+}
+
+type operatorEnrolCommand struct {
+	Nodes   []string `arg:"" optional:"" help:"Their names. The default is every node that is listed and has no key."`
+	Into    string   `required:"" placeholder:"DIR" help:"Where to make a folder for each, named after it."`
+	Data    string   `placeholder:"DIR" help:"On their machines, the folder in which each has a data folder named after it. The default is one beside its keys."`
+	Metrics string   `placeholder:"HOST:PORT" help:"Where each serves metrics and health checks."`
+	lifeFlag
+	folderFlags
+}
+
+func (operatorEnrolCommand) Help() string {
+	return examples("Each folder holds secret keys: move it to its machine, and keep no copy. The names from operator1 on are for machines that only run deaddrop-server status.",
+		"enrol --into ../nodes --data /var/lib/deaddrop", "enrol worker3 --into ../nodes --metrics :9101")
+}
+
+func (c operatorEnrolCommand) Run() error {
+	return c.use(func(o *operator.Operator) (cli.Answer, error) {
+		ids, err := nodeNames(o, c.Nodes)
+		if len(c.Nodes) == 0 {
+			if ids, err = o.Unenrolled(); err == nil && len(ids) == 0 {
+				err = errors.New("every node that is listed has a key; to give one a new key, revoke it first")
+			}
+		}
+		if err != nil {
+			return cli.Answer{}, err
+		}
+		made := map[netconf.ID]string{}
+		for _, id := range ids {
+			name, f := fmt.Sprint(id.Role, id.Index), config.File{Metrics: c.Metrics}
+			if c.Data != "" && id.Role != netconf.Operator {
+				f.Data = filepath.Join(c.Data, name)
+			}
+			made[id] = filepath.Join(c.Into, name)
+			if _, err := o.Enrol(id, made[id], f, time.Now(), c.Life); err != nil {
+				return cli.Answer{}, err
+			}
+			cli.Notice("%v: %s", id, made[id])
+		}
+		return cli.Answer{Value: map[string]any{"folders": made}, Text: "Move each folder to its machine, and keep no copy."}, nil
+	})
+}
+
+type operatorRenewCommand struct {
+	lifeFlag
+	folderFlags
+}
+
+func (operatorRenewCommand) Help() string {
+	return examples("Run it every day. Copy each file that it names, which is public, over that node's cert.pem; the node needs no restart.", "renew --json")
+}
+
+func (c operatorRenewCommand) Run() error {
+	return c.use(func(o *operator.Operator) (cli.Answer, error) { return renew(o, c.Life) })
+}
+
+func renew(o *operator.Operator, life time.Duration) (cli.Answer, error) {
+	renewed, err := o.Renew(time.Now(), life)
+	if err != nil {
+		return cli.Answer{}, err
+	}
+	if issuer, err := o.Issuer(); err == nil && time.Until(issuer.Cert.NotAfter) < 30*24*time.Hour {
+		cli.Notice("Your issuer expires on %s, and every certificate with it. Replace it with deaddrop-server operator issuer.", issuer.Cert.NotAfter.Format(time.DateOnly))
+	}
+	var text strings.Builder
+	for _, r := range renewed {
+		fmt.Fprintf(&text, "%s, until %s\n", r.File, r.Expires.Format(time.RFC3339))
+	}
+	return cli.Answer{Value: map[string]any{"renewed": renewed}, Text: text.String() + "Copy each over its node's " + operator.CertFile + "."}, nil
+}
+
+type operatorIssuerCommand struct {
+	lifeFlag
+	rootFlag
+	folderFlags
+}
+
+func (operatorIssuerCommand) Help() string {
+	return examples("An issuer holds for a year. This needs the root key, and renews every node's certificate under the new issuer. "+
+		"The old certificates hold until they expire, or until revoke --old-issuers.", "issuer")
+}
+
+func (c operatorIssuerCommand) Run() error {
+	return c.use(func(o *operator.Operator) (cli.Answer, error) {
+		c.apply(o)
+		if _, err := o.Network(); err != nil {
+			return cli.Answer{}, err
+		}
+		if err := o.NewIssuer(time.Now()); err != nil {
+			return cli.Answer{}, err
+		}
+		return renew(o, c.Life)
+	})
+}
+
+type operatorRevokeCommand struct {
+	Nodes      []string `arg:"" optional:"" help:"Every node that was on the machine."`
+	OldIssuers bool     `help:"Shut out all issuers before the present one, and every certificate from them. Needs the root key."`
+	rootFlag
+	folderFlags
+}
+
+func (operatorRevokeCommand) Help() string {
+	return examples("It holds within seconds, for open connections too, and needs no other operator. It cannot be undone, but the name can be enrolled again with a new key.",
+		"revoke replica1 worker1", "revoke --old-issuers")
+}
+
+func (c operatorRevokeCommand) Run(ctx context.Context) error {
+	return c.use(func(o *operator.Operator) (cli.Answer, error) {
+		c.apply(o)
+		if c.OldIssuers == (len(c.Nodes) > 0) {
+			return cli.Answer{}, errors.New("name some nodes, or give --old-issuers")
+		} else if c.OldIssuers {
+			return cli.Answer{Value: map[string]bool{"old_issuers": true}, Text: "The earlier issuers are shut out."}, o.RevokeIssuers(ctx, time.Now())
+		}
+		ids, err := nodeNames(o, c.Nodes)
+		if err != nil {
+			return cli.Answer{}, err
+		}
+		text := fmt.Sprintf("Shut out %v.", ids)
+		if strings.Contains(text, string(netconf.Replica)) {
+			text += "\nA thief of a replica also has your signing key, which clients still trust: if it was stolen, run deaddrop-server operator rekey."
+		}
+		return cli.Answer{Value: map[string]any{"nodes": ids}, Text: text}, o.Revoke(ctx, ids, time.Now())
+	})
+}

@@ -1,0 +1,163 @@
+package servercmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// A moment is a time, or a time from now.
+type moment struct{ time.Time }
+
+func (m *moment) UnmarshalText(text []byte) error {
+	if wait, err := time.ParseDuration(string(text)); err == nil {
+		m.Time = time.Now().Add(wait).Round(time.Second)
+	} else if m.Time.UnmarshalText(text) != nil {
+		return fmt.Errorf("%q is neither a wait, such as 72h, nor a time, such as 2030-01-31T09:00:00Z", text)
+	}
+	return nil
+}
+
+type operatorDraftCommand struct {
+	File     string        `arg:"" help:"The draft to write."`
+	Part     []string      `placeholder:"FILE" sep:"none" help:"Another operator's part.toml. A later edition needs only those that changed."`
+	Begin    moment        `xor:"start" required:"" placeholder:"WHEN" help:"When its first round opens: 72h from now, or 2030-01-31T09:00:00Z."`
+	From     uint64        `xor:"start" required:"" placeholder:"ROUND" help:"Its first round, in place of --begin. Not for a first edition."`
+	Name     string        `help:"The network's name. First edition only."`
+	Period   time.Duration `help:"Time between deadlines. First edition only."`
+	Noise    int           `placeholder:"N" help:"Mean noise onions a position."`
+	Capacity int           `placeholder:"N" help:"Most uploads a round, resends included."`
+	Edition  int           `placeholder:"N" help:"Its number, if a signer has used up the next one."`
+	folderFlags
+}
+
+func (operatorDraftCommand) Help() string {
+	return examples("Any operator may draft. Leave all three enough time to sign: a draft that is not published before it begins is void. "+
+		"What a later edition does not mention stays as it is.",
+		"draft 1.toml --part second.toml --part third.toml --name Harborline --period 30s --noise 300000 --capacity 3000000 --begin 168h",
+		"draft 2.toml --noise 400000 --from 90000")
+}
+
+func (c operatorDraftCommand) Run() error {
+	return c.use(func(o *operator.Operator) (cli.Answer, error) {
+		var parts []operator.Part
+		for _, path := range c.Part {
+			part, err := operator.ReadPart(path)
+			if err != nil {
+				return cli.Answer{}, err
+			}
+			parts = append(parts, part)
+		}
+		terms := operator.Terms{Name: c.Name, Period: c.Period, Noise: c.Noise, Capacity: c.Capacity, Begin: c.Begin.Time, From: c.From, Edition: c.Edition}
+		d, err := o.Draft(terms, parts, time.Now())
+		if err != nil {
+			return cli.Answer{}, err
+		}
+		r := operator.Describe(d)
+		return cli.Answer{Value: r, Text: fmt.Sprintf("%v\n\nWrote %s. All three operators must sign it, you too.", r, c.File)}, operator.WriteDraft(c.File, d)
+	})
+}
+
+type operatorShowCommand struct {
+	Files []string `arg:"" help:"A description, or copies of one draft."`
+	cli.JSONFlag
+}
+
+func (operatorShowCommand) Help() string {
+	return examples("It needs no folder and no key.", "show network.toml")
+}
+
+func (c operatorShowCommand) Run() error {
+	d, err := operator.ReadDraft(c.Files...)
+	if err != nil {
+		return c.Print(cli.Answer{}, err)
+	}
+	r := operator.Describe(d)
+	return c.Print(cli.Answer{Value: r, Text: r.String()}, nil)
+}
+
+type operatorSignCommand struct {
+	File    string `arg:"" help:"The draft. Your signature is added to it."`
+	Approve string `placeholder:"DRAFT" help:"Do not ask: you have read the draft that has this \"draft\" line."`
+	Abandon bool   `help:"An edition that you signed was never published, and this one may pass over it."`
+	rootFlag
+	folderFlags
+}
+
+func (operatorSignCommand) Help() string {
+	return examples("It needs the root key, and no network. It refuses noise under your floor, a part of yours that is not as you wrote it, "+
+		"a changed past, a beginning that is too soon or over 90 days away, and a second draft under one number. The rest is for you to read.", "sign 2.toml")
+}
+
+func (c operatorSignCommand) Run(ctx context.Context) error {
+	return c.use(func(o *operator.Operator) (cli.Answer, error) {
+		c.apply(o)
+		d, err := operator.ReadDraft(c.File) // once, so that what is shown is what is signed
+		if err != nil {
+			return cli.Answer{}, err
+		}
+		r, err := o.Review(d, time.Now())
+		if err != nil {
+			return cli.Answer{}, fmt.Errorf("%s is not signed: %w", c.File, err)
+		}
+		cli.Notice("%v\n", r)
+		if c.Approve != "" && c.Approve != r.Draft {
+			return cli.Answer{}, errors.New("this is not the draft that you approved; read it again")
+		} else if c.Approve == "" && !cli.Confirm(ctx, fmt.Sprintf("Sign this as position %d?", o.Position)) {
+			return cli.Answer{}, errors.New("not signed")
+		}
+		if d, err = o.Sign(d, c.Abandon, time.Now()); err != nil {
+			return cli.Answer{}, fmt.Errorf("%s is not signed: %w", c.File, err)
+		}
+		r = operator.Describe(d)
+		return cli.Answer{Value: r, Text: fmt.Sprintf("Signed. Put the root key away, and send %s to the other two.", c.File)}, operator.WriteDraft(c.File, d)
+	})
+}
+
+type signedFiles struct {
+	Files []string `arg:"" help:"The description, or copies that hold all three signatures between them."`
+	folderFlags
+}
+
+func (f signedFiles) take(done string, take func(*operator.Operator, netconf.Description) (*netconf.Network, error)) error {
+	return f.use(func(o *operator.Operator) (cli.Answer, error) {
+		d, err := operator.ReadDraft(f.Files...)
+		if err != nil {
+			return cli.Answer{}, err
+		}
+		r := operator.Describe(d)
+		_, err = take(o, d)
+		return cli.Answer{Value: r, Text: fmt.Sprintf("%s edition %d, from round %d at %s. It is now your %s.\nfingerprint %s",
+			done, r.Edition, r.From, r.Begins.UTC().Format(time.RFC3339), operator.NetworkFile, r.Fingerprint)}, err
+	})
+}
+
+type operatorAcceptCommand struct{ signedFiles }
+
+func (operatorAcceptCommand) Help() string {
+	return examples("It tells no node. Before anyone uses a new network, compare its fingerprint with both other operators, by voice.", "accept 1.toml 1.second.toml 1.third.toml")
+}
+
+func (c operatorAcceptCommand) Run() error {
+	return c.take("Accepted", func(o *operator.Operator, d netconf.Description) (*netconf.Network, error) {
+		return o.Accept(d, time.Now())
+	})
+}
+
+type operatorPublishCommand struct{ signedFiles }
+
+func (operatorPublishCommand) Help() string {
+	return examples("It goes to your replicas, and from them to every node and client. One operator's publishing is enough, and more do no harm. "+
+		"It is refused in the last four periods before the edition begins.", "publish 2.toml 2.second.toml 2.third.toml")
+}
+
+func (c operatorPublishCommand) Run(ctx context.Context) error {
+	return c.take("Published", func(o *operator.Operator, d netconf.Description) (*netconf.Network, error) {
+		return o.Publish(ctx, d, time.Now())
+	})
+}

@@ -1,0 +1,38 @@
+//go:build unix
+
+package commands
+
+import (
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+func TestEveryKeyIsDocumented(t *testing.T) {
+	for _, c := range []struct {
+		page, tag string
+		of        any
+	}{
+		{"scripts.md", "json", messenger.Contact{}},
+		{"scripts.md", "json", messenger.Message{}},
+		{"scripts.md", "json", messenger.Status{}},
+		{"operating.md", "toml", config.File{}},
+	} {
+		text, err := os.ReadFile("../../docs/" + c.page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for f := range reflect.TypeOf(c.of).Fields() {
+			if !f.IsExported() {
+				continue
+			}
+			if key, _, _ := strings.Cut(f.Tag.Get(c.tag), ","); !strings.Contains(string(text), "`"+key+"`") {
+				t.Errorf("docs/%s does not explain the key %q of %T", c.page, key, c.of)
+			}
+		}
+	}
+}

@@ -1,0 +1,66 @@
+//go:build unix
+
+package commands
+
+import (
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// help returns the output of a command with --help, and the subcommands that it lists.
+func help(t *testing.T, command string) (text string, subcommands []string) {
+	words := strings.Fields(command)
+	out, err := exec.Command(words[0], append(words[1:], "--help")...).Output()
+	if err != nil {
+		t.Fatalf("%s --help: %v", command, err)
+	}
+	text = string(out)
+	if !strings.Contains(text, command+" <command>") {
+		return text, nil
+	}
+
+	_, listing, _ := strings.Cut(text, "Flags:")
+	prefix := strings.Join(append(words[1:], ""), " ")
+	for _, row := range regexp.MustCompile(`(?m)^  (?:`+prefix+`)?([a-z]+) `).FindAllStringSubmatch(listing, -1) {
+		subcommands = append(subcommands, row[1])
+	}
+	if len(subcommands) == 0 {
+		t.Fatalf("%s --help lists no commands:\n%s", command, text)
+	}
+	slices.Sort(subcommands)
+	return text, slices.Compact(subcommands)
+}
+
+func TestEachProgramHasItsCommandsAndEachCommandAnExample(t *testing.T) {
+	var checkExamples func(command string)
+	checkExamples = func(command string) {
+		text, subcommands := help(t, command)
+		_, example, _ := strings.Cut(text, "Example")
+		if !strings.Contains(example, command) {
+			t.Errorf("%s --help has no example:\n%s", command, text)
+		}
+		if strings.Contains(command, " operator ") && !strings.Contains(example, "--json") {
+			t.Errorf("%s has no --json flag", command)
+		}
+		for _, name := range subcommands {
+			checkExamples(command + " " + name)
+		}
+	}
+
+	for program, want := range map[string]string{
+		"deaddrop":        "accept card chat decline dismiss inbox init invite join knock park privacy remove resume send version wipe",
+		"deaddrop-server": "doctor ledger node operator status version",
+		"deaddrop-lab":    "bench dev fleet version",
+	} {
+		_, names := help(t, program)
+		if got := strings.Join(names, " "); got != want {
+			t.Errorf("%s has the commands %q, want %q", program, got, want)
+		}
+		for _, name := range names {
+			checkExamples(program + " " + name)
+		}
+	}
+}

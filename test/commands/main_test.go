@@ -1,0 +1,35 @@
+//go:build unix
+
+// Package commands tests the three programs from the command line, with the scripts in testdata.
+package commands
+
+import (
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"github.com/harborline/deaddrop/internal/app/appcmd"
+	"github.com/harborline/deaddrop/internal/lab/labcmd"
+	"github.com/harborline/deaddrop/internal/ops/servercmd"
+)
+
+// TestMain puts this test program on the PATH under all three names, so that the nodes
+// that tests start are built as the tests are, race detector and all.
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){
+		"deaddrop":        appcmd.Main,
+		"deaddrop-server": servercmd.Main,
+		"deaddrop-lab":    labcmd.Main,
+	})
+}
+
+func TestScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata",
+		Setup: func(env *testscript.Env) error {
+			env.Setenv("GORACE", "halt_on_error=1") // a race in a node must not hide in its log
+			return nil
+		},
+		Cmds: scriptCommands(t),
+	})
+}
