@@ -44,13 +44,13 @@ groups:
         annotations:
           summary: "Replies leave position {{ $labels.position }} over half a period after the deadline."
           runbook: docs/alerts.md#deaddroproundsslow
-      - alert: DeaddropStandIns
-        expr: sum by (position) (increase(deaddrop_stand_ins_total[15m])) > 10
+      - alert: DeaddropBackupWorkers
+        expr: sum by (position) (increase(deaddrop_backup_requests_total[15m])) > 10
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "Workers of position {{ $labels.position }} keep standing in for another."
-          runbook: docs/alerts.md#deaddropstandins
+          summary: "Workers of position {{ $labels.position }} keep acting as backups for a slow worker."
+          runbook: docs/alerts.md#deaddropbackupworkers
       - alert: DeaddropNodeDown
         expr: up{job="deaddrop"} == 0
         for: 2m
@@ -71,13 +71,13 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.node }}, or of its issuer, expires within two days."
           runbook: docs/alerts.md#deaddropcertificateexpiring
-      - alert: DeaddropEditionBehind
+      - alert: DeaddropEditionStale
         expr: deaddrop_newest_edition < on (position) group_left max by (position) (deaddrop_newest_edition)
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} lacks the newest edition."
-          runbook: docs/alerts.md#deaddropeditionbehind
+          runbook: docs/alerts.md#deaddropeditionstale
       - alert: DeaddropClockSkew
         expr: abs(deaddrop_clock_skew_seconds) > 1
         for: 10m
@@ -93,9 +93,9 @@ groups:
           summary: "The disk of {{ $labels.node }} is over 90% full."
           runbook: docs/alerts.md#deaddropdiskfilling
       - alert: DeaddropGatewaysFull
-        expr: sum by (position) (deaddrop_clients) / sum by (position) (deaddrop_seats) > 0.8
+        expr: sum by (position) (deaddrop_clients) / sum by (position) (deaddrop_connection_slots) > 0.8
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "Over 80% of the gateways' seats are taken."
+          summary: "Over 80% of the gateways' connection slots are in use."
           runbook: docs/alerts.md#deaddropgatewaysfull

@@ -100,17 +100,17 @@ tests:
         exp_alerts:
           - exp_labels: {position: "2", severity: "ticket"}
             exp_annotations: {summary: "Replies leave position 2 over half a period after the deadline.", runbook: "docs/alerts.md#deaddroproundsslow"}
-  - name: "DeaddropStandIns: one in every round"
+  - name: "DeaddropBackupWorkers: one in every round"
     interval: 30s
     input_series:
-      - {series: 'deaddrop_stand_ins_total{node="worker0.p2",role="worker",position="2"}', values: 0+0x40 1+1x40}
+      - {series: 'deaddrop_backup_requests_total{node="worker0.p2",role="worker",position="2"}', values: 0+0x40 1+1x40}
     alert_rule_test:
-      - {alertname: DeaddropStandIns, eval_time: 24m}
-      - alertname: DeaddropStandIns
+      - {alertname: DeaddropBackupWorkers, eval_time: 24m}
+      - alertname: DeaddropBackupWorkers
         eval_time: 35m
         exp_alerts:
           - exp_labels: {position: "2", severity: "ticket"}
-            exp_annotations: {summary: "Workers of position 2 keep standing in for another.", runbook: "docs/alerts.md#deaddropstandins"}
+            exp_annotations: {summary: "Workers of position 2 keep acting as backups for a slow worker.", runbook: "docs/alerts.md#deaddropbackupworkers"}
   - name: "DeaddropNodeDown: a restart does not fire it"
     interval: 30s
     input_series:
@@ -147,19 +147,19 @@ tests:
         exp_alerts:
           - exp_labels: {node: "worker0.p2", role: "worker", position: "2", severity: "page"}
             exp_annotations: {summary: "The certificate of worker0.p2, or of its issuer, expires within two days.", runbook: "docs/alerts.md#deaddropcertificateexpiring"}
-  - name: "DeaddropEditionBehind: one gets it late, and one never"
+  - name: "DeaddropEditionStale: one gets it late, and one never"
     interval: 30s
     input_series:
       - {series: 'deaddrop_newest_edition{node="replica0.p2",role="replica",position="2"}', values: 2+0x20}
       - {series: 'deaddrop_newest_edition{node="worker1.p2",role="worker",position="2"}', values: 1 1 2+0x18}
       - {series: 'deaddrop_newest_edition{node="worker0.p2",role="worker",position="2"}', values: 1+0x20}
     alert_rule_test:
-      - {alertname: DeaddropEditionBehind, eval_time: 4m}
-      - alertname: DeaddropEditionBehind
+      - {alertname: DeaddropEditionStale, eval_time: 4m}
+      - alertname: DeaddropEditionStale
         eval_time: 5m
         exp_alerts:
           - exp_labels: {node: "worker0.p2", role: "worker", position: "2", severity: "page"}
-            exp_annotations: {summary: "worker0.p2 lacks the newest edition.", runbook: "docs/alerts.md#deaddropeditionbehind"}
+            exp_annotations: {summary: "worker0.p2 lacks the newest edition.", runbook: "docs/alerts.md#deaddropeditionstale"}
   - name: "DeaddropClockSkew: a slow clock"
     interval: 30s
     input_series:
@@ -188,12 +188,12 @@ tests:
     input_series:
       - {series: 'deaddrop_clients{node="gateway0.p1",role="gateway",position="1"}', values: 100+0x60}
       - {series: 'deaddrop_clients{node="gateway1.p1",role="gateway",position="1"}', values: 20+0x29 70+0x30}
-      - {series: 'deaddrop_seats{node="gateway0.p1",role="gateway",position="1"}', values: 100+0x60}
-      - {series: 'deaddrop_seats{node="gateway1.p1",role="gateway",position="1"}', values: 100+0x60}
+      - {series: 'deaddrop_connection_slots{node="gateway0.p1",role="gateway",position="1"}', values: 100+0x60}
+      - {series: 'deaddrop_connection_slots{node="gateway1.p1",role="gateway",position="1"}', values: 100+0x60}
     alert_rule_test:
       - {alertname: DeaddropGatewaysFull, eval_time: 24m}
       - alertname: DeaddropGatewaysFull
         eval_time: 25m
         exp_alerts:
           - exp_labels: {position: "1", severity: "ticket"}
-            exp_annotations: {summary: "Over 80% of the gateways' seats are taken.", runbook: "docs/alerts.md#deaddropgatewaysfull"}
+            exp_annotations: {summary: "Over 80% of the gateways' connection slots are in use.", runbook: "docs/alerts.md#deaddropgatewaysfull"}

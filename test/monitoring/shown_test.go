@@ -31,7 +31,7 @@ import (
 var (
 	publicMetrics = strings.Fields(`ready majority format edition newest_edition certificate_expiry_timestamp_seconds
 		clock_skew_seconds period_seconds first_round open_round last_good_round disk_free_ratio moment_seconds
-		ledger_leader rounds_total stand_ins_total clients seats spare`)
+		ledger_leader rounds_total backup_requests_total clients connection_slots spare`)
 	publicMoments = `received|scattered|forwarded|returned|replied|committed|aborted|no_majority|` +
 		`plan|keys|announcement|intake|input|replies|(offer|signature)_[123]`
 	publicLabels = map[string]string{

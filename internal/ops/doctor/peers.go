@@ -40,7 +40,7 @@ func catchUp(ctx context.Context, n *config.Node, wait time.Duration) error {
 		cancel()
 	}()
 	follower.Run(ctx)
-	n.Behind.Store(false) // with the replicas down, the other peers are still worth a call
+	n.IgnoreStaleness() // with the replicas down, the other peers are still worth a call
 	return n.CheckCertificate()
 }
 

@@ -72,7 +72,7 @@ func judgeRound(position int, number, open uint64, answers []Answer) Round {
 				seen[m] = append(seen[m], at)
 				slices.Sort(seen[m])
 			}
-			r.Slow = append(r.Slow, part.StoodFor...)
+			r.Slow = append(r.Slow, part.BackupFor...)
 			if left, ok := part.Moments[health.Scattered]; ok {
 				peels[a.ID] = left - part.Moments[health.Received]
 			}

@@ -32,9 +32,7 @@ type revokedFile struct {
 
 // live is the part of a Node that changes while it runs.
 type live struct {
-	// Behind is set while the node may have missed a revocation or an edition. It
-	// then deals only with its own position's replicas and operator.
-	Behind atomic.Bool
+	freshness freshness
 
 	cert    atomic.Pointer[tls.Certificate]
 	signing atomic.Pointer[[]ed25519.PrivateKey]

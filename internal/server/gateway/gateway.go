@@ -49,9 +49,9 @@ type Config struct {
 	Handshakes int
 	// Writes, if not zero, is the most a second to all clients together. Each
 	// connection waits for one at a time, so none waits long for another.
-	Writes int
-	Log    *slog.Logger
-	Diary  *health.Diary // may be nil
+	Writes   int
+	Log      *slog.Logger
+	Recorder *health.Recorder // may be nil
 	// Self is this gateway's name, which decides the boards that it keeps the longest.
 	Self netconf.ID
 	// Disk holds the gateway's copies of the boards. If it is nil, readers are turned away.
@@ -126,7 +126,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.announcements.Store(new([]announcement))
 	g.history.Store(new(record.History))
 	g.state.Store(uint32(wire.Slow))
-	g.Diary.Follow(g.Relay.Now, g.report)
+	g.Recorder.SetServer(g.Relay.Now, g.report)
 	context.AfterFunc(ctx, func() { l.Close() })
 	g.tasks.Go(func() { g.Relay.Run(ctx) })
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.follow) })

@@ -16,5 +16,5 @@ func (g *Gateway) report(r *health.Report) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	r.Clients, r.Seats = g.slots.taken(), g.MaxConns
+	r.Clients, r.Slots = g.slots.taken(), g.MaxConns
 }

@@ -65,9 +65,9 @@ func Expiry(chain []*x509.Certificate) (first time.Time) {
 
 // A Round is one node's part in a round.
 type Round struct {
-	Number   uint64             `json:"number"`
-	Moments  map[Moment]float64 `json:"moments"`             // in seconds from the deadline
-	StoodFor []netconf.ID       `json:"stood_for,omitempty"` // workers whose shards it peeled in their place
+	Number    uint64             `json:"number"`
+	Moments   map[Moment]float64 `json:"moments"`             // in seconds from the deadline
+	BackupFor []netconf.ID       `json:"stood_for,omitempty"` // workers whose shards it peeled in their place
 }
 
 // A Report is a node's own account.
@@ -85,7 +85,7 @@ type Report struct {
 	Skew          float64   `json:"skew_s"`              // how far its clock is ahead of the position's
 	DiskFree      *float64  `json:"disk_free,omitempty"` // as a share of its data folder's disk
 	Clients       int       `json:"clients,omitempty"`
-	Seats         int       `json:"seats,omitempty"`
+	Slots         int       `json:"seats,omitempty"`
 
 	Period float64 `json:"period_s"`
 	First  uint64  `json:"first_round"` // open when it started
@@ -94,13 +94,13 @@ type Report struct {
 	Good      uint64  `json:"last_good_round"`
 	Committed int     `json:"committed,omitempty"` // these three count from its start
 	Aborted   int     `json:"aborted,omitempty"`
-	StandIns  int     `json:"stand_ins,omitempty"`
+	Backups   int     `json:"stand_ins,omitempty"`
 	Rounds    []Round `json:"rounds"` // oldest first
 }
 
-// A Diary collects a node's Report. It is safe for concurrent use, and a nil one
+// A Recorder collects a node's Report. It is safe for concurrent use, and a nil one
 // takes no notes.
-type Diary struct {
+type Recorder struct {
 	net *netconf.Network
 
 	mu      sync.Mutex
@@ -110,22 +110,22 @@ type Diary struct {
 	sources []func(*Report)
 }
 
-// NewDiary begins the diary of a node that is starting.
-func NewDiary(n *netconf.Network, self netconf.ID) *Diary {
-	return &Diary{net: n, totals: Report{Node: self, Period: n.Period.Seconds(), First: n.RoundAt(time.Now())}, rounds: map[uint64]*Round{}}
+// NewRecorder begins the diary of a node that is starting.
+func NewRecorder(n *netconf.Network, self netconf.ID) *Recorder {
+	return &Recorder{net: n, totals: Report{Node: self, Period: n.Period.Seconds(), First: n.RoundAt(time.Now())}, rounds: map[uint64]*Round{}}
 }
 
 // Ask has each Report filled in by f, which must not block.
-func (d *Diary) Ask(f func(*Report)) {
+func (d *Recorder) AddSource(f func(*Report)) {
 	d.change(func() { d.sources = append(d.sources, f) })
 }
 
 // Follow is Ask for the server itself, which also knows the position's time.
-func (d *Diary) Follow(now func() time.Time, f func(*Report)) {
+func (d *Recorder) SetServer(now func() time.Time, f func(*Report)) {
 	d.change(func() { d.now, d.sources = now, append(d.sources, f) })
 }
 
-func (d *Diary) change(f func()) {
+func (d *Recorder) change(f func()) {
 	if d != nil {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -135,7 +135,7 @@ func (d *Diary) change(f func()) {
 
 // Note records a moment, unless the round has had one of that kind. The caller
 // vouches that the node's links show it.
-func (d *Diary) Note(round uint64, m Moment, now time.Time) {
+func (d *Recorder) Record(round uint64, m Moment, now time.Time) {
 	if d == nil {
 		return
 	}
@@ -144,7 +144,7 @@ func (d *Diary) Note(round uint64, m Moment, now time.Time) {
 	time.AfterFunc(shown-since, func() { d.change(func() { d.note(round, m, float64(shown.Milliseconds())/1000) }) })
 }
 
-func (d *Diary) note(round uint64, m Moment, seconds float64) {
+func (d *Recorder) note(round uint64, m Moment, seconds float64) {
 	r := d.round(round)
 	if _, had := r.Moments[m]; had {
 		return
@@ -161,17 +161,17 @@ func (d *Diary) note(round uint64, m Moment, seconds float64) {
 	}
 }
 
-// StoodFor records that this worker was asked for another's shard.
-func (d *Diary) StoodFor(round uint64, other netconf.ID) {
+// BackupFor records that this worker was asked for another's shard.
+func (d *Recorder) RecordBackup(round uint64, other netconf.ID) {
 	d.change(func() {
-		if r := d.round(round); !slices.Contains(r.StoodFor, other) {
-			r.StoodFor = append(r.StoodFor, other)
-			d.totals.StandIns++
+		if r := d.round(round); !slices.Contains(r.BackupFor, other) {
+			r.BackupFor = append(r.BackupFor, other)
+			d.totals.Backups++
 		}
 	})
 }
 
-func (d *Diary) round(number uint64) *Round {
+func (d *Recorder) round(number uint64) *Round {
 	if d.rounds[number] == nil {
 		maps.DeleteFunc(d.rounds, func(n uint64, _ *Round) bool { return n+Kept < number })
 		d.rounds[number] = &Round{Number: number, Moments: map[Moment]float64{}}
@@ -180,11 +180,11 @@ func (d *Diary) round(number uint64) *Round {
 }
 
 // Report is the node's account now.
-func (d *Diary) Report() Report {
+func (d *Recorder) Report() Report {
 	d.mu.Lock()
 	report, now, sources := d.totals, d.now, d.sources
 	for _, r := range d.rounds {
-		report.Rounds = append(report.Rounds, Round{r.Number, maps.Clone(r.Moments), slices.Clone(r.StoodFor)})
+		report.Rounds = append(report.Rounds, Round{r.Number, maps.Clone(r.Moments), slices.Clone(r.BackupFor)})
 	}
 	d.mu.Unlock()
 	slices.SortFunc(report.Rounds, func(a, b Round) int { return cmp.Compare(a.Number, b.Number) })

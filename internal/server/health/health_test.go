@@ -15,9 +15,9 @@ func TestAMomentShowsOnlyItsStep(t *testing.T) {
 		n, _ := netconftest.Found()
 		for i, within := range []time.Duration{time.Nanosecond, 30 * time.Millisecond, Step - time.Nanosecond} {
 			round := n.RoundAt(time.Now()) + uint64(i)
-			d := NewDiary(n, netconf.ID{Position: 3, Role: netconf.Worker})
+			d := NewRecorder(n, netconf.ID{Position: 3, Role: netconf.Worker})
 			time.Sleep(time.Until(n.Deadline(round).Add(2*Step + within)))
-			d.Note(round, Replied, time.Now())
+			d.Record(round, Replied, time.Now())
 			time.Sleep(Step - within - time.Nanosecond)
 			if r := d.Report(); len(r.Rounds) > 0 || r.Good > 0 {
 				t.Errorf("%v into a step, a moment showed before its end: %+v", within, r)
@@ -33,16 +33,16 @@ func TestAMomentShowsOnlyItsStep(t *testing.T) {
 func TestADiaryCountsOnceAndForgets(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, _ := netconftest.Found()
-		d := NewDiary(n, netconf.ID{Position: 1, Role: netconf.Worker})
+		d := NewRecorder(n, netconf.ID{Position: 1, Role: netconf.Worker})
 		for round := range uint64(100) {
 			for range 2 {
-				d.Note(round, Committed, n.Deadline(round))
-				d.StoodFor(round, netconf.ID{Position: 1, Role: netconf.Worker, Index: 1})
+				d.Record(round, Committed, n.Deadline(round))
+				d.RecordBackup(round, netconf.ID{Position: 1, Role: netconf.Worker, Index: 1})
 				time.Sleep(time.Second)
 			}
 		}
-		if r := d.Report(); r.Committed != 100 || r.StandIns != 100 || len(r.Rounds) != Kept+1 {
-			t.Errorf("%d commits, %d stand-ins and %d rounds", r.Committed, r.StandIns, len(r.Rounds))
+		if r := d.Report(); r.Committed != 100 || r.Backups != 100 || len(r.Rounds) != Kept+1 {
+			t.Errorf("%d commits, %d stand-ins and %d rounds", r.Committed, r.Backups, len(r.Rounds))
 		}
 	})
 }

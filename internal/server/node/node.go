@@ -36,7 +36,7 @@ type server struct {
 	cfg      *config.Node
 	listener net.Listener
 	follower *configsync.Follower
-	diary    *health.Diary
+	recorder *health.Recorder
 	log      *slog.Logger
 }
 
@@ -62,14 +62,14 @@ func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
 	log = log.With("node", cfg.ID.String())
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
-	diary, err := openDiary(ctx, cfg, log)
+	recorder, err := startMonitoring(ctx, cfg, log)
 	if err != nil {
 		return err
 	}
 	log.Info("listening", "address", cfg.Listen)
 	follower := configsync.Follow(cfg, log)
 	go follower.Run(ctx)
-	return run(server{cfg, l, follower, diary, log}, stop)
+	return run(server{cfg, l, follower, recorder, log}, stop)
 }
 
 // LedgerDir is where a replica keeps its ledger.
@@ -86,7 +86,7 @@ func openLedger(cfg *config.Node, client *rpc.Client, log *slog.Logger) (*ledger
 		Dir: LedgerDir(cfg), Self: cfg.ID.Index, Node: cfg, Log: log,
 		Cluster: fmt.Sprintf("%s/%d/%d", cfg.Net.Name, cfg.Net.Genesis.UnixNano(), p),
 		Call: func(ctx context.Context, peer int, req []byte) ([]byte, error) {
-			if cfg.Behind.Load() { // the peer may be revoked, or replaced
+			if cfg.Stale() { // the peer may be revoked, or replaced
 				return nil, rpc.ErrUnavailable
 			}
 			to := netconf.ID{Position: p, Role: netconf.Replica, Index: peer}
@@ -103,11 +103,11 @@ func (s server) runReplica(stop context.Context) error {
 	}
 	r := replica.New(replica.Config{
 		Net: s.cfg.Net, Self: s.cfg.ID, Signing: s.cfg.SigningKeyFor, Ledger: records, Client: client,
-		Disk: durable.Dir(s.cfg.Data), Random: rand.Reader, Wall: time.Now, Log: s.log, Diary: s.diary, CatchUp: s.follower.CatchUp,
+		Disk: durable.Dir(s.cfg.Data), Random: rand.Reader, Wall: time.Now, Log: s.log, Recorder: s.recorder, CatchUp: s.follower.CatchUp,
 	})
 	s.follower.Serve(r.Mux)
-	s.diary.Ask(func(report *health.Report) { report.Leads = report.Majority && records.Leads() })
-	serveStatus(r.Mux, s.cfg.ID.Position, s.diary)
+	s.recorder.AddSource(func(report *health.Report) { report.Leads = report.Majority && records.Leads() })
+	serveStatus(r.Mux, s.cfg.ID.Position, s.recorder)
 	r.Handle(rejoinRoute, rejoinLimit, func(ctx context.Context, req rpc.Request) ([]byte, error) {
 		return records.Serve(ctx, req.From.Index, req.Body)
 	}, rpc.Group{Position: s.cfg.ID.Position, Role: netconf.Replica})
@@ -142,9 +142,9 @@ func (s server) runWorker(ctx context.Context) error {
 	rand.Read(boot[:])
 	w := worker.New(worker.Config{
 		Net: s.cfg.Net, Self: s.cfg.ID, Client: rpc.Connect(s.cfg), Disk: durable.Dir(s.cfg.Data),
-		Boot: binary.BigEndian.Uint64(boot[:]), Log: s.log, BoardRoom: int64(s.cfg.BoardMiB) << 20, Diary: s.diary, CatchUp: s.follower.CatchUp,
+		Boot: binary.BigEndian.Uint64(boot[:]), Log: s.log, BoardRoom: int64(s.cfg.BoardMiB) << 20, Recorder: s.recorder, CatchUp: s.follower.CatchUp,
 	})
-	serveStatus(w.Mux, s.cfg.ID.Position, s.diary)
+	serveStatus(w.Mux, s.cfg.ID.Position, s.recorder)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return rpc.Serve(ctx, s.listener, s.cfg, w, s.log) })
 	s.follower.CatchUp(ctx)
@@ -157,7 +157,7 @@ func (s server) runGateway(stop context.Context) error {
 	files := openFileLimit()
 	reserve := min(files/2, 256+16*len(s.cfg.Net.Newest().Positions[0].Workers))
 	return gateway.Serve(context.WithoutCancel(stop), gateway.Config{
-		Net: s.cfg.Net, Relay: relay.Connect(s.cfg), TLS: s.cfg.Present(gateway.TLS(s.cfg.TLS)), Log: s.log, Diary: s.diary,
+		Net: s.cfg.Net, Relay: relay.Connect(s.cfg), TLS: s.cfg.Present(gateway.TLS(s.cfg.TLS)), Log: s.log, Recorder: s.recorder,
 		Writes:     int(s.cfg.PaceWrites),
 		Self:       s.cfg.ID,
 		Disk:       durable.Dir(s.cfg.Data),

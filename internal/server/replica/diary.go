@@ -21,10 +21,10 @@ func (r *Replica) observe(ctx context.Context) {
 			if _, err := r.Ledger.Wait(untilCutoff, number, kind); err != nil {
 				break
 			}
-			r.Diary.Note(number, health.Moment(kind), r.clock.Now())
+			r.Recorder.Record(number, health.Moment(kind), r.clock.Now())
 		}
 		if <-untilCutoff.Done(); ctx.Err() == nil && !r.Ledger.Healthy() {
-			r.Diary.Note(number, health.NoMajority, r.clock.Now())
+			r.Recorder.Record(number, health.NoMajority, r.clock.Now())
 		}
 	})
 }
@@ -34,8 +34,8 @@ func (r *Replica) observeOutcome(ctx context.Context, number uint64) {
 	ctx, cancel := r.clock.Until(ctx, r.Net.Expiry(number))
 	defer cancel()
 	if ended, err := wait(ctx, r, record.Outcome, number); ended.Committed {
-		r.Diary.Note(number, health.Committed, r.clock.Now())
+		r.Recorder.Record(number, health.Committed, r.clock.Now())
 	} else if err == nil {
-		r.Diary.Note(number, health.Aborted, r.clock.Now())
+		r.Recorder.Record(number, health.Aborted, r.clock.Now())
 	}
 }

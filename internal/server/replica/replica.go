@@ -56,8 +56,8 @@ type Config struct {
 	Wall    func() time.Time // this machine's clock: one vote of three
 	Log     *slog.Logger
 	// CatchUp, if set, returns once Net has what the other replicas knew just now.
-	CatchUp func(context.Context)
-	Diary   *health.Diary // may be nil
+	CatchUp  func(context.Context)
+	Recorder *health.Recorder // may be nil
 }
 
 // A Replica serves calls from New on, and drives rounds while Run runs.
@@ -77,7 +77,7 @@ func New(cfg Config) *Replica {
 	r := &Replica{Config: cfg, Mux: rpc.NewMux(p, cfg.Client), clock: clerk.New(cfg.Net, p, cfg.Client).Clock}
 	r.vault = newVault(cfg, r.clock)
 	r.reported.rounds = map[uint64][]int{}
-	r.Diary.Follow(r.clock.Now, func(report *health.Report) { report.Majority = r.Ledger.Healthy() })
+	r.Recorder.SetServer(r.clock.Now, func(report *health.Report) { report.Majority = r.Ledger.Healthy() })
 	own := func(role netconf.Role) rpc.Group { return rpc.Group{Position: p, Role: role} }
 	replicas, workers, gateways := own(netconf.Replica), own(netconf.Worker), own(netconf.Gateway)
 	var allReplicas []rpc.Group
@@ -113,7 +113,7 @@ func (r *Replica) Run(ctx context.Context) {
 	wg.Go(func() { r.clock.Run(ctx) })
 	wg.Go(func() { r.vault.sweep(ctx) })
 	wg.Go(func() { r.tidy(ctx) })
-	if r.Diary != nil {
+	if r.Recorder != nil {
 		wg.Go(func() { r.observe(ctx) })
 	}
 	r.clock.EachRound(ctx, r.Net.Plan, r.drive)

@@ -171,7 +171,7 @@ func (r round) askOthers(ctx context.Context, route string, accept func(position
 			call := rpc.Call{Path: fmt.Sprintf("/%s/%d", route, r.number), Limit: 512, Check: func(b []byte) error { return accept(p, b) }}
 			answers[p-1], err = r.Client.First(ctx, rpc.Race{Calls: call.Each(r.Net.All(p, netconf.Replica)), Width: netconf.Replicas})
 			if err == nil {
-				r.Diary.Note(r.number, health.Answered(route, p), r.clock.Now())
+				r.Recorder.Record(r.number, health.Answered(route, p), r.clock.Now())
 			}
 			return err
 		})

@@ -24,7 +24,7 @@ func Dial(ctx context.Context, node *config.Node, to netconf.ID, address string)
 }
 
 func dial(ctx context.Context, node *config.Node, to netconf.ID, address string, wan *atomic.Int64) (net.Conn, error) {
-	if node.Behind.Load() && (to.Position != node.ID.Position || to.Role != netconf.Replica) {
+	if !node.MayDial(to) {
 		return nil, errors.New("this node has yet to hear from its replicas")
 	}
 	ctx, cancel := context.WithTimeout(ctx, giveUp)

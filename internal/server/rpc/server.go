@@ -149,7 +149,7 @@ func Serve(ctx context.Context, l net.Listener, node *config.Node, h http.Handle
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			from := Peer(r.TLS)
-			if node.Behind.Load() && from.Role != netconf.Operator && !slices.Contains(servedWhileBehind, r.URL.Path) {
+			if !node.MayServe(from, slices.Contains(servedWhileBehind, r.URL.Path)) {
 				w.WriteHeader(int(ErrUnavailable))
 				return
 			}

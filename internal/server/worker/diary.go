@@ -13,7 +13,7 @@ func (w *Worker) noted(m health.Moment, serve rpc.Handler) rpc.Handler {
 	return func(ctx context.Context, req rpc.Request) ([]byte, error) {
 		piece, err := serve(ctx, req)
 		if err == nil && req.From != w.Self {
-			w.Diary.Note(req.Round, m, w.clerk.Now())
+			w.Recorder.Record(req.Round, m, w.clerk.Now())
 		}
 		return piece, err
 	}
@@ -21,9 +21,9 @@ func (w *Worker) noted(m health.Moment, serve rpc.Handler) rpc.Handler {
 
 // noteShard notes that a shard's input has arrived, and whose shard it is.
 func (r *round) noteShard(i int) {
-	r.Diary.Note(r.number, health.Received, r.clerk.Now())
+	r.Recorder.Record(r.number, health.Received, r.clerk.Now())
 	if order, err := r.shardOrder(i); err == nil && order[0] != r.Self {
-		r.Diary.StoodFor(r.number, order[0])
+		r.Recorder.RecordBackup(r.number, order[0])
 	}
 }
 

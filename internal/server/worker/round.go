@@ -55,7 +55,7 @@ func (r *round) run() {
 			ended, err := clerk.Get(r.ctx, r.clerk, record.Outcome, r.number)
 			r.end()
 			if ended.Committed {
-				r.Diary.Note(r.number, health.Committed, r.clerk.Now())
+				r.Recorder.Record(r.number, health.Committed, r.clerk.Now())
 			}
 			return ended, err
 		})

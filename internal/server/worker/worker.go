@@ -33,13 +33,13 @@ import (
 
 // Config is everything that a worker touches.
 type Config struct {
-	Net    *netconf.Network
-	Self   netconf.ID
-	Client *rpc.Client
-	Disk   durable.Folder
-	Boot   uint64 // random, and new each time the process starts
-	Log    *slog.Logger
-	Diary  *health.Diary // may be nil
+	Net      *netconf.Network
+	Self     netconf.ID
+	Client   *rpc.Client
+	Disk     durable.Folder
+	Boot     uint64 // random, and new each time the process starts
+	Log      *slog.Logger
+	Recorder *health.Recorder // may be nil
 	// CatchUp, if set, returns once Net has what the replicas knew just now.
 	CatchUp func(context.Context)
 	// BoardRoom is the most bytes of boards to keep; board.DefaultRoom if zero.
@@ -100,7 +100,7 @@ func New(cfg Config) *Worker {
 		mux.Handle("/shelf", 0, w.serveShelf, workers)
 	}
 	w.Mux, w.started = mux, time.Now()
-	w.Diary.Follow(w.clerk.Now, w.report)
+	w.Recorder.SetServer(w.clerk.Now, w.report)
 	cfg.Client.Shortcut(cfg.Self, mux)
 	return w
 }

@@ -62,7 +62,7 @@ func LearnRevocations(ctx context.Context, client *rpc.Client, n *netconf.Networ
 		calls.Go(func() {
 			var a answer
 			b, err := client.Do(ctx, rpc.Call{To: from, Path: newsRoute, Body: body, Limit: maxNews})
-			if err != nil || a.decode(b) != nil || n.Revoke(a.Revocations...) != nil || a.Behind {
+			if err != nil || a.decode(b) != nil || n.Revoke(a.Revocations...) != nil || a.Stale {
 				return
 			}
 			if sure.Add(1) > netconf.Replicas/2 {

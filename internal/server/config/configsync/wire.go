@@ -24,7 +24,7 @@ const version = 2
 
 func (a answer) encode() []byte {
 	b := []byte{version, 0}
-	if a.Behind {
+	if a.Stale {
 		b[1] = 1
 	}
 	length := binary.BigEndian.AppendUint32(nil, uint32(len(a.Description)))
@@ -48,14 +48,14 @@ var errMalformed = errors.New("the configuration sync message is malformed")
 // are kept for long.
 func (a *answer) decode(body []byte) error {
 	s := cryptobyte.String(body)
-	var got, behind uint8
+	var got, stale uint8
 	if !s.ReadUint8(&got) || got != version {
 		return errors.New("the configuration sync message is not of version 2; upgrade the older of the two programs")
 	}
-	if !s.ReadUint8(&behind) || behind > 1 || !s.ReadUint24LengthPrefixed((*cryptobyte.String)(&a.Description)) {
+	if !s.ReadUint8(&stale) || stale > 1 || !s.ReadUint24LengthPrefixed((*cryptobyte.String)(&a.Description)) {
 		return errMalformed
 	}
-	a.Behind = behind == 1
+	a.Stale = stale == 1
 
 	for !s.Empty() {
 		var position uint8

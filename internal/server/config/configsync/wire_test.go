@@ -33,7 +33,7 @@ func TestAHostileMessageCostsLittleMemory(t *testing.T) {
 }
 
 func TestTheLargestAnswerFitsAndSurvives(t *testing.T) {
-	sent := answer{Behind: true, News: News{Description: make([]byte, netconf.MaxFile)}}
+	sent := answer{Stale: true, News: News{Description: make([]byte, netconf.MaxFile)}}
 	for i := range 3 * netconf.MaxRevocations {
 		sent.Revocations = append(sent.Revocations, netconf.Revocation{
 			Position: 1 + i%3, Unix: int64(i - 1), Key: make([]byte, 32), Issuer: make([]byte, 600), Signature: make([]byte, 64),

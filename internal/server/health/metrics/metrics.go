@@ -77,10 +77,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		}
 	case netconf.Worker:
 		send(gauge, "spare", truth(r.Spare), "1 if the worker is drained and keeps nothing, so that it may be switched off.")
-		send(counter, "stand_ins_total", float64(r.StandIns), "Times that the worker was asked for a slow or silent one's shard.")
+		send(counter, "backup_requests_total", float64(r.Backups), "Times that the worker was asked to act as the backup of a slow or unresponsive worker.")
 	case netconf.Gateway:
 		send(gauge, "clients", float64(r.Clients), "Connections that the gateway holds.")
-		send(gauge, "seats", float64(r.Seats), "The most connections that the gateway can hold.")
+		send(gauge, "connection_slots", float64(r.Slots), "The most connections that the gateway can hold.")
 	}
 }
 

@@ -35,9 +35,8 @@ const (
 	every      = time.Second
 	eagerly    = 100 * time.Millisecond // while behind
 	askTimeout = 10 * time.Second
-	freshFor   = 10 * time.Second // how long an answer counts, from when it was asked for
-	restFactor = 20               // so that one peer's answers take a twentieth of a core at most
-	guestRate  = 6                // answers a second to another position, whose three replicas need three
+	restFactor = 20 // so that one peer's answers take a twentieth of a core at most
+	guestRate  = 6  // answers a second to another position, whose three replicas need three
 
 	maxQuestion = 256
 	maxNews     = 2 * netconf.MaxFile // a description, and every position's revocations in under 600 kB
@@ -50,7 +49,7 @@ type question struct {
 }
 
 type answer struct {
-	Behind bool
+	Stale bool
 	News
 }
 
@@ -59,44 +58,19 @@ type Follower struct {
 	node   *config.Node
 	client *rpc.Client
 	log    *slog.Logger
-
-	mu    sync.Mutex
-	heard map[netconf.ID]hearing // the position's own replicas
-}
-
-// A hearing is a replica's latest answer.
-type hearing struct {
-	asked  time.Time
-	behind bool
 }
 
 // Follow marks the node as behind. Call it before the node serves or makes any call.
 func Follow(node *config.Node, log *slog.Logger) *Follower {
-	node.Behind.Store(true)
-	return &Follower{node: node, client: rpc.Connect(node), log: log, heard: map[netconf.ID]hearing{}}
+	node.MarkStale()
+	return &Follower{node: node, client: rpc.Connect(node), log: log}
 }
 
 // CatchUp returns when the node has all that its position published until freshFor
 // ago, or ctx ends.
 func (f *Follower) CatchUp(ctx context.Context) {
-	for !f.fresh() && sleep.For(ctx, eagerly/4) {
+	for !f.node.Fresh() && sleep.For(ctx, eagerly/4) {
 	}
-}
-
-// fresh needs two replicas, as Publish does. A replica is one of the two, if the
-// other has not forgotten; a revoked replica is never among those that Publish counts.
-func (f *Follower) fresh() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	recent := 0
-	for _, h := range f.heard {
-		if time.Since(h.asked) < freshFor {
-			if recent++; f.node.ID.Role == netconf.Replica && !h.behind {
-				recent++
-			}
-		}
-	}
-	return recent >= netconf.Replicas-1 && !f.node.Behind.Load()
 }
 
 // Run follows until ctx ends.
@@ -132,9 +106,9 @@ func (f *Follower) pull(ctx context.Context, from netconf.ID) {
 		began := time.Now()
 		var a answer
 		if err == nil && a.decode(body) == nil && f.take(a.News) == nil {
-			f.count(from, hearing{asked, a.Behind})
+			f.node.RecordSync(from, asked, a.Stale)
 		}
-		if rest = every; f.node.Behind.Load() {
+		if rest = every; f.node.Stale() {
 			rest = eagerly
 		}
 		if from.Position != f.node.ID.Position {
@@ -153,19 +127,6 @@ func (f *Follower) take(news News) (err error) {
 	return err
 }
 
-// count notes an answer. A replica hears from both others, so it need not mind if
-// they are behind too; or three that start together would wait for ever.
-func (f *Follower) count(from netconf.ID, h hearing) {
-	if from.Position != f.node.ID.Position || h.behind && f.node.ID.Role != netconf.Replica {
-		return
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.heard[from] = h; len(f.heard) == netconf.Replicas-1 {
-		f.node.Behind.Store(false)
-	}
-}
-
 // upkeep rereads the node's files, saves what it has learnt, and ends connections
 // that have outlived their certificates.
 func (f *Follower) upkeep(ctx context.Context) {
@@ -175,7 +136,7 @@ func (f *Follower) upkeep(ctx context.Context) {
 		trouble := f.node.Reload()
 		f.node.Net.Recheck()
 		trouble = errors.Join(trouble, f.node.Keep(), f.node.CheckCertificate())
-		if !first && !f.fresh() {
+		if !first && !f.node.Fresh() {
 			trouble = errors.Join(trouble, errors.New("waiting to hear from two of the position's replicas"))
 		}
 		if trouble == nil {
@@ -221,7 +182,7 @@ func (f *Follower) answer(body []byte) ([]byte, error) {
 	if json.Unmarshal(body, &theirs) != nil {
 		return nil, rpc.ErrBadRequest
 	}
-	a := answer{Behind: f.node.Behind.Load()} // first, so that what follows is no older
+	a := answer{Stale: f.node.Stale()} // first, so that what follows is no older
 	ours := f.question()
 	if ours.Edition > theirs.Edition {
 		a.Description = f.node.Net.Text()

@@ -20,11 +20,11 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// openDiary begins the node's diary, and serves its metrics and profiles, if its
+// startMonitoring begins the node's recorder, and serves its metrics and profiles, if its
 // file asks for them, until ctx ends.
-func openDiary(ctx context.Context, cfg *config.Node, log *slog.Logger) (*health.Diary, error) {
-	diary := health.NewDiary(cfg.Net, cfg.ID)
-	diary.Ask(func(r *health.Report) {
+func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger) (*health.Recorder, error) {
+	recorder := health.NewRecorder(cfg.Net, cfg.ID)
+	recorder.AddSource(func(r *health.Report) {
 		r.Format = mix.Format
 		chain, _ := netconf.Chain(*cfg.Certificate())
 		r.Expires = health.Expiry(chain)
@@ -32,7 +32,7 @@ func openDiary(ctx context.Context, cfg *config.Node, log *slog.Logger) (*health
 			r.DiskFree = &free
 		}
 	})
-	if err := servePlain(ctx, cfg.Metrics, metrics.Handler(diary.Report), 10*time.Second); err != nil {
+	if err := servePlain(ctx, cfg.Metrics, metrics.Handler(recorder.Report), 10*time.Second); err != nil {
 		return nil, fmt.Errorf("metrics: %w; stop what holds that address, or change it in the node's file", err)
 	}
 	if err := servePlain(ctx, cfg.Profile, profiler(), 10*time.Minute); err != nil {
@@ -41,7 +41,7 @@ func openDiary(ctx context.Context, cfg *config.Node, log *slog.Logger) (*health
 	if cfg.Profile != "" {
 		log.Warn("profiling is on: any user of this machine can take profiles, and they can show round secrets")
 	}
-	return diary, nil
+	return recorder, nil
 }
 
 // Whoever can reach a port that has no authentication must not get the node's files or
@@ -82,8 +82,8 @@ func profiler() http.Handler {
 }
 
 // serveStatus gives the node's report to its operator.
-func serveStatus(mux *rpc.Mux, position int, diary *health.Diary) {
+func serveStatus(mux *rpc.Mux, position int, recorder *health.Recorder) {
 	mux.Handle("/status", 0, func(context.Context, rpc.Request) ([]byte, error) {
-		return json.Marshal(diary.Report())
+		return json.Marshal(recorder.Report())
 	}, rpc.Group{Position: position, Role: netconf.Operator})
 }

@@ -108,7 +108,7 @@ func (w *world) startAll(names ...string) (all []*server) {
 		all = append(all, w.start(w.enrol(name)))
 	}
 	for _, s := range all {
-		w.eventually(s.ID.String()+" has caught up", func() bool { return !s.Behind.Load() })
+		w.eventually(s.ID.String()+" has caught up", func() bool { return !s.Stale() })
 	}
 	return all
 }
@@ -170,14 +170,14 @@ func TestAnEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	for range 20 {
 		ctx, cancel := context.WithTimeout(w.Context(), time.Minute/2)
 		_, err := thief.Do(ctx, rpc.Call{To: worker.ID, Path: "/wait"})
-		if cancel(); !errors.Is(err, rpc.ErrUnavailable) || !worker.Behind.Load() {
+		if cancel(); !errors.Is(err, rpc.ErrUnavailable) || !worker.Stale() {
 			t.Fatal("a node that knows nothing served a revoked one:", err)
 		}
 		time.Sleep(eagerly)
 	}
 	w.start(w.enrol("replica1.p1"))
 	w.start(nt.Must(config.Load(filepath.Join(replicas[2].Data, "node.toml"))))
-	w.eventually("the worker has caught up", func() bool { return !worker.Behind.Load() })
+	w.eventually("the worker has caught up", func() bool { return !worker.Stale() })
 	if worker.Net.Newest().Noise != 80 || len(worker.Net.Revocations()) != 1 {
 		t.Error("the worker went ahead without the news")
 	}
