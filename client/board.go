@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 
 	"github.com/harborline/deaddrop/internal/app/session"
@@ -12,25 +11,12 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// NoteSize is how many bytes a knock carries.
-const NoteSize = onion.NoteSize
-
 // BoardsKept is how long after its round's deadline a board can be read.
 const BoardsKept = netconf.BoardsKept
 
 // ErrExpired says that a round's board is no longer kept. A flood of knocks can
 // push a board out before BoardsKept has passed.
 var ErrExpired = session.ErrExpired
-
-// A Knock is a note to someone who shares no secret with us, and reads the
-// boards. Far less noise covers knocks than conversations: count them.
-type Knock struct {
-	To   [32]byte // the reader's X25519 public key; if it has small order, the line idles
-	Note [NoteSize]byte
-}
-
-// Format keeps the reader and the note out of logs.
-func (Knock) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
 
 // A Board is every knock of one round, real and fake.
 type Board struct {
@@ -49,8 +35,8 @@ func (b Board) Open(private [32]byte) [][NoteSize]byte {
 	return onion.OpenKnocks(b.network, b.round, (*onion.PrivateKey)(&private), b.boxes)
 }
 
-// Boards reads a network's boards, on connections that no line uses. That one
-// reads boards is no secret from whoever watches; so read every one, whole.
+// Boards reads a network's boards, on connections that no line uses. An observer can see that
+// a client reads boards, so read every board in full.
 type Boards struct {
 	net    *netconf.Network
 	reader *session.Reader

@@ -1,91 +1,83 @@
-// Package client is one line to a deaddrop network. A line sends one onion in
-// every round, and reports one result for it.
+// Package client runs a line: one client of a deaddrop network. A line sends one onion (a
+// message in three layers of encryption) in every round, and reports one result for it.
 //
 // What a line puts on the wire, and when, does not depend on whether it talks,
 // on what its replies hold, or on how slow the application is. It builds at
 // most one onion for a round, ever, and stores it before sending it.
 //
-// What it cannot hide is that it is running. Start and stop a line for reasons
-// that have nothing to do with conversations, and leave it on when idle. Nor
-// does it hide you from your partner, who can find you by blocking clients and
-// watching which rounds you miss.
+// A line cannot hide that it is running. Start and stop it for reasons that have nothing to do
+// with conversations, and leave it on when idle. It also does not hide you from your partner,
+// who can find you by blocking clients and watching which rounds you miss.
 //
 // examples/greet is a whole program that uses it.
 package client
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 
 	"github.com/harborline/deaddrop/internal/app/session"
-	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
 // PayloadSize is how many bytes two partners trade in one round.
-const PayloadSize = onion.PayloadSize
+const PayloadSize = exchange.PayloadSize
 
-// A Message is what the application has for one round.
-type Message struct {
-	// Secret is random, and known to the two partners only. It may be the
-	// same in every round, or new in each. Only one line on each side may use
-	// it: no noise covers a mailbox with three visitors.
-	Secret [32]byte
-	// First is true for exactly one of the two.
-	First   bool
-	Payload [PayloadSize]byte
-	// Knock, if set, is sent instead, and the fields above are unused.
-	Knock *Knock
-}
+// NoteSize is how many bytes a knock carries.
+const NoteSize = exchange.NoteSize
 
-// Format keeps the secret and the payload out of logs.
-func (Message) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
+// A Message is what the application has for one round. Its fields are:
+//
+//	Secret   [32]byte           random, and known to the two partners only
+//	First    bool               true for exactly one of the two partners
+//	Payload  [PayloadSize]byte
+//	Knock    *Knock             if set, it is sent instead of the fields above
+//
+// The secret may be the same in every round, or new in each. Only one line on each
+// side may use it, because no noise covers a mailbox with three visitors.
+type Message = exchange.Message
+
+// A Knock is a note to someone who shares no secret with us, and reads the boards. Far
+// less noise covers knocks than conversations, so count them. Its fields are:
+//
+//	To    [32]byte        the reader's X25519 public key; if it has small order, the line idles
+//	Note  [NoteSize]byte
+type Knock = exchange.Knock
+
+// A Result is the end of one round. Its fields are:
+//
+//	Round    uint64
+//	Outcome  Outcome
+//	Talked   bool               the onion held Compose's message; false if Compose had none, or was too slow
+//	Payload  [PayloadSize]byte  zeros unless the outcome is Delivered
+//	Dropped  int                results lost since the last report, because more than Backlog were waiting
+type Result = exchange.Result
 
 // An Outcome is how a round ended for a line.
-type Outcome uint8
+type Outcome = exchange.Outcome
 
-// The outcomes. They are stored, so new ones go last.
+// The outcomes.
 const (
 	// Delivered says that Result.Payload is the partner's. The partner was
 	// then handed ours, unless a server cheats or the partner has gone: for
 	// certainty, acknowledge inside the payloads.
-	Delivered     Outcome = iota + 1
-	PartnerAbsent         // the round committed, and nothing came from the partner
-	Idle                  // the round committed, and the line had no message in it
-	Aborted               // nobody got a reply
-	NotIncluded           // the round committed without our onion
-	Missed                // no gateway took an onion in time
-	Expired               // the round did or may have committed, and no reply came in time; the partner may have the message
-	Garbled               // a server changed the reply; the partner may have the message
-	Posted                // the round committed with our knock in it
+	Delivered     = exchange.Delivered
+	PartnerAbsent = exchange.PartnerAbsent // the round committed, and nothing came from the partner
+	Idle          = exchange.Idle          // the round committed, and the line had no message in it
+	Aborted       = exchange.Aborted       // nobody got a reply
+	NotIncluded   = exchange.NotIncluded   // the round committed without our onion
+	Missed        = exchange.Missed        // no gateway took an onion in time
+	Expired       = exchange.Expired       // the round did or may have committed, and no reply came in time; the partner may have the message
+	Garbled       = exchange.Garbled       // a server changed the reply; the partner may have the message
+	Posted        = exchange.Posted        // the round committed with our knock in it
 )
 
-func (o Outcome) String() string {
-	names := [...]string{"delivered", "partner absent", "idle", "aborted", "not included", "missed", "expired", "garbled", "posted"}
-	if o < Delivered || int(o) > len(names) {
-		return fmt.Sprintf("unknown (%d)", uint8(o))
-	}
-	return names[o-1]
-}
-
-// A Result is the end of one round.
-type Result struct {
-	Round   uint64
-	Outcome Outcome
-	// Talked says that the onion held Compose's message for this round. It is
-	// false if Compose had none, or was too slow.
-	Talked  bool
-	Payload [PayloadSize]byte // zeros unless Delivered
-	// Dropped counts the results that were lost since the last report, because
-	// more than Backlog were waiting. Either Report was slow, and the oldest were
-	// lost; or a stall held back one round's result, and Missed ones after it were.
-	Dropped int
-}
-
 // Backlog is how many results a line keeps for a slow Report.
-const Backlog = 32
+const Backlog = exchange.Backlog
 
 // Config is what a line needs. Network and Store must be set.
 type Config struct {
@@ -97,19 +89,23 @@ type Config struct {
 	// away and the line idles until it has returned. The last round's result
 	// has normally been reported by then, but need not have been.
 	Compose func(round uint64) *Message
-	// Report gets one result for each round that the line was running in, in
-	// order, one at a time; it may run at the same time as Compose. A result
-	// stays in the store until Report returns, so after a crash one may come
-	// again: tell by its round. Work that takes over a twentieth of a period, or
-	// that an attacker probes for, can show in the timing of a busy machine.
+	// Report gets one result for each round that the line was running in, in order and one at a
+	// time. It may run at the same time as Compose. A result stays in the store until Report
+	// returns, so after a crash it may be reported again; recognise it by its round. On a busy
+	// machine, work that takes over a twentieth of a period can show in the timing of the
+	// line's traffic.
 	Report func(Result)
 
 	// Dial reaches a gateway, for instance through Tor; the line adds TLS. The
 	// default is net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+
+	// Rand is the source of the line's keys and timing. It must be cryptographically
+	// secure and safe for concurrent use. The default is crypto/rand.Reader.
+	Rand io.Reader
 }
 
-// A State is how things stand with the network.
+// A State describes the line's connection to the network.
 type State string
 
 // The states.
@@ -124,7 +120,7 @@ const (
 // A Status is a line's state at one moment.
 type Status struct {
 	State State
-	// ClockWrong says that, by the gateway's word, this machine's clock is off.
+	// ClockWrong says that this machine's clock is wrong, according to the gateway.
 	ClockWrong bool
 	// Err is why there is no connection, if that is known.
 	Err error
@@ -138,25 +134,34 @@ func New(cfg Config) (*Line, error) {
 	if cfg.Dial == nil {
 		cfg.Dial = new(net.Dialer).DialContext
 	}
+	if cfg.Rand == nil {
+		cfg.Rand = rand.Reader
+	}
 	if cfg.Compose == nil {
 		cfg.Compose = func(uint64) *Message { return nil }
 	}
 	if cfg.Report == nil {
 		cfg.Report = func(Result) {}
 	}
+
 	n := cfg.Network.n
 	s, err := loadState(cfg.Store, n)
 	if err != nil {
 		return nil, err
 	}
+	var phase [2]byte
+	if _, err := io.ReadFull(cfg.Rand, phase[:]); err != nil {
+		return nil, err
+	}
+
 	return &Line{
 		cfg:     cfg,
 		net:     n,
 		session: session.New(session.Config{Net: n, Dial: session.TLS(n, cfg.Dial), Gateway: -1}),
-		phase:   drawPhase(),
+		phase:   binary.BigEndian.Uint16(phase[:]),
 		state:   s,
 		giveUp:  map[uint64]context.CancelFunc{},
-		settled: make(chan struct{}, 1),
+		changed: make(chan struct{}, 1),
 	}, nil
 }
 

@@ -404,7 +404,7 @@ func TestTheStateIsChecked(t *testing.T) {
 	if _, err := loadState(store, other); err == nil {
 		t.Error("another network's state was accepted")
 	}
-	good := store.data
+	good := (&state{header{Version: stateVersion, Network: n.ID}, []entry{{Round: 1}}}).encode()
 	for _, bad := range [][]byte{good[:100], good[:len(good)-1], append(good[:40:40], append([]byte{good[40] ^ 1}, good[41:]...)...)} {
 		if _, err := loadState(&memoryStore{data: bad}, n); err == nil {
 			t.Error("a damaged state was accepted")

@@ -1,26 +1,22 @@
 package client
 
 import (
-	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"testing"
 
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
-// The bytes are tried as they are, and as the start of a record whose checksum
-// is right.
+// The bytes are tried as they are, and followed by their correct checksum.
 func FuzzStore(f *testing.F) {
 	n, _ := nt.Found()
-	sound := &state{header{stateVersion, n.ID, 7, 3, 1}, []entry{{Round: 2, Outcome: Delivered}, {Round: 3, Talked: true}}}
-	f.Add(bytes.TrimRight(sound.encode()[:binary.Size(record{})], "\x00"))
+	sound := &state{header{stateVersion, n.ID, 7, 3, 1}, []entry{{Round: 2, Outcome: Delivered}, {Round: 3, Kind: talkKind}}}
+	encoded := sound.encode()
+	f.Add(encoded[:len(encoded)-sha256.Size])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		padded := make([]byte, binary.Size(record{}))
-		copy(padded, data)
-		sum := sha256.Sum256(padded)
-		for _, data := range [][]byte{data, append(padded, sum[:]...)} {
+		sum := sha256.Sum256(data)
+		for _, data := range [][]byte{data, slices.Concat(data, sum[:])} {
 			s, err := loadState(&memoryStore{data: data}, n)
 			if err != nil {
 				continue

@@ -1,22 +1,21 @@
 package client
 
-// A line's round, counted back from its own moment T in the window:
+// Each line uploads at its own moment T in every round. The steps before that are:
 //
 //	T - 3/20 period   ask    Compose starts, on a goroutine that nothing waits for
 //	T - 2/20 period   build  take its answer or none, wrap the onion, store it
 //	T                 send   hand the onion to the session
 //
-// The gaps hide how long the application, the cryptography and the disk take.
-// No reply is opened from the build until 1/20 period after the upload.
-// Each round in flight has a goroutine that waits for its outcome. One more
-// calls Report. They meet only in the state, whose lock is never held across
-// a callback or a write.
+// The gaps hide how long the application, the cryptography and the disk take. No reply is
+// opened from the build until 1/20 period after the upload. Each round in flight has a
+// goroutine that waits for its outcome, and one more goroutine calls Report. They share only
+// the state, whose lock is never held across a callback or a write.
 
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,15 +32,15 @@ type Line struct {
 	cfg     Config
 	net     *netconf.Network
 	session *session.Session
-	// phase places T in the window. Each run draws its own, or the moment of its
-	// uploads would link a line's sessions, through Tor too.
+	// phase sets T. Each run draws a new one, because a fixed upload time would link a line's
+	// runs, even through Tor.
 	phase uint16
 
 	started   atomic.Bool
 	composing atomic.Bool
-	building  atomic.Pointer[chan struct{}] // closed once the latest upload is clear
+	building  atomic.Pointer[chan struct{}] // closed when replies may be opened again after the latest upload
 	tasks     sync.WaitGroup
-	settled   chan struct{} // wakes the reporter
+	changed   chan struct{} // wakes the goroutine that calls Report
 
 	mu    sync.Mutex
 	state *state
@@ -59,23 +58,25 @@ func (l *Line) Run(ctx context.Context) error {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+
 	for _, e := range slices.Clone(l.state.entries) {
 		if e.Outcome == pending {
 			due := l.net.Opens(e.Round).Add(offset(l.state.Phase, l.net.Period)) // as when it was built
-			l.startFollowing(ctx, e, due, true)
+			l.startDelivery(ctx, e, due, true)
 		}
 	}
 	l.tasks.Go(func() { l.session.Run(ctx) })
 	l.tasks.Go(func() { l.report(ctx) })
 
-	// A line sits out the open round if it has never sent, or if an onion can have
-	// gone out at some earlier offset: its store may be wiped, or an old copy.
+	// The store may have been wiped, or may be an old copy. So the line skips the open round if
+	// it has never sent, or if an earlier run could already have uploaded in it.
 	if open := l.net.RoundAt(time.Now()); l.state.Spent == 0 || time.Since(l.net.Opens(open)) >= offset(0, l.net.Period) {
 		l.sleepUntil(ctx, l.net.Opens(open+1))
 	}
+
 	var err error
 	for err == nil {
-		err = l.play(ctx, l.nextRound())
+		err = l.runRound(ctx, l.nextRound())
 	}
 	stop()
 	l.tasks.Wait()
@@ -91,19 +92,20 @@ func (l *Line) sendAt(round uint64) time.Time {
 func (l *Line) buildAt(round uint64) time.Time { return l.sendAt(round).Add(-l.net.Period * 2 / 20) }
 func (l *Line) askAt(round uint64) time.Time   { return l.sendAt(round).Add(-l.net.Period * 3 / 20) }
 
-// clearOfUpload is the first moment from t on at which a reply may be opened and
-// reported. Whoever can delay a reply could otherwise have that work compete
-// with an upload for the processor, and read it from the upload's timing.
+// clearOfUpload returns the first moment from t on at which a reply may be opened and
+// reported. Otherwise an attacker who delays a reply could make that work compete with an
+// upload for the processor, and learn about the reply from the upload's timing.
 func (l *Line) clearOfUpload(t time.Time) time.Time {
-	send, gap := l.sendAt(l.net.RoundAt(t)), l.net.Period/20
+	send := l.sendAt(l.net.RoundAt(t))
+	gap := l.net.Period / 20
 	if t.Sub(send).Abs() <= gap {
 		return send.Add(gap)
 	}
 	return t
 }
 
-// nextRound is the next round that can be played from its start. It is never
-// one that has an onion, whatever the clock does.
+// nextRound returns the next round whose first step is still ahead. It never returns a round
+// that already has an onion, whatever the clock does.
 func (l *Line) nextRound() uint64 {
 	now := time.Now()
 	round := l.net.RoundAt(now)
@@ -115,32 +117,41 @@ func (l *Line) nextRound() uint64 {
 	return max(round, l.state.Spent+1)
 }
 
-// play takes a round as far as its stored onion.
-func (l *Line) play(ctx context.Context, round uint64) error {
+// runRound composes, builds and stores a round's onion, and starts its delivery.
+func (l *Line) runRound(ctx context.Context, round uint64) error {
 	if !l.sleepUntil(ctx, l.askAt(round)) {
 		return ctx.Err()
 	}
 	answer := l.ask(round)
 	l.sleepUntil(ctx, l.buildAt(round))
-	// Late keys move the upload, so replies wait for it and not only for the clock.
-	due, sent := l.sendAt(round), make(chan struct{})
+
+	// A late announcement postpones the upload, so replies wait for the upload itself and not
+	// only for its usual time.
+	due := l.sendAt(round)
+	sent := make(chan struct{})
 	l.building.Store(&sent)
 	defer func() {
-		l.tasks.Go(func() { l.sleepUntil(ctx, due.Add(l.net.Period/20)); close(sent) })
+		l.tasks.Go(func() {
+			l.sleepUntil(ctx, due.Add(l.net.Period/20))
+			close(sent)
+		})
 	}()
+
 	var m *Message
 	select {
 	case m = <-answer:
 	default:
 	}
+
 	window, cancel := context.WithTimeout(ctx, l.net.Period)
 	defer cancel()
 	route, err := l.session.Route(window, round)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	// A gateway can hold the keys back until it sends an outcome. The upload must
-	// not then leave as soon as it is stored, which the reply's handling may delay.
+
+	// A gateway can withhold the announcement until it sends an outcome. If the upload then
+	// left as soon as it was stored, its timing would show how long the reply took to handle.
 	if soonest := time.Now().Add(due.Sub(l.buildAt(round)) / 2); soonest.After(due) {
 		due = soonest
 	}
@@ -148,24 +159,29 @@ func (l *Line) play(ctx context.Context, round uint64) error {
 		l.update(func(s *state) { s.add(entry{Round: round, Outcome: Missed}) })
 		return nil
 	}
-	e, err := build(route, m)
+
+	e, err := build(route, m, l.cfg.Rand)
 	if err != nil {
 		return err
 	}
+
 	// A crash before the save has sent nothing. After it, these bytes are the
 	// only ones that the round will ever get.
-	l.update(func(s *state) { s.Phase = l.phase; s.add(e) })
+	l.update(func(s *state) {
+		s.Phase = l.phase
+		s.add(e)
+	})
 	if err := l.save(); err != nil {
 		return err
 	}
-	l.startFollowing(ctx, e, due, false)
+	l.startDelivery(ctx, e, due, false)
 	l.giveUpOvertaken()
 	return nil
 }
 
-// startFollowing runs follow for a pending round. No clock limits the wait, because a
-// stall can last for any time and its rounds must then be reported as aborted.
-func (l *Line) startFollowing(running context.Context, e entry, due time.Time, resumed bool) {
+// startDelivery runs deliver for a pending round. The wait has no time limit, because a stall
+// can last for any time and its rounds must then be reported as aborted.
+func (l *Line) startDelivery(running context.Context, e entry, due time.Time, resumed bool) {
 	waiting, giveUp := context.WithCancel(running)
 	l.mu.Lock()
 	l.giveUp[e.Round] = giveUp
@@ -173,7 +189,7 @@ func (l *Line) startFollowing(running context.Context, e entry, due time.Time, r
 
 	l.tasks.Go(func() {
 		defer giveUp()
-		l.follow(running, waiting, e, due, resumed)
+		l.deliver(running, waiting, e, due, resumed)
 
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -193,6 +209,7 @@ func (l *Line) giveUpOvertaken() {
 	}
 }
 
+// ask calls Compose on its own goroutine, unless the previous call is still running.
 func (l *Line) ask(round uint64) <-chan *Message {
 	if l.composing.Swap(true) {
 		return nil
@@ -211,45 +228,53 @@ func (l *Line) ask(round uint64) <-chan *Message {
 	return answer
 }
 
-// build wraps a message. An idle onion is a message under a secret that is
-// drawn here and forgotten: a fresh random mailbox and body, for the same work.
-// For that reason too a drop and a knock are both sealed, and one is thrown away.
-func build(route *onion.Route, m *Message) (e entry, err error) {
-	var idle Message
-	rand.Read(idle.Secret[:])
-	e.Round, e.Talked = route.Round(), m != nil
-	if m == nil {
-		m = &idle
+// build wraps a message, or with a nil message makes an idle onion, and erases the
+// message. An idle onion is a message under a random secret that is then forgotten. So
+// that every kind of onion takes the same work, build always seals both a mailbox
+// message and a knock, and discards one of them.
+func build(route *onion.Route, m *Message, random io.Reader) (entry, error) {
+	var draw [32 + onion.KeySize]byte
+	defer clear(draw[:])
+	if _, err := io.ReadFull(random, draw[:]); err != nil {
+		return entry{}, err
 	}
+	idleSecret := draw[:32]
+	ephemeral := draw[32:]
+
+	e := entry{Round: route.Round(), Kind: talkKind}
+	if m == nil {
+		e.Kind = idleKind
+		m = &Message{Secret: [32]byte(idleSecret)}
+	} else if m.Knock != nil {
+		e.Kind = knockKind
+	}
+
 	drop := route.Drop(&m.Secret, m.First)
 	core := drop.Seal((*onion.Payload)(&m.Payload))
 	e.BodyKey = drop.Incoming()
 
-	var ephemeral [onion.KeySize]byte
-	rand.Read(ephemeral[:])
 	k := cmp.Or(m.Knock, &Knock{To: [32]byte{9}})
-	knock, err := route.SealKnock(k.To, &k.Note, ephemeral[:])
-	clear(ephemeral[:])
-	knocks := m.Knock != nil
-	*m, *k = Message{}, Knock{}
+	knock, err := route.SealKnock(k.To, &k.Note, ephemeral)
+	*m = Message{}
+	*k = Knock{}
 	if err != nil {
-		return build(route, nil)
+		return build(route, nil, random) // the reader's key has small order
 	}
-	if knocks {
+	if e.Kind == knockKind {
 		core = knock
-		copy(e.BodyKey[:], knockMark)
 	}
-	e.Onion, e.ReplyKeys, err = route.Wrap(&core, rand.Reader)
+
+	e.Onion, e.ReplyKeys, err = route.Wrap(&core, random)
 	return e, err
 }
 
-// follow sends a stored onion at its time, and records how the round ended. running
-// ends with the line, and waiting ends sooner if the line gives up on this round.
-func (l *Line) follow(running, waiting context.Context, e entry, due time.Time, resumed bool) {
+// deliver sends a stored onion at its time, and records how the round ended. The context
+// running ends with the line, and waiting ends sooner if the line gives up on this round.
+func (l *Line) deliver(running, waiting context.Context, e entry, due time.Time, resumed bool) {
 	l.sleepUntil(waiting, due)
 	out, err := l.send(waiting, &e, resumed)
 
-	done := entry{Round: e.Round, Talked: e.Talked}
+	done := entry{Round: e.Round, Kind: e.Kind}
 	switch {
 	case err == nil:
 		l.awaitUpload(running)
@@ -262,7 +287,7 @@ func (l *Line) follow(running, waiting context.Context, e entry, due time.Time, 
 	default:
 		done.Outcome = Missed
 	}
-	l.update(func(s *state) { s.settle(done) })
+	l.update(func(s *state) { s.finish(done) })
 }
 
 // awaitUpload returns once results can be handled without delaying an upload.
@@ -273,8 +298,8 @@ func (l *Line) awaitUpload(ctx context.Context) {
 	}
 }
 
-// send takes no refusal as final for a resumed onion, which an earlier run may
-// have sent.
+// send uploads an onion and waits for its outcome. A resumed onion is one that an earlier run
+// stored and may have sent, so no refusal of it is final.
 func (l *Line) send(ctx context.Context, e *entry, resumed bool) (wire.Outcome, error) {
 	if !resumed || time.Now().Before(l.net.Deadline(e.Round)) {
 		if out, err := l.session.Deliver(ctx, e.Round, &e.Onion); err == nil || !resumed {
@@ -294,6 +319,7 @@ func (l *Line) send(ctx context.Context, e *entry, resumed bool) (wire.Outcome, 
 	return out, err
 }
 
+// open decrypts the reply in an outcome, and classifies the round.
 func (e *entry) open(out wire.Outcome) (Outcome, onion.Payload) {
 	switch out.Status {
 	case wire.Aborted:
@@ -308,9 +334,9 @@ func (e *entry) open(out wire.Outcome) (Outcome, onion.Payload) {
 	switch {
 	case !genuine:
 		return Garbled, onion.Payload{}
-	case !e.Talked:
+	case e.Kind == idleKind:
 		return Idle, onion.Payload{}
-	case string(e.BodyKey[:len(knockMark)]) == knockMark:
+	case e.Kind == knockKind:
 		return Posted, onion.Payload{}
 	case !met:
 		return PartnerAbsent, onion.Payload{}
@@ -330,24 +356,25 @@ func (l *Line) report(ctx context.Context) {
 			continue
 		}
 		select {
-		case <-l.settled:
+		case <-l.changed:
 		case <-ctx.Done():
 		}
 	}
 }
 
+// update changes the state under its lock, and wakes the goroutine that calls Report.
 func (l *Line) update(change func(*state)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	change(l.state)
 	select {
-	case l.settled <- struct{}{}:
+	case l.changed <- struct{}{}:
 	default:
 	}
 }
 
-// save is called by Run's own goroutine only, once a round, so the disk is
-// never busy on the application's account when an onion must be stored.
+// save writes the state. Only Run's own goroutine calls it, once a round, so the application's
+// activity never keeps the disk busy when an onion must be stored.
 func (l *Line) save() error {
 	l.mu.Lock()
 	data := l.state.encode()
@@ -355,9 +382,9 @@ func (l *Line) save() error {
 	return saveState(l.cfg.Store, data)
 }
 
-// sleepUntil reports whether the wall clock reached t. Timers stand still while
-// a laptop sleeps, so it looks again every few seconds; and a clock can be set
-// back, so it gives up after longer than any step of a round.
+// sleepUntil reports whether the wall clock reached t. Timers stop while a laptop sleeps, so
+// it checks the clock every few seconds. The clock can also be set back, so it gives up after
+// two periods.
 func (l *Line) sleepUntil(ctx context.Context, t time.Time) bool {
 	for start := time.Now(); ctx.Err() == nil && time.Since(start) < 2*l.net.Period; {
 		left := time.Until(t)

@@ -9,15 +9,15 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// A Network is a description that all three operators signed. Lines and Boards keep
-// it up to date with the newer editions that gateways send, and it never goes back
-// to an older one. It is safe for concurrent use.
+// A Network is a network's configuration, signed by all three operators. Lines and Boards
+// update it with the newer editions that gateways send, and it never goes back to an older
+// one. It is safe for concurrent use.
 type Network struct{ n *netconf.Network }
 
-// LoadNetwork reads and verifies a description file.
+// LoadNetwork reads and verifies a network's configuration file.
 func LoadNetwork(path string) (*Network, error) { return wrap(netconf.Load(path)) }
 
-// ParseNetwork verifies the text of a description file.
+// ParseNetwork verifies the text of a network's configuration file.
 func ParseNetwork(text []byte) (*Network, error) { return wrap(netconf.Parse(text)) }
 
 func wrap(n *netconf.Network, err error) (*Network, error) {
@@ -33,8 +33,8 @@ func (n *Network) ID() [32]byte { return n.n.ID }
 // Fingerprint is the ID in short, for people to compare.
 func (n *Network) Fingerprint() string { return netconf.Fingerprint(n.n.ID) }
 
-// Require fails unless the network has this fingerprint. Anyone can sign a
-// description, so only a fingerprint from someone you trust says whose it is.
+// Require fails unless the network has this fingerprint. Anyone can sign a configuration, so
+// only a fingerprint from someone you trust says whose network it is.
 func (n *Network) Require(fingerprint string) error {
 	bare := strings.NewReplacer("-", "", " ", "")
 	if strings.EqualFold(bare.Replace(fingerprint), bare.Replace(n.Fingerprint())) {
@@ -46,10 +46,10 @@ func (n *Network) Require(fingerprint string) error {
 // Edition is the number of the newest edition that is known.
 func (n *Network) Edition() int { return n.n.Newest().Edition }
 
-// Text is the newest description, as a file.
+// Text returns the newest configuration, as the contents of a file.
 func (n *Network) Text() []byte { return append([]byte(nil), n.n.Text()...) }
 
-// Adopt takes up a description of this network, if it is newer.
+// Adopt switches to the given configuration of this network, if it is newer.
 func (n *Network) Adopt(text []byte) error {
 	other, err := ParseNetwork(text)
 	if err != nil {
@@ -62,7 +62,7 @@ func (n *Network) Adopt(text []byte) error {
 	return err
 }
 
-// Restore takes up what Keep has saved, if anything. Call it before any line runs.
+// Restore adopts the configuration that Keep has saved, if any. Call it before any line runs.
 func (n *Network) Restore(store Store) error {
 	text, err := store.Load()
 	if err == nil && len(text) > 0 {
@@ -74,9 +74,9 @@ func (n *Network) Restore(store Store) error {
 	return nil
 }
 
-// Keep saves each new description until ctx ends or the store fails. The store must
-// be no line's. Without Keep, a program starts from its first file each time, and is
-// lost once all the gateways in that have gone.
+// Keep saves each new edition until ctx ends or the store fails. Do not use a line's store for
+// this. Without Keep, a program starts from its original file each time, and cannot connect
+// once all the gateways in that file have gone.
 func (n *Network) Keep(ctx context.Context, store Store) error {
 	for {
 		changed := n.n.Changed()
@@ -96,9 +96,9 @@ func (n *Network) Keep(ctx context.Context, store Store) error {
 // Period is the time between two rounds.
 func (n *Network) Period() time.Duration { return n.n.Period }
 
-// Noise is the mean number of noise onions that each position adds to a round: the
-// least of the open round and of all that are known to come. An edition can change
-// it, and a user is only as well hidden as by the least that they have sent under.
+// Noise is the mean number of noise onions that each position adds to a round. An edition can
+// change it, so this is the lowest value among the open round and all known later rounds. A
+// user's privacy depends on the lowest noise under which they have sent.
 func (n *Network) Noise() int {
 	editions := n.n.Since(n.RoundAt(time.Now()))
 	least := editions[0].Noise

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -14,48 +13,51 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-const stateVersion = 1
+const stateVersion = 2
 
 var errStore = errors.New("the line's store failed")
 
 // pending is the outcome of a round that has none yet.
 const pending Outcome = 0
 
-// knockMark is not zeros, which a store might squeeze out and so write less for a knock.
-const knockMark = "this was a knock"
+// A kind is what an onion held.
+type kind uint8
 
-// An entry is a round that has not been reported. While it is pending it holds
-// the onion and the keys; once settled, only the result.
+const (
+	idleKind kind = iota // nothing from the application
+	talkKind
+	knockKind
+)
+
+// An entry is a round that has not been reported. While the round is pending, the entry
+// holds the onion and the keys to its reply. Afterwards it holds only the result.
 type entry struct {
 	Round     uint64
 	Outcome   Outcome
-	Talked    bool
+	Kind      kind
 	Onion     onion.Onion
 	ReplyKeys onion.ReplyKeys
-	BodyKey   onion.BodyKey // begins with knockMark for a knock
+	BodyKey   onion.BodyKey
 	Payload   onion.Payload
 }
 
 type header struct {
 	Version uint8
 	Network [32]byte
-	Phase   uint16 // where in its range the offset of round Spent lies
+	Phase   uint16 // sets when the onion of round Spent was due; see offset
 	Spent   uint64 // no onion may be built for this round or an earlier one
 	Dropped uint32 // results lost since the last report
 }
 
-// A state is all that a line remembers.
+// A state is everything that a line remembers. It is stored as the header, the entries
+// and a SHA-256 checksum. All entries have the same size, so the length shows only
+// how many rounds are unreported.
 type state struct {
 	header
-	entries []entry // by round; at most Backlog
+	entries []entry // sorted by round; at most Backlog
 }
 
-// A record is a state as stored, before its checksum. Its size never varies.
-type record struct {
-	Header  header
-	Entries [Backlog]entry // unused ones have round 0
-}
-
+// loadState reads a line's state, or saves a new one if the store is empty.
 func loadState(store Store, n *netconf.Network) (*state, error) {
 	data, err := store.Load()
 	if err != nil {
@@ -65,16 +67,29 @@ func loadState(store Store, n *netconf.Network) (*state, error) {
 		s := &state{header: header{Version: stateVersion, Network: n.ID}}
 		return s, saveState(store, s.encode())
 	}
-	var r record
-	size, err := binary.Decode(data, binary.BigEndian, &r)
-	sum := sha256.Sum256(data[:size])
-	switch {
-	case err != nil || !bytes.Equal(sum[:], data[size:]) || r.Header.Version != stateVersion:
+
+	s, ok := decodeState(data)
+	if !ok {
 		return nil, errors.New("the line's state is damaged, or from another version; delete it to start afresh")
-	case r.Header.Network != n.ID:
+	}
+	if s.Network != n.ID {
 		return nil, errors.New("the line's state belongs to another network; give each network its own")
 	}
-	return &state{r.Header, slices.DeleteFunc(r.Entries[:], func(e entry) bool { return e.Round == 0 })}, nil
+	return s, nil
+}
+
+func decodeState(data []byte) (*state, bool) {
+	s := new(state)
+	size, err := binary.Decode(data, binary.BigEndian, &s.header)
+	if err != nil || s.Version != stateVersion {
+		return nil, false
+	}
+
+	s.entries = make([]entry, min((len(data)-size)/binary.Size(entry{}), Backlog))
+	binary.Decode(data[size:], binary.BigEndian, s.entries) // there are enough bytes
+
+	// Encoding it again checks both the length and the checksum.
+	return s, bytes.Equal(s.encode(), data)
 }
 
 func saveState(store Store, data []byte) error {
@@ -85,21 +100,16 @@ func saveState(store Store, data []byte) error {
 }
 
 func (s *state) encode() []byte {
-	r := record{Header: s.header}
-	copy(r.Entries[:], s.entries)
-	data, _ := binary.Append(nil, binary.BigEndian, &r) // every field has a fixed size
+	// Every field has a fixed size, so neither call can fail.
+	data, _ := binary.Append(nil, binary.BigEndian, s.header)
+	data, _ = binary.Append(data, binary.BigEndian, s.entries)
 	sum := sha256.Sum256(data)
 	return append(data, sum[:]...)
 }
 
-func drawPhase() uint16 {
-	var phase [2]byte
-	rand.Read(phase[:])
-	return binary.BigEndian.Uint16(phase[:])
-}
-
-// offset lies between 50% and 85% of the window: late enough that the last
-// reply is normally in, and early enough to try a second gateway.
+// offset is how long after a round opens a line uploads. It lies between 50% and 85% of the
+// period: late enough that the previous reply has normally arrived, and early enough to try a
+// second gateway.
 func offset(phase uint16, period time.Duration) time.Duration {
 	return period/2 + period*35/100*time.Duration(phase)>>16
 }
@@ -120,9 +130,9 @@ func (s *state) onionsAfter(round uint64) (n int) {
 	return n
 }
 
-// add makes room if it must, by dropping the oldest result. It keeps a pending round, so
-// a slow reader changes nothing on the wire. Results wait behind such a round, and in
-// a long stall the oldest missed round is dropped instead.
+// add appends an entry. If the backlog is full, it drops the oldest result. It avoids dropping
+// a pending round, so that a slow Report changes nothing on the wire: when results are waiting
+// behind a pending round, as in a long stall, it drops the oldest missed round instead.
 func (s *state) add(e entry) {
 	if len(s.entries) == Backlog {
 		drop := 0
@@ -133,14 +143,15 @@ func (s *state) add(e entry) {
 		s.Dropped++
 	}
 	s.entries = append(s.entries, e)
-	// A missed round spends nothing, or a clock that was once a year fast
-	// would silence the line for a year.
+	// A missed round does not advance Spent. Otherwise a clock that was once a year fast would
+	// silence the line for a year.
 	if e.Outcome == pending {
 		s.Spent = e.Round
 	}
 }
 
-func (s *state) settle(done entry) {
+// finish replaces a pending round's entry with its result.
+func (s *state) finish(done entry) {
 	for i := range s.entries {
 		if e := &s.entries[i]; e.Round == done.Round && e.Outcome == pending {
 			*e = done
@@ -154,14 +165,15 @@ func (s *state) oldest() (Result, bool) {
 		return Result{}, false
 	}
 	e := &s.entries[0]
-	return Result{e.Round, e.Outcome, e.Talked, e.Payload, int(s.Dropped)}, true
+	return Result{Round: e.Round, Outcome: e.Outcome, Talked: e.Kind != idleKind, Payload: e.Payload, Dropped: int(s.Dropped)}, true
 }
 
+// reported removes a result once Report has returned.
 func (s *state) reported(r Result) {
 	s.Dropped -= uint32(r.Dropped)
 	if s.entries[0].Round == r.Round {
 		s.entries = slices.Delete(s.entries, 0, 1)
 	} else {
-		s.Dropped-- // it was pushed out while Report had it
+		s.Dropped-- // add dropped this result during the call of Report, so it was not lost
 	}
 }

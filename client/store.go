@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 )
 
-// A Store keeps one line's state: about 18 KB, always the same size, replaced
-// once a round. Whoever reads it learns the line's last offset, and for the last few
-// rounds whether it talked and what it received; never a pair's secret.
+// A Store keeps one line's state, which is replaced once a round. The state is normally about
+// 1 KB, and at most 18 KB. Whoever reads it learns the line's last upload time, and for the
+// last few rounds whether it talked and what it received. It never holds a pair's secret.
 //
 // One store must serve one line at a time, across all processes and machines.
 // Two lines with copies of one state would each send an onion.

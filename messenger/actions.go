@@ -14,10 +14,10 @@ import (
 )
 
 var (
-	errRequest    = errors.New("accept this request first")
-	errNotRequest = errors.New("this contact is not a request")
-	errEnded      = errors.New("this conversation cannot go on; remove it, and start another")
-	errCrowded    = fmt.Errorf("there are %d contacts already; remove some", MaxContacts)
+	errRequest      = errors.New("accept this request first")
+	errNotRequest   = errors.New("this contact is not a request")
+	errEnded        = errors.New("this conversation cannot go on; remove it, and start another")
+	errContactLimit = fmt.Errorf("there are %d contacts already; remove some", MaxContacts)
 )
 
 func cleanName(name, otherwise string) (string, error) {
@@ -28,7 +28,7 @@ func cleanName(name, otherwise string) (string, error) {
 	return name, nil
 }
 
-// usable says why nothing can be sent to a contact, if that is so.
+// usable returns the reason why nothing can be sent to a contact, or nil.
 func (s *snapshot) usable() error {
 	switch s.state() {
 	case Request:
@@ -56,7 +56,7 @@ func (m *Messenger) all() []*contact {
 	return slices.Collect(maps.Values(m.contacts))
 }
 
-// known reports whether there is such a contact, or lately was.
+// known reports whether there is such a contact, or one was recently removed.
 func (m *Messenger) known(id ID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -73,7 +73,7 @@ func (m *Messenger) requests() (ids []ID) {
 	return ids
 }
 
-func (m *Messenger) crowded() bool { return len(m.all())-len(m.requests()) >= MaxContacts }
+func (m *Messenger) atContactLimit() bool { return len(m.all())-len(m.requests()) >= MaxContacts }
 
 // edit changes one contact's record.
 func (m *Messenger) edit(id ID, change func(*snapshot) error) error {
@@ -105,7 +105,7 @@ func (m *Messenger) Join(name, invitation string) (ID, error) {
 	})
 }
 
-// A Claim is whose a card says it is. Anybody can make a card with any name: only
+// A Claim is the identity that a card states. Anybody can make a card with any name, and only
 // the fingerprint tells desks apart, so show it before knocking.
 type Claim struct {
 	Name        string `json:"name"`
@@ -121,8 +121,8 @@ func (m *Messenger) Inspect(card string) (Claim, error) {
 	return Claim{desk.Name, desk.Fingerprint}, nil
 }
 
-// Knock asks a card's desk for a conversation. An empty name stands for the
-// card's. The knock is tried until it reaches a board, but three times at most.
+// Knock asks a card's desk for a conversation. An empty name means the name on the card. The
+// knock is tried until it reaches a board, but three times at most.
 func (m *Messenger) Knock(name, card string) (ID, error) {
 	desk, err := convo.ParseCard(m.net, card)
 	if err != nil {
@@ -147,22 +147,22 @@ func (m *Messenger) add(name, otherwise, fingerprint string, start func() (*conv
 		return "", err
 	}
 	var id ID
-	err = m.arrange(func() error {
+	err = m.doExclusive(func() error {
 		t, err := start()
 		switch {
 		case err != nil:
 			return err
 		case m.known(m.localID(t.ID())):
 			return convo.ErrUsed
-		case m.crowded():
-			return errCrowded
+		case m.atContactLimit():
+			return errContactLimit
 		}
 		c := m.newContact(m.localID(t.ID()), saved{Name: name, Added: time.Now(), Talk: t, Fingerprint: fingerprint})
 		if err := m.move(c, freeLine(m.lines), nil); err != nil {
 			m.vault.Delete(contactRecord(c.id))
 			return err
 		}
-		id = m.admit(c)
+		id = m.register(c)
 		return nil
 	})
 	return id, err
@@ -174,7 +174,7 @@ func (m *Messenger) newContact(id ID, s saved) *contact {
 	return c
 }
 
-func (m *Messenger) admit(c *contact) ID {
+func (m *Messenger) register(c *contact) ID {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.contacts[c.id] = c
@@ -199,7 +199,8 @@ func (m *Messenger) Send(id ID, text string) (number uint64, err error) {
 				queued += len(e.Text)
 			}
 		}
-		if number = s.Count; queued > MaxQueued {
+		number = s.Count
+		if queued > MaxQueued {
 			return ErrQueueFull
 		}
 		return nil
@@ -213,8 +214,8 @@ func (m *Messenger) Send(id ID, text string) (number uint64, err error) {
 // MarkRead says that the user has seen a contact's messages. The partner is not told.
 func (m *Messenger) MarkRead(id ID) error { return m.MarkReadTo(id, math.MaxUint64) }
 
-// MarkReadTo is MarkRead up to a message's number, which spares any that has
-// arrived since the caller looked.
+// MarkReadTo is like MarkRead, but only up to the given message number. Messages that have
+// arrived since the caller looked stay unread.
 func (m *Messenger) MarkReadTo(id ID, number uint64) error {
 	c, err := m.find(id)
 	if err != nil {
@@ -249,7 +250,8 @@ func (m *Messenger) Rename(id ID, name string) error {
 // SetVerified records whether the user has compared safety numbers.
 func (m *Messenger) SetVerified(id ID, verified bool) error {
 	return m.edit(id, func(s *snapshot) error {
-		if s.Verified = verified; verified && s.state() != Active {
+		s.Verified = verified
+		if verified && s.state() != Active {
 			return errors.New("there is no safety number until you have met")
 		}
 		return nil
@@ -271,14 +273,15 @@ func (m *Messenger) SetExpiry(id ID, d time.Duration) error {
 // Remove erases a contact with its messages, and frees its line. To the partner
 // it looks as if we had gone offline.
 func (m *Messenger) Remove(id ID) error {
-	return m.arrange(func() error { return m.remove(id) })
+	return m.doExclusive(func() error { return m.remove(id) })
 }
 
-// remove needs m.admin held.
+// remove erases contacts. The caller must hold m.admin.
 func (m *Messenger) remove(ids ...ID) (err error) {
 	gone := make([]*contact, len(ids))
 	for i, id := range ids {
-		if gone[i], err = m.find(id); err != nil {
+		gone[i], err = m.find(id)
+		if err != nil {
 			return err
 		}
 	}
@@ -296,7 +299,7 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 	}
 	for _, c := range gone {
 		if line := c.now.Load().Line; line > 0 {
-			m.lines[line-1].seat(nil)
+			m.lines[line-1].assign(nil)
 		}
 		m.mu.Lock()
 		delete(m.contacts, c.id)
@@ -310,7 +313,7 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 // nothing. The contact sees us go offline, and two contacts who compare notes
 // can tell that one's line went to the other.
 func (m *Messenger) Park(id ID) error {
-	return m.arrange(func() error {
+	return m.doExclusive(func() error {
 		c, err := m.find(id)
 		if err != nil {
 			return err
@@ -321,7 +324,7 @@ func (m *Messenger) Park(id ID) error {
 
 // Resume gives a parked contact a free line, from the next round.
 func (m *Messenger) Resume(id ID) error {
-	return m.arrange(func() error {
+	return m.doExclusive(func() error {
 		c, err := m.find(id)
 		if err != nil || c.now.Load().Line > 0 {
 			return err

@@ -1,8 +1,9 @@
 package messenger
 
-// A desk has three goroutines. The reader fetches every board, the opener tries
-// every box, and the filer saves what opened. The gateway times the reader, which
-// never waits for the filer, and for the opener only in coarse steps.
+// A desk runs a pipeline of three goroutines. The reader fetches every board, the opener tries
+// to decrypt every knock, and saveLoop stores the ones that were for this desk. A gateway can
+// time the reader, so the reader never waits for saveLoop, and waits for the opener only in
+// coarse steps.
 
 import (
 	"context"
@@ -21,16 +22,16 @@ const (
 	aheadBoards = 256
 	aheadBoxes  = 250_000
 
-	// maxNotes is how many different notes wait for the filer: enough to fill
-	// the inbox and the overflow even if all that the desk knows are among them.
+	// maxNotes is how many different notes may wait for saveLoop. It is enough to fill the
+	// inbox and the overflow even if every note that the desk already knows is among them.
 	maxNotes = MaxRequests + MaxOverflow + MaxContacts + maxRemoved
 )
 
-// A fetched is a board on its way to the opener.
+// fetched is a board on its way to the opener.
 type fetched struct {
 	client.Board
 	round   uint64
-	through uint64    // no board up to this round's is still to be read
+	through uint64    // every board up to this round has been read
 	key     *[32]byte // nil if it has been erased
 	missed  bool      // this board, or one just before, was no longer kept
 }
@@ -44,46 +45,51 @@ type knock struct {
 // A batch is what some boards held for the desk, each note once.
 type batch struct {
 	boards       int
-	through      uint64 // the last one's
+	through      uint64 // from the last board
 	knocks       []knock
 	seen         map[convo.Note]bool
 	missed, full bool
 }
 
-// A tray holds a batch until the filer takes it. Neither side waits for the other.
-type tray struct {
+// A batchBuffer collects a batch until saveLoop takes it. Neither side waits for the other.
+type batchBuffer struct {
 	mu sync.Mutex
 	batch
 }
 
-func (t *tray) add(f fetched, notes []convo.Note) {
+func (t *batchBuffer) add(f fetched, notes []convo.Note) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.boards, t.through, t.missed = t.boards+1, f.through, t.missed || f.missed; t.seen == nil {
+	t.boards = t.boards + 1
+	t.through = f.through
+	t.missed = t.missed || f.missed
+	if t.seen == nil {
 		t.seen = map[convo.Note]bool{}
 	}
 	for _, note := range notes {
 		switch {
 		case t.seen[note]:
 		case len(t.knocks) < maxNotes:
-			t.seen[note], t.knocks = true, append(t.knocks, knock{note, f.round})
+			t.seen[note] = true
+			t.knocks = append(t.knocks, knock{note, f.round})
 		default:
 			t.full = true
 		}
 	}
 }
 
-func (t *tray) take() (b batch) {
+func (t *batchBuffer) take() (b batch) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	b, t.batch = t.batch, batch{}
+	b = t.batch
+	t.batch = batch{}
 	return b
 }
 
 func (d *desk) run(ctx context.Context, dial Dial) {
 	var (
 		tasks    sync.WaitGroup
-		found    tray
+		found    batchBuffer
 		unopened atomic.Int64 // boxes
 		queue    = make(chan fetched, aheadBoards)
 	)
@@ -102,7 +108,7 @@ func (d *desk) run(ctx context.Context, dial Dial) {
 			unopened.Add(-int64(f.Len()))
 		}
 	})
-	tasks.Go(func() { d.keepFiling(ctx, &found) })
+	tasks.Go(func() { d.saveLoop(ctx, &found) })
 	d.read(ctx, client.NewBoards(d.m.net, dial), func(f fetched) {
 		unopened.Add(int64(f.Len()))
 		queue <- f
@@ -111,15 +117,18 @@ func (d *desk) run(ctx context.Context, dial Dial) {
 	})
 }
 
-// read takes the oldest boards first, since they will be gone first. One that
-// cannot be read goes to the back, and so holds up no other.
-func (d *desk) read(ctx context.Context, boards *client.Boards, handOn func(fetched)) {
-	n, next := d.m.net, d.progress.Load().Next
-	var due []uint64 // ended, and not read; a day's worth at most
+// read fetches the oldest boards first, because they expire first. A board that cannot be read
+// goes to the back of the queue, so that it delays no other.
+func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetched)) {
+	n := d.m.net
+	next := d.progress.Load().Next
+	var due []uint64 // rounds that have ended and are unread; a day's worth at most
 	for missed := false; ctx.Err() == nil; {
-		open, oldest := d.m.round(), n.RoundAt(time.Now().Add(-client.BoardsKept))
+		open := d.m.round()
+		oldest := n.RoundAt(time.Now().Add(-client.BoardsKept))
 		if next > open+1 { // the clock was ahead, or is behind
-			next, due = oldest, nil
+			next = oldest
+			due = nil
 		}
 		had := len(due)
 		due = slices.DeleteFunc(due, func(round uint64) bool { return round < oldest })
@@ -133,46 +142,50 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, handOn func(fetc
 		}
 		round := due[0]
 		board, err := boards.Read(ctx, round)
-		if due = due[1:]; err != nil && !errors.Is(err, client.ErrExpired) {
+		due = due[1:]
+		if err != nil && !errors.Is(err, client.ErrExpired) {
 			due = append(due, round)
 			sleep(ctx, n.Period()/4)
 			continue
 		}
 		f := fetched{round: round, missed: missed || err != nil, through: slices.Min(append(due, next)) - 1}
 		if key, kept := d.keys.Load().Key(round); kept {
-			f.Board, f.key = board, &key
+			f.Board = board
+			f.key = &key
 		}
-		handOn(f)
+		emit(f)
 		missed = false
 		d.counted.Store(next - uint64(len(due)))
 	}
 }
 
-// keepFiling works to its own clock, and holds on to a batch until it is saved.
-func (d *desk) keepFiling(ctx context.Context, found *tray) {
+// saveLoop saves batches on its own timer, and keeps retrying a batch until it is saved.
+func (d *desk) saveLoop(ctx context.Context, found *batchBuffer) {
 	var b batch
-	p, kept := *d.progress.Load(), uint64(client.BoardsKept/d.m.net.Period())+1
+	p := *d.progress.Load()
+	kept := uint64(client.BoardsKept/d.m.net.Period()) + 1
 	for sleep(ctx, d.m.net.Period()/30) {
 		if b.boards == 0 {
 			b = found.take()
 		}
-		if b.boards > 0 && d.file(ctx, b, &p) == nil {
+		if b.boards > 0 && d.saveBatch(ctx, b, &p) == nil {
 			b = batch{}
 		}
 		d.refill(ctx)
 		// Boards that are gone need no key, even if they were never read.
-		if vouched := d.m.vouched.Load(); vouched > kept {
-			d.eraseKeys(vouched - kept) // or else the next time
+		if confirmed := d.m.confirmed.Load(); confirmed > kept {
+			d.eraseKeys(confirmed - kept) // if this fails, the next iteration tries again
 		}
 	}
 }
 
-// file saves new requests, and only then that their boards were read. A crash in
-// between reads those again, and finds them known.
-func (d *desk) file(ctx context.Context, b batch, p *progress) error {
+// saveBatch saves new requests, and only then records that their boards were read. After a
+// crash in between, the boards are read again and their knocks are recognised.
+func (d *desk) saveBatch(ctx context.Context, b batch, p *progress) error {
 	defer d.m.notify()
-	rest, room := b.knocks, MaxOverflow-int(d.overflow.size.Load())
-	if room == MaxOverflow { // nobody is waiting
+	rest := b.knocks
+	room := MaxOverflow - int(d.overflow.size.Load())
+	if room == MaxOverflow { // the overflow is empty
 		n, err := d.requestAll(ctx, rest)
 		if err != nil {
 			return err
@@ -181,7 +194,8 @@ func (d *desk) file(ctx context.Context, b batch, p *progress) error {
 	}
 	rest = slices.DeleteFunc(slices.Clone(rest), func(k knock) bool { _, fresh := d.name(k); return !fresh || d.overflow.has[k.Note] })
 	if len(rest) > room {
-		rest, b.full = rest[:room], true // those that came first stay: a flood pushes nobody out
+		rest = rest[:room]
+		b.full = true // earlier knocks stay, so a flood displaces nobody
 	}
 	if err := d.overflow.push(rest); err != nil {
 		return err
@@ -195,16 +209,18 @@ func (d *desk) file(ctx context.Context, b batch, p *progress) error {
 	return d.advance(b.through, p)
 }
 
-// name reports a knock's ID, and whether it is usable and no contact's yet.
+// name returns a knock's contact ID, and whether the knock is both usable and new.
 func (d *desk) name(k knock) (ID, bool) {
 	name, ok := d.keys.Load().Request(k.Note)
 	id := d.m.localID(name)
 	return id, ok && !d.m.known(id)
 }
 
-// requestAll makes requests until the inbox is full, and returns how many knocks it is done with.
+// requestAll turns knocks into requests until the inbox is full, and returns how many knocks
+// it has consumed.
 func (d *desk) requestAll(ctx context.Context, knocks []knock) (int, error) {
-	m, room := d.m, MaxRequests-len(d.m.requests())
+	m := d.m
+	room := MaxRequests - len(m.requests())
 	for i, k := range knocks {
 		if room <= 0 || ctx.Err() != nil {
 			return i, ctx.Err()
@@ -214,7 +230,7 @@ func (d *desk) requestAll(ctx context.Context, knocks []knock) (int, error) {
 			if err := c.update(func(*snapshot) error { return nil }); err != nil {
 				return i, err
 			}
-			m.admit(c)
+			m.register(c)
 			room--
 		}
 	}
@@ -225,17 +241,18 @@ func (d *desk) requestAll(ctx context.Context, knocks []knock) (int, error) {
 func (d *desk) refill(ctx context.Context) {
 	for o := &d.overflow; len(o.parts) > 0; d.m.notify() {
 		n, _ := d.requestAll(ctx, o.parts[0])
-		if n == 0 && len(o.parts[0]) > 0 || o.drop(n) != nil {
+		if (n == 0 && len(o.parts[0]) > 0) || o.drop(n) != nil {
 			return
 		}
 	}
 }
 
-// advance saves the progress, and erases the keys that it has left behind. It
-// goes no further than the lines have seen the network go, so neither a wrong
-// clock nor a gateway that calls every board expired can destroy a later key.
+// advance saves the progress, and erases the keys that are no longer needed. It never goes
+// past the last confirmed round, so neither a wrong clock nor a gateway that calls every board
+// expired can destroy a later key.
 func (d *desk) advance(round uint64, p *progress) error {
-	if round = min(round, d.m.vouched.Load()); round > 0 {
+	round = min(round, d.m.confirmed.Load())
+	if round > 0 {
 		p.Next = round + 1
 	}
 	if err := d.m.put(boardsRecord, encode(p)); err != nil {
@@ -247,7 +264,8 @@ func (d *desk) advance(round uint64, p *progress) error {
 
 func (d *desk) eraseKeys(round uint64) error {
 	keys := *d.keys.Load()
-	if keys.Advance(round); keys == *d.keys.Load() {
+	keys.Advance(round)
+	if keys == *d.keys.Load() {
 		return nil
 	}
 	if err := d.m.put(deskRecord, encode(keys)); err != nil {

@@ -71,7 +71,7 @@ func TestABigDeskOnARealCluster(t *testing.T) {
 		}
 	}
 	exchange("first contact", func() {})
-	exchange("calm", func() {})
+	exchange("fault-free", func() {})
 	exchange("machines fail", func() {
 		time.Sleep(2 * *period)
 		victims := slices.Concat(c.Machine(1, 0), c.Machine(2, 1), c.Machine(3, 2))

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// partSize is how much settled history moves out of a contact's record at a
-	// time. The record is written in every round, so it should stay small.
+	// partSize is how many bytes of finished messages move from a contact's record to its
+	// history at a time. The record is written in every round, so it should stay small.
 	partSize = 3000
 	// maxUnread bounds what a contact can make us store unasked, in bytes.
 	maxUnread = 1 << 20
@@ -32,18 +32,18 @@ type contact struct {
 	now     atomic.Pointer[snapshot]
 	failing atomic.Bool // its last save failed
 
-	mu      sync.Mutex // held across its writes
-	removed bool
-	stale   bool   // its record holds something that the snapshot does not
-	stray   bool   // the next part of its history may have been written
-	erased  uint64 // the round up to which tidy has erased its keys
+	mu            sync.Mutex // held across its writes
+	removed       bool
+	stale         bool   // its record holds something that the snapshot does not
+	partUncertain bool   // a failed write of the next history part may have reached the disk
+	erased        uint64 // the round up to which cleanUp has erased its keys
 }
 
 // A snapshot is never changed once it is in contact.now.
 type snapshot struct {
 	saved
-	history []entry // the settled entries that have left Recent, by number
-	parts   int     // the last record of history
+	history []entry // the finished entries that have left Recent, sorted by number
+	parts   int     // the number of the last history record
 }
 
 // saved is a contact's record. A message arrives in the same write as the state
@@ -53,14 +53,14 @@ type saved struct {
 	Added       time.Time
 	Verified    bool                `json:",omitzero"`
 	Talk        *convo.Conversation `json:",omitzero"` // nil in a request, or if the record was lost
-	Note        *convo.Note         `json:",omitzero"` // a request's
-	Fingerprint string              `json:",omitzero"` // of the card that we knocked with
+	Note        *convo.Note         `json:",omitzero"` // set only in a request
+	Fingerprint string              `json:",omitzero"` // the fingerprint of the card that we knocked with
 	Knocks      int                 `json:",omitzero"`
-	Knocked     time.Time           `json:",omitzero"` // the last of them, rounded up to the hour
+	Knocked     time.Time           `json:",omitzero"` // when the last knock was sent, rounded up to the hour
 
-	Line   int    // from 1; 0 if it has none
-	From   uint64 // its first round on that line
-	Seated int64  // when it was given the line, in nanoseconds
+	Line       int    // from 1; 0 if it has none
+	From       uint64 // its first round on that line
+	AssignedAt int64  `json:"Seated"` // when it was given the line, in nanoseconds
 
 	Expiry  time.Duration `json:",omitzero"`
 	Setting uint64        `json:",omitzero"` // the item that tells the partner of Expiry, until it is delivered
@@ -68,7 +68,7 @@ type saved struct {
 	Notice notice `json:",omitzero"`
 
 	Count  uint64  // messages so far
-	Read   uint64  // of which the user has seen this many
+	Read   uint64  // how many of those the user has seen
 	Recent []entry `json:",omitzero"`
 }
 
@@ -83,14 +83,14 @@ type entry struct {
 	Keep    time.Duration `json:",omitzero"` // how long it stays once delivered or read
 	Expires time.Time     `json:",omitzero"`
 
-	part int // its record of history
+	part int // the number of the history record that holds it
 }
 
 func (e entry) size() int                  { return len(e.Text) + 100 }
 func (e entry) expired(now time.Time) bool { return !e.Expires.IsZero() && !now.Before(e.Expires) }
 func byNumber(a, b entry) int              { return cmp.Compare(a.Number, b.Number) }
 
-// decode takes the contact's record if part is empty, and else a part of its history.
+// decode loads the contact's record if part is empty, and otherwise that part of its history.
 func (s *snapshot) decode(part string, data []byte) error {
 	if part == "" {
 		return json.Unmarshal(data, &s.saved)
@@ -102,14 +102,16 @@ func (s *snapshot) decode(part string, data []byte) error {
 	}
 	for _, e := range entries {
 		e.part = number
-		s.history, s.Count = append(s.history, e), max(s.Count, e.Number)
+		s.history = append(s.history, e)
+		s.Count = max(s.Count, e.Number)
 	}
 	s.parts = max(s.parts, number)
 	return nil
 }
 
-// settle follows decode. It reports whether a crash left entries in both places.
-func (s *snapshot) settle() bool {
+// deduplicate removes entries that a crash left both in the record and in the history, and
+// reports whether there were any. Call it after decode.
+func (s *snapshot) deduplicate() bool {
 	slices.SortFunc(s.history, byNumber)
 	before := len(s.Recent)
 	s.Recent = slices.DeleteFunc(s.Recent, func(e entry) bool {
@@ -126,16 +128,17 @@ func (s *snapshot) unread() (count, size int) {
 			if e.Number <= s.Read {
 				break
 			} else if !e.Mine {
-				count, size = count+1, size+e.size()
+				count = count + 1
+				size = size + e.size()
 			}
 		}
 	}
 	return count, size
 }
 
-// owns reports whether a round on its line is this contact's. The rounds just
-// before From may be another contact's, or its own on another line. Far earlier
-// ones mean that From came from a wrong clock.
+// owns reports whether a round on the given line belongs to this contact. The rounds just
+// before From may belong to another contact, or to this one on another line. A round far
+// before From means that From came from a wrong clock.
 func (s *snapshot) owns(line int, round uint64) bool {
 	return s.Line == line && (round >= s.From || s.From-round > 2*client.Backlog)
 }
@@ -152,30 +155,37 @@ func (c *contact) updateLocked(change func(*snapshot) error) error {
 		return ErrNoContact
 	}
 	s := *c.now.Load()
-	if s.Recent = slices.Clone(s.Recent); s.Talk != nil {
+	s.Recent = slices.Clone(s.Recent)
+	if s.Talk != nil {
 		s.Talk = s.Talk.Clone()
 	}
 	if err := change(&s); err != nil {
 		return err
 	}
+	if s.Talk != nil {
+		s.Talk.Rand = c.m.random
+	}
 	s.noteFailures()
+
 	data := encode(s.saved)
 	defer clear(data)
 	err := c.m.put(contactRecord(c.id), data)
 	c.stale = err != nil
-	if c.failing.Store(err != nil); err != nil {
+	c.failing.Store(err != nil)
+	if err != nil {
 		return err
 	}
-	if c.now.Store(&s); s.Line > 0 {
-		c.m.vault.Reserve(contactRecord(c.id), len(data)+spareRoom)
+	c.now.Store(&s)
+	if s.Line > 0 {
+		c.m.vault.Reserve(contactRecord(c.id), len(data)+spareBytes)
 	}
 	return nil
 }
 
-// hear takes a round's result. If it cannot be saved, it is as if the reply had
-// been lost on the way: nothing is acknowledged, and the partner sends it again.
-// It reports whether the round was this contact's.
-func (c *contact) hear(line int, r client.Result) bool {
+// handleResult applies a round's result, and reports whether the round was this contact's. If
+// the result cannot be saved, the effect is that of a lost reply: nothing is acknowledged, and
+// the partner sends it again.
+func (c *contact) handleResult(line int, r client.Result) bool {
 	err := c.update(func(s *snapshot) error {
 		if !s.owns(line, r.Round) {
 			return ErrNoContact
@@ -183,17 +193,18 @@ func (c *contact) hear(line int, r client.Result) bool {
 		if _, size := s.unread(); size >= maxUnread && r.Outcome == client.Delivered {
 			r.Outcome = client.PartnerAbsent
 		}
-		s.apply(s.Talk.Hear(r), time.Now())
+		s.apply(s.Talk.HandleResult(r), time.Now())
 		return nil
 	})
 	return !errors.Is(err, ErrNoContact)
 }
 
-func (s *snapshot) apply(news convo.News, now time.Time) {
-	if news.Knocked {
-		s.Knocks, s.Knocked = s.Knocks+1, now.UTC().Truncate(time.Hour).Add(time.Hour)
+func (s *snapshot) apply(events convo.Events, now time.Time) {
+	if events.Knocked {
+		s.Knocks = s.Knocks + 1
+		s.Knocked = now.UTC().Truncate(time.Hour).Add(time.Hour)
 	}
-	for _, item := range news.Delivered {
+	for _, item := range events.Delivered {
 		if item == s.Setting {
 			s.Setting = 0
 		}
@@ -201,15 +212,16 @@ func (s *snapshot) apply(news convo.News, now time.Time) {
 			s.Recent[i].Item = 0
 		}
 	}
-	s.noteRestore(news)
-	for _, item := range news.Arrived {
+	s.noteRestore(events)
+	for _, item := range events.Arrived {
 		switch {
 		case item.Text != "":
 			s.add(entry{Text: item.Text}, now)
 		case s.Setting == 0:
 			s.Expiry = item.Expiry
 		case item.Expiry != 0 && (s.Expiry == 0 || item.Expiry < s.Expiry):
-			// Two settings have crossed. The shorter wins, and is said again so that both agree.
+			// Both sides changed the setting at once. The shorter one wins, and is sent again so
+			// that both agree.
 			s.setExpiry(item.Expiry)
 		}
 	}
@@ -218,21 +230,24 @@ func (s *snapshot) apply(news convo.News, now time.Time) {
 
 func (s *snapshot) add(e entry, now time.Time) {
 	s.Count++
-	e.Number, e.At, e.Keep = s.Count, now.UTC().Truncate(time.Second), s.Expiry
+	e.Number = s.Count
+	e.At = now.UTC().Truncate(time.Second)
+	e.Keep = s.Expiry
 	s.Recent = append(s.Recent, e)
 }
 
 func (s *snapshot) setExpiry(d time.Duration) error {
 	item, err := s.Talk.SayExpiry(d)
 	if err == nil {
-		s.Expiry, s.Setting = d.Truncate(time.Second), item
+		s.Expiry = d.Truncate(time.Second)
+		s.Setting = item
 	}
 	return err
 }
 
-// aged starts the time of messages that have been delivered or read, and drops
-// those whose time was up at erase. It returns the parts in which anything changed,
-// and leaves its argument alone.
+// aged starts the expiry timer of messages that have been delivered or read, and drops those
+// that had expired by the time erase. It returns the new list and the history parts that
+// changed, and does not modify its argument.
 func (s *snapshot) aged(entries []entry, now, erase time.Time) ([]entry, []int) {
 	starts := func(e entry) bool {
 		return e.Keep > 0 && e.Expires.IsZero() && e.Item == 0 && (e.Mine || e.Number <= s.Read)
@@ -248,7 +263,8 @@ func (s *snapshot) aged(entries []entry, now, erase time.Time) ([]entry, []int) 
 			changed = append(changed, e.part)
 			continue
 		case starts(e):
-			e.Expires, changed = now.UTC().Add(e.Keep), append(changed, e.part)
+			e.Expires = now.UTC().Add(e.Keep)
+			changed = append(changed, e.part)
 		}
 		kept = append(kept, e)
 	}
@@ -256,29 +272,31 @@ func (s *snapshot) aged(entries []entry, now, erase time.Time) ([]entry, []int) 
 	return kept, slices.Compact(changed)
 }
 
-// tidy does what no round waits for: it ages messages, moves settled ones to the
-// history, and erases the old keys of a contact without a line. What fails is
-// tried again the next time. It needs c.mu held.
-func (c *contact) tidy(erase time.Time) error {
+// cleanUp expires messages, moves finished ones to the history, and erases the old keys of a
+// contact without a line. Whatever fails is tried again in the next call. The caller must hold
+// c.mu.
+func (c *contact) cleanUp(erase time.Time) error {
 	if c.removed {
 		return nil
 	}
 	now := time.Now()
 	err := errors.Join(c.ageHistory(now, erase), c.archive())
-	s, vouched := c.now.Load(), c.m.vouched.Load()
+	s := c.now.Load()
+	confirmed := c.m.confirmed.Load()
 	recent, changed := s.aged(s.Recent, now, erase)
-	advance := s.Line == 0 && s.Talk != nil && vouched >= c.erased+parkedLag
+	advance := s.Line == 0 && s.Talk != nil && confirmed >= c.erased+parkedLag
 	if changed == nil && !advance && !c.stale {
 		return err
 	}
 	failed := c.updateLocked(func(s *snapshot) error {
-		if s.Recent = recent; advance {
-			s.Talk.Advance(vouched)
+		s.Recent = recent
+		if advance {
+			s.Talk.Advance(confirmed)
 		}
 		return nil
 	})
 	if failed == nil && advance {
-		c.erased = vouched
+		c.erased = confirmed
 	}
 	c.m.notify()
 	return errors.Join(err, failed)
@@ -301,7 +319,8 @@ func (c *contact) ageHistory(now, erase time.Time) error {
 	return nil
 }
 
-// archive writes a part of the history before its entries leave the record.
+// archive moves finished entries to the history. It writes the history before it removes them
+// from the record.
 func (c *contact) archive() error {
 	s := *c.now.Load()
 	var moving, staying []entry
@@ -311,17 +330,21 @@ func (c *contact) archive() error {
 			staying = append(staying, e)
 			continue
 		}
-		e.part, size = s.parts+1, size+e.size()
+		e.part = s.parts + 1
+		size += e.size()
 		moving = append(moving, e)
 	}
-	if size < partSize && !c.stray {
+	if size < partSize && !c.partUncertain {
 		return nil
 	}
 	err := c.writePart(s.parts+1, moving)
-	if c.stray = err != nil; err != nil {
+	c.partUncertain = err != nil
+	if err != nil {
 		return err
 	}
-	s.parts, s.Recent, s.history = s.parts+1, staying, slices.Concat(s.history, moving)
+	s.parts = s.parts + 1
+	s.Recent = staying
+	s.history = slices.Concat(s.history, moving)
 	slices.SortFunc(s.history, byNumber)
 	c.now.Store(&s)
 	c.stale = true

@@ -15,7 +15,7 @@ var errDeskLost = errors.New("the desk's keys were lost to damage, so nobody new
 
 // progress is how far the boards have been read.
 type progress struct {
-	Next     uint64    // the first round whose knocks may not all be filed
+	Next     uint64    // the first round whose knocks may not all be saved
 	MissedAt time.Time `json:",omitzero"` // when a board was last found gone
 	FullAt   time.Time `json:",omitzero"` // when a knock last found the overflow full
 }
@@ -24,12 +24,14 @@ type desk struct {
 	m        *Messenger
 	keys     atomic.Pointer[convo.Desk]
 	progress atomic.Pointer[progress] // as saved
-	counted  atomic.Uint64            // the round that would be read next if none had been put back
+	counted  atomic.Uint64            // the next round to read, moved back by the number of boards that await a retry
 	overflow overflow
 }
 
 func (m *Messenger) loadDesk(has func(name string, into any) bool, records map[string][]byte) {
-	d, keys, p := &desk{m: m}, new(convo.Desk), new(progress)
+	d := &desk{m: m}
+	keys := new(convo.Desk)
+	p := new(progress)
 	if !has(deskRecord, keys) {
 		m.warn("desk", "The desk's keys were lost to damage, so nobody new can reach it. Its conversations go on. Make a new desk, and publish its card.")
 		return
@@ -67,20 +69,21 @@ func (m *Messenger) Card() (string, error) {
 // Accept turns a request into a contact, on a free line or else parked. An empty
 // name keeps the request's.
 func (m *Messenger) Accept(id ID, name string) error {
-	return m.arrange(func() error {
+	return m.doExclusive(func() error {
 		keys, err := m.deskKeys()
 		c, missing := m.find(id)
 		if err = cmp.Or(err, missing); err != nil {
 			return err
-		} else if m.crowded() {
-			return errCrowded
+		} else if m.atContactLimit() {
+			return errContactLimit
 		}
 		return m.move(c, freeLine(m.lines), func(s *snapshot) (err error) {
 			if s.Note == nil {
 				return errNotRequest
 			}
-			if s.Name, err = cleanName(name, s.Name); err == nil {
-				s.Talk, err = keys.Accept(*s.Note, nil) // IDs keep a note from being taken twice
+			s.Name, err = cleanName(name, s.Name)
+			if err == nil {
+				s.Talk, err = keys.Accept(*s.Note, nil) // a contact's ID prevents a note from being accepted twice
 			}
 			s.Note = nil
 			return err
@@ -91,7 +94,7 @@ func (m *Messenger) Accept(id ID, name string) error {
 // Decline erases a request. The source is told nothing, and the same knock is
 // ignored for about a week.
 func (m *Messenger) Decline(id ID) error {
-	return m.arrange(func() error {
+	return m.doExclusive(func() error {
 		if c, err := m.find(id); err == nil && c.now.Load().Note == nil {
 			return errNotRequest
 		}
@@ -102,7 +105,7 @@ func (m *Messenger) Decline(id ID) error {
 // DeclineAll empties the inbox of requests, as after a flood. Knocks that were
 // waiting for room then take their place.
 func (m *Messenger) DeclineAll() error {
-	return m.arrange(func() error { return m.remove(m.requests()...) })
+	return m.doExclusive(func() error { return m.remove(m.requests()...) })
 }
 
 func (d *desk) describe(s *Status) {

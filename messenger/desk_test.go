@@ -16,7 +16,7 @@ import (
 )
 
 // knock puts valid knocks into the open round.
-func (b bed) knock(desk *user, notes ...convo.Note) {
+func (b fixture) knock(desk *user, notes ...convo.Note) {
 	round := desk.round()
 	route := must(b.Net.Route(b.Announce(round).Announcement))
 	private, _ := desk.desk.keys.Load().Key(round)
@@ -38,7 +38,7 @@ func randomNotes(n int) []convo.Note {
 }
 
 // knocksSent counts the onions that went to a board.
-func (b bed) knocksSent() (count int) {
+func (b fixture) knocksSent() (count int) {
 	for round, uploads := range b.onions() {
 		for _, u := range uploads {
 			if core, _ := b.Peel(u); [onion.MailboxSize]byte(core[:]) == must(b.Net.Route(b.Announce(round).Announcement)).Board() {
@@ -50,7 +50,7 @@ func (b bed) knocksSent() (count int) {
 }
 
 func TestADeskAcceptsDeclinesAndAnswers(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{Lines: 2}).start()
 		knock := func() (ID, ID) {
 			id := must(source.Knock("", must(desk.Card())))
@@ -84,7 +84,7 @@ func TestADeskAcceptsDeclinesAndAnswers(t *testing.T) {
 }
 
 func TestAKnockIsTriedThreeTimesUnasked(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		var aborting atomic.Bool
 		aborting.Store(true)
 		b.Takes = func(uint64) (time.Duration, bool) { return gw.Latency, aborting.Load() }
@@ -112,7 +112,7 @@ func TestAKnockIsTriedThreeTimesUnasked(t *testing.T) {
 }
 
 func TestADeskCatchesUpAndDeletesOldKeys(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"})
 		first := must(desk.Card())
 		b.knock(desk, randomNotes(1)...) // this one will be too old
@@ -139,7 +139,7 @@ func TestADeskCatchesUpAndDeletesOldKeys(t *testing.T) {
 }
 
 func TestAFloodOfKnocksCostsNoRoundAndNoEarlierRequest(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
 		_, toDesk := introduce(desk, source)
 		b.knock(desk, slices.Repeat(randomNotes(1), 5)...)
@@ -167,7 +167,7 @@ func TestAFloodOfKnocksCostsNoRoundAndNoEarlierRequest(t *testing.T) {
 }
 
 func TestADeskLosesNoKnockToItsDisk(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"})
 		for i := range 12 {
 			desk.start()
@@ -192,7 +192,7 @@ func TestADeskLosesNoKnockToItsDisk(t *testing.T) {
 }
 
 func TestAnUnreadableBoardHoldsUpNoOtherAndIsNotForgotten(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		var mended atomic.Bool
 		b.Script = func(c *gw.Conn, f wire.Frame) bool {
 			fetch, _ := f.(wire.Fetch)

@@ -33,7 +33,7 @@ func (u *user) slowDisk(each time.Duration) {
 func TestFetchesDoNotShowAKnock(t *testing.T) {
 	var times [2][]time.Duration
 	for alice := range 2 {
-		inBed(t, func(b bed) {
+		withFixture(t, func(b fixture) {
 			desk := b.create(Options{Desk: "Desk"})
 			for round := 1; round <= 60; round++ {
 				if b.knock(desk, randomNotes(1)...); round == 10 {
@@ -58,19 +58,19 @@ func TestFetchesDoNotShowAKnock(t *testing.T) {
 
 func TestAGatewayCannotStopErasure(t *testing.T) {
 	for _, signed := range []bool{false, true} {
-		inBed(t, func(b bed) {
+		withFixture(t, func(b fixture) {
 			var lying atomic.Bool
 			b.Script = func(c *gw.Conn, f wire.Frame) bool {
 				u, ok := f.(wire.Upload)
 				if !ok || !lying.Load() {
 					return false
 				}
-				var stray wire.Announce
+				var partUncertain wire.Announce
 				if signed {
-					stray = b.Announce(1)
+					partUncertain = b.Announce(1)
 				}
 				b.Take(u)
-				c.Send(wire.Accepted{Round: u.Round, Shard: 1}, stray)
+				c.Send(wire.Accepted{Round: u.Round, Shard: 1}, partUncertain)
 				c.Owe(u.Round, u.Onion.ID())
 				return true
 			}
@@ -89,7 +89,7 @@ func TestAGatewayCannotStopErasure(t *testing.T) {
 }
 
 func TestBlockedBoardsKeepNoOldKey(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		b.Script = func(_ *gw.Conn, f wire.Frame) bool { _, fetch := f.(wire.Fetch); return fetch }
 		desk := b.create(Options{Desk: "Desk"})
 		time.Sleep(convo.KeyLife + client.BoardsKept - 10*gw.Period)
@@ -104,7 +104,7 @@ func TestBlockedBoardsKeepNoOldKey(t *testing.T) {
 }
 
 func TestLinesAreGivenOutInNoOrder(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		u, given := b.create(Options{Lines: 4}), map[int]bool{}
 		lineOf := func(id ID) int { return must(u.find(id)).now.Load().Line }
 		first := must(u.Invite(""))
@@ -130,7 +130,7 @@ func TestLinesAreGivenOutInNoOrder(t *testing.T) {
 func TestAFreeLineSyncsAsOftenAsATakenOne(t *testing.T) {
 	var syncs [2]atomic.Int32
 	for taken := range syncs {
-		inBed(t, func(b bed) {
+		withFixture(t, func(b fixture) {
 			u := b.create(Options{})
 			for range taken {
 				must(u.Invite(""))
@@ -153,7 +153,7 @@ func TestAFreeLineSyncsAsOftenAsATakenOne(t *testing.T) {
 // The gateway holds round 3's outcome, and lets four rounds' results go as round 7 is built.
 func TestABacklogOfResultsMovesNoUpload(t *testing.T) {
 	const lines = 300
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		b.Takes = func(round uint64) (time.Duration, bool) {
 			if round == 3 {
 				return 3*gw.Period + 11*time.Second, false
@@ -182,7 +182,7 @@ func TestABacklogOfResultsMovesNoUpload(t *testing.T) {
 }
 
 func TestAKnockOutlastsAFlood(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
 		flood := randomNotes(MaxRequests + 150)
 		for leaf := range slices.Chunk(flood, 600) { // the scripted gateway serves one leaf a board
@@ -219,7 +219,7 @@ func TestAKnockOutlastsAFlood(t *testing.T) {
 
 // A machine that has slept finds old keys in its socket.
 func TestOldKeysOnWakingDoNotBlameTheClock(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		var woke atomic.Bool
 		b.Script = func(c *gw.Conn, f wire.Frame) bool {
 			u, ok := f.(wire.Upload)
@@ -238,7 +238,7 @@ func TestOldKeysOnWakingDoNotBlameTheClock(t *testing.T) {
 		for range 50 {
 			time.Sleep(b.Net.Period / 10)
 			for _, s := range []Status{alice.Status(), bob.Status()} {
-				if suspected = suspected || s.suspect; s.ClockWrong {
+				if suspected = suspected || s.clockSuspect; s.ClockWrong {
 					t.Fatal("the user was told that the clock is wrong")
 				}
 			}

@@ -27,7 +27,7 @@ import (
 func errorOf[T any](_ T, err error) error { return err }
 
 func TestWrongPassphraseAndSecondOpening(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		dir, o := b.TempDir(), Options{Network: must(b.Net.Newest().Description.Marshal())}
 		check(Create(dir, passphrase, o))
 		m := must(Open(dir, passphrase))
@@ -43,7 +43,7 @@ func TestWrongPassphraseAndSecondOpening(t *testing.T) {
 }
 
 func TestDamageToAContactSparesItsHistoryAndTheRest(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, _, toBob, _ := b.pair()
 		other := must(alice.Invite("other"))
 		must(alice.Send(toBob, strings.Repeat("x", partSize)))
@@ -64,7 +64,7 @@ func TestDamageToAContactSparesItsHistoryAndTheRest(t *testing.T) {
 
 // Whichever record is lost, the store opens, says so, and keeps the other contact.
 func TestDamageToAnyRecord(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		for _, name := range []string{originRecords[0], settingsRecord, deskRecord, boardsRecord} {
 			u := b.create(Options{Lines: 3, Desk: "Desk"})
 			id := must(u.Invite("x"))
@@ -83,7 +83,7 @@ func TestDamageToAnyRecord(t *testing.T) {
 }
 
 func TestALineWhoseStateIsLostSendsNoSecondOnion(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		u := b.create(Options{})
 		for range 12 { // each time it draws a new offset, which may be later
 			at := u.pagesOf(func() { check(u.lines[0].Save(u.lines[0].state)) })[0]
@@ -104,7 +104,7 @@ func TestALineWhoseStateIsLostSendsNoSecondOnion(t *testing.T) {
 }
 
 func TestMistypedAndReusedInvitations(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, bob, eve := b.create(Options{}).start(), b.create(Options{}).start(), b.create(Options{}).start()
 		toBob := must(alice.Invite("Bob"))
 		text := alice.sees(toBob).Invitation
@@ -131,7 +131,7 @@ func TestMistypedAndReusedInvitations(t *testing.T) {
 }
 
 func TestExpiredCard(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}), b.create(Options{})
 		old := must(desk.Card())
 		b.want(errorOf(source.Card()), ErrNoDesk)
@@ -144,7 +144,7 @@ func TestExpiredCard(t *testing.T) {
 }
 
 func TestLongMessagesAndFullQueues(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		u := b.create(Options{})
 		id := must(u.Invite("x"))
 		b.want(errorOf(u.Send(id, strings.Repeat("é", MaxMessage/2+1))), ErrTooLong)
@@ -160,14 +160,14 @@ func TestLongMessagesAndFullQueues(t *testing.T) {
 	})
 }
 
-// Each bed's clock starts at the same moment, so the stores can go back in time.
+// Each fixture's clock starts at the same moment, so the stores can go back in time.
 func TestAWrongClockLosesNothing(t *testing.T) {
 	var dirs [2]string
 	var ids [2]ID
 	var card string
-	inSameBed := func(f func(b bed, desk, source *user)) {
+	withSameFixture := func(f func(b fixture, desk, source *user)) {
 		cryptotest.SetGlobalRandom(t, 1)
-		inBed(t, func(b bed) {
+		withFixture(t, func(b fixture) {
 			if dirs[0] == "" {
 				for i, o := range []Options{{Desk: "Desk", Lines: 2}, {Lines: 2}} {
 					dirs[i], o.Network = t.TempDir(), must(b.Net.Newest().Description.Marshal())
@@ -177,14 +177,14 @@ func TestAWrongClockLosesNothing(t *testing.T) {
 			f(b, b.open(dirs[0]), b.open(dirs[1]))
 		})
 	}
-	inSameBed(func(b bed, desk, source *user) {
+	withSameFixture(func(b fixture, desk, source *user) {
 		card = must(desk.Card())
 		ids[0], ids[1] = introduce(desk.start(), source.start())
 		check(desk.SetExpiry(ids[0], 24*time.Hour))
 		must(desk.Send(ids[0], "before"))
 		b.rounds(12)
 	})
-	inSameBed(func(b bed, desk, _ *user) { // the desk's clock is a month ahead
+	withSameFixture(func(b fixture, desk, _ *user) { // the desk's clock is a month ahead
 		b.Greet = func(c *gw.Conn) bool { c.Send(b.Announce(15), b.Announce(16)); return true }
 		time.Sleep(30 * 24 * time.Hour)
 		desk.start()
@@ -195,7 +195,7 @@ func TestAWrongClockLosesNothing(t *testing.T) {
 			b.Fatalf("%+v", desk.Status())
 		}
 	})
-	inSameBed(func(b bed, desk, source *user) {
+	withSameFixture(func(b fixture, desk, source *user) {
 		b.rounds(20)
 		desk.start()
 		must(source.start().Knock("", card))
@@ -209,7 +209,7 @@ func TestAWrongClockLosesNothing(t *testing.T) {
 
 // A hostile partner has the conversation's keys, and makes its own payloads.
 func TestHostileBytesAndMarkup(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, mallory, toMallory, toAlice := b.pair()
 		keys := mallory.contacts[toAlice].now.Load().Talk
 		mallory.Close()
@@ -259,7 +259,7 @@ func TestHostileBytesAndMarkup(t *testing.T) {
 }
 
 func TestUnreadMessagesAreBounded(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		check(alice.edit(toBob, func(s *snapshot) error { // as if Bob had written for five days
 			s.add(entry{Text: strings.Repeat("x", maxUnread)}, time.Now())

@@ -15,40 +15,27 @@ import (
 )
 
 const (
-	// lineRoom is set aside for a line's record, which is never larger.
-	lineRoom = 19000
-	// coverSize is about that of a quiet contact's record.
+	// lineRecordSize is the space reserved for a line's record, which is never larger.
+	lineRecordSize = 19000
+	// coverSize is the size of the dummy record that a free line writes. It is close to the
+	// size of a quiet contact's record.
 	coverSize = 3000
 
 	lineLost = "A line's saved state was lost. To be safe the line sits out one round, and then starts afresh. No message is lost."
 )
 
-// A tally is what a line has spent of the privacy budgets. It is saved with each
-// onion, before that leaves, so it can err only upwards.
-type tally struct{ Rounds, Knocks uint64 }
+// A budgetUse is what a line has spent of the privacy budgets. It is saved with each onion,
+// before the onion is sent, so it can only be an overestimate.
+type budgetUse struct{ Rounds, Knocks uint64 }
 
-// A lineHeader begins a line's record. The client's state follows, less its longest
-// run of zeros: the room for a backlog, which would be four pages in every write.
-type lineHeader struct {
-	Spent     tally
-	At, Zeros uint32
+// encode returns a line's record, which is its budget use followed by the client's state.
+func (t budgetUse) encode(state []byte) []byte {
+	data, _ := binary.Append(nil, binary.BigEndian, t) // it has a fixed size
+	return append(data, state...)
 }
 
-func (t tally) encode(state []byte) []byte {
-	h, run := lineHeader{Spent: t}, uint32(0)
-	for i, b := range state {
-		if run++; b != 0 {
-			run = 0
-		} else if run > h.Zeros {
-			h.At, h.Zeros = uint32(i)+1-run, run
-		}
-	}
-	data, _ := binary.Append(nil, binary.BigEndian, h)
-	return slices.Concat(data, state[:h.At], state[h.At+h.Zeros:])
-}
-
-// A line is one client, its place in the store, and the contact that it serves.
-// It is that client's Store.
+// A line is one client, its record in the store, and the contact that it serves. It implements
+// that client's Store.
 type line struct {
 	m      *Messenger
 	number int
@@ -56,9 +43,9 @@ type line struct {
 
 	mu      sync.Mutex // never held across a write
 	serves  *contact
-	asked   uint64 // the last round that it may have composed
-	cost    tally  // of that round, until it is saved
-	spent   tally
+	asked   uint64    // the last round that it may have composed
+	cost    budgetUse // what that round costs, until it is saved
+	spent   budgetUse
 	state   []byte
 	client  *client.Line // nil unless it runs
 	last    client.Result
@@ -66,21 +53,18 @@ type line struct {
 }
 
 func (m *Messenger) newLine(number int) *line {
-	m.vault.Reserve(lineRecord(number), lineRoom)
+	m.vault.Reserve(lineRecord(number), lineRecordSize)
 	m.vault.Reserve(coverRecord(number), coverSize)
 	return &line{m: m, number: number, asked: m.round()}
 }
 
-// decode reports whether the record was there. Without it the client gets an empty
-// state, and then sends nothing in the open round, which may have had an onion.
+// decode loads the line's record, and reports whether there was one. Without it the client
+// gets an empty state, and then skips the open round, in which it may already have sent an
+// onion.
 func (l *line) decode(data []byte) bool {
-	var h lineHeader
-	size, err := binary.Decode(data, binary.BigEndian, &h)
-	if data = data[size:]; err != nil || int(h.At) > len(data) || h.Zeros > lineRoom {
-		return false
-	}
-	l.spent, l.state = h.Spent, slices.Concat(data[:h.At], make([]byte, h.Zeros), data[h.At:])
-	return true
+	size, err := binary.Decode(data, binary.BigEndian, &l.spent)
+	l.state = slices.Clone(data[size:])
+	return err == nil
 }
 
 func (l *line) contact() *contact {
@@ -89,7 +73,7 @@ func (l *line) contact() *contact {
 	return l.serves
 }
 
-func (l *line) seat(c *contact) {
+func (l *line) assign(c *contact) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.serves = c
@@ -105,15 +89,17 @@ func (l *line) Load() ([]byte, error) {
 // Save implements client.Store.
 func (l *line) Save(state []byte) error {
 	l.mu.Lock()
-	spent := tally{l.spent.Rounds + l.cost.Rounds, l.spent.Knocks + l.cost.Knocks}
-	l.cost = tally{}
+	spent := budgetUse{l.spent.Rounds + l.cost.Rounds, l.spent.Knocks + l.cost.Knocks}
+	l.cost = budgetUse{}
 	l.mu.Unlock()
 	err := l.m.putNow(lineRecord(l.number), spent.encode(state))
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.failing = err; err == nil {
+	l.failing = err
+	if err == nil {
 		clear(l.state)
-		l.spent, l.state = spent, state
+		l.spent = spent
+		l.state = state
 	}
 	return err
 }
@@ -121,7 +107,8 @@ func (l *line) Save(state []byte) error {
 func (l *line) compose(round uint64) (m *client.Message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.asked, l.cost = round, tally{Rounds: 1}
+	l.asked = round
+	l.cost = budgetUse{Rounds: 1}
 	if l.serves == nil {
 		return nil
 	}
@@ -137,16 +124,18 @@ func (l *line) compose(round uint64) (m *client.Message) {
 func (l *line) report(r client.Result) {
 	l.mu.Lock()
 	c := l.serves
-	if l.last = (client.Result{Round: r.Round, Outcome: r.Outcome}); r.Round == l.asked {
-		l.cost = tally{} // no onion was built, or it has been counted
+	l.last = (client.Result{Round: r.Round, Outcome: r.Outcome})
+	if r.Round == l.asked {
+		l.cost = budgetUse{} // no onion was built, or it has been counted
 	}
 	l.mu.Unlock()
-	if c == nil || !c.hear(l.number, r) {
-		// A gateway chooses when results come, and could time the disk's work on them.
+	if c == nil || !c.handleResult(l.number, r) {
+		// Write a dummy record. A gateway chooses when results arrive, and could otherwise tell
+		// a free line from a busy one by timing the disk.
 		l.m.put(coverRecord(l.number), make([]byte, coverSize))
 	}
-	for was := l.m.vouched.Load(); convo.Vouched(r.Outcome) && was < r.Round; was = l.m.vouched.Load() {
-		l.m.vouched.CompareAndSwap(was, r.Round)
+	for was := l.m.confirmed.Load(); convo.Confirmed(r.Outcome) && was < r.Round; was = l.m.confirmed.Load() {
+		l.m.confirmed.CompareAndSwap(was, r.Round)
 	}
 	l.m.notify()
 }
@@ -155,9 +144,10 @@ func (l *line) report(r client.Result) {
 // cannot be stored is not sent.
 func (l *line) run(ctx context.Context, dial Dial) {
 	for ctx.Err() == nil {
-		c, err := client.New(client.Config{Network: l.m.net, Store: l, Compose: l.compose, Report: l.report, Dial: dial})
+		c, err := client.New(client.Config{Network: l.m.net, Store: l, Compose: l.compose, Report: l.report, Dial: dial, Rand: l.m.random})
 		l.mu.Lock()
-		if l.client = c; err != nil && len(l.state) > 0 {
+		l.client = c
+		if err != nil && len(l.state) > 0 {
 			l.state = nil // it is from another version
 			l.mu.Unlock()
 			l.m.warn("line", lineLost)
@@ -177,7 +167,10 @@ func (l *line) run(ctx context.Context, dial Dial) {
 func (l *line) start(r *run) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	done := make(chan struct{})
-	l.stop = func() { cancel(); <-done }
+	l.stop = func() {
+		cancel()
+		<-done
+	}
 	go func() {
 		defer close(done)
 		l.run(ctx, r.dial)
@@ -191,8 +184,9 @@ func (l *line) halt() {
 	}
 }
 
-// freeLine draws one of the free lines. A contact can find its own line, and any
-// order would let two of them count who came in between. It needs m.admin held, as does move.
+// freeLine picks a free line at random. A contact can find out which line it is on, so any
+// fixed order would let two contacts count who was added between them. The caller must hold
+// m.admin.
 func freeLine(lines []*line) *line {
 	free := slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return l.contact() != nil })
 	if len(free) == 0 {
@@ -202,11 +196,13 @@ func freeLine(lines []*line) *line {
 	return free[i.Int64()]
 }
 
-// move gives a contact a free line, or none, and saves it with any other change.
+// move assigns a contact to a free line, or to none, and saves that together with any other
+// change. The caller must hold m.admin.
 func (m *Messenger) move(c *contact, to *line, change func(*snapshot) error) error {
 	was := c.now.Load().Line
 	err := c.update(func(s *snapshot) error {
-		if s.Line = 0; to != nil {
+		s.Line = 0
+		if to != nil {
 			to.mu.Lock()
 			from := max(m.round(), min(to.asked+1, m.round()+1))
 			to.mu.Unlock()
@@ -215,7 +211,9 @@ func (m *Messenger) move(c *contact, to *line, change func(*snapshot) error) err
 				// covers a mailbox with three visitors.
 				from = m.round() + 1
 			}
-			s.Line, s.From, s.Seated = to.number, from, time.Now().UnixNano()
+			s.Line = to.number
+			s.From = from
+			s.AssignedAt = time.Now().UnixNano()
 		}
 		if change != nil {
 			return change(s)
@@ -226,22 +224,23 @@ func (m *Messenger) move(c *contact, to *line, change func(*snapshot) error) err
 		return err
 	}
 	if was > 0 {
-		m.lines[was-1].seat(nil)
+		m.lines[was-1].assign(nil)
 	}
 	if to != nil {
-		to.seat(c)
+		to.assign(c)
 	}
 	return nil
 }
 
-// SetLines changes the number of lines. Whoever watches the network sees that, so
-// choose it in advance, and never because of a conversation. The last lines go
-// first, busy or not; their contacts move to free ones, and miss a round.
+// SetLines changes the number of lines. An observer of the network sees the change, so choose
+// the number in advance, and never because of a conversation. The highest-numbered lines are
+// removed first, whether or not they are in use. Their contacts move to free lines, and miss a
+// round.
 func (m *Messenger) SetLines(n int) error {
 	if n < 1 || n > MaxLines {
 		return errLines
 	}
-	return m.arrange(func() error {
+	return m.doExclusive(func() error {
 		if n < len(m.lines) {
 			return m.dropLines(n)
 		}
@@ -265,7 +264,8 @@ func (m *Messenger) addLines(n int) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.lines = slices.Concat(m.lines, added); m.run != nil {
+	m.lines = slices.Concat(m.lines, added)
+	if m.run != nil {
 		for _, l := range added {
 			l.start(m.run)
 		}
@@ -277,7 +277,8 @@ func (m *Messenger) dropLines(n int) error {
 	if s := m.Status(); s.Lines-s.FreeLines > n {
 		return fmt.Errorf("%d contacts have a line; park %d of them first", s.Lines-s.FreeLines, s.Lines-s.FreeLines-n)
 	}
-	dropped, knocks := m.lines[n:], 0
+	dropped := m.lines[n:]
+	knocks := 0
 	for _, l := range dropped {
 		if c := l.contact(); c != nil {
 			// Parking comes first, so that the old line has stopped composing when the round is chosen.
@@ -292,7 +293,10 @@ func (m *Messenger) dropLines(n int) error {
 		knocks += int(l.spent.Knocks + l.cost.Knocks)
 		l.mu.Unlock()
 	}
-	if err := m.configure(func(s *settings) { s.Lines, s.Knocks = n, s.Knocks+knocks }); err != nil {
+	if err := m.configure(func(s *settings) {
+		s.Lines = n
+		s.Knocks = s.Knocks + knocks
+	}); err != nil {
 		return err
 	}
 	m.mu.Lock()
@@ -301,7 +305,7 @@ func (m *Messenger) dropLines(n int) error {
 	for _, l := range dropped {
 		l.halt()
 		m.vault.Delete(coverRecord(l.number))
-		m.vault.Delete(lineRecord(l.number)) // or else the next opening does
+		m.vault.Delete(lineRecord(l.number)) // if this fails, the next Open deletes it
 	}
 	return nil
 }

@@ -1,29 +1,29 @@
-// Package messenger is contacts and messages over a deaddrop network, kept in a
+// Package messenger provides contacts and messages over a deaddrop network. It keeps them in a
 // store that is encrypted under a passphrase.
 //
-// Every message is shown once and in order, through aborted rounds, absences and
-// crashes. One that Send has confirmed is on the disk, and one is called
-// delivered only once it is on the partner's. Both ends must be online at once.
+// Every message is shown once and in order, despite aborted rounds, absences and crashes. A
+// message is on the disk when Send returns, and is marked delivered only once it is on the
+// partner's disk. Both ends must be online at the same time.
 //
 // If a store is restored from a backup, or copied, no message is shown cut, spliced
 // or twice, and none is called delivered falsely. The conversation resynchronises,
 // and Contact.Problem tells both users what may be missing and what to do.
 //
-// A messenger runs a number of lines that its user chose, and all of them send
-// in every round, whatever is said. A line serves one contact or nobody, and only
-// the user moves it. So nothing that one contact does, or fails to do, changes
-// what the network or another contact sees.
+// A messenger runs a number of lines (clients of the network) that its user chose. All of them
+// send in every round, whether or not there is anything to say. A line serves one contact or
+// nobody, and only the user reassigns it. So nothing that one contact does, or fails to do,
+// changes what the network or another contact sees.
 //
-// What it cannot hide is that it runs, with how many lines, and whether it is a
-// desk. Nor does it hide you from your contacts, who see when you are online and
-// when you park them, and can find you by blocking clients.
+// A messenger cannot hide that it runs, how many lines it has, or whether it is a desk (a
+// public inbox for first contact). It also does not hide you from your contacts, who see when
+// you are online and when you park them, and can find you by blocking clients.
 package messenger
 
-// Who waits for whom:
+// What each activity may have to wait for:
 //
 //	Compose   nothing: it reads its contact's last saved snapshot
-//	Report    its own contact's lock and record, and a place among the writers
-//	a line    its own record, whose room is set aside
+//	Report    its own contact's lock and record, and a slot in Messenger.writers
+//	a line    its own record, whose space is reserved
 //	the user  Messenger.admin, to add, remove or move a contact; then that contact's lock
 //
 // Messenger.mu guards maps and lists, and is never held across a write.
@@ -34,6 +34,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -91,23 +92,24 @@ type Messenger struct {
 	dir    string
 	vault  *store.Vault
 	net    *client.Network
+	random io.Reader
 	origin origin
-	desk   *desk // nil unless it is one
+	desk   *desk // nil unless this messenger is a desk
 
 	life    context.Context // ends with Close
 	end     context.CancelFunc
-	calls   sync.WaitGroup // those that may write
+	calls   sync.WaitGroup // calls in progress that may write
 	closing sync.Mutex
 
-	changed    atomic.Pointer[chan struct{}]
-	vouched    atomic.Uint64 // the last round that the network has shown to be over
-	suspicions atomic.Int64  // turns of upkeep in a row in which the clock seemed wrong
+	changed           atomic.Pointer[chan struct{}]
+	confirmed         atomic.Uint64 // the latest round that the network has confirmed to be over
+	clockSuspectTicks atomic.Int64  // consecutive maintenance ticks in which the clock seemed wrong
 
-	following  sync.Mutex
-	followed   followed     // as last saved
-	leastNoise atomic.Int64 // zero until it has been online
+	networkMu    sync.Mutex
+	networkState networkState // as last saved
+	leastNoise   atomic.Int64 // zero until it has been online
 
-	writers chan struct{} // a place for each put under way
+	writers chan struct{} // a semaphore that limits concurrent calls of put
 	admin   sync.Mutex
 
 	mu       sync.Mutex
@@ -150,29 +152,37 @@ func create(dir string, secret store.Secret, o Options) error {
 			return err
 		}
 		first.Desk = keys.Name
-		records[deskRecord], records[boardsRecord] = encode(keys), encode(progress{Next: n.RoundAt(time.Now())})
+		records[deskRecord] = encode(keys)
+		records[boardsRecord] = encode(progress{Next: n.RoundAt(time.Now())})
 	}
 	for _, name := range originRecords {
 		records[name] = encode(first)
 	}
 	for i := range o.Lines {
-		records[lineRecord(i+1)] = tally{}.encode(nil)
+		records[lineRecord(i+1)] = budgetUse{}.encode(nil)
 	}
 	return store.Create(dir, secret, records)
 }
 
-// Open unlocks a store, and keeps other processes out of it until Close. Damage
-// that leaves it usable is no error: Status tells of it.
+// Open unlocks a store, and keeps other processes out of it until Close. Damage that leaves
+// the store usable is not an error; Status reports it.
 func Open(dir string, passphrase []byte) (*Messenger, error) {
-	return open(dir, store.Passphrase(passphrase), nil)
+	return OpenWithRand(dir, passphrase, rand.Reader)
 }
 
-func open(dir string, secret store.Secret, tap store.Tap) (*Messenger, error) {
+// OpenWithRand is Open with a source of randomness for everything that shapes the
+// messenger's traffic: its lines' onions and timing, message IDs and backoff. The source
+// must be cryptographically secure and safe for concurrent use.
+func OpenWithRand(dir string, passphrase []byte, random io.Reader) (*Messenger, error) {
+	return open(dir, store.Passphrase(passphrase), nil, random)
+}
+
+func open(dir string, secret store.Secret, tap store.Tap, random io.Reader) (*Messenger, error) {
 	v, contents, err := store.Open(dir, secret, tap)
 	if err != nil {
 		return nil, err
 	}
-	m := &Messenger{dir: dir, vault: v, contacts: map[ID]*contact{}, warnings: map[string]string{}}
+	m := &Messenger{dir: dir, vault: v, random: random, contacts: map[ID]*contact{}, warnings: map[string]string{}}
 	m.writers = make(chan struct{}, maxWriters)
 	m.changed.Store(new(make(chan struct{})))
 	if err := m.load(contents); err != nil {
@@ -192,7 +202,7 @@ func (m *Messenger) Close() error {
 	}
 	m.halt()
 	if !m.ran {
-		m.tidy(time.Now())
+		m.cleanUp(time.Now())
 	}
 	m.forget()
 	return m.vault.Close()
@@ -202,8 +212,8 @@ func (m *Messenger) Close() error {
 // passphrase. A disk may keep what was overwritten, and backups are not touched.
 func Wipe(dir string) error { return store.Wipe(dir) }
 
-// Wipe is Close and the function Wipe, but destroys the key before it waits for
-// the lines to stop.
+// Wipe closes the messenger and destroys its store. It destroys the key first, before it waits
+// for the lines to stop.
 func (m *Messenger) Wipe() error {
 	m.closing.Lock()
 	defer m.closing.Unlock()
@@ -229,7 +239,7 @@ func (m *Messenger) forget() {
 	defer m.mu.Unlock()
 	clear(m.contacts)
 	for _, l := range m.lines {
-		l.seat(nil)
+		l.assign(nil)
 	}
 	m.notify()
 }
@@ -248,8 +258,9 @@ func (m *Messenger) do(call func() error) error {
 	return call()
 }
 
-// arrange is do, for calls that add, remove or move contacts and lines.
-func (m *Messenger) arrange(call func() error) error {
+// doExclusive is like do, but also holds m.admin. It is for calls that add, remove or move
+// contacts and lines.
+func (m *Messenger) doExclusive(call func() error) error {
 	return m.do(func() error {
 		m.admin.Lock()
 		defer m.admin.Unlock()
@@ -266,14 +277,15 @@ func (m *Messenger) Changed() <-chan struct{} { return *m.changed.Load() }
 
 func (m *Messenger) notify() { close(*m.changed.Swap(new(make(chan struct{})))) }
 
-// warn sets the warning on a topic, or with an empty text ends it.
+// warn sets the warning on a topic. An empty text removes the warning.
 func (m *Messenger) warn(topic, text string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.warnings[topic] == text {
 		return
 	}
-	if m.warnings[topic] = text; text == "" {
+	m.warnings[topic] = text
+	if text == "" {
 		delete(m.warnings, topic)
 	}
 	m.notify()

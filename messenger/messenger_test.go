@@ -13,7 +13,7 @@ import (
 )
 
 func TestAMessageWaitsThenTakesFourRounds(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		if n := alice.sees(toBob).SafetyNumber; n == "" || n != bob.sees(toAlice).SafetyNumber || toBob == toAlice {
 			t.Fatal("the safety numbers differ, or the IDs do not")
@@ -52,7 +52,7 @@ func TestAMessageWaitsThenTakesFourRounds(t *testing.T) {
 }
 
 func TestAllLinesAlwaysSendAndOnlyTheUserMovesThem(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		u := b.create(Options{Lines: 2}).start()
 		sends := func(want int) {
 			t.Helper()
@@ -91,7 +91,7 @@ func TestAllLinesAlwaysSendAndOnlyTheUserMovesThem(t *testing.T) {
 
 // A contact that changes lines in the middle of a round must not visit twice.
 func TestMovingAContactMakesNoThirdVisitor(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, _, toBob, _ := b.pair()
 		check(alice.SetLines(2))
 		for second := range 60 {
@@ -110,7 +110,7 @@ func TestMovingAContactMakesNoThirdVisitor(t *testing.T) {
 }
 
 func TestMovingAContactAcrossARestartMakesNoThirdVisitor(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		u := b.create(Options{Lines: 2})
 		id := must(u.Invite("x"))
 		b.rounds(2)
@@ -132,7 +132,7 @@ func TestMovingAContactAcrossARestartMakesNoThirdVisitor(t *testing.T) {
 // heard is the rounds in which a user hears a contact, over the next few.
 func (u *user) heard(id ID, rounds int) (count int) {
 	for range rounds {
-		if u.bed.rounds(1); u.sees(id).LastHeard.Equal(u.net.Deadline(u.round() - 1)) {
+		if u.fixture.rounds(1); u.sees(id).LastHeard.Equal(u.net.Deadline(u.round() - 1)) {
 			count++
 		}
 	}
@@ -140,7 +140,7 @@ func (u *user) heard(id ID, rounds int) (count int) {
 }
 
 func TestOneContactsTroubleIsNotAnothers(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		hub, alice, mallory := b.create(Options{Lines: 2}), b.create(Options{}).start(), b.create(Options{}).start()
 		toAlice, fromAlice := introduce(hub, alice)
 		toMallory, fromMallory := introduce(hub, mallory)
@@ -181,7 +181,7 @@ func TestOneContactsTroubleIsNotAnothers(t *testing.T) {
 }
 
 func TestAFullDiskCostsNoRound(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		alice.disk.set(func(at int64) error {
 			if at >= 1<<20 {
@@ -207,7 +207,7 @@ func TestAFullDiskCostsNoRound(t *testing.T) {
 }
 
 func TestALineThatCannotSaveSendsNothingAndComesBack(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		u := b.create(Options{}).start()
 		b.rounds(3)
 		u.disk.set(func(int64) error { return errDisk })
@@ -230,7 +230,7 @@ func TestDisappearedAndRemovedMessagesLeaveTheStore(t *testing.T) {
 		u.reopen().start()
 		return found
 	}
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		must(alice.Send(toBob, "for ever"))
 		check(alice.SetExpiry(toBob, time.Hour))
@@ -256,7 +256,7 @@ func TestDisappearedAndRemovedMessagesLeaveTheStore(t *testing.T) {
 }
 
 func TestCrossedSettingsEndAsTheShorter(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		for _, delay := range []int{1, 500} {
 			must(bob.Send(toAlice, strings.Repeat("x", delay)))
@@ -271,7 +271,7 @@ func TestCrossedSettingsEndAsTheShorter(t *testing.T) {
 
 // Promise: a seized store, with its passphrase, has no key of a past round.
 func TestOldKeysLeaveTheStore(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		check(bob.Park(toAlice))
 		b.rounds(2 * parkedLag)
@@ -293,7 +293,7 @@ func TestOldKeysLeaveTheStore(t *testing.T) {
 }
 
 func TestWipeWhileRunning(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		u := b.create(Options{Desk: "Desk"})
 		id := must(u.Invite("x"))
 		stopped := make(chan error)

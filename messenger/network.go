@@ -8,73 +8,78 @@ import (
 	"github.com/harborline/deaddrop/client"
 )
 
-// Nothing else says how little noise a store has sent under, so that is kept twice.
-var followedRecords = [2]string{"followed", "followed again"}
+// The lowest noise that a store has sent under is recorded nowhere else, so it is stored
+// twice.
+var networkRecords = [2]string{"followed", "followed again"}
 
-// strandedAfter is for how many periods no gateway may answer before the user is
-// told that the description may be out of date.
-const strandedAfter = 20
+// unreachableAfter is how many periods may pass without an answer from any gateway before the
+// user is told that the network's configuration may be out of date.
+const unreachableAfter = 20
 
-// followed is what the store has learnt of the network since its origin.
-type followed struct {
+// networkState is what the store has learnt about the network since it was created.
+type networkState struct {
 	Edition int
 	Text    []byte `json:",omitzero"`
-	Noise   int    // the least that it has been online under, or zero
+	Noise   int    // the lowest noise that it has been online under, or zero
 }
 
-func (m *Messenger) loadFollowed(has func(string, any) bool) error {
-	m.followed.Edition = m.net.Edition()
-	if !has(followedRecords[0], &m.followed) {
-		has(followedRecords[1], &m.followed)
+func (m *Messenger) loadNetwork(has func(string, any) bool) error {
+	m.networkState.Edition = m.net.Edition()
+	if !has(networkRecords[0], &m.networkState) {
+		has(networkRecords[1], &m.networkState)
 	}
-	if m.leastNoise.Store(int64(m.followed.Noise)); m.followed.Text == nil {
+	m.leastNoise.Store(int64(m.networkState.Noise))
+	if m.networkState.Text == nil {
 		return nil
 	}
-	return m.net.Adopt(m.followed.Text)
+	return m.net.Adopt(m.networkState.Text)
 }
 
-// Adopt takes up a description of the store's network, if it is newer. Gateways
-// send those by themselves, so it is needed only when none that the store knows is left.
+// Adopt switches to the given configuration of the store's network, if it is newer. Gateways
+// send new editions unasked, so it is needed only when every gateway that the store knows has
+// gone.
 func (m *Messenger) Adopt(description []byte) error {
 	return m.do(func() error { return cmp.Or(m.net.Adopt(description), m.keepNetwork()) })
 }
 
-// noise is what the privacy level rests on. More noise later does not take back
-// what earlier rounds gave away, so it never rises once the store has been online.
+// noise returns the noise that the privacy level is computed from. More noise later does not
+// undo what earlier rounds revealed, so it never rises once the store has been online.
 func (m *Messenger) noise() int {
 	now := m.net.Noise()
 	return min(now, cmp.Or(int(m.leastNoise.Load()), now))
 }
 
-// keepNetwork saves what has changed. When it does depends on the network alone.
+// keepNetwork saves a new edition or a lower noise. When it writes depends only on the
+// network.
 func (m *Messenger) keepNetwork() error {
-	m.following.Lock()
-	defer m.following.Unlock()
-	f := followed{m.net.Edition(), m.followed.Text, int(m.leastNoise.Load())}
-	if f.Edition != m.followed.Edition {
+	m.networkMu.Lock()
+	defer m.networkMu.Unlock()
+	f := networkState{m.net.Edition(), m.networkState.Text, int(m.leastNoise.Load())}
+	if f.Edition != m.networkState.Edition {
 		f.Text = m.net.Text()
-	} else if f.Noise == m.followed.Noise {
+	} else if f.Noise == m.networkState.Noise {
 		return nil
 	}
-	for _, name := range followedRecords {
+	for _, name := range networkRecords {
 		if err := m.put(name, encode(f)); err != nil {
 			return err
 		}
 	}
-	m.followed = f
+	m.networkState = f
 	return nil
 }
 
-// follow is upkeep's part. It returns when a gateway was last reached.
-func (m *Messenger) follow(s Status, reached time.Time) time.Time {
+// trackNetwork updates the lowest noise and the warning about unreachable gateways. It returns
+// when a gateway was last reached.
+func (m *Messenger) trackNetwork(s Status, reached time.Time) time.Time {
 	if s.State != client.Offline && s.State != client.Connecting {
 		reached = time.Now()
 		m.leastNoise.Store(int64(m.noise()))
 	}
-	if time.Since(reached) < strandedAfter*m.net.Period() {
-		m.warn("stranded", "")
+	if time.Since(reached) < unreachableAfter*m.net.Period() {
+		m.warn("unreachable", "")
 	} else {
-		m.warn("stranded", fmt.Sprintf("No gateway has answered for some time. If your connection works, they may all have moved: "+
+		m.warn("unreachable", fmt.Sprintf("No gateway has answered for some time. If your connection works, they may all have moved: "+
 			"get the network's newest file from its operators, and start deaddrop chat with --network and that file. "+
 			"Only a file of this network, %s, will be taken.", s.Network))
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAStoreFollowsEditions(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		first, u := b.Net.Text(), b.create(Options{}).start()
 		publish := func(noise int, change func(*netconf.Description)) {
 			b.Publish(b.Net.RoundAt(time.Now())+netconf.Notice, func(d *netconf.Description) { d.Noise = noise; change(d) })

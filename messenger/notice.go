@@ -12,7 +12,7 @@ import (
 // in the write that causes it, and is part of Contact.Problem until Dismiss.
 type notice struct {
 	Restored     convo.Restored `json:",omitzero"`
-	PartnerUntil uint64         `json:",omitzero"` // the earliest that convo.News has named
+	PartnerUntil uint64         `json:",omitzero"` // the earliest Events.PartnerUntil so far
 	// Messages have failed because the partner may have had them before a restore,
 	// or because the invitation ran out.
 	FailedAsRepeat bool `json:",omitzero"`
@@ -29,15 +29,15 @@ func (m *Messenger) Dismiss(id ID) error {
 }
 
 // noteRestore records that the two sides' histories differ.
-func (s *snapshot) noteRestore(news convo.News) {
-	s.Notice.Restored |= news.Restored
-	until := news.PartnerUntil
+func (s *snapshot) noteRestore(events convo.Events) {
+	s.Notice.Restored |= events.Restored
+	until := events.PartnerUntil
 	if until != 0 && (s.Notice.PartnerUntil == 0 || until < s.Notice.PartnerUntil) {
 		s.Notice.PartnerUntil = until
 	}
 
 	// A restored store may have lost the setting for disappearing messages.
-	resynchronised := news.Restored&(convo.RestoredHere|convo.RestoredThere) != 0
+	resynchronised := events.Restored&(convo.RestoredHere|convo.RestoredThere) != 0
 	if resynchronised && s.Expiry != 0 && s.Setting == 0 {
 		s.setExpiry(s.Expiry)
 	}
@@ -124,8 +124,8 @@ func (m *Messenger) explainLoss(s *snapshot) string {
 // that the partner may never answer.
 const longSilence = 24 * time.Hour
 
-// neverAnswers is the one kind of restore that the protocol cannot notice: a backup
-// from before the partners met has no key to the mailbox that the other side now uses.
+// neverAnswers warns of the one kind of restore that the protocol cannot detect: a backup from
+// before the partners met has no key to the mailbox that the other side now uses.
 const neverAnswers = "Nothing has been heard from them for over a day. They may be offline. " +
 	"But if either of you has restored a backup from before you first met, or they have removed this contact, no message will arrive: start a new conversation."
 
@@ -137,7 +137,7 @@ func (m *Messenger) waitedLong(s *snapshot) bool {
 	}
 	long := func(t time.Time) bool { return time.Since(t) > longSilence }
 	if s.state() != Active {
-		return long(time.Unix(0, s.Seated))
+		return long(time.Unix(0, s.AssignedAt))
 	}
 
 	waiting := slices.ContainsFunc(s.Recent, func(e entry) bool { return e.Item != 0 && long(e.At) })

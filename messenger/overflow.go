@@ -12,15 +12,15 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
-// overflowPart is how many knocks share a record, so that one more is a small write.
+// overflowPart is how many knocks share a record, so that adding one is a small write.
 const overflowPart = 100
 
-// An overflow is the knocks that found the inbox full, in the order of their
-// coming. It changes only once the store has. All but size is the filer's.
+// An overflow is a queue of the knocks that found the inbox full. It changes only after the
+// change has been saved. Only the desk's saveLoop may use it, except for the field size.
 type overflow struct {
 	m     *Messenger
 	parts [][]knock
-	first int // the record of parts[0]
+	first int // the number of the record that holds parts[0]
 	has   map[convo.Note]bool
 	size  atomic.Int64
 }
@@ -28,7 +28,8 @@ type overflow struct {
 func overflowRecord(part int) string { return fmt.Sprint(overflowPrefix, part) }
 
 func (o *overflow) load(m *Messenger, records map[string][]byte) {
-	o.m, o.has = m, map[convo.Note]bool{}
+	o.m = m
+	o.has = map[convo.Note]bool{}
 	found := map[int][]knock{}
 	for name, data := range records {
 		text, ours := strings.CutPrefix(name, overflowPrefix)
@@ -64,12 +65,15 @@ func (o *overflow) set(i int, part []knock) {
 
 func (o *overflow) push(knocks []knock) error {
 	for len(knocks) > 0 {
-		i, part := len(o.parts), []knock(nil)
+		i := len(o.parts)
+		part := []knock(nil)
 		if i > 0 && len(o.parts[i-1]) < overflowPart {
-			i, part = i-1, o.parts[i-1]
+			i--
+			part = o.parts[i]
 		}
 		n := min(len(knocks), overflowPart-len(part))
-		part, knocks = slices.Concat(part, knocks[:n]), knocks[n:]
+		part = slices.Concat(part, knocks[:n])
+		knocks = knocks[n:]
 		if err := o.m.put(overflowRecord(o.first+i), encode(part)); err != nil {
 			return err
 		}
@@ -80,7 +84,8 @@ func (o *overflow) push(knocks []knock) error {
 
 // drop forgets the first n knocks of the first part.
 func (o *overflow) drop(n int) error {
-	name, rest := overflowRecord(o.first), o.parts[0][n:]
+	name := overflowRecord(o.first)
+	rest := o.parts[0][n:]
 	if len(rest) > 0 {
 		err := o.m.put(name, encode(rest))
 		if err == nil {
@@ -91,7 +96,8 @@ func (o *overflow) drop(n int) error {
 	err := o.m.vault.Delete(name)
 	if err == nil {
 		o.set(0, nil)
-		o.parts, o.first = o.parts[1:], o.first+1
+		o.parts = o.parts[1:]
+		o.first = o.first + 1
 	}
 	return diskError(err)
 }

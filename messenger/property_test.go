@@ -30,18 +30,18 @@ func TestEveryMessageIsShownOnceAndInOrder(t *testing.T) {
 	for seed := range uint64(*histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			inBed(t, func(b bed) { playHistory(b, seed) })
+			withFixture(t, func(b fixture) { playHistory(b, seed) })
 		})
 	}
 }
 
-func playHistory(b bed, seed uint64) {
+func playHistory(b fixture, seed uint64) {
 	const steps = 250
 	rng := rand.New(rand.NewPCG(seed, 0))
-	var calm atomic.Bool
+	var faultFree atomic.Bool
 	b.Takes = func(round uint64) (time.Duration, bool) {
 		dice := rand.New(rand.NewPCG(seed, round))
-		if calm.Load() || dice.IntN(3) > 0 {
+		if faultFree.Load() || dice.IntN(3) > 0 {
 			return gw.Latency, false
 		}
 		return time.Duration(1+dice.IntN(24)) * time.Second, dice.IntN(2) == 0
@@ -55,7 +55,7 @@ func playHistory(b bed, seed uint64) {
 		sides[0].look(sides[1])
 		sides[1].look(sides[0])
 	}
-	calm.Store(true)
+	faultFree.Store(true)
 	for _, s := range sides {
 		s.reopen().start()
 		check(s.Resume(s.id))
@@ -137,13 +137,13 @@ func (s *side) act(partner *side, rng *rand.Rand, step int) {
 func (s *side) look(partner *side) {
 	now := s.Messages(s.id)
 	if len(now) < len(s.shown) {
-		s.bed.Fatalf("%d messages were shown, and now %d", len(s.shown), len(now))
+		s.fixture.Fatalf("%d messages were shown, and now %d", len(s.shown), len(now))
 	}
 	var mine, theirs []string
 	delivered := 0
 	for i, m := range now {
 		if m.Number != uint64(i+1) || i < len(s.shown) && (m.Text != s.shown[i].Text || s.shown[i].State == Delivered && m.State != Delivered) {
-			s.bed.Fatalf("message %d has changed, or is out of place", i+1)
+			s.fixture.Fatalf("message %d has changed, or is out of place", i+1)
 		}
 		if m.State == Delivered {
 			delivered++
@@ -158,14 +158,14 @@ func (s *side) look(partner *side) {
 	sent := partner.texts(partner.id, true)
 	switch {
 	case !slices.Equal(mine, s.confirmed):
-		s.bed.Fatalf("Send confirmed %d messages, and the store has %d", len(s.confirmed), len(mine))
+		s.fixture.Fatalf("Send confirmed %d messages, and the store has %d", len(s.confirmed), len(mine))
 	case len(theirs) > len(sent) || !slices.Equal(theirs, sent[:len(theirs)]):
-		s.bed.Fatalf("what arrived is not the start of what was sent")
+		s.fixture.Fatalf("what arrived is not the start of what was sent")
 	case delivered > len(partner.texts(partner.id, false)):
-		s.bed.Fatalf("%d are called delivered, and the partner lacks some", delivered)
+		s.fixture.Fatalf("%d are called delivered, and the partner lacks some", delivered)
 	case s.sees(s.id).Dismissible:
-		s.bed.Fatalf("a crash passed for a restore: %q", s.sees(s.id).Problem)
+		s.fixture.Fatalf("a crash passed for a restore: %q", s.sees(s.id).Problem)
 	case s.warned("beyond repair") || s.warned("line's saved state"):
-		s.bed.Fatalf("a crash passed for damage: %q", s.Status().Warnings)
+		s.fixture.Fatalf("a crash passed for damage: %q", s.Status().Warnings)
 	}
 }

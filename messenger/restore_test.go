@@ -20,7 +20,7 @@ import (
 )
 
 // copyStore copies a store's folder as it is now, whether or not it is running.
-func (b bed) copyStore(dir string) string {
+func (b fixture) copyStore(dir string) string {
 	synctest.Wait()
 	to := filepath.Join(b.TempDir(), "copy")
 	check(os.Mkdir(to, 0o700))
@@ -40,7 +40,7 @@ func (u *user) told(id ID, text string) bool { return strings.Contains(u.sees(id
 // copy takes its place. Pieces used to be acknowledged by number alone, so the copy's
 // first pieces counted as delivered and were never sent.
 func TestARestoredDeskCutsNoMessage(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
 		toDesk := must(source.Knock("", must(desk.Card())))
 		b.until("the knock arrives", func() bool { return len(desk.requests()) == 1 })
@@ -87,7 +87,7 @@ func TestARestoredDeskCutsNoMessage(t *testing.T) {
 }
 
 func TestANoticeStaysUntilItIsDismissed(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		backup := b.copyStore(bob.dir)
 		check(alice.SetExpiry(toBob, time.Hour))
@@ -111,7 +111,7 @@ func TestANoticeStaysUntilItIsDismissed(t *testing.T) {
 }
 
 func TestAMessageInAVeryOldBackupFails(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		must(alice.Send(toBob, "only once"))
 		backup := b.copyStore(alice.dir)
@@ -136,7 +136,7 @@ func TestAMessageInAVeryOldBackupFails(t *testing.T) {
 
 // Such a backup has no key to the mailbox that the partner has moved to.
 func TestABackupFromBeforeTheMeetingIsNotLeftInSilence(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, bob := b.create(Options{}), b.create(Options{}).start()
 		toBob, toAlice := introduce(alice, bob)
 		backup := b.copyStore(alice.dir)
@@ -164,7 +164,7 @@ func TestABackupFromBeforeTheMeetingIsNotLeftInSilence(t *testing.T) {
 
 // The backoff that breaks up a crowd must not show on the wire.
 func TestTwoRunningCopiesAreToldAndSendAsBefore(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		twin := b.open(b.copyStore(alice.dir)).start()
 		must(alice.Send(toBob, "from the original"))
@@ -207,7 +207,7 @@ func TestRollbacksAndForksOfRealStores(t *testing.T) {
 	for seed := range uint64(*histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			inBed(t, func(b bed) { playRestores(b, seed, seed%2 == 1) })
+			withFixture(t, func(b fixture) { playRestores(b, seed, seed%2 == 1) })
 		})
 	}
 }
@@ -221,7 +221,7 @@ type person struct {
 	stored   map[string]bool // the partner's messages that any machine has shown
 }
 
-func playRestores(b bed, seed uint64, forks bool) {
+func playRestores(b fixture, seed uint64, forks bool) {
 	rng := rand.New(rand.NewPCG(seed, 1))
 	b.Takes = func(round uint64) (time.Duration, bool) {
 		dice := rand.New(rand.NewPCG(seed, round))
@@ -304,7 +304,7 @@ func (p *person) stop(i int) {
 	p.machines = slices.Delete(p.machines, i, i+1)
 }
 
-func (p *person) act(b bed, rng *rand.Rand, step int, forks bool) {
+func (p *person) act(b fixture, rng *rand.Rand, step int, forks bool) {
 	i := rng.IntN(len(p.machines))
 	startBackup := func() {
 		age := rng.IntN(1 + rng.IntN(len(p.backups)))
@@ -329,7 +329,7 @@ func (p *person) act(b bed, rng *rand.Rand, step int, forks bool) {
 }
 
 // checkCopies holds what every running machine shows against all that the partner has said and stored.
-func checkCopies(b bed, people [2]*person) {
+func checkCopies(b fixture, people [2]*person) {
 	synctest.Wait()
 	for i, p := range people {
 		for _, u := range p.machines {

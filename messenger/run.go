@@ -15,11 +15,11 @@ type run struct {
 	dial Dial
 }
 
-// Run keeps every line sending, and a desk reading the boards, until ctx ends or
-// the messenger is closed. It returns ctx's error or ErrClosed: trouble with the
-// network or the disk shows in Status, and is waited out. dial may be nil.
+// Run keeps every line sending, and a desk reading the boards, until ctx ends or the messenger
+// is closed. It returns ctx's error or ErrClosed. Network and disk failures do not stop it;
+// they show in Status. dial may be nil.
 //
-// That a messenger runs is no secret. Start and stop it for reasons that have
+// An observer can see that a messenger is running. Start and stop it for reasons that have
 // nothing to do with conversations.
 func (m *Messenger) Run(ctx context.Context, dial Dial) error {
 	return m.do(func() error {
@@ -34,21 +34,21 @@ func (m *Messenger) Run(ctx context.Context, dial Dial) error {
 		if m.desk != nil {
 			tasks.Go(func() { m.desk.run(running, dial) })
 		}
-		m.upkeep(running)
+		m.maintain(running)
 		tasks.Wait()
-		m.keepNetwork() // or else a gateway sends it again
+		m.keepNetwork() // if this fails, a gateway sends the edition again
 		return cmp.Or(ctx.Err(), ErrClosed)
 	})
 }
 
-// RequireProxy records for good that this store is used through a proxy, since
-// one direct connection would tie the user's address to those sessions.
+// RequireProxy records permanently that this store is used through a proxy, because one direct
+// connection would link the user's address to the proxied sessions.
 func (m *Messenger) RequireProxy() error {
-	return m.arrange(func() error { return m.configure(func(s *settings) { s.Proxy = true }) })
+	return m.doExclusive(func() error { return m.configure(func(s *settings) { s.Proxy = true }) })
 }
 
-// ProxyRequired reports whether RequireProxy was ever called, or damage has left
-// that unknown. Run cannot tell what a dial does, so its caller must ask first.
+// ProxyRequired reports whether RequireProxy was ever called, or damage has made that unknown.
+// Run cannot tell whether a dial function uses a proxy, so its caller must check this first.
 func (m *Messenger) ProxyRequired() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -63,7 +63,8 @@ func (m *Messenger) begin(r *run) error {
 	if m.run != nil {
 		return errors.New("the messenger is running already")
 	}
-	m.run, m.ran = r, true
+	m.run = r
+	m.ran = true
 	for _, l := range m.lines {
 		l.start(r)
 	}
@@ -81,42 +82,45 @@ func (m *Messenger) finish() {
 	m.run = nil
 }
 
-// patientTurns is for how many turns of upkeep a clock is suspected before the user is
-// told. A machine that wakes reads old keys first, and needs a round to see that it is right.
-const patientTurns = 25
+// clockGraceTicks is how many maintenance ticks the clock must seem wrong before the user is
+// told. A machine that wakes from sleep reads old announcements first, and needs a round to
+// find that its clock is right.
+const clockGraceTicks = 25
 
-// upkeep does, ten times a round, all the work that no round waits for.
-func (m *Messenger) upkeep(ctx context.Context) {
+// maintain does the background work that no round waits for, ten times a period.
+func (m *Messenger) maintain(ctx context.Context) {
 	var was Status
 	reached := time.Now()
 	for start := time.Now(); sleep(ctx, m.net.Period()/10); {
 		s := m.Status()
-		if m.suspicions.Add(1); !s.suspect {
-			m.suspicions.Store(0)
+		m.clockSuspectTicks.Add(1)
+		if !s.clockSuspect {
+			m.clockSuspectTicks.Store(0)
 		}
 		if s.State != was.State || s.ClockWrong != was.ClockWrong || s.Round != was.Round || s.Edition != was.Edition {
 			m.notify()
 		}
-		was, reached = s, m.follow(s, reached)
-		// A clock that is ahead would erase messages early, so the gateways get a
-		// round in which to say that it is. Their word saves nothing that had
-		// expired by the end of a round which they have answered.
+		was = s
+		reached = m.trackNetwork(s, reached)
+		// A clock that is ahead would erase messages early. So during the first period, and
+		// while the clock is suspect, erase only what had expired by the end of the last
+		// confirmed round.
 		erase := time.Now()
-		if s.suspect || time.Since(start) < m.net.Period() {
-			if ended := m.net.Deadline(m.vouched.Load()); ended.Before(erase) {
+		if s.clockSuspect || time.Since(start) < m.net.Period() {
+			if ended := m.net.Deadline(m.confirmed.Load()); ended.Before(erase) {
 				erase = ended
 			}
 		}
-		m.tidy(erase)
+		m.cleanUp(erase)
 	}
 }
 
-// tidy erases what had expired by the given time.
-func (m *Messenger) tidy(erase time.Time) {
+// cleanUp grows the store if necessary, and erases what had expired by the given time.
+func (m *Messenger) cleanUp(erase time.Time) {
 	err := cmp.Or(diskError(m.vault.Grow()), m.keepNetwork())
 	for _, c := range m.all() {
 		if c.mu.TryLock() {
-			err = cmp.Or(c.tidy(erase), err)
+			err = cmp.Or(c.cleanUp(erase), err)
 			c.mu.Unlock()
 		}
 	}

@@ -17,13 +17,13 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
-// The vault's records. All but the lines' and covers are JSON.
+// The names of the vault's records. All are JSON, except the line and cover records.
 const (
 	format = 2
 
 	settingsRecord = "settings"
-	deskRecord     = "desk"   // a convo.Desk
-	boardsRecord   = "boards" // a progress
+	deskRecord     = "desk"   // holds a convo.Desk
+	boardsRecord   = "boards" // holds a progress
 	linePrefix     = "line/"
 	overflowPrefix = "overflow/"
 	coverPrefix    = "cover/" // zeros, which a free line writes in place of a contact
@@ -31,7 +31,7 @@ const (
 	historyPrefix  = "history/"
 )
 
-// Nothing works without the origin, so it is kept twice.
+// The store is unusable without its origin, so that is stored twice.
 var originRecords = [2]string{"origin", "origin again"}
 
 func lineRecord(number int) string         { return fmt.Sprint(linePrefix, number) }
@@ -39,7 +39,7 @@ func coverRecord(number int) string        { return fmt.Sprint(coverPrefix, numb
 func contactRecord(id ID) string           { return contactPrefix + string(id) }
 func historyRecord(id ID, part int) string { return fmt.Sprintf("%s%s/%d", historyPrefix, id, part) }
 
-// An origin is what never changes.
+// An origin holds the settings that never change after a store is created.
 type origin struct {
 	Format  int
 	Network []byte
@@ -49,12 +49,12 @@ type origin struct {
 
 type settings struct {
 	Lines  int
-	Knocks int  // of lines that are gone
+	Knocks int  // knocks sent by lines that have been removed
 	Proxy  bool `json:",omitzero"` // see RequireProxy
-	// Removed holds contacts for a while after their removal, so that an
-	// invitation or a knock is not taken twice. Entry here is what removes one.
+	// Removed lists contacts for a while after their removal, so that an invitation or a knock
+	// is not used twice. Saving an entry here is the commit point of a removal.
 	Removed map[ID]time.Time `json:",omitzero"`
-	Lost    int              // pages that the user has been told of
+	Lost    int              // how many lost pages the user has been told of
 	LostAt  time.Time        `json:",omitzero"`
 }
 
@@ -63,8 +63,8 @@ const (
 	maxRemoved = MaxContacts + MaxRequests
 	warnFor    = 7 * 24 * time.Hour
 
-	// spareRoom is kept free in a record, for when the disk has filled up.
-	spareRoom = 2 * MaxMessage
+	// spareBytes is kept free in a record, for when the disk has filled up.
+	spareBytes = 2 * MaxMessage
 )
 
 func encode(v any) []byte {
@@ -78,14 +78,16 @@ func encode(v any) []byte {
 // maxWriters bounds the writes that can be ahead of a line's own at the disk.
 const maxWriters = 16
 
-// put waits its turn. Only a line's own record does not.
+// put writes a record, after waiting for a slot in m.writers. Only a line's own record skips
+// that wait.
 func (m *Messenger) put(name string, data []byte) error {
 	m.writers <- struct{}{}
 	defer func() { <-m.writers }()
 	return m.putNow(name, data)
 }
 
-// putNow tries a few times, so that a passing fault costs no round.
+// putNow writes a record. It tries a few times, so that a transient fault does not cost a
+// round.
 func (m *Messenger) putNow(name string, data []byte) (err error) {
 	for range 3 {
 		if err = m.vault.Put(name, data); err == nil {
@@ -112,7 +114,7 @@ func (m *Messenger) configure(change func(*settings)) error {
 	if err := m.put(settingsRecord, data); err != nil {
 		return err
 	}
-	m.vault.Reserve(settingsRecord, len(data)+spareRoom)
+	m.vault.Reserve(settingsRecord, len(data)+spareBytes)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.settings = s
@@ -135,15 +137,16 @@ func (m *Messenger) load(c store.Contents) (err error) {
 	if m.origin.Format != format {
 		return fmt.Errorf("the store is in format %d; open it with the version of deaddrop that made it", m.origin.Format)
 	}
-	if m.net, err = client.ParseNetwork(m.origin.Network); err != nil {
+	m.net, err = client.ParseNetwork(m.origin.Network)
+	if err != nil {
 		return fmt.Errorf("the store's network cannot be used with this version of deaddrop: %w", err)
 	}
-	if err := m.loadFollowed(has); err != nil {
+	if err := m.loadNetwork(has); err != nil {
 		return fmt.Errorf("the store's network cannot be used with this version of deaddrop: %w", err)
 	}
 	names := slices.Sorted(maps.Keys(c.Records))
 	if !has(settingsRecord, &m.settings) {
-		m.settings = settings{Lines: 1, Proxy: true} // in doubt, the safe side
+		m.settings = settings{Lines: 1, Proxy: true} // when in doubt, require a proxy
 		for number := 1; number <= MaxLines; number++ {
 			if c.Records[lineRecord(number)] != nil {
 				m.settings.Lines = number
@@ -162,9 +165,10 @@ func (m *Messenger) load(c store.Contents) (err error) {
 }
 
 func (m *Messenger) reportDamage(c store.Contents) {
-	m.vault.Reserve(settingsRecord, len(c.Records[settingsRecord])+spareRoom)
+	m.vault.Reserve(settingsRecord, len(c.Records[settingsRecord])+spareBytes)
 	if c.Lost != m.settings.Lost {
-		m.settings.Lost, m.settings.LostAt = c.Lost, time.Now()
+		m.settings.Lost = c.Lost
+		m.settings.LostAt = time.Now()
 		m.configure(func(*settings) {}) // if this fails, the next opening finds the loss again
 		for _, name := range originRecords {
 			m.put(name, encode(m.origin))
@@ -172,7 +176,7 @@ func (m *Messenger) reportDamage(c store.Contents) {
 	}
 	if c.Lost > 0 && time.Since(m.settings.LostAt) < warnFor {
 		m.warn("damage", "Part of the store is damaged beyond repair. A contact or some old messages may be missing; all else is intact. Have the disk checked.")
-	} else if c.Mended > 0 {
+	} else if c.Repaired > 0 {
 		m.warn("damage", "Part of the store was damaged or half written, and has been restored from its second copy. Nothing was lost.")
 	}
 }
@@ -199,7 +203,8 @@ func (m *Messenger) loadContacts(names []string, records map[string][]byte) erro
 	found := map[ID]*snapshot{}
 	for _, name := range names { // sorted, so contacts come before their histories
 		kind, rest, _ := strings.Cut(name, "/")
-		if kind += "/"; kind != contactPrefix && kind != historyPrefix {
+		kind += "/"
+		if kind != contactPrefix && kind != historyPrefix {
 			continue
 		}
 		text, part, _ := strings.Cut(rest, "/")
@@ -215,18 +220,25 @@ func (m *Messenger) loadContacts(names []string, records map[string][]byte) erro
 			return fmt.Errorf("%w, or is from another version of deaddrop: %w", ErrDamaged, err)
 		}
 	}
-	// A failed write may have landed, so two contacts can claim one line. The later has it.
-	order := slices.SortedFunc(maps.Keys(found), func(a, b ID) int { return cmp.Compare(found[b].Seated, found[a].Seated) })
+	// A failed write may have reached the disk, so two contacts can name the same line. The one
+	// that was assigned later gets it.
+	order := slices.SortedFunc(maps.Keys(found), func(a, b ID) int { return cmp.Compare(found[b].AssignedAt, found[a].AssignedAt) })
 	for _, id := range order {
-		c, s := &contact{m: m, id: id}, found[id]
-		c.stale = s.settle()
-		if s.Line > len(m.lines) || s.Line > 0 && m.lines[s.Line-1].contact() != nil {
-			s.Line, c.stale = 0, true
+		c := &contact{m: m, id: id}
+		s := found[id]
+		if s.Talk != nil {
+			s.Talk.Rand = m.random
+		}
+		c.stale = s.deduplicate()
+		if s.Line > len(m.lines) || (s.Line > 0 && m.lines[s.Line-1].contact() != nil) {
+			s.Line = 0
+			c.stale = true
 		}
 		c.now.Store(s)
-		if m.contacts[id] = c; s.Line > 0 {
-			m.lines[s.Line-1].seat(c)
-			m.vault.Reserve(contactRecord(id), len(records[contactRecord(id)])+spareRoom)
+		m.contacts[id] = c
+		if s.Line > 0 {
+			m.lines[s.Line-1].assign(c)
+			m.vault.Reserve(contactRecord(id), len(records[contactRecord(id)])+spareBytes)
 		}
 	}
 	return nil

@@ -23,10 +23,10 @@ const (
 	Invited  State = "invited"  // we made an invitation, and nobody has used it yet
 	Joining  State = "joining"  // we took an invitation, and have not met its maker yet
 	Knocking State = "knocking" // our knock is not on a board yet
-	Waiting  State = "waiting"  // it is, and the desk has not answered
+	Waiting  State = "waiting"  // our knock is on a board, and the desk has not answered
 	Request  State = "request"  // at a desk: a source has knocked; Accept or Decline
 	Active   State = "active"
-	Expired  State = "expired" // the invitation ran out first, or damage took the keys
+	Expired  State = "expired" // the invitation ran out before we met, or damage destroyed the keys
 )
 
 // A Contact is one conversation, as of one moment.
@@ -39,7 +39,7 @@ type Contact struct {
 	// Invitation is the text to hand over, while the state is Invited.
 	Invitation   string `json:"invitation,omitempty"`
 	SafetyNumber string `json:"safetyNumber,omitempty"`
-	// Fingerprint is that of the card that we knocked with, if we did.
+	// Fingerprint identifies the card that we knocked with, if we knocked.
 	Fingerprint string `json:"fingerprint,omitempty"`
 	Unread      int    `json:"unread"`
 	Knocks      int    `json:"knocks"` // how many we have sent to it
@@ -79,23 +79,23 @@ type Message struct {
 	Text   string       `json:"text"`
 	At     time.Time    `json:"at"`
 	State  MessageState `json:"state"`
-	// Sent of Total bytes have gone. Left is how long the rest
+	// Sent is how many of the message's Total bytes have been sent. Left is how long the rest
 	// takes if both ends stay online. All are zero for a received message.
 	Sent  int           `json:"sent"`
 	Total int           `json:"total"`
 	Left  time.Duration `json:"left"`
-	// Expires is when it disappears, if that is settled.
+	// Expires is when the message disappears, once its timer has started.
 	Expires time.Time `json:"expires,omitzero"`
 }
 
 // A Status is the messenger's state at one moment.
 type Status struct {
-	// Running says that Run is. Otherwise State is Offline.
-	Running    bool         `json:"running"`
-	State      client.State `json:"state"` // that of most lines
-	ClockWrong bool         `json:"clockWrong"`
-	suspect    bool         // as ClockWrong, from the first sign on
-	Err        string       `json:"err,omitempty"` // why there is no connection
+	// Running says that Run is in progress. Otherwise State is Offline.
+	Running      bool         `json:"running"`
+	State        client.State `json:"state"` // the state that most lines are in
+	ClockWrong   bool         `json:"clockWrong"`
+	clockSuspect bool         // like ClockWrong, but without the grace period
+	Err          string       `json:"err,omitempty"` // why there is no connection
 	// Warnings are sentences about damage, a full disk, or an overflowing inbox.
 	Warnings  []string `json:"warnings,omitempty"`
 	Lines     int      `json:"lines"`
@@ -104,9 +104,9 @@ type Status struct {
 	// Network is the network's fingerprint, and Edition the newest that is known of it.
 	Network string `json:"network"`
 	Edition int    `json:"edition"`
-	// Noise is the least that this store has been online under, or is about to be.
+	// Noise is the lowest noise that this store has been online under, or is about to be.
 	Noise int `json:"noise"`
-	// Fingerprint is a desk's own, for sources to compare.
+	// Fingerprint is the desk's fingerprint, for sources to compare.
 	Fingerprint string `json:"fingerprint,omitempty"`
 	// BoardsBehind is how many ended rounds' boards a desk has yet to read.
 	BoardsBehind int       `json:"boardsBehind,omitempty"`
@@ -161,7 +161,8 @@ func (m *Messenger) Contact(id ID) (Contact, error) {
 }
 
 func (c *contact) view() Contact {
-	m, s := c.m, c.now.Load()
+	m := c.m
+	s := c.now.Load()
 	v := Contact{
 		ID: c.id, Name: s.Name, State: s.state(), Parked: s.Line == 0 && s.Note == nil, Verified: s.Verified,
 		Fingerprint: s.Fingerprint, Knocks: s.Knocks, Added: s.Added, Present: m.present(s), Expiry: s.Expiry,
@@ -170,7 +171,8 @@ func (c *contact) view() Contact {
 	v.Dismissible = s.Notice != notice{}
 	v.Unread, _ = s.unread()
 	if s.Talk != nil {
-		v.Invitation, v.SafetyNumber = s.Talk.Invitation(), s.Talk.SafetyNumber()
+		v.Invitation = s.Talk.Invitation()
+		v.SafetyNumber = s.Talk.SafetyNumber()
 		if round := s.Talk.LastHeard(); round > 0 {
 			v.LastHeard = m.net.Deadline(round)
 		}
@@ -210,7 +212,7 @@ func (c *contact) problem(s *snapshot) string {
 		return "Nobody has used this invitation for over a day. If it had been used and you have since restored a backup, make a new one."
 	case (state == Active || state == Joining) && c.m.waitedLong(s):
 		return neverAnswers
-	case state == Joining && s.Line > 0 && c.m.vouched.Load() > s.From+4*presentFor && c.m.desk == nil:
+	case state == Joining && s.Line > 0 && c.m.confirmed.Load() > s.From+4*presentFor && c.m.desk == nil:
 		return "Nobody has answered yet. You must both be online. An invitation works once, so if someone else has used this one, ask for another."
 	}
 	return ""
@@ -222,7 +224,8 @@ func (m *Messenger) Messages(id ID) []Message {
 	if err != nil {
 		return []Message{}
 	}
-	s, now := c.now.Load(), time.Now()
+	s := c.now.Load()
+	now := time.Now()
 	entries := slices.DeleteFunc(slices.Concat(s.history, s.Recent), func(e entry) bool { return e.expired(now) })
 	slices.SortFunc(entries, byNumber)
 	return m.show(s, entries)
@@ -240,14 +243,18 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 		if !e.Mine {
 			continue
 		}
-		v.State, v.Sent, v.Total = Delivered, len(e.Text), len(e.Text)
+		v.State = Delivered
+		v.Sent = len(e.Text)
+		v.Total = len(e.Text)
 		if e.Failed {
 			v.State = Failed
 			v.Sent = 0
 		}
 		if at := slices.IndexFunc(pending, func(p convo.Progress) bool { return p.Number == e.Item }); at >= 0 {
 			p := pending[at]
-			v.State, v.Sent, v.Left = Queued, p.Bytes, time.Duration(p.Rounds)*m.net.Period()
+			v.State = Queued
+			v.Sent = p.Bytes
+			v.Left = time.Duration(p.Rounds) * m.net.Period()
 			if m.present(s) && (at == 0 || pending[at-1].Sent == pending[at-1].Total) {
 				v.State = Sending
 			}
@@ -256,9 +263,9 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 	return list
 }
 
-// Budget is how many rounds of talk, and how many knocks, Status's Noise
-// hides: compare Status's RoundsUsed and KnocksUsed. Past that the protection fades
-// slowly. The first call takes half a second.
+// Budget returns how many rounds of conversation and how many knocks the noise in Status
+// protects. Compare them with RoundsUsed and KnocksUsed. Beyond the budget, the protection
+// weakens gradually. The first call takes half a second.
 func (m *Messenger) Budget() (rounds, knocks int64, err error) {
 	level, err := privacy.Describe(m.noise(), m.net.Period())
 	return level.Rounds, level.Knocks, err
@@ -267,25 +274,30 @@ func (m *Messenger) Budget() (rounds, knocks int64, err error) {
 // Status returns the present state.
 func (m *Messenger) Status() Status {
 	s := Status{State: client.Offline, Desk: m.origin.Desk, Round: m.round()}
-	s.Network, s.Edition, s.Noise = m.net.Fingerprint(), m.net.Edition(), m.noise()
+	s.Network = m.net.Fingerprint()
+	s.Edition = m.net.Edition()
+	s.Noise = m.noise()
 	s.NextDeadline = m.net.Deadline(s.Round)
 	m.mu.Lock()
 	lines := m.lines
-	s.Running, s.Lines, s.KnocksUsed = m.run != nil, len(lines), m.settings.Knocks
+	s.Running = m.run != nil
+	s.Lines = len(lines)
+	s.KnocksUsed = m.settings.Knocks
 	s.Warnings = slices.Sorted(maps.Values(m.warnings))
 	m.mu.Unlock()
 	if m.desk != nil {
 		m.desk.describe(&s)
 	}
 	describeLines(&s, lines)
-	s.ClockWrong = s.suspect && m.suspicions.Load() > patientTurns
+	s.ClockWrong = s.clockSuspect && m.clockSuspectTicks.Load() > clockGraceTicks
 	return s
 }
 
 func describeLines(s *Status, lines []*line) {
 	var last client.Result
 	var failing, why error
-	states, wrong := map[client.State]int{}, 0
+	states := map[client.State]int{}
+	wrong := 0
 	for _, l := range lines {
 		l.mu.Lock()
 		if l.serves == nil {
@@ -294,7 +306,8 @@ func describeLines(s *Status, lines []*line) {
 		if l.last.Round > last.Round {
 			last = l.last
 		}
-		s.RoundsUsed, s.KnocksUsed = max(s.RoundsUsed, l.spent.Rounds), s.KnocksUsed+int(l.spent.Knocks)
+		s.RoundsUsed = max(s.RoundsUsed, l.spent.Rounds)
+		s.KnocksUsed = s.KnocksUsed + int(l.spent.Knocks)
 		c := l.client
 		failing = cmp.Or(failing, l.failing)
 		l.mu.Unlock()
@@ -302,10 +315,12 @@ func describeLines(s *Status, lines []*line) {
 		if c != nil {
 			now = c.Status()
 		}
-		if states[now.State]++; s.Running && states[now.State] > states[s.State] {
+		states[now.State]++
+		if s.Running && states[now.State] > states[s.State] {
 			s.State = now.State
 		}
-		if why = cmp.Or(why, now.Err); now.ClockWrong {
+		why = cmp.Or(why, now.Err)
+		if now.ClockWrong {
 			wrong++
 		}
 	}
@@ -315,7 +330,7 @@ func describeLines(s *Status, lines []*line) {
 	if why != nil && (s.State == client.Offline || s.State == client.Connecting) {
 		s.Err = why.Error()
 	}
-	s.suspect = 2*wrong > len(lines)
+	s.clockSuspect = 2*wrong > len(lines)
 	if failing != nil {
 		s.Warnings = append(s.Warnings, "A line is missing rounds, since "+failing.Error()+".")
 	}

@@ -258,7 +258,7 @@ func hostile(ts *testscript.TestScript, args []string) {
 		},
 		Report: func(r client.Result) {
 			c := <-turn
-			c.Hear(r)
+			c.HandleResult(r)
 			turn <- c
 		},
 	}))

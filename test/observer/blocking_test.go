@@ -35,7 +35,7 @@ const (
 )
 
 func newCast(t *testing.T) (c cast) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		var users [4]*user
 		for who := range users {
 			c.dirs[who] = t.TempDir()
@@ -58,10 +58,10 @@ type view struct {
 	screens   []string // what their messengers showed after each round
 }
 
-// play runs one story from copies of the stores, and also returns how many of
+// play runs one scenario from copies of the stores, and also returns how many of
 // Alice's messages the reporter got.
 func (c cast) play(t *testing.T, blocked func(round uint64) bool) (v view, fromAlice int) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		b.after(castBy + 1)
 		var users [4]*user
 		for who, dir := range c.dirs {
@@ -99,7 +99,7 @@ func (c cast) play(t *testing.T, blocked func(round uint64) bool) (v view, fromA
 // did, a hostile contact could block clients in turn, and find the others.
 func TestBlockingOneContactShowsNothingToAnother(t *testing.T) {
 	c := newCast(t)
-	want, calm := c.play(t, func(uint64) bool { return false })
+	want, faultFree := c.play(t, func(uint64) bool { return false })
 	for name, blocked := range map[string]func(uint64) bool{
 		"from the start":   func(uint64) bool { return true },
 		"in mid-message":   func(round uint64) bool { return round > 35 },
@@ -108,15 +108,15 @@ func TestBlockingOneContactShowsNothingToAnother(t *testing.T) {
 		got, heard := c.play(t, blocked)
 		sameList(t, "mailboxes, with Alice blocked "+name, got.mailboxes, want.mailboxes)
 		sameList(t, "screens, with Alice blocked "+name, got.screens, want.screens)
-		if heard >= calm {
-			t.Errorf("Alice was not blocked %s: %d of %d messages came", name, heard, calm)
+		if heard >= faultFree {
+			t.Errorf("Alice was not blocked %s: %d of %d messages came", name, heard, faultFree)
 		}
 	}
 }
 
 // A spy knows the mailboxes of the clients that connect before enough is called.
 type spy struct {
-	b bed
+	b fixture
 
 	mu      sync.Mutex
 	closed  bool
@@ -125,7 +125,7 @@ type spy struct {
 	theirs  map[[onion.MailboxSize]byte]bool
 }
 
-func newSpy(b bed) *spy {
+func newSpy(b fixture) *spy {
 	s := &spy{b: b, sent: map[onion.Core]bool{}, theirs: map[[onion.MailboxSize]byte]bool{}}
 	b.Script = func(c *gw.Conn, f wire.Frame) bool {
 		s.mu.Lock()

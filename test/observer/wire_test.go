@@ -14,10 +14,10 @@ import (
 )
 
 // seen puts what happened at one instant in a fixed order.
-func (u *user) seen() []sighting {
+func (u *user) seen() []observation {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return slices.SortedFunc(slices.Values(u.wire), func(a, b sighting) int {
+	return slices.SortedFunc(slices.Values(u.wire), func(a, b observation) int {
 		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.what, b.what), cmp.Compare(a.size, b.size))
 	})
 }
@@ -35,7 +35,7 @@ func sameList[T comparable](t *testing.T, what string, got, want []T) {
 	}
 }
 
-func (b bed) knocks() (n int) {
+func (b fixture) knocks() (n int) {
 	for round := range b.Net.RoundAt(time.Now()) - 1 {
 		n += len(b.Board(round+1)) / onion.BoxSize
 	}
@@ -45,7 +45,7 @@ func (b bed) knocks() (n int) {
 // Promise: an idle, a talking and a knocking client send the same sizes on the
 // same schedule. They also receive the same, and connect and hang up alike.
 func TestIdleTalkingAndKnockingLookTheSame(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		const start, last = 4, 40
 		b.Takes = func(round uint64) (time.Duration, bool) { // some rounds are late, and some abort
 			return gw.Latency + time.Duration(round%4*7)*time.Second, round%5 == 2
@@ -58,7 +58,7 @@ func TestIdleTalkingAndKnockingLookTheSame(t *testing.T) {
 		desk := b.create(t.TempDir(), messenger.Options{Desk: "A desk"})
 
 		users := map[string]*user{}
-		for _, name := range []string{"idle", "writer", "reader", "knocker", "unanswered", "fidget"} {
+		for _, name := range []string{"idle", "writer", "reader", "knocker", "unanswered", "busy"} {
 			users[name] = b.twin(original)
 		}
 		// Some have their contacts before they connect, and some get them later.
@@ -75,7 +75,7 @@ func TestIdleTalkingAndKnockingLookTheSame(t *testing.T) {
 		for round := uint64(8); round < last; round += 4 {
 			b.after(round)
 			nt.Must(users["reader"].Send(toWriter, "go on"))
-			fidget(users["fidget"])
+			useEveryAction(users["busy"])
 		}
 		check(users["knocker"].KnockAgain(toDesk))
 		b.after(last + 3)
@@ -84,7 +84,7 @@ func TestIdleTalkingAndKnockingLookTheSame(t *testing.T) {
 		for name, u := range users {
 			sameList(t, name+" beside an idle client", u.seen(), idle)
 		}
-		uploads := slices.DeleteFunc(idle, func(s sighting) bool { return s.what != "up" })
+		uploads := slices.DeleteFunc(idle, func(s observation) bool { return s.what != "up" })
 		if len(uploads) < 2*(last-start) || b.knocks() < 2 ||
 			!slices.Equal(users["reader"].received(toWriter), []string{long}) || len(users["writer"].received(toReader)) < 4 {
 			t.Errorf("the clients did not do as planned: %d writes, %d knocks", len(uploads), b.knocks())
@@ -92,8 +92,8 @@ func TestIdleTalkingAndKnockingLookTheSame(t *testing.T) {
 	})
 }
 
-// fidget does what a user can, at all times of a round.
-func fidget(u *user) {
+// useEveryAction does what a user can, at all times of a round.
+func useEveryAction(u *user) {
 	id := nt.Must(u.Invite("somebody"))
 	for _, act := range []func() error{
 		func() error { _, err := u.Send(id, "hello"); return err },
@@ -112,14 +112,14 @@ func fidget(u *user) {
 func TestADeskLooksTheSameWhetherItIsKnockedAtOrNot(t *testing.T) {
 	const start, sources = 4, 3
 	deskDir, otherCard := t.TempDir(), ""
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		otherCard = nt.Must(b.create(t.TempDir(), messenger.Options{Desk: "Another"}).Card())
 		b.create(deskDir, messenger.Options{Desk: "A desk", Lines: 2}).run()
 		b.after(start - 1)
 	})
-	// The same people knock in both stories, so the boards are equally long.
-	play := func(here bool) (seen []sighting, heard int) {
-		inBed(t, func(b bed) {
+	// The same people knock in both scenarios, so the boards are equally long.
+	play := func(here bool) (seen []observation, heard int) {
+		withFixture(t, func(b fixture) {
 			b.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round%7 == 0 }
 			b.after(start)
 			desk, card := b.twin(deskDir).run(), otherCard
@@ -157,7 +157,7 @@ func TestADeskLooksTheSameWhetherItIsKnockedAtOrNot(t *testing.T) {
 }
 
 func TestAShortMessageArrivesInFourRounds(t *testing.T) {
-	inBed(t, func(b bed) {
+	withFixture(t, func(b fixture) {
 		alice, bob := b.create(t.TempDir(), messenger.Options{}).run(), b.create(t.TempDir(), messenger.Options{}).run()
 		toBob, toAlice := introduce(alice, bob)
 		text := strings.Repeat("x", 280)

@@ -15,8 +15,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// apart gives the scene's session a Network that only gateways can bring up to date.
-func (s *scene) apart() *netconf.Network {
+// apart gives the scenario's session a Network that only gateways can bring up to date.
+func (s *scenario) apart() *netconf.Network {
 	n := nt.Must(netconf.Parse(s.Net.Text()))
 	s.c = New(Config{Net: n, Dial: TLS(n, s.Dial)})
 	return n
@@ -78,7 +78,7 @@ func TestClientsSpreadOverAnEditionsGateways(t *testing.T) {
 }
 
 func TestFollowing(t *testing.T) {
-	play(t, "a drained gateway is left even if every round is slow", func(s *scene) {
+	play(t, "a drained gateway is left even if every round is slow", func(s *scenario) {
 		s.Takes = func(uint64) (time.Duration, bool) { return gw.Period / 2, false }
 		s.apart()
 		s.Publish(2, func(d *netconf.Description) { d.Positions[0].Gateways[0].Drained = true })
@@ -87,7 +87,7 @@ func TestFollowing(t *testing.T) {
 			s.Error("it stayed")
 		}
 	})
-	play(t, "after weeks, one known gateway is enough, even a drained one", func(s *scene) {
+	play(t, "after weeks, one known gateway is enough, even a drained one", func(s *scenario) {
 		s.Publish(2, func(d *netconf.Description) { d.Positions[0].Gateways[2].Drained = true })
 		n := s.apart()
 		for range 3 {
@@ -104,7 +104,7 @@ func TestFollowing(t *testing.T) {
 			s.Errorf("at gateway %d with edition %d", s.c.Status().Gateway, n.Newest().Edition)
 		}
 	})
-	play(t, "boards on both sides of a change in shards", func(s *scene) {
+	play(t, "boards on both sides of a change in shards", func(s *scenario) {
 		n := s.apart()
 		s.Publish(2, func(d *netconf.Description) { d.Positions[0].Shards = 5 })
 		r := NewReader(n, TLS(n, s.Dial))
@@ -120,13 +120,13 @@ func TestFollowing(t *testing.T) {
 // and shows nothing: else the gateway could find out which that is.
 func TestABadDescriptionChangesNothing(t *testing.T) {
 	other, f := nt.Found()
-	for name, text := range map[string]func(*scene) []byte{
-		"an old one under a new number": func(s *scene) []byte { return s.Net.Text() },
-		"unsigned":                      func(s *scene) []byte { return nt.Must(s.Net.Newest().Next(9, time.Now()).Marshal()) },
-		"another network's":             func(*scene) []byte { return nt.Must(nt.Sign(other.Newest().Next(9, time.Now()), f).Marshal()) },
-		"a bomb":                        func(*scene) []byte { return make([]byte, 1<<20+1) },
+	for name, text := range map[string]func(*scenario) []byte{
+		"an old one under a new number": func(s *scenario) []byte { return s.Net.Text() },
+		"unsigned":                      func(s *scenario) []byte { return nt.Must(s.Net.Newest().Next(9, time.Now()).Marshal()) },
+		"another network's":             func(*scenario) []byte { return nt.Must(nt.Sign(other.Newest().Next(9, time.Now()), f).Marshal()) },
+		"a bomb":                        func(*scenario) []byte { return make([]byte, 1<<20+1) },
 	} {
-		play(t, name, func(s *scene) {
+		play(t, name, func(s *scenario) {
 			n, frames := s.apart(), bytes.NewReader(nt.Must(wire.Pack(7, text(s))))
 			s.Greet = func(c *gw.Conn) bool {
 				for frames.Len() > 0 {

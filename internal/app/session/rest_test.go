@@ -6,7 +6,7 @@ import (
 )
 
 func TestAWaitingOnionShortensThePause(t *testing.T) {
-	play(t, "rest", func(s *scene) {
+	play(t, "rest", func(s *scenario) {
 		s.at(-10)
 		s.after(-8, func() { s.c.Deliver(s.Context(), 1, &anOnion) })
 		s.c.rest(s.Context(), 15*time.Second)

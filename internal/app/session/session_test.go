@@ -17,44 +17,44 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A scene is one session, which starts at gateway 0 of 3.
-type scene struct {
+// A scenario is one session, which starts at gateway 0 of 3.
+type scenario struct {
 	*testing.T
 	*gw.World
 	c *Session
 }
 
-func play(t *testing.T, name string, f func(*scene)) {
+func play(t *testing.T, name string, f func(*scenario)) {
 	t.Run(name, func(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			w := gw.New(t, 3)
-			f(&scene{t, w, New(Config{Net: w.Net, Dial: TLS(w.Net, w.Dial)})})
+			f(&scenario{t, w, New(Config{Net: w.Net, Dial: TLS(w.Net, w.Dial)})})
 		})
 	})
 }
 
-func (s *scene) start() { go s.c.Run(s.Context()) }
+func (s *scenario) start() { go s.c.Run(s.Context()) }
 
 // at sleeps until some seconds from round 1's deadline.
-func (s *scene) at(seconds float64) {
+func (s *scenario) at(seconds float64) {
 	time.Sleep(time.Until(s.Net.Deadline(1).Add(time.Duration(seconds * float64(time.Second)))))
 	synctest.Wait()
 }
 
-func (s *scene) after(seconds float64, f func()) {
+func (s *scenario) after(seconds float64, f func()) {
 	time.AfterFunc(time.Until(s.Net.Deadline(1).Add(time.Duration(seconds*float64(time.Second)))), f)
 }
 
 var anOnion = onion.Onion{1, 2, 3}
 
 // deliver starts the session, and uploads for round 1 at the time given.
-func (s *scene) deliver(seconds float64) (wire.Outcome, error) {
+func (s *scenario) deliver(seconds float64) (wire.Outcome, error) {
 	s.start()
 	s.at(seconds)
 	return s.c.Deliver(s.Context(), 1, &anOnion)
 }
 
-func (s *scene) wantOutcome(seconds float64, want wire.Status, within time.Duration) {
+func (s *scenario) wantOutcome(seconds float64, want wire.Status, within time.Duration) {
 	s.Helper()
 	out, err := s.deliver(seconds)
 	if took := time.Since(s.Net.Deadline(1)); err != nil || out.Status != want || out.Round != 1 || took > within {
@@ -62,7 +62,7 @@ func (s *scene) wantOutcome(seconds float64, want wire.Status, within time.Durat
 	}
 }
 
-func (s *scene) wantRefusal(seconds float64, want wire.Reason) {
+func (s *scenario) wantRefusal(seconds float64, want wire.Reason) {
 	s.Helper()
 	_, err := s.deliver(seconds)
 	if r, ok := errors.AsType[*RefusedError](err); !ok || r.Reason != want {
@@ -70,7 +70,7 @@ func (s *scene) wantRefusal(seconds float64, want wire.Reason) {
 	}
 }
 
-func (s *scene) wantSeen(dials, uploads, claims int) {
+func (s *scenario) wantSeen(dials, uploads, claims int) {
 	s.Helper()
 	got := [...]int{len(s.Dials()), len(gw.Seen[wire.Upload](s.World)), len(gw.Seen[wire.Claim](s.World))}
 	if want := [...]int{dials, uploads, claims}; got != want {
@@ -84,7 +84,7 @@ func (s *scene) wantSeen(dials, uploads, claims int) {
 }
 
 // onUpload scripts gateway 0's handling of uploads.
-func (s *scene) onUpload(f func(*gw.Conn, wire.Upload)) {
+func (s *scenario) onUpload(f func(*gw.Conn, wire.Upload)) {
 	s.Script = func(c *gw.Conn, fr wire.Frame) bool {
 		u, ok := fr.(wire.Upload)
 		if ok = ok && c.Gateway == 0; ok {
@@ -95,11 +95,11 @@ func (s *scene) onUpload(f func(*gw.Conn, wire.Upload)) {
 }
 
 func TestAnOutcomeThroughFaults(t *testing.T) {
-	play(t, "calm", func(s *scene) {
+	play(t, "calm", func(s *scenario) {
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 		s.wantSeen(1, 1, 0)
 	})
-	play(t, "killed after the receipt", func(s *scene) {
+	play(t, "killed after the receipt", func(s *scenario) {
 		s.after(-8, func() { s.Set(0, gw.Down) })
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 		s.wantSeen(2, 1, 1)
@@ -107,47 +107,47 @@ func TestAnOutcomeThroughFaults(t *testing.T) {
 			s.Errorf("claimed %v", got)
 		}
 	})
-	play(t, "killed before the receipt", func(s *scene) {
+	play(t, "killed before the receipt", func(s *scenario) {
 		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Close() })
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 		s.wantSeen(2, 2, 0)
 	})
-	play(t, "paused before the latest upload", func(s *scene) {
+	play(t, "paused before the latest upload", func(s *scenario) {
 		s.after(-20, func() { s.Set(0, gw.Paused) })
 		s.wantOutcome(-4.5, wire.Replied, gw.Latency)
 	})
-	play(t, "paused after the receipt", func(s *scene) {
+	play(t, "paused after the receipt", func(s *scenario) {
 		s.after(-1, func() { s.Set(0, gw.Paused) })
 		s.wantOutcome(-10, wire.Replied, 10*time.Second)
 		s.wantSeen(2, 1, 1)
 	})
 	for range 10 { // the second gateway is picked at random
-		play(t, "two paused", func(s *scene) {
+		play(t, "two paused", func(s *scenario) {
 			s.after(-1, func() { s.Set(0, gw.Paused); s.Set(1, gw.Paused) })
 			s.wantOutcome(-10, wire.Replied, 15*time.Second)
 		})
 	}
-	play(t, "paused after a waiting frame", func(s *scene) {
+	play(t, "paused after a waiting frame", func(s *scenario) {
 		s.Takes = func(uint64) (time.Duration, bool) { return 10 * time.Second, false }
 		s.after(7, func() { s.Set(0, gw.Paused) })
 		s.wantOutcome(-10, wire.Replied, 13*time.Second)
 	})
-	play(t, "passed on but unconfirmed, just before the deadline", func(s *scene) {
+	play(t, "passed on but unconfirmed, just before the deadline", func(s *scenario) {
 		s.onUpload(func(c *gw.Conn, u wire.Upload) { s.Take(u); c.Owe(1, u.Onion.ID()) })
 		s.wantOutcome(-1, wire.Replied, gw.Latency)
 		s.wantSeen(1, 1, 0)
 	})
-	play(t, "lost just before the deadline", func(s *scene) {
+	play(t, "lost just before the deadline", func(s *scenario) {
 		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Close() })
 		s.wantOutcome(-0.1, wire.NotIncluded, gw.Latency)
 		s.wantSeen(2, 1, 1)
 	})
-	play(t, "closed", func(s *scene) {
+	play(t, "closed", func(s *scenario) {
 		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Send(wire.Refused{Round: 1, Reason: wire.Closed}) })
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 		s.wantSeen(2, 2, 0)
 	})
-	play(t, "cut off", func(s *scene) {
+	play(t, "cut off", func(s *scenario) {
 		s.onUpload(func(c *gw.Conn, u wire.Upload) {
 			s.Take(u)
 			c.Send(wire.Accepted{Round: 1})
@@ -155,12 +155,12 @@ func TestAnOutcomeThroughFaults(t *testing.T) {
 		})
 		s.wantOutcome(-10, wire.Replied, 7*time.Second)
 	})
-	play(t, "dropped from outside", func(s *scene) {
+	play(t, "dropped from outside", func(s *scenario) {
 		s.after(1, s.c.Drop)
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 		s.wantSeen(2, 1, 1)
 	})
-	play(t, "all down for five rounds", func(s *scene) {
+	play(t, "all down for five rounds", func(s *scenario) {
 		for g := range 3 {
 			s.after(-1, func() { s.Set(g, gw.Down) })
 			s.after(150, func() { s.Set(g, gw.Up) })
@@ -170,7 +170,7 @@ func TestAnOutcomeThroughFaults(t *testing.T) {
 }
 
 func TestASlowRoundMakesNobodyReconnect(t *testing.T) {
-	play(t, "slow", func(s *scene) {
+	play(t, "slow", func(s *scenario) {
 		s.Takes = func(uint64) (time.Duration, bool) { return 25 * time.Second, true }
 		s.after(7, func() {
 			if got := s.c.Status().State; got != Slow {
@@ -183,7 +183,7 @@ func TestASlowRoundMakesNobodyReconnect(t *testing.T) {
 			s.Errorf("state %v", got)
 		}
 	})
-	play(t, "several rounds outstanding", func(s *scene) {
+	play(t, "several rounds outstanding", func(s *scenario) {
 		s.Takes = func(r uint64) (time.Duration, bool) { return time.Duration(4-r) * gw.Period, false }
 		s.start()
 		var wg sync.WaitGroup
@@ -205,29 +205,29 @@ func TestASlowRoundMakesNobodyReconnect(t *testing.T) {
 }
 
 func TestARefusalIsFinalOnlyForAnOnionSentNowhereElse(t *testing.T) {
-	play(t, "late", func(s *scene) {
+	play(t, "late", func(s *scenario) {
 		s.wantRefusal(0.1, wire.Late)
 		if s.wantSeen(1, 1, 0); s.c.Status().ClockWrong {
 			s.Error("a slightly late upload was blamed on the clock")
 		}
 	})
-	play(t, "late by a wrong clock", func(s *scene) {
+	play(t, "late by a wrong clock", func(s *scenario) {
 		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Send(wire.Refused{Round: 1, Reason: wire.Late, Open: 2}) })
 		if s.wantRefusal(-10, wire.Late); !s.c.Status().ClockWrong {
 			s.Error("the clock was not suspected")
 		}
 	})
-	play(t, "late, and read long after", func(s *scene) {
+	play(t, "late, and read long after", func(s *scenario) {
 		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Send(wire.Refused{Round: 1, Reason: wire.Late, Open: 0}) })
 		if s.wantRefusal(-10, wire.Late); s.c.Status().ClockWrong {
 			s.Error("an old refusal was blamed on the clock")
 		}
 	})
-	play(t, "closed, with no time for another", func(s *scene) {
+	play(t, "closed, with no time for another", func(s *scenario) {
 		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Send(wire.Refused{Round: 1, Reason: wire.Closed}) })
 		s.wantRefusal(-0.1, wire.Closed)
 	})
-	play(t, "late at the second gateway", func(s *scene) {
+	play(t, "late at the second gateway", func(s *scenario) {
 		s.Script = func(c *gw.Conn, f wire.Frame) bool {
 			u, ok := f.(wire.Upload)
 			if ok && c.Gateway == 0 {
@@ -241,7 +241,7 @@ func TestARefusalIsFinalOnlyForAnOnionSentNowhereElse(t *testing.T) {
 		s.wantOutcome(-2, wire.Replied, gw.Latency)
 		s.wantSeen(2, 2, 1)
 	})
-	play(t, "offline", func(s *scene) {
+	play(t, "offline", func(s *scenario) {
 		for g := range 3 {
 			s.Set(g, gw.Down)
 		}
@@ -268,7 +268,7 @@ func TestNoTightLoop(t *testing.T) {
 	for name, answer := range answers {
 		total := 0
 		for range runs {
-			play(t, name, func(s *scene) {
+			play(t, name, func(s *scenario) {
 				s.Script = func(c *gw.Conn, _ wire.Frame) bool { answer(c); return true }
 				s.start()
 				s.at(-10)
@@ -291,19 +291,19 @@ func TestNoTightLoop(t *testing.T) {
 }
 
 func TestAHostileGatewayIsLeft(t *testing.T) {
-	greetings := map[string]func(*scene) []wire.Frame{
-		"forged keys": func(s *scene) []wire.Frame {
+	greetings := map[string]func(*scenario) []wire.Frame{
+		"forged keys": func(s *scenario) []wire.Frame {
 			a := s.Announce(2)
 			a.Keys.Offers[1].Shards++
 			return []wire.Frame{a}
 		},
-		"flood":           func(s *scene) []wire.Frame { return slices.Repeat([]wire.Frame{s.Announce(900)}, 2*maxFrames) },
-		"a client's type": func(*scene) []wire.Frame { return []wire.Frame{wire.Upload{}} },
-		"unknown status":  func(*scene) []wire.Frame { return []wire.Frame{wire.Outcome{Round: 1, Status: 99}} },
-		"nothing":         func(*scene) []wire.Frame { return nil },
+		"flood":           func(s *scenario) []wire.Frame { return slices.Repeat([]wire.Frame{s.Announce(900)}, 2*maxFrames) },
+		"a client's type": func(*scenario) []wire.Frame { return []wire.Frame{wire.Upload{}} },
+		"unknown status":  func(*scenario) []wire.Frame { return []wire.Frame{wire.Outcome{Round: 1, Status: 99}} },
+		"nothing":         func(*scenario) []wire.Frame { return nil },
 	}
 	for name, greeting := range greetings {
-		play(t, name, func(s *scene) {
+		play(t, name, func(s *scenario) {
 			s.Greet = func(c *gw.Conn) bool {
 				if c.Gateway == 0 {
 					c.Send(greeting(s)...)
@@ -316,11 +316,11 @@ func TestAHostileGatewayIsLeft(t *testing.T) {
 			}
 		})
 	}
-	play(t, "outcomes nobody asked for", func(s *scene) {
+	play(t, "outcomes nobody asked for", func(s *scenario) {
 		s.Greet = func(c *gw.Conn) bool { c.Send(wire.Outcome{Round: 1, Status: wire.Aborted}); return false }
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 	})
-	play(t, "another gateway's certificate", func(s *scene) {
+	play(t, "another gateway's certificate", func(s *scenario) {
 		dial := TLS(s.Net, func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return s.Dial(ctx, "tcp", s.Net.Newest().Positions[0].Gateways[1].Address)
 		})
@@ -333,7 +333,7 @@ func TestAHostileGatewayIsLeft(t *testing.T) {
 }
 
 func TestAnIdleConnectionIsReplacedQuietly(t *testing.T) {
-	play(t, "idle", func(s *scene) {
+	play(t, "idle", func(s *scenario) {
 		s.start()
 		s.at(95)
 		if s.wantSeen(2, 0, 0); s.c.Status() != (Status{State: Connected, Gateway: s.Dials()[1].Gateway}) {
@@ -439,7 +439,7 @@ func TestAStormConverges(t *testing.T) {
 }
 
 func TestAClientGoesBackToItsGateway(t *testing.T) {
-	play(t, "down for one round", func(s *scene) {
+	play(t, "down for one round", func(s *scenario) {
 		s.after(1, func() { s.Set(0, gw.Down) })
 		s.after(20, func() { s.Set(0, gw.Up) })
 		s.start()

@@ -7,7 +7,7 @@ import (
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
 )
 
-func TestASeatWonInAStormIsKeptUntilItIsOver(t *testing.T) {
+func TestAConnectionMadeInAStormIsKeptUntilItIsOver(t *testing.T) {
 	r, start := retry{period: gw.Period}, time.Now()
 	r.timedOut(start)
 	leaves := func(after time.Duration) (ever bool) {

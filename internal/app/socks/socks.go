@@ -1,9 +1,8 @@
 // Package socks reaches gateways through a SOCKS5 proxy, such as Tor's.
 //
-// It connects to the proxy and to nothing else: names are the proxy's to resolve,
-// and if the proxy fails, so does the dial. Each connection logs in under a fresh
-// random name, which makes Tor give it a circuit of its own, so that no exit sees
-// two of one person's lines as one person's.
+// It connects to the proxy and to nothing else: the proxy resolves names, and if the proxy
+// fails, so does the dial. Each connection logs in under a fresh random name, which makes Tor
+// give it its own circuit, so that no exit can link two of one person's lines.
 package socks
 
 import (
@@ -28,7 +27,7 @@ func (p Proxy) Check() error {
 	return nil
 }
 
-// Dial stands in for net.Dialer's DialContext.
+// Dial can be used in place of net.Dialer's DialContext.
 func (p Proxy) Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	login := &proxy.Auth{User: rand.Text(), Password: rand.Text()}
 	dialer, err := proxy.SOCKS5("tcp", string(p), login, new(net.Dialer))

@@ -124,7 +124,7 @@ func (m *machine) leftovers(t *testing.T, c Contents) {
 	s, _ := m.clone().attach().scan()
 	for _, p := range slices.Concat(s[0], s[1]) {
 		if p != nil && p.version != 0 && p.name != sizeRecord {
-			if now := c.Records[p.name]; len(now) != p.size || !bytes.Equal(cut(p.name, 0, now, p.index).piece, p.piece) {
+			if now := c.Records[p.name]; len(now) != p.size || !bytes.Equal(pageOf(p.name, 0, now, p.index).piece, p.piece) {
 				t.Fatalf("an old page of %q is still there", p.name)
 			}
 		}
@@ -234,9 +234,9 @@ func TestDamageToOneCopyLosesNothing(t *testing.T) {
 	for i := range 2 * 8 {
 		m := base.clone()
 		m.files[i%2].cache[i/2] = filled(0xff, pageSize)
-		for _, mended := range []int{1, 0} {
-			if _, c := m.open(t); !maps.EqualFunc(c.Records, start, bytes.Equal) || c.Mended != mended || c.Lost != 0 {
-				t.Fatalf("page %d: %d records, %d pages mended, %d lost", i/2, len(c.Records), c.Mended, c.Lost)
+		for _, repaired := range []int{1, 0} {
+			if _, c := m.open(t); !maps.EqualFunc(c.Records, start, bytes.Equal) || c.Repaired != repaired || c.Lost != 0 {
+				t.Fatalf("page %d: %d records, %d pages repaired, %d lost", i/2, len(c.Records), c.Repaired, c.Lost)
 			}
 		}
 	}

@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 )
 
-// The folder's files. The key file comes last and goes first, so a folder
-// holds a store exactly while it holds a key.
+// The folder's files. The key file is created last and destroyed first, so a folder holds a
+// store exactly while it holds a key.
 const (
 	keyFile  = "key"
 	newFile  = "key.new" // the key, until Create has finished
@@ -21,8 +21,8 @@ const (
 
 var mirrorFiles = [2]string{"pages.1", "pages.2"}
 
-// A Tap stands between a vault and its mirrors, to watch or disturb their
-// writes. It may be nil.
+// A Tap wraps a vault's mirror files, so that tests can watch or disturb their writes. It may
+// be nil.
 type Tap func(File) File
 
 // Exists reports whether dir holds a store, or what damage has left of one.
@@ -58,7 +58,7 @@ func Create(dir string, secret Secret, records map[string][]byte) error {
 	if err := rename(filepath.Join(dir, newFile), filepath.Join(dir, keyFile)); err != nil {
 		return err
 	}
-	syncFolder(filepath.Dir(filepath.Clean(dir))) // the parent may not be ours to open
+	syncFolder(filepath.Dir(filepath.Clean(dir))) // ignore an error, since we may lack permission to open the parent
 	return nil
 }
 
@@ -72,7 +72,7 @@ func (v *Vault) fill(records map[string][]byte) error {
 	return err
 }
 
-// Open locks a store, reads it, and mends what a crash or damage has left.
+// Open locks a store, reads it, and repairs what a crash or damage has left.
 func Open(dir string, secret Secret, tap Tap) (_ *Vault, c Contents, err error) {
 	if !Exists(dir) {
 		return nil, c, ErrMissing
@@ -86,7 +86,7 @@ func Open(dir string, secret Secret, tap Tap) (_ *Vault, c Contents, err error) 
 			lock.Close()
 		}
 	}()
-	aead, mended, err := loadKey(filepath.Join(dir, keyFile), secret)
+	aead, repaired, err := loadKey(filepath.Join(dir, keyFile), secret)
 	if err != nil {
 		return nil, c, err
 	}
@@ -94,16 +94,17 @@ func Open(dir string, secret Secret, tap Tap) (_ *Vault, c Contents, err error) 
 	if err != nil {
 		return nil, c, err
 	}
-	if c, err = v.recover(); err != nil {
+	c, err = v.recover()
+	if err != nil {
 		v.closeMirrors()
 		return nil, c, err
 	}
 	v.lock = lock
-	c.Mended += mended
+	c.Repaired += repaired
 	return v, c, nil
 }
 
-func loadKey(path string, secret Secret) (aead cipher.AEAD, mended int, err error) {
+func loadKey(path string, secret Secret) (aead cipher.AEAD, repaired int, err error) {
 	file := make([]byte, 2*pageSize)
 	f, err := os.Open(path)
 	if err == nil {
@@ -113,16 +114,17 @@ func loadKey(path string, secret Secret) (aead cipher.AEAD, mended int, err erro
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, 0, err
 	}
-	aead, sound, err := openKey(file, secret)
+	aead, intact, err := openKey(file, secret)
 	for at := 0; at < len(file) && err == nil; at += pageSize {
-		if !bytes.Equal(file[at:][:summedSize+32], sound[:summedSize+32]) {
-			mended, err = 1, overwrite(path, 0, int64(at), sound)
+		if !bytes.Equal(file[at:][:summedSize+32], intact[:summedSize+32]) {
+			repaired = 1
+			err = overwrite(path, 0, int64(at), intact)
 		}
 	}
-	return aead, mended, err
+	return aead, repaired, err
 }
 
-// attach opens the mirrors. A missing one is made, for recover to fill.
+// attach opens the mirrors. It creates a missing one, which recover then fills.
 func attach(dir string, aead cipher.AEAD, flags int, tap Tap) (*Vault, error) {
 	v := &Vault{dir: dir, aead: aead, records: map[string]*record{}}
 	for m, name := range mirrorFiles {
@@ -131,7 +133,8 @@ func attach(dir string, aead cipher.AEAD, flags int, tap Tap) (*Vault, error) {
 			v.closeMirrors()
 			return nil, err
 		}
-		if v.mirrors[m] = f; tap != nil {
+		v.mirrors[m] = f
+		if tap != nil {
 			v.mirrors[m] = tap(f)
 		}
 	}
@@ -162,7 +165,7 @@ func (v *Vault) Wipe() error {
 	return errors.Join(err, removeAll(v.dir, v.lock))
 }
 
-// DestroyKey is a wipe's first step, after which the pages are noise. It waits
+// DestroyKey is the first step of a wipe, after which the pages cannot be decrypted. It waits
 // for nothing else, and may be called while the store is in use.
 func DestroyKey(dir string) error {
 	return errors.Join(shred(filepath.Join(dir, keyFile)), shred(filepath.Join(dir, newFile)), syncFolder(dir))

@@ -48,8 +48,8 @@ func TestWrongPassphraseIsToldFromDamage(t *testing.T) {
 		overwrite(key, 0, at, []byte("damage"))
 		wantOpenError(t, dir, Passphrase([]byte("wrong")), ErrPassphrase)
 		v, c := mustOpen(t, dir)
-		if v.Close(); c.Mended != 1 {
-			t.Fatalf("%d pages mended", c.Mended)
+		if v.Close(); c.Repaired != 1 {
+			t.Fatalf("%d pages repaired", c.Repaired)
 		}
 	}
 	overwrite(key, 0, 20, []byte("damage"))
@@ -67,8 +67,8 @@ func TestEitherMirrorMayVanish(t *testing.T) {
 	for _, name := range mirrorFiles {
 		os.Remove(filepath.Join(dir, name))
 		v, c := mustOpen(t, dir)
-		if v.Close(); c.Mended != firstPages || c.Lost != 0 {
-			t.Fatalf("%d pages mended, %d lost", c.Mended, c.Lost)
+		if v.Close(); c.Repaired != firstPages || c.Lost != 0 {
+			t.Fatalf("%d pages repaired, %d lost", c.Repaired, c.Lost)
 		}
 	}
 }

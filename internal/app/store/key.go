@@ -16,8 +16,8 @@ import (
 //
 //	magic | salt | the master key, sealed under the passphrase | checksum | zeros
 //
-// The checksum needs no passphrase, so damage is never taken for a wrong one.
-// The magic fixes Argon2id's cost, so a hostile file cannot choose it.
+// The checksum needs no passphrase, so damage is never mistaken for a wrong passphrase. The
+// magic string fixes Argon2id's cost, so a hostile file cannot choose it.
 const (
 	magic      = "deaddrop vault 1"
 	saltSize   = 32
@@ -30,7 +30,7 @@ const (
 	argonLanes  = 4
 )
 
-var zeroNonce = make([]byte, chacha20poly1305.NonceSizeX) // each salt seals once
+var zeroNonce = make([]byte, chacha20poly1305.NonceSizeX) // safe, because each salt's key encrypts only once
 
 func newCipher(key []byte) cipher.AEAD {
 	aead, _ := chacha20poly1305.NewX(key) // fails only for a key of another size
@@ -41,7 +41,7 @@ func newCipher(key []byte) cipher.AEAD {
 // A Secret gives the 32 bytes that seal a store's master key.
 type Secret func(salt []byte) []byte
 
-// Passphrase stretches one with Argon2id.
+// Passphrase derives a Secret from a passphrase with Argon2id.
 func Passphrase(passphrase []byte) Secret {
 	return func(salt []byte) []byte {
 		return argon2.IDKey(passphrase, salt, argonPasses, argonKiB, argonLanes, chacha20poly1305.KeySize)
@@ -50,7 +50,8 @@ func Passphrase(passphrase []byte) Secret {
 
 // newKey draws a master key, and returns it with its file.
 func newKey(secret Secret) (cipher.AEAD, []byte) {
-	master, salt := make([]byte, chacha20poly1305.KeySize), make([]byte, saltSize)
+	master := make([]byte, chacha20poly1305.KeySize)
+	salt := make([]byte, saltSize)
 	rand.Read(master)
 	rand.Read(salt)
 	page := newCipher(secret(salt)).Seal(append([]byte(magic), salt...), zeroNonce, master, nil)
@@ -59,7 +60,7 @@ func newKey(secret Secret) (cipher.AEAD, []byte) {
 	return newCipher(master), slices.Concat(page, page)
 }
 
-// openKey returns the master key, and a sound copy of the page that held it.
+// openKey returns the master key, and an intact copy of the page that held it.
 func openKey(file []byte, secret Secret) (cipher.AEAD, []byte, error) {
 	for page := range slices.Chunk(file[:min(len(file), 2*pageSize)], pageSize) {
 		if len(page) < pageSize || !bytes.HasPrefix(page, []byte(magic)) {

@@ -29,31 +29,33 @@ type page struct {
 // pagesFor is how many pages a record takes.
 func pagesFor(size int) int { return max(1, (size+pieceSize-1)/pieceSize) }
 
-func cut(name string, version uint64, data []byte, index int) page {
+func pageOf(name string, version uint64, data []byte, index int) page {
 	if index >= pagesFor(len(data)) {
 		return page{}
 	}
 	return page{version, len(data), index, name, data[index*pieceSize : min(len(data), (index+1)*pieceSize)]}
 }
 
-func place(at int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(at)) }
+// associatedData binds a page to its position in the file.
+func associatedData(at int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(at)) }
 
 func (p page) seal(aead cipher.AEAD, at int) []byte {
 	out := make([]byte, pageSize)
-	nonce, plain := out[:aead.NonceSize()], out[aead.NonceSize():][:plainSize]
+	nonce := out[:aead.NonceSize()]
+	plain := out[aead.NonceSize():][:plainSize]
 	rand.Read(nonce)
 	binary.BigEndian.PutUint64(plain, p.version)
 	binary.BigEndian.PutUint32(plain[8:], uint32(p.size))
 	binary.BigEndian.PutUint32(plain[12:], uint32(p.index))
 	plain[16] = byte(copy(plain[17:headerSize], p.name))
 	copy(plain[headerSize:], p.piece)
-	aead.Seal(plain[:0], nonce, plain, place(at))
+	aead.Seal(plain[:0], nonce, plain, associatedData(at))
 	return out
 }
 
 // openPage returns nil for a page that is torn or damaged.
 func openPage(aead cipher.AEAD, sealed []byte, at int) *page {
-	plain, err := aead.Open(nil, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], place(at))
+	plain, err := aead.Open(nil, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], associatedData(at))
 	if err != nil {
 		return nil
 	}

@@ -10,9 +10,9 @@ import (
 // Contents is what Open found.
 type Contents struct {
 	Records map[string][]byte
-	// Mended counts the pages that were torn or damaged in one mirror, and have
+	// Repaired counts the pages that were torn or damaged in one mirror, and have
 	// been restored from the other.
-	Mended int
+	Repaired int
 	// Lost counts the pages that are gone from both, at this opening or any
 	// before. Their records are missing.
 	Lost int
@@ -21,16 +21,16 @@ type Contents struct {
 // A scan is every page of both mirrors. An unreadable one is nil.
 type scan [2][]*page
 
-// A draft is the pages of one version of a record, from either mirror.
-type draft struct {
-	page         // any of them
+// A candidate collects the pages of one version of a record, from either mirror.
+type candidate struct {
+	page         // any one of its pages, for the common header
 	at     []int // by index
 	pieces [][]byte
 	found  int
 	copied bool // it reached the second mirror, so the record was once whole
 }
 
-func (d *draft) whole() bool { return d.found == len(d.at) }
+func (d *candidate) whole() bool { return d.found == len(d.at) }
 
 func (v *Vault) scan() (s scan, err error) {
 	length := 0
@@ -43,14 +43,16 @@ func (v *Vault) scan() (s scan, err error) {
 		}
 		length = max(length, int(min(info.Size()/pageSize, maxPages)))
 	}
-	sealed, free := make([]byte, pageSize), new(page)
+	sealed := make([]byte, pageSize)
+	free := new(page)
 	for m, f := range v.mirrors {
 		s[m] = make([]*page, length)
 		for at := range s[m] {
 			if _, err := f.ReadAt(sealed, int64(at)*pageSize); err != nil {
 				continue // a bad sector is damage like any other
 			}
-			if s[m][at] = openPage(v.aead, sealed, at); s[m][at] != nil && s[m][at].version == 0 {
+			s[m][at] = openPage(v.aead, sealed, at)
+			if s[m][at] != nil && s[m][at].version == 0 {
 				s[m][at] = free
 			}
 		}
@@ -58,22 +60,23 @@ func (v *Vault) scan() (s scan, err error) {
 	return s, nil
 }
 
-// drafts gathers each record's versions.
-func (s scan) drafts() map[string][]*draft {
-	all := map[string][]*draft{}
+// candidates gathers each record's versions.
+func (s scan) candidates() map[string][]*candidate {
+	all := map[string][]*candidate{}
 	for m := range s {
 		for at, p := range s[m] {
 			if p == nil || p.version == 0 {
 				continue
 			}
-			i := slices.IndexFunc(all[p.name], func(d *draft) bool { return d.version == p.version })
+			i := slices.IndexFunc(all[p.name], func(d *candidate) bool { return d.version == p.version })
 			if n := pagesFor(p.size); i < 0 {
 				i = len(all[p.name])
-				all[p.name] = append(all[p.name], &draft{page: *p, at: make([]int, n), pieces: make([][]byte, n)})
+				all[p.name] = append(all[p.name], &candidate{page: *p, at: make([]int, n), pieces: make([][]byte, n)})
 			}
 			d := all[p.name][i]
 			if d.pieces[p.index] == nil {
-				d.at[p.index], d.pieces[p.index] = at, p.piece
+				d.at[p.index] = at
+				d.pieces[p.index] = p.piece
 				d.found++
 			}
 			d.copied = d.copied || m == 1
@@ -82,9 +85,9 @@ func (s scan) drafts() map[string][]*draft {
 	return all
 }
 
-// recover takes each record's newest whole version, and makes both mirrors hold
-// just that. It overwrites no sound page of those versions, so a crash in it
-// changes nothing.
+// recover finds each record's newest complete version, and makes both mirrors hold exactly
+// those. It overwrites no intact page of those versions, so a crash during recovery loses
+// nothing.
 func (v *Vault) recover() (Contents, error) {
 	c := Contents{Records: map[string][]byte{}}
 	s, err := v.scan()
@@ -92,23 +95,24 @@ func (v *Vault) recover() (Contents, error) {
 		return c, err
 	}
 	want := map[int]*page{} // nil marks a loss; pages that are not here are free
-	for name, drafts := range s.drafts() {
-		var best *draft
-		for _, d := range drafts {
+	for name, candidates := range s.candidates() {
+		var best *candidate
+		for _, d := range candidates {
 			v.version.Store(max(v.version.Load(), d.version))
 			if d.whole() && (best == nil || d.version > best.version) {
 				best = d
 			}
 		}
 		if best == nil {
-			markRemains(want, drafts)
+			markLost(want, candidates)
 			continue
 		}
 		data := slices.Concat(best.pieces...)
 		for i, at := range best.at {
-			want[at] = new(cut(name, best.version, data, i))
+			want[at] = new(pageOf(name, best.version, data, i))
 		}
-		v.records[name], c.Records[name] = &record{pages: best.at, dirty: len(best.at)}, data
+		v.records[name] = &record{pages: best.at, dirty: len(best.at)}
+		c.Records[name] = data
 	}
 	if len(c.Records) == 0 {
 		return c, fmt.Errorf("%w: none of its pages can be read", ErrDamaged)
@@ -120,7 +124,7 @@ func (v *Vault) recover() (Contents, error) {
 		}
 	}
 	delete(c.Records, sizeRecord)
-	if err := v.mend(s, want, &c); err != nil {
+	if err := v.repair(s, want, &c); err != nil {
 		return c, err
 	}
 	for name, data := range c.Records {
@@ -132,10 +136,10 @@ func (v *Vault) recover() (Contents, error) {
 	return c, err
 }
 
-// markRemains counts as lost what is left of a record with no whole version,
-// unless that is only a first write which never finished.
-func markRemains(want map[int]*page, drafts []*draft) {
-	for _, d := range drafts {
+// markLost marks as lost the remaining pages of a record that has no complete version, unless
+// they are only a first write that never finished.
+func markLost(want map[int]*page, candidates []*candidate) {
+	for _, d := range candidates {
 		for i, at := range d.at {
 			if d.copied && d.pieces[i] != nil {
 				want[at] = nil
@@ -144,9 +148,9 @@ func markRemains(want map[int]*page, drafts []*draft) {
 	}
 }
 
-// mend rewrites the pages that are not as wanted, a mirror at a time. Lost ones
-// become zeros, which hold no old secret and count as lost for ever.
-func (v *Vault) mend(s scan, want map[int]*page, c *Contents) error {
+// repair rewrites the pages that differ from want, one mirror at a time. Lost pages become
+// zeros, which hold no old secret and keep counting as lost.
+func (v *Vault) repair(s scan, want map[int]*page, c *Contents) error {
 	for m := range s {
 		s[m] = append(s[m], make([]*page, max(0, v.pages-len(s[m])))...)
 	}
@@ -158,15 +162,17 @@ func (v *Vault) mend(s scan, want map[int]*page, c *Contents) error {
 			c.Lost++
 			continue
 		case !used:
-			want[at], v.free = new(page), append(v.free, at)
+			want[at] = new(page)
+			v.free = append(v.free, at)
 		}
 		if s[0][at] == nil || s[1][at] == nil {
-			c.Mended++
+			c.Repaired++
 		}
 	}
 	for m, f := range v.mirrors {
 		for at, have := range s[m][:v.pages] {
-			p, sealed := want[at], []byte(nil)
+			p := want[at]
+			sealed := []byte(nil)
 			switch {
 			case p == nil:
 				sealed = make([]byte, pageSize)

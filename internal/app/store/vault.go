@@ -1,24 +1,23 @@
 // Package store keeps named records in a folder, encrypted under a passphrase.
 //
-// Once Put has returned nil, the record survives a power cut, and the loss of
-// either of its two copies; and its old value has been overwritten in place. A
-// Put that failed, or was cut short, leaves the old value or the new one. What
-// is lost from both copies is counted, and takes no other record with it.
+// Each record is stored in two files, called mirrors. Once Put has returned nil, the record
+// survives a power cut or the loss of either mirror, and its old value has been overwritten in
+// place. A Put that failed or was interrupted leaves the old value or the new one. A page that
+// is lost from both mirrors is counted, and affects no other record.
 //
-// Without the passphrase, the folder shows four files with fixed names, a size
-// that is a power of two, and when it was last written. Two looks at it show
-// which pages changed in between. Nothing detects that the whole folder was
-// put back to an older copy.
+// Without the passphrase, the folder reveals four files with fixed names, a size that is a
+// power of two, and when it was last written. Two snapshots of it reveal which pages changed
+// in between. A rollback of the whole folder to an older copy is not detected.
 //
 // Overwriting is all that a program can do. Flash memory, copy-on-write file
 // systems, snapshots and backups may keep old pages, and whoever recovers one
 // can read it with the passphrase and the key file, old copies of that included.
 package store
 
-// Records are cut into pages. Both mirrors have the same pages in the same
-// places, and a write is synced in one before it begins in the other, so one of
-// them always holds a whole version. Writes to different records share no lock
-// while they wait for the disk, and the files grow ahead of need.
+// Records are split into pages. Both mirrors have the same pages at the same offsets, and a
+// write is synced in one mirror before it begins in the other, so one of them always holds a
+// complete version. Writes to different records share no lock while they wait for the disk,
+// and the files grow before the space is needed.
 
 import (
 	"crypto/cipher"
@@ -65,7 +64,7 @@ type Vault struct {
 	lock    io.Closer
 	aead    cipher.AEAD
 	mirrors [2]File
-	version atomic.Uint64 // the last one given out
+	version atomic.Uint64 // the last version number that was assigned
 
 	growing sync.Mutex // held across writes
 
@@ -77,7 +76,7 @@ type Vault struct {
 
 type record struct {
 	mu    sync.Mutex // held across its writes
-	pages []int      // its own, the spare ones last
+	pages []int      // the pages that it owns, with the spare ones last
 	dirty int        // how many of them may hold anything
 	first int        // the mirror to write first, since the other is whole
 }
@@ -109,7 +108,7 @@ func (v *Vault) put(r *record, name string, data []byte) error {
 	}
 	r.dirty = max(r.dirty, need)
 	version := v.version.Add(1)
-	err := v.write(r, func(i int) page { return cut(name, version, data, i) })
+	err := v.write(r, func(i int) page { return pageOf(name, version, data, i) })
 	if err == nil {
 		r.dirty = need
 	}
@@ -140,7 +139,7 @@ func (v *Vault) Delete(name string) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.dirty > 0 {
-		// An empty version goes first: half a record would pass for damage.
+		// Write an empty version first, because a partly erased record would look like damage.
 		if err := v.put(r, name, nil); err != nil {
 			return err
 		}
@@ -167,9 +166,11 @@ func (v *Vault) Reserve(name string, size int) error {
 func (v *Vault) reserve(r *record, pages int) error {
 	for len(r.pages) < pages {
 		v.mu.Lock()
-		rest, total := len(v.free)-(pages-len(r.pages)), v.pages
+		rest := len(v.free) - (pages - len(r.pages))
+		total := v.pages
 		if rest >= 0 {
-			r.pages, v.free = append(r.pages, v.free[rest:]...), v.free[:rest]
+			r.pages = append(r.pages, v.free[rest:]...)
+			v.free = v.free[:rest]
 		}
 		v.mu.Unlock()
 		if rest < 0 {
@@ -181,11 +182,12 @@ func (v *Vault) reserve(r *record, pages int) error {
 	return nil
 }
 
-// Grow doubles the files if less than a quarter is free. Called now and then, it
-// keeps that work out of Put, and tells of a full disk while there is still room.
+// Grow doubles the files if less than a quarter is free. Calling it regularly keeps that work
+// out of Put, and reports a full disk while the store still has room.
 func (v *Vault) Grow() error {
 	v.mu.Lock()
-	free, total := len(v.free), v.pages
+	free := len(v.free)
+	total := v.pages
 	v.mu.Unlock()
 	if free >= total/4 {
 		return nil
@@ -197,7 +199,7 @@ func (v *Vault) double(from int) error {
 	v.growing.Lock()
 	defer v.growing.Unlock()
 	if v.pages != from {
-		return nil // another caller did
+		return nil // another caller has already grown the files
 	}
 	to := max(2*from, firstPages)
 	if to > maxPages {

@@ -1,8 +1,9 @@
 package web
 
-// A chat leaves its address in the store's folder for the other commands, and
-// holds a lock on that file. Without the lock the chat has crashed, and anybody
-// may have its port. The store's own lock proves nothing: commands take it too.
+// A running "deaddrop chat" writes its URL to a file in the store's folder, for the other
+// commands, and holds a lock on that file. If the file is not locked, the chat has crashed,
+// and anybody may have taken its port. The store's own lock cannot serve this purpose, because
+// other commands take it too.
 
 import (
 	"errors"
@@ -16,7 +17,7 @@ import (
 
 const (
 	addressFile = "chat-address"
-	lockLimit   = 5 * time.Second // for callers of Address to let go
+	lockLimit   = 5 * time.Second // how long to wait for callers of Address to release the lock
 )
 
 var errNoChat = errors.New("no chat has the store open")
@@ -43,9 +44,9 @@ func Address(dir string) (string, error) {
 	return "", errNoChat
 }
 
-// publish needs the store's lock. It empties the file first, so that an old
-// address is never found locked.
-func publish(dir, url string) (*os.File, error) {
+// writeAddress writes and locks the address file. The caller must hold the store's lock. It
+// empties the file first, so that an old address is never found locked.
+func writeAddress(dir, url string) (*os.File, error) {
 	path := filepath.Join(dir, addressFile)
 	for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
 		f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
@@ -56,18 +57,20 @@ func publish(dir, url string) (*os.File, error) {
 			_, err = os.Stat(path) // a command may just have deleted it
 		}
 		if err == nil {
-			if _, err = f.WriteString(url); err == nil {
+			_, err = f.WriteString(url)
+			if err == nil {
 				return f, nil
 			}
 		}
-		if f.Close(); time.Since(start) > lockLimit {
+		f.Close()
+		if time.Since(start) > lockLimit {
 			return nil, err
 		}
 	}
 }
 
-// withdraw may be called twice.
-func withdraw(f *os.File) {
+// removeAddress unlocks and deletes the address file. It may be called twice.
+func removeAddress(f *os.File) {
 	f.Close()
 	os.Remove(f.Name())
 }

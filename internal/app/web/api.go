@@ -124,7 +124,7 @@ func API(m *messenger.Messenger) http.Handler {
 	return mux
 }
 
-// drawQR leaves the quiet margin to the page.
+// drawQR writes an invitation as a QR code. The page adds the blank margin around it.
 func drawQR(w http.ResponseWriter, invitation string) error {
 	if invitation == "" {
 		return errors.New("this conversation has no open invitation")
@@ -134,7 +134,8 @@ func drawQR(w http.ResponseWriter, invitation string) error {
 		return err
 	}
 	side := 8 * code.Bounds().Dx()
-	if code, err = barcode.Scale(code, side, side); err != nil {
+	code, err = barcode.Scale(code, side, side)
+	if err != nil {
 		return err
 	}
 	w.Header().Set("Content-Type", "image/png")

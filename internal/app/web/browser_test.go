@@ -135,25 +135,25 @@ func awaitKnock(source, desk tab) {
 	source.t.Fatalf("no knock arrived; the source sees:\n%s", source.eval("document.body.innerText"))
 }
 
-// turnAway has a stranger knock twice, be declined, and give up.
-func turnAway(stranger, desk tab) {
-	stranger.press("Write to The Harbor Ledger")
-	stranger.sees("#claim", "Fingerprint")
-	stranger.finish("Knock")
-	awaitKnock(stranger, desk)
-	stranger.press("Knock again…")
-	stranger.finish("Knock again")
-	stranger.sees("#stage-title", "Knocking…")
+// turnAway has a unknownSource knock twice, be declined, and give up.
+func turnAway(unknownSource, desk tab) {
+	unknownSource.press("Write to The Harbor Ledger")
+	unknownSource.sees("#claim", "Fingerprint")
+	unknownSource.finish("Knock")
+	awaitKnock(unknownSource, desk)
+	unknownSource.press("Knock again…")
+	unknownSource.finish("Knock again")
+	unknownSource.sees("#stage-title", "Knocking…")
 
 	desk.work("#inbox button", "")
 	desk.work("#request [data-open=decline]", "")
 	desk.finish("Decline")
 	desk.until("document.querySelector('#inbox').hidden && document.querySelectorAll('.contact').length === 1")
 
-	stranger.work("[data-open=details]", "")
-	stranger.press("Remove…")
-	stranger.work("dialog#remove button.danger", "Remove")
-	stranger.sees("#none", "No conversations yet")
+	unknownSource.work("[data-open=details]", "")
+	unknownSource.press("Remove…")
+	unknownSource.work("dialog#remove button.danger", "Remove")
+	unknownSource.sees("#none", "No conversations yet")
 }
 
 // receives waits until the text is shown exactly, and once.

@@ -6,9 +6,9 @@
 // Opening or closing the page changes nothing on the wire: the lines run for as
 // long as the store is open.
 //
-// It cannot protect against the browser's extensions, or other programs of the
-// same user. Once it stops, another user may take its port: the page then stops
-// for good, but cannot keep its reader from reloading it.
+// It cannot protect against the browser's extensions, or other programs of the same user. Once
+// the server stops, another user may take its port. The page then stops permanently, but it
+// cannot prevent the user from reloading it.
 package web
 
 import (
@@ -50,8 +50,8 @@ type Config struct {
 	// is nil the page asks.
 	Passphrase []byte
 
-	// Network is the description for a new store. If it is nil the page asks. A store
-	// that exists takes it up if it is newer, and refuses another network's.
+	// Network is the network's configuration for a new store. If it is nil the page asks. An
+	// existing store adopts it if it is newer, and refuses that of another network.
 	Network []byte
 	// Options has a new store's lines and desk, which the page may change, and any
 	// fingerprint that a store's network must have.
@@ -86,7 +86,8 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 		cfg.Options.Network = cfg.Network
 	}
 	// Browsers leave the default port out of Host and Origin.
-	host, secret := strings.TrimSuffix(listener.Addr().String(), ":80"), strings.ToLower(rand.Text())
+	host := strings.TrimSuffix(listener.Addr().String(), ":80")
+	secret := strings.ToLower(rand.Text())
 	s := &Server{cfg: cfg, url: "http://" + host + "/" + secret + "/", done: make(chan struct{})}
 	s.cfg.Passphrase = nil
 	s.ctx, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))
@@ -120,10 +121,10 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.open != nil {
-			withdraw(s.open.address) // before the port is free for others
+			removeAddress(s.open.address) // before the port is free for others
 		}
 		web.Close()
-		s.shut((*messenger.Messenger).Close)
+		s.closeStore((*messenger.Messenger).Close)
 	}()
 	return s, nil
 }
@@ -144,14 +145,14 @@ func (s *Server) Wait() error {
 
 func listen(address string) (net.Listener, error) {
 	if address == "" {
-		// A browser keeps a service worker for an origin, and anybody may have had
-		// an address before us. So take one that nobody could have guessed.
+		// A browser keeps a service worker for each origin, and anybody may have used an address
+		// before us. So choose an address that nobody could have guessed.
 		var b [3]byte
 		rand.Read(b[:])
 		if l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+b[0]%254, b[1], 1+b[2]%254)); err == nil {
 			return l, nil
 		}
-		address = "127.0.0.1:0" // macOS and the BSDs have no other
+		address = "127.0.0.1:0" // macOS and the BSDs have no other loopback address
 	}
 	at, err := netip.ParseAddrPort(strings.Replace(address, "localhost:", "127.0.0.1:", 1))
 	if err != nil || !at.Addr().IsLoopback() {

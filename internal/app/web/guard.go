@@ -13,14 +13,14 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
 	"require-trusted-types-for 'script'; trusted-types 'none'"
 
-// guard passes on, without its first path element, a request that has the
-// secret there and that no other site sent. Any other gets the same bare 404,
-// so a probe does not learn that this is deaddrop.
+// guard admits a request only if the first element of its path is the secret and no other site
+// sent it, and strips that element. Any other request gets the same plain 404, so a probe does
+// not learn that this is deaddrop.
 //
-// The secret is no cookie, because a browser sends those to every port.
+// The secret is not a cookie, because a browser sends cookies to every port of a host.
 //
-// Each answer has a proof that no request repeats. Whoever takes the port after
-// us is sent the secret, but cannot pass for us without the proof.
+// Each response carries a random Proof header that no request contains. A process that takes
+// the port after us receives the secret, but cannot impersonate us without the proof.
 func guard(host, secret string, next http.Handler) http.Handler {
 	next = http.StripPrefix("/"+secret, next)
 	proof := rand.Text()
@@ -29,7 +29,7 @@ func guard(host, secret string, next http.Handler) http.Handler {
 		h.Set("Cache-Control", "no-store")
 		h.Set("X-Content-Type-Options", "nosniff")
 		given, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
-		if subtle.ConstantTimeCompare([]byte(given), []byte(secret)) != 1 || r.Host != host || foreign(r) {
+		if subtle.ConstantTimeCompare([]byte(given), []byte(secret)) != 1 || r.Host != host || crossOrigin(r) {
 			http.NotFound(w, r)
 			return
 		}
@@ -47,9 +47,10 @@ func guard(host, secret string, next http.Handler) http.Handler {
 	})
 }
 
-// foreign reports whether a browser says that another origin made the request.
+// crossOrigin reports whether a browser says that another origin made the request.
 // Another port of this machine is another origin. Programs send neither header.
-func foreign(r *http.Request) bool {
-	origin, site := r.Header.Get("Origin"), r.Header.Get("Sec-Fetch-Site")
-	return origin != "" && origin != "http://"+r.Host || site != "" && site != "same-origin" && site != "none"
+func crossOrigin(r *http.Request) bool {
+	origin := r.Header.Get("Origin")
+	site := r.Header.Get("Sec-Fetch-Site")
+	return (origin != "" && origin != "http://"+r.Host) || (site != "" && site != "same-origin" && site != "none")
 }

@@ -30,7 +30,8 @@ func (s *Server) session() *session {
 
 func (s *Server) create(r Request) (any, error) {
 	o := s.cfg.Options
-	o.Desk, o.Lines = r.Desk, r.Lines
+	o.Desk = r.Desk
+	o.Lines = r.Lines
 	if o.Network == nil {
 		o.Network = []byte(r.Network)
 	}
@@ -47,7 +48,8 @@ func (s *Server) unlock(passphrase []byte) error {
 		return s.ctx.Err()
 	}
 	m, err := messenger.Open(s.cfg.Dir, passphrase)
-	// A script's command holds the store for a moment. Another chat has left its address.
+	// Another command may hold the store for a moment, so wait for it. Another chat would have
+	// written its address, so give up at once if there is one.
 	for start := time.Now(); errors.Is(err, messenger.ErrLocked) && time.Since(start) < BusyLimit; time.Sleep(100 * time.Millisecond) {
 		if _, none := Address(s.cfg.Dir); none == nil {
 			break
@@ -61,7 +63,7 @@ func (s *Server) unlock(passphrase []byte) error {
 		m.Close()
 		return err
 	}
-	address, err := publish(s.cfg.Dir, s.url)
+	address, err := writeAddress(s.cfg.Dir, s.url)
 	if err != nil {
 		m.Close()
 		return fmt.Errorf("leaving the page's address for other commands: %w", err)
@@ -77,7 +79,7 @@ func (s *Server) unlock(passphrase []byte) error {
 	return nil
 }
 
-// check comes before any connection.
+// check verifies the store's network and its proxy setting, before any connection is made.
 func (s *Server) check(m *messenger.Messenger) error {
 	o := s.cfg.Options
 	if o.Fingerprint != "" {
@@ -100,27 +102,28 @@ func (s *Server) check(m *messenger.Messenger) error {
 	return nil
 }
 
-// shut ends an open store with end, which waits for its lines. The caller holds s.mu.
-func (s *Server) shut(end func(*messenger.Messenger) error) error {
+// closeStore stops the open store's lines and then calls end, which waits for them. The caller
+// must hold s.mu.
+func (s *Server) closeStore(end func(*messenger.Messenger) error) error {
 	open := s.open
 	if open == nil {
 		return nil
 	}
 	s.open = nil
 	open.stop()
-	withdraw(open.address)
+	removeAddress(open.address)
 	return end(open.m)
 }
 
-// wipe needs no passphrase: someone in a hurry, or who has forgotten it, must
-// still be able to. The page is then as on a first run.
+// wipe needs no passphrase, so that it works for someone who is in a hurry or has forgotten
+// it. The page then looks as it does on a first run.
 func (s *Server) wipe(Request) (any, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.open == nil {
 		return nil, messenger.Wipe(s.cfg.Dir)
 	}
-	return nil, s.shut((*messenger.Messenger).Wipe)
+	return nil, s.closeStore((*messenger.Messenger).Wipe)
 }
 
 // forward hands a request to the open store, and ends it if the store closes.
@@ -136,8 +139,8 @@ func (s *Server) forward(w http.ResponseWriter, r *http.Request) {
 	open.api.ServeHTTP(w, r.WithContext(ctx))
 }
 
-// A setup is what the page needs to start. The last three fields wait for the
-// store to open, since the network is in it.
+// A setup is what the page needs to start. The last three fields are set only once the store
+// is open, because the network's configuration is in the store.
 type setup struct {
 	Exists        bool          `json:"exists"`
 	Open          bool          `json:"open"`
@@ -147,7 +150,7 @@ type setup struct {
 	MaxLines      int           `json:"maxLines"`
 	MaxMessage    int           `json:"maxMessage"`
 	BytesPerRound int           `json:"bytesPerRound"`
-	Noise         int           `json:"noise"` // that Level is for
+	Noise         int           `json:"noise"` // the noise that Level was computed for
 	Level         privacy.Level `json:"level"`
 	Cards         []offer       `json:"cards"`
 }
@@ -158,7 +161,8 @@ type offer struct {
 }
 
 func (s *Server) setup(Request) (_ any, err error) {
-	o, open := s.cfg.Options, s.session()
+	o := s.cfg.Options
+	open := s.session()
 	out := setup{
 		Exists: messenger.Exists(s.cfg.Dir), Open: open != nil, HasNetwork: o.Network != nil,
 		Desk: o.Desk, Lines: max(o.Lines, 1), Cards: []offer{},

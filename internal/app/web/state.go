@@ -12,7 +12,8 @@ import (
 
 const (
 	longestWatch = 20 * time.Second
-	// A desk's lines report hundreds of changes a round; this bounds the work.
+	// watchGap limits how often the state is rebuilt, since a desk's lines report hundreds of
+	// changes a round.
 	watchGap = 200 * time.Millisecond
 )
 
@@ -25,12 +26,13 @@ type State struct {
 	Version  string              `json:"version"` // a digest of the rest
 }
 
-// A watcher holds a request until the state differs from what the caller has
-// seen, so the page can miss no change and needs no second channel.
+// A watcher implements long polling. It holds a request until the state differs from the
+// version that the caller has seen, so the page misses no change.
 type watcher struct{ m *messenger.Messenger }
 
 func (v watcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	open, seen := messenger.ID(r.FormValue("open")), r.FormValue("seen")
+	open := messenger.ID(r.FormValue("open"))
+	seen := r.FormValue("seen")
 	limit := time.After(longestWatch)
 	for {
 		changed := v.m.Changed()

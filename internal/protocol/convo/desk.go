@@ -27,14 +27,14 @@ var (
 	ErrAnswered    = errors.New("this knock has been accepted already")
 )
 
-// A Desk is the secret side of a card. It is stored as JSON, and a copy of the
-// value is a whole copy.
+// A Desk holds the private keys behind a card. It is stored as JSON. It has no pointers, so
+// assignment copies all of it.
 type Desk struct {
 	Name     string
 	Network  [32]byte
 	Identity [ed25519.SeedSize]byte
-	Span     uint64  // rounds for each key
-	Keys     ratchet // by round / Span
+	Span     uint64  // how many rounds each key is used for
+	Keys     ratchet // indexed by round / Span
 }
 
 // Format keeps secrets out of logs.
@@ -46,7 +46,8 @@ func validName(name string) bool {
 
 // NewDesk makes a desk.
 func NewDesk(n Network, name string) (*Desk, error) {
-	if name = strings.TrimSpace(name); !validName(name) {
+	name = strings.TrimSpace(name)
+	if !validName(name) {
 		return nil, ErrName
 	}
 	return &Desk{name, n.ID(), random(), rounds(n, KeyLife), newRatchet(random())}, nil
@@ -55,8 +56,9 @@ func NewDesk(n Network, name string) (*Desk, error) {
 // Key is the private key that opens a round's board, unless it has been erased.
 func (d *Desk) Key(round uint64) (private [32]byte, ok bool) { return d.Keys.at(round / d.Span) }
 
-// Advance erases every key that is for this round and earlier ones only. Call it
-// once their boards are read or gone, by a round that is Vouched for. It changes d.
+// Advance erases every key that is needed only for this round and earlier ones. Call it once
+// their boards have been read or have expired, and only with a round whose outcome is
+// Confirmed. It changes d.
 func (d *Desk) Advance(round uint64) {
 	if next := (round + 1) / d.Span; next > 0 {
 		d.Keys.erase(next - 1)
@@ -67,7 +69,7 @@ func (d *Desk) identity() []byte {
 	return ed25519.NewKeyFromSeed(d.Identity[:]).Public().(ed25519.PublicKey)
 }
 
-// Fingerprint is that of all the desk's cards.
+// Fingerprint identifies the desk. It is the same on all of its cards.
 func (d *Desk) Fingerprint() string { return fingerprint(d.identity()) }
 
 func fingerprint(identity []byte) string { return digits(derive(identity, nil, "fingerprint")) }
@@ -113,9 +115,9 @@ func (d *Desk) Accept(note Note, others []*Conversation) (*Conversation, error) 
 	return c, nil
 }
 
-// A Card is a desk's public side.
+// A Card holds a desk's name and public keys.
 type Card struct {
-	Name        string // the desk's own claim
+	Name        string // chosen by the desk, and not verified
 	Fingerprint string // 24 digits, the same on all of a desk's cards
 	From, Until uint64 // the first and last round for a knock
 
@@ -151,9 +153,11 @@ func splitCard(body []byte) (*Card, bool) {
 	if len(body) < head || len(body) < head+int(body[head-1])+ed25519.SignatureSize {
 		return nil, false
 	}
-	first, span := binary.BigEndian.Uint64(body[32:]), binary.BigEndian.Uint64(body[40:])
+	first := binary.BigEndian.Uint64(body[32:])
+	span := binary.BigEndian.Uint64(body[40:])
 	rest := body[head : len(body)-ed25519.SignatureSize]
-	name, keys := string(rest[:body[head-1]]), rest[body[head-1]:]
+	name := string(rest[:body[head-1]])
+	keys := rest[body[head-1]:]
 	if !validName(name) || len(keys) == 0 || len(keys)%32 != 0 || span == 0 || span >= 1<<depth || first >= 1<<depth/span {
 		return nil, false
 	}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/rfjakob/eme"
 
-	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 	headerSize = 1 + 2*markSize
 
 	// PieceSize is how many bytes of a record travel in one round.
-	PieceSize = client.PayloadSize - headerSize
+	PieceSize = exchange.PayloadSize - headerSize
 )
 
 // The parts of a frame's first byte.
@@ -39,15 +39,15 @@ const (
 const (
 	typeNone   = iota // only an acknowledgement
 	typeHello         // at the rendezvous: the guest's public key
-	typeStatus        // a status
+	typeStatus        // a status; see that type
 
 	// These are pieces of the stream.
-	typeRestart // a restart
+	typeRestart // a restart; see that type
 	typeText    // a record that holds a message
 	typeExpiry  // a record that holds seconds, in four bytes
 )
 
-// A piece is what a frame carries beside its marks. Data is never changed.
+// A piece is the part of a frame that is not its two marks. Data is never changed.
 type piece struct {
 	Control byte   // the first byte, without flagShort
 	Data    []byte `json:",omitzero"`
@@ -65,8 +65,8 @@ func (p position) after(next piece) position {
 	return position{Count: p.Count + 1, Hash: [16]byte(sum[:])}
 }
 
-// A mark is a position as it travels: 28 bits of hash, and the count modulo 16. The
-// count keeps the positions of one window apart for certain. The hash covers the
+// A mark is the short form of a position that a frame carries: 28 bits of hash, and the count
+// modulo 16. The count guarantees that the positions in one window differ. The hash covers the
 // round, so two histories that share a mark by chance differ again in the next round.
 type mark uint32
 
@@ -82,7 +82,7 @@ type frame struct {
 	ack     mark // the position up to which the sender has stored its partner's stream
 }
 
-func (f frame) encode() (p [client.PayloadSize]byte) {
+func (f frame) encode() (p [exchange.PayloadSize]byte) {
 	p[0] = f.Control
 	binary.BigEndian.PutUint32(p[1:], uint32(f.follows))
 	binary.BigEndian.PutUint32(p[1+markSize:], uint32(f.ack))
@@ -95,7 +95,7 @@ func (f frame) encode() (p [client.PayloadSize]byte) {
 	return p
 }
 
-func decodeFrame(p *[client.PayloadSize]byte) frame {
+func decodeFrame(p *[exchange.PayloadSize]byte) frame {
 	data := p[headerSize:]
 	if p[0]&flagShort != 0 {
 		data = data[:min(p[len(p)-1], PieceSize-1)]
@@ -126,21 +126,21 @@ func newFrameKey(secret [32]byte, host bool) frameKey {
 	return derive(secret[:], nil, "guest frame")
 }
 
-func (k frameKey) encipher(p [client.PayloadSize]byte) [client.PayloadSize]byte {
+func (k frameKey) encipher(p [exchange.PayloadSize]byte) [exchange.PayloadSize]byte {
 	var tweak [aes.BlockSize]byte
-	return [client.PayloadSize]byte(eme.New(must(aes.NewCipher(k[:]))).Encrypt(tweak[:], p[:]))
+	return [exchange.PayloadSize]byte(eme.New(must(aes.NewCipher(k[:]))).Encrypt(tweak[:], p[:]))
 }
 
-func (k frameKey) decipher(p [client.PayloadSize]byte) [client.PayloadSize]byte {
+func (k frameKey) decipher(p [exchange.PayloadSize]byte) [exchange.PayloadSize]byte {
 	var tweak [aes.BlockSize]byte
-	return [client.PayloadSize]byte(eme.New(must(aes.NewCipher(k[:]))).Decrypt(tweak[:], p[:]))
+	return [exchange.PayloadSize]byte(eme.New(must(aes.NewCipher(k[:]))).Decrypt(tweak[:], p[:]))
 }
 
 // A status is a receiver's full account of where it is. A sender that does not
 // recognise an acknowledgement asks for one, and continues its stream from there.
 type status struct {
 	Asks      bool     // the sender of this status needs its partner's
-	At        position // what the frame's ack stands for
+	At        position // the position that the frame's ack abbreviates
 	LastPiece uint64   // the round in which the last piece was stored
 	Forgotten uint64   // the IDs of records that arrived up to this round are not remembered
 }
@@ -161,7 +161,7 @@ const maxCount = 1 << 62
 // that is half received.
 type restart struct {
 	Mine   bool   // it is the sender's state that was restored, as far as it can tell
-	Resent uint16 // so many records follow that may have arrived before
+	Resent uint16 // how many of the following records may have arrived before
 }
 
 func (r restart) piece() piece {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
 // FuzzPayloads is a partner who sends anything, at each stage of meeting.
@@ -28,8 +28,8 @@ func FuzzPayloads(f *testing.F) {
 		for _, c := range stages {
 			c = reload(c)
 			must(c.Say(strings.Repeat("a", 200)))
-			for chunk := range slices.Chunk(data, client.PayloadSize) {
-				var p [client.PayloadSize]byte
+			for chunk := range slices.Chunk(data, exchange.PayloadSize) {
+				var p [exchange.PayloadSize]byte
 				copy(p[:], chunk)
 				// A fuzzer cannot guess a mark, so the same piece comes again with marks that fit.
 				arrived := tellPayload(c, p).Arrived
@@ -73,7 +73,7 @@ func FuzzPasted(f *testing.F) {
 
 func FuzzNote(f *testing.F) {
 	d := must(NewDesk(net, "desk"))
-	f.Add(slices.Repeat([]byte{9}, client.NoteSize))
+	f.Add(slices.Repeat([]byte{9}, exchange.NoteSize))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var note Note
 		copy(note[:], data)

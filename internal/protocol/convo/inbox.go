@@ -5,12 +5,12 @@ import (
 	"slices"
 )
 
-// An inbox is the receiving half of a stream. It takes only the piece that follows
-// all that it has, so the pieces of a record always come from one history.
+// An inbox is the receiving half of a stream. It accepts only the piece that directly follows
+// the ones it has, so the pieces of a record always come from one history.
 type inbox struct {
 	At        position
 	LastPiece uint64 // the round in which the last piece was stored
-	Partial   []byte `json:",omitzero"` // of a record: its ID, and up to MaxText of its body
+	Partial   []byte `json:",omitzero"` // the record being received: its ID, and up to MaxText bytes of its body
 
 	Seen   seen `json:",omitzero"`
 	Resent int  `json:",omitzero"` // records still to come that may have arrived before
@@ -22,7 +22,7 @@ func (in *inbox) status(asks bool) status {
 	return status{Asks: asks, At: in.At, LastPiece: in.LastPiece, Forgotten: in.Seen.aged(0).Forgotten}
 }
 
-func (in *inbox) receive(f frame, round uint64, news *News) {
+func (in *inbox) receive(f frame, round uint64, events *Events) {
 	if f.Control&typeMask < typeRestart || f.follows != in.At.mark(round) {
 		return
 	}
@@ -32,17 +32,17 @@ func (in *inbox) receive(f frame, round uint64, news *News) {
 	// A piece of another type or channel is skipped.
 	switch f.Control &^ flagLast {
 	case typeRestart:
-		in.restart(f.Data, round, news)
+		in.restart(f.Data, round, events)
 	case typeText, typeExpiry:
 		in.Partial = append(in.Partial, f.Data...)
 		in.Partial = in.Partial[:min(len(in.Partial), idSize+MaxText)]
 		if f.Control&flagLast != 0 {
-			in.complete(f.Control&typeMask, round, news)
+			in.complete(f.Control&typeMask, round, events)
 		}
 	}
 }
 
-func (in *inbox) restart(data []byte, round uint64, news *News) {
+func (in *inbox) restart(data []byte, round uint64, events *Events) {
 	var r restart
 	if !decodeExactly(data, &r) {
 		return
@@ -52,14 +52,14 @@ func (in *inbox) restart(data []byte, round uint64, news *News) {
 	in.Seen = in.Seen.aged(round)
 	in.Resent = min(int(r.Resent), MaxQueue)
 	if r.Mine {
-		news.Restored |= RestoredThere
+		events.Restored |= RestoredThere
 	} else {
-		news.Restored |= RestoredHere
+		events.Restored |= RestoredHere
 	}
 }
 
-// complete takes the record in Partial.
-func (in *inbox) complete(recordType byte, round uint64, news *News) {
+// complete delivers the record in Partial, unless it is a duplicate.
+func (in *inbox) complete(recordType byte, round uint64, events *Events) {
 	defer in.discard()
 	if len(in.Partial) < idSize {
 		return
@@ -72,7 +72,7 @@ func (in *inbox) complete(recordType byte, round uint64, news *News) {
 	if !repeat {
 		in.Seen.New = append(in.Seen.New, id...)
 		if item, ok := decodeItem(recordType, in.Partial[idSize:]); ok {
-			news.Arrived = append(news.Arrived, item)
+			events.Arrived = append(events.Arrived, item)
 		}
 	}
 
@@ -90,13 +90,13 @@ func (in *inbox) discard() {
 // remembered is the least number of record IDs that an inbox keeps.
 const remembered = 128
 
-// seen holds the IDs of the latest records, in two generations. It keeps no time for
-// each, which would tell a thief when messages that have disappeared were sent.
+// seen holds the IDs of the latest records, in two generations. It keeps no time for each ID,
+// because that would tell a thief when erased messages were sent.
 type seen struct {
 	New       []byte `json:",omitzero"`
 	Old       []byte `json:",omitzero"` // never changed, only replaced
 	OldUntil  uint64 `json:",omitzero"` // the records of Old had arrived by this round
-	Forgotten uint64 `json:",omitzero"` // and those before them by this one
+	Forgotten uint64 `json:",omitzero"` // the records before Old had arrived by this round
 }
 
 func (s seen) valid() bool { return len(s.New)%idSize == 0 && len(s.Old)%idSize == 0 }

@@ -3,7 +3,7 @@ package convo
 import (
 	"errors"
 
-	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
 // MaxTries is how often a knock is tried before the user must ask again. Knocks
@@ -24,7 +24,9 @@ func Knock(n Network, card string, round uint64) (*Conversation, error) {
 	}
 	c, note := host(n.ID(), desk.identity)
 	m := c.s.Meeting
-	m.Card, m.Note, c.s.Tries = card, note, MaxTries
+	m.Card = card
+	m.Note = note
+	c.s.Tries = MaxTries
 	return c, nil
 }
 
@@ -37,7 +39,8 @@ func (c *Conversation) KnockAgain(round uint64) error {
 	if _, err := m.deskKey(round); err != nil {
 		return err
 	}
-	c.s.Tries, m.Posted = MaxTries, false
+	c.s.Tries = MaxTries
+	m.Posted = false
 	return nil
 }
 
@@ -45,7 +48,8 @@ func (c *Conversation) KnockAgain(round uint64) error {
 // is Waiting and it has not, the user should be offered KnockAgain.
 func (c *Conversation) Posted() bool { return c.s.Meeting != nil && c.s.Meeting.Posted }
 
-// deskKey skips the signature, which Knock has checked.
+// deskKey returns the desk's public key for a round. It does not check the card's signature,
+// because Knock has done so.
 func (m *meeting) deskKey(round uint64) ([32]byte, error) {
 	_, body, _ := cardText.open(m.Card)
 	card, ok := splitCard(body)
@@ -55,33 +59,36 @@ func (m *meeting) deskKey(round uint64) ([32]byte, error) {
 	return card.key(round)
 }
 
-// knock sends one knock at a time, so that each is counted before the next.
-func (c *Conversation) knock(round uint64) *client.Knock {
+// knock returns the knock to send in a round, if any. Only one is outstanding at a time, so
+// that each is counted before the next is sent.
+func (c *Conversation) knock(round uint64) *exchange.Knock {
 	m := c.s.Meeting
-	if m == nil || c.s.Tries <= 0 || !c.trail.counted(c.s.Round) {
+	if m == nil || c.s.Tries <= 0 || !c.history.counted(c.s.Round) {
 		return nil
 	}
 	key, err := m.deskKey(round)
 	if err != nil {
 		return nil
 	}
-	c.trail.add(step{round: round, knock: true})
-	return &client.Knock{To: key, Note: m.Note}
+	c.history.add(step{round: round, knock: true})
+	return &exchange.Knock{To: key, Note: m.Note}
 }
 
-// countKnock reports whether a result cost a try. In doubt it did: a knock whose
-// result was dropped, or a round from before a restart that may have held one.
-// One may still be outstanding when the desk has answered an earlier one.
-func (c *Conversation) countKnock(r client.Result, step step, known bool) bool {
-	s, last := &c.s, c.trail.lastKnock()
-	unsure := !known && c.trail.restarted && s.Tries > 0 && r.Outcome != client.PartnerAbsent && r.Outcome != client.Delivered
-	spent := r.Talked && (step.knock || unsure) || s.Round < last && last < r.Round
+// countKnock reports whether a result used up a try. When in doubt it says yes: for a knock
+// whose result was dropped, and for a round from before a restart that may have held a knock.
+// A knock may still be outstanding after the desk has answered an earlier one.
+func (c *Conversation) countKnock(r exchange.Result, step step, known bool) bool {
+	s := &c.s
+	last := c.history.lastKnock()
+	unsure := !known && c.history.restarted && s.Tries > 0 && r.Outcome != exchange.PartnerAbsent && r.Outcome != exchange.Delivered
+	spent := (r.Talked && (step.knock || unsure)) || (s.Round < last && last < r.Round)
 	if spent {
 		s.Knocks++
 		s.Tries = max(s.Tries-1, 0)
 	}
-	if m := s.Meeting; m != nil && step.knock && r.Outcome == client.Posted {
-		s.Tries, m.Posted = 0, true
+	if m := s.Meeting; m != nil && step.knock && r.Outcome == exchange.Posted {
+		s.Tries = 0
+		m.Posted = true
 	} else if m != nil && s.Tries > 0 {
 		if _, err := m.deskKey(r.Round + 1); errors.Is(err, ErrCardExpired) {
 			s.Tries = 0

@@ -1,9 +1,10 @@
 package convo
 
-// There is one way to meet. The host makes a note: a secret and a fresh public
-// key. It reaches the guest as an invitation, or in a knock. The two go to a
-// rendezvous that the note gives, where the guest hands over a fresh key of its
-// own, and move on to keys that the note alone does not give.
+// Invitations and knocks use the same key agreement. The side that starts, called the host,
+// makes a note: a secret and a fresh public key. The note reaches the other side, the guest,
+// as an invitation or in a knock. Both derive from it a mailbox, the rendezvous, where the
+// guest sends a fresh public key of its own. They then move to keys that the note alone does
+// not reveal.
 
 import (
 	"crypto/ecdh"
@@ -18,13 +19,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
 // InvitationLife is how long two people have to be online together.
 const InvitationLife = 7 * 24 * time.Hour
 
-// Errors of Join, beside those of any pasted text.
+// Errors from Join, in addition to those for any pasted text.
 var (
 	ErrExpired = errors.New("this invitation has expired; ask for a new one, or check this computer's clock")
 	ErrOwn     = errors.New("this is your own invitation; give it to the person you want to talk to")
@@ -32,20 +33,20 @@ var (
 	ErrBadKey  = errors.New("it holds a key that is not safe to use; ask for a new one")
 )
 
-// An ID names an invitation or a knock, and tells nothing that is in it.
+// An ID identifies an invitation or a knock, and reveals nothing about its contents.
 type ID string
 
-const secretSize = client.NoteSize - 32
+const secretSize = exchange.NoteSize - 32
 
 // A Note is what a knock or an invitation carries: a secret, then a public key.
-type Note = [client.NoteSize]byte
+type Note = [exchange.NoteSize]byte
 
 // A meeting is the part of the state that is erased once the partners have met.
 type meeting struct {
-	Keys    ratchet  // the rendezvous
-	Salt    [32]byte `json:",omitzero"` // the host's; goes into the conversation's keys
-	Private [32]byte `json:",omitzero"` // the host's
-	Public  [32]byte `json:",omitzero"` // the guest's
+	Keys    ratchet  // the keys of the rendezvous
+	Salt    [32]byte `json:",omitzero"` // host only; an input to the conversation's keys
+	Private [32]byte `json:",omitzero"` // host only
+	Public  [32]byte `json:",omitzero"` // guest only
 	Expires uint64   `json:",omitzero"` // the last round; 0 for a knock, which waits for ever
 
 	Invitation string `json:",omitzero"`
@@ -57,7 +58,7 @@ type meeting struct {
 
 func (m *meeting) open(round uint64) bool { return m.Expires == 0 || round <= m.Expires }
 
-func (m *meeting) hello(host bool) [client.PayloadSize]byte {
+func (m *meeting) hello(host bool) [exchange.PayloadSize]byte {
 	if host {
 		return frame{piece: piece{Control: typeHello}}.encode()
 	}
@@ -118,18 +119,19 @@ func host(network [32]byte, desk []byte) (*Conversation, Note) {
 	copy(note[secretSize:], key[:])
 	s := newSeed(network, desk, &note)
 	m := &meeting{Keys: s.rendezvous(), Salt: s.salt(), Private: private}
-	return &Conversation{saved{ID: s.id(), Host: true, Meeting: m}, new(trail)}, note
+	return &Conversation{s: saved{ID: s.id(), Host: true, Meeting: m}, history: new(history)}, note
 }
 
-// guest never stores its private key.
+// guest starts the guest's side of a conversation. It never stores its private key.
 func guest(network [32]byte, desk []byte, note *Note) (*Conversation, error) {
-	private, s := random(), newSeed(network, desk, note)
+	private := random()
+	s := newSeed(network, desk, note)
 	secret, err := shared(private, [32]byte(note[secretSize:]))
 	if err != nil {
 		return nil, ErrBadKey
 	}
 	m := &meeting{Keys: s.rendezvous(), Public: public(private)}
-	c := &Conversation{saved{ID: s.id(), Meeting: m}, new(trail)}
+	c := &Conversation{s: saved{ID: s.id(), Meeting: m}, history: new(history)}
 	c.s.agree(secret, s.salt(), m.Public)
 	return c, nil
 }
@@ -162,9 +164,11 @@ func digits(sum [32]byte) string {
 	return strings.Join(groups, " ")
 }
 
-// greet takes what the host heard at the rendezvous.
-func (c *Conversation) greet(r client.Result) {
-	f, m := decodeFrame(&r.Payload), c.s.Meeting
+// receiveHello completes the key agreement, if the host received a valid hello at the
+// rendezvous.
+func (c *Conversation) receiveHello(r exchange.Result) {
+	f := decodeFrame(&r.Payload)
+	m := c.s.Meeting
 	if f.Control != typeHello || len(f.Data) != 32 {
 		return
 	}
@@ -175,7 +179,9 @@ func (c *Conversation) greet(r client.Result) {
 	c.s.agree(secret, m.Salt, [32]byte(f.Data))
 	c.s.Keys.erase(max(m.Keys.From, 1) - 1)
 	*m = meeting{}
-	c.s.Met, c.s.Meeting, c.s.HeardAt = true, nil, r.Round
+	c.s.Met = true
+	c.s.Meeting = nil
+	c.s.HeardAt = r.Round
 }
 
 // Invite starts a conversation that one person can join. Round is the present one.
@@ -203,7 +209,7 @@ func Join(n Network, invitation string, round uint64, others []*Conversation) (*
 	if err != nil {
 		return nil, err
 	}
-	if len(body) != 8+client.NoteSize {
+	if len(body) != 8+exchange.NoteSize {
 		return nil, invitationText.fail(ErrMistyped)
 	}
 	c, err := guest(n.ID(), nil, (*Note)(body[8:]))

@@ -59,7 +59,7 @@ func (c *Conversation) queue(it Item) (uint64, error) {
 	if c.s.Keys != nil {
 		earliest = c.s.Keys.From // no copy of this state has the key of an earlier round
 	}
-	return c.s.Out.add(it, earliest)
+	return c.s.Out.add(it, earliest, c.random())
 }
 
 // encode returns the type and the body of the record that carries an item.
@@ -94,7 +94,7 @@ type Progress struct {
 }
 
 // Pending lists the undelivered items, oldest first. An item that leaves the list
-// without being named in News.Delivered has failed, and is not sent again.
+// without being named in Events.Delivered has failed, and is not sent again.
 func (c *Conversation) Pending() []Progress {
 	o := &c.s.Out
 	list := make([]Progress, len(o.Queue))
@@ -111,8 +111,8 @@ func (c *Conversation) Pending() []Progress {
 	return list
 }
 
-// Clean drops whatever could move a cursor, command a terminal or reorder the
-// text around it. Newlines, tabs and the joiners of emoji stay.
+// Clean removes the characters that could move a cursor, control a terminal or reorder the
+// text around them. It keeps newlines, tabs and the joiners of emoji.
 func Clean(text string) string {
 	return strings.Map(func(r rune) rune {
 		switch {

@@ -1,7 +1,7 @@
 package convo
 
 import (
-	"crypto/rand"
+	"io"
 	"slices"
 )
 
@@ -41,13 +41,13 @@ func (r outgoing) piece(i int) piece {
 type outbox struct {
 	Queue []outgoing `json:",omitzero"`
 	Count uint64     // items so far
-	Cut   int        // pieces of Queue that have entered Window
+	Cut   int        // how many pieces of Queue have entered Window
 
 	Acked  position // what the partner has stored
 	Window []piece  `json:",omitzero"` // the pieces that follow Acked
 	Next   uint64   // the count of pieces that the partner has probably got
 
-	Diverged  bool   `json:",omitzero"` // the last acknowledgement was of no position in Window
+	Diverged  bool   `json:",omitzero"` // the last acknowledgement matched no position in Window
 	Restarted uint64 `json:",omitzero"` // the round of the last restart
 }
 
@@ -75,14 +75,14 @@ func (o *outbox) valid() bool {
 	return cut >= 0 && o.Cut <= total && len(o.Window) <= window && o.Acked.Count <= o.Next && o.Next <= o.end()
 }
 
-func (o *outbox) add(it Item, earliest uint64) (uint64, error) {
+func (o *outbox) add(it Item, earliest uint64, random io.Reader) (uint64, error) {
 	if len(o.Queue) >= MaxQueue {
 		return 0, ErrFull
 	}
 
 	o.Count++
 	r := outgoing{Item: it, Number: o.Count, Earliest: earliest}
-	rand.Read(r.ID[:])
+	must(io.ReadFull(random, r.ID[:]))
 	o.Queue = append(o.Queue, r)
 	o.fill()
 	return r.Number, nil
@@ -110,7 +110,7 @@ func (c *Conversation) choose(round uint64) (number uint64, ok bool) {
 	number = o.Next
 
 	// The partner was there two rounds ago, and the last result is not in yet.
-	last, _ := c.trail.find(round - 1)
+	last, _ := c.history.find(round - 1)
 	if last.carried && last.piece == number && c.s.Round+2 == round && c.s.HeardAt == c.s.Round {
 		number++
 	}
@@ -131,9 +131,9 @@ func (o *outbox) piece(number, round uint64) (piece, mark) {
 	return o.Window[i], at.mark(round)
 }
 
-// acknowledge takes the ack of a round in which the partner was probably handed
-// our step.
-func (o *outbox) acknowledge(ack mark, s step, news *News) {
+// acknowledge processes the partner's acknowledgement from a round in which the partner
+// probably received the frame that s describes.
+func (o *outbox) acknowledge(ack mark, s step, events *Events) {
 	at := o.Acked
 	stored := 0
 	for at.mark(s.round) != ack && stored < len(o.Window) {
@@ -147,7 +147,7 @@ func (o *outbox) acknowledge(ack mark, s step, news *News) {
 
 	for _, p := range o.Window[:stored] {
 		if p.Control&flagLast != 0 {
-			news.Delivered = append(news.Delivered, o.Queue[0].Number)
+			events.Delivered = append(events.Delivered, o.Queue[0].Number)
 			o.Cut -= o.Queue[0].pieces()
 			o.Queue = slices.Delete(o.Queue, 0, 1)
 		}
@@ -164,20 +164,20 @@ func (o *outbox) acknowledge(ack mark, s step, news *News) {
 // restart continues the stream from where the partner really is, and sends every
 // queued record again from its start. A record fails instead if the partner could
 // have received it and since forgotten its ID, because it might be shown twice.
-func (o *outbox) restart(theirs status, round uint64, news *News) {
+func (o *outbox) restart(theirs status, round uint64, events *Events) {
 	// The partner has either lost pieces that it acknowledged, or is a copy that our
 	// last restart did not reach. Otherwise it has pieces from another copy of us.
 	if theirs.At.Count < o.Acked.Count || theirs.LastPiece < o.Restarted {
-		news.Restored |= RestoredThere
-		news.PartnerUntil = max(theirs.LastPiece, 1)
+		events.Restored |= RestoredThere
+		events.PartnerUntil = max(theirs.LastPiece, 1)
 	} else {
-		news.Restored |= RestoredHere
+		events.Restored |= RestoredHere
 	}
 
 	o.Queue = slices.DeleteFunc(o.Queue, func(r outgoing) bool {
 		return theirs.Forgotten > 0 && r.Earliest <= theirs.Forgotten
 	})
-	first := restart{Mine: news.PartnerUntil == 0, Resent: uint16(len(o.Queue))}
+	first := restart{Mine: events.PartnerUntil == 0, Resent: uint16(len(o.Queue))}
 
 	o.Cut = 0
 	o.Acked = theirs.At

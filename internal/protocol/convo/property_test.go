@@ -8,12 +8,12 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
 // Whatever fails, every message is shown once and in order, none is called
 // delivered before the partner has stored it, no knock goes uncounted, and a
-// thief of the note is never believed. Then calm rounds deliver the rest.
+// thief of the note is never believed. Then fault-free rounds deliver the rest.
 func TestExactlyOnceInOrder(t *testing.T) {
 	for name, meet := range waysToMeet {
 		t.Run(name, rapid.MakeCheck(func(t *rapid.T) {
@@ -22,14 +22,14 @@ func TestExactlyOnceInOrder(t *testing.T) {
 			trouble := rapid.SampledFrom([]int{3, 10, 30, 60}).Draw(t, "percent")
 			allowed := MaxTries
 			for range rapid.SampledFrom([]int{5, 20, 100, 500}).Draw(t, "rounds") {
-				chance := dice(t)
+				chance := sampler(t)
 				w.play(drawFates(t, chance, trouble))
 				if chance(50) {
 					w.accept()
 				}
 				for _, s := range w.sides {
 					if s != nil {
-						meddle(t, w, s, chance, trouble)
+						disturb(t, w, s, chance, trouble)
 					}
 				}
 				if w.knocks > allowed {
@@ -66,8 +66,8 @@ func unacknowledged(c *Conversation) int {
 	return count
 }
 
-// dice is even, unlike rapid's integers, which favour small values.
-func dice(t *rapid.T) func(percent int) bool {
+// sampler is even, unlike rapid's integers, which favour small values.
+func sampler(t *rapid.T) func(percent int) bool {
 	return func(percent int) bool {
 		n := 0
 		for range 7 {
@@ -81,18 +81,18 @@ func dice(t *rapid.T) func(percent int) bool {
 
 func drawFates(t *rapid.T, chance func(int) bool, trouble int) (fates [2]fate) {
 	if chance(trouble / 2) {
-		return [2]fate{client.Aborted, client.Aborted}
+		return [2]fate{exchange.Aborted, exchange.Aborted}
 	}
 	for i := range fates {
 		if chance(trouble) {
-			fates[i] = rapid.SampledFrom([]fate{absent, client.NotIncluded, client.Missed, client.Expired, client.Garbled}).Draw(t, "fate")
+			fates[i] = rapid.SampledFrom([]fate{absent, exchange.NotIncluded, exchange.Missed, exchange.Expired, exchange.Garbled}).Draw(t, "fate")
 		}
 	}
 	return fates
 }
 
-// meddle is all that can happen to one side between two rounds.
-func meddle(t *rapid.T, w *world, s *side, chance func(int) bool, trouble int) {
+// disturb is all that can happen to one side between two rounds.
+func disturb(t *rapid.T, w *world, s *side, chance func(int) bool, trouble int) {
 	if r := s.change(); chance(15) && len(r.C.Pending()) < 20 {
 		size := rapid.SampledFrom([]int{0, 1, 70, 73, 74, 149, 280, MaxText - 10}).Draw(t, "size")
 		if size == 0 {

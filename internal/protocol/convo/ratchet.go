@@ -38,16 +38,19 @@ func newRatchet(root [32]byte) (r ratchet) {
 func (r *ratchet) descend(node [32]byte, height int, round uint64) {
 	for h := height - 1; h >= 0; h-- {
 		bit := round >> h & 1
-		if r.Later[h] = child(node, 1); bit == 1 {
-			node, r.Later[h] = r.Later[h], [32]byte{}
+		r.Later[h] = child(node, 1)
+		if bit == 1 {
+			node = r.Later[h]
+			r.Later[h] = [32]byte{}
 		} else {
 			node = child(node, 0)
 		}
 	}
-	r.From, r.Leaf = round, node
+	r.From = round
+	r.Leaf = node
 }
 
-// erase forgets every key up to and including a round's.
+// erase removes the keys of every round up to and including the given one.
 func (r *ratchet) erase(round uint64) {
 	if round >= r.From && round < 1<<depth-1 {
 		r.seek(round + 1)
@@ -62,7 +65,7 @@ func (r *ratchet) seek(round uint64) {
 	}
 }
 
-// at works on a copy, and so erases nothing.
+// at returns a round's key. It works on a copy, so it erases nothing.
 func (r ratchet) at(round uint64) (key [32]byte, ok bool) {
 	if round < r.From || round >= 1<<depth {
 		return key, false
@@ -86,7 +89,8 @@ func (r *ratchet) UnmarshalText(text []byte) error {
 	if err != nil || len(raw) != 8+32*(1+depth) {
 		return errors.New("the stored keys are damaged")
 	}
-	r.From, r.Leaf = binary.BigEndian.Uint64(raw), [32]byte(raw[8:])
+	r.From = binary.BigEndian.Uint64(raw)
+	r.Leaf = [32]byte(raw[8:])
 	for h := range r.Later {
 		r.Later[h] = [32]byte(raw[8+32*(1+h):])
 	}

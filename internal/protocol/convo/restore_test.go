@@ -10,7 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
 // A store is what one copy of a side saves in one write.
@@ -38,7 +38,7 @@ type machine struct {
 
 // A reply is a result, with what was on the disk of the machine that sent its payload.
 type reply struct {
-	client.Result
+	exchange.Result
 	senderHad []string
 }
 
@@ -80,7 +80,7 @@ func (w *forkedWorld) say(side int, m *machine, size int) string {
 func (w *forkedWorld) play(fateOf func() fate) {
 	type visitor struct {
 		*machine
-		client.Message
+		exchange.Message
 		fate fate
 	}
 	w.round++
@@ -92,23 +92,23 @@ func (w *forkedWorld) play(fateOf func() fate) {
 	}
 
 	for _, v := range visitors {
-		others := map[client.Message]*machine{}
+		others := map[exchange.Message]*machine{}
 		for _, o := range visitors {
-			if o.Secret == v.Secret && o.Message != v.Message && o.fate != client.NotIncluded {
+			if o.Secret == v.Secret && o.Message != v.Message && o.fate != exchange.NotIncluded {
 				others[o.Message] = o.machine
 			}
 		}
 
-		r := reply{Result: client.Result{Round: w.round, Talked: true, Outcome: client.PartnerAbsent}}
+		r := reply{Result: exchange.Result{Round: w.round, Talked: true, Outcome: exchange.PartnerAbsent}}
 		for message, sender := range others {
 			if len(others) == 1 && message.First != v.First {
-				r.Outcome = client.Delivered
+				r.Outcome = exchange.Delivered
 				r.Payload = message.Payload
 				r.senderHad = sender.shown
 			}
 		}
-		if v.fate != calm {
-			r.Result = client.Result{Round: w.round, Talked: true, Outcome: v.fate}
+		if v.fate != faultFree {
+			r.Result = exchange.Result{Round: w.round, Talked: true, Outcome: v.fate}
 		}
 		v.results = append(v.results, r)
 	}
@@ -119,9 +119,9 @@ func (w *forkedWorld) report(side int, m *machine, saved bool) {
 	r := m.results[0]
 	m.results = m.results[1:]
 	s := m.clone()
-	news := s.c.Hear(r.Result)
+	events := s.c.HandleResult(r.Result)
 
-	for _, item := range news.Arrived {
+	for _, item := range events.Arrived {
 		if !w.said[1-side][item.Text] {
 			w.t.Fatalf("side %d was shown %q, which its partner never said", side, item.Text)
 		}
@@ -130,22 +130,22 @@ func (w *forkedWorld) report(side int, m *machine, saved bool) {
 		}
 		s.shown = append(s.shown, item.Text)
 	}
-	for _, number := range news.Delivered {
+	for _, number := range events.Delivered {
 		if !slices.Contains(r.senderHad, s.said[number]) {
 			w.t.Fatalf("side %d calls %q delivered, and the machine that answered lacks it", side, s.said[number])
 		}
 		s.delivered = append(s.delivered, s.said[number])
 	}
-	s.restored |= news.Restored
+	s.restored |= events.Restored
 	if saved {
 		m.store = s
 	}
 }
 
-// run plays calm rounds, at least one, until done.
+// run plays fault-free rounds, at least one, until done.
 func (w *forkedWorld) run(limit int, done func() bool) (rounds int) {
 	for rounds = 1; rounds <= limit; rounds++ {
-		w.play(func() fate { return calm })
+		w.play(func() fate { return faultFree })
 		for side, machines := range w.machines {
 			for _, m := range machines {
 				for len(m.results) > 0 {
@@ -157,7 +157,7 @@ func (w *forkedWorld) run(limit int, done func() bool) (rounds int) {
 			return rounds
 		}
 	}
-	w.t.Fatalf("not done after %d calm rounds", limit)
+	w.t.Fatalf("not done after %d fault-free rounds", limit)
 	return 0
 }
 
@@ -174,7 +174,7 @@ func (w *forkedWorld) drained() bool {
 func TestRollbacksAndForks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := newForkedWorld(t)
-		chance := dice(t)
+		chance := sampler(t)
 		trouble := rapid.SampledFrom([]int{0, 3, 10, 40}).Draw(t, "percent")
 		restores := rapid.SampledFrom([]int{2, 5, 20}).Draw(t, "restores")
 		backups := [2][]*machine{{w.machines[0][0].backup()}, {w.machines[1][0].backup()}}
@@ -182,9 +182,9 @@ func TestRollbacksAndForks(t *testing.T) {
 		for range rapid.SampledFrom([]int{10, 40, 200}).Draw(t, "rounds") {
 			w.play(func() fate {
 				if !chance(trouble) {
-					return calm
+					return faultFree
 				}
-				return rapid.SampledFrom([]fate{absent, client.NotIncluded, client.Garbled}).Draw(t, "fate")
+				return rapid.SampledFrom([]fate{absent, exchange.NotIncluded, exchange.Garbled}).Draw(t, "fate")
 			})
 			for side := range w.machines {
 				for i, m := range w.machines[side] {
@@ -337,7 +337,7 @@ func TestBackoffDelaysAReunionByOneRoundAtMost(t *testing.T) {
 	for away := range 100 {
 		w := met(t)
 		for range away {
-			w.play([2]fate{calm, absent})
+			w.play([2]fate{faultFree, absent})
 			w.sides[0].catchUp(t)
 		}
 		w.sides[0].say("welcome back")

@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// Errors of a pasted invitation or card. They come wrapped, with its name.
+// Errors for a pasted invitation or card. They are wrapped in an error that says which it was.
 var (
 	ErrMistyped = errors.New("it is mistyped or cut short; copy all of it again")
 	ErrForeign  = errors.New("it is for another network")
@@ -30,7 +30,7 @@ var (
 
 const (
 	textVersion = 2
-	tagSize     = 4 // of the network's ID, and of the checksum
+	tagSize     = 4 // the length of the network ID's prefix, and of the checksum
 	maxPasted   = 16 << 10
 )
 
@@ -46,7 +46,8 @@ func (k textKind) encode(n Network, body []byte) string {
 	return k.seal(slices.Concat([]byte{textVersion}, id[:tagSize], body))
 }
 
-// open forgives case and white space, which mail and paper add.
+// open decodes a text and checks its checksum. It ignores case and white space, which mail and
+// paper may change.
 func (k textKind) open(text string) (network, body []byte, err error) {
 	if len(text) > maxPasted {
 		return nil, nil, k.fail(ErrMistyped)
@@ -56,7 +57,7 @@ func (k textKind) open(text string) (network, body []byte, err error) {
 	if !ok && (strings.HasPrefix(text, invitationText.prefix) || strings.HasPrefix(text, cardText.prefix)) {
 		return nil, nil, k.fail(ErrKind)
 	}
-	raw, _ := letters.DecodeString(rest) // the comparison catches it
+	raw, _ := letters.DecodeString(rest) // an error makes the comparison below fail
 	if len(raw) < 1+2*tagSize || k.seal(raw[:len(raw)-tagSize]) != text {
 		return nil, nil, k.fail(ErrMistyped)
 	}

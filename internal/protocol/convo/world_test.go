@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
 type testNetwork byte
@@ -34,10 +34,10 @@ type record struct {
 // A side is a messenger that keeps the package's rules, and no more.
 type side struct {
 	saved   record
-	changed *record         // not on disk yet
-	results []client.Result // its line's store, which outlives a crash
-	taken   int             // how many of those it has heard, saved or not
-	kept    int             // and saved
+	changed *record           // not on disk yet
+	results []exchange.Result // its line's store, which outlives a crash
+	taken   int               // how many of those it has heard, saved or not
+	kept    int               // and saved
 }
 
 func (s *side) change() *record {
@@ -71,19 +71,19 @@ func (s *side) say(text string) {
 	r.Said = append(r.Said, Item{Text: text})
 }
 
-func (s *side) hear(t failer, result client.Result) {
+func (s *side) hear(t failer, result exchange.Result) {
 	r := s.change()
-	news := r.C.Hear(result)
-	r.Shown = append(r.Shown, news.Arrived...)
-	for _, n := range news.Delivered {
+	events := r.C.HandleResult(result)
+	r.Shown = append(r.Shown, events.Arrived...)
+	for _, n := range events.Delivered {
 		if r.Delivered++; n != r.Delivered {
 			t.Fatalf("item %d was delivered in place of %d", n, r.Delivered)
 		}
 	}
-	if news.Restored != 0 {
+	if events.Restored != 0 {
 		t.Fatalf("a restore was reported in round %d, and there was none", result.Round)
 	}
-	if news.Knocked {
+	if events.Knocked {
 		r.Knocks++
 	}
 }
@@ -110,12 +110,12 @@ type world struct {
 
 type visit struct {
 	round uint64
-	client.Message
+	exchange.Message
 }
 
 // plain undoes the frame cipher on what c composed.
-func plain(c *Conversation, round uint64, m client.Message) client.Message {
-	if step, _ := c.trail.find(round); !step.rendezvous {
+func plain(c *Conversation, round uint64, m exchange.Message) exchange.Message {
+	if step, _ := c.history.find(round); !step.rendezvous {
 		m.Payload = newFrameKey(m.Secret, m.First).decipher(m.Payload)
 	}
 	return m
@@ -156,17 +156,17 @@ func (w *world) accept() {
 }
 
 // A fate is what befalls one side in a round: nothing, absence, or an outcome.
-type fate = client.Outcome
+type fate = exchange.Outcome
 
 const (
-	calm   fate = 0
-	absent fate = 255
+	faultFree fate = 0
+	absent    fate = 255
 )
 
 // play runs a round, and leaves the results with the lines.
 func (w *world) play(fates [2]fate) {
 	w.round++
-	var sent, in [2]*client.Message
+	var sent, in [2]*exchange.Message
 	for i, s := range w.sides {
 		if s == nil || fates[i] == absent {
 			continue
@@ -180,7 +180,7 @@ func (w *world) play(fates [2]fate) {
 			w.tape = append(w.tape, visit{w.round, plain(s.saved.C, w.round, *sent[i])})
 		}
 		// An expired or garbled reply is to an onion that may have got through.
-		if f := fates[i]; f == calm || f == client.Expired || f == client.Garbled {
+		if f := fates[i]; f == faultFree || f == exchange.Expired || f == exchange.Garbled {
 			in[i] = sent[i]
 		}
 	}
@@ -189,39 +189,39 @@ func (w *world) play(fates [2]fate) {
 			continue
 		}
 		r := w.answer(in[i], in[1-i])
-		if fates[i] != calm {
-			r = client.Result{Outcome: fates[i]}
+		if fates[i] != faultFree {
+			r = exchange.Result{Outcome: fates[i]}
 		}
 		r.Round, r.Talked = w.round, sent[i] != nil
 		s.results = append(s.results, r)
 	}
 }
 
-func (w *world) answer(m, other *client.Message) client.Result {
+func (w *world) answer(m, other *exchange.Message) exchange.Result {
 	rendezvous, _ := w.copied.rendezvous().at(w.round)
 	switch {
 	case m == nil:
-		return client.Result{Outcome: client.Idle}
+		return exchange.Result{Outcome: exchange.Idle}
 	case m.Knock != nil:
 		if key, ok := w.desk.Key(w.round); ok && public(key) == m.Knock.To {
 			w.notes = append(w.notes, m.Knock.Note)
 		}
-		return client.Result{Outcome: client.Posted}
+		return exchange.Result{Outcome: exchange.Posted}
 	case other != nil && other.Secret == m.Secret:
 		if other.First == m.First {
 			w.t.Fatalf("both sides seal with one key")
 		}
-		return client.Result{Outcome: client.Delivered, Payload: other.Payload}
+		return exchange.Result{Outcome: exchange.Delivered, Payload: other.Payload}
 	case w.thief && m.Secret == rendezvous:
-		return client.Result{Outcome: client.Delivered, Payload: w.forgery(m.First)}
+		return exchange.Result{Outcome: exchange.Delivered, Payload: w.forgery(m.First)}
 	}
-	return client.Result{Outcome: client.PartnerAbsent}
+	return exchange.Result{Outcome: exchange.PartnerAbsent}
 }
 
 // forgery is the thief's message to one side. It would be shown if a result from the
 // rendezvous were taken for the partner's: it has the marks that the partner would use,
 // and is enciphered under the empty key that a step at the rendezvous holds.
-func (w *world) forgery(toHost bool) [client.PayloadSize]byte {
+func (w *world) forgery(toHost bool) [exchange.PayloadSize]byte {
 	f := frame{piece: textPiece("forged")}
 	if guest := w.sides[1]; guest != nil && toHost {
 		f.follows = guest.saved.C.s.Out.Acked.mark(w.round)
@@ -236,7 +236,7 @@ func (w *world) forgery(toHost bool) [client.PayloadSize]byte {
 	return payload
 }
 
-// run plays calm rounds until done, and says how many.
+// run plays fault-free rounds until done, and says how many.
 func (w *world) run(limit int, done func() bool) int {
 	for n := 0; ; n++ {
 		w.accept()
@@ -249,7 +249,7 @@ func (w *world) run(limit int, done func() bool) int {
 			return n
 		}
 		if n == limit {
-			w.t.Fatalf("not done after %d calm rounds", limit)
+			w.t.Fatalf("not done after %d fault-free rounds", limit)
 		}
 		w.play([2]fate{})
 	}

@@ -2,6 +2,7 @@ package messenger
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -41,24 +42,24 @@ func check(err error) {
 	}
 }
 
-// A bed is a network on a fake clock, with real onions, TLS and stores.
-type bed struct {
+// A fixture is a network on a fake clock, with real onions, TLS and stores.
+type fixture struct {
 	*gw.World
 	*testing.T
 }
 
-func inBed(t *testing.T, f func(bed)) {
-	bubble.Test(t, func(t *testing.T) { f(bed{gw.New(t, 1), t}) })
+func withFixture(t *testing.T, f func(fixture)) {
+	bubble.Test(t, func(t *testing.T) { f(fixture{gw.New(t, 1), t}) })
 }
 
 // rounds sleeps until n more rounds have ended, and before the next is composed.
-func (b bed) rounds(n int) {
+func (b fixture) rounds(n int) {
 	last := b.Net.RoundAt(time.Now()) + uint64(n) - 1
 	time.Sleep(time.Until(b.Net.Deadline(last).Add(gw.Latency + time.Second)))
 	synctest.Wait() // a desk files once a second, so at this very moment too
 }
 
-func (b bed) until(what string, done func() bool) {
+func (b fixture) until(what string, done func() bool) {
 	b.Helper()
 	for range 400 {
 		if done() {
@@ -69,7 +70,7 @@ func (b bed) until(what string, done func() bool) {
 	b.Fatalf("it never happened: %s", what)
 }
 
-func (b bed) want(got, want error) {
+func (b fixture) want(got, want error) {
 	b.Helper()
 	if !errors.Is(got, want) {
 		b.Fatalf("got %v, want %v", got, want)
@@ -77,7 +78,7 @@ func (b bed) want(got, want error) {
 }
 
 // onions lists each round's different onions.
-func (b bed) onions() map[uint64][]wire.Upload {
+func (b fixture) onions() map[uint64][]wire.Upload {
 	all := map[uint64][]wire.Upload{}
 	for _, e := range gw.Seen[wire.Upload](b.World) {
 		if u := e.Frame.(wire.Upload); !slices.Contains(all[u.Round], u) {
@@ -88,7 +89,7 @@ func (b bed) onions() map[uint64][]wire.Upload {
 }
 
 // checkOnions fails if a line sent two onions in a round, or a mailbox had three visitors.
-func (b bed) checkOnions(lines int) {
+func (b fixture) checkOnions(lines int) {
 	b.Helper()
 	for round, uploads := range b.onions() {
 		if len(uploads) > lines {
@@ -108,20 +109,20 @@ func (b bed) checkOnions(lines int) {
 // A user is a store, and the messenger that has it open.
 type user struct {
 	*Messenger
-	bed  bed
-	dir  string
-	disk *disk
+	fixture fixture
+	dir     string
+	disk    *disk
 }
 
-func (b bed) create(o Options) *user {
+func (b fixture) create(o Options) *user {
 	dir := filepath.Join(b.TempDir(), "store")
 	o.Network = must(b.Net.Newest().Description.Marshal())
 	check(create(dir, secret, o))
 	return b.open(dir)
 }
 
-func (b bed) open(dir string) *user {
-	u := &user{bed: b, dir: dir}
+func (b fixture) open(dir string) *user {
+	u := &user{fixture: b, dir: dir}
 	b.Cleanup(func() { u.Close() })
 	return u.reopen()
 }
@@ -131,12 +132,12 @@ func (u *user) reopen() *user {
 		check(u.Close())
 	}
 	u.disk = new(disk)
-	u.Messenger = must(open(u.dir, secret, u.disk.tap))
+	u.Messenger = must(open(u.dir, secret, u.disk.tap, cryptorand.Reader))
 	return u
 }
 
 func (u *user) start() *user {
-	go u.Run(context.Background(), u.bed.Dial)
+	go u.Run(context.Background(), u.fixture.Dial)
 	time.Sleep(time.Millisecond)
 	return u
 }
@@ -189,7 +190,7 @@ func introduce(a, b *user) (ID, ID) {
 	return id, must(b.Join("a", a.sees(id).Invitation))
 }
 
-func (b bed) pair() (alice, bob *user, toBob, toAlice ID) {
+func (b fixture) pair() (alice, bob *user, toBob, toAlice ID) {
 	alice, bob = b.create(Options{}).start(), b.create(Options{}).start()
 	toBob, toAlice = introduce(alice, bob)
 	b.until("they meet", func() bool { return alice.sees(toBob).State == Active && bob.sees(toAlice).State == Active })

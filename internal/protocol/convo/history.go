@@ -3,7 +3,7 @@ package convo
 import (
 	"sync"
 
-	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
 // A step is what Compose did in one round.
@@ -15,21 +15,21 @@ type step struct {
 	status     bool
 	carried    bool // the frame held a piece
 	piece      uint64
-	incoming   frameKey // of the partner's frame; the ratchet may have moved on when that comes
+	incoming   frameKey // decrypts the partner's frame, which may arrive after the ratchet has moved on
 }
 
-// A trail remembers the last steps. Compose cannot wait for a disk, so the trail
-// is never saved; losing it costs a few rounds and nothing else.
-type trail struct {
+// A history remembers the steps of the latest rounds. Compose cannot wait for a disk, so the
+// history is never saved. Losing it costs a few rounds and nothing else.
+type history struct {
 	restarted bool // an earlier process may have results outstanding
 
 	mu    sync.Mutex
 	first uint64 // the first round composed
 	knock uint64 // the last round with a knock
-	steps [2 * client.Backlog]step
+	steps [2 * exchange.Backlog]step
 }
 
-func (t *trail) add(s step) {
+func (t *history) add(s step) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.first == 0 || s.round < t.first {
@@ -41,7 +41,7 @@ func (t *trail) add(s step) {
 	t.steps[s.round%uint64(len(t.steps))] = s
 }
 
-func (t *trail) find(round uint64) (step, bool) {
+func (t *history) find(round uint64) (step, bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if s := t.steps[round%uint64(len(t.steps))]; s.round == round {
@@ -50,22 +50,22 @@ func (t *trail) find(round uint64) (step, bool) {
 	return step{}, false
 }
 
-// counted reports whether a state whose last result was for this round has
-// counted every knock that went out. Results come in order.
-func (t *trail) counted(round uint64) bool {
+// counted reports whether every knock that went out has been counted, given the round of the
+// last result. Results come in order.
+func (t *history) counted(round uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.knock <= round && (!t.restarted || t.first != 0 && t.first <= round)
+	return t.knock <= round && (!t.restarted || (t.first != 0 && t.first <= round))
 }
 
-func (t *trail) lastKnock() uint64 {
+func (t *history) lastKnock() uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.knock
 }
 
 // cancelKnock forgets a knock that never left.
-func (t *trail) cancelKnock(round uint64) {
+func (t *history) cancelKnock(round uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.knock == round {

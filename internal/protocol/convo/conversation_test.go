@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
 func met(t failer) *world {
@@ -48,10 +48,10 @@ func TestCostOfTrouble(t *testing.T) {
 		late  bool    // each result is heard after the next round was composed
 		want  int
 	}{
-		{"aborted", [2]fate{client.Aborted, client.Aborted}, false, 54},
-		{"partner absent", [2]fate{calm, absent}, false, 54},
-		{"our reply garbled", [2]fate{client.Garbled, calm}, false, 54},
-		{"their reply garbled", [2]fate{calm, client.Garbled}, false, 57},
+		{"aborted", [2]fate{exchange.Aborted, exchange.Aborted}, false, 54},
+		{"partner absent", [2]fate{faultFree, absent}, false, 54},
+		{"our reply garbled", [2]fate{exchange.Garbled, faultFree}, false, 54},
+		{"their reply garbled", [2]fate{faultFree, exchange.Garbled}, false, 57},
 		{"always late", [2]fate{}, true, 54},
 	} {
 		w := met(t)
@@ -81,7 +81,7 @@ func TestCostOfTrouble(t *testing.T) {
 func TestMeetingSurvivesOneSidedLoss(t *testing.T) {
 	w := byInvitation(t)
 	w.play([2]fate{})
-	w.play([2]fate{calm, client.Garbled})
+	w.play([2]fate{faultFree, exchange.Garbled})
 	w.run(1, w.active)
 }
 
@@ -133,7 +133,7 @@ func TestGuestIsSilentUntilMet(t *testing.T) {
 	w.sides[1].say("too early")
 	for range 6 {
 		w.sides[1].catchUp(t)
-		w.play([2]fate{client.Garbled, calm})
+		w.play([2]fate{exchange.Garbled, faultFree})
 	}
 	for _, v := range w.tape {
 		if bytes.Contains(v.Payload[:], []byte("early")) {
@@ -147,7 +147,7 @@ func TestWrongClockErasesNothing(t *testing.T) {
 	c := w.sides[0].saved.C
 	for _, round := range []uint64{w.round + 1e9, 1 << 62, 5} {
 		c.Compose(round)
-		c.Hear(client.Result{Round: round, Outcome: client.Missed})
+		c.HandleResult(exchange.Result{Round: round, Outcome: exchange.Missed})
 	}
 	w.sides[0].say("still here")
 	w.run(2, w.drained)
@@ -176,7 +176,7 @@ func TestInvitationErrors(t *testing.T) {
 		{card, 0, nil, ErrKind},
 		{Invite(testNetwork(2), firstRound).Invitation(), 0, nil, ErrForeign},
 		{invitationText.seal(make([]byte, 70)), 0, nil, ErrVersion},
-		{invitationText.encode(net, make([]byte, 8+client.NoteSize)), 0, nil, ErrBadKey},
+		{invitationText.encode(net, make([]byte, 8+exchange.NoteSize)), 0, nil, ErrBadKey},
 		{text, firstRound + rounds(net, InvitationLife) + 1, nil, ErrExpired},
 		{text, firstRound, []*Conversation{own}, ErrOwn},
 		{text, firstRound, []*Conversation{used}, ErrUsed},
@@ -209,7 +209,7 @@ func TestInvitationExpires(t *testing.T) {
 	// A hello heard in the very last round still counts.
 	w = byInvitation(t)
 	w.round = last - 1
-	w.play([2]fate{calm, client.Garbled})
+	w.play([2]fate{faultFree, exchange.Garbled})
 	w.run(1, w.active)
 }
 
@@ -232,16 +232,16 @@ func TestAnotherContactsResult(t *testing.T) {
 	must(active.Say("unsent"))
 	for _, c := range []*Conversation{active, invited, knocking} {
 		text := forge(c, firstRound+10, textPiece("not for you")).encode()
-		for _, r := range []client.Result{
-			{Outcome: client.Delivered, Payload: text},
-			{Outcome: client.Delivered, Payload: frameKey{}.encipher(text)}, // the key of a step that is not known
-			{Outcome: client.Delivered, Payload: helloFrame(key).encode()},
-			{Outcome: client.Posted},
+		for _, r := range []exchange.Result{
+			{Outcome: exchange.Delivered, Payload: text},
+			{Outcome: exchange.Delivered, Payload: frameKey{}.encipher(text)}, // the key of a step that is not known
+			{Outcome: exchange.Delivered, Payload: helloFrame(key).encode()},
+			{Outcome: exchange.Posted},
 		} {
 			r.Round, r.Talked = firstRound+10, true
 			d := reload(c)
-			if news := d.Hear(r); news.Arrived != nil || news.Delivered != nil || d.State() != c.State() {
-				t.Errorf("%v: took %+v, and is now %v", c.State(), news, d.State())
+			if events := d.HandleResult(r); events.Arrived != nil || events.Delivered != nil || d.State() != c.State() {
+				t.Errorf("%v: took %+v, and is now %v", c.State(), events, d.State())
 			}
 		}
 	}
@@ -268,7 +268,7 @@ func TestOneNoteAtTwoDesks(t *testing.T) {
 	if _, err := a.Accept(note, []*Conversation{first}); !errors.Is(err, ErrAnswered) {
 		t.Errorf("accepting twice gives %v", err)
 	}
-	note[client.NoteSize-1] ^= 0x80 // X25519 ignores this bit
+	note[exchange.NoteSize-1] ^= 0x80 // X25519 ignores this bit
 	if mailbox == must(a.Accept(note, []*Conversation{first})).Compose(2).Secret {
 		t.Error("two notes share a mailbox")
 	}
@@ -333,7 +333,7 @@ func TestKnockIsTriedThreeTimes(t *testing.T) {
 	w := byKnock(t)
 	source := w.sides[0]
 	for range 20 {
-		w.play([2]fate{client.Aborted})
+		w.play([2]fate{exchange.Aborted})
 		source.catchUp(t)
 	}
 	if c := source.saved.C; w.knocks != MaxTries || c.s.Knocks != MaxTries || c.State() != Waiting || c.Posted() {
@@ -346,19 +346,19 @@ func TestKnockIsTriedThreeTimes(t *testing.T) {
 }
 
 // tell plays a round in which the partner sends any frame it likes.
-func tell(c *Conversation, f frame) News { return tellPayload(c, f.encode()) }
+func tell(c *Conversation, f frame) Events { return tellPayload(c, f.encode()) }
 
-func tellPayload(c *Conversation, p [client.PayloadSize]byte) News {
+func tellPayload(c *Conversation, p [exchange.PayloadSize]byte) Events {
 	round := c.s.Round + 1
 	c.Compose(round)
-	if step, _ := c.trail.find(round); !step.rendezvous {
+	if step, _ := c.history.find(round); !step.rendezvous {
 		p = step.incoming.encipher(p)
 	}
-	return c.Hear(client.Result{Round: round, Outcome: client.Delivered, Talked: true, Payload: p})
+	return c.HandleResult(exchange.Result{Round: round, Outcome: exchange.Delivered, Talked: true, Payload: p})
 }
 
 // tellPiece is tell, with marks that fit.
-func tellPiece(c *Conversation, p piece) News { return tell(c, forge(c, c.s.Round+1, p)) }
+func tellPiece(c *Conversation, p piece) Events { return tell(c, forge(c, c.s.Round+1, p)) }
 
 func TestHostileText(t *testing.T) {
 	c := met(t).sides[0].saved.C
@@ -394,7 +394,7 @@ func safe(it Item) bool {
 func TestFalseAcknowledgements(t *testing.T) {
 	for ahead := range uint64(256) {
 		c := met(t).sides[0].saved.C
-		lie := func() News {
+		lie := func() Events {
 			at := position{Count: c.s.Out.Acked.Count + ahead, Hash: c.s.Out.Acked.Hash}
 			return tell(c, frame{ack: at.mark(c.s.Round + 1)})
 		}
@@ -435,7 +435,7 @@ func TestSayErrors(t *testing.T) {
 // The document's values were worked out apart from this code.
 func TestDocumentedValues(t *testing.T) {
 	fill := func(b byte, n int) []byte { return bytes.Repeat([]byte{b}, n) }
-	seed := newSeed([32]byte(fill(1, 32)), nil, (*Note)(fill(2, client.NoteSize)))
+	seed := newSeed([32]byte(fill(1, 32)), nil, (*Note)(fill(2, exchange.NoteSize)))
 	s := saved{Host: true}
 	s.agree(fill(4, 32), seed.salt(), [32]byte(fill(3, 32)))
 	rendezvous, _ := seed.rendezvous().at(1000)

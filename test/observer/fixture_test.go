@@ -6,7 +6,6 @@ import (
 	"crypto/sha512"
 	"encoding/binary"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"sync"
@@ -30,41 +29,38 @@ func check(err error) {
 	}
 }
 
-// A bed is a network on a fake clock. All beds have the same keys and start at the
+// A fixture is a network on a fake clock. All fixtures have the same keys and start at the
 // same moment, so a store that was made in one can be run in any other.
-type bed struct {
+type fixture struct {
 	*gw.World
+	t *testing.T
+}
+
+func withFixture(t *testing.T, f func(fixture)) {
+	cryptotest.SetGlobalRandom(t, 1) // for the network's keys
+	bubble.Test(t, func(t *testing.T) { f(fixture{gw.New(t, 1), t}) })
+}
+
+// scriptedRand is one messenger's source of randomness. It gives every messenger's lines
+// the same upload offsets, which are their only draws of two bytes, so that scenarios can
+// be compared to the nanosecond. Each line may draw once, at its start. The two other
+// draws that reach a mailbox, a message's ID and a backoff, depend on the time alone, so
+// that mailboxes can be compared byte for byte.
+type scriptedRand struct {
 	t    *testing.T
-	luck *offsets
+	left atomic.Int32 // lines that have not drawn their offset
 }
 
-func inBed(t *testing.T, f func(bed)) {
-	cryptotest.SetGlobalRandom(t, 1)
-	luck := &offsets{Reader: rand.Reader, t: t}
-	rand.Reader = luck // SetGlobalRandom puts the old one back
-	bubble.Test(t, func(t *testing.T) { f(bed{gw.New(t, 1), t, luck}) })
-}
-
-// offsets gives every messenger's lines the same upload offsets, which are their only
-// draws of two bytes, so that stories can be compared to the nanosecond. Each line
-// may draw once, at its start. It also makes the two other draws that reach a mailbox,
-// a message's ID and a backoff, depend on the time alone, so that mailboxes can be
-// compared byte for byte.
-type offsets struct {
-	io.Reader
-	t    *testing.T
-	left atomic.Int32
-}
-
-func (r *offsets) Read(b []byte) (int, error) {
+func (r *scriptedRand) Read(b []byte) (int, error) {
 	const messageID, backoff = 4, 33 // the sizes of those draws
 	if len(b) == messageID || len(b) == backoff {
 		sum := sha512.Sum512(binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano())))
 		return copy(b, sum[:]), nil
 	}
 	if len(b) != 2 {
-		return r.Reader.Read(b)
+		return rand.Read(b)
 	}
+
 	line := r.left.Add(-1)
 	if line < 0 {
 		r.t.Error("a line drew a new offset")
@@ -81,25 +77,26 @@ func scripted(line int32) time.Duration {
 }
 
 // after sleeps until a round has ended, and before anybody composes for the next.
-func (b bed) after(round uint64) {
+func (b fixture) after(round uint64) {
 	time.Sleep(time.Until(b.Net.Deadline(round).Add(gw.Latency + time.Second)))
 }
 
-func (b bed) create(dir string, o messenger.Options) *user {
+func (b fixture) create(dir string, o messenger.Options) *user {
 	o.Network = nt.Must(b.Net.Newest().Description.Marshal())
 	check(messenger.Create(dir, []byte(passphrase), o))
 	return b.open(dir)
 }
 
 // twin opens a copy of a store.
-func (b bed) twin(dir string) *user {
+func (b fixture) twin(dir string) *user {
 	to := b.t.TempDir()
 	check(os.CopyFS(to, os.DirFS(dir)))
 	return b.open(to)
 }
 
-func (b bed) open(dir string) *user {
-	u := &user{Messenger: nt.Must(messenger.Open(dir, []byte(passphrase))), bed: b, halt: func() {}}
+func (b fixture) open(dir string) *user {
+	u := &user{fixture: b, random: &scriptedRand{t: b.t}, halt: func() {}}
+	u.Messenger = nt.Must(messenger.OpenWithRand(dir, []byte(passphrase), u.random))
 	b.t.Cleanup(u.close)
 	return u
 }
@@ -107,16 +104,17 @@ func (b bed) open(dir string) *user {
 // A user is a messenger with a tap on its link.
 type user struct {
 	*messenger.Messenger
-	bed     bed
+	fixture fixture
+	random  *scriptedRand
 	halt    func()
 	blocked atomic.Bool // the adversary drops all that it sends
 
 	mu   sync.Mutex
-	wire []sighting
+	wire []observation
 }
 
-// A sighting is what an eavesdropper sees of TLS.
-type sighting struct {
+// An observation is what an eavesdropper sees of TLS.
+type observation struct {
 	at   time.Duration // from genesis
 	what string
 	size int
@@ -125,19 +123,19 @@ type sighting struct {
 func (u *user) see(what string, size int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.wire = append(u.wire, sighting{time.Since(u.bed.Net.Genesis), what, size})
+	u.wire = append(u.wire, observation{time.Since(u.fixture.Net.Genesis), what, size})
 }
 
 func (u *user) run() *user {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	u.halt = func() { cancel(); <-done }
-	u.bed.luck.left.Store(int32(u.Status().Lines))
+	u.random.left.Store(int32(u.Status().Lines))
 	defer synctest.Wait()
 	go func() {
 		defer close(done)
 		if err := u.Run(ctx, u.dial); ctx.Err() == nil {
-			u.bed.t.Errorf("the messenger stopped: %v", err)
+			u.fixture.t.Errorf("the messenger stopped: %v", err)
 		}
 	}()
 	return u
@@ -152,7 +150,7 @@ func (u *user) dial(ctx context.Context, network, address string) (net.Conn, err
 	if u.see("dial", 0); u.blocked.Load() {
 		return nil, errors.New("blocked")
 	}
-	conn, err := u.bed.Dial(ctx, network, address)
+	conn, err := u.fixture.Dial(ctx, network, address)
 	return tap{conn, u}, err
 }
 

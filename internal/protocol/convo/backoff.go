@@ -1,17 +1,17 @@
 package convo
 
-// When two copies of a store run at once, the mailbox has three visitors and answers
-// none of them, exactly as if the partner were offline. Random backoff breaks the tie:
-// in every third round, a side that has been hearing nothing stays away if a coin says
-// so. Now and then exactly two are left, and they hear each other.
+// When two copies of a store run at once, the mailbox has three visitors and answers none of
+// them, exactly as if the partner were offline. We call that a crowd. Random backoff resolves
+// it: in every third round, a side that has been hearing nothing skips the mailbox with
+// probability 1/2. Now and then exactly two visitors are left, and they hear each other.
 //
 // The line then sends what an idle line sends, at its usual moment, so the network
 // sees no change. A partner who was really offline is met at most one round later.
 
 import (
-	"crypto/rand"
+	"io"
 
-	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 
 // silence is what a side has noticed about the rounds in which it heard nothing.
 type silence struct {
-	Rounds   int `json:",omitzero"` // committed ones since the partner was heard, up to crowdLapse
+	Rounds   int `json:",omitzero"` // committed rounds since the partner was heard, up to crowdLapse
 	Evidence int `json:",omitzero"` // up to crowdEvidence
 }
 
@@ -34,15 +34,15 @@ func (s silence) backsOff(round uint64) bool {
 	return round%backoffEvery == 0 && s.Rounds >= backoffEvery-1
 }
 
-// staysAway reports whether to miss a round, and if so replaces the round's secret with
+// skipsRound reports whether to miss a round, and if so replaces the round's secret with
 // one that nobody shares. The draw must be random: two copies have all else in common.
-func (s silence) staysAway(round uint64, secret *[32]byte) bool {
+func (s silence) skipsRound(round uint64, secret *[32]byte, random io.Reader) bool {
 	if !s.backsOff(round) {
 		return false
 	}
 
 	var draw [1 + 32]byte // a coin, and a salt
-	rand.Read(draw[:])
+	must(io.ReadFull(random, draw[:]))
 	if draw[0]&1 == 0 {
 		return false
 	}
@@ -50,17 +50,17 @@ func (s silence) staysAway(round uint64, secret *[32]byte) bool {
 	return true
 }
 
-func (s *silence) note(r client.Result) {
+func (s *silence) note(r exchange.Result) {
 	switch {
-	case r.Outcome == client.Delivered && s.backsOff(r.Round):
+	case r.Outcome == exchange.Delivered && s.backsOff(r.Round):
 		*s = silence{Evidence: min(s.Evidence+1, crowdEvidence)}
-	case r.Outcome == client.Delivered && r.Round%backoffEvery == 0:
+	case r.Outcome == exchange.Delivered && r.Round%backoffEvery == 0:
 		s.Rounds = 0 // a crowd lets this round through too, so it proves nothing
-	case r.Outcome == client.Delivered:
+	case r.Outcome == exchange.Delivered:
 		*s = silence{}
-	case r.Outcome == client.PartnerAbsent && s.Rounds < crowdLapse:
+	case r.Outcome == exchange.PartnerAbsent && s.Rounds < crowdLapse:
 		s.Rounds++
-	case r.Outcome == client.PartnerAbsent:
+	case r.Outcome == exchange.PartnerAbsent:
 		s.Evidence = 0
 	}
 }

@@ -1,6 +1,6 @@
-// Package convo is the messenger's protocol: meeting by invitation or by knock,
-// keys that are erased as rounds pass, and messages carried a piece a round.
-// It has no socket, disk or clock. docs/messenger.md gives the formats.
+// Package convo is the messenger's end-to-end protocol. Partners meet by invitation or by
+// knock, erase their keys as rounds pass (forward secrecy), and send each message in pieces,
+// one piece a round. It has no socket, disk or clock. docs/messenger.md gives the formats.
 //
 // Each message arrives once and in order, whichever rounds are lost in whichever
 // direction, and is called delivered only once the partner has stored it. The
@@ -14,11 +14,13 @@
 //
 // A saved state may also be rolled back, or run in two places. Messages still
 // arrive whole and at most once, and delivered still means that the partner stored
-// that very message. Both sides are told (News.Restored, Crowded), and the stream
+// that very message. Both sides are told (Events.Restored, Crowded), and the stream
 // resynchronises. What only the abandoned state held is not recovered.
 package convo
 
 import (
+	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,7 +28,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
 // A Network is what this package needs of a *client.Network.
@@ -37,7 +39,7 @@ type Network interface {
 
 func rounds(n Network, d time.Duration) uint64 { return max(1, uint64(d/n.Period())) }
 
-// A State is how far two partners are with meeting.
+// A State is how far two partners have got in setting up a conversation.
 type State string
 
 // The states.
@@ -45,25 +47,32 @@ const (
 	Invited  State = "invited"  // nobody has used our invitation yet
 	Joining  State = "joining"  // we have taken an invitation or a knock, and not yet met its maker
 	Knocking State = "knocking" // our knock is not on a board yet
-	Waiting  State = "waiting"  // it is, or the tries are used up (see Posted); the desk has not answered
+	Waiting  State = "waiting"  // the knock is on a board, or its tries are used up (see Posted); the desk has not answered
 	Active   State = "active"
 	Expired  State = "expired" // the invitation ran out before we met
 )
 
-// A Conversation is one side's state. Invite, Join, Knock and Desk.Accept make
-// one, and it is stored as JSON, which holds secrets. Methods that change it are
-// marked; the others, Compose among them, may run at the same time as each other.
+// A Conversation is one side's state. Invite, Join, Knock and Desk.Accept make one. It is
+// stored as JSON, which holds secrets. The comments say which methods change it. The others,
+// including Compose, may run concurrently.
 type Conversation struct {
-	s     saved
-	trail *trail
+	// Rand is the source of message IDs and of backoff. It is not saved, and the
+	// default is crypto/rand.Reader. Keys always come from crypto/rand.
+	Rand io.Reader
+
+	s       saved
+	history *history
 }
 
+func (c *Conversation) random() io.Reader { return cmp.Or(c.Rand, rand.Reader) }
+
+// saved is the part of a Conversation that is stored.
 type saved struct {
 	ID      ID
 	Host    bool   // this side made the invitation or the knock
 	Safety  string `json:",omitzero"`
 	Met     bool   `json:",omitzero"` // the partner has been heard, and the meeting's secrets are gone
-	Round   uint64 // of the last result
+	Round   uint64 // the round of the last result
 	HeardAt uint64 // the last round in which the partner was heard
 	Tries   int    `json:",omitzero"` // knocks still allowed
 	Knocks  int    `json:",omitzero"` // knocks made
@@ -81,21 +90,24 @@ func (Conversation) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]"
 // MarshalJSON implements json.Marshaler.
 func (c Conversation) MarshalJSON() ([]byte, error) { return json.Marshal(c.s) }
 
-// UnmarshalJSON is for a restart. It is no substitute for Clone.
+// UnmarshalJSON loads a conversation after a restart. Do not use it in place of Clone.
 func (c *Conversation) UnmarshalJSON(data []byte) error {
 	var s saved
 	if err := json.Unmarshal(data, &s); err != nil {
 		return err
 	}
-	if !s.Out.valid() || !s.In.Seen.valid() || s.Met && (s.Keys == nil || s.Meeting != nil) || s.Meeting != nil && !s.Host && s.Keys == nil {
+
+	needsKeys := s.Met || (s.Meeting != nil && !s.Host)
+	consistent := (s.Keys != nil || !needsKeys) && (s.Meeting == nil || !s.Met)
+	if !consistent || !s.Out.valid() || !s.In.Seen.valid() {
 		return errors.New("the conversation's state is damaged")
 	}
-	*c = Conversation{s, &trail{restarted: true}}
+	*c = Conversation{s: s, history: &history{restarted: true}}
 	return nil
 }
 
-// Clone returns a copy that can be changed while c goes on composing. The two
-// share their memory of what was composed, so either may hear the result.
+// Clone returns a copy that can be changed while c goes on composing. The two share their
+// history of composed rounds, so either may handle a round's result.
 func (c *Conversation) Clone() *Conversation {
 	d := *c
 	if c.s.Meeting != nil {
@@ -143,16 +155,16 @@ func (c *Conversation) State() State {
 	return Waiting
 }
 
-// Compose makes a round's message, or nil if there is nowhere to go. It erases
-// nothing, so a wrong clock does no harm. It answers once for a round: a second
-// line would be a third visitor to the mailbox.
-func (c *Conversation) Compose(round uint64) *client.Message {
+// Compose makes a round's message, or returns nil if there is no mailbox to visit. It erases
+// nothing, so a wrong clock does no harm. It returns a message only once for a round, because
+// a second line would be a third visitor to the mailbox.
+func (c *Conversation) Compose(round uint64) *exchange.Message {
 	s := &c.s
-	if _, twice := c.trail.find(round); twice || round <= s.Round {
+	if _, twice := c.history.find(round); twice || round <= s.Round {
 		return nil
 	}
 	if knock := c.knock(round); knock != nil {
-		return &client.Message{Knock: knock}
+		return &exchange.Message{Knock: knock}
 	}
 
 	keys := s.Keys
@@ -173,44 +185,46 @@ func (c *Conversation) Compose(round uint64) *client.Message {
 	case keys == nil:
 		return nil
 	default:
-		// A guest cannot know whether its hello was heard, so it looks in both
-		// places by turns. It says nothing yet: the host may still hold its key.
+		// A guest cannot know whether its hello arrived, so it alternates between the rendezvous
+		// and the conversation's mailbox. It sends no text yet, because the host may not have
+		// erased its private key.
 	}
 
 	secret, ok := keys.at(round)
 	if !ok {
 		return nil
 	}
-	if s.Silence.staysAway(round, &secret) {
+	if s.Silence.skipsRound(round, &secret, c.random()) {
 		step.carried = false
 	}
 
-	m := &client.Message{Secret: secret, First: s.Host}
+	m := &exchange.Message{Secret: secret, First: s.Host}
 	if step.rendezvous {
 		m.Payload = s.Meeting.hello(s.Host)
 	} else {
 		m.Payload = newFrameKey(secret, s.Host).encipher(f.encode())
 		step.incoming = newFrameKey(secret, !s.Host)
 	}
-	c.trail.add(step)
+	c.history.add(step)
 	return m
 }
 
-// News is what a result brought.
-type News struct {
+// Events lists what happened in one round.
+type Events struct {
 	Arrived   []Item   // from the partner, in order
 	Delivered []uint64 // the numbers of our items that the partner has now stored
 	Knocked   bool     // a knock of ours went out, or may have, and spent privacy budget
 
 	// Restored is not zero if the two sides' histories turned out to differ.
 	Restored Restored
-	// PartnerUntil is, if not zero, the last round of which the partner's restored
-	// state has anything of ours. Items that were delivered later are missing there.
+	// PartnerUntil, if not zero, is the last round from which the partner's restored state has
+	// anything of ours. Items that were delivered later are missing there.
 	PartnerUntil uint64
 }
 
-// Restored says whose state was rolled back, or is one of several copies. It is a
-// set of flags. It rests on the partner's word, and may name only one side if both were.
+// Restored is a set of flags that say whose state was rolled back, or is one of several
+// copies. It relies on what the partner reports, and may name only one side when both were
+// restored.
 type Restored uint8
 
 // The flags of Restored.
@@ -220,81 +234,84 @@ const (
 	RestoredThere
 )
 
-// Hear takes the result of a round that c composed, and advances past that round
-// if the network vouched for it. It changes c. Save c and the news together.
-func (c *Conversation) Hear(r client.Result) (news News) {
+// HandleResult processes the result of a round that c composed, and advances past that round
+// if the network has confirmed that it is over. It changes c. Save c and the events in one
+// write.
+func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 	s := &c.s
 	if r.Round <= s.Round {
-		return news
+		return events
 	}
-	step, known := c.trail.find(r.Round)
-	if !r.Talked && !Vouched(r.Outcome) && !(known && step.knock) {
-		return news // the round's number is only our own clock's word
+	step, known := c.history.find(r.Round)
+	if !r.Talked && !Confirmed(r.Outcome) && !(known && step.knock) {
+		return events // only our own clock says that this round has passed
 	}
-	news.Knocked = c.countKnock(r, step, known)
+	events.Knocked = c.countKnock(r, step, known)
 	if known && step.met {
 		s.Tries = 0 // no knock is outstanding
 	}
 	switch {
-	case r.Outcome != client.Delivered || !r.Talked || !known || step.knock:
+	case r.Outcome != exchange.Delivered || !r.Talked || !known || step.knock:
 		// A result from before a restart may be another contact's, or come from
 		// the rendezvous. It counts as lost, and the partner sends it again.
-	case step.rendezvous: // where anyone with a copy of the note can speak
+	case step.rendezvous: // anyone with a copy of the note can send to the rendezvous
 		if s.Host && s.Meeting != nil {
-			c.greet(r)
+			c.receiveHello(r)
 		}
 	case s.Keys != nil:
 		s.Met = true
 		s.Meeting = nil
 		s.HeardAt = r.Round
 		payload := step.incoming.decipher(r.Payload)
-		s.receive(decodeFrame(&payload), step, &news)
+		s.receive(decodeFrame(&payload), step, &events)
 	}
 	if s.Met && known {
 		s.Silence.note(r)
 	}
-	if r.Talked || Vouched(r.Outcome) {
+	if r.Talked || Confirmed(r.Outcome) {
 		s.Round = r.Round
 	} else {
-		c.trail.cancelKnock(r.Round)
+		c.history.cancelKnock(r.Round)
 	}
-	if Vouched(r.Outcome) {
+	if Confirmed(r.Outcome) {
 		c.Advance(r.Round)
 	}
-	return news
+	return events
 }
 
 // receive takes the partner's frame of the step's round.
-func (s *saved) receive(f frame, step step, news *News) {
-	s.In.receive(f, step.round, news)
-	s.Out.acknowledge(f.ack, step, news)
+func (s *saved) receive(f frame, step step, events *Events) {
+	s.In.receive(f, step.round, events)
+	s.Out.acknowledge(f.ack, step, events)
 
 	theirs, ok := decodeStatus(f, step.round)
 	asks := ok && theirs.Asks
 	s.In.Asked = asks && !step.status // if our status crossed the question, that was the answer
 	if asks || s.Out.Diverged {
-		news.Restored |= RestoredSomewhere
+		events.Restored |= RestoredSomewhere
 	}
 	if ok && s.Out.Diverged {
-		s.Out.restart(theirs, step.round, news)
+		s.Out.restart(theirs, step.round, events)
 	}
 	s.Out.fill()
 }
 
-// Vouched reports whether an outcome shows that its round is really over.
-func Vouched(o client.Outcome) bool { return o != client.Missed && o != client.Expired }
+// Confirmed reports whether an outcome shows that its round is really over.
+func Confirmed(o exchange.Outcome) bool { return o != exchange.Missed && o != exchange.Expired }
 
-// Advance erases the keys of every round up to and including this one, and an
-// invitation that has run out, whose queued items then fail. It changes c.
-// Call it for conversations that had
-// no line, and only with a round that is Vouched for: it cannot be undone.
+// Advance erases the keys of every round up to and including this one. It also erases an
+// invitation that has run out, whose queued items then fail. It changes c. Call it for
+// conversations that had no line. It cannot be undone, so call it only with a round whose
+// outcome is Confirmed.
 func (c *Conversation) Advance(round uint64) {
 	if c.s.Keys != nil {
 		c.s.Keys.erase(round)
 	}
 	if m := c.s.Meeting; m != nil {
-		if m.Keys.erase(round); !m.open(round + 1) {
-			*m, c.s.Meeting = meeting{}, nil
+		m.Keys.erase(round)
+		if !m.open(round + 1) {
+			*m = meeting{}
+			c.s.Meeting = nil
 			c.s.Out = outbox{Count: c.s.Out.Count, Acked: c.s.Out.Acked} // no piece was sent yet
 		}
 	}
