@@ -7,6 +7,9 @@ A page tells what was known when it was written, and a note marked *Later:* says
 made before there was any product code; their programs are not in this repository. To begin, read [pure-round](pure-round.md),
 [shuffle](shuffle.md), [noise](noise.md) and [ledger](ledger.md).
 
+Older pages use names that the code and the documents no longer use, and paths of packages that have since moved. [Old names](#old-names), at the end of this page,
+translates them.
+
 ## The round
 
 | | |
@@ -99,3 +102,39 @@ made before there was any product code; their programs are not in this repositor
 | [configuration-parser](configuration-parser.md) | A subset of TOML, read line by line. Refusing a hostile configuration takes 8 MB, where it took up to 596 |
 | [wycheproof](wycheproof.md) | Outside test vectors in every lane of the assembly. They found no defect, and caught 16 of 16 planted ones |
 | [new-user](new-user.md) | From a fresh clone on two cores: a message 15 s after the build, and the tests in 8 min 13 s, with four left to CI |
+
+## Old names
+
+The pages above are kept as they were written. The [glossary](../docs/glossary.md) defines the current terms, and [docs/design.md](../docs/design.md#packages) lists the current packages.
+
+| older pages say | it is now called |
+|---|---|
+| backlog; settle | repair queue; repair |
+| beat; echo | heartbeat; ping |
+| bed; story; judge; breach | test fixture; scenario; checker; violation |
+| calm; mend; rooms | fault-free; fix; packages |
+| clerk | replica client; cluster clock |
+| courier; errand | session; pending request |
+| dawdle | timing jitter |
+| description; charter | network configuration; network identity |
+| diary | status recorder |
+| floor | the ledger's low-water mark, or an operator's minimum noise |
+| fold; copies | deduplicate; duplicates |
+| gossip, news; behind | configuration sync; stale |
+| holder; keeper | intake replica; reply replica |
+| homesick; shun | fail back; deprioritise |
+| law; chance | distribution; randomness |
+| life | incarnation: one run of a process |
+| link; lane | RPC; dedicated connection |
+| patience | hedge delay, or timeout |
+| payer; debt | reply dispatcher; pending reply |
+| race, hurry; stand-in | hedged request; backup worker |
+| seat; lobby, guest, regular | connection slot; pending, idle and active connections |
+| shelf | board store |
+| standing; deaf | peer health; one-way partition |
+| stranger | unauthenticated peer |
+| the packages `frame`, `network`, `talk` | `wire`, `netconf` and `convo`, in `internal/protocol` |
+| the packages `chat`, `vault`, `disk` | `internal/app/web`, `internal/app/store` and `internal/durable` |
+| the tests `stats`, `reference`, `watch` | `test/privacy`, `test/conformance` and `test/monitoring` |
+| `deaddrop node`, `ledger`, `operator`, `status`, `doctor` | the same commands of `deaddrop-server` |
+| `deaddrop dev`, `bench`, `fleet` | the same commands of `deaddrop-lab` |
