@@ -5,6 +5,7 @@ import (
 	bin "encoding/binary"
 	"slices"
 
+	"github.com/harborline/deaddrop/internal/lab/oracle"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -68,8 +69,11 @@ func (r *round) count(v view) {
 	if got := len(v.mailboxes[board]); got != knocks {
 		r.t.Errorf("round %d: %d knocks, want the %d fake ones", r.number, got, knocks)
 	}
-	if want := [4]int{0, singles, pairs + 1, 0}; accesses != want || singles+knocks+2*pairs < r.Net.Newest().Law.Min() {
+	if want := [4]int{0, singles, pairs + 1, 0}; accesses != want {
 		r.t.Errorf("round %d: mailboxes with one, two and more accesses: %v, want %v", r.number, accesses[1:], want[1:])
+	}
+	if err := oracle.Noise(r.Net.Newest().Law, 1, oracle.Input{}, singles+knocks+2*pairs); err != nil {
+		r.t.Errorf("round %d: %v", r.number, err)
 	}
 }
 
@@ -79,10 +83,9 @@ func (r *round) replies(v view) [][]byte {
 	for j, visits := range v.shards {
 		for _, at := range visits {
 			reply := make([]byte, onion.BodySize)
-			if bodies := v.mailboxes[mailbox(at.core[:])]; len(bodies) == 2 && mailbox(at.core[:]) != r.route.Board() {
-				if reply = bodies[0][:]; bytes.Equal(reply, at.core[onion.MailboxSize:]) {
-					reply = bodies[1][:]
-				}
+			if name := mailbox(at.core[:]); name != r.route.Board() {
+				partner, _ := oracle.Partner(onion.Body(at.core[onion.MailboxSize:]), v.mailboxes[name])
+				reply = partner[:]
 			}
 			for p := onion.Positions; p > r.honest; p-- {
 				reply = seal(at.keys[p-1], reply)

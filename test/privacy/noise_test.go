@@ -6,6 +6,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/oracle"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
@@ -132,8 +133,8 @@ func TestNoiseIsFixedByTheSecretAlone(t *testing.T) {
 		for round := range samples(5) {
 			secret := nt.Must(mix.NewSecret(leastNoise, random))
 			want := newTrial(onion.Positions, 3, leastNoise, secret).noiseAmong(crowd{})
-			if total := want.total(); total < leastNoise.Min() {
-				t.Fatalf("with no clients there are %d noise onions, and the least is %d", total, leastNoise.Min())
+			if err := oracle.Noise(leastNoise, 1, oracle.Input{}, want.total()); err != nil {
+				t.Fatalf("with no clients: %v", err)
 			}
 			for k, load := range append([]crowd{{idle: 100, pairs: 100}}, loads...) {
 				tr := newTrial(honest, 1+(round+k)%7, leastNoise, secret)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/oracle"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -218,8 +219,8 @@ func (v *view) checkRounds(t *testing.T, rounds []played) {
 			for i := range input.Shards {
 				after += input.Source(i).Len
 			}
-			if added := after - before; added < v.net.Newest().Law.Min() || added > v.net.Newest().Law.Max() {
-				t.Errorf("among %+v position %d added %d onions, which the law %+v cannot draw", r.crowd, p, added, v.net.Newest().Law)
+			if err := oracle.Noise(v.net.Newest().Law, 1, oracle.Input{Least: before, Most: before}, after); err != nil {
+				t.Errorf("among %+v, position %d: %v", r.crowd, p, err)
 			}
 			before = after
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/lab/oracle"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -277,8 +278,18 @@ func (w *world) judgeNoise(position int, round uint64) {
 		}
 		total += len(piece) / onion.SizeAt(position+1)
 	}
-	if total < position*w.net.At(round).Law.Min() {
-		w.breach("round %d: only %d onions left position %d", round, total, position)
+
+	var in oracle.Input
+	for at, u := range w.uploads {
+		if uint64(at[0]) == round {
+			in.Most++
+			if u.accepted {
+				in.Least++
+			}
+		}
+	}
+	if err := oracle.Noise(w.net.At(round).Law, position, in, total); err != nil {
+		w.breach("round %d: position %d: %v", round, position, err)
 	}
 }
 
@@ -302,16 +313,14 @@ func (w *world) judgeUpload(s schedule, round, client int, u *upload) {
 	if !replied {
 		return
 	}
-	var others []onion.Body
+	var bodies []onion.Body
 	for at, v := range w.uploads {
-		if at[0] == round && v != u && v.mailbox == u.mailbox && v.outcome != nil && v.outcome.Status == wire.Replied {
-			others = append(others, v.body)
+		if at[0] == round && v.mailbox == u.mailbox && v.outcome != nil && v.outcome.Status == wire.Replied {
+			bodies = append(bodies, v.body)
 		}
 	}
-	if len(others) != 1 {
-		others = []onion.Body{{}}
-	}
-	if got, ok := u.keys.Open(u.outcome.Reply); !ok || got != others[0] {
+	want, _ := oracle.Partner(u.body, bodies)
+	if got, ok := u.keys.Open(u.outcome.Reply); !ok || got != want {
 		breach("got the wrong reply")
 	}
 }

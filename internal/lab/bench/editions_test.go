@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/oracle"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/ops/operator"
@@ -57,8 +58,9 @@ func TestChangeNoise(t *testing.T) {
 			if !whole && !*long {
 				break
 			}
-			if t.Logf("round %d, position %d: %d onions, so noise of %d", round, p, count, count-most); count-least < law.Min() || count-most > law.Max() {
-				t.Errorf("that is not between %d and %d; the new edition is from round %d", law.Min(), law.Max(), from)
+			t.Logf("round %d, position %d: %d onions, so noise of %d", round, p, count, count-most)
+			if err := oracle.Noise(law, 1, oracle.Input{Least: least, Most: most}, count); err != nil {
+				t.Errorf("%v; the new edition is from round %d", err, from)
 			}
 			least, most = count, count
 		}

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/oracle"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -368,18 +369,16 @@ func (w *World) Outcome(round uint64, id onion.ID) wire.Outcome {
 	if !ok {
 		return wire.Outcome{Round: round, Status: wire.NotIncluded}
 	}
-	reply := make([]byte, onion.BodySize)
-	others := map[onion.Core]bool{}
+
+	var bodies []onion.Body
 	for _, other := range w.intake[round] {
-		if c := other.core; c != o.core && slices.Equal(c[:onion.MailboxSize], o.core[:onion.MailboxSize]) {
-			others[c] = true
+		if slices.Equal(other.core[:onion.MailboxSize], o.core[:onion.MailboxSize]) {
+			bodies = append(bodies, onion.Body(other.core[onion.MailboxSize:]))
 		}
 	}
-	if len(others) == 1 { // as at position 3, a mailbox with three different bodies answers nobody
-		for c := range others {
-			reply = c[onion.MailboxSize:]
-		}
-	}
+	partner, _ := oracle.Partner(onion.Body(o.core[onion.MailboxSize:]), bodies)
+
+	reply := partner[:]
 	for _, key := range slices.Backward(o.keys[:]) {
 		outer := make([]byte, len(reply)+onion.TagSize)
 		key.Seal(outer, reply)

@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/harborline/deaddrop/internal/lab/oracle"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -92,7 +94,11 @@ func (v *Verdict) count(n *netconf.Network, known map[Piece]Sighting, first Piec
 		}
 		onions += int(s.Len) / onion.SizeAt(p.Position+1)
 	}
-	if v.WholeOutputs++; onions < sound+first.Position*n.At(first.Round).Law.Min() {
+	v.WholeOutputs++
+
+	// Hostile clients' uploads are not all recorded, so the input has no upper bound.
+	in := oracle.Input{Least: sound, Most: math.MaxInt}
+	if oracle.Noise(n.At(first.Round).Law, first.Position, in, onions) != nil {
 		v.Findings = append(v.Findings, Finding{ShortOfNoise, first})
 	}
 }
