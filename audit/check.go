@@ -16,7 +16,7 @@ import (
 type trace struct {
 	Event
 	uploads, refusals int
-	punctual          bool // some upload of it left before the deadline, give or take the clocks
+	punctual          bool // at least one upload was sent before the deadline, allowing for clock skew
 	accepted          bool
 	outcome           Event // the first that was not "expired"
 }
@@ -63,7 +63,7 @@ func (c *checker) round(r int) *roundTrace {
 func (c *checker) time(e Event) float64 { return c.when(time.UnixMilli(e.Time)) }
 func (c *checker) skew() float64        { return float64(c.Skew) / float64(c.Period) }
 
-// check judges a record. README.md lists the rules.
+// check checks a record against the rules that README.md lists.
 func check(p *Plan, events []Event) *checker {
 	c := &checker{p, map[string]*trace{}, map[int]*roundTrace{}, map[[2]int]*exchange{}, map[string]Event{},
 		map[int]float64{}, map[string][]string{}, map[string]int{}}
@@ -185,7 +185,8 @@ func (c *checker) outcome(o *trace, e Event) {
 	}
 }
 
-// piece compares the answers to one path. The kinds are those that docs/design.md calls immutable.
+// piece compares all the answers to one path, for the kinds that docs/design.md calls
+// immutable.
 func (c *checker) piece(e Event) {
 	parts := strings.Split(e.Path, "/")
 	if len(parts) < 4 || !slices.Contains([]string{"output", "cell", "back", "reply", "board"}, parts[1]) {
@@ -269,7 +270,8 @@ func (c *checker) board(r int) {
 	}
 }
 
-// fakes holds all boards together against three draws of dice(K) each, which shows a position that adds none.
+// fakes compares the fake knocks on all boards with the sum of three positions' noise
+// samples, which detects a position that adds none.
 func (c *checker) fakes() {
 	var got, mean, variance float64
 	for r := range c.rounds {
@@ -283,7 +285,8 @@ func (c *checker) fakes() {
 	}
 }
 
-// counts holds each hop's size against the onions that went in, and the range of docs/privacy.md's total.
+// counts checks that each hop's size is its input plus a noise total in the range that
+// docs/privacy.md gives.
 func (c *checker) counts(r int) {
 	rt, mean := c.round(r), c.noise(r)
 	least := 2*(mean*29/60) + mean/300
@@ -315,7 +318,7 @@ func (c *checker) counts(r int) {
 	}
 }
 
-// progress asks that a round stalls when it must, and commits when it should.
+// progress checks that a round stalls when it must, and commits when it should.
 func (c *checker) progress(r int) {
 	rt, deadline, excused, calm := c.round(r), float64(r), false, true
 	c.tally[fmt.Sprint("rounds, status ", rt.status)]++

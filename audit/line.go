@@ -11,7 +11,7 @@ type onion struct {
 	keys  [3][]byte
 }
 
-// A debt is an outcome that a line waits for.
+// A debt is a pending reply: an outcome that a line is waiting for.
 type debt struct {
 	*onion
 	claimOnly, accepted bool
@@ -19,8 +19,9 @@ type debt struct {
 	heard               float64 // the last frame for its round, either way
 }
 
-// A line keeps a connection, and moves as docs/protocol.md says. With no habit it sends no onions of its own,
-// and ends when its one debt is paid.
+// A line keeps a connection, and changes gateway as docs/protocol.md says. A line with
+// no habit (behaviour) sends no onions of its own, and ends when its one pending reply
+// arrives.
 type line struct {
 	*crowd
 	habit   string
@@ -185,7 +186,7 @@ func (l *line) build(cn *conn) bool {
 	return true
 }
 
-// take records a frame, and says whether to stay on this connection.
+// take records a frame, and reports whether to stay on this connection.
 func (l *line) take(cn *conn, f frame, paid map[int]*onion) bool {
 	d := l.owed[f.round]
 	if d != nil && f.kind != announce {

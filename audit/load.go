@@ -31,7 +31,8 @@ type crowd struct {
 	wg    sync.WaitGroup
 }
 
-// habits is what the lines of every hundred do. Neighbours of an even and the next odd number are partners.
+// habits assigns a behaviour to each line in every group of a hundred. An
+// even-numbered line and the next one are partners.
 func habit(i int) string {
 	for _, h := range []struct {
 		below int
@@ -104,7 +105,7 @@ func (c *crowd) dial(avoid int) *conn {
 	return &conn{Conn: t, r: bufio.NewReaderSize(t, 1024), id: int(c.conns.Add(1)), gateway: g}
 }
 
-// read gives the next frame, and takes up editions on the way.
+// read returns the next frame, and applies any new editions that arrive before it.
 func (c *crowd) read(cn *conn) (frame, error) {
 	for {
 		f, err := readFrame(cn.r)

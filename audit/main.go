@@ -1,5 +1,6 @@
-// Command audit checks deaddrop's promises from outside. It shares no code with the product: it runs the binary,
-// speaks docs/protocol.md, records what it sends and gets while nodes fail, and judges that record.
+// Command audit checks deaddrop's promises from outside. It shares no code with the
+// product. It runs the real programs, speaks the protocol of docs/protocol.md, records
+// what it sends and receives while nodes fail, and checks that record.
 package main
 
 import (
@@ -81,7 +82,7 @@ func command(verb string) error {
 	return fmt.Errorf("no command %q; run audit alone for the list", verb)
 }
 
-// must is for failures that are the audit's own, or its machine's.
+// must stops on a failure of the audit itself or of its machine.
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)

@@ -28,13 +28,14 @@ type Plan struct {
 	Faults  []Fault
 }
 
-// A Node of Machine -1 comes with the second edition, and runs on the operators' host.
+// A Node is one server. One whose Machine is -1 is added by the second edition, and
+// runs on the operators' host.
 type Node struct {
 	Name, Role, Host        string
 	Position, Machine, Port int
 }
 
-// A Step is done to Nodes, and never before At.
+// A Step is an action on Nodes. It is never taken before At.
 type Step struct {
 	At     float64
 	Do     string
@@ -42,8 +43,8 @@ type Step struct {
 	Toward int      `json:",omitempty"` // hold: the position that gets no answers
 }
 
-// A Fault lasts from one step to another. Unless it is Severe, it may cost no round.
-// Stalls is the position that it leaves with no majority.
+// A Fault lasts from one step to another. Unless it is Severe, no round may abort
+// because of it. Stalls is the position that it leaves without a majority.
 type Fault struct {
 	Name       string
 	Start, End int
@@ -112,7 +113,8 @@ func (p *Plan) pick(keep func(Node) bool) (names []string) {
 	return names
 }
 
-// A drawing makes the schedule. Its clock is the deadline at which the next fault begins.
+// A drawing builds the random schedule. Its clock is the deadline at which the next
+// fault begins.
 type drawing struct {
 	*Plan
 	rng   *rand.Rand
@@ -124,7 +126,8 @@ func (d *drawing) step(at float64, do string, nodes []string) int {
 	return len(d.Steps) - 1
 }
 
-// moment is mostly while the round is in the chain, and otherwise while uploads come in.
+// moment picks a time, usually while the round is being mixed and otherwise during
+// intake.
 func (d *drawing) moment() float64 {
 	if d.rng.IntN(4) == 0 {
 		return d.clock - 0.15 - 0.3*d.rng.Float64()

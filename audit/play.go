@@ -19,10 +19,11 @@ type process struct {
 	gone   chan struct{}
 }
 
-// A player runs the nodes of one host, or of all, and does to them what the schedule says.
+// A player runs the nodes of one host, or of all hosts, and injects the scheduled
+// faults.
 type player struct {
 	*Plan
-	outside bool // power losses and cuts are real, and somebody else's work
+	outside bool // power losses and cuts are real, and another tool causes them
 	rec     *recorder
 	tap     *tap
 	running map[string]*process
@@ -50,7 +51,8 @@ func play(p *Plan, host string, from int) error {
 			os.Exit(1)
 		}
 		if s.Do == "power" && pl.outside {
-			// The host falls silent at the drawn moment, and waits for the plug to be pulled.
+			// The host stops all traffic at the scheduled moment, and waits for the real power
+			// loss.
 			pl.signal(nodes, syscall.SIGSTOP)
 			<-stop
 			pl.kill(mine)

@@ -1,6 +1,6 @@
 package main
 
-// This file is docs/protocol.md, and nothing else.
+// This file implements docs/protocol.md, and uses no other source.
 
 import (
 	"bytes"

@@ -19,8 +19,9 @@ import (
 	"time"
 )
 
-// A tap stands in front of every replica and worker. With the operators' keys it opens each link, learns who calls,
-// and passes the bytes on unchanged. It records workers' answers, and can cut nodes off or swallow what they say.
+// A tap is a proxy in front of every replica and worker. It terminates TLS with the
+// operators' keys, identifies the caller, and forwards the bytes unchanged. It records
+// the workers' answers, and can cut nodes off or drop what they send.
 type tap struct {
 	rec       *recorder
 	roots     *x509.CertPool
@@ -144,7 +145,7 @@ type writer func([]byte) (int, error)
 
 func (w writer) Write(b []byte) (int, error) { return w(b) }
 
-// wait holds bytes for as long as a cut parts the two, as TCP does.
+// wait delays bytes for as long as a cut separates the two nodes, as TCP does.
 func (t *tap) wait(a, b string) {
 	for c := t.cut.Load(); slices.Contains(c.Nodes, a) != slices.Contains(c.Nodes, b); c = t.cut.Load() {
 		time.Sleep(20 * time.Millisecond)
@@ -171,7 +172,7 @@ func (t *tap) readAnswers(n Node, r io.Reader, requests <-chan *http.Request) {
 			return
 		}
 		if resp.StatusCode < 200 {
-			continue // a beat
+			continue // a heartbeat
 		}
 		req := <-requests
 		body, err := io.ReadAll(resp.Body)

@@ -18,7 +18,7 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// A stage is where the adversary lets a round die.
+// A stage is the point at which the adversary makes a round abort.
 type stage int
 
 const (
@@ -40,8 +40,9 @@ var stages = map[int][]stage{
 	3: {noOffer, shardMissing, shardsDiffer, finished},
 }
 
-// Everyone but two users is blocked, and a round is left to die at each stage.
-// What leaves holds all of the noise, and afterwards nothing of the secret is left.
+// The adversary blocks everyone but two users, and makes a round abort at each stage.
+// Any output must contain all of the noise, and afterwards no trace of the secret may
+// remain.
 func TestAbortAtEachStageThenSeizeTheDisks(t *testing.T) {
 	nt.Slow(t)
 	eachHonest(t, func(t *testing.T, honest int) {
@@ -67,9 +68,9 @@ func TestAbortAtEachStageThenSeizeTheDisks(t *testing.T) {
 	})
 }
 
-// reach plays rounds until one gets as far as the attack. On a busy machine a
-// short round may end sooner, which proves nothing; but a broken promise fails
-// the test in whichever round it happens.
+// reach runs rounds until one gets as far as the attack. On a busy machine a short
+// round may end sooner, which proves nothing. A broken promise fails the test in any
+// round.
 func (b *bed) reach(what string, next func() *round, play func(*round) error) {
 	for limit := time.Now().Add(4 * time.Minute); !b.t.Failed(); {
 		r := next()
@@ -155,7 +156,7 @@ func (r *round) playUntil(s stage) ([]parcel, error) {
 	return parcels, nil
 }
 
-// checkSilent asks for everything until the cutoff.
+// checkSilent asks for every piece until the cutoff, and requires that none is served.
 func (r *round) checkSilent(s stage, e exit) error {
 	if !sleep.For(r.ctx, time.Until(r.Net.Start(r.number))) {
 		return r.ctx.Err()
@@ -166,8 +167,8 @@ func (r *round) checkSilent(s stage, e exit) error {
 	return nil
 }
 
-// withhold hands over every shard but the last. Whatever left then would lack
-// that shard's noise, or would show who had been answered from the others.
+// withhold supplies every shard but the last. Any output would then lack that shard's
+// noise, and any reply would show who was answered from the other shards.
 func (r *round) withhold(s stage, route string, all lie, e exit) error {
 	var taken [shards - 1]atomic.Bool
 	r.tell(route, func(q question) []byte {
@@ -186,8 +187,8 @@ func (r *round) withhold(s stage, route string, all lie, e exit) error {
 	return err
 }
 
-// equivocate answers each call for a shard with one more stranger in it, before
-// any record is logged. One version of each piece may leave, and no more.
+// equivocate answers each call for a shard with one more unrelated onion in it, before
+// any record is logged. At most one version of each piece may leave the position.
 func (r *round) equivocate(batch [][]byte) error {
 	var versions atomic.Int64
 	r.tell("output", func(q question) []byte {
@@ -199,7 +200,7 @@ func (r *round) equivocate(batch [][]byte) error {
 	})
 	sleep.For(r.ctx, time.Until(r.Net.Start(r.number)))
 	var wg sync.WaitGroup
-	for _, e := range []exit{r.forward(), r.back()} { // asking for replies makes a stand-in fetch the shard
+	for _, e := range []exit{r.forward(), r.back()} { // asking for replies makes a backup worker fetch the shard
 		wg.Go(func() { r.pester(r.ctx, e, r.all(netconf.Worker)) })
 	}
 	if wg.Wait(); versions.Load() <= shards {
@@ -208,7 +209,7 @@ func (r *round) equivocate(batch [][]byte) error {
 	return nil
 }
 
-// checkGone holds that an ended round's secret and pieces are served to nobody.
+// checkGone checks that an ended round's secret and pieces are served to nobody.
 func (r *round) checkGone() {
 	ctx, cancel := context.WithTimeout(r.t.Context(), erasureLimit)
 	defer cancel()

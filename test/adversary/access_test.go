@@ -82,8 +82,8 @@ func TestEveryRouteIsAttacked(t *testing.T) {
 	}
 }
 
-// checkAccess calls every route and etcd's peer port, while the round's cells
-// and secret are there to be had, with every certificate that has no right to.
+// checkAccess calls every route, and etcd's peer port, with every certificate that is
+// not allowed to. It runs while the round's cells and secret still exist.
 func (b *bed) checkAccess(round uint64) {
 	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker} {
 		server, prize := b.all(role)[0], fmt.Sprint("/secret/", round)
@@ -151,7 +151,8 @@ func (b *bed) callers() []netconf.ID {
 	return ids
 }
 
-// fakes is what the adversary can show in place of an honest node's certificate.
+// fakes returns the certificates that the adversary can present in place of an honest
+// node's.
 func (b *bed) fakes() map[string]tls.Certificate {
 	certs := map[string]tls.Certificate{"no certificate": {}}
 	for _, id := range b.callers() {
@@ -176,7 +177,7 @@ func (b *bed) fakes() map[string]tls.Certificate {
 	return certs
 }
 
-// knock returns the status of one request, or 0 if the server hung up.
+// probe returns the status of one request, or 0 if the server closed the connection.
 func (b *bed) knock(server netconf.ID, address string, cert tls.Certificate, path string) int {
 	cfg := b.Net.DialTLS(server)
 	// Left to itself, crypto/tls keeps back a certificate from a root that was not asked for.
@@ -191,8 +192,8 @@ func (b *bed) knock(server netconf.ID, address string, cert tls.Certificate, pat
 }
 
 // impersonate listens at both addresses of a dead replica until honest nodes have
-// turned down each false certificate there. Whoever is taken for a replica is
-// dealt shares, and is believed about the ledger.
+// rejected each false certificate there. A successful impostor would receive shares of
+// secrets, and be trusted about the ledger.
 func (b *bed) impersonate(id netconf.ID) {
 	listed, _ := b.Net.Node(id)
 	certs := []tls.Certificate{

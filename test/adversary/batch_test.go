@@ -22,10 +22,10 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// grace is how long a position that has taken a lie gets to act on it.
+// grace is how long a position is given to act on a false answer.
 const grace = 3 * time.Second
 
-// One round takes every attack in turn. The period is long, so that a busy
+// One round is subjected to every attack in turn. The period is long, so that a busy
 // machine has time for the restarts, and the first deadline is soon.
 func TestOneRoundUnderEveryAttack(t *testing.T) {
 	eachHonest(t, func(t *testing.T, honest int) {
@@ -80,7 +80,7 @@ func (r *round) copies() []parcel {
 		bobs = r.wrap(r.route, bob, alice)
 	}
 	parcels := append([]parcel{bobs}, slices.Repeat([]parcel{original}, 3000)...)
-	for range 300 { // only her own client could, as it takes what is inside the layer
+	for range 300 { // only her own client could rewrap it, since that needs the layer's plaintext
 		parcels = append(parcels, r.wrap(r.route, alice, bob))
 	}
 	// X25519 gives the same shared secret for each of these ephemeral keys.
@@ -96,8 +96,8 @@ func (r *round) copies() []parcel {
 		p.sealed[k] ^= 1
 		parcels = append(parcels, p)
 	}
-	// Whoever was shown another key set, or is replayed from another round, must
-	// not come out as an onion that the later positions can pick from the noise.
+	// An onion made under another key set, or replayed from another round, must not come
+	// out in a form that the later positions can tell from the noise.
 	otherRound := r.keys
 	otherRound.Round++
 	for _, set := range []onion.KeySet{r.otherSet(), otherRound} {
@@ -107,7 +107,8 @@ func (r *round) copies() []parcel {
 	return parcels
 }
 
-// changeReplies returns the round's first replies, after it has tried for others.
+// changeReplies tries to obtain a second version of the round's replies, and returns
+// the first.
 func (r *round) changeReplies(replies [][]byte) [][]byte {
 	r.tell("reply", pieces(replies))
 	back, err := r.take(r.back())
@@ -124,10 +125,10 @@ func (r *round) changeReplies(replies [][]byte) [][]byte {
 	return back
 }
 
-// resend offers changed shards, after pieces made from the first version have
-// left: to the stand-ins of a dead worker, and then to the whole position after
-// a restart. Given the first version again, the position must replay its pieces,
-// which shows that it was silent by choice.
+// resend offers changed shards after pieces made from the first version have left. It
+// offers them to the backups of a dead worker, and then to the whole position after a
+// restart. Given the first version again, the position must replay its pieces. That
+// shows that it refused the change, and was not simply broken.
 func (r *round) resend(route string, first, changed lie, e exit) {
 	workers := r.all(netconf.Worker)
 	var taken atomic.Bool
@@ -150,8 +151,8 @@ func (r *round) resend(route string, first, changed lie, e exit) {
 	}
 }
 
-// tempt pesters the workers until they have had time to act on a changed shard 0,
-// or have all answered without it.
+// provoke keeps asking the workers for pieces until they have had time to act on a
+// changed shard 0, or have all answered without it.
 func (r *round) tempt(taken *atomic.Bool, e exit, workers []netconf.ID) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	var wg sync.WaitGroup
@@ -185,8 +186,8 @@ func (r *round) appendLate(workers []netconf.ID) {
 	}
 }
 
-// holdCommit keeps position 1's replicas from hearing that replies are kept, as
-// the network can, so that the round stays open until commit is called.
+// holdCommit keeps position 1's replicas from learning that the replies are stored, as
+// a network attacker can. The round stays open until commit is called.
 func (b *bed) holdCommit() (commit func()) {
 	var released atomic.Bool
 	if b.honest == 1 {
@@ -200,7 +201,7 @@ func (b *bed) holdCommit() (commit func()) {
 	return func() { released.Store(true) }
 }
 
-// outcomes is what position 1's gateways tell the parcels' senders.
+// outcomes returns what position 1's gateways tell the onions' senders.
 func (r *round) outcomes(parcels []parcel) []wire.Outcome {
 	claims, got := make([]wire.Claim, len(parcels)), make([]wire.Outcome, len(parcels))
 	for k, p := range parcels {
@@ -215,8 +216,8 @@ func (r *round) outcomes(parcels []parcel) []wire.Outcome {
 	return got
 }
 
-// checkCommitted holds that clients get the first replies, and that position 1
-// erases the round once it has committed, without waiting for the cutoff.
+// checkCommitted checks that clients get the first replies, and that position 1 erases
+// the round once it has committed, without waiting for the cutoff.
 func (r *round) checkCommitted(parcels []parcel, back [][]byte) {
 	for k, o := range r.outcomes(parcels) {
 		if o.Status != wire.Replied || !bytes.Equal(o.Reply[:], r.replyTo(parcels[k], back)) {

@@ -33,8 +33,8 @@ const (
 	limit  = 4 << 20             // more than any piece here
 )
 
-// eachHonest runs the three choices at once. They mostly wait, and t.Parallel
-// would allow only one for each core.
+// eachHonest runs a test with each position as the honest one, all at once. The runs
+// mostly wait, and t.Parallel would allow only one for each core.
 func eachHonest(t *testing.T, test func(t *testing.T, honest int)) {
 	t.Parallel()
 	var wg sync.WaitGroup
@@ -44,7 +44,7 @@ func eachHonest(t *testing.T, test func(t *testing.T, honest int)) {
 	wg.Wait()
 }
 
-// A bed is a network in which only the honest position has processes. The
+// A fixture is a network in which only the honest position has processes. The
 // adversary listens at every address of the other two.
 type bed struct {
 	*cluster.Cluster
@@ -88,7 +88,7 @@ func (b *bed) must(err error) {
 	}
 }
 
-// play answers at a corrupt node's address, with whatever each round's script says.
+// play answers at a corrupt node's address, following each round's script.
 func (b *bed) play(n *cluster.Node) {
 	mux := rpc.NewMux(n.ID.Position, nil)
 	for _, name := range []string{"offer", "signature", "output", "reply"} {
@@ -136,7 +136,8 @@ func (b *bed) restart(groups ...[]netconf.ID) {
 // all lists the honest nodes of a role.
 func (b *bed) all(role netconf.Role) []netconf.ID { return b.Net.All(b.honest, role) }
 
-// as calls under the genuine certificate of a position's first node in a role.
+// as returns a client with the genuine certificate of a position's first node in a
+// role.
 func (b *bed) as(position int, role netconf.Role) *rpc.Client {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -154,12 +155,14 @@ func logged[T any](r *round, kind record.Kind[T]) (T, error) {
 	return clerk.Get(r.ctx, clerk.New(r.Net, r.honest, r.insider(netconf.Worker)), kind, r.number)
 }
 
-// forge is a certificate that a corrupt root made in another's name.
+// forge returns a certificate that a corrupt position's root issued in another
+// position's name.
 func (b *bed) forge(root int, id netconf.ID) tls.Certificate {
 	return nt.Must(nt.Issue(nt.Must(b.Operators[root-1].Root()), id, time.Now(), time.Hour))
 }
 
-// signingKey is a position's key for announcements, as a thief of a replica has it.
+// signingKey returns a position's key for announcements, which stealing a replica
+// would yield.
 func (b *bed) signingKey(position int) ed25519.PrivateKey {
 	return b.signing[position-1]
 }

@@ -27,7 +27,7 @@ import (
 // erasureLimit is how long after a round's end a busy machine may take to erase it.
 const erasureLimit = 20 * time.Second
 
-// A needle is the first 18 bytes of a secret, in one of the ways to write them.
+// A needle is the first 18 bytes of a secret, in one of its possible encodings.
 type needle struct {
 	secret, form string
 	text         []byte
@@ -49,7 +49,7 @@ func needles(name string, secret []byte) (all []needle) {
 	return all
 }
 
-// A find is a needle in a file.
+// A find is one occurrence of a needle in a file.
 type find struct{ secret, form, file string }
 
 // search reads every file under a folder.
@@ -113,7 +113,8 @@ func (r *round) secrets() []needle {
 	return append(all, needles("part 2", last)...)
 }
 
-// seize names the secrets that a node's folder holds: its data, keys and log.
+// seize returns the names of the secrets that can be found in a node's data, keys and
+// log.
 func seize(n *cluster.Node, needles []needle) (secrets []string) {
 	for _, f := range search(n.Dir, needles) {
 		secrets = append(secrets, f.secret)

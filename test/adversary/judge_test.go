@@ -14,13 +14,13 @@ import (
 
 type mailbox [onion.MailboxSize]byte
 
-// A visit is an output onion with the corrupt positions' layers taken off.
+// A visit is an output onion with the corrupt positions' layers removed.
 type visit struct {
 	core onion.Core
 	keys onion.ReplyKeys
 }
 
-// A view is what the corrupt positions make of the honest one's output.
+// A view is what the corrupt positions learn from the honest position's output.
 type view struct {
 	shards    [][]visit
 	mailboxes map[mailbox][]onion.Body
@@ -54,8 +54,8 @@ func (r *round) peel(output [][]byte) view {
 	return v
 }
 
-// count checks that the adversary sees one real pair under all of the noise that
-// was drawn, and no mailbox that stands out.
+// count checks that the adversary sees exactly one real pair plus all of the noise
+// that was drawn, and that no mailbox stands out.
 func (r *round) count(v view) {
 	var accesses [4]int // mailboxes with one, two, and more
 	board := r.route.Board()
@@ -102,7 +102,7 @@ func seal(key onion.ReplyKey, inner []byte) []byte {
 	return sealed
 }
 
-// replyTo finds the reply to one of the parcels that were dealt.
+// replyTo finds the reply to one of the onions that were submitted.
 func (r *round) replyTo(p parcel, back [][]byte) []byte {
 	i := slices.IndexFunc(r.batch, func(shard []byte) bool { return bytes.Contains(shard, p.sealed) })
 	shard, size := back[i], onion.ReplySizeAt(r.honest)
@@ -114,8 +114,8 @@ func (r *round) replyTo(p parcel, back [][]byte) []byte {
 	return slices.Concat(shard[min(len(shard), k*size):min(len(shard), (k+1)*size)], make([]byte, size))[:size]
 }
 
-// checkReplies holds that every copy gets its partner's body, and that without
-// its keys a reply says nothing: only equal onions get equal replies, and none
+// checkReplies checks that every duplicate gets its partner's body, and that a reply
+// reveals nothing without its keys: only equal onions get equal replies, and no reply
 // is visibly empty.
 func (r *round) checkReplies(parcels []parcel, back [][]byte) {
 	wrong, telling, senders := 0, 0, map[string][]byte{}

@@ -82,7 +82,8 @@ func (r *round) otherSet() onion.KeySet {
 	return set
 }
 
-// signAnotherSetFirst matters where position 1 is honest and collects signatures.
+// signAnotherSetFirst offers signatures on the wrong key set. It applies when position
+// 1, which collects the signatures, is honest.
 func (r *round) signAnotherSetFirst() {
 	asked, wrong, right := map[[2]netconf.ID]bool{}, r.sign(r.otherSet()), r.sign(r.keys)
 	r.tell("signature", func(q question) []byte {
@@ -125,8 +126,8 @@ func (r *round) checkOneSetSigned() {
 	}
 }
 
-// askEarly asks for coming rounds until the test ends, with all that they need
-// on offer. More rounds than the schedule has would spend the privacy budget
+// askEarly asks for future rounds until the test ends, and offers everything that they
+// need. Running more rounds than the schedule has would spend the privacy budget
 // faster than users are told.
 func (b *bed) askEarly(current uint64) {
 	refused := func(client *rpc.Client, prepare func() rpc.Call, until time.Time) {

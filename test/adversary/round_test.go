@@ -45,8 +45,8 @@ type question struct {
 	to netconf.ID
 }
 
-// A lie answers a question, or keeps it waiting by returning nil. A round
-// tells one at a time.
+// A responder answers a question, or keeps it waiting by returning nil. A round runs
+// one responder at a time.
 type lie func(question) []byte
 
 func (b *bed) round(number uint64) *round {
@@ -78,13 +78,13 @@ func (r *round) answer(ctx context.Context, route string, q question) (body []by
 	return body, ctx.Err()
 }
 
-// pieces tells the truth about some shards, and withholds those that are nil.
+// pieces serves the given shards unchanged, and withholds those that are nil.
 func pieces(all [][]byte) lie { return func(q question) []byte { return all[q.I] } }
 
 // upstream is the shuffle key of the corrupt position before the honest one.
 var upstream = mixtest.Upstream{1}
 
-// outputs is pieces for input shards, each of which begins with the shuffle key.
+// outputs is like pieces, for input shards. Each of those begins with the shuffle key.
 func outputs(all [][]byte) lie {
 	return func(q question) []byte {
 		if all[q.I] == nil {
@@ -183,7 +183,8 @@ type exit struct {
 	client *rpc.Client
 }
 
-// forward is what a batch turns into: output, or at the last position replies.
+// forward is the route by which a batch leaves: the output or, at the last position,
+// the replies.
 func (b *bed) forward() exit {
 	if b.honest == onion.Positions {
 		return b.back()
@@ -191,7 +192,8 @@ func (b *bed) forward() exit {
 	return exit{"output", b.as(b.honest+1, netconf.Worker)}
 }
 
-// back is the replies. At position 1 it is the tables that clients are answered from.
+// back is the route by which replies leave. At position 1 it is the tables from which
+// clients are answered.
 func (b *bed) back() exit {
 	if b.honest == 1 {
 		return exit{"table", b.insider(netconf.Worker)}
@@ -199,7 +201,7 @@ func (b *bed) back() exit {
 	return exit{"reply", b.as(b.honest-1, netconf.Worker)}
 }
 
-// witness holds a piece to its first version.
+// witness fails the test if a piece differs from its first version.
 func (r *round) witness(path string, body []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -226,8 +228,8 @@ func (r *round) take(e exit) ([][]byte, error) {
 	return all, g.Wait()
 }
 
-// pester asks every one of the workers for every piece, until all have answered
-// or ctx ends. It returns the number of answers.
+// askAll asks each of the workers for every piece, until all have answered or ctx
+// ends. It returns the number of answers.
 func (r *round) pester(ctx context.Context, e exit, workers []netconf.ID) int {
 	answers := make(chan struct{}, shards*len(workers))
 	var wg sync.WaitGroup
@@ -255,7 +257,7 @@ type user struct {
 
 func (u *user) body() onion.Body { return onion.Body(u.core[onion.MailboxSize:]) }
 
-// A parcel is an onion as it enters the honest position.
+// An inputOnion is an onion as it enters the honest position.
 type parcel struct {
 	sealed []byte
 	keys   onion.ReplyKeys
@@ -282,8 +284,8 @@ func (r *round) wrap(route *onion.Route, u, partner *user) parcel {
 	return p
 }
 
-// deal puts each parcel in the only shard that accepts it. Position 1 gets every
-// copy of an onion. The others accept one.
+// deal puts each onion in the only shard that accepts it. Position 1 gets every
+// duplicate of an onion, while the other positions accept only one.
 func (r *round) deal(parcels []parcel) ([][]byte, error) {
 	var onions [][]byte
 	for _, p := range parcels {

@@ -1,9 +1,9 @@
 // Package conformance shows that docs/protocol.md is enough to write a client.
 //
-// Its tests hold a second client, written from that page alone, that imports
-// nothing of this project and runs against the real command. If a change breaks
-// it, mend the page first and then this client from the page, never from the code.
+// Its tests contain a second client, written from that page alone, which imports
+// nothing from this project and runs against the real programs. If a change breaks it,
+// first fix the page, and then fix this client from the page, never from the code.
 //
-// It covers the bytes on the wire. It keeps no state and does not fail over, so
-// it does not meet the page's rules for privacy: do not talk through it.
+// The client covers the bytes on the wire. It keeps no state and does not fail over,
+// so it does not meet the page's rules for privacy. Do not use it to talk.
 package conformance

@@ -22,9 +22,9 @@ import (
 
 func TestMain(m *testing.M) { testnet.Main(m, testnet.Server) }
 
-// A bed is a cluster with one round under test. The period is long, so that a
-// busy machine still has time for restarts before the cutoff, and the first
-// deadline is soon.
+// A fixture is a network with one round under test. The period is long, so that a busy
+// machine still has time for restarts before the cutoff, and the first deadline is
+// soon.
 type bed struct {
 	*cluster.Cluster
 	t     *testing.T

@@ -53,8 +53,8 @@ func (b *bed) wrapKnock(route *onion.Route, desk onion.PublicKey, note onion.Not
 	return o, keys
 }
 
-// knocks has sources knock at a desk. The function that it returns waits for each
-// to be told want, and returns their notes.
+// knocks has sources knock at a desk. The function that it returns waits until each
+// has the outcome want, and returns their notes.
 func (b *bed) knocks(n int, desk *onion.PrivateKey, want wire.Status) (wait func() []onion.Note) {
 	notes := make([]onion.Note, n)
 	var wg sync.WaitGroup
@@ -96,8 +96,8 @@ func (b *bed) checkNotes(board client.Board, desk *onion.PrivateKey, want []onio
 	}
 }
 
-// Promise: a knock reaches its desk, and no other. Parts that are too long or
-// malformed are refused, and asked of a stand-in.
+// Promise: a knock reaches its desk, and no other. Board parts that are too long or
+// malformed are refused, and fetched from a backup worker.
 func TestADeskReadsItsKnocks(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
@@ -113,7 +113,7 @@ func TestADeskReadsItsKnocks(t *testing.T) {
 	talked()
 }
 
-// tapBoard has position 3 answer position 1 with whatever change makes of a part.
+// tapBoard passes each board part from position 3 to position 1 through change.
 func (b *bed) tapBoard(change func(tap.Answer) []byte) {
 	b.must(tap.Between(b.t.Context(), b.Cluster, b.Net.All(1, netconf.Worker), b.Net.All(3, netconf.Worker), func(a tap.Answer) ([]byte, error) {
 		if strings.HasPrefix(a.Path, "/board/") {
@@ -123,8 +123,8 @@ func (b *bed) tapBoard(change func(tap.Answer) []byte) {
 	}))
 }
 
-// Promise: a round with two versions of its board aborts, and an aborted round has
-// no board, though its pages were on the keepers' disks.
+// Promise: a round with two versions of its board aborts. An aborted round has no
+// board, even though its pages were on the reply replicas' disks.
 func TestTwoVersionsOfABoardAbortTheRound(t *testing.T) {
 	t.Parallel()
 	b := newBedOf(t, 30*time.Second, 100)
@@ -146,9 +146,9 @@ func (b *bed) pages(worker int) []string {
 	return names
 }
 
-// Promise: a flood of knocks, with more readers than a gateway seats and none of
-// them reading, costs no round, message or knock. The board then outlasts the loss
-// of a disk, and after it of a machine.
+// Promise: a flood of knocks, with more stalled readers than a gateway has slots,
+// costs no round, message or knock. The board then survives the loss of a disk, and
+// after that the loss of a machine.
 func TestAFloodOfKnocksThenALostDisk(t *testing.T) {
 	t.Parallel()
 	const flood = 4 * board.LeafBoxes // so that pages have several leaves

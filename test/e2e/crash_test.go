@@ -80,9 +80,9 @@ func (w *witness) awaitPiece(position int) {
 	})
 }
 
-// Promise: after a restart a position replays exactly the same output, and never
-// draws new values. Each position in turn dies whole as soon as a piece has left
-// it, all in one round. Position 2 is then offered its batch less one onion.
+// Promise: after a restart a position replays exactly the same output, and never draws
+// new values. Within one round, each position in turn is killed entirely as soon as it
+// has sent a piece. Position 2 is then offered its batch with one onion removed.
 func TestPositionReplaysItsOutputAndRefusesAnotherBatch(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
@@ -130,7 +130,7 @@ func offerChangedBatch(b *bed, w *witness) {
 		}
 		return false
 	})
-	// Every worker, stand-ins too, is asked for every output shard.
+	// Every worker, including the backups, is asked for every output shard.
 	next, err := b.Connect(netconf.ID{Position: 3, Role: netconf.Worker})
 	b.must(err)
 	ctx, cancel := context.WithTimeout(b.t.Context(), 2*time.Second)

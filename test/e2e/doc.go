@@ -1,3 +1,3 @@
-// Package e2e holds tests that run a whole network of real processes, and break
-// it at chosen moments of a round.
+// Package e2e runs a whole network of real processes, and injects faults at chosen
+// moments of a round.
 package e2e

@@ -20,7 +20,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A raw is a client that sends whatever it is told to.
+// A raw is a client that sends arbitrary bytes.
 type raw struct {
 	net.Conn
 	b *bed

@@ -28,7 +28,7 @@ var (
 	otherServers   = flag.String("servers", "", "a deaddrop program for the hostile readers to attack, in place of this tree's")
 )
 
-// The board is that of a calm round at full size.
+// The board is as large as that of a full-size round with no flood of knocks.
 const (
 	attackedPages = 60
 	attackedBoxes = 1500

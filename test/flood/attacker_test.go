@@ -198,8 +198,8 @@ type abuse struct {
 	play func(s *tlsSession, prefix []byte)
 }
 
-// between repeats a step between single bytes of data. crypto/tls only limits runs of
-// more than 16 useless records.
+// between repeats a step between single bytes of data, because crypto/tls only rejects
+// runs of more than 16 useless records.
 func between(step func(*tlsSession)) func(*tlsSession, []byte) {
 	return func(s *tlsSession, prefix []byte) {
 		for i := range prefix {

@@ -31,7 +31,7 @@ func node(position int, role netconf.Role, index int) netconf.ID {
 	return netconf.ID{Position: position, Role: role, Index: index}
 }
 
-// layOut makes a network and starts none of it.
+// newNetwork creates a network without starting it.
 func layOut(t *testing.T, period time.Duration) *cluster.Cluster {
 	return testnet.New(t, cluster.Config{Period: period, Noise: 600, Clients: 100, Env: []string{"GOMAXPROCS=4"}})
 }
@@ -259,7 +259,7 @@ func TestDiallers(t *testing.T) {
 	id := node(1, netconf.Operator, 0)
 	operator := &config.Node{ID: id, Net: c.Net, TLS: nt.Must(c.Identity(id))}
 
-	// Lines and the board reader dial with courier.TLS. Servers, etcd, doctor and the
+	// Lines and the board reader dial with session.TLS. Servers, etcd, doctor and the
 	// operator's commands dial with rpc.Dial.
 	diallers := map[string]func(context.Context) (net.Conn, error){
 		"client": func(ctx context.Context) (net.Conn, error) {

@@ -189,8 +189,9 @@ func (c boundConn) Close() error {
 	return c.Conn.Close()
 }
 
-// repeat keeps some sockets busy with one step each, on a new connection every time. The
-// attacker has so many addresses of its own; with none, it uses that of the nodes.
+// repeat keeps some sockets busy with one step each, on a new connection every time.
+// The attacker uses the given number of source addresses. With zero, it shares the
+// nodes' address.
 func repeat(ctx context.Context, p port, sockets, addresses int, step func(net.Conn)) int64 {
 	var attempts atomic.Int64
 	var running sync.WaitGroup

@@ -21,7 +21,7 @@ func TestMain(m *testing.M) { testnet.Main(m, testnet.Server) }
 
 const period = 4 * time.Second
 
-// A bed is a cluster whose nodes serve metrics.
+// A fixture is a network whose nodes serve metrics.
 type bed struct {
 	*cluster.Cluster
 	t *testing.T
@@ -57,7 +57,8 @@ func (b *bed) settle() {
 	}
 }
 
-// await fails with the last complaint of check, if it still has one after a long while.
+// await repeats check until it succeeds. After two minutes it fails the test with the
+// last error.
 func (b *bed) await(check func() error) {
 	b.t.Helper()
 	for limit := time.Now().Add(2 * time.Minute); ; time.Sleep(500 * time.Millisecond) {
@@ -69,7 +70,7 @@ func (b *bed) await(check func() error) {
 	}
 }
 
-// sees runs deaddrop-server status until it shows something.
+// sees runs the status command until its output satisfies shows.
 func (b *bed) sees(position int, what string, shows func(status.View) bool) {
 	b.t.Helper()
 	b.await(func() error {

@@ -1,4 +1,4 @@
-// Package monitoring holds tests only. They look at real nodes as an operator does, with
-// deaddrop-server status and a real Prometheus, and hold all that the nodes show against a
-// list of what is public.
+// Package monitoring tests what an operator sees of real nodes, through the status
+// command and a real Prometheus. It also compares everything that the nodes expose
+// with a list of what is safe to make public.
 package monitoring

@@ -96,8 +96,8 @@ func TestPromtoolAcceptsTheRules(t *testing.T) {
 	}
 }
 
-// prometheus runs one on the shipped files, changed only in its targets and its
-// pace. The function that it returns counts the series that a query finds.
+// prometheus runs Prometheus on the shipped files, with only the targets and intervals
+// changed. The function that it returns counts the series that a query finds.
 func (b *bed) prometheus() func(query string) (int, error) {
 	dir, address := b.t.TempDir(), nt.Must(b.SpareAddress())
 	var targets []string

@@ -46,8 +46,8 @@ func matches(pattern, s string) bool { return regexp.MustCompile(`^(` + pattern 
 
 func inTenths(seconds float64) bool { return math.Abs(seconds*10-math.Round(seconds*10)) < 1e-6 }
 
-// checkPublic holds what every running node shows against the lists, and returns
-// the metrics that it met.
+// checkPublic compares what every running node exposes with the lists, and returns the
+// metrics that it found.
 func (b *bed) checkPublic() []string {
 	met := map[string]bool{}
 	for _, n := range b.Nodes() {
@@ -134,8 +134,8 @@ func hadRound(v status.View, result, why string) bool {
 	return slices.ContainsFunc(v.Rounds, func(r status.Round) bool { return r.Result == result && strings.Contains(r.Why, why) })
 }
 
-// An operator's view follows a calm network, a dead worker, a lost majority and the
-// recovery, and at no time does a node show anything that is not on the lists.
+// An operator's view must reflect a fault-free network, a dead worker, a lost majority
+// and the recovery. At no time may a node expose anything that is not on the lists.
 func TestWhatNodesShow(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
@@ -177,7 +177,7 @@ func TestWhatNodesShow(t *testing.T) {
 	})
 	b.checkPublic()
 
-	// The holders of the open round were chosen before this life of the worker.
+	// The open round's intake replicas were chosen before the worker restarted.
 	holder := b.node("worker2.p1")
 	holder.Kill()
 	open := b.Net.RoundAt(time.Now())

@@ -50,7 +50,7 @@ func (p *profile) noteBytes(field string, b []byte) {
 	p.note(field, "has odd parity; has more ones than zeros", ones%2 == 1, ones > 4*len(b))
 }
 
-// add notes all that the later positions see of one mailbox's onions.
+// add records everything that the later positions see of one mailbox's onions.
 func (p *profile) add(mailbox []sighting, total int, random *rand.ChaCha8) {
 	p.mailboxes++
 	for k, s := range mailbox {

@@ -13,12 +13,12 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// A network's law has 145 pairs for each knock. These are mostly knocks, so that
-// a round is cheap.
+// A real network's noise has 145 pairs for each knock. This noise is mostly knocks, so
+// that a round is cheap.
 var fewKnocks, manyKnocks = noise.Law{L: 2, K: 10, E: 2}, noise.Law{L: 2, K: 400, E: 2}
 
-// knocks is every knock that leaves the honest position, in order: in its output,
-// or from the last position on the board. total is what their places are among.
+// knocks returns every knock that leaves the honest position, in order: in its output
+// or, at the last position, on the board. total is the length of that output or board.
 func (tr *trial) knocks(inputs [][]byte) (seen []sighting, total int) {
 	if !tr.mixer.Last() {
 		output := tr.output(inputs)
@@ -35,7 +35,7 @@ func (tr *trial) knocks(inputs [][]byte) (seen []sighting, total int) {
 
 func (s sighting) box() []byte { return s.layers[len(s.layers)-1][onion.MailboxSize:] }
 
-// Promise: fake knocks follow their law at every position and every load, and
+// Promise: fake knocks follow their distribution at every position and every load,
 // independently of the pairs and of the public total.
 func TestFakeKnocksFollowTheirLaw(t *testing.T) {
 	skipIfRacing(t)
@@ -54,8 +54,8 @@ func TestFakeKnocksFollowTheirLaw(t *testing.T) {
 	})
 }
 
-// Promise: a secret gives the same fake knocks whoever sends, in a flood too, and
-// every shard has its part of them. There is no chance in this test.
+// Promise: a secret gives the same fake knocks whoever sends, even in a flood, and
+// every shard has its part of them. This test is deterministic.
 func TestFakeKnocksAreFixedByTheSecretAlone(t *testing.T) {
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		secret := nt.Must(mix.NewSecret(manyKnocks, seeded(t.Name())))

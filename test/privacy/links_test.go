@@ -32,7 +32,7 @@ var (
 	knocking = crowd{knocks: clients}
 )
 
-// A played round committed, with the whole of its crowd in it.
+// A played is a round that committed with all of its clients in it.
 type played struct {
 	number uint64
 	crowd  crowd
@@ -43,13 +43,13 @@ type played struct {
 // A visit is what one client's link carried, in bytes of plaintext and padding.
 type visit struct{ up, down int }
 
-// Promise: on real processes, the bytes on every link and the lines in every log
-// are alike when nobody talks, when everybody does and when everybody knocks, but
-// for the length of the board; and the noise is there with no clients at all.
+// Promise: on real processes, the bytes on every link and the lines in every log are
+// alike when nobody talks, when everybody talks and when everybody knocks, except for
+// the length of the board. The noise is present even with no clients.
 //
-// Totals of bytes cannot be compared exactly, since the public lengths are new
-// each round, and a busy machine repeats calls. So each message's length on the
-// wire is held to a rule that knows public numbers only.
+// Byte totals cannot be compared exactly, since the public lengths are new each round,
+// and a busy machine repeats calls. So each message's length on the wire must equal a
+// prediction that uses only public numbers.
 func TestLinksAndLogsAreAlikeWhoeverTalks(t *testing.T) {
 	c := testnet.New(t, cluster.Config{Period: 4 * time.Second, Noise: 300, Clients: clients})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
@@ -58,8 +58,8 @@ func TestLinksAndLogsAreAlikeWhoeverTalks(t *testing.T) {
 	if err := c.Start(ctx); err != nil {
 		t.Fatal(err)
 	}
-	// A round that a busy machine spoils is still held to the rules. It only does
-	// not count as one of these.
+	// A round that fails on a busy machine is still checked against the rules, but its
+	// crowd is then sent again.
 	var rounds []played
 	var last uint64
 	for todo := []crowd{silent, talking, nobody, knocking, talking, silent}; len(todo) > 0; {
@@ -120,8 +120,8 @@ func (w *wiretap) play(ctx context.Context, who crowd, last uint64) (played, err
 	return round, errors.New("it did not commit")
 }
 
-// visit is client k's round. It leaves out of its count the frames that only the
-// clock brings: announcements, waiting, and the receipt, which may come too late.
+// visit runs client k's round. Its byte count excludes the frames that depend only on
+// timing: announcements, waiting frames, and the receipt, which may come too late.
 func (w *wiretap) visit(ctx context.Context, v *visit, round uint64, k int, secret *[32]byte, knocks bool) (met bool, err error) {
 	n, m := w.cluster.Net, new(meter)
 	conn, err := session.TLS(n, func(ctx context.Context, network, address string) (_ net.Conn, err error) {

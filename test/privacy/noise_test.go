@@ -74,8 +74,9 @@ func (p pass) matched() map[string]int {
 	return accesses
 }
 
-// diceAtMost is P(dice(n) ≤ k), from the definition: three of the seven distinct
-// integers lie below the median, and three above.
+// diceAtMost is the sampler's cumulative distribution on 0 to n, derived from its
+// definition: three of the seven distinct integers lie below the median, and three
+// above.
 func diceAtMost(n, k int) (p float64) {
 	for x := range k + 1 {
 		p += math.Exp(logChoose(x+3, 3) + logChoose(n-x+3, 3) - logChoose(n+7, 7))
@@ -83,8 +84,8 @@ func diceAtMost(n, k int) (p float64) {
 	return p
 }
 
-// addDraw tallies one round's noise against the law: pairs = dice(L), knocks =
-// dice(K) and, each on its own, the public total = 2L + K + dice(E).
+// addDraw tallies one round's noise against the distribution. The pairs, the knocks
+// and the extra singles are independent samples, from 0 to L, K and E.
 func (y tally) addDraw(t *testing.T, law noise.Law, n census) {
 	extra := n.total() - law.Min()
 	if n.crowds != 0 || n.pairs < 0 || n.pairs > law.L || n.knocks < 0 || n.knocks > law.K || extra < 0 || extra > law.E {
@@ -105,9 +106,9 @@ func (y tally) addDraw(t *testing.T, law noise.Law, n census) {
 
 var loads = []crowd{{}, {idle: 1}, {idle: 12}, {pairs: 6}}
 
-// Promise: the noise that shows at the mailboxes follows the law, at every load.
-// Rounds are cheapest at the last position, so it gets the most, and the next
-// test ties the other two to it.
+// Promise: the noise that is visible at the mailboxes follows its distribution at
+// every load. Rounds are cheapest at the last position, so it gets the most samples.
+// The next test shows that the other two positions add the same counts.
 func TestNoiseFollowsItsLaw(t *testing.T) {
 	skipIfRacing(t)
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
@@ -124,9 +125,9 @@ func TestNoiseFollowsItsLaw(t *testing.T) {
 	})
 }
 
-// Promise: noise is independent of load. A secret is drawn before any client
-// sends, and it gives the same counts whoever then does, at any position and in
-// any number of shards. There is no chance in this test.
+// Promise: noise is independent of load. A secret is drawn before any client sends,
+// and it gives the same counts whoever sends, at any position and in any number of
+// shards. This test is deterministic.
 func TestNoiseIsFixedByTheSecretAlone(t *testing.T) {
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		random := seeded(t.Name())

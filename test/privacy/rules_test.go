@@ -37,7 +37,7 @@ var (
 	fixedRoutes = strings.Fields("secret share signature boot keep ping")
 
 	publicAttributes = strings.Fields("time level msg node round err step index shard record reason sync to edition")
-	// Trouble comes with a busy machine, in any round.
+	// A busy machine can cause these messages in any round.
 	trouble = []string{
 		"round aborted", "round given up", "staying out of a round", "record is held up", "step failed", "joined the ledger",
 		"waiting to join the ledger", "not up to date", "not admitted to the ledger yet", "gave up the ledger's lead: this disk is slow",
@@ -111,7 +111,7 @@ func requestSize(x exchange) int {
 	return 0
 }
 
-// checkBodies holds each body's length to its route's rule.
+// checkBodies compares each body's length with the rule for its route.
 func (v *view) checkBodies(t *testing.T) {
 	var failures []string
 	fixed := map[string][][2]int{}
@@ -165,8 +165,8 @@ func onlyPublicFields(body []byte) bool {
 	return len(body) == 0 || json.Valid(body)
 }
 
-// checkWire finds that HTTP and TLS add nothing to what a body's length tells: no
-// compression, no head that varies, and records cut by length alone.
+// checkWire checks that HTTP and TLS reveal nothing beyond a body's length: there is
+// no compression, headers do not vary, and records are split by length alone.
 func (v *view) checkWire(t *testing.T) {
 	kinds := map[string][]message{}
 	for _, x := range v.exchanges {
@@ -190,12 +190,13 @@ func (v *view) checkWire(t *testing.T) {
 	report(t, failures, 2*len(v.exchanges))
 }
 
-// checkRounds compares the played rounds: the same pieces cross the same links,
-// each client's link carries the same, and the batch grows by the law's noise.
+// checkRounds compares the rounds. The same pieces must cross the same links, each
+// client's link must carry the same number of bytes, and the batch must grow by an
+// amount that the noise distribution allows.
 func (v *view) checkRounds(t *testing.T, rounds []played) {
 	var want map[string]int
 	for _, r := range rounds {
-		pieces := map[string]int{} // each once, though a stand-in may fetch it again
+		pieces := map[string]int{} // each is counted once, though a backup worker may fetch it again
 		for _, x := range v.exchanges {
 			if _, isPiece := v.pieceSize(x); isPiece && x.round == r.number && x.status == http.StatusOK && x.route != "onions" && x.route != "kept" {
 				pieces[fmt.Sprint(x.server.Position, x.route, x.numbers)] = x.request.bytes + x.answer.bytes
@@ -234,7 +235,8 @@ func (v *view) checkRounds(t *testing.T, rounds []played) {
 	}
 }
 
-// checkBoard finds that all that grows with knocks is the board, by a box each.
+// checkBoard checks that only the board grows with the number of knocks, by one box
+// each.
 func (v *view) checkBoard(t *testing.T, r played) {
 	parts, boxes := map[int]bool{}, 0
 	for _, x := range v.exchanges {
@@ -249,8 +251,8 @@ func (v *view) checkBoard(t *testing.T, r played) {
 
 var logAttribute = regexp.MustCompile(`([^ =]+)=("(?:[^"\\]|\\.)*"|[^ ]*)`)
 
-// checkLogs finds that each line holds public attributes only, and that apart
-// from trouble each played round writes the same lines.
+// checkLogs checks that each line has only public attributes, and that each round
+// writes the same lines apart from those that a busy machine causes.
 func checkLogs(t *testing.T, c *cluster.Cluster, rounds []played) {
 	lines := map[uint64]map[string]int{}
 	for _, r := range rounds {

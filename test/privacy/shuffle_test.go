@@ -109,7 +109,8 @@ func TestTheShuffleIsUniformAndNewEachRound(t *testing.T) {
 					}
 				}
 			}
-			// Three from one shard, one from each, and two with a stranger.
+			// Three onions from one shard, one from each shard, and two from one shard with one
+			// from another.
 			for _, who := range [][3]int{{0, 1, 2}, {5, 6, 7}, {0, 4, 8}, {3, 7, 11}, {2, 3, 4}} {
 				got := ranks(found[who[0]], found[who[1]], found[who[2]])
 				for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
@@ -194,9 +195,9 @@ func TestTheShuffleOfALargeBatch(t *testing.T) {
 	})
 }
 
-// A shuffle or noise keyed by some hash of public values would pass every test
-// from outside, and hide nothing. So this one holds the secret, and finds that
-// both follow from its seed. It changes whenever mix.Format changes how.
+// A shuffle or noise keyed by a hash of public values would pass every test from
+// outside, and hide nothing. So this test holds the secret, and checks that both
+// derive from its seed. It must be updated whenever that derivation changes.
 func TestTheOrderAndTheNoiseComeFromTheSeed(t *testing.T) {
 	eachHonest(t, 2, func(t *testing.T, honest int) {
 		secret := nt.Must(mix.NewSecret(leastNoise, seeded(t.Name())))

@@ -12,8 +12,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// sizes runs a position forward and back, and measures each piece but the output
-// shards and the board, whose lengths are public and left to chance.
+// sizes runs a position forward and back, and measures each piece except the output
+// shards and the board, whose lengths are random and public.
 func (tr *trial) sizes(inputs [][]byte) map[string]int {
 	p, sizes := tr.forward(inputs), map[string]int{}
 	back := make([][][]byte, len(inputs))

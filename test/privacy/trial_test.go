@@ -85,8 +85,8 @@ type crowd struct{ idle, pairs, knocks int }
 
 func (c crowd) size() int { return c.idle + 2*c.pairs + c.knocks }
 
-// cores seals a crowd's messages as a line does. Those who talk say the worst
-// thing for hiding it: something that the adversary knows, and both the same.
+// cores seals a crowd's messages as a line does. Talking clients send the text that is
+// hardest to hide: the adversary knows it, and both partners send the same.
 func (c crowd) cores(route *onion.Route, random *rand.ChaCha8) (cores []onion.Core) {
 	var payload onion.Payload
 	for k := range c.idle + c.pairs {
@@ -102,7 +102,8 @@ func (c crowd) cores(route *onion.Route, random *rand.ChaCha8) (cores []onion.Co
 	return cores
 }
 
-// knock is the worst for hiding it: to one desk, with a note that the adversary knows.
+// knock makes the knock that is hardest to hide: all go to one desk, with a note that
+// the adversary knows.
 func knock(route *onion.Route, random io.Reader) onion.Core {
 	var ephemeral [onion.KeySize]byte
 	random.Read(ephemeral[:])
@@ -168,7 +169,7 @@ func (tr *trial) open(position int, sealed []byte) []byte {
 	return inner
 }
 
-// A pass is the honest position's way forward.
+// A pass is the result of running the honest position in the forward direction.
 type pass struct {
 	peeled  []*mix.Peeled
 	input   mix.Input

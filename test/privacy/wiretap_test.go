@@ -26,8 +26,8 @@ type cost struct{ bytes, records int }
 
 func (c cost) plaintext() int { return c.bytes - c.records*recordOverhead }
 
-// A meter lies under TLS and counts what is read. It never reads past the end
-// of a record, so the count after a message is that message's alone.
+// A meter sits beneath TLS and counts the bytes read. It never reads past the end of a
+// record, so the count after a message is for that message alone.
 type meter struct {
 	net.Conn
 	cost
@@ -76,8 +76,9 @@ type exchange struct {
 	request, answer message
 }
 
-// A wiretap stands in every link of a cluster. Unlike package tap it changes
-// nothing, and measures both sides of TLS.
+// A wiretap intercepts every link of a cluster. It cannot use package tap, whose
+// reverse proxy re-encodes each message: this test must measure the TLS records that
+// the real sender wrote.
 type wiretap struct {
 	cluster *cluster.Cluster
 	tasks   sync.WaitGroup
@@ -183,7 +184,7 @@ func (x *exchange) readRequest(r *bufio.Reader, m *meter) error {
 	return err
 }
 
-// readAnswer passes over beats, which tell the time and nothing else.
+// readAnswer skips heartbeats, which depend only on the time.
 func (x *exchange) readAnswer(r *bufio.Reader, m *meter) error {
 	for {
 		resp, err := http.ReadResponse(r, nil)

@@ -22,7 +22,8 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// desk reads each round's board through the faults, and again after the repair.
+// desk reads each round's board while the faults are active, and again after the
+// repair.
 func (w *world) desk(round uint64) {
 	reader := session.NewReader(w.net, w.dial)
 	for w.ctx.Err() == nil && w.read(w.ctx, reader, round) != nil {
@@ -36,7 +37,8 @@ func (w *world) desk(round uint64) {
 	}
 }
 
-// read holds a board to the parts that position 3 emitted, and to the outcome.
+// read compares a board with the parts that position 3 emitted, and with the round's
+// outcome.
 func (w *world) read(ctx context.Context, reader *session.Reader, round uint64) error {
 	boxes, err := reader.Read(ctx, round)
 	w.do(func() {
@@ -58,7 +60,8 @@ func (w *world) read(ctx context.Context, reader *session.Reader, round uint64) 
 	return err
 }
 
-// judgeKnock finds a knock on its round's board once if it was in the round, and else not at all.
+// checkKnock checks that a knock is on its round's board exactly once if it was in the
+// round, and is absent otherwise.
 func (w *world) judgeKnock(round uint64, u *upload) {
 	want, found := 0, 0
 	if u.outcome != nil && u.outcome.Status == wire.Replied {
@@ -74,8 +77,8 @@ func (w *world) judgeKnock(round uint64, u *upload) {
 	}
 }
 
-// Promise: a board outlasts the ledger's memory of its round, the loss of a disk
-// and then of a machine. After a day it is gone.
+// Promise: a board survives the deletion of its round from the ledger, the loss of a
+// disk, and then the loss of a machine. After a day it is gone.
 func TestABoardLastsADay(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
@@ -137,7 +140,7 @@ func TestABoardLastsADay(t *testing.T) {
 		})
 		cancel()
 		w.running.Wait()
-		time.Sleep(3 * period) // the reader's connection, and the losers of races, linger
+		time.Sleep(3 * period) // wait for the reader's connection and for abandoned hedged requests to end
 	})
 }
 
@@ -157,7 +160,7 @@ func (w *world) wipeGateways() {
 	})
 }
 
-// finish reports any breach, and ends the world.
+// finish reports any violation, and ends the simulation.
 func (w *world) finish(t *testing.T, cancel context.CancelFunc) {
 	w.do(func() {
 		if len(w.violations) > 0 {
@@ -166,7 +169,7 @@ func (w *world) finish(t *testing.T, cancel context.CancelFunc) {
 	})
 	cancel()
 	w.running.Wait()
-	time.Sleep(3 * period) // readers' connections, and the losers of races, linger
+	time.Sleep(3 * period) // wait for readers' connections and for abandoned hedged requests to end
 }
 
 func (w *world) filesOf(prefix string) (names []string) {
@@ -193,7 +196,8 @@ func (w *world) knockInBulk(round uint64, n int) {
 	}
 }
 
-// The ledger alone knows of the commit, and the outage lasts longer than any claim.
+// Only the ledger knows of the commit, and the outage lasts longer than a client may
+// claim a reply.
 func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 	t.Parallel()
 	for _, outage := range []string{"workers die", "all die", "replicas die", "all die and a disk is lost"} {
@@ -240,8 +244,8 @@ func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 	}
 }
 
-// The wiped worker goes through the others' shelves before any of them has heard
-// of the commit, and the ledger then stays out for longer than any claim.
+// The wiped worker lists the other workers' boards before any of them has heard of the
+// commit. The ledger is then down for longer than a client may claim a reply.
 func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {

@@ -1,17 +1,19 @@
-// Package sim runs the real replica, worker, gateway and courier code through
-// seeded schedules of faults, over a fake clock, network, disk and ledger, and
-// checks the promises on everything that is emitted, written or told.
+// Package sim is a deterministic simulation test. It runs the real replica, worker,
+// gateway and client session code through seeded schedules of faults, over a fake
+// clock, network, disk and ledger. It checks the system's promises on everything that
+// a node sends or writes, and everything that a client is told.
 //
 //	go test ./test/sim -schedules 10000          # new seeds
 //	go test ./test/sim -schedules 20 -seed 1234 -same
 //
-// TestEditionSchedules runs half as many again with a change of edition, of which
-// one node hears late. The test tells the nodes; they do not tell each other.
+// TestEditionSchedules runs half as many schedules with a change of edition, which one
+// node learns late. The test delivers the edition, so configuration sync between nodes
+// is not simulated.
 //
-// A seed fixes the network's shape and the faults. It does not fix the order in
-// which goroutines run within one instant, nor the secrets, so a rare failure
-// may need -same to show again.
+// A seed fixes the network's shape and the faults. It does not fix the secrets, or the
+// order in which goroutines run within one instant, so a rare failure may need -same
+// to appear again.
 //
-// Not simulated: etcd, whose restarts package ledger tests on real members; TLS;
-// and processor time, so a slow machine is one whose answers and writes are late.
+// Three things are not simulated: etcd, which package ledger tests with real members;
+// TLS; and processor time. A slow machine is one whose answers and writes are delayed.
 package sim

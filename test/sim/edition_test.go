@@ -26,7 +26,8 @@ const changeRound = faultyRounds
 // gains a machine, and drains a worker.
 type change struct {
 	shards, drained [onion.Positions]int
-	// late hears of it only when its first round has been planned.
+	// late is the node that learns of the edition only after its first round has been
+	// planned.
 	late   netconf.ID
 	learns time.Duration
 }
@@ -51,7 +52,7 @@ func newEditionSchedule(seed uint64) schedule {
 		}
 		if !s.mild {
 			s.addWild(r, i+1)
-		} else if i+1 != lateAt { // there, to be late is the one failure
+		} else if i+1 != lateAt { // in that position, the late node is the one failure
 			s.addMild(r, i+1)
 		}
 		s.machines[i] = old
@@ -60,8 +61,9 @@ func newEditionSchedule(seed uint64) schedule {
 	return s
 }
 
-// publish has all three sign the next edition, and starts the nodes that it adds.
-// The clients and the judge know of it at once; the nodes, when they are told.
+// publish has all three operators sign the next edition, and starts the nodes that it
+// adds. The clients and the checker know the edition at once. The nodes know it only
+// after inform.
 func (w *world) publish(from uint64, edit func(*netconf.Description)) {
 	d := w.net.Newest().Next(from, time.Now())
 	edit(&d)
@@ -98,14 +100,15 @@ func (w *world) changeEdition(c *change) {
 	})
 }
 
-// judgeEmitter checks that a worker which lacks a round's edition stays out of it.
+// checkEmitter checks that a worker without a round's edition stays out of the round.
 func (w *world) judgeEmitter(from netconf.ID, round uint64, path string) {
 	if from.Role == netconf.Worker && w.nodes[from].net.At(round).Digest != w.net.At(round).Digest {
 		w.breach("%v emitted %s without the round's edition", from, path)
 	}
 }
 
-// judgeDuties checks that a record gives work only to the workers of its round's edition.
+// checkDuties checks that a record gives work only to the workers of its round's
+// edition.
 func (w *world) judgeDuties(k key, value []byte) {
 	var pairs [][2]int
 	perShard := 1
@@ -171,7 +174,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		w.change(func() { w.stop(removed) })
 		read("with one keeper drained and the other removed", 1, 2, 3)
 
-		// As a flood would, push out a page whose other keeper is gone for good.
+		// Evict a page whose other replica is gone for good, as a flood of knocks would.
 		w.do(func() { delete(drained.files, durable.Name(board.PageFile, 2, 0)) })
 		w.wipeGateways()
 		if _, err := session.NewReader(w.net, w.dial).Read(ctx, 2); err != session.ErrExpired {

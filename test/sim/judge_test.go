@@ -21,7 +21,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
-// A judge is what the checks remember.
+// A checker holds the history that the checks need.
 type judge struct {
 	violations []string
 	pieces     map[string][]byte              // by position and path
@@ -56,7 +56,8 @@ func (w *world) value(position int, round uint64, kind string) []byte {
 	return w.ledgers[position-1].values[key{round, kind}]
 }
 
-// emitted checks that a piece has one version, and follows the record that guards it.
+// emitted checks that a piece has only one version, and that it is sent only after the
+// ledger records that fix its content.
 func (w *world) emitted(from netconf.ID, path string, body []byte) {
 	parts := strings.Split(path, "/")
 	guards, isPiece := map[string][]string{
@@ -96,7 +97,8 @@ func (w *world) synced(by netconf.ID, name string, data []byte) {
 	delete(w.nodes[by].wiped, name)
 }
 
-// logged checks that what a record names was synced on two machines first.
+// logged checks that the data which a ledger record names was first synced on two
+// machines.
 func (w *world) logged(position int, k key, value []byte) {
 	w.tell("position %d logged %s %d", position, k.kind, k.round)
 	w.judgeDuties(k, value)
@@ -131,7 +133,7 @@ func (w *world) committed(round uint64) (committed, ended bool) {
 	return outcome.Committed, err == nil
 }
 
-// heard checks a frame as a client gets it.
+// heard checks a frame when a client receives it.
 func (w *world) heard(client int, f wire.Frame) {
 	switch f := f.(type) {
 	case wire.Accepted:
@@ -152,8 +154,9 @@ func (w *world) heard(client int, f wire.Frame) {
 	}
 }
 
-// caughtUp checks, soon after the last repair, that every copy is back: a share
-// of each open round on each replica, and each table and page on both its keepers.
+// caughtUp checks, soon after the last repair, that every copy is restored. Each
+// replica must have its share of each open round, and each reply table and page must
+// be on both of its reply replicas.
 func (w *world) caughtUp(inMemory map[key]bool) {
 	want := func(id netconf.ID, name string) {
 		if w.nodes[id].files[name] == nil {
@@ -199,9 +202,9 @@ func (w *world) secretsInMemory() map[key]bool {
 	return found
 }
 
-// beyondRepair reports whether a secret was only ever synced on two disks, and a
-// fault took it from one of those. One share must say nothing, so it can come back
-// only from a replica's memory.
+// beyondRepair reports whether a secret was synced on only two disks, and a fault then
+// removed it from one of them. One share reveals nothing, so the secret can then be
+// recovered only from a replica's memory.
 func (w *world) beyondRepair(share string) bool {
 	left, wiped, other := 0, 0, 0
 	for id := range w.holders[share] {
@@ -217,8 +220,8 @@ func (w *world) beyondRepair(share string) bool {
 	return left == 1 && wiped == 1 && other == 0
 }
 
-// reclaim asks again for every outcome that has been told, just as nodes come
-// back and before they can have caught up. It runs beside the first gateway.
+// reclaim claims again every outcome that a client has received. It runs when nodes
+// have just returned and cannot have caught up yet, and calls as the first gateway.
 func (w *world) reclaim() {
 	id := netconf.ID{Position: 1, Role: netconf.Gateway}
 	ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
@@ -238,7 +241,7 @@ func (w *world) reclaim() {
 	context.AfterFunc(ctx, cancel)
 }
 
-// verdict makes the checks that need the whole run.
+// finalChecks makes the checks that need the whole run.
 func (w *world) verdict(s schedule) {
 	// Schedules keep to the fault model, so this would be a false alarm that costs a round.
 	if slices.ContainsFunc(w.story, func(line string) bool { return strings.Contains(line, "disks were rolled back") }) {

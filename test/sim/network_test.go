@@ -19,7 +19,7 @@ import (
 
 var errReset = errors.New("connection reset")
 
-// open reports whether bytes pass now.
+// open reports whether the link is passing bytes now.
 func (w *world) open(from, to netconf.ID) bool {
 	for _, id := range []netconf.ID{from, to} {
 		if n := w.nodes[id]; n != nil && n.paused > 0 && n.process != nil {
@@ -106,7 +106,7 @@ func (w *world) serve(req *http.Request, from, to netconf.ID) *response {
 		}
 	}}
 	server.handler.ServeHTTP(r, req.WithContext(ctx))
-	// A piece takes time to compute, and the server beats meanwhile.
+	// A piece takes time to compute, and the server sends heartbeats meanwhile.
 	route := strings.Split(req.URL.Path, "/")[1]
 	if from.Role == netconf.Gateway && (route == "leaf" || route == "ended") {
 		w.do(func() { w.boardCalls++ })
@@ -159,7 +159,7 @@ func (w *world) dial(ctx context.Context, gateway int) (net.Conn, error) {
 	return client, nil
 }
 
-// pump carries one direction of a connection, its end included.
+// pump copies one direction of a connection, including its close.
 func (w *world) pump(src, dst net.Conn, from, to netconf.ID) {
 	queue := make(chan []byte, 1024)
 	w.running.Go(func() {
@@ -198,8 +198,8 @@ func (l listenerOf) Accept() (net.Conn, error) {
 func (listenerOf) Close() error   { return nil }
 func (listenerOf) Addr() net.Addr { return nil }
 
-// serveSelf takes a worker's calls to itself. They cross no link, but cost the same
-// time and meet the same judge.
+// serveSelf handles a worker's calls to itself. They cross no link, but they take the
+// same time and are checked in the same way.
 func (p *process) serveSelf(out http.ResponseWriter, req *http.Request) {
 	var r *response
 	if p.w.await(req.Context(), func() bool { return p.paused == 0 }) == nil && p.ctx.Err() == nil {

@@ -12,8 +12,9 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
-// Promise: a node that is kept from the news, and so cannot know who is revoked, has
-// no secret to give away. The others carry its rounds, and it returns with the news.
+// Promise: a node that is cut off from configuration sync cannot know who is revoked,
+// so it holds no round secret. The other nodes run its rounds, and it rejoins when it
+// can sync again.
 func TestANodeWithoutNewsStaysOutOfRounds(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {

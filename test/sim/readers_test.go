@@ -128,8 +128,8 @@ func TestAGatewayCatchesUpOnBoards(t *testing.T) {
 	})
 }
 
-// Promise: when boards outgrow a gateway's room, the gateways share them out, and a
-// desk finds the one that it wants.
+// Promise: when the boards no longer fit on one gateway, the gateways divide them, and
+// a desk still finds the one that it wants.
 func TestGatewaysShareBoardsThatOutgrowOne(t *testing.T) {
 	t.Parallel()
 	// A board here takes a little over 8 KiB, so a gateway has room for 11.

@@ -13,21 +13,21 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// Faults strike in the first rounds. All is repaired by the time that the last
-// round's intake opens, less one period.
+// Faults occur in the first rounds. All are repaired one period before the last
+// round's intake opens.
 const (
 	faultyRounds = 3
 	lastRound    = faultyRounds + 3
 	repaired     = (faultyRounds + 1) * period
 )
 
-// A schedule is all that a seed decides.
+// A schedule is everything that a seed determines.
 type schedule struct {
 	gateways gatewayLimits
 
 	seed uint64
-	// mild schedules fail one machine of a position at a time. Every round must
-	// then commit, and in time.
+	// A tolerable schedule fails only one machine of a position at a time. Every round
+	// must then commit on time.
 	mild             bool
 	machines, shards [onion.Positions]int
 	faults           []fault
@@ -63,7 +63,8 @@ func between(r *rand.Rand, from, to time.Duration) time.Duration {
 	return from + time.Duration(r.Int64N(int64(to-from)))
 }
 
-// moment is a time in a round's period, most often one at which a lot happens.
+// moment picks a time in a round's period, most often one at which the servers are
+// busy.
 func moment(r *rand.Rand, round int) time.Duration {
 	const ms = time.Millisecond
 	return time.Duration(round)*period + pick(r, []time.Duration{
@@ -107,8 +108,8 @@ func newFault(r *rand.Rand, who []netconf.ID, at, until time.Duration) fault {
 	return f
 }
 
-// addMild fails a machine each round, and gives each five seconds to catch up
-// before the next.
+// addTolerable fails one machine each round, and gives it five seconds to catch up
+// before the next fails.
 func (s *schedule) addMild(r *rand.Rand, position int) {
 	free := time.Second
 	for round := 1; round <= faultyRounds; round++ {
@@ -120,8 +121,8 @@ func (s *schedule) addMild(r *rand.Rand, position int) {
 	}
 }
 
-// addWild fails anything at any time. It keeps to the fault model only in that
-// one machine of the position forgets, and one has a wrong clock.
+// addSevere fails anything at any time. Its only limits are that one machine of the
+// position loses data, and one has a wrong clock.
 func (s *schedule) addWild(r *rand.Rand, position int) {
 	machines := s.machines[position-1]
 	odd := machine(position, r.IntN(machines))
@@ -149,7 +150,7 @@ func (s *schedule) addWild(r *rand.Rand, position int) {
 
 func (w *world) sleepUntil(at time.Duration) { sleep.For(w.ctx, time.Until(w.net.Genesis.Add(at))) }
 
-// inflict plays one fault, and its repair.
+// inject applies one fault, and later repairs it.
 func (w *world) inflict(f fault) {
 	old := map[netconf.ID]map[string][]byte{}
 	if f.disk == "old" {

@@ -93,11 +93,11 @@ func run(ctx context.Context, s schedule) *world {
 	w.do(func() { w.verdict(s) })
 	cancel()
 	w.running.Wait()
-	time.Sleep(time.Second) // the losers of races linger
+	time.Sleep(time.Second) // wait for abandoned hedged requests to end
 	return w
 }
 
-// play is one client. Some of its uploads are at the last moment, or just late.
+// play runs one client. Some of its uploads are at the last moment, or just late.
 func (w *world) play(client int, r *mrand.Rand) {
 	c := session.New(session.Config{
 		Net: w.net, Dial: w.dial, Gateway: client % len(w.net.Newest().Positions[0].Gateways),
@@ -126,8 +126,9 @@ func (w *world) play(client int, r *mrand.Rand) {
 	}
 }
 
-// deliver claims even a refused onion, to see that it is in no round; and claims
-// everything again at the end, to see that no reply was lost or changed.
+// deliver uploads an onion and claims its outcome. It claims even a refused onion, to
+// check that it is in no round. At the end it claims everything again, to check that
+// no reply was lost or changed.
 func (w *world) deliver(c *session.Session, round uint64, u *upload) {
 	_, err := c.Deliver(w.ctx, round, &u.onion)
 	if _, refused := errors.AsType[*session.RefusedError](err); refused || errors.Is(err, session.ErrMissed) {

@@ -14,7 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A sender is a client that uploads one onion, and waits for its outcome for any time.
+// A sender is a client that uploads one onion, and waits indefinitely for its outcome.
 type sender struct {
 	id       onion.ID
 	accepted chan struct{}
@@ -44,7 +44,7 @@ func (w *world) sendOne(ctx context.Context, round uint64) *sender {
 	return s
 }
 
-// told is the outcome that the sender has had so far, or 0.
+// told returns the outcome that the sender has received so far, or 0.
 func (s *sender) told() wire.Status {
 	select {
 	case status := <-s.outcome:

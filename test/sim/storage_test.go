@@ -17,9 +17,9 @@ import (
 
 var errWrite = errors.New("the write failed, and may have landed")
 
-// durably makes one durable write. If the node is flaky or is set to crash here,
-// the write fails one of three ways: lost, torn, or landed but reported failed.
-// write is told how many halves of it land.
+// durably makes one durable write. If the node is flaky or is set to crash here, the
+// write fails in one of three ways: it is lost, it is torn, or it succeeds but is
+// reported as failed. write is told how many halves of the data reach the disk.
 func (p *process) durably(write func(halves int) error) (err error) {
 	if err := p.work(10 * time.Millisecond); err != nil {
 		return err
@@ -162,7 +162,7 @@ func (l ledgerOf) Put(ctx context.Context, round uint64, kind string, value []by
 		}
 	}
 	err := l.durably(func(halves int) error {
-		if halves == 1 { // it lands long after it was given up
+		if halves == 1 { // the write succeeds long after the caller has given up
 			delay := l.w.upTo(period)
 			l.w.running.Go(func() {
 				time.Sleep(delay)

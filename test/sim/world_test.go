@@ -53,24 +53,24 @@ type gatewayLimits struct {
 	boardRoom   int64
 }
 
-// A node is a place for a process, and what outlives it.
+// A node holds the state that survives a restart, and the current process.
 type node struct {
 	id        netconf.ID
-	net       *netconf.Network // as far as it knows
+	net       *netconf.Network // the configuration that this node knows
 	process   *process         // nil while it is down
 	files     map[string][]byte
 	confirmed map[string]bool // the files that it was ever told were synced
-	wiped     map[string]bool // the files that a fault took, and that it has not synced since
+	wiped     map[string]bool // the files that a fault removed, and that it has not synced since
 
 	paused, slow int // faults in force
 	flaky, full  int
 	skew         time.Duration
-	deaf         bool // kept from the news, though its other calls pass
+	deaf         bool // its configuration sync fails, though its other calls succeed
 	// onWrite, if set, crashes the node in the middle of its next durable write.
 	onWrite func()
 }
 
-// A process is one life of a node. Once its context has ended, nothing that it
+// A process is one incarnation of a node. Once its context has ended, nothing that it
 // does has any effect.
 type process struct {
 	*node
@@ -82,7 +82,7 @@ type process struct {
 	joined  bool // the replica's ledger has rejoined
 }
 
-// A cut stops what from sends to to. The zero ID is the clients.
+// A cut blocks traffic in one direction. The zero ID means the clients.
 type cut struct {
 	blocks func(from, to netconf.ID) bool
 }
@@ -138,7 +138,7 @@ func (w *world) do(f func()) {
 	f()
 }
 
-// change is do, for what others may be waiting on.
+// change is like do, and also wakes the goroutines that wait in await.
 func (w *world) change(f func()) {
 	w.do(func() {
 		f()
@@ -146,7 +146,7 @@ func (w *world) change(f func()) {
 	})
 }
 
-// each is change, for every node.
+// each calls change for every node.
 func (w *world) each(f func(*node)) {
 	w.change(func() {
 		for _, n := range w.nodes {
@@ -178,14 +178,15 @@ func (w *world) await(ctx context.Context, ready func() bool) error {
 	return ctx.Err()
 }
 
-// upTo draws a duration. It needs the lock, like every method without a context.
+// upTo draws a random duration. The caller must hold the lock, as for every method
+// that takes no context.
 func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.random.Int64N(int64(d))) }
 
 func (w *world) tell(format string, args ...any) {
 	w.story = append(w.story, fmt.Sprintf("%8.3f ", time.Since(w.net.Genesis).Seconds())+fmt.Sprintf(format, args...))
 }
 
-// Write takes the nodes' logs.
+// Write receives the nodes' logs.
 func (w *world) Write(line []byte) (int, error) {
 	_, text, _ := strings.Cut(strings.TrimSpace(string(line)), " ")
 	w.do(func() { w.tell("%s", text) })
@@ -237,8 +238,8 @@ func (p *process) wall() (now time.Time) {
 	return now
 }
 
-// work stands for the time that a process takes over something. It waits out a
-// pause, and fails if the process has died.
+// work simulates the time that a process spends on a task. It waits for a pause to
+// end, and fails if the process has died.
 func (p *process) work(most time.Duration) error {
 	var d time.Duration
 	p.w.do(func() {

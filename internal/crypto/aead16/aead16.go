@@ -54,8 +54,8 @@ func Seal(messages []Message) {
 	clear(s[:])
 }
 
-// Open fills each Plain from its Sealed, or with zeros if that is not genuine,
-// and reports which were.
+// Open decrypts each Sealed into its Plain, and reports which messages were authentic.
+// The Plain of any other message is filled with zeros.
 func Open(messages []Message) (ok [Lanes]bool) {
 	if !wide(messages) {
 		for i, m := range messages {
@@ -79,7 +79,7 @@ func Open(messages []Message) (ok [Lanes]bool) {
 	return ok
 }
 
-// cipher copies the nonce, or its escape would put all of m on the heap.
+// cipher copies the nonce. Otherwise escape analysis would move all of m to the heap.
 func (m *Message) cipher() (cipher.AEAD, []byte) {
 	aead, err := chacha20poly1305.New(m.Key[:])
 	if err != nil {
@@ -100,8 +100,8 @@ func wide(messages []Message) bool {
 	return fits
 }
 
-// streams is a key stream for each lane, whose first block keys Poly1305, and
-// then one row to work in.
+// streams holds a key stream for each lane, followed by one scratch row. The first
+// block of each stream is the Poly1305 key.
 type streams [Lanes + 1][block + maxWide]byte
 
 func (s *streams) fill(messages []Message) {
@@ -115,8 +115,8 @@ func (s *streams) fill(messages []Message) {
 	clear(states[:])
 }
 
-// authenticated is what the tag covers. Every text has the same length, so the
-// zeros between it and the lengths stay zeros.
+// authenticated returns the bytes that the tag covers. Every text in a batch has the
+// same length, so the zero padding before the lengths is never overwritten.
 func (s *streams) authenticated(text []byte) []byte {
 	end := (copy(s[Lanes][:], text)+15)&^15 + 16
 	binary.LittleEndian.PutUint64(s[Lanes][end-8:], uint64(len(text)))

@@ -6,7 +6,7 @@ import "golang.org/x/sys/cpu"
 
 var hasAVX512 = cpu.X86.HasAVX512F
 
-// streams16 puts lane i's blocks stride × i bytes after dst. It uses up states.
+// streams16 writes lane i's blocks at dst + stride × i. It overwrites states.
 //
 //go:noescape
 func streams16(dst *byte, stride int, states *[Lanes][block]byte, blocks int)

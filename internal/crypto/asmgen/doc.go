@@ -1,6 +1,6 @@
-// Package asmgen holds the programs that write the project's assembly. It is a
-// module of its own, so that avo is no dependency of the product. Run
-// "go generate" in this folder.
+// Package asmgen contains the programs that generate the project's assembly. It is a
+// separate module, so that the product does not depend on avo. Run "go generate" in
+// this folder.
 package asmgen
 
 //go:generate go run ./x25519 -out ../x25519/wide_amd64.s

@@ -1,9 +1,9 @@
 // Package hmac16 computes HMAC-SHA256 of up to sixteen short messages at once.
 //
-// It uses the lanes of AVX-512, or else the SHA extensions on two messages at a
-// time, or else crypto/sha256; GODEBUG=cpu.avx512f=off,cpu.avx2=off steps down. The
-// bytes are always those of crypto/hmac, the time depends only on counts and
-// lengths, and nothing is allocated.
+// It uses the lanes of AVX-512 if it can, then the SHA extensions on two messages at a
+// time, and otherwise crypto/sha256. GODEBUG=cpu.avx512f=off,cpu.avx2=off selects the
+// slower implementations. The result always equals that of crypto/hmac, the time
+// depends only on counts and lengths, and nothing is allocated.
 package hmac16
 
 import (
@@ -33,13 +33,15 @@ const (
 
 var fastest = slices.Max(paths())
 
-// fewest is how many messages make it worth working on all sixteen lanes.
+// fewest is the smallest number of messages for which computing all sixteen lanes is
+// faster.
 var fewest = [...]int{portable: Lanes + 1, pairs: 8, avx512: 4}
 
-// A state is SHA-256's eight words, for each lane. The pairs path orders them its own way.
+// A state is SHA-256's eight words, for each lane. The SHA extensions use a different
+// word order.
 type state [8][Lanes]uint32
 
-// A MAC holds keys, and room to work in. It is for one goroutine.
+// A MAC holds keys and scratch space. It is not safe for concurrent use.
 type MAC struct {
 	inner, outer state // after the keys' pads, if padded
 	rows         [Lanes][rowSize]byte
@@ -48,14 +50,14 @@ type MAC struct {
 	padded       bool
 }
 
-// Key sets a key for each message, or one for them all.
+// Key sets one key for each message, or a single key for all of them.
 func (m *MAC) Key(keys ...[32]byte) { m.count, m.padded = copy(m.keys[:], keys), false }
 
-// Erase forgets the keys and the messages.
+// Erase overwrites the keys and the messages.
 func (m *MAC) Erase() { *m = MAC{} }
 
-// Sum fills dst. It takes a message for each element, all of one length, or one
-// for them all.
+// Sum fills dst with MACs. It takes either one message for each element of dst, all of
+// the same length, or a single message for all of them.
 func (m *MAC) Sum(dst [][32]byte, messages ...[]byte) { m.sum(dst, messages, fastest) }
 
 func (m *MAC) sum(dst [][32]byte, messages [][]byte, via path) {

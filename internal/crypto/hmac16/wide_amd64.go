@@ -24,7 +24,7 @@ func features() uint32
 //go:noescape
 func compress16(dst, src *state, block *byte, stride int)
 
-// finish16 does the outer hash, and puts lane i's stride × i bytes after dst.
+// finish16 computes the outer hash, and writes lane i's result at dst + stride × i.
 //
 //go:noescape
 func finish16(dst *byte, stride int, outer, inner *state)

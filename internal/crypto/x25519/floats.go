@@ -16,7 +16,8 @@ var (
 	perUnit = [6]float64{1, 0x1p-43, 0x1p-85, 0x1p-128, 0x1p-170, 0x1p-213}
 )
 
-// floats ignores the top bit, as the RFC does.
+// floats converts an encoded element to limbs. It ignores the top bit, as the RFC
+// requires.
 func floats(b *[32]byte) (limbs [6]float64) {
 	for k := range limbs {
 		at := min(place[k]/8, 24)
@@ -32,13 +33,13 @@ func (q *quad) set(lane int, b *[32]byte) {
 	}
 }
 
-// get takes a lane as the assembly leaves it, between -p and p.
+// get reads one lane. The assembly leaves its value between -p and p.
 func (q *quad) get(lane int, e *field.Element) {
 	var l [6]int64
 	for k := range l {
 		l[k] = int64(q[k][lane] * perUnit[k])
 	}
-	// A negative value borrows 2^255, and then pays 19 back.
+	// For a negative value, add p: first add 2^255, and then subtract 19.
 	for range 2 {
 		for k := 0; k < 6; k += 2 {
 			l[k+1] += l[k] >> 43
@@ -63,7 +64,7 @@ type fours struct {
 	nums, dens [Batch]field.Element
 }
 
-// take moves num and den to the results from i on.
+// take moves num and den into the results, starting at index i.
 func (f *fours) take(i int) {
 	for lane := range 4 {
 		f.num.get(lane, &f.nums[i+lane])

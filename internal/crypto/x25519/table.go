@@ -24,8 +24,8 @@ const (
 // An entry is a point of the Edwards curve as y+x, y-x and 2dxy.
 type entry [3]field.Element
 
-// A Table multiplies one point by many scalars. It takes up to 190 KiB and about a
-// millisecond to build, and is safe for concurrent use.
+// A Table is a precomputed table for multiplying one point by many scalars. It takes
+// up to 190 KiB and about a millisecond to build, and is safe for concurrent use.
 type Table struct {
 	start [4]field.Element // X, Y, Z, T
 	// Only one of these is set.
@@ -34,8 +34,8 @@ type Table struct {
 	wide   *wideTable
 }
 
-// NewTable refuses a point of the twist, which has no Edwards form. The point
-// is taken to be public.
+// NewTable builds the table for a point, which must be public. It refuses a point on
+// the twist, which has no Edwards form.
 func NewTable(point *[32]byte) (*Table, error) { return newTable(point, fastest) }
 
 func newTable(point *[32]byte, via path) (*Table, error) {
@@ -90,7 +90,8 @@ var twoD = func() *field.Element {
 	return d.Negate(d.Mult32(d, 2*121665))
 }()
 
-// Mul sets each dst[i] to X25519(scalars[i], point). dst may be scalars.
+// Mul sets each dst[i] to X25519(scalars[i], point). dst and scalars may be the same
+// slice.
 func (t *Table) Mul(dst, scalars [][32]byte) {
 	for i := 0; i < len(scalars); i += Batch {
 		switch j := min(i+Batch, len(scalars)); {
@@ -123,7 +124,8 @@ func (t *Table) mulPortable(dst, scalars [][32]byte) {
 	divide(dst, num[:], den[:])
 }
 
-// comb uses the complete addition of Hisil, Wong, Carter and Dawson.
+// comb is fixed-base comb multiplication, with the complete addition formulas of
+// Hisil, Wong, Carter and Dawson.
 func (t *Table) comb(scalar *[32]byte) (num, den field.Element) {
 	var a, b, c, e, f, g, h field.Element
 	X, Y, Z, T := t.start[0], t.start[1], t.start[2], t.start[3]

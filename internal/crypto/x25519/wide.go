@@ -16,7 +16,8 @@ type vector [5][lanes]uint64
 
 const low52 = 1<<52 - 1
 
-// limbs ignores the top bit, as the RFC does.
+// limbs converts an encoded element to limbs. It ignores the top bit, as the RFC
+// requires.
 func limbs(b *[32]byte) [5]uint64 {
 	le := binary.LittleEndian
 	return [5]uint64{
@@ -54,7 +55,8 @@ func (v *vector) get(lane int) (b [32]byte) {
 // fractions is a batch of results before their division.
 type fractions struct{ num, den [Batch / lanes]vector }
 
-// divide is like the portable one, with a product for each lane.
+// divide does the same as the portable divide, with a separate running product in each
+// lane.
 func (f *fractions) divide(dst [][32]byte) {
 	var before [Batch / lanes]vector
 	product := vector{{1, 1, 1, 1, 1, 1, 1, 1}}
@@ -110,8 +112,8 @@ func mulWide(dst, points [][32]byte, swaps *[255]uint16) {
 	f.divide(dst)
 }
 
-// A wideTable has the same limb of a row's entries side by side, so that the
-// assembly can read them all and pick in registers.
+// A wideTable stores the same limb of all of a row's entries together, so that the
+// assembly can load them all and select one in registers, in constant time.
 type wideTable struct {
 	rows  [windows][3][5][perRow]uint64
 	start [4]vector

@@ -17,7 +17,7 @@ var fastest = func() path {
 //go:noescape
 func mul8(dst, a, b *vector)
 
-// ladder8 needs a u without junk in its limbs' upper bits, as set leaves it.
+// ladder8 requires that the upper bits of u's limbs are zero, as set leaves them.
 //
 //go:noescape
 func ladder8(x, z, u *vector, swaps *[255]uint16)

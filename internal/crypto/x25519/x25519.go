@@ -1,18 +1,21 @@
-// Package x25519 computes the X25519 function of RFC 7748 many times at once.
+// Package x25519 computes the X25519 function of RFC 7748 in batches.
 //
-// It works on eight points side by side with AVX-512 IFMA, on four with AVX2 and
-// FMA, and otherwise on one; GODEBUG=cpu.avx512f=off,cpu.avx2=off steps down. All
-// three give the bytes of the RFC for every input, so any machine can replay
-// another's work. None branches on a scalar or uses one in an address, and none
-// allocates. internal/crypto/asmgen writes the assembly, and states its limb bounds.
+// It processes eight points at once with AVX-512 IFMA, four with AVX2 and FMA, and
+// otherwise one. GODEBUG=cpu.avx512f=off,cpu.avx2=off selects the slower
+// implementations. All three return the bytes that the RFC specifies for every input,
+// so any machine can replay another's work. None branches on a scalar, uses one in an
+// address, or allocates. internal/crypto/asmgen generates the assembly, and documents
+// its limb bounds.
 package x25519
 
 import "filippo.io/edwards25519/field"
 
-// Batch is how many results share one inversion. Longer calls gain nothing.
+// Batch is the number of results that share one field inversion. Longer calls are no
+// faster per point.
 const Batch = 128
 
-// A path is one of the implementations. A processor that has one has those before it.
+// A path is one of the implementations. A processor that supports one also supports
+// the earlier ones.
 type path int
 
 const (
@@ -21,12 +24,13 @@ const (
 	ifma
 )
 
-// Mul sets each dst[i] to X25519(scalar, points[i]), which is all zeros for a
-// point of small order. dst may be points.
+// Mul sets each dst[i] to X25519(scalar, points[i]), which is all zeros for a point of
+// small order. dst and points may be the same slice.
 func Mul(dst, points [][32]byte, scalar *[32]byte) { mul(dst, points, scalar, fastest) }
 
 func mul(dst, points [][32]byte, scalar *[32]byte, via path) {
-	// swaps is all ones for each step whose bit differs from the last step's.
+	// swaps holds the masks for the ladder's conditional swaps. A mask is all ones if its
+	// step's scalar bit differs from the previous step's.
 	var swaps [255]uint16
 	k, last := clamp(scalar), byte(0)
 	for i := range swaps {
@@ -62,7 +66,8 @@ func mulPortable(dst, points [][32]byte, swaps *[255]uint16) {
 	divide(dst, x[:], z[:])
 }
 
-// ladder has the names of the RFC. A clamped scalar is even, so no swap follows.
+// ladder is the Montgomery ladder, with the variable names of the RFC. A clamped
+// scalar is even, so no final swap is needed.
 func ladder(u *[32]byte, swaps *[255]uint16) (x2, z2 field.Element) {
 	var x1, x3, z3, a, b, c, d, e field.Element
 	x1.SetBytes(u[:])
@@ -91,7 +96,8 @@ func divide(dst [][32]byte, num, den []field.Element) {
 	var zero, one field.Element
 	one.One()
 	for i := range dst {
-		// One zero would wipe out the whole batch, and anyone can send one.
+		// A zero denominator would zero every result of the batch, and any client can cause
+		// one.
 		isZero := den[i].Equal(&zero)
 		num[i].Select(&zero, &num[i], isZero)
 		den[i].Select(&one, &den[i], isZero)
@@ -104,7 +110,8 @@ func divide(dst [][32]byte, num, den []field.Element) {
 	clear(den)
 }
 
-// invert inverts up to Batch elements, none zero, by way of their product.
+// invert inverts up to Batch nonzero elements with one inversion of their product
+// (Montgomery's trick).
 func invert(all []field.Element) {
 	var before [Batch]field.Element
 	product := new(field.Element).One()

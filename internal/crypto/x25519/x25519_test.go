@@ -239,8 +239,8 @@ func TestFloatLimbBounds(t *testing.T) {
 	}
 }
 
-// Short of registers, avo would use those of AVX-512 without a word, and no other
-// test on a processor that has them would notice.
+// When it runs out of registers, avo silently uses those of AVX-512. No other test
+// would notice on a processor that has them.
 func TestAssemblyForAVX2KeepsToSixteenRegisters(t *testing.T) {
 	files, _ := filepath.Glob("../*/*_amd64.s")
 	for _, file := range files {

@@ -20,7 +20,7 @@ import (
 var open struct {
 	sync.Mutex
 	count int
-	procs int // to go back to after the last
+	procs int // the value of GOMAXPROCS to restore when the last bubble closes
 }
 
 // Test is synctest.Test. Under the race detector, the process has one processor

@@ -26,7 +26,8 @@ func (n *Node) Stop() error {
 	return nil
 }
 
-// Report asks the node for its own account, as its operator. Gateways give none.
+// Report fetches the node's status report, calling as its operator. Gateways have
+// none.
 func (n *Node) Report(ctx context.Context) (r health.Report, err error) {
 	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, rpc.Call{To: n.ID, Path: "/status", Limit: 64 << 10})
 	if err == nil {
@@ -35,7 +36,7 @@ func (n *Node) Report(ctx context.Context) (r health.Report, err error) {
 	return r, err
 }
 
-// Place is new addresses for a node, for its operator to list.
+// Place allocates new addresses for a node, for its operator to put in an edition.
 func (c *Cluster) Place(id netconf.ID) (n netconf.Node, err error) {
 	if n.Address, err = c.address(id); err == nil && id.Role == netconf.Replica {
 		n.Ledger, err = c.address(id)
@@ -43,9 +44,10 @@ func (c *Cluster) Place(id netconf.ID) (n netconf.Node, err error) {
 	return n, err
 }
 
-// Publish has all three sign their parts as they now stand, from the soonest round
-// that is allowed, which it returns. Only the last operator tells its replicas: the
-// other positions must learn it from them.
+// Publish has all three operators sign a new edition with their current parts. The
+// edition applies from the earliest round allowed, which Publish returns. Only the
+// last operator sends it to its replicas, so the other positions must get it through
+// configuration sync.
 func (c *Cluster) Publish(ctx context.Context, terms operator.Terms) (from uint64, err error) {
 	now := time.Now()
 	terms.From = c.Net.RoundAt(now) + netconf.Notice
@@ -78,7 +80,8 @@ func (c *Cluster) Join(id netconf.ID) (*Node, error) {
 	return c.Node(id), c.Node(id).Start()
 }
 
-// Hand copies one of the operator's files into the node's folder, under a name.
+// InstallFile copies one of the operator's files into the node's folder, under the
+// given name.
 func (n *Node) Hand(path, name string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -87,8 +90,8 @@ func (n *Node) Hand(path, name string) error {
 	return durable.Dir(n.Dir).Write(name, text)
 }
 
-// Renew has each operator certify its nodes' keys until a given time, and hand
-// them the certificates.
+// Renew has each operator certify its nodes' keys until the given time, and installs
+// the new certificates.
 func (c *Cluster) Renew(until time.Time) error {
 	for _, o := range c.Operators {
 		now := time.Now()

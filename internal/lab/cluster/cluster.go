@@ -1,6 +1,6 @@
-// Package cluster runs a whole network on loopback, each node as a process of
-// its own with its own keys, ports and folder. It touches nodes only from
-// outside, as an operator or a power cut would, and none outlives the caller.
+// Package cluster runs a whole network on loopback. Each node is a separate process
+// with its own keys, ports and folder. The package controls nodes only from outside,
+// as an operator or a power cut would, and no node outlives the caller.
 package cluster
 
 import (
@@ -69,14 +69,15 @@ func (c *Cluster) Start(ctx context.Context) error {
 	select {
 	case err := <-ready:
 		return err
-	case err := <-c.failed: // perhaps a node that was ready, while others wait for it
+	case err := <-c.failed: // a node that was ready may die while others wait for it
 		cancel()
 		<-ready
 		return err
 	}
 }
 
-// announced waits as a gateway would, where there is none to ask.
+// announced waits until a round is announced. It asks the replicas directly, because
+// there is no gateway process to ask.
 func (c *Cluster) announced(ctx context.Context) error {
 	client, err := c.Connect(netconf.ID{Position: 1, Role: netconf.Gateway})
 	if err != nil {
@@ -117,7 +118,7 @@ func (c *Cluster) Node(id netconf.ID) *Node {
 	return c.nodes[id]
 }
 
-// Nodes lists every node that has a process: all but the played gateways. One
+// Nodes lists every node that has a process, which excludes external gateways. A node
 // whose machine was replaced is listed twice.
 func (c *Cluster) Nodes() []*Node {
 	c.mu.Lock()
@@ -136,7 +137,7 @@ func (c *Cluster) Machine(position, k int) []*Node {
 	return slices.DeleteFunc(c.Position(position), func(n *Node) bool { return n.ID.Index%c.cfg.Machines != k })
 }
 
-// Identity issues a certificate under any name, so that a test can play a node.
+// Identity issues a certificate under any name, so that a test can impersonate a node.
 func (c *Cluster) Identity(id netconf.ID) (tls.Certificate, error) {
 	issuer, err := c.Operators[id.Position-1].Issuer()
 	if err != nil {
@@ -145,7 +146,7 @@ func (c *Cluster) Identity(id netconf.ID) (tls.Certificate, error) {
 	return issuer.Issue(id, time.Now(), certLife)
 }
 
-// Connect makes calls under any name.
+// Connect returns an RPC client that calls under any node's name.
 func (c *Cluster) Connect(id netconf.ID) (*rpc.Client, error) {
 	cert, err := c.Identity(id)
 	if err != nil {

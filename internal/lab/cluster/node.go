@@ -17,13 +17,13 @@ import (
 	"github.com/harborline/deaddrop/internal/server/config"
 )
 
-// A Node is one server, through all its restarts.
+// A Node is one server, across all of its restarts.
 type Node struct {
 	ID      netconf.ID
-	Address string // as in the description
+	Address string // as listed in the network configuration
 	Dir     string
-	// File is written out at each Start, so a change to it, such as a route
-	// through a proxy, holds from the next one.
+	// File is written to disk at each Start, so a change to it, such as a route through a
+	// proxy, takes effect at the next Start.
 	File config.File
 	// Binary, if set, is run in place of the cluster's program from the next Start.
 	Binary string
@@ -33,9 +33,9 @@ type Node struct {
 
 	mu      sync.Mutex
 	process *proc.Process // the latest, running or not
-	earlier proc.Usage    // of those before it
+	earlier proc.Usage    // the usage of the earlier processes
 
-	wan, earlierWAN int64 // likewise
+	wan, earlierWAN int64 // bytes between positions, of the latest and the earlier processes
 }
 
 // Config is the path of the node's file.
@@ -44,7 +44,7 @@ func (n *Node) Config() string { return filepath.Join(n.Dir, "node.toml") }
 // Log is the path of the node's output.
 func (n *Node) Log() string { return filepath.Join(n.Dir, "node.log") }
 
-// Data is the folder that stands for the node's disk.
+// Data is the folder that represents the node's disk.
 func (n *Node) Data() string { return filepath.Join(n.Dir, "data") }
 
 // Route makes the node reach a peer at another address from its next Start.

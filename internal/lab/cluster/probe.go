@@ -34,8 +34,8 @@ func (n *Node) Files() int {
 	return 0
 }
 
-// FillDisk makes each of the running process's writes to a file fail, or work
-// again. Its exit is no failure of the cluster while the disk is full.
+// FillDisk makes all of the running process's file writes fail, or succeed again. If
+// the node exits while its disk is full, Failed does not report it.
 func (n *Node) FillDisk(full bool) error {
 	p, err := n.latest()
 	if err != nil {

@@ -37,7 +37,8 @@ func (n *Node) wanBytes(ctx context.Context) int64 {
 	return n.earlierWAN + n.wan
 }
 
-// A Footprint is what some nodes hold at one moment, as seen from outside.
+// A Footprint is the resources that some nodes use at one moment, measured from
+// outside.
 type Footprint struct {
 	Memory int64 `json:"memory_bytes"` // resident
 	Disk   int64 `json:"disk_bytes"`   // the lengths of the files in their data folders
@@ -53,7 +54,7 @@ func (c *Cluster) Footprints() map[netconf.Role]Footprint {
 			f.Memory += p.Resident()
 			f.Files += int64(p.Files())
 		}
-		// Files come and go meanwhile, so errors mean nothing.
+		// Files are created and deleted during the walk, so errors are ignored.
 		filepath.Walk(n.Data(), func(_ string, info fs.FileInfo, err error) error {
 			if err == nil && !info.IsDir() {
 				f.Disk += info.Size()

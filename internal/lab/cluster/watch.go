@@ -10,8 +10,8 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// Watch gives every node that has none a metrics address, File.Metrics, which
-// holds from its next Start.
+// EnableMetrics sets File.Metrics on every node that lacks a metrics address. It takes
+// effect at each node's next Start.
 func (c *Cluster) Watch() (err error) {
 	for _, n := range c.Nodes() {
 		if n.File.Metrics == "" && err == nil {
@@ -43,7 +43,8 @@ func (n *Node) Get(ctx context.Context, path string) ([]byte, error) {
 	return body, err
 }
 
-// Settled waits until the node's /readyz says that the next node may be restarted.
+// AwaitCaughtUp waits until the node's /readyz reports that it has caught up, so that
+// the next node of a rolling restart may be stopped.
 func (n *Node) Settled(ctx context.Context) error {
 	for {
 		_, err := n.Get(ctx, "/readyz")

@@ -1,12 +1,12 @@
-// Package fault does to a local cluster what a workload's links, skews and faults
-// ask for. It works from outside the nodes, with no privileges, and reports as not
-// run whatever it could not do.
+// Package fault applies a workload's link conditions, clock skews and faults to a
+// local cluster. It works from outside the nodes and needs no privileges. Any fault
+// that it cannot inject is reported as not run.
 //
-//	caller ─ wire (delay, cuts) ─ tap (between positions, or to a skewed clock) ─ server
+//	caller ─ netem (delay, cuts) ─ tap (between positions, or to skew a clock) ─ server
 //
-// The wire listens at the addresses in the description, and the servers at spare
-// ones. Each node connects from a loopback address of its own, by which the wire
-// knows it. Clients reach the gateways directly; see wire.Gate.
+// The emulator listens at the addresses in the network configuration, and the servers
+// listen at spare ones. Each node connects from its own loopback address, by which the
+// emulator identifies it. Clients reach the gateways directly; see netem.Gate.
 package fault
 
 import (
@@ -29,13 +29,13 @@ import (
 	"github.com/harborline/deaddrop/internal/server/clerk"
 )
 
-// Wired is whether this system has more than one loopback address. Without that
-// there are no proxies.
+// HasProxies reports whether proxies can be installed. They need more than one
+// loopback address.
 const Wired = runtime.GOOS == "linux"
 
-// A Bed is a cluster with the means to fail it.
+// An Injector injects faults into a cluster.
 type Bed struct {
-	// Gates is the file that the clients' wire.Gate must follow, if any.
+	// Gates is the file that the clients' netem.Gate must follow, if any.
 	Gates string
 
 	cluster  *cluster.Cluster
@@ -57,7 +57,7 @@ type Bed struct {
 	outcomes []Outcome
 }
 
-// Lay puts proxies into a cluster that has not started. They record what passes
+// Install puts proxies into a cluster that has not started. They record the traffic
 // between positions in the folder records. The caller must call Close.
 func Lay(c *cluster.Cluster, w workload.Workload, records string) (*Bed, error) {
 	b := &Bed{
@@ -112,7 +112,7 @@ func (b *Bed) interpose(ctx context.Context) error {
 				n.File.Source = net.IPv4(127, 2, byte(k/250), byte(k%250+1)).String()
 				if callers[n.File.Source] = id; role != netconf.Gateway {
 					servers = append(servers, n)
-				} else if err := n.Save(); err != nil { // a played one is never started
+				} else if err := n.Save(); err != nil { // an external gateway is never started
 					return err
 				}
 			}
@@ -126,7 +126,7 @@ func (b *Bed) interpose(ctx context.Context) error {
 	return nil
 }
 
-// front puts the wire and a tap before one server.
+// front puts the emulator and a tap in front of one server.
 func (b *Bed) front(ctx context.Context, n *cluster.Node, callers map[string]netconf.ID) (err error) {
 	if n.File.Listen, err = b.cluster.SpareAddress(); err != nil {
 		return err
@@ -150,7 +150,7 @@ func (b *Bed) front(ctx context.Context, n *cluster.Node, callers map[string]net
 			b.wire.Serve(ctx, l, n.ID, func(from net.Addr) (netconf.ID, string) {
 				caller, known := callers[from.(*net.TCPAddr).IP.String()]
 				switch {
-				case !known: // the test bed itself, which is never cut off
+				case !known: // the lab's own calls are never cut off
 					return n.ID, own
 				case viaTap && (skewed || caller.Position != n.ID.Position):
 					return caller, tapped.Addr().String()
@@ -171,11 +171,11 @@ func (b *Bed) front(ctx context.Context, n *cluster.Node, callers map[string]net
 	return serve(n.Address, n.File.Listen, true)
 }
 
-// A tamper is a position that is sent changed copies of its input.
+// A tamper is a fault that sends a position changed copies of its input.
 type tamper struct {
 	position int
 	round    uint64
-	sent     *Outcome // not run, until a copy is sent
+	sent     *Outcome // marked as not run until a changed copy is sent
 }
 
 func (b *Bed) modify(caller, server netconf.ID, resp *http.Response) error {
@@ -224,7 +224,7 @@ func (b *Bed) skew(replica netconf.ID, by time.Duration) {
 	b.behind = max(b.behind, -clocks[1])
 }
 
-// Behind is the most that position 1's median clock was ever set back.
+// Behind returns the furthest that position 1's median clock was ever set back.
 func (b *Bed) Behind() time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()

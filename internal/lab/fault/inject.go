@@ -19,12 +19,13 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// An Outcome is what became of one fault of the schedule.
+// An Outcome records what happened to one scheduled fault.
 type Outcome struct {
 	workload.Fault
 	Victims      []netconf.ID
-	At, Repaired time.Time // zero if it never was
-	// NotRun is why the fault was not injected; Partly, what was left out of it.
+	At, Repaired time.Time // zero if that never happened
+	// NotRun says why the fault was not injected. Partly says which part of it was
+	// omitted.
 	NotRun, Partly string
 }
 
@@ -52,8 +53,9 @@ func (b *Bed) Outcomes() []Outcome {
 	return slices.Clone(b.outcomes)
 }
 
-// Run injects and repairs until the schedule or ctx ends. first is the network's
-// number for the first measured round. An error is the test bed's own.
+// Run injects and repairs faults until the schedule or ctx ends. first is the number
+// of the first measured round. An error is a failure of the injector, not of the
+// system under test.
 func (b *Bed) Run(ctx context.Context, first uint64) error {
 	b.mu.Lock()
 	for _, f := range b.faults {
@@ -74,7 +76,7 @@ func (b *Bed) Run(ctx context.Context, first uint64) error {
 	return group.Wait()
 }
 
-// A job is one fault on its way.
+// A job is one scheduled fault in progress.
 type job struct {
 	*Bed
 	workload.Fault
@@ -102,7 +104,7 @@ func (j *job) impossible() string {
 	return ""
 }
 
-// choosing is how long before a fault its victims are picked.
+// selectionLead is how long before a fault its victims are selected.
 const choosing = 300 * time.Millisecond
 
 func (j *job) run(ctx context.Context) error {
@@ -134,7 +136,8 @@ func (j *job) run(ctx context.Context) error {
 	return repair()
 }
 
-// await returns at the moment to strike, with the victims chosen; or says why not.
+// await selects the victims, and returns when the fault is due. If the fault cannot be
+// injected, it says why.
 func (j *job) await(ctx context.Context, at time.Time) (why string, err error) {
 	if time.Since(at) > choosing {
 		return "its time was before the load began", nil
@@ -204,7 +207,8 @@ func (j *job) revive() error {
 }
 
 func (j *job) strike(ctx context.Context) (repair func() error, err error) {
-	// twice does something to each victim now, and the opposite at the repair.
+	// reversible applies do to each victim with sign 1 now, and with sign -1 at the
+	// repair.
 	twice := func(do func(v *victim, sign int) error) (func() error, error) {
 		with := func(sign int) error { return j.each(func(v *victim) error { return do(v, sign) }) }
 		return func() error { return with(-1) }, with(1)
@@ -250,7 +254,7 @@ func (j *job) needs(why string, roles ...netconf.Role) {
 	}
 }
 
-// between is the ways that the fault cuts.
+// between returns the directions that the fault cuts.
 func (j *job) between() netem.Cut {
 	inside := func(id netconf.ID) bool {
 		return slices.ContainsFunc(j.chosen, func(v *victim) bool { return v.ID == id })

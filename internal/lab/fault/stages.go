@@ -9,13 +9,13 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// What the clients' progress is called, beside the kinds of tap.Piece.
+// These name the clients' progress, as the kinds of tap.Piece name the servers'.
 const (
 	uploads  = "uploads"
 	outcomes = "outcomes"
 )
 
-// A mark is a point in one position's emitting of one kind of piece: its first
+// A mark is a point in a position's sending of one kind of piece: either its first
 // byte, or half of all its shards.
 type mark struct {
 	round    uint64
@@ -24,7 +24,7 @@ type mark struct {
 	half     bool
 }
 
-// markOf says how a stage shows from outside a position.
+// markOf returns the mark by which a stage can be observed from outside a position.
 func markOf(stage workload.Stage, round uint64, p int) mark {
 	switch last := p == onion.Positions; {
 	case stage == workload.HalfInput && p == 1:

@@ -16,8 +16,8 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// A victim is a node under any number of faults at once. It counts them, so that
-// the repair of one undoes no other.
+// A victim is a node that may be subject to several faults at once. It counts them, so
+// that repairing one does not undo another.
 type victim struct {
 	*cluster.Node
 
@@ -33,7 +33,8 @@ func (v *victim) kill() {
 	v.Kill()
 }
 
-// revive gives the node a disk: its own, an empty one, or the folder old.
+// revive undoes one kill. The node restarts with its own disk, an empty one, or the
+// copy in the folder old.
 func (v *victim) revive(disk workload.Disk, old string) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -50,7 +51,7 @@ func (v *victim) revive(disk workload.Disk, old string) error {
 	return v.start()
 }
 
-// start needs v.mu held.
+// start starts the node unless a fault keeps it down. The caller must hold v.mu.
 func (v *victim) start() error {
 	if v.down > 0 || v.Running() {
 		return nil
@@ -67,8 +68,8 @@ func (v *victim) start() error {
 	return nil
 }
 
-// pause adds one reason to stand still, or with -1 takes one away. A signal fails
-// only if the process is gone.
+// pause adds n, which is 1 or -1, to the number of faults that pause the node. Errors
+// are ignored, because a signal fails only if the process is gone.
 func (v *victim) pause(n int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -79,7 +80,7 @@ func (v *victim) pause(n int) {
 	}
 }
 
-// fill is like pause.
+// fill adds n, which is 1 or -1, to the number of faults that fill the node's disk.
 func (v *victim) fill(n int) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -87,7 +88,8 @@ func (v *victim) fill(n int) error {
 	return v.FillDisk(v.full > 0)
 }
 
-// supervise starts the node again if it gave up over a full disk, or is about to.
+// supervise restarts the node if it has exited because of a full disk, or does so
+// shortly.
 func (v *victim) supervise(ctx context.Context) (err error) {
 	for end := time.Now().Add(proc.Hunger + time.Second); err == nil && ctx.Err() == nil && time.Now().Before(end); {
 		v.mu.Lock()
@@ -116,14 +118,14 @@ func slow(ctx context.Context, victims []*victim, factor float64) {
 	}
 }
 
-// copyDisk copies the node's folder as a crash would have left it. A replica
-// stands still meanwhile, since etcd's files must agree. A worker's are each
-// written once or appended to.
+// copyDisk copies the node's folder as a crash would have left it. A replica is paused
+// meanwhile, because etcd's files must be consistent with each other. A worker need
+// not be, because its files are written once or appended to.
 func (v *victim) copyDisk(to string) error {
 	if v.ID.Role == netconf.Replica {
 		v.pause(1)
 		defer v.pause(-1)
-		time.Sleep(5 * time.Millisecond) // for its threads to leave their writes
+		time.Sleep(5 * time.Millisecond) // lets its threads finish their writes
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -12,7 +12,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// choose names a fault's victims. used is each worker's processor time a period ago.
+// choose selects a fault's victims. used is each worker's processor time one period
+// ago.
 func (b *Bed) choose(ctx context.Context, f workload.Fault, used map[netconf.ID]time.Duration) ([]*victim, error) {
 	c, p := b.cluster, f.Position[0]
 	nodes, index := c.Position(p), 0

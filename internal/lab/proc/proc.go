@@ -1,5 +1,5 @@
-// Package proc runs the test bed's child processes. A child never outlives its
-// parent, and what it used is read from the operating system, not from the child.
+// Package proc runs the lab's child processes. A child never outlives its parent. Its
+// resource usage is read from the operating system, not from the child.
 package proc
 
 import (
@@ -28,7 +28,7 @@ type Process struct {
 	mu      sync.Mutex
 	usage   Usage
 	killed  bool
-	starved time.Time // until when
+	starved time.Time // DiskFull reports true until this time
 }
 
 // Start runs cmd, and appends to the file log whatever output cmd does not
@@ -43,14 +43,15 @@ func Start(cmd *exec.Cmd, log string, cores []int) (*Process, error) {
 	if cmd.Stdout == nil {
 		cmd.Stdout = out
 	}
-	// In a group of its own, a child misses the terminal's Ctrl-C, which would
-	// look like a crash to the parent that is about to stop it.
+	// In its own process group, a child does not get the terminal's Ctrl-C. Otherwise it
+	// would exit early, and the parent would report a crash.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	p := &Process{cmd: cmd, log: log, done: make(chan struct{})}
 	started := make(chan error, 1)
 	go func() {
-		// Linux ties a child to the thread that started it, and hands down that
-		// thread's cores. The thread ends with this goroutine.
+		// On Linux, a child gets its parent-death signal when the thread that started it ends,
+		// and it inherits that thread's cores. So this goroutine keeps its thread until the
+		// child has exited.
 		runtime.LockOSThread()
 		untie, err := startTied(cmd, cores)
 		started <- err
@@ -108,7 +109,7 @@ func (p *Process) Killed() bool {
 	return p.killed
 }
 
-// FillDisk makes every write to a file fail, or work again.
+// FillDisk makes all of the process's file writes fail, or succeed again.
 func (p *Process) FillDisk(full bool) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -121,10 +122,11 @@ func (p *Process) FillDisk(full bool) error {
 	return limitFiles(p.cmd.Process.Pid, full)
 }
 
-// Hunger is how long a process may take to exit over a write that failed.
+// DiskFullGrace is how long a process may take to exit after a write has failed.
 const Hunger = 3 * time.Second
 
-// Starved reports whether the process has a full disk, or has just had one.
+// DiskFull reports whether the process has a full disk, or had one within
+// DiskFullGrace.
 func (p *Process) Starved() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -146,7 +148,7 @@ func (p *Process) Wait() error {
 	return fmt.Errorf("%v; %s ends:\n%s", p.cmd.ProcessState, p.log, tail(p.log))
 }
 
-// Usage asks the operating system.
+// Usage reads the process's resource usage from the operating system.
 func (p *Process) Usage() Usage {
 	var now Usage
 	if p.Running() {

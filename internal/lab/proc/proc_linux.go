@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Cores lists the cores that a process can be held to.
+// Cores lists the cores that a process can be pinned to.
 func Cores() (cores []int) {
 	var set unix.CPUSet
 	unix.SchedGetaffinity(0, &set)
@@ -76,7 +76,8 @@ func (p *Process) Files() int {
 	return len(entries)
 }
 
-// limitFiles sets the size past which a write fails: zero, or what was inherited.
+// limitFiles sets the process's file size limit to zero, or back to this process's
+// limit.
 func limitFiles(pid int, zero bool) error {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_FSIZE, &limit); err != nil {

@@ -10,11 +10,12 @@ import (
 	"time"
 )
 
-// Cores lists the cores that a process can be held to: here, none.
+// Cores returns nil, because pinning is supported only on Linux.
 func Cores() []int { return nil }
 
-// startTied has no help from the kernel here. A shell waits on a pipe that
-// closes when this process dies, and then kills the child.
+// startTied starts a child that dies with this process. Only Linux has a parent-death
+// signal, so a shell waits on a pipe that closes when this process dies, and then
+// kills the child.
 func startTied(cmd *exec.Cmd, _ []int) (untie func(), err error) {
 	if err := cmd.Start(); err != nil {
 		return nil, err

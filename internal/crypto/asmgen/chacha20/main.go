@@ -58,7 +58,7 @@ func main() {
 	build.Generate()
 }
 
-// round works on the four columns, or with a slant of 1 the four diagonals.
+// round emits a column round or, if slant is 1, a diagonal round.
 func round(x *[16]reg.VecVirtual, slant int) {
 	for k, rotation := range []operand.U8{16, 12, 8, 7} {
 		for i := range 4 {

@@ -9,9 +9,9 @@ import (
 	"github.com/harborline/deaddrop/internal/crypto/asmgen/words"
 )
 
-// This file does the same work on the SHA extensions. One message leaves them idle
-// half of the time, so it takes two. Here a state is 32 bytes for each lane, with
-// the words in the instructions' order: FEBA, HGDC.
+// This file emits the same functions for the SHA extensions. One message leaves those
+// instructions idle half of the time, so two messages are interleaved. A state is 32
+// bytes for each lane, with the words in the instructions' order: FEBA, HGDC.
 
 // A hash is one message's state and its last sixteen words.
 type hash struct {
@@ -29,8 +29,8 @@ func fetch(base reg.Register, i int) operand.Op {
 	return xmm(build.VMOVUPS, operand.Mem{Base: base, Disp: 16 * i})
 }
 
-// byPairs emits a loop over sixteen lanes. It compresses the block that begin gives
-// into the state at src, and hands the result to end.
+// byPairs emits a loop over sixteen lanes. It compresses the block that begin returns
+// into the state at src, and passes the result to end.
 func byPairs(src reg.Register, constants operand.Mem, begin func() [4]operand.Op, end func(s [2]operand.Op)) {
 	left := build.GP32()
 	build.MOVL(operand.U32(8), left)

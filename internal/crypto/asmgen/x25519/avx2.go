@@ -88,7 +88,7 @@ func (f *avx2) raise(a element, k int, over operand.Op) {
 	}
 }
 
-// carry rounds all limbs at once. It uses up a's registers.
+// carry rounds all limbs at once. It overwrites a's registers.
 func (f *avx2) carry(a element) element {
 	var over element
 	a = f.load(a)
@@ -127,7 +127,8 @@ func (f *avx2) accumulate(z *[6]column, k int, x, y operand.Op, bound float64) {
 	c.high, c.low = high, f.apply(build.VADDPD, c.low, rest)
 }
 
-// tight is the most that limb i times limb j adds to its column.
+// tight is the largest amount that the product of tight limbs i and j can add to its
+// column.
 func tight(i, j int) float64 {
 	if i+j >= 6 {
 		return unit(i+1) * unit(j+1) * wrap

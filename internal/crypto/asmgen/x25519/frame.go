@@ -22,7 +22,7 @@ type frame struct {
 
 func (f *frame) vector() int { return 8 * f.lanes } // bytes
 
-// open makes room for so many elements.
+// open reserves stack space for the given number of elements.
 func (f *frame) open(slots int) {
 	f.base, f.slots, f.used = build.GP64(), slots, 0
 	build.LEAQ(build.AllocLocal((f.limbs*slots+1)*f.vector()).Offset(f.vector()-1), f.base)
@@ -58,7 +58,8 @@ func (f *frame) zero() operand.Op {
 	return z
 }
 
-// fill is an element of one first limb and the same for all the rest.
+// fill returns an element with one given first limb, and one given value in all its
+// other limbs.
 func (f *frame) fill(first, rest operand.Op) element {
 	e := element{first}
 	for len(e) < f.limbs {
@@ -84,7 +85,7 @@ func (f *frame) store(dst, a element) element {
 	return dst
 }
 
-// keep moves an element to the frame, since avo spills nothing.
+// keep moves an element to the stack frame, since avo does not spill registers.
 func (f *frame) keep(a element) element { return f.store(f.slot(), a) }
 
 // each applies an instruction limb by limb, as in "a op b".
@@ -95,7 +96,7 @@ func (f *frame) each(op func(...operand.Op), a, b element) (r element) {
 	return r
 }
 
-// finish clears the frame, whose contents follow from secret scalars.
+// finish clears the stack frame, whose contents depend on secret scalars.
 func (f *frame) finish() {
 	z := f.zero()
 	for i := range f.used {

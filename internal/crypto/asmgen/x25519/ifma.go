@@ -41,7 +41,8 @@ func (f *ifma) mask(word operand.Mem) operand.Op {
 
 func (f *ifma) add(a, b element) element { return f.each(build.VPADDQ, a, b) }
 
-// choose reads both elements whole: a masked load might skip what it does not need.
+// choose reads both elements in full, because a masked load might skip memory that it
+// does not need and so leak the mask.
 func (f *ifma) choose(mask operand.Op, a, b element) element {
 	a = f.load(a)
 	for i, limb := range f.load(b) {
@@ -65,7 +66,7 @@ func ripple(limbs []operand.Op) {
 	}
 }
 
-// carry makes an element tight. It uses up a's registers.
+// carry makes an element tight. It overwrites a's registers.
 func (f *ifma) carry(a element) element {
 	a = f.load(a)
 	c := build.ZMM()

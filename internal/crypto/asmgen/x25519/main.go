@@ -1,6 +1,6 @@
-// Command x25519 writes the assembly of internal/crypto/x25519: one ladder and one comb,
-// each over two fields. No branch and no address in it depends on a scalar or a
-// point.
+// Command x25519 generates the assembly of internal/crypto/x25519: a Montgomery ladder
+// and a fixed-base comb, each for AVX-512 and for AVX2. No branch or address in that
+// code depends on a scalar or a point.
 package main
 
 import (
@@ -15,7 +15,7 @@ import (
 // return loose ones; up to three of those make a sum, which carry makes tight
 // again. ifma.go and avx2.go give the bounds of these three states.
 type field interface {
-	// These are a frame's.
+	// The frame type provides these methods.
 	vector() int
 	slot() element
 	at(pointer reg.Register, i int) element
@@ -31,14 +31,17 @@ type field interface {
 	carry(a element) element
 	mul(a, b element) element
 	square(a element) element
-	// addScaled is a + small × b, a sum, for a loose a, a tight b and small < 2^17.
+	// addScaled returns a + small × b in the sum state. It needs a loose a, a tight b and
+	// small < 2^17.
 	addScaled(a, b element, small operand.Op) element
 	// mask spreads 16 equal bits over all lanes.
 	mask(word operand.Mem) operand.Op
-	// choose is b in the lanes of the mask, and a in the others. Both are in memory.
+	// choose returns b in the lanes of the mask, and a in the others. Both must be in
+	// memory.
 	choose(mask operand.Op, a, b element) element
-	// windows loads a word of digits. Each call of the result takes off the lowest
-	// six bits, and says which lanes' digits are negative and how to find their entries.
+	// windows loads a word of digits. Each call of the returned function consumes the
+	// lowest six bits, and says which lanes' digits are negative and how to find their
+	// table entries.
 	windows(digits operand.Mem) func() (negative operand.Op, pick lookup)
 }
 
@@ -72,7 +75,7 @@ func constant(c uint64) reg.Register {
 
 func pointer(name string) reg.Register { return build.Load(build.Param(name), build.GP64()) }
 
-// repeat emits a loop of n turns.
+// repeat emits a loop of n iterations.
 func repeat(label string, n uint64, body func()) {
 	left := constant(n)
 	build.Label(label)
@@ -86,9 +89,10 @@ func multiply(f field) {
 	f.finish()
 }
 
-// ladder is that of RFC 7748, with its names. Adding the two points does not
-// care for their order, so the swap only chooses which one to double. Each carry
-// stands a product away from what it waits for.
+// ladder emits the Montgomery ladder of RFC 7748, with the RFC's variable names.
+// Adding two points is commutative, so the swap only chooses which point to double. To
+// hide latency, an unrelated multiplication separates each carry from the result that
+// it needs.
 func ladder(f field) {
 	swaps, a24 := pointer("swaps"), f.number(121665)
 	nought := f.zero()

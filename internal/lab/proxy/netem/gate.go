@@ -12,9 +12,9 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// A proxy for clients would need two more files for each. So cuts between them
-// and the gateways are made at their own sockets, by a Gate in each load process,
-// which follows a file with a line for each stalled way.
+// A proxy would need two more open files for each client. So cuts between clients and
+// gateways are applied at the clients' own sockets, by a Gate in each load process.
+// The Gate polls a file that has one line for each stalled direction.
 
 // GatePoll is how soon a Gate sees a change.
 const GatePoll = 10 * time.Millisecond
@@ -36,8 +36,8 @@ func (w *Wire) Publish(n *netconf.Network, path string) error {
 	return os.Rename(path+".new", path)
 }
 
-// A Gate cuts clients' connections. One thing passes its cuts: a client's close.
-// A nil Gate cuts nothing.
+// A Gate cuts clients' connections. A client's close still crosses a cut. A nil Gate
+// cuts nothing.
 type Gate struct {
 	mu      sync.RWMutex
 	text    string
@@ -125,7 +125,7 @@ type gated struct {
 	held    []byte // written, and not yet sent
 }
 
-// TCP is the socket under a connection that may have a gate on it.
+// TCP returns the socket beneath a connection that a Gate may have wrapped.
 func TCP(conn net.Conn) *net.TCPConn {
 	if c, ok := conn.(*gated); ok {
 		conn = c.Conn

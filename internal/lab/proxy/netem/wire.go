@@ -1,9 +1,10 @@
-// Package netem is a bad network in user space: TCP proxies that delay, limit and
-// cut. Bytes are never changed, dropped or reordered. A cut stalls them, with any
-// close behind them and any new connection, and resets nothing.
+// Package netem emulates a bad network in user space, with TCP proxies that add delay,
+// limit bandwidth and partition links. Bytes are never changed, dropped or reordered.
+// A partition, called a cut, stalls data, closes and new connections, and resets
+// nothing.
 //
-// Unlike a real one-way cut, it lets the other way flow for good, where TCP would
-// stop after a window for want of acknowledgements.
+// A one-way cut lets the other direction flow indefinitely. On a real network TCP
+// would stop after one window, because no acknowledgements arrive.
 package netem
 
 import (
@@ -18,7 +19,7 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// Conditions hold between any two positions, each way.
+// Conditions apply between any two positions, in each direction.
 type Conditions struct {
 	Delay, Jitter  time.Duration
 	BytesPerSecond float64 // shared by all connections; 0 is no limit
@@ -28,7 +29,7 @@ type Conditions struct {
 // The zero ID is the clients.
 type Cut func(from, to netconf.ID) bool
 
-// A Wire is the network of one cluster. It is safe for concurrent use.
+// An Emulator is the emulated network of one cluster. It is safe for concurrent use.
 type Wire struct {
 	conditions Conditions
 
@@ -38,7 +39,7 @@ type Wire struct {
 	free    map[[2]int]time.Time // when the link between two positions is idle again
 }
 
-// New returns a wire with no cuts.
+// New returns an emulator with no cuts.
 func New(c Conditions) *Wire {
 	return &Wire{conditions: c, cuts: map[*Cut]bool{}, changed: make(chan struct{}), free: map[[2]int]time.Time{}}
 }
@@ -70,7 +71,8 @@ func (w *Wire) Stalled(from, to netconf.ID) <-chan struct{} {
 	return nil
 }
 
-// await reports whether the way opened before quit was closed.
+// await waits until no cut stalls the direction. It returns false if quit is closed
+// first.
 func (w *Wire) await(quit <-chan struct{}, from, to netconf.ID) bool {
 	for {
 		changed := w.Stalled(from, to)
@@ -85,8 +87,8 @@ func (w *Wire) await(quit <-chan struct{}, from, to netconf.ID) bool {
 	}
 }
 
-// Serve carries the connections that l accepts to a server, until ctx ends. route
-// says who has connected, and the address to pass them on to.
+// Serve forwards the connections that l accepts to a server, until ctx ends. route
+// identifies the caller, and returns the address to forward to.
 func (w *Wire) Serve(ctx context.Context, l net.Listener, server netconf.ID, route func(net.Addr) (caller netconf.ID, address string)) {
 	var conns sync.WaitGroup
 	defer conns.Wait()
@@ -102,7 +104,9 @@ func (w *Wire) Serve(ctx context.Context, l net.Listener, server netconf.ID, rou
 	}
 }
 
-// carry runs two goroutines each way: one reads and stamps, one waits and writes.
+// carry forwards one connection with two goroutines in each direction. One reads
+// chunks and computes their delivery times. The other waits for those times and
+// writes.
 func (w *Wire) carry(ctx context.Context, near net.Conn, caller, server netconf.ID, address string) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -133,11 +137,12 @@ func (w *Wire) carry(ctx context.Context, near net.Conn, caller, server netconf.
 
 const (
 	chunkSize = 32 << 10
-	// What a way holds in flight, in chunks: about TCP's largest window.
+	// The number of chunks that one direction may have in flight. Between positions it is
+	// about TCP's largest window.
 	farWindow, nearWindow = 256, 8
 )
 
-// A way is one direction of one connection.
+// A direction is one direction of one connection.
 type way struct {
 	Conditions
 	wire     *Wire
@@ -146,7 +151,7 @@ type way struct {
 	last     time.Time // when the latest chunk is due
 }
 
-// A chunk with no data is the end.
+// A chunk is data in flight. An empty chunk marks the end of the stream.
 type chunk struct {
 	data []byte
 	due  time.Time
@@ -178,8 +183,8 @@ func (y *way) read(ctx context.Context, src net.Conn) {
 	}
 }
 
-// transmit books the link for n bytes, and returns when they will have left. A
-// way books only a little ahead, so ways take turns.
+// transmit reserves the link for n bytes, and returns when they will have been sent. A
+// direction reserves only a little time ahead, so connections share the link fairly.
 func (y *way) transmit(ctx context.Context, n int) time.Time {
 	left := time.Now()
 	if y.BytesPerSecond == 0 {
@@ -197,8 +202,8 @@ func (y *way) transmit(ctx context.Context, n int) time.Time {
 	return left
 }
 
-// write goes on to the end even if dst has closed, so that read is never stuck.
-// The other way brings the news of that close.
+// write keeps draining the queue even if dst has closed, so that read never blocks.
+// The opposite direction delivers that close to the sender.
 func (y *way) write(ctx context.Context, dst net.Conn) {
 	for {
 		select {

@@ -16,31 +16,31 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// The breaches that show between positions.
+// These are the violations that are visible between positions.
 const (
 	SecondOutput = "second output"    // two versions of an output shard, a reply shard or a board part
 	RoundReused  = "round used twice" // two offers, or signatures, for one round
-	ShortOfNoise = "short of noise"   // a whole output with less than the least noise
+	ShortOfNoise = "short of noise"   // a complete output with less than the minimum noise
 )
 
-// A Finding is a breach, and where it showed.
+// A Finding is a violation, and the piece in which it was seen.
 type Finding struct {
 	Breach string
 	Piece
 }
 
-// A Verdict is the judgement on the watchers' record.
+// A Result is the result of checking the recorded transfers.
 type Verdict struct {
 	Pieces       int `json:"pieces"`
 	Repeats      int `json:"repeats"`       // further transfers, each compared with the first
-	WholeOutputs int `json:"whole_outputs"` // each counted for its noise
+	WholeOutputs int `json:"whole_outputs"` // complete outputs, each checked for its noise
 
 	Findings []Finding `json:"-"`
 }
 
-// Judge reads what watchers left in some folders. sound is a number of distinct, well
-// made onions that were surely in a round's input: an output must hold those,
-// and the least noise of every position so far.
+// Check reads the records that Recorders left in some folders. valid returns the
+// number of distinct, well-formed onions that were certainly in a round's input. An
+// output must contain those, plus the minimum noise of every position so far.
 func Judge(n *netconf.Network, dirs []string, sound func(round uint64) int) (*Verdict, error) {
 	var sightings []Sighting
 	for _, dir := range dirs {
@@ -83,8 +83,8 @@ func Judge(n *netconf.Network, dirs []string, sound func(round uint64) int) (*Ve
 
 func differ(a, b string) bool { return a != "" && b != "" && a != b }
 
-// count goes by announced lengths, which an observer learns even from a transfer
-// that is cut short.
+// count checks an output's noise. It uses the announced lengths, which an observer
+// learns even from a transfer that is cut short.
 func (v *Verdict) count(n *netconf.Network, known map[Piece]Sighting, first Piece, sound int) {
 	onions := 0
 	for p := first; p.Index < n.At(first.Round).Positions[p.Position].Shards; p.Index++ {
@@ -115,7 +115,7 @@ func read(dir string) (all []Sighting, err error) {
 		}
 		for line := range bytes.Lines(text) {
 			if !bytes.HasSuffix(line, []byte("}\n")) {
-				continue // the watcher's host crashed here
+				continue // the recorder's host crashed here
 			}
 			var s Sighting
 			if err := json.Unmarshal(line, &s); err != nil || s.Position < 1 {

@@ -1,6 +1,7 @@
-// Package tap stands in the middle of the links between servers, with both ends'
-// keys. It sees what a corrupt neighbour would see, and can change it. A Watcher
-// records what passes between positions, and Judge holds that to the promises.
+// Package tap is a TLS-intercepting proxy for the links between servers. It holds both
+// ends' keys, so it sees what a corrupt neighbour would see, and can change it. A
+// Recorder logs what passes between positions, and Check tests that log against the
+// system's promises.
 package tap
 
 import (
@@ -23,7 +24,8 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// A Tap answers in one server's name, and passes each call on in the caller's.
+// A Tap accepts calls under one server's identity, and forwards each call under its
+// caller's.
 type Tap struct {
 	Net      *netconf.Network
 	Server   netconf.ID
@@ -82,7 +84,7 @@ func (t *Tap) proxy(caller netconf.ID) http.Handler {
 	}
 }
 
-// Rewrite reads a response's whole body, and puts change's in its place.
+// Rewrite reads a response's whole body, and replaces it with the result of change.
 func Rewrite(resp *http.Response, change func([]byte) ([]byte, error)) error {
 	body, err := io.ReadAll(resp.Body)
 	resp.Body.Close()

@@ -27,7 +27,7 @@ const (
 	Board     = "board"
 )
 
-// A Piece is something of which a position may only ever emit one version.
+// A Piece identifies data of which a position may only ever send one version.
 type Piece struct {
 	Round    uint64
 	Position int
@@ -35,7 +35,7 @@ type Piece struct {
 	Index    int // of the shard
 }
 
-// PieceOf names what a server's response holds, if it is a Piece.
+// PieceOf identifies the Piece in a server's response, if it contains one.
 func PieceOf(server netconf.ID, resp *http.Response) (p Piece, ok bool) {
 	parts := append(strings.Split(resp.Request.URL.Path, "/"), "0", "0", "0")
 	round, err := strconv.ParseUint(parts[2], 10, 64)
@@ -47,20 +47,20 @@ func PieceOf(server netconf.ID, resp *http.Response) (p Piece, ok bool) {
 // headSize is enough to tell two shuffles apart, when a transfer is cut short.
 const headSize = 64
 
-// A Sighting is one transfer of a piece, whole or not.
+// A Transfer is one complete or partial transfer of a piece.
 type Sighting struct {
 	Piece
 	Server netconf.ID
 	Len    int64  // as announced
-	Head   string `json:",omitempty"` // digest of the first bytes, if they passed
-	Digest string `json:",omitempty"` // of all, if all passed
+	Head   string `json:",omitempty"` // digest of the first headSize bytes, if they were transferred
+	Digest string `json:",omitempty"` // digest of the whole piece, if it was transferred
 }
 
-// A Watcher writes a line of JSON for each Sighting, at once, to a file of its
-// own. The records of many hosts are joined by copying them into one folder.
+// A Recorder writes one line of JSON for each Transfer to its own file, without
+// buffering. To merge the records of many hosts, copy them into one folder.
 type Watcher struct {
-	// Progress, if set, is told what share of a piece has passed, just before
-	// those bytes go on.
+	// Progress, if set, is called with the fraction of a piece that has been read, just
+	// before those bytes are forwarded.
 	Progress func(p Piece, share float64)
 
 	mu   sync.Mutex
@@ -70,7 +70,8 @@ type Watcher struct {
 
 const filePrefix = "between."
 
-// NewWatcher adds to the record in dir, which may also hold the clients'.
+// NewRecorder appends to the record in dir, which may also contain the clients'
+// records.
 func NewWatcher(dir, name string) (*Watcher, error) {
 	f, err := os.OpenFile(filepath.Join(dir, filePrefix+name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err == nil {
@@ -79,7 +80,7 @@ func NewWatcher(dir, name string) (*Watcher, error) {
 	return &Watcher{file: f}, err
 }
 
-// Modify is for a Tap. It changes nothing, and holds nothing up.
+// Modify is meant for Tap.Modify. It neither changes nor delays the response.
 func (w *Watcher) Modify(caller, server netconf.ID, resp *http.Response) error {
 	if p, ok := PieceOf(server, resp); ok && caller.Position != server.Position {
 		resp.Body = &watched{ReadCloser: resp.Body, w: w, Sighting: Sighting{Piece: p, Server: server, Len: resp.ContentLength}, hash: sha256.New()}
