@@ -384,8 +384,8 @@ func report(p *Plan) error {
 		fmt.Printf("BREACH %s, %d times:\n  %s\n", rule, len(list), strings.Join(list[:min(8, len(list))], "\n  "))
 	}
 	if len(c.breaches) > 0 {
-		return errors.New("the record has breaches")
+		return errors.New("the record has violations")
 	}
-	fmt.Println("no breach with seed", p.Seed)
+	fmt.Println("no violation with seed", p.Seed)
 	return nil
 }

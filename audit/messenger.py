@@ -3,12 +3,12 @@
 
     go build -o /tmp/bin/ ./cmd/...    # deaddrop-server must be beside deaddrop
     python3 audit/messenger.py /tmp/bin/deaddrop /tmp/run1 --seed 1    # about 5 minutes, 4 cores, 6 GB; Linux, with ss
-    python3 audit/messenger.py --check /tmp/run1                   # judge a record again
+    python3 audit/messenger.py --check /tmp/run1                   # check a record again
 
 Three operators set up a network with 2 s rounds. On it run 37 messengers, one of them a desk, each behind a SOCKS5 proxy that
 notes every TLS record, and 300 idle lines. After a calm spell, nodes and messengers are killed, paused, cut off, revoked and
 given old or empty disks, and an edition is published. The seed draws the faults and the traffic, but not the scheduler's timing.
-All that is sent and shown goes to record.jsonl. The checker reads only that, and must then also catch breaches planted in copies
+All that is sent and shown goes to record.jsonl. The checker reads only that, and must then also catch violations planted in copies
 of it. The exit status is 0 only if no promise was broken and every plant was caught.
 """
 import argparse, calendar, collections, copy, hashlib, json, os, random, re, shutil, signal, socket, ssl, statistics
@@ -436,7 +436,7 @@ def drain():
 # ---- The checker, which sees only the record
 
 def check(record):
-    """Returns how many checks each promise had, and its breaches."""
+    """Returns how many checks each promise had, and its violations."""
     count, bad, of = collections.Counter(), collections.defaultdict(list), collections.defaultdict(list)
     def hold(promise, ok, *what):
         count[promise] += 1
@@ -504,7 +504,7 @@ def check_wire(wire, hold):
     hold("equal wire", len(down) == 36 and len(set(down.values())) == 1, "bytes received", down)
 
 def plants(record):
-    """Breaches to plant, one at a time: each is a promise, the events to pick from, and what to do to the last of them."""
+    """Violations to plant, one at a time: each is a promise, the events to pick from, and what to do to the last of them."""
     one = lambda e: next(iter(e["contacts"].values()))
     view = lambda who, lo=0, hi=1e9: lambda e: e["kind"] == "view" and e["who"] == who and lo < e["t"] < hi
     wire = lambda way: lambda e: e["kind"] == "wire" and (e["who"], e["way"]) == ("pair0a", way) and e["t"] < 20 and e["size"] > 12
@@ -539,7 +539,7 @@ def judge(record):
         changed[i] = copy.deepcopy(record[i])
         spoil(changed[i])
         if set(check(changed)[1][promise]) <= set(bad[promise]): missed.append(promise)
-    print(f"planted breaches: {len(planted) - len(missed)} of {len(planted)} caught", *missed)
+    print(f"planted violations: {len(planted) - len(missed)} of {len(planted)} caught", *missed)
     return 1 if missed or any(bad.values()) else 0
 
 if __name__ == "__main__":

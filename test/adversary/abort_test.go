@@ -46,7 +46,7 @@ var stages = map[int][]stage{
 func TestAbortAtEachStageThenSeizeTheDisks(t *testing.T) {
 	nt.Slow(t)
 	eachHonest(t, func(t *testing.T, honest int) {
-		b := newBed(t, honest, 5*time.Second, 0)
+		b := newFixture(t, honest, 5*time.Second, 0)
 		b.start()
 		var last atomic.Uint64
 		next := func() *round {
@@ -71,7 +71,7 @@ func TestAbortAtEachStageThenSeizeTheDisks(t *testing.T) {
 // reach runs rounds until one gets as far as the attack. On a busy machine a short
 // round may end sooner, which proves nothing. A broken promise fails the test in any
 // round.
-func (b *bed) reach(what string, next func() *round, play func(*round) error) {
+func (b *fixture) reach(what string, next func() *round, play func(*round) error) {
 	for limit := time.Now().Add(4 * time.Minute); !b.t.Failed(); {
 		r := next()
 		err := play(r)
@@ -89,15 +89,15 @@ func (r *round) dieAt(s stage) error {
 	if err != nil {
 		return err
 	}
-	parcels, err := r.playUntil(s)
+	inputs, err := r.playUntil(s)
 	<-r.ctx.Done()
 	r.checkErased(secrets, r.Position(r.honest))
 	r.checkGone()
 	if r.honest == 1 && err == nil {
-		if parcels == nil {
-			parcels = []parcel{{sealed: random(onion.Size)}}
+		if inputs == nil {
+			inputs = []inputOnion{{sealed: random(onion.Size)}}
 		}
-		for _, o := range r.outcomes(parcels) {
+		for _, o := range r.outcomes(inputs) {
 			if s == finished && o.Status == wire.Aborted {
 				return errors.New("it did not commit in time")
 			} else if s != finished && o.Status != wire.Aborted {
@@ -108,7 +108,7 @@ func (r *round) dieAt(s stage) error {
 	return err
 }
 
-func (r *round) playUntil(s stage) ([]parcel, error) {
+func (r *round) playUntil(s stage) ([]inputOnion, error) {
 	if s == noOffer {
 		r.tell("output", func(question) []byte { return upstream.Output(nil) })
 		return nil, r.checkSilent(s, r.forward())
@@ -121,16 +121,16 @@ func (r *round) playUntil(s stage) ([]parcel, error) {
 	}
 	r.tell("signature", r.sign(r.keys))
 	alice, bob := r.couple()
-	parcels := []parcel{r.wrap(r.route, alice, bob), r.wrap(r.route, bob, alice)}
-	batch, err := r.deal(parcels)
+	inputs := []inputOnion{r.wrap(r.route, alice, bob), r.wrap(r.route, bob, alice)}
+	batch, err := r.deal(inputs)
 	if err != nil {
 		return nil, err
 	}
 	switch s {
 	case shardMissing:
-		return parcels, r.withhold(s, "output", outputs(batch), r.forward())
+		return inputs, r.withhold(s, "output", outputs(batch), r.forward())
 	case shardsDiffer:
-		return parcels, r.equivocate(batch)
+		return inputs, r.equivocate(batch)
 	}
 	if err := r.feed(batch); err != nil {
 		return nil, err
@@ -142,18 +142,18 @@ func (r *round) playUntil(s stage) ([]parcel, error) {
 	if r.honest < onion.Positions {
 		v := r.peel(out)
 		if r.count(v); s == replyMissing {
-			return parcels, r.withhold(s, "reply", pieces(r.replies(v)), r.back())
+			return inputs, r.withhold(s, "reply", pieces(r.replies(v)), r.back())
 		}
 		r.tell("reply", pieces(r.replies(v)))
 		if r.honest == 1 { // its tables are served only until it commits
-			return parcels, nil
+			return inputs, nil
 		}
 		if out, err = r.take(r.back()); err != nil {
 			return nil, err
 		}
 	}
-	r.checkReplies(parcels, out)
-	return parcels, nil
+	r.checkReplies(inputs, out)
+	return inputs, nil
 }
 
 // checkSilent asks for every piece until the cutoff, and requires that none is served.
@@ -161,7 +161,7 @@ func (r *round) checkSilent(s stage, e exit) error {
 	if !sleep.For(r.ctx, time.Until(r.Net.Start(r.number))) {
 		return r.ctx.Err()
 	}
-	if n := r.pester(r.ctx, e, r.all(netconf.Worker)); n > 0 {
+	if n := r.askAll(r.ctx, e, r.all(netconf.Worker)); n > 0 {
 		r.t.Errorf("with %v, %d %s pieces left the position", s, n, e.route)
 	}
 	return nil
@@ -169,7 +169,7 @@ func (r *round) checkSilent(s stage, e exit) error {
 
 // withhold supplies every shard but the last. Any output would then lack that shard's
 // noise, and any reply would show who was answered from the other shards.
-func (r *round) withhold(s stage, route string, all lie, e exit) error {
+func (r *round) withhold(s stage, route string, all responder, e exit) error {
 	var taken [shards - 1]atomic.Bool
 	r.tell(route, func(q question) []byte {
 		if q.I == len(taken) {
@@ -193,15 +193,15 @@ func (r *round) equivocate(batch [][]byte) error {
 	var versions atomic.Int64
 	r.tell("output", func(q question) []byte {
 		versions.Add(1)
-		stranger, _ := r.couple()
-		extra := upstream.Draw(q.I, shards, func() []byte { return r.wrap(r.route, stranger, nil).sealed })
+		unrelated, _ := r.couple()
+		extra := upstream.Draw(q.I, shards, func() []byte { return r.wrap(r.route, unrelated, nil).sealed })
 		onions := slices.Collect(slices.Chunk(batch[q.I], len(extra)))
 		return upstream.Output(slices.Concat(upstream.Sort(append(onions, extra))...))
 	})
 	sleep.For(r.ctx, time.Until(r.Net.Start(r.number)))
 	var wg sync.WaitGroup
 	for _, e := range []exit{r.forward(), r.back()} { // asking for replies makes a backup worker fetch the shard
-		wg.Go(func() { r.pester(r.ctx, e, r.all(netconf.Worker)) })
+		wg.Go(func() { r.askAll(r.ctx, e, r.all(netconf.Worker)) })
 	}
 	if wg.Wait(); versions.Load() <= shards {
 		return errors.New("no shard was asked for twice")

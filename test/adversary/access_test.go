@@ -84,14 +84,14 @@ func TestEveryRouteIsAttacked(t *testing.T) {
 
 // checkAccess calls every route, and etcd's peer port, with every certificate that is
 // not allowed to. It runs while the round's cells and secret still exist.
-func (b *bed) checkAccess(round uint64) {
+func (b *fixture) checkAccess(round uint64) {
 	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker} {
 		server, prize := b.all(role)[0], fmt.Sprint("/secret/", round)
 		if role == netconf.Worker {
 			prize = fmt.Sprintf("/cell/%d/0/0", round)
 		}
 		address := b.Node(server).Address
-		if status := b.knock(server, address, nt.Must(b.Identity(b.all(netconf.Worker)[1])), prize); status != http.StatusOK {
+		if status := b.probe(server, address, nt.Must(b.Identity(b.all(netconf.Worker)[1])), prize); status != http.StatusOK {
 			b.t.Errorf("%v refuses %s even to its own worker: %d", server, prize, status)
 		}
 		for _, id := range b.callers() {
@@ -105,7 +105,7 @@ func (b *bed) checkAccess(round uint64) {
 		}
 		// The handshake comes before any route.
 		for name, cert := range b.fakes() {
-			if status := b.knock(server, address, cert, prize); status != 0 {
+			if status := b.probe(server, address, cert, prize); status != 0 {
 				b.t.Errorf("%v let in %s, and answered %s with %d", server, name, prize, status)
 			}
 		}
@@ -113,7 +113,7 @@ func (b *bed) checkAccess(round uint64) {
 	b.checkLedgerPort()
 }
 
-func (b *bed) checkForbidden(server, caller netconf.ID, paths []string) {
+func (b *fixture) checkForbidden(server, caller netconf.ID, paths []string) {
 	for _, path := range paths {
 		var status rpc.Status
 		ctx, cancel := context.WithTimeout(b.t.Context(), 20*time.Second)
@@ -127,21 +127,21 @@ func (b *bed) checkForbidden(server, caller netconf.ID, paths []string) {
 	}
 }
 
-func (b *bed) checkLedgerPort() {
+func (b *fixture) checkLedgerPort() {
 	server, address := b.all(netconf.Replica)[0], b.Net.Newest().Positions[b.honest-1].Replicas[0].Ledger
 	certs := b.fakes()
 	for _, id := range b.callers() {
 		certs[id.String()] = nt.Must(b.Identity(id))
 	}
 	for name, cert := range certs {
-		if status := b.knock(server, address, cert, "/members"); (status != 0) != (name == server.String()) {
+		if status := b.probe(server, address, cert, "/members"); (status != 0) != (name == server.String()) {
 			b.t.Errorf("etcd's peer port answered %s with %d (0 is a failed handshake)", name, status)
 		}
 	}
 }
 
 // callers is a node of every role in every position.
-func (b *bed) callers() []netconf.ID {
+func (b *fixture) callers() []netconf.ID {
 	ids := []netconf.ID{{Position: 1, Role: netconf.Gateway}}
 	for p := 1; p <= onion.Positions; p++ {
 		for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Operator} {
@@ -153,7 +153,7 @@ func (b *bed) callers() []netconf.ID {
 
 // fakes returns the certificates that the adversary can present in place of an honest
 // node's.
-func (b *bed) fakes() map[string]tls.Certificate {
+func (b *fixture) fakes() map[string]tls.Certificate {
 	certs := map[string]tls.Certificate{"no certificate": {}}
 	for _, id := range b.callers() {
 		if id.Position != b.honest {
@@ -178,7 +178,7 @@ func (b *bed) fakes() map[string]tls.Certificate {
 }
 
 // probe returns the status of one request, or 0 if the server closed the connection.
-func (b *bed) knock(server netconf.ID, address string, cert tls.Certificate, path string) int {
+func (b *fixture) probe(server netconf.ID, address string, cert tls.Certificate, path string) int {
 	cfg := b.Net.DialTLS(server)
 	// Left to itself, crypto/tls keeps back a certificate from a root that was not asked for.
 	cfg.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &cert, nil }
@@ -194,7 +194,7 @@ func (b *bed) knock(server netconf.ID, address string, cert tls.Certificate, pat
 // impersonate listens at both addresses of a dead replica until honest nodes have
 // rejected each false certificate there. A successful impostor would receive shares of
 // secrets, and be trusted about the ledger.
-func (b *bed) impersonate(id netconf.ID) {
+func (b *fixture) impersonate(id netconf.ID) {
 	listed, _ := b.Net.Node(id)
 	certs := []tls.Certificate{
 		b.forge(b.corrupt[0], id), b.forge(b.corrupt[1], id),

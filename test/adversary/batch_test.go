@@ -29,7 +29,7 @@ const grace = 3 * time.Second
 // machine has time for the restarts, and the first deadline is soon.
 func TestOneRoundUnderEveryAttack(t *testing.T) {
 	eachHonest(t, func(t *testing.T, honest int) {
-		b := newBed(t, honest, 150*time.Second, 20*time.Second)
+		b := newFixture(t, honest, 150*time.Second, 20*time.Second)
 		commit := b.holdCommit()
 		b.start()
 		r := b.round(b.Net.RoundAt(time.Now().Add(10 * time.Second)))
@@ -39,8 +39,8 @@ func TestOneRoundUnderEveryAttack(t *testing.T) {
 		b.must(r.learnSecret())
 		b.must(r.agree(r.anyKey))
 		r.signAnotherSetFirst()
-		parcels := r.copies()
-		batch, err := r.deal(parcels)
+		inputs := r.copies()
+		batch, err := r.deal(inputs)
 		b.must(err)
 		b.must(r.feed(batch))
 		r.checkOneSetSigned()
@@ -55,16 +55,16 @@ func TestOneRoundUnderEveryAttack(t *testing.T) {
 		b.must(badKeysRefused())
 
 		withoutBob := slices.Clone(batch)
-		withoutBob[0] = bytes.Replace(batch[0], parcels[0].sealed, nil, 1)
+		withoutBob[0] = bytes.Replace(batch[0], inputs[0].sealed, nil, 1)
 		r.resend("output", outputs(batch), outputs(withoutBob), b.forward())
 		r.checkOneSetSigned()
 		if honest < onion.Positions {
 			out = r.changeReplies(r.replies(v))
 		}
-		r.checkReplies(parcels, out)
+		r.checkReplies(inputs, out)
 		if honest == 1 {
 			commit()
-			r.checkCommitted(parcels[:2], out)
+			r.checkCommitted(inputs[:2], out)
 		}
 	})
 }
@@ -72,29 +72,29 @@ func TestOneRoundUnderEveryAttack(t *testing.T) {
 // copies is a batch from which everyone but Bob and Alice is blocked, and in
 // which Alice's onion is copied in every way. Bob's comes first, and after position
 // 1 it belongs in shard 0.
-func (r *round) copies() []parcel {
+func (r *round) copies() []inputOnion {
 	alice, bob := r.couple()
 	original := r.wrap(r.route, alice, bob)
 	bobs := r.wrap(r.route, bob, alice)
 	for r.honest > 1 && upstream.ShardOf(bobs.sealed, shards) != 0 {
 		bobs = r.wrap(r.route, bob, alice)
 	}
-	parcels := append([]parcel{bobs}, slices.Repeat([]parcel{original}, 3000)...)
+	inputs := append([]inputOnion{bobs}, slices.Repeat([]inputOnion{original}, 3000)...)
 	for range 300 { // only her own client could rewrap it, since that needs the layer's plaintext
-		parcels = append(parcels, r.wrap(r.route, alice, bob))
+		inputs = append(inputs, r.wrap(r.route, alice, bob))
 	}
 	// X25519 gives the same shared secret for each of these ephemeral keys.
 	for _, key := range reencodings(onion.PublicKey(original.sealed)) {
-		p := parcel{sealed: slices.Concat(key[:], original.sealed[onion.KeySize:]), keys: original.keys}
-		parcels = append(parcels, slices.Repeat([]parcel{p}, shards)...)
+		p := inputOnion{sealed: slices.Concat(key[:], original.sealed[onion.KeySize:]), keys: original.keys}
+		inputs = append(inputs, slices.Repeat([]inputOnion{p}, shards)...)
 	}
 	for _, key := range smallOrder() {
-		parcels = append(parcels, parcel{sealed: slices.Concat(key[:], original.sealed[onion.KeySize:]), keys: original.keys})
+		inputs = append(inputs, inputOnion{sealed: slices.Concat(key[:], original.sealed[onion.KeySize:]), keys: original.keys})
 	}
 	for k := range original.sealed {
-		p := parcel{sealed: bytes.Clone(original.sealed), keys: original.keys}
+		p := inputOnion{sealed: bytes.Clone(original.sealed), keys: original.keys}
 		p.sealed[k] ^= 1
-		parcels = append(parcels, p)
+		inputs = append(inputs, p)
 	}
 	// An onion made under another key set, or replayed from another round, must not come
 	// out in a form that the later positions can tell from the noise.
@@ -102,9 +102,9 @@ func (r *round) copies() []parcel {
 	otherRound.Round++
 	for _, set := range []onion.KeySet{r.otherSet(), otherRound} {
 		victim, _ := r.couple()
-		parcels = append(parcels, r.wrap(nt.Must(onion.NewRoute(set)), victim, nil))
+		inputs = append(inputs, r.wrap(nt.Must(onion.NewRoute(set)), victim, nil))
 	}
-	return parcels
+	return inputs
 }
 
 // changeReplies tries to obtain a second version of the round's replies, and returns
@@ -129,7 +129,7 @@ func (r *round) changeReplies(replies [][]byte) [][]byte {
 // offers them to the backups of a dead worker, and then to the whole position after a
 // restart. Given the first version again, the position must replay its pieces. That
 // shows that it refused the change, and was not simply broken.
-func (r *round) resend(route string, first, changed lie, e exit) {
+func (r *round) resend(route string, first, changed responder, e exit) {
 	workers := r.all(netconf.Worker)
 	var taken atomic.Bool
 	r.tell(route, func(q question) []byte {
@@ -137,23 +137,23 @@ func (r *round) resend(route string, first, changed lie, e exit) {
 		return changed(q)
 	})
 	r.Node(workers[0]).Kill()
-	r.tempt(&taken, e, workers[1:])
+	r.provoke(&taken, e, workers[1:])
 
 	cluster.Kill(r.Position(r.honest)...)
 	taken.Store(false)
 	r.restart(r.all(netconf.Replica), workers)
-	r.tempt(&taken, e, workers)
+	r.provoke(&taken, e, workers)
 
 	r.tell(route, first)
 	r.restart(workers) // one that took the changed shard has left the round
-	if r.pester(r.ctx, e, workers) < shards*len(workers) {
+	if r.askAll(r.ctx, e, workers) < shards*len(workers) {
 		r.t.Fatalf("the position did not replay its %s pieces", e.route)
 	}
 }
 
 // provoke keeps asking the workers for pieces until they have had time to act on a
 // changed shard 0, or have all answered without it.
-func (r *round) tempt(taken *atomic.Bool, e exit, workers []netconf.ID) {
+func (r *round) provoke(taken *atomic.Bool, e exit, workers []netconf.ID) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	var wg sync.WaitGroup
 	wg.Go(func() {
@@ -161,7 +161,7 @@ func (r *round) tempt(taken *atomic.Bool, e exit, workers []netconf.ID) {
 			cancel()
 		}
 	})
-	r.pester(ctx, e, workers)
+	r.askAll(ctx, e, workers)
 	cancel()
 	wg.Wait()
 	if r.honest == 1 {
@@ -188,7 +188,7 @@ func (r *round) appendLate(workers []netconf.ID) {
 
 // holdCommit keeps position 1's replicas from learning that the replies are stored, as
 // a network attacker can. The round stays open until commit is called.
-func (b *bed) holdCommit() (commit func()) {
+func (b *fixture) holdCommit() (commit func()) {
 	var released atomic.Bool
 	if b.honest == 1 {
 		b.must(tap.Between(b.t.Context(), b.Cluster, b.all(netconf.Replica), b.all(netconf.Worker), func(a tap.Answer) ([]byte, error) {
@@ -202,9 +202,9 @@ func (b *bed) holdCommit() (commit func()) {
 }
 
 // outcomes returns what position 1's gateways tell the onions' senders.
-func (r *round) outcomes(parcels []parcel) []wire.Outcome {
-	claims, got := make([]wire.Claim, len(parcels)), make([]wire.Outcome, len(parcels))
-	for k, p := range parcels {
+func (r *round) outcomes(inputs []inputOnion) []wire.Outcome {
+	claims, got := make([]wire.Claim, len(inputs)), make([]wire.Outcome, len(inputs))
+	for k, p := range inputs {
 		claims[k] = wire.Claim{Round: r.number, ID: (*onion.Onion)(p.sealed).ID(), Shard: wire.NoShard}
 	}
 	ctx, cancel := context.WithDeadline(r.t.Context(), r.Net.Cutoff(r.number).Add(time.Minute))
@@ -218,9 +218,9 @@ func (r *round) outcomes(parcels []parcel) []wire.Outcome {
 
 // checkCommitted checks that clients get the first replies, and that position 1 erases
 // the round once it has committed, without waiting for the cutoff.
-func (r *round) checkCommitted(parcels []parcel, back [][]byte) {
-	for k, o := range r.outcomes(parcels) {
-		if o.Status != wire.Replied || !bytes.Equal(o.Reply[:], r.replyTo(parcels[k], back)) {
+func (r *round) checkCommitted(inputs []inputOnion, back [][]byte) {
+	for k, o := range r.outcomes(inputs) {
+		if o.Status != wire.Replied || !bytes.Equal(o.Reply[:], r.replyTo(inputs[k], back)) {
 			r.t.Errorf("client %d was told %v, or got another reply than the first", k, o.Status)
 		}
 	}

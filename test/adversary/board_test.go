@@ -19,7 +19,7 @@ import (
 // without it. It gets one board, with her box once among all the fakes.
 func TestTheBoardOfAnHonestLastPosition(t *testing.T) {
 	t.Parallel()
-	b := newBed(t, onion.Positions, 150*time.Second, 15*time.Second)
+	b := newFixture(t, onion.Positions, 150*time.Second, 15*time.Second)
 	b.start()
 	r := b.round(b.Net.RoundAt(time.Now().Add(10 * time.Second)))
 	b.must(r.learnSecret())
@@ -29,11 +29,11 @@ func TestTheBoardOfAnHonestLastPosition(t *testing.T) {
 	source := &user{core: nt.Must(r.route.SealKnock(b.freshKey(), new(onion.Note), random(onion.KeySize)))}
 	source.inner = source.core[:]
 	nobody := new(user) // whose body is the empty reply
-	var parcels []parcel
+	var inputs []inputOnion
 	for range 300 {
-		parcels = append(parcels, r.wrap(r.route, source, nobody))
+		inputs = append(inputs, r.wrap(r.route, source, nobody))
 	}
-	batch, err := r.deal(parcels)
+	batch, err := r.deal(inputs)
 	b.must(err)
 	board := exit{"board", b.as(1, netconf.Worker)}
 
@@ -42,7 +42,7 @@ func TestTheBoardOfAnHonestLastPosition(t *testing.T) {
 	sleep.For(r.ctx, time.Until(b.Net.Start(r.number)))
 	early, cancel := context.WithTimeout(r.ctx, grace)
 	defer cancel()
-	if n := r.pester(early, board, b.all(netconf.Worker)); n > 0 {
+	if n := r.askAll(early, board, b.all(netconf.Worker)); n > 0 {
 		t.Errorf("with a shard missing, %d parts of the board left the position", n)
 	}
 
@@ -62,7 +62,7 @@ func TestTheBoardOfAnHonestLastPosition(t *testing.T) {
 	}
 	replies, err := r.take(b.back())
 	b.must(err)
-	r.checkReplies(parcels, replies)
+	r.checkReplies(inputs, replies)
 
 	r.resend("output", outputs(batch), outputs(slices.Repeat([][]byte{{}}, shards)), board)
 }

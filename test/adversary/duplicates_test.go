@@ -23,7 +23,7 @@ import (
 )
 
 // openRound starts the honest position, and returns a round whose keys are signed.
-func (b *bed) openRound() *round {
+func (b *fixture) openRound() *round {
 	b.start()
 	r := b.round(b.Net.RoundAt(time.Now().Add(10 * time.Second)))
 	b.must(r.agree(r.anyKey))
@@ -32,7 +32,7 @@ func (b *bed) openRound() *round {
 }
 
 // workersLogged reports whether an honest worker has logged the given text.
-func (b *bed) workersLogged(text string) bool {
+func (b *fixture) workersLogged(text string) bool {
 	return slices.ContainsFunc(b.all(netconf.Worker), func(id netconf.ID) bool {
 		log, _ := os.ReadFile(b.Node(id).Log())
 		return bytes.Contains(log, []byte(text))
@@ -43,7 +43,7 @@ func (b *bed) workersLogged(text string) bool {
 // take longer to gather than its public length predicts, which shows where she went.
 func TestDuplicatesAcrossShardsAreRefused(t *testing.T) {
 	eachHonest(t, func(t *testing.T, honest int) {
-		b := newBed(t, honest, 150*time.Second, 25*time.Second)
+		b := newFixture(t, honest, 150*time.Second, 25*time.Second)
 		r := b.openRound()
 		alice, bob := r.couple()
 		hers := r.wrap(r.route, alice, bob).sealed
@@ -64,7 +64,7 @@ func TestDuplicatesAcrossShardsAreRefused(t *testing.T) {
 				sleep.For(ctx, grace)
 			}
 		})
-		if n := r.pester(ctx, b.forward(), b.all(netconf.Worker)); n > 0 {
+		if n := r.askAll(ctx, b.forward(), b.all(netconf.Worker)); n > 0 {
 			t.Errorf("%d pieces were made from an input with her onion in every shard", n)
 		}
 		cancel()
@@ -99,7 +99,7 @@ func (r *round) shardsThatAccept(sealed []byte) (accepting []int) {
 func TestAnUnloggedInputGivesNoSecondLookAtTheShuffle(t *testing.T) {
 	t.Parallel()
 	const honest, perShard = 2, 400
-	b := newBed(t, honest, 150*time.Second, 25*time.Second)
+	b := newFixture(t, honest, 150*time.Second, 25*time.Second)
 	var cutOff atomic.Bool
 	b.must(tap.Between(t.Context(), b.Cluster, b.all(netconf.Worker), b.all(netconf.Replica), func(a tap.Answer) ([]byte, error) {
 		if cutOff.Load() && strings.HasPrefix(a.Path, "/input/") {
@@ -109,11 +109,11 @@ func TestAnUnloggedInputGivesNoSecondLookAtTheShuffle(t *testing.T) {
 	}))
 	r := b.openRound()
 
-	var parcels []parcel
+	var inputs []inputOnion
 	for range 2 * perShard * shards {
-		parcels = append(parcels, r.wrap(r.route, &user{inner: random(onion.SizeAt(honest + 1))}, nil))
+		inputs = append(inputs, r.wrap(r.route, &user{inner: random(onion.SizeAt(honest + 1))}, nil))
 	}
-	b.must(r.feed(nt.Must(r.deal(parcels))))
+	b.must(r.feed(nt.Must(r.deal(inputs))))
 	output, err := r.take(b.forward())
 	b.must(err)
 

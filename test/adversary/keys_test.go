@@ -129,7 +129,7 @@ func (r *round) checkOneSetSigned() {
 // askEarly asks for future rounds until the test ends, and offers everything that they
 // need. Running more rounds than the schedule has would spend the privacy budget
 // faster than users are told.
-func (b *bed) askEarly(current uint64) {
+func (b *fixture) askEarly(current uint64) {
 	refused := func(client *rpc.Client, prepare func() rpc.Call, until time.Time) {
 		b.tasks.Go(func() {
 			call := prepare()

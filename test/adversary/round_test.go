@@ -24,7 +24,7 @@ import (
 // Its methods fail the test when the honest position breaks a promise, and
 // return an error when the round ended before they were done.
 type round struct {
-	*bed
+	*fixture
 	number uint64
 	ctx    context.Context // ends at the cutoff
 	cancel context.CancelFunc
@@ -35,8 +35,8 @@ type round struct {
 	batch  [][]byte // the input shards that deal last made
 
 	mu     sync.Mutex
-	script map[string]lie    // by route; with none, callers are kept waiting
-	seen   map[string][]byte // the first version of each piece that left
+	script map[string]responder // by route; with none, callers are kept waiting
+	seen   map[string][]byte    // the first version of each piece that left
 }
 
 // A question is an honest node's call to a corrupt one.
@@ -47,20 +47,20 @@ type question struct {
 
 // A responder answers a question, or keeps it waiting by returning nil. A round runs
 // one responder at a time.
-type lie func(question) []byte
+type responder func(question) []byte
 
-func (b *bed) round(number uint64) *round {
+func (b *fixture) round(number uint64) *round {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.rounds[number] == nil {
-		r := &round{bed: b, number: number, script: map[string]lie{}, seen: map[string][]byte{}}
+		r := &round{fixture: b, number: number, script: map[string]responder{}, seen: map[string][]byte{}}
 		r.ctx, r.cancel = context.WithDeadline(b.t.Context(), b.Net.Cutoff(number))
 		b.rounds[number] = r
 	}
 	return b.rounds[number]
 }
 
-func (r *round) tell(route string, l lie) {
+func (r *round) tell(route string, l responder) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.script[route] = l
@@ -79,13 +79,13 @@ func (r *round) answer(ctx context.Context, route string, q question) (body []by
 }
 
 // pieces serves the given shards unchanged, and withholds those that are nil.
-func pieces(all [][]byte) lie { return func(q question) []byte { return all[q.I] } }
+func pieces(all [][]byte) responder { return func(q question) []byte { return all[q.I] } }
 
 // upstream is the shuffle key of the corrupt position before the honest one.
 var upstream = mixtest.Upstream{1}
 
 // outputs is like pieces, for input shards. Each of those begins with the shuffle key.
-func outputs(all [][]byte) lie {
+func outputs(all [][]byte) responder {
 	return func(q question) []byte {
 		if all[q.I] == nil {
 			return nil
@@ -115,7 +115,7 @@ func (r *round) learnSecret() error {
 }
 
 // agree makes offers until the honest position has logged a key set.
-func (r *round) agree(offer lie) (err error) {
+func (r *round) agree(offer responder) (err error) {
 	r.tell("offer", offer)
 	if r.keys, err = logged(r, record.Keys); err != nil {
 		return err
@@ -130,7 +130,7 @@ func (r *round) agree(offer lie) (err error) {
 	return err
 }
 
-func (r *round) sign(set onion.KeySet) lie {
+func (r *round) sign(set onion.KeySet) responder {
 	return func(q question) []byte {
 		signature := netconf.SignKeys(r.signingKey(q.to.Position), set)
 		return signature[:]
@@ -185,7 +185,7 @@ type exit struct {
 
 // forward is the route by which a batch leaves: the output or, at the last position,
 // the replies.
-func (b *bed) forward() exit {
+func (b *fixture) forward() exit {
 	if b.honest == onion.Positions {
 		return b.back()
 	}
@@ -194,7 +194,7 @@ func (b *bed) forward() exit {
 
 // back is the route by which replies leave. At position 1 it is the tables from which
 // clients are answered.
-func (b *bed) back() exit {
+func (b *fixture) back() exit {
 	if b.honest == 1 {
 		return exit{"table", b.insider(netconf.Worker)}
 	}
@@ -230,7 +230,7 @@ func (r *round) take(e exit) ([][]byte, error) {
 
 // askAll asks each of the workers for every piece, until all have answered or ctx
 // ends. It returns the number of answers.
-func (r *round) pester(ctx context.Context, e exit, workers []netconf.ID) int {
+func (r *round) askAll(ctx context.Context, e exit, workers []netconf.ID) int {
 	answers := make(chan struct{}, shards*len(workers))
 	var wg sync.WaitGroup
 	for i := range shards {
@@ -258,7 +258,7 @@ type user struct {
 func (u *user) body() onion.Body { return onion.Body(u.core[onion.MailboxSize:]) }
 
 // An inputOnion is an onion as it enters the honest position.
-type parcel struct {
+type inputOnion struct {
 	sealed []byte
 	keys   onion.ReplyKeys
 	want   *onion.Body // its reply; nil if it should not open
@@ -275,8 +275,8 @@ func (r *round) couple() (alice, bob *user) {
 }
 
 // wrap adds the honest position's layer, with a new ephemeral key each time.
-func (r *round) wrap(route *onion.Route, u, partner *user) parcel {
-	p := parcel{sealed: slices.Concat(make([]byte, onion.KeySize), u.inner, make([]byte, onion.TagSize)), keys: u.keys}
+func (r *round) wrap(route *onion.Route, u, partner *user) inputOnion {
+	p := inputOnion{sealed: slices.Concat(make([]byte, onion.KeySize), u.inner, make([]byte, onion.TagSize)), keys: u.keys}
 	p.keys[r.honest-1] = route.Seal(p.sealed, r.honest, random(onion.KeySize))
 	if partner != nil {
 		p.want = new(partner.body())
@@ -286,9 +286,9 @@ func (r *round) wrap(route *onion.Route, u, partner *user) parcel {
 
 // deal puts each onion in the only shard that accepts it. Position 1 gets every
 // duplicate of an onion, while the other positions accept only one.
-func (r *round) deal(parcels []parcel) ([][]byte, error) {
+func (r *round) deal(inputs []inputOnion) ([][]byte, error) {
 	var onions [][]byte
-	for _, p := range parcels {
+	for _, p := range inputs {
 		onions = append(onions, p.sealed)
 	}
 	r.batch = slices.Repeat([][]byte{{}}, shards)

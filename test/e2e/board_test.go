@@ -28,7 +28,7 @@ import (
 )
 
 // knock sends one note to a desk in the round under test.
-func (b *bed) knock(ctx context.Context, desk onion.PublicKey, note onion.Note) (wire.Status, error) {
+func (b *fixture) knock(ctx context.Context, desk onion.PublicKey, note onion.Note) (wire.Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := session.New(session.Config{Net: b.Net, Dial: session.TLS(b.Net, new(net.Dialer).DialContext), Gateway: -1})
@@ -45,7 +45,7 @@ func (b *bed) knock(ctx context.Context, desk onion.PublicKey, note onion.Note) 
 	return outcome.Status, err
 }
 
-func (b *bed) wrapKnock(route *onion.Route, desk onion.PublicKey, note onion.Note) (onion.Onion, onion.ReplyKeys) {
+func (b *fixture) wrapKnock(route *onion.Route, desk onion.PublicKey, note onion.Note) (onion.Onion, onion.ReplyKeys) {
 	var ephemeral [onion.KeySize]byte
 	rand.Read(ephemeral[:])
 	core, _ := route.SealKnock(desk, &note, ephemeral[:])
@@ -55,7 +55,7 @@ func (b *bed) wrapKnock(route *onion.Route, desk onion.PublicKey, note onion.Not
 
 // knocks has sources knock at a desk. The function that it returns waits until each
 // has the outcome want, and returns their notes.
-func (b *bed) knocks(n int, desk *onion.PrivateKey, want wire.Status) (wait func() []onion.Note) {
+func (b *fixture) knocks(n int, desk *onion.PrivateKey, want wire.Status) (wait func() []onion.Note) {
 	notes := make([]onion.Note, n)
 	var wg sync.WaitGroup
 	for i := range notes {
@@ -71,7 +71,7 @@ func (b *bed) knocks(n int, desk *onion.PrivateKey, want wire.Status) (wait func
 }
 
 // read asks until it has the board, as a desk does.
-func (b *bed) read() client.Board {
+func (b *fixture) read() client.Board {
 	b.t.Helper()
 	n, err := client.LoadNetwork(b.NetworkFile)
 	b.must(err)
@@ -88,7 +88,7 @@ func (b *bed) read() client.Board {
 	}
 }
 
-func (b *bed) checkNotes(board client.Board, desk *onion.PrivateKey, want []onion.Note) {
+func (b *fixture) checkNotes(board client.Board, desk *onion.PrivateKey, want []onion.Note) {
 	b.t.Helper()
 	got, order := board.Open(*desk), func(x, y onion.Note) int { return slices.Compare(x[:], y[:]) }
 	if !slices.Equal(slices.SortedFunc(slices.Values(got), order), slices.SortedFunc(slices.Values(want), order)) {
@@ -100,7 +100,7 @@ func (b *bed) checkNotes(board client.Board, desk *onion.PrivateKey, want []onio
 // malformed are refused, and fetched from a backup worker.
 func TestADeskReadsItsKnocks(t *testing.T) {
 	t.Parallel()
-	b := newBed(t)
+	b := newFixture(t)
 	b.tapBoard(func(a tap.Answer) []byte {
 		return append(a.Body, make([]byte, []int{board.PartLimit(b.Net.Newest()) + onion.BoxSize, 1, 0}[a.Server.Index])...)
 	})
@@ -114,7 +114,7 @@ func TestADeskReadsItsKnocks(t *testing.T) {
 }
 
 // tapBoard passes each board part from position 3 to position 1 through change.
-func (b *bed) tapBoard(change func(tap.Answer) []byte) {
+func (b *fixture) tapBoard(change func(tap.Answer) []byte) {
 	b.must(tap.Between(b.t.Context(), b.Cluster, b.Net.All(1, netconf.Worker), b.Net.All(3, netconf.Worker), func(a tap.Answer) ([]byte, error) {
 		if strings.HasPrefix(a.Path, "/board/") {
 			return change(a), nil
@@ -127,7 +127,7 @@ func (b *bed) tapBoard(change func(tap.Answer) []byte) {
 // board, even though its pages were on the reply replicas' disks.
 func TestTwoVersionsOfABoardAbortTheRound(t *testing.T) {
 	t.Parallel()
-	b := newBedOf(t, 30*time.Second, 100)
+	b := newFixtureOf(t, 30*time.Second, 100)
 	b.tapBoard(func(a tap.Answer) []byte {
 		return append(a.Body, bytes.Repeat([]byte{byte(a.Caller.Index)}, onion.BoxSize)...)
 	})
@@ -141,7 +141,7 @@ func TestTwoVersionsOfABoardAbortTheRound(t *testing.T) {
 }
 
 // pages lists what a worker of position 1 keeps of the board under test.
-func (b *bed) pages(worker int) []string {
+func (b *fixture) pages(worker int) []string {
 	names, _ := filepath.Glob(filepath.Join(b.Node(record.Workers(worker)[0]).Data(), durable.Name(board.PageFile, b.round, "?")))
 	return names
 }
@@ -152,7 +152,7 @@ func (b *bed) pages(worker int) []string {
 func TestAFloodOfKnocksThenALostDisk(t *testing.T) {
 	t.Parallel()
 	const flood = 4 * board.LeafBoxes // so that pages have several leaves
-	b := newBedOf(t, 90*time.Second, flood)
+	b := newFixtureOf(t, 90*time.Second, flood)
 	b.start()
 	desk := &onion.PrivateKey{1: 1}
 	talked, knocked := b.talk(3), b.knocks(3, desk, wire.Replied)
@@ -186,7 +186,7 @@ func TestAFloodOfKnocksThenALostDisk(t *testing.T) {
 
 // wipeGateways restarts every gateway on an empty disk, so that the next reader
 // gets what the workers still have.
-func (b *bed) wipeGateways() {
+func (b *fixture) wipeGateways() {
 	for _, id := range b.Net.All(1, netconf.Gateway) {
 		n := b.Node(id)
 		n.Kill()
@@ -195,7 +195,7 @@ func (b *bed) wipeGateways() {
 }
 
 // flood hands knocks to the intake shards as a gateway would, and returns their notes.
-func (b *bed) flood(desk onion.PublicKey, n int) []onion.Note {
+func (b *fixture) flood(desk onion.PublicKey, n int) []onion.Note {
 	ctx, cancel := context.WithCancel(b.t.Context())
 	defer cancel()
 	self := netconf.ID{Position: 1, Role: netconf.Gateway}

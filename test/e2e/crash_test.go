@@ -21,7 +21,7 @@ import (
 // A witness remembers the first version of each piece that passes between
 // positions, and fails the test on any other.
 type witness struct {
-	b *bed
+	b *fixture
 
 	mu      sync.Mutex
 	first   map[string][]byte
@@ -31,7 +31,7 @@ type witness struct {
 	change  func(tap.Answer) []byte
 }
 
-func newWitness(b *bed, held ...int) *witness {
+func newWitness(b *fixture, held ...int) *witness {
 	w := &witness{b: b, first: map[string][]byte{}, repeats: map[int]int{}, held: map[int]bool{}, seen: map[int]int{}}
 	for _, p := range held {
 		w.held[p] = true
@@ -85,7 +85,7 @@ func (w *witness) awaitPiece(position int) {
 // has sent a piece. Position 2 is then offered its batch with one onion removed.
 func TestPositionReplaysItsOutputAndRefusesAnotherBatch(t *testing.T) {
 	t.Parallel()
-	b := newBed(t)
+	b := newFixture(t)
 	w := newWitness(b, 1, 2, 3)
 	w.do(b.start)
 	delivered := b.talk(20)
@@ -112,7 +112,7 @@ func TestPositionReplaysItsOutputAndRefusesAnotherBatch(t *testing.T) {
 	})
 }
 
-func offerChangedBatch(b *bed, w *witness) {
+func offerChangedBatch(b *fixture, w *witness) {
 	w.do(func() {
 		w.change = func(a tap.Answer) []byte {
 			if a.Server.Position == 1 && strings.HasSuffix(a.Path, "/0") {
@@ -158,7 +158,7 @@ func offerChangedBatch(b *bed, w *witness) {
 // once its position has emitted, when it alone holds a shard's reply keys.
 func TestRoundCommitsWithoutOneWorkerOfEachPosition(t *testing.T) {
 	t.Parallel()
-	b := newBed(t)
+	b := newFixture(t)
 	w := newWitness(b, 1, 2, 3)
 	w.do(b.start)
 	delivered := b.talk(20)

@@ -23,10 +23,10 @@ import (
 // A raw is a client that sends arbitrary bytes.
 type raw struct {
 	net.Conn
-	b *bed
+	b *fixture
 }
 
-func (b *bed) dial(gateway int) raw {
+func (b *fixture) dial(gateway int) raw {
 	conn, err := session.TLS(b.Net, new(net.Dialer).DialContext)(b.t.Context(), gateway)
 	b.must(err)
 	conn.SetDeadline(b.Net.Deadline(b.round + 1))
@@ -70,7 +70,7 @@ func (r raw) refused(why wire.Reason) {
 // Bad uploads get a clear refusal, and cost neither the round nor an honest message.
 func TestBadUploads(t *testing.T) {
 	t.Parallel()
-	b := newBed(t)
+	b := newFixture(t)
 	b.start()
 	delivered := b.talk(5)
 	junk := wire.Upload{Round: b.round}
@@ -131,7 +131,7 @@ func TestBadUploads(t *testing.T) {
 
 func TestNodeSaysWhyItCannotStart(t *testing.T) {
 	t.Parallel()
-	b := newBed(t)
+	b := newFixture(t)
 	fails := func(file, want string) {
 		out, err := exec.CommandContext(t.Context(), testnet.Path(t, testnet.Server), "node", file).CombinedOutput()
 		if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 || !strings.Contains(string(out), want) {

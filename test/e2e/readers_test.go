@@ -92,10 +92,10 @@ func TestHostileReadersCannotStarveADesk(t *testing.T) {
 	if !*long {
 		t.Skip("it takes minutes; give -long to run it")
 	}
-	b := newBedFrom(t, cluster.Config{Binary: *otherServers, Period: 30 * time.Second, Clients: attackedBoxes, Pages: attackedPages})
+	b := newFixtureFrom(t, cluster.Config{Binary: *otherServers, Period: 30 * time.Second, Clients: attackedBoxes, Pages: attackedPages})
 	b.start()
 	first := b.round
-	t.Logf("calm: the slowest desk had its board %.1f s after the deadline", b.roundWithDesks("calm").Seconds())
+	t.Logf("no attack: the slowest desk had its board %.1f s after the deadline", b.roundWithDesks("calm").Seconds())
 
 	calm := map[*cluster.Node]int64{}
 	for _, n := range b.Nodes() {
@@ -136,7 +136,7 @@ func TestHostileReadersCannotStarveADesk(t *testing.T) {
 	}
 }
 
-func (b *bed) workersCPU() (total time.Duration) {
+func (b *fixture) workersCPU() (total time.Duration) {
 	for _, id := range b.Net.All(1, netconf.Worker) {
 		total += b.Node(id).Usage().CPU
 	}
@@ -145,7 +145,7 @@ func (b *bed) workersCPU() (total time.Duration) {
 
 // roundWithDesks has clients talk and knock in the round under test, and returns how
 // long after its deadline the last of several desks had every knock.
-func (b *bed) roundWithDesks(name string) time.Duration {
+func (b *fixture) roundWithDesks(name string) time.Duration {
 	n, err := client.LoadNetwork(b.NetworkFile)
 	b.must(err)
 	key := &onion.PrivateKey{1: 1}
@@ -177,7 +177,7 @@ func (b *bed) roundWithDesks(name string) time.Duration {
 
 // attackReaders opens the hostile sockets, and opens each again when it ends. The
 // function that it returns stops the attack, and says how many connections it made.
-func (b *bed) attackReaders(attack readerAttack, round uint64) (stop func() int64) {
+func (b *fixture) attackReaders(attack readerAttack, round uint64) (stop func() int64) {
 	ctx, cancel := context.WithCancel(b.t.Context())
 	dial := session.TLS(b.Net, new(net.Dialer).DialContext)
 	gateways := len(b.Net.All(1, netconf.Gateway))

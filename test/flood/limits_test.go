@@ -32,7 +32,7 @@ func node(position int, role netconf.Role, index int) netconf.ID {
 }
 
 // newNetwork creates a network without starting it.
-func layOut(t *testing.T, period time.Duration) *cluster.Cluster {
+func newNetwork(t *testing.T, period time.Duration) *cluster.Cluster {
 	return testnet.New(t, cluster.Config{Period: period, Noise: 600, Clients: 100, Env: []string{"GOMAXPROCS=4"}})
 }
 
@@ -85,7 +85,7 @@ func ports(c *cluster.Cluster) []port {
 }
 
 func TestListeners(t *testing.T) {
-	c := layOut(t, 10*time.Second)
+	c := newNetwork(t, 10*time.Second)
 	metrics := nt.Must(c.SpareAddress())
 	c.Node(node(1, netconf.Worker, 0)).File.Metrics = metrics
 	start(t, c)
@@ -254,7 +254,7 @@ func impersonate(t *testing.T, address string, cert tls.Certificate, play func(*
 }
 
 func TestDiallers(t *testing.T) {
-	c := layOut(t, 10*time.Second)
+	c := newNetwork(t, 10*time.Second)
 	gateway := c.Node(node(1, netconf.Gateway, 0))
 	id := node(1, netconf.Operator, 0)
 	operator := &config.Node{ID: id, Net: c.Net, TLS: nt.Must(c.Identity(id))}

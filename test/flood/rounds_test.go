@@ -62,7 +62,7 @@ func listen(t *testing.T) string {
 
 // withstand runs an attack from the middle of one round's intake until two rounds have ended.
 func withstand(t *testing.T, run attack) {
-	c := layOut(t, period)
+	c := newNetwork(t, period)
 	start(t, c)
 	client := session.New(session.Config{Net: c.Net, Dial: session.TLS(c.Net, new(net.Dialer).DialContext), Gateway: 0})
 	go client.Run(t.Context())

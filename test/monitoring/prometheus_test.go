@@ -98,7 +98,7 @@ func TestPromtoolAcceptsTheRules(t *testing.T) {
 
 // prometheus runs Prometheus on the shipped files, with only the targets and intervals
 // changed. The function that it returns counts the series that a query finds.
-func (b *bed) prometheus() func(query string) (int, error) {
+func (b *fixture) prometheus() func(query string) (int, error) {
 	dir, address := b.t.TempDir(), nt.Must(b.SpareAddress())
 	var targets []string
 	for _, n := range b.Nodes() {
@@ -134,7 +134,7 @@ func (b *bed) prometheus() func(query string) (int, error) {
 func TestStallAlertFiresWhenAMajorityStops(t *testing.T) {
 	needPrometheus(t)
 	t.Parallel()
-	b := newBed(t)
+	b := newFixture(t)
 	b.start()
 	ask := b.prometheus()
 	finds := func(query string) {

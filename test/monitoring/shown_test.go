@@ -48,7 +48,7 @@ func inTenths(seconds float64) bool { return math.Abs(seconds*10-math.Round(seco
 
 // checkPublic compares what every running node exposes with the lists, and returns the
 // metrics that it found.
-func (b *bed) checkPublic() []string {
+func (b *fixture) checkPublic() []string {
 	met := map[string]bool{}
 	for _, n := range b.Nodes() {
 		if !n.Running() {
@@ -78,7 +78,7 @@ func (b *bed) checkPublic() []string {
 	return slices.Sorted(maps.Keys(met))
 }
 
-func (b *bed) checkReport(n *cluster.Node) {
+func (b *fixture) checkReport(n *cluster.Node) {
 	client := nt.Must(b.Connect(netconf.ID{Position: n.ID.Position, Role: netconf.Operator}))
 	var report any
 	b.await(func() error {
@@ -107,7 +107,7 @@ func (b *bed) checkReport(n *cluster.Node) {
 	walk("", report)
 }
 
-func (b *bed) checkProfile(n *cluster.Node) {
+func (b *fixture) checkProfile(n *cluster.Node) {
 	if _, err := n.Get(b.t.Context(), "/debug/pprof/heap"); err == nil {
 		b.t.Error("the metrics address gives profiles")
 	}
@@ -138,13 +138,13 @@ func hadRound(v status.View, result, why string) bool {
 // and the recovery. At no time may a node expose anything that is not on the lists.
 func TestWhatNodesShow(t *testing.T) {
 	t.Parallel()
-	b := newBed(t)
+	b := newFixture(t)
 	profiled, worker := b.node("worker0.p3"), b.node("worker1.p3")
 	profiled.File.Profile, profiled.File.LogFormat = nt.Must(b.SpareAddress()), "json"
 	b.start()
 	b.checkProfile(profiled)
 	for p, stages := range []int{5, 5, 4} {
-		b.sees(p+1, "calm", func(v status.View) bool {
+		b.sees(p+1, "fault-free", func(v status.View) bool {
 			return v.State == status.Well && v.Quorum == 3 && v.Leader != "" && len(v.Rounds[0].Stages) == stages && v.Rounds[0].Total > 0
 		})
 	}
@@ -184,7 +184,7 @@ func TestWhatNodesShow(t *testing.T) {
 	for _, n := range append(lost, worker, holder) {
 		b.must(n.Start())
 	}
-	b.settle()
+	b.awaitCaughtUp()
 	if b.Net.RoundAt(time.Now()) == open {
 		t.Error("a worker was ready in a round whose uploads it cannot hold")
 	}

@@ -37,7 +37,7 @@ func (s sighting) box() []byte { return s.layers[len(s.layers)-1][onion.MailboxS
 
 // Promise: fake knocks follow their distribution at every position and every load,
 // independently of the pairs and of the public total.
-func TestFakeKnocksFollowTheirLaw(t *testing.T) {
+func TestFakeKnocksFollowTheirDistribution(t *testing.T) {
 	skipIfRacing(t)
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		random, y := seeded(t.Name()), tally{}

@@ -74,10 +74,10 @@ func (p pass) matched() map[string]int {
 	return accesses
 }
 
-// diceAtMost is the sampler's cumulative distribution on 0 to n, derived from its
+// samplerCDF is the sampler's cumulative distribution on 0 to n, derived from its
 // definition: three of the seven distinct integers lie below the median, and three
 // above.
-func diceAtMost(n, k int) (p float64) {
+func samplerCDF(n, k int) (p float64) {
 	for x := range k + 1 {
 		p += math.Exp(logChoose(x+3, 3) + logChoose(n-x+3, 3) - logChoose(n+7, 7))
 	}
@@ -89,14 +89,14 @@ func diceAtMost(n, k int) (p float64) {
 func (y tally) addDraw(t *testing.T, law noise.Law, n census) {
 	extra := n.total() - law.Min()
 	if n.crowds != 0 || n.pairs < 0 || n.pairs > law.L || n.knocks < 0 || n.knocks > law.K || extra < 0 || extra > law.E {
-		t.Fatalf("the law %+v cannot draw %+v", law, n)
+		t.Fatalf("the distribution %+v cannot draw %+v", law, n)
 	}
 	for p := range law.L + 1 {
-		few := diceAtMost(law.L, p)
+		few := samplerCDF(law.L, p)
 		for k := range law.K + 1 {
 			for e := range law.E + 1 {
 				if p < law.L || k < law.K || e < law.E {
-					y.add(n.pairs <= p && n.knocks <= k && extra <= e, few*diceAtMost(law.K, k)*diceAtMost(law.E, e),
+					y.add(n.pairs <= p && n.knocks <= k && extra <= e, few*samplerCDF(law.K, k)*samplerCDF(law.E, e),
 						"at most %d pairs, %d knocks and %d extra singles", p, k, e)
 				}
 			}
@@ -109,7 +109,7 @@ var loads = []crowd{{}, {idle: 1}, {idle: 12}, {pairs: 6}}
 // Promise: the noise that is visible at the mailboxes follows its distribution at
 // every load. Rounds are cheapest at the last position, so it gets the most samples.
 // The next test shows that the other two positions add the same counts.
-func TestNoiseFollowsItsLaw(t *testing.T) {
+func TestNoiseFollowsItsDistribution(t *testing.T) {
 	skipIfRacing(t)
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		random, y := seeded(t.Name()), tally{}

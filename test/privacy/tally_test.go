@@ -84,7 +84,7 @@ func report(t *testing.T, failures []string, checks int) {
 	t.Logf("%d of %d checks failed", len(failures), checks)
 }
 
-func TestTheBoundIsNeitherLooseNorRash(t *testing.T) {
+func TestTheFalseAlarmRateIsCloseToItsBound(t *testing.T) {
 	for _, n := range []int{100, 1000, 20_000} {
 		for _, p := range []float64{0.5, 1.0 / 24, 0.001} {
 			alarm := 0.0

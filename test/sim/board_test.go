@@ -33,7 +33,7 @@ func (w *world) desk(round uint64) {
 	ctx, cancel := context.WithTimeout(w.ctx, 8*time.Second)
 	defer cancel()
 	if err := w.read(ctx, reader, round); err != nil {
-		w.do(func() { w.breach("round %d: no board long after the repair: %v", round, err) })
+		w.do(func() { w.violate("round %d: no board long after the repair: %v", round, err) })
 	}
 }
 
@@ -49,10 +49,10 @@ func (w *world) read(ctx context.Context, reader *session.Reader, round uint64) 
 		}
 		switch {
 		case errors.Is(err, session.ErrExpired) && time.Since(w.net.Deadline(round)) < netconf.BoardsKept:
-			w.breach("round %d: the board expired early", round)
+			w.violate("round %d: the board expired early", round)
 		case err != nil:
 		case !ended || !bytes.Equal(boxes, want):
-			w.breach("round %d: a reader got %d bytes of board, and not the %d that are logged", round, len(boxes), len(want))
+			w.violate("round %d: a reader got %d bytes of board, and not the %d that are logged", round, len(boxes), len(want))
 		default:
 			w.boards[round] = boxes
 		}
@@ -62,7 +62,7 @@ func (w *world) read(ctx context.Context, reader *session.Reader, round uint64) 
 
 // checkKnock checks that a knock is on its round's board exactly once if it was in the
 // round, and is absent otherwise.
-func (w *world) judgeKnock(round uint64, u *upload) {
+func (w *world) checkKnock(round uint64, u *upload) {
 	want, found := 0, 0
 	if u.outcome != nil && u.outcome.Status == wire.Replied {
 		want = 1
@@ -73,7 +73,7 @@ func (w *world) judgeKnock(round uint64, u *upload) {
 		}
 	}
 	if found != want {
-		w.breach("round %d: a knock is on the board %d times, and should be %d", round, found, want)
+		w.violate("round %d: a knock is on the board %d times, and should be %d", round, found, want)
 	}
 }
 
@@ -122,7 +122,7 @@ func TestABoardLastsADay(t *testing.T) {
 		// The gateways may have copied the board before the machine was lost.
 		w.wipeGateways()
 		time.Sleep(period + period/3)
-		check("from the one keeper that is left", 1, nil)
+		check("from the one reply replica that is left", 1, nil)
 		check("aborted long ago, with a machine down", 2, nil)
 
 		w.each(w.stop)
@@ -135,7 +135,7 @@ func TestABoardLastsADay(t *testing.T) {
 				t.Errorf("the gateways' files %v are left after a day", copies)
 			}
 			if left := append(w.filesOf(board.PageFile+"-1-"), w.filesOf(board.OutcomeFile+"-1-")...); len(left)+len(w.violations) > 0 {
-				t.Errorf("files %v are left after a day; breaches: %v", left, w.violations)
+				t.Errorf("files %v are left after a day; violations: %v", left, w.violations)
 			}
 		})
 		cancel()

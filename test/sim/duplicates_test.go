@@ -120,7 +120,7 @@ func TestPositionsThatDisagreeOnKeysAbortLoudly(t *testing.T) {
 				t.Errorf("the round did not abort (committed: %v)", committed)
 			}
 			for position := 1; position <= onion.Positions; position++ {
-				complained := slices.ContainsFunc(w.story, func(line string) bool {
+				complained := slices.ContainsFunc(w.trace, func(line string) bool {
 					return strings.Contains(line, "level=ERROR") && strings.Contains(line, "different keys") && strings.Contains(line, fmt.Sprint(".p", position))
 				})
 				if !complained {

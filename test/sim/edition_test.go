@@ -39,7 +39,7 @@ func newEditionSchedule(seed uint64) schedule {
 	r := rand.New(rand.NewPCG(seed, 1<<32))
 	// The late node must know by the time that the last round is planned.
 	c := &change{learns: between(r, period/2, lastRound*period-period*5/2-time.Second)}
-	s := schedule{seed: seed, mild: r.IntN(2) == 0, change: c}
+	s := schedule{seed: seed, tolerable: r.IntN(2) == 0, change: c}
 	lateAt := 1 + r.IntN(onion.Positions)
 	for i := range onion.Positions {
 		old := 3 + r.IntN(2)
@@ -47,13 +47,13 @@ func newEditionSchedule(seed uint64) schedule {
 		c.drained[i], c.shards[i] = r.IntN(old), pick(r, []int{2, old + 1})
 		if i+1 == lateAt {
 			// A late replica may cost a round, by planning it under the old edition.
-			ids := slices.DeleteFunc(machine(i+1, r.IntN(old)), func(id netconf.ID) bool { return s.mild && id.Role == netconf.Replica })
+			ids := slices.DeleteFunc(machine(i+1, r.IntN(old)), func(id netconf.ID) bool { return s.tolerable && id.Role == netconf.Replica })
 			c.late = pick(r, ids)
 		}
-		if !s.mild {
-			s.addWild(r, i+1)
+		if !s.tolerable {
+			s.addSevere(r, i+1)
 		} else if i+1 != lateAt { // in that position, the late node is the one failure
-			s.addMild(r, i+1)
+			s.addTolerable(r, i+1)
 		}
 		s.machines[i] = old
 	}
@@ -101,15 +101,15 @@ func (w *world) changeEdition(c *change) {
 }
 
 // checkEmitter checks that a worker without a round's edition stays out of the round.
-func (w *world) judgeEmitter(from netconf.ID, round uint64, path string) {
+func (w *world) checkEmitter(from netconf.ID, round uint64, path string) {
 	if from.Role == netconf.Worker && w.nodes[from].net.At(round).Digest != w.net.At(round).Digest {
-		w.breach("%v emitted %s without the round's edition", from, path)
+		w.violate("%v emitted %s without the round's edition", from, path)
 	}
 }
 
 // checkDuties checks that a record gives work only to the workers of its round's
 // edition.
-func (w *world) judgeDuties(k key, value []byte) {
+func (w *world) checkDuties(k key, value []byte) {
 	var pairs [][2]int
 	perShard := 1
 	switch k.kind {
@@ -123,12 +123,12 @@ func (w *world) judgeDuties(k key, value []byte) {
 	}
 	edition := w.net.At(k.round)
 	if pairs != nil && len(pairs) != perShard*edition.Positions[0].Shards {
-		w.breach("round %d: the %s record has %d shards", k.round, k.kind, len(pairs))
+		w.violate("round %d: the %s record has %d shards", k.round, k.kind, len(pairs))
 	}
 	for _, pair := range pairs {
 		for _, id := range record.Workers(pair[:]...) {
 			if !slices.Contains(edition.Serving(1, netconf.Worker), id) {
-				w.breach("round %d: the %s record names %v, which does not serve", k.round, k.kind, id)
+				w.violate("round %d: the %s record names %v, which does not serve", k.round, k.kind, id)
 			}
 		}
 	}
@@ -172,7 +172,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		}
 		state("after its last round", next, true, false)
 		w.change(func() { w.stop(removed) })
-		read("with one keeper drained and the other removed", 1, 2, 3)
+		read("with one reply replica drained and the other removed", 1, 2, 3)
 
 		// Evict a page whose other replica is gone for good, as a flood of knocks would.
 		w.do(func() { delete(drained.files, durable.Name(board.PageFile, 2, 0)) })
@@ -188,7 +188,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		w.publish(8, func(d *netconf.Description) { d.Positions[0].Workers[1].Address = "new:1" })
 		w.each(w.inform)
 		time.Sleep(period / 3)
-		state("while the other keeper is down", w.nodes[removed.id], false, true)
+		state("while the other reply replica is down", w.nodes[removed.id], false, true)
 		w.change(func() { w.start(third) })
 		time.Sleep(period / 3)
 		state("when it is back", w.nodes[removed.id], true, true)

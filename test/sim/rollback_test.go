@@ -59,7 +59,7 @@ func TestRolledBackIntakeAbortsTheRound(t *testing.T) {
 				w.sleepUntil(2 * period)
 				wantStatus(t, "the accepted onion", sender.told(), tc.want)
 				w.do(func() {
-					logs := strings.Join(w.story, "\n")
+					logs := strings.Join(w.trace, "\n")
 					if !strings.Contains(logs, tc.logged) || strings.Contains(logs, "level=ERROR") != (tc.logged != "") {
 						t.Errorf("want the error %q and no other in the logs:\n%s", tc.logged, logs)
 					}

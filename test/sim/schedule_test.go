@@ -28,7 +28,7 @@ type schedule struct {
 	seed uint64
 	// A tolerable schedule fails only one machine of a position at a time. Every round
 	// must then commit on time.
-	mild             bool
+	tolerable        bool
 	machines, shards [onion.Positions]int
 	faults           []fault
 	change           *change // nil if there is one edition
@@ -42,7 +42,7 @@ type fault struct {
 }
 
 func (s schedule) String() string {
-	lines := []string{fmt.Sprintf("seed %d, mild %v, machines %v, shards %v", s.seed, s.mild, s.machines, s.shards)}
+	lines := []string{fmt.Sprintf("seed %d, tolerable %v, machines %v, shards %v", s.seed, s.tolerable, s.machines, s.shards)}
 	if s.change != nil {
 		lines = append(lines, fmt.Sprintf("change %v", *s.change))
 	}
@@ -54,7 +54,7 @@ func (s schedule) String() string {
 
 var (
 	deaths = []string{"kill", "kill", "power loss", "crash in a write"}
-	ills   = []string{"pause", "slow", "mute", "deaf", "isolate", "flaky writes", "full disk", "fast clock", "slow clock"}
+	ills   = []string{"pause", "slow", "mute", "syncBlocked", "isolate", "flaky writes", "full disk", "fast clock", "slow clock"}
 )
 
 func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }
@@ -86,14 +86,14 @@ func machine(position, k int) []netconf.ID {
 
 func newSchedule(seed uint64) schedule {
 	r := rand.New(rand.NewPCG(seed, 0))
-	s := schedule{seed: seed, mild: r.IntN(2) == 0}
+	s := schedule{seed: seed, tolerable: r.IntN(2) == 0}
 	for i := range onion.Positions {
 		s.machines[i] = 3 + r.IntN(2)
-		if s.shards[i] = s.machines[i]; s.mild {
-			s.addMild(r, i+1)
+		if s.shards[i] = s.machines[i]; s.tolerable {
+			s.addTolerable(r, i+1)
 		} else {
 			s.shards[i] = 1 + r.IntN(4)
-			s.addWild(r, i+1)
+			s.addSevere(r, i+1)
 		}
 	}
 	slices.SortFunc(s.faults, func(a, b fault) int { return int(a.at - b.at) })
@@ -110,7 +110,7 @@ func newFault(r *rand.Rand, who []netconf.ID, at, until time.Duration) fault {
 
 // addTolerable fails one machine each round, and gives it five seconds to catch up
 // before the next fails.
-func (s *schedule) addMild(r *rand.Rand, position int) {
+func (s *schedule) addTolerable(r *rand.Rand, position int) {
 	free := time.Second
 	for round := 1; round <= faultyRounds; round++ {
 		if at := moment(r, round); at > free {
@@ -123,7 +123,7 @@ func (s *schedule) addMild(r *rand.Rand, position int) {
 
 // addSevere fails anything at any time. Its only limits are that one machine of the
 // position loses data, and one has a wrong clock.
-func (s *schedule) addWild(r *rand.Rand, position int) {
+func (s *schedule) addSevere(r *rand.Rand, position int) {
 	machines := s.machines[position-1]
 	odd := machine(position, r.IntN(machines))
 	for range r.IntN(5) {
@@ -151,7 +151,7 @@ func (s *schedule) addWild(r *rand.Rand, position int) {
 func (w *world) sleepUntil(at time.Duration) { sleep.For(w.ctx, time.Until(w.net.Genesis.Add(at))) }
 
 // inject applies one fault, and later repairs it.
-func (w *world) inflict(f fault) {
+func (w *world) inject(f fault) {
 	old := map[netconf.ID]map[string][]byte{}
 	if f.disk == "old" {
 		var age time.Duration
@@ -171,7 +171,7 @@ func (w *world) inflict(f fault) {
 		switch f.what {
 		case "mute":
 			return out
-		case "deaf":
+		case "syncBlocked":
 			return in
 		case "isolate":
 			return in || out
@@ -181,12 +181,12 @@ func (w *world) inflict(f fault) {
 	w.sleepUntil(f.at)
 	w.change(func() {
 		w.cuts[c] = true
-		w.afflict(f, +1)
+		w.applyFault(f, +1)
 	})
 	w.sleepUntil(f.until)
 	w.change(func() {
 		delete(w.cuts, c)
-		w.afflict(f, -1)
+		w.applyFault(f, -1)
 		for _, id := range f.who {
 			if n := w.nodes[id]; f.disk != "" {
 				if w.stop(n); f.disk != "kept" {
@@ -205,7 +205,7 @@ func (w *world) inflict(f fault) {
 	})
 }
 
-func (w *world) afflict(f fault, by int) {
+func (w *world) applyFault(f fault, by int) {
 	crash := func() {
 		for _, id := range f.who {
 			w.stop(w.nodes[id])

@@ -51,7 +51,7 @@ func testSchedules(t *testing.T, count int, newSchedule func(seed uint64) schedu
 			bubble.Test(t, func(t *testing.T) {
 				w := run(t.Context(), s)
 				if len(w.violations) > 0 {
-					t.Errorf("%s\n%v\n\n%s", w.violations[0], s, strings.Join(w.story, "\n"))
+					t.Errorf("%s\n%v\n\n%s", w.violations[0], s, strings.Join(w.trace, "\n"))
 				}
 				for round := uint64(1); round <= lastRound; round++ {
 					if rounds.Add(1); first(w.committed(round)) {
@@ -78,7 +78,7 @@ func run(ctx context.Context, s schedule) *world {
 		w.changeEdition(s.change)
 	}
 	for _, f := range s.faults {
-		w.running.Go(func() { w.inflict(f) })
+		w.running.Go(func() { w.inject(f) })
 	}
 	for client := range mailboxes {
 		w.running.Go(func() { w.play(client, mrand.New(mrand.NewPCG(s.seed, uint64(2+client)))) })
@@ -90,7 +90,7 @@ func run(ctx context.Context, s schedule) *world {
 	inMemory := w.secretsInMemory()
 	w.do(func() { w.caughtUp(inMemory) })
 	w.sleepUntil(lastRound*period + period/3)
-	w.do(func() { w.verdict(s) })
+	w.do(func() { w.finalChecks(s) })
 	cancel()
 	w.running.Wait()
 	time.Sleep(time.Second) // wait for abandoned hedged requests to end
@@ -108,7 +108,7 @@ func (w *world) play(client int, r *mrand.Rand) {
 		route, err := c.Route(w.ctx, uint64(round))
 		if err != nil {
 			if round == lastRound {
-				w.do(func() { w.breach("client %d has no keys two periods after the repair", client) })
+				w.do(func() { w.violate("client %d has no keys two periods after the repair", client) })
 			}
 			continue
 		}
@@ -139,6 +139,6 @@ func (w *world) deliver(c *session.Session, round uint64, u *upload) {
 	ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
 	defer cancel()
 	if _, err := c.Claim(ctx, round, u.onion.ID()); err != nil && w.ctx.Err() == nil {
-		w.do(func() { w.breach("round %d: a claim long after the repair got no answer: %v", round, err) })
+		w.do(func() { w.violate("round %d: a claim long after the repair got no answer: %v", round, err) })
 	}
 }

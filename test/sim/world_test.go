@@ -40,11 +40,11 @@ type world struct {
 	nodes   map[netconf.ID]*node
 	cuts    map[*cut]bool
 	ledgers [onion.Positions]records
-	story   []string
+	trace   []string
 	// boardCalls counts the calls for leaves and past outcomes that gateways have made.
 	boardCalls int
 	gateways   gatewayLimits
-	judge
+	checker
 }
 
 // gatewayLimits replaces the defaults of every gateway, where it is not zero.
@@ -65,7 +65,7 @@ type node struct {
 	paused, slow int // faults in force
 	flaky, full  int
 	skew         time.Duration
-	deaf         bool // its configuration sync fails, though its other calls succeed
+	syncBlocked  bool // its configuration sync fails, though its other calls succeed
 	// onWrite, if set, crashes the node in the middle of its next durable write.
 	onWrite func()
 }
@@ -107,7 +107,7 @@ func newWorld(ctx context.Context, s schedule) *world {
 	}
 	w := &world{
 		ctx: ctx, net: n, founders: founders, changed: make(chan struct{}), random: mrand.New(mrand.NewPCG(s.seed, 1)),
-		nodes: map[netconf.ID]*node{}, cuts: map[*cut]bool{}, judge: newJudge(), gateways: s.gateways,
+		nodes: map[netconf.ID]*node{}, cuts: map[*cut]bool{}, checker: newChecker(), gateways: s.gateways,
 	}
 	for i := range w.ledgers {
 		w.ledgers[i].values = map[key][]byte{}
@@ -183,7 +183,7 @@ func (w *world) await(ctx context.Context, ready func() bool) error {
 func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.random.Int64N(int64(d))) }
 
 func (w *world) tell(format string, args ...any) {
-	w.story = append(w.story, fmt.Sprintf("%8.3f ", time.Since(w.net.Genesis).Seconds())+fmt.Sprintf(format, args...))
+	w.trace = append(w.trace, fmt.Sprintf("%8.3f ", time.Since(w.net.Genesis).Seconds())+fmt.Sprintf(format, args...))
 }
 
 // Write receives the nodes' logs.
@@ -231,7 +231,7 @@ func (w *world) stop(n *node) {
 	}
 }
 
-func (p *process) catchUp(ctx context.Context) { p.w.await(ctx, func() bool { return !p.deaf }) }
+func (p *process) catchUp(ctx context.Context) { p.w.await(ctx, func() bool { return !p.syncBlocked }) }
 
 func (p *process) wall() (now time.Time) {
 	p.w.do(func() { now = time.Now().Add(p.skew) })

@@ -47,7 +47,7 @@ type Bench struct {
 	workload    workload.Workload
 	binary, dir string
 	generators  int
-	injector    *fault.Bed // nil if the workload is fault-free
+	injector    *fault.Injector // nil if the workload is fault-free
 }
 
 // New lays out a run of the program binary in an empty folder. The caller must
@@ -64,7 +64,7 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 	cfg.Shards = cmp.Or(w.Shards, w.Machines*max(1, min(cores/2, w.Clients/50_000)/w.Machines))
 	if w.Direct {
 		b.generators = min((w.Clients-1)/perPlayed+1, maxPlayed)
-		cfg.Played = b.generators
+		cfg.ExternalGateways = b.generators
 	}
 	// Have round 1 close as soon as the nodes and the load can be ready for it.
 	cfg.Lead = max(4*time.Second+b.preparation()-b.windowLead(), -w.Period/2)
@@ -106,7 +106,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	}
 	if !w.FaultFree() {
 		var err error
-		if b.injector, err = fault.Lay(c, w, records); err != nil {
+		if b.injector, err = fault.Install(c, w, records); err != nil {
 			return nil, err
 		}
 		defer b.injector.Close()

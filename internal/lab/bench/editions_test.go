@@ -273,7 +273,7 @@ func (s *scenario) replace(ctx context.Context, replicas ...netconf.ID) (from ui
 		}
 	}
 	for _, id := range replicas {
-		if err := s.Node(id).Settled(ctx); err != nil {
+		if err := s.Node(id).AwaitCaughtUp(ctx); err != nil {
 			return 0, err
 		}
 		s.say("%v is ready", id)

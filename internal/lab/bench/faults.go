@@ -17,10 +17,10 @@ import (
 // FaultReport is the part of a Result that lists the injected faults, and the result of each round.
 // Rounds count from 1, after the warm-up.
 type FaultReport struct {
-	NotRun []string     `json:"not_run,omitempty"`
-	Faults []Injected   `json:"faults,omitempty"`
-	Rows   []Row        `json:"by_round,omitempty"`
-	Watch  *tap.Verdict `json:"between_positions,omitempty"`
+	NotRun []string    `json:"not_run,omitempty"`
+	Faults []Injected  `json:"faults,omitempty"`
+	Rows   []Row       `json:"by_round,omitempty"`
+	Watch  *tap.Result `json:"between_positions,omitempty"`
 	// Recovery is the longest of the faults'.
 	Recovery *Seconds `json:"recovery_max_s,omitempty"`
 }
@@ -74,25 +74,25 @@ func (b *Bench) faultsOf(round int) (text string) {
 }
 
 // watch adds the violations that were observed between positions.
-func (b *Bench) watch(report *check.Report, records string) (*tap.Verdict, error) {
-	if b.injector == nil || !fault.Wired {
+func (b *Bench) watch(report *check.Report, records string) (*tap.Result, error) {
+	if b.injector == nil || !fault.HasProxies {
 		return nil, nil
 	}
 	return CheckBetween(b.Cluster.Net, report, records)
 }
 
 // CheckBetween adds to the clients' report the violations in the taps' records, which are in dirs.
-func CheckBetween(n *netconf.Network, report *check.Report, dirs ...string) (*tap.Verdict, error) {
+func CheckBetween(n *netconf.Network, report *check.Report, dirs ...string) (*tap.Result, error) {
 	accepted := map[uint64]int{}
 	for _, r := range report.Rounds {
 		accepted[r.Round] = r.Honest.Accepted
 	}
-	verdict, err := tap.Judge(n, dirs, func(round uint64) int { return accepted[round] })
+	verdict, err := tap.Check(n, dirs, func(round uint64) int { return accepted[round] })
 	if err != nil {
 		return nil, fmt.Errorf("check what passed between positions: %w", err)
 	}
 	for _, f := range verdict.Findings {
-		report.AddBetween(check.ViolationKind(f.Breach), f.Round, fmt.Sprintf("%s %d of position %d", f.Kind, f.Index, f.Position))
+		report.AddBetween(check.ViolationKind(f.Violation), f.Round, fmt.Sprintf("%s %d of position %d", f.Kind, f.Index, f.Position))
 	}
 	return verdict, nil
 }
@@ -109,7 +109,7 @@ func (b *Bench) account(r *Result, rounds []check.Round) {
 	if b.injector == nil {
 		return
 	}
-	if !fault.Wired {
+	if !fault.HasProxies {
 		r.NotRun = append(r.NotRun, "links, skew and the watch between positions: they need Linux")
 	}
 	for _, o := range b.injector.Outcomes() {

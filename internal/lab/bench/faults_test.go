@@ -44,7 +44,7 @@ func runFaults(t *testing.T, file string) (workload.Workload, *bench.Result) {
 	if r.Violations > 0 || r.Uninformed > 0 {
 		t.Error("a promise was broken")
 	}
-	if r.FaultsInjected == 0 || fault.Wired && r.Watch.Repeats == 0 {
+	if r.FaultsInjected == 0 || fault.HasProxies && r.Watch.Repeats == 0 {
 		t.Error("the run tested nothing")
 	}
 	if want := len(w.Schedule()); r.FaultsInjected+len(r.NotRun) < want || *long && r.FaultsInjected != want {

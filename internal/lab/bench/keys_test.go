@@ -264,7 +264,7 @@ func (s *scenario) rotate(position int, stolen *cluster.Node) error {
 	err := o.NewSigningKey()
 	for _, n := range s.all(position, netconf.Replica) {
 		if n != stolen && err == nil {
-			err = n.Hand(filepath.Join(o.Dir, operator.SigningFile), operator.SigningFile)
+			err = n.InstallFile(filepath.Join(o.Dir, operator.SigningFile), operator.SigningFile)
 		}
 	}
 	return err

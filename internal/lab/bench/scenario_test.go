@@ -59,7 +59,7 @@ func newScenario(t *testing.T, rounds int, edits ...func(*workload.Workload)) *s
 	}
 	b := nt.Must(bench.New(w, binary, t.ArtifactDir()))
 	testnet.Manage(t, b.Cluster)
-	if err := b.Cluster.Watch(); err != nil {
+	if err := b.Cluster.EnableMetrics(); err != nil {
 		t.Fatal(err)
 	}
 	return &scenario{Cluster: b.Cluster, t: t, bench: b, load: w}
@@ -134,7 +134,7 @@ func inTurn(steps ...func() error) error {
 // restart returns the moment that the node says it is ready.
 func (s *scenario) restart(ctx context.Context, n *cluster.Node) error {
 	began := time.Now()
-	err := inTurn(n.Stop, n.Start, func() error { return n.Settled(ctx) })
+	err := inTurn(n.Stop, n.Start, func() error { return n.AwaitCaughtUp(ctx) })
 	s.say("%v restarted in %.2f s", n.ID, time.Since(began).Seconds())
 	return err
 }

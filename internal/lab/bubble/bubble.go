@@ -37,7 +37,8 @@ func Test(t *testing.T, f func(*testing.T)) {
 func enter() {
 	open.Lock()
 	defer open.Unlock()
-	if open.count++; open.count == 1 {
+	open.count++
+	if open.count == 1 {
 		open.procs = runtime.GOMAXPROCS(1)
 	}
 }
@@ -45,7 +46,8 @@ func enter() {
 func leave() {
 	open.Lock()
 	defer open.Unlock()
-	if open.count--; open.count == 0 {
+	open.count--
+	if open.count == 0 {
 		runtime.GOMAXPROCS(open.procs)
 	}
 }

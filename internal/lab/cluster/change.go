@@ -72,7 +72,7 @@ func (c *Cluster) Publish(ctx context.Context, terms operator.Terms) (from uint6
 func (c *Cluster) Join(id netconf.ID) (*Node, error) {
 	err := c.add(id, fmt.Sprintf("%v.edition%d", id, c.Net.Newest().Edition))
 	if err == nil {
-		err = c.Watch()
+		err = c.EnableMetrics()
 	}
 	if err != nil {
 		return nil, err
@@ -82,7 +82,7 @@ func (c *Cluster) Join(id netconf.ID) (*Node, error) {
 
 // InstallFile copies one of the operator's files into the node's folder, under the
 // given name.
-func (n *Node) Hand(path, name string) error {
+func (n *Node) InstallFile(path, name string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -98,7 +98,7 @@ func (c *Cluster) Renew(until time.Time) error {
 		renewed, err := o.Renew(now, until.Sub(now))
 		for _, r := range renewed {
 			if err == nil {
-				err = c.Node(r.Node).Hand(r.File, operator.CertFile)
+				err = c.Node(r.Node).InstallFile(r.File, operator.CertFile)
 			}
 		}
 		if err != nil {

@@ -61,7 +61,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 			return n.Ready(ctx)
 		})
 	}
-	if c.cfg.Played > 0 {
+	if c.cfg.ExternalGateways > 0 {
 		group.Go(func() error { return c.announced(ctx) })
 	}
 	ready := make(chan error, 1)
@@ -86,7 +86,8 @@ func (c *Cluster) announced(ctx context.Context) error {
 	for asker := clerk.New(c.Net, 1, client); ctx.Err() == nil; {
 		try, cancel := context.WithTimeout(ctx, time.Second)
 		_, err := clerk.Get(try, asker, record.Announcement, c.Net.RoundAt(time.Now()))
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return nil
 		}
 	}

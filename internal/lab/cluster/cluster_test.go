@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/config"
 )
 
-func layOut(t *testing.T, cfg Config) *Cluster {
+func create(t *testing.T, cfg Config) *Cluster {
 	t.Helper()
 	cfg.Dir, cfg.Period, cfg.Noise = t.TempDir(), time.Second, 100
 	c, err := New(cfg)
@@ -25,7 +25,7 @@ func layOut(t *testing.T, cfg Config) *Cluster {
 func TestLayout(t *testing.T) {
 	addresses := map[string]bool{}
 	for _, cfg := range []Config{{Clients: 1}, {Clients: 100_000}, {Clients: 2_000_000, Machines: 7}} {
-		c := layOut(t, cfg)
+		c := create(t, cfg)
 		for _, n := range c.Nodes() {
 			if loaded, err := config.Load(n.Config()); err != nil || loaded.ID != n.ID {
 				t.Fatalf("%v: %v", n.ID, err)
@@ -54,7 +54,7 @@ esac
 	if err := os.WriteFile(binary, []byte(script), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	err := layOut(t, Config{Binary: binary}).Start(t.Context())
+	err := create(t, Config{Binary: binary}).Start(t.Context())
 	if err == nil || !strings.Contains(err.Error(), "worker1.p2 died") || !strings.Contains(err.Error(), "the port is busy") {
 		t.Errorf("got %v", err)
 	}

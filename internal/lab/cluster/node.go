@@ -92,10 +92,15 @@ func (n *Node) Start() error {
 	if err != nil {
 		return fmt.Errorf("start %v: %w", n.ID, err)
 	}
-	n.earlier, n.process = n.usage(), p
-	n.earlierWAN, n.wan = n.earlierWAN+n.wan, 0
+
+	n.earlier = n.usage()
+	n.process = p
+	n.earlierWAN += n.wan
+	n.wan = 0
+
 	go func() {
-		if <-p.Done(); !p.Killed() && !p.Starved() {
+		<-p.Done()
+		if !p.Killed() && !p.DiskFull() {
 			select {
 			case n.cluster.failed <- n.died(p):
 			default:

@@ -47,7 +47,9 @@ func (p *ports) lockBlock() error {
 			continue
 		}
 		if l, err := listen(start); err == nil {
-			p.locks, p.next, p.end = append(p.locks, l), start+1, start+blockSize
+			p.locks = append(p.locks, l)
+			p.next = start + 1
+			p.end = start + blockSize
 			return nil
 		}
 	}

@@ -100,7 +100,7 @@ func (s *stages) whole(p tap.Piece) bool {
 }
 
 // HalfSent says that half of a round's onions have been uploaded.
-func (b *Bed) HalfSent(round uint64) { b.stages.reach(mark{round, 0, uploads, true}) }
+func (b *Injector) HalfSent(round uint64) { b.stages.reach(mark{round, 0, uploads, true}) }
 
 // HalfReplied says that half of a round's clients hold a reply.
-func (b *Bed) HalfReplied(round uint64) { b.stages.reach(mark{round, 0, outcomes, true}) }
+func (b *Injector) HalfReplied(round uint64) { b.stages.reach(mark{round, 0, outcomes, true}) }

@@ -73,7 +73,8 @@ func (v *victim) start() error {
 func (v *victim) pause(n int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.paused += n; v.paused > 0 {
+	v.paused += n
+	if v.paused > 0 {
 		v.Pause()
 	} else {
 		v.Resume()
@@ -91,7 +92,7 @@ func (v *victim) fill(n int) error {
 // supervise restarts the node if it has exited because of a full disk, or does so
 // shortly.
 func (v *victim) supervise(ctx context.Context) (err error) {
-	for end := time.Now().Add(proc.Hunger + time.Second); err == nil && ctx.Err() == nil && time.Now().Before(end); {
+	for end := time.Now().Add(proc.DiskFullGrace + time.Second); err == nil && ctx.Err() == nil && time.Now().Before(end); {
 		v.mu.Lock()
 		err = v.start()
 		v.mu.Unlock()

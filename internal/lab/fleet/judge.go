@@ -81,7 +81,7 @@ func Judge(dir, gathered string) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("check the record: %w", err)
 	}
-	var between *tap.Verdict
+	var between *tap.Result
 	if w.Links.Watch {
 		if between, err = bench.CheckBetween(n, report, ev.outputs...); err != nil {
 			return nil, err

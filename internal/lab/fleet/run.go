@@ -42,7 +42,7 @@ type host struct {
 	net      *netconf.Network
 	eventLog *os.File
 
-	watcher *tap.Watcher // nil unless the run is watched
+	watcher *tap.Recorder // nil unless the run is watched
 }
 
 // Run plays one host's part. A load host returns when its record is whole. A
@@ -148,7 +148,7 @@ func (h *host) load(ctx context.Context, ranges [][2]int) error {
 
 func (h *host) serve(ctx context.Context, nodes []netconf.ID, found bool) (err error) {
 	if h.Spec.Workload.Links.Watch {
-		if h.watcher, err = tap.NewWatcher(h.Out, h.name); err != nil {
+		if h.watcher, err = tap.NewRecorder(h.Out, h.name); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, h.watcher.Close()) }()

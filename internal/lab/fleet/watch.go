@@ -53,7 +53,7 @@ func writeTapIdentities(c *cluster.Cluster, nodes []netconf.ID, dir string) erro
 }
 
 // watch serves taps for a node until ctx ends, and returns the routes to them.
-func (h *host) watch(ctx context.Context, caller netconf.ID, w *tap.Watcher) (map[string]string, error) {
+func (h *host) watch(ctx context.Context, caller netconf.ID, w *tap.Recorder) (map[string]string, error) {
 	var all map[netconf.ID]tapIdentity
 	if err := readJSON(filepath.Join(h.Plan, watchFile), &all); err != nil {
 		return nil, err

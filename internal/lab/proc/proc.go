@@ -25,10 +25,10 @@ type Process struct {
 	log  string
 	done chan struct{}
 
-	mu      sync.Mutex
-	usage   Usage
-	killed  bool
-	starved time.Time // DiskFull reports true until this time
+	mu            sync.Mutex
+	usage         Usage
+	killed        bool
+	diskFullUntil time.Time // DiskFull reports true until this time
 }
 
 // Start runs cmd, and appends to the file log whatever output cmd does not
@@ -116,21 +116,23 @@ func (p *Process) FillDisk(full bool) error {
 	if !p.Running() {
 		return nil
 	}
-	if p.starved = time.Now().Add(Hunger); full {
-		p.starved = p.starved.AddDate(1, 0, 0)
+
+	p.diskFullUntil = time.Now().Add(DiskFullGrace)
+	if full {
+		p.diskFullUntil = p.diskFullUntil.AddDate(1, 0, 0)
 	}
 	return limitFiles(p.cmd.Process.Pid, full)
 }
 
 // DiskFullGrace is how long a process may take to exit after a write has failed.
-const Hunger = 3 * time.Second
+const DiskFullGrace = 3 * time.Second
 
 // DiskFull reports whether the process has a full disk, or had one within
 // DiskFullGrace.
-func (p *Process) Starved() bool {
+func (p *Process) DiskFull() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return time.Now().Before(p.starved)
+	return time.Now().Before(p.diskFullUntil)
 }
 
 // Pause freezes the process. Its connections stay open.

@@ -20,7 +20,7 @@ import (
 const GatePoll = 10 * time.Millisecond
 
 // Publish writes the file that Gates follow. Calls must not overlap.
-func (w *Wire) Publish(n *netconf.Network, path string) error {
+func (w *Emulator) Publish(n *netconf.Network, path string) error {
 	var text strings.Builder
 	for i, id := range n.All(1, netconf.Gateway) {
 		if w.Stalled(netconf.ID{}, id) != nil {
@@ -55,7 +55,8 @@ func Follow(ctx context.Context, path string) *Gate {
 			if text, err := os.ReadFile(path); err == nil && string(text) != g.text {
 				g.mu.Lock()
 				close(g.changed)
-				g.text, g.changed = string(text), make(chan struct{})
+				g.text = string(text)
+				g.changed = make(chan struct{})
 				g.mu.Unlock()
 			}
 		}
@@ -157,7 +158,8 @@ func (c *gated) Read(b []byte) (int, error) {
 		return n, err
 	}
 	c.mu.Lock()
-	ctx, readBy := c.open, c.readBy
+	ctx := c.open
+	readBy := c.readBy
 	c.mu.Unlock()
 	if !readBy.IsZero() {
 		var cancel context.CancelFunc
@@ -175,7 +177,7 @@ func (c *gated) Write(b []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	switch {
-	case c.open.Err() != nil || c.held == nil && c.gate.stalled(c.to) == nil:
+	case c.open.Err() != nil || (c.held == nil && c.gate.stalled(c.to) == nil):
 		return c.Conn.Write(b)
 	case len(c.held)+len(b) > maxHeld:
 		return 0, os.ErrDeadlineExceeded

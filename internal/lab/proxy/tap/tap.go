@@ -91,7 +91,8 @@ func Rewrite(resp *http.Response, change func([]byte) ([]byte, error)) error {
 	if err == nil {
 		body, err = change(body)
 	}
-	resp.Body, resp.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	resp.Body = io.NopCloser(bytes.NewReader(body))
+	resp.ContentLength = int64(len(body))
 	resp.Header.Set("Content-Length", strconv.Itoa(len(body)))
 	return err
 }

@@ -18,7 +18,7 @@ import (
 var caller, server = netconf.ID{Position: 1}, netconf.ID{Position: 2}
 
 // pair connects two ends, through a proxy or, with a gate, directly.
-func pair(t *testing.T, w *Wire, gate *Gate, far net.Listener) (a, b net.Conn) {
+func pair(t *testing.T, w *Emulator, gate *Gate, far net.Listener) (a, b net.Conn) {
 	address := far.Addr().String()
 	if gate == nil {
 		l := nt.Must(net.Listen("tcp", "127.0.0.1:0"))

@@ -25,25 +25,25 @@ func TestMain(m *testing.M) { testnet.Main(m, testnet.Server) }
 // A fixture is a network with one round under test. The period is long, so that a busy
 // machine still has time for restarts before the cutoff, and the first deadline is
 // soon.
-type bed struct {
+type fixture struct {
 	*cluster.Cluster
 	t     *testing.T
 	round uint64
 }
 
-func newBed(t *testing.T) *bed { return newBedOf(t, 90*time.Second, 100) }
+func newFixture(t *testing.T) *fixture { return newFixtureOf(t, 90*time.Second, 100) }
 
-func newBedOf(t *testing.T, period time.Duration, clients int) *bed {
-	return newBedFrom(t, cluster.Config{Period: period, Clients: clients})
+func newFixtureOf(t *testing.T, period time.Duration, clients int) *fixture {
+	return newFixtureFrom(t, cluster.Config{Period: period, Clients: clients})
 }
 
-func newBedFrom(t *testing.T, cfg cluster.Config) *bed {
+func newFixtureFrom(t *testing.T, cfg cluster.Config) *fixture {
 	cfg.Noise = 600
 	cfg.Lead = 18*time.Second - cfg.Period
-	return &bed{Cluster: testnet.New(t, cfg), t: t}
+	return &fixture{Cluster: testnet.New(t, cfg), t: t}
 }
 
-func (b *bed) must(err error) {
+func (b *fixture) must(err error) {
 	b.t.Helper()
 	if err != nil {
 		b.t.Fatal(err)
@@ -51,7 +51,7 @@ func (b *bed) must(err error) {
 }
 
 // tapChain puts hook on every link between the workers of two positions.
-func (b *bed) tapChain(hook tap.Hook) {
+func (b *fixture) tapChain(hook tap.Hook) {
 	for p := 1; p < onion.Positions; p++ {
 		up, down := b.Net.All(p, netconf.Worker), b.Net.All(p+1, netconf.Worker)
 		b.must(tap.Between(b.t.Context(), b.Cluster, up, down, hook))
@@ -60,14 +60,14 @@ func (b *bed) tapChain(hook tap.Hook) {
 	b.must(tap.Between(b.t.Context(), b.Cluster, b.Net.All(1, netconf.Worker), b.Net.All(onion.Positions, netconf.Worker), hook))
 }
 
-func (b *bed) start() {
+func (b *fixture) start() {
 	b.must(b.Start(b.t.Context()))
 	b.round = b.Net.RoundAt(time.Now().Add(8 * time.Second))
 	time.Sleep(time.Until(b.Net.Opens(b.round).Add(100 * time.Millisecond)))
 }
 
 // keys is the key set that position 1 has logged for the round under test.
-func (b *bed) keys() onion.KeySet {
+func (b *fixture) keys() onion.KeySet {
 	client, err := b.Connect(netconf.ID{Position: 1, Role: netconf.Worker})
 	b.must(err)
 	keys, err := clerk.Get(b.t.Context(), clerk.New(b.Net, 1, client), record.Keys, b.round)
@@ -75,7 +75,7 @@ func (b *bed) keys() onion.KeySet {
 	return keys
 }
 
-func (b *bed) restart(nodes []*cluster.Node) {
+func (b *fixture) restart(nodes []*cluster.Node) {
 	for _, n := range nodes {
 		b.must(n.Start())
 	}
@@ -83,7 +83,7 @@ func (b *bed) restart(nodes []*cluster.Node) {
 
 // talk has pairs of clients trade payloads in the round under test. The function
 // that it returns waits for each to get its partner's.
-func (b *bed) talk(pairs int) (wait func()) {
+func (b *fixture) talk(pairs int) (wait func()) {
 	ctx, cancel := context.WithDeadline(b.t.Context(), b.Net.Deadline(b.round+1))
 	var wg sync.WaitGroup
 	for range pairs {
@@ -106,7 +106,7 @@ func (b *bed) talk(pairs int) (wait func()) {
 	return wait
 }
 
-func (b *bed) exchange(ctx context.Context, secret *[32]byte, first bool, send *onion.Payload) (got onion.Payload, err error) {
+func (b *fixture) exchange(ctx context.Context, secret *[32]byte, first bool, send *onion.Payload) (got onion.Payload, err error) {
 	c := session.New(session.Config{Net: b.Net, Dial: session.TLS(b.Net, new(net.Dialer).DialContext), Gateway: -1})
 	go c.Run(ctx)
 	route, err := c.Route(ctx, b.round)
@@ -129,7 +129,7 @@ func (b *bed) exchange(ctx context.Context, secret *[32]byte, first bool, send *
 }
 
 // await fails the test if the round's cutoff comes before the event.
-func (b *bed) await(what string, happened func() bool) {
+func (b *fixture) await(what string, happened func() bool) {
 	b.t.Helper()
 	for !happened() {
 		if time.Now().After(b.Net.Cutoff(b.round)) {

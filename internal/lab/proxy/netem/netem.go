@@ -30,7 +30,7 @@ type Conditions struct {
 type Cut func(from, to netconf.ID) bool
 
 // An Emulator is the emulated network of one cluster. It is safe for concurrent use.
-type Wire struct {
+type Emulator struct {
 	conditions Conditions
 
 	mu      sync.Mutex
@@ -40,12 +40,12 @@ type Wire struct {
 }
 
 // New returns an emulator with no cuts.
-func New(c Conditions) *Wire {
-	return &Wire{conditions: c, cuts: map[*Cut]bool{}, changed: make(chan struct{}), free: map[[2]int]time.Time{}}
+func New(c Conditions) *Emulator {
+	return &Emulator{conditions: c, cuts: map[*Cut]bool{}, changed: make(chan struct{}), free: map[[2]int]time.Time{}}
 }
 
 // Cut adds a cut.
-func (w *Wire) Cut(c Cut) (heal func()) {
+func (w *Emulator) Cut(c Cut) (heal func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.cuts[&c] = true
@@ -60,7 +60,7 @@ func (w *Wire) Cut(c Cut) (heal func()) {
 
 // Stalled returns nil if bytes pass, and otherwise a channel that is closed when
 // that may have changed.
-func (w *Wire) Stalled(from, to netconf.ID) <-chan struct{} {
+func (w *Emulator) Stalled(from, to netconf.ID) <-chan struct{} {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for cut := range w.cuts {
@@ -73,7 +73,7 @@ func (w *Wire) Stalled(from, to netconf.ID) <-chan struct{} {
 
 // await waits until no cut stalls the direction. It returns false if quit is closed
 // first.
-func (w *Wire) await(quit <-chan struct{}, from, to netconf.ID) bool {
+func (w *Emulator) await(quit <-chan struct{}, from, to netconf.ID) bool {
 	for {
 		changed := w.Stalled(from, to)
 		if changed == nil {
@@ -89,7 +89,7 @@ func (w *Wire) await(quit <-chan struct{}, from, to netconf.ID) bool {
 
 // Serve forwards the connections that l accepts to a server, until ctx ends. route
 // identifies the caller, and returns the address to forward to.
-func (w *Wire) Serve(ctx context.Context, l net.Listener, server netconf.ID, route func(net.Addr) (caller netconf.ID, address string)) {
+func (w *Emulator) Serve(ctx context.Context, l net.Listener, server netconf.ID, route func(net.Addr) (caller netconf.ID, address string)) {
 	var conns sync.WaitGroup
 	defer conns.Wait()
 	context.AfterFunc(ctx, func() { l.Close() })
@@ -107,14 +107,14 @@ func (w *Wire) Serve(ctx context.Context, l net.Listener, server netconf.ID, rou
 // carry forwards one connection with two goroutines in each direction. One reads
 // chunks and computes their delivery times. The other waits for those times and
 // writes.
-func (w *Wire) carry(ctx context.Context, near net.Conn, caller, server netconf.ID, address string) {
+func (w *Emulator) carry(ctx context.Context, near net.Conn, caller, server netconf.ID, address string) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { near.Close() })
 
-	there, back := w.newWay(caller, server), w.newWay(server, caller)
+	there, back := w.newDirection(caller, server), w.newDirection(server, caller)
 	there.last = time.Now().Add(3 * there.Delay) // TCP's own handshake comes first
 	calling, hungUp := context.WithCancel(ctx)
 	defer hungUp()
@@ -143,9 +143,9 @@ const (
 )
 
 // A direction is one direction of one connection.
-type way struct {
+type direction struct {
 	Conditions
-	wire     *Wire
+	emulator *Emulator
 	from, to netconf.ID
 	queue    chan chunk
 	last     time.Time // when the latest chunk is due
@@ -157,14 +157,14 @@ type chunk struct {
 	due  time.Time
 }
 
-func (w *Wire) newWay(from, to netconf.ID) *way {
+func (w *Emulator) newDirection(from, to netconf.ID) *direction {
 	if from.Position == to.Position || from.Position == 0 || to.Position == 0 {
-		return &way{wire: w, from: from, to: to, queue: make(chan chunk, nearWindow)}
+		return &direction{emulator: w, from: from, to: to, queue: make(chan chunk, nearWindow)}
 	}
-	return &way{Conditions: w.conditions, wire: w, from: from, to: to, queue: make(chan chunk, farWindow)}
+	return &direction{Conditions: w.conditions, emulator: w, from: from, to: to, queue: make(chan chunk, farWindow)}
 }
 
-func (y *way) read(ctx context.Context, src net.Conn) {
+func (y *direction) read(ctx context.Context, src net.Conn) {
 	size := chunkSize
 	if y.BytesPerSecond > 0 { // on a thin link, a large chunk would starve the others
 		size = min(max(int(y.BytesPerSecond/200), 1024), chunkSize)
@@ -185,12 +185,12 @@ func (y *way) read(ctx context.Context, src net.Conn) {
 
 // transmit reserves the link for n bytes, and returns when they will have been sent. A
 // direction reserves only a little time ahead, so connections share the link fairly.
-func (y *way) transmit(ctx context.Context, n int) time.Time {
+func (y *direction) transmit(ctx context.Context, n int) time.Time {
 	left := time.Now()
 	if y.BytesPerSecond == 0 {
 		return left
 	}
-	w, link := y.wire, [2]int{y.from.Position, y.to.Position}
+	w, link := y.emulator, [2]int{y.from.Position, y.to.Position}
 	w.mu.Lock()
 	if w.free[link].After(left) {
 		left = w.free[link]
@@ -204,11 +204,11 @@ func (y *way) transmit(ctx context.Context, n int) time.Time {
 
 // write keeps draining the queue even if dst has closed, so that read never blocks.
 // The opposite direction delivers that close to the sender.
-func (y *way) write(ctx context.Context, dst net.Conn) {
+func (y *direction) write(ctx context.Context, dst net.Conn) {
 	for {
 		select {
 		case c := <-y.queue:
-			if !sleep.For(ctx, time.Until(c.due)) || !y.wire.await(ctx.Done(), y.from, y.to) {
+			if !sleep.For(ctx, time.Until(c.due)) || !y.emulator.await(ctx.Done(), y.from, y.to) {
 				return
 			}
 			if len(c.data) == 0 {

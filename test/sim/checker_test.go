@@ -22,7 +22,7 @@ import (
 )
 
 // A checker holds the history that the checks need.
-type judge struct {
+type checker struct {
 	violations []string
 	pieces     map[string][]byte              // by position and path
 	holders    map[string]map[netconf.ID]bool // who has synced a file or an onion, ever
@@ -43,11 +43,11 @@ type upload struct {
 	told              time.Time
 }
 
-func newJudge() judge {
-	return judge{pieces: map[string][]byte{}, holders: map[string]map[netconf.ID]bool{}, uploads: map[[2]int]*upload{}, boards: map[uint64][]byte{}}
+func newChecker() checker {
+	return checker{pieces: map[string][]byte{}, holders: map[string]map[netconf.ID]bool{}, uploads: map[[2]int]*upload{}, boards: map[uint64][]byte{}}
 }
 
-func (w *world) breach(format string, args ...any) {
+func (w *world) violate(format string, args ...any) {
 	w.violations = append(w.violations, fmt.Sprintf(format, args...))
 	w.tell("VIOLATION: "+format, args...)
 }
@@ -68,15 +68,15 @@ func (w *world) emitted(from netconf.ID, path string, body []byte) {
 		return
 	}
 	round, _ := strconv.ParseUint(parts[2], 10, 64)
-	w.judgeEmitter(from, round, path)
+	w.checkEmitter(from, round, path)
 	for _, kind := range guards {
 		if w.value(from.Position, round, kind) == nil && (kind != "replies" || from.Position < onion.Positions) {
-			w.breach("%v emitted %s before the %s record", from, path, kind)
+			w.violate("%v emitted %s before the %s record", from, path, kind)
 		}
 	}
 	name := fmt.Sprint(from.Position, path)
 	if first, seen := w.pieces[name]; seen && !bytes.Equal(first, body) {
-		w.breach("%v emitted a second version of %s", from, path)
+		w.violate("%v emitted a second version of %s", from, path)
 	}
 	w.pieces[name] = bytes.Clone(body)
 }
@@ -101,28 +101,28 @@ func (w *world) synced(by netconf.ID, name string, data []byte) {
 // machines.
 func (w *world) logged(position int, k key, value []byte) {
 	w.tell("position %d logged %s %d", position, k.kind, k.round)
-	w.judgeDuties(k, value)
+	w.checkDuties(k, value)
 	switch k.kind {
 	case string(record.Plan):
 		if plan, _ := record.Plan.Decode(value); len(w.holders[durable.Name("share", k.round, plan.Secret)]) < 2 {
-			w.breach("position %d planned round %d before two shares were synced", position, k.round)
+			w.violate("position %d planned round %d before two shares were synced", position, k.round)
 		}
 	case string(record.Input):
 		if time.Now().Before(w.net.Deadline(k.round)) {
-			w.breach("position %d closed round %d early", position, k.round)
+			w.violate("position %d closed round %d early", position, k.round)
 		}
 	case string(record.Outcome):
 		ended, _ := record.Outcome.Decode(value)
 		if !ended.Committed && time.Now().Before(w.net.Cutoff(k.round).Add(-10*time.Millisecond)) {
-			w.breach("round %d aborted early", k.round)
+			w.violate("round %d aborted early", k.round)
 		}
 		for i, keepers := range ended.Keepers {
 			held, ids := w.holders[durable.Name("replies", k.round, i)], record.Workers(keepers[:]...)
 			if ids[0] == ids[1] || !held[ids[0]] || !held[ids[1]] {
-				w.breach("round %d committed before two machines had synced shard %d", k.round, i)
+				w.violate("round %d committed before two machines had synced shard %d", k.round, i)
 			}
 			if held = w.holders[durable.Name("page", k.round, i)]; !held[ids[0]] || !held[ids[1]] {
-				w.breach("round %d committed before two machines had synced page %d", k.round, i)
+				w.violate("round %d committed before two machines had synced page %d", k.round, i)
 			}
 		}
 	}
@@ -139,17 +139,17 @@ func (w *world) heard(client int, f wire.Frame) {
 	case wire.Accepted:
 		u := w.uploads[[2]int{int(f.Round), client}]
 		if u.accepted = true; len(w.holders[string(u.onion[:])]) < 2 {
-			w.breach("round %d: client %d was accepted before two machines had synced", f.Round, client)
+			w.violate("round %d: client %d was accepted before two machines had synced", f.Round, client)
 		}
 	case wire.Outcome:
 		u := w.uploads[[2]int{int(f.Round), client}]
 		if committed, ended := w.committed(f.Round); !ended || committed == (f.Status == wire.Aborted) || f.Status == wire.Expired {
-			w.breach("round %d: client %d was told %v, which is not what is logged", f.Round, client, f.Status)
+			w.violate("round %d: client %d was told %v, which is not what is logged", f.Round, client, f.Status)
 		}
 		if u.outcome == nil {
 			u.outcome, u.told = &f, time.Now()
 		} else if *u.outcome != f {
-			w.breach("round %d: client %d was told two things", f.Round, client)
+			w.violate("round %d: client %d was told two things", f.Round, client)
 		}
 	}
 }
@@ -160,7 +160,7 @@ func (w *world) heard(client int, f wire.Frame) {
 func (w *world) caughtUp(inMemory map[key]bool) {
 	want := func(id netconf.ID, name string) {
 		if w.nodes[id].files[name] == nil {
-			w.breach("%v has not caught up on %s", id, name)
+			w.violate("%v has not caught up on %s", id, name)
 		}
 	}
 	for round := uint64(1); round <= lastRound; round++ {
@@ -242,37 +242,37 @@ func (w *world) reclaim() {
 }
 
 // finalChecks makes the checks that need the whole run.
-func (w *world) verdict(s schedule) {
+func (w *world) finalChecks(s schedule) {
 	// Schedules keep to the fault model, so this would be a false alarm that costs a round.
-	if slices.ContainsFunc(w.story, func(line string) bool { return strings.Contains(line, "disks were rolled back") }) {
-		w.breach("a replica reported a rollback of two disks")
+	if slices.ContainsFunc(w.trace, func(line string) bool { return strings.Contains(line, "disks were rolled back") }) {
+		w.violate("a replica reported a rollback of two disks")
 	}
 	for at, u := range w.uploads {
-		w.judgeUpload(s, at[0], at[1], u)
+		w.checkUpload(s, at[0], at[1], u)
 		if at[1] == knocker {
-			w.judgeKnock(uint64(at[0]), u)
+			w.checkKnock(uint64(at[0]), u)
 		}
 	}
 	for round := uint64(1); round <= lastRound; round++ {
-		if committed, _ := w.committed(round); !committed && (s.mild || round == lastRound) {
-			w.breach("round %d did not commit", round)
+		if committed, _ := w.committed(round); !committed && (s.tolerable || round == lastRound) {
+			w.violate("round %d did not commit", round)
 		}
 		for p := 1; p < onion.Positions; p++ {
-			w.judgeNoise(p, round)
+			w.checkNoise(p, round)
 		}
 	}
 	for _, n := range w.nodes {
 		for name := range maps.Keys(n.files) {
 			var round uint64
 			if _, err := fmt.Sscanf(name, "share-%d-", &round); err == nil && round < lastRound {
-				w.breach("%v still has %s", n.id, name)
+				w.violate("%v still has %s", n.id, name)
 			}
 		}
 	}
 }
 
-// judgeNoise checks each whole output that was seen, in aborted rounds too.
-func (w *world) judgeNoise(position int, round uint64) {
+// checkNoise checks each whole output that was seen, in aborted rounds too.
+func (w *world) checkNoise(position int, round uint64) {
 	total := 0
 	for j := range w.net.At(round).Positions[position].Shards {
 		piece, seen := w.pieces[fmt.Sprintf("%d/output/%d/%d", position, round, j)]
@@ -292,26 +292,26 @@ func (w *world) judgeNoise(position int, round uint64) {
 		}
 	}
 	if err := oracle.Noise(w.net.At(round).Law, position, in, total); err != nil {
-		w.breach("round %d: position %d: %v", round, position, err)
+		w.violate("round %d: position %d: %v", round, position, err)
 	}
 }
 
-func (w *world) judgeUpload(s schedule, round, client int, u *upload) {
-	breach := func(what string) { w.breach("round %d: client %d %s", round, client, what) }
+func (w *world) checkUpload(s schedule, round, client int, u *upload) {
+	violate := func(what string) { w.violate("round %d: client %d %s", round, client, what) }
 	deadline, replied := w.net.Deadline(uint64(round)), u.outcome != nil && u.outcome.Status == wire.Replied
 	switch {
 	case u.outcome == nil && (u.accepted || !u.refused):
-		breach("never learnt its outcome")
+		violate("never learnt its outcome")
 	case u.accepted && u.outcome.Status == wire.NotIncluded:
-		breach("was accepted, and left out")
+		violate("was accepted, and left out")
 	case u.refused && replied:
-		breach("was refused, and included")
+		violate("was refused, and included")
 	case u.sent.After(deadline) && (u.accepted || replied):
-		breach("was late, and taken")
+		violate("was late, and taken")
 	case round == lastRound && u.sent.Before(deadline.Add(-time.Second)) && !replied:
-		breach("was not served two periods after the repair")
-	case s.mild && u.accepted && u.told.Sub(deadline) > 15*time.Second:
-		breach(fmt.Sprint("waited ", u.told.Sub(deadline)))
+		violate("was not served two periods after the repair")
+	case s.tolerable && u.accepted && u.told.Sub(deadline) > 15*time.Second:
+		violate(fmt.Sprint("waited ", u.told.Sub(deadline)))
 	}
 	if !replied {
 		return
@@ -324,6 +324,6 @@ func (w *world) judgeUpload(s schedule, round, client int, u *upload) {
 	}
 	want, _ := oracle.Partner(u.body, bodies)
 	if got, ok := u.keys.Open(u.outcome.Reply); !ok || got != want {
-		breach("got the wrong reply")
+		violate("got the wrong reply")
 	}
 }

@@ -15,7 +15,7 @@ import (
 // Promise: a node that is cut off from configuration sync cannot know who is revoked,
 // so it holds no round secret. The other nodes run its rounds, and it rejoins when it
 // can sync again.
-func TestANodeWithoutNewsStaysOutOfRounds(t *testing.T) {
+func TestANodeWithoutConfigurationSyncStaysOutOfRounds(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
@@ -24,12 +24,12 @@ func TestANodeWithoutNewsStaysOutOfRounds(t *testing.T) {
 		routes := map[netconf.ID]string{{Position: 2, Role: netconf.Replica}: "/secret/%d", {Position: 2, Role: netconf.Worker}: "/cell/%d/0/0"}
 		time.Sleep(time.Second)
 		for _, step := range []struct {
-			round uint64
-			deaf  bool
+			round       uint64
+			syncBlocked bool
 		}{{4, true}, {8, false}} {
 			w.change(func() {
 				for id := range routes {
-					w.nodes[id].deaf = step.deaf
+					w.nodes[id].syncBlocked = step.syncBlocked
 				}
 			})
 			w.sleepUntil(time.Duration(step.round)*period + period/2)
@@ -37,7 +37,7 @@ func TestANodeWithoutNewsStaysOutOfRounds(t *testing.T) {
 				var h http.Handler
 				w.do(func() { h = w.nodes[id].process.handler })
 				call, stop := context.WithTimeout(ctx, time.Second)
-				if got := rpctest.Call(call, h, thief, fmt.Sprintf(route, step.round), nil); (len(got) == 0) != step.deaf {
+				if got := rpctest.Call(call, h, thief, fmt.Sprintf(route, step.round), nil); (len(got) == 0) != step.syncBlocked {
 					t.Errorf("round %d: %v gave %d bytes", step.round, id, len(got))
 				}
 				stop()

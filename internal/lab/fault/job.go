@@ -47,7 +47,7 @@ func (o Outcome) String() string {
 }
 
 // Outcomes has an entry for each fault of the schedule, from the start of Run.
-func (b *Bed) Outcomes() []Outcome {
+func (b *Injector) Outcomes() []Outcome {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return slices.Clone(b.outcomes)
@@ -56,7 +56,7 @@ func (b *Bed) Outcomes() []Outcome {
 // Run injects and repairs faults until the schedule or ctx ends. first is the number
 // of the first measured round. An error is a failure of the injector, not of the
 // system under test.
-func (b *Bed) Run(ctx context.Context, first uint64) error {
+func (b *Injector) Run(ctx context.Context, first uint64) error {
 	b.mu.Lock()
 	for _, f := range b.faults {
 		b.outcomes = append(b.outcomes, Outcome{Fault: f, NotRun: "the run ended first"})
@@ -64,7 +64,7 @@ func (b *Bed) Run(ctx context.Context, first uint64) error {
 	b.mu.Unlock()
 	group, ctx := errgroup.WithContext(ctx)
 	for i, f := range b.faults {
-		j := &job{Bed: b, Fault: f, number: i, round: first + uint64(f.Round.N-1), copies: filepath.Join(b.dir, fmt.Sprint("fault", i))}
+		j := &job{Injector: b, Fault: f, number: i, round: first + uint64(f.Round.N-1), copies: filepath.Join(b.dir, fmt.Sprint("fault", i))}
 		group.Go(func() error {
 			defer os.RemoveAll(j.copies)
 			if err := j.run(ctx); err != nil {
@@ -78,7 +78,7 @@ func (b *Bed) Run(ctx context.Context, first uint64) error {
 
 // A job is one scheduled fault in progress.
 type job struct {
-	*Bed
+	*Injector
 	workload.Fault
 	number int
 	round  uint64
@@ -98,14 +98,14 @@ func (j *job) impossible() string {
 		return "its round is outside the run"
 	case j.What == workload.ChangedBatch && j.Position[0] == 1:
 		return "position 1 takes no batch from another"
-	case !Wired && (j.When.Stage != "" || j.What != workload.Kill && j.What != workload.Pause && j.What != workload.Slow):
+	case !HasProxies && (j.When.Stage != "" || (j.What != workload.Kill && j.What != workload.Pause && j.What != workload.Slow)):
 		return "it needs Linux"
 	}
 	return ""
 }
 
 // selectionLead is how long before a fault its victims are selected.
-const choosing = 300 * time.Millisecond
+const selectionLead = 300 * time.Millisecond
 
 func (j *job) run(ctx context.Context) error {
 	if why := j.impossible(); why != "" {
@@ -118,7 +118,8 @@ func (j *job) run(ctx context.Context) error {
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
-	if j.note(func(o *Outcome) { o.NotRun = why }); why != "" {
+	j.note(func(o *Outcome) { o.NotRun = why })
+	if why != "" {
 		return nil
 	}
 	began := time.Now()
@@ -139,11 +140,12 @@ func (j *job) run(ctx context.Context) error {
 // await selects the victims, and returns when the fault is due. If the fault cannot be
 // injected, it says why.
 func (j *job) await(ctx context.Context, at time.Time) (why string, err error) {
-	if time.Since(at) > choosing {
+	if time.Since(at) > selectionLead {
 		return "its time was before the load began", nil
 	}
-	period, used := j.workload.Period, map[netconf.ID]time.Duration{}
-	choose := at.Add(-choosing)
+	period := j.workload.Period
+	used := map[netconf.ID]time.Duration{}
+	choose := at.Add(-selectionLead)
 	var before errgroup.Group
 	before.Go(func() error {
 		sleep.For(ctx, time.Until(at.Add(-period)))
@@ -209,7 +211,7 @@ func (j *job) revive() error {
 func (j *job) strike(ctx context.Context) (repair func() error, err error) {
 	// reversible applies do to each victim with sign 1 now, and with sign -1 at the
 	// repair.
-	twice := func(do func(v *victim, sign int) error) (func() error, error) {
+	reversible := func(do func(v *victim, sign int) error) (func() error, error) {
 		with := func(sign int) error { return j.each(func(v *victim) error { return do(v, sign) }) }
 		return func() error { return with(-1) }, with(1)
 	}
@@ -218,10 +220,10 @@ func (j *job) strike(ctx context.Context) (repair func() error, err error) {
 		j.kill()
 		return j.revive, nil
 	case workload.Pause:
-		return twice(func(v *victim, sign int) error { v.pause(sign); return nil })
+		return reversible(func(v *victim, sign int) error { v.pause(sign); return nil })
 	case workload.FullDisk:
 		j.needs("a gateway has no disk", netconf.Replica, netconf.Worker)
-		return twice(func(v *victim, sign int) error {
+		return reversible(func(v *victim, sign int) error {
 			if err := v.fill(sign); err != nil || sign > 0 {
 				return err
 			}
@@ -229,7 +231,7 @@ func (j *job) strike(ctx context.Context) (repair func() error, err error) {
 		})
 	case workload.Skewed:
 		j.needs("only a replica's clock can be set", netconf.Replica)
-		return twice(func(v *victim, sign int) error { j.skew(v.ID, time.Duration(sign)*j.By); return nil })
+		return reversible(func(v *victim, sign int) error { j.skew(v.ID, time.Duration(sign)*j.By); return nil })
 	case workload.Slow:
 		var cycle sync.WaitGroup
 		ctx, stop := context.WithCancel(ctx)
@@ -266,14 +268,19 @@ func (j *job) between() netem.Cut {
 		}
 	}
 	return func(from, to netconf.ID) bool {
-		return j.What != workload.CutIn && inside(from) && outside(to) || j.What != workload.CutOut && outside(from) && inside(to)
+		outbound := j.What != workload.CutIn && inside(from) && outside(to)
+		inbound := j.What != workload.CutOut && outside(from) && inside(to)
+		return outbound || inbound
 	}
 }
 
 // changeBatch makes the victims forget their input, so that it is asked for again.
 func (j *job) changeBatch() (repair func() error, err error) {
 	t := &tamper{position: j.Position[0], round: j.round, sent: &j.outcomes[j.number]}
-	j.note(func(o *Outcome) { o.NotRun, j.tampers[t] = "no batch was asked for again", true })
+	j.note(func(o *Outcome) {
+		o.NotRun = "no batch was asked for again"
+		j.tampers[t] = true
+	})
 	j.kill()
 	return func() error {
 		j.note(func(*Outcome) { delete(j.tampers, t) })

@@ -25,12 +25,12 @@ const (
 
 // A Finding is a violation, and the piece in which it was seen.
 type Finding struct {
-	Breach string
+	Violation string
 	Piece
 }
 
 // A Result is the result of checking the recorded transfers.
-type Verdict struct {
+type Result struct {
 	Pieces       int `json:"pieces"`
 	Repeats      int `json:"repeats"`       // further transfers, each compared with the first
 	WholeOutputs int `json:"whole_outputs"` // complete outputs, each checked for its noise
@@ -41,41 +41,46 @@ type Verdict struct {
 // Check reads the records that Recorders left in some folders. valid returns the
 // number of distinct, well-formed onions that were certainly in a round's input. An
 // output must contain those, plus the minimum noise of every position so far.
-func Judge(n *netconf.Network, dirs []string, sound func(round uint64) int) (*Verdict, error) {
-	var sightings []Sighting
+func Check(n *netconf.Network, dirs []string, valid func(round uint64) int) (*Result, error) {
+	var transfers []Transfer
 	for _, dir := range dirs {
 		some, err := read(dir)
 		if err != nil {
 			return nil, err
 		}
-		sightings = append(sightings, some...)
+		transfers = append(transfers, some...)
 	}
-	v := new(Verdict)
-	known := map[Piece]Sighting{}
-	for _, s := range sightings {
+
+	v := new(Result)
+	known := map[Piece]Transfer{}
+	for _, s := range transfers {
 		first, again := known[s.Piece]
 		if !again {
 			known[s.Piece] = s
 			continue
 		}
-		if v.Repeats++; s.Len != first.Len || differ(s.Head, first.Head) || differ(s.Digest, first.Digest) {
-			breach := SecondOutput
+		v.Repeats++
+		if s.Len != first.Len || differ(s.Head, first.Head) || differ(s.Digest, first.Digest) {
+			violation := SecondOutput
 			if s.Kind == Offer || s.Kind == Signature {
-				breach = RoundReused
+				violation = RoundReused
 			}
-			v.Findings = append(v.Findings, Finding{breach, s.Piece})
+			v.Findings = append(v.Findings, Finding{violation, s.Piece})
 		}
-		first.Head, first.Digest = cmp.Or(first.Head, s.Head), cmp.Or(first.Digest, s.Digest)
+		first.Head = cmp.Or(first.Head, s.Head)
+		first.Digest = cmp.Or(first.Digest, s.Digest)
 		known[s.Piece] = first
 	}
+
 	v.Pieces = len(known)
 	for p := range known {
 		if p.Kind == Output && p.Index == 0 && p.Position < onion.Positions {
-			v.count(n, known, p, sound(p.Round))
+			v.count(n, known, p, valid(p.Round))
 		}
 	}
+
 	slices.SortFunc(v.Findings, func(a, b Finding) int {
-		return cmp.Or(cmp.Compare(a.Round, b.Round), a.Position-b.Position, cmp.Compare(a.Kind, b.Kind), a.Index-b.Index, cmp.Compare(a.Breach, b.Breach))
+		return cmp.Or(cmp.Compare(a.Round, b.Round), a.Position-b.Position, cmp.Compare(a.Kind, b.Kind), a.Index-b.Index, cmp.Compare(a.Violation, b.Violation))
 	})
 	v.Findings = slices.Compact(v.Findings)
 	return v, nil
@@ -85,7 +90,7 @@ func differ(a, b string) bool { return a != "" && b != "" && a != b }
 
 // count checks an output's noise. It uses the announced lengths, which an observer
 // learns even from a transfer that is cut short.
-func (v *Verdict) count(n *netconf.Network, known map[Piece]Sighting, first Piece, sound int) {
+func (v *Result) count(n *netconf.Network, known map[Piece]Transfer, first Piece, valid int) {
 	onions := 0
 	for p := first; p.Index < n.At(first.Round).Positions[p.Position].Shards; p.Index++ {
 		s, seen := known[p]
@@ -97,13 +102,13 @@ func (v *Verdict) count(n *netconf.Network, known map[Piece]Sighting, first Piec
 	v.WholeOutputs++
 
 	// Hostile clients' uploads are not all recorded, so the input has no upper bound.
-	in := oracle.Input{Least: sound, Most: math.MaxInt}
+	in := oracle.Input{Least: valid, Most: math.MaxInt}
 	if oracle.Noise(n.At(first.Round).Law, first.Position, in, onions) != nil {
 		v.Findings = append(v.Findings, Finding{ShortOfNoise, first})
 	}
 }
 
-func read(dir string) (all []Sighting, err error) {
+func read(dir string) (all []Transfer, err error) {
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
 		if !strings.HasPrefix(e.Name(), filePrefix) {
@@ -117,9 +122,9 @@ func read(dir string) (all []Sighting, err error) {
 			if !bytes.HasSuffix(line, []byte("}\n")) {
 				continue // the recorder's host crashed here
 			}
-			var s Sighting
+			var s Transfer
 			if err := json.Unmarshal(line, &s); err != nil || s.Position < 1 {
-				return nil, fmt.Errorf("%s has a line that is no sighting: %q", e.Name(), line)
+				return nil, fmt.Errorf("%s has a line that is no transfer: %q", e.Name(), line)
 			}
 			all = append(all, s)
 		}

@@ -16,7 +16,7 @@ func TestMain(m *testing.M) { testnet.Main(m) }
 
 // etcd dials for itself, so a cut could miss it and no workload would notice.
 func TestCutDeposesLeader(t *testing.T) {
-	if !Wired {
+	if !HasProxies {
 		t.Skip("cuts need Linux")
 	}
 	must := func(err error) {
@@ -26,7 +26,7 @@ func TestCutDeposesLeader(t *testing.T) {
 		}
 	}
 	c := testnet.New(t, cluster.Config{Period: time.Minute, Noise: 60, Clients: 1})
-	b, err := Lay(c, workload.Default(), t.TempDir())
+	b, err := Install(c, workload.Default(), t.TempDir())
 	must(err)
 	defer b.Close()
 	must(c.Start(t.Context()))
@@ -43,6 +43,6 @@ func TestCutDeposesLeader(t *testing.T) {
 		return not
 	}
 	old := netconf.ID{Position: 2, Role: netconf.Replica, Index: leaderBut(-1)}
-	b.wire.Cut(func(from, to netconf.ID) bool { return from == old && to != old })
+	b.network.Cut(func(from, to netconf.ID) bool { return from == old && to != old })
 	leaderBut(old.Index)
 }

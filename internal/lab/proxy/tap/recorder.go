@@ -48,7 +48,7 @@ func PieceOf(server netconf.ID, resp *http.Response) (p Piece, ok bool) {
 const headSize = 64
 
 // A Transfer is one complete or partial transfer of a piece.
-type Sighting struct {
+type Transfer struct {
 	Piece
 	Server netconf.ID
 	Len    int64  // as announced
@@ -58,7 +58,7 @@ type Sighting struct {
 
 // A Recorder writes one line of JSON for each Transfer to its own file, without
 // buffering. To merge the records of many hosts, copy them into one folder.
-type Watcher struct {
+type Recorder struct {
 	// Progress, if set, is called with the fraction of a piece that has been read, just
 	// before those bytes are forwarded.
 	Progress func(p Piece, share float64)
@@ -72,51 +72,54 @@ const filePrefix = "between."
 
 // NewRecorder appends to the record in dir, which may also contain the clients'
 // records.
-func NewWatcher(dir, name string) (*Watcher, error) {
+func NewRecorder(dir, name string) (*Recorder, error) {
 	f, err := os.OpenFile(filepath.Join(dir, filePrefix+name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err == nil {
 		_, err = f.WriteString("\n") // after a line that a crash cut short
 	}
-	return &Watcher{file: f}, err
+	return &Recorder{file: f}, err
 }
 
 // Modify is meant for Tap.Modify. It neither changes nor delays the response.
-func (w *Watcher) Modify(caller, server netconf.ID, resp *http.Response) error {
+func (w *Recorder) Modify(caller, server netconf.ID, resp *http.Response) error {
 	if p, ok := PieceOf(server, resp); ok && caller.Position != server.Position {
-		resp.Body = &watched{ReadCloser: resp.Body, w: w, Sighting: Sighting{Piece: p, Server: server, Len: resp.ContentLength}, hash: sha256.New()}
+		resp.Body = &recordedBody{ReadCloser: resp.Body, w: w, Transfer: Transfer{Piece: p, Server: server, Len: resp.ContentLength}, hash: sha256.New()}
 	}
 	return nil
 }
 
-// Close returns nil only if every sighting so far reached the file.
-func (w *Watcher) Close() error {
+// Close returns nil only if every transfer so far reached the file.
+func (w *Recorder) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err := errors.Join(w.err, w.file.Close()); err != nil {
-		return fmt.Errorf("write the watcher's record: %w", err)
+		return fmt.Errorf("write the recorder's record: %w", err)
 	}
 	return nil
 }
 
-type watched struct {
+type recordedBody struct {
 	io.ReadCloser
-	Sighting
-	w       *Watcher
+	Transfer
+	w       *Recorder
 	hash    hash.Hash
 	passed  int64
 	written bool
 }
 
-func (b *watched) sum() string { return hex.EncodeToString(b.hash.Sum(nil)[:16]) }
+func (b *recordedBody) sum() string { return hex.EncodeToString(b.hash.Sum(nil)[:16]) }
 
-func (b *watched) Read(p []byte) (int, error) {
+func (b *recordedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	head := int(min(max(headSize-b.passed, 0), int64(n)))
-	if b.hash.Write(p[:head]); head > 0 && b.passed+int64(head) == headSize {
+	b.hash.Write(p[:head])
+	if head > 0 && b.passed+int64(head) == headSize {
 		b.Head = b.sum()
 	}
 	b.hash.Write(p[head:n])
-	if b.passed += int64(n); b.passed == b.Len {
+
+	b.passed += int64(n)
+	if b.passed == b.Len {
 		b.Digest = b.sum()
 		b.write()
 	}
@@ -126,15 +129,16 @@ func (b *watched) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (b *watched) Close() error {
+func (b *recordedBody) Close() error {
 	b.write()
 	return b.ReadCloser.Close()
 }
 
-func (b *watched) write() {
+func (b *recordedBody) write() {
 	b.w.mu.Lock()
 	defer b.w.mu.Unlock()
 	if !b.written && b.w.err == nil {
-		b.written, b.w.err = true, json.NewEncoder(b.w.file).Encode(b.Sighting)
+		b.written = true
+		b.w.err = json.NewEncoder(b.w.file).Encode(b.Transfer)
 	}
 }

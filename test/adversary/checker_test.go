@@ -103,7 +103,7 @@ func seal(key onion.ReplyKey, inner []byte) []byte {
 }
 
 // replyTo finds the reply to one of the onions that were submitted.
-func (r *round) replyTo(p parcel, back [][]byte) []byte {
+func (r *round) replyTo(p inputOnion, back [][]byte) []byte {
 	i := slices.IndexFunc(r.batch, func(shard []byte) bool { return bytes.Contains(shard, p.sealed) })
 	shard, size := back[i], onion.ReplySizeAt(r.honest)
 	if r.honest == 1 {
@@ -117,9 +117,9 @@ func (r *round) replyTo(p parcel, back [][]byte) []byte {
 // checkReplies checks that every duplicate gets its partner's body, and that a reply
 // reveals nothing without its keys: only equal onions get equal replies, and no reply
 // is visibly empty.
-func (r *round) checkReplies(parcels []parcel, back [][]byte) {
+func (r *round) checkReplies(inputs []inputOnion, back [][]byte) {
 	wrong, telling, senders := 0, 0, map[string][]byte{}
-	for _, p := range parcels {
+	for _, p := range inputs {
 		reply := r.replyTo(p, back)
 		if other, ok := senders[string(reply)]; ok && !bytes.Equal(other, p.sealed) || bytes.Contains(reply, make([]byte, 16)) {
 			telling++
@@ -133,6 +133,6 @@ func (r *round) checkReplies(parcels []parcel, back [][]byte) {
 		}
 	}
 	if wrong+telling > 0 {
-		r.t.Errorf("round %d: of %d replies, %d are wrong and %d can be told apart without keys", r.number, len(parcels), wrong, telling)
+		r.t.Errorf("round %d: of %d replies, %d are wrong and %d can be told apart without keys", r.number, len(inputs), wrong, telling)
 	}
 }

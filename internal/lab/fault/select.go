@@ -14,21 +14,24 @@ import (
 
 // choose selects a fault's victims. used is each worker's processor time one period
 // ago.
-func (b *Bed) choose(ctx context.Context, f workload.Fault, used map[netconf.ID]time.Duration) ([]*victim, error) {
-	c, p := b.cluster, f.Position[0]
-	nodes, index := c.Position(p), 0
+func (b *Injector) choose(ctx context.Context, f workload.Fault, used map[netconf.ID]time.Duration) ([]*victim, error) {
+	c := b.cluster
+	p := f.Position[0]
+	nodes := c.Position(p)
+	index := 0
 	if f.Index != nil {
 		index = *f.Index
 	}
-	if f.Who == workload.Leader || f.Who == workload.Minority || f.Who == workload.Majority || f.Who == workload.Machine && f.Index == nil {
+	if f.Who == workload.Leader || f.Who == workload.Minority || f.Who == workload.Majority || (f.Who == workload.Machine && f.Index == nil) {
 		var led bool
 		if index, led = c.Leader(ctx, p); !led && f.Who == workload.Leader {
 			return nil, errors.New("the ledger had no leader")
 		}
 	}
+
 	keep := func(role netconf.Role, indexes ...int) {
 		nodes = slices.DeleteFunc(nodes, func(n *cluster.Node) bool {
-			return n.ID.Role != role || len(indexes) > 0 && !slices.Contains(indexes, n.ID.Index)
+			return n.ID.Role != role || (len(indexes) > 0 && !slices.Contains(indexes, n.ID.Index))
 		})
 	}
 	most := func(role netconf.Role, size func(*cluster.Node) int64) {
@@ -40,6 +43,7 @@ func (b *Bed) choose(ctx context.Context, f workload.Fault, used map[netconf.ID]
 		slices.SortStableFunc(nodes, func(a, b *cluster.Node) int { return cmp.Compare(sizes[b], sizes[a]) })
 		nodes = nodes[:min(1, len(nodes))]
 	}
+
 	switch follower := (index + 1) % netconf.Replicas; f.Who {
 	case workload.Machine:
 		nodes = c.Machine(p, index)
@@ -56,10 +60,11 @@ func (b *Bed) choose(ctx context.Context, f workload.Fault, used map[netconf.ID]
 	case workload.FullestGateway:
 		most(netconf.Gateway, func(n *cluster.Node) int64 { return int64(n.Files()) })
 	}
+
 	var victims []*victim
 	for _, n := range c.Position(p) {
 		if slices.ContainsFunc(nodes, func(m *cluster.Node) bool {
-			return m == n || f.Whole && m.ID.Index%b.workload.Machines == n.ID.Index%b.workload.Machines
+			return m == n || (f.Whole && m.ID.Index%b.workload.Machines == n.ID.Index%b.workload.Machines)
 		}) {
 			victims = append(victims, b.victims[n.ID])
 		}

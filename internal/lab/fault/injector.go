@@ -31,10 +31,10 @@ import (
 
 // HasProxies reports whether proxies can be installed. They need more than one
 // loopback address.
-const Wired = runtime.GOOS == "linux"
+const HasProxies = runtime.GOOS == "linux"
 
 // An Injector injects faults into a cluster.
-type Bed struct {
+type Injector struct {
 	// Gates is the file that the clients' netem.Gate must follow, if any.
 	Gates string
 
@@ -45,10 +45,10 @@ type Bed struct {
 	victims  map[netconf.ID]*victim
 	stages   *stages
 
-	wire    *netem.Wire
-	watcher *tap.Watcher
-	stop    context.CancelFunc
-	serving sync.WaitGroup
+	network  *netem.Emulator
+	recorder *tap.Recorder
+	stop     context.CancelFunc
+	serving  sync.WaitGroup
 
 	mu       sync.Mutex
 	skews    map[netconf.ID]time.Duration
@@ -59,11 +59,11 @@ type Bed struct {
 
 // Install puts proxies into a cluster that has not started. They record the traffic
 // between positions in the folder records. The caller must call Close.
-func Lay(c *cluster.Cluster, w workload.Workload, records string) (*Bed, error) {
-	b := &Bed{
+func Install(c *cluster.Cluster, w workload.Workload, records string) (*Injector, error) {
+	b := &Injector{
 		cluster: c, workload: w, faults: w.Schedule(), dir: filepath.Dir(c.NetworkFile), stages: newStages(c.Net),
 		victims: map[netconf.ID]*victim{}, skews: map[netconf.ID]time.Duration{}, tampers: map[*tamper]bool{},
-		wire: netem.New(netem.Conditions{Delay: w.Links.Delay, Jitter: w.Links.Jitter, BytesPerSecond: w.Links.Mbit * 1e6 / 8}),
+		network: netem.New(netem.Conditions{Delay: w.Links.Delay, Jitter: w.Links.Jitter, BytesPerSecond: w.Links.Mbit * 1e6 / 8}),
 	}
 	for _, n := range c.Nodes() {
 		b.victims[n.ID] = &victim{Node: n}
@@ -79,12 +79,13 @@ func Lay(c *cluster.Cluster, w workload.Workload, records string) (*Bed, error) 
 		b.Gates = filepath.Join(b.dir, "gates")
 	}
 	var err error
-	if b.watcher, err = tap.NewWatcher(records, "bed"); err != nil {
+	if b.recorder, err = tap.NewRecorder(records, "injector"); err != nil {
 		return nil, err
 	}
-	b.watcher.Progress = b.stages.passed
+	b.recorder.Progress = b.stages.passed
 	ctx, stop := context.WithCancel(context.Background())
-	if b.stop = stop; Wired {
+	b.stop = stop
+	if HasProxies {
 		if err := b.interpose(ctx); err != nil {
 			b.Close()
 			return nil, err
@@ -93,24 +94,26 @@ func Lay(c *cluster.Cluster, w workload.Workload, records string) (*Bed, error) 
 	return b, nil
 }
 
-func (b *Bed) any(is func(workload.Fault) bool) bool { return slices.ContainsFunc(b.faults, is) }
+func (b *Injector) any(is func(workload.Fault) bool) bool { return slices.ContainsFunc(b.faults, is) }
 
 // Close removes the proxies, and returns nil only if their record is complete.
-func (b *Bed) Close() error {
+func (b *Injector) Close() error {
 	b.stop()
 	b.serving.Wait()
-	return b.watcher.Close()
+	return b.recorder.Close()
 }
 
-func (b *Bed) interpose(ctx context.Context) error {
+func (b *Injector) interpose(ctx context.Context) error {
 	callers := map[string]netconf.ID{}
 	var servers []*cluster.Node
 	for p := 1; p <= onion.Positions; p++ {
 		for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway} {
 			for _, id := range b.cluster.Net.All(p, role) {
-				n, k := b.cluster.Node(id), len(callers)
+				n := b.cluster.Node(id)
+				k := len(callers)
 				n.File.Source = net.IPv4(127, 2, byte(k/250), byte(k%250+1)).String()
-				if callers[n.File.Source] = id; role != netconf.Gateway {
+				callers[n.File.Source] = id
+				if role != netconf.Gateway {
 					servers = append(servers, n)
 				} else if err := n.Save(); err != nil { // an external gateway is never started
 					return err
@@ -127,7 +130,7 @@ func (b *Bed) interpose(ctx context.Context) error {
 }
 
 // front puts the emulator and a tap in front of one server.
-func (b *Bed) front(ctx context.Context, n *cluster.Node, callers map[string]netconf.ID) (err error) {
+func (b *Injector) front(ctx context.Context, n *cluster.Node, callers map[string]netconf.ID) (err error) {
 	if n.File.Listen, err = b.cluster.SpareAddress(); err != nil {
 		return err
 	}
@@ -138,8 +141,9 @@ func (b *Bed) front(ctx context.Context, n *cluster.Node, callers map[string]net
 	t := &tap.Tap{Net: b.cluster.Net, Server: n.ID, Address: n.File.Listen, Identity: b.cluster.Identity, Modify: b.modify}
 	b.serving.Go(func() { t.Serve(ctx, tapped) })
 	_, skewed := b.skews[n.ID]
-	skewed = skewed || n.ID.Role == netconf.Replica &&
-		b.any(func(f workload.Fault) bool { return f.What == workload.Skewed && f.Position[0] == n.ID.Position })
+	if !skewed && n.ID.Role == netconf.Replica {
+		skewed = b.any(func(f workload.Fault) bool { return f.What == workload.Skewed && f.Position[0] == n.ID.Position })
+	}
 
 	serve := func(public, own string, viaTap bool) error {
 		l, err := net.Listen("tcp", public)
@@ -147,7 +151,7 @@ func (b *Bed) front(ctx context.Context, n *cluster.Node, callers map[string]net
 			return err
 		}
 		b.serving.Go(func() {
-			b.wire.Serve(ctx, l, n.ID, func(from net.Addr) (netconf.ID, string) {
+			b.network.Serve(ctx, l, n.ID, func(from net.Addr) (netconf.ID, string) {
 				caller, known := callers[from.(*net.TCPAddr).IP.String()]
 				switch {
 				case !known: // the lab's own calls are never cut off
@@ -178,7 +182,7 @@ type tamper struct {
 	sent     *Outcome // marked as not run until a changed copy is sent
 }
 
-func (b *Bed) modify(caller, server netconf.ID, resp *http.Response) error {
+func (b *Injector) modify(caller, server netconf.ID, resp *http.Response) error {
 	if resp.Request.URL.Path == "/time" {
 		return tap.Rewrite(resp, func(body []byte) ([]byte, error) {
 			var pulse clerk.Pulse
@@ -193,7 +197,7 @@ func (b *Bed) modify(caller, server netconf.ID, resp *http.Response) error {
 	}
 	piece, _ := tap.PieceOf(server, resp)
 	change := piece.Kind == tap.Output && b.stages.whole(piece) && b.tampered(piece)
-	if err := b.watcher.Modify(caller, server, resp); err != nil || !change {
+	if err := b.recorder.Modify(caller, server, resp); err != nil || !change {
 		return err
 	}
 	return tap.Rewrite(resp, func(body []byte) ([]byte, error) {
@@ -201,18 +205,19 @@ func (b *Bed) modify(caller, server netconf.ID, resp *http.Response) error {
 	})
 }
 
-func (b *Bed) tampered(p tap.Piece) (yes bool) {
+func (b *Injector) tampered(p tap.Piece) (yes bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for t := range b.tampers {
 		if t.round == p.Round && t.position == p.Position+1 {
-			t.sent.NotRun, yes = "", true
+			t.sent.NotRun = ""
+			yes = true
 		}
 	}
 	return yes
 }
 
-func (b *Bed) skew(replica netconf.ID, by time.Duration) {
+func (b *Injector) skew(replica netconf.ID, by time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.skews[replica] += by
@@ -225,22 +230,22 @@ func (b *Bed) skew(replica netconf.ID, by time.Duration) {
 }
 
 // Behind returns the furthest that position 1's median clock was ever set back.
-func (b *Bed) Behind() time.Duration {
+func (b *Injector) Behind() time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.behind
 }
 
 // cut adds a cut, for servers and clients alike.
-func (b *Bed) cut(c netem.Cut) (heal func() error, err error) {
+func (b *Injector) cut(c netem.Cut) (heal func() error, err error) {
 	publish := func() error {
 		if b.Gates == "" {
 			return nil
 		}
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		return b.wire.Publish(b.cluster.Net, b.Gates)
+		return b.network.Publish(b.cluster.Net, b.Gates)
 	}
-	mend := b.wire.Cut(c)
-	return func() error { mend(); return publish() }, publish()
+	removeCut := b.network.Cut(c)
+	return func() error { removeCut(); return publish() }, publish()
 }

@@ -12,7 +12,7 @@ import (
 
 // EnableMetrics sets File.Metrics on every node that lacks a metrics address. It takes
 // effect at each node's next Start.
-func (c *Cluster) Watch() (err error) {
+func (c *Cluster) EnableMetrics() (err error) {
 	for _, n := range c.Nodes() {
 		if n.File.Metrics == "" && err == nil {
 			n.File.Metrics, err = c.SpareAddress()
@@ -45,14 +45,14 @@ func (n *Node) Get(ctx context.Context, path string) ([]byte, error) {
 
 // AwaitCaughtUp waits until the node's /readyz reports that it has caught up, so that
 // the next node of a rolling restart may be stopped.
-func (n *Node) Settled(ctx context.Context) error {
+func (n *Node) AwaitCaughtUp(ctx context.Context) error {
 	for {
 		_, err := n.Get(ctx, "/readyz")
 		if err == nil {
 			return nil
 		}
 		if !sleep.For(ctx, 100*time.Millisecond) {
-			return fmt.Errorf("%v has not settled: %w; see %s", n.ID, err, n.Log())
+			return fmt.Errorf("%v has not caught up: %w; see %s", n.ID, err, n.Log())
 		}
 	}
 }

@@ -22,44 +22,44 @@ func TestMain(m *testing.M) { testnet.Main(m, testnet.Server) }
 const period = 4 * time.Second
 
 // A fixture is a network whose nodes serve metrics.
-type bed struct {
+type fixture struct {
 	*cluster.Cluster
 	t *testing.T
 }
 
-func newBed(t *testing.T) *bed {
-	b := &bed{t: t, Cluster: testnet.New(t, cluster.Config{Period: period, Noise: 600, Clients: 10})}
-	b.must(b.Watch())
+func newFixture(t *testing.T) *fixture {
+	b := &fixture{t: t, Cluster: testnet.New(t, cluster.Config{Period: period, Noise: 600, Clients: 10})}
+	b.must(b.EnableMetrics())
 	return b
 }
 
-func (b *bed) must(err error) {
+func (b *fixture) must(err error) {
 	b.t.Helper()
 	if err != nil {
 		b.t.Fatal(err)
 	}
 }
 
-func (b *bed) node(name string) *cluster.Node { return b.Node(nt.Must(netconf.ParseID(name))) }
+func (b *fixture) node(name string) *cluster.Node { return b.Node(nt.Must(netconf.ParseID(name))) }
 
 // start returns once every node is ready and a round has committed.
-func (b *bed) start() {
+func (b *fixture) start() {
 	b.must(b.Start(b.t.Context()))
-	b.settle()
+	b.awaitCaughtUp()
 	b.sees(1, "a commit", func(v status.View) bool { return len(v.Rounds) > 0 && v.Rounds[0].Result == status.Committed })
 }
 
-func (b *bed) settle() {
+func (b *fixture) awaitCaughtUp() {
 	ctx, cancel := context.WithTimeout(b.t.Context(), 2*time.Minute)
 	defer cancel()
 	for _, n := range b.Nodes() {
-		b.must(n.Settled(ctx))
+		b.must(n.AwaitCaughtUp(ctx))
 	}
 }
 
 // await repeats check until it succeeds. After two minutes it fails the test with the
 // last error.
-func (b *bed) await(check func() error) {
+func (b *fixture) await(check func() error) {
 	b.t.Helper()
 	for limit := time.Now().Add(2 * time.Minute); ; time.Sleep(500 * time.Millisecond) {
 		if err := check(); err == nil {
@@ -71,7 +71,7 @@ func (b *bed) await(check func() error) {
 }
 
 // sees runs the status command until its output satisfies shows.
-func (b *bed) sees(position int, what string, shows func(status.View) bool) {
+func (b *fixture) sees(position int, what string, shows func(status.View) bool) {
 	b.t.Helper()
 	b.await(func() error {
 		var v status.View

@@ -46,7 +46,7 @@ func eachHonest(t *testing.T, test func(t *testing.T, honest int)) {
 
 // A fixture is a network in which only the honest position has processes. The
 // adversary listens at every address of the other two.
-type bed struct {
+type fixture struct {
 	*cluster.Cluster
 	t       *testing.T
 	honest  int
@@ -60,9 +60,9 @@ type bed struct {
 	private map[onion.PublicKey]*onion.PrivateKey // of every key that was offered
 }
 
-func newBed(t *testing.T, honest int, period, firstDeadline time.Duration) *bed {
-	c := testnet.New(t, cluster.Config{Period: period, Noise: 300, Clients: 4000, Played: 1, Lead: firstDeadline - period})
-	b := &bed{
+func newFixture(t *testing.T, honest int, period, firstDeadline time.Duration) *fixture {
+	c := testnet.New(t, cluster.Config{Period: period, Noise: 300, Clients: 4000, ExternalGateways: 1, Lead: firstDeadline - period})
+	b := &fixture{
 		Cluster: c, t: t, honest: honest,
 		clients: map[netconf.ID]*rpc.Client{}, rounds: map[uint64]*round{}, private: map[onion.PublicKey]*onion.PrivateKey{},
 	}
@@ -81,7 +81,7 @@ func newBed(t *testing.T, honest int, period, firstDeadline time.Duration) *bed 
 	return b
 }
 
-func (b *bed) must(err error) {
+func (b *fixture) must(err error) {
 	b.t.Helper()
 	if err != nil {
 		b.t.Fatal(err)
@@ -89,7 +89,7 @@ func (b *bed) must(err error) {
 }
 
 // play answers at a corrupt node's address, following each round's script.
-func (b *bed) play(n *cluster.Node) {
+func (b *fixture) play(n *cluster.Node) {
 	mux := rpc.NewMux(n.ID.Position, nil)
 	for _, name := range []string{"offer", "signature", "output", "reply"} {
 		pattern, callers := "/"+name+"/{round}", rpc.Group{Position: b.honest, Role: n.ID.Role}
@@ -108,7 +108,7 @@ func (b *bed) play(n *cluster.Node) {
 	b.tasks.Go(func() { rpc.Serve(b.t.Context(), l, node, mux, slog.New(slog.DiscardHandler)) })
 }
 
-func (b *bed) start() {
+func (b *fixture) start() {
 	for _, id := range b.all(netconf.Replica) {
 		n := b.Node(id)
 		b.must(n.Command(b.t.Context(), "ledger", "init", n.Config()))
@@ -117,7 +117,7 @@ func (b *bed) start() {
 }
 
 // restart crashes the nodes that run, and starts them all.
-func (b *bed) restart(groups ...[]netconf.ID) {
+func (b *fixture) restart(groups ...[]netconf.ID) {
 	var nodes []*cluster.Node
 	for _, ids := range groups {
 		for _, id := range ids {
@@ -134,11 +134,11 @@ func (b *bed) restart(groups ...[]netconf.ID) {
 }
 
 // all lists the honest nodes of a role.
-func (b *bed) all(role netconf.Role) []netconf.ID { return b.Net.All(b.honest, role) }
+func (b *fixture) all(role netconf.Role) []netconf.ID { return b.Net.All(b.honest, role) }
 
 // as returns a client with the genuine certificate of a position's first node in a
 // role.
-func (b *bed) as(position int, role netconf.Role) *rpc.Client {
+func (b *fixture) as(position int, role netconf.Role) *rpc.Client {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	id := netconf.ID{Position: position, Role: role}
@@ -149,7 +149,7 @@ func (b *bed) as(position int, role netconf.Role) *rpc.Client {
 }
 
 // insider is the test's view into the honest position. The adversary has none.
-func (b *bed) insider(role netconf.Role) *rpc.Client { return b.as(b.honest, role) }
+func (b *fixture) insider(role netconf.Role) *rpc.Client { return b.as(b.honest, role) }
 
 func logged[T any](r *round, kind record.Kind[T]) (T, error) {
 	return clerk.Get(r.ctx, clerk.New(r.Net, r.honest, r.insider(netconf.Worker)), kind, r.number)
@@ -157,18 +157,18 @@ func logged[T any](r *round, kind record.Kind[T]) (T, error) {
 
 // forge returns a certificate that a corrupt position's root issued in another
 // position's name.
-func (b *bed) forge(root int, id netconf.ID) tls.Certificate {
+func (b *fixture) forge(root int, id netconf.ID) tls.Certificate {
 	return nt.Must(nt.Issue(nt.Must(b.Operators[root-1].Root()), id, time.Now(), time.Hour))
 }
 
 // signingKey returns a position's key for announcements, which stealing a replica
 // would yield.
-func (b *bed) signingKey(position int) ed25519.PrivateKey {
+func (b *fixture) signingKey(position int) ed25519.PrivateKey {
 	return b.signing[position-1]
 }
 
 // freshKey makes a good round key, and keeps its private half.
-func (b *bed) freshKey() onion.PublicKey {
+func (b *fixture) freshKey() onion.PublicKey {
 	private := new(onion.PrivateKey)
 	rand.Read(private[:])
 	public := private.Public()
@@ -178,7 +178,7 @@ func (b *bed) freshKey() onion.PublicKey {
 	return public
 }
 
-func (b *bed) privateKey(public onion.PublicKey) *onion.PrivateKey {
+func (b *fixture) privateKey(public onion.PublicKey) *onion.PrivateKey {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.private[public]

@@ -22,10 +22,10 @@ type transfer struct {
 	cut        bool // short, halfway
 }
 
-func TestJudge(t *testing.T) {
+func TestCheck(t *testing.T) {
 	n, _ := netconftest.Found() // two shards a position
 	n.Newest().Law = noise.Law{L: 5}
-	const sound = 10
+	const valid = 10
 	first := transfer{path: "/output/7/0", onions: 10}
 	for name, tc := range map[string]struct {
 		then transfer
@@ -48,13 +48,13 @@ func TestJudge(t *testing.T) {
 			tr.pass(t, dir, "one")
 		}
 		tc.then.pass(t, dir, "another")
-		v, err := Judge(n, []string{dir}, func(uint64) int { return sound })
+		v, err := Check(n, []string{dir}, func(uint64) int { return valid })
 		if err != nil {
 			t.Fatal(err)
 		}
 		var got []string
 		for _, f := range v.Findings {
-			got = append(got, f.Breach)
+			got = append(got, f.Violation)
 		}
 		if !slices.Equal(got, tc.want) {
 			t.Errorf("%s: got %q, want %q", name, got, tc.want)
@@ -63,7 +63,7 @@ func TestJudge(t *testing.T) {
 }
 
 func (tr transfer) pass(t *testing.T, dir, host string) {
-	w, err := NewWatcher(dir, host)
+	w, err := NewRecorder(dir, host)
 	if err != nil {
 		t.Fatal(err)
 	}
