@@ -40,7 +40,7 @@ var (
 	// A busy machine can cause these messages in any round.
 	trouble = []string{
 		"round aborted", "round given up", "staying out of a round", "record is held up", "step failed", "joined the ledger",
-		"waiting to join the ledger", "not up to date", "not admitted to the ledger yet", "gave up the ledger's lead: this disk is slow",
+		"waiting to join the ledger", "not up to date", "not admitted to the ledger yet", "transferred the ledger's leadership because this disk is slow",
 	}
 )
 

@@ -110,9 +110,9 @@ func bootCluster(t testing.TB) *cluster {
 	return c
 }
 
-func (c *cluster) init(floor uint64, which ...int) {
+func (c *cluster) init(lowWater uint64, which ...int) {
 	for _, i := range which {
-		check(c.t, Init(c.cfg[i].Dir, floor))
+		check(c.t, Init(c.cfg[i].Dir, lowWater))
 	}
 }
 
@@ -133,12 +133,12 @@ func (c *cluster) start(which ...int) {
 	for _, i := range which {
 		l, err := New(c.cfg[i])
 		check(c.t, err)
-		timeDisk := l.timeDisk
-		l.timeDisk = func() (time.Duration, error) {
+		measureDisk := l.measureDisk
+		l.measureDisk = func() (time.Duration, error) {
 			if c.slow[i].Load() {
 				return time.Minute, nil
 			}
-			return timeDisk()
+			return measureDisk()
 		}
 		n := &node{Ledger: l, done: make(chan error, 1)}
 		n.ctx, n.cancel = context.WithCancel(context.Background())

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 var (
@@ -60,8 +62,8 @@ func TestFullDisk(t *testing.T) {
 
 // history is every answer that a client got. It judges by nothing else.
 type history struct {
-	t     *testing.T
-	floor atomic.Uint64 // the highest that was asked for
+	t        *testing.T
+	lowWater atomic.Uint64 // the highest that was asked for
 
 	mu      sync.Mutex
 	answers map[uint64]string
@@ -69,7 +71,7 @@ type history struct {
 
 func (h *history) saw(replica int, round uint64, answer string) {
 	if answer == goneAnswer {
-		if round >= h.floor.Load() {
+		if round >= h.lowWater.Load() {
 			h.t.Errorf("replica %d says that round %d is gone, and nobody forgot it", replica, round)
 		}
 		return
@@ -85,7 +87,7 @@ func (h *history) saw(replica int, round uint64, answer string) {
 // write offers a value that was never offered before, in turn for a new round and for an earlier one,
 // so that a record that was lost shows up as one that changed.
 func (h *history) write(ctx context.Context, c *processes, replica int, latest *atomic.Uint64) {
-	for n := 0; sleep(ctx, 10*time.Millisecond); n++ {
+	for n := 0; sleep.For(ctx, 10*time.Millisecond); n++ {
 		round := latest.Load() + 1
 		if n%2 == 1 {
 			round -= rand.N(min(round, 1<<rand.N(10)))
@@ -102,7 +104,7 @@ func (h *history) write(ctx context.Context, c *processes, replica int, latest *
 // audit has every replica answer for every round.
 func (h *history) audit(c *processes, latest uint64) {
 	for i := range replicas {
-		for round := max(h.floor.Load(), 1); round <= latest; round++ {
+		for round := max(h.lowWater.Load(), 1); round <= latest; round++ {
 			h.saw(i, round, c.must(i, "put", round, "audit"))
 		}
 	}
@@ -134,8 +136,8 @@ func TestRandomFaults(t *testing.T) {
 				goal := latest.Load() + 50
 				c.eventually("writes go on", func() bool { return latest.Load() > goal })
 				h.audit(c, latest.Load())
-				h.floor.Store(latest.Load() / 4)
-				c.must(episode%replicas, "forget", h.floor.Load(), "")
+				h.lowWater.Store(latest.Load() / 4)
+				c.must(episode%replicas, "forget", h.lowWater.Load(), "")
 			}
 			t.Logf("%d rounds checked", latest.Load())
 		})

@@ -16,33 +16,36 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/harborline/deaddrop/internal/durable"
 )
 
-// A replica's folder holds one etcd data folder, from-N, where N is the floor that its ledger began
-// with. Only Init, or the word of replicas that run that ledger, creates it. That folder without a
-// log in it is a member that has not yet acknowledged anything.
+// A replica's folder holds one etcd data folder, named from-N. N is the ledger's epoch: the
+// low-water mark with which it began. Only Init creates that folder, or a replica that learns the
+// epoch from replicas that are running it. If the folder has no log, the member has not yet
+// acknowledged anything.
 
 const (
-	epochPrefix = "from-"
-	trashName   = "trash"
-	probeName   = "probe"
-	roomToStart = 4 * walSegment
+	epochPrefix  = "from-"
+	trashName    = "trash"
+	probeName    = "probe"
+	spaceToStart = 4 * walSegment
 )
 
-// Init starts a new ledger that refuses rounds under floor, and discards any earlier one in dir.
-// Run it on each stopped replica with the same floor: at first boot, or when two disks are lost.
+// Init starts a new ledger that refuses rounds below lowWater, and discards any earlier one in dir.
+// Run it on each stopped replica with the same value: at first boot, or when two disks are lost.
 //
-// The floor also names the ledger, so it must be higher than that of any ledger before it, and above
-// every round that one of those could have opened. Init can check only what dir still shows.
-func Init(dir string, floor uint64) error {
+// lowWater also identifies the ledger. It must be higher than that of any earlier ledger, and above
+// every round that an earlier ledger could have opened. Init can check only what dir still shows.
+func Init(dir string, lowWater uint64) error {
 	epoch, found, err := latestEpoch(dir)
 	if err != nil {
 		return fmt.Errorf("ledger: %w", err)
 	}
-	if found && (epoch > floor || epoch == floor && wal.Exist(datadir.ToWALDir(dataDir(dir, epoch)))) {
-		return fmt.Errorf("ledger: %s already holds a ledger from round %d; a new one needs a higher floor", dir, epoch)
+	if found && (epoch > lowWater || (epoch == lowWater && wal.Exist(datadir.ToWALDir(dataDir(dir, epoch))))) {
+		return fmt.Errorf("ledger: %s already holds a ledger from round %d; a new one must start at a later round", dir, epoch)
 	}
-	if err := reset(dir, floor); err != nil {
+	if err := reset(dir, lowWater); err != nil {
 		return fmt.Errorf("ledger: %w", err)
 	}
 	return nil
@@ -60,7 +63,7 @@ func epochs(dir string) (found []uint64, err error) {
 	}
 	for _, entry := range entries {
 		if digits, ok := strings.CutPrefix(entry.Name(), epochPrefix); ok {
-			// A stray from-007 must not vouch for a ledger 7 whose own folder is gone.
+			// A stray folder from-007 must not count as evidence for epoch 7.
 			if epoch, err := strconv.ParseUint(digits, 10, 64); err == nil && strconv.FormatUint(epoch, 10) == digits {
 				found = append(found, epoch)
 			}
@@ -79,7 +82,8 @@ func latestEpoch(dir string) (epoch uint64, found bool, err error) {
 
 // reset leaves dir with the given ledger and no log.
 func reset(dir string, epoch uint64) error {
-	data, trash := dataDir(dir, epoch), filepath.Join(dir, trashName)
+	data := dataDir(dir, epoch)
+	trash := filepath.Join(dir, trashName)
 	if err := errors.Join(os.MkdirAll(data, 0o700), os.RemoveAll(trash)); err != nil {
 		return err
 	}
@@ -110,11 +114,11 @@ func dropBroken(data string) {
 	}
 }
 
-// survey reads what etcd would start from. It changes no log.
-func survey(cfg Config) (disk, error) {
-	// Each admission moves the leader, so a replica that would only fail again must not ask for one.
-	if err := checkRoom(cfg.Dir); err != nil {
-		return disk{}, fmt.Errorf("cannot write %d MiB; free some space or check the disk: %w", roomToStart>>20, err)
+// inspectDisk reads the state from which etcd would start. It changes no log.
+func inspectDisk(cfg Config) (disk, error) {
+	// Each admission changes the leader, so a replica that would only fail again must not ask for one.
+	if err := checkFreeSpace(cfg.Dir); err != nil {
+		return disk{}, fmt.Errorf("cannot write %d MiB; free some space or check the disk: %w", spaceToStart>>20, err)
 	}
 	epoch, found, err := latestEpoch(cfg.Dir)
 	if err != nil || !found {
@@ -137,7 +141,7 @@ func survey(cfg Config) (disk, error) {
 		return disk{}, errors.New("the log is of another replica or network; check the configuration, or empty the folder")
 	}
 	if index <= replicas {
-		// At most the entries that add the members. A crash may have left only some, so begin again.
+		// The log holds at most the entries that add the members. A crash may have left only some, so start afresh.
 		term, index = 0, 0
 	}
 	return disk{Valid: true, Epoch: epoch, Term: term, Index: index}, nil
@@ -173,7 +177,7 @@ func readLog(walDir string) (owner, term, index uint64, err error) {
 	return metadata.GetNodeID(), last.GetTerm(), last.GetIndex(), nil
 }
 
-func checkRoom(dir string) error {
+func checkFreeSpace(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
@@ -181,7 +185,7 @@ func checkRoom(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(fileutil.Preallocate(f, roomToStart, true), f.Truncate(0), f.Close())
+	return errors.Join(fileutil.Preallocate(f, spaceToStart, true), f.Truncate(0), f.Close())
 }
 
 // timeSync measures one small synced write, which is what each entry of the log costs.
@@ -201,11 +205,7 @@ func timeSync(dir string) (time.Duration, error) {
 
 func syncDirs(dirs ...string) error {
 	for _, dir := range dirs {
-		f, err := os.Open(dir)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(f.Sync(), f.Close()); err != nil {
+		if err := durable.SyncDir(dir); err != nil {
 			return err
 		}
 	}

@@ -34,8 +34,8 @@ func FuzzRejoinMessages(f *testing.F) {
 			cfg: Config{Node: node, Call: func(_ context.Context, peer int, _ []byte) ([]byte, error) {
 				return [][]byte{nil, second, third}[peer], nil
 			}},
-			status:   status{Phase: waiting, ID: "a", Disk: disk{true, 1, 2, 9}},
-			timeDisk: func() (time.Duration, error) { return 0, nil },
+			status:      status{Phase: waiting, ID: "a", Disk: disk{true, 1, 2, 9}},
+			measureDisk: func() (time.Duration, error) { return 0, nil },
 		}
 		var r request
 		if answer, err := l.Serve(t.Context(), 1, req); err == nil && (json.Unmarshal(req, &r) != nil || r.Op == opAdmit || !json.Valid(answer)) {

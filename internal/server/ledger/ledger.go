@@ -1,12 +1,12 @@
 // Package ledger keeps a position's write-once records on three embedded etcd members.
 //
-// A record that Put or Wait has returned is on two disks and never changes, and once its round is
-// forgotten it can never be written again. That holds through any number of crashes, pauses and cuts,
-// provided that only one replica at a time comes back with an old or empty disk. Without a safe
-// majority, calls block.
+// A record that Put or Wait has returned is on two disks and never changes. Forget raises a
+// low-water mark: the records of earlier rounds are deleted, and can never be written again.
+// This holds through any number of crashes, pauses and partitions, provided that only one
+// replica at a time comes back with an old or empty disk. Without a safe quorum, calls block.
 //
-// The price: a replica cannot tell whether its own disk is old, so after a restart it needs both
-// others before it takes part. rules.go says why that is enough.
+// The cost is that a replica cannot tell whether its own disk is old, so after a restart it
+// needs both other replicas before it takes part. rules.go explains why that is enough.
 package ledger
 
 import (
@@ -36,21 +36,24 @@ type Config struct {
 
 // A Ledger is one replica's handle on the records. Its methods are safe for concurrent use.
 type Ledger struct {
-	cfg       Config
-	address   string // ours in the description, when we started
-	timeDisk  func() (time.Duration, error)
-	peerWaits chan struct{} // signalled when a peer that is not running asks for our status
+	cfg         Config
+	address     string // this replica's address in the network configuration, when it started
+	measureDisk func() (time.Duration, error)
+	peerWaits   chan struct{} // signalled when a peer that is not running asks for our status
 
-	mu       sync.Mutex
-	status   status
-	member   *member   // the running etcd, if any
-	joined   bool      // member has caught up, and the view follows it
-	inTouch  time.Time // when member last heard from a majority
-	floor    uint64    // floor and records are the local view: committed, but perhaps behind
+	mu         sync.Mutex
+	status     status
+	member     *member   // the running etcd, if any
+	joined     bool      // member has caught up, and the view follows it
+	lastQuorum time.Time // when member last heard from a majority
+
+	// These fields are the view: a local copy of committed state, which may lag.
+	lowWater uint64 // earlier rounds are deleted; see Forget
 	records  map[name][]byte
-	closed   uint64 // closed and summary are the view's too; see Close
+	closed   uint64 // earlier rounds are read-only; see Close
 	summary  []byte
-	revision int64         // of the view's latest write
+	revision int64 // etcd's revision of the latest write
+
 	proposed map[name]bool // records that some Put is proposing now
 	changed  chan struct{} // closed and replaced when any of the above changes
 }
@@ -73,13 +76,13 @@ func New(cfg Config) (*Ledger, error) {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	return &Ledger{
-		cfg:       cfg,
-		address:   peers[cfg.Self],
-		timeDisk:  func() (time.Duration, error) { return timeSync(cfg.Dir) },
-		peerWaits: make(chan struct{}, 1),
-		records:   map[name][]byte{},
-		proposed:  map[name]bool{},
-		changed:   make(chan struct{}),
+		cfg:         cfg,
+		address:     peers[cfg.Self],
+		measureDisk: func() (time.Duration, error) { return timeSync(cfg.Dir) },
+		peerWaits:   make(chan struct{}, 1),
+		records:     map[name][]byte{},
+		proposed:    map[name]bool{},
+		changed:     make(chan struct{}),
 	}, nil
 }
 
@@ -87,7 +90,7 @@ func New(cfg Config) (*Ledger, error) {
 func (l *Ledger) Healthy() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.joined && time.Since(l.inTouch) < healthyFor
+	return l.joined && time.Since(l.lastQuorum) < healthyFor
 }
 
 // Leads reports whether this replica believes that it is etcd's leader.
@@ -117,13 +120,4 @@ func (l *Ledger) await(ctx context.Context, ready func() bool) error {
 			return ctx.Err()
 		}
 	}
-}
-
-// sleep waits for d, and reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

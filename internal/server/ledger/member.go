@@ -21,6 +21,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 const (
@@ -35,7 +37,7 @@ var (
 	errStoppedItself = errors.New("etcd stopped by itself")
 )
 
-// A member is one life of an embedded etcd. It has no client listener.
+// A member is one incarnation of an embedded etcd. It has no client listener.
 type member struct {
 	epoch   uint64
 	cluster *membership.RaftCluster
@@ -52,7 +54,7 @@ type member struct {
 func clusterOf(cfg Config, epoch uint64) (c *membership.RaftCluster, urls types.URLsMap, token string, err error) {
 	urls = types.URLsMap{}
 	for i := range replicas {
-		if urls[strconv.Itoa(i)], err = types.NewURLs([]string{"http://" + standIn(i)}); err != nil {
+		if urls[strconv.Itoa(i)], err = types.NewURLs([]string{"http://" + placeholderAddress(i)}); err != nil {
 			return nil, nil, "", err
 		}
 	}
@@ -85,9 +87,9 @@ func startMember(cfg Config, peers http.RoundTripper, epoch uint64, keep bool) (
 		Name: self, PeerURLs: urls[self], DataDir: dataDir(cfg.Dir, epoch),
 		Logger: log, ServerFeatureGate: features.NewDefaultServerFeatureGate(self, log),
 
-		// Without a log, etcd writes the same first entries that every member began with, so an empty
-		// disk is only the oldest of disks. Its check for an earlier life has nothing to find, as we
-		// publish no client URLs, and need not wait for an answer.
+		// Without a log, etcd writes the same first entries that every member began with, so an
+		// empty disk behaves like a very old one. etcd's check for an earlier incarnation can find
+		// nothing, because we publish no client URLs, so it need not wait for an answer.
 		InitialPeerURLsMap: urls, InitialClusterToken: token, NewCluster: true, BootstrapTimeout: time.Millisecond,
 
 		TickMs: 100, ElectionTicks: 10, PreVote: true,
@@ -96,7 +98,7 @@ func startMember(cfg Config, peers http.RoundTripper, epoch uint64, keep bool) (
 		QuotaBackendBytes: 1 << 30, MaxRequestBytes: 2 * maxRecord, MaxTxnOps: 16,
 		WarningApplyDuration: time.Minute, WarningUnaryRequestDuration: time.Minute,
 	}
-	// On its own goroutine, which OnWrite may end.
+	// etcd is opened on its own goroutine, because OnWrite may end that goroutine.
 	opened := make(chan struct{})
 	go func() {
 		if err := m.open(settings, peers); err != nil {
@@ -130,8 +132,8 @@ func (m *member) open(settings config.ServerConfig, peers http.RoundTripper) (er
 	return nil
 }
 
-// OnWrite is where etcd would end the process, as when a write to its log fails. It ends only the
-// goroutine, which must not go on to acknowledge that write, and leaves Run to report the cause.
+// OnWrite is called where etcd would exit the process, such as when a write to its log fails. It ends
+// only the calling goroutine, which must not acknowledge that write, and lets Run report the cause.
 func (m *member) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
 	err := fmt.Errorf("etcd failed: %s", entry.Message)
 	for _, f := range fields {
@@ -143,13 +145,15 @@ func (m *member) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
 	runtime.Goexit()
 }
 
-// stop ends etcd as a crash would, with no word to its peers, after waitForUsers has returned.
+// stop waits for waitForUsers, and then ends etcd without telling its peers, as a crash would.
 // It returns the reason if etcd had failed.
 func (m *member) stop(waitForUsers func()) error {
 	m.fail(errStopped)
-	cause, limit := context.Cause(m.ctx), time.Second // a failed etcd may never finish stopping
+	cause := context.Cause(m.ctx)
+	limit := time.Second // a failed etcd may never finish stopping
 	if cause == errStopped {
-		cause, limit = nil, stopTimeout
+		cause = nil
+		limit = stopTimeout
 	}
 	stopped := make(chan struct{})
 	go func() {
@@ -182,9 +186,9 @@ func (m *member) attempt(ctx context.Context, limit time.Duration) (context.Cont
 	return ctx, cancel
 }
 
-// commit puts a fresh entry through a majority's logs, and returns the term that it reached.
-// Deleting a key that never exists leaves nothing to clean up. A repeat queues behind the
-// first try, so that gets time for syncs of the given length.
+// commit replicates a new no-op entry to a majority, and returns the term in which it did so. The
+// entry deletes a key that never exists. A retry queues behind the first attempt, so the timeout
+// allows for several disk syncs of the given length.
 func (m *member) commit(ctx context.Context, sync time.Duration) (term uint64, err error) {
 	for limit := retryAfter + 4*sync; ; limit *= 2 {
 		attempt, cancel := m.attempt(ctx, limit)
@@ -193,15 +197,15 @@ func (m *member) commit(ctx context.Context, sync time.Duration) (term uint64, e
 		if err == nil {
 			return m.server.Term(), nil
 		}
-		if !sleep(ctx, 10*time.Millisecond) {
+		if !sleep.For(ctx, 10*time.Millisecond) {
 			return 0, err
 		}
 		limit = min(limit, admitTimeout)
 	}
 }
 
-// handOver moves the lead from this member to a peer.
-func (m *member) handOver(ctx context.Context, peer int) error {
+// transferLeadership makes a peer the leader in place of this member.
+func (m *member) transferLeadership(ctx context.Context, peer int) error {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	return m.server.MoveLeader(ctx, uint64(m.server.MemberID()), memberID(m.cluster, peer))

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// Replicas talk in two ways: etcd's own traffic (wire.go), and our requests through Config.Call.
+// Replicas talk in two ways: etcd's own traffic (transport.go), and our requests through Config.Call.
 
 const (
 	peerTimeout  = 2 * time.Second
@@ -29,7 +29,7 @@ type request struct {
 	Op      string
 	Waiting bool             // status: the sender's etcd is not running
 	Epoch   uint64           // admit: the ledger that the sender means to join
-	Address string           // the sender's own; see wire.go
+	Address string           // the sender's own; see transport.go
 	Peers   [replicas]string // check: where the sender believes the replicas are
 }
 
@@ -69,7 +69,7 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 		}
 	case opTimeDisk:
 		resp.Status = l.ownStatus()
-		resp.Sync, err = l.timeDisk()
+		resp.Sync, err = l.measureDisk()
 	default:
 		err = errors.New("unknown request")
 	}
@@ -132,26 +132,28 @@ func (l *Ledger) admit(ctx context.Context, from int, epoch uint64) error {
 	defer cancel()
 	defer context.AfterFunc(m.ctx, cancel)()
 
-	// If the newcomer replaces a machine, neither of us may hear that one any more.
+	// If the joining replica replaces a machine, both running replicas must already refuse the old one.
 	if _, err := l.call(ctx, third(l.cfg.Self, from), request{Op: opCheck, Peers: l.cfg.peers()}, peerTimeout); err != nil {
 		return fmt.Errorf("compare addresses with the third replica: %w", err)
 	}
-	// Rounds can go on with two replicas, but not with an election that never ends.
-	took, _ := l.timeDisk() // if it fails, so will etcd
+	// Admission forces an election. On a slow disk that might never end, and rounds would stop.
+	took, _ := l.measureDisk() // if it fails, so will etcd
 	if took > slowestVote {
 		return errors.New("the leader's disk is too slow for an election")
 	}
 	// This write is newer than the request, so only we and the third replica can have committed it.
 	term, err := m.commit(ctx, took)
 	if err != nil {
-		return fmt.Errorf("commit without the newcomer: %w", err)
+		return fmt.Errorf("commit without the joining replica: %w", err)
 	}
-	// A leader remembers how much each follower has, and would never resend it. A new term forgets.
-	// Only the term counts: on slow disks the handover outlasts the wait for it.
-	moved := m.handOver(ctx, third(l.cfg.Self, from))
-	if now, err := m.commit(ctx, took); err != nil {
+	// A leader remembers how much each follower has, and would never resend it. A new term resets that.
+	// Only the change of term is checked, because on slow disks the transfer outlasts its timeout.
+	moved := m.transferLeadership(ctx, third(l.cfg.Self, from))
+	newTerm, err := m.commit(ctx, took)
+	if err != nil {
 		return fmt.Errorf("commit in a new term: %w", errors.Join(err, moved))
-	} else if now <= term {
+	}
+	if newTerm <= term {
 		return errors.Join(errors.New("the term did not change"), moved)
 	}
 	return nil

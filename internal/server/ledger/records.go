@@ -11,11 +11,13 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// ErrGone is returned for a round under the floor, whose records are deleted, and for a record
+// ErrGone is returned for a round below the low-water mark, whose records are deleted, and for a record
 // that a closed round does not have.
-var ErrGone = errors.New("ledger: round is under the floor")
+var ErrGone = errors.New("ledger: round is below the low-water mark")
 
 const (
 	maxRecord = 256 << 10 // bytes of kind and value
@@ -23,7 +25,7 @@ const (
 	// A write that went to a dead leader gets no answer, so it is sent again after this long.
 	retryAfter = 250 * time.Millisecond
 
-	floorKey     = "floor"  // absent until the first Forget
+	lowWaterKey  = "floor"  // absent until the first Forget
 	closedKey    = "closed" // this and the next are absent until the first Close
 	summaryKey   = "summary"
 	recordPrefix = "r" // then the round, big-endian, then the kind
@@ -50,7 +52,8 @@ func (l *Ledger) Put(ctx context.Context, round uint64, kind string, value []byt
 	// Only one caller at a time proposes a record. If it gives up, the next takes over.
 	var ours bool
 	if err := l.await(ctx, func() bool {
-		if ours = !known() && !l.proposed[n]; ours {
+		ours = !known() && !l.proposed[n]
+		if ours {
 			l.proposed[n] = true
 		}
 		return ours || known()
@@ -82,7 +85,7 @@ func (l *Ledger) Wait(ctx context.Context, round uint64, kind string) ([]byte, e
 	var found bool
 	if err := l.await(ctx, func() bool {
 		value, found = l.records[n]
-		found = found && round >= l.floor
+		found = found && round >= l.lowWater
 		return l.knows(n)
 	}); err != nil {
 		return nil, err
@@ -93,22 +96,22 @@ func (l *Ledger) Wait(ctx context.Context, round uint64, kind string) ([]byte, e
 	return bytes.Clone(value), nil
 }
 
-// Forget raises the floor to below, deletes the records under it and frees their space.
-// It never lowers the floor. It retries until ctx ends.
+// Forget raises the low-water mark to below, deletes earlier records and frees their space.
+// It never lowers the mark. It retries until ctx ends.
 func (l *Ledger) Forget(ctx context.Context, below uint64) error {
 	if below == 0 {
 		return nil
 	}
 	raise := unlessGone(below-1,
-		clientv3.OpPut(floorKey, ordered(below)),
+		clientv3.OpPut(lowWaterKey, ordered(below)),
 		clientv3.OpDelete(recordPrefix, clientv3.WithRange(name{round: below}.key())))
-	return l.propose(ctx, func() clientv3.Op { return raise }, func() bool { return l.floor >= below })
+	return l.propose(ctx, func() clientv3.Op { return raise }, func() bool { return l.lowWater >= below })
 }
 
-// unlessGone guards ops by the floor, in the same transaction.
-// The floor that Init set needs no guard here: a joined view is never under it.
+// unlessGone runs ops unless round is below the low-water mark, in the same transaction.
+// The mark that Init set needs no guard here, because a joined view starts from it.
 func unlessGone(round uint64, ops ...clientv3.Op) clientv3.Op {
-	return unlessUnder(floorKey, round, ops...)
+	return unlessUnder(lowWaterKey, round, ops...)
 }
 
 // unlessUnder runs ops unless round is under the one stored at key. Comparing an absent key is false.
@@ -125,14 +128,15 @@ func (l *Ledger) knows(n name) bool {
 
 // propose sends an operation until the view satisfies done. build makes it anew for each attempt,
 // under the lock, and it must be harmless when repeated or late.
-// Judging by the view means that a write slower than retryAfter still counts when it lands.
+// Success is read from the view, so a write that is slower than retryAfter still counts.
 func (l *Ledger) propose(ctx context.Context, build func() clientv3.Op, done func() bool) error {
 	for {
 		var m *member
 		var op clientv3.Op
 		var finished bool
 		if err := l.await(ctx, func() bool {
-			m, finished = l.member, done()
+			m = l.member
+			finished = done()
 			if !finished && l.joined {
 				op = build()
 			}
@@ -163,7 +167,7 @@ func (l *Ledger) follow(ctx context.Context, m *member) {
 			l.load(m, all)
 			l.watch(ctx, m, all.Header.Revision+1)
 		}
-		if !sleep(ctx, 10*time.Millisecond) {
+		if !sleep.For(ctx, 10*time.Millisecond) {
 			return
 		}
 	}
@@ -173,7 +177,7 @@ func (l *Ledger) load(m *member, all *clientv3.GetResponse) {
 	var first bool
 	l.update(func() {
 		clear(l.records)
-		l.floor = m.epoch
+		l.lowWater = m.epoch
 		l.closed = 0
 		l.summary = nil
 		l.revision = 0
@@ -181,7 +185,8 @@ func (l *Ledger) load(m *member, all *clientv3.GetResponse) {
 			l.learn(kv)
 		}
 		first = !l.joined
-		l.joined, l.inTouch = true, time.Now()
+		l.joined = true
+		l.lastQuorum = time.Now()
 	})
 	if first {
 		l.cfg.Log.Info("joined the ledger")
@@ -209,9 +214,9 @@ func (l *Ledger) learn(kv *mvccpb.KeyValue) {
 	l.revision = max(l.revision, kv.ModRevision)
 
 	switch string(kv.Key) {
-	case floorKey:
-		l.floor = max(l.floor, binary.BigEndian.Uint64(kv.Value))
-		maps.DeleteFunc(l.records, func(n name, _ []byte) bool { return n.round < l.floor })
+	case lowWaterKey:
+		l.lowWater = max(l.lowWater, binary.BigEndian.Uint64(kv.Value))
+		maps.DeleteFunc(l.records, func(n name, _ []byte) bool { return n.round < l.lowWater })
 	case closedKey:
 		l.closed = binary.BigEndian.Uint64(kv.Value)
 	case summaryKey:

@@ -67,7 +67,7 @@ func TestForget(t *testing.T) {
 	check(t, c.node(1).Forget(ctx, 256))
 	check(t, c.node(0).Forget(ctx, 3))
 	if err := <-waiter; !errors.Is(err, ErrGone) {
-		t.Fatalf("a waiter under the new floor got %v", err)
+		t.Fatalf("a waiter under the new low-water mark got %v", err)
 	}
 	check(t, c.node(0).Forget(ctx, 256))
 	c.gone(255)
@@ -83,7 +83,7 @@ func TestForget(t *testing.T) {
 		t.Errorf("etcd holds %d records, want 2", all.Count)
 	}
 	c.eventually("history is compacted", func() bool {
-		_, err := client.Get(ctx, floorKey, clientv3.WithRev(late.Txn().Header.Revision-1))
+		_, err := client.Get(ctx, lowWaterKey, clientv3.WithRev(late.Txn().Header.Revision-1))
 		return err != nil && ctx.Err() == nil
 	})
 }

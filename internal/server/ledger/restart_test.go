@@ -130,7 +130,7 @@ func TestLostLedger(t *testing.T) {
 
 	c.stop(0, 1, 2)
 	if err := Init(c.cfg[2].Dir, 0); err == nil {
-		t.Fatal("Init replaced a ledger without raising the floor")
+		t.Fatal("Init replaced a ledger without raising the low-water mark")
 	}
 	c.init(100, 0, 1, 2, 2)
 	c.restore(2, old) // the longest log, but of the wrong ledger

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 const pollEvery = 100 * time.Millisecond
@@ -22,7 +24,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go func() {
-		for sleep(ctx, probeEvery) {
+		for sleep.For(ctx, probeEvery) {
 			if l.cfg.peers()[l.cfg.Self] != l.address {
 				stop(errReplaced)
 			}
@@ -39,25 +41,25 @@ func (l *Ledger) Run(ctx context.Context) error {
 	return nil
 }
 
-// StepDown hands the lead to a peer, if this replica has it. Call it before a planned
-// stop, which then costs no election.
+// StepDown transfers leadership to a peer, if this replica is the leader. Call it before
+// a planned stop, which then needs no election.
 func (l *Ledger) StepDown(ctx context.Context) {
 	if m := l.runningMember(); m != nil && m.leads() {
 		for peer, s := range l.collect(ctx) {
-			if peer != l.cfg.Self && s.Phase == running && m.handOver(ctx, peer) == nil {
+			if peer != l.cfg.Self && s.Phase == running && m.transferLeadership(ctx, peer) == nil {
 				return
 			}
 		}
 	}
 }
 
-// runOnce is one life of the etcd member. A crash at any point of it is just another restart.
+// runOnce runs one incarnation of the etcd member. A crash at any point is just another restart.
 func (l *Ledger) runOnce(ctx context.Context) error {
-	d, err := survey(l.cfg)
+	d, err := inspectDisk(l.cfg)
 	if err != nil {
 		return err
 	}
-	if err := claim(l.cfg.Dir, l.address); err != nil {
+	if err := bindToAddress(l.cfg.Dir, l.address); err != nil {
 		return err
 	}
 	l.update(func() { l.status = status{Phase: waiting, ID: rand.Text(), Disk: d} })
@@ -74,11 +76,15 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 		m, err = startMember(l.cfg, peers, mv.epoch, false)
 	}
 	if err != nil {
-		return fmt.Errorf("start etcd (if the other replicas are well, empty the folder): %w", err)
+		return fmt.Errorf("start etcd (if the other replicas are healthy, empty the folder): %w", err)
 	}
 	l.update(func() { l.member = m })
-	defer l.update(func() { l.member, l.joined, l.status = nil, false, status{} })
-	return l.takePart(ctx, m)
+	defer l.update(func() {
+		l.member = nil
+		l.joined = false
+		l.status = status{}
+	})
+	return l.participate(ctx, m)
 }
 
 // awaitTurn blocks until this replica may start etcd, and leaves its status at running.
@@ -94,22 +100,25 @@ func (l *Ledger) awaitTurn(ctx context.Context) (move, bool) {
 			why = mv.why
 			l.cfg.Log.Warn("waiting to join the ledger", "reason", why)
 		}
-		if !sleep(ctx, pollEvery) {
+		if !sleep.For(ctx, pollEvery) {
 			return move{}, false
 		}
 	}
 }
 
-// confirm turns busy, and only then gets the evidence for a move.
+// confirm checks that a move is safe. It marks this replica busy first, so that no peer can
+// start on the assumption that this one is still waiting.
 func (l *Ledger) confirm(ctx context.Context, mv move, before [replicas]status) (ok bool) {
 	l.update(func() { l.status.Phase = busy })
 	if mv.action == askAdmission {
 		_, err := l.call(ctx, mv.peer, request{Op: opAdmit, Epoch: mv.epoch}, admitTimeout)
-		if ok = err == nil; !ok && ctx.Err() == nil {
+		ok = err == nil
+		if !ok && ctx.Err() == nil {
 			l.cfg.Log.Info("not admitted to the ledger yet", "err", err)
 		}
 	} else {
-		// Answers come at different moments. The same answers twice were all true at one moment.
+		// The peers answer at different times. If two passes agree, there was one moment at which
+		// all their answers were true.
 		after := l.collect(ctx)
 		ok = next(l.cfg.Self, after) == mv
 		for i := range after {
@@ -121,7 +130,8 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before [replicas]status) 
 			l.status.Phase = waiting
 			return
 		}
-		l.status.Phase, l.status.Disk = running, disk{Epoch: mv.epoch}
+		l.status.Phase = running
+		l.status.Disk = disk{Epoch: mv.epoch}
 		if mv.action == startFirst {
 			l.status.Second = before[mv.peer].ID
 		}
@@ -129,10 +139,10 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before [replicas]status) 
 	return ok
 }
 
-// takePart serves from m until ctx ends, m fails or this replica is stranded, and then stops m.
-func (l *Ledger) takePart(ctx context.Context, m *member) error {
+// participate serves from m until ctx ends, m fails or this replica is stranded, and then stops m.
+func (l *Ledger) participate(ctx context.Context, m *member) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context, *member){l.follow, l.keepInTouch, l.compact, l.shedSlowLeader} {
+	for _, loop := range []func(context.Context, *member){l.follow, l.probeQuorum, l.compact, l.resignIfDiskIsSlow} {
 		loops.Go(func() { loop(m.ctx, m) })
 	}
 	for {

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 var syncDelay = flag.Duration("sync", 0, "for TestRejoinOnSlowDisks: how long strace holds up each sync")
@@ -30,7 +32,7 @@ func TestRejoinOnSlowDisks(t *testing.T) {
 	check(t, slow.Start())
 	defer slow.Wait()
 	defer slow.Process.Signal(syscall.SIGTERM)
-	c.eventually("the disks are slow", func() bool { took, _ := c.node(c.leader()).timeDisk(); return took >= *syncDelay })
+	c.eventually("the disks are slow", func() bool { took, _ := c.node(c.leader()).measureDisk(); return took >= *syncDelay })
 
 	var writes sync.WaitGroup
 	defer writes.Wait()
@@ -38,7 +40,7 @@ func TestRejoinOnSlowDisks(t *testing.T) {
 	defer stop()
 	writer := c.node((leaver + 1) % replicas)
 	writes.Go(func() { // as many as rounds of 30 s make
-		for round := uint64(2); sleep(ctx, 4*time.Second); round++ {
+		for round := uint64(2); sleep.For(ctx, 4*time.Second); round++ {
 			writer.Put(ctx, round, "plan", []byte("later"))
 		}
 	})

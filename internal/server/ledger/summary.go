@@ -42,7 +42,7 @@ func (l *Ledger) closeOp(below uint64, kind string, fold Fold) clientv3.Op {
 		return clientv3.Compare(clientv3.ModRevision(key), "<", l.revision+1)
 	}
 	guards := []clientv3.Cmp{
-		unchanged(floorKey),
+		unchanged(lowWaterKey),
 		unchanged(closedKey),
 		unchanged(name{round: from}.key()).WithRange(name{round: below}.key()),
 	}
@@ -69,4 +69,4 @@ func (l *Ledger) Summary(ctx context.Context, round uint64) (Summary, error) {
 }
 
 // firstOpen is the first round that can still be written. The lock must be held.
-func (l *Ledger) firstOpen() uint64 { return max(l.floor, l.closed) }
+func (l *Ledger) firstOpen() uint64 { return max(l.lowWater, l.closed) }

@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"context"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+const (
+	quorumProbeEvery = 500 * time.Millisecond
+	healthyFor       = 3 * time.Second // longer than an election
+
+	probeEvery = time.Second
+	slowSync   = 50 * time.Millisecond
+	slowProbes = 3 // in a row, before the leader looks for a better disk
+	fasterBy   = 4 // so that three slow disks do not pass leadership around
+)
+
+// probeQuorum supplies the evidence for Healthy. A linearizable read needs a majority, but no disk.
+func (l *Ledger) probeQuorum(ctx context.Context, m *member) {
+	for sleep.For(ctx, quorumProbeEvery) {
+		attempt, cancel := m.attempt(ctx, peerTimeout)
+		_, err := m.client.Get(attempt, lowWaterKey)
+		cancel()
+		if err == nil {
+			l.mu.Lock()
+			l.lastQuorum = time.Now()
+			l.mu.Unlock()
+		}
+	}
+}
+
+// compact has the leader drop etcd's history of the records that Forget deleted.
+// It is not part of Forget, whose caller may crash between the two steps.
+func (l *Ledger) compact(ctx context.Context, m *member) {
+	for done := int64(0); sleep.For(ctx, probeEvery); {
+		if !m.leads() {
+			continue
+		}
+		attempt, cancel := m.attempt(ctx, peerTimeout)
+		if lowWater, err := m.client.Get(attempt, lowWaterKey); err == nil && len(lowWater.Kvs) == 1 {
+			if revision := lowWater.Kvs[0].ModRevision; revision > done && m.compact(attempt, revision) == nil {
+				done = revision
+			}
+		}
+		cancel()
+	}
+}
+
+// resignIfDiskIsSlow transfers leadership if our disk is slow and a peer's is much faster. Raft would never
+// depose such a leader, as its heartbeats still go out, yet every write waits for its disk.
+func (l *Ledger) resignIfDiskIsSlow(ctx context.Context, m *member) {
+	for slow := 0; sleep.For(ctx, probeEvery); {
+		if !m.leads() {
+			slow = 0
+			continue
+		}
+		ours, err := l.measureDisk()
+		if err != nil || ours < slowSync {
+			slow = 0
+			continue
+		}
+		slow++
+		if slow < slowProbes {
+			continue
+		}
+		for peer := range replicas {
+			if peer == l.cfg.Self {
+				continue
+			}
+			theirs, err := l.call(ctx, peer, request{Op: opTimeDisk}, peerTimeout)
+			if err == nil && theirs.Status.Phase == running && theirs.Sync*fasterBy < ours && m.transferLeadership(ctx, peer) == nil {
+				l.cfg.Log.Warn("transferred the ledger's leadership because this disk is slow", "sync", ours, "to", peer)
+				break
+			}
+		}
+	}
+}

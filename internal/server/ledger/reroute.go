@@ -1,0 +1,48 @@
+package ledger
+
+// This file is the only place that reaches into etcd's private fields.
+//
+// Raft traffic must use our own connections: they check each peer against its position's root and
+// the revocations, they close when a certificate is revoked or expires, and they follow address
+// changes. etcd's server has no setting for how it dials, and its TLS settings can do none of this.
+// The alternatives are to fork etcd or to put a local proxy in front of every member, whose plain
+// port any user of the machine could reach.
+//
+// So reroute finds etcd's HTTP transports by reflection, and calls a public method on each. If an
+// upgrade moves one, the ledger refuses to start. If an upgrade adds one, its requests go to
+// placeholder addresses and fail. TestRerouteCoversEveryEtcdTransport catches both cases.
+
+import (
+	"fmt"
+	"net/http"
+	"reflect"
+	"strings"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+)
+
+// etcdTransports lists the field paths from an EtcdServer to its HTTP transports.
+var etcdTransports = []string{"peerRt", "r.transport.pipelineRt", "r.transport.streamRt"}
+
+// reroute makes etcd send all its requests through peers.
+func reroute(server *etcdserver.EtcdServer, peers http.RoundTripper) error {
+	for _, path := range etcdTransports {
+		v := reflect.ValueOf(server)
+		for name := range strings.SplitSeq(path, ".") {
+			for v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface {
+				v = v.Elem()
+			}
+			if v.Kind() == reflect.Struct {
+				v = v.FieldByName(name)
+			}
+		}
+		if v.Kind() != reflect.Interface || v.IsNil() || v.Elem().Type() != reflect.TypeFor[*http.Transport]() {
+			return fmt.Errorf("this version of etcd has no transport at %s", path)
+		}
+
+		// Interface panics on a private field. The type was checked above.
+		transport := (*http.Transport)(v.Elem().UnsafePointer())
+		transport.RegisterProtocol("http", peers)
+	}
+	return nil
+}
