@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/harborline/deaddrop/internal/durable"
 )
 
 // A Store keeps one line's state, which is replaced once a round. The state is normally about
@@ -63,15 +65,11 @@ func (s *FileStore) Save(data []byte) error {
 	if _, err := s.lock.Stat(); err != nil {
 		return err // closed, so another process may own the file
 	}
-	f, err := os.OpenFile(s.path+".new", os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o600)
-	if err != nil {
+	temporary := s.path + ".new"
+	if err := durable.WriteAt(temporary, os.O_CREATE|os.O_TRUNC, 0, data); err != nil {
 		return err
 	}
-	_, err = f.Write(data)
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return replace(f.Name(), s.path)
+	return durable.Rename(temporary, s.path)
 }
 
 // Close releases the lock.

@@ -5,7 +5,6 @@ package client
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"syscall"
 )
 
@@ -15,16 +14,4 @@ func lock(f *os.File) error {
 		return ErrLocked
 	}
 	return err
-}
-
-// replace renames a file durably.
-func replace(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(to))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

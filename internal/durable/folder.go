@@ -1,6 +1,8 @@
-// Package durable is a flat folder of files that survive a power cut. When a write
-// returns nil it is synced, its name included. When it returns an error, any
-// part of it may or may not have landed.
+// Package durable writes files so that they survive a power cut. Servers use a Folder,
+// and the client's stores use WriteAt, Rename and SyncDir directly.
+//
+// When a Folder's write returns nil, the data and the file's name are synced. When it
+// returns an error, any part of the write may or may not have reached the disk.
 package durable
 
 import (
@@ -13,10 +15,11 @@ import (
 	"strings"
 )
 
-// A Folder is safe for concurrent use. A missing file is fs.ErrNotExist.
+// A Folder is a flat set of files. It is safe for concurrent use. A missing file
+// gives fs.ErrNotExist.
 type Folder interface {
-	// Write replaces a file whole or not at all. A crash may leave a temporary
-	// file, whose name begins with this one.
+	// Write replaces a file atomically. A crash may leave a temporary file, whose
+	// name begins with this one.
 	Write(name string, data []byte) error
 	// Append adds to a file that exists.
 	Append(name string, data []byte) error
@@ -24,7 +27,7 @@ type Folder interface {
 	List() ([]string, error)
 	Remove(name string) error
 	// Erase overwrites a file before it removes it. Flash memory and some file
-	// systems keep old blocks regardless, so no one file may hold a secret.
+	// systems keep old blocks regardless, so no single file may hold a whole secret.
 	Erase(name string) error
 }
 
@@ -86,8 +89,8 @@ func Sweep(f Folder, kind string, ended func(round uint64) bool, drop func(name 
 	return err
 }
 
-// Tidy removes what crashes have left of writes to a file that belongs to no
-// round, and so is never swept. Call it before the first such write.
+// Tidy removes the temporary files that crashes left while writing the named file. Call
+// it before the first write to a file that belongs to no round, since Sweep skips those.
 func Tidy(f Folder, name string) error {
 	names, err := f.List()
 	for _, other := range names {
@@ -109,18 +112,14 @@ func (d Dir) Write(name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if err = finish(f, data); err == nil {
-		err = os.Rename(f.Name(), d.path(name))
+	err = writeAndClose(f, data)
+	if err == nil {
+		err = Rename(f.Name(), d.path(name))
 	}
 	if err != nil {
 		d.Erase(filepath.Base(f.Name()))
-		return err
 	}
-	dir, err := os.Open(string(d))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return err
 }
 
 // Append implements Folder.
@@ -129,10 +128,10 @@ func (d Dir) Append(name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return finish(f, data)
+	return writeAndClose(f, data)
 }
 
-func finish(f *os.File, data []byte) error {
+func writeAndClose(f *os.File, data []byte) error {
 	_, err := f.Write(data)
 	if err == nil {
 		err = f.Sync()
@@ -176,9 +175,17 @@ func (d Dir) Erase(name string) error {
 	if err != nil {
 		return err
 	}
-	f, err := os.OpenFile(d.path(name), os.O_WRONLY, 0)
-	if err == nil {
-		err = finish(f, make([]byte, info.Size()))
-	}
+	err = WriteAt(d.path(name), 0, 0, make([]byte, info.Size()))
 	return errors.Join(err, d.Remove(name))
+}
+
+// WriteAt writes data at an offset in a file, and syncs the file but not its name. It is
+// not atomic. flags are added to os.O_WRONLY, and only its owner can read a new file.
+func WriteAt(path string, flags int, offset int64, data []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(data, offset)
+	return errors.Join(err, f.Sync(), f.Close())
 }

@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/harborline/deaddrop/internal/durable"
 )
 
 // The folder's files. The key file is created last and destroyed first, so a folder holds a
@@ -45,7 +47,7 @@ func Create(dir string, secret Secret, records map[string][]byte) error {
 		return ErrExists
 	}
 	aead, key := newKey(secret)
-	if err := errors.Join(overwrite(filepath.Join(dir, newFile), os.O_CREATE, 0, key), syncFolder(dir)); err != nil {
+	if err := errors.Join(durable.WriteAt(filepath.Join(dir, newFile), os.O_CREATE, 0, key), durable.SyncDir(dir)); err != nil {
 		return err
 	}
 	v, err := attach(dir, aead, os.O_TRUNC, nil)
@@ -55,10 +57,10 @@ func Create(dir string, secret Secret, records map[string][]byte) error {
 	if err := errors.Join(v.fill(records), v.closeMirrors()); err != nil {
 		return err
 	}
-	if err := rename(filepath.Join(dir, newFile), filepath.Join(dir, keyFile)); err != nil {
+	if err := durable.Rename(filepath.Join(dir, newFile), filepath.Join(dir, keyFile)); err != nil {
 		return err
 	}
-	syncFolder(filepath.Dir(filepath.Clean(dir))) // ignore an error, since we may lack permission to open the parent
+	durable.SyncDir(filepath.Dir(filepath.Clean(dir))) // ignore an error, since we may lack permission to open the parent
 	return nil
 }
 
@@ -118,7 +120,7 @@ func loadKey(path string, secret Secret) (aead cipher.AEAD, repaired int, err er
 	for at := 0; at < len(file) && err == nil; at += pageSize {
 		if !bytes.Equal(file[at:][:summedSize+32], intact[:summedSize+32]) {
 			repaired = 1
-			err = overwrite(path, 0, int64(at), intact)
+			err = durable.WriteAt(path, 0, int64(at), intact)
 		}
 	}
 	return aead, repaired, err
@@ -138,7 +140,7 @@ func attach(dir string, aead cipher.AEAD, flags int, tap Tap) (*Vault, error) {
 			v.mirrors[m] = tap(f)
 		}
 	}
-	if err := syncFolder(dir); err != nil {
+	if err := durable.SyncDir(dir); err != nil {
 		v.closeMirrors()
 		return nil, err
 	}
@@ -168,13 +170,13 @@ func (v *Vault) Wipe() error {
 // DestroyKey is the first step of a wipe, after which the pages cannot be decrypted. It waits
 // for nothing else, and may be called while the store is in use.
 func DestroyKey(dir string) error {
-	return errors.Join(shred(filepath.Join(dir, keyFile)), shred(filepath.Join(dir, newFile)), syncFolder(dir))
+	return errors.Join(shred(filepath.Join(dir, keyFile)), shred(filepath.Join(dir, newFile)), durable.SyncDir(dir))
 }
 
 func removeAll(dir string, lock io.Closer) error {
 	// The pages are overwritten too, in case the disk has kept the key.
 	err := errors.Join(shred(filepath.Join(dir, mirrorFiles[0])), shred(filepath.Join(dir, mirrorFiles[1])))
-	err = errors.Join(err, release(lock, filepath.Join(dir, lockFile)), syncFolder(dir))
+	err = errors.Join(err, release(lock, filepath.Join(dir, lockFile)), durable.SyncDir(dir))
 	os.Remove(dir) // if nothing else is in it
 	return err
 }
@@ -190,18 +192,9 @@ func shred(path string) error {
 	noise := make([]byte, min(info.Size(), growStep*pageSize))
 	for at := int64(0); at < info.Size() && err == nil; at += int64(len(noise)) {
 		rand.Read(noise)
-		err = overwrite(path, 0, at, noise)
+		err = durable.WriteAt(path, 0, at, noise)
 	}
 	return errors.Join(err, os.Remove(path))
-}
-
-func overwrite(path string, flags int, at int64, data []byte) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = f.WriteAt(data, at)
-	return errors.Join(err, f.Sync(), f.Close())
 }
 
 // lockFolder keeps other processes out until Close, or until this one dies.

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/durable"
 )
 
 var (
@@ -45,15 +47,15 @@ func TestWrongPassphraseIsToldFromDamage(t *testing.T) {
 	key := filepath.Join(dir, keyFile)
 	wantOpenError(t, dir, Passphrase([]byte("wrong")), ErrPassphrase)
 	for _, at := range []int64{20, pageSize + 60} {
-		overwrite(key, 0, at, []byte("damage"))
+		durable.WriteAt(key, 0, at, []byte("damage"))
 		wantOpenError(t, dir, Passphrase([]byte("wrong")), ErrPassphrase)
 		v, c := mustOpen(t, dir)
 		if v.Close(); c.Repaired != 1 {
 			t.Fatalf("%d pages repaired", c.Repaired)
 		}
 	}
-	overwrite(key, 0, 20, []byte("damage"))
-	overwrite(key, 0, pageSize+20, []byte("damage"))
+	durable.WriteAt(key, 0, 20, []byte("damage"))
+	durable.WriteAt(key, 0, pageSize+20, []byte("damage"))
 	wantOpenError(t, dir, passphrase, ErrDamaged)
 	os.Remove(key)
 	wantOpenError(t, dir, passphrase, ErrDamaged)
