@@ -20,8 +20,8 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
-	"github.com/harborline/deaddrop/internal/server/clerk"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -152,7 +152,7 @@ func (b *fixture) as(position int, role netconf.Role) *rpc.Client {
 func (b *fixture) insider(role netconf.Role) *rpc.Client { return b.as(b.honest, role) }
 
 func logged[T any](r *round, kind record.Kind[T]) (T, error) {
-	return clerk.Get(r.ctx, clerk.New(r.Net, r.honest, r.insider(netconf.Worker)), kind, r.number)
+	return replicaclient.Get(r.ctx, replicaclient.New(r.Net, r.honest, r.insider(netconf.Worker)), kind, r.number)
 }
 
 // forge returns a certificate that a corrupt position's root issued in another

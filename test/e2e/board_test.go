@@ -23,8 +23,9 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 )
 
 // knock sends one note to a desk in the round under test.
@@ -142,7 +143,7 @@ func TestTwoVersionsOfABoardAbortTheRound(t *testing.T) {
 
 // pages lists what a worker of position 1 keeps of the board under test.
 func (b *fixture) pages(worker int) []string {
-	names, _ := filepath.Glob(filepath.Join(b.Node(record.Workers(worker)[0]).Data(), durable.Name(board.PageFile, b.round, "?")))
+	names, _ := filepath.Glob(filepath.Join(b.Node(record.Workers(worker)[0]).Data(), durable.Name(boardstore.PageFile, b.round, "?")))
 	return names
 }
 
@@ -169,7 +170,7 @@ func TestAFloodOfKnocksThenALostDisk(t *testing.T) {
 
 	operator, err := b.Connect(netconf.ID{Position: 1, Role: netconf.Operator})
 	b.must(err)
-	ended, err := clerk.Get(t.Context(), clerk.New(b.Net, 1, operator), record.Outcome, b.round)
+	ended, err := replicaclient.Get(t.Context(), replicaclient.New(b.Net, 1, operator), record.Outcome, b.round)
 	b.must(err)
 	keepers := record.Workers(ended.Keepers[0][:]...)
 	first, second := b.Node(keepers[0]), b.Node(keepers[1])

@@ -17,7 +17,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m, testnet.Server) }
@@ -70,7 +70,7 @@ func (b *fixture) start() {
 func (b *fixture) keys() onion.KeySet {
 	client, err := b.Connect(netconf.ID{Position: 1, Role: netconf.Worker})
 	b.must(err)
-	keys, err := clerk.Get(b.t.Context(), clerk.New(b.Net, 1, client), record.Keys, b.round)
+	keys, err := replicaclient.Get(b.t.Context(), replicaclient.New(b.Net, 1, client), record.Keys, b.round)
 	b.must(err)
 	return keys
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
@@ -130,7 +130,7 @@ func TestHostileReadersCannotStarveADesk(t *testing.T) {
 	operator, err := b.Connect(netconf.ID{Position: 1, Role: netconf.Operator})
 	b.must(err)
 	for round := first; round <= b.round; round++ {
-		if ended, err := clerk.Get(t.Context(), clerk.New(b.Net, 1, operator), record.Outcome, round); !ended.Committed {
+		if ended, err := replicaclient.Get(t.Context(), replicaclient.New(b.Net, 1, operator), record.Outcome, round); !ended.Committed {
 			t.Errorf("round %d did not commit: %v", round, err)
 		}
 	}

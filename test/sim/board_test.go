@@ -15,10 +15,10 @@ import (
 	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
@@ -100,7 +100,7 @@ func TestABoardLastsADay(t *testing.T) {
 		check("aborted", 2, nil)
 		w.sleepUntil(3*period + time.Second)
 		w.do(func() {
-			if pages := w.filesOf(board.PageFile + "-2-"); len(pages) > 0 {
+			if pages := w.filesOf(boardstore.PageFile + "-2-"); len(pages) > 0 {
 				t.Errorf("an aborted round left %v", pages)
 			}
 			clear(w.cuts)
@@ -131,10 +131,10 @@ func TestABoardLastsADay(t *testing.T) {
 		time.Sleep(period / 3)
 		check("after a day", 1, session.ErrExpired)
 		w.do(func() {
-			if copies := append(w.filesOf(board.BoxesFile+"-1-"), w.filesOf(board.IndexFile+"-1-")...); len(copies) > 0 {
+			if copies := append(w.filesOf(boardstore.BoxesFile+"-1-"), w.filesOf(boardstore.IndexFile+"-1-")...); len(copies) > 0 {
 				t.Errorf("the gateways' files %v are left after a day", copies)
 			}
-			if left := append(w.filesOf(board.PageFile+"-1-"), w.filesOf(board.OutcomeFile+"-1-")...); len(left)+len(w.violations) > 0 {
+			if left := append(w.filesOf(boardstore.PageFile+"-1-"), w.filesOf(boardstore.OutcomeFile+"-1-")...); len(left)+len(w.violations) > 0 {
 				t.Errorf("files %v are left after a day; violations: %v", left, w.violations)
 			}
 		})
@@ -223,7 +223,7 @@ func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 			read("before")
 			time.Sleep(time.Second) // so that no copy of the outcome is still being written
 			each(outage != "workers die", outage != "replicas die", w.stop)
-			each(false, true, func(n *node) { delete(n.files, durable.Name(board.OutcomeFile, 1, 0)) })
+			each(false, true, func(n *node) { delete(n.files, durable.Name(boardstore.OutcomeFile, 1, 0)) })
 			if outage == "all die and a disk is lost" {
 				w.do(func() { clear(w.nodes[workers[0]].files) })
 			}
@@ -259,10 +259,10 @@ func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 		time.Sleep(time.Second) // so that no copy of the outcome is still being written
 		var before []string
 		w.change(func() {
-			before = w.filesOf(board.PageFile + "-1-")
+			before = w.filesOf(boardstore.PageFile + "-1-")
 			for _, n := range w.nodes {
 				w.stop(n)
-				delete(n.files, durable.Name(board.OutcomeFile, 1, 0))
+				delete(n.files, durable.Name(boardstore.OutcomeFile, 1, 0))
 			}
 			clear(w.nodes[workers[0]].files)
 			for _, n := range w.nodes {
@@ -275,7 +275,7 @@ func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 		w.change(func() { w.start(last) })
 		time.Sleep(5 * period)
 		w.change(func() {
-			if after := w.filesOf(board.PageFile + "-1-"); len(before) != 6 || len(after) != 6 {
+			if after := w.filesOf(boardstore.PageFile + "-1-"); len(before) != 6 || len(after) != 6 {
 				t.Errorf("the copies were %v, and are %v", before, after)
 			}
 			w.stop(w.nodes[workers[1]])

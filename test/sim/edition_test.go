@@ -10,11 +10,11 @@ import (
 	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/worker"
 )
 
@@ -175,7 +175,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		read("with one reply replica drained and the other removed", 1, 2, 3)
 
 		// Evict a page whose other replica is gone for good, as a flood of knocks would.
-		w.do(func() { delete(drained.files, durable.Name(board.PageFile, 2, 0)) })
+		w.do(func() { delete(drained.files, durable.Name(boardstore.PageFile, 2, 0)) })
 		w.wipeGateways()
 		if _, err := session.NewReader(w.net, w.dial).Read(ctx, 2); err != session.ErrExpired {
 			t.Errorf("a board with a page that nobody has: %v", err)

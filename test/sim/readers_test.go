@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
@@ -140,7 +141,7 @@ func TestGatewaysShareBoardsThatOutgrowOne(t *testing.T) {
 		w.sleepUntil(rounds*period + period/3)
 
 		w.do(func() {
-			if copies := w.filesOf(board.BoxesFile + "-1-"); len(copies) != 2 {
+			if copies := w.filesOf(boardstore.BoxesFile + "-1-"); len(copies) != 2 {
 				t.Errorf("the oldest board has %d copies on gateways; want 2", len(copies))
 			}
 		})

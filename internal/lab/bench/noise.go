@@ -13,8 +13,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
-	"github.com/harborline/deaddrop/internal/server/clerk"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -36,12 +36,12 @@ type Output struct {
 // soon after the last round.
 func FollowOutputs(ctx context.Context, worker *config.Node, first, last uint64, note func(Output)) {
 	n := worker.Net
-	replicas := clerk.New(n, worker.ID.Position, rpc.Connect(worker))
+	replicas := replicaclient.New(n, worker.ID.Position, rpc.Connect(worker))
 	read := func(round uint64) {
 		// A round that aborts early never has the record.
 		ctx, cancel := context.WithDeadline(ctx, n.Cutoff(round+1))
 		defer cancel()
-		input, err := clerk.Get(ctx, replicas, record.Input, round)
+		input, err := replicaclient.Get(ctx, replicas, record.Input, round)
 		if err != nil {
 			return
 		}

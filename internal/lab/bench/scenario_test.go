@@ -19,8 +19,8 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
-	"github.com/harborline/deaddrop/internal/server/clerk"
 	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
@@ -156,7 +156,7 @@ func logged[T any](ctx context.Context, s *scenario, position int, kind record.K
 	if err != nil {
 		return v, err
 	}
-	return clerk.Get(ctx, clerk.New(s.Net, position, client), kind, round)
+	return replicaclient.Get(ctx, replicaclient.New(s.Net, position, client), kind, round)
 }
 
 // uploads counts a round's accepted onions by gateway, from the clients' record.

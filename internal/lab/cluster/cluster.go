@@ -18,8 +18,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
-	"github.com/harborline/deaddrop/internal/server/clerk"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -83,9 +83,9 @@ func (c *Cluster) announced(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for asker := clerk.New(c.Net, 1, client); ctx.Err() == nil; {
+	for asker := replicaclient.New(c.Net, 1, client); ctx.Err() == nil; {
 		try, cancel := context.WithTimeout(ctx, time.Second)
-		_, err := clerk.Get(try, asker, record.Announcement, c.Net.RoundAt(time.Now()))
+		_, err := replicaclient.Get(try, asker, record.Announcement, c.Net.RoundAt(time.Now()))
 		cancel()
 		if err == nil {
 			return nil

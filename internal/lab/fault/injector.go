@@ -26,7 +26,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/api"
 )
 
 // HasProxies reports whether proxies can be installed. They need more than one
@@ -185,7 +185,7 @@ type tamper struct {
 func (b *Injector) modify(caller, server netconf.ID, resp *http.Response) error {
 	if resp.Request.URL.Path == "/time" {
 		return tap.Rewrite(resp, func(body []byte) ([]byte, error) {
-			var pulse clerk.Pulse
+			var pulse api.TimeAnswer
 			if err := json.Unmarshal(body, &pulse); err != nil {
 				return nil, err
 			}

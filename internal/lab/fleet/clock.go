@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -70,7 +70,7 @@ func probe(ctx context.Context, client *rpc.Client, replica netconf.ID) (offset,
 		return offset{}, err
 	}
 
-	var pulse clerk.Pulse
+	var pulse api.TimeAnswer
 	if err := json.Unmarshal(body, &pulse); err != nil {
 		return offset{}, err
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
@@ -26,7 +26,7 @@ func TestTheOffsetIsFromTheMedianClock(t *testing.T) {
 			}
 			time.Sleep(10 * time.Millisecond)
 			defer time.Sleep(10 * time.Millisecond)
-			return nt.Must(json.Marshal(clerk.Pulse{UnixNano: time.Now().Add(ahead[to.Index]).UnixNano()}))
+			return nt.Must(json.Marshal(api.TimeAnswer{UnixNano: time.Now().Add(ahead[to.Index]).UnixNano()}))
 		}))
 
 		got, ok := measureOffset(t.Context(), client, n.All(1, netconf.Replica))

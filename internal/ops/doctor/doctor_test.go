@@ -24,7 +24,7 @@ import (
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
@@ -139,7 +139,7 @@ func TestClock(t *testing.T) {
 				n := netconftest.Must(config.Load(c.Node(id(fmt.Sprintf("replica%d.p1", i))).Config()))
 				mux := rpc.NewMux(1, rpc.Connect(n))
 				mux.Handle("/time", 0, func(context.Context, rpc.Request) ([]byte, error) {
-					return json.Marshal(clerk.Pulse{UnixNano: time.Now().Add(ahead).UnixNano()})
+					return json.Marshal(api.TimeAnswer{UnixNano: time.Now().Add(ahead).UnixNano()})
 				}, rpc.Group{Position: 1, Role: netconf.Gateway})
 				go rpc.Serve(t.Context(), netconftest.Must(net.Listen("tcp", n.Listen)), n, mux, slog.New(slog.DiscardHandler))
 			}

@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/harborline/deaddrop/internal/durable"
-	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 )
@@ -92,11 +92,11 @@ func roomFor(n *config.Node) int64 {
 	case n.ID.Role == netconf.Replica:
 		return ledgerRoom
 	case n.ID.Role == netconf.Gateway:
-		return cmp.Or(int64(n.BoardMiB)<<20, board.DefaultRoom) + 2*onion.BoxSize*int64(n.Net.Current().Capacity)
+		return cmp.Or(int64(n.BoardMiB)<<20, boardstore.DefaultRoom) + 2*onion.BoxSize*int64(n.Net.Current().Capacity)
 	case n.ID.Role == netconf.Worker && n.ID.Position == 1:
 		e := n.Net.Current()
 		each := int64(2*onion.Size + (netconf.Retention+2)*intake.RowSize)
-		return cmp.Or(int64(n.BoardMiB)<<20, board.DefaultRoom) + 2*each*int64(e.Capacity)/int64(len(e.Serving(1, netconf.Worker)))
+		return cmp.Or(int64(n.BoardMiB)<<20, boardstore.DefaultRoom) + 2*each*int64(e.Capacity)/int64(len(e.Serving(1, netconf.Worker)))
 	}
 	return leastRoom
 }

@@ -15,7 +15,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/config/configsync"
 	"github.com/harborline/deaddrop/internal/server/rpc"
@@ -151,7 +151,7 @@ func readClocks(ctx context.Context, client *rpc.Client, n *config.Node) (offset
 		wg.Go(func() {
 			var offset time.Duration
 			for i := 0; i < 2 && id != n.ID; i++ { // the first call has a handshake in it
-				var pulse clerk.Pulse
+				var pulse api.TimeAnswer
 				sent := time.Now()
 				b, err := client.Do(ctx, rpc.Call{To: id, Path: "/time", Limit: 1024})
 				if err != nil || json.Unmarshal(b, &pulse) != nil {

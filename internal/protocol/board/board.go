@@ -18,6 +18,10 @@ const (
 	LeafSize  = LeafBoxes * onion.BoxSize
 )
 
+// Recent is how many of the latest closed rounds keep their boards on every
+// gateway, however little disk space is left.
+const Recent = 2
+
 // Pages is how many pages each board has.
 func Pages(e *netconf.Edition) int { return e.Positions[0].Shards }
 

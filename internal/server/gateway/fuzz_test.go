@@ -56,7 +56,7 @@ func (p *committer) answer(ctx context.Context, _ netconf.ID, at string, body []
 	round, _ := strconv.ParseUint(path.Base(at), 10, 64)
 	switch rpctest.Route(at) {
 	case "time":
-		return rpctest.Pulse()
+		return rpctest.Time()
 	case "announcement":
 		return record.Announcement.Encode(netconf.Announcement{Keys: onion.KeySet{Round: round}})
 	case "intake":

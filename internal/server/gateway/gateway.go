@@ -56,7 +56,7 @@ type Config struct {
 	Self netconf.ID
 	// Disk holds the gateway's copies of the boards. If it is nil, readers are turned away.
 	Disk durable.Folder
-	// BoardRoom is the most bytes of boards to keep; board.DefaultRoom if zero.
+	// BoardRoom is the most bytes of boards to keep; boardstore.DefaultRoom if zero.
 	BoardRoom int64
 	// BoardRate is the most bytes a second to all readers together; defaultBoardRate if zero.
 	BoardRate int

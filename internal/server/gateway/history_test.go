@@ -34,7 +34,7 @@ func TestClaimsForOldRoundsAreCheap(t *testing.T) {
 			round, _ := strconv.ParseUint(path.Base(at), 10, 64)
 			switch route := rpctest.Route(at); {
 			case route == "time":
-				return rpctest.Pulse()
+				return rpctest.Time()
 			case route == "history" && history.Covers(round):
 				return history.Encode()
 			case route == "lookup", route == "outcome":

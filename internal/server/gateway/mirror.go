@@ -30,6 +30,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
@@ -48,7 +49,7 @@ var errStorage = errors.New("could not store a board")
 
 type mirror struct {
 	gateway *Gateway
-	archive *board.Archive
+	archive *boardstore.Archive
 	recent  lane
 	older   lane
 	wake    chan struct{} // tells copyRecent of an outcome
@@ -85,7 +86,7 @@ type missingBoard struct {
 func newMirror(g *Gateway) *mirror {
 	return &mirror{
 		gateway: g,
-		archive: board.NewArchive(g.Disk, cmp.Or(g.BoardRoom, board.DefaultRoom)),
+		archive: boardstore.NewArchive(g.Disk, cmp.Or(g.BoardRoom, boardstore.DefaultRoom)),
 		recent:  newLane(),
 		older:   newLane(),
 		wake:    make(chan struct{}, 1),
@@ -404,7 +405,7 @@ func (m *mirror) download(ctx context.Context, l lane, b *missingBoard) error {
 	return nil
 }
 
-func (m *mirror) downloadPage(ctx context.Context, l lane, d *board.Download, end relay.Ending, page int) error {
+func (m *mirror) downloadPage(ctx context.Context, l lane, d *boardstore.Download, end relay.Ending, page int) error {
 	limit := board.PageLimit(m.gateway.Net.At(end.Round), page)
 	for leaf := 0; ; leaf++ {
 		if err := m.awaitTurn(ctx, l); err != nil {
@@ -443,7 +444,7 @@ const (
 
 // look says what there is of a round, and returns a channel that is closed when that
 // may have changed. It starts no work. The gateway's clock must be the position's.
-func (m *mirror) look(round uint64) (availability, *board.Copy, <-chan struct{}) {
+func (m *mirror) look(round uint64) (availability, *boardstore.Copy, <-chan struct{}) {
 	g := m.gateway
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 )
 
 // What readers may cost. Each holds one chunk in memory, however large the board and
@@ -188,7 +189,7 @@ func (r *reader) answer(f wire.Fetch) error {
 }
 
 // awaitBoard returns the mirror's copy of a round, or nil if the board has expired.
-func (r *reader) awaitBoard(round uint64) (*board.Copy, error) {
+func (r *reader) awaitBoard(round uint64) (*boardstore.Copy, error) {
 	g := r.gateway
 	reminders := time.NewTicker(g.Net.Period / 10)
 	defer reminders.Stop()
@@ -216,7 +217,7 @@ func (r *reader) awaitBoard(round uint64) (*board.Copy, error) {
 }
 
 // sendBoard sends everything from the box that f names, packed into chunks.
-func (r *reader) sendBoard(c *board.Copy, f wire.Fetch) error {
+func (r *reader) sendBoard(c *boardstore.Copy, f wire.Fetch) error {
 	buffers := &r.gateway.readers.buffers
 	out := buffers.Get().(*bufio.Writer)
 	out.Reset(chunkWriter{r})

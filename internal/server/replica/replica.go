@@ -22,7 +22,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/clock"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/ledger"
 	"github.com/harborline/deaddrop/internal/server/rpc"
@@ -64,7 +65,7 @@ type Config struct {
 type Replica struct {
 	Config
 	*rpc.Mux
-	clock *clerk.Clock
+	clock *clock.Clock
 	vault *vault
 
 	reported reportedLengths // at position 1
@@ -74,7 +75,7 @@ type Replica struct {
 // signature; gateways learn nothing about the secret.
 func New(cfg Config) *Replica {
 	p := cfg.Self.Position
-	r := &Replica{Config: cfg, Mux: rpc.NewMux(p, cfg.Client), clock: clerk.New(cfg.Net, p, cfg.Client).Clock}
+	r := &Replica{Config: cfg, Mux: rpc.NewMux(p, cfg.Client), clock: clock.New(cfg.Net, p, cfg.Client)}
 	r.vault = newVault(cfg, r.clock)
 	r.reported.rounds = map[uint64][]int{}
 	r.Recorder.SetServer(r.clock.Now, func(report *health.Report) { report.Majority = r.Ledger.Healthy() })
@@ -211,7 +212,7 @@ func (r *Replica) serveReplies(ctx context.Context, req rpc.Request) ([]byte, er
 }
 
 func (r *Replica) serveTime(context.Context, rpc.Request) ([]byte, error) {
-	return json.Marshal(clerk.Pulse{UnixNano: r.Wall().UnixNano(), Healthy: r.Ledger.Healthy()})
+	return json.Marshal(api.TimeAnswer{UnixNano: r.Wall().UnixNano(), Healthy: r.Ledger.Healthy()})
 }
 
 func (r *Replica) serveOffer(ctx context.Context, req rpc.Request) ([]byte, error) {

@@ -12,7 +12,8 @@ import (
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/clock"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -28,7 +29,7 @@ const (
 // the secret itself in memory. Neither ever enters the ledger.
 type vault struct {
 	Config
-	clock   *clerk.Clock
+	clock   *clock.Clock
 	storing chan struct{} // held while a share is written
 
 	mu      sync.Mutex
@@ -40,7 +41,7 @@ type held struct {
 	secret *mix.Secret
 }
 
-func newVault(cfg Config, clock *clerk.Clock) *vault {
+func newVault(cfg Config, clock *clock.Clock) *vault {
 	return &vault{Config: cfg, clock: clock, storing: make(chan struct{}, 1), secrets: map[uint64]*held{}}
 }
 
@@ -105,7 +106,7 @@ func (v *vault) recover(ctx context.Context, round uint64, hash mix.Digest) {
 			return nil
 		}
 	}
-	calls = append(calls, clerk.SecretCall(round, hash).Each(v.Net.All(v.Self.Position, netconf.Replica))...)
+	calls = append(calls, replicaclient.SecretCall(round, hash).Each(v.Net.All(v.Self.Position, netconf.Replica))...)
 	b, err := v.Client.First(ctx, rpc.Race{Calls: calls, Width: len(calls)})
 	if err != nil {
 		return

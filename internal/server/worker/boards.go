@@ -101,7 +101,7 @@ func (w *Worker) serveShelf(context.Context, rpc.Request) ([]byte, error) {
 func (w *Worker) maxRounds() int { return int(netconf.BoardsKept/w.Net.Period) + 2 }
 
 func (w *Worker) sweepShelf() {
-	now := w.clerk.Now()
+	now := w.clock.Now()
 	early, err := w.shelf.Sweep(w.Net.OldestBoard(now), w.Net.RoundAt(now)-1)
 	if early > 0 {
 		w.Log.Warn("removed the oldest boards before their day was over; board_mib gives them more room")

@@ -13,7 +13,7 @@ func (w *Worker) noted(m health.Moment, serve rpc.Handler) rpc.Handler {
 	return func(ctx context.Context, req rpc.Request) ([]byte, error) {
 		piece, err := serve(ctx, req)
 		if err == nil && req.From != w.Self {
-			w.Recorder.Record(req.Round, m, w.clerk.Now())
+			w.Recorder.Record(req.Round, m, w.clock.Now())
 		}
 		return piece, err
 	}
@@ -21,7 +21,7 @@ func (w *Worker) noted(m health.Moment, serve rpc.Handler) rpc.Handler {
 
 // noteShard notes that a shard's input has arrived, and whose shard it is.
 func (r *round) noteShard(i int) {
-	r.Recorder.Record(r.number, health.Received, r.clerk.Now())
+	r.Recorder.Record(r.number, health.Received, r.clock.Now())
 	if order, err := r.shardOrder(i); err == nil && order[0] != r.Self {
 		r.Recorder.RecordBackup(r.number, order[0])
 	}
@@ -30,7 +30,7 @@ func (r *round) noteShard(i int) {
 // report says what must still happen before the position can spare another worker.
 func (w *Worker) report(report *health.Report) {
 	report.Spare = !w.Needed()
-	if _, report.Majority = w.clerk.Contact(); !report.Majority {
+	if _, report.Majority = w.clock.Contact(); !report.Majority {
 		return
 	}
 	inRound := false

@@ -74,7 +74,7 @@ func (l *lone) output(position, shard int) []byte {
 func (l *lone) answer(ctx context.Context, to netconf.ID, path string, body []byte) []byte {
 	switch {
 	case path == "/time":
-		return rpctest.Pulse()
+		return rpctest.Time()
 	case rpctest.Route(path) == "output":
 		return l.output(l.Self.Position, int(path[len(path)-1]-'0'))
 	case to.Position != l.Self.Position:

@@ -172,8 +172,8 @@ func (r *round) serveSeal(h holding, req rpc.Request) ([]byte, error) {
 	if req.From.Role == netconf.Worker && req.From != h.head && req.From != h.tail {
 		return nil, rpc.ErrConflict // only the other holder, to catch up
 	}
-	for h.busy.Load() != nil && !r.clerk.Now().Before(r.Net.Deadline(r.number)) {
-		left := min(time.Until(h.busy.Load().Add(lull)), r.Net.LastSeal(r.number).Sub(r.clerk.Now()))
+	for h.busy.Load() != nil && !r.clock.Now().Before(r.Net.Deadline(r.number)) {
+		left := min(time.Until(h.busy.Load().Add(lull)), r.Net.LastSeal(r.number).Sub(r.clock.Now()))
 		if left <= 0 || !sleep.For(r.ctx, left) {
 			break
 		}

@@ -13,7 +13,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -54,7 +54,7 @@ func (r *round) shape() *future[mix.Shape] {
 
 func fetch[T any](r *round, kind record.Kind[T]) *future[T] {
 	return once(r, step{name: string(kind) + " record"}, func() (T, error) {
-		return clerk.Get(r.ctx, r.clerk, kind, r.number)
+		return replicaclient.Get(r.ctx, r.replicas, kind, r.number)
 	})
 }
 
@@ -75,7 +75,7 @@ func (r *round) mixer() *future[*mix.Round] {
 		if err != nil {
 			return nil, err
 		}
-		secret, err := r.clerk.Secret(r.ctx, r.number, plan.Secret)
+		secret, err := r.replicas.Secret(r.ctx, r.number, plan.Secret)
 		if err != nil {
 			return nil, err
 		}
@@ -104,7 +104,7 @@ func (r *round) shardOrder(i int) ([]netconf.ID, error) {
 func (r *round) received(shape mix.Shape, i int) *future[record.ReceivedShard] {
 	s := step{"input", i}
 	return once(r, s, func() (record.ReceivedShard, error) {
-		if err := r.clerk.SleepUntil(r.ctx, r.Net.Start(r.number)); err != nil {
+		if err := r.clock.SleepUntil(r.ctx, r.Net.Start(r.number)); err != nil {
 			return record.ReceivedShard{}, err
 		}
 
@@ -316,7 +316,7 @@ func (r *round) replies(shape mix.Shape, i int) *future[[]byte] {
 			if err != nil {
 				return nil, err
 			}
-			replies, err = clerk.Propose(r.ctx, r.clerk, record.Replies, r.number, proposal)
+			replies, err = replicaclient.Propose(r.ctx, r.replicas, record.Replies, r.number, proposal)
 			if err != nil {
 				return nil, err
 			}

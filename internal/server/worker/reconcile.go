@@ -15,7 +15,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -29,14 +30,14 @@ const maxSettling = netconf.Retention + 8
 
 // reconcile makes a pass each second, and when a round ends, until ctx ends.
 func (w *Worker) reconcile(ctx context.Context) {
-	if w.clerk.Agreed(ctx) != nil {
+	if w.clock.Agreed(ctx) != nil {
 		return
 	}
 	w.sweepShelf()
-	w.backlog.start(w.clerk.Now())
+	w.backlog.start(w.clock.Now())
 	for next := uint64(0); ctx.Err() == nil; {
 		tick := time.After(time.Second)
-		if now := w.clerk.Now(); next < w.Net.RoundAt(now) {
+		if now := w.clock.Now(); next < w.Net.RoundAt(now) {
 			undecided, _ := w.shelf.Undecided() // or else next time
 			w.backlog.takeStock(next, undecided, now)
 			next = w.Net.RoundAt(now)
@@ -70,7 +71,7 @@ func (w *Worker) hear(ctx context.Context) {
 			if list, err := w.Client.Do(ctx, rpc.Call{To: id, Path: "/shelf", Limit: 8 * w.maxRounds()}); err == nil {
 				rounds := make([]uint64, len(list)/8)
 				binary.Decode(list, binary.BigEndian, rounds) // it is long enough
-				w.backlog.hear(id, rounds, w.clerk.Now())
+				w.backlog.hear(id, rounds, w.clock.Now())
 			}
 		})
 	}
@@ -113,7 +114,7 @@ func (w *Worker) settle(ctx context.Context, number uint64) error {
 		}
 		err = w.shelf.End(number, ended)
 	}
-	edition, claimable := w.Net.At(number), number >= w.Net.Oldest(w.clerk.Now())
+	edition, claimable := w.Net.At(number), number >= w.Net.Oldest(w.clock.Now())
 	for i := range max(len(ended.Keepers), board.Pages(edition)) {
 		if i >= len(ended.Keepers) || !slices.Contains(ended.Keepers[i][:], w.Self.Index) {
 			if w.shelf.Has(number, i) { // the round aborted, or others were quicker
@@ -152,7 +153,7 @@ func (w *Worker) findOutcome(ctx context.Context, number uint64, r *round) (ende
 	}
 	ctx, cancel := context.WithTimeout(ctx, w.Net.Period/3)
 	defer cancel()
-	if ended, err = clerk.Get(ctx, w.clerk, record.Outcome, number); err != nil && failed != nil {
+	if ended, err = replicaclient.Get(ctx, w.replicas, record.Outcome, number); err != nil && failed != nil {
 		err = failed
 	}
 	return ended, err
@@ -180,7 +181,7 @@ func (w *Worker) Needed() bool {
 	serves := func(e *netconf.Edition) bool {
 		return slices.Contains(e.Serving(w.Self.Position, netconf.Worker), w.Self)
 	}
-	if slices.ContainsFunc(w.Net.Since(w.Net.RoundAt(w.clerk.Now())-1), serves) || !w.CaughtUp() {
+	if slices.ContainsFunc(w.Net.Since(w.Net.RoundAt(w.clock.Now())-1), serves) || !w.CaughtUp() {
 		return true
 	} else if w.Self.Position != 1 {
 		return false
@@ -188,7 +189,7 @@ func (w *Worker) Needed() bool {
 	names, err := w.Disk.List()
 	return err != nil || slices.ContainsFunc(names, func(name string) bool {
 		_, table := durable.RoundOf(name, repliesFile)
-		_, page := durable.RoundOf(name, board.PageFile)
+		_, page := durable.RoundOf(name, boardstore.PageFile)
 		return table || page
 	})
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
-	"github.com/harborline/deaddrop/internal/server/clerk"
 	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -52,17 +52,17 @@ func (r *round) run() {
 	if r.Self.Position == 1 {
 		r.logs()
 		r.outcome = once(r, step{name: "outcome"}, func() (record.Ended, error) {
-			ended, err := clerk.Get(r.ctx, r.clerk, record.Outcome, r.number)
+			ended, err := replicaclient.Get(r.ctx, r.replicas, record.Outcome, r.number)
 			r.end()
 			if ended.Committed {
-				r.Recorder.Record(r.number, health.Committed, r.clerk.Now())
+				r.Recorder.Record(r.number, health.Committed, r.clock.Now())
 			}
 			return ended, err
 		})
 	}
 	r.logged()
 	shape, err := r.shape().wait(r.ctx)
-	if err == nil && r.clerk.SleepUntil(r.ctx, r.Net.Prepare(r.number)) == nil {
+	if err == nil && r.clock.SleepUntil(r.ctx, r.Net.Prepare(r.number)) == nil {
 		for i := range shape.Shards {
 			if order, err := r.shardOrder(i); err == nil && order[0] == r.Self {
 				r.peeled(i)
@@ -88,7 +88,7 @@ func (r *round) watch(shape mix.Shape) {
 			watched[r.edition.Order(p+1, j)[0]] = true
 		}
 	}
-	if r.clerk.SleepUntil(r.ctx, r.Net.Start(r.number)) != nil {
+	if r.clock.SleepUntil(r.ctx, r.Net.Start(r.number)) != nil {
 		return
 	}
 	var watches sync.WaitGroup

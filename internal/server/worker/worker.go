@@ -21,13 +21,14 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/durable"
-	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
+	"github.com/harborline/deaddrop/internal/server/clock"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -42,7 +43,7 @@ type Config struct {
 	Recorder *health.Recorder // may be nil
 	// CatchUp, if set, returns once Net has what the replicas knew just now.
 	CatchUp func(context.Context)
-	// BoardRoom is the most bytes of boards to keep; board.DefaultRoom if zero.
+	// BoardRoom is the most bytes of boards to keep; boardstore.DefaultRoom if zero.
 	BoardRoom int64
 }
 
@@ -50,8 +51,9 @@ type Config struct {
 type Worker struct {
 	Config
 	*rpc.Mux
-	clerk     *clerk.Clerk
-	shelf     *board.Shelf
+	clock     *clock.Clock
+	replicas  *replicaclient.Client
+	shelf     *boardstore.Store
 	started   time.Time
 	backlog   *backlog
 	lastPeel  atomic.Int64 // how long the last shard took, as a time.Duration
@@ -66,8 +68,8 @@ type Worker struct {
 // board's parts only to the first.
 func New(cfg Config) *Worker {
 	p := cfg.Self.Position
-	w := &Worker{Config: cfg, clerk: clerk.New(cfg.Net, p, cfg.Client), rounds: map[uint64]*round{}}
-	w.shelf = board.NewShelf(cfg.Disk, cmp.Or(cfg.BoardRoom, board.DefaultRoom))
+	w := &Worker{Config: cfg, clock: clock.New(cfg.Net, p, cfg.Client), replicas: replicaclient.New(cfg.Net, p, cfg.Client), rounds: map[uint64]*round{}}
+	w.shelf = boardstore.New(cfg.Disk, cmp.Or(cfg.BoardRoom, boardstore.DefaultRoom))
 	w.backlog = newBacklog(cfg.Net.Schedule)
 	group := func(position int, role netconf.Role) rpc.Group { return rpc.Group{Position: position, Role: role} }
 	workers, replicas, gateways := group(p, netconf.Worker), group(p, netconf.Replica), group(p, netconf.Gateway)
@@ -100,7 +102,7 @@ func New(cfg Config) *Worker {
 		mux.Handle("/shelf", 0, w.serveShelf, workers)
 	}
 	w.Mux, w.started = mux, time.Now()
-	w.Recorder.SetServer(w.clerk.Now, w.report)
+	w.Recorder.SetServer(w.clock.Now, w.report)
 	cfg.Client.Shortcut(cfg.Self, mux)
 	return w
 }
@@ -109,12 +111,12 @@ func New(cfg Config) *Worker {
 func (w *Worker) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { w.clerk.Run(ctx) })
+	wg.Go(func() { w.clock.Run(ctx) })
 	if w.Self.Position == 1 {
 		wg.Go(func() { w.reconcile(ctx) })
 	}
 	begin := func(number uint64) time.Time { return w.Net.Opens(number).Add(-w.Net.Period / 4) }
-	w.clerk.EachRound(ctx, begin, w.runRound)
+	w.clock.EachRound(ctx, begin, w.runRound)
 }
 
 func (w *Worker) runRound(ctx context.Context, number uint64) {
@@ -146,7 +148,7 @@ func (w *Worker) runRound(ctx context.Context, number uint64) {
 
 // sweep removes what is of no more use once a round has passed its cutoff.
 func (w *Worker) sweep() {
-	now := w.clerk.Now()
+	now := w.clock.Now()
 	err := errors.Join(
 		durable.Sweep(w.Disk, intakeFile, func(r uint64) bool { return !now.Before(w.Net.Cutoff(r)) }, w.Disk.Remove),
 		durable.Sweep(w.Disk, repliesFile, func(r uint64) bool { return r+1 < w.Net.Oldest(now) }, w.Disk.Remove),
@@ -164,7 +166,7 @@ func (w *Worker) round(number uint64) (*round, error) {
 	if r := w.rounds[number]; r != nil {
 		return r, nil
 	}
-	if number < w.Net.RoundAt(w.clerk.Now()) {
+	if number < w.Net.RoundAt(w.clock.Now()) {
 		return nil, rpc.ErrGone
 	}
 	return nil, rpc.ErrEarly
@@ -194,7 +196,7 @@ func (w *Worker) piece(d duty, serve pieceHandler) rpc.Handler {
 		if err != nil {
 			return nil, err
 		}
-		if err := w.clerk.SleepUntil(ctx, w.Net.Start(req.Round)); err != nil {
+		if err := w.clock.SleepUntil(ctx, w.Net.Start(req.Round)); err != nil {
 			return nil, err
 		}
 		shape, err := r.shape().wait(ctx)

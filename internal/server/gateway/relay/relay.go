@@ -18,9 +18,10 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/clock"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -33,7 +34,8 @@ const shunFor = 3 * time.Second
 
 // A Relay is safe for concurrent use.
 type Relay struct {
-	*clerk.Clerk
+	*clock.Clock
+	*replicaclient.Client
 	net    *netconf.Network
 	client *rpc.Client
 
@@ -56,12 +58,12 @@ func Connect(node *config.Node) *Relay { return New(node.Net, rpc.Connect(node))
 
 // New is Connect over any client. Run must be running while it is used.
 func New(n *netconf.Network, client *rpc.Client) *Relay {
-	return &Relay{Clerk: clerk.New(n, 1, client), net: n, client: client}
+	return &Relay{Clock: clock.New(n, 1, client), Client: replicaclient.New(n, 1, client), net: n, client: client}
 }
 
 // Announcement waits for a round's signed keys.
 func (r *Relay) Announcement(ctx context.Context, round uint64) (netconf.Announcement, error) {
-	return clerk.Get(ctx, r.Clerk, record.Announcement, round)
+	return replicaclient.Get(ctx, r.Client, record.Announcement, round)
 }
 
 // Open waits until a round's intake is logged.
@@ -69,7 +71,7 @@ func (r *Relay) Open(ctx context.Context, round uint64) error {
 	if r.IsOpen(round) {
 		return nil
 	}
-	assignment, err := clerk.Get(ctx, r.Clerk, record.Intake, round)
+	assignment, err := replicaclient.Get(ctx, r.Client, record.Intake, round)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s := &r.intakes[round%2]; err == nil && round > s.round {
@@ -203,7 +205,7 @@ type Ending struct {
 // End waits for a round's outcome record. If the ledger has none and never will, the
 // history decides.
 func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
-	ended, err := clerk.Get(ctx, r.Clerk, record.Outcome, round)
+	ended, err := replicaclient.Get(ctx, r.Client, record.Outcome, round)
 	if !errors.Is(err, rpc.ErrGone) {
 		return ending(round, ended, err)
 	}

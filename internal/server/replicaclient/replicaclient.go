@@ -1,7 +1,7 @@
-// Package clerk gets a node what only its position's replicas can say: the
-// records of a round, and the time. It asks all three and takes the first
-// answer, so one dead replica costs nothing.
-package clerk
+// Package replicaclient reads a round's records and secret from a position's replicas, and
+// proposes records to them. It asks all three replicas and takes the first answer, so one dead
+// replica causes no delay.
+package replicaclient
 
 import (
 	"context"
@@ -14,33 +14,34 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// A Clerk is safe for concurrent use. Its Clock must be running.
-type Clerk struct {
-	*Clock
+// A Client is safe for concurrent use.
+type Client struct {
+	rpc      *rpc.Client
+	replicas []netconf.ID
 }
 
-// New returns the clerk of a node in the given position.
-func New(n *netconf.Network, position int, client *rpc.Client) *Clerk {
-	return &Clerk{newClock(n, position, client)}
+// New returns a client of the replicas in the given position.
+func New(n *netconf.Network, position int, client *rpc.Client) *Client {
+	return &Client{rpc: client, replicas: n.All(position, netconf.Replica)}
 }
 
-func (c *Clerk) ask(ctx context.Context, call rpc.Call, final error) ([]byte, error) {
-	return c.client.First(ctx, rpc.Race{Calls: call.Each(c.replicas), Width: len(c.replicas), Final: final})
+func (c *Client) ask(ctx context.Context, call rpc.Call, final error) ([]byte, error) {
+	return c.rpc.First(ctx, rpc.Race{Calls: call.Each(c.replicas), Width: len(c.replicas), Final: final})
 }
 
 // Get waits for a record. It returns rpc.ErrGone if the ledger has forgotten
 // the round.
-func Get[T any](ctx context.Context, c *Clerk, kind record.Kind[T], round uint64) (T, error) {
+func Get[T any](ctx context.Context, c *Client, kind record.Kind[T], round uint64) (T, error) {
 	return exchange(ctx, c, kind, round, nil)
 }
 
 // Propose offers a value for a record, and returns the one that is logged,
 // which may be another.
-func Propose[T any](ctx context.Context, c *Clerk, kind record.Kind[T], round uint64, v T) (T, error) {
+func Propose[T any](ctx context.Context, c *Client, kind record.Kind[T], round uint64, v T) (T, error) {
 	return exchange(ctx, c, kind, round, kind.Encode(v))
 }
 
-func exchange[T any](ctx context.Context, c *Clerk, kind record.Kind[T], round uint64, proposal []byte) (v T, err error) {
+func exchange[T any](ctx context.Context, c *Client, kind record.Kind[T], round uint64, proposal []byte) (v T, err error) {
 	b, err := c.ask(ctx, rpc.Call{Path: kind.Path(round), Body: proposal, Limit: record.MaxSize}, rpc.ErrGone)
 	if err != nil {
 		return v, err
@@ -49,7 +50,7 @@ func exchange[T any](ctx context.Context, c *Clerk, kind record.Kind[T], round u
 }
 
 // History waits until position 1's history covers a round.
-func (c *Clerk) History(ctx context.Context, round uint64) (record.History, error) {
+func (c *Client) History(ctx context.Context, round uint64) (record.History, error) {
 	b, err := c.ask(ctx, rpc.Call{Path: record.HistoryPath(round), Limit: record.MaxSize}, nil)
 	if err != nil {
 		return record.History{}, err
@@ -68,7 +69,7 @@ func SecretCall(round uint64, hash mix.Digest) rpc.Call {
 }
 
 // Secret waits for a round's secret. The caller must keep it in memory only.
-func (c *Clerk) Secret(ctx context.Context, round uint64, hash mix.Digest) (*mix.Secret, error) {
+func (c *Client) Secret(ctx context.Context, round uint64, hash mix.Digest) (*mix.Secret, error) {
 	b, err := c.ask(ctx, SecretCall(round, hash), nil)
 	if err != nil {
 		return nil, err

@@ -1,4 +1,6 @@
-package board
+// Package boardstore keeps boards on disk. A Store holds the pages that a worker of position 1
+// replicates. An Archive is a gateway's cache of whole boards.
+package boardstore
 
 import (
 	"errors"
@@ -9,10 +11,11 @@ import (
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
-// The files of a shelf. Whoever seizes them gets what any reader gets, and the
+// The files of a store. Whoever seizes them gets what any reader gets, and the
 // pages of a round that has yet to end, which hold all their noise.
 const (
 	PageFile    = "page"
@@ -25,9 +28,9 @@ const DefaultRoom = 2 << 30
 // blockSize is the least that a file takes on disk.
 const blockSize = 4 << 10
 
-// A Shelf is the pages that one worker keeps, and how each round ended. It is safe
+// A Store is the pages that one worker keeps, and how each round ended. It is safe
 // for concurrent use. A file is whole or missing, which is fs.ErrNotExist.
-type Shelf struct {
+type Store struct {
 	folder durable.Folder
 	room   int64
 
@@ -36,11 +39,11 @@ type Shelf struct {
 	used  int64
 }
 
-// NewShelf has room for so many bytes of pages, and those of the latest round.
-func NewShelf(folder durable.Folder, room int64) *Shelf { return &Shelf{folder: folder, room: room} }
+// New has room for so many bytes of pages, and those of the latest round.
+func New(folder durable.Folder, room int64) *Store { return &Store{folder: folder, room: room} }
 
 // Put syncs a page.
-func (s *Shelf) Put(round uint64, page int, boxes []byte) error {
+func (s *Store) Put(round uint64, page int, boxes []byte) error {
 	err := s.folder.Write(durable.Name(PageFile, round, page), boxes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -49,41 +52,41 @@ func (s *Shelf) Put(round uint64, page int, boxes []byte) error {
 }
 
 // Full reports whether the next Sweep may remove pages before their time.
-func (s *Shelf) Full() bool {
+func (s *Store) Full() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.used >= s.room
 }
 
 // Has reports whether a page is here.
-func (s *Shelf) Has(round uint64, page int) bool {
+func (s *Store) Has(round uint64, page int) bool {
 	return durable.Has(s.folder, durable.Name(PageFile, round, page))
 }
 
 // Page returns a whole page.
-func (s *Shelf) Page(round uint64, page int) ([]byte, error) {
+func (s *Store) Page(round uint64, page int) ([]byte, error) {
 	return durable.Read(s.folder, durable.Name(PageFile, round, page))
 }
 
 // Leaf returns one leaf of a page, which is empty past the page's end.
-func (s *Shelf) Leaf(round uint64, page, leaf int) ([]byte, error) {
+func (s *Store) Leaf(round uint64, page, leaf int) ([]byte, error) {
 	file, err := s.folder.Open(durable.Name(PageFile, round, page))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	from := min(int64(leaf)*LeafSize, file.Size())
-	boxes := make([]byte, min(LeafSize, file.Size()-from))
+	from := min(int64(leaf)*board.LeafSize, file.Size())
+	boxes := make([]byte, min(board.LeafSize, file.Size()-from))
 	_, err = io.ReadFull(io.NewSectionReader(file, from, int64(len(boxes))), boxes)
 	return boxes, err
 }
 
 // Drop removes a page, if it is here.
-func (s *Shelf) Drop(round uint64, page int) error {
+func (s *Store) Drop(round uint64, page int) error {
 	return s.remove(durable.Name(PageFile, round, page))
 }
 
-func (s *Shelf) remove(name string) error {
+func (s *Store) remove(name string) error {
 	if err := s.folder.Remove(name); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -91,12 +94,12 @@ func (s *Shelf) remove(name string) error {
 }
 
 // End syncs a copy of a round's outcome record.
-func (s *Shelf) End(round uint64, ended record.Ended) error {
+func (s *Store) End(round uint64, ended record.Ended) error {
 	return s.folder.Write(durable.Name(OutcomeFile, round, 0), record.Outcome.Encode(ended))
 }
 
 // Ended returns what End was given.
-func (s *Shelf) Ended(round uint64) (record.Ended, error) {
+func (s *Store) Ended(round uint64) (record.Ended, error) {
 	b, err := durable.Read(s.folder, durable.Name(OutcomeFile, round, 0))
 	if err != nil {
 		return record.Ended{}, err
@@ -105,7 +108,7 @@ func (s *Shelf) Ended(round uint64) (record.Ended, error) {
 }
 
 // Rounds lists the rounds that have an outcome or a page here, oldest first.
-func (s *Shelf) Rounds() (rounds []uint64, err error) {
+func (s *Store) Rounds() (rounds []uint64, err error) {
 	names, err := s.folder.List()
 	for _, name := range names {
 		for _, kind := range []string{OutcomeFile, PageFile} {
@@ -119,7 +122,7 @@ func (s *Shelf) Rounds() (rounds []uint64, err error) {
 }
 
 // Undecided lists the rounds that have a page here, but no outcome.
-func (s *Shelf) Undecided() (rounds []uint64, err error) {
+func (s *Store) Undecided() (rounds []uint64, err error) {
 	names, err := s.folder.List()
 	slices.Sort(names)
 	for _, name := range names {
@@ -135,7 +138,7 @@ func (s *Shelf) Undecided() (rounds []uint64, err error) {
 // Sweep removes everything from before round first. Then it removes pages, oldest
 // round first, until the rest fit the room; but none from round spared on. It
 // returns how many rounds lost their pages in that way.
-func (s *Shelf) Sweep(first, spared uint64) (early int, err error) {
+func (s *Store) Sweep(first, spared uint64) (early int, err error) {
 	names, err := s.folder.List()
 	s.mu.Lock()
 	known := s.sizes
@@ -168,7 +171,7 @@ func (s *Shelf) Sweep(first, spared uint64) (early int, err error) {
 	return early, err
 }
 
-func (s *Shelf) size(name string) (int64, error) {
+func (s *Store) size(name string) (int64, error) {
 	file, err := s.folder.Open(name)
 	if err != nil {
 		return 0, err

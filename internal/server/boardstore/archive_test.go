@@ -1,4 +1,4 @@
-package board
+package boardstore
 
 import (
 	"bytes"
@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/protocol/board"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -17,7 +18,7 @@ func download(a *Archive, round uint64, first int, pages ...[]byte) *Download {
 	d := a.Download(round, len(pages), first)
 	for i := range pages {
 		page := (first + i) % len(pages)
-		for leaf := range slices.Chunk(pages[page], LeafSize) {
+		for leaf := range slices.Chunk(pages[page], board.LeafSize) {
 			nt.Must(0, d.Add(page, leaf))
 		}
 	}
@@ -32,7 +33,7 @@ func randomBoxes(count int) []byte {
 
 func TestAnArchiveReturnsItsPagesAfterARestart(t *testing.T) {
 	folder := durable.Dir(t.TempDir())
-	pages := [][]byte{randomBoxes(1), nil, randomBoxes(LeafBoxes), randomBoxes(25*LeafBoxes + 1)}
+	pages := [][]byte{randomBoxes(1), nil, randomBoxes(board.LeafBoxes), randomBoxes(25*board.LeafBoxes + 1)}
 	for first := range pages {
 		nt.Must(0, download(NewArchive(folder, DefaultRoom), 1, first, pages...).Finish())
 
@@ -40,8 +41,8 @@ func TestAnArchiveReturnsItsPagesAfterARestart(t *testing.T) {
 		nt.Must(0, a.Load())
 		for page, want := range pages {
 			var got []byte
-			for leaf := 0; len(got) == leaf*LeafSize; leaf++ {
-				got = append(got, nt.Must(io.ReadAll(a.Get(1).Leaf(page, int64(leaf)*LeafBoxes)))...)
+			for leaf := 0; len(got) == leaf*board.LeafSize; leaf++ {
+				got = append(got, nt.Must(io.ReadAll(a.Get(1).Leaf(page, int64(leaf)*board.LeafBoxes)))...)
 			}
 			if !bytes.Equal(got, want) || a.Get(1).Leaf(page, 1<<31-1).Size() != 0 {
 				t.Errorf("stored from page %d, page %d came back wrong", first, page)
@@ -54,7 +55,7 @@ func TestAnArchiveReturnsItsPagesAfterARestart(t *testing.T) {
 func TestAnArchiveForgetsWhatIsNotWhole(t *testing.T) {
 	folder := durable.Dir(t.TempDir())
 	a := NewArchive(folder, DefaultRoom)
-	download(a, 1, 0, randomBoxes(20*LeafBoxes))
+	download(a, 1, 0, randomBoxes(20*board.LeafBoxes))
 	for round := uint64(2); round <= 5; round++ {
 		nt.Must(0, download(a, round, 0, randomBoxes(2)).Finish())
 	}

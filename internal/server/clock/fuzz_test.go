@@ -1,4 +1,4 @@
-package clerk_test
+package clock_test
 
 import (
 	"context"
@@ -8,23 +8,23 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/clock"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
 // Nothing that one replica says moves the position's time.
-func FuzzPulse(f *testing.F) {
+func FuzzTimeAnswer(f *testing.F) {
 	n, _ := nt.Found()
 	f.Add([]byte(`{"UnixNano":946684900000000000,"Healthy":true}`))
 	f.Add([]byte(`{"UnixNano":-9223372036854775808}`))
-	f.Fuzz(func(t *testing.T, pulse []byte) {
+	f.Fuzz(func(t *testing.T, answer []byte) {
 		bubble.Test(t, func(t *testing.T) {
-			c := clerk.New(n, 1, rpc.NewClient(rpctest.Peers(func(_ context.Context, to netconf.ID, _ string, _ []byte) []byte {
+			c := clock.New(n, 1, rpc.NewClient(rpctest.Peers(func(_ context.Context, to netconf.ID, _ string, _ []byte) []byte {
 				if to.Index == 0 {
-					return pulse
+					return answer
 				}
-				return rpctest.Pulse()
+				return rpctest.Time()
 			})))
 			go c.Run(t.Context())
 			if time.Sleep(1500 * time.Millisecond); !c.Now().Equal(time.Now()) {

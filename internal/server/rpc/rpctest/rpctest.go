@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -37,9 +37,9 @@ func Route(path string) string {
 	return route
 }
 
-// Pulse is a healthy replica's answer at /time.
-func Pulse() []byte {
-	b, _ := json.Marshal(clerk.Pulse{UnixNano: time.Now().UnixNano(), Healthy: true})
+// Time is a healthy replica's answer at /time.
+func Time() []byte {
+	b, _ := json.Marshal(api.TimeAnswer{UnixNano: time.Now().UnixNano(), Healthy: true})
 	return b
 }
 

@@ -1,4 +1,4 @@
-package clerk
+package clock
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -17,12 +18,6 @@ const (
 	pollEvery = time.Second
 	inTouch   = 3 * pollEvery
 )
-
-// A Pulse is a replica's answer at /time.
-type Pulse struct {
-	UnixNano int64 // its own clock
-	Healthy  bool  // its ledger is in touch with a majority
-}
 
 // A Clock tells the position's time: the median of the replicas' clocks, so that
 // no one wrong clock, this node's included, opens, seals or aborts a round.
@@ -50,7 +45,8 @@ type reading struct {
 	healthy bool
 }
 
-func newClock(n *netconf.Network, position int, client *rpc.Client) *Clock {
+// New returns the clock of a position. Run must be running while it is used.
+func New(n *netconf.Network, position int, client *rpc.Client) *Clock {
 	return &Clock{
 		schedule: n.Schedule, client: client, replicas: n.All(position, netconf.Replica),
 		start: time.Now(), wall: time.Now, agreed: make(chan struct{}),
@@ -82,7 +78,7 @@ func (c *Clock) Run(ctx context.Context) {
 	for i, id := range c.replicas {
 		wg.Go(func() {
 			for retry := pollEvery / 16; ctx.Err() == nil; retry = min(2*retry, pollEvery) {
-				var p Pulse
+				var p api.TimeAnswer
 				drift, sent := c.drift(), c.local()
 				b, err := c.client.Do(ctx, rpc.Call{To: id, Path: "/time", Limit: 256})
 				if err == nil && json.Unmarshal(b, &p) == nil {
@@ -95,7 +91,7 @@ func (c *Clock) Run(ctx context.Context) {
 	}
 }
 
-func (c *Clock) record(i int, p Pulse, drift time.Duration, sent, received time.Time) {
+func (c *Clock) record(i int, p api.TimeAnswer, drift time.Duration, sent, received time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// The replica read its clock between sent and received. Move the estimate

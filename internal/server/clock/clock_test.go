@@ -1,4 +1,4 @@
-package clerk_test
+package clock_test
 
 import (
 	"context"
@@ -10,7 +10,8 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/clock"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
@@ -22,8 +23,8 @@ func TestAJumpOfTheWallClock(t *testing.T) {
 	for _, everywhere := range []time.Duration{0, time.Minute} {
 		bubble.Test(t, func(t *testing.T) {
 			var jumped atomic.Int64
-			c := clerk.New(n, 1, rpc.NewClient(rpctest.Peers(func(context.Context, netconf.ID, string, []byte) []byte {
-				return nt.Must(json.Marshal(clerk.Pulse{UnixNano: time.Now().UnixNano() + jumped.Load()*int64(everywhere)}))
+			c := clock.New(n, 1, rpc.NewClient(rpctest.Peers(func(context.Context, netconf.ID, string, []byte) []byte {
+				return nt.Must(json.Marshal(api.TimeAnswer{UnixNano: time.Now().UnixNano() + jumped.Load()*int64(everywhere)}))
 			})))
 			c.SetWall(func() time.Time { return time.Now().Add(time.Duration(jumped.Load()) * time.Minute) })
 			go c.Run(t.Context())

@@ -1,4 +1,4 @@
-package board
+package boardstore
 
 import (
 	"encoding/json"
@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
@@ -19,10 +20,6 @@ const (
 	BoxesFile = "boxes" // the board's pages, one after another
 	IndexFile = "index" // the pages' lengths; written last, so it proves that the boxes are whole
 )
-
-// Recent is how many of the latest closed rounds keep their boards on every
-// gateway, however little room is left.
-const Recent = 2
 
 const (
 	indexVersion = 1
@@ -60,7 +57,7 @@ type index struct {
 	Boxes   []uint32 // in each page; there are no pages if the round aborted
 }
 
-// NewArchive has room for so many bytes, and for the Recent boards. It is empty until Load.
+// NewArchive has room for so many bytes, and for the board.Recent boards. It is empty until Load.
 func NewArchive(folder durable.Folder, room int64) *Archive {
 	return &Archive{folder: folder, room: room, reads: make(chan struct{}, maxReads), copies: map[uint64]*Copy{}}
 }
@@ -290,7 +287,7 @@ func (c *Copy) Leaf(page int, box int64) *io.SectionReader {
 	}
 
 	from := min(box*onion.BoxSize, c.pageSize(page))
-	return io.NewSectionReader(c, start+from, min(LeafSize, c.pageSize(page)-from))
+	return io.NewSectionReader(c, start+from, min(board.LeafSize, c.pageSize(page)-from))
 }
 
 // ReadAt reads from the copy's file.
