@@ -172,10 +172,10 @@ func (r *round) checkSilent(s stage, e exit) error {
 func (r *round) withhold(s stage, route string, all responder, e exit) error {
 	var taken [shards - 1]atomic.Bool
 	r.tell(route, func(q question) []byte {
-		if q.I == len(taken) {
+		if q.shard() == len(taken) {
 			return nil
 		}
-		taken[q.I].Store(true)
+		taken[q.shard()].Store(true)
 		return all(q)
 	})
 	err := r.checkSilent(s, e)
@@ -194,8 +194,8 @@ func (r *round) equivocate(batch [][]byte) error {
 	r.tell("output", func(q question) []byte {
 		versions.Add(1)
 		unrelated, _ := r.couple()
-		extra := upstream.Draw(q.I, shards, func() []byte { return r.wrap(r.route, unrelated, nil).sealed })
-		onions := slices.Collect(slices.Chunk(batch[q.I], len(extra)))
+		extra := upstream.Draw(q.shard(), shards, func() []byte { return r.wrap(r.route, unrelated, nil).sealed })
+		onions := slices.Collect(slices.Chunk(batch[q.shard()], len(extra)))
 		return upstream.Output(slices.Concat(upstream.Sort(append(onions, extra))...))
 	})
 	sleep.For(r.ctx, time.Until(r.Net.Start(r.number)))

@@ -63,16 +63,16 @@ func TestEveryRouteIsAttacked(t *testing.T) {
 	for path := range routes(1) {
 		known[strings.Split(path, "/")[1]] = true
 	}
-	declaration := regexp.MustCompile(`(?:Handle\(|Route += )"/([a-z]+)|serveRecord\(r, record\.(\w+)`)
+	declaration := regexp.MustCompile(`(?:Handle|define\[\w+\])\("/([a-z]+)`)
 	found := 0
-	for _, dir := range []string{"config/configsync", "rpc", "node", "replica", "worker"} {
+	for _, dir := range []string{"api", "config/configsync", "entry", "rpc", "node", "replica", "worker"} {
 		for _, file := range nt.Must(filepath.Glob(filepath.Join("../../internal/server", dir, "*.go"))) {
 			if strings.HasSuffix(file, "_test.go") {
 				continue
 			}
 			for _, m := range declaration.FindAllStringSubmatch(string(nt.Must(os.ReadFile(file))), -1) {
-				if found++; !known[strings.ToLower(m[1]+m[2])] {
-					t.Errorf("%s serves %s; say in routes who may call it", file, m[1]+m[2])
+				if found++; !known[m[1]] {
+					t.Errorf("%s serves %s; say in routes who may call it", file, m[1])
 				}
 			}
 		}

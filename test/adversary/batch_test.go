@@ -133,7 +133,7 @@ func (r *round) resend(route string, first, changed responder, e exit) {
 	workers := r.all(netconf.Worker)
 	var taken atomic.Bool
 	r.tell(route, func(q question) []byte {
-		taken.CompareAndSwap(false, q.I == 0)
+		taken.CompareAndSwap(false, q.shard() == 0)
 		return changed(q)
 	})
 	r.Node(workers[0]).Kill()

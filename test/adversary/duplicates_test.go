@@ -130,11 +130,11 @@ func TestAnUnloggedInputGivesNoSecondLookAtTheShuffle(t *testing.T) {
 	}
 	var taken [len(offers)]atomic.Bool
 	r.tell("output", func(q question) []byte {
-		if q.I >= len(offers) {
+		if q.shard() >= len(offers) {
 			return nil
 		}
-		taken[q.I].Store(true)
-		return upstream.Output(slices.Concat(upstream.Sort(offers[q.I])...))
+		taken[q.shard()].Store(true)
+		return upstream.Output(slices.Concat(upstream.Sort(offers[q.shard()])...))
 	})
 	cutOff.Store(true)
 	b.restart(b.all(netconf.Worker))

@@ -90,14 +90,14 @@ func (b *fixture) must(err error) {
 
 // play answers at a corrupt node's address, following each round's script.
 func (b *fixture) play(n *cluster.Node) {
-	mux := rpc.NewMux(n.ID.Position, nil)
+	mux := rpc.NewMux(n.ID.Position)
 	for _, name := range []string{"offer", "signature", "output", "reply"} {
 		pattern, callers := "/"+name+"/{round}", rpc.Group{Position: b.honest, Role: n.ID.Role}
 		if n.ID.Role == netconf.Worker {
 			pattern += "/{i}"
 		}
 		mux.Handle(pattern, sha256.Size, func(ctx context.Context, req rpc.Request) ([]byte, error) {
-			return b.round(req.Round).answer(ctx, name, question{req, n.ID})
+			return b.round(req.Args[0]).answer(ctx, name, question{req, n.ID})
 		}, callers)
 	}
 	// No round commits without its board. This position 3 has dropped every knock.

@@ -13,6 +13,7 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -106,7 +107,7 @@ func (r *round) checkOneSetSigned() {
 			}
 			continue
 		}
-		body, err := ask(r.ctx, r.as(1, netconf.Gateway), rpc.Call{To: id, Path: record.Announcement.Path(r.number)})
+		body, err := ask(r.ctx, r.as(1, netconf.Gateway), rpc.Call{To: id, Path: api.Record(record.Announcement).Path(r.number)})
 		r.must(err)
 		a := nt.Must(record.Announcement.Decode(body))
 		if _, err := r.Net.Route(a); err != nil || a.Keys != r.keys {

@@ -45,6 +45,9 @@ type question struct {
 	to netconf.ID
 }
 
+// shard is the shard or bucket that a worker asks for.
+func (q question) shard() int { return int(q.Args[1]) }
+
 // A responder answers a question, or keeps it waiting by returning nil. A round runs
 // one responder at a time.
 type responder func(question) []byte
@@ -79,7 +82,7 @@ func (r *round) answer(ctx context.Context, route string, q question) (body []by
 }
 
 // pieces serves the given shards unchanged, and withholds those that are nil.
-func pieces(all [][]byte) responder { return func(q question) []byte { return all[q.I] } }
+func pieces(all [][]byte) responder { return func(q question) []byte { return all[q.shard()] } }
 
 // upstream is the shuffle key of the corrupt position before the honest one.
 var upstream = mixtest.Upstream{1}
@@ -87,10 +90,10 @@ var upstream = mixtest.Upstream{1}
 // outputs is like pieces, for input shards. Each of those begins with the shuffle key.
 func outputs(all [][]byte) responder {
 	return func(q question) []byte {
-		if all[q.I] == nil {
+		if all[q.shard()] == nil {
 			return nil
 		}
-		return upstream.Output(all[q.I])
+		return upstream.Output(all[q.shard()])
 	}
 }
 
@@ -107,7 +110,7 @@ func (r *round) offer(o onion.Offer) []byte {
 // learnSecret looks up the secret that the honest position has drawn.
 func (r *round) learnSecret() error {
 	call := rpc.Call{Path: fmt.Sprint("/secret/", r.number), Limit: limit}
-	secret, err := r.insider(netconf.Worker).First(r.ctx, rpc.Race{Calls: call.Each(r.all(netconf.Replica))})
+	secret, err := r.insider(netconf.Worker).First(r.ctx, rpc.Hedge{Calls: call.Each(r.all(netconf.Replica))})
 	if err == nil {
 		r.secret = (*mix.Secret)(secret)
 	}

@@ -17,6 +17,7 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/entry"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/replica"
@@ -210,7 +211,10 @@ func (w *world) start(n *node) {
 		p.handler = r
 		w.running.Go(func() { r.Run(p.ctx) })
 	case netconf.Worker:
-		k := worker.New(worker.Config{Net: n.net, Self: n.id, Client: client, Disk: diskOf{p}, Boot: w.random.Uint64(), Log: log, CatchUp: p.catchUp})
+		k := worker.New(worker.Config{
+			Net: n.net, Self: n.id, Client: client, Log: log, CatchUp: p.catchUp,
+			OpenStore: entry.Config{Disk: diskOf{p}, Boot: w.random.Uint64()}.Open,
+		})
 		p.handler = k
 		client.Shortcut(n.id, http.HandlerFunc(p.serveSelf))
 		w.running.Go(func() { k.Run(p.ctx) })

@@ -23,6 +23,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -285,7 +286,7 @@ func (s *scenario) replace(ctx context.Context, replicas ...netconf.ID) (from ui
 func (s *scenario) knows(ctx context.Context, replica *cluster.Node, round uint64) error {
 	client, err := s.Connect(s.Net.Newest().Serving(replica.ID.Position, netconf.Worker)[0])
 	if err == nil {
-		_, err = client.Do(ctx, rpc.Call{To: replica.ID, Path: record.Plan.Path(round), Limit: record.MaxSize})
+		_, err = client.Do(ctx, rpc.Call{To: replica.ID, Path: api.Record(record.Plan).Path(round), Limit: record.MaxSize})
 	}
 	return err
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/health"
-	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // Stop ends the node with SIGTERM, as its operator would, and waits until it is gone.
@@ -29,7 +29,7 @@ func (n *Node) Stop() error {
 // Report fetches the node's status report, calling as its operator. Gateways have
 // none.
 func (n *Node) Report(ctx context.Context) (r health.Report, err error) {
-	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, rpc.Call{To: n.ID, Path: "/status", Limit: 64 << 10})
+	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, api.Status.Call(api.None{}, nil).At(n.ID))
 	if err == nil {
 		err = json.Unmarshal(body, &r)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -12,8 +13,8 @@ import (
 func (c *Cluster) Leader(ctx context.Context, position int) (replica int, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	calls := rpc.Call{Path: "/leader"}.Each(c.Net.All(position, netconf.Replica))
-	answers, err := c.operators[position-1].Race(ctx, rpc.Race{Calls: calls, Width: len(calls)})
+	calls := api.Leader.Call(api.None{}, nil).Each(c.Net.All(position, netconf.Replica))
+	answers, err := c.operators[position-1].Broadcast(ctx, rpc.Broadcast{Calls: calls})
 	if err != nil {
 		return 0, false
 	}

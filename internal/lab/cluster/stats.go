@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/api"
 )
 
 // WANBytes is the traffic between positions so far, by the nodes' own count. A
@@ -27,8 +27,8 @@ func (c *Cluster) WANBytes(ctx context.Context) int64 {
 }
 
 func (n *Node) wanBytes(ctx context.Context) int64 {
-	var stats rpc.Stats
-	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, rpc.Call{To: n.ID, Path: "/stats", Limit: 4 << 10})
+	var stats api.StatsAnswer
+	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, api.Stats.Call(api.None{}, nil).At(n.ID))
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if err == nil && json.Unmarshal(body, &stats) == nil {

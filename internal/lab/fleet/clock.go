@@ -64,7 +64,7 @@ func measureOffset(ctx context.Context, client *rpc.Client, replicas []netconf.I
 
 func probe(ctx context.Context, client *rpc.Client, replica netconf.ID) (offset, error) {
 	sent := time.Now()
-	body, err := client.Do(ctx, rpc.Call{To: replica, Path: "/time", Limit: 256})
+	body, err := client.Do(ctx, api.Time.Call(api.None{}, nil).At(replica))
 	roundTrip := time.Since(sent)
 	if err != nil {
 		return offset{}, err

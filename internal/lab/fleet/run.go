@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
@@ -290,8 +291,8 @@ func (h *host) measure(ctx context.Context, running map[netconf.ID]*proc.Process
 			if id.Role == netconf.Gateway {
 				continue
 			}
-			var stats rpc.Stats
-			body, err := client.Do(ctx, rpc.Call{To: id, Path: "/stats", Limit: 4 << 10})
+			var stats api.StatsAnswer
+			body, err := client.Do(ctx, api.Stats.Call(api.None{}, nil).At(id))
 			if err == nil && json.Unmarshal(body, &stats) == nil {
 				e.WAN, wan[id] = e.WAN+stats.WANBytes-wan[id], stats.WANBytes
 			}

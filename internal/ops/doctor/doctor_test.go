@@ -137,7 +137,7 @@ func TestClock(t *testing.T) {
 			c := testnet.Files(t, smallNetwork)
 			for i, ahead := range tc.replicas {
 				n := netconftest.Must(config.Load(c.Node(id(fmt.Sprintf("replica%d.p1", i))).Config()))
-				mux := rpc.NewMux(1, rpc.Connect(n))
+				mux := api.NewMux(1, rpc.Connect(n))
 				mux.Handle("/time", 0, func(context.Context, rpc.Request) ([]byte, error) {
 					return json.Marshal(api.TimeAnswer{UnixNano: time.Now().Add(ahead).UnixNano()})
 				}, rpc.Group{Position: 1, Role: netconf.Gateway})

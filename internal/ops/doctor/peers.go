@@ -108,7 +108,7 @@ func reach(ctx context.Context, client *rpc.Client, n *config.Node, to netconf.I
 		return hangUp(rpc.Dial(ctx, n, to, cmp.Or(n.Routes[to.String()], listed.Address)))
 	}
 	// Any status will do: it comes only after both certificates were accepted.
-	_, err := client.Do(ctx, rpc.Call{To: to, Path: "/echo"})
+	_, err := client.Do(ctx, rpc.Call{To: to, Path: rpc.PingPath})
 	if _, answered := errors.AsType[rpc.Status](err); err != nil && !answered {
 		return errors.Unwrap(err)
 	}
@@ -153,7 +153,7 @@ func readClocks(ctx context.Context, client *rpc.Client, n *config.Node) (offset
 			for i := 0; i < 2 && id != n.ID; i++ { // the first call has a handshake in it
 				var pulse api.TimeAnswer
 				sent := time.Now()
-				b, err := client.Do(ctx, rpc.Call{To: id, Path: "/time", Limit: 1024})
+				b, err := client.Do(ctx, api.Time.Call(api.None{}, nil).At(id))
 				if err != nil || json.Unmarshal(b, &pulse) != nil {
 					return
 				}

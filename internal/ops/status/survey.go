@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/config/configsync"
 	"github.com/harborline/deaddrop/internal/server/health"
@@ -54,7 +55,7 @@ func Survey(ctx context.Context, operator *config.Node, client *rpc.Client) []An
 				return
 			}
 			var b []byte
-			if b, a.Err = client.Do(ctx, rpc.Call{To: a.ID, Path: "/status", Limit: 1 << 20}); a.Err == nil {
+			if b, a.Err = client.Do(ctx, api.Status.Call(api.None{}, nil).At(a.ID)); a.Err == nil {
 				a.Err = json.Unmarshal(b, &a.Report)
 			}
 		})

@@ -85,3 +85,45 @@ func (s Schedule) Expiry(round uint64) time.Time { return s.Deadline(round + Ret
 
 // Overdue is when a gateway that has no outcome yet tells its clients so.
 func (s Schedule) Overdue(round uint64) time.Time { return s.Deadline(round).Add(s.period / 5) }
+
+// WorkerBegins is when workers start to follow a round, in time to open its intake logs.
+func (s Schedule) WorkerBegins(round uint64) time.Time { return s.Opens(round).Add(-s.period / 4) }
+
+// SubmitEnds is when a gateway stops waiting to hear that onions were accepted.
+func (s Schedule) SubmitEnds(round uint64) time.Time { return s.LastSeal(round).Add(time.Second) }
+
+// The servers' delays and timeouts that depend on the period follow. schedule_test.go
+// checks the inequalities between them.
+
+// PlanStagger is how long each replica waits for the previous one to draw a secret.
+func (s Schedule) PlanStagger() time.Duration { return s.period / 50 }
+
+// AssignTimeout is how long a replica waits for workers to volunteer for intake logs.
+func (s Schedule) AssignTimeout() time.Duration { return max(time.Second, s.period/15) }
+
+// HedgeDelay is how long an overdue shard or batch is waited for before a backup is asked.
+func (s Schedule) HedgeDelay() time.Duration { return s.period / 60 }
+
+// MaxPeelSpread is the most that a bucket adds to its hedge delay because peeling is slow.
+func (s Schedule) MaxPeelSpread() time.Duration { return s.period / 20 }
+
+// HeldInterval is how often a gateway tells clients that their uploads are still held up.
+func (s Schedule) HeldInterval() time.Duration { return s.period / 6 }
+
+// PingTimeout is how long a gateway waits for workers, to learn whether it is cut off.
+func (s Schedule) PingTimeout() time.Duration { return min(time.Second, s.period/10) }
+
+// RepairTimeout is how long one repair pass waits for the ledger's copy of an outcome.
+func (s Schedule) RepairTimeout() time.Duration { return s.period / 3 }
+
+// ShareSweepInterval is how often a replica erases leftover shares of ended rounds.
+func (s Schedule) ShareSweepInterval() time.Duration { return s.period / 6 }
+
+// ClientIdleTimeout is how long a caller keeps an unused connection to another server.
+func (s Schedule) ClientIdleTimeout() time.Duration { return 2*s.period + time.Minute }
+
+// ServerIdleTimeout is how long a server keeps an unused connection from another server.
+func (s Schedule) ServerIdleTimeout() time.Duration { return 2*s.period + 2*time.Minute }
+
+// MaxBoards is the most rounds whose boards are kept at one time.
+func (s Schedule) MaxBoards() int { return int(BoardsKept/s.period) + 2 }

@@ -26,9 +26,6 @@ type History struct {
 // A Span is the rounds from its first number up to, but not including, its second.
 type Span [2]uint64
 
-// HistoryPath is where a replica serves a history that covers the round.
-func HistoryPath(round uint64) string { return fmt.Sprintf("/history/%d", round) }
-
 // Covers reports whether the history has the final answer for a round. Rounds count
 // from 1, so even an empty history covers round 0.
 func (h History) Covers(round uint64) bool { return round < max(h.Below, 1) }

@@ -93,9 +93,6 @@ type Ended struct {
 	Keepers   [][2]int `json:",omitempty"`
 }
 
-// Path is where a replica serves the record.
-func (k Kind[T]) Path(round uint64) string { return fmt.Sprintf("/%s/%d", k, round) }
-
 // Encode returns the bytes that are logged.
 func (k Kind[T]) Encode(v T) []byte {
 	b, err := json.Marshal(v)

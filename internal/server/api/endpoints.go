@@ -1,8 +1,146 @@
-// Package api defines the endpoints between servers.
 package api
 
-// A TimeAnswer is a replica's answer at /time.
+import (
+	"crypto/sha256"
+
+	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/entry/intake"
+)
+
+var (
+	replicas  = Caller{netconf.Replica, Own}
+	workers   = Caller{netconf.Worker, Own}
+	gateways  = Caller{netconf.Gateway, Own}
+	operators = Caller{netconf.Operator, Own}
+)
+
+// Each definition gives the path, the longest body, the longest answer and the callers.
+
+// Served by position 1's workers, in package entry: uploads on their way in.
+var (
+	Ping   = define[None]("/ping", 0, 0, gateways)
+	Boot   = define[None]("/boot", 0, 8, replicas)
+	Append = define[LogArgs]("/append/{round}/{log}", intake.MaxBatch*onion.Size, 4, gateways)
+	Copy   = define[CopyArgs]("/copy/{round}/{log}/{offset}", intake.MaxBacklog*onion.Size, 0, workers)
+	Seal   = define[LogArgs]("/seal/{round}/{log}", 0, 512, replicas, workers)
+	Onions = define[OnionsArgs]("/onions/{round}/{log}/{count}", 0, Varies, workers)
+)
+
+// Served by workers, in package worker: the mixing. A call between positions carries the
+// hash of the round's key set.
+var (
+	Received = define[ShardArgs]("/received/{round}/{shard}", 0, 512, replicas)
+	Cell     = define[CellArgs]("/cell/{round}/{shard}/{bucket}", 0, Varies, workers)
+	Output   = define[BucketArgs]("/output/{round}/{bucket}", sha256.Size, Varies, Caller{netconf.Worker, Next})
+	Board    = define[BucketArgs]("/board/{round}/{bucket}", sha256.Size, Varies, Caller{netconf.Worker, First})
+	Back     = define[CellArgs]("/back/{round}/{shard}/{bucket}", 0, Varies, workers)
+	Reply    = define[ShardArgs]("/reply/{round}/{shard}", sha256.Size, Varies, Caller{netconf.Worker, Previous})
+)
+
+// Served by position 1's workers, in package entry: replies and boards on their way out.
+var (
+	Keep   = define[ShardArgs]("/keep/{round}/{shard}", 0, len(mix.Digest{}), replicas)
+	Table  = define[ShardArgs]("/table/{round}/{shard}", 0, Varies, workers)
+	Lookup = define[ShardArgs]("/lookup/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)
+	Leaf   = define[LeafArgs]("/leaf/{round}/{page}/{leaf}", 0, board.LeafSize, gateways)
+
+	StoredOutcome = define[uint64]("/ended/{round}", 0, record.MaxSize, workers, gateways)
+	StoredTable   = define[ShardArgs]("/kept/{round}/{shard}", 0, Varies, workers)
+	StoredPage    = define[ShardArgs]("/page/{round}/{shard}", 0, Varies, workers)
+	StoredRounds  = define[None]("/shelf", 0, Varies, workers)
+)
+
+// ShareSize is the length of one replica's share of a round's secret.
+const ShareSize = 2 * len(mix.Secret{})
+
+// Served by replicas. Other positions learn only an offer and a signature, and gateways
+// learn nothing about the secret.
+var (
+	Time      = define[None]("/time", 0, 256, replicas, workers, gateways, operators)
+	Offer     = define[uint64]("/offer/{round}", 0, 512, Caller{netconf.Replica, Any})
+	Signature = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
+	Secret    = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
+	Share     = define[uint64]("/share/{round}", len(mix.Digest{})+ShareSize, ShareSize, replicas)
+	History   = define[uint64]("/history/{round}", 0, record.MaxSize, gateways)
+	Accepted  = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
+	Rejoin    = define[None]("/rejoin", 64<<10, 64<<10, replicas)
+	Leader    = define[None]("/leader", 0, 0, operators)
+
+	// The longest message holds a configuration, and all revocations in under 600 kB.
+	ConfigSync = define[None]("/news", 256, 2*netconf.MaxFile, Caller{netconf.Replica, Any}, workers, gateways, operators)
+	Publish    = define[None]("/publish", 2*netconf.MaxFile, 0, operators)
+
+	records = map[string]Endpoint[uint64]{
+		string(record.Plan):         define[uint64]("/plan/{round}", 0, record.MaxSize, workers),
+		string(record.Keys):         define[uint64]("/keys/{round}", 0, record.MaxSize, workers),
+		string(record.Announcement): define[uint64]("/announcement/{round}", 0, record.MaxSize, gateways),
+		string(record.Intake):       define[uint64]("/intake/{round}", 0, record.MaxSize, workers, gateways),
+		string(record.Input):        define[uint64]("/input/{round}", 0, record.MaxSize, workers),
+		string(record.Replies):      define[uint64]("/replies/{round}", record.MaxSize, record.MaxSize, workers),
+		string(record.Outcome):      define[uint64]("/outcome/{round}", 0, record.MaxSize, workers, gateways, operators),
+	}
+)
+
+// Record returns the endpoint at which replicas serve one kind of ledger record.
+func Record[T any](kind record.Kind[T]) Endpoint[uint64] { return records[string(kind)] }
+
+// Served by both replicas and workers.
+var (
+	Status = define[None]("/status", 0, 1<<20, operators)
+	Stats  = define[None]("/stats", 0, 4<<10, operators)
+)
+
+type (
+	// None is the arguments of an endpoint that has none.
+	None struct{}
+	// ShardArgs names an input shard.
+	ShardArgs struct {
+		Round uint64
+		Shard int
+	}
+	// BucketArgs names an output bucket.
+	BucketArgs struct {
+		Round  uint64
+		Bucket int
+	}
+	// CellArgs names what passes between one shard and one bucket.
+	CellArgs struct {
+		Round         uint64
+		Shard, Bucket int
+	}
+	// LogArgs names an intake log.
+	LogArgs struct {
+		Round uint64
+		Log   int
+	}
+	// CopyArgs names a place in an intake log, counted in onions.
+	CopyArgs struct {
+		Round       uint64
+		Log, Offset int
+	}
+	// OnionsArgs names the first onions of an intake log.
+	OnionsArgs struct {
+		Round      uint64
+		Log, Count int
+	}
+	// LeafArgs names a leaf of a board.
+	LeafArgs struct {
+		Round      uint64
+		Page, Leaf int
+	}
+)
+
+// A TimeAnswer is a replica's answer to Time, in JSON.
 type TimeAnswer struct {
 	UnixNano int64 // the replica's own clock
 	Healthy  bool  // its ledger is in contact with a majority
+}
+
+// A StatsAnswer is a node's answer to Stats, in JSON.
+type StatsAnswer struct {
+	WANBytes int64 // see rpc.Client.WANBytes
 }

@@ -1,3 +1,5 @@
+// Package clock is a position's cluster clock, which every server uses in place of its own
+// machine's time.
 package clock
 
 import (
@@ -15,8 +17,8 @@ import (
 )
 
 const (
-	pollEvery = time.Second
-	inTouch   = 3 * pollEvery
+	pollInterval   = time.Second
+	contactTimeout = 3 * pollInterval
 )
 
 // A Clock tells the position's time: the median of the replicas' clocks, so that
@@ -30,7 +32,7 @@ type Clock struct {
 	start  time.Time
 	wall   func() time.Time
 	offset atomic.Int64
-	// checked is the drift that two readings have seen.
+	// checked is the drift that had already happened when two replicas were last read.
 	checked atomic.Int64
 	agreed  chan struct{} // closed once two replicas have answered
 
@@ -63,9 +65,9 @@ func (c *Clock) Now() time.Time { return c.local().Add(time.Duration(c.offset.Lo
 // drift is how far this machine's clock has been set forward since start.
 func (c *Clock) drift() time.Duration { return c.wall().Sub(c.local()) }
 
-// Latest is the latest that the position's time can be. A frozen or suspended
-// machine's monotonic clock stops, and all that shows it is a jump of its wall
-// clock; so a jump counts here, until two replicas have been asked again.
+// Latest is an upper bound on the position's time. When a machine is frozen or suspended, its
+// monotonic clock stops, and the only sign is a jump of its wall clock. So Latest includes
+// such a jump until two replicas have been read again.
 func (c *Clock) Latest() time.Time {
 	jump := c.drift() - time.Duration(c.checked.Load())
 	return c.Now().Add(max(0, jump))
@@ -77,13 +79,14 @@ func (c *Clock) Run(ctx context.Context) {
 	defer wg.Wait()
 	for i, id := range c.replicas {
 		wg.Go(func() {
-			for retry := pollEvery / 16; ctx.Err() == nil; retry = min(2*retry, pollEvery) {
+			for retry := pollInterval / 16; ctx.Err() == nil; retry = min(2*retry, pollInterval) {
 				var p api.TimeAnswer
-				drift, sent := c.drift(), c.local()
-				b, err := c.client.Do(ctx, rpc.Call{To: id, Path: "/time", Limit: 256})
+				drift := c.drift()
+				sent := c.local()
+				b, err := c.client.Do(ctx, api.Time.Call(api.None{}, nil).At(id))
 				if err == nil && json.Unmarshal(b, &p) == nil {
 					c.record(i, p, drift, sent, c.local())
-					retry = pollEvery
+					retry = pollInterval
 				}
 				sleep.For(ctx, retry)
 			}
@@ -95,24 +98,27 @@ func (c *Clock) record(i int, p api.TimeAnswer, drift time.Duration, sent, recei
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// The replica read its clock between sent and received. Move the estimate
-	// only as far as that demands, so that a slow answer cannot bend it.
+	// only as far as that demands, so that a slow answer cannot distort it.
 	theirs := time.Unix(0, p.UnixNano)
 	offset := min(max(c.readings[i].offset, theirs.Sub(received)), theirs.Sub(sent))
 	c.readings[i] = reading{offset, time.Now(), drift, p.Healthy}
 
 	var offsets, drifts []time.Duration
 	for _, r := range c.readings {
-		if !r.at.IsZero() { // an old reading still holds: clocks tick alike
-			offsets, drifts = append(offsets, r.offset), append(drifts, r.drift)
+		if !r.at.IsZero() { // an old reading is still good, because clocks run at the same rate
+			offsets = append(offsets, r.offset)
+			drifts = append(drifts, r.drift)
 		}
 	}
 	if len(offsets) < 2 {
 		return
 	}
+
 	slices.Sort(offsets)
 	c.offset.Store(int64(offsets[len(offsets)-2])) // the latest time that two have reached
 	slices.Sort(drifts)
 	c.checked.Store(int64(drifts[len(drifts)-2]))
+
 	select {
 	case <-c.agreed:
 	default:
@@ -126,8 +132,9 @@ func (c *Clock) Contact() (heard int, healthy bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, r := range c.readings {
-		if time.Since(r.at) < inTouch {
-			heard, healthy = heard+1, healthy || r.healthy
+		if time.Since(r.at) < contactTimeout {
+			heard++
+			healthy = healthy || r.healthy
 		}
 	}
 	return heard, healthy
@@ -146,7 +153,7 @@ func (c *Clock) Agreed(ctx context.Context) error {
 // SleepUntil waits for the position's time to reach t.
 func (c *Clock) SleepUntil(ctx context.Context, t time.Time) error {
 	for c.Agreed(ctx) == nil && c.Now().Before(t) && ctx.Err() == nil {
-		sleep.For(ctx, min(t.Sub(c.Now()), pollEvery))
+		sleep.For(ctx, min(t.Sub(c.Now()), pollInterval))
 	}
 	return ctx.Err()
 }
@@ -172,7 +179,8 @@ func (c *Clock) EachRound(ctx context.Context, begin func(uint64) time.Time, run
 		if c.SleepUntil(ctx, begin(round)) != nil {
 			return
 		}
-		if next = round + 1; c.Now().Before(c.schedule.Cutoff(round)) {
+		next = round + 1
+		if c.Now().Before(c.schedule.Cutoff(round)) {
 			wg.Go(func() {
 				ctx, cancel := c.Until(ctx, c.schedule.Cutoff(round))
 				defer cancel()

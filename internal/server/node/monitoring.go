@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/health/metrics"
@@ -82,8 +83,8 @@ func profiler() http.Handler {
 }
 
 // serveStatus gives the node's report to its operator.
-func serveStatus(mux *rpc.Mux, position int, recorder *health.Recorder) {
-	mux.Handle("/status", 0, func(context.Context, rpc.Request) ([]byte, error) {
+func serveStatus(mux *rpc.Mux, recorder *health.Recorder) {
+	api.Status.Serve(mux, func(context.Context, rpc.Request, api.None) ([]byte, error) {
 		return json.Marshal(recorder.Report())
-	}, rpc.Group{Position: position, Role: netconf.Operator})
+	})
 }

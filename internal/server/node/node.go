@@ -20,8 +20,10 @@ import (
 
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/config/configsync"
+	"github.com/harborline/deaddrop/internal/server/entry"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/health"
@@ -75,11 +77,6 @@ func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
 // LedgerDir is where a replica keeps its ledger.
 func LedgerDir(cfg *config.Node) string { return filepath.Join(cfg.Data, "ledger") }
 
-const (
-	rejoinRoute = "/rejoin"
-	rejoinLimit = 64 << 10
-)
-
 func openLedger(cfg *config.Node, client *rpc.Client, log *slog.Logger) (*ledger.Ledger, error) {
 	p := cfg.ID.Position
 	return ledger.New(ledger.Config{
@@ -90,7 +87,7 @@ func openLedger(cfg *config.Node, client *rpc.Client, log *slog.Logger) (*ledger
 				return nil, rpc.ErrUnavailable
 			}
 			to := netconf.ID{Position: p, Role: netconf.Replica, Index: peer}
-			return client.Do(ctx, rpc.Call{To: to, Path: rejoinRoute, Body: req, Limit: rejoinLimit})
+			return client.Do(ctx, api.Rejoin.Call(api.None{}, req).At(to))
 		},
 	})
 }
@@ -107,16 +104,16 @@ func (s server) runReplica(stop context.Context) error {
 	})
 	s.follower.Serve(r.Mux)
 	s.recorder.AddSource(func(report *health.Report) { report.Leads = report.Majority && records.Leads() })
-	serveStatus(r.Mux, s.cfg.ID.Position, s.recorder)
-	r.Handle(rejoinRoute, rejoinLimit, func(ctx context.Context, req rpc.Request) ([]byte, error) {
+	serveStatus(r.Mux, s.recorder)
+	api.Rejoin.Serve(r.Mux, func(ctx context.Context, req rpc.Request, _ api.None) ([]byte, error) {
 		return records.Serve(ctx, req.From.Index, req.Body)
-	}, rpc.Group{Position: s.cfg.ID.Position, Role: netconf.Replica})
-	r.Handle("/leader", 0, func(context.Context, rpc.Request) ([]byte, error) {
+	})
+	api.Leader.Serve(r.Mux, func(context.Context, rpc.Request, api.None) ([]byte, error) {
 		if !records.Leads() {
 			return nil, rpc.ErrMissing
 		}
 		return nil, nil
-	}, rpc.Group{Position: s.cfg.ID.Position, Role: netconf.Operator})
+	})
 
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
@@ -135,16 +132,17 @@ func (s server) runWorker(ctx context.Context) error {
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
 		go holdHeap(ctx, s.cfg.Net)
 	}
-	if err := durable.Tidy(durable.Dir(s.cfg.Data), worker.ProbeFile); err != nil {
+	if err := durable.Tidy(durable.Dir(s.cfg.Data), entry.ProbeFile); err != nil {
 		s.log.Warn("could not remove old files", "err", err)
 	}
 	var boot [8]byte
 	rand.Read(boot[:])
 	w := worker.New(worker.Config{
-		Net: s.cfg.Net, Self: s.cfg.ID, Client: rpc.Connect(s.cfg), Disk: durable.Dir(s.cfg.Data),
-		Boot: binary.BigEndian.Uint64(boot[:]), Log: s.log, BoardRoom: int64(s.cfg.BoardMiB) << 20, Recorder: s.recorder, CatchUp: s.follower.CatchUp,
+		Net: s.cfg.Net, Self: s.cfg.ID, Client: rpc.Connect(s.cfg),
+		Log: s.log, Recorder: s.recorder, CatchUp: s.follower.CatchUp,
+		OpenStore: entry.Config{Disk: durable.Dir(s.cfg.Data), Boot: binary.BigEndian.Uint64(boot[:]), BoardRoom: int64(s.cfg.BoardMiB) << 20}.Open,
 	})
-	serveStatus(w.Mux, s.cfg.ID.Position, s.recorder)
+	serveStatus(w.Mux, s.recorder)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return rpc.Serve(ctx, s.listener, s.cfg, w, s.log) })
 	s.follower.CatchUp(ctx)

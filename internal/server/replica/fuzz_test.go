@@ -88,8 +88,8 @@ func FuzzRoutes(f *testing.F) {
 				Net: n, Self: netconf.ID{Position: 2, Role: netconf.Replica}, Signing: founders.Signing(2), Ledger: log,
 				Client: rpc.NewClient(nil), Disk: folder, Wall: time.Now, Log: slog.New(slog.DiscardHandler),
 			})
-			r.vault.set(1, new(secret))
-			defer r.vault.eraseFiles(func(uint64) bool { return true })
+			r.secrets.set(1, new(secret))
+			defer r.secrets.eraseFiles(func(uint64) bool { return true })
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			answer, route := rpctest.Call(ctx, r, from, path, body), rpctest.Route(path)

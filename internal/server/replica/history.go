@@ -30,8 +30,8 @@ func historyOf(s ledger.Summary) record.History {
 }
 
 // serveHistory waits until the history covers the round, and returns all of it.
-func (r *Replica) serveHistory(ctx context.Context, req rpc.Request) ([]byte, error) {
-	s, err := r.Ledger.Summary(ctx, req.Round)
+func (r *Replica) serveHistory(ctx context.Context, _ rpc.Request, round uint64) ([]byte, error) {
+	s, err := r.Ledger.Summary(ctx, round)
 	if err != nil {
 		return nil, err
 	}

@@ -30,8 +30,11 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// A Ledger is write-once records that a majority has synced. Its calls block
-// while there is no majority, and return ledger.ErrGone for a forgotten round.
+// retryInterval is the pause before a failed proposal or write is repeated.
+const retryInterval = 300 * time.Millisecond
+
+// A Ledger stores write-once records, each synced by a majority. Its calls block while there
+// is no majority, and return ledger.ErrGone for a forgotten round.
 type Ledger interface {
 	// Put returns the value that is logged, which may be an earlier writer's.
 	// After an error, value may or may not yet become the record.
@@ -65,44 +68,37 @@ type Config struct {
 type Replica struct {
 	Config
 	*rpc.Mux
-	clock *clock.Clock
-	vault *vault
+	clock   *clock.Clock
+	secrets *secretStore
 
 	reported reportedLengths // at position 1
 }
 
-// New sets up a replica's routes. Other positions learn only an offer and a
-// signature; gateways learn nothing about the secret.
+// New sets up a replica's routes.
 func New(cfg Config) *Replica {
 	p := cfg.Self.Position
-	r := &Replica{Config: cfg, Mux: rpc.NewMux(p, cfg.Client), clock: clock.New(cfg.Net, p, cfg.Client)}
-	r.vault = newVault(cfg, r.clock)
+	r := &Replica{Config: cfg, Mux: api.NewMux(p, cfg.Client), clock: clock.New(cfg.Net, p, cfg.Client)}
+	r.secrets = newSecretStore(cfg, r.clock)
 	r.reported.rounds = map[uint64][]int{}
 	r.Recorder.SetServer(r.clock.Now, func(report *health.Report) { report.Majority = r.Ledger.Healthy() })
-	own := func(role netconf.Role) rpc.Group { return rpc.Group{Position: p, Role: role} }
-	replicas, workers, gateways := own(netconf.Replica), own(netconf.Worker), own(netconf.Gateway)
-	var allReplicas []rpc.Group
-	for position := 1; position <= onion.Positions; position++ {
-		allReplicas = append(allReplicas, rpc.Group{Position: position, Role: netconf.Replica})
-	}
 
-	r.Handle("/time", 0, r.serveTime, replicas, workers, gateways, own(netconf.Operator))
-	r.Handle("/offer/{round}", 0, r.near(r.serveOffer), allReplicas...)
-	r.Handle("/signature/{round}", 0, r.near(r.serveSignature), allReplicas[0])
-	r.Handle("/secret/{round}", 0, r.near(r.vault.serveSecret), replicas, workers)
-	r.Handle("/share/{round}", shareRequestSize, r.near(r.vault.serveShare), replicas)
-	serveRecord(r, record.Plan, workers)
-	serveRecord(r, record.Keys, workers)
-	serveRecord(r, record.Input, workers)
+	api.Time.Serve(r.Mux, r.serveTime)
+	r.serve(api.Offer, r.serveOffer)
+	r.serve(api.Signature, r.serveSignature)
+	r.serve(api.Secret, r.secrets.serveSecret)
+	r.serve(api.Share, r.secrets.serveShare)
+	serveRecord(r, record.Plan)
+	serveRecord(r, record.Keys)
+	serveRecord(r, record.Input)
 	if p == 1 {
-		serveRecord(r, record.Announcement, gateways)
-		serveRecord(r, record.Intake, workers, gateways)
-		serveRecord(r, record.Outcome, workers, gateways, own(netconf.Operator))
-		r.Handle("/history/{round}", 0, r.near(r.serveHistory), gateways)
-		r.Handle("/accepted/{round}", record.MaxSize, r.near(r.serveAccepted), gateways)
+		serveRecord(r, record.Announcement)
+		serveRecord(r, record.Intake)
+		serveRecord(r, record.Outcome)
+		r.serve(api.History, r.serveHistory)
+		r.serve(api.Accepted, r.serveAccepted)
 	}
 	if p < onion.Positions {
-		r.Handle("/replies/{round}", record.MaxSize, r.near(r.serveReplies), workers)
+		r.serve(api.Record(record.Replies), r.serveReplies)
 	}
 	return r
 }
@@ -112,18 +108,18 @@ func (r *Replica) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { r.clock.Run(ctx) })
-	wg.Go(func() { r.vault.sweep(ctx) })
-	wg.Go(func() { r.tidy(ctx) })
+	wg.Go(func() { r.secrets.sweep(ctx) })
+	wg.Go(func() { r.expireRounds(ctx) })
 	if r.Recorder != nil {
 		wg.Go(func() { r.observe(ctx) })
 	}
 	r.clock.EachRound(ctx, r.Net.Plan, r.drive)
 }
 
-// tidy follows the cutoffs. Position 1 aborts each round that has not committed
-// by then, also those that passed while it was down, and adds it to the history, so
-// that every claim has an answer. Then the ledger forgets what can no longer be claimed.
-func (r *Replica) tidy(ctx context.Context) {
+// expireRounds runs at each cutoff. Position 1 aborts each round that has not committed by
+// then, including rounds that passed while it was down. It adds them to the history, so that
+// every claim has an answer. Then the ledger forgets the rounds that can no longer be claimed.
+func (r *Replica) expireRounds(ctx context.Context) {
 	for round := uint64(1); r.clock.Agreed(ctx) == nil; round++ {
 		round = max(round, r.Net.Oldest(r.clock.Now()))
 		if r.clock.SleepUntil(ctx, r.Net.Cutoff(round)) != nil {
@@ -138,8 +134,9 @@ func (r *Replica) tidy(ctx context.Context) {
 			if r.closeRounds(ctx, round+1) != nil {
 				return // it fails only when ctx ends
 			}
-			// The workers may have died before they copied the last commit, which
-			// releases its board. Another commit shows that they are back.
+			// The workers may have died before they copied the last committed outcome, without which its
+			// board cannot be read. So keep old records until another commit shows that the workers are
+			// back.
 			if !ended.Committed {
 				below = min(below, r.Net.OldestBoard(r.clock.Now())-1)
 			}
@@ -157,7 +154,7 @@ func put[T any](ctx context.Context, r *Replica, kind record.Kind[T], round uint
 		if err == nil {
 			return kind.Decode(logged)
 		}
-		if errors.Is(err, ledger.ErrGone) || !sleep.For(ctx, rpc.Patience) {
+		if errors.Is(err, ledger.ErrGone) || !sleep.For(ctx, retryInterval) {
 			return v, err
 		}
 	}
@@ -171,35 +168,34 @@ func wait[T any](ctx context.Context, r *Replica, kind record.Kind[T], round uin
 	return kind.Decode(logged)
 }
 
-// near serves a route for rounds that have opened or soon will. Asking never
-// opens one.
-func (r *Replica) near(serve rpc.Handler) rpc.Handler {
-	return func(ctx context.Context, req rpc.Request) ([]byte, error) {
-		if req.Round > r.Net.RoundAt(r.clock.Now())+4 {
+// serve adds an endpoint, for rounds that have opened or soon will. A call never opens a round.
+func (r *Replica) serve(endpoint api.Endpoint[uint64], handle api.Handler[uint64]) {
+	endpoint.Serve(r.Mux, func(ctx context.Context, req rpc.Request, round uint64) ([]byte, error) {
+		if round > r.Net.RoundAt(r.clock.Now())+4 {
 			return nil, rpc.ErrEarly
 		}
-		b, err := serve(ctx, req)
+		b, err := handle(ctx, req, round)
 		if errors.Is(err, ledger.ErrGone) {
 			err = rpc.ErrGone
 		}
 		return b, err
-	}
+	})
 }
 
-func serveRecord[T any](r *Replica, kind record.Kind[T], allowed ...rpc.Group) {
-	r.Handle("/"+string(kind)+"/{round}", 0, r.near(func(ctx context.Context, req rpc.Request) ([]byte, error) {
-		return r.Ledger.Wait(ctx, req.Round, string(kind))
-	}), allowed...)
+func serveRecord[T any](r *Replica, kind record.Kind[T]) {
+	r.serve(api.Record(kind), func(ctx context.Context, _ rpc.Request, round uint64) ([]byte, error) {
+		return r.Ledger.Wait(ctx, round, string(kind))
+	})
 }
 
 // serveReplies serves the replies record, the only one that workers may propose.
-func (r *Replica) serveReplies(ctx context.Context, req rpc.Request) ([]byte, error) {
+func (r *Replica) serveReplies(ctx context.Context, req rpc.Request, round uint64) ([]byte, error) {
 	const kind = record.Replies
 	if len(req.Body) == 0 {
-		return r.Ledger.Wait(ctx, req.Round, string(kind))
+		return r.Ledger.Wait(ctx, round, string(kind))
 	}
 
-	keys, err := wait(ctx, r, record.Keys, req.Round)
+	keys, err := wait(ctx, r, record.Keys, round)
 	if err != nil {
 		return nil, err
 	}
@@ -208,35 +204,35 @@ func (r *Replica) serveReplies(ctx context.Context, req rpc.Request) ([]byte, er
 	if err != nil || len(proposal) != int(downstream.Shards) {
 		return nil, rpc.ErrBadRequest
 	}
-	return r.Ledger.Put(ctx, req.Round, string(kind), kind.Encode(proposal))
+	return r.Ledger.Put(ctx, round, string(kind), kind.Encode(proposal))
 }
 
-func (r *Replica) serveTime(context.Context, rpc.Request) ([]byte, error) {
+func (r *Replica) serveTime(context.Context, rpc.Request, api.None) ([]byte, error) {
 	return json.Marshal(api.TimeAnswer{UnixNano: r.Wall().UnixNano(), Healthy: r.Ledger.Healthy()})
 }
 
-func (r *Replica) serveOffer(ctx context.Context, req rpc.Request) ([]byte, error) {
-	plan, err := wait(ctx, r, record.Plan, req.Round)
+func (r *Replica) serveOffer(ctx context.Context, _ rpc.Request, round uint64) ([]byte, error) {
+	plan, err := wait(ctx, r, record.Plan, round)
 	if err != nil {
 		return nil, err
 	}
 	return json.Marshal(record.Offered{Offer: plan.Offer, Edition: plan.Edition})
 }
 
-func (r *Replica) serveSignature(ctx context.Context, req rpc.Request) ([]byte, error) {
-	keys, err := wait(ctx, r, record.Keys, req.Round)
+func (r *Replica) serveSignature(ctx context.Context, _ rpc.Request, round uint64) ([]byte, error) {
+	keys, err := wait(ctx, r, record.Keys, round)
 	if err != nil {
 		return nil, err
 	}
-	signature, err := r.sign(ctx, req.Round, keys)
+	signature, err := r.sign(ctx, round, keys)
 	return signature[:], err
 }
 
-// sign must be given the set that the position has logged for a round. It signs only
-// for a secret that it holds: a stolen replica can log keys of its own for any round
-// to come, but can leave shares only for the next few.
+// sign must be given the key set that the position has logged for a round. It signs only if
+// this replica holds the matching secret. A stolen replica can log keys of its own for any
+// future round, but can plant shares only for the next few rounds.
 func (r *Replica) sign(ctx context.Context, round uint64, keys onion.KeySet) (netconf.Signature, error) {
-	secret, err := r.vault.serveSecret(ctx, rpc.Request{Round: round})
+	secret, err := r.secrets.serveSecret(ctx, rpc.Request{}, round)
 	if err != nil {
 		return netconf.Signature{}, err
 	}

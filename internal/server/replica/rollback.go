@@ -6,20 +6,24 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// If both holders of an intake log have restarted, the seal takes the longer copy. That is right
+// If both workers that store an intake log have restarted, the seal takes the longer copy. That is right
 // if at most one of the two disks is old, which is the fault model. Two old disks look just like a
 // log that never grew, so the evidence has to come from elsewhere: gateways report the lengths at
 // which they were told "accepted". A copy that is shorter than that has lost accepted onions, and
 // the round must abort.
 //
 // The check is best effort. Reports are kept in memory, and no round waits for a missing one.
-// They are used only after both holders have restarted, so a gateway that lies cannot abort
+// They are used only after both workers have restarted, so a gateway that lies cannot abort
 // any other round.
+
+// reportGrace is how long after the last seal the gateways' reports are waited for.
+const reportGrace = 300 * time.Millisecond
 
 var errRolledBack = errors.New("both copies of an intake log lack onions that were accepted")
 
@@ -31,7 +35,7 @@ type reportedLengths struct {
 }
 
 // serveAccepted takes a gateway's report.
-func (r *Replica) serveAccepted(_ context.Context, req rpc.Request) ([]byte, error) {
+func (r *Replica) serveAccepted(_ context.Context, req rpc.Request, round uint64) ([]byte, error) {
 	var lengths []int
 	if json.Unmarshal(req.Body, &lengths) != nil {
 		return nil, rpc.ErrBadRequest
@@ -40,16 +44,16 @@ func (r *Replica) serveAccepted(_ context.Context, req rpc.Request) ([]byte, err
 	reported := &r.reported
 	reported.mu.Lock()
 	defer reported.mu.Unlock()
-	for log, known := range reported.rounds[req.Round] {
+	for log, known := range reported.rounds[round] {
 		if log == len(lengths) {
 			lengths = append(lengths, 0)
 		}
 		lengths[log] = max(lengths[log], known)
 	}
-	reported.rounds[req.Round] = lengths
+	reported.rounds[round] = lengths
 
 	now := r.clock.Now()
-	maps.DeleteFunc(reported.rounds, func(round uint64, _ []int) bool { return now.After(r.Net.Cutoff(round)) })
+	maps.DeleteFunc(reported.rounds, func(old uint64, _ []int) bool { return now.After(r.Net.Cutoff(old)) })
 	return nil, nil
 }
 
@@ -60,7 +64,7 @@ func (r round) checkRollback(ctx context.Context, log int, copies [2]intake.Seal
 		return nil
 	}
 	// Give the gateways' reports time to arrive.
-	if err := r.clock.SleepUntil(ctx, r.Net.LastSeal(r.number).Add(rpc.Patience)); err != nil {
+	if err := r.clock.SleepUntil(ctx, r.Net.LastSeal(r.number).Add(reportGrace)); err != nil {
 		return err
 	}
 

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/rpc"
@@ -42,53 +42,57 @@ func (r *Replica) drive(ctx context.Context, number uint64) {
 		})
 	}
 	if err := (round{r, number}).steps(ctx, &wg); err != nil && ctx.Err() == nil {
-		r.Log.Warn("round given up", "round", number, "err", err)
+		r.Log.Warn("gave up on a round", "round", number, "err", err)
 	}
 	<-ctx.Done()
 	wg.Wait()
-	r.vault.set(number, nil)
+	r.secrets.set(number, nil)
 	// If the process is only stopping, the share stays for its next start.
-	r.vault.eraseFiles(func(n uint64) bool { return n == number && (logged || r.vault.ended(n)) })
+	r.secrets.eraseFiles(func(n uint64) bool { return n == number && (logged || r.secrets.ended(n)) })
 }
 
 func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
-	if r.CatchUp != nil { // or it might give the secret to a worker that is revoked
+	// Without the latest revocations, this replica might give the secret to a revoked worker.
+	if r.CatchUp != nil {
 		r.CatchUp(ctx)
 	}
-	plan, err := settle(ctx, r, record.Plan, r.plan)
+	plan, err := decide(ctx, r, record.Plan, r.plan)
 	if err != nil {
 		return err
 	}
-	wg.Go(func() { r.vault.recover(ctx, r.number, plan.Secret) })
+	wg.Go(func() { r.secrets.recover(ctx, r.number, plan.Secret) })
 	if err := r.awaitEdition(ctx, plan); err != nil {
 		return err
 	}
-	keys, err := settle(ctx, r, record.Keys, func(ctx context.Context) (onion.KeySet, error) { return r.keys(ctx, plan) })
+	keys, err := decide(ctx, r, record.Keys, func(ctx context.Context) (onion.KeySet, error) { return r.keys(ctx, plan) })
 	if err != nil {
 		return err
 	}
+
 	if r.Self.Position > 1 {
-		_, err = settle(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) {
+		_, err = decide(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) {
 			return r.collectInput(ctx, int(plan.Offer.Shards))
 		})
 		return err // the workers propose the replies record
 	}
-	_, err = settle(ctx, r, record.Announcement, func(ctx context.Context) (netconf.Announcement, error) { return r.announce(ctx, keys) })
+
+	_, err = decide(ctx, r, record.Announcement, func(ctx context.Context) (netconf.Announcement, error) { return r.announce(ctx, keys) })
 	if err != nil {
 		return err
 	}
-	assignment, err := settle(ctx, r, record.Intake, func(ctx context.Context) (record.Assignment, error) {
+	assignment, err := decide(ctx, r, record.Intake, func(ctx context.Context) (record.Assignment, error) {
 		return r.assign(ctx, int(plan.Offer.Shards))
 	})
 	if err != nil {
 		return err
 	}
-	// Asking for the replies is what sets the whole chain going, so it starts
-	// before the seal.
+
+	// All work in the chain is driven by the request for the replies, so that request
+	// is made before the seal.
 	wg.Go(func() {
-		settle(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) { return r.seal(ctx, assignment) })
+		decide(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) { return r.seal(ctx, assignment) })
 	})
-	_, err = settle(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, assignment) })
+	_, err = decide(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, assignment) })
 	return err
 }
 
@@ -110,9 +114,9 @@ func (r round) awaitEdition(ctx context.Context, plan record.Planned) error {
 	}
 }
 
-// settle returns a record once it is logged. Until then it tries to make one
-// and log it. A crash anywhere leaves the record either absent or final.
-func settle[T any](ctx context.Context, r round, kind record.Kind[T], propose func(context.Context) (T, error)) (T, error) {
+// decide returns a record once it is logged. Until then it proposes values for it. A crash at
+// any point leaves the record either absent or final.
+func decide[T any](ctx context.Context, r round, kind record.Kind[T], propose func(context.Context) (T, error)) (T, error) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	proposing, stop := context.WithCancel(ctx)
@@ -127,7 +131,7 @@ func settle[T any](ctx context.Context, r round, kind record.Kind[T], propose fu
 			if !warned && proposing.Err() == nil {
 				r.Log.Info("record is held up", "round", r.number, "record", string(kind), "err", err)
 			}
-			if !sleep.For(proposing, rpc.Patience) {
+			if !sleep.For(proposing, retryInterval) {
 				return
 			}
 		}
@@ -135,18 +139,19 @@ func settle[T any](ctx context.Context, r round, kind record.Kind[T], propose fu
 	return wait(ctx, r.Replica, kind, r.number)
 }
 
-// plan draws the secret, and has a majority sync its shares before the record
-// names it. Shares of a secret that loses are erased with the round.
+// plan draws the secret, and has a majority sync its shares before the record names it. If
+// another replica's plan is logged instead, these shares are erased with the round.
 func (r round) plan(ctx context.Context) (record.Planned, error) {
 	// Replicas take turns to go first, so that one draw is normally enough.
 	turn := (uint64(r.Self.Index) + r.number) % netconf.Replicas
-	for sleep.For(ctx, time.Duration(turn)*r.Net.Period/50) && !r.Ledger.Healthy() {
+	for sleep.For(ctx, time.Duration(turn)*r.Net.PlanStagger()) && !r.Ledger.Healthy() {
 		turn = max(turn, 1)
 	}
 	if ctx.Err() != nil || !r.clock.Now().Before(r.Net.Deadline(r.number)) {
-		<-ctx.Done() // too late to open; the record may still turn up
+		<-ctx.Done() // it is too late to open the round, but another replica may have logged a plan
 		return record.Planned{}, ctx.Err()
 	}
+
 	edition := r.Net.At(r.number)
 	secret, err := mix.NewSecret(edition.Law, r.Random)
 	if err != nil {
@@ -155,12 +160,12 @@ func (r round) plan(ctx context.Context) (record.Planned, error) {
 	defer clear(secret[:])
 	offer := onion.Offer{Key: secret.PublicKey(), Shards: uint16(edition.Positions[r.Self.Position-1].Shards)}
 	plan := record.Planned{Format: mix.Format, Edition: edition.Digest, Secret: secret.Hash(), Offer: offer}
-	return plan, r.vault.deal(ctx, r.number, secret)
+	return plan, r.secrets.distribute(ctx, r.number, secret)
 }
 
-// askOthers puts one question to every replica of the other positions, and
-// returns when accept has passed an answer from each position.
-func (r round) askOthers(ctx context.Context, route string, accept func(position int, b []byte) error) ([onion.Positions][]byte, error) {
+// askOthers calls every replica of the other positions, and returns when accept has passed one
+// answer from each position. The name labels the answers in the status report.
+func (r round) askOthers(ctx context.Context, endpoint api.Endpoint[uint64], name string, accept func(position int, b []byte) error) ([onion.Positions][]byte, error) {
 	var answers [onion.Positions][]byte
 	g, ctx := errgroup.WithContext(ctx)
 	for p := 1; p <= onion.Positions; p++ {
@@ -168,10 +173,12 @@ func (r round) askOthers(ctx context.Context, route string, accept func(position
 			continue
 		}
 		g.Go(func() (err error) {
-			call := rpc.Call{Path: fmt.Sprintf("/%s/%d", route, r.number), Limit: 512, Check: func(b []byte) error { return accept(p, b) }}
-			answers[p-1], err = r.Client.First(ctx, rpc.Race{Calls: call.Each(r.Net.All(p, netconf.Replica)), Width: netconf.Replicas})
+			call := endpoint.Call(r.number, nil)
+			call.Check = func(b []byte) error { return accept(p, b) }
+			first, err := r.Client.Broadcast(ctx, rpc.Broadcast{Calls: call.Each(r.Net.All(p, netconf.Replica))})
 			if err == nil {
-				r.Recorder.Record(r.number, health.Answered(route, p), r.clock.Now())
+				answers[p-1] = first[0].Body
+				r.Recorder.Record(r.number, health.Answered(name, p), r.clock.Now())
 			}
 			return err
 		})
@@ -192,16 +199,16 @@ func (r round) keys(ctx context.Context, plan record.Planned) (onion.KeySet, err
 	if err := plan.Under(edition); err != nil {
 		return onion.KeySet{}, err
 	}
-	offers, err := r.askOthers(ctx, "offer", func(position int, b []byte) error {
+	offers, err := r.askOthers(ctx, api.Offer, "offer", func(position int, b []byte) error {
 		offer, err := parseOffer(b)
 		switch {
 		case err != nil:
 		case offer.Edition != plan.Edition:
-			err = errors.New("the offer is under another edition of the network description")
+			err = errors.New("the offer is under another edition of the network configuration")
 		// The next position's shards are this one's buckets. All three signed
 		// that number, so no one of them can thin our buckets or swell our cells.
 		case int(offer.Shards) != edition.Positions[position-1].Shards:
-			err = errors.New("the offer's shards differ from the network description")
+			err = errors.New("the offer's shards differ from the network configuration")
 		}
 		return err
 	})
@@ -218,7 +225,7 @@ func (r round) keys(ctx context.Context, plan record.Planned) (onion.KeySet, err
 }
 
 func (r round) announce(ctx context.Context, keys onion.KeySet) (netconf.Announcement, error) {
-	signatures, err := r.askOthers(ctx, "signature", func(position int, b []byte) error {
+	signatures, err := r.askOthers(ctx, api.Signature, "signature", func(position int, b []byte) error {
 		if len(b) != len(netconf.Signature{}) || !r.Net.Signed(position, keys, netconf.Signature(b)) {
 			return errors.New("it signed other keys")
 		}
@@ -235,20 +242,16 @@ func (r round) announce(ctx context.Context, keys onion.KeySet) (netconf.Announc
 	return a, err
 }
 
-// assign gives each intake log two holders among the workers that answer now.
+// assign gives each intake log to two of the workers that answer now.
 func (r round) assign(ctx context.Context, shards int) (record.Assignment, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Assign(r.number)); err != nil {
 		return record.Assignment{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(time.Second, r.Net.Period/15))
+	ctx, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
 	defer cancel()
 	workers := r.Net.At(r.number).Serving(1, netconf.Worker)
-	boots := make([][]byte, len(workers))
-	var wg sync.WaitGroup
-	for i, id := range workers {
-		wg.Go(func() { boots[i], _ = r.Client.Do(ctx, rpc.Call{To: id, Path: "/boot", Limit: 8}) })
-	}
-	wg.Wait()
+	boots, _ := r.Client.BroadcastAll(ctx, api.Boot.Call(api.None{}, nil).Each(workers))
+
 	var live []record.Holder
 	for i, boot := range boots {
 		if len(boot) == 8 {
@@ -261,8 +264,8 @@ func (r round) assign(ctx context.Context, shards int) (record.Assignment, error
 	return record.NewAssignment(shards, live, r.Random)
 }
 
-// seal fences every intake log, and names a copy of each that has every accepted
-// onion. It never waits for a second holder when the first will do.
+// seal fences every intake log, and names a copy of each that has every accepted onion. It
+// does not wait for a log's second worker if the first one's copy is complete.
 func (r round) seal(ctx context.Context, assignment record.Assignment) (mix.Input, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Seal(r.number)); err != nil {
 		return mix.Input{}, err
@@ -291,13 +294,13 @@ func (r round) collectInput(ctx context.Context, shards int) (mix.Input, error) 
 		return mix.Input{}, err
 	}
 
-	races := make([]rpc.Race, shards)
-	for i := range races {
-		call := rpc.Call{Path: fmt.Sprintf("/received/%d/%d", r.number, i), Limit: 512}
+	hedges := make([]rpc.Hedge, shards)
+	for i := range hedges {
+		call := api.Received.Call(api.ShardArgs{Round: r.number, Shard: i}, nil)
 		workers := r.Net.At(r.number).Order(r.Self.Position, i)
-		races[i] = rpc.Race{Calls: call.Each(workers), Patience: r.Net.Period / 60}
+		hedges[i] = rpc.Hedge{Calls: call.Each(workers), Delay: r.Net.HedgeDelay()}
 	}
-	answers, err := r.Client.Siblings(ctx, races)
+	answers, err := r.Client.HedgeGroup(ctx, hedges)
 	if err != nil {
 		return mix.Input{}, err
 	}
@@ -320,25 +323,25 @@ func (r round) collectInput(ctx context.Context, shards int) (mix.Input, error) 
 func (r round) sealLog(ctx context.Context, i int, pair [2]record.Holder) (mix.Source, error) {
 	var mu sync.Mutex
 	var copies [2]intake.Sealed
-	calls := intake.SealCall(r.number, i).Each(record.Workers(pair[0].Worker, pair[1].Worker))
+	calls := api.Seal.Call(api.LogArgs{Round: r.number, Log: i}, nil).Each(record.Workers(pair[0].Worker, pair[1].Worker))
 	for k := range calls {
 		calls[k].Check = func(b []byte) error {
 			mu.Lock()
 			defer mu.Unlock()
-			if copies[k].State != intake.Whole { // a later restart takes nothing from it
+			if copies[k].State != intake.Whole { // a complete copy stays valid if its worker restarts later
 				if err := json.Unmarshal(b, &copies[k]); err != nil {
 					return err
 				}
 			}
 			if _, ok := intake.Choose(copies[0], copies[1]); !ok {
-				return errors.New("it has restarted, so the other holder must answer")
+				return errors.New("it has restarted, so the other worker must answer")
 			}
 			return nil
 		}
 	}
-	_, err := r.Client.First(ctx, rpc.Race{Calls: calls, Width: 2})
+	_, err := r.Client.Broadcast(ctx, rpc.Broadcast{Calls: calls})
 
-	// The loser of the race may still answer, and must not wait for checkRollback.
+	// The slower worker may still answer, and must not wait for checkRollback.
 	mu.Lock()
 	answered := copies
 	mu.Unlock()
@@ -356,22 +359,22 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 	if err := r.clock.SleepUntil(ctx, r.Net.Start(r.number)); err != nil {
 		return record.Ended{}, err
 	}
-	races := make([]rpc.Race, assignment.Shards())
-	for i := range races {
-		call := rpc.Call{Path: fmt.Sprintf("/keep/%d/%d", r.number, i), Limit: len(mix.Digest{})}
-		races[i] = rpc.Race{Calls: call.Each(assignment.Order(r.Net.At(r.number), i)), Need: 2, Patience: r.Net.Period / 60}
+	hedges := make([]rpc.Hedge, assignment.Shards())
+	for i := range hedges {
+		call := api.Keep.Call(api.ShardArgs{Round: r.number, Shard: i}, nil)
+		hedges[i] = rpc.Hedge{Calls: call.Each(assignment.Order(r.Net.At(r.number), i)), Need: 2, Delay: r.Net.HedgeDelay()}
 	}
-	answers, err := r.Client.Siblings(ctx, races)
+	answers, err := r.Client.HedgeGroup(ctx, hedges)
 	if err != nil {
 		return record.Ended{}, err
 	}
-	ended := record.Ended{Committed: true, Keepers: make([][2]int, len(races))}
+	ended := record.Ended{Committed: true, Keepers: make([][2]int, len(hedges))}
 	for i, kept := range answers {
 		// Otherwise position 3 could choose which readers see which knocks.
 		if !bytes.Equal(kept[0].Body, kept[1].Body) {
 			return record.Ended{}, errors.New("the last position gave out two versions of the board")
 		}
-		ended.Keepers[i] = [2]int{races[i].Calls[kept[0].Index].To.Index, races[i].Calls[kept[1].Index].To.Index}
+		ended.Keepers[i] = [2]int{hedges[i].Calls[kept[0].Index].To.Index, hedges[i].Calls[kept[1].Index].To.Index}
 	}
 	return ended, nil
 }

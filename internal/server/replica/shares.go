@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 )
 
 // A secret is the XOR of three parts, and replica k stores parts k and k+1. Any
@@ -16,7 +17,7 @@ import (
 // share can make the same one again.
 const (
 	partSize  = len(mix.Secret{})
-	shareSize = 2 * partSize
+	shareSize = api.ShareSize // two parts
 )
 
 func share(secret *mix.Secret, replica int) []byte {

@@ -42,7 +42,7 @@ func TestKeysThatAThiefLoggedAreNotSigned(t *testing.T) {
 				Client: rpc.NewClient(nil), Disk: durable.Dir(t.TempDir()), Wall: time.Now, Log: slog.New(slog.DiscardHandler),
 			})
 			if tc.held != nil {
-				r.vault.set(1, new(*tc.held))
+				r.secrets.set(1, new(*tc.held))
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()

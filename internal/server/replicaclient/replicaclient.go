@@ -6,11 +6,11 @@ package replicaclient
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -26,7 +26,11 @@ func New(n *netconf.Network, position int, client *rpc.Client) *Client {
 }
 
 func (c *Client) ask(ctx context.Context, call rpc.Call, final error) ([]byte, error) {
-	return c.rpc.First(ctx, rpc.Race{Calls: call.Each(c.replicas), Width: len(c.replicas), Final: final})
+	answers, err := c.rpc.Broadcast(ctx, rpc.Broadcast{Calls: call.Each(c.replicas), Final: final})
+	if err != nil {
+		return nil, err
+	}
+	return answers[0].Body, nil
 }
 
 // Get waits for a record. It returns rpc.ErrGone if the ledger has forgotten
@@ -42,7 +46,7 @@ func Propose[T any](ctx context.Context, c *Client, kind record.Kind[T], round u
 }
 
 func exchange[T any](ctx context.Context, c *Client, kind record.Kind[T], round uint64, proposal []byte) (v T, err error) {
-	b, err := c.ask(ctx, rpc.Call{Path: kind.Path(round), Body: proposal, Limit: record.MaxSize}, rpc.ErrGone)
+	b, err := c.ask(ctx, api.Record(kind).Call(round, proposal), rpc.ErrGone)
 	if err != nil {
 		return v, err
 	}
@@ -51,7 +55,7 @@ func exchange[T any](ctx context.Context, c *Client, kind record.Kind[T], round 
 
 // History waits until position 1's history covers a round.
 func (c *Client) History(ctx context.Context, round uint64) (record.History, error) {
-	b, err := c.ask(ctx, rpc.Call{Path: record.HistoryPath(round), Limit: record.MaxSize}, nil)
+	b, err := c.ask(ctx, api.History.Call(round, nil), nil)
 	if err != nil {
 		return record.History{}, err
 	}
@@ -60,12 +64,14 @@ func (c *Client) History(ctx context.Context, round uint64) (record.History, err
 
 // SecretCall asks a replica for the secret that a round's plan names.
 func SecretCall(round uint64, hash mix.Digest) rpc.Call {
-	return rpc.Call{Path: fmt.Sprintf("/secret/%d", round), Limit: len(mix.Secret{}), Check: func(b []byte) error {
+	call := api.Secret.Call(round, nil)
+	call.Check = func(b []byte) error {
 		if len(b) != len(mix.Secret{}) || (*mix.Secret)(b).Hash() != hash {
 			return errors.New("not the secret that the plan names")
 		}
 		return nil
-	}}
+	}
+	return call
 }
 
 // Secret waits for a round's secret. The caller must keep it in memory only.

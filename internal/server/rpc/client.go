@@ -25,51 +25,58 @@ type Call struct {
 	Path  string
 	Body  []byte
 	Limit int // the longest answer to accept
-	// Lane, if set, names a connection that carries only this piece, round after
-	// round. TCP takes most of a second to learn a long link, and a shared pool
-	// would hand the piece a connection that has only ever carried small calls.
-	Lane string
+	// Dedicated, if set, names a connection that carries only this piece, in every round. TCP
+	// needs most of a second to reach full speed on a long link, and a shared pool might supply a
+	// connection that has only ever carried small calls.
+	Dedicated string
 	// Check, if set, rejects a wrong answer, which then counts as a failure.
 	Check func([]byte) error
-	// Arriving, if set, is shown each longer prefix of an answer, whose capacity is
-	// the whole length. The answer may yet fail or lose its race. It must not block.
+	// Arriving, if set, is called with each longer prefix of an answer. The prefix's capacity is
+	// the answer's whole length. The call may still fail, or another node may answer first.
+	// Arriving must not block.
 	Arriving func(prefix []byte)
+}
+
+// At returns the call addressed to one node.
+func (c Call) At(node netconf.ID) Call {
+	c.To = node
+	return c
 }
 
 // Each returns the call addressed to each of the nodes.
 func (c Call) Each(nodes []netconf.ID) []Call {
 	calls := make([]Call, len(nodes))
 	for i, id := range nodes {
-		calls[i], calls[i].To = c, id
+		calls[i] = c.At(id)
 	}
 	return calls
 }
 
 // A Client makes calls. It is safe for concurrent use.
 type Client struct {
-	newPool func() http.RoundTripper
-	wan     atomic.Int64
-	self    netconf.ID
-	own     http.Handler // nil without a Shortcut
-	detour  bool
+	newPool      func() http.RoundTripper
+	wan          atomic.Int64
+	self         netconf.ID
+	own          http.Handler // nil without a Shortcut
+	routedToSelf bool
 
 	mu    sync.Mutex
-	pools map[string]http.RoundTripper // by lane
-	peers map[netconf.ID]standing
+	pools map[string]http.RoundTripper // by Call.Dedicated
+	peers map[netconf.ID]peerHealth
 }
 
 // NewClient calls over any transport. A request's host is the node's name.
 func NewClient(transport http.RoundTripper) *Client {
 	return &Client{
 		newPool: func() http.RoundTripper { return transport },
-		pools:   map[string]http.RoundTripper{}, peers: map[netconf.ID]standing{},
+		pools:   map[string]http.RoundTripper{}, peers: map[netconf.ID]peerHealth{},
 	}
 }
 
 // Connect returns a client that calls over mutual TLS as the given node.
 func Connect(node *config.Node) *Client {
 	c := NewClient(nil)
-	_, c.detour = node.Routes[node.ID.String()]
+	_, c.routedToSelf = node.Routes[node.ID.String()]
 	c.newPool = func() http.RoundTripper {
 		return &http.Transport{
 			DialTLSContext: func(ctx context.Context, _, host string) (net.Conn, error) {
@@ -78,20 +85,20 @@ func Connect(node *config.Node) *Client {
 			DisableCompression:  true,
 			MaxIdleConnsPerHost: 16,
 			// Connections stay warm from one round to the next.
-			IdleConnTimeout:        2*node.Net.Period + time.Minute,
+			IdleConnTimeout:        node.Net.ClientIdleTimeout(),
 			MaxResponseHeaderBytes: 4 << 10,
 		}
 	}
 	return c
 }
 
-func (c *Client) pool(lane string) http.RoundTripper {
+func (c *Client) pool(name string) http.RoundTripper {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.pools[lane] == nil {
-		c.pools[lane] = c.newPool()
+	if c.pools[name] == nil {
+		c.pools[name] = c.newPool()
 	}
-	return c.pools[lane]
+	return c.pools[name]
 }
 
 func (c *Client) dial(ctx context.Context, node *config.Node, name string) (net.Conn, error) {
@@ -107,21 +114,21 @@ func (c *Client) dial(ctx context.Context, node *config.Node, name string) (net.
 	return dial(ctx, node, to, address, &c.wan)
 }
 
-// Stats reports the client's counters.
-func (c *Client) Stats() Stats { return Stats{WANBytes: c.wan.Load()} }
+// WANBytes counts the bytes, in both directions, on connections dialled to other positions.
+func (c *Client) WANBytes() int64 { return c.wan.Load() }
 
 // Do makes one call, once.
 func (c *Client) Do(ctx context.Context, call Call) ([]byte, error) {
 	return c.do(ctx, call, false, func() {})
 }
 
-var errSilent = errors.New("fell silent")
+var errSilent = errors.New("the peer stopped sending")
 
-func (c *Client) do(ctx context.Context, call Call, late bool, doubt func()) (body []byte, err error) {
+func (c *Client) do(ctx context.Context, call Call, late bool, suspect func()) (body []byte, err error) {
 	if c.own != nil && call.To == c.self {
 		body, err = c.askSelf(ctx, call, late)
 	} else {
-		body, err = c.askOther(ctx, call, late, doubt)
+		body, err = c.askOther(ctx, call, late, suspect)
 	}
 	if err == nil && call.Check != nil {
 		err = call.Check(body)
@@ -132,26 +139,26 @@ func (c *Client) do(ctx context.Context, call Call, late bool, doubt func()) (bo
 	return body, nil
 }
 
-// askOther calls doubt when the node falls silent, but listens a while longer: an
-// overloaded node that had to start again would only fall further behind.
-func (c *Client) askOther(ctx context.Context, call Call, late bool, doubt func()) ([]byte, error) {
+// askOther calls suspect when the node falls silent, but keeps the call open for a while
+// longer. An overloaded node that had to start again would only fall further behind.
+func (c *Client) askOther(ctx context.Context, call Call, late bool, suspect func()) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	quiet := time.AfterFunc(c.allowance(call.To), func() { c.fellSilent(call.To); doubt() })
-	defer quiet.Stop()
-	dead := time.AfterFunc(giveUp, func() { cancel(errSilent) })
-	defer dead.Stop()
-	if c.wasSilent(call.To) {
-		doubt()
+	suspectTimer := time.AfterFunc(c.timeToSuspect(call.To), func() { c.markSuspected(call.To); suspect() })
+	defer suspectTimer.Stop()
+	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errSilent) })
+	defer idleTimer.Stop()
+	if c.recentlySuspected(call.To) {
+		suspect()
 	}
 	sent := time.Now()
-	return c.roundTrip(ctx, call, late, func(onlyBeat bool) {
-		if c.deaf(ctx, call.To, sent, onlyBeat) && onlyBeat {
-			doubt()
+	return c.roundTrip(ctx, call, late, func(heartbeat bool) {
+		if c.noteActivity(ctx, call.To, sent, heartbeat) && heartbeat {
+			suspect()
 			return
 		}
-		quiet.Reset(silence)
-		dead.Reset(giveUp)
+		suspectTimer.Reset(suspectAfter)
+		idleTimer.Reset(idleTimeout)
 	})
 }
 
@@ -178,20 +185,20 @@ func withinLimit(length int64, limit int) error {
 	return nil
 }
 
-func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func(onlyBeat bool)) ([]byte, error) {
+func (c *Client) roundTrip(ctx context.Context, call Call, late bool, onActivity func(heartbeat bool)) ([]byte, error) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		Got1xxResponse: func(int, textproto.MIMEHeader) error { heard(true); return nil },
+		Got1xxResponse: func(int, textproto.MIMEHeader) error { onActivity(true); return nil },
 	})
 	req, err := newRequest(ctx, call, late)
 	if err != nil {
 		return nil, err
 	}
-	resp, err := c.pool(call.Lane).RoundTrip(req)
+	resp, err := c.pool(call.Dedicated).RoundTrip(req)
 	if err != nil {
 		return nil, err
 	}
 	defer resp.Body.Close()
-	heard(false)
+	onActivity(false)
 	if resp.StatusCode != http.StatusOK {
 		return nil, Status(resp.StatusCode)
 	}
@@ -199,12 +206,13 @@ func (c *Client) roundTrip(ctx context.Context, call Call, late bool, heard func
 		return nil, err
 	}
 	body := make([]byte, resp.ContentLength)
-	for rest := body; len(rest) > 0; heard(false) {
+	for rest := body; len(rest) > 0; onActivity(false) {
 		n, err := io.ReadFull(resp.Body, rest[:min(len(rest), 64<<10)])
 		if err != nil {
 			return nil, err
 		}
-		if rest = rest[n:]; call.Arriving != nil {
+		rest = rest[n:]
+		if call.Arriving != nil {
 			call.Arriving(body[:len(body)-len(rest)])
 		}
 	}

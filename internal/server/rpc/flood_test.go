@@ -55,7 +55,7 @@ func TestAFloodDoesNotDisplaceAPeersHandshake(t *testing.T) {
 	}
 	outlast := func(flood string, source func(int) net.IP) {
 		peer := connect(net.IPv4(192, 0, 2, 1))
-		for i := range maxStrangers + 10 {
+		for i := range maxHandshakes + 10 {
 			connect(source(i))
 		}
 		if err := tls.Client(peer, n.DialTLS(id)).Handshake(); err != nil {
@@ -71,7 +71,7 @@ func TestAFloodDoesNotDisplaceAPeersHandshake(t *testing.T) {
 	corruptAddress := func(i int) net.IP { return net.IPv4(10, 2, byte(i>>8), byte(i)) }
 	corrupt := n.DialTLS(id)
 	corrupt.NextProtos = []string{"corrupt"}
-	for i := range maxStrangers + 10 {
+	for i := range maxHandshakes + 10 {
 		conn := tls.Client(connect(corruptAddress(i)), corrupt)
 		if err := conn.Handshake(); err != nil {
 			t.Fatal(err)

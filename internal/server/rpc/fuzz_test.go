@@ -23,9 +23,9 @@ func FuzzRequest(f *testing.F) {
 		if err != nil {
 			return
 		}
-		mux := NewMux(2, NewClient(nil))
+		mux := NewMux(2)
 		mux.Handle("/cell/{round}/{i}/{j}", 8, func(_ context.Context, req Request) ([]byte, error) {
-			if position != 2 || role != "worker" || req.I < 0 || req.J < 0 || len(req.Body) > 8 {
+			if position != 2 || role != "worker" || int32(req.Args[1]) < 0 || int32(req.Args[2]) < 0 || (req.Args[1]|req.Args[2])>>32 != 0 || len(req.Body) > 8 {
 				t.Errorf("%+v was let through", req)
 			}
 			return nil, nil

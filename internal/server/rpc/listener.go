@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// maxStrangers is the most handshakes under way in each of a listener's two queues.
-	maxStrangers = 512
-	// maxGuests is the most connections of one other organisation.
-	maxGuests = 2048
+	// maxHandshakes is the most handshakes under way in each of a listener's two queues.
+	maxHandshakes = 512
+	// maxForeignConns is the most connections of one other organisation.
+	maxForeignConns = 2048
 	// maxAddresses is the most source addresses remembered for one organisation.
 	maxAddresses = 1024
 
@@ -27,47 +27,47 @@ const (
 //
 // Handshakes from known addresses have a queue of their own, so that a flood from
 // elsewhere cannot displace them, however many addresses it uses. An address is known if
-// the network description lists it, or if a node has authenticated from it. That gives
+// the network configuration lists it, or if a node has authenticated from it. That gives
 // priority and nothing else: every connection must still authenticate. The queue is shared
 // between organisations, so a corrupt one gains nothing from having many addresses.
 type listener struct {
 	net.Listener
-	server  *connlimit.Server
-	guest   func(tls.ConnectionState) int
-	known   *connlimit.Queue
-	unknown *connlimit.Queue
-	ready   chan net.Conn
-	closed  chan struct{}
-	close   func() error
+	server         *connlimit.Server
+	organisationOf func(tls.ConnectionState) int
+	known          *connlimit.Queue
+	unknown        *connlimit.Queue
+	ready          chan net.Conn
+	closed         chan struct{}
+	close          func() error
 
 	listed map[netip.Addr]int // see owners
 
 	mu      sync.Mutex
-	guests  map[int]int                 // open connections, by organisation
+	open    map[int]int                 // open connections, by organisation
 	learned map[int]map[netip.Addr]bool // by organisation, so that one cannot push out another's
 }
 
-// A listedAddress is a server's "host:port" in the network description.
+// A listedAddress is a server's "host:port" in the network configuration.
 type listedAddress struct {
 	organisation int
 	address      string
 }
 
 // newListener returns a listener whose connections are *accepted, past the handshake.
-// guest says which other organisation a peer belongs to, or 0 for our own.
-func newListener(tcp net.Listener, config *tls.Config, guest func(tls.ConnectionState) int, listed ...listedAddress) net.Listener {
+// organisationOf says which other organisation a peer belongs to, or 0 for our own.
+func newListener(tcp net.Listener, config *tls.Config, organisationOf func(tls.ConnectionState) int, listed ...listedAddress) net.Listener {
 	processors := runtime.GOMAXPROCS(0)
 	l := &listener{
-		Listener: tcp,
-		server:   connlimit.NewServer(config),
-		guest:    guest,
-		known:    connlimit.NewQueue(maxStrangers, max(processors/2, 1)),
-		unknown:  connlimit.NewQueue(maxStrangers, 1),
-		ready:    make(chan net.Conn),
-		closed:   make(chan struct{}),
-		listed:   map[netip.Addr]int{},
-		guests:   map[int]int{},
-		learned:  map[int]map[netip.Addr]bool{},
+		Listener:       tcp,
+		server:         connlimit.NewServer(config),
+		organisationOf: organisationOf,
+		known:          connlimit.NewQueue(maxHandshakes, max(processors/2, 1)),
+		unknown:        connlimit.NewQueue(maxHandshakes, 1),
+		ready:          make(chan net.Conn),
+		closed:         make(chan struct{}),
+		listed:         map[netip.Addr]int{},
+		open:           map[int]int{},
+		learned:        map[int]map[netip.Addr]bool{},
 	}
 	for _, server := range listed {
 		l.listed[connlimit.Source(server.address)] |= 1 << server.organisation
@@ -147,7 +147,7 @@ func (l *listener) admit(pending *connlimit.Pending, source netip.Addr) {
 		return
 	}
 
-	organisation := l.guest(secure.ConnectionState())
+	organisation := l.organisationOf(secure.ConnectionState())
 	if !l.enter(organisation, source) {
 		secure.NetConn().Close()
 		return
@@ -167,10 +167,10 @@ func (l *listener) enter(organisation int, source netip.Addr) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 
-	if organisation != 0 && l.guests[organisation] >= maxGuests {
+	if organisation != 0 && l.open[organisation] >= maxForeignConns {
 		return false
 	}
-	l.guests[organisation]++
+	l.open[organisation]++
 
 	if l.learned[organisation] == nil || len(l.learned[organisation]) >= maxAddresses {
 		l.learned[organisation] = map[netip.Addr]bool{}
@@ -182,7 +182,7 @@ func (l *listener) enter(organisation int, source netip.Addr) bool {
 func (l *listener) leave(organisation int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.guests[organisation]--
+	l.open[organisation]--
 }
 
 // An accepted connection counts against its organisation's limit until it is closed.

@@ -20,7 +20,7 @@ func TestIdleStrangersNeitherPileUpNorKeepAPeerOut(t *testing.T) {
 	defer l.Close()
 
 	var strangers []net.Conn
-	for range maxStrangers + 10 {
+	for range maxHandshakes + 10 {
 		strangers = append(strangers, nt.Must(net.Dial("tcp", l.Addr().String())))
 		defer strangers[len(strangers)-1].Close()
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/harborline/deaddrop/internal/server/config"
 )
 
-// Every connection between servers is made here. Each shows the node's certificate of
-// the moment, and is closed when the other end's is revoked or expires.
+// Every connection between servers is made here. Each presents the node's current
+// certificate, and is closed when the peer's certificate is revoked or expires.
 
 // Dial connects to a node at the given address.
 func Dial(ctx context.Context, node *config.Node, to netconf.ID, address string) (net.Conn, error) {
@@ -27,7 +27,7 @@ func dial(ctx context.Context, node *config.Node, to netconf.ID, address string,
 	if !node.MayDial(to) {
 		return nil, errors.New("this node has yet to hear from its replicas")
 	}
-	ctx, cancel := context.WithTimeout(ctx, giveUp)
+	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
 	defer cancel()
 	dialer := net.Dialer{Control: tune(node.PaceMbit)}
 	if node.Source != "" {
@@ -89,8 +89,8 @@ func ServeTLS(server *http.Server, l net.Listener, node *config.Node, only *Grou
 			}
 		}
 	}
-	guest := func(s tls.ConnectionState) int { return organisation(node, Peer(&s).Position) }
-	return server.Serve(newListener(l, cfg, guest, serverAddresses(node)...))
+	organisationOf := func(s tls.ConnectionState) int { return organisation(node, Peer(&s).Position) }
+	return server.Serve(newListener(l, cfg, organisationOf, serverAddresses(node)...))
 }
 
 // organisation numbers a position as a listener does: 0 is the node's own.
@@ -101,7 +101,7 @@ func organisation(node *config.Node, position int) int {
 	return position
 }
 
-// serverAddresses lists every server in the newest description.
+// serverAddresses lists every server in the newest configuration.
 func serverAddresses(node *config.Node) []listedAddress {
 	var listed []listedAddress
 	for i, position := range node.Net.Newest().Positions {

@@ -7,13 +7,14 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// Shortcut has the client's calls to its own node answered in memory, by the same
-// routes and checks. The answer is the handler's own buffer, so the caller must
-// not change it. Call it before the client is used. A node whose file gives a route
-// to itself takes that route instead.
+// Shortcut makes the client answer calls to its own node in memory, through the same routes
+// and checks. The answer is the handler's own buffer, so the caller must not change it. Call
+// Shortcut before the client is used. It has no effect on a node whose file gives a route to
+// itself.
 func (c *Client) Shortcut(self netconf.ID, h http.Handler) {
-	if !c.detour {
-		c.self, c.own = self, h
+	if !c.routedToSelf {
+		c.self = self
+		c.own = h
 	}
 }
 
@@ -23,7 +24,8 @@ func (c *Client) askSelf(ctx context.Context, call Call, late bool) ([]byte, err
 		return nil, err
 	}
 	w := &inMemory{header: http.Header{}, status: http.StatusOK}
-	if c.own.ServeHTTP(w, req); w.status != http.StatusOK {
+	c.own.ServeHTTP(w, req)
+	if w.status != http.StatusOK {
 		return nil, Status(w.status)
 	}
 	return w.body, withinLimit(int64(len(w.body)), call.Limit)

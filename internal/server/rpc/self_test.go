@@ -10,7 +10,7 @@ import (
 
 func TestAShortcutSkipsNoCheck(t *testing.T) {
 	self, c := netconf.ID{Position: 1, Role: netconf.Worker}, NewClient(nil)
-	m := NewMux(1, c)
+	m := NewMux(1)
 	echo := func(_ context.Context, req Request) ([]byte, error) { return req.Body, nil }
 	m.Handle("/ours", 4, echo, Group{1, netconf.Worker})
 	m.Handle("/theirs", 4, echo, Group{2, netconf.Worker})

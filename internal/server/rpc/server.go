@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -26,33 +26,32 @@ type Group struct {
 
 // A Request is a call that has passed its route's checks.
 type Request struct {
-	From  netconf.ID
-	Round uint64 // the path's {round}
-	I, J  int    // its {i} and {j}; never negative
-	Late  bool   // the caller is asking because another node is late
-	Body  []byte
+	From netconf.ID
+	Args []uint64 // the path's numbers, in order; all but a {round} fit in 31 bits
+	Late bool     // the caller is asking because another node is late
+	Body []byte
 }
 
 // A Handler may block until its answer exists. It must not change the answer
 // after it returns.
 type Handler func(context.Context, Request) ([]byte, error)
 
-// A Mux is a node's routes. Each names who may call it.
-type Mux struct{ mux http.ServeMux }
+// A Mux is a node's routes. Each route names who may call it.
+type Mux struct {
+	Position int // the node's own
+	mux      http.ServeMux
+}
 
-// NewMux returns the routes that every serving node has.
-func NewMux(position int, c *Client) *Mux {
-	m := new(Mux)
-	m.mux.HandleFunc(echoPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
-	m.Handle("/stats", 0, func(context.Context, Request) ([]byte, error) {
-		return json.Marshal(c.Stats())
-	}, Group{position, netconf.Operator})
+// NewMux returns a Mux that answers only pings.
+func NewMux(position int) *Mux {
+	m := &Mux{Position: position}
+	m.mux.HandleFunc(PingPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	return m
 }
 
 type callerKey struct{}
 
-// WithCaller records who a request is from. Whoever calls it vouches for that.
+// WithCaller records who a request is from. The caller must have authenticated that.
 func WithCaller(ctx context.Context, id netconf.ID) context.Context {
 	return context.WithValue(ctx, callerKey{}, id)
 }
@@ -87,17 +86,24 @@ func parse(r *http.Request, limit int, allowed []Group) (req Request, err error)
 	if !slices.Contains(allowed, Group{req.From.Position, req.From.Role}) {
 		return req, ErrForbidden
 	}
-	number := func(name string, bits int) uint64 {
-		if r.PathValue(name) == "" {
-			return 0
+	for segment := range strings.SplitSeq(r.Pattern, "/") {
+		name := strings.Trim(segment, "{}")
+		if name == segment {
+			continue
 		}
-		n, bad := strconv.ParseUint(r.PathValue(name), 10, bits)
-		err = errors.Join(err, bad)
-		return n
+		bits := 31
+		if name == "round" {
+			bits = 64
+		}
+		n, err := strconv.ParseUint(r.PathValue(name), 10, bits)
+		if err != nil {
+			return req, ErrBadRequest
+		}
+		req.Args = append(req.Args, n)
 	}
-	req.Round, req.I, req.J = number("round", 64), int(number("i", 31)), int(number("j", 31))
+
 	req.Late = r.Header.Get(lateHeader) != ""
-	if err != nil || r.ContentLength < 0 || r.ContentLength > int64(limit) {
+	if r.ContentLength < 0 || r.ContentLength > int64(limit) {
 		return req, ErrBadRequest
 	}
 	req.Body = make([]byte, r.ContentLength)
@@ -107,20 +113,20 @@ func parse(r *http.Request, limit int, allowed []Group) (req Request, err error)
 	return req, nil
 }
 
-// await runs a handler, and beats until it returns.
+// await runs a handler, and sends heartbeats until it returns.
 func await(ctx context.Context, w http.ResponseWriter, h Handler, req Request) (body []byte, err error) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		body, err = h(ctx, req)
 	}()
-	beats := time.NewTicker(beat)
-	defer beats.Stop()
+	heartbeats := time.NewTicker(heartbeatInterval)
+	defer heartbeats.Stop()
 	for first := true; ; first = false {
 		select {
 		case <-done:
 			return body, err
-		case <-beats.C:
+		case <-heartbeats.C:
 			w.WriteHeader(http.StatusProcessing)
 			// BBR learns no round-trip time from a lone small packet. Without a
 			// fresh one it would stop to measure in the middle of the answer.
@@ -133,7 +139,7 @@ func await(ctx context.Context, w http.ResponseWriter, h Handler, req Request) (
 
 // Listen binds a node's address.
 func Listen(ctx context.Context, node *config.Node) (net.Listener, error) {
-	// Links and clients have timeouts of their own, so TCP's probes are not needed.
+	// Calls and clients have timeouts of their own, so TCP's probes are not needed.
 	l, err := (&net.ListenConfig{KeepAlive: -1, Control: tune(node.PaceMbit)}).Listen(ctx, "tcp", node.Listen)
 	if errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
 		err = fmt.Errorf("%w; stop what holds that address, or set listen in the node's file", err)
@@ -141,23 +147,24 @@ func Listen(ctx context.Context, node *config.Node) (net.Listener, error) {
 	return l, err
 }
 
-// These give away nothing that a revoked node may not have.
-var servedWhileBehind = []string{echoPath, "/time", "/news"}
+// A node whose configuration is stale may not know of a revocation. It serves only these
+// paths, which disclose nothing that a revoked node may not have.
+var servedWhileStale = []string{PingPath, "/time", "/news"}
 
 // Serve answers calls over mutual TLS until ctx ends.
 func Serve(ctx context.Context, l net.Listener, node *config.Node, h http.Handler, log *slog.Logger) error {
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			from := Peer(r.TLS)
-			if !node.MayServe(from, slices.Contains(servedWhileBehind, r.URL.Path)) {
+			if !node.MayServe(from, slices.Contains(servedWhileStale, r.URL.Path)) {
 				w.WriteHeader(int(ErrUnavailable))
 				return
 			}
 			h.ServeHTTP(w, r.WithContext(WithCaller(r.Context(), from)))
 		}),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ReadHeaderTimeout: 2 * giveUp,
-		IdleTimeout:       2*node.Net.Period + 2*time.Minute,
+		ReadHeaderTimeout: 2 * idleTimeout,
+		IdleTimeout:       node.Net.ServerIdleTimeout(),
 		MaxHeaderBytes:    4 << 10,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}

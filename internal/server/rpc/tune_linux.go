@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// tune fits a socket to a long link of the given rate: it sends no faster, and
-// has buffers for an eighth of a second from the start. Linux would find that
-// size only after many round trips, and by then has taken the link for a slow one.
+// tune prepares a socket for a long link of the given rate. The socket sends no faster than
+// that, and starts with buffers for an eighth of a second. Linux would reach that size only
+// after many round trips, and by then would have concluded that the link is slow.
 func tune(mbit uint16) func(_, _ string, c syscall.RawConn) error {
 	if mbit == 0 {
 		return nil

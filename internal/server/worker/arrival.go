@@ -7,10 +7,12 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 )
 
-// An arrival is an input shard on its way from upstream, which is peeled as it
-// comes. That is only a head start: Scatter gets the bytes that won the race, and
-// keeps no work that was done on others. Only the first answer to begin is
-// followed, or two that differ could make the shard start over at every step.
+// An arrival is an input shard that is still being received from the previous position. It is
+// peeled as it arrives, so that the transfer and the computation overlap.
+//
+// This is only a head start. Scatter is given the answer that finished first, and discards
+// work that was done on other bytes. Only the first answer to begin is followed, because two
+// different answers could otherwise make the shard start again at every step.
 type arrival struct {
 	grown chan struct{}
 
@@ -19,7 +21,7 @@ type arrival struct {
 	finished bool
 }
 
-// grow is a rpc.Call's Arriving.
+// grow is the Arriving function of the call that fetches the shard.
 func (a *arrival) grow(output []byte) {
 	if len(output) <= mix.OutputHeaderSize {
 		return

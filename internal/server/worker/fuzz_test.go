@@ -19,12 +19,13 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/entry"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 	"github.com/harborline/deaddrop/internal/server/worker"
 )
 
-// A lone worker stands in for all of its position in round 1. Its replicas are
+// A lone worker plays every worker of its position in round 1. Its replicas are
 // sound, and its neighbours in the chain answer with the fuzzer's piece.
 type lone struct {
 	*worker.Worker
@@ -58,7 +59,7 @@ func newLone(n *netconf.Network, position int, folder durable.Folder, piece []by
 
 	l.Worker = worker.New(worker.Config{
 		Net: n, Self: netconf.ID{Position: position, Role: netconf.Worker}, Client: rpc.NewClient(rpctest.Peers(l.answer)),
-		Disk: folder, Log: slog.New(slog.DiscardHandler),
+		OpenStore: entry.Config{Disk: folder}.Open, Log: slog.New(slog.DiscardHandler),
 	})
 	return l
 }
@@ -99,7 +100,7 @@ func (l *lone) call(t *testing.T, from netconf.ID, path string, body []byte) []b
 	answer := rpctest.Call(ctx, l, from, path, body)
 	stop()
 	running.Wait()
-	time.Sleep(time.Minute) // the losers of races linger
+	time.Sleep(time.Minute) // hedged calls that lost may still be running
 	return answer
 }
 

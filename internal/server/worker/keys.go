@@ -3,10 +3,8 @@ package worker
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 
-	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -16,46 +14,42 @@ import (
 // machines were restored from snapshots. No onion would open there, and without this
 // check the round would commit with a garbled reply for every client.
 
-const keysHashSize = sha256.Size
-
-// askPosition gets a piece from the workers of another position.
-func (r *round) askPosition(position, piece int, call rpc.Call, late <-chan struct{}) ([]byte, error) {
-	keys, err := r.keys().wait(r.ctx)
+// AskPosition gets a piece from the workers of another position.
+func (r *Round) AskPosition(position, piece int, call rpc.Call, late <-chan struct{}) ([]byte, error) {
+	keys, err := r.keys().Wait(r.Ctx)
 	if err != nil {
 		return nil, err
 	}
 	hash := keys.Hash()
 	call.Body = hash[:]
 
-	race := rpc.Race{Calls: call.Each(r.edition.Order(position, piece)), Late: late, Final: rpc.ErrConflict}
-	answer, err := r.Client.First(r.ctx, race)
+	hedge := rpc.Hedge{Calls: call.Each(r.Edition.Order(position, piece)), Late: late, Final: rpc.ErrConflict}
+	answer, err := r.Client.First(r.Ctx, hedge)
 	if errors.Is(err, rpc.ErrConflict) {
 		r.reportOtherKeys(position)
 	}
 	return answer, err
 }
 
-// underSameKeys serves a piece only to a caller that names this position's key set.
-func underSameKeys(serve pieceHandler) pieceHandler {
-	return func(r *round, ctx context.Context, shape mix.Shape, req rpc.Request) ([]byte, error) {
-		keys, err := r.keys().wait(ctx)
-		if err != nil {
-			return nil, err
-		}
-		hash := keys.Hash()
-		if !bytes.Equal(req.Body, hash[:]) {
-			r.reportOtherKeys(req.From.Position)
-			return nil, rpc.ErrConflict
-		}
-		return serve(r, ctx, shape, req)
+// checkKeys returns an error unless the caller names this position's key set.
+func (r *Round) checkKeys(ctx context.Context, req rpc.Request) error {
+	keys, err := r.keys().Wait(ctx)
+	if err != nil {
+		return err
 	}
+	hash := keys.Hash()
+	if !bytes.Equal(req.Body, hash[:]) {
+		r.reportOtherKeys(req.From.Position)
+		return rpc.ErrConflict
+	}
+	return nil
 }
 
 // reportOtherKeys logs a disagreement, once for each round and position.
-func (r *round) reportOtherKeys(position int) {
-	once(r, step{"report other keys", position}, func() (any, error) {
+func (r *Round) reportOtherKeys(position int) {
+	Once(r, Step{Name: "report other keys", Index: position}, func() (any, error) {
 		r.Log.Error("another position has different keys for this round, so it will abort; was either position restored from a snapshot?",
-			"round", r.number, "position", position)
+			"round", r.Number, "position", position)
 		return nil, nil
 	})
 }

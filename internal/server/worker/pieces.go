@@ -1,10 +1,8 @@
 package worker
 
 import (
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"time"
 
@@ -13,6 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
@@ -26,61 +25,63 @@ import (
 //	returned j  gathered j, downstream's replies j                  → back cells (·, j)
 //	replies i   peeled i, back cells (i, ·); logs that record       → replies i
 //
-// Each step posts its calls before it waits for anything else. So when a worker
-// dies, those waiting on it for the way back turn to its stand-in at once, and
-// the stand-in has peeled again by the time the replies arrive.
+// Each step makes its calls before it waits for anything else. So when a worker
+// dies, those waiting on it for the way back turn to its backup worker at once, and
+// the backup worker has peeled again by the time the replies arrive.
 
-// shape is the public sizes, from the keys record. Every piece waits for it, so
-// here a worker stays out of a round whose bytes it might not replay.
-func (r *round) shape() *future[mix.Shape] {
-	return once(r, step{name: "shape"}, func() (mix.Shape, error) {
-		plan, err := fetch(r, record.Plan).wait(r.ctx)
+// shape returns the round's public sizes, from the keys record. Every piece waits for it. It
+// fails if this worker might compute different bytes from the other workers, which keeps the
+// worker out of the round.
+func (r *Round) shape() *Future[mix.Shape] {
+	return Once(r, Step{Name: "shape"}, func() (mix.Shape, error) {
+		plan, err := Fetch(r, record.Plan).Wait(r.Ctx)
 		switch {
 		case err != nil:
 			return mix.Shape{}, err
 		case plan.Format != mix.Format:
 			return mix.Shape{}, fmt.Errorf("the round has format %d, and this program replays only %d", plan.Format, mix.Format)
 		}
-		if err := plan.Under(r.edition); err != nil {
+		if err := plan.Under(r.Edition); err != nil {
 			return mix.Shape{}, err
 		}
-		keys, err := r.keys().wait(r.ctx)
+		keys, err := r.keys().Wait(r.Ctx)
 		if err != nil {
 			return mix.Shape{}, err
 		}
-		return mix.NewShape(r.Self.Position, keys, r.edition.Law), nil
+		return mix.NewShape(r.Self.Position, keys, r.Edition.Law), nil
 	})
 }
 
-func fetch[T any](r *round, kind record.Kind[T]) *future[T] {
-	return once(r, step{name: string(kind) + " record"}, func() (T, error) {
-		return replicaclient.Get(r.ctx, r.replicas, kind, r.number)
+// Fetch gets one of the round's records from the replicas.
+func Fetch[T any](r *Round, kind record.Kind[T]) *Future[T] {
+	return Once(r, Step{Name: string(kind) + " record"}, func() (T, error) {
+		return replicaclient.Get(r.Ctx, r.Records, kind, r.Number)
 	})
 }
 
-func (r *round) keys() *future[onion.KeySet] { return fetch(r, record.Keys) }
-func (r *round) logged() *future[mix.Input]  { return fetch(r, record.Input) }
+func (r *Round) keys() *Future[onion.KeySet] { return Fetch(r, record.Keys) }
+func (r *Round) logged() *Future[mix.Input]  { return Fetch(r, record.Input) }
 
-// mixer is the round's secret keys.
-func (r *round) mixer() *future[*mix.Round] {
-	return once(r, step{name: "secret"}, func() (*mix.Round, error) {
-		if _, err := r.shape().wait(r.ctx); err != nil {
+// mixer returns the round's secret keys.
+func (r *Round) mixer() *Future[*mix.Round] {
+	return Once(r, Step{Name: "secret"}, func() (*mix.Round, error) {
+		if _, err := r.shape().Wait(r.Ctx); err != nil {
 			return nil, err
 		}
-		plan, err := fetch(r, record.Plan).wait(r.ctx)
+		plan, err := Fetch(r, record.Plan).Wait(r.Ctx)
 		if err != nil {
 			return nil, err
 		}
-		keys, err := r.keys().wait(r.ctx)
+		keys, err := r.keys().Wait(r.Ctx)
 		if err != nil {
 			return nil, err
 		}
-		secret, err := r.replicas.Secret(r.ctx, r.number, plan.Secret)
+		secret, err := r.Records.Secret(r.Ctx, r.Number, plan.Secret)
 		if err != nil {
 			return nil, err
 		}
 		defer clear(secret[:])
-		mixer, err := mix.NewRound(r.Self.Position, keys, secret, r.edition.Law)
+		mixer, err := mix.NewRound(r.Self.Position, keys, secret, r.Edition.Law)
 		if err == nil {
 			r.eraseAtEnd(mixer.Erase)
 		}
@@ -88,34 +89,33 @@ func (r *round) mixer() *future[*mix.Round] {
 	})
 }
 
-func (r *round) shardOrder(i int) ([]netconf.ID, error) {
+// ShardOrder is the order in which this position's workers are asked for a shard's pieces.
+func (r *Round) ShardOrder(i int) ([]netconf.ID, error) {
 	if r.Self.Position > 1 {
-		return r.edition.Order(r.Self.Position, i), nil
+		return r.Edition.Order(r.Self.Position, i), nil
 	}
-	assignment, err := fetch(r, record.Intake).wait(r.ctx)
+	assignment, err := Fetch(r, record.Intake).Wait(r.Ctx)
 	if err != nil {
 		return nil, err
 	}
-	return assignment.Order(r.edition, i), nil
+	return assignment.Order(r.Edition, i), nil
 }
 
 // received fetches an input shard from the previous position, and describes it for
 // the input record. The onions go to the shard's arrival.
-func (r *round) received(shape mix.Shape, i int) *future[record.ReceivedShard] {
-	s := step{"input", i}
-	return once(r, s, func() (record.ReceivedShard, error) {
-		if err := r.clock.SleepUntil(r.ctx, r.Net.Start(r.number)); err != nil {
+func (r *Round) received(shape mix.Shape, i int) *Future[record.ReceivedShard] {
+	s := InputStep(i)
+	return Once(r, s, func() (record.ReceivedShard, error) {
+		if err := r.Clock.SleepUntil(r.Ctx, r.Net.Start(r.Number)); err != nil {
 			return record.ReceivedShard{}, err
 		}
 
-		call := rpc.Call{
-			Path:     fmt.Sprintf("/output/%d/%d", r.number, i),
-			Lane:     fmt.Sprint("output ", i),
-			Limit:    mix.OutputHeaderSize + r.edition.ShardLimit(shape.Position)*onion.SizeAt(shape.Position),
-			Arriving: r.arrival(i).grow,
-			Check:    func(output []byte) error { return r.checkOutput(shape, i, output) },
-		}
-		output, err := r.askPosition(shape.Position-1, i, call, r.overdue(s))
+		limit := mix.OutputHeaderSize + r.Edition.ShardLimit(shape.Position)*onion.SizeAt(shape.Position)
+		call := api.Output.CallUpTo(limit, api.BucketArgs{Round: r.Number, Bucket: i}, nil)
+		call.Dedicated = fmt.Sprint("output ", i)
+		call.Arriving = r.arrival(i).grow
+		call.Check = func(output []byte) error { return r.checkOutput(shape, i, output) }
+		output, err := r.AskPosition(shape.Position-1, i, call, r.Late(s))
 		if err != nil {
 			return record.ReceivedShard{}, err
 		}
@@ -129,20 +129,20 @@ func (r *round) received(shape mix.Shape, i int) *future[record.ReceivedShard] {
 // checkOutput rejects an answer that is malformed, or already known to differ from
 // the input record, so that the worker goes on asking for the right one. It is not
 // what protects the shuffle: that is Scatter, which always needs the record.
-func (r *round) checkOutput(shape mix.Shape, i int, output []byte) error {
+func (r *Round) checkOutput(shape mix.Shape, i int, output []byte) error {
 	_, onions, err := shape.SplitOutput(output)
 	if err != nil {
 		return err
 	}
-	logged, known := r.logged().known()
+	logged, known := r.logged().Known()
 	if known && mix.SourceOf(onions, onion.SizeAt(shape.Position)) != logged.Shards[i][0] {
-		r.Log.Warn("refused a changed batch", "round", r.number, "shard", i)
+		r.Log.Warn("refused a changed batch", "round", r.Number, "shard", i)
 		return mix.ErrChanged
 	}
 	return nil
 }
 
-func (r *round) arrival(i int) *arrival {
+func (r *Round) arrival(i int) *arrival {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.arrivals[i] == nil {
@@ -151,9 +151,9 @@ func (r *round) arrival(i int) *arrival {
 	return r.arrivals[i]
 }
 
-func (r *round) peeled(i int) *future[*mix.Peeled] {
-	return once(r, step{"peel", i}, func() (*mix.Peeled, error) {
-		mixer, err := r.mixer().wait(r.ctx)
+func (r *Round) peeled(i int) *Future[*mix.Peeled] {
+	return Once(r, Step{Name: "peel", Index: i}, func() (*mix.Peeled, error) {
+		mixer, err := r.mixer().Wait(r.Ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -162,7 +162,7 @@ func (r *round) peeled(i int) *future[*mix.Peeled] {
 		if err != nil {
 			return nil, err
 		}
-		logged, err := r.logged().wait(r.ctx)
+		logged, err := r.logged().Wait(r.Ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -173,14 +173,14 @@ func (r *round) peeled(i int) *future[*mix.Peeled] {
 			return nil, err
 		}
 		// lastPeel sets timers that the network can read, so it leaves out the last
-		// position's scatter, which dawdle hides.
+		// position's scatter, which addJitter hides.
 		if !mixer.Last() {
 			spent += time.Since(start)
 		}
 		r.lastPeel.Store(int64(spent))
 		r.eraseAtEnd(peeled.Erase)
 		if mixer.Last() {
-			return peeled, r.dawdle()
+			return peeled, r.addJitter()
 		}
 		return peeled, nil
 	})
@@ -189,17 +189,17 @@ func (r *round) peeled(i int) *future[*mix.Peeled] {
 // peelInput makes a shard's noise, and opens its input as that arrives. It also
 // returns how long the opening took after the deadline. The caller must erase the
 // shard, even after an error.
-func (r *round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []byte, spent time.Duration, err error) {
+func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []byte, spent time.Duration, err error) {
 	if r.Self.Position == 1 {
-		sealed := r.sealedOnions(i)
+		sealed := r.Store.Input(i)
 		shard = mixer.NewShard(i)
-		r.peelDuringIntake(shard, i, sealed.done)
-		input, err = sealed.wait(r.ctx)
+		r.Store.PeelEarly(shard, i, sealed.Done)
+		input, err = sealed.Wait(r.Ctx)
 	} else {
 		received := r.received(mixer.Shape, i)
 		shard = mixer.NewShard(i)
-		input, spent = r.arrival(i).peel(shard, onion.SizeAt(r.Self.Position), received.done)
-		_, err = received.wait(r.ctx)
+		input, spent = r.arrival(i).peel(shard, onion.SizeAt(r.Self.Position), received.Done)
+		_, err = received.Wait(r.Ctx)
 	}
 	if err == nil {
 		r.noteShard(i)
@@ -207,11 +207,12 @@ func (r *round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []by
 	return shard, input, spent, err
 }
 
-// dawdle blurs how long the last position took to scatter. Two onions that share
-// a mailbox change that by some 30 ns, the previous position chooses which share
-// a shard, and no noise covers it. The delay has the noise's own law. Timers wake
-// in whole milliseconds, which would keep the fraction, so some of it is work.
-func (r *round) dawdle() error {
+// addJitter hides how long the last position took to scatter. Two onions that share a mailbox
+// change that time by about 30 ns. The previous position chooses which onions share a shard,
+// and no noise covers that signal. The delay is drawn from the same distribution as the noise.
+// Timers wake in whole milliseconds, which would preserve the fraction, so part of the delay
+// is computation.
+func (r *Round) addJitter() error {
 	pause, err := noise.Dice(rand.Reader, int(80*time.Millisecond))
 	if err != nil {
 		return err
@@ -221,21 +222,21 @@ func (r *round) dawdle() error {
 	for range work {
 		sum = sha256.Sum256(sum[:])
 	}
-	sleep.For(r.ctx, time.Duration(pause))
+	sleep.For(r.Ctx, time.Duration(pause))
 	return err
 }
 
 // pullAll gets one piece from each of n shards or buckets.
-func (r *round) pullAll(n int, patience time.Duration, calls func(k int) ([]rpc.Call, error)) ([][]byte, error) {
-	races := make([]rpc.Race, n)
-	for k := range races {
+func (r *Round) pullAll(n int, hedgeDelay time.Duration, calls func(k int) ([]rpc.Call, error)) ([][]byte, error) {
+	hedges := make([]rpc.Hedge, n)
+	for k := range hedges {
 		var err error
-		if races[k].Calls, err = calls(k); err != nil {
+		if hedges[k].Calls, err = calls(k); err != nil {
 			return nil, err
 		}
-		races[k].Patience = patience
+		hedges[k].Delay = hedgeDelay
 	}
-	answers, err := r.Client.Siblings(r.ctx, races)
+	answers, err := r.Client.HedgeGroup(r.Ctx, hedges)
 	if err != nil {
 		return nil, err
 	}
@@ -246,24 +247,25 @@ func (r *round) pullAll(n int, patience time.Duration, calls func(k int) ([]rpc.
 	return pieces, nil
 }
 
-func (r *round) gathered(shape mix.Shape, j int) *future[*mix.Bucket] {
-	return once(r, step{"gather", j}, func() (*mix.Bucket, error) {
+func (r *Round) gathered(shape mix.Shape, j int) *Future[*mix.Bucket] {
+	return Once(r, Step{Name: "gather", Index: j}, func() (*mix.Bucket, error) {
 		pending := r.mixer()
 		// Healthy workers finish peeling further apart the longer it takes.
-		patience := rpc.Patience + min(time.Duration(r.lastPeel.Load())/2, r.Net.Period/20)
-		cells, err := r.pullAll(shape.Shards, patience, func(i int) ([]rpc.Call, error) {
-			order, err := r.shardOrder(i)
-			call := rpc.Call{Path: fmt.Sprintf("/cell/%d/%d/%d", r.number, i, j), Limit: shape.CellSize(r.edition.ShardLimit(shape.Position))}
+		hedgeDelay := rpc.MinHedgeDelay + min(time.Duration(r.lastPeel.Load())/2, r.Net.MaxPeelSpread())
+		cells, err := r.pullAll(shape.Shards, hedgeDelay, func(i int) ([]rpc.Call, error) {
+			order, err := r.ShardOrder(i)
+			limit := shape.CellSize(r.Edition.ShardLimit(shape.Position))
+			call := api.Cell.CallUpTo(limit, api.CellArgs{Round: r.Number, Shard: i, Bucket: j}, nil)
 			return call.Each(order), err
 		})
 		if err != nil {
 			return nil, err
 		}
-		input, err := r.logged().wait(r.ctx)
+		input, err := r.logged().Wait(r.Ctx)
 		if err != nil {
 			return nil, err
 		}
-		mixer, err := pending.wait(r.ctx)
+		mixer, err := pending.Wait(r.Ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -276,23 +278,21 @@ func (r *round) gathered(shape mix.Shape, j int) *future[*mix.Bucket] {
 	})
 }
 
-func (r *round) returned(shape mix.Shape, j int) *future[[][]byte] {
-	s := step{"return", j}
-	return once(r, s, func() (_ [][]byte, err error) {
+func (r *Round) returned(shape mix.Shape, j int) *Future[[][]byte] {
+	s := Step{Name: "return", Index: j}
+	return Once(r, s, func() (_ [][]byte, err error) {
 		gathered := r.gathered(shape, j)
 		var replies []byte
 		if next := r.Self.Position + 1; !shape.Last() {
-			call := rpc.Call{
-				Path:  fmt.Sprintf("/reply/%d/%d", r.number, j),
-				Lane:  fmt.Sprint("reply ", j),
-				Limit: r.edition.ShardLimit(next) * onion.ReplySizeAt(next),
-			}
-			replies, err = r.askPosition(next, j, call, r.overdue(s))
+			limit := r.Edition.ShardLimit(next) * onion.ReplySizeAt(next)
+			call := api.Reply.CallUpTo(limit, api.ShardArgs{Round: r.Number, Shard: j}, nil)
+			call.Dedicated = fmt.Sprint("reply ", j)
+			replies, err = r.AskPosition(next, j, call, r.Late(s))
 			if err != nil {
 				return nil, err
 			}
 		}
-		bucket, err := gathered.wait(r.ctx)
+		bucket, err := gathered.Wait(r.Ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -300,12 +300,14 @@ func (r *round) returned(shape mix.Shape, j int) *future[[][]byte] {
 	})
 }
 
-func (r *round) replies(shape mix.Shape, i int) *future[[]byte] {
-	return once(r, step{"reply", i}, func() ([]byte, error) {
+// Replies returns the replies to an input shard, in the order of its onions.
+func (r *Round) Replies(shape mix.Shape, i int) *Future[[]byte] {
+	return Once(r, Step{Name: "reply", Index: i}, func() ([]byte, error) {
 		pending := r.peeled(i)
-		back, err := r.pullAll(shape.Buckets, rpc.Patience, func(j int) ([]rpc.Call, error) {
-			call := rpc.Call{Path: fmt.Sprintf("/back/%d/%d/%d", r.number, i, j), Limit: shape.BackCellSize(r.edition.ShardLimit(shape.Position))}
-			return call.Each(r.edition.Order(r.Self.Position, j)), nil
+		back, err := r.pullAll(shape.Buckets, rpc.MinHedgeDelay, func(j int) ([]rpc.Call, error) {
+			limit := shape.BackCellSize(r.Edition.ShardLimit(shape.Position))
+			call := api.Back.CallUpTo(limit, api.CellArgs{Round: r.Number, Shard: i, Bucket: j}, nil)
+			return call.Each(r.Edition.Order(r.Self.Position, j)), nil
 		})
 		if err != nil {
 			return nil, err
@@ -316,57 +318,15 @@ func (r *round) replies(shape mix.Shape, i int) *future[[]byte] {
 			if err != nil {
 				return nil, err
 			}
-			replies, err = replicaclient.Propose(r.ctx, r.replicas, record.Replies, r.number, proposal)
+			replies, err = replicaclient.Propose(r.Ctx, r.Records, record.Replies, r.Number, proposal)
 			if err != nil {
 				return nil, err
 			}
 		}
-		peeled, err := pending.wait(r.ctx)
+		peeled, err := pending.Wait(r.Ctx)
 		if err != nil {
 			return nil, err
 		}
 		return peeled.Replies(back, replies)
 	})
-}
-
-// serveReceived tells a replica what this worker has received as an input shard.
-func (r *round) serveReceived(ctx context.Context, shape mix.Shape, req rpc.Request) ([]byte, error) {
-	r.hurry(step{"input", req.I}, req.Late)
-	r.peeled(req.I) // a backup worker will be asked for the cells next
-	shard, err := r.received(shape, req.I).wait(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(shard)
-}
-
-func (r *round) serveCell(ctx context.Context, _ mix.Shape, req rpc.Request) ([]byte, error) {
-	r.hurry(step{"input", req.I}, req.Late)
-	peeled, err := r.peeled(req.I).wait(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return peeled.Cells[req.J], nil
-}
-
-func (r *round) serveOutput(ctx context.Context, shape mix.Shape, req rpc.Request) ([]byte, error) {
-	bucket, err := r.gathered(shape, req.J).wait(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return bucket.Output, nil
-}
-
-func (r *round) serveBackCell(ctx context.Context, shape mix.Shape, req rpc.Request) ([]byte, error) {
-	r.hurry(step{"return", req.J}, req.Late)
-	back, err := r.returned(shape, req.J).wait(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return back[req.I], nil
-}
-
-func (r *round) serveReplies(ctx context.Context, shape mix.Shape, req rpc.Request) ([]byte, error) {
-	r.hurry(step{"input", req.I}, req.Late)
-	return r.replies(shape, req.I).wait(ctx)
 }

@@ -18,7 +18,7 @@ import (
 )
 
 // A tail is sent an onion every 150 ms from the deadline on. With this period, LastSeal is at 350 ms.
-func TestTheSealWaitsForALullButNotForEver(t *testing.T) {
+func TestSealWaitsForQuietButNotPastLastSeal(t *testing.T) {
 	n, _ := nt.Found()
 	for _, tc := range []struct {
 		sent, kept int
@@ -44,7 +44,7 @@ func TestTheSealWaitsForALullButNotForEver(t *testing.T) {
 			}
 			stop()
 			running.Wait()
-			time.Sleep(time.Minute) // the losers of races linger
+			time.Sleep(time.Minute) // hedged calls that lost may still be running
 		})
 	}
 }

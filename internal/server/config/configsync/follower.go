@@ -24,22 +24,18 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 const (
-	newsRoute = "/news"
-
 	every      = time.Second
 	eagerly    = 100 * time.Millisecond // while behind
 	askTimeout = 10 * time.Second
 	restFactor = 20 // so that one peer's answers take a twentieth of a core at most
 	guestRate  = 6  // answers a second to another position, whose three replicas need three
-
-	maxQuestion = 256
-	maxNews     = 2 * netconf.MaxFile // a description, and every position's revocations in under 600 kB
 )
 
 // A question is what the asker has already.
@@ -101,7 +97,7 @@ func (f *Follower) pull(ctx context.Context, from netconf.ID) {
 		asked := time.Now()
 		body, _ := json.Marshal(f.question())
 		call, cancel := context.WithTimeout(ctx, askTimeout)
-		body, err := f.client.Do(call, rpc.Call{To: from, Path: newsRoute, Body: body, Limit: maxNews})
+		body, err := f.client.Do(call, api.ConfigSync.Call(api.None{}, body).At(from))
 		cancel()
 		began := time.Now()
 		var a answer
@@ -162,19 +158,17 @@ func (f *Follower) upkeep(ctx context.Context) {
 // Serve adds a replica's routes.
 func (f *Follower) Serve(m *rpc.Mux) {
 	own := f.node.ID.Position
-	groups := []rpc.Group{{Position: own, Role: netconf.Worker}, {Position: own, Role: netconf.Gateway}, {Position: own, Role: netconf.Operator}}
 	guests := map[int]*rate.Limiter{}
 	for position := 1; position <= onion.Positions; position++ {
-		groups = append(groups, rpc.Group{Position: position, Role: netconf.Replica})
 		guests[position] = rate.NewLimiter(guestRate, guestRate)
 	}
-	m.Handle(newsRoute, maxQuestion, func(_ context.Context, req rpc.Request) ([]byte, error) {
+	api.ConfigSync.Serve(m, func(_ context.Context, req rpc.Request, _ api.None) ([]byte, error) {
 		if req.From.Position != own && !guests[req.From.Position].Allow() {
 			return nil, rpc.ErrUnavailable
 		}
 		return f.answer(req.Body)
-	}, groups...)
-	m.Handle(publishRoute, maxNews, f.published, rpc.Group{Position: own, Role: netconf.Operator})
+	})
+	api.Publish.Serve(m, f.published)
 }
 
 func (f *Follower) answer(body []byte) ([]byte, error) {
@@ -193,7 +187,7 @@ func (f *Follower) answer(body []byte) ([]byte, error) {
 	return a.encode(), nil
 }
 
-func (f *Follower) published(_ context.Context, req rpc.Request) ([]byte, error) {
+func (f *Follower) published(_ context.Context, req rpc.Request, _ api.None) ([]byte, error) {
 	var message answer
 	err := message.decode(req.Body)
 	if err == nil {

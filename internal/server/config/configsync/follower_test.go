@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
@@ -78,7 +79,7 @@ func (w *world) enrol(name string) *config.Node {
 // serve runs a node's routes, and more beside them.
 func (w *world) serve(node *config.Node, routes func(*rpc.Mux), beside func(context.Context)) *server {
 	s := &server{Node: node, client: rpc.Connect(node)}
-	mux := rpc.NewMux(node.ID.Position, s.client)
+	mux := api.NewMux(node.ID.Position, s.client)
 	mux.Handle("/wait", 0, func(ctx context.Context, _ rpc.Request) ([]byte, error) {
 		s.waiting.Add(1)
 		defer s.waiting.Add(-1)
@@ -224,7 +225,7 @@ func TestACorruptPosition(t *testing.T) {
 	var liar *server
 	for i, id := range w.net.All(2, netconf.Replica) {
 		liar = w.serve(w.enrol(id.String()), func(m *rpc.Mux) {
-			m.Handle(newsRoute, maxQuestion, func(_ context.Context, req rpc.Request) ([]byte, error) {
+			m.Handle(api.ConfigSync.Pattern, api.ConfigSync.MaxBody, func(_ context.Context, req rpc.Request) ([]byte, error) {
 				if req.From == honest[0].ID {
 					asked[i].Add(1)
 				}
@@ -241,7 +242,7 @@ func TestACorruptPosition(t *testing.T) {
 	}
 	began, answers := time.Now(), 0
 	for range 200 {
-		if _, err := liar.client.Do(w.Context(), rpc.Call{To: honest[0].ID, Path: newsRoute, Body: []byte("{}"), Limit: maxNews}); err == nil {
+		if _, err := liar.client.Do(w.Context(), rpc.Call{To: honest[0].ID, Path: api.ConfigSync.Pattern, Body: []byte("{}"), Limit: api.ConfigSync.MaxAnswer}); err == nil {
 			answers++
 		}
 	}
@@ -259,7 +260,7 @@ func FuzzNews(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		changed := n.Changed()
 		follower.answer(body)
-		if follower.published(t.Context(), rpc.Request{Body: body}); changed != n.Changed() || len(n.Revocations()) > 0 {
+		if follower.published(t.Context(), rpc.Request{Body: body}, api.None{}); changed != n.Changed() || len(n.Revocations()) > 0 {
 			t.Fatal("the node changed")
 		}
 	})

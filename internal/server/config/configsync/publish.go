@@ -6,18 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-const (
-	publishRoute   = "/publish"
-	publishTimeout = 10 * time.Second
-)
+const publishTimeout = 10 * time.Second
 
 // News is a signed description, some revocations, or both.
 type News struct {
@@ -31,12 +28,8 @@ func Publish(ctx context.Context, client *rpc.Client, n *netconf.Network, positi
 	body := answer{News: news}.encode()
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	var calls sync.WaitGroup
-	var errs [netconf.Replicas]error
-	for i, to := range n.All(position, netconf.Replica) {
-		calls.Go(func() { _, errs[i] = client.Do(ctx, rpc.Call{To: to, Path: publishRoute, Body: body}) })
-	}
-	calls.Wait()
+	_, errs := client.BroadcastAll(ctx, api.Publish.Call(api.None{}, body).Each(n.All(position, netconf.Replica)))
+
 	took := 0
 	for _, err := range errs {
 		if err == nil {
@@ -44,7 +37,7 @@ func Publish(ctx context.Context, client *rpc.Client, n *netconf.Network, positi
 		}
 	}
 	if took <= netconf.Replicas/2 {
-		return fmt.Errorf("%d of %d replicas took it, which is too few to be sure; see their logs and publish again: %w", took, netconf.Replicas, errors.Join(errs[:]...))
+		return fmt.Errorf("%d of %d replicas took it, which is too few to be sure; see their logs and publish again: %w", took, netconf.Replicas, errors.Join(errs...))
 	}
 	return nil
 }
@@ -55,20 +48,19 @@ func Publish(ctx context.Context, client *rpc.Client, n *netconf.Network, positi
 func LearnRevocations(ctx context.Context, client *rpc.Client, n *netconf.Network, position int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	body, _ := json.Marshal(question{Edition: math.MaxInt32}) // so that no description comes
-	var calls sync.WaitGroup
-	var sure atomic.Int32
-	for _, from := range n.All(position, netconf.Replica) {
-		calls.Go(func() {
-			var a answer
-			b, err := client.Do(ctx, rpc.Call{To: from, Path: newsRoute, Body: body, Limit: maxNews})
-			if err != nil || a.decode(b) != nil || n.Revoke(a.Revocations...) != nil || a.Stale {
-				return
-			}
-			if sure.Add(1) > netconf.Replicas/2 {
-				cancel()
-			}
-		})
+	body, _ := json.Marshal(question{Edition: math.MaxInt32}) // so that no configuration is sent
+
+	var current atomic.Int32
+	call := api.ConfigSync.Call(api.None{}, body)
+	call.Check = func(b []byte) error {
+		var a answer
+		if a.decode(b) != nil || n.Revoke(a.Revocations...) != nil || a.Stale {
+			return errors.New("the answer is malformed or stale")
+		}
+		if current.Add(1) > netconf.Replicas/2 {
+			cancel()
+		}
+		return nil
 	}
-	calls.Wait()
+	client.BroadcastAll(ctx, call.Each(n.All(position, netconf.Replica)))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
@@ -17,14 +18,14 @@ func TestAHostileMessageCostsLittleMemory(t *testing.T) {
 	n, _ := nt.Found()
 	follower := Follow(&config.Node{Net: n}, slog.New(slog.DiscardHandler))
 	for name, body := range map[string]string{
-		"empty revocations in JSON": `{"Revocations":[` + strings.Repeat("{},", maxNews/3-10) + "{}]}",
-		"empty revocations":         "\x02" + strings.Repeat("\x00", maxNews-1),
-		"long revocations":          "\x02\x00\x00\x00\x00" + strings.Repeat("\xff", maxNews-5),
+		"empty revocations in JSON": `{"Revocations":[` + strings.Repeat("{},", api.ConfigSync.MaxAnswer/3-10) + "{}]}",
+		"empty revocations":         "\x02" + strings.Repeat("\x00", api.ConfigSync.MaxAnswer-1),
+		"long revocations":          "\x02\x00\x00\x00\x00" + strings.Repeat("\xff", api.ConfigSync.MaxAnswer-5),
 		"a long description":        "\x02\x00\x0f\x42\x40" + strings.Repeat("[[position.worker]]\n", 50_000),
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, err := follower.published(t.Context(), rpc.Request{Body: []byte(body)})
+		_, err := follower.published(t.Context(), rpc.Request{Body: []byte(body)}, api.None{})
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; err == nil || used >= 20e6 {
 			t.Errorf("%s: took %d MB, with the error %v", name, used/1e6, err)
@@ -42,7 +43,7 @@ func TestTheLargestAnswerFitsAndSurvives(t *testing.T) {
 
 	var got answer
 	body := sent.encode()
-	if err := got.decode(body); err != nil || len(body) > maxNews || !reflect.DeepEqual(got, sent) {
+	if err := got.decode(body); err != nil || len(body) > api.ConfigSync.MaxAnswer || !reflect.DeepEqual(got, sent) {
 		t.Errorf("%d bytes came back changed, or are too many: %v", len(body), err)
 	}
 	if new(answer).decode(body[:len(body)-1]) == nil {

@@ -22,7 +22,6 @@ import (
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 const (
@@ -275,11 +274,6 @@ func (l *Log) All() []byte {
 type Sealed struct {
 	mix.Source
 	State State
-}
-
-// SealCall has a holder seal its copy of a shard. The answer is a Sealed, in JSON.
-func SealCall(round uint64, shard int) rpc.Call {
-	return rpc.Call{Path: fmt.Sprintf("/seal/%d/%d", round, shard), Limit: 512}
 }
 
 // Seal fences the log, without waiting for a write under way. It names only the

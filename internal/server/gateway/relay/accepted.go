@@ -4,16 +4,15 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
-	"fmt"
 	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/api"
 )
 
-// An intake log's head answers each batch with the length that both holders have synced. The
-// relay remembers the greatest, and reports it to the replicas. If both holders' disks are
+// An intake log's head answers each batch with the length that both workers have synced. The
+// relay remembers the greatest, and reports it to the replicas. If both of their disks are
 // then rolled back, this is the only evidence that the log was longer (replica/rollback.go).
 
 // acceptedLengths is safe for concurrent use.
@@ -75,9 +74,7 @@ func (r *Relay) ReportAccepted(ctx context.Context, round uint64) {
 			continue
 		}
 
-		report := rpc.Call{Path: fmt.Sprintf("/accepted/%d", round), Body: body}
-		for _, call := range report.Each(r.net.All(1, netconf.Replica)) {
-			calls.Go(func() { r.client.Do(ctx, call) })
-		}
+		report := api.Accepted.Call(round, body)
+		calls.Go(func() { r.client.BroadcastAll(ctx, report.Each(r.net.All(1, netconf.Replica))) })
 	}
 }

@@ -1,12 +1,11 @@
-// Package relay is a gateway's side of position 1: it hands onions to the intake
-// shards, and fetches their outcomes. It never guesses. Accepted means synced on
-// two machines, and every outcome follows from the ledger's outcome record.
+// Package relay makes a gateway's calls to position 1. It hands onions to the intake logs, and
+// fetches their outcomes. An onion is reported as accepted only when two machines have synced
+// it, and every outcome is derived from the ledger's outcome record.
 package relay
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +17,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/clock"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
@@ -29,8 +29,11 @@ import (
 // MaxBatch is the most onions for one Submit.
 const MaxBatch = intake.MaxBatch
 
-// shunFor is how long an intake log that was slow or failed is tried last.
-const shunFor = 3 * time.Second
+// deprioritiseFor is how long an intake log that was slow or failed is tried last.
+const deprioritiseFor = 3 * time.Second
+
+// retryInterval is the pause before a batch that no log accepted is sent again.
+const retryInterval = 300 * time.Millisecond
 
 // A Relay is safe for concurrent use.
 type Relay struct {
@@ -42,15 +45,15 @@ type Relay struct {
 	accepted acceptedLengths
 
 	mu sync.Mutex
-	// intakes has two rounds: the next one's is logged while this one's is open.
-	intakes [2]opening
+	// intakes holds two rounds, because the next round's intake is logged while this one is open.
+	intakes [2]openIntake
 }
 
-// An opening is where one round's onions go.
-type opening struct {
+// An openIntake says where one round's onions go.
+type openIntake struct {
 	round uint64
 	record.Assignment
-	shunned []time.Time // by log
+	failedAt []time.Time // when each log was last slow or failed
 }
 
 // Connect returns the relay of a gateway.
@@ -75,7 +78,7 @@ func (r *Relay) Open(ctx context.Context, round uint64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s := &r.intakes[round%2]; err == nil && round > s.round {
-		*s = opening{round, assignment, make([]time.Time, len(assignment.Logs))}
+		*s = openIntake{round, assignment, make([]time.Time, len(assignment.Logs))}
 	}
 	return err
 }
@@ -87,7 +90,7 @@ func (r *Relay) IsOpen(round uint64) bool {
 	return r.intakes[round%2].round >= round
 }
 
-// Progress receives news of the onions in a Submit, by their indexes. Its functions
+// Progress receives reports on the onions in a Submit, by their indexes. Its functions
 // are called from several goroutines, and either may be nil.
 type Progress struct {
 	// Accepted means that the onions are synced on two machines, in the given shard.
@@ -101,7 +104,7 @@ type Progress struct {
 // After an error, those that were not accepted may or may not be in the round; only
 // its outcome can tell.
 func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, progress Progress) error {
-	ctx, cancel := r.Until(ctx, r.net.LastSeal(round).Add(time.Second))
+	ctx, cancel := r.Until(ctx, r.net.SubmitEnds(round))
 	defer cancel()
 	if err := r.Open(ctx, round); err != nil {
 		return err
@@ -145,40 +148,42 @@ func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, 
 // submitToShard returns nil once one of a shard's logs has accepted a batch. If a
 // log is slow or fails, it sends the batch to the next one too. The shard's worker
 // sets the duplicates aside before it opens them.
-func (r *Relay) submitToShard(ctx context.Context, intake opening, shard int, body []byte, held func()) error {
+func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int, body []byte, held func()) error {
 	round := intake.round
 	for told := (time.Time{}); ; {
 		logs := r.preferredLogs(intake, shard)
 		calls := make([]rpc.Call, len(logs))
 		for k, log := range logs {
 			head := record.Workers(intake.Logs[log][0].Worker)[0]
-			calls[k] = rpc.Call{To: head, Path: fmt.Sprintf("/append/%d/%d", round, log), Body: body, Limit: 4}
+			calls[k] = api.Append.Call(api.LogArgs{Round: round, Log: log}, body).At(head)
 		}
-		answers, err := r.client.Race(ctx, rpc.Race{Calls: calls, Once: true, Hurried: true, Patience: r.net.Period / 60})
+		answers, err := r.client.Hedge(ctx, rpc.Hedge{Calls: calls, Once: true, Eager: true, Delay: r.net.HedgeDelay()})
 		if err == nil {
 			r.accepted.note(round, logs[answers[0].Index], answers[0].Body)
-			r.shun(intake, logs[:answers[0].Index])
+			r.deprioritise(intake, logs[:answers[0].Index])
 			return nil
 		}
 
-		// A silent log fails last, so a refusal here says that none was out of reach.
-		if _, refused := errors.AsType[rpc.Status](err); refused && ctx.Err() == nil && time.Since(told) > r.net.Period/6 && r.Now().Before(r.net.Deadline(round)) {
+		// A call to a silent worker fails last. So if the last error is a refusal, every
+		// worker was reachable.
+		_, refused := errors.AsType[rpc.Status](err)
+		if refused && ctx.Err() == nil && time.Since(told) > r.net.HeldInterval() && r.Now().Before(r.net.Deadline(round)) {
 			told = time.Now()
 			held()
 		}
-		if !r.Now().Before(r.net.Seal(round)) || !sleep.For(ctx, rpc.Patience) {
+		if !r.Now().Before(r.net.Seal(round)) || !sleep.For(ctx, retryInterval) {
 			return err
 		}
 	}
 }
 
 // preferredLogs lists a shard's logs in order, but with those that recently failed last.
-func (r *Relay) preferredLogs(intake opening, shard int) []int {
+func (r *Relay) preferredLogs(intake openIntake, shard int) []int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var good, bad []int
 	for _, log := range intake.LogsOf(shard) {
-		if time.Since(intake.shunned[log]) < shunFor {
+		if time.Since(intake.failedAt[log]) < deprioritiseFor {
 			bad = append(bad, log)
 		} else {
 			good = append(good, log)
@@ -187,19 +192,19 @@ func (r *Relay) preferredLogs(intake opening, shard int) []int {
 	return append(good, bad...)
 }
 
-func (r *Relay) shun(intake opening, logs []int) {
+func (r *Relay) deprioritise(intake openIntake, logs []int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, log := range logs {
-		intake.shunned[log] = time.Now()
+		intake.failedAt[log] = time.Now()
 	}
 }
 
 // An Ending is how a round ended for everyone. Status is Replied if it committed.
 type Ending struct {
-	Round   uint64
-	Status  wire.Status
-	keepers [][2]int
+	Round    uint64
+	Status   wire.Status
+	storedBy [][2]int
 }
 
 // End waits for a round's outcome record. If the ledger has none and never will, the
@@ -240,10 +245,10 @@ func ending(round uint64, ended record.Ended, err error) (Ending, error) {
 }
 
 // Shards is how many lookups it takes to answer a claim that has no receipt.
-func (e Ending) Shards() int { return len(e.keepers) }
+func (e Ending) Shards() int { return len(e.storedBy) }
 
-// Outcomes waits for the round's end, and calls tell once for each claim. It is End
-// and Answer in one, for a caller that need not ration its searches as a gateway must.
+// Outcomes waits for the round's end, and calls tell once for each claim. It combines End and
+// Answer, for a caller that need not limit its lookups as a gateway must.
 func (r *Relay) Outcomes(ctx context.Context, round uint64, claims []wire.Claim, tell func(int, wire.Outcome)) error {
 	end, err := r.End(ctx, round)
 	if err != nil {
@@ -258,11 +263,12 @@ func (r *Relay) Outcomes(ctx context.Context, round uint64, claims []wire.Claim,
 	return errors.Join(err, failed)
 }
 
-// Answer calls tell with claims' indexes and outcomes, as they arrive and from
-// several goroutines, and at most once for a claim. A receipt is only a hint, and
-// an onion is absent once every shard says so; so Answer returns the claims whose
-// receipt led to nothing, to be made again without one. It tells all others,
-// unless it fails.
+// Answer calls tell with the index and outcome of each claim, as the outcomes arrive. It calls
+// from several goroutines, and at most once for each claim.
+//
+// The shard in a claim's receipt is only a hint, and an onion is absent only if every shard
+// says so. Answer therefore returns the claims that were not found in their receipt's shard,
+// and the caller must repeat those without a receipt.
 func (r *Relay) Answer(ctx context.Context, end Ending, claims []wire.Claim, tell func(int, wire.Outcome)) (missed []int, err error) {
 	if end.Status != wire.Replied {
 		for i := range claims {
@@ -304,11 +310,11 @@ func (r *Relay) search(ctx context.Context, end Ending, claims []wire.Claim, wan
 	for shard, all := range wanted {
 		for some := range slices.Chunk(all, intake.MaxLookup) {
 			g.Go(func() error {
-				call := rpc.Call{Path: fmt.Sprintf("/lookup/%d/%d", end.Round, shard), Limit: len(some) * intake.AnswerSize}
+				call := api.Lookup.CallUpTo(len(some)*intake.AnswerSize, api.ShardArgs{Round: end.Round, Shard: shard}, nil)
 				for _, i := range some {
 					call.Body = append(call.Body, claims[i].ID[:]...)
 				}
-				answers, err := r.client.First(ctx, rpc.Race{Calls: call.Each(record.Workers(end.keepers[shard][:]...)), Hurried: true})
+				answers, err := r.client.First(ctx, rpc.Hedge{Calls: call.Each(record.Workers(end.storedBy[shard][:]...)), Eager: true})
 				if err != nil {
 					return err
 				}
@@ -327,20 +333,20 @@ func (r *Relay) search(ctx context.Context, end Ending, claims []wire.Claim, wan
 	return g.Wait()
 }
 
-// State is why an outcome may be late. It tells a position that has lost its
-// ledger from a gateway that has lost its position: clients should leave only
-// the second. A gateway that reaches any machine besides its own is not the one
-// machine that has failed.
+// State says why an outcome may be late. It distinguishes a position that has lost its ledger
+// from a gateway that is cut off from its position, because clients should change gateway only
+// in the second case. A gateway that reaches two workers reaches a machine other than its own,
+// so it is not cut off.
 func (r *Relay) State(ctx context.Context) wire.State {
 	heard, healthy := r.Contact()
 	if healthy {
 		return wire.Slow
 	}
 	if heard < 2 {
-		ctx, cancel := context.WithTimeout(ctx, min(time.Second, r.net.Period/10))
+		ctx, cancel := context.WithTimeout(ctx, r.net.PingTimeout())
 		defer cancel()
-		calls := rpc.Call{Path: "/ping"}.Each(r.net.All(1, netconf.Worker))
-		if _, err := r.client.Race(ctx, rpc.Race{Calls: calls, Need: 2, Width: len(calls), Once: true}); err != nil {
+		calls := api.Ping.Call(api.None{}, nil).Each(r.net.All(1, netconf.Worker))
+		if _, err := r.client.Broadcast(ctx, rpc.Broadcast{Calls: calls, Need: 2, Once: true}); err != nil {
 			return wire.CutOff
 		}
 	}

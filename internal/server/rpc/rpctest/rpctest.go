@@ -47,16 +47,17 @@ func Time() []byte {
 func Call(ctx context.Context, h http.Handler, from netconf.ID, path string, body []byte) []byte {
 	r := httptest.NewRequestWithContext(rpc.WithCaller(ctx, from), http.MethodPost, "/", bytes.NewReader(body))
 	r.URL.Path = path
-	w := beatless{httptest.NewRecorder()}
-	if h.ServeHTTP(w, r); w.Code != http.StatusOK {
+	w := ignoreHeartbeats{httptest.NewRecorder()}
+	h.ServeHTTP(w, r)
+	if w.Code != http.StatusOK {
 		return nil
 	}
 	return append([]byte{}, w.Body.Bytes()...)
 }
 
-type beatless struct{ *httptest.ResponseRecorder }
+type ignoreHeartbeats struct{ *httptest.ResponseRecorder }
 
-func (w beatless) WriteHeader(code int) {
+func (w ignoreHeartbeats) WriteHeader(code int) {
 	if code != http.StatusProcessing {
 		w.ResponseRecorder.WriteHeader(code)
 	}

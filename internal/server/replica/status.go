@@ -8,8 +8,8 @@ import (
 	"github.com/harborline/deaddrop/internal/server/health"
 )
 
-// observe notes when each of a round's records reaches this replica, until ctx
-// ends. It only reads the ledger, beside the steps that drive the round.
+// observe records for the status report when each of a round's records reaches this replica.
+// It only reads the ledger, and runs until ctx ends.
 func (r *Replica) observe(ctx context.Context) {
 	var outcomes sync.WaitGroup
 	defer outcomes.Wait()
@@ -23,7 +23,8 @@ func (r *Replica) observe(ctx context.Context) {
 			}
 			r.Recorder.Record(number, health.Moment(kind), r.clock.Now())
 		}
-		if <-untilCutoff.Done(); ctx.Err() == nil && !r.Ledger.Healthy() {
+		<-untilCutoff.Done()
+		if ctx.Err() == nil && !r.Ledger.Healthy() {
 			r.Recorder.Record(number, health.NoMajority, r.clock.Now())
 		}
 	})

@@ -38,7 +38,7 @@ func TestASecretIsRecoveredFromAPeersMemory(t *testing.T) {
 				}
 				pair := bootPair(n, disks)
 				if c.memory != nil {
-					pair[0].vault.set(1, c.memory)
+					pair[0].secrets.set(1, c.memory)
 				}
 				got := recovered(t.Context(), pair[1], secret.Hash())
 				if got != nil && *got != secret || c.recovered != (got != nil) {
@@ -72,6 +72,6 @@ func bootPair(n *netconf.Network, disks [2]durable.Dir) (pair [2]*Replica) {
 func recovered(ctx context.Context, r *Replica, hash mix.Digest) *mix.Secret {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	r.vault.recover(ctx, 1, hash)
-	return r.vault.entry(1).secret
+	r.secrets.recover(ctx, 1, hash)
+	return r.secrets.entry(1).secret
 }

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httptrace"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -20,8 +21,8 @@ import (
 type peer struct {
 	after  time.Duration // when it answers
 	status int           // 200 if zero
-	mute   bool          // it sends no beats
-	deaf   bool          // it hears nothing after its first call
+	mute   bool          // it sends no heartbeats
+	oneWay bool          // it hears nothing after its first call
 }
 
 type peers struct {
@@ -33,10 +34,10 @@ type peers struct {
 
 func (p *peers) RoundTrip(r *http.Request) (*http.Response, error) {
 	id, _ := netconf.ParseID(r.Host)
-	if r.URL.Path == echoPath && p.list[id.Index].deaf {
+	if r.URL.Path == PingPath && p.list[id.Index].oneWay {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
-	} else if r.URL.Path == echoPath {
+	} else if r.URL.Path == PingPath {
 		return httptest.NewRecorder().Result(), nil
 	}
 	p.mu.Lock()
@@ -50,7 +51,7 @@ func (p *peers) RoundTrip(r *http.Request) (*http.Response, error) {
 			return resp, nil
 		case <-r.Context().Done():
 			return nil, r.Context().Err()
-		case <-time.After(beat):
+		case <-time.After(heartbeatInterval):
 			if !me.mute {
 				httptrace.ContextClientTrace(r.Context()).Got1xxResponse(http.StatusProcessing, nil)
 			}
@@ -58,39 +59,44 @@ func (p *peers) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 }
 
-func TestRace(t *testing.T) {
+func TestHedgeAndBroadcast(t *testing.T) {
 	late := make(chan struct{})
 	close(late)
 	busy, paused, dead, quick := peer{after: time.Minute}, peer{after: time.Hour, mute: true}, peer{status: 503}, peer{}
 	for name, c := range map[string]struct {
 		peers []peer
-		race  Race
+		hedge Hedge
 		asked []int
 		took  time.Duration
 		err   error
 	}{
-		"a busy node is waited for":  {[]peer{busy, quick}, Race{}, []int{0}, time.Minute, nil},
-		"a dead one costs nothing":   {[]peer{dead, quick, quick}, Race{}, []int{0, 1}, 0, nil},
-		"a paused one costs silence": {[]peer{paused, quick, quick}, Race{}, []int{0, 1}, silence, nil},
-		"a deaf one costs an echo":   {[]peer{{after: time.Hour, deaf: true}, quick}, Race{}, []int{0, 1}, 7 * beat, nil},
-		"a late one costs patience":  {[]peer{busy, quick, quick}, Race{Late: late}, []int{0, 1}, Patience, nil},
-		"a stand-in is left to work": {[]peer{dead, busy, quick}, Race{}, []int{0, 1}, time.Minute, nil},
-		"two answers":                {[]peer{quick, paused, quick}, Race{Need: 2}, []int{0, 1, 2}, Patience, nil},
-		"once":                       {[]peer{dead, dead}, Race{Once: true}, []int{0, 1}, 0, ErrUnavailable},
-		"final":                      {[]peer{{status: 410}, busy}, Race{Width: 2, Final: ErrGone}, []int{0, 1}, 0, ErrGone},
+		"a busy node is waited for":          {[]peer{busy, quick}, Hedge{}, []int{0}, time.Minute, nil},
+		"a dead one costs nothing":           {[]peer{dead, quick, quick}, Hedge{}, []int{0, 1}, 0, nil},
+		"a paused one costs silence":         {[]peer{paused, quick, quick}, Hedge{}, []int{0, 1}, suspectAfter, nil},
+		"a one-way partition costs a ping":   {[]peer{{after: time.Hour, oneWay: true}, quick}, Hedge{}, []int{0, 1}, 7 * heartbeatInterval, nil},
+		"a late one costs the delay":         {[]peer{busy, quick, quick}, Hedge{Late: late}, []int{0, 1}, MinHedgeDelay, nil},
+		"a backup is left to work":           {[]peer{dead, busy, quick}, Hedge{}, []int{0, 1}, time.Minute, nil},
+		"two answers":                        {[]peer{quick, paused, quick}, Hedge{Need: 2}, []int{0, 1, 2}, MinHedgeDelay, nil},
+		"once":                               {[]peer{dead, dead}, Hedge{Once: true}, []int{0, 1}, 0, ErrUnavailable},
+		"a broadcast stops at a final error": {[]peer{{status: 410}, busy}, Hedge{Final: ErrGone}, []int{0, 1}, 0, ErrGone},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				p, start := &peers{list: c.peers}, time.Now()
 				for i := range c.peers {
-					c.race.Calls = append(c.race.Calls, Call{To: netconf.ID{Position: 1, Role: netconf.Worker, Index: i}, Path: "/"})
+					c.hedge.Calls = append(c.hedge.Calls, Call{To: netconf.ID{Position: 1, Role: netconf.Worker, Index: i}, Path: "/"})
 				}
-				if c.race.Late != nil {
+				if c.hedge.Late != nil {
 					closed := make(chan struct{})
 					close(closed)
-					c.race.Late = closed
+					c.hedge.Late = closed
 				}
-				_, err := NewClient(p).Race(context.Background(), c.race)
+				var err error
+				if strings.HasPrefix(name, "a broadcast") {
+					_, err = NewClient(p).Broadcast(context.Background(), Broadcast{Calls: c.hedge.Calls, Final: c.hedge.Final})
+				} else {
+					_, err = NewClient(p).Hedge(context.Background(), c.hedge)
+				}
 				took := time.Since(start)
 				time.Sleep(2 * linger)
 				synctest.Wait()
@@ -108,7 +114,7 @@ func TestAWatchedNodeIsNotWaitedForTwice(t *testing.T) {
 		first peer
 		took  time.Duration
 	}{
-		"silent": {peer{after: time.Hour, mute: true, deaf: true}, silence - time.Second},
+		"silent": {peer{after: time.Hour, mute: true, oneWay: true}, suspectAfter - time.Second},
 		"busy":   {peer{after: time.Minute}, time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -119,7 +125,7 @@ func TestAWatchedNodeIsNotWaitedForTwice(t *testing.T) {
 				go client.Watch(ctx, nodes[0])
 				time.Sleep(time.Second)
 				start := time.Now()
-				if _, err := client.First(ctx, Race{Calls: Call{Path: "/"}.Each(nodes)}); err != nil || time.Since(start) != c.took {
+				if _, err := client.First(ctx, Hedge{Calls: Call{Path: "/"}.Each(nodes)}); err != nil || time.Since(start) != c.took {
 					t.Errorf("took %v, error %v", time.Since(start), err)
 				}
 				stop()
@@ -129,9 +135,9 @@ func TestAWatchedNodeIsNotWaitedForTwice(t *testing.T) {
 	}
 }
 
-// A lane is only warm if nothing else borrows its connection, and if losing a
-// race does not close it.
-func TestALaneKeepsItsConnection(t *testing.T) {
+// A dedicated connection stays warm only if nothing else borrows it, and if answering
+// second does not close it.
+func TestADedicatedConnectionIsKept(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var pools []*peers
 		c := NewClient(nil)
@@ -141,12 +147,12 @@ func TestALaneKeepsItsConnection(t *testing.T) {
 		}
 		c.Do(t.Context(), Call{To: netconf.ID{Position: 1, Role: netconf.Worker, Index: 1}})
 		finished := make(chan bool, 4)
-		calls := Call{Lane: "a", Check: func([]byte) error { finished <- true; return nil }}.Each([]netconf.ID{
+		calls := Call{Dedicated: "a", Check: func([]byte) error { finished <- true; return nil }}.Each([]netconf.ID{
 			{Position: 1, Role: netconf.Worker}, {Position: 1, Role: netconf.Worker, Index: 1},
 		})
 		for range 2 {
-			c.First(t.Context(), Race{Calls: calls, Width: 2})
-			time.Sleep(giveUp)
+			c.Broadcast(t.Context(), Broadcast{Calls: calls})
+			time.Sleep(idleTimeout)
 		}
 		if len(pools) != 2 || len(pools[0].asked) != 1 || len(finished) != 4 {
 			t.Errorf("%d pools, %d calls on the shared one, %d transfers finished; want 2, 1 and 4", len(pools), len(pools[0].asked), len(finished))

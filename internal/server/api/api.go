@@ -1,0 +1,133 @@
+// Package api defines every endpoint that one server calls on another: its path, its
+// arguments, its size limits and who may call it. Servers and callers both go through
+// these definitions. docs/api.md describes each endpoint.
+//
+// To add an endpoint, define it in endpoints.go, call its Serve method in the server, add a
+// row to docs/api.md, and say who may call it in test/adversary.
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"strings"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// A Caller is a role, and the positions from which that role may call an endpoint.
+type Caller struct {
+	Role netconf.Role
+	From Origin
+}
+
+// An Origin selects positions, relative to the position of the server.
+type Origin string
+
+// The origins.
+const (
+	Own      Origin = "own"
+	Next     Origin = "next"
+	Previous Origin = "previous"
+	First    Origin = "first"
+	Any      Origin = "any"
+)
+
+func (o Origin) includes(caller, server int) bool {
+	return o == Any || caller == map[Origin]int{Own: server, Next: server + 1, Previous: server - 1, First: 1}[o]
+}
+
+// Varies is the MaxAnswer of an endpoint whose answer grows with the round or the request.
+// Such an endpoint is called with CallUpTo.
+const Varies = -1
+
+// A Spec is the part of an endpoint that does not depend on the type of its arguments.
+type Spec struct {
+	Pattern   string // the path, with each argument's name in braces
+	MaxBody   int    // in bytes
+	MaxAnswer int    // in bytes, or Varies
+	Callers   []Caller
+}
+
+// All lists every endpoint.
+var All []Spec
+
+// An Endpoint takes arguments of type A, which are numbers in the path. A is either a
+// round's number or a struct, whose fields appear in the path in their order.
+type Endpoint[A any] struct{ Spec }
+
+// A Handler answers calls to an endpoint. See rpc.Handler.
+type Handler[A any] func(context.Context, rpc.Request, A) ([]byte, error)
+
+func define[A any](pattern string, maxBody, maxAnswer int, callers ...Caller) Endpoint[A] {
+	if strings.Count(pattern, "{") != len(fields(new(A))) {
+		panic("api: the arguments do not match " + pattern)
+	}
+	spec := Spec{pattern, maxBody, maxAnswer, callers}
+	All = append(All, spec)
+	return Endpoint[A]{spec}
+}
+
+// fields returns the numbers that make up an endpoint's arguments.
+func fields[A any](args *A) []reflect.Value {
+	v := reflect.ValueOf(args).Elem()
+	if v.Kind() != reflect.Struct {
+		return []reflect.Value{v}
+	}
+	all := make([]reflect.Value, v.NumField())
+	for i := range all {
+		all[i] = v.Field(i)
+	}
+	return all
+}
+
+// Path returns the endpoint's path for the given arguments.
+func (e Endpoint[A]) Path(args A) string {
+	path, _, _ := strings.Cut(e.Pattern, "/{")
+	for _, field := range fields(&args) {
+		path += fmt.Sprintf("/%d", field.Interface())
+	}
+	return path
+}
+
+// Call returns a call to the endpoint, which is not yet addressed to a node. The body may be nil.
+func (e Endpoint[A]) Call(args A, body []byte) rpc.Call {
+	return e.CallUpTo(e.MaxAnswer, args, body)
+}
+
+// CallUpTo is Call for an endpoint whose answer has no fixed limit.
+func (e Endpoint[A]) CallUpTo(maxAnswer int, args A, body []byte) rpc.Call {
+	return rpc.Call{Path: e.Path(args), Body: body, Limit: maxAnswer}
+}
+
+// Serve adds the endpoint to a node's routes.
+func (e Endpoint[A]) Serve(mux *rpc.Mux, handle Handler[A]) {
+	var allowed []rpc.Group
+	for _, caller := range e.Callers {
+		for position := 1; position <= onion.Positions; position++ {
+			if caller.From.includes(position, mux.Position) {
+				allowed = append(allowed, rpc.Group{Position: position, Role: caller.Role})
+			}
+		}
+	}
+
+	mux.Handle(e.Pattern, e.MaxBody, func(ctx context.Context, req rpc.Request) ([]byte, error) {
+		var args A
+		for i, field := range fields(&args) {
+			field.Set(reflect.ValueOf(req.Args[i]).Convert(field.Type()))
+		}
+		return handle(ctx, req, args)
+	}, allowed...)
+}
+
+// NewMux returns the routes that every replica and worker has.
+func NewMux(position int, client *rpc.Client) *rpc.Mux {
+	mux := rpc.NewMux(position)
+	Stats.Serve(mux, func(context.Context, rpc.Request, None) ([]byte, error) {
+		return json.Marshal(StatsAnswer{WANBytes: client.WANBytes()})
+	})
+	return mux
+}

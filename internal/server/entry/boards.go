@@ -1,0 +1,104 @@
+package entry
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/worker"
+)
+
+// A board goes directly from position 3's buckets to the workers that store the replies, so it
+// is on their disks while the replies are still on their way back.
+//
+//	gathered j ─ /board ─ page i ─ board store ─ /leaf ─ gateway
+//
+// A board outlives its round's records in the ledger. So every worker of position 1 copies each
+// outcome to its board store (repair.go). The outcome says whether there is a board, and where.
+
+// storePage syncs a page here, and returns its digest.
+func (r *round) storePage(i int) *worker.Future[mix.Digest] {
+	step := worker.Step{Name: "page", Index: i}
+	return worker.Once(r.Round, step, func() (mix.Digest, error) {
+		from, to := board.Parts(r.Edition, i)
+		parts := make([][]byte, to-from)
+		var g errgroup.Group
+		for j := from; j < to; j++ {
+			call := api.Board.CallUpTo(board.PartLimit(r.Edition), api.BucketArgs{Round: r.Number, Bucket: j}, nil)
+			call.Check = wholeBoxes
+			g.Go(func() (err error) {
+				parts[j-from], err = r.AskPosition(onion.Positions, j, call, r.Late(step))
+				return err
+			})
+		}
+		if err := g.Wait(); err != nil {
+			return mix.Digest{}, err
+		}
+		page := slices.Concat(parts...)
+		return mix.SourceOf(page, onion.BoxSize).Digest, r.store.boards.Put(r.Number, i, page)
+	})
+}
+
+func wholeBoxes(b []byte) error {
+	if len(b)%onion.BoxSize != 0 {
+		return errors.New("not a whole number of boxes")
+	}
+	return nil
+}
+
+// stored returns ErrMissing only if there is no such file, because gateways treat that as
+// final.
+func stored(b []byte, err error) ([]byte, error) {
+	if errors.Is(err, fs.ErrNotExist) {
+		err = rpc.ErrMissing
+	}
+	return b, err
+}
+
+// serveLeaf answers a gateway that is copying a board. Readers never cause this call.
+func (s *store) serveLeaf(_ context.Context, _ rpc.Request, args api.LeafArgs) ([]byte, error) {
+	return stored(s.boards.Leaf(args.Round, args.Page, args.Leaf))
+}
+
+func (s *store) serveStoredPage(_ context.Context, _ rpc.Request, args api.ShardArgs) ([]byte, error) {
+	return stored(s.boards.Page(args.Round, args.Shard))
+}
+
+func (s *store) serveStoredOutcome(_ context.Context, req rpc.Request, round uint64) ([]byte, error) {
+	mayYetAppear := req.From.Role == netconf.Gateway && s.repairs.mayYetAppear(round)
+	ended, err := s.boards.Ended(round)
+	if err != nil && mayYetAppear {
+		return nil, rpc.ErrUnavailable // a disk that is not yet repaired must not claim that the round has expired
+	}
+	return stored(record.Outcome.Encode(ended), err)
+}
+
+func (s *store) serveStoredRounds(context.Context, rpc.Request, api.None) ([]byte, error) {
+	rounds, err := s.boards.Rounds()
+	if err != nil {
+		return nil, err
+	}
+	return binary.Append(nil, binary.BigEndian, rounds[max(0, len(rounds)-s.Net.MaxBoards()):])
+}
+
+func (s *store) sweepBoards() {
+	now := s.Clock.Now()
+	early, err := s.boards.Sweep(s.Net.OldestBoard(now), s.Net.RoundAt(now)-1)
+	if early > 0 {
+		s.Log.Warn("removed the oldest boards before their day was over; board_mib gives them more room")
+	}
+	if err != nil {
+		s.Log.Warn("could not remove old files", "err", err)
+	}
+}

@@ -1,0 +1,137 @@
+// Package entry is position 1's replicated storage. It runs in each worker process of that
+// position, beside the stateless mixing of package worker.
+//
+// It stores uploads in intake logs (logs.go) and supplies them to the worker as input. It
+// stores the reply tables (replies.go) and boards (boards.go) that come back, and serves them
+// to the gateways. Everything is synced on two workers, and a repair loop (repair.go) fetches
+// the copies that this worker has lost.
+package entry
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
+	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/worker"
+)
+
+// Config is what the storage needs in addition to its worker.
+type Config struct {
+	Disk durable.Folder
+	Boot uint64 // identifies this incarnation: random, and new each time the process starts
+	// BoardRoom is the most bytes of boards to keep; boardstore.DefaultRoom if zero.
+	BoardRoom int64
+}
+
+type store struct {
+	Config
+	*worker.Worker
+	boards    *boardstore.Store
+	repairs   *repairQueue
+	lastShard atomic.Int64 // how many onions the last intake shard had
+}
+
+// Open adds the storage's routes to a worker. Use it as worker.Config.OpenStore.
+func (c Config) Open(w *worker.Worker) worker.Store {
+	s := &store{
+		Config:  c,
+		Worker:  w,
+		boards:  boardstore.New(c.Disk, cmp.Or(c.BoardRoom, boardstore.DefaultRoom)),
+		repairs: newRepairQueue(w.Net.Schedule),
+	}
+
+	api.Ping.Serve(w.Mux, func(context.Context, rpc.Request, api.None) ([]byte, error) { return nil, nil })
+	api.Boot.Serve(w.Mux, s.serveBoot)
+	api.Append.Serve(w.Mux, s.serveAppend)
+	api.Copy.Serve(w.Mux, s.serveCopy)
+	api.Seal.Serve(w.Mux, s.serveSeal)
+	api.Onions.Serve(w.Mux, s.serveOnions)
+
+	api.Keep.Serve(w.Mux, worker.Timed(w, health.Replied, s.serveKeep))
+	api.Table.Serve(w.Mux, s.serveTable)
+	api.Lookup.Serve(w.Mux, s.serveLookup)
+	api.Leaf.Serve(w.Mux, s.serveLeaf)
+
+	api.StoredOutcome.Serve(w.Mux, s.serveStoredOutcome)
+	api.StoredTable.Serve(w.Mux, s.serveStoredTable)
+	api.StoredPage.Serve(w.Mux, s.serveStoredPage)
+	api.StoredRounds.Serve(w.Mux, s.serveStoredRounds)
+	return s
+}
+
+// A round is the storage's state for one of the worker's rounds.
+type round struct {
+	*worker.Round
+	store   *store
+	outcome *worker.Future[record.Ended]
+	stopped atomic.Bool
+	tables  sync.Map // the reply tables that this worker has synced, by shard
+}
+
+// Begin opens the round's intake logs, and ends the round once its outcome is logged.
+func (s *store) Begin(mixing *worker.Round) worker.RoundStore {
+	r := &round{Round: mixing, store: s}
+	r.logs()
+	r.outcome = worker.Once(mixing, worker.Step{Name: "outcome"}, func() (record.Ended, error) {
+		ended, err := replicaclient.Get(r.Ctx, r.Records, record.Outcome, r.Number)
+		r.End()
+		if ended.Committed {
+			r.Recorder.Record(r.Number, health.Committed, r.Clock.Now())
+		}
+		return ended, err
+	})
+	return r
+}
+
+// Stopped lets the repair loop deal with the round.
+func (r *round) Stopped() {
+	r.stopped.Store(true)
+	select {
+	case r.store.repairs.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *store) round(number uint64) (*round, error) {
+	mixing, err := s.Round(number)
+	if err != nil {
+		return nil, err
+	}
+	return mixing.Store.(*round), nil
+}
+
+// Sweep implements worker.Store.
+func (s *store) Sweep() {
+	now := s.Clock.Now()
+	err := errors.Join(
+		durable.Sweep(s.Disk, intakeFile, func(r uint64) bool { return !now.Before(s.Net.Cutoff(r)) }, s.Disk.Remove),
+		durable.Sweep(s.Disk, repliesFile, func(r uint64) bool { return r+1 < s.Net.Oldest(now) }, s.Disk.Remove),
+	)
+	if err != nil {
+		s.Log.Warn("could not remove old files", "err", err)
+	}
+	s.sweepBoards()
+}
+
+// CaughtUp implements worker.Store.
+func (s *store) CaughtUp() bool { return s.repairs.caughtUp() }
+
+// HasCopies implements worker.Store.
+func (s *store) HasCopies() bool {
+	names, err := s.Disk.List()
+	return err != nil || slices.ContainsFunc(names, func(name string) bool {
+		_, table := durable.RoundOf(name, repliesFile)
+		_, page := durable.RoundOf(name, boardstore.PageFile)
+		return table || page
+	})
+}

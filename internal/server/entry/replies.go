@@ -1,0 +1,113 @@
+package entry
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/entry/intake"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/worker"
+)
+
+// A shard's replies are stored as a table on two workers. A replica's call to /keep creates
+// the demand that drives the whole chain.
+//
+//	replies i ─ /table ─ two workers' disks ─ /lookup ─ gateway
+
+// repliesFile holds a shard's table while its replies can be claimed. Nothing in it can be
+// decrypted without a client's keys.
+const repliesFile = "replies"
+
+// serveTable computes a shard's reply table.
+func (s *store) serveTable(ctx context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
+	mixing, shape, err := s.Admit(ctx, worker.PeelShard, api.CellArgs{Round: args.Round, Shard: args.Shard})
+	if err != nil {
+		return nil, err
+	}
+	r := mixing.Store.(*round)
+
+	i := args.Shard
+	order, err := r.ShardOrder(i)
+	if err != nil {
+		return nil, err
+	}
+	r.MarkLate(worker.InputStep(i), req.Late)
+	// If a backup worker is asked, this worker must not go on waiting for the first.
+	r.MarkLate(worker.Step{Name: "keep", Index: i}, order[0] != r.Self)
+	return worker.Once(r.Round, worker.Step{Name: "table", Index: i}, func() ([]byte, error) {
+		pending := r.Replies(shape, i)
+		onions, err := r.Input(i).Wait(r.Ctx)
+		if err != nil {
+			return nil, err
+		}
+		index := intake.NewIndex(onions)
+		replies, err := pending.Take(r.Ctx)
+		if err != nil {
+			return nil, err
+		}
+		return index.Table(replies), nil
+	}).Wait(ctx)
+}
+
+// serveKeep answers once a shard's table and page are synced here, with the
+// page's digest.
+func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
+	mixing, _, err := s.Admit(ctx, worker.StoreReplies, api.CellArgs{Round: args.Round, Shard: args.Shard})
+	if err != nil {
+		return nil, err
+	}
+	r := mixing.Store.(*round)
+
+	step := worker.Step{Name: "keep", Index: args.Shard}
+	r.MarkLate(step, req.Late)
+	r.MarkLate(worker.Step{Name: "page", Index: step.Index}, req.Late)
+	return worker.Once(r.Round, step, func() ([]byte, error) {
+		page := r.storePage(step.Index)
+		order, err := r.ShardOrder(step.Index)
+		if err != nil {
+			return nil, err
+		}
+		table, err := r.Client.First(r.Ctx, rpc.Hedge{Calls: s.tableCall(api.Table, r.Number, step.Index).Each(order), Late: r.Late(step)})
+		if err != nil {
+			return nil, err
+		}
+		r.MarkLate(worker.Step{Name: "page", Index: step.Index}, true) // the page has a shorter path than the replies
+		if err := s.Disk.Write(durable.Name(repliesFile, r.Number, step.Index), table); err != nil {
+			return nil, err
+		}
+		digest, err := page.Wait(r.Ctx)
+		if err != nil {
+			return nil, err
+		}
+		r.tables.Store(step.Index, table)
+		return digest[:], nil
+	}).Wait(ctx)
+}
+
+func (s *store) tableCall(endpoint api.Endpoint[api.ShardArgs], round uint64, i int) rpc.Call {
+	return endpoint.CallUpTo(s.Net.At(round).ShardLimit(1)*intake.RowSize, api.ShardArgs{Round: round, Shard: i}, nil)
+}
+
+// serveLookup finds replies by their onions' IDs. A table is either complete or missing, so a
+// worker with an old or empty disk never wrongly reports an onion as absent.
+func (s *store) serveLookup(_ context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
+	if r, err := s.round(args.Round); err == nil {
+		if cached, ok := r.tables.Load(args.Shard); ok {
+			table := cached.([]byte)
+			return intake.Lookup(bytes.NewReader(table), int64(len(table)), req.Body)
+		}
+	}
+
+	file, err := s.Disk.Open(durable.Name(repliesFile, args.Round, args.Shard))
+	if err != nil {
+		return nil, rpc.ErrMissing
+	}
+	defer file.Close()
+	return intake.Lookup(file, file.Size(), req.Body)
+}
+
+func (s *store) serveStoredTable(_ context.Context, _ rpc.Request, args api.ShardArgs) ([]byte, error) {
+	return stored(durable.Read(s.Disk, durable.Name(repliesFile, args.Round, args.Shard)))
+}

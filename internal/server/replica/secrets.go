@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/clock"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+const (
+	shareFile = "share"
+	// A share request is the secret's hash, to fetch a share; or the hash and a
+	// share, to store it.
+	shareRequestSize = len(mix.Digest{}) + shareSize
+)
+
+// A secretStore keeps this replica's share of each open round's secret on disk, and
+// the secret itself in memory. Neither ever enters the ledger.
+type secretStore struct {
+	Config
+	clock   *clock.Clock
+	storing chan struct{} // held while a share is written
+
+	mu      sync.Mutex
+	secrets map[uint64]*roundSecret
+}
+
+type roundSecret struct {
+	ready  chan struct{} // closed when secret is set, or the round has ended
+	secret *mix.Secret
+}
+
+func newSecretStore(cfg Config, clock *clock.Clock) *secretStore {
+	return &secretStore{Config: cfg, clock: clock, storing: make(chan struct{}, 1), secrets: map[uint64]*roundSecret{}}
+}
+
+func (s *secretStore) ended(round uint64) bool { return !s.clock.Now().Before(s.Net.Cutoff(round)) }
+
+func (s *secretStore) entry(round uint64) *roundSecret {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.secrets[round] == nil {
+		s.secrets[round] = &roundSecret{ready: make(chan struct{})}
+	}
+	return s.secrets[round]
+}
+
+func (s *secretStore) shareCalls(round uint64, body func(replica int) []byte) []rpc.Call {
+	calls := api.Share.Call(round, nil).Each(s.Net.All(s.Self.Position, netconf.Replica))
+	for k := range calls {
+		calls[k].Body = body(k)
+	}
+	return calls
+}
+
+// distribute returns once two replicas have synced their shares.
+func (s *secretStore) distribute(ctx context.Context, round uint64, secret *mix.Secret) error {
+	hash := secret.Hash()
+	calls := s.shareCalls(round, func(k int) []byte { return slices.Concat(hash[:], share(secret, k)) })
+	_, err := s.Client.Broadcast(ctx, rpc.Broadcast{Calls: calls, Need: 2})
+	return err
+}
+
+func (s *secretStore) serveShare(_ context.Context, req rpc.Request, round uint64) ([]byte, error) {
+	defer clear(req.Body)
+	if s.ended(round) {
+		return nil, rpc.ErrGone
+	}
+	switch n := len(mix.Digest{}); len(req.Body) {
+	case n:
+		return durable.Read(s.Disk, durable.Name(shareFile, round, mix.Digest(req.Body)))
+	case shareRequestSize:
+		return nil, s.store(durable.Name(shareFile, round, mix.Digest(req.Body)), req.Body[n:])
+	}
+	return nil, rpc.ErrBadRequest
+}
+
+// recover gets the secret that the plan names, from two shares or from a replica
+// that has it in memory. It never draws another. Then it stores this replica's
+// share if that is missing, so that the round can lose any one disk again.
+func (s *secretStore) recover(ctx context.Context, round uint64, hash mix.Digest) {
+	var mu sync.Mutex
+	var shares [netconf.Replicas][]byte
+	calls := s.shareCalls(round, func(int) []byte { return hash[:] })
+	for k := range calls {
+		calls[k].Check = func(b []byte) error {
+			mu.Lock()
+			defer mu.Unlock()
+			shares[k] = b
+			secret, ok := combine(shares, hash)
+			if !ok {
+				return errors.New("another share is needed")
+			}
+			clear(secret[:])
+			return nil
+		}
+	}
+	calls = append(calls, replicaclient.SecretCall(round, hash).Each(s.Net.All(s.Self.Position, netconf.Replica))...)
+	answers, err := s.Client.Broadcast(ctx, rpc.Broadcast{Calls: calls})
+	if err != nil {
+		return
+	}
+
+	mu.Lock()
+	secret, ok := combine(shares, hash)
+	mu.Unlock()
+	if b := answers[0].Body; len(b) == len(mix.Secret{}) {
+		secret = (*mix.Secret)(b)
+	} else if !ok {
+		return
+	}
+
+	own := share(secret, s.Self.Index)
+	name := durable.Name(shareFile, round, hash)
+	defer clear(own)
+	s.set(round, secret)
+	for s.store(name, own) != nil && sleep.For(ctx, time.Second) {
+	}
+}
+
+// store syncs a share. It never writes over one, which would free the old
+// file's blocks with the share still in them.
+func (s *secretStore) store(name string, share []byte) error {
+	s.storing <- struct{}{}
+	defer func() { <-s.storing }()
+	if stored, err := durable.Read(s.Disk, name); err == nil && bytes.Equal(stored, share) {
+		return nil
+	}
+	err := s.Disk.Write(name, share)
+	if err != nil {
+		s.Disk.Erase(name) // it may be there, and not synced
+	}
+	return err
+}
+
+// set wakes the callers that are waiting for a round's secret. A nil secret ends the round.
+func (s *secretStore) set(round uint64, secret *mix.Secret) {
+	h := s.entry(round)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if h.secret != nil {
+		clear(h.secret[:])
+	}
+	h.secret = secret
+	select {
+	case <-h.ready:
+	default:
+		close(h.ready)
+	}
+}
+
+func (s *secretStore) serveSecret(ctx context.Context, _ rpc.Request, round uint64) ([]byte, error) {
+	if s.ended(round) {
+		return nil, rpc.ErrGone
+	}
+	h := s.entry(round)
+	select {
+	case <-h.ready:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if h.secret == nil {
+		return nil, rpc.ErrGone
+	}
+	return bytes.Clone(h.secret[:]), nil
+}
+
+func (s *secretStore) eraseFiles(ended func(round uint64) bool) {
+	if err := durable.Sweep(s.Disk, shareFile, ended, s.Disk.Erase); err != nil {
+		s.Log.Error("could not erase a share of an ended round", "err", err)
+	}
+}
+
+// sweep periodically erases the shares that no running round will erase: those on a restored
+// disk, and those that arrived late. It uses this machine's clock if no replica answers.
+func (s *secretStore) sweep(ctx context.Context) {
+	agreeing, cancel := context.WithTimeout(ctx, time.Second)
+	s.clock.Agreed(agreeing)
+	cancel()
+	for ok := true; ok; ok = sleep.For(ctx, s.Net.ShareSweepInterval()) {
+		s.eraseFiles(s.ended)
+		s.mu.Lock()
+		for round, h := range s.secrets {
+			if h.secret == nil && s.ended(round) {
+				delete(s.secrets, round)
+			}
+		}
+		s.mu.Unlock()
+	}
+}

@@ -1,0 +1,46 @@
+// Package rpc carries calls between nodes. It uses HTTP over mutual TLS 1.3, and takes the
+// caller's position and role from its certificate. Package api lists the endpoints.
+//
+// Every call is idempotent, and may be made before its answer exists. While a server works or
+// waits, it sends heartbeats (102 Processing), so a caller can tell a busy node from one that
+// is dead, paused or partitioned. Every body has a size limit and every silence a timeout.
+// Connections from unauthenticated peers and from other organisations are limited in number.
+package rpc
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+const (
+	heartbeatInterval = 400 * time.Millisecond
+	suspectAfter      = 1500 * time.Millisecond // after this much silence, ask another node too
+	idleTimeout       = 5 * time.Second         // and after this much, cancel the call
+
+	lateHeader = "Deaddrop-Late"
+)
+
+// A Status is an error that keeps its identity across a call.
+type Status int
+
+// The errors that a caller can distinguish. Any other error reaches the caller as ErrUnavailable.
+const (
+	ErrBadRequest  Status = http.StatusBadRequest
+	ErrForbidden   Status = http.StatusForbidden
+	ErrMissing     Status = http.StatusNotFound
+	ErrConflict    Status = http.StatusConflict // it contradicts what is logged or sealed
+	ErrGone        Status = http.StatusGone     // the round has ended
+	ErrEarly       Status = http.StatusTooEarly // the round has not begun
+	ErrUnavailable Status = http.StatusServiceUnavailable
+)
+
+func (s Status) Error() string { return fmt.Sprintf("%d %s", int(s), http.StatusText(int(s))) }
+
+func statusOf(err error) Status {
+	if s, ok := errors.AsType[Status](err); ok {
+		return s
+	}
+	return ErrUnavailable
+}

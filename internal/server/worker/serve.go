@@ -1,0 +1,141 @@
+package worker
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// A Duty is a kind of work that a worker takes on by serving a piece.
+type Duty int
+
+// The duties.
+const (
+	PeelShard Duty = iota
+	GatherBucket
+	StoreReplies
+)
+
+// maxLoad is how many times its fair share of each duty a worker takes on in a round.
+// Without it, a corrupt neighbour could make every worker hold the whole batch in memory.
+const maxLoad = 5
+
+// Admit checks a request for a piece, and counts it against the worker's load. A piece that
+// belongs to a whole shard or a whole bucket leaves the other index zero. Admit makes an
+// early caller wait for the round's Start, because a refusal would send the caller on to
+// every other worker.
+func (w *Worker) Admit(ctx context.Context, duty Duty, piece api.CellArgs) (*Round, mix.Shape, error) {
+	r, err := w.Round(piece.Round)
+	if err != nil {
+		return nil, mix.Shape{}, err
+	}
+	if err := w.Clock.SleepUntil(ctx, w.Net.Start(piece.Round)); err != nil {
+		return nil, mix.Shape{}, err
+	}
+	shape, err := r.shape().Wait(ctx)
+	if err != nil {
+		return nil, shape, err
+	}
+	if piece.Shard >= shape.Shards || piece.Bucket >= shape.Buckets {
+		return nil, shape, rpc.ErrBadRequest
+	}
+
+	index, total := piece.Shard, shape.Shards
+	if duty == GatherBucket {
+		index, total = piece.Bucket, shape.Buckets
+	}
+	fairShare := 1 + (total-1)/len(r.Edition.Serving(w.Self.Position, netconf.Worker))
+	if !r.takeOn(duty, index, maxLoad*fairShare) {
+		return nil, shape, rpc.ErrUnavailable
+	}
+	return r, shape, nil
+}
+
+// serveReceived tells a replica what this worker has received as an input shard.
+func (w *Worker) serveReceived(ctx context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
+	r, shape, err := w.Admit(ctx, PeelShard, api.CellArgs{Round: args.Round, Shard: args.Shard})
+	if err != nil {
+		return nil, err
+	}
+
+	r.MarkLate(InputStep(args.Shard), req.Late)
+	r.peeled(args.Shard) // a backup worker will be asked for the cells next
+	shard, err := r.received(shape, args.Shard).Wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(shard)
+}
+
+func (w *Worker) serveCell(ctx context.Context, req rpc.Request, args api.CellArgs) ([]byte, error) {
+	r, _, err := w.Admit(ctx, PeelShard, args)
+	if err != nil {
+		return nil, err
+	}
+
+	r.MarkLate(InputStep(args.Shard), req.Late)
+	peeled, err := r.peeled(args.Shard).Wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return peeled.Cells[args.Bucket], nil
+}
+
+// bucketFor returns a gathered bucket to a caller from another position.
+func (w *Worker) bucketFor(ctx context.Context, req rpc.Request, args api.BucketArgs) (*mix.Bucket, error) {
+	r, shape, err := w.Admit(ctx, GatherBucket, api.CellArgs{Round: args.Round, Bucket: args.Bucket})
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkKeys(ctx, req); err != nil {
+		return nil, err
+	}
+	return r.gathered(shape, args.Bucket).Wait(ctx)
+}
+
+func (w *Worker) serveOutput(ctx context.Context, req rpc.Request, args api.BucketArgs) ([]byte, error) {
+	bucket, err := w.bucketFor(ctx, req, args)
+	if err != nil {
+		return nil, err
+	}
+	return bucket.Output, nil
+}
+
+func (w *Worker) serveBoardPart(ctx context.Context, req rpc.Request, args api.BucketArgs) ([]byte, error) {
+	bucket, err := w.bucketFor(ctx, req, args)
+	if err != nil {
+		return nil, err
+	}
+	return bucket.Board, nil
+}
+
+func (w *Worker) serveBackCell(ctx context.Context, req rpc.Request, args api.CellArgs) ([]byte, error) {
+	r, shape, err := w.Admit(ctx, GatherBucket, args)
+	if err != nil {
+		return nil, err
+	}
+
+	r.MarkLate(Step{Name: "return", Index: args.Bucket}, req.Late)
+	back, err := r.returned(shape, args.Bucket).Wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return back[args.Shard], nil
+}
+
+func (w *Worker) serveReplies(ctx context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
+	r, shape, err := w.Admit(ctx, PeelShard, api.CellArgs{Round: args.Round, Shard: args.Shard})
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkKeys(ctx, req); err != nil {
+		return nil, err
+	}
+
+	r.MarkLate(InputStep(args.Shard), req.Late)
+	return r.Replies(shape, args.Shard).Wait(ctx)
+}
