@@ -1,5 +1,6 @@
-// Command audit checks deaddrop's promises from outside. It shares no code with the product: it runs the binary,
-// speaks docs/protocol.md, records what it sends and gets while nodes fail, and judges that record.
+// Command audit checks deaddrop's promises from outside. It shares no code with the
+// product. It runs the real programs, speaks the protocol of docs/protocol.md, records
+// what it sends and receives while nodes fail, and checks that record.
 package main
 
 import (
@@ -15,7 +16,7 @@ import (
 var (
 	dir     = flag.String("dir", "", "the network's folder: keys, disks and plan.json")
 	out     = flag.String("out", "", "the folder for records and logs (default: out, in -dir)")
-	binary  = flag.String("deaddrop", "deaddrop", "the program under audit")
+	binary  = flag.String("deaddrop", "deaddrop-server", "the deaddrop-server program under audit")
 	seed    = flag.Uint64("seed", 1, "setup: draws the faults and the clients' habits")
 	clients = flag.Int("clients", 4000, "setup: lines in each load process")
 	period  = flag.Duration("period", 5*time.Second, "setup: time between rounds")
@@ -81,7 +82,7 @@ func command(verb string) error {
 	return fmt.Errorf("no command %q; run audit alone for the list", verb)
 }
 
-// must is for failures that are the audit's own, or its machine's.
+// must stops on a failure of the audit itself or of its machine.
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)

@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
 """Audit the messenger and the operators' commands as a black box, from the documents alone.
 
-    go build -o /tmp/deaddrop ./cmd/deaddrop
-    python3 audit/messenger.py /tmp/deaddrop /tmp/run1 --seed 1    # about 5 minutes, 4 cores, 6 GB; Linux, with ss
-    python3 audit/messenger.py --check /tmp/run1                   # judge a record again
+    go build -o /tmp/bin/ ./cmd/...    # deaddrop-server must be beside deaddrop
+    python3 audit/messenger.py /tmp/bin/deaddrop /tmp/run1 --seed 1    # about 5 minutes, 4 cores, 6 GB; Linux, with ss
+    python3 audit/messenger.py --check /tmp/run1                   # check a record again
 
 Three operators set up a network with 2 s rounds. On it run 37 messengers, one of them a desk, each behind a SOCKS5 proxy that
 notes every TLS record, and 300 idle lines. After a calm spell, nodes and messengers are killed, paused, cut off, revoked and
 given old or empty disks, and an edition is published. The seed draws the faults and the traffic, but not the scheduler's timing.
-All that is sent and shown goes to record.jsonl. The checker reads only that, and must then also catch breaches planted in copies
+All that is sent and shown goes to record.jsonl. The checker reads only that, and must then also catch violations planted in copies
 of it. The exit status is 0 only if no promise was broken and every plant was caught.
 """
 import argparse, calendar, collections, copy, hashlib, json, os, random, re, shutil, signal, socket, ssl, statistics
@@ -30,9 +30,15 @@ pieces_of = lambda size: -(-(size + 4) // 71)  # a record is a 4-byte ID and the
 note = lambda kind, **e: events.append(dict(e, kind=kind, t=now()))
 expect = lambda promise, ok, what, saw="": note("expect", promise=promise, ok=bool(ok), what=what, saw=str(saw)[:300])
 
+def command_line(args):
+    """Picks the program that has the command args[0]."""
+    for_operators = args[0] in ("node", "ledger", "operator", "status", "doctor")
+    return [BIN + "-server" if for_operators else BIN, *map(str, args)]
+
+
 def dd(*args, text="", env={}):
     """Runs one command, and returns whether it succeeded and its JSON, or else its output."""
-    r = subprocess.run([BIN, *map(str, args)], input=text, capture_output=True, text=True, timeout=120, env=os.environ | env)
+    r = subprocess.run(command_line(args), input=text, capture_output=True, text=True, timeout=120, env=os.environ | env)
     return r.returncode == 0, json.loads(r.stdout) if r.stdout.startswith("{") else r.stdout + r.stderr
 
 def must(result):
@@ -60,7 +66,7 @@ def spawn(job, *args):
 
 def launch(name, *args):
     with open(f"logs/{name}.log", "a") as log:
-        procs[name] = subprocess.Popen([BIN, *map(str, args)], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        procs[name] = subprocess.Popen(command_line(args), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
 def kill(*names):
     for name in names:
@@ -430,7 +436,7 @@ def drain():
 # ---- The checker, which sees only the record
 
 def check(record):
-    """Returns how many checks each promise had, and its breaches."""
+    """Returns how many checks each promise had, and its violations."""
     count, bad, of = collections.Counter(), collections.defaultdict(list), collections.defaultdict(list)
     def hold(promise, ok, *what):
         count[promise] += 1
@@ -498,7 +504,7 @@ def check_wire(wire, hold):
     hold("equal wire", len(down) == 36 and len(set(down.values())) == 1, "bytes received", down)
 
 def plants(record):
-    """Breaches to plant, one at a time: each is a promise, the events to pick from, and what to do to the last of them."""
+    """Violations to plant, one at a time: each is a promise, the events to pick from, and what to do to the last of them."""
     one = lambda e: next(iter(e["contacts"].values()))
     view = lambda who, lo=0, hi=1e9: lambda e: e["kind"] == "view" and e["who"] == who and lo < e["t"] < hi
     wire = lambda way: lambda e: e["kind"] == "wire" and (e["who"], e["way"]) == ("pair0a", way) and e["t"] < 20 and e["size"] > 12
@@ -533,7 +539,7 @@ def judge(record):
         changed[i] = copy.deepcopy(record[i])
         spoil(changed[i])
         if set(check(changed)[1][promise]) <= set(bad[promise]): missed.append(promise)
-    print(f"planted breaches: {len(planted) - len(missed)} of {len(planted)} caught", *missed)
+    print(f"planted violations: {len(planted) - len(missed)} of {len(planted)} caught", *missed)
     return 1 if missed or any(bad.values()) else 0
 
 if __name__ == "__main__":

@@ -6,11 +6,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/harborline/deaddrop/internal/durable"
 )
 
-// A Store keeps one line's state: about 18 KB, always the same size, replaced
-// once a round. Whoever reads it learns the line's last offset, and for the last few
-// rounds whether it talked and what it received; never a pair's secret.
+// A Store keeps one line's state, which is replaced once a round. The state is normally about
+// 1 KB, and at most 18 KB. Whoever reads it learns the line's last upload time, and for the
+// last few rounds whether it talked and what it received. It never holds a pair's secret.
 //
 // One store must serve one line at a time, across all processes and machines.
 // Two lines with copies of one state would each send an onion.
@@ -63,15 +65,11 @@ func (s *FileStore) Save(data []byte) error {
 	if _, err := s.lock.Stat(); err != nil {
 		return err // closed, so another process may own the file
 	}
-	f, err := os.OpenFile(s.path+".new", os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o600)
-	if err != nil {
+	temporary := s.path + ".new"
+	if err := durable.WriteAt(temporary, os.O_CREATE|os.O_TRUNC, 0, data); err != nil {
 		return err
 	}
-	_, err = f.Write(data)
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return replace(f.Name(), s.path)
+	return durable.Rename(temporary, s.path)
 }
 
 // Close releases the lock.

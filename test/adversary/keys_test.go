@@ -13,6 +13,7 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -82,7 +83,8 @@ func (r *round) otherSet() onion.KeySet {
 	return set
 }
 
-// signAnotherSetFirst matters where position 1 is honest and collects signatures.
+// signAnotherSetFirst offers signatures on the wrong key set. It applies when position
+// 1, which collects the signatures, is honest.
 func (r *round) signAnotherSetFirst() {
 	asked, wrong, right := map[[2]netconf.ID]bool{}, r.sign(r.otherSet()), r.sign(r.keys)
 	r.tell("signature", func(q question) []byte {
@@ -105,7 +107,7 @@ func (r *round) checkOneSetSigned() {
 			}
 			continue
 		}
-		body, err := ask(r.ctx, r.as(1, netconf.Gateway), rpc.Call{To: id, Path: record.Announcement.Path(r.number)})
+		body, err := ask(r.ctx, r.as(1, netconf.Gateway), rpc.Call{To: id, Path: api.Record(record.Announcement).Path(r.number)})
 		r.must(err)
 		a := nt.Must(record.Announcement.Decode(body))
 		if _, err := r.Net.Route(a); err != nil || a.Keys != r.keys {
@@ -125,10 +127,10 @@ func (r *round) checkOneSetSigned() {
 	}
 }
 
-// askEarly asks for coming rounds until the test ends, with all that they need
-// on offer. More rounds than the schedule has would spend the privacy budget
+// askEarly asks for future rounds until the test ends, and offers everything that they
+// need. Running more rounds than the schedule has would spend the privacy budget
 // faster than users are told.
-func (b *bed) askEarly(current uint64) {
+func (b *fixture) askEarly(current uint64) {
 	refused := func(client *rpc.Client, prepare func() rpc.Call, until time.Time) {
 		b.tasks.Go(func() {
 			call := prepare()

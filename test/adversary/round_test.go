@@ -24,7 +24,7 @@ import (
 // Its methods fail the test when the honest position breaks a promise, and
 // return an error when the round ended before they were done.
 type round struct {
-	*bed
+	*fixture
 	number uint64
 	ctx    context.Context // ends at the cutoff
 	cancel context.CancelFunc
@@ -35,8 +35,8 @@ type round struct {
 	batch  [][]byte // the input shards that deal last made
 
 	mu     sync.Mutex
-	script map[string]lie    // by route; with none, callers are kept waiting
-	seen   map[string][]byte // the first version of each piece that left
+	script map[string]responder // by route; with none, callers are kept waiting
+	seen   map[string][]byte    // the first version of each piece that left
 }
 
 // A question is an honest node's call to a corrupt one.
@@ -45,22 +45,25 @@ type question struct {
 	to netconf.ID
 }
 
-// A lie answers a question, or keeps it waiting by returning nil. A round
-// tells one at a time.
-type lie func(question) []byte
+// shard is the shard or bucket that a worker asks for.
+func (q question) shard() int { return int(q.Args[1]) }
 
-func (b *bed) round(number uint64) *round {
+// A responder answers a question, or keeps it waiting by returning nil. A round runs
+// one responder at a time.
+type responder func(question) []byte
+
+func (b *fixture) round(number uint64) *round {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.rounds[number] == nil {
-		r := &round{bed: b, number: number, script: map[string]lie{}, seen: map[string][]byte{}}
+		r := &round{fixture: b, number: number, script: map[string]responder{}, seen: map[string][]byte{}}
 		r.ctx, r.cancel = context.WithDeadline(b.t.Context(), b.Net.Cutoff(number))
 		b.rounds[number] = r
 	}
 	return b.rounds[number]
 }
 
-func (r *round) tell(route string, l lie) {
+func (r *round) tell(route string, l responder) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.script[route] = l
@@ -78,19 +81,19 @@ func (r *round) answer(ctx context.Context, route string, q question) (body []by
 	return body, ctx.Err()
 }
 
-// pieces tells the truth about some shards, and withholds those that are nil.
-func pieces(all [][]byte) lie { return func(q question) []byte { return all[q.I] } }
+// pieces serves the given shards unchanged, and withholds those that are nil.
+func pieces(all [][]byte) responder { return func(q question) []byte { return all[q.shard()] } }
 
 // upstream is the shuffle key of the corrupt position before the honest one.
 var upstream = mixtest.Upstream{1}
 
-// outputs is pieces for input shards, each of which begins with the shuffle key.
-func outputs(all [][]byte) lie {
+// outputs is like pieces, for input shards. Each of those begins with the shuffle key.
+func outputs(all [][]byte) responder {
 	return func(q question) []byte {
-		if all[q.I] == nil {
+		if all[q.shard()] == nil {
 			return nil
 		}
-		return upstream.Output(all[q.I])
+		return upstream.Output(all[q.shard()])
 	}
 }
 
@@ -107,7 +110,7 @@ func (r *round) offer(o onion.Offer) []byte {
 // learnSecret looks up the secret that the honest position has drawn.
 func (r *round) learnSecret() error {
 	call := rpc.Call{Path: fmt.Sprint("/secret/", r.number), Limit: limit}
-	secret, err := r.insider(netconf.Worker).First(r.ctx, rpc.Race{Calls: call.Each(r.all(netconf.Replica))})
+	secret, err := r.insider(netconf.Worker).First(r.ctx, rpc.Hedge{Calls: call.Each(r.all(netconf.Replica))})
 	if err == nil {
 		r.secret = (*mix.Secret)(secret)
 	}
@@ -115,7 +118,7 @@ func (r *round) learnSecret() error {
 }
 
 // agree makes offers until the honest position has logged a key set.
-func (r *round) agree(offer lie) (err error) {
+func (r *round) agree(offer responder) (err error) {
 	r.tell("offer", offer)
 	if r.keys, err = logged(r, record.Keys); err != nil {
 		return err
@@ -130,7 +133,7 @@ func (r *round) agree(offer lie) (err error) {
 	return err
 }
 
-func (r *round) sign(set onion.KeySet) lie {
+func (r *round) sign(set onion.KeySet) responder {
 	return func(q question) []byte {
 		signature := netconf.SignKeys(r.signingKey(q.to.Position), set)
 		return signature[:]
@@ -183,23 +186,25 @@ type exit struct {
 	client *rpc.Client
 }
 
-// forward is what a batch turns into: output, or at the last position replies.
-func (b *bed) forward() exit {
+// forward is the route by which a batch leaves: the output or, at the last position,
+// the replies.
+func (b *fixture) forward() exit {
 	if b.honest == onion.Positions {
 		return b.back()
 	}
 	return exit{"output", b.as(b.honest+1, netconf.Worker)}
 }
 
-// back is the replies. At position 1 it is the tables that clients are answered from.
-func (b *bed) back() exit {
+// back is the route by which replies leave. At position 1 it is the tables from which
+// clients are answered.
+func (b *fixture) back() exit {
 	if b.honest == 1 {
 		return exit{"table", b.insider(netconf.Worker)}
 	}
 	return exit{"reply", b.as(b.honest-1, netconf.Worker)}
 }
 
-// witness holds a piece to its first version.
+// witness fails the test if a piece differs from its first version.
 func (r *round) witness(path string, body []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -226,9 +231,9 @@ func (r *round) take(e exit) ([][]byte, error) {
 	return all, g.Wait()
 }
 
-// pester asks every one of the workers for every piece, until all have answered
-// or ctx ends. It returns the number of answers.
-func (r *round) pester(ctx context.Context, e exit, workers []netconf.ID) int {
+// askAll asks each of the workers for every piece, until all have answered or ctx
+// ends. It returns the number of answers.
+func (r *round) askAll(ctx context.Context, e exit, workers []netconf.ID) int {
 	answers := make(chan struct{}, shards*len(workers))
 	var wg sync.WaitGroup
 	for i := range shards {
@@ -255,8 +260,8 @@ type user struct {
 
 func (u *user) body() onion.Body { return onion.Body(u.core[onion.MailboxSize:]) }
 
-// A parcel is an onion as it enters the honest position.
-type parcel struct {
+// An inputOnion is an onion as it enters the honest position.
+type inputOnion struct {
 	sealed []byte
 	keys   onion.ReplyKeys
 	want   *onion.Body // its reply; nil if it should not open
@@ -273,8 +278,8 @@ func (r *round) couple() (alice, bob *user) {
 }
 
 // wrap adds the honest position's layer, with a new ephemeral key each time.
-func (r *round) wrap(route *onion.Route, u, partner *user) parcel {
-	p := parcel{sealed: slices.Concat(make([]byte, onion.KeySize), u.inner, make([]byte, onion.TagSize)), keys: u.keys}
+func (r *round) wrap(route *onion.Route, u, partner *user) inputOnion {
+	p := inputOnion{sealed: slices.Concat(make([]byte, onion.KeySize), u.inner, make([]byte, onion.TagSize)), keys: u.keys}
 	p.keys[r.honest-1] = route.Seal(p.sealed, r.honest, random(onion.KeySize))
 	if partner != nil {
 		p.want = new(partner.body())
@@ -282,11 +287,11 @@ func (r *round) wrap(route *onion.Route, u, partner *user) parcel {
 	return p
 }
 
-// deal puts each parcel in the only shard that accepts it. Position 1 gets every
-// copy of an onion. The others accept one.
-func (r *round) deal(parcels []parcel) ([][]byte, error) {
+// deal puts each onion in the only shard that accepts it. Position 1 gets every
+// duplicate of an onion, while the other positions accept only one.
+func (r *round) deal(inputs []inputOnion) ([][]byte, error) {
 	var onions [][]byte
-	for _, p := range parcels {
+	for _, p := range inputs {
 		onions = append(onions, p.sealed)
 	}
 	r.batch = slices.Repeat([][]byte{{}}, shards)

@@ -23,12 +23,13 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 )
 
 // knock sends one note to a desk in the round under test.
-func (b *bed) knock(ctx context.Context, desk onion.PublicKey, note onion.Note) (wire.Status, error) {
+func (b *fixture) knock(ctx context.Context, desk onion.PublicKey, note onion.Note) (wire.Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := session.New(session.Config{Net: b.Net, Dial: session.TLS(b.Net, new(net.Dialer).DialContext), Gateway: -1})
@@ -45,7 +46,7 @@ func (b *bed) knock(ctx context.Context, desk onion.PublicKey, note onion.Note) 
 	return outcome.Status, err
 }
 
-func (b *bed) wrapKnock(route *onion.Route, desk onion.PublicKey, note onion.Note) (onion.Onion, onion.ReplyKeys) {
+func (b *fixture) wrapKnock(route *onion.Route, desk onion.PublicKey, note onion.Note) (onion.Onion, onion.ReplyKeys) {
 	var ephemeral [onion.KeySize]byte
 	rand.Read(ephemeral[:])
 	core, _ := route.SealKnock(desk, &note, ephemeral[:])
@@ -53,9 +54,9 @@ func (b *bed) wrapKnock(route *onion.Route, desk onion.PublicKey, note onion.Not
 	return o, keys
 }
 
-// knocks has sources knock at a desk. The function that it returns waits for each
-// to be told want, and returns their notes.
-func (b *bed) knocks(n int, desk *onion.PrivateKey, want wire.Status) (wait func() []onion.Note) {
+// knocks has sources knock at a desk. The function that it returns waits until each
+// has the outcome want, and returns their notes.
+func (b *fixture) knocks(n int, desk *onion.PrivateKey, want wire.Status) (wait func() []onion.Note) {
 	notes := make([]onion.Note, n)
 	var wg sync.WaitGroup
 	for i := range notes {
@@ -71,7 +72,7 @@ func (b *bed) knocks(n int, desk *onion.PrivateKey, want wire.Status) (wait func
 }
 
 // read asks until it has the board, as a desk does.
-func (b *bed) read() client.Board {
+func (b *fixture) read() client.Board {
 	b.t.Helper()
 	n, err := client.LoadNetwork(b.NetworkFile)
 	b.must(err)
@@ -88,7 +89,7 @@ func (b *bed) read() client.Board {
 	}
 }
 
-func (b *bed) checkNotes(board client.Board, desk *onion.PrivateKey, want []onion.Note) {
+func (b *fixture) checkNotes(board client.Board, desk *onion.PrivateKey, want []onion.Note) {
 	b.t.Helper()
 	got, order := board.Open(*desk), func(x, y onion.Note) int { return slices.Compare(x[:], y[:]) }
 	if !slices.Equal(slices.SortedFunc(slices.Values(got), order), slices.SortedFunc(slices.Values(want), order)) {
@@ -96,11 +97,11 @@ func (b *bed) checkNotes(board client.Board, desk *onion.PrivateKey, want []onio
 	}
 }
 
-// Promise: a knock reaches its desk, and no other. Parts that are too long or
-// malformed are refused, and asked of a stand-in.
+// Promise: a knock reaches its desk, and no other. Board parts that are too long or
+// malformed are refused, and fetched from a backup worker.
 func TestADeskReadsItsKnocks(t *testing.T) {
 	t.Parallel()
-	b := newBed(t)
+	b := newFixture(t)
 	b.tapBoard(func(a tap.Answer) []byte {
 		return append(a.Body, make([]byte, []int{board.PartLimit(b.Net.Newest()) + onion.BoxSize, 1, 0}[a.Server.Index])...)
 	})
@@ -113,8 +114,8 @@ func TestADeskReadsItsKnocks(t *testing.T) {
 	talked()
 }
 
-// tapBoard has position 3 answer position 1 with whatever change makes of a part.
-func (b *bed) tapBoard(change func(tap.Answer) []byte) {
+// tapBoard passes each board part from position 3 to position 1 through change.
+func (b *fixture) tapBoard(change func(tap.Answer) []byte) {
 	b.must(tap.Between(b.t.Context(), b.Cluster, b.Net.All(1, netconf.Worker), b.Net.All(3, netconf.Worker), func(a tap.Answer) ([]byte, error) {
 		if strings.HasPrefix(a.Path, "/board/") {
 			return change(a), nil
@@ -123,11 +124,11 @@ func (b *bed) tapBoard(change func(tap.Answer) []byte) {
 	}))
 }
 
-// Promise: a round with two versions of its board aborts, and an aborted round has
-// no board, though its pages were on the keepers' disks.
+// Promise: a round with two versions of its board aborts. An aborted round has no
+// board, even though its pages were on the reply replicas' disks.
 func TestTwoVersionsOfABoardAbortTheRound(t *testing.T) {
 	t.Parallel()
-	b := newBedOf(t, 30*time.Second, 100)
+	b := newFixtureOf(t, 30*time.Second, 100)
 	b.tapBoard(func(a tap.Answer) []byte {
 		return append(a.Body, bytes.Repeat([]byte{byte(a.Caller.Index)}, onion.BoxSize)...)
 	})
@@ -141,18 +142,18 @@ func TestTwoVersionsOfABoardAbortTheRound(t *testing.T) {
 }
 
 // pages lists what a worker of position 1 keeps of the board under test.
-func (b *bed) pages(worker int) []string {
-	names, _ := filepath.Glob(filepath.Join(b.Node(record.Workers(worker)[0]).Data(), durable.Name(board.PageFile, b.round, "?")))
+func (b *fixture) pages(worker int) []string {
+	names, _ := filepath.Glob(filepath.Join(b.Node(record.Workers(worker)[0]).Data(), durable.Name(boardstore.PageFile, b.round, "?")))
 	return names
 }
 
-// Promise: a flood of knocks, with more readers than a gateway seats and none of
-// them reading, costs no round, message or knock. The board then outlasts the loss
-// of a disk, and after it of a machine.
+// Promise: a flood of knocks, with more stalled readers than a gateway has slots,
+// costs no round, message or knock. The board then survives the loss of a disk, and
+// after that the loss of a machine.
 func TestAFloodOfKnocksThenALostDisk(t *testing.T) {
 	t.Parallel()
 	const flood = 4 * board.LeafBoxes // so that pages have several leaves
-	b := newBedOf(t, 90*time.Second, flood)
+	b := newFixtureOf(t, 90*time.Second, flood)
 	b.start()
 	desk := &onion.PrivateKey{1: 1}
 	talked, knocked := b.talk(3), b.knocks(3, desk, wire.Replied)
@@ -169,7 +170,7 @@ func TestAFloodOfKnocksThenALostDisk(t *testing.T) {
 
 	operator, err := b.Connect(netconf.ID{Position: 1, Role: netconf.Operator})
 	b.must(err)
-	ended, err := clerk.Get(t.Context(), clerk.New(b.Net, 1, operator), record.Outcome, b.round)
+	ended, err := replicaclient.Get(t.Context(), replicaclient.New(b.Net, 1, operator), record.Outcome, b.round)
 	b.must(err)
 	keepers := record.Workers(ended.Keepers[0][:]...)
 	first, second := b.Node(keepers[0]), b.Node(keepers[1])
@@ -186,7 +187,7 @@ func TestAFloodOfKnocksThenALostDisk(t *testing.T) {
 
 // wipeGateways restarts every gateway on an empty disk, so that the next reader
 // gets what the workers still have.
-func (b *bed) wipeGateways() {
+func (b *fixture) wipeGateways() {
 	for _, id := range b.Net.All(1, netconf.Gateway) {
 		n := b.Node(id)
 		n.Kill()
@@ -195,7 +196,7 @@ func (b *bed) wipeGateways() {
 }
 
 // flood hands knocks to the intake shards as a gateway would, and returns their notes.
-func (b *bed) flood(desk onion.PublicKey, n int) []onion.Note {
+func (b *fixture) flood(desk onion.PublicKey, n int) []onion.Note {
 	ctx, cancel := context.WithCancel(b.t.Context())
 	defer cancel()
 	self := netconf.ID{Position: 1, Role: netconf.Gateway}

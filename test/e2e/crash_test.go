@@ -21,7 +21,7 @@ import (
 // A witness remembers the first version of each piece that passes between
 // positions, and fails the test on any other.
 type witness struct {
-	b *bed
+	b *fixture
 
 	mu      sync.Mutex
 	first   map[string][]byte
@@ -31,7 +31,7 @@ type witness struct {
 	change  func(tap.Answer) []byte
 }
 
-func newWitness(b *bed, held ...int) *witness {
+func newWitness(b *fixture, held ...int) *witness {
 	w := &witness{b: b, first: map[string][]byte{}, repeats: map[int]int{}, held: map[int]bool{}, seen: map[int]int{}}
 	for _, p := range held {
 		w.held[p] = true
@@ -80,12 +80,12 @@ func (w *witness) awaitPiece(position int) {
 	})
 }
 
-// Promise: after a restart a position replays exactly the same output, and never
-// draws new values. Each position in turn dies whole as soon as a piece has left
-// it, all in one round. Position 2 is then offered its batch less one onion.
+// Promise: after a restart a position replays exactly the same output, and never draws
+// new values. Within one round, each position in turn is killed entirely as soon as it
+// has sent a piece. Position 2 is then offered its batch with one onion removed.
 func TestPositionReplaysItsOutputAndRefusesAnotherBatch(t *testing.T) {
 	t.Parallel()
-	b := newBed(t)
+	b := newFixture(t)
 	w := newWitness(b, 1, 2, 3)
 	w.do(b.start)
 	delivered := b.talk(20)
@@ -112,7 +112,7 @@ func TestPositionReplaysItsOutputAndRefusesAnotherBatch(t *testing.T) {
 	})
 }
 
-func offerChangedBatch(b *bed, w *witness) {
+func offerChangedBatch(b *fixture, w *witness) {
 	w.do(func() {
 		w.change = func(a tap.Answer) []byte {
 			if a.Server.Position == 1 && strings.HasSuffix(a.Path, "/0") {
@@ -130,7 +130,7 @@ func offerChangedBatch(b *bed, w *witness) {
 		}
 		return false
 	})
-	// Every worker, stand-ins too, is asked for every output shard.
+	// Every worker, including the backups, is asked for every output shard.
 	next, err := b.Connect(netconf.ID{Position: 3, Role: netconf.Worker})
 	b.must(err)
 	ctx, cancel := context.WithTimeout(b.t.Context(), 2*time.Second)
@@ -158,7 +158,7 @@ func offerChangedBatch(b *bed, w *witness) {
 // once its position has emitted, when it alone holds a shard's reply keys.
 func TestRoundCommitsWithoutOneWorkerOfEachPosition(t *testing.T) {
 	t.Parallel()
-	b := newBed(t)
+	b := newFixture(t)
 	w := newWitness(b, 1, 2, 3)
 	w.do(b.start)
 	delivered := b.talk(20)

@@ -31,8 +31,8 @@ func node(position int, role netconf.Role, index int) netconf.ID {
 	return netconf.ID{Position: position, Role: role, Index: index}
 }
 
-// layOut makes a network and starts none of it.
-func layOut(t *testing.T, period time.Duration) *cluster.Cluster {
+// newNetwork creates a network without starting it.
+func newNetwork(t *testing.T, period time.Duration) *cluster.Cluster {
 	return testnet.New(t, cluster.Config{Period: period, Noise: 600, Clients: 100, Env: []string{"GOMAXPROCS=4"}})
 }
 
@@ -85,7 +85,7 @@ func ports(c *cluster.Cluster) []port {
 }
 
 func TestListeners(t *testing.T) {
-	c := layOut(t, 10*time.Second)
+	c := newNetwork(t, 10*time.Second)
 	metrics := nt.Must(c.SpareAddress())
 	c.Node(node(1, netconf.Worker, 0)).File.Metrics = metrics
 	start(t, c)
@@ -254,12 +254,12 @@ func impersonate(t *testing.T, address string, cert tls.Certificate, play func(*
 }
 
 func TestDiallers(t *testing.T) {
-	c := layOut(t, 10*time.Second)
+	c := newNetwork(t, 10*time.Second)
 	gateway := c.Node(node(1, netconf.Gateway, 0))
 	id := node(1, netconf.Operator, 0)
 	operator := &config.Node{ID: id, Net: c.Net, TLS: nt.Must(c.Identity(id))}
 
-	// Lines and the board reader dial with courier.TLS. Servers, etcd, doctor and the
+	// Lines and the board reader dial with session.TLS. Servers, etcd, doctor and the
 	// operator's commands dial with rpc.Dial.
 	diallers := map[string]func(context.Context) (net.Conn, error){
 		"client": func(ctx context.Context) (net.Conn, error) {

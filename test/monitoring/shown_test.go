@@ -31,7 +31,7 @@ import (
 var (
 	publicMetrics = strings.Fields(`ready majority format edition newest_edition certificate_expiry_timestamp_seconds
 		clock_skew_seconds period_seconds first_round open_round last_good_round disk_free_ratio moment_seconds
-		ledger_leader rounds_total stand_ins_total clients seats spare`)
+		ledger_leader rounds_total backup_requests_total clients connection_slots spare`)
 	publicMoments = `received|scattered|forwarded|returned|replied|committed|aborted|no_majority|` +
 		`plan|keys|announcement|intake|input|replies|(offer|signature)_[123]`
 	publicLabels = map[string]string{
@@ -46,9 +46,9 @@ func matches(pattern, s string) bool { return regexp.MustCompile(`^(` + pattern 
 
 func inTenths(seconds float64) bool { return math.Abs(seconds*10-math.Round(seconds*10)) < 1e-6 }
 
-// checkPublic holds what every running node shows against the lists, and returns
-// the metrics that it met.
-func (b *bed) checkPublic() []string {
+// checkPublic compares what every running node exposes with the lists, and returns the
+// metrics that it found.
+func (b *fixture) checkPublic() []string {
 	met := map[string]bool{}
 	for _, n := range b.Nodes() {
 		if !n.Running() {
@@ -78,7 +78,7 @@ func (b *bed) checkPublic() []string {
 	return slices.Sorted(maps.Keys(met))
 }
 
-func (b *bed) checkReport(n *cluster.Node) {
+func (b *fixture) checkReport(n *cluster.Node) {
 	client := nt.Must(b.Connect(netconf.ID{Position: n.ID.Position, Role: netconf.Operator}))
 	var report any
 	b.await(func() error {
@@ -107,7 +107,7 @@ func (b *bed) checkReport(n *cluster.Node) {
 	walk("", report)
 }
 
-func (b *bed) checkProfile(n *cluster.Node) {
+func (b *fixture) checkProfile(n *cluster.Node) {
 	if _, err := n.Get(b.t.Context(), "/debug/pprof/heap"); err == nil {
 		b.t.Error("the metrics address gives profiles")
 	}
@@ -134,17 +134,17 @@ func hadRound(v status.View, result, why string) bool {
 	return slices.ContainsFunc(v.Rounds, func(r status.Round) bool { return r.Result == result && strings.Contains(r.Why, why) })
 }
 
-// An operator's view follows a calm network, a dead worker, a lost majority and the
-// recovery, and at no time does a node show anything that is not on the lists.
+// An operator's view must reflect a fault-free network, a dead worker, a lost majority
+// and the recovery. At no time may a node expose anything that is not on the lists.
 func TestWhatNodesShow(t *testing.T) {
 	t.Parallel()
-	b := newBed(t)
+	b := newFixture(t)
 	profiled, worker := b.node("worker0.p3"), b.node("worker1.p3")
 	profiled.File.Profile, profiled.File.LogFormat = nt.Must(b.SpareAddress()), "json"
 	b.start()
 	b.checkProfile(profiled)
 	for p, stages := range []int{5, 5, 4} {
-		b.sees(p+1, "calm", func(v status.View) bool {
+		b.sees(p+1, "fault-free", func(v status.View) bool {
 			return v.State == status.Well && v.Quorum == 3 && v.Leader != "" && len(v.Rounds[0].Stages) == stages && v.Rounds[0].Total > 0
 		})
 	}
@@ -177,14 +177,14 @@ func TestWhatNodesShow(t *testing.T) {
 	})
 	b.checkPublic()
 
-	// The holders of the open round were chosen before this life of the worker.
+	// The open round's intake replicas were chosen before the worker restarted.
 	holder := b.node("worker2.p1")
 	holder.Kill()
 	open := b.Net.RoundAt(time.Now())
 	for _, n := range append(lost, worker, holder) {
 		b.must(n.Start())
 	}
-	b.settle()
+	b.awaitCaughtUp()
 	if b.Net.RoundAt(time.Now()) == open {
 		t.Error("a worker was ready in a round whose uploads it cannot hold")
 	}

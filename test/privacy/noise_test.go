@@ -6,6 +6,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/oracle"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
@@ -73,28 +74,29 @@ func (p pass) matched() map[string]int {
 	return accesses
 }
 
-// diceAtMost is P(dice(n) ≤ k), from the definition: three of the seven distinct
-// integers lie below the median, and three above.
-func diceAtMost(n, k int) (p float64) {
+// samplerCDF is the sampler's cumulative distribution on 0 to n, derived from its
+// definition: three of the seven distinct integers lie below the median, and three
+// above.
+func samplerCDF(n, k int) (p float64) {
 	for x := range k + 1 {
 		p += math.Exp(logChoose(x+3, 3) + logChoose(n-x+3, 3) - logChoose(n+7, 7))
 	}
 	return p
 }
 
-// addDraw tallies one round's noise against the law: pairs = dice(L), knocks =
-// dice(K) and, each on its own, the public total = 2L + K + dice(E).
+// addDraw tallies one round's noise against the distribution. The pairs, the knocks
+// and the extra singles are independent samples, from 0 to L, K and E.
 func (y tally) addDraw(t *testing.T, law noise.Law, n census) {
 	extra := n.total() - law.Min()
 	if n.crowds != 0 || n.pairs < 0 || n.pairs > law.L || n.knocks < 0 || n.knocks > law.K || extra < 0 || extra > law.E {
-		t.Fatalf("the law %+v cannot draw %+v", law, n)
+		t.Fatalf("the distribution %+v cannot draw %+v", law, n)
 	}
 	for p := range law.L + 1 {
-		few := diceAtMost(law.L, p)
+		few := samplerCDF(law.L, p)
 		for k := range law.K + 1 {
 			for e := range law.E + 1 {
 				if p < law.L || k < law.K || e < law.E {
-					y.add(n.pairs <= p && n.knocks <= k && extra <= e, few*diceAtMost(law.K, k)*diceAtMost(law.E, e),
+					y.add(n.pairs <= p && n.knocks <= k && extra <= e, few*samplerCDF(law.K, k)*samplerCDF(law.E, e),
 						"at most %d pairs, %d knocks and %d extra singles", p, k, e)
 				}
 			}
@@ -104,10 +106,10 @@ func (y tally) addDraw(t *testing.T, law noise.Law, n census) {
 
 var loads = []crowd{{}, {idle: 1}, {idle: 12}, {pairs: 6}}
 
-// Promise: the noise that shows at the mailboxes follows the law, at every load.
-// Rounds are cheapest at the last position, so it gets the most, and the next
-// test ties the other two to it.
-func TestNoiseFollowsItsLaw(t *testing.T) {
+// Promise: the noise that is visible at the mailboxes follows its distribution at
+// every load. Rounds are cheapest at the last position, so it gets the most samples.
+// The next test shows that the other two positions add the same counts.
+func TestNoiseFollowsItsDistribution(t *testing.T) {
 	skipIfRacing(t)
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		random, y := seeded(t.Name()), tally{}
@@ -123,17 +125,17 @@ func TestNoiseFollowsItsLaw(t *testing.T) {
 	})
 }
 
-// Promise: noise is independent of load. A secret is drawn before any client
-// sends, and it gives the same counts whoever then does, at any position and in
-// any number of shards. There is no chance in this test.
+// Promise: noise is independent of load. A secret is drawn before any client sends,
+// and it gives the same counts whoever sends, at any position and in any number of
+// shards. This test is deterministic.
 func TestNoiseIsFixedByTheSecretAlone(t *testing.T) {
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		random := seeded(t.Name())
 		for round := range samples(5) {
 			secret := nt.Must(mix.NewSecret(leastNoise, random))
 			want := newTrial(onion.Positions, 3, leastNoise, secret).noiseAmong(crowd{})
-			if total := want.total(); total < leastNoise.Min() {
-				t.Fatalf("with no clients there are %d noise onions, and the least is %d", total, leastNoise.Min())
+			if err := oracle.Noise(leastNoise, 1, oracle.Input{}, want.total()); err != nil {
+				t.Fatalf("with no clients: %v", err)
 			}
 			for k, load := range append([]crowd{{idle: 100, pairs: 100}}, loads...) {
 				tr := newTrial(honest, 1+(round+k)%7, leastNoise, secret)

@@ -15,14 +15,15 @@ import (
 	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// desk reads each round's board through the faults, and again after the repair.
+// desk reads each round's board while the faults are active, and again after the
+// repair.
 func (w *world) desk(round uint64) {
 	reader := session.NewReader(w.net, w.dial)
 	for w.ctx.Err() == nil && w.read(w.ctx, reader, round) != nil {
@@ -32,11 +33,12 @@ func (w *world) desk(round uint64) {
 	ctx, cancel := context.WithTimeout(w.ctx, 8*time.Second)
 	defer cancel()
 	if err := w.read(ctx, reader, round); err != nil {
-		w.do(func() { w.breach("round %d: no board long after the repair: %v", round, err) })
+		w.do(func() { w.violate("round %d: no board long after the repair: %v", round, err) })
 	}
 }
 
-// read holds a board to the parts that position 3 emitted, and to the outcome.
+// read compares a board with the parts that position 3 emitted, and with the round's
+// outcome.
 func (w *world) read(ctx context.Context, reader *session.Reader, round uint64) error {
 	boxes, err := reader.Read(ctx, round)
 	w.do(func() {
@@ -47,10 +49,10 @@ func (w *world) read(ctx context.Context, reader *session.Reader, round uint64) 
 		}
 		switch {
 		case errors.Is(err, session.ErrExpired) && time.Since(w.net.Deadline(round)) < netconf.BoardsKept:
-			w.breach("round %d: the board expired early", round)
+			w.violate("round %d: the board expired early", round)
 		case err != nil:
 		case !ended || !bytes.Equal(boxes, want):
-			w.breach("round %d: a reader got %d bytes of board, and not the %d that are logged", round, len(boxes), len(want))
+			w.violate("round %d: a reader got %d bytes of board, and not the %d that are logged", round, len(boxes), len(want))
 		default:
 			w.boards[round] = boxes
 		}
@@ -58,8 +60,9 @@ func (w *world) read(ctx context.Context, reader *session.Reader, round uint64) 
 	return err
 }
 
-// judgeKnock finds a knock on its round's board once if it was in the round, and else not at all.
-func (w *world) judgeKnock(round uint64, u *upload) {
+// checkKnock checks that a knock is on its round's board exactly once if it was in the
+// round, and is absent otherwise.
+func (w *world) checkKnock(round uint64, u *upload) {
 	want, found := 0, 0
 	if u.outcome != nil && u.outcome.Status == wire.Replied {
 		want = 1
@@ -70,12 +73,12 @@ func (w *world) judgeKnock(round uint64, u *upload) {
 		}
 	}
 	if found != want {
-		w.breach("round %d: a knock is on the board %d times, and should be %d", round, found, want)
+		w.violate("round %d: a knock is on the board %d times, and should be %d", round, found, want)
 	}
 }
 
-// Promise: a board outlasts the ledger's memory of its round, the loss of a disk
-// and then of a machine. After a day it is gone.
+// Promise: a board survives the deletion of its round from the ledger, the loss of a
+// disk, and then the loss of a machine. After a day it is gone.
 func TestABoardLastsADay(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
@@ -97,7 +100,7 @@ func TestABoardLastsADay(t *testing.T) {
 		check("aborted", 2, nil)
 		w.sleepUntil(3*period + time.Second)
 		w.do(func() {
-			if pages := w.filesOf(board.PageFile + "-2-"); len(pages) > 0 {
+			if pages := w.filesOf(boardstore.PageFile + "-2-"); len(pages) > 0 {
 				t.Errorf("an aborted round left %v", pages)
 			}
 			clear(w.cuts)
@@ -119,7 +122,7 @@ func TestABoardLastsADay(t *testing.T) {
 		// The gateways may have copied the board before the machine was lost.
 		w.wipeGateways()
 		time.Sleep(period + period/3)
-		check("from the one keeper that is left", 1, nil)
+		check("from the one reply replica that is left", 1, nil)
 		check("aborted long ago, with a machine down", 2, nil)
 
 		w.each(w.stop)
@@ -128,16 +131,16 @@ func TestABoardLastsADay(t *testing.T) {
 		time.Sleep(period / 3)
 		check("after a day", 1, session.ErrExpired)
 		w.do(func() {
-			if copies := append(w.filesOf(board.BoxesFile+"-1-"), w.filesOf(board.IndexFile+"-1-")...); len(copies) > 0 {
+			if copies := append(w.filesOf(boardstore.BoxesFile+"-1-"), w.filesOf(boardstore.IndexFile+"-1-")...); len(copies) > 0 {
 				t.Errorf("the gateways' files %v are left after a day", copies)
 			}
-			if left := append(w.filesOf(board.PageFile+"-1-"), w.filesOf(board.OutcomeFile+"-1-")...); len(left)+len(w.violations) > 0 {
-				t.Errorf("files %v are left after a day; breaches: %v", left, w.violations)
+			if left := append(w.filesOf(boardstore.PageFile+"-1-"), w.filesOf(boardstore.OutcomeFile+"-1-")...); len(left)+len(w.violations) > 0 {
+				t.Errorf("files %v are left after a day; violations: %v", left, w.violations)
 			}
 		})
 		cancel()
 		w.running.Wait()
-		time.Sleep(3 * period) // the reader's connection, and the losers of races, linger
+		time.Sleep(3 * period) // wait for the reader's connection and for abandoned hedged requests to end
 	})
 }
 
@@ -157,7 +160,7 @@ func (w *world) wipeGateways() {
 	})
 }
 
-// finish reports any breach, and ends the world.
+// finish reports any violation, and ends the simulation.
 func (w *world) finish(t *testing.T, cancel context.CancelFunc) {
 	w.do(func() {
 		if len(w.violations) > 0 {
@@ -166,7 +169,7 @@ func (w *world) finish(t *testing.T, cancel context.CancelFunc) {
 	})
 	cancel()
 	w.running.Wait()
-	time.Sleep(3 * period) // readers' connections, and the losers of races, linger
+	time.Sleep(3 * period) // wait for readers' connections and for abandoned hedged requests to end
 }
 
 func (w *world) filesOf(prefix string) (names []string) {
@@ -193,7 +196,8 @@ func (w *world) knockInBulk(round uint64, n int) {
 	}
 }
 
-// The ledger alone knows of the commit, and the outage lasts longer than any claim.
+// Only the ledger knows of the commit, and the outage lasts longer than a client may
+// claim a reply.
 func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 	t.Parallel()
 	for _, outage := range []string{"workers die", "all die", "replicas die", "all die and a disk is lost"} {
@@ -219,7 +223,7 @@ func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 			read("before")
 			time.Sleep(time.Second) // so that no copy of the outcome is still being written
 			each(outage != "workers die", outage != "replicas die", w.stop)
-			each(false, true, func(n *node) { delete(n.files, durable.Name(board.OutcomeFile, 1, 0)) })
+			each(false, true, func(n *node) { delete(n.files, durable.Name(boardstore.OutcomeFile, 1, 0)) })
 			if outage == "all die and a disk is lost" {
 				w.do(func() { clear(w.nodes[workers[0]].files) })
 			}
@@ -240,8 +244,8 @@ func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 	}
 }
 
-// The wiped worker goes through the others' shelves before any of them has heard
-// of the commit, and the ledger then stays out for longer than any claim.
+// The wiped worker lists the other workers' boards before any of them has heard of the
+// commit. The ledger is then down for longer than a client may claim a reply.
 func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
@@ -255,10 +259,10 @@ func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 		time.Sleep(time.Second) // so that no copy of the outcome is still being written
 		var before []string
 		w.change(func() {
-			before = w.filesOf(board.PageFile + "-1-")
+			before = w.filesOf(boardstore.PageFile + "-1-")
 			for _, n := range w.nodes {
 				w.stop(n)
-				delete(n.files, durable.Name(board.OutcomeFile, 1, 0))
+				delete(n.files, durable.Name(boardstore.OutcomeFile, 1, 0))
 			}
 			clear(w.nodes[workers[0]].files)
 			for _, n := range w.nodes {
@@ -271,7 +275,7 @@ func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 		w.change(func() { w.start(last) })
 		time.Sleep(5 * period)
 		w.change(func() {
-			if after := w.filesOf(board.PageFile + "-1-"); len(before) != 6 || len(after) != 6 {
+			if after := w.filesOf(boardstore.PageFile + "-1-"); len(before) != 6 || len(after) != 6 {
 				t.Errorf("the copies were %v, and are %v", before, after)
 			}
 			w.stop(w.nodes[workers[1]])

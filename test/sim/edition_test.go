@@ -10,11 +10,11 @@ import (
 	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/worker"
 )
 
@@ -26,7 +26,8 @@ const changeRound = faultyRounds
 // gains a machine, and drains a worker.
 type change struct {
 	shards, drained [onion.Positions]int
-	// late hears of it only when its first round has been planned.
+	// late is the node that learns of the edition only after its first round has been
+	// planned.
 	late   netconf.ID
 	learns time.Duration
 }
@@ -38,7 +39,7 @@ func newEditionSchedule(seed uint64) schedule {
 	r := rand.New(rand.NewPCG(seed, 1<<32))
 	// The late node must know by the time that the last round is planned.
 	c := &change{learns: between(r, period/2, lastRound*period-period*5/2-time.Second)}
-	s := schedule{seed: seed, mild: r.IntN(2) == 0, change: c}
+	s := schedule{seed: seed, tolerable: r.IntN(2) == 0, change: c}
 	lateAt := 1 + r.IntN(onion.Positions)
 	for i := range onion.Positions {
 		old := 3 + r.IntN(2)
@@ -46,13 +47,13 @@ func newEditionSchedule(seed uint64) schedule {
 		c.drained[i], c.shards[i] = r.IntN(old), pick(r, []int{2, old + 1})
 		if i+1 == lateAt {
 			// A late replica may cost a round, by planning it under the old edition.
-			ids := slices.DeleteFunc(machine(i+1, r.IntN(old)), func(id netconf.ID) bool { return s.mild && id.Role == netconf.Replica })
+			ids := slices.DeleteFunc(machine(i+1, r.IntN(old)), func(id netconf.ID) bool { return s.tolerable && id.Role == netconf.Replica })
 			c.late = pick(r, ids)
 		}
-		if !s.mild {
-			s.addWild(r, i+1)
-		} else if i+1 != lateAt { // there, to be late is the one failure
-			s.addMild(r, i+1)
+		if !s.tolerable {
+			s.addSevere(r, i+1)
+		} else if i+1 != lateAt { // in that position, the late node is the one failure
+			s.addTolerable(r, i+1)
 		}
 		s.machines[i] = old
 	}
@@ -60,8 +61,9 @@ func newEditionSchedule(seed uint64) schedule {
 	return s
 }
 
-// publish has all three sign the next edition, and starts the nodes that it adds.
-// The clients and the judge know of it at once; the nodes, when they are told.
+// publish has all three operators sign the next edition, and starts the nodes that it
+// adds. The clients and the checker know the edition at once. The nodes know it only
+// after inform.
 func (w *world) publish(from uint64, edit func(*netconf.Description)) {
 	d := w.net.Newest().Next(from, time.Now())
 	edit(&d)
@@ -98,15 +100,16 @@ func (w *world) changeEdition(c *change) {
 	})
 }
 
-// judgeEmitter checks that a worker which lacks a round's edition stays out of it.
-func (w *world) judgeEmitter(from netconf.ID, round uint64, path string) {
+// checkEmitter checks that a worker without a round's edition stays out of the round.
+func (w *world) checkEmitter(from netconf.ID, round uint64, path string) {
 	if from.Role == netconf.Worker && w.nodes[from].net.At(round).Digest != w.net.At(round).Digest {
-		w.breach("%v emitted %s without the round's edition", from, path)
+		w.violate("%v emitted %s without the round's edition", from, path)
 	}
 }
 
-// judgeDuties checks that a record gives work only to the workers of its round's edition.
-func (w *world) judgeDuties(k key, value []byte) {
+// checkDuties checks that a record gives work only to the workers of its round's
+// edition.
+func (w *world) checkDuties(k key, value []byte) {
 	var pairs [][2]int
 	perShard := 1
 	switch k.kind {
@@ -120,12 +123,12 @@ func (w *world) judgeDuties(k key, value []byte) {
 	}
 	edition := w.net.At(k.round)
 	if pairs != nil && len(pairs) != perShard*edition.Positions[0].Shards {
-		w.breach("round %d: the %s record has %d shards", k.round, k.kind, len(pairs))
+		w.violate("round %d: the %s record has %d shards", k.round, k.kind, len(pairs))
 	}
 	for _, pair := range pairs {
 		for _, id := range record.Workers(pair[:]...) {
 			if !slices.Contains(edition.Serving(1, netconf.Worker), id) {
-				w.breach("round %d: the %s record names %v, which does not serve", k.round, k.kind, id)
+				w.violate("round %d: the %s record names %v, which does not serve", k.round, k.kind, id)
 			}
 		}
 	}
@@ -169,10 +172,10 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		}
 		state("after its last round", next, true, false)
 		w.change(func() { w.stop(removed) })
-		read("with one keeper drained and the other removed", 1, 2, 3)
+		read("with one reply replica drained and the other removed", 1, 2, 3)
 
-		// As a flood would, push out a page whose other keeper is gone for good.
-		w.do(func() { delete(drained.files, durable.Name(board.PageFile, 2, 0)) })
+		// Evict a page whose other replica is gone for good, as a flood of knocks would.
+		w.do(func() { delete(drained.files, durable.Name(boardstore.PageFile, 2, 0)) })
 		w.wipeGateways()
 		if _, err := session.NewReader(w.net, w.dial).Read(ctx, 2); err != session.ErrExpired {
 			t.Errorf("a board with a page that nobody has: %v", err)
@@ -185,7 +188,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		w.publish(8, func(d *netconf.Description) { d.Positions[0].Workers[1].Address = "new:1" })
 		w.each(w.inform)
 		time.Sleep(period / 3)
-		state("while the other keeper is down", w.nodes[removed.id], false, true)
+		state("while the other reply replica is down", w.nodes[removed.id], false, true)
 		w.change(func() { w.start(third) })
 		time.Sleep(period / 3)
 		state("when it is back", w.nodes[removed.id], true, true)

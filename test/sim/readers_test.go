@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
@@ -128,8 +129,8 @@ func TestAGatewayCatchesUpOnBoards(t *testing.T) {
 	})
 }
 
-// Promise: when boards outgrow a gateway's room, the gateways share them out, and a
-// desk finds the one that it wants.
+// Promise: when the boards no longer fit on one gateway, the gateways divide them, and
+// a desk still finds the one that it wants.
 func TestGatewaysShareBoardsThatOutgrowOne(t *testing.T) {
 	t.Parallel()
 	// A board here takes a little over 8 KiB, so a gateway has room for 11.
@@ -140,7 +141,7 @@ func TestGatewaysShareBoardsThatOutgrowOne(t *testing.T) {
 		w.sleepUntil(rounds*period + period/3)
 
 		w.do(func() {
-			if copies := w.filesOf(board.BoxesFile + "-1-"); len(copies) != 2 {
+			if copies := w.filesOf(boardstore.BoxesFile + "-1-"); len(copies) != 2 {
 				t.Errorf("the oldest board has %d copies on gateways; want 2", len(copies))
 			}
 		})

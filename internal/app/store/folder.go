@@ -9,10 +9,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/harborline/deaddrop/internal/durable"
 )
 
-// The folder's files. The key file comes last and goes first, so a folder
-// holds a store exactly while it holds a key.
+// The folder's files. The key file is created last and destroyed first, so a folder holds a
+// store exactly while it holds a key.
 const (
 	keyFile  = "key"
 	newFile  = "key.new" // the key, until Create has finished
@@ -21,8 +23,8 @@ const (
 
 var mirrorFiles = [2]string{"pages.1", "pages.2"}
 
-// A Tap stands between a vault and its mirrors, to watch or disturb their
-// writes. It may be nil.
+// A Tap wraps a vault's mirror files, so that tests can watch or disturb their writes. It may
+// be nil.
 type Tap func(File) File
 
 // Exists reports whether dir holds a store, or what damage has left of one.
@@ -45,7 +47,7 @@ func Create(dir string, secret Secret, records map[string][]byte) error {
 		return ErrExists
 	}
 	aead, key := newKey(secret)
-	if err := errors.Join(overwrite(filepath.Join(dir, newFile), os.O_CREATE, 0, key), syncFolder(dir)); err != nil {
+	if err := errors.Join(durable.WriteAt(filepath.Join(dir, newFile), os.O_CREATE, 0, key), durable.SyncDir(dir)); err != nil {
 		return err
 	}
 	v, err := attach(dir, aead, os.O_TRUNC, nil)
@@ -55,10 +57,10 @@ func Create(dir string, secret Secret, records map[string][]byte) error {
 	if err := errors.Join(v.fill(records), v.closeMirrors()); err != nil {
 		return err
 	}
-	if err := rename(filepath.Join(dir, newFile), filepath.Join(dir, keyFile)); err != nil {
+	if err := durable.Rename(filepath.Join(dir, newFile), filepath.Join(dir, keyFile)); err != nil {
 		return err
 	}
-	syncFolder(filepath.Dir(filepath.Clean(dir))) // the parent may not be ours to open
+	durable.SyncDir(filepath.Dir(filepath.Clean(dir))) // ignore an error, since we may lack permission to open the parent
 	return nil
 }
 
@@ -72,7 +74,7 @@ func (v *Vault) fill(records map[string][]byte) error {
 	return err
 }
 
-// Open locks a store, reads it, and mends what a crash or damage has left.
+// Open locks a store, reads it, and repairs what a crash or damage has left.
 func Open(dir string, secret Secret, tap Tap) (_ *Vault, c Contents, err error) {
 	if !Exists(dir) {
 		return nil, c, ErrMissing
@@ -86,7 +88,7 @@ func Open(dir string, secret Secret, tap Tap) (_ *Vault, c Contents, err error) 
 			lock.Close()
 		}
 	}()
-	aead, mended, err := loadKey(filepath.Join(dir, keyFile), secret)
+	aead, repaired, err := loadKey(filepath.Join(dir, keyFile), secret)
 	if err != nil {
 		return nil, c, err
 	}
@@ -94,16 +96,17 @@ func Open(dir string, secret Secret, tap Tap) (_ *Vault, c Contents, err error) 
 	if err != nil {
 		return nil, c, err
 	}
-	if c, err = v.recover(); err != nil {
+	c, err = v.recover()
+	if err != nil {
 		v.closeMirrors()
 		return nil, c, err
 	}
 	v.lock = lock
-	c.Mended += mended
+	c.Repaired += repaired
 	return v, c, nil
 }
 
-func loadKey(path string, secret Secret) (aead cipher.AEAD, mended int, err error) {
+func loadKey(path string, secret Secret) (aead cipher.AEAD, repaired int, err error) {
 	file := make([]byte, 2*pageSize)
 	f, err := os.Open(path)
 	if err == nil {
@@ -113,16 +116,17 @@ func loadKey(path string, secret Secret) (aead cipher.AEAD, mended int, err erro
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, 0, err
 	}
-	aead, sound, err := openKey(file, secret)
+	aead, intact, err := openKey(file, secret)
 	for at := 0; at < len(file) && err == nil; at += pageSize {
-		if !bytes.Equal(file[at:][:summedSize+32], sound[:summedSize+32]) {
-			mended, err = 1, overwrite(path, 0, int64(at), sound)
+		if !bytes.Equal(file[at:][:summedSize+32], intact[:summedSize+32]) {
+			repaired = 1
+			err = durable.WriteAt(path, 0, int64(at), intact)
 		}
 	}
-	return aead, mended, err
+	return aead, repaired, err
 }
 
-// attach opens the mirrors. A missing one is made, for recover to fill.
+// attach opens the mirrors. It creates a missing one, which recover then fills.
 func attach(dir string, aead cipher.AEAD, flags int, tap Tap) (*Vault, error) {
 	v := &Vault{dir: dir, aead: aead, records: map[string]*record{}}
 	for m, name := range mirrorFiles {
@@ -131,11 +135,12 @@ func attach(dir string, aead cipher.AEAD, flags int, tap Tap) (*Vault, error) {
 			v.closeMirrors()
 			return nil, err
 		}
-		if v.mirrors[m] = f; tap != nil {
+		v.mirrors[m] = f
+		if tap != nil {
 			v.mirrors[m] = tap(f)
 		}
 	}
-	if err := syncFolder(dir); err != nil {
+	if err := durable.SyncDir(dir); err != nil {
 		v.closeMirrors()
 		return nil, err
 	}
@@ -162,16 +167,16 @@ func (v *Vault) Wipe() error {
 	return errors.Join(err, removeAll(v.dir, v.lock))
 }
 
-// DestroyKey is a wipe's first step, after which the pages are noise. It waits
+// DestroyKey is the first step of a wipe, after which the pages cannot be decrypted. It waits
 // for nothing else, and may be called while the store is in use.
 func DestroyKey(dir string) error {
-	return errors.Join(shred(filepath.Join(dir, keyFile)), shred(filepath.Join(dir, newFile)), syncFolder(dir))
+	return errors.Join(shred(filepath.Join(dir, keyFile)), shred(filepath.Join(dir, newFile)), durable.SyncDir(dir))
 }
 
 func removeAll(dir string, lock io.Closer) error {
 	// The pages are overwritten too, in case the disk has kept the key.
 	err := errors.Join(shred(filepath.Join(dir, mirrorFiles[0])), shred(filepath.Join(dir, mirrorFiles[1])))
-	err = errors.Join(err, release(lock, filepath.Join(dir, lockFile)), syncFolder(dir))
+	err = errors.Join(err, release(lock, filepath.Join(dir, lockFile)), durable.SyncDir(dir))
 	os.Remove(dir) // if nothing else is in it
 	return err
 }
@@ -187,18 +192,9 @@ func shred(path string) error {
 	noise := make([]byte, min(info.Size(), growStep*pageSize))
 	for at := int64(0); at < info.Size() && err == nil; at += int64(len(noise)) {
 		rand.Read(noise)
-		err = overwrite(path, 0, at, noise)
+		err = durable.WriteAt(path, 0, at, noise)
 	}
 	return errors.Join(err, os.Remove(path))
-}
-
-func overwrite(path string, flags int, at int64, data []byte) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = f.WriteAt(data, at)
-	return errors.Join(err, f.Sync(), f.Close())
 }
 
 // lockFolder keeps other processes out until Close, or until this one dies.

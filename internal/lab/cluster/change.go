@@ -10,8 +10,8 @@ import (
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/health"
-	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // Stop ends the node with SIGTERM, as its operator would, and waits until it is gone.
@@ -26,16 +26,17 @@ func (n *Node) Stop() error {
 	return nil
 }
 
-// Report asks the node for its own account, as its operator. Gateways give none.
+// Report fetches the node's status report, calling as its operator. Gateways have
+// none.
 func (n *Node) Report(ctx context.Context) (r health.Report, err error) {
-	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, rpc.Call{To: n.ID, Path: "/status", Limit: 64 << 10})
+	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, api.Status.Call(api.None{}, nil).At(n.ID))
 	if err == nil {
 		err = json.Unmarshal(body, &r)
 	}
 	return r, err
 }
 
-// Place is new addresses for a node, for its operator to list.
+// Place allocates new addresses for a node, for its operator to put in an edition.
 func (c *Cluster) Place(id netconf.ID) (n netconf.Node, err error) {
 	if n.Address, err = c.address(id); err == nil && id.Role == netconf.Replica {
 		n.Ledger, err = c.address(id)
@@ -43,9 +44,10 @@ func (c *Cluster) Place(id netconf.ID) (n netconf.Node, err error) {
 	return n, err
 }
 
-// Publish has all three sign their parts as they now stand, from the soonest round
-// that is allowed, which it returns. Only the last operator tells its replicas: the
-// other positions must learn it from them.
+// Publish has all three operators sign a new edition with their current parts. The
+// edition applies from the earliest round allowed, which Publish returns. Only the
+// last operator sends it to its replicas, so the other positions must get it through
+// configuration sync.
 func (c *Cluster) Publish(ctx context.Context, terms operator.Terms) (from uint64, err error) {
 	now := time.Now()
 	terms.From = c.Net.RoundAt(now) + netconf.Notice
@@ -70,7 +72,7 @@ func (c *Cluster) Publish(ctx context.Context, terms operator.Terms) (from uint6
 func (c *Cluster) Join(id netconf.ID) (*Node, error) {
 	err := c.add(id, fmt.Sprintf("%v.edition%d", id, c.Net.Newest().Edition))
 	if err == nil {
-		err = c.Watch()
+		err = c.EnableMetrics()
 	}
 	if err != nil {
 		return nil, err
@@ -78,8 +80,9 @@ func (c *Cluster) Join(id netconf.ID) (*Node, error) {
 	return c.Node(id), c.Node(id).Start()
 }
 
-// Hand copies one of the operator's files into the node's folder, under a name.
-func (n *Node) Hand(path, name string) error {
+// InstallFile copies one of the operator's files into the node's folder, under the
+// given name.
+func (n *Node) InstallFile(path, name string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -87,15 +90,15 @@ func (n *Node) Hand(path, name string) error {
 	return durable.Dir(n.Dir).Write(name, text)
 }
 
-// Renew has each operator certify its nodes' keys until a given time, and hand
-// them the certificates.
+// Renew has each operator certify its nodes' keys until the given time, and installs
+// the new certificates.
 func (c *Cluster) Renew(until time.Time) error {
 	for _, o := range c.Operators {
 		now := time.Now()
 		renewed, err := o.Renew(now, until.Sub(now))
 		for _, r := range renewed {
 			if err == nil {
-				err = c.Node(r.Node).Hand(r.File, operator.CertFile)
+				err = c.Node(r.Node).InstallFile(r.File, operator.CertFile)
 			}
 		}
 		if err != nil {

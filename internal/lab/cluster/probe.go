@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -12,8 +13,8 @@ import (
 func (c *Cluster) Leader(ctx context.Context, position int) (replica int, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	calls := rpc.Call{Path: "/leader"}.Each(c.Net.All(position, netconf.Replica))
-	answers, err := c.operators[position-1].Race(ctx, rpc.Race{Calls: calls, Width: len(calls)})
+	calls := api.Leader.Call(api.None{}, nil).Each(c.Net.All(position, netconf.Replica))
+	answers, err := c.operators[position-1].Broadcast(ctx, rpc.Broadcast{Calls: calls})
 	if err != nil {
 		return 0, false
 	}
@@ -34,8 +35,8 @@ func (n *Node) Files() int {
 	return 0
 }
 
-// FillDisk makes each of the running process's writes to a file fail, or work
-// again. Its exit is no failure of the cluster while the disk is full.
+// FillDisk makes all of the running process's file writes fail, or succeed again. If
+// the node exits while its disk is full, Failed does not report it.
 func (n *Node) FillDisk(full bool) error {
 	p, err := n.latest()
 	if err != nil {

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/api"
 )
 
 // WANBytes is the traffic between positions so far, by the nodes' own count. A
@@ -27,8 +27,8 @@ func (c *Cluster) WANBytes(ctx context.Context) int64 {
 }
 
 func (n *Node) wanBytes(ctx context.Context) int64 {
-	var stats rpc.Stats
-	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, rpc.Call{To: n.ID, Path: "/stats", Limit: 4 << 10})
+	var stats api.StatsAnswer
+	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, api.Stats.Call(api.None{}, nil).At(n.ID))
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if err == nil && json.Unmarshal(body, &stats) == nil {
@@ -37,7 +37,8 @@ func (n *Node) wanBytes(ctx context.Context) int64 {
 	return n.earlierWAN + n.wan
 }
 
-// A Footprint is what some nodes hold at one moment, as seen from outside.
+// A Footprint is the resources that some nodes use at one moment, measured from
+// outside.
 type Footprint struct {
 	Memory int64 `json:"memory_bytes"` // resident
 	Disk   int64 `json:"disk_bytes"`   // the lengths of the files in their data folders
@@ -53,7 +54,7 @@ func (c *Cluster) Footprints() map[netconf.Role]Footprint {
 			f.Memory += p.Resident()
 			f.Files += int64(p.Files())
 		}
-		// Files come and go meanwhile, so errors mean nothing.
+		// Files are created and deleted during the walk, so errors are ignored.
 		filepath.Walk(n.Data(), func(_ string, info fs.FileInfo, err error) error {
 			if err == nil && !info.IsDir() {
 				f.Disk += info.Size()

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -64,13 +64,13 @@ func measureOffset(ctx context.Context, client *rpc.Client, replicas []netconf.I
 
 func probe(ctx context.Context, client *rpc.Client, replica netconf.ID) (offset, error) {
 	sent := time.Now()
-	body, err := client.Do(ctx, rpc.Call{To: replica, Path: "/time", Limit: 256})
+	body, err := client.Do(ctx, api.Time.Call(api.None{}, nil).At(replica))
 	roundTrip := time.Since(sent)
 	if err != nil {
 		return offset{}, err
 	}
 
-	var pulse clerk.Pulse
+	var pulse api.TimeAnswer
 	if err := json.Unmarshal(body, &pulse); err != nil {
 		return offset{}, err
 	}

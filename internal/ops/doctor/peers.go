@@ -15,7 +15,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/server/clerk"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/config/configsync"
 	"github.com/harborline/deaddrop/internal/server/rpc"
@@ -40,7 +40,7 @@ func catchUp(ctx context.Context, n *config.Node, wait time.Duration) error {
 		cancel()
 	}()
 	follower.Run(ctx)
-	n.Behind.Store(false) // with the replicas down, the other peers are still worth a call
+	n.IgnoreStaleness() // with the replicas down, the other peers are still worth a call
 	return n.CheckCertificate()
 }
 
@@ -108,7 +108,7 @@ func reach(ctx context.Context, client *rpc.Client, n *config.Node, to netconf.I
 		return hangUp(rpc.Dial(ctx, n, to, cmp.Or(n.Routes[to.String()], listed.Address)))
 	}
 	// Any status will do: it comes only after both certificates were accepted.
-	_, err := client.Do(ctx, rpc.Call{To: to, Path: "/echo"})
+	_, err := client.Do(ctx, rpc.Call{To: to, Path: rpc.PingPath})
 	if _, answered := errors.AsType[rpc.Status](err); err != nil && !answered {
 		return errors.Unwrap(err)
 	}
@@ -151,9 +151,9 @@ func readClocks(ctx context.Context, client *rpc.Client, n *config.Node) (offset
 		wg.Go(func() {
 			var offset time.Duration
 			for i := 0; i < 2 && id != n.ID; i++ { // the first call has a handshake in it
-				var pulse clerk.Pulse
+				var pulse api.TimeAnswer
 				sent := time.Now()
-				b, err := client.Do(ctx, rpc.Call{To: id, Path: "/time", Limit: 1024})
+				b, err := client.Do(ctx, api.Time.Call(api.None{}, nil).At(id))
 				if err != nil || json.Unmarshal(b, &pulse) != nil {
 					return
 				}

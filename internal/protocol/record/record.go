@@ -95,9 +95,6 @@ type Ended struct {
 	HomeKey HomeKey `json:",omitzero"`
 }
 
-// Path is where a replica serves the record.
-func (k Kind[T]) Path(round uint64) string { return fmt.Sprintf("/%s/%d", k, round) }
-
 // Encode returns the bytes that are logged.
 func (k Kind[T]) Encode(v T) []byte {
 	b, err := json.Marshal(v)

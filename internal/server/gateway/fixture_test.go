@@ -115,7 +115,7 @@ func (f *fixture) answer(ctx context.Context, from int, at string, body []byte) 
 	case "echo":
 		return []byte{}
 	case "time":
-		return rpctest.Pulse()
+		return rpctest.Time()
 	case "announcement":
 		return record.Announcement.Encode(netconf.Announcement{Keys: onion.KeySet{Round: round}})
 	case "intake":

@@ -54,14 +54,14 @@ type Config struct {
 	// leaves processors to the round.
 	Handshakes int
 	// Writes, if not zero, is the most outcomes a second to all TLS clients together.
-	Writes int
-	Log    *slog.Logger
-	Diary  *health.Diary // may be nil
+	Writes   int
+	Log      *slog.Logger
+	Recorder *health.Recorder // may be nil
 	// Self is this gateway's name, which decides the boards that it keeps the longest.
 	Self netconf.ID
 	// Disk holds the gateway's copies of the boards. If it is nil, readers are turned away.
 	Disk durable.Folder
-	// BoardRoom is the most bytes of boards to keep; board.DefaultRoom if zero.
+	// BoardRoom is the most bytes of boards to keep; boardstore.DefaultRoom if zero.
 	BoardRoom int64
 	// BoardRate is the most bytes a second to all readers together; defaultBoardRate if zero.
 	BoardRate int
@@ -151,7 +151,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	g := newGateway(ctx, cfg)
-	g.Diary.Follow(g.Relay.Now, g.report)
+	g.Recorder.SetServer(g.Relay.Now, g.report)
 	context.AfterFunc(ctx, func() { l.Close() })
 
 	if g.Disk != nil {

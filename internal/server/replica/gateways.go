@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -45,7 +46,7 @@ func newGatewayRegistry(r *Replica) *gatewayRegistry {
 	return &gatewayRegistry{replica: r, started: time.Now(), heard: map[int]time.Time{}, admitted: map[int]record.Admissions{}}
 }
 
-func (g *gatewayRegistry) serve(_ context.Context, req rpc.Request) ([]byte, error) {
+func (g *gatewayRegistry) serve(_ context.Context, req rpc.Request, _ api.None) ([]byte, error) {
 	var report record.Admissions
 	if err := json.Unmarshal(req.Body, &report); err != nil {
 		return nil, rpc.ErrBadRequest

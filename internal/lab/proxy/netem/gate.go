@@ -12,15 +12,15 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// A proxy for clients would need two more files for each. So cuts between them
-// and the gateways are made at their own sockets, by a Gate in each load process,
-// which follows a file with a line for each stalled way.
+// A proxy would need two more open files for each client. So cuts between clients and
+// gateways are applied at the clients' own sockets, by a Gate in each load process.
+// The Gate polls a file that has one line for each stalled direction.
 
 // GatePoll is how soon a Gate sees a change.
 const GatePoll = 10 * time.Millisecond
 
 // Publish writes the file that Gates follow. Calls must not overlap.
-func (w *Wire) Publish(n *netconf.Network, path string) error {
+func (w *Emulator) Publish(n *netconf.Network, path string) error {
 	var text strings.Builder
 	for i, id := range n.All(1, netconf.Gateway) {
 		if w.Stalled(netconf.ID{}, id) != nil {
@@ -36,8 +36,8 @@ func (w *Wire) Publish(n *netconf.Network, path string) error {
 	return os.Rename(path+".new", path)
 }
 
-// A Gate cuts clients' connections. One thing passes its cuts: a client's close.
-// A nil Gate cuts nothing.
+// A Gate cuts clients' connections. A client's close still crosses a cut. A nil Gate
+// cuts nothing.
 type Gate struct {
 	mu      sync.RWMutex
 	text    string
@@ -55,7 +55,8 @@ func Follow(ctx context.Context, path string) *Gate {
 			if text, err := os.ReadFile(path); err == nil && string(text) != g.text {
 				g.mu.Lock()
 				close(g.changed)
-				g.text, g.changed = string(text), make(chan struct{})
+				g.text = string(text)
+				g.changed = make(chan struct{})
 				g.mu.Unlock()
 			}
 		}
@@ -125,7 +126,7 @@ type gated struct {
 	held    []byte // written, and not yet sent
 }
 
-// TCP is the socket under a connection that may have a gate on it.
+// TCP returns the socket beneath a connection that a Gate may have wrapped.
 func TCP(conn net.Conn) *net.TCPConn {
 	if c, ok := conn.(*gated); ok {
 		conn = c.Conn
@@ -157,7 +158,8 @@ func (c *gated) Read(b []byte) (int, error) {
 		return n, err
 	}
 	c.mu.Lock()
-	ctx, readBy := c.open, c.readBy
+	ctx := c.open
+	readBy := c.readBy
 	c.mu.Unlock()
 	if !readBy.IsZero() {
 		var cancel context.CancelFunc
@@ -175,7 +177,7 @@ func (c *gated) Write(b []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	switch {
-	case c.open.Err() != nil || c.held == nil && c.gate.stalled(c.to) == nil:
+	case c.open.Err() != nil || (c.held == nil && c.gate.stalled(c.to) == nil):
 		return c.Conn.Write(b)
 	case len(c.held)+len(b) > maxHeld:
 		return 0, os.ErrDeadlineExceeded

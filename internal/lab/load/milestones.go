@@ -1,0 +1,63 @@
+package load
+
+import (
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// The values of Progress.Half.
+const (
+	HalfSent    = "sent"
+	HalfReplied = "replied"
+)
+
+// A milestones reports when half of a round's uploads have been sent and when half of its replies have
+// arrived. Only clients can see those moments, and faults can be triggered by them. A nil value
+// reports nothing.
+type milestones struct {
+	senders func(round uint64) int
+	report  func(Progress)
+
+	mu     sync.Mutex
+	rounds map[uint64]*struct{ sent, accepted, replied int }
+}
+
+func newMilestones(g *generator, report func(Progress)) *milestones {
+	if !g.Halves {
+		return nil
+	}
+	senders := func(round uint64) int {
+		t := g.traffic(round)
+		return int(t.Connected * t.Sending * float64(g.To-g.From))
+	}
+	return &milestones{senders: senders, report: report, rounds: map[uint64]*struct{ sent, accepted, replied int }{}}
+}
+
+func (h *milestones) saw(f wire.Frame) {
+	if h == nil {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch f := f.(type) {
+	case wire.Upload:
+		if h.rounds[f.Round] == nil {
+			h.rounds[f.Round] = new(struct{ sent, accepted, replied int })
+		}
+		r := h.rounds[f.Round]
+		if r.sent++; r.sent == h.senders(f.Round)/2+1 {
+			h.report(Progress{Round: f.Round, Half: HalfSent})
+		}
+	case wire.Accepted:
+		if r := h.rounds[f.Round]; r != nil && r.replied == 0 {
+			r.accepted++
+		}
+	case wire.Outcome:
+		if r := h.rounds[f.Round]; r != nil && f.Status == wire.Replied {
+			if r.replied++; r.replied == r.accepted/2+1 {
+				h.report(Progress{Round: f.Round, Half: HalfReplied})
+			}
+		}
+	}
+}

@@ -1,0 +1,256 @@
+package load
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// A roundInputs is everything that determines a round's onions. They derive from the seed and the
+// round's keys, so one generator can rebuild an onion that another sends.
+type roundInputs struct {
+	seed     uint64
+	route    *onion.Route
+	everyone []workload.Part
+}
+
+// A builtOnion is an onion, complete or not, with the result that the protocol requires for it.
+type builtOnion struct {
+	core   onion.Core
+	onion  onion.Onion // the layers so far, at its end
+	keys   onion.ReplyKeys
+	layer  int // the position that the outermost layer so far is for
+	badAt  int // the position at which it must not open, if any
+	refuse wire.Reason
+	random *rand.ChaCha8
+}
+
+// secret is one of the round's shared secrets.
+func (s *roundInputs) secret(kind workload.Act, number uint64) *[32]byte {
+	b := binary.BigEndian.AppendUint64([]byte{byte(kind)}, s.seed)
+	return new(sha256.Sum256(binary.BigEndian.AppendUint64(b, number)))
+}
+
+// stream is random bytes that differ with each round and network.
+func (s *roundInputs) stream(kind workload.Act, number uint64) *rand.ChaCha8 {
+	drop := s.route.Drop(s.secret(kind, number), true)
+	return rand.NewChaCha8(drop.Incoming())
+}
+
+// begin returns a client's core, unwrapped: a message, a knock, or else random bytes.
+func (s *roundInputs) begin(client int, heard quote) *builtOnion {
+	f := &builtOnion{random: s.stream(workload.Idle, uint64(client)), layer: onion.Positions + 1}
+	f.random.Read(f.core[:])
+	if part := s.everyone[client]; part.Act == workload.Call || part.Act == workload.Answer {
+		if part.Quote {
+			copy(f.core[:], heard[:])
+		}
+		drop := s.route.Drop(s.secret(workload.Call, part.Number), part.Act == workload.Call)
+		f.core = drop.Seal((*onion.Payload)(f.core[:]))
+	} else if part.Knock { // to a random key, since the checker recognises a box by its digest
+		var note onion.Note
+		f.random.Read(note[:])
+		core, err := s.route.SealKnock(onion.PublicKey(f.core[:]), &note, f.core[onion.KeySize:2*onion.KeySize])
+		if err != nil {
+			panic(err) // one key in 2^250 has small order
+		}
+		f.core = core
+	}
+	return f
+}
+
+// outer is the onion as it would enter the position of its outermost layer.
+func (f *builtOnion) outer() []byte {
+	if f.layer > onion.Positions {
+		return f.core[:]
+	}
+	return f.onion[(f.layer-1)*onion.KeySize:][:onion.SizeAt(f.layer)]
+}
+
+// wrap adds layers, up to that of a position.
+func (f *builtOnion) wrap(route *onion.Route, position int) *builtOnion {
+	if f.layer > onion.Positions {
+		copy(f.onion[onion.Positions*onion.KeySize:], f.core[:])
+	}
+	for f.layer > position {
+		var ephemeral [onion.KeySize]byte
+		f.random.Read(ephemeral[:])
+		f.layer--
+		f.keys[f.layer-1] = route.Seal(f.outer(), f.layer, ephemeral[:])
+	}
+	return f
+}
+
+// finish adds the layers that each onion lacks. Those that have none yet, which
+// is nearly all, are wrapped together, to the bytes that wrap would give.
+func finish(route *onion.Route, all []*builtOnion) {
+	const each = onion.Positions * onion.KeySize
+	bare, cores := make([]*builtOnion, 0, len(all)), make([]onion.Core, 0, len(all))
+	ephemeral := make([]byte, len(all)*each)
+	for _, f := range all {
+		if f.layer <= onion.Positions {
+			f.wrap(route, 1)
+			continue
+		}
+		for ; f.layer > 1; f.layer-- {
+			f.random.Read(ephemeral[len(bare)*each+(f.layer-2)*onion.KeySize:][:onion.KeySize])
+		}
+		bare, cores = append(bare, f), append(cores, f.core)
+	}
+	onions, keys := make([]byte, len(bare)*onion.Size), make([]onion.ReplyKeys, len(bare))
+	route.WrapBatch(onions, 1, cores, ephemeral, keys)
+	for i, f := range bare {
+		f.onion, f.keys = onion.Onion(onions[i*onion.Size:]), keys[i]
+	}
+}
+
+// prepare builds a client's onion, except for the layers that finish adds. Clients are numbered across
+// the whole workload.
+func (p *plan) prepare(client int, heard quote) *builtOnion {
+	part, f := p.everyone[client], p.begin(client, heard)
+	if part.Act >= workload.Near {
+		return p.attack(part, f)
+	}
+	mailbox := f.core[:onion.MailboxSize]
+	switch pair := part.Number / 2; part.Act {
+	case workload.Crowd:
+		p.stream(part.Act, 0).Read(mailbox)
+	case workload.SmallCrowd:
+		p.stream(part.Act, part.Number).Read(mailbox)
+	case workload.SharedBits:
+		p.stream(part.Act, pair).Read(mailbox)
+		for bit := range p.Hostile.SharedBitCount {
+			if pair%2 == 1 {
+				bit = 8*len(mailbox) - 1 - bit
+			}
+			mailbox[bit/8] &^= 0x80 >> (bit % 8)
+		}
+	case workload.Special: // 0, -1, 1, -2 and so on
+		sign := -(pair % 2)
+		binary.BigEndian.PutUint64(mailbox, sign)
+		binary.BigEndian.PutUint64(mailbox[8:], sign^(pair/2))
+	case workload.Grind:
+		p.grind(f, int(part.Layer))
+	case workload.SameKey:
+		f.random = p.stream(part.Act, 0)
+	}
+	return f
+}
+
+// grind searches for an onion that would land in the first shard of a position that sharded its input
+// by an unkeyed hash.
+func (p *plan) grind(f *builtOnion, layer int) {
+	for f.wrap(p.route, layer+1); ; {
+		try := *f
+		ground := try.wrap(p.route, layer).outer()
+		if layer > onion.Positions {
+			ground = ground[:onion.MailboxSize]
+			f.random.Read(ground)
+		}
+		if sum := sha256.Sum256(ground); binary.BigEndian.Uint32(sum[:])>>(32-p.Hostile.GrindBits) == 0 {
+			*f = try
+			return
+		}
+	}
+}
+
+// smallOrder is the X25519 points of small order, and two of their other encodings.
+var smallOrder = []string{
+	"00", "01",
+	"e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+	"5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+	"ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+	"edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+	"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+}
+
+// attack builds an onion that is aimed at the victim, from the client's own core or from the victim's
+// onion.
+func (p *plan) attack(part workload.Part, own *builtOnion) *builtOnion {
+	layer := int(part.Layer)
+	if part.Act == workload.CopyOld {
+		if p.older != nil { // or else no round so far had keys
+			own = p.older.begin(int(part.Victim), quote{}).wrap(p.older.route, 1)
+			own.badAt = 1
+		}
+		return own
+	}
+	stolen := p.begin(int(part.Victim), quote{})
+	copy(own.core[:], stolen.core[:onion.MailboxSize])
+	switch part.Act {
+	case workload.Near:
+		own.core[part.Number/8%onion.MailboxSize] ^= 1 << (part.Number % 8)
+	case workload.WrongLength:
+		own.refuse = wire.Malformed
+	case workload.WrongRound:
+		if own.refuse = wire.Late; wrongRound(p.round, part) > p.round {
+			own.refuse = wire.Early
+		}
+	case workload.Corrupt:
+		outer := own.wrap(p.route, layer).outer()
+		outer[own.random.Uint64()%uint64(len(outer))] ^= 1
+		own.badAt = layer
+	case workload.Degenerate:
+		key := own.wrap(p.route, layer).outer()[:onion.KeySize]
+		clear(key)
+		hex.Decode(key, []byte(smallOrder[part.Number%uint64(len(smallOrder))]))
+		own.badAt = layer
+	case workload.Reencode: // X25519 ignores the top bit, and HPKE does not
+		stolen.wrap(p.route, layer).outer()[onion.KeySize-1] ^= 0x80
+		stolen.badAt, stolen.random = layer, own.random
+		return stolen
+	case workload.Rewrap:
+		stolen.wrap(p.route, layer+1).random = own.random
+		return stolen
+	default:
+		return stolen
+	}
+	return own
+}
+
+// wrongRound returns a round so far from the right one that no clock error or lag makes it valid.
+func wrongRound(round uint64, part workload.Part) uint64 {
+	return [...]uint64{max(round, 2) - 2, round + 1000, 0, math.MaxUint64}[part.Number%4]
+}
+
+// event tells the checker what was built.
+func (f *builtOnion) event(p *plan, part workload.Part, due time.Time, period time.Duration) check.Event {
+	e := check.Event{
+		Kind:    check.Built,
+		At:      due.Add(time.Duration(p.group(part).Withhold * float64(period))).UnixNano(),
+		Reason:  f.refuse,
+		Mailbox: [onion.MailboxSize]byte(f.core[:]),
+		Body:    check.DigestOf(onion.Body(f.core[onion.MailboxSize:])),
+	}
+	if e.Mailbox == p.board {
+		e.Marks |= check.Knock
+	}
+	if part.Hostile() {
+		e.Marks |= check.Hostile
+	}
+	if part.Reader == workload.Slowly {
+		e.Marks |= check.Slow
+	}
+	if part.Copied || part.Act >= workload.CopyBefore && part.Act <= workload.Reencode {
+		e.Marks |= check.MaybeCopied
+	}
+	if f.badAt != 0 {
+		e.Marks, e.Body = e.Marks|check.Junk, check.Unopened(f.badAt)
+	}
+	return e
+}
+
+func (p *plan) group(part workload.Part) workload.Group {
+	if part.Group == 0 {
+		return workload.Group{}
+	}
+	return p.Timing.Groups[part.Group-1]
+}

@@ -1,5 +1,0 @@
-package clerk
-
-import "time"
-
-func (c *Clock) SetWall(wall func() time.Time) { c.wall = wall }

@@ -1,0 +1,161 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httptrace"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// A peer behaves in one way on every call.
+type peer struct {
+	after  time.Duration // when it answers
+	status int           // 200 if zero
+	mute   bool          // it sends no heartbeats
+	oneWay bool          // it hears nothing after its first call
+}
+
+type peers struct {
+	list []peer
+
+	mu    sync.Mutex
+	asked []int
+}
+
+func (p *peers) RoundTrip(r *http.Request) (*http.Response, error) {
+	id, _ := netconf.ParseID(r.Host)
+	if r.URL.Path == PingPath && p.list[id.Index].oneWay {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	} else if r.URL.Path == PingPath {
+		return httptest.NewRecorder().Result(), nil
+	}
+	p.mu.Lock()
+	p.asked = append(p.asked, id.Index)
+	p.mu.Unlock()
+	for me, due := p.list[id.Index], time.After(p.list[id.Index].after); ; {
+		select {
+		case <-due:
+			resp := httptest.NewRecorder().Result()
+			resp.StatusCode, resp.ContentLength = max(me.status, http.StatusOK), 0
+			return resp, nil
+		case <-r.Context().Done():
+			return nil, r.Context().Err()
+		case <-time.After(heartbeatInterval):
+			if !me.mute {
+				httptrace.ContextClientTrace(r.Context()).Got1xxResponse(http.StatusProcessing, nil)
+			}
+		}
+	}
+}
+
+func TestHedgeAndBroadcast(t *testing.T) {
+	late := make(chan struct{})
+	close(late)
+	busy, paused, dead, quick := peer{after: time.Minute}, peer{after: time.Hour, mute: true}, peer{status: 503}, peer{}
+	for name, c := range map[string]struct {
+		peers []peer
+		hedge Hedge
+		asked []int
+		took  time.Duration
+		err   error
+	}{
+		"a busy node is waited for":          {[]peer{busy, quick}, Hedge{}, []int{0}, time.Minute, nil},
+		"a dead one costs nothing":           {[]peer{dead, quick, quick}, Hedge{}, []int{0, 1}, 0, nil},
+		"a paused one costs silence":         {[]peer{paused, quick, quick}, Hedge{}, []int{0, 1}, suspectAfter, nil},
+		"a one-way partition costs a ping":   {[]peer{{after: time.Hour, oneWay: true}, quick}, Hedge{}, []int{0, 1}, 7 * heartbeatInterval, nil},
+		"a late one costs the delay":         {[]peer{busy, quick, quick}, Hedge{Late: late}, []int{0, 1}, MinHedgeDelay, nil},
+		"a backup is left to work":           {[]peer{dead, busy, quick}, Hedge{}, []int{0, 1}, time.Minute, nil},
+		"two answers":                        {[]peer{quick, paused, quick}, Hedge{Need: 2}, []int{0, 1, 2}, MinHedgeDelay, nil},
+		"once":                               {[]peer{dead, dead}, Hedge{Once: true}, []int{0, 1}, 0, ErrUnavailable},
+		"a broadcast stops at a final error": {[]peer{{status: 410}, busy}, Hedge{Final: ErrGone}, []int{0, 1}, 0, ErrGone},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				p, start := &peers{list: c.peers}, time.Now()
+				for i := range c.peers {
+					c.hedge.Calls = append(c.hedge.Calls, Call{To: netconf.ID{Position: 1, Role: netconf.Worker, Index: i}, Path: "/"})
+				}
+				if c.hedge.Late != nil {
+					closed := make(chan struct{})
+					close(closed)
+					c.hedge.Late = closed
+				}
+				var err error
+				if strings.HasPrefix(name, "a broadcast") {
+					_, err = NewClient(p).Broadcast(context.Background(), Broadcast{Calls: c.hedge.Calls, Final: c.hedge.Final})
+				} else {
+					_, err = NewClient(p).Hedge(context.Background(), c.hedge)
+				}
+				took := time.Since(start)
+				time.Sleep(2 * linger)
+				synctest.Wait()
+				slices.Sort(p.asked)
+				if !errors.Is(err, c.err) || took != c.took || !slices.Equal(p.asked, c.asked) {
+					t.Errorf("asked %v, took %v, error %v", p.asked, took, err)
+				}
+			})
+		})
+	}
+}
+
+func TestAWatchedNodeIsNotWaitedForTwice(t *testing.T) {
+	for name, c := range map[string]struct {
+		first peer
+		took  time.Duration
+	}{
+		"silent": {peer{after: time.Hour, mute: true, oneWay: true}, suspectAfter - time.Second},
+		"busy":   {peer{after: time.Minute}, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				client := NewClient(&peers{list: []peer{c.first, {}}})
+				nodes := []netconf.ID{{Position: 1, Role: netconf.Worker}, {Position: 1, Role: netconf.Worker, Index: 1}}
+				ctx, stop := context.WithCancel(context.Background())
+				go client.Watch(ctx, nodes[0])
+				time.Sleep(time.Second)
+				start := time.Now()
+				if _, err := client.First(ctx, Hedge{Calls: Call{Path: "/"}.Each(nodes)}); err != nil || time.Since(start) != c.took {
+					t.Errorf("took %v, error %v", time.Since(start), err)
+				}
+				stop()
+				time.Sleep(2 * linger)
+			})
+		})
+	}
+}
+
+// A dedicated connection stays warm only if nothing else borrows it, and if answering
+// second does not close it.
+func TestADedicatedConnectionIsKept(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var pools []*peers
+		c := NewClient(nil)
+		c.newPool = func() http.RoundTripper {
+			pools = append(pools, &peers{list: []peer{{after: time.Second}, {}}})
+			return pools[len(pools)-1]
+		}
+		c.Do(t.Context(), Call{To: netconf.ID{Position: 1, Role: netconf.Worker, Index: 1}})
+		finished := make(chan bool, 4)
+		calls := Call{Dedicated: "a", Check: func([]byte) error { finished <- true; return nil }}.Each([]netconf.ID{
+			{Position: 1, Role: netconf.Worker}, {Position: 1, Role: netconf.Worker, Index: 1},
+		})
+		for range 2 {
+			c.Broadcast(t.Context(), Broadcast{Calls: calls})
+			time.Sleep(idleTimeout)
+		}
+		if len(pools) != 2 || len(pools[0].asked) != 1 || len(finished) != 4 {
+			t.Errorf("%d pools, %d calls on the shared one, %d transfers finished; want 2, 1 and 4", len(pools), len(pools[0].asked), len(finished))
+		}
+	})
+}
