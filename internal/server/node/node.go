@@ -152,7 +152,7 @@ func (s server) runWorker(ctx context.Context) error {
 }
 
 func (s server) runGateway(stop context.Context) error {
-	sockets, err := udp.Listen(stop, s.cfg.Listen, runtime.GOMAXPROCS(0))
+	sockets, _, err := udp.Listen(stop, s.cfg.Listen, runtime.GOMAXPROCS(0))
 	if err != nil {
 		return fmt.Errorf("listen for datagrams: %w", err)
 	}

@@ -18,22 +18,22 @@ import (
 const BufferSize = 4 << 20
 
 // Listen opens n sockets on one address. The kernel spreads the senders over them.
-func Listen(ctx context.Context, address string, n int) ([]gateway.Socket, error) {
-	var sockets []gateway.Socket
+func Listen(ctx context.Context, address string, n int) (sockets []gateway.Socket, local *net.UDPAddr, err error) {
 	for range min(n, maxSockets) {
 		conn, err := (&net.ListenConfig{Control: control}).ListenPacket(ctx, "udp", address)
 		if err != nil {
 			for _, s := range sockets {
 				s.Close()
 			}
-			return nil, err
+			return nil, nil, err
 		}
 		conn.(*net.UDPConn).SetReadBuffer(BufferSize)
 		conn.(*net.UDPConn).SetWriteBuffer(BufferSize)
-		address = conn.LocalAddr().String()
+		local = conn.LocalAddr().(*net.UDPAddr)
+		address = local.String()
 		sockets = append(sockets, &socket{PacketConn: ipv4.NewPacketConn(conn)})
 	}
-	return sockets, nil
+	return sockets, local, nil
 }
 
 type socket struct {
