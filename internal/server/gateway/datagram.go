@@ -31,9 +31,9 @@ type Socket interface {
 }
 
 const (
-	// readPause lets datagrams gather when few are arriving. Waking up costs more than
+	// readPause lets requests gather when few are arriving. Waking up costs more than
 	// handling one, and the wait makes none late, since each carries its time of arrival.
-	readPause = 5 * time.Millisecond
+	readPause = 20 * time.Millisecond
 	// maxAge bounds the effect of a step of the machine's clock on Datagram.Age. An upload
 	// that is read later than this has missed the seal anyway.
 	maxAge = 2 * time.Second

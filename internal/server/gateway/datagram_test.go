@@ -55,9 +55,9 @@ func TestLatenessGoesByArrival(t *testing.T) {
 		replayed.ask(s, early)
 
 		f.sleepUntil(1, 50*time.Millisecond)
-		replayed.send(s, early)
-		s.in <- gateway.Datagram{Peer: backlogged.address, Data: backlogged.seal(s, upload(1)), Age: 60 * time.Millisecond}
+		s.in <- gateway.Datagram{Peer: backlogged.address, Data: backlogged.seal(s, upload(1)), Age: 80 * time.Millisecond}
 		s.in <- gateway.Datagram{Peer: late.address, Data: late.seal(s, upload(1)), Age: 40 * time.Millisecond}
+		replayed.send(s, early)
 		time.Sleep(time.Second)
 
 		for name, c := range map[string]*client{"a repeat": replayed, "an upload that was only read late": backlogged} {

@@ -301,8 +301,9 @@ func (s *server) newClient(number int) *client {
 func (s *server) provedClient(number int) *client {
 	c := s.newClient(number)
 	c.send(s, wire.Poll{})
-	time.Sleep(10 * time.Millisecond)
-	c.receive(s)
+	for len(c.receive(s)) == 0 {
+		time.Sleep(time.Millisecond)
+	}
 	return c
 }
 

@@ -128,7 +128,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 		roster:     newRoster(cfg.Net.Schedule),
 		admission:  newAdmission(cfg.Self.Index),
 		searches:   rate.NewLimiter(searchesPerSecond, searchBurst),
-		loop:       eventloop.New(eventloop.Config{BatchDelay: streamBatchDelay}),
+		loop:       eventloop.New(eventloop.Config{BatchDelay: readPause}),
 		writes:     rate.NewLimiter(rate.Inf, 0),
 		handshakes: make(chan struct{}, cfg.Handshakes),
 		readers:    newReaders(cfg.BoardRate),

@@ -17,9 +17,6 @@ import (
 const (
 	maxFrames   = 64 // from one connection in one round's window
 	idlePeriods = 4
-
-	// streamBatchDelay lets input gather, as readPause does for datagrams.
-	streamBatchDelay = 20 * time.Millisecond
 )
 
 // A stream is one client's TLS connection. After the handshake it has no goroutine:

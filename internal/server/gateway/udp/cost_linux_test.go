@@ -16,7 +16,7 @@ import (
 //
 //	go test ./internal/server/gateway/udp -bench Trickle -benchtime 30000x
 func BenchmarkTrickle(b *testing.B) {
-	const perSecond, pause = 5500, 5 * time.Millisecond
+	const perSecond, pause = 5500, 20 * time.Millisecond
 	if to := os.Getenv("TRICKLE_TO"); to != "" {
 		var conns []net.Conn
 		for range 64 {

@@ -3,10 +3,17 @@ package udp
 import (
 	"encoding/binary"
 	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harborline/deaddrop/internal/server/gateway"
 )
 
 const maxSockets = 4
@@ -21,16 +28,165 @@ func control(_, _ string, raw syscall.RawConn) (err error) {
 	return errors.Join(failed, err)
 }
 
-// age reads the kernel's timestamp from a datagram's control message.
-func age(oob []byte, now time.Time) time.Duration {
-	if len(oob) == 0 {
-		return 0
+// A socket is a blocking descriptor that Go's poller does not know. That poller would wake
+// a thread for every datagram, even while the reader pauses to let them gather, and it lets
+// only one goroutine write at a time. golang.org/x/net has these calls, but only through it.
+type socket struct {
+	fd     int
+	ipv6   bool
+	closed atomic.Bool
+	inUse  sync.RWMutex // keeps fd from being closed, and reused, during a call
+	in     headers      // for the one reader
+}
+
+// newSocket takes the descriptor from conn, and closes conn.
+func newSocket(conn *net.UDPConn) (gateway.Socket, error) {
+	defer conn.Close()
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return nil, err
 	}
-	header, data, _, err := unix.ParseOneSocketControlMessage(oob)
-	if err != nil || header.Type != unix.SCM_TIMESTAMPNS || len(data) != 16 {
-		return 0
+	s := new(socket)
+	failed := raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if err := errors.Join(failed, err); err != nil {
+		return nil, err
 	}
-	seconds := int64(binary.NativeEndian.Uint64(data))
-	nanoseconds := int64(binary.NativeEndian.Uint64(data[8:]))
-	return now.Sub(time.Unix(seconds, nanoseconds))
+
+	family, err := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	if err := errors.Join(err, unix.SetNonblock(s.fd, false)); err != nil {
+		unix.Close(s.fd)
+		return nil, err
+	}
+	s.ipv6 = family == unix.AF_INET6
+	return s, nil
+}
+
+func (s *socket) Close() error {
+	if s.closed.Swap(true) {
+		return nil
+	}
+	unix.Shutdown(s.fd, unix.SHUT_RDWR) // it reports an error, but wakes the reader
+	s.inUse.Lock()
+	defer s.inUse.Unlock()
+	return unix.Close(s.fd)
+}
+
+// A message is the kernel's struct mmsghdr.
+type message struct {
+	unix.Msghdr
+	length uint32
+}
+
+// headers is the arguments of one recvmmsg or sendmmsg.
+type headers struct {
+	messages []message
+	parts    []part
+}
+
+// A part is what one message points to.
+type part struct {
+	data    unix.Iovec
+	address [unix.SizeofSockaddrInet6]byte
+	control struct {
+		unix.Cmsghdr
+		arrived unix.Timespec
+	}
+}
+
+var outHeaders = sync.Pool{New: func() any { return new(headers) }}
+
+// point makes the k'th message refer to a buffer, and returns its other parts.
+func (h *headers) point(k int, buffer []byte) *part {
+	p := &h.parts[k]
+	p.data.Base = unsafe.SliceData(buffer)
+	p.data.SetLen(len(buffer))
+	h.messages[k] = message{Msghdr: unix.Msghdr{Name: &p.address[0], Namelen: uint32(len(p.address)), Iov: &p.data, Iovlen: 1}}
+	return p
+}
+
+func (h *headers) reserve(n int) {
+	if len(h.messages) < n {
+		h.messages = make([]message, n)
+		h.parts = make([]part, n)
+	}
+}
+
+func (s *socket) call(number uintptr, messages []message, flags int) (int, error) {
+	s.inUse.RLock()
+	defer s.inUse.RUnlock()
+	for !s.closed.Load() {
+		n, _, errno := unix.Syscall6(number, uintptr(s.fd), uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), uintptr(flags), 0, 0)
+		switch {
+		case s.closed.Load(), errno == unix.EINTR:
+		case errno != 0:
+			return 0, errno
+		default:
+			return int(n), nil
+		}
+	}
+	return 0, net.ErrClosed
+}
+
+func (s *socket) ReadBatch(datagrams []gateway.Datagram) (int, error) {
+	h := &s.in
+	h.reserve(len(datagrams))
+	for k, d := range datagrams {
+		p := h.point(k, d.Data[:cap(d.Data)])
+		h.messages[k].Control = (*byte)(unsafe.Pointer(&p.control))
+		h.messages[k].SetControllen(int(unsafe.Sizeof(p.control)))
+	}
+
+	n, err := s.call(unix.SYS_RECVMMSG, h.messages[:len(datagrams)], unix.MSG_WAITFORONE)
+	now := time.Now()
+	for k := range n {
+		p := &h.parts[k]
+		datagrams[k] = gateway.Datagram{Peer: s.decode(p.address[:]), Data: datagrams[k].Data[:h.messages[k].length]}
+		if h.messages[k].Controllen > 0 && p.control.Type == unix.SCM_TIMESTAMPNS {
+			datagrams[k].Age = now.Sub(time.Unix(p.control.arrived.Unix()))
+		}
+	}
+	return n, err
+}
+
+func (s *socket) WriteBatch(datagrams []gateway.Datagram) {
+	h := outHeaders.Get().(*headers)
+	defer outHeaders.Put(h)
+	h.reserve(len(datagrams))
+	for k, d := range datagrams {
+		s.encode(h.point(k, d.Data).address[:], d.Peer)
+	}
+
+	for rest := h.messages[:len(datagrams)]; len(rest) > 0; {
+		n, _ := s.call(unix.SYS_SENDMMSG, rest, 0)
+		rest = rest[max(n, 1):] // one that cannot be sent is dropped
+	}
+}
+
+// A struct sockaddr_in or sockaddr_in6 has the family, the port, and then the IP address
+// at one of these offsets.
+const (
+	portOffset = 2
+	ipv4Offset = 4
+	ipv6Offset = 8
+)
+
+func (s *socket) decode(address []byte) netip.AddrPort {
+	ip := netip.AddrFrom4([4]byte(address[ipv4Offset:]))
+	if s.ipv6 {
+		ip = netip.AddrFrom16([16]byte(address[ipv6Offset:])).Unmap()
+	}
+	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(address[portOffset:]))
+}
+
+func (s *socket) encode(address []byte, peer netip.AddrPort) {
+	clear(address)
+	binary.BigEndian.PutUint16(address[portOffset:], peer.Port())
+	ip := peer.Addr().As16()
+	if s.ipv6 {
+		binary.NativeEndian.PutUint16(address, unix.AF_INET6)
+		copy(address[ipv6Offset:], ip[:])
+	} else {
+		binary.NativeEndian.PutUint16(address, unix.AF_INET)
+		copy(address[ipv4Offset:], ip[12:])
+	}
 }
