@@ -9,7 +9,7 @@ ARG TARGETARCH
 ARG VERSION=unknown
 RUN deploy/release /out "linux/$TARGETARCH" && mv "/out/deaddrop-server-linux-$TARGETARCH" /out/deaddrop-server
 
-# Nodes trust only the roots in the network's description, so the image needs nothing else.
+# Nodes trust only the roots in the network's configuration, so the image needs nothing else.
 FROM scratch
 COPY --from=build /out/deaddrop-server /deaddrop-server
 USER 65532:65532

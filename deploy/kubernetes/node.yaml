@@ -65,7 +65,7 @@ spec:
         accessModes: [ReadWriteOnce]
         resources: {requests: {storage: 20Gi}}
 ---
-# The node's address in the description. The balancer must pass TCP through, not end TLS.
+# The node's address in the configuration. The balancer must pass TCP through, not end TLS.
 apiVersion: v1
 kind: Service
 metadata: {name: NODE, namespace: deaddrop}

@@ -7,7 +7,7 @@ import (
 )
 
 // A file that belongs to no round is never swept, so each crash could add one.
-func TestCrashesLeaveNoPile(t *testing.T) {
+func TestCrashesLeaveNoGrowingFiles(t *testing.T) {
 	d := Dir(t.TempDir())
 	if err := d.Write("probe", []byte("whole")); err != nil {
 		t.Fatal(err)

@@ -15,7 +15,7 @@ import (
 
 // newStoreFlags are the settings that a store is made with.
 type newStoreFlags struct {
-	Network     string  `placeholder:"FILE" help:"The network's signed description. A new store needs it, and one that exists takes it up if it is newer."`
+	Network     string  `placeholder:"FILE" help:"The network's signed configuration. A new store needs it, and one that exists adopts it if it is newer."`
 	Fingerprint *string `placeholder:"TEXT" help:"Refuse any network but the one with this fingerprint, which its operators publish."`
 	Desk        string  `placeholder:"NAME" help:"For a new store: make it a desk of this name, at which sources can knock."`
 	Lines       int     `placeholder:"N" default:"1" help:"For a new store: how many conversations it can hold at once (1). Every line always sends."`
@@ -47,7 +47,7 @@ func (f *newStoreFlags) options() (o messenger.Options, err error) {
 	return o, err
 }
 
-var errNoNetwork = errors.New("a new store needs --network, the description that the network's operators publish")
+var errNoNetwork = errors.New("a new store needs --network, the configuration that the network's operators publish")
 
 type chatCommand struct {
 	newStoreFlags

@@ -17,7 +17,7 @@ import (
 // add makes a contact by one of the API's routes.
 func (s *store) add(route string, r web.Request) (c messenger.Contact, err error) {
 	if err = s.post(route, r, &c); err == nil {
-		s.remind(c)
+		s.warnIfOffline(c)
 	}
 	return c, err
 }
@@ -35,7 +35,7 @@ func (s *store) change(who, verb string, r web.Request) (cli.Answer, error) {
 		return cli.Answer{Value: map[string]messenger.ID{"removed": c.ID}, Text: "Removed " + c.Name + "."}, nil
 	}
 	if c, err = s.find(string(c.ID)); err == nil && verb != "park" {
-		s.remind(c)
+		s.warnIfOffline(c)
 	}
 	return cli.Answer{Value: c, Text: describe(c)}, err
 }

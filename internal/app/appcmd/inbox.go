@@ -78,7 +78,7 @@ func (c *inboxCommand) read(s *store) (_ cli.Answer, err error) {
 	return cli.Answer{Value: box, Text: box.String()}, nil
 }
 
-// takeUnread leaves a message that has arrived since c was seen for the next time.
+// takeUnread returns the unread messages. Any that arrived after c was read stay unread.
 func (s *store) takeUnread(c messenger.Contact) (messages []messenger.Message, err error) {
 	if err := s.get("contacts/"+string(c.ID)+"/messages", &messages); err != nil {
 		return nil, err
@@ -111,7 +111,7 @@ func (box inbox) String() string {
 			if m.Mine {
 				from = "you, " + progress(m)
 			}
-			// The margin keeps a partner's text from passing for ours.
+			// The prefix stops a contact's text from imitating this program's output.
 			lines = append(lines, fmt.Sprintf("  %d. %s, %s", m.Number, m.At.Local().Format("2 Jan 15:04"), from),
 				"  | "+strings.ReplaceAll(m.Text, "\n", "\n  | "))
 		}

@@ -41,8 +41,8 @@ const (
 	year = 365.25 * day
 )
 
-// privacyAnswer has Vuvuzela's rounds for the same budget, with the scale of its
-// paper and with the best one.
+// privacyAnswer is the result of the privacy command. For comparison it includes the rounds
+// that Vuvuzela's noise would allow, with its paper's scale and with the best scale.
 type privacyAnswer struct {
 	privacy.Budget
 	Period        float64 `json:"period_s"`
@@ -195,7 +195,7 @@ func showEpsilon(epsilon float64) string {
 	return fmt.Sprintf("%.3g", roundUp(epsilon, 3))
 }
 
-// roundUp keeps some significant digits, so that printing flatters no bound.
+// roundUp rounds up to some significant digits, so that a printed bound is never better than the true one.
 func roundUp(v float64, digits int) float64 {
 	if v < 1e-100 {
 		return v

@@ -32,7 +32,7 @@ func (c *sendCommand) Run(ctx context.Context) (err error) {
 	if c.Text == "-" {
 		c.Text, err = readText(ctx, "-", "message")
 	}
-	if err == nil && !utf8.ValidString(c.Text) { // JSON would change it without a word
+	if err == nil && !utf8.ValidString(c.Text) { // JSON encoding would silently change it
 		err = errors.New("the message is not text in UTF-8")
 	}
 	if err != nil {
@@ -50,7 +50,7 @@ func (c *sendCommand) send(s *store) (cli.Answer, error) {
 	if err := s.post("contacts/"+string(to.ID)+"/send", web.Request{Text: c.Text}, &sent); err != nil {
 		return cli.Answer{}, err
 	}
-	s.remind(to)
+	s.warnIfOffline(to)
 	problem := ""
 	settled := func(state web.State) bool {
 		if i := slices.IndexFunc(state.Messages, func(m messenger.Message) bool { return m.Number == sent.Number }); i >= 0 {

@@ -2,7 +2,7 @@ package appcmd
 
 // The commands for scripts call the same API as the chat page: through the
 // running chat if it holds the store, and otherwise in this process. They never
-// start a line. One that ran only when someone wrote would show when they write.
+// start a line, because a line that ran only while someone was writing would reveal that.
 
 import (
 	"bytes"
@@ -74,8 +74,8 @@ func (f *storeFlags) open(ctx context.Context) (*store, error) {
 	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		m, err := messenger.Open(f.Store, passphrase)
 		if err == nil {
-			web.Address(f.Store) // deletes that of a chat that was still dying at the first look
-			return &store{ctx: ctx, url: "http://store/", carrier: inProcess{web.API(m)}, own: m}, nil
+			web.Address(f.Store) // deletes the address file of a chat that was still exiting when it was checked above
+			return &store{ctx: ctx, url: "http://store/", transport: inProcess{web.API(m)}, own: m}, nil
 		}
 		if !errors.Is(err, messenger.ErrLocked) || time.Since(start) > web.BusyLimit || ctx.Err() != nil {
 			return nil, err
@@ -104,15 +104,15 @@ func runningChat(ctx context.Context, dir string) *store {
 
 // chatAt has a transport of its own, which ignores HTTP_PROXY and follows no redirect.
 func chatAt(ctx context.Context, url string) *store {
-	return &store{ctx: ctx, url: url, carrier: new(http.Transport)}
+	return &store{ctx: ctx, url: url, transport: new(http.Transport)}
 }
 
 // A store is the API of an open store, for the length of one command.
 type store struct {
-	ctx     context.Context
-	url     string
-	carrier http.RoundTripper
-	own     *messenger.Messenger // nil if a chat has it
+	ctx       context.Context
+	url       string
+	transport http.RoundTripper
+	own       *messenger.Messenger // nil if a chat has it
 }
 
 func (s *store) get(path string, out any) error { return s.call(http.MethodGet, path, nil, out) }
@@ -129,7 +129,7 @@ func (s *store) call(method, path string, body []byte, out any) error {
 	if err != nil {
 		return errors.New("the running chat's address is damaged; restart deaddrop chat") // err would quote the secret
 	}
-	resp, err := s.carrier.RoundTrip(req)
+	resp, err := s.transport.RoundTrip(req)
 	if err != nil {
 		return fmt.Errorf("the running chat did not answer: %w", err)
 	}
@@ -184,8 +184,8 @@ func (s *store) await(open messenger.ID, limit time.Duration, ready func(web.Sta
 	}
 }
 
-// remind tells the user when a change will have no effect yet.
-func (s *store) remind(c messenger.Contact) {
+// warnIfOffline tells the user when a change will have no effect yet.
+func (s *store) warnIfOffline(c messenger.Contact) {
 	if c.Parked {
 		cli.Notice("%s is parked, with no line, so nothing comes or goes. Park or remove another contact, and resume this one.", c.Name)
 	}

@@ -53,18 +53,18 @@ func (f *storeFlags) passphrase(ctx context.Context, fresh bool) ([]byte, error)
 	if !cli.IsTerminal(tty) {
 		return nil, errors.New("there is no terminal to ask for the passphrase; use --passphrase-file, or set DEADDROP_PASSPHRASE")
 	}
-	passphrase, err := askUnseen(ctx, tty, "Passphrase: ")
+	passphrase, err := readHidden(ctx, tty, "Passphrase: ")
 	if err != nil || !fresh {
 		return passphrase, err
 	}
-	again, err := askUnseen(ctx, tty, "The same again: ")
+	again, err := readHidden(ctx, tty, "The same again: ")
 	if err == nil && !bytes.Equal(passphrase, again) {
 		err = errors.New("the two passphrases differ")
 	}
 	return passphrase, err
 }
 
-func askUnseen(ctx context.Context, tty *os.File, prompt string) ([]byte, error) {
+func readHidden(ctx context.Context, tty *os.File, prompt string) ([]byte, error) {
 	fd := int(tty.Fd())
 	if before, err := term.GetState(fd); err == nil {
 		defer term.Restore(fd, before) // Ctrl-C must not leave the echo off

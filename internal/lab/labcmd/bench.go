@@ -66,7 +66,7 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	result, err := b.Run(ctx, os.Stderr)
-	if c.Keep || ctx.Err() == nil && (err != nil || result.Violations > 0) {
+	if c.Keep || (ctx.Err() == nil && (err != nil || result.Violations > 0)) {
 		fmt.Fprintln(os.Stderr, "logs and records are in", dir)
 	} else {
 		os.RemoveAll(dir)

@@ -83,7 +83,8 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 	defer stop()
 	ended := make(chan error, 3)
 	start := func(name string, cfg web.Config) (url string, err error) {
-		cfg.Dir, cfg.Passphrase = filepath.Join(dir, name), []byte(devPassphrase)
+		cfg.Dir = filepath.Join(dir, name)
+		cfg.Passphrase = []byte(devPassphrase)
 		if cfg.Network, err = os.ReadFile(nodes.NetworkFile); err != nil {
 			return "", err
 		}
@@ -109,7 +110,8 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 	c.greet(source, desk, nodes.NetworkFile)
 
 	w := workload.Default()
-	w.Clients, w.Rounds = c.Clients, math.MaxInt32-w.Warmup
+	w.Clients = c.Clients
+	w.Rounds = math.MaxInt32 - w.Warmup
 	spec := load.Spec{Workload: w, Network: nodes.NetworkFile, To: c.Clients, First: nodes.Net.RoundAt(time.Now().Add(c.Period / 2))}
 	go func() { ended <- load.Run(ctx, spec, progressPrinter(os.Stdout, cli.IsTerminal(os.Stdout))) }()
 	select {

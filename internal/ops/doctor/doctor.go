@@ -65,40 +65,42 @@ func grade(warn, fail bool) Level {
 // process, so it should run as the node does.
 func Examine(ctx context.Context, path string) (r Report) {
 	n, err := config.Inspect(path)
-	admitted := n.ID != netconf.ID{}
+	identified := n.ID != netconf.ID{}
 	local := &config.Node{File: n.File, ID: n.ID, Net: n.Net}
-	n.Data, n.PaceMbit = "", 0 // calls save nothing, and do not fail over buffers, which have their own check
+	n.Data = ""    // so that the calls below persist nothing
+	n.PaceMbit = 0 // so that they do not fail for lack of socket buffers, which have their own check
+
 	if err != nil {
-		r.add("config", Fail, "the node will not start until this is mended; docs/operating.md says where each file comes from", "%v", err)
+		r.add("config", Fail, "the node will not start until this is fixed; docs/operating.md says where each file comes from", "%v", err)
 	} else {
 		r.add("config", OK, "", "%v", n.ID)
 	}
-	if admitted {
-		if err := catchUp(ctx, n, newsWait); err != nil {
-			r.add("certificate", Fail, "enrol the node again, or retire it", "by what the replicas say: %v", err)
+	if identified {
+		if err := catchUp(ctx, n, syncWait); err != nil {
+			r.add("certificate", Fail, "enrol the node again, or retire it", "according to the replicas: %v", err)
 		}
 	}
 	if n.Net != nil {
 		r.add("network", OK, "", "%s, edition %d, fingerprint %s", n.Net.Name, n.Net.Newest().Edition, netconf.Fingerprint(n.Net.ID))
 	}
-	r.secrecy(n.Key, n.SigningKey)
+	r.keyPermissions(n.Key, n.SigningKey)
 	if n.ID.Role == netconf.Operator {
-		r.secrecy(filepath.Join(filepath.Dir(path), "issuer.pem"), filepath.Join(filepath.Dir(path), "signing.pem"))
+		r.keyPermissions(filepath.Join(filepath.Dir(path), "issuer.pem"), filepath.Join(filepath.Dir(path), "signing.pem"))
 	}
 	r.expiry(n.TLS.Certificate, time.Now())
 	r.disk(local)
 	if n.ID.Role != netconf.Operator {
 		r.machine(os.DirFS("/"), local)
 	}
-	if admitted {
+	if identified {
 		r.peers(ctx, n)
 	} else {
-		r.add("peers", Warn, "mend the config, and run this again", "peers and clock not checked: there is no certificate to call with")
+		r.add("peers", Warn, "fix the config, and run this again", "peers and clock not checked: there is no certificate to call with")
 	}
 	return r
 }
 
-func (r *Report) secrecy(keys ...string) {
+func (r *Report) keyPermissions(keys ...string) {
 	for _, key := range keys {
 		info, err := os.Stat(key)
 		if err != nil || runtime.GOOS == "windows" {
@@ -118,9 +120,13 @@ func (r *Report) expiry(chain [][]byte, now time.Time) {
 		if err != nil {
 			continue
 		}
-		whose, notice, advice := "the node's", 2*day, "run deaddrop-server operator renew and copy the certificate here; see why your timer did not"
+		whose := "the node's"
+		notice := 2 * day
+		advice := "run deaddrop-server operator renew and copy the certificate here; see why your timer did not"
 		if i > 0 {
-			whose, notice, advice = "the issuer's", 30*day, "make a new issuer with deaddrop-server operator issuer, and renew every node"
+			whose = "the issuer's"
+			notice = 30 * day
+			advice = "make a new issuer with deaddrop-server operator issuer, and renew every node"
 		}
 		if now.Before(cert.NotBefore) {
 			r.add("certificate", Fail, "set this machine's clock", "%s is not valid until %s", whose, cert.NotBefore.Format(time.RFC3339))

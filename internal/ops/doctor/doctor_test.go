@@ -148,7 +148,7 @@ func TestClock(t *testing.T) {
 	}
 }
 
-func TestCalled(t *testing.T) {
+func TestPeersCalledBy(t *testing.T) {
 	net, _ := netconftest.Found()
 	for name, want := range map[string]string{
 		"gateway0.p1":  "replica1 worker1",
@@ -160,7 +160,7 @@ func TestCalled(t *testing.T) {
 		"worker0.p3":   "worker2 replica3 worker3",
 	} {
 		var got []string
-		for _, ids := range called(&config.Node{ID: id(name), Net: net}) {
+		for _, ids := range peersCalledBy(&config.Node{ID: id(name), Net: net}) {
 			got = append(got, fmt.Sprint(ids[0].Role, ids[0].Position))
 		}
 		if strings.Join(got, " ") != want {
@@ -169,7 +169,7 @@ func TestCalled(t *testing.T) {
 	}
 }
 
-func TestJudgements(t *testing.T) {
+func TestLevels(t *testing.T) {
 	const day, heading = 24 * time.Hour, "Filename Type Size Used Priority\n"
 	now := time.Now()
 	cert := func(from, until time.Duration) []byte {

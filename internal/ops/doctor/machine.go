@@ -24,9 +24,9 @@ import (
 )
 
 const (
-	leastRoom  = 64 << 20
-	ledgerRoom = 2 << 30               // etcd's quota, and as much for a copy of it
-	slowSync   = 50 * time.Millisecond // a ledger's leader steps down over this
+	minSpace    = 64 << 20
+	ledgerSpace = 2 << 30               // etcd's quota, and as much for a copy of it
+	slowSync    = 50 * time.Millisecond // a ledger's leader steps down over this
 )
 
 func (r *Report) disk(n *config.Node) {
@@ -42,17 +42,17 @@ func (r *Report) disk(n *config.Node) {
 		"a sync takes %v", took.Round(10*time.Microsecond))
 	free, inMemory, err := space(n.Data)
 	if err != nil {
-		r.add("disk", Warn, "see to it that the disk has room", "room not checked: %v", err)
+		r.add("disk", Warn, "make sure that the disk has free space", "room not checked: %v", err)
 		return
 	}
 	if inMemory {
 		r.add("disk", Warn, "put it on a disk, or a power cut loses what the node has promised to keep", "%s is in memory", n.Data)
 	}
-	r.room(free, used(os.DirFS(n.Data)), roomFor(n))
+	r.room(free, used(os.DirFS(n.Data)), spaceNeeded(n))
 }
 
 func (r *Report) room(free, used, need int64) {
-	r.add("disk", grade(free+used < need, free < leastRoom), "free some space or enlarge the disk: a full one costs rounds",
+	r.add("disk", grade(free+used < need, free < minSpace), "free some space or enlarge the disk: a full one costs rounds",
 		"%d MiB free; the node has %d MiB, and may grow to about %d", free>>20, used>>20, need>>20)
 }
 
@@ -85,12 +85,12 @@ func used(folder fs.FS) (bytes int64) {
 	return bytes
 }
 
-// roomFor estimates a node's data with the network full. A worker of position 1
+// spaceNeeded estimates a node's data with the network full. A worker of position 1
 // has boards, and its share of two copies of the onions and of the kept replies.
-func roomFor(n *config.Node) int64 {
+func spaceNeeded(n *config.Node) int64 {
 	switch {
 	case n.ID.Role == netconf.Replica:
-		return ledgerRoom
+		return ledgerSpace
 	case n.ID.Role == netconf.Gateway:
 		return cmp.Or(int64(n.BoardMiB)<<20, boardstore.DefaultRoom) + 2*onion.BoxSize*int64(n.Net.Current().Capacity)
 	case n.ID.Role == netconf.Worker && n.ID.Position == 1:
@@ -98,7 +98,7 @@ func roomFor(n *config.Node) int64 {
 		each := int64(2*onion.Size + (netconf.Retention+2)*intake.RowSize)
 		return cmp.Or(int64(n.BoardMiB)<<20, boardstore.DefaultRoom) + 2*each*int64(e.Capacity)/int64(len(e.Serving(1, netconf.Worker)))
 	}
-	return leastRoom
+	return minSpace
 }
 
 // machine checks the processor and the kernel, whose /proc and /sys are under root.
@@ -120,9 +120,11 @@ func (r *Report) machine(root fs.FS, n *config.Node) {
 }
 
 func (r *Report) processor(avx2, ifma bool) {
-	level, path := Warn, "neither AVX2 nor AVX-512 IFMA: the slowest path, not measured at full size"
+	level := Warn
+	path := "neither AVX2 nor AVX-512 IFMA: the slowest path, not measured at full size"
 	if avx2 && ifma {
-		level, path = OK, "AVX-512 IFMA"
+		level = OK
+		path = "AVX-512 IFMA"
 	} else if avx2 {
 		path = "AVX2 but no AVX-512 IFMA: a round takes about half as much CPU again"
 	}
@@ -133,7 +135,7 @@ func (r *Report) files(limit int, n *config.Node) {
 	const least = 1024
 	need := least
 	if n.ID.Role != "" {
-		need += 16 * len(slices.Concat(called(n)...)) // a pool of connections for each
+		need += 16 * len(slices.Concat(peersCalledBy(n)...)) // a pool of connections for each
 	}
 	advice := "raise the hard limit (LimitNOFILE in the unit)"
 	if n.ID.Role == netconf.Gateway {

@@ -22,15 +22,15 @@ import (
 )
 
 const (
-	newsWait  = 2 * time.Second
-	patience  = 10 * time.Second
-	clockWarn = 250 * time.Millisecond
-	clockFail = 2 * time.Second
+	syncWait    = 2 * time.Second
+	peerTimeout = 10 * time.Second
+	clockWarn   = 250 * time.Millisecond
+	clockFail   = 2 * time.Second
 )
 
-// catchUp learns the newest edition and revocations, as the node does when it
-// starts, or a gateway's first description would have it call peers long gone.
-// It reports whether the node's certificate still holds.
+// catchUp learns the newest edition and revocations, as the node does when it starts.
+// Otherwise an old configuration file would make doctor call peers that were removed long
+// ago. It returns an error if the node's certificate is no longer valid.
 func catchUp(ctx context.Context, n *config.Node, wait time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
@@ -44,8 +44,8 @@ func catchUp(ctx context.Context, n *config.Node, wait time.Duration) error {
 	return n.CheckCertificate()
 }
 
-// called lists, by position and role, the other nodes that a node calls.
-func called(n *config.Node) (groups [][]netconf.ID) {
+// peersCalledBy lists, by position and role, the other nodes that a node calls.
+func peersCalledBy(n *config.Node) (groups [][]netconf.ID) {
 	self, p := n.ID, n.ID.Position
 	for q := 1; q <= onion.Positions; q++ {
 		workers := q == p && (self.Role != netconf.Replica || p == 1)
@@ -71,9 +71,10 @@ func called(n *config.Node) (groups [][]netconf.ID) {
 
 // peers makes all its calls at once, so that dead peers cost one wait in all.
 func (r *Report) peers(ctx context.Context, n *config.Node) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	client, groups := rpc.Connect(n), called(n)
+	client := rpc.Connect(n)
+	groups := peersCalledBy(n)
 	var wg sync.WaitGroup
 	var offsets []time.Duration
 	wg.Go(func() { offsets = readClocks(ctx, client, n) })
@@ -105,7 +106,7 @@ func (r *Report) peers(ctx context.Context, n *config.Node) {
 func reach(ctx context.Context, client *rpc.Client, n *config.Node, to netconf.ID) error {
 	listed, _ := n.Net.Node(to)
 	if to.Role == netconf.Gateway { // it speaks no HTTP
-		return hangUp(rpc.Dial(ctx, n, to, cmp.Or(n.Routes[to.String()], listed.Address)))
+		return closeIfConnected(rpc.Dial(ctx, n, to, cmp.Or(n.Routes[to.String()], listed.Address)))
 	}
 	// Any status will do: it comes only after both certificates were accepted.
 	_, err := client.Do(ctx, rpc.Call{To: to, Path: rpc.PingPath})
@@ -113,14 +114,14 @@ func reach(ctx context.Context, client *rpc.Client, n *config.Node, to netconf.I
 		return errors.Unwrap(err)
 	}
 	if n.ID.Role == netconf.Replica && to.Role == netconf.Replica && to.Position == n.ID.Position {
-		if err := hangUp(rpc.Dial(ctx, n, to, listed.Ledger)); err != nil {
+		if err := closeIfConnected(rpc.Dial(ctx, n, to, listed.Ledger)); err != nil {
 			return fmt.Errorf("its ledger: %w", err)
 		}
 	}
 	return nil
 }
 
-func hangUp(conn net.Conn, err error) error {
+func closeIfConnected(conn net.Conn, err error) error {
 	if err == nil {
 		conn.Close()
 	}
@@ -142,8 +143,8 @@ func remedy(err error) string {
 	return "check that its machine is up, and the firewalls and routes between; [routes] can give another address"
 }
 
-// readClocks returns how far this machine is ahead of each replica that answers.
-// Each figure is the least that the answer proves, so a slow one raises no alarm.
+// readClocks returns how far this machine's clock is ahead of each replica that answers.
+// Each offset is the smallest that the round trip allows, so a slow answer raises no alarm.
 func readClocks(ctx context.Context, client *rpc.Client, n *config.Node) (offsets []time.Duration) {
 	var mu sync.Mutex
 	var wg sync.WaitGroup
@@ -175,11 +176,11 @@ func (r *Report) clock(offsets []time.Duration) {
 		return
 	}
 	slices.Sort(offsets)
-	ahead := offsets[1] // of the latest time that two have reached, which rounds follow
+	ahead := offsets[1] // rounds follow the latest time that two replicas have reached
 	r.add("clock", grade(ahead.Abs() > clockWarn, ahead.Abs() > clockFail), "keep this machine's time with NTP (chrony or systemd-timesyncd)",
 		"%+d ms from the position's time", ahead.Milliseconds())
 	if apart := offsets[len(offsets)-1] - offsets[0]; apart > clockWarn {
-		r.add("clock", Warn, "run doctor on each replica, and mend the wrong clock before a second goes wrong",
+		r.add("clock", Warn, "run doctor on each replica, and fix the wrong clock before a second goes wrong",
 			"the replicas' clocks are %v apart", apart.Round(time.Millisecond))
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/config"
 )
 
-// Terms are what a draft says besides the parts. In a later edition, what is zero stays as it is.
+// Terms are a draft's network-wide settings. In a later edition, a zero field keeps its previous value.
 type Terms struct {
 	Name   string        // first edition only
 	Period time.Duration // likewise
@@ -24,7 +24,7 @@ type Terms struct {
 	Edition         int       // if zero, the first number that this operator has not signed
 }
 
-// Draft is an unsigned description: the next edition, or the first if none is
+// Draft is an unsigned configuration: the next edition, or the first if none is
 // accepted. It holds the operator's own part, and those of the others that are given.
 func (o *Operator) Draft(t Terms, parts []Part, now time.Time) (d netconf.Description, err error) {
 	switch n, err := o.Network(); {
@@ -40,7 +40,9 @@ func (o *Operator) Draft(t Terms, parts []Part, now time.Time) (d netconf.Descri
 	default:
 		d = n.Newest().Next(cmp.Or(t.From, n.RoundAt(t.Begin)+1), now)
 	}
-	d.Noise, d.Capacity = cmp.Or(t.Noise, d.Noise), cmp.Or(t.Capacity, d.Capacity)
+	d.Noise = cmp.Or(t.Noise, d.Noise)
+	d.Capacity = cmp.Or(t.Capacity, d.Capacity)
+
 	own, err := o.Part()
 	if err != nil {
 		return d, err
@@ -50,7 +52,8 @@ func (o *Operator) Draft(t Terms, parts []Part, now time.Time) (d netconf.Descri
 		if given[p.Number] && p.Number != o.Position {
 			return d, fmt.Errorf("two parts claim position %d; agree on who runs which", p.Number)
 		}
-		d.Positions[p.Number-1], given[p.Number] = p.settled(), true
+		d.Positions[p.Number-1] = p.withDefaultShards()
+		given[p.Number] = true
 	}
 	if i := slices.IndexFunc(d.Positions, func(p netconf.Position) bool { return p.CA == nil }); i >= 0 {
 		return d, fmt.Errorf("the part of position %d is missing; ask its operator for %s", i+1, PartFile)
@@ -80,7 +83,7 @@ func ReadDraft(paths ...string) (d netconf.Description, err error) {
 			return d, err
 		}
 		if err := next.Check(); err != nil {
-			return d, fmt.Errorf("%s: %s", path, plain(err.Error()))
+			return d, fmt.Errorf("%s: %s", path, sanitize(err.Error()))
 		}
 		if i > 0 && next.Hash() != d.Hash() {
 			return d, fmt.Errorf("%s and %s are different drafts; all three must sign the same one", paths[0], path)
@@ -107,13 +110,13 @@ func WriteDraft(path string, d netconf.Description) error {
 		return err
 	}
 	if old, err := ReadDraft(path); err == nil && old.Hash() == d.Hash() {
-		return replace(path, text)
+		return replaceFile(path, text)
 	}
-	return create(path, text)
+	return createFile(path, text)
 }
 
-// Accept makes a description that all three signed the operator's newest. It tells
-// no node: it is for the first edition, and for one that another has published.
+// Accept stores a fully signed configuration as the operator's newest. It tells no node,
+// so it is for the first edition, and for one that another operator has published.
 func (o *Operator) Accept(d netconf.Description, now time.Time) (*netconf.Network, error) {
 	n, err := o.acceptable(d)
 	if err != nil {

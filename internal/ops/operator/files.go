@@ -15,33 +15,33 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-func replace(path string, data []byte) error {
+func replaceFile(path string, data []byte) error {
 	return durable.Dir(filepath.Dir(path)).Write(filepath.Base(path), data)
 }
 
-func taken(path string, err error) error {
+func explainExists(path string, err error) error {
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s exists, and is never overwritten; name another path", path)
 	}
 	return err
 }
 
-// create syncs a file that must not exist.
-func create(path string, data []byte) error {
+// createFile durably writes a file that must not exist yet.
+func createFile(path string, data []byte) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
-		return taken(path, err)
+		return explainExists(path, err)
 	}
-	if err = errors.Join(f.Close(), replace(path, data)); err != nil {
+	if err = errors.Join(f.Close(), replaceFile(path, data)); err != nil {
 		os.Remove(path)
 	}
 	return err
 }
 
-// fresh fills a folder that must not exist, or leaves none.
-func fresh(dir string, fill func() error) error {
+// createDir makes a folder that must not exist yet, and fills it. If that fails, it removes the folder.
+func createDir(dir string, fill func() error) error {
 	if err := errors.Join(os.MkdirAll(filepath.Dir(filepath.Clean(dir)), 0o700), os.Mkdir(dir, 0o700)); err != nil {
-		return taken(dir, err)
+		return explainExists(dir, err)
 	}
 	err := fill()
 	if err != nil {
@@ -57,7 +57,7 @@ func decode(path string, parse func(text []byte) error) error {
 		return err
 	}
 	if err := parse(text); err != nil {
-		return fmt.Errorf("%s: %s", path, plain(err.Error())) // the parser quotes the file
+		return fmt.Errorf("%s: %s", path, sanitize(err.Error())) // the parser quotes the file
 	}
 	return nil
 }
@@ -69,8 +69,8 @@ func decodeOwn(path string, v any) error {
 
 func unprintable(r rune) bool { return r < ' ' || r > '~' }
 
-// plain makes text one short line that cannot command a terminal.
-func plain(text string) string {
+// sanitize turns text into one short line with no terminal control characters.
+func sanitize(text string) string {
 	return strings.Map(func(r rune) rune {
 		if unprintable(r) {
 			return '?'
@@ -97,7 +97,7 @@ func readCert(path string) (*x509.Certificate, error) {
 	return nil, fmt.Errorf("%s holds no certificate; restore it from the folder's backup", path)
 }
 
-// list gives the paths in one of the operator's folders, but for what a crash left of a write.
+// list returns the paths with a given ending in a subfolder. That excludes the temporary files of a crashed write.
 func (o *Operator) list(dir, ending string) (paths []string, err error) {
 	entries, err := os.ReadDir(o.path(dir))
 	for _, e := range entries {

@@ -53,8 +53,8 @@ func (o *Operator) delegate(root *netconf.Authority, now time.Time) error {
 	return o.write(issuerFile, append(config.CertPEM(issuer.Cert.Raw), keyPEM(issuer.Key)...))
 }
 
-// NewIssuer replaces the issuer. What the old one certified holds until it expires,
-// or until RevokeIssuers.
+// NewIssuer replaces the issuer. The old issuer's certificates stay valid until they
+// expire, or until RevokeIssuers is called.
 func (o *Operator) NewIssuer(now time.Time) error {
 	root, err := o.Root()
 	if err != nil {
@@ -64,7 +64,7 @@ func (o *Operator) NewIssuer(now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if err := replace(o.path(retiredDir, fmt.Sprintf("issuer.%x.pem", netconf.KeyHash(old.Cert)[:8])), config.CertPEM(old.Cert.Raw)); err != nil {
+	if err := replaceFile(o.path(retiredDir, fmt.Sprintf("issuer.%x.pem", netconf.KeyHash(old.Cert)[:8])), config.CertPEM(old.Cert.Raw)); err != nil {
 		return err
 	}
 	return o.delegate(root, now)
@@ -96,16 +96,18 @@ func (o *Operator) self() netconf.ID { return netconf.ID{Position: o.Position, R
 
 // withKeys names the files that every node's folder has.
 func withKeys(f config.File) config.File {
-	f.Network, f.Cert, f.Key = NetworkFile, CertFile, keyFile
+	f.Network = NetworkFile
+	f.Cert = CertFile
+	f.Key = keyFile
 	return f
 }
 
 // Cert is the path of a node's newest certificate, which it needs as its CertFile.
 func (o *Operator) Cert(id netconf.ID) string { return o.path(certsDir, id.String()+".pem") }
 
-// Enrol makes a folder with all that a node needs, and returns the node's file.
-// If f names no data folder, an empty one is made inside. An operator from
-// operator1 on gets a folder from which to look at nodes.
+// Enrol makes a folder with everything that a node needs, and returns the node's file.
+// If f names no data folder, an empty one is made inside. The IDs from operator1 on get
+// a folder from which to run the status command.
 func (o *Operator) Enrol(id netconf.ID, dir string, f config.File, now time.Time, life time.Duration) (config.File, error) {
 	n, err := o.Network()
 	if err != nil {
@@ -114,23 +116,23 @@ func (o *Operator) Enrol(id netconf.ID, dir string, f config.File, now time.Time
 	if !o.lists(n, id) {
 		return f, fmt.Errorf("%v is not one of your nodes in edition %d; add it, and publish the edition that lists it", id, n.Newest().Edition)
 	}
-	// Two live keys under one name would leave one that nobody could revoke.
+	// Only one certificate is kept for each name, so a second key would make the first impossible to revoke.
 	if _, err := os.Stat(o.Cert(id)); !errors.Is(err, fs.ErrNotExist) {
 		return f, fmt.Errorf("%v is already enrolled; to give it a new key, revoke it first", id)
 	}
 	f = withKeys(f)
-	err = fresh(dir, func() error {
-		if err := o.furnishRole(id.Role, dir, &f); err != nil {
+	err = createDir(dir, func() error {
+		if err := o.addRoleFiles(id.Role, dir, &f); err != nil {
 			return err
 		}
 		chain, err := o.issue(id, dir, now, life)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(replace(filepath.Join(dir, NetworkFile), n.Text()), writeNodeFile(dir, f)); err != nil {
+		if err := errors.Join(replaceFile(filepath.Join(dir, NetworkFile), n.Text()), writeNodeFile(dir, f)); err != nil {
 			return err
 		}
-		return create(o.Cert(id), chain)
+		return createFile(o.Cert(id), chain)
 	})
 	return f, err
 }
@@ -156,7 +158,7 @@ func (o *Operator) lists(n *netconf.Network, id netconf.ID) bool {
 	return id.Position == o.Position && id != o.self() && (listed || id.Role == netconf.Operator)
 }
 
-func (o *Operator) furnishRole(role netconf.Role, dir string, f *config.File) error {
+func (o *Operator) addRoleFiles(role netconf.Role, dir string, f *config.File) error {
 	if f.Data == "" && role != netconf.Operator {
 		f.Data = "data"
 		if err := os.Mkdir(filepath.Join(dir, f.Data), 0o700); err != nil {
@@ -171,7 +173,7 @@ func (o *Operator) furnishRole(role netconf.Role, dir string, f *config.File) er
 		return err
 	}
 	f.SigningKey = SigningFile
-	return replace(filepath.Join(dir, SigningFile), keys)
+	return replaceFile(filepath.Join(dir, SigningFile), keys)
 }
 
 func writeNodeFile(dir string, f config.File) error {
@@ -179,7 +181,7 @@ func writeNodeFile(dir string, f config.File) error {
 	if err != nil {
 		return err
 	}
-	return replace(filepath.Join(dir, NodeFile), text)
+	return replaceFile(filepath.Join(dir, NodeFile), text)
 }
 
 // issue writes a new key and its certificate into a folder, and returns the latter.
@@ -193,7 +195,7 @@ func (o *Operator) issue(id netconf.ID, dir string, now time.Time, life time.Dur
 		return nil, err
 	}
 	chain := config.CertPEM(cert.Certificate...)
-	return chain, errors.Join(replace(filepath.Join(dir, keyFile), keyPEM(cert.PrivateKey.(ed25519.PrivateKey))), replace(filepath.Join(dir, CertFile), chain))
+	return chain, errors.Join(replaceFile(filepath.Join(dir, keyFile), keyPEM(cert.PrivateKey.(ed25519.PrivateKey))), replaceFile(filepath.Join(dir, CertFile), chain))
 }
 
 // A Renewal is a certificate to copy to its node.
@@ -203,8 +205,8 @@ type Renewal struct {
 	Expires time.Time  `json:"expires"`
 }
 
-// Renew certifies again the key of each node that is enrolled and still listed. The
-// operator's own key has nowhere to travel, so it gets a new one.
+// Renew issues a new certificate for the existing key of each node that is enrolled and
+// still listed. The operator's own key never leaves this folder, so it is replaced as well.
 func (o *Operator) Renew(now time.Time, life time.Duration) (renewed []Renewal, err error) {
 	n, err := o.Network()
 	if err != nil {
@@ -226,12 +228,13 @@ func (o *Operator) Renew(now time.Time, life time.Duration) (renewed []Renewal, 
 		id, _ := netconf.Named(old)
 		if path != o.Cert(id) {
 			return renewed, fmt.Errorf("%s is not that node's certificate; restore it from the folder's backup", path)
-		} else if !o.lists(n, id) {
+		}
+		if !o.lists(n, id) {
 			continue
 		}
 		chain, err := issuer.Renew(old, now, life)
 		if err == nil {
-			err = replace(path, config.CertPEM(chain...))
+			err = replaceFile(path, config.CertPEM(chain...))
 		}
 		if err != nil {
 			return renewed, err

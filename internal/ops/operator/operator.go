@@ -1,9 +1,10 @@
-// Package operator is one organisation's side of a network: its keys, its list of
-// machines, and its say in the description that all three sign.
+// Package operator manages one organisation's folder: its keys, its list of machines,
+// and its signature on the network configuration.
 //
-// It trusts nothing that the other two send. Only a part and a draft, both public,
-// ever go to them. It makes state in Init alone, and never replaces a key that it
-// finds. One folder takes one command at a time.
+// It trusts nothing that the other two operators send. It sends them only two kinds of file,
+// both public: a part (one position's section of the configuration) and a draft (a proposed
+// edition). Only Init creates a folder, and it never overwrites an existing key. Run only one
+// command at a time in a folder.
 package operator
 
 import (
@@ -25,8 +26,8 @@ import (
 // The files of an operator's folder. A node's folder uses the same names.
 const (
 	PartFile    = "part.toml"    // public: the position as this operator wants it
-	NetworkFile = "network.toml" // public: the newest description that it accepted
-	NodeFile    = "node.toml"    // with CertFile and keyFile, how it calls its own nodes
+	NetworkFile = "network.toml" // public: the newest configuration that it accepted
+	NodeFile    = "node.toml"    // with CertFile and keyFile, the credentials for calling its own nodes
 	CertFile    = "cert.pem"
 	SigningFile = "signing.pem" // secret: the keys for announcements, newest last
 
@@ -42,7 +43,7 @@ const (
 // Settings are what only this operator decides.
 type Settings struct {
 	Position int    `toml:"position"`
-	Floor    int    `toml:"floor"`    // the least noise that it signs
+	Floor    int    `toml:"floor"`    // the minimum noise that it will sign
 	RootKey  string `toml:"root_key"` // where the root key is, while it is needed
 }
 
@@ -81,16 +82,16 @@ func Init(dir string, s Settings, now time.Time) (o *Operator, err error) {
 		return nil, err
 	}
 	o = &Operator{dir, s}
-	err = fresh(dir, func() error {
-		if err := o.furnish(root, now); err != nil {
+	err = createDir(dir, func() error {
+		if err := o.populate(root, now); err != nil {
 			return err
 		}
-		return create(s.RootKey, keyPEM(root.Key))
+		return createFile(s.RootKey, keyPEM(root.Key))
 	})
 	return o, err
 }
 
-func (o *Operator) furnish(root *netconf.Authority, now time.Time) error {
+func (o *Operator) populate(root *netconf.Authority, now time.Time) error {
 	public, signing, _ := ed25519.GenerateKey(nil)
 	settings, err := toml.Marshal(o.Settings)
 	for _, name := range []string{signedDir, certsDir, retiredDir, revokedDir} {
@@ -103,13 +104,13 @@ func (o *Operator) furnish(root *netconf.Authority, now time.Time) error {
 		o.write(settingsFile, settings))
 }
 
-// Open reads the settings of a folder that Init made. Each key is read only by the
-// step that needs it, so a copy of the folder without keys is enough to sign in.
+// Open reads the settings of a folder that Init made. Each key is read only by the step
+// that needs it, so a draft can be signed in a copy of the folder that has no keys.
 func Open(dir string) (*Operator, error) {
 	o := &Operator{Dir: dir}
 	err := decodeOwn(o.path(settingsFile), &o.Settings)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s is no operator's folder; name yours with --dir, or restore it from its backup", dir)
+		return nil, fmt.Errorf("%s is not an operator's folder; name yours with --dir, or restore it from its backup", dir)
 	} else if err != nil {
 		return nil, err
 	}
@@ -124,16 +125,16 @@ func Open(dir string) (*Operator, error) {
 	return o, nil
 }
 
-// ErrNoNetwork means that the operator has accepted no description yet.
-var ErrNoNetwork = errors.New("no description is accepted yet; when all three have signed one, run deaddrop-server operator accept")
+// ErrNoNetwork means that the operator has accepted no configuration yet.
+var ErrNoNetwork = errors.New("no configuration is accepted yet; when all three have signed one, run deaddrop-server operator accept")
 
-// Network is the newest description that the operator has accepted.
+// Network is the newest configuration that the operator has accepted.
 func (o *Operator) Network() (*netconf.Network, error) {
 	n, err := netconf.Load(o.path(NetworkFile))
 	if !errors.Is(err, fs.ErrNotExist) {
 		return n, err
 	}
-	// Without its description, a signer would take any draft for the first.
+	// If the file has been lost, any draft would be mistaken for the first edition.
 	if _, joined := os.Stat(o.path(NodeFile)); joined == nil {
 		return nil, fmt.Errorf("%w; copy the newest one back from a node or another operator", err)
 	}
@@ -142,4 +143,4 @@ func (o *Operator) Network() (*netconf.Network, error) {
 
 func (o *Operator) path(names ...string) string { return filepath.Join(o.Dir, filepath.Join(names...)) }
 
-func (o *Operator) write(name string, data []byte) error { return replace(o.path(name), data) }
+func (o *Operator) write(name string, data []byte) error { return replaceFile(o.path(name), data) }

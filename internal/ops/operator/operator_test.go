@@ -193,7 +193,7 @@ func TestPublishingTooLate(tt *testing.T) {
 	}
 }
 
-// A field that is added to the description must be added to what a signer is shown.
+// A field that is added to the configuration must be added to what a signer is shown.
 func TestEveryFieldIsShown(tt *testing.T) {
 	t := meet(tt)
 	shown := func() string {
@@ -253,7 +253,7 @@ func TestARevokedKeyIsNeverRenewed(tt *testing.T) {
 	}
 	stolen, kept := enrol("stolen", 0), enrol("kept", 1)
 	for range 2 {
-		t.refused(o.Revoke(t.Context(), []netconf.ID{nt.Must(o.Name("worker0"))}, t.now), "nothing is shut out yet")
+		t.refused(o.Revoke(t.Context(), []netconf.ID{nt.Must(o.Name("worker0"))}, t.now), "nothing is revoked yet")
 	}
 	t.check(o.NewIssuer(t.now))
 	renewed := nt.Must(o.Renew(t.now, 2*day))

@@ -11,8 +11,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// A Part is one position as its operator wants it. Changing it changes nothing
-// until all three have signed a draft that holds it.
+// A Part is one position's section of the network configuration, as its operator wants it.
+// A change has no effect until all three operators have signed a draft that includes it.
 type Part struct {
 	Number int
 	netconf.Position
@@ -68,8 +68,8 @@ func (o *Operator) Edit(change func(*Part) error) error {
 	return o.writePart(p)
 }
 
-// settled is the part as a description holds it.
-func (p Part) settled() netconf.Position {
+// withDefaultShards returns the part as it appears in a draft. Zero shards means one for each serving worker.
+func (p Part) withDefaultShards() netconf.Position {
 	if p.Shards == 0 {
 		for _, w := range p.Workers {
 			if w.Serves() && p.Shards < onion.MaxShards {
@@ -116,7 +116,7 @@ func (o *Operator) Name(name string) (netconf.ID, error) {
 func (o *Operator) Add(role netconf.Role, nodes ...netconf.Node) (ids []netconf.ID, err error) {
 	err = o.Edit(func(p *Part) error {
 		list := p.list(role)
-		if list == nil || role == netconf.Gateway && o.Position != 1 {
+		if list == nil || (role == netconf.Gateway && o.Position != 1) {
 			return fmt.Errorf("position %d has no %ss", o.Position, role)
 		}
 		if role == netconf.Replica && len(*list)+len(nodes) > netconf.Replicas {
@@ -126,8 +126,9 @@ func (o *Operator) Add(role netconf.Role, nodes ...netconf.Node) (ids []netconf.
 			if err := checkLedger(role, node); err != nil {
 				return err
 			}
-			// No place is used twice: old records and certificates may still name it.
-			ids, *list = append(ids, netconf.ID{Position: o.Position, Role: role, Index: len(*list)}), append(*list, node)
+			// An index is never reused, because old records and certificates may still refer to it.
+			ids = append(ids, netconf.ID{Position: o.Position, Role: role, Index: len(*list)})
+			*list = append(*list, node)
 		}
 		return nil
 	})
@@ -154,7 +155,7 @@ func (o *Operator) Move(id netconf.ID, to netconf.Node) error {
 
 var errReplica = errors.New("a replica is never drained or removed; to replace its machine, use move")
 
-// Drain keeps new rounds and clients from a worker or a gateway, or lets them back.
+// Drain stops giving new rounds or clients to a worker or a gateway, or undoes that.
 func (o *Operator) Drain(id netconf.ID, drained bool) error {
 	if id.Role == netconf.Replica {
 		return errReplica
@@ -165,8 +166,8 @@ func (o *Operator) Drain(id netconf.ID, drained bool) error {
 	})
 }
 
-// Remove vacates a node's place. Unless the node is lost already, all that it
-// keeps must have expired since it was drained.
+// Remove takes a node off the list, and leaves its index unused. Unless the node is already
+// lost, everything that it stores must have expired since it was drained.
 func (o *Operator) Remove(id netconf.ID, lost bool, now time.Time) error {
 	if id.Role == netconf.Replica {
 		return errReplica
@@ -179,9 +180,12 @@ func (o *Operator) Remove(id netconf.ID, lost bool, now time.Time) error {
 		} else if err != nil {
 			return err
 		}
-		needed, wait := n.RoundAt(now)-1, "a round"
+
+		needed := n.RoundAt(now) - 1
+		wait := "a round"
 		if id.Role == netconf.Worker && id.Position == 1 {
-			needed, wait = n.OldestBoard(now), "a day, since it keeps boards"
+			needed = n.OldestBoard(now)
+			wait = "a day, since it keeps boards"
 		}
 		for _, e := range n.Since(needed) {
 			if slices.Contains(e.Serving(id.Position, id.Role), id) {

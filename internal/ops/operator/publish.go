@@ -19,9 +19,9 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// Publish hands an edition that all three signed to the operator's replicas, from
-// which every node and client learns it, and then accepts it. It refuses one that
-// comes too late: nodes that had planned its first rounds otherwise would lose them.
+// Publish sends a fully signed edition to the operator's replicas, from which every node
+// and client learns it, and then accepts it. It refuses an edition that comes too late:
+// nodes would already have planned its first rounds under the old one, and those would abort.
 func (o *Operator) Publish(ctx context.Context, d netconf.Description, now time.Time) (*netconf.Network, error) {
 	n, err := o.acceptable(d)
 	if err != nil {
@@ -32,20 +32,20 @@ func (o *Operator) Publish(ctx context.Context, d netconf.Description, now time.
 	}
 	if d.From < n.RoundAt(now)+netconf.Notice {
 		return nil, fmt.Errorf("it is too late: edition %d had to be published before %s; draft it again or, if deaddrop-server status shows that another operator has published it, accept it",
-			d.Edition, stamp(Describe(d).PublishBy))
+			d.Edition, formatTime(Describe(d).PublishBy))
 	}
-	if err := o.tell(ctx, n.Text(), now); err != nil {
+	if err := o.sendToReplicas(ctx, n.Text(), now); err != nil {
 		return nil, err
 	}
 	return o.Accept(d, now)
 }
 
-// tell sends a description, if there is one, and every revocation in force.
-func (o *Operator) tell(ctx context.Context, description []byte, now time.Time) error {
+// sendToReplicas sends a configuration, if there is one, and every revocation in force.
+func (o *Operator) sendToReplicas(ctx context.Context, description []byte, now time.Time) error {
 	if _, err := o.Network(); err != nil {
 		return err
 	}
-	// In an emergency the operator's own certificate must not be what is out of date.
+	// Renew the operator's own certificate first, so that its expiry cannot block an urgent revocation.
 	if _, err := o.issue(o.self(), o.Dir, now, netconf.NodeLife); err != nil {
 		return err
 	}
@@ -66,11 +66,11 @@ func (o *Operator) tell(ctx context.Context, description []byte, now time.Time) 
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	return configsync.Publish(ctx, rpc.Connect(cfg), cfg.Net, o.Position, configsync.News{Description: description, Revocations: cfg.Net.Revocations()})
+	return configsync.Publish(ctx, rpc.Connect(cfg), cfg.Net, o.Position, configsync.Update{Description: description, Revocations: cfg.Net.Revocations()})
 }
 
-// Revoke shuts nodes out, and frees their names for new keys. If the replicas cannot
-// be told, the keys are still never renewed, and a second call tells them.
+// Revoke revokes nodes' keys, and frees their names for new keys. If the replicas cannot be
+// reached, the keys are still never renewed, and a second call publishes the revocations.
 func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) error {
 	issuer, err := o.Issuer()
 	if err != nil {
@@ -91,8 +91,8 @@ func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) 
 	return o.revoke(ctx, issuer, slices.Compact(slices.Sorted(slices.Values(paths))), now)
 }
 
-// RevokeIssuers shuts out every issuer before the present one, and so every node that
-// has not been given a certificate from the present one.
+// RevokeIssuers revokes every issuer before the present one, and so every node that
+// does not yet have a certificate from the present one.
 func (o *Operator) RevokeIssuers(ctx context.Context, now time.Time) error {
 	root, err := o.Root()
 	if err != nil {
@@ -114,14 +114,14 @@ func (o *Operator) RevokeIssuers(ctx context.Context, now time.Time) error {
 	if done, _ := filepath.Glob(o.path(revokedDir, "issuer.*")); len(paths)+len(done) == 0 {
 		return errors.New("there is no earlier issuer; make a new one first, and give every node its new certificate")
 	}
-	// A replica that is still under an old issuer cannot be told, so no position cuts itself off.
+	// Publishing to a replica that still has an old issuer's certificate fails, so a position cannot lock itself out.
 	if err := o.revoke(ctx, (*netconf.Issuer)(root), paths, now); err != nil {
 		return fmt.Errorf("%w\nhas every replica been given its certificate from the new issuer?", err)
 	}
 	return nil
 }
 
-// revoke trades the certificates in some files for their revocations, and publishes those.
+// revoke replaces each certificate file with a revocation file, and publishes the revocations.
 func (o *Operator) revoke(ctx context.Context, by *netconf.Issuer, paths []string, now time.Time) error {
 	for _, path := range paths {
 		cert, err := readCert(path)
@@ -131,7 +131,7 @@ func (o *Operator) revoke(ctx context.Context, by *netconf.Issuer, paths []strin
 		r := by.Revoke(cert, now)
 		text, err := toml.Marshal(r)
 		if err == nil {
-			err = replace(o.path(revokedDir, fmt.Sprintf("%s.%x.toml", strings.TrimSuffix(filepath.Base(path), ".pem"), r.Key[:8])), text)
+			err = replaceFile(o.path(revokedDir, fmt.Sprintf("%s.%x.toml", strings.TrimSuffix(filepath.Base(path), ".pem"), r.Key[:8])), text)
 		}
 		if err == nil {
 			err = os.Remove(path)
@@ -140,8 +140,8 @@ func (o *Operator) revoke(ctx context.Context, by *netconf.Issuer, paths []strin
 			return err
 		}
 	}
-	if err := o.tell(ctx, nil, now); err != nil {
-		return fmt.Errorf("nothing is shut out yet, so run this again: %w", err)
+	if err := o.sendToReplicas(ctx, nil, now); err != nil {
+		return fmt.Errorf("nothing is revoked yet, so run this again: %w", err)
 	}
 	return nil
 }

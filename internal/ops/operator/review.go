@@ -10,10 +10,10 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// A Review is all that a description says, as plain ASCII.
+// A Review is all that a configuration says, as plain ASCII.
 type Review struct {
-	Fingerprint string    `json:"fingerprint"` // the network's, for life
-	Draft       string    `json:"draft"`       // of this very text, to compare by telephone
+	Fingerprint string    `json:"fingerprint"` // of the network; it never changes
+	Draft       string    `json:"draft"`       // a fingerprint of this draft, to compare by telephone
 	Edition     int       `json:"edition"`
 	From        uint64    `json:"from"`
 	Begins      time.Time `json:"begins"`
@@ -31,16 +31,16 @@ type Fact struct {
 	Value string `json:"value"`
 }
 
-func fact(name string, value any) Fact { return Fact{name, plain(fmt.Sprint(value))} }
+func fact(name string, value any) Fact { return Fact{name, sanitize(fmt.Sprint(value))} }
 
-func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
+func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
 
-// begins is when the edition's first round opens. A round too far off for that is centuries ahead.
+// begins returns when the edition's first round opens. A time that would overflow is capped, centuries ahead.
 func begins(d netconf.Description) time.Time {
 	return d.Genesis.Add(time.Duration(min(max(d.From, 1)-1, uint64(math.MaxInt64/d.Period))) * d.Period)
 }
 
-// Describe lays out a description that has passed its Check.
+// Describe lays out a configuration that has passed its Check.
 func Describe(d netconf.Description) *Review {
 	r := &Review{
 		Fingerprint: netconf.Fingerprint(d.ID()), Draft: netconf.Fingerprint(d.Hash()), Edition: d.Edition, From: d.From,
@@ -51,14 +51,15 @@ func Describe(d netconf.Description) *Review {
 		history = append(history, fmt.Sprintf("%d from round %d", e.Edition, e.From))
 	}
 	r.Terms = []Fact{
-		fact("network", d.Name), fact("fingerprint", r.Fingerprint), fact("genesis", stamp(d.Genesis)), fact("period", d.Period),
-		fact("edition", d.Edition), fact("first round", fmt.Sprintf("%d, which opens at %s", d.From, stamp(r.Begins))),
+		fact("network", d.Name), fact("fingerprint", r.Fingerprint), fact("genesis", formatTime(d.Genesis)), fact("period", d.Period),
+		fact("edition", d.Edition), fact("first round", fmt.Sprintf("%d, which opens at %s", d.From, formatTime(r.Begins))),
 	}
 	all := editionFacts(d)
-	r.Terms, r.Parts = append(r.Terms, all[:2]...), all[2:]
+	r.Terms = append(r.Terms, all[:2]...)
+	r.Parts = all[2:]
 	if len(d.Earlier) > 0 {
 		r.PublishBy = r.Begins.Add(-(netconf.Notice - 1) * d.Period)
-		r.Terms = append(r.Terms, Fact{"earlier editions", strings.Join(history, ", ")}, fact("publish before", stamp(r.PublishBy)))
+		r.Terms = append(r.Terms, Fact{"earlier editions", strings.Join(history, ", ")}, fact("publish before", formatTime(r.PublishBy)))
 		r.Changes = append(r.Changes, differences(editionFacts(d.Earlier[len(d.Earlier)-1]), all)...)
 	}
 	r.Terms = append(r.Terms, fact("draft", r.Draft))
@@ -78,20 +79,20 @@ func editionFacts(d netconf.Description) []Fact {
 	return facts
 }
 
-func short(key []byte) string { return netconf.Fingerprint(sha256.Sum256(key)) }
+func keyFingerprint(key []byte) string { return netconf.Fingerprint(sha256.Sum256(key)) }
 
 // partFacts differ for any two parts that differ.
 func partFacts(position int, p netconf.Position) []Fact {
 	of := fmt.Sprint(".p", position)
-	facts := []Fact{fact("root"+of, short(p.CA)), fact("signing key"+of, short(p.SigningKey)), fact("shards"+of, p.Shards)}
+	facts := []Fact{fact("root"+of, keyFingerprint(p.CA)), fact("signing key"+of, keyFingerprint(p.SigningKey)), fact("shards"+of, p.Shards)}
 	for _, role := range roles {
 		for i, n := range *(&Part{Position: p}).list(role) {
-			value := plain(n.Address)
+			value := sanitize(n.Address)
 			if n.Address == "" {
 				value = "vacant"
 			}
 			if n.Ledger != "" {
-				value += ", ledger " + plain(n.Ledger)
+				value += ", ledger " + sanitize(n.Ledger)
 			}
 			if n.Drained {
 				value += ", drained"

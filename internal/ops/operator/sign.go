@@ -16,19 +16,19 @@ import (
 const (
 	// maxSkip keeps a draft from using up the numbers of all later editions.
 	maxSkip = 100
-	// maxAhead keeps a draft from putting off an urgent change, or lying in wait.
+	// maxAhead limits how far off a draft may begin, so that it cannot delay an urgent change or take effect long after it was reviewed.
 	maxAhead = 90 * 24 * time.Hour
-	// maxEdition is in bytes of canonical encoding. The next description must carry this edition too, and fit.
+	// maxEdition is in bytes of canonical encoding. The next configuration must carry this edition too, and fit.
 	maxEdition = netconf.MaxEncoded / 3
 	maxName    = 64
 )
 
 // Review returns what the operator must see before it signs a draft, or why it must not sign.
 func (o *Operator) Review(d netconf.Description, now time.Time) (*Review, error) {
-	if err := errors.Join(d.Check(), legible(d)); err != nil {
-		return nil, errors.New(plain(err.Error()))
+	if err := errors.Join(d.Check(), checkPrintable(d)); err != nil {
+		return nil, errors.New(sanitize(err.Error()))
 	}
-	if err := o.checkPlace(d); err != nil {
+	if err := o.checkOwnPart(d); err != nil {
 		return nil, err
 	}
 	if d.Noise < o.Floor {
@@ -58,8 +58,8 @@ func (o *Operator) Review(d netconf.Description, now time.Time) (*Review, error)
 	return r, nil
 }
 
-// legible refuses what could not be shown as it is, or carried by later editions.
-func legible(d netconf.Description) error {
+// checkPrintable refuses a draft that could not be displayed faithfully, or is too large for later editions to include.
+func checkPrintable(d netconf.Description) error {
 	if d.Name == "" || len(d.Name) > maxName || strings.ContainsFunc(d.Name, unprintable) {
 		return fmt.Errorf("the name must be 1 to %d printable ASCII characters", maxName)
 	}
@@ -69,13 +69,14 @@ func legible(d netconf.Description) error {
 	return nil
 }
 
-// checkPlace makes sure that the operator's part is as it wrote it, and that no other passes for it.
-func (o *Operator) checkPlace(d netconf.Description) error {
+// checkOwnPart makes sure that the draft has the operator's part unchanged, and that no other part lists its addresses.
+func (o *Operator) checkOwnPart(d netconf.Description) error {
 	part, err := o.Part()
 	if err != nil {
 		return err
 	}
-	own, drafted := part.settled(), d.Positions[o.Position-1]
+	own := part.withDefaultShards()
+	drafted := d.Positions[o.Position-1]
 	if !bytes.Equal(drafted.CA, own.CA) {
 		return fmt.Errorf("position %d has another's root in it: %w", o.Position, errNotOurs)
 	}
@@ -102,7 +103,7 @@ func (o *Operator) checkHistory(d netconf.Description, now time.Time) (held int,
 			return 0, errors.New("it is not a first edition, and you have accepted none; accept the one before it")
 		}
 		if now.After(d.Genesis) {
-			return 0, fmt.Errorf("it began at %s, which is too soon; draft it again with a later --begin", stamp(d.Genesis))
+			return 0, fmt.Errorf("it began at %s, which is too soon; draft it again with a later --begin", formatTime(d.Genesis))
 		}
 	case err != nil:
 		return 0, err
@@ -124,8 +125,8 @@ func (o *Operator) checkHistory(d netconf.Description, now time.Time) (held int,
 	return held, nil
 }
 
-// Sign adds the operator's signature to a draft that passes Review. If the draft
-// passes over one that was signed here and never accepted, abandon must be true.
+// Sign adds the operator's signature to a draft that passes Review. If the draft skips
+// an edition that was signed here and never accepted, abandon must be true.
 func (o *Operator) Sign(d netconf.Description, abandon bool, now time.Time) (netconf.Description, error) {
 	r, err := o.Review(d, now)
 	if err != nil {
@@ -145,7 +146,7 @@ func (o *Operator) Sign(d netconf.Description, abandon bool, now time.Time) (net
 	text, err := d.Marshal()
 	// The record is synced before the signature can leave.
 	if err == nil {
-		err = replace(o.path(signedDir, fmt.Sprintf("%s.%d.toml", netconf.Fingerprint(d.ID()), d.Edition)), text)
+		err = replaceFile(o.path(signedDir, fmt.Sprintf("%s.%d.toml", netconf.Fingerprint(d.ID()), d.Edition)), text)
 	}
 	if err != nil {
 		return netconf.Description{}, err

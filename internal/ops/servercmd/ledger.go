@@ -35,7 +35,7 @@ func (c ledgerInitCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	// A first ledger refuses no round, so it must not follow a lost one.
+	// A first ledger accepts every round, so it must never replace a lost ledger.
 	if time.Since(cfg.Net.Genesis) > 5*time.Minute {
 		return fmt.Errorf("this network's rounds began at %v; use \"deaddrop-server ledger replace\"", cfg.Net.Genesis)
 	}

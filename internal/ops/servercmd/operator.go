@@ -20,15 +20,15 @@ type OperatorCommand struct {
 	Move   operatorMoveCommand   `cmd:"" group:"Your part" help:"Give a node another address."`
 	Rekey  operatorRekeyCommand  `cmd:"" group:"Your part" help:"Make a new signing key for your replicas."`
 
-	Draft   operatorDraftCommand   `cmd:"" group:"Editions" help:"Write a description for all three to sign."`
-	Show    operatorShowCommand    `cmd:"" group:"Editions" help:"Show all that a description says."`
+	Draft   operatorDraftCommand   `cmd:"" group:"Editions" help:"Write a configuration for all three to sign."`
+	Show    operatorShowCommand    `cmd:"" group:"Editions" help:"Show all that a configuration says."`
 	Sign    operatorSignCommand    `cmd:"" group:"Editions" help:"Check a draft, show it and sign it."`
-	Accept  operatorAcceptCommand  `cmd:"" group:"Editions" help:"Take the first edition, or one that another has published."`
+	Accept  operatorAcceptCommand  `cmd:"" group:"Editions" help:"Store the first edition, or one that another has published."`
 	Publish operatorPublishCommand `cmd:"" group:"Editions" help:"Put a signed edition into force."`
 
 	Enrol  operatorEnrolCommand  `cmd:"" group:"Certificates" help:"Make the folders that nodes run from."`
 	Renew  operatorRenewCommand  `cmd:"" group:"Certificates" help:"Renew every node's certificate."`
-	Revoke operatorRevokeCommand `cmd:"" group:"Certificates" help:"Shut out a stolen machine, or a stolen issuer."`
+	Revoke operatorRevokeCommand `cmd:"" group:"Certificates" help:"Revoke the keys of a stolen machine, or a stolen issuer."`
 	Issuer operatorIssuerCommand `cmd:"" group:"Certificates" help:"Replace the key that signs certificates."`
 }
 
@@ -76,8 +76,8 @@ func nodeNames(o *operator.Operator, names []string) (ids []netconf.ID, err erro
 	return ids, nil
 }
 
-// edited is the answer of every command that changes the operator's part.
-func edited(o *operator.Operator, done string, ids ...netconf.ID) cli.Answer {
+// editedAnswer is the answer of every command that changes the operator's part.
+func editedAnswer(o *operator.Operator, done string, ids ...netconf.ID) cli.Answer {
 	part := filepath.Join(o.Dir, operator.PartFile)
 	return cli.Answer{Value: map[string]any{"nodes": ids, "part": part}, Text: done + ". That waits for an edition: draft one, or send " + part + " to whoever does."}
 }
@@ -85,7 +85,7 @@ func edited(o *operator.Operator, done string, ids ...netconf.ID) cli.Answer {
 type operatorInitCommand struct {
 	Dir      string `arg:"" help:"The folder to make."`
 	Position int    `required:"" placeholder:"N" help:"Your place in the chain: 1, 2 or 3. Position 1 has the gateways."`
-	Floor    int    `required:"" placeholder:"NOISE" help:"The least noise that you will sign. See deaddrop privacy."`
+	Floor    int    `required:"" placeholder:"NOISE" help:"The minimum noise that you will sign. See deaddrop privacy."`
 	Root     string `required:"" placeholder:"FILE" help:"Where to write the root key: on a disk that you can take away."`
 	cli.JSONFlag
 }
@@ -120,7 +120,7 @@ func (c operatorAddCommand) Run() error {
 			nodes = append(nodes, netconf.Node{Address: address, Ledger: c.Ledger})
 		}
 		ids, err := o.Add(c.Role, nodes...)
-		return edited(o, fmt.Sprint("Added ", ids), ids...), err
+		return editedAnswer(o, fmt.Sprint("Added ", ids), ids...), err
 	})
 }
 
@@ -135,7 +135,7 @@ func (f folderFlags) editNodes(names []string, done string, edit func(*operator.
 				break
 			}
 		}
-		return edited(o, fmt.Sprint(done, " ", ids), ids...), err
+		return editedAnswer(o, fmt.Sprint(done, " ", ids), ids...), err
 	})
 }
 
@@ -190,11 +190,11 @@ func (c operatorMoveCommand) Run() error {
 type operatorRekeyCommand struct{ folderFlags }
 
 func (operatorRekeyCommand) Help() string {
-	return examples("The signing key vouches to clients for each round's keys, and every replica has it. Replace it when one is stolen.", "rekey")
+	return examples("The signing key authenticates to clients each round's keys, and every replica has it. Replace it when one is stolen.", "rekey")
 }
 
 func (c operatorRekeyCommand) Run() error {
 	return c.use(func(o *operator.Operator) (cli.Answer, error) {
-		return edited(o, "Copy "+filepath.Join(o.Dir, operator.SigningFile)+", which is secret, to your three replicas now.\nYour part names the new key"), o.NewSigningKey()
+		return editedAnswer(o, "Copy "+filepath.Join(o.Dir, operator.SigningFile)+", which is secret, to your three replicas now.\nYour part names the new key"), o.NewSigningKey()
 	})
 }

@@ -15,7 +15,7 @@ import (
 )
 
 type lifeFlag struct {
-	Life time.Duration `default:"168h" help:"How long the certificates hold. A stolen key that nobody misses is of use for that long."`
+	Life time.Duration `default:"168h" help:"How long the certificates are valid. If a theft goes unnoticed, the key can be used for that long."`
 }
 
 // Validate is called by kong.
@@ -102,8 +102,8 @@ type operatorIssuerCommand struct {
 }
 
 func (operatorIssuerCommand) Help() string {
-	return examples("An issuer holds for a year. This needs the root key, and renews every node's certificate under the new issuer. "+
-		"The old certificates hold until they expire, or until revoke --old-issuers.", "issuer")
+	return examples("An issuer is valid for a year. This needs the root key, and renews every node's certificate under the new issuer. "+
+		"The old certificates are valid until they expire, or until revoke --old-issuers.", "issuer")
 }
 
 func (c operatorIssuerCommand) Run() error {
@@ -121,13 +121,13 @@ func (c operatorIssuerCommand) Run() error {
 
 type operatorRevokeCommand struct {
 	Nodes      []string `arg:"" optional:"" help:"Every node that was on the machine."`
-	OldIssuers bool     `help:"Shut out all issuers before the present one, and every certificate from them. Needs the root key."`
+	OldIssuers bool     `help:"Revoke all issuers before the present one, and every certificate from them. Needs the root key."`
 	rootFlag
 	folderFlags
 }
 
 func (operatorRevokeCommand) Help() string {
-	return examples("It holds within seconds, for open connections too, and needs no other operator. It cannot be undone, but the name can be enrolled again with a new key.",
+	return examples("It takes effect within seconds, for open connections too, and needs no other operator. It cannot be undone, but the name can be enrolled again with a new key.",
 		"revoke replica1 worker1", "revoke --old-issuers")
 }
 
@@ -137,13 +137,13 @@ func (c operatorRevokeCommand) Run(ctx context.Context) error {
 		if c.OldIssuers == (len(c.Nodes) > 0) {
 			return cli.Answer{}, errors.New("name some nodes, or give --old-issuers")
 		} else if c.OldIssuers {
-			return cli.Answer{Value: map[string]bool{"old_issuers": true}, Text: "The earlier issuers are shut out."}, o.RevokeIssuers(ctx, time.Now())
+			return cli.Answer{Value: map[string]bool{"old_issuers": true}, Text: "The earlier issuers are revoked."}, o.RevokeIssuers(ctx, time.Now())
 		}
 		ids, err := nodeNames(o, c.Nodes)
 		if err != nil {
 			return cli.Answer{}, err
 		}
-		text := fmt.Sprintf("Shut out %v.", ids)
+		text := fmt.Sprintf("Revoked %v.", ids)
 		if strings.Contains(text, string(netconf.Replica)) {
 			text += "\nA thief of a replica also has your signing key, which clients still trust: if it was stolen, run deaddrop-server operator rekey."
 		}

@@ -11,10 +11,10 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// A moment is a time, or a time from now.
-type moment struct{ time.Time }
+// A timeFlag is a time, or a time from now.
+type timeFlag struct{ time.Time }
 
-func (m *moment) UnmarshalText(text []byte) error {
+func (m *timeFlag) UnmarshalText(text []byte) error {
 	if wait, err := time.ParseDuration(string(text)); err == nil {
 		m.Time = time.Now().Add(wait).Round(time.Second)
 	} else if m.Time.UnmarshalText(text) != nil {
@@ -26,7 +26,7 @@ func (m *moment) UnmarshalText(text []byte) error {
 type operatorDraftCommand struct {
 	File     string        `arg:"" help:"The draft to write."`
 	Part     []string      `placeholder:"FILE" sep:"none" help:"Another operator's part.toml. A later edition needs only those that changed."`
-	Begin    moment        `xor:"start" required:"" placeholder:"WHEN" help:"When its first round opens: 72h from now, or 2030-01-31T09:00:00Z."`
+	Begin    timeFlag      `xor:"start" required:"" placeholder:"WHEN" help:"When its first round opens: 72h from now, or 2030-01-31T09:00:00Z."`
 	From     uint64        `xor:"start" required:"" placeholder:"ROUND" help:"Its first round, in place of --begin. Not for a first edition."`
 	Name     string        `help:"The network's name. First edition only."`
 	Period   time.Duration `help:"Time between deadlines. First edition only."`
@@ -64,7 +64,7 @@ func (c operatorDraftCommand) Run() error {
 }
 
 type operatorShowCommand struct {
-	Files []string `arg:"" help:"A description, or copies of one draft."`
+	Files []string `arg:"" help:"A configuration, or copies of one draft."`
 	cli.JSONFlag
 }
 
@@ -84,7 +84,7 @@ func (c operatorShowCommand) Run() error {
 type operatorSignCommand struct {
 	File    string `arg:"" help:"The draft. Your signature is added to it."`
 	Approve string `placeholder:"DRAFT" help:"Do not ask: you have read the draft that has this \"draft\" line."`
-	Abandon bool   `help:"An edition that you signed was never published, and this one may pass over it."`
+	Abandon bool   `help:"An edition that you signed was never published, and this one may skip it."`
 	rootFlag
 	folderFlags
 }
@@ -120,18 +120,18 @@ func (c operatorSignCommand) Run(ctx context.Context) error {
 }
 
 type signedFiles struct {
-	Files []string `arg:"" help:"The description, or copies that hold all three signatures between them."`
+	Files []string `arg:"" help:"The configuration, or copies that hold all three signatures between them."`
 	folderFlags
 }
 
-func (f signedFiles) take(done string, take func(*operator.Operator, netconf.Description) (*netconf.Network, error)) error {
+func (f signedFiles) apply(done string, apply func(*operator.Operator, netconf.Description) (*netconf.Network, error)) error {
 	return f.use(func(o *operator.Operator) (cli.Answer, error) {
 		d, err := operator.ReadDraft(f.Files...)
 		if err != nil {
 			return cli.Answer{}, err
 		}
 		r := operator.Describe(d)
-		_, err = take(o, d)
+		_, err = apply(o, d)
 		return cli.Answer{Value: r, Text: fmt.Sprintf("%s edition %d, from round %d at %s. It is now your %s.\nfingerprint %s",
 			done, r.Edition, r.From, r.Begins.UTC().Format(time.RFC3339), operator.NetworkFile, r.Fingerprint)}, err
 	})
@@ -144,7 +144,7 @@ func (operatorAcceptCommand) Help() string {
 }
 
 func (c operatorAcceptCommand) Run() error {
-	return c.take("Accepted", func(o *operator.Operator, d netconf.Description) (*netconf.Network, error) {
+	return c.apply("Accepted", func(o *operator.Operator, d netconf.Description) (*netconf.Network, error) {
 		return o.Accept(d, time.Now())
 	})
 }
@@ -157,7 +157,7 @@ func (operatorPublishCommand) Help() string {
 }
 
 func (c operatorPublishCommand) Run(ctx context.Context) error {
-	return c.take("Published", func(o *operator.Operator, d netconf.Description) (*netconf.Network, error) {
+	return c.apply("Published", func(o *operator.Operator, d netconf.Description) (*netconf.Network, error) {
 		return o.Publish(ctx, d, time.Now())
 	})
 }

@@ -40,7 +40,7 @@ func (c StatusCommand) Run(ctx context.Context) error {
 	client := rpc.Connect(cfg)
 	look := func() status.View {
 		answers := status.Survey(ctx, cfg, client)
-		return status.Judge(cfg.Net, cfg.ID.Position, time.Now(), answers)
+		return status.Summarize(cfg.Net, cfg.ID.Position, time.Now(), answers)
 	}
 	terminal := term.IsTerminal(int(os.Stdout.Fd()))
 	colour := terminal && os.Getenv("NO_COLOR") == ""

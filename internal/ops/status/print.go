@@ -11,13 +11,13 @@ import (
 // listed is how many nodes of a role, and of those in trouble, get a line each.
 const listed = 6
 
-type page struct {
+type screen struct {
 	strings.Builder
 	colour bool
 }
 
-// word pads a state, and colours it by how bad it is.
-func (p *page) word(state, text string, width int) string {
+// styled pads a state, and colours it by how bad it is.
+func (p *screen) styled(state, text string, width int) string {
 	text = fmt.Sprintf("%-*s", width, text)
 	code, coloured := map[string]string{
 		Well: "32", Ready: "32", Committed: "32", Served: "32", Degraded: "33", Waiting: "33", Slow: "33",
@@ -29,18 +29,20 @@ func (p *page) word(state, text string, width int) string {
 	return "\x1b[" + code + "m" + text + "\x1b[0m"
 }
 
-func (p *page) line(format string, args ...any) {
+func (p *screen) line(format string, args ...any) {
 	p.WriteString(strings.TrimRight(fmt.Sprintf(format, args...), " ") + "\n")
 }
 
 // Text lays the view out for a terminal: the verdict, the rounds, the machines.
 func (v View) Text(colour bool) string {
-	p := &page{colour: colour}
-	p.line("Position %d of %s is %s    %s", v.Position, v.Network, p.word(v.State, strings.ToUpper(v.State), 0), v.Time.UTC().Format("2006-01-02 15:04:05 UTC"))
+	p := &screen{colour: colour}
+	p.line("Position %d of %s is %s    %s", v.Position, v.Network, p.styled(v.State, strings.ToUpper(v.State), 0), v.Time.UTC().Format("2006-01-02 15:04:05 UTC"))
 	for _, problem := range v.Problems {
-		p.line("  %s %s", p.word(v.State, "!", 0), problem)
+		p.line("  %s %s", p.styled(v.State, "!", 0), problem)
 	}
-	ledger, edition := fmt.Sprintf("%d of %d replicas", v.Quorum, netconf.Replicas), fmt.Sprint(v.Edition)
+
+	ledger := fmt.Sprintf("%d of %d replicas", v.Quorum, netconf.Replicas)
+	edition := fmt.Sprint(v.Edition)
 	if v.Quorum == 0 {
 		ledger = "no majority"
 	} else if v.Leader != "" {
@@ -56,12 +58,12 @@ func (v View) Text(colour bool) string {
 	return p.String()
 }
 
-func (v View) printRounds(p *page) {
+func (v View) printRounds(p *screen) {
 	heading := ""
 	for _, s := range stages(v.Position) {
 		heading += fmt.Sprintf("%8s", s.name)
 	}
-	p.line("%s", p.word("heading", fmt.Sprintf("%-9s %-9s%s%8s", "ROUND", "RESULT", strings.ToUpper(heading), "TOTAL"), 0))
+	p.line("%s", p.styled("heading", fmt.Sprintf("%-9s %-9s%s%8s", "ROUND", "RESULT", strings.ToUpper(heading), "TOTAL"), 0))
 	p.line("%-9d open", v.Open)
 	for _, r := range v.Rounds {
 		rest := "   " + r.Why
@@ -78,9 +80,9 @@ func (v View) printRounds(p *page) {
 			for _, id := range r.Slow {
 				names = append(names, name(id))
 			}
-			rest += "  " + p.word(Slow, "late: "+few(names), 0)
+			rest += "  " + p.styled(Slow, "late: "+joinFew(names), 0)
 		}
-		p.line("%-9d %s%s", r.Number, p.word(r.Result, r.Result, 9), rest)
+		p.line("%-9d %s%s", r.Number, p.styled(r.Result, r.Result, 9), rest)
 	}
 }
 
@@ -92,14 +94,15 @@ func cell(seconds float64, known bool) string {
 }
 
 // printNodes fits a large position on a screen: those that are ready share a line.
-func (v View) printNodes(p *page) {
+func (v View) printNodes(p *screen) {
 	width := 0
 	for _, n := range v.Nodes {
 		width = max(width, len(n.Address))
 	}
-	p.line("%s", p.word("heading", fmt.Sprintf("%-11s %-8s %-*s  %-7s  %s", "NODE", "STATE", width, "ADDRESS", "EDITION", "CERT"), 0))
+	p.line("%s", p.styled("heading", fmt.Sprintf("%-11s %-8s %-*s  %-7s  %s", "NODE", "STATE", width, "ADDRESS", "EDITION", "CERT"), 0))
 	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway} {
-		total, printed, rest := 0, 0, map[string]int{}
+		var total, printed int
+		rest := map[string]int{} // the nodes that get no line of their own, by state
 		for _, n := range v.Nodes {
 			if n.ID.Role == role {
 				total++
@@ -109,7 +112,7 @@ func (v View) printNodes(p *page) {
 			if n.ID.Role != role {
 				continue
 			}
-			if total > listed && (printed == listed || n.State == Ready && !n.Drained && !v.due(n)) {
+			if total > listed && (printed == listed || (n.State == Ready && !n.Drained && !v.renewalDue(n))) {
 				rest[n.State]++
 				continue
 			}
@@ -118,21 +121,21 @@ func (v View) printNodes(p *page) {
 		}
 		for _, state := range []string{Revoked, Silent, Slow, Waiting, Ready} {
 			if rest[state] > 0 {
-				p.line("%-11s %s", fmt.Sprintf("%d %ss", rest[state], role), p.word(state, state, 0))
+				p.line("%-11s %s", fmt.Sprintf("%d %ss", rest[state], role), p.styled(state, state, 0))
 			}
 		}
 	}
 }
 
-func (v View) printNode(p *page, n Node, width int) {
-	edition, left, urgency := "", "", ""
-	if n.tellsEdition() {
+func (v View) printNode(p *screen, n Node, width int) {
+	var edition, left, urgency string
+	if n.reportsEdition() {
 		edition = fmt.Sprint(n.Edition)
 	}
 	if !n.Expires.IsZero() {
 		left = span(n.Expires.Sub(v.Time))
 	}
-	if v.due(n) {
+	if v.renewalDue(n) {
 		urgency = Degraded
 	}
 	if n.Spare {
@@ -140,7 +143,7 @@ func (v View) printNode(p *page, n Node, width int) {
 	} else if n.Drained {
 		n.Detail = strings.TrimSuffix("drained; "+n.Detail, "; ")
 	}
-	p.line("%-11s %s %-*s  %-7s  %s %s", name(n.ID), p.word(n.State, n.State, 8), width, n.Address, edition, p.word(urgency, left, 5), n.Detail)
+	p.line("%-11s %s %-*s  %-7s  %s %s", name(n.ID), p.styled(n.State, n.State, 8), width, n.Address, edition, p.styled(urgency, left, 5), n.Detail)
 }
 
 // span gives a length of time in its largest useful unit, rounded down.

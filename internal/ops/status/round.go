@@ -26,7 +26,7 @@ type Round struct {
 	Number uint64 `json:"number"`
 	Result string `json:"result"`
 	Why    string `json:"why,omitempty"`
-	// Stages has the seconds that the middle worker spent in each stage that ended.
+	// Stages has the seconds that the median worker spent in each stage that ended.
 	Stages map[string]float64 `json:"stages_s"`
 	Total  float64            `json:"total_s,omitempty"` // from the deadline to the commit, or the last reply
 	Slow   []netconf.ID       `json:"slow,omitempty"`
@@ -50,19 +50,21 @@ func stages(position int) []stage {
 	}
 }
 
-// sightings is when each node saw each moment of one round, the earliest first.
-type sightings map[health.Moment][]float64
+// observations is when each node saw each moment of one round, the earliest first.
+type observations map[health.Moment][]float64
 
-func (s sightings) has(m health.Moment) bool { return len(s[m]) > 0 }
+func (s observations) has(m health.Moment) bool { return len(s[m]) > 0 }
 
-func middle(sorted []float64) float64 { return sorted[(len(sorted)-1)/2] }
+func median(sorted []float64) float64 { return sorted[(len(sorted)-1)/2] }
 
-func judgeRound(position int, number, open uint64, answers []Answer) Round {
+func summarizeRound(position int, number, open uint64, answers []Answer) Round {
 	r := Round{Number: number, Stages: map[string]float64{}}
-	seen, peels, witnesses := sightings{}, map[netconf.ID]float64{}, 0
+	seen := observations{}
+	peels := map[netconf.ID]float64{}
+	replicas := 0 // that answer, and were running during this round
 	for _, a := range answers {
 		if a.Err == nil && a.ID.Role == netconf.Replica && a.Report.First <= number {
-			witnesses++
+			replicas++
 		}
 		for _, part := range a.Report.Rounds {
 			if part.Number != number {
@@ -78,21 +80,26 @@ func judgeRound(position int, number, open uint64, answers []Answer) Round {
 			}
 		}
 	}
-	r.Slow = append(r.Slow, laggards(peels)...)
+	r.Slow = append(r.Slow, stragglers(peels)...)
 	slices.SortFunc(r.Slow, func(a, b netconf.ID) int { return a.Index - b.Index })
 	r.Slow = slices.Compact(r.Slow)
+
 	began := 0.0
 	for _, s := range stages(position) {
 		if seen.has(s.end) {
-			ended := max(began, middle(seen[s.end]))
-			r.Stages[s.name], began = tenths(ended-began), ended
+			ended := max(began, median(seen[s.end]))
+			r.Stages[s.name] = tenths(ended - began)
+			began = ended
 		}
 	}
+
 	switch {
 	case seen.has(health.Committed):
-		r.Result, r.Total = Committed, seen[health.Committed][0]
+		r.Result = Committed
+		r.Total = seen[health.Committed][0]
 	case position > 1 && seen.has(health.Replied):
-		r.Result, r.Total = Served, slices.Max(seen[health.Replied])
+		r.Result = Served
+		r.Total = slices.Max(seen[health.Replied])
 	case seen.has(health.Aborted):
 		r.Result = Aborted
 	case number+1 >= open:
@@ -103,30 +110,29 @@ func judgeRound(position int, number, open uint64, answers []Answer) Round {
 		r.Result = Failed
 	}
 	if !r.good() && r.Result != Running {
-		r.Why = why(position, seen, witnesses)
+		r.Why = failureReason(position, seen, replicas)
 	}
 	return r
 }
 
-// laggards took more than twice as long to peel as the middle worker, and half a
-// second more.
-func laggards(peels map[netconf.ID]float64) (slow []netconf.ID) {
+// stragglers returns the workers whose time to peel was over twice the median plus half a second.
+func stragglers(peels map[netconf.ID]float64) (slow []netconf.ID) {
 	var all []float64
 	for _, seconds := range peels {
 		all = append(all, seconds)
 	}
 	slices.Sort(all)
 	for id, seconds := range peels {
-		if seconds > 2*middle(all)+0.5 {
+		if seconds > 2*median(all)+0.5 {
 			slow = append(slow, id)
 		}
 	}
 	return slow
 }
 
-// why names the first thing that a round lacked. It is what this position can see:
-// a neighbour that gave nothing may have been waiting for the third.
-func why(p int, seen sightings, witnesses int) string {
+// failureReason names the first step that a round did not complete, as far as this position
+// can see. A neighbour that sent nothing may itself have been waiting for the third position.
+func failureReason(p int, seen observations, replicas int) string {
 	logged := func(kind string) bool {
 		return !slices.Contains(record.Steps(p), kind) || seen.has(health.Moment(kind))
 	}
@@ -139,9 +145,9 @@ func why(p int, seen sightings, witnesses int) string {
 		return "the keys were not logged in time"
 	}
 	switch {
-	case witnesses == 0:
+	case replicas == 0:
 		return "no replica that saw it answers"
-	case len(seen[health.NoMajority]) >= witnesses: // one alone may have been cut off
+	case len(seen[health.NoMajority]) >= replicas: // one alone may have been cut off
 		return "this position's ledger had no majority"
 	case !logged(string(record.Plan)):
 		return "never opened: no majority here in time, or no room for its secret"
@@ -152,7 +158,7 @@ func why(p int, seen sightings, witnesses int) string {
 	case !logged(string(record.Intake)):
 		return "fewer than two workers could hold uploads"
 	case p == 1 && !logged(string(record.Input)):
-		return "an intake shard could not be sealed: both its holders were down"
+		return "an intake shard could not be sealed: both its intake replicas were down"
 	case p > 1 && !seen.has(health.Received):
 		return fmt.Sprintf("no batch came from position %d", p-1)
 	case !logged(string(record.Input)):

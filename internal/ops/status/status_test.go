@@ -13,7 +13,7 @@ import (
 )
 
 // A round is explained by the first thing that it lacks.
-func TestWhy(t *testing.T) {
+func TestFailureReasons(t *testing.T) {
 	for position, steps := range map[int][][2]string{
 		1: {
 			{"plan", "never opened"}, {"offer_2", "position 2 gave no round key"}, {"offer_3 keys", "position 3 gave no round key"},
@@ -26,9 +26,9 @@ func TestWhy(t *testing.T) {
 			{"input", "part of the batch"}, {"scattered", "no cell"}, {"", "position 2 never got the replies"},
 		},
 	} {
-		seen := sightings{health.NoMajority: {25}} // one replica of three is cut off
+		seen := observations{health.NoMajority: {25}} // one replica of three is cut off
 		for _, step := range steps {
-			if got := why(position, seen, 3); !strings.Contains(got, step[1]) {
+			if got := failureReason(position, seen, 3); !strings.Contains(got, step[1]) {
 				t.Errorf("position %d, with no %s: %s", position, step[0], got)
 			}
 			for _, m := range strings.Fields(step[0]) {
@@ -77,7 +77,7 @@ func TestALargePositionFitsAScreen(t *testing.T) {
 	} {
 		answers := calm(now)
 		spoil(answers, &answers[10].Report)
-		v := Judge(n, 3, now, answers)
+		v := Summarize(n, 3, now, answers)
 		text := v.Text(false)
 		if !strings.Contains(text, want) || strings.Count(text, "\n") > 32 || (v.State == Well) != strings.HasSuffix(want, "ready") {
 			t.Errorf("wanted %q on one screen, and got\n%s", want, text)
@@ -94,7 +94,7 @@ func TestNobodyAnswers(t *testing.T) {
 		answers[i] = Answer{ID: a.ID, Err: context.DeadlineExceeded}
 	}
 	n, _ := netconftest.Found()
-	v := Judge(n, 3, time.Now(), answers)
+	v := Summarize(n, 3, time.Now(), answers)
 	if v.State != Stalled || len(v.Rounds) > 0 || !strings.Contains(v.Problems[0], "No node answers") ||
 		slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.State != Silent }) {
 		t.Error(v.Text(false))

@@ -1,6 +1,6 @@
-// Package status shows an operator how its position is doing. It asks each node for
-// its own health.Report, so it needs no majority, and it shows nothing that is not
-// in those. survey.go asks, view.go and round.go judge, and print.go lays it out.
+// Package status shows an operator the health of its position. It asks each node for its
+// own health.Report, so it works without a quorum, and it shows nothing that is not in those
+// reports. survey.go collects them, view.go and round.go interpret them, and print.go formats them.
 package status
 
 import (
@@ -21,8 +21,8 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// patience is how long a node has to answer.
-const patience = 2 * time.Second
+// requestTimeout is how long a node has to answer.
+const requestTimeout = 2 * time.Second
 
 // An Answer is a node's report, or why there is none.
 type Answer struct {
@@ -31,14 +31,14 @@ type Answer struct {
 	Err    error
 }
 
-// Survey asks every node of the operator's position at once. It first learns who is
-// revoked, so as to take no stolen machine's word.
+// Survey queries every node of the operator's position at once. It first learns the
+// revocations, so that it does not trust a stolen machine's report.
 func Survey(ctx context.Context, operator *config.Node, client *rpc.Client) []Answer {
-	learning, cancel := context.WithTimeout(ctx, patience)
+	learning, cancel := context.WithTimeout(ctx, requestTimeout)
 	configsync.LearnRevocations(learning, client, operator.Net, operator.ID.Position)
 	cancel()
 
-	ctx, cancel = context.WithTimeout(ctx, patience)
+	ctx, cancel = context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var answers []Answer
 	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway} {
@@ -51,7 +51,7 @@ func Survey(ctx context.Context, operator *config.Node, client *rpc.Client) []An
 		wg.Go(func() {
 			a := &answers[i]
 			if a.ID.Role == netconf.Gateway {
-				a.Report, a.Err = visit(ctx, operator, a.ID)
+				a.Report, a.Err = probeGateway(ctx, operator, a.ID)
 				return
 			}
 			var b []byte
@@ -64,8 +64,8 @@ func Survey(ctx context.Context, operator *config.Node, client *rpc.Client) []An
 	return answers
 }
 
-// visit sees what a client would, since a gateway serves nobody else.
-func visit(ctx context.Context, operator *config.Node, id netconf.ID) (r health.Report, err error) {
+// probeGateway connects as a client would, since a gateway serves nothing else.
+func probeGateway(ctx context.Context, operator *config.Node, id netconf.ID) (r health.Report, err error) {
 	address, routed := operator.Routes[id.String()]
 	if listed, _ := operator.Net.Node(id); !routed {
 		address = listed.Address
@@ -96,8 +96,8 @@ func visit(ctx context.Context, operator *config.Node, id netconf.ID) (r health.
 	}
 }
 
-// brief says why a node gave no answer, in a few words where it can.
-func brief(err error) string {
+// briefError says why a node gave no answer, in a few words where it can.
+func briefError(err error) string {
 	if op, ok := errors.AsType[*net.OpError](err); ok && !op.Timeout() {
 		for err = op; errors.Unwrap(err) != nil; {
 			err = errors.Unwrap(err)

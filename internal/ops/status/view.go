@@ -24,12 +24,12 @@ const (
 	Waiting = "waiting"
 	Slow    = "slow"
 	Silent  = "silent"
-	Revoked = "revoked" // it is up, with a key that is shut out
+	Revoked = "revoked" // it is up, with a revoked key
 )
 
 const (
-	shown  = 8 // rounds
-	lately = 3 // rounds that count towards the present state
+	shownRounds  = 8 // rounds
+	recentRounds = 3 // rounds that count towards the present state
 
 	// These are the thresholds of the alerts in deploy/prometheus.
 	renewWithin = 48 * time.Hour
@@ -44,9 +44,9 @@ type View struct {
 	Position    int       `json:"position"`
 	Time        time.Time `json:"time"`
 	State       string    `json:"state"`
-	Problems    []string  `json:"problems"` // the gravest first
+	Problems    []string  `json:"problems"` // the most serious first
 
-	Quorum int    `json:"quorum"` // replicas that are in touch with a majority
+	Quorum int    `json:"quorum"` // replicas that can reach a majority
 	Leader string `json:"leader,omitempty"`
 
 	Period   float64 `json:"period_s"`
@@ -73,10 +73,10 @@ type Node struct {
 
 func (n Node) answers() bool { return n.State != Silent && n.State != Revoked }
 
-func (n Node) tellsEdition() bool { return n.answers() && n.ID.Role != netconf.Gateway }
+func (n Node) reportsEdition() bool { return n.answers() && n.ID.Role != netconf.Gateway }
 
-// Judge makes one view of the nodes' answers.
-func Judge(n *netconf.Network, position int, now time.Time, answers []Answer) View {
+// Summarize makes one view of the nodes' answers.
+func Summarize(n *netconf.Network, position int, now time.Time, answers []Answer) View {
 	v := View{
 		Network: n.Name, Fingerprint: netconf.Fingerprint(n.ID), Position: position, Time: now.Truncate(time.Second),
 		Period: n.Period.Seconds(), Problems: []string{}, Rounds: []Round{},
@@ -87,29 +87,35 @@ func Judge(n *netconf.Network, position int, now time.Time, answers []Answer) Vi
 		if a.Err != nil || a.ID.Role == netconf.Gateway {
 			continue
 		}
-		opens, first = append(opens, a.Report.Open), min(first, a.Report.First)
+		opens = append(opens, a.Report.Open)
+		first = min(first, a.Report.First)
 		if a.ID.Role == netconf.Replica && a.Report.Majority {
-			if v.Quorum++; a.Report.Leads {
+			v.Quorum++
+			if a.Report.Leads {
 				v.Leader = name(a.ID)
 			}
 		}
 	}
-	if v.Open = n.RoundAt(now); len(opens) > 0 { // the position's clock, not this machine's
+
+	v.Open = n.RoundAt(now)
+	if len(opens) > 0 { // prefer the position's clock to this machine's
 		slices.Sort(opens)
 		v.Open = opens[len(opens)/2]
 	}
 	v.Edition = n.At(v.Open).Edition
 	if coming := n.Since(v.Open); len(coming) > 1 {
-		v.Next, v.NextFrom = coming[1].Edition, coming[1].From
+		v.Next = coming[1].Edition
+		v.NextFrom = coming[1].From
 	}
-	for number := v.Open - 1; number >= max(first, 1) && number < v.Open && len(v.Rounds) < shown; number-- {
-		v.Rounds = append(v.Rounds, judgeRound(position, number, v.Open, answers))
+
+	for number := v.Open - 1; number >= max(first, 1) && number < v.Open && len(v.Rounds) < shownRounds; number-- {
+		v.Rounds = append(v.Rounds, summarizeRound(position, number, v.Open, answers))
 	}
 	for _, a := range answers {
-		v.Nodes = append(v.Nodes, v.judgeNode(n, a))
+		v.Nodes = append(v.Nodes, v.summarizeNode(n, a))
 	}
-	v.State = v.judgeRounds()
-	v.judgeMachines(n, answers)
+	v.State = v.checkRounds()
+	v.checkMachines(n, answers)
 	if v.State == Well && len(v.Problems) > 0 {
 		v.State = Degraded
 	}
@@ -119,10 +125,10 @@ func Judge(n *netconf.Network, position int, now time.Time, answers []Answer) Vi
 // ended is the last few rounds that are over, newest first.
 func (v *View) ended() []Round {
 	ended := slices.DeleteFunc(slices.Clone(v.Rounds), func(r Round) bool { return r.Result == Running })
-	return ended[:min(len(ended), lately)]
+	return ended[:min(len(ended), recentRounds)]
 }
 
-func (v *View) judgeNode(n *netconf.Network, a Answer) Node {
+func (v *View) summarizeNode(n *netconf.Network, a Answer) Node {
 	listed, _ := n.Node(a.ID)
 	node := Node{ID: a.ID, Address: listed.Address, Drained: listed.Drained, State: Ready, Edition: a.Report.NewestEdition, Expires: a.Report.Expires}
 	node.Spare = a.Report.Spare
@@ -134,13 +140,17 @@ func (v *View) judgeNode(n *netconf.Network, a Answer) Node {
 	}
 	switch {
 	case errors.Is(a.Err, netconf.ErrRevoked):
-		node.State, node.Detail = Revoked, "still up with its old key; stop it, and enrol it again"
+		node.State = Revoked
+		node.Detail = "still up with its old key; stop it, and enrol it again"
 	case a.Err != nil:
-		node.State, node.Detail = Silent, brief(a.Err)
+		node.State = Silent
+		node.Detail = briefError(a.Err)
 	case a.Report.Waiting != "":
-		node.State, node.Detail = Waiting, "for "+a.Report.Waiting
+		node.State = Waiting
+		node.Detail = "for " + a.Report.Waiting
 	case late > 1:
-		node.State, node.Detail = Slow, fmt.Sprintf("in %d of the last %d rounds", late, len(v.ended()))
+		node.State = Slow
+		node.Detail = fmt.Sprintf("in %d of the last %d rounds", late, len(v.ended()))
 	}
 	return node
 }
@@ -149,7 +159,7 @@ func (v *View) problem(format string, args ...any) {
 	v.Problems = append(v.Problems, fmt.Sprintf(format, args...))
 }
 
-func (v *View) judgeRounds() (state string) {
+func (v *View) checkRounds() (state string) {
 	if !slices.ContainsFunc(v.Nodes, Node.answers) {
 		v.problem("No node answers. The fault may be this machine's: try deaddrop-server doctor with the same file.")
 		return Stalled
@@ -169,7 +179,7 @@ func (v *View) judgeRounds() (state string) {
 	return Well
 }
 
-func (v *View) judgeMachines(n *netconf.Network, answers []Answer) {
+func (v *View) checkMachines(n *netconf.Network, answers []Answer) {
 	if 0 < v.Quorum && v.Quorum < netconf.Replicas {
 		v.problem("The ledger cannot lose another replica. Restart none.")
 	}
@@ -180,7 +190,7 @@ func (v *View) judgeMachines(n *netconf.Network, answers []Answer) {
 	if newest > n.Newest().Edition {
 		v.problem("Nodes have edition %d, and your network file only %d. This view may lack machines.", newest, n.Newest().Edition)
 	}
-	those := func(problem string, is func(Node, Answer) bool) {
+	reportNodes := func(problem string, is func(Node, Answer) bool) {
 		var names []string
 		for i, node := range v.Nodes {
 			if is(node, answers[i]) {
@@ -188,25 +198,27 @@ func (v *View) judgeMachines(n *netconf.Network, answers []Answer) {
 			}
 		}
 		if len(names) > 0 {
-			v.problem("%s: %s.", problem, few(names))
+			v.problem("%s: %s.", problem, joinFew(names))
 		}
 	}
-	those("Revoked", func(n Node, _ Answer) bool { return n.State == Revoked })
-	those("Silent", func(n Node, _ Answer) bool { return n.State == Silent })
-	those("Not ready", func(n Node, _ Answer) bool { return n.State == Waiting && v.State != Stalled })
-	those("Slow", func(n Node, _ Answer) bool { return n.State == Slow })
-	those(fmt.Sprint("Without edition ", newest), func(n Node, _ Answer) bool { return n.tellsEdition() && n.Edition < newest })
-	those("Certificate due for renewal", func(n Node, _ Answer) bool { return v.due(n) })
-	those("Clock off by over a second", func(_ Node, a Answer) bool { return math.Abs(a.Report.Skew) > maxSkew })
-	those("Disk nearly full", func(_ Node, a Answer) bool { return a.Report.DiskFree != nil && *a.Report.DiskFree < minDiskFree })
+	reportNodes("Revoked", func(n Node, _ Answer) bool { return n.State == Revoked })
+	reportNodes("Silent", func(n Node, _ Answer) bool { return n.State == Silent })
+	reportNodes("Not ready", func(n Node, _ Answer) bool { return n.State == Waiting && v.State != Stalled })
+	reportNodes("Slow", func(n Node, _ Answer) bool { return n.State == Slow })
+	reportNodes(fmt.Sprint("Without edition ", newest), func(n Node, _ Answer) bool { return n.reportsEdition() && n.Edition < newest })
+	reportNodes("Certificate due for renewal", func(n Node, _ Answer) bool { return v.renewalDue(n) })
+	reportNodes("Clock off by over a second", func(_ Node, a Answer) bool { return math.Abs(a.Report.Skew) > maxSkew })
+	reportNodes("Disk nearly full", func(_ Node, a Answer) bool { return a.Report.DiskFree != nil && *a.Report.DiskFree < minDiskFree })
 }
 
-func (v *View) due(n Node) bool { return !n.Expires.IsZero() && n.Expires.Sub(v.Time) < renewWithin }
+func (v *View) renewalDue(n Node) bool {
+	return !n.Expires.IsZero() && n.Expires.Sub(v.Time) < renewWithin
+}
 
 // name leaves out the position, which is the same for all.
 func name(id netconf.ID) string { return fmt.Sprint(id.Role, id.Index) }
 
-func few(names []string) string {
+func joinFew(names []string) string {
 	if len(names) > 6 {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:5], ", "), len(names)-5)
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// A Signature is one position's word that it logged a key set.
+// A Signature is one position's attestation that its ledger holds a key set.
 type Signature [ed25519.SignatureSize]byte
 
 // An Announcement is a round's key set, signed by every position.

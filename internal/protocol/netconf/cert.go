@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// The usual lives of certificates. A lost key that nobody misses is of use no longer.
+// These are the default lifetimes of certificates. They bound how long an unnoticed theft of a key is useful.
 const (
 	IssuerLife = 365 * 24 * time.Hour
 	NodeLife   = 7 * 24 * time.Hour
@@ -21,7 +21,7 @@ const (
 	backdate = 24 * time.Hour // for clocks that are behind
 )
 
-// An Authority is one organisation's root key. It signs descriptions and
+// An Authority is one organisation's root key. It signs configurations and
 // issuers, and can stay offline in between.
 type Authority struct {
 	Position int
@@ -49,13 +49,13 @@ func NewAuthority(position int, now time.Time) (*Authority, error) {
 	return &Authority{position, cert, key}, err
 }
 
-// Sign returns the position's signature for a description.
+// Sign returns the position's signature for a configuration.
 func (a *Authority) Sign(d Description) Bytes {
 	return ed25519.Sign(a.Key, descriptionMessage(d.Hash()))
 }
 
 // An Issuer signs and revokes the certificates of one organisation's nodes. It
-// cannot sign a description, and the root can revoke it.
+// cannot sign a configuration, and the root can revoke it.
 type Issuer struct {
 	Position int
 	Cert     *x509.Certificate
@@ -92,8 +92,8 @@ func (i *Issuer) Issue(id ID, now time.Time, life time.Duration) (tls.Certificat
 	return tls.Certificate{Certificate: chain, PrivateKey: key, Leaf: leaf}, err
 }
 
-// Renew certifies the same name and key again, so that nothing secret has to
-// travel. It does not check old: take it from the operator's own records.
+// Renew certifies the same name and key again, so that no secret has to be sent to
+// the node. It does not verify old, which must come from the operator's own records.
 func (i *Issuer) Renew(old *x509.Certificate, now time.Time, life time.Duration) (chain [][]byte, err error) {
 	id, err := Named(old)
 	if err != nil {
@@ -147,9 +147,9 @@ func Named(cert *x509.Certificate) (ID, error) {
 	return ParseID(strings.TrimSuffix(cert.DNSNames[0], domain))
 }
 
-// Identify returns the node that a chain names, if it leads to the root of that
-// very position and no key in it is revoked. Any root can write any name, so one
-// pool of all three would let a corrupt position pass as an honest one's worker.
+// Identify returns the node that a chain names, if the chain leads to the root of that
+// node's position and no key in it is revoked. Any root can sign any name, so a shared
+// pool of all three roots would let a corrupt position impersonate another's worker.
 func (n *Network) Identify(chain ...*x509.Certificate) (ID, error) {
 	if len(chain) == 0 || len(chain) > 2 {
 		return ID{}, errors.New("a certificate must come with its issuer's and no other")
@@ -166,11 +166,11 @@ func (n *Network) Identify(chain ...*x509.Certificate) (ID, error) {
 		Roots: n.pool(id.Position), Intermediates: issuers,
 		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	})
-	if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown && inDate(id, chain) == nil {
+	if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown && checkDates(id, chain) == nil {
 		return ID{}, fmt.Errorf("the certificate of %v is from another network, or lacks its issuer's; check that these files belong together", id)
 	}
-	if lapsed := n.standing(id, chain); lapsed != nil {
-		return ID{}, lapsed
+	if invalid := n.checkStillValid(id, chain); invalid != nil {
+		return ID{}, invalid
 	}
 	if err != nil {
 		return ID{}, fmt.Errorf("certificate of %v: %w", id, err)
@@ -178,25 +178,28 @@ func (n *Network) Identify(chain ...*x509.Certificate) (ID, error) {
 	return id, nil
 }
 
-// standing checks what can change about a chain that was once good.
-func (n *Network) standing(id ID, chain []*x509.Certificate) error {
-	if err := inDate(id, chain); err != nil {
+// checkStillValid checks what can change after a chain has been verified: its dates,
+// whether the node is still listed, and revocation.
+func (n *Network) checkStillValid(id ID, chain []*x509.Certificate) error {
+	if err := checkDates(id, chain); err != nil {
 		return err
 	}
 	if _, listed := n.Node(id); !listed && id.Role != Operator {
-		return fmt.Errorf("%v is not in the network description; use the edition that lists it", id)
+		return fmt.Errorf("%v is not in the network configuration; use the edition that lists it", id)
 	}
-	if n.trust.shutOut(id.Position, chain) {
+	if n.trust.isRevoked(id.Position, chain) {
 		return fmt.Errorf("the key of %v, or its issuer, is %w; enrol the node again with a new key", id, ErrRevoked)
 	}
 	return nil
 }
 
-func inDate(id ID, chain []*x509.Certificate) error {
+func checkDates(id ID, chain []*x509.Certificate) error {
 	for _, cert := range chain {
-		if now := time.Now(); now.After(cert.NotAfter) {
+		now := time.Now()
+		if now.After(cert.NotAfter) {
 			return fmt.Errorf("the certificate of %v has expired (%s); renew it, or check this machine's clock", id, day(cert.NotAfter))
-		} else if now.Before(cert.NotBefore) {
+		}
+		if now.Before(cert.NotBefore) {
 			return fmt.Errorf("the certificate of %v is not valid before %s; check this machine's clock", id, day(cert.NotBefore))
 		}
 	}
@@ -208,7 +211,7 @@ func inDate(id ID, chain []*x509.Certificate) error {
 func (n *Network) DialTLS(to ID) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, RootCAs: n.pool(to.Position), ServerName: to.Host(),
-		VerifyConnection: func(s tls.ConnectionState) error { return n.standing(to, s.PeerCertificates) },
+		VerifyConnection: func(s tls.ConnectionState) error { return n.checkStillValid(to, s.PeerCertificates) },
 	}
 }
 

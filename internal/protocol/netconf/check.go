@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// MaxEncoded limits the canonical encodings of a description's editions together,
+	// MaxEncoded limits the canonical encodings of a configuration's editions together,
 	// in bytes. Marshal writes a node in at most 2.3 times its canonical size, and the
 	// rest of 17 editions in under 100 KiB, so the text fits in MaxFile.
 	MaxEncoded = 384 << 10
@@ -35,10 +35,10 @@ const (
 
 var errTooLarge = fmt.Errorf("its editions are too large; their encodings may take %d bytes together", MaxEncoded)
 
-// Check finds all that can be wrong with a description, but for its signatures.
+// Check validates everything in a configuration except its signatures.
 func (d Description) Check() error {
 	if len(d.Earlier) > MaxEarlier {
-		return fmt.Errorf("it has more than %d earlier editions; wait until the oldest is a day behind", MaxEarlier)
+		return fmt.Errorf("it has more than %d earlier editions; wait until the oldest is a day old", MaxEarlier)
 	}
 	if d.encodedSize() > MaxEncoded {
 		return errTooLarge
@@ -136,7 +136,7 @@ func (d Description) checkEdition(roots []string) error {
 
 func (p Position) check(position int) error {
 	switch {
-	case !soundKey(p.SigningKey):
+	case !validKey(p.SigningKey):
 		return errors.New("signing_key is not an Ed25519 public key")
 	case p.Shards < 1 || p.Shards > onion.MaxShards:
 		return fmt.Errorf("shards must be between 1 and %d", onion.MaxShards)
@@ -180,16 +180,16 @@ func rootKey(der []byte) (ed25519.PublicKey, error) {
 		return nil, err
 	}
 	key, _ := root.PublicKey.(ed25519.PublicKey)
-	if !soundKey(key) {
+	if !validKey(key) {
 		return nil, errors.New("its key is not an Ed25519 public key")
 	}
 	return key, nil
 }
 
-// soundKey reports whether an Ed25519 public key is the canonical encoding of a point
+// validKey reports whether an Ed25519 public key is the canonical encoding of a point
 // of prime order, as every generated key is. Anyone can sign for a key of small order,
 // and libraries disagree about signatures under the other keys.
-func soundKey(key []byte) bool {
+func validKey(key []byte) bool {
 	point, err := new(edwards25519.Point).SetBytes(key)
 	if err != nil || !bytes.Equal(point.Bytes(), key) {
 		return false

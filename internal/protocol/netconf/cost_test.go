@@ -42,7 +42,7 @@ func fill(head, format, tail string) []byte {
 	return append(text, tail...)
 }
 
-// largest is a valid description with the most editions and places. Its roots are as
+// largest is a valid configuration with the most editions and places. Its roots are as
 // costly to parse as their size allows.
 func largest(node netconf.Node, rootNames int) netconf.Description {
 	n, f := nt.Found()
@@ -62,8 +62,8 @@ func largest(node netconf.Node, rootNames int) netconf.Description {
 	return nt.Sign(d, f)
 }
 
-// Any gateway can send a client a description, and any position a replica. The costliest
-// get through the whole parser: anyone can sign a description of another network.
+// Any gateway can send a client a configuration, and any position a replica. The costliest
+// get through the whole parser: anyone can sign a configuration of another network.
 func TestAHostileFileCostsLittleMemory(t *testing.T) {
 	long := strings.Repeat("a", 100_000)
 	costlyRoot := largest(netconf.Node{}, 350_000)

@@ -58,7 +58,7 @@ func ReadFile(path string) ([]byte, error) {
 	return text, err
 }
 
-// Decode reads the text of a description. It checks only the syntax, the keys and
+// Decode reads the text of a configuration. It checks only the syntax, the keys and
 // their types; Check and Verify do the rest.
 func Decode(text []byte) (Description, error) {
 	var d Description
@@ -108,7 +108,7 @@ func Decode(text []byte) (Description, error) {
 }
 
 // DecodePart reads what MarshalPart writes: one position and its number, as
-// operators exchange them to draft a description. It checks as little as Decode.
+// operators exchange them to draft a configuration. It checks as little as Decode.
 func DecodePart(text []byte) (number int, p Position, err error) {
 	top := func(key string) any {
 		if key == "position" {

@@ -23,17 +23,17 @@ const MaxCapacity = 200_000_000
 // MaxEdition keeps an edition's number within 32 bits.
 const MaxEdition = math.MaxInt32
 
-// MaxEarlier is the most earlier editions in one description.
+// MaxEarlier is the most earlier editions in one configuration.
 const MaxEarlier = 16
 
-// A Description is the public file that the three operators sign. Its name,
-// genesis, period and root certificates are the charter, which never changes.
-// The rest is one edition.
+// A Description is the network configuration: the public file that the three operators
+// sign. Its name, genesis, period and root certificates are the network's identity, which
+// never changes. The other fields belong to one edition.
 type Description struct {
 	Name     string
 	Genesis  time.Time     // the deadline of round 0
 	Period   time.Duration // between two deadlines
-	Edition  int           // of two descriptions, the higher holds
+	Edition  int           // of two configurations, the higher one applies
 	From     uint64        // this edition's first round
 	Noise    int           // mean noise onions a position
 	Capacity int           // most uploads a round, resends included
@@ -45,7 +45,7 @@ type Description struct {
 	Earlier []Description
 }
 
-// A Position is one organisation's part of the description.
+// A Position is one organisation's part of the configuration.
 type Position struct {
 	CA         Bytes // the root certificate, DER
 	SigningKey Bytes // Ed25519; signs each round's key set
@@ -59,8 +59,8 @@ type Position struct {
 	Gateways []Node // position 1 only
 }
 
-// A Node is where one process is reached. Records name it by its place in the
-// list, so one that leaves keeps its place, with no address.
+// A Node is the address of one process. Records refer to a node by its index in the
+// list, so a node that is removed keeps its index, with an empty address.
 type Node struct {
 	Address string // host:port
 	Ledger  string // replicas only: host:port for etcd's peers
@@ -100,7 +100,7 @@ func (e *encoding) text(s string) {
 	*e = append(*e, s...)
 }
 
-// ID is the hash of the charter. It names the network for life.
+// ID is the hash of the network's identity. It never changes.
 func (d Description) ID() [32]byte {
 	e := encoding("deaddrop network")
 	e.text(d.Name)
@@ -113,8 +113,8 @@ func (d Description) ID() [32]byte {
 	return sha256.Sum256(e)
 }
 
-// Fingerprint is an ID for people to compare: 150 bits, as a thief of the name
-// must match them all, and an operator who wants two charters alike half of them.
+// Fingerprint is an ID for people to compare. Its 150 bits give 150 bits of security against
+// an impostor (second preimage), and 75 against an operator who makes two networks (collision).
 func Fingerprint(id [32]byte) string {
 	letters := strings.ToLower(base32.StdEncoding.EncodeToString(id[:]))
 	var groups []string
@@ -202,7 +202,7 @@ func (d Description) editions() []Description {
 	return append(slices.Clip(earlier), d)
 }
 
-// SignedBy reports whether a position's root key has signed the description.
+// SignedBy reports whether a position's root key has signed the configuration.
 func (d Description) SignedBy(position int) bool { return d.signedBy(position, d.Hash()) }
 
 func (d Description) signedBy(position int, hash [32]byte) bool {

@@ -9,12 +9,12 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 )
 
-// Notice is how many rounds before its first an edition must be published. Rounds
-// are planned 2.5 periods ahead, and every node must have heard by then.
+// Notice is how many rounds in advance an edition must be published. Rounds are planned
+// 2.5 periods ahead, and every node must have received the edition by then.
 const Notice = 5
 
-// An Edition is the terms of a run of rounds, which all three operators signed.
-// It must not be changed.
+// An Edition is the configuration that applies to a range of rounds. All three operators
+// signed it. It must not be changed.
 type Edition struct {
 	Description
 	Digest [32]byte
@@ -69,32 +69,40 @@ func (e *Edition) ShardLimit(position int) int {
 	return min(total, 2*total/shards+1024)
 }
 
-// Next is an unsigned copy to edit, as the edition that begins at a given round.
+// Next returns an unsigned copy to edit, as the edition that begins at a given round.
 func (d Description) Next(from uint64, now time.Time) Description {
 	earlier := d.before(from)
 	for len(earlier) > 1 && earlier[1].From <= (Schedule{d.Genesis, d.Period}).OldestBoard(now) {
 		earlier = earlier[1:]
 	}
-	d.Edition, d.From, d.Signatures, d.Earlier = d.Edition+1, from, nil, earlier
+
+	d.Edition++
+	d.From = from
+	d.Signatures = nil
+	d.Earlier = earlier
 	d.Positions = slices.Clone(d.Positions)
 	for i := range d.Positions {
 		p := &d.Positions[i]
-		p.Replicas, p.Workers, p.Gateways = slices.Clone(p.Replicas), slices.Clone(p.Workers), slices.Clone(p.Gateways)
+		p.Replicas = slices.Clone(p.Replicas)
+		p.Workers = slices.Clone(p.Workers)
+		p.Gateways = slices.Clone(p.Gateways)
 	}
 	return d
 }
 
-// before leaves out the editions that one beginning at from would supplant.
+// before returns the editions that would remain if a new one began at round from.
 func (d Description) before(from uint64) []Description {
 	return slices.DeleteFunc(d.editions(), func(e Description) bool { return e.From >= from })
 }
 
-// Follows checks that d may take over from old: it says the same of every round
-// that still matters, up to one that nobody has planned yet.
+// Follows checks that d may replace old. It must not change the configuration of any
+// round that is already planned, or whose board is still kept.
 func (d Description) Follows(old Description, now time.Time) error {
 	same := func(a, b Description) bool { return a.Digest() == b.Digest() }
-	all, kept := old.before(d.From), len(d.Earlier)
-	switch soonest := (Schedule{old.Genesis, old.Period}).RoundAt(now) + Notice; {
+	all := old.before(d.From)
+	kept := len(d.Earlier)
+	soonest := Schedule{old.Genesis, old.Period}.RoundAt(now) + Notice
+	switch {
 	case d.ID() != old.ID():
 		return errors.New("it is for another network: the name, genesis, period or a root certificate differs")
 	case d.Edition <= old.Edition:

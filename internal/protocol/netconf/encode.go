@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Marshal returns the description as a file that Decode reads. The text of one that
+// Marshal returns the configuration as a file that Decode reads. The text of one that
 // passes Check always fits in MaxFile. A missing signature is an empty string.
 func (d Description) Marshal() ([]byte, error) {
 	// A large text is under three times its canonical size, so it is not copied to grow.

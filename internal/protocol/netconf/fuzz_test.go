@@ -18,7 +18,7 @@ func FuzzDescription(f *testing.F) {
 	f.Add(nt.Must(genuine.Newest().Marshal()))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if n, err := netconf.Parse(text); err == nil && !bytes.Equal(n.Newest().Canonical(), genuine.Newest().Canonical()) {
-			t.Fatal("a changed description verified")
+			t.Fatal("a changed configuration verified")
 		}
 		d, err := netconf.Decode(text)
 		if err != nil {

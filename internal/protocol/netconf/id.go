@@ -14,7 +14,7 @@ import (
 type Role string
 
 // The roles. An operator runs no server. It may look at its own position's nodes,
-// and publish signed descriptions and revocations to them.
+// and publish signed configurations and revocations to them.
 const (
 	Replica  Role = "replica"
 	Worker   Role = "worker"
@@ -22,7 +22,7 @@ const (
 	Operator Role = "operator"
 )
 
-// An ID names a node: its position from 1, and its place from 0 in that
+// An ID names a node: its position from 1, and its index from 0 in that
 // position's list for its role.
 type ID struct {
 	Position int
@@ -38,7 +38,7 @@ const domain = ".deaddrop.invalid"
 // Host is the name in the node's certificate. It is never looked up.
 func (id ID) Host() string { return id.String() + domain }
 
-// maxNodes is as many of one role as have a name.
+// maxNodes is the most nodes of one role, since a name has at most four digits.
 const maxNodes = 10_000
 
 var idForm = regexp.MustCompile(`^(replica|worker|gateway|operator)(0|[1-9][0-9]{0,3})\.p([1-3])$`)
@@ -79,7 +79,7 @@ func (d *Description) Nodes(position int, role Role) []Node {
 	return nil
 }
 
-// present is the editions whose rounds have not all ended.
+// present returns the editions whose rounds have not all ended.
 func (n *Network) present() []*Edition { return n.Since(n.RoundAt(time.Now()) - 1) }
 
 // Node looks up a node that is listed for now or for later, in the newest edition

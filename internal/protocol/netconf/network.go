@@ -1,9 +1,12 @@
-// Package netconf is what everyone must agree on: the signed description of the
-// three positions, the schedule, the names and certificates of the nodes, and the
-// announcement of a round's keys.
+// Package netconf holds what all servers and clients must agree on:
 //
-// A Network holds only what all three positions signed, and never goes back to an
-// earlier edition.
+//   - the signed network configuration and its editions (description.go, network.go)
+//   - the schedule of rounds (schedule.go)
+//   - the nodes' names, certificates and revocations (id.go, cert.go, revoke.go)
+//   - the signed announcement of each round's keys (announce.go)
+//
+// A Description is a parsed configuration file, which may be unsigned. A Network holds
+// only what all three positions signed, and never goes back to an earlier edition.
 package netconf
 
 import (
@@ -18,8 +21,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// A Network is a charter, and the newest description of it that is known. It is
-// safe for concurrent use.
+// A Network is a network's permanent identity, with the newest known configuration and
+// revocations. It is safe for concurrent use.
 type Network struct {
 	ID      [32]byte
 	Name    string
@@ -32,27 +35,27 @@ type Network struct {
 	known atomic.Pointer[verified]
 }
 
-// verified is one description, with its signatures checked.
+// verified is one configuration, with its signatures checked.
 type verified struct {
 	text       []byte
-	editions   []*Edition // oldest first; the last is the whole description
+	editions   []*Edition // oldest first; the last is the whole configuration
 	superseded chan struct{}
 }
 
-// Load reads and verifies a description file.
+// Load reads and verifies a configuration file.
 func Load(path string) (*Network, error) {
 	text, err := ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("read network description: %w", err)
+		return nil, fmt.Errorf("read network configuration: %w", err)
 	}
 	n, err := Parse(text)
 	if err != nil {
-		return nil, fmt.Errorf("network description %s: %w", path, err)
+		return nil, fmt.Errorf("network configuration %s: %w", path, err)
 	}
 	return n, nil
 }
 
-// Parse verifies the text of a description file.
+// Parse verifies the text of a configuration file.
 func Parse(text []byte) (*Network, error) {
 	d, err := Decode(text)
 	if err != nil {
@@ -61,7 +64,7 @@ func Parse(text []byte) (*Network, error) {
 	return d.Verify()
 }
 
-// Verify checks the description and all three signatures.
+// Verify checks the configuration and all three signatures.
 func (d Description) Verify() (*Network, error) {
 	if err := d.Check(); err != nil {
 		return nil, err
@@ -74,30 +77,31 @@ func (d Description) Verify() (*Network, error) {
 	for i, p := range d.Positions {
 		if len(d.Signatures[i]) == 0 {
 			return nil, fmt.Errorf("position %d has not signed it yet; all %d operators must sign it", i+1, onion.Positions)
-		} else if !d.signedBy(i+1, hash) {
-			return nil, fmt.Errorf("position %d did not sign this description; it was changed, or belongs to another network", i+1)
 		}
-		n.roots[i], _ = x509.ParseCertificate(p.CA) // Check has
+		if !d.signedBy(i+1, hash) {
+			return nil, fmt.Errorf("position %d did not sign this configuration; it was changed, or belongs to another network", i+1)
+		}
+		n.roots[i], _ = x509.ParseCertificate(p.CA) // Check has already parsed it
 	}
-	// The text is made anew, so that whoever passes it on can add nothing to it.
+	// The text is encoded again, so that a peer that passes it on cannot add anything to it.
 	text, err := d.Marshal()
 	v := &verified{text: text, superseded: make(chan struct{})}
 	for _, e := range append(slices.Clip(d.Earlier), d) {
-		law, _ := noise.ForMean(e.Noise)
-		v.editions = append(v.editions, &Edition{e, e.Digest(), law})
+		distribution, _ := noise.ForMean(e.Noise)
+		v.editions = append(v.editions, &Edition{e, e.Digest(), distribution})
 	}
 	n.known.Store(v)
 	return n, err
 }
 
-// Adopt takes up a description of this network if it is newer than the one known.
+// Adopt verifies a configuration of this network, and switches to it if it is newer.
 func (n *Network) Adopt(text []byte) (newer bool, err error) {
 	other, err := Parse(text)
 	if err != nil {
 		return false, err
 	}
 	if other.ID != n.ID {
-		return false, errors.New("the description is of another network")
+		return false, errors.New("the configuration is of another network")
 	}
 	for {
 		old := n.known.Load()
@@ -111,18 +115,19 @@ func (n *Network) Adopt(text []byte) (newer bool, err error) {
 	}
 }
 
-// Text is the newest description, as a file. It must not be changed.
+// Text is the newest configuration, as a file. It must not be changed.
 func (n *Network) Text() []byte { return n.known.Load().text }
 
-// Changed is closed when a newer description is adopted.
+// Changed is closed when a newer configuration is adopted.
 func (n *Network) Changed() <-chan struct{} { return n.known.Load().superseded }
 
 func (v *verified) newest() *Edition { return v.editions[len(v.editions)-1] }
 
-// Newest is the whole of the newest description. Its rounds may not have begun.
+// Newest returns the newest edition, with its history. Its first round may be in the future.
 func (n *Network) Newest() *Edition { return n.known.Load().newest() }
 
-// At is the edition of a round. For one too old to have a board, it is the oldest known.
+// At returns the edition that applies to a round. For a round so old that its board has
+// expired, it returns the oldest known edition.
 func (n *Network) At(round uint64) *Edition { return n.Since(round)[0] }
 
 // Current is the edition of the round that is open by this machine's clock.

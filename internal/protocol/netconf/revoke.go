@@ -19,19 +19,19 @@ import (
 )
 
 const (
-	// MaxRevocations is the most that are kept for one position: the root's, and
+	// MaxRevocations is the most that are kept for one position. The root's have priority,
 	// then the newest. The certificates that older ones name have long expired.
 	MaxRevocations = 256
 
 	maxIssuerSize = 600 // ours are under 400 bytes
 )
 
-// ErrRevoked is in the error of a handshake with a node that is shut out.
+// ErrRevoked is wrapped in the error of a handshake with a revoked node.
 var ErrRevoked = errors.New("revoked")
 
-// A Revocation is a position's word that one of its own keys is shut out. The
-// root's holds for any key, and for good. An issuer's holds for a node's key, and
-// only until that issuer expires or is revoked, which undoes a thief's work.
+// A Revocation is a position's signed statement that one of its keys is no longer valid.
+// The root can revoke any key, permanently. An issuer can revoke only a node's key, and only
+// until that issuer expires or is revoked. So revoking a stolen issuer undoes its revocations.
 type Revocation struct {
 	Position  int   `toml:"position"`
 	Key       Bytes `toml:"key"`              // see KeyHash
@@ -51,7 +51,7 @@ func (r Revocation) message() []byte {
 	return slices.Concat(binary.BigEndian.AppendUint64(b, uint64(r.Unix)), r.Key, r.Issuer)
 }
 
-// Revoke shuts out the key in a node's certificate.
+// Revoke revokes the key in a node's certificate.
 func (i *Issuer) Revoke(cert *x509.Certificate, now time.Time) Revocation {
 	r := Revocation{Position: i.Position, Key: KeyHash(cert), Unix: now.Unix()}
 	if !i.isRoot() {
@@ -61,27 +61,27 @@ func (i *Issuer) Revoke(cert *x509.Certificate, now time.Time) Revocation {
 	return r
 }
 
-// Revoke shuts out an issuer, with every node that it certified; or one node.
+// Revoke revokes one node, or an issuer together with every node that it certified.
 func (a *Authority) Revoke(cert *x509.Certificate, now time.Time) Revocation {
 	return (*Issuer)(a).Revoke(cert, now)
 }
 
-// A vouched revocation is verified, and has its signer's certificate at hand.
-type vouched struct {
+// A verifiedRevocation has a valid signature, and holds its signer's certificate.
+type verifiedRevocation struct {
 	Revocation
 	signer *x509.Certificate
 }
 
-func (v vouched) byRoot() bool { return len(v.Issuer) == 0 }
+func (v verifiedRevocation) byRoot() bool { return len(v.Issuer) == 0 }
 
-func (v vouched) same(r Revocation) bool {
+func (v verifiedRevocation) same(r Revocation) bool {
 	return bytes.Equal(v.Signature, r.Signature) && bytes.Equal(v.message(), r.message())
 }
 
-// trust is what a Network has learnt about keys, and the connections that rest on it.
+// trust holds a Network's revocations, and the open connections that they may affect.
 type trust struct {
 	mu      sync.Mutex
-	revoked [onion.Positions][]vouched // replaced, never changed
+	revoked [onion.Positions][]verifiedRevocation // replaced, never changed
 	watched map[*watch]bool
 }
 
@@ -91,25 +91,25 @@ type watch struct {
 	conn  io.Closer
 }
 
-func (t *trust) list(position int) []vouched {
+func (t *trust) list(position int) []verifiedRevocation {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.revoked[position-1]
 }
 
-func (t *trust) shutOut(position int, chain []*x509.Certificate) bool {
+func (t *trust) isRevoked(position int, chain []*x509.Certificate) bool {
 	list := t.list(position)
 	for i, cert := range chain {
 		key := KeyHash(cert)
-		if slices.ContainsFunc(list, func(v vouched) bool { return bytes.Equal(v.Key, key) && (i == 0 || v.byRoot()) }) {
+		if slices.ContainsFunc(list, func(v verifiedRevocation) bool { return bytes.Equal(v.Key, key) && (i == 0 || v.byRoot()) }) {
 			return true
 		}
 	}
 	return false
 }
 
-func (n *Network) verify(r Revocation) (v vouched, err error) {
-	v = vouched{r, n.roots[r.Position-1]}
+func (n *Network) verify(r Revocation) (v verifiedRevocation, err error) {
+	v = verifiedRevocation{r, n.roots[r.Position-1]}
 	if !v.byRoot() {
 		if v.signer, err = x509.ParseCertificate(r.Issuer); err != nil || !v.signer.IsCA || v.signer.CheckSignatureFrom(n.roots[r.Position-1]) != nil {
 			return v, fmt.Errorf("a revocation is not from an issuer of position %d; is it another network's?", r.Position)
@@ -121,23 +121,23 @@ func (n *Network) verify(r Revocation) (v vouched, err error) {
 	return v, nil
 }
 
-// Revoke takes in revocations, all or none, and ends the watched connections of
-// those whom they name. The result does not depend on the order of arrival.
+// Revoke applies revocations, all or none, and closes the watched connections of the
+// revoked nodes. The result does not depend on the order of arrival.
 func (n *Network) Revoke(list ...Revocation) error {
 	var counts [onion.Positions]int
-	var fresh [onion.Positions][]vouched
+	var fresh [onion.Positions][]verifiedRevocation
 	for _, r := range list {
 		if r.Position < 1 || r.Position > onion.Positions || len(r.Key) != sha256.Size || len(r.Issuer) > maxIssuerSize {
 			return errors.New("a revocation is malformed")
 		}
 
-		// Each may cost 30 kB to verify, and no node holds more than this to pass on.
+		// Each may cost 30 kB to verify, and an honest node never holds more than this.
 		counts[r.Position-1]++
 		if counts[r.Position-1] > MaxRevocations {
 			return errors.New("too many revocations of one position at once")
 		}
 
-		if slices.ContainsFunc(n.trust.list(r.Position), func(v vouched) bool { return v.same(r) }) {
+		if slices.ContainsFunc(n.trust.list(r.Position), func(v verifiedRevocation) bool { return v.same(r) }) {
 			continue
 		}
 		v, err := n.verify(r)
@@ -151,7 +151,7 @@ func (n *Network) Revoke(list ...Revocation) error {
 }
 
 // enforce adds verified revocations, and then applies all that are in force.
-func (n *Network) enforce(fresh [onion.Positions][]vouched) {
+func (n *Network) enforce(fresh [onion.Positions][]verifiedRevocation) {
 	n.trust.mu.Lock()
 	for i, held := range n.trust.revoked {
 		n.trust.revoked[i] = inForce(slices.Concat(held, fresh[i]))
@@ -164,20 +164,20 @@ func (n *Network) enforce(fresh [onion.Positions][]vouched) {
 }
 
 // inForce puts one position's revocations in order, and drops those that no longer count.
-func inForce(list []vouched) []vouched {
+func inForce(list []verifiedRevocation) []verifiedRevocation {
 	byRoot := map[string]bool{}
 	for _, v := range list {
 		if v.byRoot() {
 			byRoot[string(v.Key)] = true
 		}
 	}
-	list = slices.DeleteFunc(list, func(v vouched) bool {
+	list = slices.DeleteFunc(list, func(v verifiedRevocation) bool {
 		return !v.byRoot() && (byRoot[string(KeyHash(v.signer))] || time.Now().After(v.signer.NotAfter))
 	})
-	slices.SortFunc(list, func(a, b vouched) int {
+	slices.SortFunc(list, func(a, b verifiedRevocation) int {
 		return cmp.Or(cmp.Compare(min(len(a.Issuer), 1), min(len(b.Issuer), 1)), cmp.Compare(b.Unix, a.Unix), bytes.Compare(a.Signature, b.Signature))
 	})
-	list = slices.CompactFunc(list, func(a, b vouched) bool { return a.same(b.Revocation) })
+	list = slices.CompactFunc(list, func(a, b verifiedRevocation) bool { return a.same(b.Revocation) })
 	return list[:min(len(list), MaxRevocations)]
 }
 
@@ -191,11 +191,12 @@ func (n *Network) Revocations() (list []Revocation) {
 	return list
 }
 
-// Watch closes a connection once the chain that its other end showed, and that
-// the handshake verified, is revoked, expired or no longer listed. A handshake
-// alone would let a thief keep what was open. Call release when conn has ended.
+// Watch closes a connection when the peer's verified chain is revoked, expires or is no
+// longer listed. A check at the handshake alone would let a thief keep using an open
+// connection. Call release when conn has ended.
 func (n *Network) Watch(id ID, chain []*x509.Certificate, conn io.Closer) (release func()) {
-	t, w := &n.trust, &watch{id, chain, conn}
+	t := &n.trust
+	w := &watch{id, chain, conn}
 	t.mu.Lock()
 	if t.watched == nil {
 		t.watched = map[*watch]bool{}
@@ -210,12 +211,12 @@ func (n *Network) Watch(id ID, chain []*x509.Certificate, conn io.Closer) (relea
 	}
 }
 
-// Recheck drops the revocations that have lapsed, and looks at every watched
-// connection. Call it as time passes and editions change.
-func (n *Network) Recheck() { n.enforce([onion.Positions][]vouched{}) }
+// Recheck drops expired revocations, and checks every watched connection. Call it
+// periodically, and when the edition changes.
+func (n *Network) Recheck() { n.enforce([onion.Positions][]verifiedRevocation{}) }
 
 func (n *Network) recheck(w *watch) {
-	if n.standing(w.id, w.chain) != nil {
+	if n.checkStillValid(w.id, w.chain) != nil {
 		w.conn.Close()
 	}
 }

@@ -28,7 +28,7 @@ func admits(n *netconf.Network, chain []*x509.Certificate) bool {
 	return err == nil
 }
 
-func TestAnIssuerSpeaksOnlyForItsOwnNodes(t *testing.T) {
+func TestAnIssuerCertifiesOnlyItsOwnNodes(t *testing.T) {
 	n, f := nt.Found()
 	own := issuer(f, 1)
 	if chain := enrol(own, "worker0.p1"); !admits(n, chain) || admits(n, chain[:1]) {

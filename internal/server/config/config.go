@@ -1,7 +1,7 @@
-// Package config reads the one file that configures a node, and the keys that
-// it points to. A file that Load accepts belongs to a node of the network that
-// it names; nothing missing is ever made up or recreated. A running node takes up
-// new certificates and descriptions, and keeps the old where the new is bad.
+// Package config reads the one file that configures a node, and the keys that it
+// points to. It never invents or recreates anything that is missing. A running node
+// reloads its certificate and the network configuration, and keeps the old version if
+// the new one is invalid. freshness.go decides whether that configuration is stale.
 package config
 
 import (
@@ -22,7 +22,7 @@ import (
 // certificate says which node this is. A running node rereads the files that
 // Network, Cert, Key and SigningKey name, but not this one.
 type File struct {
-	Network string `toml:"network"` // the signed description
+	Network string `toml:"network"` // the signed configuration
 	Cert    string `toml:"cert"`    // the node's certificate, PEM
 	Key     string `toml:"key"`     // its private key, PEM
 
@@ -33,25 +33,25 @@ type File struct {
 	SigningKey string `toml:"signing_key,omitempty"`
 
 	// Listen and LedgerListen are the addresses to bind, if they differ from
-	// those in the description.
+	// those in the configuration.
 	Listen       string `toml:"listen,omitempty"`
 	LedgerListen string `toml:"ledger_listen,omitempty"`
 	// Source is the local IPv4 address from which to reach peers, on a machine
 	// that has several.
 	Source string `toml:"source,omitempty"`
-	// PaceMbit fits a worker's connections to a long link (Linux only): each sends
-	// at most this many megabits a second, and has buffers for that rate. A burst
-	// overruns queues, and each loss costs round trips. Set it a little under what
-	// the link carries. See docs/performance.md for the kernel settings it needs.
+	// PaceMbit tunes a worker's connections for a high-latency link (Linux only): each
+	// sends at most this many megabits a second, and has buffers for that rate. A burst
+	// would overflow queues, and each loss costs round trips. Set it a little under the
+	// link's capacity. See docs/performance.md for the kernel settings that it needs.
 	PaceMbit uint16 `toml:"pace_mbit,omitempty"`
 	// PaceWrites is the most writes a second that a gateway makes to its clients.
 	// A round's replies are one packet each. Sent all at once they overflow the
 	// machine's queue, and each one lost waits 200 ms or more to be sent again.
 	PaceWrites uint32 `toml:"pace_writes,omitempty"`
-	// BoardMiB is the most disk that a gateway, or a worker of position 1, gives to
-	// boards; 2048 if zero.
-	// In a flood of knocks the oldest then go before their day is over.
-	// Leave the disk that much room, and two rounds' more: a full one costs rounds.
+	// BoardMiB is the most disk space that a gateway, or a worker of position 1, uses
+	// for boards; 2048 if zero. In a flood of knocks, the oldest boards are deleted
+	// before their day is over. Leave that much space free, plus two rounds' boards,
+	// because a full disk makes rounds abort.
 	BoardMiB uint32 `toml:"board_mib,omitempty"`
 	// BoardMbit is the most megabits a second that a gateway sends to all readers of
 	// boards together; 256 if zero. The rest of its link is left to the rounds.
@@ -70,8 +70,8 @@ type File struct {
 	LogFormat string `toml:"log_format,omitempty"` // text (if empty) or json
 }
 
-// A Node is a file with everything that it points to loaded and checked. Paths
-// in File are resolved, and the listen addresses filled in.
+// A Node is a File with everything that it points to loaded and checked. The paths
+// in File are resolved, and the listen addresses are filled in.
 type Node struct {
 	File
 	ID      netconf.ID
@@ -90,7 +90,7 @@ func Load(path string) (*Node, error) {
 	return n, nil
 }
 
-// Inspect is Load, but returns with an error as much as it had loaded.
+// Inspect is like Load, but on an error it also returns what it had loaded so far.
 func Inspect(path string) (*Node, error) {
 	n := new(Node)
 	text, err := os.ReadFile(path)
@@ -111,7 +111,7 @@ func Inspect(path string) (*Node, error) {
 	if n.Net, err = netconf.Load(n.Network); err != nil {
 		return n, err
 	}
-	if err := n.recall(); err != nil {
+	if err := n.loadPersisted(); err != nil {
 		return n, err
 	}
 	if n.TLS, err = tls.LoadX509KeyPair(n.Cert, n.Key); err != nil {
@@ -123,7 +123,7 @@ func Inspect(path string) (*Node, error) {
 	if err := n.checkAddresses(); err != nil {
 		return n, err
 	}
-	return n, n.complete()
+	return n, n.completeForRole()
 }
 
 func (n *Node) checkAddresses() error {
@@ -144,7 +144,7 @@ func (n *Node) checkAddresses() error {
 			return fmt.Errorf("routes: %w", err)
 		}
 		if _, listed := n.Net.Node(id); !listed {
-			return fmt.Errorf("routes: %v is not in the network description", id)
+			return fmt.Errorf("routes: %v is not in the network configuration", id)
 		}
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("routes: %q is not host:port", address)
@@ -153,8 +153,8 @@ func (n *Node) checkAddresses() error {
 	return nil
 }
 
-// complete checks and fills in what depends on the node's role.
-func (n *Node) complete() error {
+// completeForRole checks and fills in what depends on the node's role.
+func (n *Node) completeForRole() error {
 	listed, _ := n.Net.Node(n.ID)
 	if n.Listen == "" {
 		n.Listen = listed.Address
@@ -181,7 +181,7 @@ func (n *Node) complete() error {
 		return fmt.Errorf("signing_key: %w", err)
 	}
 	if n.SigningKeyFor(n.Net.Newest().Positions[n.ID.Position-1].SigningKey) == nil {
-		return errors.New("signing_key is not the one in the network description")
+		return errors.New("signing_key is not the one in the network configuration")
 	}
 	return nil
 }

@@ -95,7 +95,7 @@ func TestBadFilesGetClearErrors(t *testing.T) {
 		"routes: \"bob\"":             func(f *folder) { f.add("[routes]\nbob = 'a:1'\n") },
 		"worker9.p2 is not in":        func(f *folder) { f.add("[routes]\n'worker9.p2' = 'a:1'\n") },
 		`"nowhere" is not host:port`:  func(f *folder) { f.add("[routes]\n'worker0.p2' = 'nowhere'\n") },
-		"read network description":    func(f *folder) { f.remove("network.toml") },
+		"read network configuration":  func(f *folder) { f.remove("network.toml") },
 		"did not sign":                func(f *folder) { f.edit("network.toml", "noise = 3000", "noise = 60") },
 		"load cert and key":           func(f *folder) { f.remove("key.pem") },
 		"does not match":              func(f *folder) { f.put("key.pem", f.get("signing.pem")) },

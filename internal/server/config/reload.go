@@ -20,10 +20,10 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// What a node has learnt stays in its data folder. Both files are public and signed.
+// These files in the data folder hold what a node has learnt from its peers. Both are public and signed.
 const (
-	keptDescription = "network.toml"
-	keptRevocations = "revoked.toml"
+	persistedNetwork     = "network.toml"
+	persistedRevocations = "revoked.toml"
 )
 
 type revokedFile struct {
@@ -37,11 +37,11 @@ type live struct {
 	cert    atomic.Pointer[tls.Certificate]
 	signing atomic.Pointer[[]ed25519.PrivateKey]
 
-	files sync.Mutex        // held by Reload and Keep
-	taken map[string][]byte // by path: what was last read with success, or written
+	files    sync.Mutex        // held by Reload and Persist
+	lastSeen map[string][]byte // by path: what was last read with success, or written
 }
 
-// Certificate is the newest good one that the node's files have held.
+// Certificate returns the newest valid certificate that the node's files have held.
 func (n *Node) Certificate() *tls.Certificate {
 	if cert := n.cert.Load(); cert != nil {
 		return cert
@@ -49,7 +49,7 @@ func (n *Node) Certificate() *tls.Certificate {
 	return &n.TLS
 }
 
-// Present makes cfg show, at each handshake, the node's certificate of the moment.
+// Present makes cfg use the node's current certificate at each handshake.
 func (n *Node) Present(cfg *tls.Config) *tls.Config {
 	cfg.Certificates = nil
 	cfg.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.Certificate(), nil }
@@ -74,8 +74,8 @@ func keyFor(keys []ed25519.PrivateKey, public []byte) ed25519.PrivateKey {
 	return nil
 }
 
-// Reload takes up any change to the network, cert, key and signing_key files. Where
-// the new is bad the old stays, and every call reports that until it is mended.
+// Reload applies any change to the network, cert, key and signing_key files. If a new
+// version is invalid, the old one stays in use, and every call reports the error.
 func (n *Node) Reload() error {
 	n.files.Lock()
 	defer n.files.Unlock()
@@ -86,7 +86,7 @@ func (n *Node) Reload() error {
 	return err
 }
 
-func (n *Node) ifChanged(take func(texts [][]byte) error, paths ...string) (err error) {
+func (n *Node) ifChanged(apply func(texts [][]byte) error, paths ...string) (err error) {
 	texts := make([][]byte, len(paths))
 	for i, path := range paths {
 		if texts[i], err = netconf.ReadFile(path); err != nil {
@@ -94,13 +94,13 @@ func (n *Node) ifChanged(take func(texts [][]byte) error, paths ...string) (err 
 		}
 	}
 	all := bytes.Join(texts, nil)
-	if last, ok := n.taken[paths[0]]; ok && bytes.Equal(all, last) {
+	if last, ok := n.lastSeen[paths[0]]; ok && bytes.Equal(all, last) {
 		return nil
 	}
-	if err := take(texts); err != nil {
+	if err := apply(texts); err != nil {
 		return fmt.Errorf("%s: %w", paths[0], err)
 	}
-	n.taken[paths[0]] = all
+	n.lastSeen[paths[0]] = all
 	return nil
 }
 
@@ -114,9 +114,11 @@ func (n *Node) reloadCert(texts [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if id, err := n.identify(cert); err != nil {
+	id, err := n.identify(cert)
+	if err != nil {
 		return err
-	} else if id != n.ID {
+	}
+	if id != n.ID {
 		return fmt.Errorf("the certificate is for %v, and this node is %v", id, n.ID)
 	}
 	n.cert.Store(&cert)
@@ -131,32 +133,34 @@ func (n *Node) identify(cert tls.Certificate) (netconf.ID, error) {
 	return n.Net.Identify(chain...)
 }
 
-// CheckCertificate says why the others would now refuse this node, if they would.
+// CheckCertificate returns the reason why peers would now refuse this node, or nil.
 func (n *Node) CheckCertificate() error {
 	_, err := n.identify(*n.Certificate())
 	return err
 }
 
-// reloadSigning holds on to an old key for as long as rounds to come need it.
+// reloadSigning keeps an old key for as long as a future round needs it.
 func (n *Node) reloadSigning(texts [][]byte) error {
-	keys, named := parseKeys(texts[0]), false
+	keys := parseKeys(texts[0])
+	named := false
 	for _, e := range n.Net.Since(n.Net.RoundAt(time.Now())) {
 		public := e.Positions[n.ID.Position-1].SigningKey
-		if old := n.SigningKeyFor(public); keyFor(keys, public) != nil {
+		old := n.SigningKeyFor(public)
+		if keyFor(keys, public) != nil {
 			named = true
 		} else if old != nil {
 			keys = slices.Insert(keys, 0, old)
 		}
 	}
 	if !named {
-		return errors.New("signing_key is not the one in the network description")
+		return errors.New("signing_key is not the one in the network configuration")
 	}
 	n.signing.Store(&keys)
 	return nil
 }
 
-// Keep syncs the newest description and the revocations to the data folder, if there is one.
-func (n *Node) Keep() error {
+// Persist syncs the newest network configuration and the revocations to the data folder, if there is one.
+func (n *Node) Persist() error {
 	if n.Data == "" {
 		return nil
 	}
@@ -166,24 +170,24 @@ func (n *Node) Keep() error {
 	if err != nil {
 		return err
 	}
-	for name, text := range map[string][]byte{keptRevocations: revoked, keptDescription: n.Net.Text()} {
+	for name, text := range map[string][]byte{persistedRevocations: revoked, persistedNetwork: n.Net.Text()} {
 		path := filepath.Join(n.Data, name)
-		if bytes.Equal(n.taken[path], text) {
+		if bytes.Equal(n.lastSeen[path], text) {
 			continue
 		}
 		if err := errors.Join(durable.Tidy(durable.Dir(n.Data), name), durable.Dir(n.Data).Write(name, text)); err != nil {
 			return err
 		}
-		n.taken[path] = text
+		n.lastSeen[path] = text
 	}
 	return nil
 }
 
-// recall takes up what Keep left.
-func (n *Node) recall() error {
-	n.taken = map[string][]byte{}
+// loadPersisted applies what Persist wrote before a restart.
+func (n *Node) loadPersisted() error {
+	n.lastSeen = map[string][]byte{}
 	if info, err := os.Stat(n.Data); err != nil || !info.IsDir() {
-		return nil // complete says so, if the role needs a folder
+		return nil // completeForRole reports it, if the role needs a folder
 	}
 	revoke := func(texts [][]byte) error {
 		var f revokedFile
@@ -193,8 +197,8 @@ func (n *Node) recall() error {
 		return n.Net.Revoke(f.Revoked...)
 	}
 	for _, err := range []error{
-		n.ifChanged(n.reloadNetwork, filepath.Join(n.Data, keptDescription)),
-		n.ifChanged(revoke, filepath.Join(n.Data, keptRevocations)),
+		n.ifChanged(n.reloadNetwork, filepath.Join(n.Data, persistedNetwork)),
+		n.ifChanged(revoke, filepath.Join(n.Data, persistedRevocations)),
 	} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%w; is this the right data folder? If the file is only damaged, remove it", err)

@@ -39,7 +39,7 @@ func TestReloadKeepsTheOldIfTheNewIsBad(t *testing.T) {
 	}
 }
 
-func TestReloadAndKeep(t *testing.T) {
+func TestReloadAndPersist(t *testing.T) {
 	f := newFolder(t, netconf.Replica)
 	n, old := nt.Must(f.load()), f.get("network.toml")
 	public, next, _ := ed25519.GenerateKey(nil)
@@ -55,18 +55,18 @@ func TestReloadAndKeep(t *testing.T) {
 		t.Error("the signing key of the rounds under way was dropped")
 	}
 
-	f.check(n.Keep())
+	f.check(n.Persist())
 	f.put("network.toml", old)
 	if f.check(n.Reload()); n.Net.Newest().Edition != d.Edition || nt.Must(f.load()).Net.Newest().Edition != d.Edition {
 		t.Error("an old file rolled the node back")
 	}
 	f.check(n.Net.Revoke(f.founders.Authorities[0].Revoke(n.Certificate().Leaf, time.Now())))
-	f.check(n.Keep())
+	f.check(n.Persist())
 	if _, err := f.load(); err == nil || !strings.Contains(err.Error(), "is revoked") {
 		t.Errorf("with a revoked key: %v", err)
 	}
 	other := newFolder(t, netconf.Replica)
-	other.put(filepath.Join("data", keptDescription), f.get(filepath.Join("data", keptDescription)))
+	other.put(filepath.Join("data", persistedNetwork), f.get(filepath.Join("data", persistedNetwork)))
 	if _, err := other.load(); err == nil || !strings.Contains(err.Error(), "the right data folder") {
 		t.Errorf("with another network's data: %v", err)
 	}

@@ -1,11 +1,11 @@
-// Package health holds all that a node tells about itself: one Report, from which
-// its metrics, its readiness and its operator's view are made.
+// Package health holds everything that a node reveals about itself: one Report, from
+// which its metrics, its readiness check and the operator's status screen are made.
 //
-// The adversary reads it. So a Report has only what the node's links already show:
-// which rounds it served, and when a piece arrived or left. A moment is rounded up
-// to a Step, and withheld until then, so that asking often tells no more. Processor
-// time, memory and the timing of any step inside a node are left out, because at
-// position 3 they follow who shares a mailbox (journal/seeing.md).
+// Assume that the adversary reads it. So a Report has only what the node's network traffic
+// already shows: which rounds it served, and when data arrived or left. Each time is rounded
+// up to a Step, and is withheld until then, so that frequent polling reveals no more.
+// Processor time, memory and the timing of steps inside a node are left out, because at
+// position 3 they depend on who shares a mailbox (journal/seeing.md).
 package health
 
 import (
@@ -26,8 +26,8 @@ const Step = 100 * time.Millisecond
 // Kept is how many rounds a Report goes back.
 const Kept = netconf.Retention
 
-// A Moment is something that a node's links show, once in a round. A replica's
-// moments are the names of the records, as it learns of them.
+// A Moment is an event that happens once in a round, and that the node's traffic shows.
+// A replica's moments are named after the ledger's records, and happen when it learns them.
 type Moment string
 
 // A worker's moments. Each is the first of its kind in the round.
@@ -45,7 +45,7 @@ const (
 	Aborted   Moment = "aborted"
 )
 
-// NoMajority is a replica's cutoff, if its ledger was out of touch then.
+// NoMajority is recorded at a round's cutoff if the replica's ledger had no quorum then.
 const NoMajority Moment = "no_majority"
 
 // Answered is when another position gave a replica its "offer" or its "signature".
@@ -70,11 +70,11 @@ type Round struct {
 	BackupFor []netconf.ID       `json:"stood_for,omitempty"` // workers whose shards it peeled in their place
 }
 
-// A Report is a node's own account.
+// A Report is a node's own description of its health.
 type Report struct {
 	Node     netconf.ID `json:"node"`
 	Waiting  string     `json:"waiting,omitempty"` // what it waits for; empty if it is ready
-	Majority bool       `json:"majority"`          // it is in touch with a working ledger
+	Majority bool       `json:"majority"`          // it can reach a ledger that has a quorum
 	Leads    bool       `json:"leads,omitempty"`   // it is the ledger's leader
 	Spare    bool       `json:"spare,omitempty"`   // a drained worker that keeps nothing, and may be switched off
 
@@ -98,8 +98,8 @@ type Report struct {
 	Rounds    []Round `json:"rounds"` // oldest first
 }
 
-// A Recorder collects a node's Report. It is safe for concurrent use, and a nil one
-// takes no notes.
+// A Recorder collects a node's Report. It is safe for concurrent use. A nil Recorder
+// ignores what it is given.
 type Recorder struct {
 	net *netconf.Network
 
@@ -110,22 +110,26 @@ type Recorder struct {
 	sources []func(*Report)
 }
 
-// NewRecorder begins the diary of a node that is starting.
+// NewRecorder returns the recorder of a node that is starting.
 func NewRecorder(n *netconf.Network, self netconf.ID) *Recorder {
 	return &Recorder{net: n, totals: Report{Node: self, Period: n.Period.Seconds(), First: n.RoundAt(time.Now())}, rounds: map[uint64]*Round{}}
 }
 
-// Ask has each Report filled in by f, which must not block.
+// AddSource registers a function that fills in part of each Report. It must not block.
 func (d *Recorder) AddSource(f func(*Report)) {
-	d.change(func() { d.sources = append(d.sources, f) })
+	d.locked(func() { d.sources = append(d.sources, f) })
 }
 
-// Follow is Ask for the server itself, which also knows the position's time.
+// SetServer is AddSource for the server itself, which also supplies the position's clock.
+// Until it is called, the node reports that it is still starting.
 func (d *Recorder) SetServer(now func() time.Time, f func(*Report)) {
-	d.change(func() { d.now, d.sources = now, append(d.sources, f) })
+	d.locked(func() {
+		d.now = now
+		d.sources = append(d.sources, f)
+	})
 }
 
-func (d *Recorder) change(f func()) {
+func (d *Recorder) locked(f func()) {
 	if d != nil {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -133,18 +137,18 @@ func (d *Recorder) change(f func()) {
 	}
 }
 
-// Note records a moment, unless the round has had one of that kind. The caller
-// vouches that the node's links show it.
+// Record notes a moment, unless the round already has one of that kind. The caller
+// must make sure that the node's network traffic already reveals it.
 func (d *Recorder) Record(round uint64, m Moment, now time.Time) {
 	if d == nil {
 		return
 	}
 	since := now.Sub(d.net.Deadline(round))
 	shown := (since + Step/2).Round(Step)
-	time.AfterFunc(shown-since, func() { d.change(func() { d.note(round, m, float64(shown.Milliseconds())/1000) }) })
+	time.AfterFunc(shown-since, func() { d.locked(func() { d.record(round, m, float64(shown.Milliseconds())/1000) }) })
 }
 
-func (d *Recorder) note(round uint64, m Moment, seconds float64) {
+func (d *Recorder) record(round uint64, m Moment, seconds float64) {
 	r := d.round(round)
 	if _, had := r.Moments[m]; had {
 		return
@@ -156,14 +160,14 @@ func (d *Recorder) note(round uint64, m Moment, seconds float64) {
 	case Aborted:
 		d.totals.Aborted++
 	}
-	if m == Committed || m == Replied && d.totals.Node.Position > 1 {
+	if m == Committed || (m == Replied && d.totals.Node.Position > 1) {
 		d.totals.Good = max(d.totals.Good, round)
 	}
 }
 
-// BackupFor records that this worker was asked for another's shard.
+// RecordBackup notes that this worker was asked to process another worker's shard.
 func (d *Recorder) RecordBackup(round uint64, other netconf.ID) {
-	d.change(func() {
+	d.locked(func() {
 		if r := d.round(round); !slices.Contains(r.BackupFor, other) {
 			r.BackupFor = append(r.BackupFor, other)
 			d.totals.Backups++
@@ -179,21 +183,26 @@ func (d *Recorder) round(number uint64) *Round {
 	return d.rounds[number]
 }
 
-// Report is the node's account now.
+// Report returns the node's current report.
 func (d *Recorder) Report() Report {
 	d.mu.Lock()
-	report, now, sources := d.totals, d.now, d.sources
+	report := d.totals
+	now := d.now
+	sources := d.sources
 	for _, r := range d.rounds {
 		report.Rounds = append(report.Rounds, Round{r.Number, maps.Clone(r.Moments), slices.Clone(r.BackupFor)})
 	}
 	d.mu.Unlock()
+
 	slices.SortFunc(report.Rounds, func(a, b Round) int { return cmp.Compare(a.Number, b.Number) })
 	if now == nil {
-		now, report.Waiting = time.Now, "its own start"
+		now = time.Now
+		report.Waiting = "its own start"
 	}
 	at := now()
 	report.Open = d.net.RoundAt(at)
-	report.Edition, report.NewestEdition = d.net.At(report.Open).Edition, d.net.Newest().Edition
+	report.Edition = d.net.At(report.Open).Edition
+	report.NewestEdition = d.net.Newest().Edition
 	report.Skew = float64(time.Now().Round(0).Sub(at).Round(Step).Milliseconds()) / 1000
 	for _, fill := range sources {
 		fill(&report)

@@ -30,7 +30,7 @@ func TestAMomentShowsOnlyItsStep(t *testing.T) {
 	})
 }
 
-func TestADiaryCountsOnceAndForgets(t *testing.T) {
+func TestARecorderCountsOnceAndForgets(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, _ := netconftest.Found()
 		d := NewRecorder(n, netconf.ID{Position: 1, Role: netconf.Worker})

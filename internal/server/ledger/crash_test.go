@@ -22,7 +22,7 @@ var (
 )
 
 // Replica 2 runs on, cut off, while 0 and 1 commit a record. Then 0 goes down and 1 loses its disk.
-func TestForgetfulMeetsLaggingSurvivor(t *testing.T) {
+func TestEmptyDiskMeetsLaggingSurvivor(t *testing.T) {
 	t.Parallel()
 	c := newProcesses(t)
 	c.start(0, 1, 2)

@@ -98,7 +98,7 @@ func (c *cluster) life() (l life) {
 }
 
 // Each power cut may leave a copy of a torn file.
-func TestCrashesLeaveNoPile(t *testing.T) {
+func TestCrashesLeaveNoGrowingFiles(t *testing.T) {
 	t.Parallel()
 	c := bootCluster(t)
 	c.put(0, 1, "first", "first")

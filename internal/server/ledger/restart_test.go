@@ -32,7 +32,7 @@ func TestRejoinWithOldOrEmptyDisk(t *testing.T) {
 
 // The record is on replicas 0 and 1 when 1 loses it. It and replica 2, which lagged, are a majority
 // that has never seen the record.
-func TestForgetfulMeetsLagging(t *testing.T) {
+func TestEmptyDiskMeetsLagging(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
 		name  string

@@ -37,7 +37,7 @@ const (
 	streamTimeout = 5 * time.Second
 )
 
-var errReplaced = errors.New("the network description has this replica at another address now; " +
+var errReplaced = errors.New("the network configuration has this replica at another address now; " +
 	"retire this machine, or if it is the new one, empty its data folder")
 
 // placeholderAddress is etcd's name for a replica. Nothing can listen on port 0, so a

@@ -21,8 +21,8 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// startMonitoring begins the node's recorder, and serves its metrics and profiles, if its
-// file asks for them, until ctx ends.
+// startMonitoring returns the node's health recorder. If the node's file asks for them,
+// it also serves metrics and profiles until ctx ends.
 func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger) (*health.Recorder, error) {
 	recorder := health.NewRecorder(cfg.Net, cfg.ID)
 	recorder.AddSource(func(r *health.Report) {
@@ -45,7 +45,7 @@ func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger) (*
 	return recorder, nil
 }
 
-// Whoever can reach a port that has no authentication must not get the node's files or
+// These limits stop anyone who can reach an unauthenticated port from using up the node's files or
 // processors. Each such port holds this many connections, and starts one request in each interval.
 const (
 	plainConnections = 32
@@ -73,7 +73,7 @@ func profiler() http.Handler {
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// A web page can point a name of its own at loopback.
+		// This prevents DNS rebinding, in which a web page points its own name at loopback.
 		if at, _ := netip.ParseAddrPort(r.Host); !at.Addr().IsLoopback() {
 			http.Error(w, "ask by the loopback address, not by a name", http.StatusForbidden)
 			return

@@ -1,7 +1,7 @@
-// Package node joins a replica, a worker or a gateway to the real world: its
-// sockets, its folder, the machine's clock and its source of randomness. It
-// holds no rule of the protocol, so a simulation that passes in its own runs the same
-// servers. No node starts while core dumps are possible.
+// Package node connects a replica, a worker or a gateway to the operating system: its
+// sockets, its data folder, the clock and the source of randomness. It contains no protocol
+// logic, so the simulator can replace it and still run the same servers. A node turns off
+// core dumps before it starts.
 package node
 
 import (
@@ -33,7 +33,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/worker"
 )
 
-// A server is what every role starts from.
+// A server holds what all three roles need.
 type server struct {
 	cfg      *config.Node
 	listener net.Listener
@@ -151,7 +151,7 @@ func (s server) runWorker(ctx context.Context) error {
 }
 
 func (s server) runGateway(stop context.Context) error {
-	// Each client takes a file, and the links to the position need some too.
+	// Each client takes a file, and connections to the other nodes need some too.
 	files := openFileLimit()
 	reserve := min(files/2, 256+16*len(s.cfg.Net.Newest().Positions[0].Workers))
 	return gateway.Serve(context.WithoutCancel(stop), gateway.Config{
@@ -163,6 +163,6 @@ func (s server) runGateway(stop context.Context) error {
 		BoardRate:  int(s.cfg.BoardMbit) * 1_000_000 / 8,
 		Stop:       stop.Done(),
 		MaxConns:   files - reserve,
-		Handshakes: min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four fill every seat in a few seconds
+		Handshakes: min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four can fill every connection slot in a few seconds
 	}, s.listener)
 }

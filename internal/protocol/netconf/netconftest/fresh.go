@@ -21,7 +21,7 @@ func (f *Founders) Signing(position int) func(public []byte) ed25519.PrivateKey 
 	return func([]byte) ed25519.PrivateKey { return f.SigningKeys[position-1] }
 }
 
-// Fresh makes random keys for a description that has none, and signs it with them.
+// Fresh makes random keys for a configuration that has none, and signs it with them.
 func Fresh(d netconf.Description, now time.Time) (*netconf.Network, *Founders, error) {
 	f := new(Founders)
 	d.Positions, d.Signatures = slices.Clone(d.Positions), nil

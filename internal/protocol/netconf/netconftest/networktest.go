@@ -18,7 +18,7 @@ import (
 // Seed is 32 bytes that depend on their label alone.
 func Seed(label ...any) [32]byte { return sha256.Sum256(fmt.Append(nil, label...)) }
 
-// Describe returns a small unsigned description. Its genesis is the moment at
+// Describe returns a small unsigned configuration. Its genesis is the moment at
 // which testing/synctest starts its clock.
 func Describe() netconf.Description {
 	d := netconf.Description{Name: "test", Genesis: time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC), Period: 2 * time.Second, Noise: 60, Capacity: 1000}
@@ -34,7 +34,7 @@ func Describe() netconf.Description {
 	return d
 }
 
-// Found is Fresh with the fixed keys, for Describe's description after
+// Found is Fresh with the fixed keys, for Describe's configuration after
 // any changes.
 func Found(changes ...func(*netconf.Description)) (*netconf.Network, *Founders) {
 	d, f := Describe(), new(Founders)
@@ -56,7 +56,7 @@ func Found(changes ...func(*netconf.Description)) (*netconf.Network, *Founders) 
 	return Must(Sign(d, f).Verify()), f
 }
 
-// Sign has all three positions sign a description, however bad it is.
+// Sign has all three positions sign a configuration, however bad it is.
 func Sign(d netconf.Description, f *Founders) netconf.Description {
 	d.Signatures = nil
 	for _, a := range f.Authorities {

@@ -19,7 +19,7 @@ func Issue(root *netconf.Authority, id netconf.ID, now time.Time, life time.Dura
 }
 
 // WriteNode saves a node's file in dir, beside its keys, and returns its path. The
-// file names the given description and data folder. signing is nil but for replicas.
+// file names the given configuration and data folder. signing is nil but for replicas.
 func WriteNode(dir, description, data string, cert tls.Certificate, signing ed25519.PrivateKey) string {
 	keyPEM := func(key any) []byte {
 		return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: Must(x509.MarshalPKCS8PrivateKey(key))})

@@ -1,13 +1,12 @@
-// Package configsync brings descriptions and revocations to every server within seconds.
+// Package configsync delivers new editions of the network configuration, and
+// revocations, to every server within seconds.
 //
-// Both are signed and only ever move forward, so it does not matter who passes them
-// on: a liar can withhold, but cannot forge or undo. Replicas ask all other replicas,
-// and the rest ask their own three. Nothing is pushed but by a position's own operator,
-// so each node sets its own pace.
+// Both are signed and monotonic, so it does not matter who passes them on: a corrupt
+// peer can withhold an update, but cannot forge or undo one. Replicas poll all other
+// replicas, and other nodes poll their own position's three. Only a position's own
+// operator pushes anything, so each node controls its own load.
 //
-// A node that starts may have forgotten. It is behind until two of its own replicas have
-// answered, one of which has all that was published in its position. A node that runs
-// may be kept from the news, so it catches up again before each round.
+// This package only moves updates. Package config decides whether a node is stale.
 package configsync
 
 import (
@@ -31,22 +30,22 @@ import (
 )
 
 const (
-	every      = time.Second
-	eagerly    = 100 * time.Millisecond // while behind
-	askTimeout = 10 * time.Second
-	restFactor = 20 // so that one peer's answers take a twentieth of a core at most
-	guestRate  = 6  // answers a second to another position, whose three replicas need three
+	pollInterval      = time.Second
+	stalePollInterval = 100 * time.Millisecond // while the node is stale
+	requestTimeout    = 10 * time.Second
+	restFactor        = 20 // so that one peer's answers take a twentieth of a core at most
+	foreignRate       = 6  // answers a second to another position, whose three replicas need three
 )
 
-// A question is what the asker has already.
-type question struct {
+// A syncRequest says what the caller already has.
+type syncRequest struct {
 	Edition int
 	Digest  []byte // of its revocations
 }
 
-type answer struct {
+type syncResponse struct {
 	Stale bool
-	News
+	Update
 }
 
 // A Follower keeps one node up to date, from its replicas and from its own files.
@@ -56,20 +55,19 @@ type Follower struct {
 	log    *slog.Logger
 }
 
-// Follow marks the node as behind. Call it before the node serves or makes any call.
+// Follow marks the node as stale. Call it before the node serves or makes any call.
 func Follow(node *config.Node, log *slog.Logger) *Follower {
 	node.MarkStale()
 	return &Follower{node: node, client: rpc.Connect(node), log: log}
 }
 
-// CatchUp returns when the node has all that its position published until freshFor
-// ago, or ctx ends.
+// CatchUp returns when the node's configuration is fresh, or ctx ends.
 func (f *Follower) CatchUp(ctx context.Context) {
-	for !f.node.Fresh() && sleep.For(ctx, eagerly/4) {
+	for !f.node.Fresh() && sleep.For(ctx, stalePollInterval/4) {
 	}
 }
 
-// Run follows until ctx ends.
+// Run keeps the node up to date until ctx ends.
 func (f *Follower) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -77,35 +75,37 @@ func (f *Follower) Run(ctx context.Context) {
 	for position := 1; position <= onion.Positions; position++ {
 		for _, id := range f.node.Net.All(position, netconf.Replica) {
 			if id != self && (position == self.Position || self.Role == netconf.Replica) {
-				wg.Go(func() { f.pull(ctx, id) })
+				wg.Go(func() { f.poll(ctx, id) })
 			}
 		}
 	}
-	f.upkeep(ctx)
+	f.maintain(ctx)
 }
 
-func (f *Follower) question() question {
+func (f *Follower) held() syncRequest {
 	digest := sha256.New()
 	for _, r := range f.node.Net.Revocations() {
 		digest.Write(r.Signature)
 	}
-	return question{f.node.Net.Newest().Edition, digest.Sum(nil)}
+	return syncRequest{f.node.Net.Newest().Edition, digest.Sum(nil)}
 }
 
-func (f *Follower) pull(ctx context.Context, from netconf.ID) {
+func (f *Follower) poll(ctx context.Context, from netconf.ID) {
 	for rest := time.Duration(0); sleep.For(ctx, rest); {
 		asked := time.Now()
-		body, _ := json.Marshal(f.question())
-		call, cancel := context.WithTimeout(ctx, askTimeout)
+		body, _ := json.Marshal(f.held())
+		call, cancel := context.WithTimeout(ctx, requestTimeout)
 		body, err := f.client.Do(call, api.ConfigSync.Call(api.None{}, body).At(from))
 		cancel()
 		began := time.Now()
-		var a answer
-		if err == nil && a.decode(body) == nil && f.take(a.News) == nil {
+		var a syncResponse
+		if err == nil && a.decode(body) == nil && f.apply(a.Update) == nil {
 			f.node.RecordSync(from, asked, a.Stale)
 		}
-		if rest = every; f.node.Stale() {
-			rest = eagerly
+
+		rest = pollInterval
+		if f.node.Stale() {
+			rest = stalePollInterval
 		}
 		if from.Position != f.node.ID.Position {
 			rest = max(rest, restFactor*time.Since(began))
@@ -113,40 +113,41 @@ func (f *Follower) pull(ctx context.Context, from netconf.ID) {
 	}
 }
 
-func (f *Follower) take(news News) (err error) {
-	if len(news.Description) > 0 {
-		_, err = f.node.Net.Adopt(news.Description)
+func (f *Follower) apply(update Update) (err error) {
+	if len(update.Description) > 0 {
+		_, err = f.node.Net.Adopt(update.Description)
 	}
-	if len(news.Revocations) > 0 {
-		err = errors.Join(err, f.node.Net.Revoke(news.Revocations...))
+	if len(update.Revocations) > 0 {
+		err = errors.Join(err, f.node.Net.Revoke(update.Revocations...))
 	}
 	return err
 }
 
-// upkeep rereads the node's files, saves what it has learnt, and ends connections
-// that have outlived their certificates.
-func (f *Follower) upkeep(ctx context.Context) {
-	said, before := "", f.question()
-	for first := true; first || sleep.For(ctx, every); first = false {
+// maintain reloads the node's files, persists what it has learnt, and closes
+// connections whose certificates are no longer valid.
+func (f *Follower) maintain(ctx context.Context) {
+	lastWarning := ""
+	before := f.held()
+	for first := true; first || sleep.For(ctx, pollInterval); first = false {
 		cert := f.node.Certificate().Leaf
-		trouble := f.node.Reload()
+		problem := f.node.Reload()
 		f.node.Net.Recheck()
-		trouble = errors.Join(trouble, f.node.Keep(), f.node.CheckCertificate())
+		problem = errors.Join(problem, f.node.Persist(), f.node.CheckCertificate())
 		if !first && !f.node.Fresh() {
-			trouble = errors.Join(trouble, errors.New("waiting to hear from two of the position's replicas"))
+			problem = errors.Join(problem, errors.New("waiting to hear from two of the position's replicas"))
 		}
-		if trouble == nil {
-			said = ""
-		} else if trouble.Error() != said {
-			said = trouble.Error()
-			f.log.Warn("not up to date", "err", trouble)
+		if problem == nil {
+			lastWarning = ""
+		} else if problem.Error() != lastWarning {
+			lastWarning = problem.Error()
+			f.log.Warn("not up to date", "err", problem)
 		}
 		if !cert.Equal(f.node.Certificate().Leaf) {
-			f.log.Info("took up a new certificate")
+			f.log.Info("loaded a new certificate")
 		}
-		now := f.question()
+		now := f.held()
 		if now.Edition != before.Edition {
-			f.log.Info("took up a new description", "edition", now.Edition)
+			f.log.Info("adopted a new network configuration", "edition", now.Edition)
 		}
 		if !slices.Equal(now.Digest, before.Digest) {
 			f.log.Info("the revocations have changed")
@@ -158,26 +159,26 @@ func (f *Follower) upkeep(ctx context.Context) {
 // Serve adds a replica's routes.
 func (f *Follower) Serve(m *rpc.Mux) {
 	own := f.node.ID.Position
-	guests := map[int]*rate.Limiter{}
+	limiters := map[int]*rate.Limiter{}
 	for position := 1; position <= onion.Positions; position++ {
-		guests[position] = rate.NewLimiter(guestRate, guestRate)
+		limiters[position] = rate.NewLimiter(foreignRate, foreignRate)
 	}
 	api.ConfigSync.Serve(m, func(_ context.Context, req rpc.Request, _ api.None) ([]byte, error) {
-		if req.From.Position != own && !guests[req.From.Position].Allow() {
+		if req.From.Position != own && !limiters[req.From.Position].Allow() {
 			return nil, rpc.ErrUnavailable
 		}
-		return f.answer(req.Body)
+		return f.respond(req.Body)
 	})
-	api.Publish.Serve(m, f.published)
+	api.Publish.Serve(m, f.handlePublish)
 }
 
-func (f *Follower) answer(body []byte) ([]byte, error) {
-	var theirs question
+func (f *Follower) respond(body []byte) ([]byte, error) {
+	var theirs syncRequest
 	if json.Unmarshal(body, &theirs) != nil {
 		return nil, rpc.ErrBadRequest
 	}
-	a := answer{Stale: f.node.Stale()} // first, so that what follows is no older
-	ours := f.question()
+	a := syncResponse{Stale: f.node.Stale()} // read first, so that the data below is at least as new as this flag
+	ours := f.held()
 	if ours.Edition > theirs.Edition {
 		a.Description = f.node.Net.Text()
 	}
@@ -187,30 +188,30 @@ func (f *Follower) answer(body []byte) ([]byte, error) {
 	return a.encode(), nil
 }
 
-func (f *Follower) published(_ context.Context, req rpc.Request, _ api.None) ([]byte, error) {
-	var message answer
+func (f *Follower) handlePublish(_ context.Context, req rpc.Request, _ api.None) ([]byte, error) {
+	var message syncResponse
 	err := message.decode(req.Body)
 	if err == nil {
-		err = f.take(message.News)
+		err = f.apply(message.Update)
 	}
 	if err != nil {
 		f.log.Warn("refused what the operator published", "err", err)
 		return nil, rpc.ErrBadRequest
 	}
-	if err := f.holds(message.News); err != nil {
+	if err := f.checkInForce(message.Update); err != nil {
 		f.log.Warn("refused what the operator published", "err", err)
 		return nil, rpc.ErrConflict
 	}
-	return nil, f.node.Keep()
+	return nil, f.node.Persist()
 }
 
-// holds finds news that is well signed, but has no effect.
-func (f *Follower) holds(news News) error {
-	if n, err := netconf.Parse(news.Description); err == nil && n.Newest().Hash() != f.node.Net.Newest().Hash() {
-		return errors.New("another description, as new or newer, is in force")
+// checkInForce returns an error if an update is correctly signed but has no effect.
+func (f *Follower) checkInForce(update Update) error {
+	if n, err := netconf.Parse(update.Description); err == nil && n.Newest().Hash() != f.node.Net.Newest().Hash() {
+		return errors.New("another configuration, as new or newer, is in force")
 	}
 	held := f.node.Net.Revocations()
-	for _, r := range news.Revocations {
+	for _, r := range update.Revocations {
 		if !slices.ContainsFunc(held, func(h netconf.Revocation) bool { return slices.Equal(h.Signature, r.Signature) }) {
 			return errors.New("a revocation has no force: its issuer has expired or is revoked, or newer ones fill the list")
 		}

@@ -120,8 +120,8 @@ func (w *world) edition(noise int) []byte {
 	return nt.Must(nt.Sign(d, w.founders).Marshal())
 }
 
-func (w *world) publish(news News) error {
-	return Publish(w.Context(), rpc.Connect(w.enrol("operator0.p1")), w.net, 1, news)
+func (w *world) publish(update Update) error {
+	return Publish(w.Context(), rpc.Connect(w.enrol("operator0.p1")), w.net, 1, update)
 }
 
 func (w *world) revocation(node *config.Node) []netconf.Revocation {
@@ -143,7 +143,7 @@ func TestARevocationCutsOpenCallsBothWaysInAnotherPosition(t *testing.T) {
 		return func() bool { return thief.waiting.Load() == n && honest.waiting.Load() == n }
 	}
 	w.eventually("both calls are open", open(1))
-	w.check(w.publish(News{Revocations: w.revocation(thief.Node)}))
+	w.check(w.publish(Update{Revocations: w.revocation(thief.Node)}))
 	began := time.Now()
 	w.eventually("both calls have ended", open(0))
 	t.Log("cut off after", time.Since(began))
@@ -161,7 +161,7 @@ func TestAnEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	w := newWorld(t)
 	replicas := w.startAll("replica0.p1", "replica1.p1", "replica2.p1")
 	stolen := w.enrol("worker1.p1")
-	w.check(w.publish(News{w.edition(80), w.revocation(stolen)}))
+	w.check(w.publish(Update{w.edition(80), w.revocation(stolen)}))
 	for _, r := range replicas {
 		r.stop()
 	}
@@ -174,7 +174,7 @@ func TestAnEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 		if cancel(); !errors.Is(err, rpc.ErrUnavailable) || !worker.Stale() {
 			t.Fatal("a node that knows nothing served a revoked one:", err)
 		}
-		time.Sleep(eagerly)
+		time.Sleep(stalePollInterval)
 	}
 	w.start(w.enrol("replica1.p1"))
 	w.start(nt.Must(config.Load(filepath.Join(replicas[2].Data, "node.toml"))))
@@ -189,14 +189,14 @@ func TestPublishSaysWhenItHadNoEffect(t *testing.T) {
 	replicas := w.startAll("replica0.p1", "replica1.p1", "replica2.p1")
 	replicas[0].stop()
 	w.ports[replicas[0].Listen].Close()
-	second := News{Description: w.edition(80)}
+	second := Update{Description: w.edition(80)}
 	w.check(w.publish(second))
 	w.check(w.publish(second))
-	for what, news := range map[string]News{
+	for what, update := range map[string]Update{
 		"an old edition": {Description: w.net.Text()}, "a rival": {Description: w.edition(90)},
-		"no description": {Description: []byte("x")}, "no revocation": {Revocations: make([]netconf.Revocation, 1)},
+		"no configuration": {Description: []byte("x")}, "no revocation": {Revocations: make([]netconf.Revocation, 1)},
 	} {
-		if w.publish(news) == nil {
+		if w.publish(update) == nil {
 			t.Errorf("%s was published", what)
 		}
 	}
@@ -211,12 +211,12 @@ func TestPublishSaysWhenItHadNoEffect(t *testing.T) {
 func TestACorruptPosition(t *testing.T) {
 	w := newWorld(t)
 	honest := w.startAll("replica0.p1", "replica1.p1", "replica2.p1")
-	w.check(w.publish(News{w.edition(80), w.revocation(w.enrol("worker0.p1"))}))
+	w.check(w.publish(Update{w.edition(80), w.revocation(w.enrol("worker0.p1"))}))
 	unsigned := honest[0].Net.Newest().Next(w.net.RoundAt(time.Now())+2000, time.Now())
 	unsigned.Signatures = []netconf.Bytes{nil, w.founders.Authorities[1].Sign(unsigned), nil}
 	forger := *w.founders.Authorities[1]
 	forger.Position = 1
-	lies := []News{
+	lies := []Update{
 		{w.net.Text(), nil},
 		{nt.Must(unsigned.Marshal()), []netconf.Revocation{forger.Revoke(honest[1].TLS.Leaf, time.Now())}},
 		{nil, []netconf.Revocation{w.founders.Authorities[1].Revoke(honest[1].TLS.Leaf, time.Now())}},
@@ -229,7 +229,7 @@ func TestACorruptPosition(t *testing.T) {
 				if req.From == honest[0].ID {
 					asked[i].Add(1)
 				}
-				return answer{News: lies[i]}.encode(), nil
+				return syncResponse{Update: lies[i]}.encode(), nil
 			}, rpc.Group{Position: 1, Role: netconf.Replica})
 		}, func(context.Context) {})
 	}
@@ -246,7 +246,7 @@ func TestACorruptPosition(t *testing.T) {
 			answers++
 		}
 	}
-	if answers == 0 || float64(answers) > guestRate*(1+time.Since(began).Seconds()) {
+	if answers == 0 || float64(answers) > foreignRate*(1+time.Since(began).Seconds()) {
 		t.Errorf("%d answers in %v", answers, time.Since(began))
 	}
 }
@@ -254,13 +254,13 @@ func TestACorruptPosition(t *testing.T) {
 // Without the keys, nothing that a peer says changes a node.
 func FuzzNews(f *testing.F) {
 	n, founders := nt.Found()
-	f.Add(answer{News: News{n.Text(), []netconf.Revocation{{Position: 1, Key: make([]byte, 32), Issuer: founders.Authorities[0].Cert.Raw}}}}.encode())
+	f.Add(syncResponse{Update: Update{n.Text(), []netconf.Revocation{{Position: 1, Key: make([]byte, 32), Issuer: founders.Authorities[0].Cert.Raw}}}}.encode())
 	f.Add([]byte(`{"Edition":-1,"Digest":"AA=="}`))
 	follower := Follow(&config.Node{Net: n}, slog.New(slog.DiscardHandler))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		changed := n.Changed()
-		follower.answer(body)
-		if follower.published(t.Context(), rpc.Request{Body: body}, api.None{}); changed != n.Changed() || len(n.Revocations()) > 0 {
+		follower.respond(body)
+		if follower.handlePublish(t.Context(), rpc.Request{Body: body}, api.None{}); changed != n.Changed() || len(n.Revocations()) > 0 {
 			t.Fatal("the node changed")
 		}
 	})
@@ -268,7 +268,7 @@ func FuzzNews(f *testing.F) {
 
 // Publish needs only two replicas, and the adversary can keep the news from any node
 // while it lets rounds through. That node must not go on as if it knew who is revoked.
-func TestANodeThatHearsNoNewsDoesNotStayCaughtUp(t *testing.T) {
+func TestANodeThatGetsNoAnswersDoesNotStayFresh(t *testing.T) {
 	w := newWorld(t)
 	follow := func(name string) *Follower {
 		f := Follow(w.enrol(name), slog.New(slog.DiscardHandler))

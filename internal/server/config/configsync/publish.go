@@ -16,44 +16,44 @@ import (
 
 const publishTimeout = 10 * time.Second
 
-// News is a signed description, some revocations, or both.
-type News struct {
+// An Update is a signed network configuration, some revocations, or both.
+type Update struct {
 	Description []byte // the file's text
 	Revocations []netconf.Revocation
 }
 
-// Publish hands news to a position's replicas, as its operator. When it returns
-// nil, at least two have it in force and on disk, and all nodes will get it.
-func Publish(ctx context.Context, client *rpc.Client, n *netconf.Network, position int, news News) error {
-	body := answer{News: news}.encode()
+// Publish sends an update to a position's replicas, as its operator. When it returns
+// nil, at least two have applied it and stored it, and every node will receive it.
+func Publish(ctx context.Context, client *rpc.Client, n *netconf.Network, position int, update Update) error {
+	body := syncResponse{Update: update}.encode()
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
 	_, errs := client.BroadcastAll(ctx, api.Publish.Call(api.None{}, body).Each(n.All(position, netconf.Replica)))
 
-	took := 0
+	stored := 0
 	for _, err := range errs {
 		if err == nil {
-			took++
+			stored++
 		}
 	}
-	if took <= netconf.Replicas/2 {
-		return fmt.Errorf("%d of %d replicas took it, which is too few to be sure; see their logs and publish again: %w", took, netconf.Replicas, errors.Join(errs...))
+	if stored <= netconf.Replicas/2 {
+		return fmt.Errorf("%d of %d replicas took it, which is too few to be sure; see their logs and publish again: %w", stored, netconf.Replicas, errors.Join(errs...))
 	}
 	return nil
 }
 
-// LearnRevocations gives n the revocations that a position's replicas hold, for a
-// caller that follows no news. It returns once two have answered, one of which has
-// all that was published; or with what it has, when no more will or ctx ends.
+// LearnRevocations gives n the revocations that a position's replicas hold, for a caller
+// that runs no Follower. It returns once two replicas have answered, since any two have all
+// that was published. It returns with what it has if too few answer or ctx ends.
 func LearnRevocations(ctx context.Context, client *rpc.Client, n *netconf.Network, position int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	body, _ := json.Marshal(question{Edition: math.MaxInt32}) // so that no configuration is sent
+	body, _ := json.Marshal(syncRequest{Edition: math.MaxInt32}) // so that no configuration is sent
 
 	var current atomic.Int32
 	call := api.ConfigSync.Call(api.None{}, body)
 	call.Check = func(b []byte) error {
-		var a answer
+		var a syncResponse
 		if a.decode(b) != nil || n.Revoke(a.Revocations...) != nil || a.Stale {
 			return errors.New("the answer is malformed or stale")
 		}

@@ -10,9 +10,9 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// An answer, and what an operator publishes, is encoded as
+// A response, and what an operator publishes, is encoded as
 //
-//	u8(version) u8(behind) u24(length) description
+//	u8(version) u8(stale) u24(length) configuration
 //
 // and then, for each revocation,
 //
@@ -22,7 +22,7 @@ import (
 // was JSON, in which three bytes made the decoder allocate a whole revocation.
 const version = 2
 
-func (a answer) encode() []byte {
+func (a syncResponse) encode() []byte {
 	b := []byte{version, 0}
 	if a.Stale {
 		b[1] = 1
@@ -44,9 +44,9 @@ func (a answer) encode() []byte {
 
 var errMalformed = errors.New("the configuration sync message is malformed")
 
-// decode leaves the description pointing into body. It copies the revocations, which
-// are kept for long.
-func (a *answer) decode(body []byte) error {
+// decode leaves the configuration pointing into body. It copies the revocations, which
+// are kept for a long time.
+func (a *syncResponse) decode(body []byte) error {
 	s := cryptobyte.String(body)
 	var got, stale uint8
 	if !s.ReadUint8(&got) || got != version {

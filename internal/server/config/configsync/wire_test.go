@@ -21,11 +21,11 @@ func TestAHostileMessageCostsLittleMemory(t *testing.T) {
 		"empty revocations in JSON": `{"Revocations":[` + strings.Repeat("{},", api.ConfigSync.MaxAnswer/3-10) + "{}]}",
 		"empty revocations":         "\x02" + strings.Repeat("\x00", api.ConfigSync.MaxAnswer-1),
 		"long revocations":          "\x02\x00\x00\x00\x00" + strings.Repeat("\xff", api.ConfigSync.MaxAnswer-5),
-		"a long description":        "\x02\x00\x0f\x42\x40" + strings.Repeat("[[position.worker]]\n", 50_000),
+		"a long configuration":      "\x02\x00\x0f\x42\x40" + strings.Repeat("[[position.worker]]\n", 50_000),
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, err := follower.published(t.Context(), rpc.Request{Body: []byte(body)}, api.None{})
+		_, err := follower.handlePublish(t.Context(), rpc.Request{Body: []byte(body)}, api.None{})
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; err == nil || used >= 20e6 {
 			t.Errorf("%s: took %d MB, with the error %v", name, used/1e6, err)
@@ -34,19 +34,19 @@ func TestAHostileMessageCostsLittleMemory(t *testing.T) {
 }
 
 func TestTheLargestAnswerFitsAndSurvives(t *testing.T) {
-	sent := answer{Stale: true, News: News{Description: make([]byte, netconf.MaxFile)}}
+	sent := syncResponse{Stale: true, Update: Update{Description: make([]byte, netconf.MaxFile)}}
 	for i := range 3 * netconf.MaxRevocations {
 		sent.Revocations = append(sent.Revocations, netconf.Revocation{
 			Position: 1 + i%3, Unix: int64(i - 1), Key: make([]byte, 32), Issuer: make([]byte, 600), Signature: make([]byte, 64),
 		})
 	}
 
-	var got answer
+	var got syncResponse
 	body := sent.encode()
 	if err := got.decode(body); err != nil || len(body) > api.ConfigSync.MaxAnswer || !reflect.DeepEqual(got, sent) {
 		t.Errorf("%d bytes came back changed, or are too many: %v", len(body), err)
 	}
-	if new(answer).decode(body[:len(body)-1]) == nil {
+	if new(syncResponse).decode(body[:len(body)-1]) == nil {
 		t.Error("a truncated answer was decoded")
 	}
 }

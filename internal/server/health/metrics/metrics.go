@@ -16,9 +16,9 @@ import (
 	"github.com/harborline/deaddrop/internal/server/health"
 )
 
-// Handler serves /metrics, /healthz and /readyz. A node is healthy if it answers:
-// restarting one that waits for the others would only do harm. It is ready when
-// the position can spare the next node.
+// Handler serves /metrics, /healthz and /readyz. A node is healthy if it answers at all,
+// because restarting one that is waiting for its peers would only do harm. It is ready
+// once it has caught up, so that it is safe to restart the next node.
 func Handler(report func() health.Report) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector(report))
@@ -50,10 +50,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("deaddrop_"+name, help, nil, labels), kind, value)
 	}
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
-	send(gauge, "ready", truth(r.Waiting == ""), "1 if the position can spare the next node, as far as this one knows.")
-	send(gauge, "majority", truth(r.Majority), "1 if the node is in touch with a working ledger.")
+	send(gauge, "ready", boolValue(r.Waiting == ""), "1 if the node has caught up, so that it is safe to restart the next one.")
+	send(gauge, "majority", boolValue(r.Majority), "1 if the node can reach a ledger that has a quorum.")
 	send(gauge, "format", float64(r.Format), "The format of the rounds that this program can replay.")
-	send(gauge, "edition", float64(r.Edition), "The edition of the network description that is in force.")
+	send(gauge, "edition", float64(r.Edition), "The edition of the network configuration that is in force.")
 	send(gauge, "newest_edition", float64(r.NewestEdition), "The newest edition that the node has.")
 	send(gauge, "certificate_expiry_timestamp_seconds", float64(r.Expires.Unix()), "When the node's certificate, or its issuer's, expires.")
 	send(gauge, "clock_skew_seconds", r.Skew, "How far the machine's clock is ahead of the position's.")
@@ -65,18 +65,18 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		send(gauge, "disk_free_ratio", *r.DiskFree, "The free share of the data folder's disk.")
 	}
 	for moment, seconds := range latest(r) {
-		send(gauge, "moment_seconds", seconds, "When each thing happened in the last round, from its deadline, to 0.1 s.", "moment", string(moment))
+		send(gauge, "moment_seconds", seconds, "When each event happened in the last round, measured from its deadline, to 0.1 s.", "moment", string(moment))
 	}
 	switch r.Node.Role {
 	case netconf.Replica:
-		send(gauge, "ledger_leader", truth(r.Leads), "1 if the replica leads the ledger.")
+		send(gauge, "ledger_leader", boolValue(r.Leads), "1 if the replica leads the ledger.")
 		if r.Node.Position == 1 {
 			const help = "Rounds whose outcome the replica has seen."
 			send(counter, "rounds_total", float64(r.Committed), help, "outcome", string(health.Committed))
 			send(counter, "rounds_total", float64(r.Aborted), help, "outcome", string(health.Aborted))
 		}
 	case netconf.Worker:
-		send(gauge, "spare", truth(r.Spare), "1 if the worker is drained and keeps nothing, so that it may be switched off.")
+		send(gauge, "spare", boolValue(r.Spare), "1 if the worker is drained and keeps nothing, so that it may be switched off.")
 		send(counter, "backup_requests_total", float64(r.Backups), "Times that the worker was asked to act as the backup of a slow or unresponsive worker.")
 	case netconf.Gateway:
 		send(gauge, "clients", float64(r.Clients), "Connections that the gateway holds.")
@@ -84,17 +84,17 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-// latest is the moments of the last round that is over, if the node had a part in it.
+// latest returns the moments of the last finished round, if the node took part in it.
 func latest(r health.Report) map[health.Moment]float64 {
 	for _, round := range slices.Backward(r.Rounds) {
-		if round.Number+2 == r.Open || round.Number+1 == r.Open && round.Number == r.Good {
+		if round.Number+2 == r.Open || (round.Number+1 == r.Open && round.Number == r.Good) {
 			return round.Moments
 		}
 	}
 	return nil
 }
 
-func truth(b bool) float64 {
+func boolValue(b bool) float64 {
 	if b {
 		return 1
 	}
