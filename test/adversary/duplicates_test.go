@@ -125,7 +125,7 @@ func TestAnUnloggedInputGivesNoSecondLookAtTheShuffle(t *testing.T) {
 			offers[i] = append(offers[i], upstream.Draw(i, shards, func() []byte { return r.wrap(r.route, &user{inner: inner}, nil).sealed }))
 		}
 	}
-	if room := mix.NewShape(honest, r.keys, b.Net.Newest().Law).Slots(perShard); room >= perShard {
+	if room := mix.NewShape(honest, r.keys, b.Net.Newest().Distribution).Slots(perShard); room >= perShard {
 		t.Fatalf("a cell has room for %d onions, so shard 0 would not overflow", room)
 	}
 	var taken [len(offers)]atomic.Bool

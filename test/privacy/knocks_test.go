@@ -15,7 +15,7 @@ import (
 
 // A real network's noise has 145 pairs for each knock. This noise is mostly knocks, so
 // that a round is cheap.
-var fewKnocks, manyKnocks = noise.Law{L: 2, K: 10, E: 2}, noise.Law{L: 2, K: 400, E: 2}
+var fewKnocks, manyKnocks = noise.Distribution{L: 2, K: 10, E: 2}, noise.Distribution{L: 2, K: 400, E: 2}
 
 // knocks returns every knock that leaves the honest position, in order: in its output
 // or, at the last position, on the board. total is the length of that output or board.

@@ -86,7 +86,7 @@ func samplerCDF(n, k int) (p float64) {
 
 // addDraw tallies one round's noise against the distribution. The pairs, the knocks
 // and the extra singles are independent samples, from 0 to L, K and E.
-func (y tally) addDraw(t *testing.T, law noise.Law, n census) {
+func (y tally) addDraw(t *testing.T, law noise.Distribution, n census) {
 	extra := n.total() - law.Min()
 	if n.crowds != 0 || n.pairs < 0 || n.pairs > law.L || n.knocks < 0 || n.knocks > law.K || extra < 0 || extra > law.E {
 		t.Fatalf("the distribution %+v cannot draw %+v", law, n)

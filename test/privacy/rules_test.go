@@ -78,7 +78,7 @@ func (v *view) pieceSize(x exchange) (size int, isPiece bool) {
 	for i := range keys.Offers {
 		keys.Offers[i].Shards = uint16(v.net.Newest().Positions[i].Shards)
 	}
-	shape := mix.NewShape(p, keys, v.net.Newest().Law)
+	shape := mix.NewShape(p, keys, v.net.Newest().Distribution)
 	rule, isPiece := map[string]func(n int) int{
 		"cell":   shape.CellSize,
 		"back":   shape.BackCellSize,
@@ -220,7 +220,7 @@ func (v *view) checkRounds(t *testing.T, rounds []played) {
 			for i := range input.Shards {
 				after += input.Source(i).Len
 			}
-			if err := oracle.Noise(v.net.Newest().Law, 1, oracle.Input{Least: before, Most: before}, after); err != nil {
+			if err := oracle.Noise(v.net.Newest().Distribution, 1, oracle.Input{Least: before, Most: before}, after); err != nil {
 				t.Errorf("among %+v, position %d: %v", r.crowd, p, err)
 			}
 			before = after
@@ -244,7 +244,7 @@ func (v *view) checkBoard(t *testing.T, r played) {
 			parts[x.numbers[0]], boxes = true, boxes+len(x.answer.body)/onion.BoxSize
 		}
 	}
-	if fakes := boxes - r.crowd.knocks; len(parts) != v.net.Newest().Positions[onion.Positions-1].Shards || fakes < 0 || fakes > onion.Positions*v.net.Newest().Law.K {
+	if fakes := boxes - r.crowd.knocks; len(parts) != v.net.Newest().Positions[onion.Positions-1].Shards || fakes < 0 || fakes > onion.Positions*v.net.Newest().Distribution.K {
 		t.Errorf("among %+v the board has %d boxes in %d parts", r.crowd, boxes, len(parts))
 	}
 }

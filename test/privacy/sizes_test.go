@@ -32,7 +32,7 @@ func (tr *trial) sizes(inputs [][]byte) map[string]int {
 
 // extremes returns the secrets with the fewest and the most pairs of many drawn,
 // and those with the fewest and the most knocks.
-func extremes(t *testing.T, law noise.Law) []*mix.Secret {
+func extremes(t *testing.T, law noise.Distribution) []*mix.Secret {
 	random, byPairs, byKnocks := seeded(t.Name()), map[int]*mix.Secret{}, map[int]*mix.Secret{}
 	for range 30 {
 		secret := nt.Must(mix.NewSecret(law, random))

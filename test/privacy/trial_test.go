@@ -59,7 +59,7 @@ var corruptKeys = func() (keys [onion.Positions]struct {
 	return keys
 }()
 
-func newTrial(honest, shards int, law noise.Law, secret *mix.Secret) *trial {
+func newTrial(honest, shards int, law noise.Distribution, secret *mix.Secret) *trial {
 	tr := &trial{honest: honest, keys: onion.KeySet{Round: 7}, openers: map[int]*onion.Opener{}}
 	for i, key := range corruptKeys {
 		tr.keys.Offers[i] = onion.Offer{Key: key.public, Shards: uint16(shards)}

@@ -136,7 +136,7 @@ func CheckNoise(n *netconf.Network, report *check.Report, outputs []Output) Nois
 
 // leastNoise is the fewest noise onions that a position may add. It is never under nine tenths
 // of the configured mean, so a mistake in the servers' own arithmetic cannot lower it to nothing.
-func leastNoise(e *netconf.Edition) int { return max(e.Law.Min(), e.Noise*9/10) }
+func leastNoise(e *netconf.Edition) int { return max(e.Distribution.Min(), e.Noise*9/10) }
 
 // AddNoise records how much of the run was checked for its noise.
 func (r *Result) AddNoise(c NoiseCheck) {

@@ -19,7 +19,7 @@ import (
 func TestCheckNoise(t *testing.T) {
 	n, _ := nt.Found()
 	const accepted = 500
-	least := n.At(1).Law.Min()
+	least := n.At(1).Distribution.Min()
 	report := &check.Report{ByKind: map[check.ViolationKind]int{}}
 	for round, verdict := range []check.Verdict{check.Committed, check.Committed, check.Aborted, check.Aborted} {
 		report.Rounds = append(report.Rounds, check.Round{Round: uint64(round + 1), Verdict: verdict, Honest: check.Tally{Accepted: accepted}})
@@ -59,11 +59,11 @@ func TestAPlainRunFailsWithoutNoise(t *testing.T) {
 
 	source := nt.Must(filepath.Abs("../../protocol/noise/noise.go"))
 	text := nt.Must(os.ReadFile(source))
-	law := regexp.MustCompile(`return Law\{L: .*\}, nil`)
+	law := regexp.MustCompile(`return Distribution\{L: .*\}, nil`)
 	if !law.Match(text) {
 		t.Fatal("noise.ForMean has changed; find another way to remove the noise")
 	}
-	broken := write("noise.go", law.ReplaceAll(text, []byte("return Law{L: 0 * l, K: 0 * k}, nil")))
+	broken := write("noise.go", law.ReplaceAll(text, []byte("return Distribution{L: 0 * l, K: 0 * k}, nil")))
 	overlay := write("overlay.json", nt.Must(json.Marshal(map[string]any{"Replace": map[string]string{source: broken}})))
 	binary := testnet.Build(t, testnet.Lab, "-overlay", overlay)
 

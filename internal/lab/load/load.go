@@ -52,7 +52,7 @@ func (s Spec) Last() uint64 { return s.Measured() + uint64(s.Workload.Rounds) - 
 
 // Covers describes, for the checker, the combined record of all of a run's generators.
 func (s Spec) Covers(n *netconf.Network) check.Run {
-	return check.Run{Clients: s.Workload.Clients, First: s.First, Last: s.Last(), Deadline: n.Deadline, MaxFakes: onion.Positions * n.Newest().Law.K}
+	return check.Run{Clients: s.Workload.Clients, First: s.First, Last: s.Last(), Deadline: n.Deadline, MaxFakes: onion.Positions * n.Newest().Distribution.K}
 }
 
 // Progress is one generator's summary of a round. It is only displayed; results come from the record.

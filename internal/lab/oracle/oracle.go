@@ -37,7 +37,7 @@ type Input struct{ Least, Most int }
 // Noise checks the number of onions that came out after the input had passed
 // through some positions. Each position must have added an amount of noise that
 // the distribution can produce.
-func Noise(distribution noise.Law, positions int, in Input, out int) error {
+func Noise(distribution noise.Distribution, positions int, in Input, out int) error {
 	least := in.Least + positions*distribution.Min()
 	if out < least {
 		return fmt.Errorf("too little noise: %d onions came out, want at least %d", out, least)

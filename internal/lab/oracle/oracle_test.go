@@ -15,7 +15,7 @@ func TestOnlyTwoDistinctBodiesAreSwapped(t *testing.T) {
 }
 
 func TestNoiseBoundsAreExact(t *testing.T) {
-	distribution := noise.Law{L: 5, E: 3} // from 10 to 13 onions
+	distribution := noise.Distribution{L: 5, E: 3} // from 10 to 13 onions
 	for out, want := range map[int]bool{23: false, 24: true, 32: true, 33: false} {
 		if err := Noise(distribution, 2, Input{Least: 4, Most: 6}, out); (err == nil) != want {
 			t.Errorf("%d onions: got %v", out, err)

@@ -1,10 +1,9 @@
-// Package board lays out a round's board, and keeps boards on the disks of
-// workers (Shelf) and of gateways (Archive).
+// Package board defines the layout of a round's board.
 //
-// A board is every knock's box, in order of the last position's tags. Each of that
-// position's buckets makes one part. Each shard of position 1 has one page, a run
-// of parts, which the shard's two keepers sync beside its replies. Readers get a
-// page leaf by leaf. Sizes are public: whoever reads the board can count it.
+// A board is every knock's box, in order of the last position's tags. Each of that position's
+// buckets makes one part. Each shard of position 1 has one page, which is a run of parts and
+// is stored by the two workers that store the shard's replies. Readers get a page in
+// fixed-size chunks, called leaves. Sizes are public, since anyone can read the board.
 package board
 
 import (
@@ -12,7 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// A leaf is LeafBoxes boxes, but for a page's last, which has fewer or none.
+// A leaf is LeafBoxes boxes, except that a page's last leaf has fewer or none.
 const (
 	LeafBoxes = 1024
 	LeafSize  = LeafBoxes * onion.BoxSize
@@ -35,7 +34,7 @@ func Parts(e *netconf.Edition, page int) (from, to int) {
 // PartLimit is the most bytes in a part. If all that intake can take is knocks,
 // that is still 32 standard deviations above the mean, and nobody can aim at a part.
 func PartLimit(e *netconf.Edition) int {
-	total := Pages(e)*e.ShardLimit(1) + onion.Positions*e.Law.K
+	total := Pages(e)*e.ShardLimit(1) + onion.Positions*e.Distribution.K
 	return min(total, total/parts(e)*5/4+1026) * onion.BoxSize
 }
 

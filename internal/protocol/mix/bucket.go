@@ -40,8 +40,10 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 		}
 		b.starts = append(b.starts, b.starts[i]+usedSlots(cell))
 	}
+
 	total := b.starts[len(cells)]
-	entries, contents := make([]entry, 0, total), make([][]byte, 0, total)
+	entries := make([]entry, 0, total)
+	contents := make([][]byte, 0, total)
 	for _, cell := range cells {
 		for k := range usedSlots(cell) {
 			slot := item(cell[headerSize:], s.slotSize(), k)
@@ -51,11 +53,13 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 	}
 	entries = sorted(entries)
 	defer clear(entries)
+
 	b.answers = make([]int32, total)
 	if s.Last() {
 		b.match(entries, contents)
 		return b, nil
 	}
+
 	b.Output = make([]byte, 0, OutputHeaderSize+total*s.resultSize())
 	b.Output = append(b.Output, r.shuffleKey[:]...)
 	for run := range runs(entries) {
@@ -67,20 +71,21 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 	return b, nil
 }
 
-// match swaps the bodies of each mailbox that holds exactly two distinct ones. A
-// knock is alone under its tag, but for copies, and so gets the empty reply.
+// match swaps the bodies of each mailbox that holds exactly two distinct ones. A knock shares
+// its tag only with its own duplicates, and so gets the empty reply.
 func (b *Bucket) match(entries []entry, contents [][]byte) {
 	b.swapped = make([]byte, 0, len(entries)*onion.BodySize)
 	for run := range runs(entries) {
-		var v visitors
+		var v mailbox
 		for _, e := range run {
 			v.add(contents[e.index][:onion.BodySize])
-			v.crowd = v.crowd || contents[e.index][onion.BodySize] == crowdMark
+			v.overfull = v.overfull || contents[e.index][onion.BodySize] == overfullMark
 		}
 		if slot := contents[run[0].index]; slot[onion.BodySize] == knockMark {
 			b.Board = append(b.Board, slot[:onion.BodySize]...)
 		}
-		first, pair := int32(len(b.swapped)/onion.BodySize), v.n == 2 && !v.crowd
+		first := int32(len(b.swapped) / onion.BodySize)
+		pair := v.n == 2 && !v.overfull
 		if pair {
 			b.swapped = append(append(b.swapped, v.items[0]...), v.items[1]...)
 		}
@@ -105,8 +110,8 @@ func (b *Bucket) outputLen() int {
 	return max(0, len(b.Output)-OutputHeaderSize) / b.shape.resultSize()
 }
 
-// Return deals the answers into one back cell for each shard, slot for slot.
-// replies is the next position's reply shard, or nil at the last position.
+// Return distributes the answers into one back cell for each shard, in the slots that the
+// onions came in. replies is the next position's reply shard, or nil at the last position.
 func (b *Bucket) Return(replies []byte) ([][]byte, error) {
 	s := b.shape
 	if len(replies) != b.RepliesSize() {
@@ -118,6 +123,7 @@ func (b *Bucket) Return(replies []byte) ([][]byte, error) {
 	} else {
 		from = SourceOf(replies, s.answerSize())
 	}
+
 	back := make([][]byte, s.Shards)
 	parallel(s.Shards, 1, func(i, _ int) {
 		back[i] = make([]byte, s.BackCellSize(b.input[i].Len))

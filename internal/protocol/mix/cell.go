@@ -13,9 +13,9 @@ import (
 )
 
 var (
-	// ErrChanged is a shard, or a cell made from a shard, that the log does not name.
+	// ErrChanged is a shard, or a cell made from a shard, that the input record does not name.
 	ErrChanged = errors.New("the batch differs from the one that is logged for this round")
-	// ErrOverflow is a cell with too little room. The round must abort.
+	// ErrOverflow is a cell with too few slots. The round must abort.
 	ErrOverflow = errors.New("a cell overflowed")
 
 	errMalformed = errors.New("malformed piece")
@@ -53,9 +53,9 @@ func SourceOf(shard []byte, size int) Source {
 // manifest.
 type Manifest []Source
 
-// A cell, forward or back, is a header and then slots, the unused ones zero.
-// The header is the Source that it was made from and, going forward, how many
-// slots are used: a secret, which only the link's encryption hides.
+// A cell, forward or back, is a header followed by slots. Unused slots are zero. The header
+// holds the Source that the cell was made from. A forward cell's header also holds the number
+// of used slots, which is secret and is hidden only by the connection's encryption.
 const headerSize = sha256.Size + 4 + 4
 
 func putHeader(cell []byte, from Source, used int) {
@@ -86,7 +86,8 @@ func Sources(cells [][]byte) (Manifest, error) {
 	return m, nil
 }
 
-// check is the guard on everything that leaves a position.
+// check returns an error unless every cell was made from the shard that the manifest names.
+// Everything that leaves a position must pass it.
 func (m Manifest) check(cells [][]byte, want int) error {
 	if len(m) != want || len(cells) != want {
 		return errMalformed
@@ -182,14 +183,18 @@ func groupByTag(entries []entry) (distinct []entry, next []int32) {
 	return distinct, next
 }
 
-// sortDistinct sorts entries whose tags all differ. Those are uniform over their range,
-// and nobody can aim them, so one pass of counting leaves only tiny groups to sort.
+// sortDistinct is a bucket sort for entries whose tags all differ. The tags are uniform over
+// their range and no sender can choose them, so one counting pass leaves only tiny groups to
+// sort.
 func sortDistinct(entries []entry) []entry {
 	defer clear(entries) // a copy of the permutation
-	low, high := ^uint64(0), uint64(0)
+	low := ^uint64(0)
+	high := uint64(0)
 	for _, e := range entries {
-		low, high = min(low, e.hi), max(high, e.hi)
+		low = min(low, e.hi)
+		high = max(high, e.hi)
 	}
+
 	groups := bits.Len(uint(len(entries) / 2)) // as a power of two
 	shift := max(0, bits.Len64(high-low)-groups)
 	ends := make([]int32, 1<<groups+1)
@@ -199,12 +204,14 @@ func sortDistinct(entries []entry) []entry {
 	for g := 1; g < len(ends); g++ {
 		ends[g] += ends[g-1]
 	}
+
 	out := make([]entry, len(entries))
 	for _, e := range entries {
 		at := &ends[(e.hi-low)>>shift]
 		out[*at] = e
 		*at++
 	}
+
 	start := int32(0)
 	for _, end := range ends {
 		if end-start > 1 {

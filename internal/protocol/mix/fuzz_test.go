@@ -24,11 +24,11 @@ type stage struct {
 
 // stages is the same in every process. Each position has one shard.
 func stages() (all [onion.Positions]stage) {
-	random, law := rand.NewChaCha8([32]byte{}), noise.Law{L: 1, E: 1}
+	random, dist := rand.NewChaCha8([32]byte{}), noise.Distribution{L: 1, E: 1}
 	set := onion.KeySet{Round: 7}
 	var secrets [onion.Positions]*Secret
 	for i := range secrets {
-		secrets[i] = must(NewSecret(law, random))
+		secrets[i] = must(NewSecret(dist, random))
 		set.Offers[i] = onion.Offer{Key: secrets[i].PublicKey(), Shards: 1}
 	}
 	var input, replies []byte
@@ -39,7 +39,7 @@ func stages() (all [onion.Positions]stage) {
 	}
 	for i := range all {
 		s := &all[i]
-		s.Round, s.input = must(NewRound(i+1, set, secrets[i], law)), input
+		s.Round, s.input = must(NewRound(i+1, set, secrets[i], dist)), input
 		s.logged = logOf(s.Round, key, input)
 		s.peeled = must(s.NewShard(0).Scatter(input, s.logged))
 		s.cell, s.bucket = s.peeled.Cells[0], must(s.Gather(s.peeled.Cells, s.logged))

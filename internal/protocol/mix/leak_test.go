@@ -99,8 +99,8 @@ func timeBuckets(r *Round, rounds []scattered) (took [][leakShards]float64, outp
 }
 
 // leakRound has an honest position, and the later positions' private key.
-func leakRound(position int, law noise.Law) (*Round, *onion.PrivateKey) {
-	secret := must(NewSecret(law, rand.Reader))
+func leakRound(position int, dist noise.Distribution) (*Round, *onion.PrivateKey) {
+	secret := must(NewSecret(dist, rand.Reader))
 	corrupt := new(onion.PrivateKey)
 	rand.Read(corrupt[:])
 	set := onion.KeySet{Round: 7}
@@ -108,7 +108,7 @@ func leakRound(position int, law noise.Law) (*Round, *onion.PrivateKey) {
 		set.Offers[i] = onion.Offer{Key: corrupt.Public(), Shards: leakShards}
 	}
 	set.Offers[position-1].Key = secret.PublicKey()
-	return must(NewRound(position, set, secret, law)), corrupt
+	return must(NewRound(position, set, secret, dist)), corrupt
 }
 
 // A bucketView is what the adversary knows of one round's buckets.
@@ -118,8 +118,8 @@ type bucketView struct {
 	took           [][leakShards]float64 // by placement
 }
 
-func observeRound(position int, law noise.Law) (v bucketView) {
-	r, corrupt := leakRound(position, law)
+func observeRound(position int, dist noise.Distribution) (v bucketView) {
+	r, corrupt := leakRound(position, dist)
 	v.talking = mrand.N(2) == 1
 	var cores [2]onion.Core
 	rand.Read(cores[0][:])
@@ -229,13 +229,13 @@ func measuring(t *testing.T) (until time.Time) {
 func TestLeakOfBucketTimes(t *testing.T) {
 	for position := 1; position < onion.Positions; position++ {
 		t.Run(fmt.Sprint("position", position), func(t *testing.T) {
-			law := must(noise.ForMean(3000))
+			dist := must(noise.ForMean(3000))
 			var views []bucketView
 			for until := measuring(t); time.Now().Before(until); {
-				views = append(views, observeRound(position, law))
+				views = append(views, observeRound(position, dist))
 			}
 
-			t.Logf("%d rounds; the noise itself lets through %.4f standard deviations a round", len(views), math.Sqrt(42)/float64(law.L))
+			t.Logf("%d rounds; the noise itself lets through %.4f standard deviations a round", len(views), math.Sqrt(42)/float64(dist.L))
 			for k, p := range placements(position) {
 				slope := fitSlope(views, k)
 				scores := map[bool][]float64{}

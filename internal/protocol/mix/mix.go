@@ -1,6 +1,6 @@
 // Package mix is one position's part in a round, as pure functions of the
 // round's secret, its key set and its input. Any worker that calls them gets the
-// same bytes, so replay after a crash and standing in for a slow worker need no
+// same bytes, so replay after a crash and taking over from a slow worker need no
 // code of their own.
 //
 //	input shard i ─ Shard.Scatter ─ cell (i, j) ─ Round.Gather ─ output shard j
@@ -31,13 +31,13 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// Format changes whenever the same secret and input would give other bytes. A
+// Format changes whenever the same secret and input would give different bytes. A
 // worker stays out of a round whose plan names another format.
 const Format = 4
 
 const seedSize = 32
 
-// A Secret is all the chance in one position's round: a seed, then the counts
+// A Secret is all the randomness in one position's round: a seed, then the counts
 // of noise pairs, singles and knocks at fixed width.
 type Secret [seedSize + 3*4]byte
 
@@ -45,8 +45,8 @@ type Secret [seedSize + 3*4]byte
 func (Secret) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
 
 // NewSecret draws a round's secret.
-func NewSecret(law noise.Law, random io.Reader) (*Secret, error) {
-	counts, err := law.Draw(random)
+func NewSecret(dist noise.Distribution, random io.Reader) (*Secret, error) {
+	counts, err := dist.Draw(random)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +90,7 @@ type Round struct {
 	route  *onion.Route
 	opener *onion.Opener
 	board  [onion.MailboxSize]byte
-	law    noise.Law
+	dist   noise.Distribution
 	counts noise.Counts
 
 	shuffleKey        ShuffleKey
@@ -99,9 +99,9 @@ type Round struct {
 
 // NewRound derives the round's keys. The key set must be the logged one, or the
 // noise would stand out from the clients' onions.
-func NewRound(position int, keys onion.KeySet, secret *Secret, law noise.Law) (*Round, error) {
-	if !law.Allows(secret.counts()) {
-		return nil, errors.New("the round's noise was not drawn from this network's law")
+func NewRound(position int, keys onion.KeySet, secret *Secret, dist noise.Distribution) (*Round, error) {
+	if !dist.Allows(secret.counts()) {
+		return nil, errors.New("the round's noise was not drawn from this network's distribution")
 	}
 	route, err := onion.NewRoute(keys)
 	if err != nil {
@@ -114,7 +114,7 @@ func NewRound(position int, keys onion.KeySet, secret *Secret, law noise.Law) (*
 		return nil, err
 	}
 	return &Round{
-		Shape: NewShape(position, keys, law), route: route, opener: opener, board: route.Board(), law: law, counts: secret.counts(),
+		Shape: NewShape(position, keys, dist), route: route, opener: opener, board: route.Board(), dist: dist, counts: secret.counts(),
 		shuffleKey: secret.derive("shuffle"), noiseKey: secret.derive("noise"), junkKey: secret.derive("junk"),
 	}, nil
 }
@@ -138,7 +138,7 @@ func parallel(n, chunk int, f func(from, to int)) {
 					return
 				}
 				f(from, min(from+chunk, n))
-				runtime.Gosched() // the node's beats must not queue behind this
+				runtime.Gosched() // the node's heartbeats must not queue behind this
 			}
 		})
 	}

@@ -29,16 +29,16 @@ type chain struct {
 }
 
 func newChain(shards [onion.Positions]int) *chain {
-	law := must(noise.ForMean(noise.MinMean))
+	dist := must(noise.ForMean(noise.MinMean))
 	set := onion.KeySet{Round: 7}
 	var secrets [onion.Positions]*Secret
 	for i := range secrets {
-		secrets[i] = must(NewSecret(law, rand.Reader))
+		secrets[i] = must(NewSecret(dist, rand.Reader))
 		set.Offers[i] = onion.Offer{Key: secrets[i].PublicKey(), Shards: uint16(shards[i])}
 	}
 	c := &chain{route: must(onion.NewRoute(set))}
 	for i := range secrets {
-		c.rounds[i] = must(NewRound(i+1, set, secrets[i], law))
+		c.rounds[i] = must(NewRound(i+1, set, secrets[i], dist))
 	}
 	return c
 }
@@ -157,7 +157,7 @@ func TestMailboxRule(t *testing.T) {
 }
 
 // With position 2 corrupt, copies of one core reach the match in many shards.
-func TestMatchFoldsAcrossShards(t *testing.T) {
+func TestMatchDeduplicatesAcrossShards(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := newChain([3]int{1, 1, 3})
 		var upstream mixtest.Upstream
@@ -249,7 +249,7 @@ func TestPeelingInPartsChangesNothing(t *testing.T) {
 
 // Work that is done for each copy would multiply what the position's timing says
 // about the onion's content.
-func TestCopiesAreSetAsideBeforeTheyAreOpened(t *testing.T) {
+func TestDuplicatesAreRemovedBeforeTheyAreOpened(t *testing.T) {
 	c := newChain([3]int{1, 2, 2})
 	s := c.rounds[0].NewShard(0)
 	s.Peel(bytes.Repeat(c.idle(2), 500))

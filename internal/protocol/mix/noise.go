@@ -14,12 +14,13 @@ import (
 //
 // Noise onions are numbered across the position, and the first 2×Pairs of them
 // share mailboxes two by two. Of the K that follow the first 2×L, the first Knocks
-// go to the board. They are dealt to the shards two at a time, so that every shard
+// go to the board. They are assigned to the shards two at a time, so that every shard
 // has its part of both. How many a shard gets follows from the public total, and
 // the work is the same for every split.
 func (r *Round) makeNoise(shard int) []byte {
-	total, lap := r.counts.Total(), 2*r.Shards
-	n := 2*(total/lap) + min(2, max(0, total%lap-2*shard))
+	total := r.counts.Total()
+	stride := 2 * r.Shards
+	n := 2*(total/stride) + min(2, max(0, total%stride-2*shard))
 	out := make([]byte, n*r.resultSize())
 	parallel(n, onion.Batch, func(from, to int) {
 		var cores [onion.Batch]onion.Core
@@ -27,7 +28,7 @@ func (r *Round) makeNoise(shard int) []byte {
 		var numbers [onion.Batch]int
 		for i := range to - from {
 			k := from + i
-			numbers[i] = k/2*lap + 2*shard + k%2
+			numbers[i] = k/2*stride + 2*shard + k%2
 			r.drawNoise(&cores[i], item(ephemeral[:], (onion.Positions-r.Position)*onion.KeySize, i), numbers[i])
 		}
 		r.drawKnocks(cores[:], numbers[:to-from])
@@ -50,22 +51,27 @@ func (r *Round) drawNoise(core *onion.Core, ephemeral []byte, number int) {
 	copy(ephemeral, own[onion.CoreSize:])
 }
 
-// drawKnocks turns some singles into fake knocks; numbers are theirs, rising. Each
-// of the K that could knock gets a box made, and keeps it or not in constant time.
+// drawKnocks turns some singles into fake knocks. numbers holds the cores' noise numbers, in
+// increasing order. A box is made for each of the K onions that could be a knock, and is kept
+// or discarded in constant time.
 func (r *Round) drawKnocks(cores []onion.Core, numbers []int) {
-	first := 2 * r.law.L
-	from, to := sort.SearchInts(numbers, first), sort.SearchInts(numbers, first+r.law.K)
+	first := 2 * r.dist.L
+	from := sort.SearchInts(numbers, first)
+	to := sort.SearchInts(numbers, first+r.dist.K)
 	if from == to {
 		return
 	}
-	board, boxes := r.route.Board(), make([]onion.Body, to-from)
+
+	board := r.route.Board()
+	boxes := make([]onion.Body, to-from)
 	defer clear(boxes)
 	for i := range boxes {
 		boxes[i] = onion.Body(cores[from+i][onion.MailboxSize:])
 	}
 	onion.FakeBoxes(boxes)
 	for i := range boxes {
-		core, knocks := &cores[from+i], subtle.ConstantTimeLessOrEq(numbers[from+i]-first+1, int(r.counts.Knocks))
+		core := &cores[from+i]
+		knocks := subtle.ConstantTimeLessOrEq(numbers[from+i]-first+1, int(r.counts.Knocks))
 		subtle.ConstantTimeCopy(knocks, core[:onion.MailboxSize], board[:])
 		subtle.ConstantTimeCopy(knocks, core[onion.MailboxSize:], boxes[i][:])
 	}

@@ -17,22 +17,22 @@ type Shape struct {
 	maxNoise int // the largest that one shard's part can be
 }
 
-// NewShape needs no secret.
-func NewShape(position int, keys onion.KeySet, law noise.Law) Shape {
+// NewShape computes a position's shape from public values only.
+func NewShape(position int, keys onion.KeySet, dist noise.Distribution) Shape {
 	shards := int(keys.Offers[position-1].Shards)
 	buckets := int(keys.Offers[min(position, onion.Positions-1)].Shards)
-	return Shape{position, shards, buckets, 2 * ((law.Max() + 2*shards - 1) / (2 * shards))}
+	return Shape{position, shards, buckets, 2 * ((dist.Max() + 2*shards - 1) / (2 * shards))}
 }
 
-// Last reports whether this is the position that matches.
+// Last reports whether this is the last position, which matches mailboxes.
 func (s Shape) Last() bool { return s.Position == onion.Positions }
 
 func (s Shape) inputSize() int  { return onion.SizeAt(s.Position) }
 func (s Shape) resultSize() int { return onion.SizeAt(s.Position + 1) }
 func (s Shape) answerSize() int { return onion.ReplySizeAt(s.Position + 1) }
 
-// slotSize is a tag and a result; or at the last position, where the tag stands
-// for the mailbox, a tag, a body and a mark.
+// slotSize is the size of a tag and a result. At the last position the tag identifies the
+// mailbox, so a slot holds a tag, a body and a one-byte mark.
 func (s Shape) slotSize() int {
 	if s.Last() {
 		return tagSize + onion.BodySize + 1
@@ -46,14 +46,14 @@ func (s Shape) CellSize(n int) int { return headerSize + s.Slots(n)*s.slotSize()
 // BackCellSize is the length of every back cell to a shard of n onions.
 func (s Shape) BackCellSize(n int) int { return headerSize + s.Slots(n)*s.answerSize() }
 
-// overflowBits sets the chance that any cell of a position overflows in a round
+// overflowBits sets the probability that any cell of a position overflows in a round
 // to 2^-52, and so that of all three positions to under 2^-50.
 const overflowBits = 52
 
-// Slots is the room in each cell of a shard of n onions.
+// Slots is the number of slots in each cell of a shard of n onions.
 //
-// Equal results are folded, so each remaining one picks its bucket on its own;
-// but at the last position the two bodies of a mailbox go together. With clumps
+// Equal results are deduplicated, so each remaining one picks its bucket independently,
+// except that at the last position the two bodies of a mailbox go together. With groups
 // of at most w, a cell's load X has mean at most m = total/Buckets and variance
 // at most wm, and Bernstein's inequality gives P(X ≥ m + t) ≤ e^-λ for
 //
@@ -61,13 +61,15 @@ const overflowBits = 52
 //
 // It is all in integers, rounded up, because every processor must agree.
 func (s Shape) Slots(n int) int {
-	total, w := int64(n+s.maxNoise), int64(1)
+	total := int64(n + s.maxNoise)
+	w := int64(1)
 	if s.Last() {
 		w = 2
 	}
 	cells := uint(s.Shards * s.Buckets)
 	lambda := ceilDiv(int64(overflowBits+bits.Len(cells-1))*6932, 10000) // ln 2 < 0.6932
-	m, a := ceilDiv(total, int64(s.Buckets)), ceilDiv(w*lambda, 3)
+	m := ceilDiv(total, int64(s.Buckets))
+	a := ceilDiv(w*lambda, 3)
 	root := new(big.Int).Sqrt(big.NewInt(a*a+2*lambda*w*m)).Int64() + 1
 	return int(min(total, m+a+root))
 }

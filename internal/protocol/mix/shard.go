@@ -31,10 +31,10 @@ type Shard struct {
 	// one is opened and tagged: otherwise 100,000 copies each of two onions would
 	// show, in milliseconds, whether they share a mailbox.
 	original []int32
-	seen     sightings
+	seen     duplicateTable
 }
 
-// NewShard makes the shard's part of the noise. There is no shard without it.
+// NewShard makes the shard's part of the noise, so that no shard can exist without it.
 func (r *Round) NewShard(index int) *Shard {
 	s := &Shard{round: r, index: index, noise: r.makeNoise(index), digest: sha256.New()}
 	size := r.resultSize()
@@ -48,7 +48,10 @@ func (r *Round) NewShard(index int) *Shard {
 // Reserve makes room for an input of n onions that will come in parts.
 func (s *Shard) Reserve(n int) {
 	s.results = reserve(s.results, n*s.round.resultSize())
-	s.keys, s.tags, s.opened, s.original = reserve(s.keys, n), reserve(s.tags, n), reserve(s.opened, n), reserve(s.original, n)
+	s.keys = reserve(s.keys, n)
+	s.tags = reserve(s.tags, n)
+	s.opened = reserve(s.opened, n)
+	s.original = reserve(s.original, n)
 	s.seen.reserve(n)
 }
 
@@ -91,31 +94,38 @@ func (s *Shard) openNew(input []byte) {
 		s.seen.forget(done)
 		clear(s.keys[done:]) // Erase will not reach them if the input has shrunk
 	}
+
 	s.Reserve(n)
-	s.input, s.results = input, s.results[:n*r.resultSize()]
-	s.keys, s.tags, s.opened, s.original = s.keys[:n], s.tags[:n], s.opened[:n], s.original[:n]
+	s.input = input
+	s.results = s.results[:n*r.resultSize()]
+	s.keys = s.keys[:n]
+	s.tags = s.tags[:n]
+	s.opened = s.opened[:n]
+	s.original = s.original[:n]
 	for k := done; k < n; k++ {
 		s.original[k] = s.seen.first(input, r.inputSize(), k)
 	}
 	parallel(n-done, onion.Batch, func(from, to int) { s.open(done+from, done+to) })
 }
 
-// open peels and tags a range of the input, but for the copies in it.
+// open peels and tags a range of the input, except for the duplicates in it.
 func (s *Shard) open(from, to int) {
 	r := s.round
 	for k := from; k < to; k++ {
 		s.opened[k] = int(s.original[k]) == k
 	}
-	in, out := r.inputSize(), r.resultSize()
+	in := r.inputSize()
+	out := r.resultSize()
 	r.opener.OpenBatch(s.results[from*out:to*out], s.input[from*in:to*in], s.keys[from:to], s.opened[from:to])
 	r.tag(s.tags[from:to], s.results[from*out:], func(k int) bool { return s.opened[from+k] })
+
 	var junk hmac16.MAC
 	defer junk.Erase()
 	junk.Key(r.junkKey)
 	for k := from; k < to; k++ {
 		if !s.opened[k] && int(s.original[k]) == k {
 			// Zeros sealed under this key look like any other reply, and
-			// copies get equal replies, as copies of a good onion do.
+			// duplicates get equal replies, as those of a valid onion do.
 			var key [1][32]byte
 			junk.Sum(key[:], item(s.input, in, k))
 			s.keys[k] = key[0]
@@ -123,9 +133,9 @@ func (s *Shard) open(from, to int) {
 	}
 }
 
-// tag sets the tags of the wanted results. The last position tags mailboxes;
-// but a knock with its body, so that knocks spread over the buckets and never
-// meet. Each result costs the same work, whichever it is.
+// tag sets the tags of the wanted results. The last position tags only the mailbox, except
+// that a knock's tag also covers its body. Knocks therefore spread over the buckets and are
+// never matched. Every result costs the same work.
 func (r *Round) tag(tags []tag, results []byte, wanted func(k int) bool) {
 	var cores [hmac16.Lanes]onion.Core
 	defer clear(cores[:])
@@ -172,9 +182,10 @@ func tagAll(tags []tag, key ShuffleKey, text func(k, lane int) []byte) {
 	}
 }
 
-// tagText is a core with its body zeroed, unless it is a knock.
+// tagText returns a core with its body zeroed, unless it is a knock.
 func (r *Round) tagText(text *onion.Core, core []byte) []byte {
-	le, mask := binary.LittleEndian, -r.isKnock(core)
+	le := binary.LittleEndian
+	mask := -r.isKnock(core)
 	copy(text[:onion.MailboxSize], core)
 	for at := onion.MailboxSize; at < onion.CoreSize; at += 8 {
 		le.PutUint64(text[at:], le.Uint64(core[at:])&mask)
@@ -213,7 +224,7 @@ func (s *Shard) tagged() []entry {
 	return sorted(entries)
 }
 
-// Peeled is a scattered shard: its cells, and what the way back needs.
+// Peeled is a scattered shard: its cells, and what is needed to return its replies.
 type Peeled struct {
 	// Cells holds one cell for each bucket.
 	Cells [][]byte
@@ -229,7 +240,7 @@ type place struct{ bucket, slot int32 }
 // nowhere is the place of an onion that did not open.
 var nowhere = place{-1, -1}
 
-// Scatter peels the whole input, and deals it and the noise into padded cells.
+// Scatter peels the whole input, and distributes it and the noise into padded cells.
 // Only Erase may follow.
 //
 // It refuses any input but the logged one before it sorts anything. Whether a cell
@@ -250,28 +261,32 @@ func (s *Shard) scatter(input []byte, source Source) (*Peeled, error) {
 		Cells: make([][]byte, r.Buckets), shape: r.Shape, source: source,
 		keys: s.keys, places: slices.Repeat([]place{nowhere}, n),
 	}
-	entries, used := s.tagged(), make([]int, r.Buckets)
+
+	entries := s.tagged()
+	used := make([]int, r.Buckets)
 	start := func(j int) int {
 		return sort.Search(len(entries), func(k int) bool { return entries[k].bucket(r.Buckets) >= j })
 	}
 	defer clear(entries)
-	deal := func(j, _ int) { used[j] = s.deal(p, j, entries[start(j):start(j+1)]) }
+	fillCell := func(j, _ int) { used[j] = s.fillCell(p, j, entries[start(j):start(j+1)]) }
 	if r.Last() {
-		// With every core busy, a neighbour could time this step by the echoes that it holds up.
+		// With every core busy, a neighbour could time this step by how much it delays pings.
 		for j := range r.Buckets {
-			deal(j, j+1)
+			fillCell(j, j+1)
 		}
 	} else {
-		parallel(r.Buckets, 1, deal)
+		parallel(r.Buckets, 1, fillCell)
 	}
 	if slices.Contains(used, overflow) {
 		return nil, ErrOverflow
 	}
+
 	for j, cell := range p.Cells {
 		putHeader(cell, p.source, used[j])
 	}
 	for k, first := range s.original {
-		p.keys[k], p.places[k] = p.keys[first], p.places[first]
+		p.keys[k] = p.keys[first]
+		p.places[k] = p.places[first]
 	}
 	s.keys = nil // they are p's now
 	return p, nil
@@ -281,20 +296,21 @@ const overflow = -1
 
 // At the last position a slot ends with zero, or one of these.
 const (
-	crowdMark = 1
-	knockMark = 2
+	overfullMark = 1
+	knockMark    = 2
 )
 
-// deal makes cell j from its sorted entries, and returns how many slots they
+// fillCell makes cell j from its sorted entries, and returns how many slots they
 // take, or overflow.
-func (s *Shard) deal(p *Peeled, j int, entries []entry) (used int) {
-	r, n := s.round, len(s.keys)
+func (s *Shard) fillCell(p *Peeled, j int, entries []entry) (used int) {
+	r := s.round
+	n := len(s.keys)
 	p.Cells[j] = make([]byte, r.CellSize(n))
-	room := r.Slots(n)
+	slots := r.Slots(n)
 	for run := range runs(entries) {
-		// A run is copies of one result, which fold into one slot; or at the last
-		// position, all accesses to one mailbox, which fold into two at most.
-		var kept visitors
+		// A run holds the duplicates of one result, which share one slot. At the last
+		// position it holds all accesses to one mailbox, which take two slots at most.
+		var kept mailbox
 		if r.Last() {
 			for _, e := range run {
 				kept.add(s.body(e))
@@ -302,7 +318,7 @@ func (s *Shard) deal(p *Peeled, j int, entries []entry) (used int) {
 		} else {
 			kept.add(s.result(run[0].index))
 		}
-		if used+kept.n > room {
+		if used+kept.n > slots {
 			return overflow
 		}
 		for _, e := range run {
@@ -316,10 +332,13 @@ func (s *Shard) deal(p *Peeled, j int, entries []entry) (used int) {
 		for _, content := range kept.items[:kept.n] {
 			slot := item(p.Cells[j][headerSize:], r.slotSize(), used)
 			run[0].put(slot)
-			if kept.crowd { // no body of a crowd matters
-				slot[len(slot)-1] = crowdMark
-			} else if copy(slot[tagSize:], content); r.Last() {
-				slot[len(slot)-1] = knockMark * byte(r.isKnock(s.result(run[0].index)))
+			if kept.overfull { // the bodies in an overfull mailbox are never used
+				slot[len(slot)-1] = overfullMark
+			} else {
+				copy(slot[tagSize:], content)
+				if r.Last() {
+					slot[len(slot)-1] = knockMark * byte(r.isKnock(s.result(run[0].index)))
+				}
 			}
 			used++
 		}
@@ -339,21 +358,23 @@ func (s *Shard) Erase() {
 	*s = Shard{}
 }
 
-// visitors is the distinct bodies in one mailbox: none, one, two, or a crowd,
-// which takes one slot. The state does not depend on the order of arrival.
-type visitors struct {
-	items [2][]byte // in byte order
-	n     int
-	crowd bool
+// mailbox holds the distinct bodies in one mailbox: none, one or two. With more it is
+// overfull, and takes one slot. The state does not depend on the order of arrival.
+type mailbox struct {
+	items    [2][]byte // in byte order
+	n        int
+	overfull bool
 }
 
-func (v *visitors) add(body []byte) {
+func (v *mailbox) add(body []byte) {
 	switch {
-	case v.crowd, v.n > 0 && bytes.Equal(body, v.items[0]), v.n > 1 && bytes.Equal(body, v.items[1]):
+	case v.overfull, v.n > 0 && bytes.Equal(body, v.items[0]), v.n > 1 && bytes.Equal(body, v.items[1]):
 	case v.n == 2:
-		v.n, v.crowd = 1, true
+		v.n = 1
+		v.overfull = true
 	case v.n == 1 && bytes.Compare(body, v.items[0]) < 0:
-		v.items, v.n = [2][]byte{body, v.items[0]}, 2
+		v.items = [2][]byte{body, v.items[0]}
+		v.n = 2
 	default:
 		v.items[v.n] = body
 		v.n++
@@ -364,7 +385,8 @@ func (v *visitors) add(body []byte) {
 // Answers to noise end here. replies is the logged record; the last position has
 // none, since nothing reaches it from downstream.
 func (p *Peeled) Replies(back [][]byte, replies Manifest) ([]byte, error) {
-	s, n := p.shape, len(p.keys)
+	s := p.shape
+	n := len(p.keys)
 	if p.source == (Source{}) {
 		return nil, errors.New("the shard's keys have been erased")
 	}
@@ -379,7 +401,9 @@ func (p *Peeled) Replies(back [][]byte, replies Manifest) ([]byte, error) {
 			return nil, errMalformed
 		}
 	}
-	size, empty := onion.ReplySizeAt(s.Position), make([]byte, s.answerSize())
+
+	size := onion.ReplySizeAt(s.Position)
+	empty := make([]byte, s.answerSize())
 	out := make([]byte, n*size)
 	parallel(n, 4096, func(from, to int) {
 		onion.SealReplies(out[from*size:to*size], p.keys[from:to], func(k int) []byte {

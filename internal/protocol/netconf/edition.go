@@ -17,8 +17,8 @@ const Notice = 5
 // signed it. It must not be changed.
 type Edition struct {
 	Description
-	Digest [32]byte
-	Law    noise.Law
+	Digest       [32]byte
+	Distribution noise.Distribution
 }
 
 func serving(nodes []Node) (places []int) {
@@ -65,7 +65,7 @@ func (e *Edition) ShardLimit(position int) int {
 	if position == 1 {
 		return LogsPerShard * e.LogLimit()
 	}
-	total := e.Positions[0].Shards*e.ShardLimit(1) + (position-1)*e.Law.Max()
+	total := e.Positions[0].Shards*e.ShardLimit(1) + (position-1)*e.Distribution.Max()
 	return min(total, 2*total/shards+1024)
 }
 

@@ -28,7 +28,7 @@ func TestAnEditionBeginsAtItsRoundAndIsNeverUndone(t *testing.T) {
 		t.Fatal(newer, err)
 	}
 	for _, n := range []*netconf.Network{n, nt.Must(netconf.Parse(n.Text()))} {
-		if before, after := n.At(9), n.At(10); before.Noise != 60 || after.Noise != 120 || before.Law == after.Law || before.Digest == after.Digest {
+		if before, after := n.At(9), n.At(10); before.Noise != 60 || after.Noise != 120 || before.Distribution == after.Distribution || before.Digest == after.Digest {
 			t.Errorf("round 9 has noise %d, and round 10 %d", before.Noise, after.Noise)
 		}
 		if n.At(9).Digest != nt.Must(netconf.Parse(first)).Newest().Digest {

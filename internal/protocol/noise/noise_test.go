@@ -27,12 +27,12 @@ func everyDraw(limit int, rising bool, prefix []byte, f func([]byte)) {
 }
 
 // For so small an n each byte is one draw, so every case can be counted. The
-// beta-binomial(n, 4, 4) law is C(k+3, 3) C(n-k+3, 3) / C(n+7, 7).
-func TestDiceHasTheExactLaw(t *testing.T) {
+// beta-binomial(n, 4, 4) distribution is C(k+3, 3) C(n-k+3, 3) / C(n+7, 7).
+func TestSampleHasTheExactDistribution(t *testing.T) {
 	for n := range 11 {
 		counts, total := make([]int, n+1), 0
 		everyDraw(n+Draws, n > 1, nil, func(draws []byte) {
-			k, err := Dice(bytes.NewReader(draws), n)
+			k, err := Sample(bytes.NewReader(draws), n)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -47,9 +47,9 @@ func TestDiceHasTheExactLaw(t *testing.T) {
 	}
 }
 
-func TestDiceDrawsAgainRatherThanFolding(t *testing.T) {
+func TestSampleUsesRejectionSampling(t *testing.T) {
 	// With n = 3, values from 10 up are out of range, and 9 is repeated.
-	if k, err := Dice(bytes.NewReader([]byte{9, 9, 10, 11, 15, 8, 7, 6, 9, 5, 4, 3}), 3); k != 3 || err != nil {
+	if k, err := Sample(bytes.NewReader([]byte{9, 9, 10, 11, 15, 8, 7, 6, 9, 5, 4, 3}), 3); k != 3 || err != nil {
 		t.Errorf("got %d, %v", k, err)
 	}
 }
@@ -57,19 +57,19 @@ func TestDiceDrawsAgainRatherThanFolding(t *testing.T) {
 func TestNoRandomnessNoNoise(t *testing.T) {
 	for n := range 3 * Draws {
 		random := bytes.Repeat([]byte{0, 1, 2, 3, 4, 5, 6}, 3)[:n]
-		if _, err := (Law{29, 1, 2}).Draw(bytes.NewReader(random)); err == nil {
+		if _, err := (Distribution{29, 1, 2}).Draw(bytes.NewReader(random)); err == nil {
 			t.Errorf("drew from %d bytes", n)
 		}
 	}
 }
 
 func TestForMean(t *testing.T) {
-	if law, _ := ForMean(300_000); law != (Law{145_000, 1000, 18_000}) {
-		t.Errorf("got %+v", law)
+	if dist, _ := ForMean(300_000); dist != (Distribution{145_000, 1000, 18_000}) {
+		t.Errorf("got %+v", dist)
 	}
 	for _, mean := range []int{MinMean, 61, 3000, 14_999, MaxMean} {
-		if law, err := ForMean(mean); err != nil || law.Min()+law.Max() != 2*mean || law.K < 1 || law.E <= 0 {
-			t.Errorf("mean %d: %+v, %v", mean, law, err)
+		if dist, err := ForMean(mean); err != nil || dist.Min()+dist.Max() != 2*mean || dist.K < 1 || dist.E <= 0 {
+			t.Errorf("mean %d: %+v, %v", mean, dist, err)
 		}
 	}
 	for _, mean := range []int{-1, 0, MinMean - 1, MaxMean + 1} {
@@ -82,17 +82,17 @@ func TestForMean(t *testing.T) {
 // The total is public, so it must say nothing about the split.
 func TestDrawAtFullSize(t *testing.T) {
 	const draws = 20_000
-	law, random := Law{145_000, 1000, 18_000}, rand.NewChaCha8([32]byte{1})
+	dist, random := Distribution{145_000, 1000, 18_000}, rand.NewChaCha8([32]byte{1})
 	standard := func(v, n int) float64 {
 		return (float64(v) - float64(n)/2) / math.Sqrt(float64(n)*float64(n+8)/36)
 	}
 	var got [9]float64
 	for range draws {
-		c, err := law.Draw(random)
-		if err != nil || !law.Allows(c) {
-			t.Fatalf("a draw that the law does not allow: %v", err)
+		c, err := dist.Draw(random)
+		if err != nil || !dist.Allows(c) {
+			t.Fatalf("a draw that the distribution does not allow: %v", err)
 		}
-		p, k, e := standard(int(c.Pairs), law.L), standard(int(c.Knocks), law.K), standard(c.Total()-law.Min(), law.E)
+		p, k, e := standard(int(c.Pairs), dist.L), standard(int(c.Knocks), dist.K), standard(c.Total()-dist.Min(), dist.E)
 		for i, v := range [...]float64{p, e, p*p - 1, e*e - 1, p * e, k, k*k - 1, k * p, k * e} {
 			got[i] += v / draws
 		}
@@ -112,7 +112,7 @@ func TestAllows(t *testing.T) {
 		{0, 0, 59}: true, {0, 1, 58}: true, {29, 1, 0}: true, {29, 0, 3}: true,
 		{}: false, {0, 0, 58}: false, {29, 1, 3}: false, {30, 0, 0}: false, {1 << 31, 0, 59}: false, {0, 2, 58}: false,
 	} {
-		if (Law{29, 1, 2}).Allows(c) != want {
+		if (Distribution{29, 1, 2}).Allows(c) != want {
 			t.Errorf("%d pairs, %d knocks and %d singles: want %v", c.Pairs, c.Knocks, c.Singles, want)
 		}
 	}

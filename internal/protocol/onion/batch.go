@@ -8,8 +8,8 @@ import (
 	"github.com/harborline/deaddrop/internal/crypto/x25519"
 )
 
-// Batch is the number of onions from which the batch forms run at full speed.
-// They take any number, in flat buffers, and give the single forms' bytes.
+// Batch is the number of onions at which the batch functions reach full speed. They accept any
+// number, in flat buffers, and produce the same bytes as the single-onion functions.
 const Batch = x25519.Batch
 
 // OpenBatch opens each onion k of sealed for which ok[k] is set. It writes what
@@ -28,7 +28,8 @@ func (o *Opener) OpenBatch(dst, sealed []byte, keys []ReplyKey, ok []bool) {
 		n := 0
 		for ; next < len(ok) && n < Batch; next++ {
 			if ok[next] {
-				index[n], enc[n] = next, [32]byte(sealed[next*size:])
+				index[n] = next
+				enc[n] = [32]byte(sealed[next*size:])
 				n++
 			}
 		}
@@ -37,12 +38,15 @@ func (o *Opener) OpenBatch(dst, sealed []byte, keys []ReplyKey, ok []bool) {
 			to := min(from+lanes, n)
 			messages, replyKeys := s.derive(&o.layer, dh[from:to], enc[from:to])
 			for i, k := range index[from:to] {
-				messages[i].Plain, messages[i].Sealed = item(dst, size-LayerSize, k), item(sealed, size, k)[KeySize:]
+				messages[i].Plain = item(dst, size-LayerSize, k)
+				messages[i].Sealed = item(sealed, size, k)[KeySize:]
 			}
 			genuine := aead16.Open(messages)
 			for i, k := range index[from:to] {
 				// Anyone can seal under the zeros that a point of small order gives.
-				if keys[k], ok[k] = replyKeys[i], genuine[i] && !isZero(&dh[from+i]); !ok[k] {
+				keys[k] = replyKeys[i]
+				ok[k] = genuine[i] && !isZero(&dh[from+i])
+				if !ok[k] {
 					clear(keys[k][:])
 					clear(messages[i].Plain)
 				}
@@ -59,7 +63,7 @@ func isZero(b *[32]byte) bool {
 	return le.Uint64(b[:])|le.Uint64(b[8:])|le.Uint64(b[16:])|le.Uint64(b[24:]) == 0
 }
 
-// lazyTable puts the work off, since a client never needs it.
+// lazyTable builds a key's table on first use, because a client never needs it.
 func lazyTable(key PublicKey) func() *x25519.Table {
 	return sync.OnceValue(func() *x25519.Table { return must(x25519.NewTable((*[32]byte)(&key))) })
 }
@@ -74,7 +78,8 @@ func (r *Route) WrapBatch(dst []byte, position int, cores []Core, ephemeral []by
 		s       schedule
 		enc, dh [Batch][32]byte
 	)
-	size, layers := SizeAt(position), Positions+1-position
+	size := SizeAt(position)
+	layers := Positions + 1 - position
 	for k := range cores {
 		copy(item(dst, size, k)[layers*KeySize:], cores[k][:])
 	}
@@ -108,7 +113,8 @@ func (r *Route) WrapBatch(dst []byte, position int, cores []Core, ephemeral []by
 // frame starts a layer in buf, and points m at the plaintext that lies in it.
 func frame(m *aead16.Message, buf []byte, enc *[32]byte) {
 	copy(buf, enc[:])
-	m.Plain, m.Sealed = buf[KeySize:len(buf)-TagSize], buf[KeySize:]
+	m.Plain = buf[KeySize : len(buf)-TagSize]
+	m.Sealed = buf[KeySize:]
 }
 
 // SealReplies fills dst with inner(k) sealed under keys[k], for each k in turn.
@@ -117,8 +123,10 @@ func SealReplies(dst []byte, keys []ReplyKey, inner func(k int) []byte) {
 	for first := 0; first < len(keys); first += lanes {
 		n := min(lanes, len(keys)-first)
 		for i := range n {
-			m, k := &messages[i], first+i
-			m.Key, m.Plain = keys[k], inner(k)
+			m := &messages[i]
+			k := first + i
+			m.Key = keys[k]
+			m.Plain = inner(k)
 			m.Sealed = item(dst, len(m.Plain)+TagSize, k)
 		}
 		// The answers lie all over memory. Fetched together, their cache misses overlap.

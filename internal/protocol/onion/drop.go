@@ -11,7 +11,7 @@ import (
 // A Payload is what one partner hands the other in a round.
 type Payload [PayloadSize]byte
 
-// A Drop is where two partners meet in one round, as one of them sees it.
+// A Drop is the dead drop of two partners in one round, from one partner's point of view.
 type Drop struct {
 	mailbox    [MailboxSize]byte
 	send, recv [32]byte
@@ -20,9 +20,9 @@ type Drop struct {
 // Format keeps the mailbox and keys out of logs.
 func (Drop) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
 
-// Drop derives this round's meeting from a pair's secret. Exactly one partner
-// is first. Each direction has its own key: under one key, the XOR of two
-// bodies would tell a real pair from noise.
+// Drop derives this round's dead drop from a pair's secret. Exactly one partner is first. Each
+// direction has its own key, because under a single key the XOR of two bodies would
+// distinguish a real pair from noise.
 func (r *Route) Drop(secret *[32]byte, first bool) Drop {
 	info := binary.BigEndian.AppendUint64([]byte("deaddrop drop"), r.set.Round)
 	info = append(info, r.hash[:]...)

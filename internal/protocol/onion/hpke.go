@@ -14,7 +14,7 @@ import (
 
 // This is the key schedule of RFC 9180 in base mode, for X25519, HKDF-SHA256
 // and ChaCha20-Poly1305. crypto/hpke draws its own ephemeral keys, so it cannot
-// rebuild noise; the tests hold this file to it in both directions.
+// rebuild noise; the tests check this file against it in both directions.
 //
 // No output is longer than a hash, so each Extract and Expand is one HMAC.
 
@@ -53,7 +53,7 @@ func newLayer(info []byte, recipient PublicKey) layer {
 	}
 }
 
-// A schedule is the room to derive the keys of as many onions as there are lanes.
+// A schedule is scratch space for deriving the keys of one onion in each SIMD lane.
 type schedule struct {
 	mac      hmac16.MAC
 	sums     [lanes][32]byte
@@ -65,7 +65,9 @@ type schedule struct {
 // X25519 result and ephemeral public key. They last until the next call.
 func (s *schedule) derive(l *layer, dh, enc [][32]byte) (messages []aead16.Message, replyKeys [][32]byte) {
 	var texts [lanes][]byte
-	mac, sums, messages := &s.mac, s.sums[:len(dh)], s.messages[:len(dh)]
+	mac := &s.mac
+	sums := s.sums[:len(dh)]
+	messages = s.messages[:len(dh)]
 	for i := range dh {
 		texts[i] = append(append(s.texts[i][:0], prkPrefix...), dh[i][:]...)
 	}

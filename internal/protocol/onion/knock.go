@@ -41,10 +41,13 @@ func (r *Route) SealKnock(to PublicKey, note *Note, ephemeral []byte) (c Core, e
 		return c, errors.New("anyone could open a knock to this key")
 	}
 	defer clear(shared)
+
 	var s schedule
 	defer s.erase()
-	l, enc := knockLayer(r.set.Network, r.set.Round, to), [32]byte(private.PublicKey().Bytes())
+	l := knockLayer(r.set.Network, r.set.Round, to)
+	enc := [32]byte(private.PublicKey().Bytes())
 	messages, _ := s.derive(&l, [][32]byte{[32]byte(shared)}, [][32]byte{enc})
+
 	mailbox := r.Board()
 	box := c[copy(c[:], mailbox[:]):]
 	copy(box[KeySize:], note[:])
@@ -55,11 +58,13 @@ func (r *Route) SealKnock(to PublicKey, note *Note, ephemeral []byte) (c Core, e
 
 // OpenKnocks returns the notes in those of a round's boxes that were sealed to
 // key. It does the same cryptography on every box, whether or not it opens.
-// Copies of a box are set aside first, or they would multiply the little that differs.
+// Duplicates are removed first, because they would amplify the small timing difference that remains.
 func OpenKnocks(network [32]byte, round uint64, key *PrivateKey, boxes []byte) (notes []Note) {
 	const step = 8 * Batch
 	o := Opener{*key, knockLayer(network, round, key.Public())}
-	plain, keys, ok := make([]byte, step*NoteSize), make([]ReplyKey, step), make([]bool, step)
+	plain := make([]byte, step*NoteSize)
+	keys := make([]ReplyKey, step)
+	ok := make([]bool, step)
 	for some := range slices.Chunk(distinctBoxes(boxes), step*BoxSize) {
 		n := len(some) / BoxSize
 		for k := range n {
@@ -79,13 +84,15 @@ func OpenKnocks(network [32]byte, round uint64, key *PrivateKey, boxes []byte) (
 }
 
 func distinctBoxes(boxes []byte) []byte {
-	few, seen := make([]byte, 0, len(boxes)), make(map[[sha256.Size]byte]bool)
+	distinct := make([]byte, 0, len(boxes))
+	seen := make(map[[sha256.Size]byte]bool)
 	for box := range slices.Chunk(boxes[:len(boxes)/BoxSize*BoxSize], BoxSize) {
 		if sum := sha256.Sum256(box); !seen[sum] {
-			seen[sum], few = true, append(few, box...)
+			seen[sum] = true
+			distinct = append(distinct, box...)
 		}
 	}
-	return few
+	return distinct
 }
 
 // FakeBoxes turns bodies of random bytes into boxes that no key opens and that

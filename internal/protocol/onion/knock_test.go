@@ -73,7 +73,7 @@ func FuzzBoard(f *testing.F) {
 	})
 }
 
-func TestCopiesOfABoxAreOpenedOnce(t *testing.T) {
+func TestDuplicateBoxesAreOpenedOnce(t *testing.T) {
 	n, _ := nt.Found()
 	box := knock(nt.Keys(n, 7), desk.Public(), onion.Note{1})
 	if got := onion.OpenKnocks(n.ID, 7, desk, bytes.Repeat(box, 1000)); len(got) != 1 {

@@ -147,7 +147,8 @@ func (o *Opener) Open(dst, sealed []byte) (ReplyKey, bool) {
 	if len(sealed) != len(dst)+LayerSize {
 		return ReplyKey{}, false
 	}
-	keys, ok := []ReplyKey{{}}, []bool{true}
+	keys := []ReplyKey{{}}
+	ok := []bool{true}
 	o.OpenBatch(dst, sealed, keys, ok)
 	return keys[0], ok[0]
 }

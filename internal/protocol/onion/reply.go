@@ -28,7 +28,8 @@ func (k *ReplyKeys) Open(reply Reply) (Body, bool) {
 	sealed := reply[:]
 	for i := range k {
 		var err error
-		if sealed, err = newAEAD(k[i][:]).Open(sealed[:0], zeroNonce(), sealed, nil); err != nil {
+		sealed, err = newAEAD(k[i][:]).Open(sealed[:0], zeroNonce(), sealed, nil)
+		if err != nil {
 			return Body{}, false
 		}
 	}

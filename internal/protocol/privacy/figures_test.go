@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 )
 
-// These are the figures that the noise law was chosen by (journal/noise.md). They
+// These are the figures that the noise distribution was chosen by (journal/noise.md). They
 // came from another program, which composed by FFT in extended precision.
 
 func near(t *testing.T, what any, got, want float64) {
@@ -23,21 +23,21 @@ func near(t *testing.T, what any, got, want float64) {
 
 func covered(a *Accountant) float64 { return float64(a.Rounds(math.Ln2, 1e-4)) }
 
-func TestFiguresForOurLaw(t *testing.T) {
+func TestFiguresForOurDistribution(t *testing.T) {
 	t.Parallel()
 	for l, want := range map[int]float64{7250: 64_333, 14_500: 257_332, 72_500: 6_433_323, 145_000: 25_733_292} {
-		got := covered(New(noise.Law{L: l}, 1))
+		got := covered(New(noise.Distribution{L: l}, 1))
 		if near(t, l, got, want); got > want {
 			t.Errorf("L = %d: more rounds than the tight figure", l)
 		}
 	}
-	a := New(noise.Law{L: 145_000}, 1)
+	a := New(noise.Distribution{L: 145_000}, 1)
 	for days, want := range map[float64][2]float64{1: {0.0032, 0.0072}, 30: {0.0269, 0.0452}, 365: {0.114, 0.173}, 3650: {0.419, 0.591}} {
 		for i, delta := range []float64{1e-4, 1e-6} {
 			near(t, [...]float64{days, delta}, a.Epsilon(int64(days*2880), delta), want[i])
 		}
 	}
-	near(t, "a group of ten", covered(New(noise.Law{L: 145_000}, 10)), 25_733_292/100)
+	near(t, "a group of ten", covered(New(noise.Distribution{L: 145_000}, 10)), 25_733_292/100)
 }
 
 func TestVuvuzelasBound(t *testing.T) {
@@ -91,7 +91,7 @@ func independent(scale float64, density, below func(z float64) float64) *ratios 
 	return round
 }
 
-func TestFiguresForOtherLaws(t *testing.T) {
+func TestFiguresForOtherDistributions(t *testing.T) {
 	const l = 145_000
 	rounds := func(round *ratios) float64 { return covered(&Accountant{[]*ratios{round}}) }
 	laplace := func(z float64) float64 { return math.Exp(-math.Abs(z)) / 2 }
@@ -118,7 +118,7 @@ func TestFiguresForOtherLaws(t *testing.T) {
 		}, 5_960_000},
 		"median of 9": {func() float64 { return median(9) }, 22.5e6},
 		"median of 5": {func() float64 { return median(5) }, 26.9e6},
-		// No law on a range of L has Fisher information under (2π/L)². In the limit
+		// No distribution on a range of L has Fisher information under (2π/L)². In the limit
 		// the loss is normal, with k times that as its variance.
 		"least Fisher information": {func() float64 {
 			mu := 1.0

@@ -9,14 +9,14 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 )
 
-// exactly is δ(ε) for one draw of each dice(n), each shifted by 1 or -1, from
+// exactly is δ(ε) for one draw of each pmf(n), each shifted by 1 or -1, from
 // every joint outcome.
 func exactly(epsilon float64, ranges, shifts []int, p, q float64) (delta float64) {
 	if len(ranges) == 0 {
 		return max(0, p-math.Exp(epsilon)*q)
 	}
 	for x := range ranges[0] + 1 {
-		delta += exactly(epsilon, ranges[1:], shifts[1:], p*dice(ranges[0], x), q*dice(ranges[0], x-shifts[0]))
+		delta += exactly(epsilon, ranges[1:], shifts[1:], p*pmf(ranges[0], x), q*pmf(ranges[0], x-shifts[0]))
 	}
 	return delta
 }
@@ -25,8 +25,8 @@ func exactly(epsilon float64, ranges, shifts []int, p, q float64) (delta float64
 // the stories differ, and is within 1% of the truth.
 func TestTalkAndKnocksTogether(t *testing.T) {
 	const delta = 1e-3
-	law := noise.Law{L: 87, K: 40}
-	talk, board := New(law, 1), NewKnocks(law, 1)
+	dist := noise.Distribution{L: 87, K: 40}
+	talk, board := New(dist, 1), NewKnocks(dist, 1)
 	for _, c := range []struct {
 		rounds, knocks int64
 		ranges         []int

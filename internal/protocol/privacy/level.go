@@ -30,21 +30,21 @@ type Level struct {
 	Meaning  string `json:"meaning"`
 }
 
-// budgets remembers a pure function: for each law, its rounds and its knocks.
+// budgets caches the number of rounds and of knocks that each distribution covers.
 var budgets sync.Map
 
-// Describe puts both budgets into plain words, rounding against us. The first
+// Describe puts both budgets into plain words, rounding pessimistically. The first
 // call for a mean takes about half a second, and later ones no time. It is safe
 // for concurrent use.
 func Describe(mean int, period time.Duration) (Level, error) {
-	law, err := noise.ForMean(mean)
+	dist, err := noise.ForMean(mean)
 	if err != nil {
 		return Level{}, err
 	}
-	solve, _ := budgets.LoadOrStore(law, sync.OnceValues(func() (rounds, knocks int64) {
+	solve, _ := budgets.LoadOrStore(dist, sync.OnceValues(func() (rounds, knocks int64) {
 		var wg sync.WaitGroup
-		wg.Go(func() { knocks = NewKnocks(law, 1).Rounds(UsualEpsilon, UsualDelta) })
-		rounds = New(law, 1).Rounds(UsualEpsilon, UsualDelta)
+		wg.Go(func() { knocks = NewKnocks(dist, 1).Rounds(UsualEpsilon, UsualDelta) })
+		rounds = New(dist, 1).Rounds(UsualEpsilon, UsualDelta)
 		wg.Wait()
 		return rounds, knocks
 	}))
@@ -65,7 +65,8 @@ func Describe(mean int, period time.Duration) (Level, error) {
 	if l.Knocks > 0 {
 		l.Knocking = fmt.Sprintf("That you knocked on a desk stays hidden for %s.", counted(float64(l.Knocks), "knock"))
 	}
-	if l.Weak = seconds < 30*day || l.Knocks < 3; !l.Weak {
+	l.Weak = seconds < 30*day || l.Knocks < 3
+	if !l.Weak {
 		l.Headline = "Hidden for " + lasting(seconds)
 	}
 	return l, nil
@@ -88,9 +89,11 @@ func lasting(seconds float64) string {
 
 // counted keeps three digits of n, rounding down.
 func counted(n float64, unit string) string {
-	kept, scale := int64(n), int64(1)
+	kept := int64(n)
+	scale := int64(1)
 	for kept >= 1000 {
-		kept, scale = kept/10, scale*10
+		kept /= 10
+		scale *= 10
 	}
 	if kept != 1 {
 		unit += "s"
@@ -98,7 +101,7 @@ func counted(n float64, unit string) string {
 	return Commas(kept*scale) + " " + unit
 }
 
-// Commas writes a number that is not negative with its thousands apart.
+// Commas writes a number that is not negative with thousands separators.
 func Commas(n int64) string {
 	s := strconv.FormatInt(n, 10)
 	for i := len(s) - 3; i > 0; i -= 3 {

@@ -1,10 +1,10 @@
-// Package privacy is the accountant: it says how much k rounds of a position's
+// Package privacy is a differential privacy accountant. It computes how much k rounds of a position's
 // noise can tell about one line, or a group of lines. docs/privacy.md argues that
-// a round shows at worst one draw of noise.Dice, shifted by the group's size or
-// not; this package composes that pair of laws. Knocks hide behind a second,
+// a round shows at worst one draw of noise.Sample, shifted by the group's size or
+// not; this package composes that pair of distributions. Knocks hide behind a second,
 // much smaller draw, and so have a budget of their own.
 //
-// Every approximation, floating-point rounding included, errs against us: the
+// Every approximation, floating-point rounding included, is pessimistic: the
 // true δ is never above the one reported. At the default settings that costs
 // about 0.1% of the rounds. Everything here is pure.
 package privacy
@@ -28,29 +28,29 @@ const (
 	MaxGroup   = 1_000_000
 )
 
-// An Accountant composes one law. It keeps its work, so it is for one goroutine.
+// An Accountant composes one distribution. It caches results, and is not safe for concurrent use.
 type Accountant struct {
 	powers []*ratios // powers[i] is 2^i rounds
 }
 
 // New accounts for group lines that change together, under one honest position.
-func New(law noise.Law, group int) *Accountant { return ofDice(law.L, group) }
+func New(dist noise.Distribution, group int) *Accountant { return forSampler(dist.L, group) }
 
-// ofDice composes dice(n) against itself moved up by group.
-func ofDice(n, group int) *Accountant {
-	// The law's Fisher information is about 42/n².
+// forSampler composes dice(n) against itself moved up by group.
+func forSampler(n, group int) *Accountant {
+	// The distribution's Fisher information is about 42/n².
 	shift := float64(group) / float64(n)
 	round := newTally(42 * shift * shift)
 	for x := range n + 1 {
-		p := dice(n, x)
-		round.add(dice(n, x-group)/p, p)
+		p := pmf(n, x)
+		round.add(pmf(n, x-group)/p, p)
 	}
 	return &Accountant{[]*ratios{round.finish(1)}}
 }
 
-// dice is the probability that noise.Dice(n) returns x: three of the seven
+// pmf is the probability that noise.Sample(n) returns x: three of the seven
 // integers lie below the median, and three above.
-func dice(n, x int) float64 {
+func pmf(n, x int) float64 {
 	if x < 0 || x > n {
 		return 0
 	}
@@ -135,7 +135,7 @@ type Budget struct {
 // Accountant checks every field, and returns the accountant for the budget's
 // noise and group.
 func (b Budget) Accountant() (*Accountant, error) {
-	law, err := noise.ForMean(b.Noise)
+	dist, err := noise.ForMean(b.Noise)
 	switch { // written so that NaN fails
 	case err != nil:
 		return nil, err
@@ -148,7 +148,7 @@ func (b Budget) Accountant() (*Accountant, error) {
 	case b.Group < 1 || b.Group > MaxGroup:
 		return nil, fmt.Errorf("group %d is not between 1 and %d", b.Group, MaxGroup)
 	}
-	return New(law, b.Group), nil
+	return New(dist, b.Group), nil
 }
 
 // SolveRounds finds the most rounds, which may be none.
@@ -168,7 +168,8 @@ func (b *Budget) SolveEpsilon() (*Accountant, error) {
 	if err != nil {
 		return nil, err
 	}
-	if b.Epsilon = a.Epsilon(b.Rounds, b.Delta); b.Epsilon > MaxEpsilon {
+	b.Epsilon = a.Epsilon(b.Rounds, b.Delta)
+	if b.Epsilon > MaxEpsilon {
 		return nil, fmt.Errorf("no epsilon up to %d covers that; try more noise, fewer rounds or a larger delta", MaxEpsilon)
 	}
 	return a, nil
@@ -189,7 +190,8 @@ func (b *Budget) SolveNoise() (*Accountant, error) {
 			break // noise does not help with that
 		}
 		if a.Delta(b.Rounds, b.Epsilon) <= b.Delta {
-			high, enough = b.Noise, a
+			high = b.Noise
+			enough = a
 		} else {
 			low = b.Noise
 		}

@@ -12,8 +12,8 @@ import (
 )
 
 // Below 256 each byte is one of the sampler's draws, so every set of draws can
-// be counted. At full size the sampler is held to the law by a chi-squared test.
-func TestTheLawIsTheSamplers(t *testing.T) {
+// be counted. At full size the sampler is held to the distribution by a chi-squared test.
+func TestThePMFMatchesTheSampler(t *testing.T) {
 	for n := range 12 {
 		counts, total := make([]float64, n+1), 0.0
 		for set := range uint(1) << (n + noise.Draws) {
@@ -24,7 +24,7 @@ func TestTheLawIsTheSamplers(t *testing.T) {
 			for ; set != 0; set &= set - 1 {
 				draws = append(draws, byte(bits.TrailingZeros(set)))
 			}
-			x, err := noise.Dice(bytes.NewReader(draws), n)
+			x, err := noise.Sample(bytes.NewReader(draws), n)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -32,24 +32,24 @@ func TestTheLawIsTheSamplers(t *testing.T) {
 			total++
 		}
 		for x, count := range counts {
-			if math.Abs(dice(n, x)*total/count-1) > 1e-14 {
-				t.Errorf("dice(%d) gave %d in %v of %v cases, and the accountant has %v", n, x, count, total, dice(n, x))
+			if math.Abs(pmf(n, x)*total/count-1) > 1e-14 {
+				t.Errorf("pmf(%d) gave %d in %v of %v cases, and the accountant has %v", n, x, count, total, pmf(n, x))
 			}
 		}
 	}
 
 	const draws, bins = 100_000, 20
-	law, random := noise.Law{L: 145_000, E: 20_000}, rand.NewChaCha8([32]byte{})
+	dist, random := noise.Distribution{L: 145_000, E: 20_000}, rand.NewChaCha8([32]byte{})
 	var got, want [bins]float64
-	for x := range law.L + 1 {
-		want[x*bins/(law.L+1)] += draws * dice(law.L, x)
+	for x := range dist.L + 1 {
+		want[x*bins/(dist.L+1)] += draws * pmf(dist.L, x)
 	}
 	for range draws {
-		c, err := law.Draw(random)
+		c, err := dist.Draw(random)
 		if err != nil {
 			t.Fatal(err)
 		}
-		got[int(c.Pairs)*bins/(law.L+1)]++
+		got[int(c.Pairs)*bins/(dist.L+1)]++
 	}
 	chi := 0.0
 	for i := range bins {
@@ -102,7 +102,7 @@ func TestAgainstExactComposition(t *testing.T) {
 		{20, 3, []int{1, -3, 2}, false}, // a group that uses less than it may
 		{20, 1, []int{1, 0, -1}, false},
 	} {
-		a := New(noise.Law{L: c.l}, c.group)
+		a := New(noise.Distribution{L: c.l}, c.group)
 		for _, odds := range []*big.Rat{big.NewRat(1, 1), big.NewRat(11, 10), big.NewRat(2, 1), big.NewRat(9, 1)} {
 			f, _ := odds.Float64()
 			got, want := a.Delta(int64(len(c.shifts)), math.Log(f)), exactDelta(c.l, c.shifts, odds)
@@ -156,11 +156,11 @@ func TestTheSolversAgree(t *testing.T) {
 
 func TestWhatNoEpsilonHidesIsCounted(t *testing.T) {
 	// The edge of the range, where one story is ruled out.
-	if got, edge := New(noise.Law{L: 29}, 1).Delta(1, MaxEpsilon), 840.0/(33*34*35*36); got < edge || got > 1.001*edge {
+	if got, edge := New(noise.Distribution{L: 29}, 1).Delta(1, MaxEpsilon), 840.0/(33*34*35*36); got < edge || got > 1.001*edge {
 		t.Errorf("δ = %g, and the edge has %g", got, edge)
 	}
 	// Overflow, whose price must not make a larger ε worse than a smaller.
-	all, last := New(noise.Law{L: 145_000}, 1).after(1024), 1.0
+	all, last := New(noise.Distribution{L: 145_000}, 1).after(1024), 1.0
 	for epsilon := 0.0; epsilon <= MaxEpsilon; epsilon += 0.125 {
 		delta := all.delta(epsilon)
 		if delta < 2*1024*overflow || delta > last*(1+1e-9) {

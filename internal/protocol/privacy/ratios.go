@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Let P and Q be the laws of the adversary's view in two stories, and r = Q/P the
+// Let P and Q be the distributions of the adversary's view in two scenarios, and r = Q/P the
 // likelihood ratio of a view drawn from P. Then
 //
 //	δ(ε) = E[max(0, 1 - e^ε r)],
@@ -13,7 +13,7 @@ import (
 // and over independent rounds the ratios multiply. What is inside E is convex and
 // falling in r, so δ can only rise if a ratio is lowered, or is split between two
 // others with the same mean ("connect the dots", Doroshenko and others, 2022).
-// Those two moves keep a law on a grid of a thousand or two points through any
+// Those two moves keep a distribution on a grid of a thousand or two points through any
 // number of squarings.
 //
 // No FFT is used: all sums are of terms of one sign, so every error is relative,
@@ -31,14 +31,14 @@ const (
 	// rounding bounds the relative error that one round adds to any mass or ratio:
 	// under 64 roundings to tally the round, and as many to compose it.
 	rounding = 128 * 0x1p-53
-	// overflow is the chance that a padded cell of the honest position overflows
-	// in a round (mix.Shape.Slots). That shows, so it is charged to δ.
+	// overflow is the probability that a padded cell of the honest position overflows
+	// in a round (mix.Shape.Slots). An overflow is visible, so it is charged to δ.
 	overflow = 0x1p-52
 )
 
-// ratios is a law of the likelihood ratio that is no better than the true one.
+// ratios is a distribution of the likelihood ratio that is no better than the true one.
 type ratios struct {
-	points   []point // by rising ratio; the first is 0, where one story is ruled out
+	points   []point // by rising ratio; the first is 0, where one scenario is ruled out
 	rounds   int64
 	variance float64 // of the loss, roughly: it only places the grid
 }
@@ -53,9 +53,11 @@ func (r *ratios) delta(epsilon float64) float64 {
 
 	// Overflow costs (1 + e^ε) × failure. Past some ε that grows faster than the
 	// rest falls, and the bound for that ε holds for all larger ones.
-	odds, slope := math.Exp(epsilon), 0.0
+	odds := math.Exp(epsilon)
+	slope := 0.0
 	for _, p := range r.points {
-		if slope += p.mass * p.ratio; slope >= failure {
+		slope += p.mass * p.ratio
+		if slope >= failure {
 			odds = min(odds, max(1, 1/p.ratio))
 			break
 		}
@@ -67,14 +69,15 @@ func (r *ratios) delta(epsilon float64) float64 {
 	return min(1, sum*slack)
 }
 
-// compose is the law of a's rounds and b's together.
+// compose is the distribution of a's rounds and b's together.
 func compose(a, b *ratios) *ratios {
 	t := newTally(a.variance + b.variance)
 	for i, p := range a.points {
 		others := b.points
 		if a == b { // each pair once, at twice the mass
 			t.add(float64(p.ratio*p.ratio), p.mass*p.mass)
-			others, p.mass = others[:i], 2*p.mass
+			others = others[:i]
+			p.mass *= 2
 		}
 		for _, q := range others {
 			t.add(float64(p.ratio*q.ratio), p.mass*q.mass) // the conversion forbids a fused multiply
@@ -97,7 +100,8 @@ type node struct{ ratio, sum, excess float64 }
 func (n *node) add(mass float64) {
 	mass -= n.excess
 	sum := n.sum + mass
-	n.excess, n.sum = (sum-n.sum)-mass, sum
+	n.excess = (sum - n.sum) - mass
+	n.sum = sum
 }
 
 // newTally spaces losses evenly within a deviation of zero and in proportion
@@ -132,7 +136,8 @@ func (t *tally) add(ratio, mass float64) {
 }
 
 func (t *tally) finish(rounds int64) *ratios {
-	points, lost := []point{{}}, 0.0
+	points := []point{{}}
+	lost := 0.0
 	for _, n := range t.nodes[1:] {
 		if n.sum < tiny {
 			lost += n.sum
@@ -140,6 +145,6 @@ func (t *tally) finish(rounds int64) *ratios {
 			points = append(points, point{n.ratio, n.sum})
 		}
 	}
-	points[0].mass = t.nodes[0].sum + 2*lost // twice, so that this sum's rounding needs no thought
+	points[0].mass = t.nodes[0].sum + 2*lost // doubled, which more than covers this sum's rounding error
 	return &ratios{slices.Clip(points), rounds, t.variance}
 }

@@ -22,7 +22,8 @@ func Vuvuzela(noise, group int) Laplace {
 // has used up δ.
 func (l Laplace) Epsilon(rounds int64, delta float64) float64 {
 	k, g := float64(rounds), float64(l.Group)
-	each, spare := 4*g/l.Scale, delta-k*math.Exp((2*g-l.Mean)/l.Scale)
+	each := 4 * g / l.Scale
+	spare := delta - k*math.Exp((2*g-l.Mean)/l.Scale)
 	if spare <= 0 {
 		return math.Inf(1)
 	}

@@ -1,6 +1,6 @@
 // Package record defines what a position logs about a round. Each record is
-// written once and never changes, so a copy from any replica is the truth, and
-// only its absence says nothing.
+// written once and never changes, so a copy from any replica is authoritative.
+// Its absence from one replica proves nothing.
 //
 //	record        logged before
 //	plan          the round key is published
@@ -50,10 +50,10 @@ func Steps(position int) []string {
 	}[position-1]
 }
 
-// Planned fixes a position's chance for a round.
+// Planned fixes a position's randomness for a round.
 type Planned struct {
 	Format  int        // mix.Format
-	Edition mix.Digest // of the network description
+	Edition mix.Digest // of the network configuration
 	Secret  mix.Digest // the secret's hash
 	Offer   onion.Offer
 }
@@ -61,7 +61,7 @@ type Planned struct {
 // Under returns an error unless the round was planned under this edition.
 func (p Planned) Under(e *netconf.Edition) error {
 	if e.Digest != p.Edition {
-		return fmt.Errorf("the round was not planned under edition %d of the network description", e.Edition)
+		return fmt.Errorf("the round was not planned under edition %d of the network configuration", e.Edition)
 	}
 	return nil
 }
@@ -72,8 +72,8 @@ type Offered struct {
 	Edition mix.Digest
 }
 
-// A Holder is one life of a worker. After a restart its Boot differs, which it
-// can see even if it has lost its disk.
+// A Holder is one incarnation of a worker that stores an intake log. After a restart the
+// worker's Boot differs, so it can tell that it restarted even if it has lost its disk.
 type Holder struct {
 	Worker int
 	Boot   uint64
@@ -86,8 +86,8 @@ type ReceivedShard struct {
 	UpstreamKey mix.ShuffleKey
 }
 
-// Ended says whether a round committed, and then which two workers keep the
-// replies of each shard.
+// Ended says whether a round committed. If it did, Keepers names the two workers that store
+// each shard's replies and its page of the board.
 type Ended struct {
 	Committed bool
 	Keepers   [][2]int `json:",omitempty"`
@@ -119,8 +119,9 @@ func Workers(indexes ...int) []netconf.ID {
 	return ids
 }
 
-// Remaining leaves out the keepers that a later edition has removed. One that the
-// round's edition does not list either stays: then it is n that is out of date.
+// Remaining returns those of a shard's two storing workers that no later edition has removed.
+// A worker that the round's own edition does not list is kept, because that means n is out of
+// date.
 func Remaining(n *netconf.Network, round uint64, keepers [2]int) []netconf.ID {
 	served := n.At(round).Serving(1, netconf.Worker)
 	return slices.DeleteFunc(Workers(keepers[:]...), func(id netconf.ID) bool {

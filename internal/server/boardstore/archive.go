@@ -57,7 +57,8 @@ type index struct {
 	Boxes   []uint32 // in each page; there are no pages if the round aborted
 }
 
-// NewArchive has room for so many bytes, and for the board.Recent boards. It is empty until Load.
+// NewArchive returns an archive that keeps at most room bytes, in addition to the board.Recent
+// latest boards. It is empty until Load.
 func NewArchive(folder durable.Folder, room int64) *Archive {
 	return &Archive{folder: folder, room: room, reads: make(chan struct{}, maxReads), copies: map[uint64]*Copy{}}
 }

@@ -15,14 +15,14 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
-// The files of a store. Whoever seizes them gets what any reader gets, and the
-// pages of a round that has yet to end, which hold all their noise.
+// The files of a Store. An attacker who seizes them gets what any reader can get, and the
+// pages of a round that has not yet ended, which already include all their noise.
 const (
 	PageFile    = "page"
 	OutcomeFile = "outcome" // the round's record, which the ledger soon forgets
 )
 
-// DefaultRoom holds a day of a calm network's pages many times over.
+// DefaultRoom holds a day of a fault-free network's pages many times over.
 const DefaultRoom = 2 << 30
 
 // blockSize is the least that a file takes on disk.
@@ -39,7 +39,8 @@ type Store struct {
 	used  int64
 }
 
-// New has room for so many bytes of pages, and those of the latest round.
+// New returns a store that keeps at most room bytes of pages, in addition to the latest
+// round's.
 func New(folder durable.Folder, room int64) *Store { return &Store{folder: folder, room: room} }
 
 // Put syncs a page.
@@ -135,39 +136,48 @@ func (s *Store) Undecided() (rounds []uint64, err error) {
 	return rounds, err
 }
 
-// Sweep removes everything from before round first. Then it removes pages, oldest
-// round first, until the rest fit the room; but none from round spared on. It
-// returns how many rounds lost their pages in that way.
+// Sweep removes everything from before round first. Then it removes pages, oldest round first,
+// until the rest fit, but never those of round spared or later. It returns how many rounds
+// lost their pages early.
 func (s *Store) Sweep(first, spared uint64) (early int, err error) {
 	names, err := s.folder.List()
 	s.mu.Lock()
 	known := s.sizes
 	s.mu.Unlock()
-	sizes, pages, used := map[string]int64{}, map[uint64][]string{}, int64(0)
+
+	sizes := map[string]int64{}
+	pages := map[uint64][]string{}
+	var used int64
 	for _, name := range names {
 		round, page := durable.RoundOf(name, PageFile)
-		if ended, ok := durable.RoundOf(name, OutcomeFile); ok && ended < first || page && round < first {
+		ended, outcome := durable.RoundOf(name, OutcomeFile)
+		if (outcome && ended < first) || (page && round < first) {
 			err = errors.Join(err, s.remove(name))
 		} else if page {
-			if sizes[name] = known[name]; sizes[name] == 0 {
-				size, _ := s.size(name) // it has just gone
+			sizes[name] = known[name]
+			if sizes[name] == 0 {
+				size, _ := s.size(name) // an error means that the file has just been removed
 				sizes[name] = size + blockSize
 			}
-			pages[round], used = append(pages[round], name), used+sizes[name]
+			pages[round] = append(pages[round], name)
+			used += sizes[name]
 		}
 	}
+
 	for _, round := range slices.Sorted(maps.Keys(pages)) {
 		if used <= s.room || round >= spared {
 			break
 		}
 		for _, name := range pages[round] {
-			used, err = used-sizes[name], errors.Join(err, s.remove(name))
+			used -= sizes[name]
+			err = errors.Join(err, s.remove(name))
 		}
 		early++
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sizes, s.used = sizes, used
+	s.sizes = sizes
+	s.used = used
 	return early, err
 }
 

@@ -153,7 +153,7 @@ func (r round) plan(ctx context.Context) (record.Planned, error) {
 	}
 
 	edition := r.Net.At(r.number)
-	secret, err := mix.NewSecret(edition.Law, r.Random)
+	secret, err := mix.NewSecret(edition.Distribution, r.Random)
 	if err != nil {
 		return record.Planned{}, err
 	}

@@ -12,7 +12,7 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
-func TestIdleStrangersNeitherPileUpNorKeepAPeerOut(t *testing.T) {
+func TestIdleUnauthenticatedConnectionsAreBoundedAndBlockNoPeer(t *testing.T) {
 	n, founders := nt.Found()
 	id := netconf.ID{Position: 1, Role: netconf.Worker}
 	cert := nt.Must(nt.Issue(founders.Authorities[0], id, time.Now(), time.Hour))

@@ -37,7 +37,7 @@ type lone struct {
 }
 
 func newLone(n *netconf.Network, position int, folder durable.Folder, piece []byte) *lone {
-	secret, keys := nt.Must(mix.NewSecret(n.Newest().Law, rand.NewChaCha8([32]byte{}))), nt.Keys(n, 1)
+	secret, keys := nt.Must(mix.NewSecret(n.Newest().Distribution, rand.NewChaCha8([32]byte{}))), nt.Keys(n, 1)
 	keys.Offers[position-1].Key = secret.PublicKey()
 	l := &lone{piece: piece, keys: keys.Hash(), records: map[string][]byte{
 		"/plan/1":   record.Plan.Encode(record.Planned{Format: mix.Format, Edition: n.At(1).Digest, Secret: secret.Hash()}),

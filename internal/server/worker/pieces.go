@@ -48,7 +48,7 @@ func (r *Round) shape() *Future[mix.Shape] {
 		if err != nil {
 			return mix.Shape{}, err
 		}
-		return mix.NewShape(r.Self.Position, keys, r.Edition.Law), nil
+		return mix.NewShape(r.Self.Position, keys, r.Edition.Distribution), nil
 	})
 }
 
@@ -81,7 +81,7 @@ func (r *Round) mixer() *Future[*mix.Round] {
 			return nil, err
 		}
 		defer clear(secret[:])
-		mixer, err := mix.NewRound(r.Self.Position, keys, secret, r.Edition.Law)
+		mixer, err := mix.NewRound(r.Self.Position, keys, secret, r.Edition.Distribution)
 		if err == nil {
 			r.eraseAtEnd(mixer.Erase)
 		}
@@ -213,11 +213,11 @@ func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []by
 // Timers wake in whole milliseconds, which would preserve the fraction, so part of the delay
 // is computation.
 func (r *Round) addJitter() error {
-	pause, err := noise.Dice(rand.Reader, int(80*time.Millisecond))
+	pause, err := noise.Sample(rand.Reader, int(80*time.Millisecond))
 	if err != nil {
 		return err
 	}
-	work, err := noise.Dice(rand.Reader, 40_000)
+	work, err := noise.Sample(rand.Reader, 40_000)
 	var sum [sha256.Size]byte
 	for range work {
 		sum = sha256.Sum256(sum[:])

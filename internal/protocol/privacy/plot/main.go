@@ -71,11 +71,11 @@ func main() {
 	if len(os.Args) != 2 {
 		log.Fatal("usage: plot FILE.svg")
 	}
-	law, err := noise.ForMean(mean)
+	dist, err := noise.ForMean(mean)
 	if err != nil {
 		log.Fatal(err)
 	}
-	ours, theirs := privacy.New(law, 1), privacy.Vuvuzela(mean, 1)
+	ours, theirs := privacy.New(dist, 1), privacy.Vuvuzela(mean, 1)
 	const blue, orange = "#0b5cad", "#b85400"
 
 	s := new(svg)

@@ -109,7 +109,7 @@ func TestLookup(t *testing.T) {
 	}
 }
 
-func TestGroundIDsCostFewReads(t *testing.T) {
+func TestClusteredIDsCostFewReads(t *testing.T) {
 	const rows = 1 << 14
 	idAt := func(k int) []byte { return append(make([]byte, IDSize-2), byte(k>>8), byte(k)) }
 	for want := range rows + 1 {
@@ -123,7 +123,7 @@ func TestGroundIDsCostFewReads(t *testing.T) {
 
 // Every copy of an onion has the same home shard. If each took room there, one client
 // could shut out everyone else whose home it is.
-func TestCopiesOfAnOnionTakeNoRoom(t *testing.T) {
+func TestDuplicateOnionsTakeNoSpace(t *testing.T) {
 	log := Create(durable.Dir(t.TempDir()), "log", 2)
 	forward := func(int, []byte) error { return nil }
 	copies := make([]byte, 100*onion.Size)

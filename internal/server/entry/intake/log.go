@@ -1,10 +1,10 @@
-// Package intake is position 1's memory of its clients: the log of a shard's
-// onions on the way in, and the table of their replies on the way out.
+// Package intake defines what position 1 stores for its clients: the logs of uploaded onions,
+// and the tables of their replies.
 //
-// A shard has two holders. The head puts batches in order and passes them to
-// the tail, so each copy is a prefix of one sequence. A batch is confirmed when
-// both have synced it and neither is sealed. So sealing either holder fences the
-// shard, and its sealed copy has every confirmed onion, unless it has restarted.
+// A log uses chain replication over two workers. The head orders the batches and passes them
+// to the tail, so each copy is a prefix of one sequence. A batch is confirmed when both have
+// synced it and neither is sealed. Sealing either copy therefore fences the log, and the
+// sealed copy has every confirmed onion, unless its worker has restarted.
 package intake
 
 import (
@@ -37,7 +37,7 @@ var (
 	errFull      = errors.New("the shard is full")
 )
 
-// A Log is one holder's copy of one shard. It is safe for concurrent use.
+// A Log is one worker's copy of one shard. It is safe for concurrent use.
 type Log struct {
 	folder durable.Folder
 	name   string
@@ -65,7 +65,7 @@ type State int
 const (
 	Whole     State = iota + 1 // held by one process from the start, or caught up from such a copy
 	Restarted                  // read back from a disk that may be old
-	Lost                       // the holder restarted, and found no file
+	Lost                       // the worker restarted, and found no file
 )
 
 // Create starts an empty log, of at most limit onions. If the disk fails, the
@@ -78,8 +78,8 @@ func Create(folder durable.Folder, name string, limit int) *Log {
 	}
 }
 
-// Recover reads the log of a holder that has restarted. It is sealed, because
-// the holder cannot know what it has forgotten.
+// Recover reads the log of a worker that has restarted. It is sealed, because
+// the worker cannot know what it has forgotten.
 func Recover(folder durable.Folder, name string) (*Log, error) {
 	l := &Log{folder: folder, name: name, state: Restarted, digest: sha256.New(), sealed: true, writing: make(chan struct{}, 1)}
 	data, err := durable.Read(folder, name)
@@ -93,16 +93,19 @@ func Recover(folder durable.Folder, name string) (*Log, error) {
 	return l, nil
 }
 
-// CatchUp makes a recovered log whole, from the other holder's whole and sealed
-// copy, so that the shard can lose that holder next. It stays sealed.
+// CatchUp makes a recovered log whole, from the other worker's whole and sealed
+// copy, so that the shard can lose that worker next. It stays sealed.
 func (l *Log) CatchUp(onions []byte) (err error) {
 	data := l.All()
 	if !bytes.HasPrefix(data, onions) {
-		data, err = onions, l.folder.Write(l.name, onions)
+		data = onions
+		err = l.folder.Write(l.name, onions)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.data, l.confirmed, l.state = data, 0, Whole
+	l.data = data
+	l.confirmed = 0
+	l.state = Whole
 	l.digest.Reset()
 	l.advance(len(onions))
 	return err
@@ -211,7 +214,8 @@ func (l *Log) exclusively(ctx context.Context, f func() error) error {
 
 func (l *Log) sync(data []byte) error {
 	if l.broken == nil && len(data) > l.written {
-		l.broken, l.written = l.folder.Append(l.name, data[l.written:]), len(data)
+		l.broken = l.folder.Append(l.name, data[l.written:])
+		l.written = len(data)
 	}
 	return l.broken
 }
@@ -231,22 +235,22 @@ func (l *Log) advance(confirmed int) {
 	l.confirmed = confirmed
 }
 
-// Expect has the log make room for n onions at once, which spares it from growing
-// by copies. It waits until a sixteenth have come: by then the previous round has
-// normally ended, and its memory can be used again.
+// Expect makes the log allocate space for n onions in one step, to avoid repeated copying as
+// it grows. The allocation waits until a sixteenth of them have arrived. By then the previous
+// round has normally ended, and its memory can be reused.
 func (l *Log) Expect(n int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.expected = min(n*onion.Size, l.limit)
 }
 
-// Prefix returns the onions that a source names, if this holder has them.
+// Prefix returns the onions that a source names, if this worker has them.
 func (l *Log) Prefix(want mix.Source) ([]byte, bool) {
 	l.mu.Lock()
 	data, confirmed := l.data, l.source()
 	l.mu.Unlock()
 	size := want.Len * onion.Size
-	if size > len(data) || want != confirmed && want != mix.SourceOf(data[:size], onion.Size) {
+	if size > len(data) || (want != confirmed && want != mix.SourceOf(data[:size], onion.Size)) {
 		return nil, false
 	}
 	return data[:size:size], true
@@ -256,28 +260,28 @@ func (l *Log) source() mix.Source {
 	return mix.Source{Len: l.confirmed / onion.Size, Digest: mix.Digest(l.digest.Sum(nil))}
 }
 
-// Confirmed is how many onions both holders have synced.
+// Confirmed is how many onions both workers have synced.
 func (l *Log) Confirmed() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.confirmed / onion.Size
 }
 
-// All returns every onion that this holder has, confirmed or not.
+// All returns every onion that this worker has, confirmed or not.
 func (l *Log) All() []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.data[:len(l.data):len(l.data)]
 }
 
-// A Sealed is one holder's final word on a shard.
+// A Sealed describes one worker's copy of a log once it is sealed.
 type Sealed struct {
 	mix.Source
 	State State
 }
 
 // Seal fences the log, without waiting for a write under way. It names only the
-// confirmed onions, which the other holder has too.
+// confirmed onions, which the other worker has too.
 func (l *Log) Seal() Sealed {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -287,7 +291,7 @@ func (l *Log) Seal() Sealed {
 }
 
 // Choose picks a copy that holds every accepted onion, if the answers so far
-// allow that. A holder that has not answered is the zero Sealed.
+// allow that. A worker that has not answered is the zero Sealed.
 func Choose(a, b Sealed) (mix.Source, bool) {
 	if b.State == Whole && (a.State != Whole || b.Len < a.Len) {
 		return b.Source, true
@@ -295,9 +299,9 @@ func Choose(a, b Sealed) (mix.Source, bool) {
 	if a.State == Whole {
 		return a.Source, true
 	}
-	// Both have restarted. At most one has forgotten anything, so the longer is
-	// right; but if both files are gone, that was not so, and the round aborts.
-	if a.State == 0 || b.State == 0 || a.State == Lost && b.State == Lost {
+	// Both have restarted. By the fault model at most one has lost data, so the longer copy
+	// is complete. If both files are gone, the model was violated, and the round aborts.
+	if a.State == 0 || b.State == 0 || (a.State == Lost && b.State == Lost) {
 		return mix.Source{}, false
 	}
 	if b.Len > a.Len {

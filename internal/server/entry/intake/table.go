@@ -30,7 +30,7 @@ type row struct {
 }
 
 // NewIndex sorts a shard's onions by ID. IDs are hashes, so one pass of counting
-// leaves small groups, unless a client has ground them.
+// leaves small groups, unless a client has searched for IDs that cluster.
 func NewIndex(onions []byte) Index {
 	ids := make([]onion.ID, len(onions)/onion.Size)
 	ends := make([]int32, len(ids)/2+2)
@@ -73,7 +73,8 @@ func Lookup(table io.ReaderAt, size int64, ids []byte) (answers []byte, err erro
 	if len(ids)%IDSize != 0 || size%int64(RowSize) != 0 {
 		return nil, errors.New("malformed lookup or table")
 	}
-	rows, buf := int(size/int64(RowSize)), make([]byte, IDSize)
+	rows := int(size / int64(RowSize))
+	buf := make([]byte, IDSize)
 	read := func(dst []byte, k, offset int) []byte {
 		if got, failed := table.ReadAt(dst, int64(k)*int64(RowSize)+int64(offset)); got < len(dst) {
 			err = failed
@@ -93,14 +94,15 @@ func Lookup(table io.ReaderAt, size int64, ids []byte) (answers []byte, err erro
 	return answers, nil
 }
 
-// search finds an ID among sorted rows. IDs are hashes, so an ID's value tells
-// where it lies, in about four reads. A client can grind them, so after a few
+// search is an interpolation search for an ID among sorted rows. IDs are hashes, so an ID's value tells
+// where it lies, in about four reads. A client can search for IDs that cluster, so after a few
 // such guesses it halves the range instead.
 func search(rows int, id []byte, idAt func(k int) []byte) (k int, found bool) {
 	const guesses = 8
 	k = place(id, rows)
 	for low, high, reads := 0, rows, 0; low < high; reads++ {
-		if k = min(max(k, low), high-1); reads >= guesses {
+		k = min(max(k, low), high-1)
+		if reads >= guesses {
 			k = (low + high) / 2
 		}
 		there := idAt(k)

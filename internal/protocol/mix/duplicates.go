@@ -6,21 +6,21 @@ import (
 	"math/bits"
 )
 
-// sightings finds the copies in an input. It is an open hash table of the first
-// onion with each content, by a hash that the sender cannot aim at. The seed
-// changes no result.
-type sightings struct {
+// A duplicateTable finds the duplicates in an input. It is an open-addressing hash table that
+// holds the first onion with each content. The hash has a random seed, so a sender cannot
+// cause collisions. The seed does not affect any result.
+type duplicateTable struct {
 	seed  maphash.Seed
-	slots []sighting // a power of two, and at most half are used
+	slots []firstSeen // a power of two, and at most half are used
 }
 
-type sighting struct {
+type firstSeen struct {
 	hash uint32
 	next int32 // the onion's index plus one; zero in a free slot
 }
 
 // reserve makes room for n onions in all.
-func (s *sightings) reserve(n int) {
+func (s *duplicateTable) reserve(n int) {
 	if s.slots == nil {
 		s.seed = maphash.MakeSeed()
 	}
@@ -30,11 +30,11 @@ func (s *sightings) reserve(n int) {
 }
 
 // forget drops the onions from index n on.
-func (s *sightings) forget(n int) { s.rebuild(len(s.slots), n) }
+func (s *duplicateTable) forget(n int) { s.rebuild(len(s.slots), n) }
 
-func (s *sightings) rebuild(size, keep int) {
+func (s *duplicateTable) rebuild(size, keep int) {
 	old := s.slots
-	s.slots = make([]sighting, size)
+	s.slots = make([]firstSeen, size)
 	for _, e := range old {
 		if e.next != 0 && int(e.next) <= keep {
 			*s.find(e.hash, func(int) bool { return false }) = e
@@ -43,9 +43,10 @@ func (s *sightings) rebuild(size, keep int) {
 }
 
 // find returns the slot of an onion that is the same, or else a free one.
-func (s *sightings) find(hash uint32, same func(k int) bool) *sighting {
+func (s *duplicateTable) find(hash uint32, same func(k int) bool) *firstSeen {
 	for at := hash; ; at++ {
-		if e := &s.slots[at&uint32(len(s.slots)-1)]; e.next == 0 || e.hash == hash && same(int(e.next-1)) {
+		e := &s.slots[at&uint32(len(s.slots)-1)]
+		if e.next == 0 || (e.hash == hash && same(int(e.next-1))) {
 			return e
 		}
 	}
@@ -53,12 +54,12 @@ func (s *sightings) find(hash uint32, same func(k int) bool) *sighting {
 
 // first returns the index of the first onion with the bytes of onion k. It must
 // be called for each onion in turn.
-func (s *sightings) first(input []byte, size, k int) int32 {
+func (s *duplicateTable) first(input []byte, size, k int) int32 {
 	sealed := item(input, size, k)
 	hash := uint32(maphash.Bytes(s.seed, sealed))
 	e := s.find(hash, func(other int) bool { return bytes.Equal(sealed, item(input, size, other)) })
 	if e.next == 0 {
-		*e = sighting{hash, int32(k + 1)}
+		*e = firstSeen{hash, int32(k + 1)}
 	}
 	return e.next - 1
 }
