@@ -236,7 +236,7 @@ func TestPeelingInPartsChangesNothing(t *testing.T) {
 	input := slices.Concat(some, some[:7*onion.Size], make([]byte, onion.Size), others, some)
 	want := must(c.rounds[0].NewShard(0).Scatter(input, logOf(c.rounds[0], ShuffleKey{}, input)))
 	s := c.rounds[0].NewShard(0)
-	s.Peel(slices.Concat(others, some)) // the loser of a race
+	s.Peel(slices.Concat(others, some)) // an answer that finished second
 	for n := 0; n < len(input); n += 1000 {
 		s.Peel(input[:n])
 	}

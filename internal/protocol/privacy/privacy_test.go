@@ -155,7 +155,7 @@ func TestTheSolversAgree(t *testing.T) {
 }
 
 func TestWhatNoEpsilonHidesIsCounted(t *testing.T) {
-	// The edge of the range, where one story is ruled out.
+	// The edge of the range, where one scenario is ruled out.
 	if got, edge := New(noise.Distribution{L: 29}, 1).Delta(1, MaxEpsilon), 840.0/(33*34*35*36); got < edge || got > 1.001*edge {
 		t.Errorf("δ = %g, and the edge has %g", got, edge)
 	}

@@ -19,17 +19,17 @@ func TestIdleUnauthenticatedConnectionsAreBoundedAndBlockNoPeer(t *testing.T) {
 	l := newListener(nt.Must(net.Listen("tcp", "127.0.0.1:0")), &tls.Config{Certificates: []tls.Certificate{cert}}, func(tls.ConnectionState) int { return 0 })
 	defer l.Close()
 
-	var strangers []net.Conn
+	var unauthenticated []net.Conn
 	for range maxHandshakes + 10 {
-		strangers = append(strangers, nt.Must(net.Dial("tcp", l.Addr().String())))
-		defer strangers[len(strangers)-1].Close()
+		unauthenticated = append(unauthenticated, nt.Must(net.Dial("tcp", l.Addr().String())))
+		defer unauthenticated[len(unauthenticated)-1].Close()
 	}
 	defer nt.Must(tls.Dial("tcp", l.Addr().String(), n.DialTLS(id))).Close()
 	nt.Must(l.Accept()).Close()
-	for _, c := range strangers[:10] {
+	for _, c := range unauthenticated[:10] {
 		c.SetReadDeadline(time.Now().Add(time.Second))
 		if _, err := c.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
-			t.Fatal("an old stranger still holds a file")
+			t.Fatal("an old unauthenticated connection still holds a file")
 		}
 	}
 }

@@ -1,9 +1,16 @@
 package worker
 
 import (
+	"bytes"
+	"crypto/rand"
+	"reflect"
 	"testing"
+	"testing/synctest"
 
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 func TestAnArrivalFollowsOneAnswer(t *testing.T) {
@@ -17,4 +24,41 @@ func TestAnArrivalFollowsOneAnswer(t *testing.T) {
 	if string(a.onions) != "fir" {
 		t.Errorf("it holds %q", a.onions)
 	}
+}
+
+// The gain comes from peeling before the transfer has finished.
+func TestAnArrivalIsPeeledBeforeItIsComplete(t *testing.T) {
+	n, _ := nt.Found()
+	distribution := n.Newest().Distribution
+	secret := nt.Must(mix.NewSecret(distribution, rand.Reader))
+	keys := nt.Keys(n, 1)
+	keys.Offers[1].Key = secret.PublicKey()
+	mixer := nt.Must(mix.NewRound(2, keys, secret, distribution))
+
+	bubble.Test(t, func(t *testing.T) {
+		size := onion.SizeAt(2)
+		output := make([]byte, mix.OutputHeaderSize+4*size)
+		shard := mixer.NewShard(0)
+		a := &arrival{grown: make(chan struct{}, 1)}
+		done := make(chan struct{})
+		result := make(chan []byte)
+		go func() {
+			onions, _ := a.peel(shard, size, done)
+			result <- onions
+		}()
+
+		a.grow(output[:mix.OutputHeaderSize+2*size])
+		synctest.Wait()
+		// Shard exports no count, because nothing but this test needs one.
+		if peeled := reflect.ValueOf(shard).Elem().FieldByName("keys").Len(); peeled != 2 {
+			t.Errorf("%d onions were peeled when 2 had arrived", peeled)
+		}
+
+		winner := bytes.Repeat([]byte{1}, 3*size)
+		a.finish(winner)
+		close(done)
+		if !bytes.Equal(<-result, winner) {
+			t.Error("the result is not the answer that finished first")
+		}
+	})
 }

@@ -76,7 +76,7 @@ func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 		seal(0)
 		seal(1)
 		if len(chosen) == 0 {
-			t.Fatal("both holders answered, and no copy was chosen")
+			t.Fatal("both workers answered, and no copy was chosen")
 		}
 		for _, c := range chosen {
 			for _, batch := range confirmed {

@@ -47,7 +47,7 @@ func TestClientsAreHeldOnlyIfEveryShardRefuses(t *testing.T) {
 			if got := held.Load(); silent == "" && (got < 5 || got > 6) || silent != "" && got > 0 {
 				t.Errorf("with %q out of reach, clients were held %d times", silent, got)
 			}
-			time.Sleep(time.Minute) // for the race's losers
+			time.Sleep(time.Minute) // hedged calls that lost may still be running
 		})
 	}
 }
