@@ -72,7 +72,7 @@ func (r *round) count(v view) {
 	if want := [4]int{0, singles, pairs + 1, 0}; accesses != want {
 		r.t.Errorf("round %d: mailboxes with one, two and more accesses: %v, want %v", r.number, accesses[1:], want[1:])
 	}
-	if err := oracle.Noise(r.Net.Newest().Distribution, 1, oracle.Input{}, singles+knocks+2*pairs); err != nil {
+	if err := oracle.Noise(r.Net.Newest().Distribution, r.Net.Newest().Noise, 1, oracle.Input{}, singles+knocks+2*pairs); err != nil {
 		r.t.Errorf("round %d: %v", r.number, err)
 	}
 }

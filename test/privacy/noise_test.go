@@ -134,7 +134,7 @@ func TestNoiseIsFixedByTheSecretAlone(t *testing.T) {
 		for round := range samples(5) {
 			secret := nt.Must(mix.NewSecret(leastNoise, random))
 			want := newTrial(onion.Positions, 3, leastNoise, secret).noiseAmong(crowd{})
-			if err := oracle.Noise(leastNoise, 1, oracle.Input{}, want.total()); err != nil {
+			if err := oracle.Noise(leastNoise, noise.MinMean, 1, oracle.Input{}, want.total()); err != nil {
 				t.Fatalf("with no clients: %v", err)
 			}
 			for k, load := range append([]crowd{{idle: 100, pairs: 100}}, loads...) {

@@ -220,7 +220,7 @@ func (v *view) checkRounds(t *testing.T, rounds []played) {
 			for i := range input.Shards {
 				after += input.Source(i).Len
 			}
-			if err := oracle.Noise(v.net.Newest().Distribution, 1, oracle.Input{Least: before, Most: before}, after); err != nil {
+			if err := oracle.Noise(v.net.Newest().Distribution, v.net.Newest().Noise, 1, oracle.Input{Least: before, Most: before}, after); err != nil {
 				t.Errorf("among %+v, position %d: %v", r.crowd, p, err)
 			}
 			before = after

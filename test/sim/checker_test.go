@@ -291,7 +291,7 @@ func (w *world) checkNoise(position int, round uint64) {
 			}
 		}
 	}
-	if err := oracle.Noise(w.net.At(round).Distribution, position, in, total); err != nil {
+	if err := oracle.Noise(w.net.At(round).Distribution, w.net.At(round).Noise, position, in, total); err != nil {
 		w.violate("round %d: position %d: %v", round, position, err)
 	}
 }

@@ -45,10 +45,12 @@ func TestChangeNoise(t *testing.T) {
 		t.Errorf("the new edition is from round %d, which was not measured", from)
 	}
 	for round := s.first; round <= s.last; round++ {
-		law := nt.Must(noise.ForMean(s.load.Noise))
+		mean := s.load.Noise
 		if round >= from {
-			law = nt.Must(noise.ForMean(2 * s.load.Noise))
+			mean *= 2
 		}
+		distribution := nt.Must(noise.ForMean(mean))
+
 		// An onion that was never accepted may be in the round too.
 		least, most := 0, s.load.Clients
 		for _, n := range s.uploads(round) {
@@ -60,7 +62,7 @@ func TestChangeNoise(t *testing.T) {
 				break
 			}
 			t.Logf("round %d, position %d: %d onions, so noise of %d", round, p, count, count-most)
-			if err := oracle.Noise(law, 1, oracle.Input{Least: least, Most: most}, count); err != nil {
+			if err := oracle.Noise(distribution, mean, 1, oracle.Input{Least: least, Most: most}, count); err != nil {
 				t.Errorf("%v; the new edition is from round %d", err, from)
 			}
 			least, most = count, count

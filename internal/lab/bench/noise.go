@@ -3,12 +3,14 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/load"
+	"github.com/harborline/deaddrop/internal/lab/oracle"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -122,7 +124,9 @@ func CheckNoise(n *netconf.Network, report *check.Report, outputs []Output) Nois
 			}
 
 			result.Outputs++
-			if count < r.Honest.Accepted+position*leastNoise(n.At(r.Round)) {
+			edition := n.At(r.Round)
+			in := oracle.Input{Least: r.Honest.Accepted, Most: math.MaxInt} // hostile uploads are not all recorded
+			if oracle.Noise(edition.Distribution, edition.Noise, position, in, count) != nil {
 				report.AddBetween(tap.ShortOfNoise, r.Round, fmt.Sprintf("output of position %d", position))
 			}
 		}
@@ -133,10 +137,6 @@ func CheckNoise(n *netconf.Network, report *check.Report, outputs []Output) Nois
 	}
 	return result
 }
-
-// leastNoise is the fewest noise onions that a position may add. It is never under nine tenths
-// of the configured mean, so a mistake in the servers' own arithmetic cannot lower it to nothing.
-func leastNoise(e *netconf.Edition) int { return max(e.Distribution.Min(), e.Noise*9/10) }
 
 // AddNoise records how much of the run was checked for its noise.
 func (r *Result) AddNoise(c NoiseCheck) {

@@ -36,9 +36,10 @@ type Input struct{ Least, Most int }
 
 // Noise checks the number of onions that came out after the input had passed
 // through some positions. Each position must have added an amount of noise that
-// the distribution can produce.
-func Noise(distribution noise.Distribution, positions int, in Input, out int) error {
-	least := in.Least + positions*distribution.Min()
+// the distribution can produce. The minimum is never taken to be under nine tenths
+// of the configured mean, so a mistake in package noise cannot lower it to nothing.
+func Noise(distribution noise.Distribution, mean, positions int, in Input, out int) error {
+	least := in.Least + positions*max(distribution.Min(), mean*9/10)
 	if out < least {
 		return fmt.Errorf("too little noise: %d onions came out, want at least %d", out, least)
 	}

@@ -17,8 +17,14 @@ func TestOnlyTwoDistinctBodiesAreSwapped(t *testing.T) {
 func TestNoiseBoundsAreExact(t *testing.T) {
 	distribution := noise.Distribution{L: 5, E: 3} // from 10 to 13 onions
 	for out, want := range map[int]bool{23: false, 24: true, 32: true, 33: false} {
-		if err := Noise(distribution, 2, Input{Least: 4, Most: 6}, out); (err == nil) != want {
+		if err := Noise(distribution, 11, 2, Input{Least: 4, Most: 6}, out); (err == nil) != want {
 			t.Errorf("%d onions: got %v", out, err)
 		}
+	}
+}
+
+func TestAnEmptyDistributionDoesNotExcuseMissingNoise(t *testing.T) {
+	if Noise(noise.Distribution{}, 100, 1, Input{}, 0) == nil {
+		t.Error("an output with no noise passed")
 	}
 }

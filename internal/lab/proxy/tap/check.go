@@ -103,7 +103,7 @@ func (v *Result) count(n *netconf.Network, known map[Piece]Transfer, first Piece
 
 	// Hostile clients' uploads are not all recorded, so the input has no upper bound.
 	in := oracle.Input{Least: valid, Most: math.MaxInt}
-	if oracle.Noise(n.At(first.Round).Distribution, first.Position, in, onions) != nil {
+	if oracle.Noise(n.At(first.Round).Distribution, n.At(first.Round).Noise, first.Position, in, onions) != nil {
 		v.Findings = append(v.Findings, Finding{ShortOfNoise, first})
 	}
 }

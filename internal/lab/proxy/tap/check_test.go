@@ -25,6 +25,7 @@ type transfer struct {
 func TestCheck(t *testing.T) {
 	n, _ := netconftest.Found() // two shards a position
 	n.Newest().Distribution = noise.Distribution{L: 5}
+	n.Newest().Noise = 10
 	const valid = 10
 	first := transfer{path: "/output/7/0", onions: 10}
 	for name, tc := range map[string]struct {
