@@ -56,7 +56,7 @@ func (n *Network) Adopt(text []byte) error {
 		return err
 	}
 	if other.ID() != n.ID() {
-		return fmt.Errorf("the description is of another network, %s; ours is %s", other.Fingerprint(), n.Fingerprint())
+		return fmt.Errorf("the configuration is of another network, %s; ours is %s", other.Fingerprint(), n.Fingerprint())
 	}
 	_, err = n.n.Adopt(text)
 	return err
