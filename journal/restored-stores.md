@@ -79,3 +79,11 @@ property test for each way of meeting, which now also fails if a crash is taken 
 We then broke the code in eight ways: marks without a hash, pieces checked by count alone, no check for repeats, a restart that keeps half a record, ignoring
 what the partner has forgotten, no backoff, forgetting IDs while records are resent, and a status that promises too much. The tests caught the first six.
 `TestNoIDIsForgottenWhileRecordsAreResent` was written for the last two, and catches them.
+
+## What an independent review found
+
+- **A copy from before the first meeting jammed the conversation in silence.** It blocked every odd round, 10,000 of 20,000, while the even rounds kept
+  resetting the count of silent rounds. A guest now skips the rendezvous in one even round of six, so the copy is noticed.
+- **The backoff makes the choice of mailbox depend on replies.** That does not affect one person's bound. But an adversary can make two pairs that swap
+  partners shift the count by 2 rather than 1, which spends that budget 1.4 times as fast. We kept the backoff, and corrected docs/privacy.md.
+- It ran 6,000 further histories with a tiny memory of message IDs, and found no cut, splice, repeat or false delivery.

@@ -105,7 +105,7 @@ func (m *Messenger) explain(s *snapshot) string {
 		say("The messages marked as failed are not sent, because they may have arrived before the restore and would then be shown twice. Send them again if they still matter.")
 	}
 	if n.FailedToMeet {
-		say("The messages marked as failed were not sent, because the invitation ran out.")
+		say("The messages marked as failed were not sent, because the invitation ran out. If this store was restored from a backup, they may have been sent before that.")
 	}
 	return strings.Join(sentences, " ")
 }

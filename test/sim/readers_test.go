@@ -154,3 +154,35 @@ func TestGatewaysShareBoardsThatOutgrowOne(t *testing.T) {
 		w.finish(t, cancel)
 	})
 }
+
+// One home gateway has evicted a board while the other still serves it. A desk takes
+// "expired" as final, so it must ask both.
+func TestABoardThatOneHomeEvictedIsStillRead(t *testing.T) {
+	const rounds, room = 40, 100 << 10
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{8, 3, 3}, shards: [3]int{2, 2, 2}, gateways: gatewayLimits{boardRoom: room}})
+		w.sleepUntil(rounds*period + period/3)
+		for round := uint64(1); round <= rounds; round++ {
+			var errs []error
+			for _, home := range board.Homes(w.net.Current(), round) {
+				dial := func(ctx context.Context, _ int) (net.Conn, error) { return w.dial(ctx, home.Index) }
+				_, err := session.NewReader(w.net, dial).Read(ctx, round)
+				errs = append(errs, err)
+			}
+			if (errs[0] == nil) == (errs[1] == nil) {
+				continue
+			}
+			expired := 0
+			for range 10 {
+				if _, err := session.NewReader(w.net, w.dial).Read(ctx, round); errors.Is(err, session.ErrExpired) {
+					expired++
+				}
+			}
+			if expired > 0 {
+				t.Errorf("round %d: homes answer %v; %d of 10 ordinary readers got expired", round, errs, expired)
+			}
+		}
+		w.finish(t, cancel)
+	})
+}

@@ -60,6 +60,7 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 		}
 	}
 	in := reading{next: wire.Fetch{Round: round}}
+	unasked := board.Homes(r.net.Current(), round)
 	for failures := 0; ; {
 		reached := in.next
 		err := r.try(ctx, &in)
@@ -69,7 +70,15 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case errors.Is(err, ErrExpired):
-			return nil, err
+			// Each of a board's two home gateways evicts it on its own, so both must agree.
+			if round < r.net.OldestBoard(time.Now()) {
+				return nil, err
+			}
+			unasked = r.turnToOtherHome(unasked)
+			if len(unasked) == 0 {
+				return nil, err
+			}
+			continue
 		}
 
 		switch {
@@ -88,6 +97,25 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 
 		wait(ctx, nil, time.Now().Add(rand.N(r.net.Period/30*time.Duration(failures)+1)))
 	}
+}
+
+// turnToOtherHome follows an answer from one of the given home gateways. It directs the
+// next try to another, and returns those that are left. It returns none if the answer
+// came from another gateway, which says "expired" only if the workers do.
+func (r *Reader) turnToOtherHome(homes []netconf.ID) []netconf.ID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	left := slices.DeleteFunc(slices.Clone(homes), func(id netconf.ID) bool { return id.Index == r.gateway })
+	if len(left) == 0 || len(left) == len(homes) {
+		return nil
+	}
+
+	r.gateway = left[0].Index
+	if r.idle != nil {
+		r.expiry.Reset(0)
+		r.idle = nil
+	}
+	return left
 }
 
 // hungUp reports whether an error is the end of a connection that had been made.

@@ -179,7 +179,7 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 		if step.carried {
 			f.piece, f.follows = s.Out.piece(step.piece, round)
 		}
-	case s.Meeting != nil && s.Meeting.open(round) && (s.Host || round%2 == 0):
+	case s.Meeting != nil && s.Meeting.open(round) && (s.Host || guestVisitsRendezvous(round)):
 		keys = &s.Meeting.Keys
 		step.rendezvous = true
 	case keys == nil:
@@ -316,3 +316,9 @@ func (c *Conversation) Advance(round uint64) {
 		}
 	}
 }
+
+// guestVisitsRendezvous is true in five of six even rounds. A copy of a store from before
+// the meeting goes to the conversation's mailbox in the other rounds. If those were only
+// the odd ones, it would block every second round for ever, and the partners would never
+// be silent for long enough to find out why.
+func guestVisitsRendezvous(round uint64) bool { return round%2 == 0 && round%12 != 2 }

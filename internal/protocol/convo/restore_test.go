@@ -387,3 +387,35 @@ func TestNoIDIsForgottenWhileRecordsAreResent(t *testing.T) {
 		t.Errorf("the status said that IDs up to round %d would be forgotten, and those up to %d were", promised, got)
 	}
 }
+
+// A desk's copy from between Accept and the first meeting is started beside the original.
+func TestACopyFromBeforeTheMeetingIsNoticed(t *testing.T) {
+	first := byKnock(t)
+	first.run(20, func() bool { return true })
+	joining := reload(first.sides[1].saved.C)
+	first.run(20, first.active)
+	w := &forkedWorld{t: t, round: first.round}
+	for i, s := range first.sides {
+		w.machines[i] = []*machine{{store: store{c: s.saved.C, said: map[uint64]string{}}}}
+		w.said[i] = map[string]bool{}
+	}
+	w.say(0, w.machines[0][0], 10)
+	w.run(10, w.drained)
+	second := &machine{store: store{c: joining, said: map[uint64]string{}}}
+	w.machines[1] = append(w.machines[1], second)
+	w.say(1, second, 10)
+	lost := 0
+	for range 20000 {
+		w.run(1, func() bool { return true })
+		if w.machines[0][0].c.LastHeard() != w.round {
+			lost++
+		}
+		for _, m := range []*machine{w.machines[0][0], w.machines[1][0], second} {
+			if m.restored != 0 || m.c.Crowded() {
+				return
+			}
+		}
+	}
+	t.Errorf("nobody was told in 20000 rounds, of which %d were blocked; the copy is %s", lost, joining.State())
+}
+
