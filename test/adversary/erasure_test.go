@@ -14,9 +14,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -27,7 +29,7 @@ import (
 // erasureLimit is how long after a round's end a busy machine may take to erase it.
 const erasureLimit = 20 * time.Second
 
-// A needle is the first 18 bytes of a secret, in one of its possible encodings.
+// A needle is part of a secret, in one of its possible encodings.
 type needle struct {
 	secret, form string
 	text         []byte
@@ -46,7 +48,21 @@ func needles(name string, secret []byte) (all []needle) {
 	for _, comma := range []string{",", ", ", " "} {
 		add("a list of numbers", strings.ReplaceAll(strings.Trim(fmt.Sprint(b), "[]"), " ", comma))
 	}
+	add("a quoted string", quoted(secret[:32]))
 	return all
+}
+
+// quoted escapes bytes as slog and %q do. It drops the bytes at either end whose
+// escaping could depend on their neighbours in a longer string.
+func quoted(b []byte) string {
+	start := slices.IndexFunc(b, utf8.RuneStart)
+	end := len(b) - 1
+	for !utf8.RuneStart(b[end]) {
+		end--
+	}
+
+	text := strconv.Quote(string(b[start:end]))
+	return text[1 : len(text)-1]
 }
 
 // A find is one occurrence of a needle in a file.
@@ -81,6 +97,7 @@ func TestSearchFindsEveryForm(t *testing.T) {
 		for _, text := range []string{
 			string(within), hex.EncodeToString(within), fmt.Sprintf("%X", within), string(encode(within)),
 			base64.RawURLEncoding.EncodeToString(within), string(encode([32]byte(secret))), fmt.Sprint(within),
+			fmt.Sprintf("%q", within),
 		} {
 			dir := t.TempDir()
 			if err := os.WriteFile(filepath.Join(dir, "file"), []byte(text+"\x00\x00"), 0o600); err != nil {
