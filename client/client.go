@@ -96,14 +96,39 @@ type Config struct {
 	// line's traffic.
 	Report func(Result)
 
-	// Dial reaches a gateway, for instance through Tor; the line adds TLS. The
-	// default is net.Dialer.
+	// By default a line sends UDP datagrams. It uses TLS to get a ticket for them, and for
+	// everything while datagrams are blocked.
+	//
+	// Dial reaches a gateway, for instance through Tor, and the line adds TLS. If Dial is
+	// set and Listen is not, the line uses only the connections that Dial returns: it sends
+	// no datagram and looks up no name.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Listen opens the socket for datagrams, in place of a UDP socket. Leave it nil if Dial
+	// uses a proxy.
+	Listen func() (Socket, error)
+	// TLSOnly turns datagrams off.
+	TLSOnly bool
 
 	// Rand is the source of the line's keys and timing. It must be cryptographically
 	// secure and safe for concurrent use. The default is crypto/rand.Reader.
 	Rand io.Reader
 }
+
+// A Socket sends and receives datagrams, all from one local port. Its methods are:
+//
+//	Send(address string, datagram []byte)  address is host:port; it must not block
+//	Receive(buffer []byte) (int, error)    after Close it returns net.ErrClosed
+//	Close() error
+type Socket = session.Socket
+
+// A Transport is how a line reaches the gateways.
+type Transport string
+
+// The transports.
+const (
+	Datagrams Transport = "datagrams"
+	TLS       Transport = "tls"
+)
 
 // A State describes the line's connection to the network.
 type State string
@@ -120,6 +145,8 @@ const (
 // A Status is a line's state at one moment.
 type Status struct {
 	State State
+	// Transport is the one in use. It is empty while no gateway is in reach.
+	Transport Transport
 	// ClockWrong says that this machine's clock is wrong, according to the gateway.
 	ClockWrong bool
 	// Err is why there is no connection, if that is known.
@@ -130,6 +157,11 @@ type Status struct {
 func New(cfg Config) (*Line, error) {
 	if cfg.Network == nil || cfg.Store == nil {
 		return nil, errors.New("a line needs a network and a store")
+	}
+	if cfg.TLSOnly {
+		cfg.Listen = nil
+	} else if cfg.Dial == nil && cfg.Listen == nil {
+		cfg.Listen = session.ListenUDP
 	}
 	if cfg.Dial == nil {
 		cfg.Dial = new(net.Dialer).DialContext
@@ -149,16 +181,19 @@ func New(cfg Config) (*Line, error) {
 	if err != nil {
 		return nil, err
 	}
-	var phase [2]byte
-	if _, err := io.ReadFull(cfg.Rand, phase[:]); err != nil {
+	var timing struct {
+		Phase uint16
+		Seed  uint64
+	}
+	if err := binary.Read(cfg.Rand, binary.BigEndian, &timing); err != nil {
 		return nil, err
 	}
 
 	return &Line{
 		cfg:     cfg,
 		net:     n,
-		session: session.New(session.Config{Net: n, Dial: session.TLS(n, cfg.Dial), Gateway: -1}),
-		phase:   binary.BigEndian.Uint16(phase[:]),
+		session: session.New(session.Config{Net: n, Dial: session.TLS(n, cfg.Dial), Listen: cfg.Listen, Gateway: -1, Seed: timing.Seed}),
+		phase:   timing.Phase,
 		state:   s,
 		giveUp:  map[uint64]context.CancelFunc{},
 		changed: make(chan struct{}, 1),
@@ -168,5 +203,12 @@ func New(cfg Config) (*Line, error) {
 // Status returns the present state. It may be called at any time.
 func (l *Line) Status() Status {
 	s := l.session.Status()
-	return Status{State(s.State.String()), s.ClockWrong, s.Err}
+	status := Status{State: State(s.State.String()), ClockWrong: s.ClockWrong, Err: s.Err}
+	switch {
+	case s.Datagrams:
+		status.Transport = Datagrams
+	case status.State != Connecting && status.State != Offline:
+		status.Transport = TLS
+	}
+	return status
 }

@@ -122,6 +122,7 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 	if !l.sleepUntil(ctx, l.askAt(round)) {
 		return ctx.Err()
 	}
+	l.session.Hold()
 	answer := l.ask(round)
 	l.sleepUntil(ctx, l.buildAt(round))
 
@@ -290,12 +291,13 @@ func (l *Line) deliver(running, waiting context.Context, e entry, due time.Time,
 	l.update(func(s *state) { s.finish(done) })
 }
 
-// awaitUpload returns once results can be handled without delaying an upload.
+// awaitUpload returns once a result can be handled without delaying anything that is sent.
 func (l *Line) awaitUpload(ctx context.Context) {
 	l.sleepUntil(ctx, l.clearOfUpload(time.Now()))
 	if sent := l.building.Load(); sent != nil {
 		<-*sent
 	}
+	l.session.Hold()
 }
 
 // send uploads an onion and waits for its outcome. A resumed onion is one that an earlier run

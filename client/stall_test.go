@@ -100,7 +100,7 @@ func TestAnOnionFromLongAgoIsNotNamed(t *testing.T) {
 
 			u.want(2, want)
 			for _, e := range gw.Seen[wire.Claim](w) {
-				if e.Frame != (wire.Claim{Round: 2, Shard: wire.NoShard}) {
+				if e.Frame != (wire.Claim{Round: 2}) {
 					t.Errorf("%+v links the new connection to the old", e.Frame)
 				}
 			}

@@ -86,7 +86,7 @@ func (t *batchBuffer) take() (b batch) {
 	return b
 }
 
-func (d *desk) run(ctx context.Context, dial Dial) {
+func (d *desk) run(ctx context.Context, transport Transport) {
 	var (
 		tasks    sync.WaitGroup
 		found    batchBuffer
@@ -109,7 +109,7 @@ func (d *desk) run(ctx context.Context, dial Dial) {
 		}
 	})
 	tasks.Go(func() { d.saveLoop(ctx, &found) })
-	d.read(ctx, client.NewBoards(d.m.net, dial), func(f fetched) {
+	d.read(ctx, client.NewBoards(d.m.net, transport.Dial), func(f fetched) {
 		unopened.Add(int64(f.Len()))
 		queue <- f
 		for (len(queue) == aheadBoards || unopened.Load() > aheadBoxes) && sleep(ctx, d.m.net.Period()/100) {

@@ -51,7 +51,7 @@ func TestABigDeskOnARealCluster(t *testing.T) {
 	desk, card := startDesk(t, deskDir)
 	sources := must(Open(sourceDir, passphrase))
 	defer sources.Close()
-	go sources.Run(t.Context(), nil)
+	go sources.Run(t.Context(), Transport{})
 
 	sent := map[ID][]string{}
 	for range *deskLines {
@@ -109,7 +109,7 @@ func startDesk(t *testing.T, dir string) (desk *proc.Process, card string) {
 func serveDesk(dir string) {
 	m := must(Open(dir, passphrase))
 	fmt.Println(must(m.Card()))
-	go m.Run(context.Background(), nil)
+	go m.Run(context.Background(), Transport{})
 	for range time.Tick(m.net.Period() / 10) {
 		for _, c := range m.Contacts() {
 			if c.State == Request {

@@ -22,7 +22,7 @@ func Example() {
 	source := create(messenger.Options{Network: description})
 	defer source.Wipe()
 	// Run for as long as the program does, whether or not there is anything to say.
-	go source.Run(context.Background(), nil)
+	go source.Run(context.Background(), messenger.Transport{})
 
 	id := must(source.Knock("", card))
 	must(source.Send(id, "I have something that you should see."))
@@ -36,7 +36,7 @@ func Example() {
 func ExampleMessenger_Changed() {
 	desk := must(messenger.Open("desk", []byte(os.Getenv("PASSPHRASE"))))
 	defer desk.Close()
-	go desk.Run(context.Background(), nil)
+	go desk.Run(context.Background(), messenger.Transport{})
 
 	printed := map[messenger.ID]uint64{}
 	for {

@@ -137,7 +137,7 @@ func (u *user) reopen() *user {
 }
 
 func (u *user) start() *user {
-	go u.Run(context.Background(), u.fixture.Dial)
+	go u.Run(context.Background(), Transport{Dial: u.fixture.Dial, Listen: u.fixture.Listen})
 	time.Sleep(time.Millisecond)
 	return u
 }

@@ -142,9 +142,12 @@ func (l *line) report(r client.Result) {
 
 // run keeps the line going. Only a failing disk stops its client: an onion that
 // cannot be stored is not sent.
-func (l *line) run(ctx context.Context, dial Dial) {
+func (l *line) run(ctx context.Context, transport Transport) {
 	for ctx.Err() == nil {
-		c, err := client.New(client.Config{Network: l.m.net, Store: l, Compose: l.compose, Report: l.report, Dial: dial, Rand: l.m.random})
+		c, err := client.New(client.Config{
+			Network: l.m.net, Store: l, Compose: l.compose, Report: l.report, Rand: l.m.random,
+			Dial: transport.Dial, Listen: transport.Listen, TLSOnly: transport.TLSOnly,
+		})
 		l.mu.Lock()
 		l.client = c
 		if err != nil && len(l.state) > 0 {
@@ -173,7 +176,7 @@ func (l *line) start(r *run) {
 	}
 	go func() {
 		defer close(done)
-		l.run(ctx, r.dial)
+		l.run(ctx, r.transport)
 	}()
 }
 

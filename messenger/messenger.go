@@ -83,8 +83,17 @@ type Options struct {
 	Desk        string // a desk's name, or empty
 }
 
-// A Dial reaches a gateway, for instance through Tor.
-type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
+// A Transport says how a messenger reaches the gateways. With the zero value it sends UDP
+// datagrams, and falls back to TLS while those are blocked. The fields are those of
+// client.Config.
+type Transport struct {
+	// Dial makes connections, for instance through Tor. If it is set and Listen is not, the
+	// messenger sends no datagram and looks up no name.
+	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+	Listen func() (client.Socket, error)
+	// TLSOnly turns datagrams off.
+	TLSOnly bool
+}
 
 // A Messenger is an open store. It is safe for concurrent use, and everything
 // but sending and receiving works without Run.

@@ -297,7 +297,7 @@ func TestWipeWhileRunning(t *testing.T) {
 		u := b.create(Options{Desk: "Desk"})
 		id := must(u.Invite("x"))
 		stopped := make(chan error)
-		go func() { stopped <- u.Run(b.Context(), b.Dial) }()
+		go func() { stopped <- u.Run(b.Context(), Transport{Dial: b.Dial}) }()
 		b.rounds(2)
 		b.want(Wipe(u.dir), ErrLocked)
 		check(u.Wipe())

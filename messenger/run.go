@@ -11,28 +11,28 @@ import (
 
 // A run is one call of Run.
 type run struct {
-	ctx  context.Context
-	dial Dial
+	ctx       context.Context
+	transport Transport
 }
 
 // Run keeps every line sending, and a desk reading the boards, until ctx ends or the messenger
 // is closed. It returns ctx's error or ErrClosed. Network and disk failures do not stop it;
-// they show in Status. dial may be nil.
+// they show in Status.
 //
 // An observer can see that a messenger is running. Start and stop it for reasons that have
 // nothing to do with conversations.
-func (m *Messenger) Run(ctx context.Context, dial Dial) error {
+func (m *Messenger) Run(ctx context.Context, transport Transport) error {
 	return m.do(func() error {
 		running, stop := context.WithCancel(ctx)
 		defer stop()
 		defer context.AfterFunc(m.life, stop)()
-		if err := m.begin(&run{running, dial}); err != nil {
+		if err := m.begin(&run{running, transport}); err != nil {
 			return err
 		}
 		defer m.finish()
 		var tasks sync.WaitGroup
 		if m.desk != nil {
-			tasks.Go(func() { m.desk.run(running, dial) })
+			tasks.Go(func() { m.desk.run(running, transport) })
 		}
 		m.maintain(running)
 		tasks.Wait()
@@ -97,7 +97,7 @@ func (m *Messenger) maintain(ctx context.Context) {
 		if !s.clockSuspect {
 			m.clockSuspectTicks.Store(0)
 		}
-		if s.State != was.State || s.ClockWrong != was.ClockWrong || s.Round != was.Round || s.Edition != was.Edition {
+		if s.State != was.State || s.Transport != was.Transport || s.ClockWrong != was.ClockWrong || s.Round != was.Round || s.Edition != was.Edition {
 			m.notify()
 		}
 		was = s

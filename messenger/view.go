@@ -91,11 +91,13 @@ type Message struct {
 // A Status is the messenger's state at one moment.
 type Status struct {
 	// Running says that Run is in progress. Otherwise State is Offline.
-	Running      bool         `json:"running"`
-	State        client.State `json:"state"` // the state that most lines are in
-	ClockWrong   bool         `json:"clockWrong"`
-	clockSuspect bool         // like ClockWrong, but without the grace period
-	Err          string       `json:"err,omitempty"` // why there is no connection
+	Running bool         `json:"running"`
+	State   client.State `json:"state"` // the state that most lines are in
+	// Transport is the one that most connected lines use. It is empty if there are none.
+	Transport    client.Transport `json:"transport,omitempty"`
+	ClockWrong   bool             `json:"clockWrong"`
+	clockSuspect bool             // like ClockWrong, but without the grace period
+	Err          string           `json:"err,omitempty"` // why there is no connection
 	// Warnings are sentences about damage, a full disk, or an overflowing inbox.
 	Warnings  []string `json:"warnings,omitempty"`
 	Lines     int      `json:"lines"`
@@ -297,6 +299,7 @@ func describeLines(s *Status, lines []*line) {
 	var last client.Result
 	var failing, why error
 	states := map[client.State]int{}
+	transports := map[client.Transport]int{}
 	wrong := 0
 	for _, l := range lines {
 		l.mu.Lock()
@@ -318,6 +321,10 @@ func describeLines(s *Status, lines []*line) {
 		states[now.State]++
 		if s.Running && states[now.State] > states[s.State] {
 			s.State = now.State
+		}
+		transports[now.Transport]++
+		if now.Transport != "" && (s.Transport == "" || transports[now.Transport] > transports[s.Transport]) {
+			s.Transport = now.Transport
 		}
 		why = cmp.Or(why, now.Err)
 		if now.ClockWrong {

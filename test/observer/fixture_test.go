@@ -134,7 +134,7 @@ func (u *user) run() *user {
 	defer synctest.Wait()
 	go func() {
 		defer close(done)
-		if err := u.Run(ctx, u.dial); ctx.Err() == nil {
+		if err := u.Run(ctx, messenger.Transport{Dial: u.dial}); ctx.Err() == nil {
 			u.fixture.t.Errorf("the messenger stopped: %v", err)
 		}
 	}()

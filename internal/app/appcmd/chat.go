@@ -51,11 +51,12 @@ var errNoNetwork = errors.New("a new store needs --network, the configuration th
 
 type chatCommand struct {
 	newStoreFlags
-	Card   []string `placeholder:"FILE" sep:"none" help:"A desk's card for the page to offer. May be repeated."`
-	Socks5 *string  `name:"socks5" env:"DEADDROP_SOCKS5" placeholder:"HOST:PORT" help:"Connect only through this proxy, and require one from now on. Tor's is 127.0.0.1:9050, and Tor Browser's 127.0.0.1:9150."`
-	Direct bool     `help:"Connect without a proxy this once, though the store requires one. That can tie your address to your sessions through Tor."`
-	Listen string   `placeholder:"HOST:PORT" help:"Where to serve the page, on loopback only. The default, a new address each time, is safest: another user of this machine can lie in wait at a fixed one."`
-	Ask    bool     `help:"Ask for the passphrase on the terminal, and not on the page."`
+	Card    []string `placeholder:"FILE" sep:"none" help:"A desk's card for the page to offer. May be repeated."`
+	Socks5  *string  `name:"socks5" env:"DEADDROP_SOCKS5" placeholder:"HOST:PORT" help:"Connect only through this proxy, and require one from now on. Tor's is 127.0.0.1:9050, and Tor Browser's 127.0.0.1:9150."`
+	Direct  bool     `help:"Connect without a proxy this once, though the store requires one. That can tie your address to your sessions through Tor."`
+	TLSOnly bool     `name:"tls-only" help:"Send no UDP datagrams, and keep a TLS connection for each line. A proxy implies this, and so does a network that blocks UDP."`
+	Listen  string   `placeholder:"HOST:PORT" help:"Where to serve the page, on loopback only. The default, a new address each time, is safest: another user of this machine can lie in wait at a fixed one."`
+	Ask     bool     `help:"Ask for the passphrase on the terminal, and not on the page."`
 	storeFlags
 }
 
@@ -86,7 +87,7 @@ func (c *chatCommand) Run(ctx context.Context) error {
 }
 
 func (c *chatCommand) start(ctx context.Context) (_ *web.Server, err error) {
-	cfg := web.Config{Dir: c.Store, Listen: c.Listen, Direct: c.Direct}
+	cfg := web.Config{Dir: c.Store, Listen: c.Listen, Direct: c.Direct, TLSOnly: c.TLSOnly}
 	// An empty value is more likely a slip in a script than a wish to go without Tor.
 	if c.Socks5 != nil {
 		if c.Direct {

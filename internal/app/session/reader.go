@@ -11,10 +11,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/app/session/core"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // ErrExpired is a board that the network no longer keeps.
@@ -25,10 +27,9 @@ const (
 	maxFailures = 4                // in a row, with nothing gained
 )
 
-// A Reader fetches boards, on a connection that it keeps from one to the next. If
-// that breaks, it goes on at another gateway from the box that it had reached. A
-// gateway can make it hold no more than the largest board that the network allows.
-// It is safe for concurrent use.
+// A Reader fetches boards over TLS, on a connection that it reuses. If that breaks, it resumes
+// at another gateway from the knock that it had reached. A gateway can make it hold no more
+// than the largest board that the network allows. It is safe for concurrent use.
 type Reader struct {
 	net  *netconf.Network
 	dial func(ctx context.Context, gateway int) (net.Conn, error)
@@ -44,8 +45,8 @@ func NewReader(n *netconf.Network, dial func(ctx context.Context, gateway int) (
 	return &Reader{net: n, dial: dial, gateway: anyOf(n.Current().Serving(1, netconf.Gateway))}
 }
 
-// A reading is a board on its way in.
-type reading struct {
+// A download is a board that has been partly read.
+type download struct {
 	next  wire.Fetch
 	boxes []byte
 }
@@ -55,11 +56,11 @@ type reading struct {
 func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 	// Timers stand still while a laptop sleeps.
 	for deadline := r.net.Deadline(round); time.Now().Before(deadline); {
-		if err := wait(ctx, nil, time.Now().Add(min(time.Until(deadline), 5*time.Second))); err != nil {
-			return nil, err
+		if !sleep.For(ctx, min(time.Until(deadline), maxSleep)) {
+			return nil, ctx.Err()
 		}
 	}
-	in := reading{next: wire.Fetch{Round: round}}
+	in := download{next: wire.Fetch{Round: round}}
 	unasked := board.Homes(r.net.Current(), round)
 	for failures := 0; ; {
 		reached := in.next
@@ -95,7 +96,7 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 			return nil, err
 		}
 
-		wait(ctx, nil, time.Now().Add(rand.N(r.net.Period/30*time.Duration(failures)+1)))
+		sleep.For(ctx, rand.N(r.net.Period/30*time.Duration(failures)+1))
 	}
 }
 
@@ -140,8 +141,8 @@ func (r *Reader) preferHome(round uint64, failures int) {
 	r.gateway = homes[failures-1].Index
 }
 
-// try goes on with a reading for as long as one connection lasts.
-func (r *Reader) try(ctx context.Context, in *reading) (err error) {
+// try continues a download for as long as one connection lasts.
+func (r *Reader) try(ctx context.Context, in *download) (err error) {
 	conn, gateway := r.take()
 	if conn == nil {
 		dialing, cancel := context.WithTimeout(ctx, readTimeout)
@@ -149,12 +150,13 @@ func (r *Reader) try(ctx context.Context, in *reading) (err error) {
 		cancel()
 	}
 	if err == nil {
-		stop := context.AfterFunc(ctx, func() { hangUp(conn) })
-		if err = in.from(conn, r.net); stop() && (err == nil || err == ErrExpired) {
+		stop := context.AfterFunc(ctx, func() { closeSocketOf(conn) })
+		err = in.readFrom(conn, r.net)
+		if stop() && (err == nil || err == ErrExpired) {
 			r.keep(conn)
 			return err
 		}
-		hangUp(conn)
+		closeSocketOf(conn)
 	}
 	if err != nil {
 		r.mu.Lock()
@@ -163,6 +165,8 @@ func (r *Reader) try(ctx context.Context, in *reading) (err error) {
 	}
 	return err
 }
+
+func anyOf(gateways []netconf.ID) int { return gateways[rand.N(len(gateways))].Index }
 
 func (r *Reader) another(gateway int) int {
 	others := slices.DeleteFunc(r.net.Current().Serving(1, netconf.Gateway), func(id netconf.ID) bool { return id.Index == gateway })
@@ -181,7 +185,7 @@ func (r *Reader) take() (conn net.Conn, gateway int) {
 	r.idle = nil
 	if !slices.ContainsFunc(r.net.Current().Serving(1, netconf.Gateway), func(id netconf.ID) bool { return id.Index == r.gateway }) {
 		if conn != nil {
-			hangUp(conn)
+			closeSocketOf(conn)
 		}
 		conn, r.gateway = nil, r.another(r.gateway)
 	}
@@ -194,16 +198,16 @@ func (r *Reader) keep(conn net.Conn) {
 	if r.idle != nil {
 		r.expiry.Reset(0)
 	}
-	r.idle, r.expiry = conn, time.AfterFunc(2*r.net.Period, func() { hangUp(conn) })
+	r.idle, r.expiry = conn, time.AfterFunc(2*r.net.Period, func() { closeSocketOf(conn) })
 }
 
-func (in *reading) from(conn net.Conn, n *netconf.Network) error {
+func (in *download) readFrom(conn net.Conn, n *netconf.Network) error {
 	conn.SetWriteDeadline(time.Now().Add(readTimeout))
 	if _, err := conn.Write(wire.Append(nil, in.next)); err != nil {
 		return err
 	}
 	var editions editionReceiver
-	slicesLeft := 2 * wire.MaxSlices // one description on connecting, and one before the board
+	slicesLeft := 2 * wire.MaxSlices // one edition on connecting, and one before the board
 	// An honest gateway sends Waiting ten times a period, until the cutoff.
 	for idle := 0; int(in.next.Page) < board.Pages(n.At(in.next.Round)); {
 		conn.SetReadDeadline(time.Now().Add(readTimeout + n.Period/10))
@@ -214,44 +218,44 @@ func (in *reading) from(conn net.Conn, n *netconf.Network) error {
 		switch f := f.(type) {
 		case wire.Announce, wire.Waiting:
 			if w, _ := f.(wire.Waiting); w.State == wire.CutOff {
-				return errCutOff
+				return core.ErrCutOff
 			}
 			if idle++; idle > 32 {
 				return errors.New("the round has no outcome yet; the network may be stalled")
 			}
 		case wire.Edition:
 			if slicesLeft--; slicesLeft < 0 {
-				return errProtocol
+				return core.ErrProtocol
 			}
 			editions.take(n, f)
 		case wire.Refused:
-			return fmt.Errorf("%w; is this machine's clock right?", &RefusedError{f})
+			return fmt.Errorf("%w; is this machine's clock right?", &RefusedError{Refused: f})
 		case wire.Leaf:
 			if err := in.take(conn, n, f); err != nil {
 				return err
 			}
 		default:
-			return errProtocol
+			return core.ErrProtocol
 		}
 	}
 	return nil
 }
 
-// take adds a leaf to the reading. If the connection breaks, it keeps the boxes that
-// arrived whole: a crowded gateway may end every connection in the middle of a leaf.
-func (in *reading) take(conn io.Reader, n *netconf.Network, f wire.Leaf) error {
+// take adds a leaf to the download. If the connection breaks, it keeps the boxes that arrived
+// whole, because a crowded gateway may end every connection in the middle of a leaf.
+func (in *download) take(conn io.Reader, n *netconf.Network, f wire.Leaf) error {
 	at := &in.next
 	size := int(f.Boxes) * onion.BoxSize
 	switch {
 	case f.Round != at.Round, size > board.LeafSize, f.Status != wire.Replied && size > 0:
-		return errProtocol
+		return core.ErrProtocol
 	case f.Status == wire.Expired:
 		return ErrExpired
 	case f.Status == wire.Aborted && at.Page == 0 && at.Box == 0:
 		at.Page = uint16(board.Pages(n.At(at.Round)))
 		return nil
 	case f.Status != wire.Replied, int(at.Box)*onion.BoxSize+size > board.PageLimit(n.At(at.Round), int(at.Page)):
-		return errProtocol
+		return core.ErrProtocol
 	}
 
 	had := len(in.boxes)

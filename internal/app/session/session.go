@@ -1,21 +1,23 @@
-// Package session is one client's connection to the gateways. It gets one onion
-// a round to the chain and exactly one outcome back, through reconnects.
+// Package session connects one client to the gateways. It gets one onion a round into the
+// network and exactly one outcome back, through lost packets and failed gateways.
 //
-// A session never opens a reply, so nothing that it sends, and no moment at
-// which it sends, can depend on one; and an outcome sets nothing off at once,
-// while its caller is busy with it. It keeps no goroutine of its own: Run
-// dials and reads, and each Deliver or Claim writes its own frames and keeps
-// its own timer. A gateway can make it hold one frame, a few routes and one
-// description, and nothing else.
+// Package core makes every decision about what to send, where and when. This package gives
+// that state machine its sockets and its clock, verifies announcements, and adopts new
+// editions of the network's configuration. Run's goroutine does all the sending. One more
+// goroutine reads the TLS connection, if there is one, and another reads datagrams.
+//
+// A session never opens a reply, so nothing that it sends can depend on one. A gateway can
+// make it hold one frame, a few announcements and one edition, and nothing else.
 package session
 
 import (
 	"context"
-	"errors"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/app/session/core"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -27,64 +29,69 @@ type Config struct {
 	// Dial returns a connection that is ready for frames; see TLS. It must
 	// give up when ctx ends, and the connection must honour deadlines.
 	Dial func(ctx context.Context, gateway int) (net.Conn, error)
-	// Gateway is the first one to try. Later ones are picked at random, and
-	// so is the first if there is no such gateway.
+	// Listen opens a socket for datagrams; see ListenUDP. If it is nil the session uses TLS
+	// only. If it fails, the session behaves as if datagrams were blocked.
+	Listen func() (Socket, error)
+	// Gateway is the first one to try. If there is no such gateway, one is picked at random.
 	Gateway int
+	// Seed drives timing jitter and the choice of gateways. If it is zero, a random one is used.
+	Seed uint64
 	// Route verifies an announcement. The default is Net.Route.
 	Route func(netconf.Announcement) (*onion.Route, error)
-	// Observe, if set, sees each frame just before it is written or just after
-	// it is read. It is called from several goroutines, and must not block.
+	// Observe, if set, sees each frame just before it is sent or just after it is received,
+	// on either transport. It is called from several goroutines, and must not block.
 	Observe func(sent bool, gateway int, f wire.Frame)
 }
 
-// ErrMissed says that the round's deadline passed with nothing sent: there was
-// no connection, or no announcement.
-var ErrMissed = errors.New("the round closed before an onion could be sent")
+// ErrMissed says that the round's deadline passed with nothing sent, because there was
+// no way to reach a gateway or no announcement.
+var ErrMissed = core.ErrMissed
 
-// A State is how things stand with the gateway.
-type State uint8
+// A RefusedError from Deliver is final: that call put the onion in no round.
+type RefusedError = core.RefusedError
 
-// The states.
+// The values of Status.State.
 const (
-	Connecting State = iota // no connection, and no attempt has failed yet
-	Connected
-	Slow    // connected; a round is overdue
-	Stalled // connected; position 1's ledger has no majority
-	Offline // the last attempt to connect failed
+	Connecting = core.Connecting
+	Connected  = core.Connected
+	Slow       = core.Slow
+	Stalled    = core.Stalled
+	Offline    = core.Offline
 )
-
-func (s State) String() string {
-	return [...]string{"connecting", "connected", "slow", "stalled", "offline"}[s]
-}
 
 // A Status is a session's state at one moment.
 type Status struct {
-	State   State
-	Gateway int // the one in use, or last tried
-	// ClockWrong says that the gateway's idea of the open round is not ours.
-	// It is only the gateway's word, so nothing on the wire depends on it.
-	ClockWrong bool
-	// Err is why the last connection or attempt ended, while there is none.
+	core.Status
+	// Err is why the last connection or dial ended, while no gateway is in reach.
 	Err error
 }
 
-// Announcements are kept from the round before the open one to lookahead rounds
-// after it, by our clock. Positions plan less than two ahead.
-const (
-	lookahead  = 4
-	keptRoutes = lookahead + 2
-)
+// Announcements are kept from the round before the open one on.
+const keptRoutes = core.Lookahead + 2
+
+// maxSleep bounds each wait, because timers stop while a laptop sleeps.
+const maxSleep = 5 * time.Second
 
 // A Session is safe for concurrent use. It does nothing unless Run is running.
 type Session struct {
-	cfg Config
+	cfg   Config
+	wake  chan struct{} // tells Run that there has been an event
+	tasks sync.WaitGroup
 
-	mu       sync.Mutex
-	status   Status
-	link     *link // nil between connections
-	requests []*request
-	routes   [keptRoutes]*onion.Route // by round, modulo the length
-	changed  chan struct{}            // closed at the next event; nil if nobody waits
+	mu        sync.Mutex
+	machine   core.Machine
+	conn      *connection // nil if there is neither a connection nor a dial
+	socket    Socket      // nil until a datagram is sent
+	lastErr   error
+	waiters   map[uint64]chan<- result // by round
+	routes    [keptRoutes]*onion.Route // by round, modulo the length
+	announced chan struct{}            // closed when a route is added
+}
+
+// A result is how a request ended.
+type result struct {
+	outcome wire.Outcome
+	err     error
 }
 
 // New returns a session that has not connected yet.
@@ -92,94 +99,249 @@ func New(cfg Config) *Session {
 	if cfg.Route == nil {
 		cfg.Route = cfg.Net.Route
 	}
-	return &Session{cfg: cfg}
-}
+	if cfg.Seed == 0 {
+		cfg.Seed = rand.Uint64()
+	}
 
-// Status returns the present state.
-func (c *Session) Status() Status {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.status
-}
-
-// Drop closes the present connection, if any. Run then makes another, without
-// holding it against the gateway.
-func (c *Session) Drop() {
-	c.mu.Lock()
-	l := c.link
-	c.mu.Unlock()
-	if l != nil {
-		c.leave(l, errDropped)
+	return &Session{
+		cfg:       cfg,
+		wake:      make(chan struct{}, 1),
+		machine:   core.New(core.Config{Net: cfg.Net, Gateway: cfg.Gateway, TLSOnly: cfg.Listen == nil, Seed: cfg.Seed}, time.Now()),
+		waiters:   map[uint64]chan<- result{},
+		announced: make(chan struct{}),
 	}
 }
 
-// Route waits for the round's verified announcement. It returns ErrMissed if
-// the round's deadline comes first.
-func (c *Session) Route(ctx context.Context, round uint64) (*onion.Route, error) {
-	deadline := c.cfg.Net.Deadline(round)
-	for {
-		c.mu.Lock()
-		route, changed := c.route(round), c.nextChange()
-		c.mu.Unlock()
+// Run carries out the state machine's actions until ctx ends, and returns ctx's error.
+func (s *Session) Run(ctx context.Context) error {
+	timer := time.NewTimer(maxSleep)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		until, waiting := s.step(ctx)
+		if !waiting {
+			continue
+		}
+
+		timer.Reset(min(time.Until(until), maxSleep))
+		select {
+		case <-s.wake:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+
+	s.update(func(now time.Time) {
+		s.machine.Disconnected(now)
+		s.hangUp()
+		s.closeSocket()
+	})
+	s.tasks.Wait()
+	return ctx.Err()
+}
+
+// step carries out one action. If that is to wait, it returns until when.
+func (s *Session) step(ctx context.Context) (until time.Time, waiting bool) {
+	s.mu.Lock()
+	a := s.machine.Next(time.Now())
+
+	var frame wire.Frame
+	var send func()
+	switch a.Kind {
+	case core.Dial:
+		s.dial(ctx, a.Gateway, a.Until)
+	case core.HangUp:
+		s.hangUp()
+		s.lastErr = a.Err
+	case core.Fail:
+		s.finish(a.Round, result{err: a.Err})
+	case core.Write:
+		frame = s.machine.Frame(a)
+		c := s.conn
+		send = func() { s.write(c, frame) }
+	case core.Send:
+		frame = s.machine.Frame(a)
+		send = s.prepareDatagram(a)
+	}
+	s.mu.Unlock()
+
+	if send != nil {
+		s.observe(true, a.Gateway, frame)
+		send()
+	}
+	return a.Until, a.Kind == core.Wait
+}
+
+// update reports an event to the state machine, and wakes Run to act on it.
+func (s *Session) update(event func(now time.Time)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	event(time.Now())
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Status returns the present state.
+func (s *Session) Status() Status {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	status := Status{Status: s.machine.Status(time.Now())}
+	if status.State == Connecting || status.State == Offline {
+		status.Err = s.lastErr
+	}
+	return status
+}
+
+// Drop closes the connection and the socket, as when a machine changes networks. Run opens
+// new ones when it needs them, and does not blame the gateway.
+func (s *Session) Drop() {
+	s.update(func(now time.Time) {
+		s.machine.Drop(now)
+		s.closeSocket()
+	})
+}
+
+// Hold postpones everything but an onion's first upload for a twentieth of a period.
+// Call it before work whose duration must not show in the timing of what is sent.
+func (s *Session) Hold() { s.update(s.machine.Hold) }
+
+// Route waits for the round's verified announcement, and asks for it if necessary. It
+// returns ErrMissed if the round's deadline comes first.
+func (s *Session) Route(ctx context.Context, round uint64) (*onion.Route, error) {
+	deadline := s.cfg.Net.Deadline(round)
+	for ctx.Err() == nil {
+		var route *onion.Route
+		var announced <-chan struct{}
+		s.update(func(now time.Time) {
+			route = s.route(round)
+			announced = s.announced
+			if route == nil && now.Before(deadline) {
+				s.machine.Want(now, round)
+			}
+		})
 		if route != nil {
 			return route, nil
 		}
 		if !time.Now().Before(deadline) {
 			return nil, ErrMissed
 		}
-		if err := wait(ctx, changed, deadline); err != nil {
-			return nil, err
+
+		select {
+		case <-announced:
+		case <-time.After(min(time.Until(deadline), maxSleep)):
+		case <-ctx.Done():
 		}
 	}
+	return nil, ctx.Err()
 }
 
-// route, nextChange and notify need c.mu held.
-func (c *Session) route(round uint64) *onion.Route {
-	if r := c.routes[round%keptRoutes]; r != nil && r.Round() == round {
+// route returns a round's route, if it is known. The caller must hold s.mu.
+func (s *Session) route(round uint64) *onion.Route {
+	if r := s.routes[round%keptRoutes]; r != nil && r.Round() == round {
 		return r
 	}
 	return nil
 }
 
-func (c *Session) nextChange() <-chan struct{} {
-	if c.changed == nil {
-		c.changed = make(chan struct{})
+// verify checks and keeps an announcement. One for a round that is far from the open one is
+// not kept, and matters only as a sign that the clock is wrong.
+func (s *Session) verify(a netconf.Announcement) error {
+	round := a.Keys.Round
+	open := s.cfg.Net.RoundAt(time.Now())
+	stray := round < open-1 || round > open+core.Lookahead
+
+	s.mu.Lock()
+	known := s.route(round) != nil || (stray && s.machine.Status(time.Now()).ClockWrong)
+	s.mu.Unlock()
+	if known {
+		return nil
 	}
-	return c.changed
+
+	route, err := s.cfg.Route(a)
+	if err != nil || stray {
+		return err
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.routes[round%keptRoutes] = route
+	close(s.announced)
+	s.announced = make(chan struct{})
+	return nil
 }
 
-func (c *Session) notify() {
-	if c.changed != nil {
-		close(c.changed)
-		c.changed = nil
+// Deliver uploads an onion and waits for its outcome, for as long as ctx allows. It sends
+// the same bytes again while that can help, and otherwise claims. Several rounds may be
+// outstanding, each once.
+//
+// ErrMissed and a *RefusedError both say that this call put the onion in no round. A
+// caller that may have sent it before must then Claim.
+func (s *Session) Deliver(ctx context.Context, round uint64, o *onion.Onion) (wire.Outcome, error) {
+	return s.await(ctx, round, func(now time.Time) error { return s.machine.Deliver(now, round, o) })
+}
+
+// Claim waits for the outcome of an onion that was sent before a restart.
+func (s *Session) Claim(ctx context.Context, round uint64, id onion.ID) (wire.Outcome, error) {
+	return s.await(ctx, round, func(now time.Time) error { return s.machine.Claim(now, round, id) })
+}
+
+// await starts a request, and waits for its end.
+func (s *Session) await(ctx context.Context, round uint64, start func(now time.Time) error) (wire.Outcome, error) {
+	err := ctx.Err()
+	if err != nil {
+		return wire.Outcome{}, err
+	}
+
+	done := make(chan result, 1)
+	s.update(func(now time.Time) {
+		err = start(now)
+		if err == nil {
+			s.waiters[round] = done
+		}
+	})
+	if err != nil {
+		return wire.Outcome{}, err
+	}
+
+	defer context.AfterFunc(ctx, func() {
+		s.update(func(time.Time) {
+			if s.waiters[round] == done {
+				s.machine.Cancel(round)
+				s.finish(round, result{err: ctx.Err()})
+			}
+		})
+	})()
+	r := <-done
+	return r.outcome, r.err
+}
+
+// receive gives a frame to the state machine. The caller must hold s.mu.
+func (s *Session) receive(now time.Time, from *core.Source, f wire.Frame) {
+	if s.machine.Receive(now, from, f) {
+		outcome := f.(wire.Outcome)
+		s.finish(outcome.Round, result{outcome: outcome})
 	}
 }
 
-func (c *Session) observe(sent bool, l *link, f wire.Frame) {
-	if c.cfg.Observe != nil {
-		c.cfg.Observe(sent, l.gateway, f)
+// finish wakes the caller that waits for a round. The caller must hold s.mu.
+func (s *Session) finish(round uint64, r result) {
+	s.waiters[round] <- r
+	delete(s.waiters, round)
+}
+
+func (s *Session) observe(sent bool, gateway int, f wire.Frame) {
+	if s.cfg.Observe != nil {
+		s.cfg.Observe(sent, gateway, f)
 	}
 }
 
-// wait returns at a change, at the given time if there is one, or with ctx's error.
-func wait(ctx context.Context, changed <-chan struct{}, until time.Time) error {
-	var due <-chan time.Time
-	if !until.IsZero() {
-		timer := time.NewTimer(time.Until(until))
-		defer timer.Stop()
-		due = timer.C
+// addressOf returns where a gateway listens, by both transports.
+func addressOf(n *netconf.Network, gateway int) (address string, listed bool) {
+	node, listed := n.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway})
+	current := n.Current().Nodes(1, netconf.Gateway)
+	if gateway < len(current) && current[gateway].Address != "" {
+		node = current[gateway] // a later edition's machine may not be up yet
 	}
-	select {
-	case <-changed:
-	case <-due:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
+	return node.Address, listed
 }

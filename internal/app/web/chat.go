@@ -46,6 +46,8 @@ type Config struct {
 	// store that has once had one refuses to open without, unless Direct is set.
 	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
 	Direct bool
+	// TLSOnly turns datagrams off. They are never used if Dial is set.
+	TLSOnly bool
 	// Passphrase opens the store at once, and creates it if there is none. If it
 	// is nil the page asks.
 	Passphrase []byte

@@ -71,7 +71,7 @@ func (s *Server) unlock(passphrase []byte) error {
 	open := &session{m: m, api: API(m), address: address}
 	open.ctx, open.stop = context.WithCancel(s.ctx)
 	go func() {
-		if err := m.Run(open.ctx, s.cfg.Dial); open.ctx.Err() == nil {
+		if err := m.Run(open.ctx, messenger.Transport{Dial: s.cfg.Dial, TLSOnly: s.cfg.TLSOnly}); open.ctx.Err() == nil {
 			s.stop(err)
 		}
 	}()

@@ -1,17 +1,14 @@
-// Package gatewaytest scripts gateways for the tests of clients. Connections
-// are in memory, with real TLS, so everything can run under testing/synctest.
-// Unscripted, the gateways are healthy, and the chain behind them opens real
-// onions and swaps their bodies.
+// Package gatewaytest provides scripted gateways for the tests of clients. Connections and
+// datagrams are in memory, with real TLS and real tickets, so everything can run under
+// testing/synctest. Unless a test scripts them, the gateways are healthy, and the servers
+// behind them open real onions and swap their bodies.
 package gatewaytest
 
 import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/tls"
-	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -22,6 +19,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -38,15 +36,16 @@ type Mode int
 // The modes.
 const (
 	Up     Mode = iota
-	Down        // refuses connections
+	Down        // refuses connections, and ignores datagrams
 	Paused      // completes TCP, and then does nothing
 )
 
 // An Event is a frame that a gateway read, or, with no frame, a dial.
 type Event struct {
-	At      time.Time
-	Gateway int
-	Frame   wire.Frame
+	At       time.Time
+	Gateway  int
+	Frame    wire.Frame
+	Datagram bool
 }
 
 // A World is a network's gateways and the chain behind them. Round 1 opens when
@@ -56,6 +55,10 @@ type World struct {
 
 	// Greet, if it returns true, replaces the first announcements.
 	Greet func(*Conn) bool
+	// Announced says whether the gateways have a round's announcement yet.
+	Announced func(round uint64) bool
+	// Carry, if set, decides the fate of each datagram. It calls deliver any number of times.
+	Carry func(toGateway bool, deliver func())
 	// Script sees each frame first. If it returns true, that is all that happens.
 	Script func(*Conn, wire.Frame) bool
 	// Takes says how long after its deadline a round ends, and whether it aborts.
@@ -71,6 +74,9 @@ type World struct {
 	modes   map[int]Mode
 	signers map[string]ed25519.PrivateKey // by public key
 	conns   []*Conn
+	sockets uint16
+	sealing ticket.SealingKey
+	owed    map[pendingReply]*Conn // the latest request of each
 	events  []Event
 	intake  map[uint64]map[onion.ID]peeled
 }
@@ -96,6 +102,9 @@ func New(t *testing.T, gateways int) *World {
 		w.signers[string(key[ed25519.SeedSize:])] = key
 	}
 	w.Takes = func(uint64) (time.Duration, bool) { return Latency, false }
+	w.Announced = func(uint64) bool { return true }
+	w.owed = map[pendingReply]*Conn{}
+	w.EraseTicketKey()
 	rand.Read(w.key[:])
 	w.public = w.key.Public()
 	t.Cleanup(w.tasks.Wait)
@@ -125,27 +134,16 @@ func (w *World) NewSigningKey() netconf.Bytes {
 	return netconf.Bytes(public)
 }
 
-// Publish signs the next edition, and sends it on every connection. Clients that
-// are to learn of it that way need a Network of their own.
+// Publish signs the next edition. Clients that are to learn of it from the gateways need a
+// Network of their own.
 func (w *World) Publish(from uint64, change func(*netconf.Description)) {
 	d := w.Net.Newest().Next(from, time.Now())
 	change(&d)
 	must(w.Net.Adopt(must(netconftest.Sign(d, w.founders).Marshal())))
-	w.mu.Lock()
-	conns := slices.Clone(w.conns)
-	w.mu.Unlock()
-	for _, c := range conns {
-		c.describe()
-	}
 }
 
-func (c *Conn) describe() {
-	if e := c.w.Net.Newest(); len(e.Earlier) > 0 && c.ctx.Err() == nil {
-		c.out <- must(wire.Pack(uint64(e.Edition), c.w.Net.Text()))
-	}
-}
-
-// Set changes a gateway's health. Down also closes its connections.
+// Set changes a gateway's health. Down also closes its connections, and makes it
+// forget which outcomes it owes.
 func (w *World) Set(gateway int, m Mode) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -153,6 +151,11 @@ func (w *World) Set(gateway int, m Mode) {
 	for _, c := range w.conns {
 		if c.Gateway == gateway && m == Down {
 			c.Close()
+		}
+	}
+	for p := range w.owed {
+		if p.gateway == gateway && m == Down {
+			delete(w.owed, p)
 		}
 	}
 }
@@ -163,10 +166,10 @@ func (w *World) mode(gateway int) Mode {
 	return w.modes[gateway]
 }
 
-func (w *World) record(gateway int, f wire.Frame) {
+func (w *World) record(gateway int, f wire.Frame, datagram bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.events = append(w.events, Event{time.Now(), gateway, f})
+	w.events = append(w.events, Event{time.Now(), gateway, f, datagram})
 }
 
 // Seen lists the events whose frame has type F.
@@ -181,120 +184,6 @@ func (w *World) filter(keep func(Event) bool) []Event {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(w.events), func(e Event) bool { return !keep(e) })
-}
-
-// Dial stands in for net.Dialer's DialContext.
-func (w *World) Dial(_ context.Context, _, address string) (net.Conn, error) {
-	g := slices.IndexFunc(w.Net.Newest().Positions[0].Gateways, func(n netconf.Node) bool { return n.Address == address })
-	if w.record(g, nil); g < 0 || w.mode(g) == Down || w.ctx.Err() != nil {
-		return nil, errors.New("connection refused")
-	}
-	near, far := net.Pipe()
-	cert := must(netconftest.Issue(w.founders.Authorities[0], netconf.ID{Position: 1, Role: netconf.Gateway, Index: g}, time.Now(), 24*time.Hour))
-	c := &Conn{Gateway: g, w: w, out: make(chan []byte, 4096)}
-	c.ctx, c.Close = context.WithCancel(w.ctx)
-	context.AfterFunc(c.ctx, func() { far.Close() })
-	if w.mode(g) != Paused {
-		config := &tls.Config{Certificates: []tls.Certificate{cert}, NextProtos: []string{wire.ALPN}, SessionTicketsDisabled: true}
-		w.tasks.Go(func() { c.serve(tls.Server(far, config)) })
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.conns = append(w.conns, c)
-	return near, nil
-}
-
-// A Conn is a gateway's end of a connection.
-type Conn struct {
-	Gateway int
-	Close   func()
-
-	w   *World
-	ctx context.Context
-	out chan []byte
-}
-
-// Send queues frames. A paused gateway sends none.
-func (c *Conn) Send(frames ...wire.Frame) {
-	for _, f := range frames {
-		if c.w.mode(c.Gateway) == Up {
-			c.out <- wire.Append(nil, f)
-		}
-	}
-}
-
-func (c *Conn) serve(conn *tls.Conn) {
-	defer c.Close()
-	if conn.Handshake() != nil {
-		return
-	}
-	c.w.tasks.Go(func() {
-		for {
-			select {
-			case data := <-c.out:
-				conn.Write(data)
-			case <-c.ctx.Done():
-				return
-			}
-		}
-	})
-	c.describe()
-	if open := c.w.Net.RoundAt(time.Now()); c.w.Greet == nil || !c.w.Greet(c) {
-		c.Send(c.w.Announce(open), c.w.Announce(open+1))
-	}
-	for {
-		conn.SetReadDeadline(time.Now().Add(4 * Period))
-		f, err := wire.Read(conn)
-		if err != nil {
-			return
-		}
-		if c.w.mode(c.Gateway) == Up {
-			if c.w.record(c.Gateway, f); c.w.Script == nil || !c.w.Script(c, f) {
-				c.answer(f)
-			}
-		}
-	}
-}
-
-func (c *Conn) answer(f wire.Frame) {
-	switch f := f.(type) {
-	case wire.Fetch:
-		c.w.tasks.Go(func() { c.sendBoard(f.Round) })
-	case wire.Claim:
-		c.Owe(f.Round, f.ID)
-	case wire.Upload:
-		open := c.w.Net.RoundAt(time.Now())
-		if f.Round < open {
-			c.Send(wire.Refused{Round: f.Round, Reason: wire.Late, Open: open})
-		} else if f.Round > open {
-			c.Send(wire.Refused{Round: f.Round, Reason: wire.Early, Open: open})
-		} else {
-			c.w.Take(f)
-			c.Send(wire.Accepted{Round: f.Round})
-			c.Owe(f.Round, f.Onion.ID())
-		}
-	}
-}
-
-// Owe sends an onion's outcome when the round ends, and Waiting until then.
-func (c *Conn) Owe(round uint64, id onion.ID) {
-	latency, aborts := c.w.Takes(round)
-	end, overdue := c.w.Net.Deadline(round).Add(latency), c.w.Net.Overdue(round)
-	c.w.tasks.Go(func() {
-		for ; overdue.Before(end); overdue = overdue.Add(Period / 10) {
-			if time.Until(overdue) >= 0 && c.sleepUntil(overdue) {
-				c.Send(wire.Waiting{Round: round, State: wire.Slow})
-			}
-		}
-		if c.sleepUntil(end) {
-			out := wire.Outcome{Round: round, Status: wire.Aborted}
-			if !aborts {
-				out = c.w.Outcome(round, id)
-			}
-			open := c.w.Net.RoundAt(time.Now())
-			c.Send(out, c.w.Announce(open), c.w.Announce(open+1))
-		}
-	})
 }
 
 // sendBoard sends a round's knocks when it ends, all on the first page.

@@ -71,6 +71,7 @@ function drawStatus() {
   const aborted = state === "connected" && status.lastOutcome === "aborted";
   put($("#connection"), aborted ? "Last round called off" : words.connection[state]);
   $("#connection").title = words.lastRound(status);
+  put($("#transport"), model.gone ? "" : words.transport[status.transport] ?? "");
   $("#ring").dataset.state = aborted ? "slow" : state;
   tick();
 }

@@ -31,6 +31,8 @@ export const connection = {
   offline: "Offline",
 };
 
+export const transport = { datagrams: "over UDP", tls: "over TLS" };
+
 const troubles = {
   offline: "You are offline: the network cannot be reached. Your messages wait here, and go out when it is back.",
   stalled: "Rounds have stopped, because some of the network's servers are down. It waits for them rather than run with less privacy. Nothing is lost.",

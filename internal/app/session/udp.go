@@ -1,0 +1,97 @@
+package session
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+const (
+	lookupTimeout = 10 * time.Second
+	// lookupLifetime is how long a name's address is used before it is looked up again.
+	lookupLifetime = 10 * time.Minute
+)
+
+// ListenUDP opens a Socket on a random UDP port. It looks up host names with the system's
+// resolver, so it must not be used together with a proxy.
+func ListenUDP() (Socket, error) {
+	conn, err := net.ListenUDP("udp", nil)
+	if err != nil {
+		return nil, err
+	}
+	return &udpSocket{UDPConn: conn, names: map[string]*lookup{}}, nil
+}
+
+// A udpSocket is not connected, so that every gateway sees the same address, and a ticket
+// from one gateway proves that address to the others.
+type udpSocket struct {
+	*net.UDPConn
+
+	mu    sync.Mutex
+	names map[string]*lookup // by host:port; only gateways' addresses get here
+}
+
+// A lookup is the cached address of a name.
+type lookup struct {
+	address netip.AddrPort // not valid until a lookup has succeeded
+	expires time.Time
+	running bool
+	waiting []byte // the latest datagram that could not be sent yet
+}
+
+func (s *udpSocket) Receive(buffer []byte) (int, error) { return s.Read(buffer) }
+
+func (s *udpSocket) Send(address string, datagram []byte) {
+	to, err := netip.ParseAddrPort(address)
+	if err != nil {
+		to = s.resolve(address, datagram)
+	}
+	if to.IsValid() {
+		s.WriteToUDPAddrPort(datagram, to) // a failure counts as a lost datagram
+	}
+}
+
+// resolve returns a name's cached address, and refreshes it in the background when it is
+// old. If there is none yet, the datagram is sent when the lookup ends.
+func (s *udpSocket) resolve(name string, datagram []byte) netip.AddrPort {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := s.names[name]
+	if l == nil {
+		l = new(lookup)
+		s.names[name] = l
+	}
+
+	if !l.address.IsValid() {
+		l.waiting = datagram
+	}
+	if !l.running && time.Now().After(l.expires) {
+		l.running = true
+		go s.refresh(name, l)
+	}
+	return l.address
+}
+
+func (s *udpSocket) refresh(name string, l *lookup) {
+	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+	defer cancel()
+	// Dialing UDP sends nothing, and picks an address to which this machine has a route.
+	conn, err := new(net.Dialer).DialContext(ctx, "udp", name)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l.running = false
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+
+	l.address = conn.RemoteAddr().(*net.UDPAddr).AddrPort()
+	l.expires = time.Now().Add(lookupLifetime)
+	if l.waiting != nil {
+		s.WriteToUDPAddrPort(l.waiting, l.address)
+		l.waiting = nil
+	}
+}
