@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net"
 	"os"
@@ -55,20 +56,52 @@ type tap struct {
 }
 
 func (c tap) Write(b []byte) (int, error) {
-	c.u.mu.Lock()
-	c.u.wire = append(c.u.wire, write{time.Since(c.u.w.Net.Genesis), len(b)})
-	c.u.mu.Unlock()
+	c.u.note(len(b))
 	return c.Conn.Write(b)
+}
+
+type socketTap struct {
+	Socket
+	u *user
+}
+
+func (s socketTap) Send(address string, datagram []byte) {
+	s.u.note(len(datagram))
+	s.Socket.Send(address, datagram)
+}
+
+func (u *user) note(size int) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.wire = append(u.wire, write{time.Since(u.w.Net.Genesis), size})
+}
+
+// fixedTiming is random, except that it gives every line the same seed for its timing
+// jitter. That is the last 8 bytes of a line's only draw of 10.
+type fixedTiming struct{}
+
+func (fixedTiming) Read(b []byte) (int, error) {
+	rand.Read(b)
+	if len(b) == 10 {
+		copy(b[2:], "the seed")
+	}
+	return len(b), nil
+}
+
+func onBothTransports(t *testing.T, f func(t *testing.T, datagrams bool)) {
+	t.Run("over TLS", func(t *testing.T) { f(t, false) })
+	t.Run("by datagram", func(t *testing.T) { f(t, true) })
 }
 
 // A user runs lines on one store. Each sends 20.25 s into a window, and a new
 // one's first round is 2.
 type user struct {
-	t       *testing.T
-	w       *gw.World
-	store   memoryStore
-	compose func(uint64) *Message
-	report  func(Result)
+	t         *testing.T
+	w         *gw.World
+	store     memoryStore
+	compose   func(uint64) *Message
+	report    func(Result)
+	datagrams bool
 
 	mu      sync.Mutex
 	results []Result
@@ -109,6 +142,12 @@ func (u *user) run(round uint64, seconds time.Duration) error {
 			conn, err := u.w.Dial(ctx, network, address)
 			return tap{conn, u}, err
 		},
+		Listen: func() (Socket, error) {
+			socket, err := u.w.Listen()
+			return socketTap{socket, u}, err
+		},
+		TLSOnly: !u.datagrams,
+		Rand:    fixedTiming{},
 	})
 	if err != nil {
 		return err
@@ -210,6 +249,10 @@ func TestEveryOutcome(t *testing.T) {
 // Promise: what a line puts on the wire, and when, does not depend on talking,
 // on replies, or on the application's speed.
 func TestTheWireIsTheSameWhateverTheApplicationDoes(t *testing.T) {
+	onBothTransports(t, testTheWireIsTheSame)
+}
+
+func testTheWireIsTheSame(t *testing.T, datagrams bool) {
 	bubble.Test(t, func(t *testing.T) {
 		const rounds = Backlog + 10
 		w := gw.New(t, 1)
@@ -235,6 +278,7 @@ func TestTheWireIsTheSameWhateverTheApplicationDoes(t *testing.T) {
 		users["slow disk"].store.around = func(land func()) error { time.Sleep(2 * time.Second); land(); return nil }
 		var wg sync.WaitGroup
 		for _, u := range users {
+			u.datagrams = datagrams
 			wg.Go(func() { u.must(u.run(rounds, 15)) })
 		}
 		wg.Wait()
@@ -245,10 +289,15 @@ func TestTheWireIsTheSameWhateverTheApplicationDoes(t *testing.T) {
 				t.Errorf("%s wrote\n%v, and an idle line\n%v", name, u.wire, idle)
 			}
 		}
-		for i, got := range idle[len(idle)-rounds+1:] {
-			if want := time.Duration(i+1)*gw.Period + 20250*time.Millisecond; got.at != want {
-				t.Errorf("upload %d at %v, want %v", i, got.at, want)
+		uploads := gw.Seen[wire.Upload](w)
+		for _, e := range uploads {
+			round := e.Frame.(wire.Upload).Round
+			if got := e.At.Sub(w.Net.Opens(round)); got != 20250*time.Millisecond || e.Datagram != datagrams {
+				t.Errorf("an upload came %v into round %d; by datagram: %v", got, round, e.Datagram)
 			}
+		}
+		if len(uploads) != len(users)*(rounds-1) {
+			t.Errorf("%d uploads", len(uploads))
 		}
 		if users["alice"].results[0].Outcome != Delivered || !users["slowish compose"].results[0].Talked || users["slow compose"].results[0].Talked {
 			t.Error("the lines did not talk as planned")
@@ -309,13 +358,16 @@ func TestIdleOnionsHoldFreshCores(t *testing.T) {
 }
 
 // Promise: at most one onion for a round, ever, and its result survives a crash.
-func TestACrashAtEachStep(t *testing.T) {
+func TestACrashAtEachStep(t *testing.T) { onBothTransports(t, testACrashAtEachStep) }
+
+func testACrashAtEachStep(t *testing.T, datagrams bool) {
 	// Before asking, building, sending, the deadline and the reply; and after it.
 	for _, crashAt := range []time.Duration{-16, -13, -11, -5, 2, 6} {
 		for _, downFor := range []time.Duration{0, 12 * time.Second} {
 			bubble.Test(t, func(t *testing.T) {
 				w := gw.New(t, 2)
 				u := newUser(t, w, says("hello", true))
+				u.datagrams = datagrams
 				u.crash(3, crashAt)
 				time.Sleep(downFor)
 				u.must(u.run(5, 5))
@@ -392,6 +444,41 @@ func TestOfflineAndBack(t *testing.T) {
 		u.must(u.run(6, 5))
 		u.want(2, Idle, Missed, Missed, Missed, Idle)
 	})
+}
+
+// Promise: a line with its own Dial, as for Tor, or with TLSOnly, opens no other socket.
+func TestWhichTransportALineUses(t *testing.T) {
+	for name, c := range map[string]struct {
+		listen, tlsOnly bool
+		want            Transport
+	}{
+		"Dial":            {want: TLS},
+		"Dial and Listen": {listen: true, want: Datagrams},
+		"TLSOnly":         {listen: true, tlsOnly: true, want: TLS},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			w := gw.New(t, 1)
+			cfg := Config{Network: &Network{w.Net}, Store: new(memoryStore), Dial: w.Dial, TLSOnly: c.tlsOnly}
+			if c.listen {
+				cfg.Listen = w.Listen
+			}
+			line, err := New(cfg)
+			if err != nil || (line.cfg.Listen != nil) != (c.want == Datagrams) || line.Status().Transport != "" {
+				t.Fatalf("%s: it can open a socket: %v; %v", name, line.cfg.Listen != nil, err)
+			}
+
+			go line.Run(t.Context())
+			time.Sleep(3 * gw.Period)
+			if got := line.Status().Transport; got != c.want {
+				t.Errorf("%s: it uses %q", name, got)
+			}
+		})
+	}
+
+	line, _ := New(Config{Network: &Network{gw.New(t, 1).Net}, Store: new(memoryStore)})
+	if line.cfg.Listen == nil {
+		t.Error("datagrams are not the default")
+	}
 }
 
 func TestTheStateIsChecked(t *testing.T) {

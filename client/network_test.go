@@ -17,7 +17,7 @@ func TestAnEditionIsKeptAcrossRuns(t *testing.T) {
 		w, kept := gw.New(t, 1), new(memoryStore)
 		first := w.Net.Text()
 		n := nt.Must(ParseNetwork(first))
-		ctx, stop := context.WithTimeout(t.Context(), gw.Period)
+		ctx, stop := context.WithTimeout(t.Context(), 2*gw.Period) // it comes with the first upload's answer
 		defer stop()
 		go nt.Must(New(Config{Network: n, Store: new(memoryStore), Dial: w.Dial})).Run(ctx)
 		time.AfterFunc(time.Second, func() { w.Publish(9, func(*netconf.Description) {}) })

@@ -70,12 +70,27 @@ type watched struct {
 func (c watched) Write(b []byte) (int, error) { c.p.note("write"); return c.Conn.Write(b) }
 func (c watched) Close() error                { c.p.note("close"); return c.Conn.Close() }
 
+func (p *processor) listen() (Socket, error) {
+	socket, err := p.w.Listen()
+	return watchedSocket{socket, p}, err
+}
+
+type watchedSocket struct {
+	Socket
+	p *processor
+}
+
+func (s watchedSocket) Send(address string, datagram []byte) {
+	s.p.note("datagram")
+	s.Socket.Send(address, datagram)
+}
+
 // share runs a line, whose callbacks keep the processor busy, until a round has opened.
-func share(t *testing.T, w *gw.World, phase uint16, round uint64) {
+func share(t *testing.T, w *gw.World, phase uint16, round uint64, datagrams bool) {
 	p := &processor{t: t, w: w}
 	var reports atomic.Uint64
 	line, err := New(Config{
-		Network: &Network{w.Net}, Dial: p.dial,
+		Network: &Network{w.Net}, Dial: p.dial, Listen: p.listen, TLSOnly: !datagrams,
 		Store:   &memoryStore{data: (&state{header: header{Version: stateVersion, Network: w.Net.ID, Phase: phase}}).encode()},
 		Compose: func(uint64) *Message { p.work(); return nil },
 		Report:  func(Result) { reports.Add(1); p.work() },
@@ -99,12 +114,12 @@ func TestGoingHomeKeepsClearOfCallbacks(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			w := gw.New(t, 2)
 			w.Takes = func(uint64) (time.Duration, bool) { return latency, false }
-			time.AfterFunc(time.Second, func() {
+			time.AfterFunc(2*gw.Period-5*time.Second, func() { // the first upload has made it the home
 				home := w.Dials()[0].Gateway
 				w.Set(home, gw.Down)
 				w.Set(home, gw.Up)
 			})
-			share(t, w, 0, 45) // the earliest line, for enough tosses of the coin
+			share(t, w, 0, 45, false) // the earliest line
 			if dials := w.Dials(); len(dials) != 3 || dials[2].Gateway != dials[0].Gateway {
 				t.Errorf("the line did not leave and go home: %v", dials)
 			}
@@ -113,12 +128,16 @@ func TestGoingHomeKeepsClearOfCallbacks(t *testing.T) {
 }
 
 func TestAReplyAimedAtAnUploadKeepsClearOfIt(t *testing.T) {
+	onBothTransports(t, testAReplyAimedAtAnUpload)
+}
+
+func testAReplyAimedAtAnUpload(t *testing.T, datagrams bool) {
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
 		w.Takes = func(round uint64) (time.Duration, bool) { // from 2 s before the upload to 2 s after
 			return 17750*time.Millisecond + time.Duration(round)*250*time.Millisecond, false
 		}
-		share(t, w, 1<<15, 20)
+		share(t, w, 1<<15, 20, datagrams)
 	})
 }
 
@@ -140,17 +159,18 @@ func TestLateKeysDoNotMoveAnUploadOntoAReply(t *testing.T) {
 			return true
 		}
 		w.Script = func(c *gw.Conn, f wire.Frame) bool {
-			if u, ok := f.(wire.Upload); ok {
-				w.Take(u)
-				c.Send(wire.Accepted{Round: u.Round, Shard: 1})
-				deadline := w.Net.Deadline(u.Round)
-				for s := 6 * time.Second; s < 17*time.Second; s += 2 * time.Second {
-					at(c, deadline.Add(s), func() wire.Frame { return wire.Waiting{Round: u.Round, State: wire.Slow} })
-				}
-				at(c, deadline.Add(17400*time.Millisecond), func() wire.Frame { return w.Outcome(u.Round, u.Onion.ID()) })
+			switch f := f.(type) {
+			case wire.Upload:
+				w.Take(f)
+				c.Send(wire.Accepted{Round: f.Round, AskAfterMillis: 6000})
+				at(c, w.Net.Deadline(f.Round).Add(17400*time.Millisecond), func() wire.Frame { return w.Outcome(f.Round, f.Onion.ID()) })
+			case wire.Claim:
+				c.Send(wire.Waiting{Round: f.Round, State: wire.Slow})
+			case wire.Poll:
+				c.Send(wire.Waiting{Round: f.Round, State: wire.Slow})
 			}
 			return true
 		}
-		share(t, w, 0, rounds)
+		share(t, w, 0, rounds, false)
 	})
 }

@@ -19,11 +19,13 @@ func stall(w *gw.World) {
 		}
 		return gw.Latency, false
 	}
-	w.Greet = func(*gw.Conn) bool { return time.Now().After(w.Net.Opens(2)) && time.Now().Before(ends) }
+	w.Announced = func(round uint64) bool { return round <= 2 || !time.Now().Before(ends) }
 }
 
 // Promise: a line does not call a round expired because a stall is long.
-func TestALineWaitsOutAStall(t *testing.T) {
+func TestALineWaitsOutAStall(t *testing.T) { onBothTransports(t, testALineWaitsOutAStall) }
+
+func testALineWaitsOutAStall(t *testing.T, datagrams bool) {
 	for name, restarts := range map[string][]uint64{"running": nil, "restarted": {2, 10, 60}} {
 		t.Run(name, func(t *testing.T) {
 			var wires [2][]write
@@ -32,6 +34,7 @@ func TestALineWaitsOutAStall(t *testing.T) {
 					w := gw.New(t, 1)
 					stall(w)
 					u := newUser(t, w, compose)
+					u.datagrams = datagrams
 					for _, round := range restarts {
 						u.must(u.run(round, 1))
 					}
@@ -47,13 +50,8 @@ func TestALineWaitsOutAStall(t *testing.T) {
 				})
 			}
 
-			// Reconnections come at random times, so only the uploads are compared.
-			uploads := func(wire []write) []write {
-				last := wire[len(wire)-1]
-				return slices.DeleteFunc(wire, func(w write) bool { return w.size != last.size })
-			}
-			if idle, talking := uploads(wires[0]), uploads(wires[1]); !slices.Equal(idle, talking) {
-				t.Errorf("an idle line uploaded at %v, and a talking one at %v", idle, talking)
+			if !slices.Equal(wires[0], wires[1]) {
+				t.Errorf("an idle line sent %v, and a talking one %v", wires[0], wires[1])
 			}
 		})
 	}
@@ -68,11 +66,6 @@ func TestAWithheldOutcomeExpires(t *testing.T) {
 				return 1000 * gw.Period, false
 			}
 			return gw.Latency, false
-		}
-		// Keys otherwise come only with an outcome.
-		w.Script = func(c *gw.Conn, f wire.Frame) bool {
-			c.Send(w.Announce(w.Net.RoundAt(time.Now()) + 1))
-			return false
 		}
 		u := newUser(t, w, nil)
 		u.must(u.run(40, 5))

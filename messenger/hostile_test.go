@@ -65,12 +65,12 @@ func TestAGatewayCannotStopErasure(t *testing.T) {
 				if !ok || !lying.Load() {
 					return false
 				}
-				var partUncertain wire.Announce
+				var stray wire.Announce
 				if signed {
-					partUncertain = b.Announce(1)
+					stray = b.Announce(1)
 				}
 				b.Take(u)
-				c.Send(wire.Accepted{Round: u.Round, Shard: 1}, partUncertain)
+				c.Send(wire.Accepted{Round: u.Round, AskAfterMillis: 6000}, stray)
 				c.Owe(u.Round, u.Onion.ID())
 				return true
 			}
@@ -227,7 +227,7 @@ func TestOldKeysOnWakingDoNotBlameTheClock(t *testing.T) {
 				return false
 			}
 			b.Take(u)
-			c.Send(wire.Accepted{Round: u.Round, Shard: 1}, b.Announce(1))
+			c.Send(wire.Accepted{Round: u.Round, AskAfterMillis: 6000}, b.Announce(1))
 			c.Owe(u.Round, u.Onion.ID())
 			return true
 		}

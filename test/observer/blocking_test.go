@@ -13,6 +13,7 @@ import (
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -20,6 +21,7 @@ import (
 // A cast is four stores. The reporter has two lines, which Alice and Mallory hold.
 // Oscar is parked, and would like one. Mallory and Oscar work for the adversary.
 type cast struct {
+	path          path
 	dirs          [4]string
 	there, callee [4]messenger.ID // each one at the reporter's, and the reporter at each one's
 }
@@ -34,8 +36,9 @@ const (
 	endedBy = castBy + 80
 )
 
-func newCast(t *testing.T) (c cast) {
-	withFixture(t, func(b fixture) {
+func newCast(t *testing.T, p path) (c cast) {
+	c.path = p
+	withFixture(t, p, func(b fixture) {
 		var users [4]*user
 		for who := range users {
 			c.dirs[who] = t.TempDir()
@@ -61,7 +64,7 @@ type view struct {
 // play runs one scenario from copies of the stores, and also returns how many of
 // Alice's messages the reporter got.
 func (c cast) play(t *testing.T, blocked func(round uint64) bool) (v view, fromAlice int) {
-	withFixture(t, func(b fixture) {
+	withFixture(t, c.path, func(b fixture) {
 		b.after(castBy + 1)
 		var users [4]*user
 		for who, dir := range c.dirs {
@@ -98,7 +101,12 @@ func (c cast) play(t *testing.T, blocked func(round uint64) bool) (v view, fromA
 // Promise: blocking one contact changes nothing that another contact sees. If it
 // did, a hostile contact could block clients in turn, and find the others.
 func TestBlockingOneContactShowsNothingToAnother(t *testing.T) {
-	c := newCast(t)
+	t.Run("over TLS", func(t *testing.T) { testBlocking(t, overTLS) })
+	t.Run("by datagram", func(t *testing.T) { testBlocking(t, byDatagram) })
+}
+
+func testBlocking(t *testing.T, p path) {
+	c := newCast(t, p)
 	want, faultFree := c.play(t, func(uint64) bool { return false })
 	for name, blocked := range map[string]func(uint64) bool{
 		"from the start":   func(uint64) bool { return true },
@@ -120,7 +128,7 @@ type spy struct {
 
 	mu      sync.Mutex
 	closed  bool
-	hostile []*gw.Conn
+	hostile []ticket.Serial
 	sent    map[onion.Core]bool
 	theirs  map[[onion.MailboxSize]byte]bool
 }
@@ -131,9 +139,9 @@ func newSpy(b fixture) *spy {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if !s.closed {
-			s.hostile = append(s.hostile, c)
+			s.hostile = append(s.hostile, c.Serial())
 		}
-		if upload, ok := f.(wire.Upload); ok && slices.Contains(s.hostile, c) {
+		if upload, ok := f.(wire.Upload); ok && slices.Contains(s.hostile, c.Serial()) {
 			core, _ := b.Peel(upload)
 			s.theirs[[onion.MailboxSize]byte(core[:])], s.sent[core] = true, true
 		}
@@ -154,10 +162,13 @@ func (s *spy) mailboxes() (visits []string) {
 	var first time.Duration
 	for _, e := range gw.Seen[wire.Upload](s.b.World) {
 		if core, _ := s.b.Peel(e.Frame.(wire.Upload)); s.theirs[[onion.MailboxSize]byte(core[:])] {
-			// Which of the reporter's offsets Mallory's line has is luck, so it is
+			// Which of the reporter's offsets Mallory's line has is random, so it is
 			// taken from the first visit. Any later move shows.
 			round := e.Frame.(wire.Upload).Round
 			offset := e.At.Sub(s.b.Net.Opens(round))
+			if e.Datagram {
+				offset -= datagramDelay
+			}
 			if !s.sent[core] {
 				first = cmp.Or(first, offset)
 				offset -= first

@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -33,16 +34,63 @@ func check(err error) {
 // same moment, so a store that was made in one can be run in any other.
 type fixture struct {
 	*gw.World
-	t *testing.T
+	t    *testing.T
+	path path
 }
 
-func withFixture(t *testing.T, f func(fixture)) {
+// A path is what lies between the clients and the gateways.
+type path struct {
+	datagrams bool // the clients try them
+	// loss is the share of datagrams that is lost, each way. As many again come twice.
+	loss float64
+	// blockedFrom and blockedUntil bound a time, from genesis, in which every datagram is lost.
+	blockedFrom, blockedUntil time.Duration
+}
+
+var (
+	overTLS    = path{}
+	byDatagram = path{datagrams: true}
+)
+
+func onEveryPath(t *testing.T, f func(*testing.T, path)) {
+	for name, p := range map[string]path{
+		"over TLS":                          overTLS,
+		"by datagram":                       byDatagram,
+		"by datagram with loss":             {datagrams: true, loss: 0.2},
+		"with datagrams blocked for a time": {datagrams: true, blockedFrom: 9 * gw.Period, blockedUntil: 20 * gw.Period},
+	} {
+		t.Run(name, func(t *testing.T) { f(t, p) })
+	}
+}
+
+const datagramDelay = 40 * time.Millisecond // each way
+
+// carry decides a datagram's fate by the time alone, so that all clients that behave alike
+// meet the same losses.
+func (b fixture) carry(_ bool, deliver func()) {
+	now := time.Since(b.Net.Genesis)
+	sum := sha512.Sum512(binary.BigEndian.AppendUint64(nil, uint64(now)))
+	if float64(sum[0]) < 256*b.path.loss || (b.path.blockedFrom <= now && now < b.path.blockedUntil) {
+		return
+	}
+
+	time.AfterFunc(datagramDelay, deliver)
+	if float64(sum[1]) < 256*b.path.loss {
+		time.AfterFunc(700*time.Millisecond, deliver)
+	}
+}
+
+func withFixture(t *testing.T, p path, f func(fixture)) {
 	cryptotest.SetGlobalRandom(t, 1) // for the network's keys
-	bubble.Test(t, func(t *testing.T) { f(fixture{gw.New(t, 1), t}) })
+	bubble.Test(t, func(t *testing.T) {
+		b := fixture{gw.New(t, 1), t, p}
+		b.Carry = b.carry
+		f(b)
+	})
 }
 
 // scriptedRand is one messenger's source of randomness. It gives every messenger's lines
-// the same upload offsets, which are their only draws of two bytes, so that scenarios can
+// the same upload offsets and timing seeds, which they draw together, so that scenarios can
 // be compared to the nanosecond. Each line may draw once, at its start. The two other
 // draws that reach a mailbox, a message's ID and a backoff, depend on the time alone, so
 // that mailboxes can be compared byte for byte.
@@ -52,12 +100,12 @@ type scriptedRand struct {
 }
 
 func (r *scriptedRand) Read(b []byte) (int, error) {
-	const messageID, backoff = 4, 33 // the sizes of those draws
+	const messageID, backoff, timing = 4, 33, 10 // the sizes of those draws
 	if len(b) == messageID || len(b) == backoff {
 		sum := sha512.Sum512(binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano())))
 		return copy(b, sum[:]), nil
 	}
-	if len(b) != 2 {
+	if len(b) != timing {
 		return rand.Read(b)
 	}
 
@@ -66,6 +114,7 @@ func (r *scriptedRand) Read(b []byte) (int, error) {
 		r.t.Error("a line drew a new offset")
 	}
 	binary.BigEndian.PutUint16(b, phase(line))
+	binary.BigEndian.PutUint64(b[2:], uint64(line)+1)
 	return len(b), nil
 }
 
@@ -113,7 +162,7 @@ type user struct {
 	wire []observation
 }
 
-// An observation is what an eavesdropper sees of TLS.
+// An observation is what an eavesdropper sees of one packet.
 type observation struct {
 	at   time.Duration // from genesis
 	what string
@@ -134,7 +183,7 @@ func (u *user) run() *user {
 	defer synctest.Wait()
 	go func() {
 		defer close(done)
-		if err := u.Run(ctx, messenger.Transport{Dial: u.dial}); ctx.Err() == nil {
+		if err := u.Run(ctx, messenger.Transport{Dial: u.dial, Listen: u.listen, TLSOnly: !u.fixture.path.datagrams}); ctx.Err() == nil {
 			u.fixture.t.Errorf("the messenger stopped: %v", err)
 		}
 	}()
@@ -177,6 +226,31 @@ func (c tap) Read(b []byte) (int, error) {
 func (c tap) Close() error {
 	c.u.see("close", 0)
 	return c.Conn.Close()
+}
+
+func (u *user) listen() (client.Socket, error) {
+	socket, err := u.fixture.Listen()
+	return socketTap{socket, u}, err
+}
+
+type socketTap struct {
+	client.Socket
+	u *user
+}
+
+func (s socketTap) Send(address string, datagram []byte) {
+	s.u.see("datagram up", len(datagram))
+	if !s.u.blocked.Load() {
+		s.Socket.Send(address, datagram)
+	}
+}
+
+func (s socketTap) Receive(buffer []byte) (int, error) {
+	n, err := s.Socket.Receive(buffer)
+	if err == nil {
+		s.u.see("datagram down", n)
+	}
+	return n, err
 }
 
 // introduce returns what each will call the other, once they have met.

@@ -10,6 +10,7 @@ import (
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -44,8 +45,10 @@ func (b fixture) knocks() (n int) {
 
 // Promise: an idle, a talking and a knocking client send the same sizes on the
 // same schedule. They also receive the same, and connect and hang up alike.
-func TestIdleTalkingAndKnockingLookTheSame(t *testing.T) {
-	withFixture(t, func(b fixture) {
+func TestIdleTalkingAndKnockingLookTheSame(t *testing.T) { onEveryPath(t, testClientsLookTheSame) }
+
+func testClientsLookTheSame(t *testing.T, p path) {
+	withFixture(t, p, func(b fixture) {
 		const start, last = 4, 40
 		b.Takes = func(round uint64) (time.Duration, bool) { // some rounds are late, and some abort
 			return gw.Latency + time.Duration(round%4*7)*time.Second, round%5 == 2
@@ -84,7 +87,12 @@ func TestIdleTalkingAndKnockingLookTheSame(t *testing.T) {
 		for name, u := range users {
 			sameList(t, name+" beside an idle client", u.seen(), idle)
 		}
-		uploads := slices.DeleteFunc(idle, func(s observation) bool { return s.what != "up" })
+		byDatagram := slices.ContainsFunc(gw.Seen[wire.Upload](b.World), func(e gw.Event) bool { return e.Datagram })
+		overTLS := slices.ContainsFunc(gw.Seen[wire.Upload](b.World), func(e gw.Event) bool { return !e.Datagram })
+		if byDatagram != p.datagrams || (!overTLS && p.blockedUntil > 0) {
+			t.Errorf("uploads went by datagram: %v; over TLS: %v", byDatagram, overTLS)
+		}
+		uploads := slices.DeleteFunc(idle, func(s observation) bool { return !strings.HasSuffix(s.what, "up") })
 		if len(uploads) < 2*(last-start) || b.knocks() < 2 ||
 			!slices.Equal(users["reader"].received(toWriter), []string{long}) || len(users["writer"].received(toReader)) < 4 {
 			t.Errorf("the clients did not do as planned: %d writes, %d knocks", len(uploads), b.knocks())
@@ -110,16 +118,20 @@ func useEveryAction(u *user) {
 
 // Promise: a desk's link does not show whether anyone knocks, nor what it does then.
 func TestADeskLooksTheSameWhetherItIsKnockedAtOrNot(t *testing.T) {
+	onEveryPath(t, testADeskLooksTheSame)
+}
+
+func testADeskLooksTheSame(t *testing.T, p path) {
 	const start, sources = 4, 3
 	deskDir, otherCard := t.TempDir(), ""
-	withFixture(t, func(b fixture) {
+	withFixture(t, p, func(b fixture) {
 		otherCard = nt.Must(b.create(t.TempDir(), messenger.Options{Desk: "Another"}).Card())
 		b.create(deskDir, messenger.Options{Desk: "A desk", Lines: 2}).run()
 		b.after(start - 1)
 	})
 	// The same people knock in both scenarios, so the boards are equally long.
 	play := func(here bool) (seen []observation, heard int) {
-		withFixture(t, func(b fixture) {
+		withFixture(t, p, func(b fixture) {
 			b.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round%7 == 0 }
 			b.after(start)
 			desk, card := b.twin(deskDir).run(), otherCard
@@ -157,7 +169,7 @@ func TestADeskLooksTheSameWhetherItIsKnockedAtOrNot(t *testing.T) {
 }
 
 func TestAShortMessageArrivesInFourRounds(t *testing.T) {
-	withFixture(t, func(b fixture) {
+	withFixture(t, byDatagram, func(b fixture) {
 		alice, bob := b.create(t.TempDir(), messenger.Options{}).run(), b.create(t.TempDir(), messenger.Options{}).run()
 		toBob, toAlice := introduce(alice, bob)
 		text := strings.Repeat("x", 280)

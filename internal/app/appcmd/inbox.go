@@ -132,6 +132,9 @@ func explain(s messenger.Status) []string {
 	}
 	lines := []string{fmt.Sprintf("%s Free lines: %d of %d.", state, s.FreeLines, s.Lines)}
 	lines = append(lines, fmt.Sprintf("The network is %s, edition %d.", s.Network, s.Edition))
+	if s.Transport != "" {
+		lines = append(lines, fmt.Sprintf("The transport is %s.", s.Transport))
+	}
 	if s.Fingerprint != "" {
 		lines = append(lines, "This desk's fingerprint is "+s.Fingerprint)
 	}

@@ -1,4 +1,4 @@
-package session
+package session_test
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -22,6 +23,7 @@ func FuzzGatewayStream(f *testing.F) {
 	keys := nt.Keys(n, 1)
 	greeting := wire.Append(nil, wire.Announce{Announcement: nt.Announce(keys, founders)})
 	for _, fr := range []wire.Frame{
+		wire.Ticket{Edition: 9}, wire.Refused{Round: 1, Reason: wire.Full, RetryMillis: 1},
 		wire.Accepted{Round: 1}, wire.Waiting{Round: 1, State: wire.CutOff}, wire.Waiting{Round: 1, State: wire.Stalled},
 		wire.Refused{Round: 1, Reason: wire.Late, Open: 2}, wire.Refused{Round: 1, Reason: wire.Closed},
 	} {
@@ -46,9 +48,18 @@ func FuzzGatewayStream(f *testing.F) {
 				return near, nil
 			}
 			sent := 0
-			c := New(Config{Net: n, Dial: dial, Observe: func(out bool, _ int, fr wire.Frame) {
+			others := 0
+			c := session.New(session.Config{Net: n, Dial: dial, Observe: func(out bool, _ int, fr wire.Frame) {
 				claim, _ := fr.(wire.Claim)
-				if !out {
+				_, poll := fr.(wire.Poll)
+				_, shown := fr.(wire.Ticket)
+				if out && (poll || shown) {
+					others++
+				}
+				if out && others > 128 {
+					t.Errorf("%d polls and tickets", others)
+				}
+				if !out || poll || shown {
 					return
 				}
 				if sent++; sent > 64 || fr != (wire.Upload{Round: 1, Onion: anOnion}) && (claim.Round != 1 || claim.ID != anOnion.ID()) {

@@ -1,4 +1,4 @@
-package session
+package session_test
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/app/session"
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -21,16 +22,35 @@ import (
 type scenario struct {
 	*testing.T
 	*gw.World
-	c *Session
+	c         *session.Session
+	datagrams bool
 }
 
-func play(t *testing.T, name string, f func(*scenario)) {
+func newSession(w *gw.World, n *netconf.Network, gateway int, datagrams bool) *session.Session {
+	cfg := session.Config{Net: n, Dial: session.TLS(n, w.Dial), Gateway: gateway}
+	if datagrams {
+		cfg.Listen = w.Listen
+	}
+	return session.New(cfg)
+}
+
+func playOn(t *testing.T, name string, datagrams bool, f func(*scenario)) {
 	t.Run(name, func(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			w := gw.New(t, 3)
-			f(&scenario{t, w, New(Config{Net: w.Net, Dial: TLS(w.Net, w.Dial)})})
+			f(&scenario{t, w, newSession(w, w.Net, 0, datagrams), datagrams})
 		})
 	})
+}
+
+// play runs a scenario over TLS only.
+func play(t *testing.T, name string, f func(*scenario)) { playOn(t, name, false, f) }
+
+func playDatagrams(t *testing.T, name string, f func(*scenario)) { playOn(t, name, true, f) }
+
+func playBoth(t *testing.T, name string, f func(*scenario)) {
+	play(t, name+" over TLS", f)
+	playDatagrams(t, name+" by datagram", f)
 }
 
 func (s *scenario) start() { go s.c.Run(s.Context()) }
@@ -65,7 +85,7 @@ func (s *scenario) wantOutcome(seconds float64, want wire.Status, within time.Du
 func (s *scenario) wantRefusal(seconds float64, want wire.Reason) {
 	s.Helper()
 	_, err := s.deliver(seconds)
-	if r, ok := errors.AsType[*RefusedError](err); !ok || r.Reason != want {
+	if r, ok := errors.AsType[*session.RefusedError](err); !ok || r.Reason != want {
 		s.Fatalf("got %v, want a refusal: %v", err, want)
 	}
 }
@@ -83,6 +103,12 @@ func (s *scenario) wantSeen(dials, uploads, claims int) {
 	}
 }
 
+// wantSeenAtMost is wantSeen with an upper limit on the claims.
+func (s *scenario) wantSeenAtMost(dials, uploads, claims int) {
+	s.Helper()
+	s.wantSeen(dials, uploads, min(claims, len(gw.Seen[wire.Claim](s.World))))
+}
+
 // onUpload scripts gateway 0's handling of uploads.
 func (s *scenario) onUpload(f func(*gw.Conn, wire.Upload)) {
 	s.Script = func(c *gw.Conn, fr wire.Frame) bool {
@@ -95,7 +121,7 @@ func (s *scenario) onUpload(f func(*gw.Conn, wire.Upload)) {
 }
 
 func TestAnOutcomeThroughFaults(t *testing.T) {
-	play(t, "calm", func(s *scenario) {
+	playBoth(t, "fault-free", func(s *scenario) {
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 		s.wantSeen(1, 1, 0)
 	})
@@ -103,7 +129,7 @@ func TestAnOutcomeThroughFaults(t *testing.T) {
 		s.after(-8, func() { s.Set(0, gw.Down) })
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 		s.wantSeen(2, 1, 1)
-		if got := gw.Seen[wire.Claim](s.World)[0].Frame; got != (wire.Claim{Round: 1, ID: anOnion.ID(), Shard: 1}) {
+		if got := gw.Seen[wire.Claim](s.World)[0].Frame; got != (wire.Claim{Round: 1, ID: anOnion.ID()}) {
 			s.Errorf("claimed %v", got)
 		}
 	})
@@ -160,7 +186,7 @@ func TestAnOutcomeThroughFaults(t *testing.T) {
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 		s.wantSeen(2, 1, 1)
 	})
-	play(t, "all down for five rounds", func(s *scenario) {
+	playBoth(t, "all down for five rounds", func(s *scenario) {
 		for g := range 3 {
 			s.after(-1, func() { s.Set(g, gw.Down) })
 			s.after(150, func() { s.Set(g, gw.Up) })
@@ -170,20 +196,20 @@ func TestAnOutcomeThroughFaults(t *testing.T) {
 }
 
 func TestASlowRoundMakesNobodyReconnect(t *testing.T) {
-	play(t, "slow", func(s *scenario) {
+	playBoth(t, "slow", func(s *scenario) {
 		s.Takes = func(uint64) (time.Duration, bool) { return 25 * time.Second, true }
 		s.after(7, func() {
-			if got := s.c.Status().State; got != Slow {
+			if got := s.c.Status().State; got != session.Slow {
 				s.Errorf("state %v", got)
 			}
 		})
 		s.wantOutcome(-10, wire.Aborted, 25*time.Second)
-		s.wantSeen(1, 1, 0)
-		if got := s.c.Status().State; got != Connected {
+		s.wantSeenAtMost(1, 1, 5)
+		if got := s.c.Status().State; got != session.Connected {
 			s.Errorf("state %v", got)
 		}
 	})
-	play(t, "several rounds outstanding", func(s *scenario) {
+	playBoth(t, "several rounds outstanding", func(s *scenario) {
 		s.Takes = func(r uint64) (time.Duration, bool) { return time.Duration(4-r) * gw.Period, false }
 		s.start()
 		var wg sync.WaitGroup
@@ -200,7 +226,7 @@ func TestASlowRoundMakesNobodyReconnect(t *testing.T) {
 			s.Error("a second onion was taken for round 3")
 		}
 		wg.Wait()
-		s.wantSeen(1, 3, 0)
+		s.wantSeenAtMost(1, 3, 20) // at most 7 claims a period, however many rounds
 	})
 }
 
@@ -245,10 +271,10 @@ func TestARefusalIsFinalOnlyForAnOnionSentNowhereElse(t *testing.T) {
 		for g := range 3 {
 			s.Set(g, gw.Down)
 		}
-		if _, err := s.deliver(-10); err != ErrMissed || s.c.Status().State != Offline {
+		if _, err := s.deliver(-10); err != session.ErrMissed || s.c.Status().State != session.Offline {
 			s.Errorf("got %v, %v", err, s.c.Status())
 		}
-		if _, err := s.c.Route(s.Context(), 2); err != ErrMissed {
+		if _, err := s.c.Route(s.Context(), 2); err != session.ErrMissed {
 			s.Errorf("got %v", err)
 		}
 	})
@@ -269,7 +295,13 @@ func TestNoTightLoop(t *testing.T) {
 		total := 0
 		for range runs {
 			play(t, name, func(s *scenario) {
-				s.Script = func(c *gw.Conn, _ wire.Frame) bool { answer(c); return true }
+				s.Script = func(c *gw.Conn, f wire.Frame) bool {
+					_, poll := f.(wire.Poll)
+					if !poll {
+						answer(c)
+					}
+					return !poll
+				}
 				s.start()
 				s.at(-10)
 				ctx, cancel := context.WithTimeout(s.Context(), 10*gw.Period)
@@ -297,7 +329,9 @@ func TestAHostileGatewayIsLeft(t *testing.T) {
 			a.Keys.Offers[1].Shards++
 			return []wire.Frame{a}
 		},
-		"flood":           func(s *scenario) []wire.Frame { return slices.Repeat([]wire.Frame{s.Announce(900)}, 2*maxFrames) },
+		"flood": func(s *scenario) []wire.Frame {
+			return slices.Repeat([]wire.Frame{s.Announce(900)}, 2*session.MaxFrames)
+		},
 		"a client's type": func(*scenario) []wire.Frame { return []wire.Frame{wire.Upload{}} },
 		"unknown status":  func(*scenario) []wire.Frame { return []wire.Frame{wire.Outcome{Round: 1, Status: 99}} },
 		"nothing":         func(*scenario) []wire.Frame { return nil },
@@ -310,18 +344,35 @@ func TestAHostileGatewayIsLeft(t *testing.T) {
 				}
 				return c.Gateway == 0
 			}
+			s.Script = func(c *gw.Conn, _ wire.Frame) bool { return c.Gateway == 0 }
 			s.start()
 			if route, err := s.c.Route(s.Context(), 2); err != nil || route.Round() != 2 || s.c.Status().Gateway == 0 {
 				s.Errorf("got %v at %+v", err, s.c.Status())
 			}
 		})
 	}
+	play(t, "answers, but announces nothing", func(s *scenario) {
+		s.Greet = func(c *gw.Conn) bool { return c.Gateway == 0 }
+		s.Script = func(c *gw.Conn, _ wire.Frame) bool {
+			if c.Gateway == 0 {
+				c.Send(wire.Waiting{Round: 1, State: wire.Slow})
+			}
+			return c.Gateway == 0
+		}
+		s.start()
+		for round := uint64(1); round <= 4; round++ {
+			s.c.Route(s.Context(), round)
+		}
+		if _, err := s.c.Route(s.Context(), 5); err != nil {
+			s.Errorf("got %v at %+v", err, s.c.Status())
+		}
+	})
 	play(t, "outcomes nobody asked for", func(s *scenario) {
 		s.Greet = func(c *gw.Conn) bool { c.Send(wire.Outcome{Round: 1, Status: wire.Aborted}); return false }
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 	})
 	play(t, "another gateway's certificate", func(s *scenario) {
-		dial := TLS(s.Net, func(ctx context.Context, _, _ string) (net.Conn, error) {
+		dial := session.TLS(s.Net, func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return s.Dial(ctx, "tcp", s.Net.Newest().Positions[0].Gateways[1].Address)
 		})
 		ctx, cancel := context.WithTimeout(s.Context(), time.Second)
@@ -332,114 +383,20 @@ func TestAHostileGatewayIsLeft(t *testing.T) {
 	})
 }
 
-func TestAnIdleConnectionIsReplacedQuietly(t *testing.T) {
-	play(t, "idle", func(s *scenario) {
+func TestAnIdleSessionStaysInTouch(t *testing.T) {
+	playBoth(t, "idle", func(s *scenario) {
 		s.start()
-		s.at(95)
-		if s.wantSeen(2, 0, 0); s.c.Status() != (Status{State: Connected, Gateway: s.Dials()[1].Gateway}) {
-			s.Errorf("status %+v", s.c.Status())
+		s.at(600)
+		s.wantSeen(1, 0, 0)
+		polls := len(gw.Seen[wire.Poll](s.World))
+		if got := s.c.Status(); got.State != session.Connected || got.Datagrams != s.datagrams || polls > 12 {
+			s.Errorf("status %+v after %d polls", got, polls)
 		}
 	})
 }
 
-func TestGatewaysOnAFailedHostAreAvoided(t *testing.T) {
-	r := retry{period: gw.Period, gateways: []netconf.Node{{Address: "a:1"}, {Address: "a:2"}, {Address: "b:1"}, {Address: "c:1"}}}
-	r.blame(0, time.Now())
-	var picked [4]int
-	for range 1000 {
-		picked[r.pick()]++
-	}
-	if picked[0]+picked[1] > 0 || min(picked[2], picked[3]) < 350 {
-		t.Fatalf("picked %v", picked)
-	}
-}
-
-// When machines fail in turn, a client soon has a failure on record for each.
-func TestAFreshFailureOutweighsOldOnes(t *testing.T) {
-	r := retry{period: gw.Period, gateways: []netconf.Node{{Address: "a:1"}, {Address: "a:2"}, {Address: "b:1"}, {Address: "b:2"}}}
-	r.blame(2, time.Now())
-	r.fresh = 0
-	r.blame(0, time.Now())
-	for range 100 {
-		if picked := r.pick(); picked != 3 {
-			t.Fatalf("picked %d", picked)
-		}
-	}
-}
-
-// After a few failures the room is all on one machine, and the rest are full.
-func TestTheOnlyGatewayWithRoomIsSoonFound(t *testing.T) {
-	for range 1000 {
-		r := retry{period: gw.Period, gateways: gw.Describe(8, time.Time{}).Positions[0].Gateways}
-		var took time.Duration
-		for gateway := 0; gateway != 7; gateway = r.pick() {
-			r.blame(gateway, time.Now())
-			took += r.pause()
-		}
-		if took > 3*time.Second {
-			t.Fatalf("it took %v", took)
-		}
-	}
-}
-
-// storm plays the retry rules against gateways that each work through a queue
-// of handshakes at a fixed rate, abandoned ones included, and that lose what
-// their queue cannot hold. It returns when each client got through, in order.
-func storm(clients, gateways, perSecond, backlog int) (done []time.Duration) {
-	const tick = 10 * time.Millisecond
-	type attempt struct {
-		retry
-		gateway int
-		paused  bool
-	}
-	nodes := gw.Describe(gateways, time.Time{}).Positions[0].Gateways
-	busyUntil, cost := make([]time.Duration, gateways), time.Second/time.Duration(perSecond)
-	due := map[time.Duration][]*attempt{}
-	for range clients {
-		due[0] = append(due[0], &attempt{retry: retry{period: gw.Period, gateways: nodes}})
-	}
-	for now := time.Duration(0); len(done) < clients && now < time.Hour; now += tick {
-		for _, a := range due[now] {
-			var wait time.Duration
-			if a.paused = !a.paused; a.paused {
-				wait = a.pause()
-			} else {
-				a.gateway, wait = a.pick(), a.dialTimeout()
-				if queue := max(0, busyUntil[a.gateway]-now); queue < time.Duration(backlog)*cost {
-					if busyUntil[a.gateway] = now + queue + cost; queue < wait {
-						done = append(done, busyUntil[a.gateway])
-						continue
-					}
-				}
-				a.timeouts++
-				a.blame(a.gateway, time.Time{}.Add(now))
-			}
-			next := now + wait.Truncate(tick) + tick
-			due[next] = append(due[next], a)
-		}
-		delete(due, now)
-	}
-	slices.Sort(done)
-	return done
-}
-
-func TestAStormConverges(t *testing.T) {
-	const clients, gateways, perSecond = 100_000, 6, 500
-	ideal := time.Second * clients / gateways / perSecond
-	for _, backlog := range []int{128, 4096, 20_000} {
-		done := storm(clients, gateways, perSecond, backlog)
-		if len(done) < clients {
-			t.Fatalf("backlog %d: only %d clients got through", backlog, len(done))
-		}
-		t.Logf("backlog %d: half by %v, 99.9%% by %v, all by %v; the ideal is %v", backlog, done[clients/2], done[clients*999/1000], done[clients-1], ideal)
-		if done[clients*999/1000] > 5*ideal {
-			t.Errorf("backlog %d: too slow", backlog)
-		}
-	}
-}
-
 func TestAClientGoesBackToItsGateway(t *testing.T) {
-	play(t, "down for one round", func(s *scenario) {
+	playBoth(t, "down for one round", func(s *scenario) {
 		s.after(1, func() { s.Set(0, gw.Down) })
 		s.after(20, func() { s.Set(0, gw.Up) })
 		s.start()

@@ -192,7 +192,6 @@ type backoff struct {
 	quickTries uint8
 	timeouts   uint8
 	forgave    bool // one timeout has been left out of that count
-	timedOut   bool // the last attempt timed out
 }
 
 const maxQuickTries = 8
@@ -209,12 +208,12 @@ func (m *Machine) dialTimeout() time.Duration {
 
 func (m *Machine) dialTimedOut() {
 	increment(&m.backoff.timeouts)
-	m.backoff.timedOut = true
 	m.gateways.stormUntil = m.now + failureMemory*m.net.Period
 }
 
-// pause starts the wait before the next dial. A dial that timed out was a wait already, so
-// the pause does not grow after one.
+// pause starts the wait before the next dial. It grows after timeouts too, because the pause
+// is the only random part: without it, clients that timed out together would keep dialing
+// together.
 func (m *Machine) pause() {
 	b := &m.backoff
 	period := m.net.Period
@@ -227,11 +226,10 @@ func (m *Machine) pause() {
 		b.quickTries++
 		b.forgave = b.forgave || b.timeouts > 0
 		b.timeouts = 0
-	} else if !b.timedOut || b.failures == 0 {
+	} else {
 		increment(&b.failures)
 	}
 
-	b.timedOut = false
 	b.from = m.now
 	b.length = longest/4 + m.draw(longest*3/4, saltPause)
 }

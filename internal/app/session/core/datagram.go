@@ -158,14 +158,19 @@ func (m *Machine) stepProbe() Action {
 	return a
 }
 
+func (m *Machine) postponeProbe() {
+	p := &m.probe
+	increment(&p.failures)
+	p.due = m.now + m.jitter(doubled(m.net.Period, p.failures, maxTestInterval*m.net.Period))
+}
+
 // probeFailed turns to TLS. Without a connection, the cause may also be an outage, or that
 // the ticket's key is gone. With one, the ticket is new, so datagrams are blocked.
 func (m *Machine) probeFailed() {
 	p := &m.probe
 	p.active = false
 	if m.conn.state == open {
-		increment(&p.failures)
-		p.due = m.now + m.jitter(doubled(m.net.Period, p.failures, maxTestInterval*m.net.Period))
+		m.postponeProbe()
 		m.gateways.current = m.conn.gateway
 	} else if m.datagramsWork {
 		m.pause()

@@ -298,7 +298,9 @@ func (m *Machine) renewed() {
 
 	m.conn.gotTicket = true
 	m.measureRTT(m.now - m.conn.since)
-	m.startProbe(m.conn.gateway, probesPerTest)
+	if m.probe.failures == 0 {
+		m.startProbe(m.conn.gateway, probesPerTest)
+	}
 }
 
 // fetchEdition moves the next handshake to a random time before a new edition's first round
@@ -322,4 +324,9 @@ func (m *Machine) receiveRenew(from *Source, retry time.Duration) {
 	m.probe.active = false
 	m.conn.notBefore = m.now + min(retry, longestRetry*m.net.Period)
 	m.pause()
+
+	// If even a new ticket is refused, the next would be too. Stay on TLS for a while.
+	if m.now-m.conn.since < m.net.Period {
+		m.postponeProbe()
+	}
 }

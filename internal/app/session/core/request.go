@@ -186,10 +186,14 @@ func (m *Machine) transmit(r *request, frame frameType) Action {
 	if frame == uploadFrame {
 		increment(&r.uploads)
 		m.schedule(r, m.now+m.uploadTimeout(r))
-	} else {
-		r.onion = nil
-		r.due = m.now + m.claimTimeout(r)
+		return a
 	}
+
+	if r.onion != nil { // this is the first claim
+		r.onion = nil
+		r.misses = 0
+	}
+	r.due = m.now + m.claimTimeout(r)
 	return a
 }
 
@@ -200,8 +204,6 @@ func (m *Machine) schedule(r *request, due instant) {
 	if r.onion != nil && due >= m.deadline(r.round) {
 		r.due = max(r.askAt, m.now+m.datagramTimeout(0))
 		r.awaiting = false
-		r.misses = 0
-		r.waits = 0
 	}
 }
 

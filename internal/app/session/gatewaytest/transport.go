@@ -35,6 +35,9 @@ type Conn struct {
 	request ticket.RequestID
 }
 
+// Serial identifies a running client, across transports and connections.
+func (c *Conn) Serial() ticket.Serial { return c.ticket.Serial }
+
 // Send sends frames, together. A gateway that is not up sends none.
 func (c *Conn) Send(frames ...wire.Frame) {
 	var data []byte

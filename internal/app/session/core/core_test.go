@@ -1,0 +1,444 @@
+package core_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/session/core"
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+var anOnion = onion.Onion{1, 2, 3}
+
+// network has the given number of gateways, the first of which get the given addresses.
+func network(gateways int, addresses ...string) *netconf.Network {
+	genesis := time.Now().Truncate(time.Second)
+	d := gw.Describe(gateways, genesis)
+	for g, address := range addresses {
+		d.Positions[0].Gateways[g].Address = address
+	}
+	n, _, err := nt.Fresh(d, genesis)
+	return nt.Must(n, err)
+}
+
+// A client is a machine with a clock of its own. It starts at gateway 0.
+type client struct {
+	core.Machine
+	now time.Time
+
+	key ticket.ClientKey // of its newest ticket
+	ids uint8
+}
+
+func newClient(n *netconf.Network, tlsOnly bool) *client {
+	return &client{Machine: core.New(core.Config{Net: n, TLSOnly: tlsOnly, Seed: rand.Uint64()}, n.Genesis), now: n.Genesis}
+}
+
+// until advances the clock to the next action of a kind, and ignores all others.
+func (c *client) until(kind core.Kind) core.Action {
+	for {
+		a := c.Next(c.now)
+		if a.Kind == kind {
+			return a
+		}
+		if a.Kind == core.Wait {
+			c.now = a.Until
+		}
+	}
+}
+
+// failDial refuses the next dial, and returns its gateway.
+func (c *client) failDial() int {
+	a := c.until(core.Dial)
+	c.Disconnected(c.now)
+	return a.Gateway
+}
+
+func (c *client) connect() {
+	c.until(core.Dial)
+	c.Connected(c.now)
+	c.until(core.Write)
+}
+
+func (c *client) receive(frames ...wire.Frame) {
+	for _, f := range frames {
+		from := c.Stream()
+		c.Receive(c.now, &from, f)
+	}
+}
+
+// serve has the connected gateway accept an onion and send its outcome.
+func (c *client) serve(round uint64) {
+	c.Deliver(c.now, round, &anOnion)
+	c.until(core.Write)
+	c.receive(wire.Ticket{Home: wire.NoGateway}, wire.Accepted{Round: round}, wire.Outcome{Round: round, Status: wire.Replied})
+}
+
+func TestGatewaysOnAFailedHostAreAvoided(t *testing.T) {
+	n := network(4, "a:1", "a:2", "b:1", "c:1")
+	var picked [4]int
+	for range 1000 {
+		c := newClient(n, true)
+		c.failDial()
+		picked[c.failDial()]++
+	}
+	if picked[0]+picked[1] > 0 || min(picked[2], picked[3]) < 350 {
+		t.Fatalf("picked %v", picked)
+	}
+}
+
+// When machines fail in turn, a client soon has a failure on record for each.
+func TestAFreshFailureOutweighsOldOnes(t *testing.T) {
+	n := network(4, "a:1", "a:2", "b:1", "b:2")
+	for range 100 {
+		c := newClient(n, true)
+		c.failDial()
+		c.connect()
+		c.serve(1)
+		c.Disconnected(c.now)
+		if picked := c.failDial(); picked != 1 {
+			t.Fatalf("picked %d", picked)
+		}
+	}
+}
+
+// After a few failures the room is all on one machine, and the rest are full.
+func TestTheOnlyGatewayWithRoomIsSoonFound(t *testing.T) {
+	n := network(8)
+	for range 1000 {
+		c := newClient(n, true)
+		for c.failDial() != 7 {
+		}
+		if took := c.now.Sub(n.Genesis); took > 3*time.Second {
+			t.Fatalf("it took %v", took)
+		}
+	}
+}
+
+func TestTheDialTimeoutGrowsFromTheFirstAttempt(t *testing.T) {
+	c := newClient(network(8), true)
+	var got []time.Duration
+	for range 6 {
+		a := c.until(core.Dial)
+		got = append(got, a.Until.Sub(c.now)/time.Second)
+		c.now = a.Until
+		c.Disconnected(c.now)
+	}
+	if want := []time.Duration{3, 6, 12, 24, 48, 60}; !slices.Equal(got, want) {
+		t.Errorf("it waits %d seconds, want %d", got, want)
+	}
+}
+
+func TestAWaitingOnionShortensThePause(t *testing.T) {
+	n := network(1)
+	c := newClient(n, true)
+	for range 10 {
+		c.failDial()
+	}
+	round := n.RoundAt(c.now) + 1
+	c.now = n.Deadline(round).Add(-10 * time.Second)
+	c.failDial()
+	failed := c.now
+	pause := c.Next(failed).Until.Sub(failed)
+
+	c.Deliver(failed, round, &anOnion)
+	c.until(core.Dial)
+	if got := c.now.Sub(failed); pause < gw.Period/8 || (got-pause/3).Abs() > time.Millisecond {
+		t.Errorf("with a third of the round left, a pause of %v became %v", pause, got)
+	}
+}
+
+func TestAConnectionMadeInAStormIsKeptUntilItIsOver(t *testing.T) {
+	n := network(3)
+	for range 100 {
+		c := newClient(n, true)
+		c.now = c.until(core.Dial).Until
+		c.Disconnected(c.now)
+		timedOut := c.now
+		c.connect()
+		c.receive(wire.Ticket{Home: wire.NoGateway})
+
+		for a := c.Next(c.now); a.Kind != core.HangUp; a = c.Next(c.now) {
+			if a.Kind == core.Wait {
+				c.now = a.Until
+			} else {
+				c.receive(wire.Ticket{Home: wire.NoGateway})
+			}
+		}
+		if stayed := c.now.Sub(timedOut); stayed < 4*gw.Period || stayed > 6*gw.Period || c.failDial() != 0 {
+			t.Fatalf("it left after %v", stayed)
+		}
+	}
+}
+
+// storm plays clients against gateways that each work through a queue of handshakes at a
+// fixed rate, abandoned ones included, and that lose what their queue cannot hold. It
+// returns when each client got through, in order.
+func storm(clients, gateways, perSecond, backlog int) (done []time.Duration) {
+	const tick = 10 * time.Millisecond
+	n := network(gateways)
+	busyUntil := make([]time.Duration, gateways)
+	cost := time.Second / time.Duration(perSecond)
+	due := map[time.Duration][]*core.Machine{}
+	for range clients {
+		m := core.New(core.Config{Net: n, Gateway: -1, TLSOnly: true, Seed: rand.Uint64()}, n.Genesis)
+		m.Next(n.Genesis)
+		m.Connected(n.Genesis)
+		due[0] = append(due[0], &m)
+	}
+
+	dialing := map[*core.Machine]bool{}
+	for now := time.Duration(0); len(done) < clients && now < time.Hour; now += tick {
+		at := n.Genesis.Add(now)
+		for _, m := range due[now] {
+			if now == 0 || dialing[m] {
+				m.Disconnected(at)
+			}
+			a := m.Next(at)
+			wait := a.Until.Sub(at)
+			dialing[m] = a.Kind == core.Dial
+
+			if queue := max(0, busyUntil[a.Gateway]-now); dialing[m] && queue < time.Duration(backlog)*cost {
+				busyUntil[a.Gateway] = now + queue + cost
+				if queue < wait {
+					done = append(done, busyUntil[a.Gateway])
+					continue
+				}
+			}
+			next := now + wait.Truncate(tick) + tick
+			due[next] = append(due[next], m)
+		}
+		delete(due, now)
+	}
+	slices.Sort(done)
+	return done
+}
+
+func TestAStormConverges(t *testing.T) {
+	const clients, gateways, perSecond = 100_000, 6, 500
+	ideal := time.Second * clients / gateways / perSecond
+	for _, backlog := range []int{128, 4096, 20_000} {
+		done := storm(clients, gateways, perSecond, backlog)
+		if len(done) < clients {
+			t.Fatalf("backlog %d: only %d clients got through", backlog, len(done))
+		}
+		t.Logf("backlog %d: half by %v, 99.9%% by %v, all by %v; the ideal is %v", backlog, done[clients/2], done[clients*999/1000], done[clients-1], ideal)
+		if done[clients*999/1000] > 5*ideal {
+			t.Errorf("backlog %d: too slow", backlog)
+		}
+	}
+}
+
+// A sent is a datagram as a gateway sees it.
+type sent struct {
+	core.Action
+	id  ticket.RequestID
+	key ticket.ClientKey
+}
+
+func (c *client) newTicket() wire.Ticket {
+	c.key[0]++
+	return wire.Ticket{Home: 0, Backup: 1, Key: c.key, Ticket: ticket.Ticket{c.key[0]}}
+}
+
+// send waits for the next datagram.
+func (c *client) send(buffer []byte) sent {
+	c.ids++
+	s := sent{Action: c.until(core.Send), id: ticket.RequestID{c.ids}}
+	s.key[0] = c.AppendDatagram(buffer[:0], s.Action, s.id)[0] // these tickets are their keys
+	return s
+}
+
+func (s sent) answer(frames ...wire.Frame) []byte {
+	var data []byte
+	for _, f := range frames {
+		data = wire.Append(data, f)
+	}
+	return ticket.AppendResponse(nil, &s.key, s.Gateway, s.id, data)
+}
+
+// take receives a copy of a datagram, and counts the requests that it ends.
+func (c *client) take(datagram []byte) (ended int) {
+	rest, from, _ := c.Open(c.now, slices.Clone(datagram))
+	for {
+		f, after, err := wire.Parse(rest)
+		if err != nil {
+			return ended
+		}
+		if c.Receive(c.now, &from, f) {
+			ended++
+		}
+		rest = after
+	}
+}
+
+func newDatagramClient(n *netconf.Network) *client {
+	c := newClient(n, false)
+	c.connect()
+	c.receive(c.newTicket())
+	c.take(c.send(nil).answer(c.newTicket()))
+	c.until(core.HangUp)
+	return c
+}
+
+func TestAnUploadAlternatesBetweenHomeAndBackupBeforeOthers(t *testing.T) {
+	c := newDatagramClient(network(3))
+	c.Deliver(c.now, 1, &anOnion)
+	var got []int
+	for len(got) < 7 {
+		s := c.send(nil)
+		if _, upload := c.Frame(s.Action).(wire.Upload); upload {
+			got = append(got, s.Gateway)
+		} else {
+			c.take(s.answer(wire.Waiting{Round: 2, State: wire.Slow}))
+		}
+	}
+	if want := []int{0, 0, 1, 0, 1, 2, 0}; !slices.Equal(got, want) {
+		t.Errorf("uploads went to %v, want %v", got, want)
+	}
+}
+
+func TestAnOutcomeEndsARequestOnceAndOnlyIfAuthentic(t *testing.T) {
+	c := newDatagramClient(network(3))
+	c.Deliver(c.now, 1, &anOnion)
+	upload := c.send(nil)
+	outcome := wire.Outcome{Round: 1, Status: wire.Replied}
+	c.take(upload.answer(wire.Accepted{Round: 1}, c.newTicket()))
+	for range 10 {
+		c.send(nil) // claims and polls that are lost must not displace the upload's key
+	}
+
+	elsewhere := upload
+	elsewhere.Gateway++
+	otherKey := upload
+	otherKey.key = c.key
+	good := upload.answer(outcome)
+	bad := [][]byte{nil, good[:len(good)-1], elsewhere.answer(outcome), otherKey.answer(outcome), upload.answer(wire.Outcome{Round: 1})}
+	for i := range good {
+		flipped := slices.Clone(good)
+		flipped[i] ^= 1
+		bad = append(bad, flipped)
+	}
+	for i, datagram := range bad {
+		if c.take(datagram) != 0 {
+			t.Fatalf("bad datagram %d ended the request", i)
+		}
+	}
+
+	if first, second := c.take(upload.answer(outcome, outcome)), c.take(good); first != 1 || second != 0 {
+		t.Errorf("the request ended %d times, and then %d", first, second)
+	}
+}
+
+// The ticket that comes with Accepted records the client's place. One from a poll that was
+// sent earlier does not.
+func TestALateOrReplayedTicketReplacesNoNewerOne(t *testing.T) {
+	c := newDatagramClient(network(3))
+	c.Want(c.now, 2)
+	poll := c.send(nil)
+	c.Deliver(c.now, 1, &anOnion)
+	upload := c.send(nil)
+
+	late := poll.answer(c.newTicket())
+	repeated := upload.answer(wire.Accepted{Round: 1}, c.newTicket())
+	c.take(upload.answer(wire.Accepted{Round: 1}, c.newTicket()))
+	c.take(late)
+	c.take(repeated)
+	if got := c.send(nil).key; got != c.key {
+		t.Errorf("it uses ticket %d of %d", got[0], c.key[0])
+	}
+}
+
+func TestAClockThatIsSetBackDelaysNoTimer(t *testing.T) {
+	n := network(3)
+	c := newClient(n, true)
+	c.now = n.Genesis.Add(24 * time.Hour)
+	c.failDial()
+	c.now = n.Genesis
+	c.until(core.Dial)
+	if took := c.now.Sub(n.Genesis); took > time.Second {
+		t.Errorf("it dialed after %v", took)
+	}
+}
+
+func TestAClientIsSmallAndItsRoundsAllocateNothing(t *testing.T) {
+	const clients = 2000
+	n := network(3)
+	buffer := make([]byte, 2048)
+	heap := func() uint64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return stats.HeapAlloc
+	}
+
+	all := make([]*client, clients)
+	before := heap()
+	for i := range all {
+		all[i] = newDatagramClient(n)
+		all[i].Deliver(all[i].now, 1, &anOnion)
+		all[i].send(buffer)
+	}
+	size := (heap() - before) / clients
+	runtime.KeepAlive(all)
+
+	c := all[0]
+	allocations := testing.AllocsPerRun(100, func() {
+		c.Cancel(1)
+		c.Deliver(c.now, 1, &anOnion)
+		c.Next(c.now)
+		c.Next(c.now)
+	})
+	t.Logf("%d bytes a client, and %v allocations a round", size, allocations)
+	if size > 900 || allocations > 0 {
+		t.Fail()
+	}
+}
+
+// Whatever authentic datagrams the gateways send, and whenever, the machine sends only its
+// one onion, at a bounded rate, and ends its request at most once.
+func FuzzAnswers(f *testing.F) {
+	n := network(3)
+	for _, answer := range []wire.Frame{
+		wire.Accepted{Round: 1}, wire.Waiting{Round: 1, State: wire.CutOff}, wire.Waiting{Round: 1, State: wire.Stalled},
+		wire.Outcome{Round: 1, Status: wire.Replied}, wire.Ticket{Edition: 9, From: 1 << 63, Home: 7, Backup: 9},
+		wire.Refused{Round: 1, Reason: wire.Full}, wire.Refused{Round: 1, Reason: wire.Renew}, wire.Refused{Round: 1, Reason: wire.Late},
+	} {
+		f.Add(wire.Append(nil, answer), wire.Append(nil, wire.Waiting{Round: 1, State: wire.Slow}), []byte{1, 0, 2, 1, 1})
+	}
+
+	f.Fuzz(func(t *testing.T, first, second, order []byte) {
+		c := newDatagramClient(n)
+		c.Deliver(c.now, 1, &anOnion)
+		c.Want(c.now, 2)
+		ended := 0
+		for actions := 0; c.now.Before(n.Deadline(3)); actions++ {
+			a := c.Next(c.now)
+			switch {
+			case actions > 3000 || ended > 1:
+				t.Fatalf("%d actions and %d outcomes", actions, ended)
+			case a.Kind == core.Wait:
+				c.now = a.Until
+			case a.Kind == core.Dial:
+				c.Disconnected(c.now)
+			case a.Kind == core.Send && len(order) > 0:
+				if u, ok := c.Frame(a).(wire.Upload); ok && !bytes.Equal(u.Onion[:], anOnion[:]) {
+					t.Fatal("it uploaded other bytes")
+				}
+				id := ticket.RequestID{byte(actions), byte(actions >> 8)}
+				key := ticket.ClientKey{c.AppendDatagram(nil, a, id)[0]}
+				frames := [][]byte{nil, first, second}[order[actions%len(order)]%3]
+				ended += c.take(ticket.AppendResponse(nil, &key, a.Gateway, id, frames))
+			}
+		}
+	})
+}

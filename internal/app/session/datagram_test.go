@@ -1,0 +1,429 @@
+package session_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/session"
+	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// gatewaysOf lists where each frame of type F arrived, for one round.
+func gatewaysOf[F wire.Frame](s *scenario, round uint64) (gateways []int) {
+	for _, e := range gw.Seen[F](s.World) {
+		if wire.RoundOf(wire.Append(nil, e.Frame)) == round {
+			gateways = append(gateways, e.Gateway)
+		}
+	}
+	return gateways
+}
+
+// loseWhile loses datagrams in both directions while the result is true.
+func (s *scenario) loseWhile() *atomic.Bool {
+	lose := new(atomic.Bool)
+	s.Carry = func(_ bool, deliver func()) {
+		if !lose.Load() {
+			deliver()
+		}
+	}
+	return lose
+}
+
+func TestARoundIsOneDatagramAndNoConnection(t *testing.T) {
+	playDatagrams(t, "fault-free", func(s *scenario) {
+		var up, down atomic.Int32
+		s.Carry = func(toGateway bool, deliver func()) {
+			map[bool]*atomic.Int32{true: &up, false: &down}[toGateway].Add(1)
+			deliver()
+		}
+		s.start()
+		everyRound(s.T, s.Net, s.c, 1, 10)
+		time.Sleep(time.Second)
+
+		// One poll proves the address. Each round brings Accepted, and the outcome twice.
+		if up.Load() != 1+10 || down.Load() != 1+3*10 || len(s.Dials()) != 1 || s.Connections() != 0 {
+			s.Errorf("%d datagrams up, %d down, %d dials, %d connections", up.Load(), down.Load(), len(s.Dials()), s.Connections())
+		}
+	})
+}
+
+func TestDatagramsThroughFaults(t *testing.T) {
+	playDatagrams(t, "a lost upload goes to the same gateway again", func(s *scenario) {
+		lose := s.loseWhile()
+		s.after(-11, func() { lose.Store(true) })
+		s.after(-9, func() { lose.Store(false) })
+		s.wantOutcome(-10, wire.Replied, gw.Latency)
+		if got := gatewaysOf[wire.Upload](s, 1); !slices.Equal(got, []int{0}) {
+			s.Errorf("uploads reached %v", got)
+		}
+	})
+	playDatagrams(t, "both copies of the outcome are lost", func(s *scenario) {
+		lose := s.loseWhile()
+		s.after(3, func() { lose.Store(true) })
+		s.after(5, func() { lose.Store(false) })
+		s.wantOutcome(-10, wire.Replied, gw.AskAfter*5/4)
+		s.wantSeen(1, 1, 1)
+	})
+	playDatagrams(t, "the gateway dies before the upload", func(s *scenario) {
+		s.after(-20, func() { s.Set(0, gw.Down) })
+		s.wantOutcome(-1, wire.Replied, gw.Latency)
+		s.wantSeen(1, 1, 0)
+	})
+	playDatagrams(t, "the gateway dies after the receipt", func(s *scenario) {
+		s.after(-8, func() { s.Set(0, gw.Down) })
+		s.wantOutcome(-10, wire.Replied, gw.AskAfter*5/4+time.Second/4)
+		s.wantSeen(1, 1, 1)
+	})
+	playDatagrams(t, "closed and cut off mean go on now", func(s *scenario) {
+		s.Script = func(c *gw.Conn, f wire.Frame) bool {
+			_, upload := f.(wire.Upload)
+			tries := len(gw.Seen[wire.Upload](s.World))
+			if upload && tries == 1 {
+				c.Send(wire.Refused{Round: 1, Reason: wire.Closed})
+			} else if upload && tries == 2 {
+				c.Send(wire.Waiting{Round: 1, State: wire.CutOff})
+			}
+			return upload && tries <= 2
+		}
+		s.wantOutcome(-0.01, wire.Replied, gw.Latency)
+		s.wantSeen(1, 3, 0)
+	})
+	playDatagrams(t, "the address changes after the receipt", func(s *scenario) {
+		s.after(-5, s.c.Drop)
+		s.wantOutcome(-10, wire.Replied, gw.AskAfter*5/4)
+		s.wantSeen(1, 1, 1)
+	})
+	playDatagrams(t, "slow intake causes no handshake", func(s *scenario) {
+		s.Script = func(c *gw.Conn, f wire.Frame) bool {
+			u, ok := f.(wire.Upload)
+			if ok {
+				s.Take(u)
+				c.Owe(1, u.Onion.ID())
+			}
+			return ok
+		}
+		s.wantOutcome(-10, wire.Replied, gw.Latency)
+		if uploads := len(gw.Seen[wire.Upload](s.World)); len(s.Dials()) != 1 || uploads > 12 {
+			s.Errorf("%d dials and %d uploads", len(s.Dials()), uploads)
+		}
+	})
+	playDatagrams(t, "an outage of every gateway ends without a handshake", func(s *scenario) {
+		for g := range 3 {
+			s.after(-1, func() { s.Set(g, gw.Down) })
+			s.after(150, func() { s.Set(g, gw.Up) })
+		}
+		var handshakes atomic.Int32
+		s.Greet = func(*gw.Conn) bool { handshakes.Add(1); return false }
+		s.wantOutcome(-10, wire.Replied, 150*time.Second+gw.Period/5)
+		time.Sleep(gw.Period)
+
+		// A dial can still slip in, if the gateways return just after the poll before it.
+		if handshakes.Load() > 2 || s.Connections() > 0 || !s.c.Status().Datagrams {
+			s.Errorf("%d handshakes, %d connections, status %+v", handshakes.Load(), s.Connections(), s.c.Status())
+		}
+	})
+}
+
+func TestEveryRoundSurvivesLossDuplicatesAndReordering(t *testing.T) {
+	playDatagrams(t, "5% loss", func(s *scenario) {
+		var mu sync.Mutex
+		random := rand.New(rand.NewPCG(1, 2))
+		s.Carry = func(_ bool, deliver func()) {
+			mu.Lock()
+			defer mu.Unlock()
+			for _, chance := range []float64{0.95, 0.05} {
+				if random.Float64() < chance {
+					time.AfterFunc(time.Duration(20+random.IntN(200))*time.Millisecond, deliver)
+				}
+			}
+		}
+		s.start()
+		everyRound(s.T, s.Net, s.c, 1, 200)
+		time.Sleep(time.Second)
+	})
+}
+
+func TestARefusalByDatagramIsNeverFinal(t *testing.T) {
+	for _, reason := range []wire.Reason{wire.Late, wire.Early, wire.Second, wire.Closed, wire.Full} {
+		playDatagrams(t, reason.String(), func(s *scenario) {
+			// The onion is in the round, and a replay of the upload is what gets refused.
+			s.Script = func(c *gw.Conn, f wire.Frame) bool {
+				u, ok := f.(wire.Upload)
+				if ok {
+					s.Take(u)
+					c.Send(wire.Refused{Round: 1, Reason: reason, Open: 1, RetryMillis: 10_000})
+				}
+				return ok
+			}
+			s.wantOutcome(-10, wire.Replied, gw.Period/4)
+			if uploads := len(gw.Seen[wire.Upload](s.World)); uploads > 14 || (reason == wire.Full && uploads > 1) {
+				s.Errorf("%d uploads", uploads)
+			}
+		})
+	}
+}
+
+func TestAReplayCannotKeepAClientAtADeadGateway(t *testing.T) {
+	playDatagrams(t, "replayed Waiting", func(s *scenario) {
+		s.Takes = func(uint64) (time.Duration, bool) { return 12 * time.Second, false }
+		s.Carry = func(toGateway bool, deliver func()) {
+			deliver()
+			for i := 1; i < 200 && !toGateway; i++ {
+				time.AfterFunc(time.Duration(i)*100*time.Millisecond, deliver)
+			}
+		}
+		s.after(7.1, func() { s.Set(0, gw.Down) })
+		s.wantOutcome(-10, wire.Replied, 12*time.Second)
+	})
+}
+
+func TestFallingBackToTLSAndReturning(t *testing.T) {
+	playDatagrams(t, "blocked from the start", func(s *scenario) {
+		lose := s.loseWhile()
+		lose.Store(true)
+		s.start()
+		everyRound(s.T, s.Net, s.c, 1, 20)
+		if got := s.c.Status(); got.Datagrams || got.State != session.Connected {
+			s.Errorf("status %+v", got)
+		}
+		s.wantDials(1)
+
+		lose.Store(false)
+		everyRound(s.T, s.Net, s.c, 21, 60)
+		if !s.c.Status().Datagrams || s.Connections() != 0 {
+			s.Errorf("status %+v, with %d connections", s.c.Status(), s.Connections())
+		}
+		s.wantDials(1)
+	})
+	playDatagrams(t, "blocked just before an upload", func(s *scenario) {
+		lose := s.loseWhile()
+		s.after(50, func() { lose.Store(true) })
+		s.start()
+		everyRound(s.T, s.Net, s.c, 1, 6)
+		s.wantDials(2)
+		if got := s.c.Status(); got.Datagrams || got.Gateway != 0 {
+			s.Errorf("status %+v", got)
+		}
+	})
+	playDatagrams(t, "the ticket's key is erased", func(s *scenario) {
+		s.after(50, s.EraseTicketKey)
+		s.start()
+		everyRound(s.T, s.Net, s.c, 1, 6)
+		s.wantDials(2)
+		if !s.c.Status().Datagrams || s.Connections() != 0 {
+			s.Errorf("status %+v, with %d connections", s.c.Status(), s.Connections())
+		}
+	})
+	playDatagrams(t, "no socket", func(s *scenario) {
+		listen := func() (session.Socket, error) { return nil, errors.New("not permitted") }
+		s.c = session.New(session.Config{Net: s.Net, Dial: session.TLS(s.Net, s.Dial), Listen: listen})
+		s.wantOutcome(-10, wire.Replied, gw.Latency)
+	})
+}
+
+func (s *scenario) wantDials(want int) {
+	s.Helper()
+	if got := len(s.Dials()); got != want {
+		s.Errorf("%d dials, want %d", got, want)
+	}
+}
+
+func TestRenewingATicket(t *testing.T) {
+	playDatagrams(t, "when told to, and not before", func(s *scenario) {
+		s.onUpload(func(c *gw.Conn, u wire.Upload) {
+			if c.Datagram {
+				c.Send(wire.Refused{Round: 1, Reason: wire.Renew, RetryMillis: 7000})
+				return
+			}
+			s.Take(u)
+			c.Owe(1, u.Onion.ID())
+		})
+		s.wantOutcome(-10, wire.Replied, gw.Latency)
+		if dials := s.Dials(); len(dials) != 2 || s.Net.Deadline(1).Sub(dials[1].At) != 3*time.Second {
+			s.Errorf("dials: %v", dials)
+		}
+	})
+	playDatagrams(t, "every few hours", func(s *scenario) {
+		s.start()
+		everyRound(s.T, s.Net, s.c, 1, uint64(4*time.Hour/gw.Period)+1)
+		dials := s.Dials()
+		if len(dials) < 2 || dials[1].At.Sub(dials[0].At) < 2*time.Hour || len(dials) > 3 {
+			s.Errorf("dials: %v", dials)
+		}
+	})
+}
+
+// In a flood, only a client's home takes its upload, or its backup once home is known to be down.
+func TestAPlaceIsKeptThroughAFloodAndAFailure(t *testing.T) {
+	playBoth(t, "flood", func(s *scenario) {
+		var knownDown atomic.Bool
+		s.Script = func(c *gw.Conn, f wire.Frame) bool {
+			u, ok := f.(wire.Upload)
+			if !ok || u.Round == 1 || c.Gateway == 0 || (c.Gateway == 1 && knownDown.Load()) {
+				return false
+			}
+			retry := time.Second
+			if c.Gateway == 2 {
+				retry = time.Until(s.Net.Deadline(u.Round))
+			}
+			c.Send(wire.Refused{Round: u.Round, Reason: wire.Full, Open: u.Round, RetryMillis: uint32(retry.Milliseconds())})
+			return true
+		}
+		s.after(53.9, func() { s.Set(0, gw.Down) })
+		s.after(57.5, func() { knownDown.Store(true) })
+		s.after(140, func() {
+			s.Set(0, gw.Up)
+			knownDown.Store(false)
+		})
+
+		s.start()
+		everyRound(s.T, s.Net, s.c, 1, 8)
+		if got := gatewaysOf[wire.Upload](s, 4); !slices.Equal(got, []int{1}) {
+			s.Errorf("while home was down, uploads went to %v", got)
+		}
+		if got := gatewaysOf[wire.Upload](s, 8); !slices.Equal(got, []int{0}) {
+			s.Errorf("when home was back, uploads went to %v", got)
+		}
+	})
+	playBoth(t, "a newcomer tries elsewhere in the next round", func(s *scenario) {
+		s.onUpload(func(c *gw.Conn, u wire.Upload) {
+			c.Send(wire.Refused{Round: u.Round, Reason: wire.Full, Open: u.Round, RetryMillis: 10_000})
+		})
+		out, err := s.deliver(-10)
+		if _, refused := errors.AsType[*session.RefusedError](err); refused == s.datagrams || out.Status == wire.Replied {
+			s.Errorf("got %v, %v", out.Status, err)
+		}
+		everyRound(s.T, s.Net, s.c, 2, 3)
+	})
+}
+
+func TestAStallCausesNoFlood(t *testing.T) {
+	const periods = 40
+	playBoth(t, "stall", func(s *scenario) {
+		end := s.Net.Deadline(periods)
+		s.Takes = func(round uint64) (time.Duration, bool) { return end.Sub(s.Net.Deadline(round)), true }
+		s.Announced = func(round uint64) bool { return round <= 3 }
+		s.start()
+		for round := uint64(1); round <= periods; round++ {
+			s.at(float64(round)*30 - 43)
+			if _, err := s.c.Route(s.Context(), round); err == nil {
+				go s.c.Deliver(s.Context(), round, &anOnion)
+			}
+		}
+
+		frames := len(gw.Seen[wire.Claim](s.World)) + len(gw.Seen[wire.Poll](s.World))
+		s.Logf("%.1f frames a period, and %d dials in all", float64(frames)/periods, len(s.Dials()))
+		if frames > 12*periods || len(s.Dials()) > periods/4 || (s.datagrams && len(s.Dials()) > 1) {
+			s.Fail()
+		}
+	})
+}
+
+func TestNoTightLoopOfDatagrams(t *testing.T) {
+	for name, answer := range map[string]wire.Frame{
+		"closed":  wire.Refused{Round: 1, Reason: wire.Closed},
+		"full":    wire.Refused{Round: 1, Reason: wire.Full},
+		"early":   wire.Refused{Round: 1, Reason: wire.Early},
+		"late":    wire.Refused{Round: 1, Reason: wire.Late},
+		"renew":   wire.Refused{Round: 1, Reason: wire.Renew},
+		"cut off": wire.Waiting{Round: 1, State: wire.CutOff},
+		"slow":    wire.Waiting{Round: 1, State: wire.Slow},
+		"ticket":  wire.Ticket{Edition: 99},
+		"junk":    wire.Upload{},
+	} {
+		playDatagrams(t, name, func(s *scenario) {
+			var sent atomic.Int32
+			s.Script = func(c *gw.Conn, f wire.Frame) bool {
+				sent.Add(1)
+				_, poll := f.(wire.Poll)
+				if !poll {
+					c.Send(answer)
+				}
+				return !poll
+			}
+			s.start()
+			s.at(-10)
+			ctx, cancel := context.WithTimeout(s.Context(), 10*gw.Period)
+			defer cancel()
+			s.c.Deliver(ctx, 1, &anOnion)
+
+			if sent.Load() > 160 || len(s.Dials()) > 46 {
+				s.Errorf("%d frames and %d dials in ten rounds", sent.Load(), len(s.Dials()))
+			}
+		})
+	}
+}
+
+func TestAnOutcomeSetsOffNothingAtOnce(t *testing.T) {
+	playBoth(t, "another round's claim waits", func(s *scenario) {
+		// Round 1 ends just before round 2's first claim can be due.
+		ends := s.Net.Deadline(2).Add(gw.AskAfter - time.Millisecond)
+		s.Takes = func(round uint64) (time.Duration, bool) {
+			return ends.Sub(s.Net.Deadline(round)) + time.Duration(round-1)*10*time.Second, false
+		}
+		s.after(20, func() { s.c.Deliver(s.Context(), 2, &anOnion) })
+		s.wantOutcome(-10, wire.Replied, 2*gw.Period)
+		time.Sleep(gw.Period / 10)
+
+		claims := gw.Seen[wire.Claim](s.World)
+		if got := claims[len(claims)-1].At.Sub(ends); got != gw.Period/20 {
+			s.Errorf("a claim left %v after an outcome", got)
+		}
+	})
+}
+
+func TestAWrongClockIsNoticedByDatagram(t *testing.T) {
+	playDatagrams(t, "ahead", func(s *scenario) {
+		s.Announced = func(round uint64) bool { return round == 1 }
+		s.Script = func(c *gw.Conn, _ wire.Frame) bool {
+			if c.Datagram {
+				c.Send(s.Announce(1))
+			}
+			return c.Datagram
+		}
+		s.start()
+		s.at(100)
+		if _, err := s.c.Route(s.Context(), 5); err != session.ErrMissed || !s.c.Status().ClockWrong {
+			s.Errorf("got %v, %+v", err, s.c.Status())
+		}
+	})
+}
+
+func TestAUDPSocketUsesOnePortForAddressesAndNames(t *testing.T) {
+	server := nt.Must(net.ListenUDP("udp", nil))
+	defer server.Close()
+	server.SetDeadline(time.Now().Add(time.Minute))
+	port := strconv.Itoa(server.LocalAddr().(*net.UDPAddr).Port)
+	socket := nt.Must(session.ListenUDP())
+
+	ports := map[uint16]bool{}
+	buffer := make([]byte, 100)
+	for _, host := range []string{"127.0.0.1", "localhost", "localhost"} {
+		socket.Send(host+":"+port, []byte(host))
+		n, from, err := server.ReadFromUDPAddrPort(buffer)
+		if err != nil {
+			t.Fatal(err)
+		}
+		ports[from.Port()] = true
+
+		nt.Must(server.WriteToUDPAddrPort(buffer[:n], from))
+		if got := buffer[:nt.Must(socket.Receive(buffer))]; string(got) != host {
+			t.Errorf("got %q from %s", got, host)
+		}
+	}
+
+	socket.Close()
+	if _, err := socket.Receive(buffer); !errors.Is(err, net.ErrClosed) || len(ports) != 1 {
+		t.Errorf("it used ports %v, and after Close got %v", ports, err)
+	}
+}
