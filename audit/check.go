@@ -16,41 +16,53 @@ import (
 type trace struct {
 	Event
 	uploads, refusals int
-	punctual          bool // at least one upload was sent before the deadline, allowing for clock skew
+	punctual          [gateways]bool  // an upload went to this gateway before the deadline, allowing for clock skew
+	acceptedAt        [gateways]int64 // when this gateway first accepted it
 	accepted          bool
+	timely            bool  // an upload went to its home gateway a tenth of a period before the deadline, with a right to a place
+	overTLS           bool  // it was uploaded over TLS
 	outcome           Event // the first that was not "expired"
 }
 
+func (o *trace) isJunk() bool { return o.Who == "junk" || o.Who == "flood" }
+
 type roundTrace struct {
-	onions []*trace
-	status int // replied if it committed, or aborted
-	shards []int
-	boards []Event
-	output [3]map[string]Event // the shards that positions 1 and 2 sent on
+	onions         []*trace
+	status         int     // replied if it committed, or aborted
+	ended          float64 // when its first outcome arrived
+	missed         int     // lines that sent nothing
+	refusedRepeats []Event // refusals of an upload that the same gateway had accepted
+	expired        []Event
+	shards         []int
+	boards         []Event
+	output         [3]map[string]Event // the shards that positions 1 and 2 sent on
 }
 
-// An exchange is one round on one connection.
+// An exchange is all that passed about one onion, either on one connection or in
+// datagrams with one gateway.
 type exchange struct {
-	onion    *trace
-	latest   *trace  // of the uploads
-	sent     float64 // the first upload
-	uploads  int
-	outcomes int
+	onion         string
+	conn, gateway int
 }
+
+type exchangeCounts struct{ uploads, claims, outcomes int }
+
+// honoured is the status of a ticket event if the gateway took the ticket.
+const honoured = 1
 
 type checker struct {
 	*Plan
-	onions    map[string]*trace
-	rounds    map[int]*roundTrace
-	exchanges map[[2]int]*exchange
-	firsts    map[string]Event // of each piece and announcement
-	steps     map[int]float64  // when each was done everywhere
-	breaches  map[string][]string
-	tally     map[string]int
+	onions     map[string]*trace
+	rounds     map[int]*roundTrace
+	exchanges  map[exchange]exchangeCounts
+	firsts     map[string]Event // of each piece and announcement
+	steps      map[int]float64  // when each was done everywhere
+	violations map[string][]string
+	tally      map[string]int
 }
 
-func (c *checker) breach(rule, format string, args ...any) {
-	c.breaches[rule] = append(c.breaches[rule], fmt.Sprintf(format, args...))
+func (c *checker) violation(rule, format string, args ...any) {
+	c.violations[rule] = append(c.violations[rule], fmt.Sprintf(format, args...))
 }
 
 func (c *checker) round(r int) *roundTrace {
@@ -65,7 +77,7 @@ func (c *checker) skew() float64        { return float64(c.Skew) / float64(c.Per
 
 // check checks a record against the rules that README.md lists.
 func check(p *Plan, events []Event) *checker {
-	c := &checker{p, map[string]*trace{}, map[int]*roundTrace{}, map[[2]int]*exchange{}, map[string]Event{},
+	c := &checker{p, map[string]*trace{}, map[int]*roundTrace{}, map[exchange]exchangeCounts{}, map[string]Event{},
 		map[int]float64{}, map[string][]string{}, map[string]int{}}
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Time, b.Time) })
 	for _, e := range events {
@@ -76,8 +88,15 @@ func check(p *Plan, events []Event) *checker {
 		c.board(r)
 		c.counts(r)
 		c.progress(r)
+		c.admission(r)
+		c.expiry(r)
 	}
 	c.fakes()
+	for _, e := range events {
+		if e.Kind == "renew" || e.Kind == "ticket" {
+			c.ticket(e)
+		}
+	}
 	return c
 }
 
@@ -89,11 +108,18 @@ func (c *checker) note(e Event) {
 		c.tally["onions"]++
 	case "upload", "claim", "accepted", "refused", "outcome":
 		c.frame(e)
-	case "unpaid":
-		c.breach("no outcome", "round %d: onion %s was still owed one at the end", e.Round, e.Onion)
+	case "unproved":
+		c.tally["datagrams to unproved addresses"]++
+		if e.N > e.Sent {
+			c.violation("amplified", "round %d: gateway %d sent %d bytes for %d at %.2f", e.Round, e.Gateway, e.N, e.Sent, c.time(e))
+		}
+	case "missed":
+		c.round(e.Round).missed++
+	case "unanswered":
+		c.violation("no outcome", "round %d: onion %s still had none at the end", e.Round, e.Onion)
 	case "announce":
 		if first := c.first(fmt.Sprint("keys ", e.Round), e); first.Hash != e.Hash {
-			c.breach("second key set", "round %d: %s and %s", e.Round, first.Hash, e.Hash)
+			c.violation("second key set", "round %d: %s and %s", e.Round, first.Hash, e.Hash)
 		}
 		c.round(e.Round).shards = e.Shards
 	case "edition":
@@ -105,7 +131,7 @@ func (c *checker) note(e Event) {
 	case "step":
 		c.steps[e.N] = c.time(e)
 	case "wrong":
-		c.breach("misbehaved", "at %.2f %s: %s", c.time(e), e.Who, e.Path)
+		c.violation("misbehaved", "at %.2f %s: %s", c.time(e), e.Who, e.Path)
 	}
 }
 
@@ -117,47 +143,161 @@ func (c *checker) first(key string, e Event) Event {
 }
 
 func (c *checker) frame(e Event) {
-	key, at, deadline := [2]int{e.Conn, e.Round}, c.time(e), float64(e.Round)
+	o := c.onions[e.Onion]
+	key := exchange{e.Onion, e.Conn, e.Gateway}
 	x := c.exchanges[key]
-	if x == nil && e.Onion == "" {
-		c.breach("unasked", "round %d: %s %d on connection %d", e.Round, e.Kind, e.Status, e.Conn)
-		return
-	} else if x == nil {
-		x = &exchange{onion: c.onions[e.Onion], sent: at}
-		c.exchanges[key] = x
+	at := c.time(e)
+	deadline := float64(e.Round)
+	transport := "over TLS"
+	if e.Conn == 0 {
+		transport = "by datagram"
 	}
-	switch o := x.onion; e.Kind {
+	isRequest := e.Kind == "upload" || e.Kind == "claim"
+	if o == nil || o.Round != e.Round || !isRequest && x.uploads+x.claims == 0 || e.Kind == "accepted" && x.uploads == 0 {
+		c.violation("unasked", "round %d: %s %d %s from gateway %d at %.2f", e.Round, e.Kind, e.Status, transport, e.Gateway, at)
+		return
+	}
+
+	switch e.Kind {
 	case "upload":
-		o = c.onions[e.Onion]
-		o.uploads++
-		o.punctual = o.punctual || at < deadline+c.skew()
-		x.latest = o
 		x.uploads++
+		o.uploads++
+		o.punctual[e.Gateway] = o.punctual[e.Gateway] || at < deadline+c.skew()
+		// In a flood, admission is promised only to a client that shows a reservation.
+		entitled := e.Round < c.Flood || e.N > 0 && e.N >= e.Round-3
+		o.timely = o.timely || e.AtHome && entitled && at < deadline-0.1
+		o.overTLS = o.overTLS || e.Conn != 0
+		c.tally["uploads "+transport]++
+		if o.accepted && at > deadline {
+			c.tally["accepted uploads replayed after the deadline"]++
+		}
+	case "claim":
+		x.claims++
 	case "accepted":
+		if !o.accepted {
+			c.tally["onions accepted "+transport]++
+		}
 		o.accepted = true
-		c.tally["accepted"]++
-		if x.sent > deadline+c.skew() || x.uploads == 0 {
-			c.breach("late accepted", "round %d: onion %s, sent at %.3f", e.Round, o.Onion, x.sent)
+		o.acceptedAt[e.Gateway] = cmp.Or(o.acceptedAt[e.Gateway], e.Time)
+		if !o.punctual[e.Gateway] {
+			c.violation("late accepted", "round %d: onion %s, by gateway %d", e.Round, o.Onion, e.Gateway)
 		}
 	case "refused":
-		c.tally[fmt.Sprint("refused, reason ", e.Status)]++
-		if e.Status == second && x.uploads > 1 && x.latest != o {
-			x.latest.refusals++
-		} else if e.Status != early && x.uploads == 1 {
-			o.refusals++
-		}
-		if e.Status == late && at < deadline-c.skew() || e.Status == early && x.sent > deadline-1+c.skew() || e.Status > closed ||
-			e.Status == second && (x.latest == nil || x.latest == o) {
-			c.breach("false refusal", "round %d: reason %d at %.3f", e.Round, e.Status, at)
-		}
+		c.refusal(o, e, x)
 	case "outcome":
-		if x.outcomes++; x.outcomes > 1 {
-			c.breach("doubled", "round %d: onion %s on connection %d", e.Round, o.Onion, e.Conn)
+		// A request earns one outcome over TLS, and two by datagram.
+		x.outcomes++
+		if requests := x.uploads + x.claims; x.outcomes > 2*requests || e.Conn != 0 && x.outcomes > requests {
+			c.violation("doubled", "round %d: onion %s got %d outcomes %s for %d requests", e.Round, o.Onion, x.outcomes, transport, requests)
 		}
-		if x.uploads == 0 && x.sent > deadline+5 {
+		if at > deadline+5 && o.outcome.Status != 0 {
 			c.tally[fmt.Sprint("claims over 5 rounds later, status ", e.Status)]++
 		}
 		c.outcome(o, e)
+	}
+	c.exchanges[key] = x
+}
+
+func (c *checker) refusal(o *trace, e Event, x exchangeCounts) {
+	c.tally[fmt.Sprint("refused, reason ", e.Status)]++
+	if x.uploads > 0 && e.Status != early {
+		o.refusals++
+	}
+	if t := o.acceptedAt[e.Gateway]; t != 0 && t < e.Time {
+		c.round(e.Round).refusedRepeats = append(c.round(e.Round).refusedRepeats, e)
+	}
+
+	deadline := float64(e.Round)
+	var untrue bool
+	switch e.Status {
+	case late:
+		untrue = c.time(e) < deadline-c.skew()
+	case early:
+		untrue = c.when(time.UnixMilli(e.Asked)) > deadline-1+c.skew()
+	case second:
+		untrue = o.Who != "extra"
+	case full:
+		// Before the flood, the clients need half of the capacity.
+		_, calm := c.nearbyFaults(e.Round)
+		untrue = calm && (e.Round < c.Flood && e.Round > firstRound)
+	default:
+		untrue = e.Status != closed
+	}
+	if untrue {
+		c.violation("false refusal", "round %d: onion %s (%s), reason %d from gateway %d at %.3f", e.Round, o.Onion, o.Who, e.Status, e.Gateway, c.time(e))
+	}
+}
+
+// ticket checks that a ticket is honoured for as long as promised, and lapses later.
+func (c *checker) ticket(e Event) {
+	received := c.when(time.UnixMilli(e.Asked))
+	age := 0
+	for r := int(received); float64(r) <= c.time(e); r++ {
+		// Rounds before the first upload commit too.
+		if c.round(r).status == replied || r < firstRound {
+			age++
+		}
+	}
+
+	switch {
+	case e.Kind == "renew":
+		c.tally["told to renew"]++
+		if age < ticketLife {
+			c.violation("ticket lost", "gateway %d refused one at %.2f, after at most %d committed rounds", e.Gateway, c.time(e), age)
+		}
+	case e.N < 0:
+		if e.Status != renew && age > ticketLife+2 {
+			c.violation("ticket kept", "gateway %d gave answer %d after %d committed rounds", e.Gateway, e.Status, age)
+		}
+	case e.Status == honoured:
+		c.tally["tickets honoured after a fault"]++
+	default:
+		c.violation("ticket lost", "gateway %d gave answer %d after %q", e.Gateway, e.Status, c.Faults[e.N].Name)
+	}
+}
+
+// admission checks the capacity, and that a gateway takes one onion from each client and stands by it.
+func (c *checker) admission(r int) {
+	rt := c.round(r)
+	_, calm := c.nearbyFaults(r)
+	admitted := 0
+	for _, o := range rt.onions {
+		if !o.accepted && o.outcome.Status != replied {
+			continue
+		}
+		admitted++
+		// A gateway that restarts forgets the first onion, but then a connection breaks too.
+		if o.Who == "extra" && (calm || o.overTLS) {
+			c.violation("second onion", "round %d: onion %s was taken", r, o.Onion)
+		}
+	}
+	if r >= c.Flood {
+		c.tally[fmt.Sprintf("onions admitted in round %d, of %d built, with capacity %d", r, len(rt.onions), c.Capacity)] = admitted
+	}
+	if admitted > c.Capacity {
+		c.violation("over capacity", "round %d took %d onions, with a capacity of %d", r, admitted, c.Capacity)
+	}
+
+	for _, e := range rt.refusedRepeats {
+		if calm && c.time(e) < rt.ended-c.skew() {
+			c.violation("repeat refused", "round %d: onion %s, reason %d from gateway %d at %.3f", r, e.Onion, e.Status, e.Gateway, c.time(e))
+		}
+	}
+}
+
+// expiry checks that nobody is told "expired" about a round that never committed.
+func (c *checker) expiry(r int) {
+	rt := c.round(r)
+	if rt.status != aborted && !slices.ContainsFunc(c.Faults, func(f Fault) bool { return c.stalls(f, r) }) {
+		return
+	}
+	for _, e := range rt.expired {
+		c.violation("wrongly expired", "round %d: onion %s, by gateway %d at %.2f", r, e.Onion, e.Gateway, c.time(e))
+	}
+	for _, o := range rt.onions {
+		if o.accepted && o.outcome.Status == aborted && c.time(o.outcome) > float64(r+25) {
+			c.tally["accepted onions first told aborted over 25 periods later"]++
+		}
 	}
 }
 
@@ -166,36 +306,42 @@ var noReply = short(make([]byte, 144))
 func (c *checker) outcome(o *trace, e Event) {
 	c.tally[fmt.Sprint("outcomes, status ", e.Status)]++
 	if e.Status < replied || e.Status > expired || e.Status != replied && e.Hash != noReply {
-		c.breach("misbehaved", "round %d: status %d with reply %s", e.Round, e.Status, e.Hash)
+		c.violation("misbehaved", "round %d: status %d with reply %s", e.Round, e.Status, e.Hash)
 	}
 	if e.Status == expired {
+		c.round(e.Round).expired = append(c.round(e.Round).expired, e)
 		if c.time(e) < float64(e.Round+25)-c.skew() {
-			c.breach("expired early", "round %d: onion %s at %.2f", e.Round, o.Onion, c.time(e))
+			c.violation("expired early", "round %d: onion %s at %.2f", e.Round, o.Onion, c.time(e))
 		}
 		return
 	}
 	if o.outcome.Status == 0 {
 		o.outcome = e
 	} else if o.outcome.Status != e.Status || o.outcome.Hash != e.Hash {
-		c.breach("two answers", "round %d: onion %s got status %d at %.2f, and %d at %.2f", e.Round, o.Onion, o.outcome.Status, c.time(o.outcome), e.Status, c.time(e))
+		c.violation("two answers", "round %d: onion %s got status %d at %.2f, and %d at %.2f", e.Round, o.Onion, o.outcome.Status, c.time(o.outcome), e.Status, c.time(e))
+	} else {
+		c.tally["repeated outcomes that were identical"]++
 	}
 	rt, status := c.round(e.Round), map[bool]int{true: aborted, false: replied}[e.Status == aborted]
+	rt.ended = cmp.Or(rt.ended, c.time(e))
 	if rt.status = cmp.Or(rt.status, status); rt.status != status {
-		c.breach("split outcome", "round %d: onion %s got status %d", e.Round, o.Onion, e.Status)
+		c.violation("split outcome", "round %d: onion %s got status %d", e.Round, o.Onion, e.Status)
 	}
 }
 
-// piece compares all the answers to one path, for the kinds that docs/design.md calls
-// immutable.
+// pieceKinds are the paths of docs/api.md whose answers never change.
+var pieceKinds = []string{"output", "cell", "back", "reply", "board", "table", "kept", "page"}
+
+// piece compares all the answers to one path.
 func (c *checker) piece(e Event) {
 	parts := strings.Split(e.Path, "/")
-	if len(parts) < 4 || !slices.Contains([]string{"output", "cell", "back", "reply", "board"}, parts[1]) {
+	if len(parts) < 4 || !slices.Contains(pieceKinds, parts[1]) {
 		return
 	}
 	position := int(e.Who[len(e.Who)-1] - '0')
 	first := c.first(fmt.Sprint(position, e.Path), e)
 	if first.Hash != e.Hash {
-		c.breach("second version", "%s: %s from %s at %.2f, and %s from %s at %.2f", e.Path, first.Hash, first.Who, c.time(first), e.Hash, e.Who, c.time(e))
+		c.violation("second version", "%s: %s from %s at %.2f, and %s from %s at %.2f", e.Path, first.Hash, first.Who, c.time(first), e.Hash, e.Who, c.time(e))
 	}
 	if c.tally["pieces"]++; e.Step > 0 && c.Steps[e.Step].At > c.time(first) {
 		c.tally[fmt.Sprintf("pieces sent again after a restart: %s of position %d", parts[1], position)]++
@@ -213,13 +359,13 @@ func (c *checker) delivery(r int) {
 		switch status := o.outcome.Status; {
 		case status == 0:
 			unsure[o.Mailbox] = true
-			c.breach("no outcome", "round %d: onion %s (%s)", r, o.Onion, o.Who)
+			c.violation("no outcome", "round %d: onion %s (%s)", r, o.Onion, o.Who)
 		case status == notIncluded && o.accepted:
-			c.breach("lost", "round %d: onion %s was accepted, and is not included", r, o.Onion)
-		case status == replied && o.uploads > 0 && !o.punctual:
-			c.breach("late accepted", "round %d: onion %s is in the round", r, o.Onion)
-		case status == replied && o.uploads == o.refusals:
-			c.breach("refused yet included", "round %d: onion %s (%s)", r, o.Onion, o.Who)
+			c.violation("lost", "round %d: onion %s was accepted, and is not included", r, o.Onion)
+		case status == replied && o.uploads > 0 && !slices.Contains(o.punctual[:], true):
+			c.violation("late accepted", "round %d: onion %s is in the round", r, o.Onion)
+		case status == replied && o.uploads <= o.refusals:
+			c.violation("refused yet included", "round %d: onion %s (%s)", r, o.Onion, o.Who)
 		}
 		if o.outcome.Status == replied {
 			mailboxes[o.Mailbox] = append(mailboxes[o.Mailbox], o)
@@ -228,14 +374,14 @@ func (c *checker) delivery(r int) {
 	for mailbox, met := range mailboxes {
 		for i, o := range met {
 			want := "empty"
-			if o.Who == "junk" {
+			if o.isJunk() {
 				want = "unreadable"
 			} else if len(met) == 2 && o.Who != "knock" {
 				want = met[1-i].Body
 				c.tally["messages delivered"]++
 			}
 			if o.outcome.Body != want && !unsure[mailbox] {
-				c.breach("wrong reply", "round %d: onion %s (%s, one of %d) got %s, not %s", r, o.Onion, o.Who, len(met), o.outcome.Body, want)
+				c.violation("wrong reply", "round %d: onion %s (%s, one of %d) got %s, not %s", r, o.Onion, o.Who, len(met), o.outcome.Body, want)
 			}
 		}
 	}
@@ -258,14 +404,14 @@ func (c *checker) board(r int) {
 		c.tally[fmt.Sprint("boards read, status ", b.Status)]++
 		switch {
 		case b.Status == 0 || rt.status != 0 && b.Status != rt.status:
-			c.breach("board status", "round %d has status %d, and its board %d at %.2f", r, rt.status, b.Status, c.time(b))
+			c.violation("board status", "round %d has status %d, and its board %d at %.2f", r, rt.status, b.Status, c.time(b))
 		case b.Status != replied:
 		case b.Hash != c.first(fmt.Sprint("board ", r), b).Hash:
-			c.breach("boards differ", "round %d at %.2f", r, c.time(b))
+			c.violation("boards differ", "round %d at %.2f", r, c.time(b))
 		case !slices.Equal(slices.Sorted(slices.Values(b.Knocks)), want):
-			c.breach("knocks", "round %d: its board has %d, and they are not the %d of the round", r, len(b.Knocks), len(want))
+			c.violation("knocks", "round %d: its board has %d, and they are not the %d of the round", r, len(b.Knocks), len(want))
 		case fakeBoxes(b) > 3*c.noise(r)/300:
-			c.breach("board noise", "round %d has %d fakes", r, fakeBoxes(b))
+			c.violation("board noise", "round %d has %d fakes", r, fakeBoxes(b))
 		}
 	}
 }
@@ -281,7 +427,7 @@ func (c *checker) fakes() {
 		}
 	}
 	if c.tally["fake boxes"], c.tally["fake boxes expected"] = int(got), int(mean); math.Abs(got-mean) > 5*math.Sqrt(variance) {
-		c.breach("board noise", "%.0f fakes, where %.0f ± %.0f are due", got, mean, math.Sqrt(variance))
+		c.violation("board noise", "%.0f fakes, where %.0f ± %.0f are due", got, mean, math.Sqrt(variance))
 	}
 }
 
@@ -292,7 +438,7 @@ func (c *checker) counts(r int) {
 	least := 2*(mean*29/60) + mean/300
 	low, high := 0, 0 // of what the next position takes in
 	for _, o := range rt.onions {
-		if in := o.outcome.Status == replied; o.Who != "junk" {
+		if in := o.outcome.Status == replied; !o.isJunk() {
 			low += map[bool]int{true: 1}[in || o.accepted]
 			high += map[bool]int{true: 1}[in || o.uploads > 0 && o.outcome.Status != notIncluded]
 		}
@@ -301,51 +447,75 @@ func (c *checker) counts(r int) {
 		low, high = low+least, high+2*mean-least
 		total, shards := 0, float64(rt.shards[position])
 		for shard, e := range rt.output[position] {
-			n, share := e.N/(256-48*position), float64(low)/shards
+			// A shard is a 32-byte key, and then whole onions.
+			size := 256 - 48*position
+			if e.N%size != 32 {
+				c.violation("misbehaved", "round %d: shard %s of position %d has %d bytes", r, shard, position, e.N)
+			}
+			n, share := e.N/size, float64(low)/shards
 			if total += n; float64(n) < share-7*math.Sqrt(share) {
-				c.breach("noise", "round %d: shard %s of position %d has %d onions, where %.0f are due", r, shard, position, n, share)
+				c.violation("noise", "round %d: shard %s of position %d has %d onions, where %.0f are due", r, shard, position, n, share)
 			}
 			c.tally[fmt.Sprint("output shards measured, round's status ", rt.status)]++
 		}
 		if len(rt.output[position]) == rt.shards[position] {
 			if c.tally[fmt.Sprint("whole outputs measured, round's status ", rt.status)]++; total < low || total > high {
-				c.breach("noise", "round %d: position %d sent %d onions, not %d to %d", r, position, total, low, high)
+				c.violation("noise", "round %d: position %d sent %d onions, not %d to %d", r, position, total, low, high)
 			}
 			low, high = total, total
 		} else if rt.status == replied {
-			c.breach("unseen", "round %d committed, and the tap saw %d shards of position %d", r, len(rt.output[position]), position)
+			c.violation("unseen", "round %d committed, and the tap saw %d shards of position %d", r, len(rt.output[position]), position)
 		}
 	}
 }
 
+// nearbyFaults reports whether a fault excuses the round from committing, and whether no fault was near it.
+func (c *checker) nearbyFaults(r int) (excused, calm bool) {
+	deadline := float64(r)
+	calm = true
+	for _, f := range c.Faults {
+		end := max(c.Steps[f.End].At, c.steps[f.End])
+		near := c.Steps[f.Start].At < deadline+5.0/6 && deadline < end+4
+		excused = excused || near && f.Severe
+		calm = calm && (!near || !f.Severe && deadline > end+1.5)
+	}
+	return excused, calm
+}
+
+// stalls reports whether a fault left a position without a majority for the whole of the round.
+func (c *checker) stalls(f Fault, r int) bool {
+	return f.Stalls != 0 && c.steps[f.Start] <= float64(r) && c.Steps[f.End].At >= float64(r)+5.0/6
+}
+
 // progress checks that a round stalls when it must, and commits when it should.
 func (c *checker) progress(r int) {
-	rt, deadline, excused, calm := c.round(r), float64(r), false, true
+	rt := c.round(r)
+	excused, calm := c.nearbyFaults(r)
 	c.tally[fmt.Sprint("rounds, status ", rt.status)]++
 	for _, f := range c.Faults {
-		start, end := c.Steps[f.Start].At, max(c.Steps[f.End].At, c.steps[f.End])
-		near := start < deadline+5.0/6 && deadline < end+4
-		excused, calm = excused || near && f.Severe, calm && (!near || !f.Severe && deadline > end+1.5)
-		if f.Stalls == 0 || c.steps[f.Start] > deadline || c.Steps[f.End].At < deadline+5.0/6 {
+		if !c.stalls(f, r) {
 			continue
 		}
 		c.tally["rounds with no majority"]++
 		if rt.status == replied {
-			c.breach("no stall", "round %d committed during %q", r, f.Name)
+			c.violation("no stall", "round %d committed during %q", r, f.Name)
 		}
 		for _, e := range rt.output[f.Stalls%3] {
-			c.breach("no stall", "%s left during %q", e.Path, f.Name)
+			c.violation("no stall", "%s left during %q", e.Path, f.Name)
 		}
 	}
 	if excused {
 		return
 	}
 	if c.tally["rounds that had to commit"]++; rt.status != replied {
-		c.breach("round lost", "round %d has status %d, with one machine of a position out at most", r, rt.status)
+		c.violation("round lost", "round %d has status %d, with one machine of a position out at most", r, rt.status)
+	}
+	if calm && rt.missed > 0 {
+		c.violation("left out", "round %d: %d lines could send nothing, with no fault near", r, rt.missed)
 	}
 	for _, o := range rt.onions {
-		if calm && o.Who == "pair" && o.outcome.Status == notIncluded && c.time(o.Event) < deadline-0.1 {
-			c.breach("left out", "round %d: onion %s, with no fault near", r, o.Onion)
+		if calm && o.Who == "pair" && o.outcome.Status == notIncluded && o.timely {
+			c.violation("left out", "round %d: onion %s, with no fault near", r, o.Onion)
 		}
 	}
 }
@@ -359,13 +529,14 @@ func report(p *Plan) error {
 	c := check(p, events)
 	for i := range p.Steps {
 		if _, ok := c.steps[i]; !ok && i < len(p.Steps)-1 {
-			c.breach("untested", "step %d was not done", i)
+			c.violation("untested", "step %d was not done", i)
 		}
 	}
 	tested := strings.Join(slices.Collect(maps.Keys(c.tally)), "\n")
-	for _, need := range []string{"messages delivered", "after a restart: output", "no majority", "new editions", "refused, reason 1", "later, status 1", "boards read, status 1"} {
+	for _, need := range []string{"messages delivered", "after a restart: output", "no majority", "new editions", "refused, reason 1", "later, status 1", "boards read, status 1",
+		"accepted over TLS", "accepted by datagram", "replayed after", "repeated outcomes", "unproved addresses", "refused, reason 3", "refused, reason 7", "over 25 periods later", "tickets honoured"} {
 		if !strings.Contains(tested, need) {
-			c.breach("untested", "nothing like %q", need)
+			c.violation("untested", "nothing like %q", need)
 		}
 	}
 	for _, f := range p.Faults {
@@ -379,11 +550,11 @@ func report(p *Plan) error {
 	for _, name := range slices.Sorted(maps.Keys(c.tally)) {
 		fmt.Printf("%9d  %s\n", c.tally[name], name)
 	}
-	for _, rule := range slices.Sorted(maps.Keys(c.breaches)) {
-		list := c.breaches[rule]
-		fmt.Printf("BREACH %s, %d times:\n  %s\n", rule, len(list), strings.Join(list[:min(8, len(list))], "\n  "))
+	for _, rule := range slices.Sorted(maps.Keys(c.violations)) {
+		list := c.violations[rule]
+		fmt.Printf("VIOLATION %s, %d times:\n  %s\n", rule, len(list), strings.Join(list[:min(8, len(list))], "\n  "))
 	}
-	if len(c.breaches) > 0 {
+	if len(c.violations) > 0 {
 		return errors.New("the record has violations")
 	}
 	fmt.Println("no violation with seed", p.Seed)

@@ -10,12 +10,12 @@ import (
 )
 
 // sound is a small record that keeps every promise, with a name for each event. Round 3 commits;
-// round 4 aborts while position 2 has no majority.
+// round 4 aborts while position 2 has no majority. Alice uses datagrams, and the others TLS.
 func sound() (*Plan, map[string]*Event) {
-	p := &Plan{Genesis: time.UnixMilli(0), Period: time.Second, Skew: 10 * time.Millisecond, Noise: [2]int{6000, 6000}, Last: 4,
+	p := &Plan{Genesis: time.UnixMilli(0), Period: time.Second, Skew: 10 * time.Millisecond, Noise: [2]int{6000, 6000}, Last: 4, Flood: 3, Capacity: 6,
 		Steps:  []Step{{At: 0}, {At: 3.9}, {At: 5}},
 		Faults: []Fault{{Name: "no majority", Start: 1, End: 2, Severe: true, Stalls: 2}}}
-	r, conn := map[string]*Event{}, 0
+	r, conn := map[string]*Event{}, -1
 	send := func(round int, name, habit, mailbox string, status int, got string) {
 		conn++
 		t, hash := int64(round*1000), noReply
@@ -23,9 +23,9 @@ func sound() (*Plan, map[string]*Event) {
 			hash = "reply to " + name
 		}
 		r["built "+name] = &Event{Time: t - 400, Kind: "built", Round: round, Onion: name, Who: habit, Mailbox: mailbox, Body: "from " + name}
-		r["upload "+name] = &Event{Time: t - 300, Kind: "upload", Round: round, Conn: conn, Onion: name}
-		r["accepted "+name] = &Event{Time: t + 50, Kind: "accepted", Round: round, Conn: conn}
-		r["outcome "+name] = &Event{Time: t + 500, Kind: "outcome", Round: round, Conn: conn, Status: status, Hash: hash, Body: got}
+		r["upload "+name] = &Event{Time: t - 300, Kind: "upload", Round: round, Conn: conn, Onion: name, AtHome: true, N: round - 1}
+		r["accepted "+name] = &Event{Time: t + 50, Kind: "accepted", Round: round, Conn: conn, Onion: name}
+		r["outcome "+name] = &Event{Time: t + 500, Kind: "outcome", Round: round, Conn: conn, Onion: name, Status: status, Hash: hash, Body: got}
 	}
 	send(3, "alice", "pair", "m", replied, "from bob")
 	send(3, "bob", "pair", "m", replied, "from alice")
@@ -38,23 +38,34 @@ func sound() (*Plan, map[string]*Event) {
 	send(4, "carol", "pair", "o", aborted, "")
 	send(4, "dan", "pair", "o", aborted, "")
 	maps.Copy(r, map[string]*Event{
-		"claim":      {Time: 20000, Kind: "claim", Round: 3, Conn: 99, Onion: "alice"},
-		"claimed":    {Time: 20010, Kind: "outcome", Round: 3, Conn: 99, Status: replied, Hash: "reply to alice", Body: "from bob"},
-		"keys 3":     {Time: 1000, Kind: "announce", Round: 3, Hash: "k3", Shards: []int{1, 1, 1}},
-		"keys 4":     {Time: 2000, Kind: "announce", Round: 4, Hash: "k4", Shards: []int{1, 2, 1}},
-		"output 1":   {Time: 3100, Kind: "piece", Who: "worker0.p1", Path: "/output/3/0", Hash: "a", N: 6006 * 208},
-		"replayed":   {Time: 3150, Kind: "piece", Who: "worker1.p1", Path: "/output/3/0", Hash: "a", N: 6006 * 208},
-		"output 2":   {Time: 3200, Kind: "piece", Who: "worker0.p2", Path: "/output/3/0", Hash: "b", N: 12006 * 160},
-		"half":       {Time: 4100, Kind: "piece", Who: "worker0.p1", Path: "/output/4/0", Hash: "c", N: 3000 * 208},
-		"board":      {Time: 3600, Kind: "board", Round: 3, Status: replied, Hash: "d", N: 41, Knocks: []string{"from source"}},
-		"board anew": {Time: 9000, Kind: "board", Round: 3, Status: replied, Hash: "d", N: 41, Knocks: []string{"from source"}},
-		"no board":   {Time: 5000, Kind: "board", Round: 4, Status: aborted},
-		"fault":      {Time: 3900, Kind: "step", N: 1},
+		"claim":         {Time: 20000, Kind: "claim", Round: 3, Conn: 99, Onion: "alice"},
+		"claimed":       {Time: 20010, Kind: "outcome", Round: 3, Conn: 99, Onion: "alice", Status: replied, Hash: "reply to alice", Body: "from bob"},
+		"repeated":      {Time: 3800, Kind: "outcome", Round: 3, Onion: "alice", Status: replied, Hash: "reply to alice", Body: "from bob"},
+		"replay":        {Time: 3100, Kind: "upload", Round: 3, Onion: "alice"},
+		"replay answer": {Time: 3700, Kind: "refused", Round: 3, Onion: "alice", Status: late},
+		"extra":         {Time: 2800, Kind: "built", Round: 3, Onion: "extra", Who: "extra", Mailbox: "e"},
+		"extra upload":  {Time: 2810, Kind: "upload", Round: 3, Onion: "extra"},
+		"extra refused": {Time: 2820, Kind: "refused", Round: 3, Onion: "extra", Status: second},
+		"extra outcome": {Time: 3500, Kind: "outcome", Round: 3, Onion: "extra", Status: notIncluded, Hash: noReply},
+		"old claim":     {Time: 40000, Kind: "claim", Round: 4, Onion: "dan"},
+		"old outcome":   {Time: 40010, Kind: "outcome", Round: 4, Onion: "dan", Status: aborted, Hash: noReply},
+		"unproved":      {Time: 3050, Kind: "unproved", Round: 3, N: 624, Sent: 624},
+		"ticket":        {Time: 6000, Kind: "ticket", Status: honoured, Asked: 3500},
+		"keys 3":        {Time: 1000, Kind: "announce", Round: 3, Hash: "k3", Shards: []int{1, 1, 1}},
+		"keys 4":        {Time: 2000, Kind: "announce", Round: 4, Hash: "k4", Shards: []int{1, 2, 1}},
+		"output 1":      {Time: 3100, Kind: "piece", Who: "worker0.p1", Path: "/output/3/0", Hash: "a", N: 6006*208 + 32},
+		"replayed":      {Time: 3150, Kind: "piece", Who: "worker1.p1", Path: "/output/3/0", Hash: "a", N: 6006*208 + 32},
+		"output 2":      {Time: 3200, Kind: "piece", Who: "worker0.p2", Path: "/output/3/0", Hash: "b", N: 12006*160 + 32},
+		"half":          {Time: 4100, Kind: "piece", Who: "worker0.p1", Path: "/output/4/0", Hash: "c", N: 3000*208 + 32},
+		"board":         {Time: 3600, Kind: "board", Round: 3, Status: replied, Hash: "d", N: 41, Knocks: []string{"from source"}},
+		"board anew":    {Time: 9000, Kind: "board", Round: 3, Status: replied, Hash: "d", N: 41, Knocks: []string{"from source"}},
+		"no board":      {Time: 5000, Kind: "board", Round: 4, Status: aborted},
+		"fault":         {Time: 3900, Kind: "step", N: 1},
 	})
 	return p, r
 }
 
-func TestPlantedBreaches(t *testing.T) {
+func TestPlantedViolations(t *testing.T) {
 	type record = map[string]*Event
 	again := func(r record, name string) *Event { e := *r[name]; r["again"] = &e; return &e }
 	without := func(e *Event, status int) { e.Status, e.Hash, e.Body = status, noReply, "" }
@@ -69,9 +80,32 @@ func TestPlantedBreaches(t *testing.T) {
 		{"wrong reply", func(r record) { r["outcome bob"].Body = "unreadable" }},
 		{"wrong reply", func(r record) { r["outcome x"].Body = "from y" }},
 		{"doubled", func(r record) { again(r, "outcome bob") }},
+		{"doubled", func(r record) { delete(r, "replay"); again(r, "repeated") }},
+		{"two answers", func(r record) { r["repeated"].Hash = "another" }},
+		{"two answers", func(r record) { without(r["repeated"], notIncluded) }},
+		{"unasked", func(r record) { r["repeated"].Gateway = 1 }},
+		{"unasked", func(r record) { again(r, "claimed").Kind = "accepted" }},
+		{"amplified", func(r record) { r["unproved"].N++ }},
+		{"over capacity", func(r record) { r["accepted tardy"].Kind = "accepted" }},
+		{"wrongly expired", func(r record) { r["old outcome"].Status = expired }},
+		{"wrongly expired", func(r record) {
+			r["old outcome"].Status = expired
+			delete(r, "outcome dan")
+			delete(r, "outcome carol")
+		}},
+		{"ticket lost", func(r record) { r["ticket"].Status = 0 }},
+		{"ticket lost", func(r record) { r["ticket"].Status = renew }},
+		{"ticket lost", func(r record) { r["ticket"].Kind = "renew" }},
+		{"ticket kept", func(r record) { r["ticket"].N = -1; r["ticket"].Asked = -30000 }},
+		{"repeat refused", func(r record) { r["replay answer"].Time = 3200 }},
+		{"second onion", func(r record) { r["extra refused"].Kind = "accepted" }},
+		{"false refusal", func(r record) { r["replay answer"].Status = second }},
+		{"false refusal", func(r record) { r["replay answer"].Status = early; r["replay answer"].Asked = 3100 }},
+		{"left out", func(r record) { again(r, "built bob").Kind = "missed" }},
+		{"misbehaved", func(r record) { r["output 1"].N -= 32 }},
 		{"unasked", func(r record) { again(r, "outcome bob").Round = 4 }},
-		{"no outcome", func(r record) { delete(r, "outcome dan") }},
-		{"no outcome", func(r record) { r["claimed"].Kind = "unpaid" }},
+		{"no outcome", func(r record) { delete(r, "outcome carol") }},
+		{"no outcome", func(r record) { r["claimed"].Kind = "unanswered" }},
 		{"split outcome", func(r record) { without(r["outcome bob"], aborted) }},
 		{"two answers", func(r record) { r["claimed"].Hash = "another" }},
 		{"two answers", func(r record) { without(r["claimed"], notIncluded) }},
@@ -82,9 +116,9 @@ func TestPlantedBreaches(t *testing.T) {
 		{"false refusal", func(r record) { r["upload tardy"].Time, r["accepted tardy"].Time = 2800, 2900 }},
 		{"second key set", func(r record) { again(r, "keys 3").Hash = "another" }},
 		{"second version", func(r record) { r["replayed"].Hash = "another" }},
-		{"noise", func(r record) { r["output 2"].N = 6006 * 160 }},
-		{"noise", func(r record) { r["output 1"].N = 5825 * 208 }},
-		{"noise", func(r record) { r["half"].N = 208 }},
+		{"noise", func(r record) { r["output 2"].N = 6006*160 + 32 }},
+		{"noise", func(r record) { r["output 1"].N = 5825*208 + 32 }},
+		{"noise", func(r record) { r["half"].N = 208 + 32 }},
 		{"unseen", func(r record) { delete(r, "output 2") }},
 		{"knocks", func(r record) { r["board"].Knocks = nil }},
 		{"knocks", func(r record) { r["board"].Knocks = []string{"from source", "from source"} }},
@@ -106,7 +140,7 @@ func TestPlantedBreaches(t *testing.T) {
 			for _, name := range slices.Sorted(maps.Keys(r)) {
 				events = append(events, *r[name])
 			}
-			if found := check(p, events).breaches; c.rule == "" && len(found) > 0 || c.rule != "" && found[c.rule] == nil {
+			if found := check(p, events).violations; c.rule == "" && len(found) > 0 || c.rule != "" && found[c.rule] == nil {
 				t.Errorf("found %v", found)
 			}
 		})

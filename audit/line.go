@@ -1,47 +1,74 @@
 package main
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 )
 
 type onion struct {
 	round int
+	name  string
 	bytes []byte
 	keys  [3][]byte
+	extra bool // a second onion for its round, which must be refused
 }
 
-// A debt is a pending reply: an outcome that a line is waiting for.
-type debt struct {
+// A pending onion is one whose outcome the line still lacks.
+type pending struct {
 	*onion
 	claimOnly, accepted bool
-	shard               int
-	heard               float64 // the last frame for its round, either way
+	retry
 }
 
-// A line keeps a connection, and changes gateway as docs/protocol.md says. A line with
-// no habit (behaviour) sends no onions of its own, and ends when its one pending reply
-// arrives.
-type line struct {
-	*crowd
-	habit   string
-	rng     *rand.Rand
-	secret  []byte
-	first   bool
+// A retry says when and where a request is sent next.
+type retry struct {
+	due     float64
 	gateway int
+	misses  int // requests since the last answer
+}
+
+// A line is one client. It follows "What a client does" in docs/protocol.md, except
+// where its habit (its behaviour) says otherwise. A line with no habit builds no
+// onions, and ends when its one pending onion has an outcome.
+type line struct {
+	*endpoint
+	habit  string
+	useTLS bool
+	rng    *rand.Rand
+	secret []byte
+	first  bool
+
+	ticket     *ticket
+	handshake  float64 // when a line on datagrams next makes one
+	gateway    int     // the gateway that answered last
+	unanswered int     // requests since any answer
+
 	next    int     // the round to build for
 	offset  float64 // from that round's deadline
 	keys    map[int]*keySet
-	owed    map[int]*debt
+	poll    retry
+	pending map[int]*pending
 }
 
 func (c *crowd) newLine(habit string, rng *rand.Rand) *line {
-	l := &line{crowd: c, habit: habit, rng: rng, gateway: -1, next: firstRound, keys: map[int]*keySet{}, owed: map[int]*debt{}}
+	l := &line{endpoint: c.newEndpoint(), habit: habit, rng: rng, next: firstRound, keys: map[int]*keySet{}, pending: map[int]*pending{}}
+	l.gateway = rng.IntN(gateways)
+	l.poll.gateway = l.gateway
+	l.useTLS = rng.IntN(5) == 0
+	l.lossy = !l.useTLS && rng.IntN(2) == 0
+	l.obeysCut = rng.IntN(2) == 0
+
 	switch u := rng.Float64(); habit {
 	case "late":
 		l.offset = 0.2 * u
 	case "edge":
 		l.offset = 0.02 - 0.05*u
+	case "flood":
+		l.offset = -0.9 + 0.3*u
+		l.next = c.Flood
+		l.useTLS = false
+		l.lossy = false
 	case "":
 		l.next = c.Last + 1
 	default:
@@ -50,188 +77,299 @@ func (c *crowd) newLine(habit string, rng *rand.Rand) *line {
 	return l
 }
 
-// ask sends or claims the onion through another gateway, at the given time.
-func (l *line) ask(at float64, d debt) {
+// delegate has a new line send or claim the onion at the given time, through another
+// gateway and by either transport. With a nil ticket, it is a different client.
+func (l *line) delegate(at float64, o *onion, claimOnly bool, t *ticket) {
 	if at > float64(l.Last)+1 {
 		return
 	}
 	other := l.newLine("", rand.New(rand.NewPCG(l.rng.Uint64(), 0)))
-	other.gateway, other.owed[d.round] = l.gateway, &d
+	other.gateway = otherGateway(l.gateway)
+	if t != nil {
+		other.ticket = t
+		other.handshake = math.Inf(1)
+	}
+	other.pending[o.round] = &pending{onion: o, claimOnly: claimOnly, retry: retry{gateway: other.gateway}}
 	l.after(at, other.run)
 }
 
-func (l *line) done() bool { return l.over() || l.next > l.Last && len(l.owed) == 0 }
+func otherGateway(g int) int { return (g + 1 + rand.IntN(gateways-1)) % gateways }
 
 func (l *line) run() {
-	for !l.done() {
-		if cn := l.dial(l.gateway); cn != nil {
-			l.gateway = cn.gateway
-			l.serve(cn)
-			cn.Close()
-			time.Sleep(rand.N(l.Period / 30))
-		}
-	}
-	for _, d := range l.owed {
-		l.rec.add(Event{Kind: "unpaid", Round: d.round, Onion: short(d.bytes)})
-	}
-}
-
-func (l *line) serve(cn *conn) {
-	frames, quit := make(chan frame, 8), make(chan struct{})
-	defer close(quit)
-	go func() {
-		defer close(frames)
-		for f, err := l.read(cn); err == nil; f, err = l.read(cn) {
-			select {
-			case frames <- f:
-			case <-quit:
-				return
-			}
-		}
-	}()
-	for _, d := range l.owed {
-		l.send(cn, d, !d.claimOnly && !d.accepted && l.now() < float64(d.round))
-	}
-	paid := map[int]*onion{} // to name the onion of an outcome too many
-	for heard := l.now(); !l.done(); {
-		wake := 0.05
-		if l.next <= l.Last {
-			wake = min(wake, float64(l.next)+l.offset-l.now())
-		}
+	defer l.close()
+	timer := time.NewTimer(0)
+	for !l.over() && (l.next <= l.Last || len(l.pending) > 0) {
+		timer.Reset(time.Until(l.at(l.step())))
 		select {
-		case f, ok := <-frames:
-			if heard = l.now(); !ok || !l.take(cn, f, paid) {
-				return
-			}
-		case <-time.After(time.Duration(max(wake, 0.002) * float64(l.Period))):
-			if !l.build(cn) || l.impatient() || l.now() > heard+1.5 {
-				return
-			}
+		case a := <-l.inbox:
+			l.receive(a)
+		case <-timer.C:
 		}
 	}
+	for _, p := range l.pending {
+		l.rec.add(Event{Kind: "unanswered", Round: p.round, Onion: p.name})
+	}
 }
 
-func (l *line) impatient() bool {
-	now, patience := l.now(), max(0.1, float64(time.Second)/float64(l.Period))
-	for r, d := range l.owed {
-		if !d.accepted && !d.claimOnly && now < float64(r) && now > d.heard+patience ||
-			now > float64(r)+0.2+patience && now > d.heard+0.1+patience {
-			return true
+// step sends whatever is due, and returns the time at which more will be.
+func (l *line) step() float64 {
+	now := l.now()
+	wake := now + 1
+	for g, s := range l.streams {
+		if s != nil && now > s.lastUsed+2 {
+			l.hangUp(g)
 		}
 	}
-	return false
-}
 
-func (l *line) send(cn *conn, d *debt, isUpload bool) {
-	f, kind := frame{claim, d.round, join(sum(d.bytes)[:16], u16(d.shard))}, "claim"
-	if isUpload {
-		f, kind = frame{upload, d.round, d.bytes}, "upload"
+	if !l.useTLS {
+		if now >= l.handshake {
+			l.sendTLS(&request{frame: frame{poll, int(now) + 1, nil}, gateway: l.gateway, ticket: l.ticket})
+			l.gateway = otherGateway(l.gateway)
+			l.handshake = now + 0.15 + 0.2*rand.Float64()
+		}
+		wake = min(wake, l.handshake)
+		if l.ticket == nil {
+			return wake
+		}
 	}
-	d.heard = l.now()
-	l.rec.add(Event{Kind: kind, Round: d.round, Conn: cn.id, Onion: short(d.bytes), N: cn.gateway})
-	_ = cn.SetWriteDeadline(time.Now().Add(l.Period))
-	_, _ = cn.Write(f.bytes()) // the reader sees a broken connection
+
+	wake = min(wake, l.build(now))
+	for _, p := range l.pending {
+		if now >= p.due {
+			l.ask(p, now)
+		}
+		wake = min(wake, p.due)
+	}
+	return wake
 }
 
-func (l *line) make(s *keySet, habit string) *debt {
-	core := s.drop(l.secret, l.first, random(80))
+func (l *line) send(f frame, o *onion, gateway int) {
+	r := &request{frame: f, onion: o, gateway: gateway, ticket: l.ticket, created: l.now()}
+	r.atHome = l.ticket == nil || l.ticket.home == noGateway || l.ticket.home == gateway
+	if l.useTLS {
+		l.sendTLS(r)
+		return
+	}
+
+	l.sendDatagram(r)
+	l.unanswered++
+	if l.unanswered%16 == 0 {
+		l.handshake = min(l.handshake, l.now()+0.5*rand.Float64())
+	}
+}
+
+// ask uploads or claims a pending onion.
+func (l *line) ask(p *pending, now float64) {
+	left := float64(p.round) - now
+	if !p.claimOnly && !p.accepted && left > 0 {
+		l.upload(p, now)
+		return
+	}
+	if p.misses > 0 {
+		p.gateway = otherGateway(p.gateway)
+	}
+	p.misses++
+	p.due = now + 0.1 + 0.05*rand.Float64()
+	l.send(frame{claim, p.round, sum(p.bytes)[:16]}, p.onion, p.gateway)
+}
+
+func (l *line) upload(p *pending, now float64) {
+	switch t := l.ticket; {
+	case p.misses < 2:
+	case t == nil || t.backup == noGateway || p.misses > 4:
+		p.gateway = otherGateway(p.gateway)
+	case p.gateway == t.home:
+		p.gateway = t.backup
+	default:
+		p.gateway = t.home
+	}
+	p.misses++
+
+	deadline := float64(p.round)
+	p.due = now + min(max((deadline-now)/3, 0.05), 0.2)
+	if p.due >= deadline {
+		p.due = max(deadline, now) + 0.2*(1+rand.Float64())
+	}
+	l.send(frame{upload, p.round, p.bytes}, p.onion, p.gateway)
+}
+
+func (l *line) makeOnion(s *keySet, habit string) *onion {
+	o := &onion{round: s.round, extra: habit == "extra"}
+	var core []byte
 	switch habit {
-	case "idle", "second", "extra", "unsent", "junk":
+	case "junk", "flood":
+		core = random(112)
+		o.bytes = random(256)
+		o.keys = [3][]byte{random(32), random(32), random(32)}
+	case "idle", "second", "extra", "unsent":
 		core = s.drop(random(32), true, random(80))
 	case "knock":
 		core = s.knock(l.desk.PublicKey(), random(48))
+	default:
+		core = s.drop(l.secret, l.first, random(80))
 	}
-	o := &onion{round: s.round}
-	if o.bytes, o.keys = s.wrap(core); habit == "junk" {
-		o.bytes = random(256)
+	if o.bytes == nil {
+		o.bytes, o.keys = s.wrap(core)
 	}
-	l.rec.add(Event{Kind: "built", Round: o.round, Onion: short(o.bytes), Who: habit, Mailbox: short(core[:16]), Body: short(core[16:])})
-	return &debt{onion: o, shard: 0xffff}
+
+	o.name = short(o.bytes)
+	l.rec.add(Event{Kind: "built", Round: o.round, Onion: o.name, Who: habit, Mailbox: short(core[:16]), Body: short(core[16:])})
+	return o
 }
 
-// build sends the next onion if its time has come, and says whether to stay on this connection.
-func (l *line) build(cn *conn) bool {
-	r, now := l.next, l.now()
-	if r > l.Last || now < float64(r)+l.offset {
-		return true
+// build polls for the next round's keys, or sends its onion, and returns when it
+// should be called again.
+func (l *line) build(now float64) float64 {
+	r := l.next
+	if r > l.Last {
+		return math.Inf(1)
 	}
-	missed := now > float64(r)+max(0, l.offset+0.1)
-	if l.keys[r] == nil || missed {
-		if missed {
-			l.next++
+	if now > float64(r)+max(0, l.offset+0.1) {
+		if l.habit == "pair" && !l.lossy {
+			l.rec.add(Event{Kind: "missed", Round: r})
 		}
-		return true
+		l.next++
+		return now
 	}
 	s := l.keys[r]
-	d := l.make(s, l.habit)
+	if s == nil {
+		return l.pollFor(r, now)
+	}
+	if at := float64(r) + l.offset; now < at {
+		return at
+	}
+
 	delete(l.keys, r)
-	l.next, l.owed[r] = r+1, d
-	l.send(cn, d, true)
+	l.next++
+	l.poll = retry{gateway: l.gateway}
+	if l.habit == "roaming" || l.chance(0.05) {
+		l.changeAddress()
+	}
+
+	p := &pending{onion: l.makeOnion(s, l.habit), retry: retry{gateway: l.gateway}}
+	if l.ticket != nil && l.ticket.home != noGateway {
+		p.gateway = l.ticket.home
+	}
+	l.pending[r] = p
+	l.upload(p, now)
+
 	switch l.habit {
 	case "copy":
-		l.send(cn, d, true)
-		l.ask(now, *d)
+		l.upload(p, now)
+		l.delegate(now, p.onion, false, l.ticket)
 	case "second":
-		// Another onion on this connection must be refused. Neither it nor one that was never sent may be in the round.
-		extra, unsent := l.make(s, "extra"), l.make(s, "unsent")
-		l.send(cn, extra, true)
-		extra.claimOnly, unsent.claimOnly = true, true
-		l.ask(float64(r), *extra)
-		l.ask(now, *unsent)
+		l.keys[r] = s // for the extra onion
+		l.delegate(now, l.makeOnion(s, "unsent"), true, nil)
 	case "leave":
-		d.claimOnly = true
-		time.Sleep(rand.N(30 * time.Millisecond))
-		return false
+		l.close()
+		p.claimOnly = true
+		p.due = now + 0.01
 	}
-	return true
+	return now
 }
 
-// take records a frame, and reports whether to stay on this connection.
-func (l *line) take(cn *conn, f frame, paid map[int]*onion) bool {
-	d := l.owed[f.round]
-	if d != nil && f.kind != announce {
-		d.heard = l.now()
+func (l *line) pollFor(r int, now float64) float64 {
+	if due := max(l.poll.due, float64(r)-1.3+l.offset/2); now < due {
+		return due
 	}
-	e := Event{Round: f.round, Conn: cn.id, Status: int(f.fields[0])}
-	switch f.kind {
-	case announce:
-		l.keys[f.round] = l.keySet(f)
-	case waiting:
-		return f.fields[0] != cutOff
-	case accepted:
-		l.rec.add(Event{Kind: "accepted", Round: f.round, Conn: cn.id})
-		if d != nil {
-			d.accepted, d.shard = true, number(f.fields)
-		}
-	case refused:
-		e.Kind = "refused"
-		l.rec.add(e)
-		if d != nil && e.Status == late && l.habit != "copy" {
-			d.claimOnly = true
-			l.send(cn, d, false)
-			return true
-		}
-		return e.Status == second
-	case outcome:
-		if e.Kind, e.Hash = "outcome", short(f.fields[1:]); d != nil {
-			paid[f.round] = d.onion
-			delete(l.owed, f.round)
-			l.askAgain(*d)
-		}
-		if o := paid[f.round]; o != nil && e.Status == replied {
-			e.Body = openReply(o.keys, f.fields[1:])
-		}
-		delete(paid, f.round-30)
-		l.rec.add(e)
+	if l.poll.misses > 0 {
+		l.poll.gateway = otherGateway(l.poll.gateway)
 	}
-	return true
+	l.poll.misses++
+	l.poll.due = now + 0.15 + 0.1*rand.Float64()
+	l.send(frame{poll, r, nil}, nil, l.poll.gateway)
+	return l.poll.due
 }
 
-// askAgain claims one outcome in fifty again, up to 28 rounds later, and some with a wrong hint.
-func (l *line) askAgain(d debt) {
-	if l.habit == "" || l.rng.IntN(50) != 0 {
+func (l *line) receive(a answer) {
+	l.unanswered = 0
+	switch {
+	case a.kind == announce:
+		if s := l.keySet(a.frame); a.round >= l.next {
+			l.keys[a.round] = s
+		}
+	case a.kind == newTicket:
+		l.takeTicket(a)
+	case a.kind == refused && a.fields[0] == renew:
+		l.handshake = min(l.handshake, l.now()+l.periods(a.fields[9:]))
+	case a.kind == waiting && a.onion == nil && a.fields[0] != cutOff:
+		l.poll.misses = 0
+	default:
+		if p := l.pending[a.round]; p != nil && p.onion == a.onion {
+			l.advance(p, a)
+		}
+	}
+}
+
+func (l *line) takeTicket(a answer) {
+	// An "unproved" line keeps the ticket of its handshake, as a forger of addresses must.
+	// The others ignore a delayed ticket that would take back their latest admission.
+	stale := l.ticket != nil && a.admitted < l.ticket.admitted
+	if a.socket == nil || l.habit != "unproved" && !stale {
+		l.ticket = parseTicket(a, l.now())
+	}
+	if a.round > l.known.Load().Edition {
+		l.handshake = min(l.handshake, l.now()+rand.Float64())
+	} else if a.socket == nil && !l.useTLS {
+		l.hangUp(a.gateway)
+		l.handshake = math.Inf(1)
+		l.gateway = a.gateway
+		l.send(frame{poll, int(l.now()) + 1, nil}, nil, a.gateway)
+	}
+}
+
+// advance acts on an answer about a pending onion.
+func (l *line) advance(p *pending, a answer) {
+	now := l.now()
+	deadline := float64(p.round)
+	switch status := a.fields[0]; {
+	case a.kind == outcome:
+		delete(l.pending, p.round)
+		delete(l.keys, p.round)
+		// One outcome in fifty is claimed again, up to 28 rounds later.
+		if l.habit != "" && l.rng.IntN(50) == 0 {
+			l.delegate(deadline+28*l.rng.Float64(), p.onion, true, l.ticket)
+		}
+
+	case a.kind == accepted:
+		l.gateway = a.gateway
+		p.accepted = true
+		p.retry = retry{due: deadline + l.periods(a.fields)*(1+rand.Float64()), gateway: a.gateway}
+		l.sendExtra(p, a)
+
+	case a.kind == waiting && status == cutOff, a.kind == refused && status == closed:
+		if !p.accepted || now > deadline {
+			p.misses = max(p.misses, 2)
+			p.due = min(p.due, now+0.02*float64(p.misses))
+		}
+
+	case a.kind == waiting:
+		p.misses = 0
+		p.gateway = a.gateway
+		if p.claimOnly || now > deadline {
+			p.due = max(now, deadline) + min(0.1+max(now-deadline, 0)/10, 0.5)*(1+rand.Float64())
+		}
+
+	case a.kind == refused && status == full && l.habit == "flood":
+		p.misses = 5 // it ignores the advice, and tries other gateways
+
+	case a.kind == refused && status == full && !p.accepted:
+		p.misses = 2
+		if l.ticket == nil || l.ticket.home == noGateway {
+			l.gateway = otherGateway(a.gateway)
+			p.due = now + l.periods(a.fields[9:])
+		}
+	}
+}
+
+// sendExtra follows an accepted onion with a second one, which the gateway must refuse.
+func (l *line) sendExtra(p *pending, a answer) {
+	s := l.keys[p.round]
+	if l.habit != "second" || s == nil || l.useTLS && (l.streams[a.gateway] == nil || l.streams[a.gateway].broken.Load()) {
 		return
 	}
-	d.claimOnly, d.shard = true, []int{d.shard, 0xffff, l.rng.IntN(4)}[l.rng.IntN(3)]
-	l.ask(float64(d.round)+28*l.rng.Float64(), d)
+	delete(l.keys, p.round)
+	extra := l.makeOnion(s, "extra")
+	l.send(frame{upload, p.round, extra.bytes}, extra, a.gateway)
+	l.delegate(float64(p.round), extra, true, nil)
 }

@@ -29,6 +29,9 @@ type crowd struct {
 	sets  sync.Map // an announcement's bytes: its *keySet
 	conns atomic.Int64
 	wg    sync.WaitGroup
+
+	addresses [gateways]*net.UDPAddr
+	sources   atomic.Int64 // how many source addresses have been used
 }
 
 // habits assigns a behaviour to each line in every group of a hundred. An
@@ -37,7 +40,7 @@ func habit(i int) string {
 	for _, h := range []struct {
 		below int
 		name  string
-	}{{56, "pair"}, {60, "copy"}, {62, "late"}, {64, "edge"}, {66, "leave"}, {69, "trio"}, {75, "crowd"}, {78, "knock"}, {79, "junk"}, {80, "second"}} {
+	}{{56, "pair"}, {60, "copy"}, {62, "late"}, {64, "edge"}, {66, "leave"}, {69, "trio"}, {75, "crowd"}, {78, "knock"}, {79, "junk"}, {80, "second"}, {84, "roaming"}, {88, "unproved"}} {
 		if i%100 < h.below {
 			return h.name
 		}
@@ -51,6 +54,14 @@ func load(p *Plan, part int) error {
 	c.roots.AddCert(c.known.Load().Position[0].root())
 	c.desk = must(kem.DeriveKeyPair(sum([]byte("desk"), u64(int(p.Seed)))))
 	c.conns.Store(int64(part) << 24)
+	for g := range c.addresses {
+		c.addresses[g] = must(net.ResolveUDPAddr("udp4", c.known.Load().Position[0].Gateway[g].Address))
+	}
+	c.probeTickets()
+	for i := range p.Clients * 3 / 2 {
+		l := c.newLine("flood", rand.New(rand.NewPCG(^p.Seed, uint64(part<<24+i))))
+		c.after(float64(p.Flood)-4+3*l.rng.Float64(), l.run)
+	}
 	for i := range p.Clients {
 		l := c.newLine(habit(i), rand.New(rand.NewPCG(p.Seed, uint64(part*p.Clients+i+1))))
 		l.secret, l.first = sum(u64(part), u64(i/2)), i%2 == 0
@@ -85,21 +96,25 @@ type conn struct {
 	slices      []byte
 }
 
-// dial tries one gateway, at random, other than the one to avoid.
-func (c *crowd) dial(avoid int) *conn {
-	gateways := c.known.Load().Position[0].Gateway
-	g := rand.IntN(len(gateways))
-	if g == avoid {
-		g = (g + 1 + rand.IntN(len(gateways)-1)) % len(gateways)
+// newAddress returns a source address that has not been used, spread over many /24
+// networks. Across hosts it returns nil, which lets the system choose.
+func (c *crowd) newAddress() net.IP {
+	if !c.Loopback {
+		return nil
 	}
+	n := c.sources.Add(1)
+	return net.IPv4(127, byte(160+n/256/250), byte(n), byte(1+n/256%250))
+}
+
+// connect makes a TLS connection to a gateway, or returns nil.
+func (c *crowd) connect(g int) *conn {
 	name := fmt.Sprintf("gateway%d.p1", g)
-	t, err := tls.DialWithDialer(&net.Dialer{Timeout: c.Period / 2}, "tcp", gateways[g].Address,
+	t, err := tls.DialWithDialer(&net.Dialer{Timeout: c.Period / 2, LocalAddr: &net.TCPAddr{IP: c.newAddress()}}, "tcp", c.addresses[g].String(),
 		&tls.Config{ServerName: name + ".deaddrop.invalid", RootCAs: c.roots, MinVersion: tls.VersionTLS13, NextProtos: []string{"deaddrop/2"}})
 	if bad := new(tls.CertificateVerificationError); errors.As(err, &bad) || err == nil && t.ConnectionState().NegotiatedProtocol != "deaddrop/2" {
 		c.rec.wrong(name, "a bad handshake: %v", err)
 	}
 	if err != nil {
-		time.Sleep(rand.N(c.Period / 15))
 		return nil
 	}
 	return &conn{Conn: t, r: bufio.NewReaderSize(t, 1024), id: int(c.conns.Add(1)), gateway: g}
@@ -157,13 +172,14 @@ func (c *crowd) keySet(f frame) *keySet {
 // readBoard reads one round's board, and goes on at another gateway from where a connection broke.
 func (c *crowd) readBoard(round int) {
 	var boxes []byte
-	page, next, gateway := 0, 0, -1
+	page, next, gateway := 0, 0, rand.IntN(gateways)
 	for !c.over() {
-		cn := c.dial(gateway)
+		gateway = otherGateway(gateway)
+		cn := c.connect(gateway)
 		if cn == nil {
+			time.Sleep(rand.N(c.Period / 15))
 			continue
 		}
-		gateway = cn.gateway
 		_, err := cn.Write(frame{fetch, round, join(u16(page), u64(next)[4:])}.bytes())
 		for err == nil && !c.over() {
 			_ = cn.SetDeadline(time.Now().Add(c.Period))

@@ -19,6 +19,7 @@ var (
 	binary  = flag.String("deaddrop", "deaddrop-server", "the deaddrop-server program under audit")
 	seed    = flag.Uint64("seed", 1, "setup: draws the faults and the clients' habits")
 	clients = flag.Int("clients", 4000, "setup: lines in each load process")
+	loads   = flag.Int("loads", 1, "setup: how many load processes will run")
 	period  = flag.Duration("period", 5*time.Second, "setup: time between rounds")
 	begin   = flag.Duration("begin", 10*time.Second, "setup: time until the network begins")
 	hosts   = flag.String("hosts", "", "setup: 11 hosts, with commas (default: loopback addresses)")

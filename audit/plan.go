@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -14,18 +15,21 @@ import (
 // A Plan is all that the processes of one audit share. Times in it count periods from the genesis,
 // so round r's deadline is at r.
 type Plan struct {
-	Seed    uint64
-	Clients int
-	Genesis time.Time
-	Period  time.Duration
-	Skew    time.Duration // how far the clocks may be apart
-	Noise   [2]int        // of the two editions
-	From    int           // the second edition's first round
-	Expiry  float64       // of the first certificates
-	Last    int           // the last round with uploads
-	Nodes   []Node
-	Steps   []Step
-	Faults  []Fault
+	Seed     uint64
+	Clients  int
+	Genesis  time.Time
+	Period   time.Duration
+	Skew     time.Duration // how far the clocks may be apart
+	Noise    [2]int        // of the two editions
+	From     int           // the second edition's first round
+	Expiry   float64       // of the first certificates
+	Last     int           // the last round with uploads
+	Flood    int           // the first round with more clients than the capacity
+	Capacity int
+	Loopback bool // all nodes and clients are on one machine
+	Nodes    []Node
+	Steps    []Step
+	Faults   []Fault
 }
 
 // A Node is one server. One whose Machine is -1 is added by the second edition, and
@@ -54,6 +58,7 @@ type Fault struct {
 
 const (
 	firstRound = 3
+	gateways   = 4
 	afterwards = 4 // periods after the last upload, for outcomes and boards
 )
 
@@ -62,6 +67,23 @@ func (p *Plan) when(t time.Time) float64 {
 	return float64(t.Sub(p.Genesis)) / float64(p.Period)
 }
 func (p *Plan) now() float64 { return p.when(time.Now()) }
+
+// periods converts a u32 of milliseconds.
+func (p *Plan) periods(field []byte) float64 {
+	return float64(number(field[:4])) * float64(time.Millisecond) / float64(p.Period)
+}
+
+// isCut reports whether the schedule now has this gateway cut off. Across hosts, the
+// cuts are real and need no simulation.
+func (p *Plan) isCut(gateway int) bool {
+	now := p.now()
+	for _, f := range p.Faults {
+		if s := p.Steps[f.Start]; s.Do == "cut" && s.At <= now && now < p.Steps[f.End].At {
+			return p.Loopback && slices.Contains(s.Nodes, fmt.Sprintf("gateway%d.p1", gateway))
+		}
+	}
+	return false
+}
 
 func (p *Plan) noise(round int) int {
 	if round >= p.From {
@@ -164,6 +186,33 @@ func (d *drawing) majority(position int, do, undo string) {
 	d.done(f, 2)
 }
 
+// longStall leaves position 1 without a majority for longer than replies are kept. Two
+// gateways restart meanwhile, one of them with an empty disk.
+func (d *drawing) longStall() {
+	spared := d.rng.IntN(3)
+	replicas := d.pick(func(n Node) bool { return n.Position == 1 && n.Role == "replica" && n.Machine != spared })
+	victims := d.pick(func(n Node) bool { return n.Role == "gateway" && n.Machine%2 == spared%2 })
+	f := Fault{Name: "a stall of 28 periods in position 1", Severe: true, Stalls: 1}
+	f.Start = d.step(d.clock-0.3, "kill", replicas)
+	d.step(d.clock+12, "kill", victims)
+	d.step(d.clock+13, "wipe", victims[:1])
+	d.step(d.clock+13, "start", victims)
+	f.End = d.step(d.clock+28, "start", replicas)
+	d.done(f, 3)
+}
+
+// flood ends the run with four rounds that have more clients than the capacity. In the
+// last of them, every gateway restarts while it is taking uploads.
+func (d *drawing) flood() {
+	d.Flood = int(d.clock) + 3
+	d.Last = d.Flood + 3
+	all := d.pick(func(n Node) bool { return n.Role == "gateway" })
+	f := Fault{Name: "all gateways restart in a flood", Severe: true}
+	f.Start = d.step(float64(d.Last)-0.55, "kill", all)
+	f.End = d.step(float64(d.Last)-0.55, "start", all)
+	d.done(f, 0)
+}
+
 func (d *drawing) whole(position int, do, undo string) {
 	nodes := d.pick(func(n Node) bool { return n.Position == position && n.Machine >= 0 })
 	d.fault(Fault{Name: fmt.Sprintf("%s all of position %d", do, position), Severe: true}, nodes, 1, do, undo)
@@ -250,7 +299,8 @@ func (p *Plan) draw() {
 		mild("empty disks again", m[2], "power", "wipe", "start"),
 		func() { d.majority(1, "kill", "start") },
 		d.storm,
+		d.longStall,
 	)
-	p.Last = int(d.clock) + 3
+	d.flood()
 	d.step(float64(p.Last+afterwards)+0.3, "kill", p.pick(func(Node) bool { return true }))
 }

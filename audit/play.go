@@ -91,7 +91,7 @@ func (pl *player) do(i int, nodes []Node) (err error) {
 			err = errors.Join(err, pl.replace(n, "data", map[string]string{"restore": "old"}[s.Do]))
 		}
 	case "renew":
-		return renew(nodes)
+		return renewCertificates(nodes)
 	case "publish":
 		return publish(pl.Plan, nodes)
 	}
@@ -100,9 +100,6 @@ func (pl *player) do(i int, nodes []Node) (err error) {
 
 // replace makes one of a node's folders a copy of another, or empty.
 func (pl *player) replace(n Node, to, from string) error {
-	if n.Role == "gateway" {
-		return nil
-	}
 	to = filepath.Join(n.folder(), to)
 	if err := os.RemoveAll(to); err != nil {
 		return err

@@ -27,12 +27,22 @@ import (
 const (
 	upload, claim, announce, accepted, refused, outcome, waiting, fetch, leaf, edition = 1, 2, 3, 4, 5, 6, 7, 8, 9, 10
 
-	replied, aborted, notIncluded, expired = 1, 2, 3, 4
-	late, early, second, closed            = 1, 2, 3, 4
-	cutOff                                 = 3
+	newTicket, poll = 11, 12
+
+	replied, aborted, notIncluded, expired   = 1, 2, 3, 4
+	late, early, second, closed, full, renew = 1, 2, 3, 4, 7, 8
+	cutOff                                   = 3
+
+	noGateway   = 0xffff
+	ticketSize  = 128
+	idSize      = 8
+	paddedSize  = 408 // of the frame in a request
+	maxResponse = 1200
+	headerSize  = 48 // what a gateway counts for a datagram's IP and UDP headers
+	ticketLife  = 24 // committed rounds
 )
 
-var lengths = map[byte]int{announce: 334, accepted: 10, refused: 17, outcome: 153, waiting: 9, leaf: 11, edition: 1034}
+var lengths = map[byte]int{announce: 334, accepted: 12, refused: 21, outcome: 153, waiting: 9, leaf: 11, edition: 1034, newTicket: 180}
 
 func join(parts ...[]byte) []byte { return bytes.Join(parts, nil) }
 func u16(n int) []byte            { return bin.BigEndian.AppendUint16(nil, uint16(n)) }
@@ -72,6 +82,38 @@ func readFrame(r io.Reader) (frame, error) {
 	b := make([]byte, lengths[head[0]])
 	_, err := io.ReadFull(r, b)
 	return frame{head[0], number(b[:8]), b[8:]}, err
+}
+
+// A ticket is the content of a Ticket frame.
+type ticket struct {
+	frame        frame
+	home, backup int
+	key, opaque  []byte
+	admitted     int // the last round whose Accepted this ticket descends from
+	received     float64
+	socket       *socket // the address that it proves, or nil if it came over TLS
+}
+
+func parseTicket(a answer, now float64) *ticket {
+	f := a.fields[8:]
+	return &ticket{frame: a.frame, home: number(f[:2]), backup: number(f[2:4]), key: f[4:36], opaque: f[36:], received: now, admitted: a.admitted, socket: a.socket}
+}
+
+func (t *ticket) sealRequest(gateway int, f frame) []byte {
+	padded := make([]byte, paddedSize)
+	copy(padded, f.bytes())
+	nonce := random(chacha20poly1305.NonceSizeX)
+	associated := join([]byte("deaddrop/2 request"), u16(gateway), t.opaque)
+	return must(chacha20poly1305.NewX(t.key)).Seal(join(t.opaque, nonce), nonce, padded, associated)
+}
+
+func (t *ticket) openResponse(gateway int, datagram []byte) ([]byte, error) {
+	const n = chacha20poly1305.NonceSizeX
+	if len(datagram) <= n+chacha20poly1305.Overhead || len(datagram) > maxResponse {
+		return nil, fmt.Errorf("it has %d bytes", len(datagram))
+	}
+	associated := join([]byte("deaddrop/2 response"), u16(gateway))
+	return must(chacha20poly1305.NewX(t.key)).Open(nil, datagram[:n], datagram[n:], associated)
 }
 
 type place struct {

@@ -20,9 +20,15 @@ import (
 // An Event is one line of the record. Bytes stand in it as the start of their SHA-256.
 //
 //	built     Onion, Round, Who (its habit), Mailbox, Body
-//	upload    Onion on Conn, timed before the write; claim is the same
-//	accepted  on Conn; refused and outcome too, with Status. An outcome has Hash, and Body once opened
-//	unpaid    a line or a claim still had no outcome at the end
+//	upload    Onion to Gateway, timed before the write, on Conn or (if that is 0) in a datagram; claim is the same.
+//	          N is the last round in which its ticket was admitted
+//	accepted  the answer to a request for Onion that was made at Asked; refused and outcome too, with Status.
+//	          An outcome has Hash, and Body once opened
+//	renew     a datagram was refused because of its ticket, which was received at Asked
+//	unproved  an unproved address has now received N bytes from Gateway, and has Sent it so many
+//	ticket    Gateway's answer (Status) to a ticket from Asked, before fault N; or from the start, if N is -1
+//	missed    a line with no simulated loss sent nothing in Round
+//	unanswered  a line or a claim still had no outcome at the end
 //	announce  Round, Hash of the key set, Shards
 //	edition   a client took up edition N
 //	board     Round, Status, Hash, N boxes, and the Knocks that the desk's key opens
@@ -34,6 +40,10 @@ type Event struct {
 	Kind    string   `json:"k"`
 	Round   int      `json:"r,omitempty"`
 	Conn    int      `json:"c,omitempty"`
+	Gateway int      `json:"g,omitempty"`
+	Asked   int64    `json:"a,omitempty"` // Unix milliseconds
+	AtHome  bool     `json:"home,omitempty"`
+	Sent    int      `json:"sent,omitempty"`
 	Onion   string   `json:"o,omitempty"`
 	Status  int      `json:"s,omitempty"`
 	Who     string   `json:"w,omitempty"`

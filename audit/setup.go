@@ -86,6 +86,8 @@ func (s *shell) enrol(n Node, life time.Duration) {
 // setup follows docs/operating.md, as all three operators.
 func setup() error {
 	p := &Plan{Seed: *seed, Clients: *clients, Period: *period, Skew: 100 * time.Millisecond, Noise: [2]int{6000, 9000}}
+	p.Capacity = 2 * p.Clients * *loads
+	p.Loopback = *hosts == ""
 	list := strings.Split(*hosts, ",")
 	if *hosts == "" {
 		list, p.Skew = nil, 25*time.Millisecond
@@ -107,7 +109,7 @@ func setup() error {
 			s.add(n)
 		}
 	}
-	p.Genesis = s.edition("1.toml", fmt.Sprintf("--name audit --period %s --noise %d --capacity 100000 --begin %s", p.Period, p.Noise[0], *begin))
+	p.Genesis = s.edition("1.toml", fmt.Sprintf("--name audit --period %s --noise %d --capacity %d --begin %s", p.Period, p.Noise[0], p.Capacity, *begin))
 	for i := 1; i <= 3; i++ {
 		s.run("operator accept 1.toml --dir office%d", i)
 	}
@@ -139,8 +141,8 @@ func publish(p *Plan, late []Node) error {
 	return s.err
 }
 
-// renew has each operator renew, and copies the files over these nodes' certificates.
-func renew(nodes []Node) error {
+// renewCertificates has each operator renew, and copies the files over these nodes' certificates.
+func renewCertificates(nodes []Node) error {
 	s := new(shell)
 	for i := 1; i <= 3; i++ {
 		s.run("operator renew --dir office%d", i)

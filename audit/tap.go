@@ -179,7 +179,7 @@ func (t *tap) readAnswers(n Node, r io.Reader, requests <-chan *http.Request) {
 		if err != nil || req == nil {
 			return
 		}
-		if resp.StatusCode == 200 && req.Method == "GET" {
+		if resp.StatusCode == 200 && (req.Method == "GET" || slices.Contains(pieceKinds, strings.Split(req.URL.Path, "/")[1])) {
 			boot, _ := t.boots.Load(n.Name)
 			step, _ := boot.(int)
 			t.rec.add(Event{Kind: "piece", Who: n.Name, Path: req.URL.RequestURI(), Hash: short(body), N: len(body), Step: step})
