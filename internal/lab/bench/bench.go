@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -56,8 +57,9 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 	if err := w.Validate(); err != nil {
 		return nil, err
 	}
-	b := &Bench{workload: w, binary: binary, generators: min((w.Sockets()-1)/cluster.MaxConnections+1, w.Clients)}
-	cfg := cluster.Config{Binary: binary, Dir: dir, Period: w.Period, Noise: w.Noise, Clients: w.Clients, Machines: w.Machines, Cores: w.Cores}
+	b := &Bench{workload: w, binary: binary, generators: load.Processes(w, cluster.MaxConnections)}
+	cfg := cluster.Config{Binary: binary, Dir: dir, Period: w.Period, Noise: w.Noise, Machines: w.Machines, Cores: w.Cores}
+	cfg = SizeFor(w, cfg)
 	// Sorting and copying a shard is one core's work, so a big machine wants
 	// several, as long as they are large enough for padding to stay small.
 	cores := cmp.Or(w.Cores, runtime.GOMAXPROCS(0))
@@ -67,7 +69,11 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 		cfg.ExternalGateways = b.generators
 	}
 	// Have round 1 close as soon as the nodes and the load can be ready for it.
+	// No gateway is ready much before round 1, so a longer preparation runs during empty rounds.
 	cfg.Lead = max(4*time.Second+b.preparation()-b.windowLead(), -w.Period/2)
+	for cfg.Lead > 4*time.Second+w.Period {
+		cfg.Lead -= w.Period
+	}
 	var err error
 	if b.Cluster, err = cluster.New(cfg); err != nil {
 		return nil, err
@@ -76,11 +82,22 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 	return b, nil
 }
 
+// SizeFor sets the fields of a cluster's configuration that decide its capacity and its
+// number of gateways.
+func SizeFor(w workload.Workload, cfg cluster.Config) cluster.Config {
+	_, tls := w.TLSShares()
+	cfg.Clients = w.Places()
+	cfg.Connectionless = cfg.Clients - int(math.Ceil(tls*float64(w.Clients)))
+	cfg.MinGateways = w.Machines
+	return cfg
+}
+
 func (b *Bench) connecting() time.Duration {
 	if b.workload.Direct {
 		return 0
 	}
-	return connectCost * time.Duration(b.workload.Clients) / time.Duration(runtime.GOMAXPROCS(0))
+	clients := b.workload.Clients + b.workload.FloodClients(cluster.Capacity(b.workload.Places()))
+	return connectCost * time.Duration(clients) / time.Duration(runtime.GOMAXPROCS(0))
 }
 
 // preparation is the time from the start of the load to its first upload.
@@ -172,7 +189,7 @@ func (b *Bench) evaluate(spec load.Spec, cost Costs, growth *Growth, outputs []O
 	}
 	noise := CheckNoise(b.Cluster.Net, report, outputs)
 
-	result := Summarise(w, report, cost)
+	result := Summarise(w, b.Cluster.Net, report, cost)
 	result.Watch, result.Growth = watched, growth
 	result.AddNoise(noise)
 	b.account(result, report.Rounds[w.Warmup:])

@@ -47,6 +47,13 @@ type Row struct {
 	P50      Seconds       `json:"latency_p50_s"`
 	P999     Seconds       `json:"latency_p999_s"`
 	Max      Seconds       `json:"latency_max_s"`
+
+	// The shares of uploads that got in; see Admission.
+	OnTime      *float64 `json:"on_time_share,omitempty"`
+	WithMargin  *float64 `json:"on_time_by_half_s_share,omitempty"`
+	Established *float64 `json:"established_share,omitempty"`
+
+	Transports Transports `json:"by_transport,omitzero"`
 }
 
 // halfway tells the fault injector of a milestone, once half of the generators have reached it.
@@ -97,9 +104,24 @@ func CheckBetween(n *netconf.Network, report *check.Report, dirs ...string) (*ta
 	return verdict, nil
 }
 
-func rows(rounds []check.Round) (all []Row) {
+func rows(rounds []check.Round, direct bool) (all []Row) {
 	for i, r := range rounds {
-		all = append(all, Row{i + 1, r.Verdict, r.Accepted, r.Honest.Stranded + r.Honest.Delayed, Seconds(r.P50), Seconds(r.P999), Seconds(r.Max)})
+		row := Row{
+			Round:       i + 1,
+			Verdict:     r.Verdict,
+			Accepted:    r.Accepted,
+			Outside:     r.Honest.Stranded + r.Honest.Delayed,
+			P50:         Seconds(r.P50),
+			P999:        Seconds(r.P999),
+			Max:         Seconds(r.Max),
+			OnTime:      shareOf(r.OnTime),
+			WithMargin:  shareOf(r.WithMargin),
+			Established: shareOf(r.Established),
+		}
+		if !direct {
+			row.Transports.add(r)
+		}
+		all = append(all, row)
 	}
 	return all
 }

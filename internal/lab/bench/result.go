@@ -10,7 +10,9 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // Seconds is a latency. JSON has no infinity, so an infinite one is null.
@@ -33,6 +35,10 @@ type Result struct {
 	Noise   int     `json:"noise"`
 	Direct  bool    `json:"direct"`
 
+	TLSShare float64 `json:"tls_share"`
+	Gateways int     `json:"gateways"`
+	Capacity int     `json:"capacity"`
+
 	Committed int `json:"committed"`
 	Aborted   int `json:"aborted"`
 	Stalled   int `json:"stalled"`
@@ -51,35 +57,54 @@ type Result struct {
 	FakeKnocks    int     `json:"fake_knocks"`
 	BoardLatency  Seconds `json:"board_latency_max_s"`
 
-	LatencyP50   Seconds `json:"latency_p50_s"`
-	LatencyP999  Seconds `json:"latency_p999_s"`
-	LatencyMax   Seconds `json:"latency_max_s"`
-	GeneratorLag Seconds `json:"generator_lag_s"`
+	LatencyP50     Seconds `json:"latency_p50_s"`
+	LatencyP999    Seconds `json:"latency_p999_s"`
+	LatencyMax     Seconds `json:"latency_max_s"`
+	GeneratorLag   Seconds `json:"generator_lag_s"`
+	GeneratorDrops int     `json:"generator_drops"`
+
+	Admission
+	Transports Transports `json:"by_transport"`
 
 	Classes
 
-	ServerCPU     Seconds `json:"server_cpu_s_per_round"`
-	ServerPeakRSS int64   `json:"server_peak_rss_bytes"`
-	WANBytes      int64   `json:"wan_bytes_per_round"`
-	Growth        *Growth `json:"growth,omitempty"`
+	ServerCPU      Seconds `json:"server_cpu_s_per_round"`
+	ServerPeakRSS  int64   `json:"server_peak_rss_bytes"`
+	GatewayCPU     Seconds `json:"gateway_cpu_s_per_round"`
+	GatewayPeakRSS int64   `json:"gateway_peak_rss_bytes"`
+	OtherCPU       Seconds `json:"other_servers_cpu_s_per_round"`
+	OtherPeakRSS   int64   `json:"other_servers_peak_rss_bytes"`
+	WANBytes       int64   `json:"wan_bytes_per_round"`
+	Growth         *Growth `json:"growth,omitempty"`
 
 	FaultReport
 }
 
 // Summarise computes a run's figures, except for its faults and growth.
-func Summarise(w workload.Workload, report *check.Report, cost Costs) *Result {
+func Summarise(w workload.Workload, n *netconf.Network, report *check.Report, cost Costs) *Result {
 	r := &Result{
 		Clients: w.Clients, Rounds: w.Rounds, Period: Seconds(w.Period.Seconds()), Noise: w.Noise, Direct: w.Direct,
 		Violations: report.Violations(), ByKind: report.ByKind, Examples: report.Examples,
-		ServerCPU:     Seconds(cost.CPU.Seconds() / float64(w.Rounds)),
-		ServerPeakRSS: cost.PeakRSS,
-		WANBytes:      cost.WAN / int64(w.Rounds),
-		FaultReport:   FaultReport{NotRun: w.TrafficNotRun(), Rows: rows(report.Rounds[w.Warmup:])},
+		ServerCPU:      Seconds(cost.CPU.Seconds() / float64(w.Rounds)),
+		ServerPeakRSS:  cost.PeakRSS,
+		GatewayCPU:     Seconds(cost.Gateways.CPU.Seconds() / float64(w.Rounds)),
+		GatewayPeakRSS: cost.Gateways.PeakRSS,
+		OtherCPU:       Seconds((cost.CPU - cost.Gateways.CPU).Seconds() / float64(w.Rounds)),
+		OtherPeakRSS:   cost.PeakRSS - cost.Gateways.PeakRSS,
+		TLSShare:       w.TLSShare,
+		Gateways:       len(n.All(1, netconf.Gateway)),
+		Capacity:       n.Newest().Capacity,
+		GeneratorDrops: report.Overflows,
+		WANBytes:       cost.WAN / int64(w.Rounds),
+		FaultReport:    FaultReport{NotRun: w.TrafficNotRun(), Rows: rows(report.Rounds[w.Warmup:], w.Direct)},
 	}
 	for i, round := range report.Rounds[w.Warmup:] {
 		switch {
 		case round.Verdict == check.Committed:
 			r.Committed++
+			if !w.Direct {
+				r.Transports.add(round)
+			}
 			r.BoardsRead += round.Board.Reads
 			r.KnocksChecked += round.Board.Knocks
 			r.FakeKnocks += round.Board.Fakes
@@ -93,6 +118,7 @@ func Summarise(w workload.Workload, report *check.Report, cost Costs) *Result {
 			r.Stalled++
 		}
 		r.Classes.add(round)
+		r.Admission.add(round, w.At(i+1).Hostile.Flood > 0 && !w.Direct)
 		r.Counts.add(round.Tally)
 		r.Uninformed += round.Uninformed
 		r.GeneratorLag = max(r.GeneratorLag, Seconds(round.Lag.Seconds()))
@@ -109,6 +135,10 @@ func (r *Result) String() string {
 	fmt.Fprintf(&s, "uploads     %d accepted, %d refused, %d not included, %d unanswered, %d never sent; at most %.2f s behind schedule\n",
 		r.Accepted, r.Refused, r.NotIncluded, r.Unanswered, r.Missed, r.GeneratorLag)
 	s.WriteString(r.Classes.lines())
+	s.WriteString(r.Admission.lines(r.Capacity))
+	if r.GeneratorDrops > 0 {
+		fmt.Fprintf(&s, "generators  read too slowly, and dropped %d datagrams\n", r.GeneratorDrops)
+	}
 	fmt.Fprintf(&s, "replies     %d checked, %d of them messages; %d accepted onions had no outcome\n", r.RepliesChecked, r.MessagesDelivered, r.Uninformed)
 	if r.BoardsRead > 0 {
 		fmt.Fprintf(&s, "boards      %d read, the last %.2f s after its deadline; %d knocks found, among %d fakes\n",
@@ -117,8 +147,13 @@ func (r *Result) String() string {
 	fmt.Fprintf(&s, "noise       counted in %d outputs of positions 1 and 2\n", r.NoiseChecked)
 	fmt.Fprintf(&s, "latency     half in %.2f s, 99.9%% in %.2f s, all in %.2f s (worst committed round)\n",
 		r.LatencyP50, r.LatencyP999, r.LatencyMax)
+	s.WriteString(r.Transports.lines())
 	fmt.Fprintf(&s, "servers     %.1f CPU-seconds and %.1f MB between positions a round; peak memory %.0f MB\n",
 		r.ServerCPU, float64(r.WANBytes)/1e6, float64(r.ServerPeakRSS)/1e6)
+	if !r.Direct {
+		fmt.Fprintf(&s, "gateways    %d of the servers, with %.1f of those CPU-seconds and %.0f MB of that memory\n",
+			r.Gateways, r.GatewayCPU, float64(r.GatewayPeakRSS)/1e6)
+	}
 	s.WriteString(r.Growth.lines())
 	s.WriteString(r.FaultReport.lines())
 	fmt.Fprintf(&s, "violations  %d", r.Violations)
@@ -131,7 +166,8 @@ func (r *Result) String() string {
 // Costs is what the servers used over the measured rounds.
 type Costs struct {
 	CPU          time.Duration
-	PeakRSS, WAN int64 // bytes
+	PeakRSS, WAN int64      // bytes
+	Gateways     proc.Usage // their part of CPU and PeakRSS
 }
 
 // measure covers whole periods, from just before the servers start on the first round's noise, so that
@@ -145,7 +181,20 @@ func measure(ctx context.Context, c *cluster.Cluster, first, last uint64) (Costs
 		case <-time.After(time.Until(c.Net.Prepare(round)) - c.Net.Period/100):
 		}
 		usage := c.Usage()
-		at[i] = Costs{usage.CPU, usage.PeakRSS, c.WANBytes(ctx)}
+		at[i] = Costs{CPU: usage.CPU, PeakRSS: usage.PeakRSS}
+		for _, n := range c.Position(1) {
+			if n.ID.Role == netconf.Gateway {
+				u := n.Usage()
+				at[i].Gateways.CPU += u.CPU
+				at[i].Gateways.PeakRSS += u.PeakRSS
+			}
+		}
+		at[i].WAN = c.WANBytes(ctx)
 	}
-	return Costs{at[1].CPU - at[0].CPU, at[1].PeakRSS, at[1].WAN - at[0].WAN}, nil
+
+	cost := at[1]
+	cost.CPU -= at[0].CPU
+	cost.WAN -= at[0].WAN
+	cost.Gateways.CPU -= at[0].Gateways.CPU
+	return cost, nil
 }

@@ -17,7 +17,7 @@ type ViolationKind string
 // The violations that show in receipts and replies.
 const (
 	Lost            ViolationKind = "lost"             // an empty reply where the partner's message was due
-	Doubled         ViolationKind = "doubled"          // an outcome that was not asked for again
+	Doubled         ViolationKind = "doubled"          // an outcome that reached the application twice
 	Misrouted       ViolationKind = "misrouted"        // a message of this round that was not due here
 	WrongRound      ViolationKind = "wrong round"      // a message of another round
 	Invented        ViolationKind = "invented"         // a message that nobody sent
@@ -29,9 +29,11 @@ const (
 	LeftOut         ViolationKind = "left out"         // an accepted onion was not in its committed round
 	LateAccepted    ViolationKind = "late accepted"    // an onion first sent after the deadline was taken
 	RefusedIncluded ViolationKind = "refused included" // an onion was refused for good, yet taken
-	Stray           ViolationKind = "stray"            // an answer to a client that had sent nothing
+	Stray           ViolationKind = "stray"            // an answer to a client, or on a connection, that had sent nothing
 	BadAccepted     ViolationKind = "bad accepted"     // a frame that must be refused was taken, or refused for another reason
 	JunkOpened      ViolationKind = "junk opened"      // the reply to a bad onion did not fail at the bad layer
+	Undelivered     ViolationKind = "undelivered"      // an outcome reached the client library, and not the application
+	OverCapacity    ViolationKind = "over capacity"    // a round took more onions than the network's capacity
 )
 
 // A Violation is one broken promise, as one client saw it.
@@ -66,6 +68,12 @@ type Round struct {
 
 	Tally           // of all clients
 	Honest, Hostile Tally
+	// OnTime is the honest onions that were handed to their clients at least GoodTime before
+	// the deadline, and WithMargin those handed over at least Margin before it. Established
+	// is those of OnTime whose clients were in one of the last EstablishedRounds rounds.
+	OnTime, WithMargin, Established Inclusion
+	// TLS and Datagrams are the latencies of each transport, as in Tally.
+	TLS, Datagrams Spread
 	// Lag is the furthest that the generator fell behind its schedule.
 	Lag time.Duration
 	// Rejoin is the time from a drop that the workload ordered to the next connection.
@@ -75,9 +83,11 @@ type Round struct {
 
 // A Report is the result of checking a run.
 type Report struct {
-	Rounds   []Round
-	ByKind   map[ViolationKind]int
-	Examples []Violation // the first few of each kind
+	Rounds []Round
+	ByKind map[ViolationKind]int
+	// Overflows is how many datagrams were dropped because a generator read too slowly.
+	Overflows int
+	Examples  []Violation // the first few of each kind
 }
 
 // Violations counts the violations of all kinds.
@@ -114,12 +124,16 @@ type Run struct {
 	Grace time.Duration
 	// MaxFakes is the most fake knocks that the positions together add to a round.
 	MaxFakes int
+	// Capacity, if set, is the most onions that a round may take.
+	Capacity func(round uint64) int
 }
 
 // Check evaluates a record. It fails only if the record cannot be read.
 func Check(run Run, record Record) (*Report, error) {
 	c := &checker{Report: Report{ByKind: map[ViolationKind]int{}}, clients: make([]client, run.Clients), grace: int64(run.Grace), wrong: map[Digest][]Violation{}}
 	c.fakes, c.maxFakes = map[Digest]uint64{}, run.MaxFakes
+	c.capacity = run.Capacity
+	c.lastIn = make([]uint64, run.Clients)
 	for round := run.First; round <= run.Last; round++ {
 		if err := c.read(round, record); err != nil {
 			return nil, err
@@ -133,6 +147,9 @@ func Check(run Run, record Record) (*Report, error) {
 		if e.Kind == Accepted || e.Kind == Outcome {
 			c.add(Stray, 0, e.Client)
 		}
+		if e.Kind == Overflowed {
+			c.Overflows += int(e.At)
+		}
 	}
 	if err := c.trace(run, record); err != nil {
 		return nil, err
@@ -145,9 +162,9 @@ func Check(run Run, record Record) (*Report, error) {
 
 type checker struct {
 	Report
-	grace    int64
-	clients  []client       // of the current round
-	expected map[stream]int // outcomes asked for and not yet received, on each client's other streams
+	grace   int64
+	clients []client        // of the current round
+	asked   map[stream]bool // the streams that have sent an upload or a claim, beyond each client's first
 	// wrong holds the replies that were not due, by what they held, until trace
 	// finds out where that came from.
 	wrong map[Digest][]Violation
@@ -155,6 +172,9 @@ type checker struct {
 	reading  reading
 	fakes    map[Digest]uint64 // the boxes that no client of their round sent, and that round
 	maxFakes int
+
+	capacity func(round uint64) int
+	lastIn   []uint64 // by client, the last round that took its onion
 }
 
 // trace reads the record again to classify each wrong reply. A correct run has none.

@@ -95,7 +95,10 @@ func (s script) check(t *testing.T) *Report {
 func TestCorrectRun(t *testing.T) {
 	report := correctRun().check(t)
 	all := Tally{Uploaded: 8, Accepted: 8, Replies: 8, Delivered: 4, Spread: Spread{P50: 4, P999: 8, Max: 8}}
-	want := Round{Round: 2, Verdict: Committed, Tally: all, Honest: all, Lag: time.Second / 2}
+	want := Round{Round: 2, Verdict: Committed, Tally: all, Honest: all, Lag: time.Second / 2, TLS: all.Spread}
+	want.OnTime = Inclusion{8, 8}
+	want.WithMargin = want.OnTime
+	want.Established = want.OnTime
 	if report.Violations() != 0 || report.Rounds[1] != want {
 		t.Errorf("got %v and %+v, want no violations and %+v", report.Examples, report.Rounds[1], want)
 	}
@@ -105,6 +108,9 @@ func TestEachViolationIsReported(t *testing.T) {
 	again := func(s script, gateway uint16, body Digest) {
 		s.add(2, Event{Kind: Outcome, Client: alice, Gateway: gateway, At: at(2, 20), Status: wire.Replied, Body: body})
 	}
+	deliver := func(s script, body Digest) {
+		s.add(2, Event{Kind: Delivered, Client: alice, At: at(2, 20), Status: wire.Replied, Body: body})
+	}
 	claim := Event{Kind: Claimed, Client: alice, Gateway: 1, At: at(2, 19)}
 	for _, tc := range []struct {
 		name      string
@@ -113,17 +119,20 @@ func TestEachViolationIsReported(t *testing.T) {
 		client    uint32
 	}{
 		{"a lost message", func(s script) { s.tell(alice, wire.Replied, empty) }, Lost, alice},
-		{"a doubled message", func(s script) { again(s, 0, message(2, bob)) }, Doubled, alice},
-		{"two answers to one claim", func(s script) {
+		{"a doubled message", func(s script) { deliver(s, message(2, bob)); deliver(s, message(2, bob)) }, Doubled, alice},
+		{"a repeat that differs", func(s script) { again(s, 0, empty) }, Split, alice},
+		{"two different answers to one claim", func(s script) {
 			s.drop(alice, Outcome)
 			s.add(2, claim)
 			again(s, 1, message(2, bob))
-			again(s, 1, message(2, bob))
-		}, Doubled, alice},
+			again(s, 1, empty)
+		}, Split, alice},
+		{"the application gets something else", func(s script) { deliver(s, empty) }, Split, alice},
+		{"the application gets nothing", func(s script) { s.add(2, Event{Kind: Handed, Client: alice, At: at(2, -10)}) }, Undelivered, alice},
 		{"an answer on a connection that never asked", func(s script) {
 			s.add(2, claim)
 			again(s, 2, message(2, bob))
-		}, Doubled, alice},
+		}, Stray, alice},
 		{"another pair's message", func(s script) { s.tell(alice, wire.Replied, message(2, carol)) }, Misrouted, alice},
 		{"one's own message", func(s script) { s.tell(alone, wire.Replied, message(2, alone)) }, Misrouted, alone},
 		{"a swap inside a crowd", func(s script) { s.tell(crowd1, wire.Replied, message(2, crowd2)) }, Misrouted, crowd1},

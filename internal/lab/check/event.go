@@ -19,7 +19,7 @@ type Event struct {
 	Kind    Kind
 	Status  wire.Status // Outcome only
 	Reason  wire.Reason // Refused: the one given. Built: the one that the protocol demands, if any
-	Marks   Marks       // Built only
+	Marks   Marks       // Built; and Raw on an Outcome
 	Gateway uint16      // or any other number that tells a client's connections apart
 	Client  uint32
 	At      int64 // Unix nanoseconds
@@ -48,6 +48,12 @@ const (
 	BoardAsked
 	BoardRead // Body stands for the whole board
 	Posted    // Body is one box of the board that reader 0 got
+
+	// Delivered is the client library giving an outcome to its application. It has the
+	// fields of an Outcome.
+	Delivered
+	// Overflowed is in round 0. At is how many datagrams a generator's sockets dropped.
+	Overflowed
 )
 
 // Marks say what is special about an onion or its sender.
@@ -60,6 +66,8 @@ const (
 	Junk                          // it must reach no mailbox; Body is the Unopened that its reply must be
 	MaybeCopied                   // another client may send the same bytes, so a reply does not prove that these were taken
 	Knock                         // its mailbox is the board
+	Datagram                      // it is sent by datagram, so no refusal is final
+	Raw                           // the Outcome came to a request that bypassed the client library
 )
 
 // A Digest stands for a body.

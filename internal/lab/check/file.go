@@ -27,7 +27,7 @@ func (e *Event) tail() (mailbox, body []byte) {
 	switch e.Kind {
 	case Built:
 		return e.Mailbox[:], e.Body[:]
-	case Outcome, BoardRead, Posted:
+	case Outcome, Delivered, BoardRead, Posted:
 		return nil, e.Body[:]
 	}
 	return nil, nil

@@ -16,22 +16,32 @@ type client struct {
 	mailbox   [onion.MailboxSize]byte
 	body, got Digest
 
-	due, sent, asked, answered int64 // sent is the first upload; asked, the last upload or claim
-	handed, dropped, rejoined  int64
+	due, sent, answered       int64 // sent is the first upload, and answered the first outcome
+	handed, dropped, rejoined int64
 
-	id                                  uint32
-	stream, expected                    int32 // its first stream, from 1, and the outcomes still expected on it
-	uploads, claims, outcomes, refusals uint16
-	gateway                             uint16 // of the last outcome
-	status                              wire.Status
-	marks                               Marks
-	demanded                            wire.Reason
+	id                        uint32
+	stream                    int32 // the first on which it sent anything, from 1
+	uploads, claims, refusals uint16
+	outcomes, deliveries      uint16
+	status                    wire.Status
+	marks                     Marks
+	demanded                  wire.Reason
 
 	built, accepted, wrongReason, stalled, expired bool
+	owedToApplication                              bool // the client library received an outcome
 }
 
-// finallyRefused reports whether every upload of the onion was refused.
-func (s *client) finallyRefused() bool { return s.uploads > 0 && s.refusals >= s.uploads }
+// finallyRefused reports whether the client may conclude that its onion is in no round.
+// On TLS it may if every upload was refused. A datagram can be replayed after the deadline,
+// so its refusal proves nothing, and the client must claim.
+func (s *client) finallyRefused() bool {
+	return s.marks&Datagram == 0 && s.uploads > 0 && s.refusals >= s.uploads
+}
+
+// taken reports whether a gateway is known to have taken this client's upload.
+func (s *client) taken() bool {
+	return s.accepted || (s.status == wire.Replied && s.marks&MaybeCopied == 0)
+}
 
 func (s *client) informed() bool {
 	return s.status == wire.Replied || s.status == wire.Aborted || s.status == wire.NotIncluded
@@ -40,7 +50,7 @@ func (s *client) informed() bool {
 // read accumulates a round's events in c.clients.
 func (c *checker) read(round uint64, record Record) error {
 	clear(c.clients)
-	c.expected = map[stream]int{}
+	c.asked = map[stream]bool{}
 	c.reading = reading{}
 	for e, err := range record(round) {
 		if err != nil {
@@ -68,23 +78,25 @@ func (c *checker) read(round uint64, record Record) error {
 			s.rejoined = e.At
 		case Uploaded:
 			s.uploads++
-			c.expect(s, e.Gateway, 1)
-			s.sent, s.asked = min(cmp.Or(s.sent, e.At), e.At), e.At
+			c.noteRequest(s, e.Gateway)
+			s.sent = min(cmp.Or(s.sent, e.At), e.At)
 		case Claimed:
 			s.claims++
-			c.expect(s, e.Gateway, 1)
-			s.asked = e.At
+			c.noteRequest(s, e.Gateway)
 		case Accepted:
 			s.accepted = true
 		case Refused:
 			if !s.accepted && s.claims == 0 { // else it may answer a claim
 				s.refusals++
 			}
-			s.wrongReason = s.wrongReason || s.demanded != 0 && e.Reason != s.demanded
+			s.wrongReason = s.wrongReason || (s.demanded != 0 && e.Reason != s.demanded && e.Reason != wire.Renew)
 		case Stalled:
 			s.stalled = true
 		case Outcome:
 			c.outcome(round, s, e)
+		case Delivered:
+			s.deliveries++
+			c.compare(round, s, e)
 		default:
 			return fmt.Errorf("round %d of the record has an event of unknown kind %d", round, e.Kind)
 		}
@@ -92,38 +104,48 @@ func (c *checker) read(round uint64, record Record) error {
 	return nil
 }
 
-// A stream is one of a client's connections.
+// A stream is one of a client's connections, or its datagrams to and from one gateway.
 type stream struct {
 	client  uint32
 	gateway uint16
 }
 
-// expect changes how many outcomes a stream has asked for and not received, and returns that number.
-// Most clients use one stream, which needs no map.
-func (c *checker) expect(s *client, gateway uint16, change int) int {
-	if s.stream == 0 || s.stream == 1+int32(gateway) {
-		s.stream, s.expected = 1+int32(gateway), s.expected+int32(change)
-		return int(s.expected)
+// noteRequest records that a stream has sent an upload or a claim. Most clients use one
+// stream, which needs no map.
+func (c *checker) noteRequest(s *client, gateway uint16) {
+	if s.stream == 0 {
+		s.stream = 1 + int32(gateway)
 	}
-	c.expected[stream{s.id, gateway}] += change
-	return c.expected[stream{s.id, gateway}]
+	if s.stream != 1+int32(gateway) {
+		c.asked[stream{s.id, gateway}] = true
+	}
 }
 
-// outcome allows a client that asked again, over a new connection, to be told
-// the same thing again.
+// outcome allows an outcome to arrive any number of times, on streams that asked for it.
 func (c *checker) outcome(round uint64, s *client, e Event) {
-	s.expired = s.expired || e.Status == wire.Expired
-	unasked := c.expect(s, e.Gateway, -1) < 0
-	if s.outcomes++; s.outcomes > 1 {
-		if unasked || s.outcomes > s.uploads+s.claims || e.Gateway == s.gateway && s.asked < s.answered {
-			c.add(Doubled, round, s.id)
-		}
-		if s.informed() && e.Status != wire.Expired && (e.Status != s.status || e.Body != s.got) {
-			c.add(Split, round, s.id)
-		}
+	asked := s.stream == 1+int32(e.Gateway) || c.asked[stream{s.id, e.Gateway}]
+	if !asked && s.uploads > 0 { // a client that sent nothing at all is reported once, later
+		c.add(Stray, round, s.id)
 	}
-	if s.gateway = e.Gateway; !s.informed() {
-		s.status, s.got, s.answered = e.Status, e.Body, e.At
+	s.outcomes++
+	s.owedToApplication = s.owedToApplication || e.Marks&Raw == 0
+	c.compare(round, s, e)
+}
+
+// compare requires every outcome of an onion to be the same, except that "expired" may
+// follow. It keeps the first, and the earliest time of arrival.
+func (c *checker) compare(round uint64, s *client, e Event) {
+	s.expired = s.expired || e.Status == wire.Expired
+	switch {
+	case !s.informed():
+		s.status = e.Status
+		s.got = e.Body
+		s.answered = e.At
+	case e.Status == wire.Expired:
+	case e.Status != s.status || e.Body != s.got:
+		c.add(Split, round, s.id)
+	default:
+		s.answered = min(s.answered, e.At)
 	}
 }
 
@@ -143,6 +165,7 @@ func (c *checker) checkRound(round uint64, deadline int64) Round {
 		}
 	}
 	r.count(c.clients, deadline)
+	c.countIncluded(&r, deadline)
 	c.checkBoard(&r, deadline)
 	if r.Verdict == Committed {
 		c.match(&r)
@@ -152,7 +175,7 @@ func (c *checker) checkRound(round uint64, deadline int64) Round {
 
 // violation checks a client against the promises about intake and outcome.
 func (s *client) violation(verdict Verdict, deadline int64) ViolationKind {
-	taken := s.accepted || s.status == wire.Replied && s.marks&MaybeCopied == 0
+	taken := s.taken()
 	switch {
 	case s.uploads == 0 && (s.accepted || s.outcomes > 0):
 		return Stray
@@ -170,6 +193,10 @@ func (s *client) violation(verdict Verdict, deadline int64) ViolationKind {
 		return LeftOut
 	case s.accepted && !s.informed() && !(verdict == Undecided && s.stalled):
 		return NoOutcome
+	case s.deliveries > 1:
+		return Doubled
+	case s.handed != 0 && s.owedToApplication && s.deliveries == 0:
+		return Undelivered
 	}
 	return ""
 }
@@ -189,7 +216,7 @@ func (s *client) presence() presence {
 		return absent
 	case s.accepted || s.status == wire.Replied:
 		return present
-	case s.status == wire.NotIncluded || s.finallyRefused():
+	case s.status == wire.NotIncluded || s.finallyRefused() || s.demanded != 0:
 		return absent
 	}
 	return unknown

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -13,12 +14,66 @@ import (
 // miss the round.
 const GoodTime = 100 * time.Millisecond
 
+// Margin is the time before the deadline from which an upload must get in even when
+// most clients upload at the last moment.
+const Margin = 500 * time.Millisecond
+
+// EstablishedRounds is for how many rounds after it was last in one a client counts as
+// established, and must not be displaced by a flood.
+const EstablishedRounds = 3
+
+// An Inclusion counts some onions, and those of them that are known to be in their round.
+type Inclusion struct{ Onions, In int }
+
+func (n *Inclusion) add(in bool) {
+	n.Onions++
+	if in {
+		n.In++
+	}
+}
+
+// countIncluded counts the onions that got in, and checks their number against the capacity.
+func (c *checker) countIncluded(r *Round, deadline int64) {
+	taken := 0
+	for i := range c.clients {
+		s := &c.clients[i]
+		if s.taken() {
+			taken++
+		}
+		began := cmp.Or(s.handed, s.sent)
+		if began == 0 || s.marks&Hostile != 0 {
+			continue
+		}
+
+		// Time counts from the hand-over, so a client that fails to send counts as left
+		// out, and a generator that is behind its schedule does not.
+		in := s.presence() == present
+		early := time.Duration(deadline - max(began, s.due))
+		if early >= Margin {
+			r.WithMargin.add(in)
+		}
+		if early >= GoodTime {
+			r.OnTime.add(in)
+		}
+		if early >= GoodTime && c.lastIn[i] != 0 && r.Round-c.lastIn[i] <= EstablishedRounds {
+			r.Established.add(in)
+		}
+		if in {
+			c.lastIn[i] = r.Round
+		}
+	}
+
+	if c.capacity != nil && taken > c.capacity(r.Round) {
+		c.AddBetween(OverCapacity, r.Round, fmt.Sprintf("%d onions", taken))
+	}
+}
+
 // A Tally is what became of some clients' onions.
 type Tally struct {
 	Uploaded   int // clients that sent their onion
 	Missed     int // clients that had one, and no way to send it
-	Accepted   int
-	Refused    int // finally
+	Accepted   int // with a receipt, or with a reply although the receipt was lost
+	Refused    int // finally; by datagram, and then found not to be in the round
 	Excluded   int // neither, and then told that the round committed without them
 	Unanswered int // neither, and given no outcome
 	Uninformed int // accepted, and given no outcome
@@ -56,7 +111,7 @@ func (r *Round) tallies(s *client) [2]*Tally {
 
 func (r *Round) count(clients []client, deadline int64) {
 	latencies := map[*Tally][]float64{}
-	var away []float64
+	var away, tls, datagrams []float64
 	for i := range clients {
 		s := &clients[i]
 		if s.dropped != 0 {
@@ -67,15 +122,31 @@ func (r *Round) count(clients []client, deadline int64) {
 		}
 		for _, t := range r.tallies(s) {
 			t.add(s, r.Verdict, deadline)
-			if s.uploads > 0 && s.accepted && (t != &r.Tally || s.marks&Slow == 0) {
-				latencies[t] = append(latencies[t], since(deadline, s.answered, s.status == wire.Replied))
+		}
+		if s.uploads == 0 || !s.taken() {
+			continue
+		}
+
+		latency := since(deadline, s.answered, s.status == wire.Replied)
+		for _, t := range r.tallies(s) {
+			if t != &r.Tally || s.marks&Slow == 0 {
+				latencies[t] = append(latencies[t], latency)
 			}
+		}
+		switch {
+		case s.marks&Slow != 0:
+		case s.marks&Datagram != 0:
+			datagrams = append(datagrams, latency)
+		default:
+			tls = append(tls, latency)
 		}
 	}
 	for t, seconds := range latencies {
 		t.Spread = spread(seconds)
 	}
 	r.Rejoin = spread(away)
+	r.TLS = spread(tls)
+	r.Datagrams = spread(datagrams)
 }
 
 func since(from, to int64, happened bool) float64 {
@@ -100,11 +171,11 @@ func (t *Tally) add(s *client, verdict Verdict, deadline int64) {
 		return
 	}
 	switch t.Uploaded++; {
-	case s.accepted:
+	case s.taken():
 		if t.Accepted++; !s.informed() {
 			t.Uninformed++
 		}
-	case s.finallyRefused():
+	case s.finallyRefused(), s.marks&Datagram != 0 && s.refusals > 0 && s.presence() == absent:
 		t.Refused++
 	case s.status == wire.NotIncluded:
 		t.Excluded++

@@ -28,12 +28,28 @@ func (p *ports) take() (string, error) {
 				return "", err
 			}
 		}
-		l, err := listen(p.next)
+		address := fmt.Sprintf("127.0.0.1:%d", p.next)
 		p.next++
-		if err == nil {
-			return l.Addr().String(), l.Close()
+		if isFree(address) {
+			return address, nil
 		}
 	}
+}
+
+// isFree checks both TCP and UDP, since a gateway listens on both.
+func isFree(address string) bool {
+	tcp, err := net.Listen("tcp", address)
+	if err != nil {
+		return false
+	}
+	defer tcp.Close()
+
+	udp, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return false
+	}
+	udp.Close()
+	return true
 }
 
 func (p *ports) lockBlock() error {

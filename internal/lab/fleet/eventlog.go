@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bench"
+	"github.com/harborline/deaddrop/internal/lab/proc"
 )
 
 // The event log is what a host reports to Judge, one line of JSON at a time, across all of its
@@ -32,6 +33,7 @@ type entry struct {
 	Round        uint64        `json:",omitempty"`
 	CPU          time.Duration `json:",omitempty"`
 	PeakRSS, WAN int64         `json:",omitempty"`
+	Gateways     proc.Usage    `json:",omitzero"` // their part of CPU and PeakRSS
 
 	Clock  *offset       `json:",omitempty"` // a load host's clock, during the intake of Round
 	Output *bench.Output `json:",omitempty"` // the input that the host's position logged

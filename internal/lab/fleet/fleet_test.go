@@ -138,7 +138,7 @@ func TestOnlyAFirstStartInTimeFoundsALedger(t *testing.T) {
 
 func TestAPlanAtFullSize(t *testing.T) {
 	dir, w := filepath.Join(t.TempDir(), "plan"), workload.Default()
-	w.Clients, w.Noise = 2_000_000, 300_000
+	w.Clients, w.Noise, w.TLSShare = 2_000_000, 300_000, 1
 	if _, err := Plan(hosts(60, 2), w, dir, time.Minute); err == nil {
 		t.Fatal("two hosts are to hold a million connections each")
 	}

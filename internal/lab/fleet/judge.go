@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
@@ -39,6 +40,9 @@ type hostReports struct {
 	cpu     time.Duration
 	peakRSS map[string]int64 // by host
 	wan     int64
+
+	gatewayCPU time.Duration
+	gatewayRSS map[string]int64 // by host
 }
 
 // Judge finds the hosts' output anywhere under gathered, and checks it against
@@ -54,6 +58,7 @@ func Judge(dir, gathered string) (*Result, error) {
 	}
 	r := &Result{FirstDeadline: n.Deadline(p.Spec.Measured()), Deaths: ev.deaths}
 	var peakRSS int64
+	gateways := proc.Usage{CPU: ev.gatewayCPU}
 	for _, host := range slices.Sorted(maps.Keys(p.Hosts)) {
 		switch {
 		case len(p.Hosts[host].Loads) > 0 && ev.records[host] == "":
@@ -62,6 +67,7 @@ func Judge(dir, gathered string) (*Result, error) {
 			r.Missing = append(r.Missing, host)
 		default:
 			r.Restarts, peakRSS = r.Restarts+ev.starts[host]-1, peakRSS+ev.peakRSS[host]
+			gateways.PeakRSS += ev.gatewayRSS[host]
 		}
 	}
 	w := p.Spec.Workload
@@ -89,7 +95,7 @@ func Judge(dir, gathered string) (*Result, error) {
 	}
 	noise := bench.CheckNoise(n, report, ev.noise)
 
-	r.Result = bench.Summarise(w, report, bench.Costs{CPU: ev.cpu, PeakRSS: peakRSS, WAN: ev.wan})
+	r.Result = bench.Summarise(w, n, report, bench.Costs{CPU: ev.cpu, PeakRSS: peakRSS, WAN: ev.wan, Gateways: gateways})
 	r.Watch = between
 	r.AddNoise(noise)
 	r.Clocks = clocks
@@ -98,7 +104,7 @@ func Judge(dir, gathered string) (*Result, error) {
 }
 
 func gather(p *plan, n *netconf.Network, root string) (*hostReports, error) {
-	ev := &hostReports{starts: map[string]int{}, records: map[string]string{}, clocks: map[string]offsets{}, peakRSS: map[string]int64{}}
+	ev := &hostReports{starts: map[string]int{}, records: map[string]string{}, clocks: map[string]offsets{}, peakRSS: map[string]int64{}, gatewayRSS: map[string]int64{}}
 	return ev, filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
 		if err != nil || d.Name() != eventLogFile {
 			return err
@@ -126,6 +132,8 @@ func gather(p *plan, n *netconf.Network, root string) (*hostReports, error) {
 				ev.deaths = append(ev.deaths, e.Died)
 			case p.Spec.Measured() <= e.Round && e.Round <= p.Spec.Last():
 				ev.cpu += e.CPU
+				ev.gatewayCPU += e.Gateways.CPU
+				ev.gatewayRSS[e.Host] = max(ev.gatewayRSS[e.Host], e.Gateways.PeakRSS)
 				ev.wan, ev.peakRSS[e.Host] = ev.wan+e.WAN, max(ev.peakRSS[e.Host], e.PeakRSS)
 			}
 		}

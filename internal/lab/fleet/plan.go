@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/workload"
@@ -26,7 +27,7 @@ import (
 )
 
 // perAddress is the most connections from one host to one gateway: some hosts
-// have only 16,384 outgoing ports. It is also the size of a load process.
+// have only 16,384 outgoing ports. It is also the most that a load process holds.
 const perAddress = 15_000
 
 const planFile, networkFile = "plan.json", "network.toml"
@@ -68,12 +69,13 @@ func (h Hosts) validate(w workload.Workload) error {
 			return fmt.Errorf("host %q is listed twice, or is no name or IP address", name)
 		}
 	}
+	_, tls := w.TLSShares()
 	switch machines := len(h.Positions[0]); {
 	case machines < cluster.MinMachines || len(h.Positions[1]) != machines || len(h.Positions[2]) != machines:
 		return fmt.Errorf("every position needs the same number of hosts, at least %d", cluster.MinMachines)
 	case len(h.Load) == 0 || len(h.Load) > w.Clients:
 		return errors.New("list at least one load host, and no more than there are clients")
-	case w.Clients/len(h.Load) > perAddress*(machines-1):
+	case int(tls*float64(w.Clients))/len(h.Load) > perAddress*(machines-1):
 		return fmt.Errorf("a host would hold more than %d connections to one address; list more load hosts", perAddress)
 	case h.Port < 1 || h.Port > 60_000 || h.Connect < 0:
 		return errors.New("port must be between 1 and 60000, and connect must not be negative")
@@ -130,8 +132,8 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 	}
 	var p *plan
 	taken := map[string]int{}
-	c, err := cluster.New(cluster.Config{
-		Dir: dir, Period: w.Period, Noise: w.Noise, Clients: w.Clients, Machines: w.Machines, Shards: w.Shards, Lead: within + w.Period*3/2,
+	c, err := cluster.New(bench.SizeFor(w, cluster.Config{
+		Dir: dir, Period: w.Period, Noise: w.Noise, Machines: w.Machines, Shards: w.Shards, Lead: within + w.Period*3/2,
 		Address: func(position, machine int) string {
 			host := h.Positions[position-1][machine]
 			taken[host]++
@@ -142,7 +144,7 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 			p, err = h.distribute(c, w, dir)
 			return err
 		},
-	})
+	}))
 	if err != nil {
 		return nil, err
 	}
@@ -157,7 +159,7 @@ func (h Hosts) distribute(c *cluster.Cluster, w workload.Workload, dir string) (
 		p.Spec.First++
 	}
 	for i, host := range h.Load {
-		p.Hosts[host] = part{Loads: split(i*w.Clients/len(h.Load), (i+1)*w.Clients/len(h.Load), max(1, perAddress*w.Clients/w.Sockets()))}
+		p.Hosts[host] = part{Loads: split(i*w.Clients/len(h.Load), (i+1)*w.Clients/len(h.Load), max(1, w.Clients/load.Processes(w, perAddress)))}
 		// The key is for reading position 1's clocks. Its index follows those of the servers.
 		if err := enrolOperator(c, 1, len(h.Positions[0])+i, filepath.Join(dir, host)); err != nil {
 			return nil, err

@@ -287,8 +287,13 @@ func (h *host) measure(ctx context.Context, running map[netconf.ID]*proc.Process
 		e := entry{Round: round}
 		for id, p := range running {
 			u := p.Usage()
-			e.CPU, e.PeakRSS, cpu[id] = e.CPU+u.CPU-cpu[id], e.PeakRSS+u.PeakRSS, u.CPU
+			used := u.CPU - cpu[id]
+			cpu[id] = u.CPU
+			e.CPU += used
+			e.PeakRSS += u.PeakRSS
 			if id.Role == netconf.Gateway {
+				e.Gateways.CPU += used
+				e.Gateways.PeakRSS += u.PeakRSS
 				continue
 			}
 			var stats api.StatsAnswer

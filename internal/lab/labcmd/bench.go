@@ -17,15 +17,16 @@ import (
 )
 
 type benchCommand struct {
-	File    string         `arg:"" optional:"" placeholder:"FILE.toml" help:"A workload file; see docs/workloads.md. Flags override it."`
-	Clients *int           `placeholder:"N" help:"Simulated clients (5000)."`
-	Rounds  *int           `placeholder:"R" help:"Rounds to measure, after the warm-up (4)."`
-	Period  *time.Duration `placeholder:"D" help:"Time between deadlines (6s)."`
-	Noise   *int           `placeholder:"M" help:"Mean noise onions a position (3000)."`
-	Knocks  *float64       `placeholder:"S" help:"Share of clients that knock in each round (0.001, or what the file says)."`
-	Direct  *bool          `help:"Have the load generator play the gateways, so that millions of onions fit on one machine."`
-	JSON    bool           `help:"End standard output with one JSON object."`
-	Keep    bool           `help:"Keep the folder of logs and records even if all went well."`
+	File     string         `arg:"" optional:"" placeholder:"FILE.toml" help:"A workload file; see docs/workloads.md. Flags override it."`
+	Clients  *int           `placeholder:"N" help:"Simulated clients (5000)."`
+	Rounds   *int           `placeholder:"R" help:"Rounds to measure, after the warm-up (4)."`
+	Period   *time.Duration `placeholder:"D" help:"Time between deadlines (6s)."`
+	Noise    *int           `placeholder:"M" help:"Mean noise onions a position (3000)."`
+	Knocks   *float64       `placeholder:"S" help:"Share of clients that knock in each round (0.001, or what the file says)."`
+	TLSShare *float64       `name:"tls-share" placeholder:"S" help:"Share of clients that use TLS; the others use datagrams (0.1)."`
+	Direct   *bool          `help:"Have the load generator play the gateways, so that millions of onions fit on one machine."`
+	JSON     bool           `help:"End standard output with one JSON object."`
+	Keep     bool           `help:"Keep the folder of logs and records even if all went well."`
 }
 
 func (*benchCommand) Help() string {
@@ -50,6 +51,7 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 	cli.Override(&w.Period, c.Period)
 	cli.Override(&w.Noise, c.Noise)
 	cli.Override(&w.Knock.Share, c.Knocks)
+	cli.Override(&w.TLSShare, c.TLSShare)
 	cli.Override(&w.Direct, c.Direct)
 
 	binary, err := os.Executable()

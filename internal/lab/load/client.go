@@ -20,7 +20,7 @@ import (
 // sessionStream is added to the gateway's number in the record for every second session of a client.
 const sessionStream = rawStream / 2
 
-// A client is one simulated user: a real Session, and access to its connection for injecting churn.
+// A client is one simulated user on TLS: a real Session, and access to its connection for injecting churn.
 type client struct {
 	*clientPool
 	number  int
@@ -146,6 +146,16 @@ func (c *client) arrange(ctx context.Context, part workload.Part, gateway int) {
 	c.retire()
 }
 
+// askForKeys has the session fetch a round's announcement, which the pool then knows.
+func (c *client) askForKeys(round uint64) {
+	c.mu.Lock()
+	current := c.current
+	c.mu.Unlock()
+	if current != nil {
+		current.Route(current.ctx, round)
+	}
+}
+
 // retire takes a client offline once it has all of its outcomes. The caller must hold c.mu.
 func (c *client) retire() {
 	if c.away && c.pending == 0 && c.current != nil {
@@ -221,16 +231,20 @@ func (c *client) deliver(ctx context.Context, round uint64, o *onion.Onion, uplo
 		if l == nil {
 			break
 		}
+		var outcome wire.Outcome
 		err := session.ErrMissed
 		// A real client could not have built its onion without being told the keys.
 		if !sent {
 			_, err = l.Route(l.ctx, round)
 		}
 		if err == nil || upload && sent && time.Now().Before(c.g.net.Deadline(round)) {
-			_, err = l.Deliver(l.ctx, round, o)
+			outcome, err = l.Deliver(l.ctx, round, o)
 		}
 		if err != nil && sent {
-			_, err = l.Claim(l.ctx, round, o.ID())
+			outcome, err = l.Claim(l.ctx, round, o.ID())
+		}
+		if err == nil {
+			c.g.recorder.delivered(c.number, outcome, time.Now())
 		}
 		if err == nil || l.ctx.Err() == nil {
 			return err == nil

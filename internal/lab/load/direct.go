@@ -124,6 +124,8 @@ func (d *direct) collect(ctx context.Context, round uint64) {
 	}
 	// An error leaves clients without an outcome, which the checker reports.
 	d.relay.Outcomes(ctx, round, o.claims, func(i int, outcome wire.Outcome) {
-		d.g.recorder.saw(o.clients[i], d.gateway, outcome)
+		now := time.Now()
+		d.g.recorder.sawAt(o.clients[i], d.gateway, outcome, now)
+		d.g.recorder.delivered(o.clients[i], outcome, now)
 	})
 }

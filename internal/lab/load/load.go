@@ -8,6 +8,9 @@
 //  2. Builders, in parallel, wrap a chunk of onions at a time, earliest first.
 //  3. A goroutine for each chunk sleeps until it is due, and sends it.
 //  4. Outcomes are stamped as they arrive, and opened at a later step 1.
+//
+// A TLS client is a real Session with its own connection (client.go). Datagram clients
+// run the same state machine, many to a goroutine and a socket (datagram.go).
 package load
 
 import (
@@ -52,7 +55,55 @@ func (s Spec) Last() uint64 { return s.Measured() + uint64(s.Workload.Rounds) - 
 
 // Covers describes, for the checker, the combined record of all of a run's generators.
 func (s Spec) Covers(n *netconf.Network) check.Run {
-	return check.Run{Clients: s.Workload.Clients, First: s.First, Last: s.Last(), Deadline: n.Deadline, MaxFakes: onion.Positions * n.Newest().Distribution.K}
+	return check.Run{
+		Clients:  s.Workload.Clients + s.Workload.FloodClients(n.At(1).Capacity),
+		First:    s.First,
+		Last:     s.Last(),
+		Deadline: n.Deadline,
+		MaxFakes: onion.Positions * n.Newest().Distribution.K,
+		Capacity: func(round uint64) int { return n.At(round).Capacity },
+	}
+}
+
+// perProcess is the most clients of one generator on any transport. It keeps each
+// generator's heap, and so the pauses of its garbage collector, moderate.
+const perProcess = 250_000
+
+// Processes is how many generators a workload needs, if each may hold so many connections.
+func Processes(w workload.Workload, connections int) int {
+	n := max((w.Sockets()-1)/connections+1, (w.Clients-1)/perProcess+1)
+	return min(n, w.Clients)
+}
+
+// A numbering relates a generator's own numbers for its clients, from 0, to those in
+// the record. Its range of the workload's clients comes first, and then a proportional
+// range of the flood clients.
+type numbering struct {
+	from, regular    int
+	floodFrom, flood int // counted from the first flood client
+	everyone         int // the workload's clients, after which the record numbers the flood's
+}
+
+func newNumbering(s Spec, n *netconf.Network) numbering {
+	everyone := s.Workload.Clients
+	flood := s.Workload.FloodClients(n.At(1).Capacity)
+	floodFrom := s.From * flood / everyone
+	return numbering{
+		from:      s.From,
+		regular:   s.To - s.From,
+		floodFrom: floodFrom,
+		flood:     s.To*flood/everyone - floodFrom,
+		everyone:  everyone,
+	}
+}
+
+func (n numbering) count() int { return n.regular + n.flood }
+
+func (n numbering) inRecord(client int) int {
+	if client < n.regular {
+		return n.from + client
+	}
+	return n.everyone + n.floodFrom + client - n.regular
 }
 
 // Progress is one generator's summary of a round. It is only displayed; results come from the record.
@@ -84,6 +135,7 @@ const tick = 25 * time.Millisecond
 
 type generator struct {
 	Spec
+	numbers  numbering
 	net      *netconf.Network
 	backend  backend
 	recorder *recorder
@@ -109,7 +161,8 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 	if err != nil {
 		return err
 	}
-	g := &generator{Spec: spec, net: n, recorder: newRecorder(spec, n), maxChunk: 64}
+	g := &generator{Spec: spec, net: n, numbers: newNumbering(spec, n), maxChunk: 64}
+	g.recorder = newRecorder(spec, n, g.numbers)
 	g.recorder.milestones = newMilestones(g, progress)
 	watching, unwatch := context.WithCancel(ctx)
 	defer unwatch()
@@ -117,7 +170,7 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 	if spec.Workload.Direct {
 		g.backend, err = newDirect(g)
 	} else {
-		g.backend = newClientPool(g)
+		g.backend, err = newClientPool(g)
 	}
 	if err != nil {
 		return err
@@ -131,7 +184,7 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 		g.recorder.flush()
 		p := &plan{round: round, Traffic: g.traffic(round), older: g.last.Load()}
 		p.everyone = population.Next(p.Traffic)
-		p.parts = p.everyone[spec.From:spec.To]
+		p.parts = g.ownParts(p)
 		g.backend.arrange(run, p)
 		finished, finish := context.WithDeadline(run, g.at(round+1, min(g.traffic(round+1).Earliest(), -0.5)-0.1))
 		rounds.Go(func() { g.readBoards(run, round) })
@@ -158,6 +211,16 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 		return err
 	}
 	return ctx.Err()
+}
+
+// ownParts lists what each of this generator's clients does in a round.
+func (g *generator) ownParts(p *plan) []workload.Part {
+	parts := slices.Grow(slices.Clip(p.everyone[g.From:g.To]), g.numbers.flood)
+	most := g.Workload.Most(func(t workload.Traffic) float64 { return t.Hostile.Flood })
+	for k := range g.numbers.flood {
+		parts = append(parts, p.FloodPart(g.numbers.floodFrom+k, most))
+	}
+	return parts
 }
 
 func (g *generator) traffic(round uint64) workload.Traffic {
@@ -238,13 +301,17 @@ func (g *generator) build(p *plan, clients []int, due time.Time, keys []onion.Re
 		if p.parts[c].Quote {
 			heard = g.recorder.quote(c)
 		}
-		all[i] = p.prepare(g.From+c, heard)
+		all[i] = p.prepare(g.numbers.inRecord(c), heard)
 	}
 	finish(p.route, all)
 	for i, c := range clients {
 		f := all[i]
 		onions[i], keys[c] = f.onion, f.keys
-		g.recorder.built(p.round, c, f.event(p, p.parts[c], due, g.net.Period))
+		event := f.event(p, p.parts[c], due, g.net.Period)
+		if !p.parts[c].TLS && !g.Workload.Direct {
+			event.Marks |= check.Datagram
+		}
+		g.recorder.built(p.round, c, event)
 	}
 	return onions
 }

@@ -53,11 +53,21 @@ func (h *milestones) saw(f wire.Frame) {
 		if r := h.rounds[f.Round]; r != nil && r.replied == 0 {
 			r.accepted++
 		}
-	case wire.Outcome:
-		if r := h.rounds[f.Round]; r != nil && f.Status == wire.Replied {
-			if r.replied++; r.replied == r.accepted/2+1 {
-				h.report(Progress{Round: f.Round, Half: HalfReplied})
-			}
-		}
+	}
+}
+
+func (h *milestones) delivered(outcome wire.Outcome) {
+	if h == nil {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	r := h.rounds[outcome.Round]
+	if r == nil || outcome.Status != wire.Replied {
+		return
+	}
+	r.replied++
+	if r.replied == min(r.accepted, h.senders(outcome.Round))/2+1 { // a receipt may be repeated
+		h.report(Progress{Round: outcome.Round, Half: HalfReplied})
 	}
 }

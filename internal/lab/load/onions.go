@@ -33,6 +33,14 @@ type builtOnion struct {
 	random *rand.ChaCha8
 }
 
+// part takes a client's number in the record.
+func (s *roundInputs) part(client int) workload.Part {
+	if client >= len(s.everyone) {
+		return workload.Part{Act: workload.Flood}
+	}
+	return s.everyone[client]
+}
+
 // secret is one of the round's shared secrets.
 func (s *roundInputs) secret(kind workload.Act, number uint64) *[32]byte {
 	b := binary.BigEndian.AppendUint64([]byte{byte(kind)}, s.seed)
@@ -49,7 +57,7 @@ func (s *roundInputs) stream(kind workload.Act, number uint64) *rand.ChaCha8 {
 func (s *roundInputs) begin(client int, heard quote) *builtOnion {
 	f := &builtOnion{random: s.stream(workload.Idle, uint64(client)), layer: onion.Positions + 1}
 	f.random.Read(f.core[:])
-	if part := s.everyone[client]; part.Act == workload.Call || part.Act == workload.Answer {
+	if part := s.part(client); part.Act == workload.Call || part.Act == workload.Answer {
 		if part.Quote {
 			copy(f.core[:], heard[:])
 		}
@@ -115,7 +123,7 @@ func finish(route *onion.Route, all []*builtOnion) {
 // prepare builds a client's onion, except for the layers that finish adds. Clients are numbered across
 // the whole workload.
 func (p *plan) prepare(client int, heard quote) *builtOnion {
-	part, f := p.everyone[client], p.begin(client, heard)
+	part, f := p.part(client), p.begin(client, heard)
 	if part.Act >= workload.Near {
 		return p.attack(part, f)
 	}

@@ -5,11 +5,11 @@ import (
 	"maps"
 	"net"
 	"net/netip"
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/lab/proxy/netem"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -19,12 +19,13 @@ import (
 // A clientPool is the backend that simulates real clients. They share one Network, so an edition that
 // reaches any of them has reached all.
 type clientPool struct {
-	g       *generator
-	clients []*client
-	tasks   sync.WaitGroup // goroutines that outlive the call that started them
-	readers []*session.Reader
-	start   time.Time
-	hellos  chan struct{} // a semaphore for handshakes that are starting
+	g         *generator
+	clients   []*client // by number; nil for one that never uses TLS
+	datagrams *datagramClients
+	tasks     sync.WaitGroup // goroutines that outlive the call that started them
+	readers   []*session.Reader
+	start     time.Time
+	hellos    chan struct{} // a semaphore for handshakes that are starting
 	// idlers cancels the idle sockets of each kind. Only arrange uses it.
 	idlers [idlerKinds][]context.CancelFunc
 
@@ -37,28 +38,52 @@ type clientPool struct {
 // down long before an address runs out of ports.
 const perSource = 2000
 
-func newClientPool(g *generator) *clientPool {
-	c := &clientPool{g: g, start: time.Now(), hellos: make(chan struct{}, 4*max(g.Builders, 1)), routes: map[netconf.Announcement]*onion.Route{}}
+// maxScouts is how many clients on each transport ask for a round's keys as soon as it is planned.
+const maxScouts = 4
+
+func newClientPool(g *generator) (*clientPool, error) {
+	c := &clientPool{
+		g:       g,
+		clients: make([]*client, g.numbers.regular),
+		start:   time.Now(),
+		hellos:  make(chan struct{}, 4*max(g.Builders, 1)),
+		routes:  map[netconf.Announcement]*onion.Route{},
+	}
 	to, _ := netip.ParseAddrPort(c.address(c.nth(0)))
-	var dial func(context.Context, string, string) (net.Conn, error)
+	transports := g.Workload.Transports()
+	// An idle socket borrows the address and the pinned gateway of any client.
+	idlers := g.Workload.Most(func(t workload.Traffic) float64 {
+		return t.Hostile.Mute + t.Hostile.Abandoning + t.Hostile.Idle + t.Hostile.Trickling
+	})
+
+	var dial netem.Dial
 	var secure func(context.Context, int) (net.Conn, error)
-	for i := range g.To - g.From {
+	for i := range c.clients {
 		if i%perSource == 0 {
 			dialer := &net.Dialer{KeepAlive: -1}
-			// Other systems have only 127.0.0.1.
-			if k := (g.From + i) / perSource; to.Addr().IsLoopback() && to.Addr().Is4() && runtime.GOOS == "linux" {
-				dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 1, byte(k/250), byte(k%250+1))}
+			if k := (g.From + i) / perSource; manyLoopbacks && to.Addr().IsLoopback() && to.Addr().Is4() {
+				dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 1, byte(k%250), byte(k/250+1))}
 				dialer.Control = deferPortChoice
 			}
-			dial = dialSocket(g.gate.Around(dialer.DialContext))
+			dial = g.wrapDial(dialer.DialContext)
 			secure = session.TLS(g.net, dial)
 		}
-		c.clients = append(c.clients, &client{clientPool: c, number: i, dialTCP: dial, dialTLS: secure})
+		if tls, _ := transports(g.From + i); tls || idlers > 0 {
+			c.clients[i] = &client{clientPool: c, number: i, dialTCP: dial, dialTLS: secure}
+		}
 	}
 	for range g.Workload.BoardReaders() {
 		c.readers = append(c.readers, session.NewReader(g.net, secure))
 	}
-	return c
+
+	var err error
+	c.datagrams, err = newDatagramClients(c)
+	return c, err
+}
+
+// wrapDial puts the injected cuts and delays on a dialer's connections.
+func (g *generator) wrapDial(dial netem.Dial) netem.Dial {
+	return dialSocket(g.delayDial(g.gate.Around(dial)))
 }
 
 func (c *clientPool) address(gateway int) string {
@@ -67,8 +92,10 @@ func (c *clientPool) address(gateway int) string {
 }
 
 func (c *clientPool) run(ctx context.Context) {
+	c.datagrams.run(ctx)
 	<-ctx.Done()
 	c.tasks.Wait()
+	c.datagrams.close()
 }
 
 // at runs f at a time, unless ctx ends first.
@@ -81,9 +108,26 @@ func (c *clientPool) at(ctx context.Context, when time.Time, f func()) {
 }
 
 func (c *clientPool) arrange(ctx context.Context, p *plan) {
+	for _, l := range c.datagrams.loops {
+		l.do(func() { l.arrange(p) })
+	}
+
+	scouts := 0
 	for i, each := range c.clients {
+		if each == nil {
+			continue
+		}
 		part := p.parts[i]
+		part.Away = part.Away || !part.TLS
 		each.arrange(ctx, part, p.Hostile.Gateway)
+		if part.Away {
+			continue
+		}
+
+		if scouts < maxScouts {
+			scouts++
+			c.tasks.Go(func() { each.askForKeys(p.round) })
+		}
 		if part.Churn != workload.Stay {
 			c.at(ctx, c.g.at(p.round, part.ChurnAt), func() { each.churn(ctx, p.round, part) })
 		}
@@ -127,7 +171,13 @@ func (c *clientPool) route(ctx context.Context, round uint64) (route *onion.Rout
 func (c *clientPool) send(ctx context.Context, p *plan, clients []int, onions []onion.Onion) {
 	var wg sync.WaitGroup
 	for i, client := range clients {
-		wg.Go(func() { c.clients[client].send(ctx, p, &onions[i]) })
+		if p.parts[client].TLS {
+			wg.Go(func() { c.clients[client].send(ctx, p, &onions[i]) })
+		}
+	}
+	select {
+	case <-c.datagrams.send(ctx, p, clients, onions):
+	case <-ctx.Done():
 	}
 	wg.Wait()
 }

@@ -17,6 +17,7 @@ import (
 // A recorder turns frames into the checker's events.
 type recorder struct {
 	spec       Spec
+	numbers    numbering
 	net        *netconf.Network
 	out        *check.Writer // nil if no record is kept
 	milestones *milestones
@@ -24,6 +25,7 @@ type recorder struct {
 	mu       sync.Mutex
 	rounds   map[uint64]*roundState
 	arrivals []arrival // not yet opened
+	spare    []arrival // the next buffer for arrivals; only flush uses it
 	quotes   []quote   // by client; nil unless the workload quotes
 }
 
@@ -39,14 +41,27 @@ type quote [32]byte
 
 type arrival struct {
 	wire.Outcome
-	client, gateway int
-	at              time.Time
+	at     int64 // Unix nanoseconds
+	client int32
+	stream uint16
+	kind   check.Kind // Outcome or Delivered
 }
 
-func newRecorder(spec Spec, n *netconf.Network) *recorder {
-	r := &recorder{spec: spec, net: n, rounds: map[uint64]*roundState{}}
+func newRecorder(spec Spec, n *netconf.Network, numbers numbering) *recorder {
+	r := &recorder{spec: spec, net: n, numbers: numbers, rounds: map[uint64]*roundState{}}
+
+	// An outcome arrives twice by datagram, and is then delivered. The buffers are touched
+	// now, or their page faults would be counted in the servers' latency.
+	for _, buffer := range []*[]arrival{&r.arrivals, &r.spare} {
+		touched := make([]arrival, 3*numbers.count())
+		for i := range touched {
+			touched[i].client = 1
+		}
+		*buffer = touched[:0]
+	}
+
 	if spec.Workload.Most(func(t workload.Traffic) float64 { return t.Talk.Quote }) > 0 {
-		r.quotes = make([]quote, spec.To-spec.From)
+		r.quotes = make([]quote, numbers.count())
 	}
 	if spec.Records != "" {
 		r.out = check.NewWriter(spec.Records, fmt.Sprintf("from%d", spec.From))
@@ -58,14 +73,15 @@ func (r *recorder) add(round uint64, client int, e check.Event) {
 	if round < r.spec.First || round > r.spec.Last() {
 		round = 0
 	}
-	if e.Client = uint32(r.spec.From + client); r.out != nil {
+	e.Client = uint32(r.numbers.inRecord(client))
+	if r.out != nil {
 		r.out.Add(round, e)
 	}
 }
 
 // begin returns the place for each client's reply keys.
 func (r *recorder) begin(round uint64) []onion.ReplyKeys {
-	t := &roundState{Progress: Progress{Round: round}, keys: make([]onion.ReplyKeys, r.spec.To-r.spec.From)}
+	t := &roundState{Progress: Progress{Round: round}, keys: make([]onion.ReplyKeys, r.numbers.count())}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.rounds[round] = t
@@ -95,11 +111,15 @@ func (r *recorder) quote(client int) quote {
 }
 
 // saw records a frame that a client is about to write, or has just read.
-func (r *recorder) saw(client, gateway int, f wire.Frame) {
-	now := time.Now()
-	r.milestones.saw(f)
+func (r *recorder) saw(client, stream int, f wire.Frame) { r.sawAt(client, stream, f, time.Now()) }
+
+// sawAt is saw for a frame whose time is known.
+func (r *recorder) sawAt(client, stream int, f wire.Frame, at time.Time) {
+	if client < r.numbers.regular {
+		r.milestones.saw(f)
+	}
 	note := func(round uint64, kind check.Kind) {
-		r.add(round, client, check.Event{Kind: kind, Gateway: uint16(gateway), At: now.UnixNano()})
+		r.add(round, client, check.Event{Kind: kind, Gateway: uint16(stream), At: at.UnixNano()})
 	}
 	switch f := f.(type) {
 	case wire.Upload:
@@ -109,7 +129,7 @@ func (r *recorder) saw(client, gateway int, f wire.Frame) {
 	case wire.Accepted:
 		note(f.Round, check.Accepted)
 	case wire.Refused:
-		r.add(f.Round, client, check.Event{Kind: check.Refused, Reason: f.Reason, Gateway: uint16(gateway), At: now.UnixNano()})
+		r.add(f.Round, client, check.Event{Kind: check.Refused, Reason: f.Reason, Gateway: uint16(stream), At: at.UnixNano()})
 	case wire.Waiting:
 		if f.State == wire.Stalled {
 			note(f.Round, check.Stalled)
@@ -117,16 +137,27 @@ func (r *recorder) saw(client, gateway int, f wire.Frame) {
 	case wire.Outcome:
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.arrivals = append(r.arrivals, arrival{f, client, gateway, now})
-		if t := r.rounds[f.Round]; t != nil {
-			t.Latency = max(t.Latency, now.Sub(r.net.Deadline(f.Round)))
-			switch f.Status {
-			case wire.Replied:
-				t.Replied++
-			case wire.Aborted:
-				t.Aborted++
-			}
-		}
+		r.arrivals = append(r.arrivals, arrival{f, at.UnixNano(), int32(client), uint16(stream), check.Outcome})
+	}
+}
+
+// delivered records an outcome that the client library has given to its application.
+func (r *recorder) delivered(client int, outcome wire.Outcome, at time.Time) {
+	r.milestones.delivered(outcome)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.arrivals = append(r.arrivals, arrival{outcome, at.UnixNano(), int32(client), 0, check.Delivered})
+	t := r.rounds[outcome.Round]
+	if t == nil {
+		return
+	}
+	t.Latency = max(t.Latency, at.Sub(r.net.Deadline(outcome.Round)))
+	switch outcome.Status {
+	case wire.Replied:
+		t.Replied++
+	case wire.Aborted:
+		t.Aborted++
 	}
 }
 
@@ -145,42 +176,58 @@ func (r *recorder) finishRound(round uint64) Progress {
 // flush decrypts and writes the outcomes that have arrived. It discards a round's keys one period
 // after the round finished; the checker reports any reply that comes later.
 func (r *recorder) flush() {
-	// The buffer is touched now, or its page faults would be counted in the servers' latency.
-	buffer := make([]arrival, r.spec.To-r.spec.From)
-	for i := range buffer {
-		buffer[i].client = i
-	}
 	r.mu.Lock()
-	arrivals, keys := r.arrivals, map[uint64][]onion.ReplyKeys{}
-	r.arrivals = buffer[:0]
+	arrivals := r.arrivals
+	r.arrivals = r.spare[:0]
+	keys := map[uint64][]onion.ReplyKeys{}
 	for round, t := range r.rounds {
-		if keys[round] = t.keys; !t.finished.IsZero() && time.Since(t.finished) > r.net.Period {
+		keys[round] = t.keys
+		if !t.finished.IsZero() && time.Since(t.finished) > r.net.Period {
 			delete(r.rounds, round)
 		}
 	}
 	r.mu.Unlock()
 
 	r.open(arrivals, keys)
+	r.spare = arrivals
 }
 
-// open writes outcomes, each reply with its body's digest or
-// with the position at whose seal it failed.
+// open writes outcomes, each reply with its body's digest or with the position at whose
+// layer it failed.
 func (r *recorder) open(arrivals []arrival, keys map[uint64][]onion.ReplyKeys) {
-	for _, a := range arrivals {
-		e := check.Event{Kind: check.Outcome, Status: a.Status, Gateway: uint16(a.gateway), At: a.at.UnixNano()}
-		if keys[a.Round] == nil && a.Status == wire.Replied {
-			e.Body = check.KeysDiscarded()
-		} else if a.Status == wire.Replied {
-			var body onion.Body
-			body, e.Body = unseal(&keys[a.Round][a.client], a.Reply)
-			if r.quotes != nil {
-				r.mu.Lock()
-				r.quotes[a.client] = quote(body[:])
-				r.mu.Unlock()
-			}
+	var previous *arrival
+	var digest check.Digest
+	for i := range arrivals {
+		a := &arrivals[i]
+		// A delivery usually follows its outcome directly, and need not be decrypted again.
+		if previous == nil || previous.client != a.client || previous.Outcome != a.Outcome {
+			digest = r.digest(a, keys[a.Round])
 		}
-		r.add(a.Round, a.client, e)
+		previous = a
+
+		e := check.Event{Kind: a.kind, Status: a.Status, Gateway: a.stream, At: a.at, Body: digest}
+		if a.stream >= rawStream {
+			e.Marks = check.Raw
+		}
+		r.add(a.Round, int(a.client), e)
 	}
+}
+
+func (r *recorder) digest(a *arrival, keys []onion.ReplyKeys) check.Digest {
+	if a.Status != wire.Replied {
+		return check.Digest{}
+	}
+	if keys == nil {
+		return check.KeysDiscarded()
+	}
+
+	body, digest := unseal(&keys[a.client], a.Reply)
+	if r.quotes != nil {
+		r.mu.Lock()
+		r.quotes[a.client] = quote(body[:])
+		r.mu.Unlock()
+	}
+	return digest
 }
 
 // unseal opens a reply with a library, and not with the code that sealed it.

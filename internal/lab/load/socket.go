@@ -30,7 +30,12 @@ func dialSocket(dial netem.Dial) netem.Dial {
 	}
 }
 
-func (s *socket) tcp() *net.TCPConn { return netem.TCP(s.Conn) }
+func (s *socket) tcp() *net.TCPConn {
+	if delayed, ok := s.Conn.(*delayedConn); ok {
+		return netem.TCP(delayed.Conn)
+	}
+	return netem.TCP(s.Conn)
+}
 
 func socketOf(conn net.Conn) *socket { return conn.(*connlimit.Conn).NetConn().(*socket) }
 

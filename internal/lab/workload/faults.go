@@ -255,7 +255,7 @@ func (w Workload) validateDisruptions() error {
 	if l := w.Links; l.Delay < 0 || l.Jitter < 0 || !(l.Mbit == 0 || l.Mbit >= 0.1 && l.Mbit <= 1e7) {
 		return errors.New("links.delay and links.jitter must not be negative, and links.mbit_s must be 0 or at least 0.1")
 	}
-	if l := w.Links; l.Delay > 0 && l.Delay < time.Microsecond || l.Jitter > 0 && l.Jitter < time.Microsecond {
+	if lacksUnit(w.Links.Delay) || lacksUnit(w.Links.Jitter) {
 		return errors.New(`links.delay and links.jitter need a unit, as in "40ms"`)
 	}
 	for i, s := range w.Skews {

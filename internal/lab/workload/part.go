@@ -24,6 +24,7 @@ const (
 	SameKey    // uses the same ephemeral keys as all its kind
 	Many       // follows its onion with others
 	Lone       // found no victim, and idles
+	Flood      // is a newcomer beyond the workload's clients, and idles
 
 	Near        // sends to a mailbox one bit from its victim's
 	WrongLength // these four would spoil the victim's mailbox, if they got there
@@ -84,6 +85,7 @@ type Part struct {
 	Churn     Change
 	CloseMode CloseMode
 
+	TLS    bool // it uses TLS in this round, and not datagrams
 	Away   bool // it has no connection
 	Pinned bool // to one gateway
 	Quote  bool // its payload quotes its last reply
@@ -141,6 +143,7 @@ func spread(client int, square float64) float64 {
 
 // schedule decides when a client sends, and what happens to its connection.
 func (t *Population) schedule(traffic Traffic, c int, p *Part) {
+	p.TLS = usesTLS(c, traffic.TLSShare)
 	p.Away = spread(c, 2) >= traffic.Connected
 	if p.Away || t.random.Float64() >= traffic.Sending {
 		p.Act = Silent

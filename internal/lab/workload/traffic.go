@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -13,13 +14,28 @@ import (
 type Traffic struct {
 	Connected float64 `toml:"connected"` // the share of clients that are there at all
 	Sending   float64 `toml:"sending"`   // the share of those that upload
-	Talk      Talk    `toml:"talk"`
-	Knock     Knock   `toml:"knock"`
-	Timing    Timing  `toml:"timing"`
-	Hostile   Hostile `toml:"hostile"`
-	Bad       Bad     `toml:"bad"`
-	Churn     Churn   `toml:"churn"`
-	Readers   Readers `toml:"readers"`
+	TLSShare  float64 `toml:"tls_share"` // the share that use TLS; the others use datagrams
+
+	ClientsLink ClientsLink `toml:"clients_link"`
+
+	Talk    Talk    `toml:"talk"`
+	Knock   Knock   `toml:"knock"`
+	Timing  Timing  `toml:"timing"`
+	Hostile Hostile `toml:"hostile"`
+	Bad     Bad     `toml:"bad"`
+	Churn   Churn   `toml:"churn"`
+	Readers Readers `toml:"readers"`
+}
+
+// ClientsLink is the network between the clients and the gateways, in each direction.
+type ClientsLink struct {
+	Delay  time.Duration `toml:"delay"`
+	Jitter time.Duration `toml:"jitter"` // up to this much more
+
+	// These are shares of the datagrams.
+	Loss      float64 `toml:"loss"`
+	Duplicate float64 `toml:"duplicate"`
+	Reorder   float64 `toml:"reorder"`
 }
 
 // Talk is what honest clients do.
@@ -92,6 +108,9 @@ type Hostile struct {
 	OneGateway       float64 `toml:"one_gateway"`
 	Gateway          int     `toml:"gateway"`
 
+	// Flood is further clients with valid uploads, as a multiple of the network's capacity.
+	Flood float64 `toml:"flood"`
+
 	// Sockets that never upload, as multiples of the number of clients.
 	Mute       float64 `toml:"mute"`
 	Abandoning float64 `toml:"abandoning"`
@@ -134,7 +153,7 @@ type Readers struct {
 
 func defaultTraffic() Traffic {
 	return Traffic{
-		Connected: 1, Sending: 1,
+		Connected: 1, Sending: 1, TLSShare: 0.1,
 		Talk:    Talk{Share: 0.6, Length: 5, NoShow: 0.05, ToDesks: 0.2, Desks: 20, DeskLines: 0.1, Zipf: 1.2, SurgeDesk: 1},
 		Knock:   Knock{Readers: 1},
 		Timing:  Timing{From: -0.5, To: -0.1},
@@ -204,6 +223,13 @@ func (t Traffic) bounds() []bound {
 	return []bound{
 		{"connected", t.Connected, 0, 1},
 		{"sending", t.Sending, 0, 1},
+		{"tls_share", t.TLSShare, 0, 1},
+		{"clients_link.delay, in seconds,", t.ClientsLink.Delay.Seconds(), 0, 60},
+		{"clients_link.jitter, in seconds,", t.ClientsLink.Jitter.Seconds(), 0, 60},
+		{"clients_link.loss", t.ClientsLink.Loss, 0, 1},
+		{"clients_link.duplicate", t.ClientsLink.Duplicate, 0, 1},
+		{"clients_link.reorder", t.ClientsLink.Reorder, 0, 1},
+		{"hostile.flood", h.Flood, 0, 100},
 		{"talk.share", t.Talk.Share, 0, 1},
 		{"talk.length", t.Talk.Length, 1, 1e6},
 		{"talk.no_show", t.Talk.NoShow, 0, 1},
@@ -273,11 +299,16 @@ func (t Traffic) validate() error {
 		return errors.New("the shares of hostile, bad and readers add up to more than 1; hostile.one_mailbox is 0.01 unless you set it")
 	case groups > 1+slack:
 		return errors.New("the shares of timing.group add up to more than 1")
+	case lacksUnit(t.ClientsLink.Delay) || lacksUnit(t.ClientsLink.Jitter):
+		return errors.New(`clients_link.delay and clients_link.jitter need a unit, as in "50ms"`)
 	case !slices.Contains(closeModes, t.Churn.How):
 		return fmt.Errorf("churn.how must be one of %q", closeModes)
 	}
 	return nil
 }
+
+// lacksUnit recognises a duration that was written as a bare number, which means nanoseconds.
+func lacksUnit(d time.Duration) bool { return d > 0 && d < time.Microsecond }
 
 // Earliest is when the first thing is due in a round.
 func (t Traffic) Earliest() float64 {
@@ -287,6 +318,10 @@ func (t Traffic) Earliest() float64 {
 	}
 	if t.Churn.Reconnect+t.Churn.Replace > 0 {
 		first = min(first, t.Churn.From)
+	}
+	if t.Hostile.Flood > 0 {
+		from, _ := t.floodWindow()
+		first = min(first, from)
 	}
 	if t.Churn.Storm > 0 {
 		first = min(first, t.Churn.StormAt)
@@ -304,6 +339,7 @@ func (t Traffic) WithoutConnections() (_ Traffic, dropped []string) {
 	}
 	drop("hostile.many_onions", &t.Hostile.ManyOnions)
 	drop("hostile.one_gateway", &t.Hostile.OneGateway)
+	drop("hostile.flood", &t.Hostile.Flood)
 	drop("hostile.mute", &t.Hostile.Mute)
 	drop("hostile.abandoning", &t.Hostile.Abandoning)
 	drop("hostile.idle", &t.Hostile.Idle)
@@ -315,6 +351,10 @@ func (t Traffic) WithoutConnections() (_ Traffic, dropped []string) {
 	drop("churn.storm", &t.Churn.Storm)
 	drop("readers.slow", &t.Readers.Slow)
 	drop("readers.never", &t.Readers.Never)
+	if t.ClientsLink != (ClientsLink{}) {
+		t.ClientsLink = ClientsLink{}
+		dropped = append(dropped, "clients_link")
+	}
 	late := t.Timing.To > 0
 	t.Timing.Groups = slices.Clone(t.Timing.Groups)
 	for i := range t.Timing.Groups {
@@ -338,6 +378,12 @@ func (w Workload) TrafficNotRun() (names []string) {
 			names = append(names, key+": a direct run has no connections")
 		}
 	}
+	for round := 1 - w.Warmup; !w.Direct && round <= w.Rounds; round++ {
+		t := w.At(round)
+		if link := t.ClientsLink; t.TLSShare == 1 && t.Hostile.Flood == 0 && link.Loss+link.Duplicate+link.Reorder > 0 {
+			names = append(names, "clients_link.loss, duplicate and reorder: they apply to datagrams, and every client uses TLS")
+		}
+	}
 	slices.Sort(names)
 	return slices.Compact(names)
 }
@@ -349,37 +395,4 @@ func (w Workload) Most(f func(Traffic) float64) float64 {
 		most = max(most, f(p.Traffic))
 	}
 	return most
-}
-
-// SilentPeriods is for how many periods a socket that was abandoned without closing stays open. It is
-// longer than a gateway keeps it.
-const SilentPeriods = 5
-
-// Sockets bounds how many the generators hold at once.
-func (w Workload) Sockets() int {
-	each := 1 + w.Most(func(t Traffic) float64 {
-		h := t.Hostile
-		n := h.Mute + h.Abandoning + h.Idle + h.Trickling
-		n += h.ManyOnions + t.Bad.WrongLength + t.Bad.WrongRound + 2*t.Readers.Slow + t.Readers.Never
-		for _, g := range t.Timing.Groups {
-			if g.Withhold > 0 {
-				n += g.Share
-			}
-			if g.RetryElsewhere {
-				n += g.Share * float64(g.Retries)
-			}
-		}
-		return n
-	})
-	silent := 0.0
-	for last := 1 - w.Warmup; last <= w.Rounds; last++ {
-		sum := 0.0
-		for round := max(last-SilentPeriods, 1-w.Warmup); round <= last; round++ {
-			if c := w.At(round).Churn; c.How == "silent" || c.How == "mixed" {
-				sum += min(1, c.Reconnect+c.Replace+c.Storm)
-			}
-		}
-		silent = max(silent, sum)
-	}
-	return int((each + silent) * float64(w.Clients))
 }

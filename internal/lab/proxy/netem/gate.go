@@ -73,6 +73,14 @@ func (g *Gate) stalled(line string) <-chan struct{} {
 	return nil
 }
 
+// Cut reports whether datagrams to a gateway, and from it, must be dropped.
+func (g *Gate) Cut(address string) (to, from bool) {
+	if g == nil {
+		return false, false
+	}
+	return g.stalled("to "+address+"\n") != nil, g.stalled("from "+address+"\n") != nil
+}
+
 func (g *Gate) await(ctx context.Context, line string) error {
 	for changed := g.stalled(line); changed != nil; changed = g.stalled(line) {
 		select {

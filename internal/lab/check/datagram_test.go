@@ -1,0 +1,64 @@
+package check
+
+import (
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// The network can drop a receipt and replay the upload after the deadline.
+func TestARefusalOfADatagramIsNotFinal(t *testing.T) {
+	s := correctRun()
+	s.event(alice, Built).Marks = Datagram
+	s.event(alice, Accepted).Kind = Refused
+
+	report := s.check(t)
+	r := report.Rounds[1]
+	if report.Violations() != 0 || r.Accepted != 8 || r.Refused != 0 || r.Datagrams.Max != 1 {
+		t.Errorf("got %v and %+v", report.Examples, r)
+	}
+}
+
+func TestLatencyIsThatOfTheFirstCopy(t *testing.T) {
+	s := correctRun()
+	first := *s.event(crowd3, Outcome)
+	s.event(crowd3, Outcome).At = at(2, 20)
+	s.add(2, first)
+
+	report := s.check(t)
+	if report.Violations() != 0 || report.Rounds[1].Max != 8 {
+		t.Errorf("got %v and %+v", report.Examples, report.Rounds[1])
+	}
+}
+
+func TestARoundMayNotExceedTheCapacity(t *testing.T) {
+	limited := run
+	limited.Capacity = func(round uint64) int { return 9 - int(round) }
+	report, err := Check(limited, correctRun().record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Violations() != 1 || report.Examples[0].Kind != OverCapacity || report.Examples[0].Round != 2 {
+		t.Errorf("got %v", report.Examples)
+	}
+}
+
+func TestOnTimeUploadsAreCounted(t *testing.T) {
+	s := correctRun()
+	leaveOut := func(c uint32) {
+		s.drop(c, Accepted)
+		s.tell(c, wire.NotIncluded, Digest{})
+	}
+	leaveOut(alone)
+	leaveOut(crowd1)
+	s.event(crowd1, Uploaded).At = at(2, -0.3) // on time, but not by the margin
+	s.event(crowd2, Uploaded).At = at(2, -0.05)
+	s.event(crowd3, Built).Marks = Hostile
+	// A newcomer that was handed an onion, and never sent it.
+	s.add(2, Event{Kind: Built, Client: spare, At: at(2, -10)}, Event{Kind: Handed, Client: spare, At: at(2, -10)})
+
+	r := s.check(t).Rounds[1]
+	if r.OnTime != (Inclusion{7, 4}) || r.WithMargin != (Inclusion{6, 4}) || r.Established != (Inclusion{6, 4}) {
+		t.Errorf("got %+v, %+v and %+v", r.OnTime, r.WithMargin, r.Established)
+	}
+}

@@ -1,0 +1,552 @@
+package load
+
+import (
+	"context"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+// Datagram clients are divided among a few event loops. Each loop has one goroutine, one
+// lock, one schedule of timers, and a few sockets. On each pass it:
+//
+//  1. reads every waiting packet, and finds its client by the request ID;
+//  2. fires the timers that are due, which is therefore never for lack of reading;
+//  3. starts queued handshakes, and sends the packets that it has gathered.
+//
+// On one machine the generator competes with the servers for processors, most of all while
+// the replies go out, which is when the servers are timed. So step 1 only parks an outcome,
+// with the kernel's time of arrival. It is decrypted once the outcomes have stopped coming,
+// or before anything else happens to its client, so no client behaves differently for it.
+
+const (
+	// slot is the time between a loop's passes, and the resolution of its timers.
+	slot = 5 * time.Millisecond
+	// perLoop is how many clients justify another loop.
+	perLoop = 20_000
+	// maxSockets is the most of one loop.
+	maxSockets = 64
+	// maxHandshakes is how many a generator has in progress at once.
+	maxHandshakes = 256
+	// maxFiles is the most open files that a generator plans for. It is below a limit of
+	// 20,000, which leaves room for the record and the readers of boards.
+	maxFiles = 19_500
+
+	// outcomesOver is the silence after which parked outcomes are decrypted, and
+	// unparkBatch is how many of them one pass takes.
+	outcomesOver = 500 * time.Millisecond
+	unparkBatch  = 4096
+)
+
+// outcomeSize is the length of a datagram that holds an Outcome. No other response has it.
+var outcomeSize = ticket.ResponseOverhead + wire.Size(wire.Outcome{})
+
+// datagramClients is those of a generator's clients that ever use datagrams.
+type datagramClients struct {
+	loops []*loop
+	// places has, by a client's number, its index times len(loops) plus its loop's index.
+	places []int32
+}
+
+type loop struct {
+	g            *generator
+	pool         *clientPool
+	ownAddresses bool // each client has a loopback address of its own
+
+	mu       sync.Mutex
+	clients  []datagramClient
+	schedule map[int64][]timer // by slot
+	fired    int64             // the last slot that has been handled
+
+	sockets  []*udpSocket
+	outbox   [][]packet // by socket
+	arena    []byte     // holds the outbox's data
+	link     workload.ClientsLink
+	slowRate int // in bytes a period
+
+	gateways    []gatewayAddress
+	refreshedAt time.Time
+	announced   netconf.Announcement // the last that was verified
+
+	// requests has the uploads and claims of the last two to four periods, the newer first.
+	requests  [2]map[ticket.RequestID]sentRequest
+	rotatedAt time.Time
+
+	parked     []parkedOutcome
+	parkedData []byte
+	unparked   int // the parked outcomes before this one have been handled
+	parkedAt   time.Time
+
+	dials                       []*ticketConn
+	handshakes, maxHandshakes   int
+	connections, maxConnections int
+	replaced                    map[int32][]uint64 // by client, the rounds since which it has not connected
+}
+
+// A timer calls do, or if that is nil wakes a client's machine.
+type timer struct {
+	client int32
+	do     func()
+}
+
+// A sentRequest lets the generator open the answers that a machine does not, because its
+// request has ended or it never made that request. The checker compares them all.
+type sentRequest struct {
+	key             ticket.ClientKey
+	round           uint64
+	gateway, stream uint16
+}
+
+type parkedOutcome struct {
+	at       int64 // Unix nanoseconds
+	client   int32
+	previous int32 // the same client's, from 1
+}
+
+type gatewayAddress struct {
+	listed         string
+	resolved       netip.AddrPort
+	cutTo, cutFrom bool
+}
+
+func newDatagramClients(pool *clientPool) (*datagramClients, error) {
+	g := pool.g
+	transports := g.Workload.Transports()
+	d := &datagramClients{places: make([]int32, g.numbers.count())}
+	var numbers []int32
+	for number := range g.numbers.count() {
+		_, datagrams := transports(g.numbers.inRecord(number))
+		if datagrams || number >= g.numbers.regular {
+			d.places[number] = int32(len(numbers))
+			numbers = append(numbers, int32(number))
+		}
+	}
+	if len(numbers) == 0 {
+		return d, nil
+	}
+
+	loops := min(max(g.Builders, 1), len(numbers)/perLoop+1)
+	spareFiles := maxFiles - g.Workload.Sockets()*g.numbers.regular/g.Workload.Clients
+	for n := range loops {
+		l := &loop{
+			g:              g,
+			pool:           pool,
+			clients:        make([]datagramClient, (len(numbers)-n+loops-1)/loops),
+			schedule:       map[int64][]timer{},
+			fired:          slotOf(time.Now()),
+			requests:       [2]map[ticket.RequestID]sentRequest{{}, {}},
+			replaced:       map[int32][]uint64{},
+			maxHandshakes:  max(maxHandshakes/loops, 1),
+			maxConnections: max(spareFiles/loops-maxSockets, 1),
+		}
+		d.loops = append(d.loops, l)
+		for k := range l.clients {
+			l.clients[k].index = int32(k)
+			l.clients[k].number = numbers[k*loops+n]
+		}
+		if err := l.prepare(); err != nil {
+			d.close()
+			return nil, err
+		}
+	}
+	return d, nil
+}
+
+// prepare opens a loop's sockets, and schedules its clients' first handshakes.
+func (l *loop) prepare() error {
+	l.refreshGateways(time.Now())
+	first := l.gateways[l.pool.nth(0)].resolved.Addr()
+	l.ownAddresses = manyLoopbacks && first.Is4() && first.IsLoopback()
+
+	// The buffers should hold both copies of every outcome. A client that changes its port
+	// needs a second socket to move to.
+	scratch := new(udpScratch)
+	for room := 0; len(l.sockets) < 2 || (room < 2*len(l.clients) && len(l.sockets) < maxSockets); {
+		s, err := openUDP(first.Is6(), scratch)
+		if err != nil {
+			return err
+		}
+		l.sockets = append(l.sockets, s)
+		room += s.room()
+	}
+	l.outbox = make([][]packet, len(l.sockets))
+	l.arena = make([]byte, 0, 4*udpBatch*ticket.RequestSize)
+
+	// These are touched now, or their page faults would be counted in the servers' latency.
+	l.parked = slices.Repeat([]parkedOutcome{{client: -1}}, 2*len(l.clients))[:0]
+	l.parkedData = slices.Repeat([]byte{1}, 2*len(l.clients)*outcomeSize)[:0]
+
+	for k := range l.clients {
+		c := &l.clients[k]
+		l.at(l.startTime(c), func() {
+			l.start(c, l.pool.nth(l.g.numbers.inRecord(int(c.number))))
+			l.step(c)
+		})
+	}
+	return nil
+}
+
+func (l *loop) startTime(c *datagramClient) time.Time {
+	return l.pool.start.Add(l.g.Connect / time.Duration(len(l.clients)) * time.Duration(c.index))
+}
+
+// run returns when ctx has ended.
+func (d *datagramClients) run(ctx context.Context) {
+	var running sync.WaitGroup
+	for _, l := range d.loops {
+		running.Go(func() {
+			for sleep.For(ctx, slot) {
+				l.do(func() { l.pass(ctx) })
+			}
+			l.do(func() { l.unparkSome(len(l.parked)) })
+		})
+	}
+	running.Wait()
+}
+
+func (d *datagramClients) close() {
+	for _, l := range d.loops {
+		l.do(func() {
+			for _, s := range l.sockets {
+				if dropped := s.overflows(); dropped > 0 {
+					l.g.recorder.add(0, 0, check.Event{Kind: check.Overflowed, At: int64(dropped)})
+				}
+				s.close()
+			}
+			l.gateways = nil // so that nothing more is sent
+		})
+	}
+}
+
+// do runs f under the loop's lock, and sends what it has queued.
+func (l *loop) do(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f()
+	l.flush()
+}
+
+func (l *loop) pass(ctx context.Context) {
+	now := time.Now()
+	l.link = l.g.linkAt(now)
+	l.refreshGateways(now)
+	if now.Sub(l.rotatedAt) > 2*l.g.net.Period {
+		l.rotatedAt = now
+		clear(l.requests[1])
+		l.requests[0], l.requests[1] = l.requests[1], l.requests[0]
+	}
+
+	l.readSockets()
+	if now.Sub(l.parkedAt) > outcomesOver {
+		l.unparkSome(unparkBatch)
+	}
+
+	for last := slotOf(now); l.fired < last; {
+		l.fired++
+		timers := l.schedule[l.fired]
+		delete(l.schedule, l.fired)
+		for k, t := range timers {
+			l.fire(t)
+			if k%1024 == 1023 {
+				l.readSockets() // a long burst of requests must not overflow them with its answers
+			}
+		}
+	}
+	l.startDials(ctx)
+}
+
+func (l *loop) fire(t timer) {
+	if t.do != nil {
+		t.do()
+		return
+	}
+	c := &l.clients[t.client]
+	if c.wakeAt == l.fired {
+		l.unpark(c)
+		l.step(c)
+	}
+}
+
+func slotOf(t time.Time) int64 { return t.UnixNano() / int64(slot) }
+
+// slotAfter is the first slot that is handled no earlier than t.
+func (l *loop) slotAfter(t time.Time) int64 { return max(slotOf(t), l.fired) + 1 }
+
+// at schedules f, which runs under the lock.
+func (l *loop) at(t time.Time, f func()) {
+	s := l.slotAfter(t)
+	l.schedule[s] = append(l.schedule[s], timer{do: f})
+}
+
+func (l *loop) setTimer(c *datagramClient, t time.Time) {
+	s := l.slotAfter(t)
+	if s != c.wakeAt {
+		c.wakeAt = s
+		l.schedule[s] = append(l.schedule[s], timer{client: c.index})
+	}
+}
+
+// refreshGateways follows the cuts at once, and the editions about every second.
+func (l *loop) refreshGateways(now time.Time) {
+	if now.Sub(l.refreshedAt) > time.Second {
+		l.refreshedAt = now
+		// A later edition's machine may not be up yet, so the current one's address wins.
+		var listed []string
+		for _, e := range []*netconf.Edition{l.g.net.Newest(), l.g.net.Current()} {
+			for k, node := range e.Nodes(1, netconf.Gateway) {
+				if k == len(listed) {
+					listed = append(listed, "")
+				}
+				if node.Address != "" {
+					listed[k] = node.Address
+				}
+			}
+		}
+		for k, address := range listed {
+			l.resolve(k, address)
+		}
+	}
+
+	for k := range l.gateways {
+		g := &l.gateways[k]
+		g.cutTo, g.cutFrom = l.g.gate.Cut(g.listed)
+	}
+}
+
+func (l *loop) resolve(gateway int, address string) {
+	if gateway == len(l.gateways) {
+		l.gateways = append(l.gateways, gatewayAddress{})
+	}
+	if address == "" || address == l.gateways[gateway].listed {
+		return
+	}
+	found, err := net.ResolveUDPAddr("udp", address)
+	if err == nil {
+		resolved := netip.AddrPortFrom(found.AddrPort().Addr().Unmap(), uint16(found.Port))
+		l.gateways[gateway] = gatewayAddress{listed: address, resolved: resolved}
+	}
+}
+
+// verified checks an announcement. Nearly all are the same as the one before.
+func (l *loop) verified(a *netconf.Announcement) bool {
+	if *a == l.announced {
+		return true
+	}
+	if _, err := l.pool.verify(*a); err != nil {
+		return false
+	}
+	l.announced = *a
+	return true
+}
+
+// nextID begins with the client's index, by which a response finds it. A real client's is random.
+func (c *datagramClient) nextID() (id ticket.RequestID) {
+	c.sent++
+	binary.BigEndian.PutUint32(id[:], uint32(c.index))
+	binary.BigEndian.PutUint32(id[4:], c.sent)
+	return id
+}
+
+// buffer returns room for one request, which must be passed to transmit before the next call.
+func (l *loop) buffer() []byte {
+	if cap(l.arena)-len(l.arena) < 2*ticket.RequestSize {
+		l.flush()
+	}
+	start := len(l.arena)
+	l.arena = l.arena[:start+ticket.RequestSize]
+	return l.arena[start:start]
+}
+
+// transmit puts a datagram on the emulated link.
+func (l *loop) transmit(c *datagramClient, socket, gateway int, data []byte) {
+	source := l.source(c)
+	if l.link == (workload.ClientsLink{}) {
+		l.enqueue(socket, gateway, source, data)
+		return
+	}
+
+	now := time.Now()
+	data = slices.Clone(data)
+	for _, delay := range transit(l.link, new([2]time.Duration)) {
+		// A timer is half a slot late on average.
+		l.at(now.Add(max(delay-slot/2, 0)), func() { l.enqueue(socket, gateway, source, data) })
+	}
+}
+
+func (l *loop) enqueue(socket, gateway int, source netip.Addr, data []byte) {
+	if gateway >= len(l.gateways) || l.gateways[gateway].cutTo || !l.gateways[gateway].resolved.IsValid() {
+		return
+	}
+	l.outbox[socket] = append(l.outbox[socket], packet{data: data, peer: l.gateways[gateway].resolved, source: source})
+}
+
+func (l *loop) flush() {
+	for k, packets := range l.outbox {
+		l.sockets[k].send(packets)
+		l.outbox[k] = packets[:0]
+	}
+	l.arena = l.arena[:0]
+}
+
+func (l *loop) readSockets() {
+	for k, s := range l.sockets {
+		s.receive(func(p packet) { l.receive(k, p) })
+	}
+}
+
+// receive takes a packet off the emulated link.
+func (l *loop) receive(socket int, p packet) {
+	id, err := ticket.RequestIDOf(p.data)
+	index := int(binary.BigEndian.Uint32(id[:]))
+	if err != nil || index >= len(l.clients) || l.cutFrom(p.peer) {
+		return
+	}
+	c := &l.clients[index]
+
+	var reading time.Duration
+	if c.slow && len(p.data) == outcomeSize {
+		reading = l.g.net.Period * time.Duration(len(p.data)) / time.Duration(l.slowRate)
+	}
+	if l.link == (workload.ClientsLink{}) && reading == 0 {
+		l.arrive(c, socket, p.data, p.at)
+		return
+	}
+
+	for _, delay := range transit(l.link, new([2]time.Duration)) {
+		data := slices.Clone(p.data)
+		at := p.at.Add(delay + reading)
+		l.at(at, func() { l.arrive(c, socket, data, at) })
+	}
+}
+
+func (l *loop) cutFrom(peer netip.AddrPort) bool {
+	return l.g.gate != nil && slices.ContainsFunc(l.gateways, func(g gatewayAddress) bool { return g.cutFrom && g.resolved == peer })
+}
+
+// arrive handles a datagram that has reached one of a client's ports.
+func (l *loop) arrive(c *datagramClient, socket int, data []byte, at time.Time) {
+	if socket != l.socketOf(c) {
+		// It is for a port that the client has left, unless it answers a raw request.
+		l.openForRecord(c, data, at, true)
+		return
+	}
+	// A fault may be waiting for the moment at which half of the replies have come.
+	if len(data) != outcomeSize || l.g.Halves {
+		l.unpark(c)
+		l.open(c, data, at)
+		l.step(c)
+		return
+	}
+
+	l.parked = append(l.parked, parkedOutcome{at: at.UnixNano(), client: c.index, previous: c.parked})
+	l.parkedData = append(l.parkedData, data...)
+	l.parkedAt = at
+	c.parked = int32(len(l.parked))
+}
+
+// unpark handles a client's parked outcomes, in order. The caller must then call step, or
+// leave the client's timer as it is.
+func (l *loop) unpark(c *datagramClient) {
+	var handle func(k int32)
+	handle = func(k int32) {
+		if k == 0 {
+			return
+		}
+		p := l.parked[k-1]
+		handle(p.previous)
+		l.open(c, l.parkedData[int(k-1)*outcomeSize:][:outcomeSize], time.Unix(0, p.at))
+	}
+	handle(c.parked)
+	c.parked = 0
+}
+
+func (l *loop) unparkSome(most int) {
+	for ; l.unparked < len(l.parked) && most > 0; most-- {
+		c := &l.clients[l.parked[l.unparked].client]
+		l.unparked++
+		if c.parked != 0 {
+			l.unpark(c)
+			l.step(c)
+		}
+	}
+
+	if l.unparked == len(l.parked) {
+		l.parked = l.parked[:0]
+		l.parkedData = l.parkedData[:0]
+		l.unparked = 0
+	}
+}
+
+// open decrypts a datagram, and passes its frames to the machine.
+func (l *loop) open(c *datagramClient, data []byte, at time.Time) {
+	if !c.started {
+		return
+	}
+	frames, from, ok := c.machine.Open(at, data)
+	if !ok {
+		l.openForRecord(c, data, at, false)
+		return
+	}
+
+	for len(frames) > 0 {
+		f, rest, err := wire.Parse(frames)
+		if err != nil {
+			return
+		}
+		l.receiveFrame(c, &from, from.Gateway, f, at)
+		frames = rest
+	}
+}
+
+// openForRecord records the first frame of an answer that the machine does not read.
+func (l *loop) openForRecord(c *datagramClient, data []byte, at time.Time, onlyRaw bool) {
+	id := ticket.RequestID(data)
+	request, known := l.requests[0][id]
+	if !known {
+		request, known = l.requests[1][id]
+	}
+	raw := request.stream >= rawStream
+	if !known || (onlyRaw && !raw) {
+		return
+	}
+	frames, err := ticket.OpenResponse(data, &request.key, int(request.gateway))
+	if err != nil {
+		return
+	}
+	f, _, err := wire.Parse(frames)
+	if err != nil {
+		return
+	}
+
+	if raw {
+		f = aboutRound(f, request.round)
+	}
+	l.g.recorder.sawAt(int(c.number), int(request.stream), f, at)
+}
+
+// aboutRound files the answer to a raw request under the round of its onion, whatever
+// round the request named.
+func aboutRound(f wire.Frame, round uint64) wire.Frame {
+	switch f := f.(type) {
+	case wire.Accepted:
+		f.Round = round
+		return f
+	case wire.Refused:
+		f.Round = round
+		return f
+	case wire.Outcome:
+		f.Round = round
+		return f
+	}
+	return f
+}
