@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/sleep"
@@ -29,6 +30,12 @@ const (
 	searchesPerSecond = 5_000
 	searchBurst       = 50_000
 
+	// One ticket, or a copy of one claim, must not use up what others need. So a client's
+	// claims for a round are looked up once in claimInterval, and only its first few are
+	// exempt from the budget.
+	claimInterval = 200 * time.Millisecond
+	exemptClaims  = 3
+
 	// An outcome goes twice to a proved address. The repeat waits for everyone's first
 	// copy, within these limits. It is later than a burst of loss usually lasts.
 	minRepeatDelay = 200 * time.Millisecond
@@ -49,6 +56,17 @@ type round struct {
 	table  *table // nil once the round has ended
 	batch  *batch
 	claims lookups
+
+	recent      map[claimant]bool // those whose claims were queued since recentSince
+	recentSince time.Time
+	exempted    map[claimant]uint8 // the claims so far of clients with a place here
+}
+
+// A claimant is a client that claims. A copy of its claim from another address counts
+// separately, so that it cannot use up the client's turn.
+type claimant struct {
+	serial ticket.Serial
+	proved bool
 }
 
 // lookups is a list of onions whose outcomes are to be fetched and sent.
@@ -56,7 +74,7 @@ type lookups struct {
 	ids      []onion.ID
 	routes   []route
 	accepted []bool // by this gateway
-	// byClass counts those of clients without a place here, and with one.
+	// byClass counts those that were charged to the budget, and those that were exempt.
 	byClass [2]int64
 }
 
@@ -75,6 +93,7 @@ func (g *Gateway) round(number uint64) *round {
 	}
 
 	r := &round{gateway: g, number: number, table: newTable(0), wake: make(chan struct{}, 1), done: make(chan struct{})}
+	r.exempted = map[claimant]uint8{}
 	g.rounds[number] = r
 	g.tasks.Go(r.run)
 	return r
@@ -88,7 +107,7 @@ func (r *round) claim(out *outbox, req *request, f wire.Claim, open uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.table == nil {
-		r.queueClaim(f.ID, &req.route, placed)
+		r.queueClaim(f.ID, req, placed)
 		return
 	}
 
@@ -112,19 +131,33 @@ func (r *round) claim(out *outbox, req *request, f wire.Claim, open uint64) {
 
 // queueClaim drops a claim for which there is no room. The client will ask again.
 // The caller holds r.mu.
-func (r *round) queueClaim(id onion.ID, to *route, placed bool) {
+func (r *round) queueClaim(id onion.ID, req *request, placed bool) {
 	g := r.gateway
-	class := 0
-	if placed {
-		class = 1
+	if time.Since(r.recentSince) >= claimInterval {
+		r.recent = map[claimant]bool{}
+		r.recentSince = time.Now()
 	}
-	if g.openClaims[class].Load() >= maxOpenClaims || (!placed && !g.searches.Allow()) {
+	who := claimant{req.ticket.Serial, req.route.proved}
+	if r.recent[who] {
 		return
 	}
 
+	exempt := placed && r.exempted[who] < exemptClaims
+	class := 0
+	if exempt {
+		class = 1
+	}
+	if g.openClaims[class].Load() >= maxOpenClaims || (!exempt && !g.searches.Allow()) {
+		return
+	}
+
+	r.recent[who] = true
+	if exempt {
+		r.exempted[who]++
+	}
 	g.openClaims[class].Add(1)
 	r.claims.byClass[class]++
-	r.claims.add(id, to, false)
+	r.claims.add(id, &req.route, false)
 	select {
 	case r.wake <- struct{}{}:
 	default:
