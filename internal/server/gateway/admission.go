@@ -1,8 +1,8 @@
 package gateway
 
 import (
-	"cmp"
 	"hash/maphash"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -89,15 +89,17 @@ type admission struct {
 	seed maphash.Seed
 
 	mu sync.Mutex
-	// reserved counts the places by the round in which they were last used, oldest first.
-	reserved []generation
+	// places has the round in which each reserved place was last used, by the hash of its
+	// serial. Counts alone would not do, since a client may show any of its recent tickets.
+	places map[uint64]uint64
+	// restored counts the places from before a restart whose clients have not come back yet.
+	restored int
+	// restoredUntil is the last round in which any of those can have been used.
+	restoredUntil uint64
+	// served lists the last few rounds in which anyone uploaded here, oldest first.
+	served []uint64
 	// rounds has the open round and the one before, whose last uploads may still be read.
 	rounds [2]usage
-}
-
-type generation struct {
-	round  uint64
-	places int
 }
 
 // A usage is what has happened in one round.
@@ -115,7 +117,7 @@ type usage struct {
 }
 
 func newAdmission(self int) *admission {
-	return &admission{self: uint16(self), seed: maphash.MakeSeed()}
+	return &admission{self: uint16(self), seed: maphash.MakeSeed(), places: map[uint64]uint64{}}
 }
 
 // admit implements the policy. Places that were last used before recent have lapsed.
@@ -132,7 +134,9 @@ func (a *admission) admit(t *ticket.Contents, place placement, round uint64, sha
 		return a.refuse(u, t, place)
 	}
 	if place == atHome {
-		a.release(t.Admitted)
+		if _, counted := a.places[a.hash(t)]; !counted {
+			a.restored = max(a.restored-1, 0)
+		}
 		a.reserve(u, t)
 		return true
 	}
@@ -209,8 +213,7 @@ func (a *admission) usage(round uint64, share int, recent uint64) *usage {
 	if last.round < u.round {
 		last = *u
 	}
-	a.generation(round)
-	a.expire(recent)
+	a.expire(round, recent)
 	free := max(share-a.held(), 1)
 	*u = usage{
 		round:     round,
@@ -223,51 +226,30 @@ func (a *admission) usage(round uint64, share int, recent uint64) *usage {
 
 // expire frees the places that have lapsed. Those of the last few rounds that this gateway
 // served always stay: after an outage their clients come back from the backups with fresh tickets.
-func (a *admission) expire(recent uint64) {
-	for len(a.reserved) > 1+recentCommits && (a.reserved[0].round < recent || a.reserved[0].places == 0) {
-		a.reserved = a.reserved[1:]
+func (a *admission) expire(round, recent uint64) {
+	a.served = append(a.served, round)
+	if len(a.served) <= recentCommits {
+		return
 	}
+	a.served = a.served[len(a.served)-recentCommits-1:]
 
-	// In a stall nothing lapses, so the oldest generations are merged.
-	const maxGenerations = 16
-	if len(a.reserved) > maxGenerations {
-		a.reserved[1].places += a.reserved[0].places
-		a.reserved = a.reserved[1:]
+	oldest := min(recent, slices.Min(a.served))
+	maps.DeleteFunc(a.places, func(_, used uint64) bool { return used < oldest })
+	if oldest > a.restoredUntil {
+		a.restored = 0
 	}
 }
 
-func (a *admission) held() (places int) {
-	for _, g := range a.reserved {
-		places += g.places
-	}
-	return places
-}
+func (a *admission) hash(t *ticket.Contents) uint64 { return maphash.Comparable(a.seed, t.Serial) }
+
+func (a *admission) held() int { return len(a.places) + a.restored }
 
 func (a *admission) reserve(u *usage, t *ticket.Contents) {
 	u.used++
 	t.Home = a.self
 	t.Admitted = max(t.Admitted, u.round)
-	a.generation(u.round).places++
-}
-
-// generation returns that of a round, which it adds if need be.
-func (a *admission) generation(round uint64) *generation {
-	k, found := slices.BinarySearchFunc(a.reserved, round, func(g generation, round uint64) int { return cmp.Compare(g.round, round) })
-	if !found {
-		a.reserved = slices.Insert(a.reserved, k, generation{round: round})
-	}
-	return &a.reserved[k]
-}
-
-// release takes a place out of the generation in which it was last counted: the newest
-// that is not after the given round. If there is none, the place was never counted.
-func (a *admission) release(admitted uint64) {
-	for k, g := range slices.Backward(a.reserved) {
-		if g.round <= admitted && g.places > 0 {
-			a.reserved[k].places--
-			return
-		}
-	}
+	place := a.hash(t)
+	a.places[place] = max(a.places[place], u.round)
 }
 
 // report is what the replicas keep for this gateway's next start.
@@ -282,14 +264,14 @@ func (a *admission) report() record.Admissions {
 }
 
 // restore adds the counts from before a restart.
-func (a *admission) restore(before record.Admissions) {
+func (a *admission) restore(before record.Admissions, open uint64) {
 	if before.Round == 0 {
 		return
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	// The places' own rounds are not known, and any ticket must find its place here.
-	a.generation(1).places += before.Reserved
+	a.restored += before.Reserved
+	a.restoredUntil = open
 
 	u := &a.rounds[before.Round%2]
 	if u.round < before.Round {

@@ -7,9 +7,10 @@
 //	                              └─ at the round's end ─ relay.Answer ─ Outcome
 //
 // A gateway takes one onion for each ticket in each round, if it arrived before the
-// deadline, and sends Accepted only once the onion is on two disks. It keeps nothing
-// about a datagram client between rounds: all that is in the client's ticket, which every
-// gateway can open (tickets.go). So a client whose answer is lost, or whose gateway has
+// deadline, and sends Accepted only once the onion is on two disks. Between rounds it
+// only counts reserved places. All else about a client is in its ticket, which every
+// gateway can open (tickets.go).
+// So a client whose answer is lost, or whose gateway has
 // failed, just asks again, at any gateway.
 //
 // Board readers use TLS connections of their own (reader.go), and are served from a

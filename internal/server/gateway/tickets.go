@@ -70,7 +70,7 @@ func (g *Gateway) syncWith(replica int) {
 		news, err := g.Relay.Sync(g.ctx, replica, report)
 		if err == nil {
 			g.roster.update(replica, news, g.Net.LastRevocation(1), g.Net.RoundAt(g.Relay.Now()))
-			g.restoring.Do(func() { g.admission.restore(news.Admissions) })
+			g.restoring.Do(func() { g.admission.restore(news.Admissions, g.Net.RoundAt(g.Relay.Now())) })
 			g.restored.Store(true)
 		}
 		sleep.For(g.ctx, g.Net.GatewaySyncInterval())
