@@ -106,7 +106,8 @@ type admission struct {
 type usage struct {
 	round      uint64
 	used       int // uploads that count towards this gateway's share
-	unreserved int // those of them that got no reserved place
+	usedBefore int // those that it took before it restarted
+	unreserved int // uploads that got no reserved place
 
 	contested bool    // newcomers were refused in the last round, or have been in this one
 	chance    float64 // that a newcomer wins the lottery
@@ -141,7 +142,9 @@ func (a *admission) admit(t *ticket.Contents, place placement, round uint64, sha
 		return true
 	}
 
-	full := a.held()+u.unreserved >= share
+	// Uploads from before a restart count only against newcomers. Their serials are forgotten,
+	// so cheats could otherwise upload again, and use up the places of others.
+	full := a.held()+u.unreserved >= share || u.used+u.usedBefore >= share
 	if full || !a.wins(u, t) {
 		return a.refuse(u, t, place)
 	}
@@ -260,17 +263,18 @@ func (a *admission) report() record.Admissions {
 	if a.rounds[1].round > latest.round {
 		latest = a.rounds[1]
 	}
-	return record.Admissions{Round: latest.round, Used: latest.used, Reserved: a.held()}
+	return record.Admissions{Round: latest.round, Used: latest.used + latest.usedBefore, Reserved: a.held()}
 }
 
-// restore adds the counts from before a restart.
+// restore takes up one replica's copy of the counts from before a restart. It ignores
+// impossible counts, which the thief of an earlier gateway may have left.
 func (a *admission) restore(before record.Admissions, open uint64) {
-	if before.Round == 0 {
+	if before.Round == 0 || before.Round > open || before.Used < 0 {
 		return
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.restored += before.Reserved
+	a.restored = max(a.restored, before.Reserved-len(a.places))
 	a.restoredUntil = open
 
 	u := &a.rounds[before.Round%2]
@@ -278,7 +282,7 @@ func (a *admission) restore(before record.Admissions, open uint64) {
 		*u = usage{round: before.Round, chance: 1, perPrefix: minPerPrefix}
 	}
 	if u.round == before.Round {
-		u.used += before.Used
+		u.usedBefore = max(u.usedBefore, before.Used)
 	}
 }
 

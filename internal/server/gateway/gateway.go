@@ -85,8 +85,6 @@ type Gateway struct {
 	commits       commits
 
 	admission *admission
-	restoring sync.Once // takes up the counts from before a restart
-	restored  atomic.Bool
 
 	unconfirmed atomic.Int64    // uploads that wait for an intake log
 	openClaims  [2]atomic.Int64 // see lookups.byClass

@@ -60,18 +60,22 @@ func (g *Gateway) appendTicket(frames []byte, to *route, contents ticket.Content
 
 // syncWith exchanges news with one replica until the gateway stops.
 func (g *Gateway) syncWith(replica int) {
+	restored := false
 	for g.Relay.Agreed(g.ctx) == nil && g.ctx.Err() == nil {
-		// The replica's copy must not be overwritten before this process has read it.
+		// Each replica's copy must be read before it is overwritten. Another may have lost its own.
 		var report record.Admissions
-		if g.restored.Load() {
+		if restored {
 			report = g.admission.report()
 		}
 
 		news, err := g.Relay.Sync(g.ctx, replica, report)
+		open := g.Net.RoundAt(g.Relay.Now())
+		if err == nil && !restored {
+			g.admission.restore(news.Admissions, open)
+			restored = true
+		}
 		if err == nil {
-			g.roster.update(replica, news, g.Net.LastRevocation(1), g.Net.RoundAt(g.Relay.Now()))
-			g.restoring.Do(func() { g.admission.restore(news.Admissions, g.Net.RoundAt(g.Relay.Now())) })
-			g.restored.Store(true)
+			g.roster.update(replica, news, g.Net.LastRevocation(1), open)
 		}
 		sleep.For(g.ctx, g.Net.GatewaySyncInterval())
 	}
