@@ -109,11 +109,12 @@ type usage struct {
 	usedBefore int // those that it took before it restarted
 	unreserved int // uploads that got no reserved place
 
-	contested bool    // newcomers were refused in the last round, or have been in this one
+	contested bool    // newcomers were refused in the last round
 	chance    float64 // that a newcomer wins the lottery
 	perPrefix int
 	entrants  int // newcomers that got no reserved place, counted up to perPrefix each
 	refused   bool
+	refusals  []uint8  // a bit for each hash of a serial
 	prefixes  []uint16 // newcomers, by the hash of their address prefix
 }
 
@@ -149,6 +150,9 @@ func (a *admission) admit(t *ticket.Contents, place placement, round uint64, sha
 		return a.refuse(u, t, place)
 	}
 	if place == nowhere && a.held() < share-share/lotteryDivisor {
+		if u.contested {
+			*a.prefixCount(u, t)++
+		}
 		a.reserve(u, t)
 		return true
 	}
@@ -161,9 +165,24 @@ func (a *admission) admit(t *ticket.Contents, place placement, round uint64, sha
 func (a *admission) refuse(u *usage, t *ticket.Contents, place placement) bool {
 	if u != nil && place != atHome {
 		u.refused = true
-		a.enter(u, t)
+		if a.firstRefusal(u, t) {
+			a.enter(u, t)
+		}
 	}
 	return false
+}
+
+// firstRefusal keeps a repeated or replayed upload from entering the lottery again.
+// Serials that share a bit count as one, which makes the lottery a little too generous.
+func (a *admission) firstRefusal(u *usage, t *ticket.Contents) bool {
+	const bits = 1 << 23
+	if u.refusals == nil {
+		u.refusals = make([]uint8, bits/8)
+	}
+	bit := a.hash(t) % bits
+	first := u.refusals[bit/8]&(1<<(bit%8)) == 0
+	u.refusals[bit/8] |= 1 << (bit % 8)
+	return first
 }
 
 // wins draws a newcomer's lot. The same serial draws the same lot all round.
