@@ -27,12 +27,13 @@ type stream struct {
 	slot    slot[*stream] // guarded by the gateway's lock
 
 	// These belong to Receive.
-	ticket   ticket.Contents
-	partial  []byte // the start of a frame
-	window   uint64 // the round in whose window frames were counted
-	frames   int
-	started  bool // it has sent a frame
-	uploaded bool // an upload has been taken since this was last cleared
+	ticket       ticket.Contents
+	partial      []byte // the start of a frame
+	window       uint64 // the round in whose window frames were counted
+	frames       int
+	started      bool          // it has sent a frame
+	resumedUnder *ticket.KeyID // the key of the ticket that gave it its place, until a revocation
+	uploaded     bool          // an upload has been taken since this was last cleared
 
 	mu      sync.Mutex
 	edition int // the last that was sent
@@ -115,6 +116,7 @@ func (s *stream) handle(out *outbox, f wire.Frame, age time.Duration) wire.Reaso
 		s.resume(&shown)
 		return 0
 	}
+	s.dropStolenPlace()
 	req := request{route: route{stream: s, address: s.ticket.Address, proved: true}, ticket: s.ticket, age: age}
 	if !g.handle(out, &req, f) {
 		return wire.Malformed
@@ -135,8 +137,20 @@ func (s *stream) resume(shown *wire.Ticket) {
 		return
 	}
 	s.ticket.Serial = contents.Serial
-	s.ticket.Admitted = contents.Admitted
+	s.ticket.Admitted = min(contents.Admitted, s.window+1)
 	s.ticket.Home = contents.Home
+	s.resumedUnder = new(shown.Ticket.KeyID())
+}
+
+// dropStolenPlace gives up a place that came from a ticket which a thief could have forged.
+func (s *stream) dropStolenPlace() {
+	if s.resumedUnder == nil {
+		return
+	}
+	if _, stolen := s.gateway.roster.key(*s.resumedUnder); stolen {
+		s.ticket.Admitted = 0
+		s.resumedUnder = nil
+	}
 }
 
 // sendEdition sends the newest edition, unless it has been sent.

@@ -117,7 +117,12 @@ func (r *roster) update(replica int, news record.GatewayNews, revoked int64, ope
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.heard[replica] = hearing{time.Now(), news.Down}
-	r.revoked = revoked
+
+	// A replica's key also tells of a revocation that has not reached this gateway yet.
+	for _, k := range news.Keys {
+		revoked = max(revoked, k.Revoked)
+	}
+	r.revoked = max(r.revoked, revoked)
 
 	for _, k := range news.Keys {
 		if !slices.ContainsFunc(r.keys, func(known *knownKey) bool { return known.ID == k.ID }) {
@@ -132,7 +137,7 @@ func (r *roster) update(replica int, news record.GatewayNews, revoked int64, ope
 	r.sealing = nil
 	var best *knownKey
 	for _, k := range r.keys {
-		if k.Revoked >= revoked && (best == nil || r.prefers(k, best)) {
+		if k.Revoked >= r.revoked && (best == nil || r.prefers(k, best)) {
 			best = k
 			r.sealing = &k.key
 		}
