@@ -39,6 +39,9 @@ func (r *round) upload(out *outbox, req *request, f *wire.Upload, refusal wire.R
 	case known && r.table.clients[index].id != id:
 		return refuse(wire.Second)
 	case known && r.table.clients[index].progress != claimed:
+		// A new connection must learn of the place that the first upload was given.
+		req.ticket.Admitted = r.table.clients[index].admitted
+		req.ticket.Home = r.table.clients[index].home
 		r.answerRepeat(out, index, r.table.update(index, &req.route))
 		return refuse(0)
 	case refusal.Reason != 0:
