@@ -117,12 +117,7 @@ func (r *roster) update(replica int, news record.GatewayNews, revoked int64, ope
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.heard[replica] = hearing{time.Now(), news.Down}
-
-	// A replica's key also tells of a revocation that has not reached this gateway yet.
-	for _, k := range news.Keys {
-		revoked = max(revoked, k.Revoked)
-	}
-	r.revoked = max(r.revoked, revoked)
+	r.revoked = revoked
 
 	for _, k := range news.Keys {
 		if !slices.ContainsFunc(r.keys, func(known *knownKey) bool { return known.ID == k.ID }) {
@@ -137,7 +132,7 @@ func (r *roster) update(replica int, news record.GatewayNews, revoked int64, ope
 	r.sealing = nil
 	var best *knownKey
 	for _, k := range r.keys {
-		if k.Revoked >= r.revoked && (best == nil || r.prefers(k, best)) {
+		if !r.stolen(k) && (best == nil || r.prefers(k, best)) {
 			best = k
 			r.sealing = &k.key
 		}
@@ -159,6 +154,13 @@ func (r *roster) prefers(a, b *knownKey) bool {
 	}
 }
 
+// stolen reports whether a revoked node may have a key. A later key can tell of a revocation
+// that has not reached this gateway. An earlier one cannot, since revocations expire.
+func (r *roster) stolen(k *knownKey) bool {
+	superseded := func(later *knownKey) bool { return later.Round >= k.Round && later.Revoked > k.Revoked }
+	return k.Revoked < r.revoked || slices.ContainsFunc(r.keys, superseded)
+}
+
 func (r *roster) fresh(h hearing) bool { return time.Since(h.at) < r.schedule.GatewaySilence() }
 
 // key returns nil for an unknown key. stolen says that a revoked node may have it.
@@ -167,7 +169,7 @@ func (r *roster) key(id ticket.KeyID) (key *ticket.SealingKey, stolen bool) {
 	defer r.mu.RUnlock()
 	for _, k := range r.keys {
 		if k.ID == id {
-			return &k.key, k.Revoked < r.revoked
+			return &k.key, r.stolen(k)
 		}
 	}
 	return nil, false
