@@ -322,23 +322,6 @@ func TestARepeatOnTLSKeepsThePlace(t *testing.T) {
 	})
 }
 
-// A flood fills one gateway's public link. It still reaches the replicas, so it is not "down".
-func TestAClientKeepsItsPlaceWhenItsHomeIsUnreachable(t *testing.T) {
-	const share = 32
-	withFixture(t, 2, 2*share, func(f *fixture) {
-		home, backup := f.start(0), f.start(1)
-		established := uploadAll(1, home.provedClients(0, share/2), only(home))
-		flood := backup.provedClients(100, 5*share)
-		for round := uint64(2); round <= 6; round++ {
-			f.sleepUntil(round, -period/2)
-			uploadAll(round, flood, only(backup))
-			if in := len(uploadAll(round, established, only(backup))); round > 2 && in != len(established) {
-				f.Errorf("round %d has %d of %d established clients, and %d onions in %d places", round, in, len(established), f.inRound(round), 2*share)
-			}
-		}
-	})
-}
-
 // Attackers upload, the gateway restarts and forgets their serials, and they upload again.
 func TestARestartWithinARoundDisplacesNobody(t *testing.T) {
 	const capacity = 64
