@@ -173,6 +173,7 @@ func New(cfg Config, now time.Time) Machine {
 func (m *Machine) Next(now time.Time) Action {
 	m.advance(now)
 	m.followEdition()
+	m.dropUnrenewedTicket()
 	m.wake = m.now + idlePeriods*m.net.Period
 
 	// Each step returns the zero Action if it has nothing to do.

@@ -323,3 +323,13 @@ func (m *Machine) receiveRenew(from *Source, retry time.Duration) {
 	m.conn.notBefore = m.now + min(retry, longestRetry*m.net.Period)
 	m.pause()
 }
+
+// dropUnrenewedTicket gives up a ticket whose renewal is long overdue. Whoever has stolen its
+// key could otherwise block every handshake, and pass for the gateways for ever.
+func (m *Machine) dropUnrenewedTicket() {
+	if m.hasTicket && m.conn.state != open && m.now-renewalInterval > m.renewAt {
+		m.hasTicket = false
+		m.datagramsWork = false
+		m.probe.active = false
+	}
+}
