@@ -28,8 +28,8 @@ What is left: in the one round in which a gateway fails, a cheating client that 
 exceed the capacity by at most that gateway's share, and intake has room for that. We preferred this to limiting the backups, which would let the same
 cheats displace honest clients.
 
-A restarted gateway has forgotten how many places it had reserved, and would give them all to a flood. So the replicas keep its last report in memory.
-A file would not survive the loss of its disk, and would put a sync on the path to Accepted.
+A restarted gateway has forgotten how many places it had reserved, and would give them all to a flood. So the replicas keep its last report, and save it once a period.
+A file on the gateway would not survive the loss of its disk.
 
 ## The lottery
 
@@ -43,3 +43,31 @@ which cannot be spoofed.
 
 Places at first aged only in rounds that reserved a new one. So once a gateway was full, nothing lapsed, and it stayed full after its clients had left.
 `TestAnUnusedPlaceLapses` found that.
+
+## An independent attack
+
+A reviewer who wrote none of the code attacked the tickets and admission, and reproduced 13 problems. It found no wrong answer, no amplification and
+nothing that depends on who talks. Most of the problems came from one wish of ours: to keep only counts, and nothing for each client.
+
+| found | what happened | fix |
+|---|---|---|
+| An older ticket counted its place a second time | With 120 of 320 places in use, every newcomer was refused | Places are counted by serial. That is about 30 bytes for each client between rounds, which the plan wanted to avoid |
+| A ticket with a place was exempt from the budget for claims | One ticket caused 80,000 searches, and a replayed claim displaced another client's | Three exempt claims a round, and one lookup in 200 ms |
+| The cap for a prefix skipped reserved places | One /24 won 640 places of 640 | It counts them too |
+| Replayed uploads counted as lottery entrants | 9 of 200 lottery places were filled | A refused serial enters once |
+| A restarted gateway believed the first replica to answer | 2 of 32 established clients got in, for six rounds | It reads each replica's copy before it overwrites that one |
+| After a restart, cheats uploaded again | 0 of 28 established clients got in | Earlier uploads count only against newcomers. That round too can exceed the capacity by one share |
+| A thief's report named a distant round | The replacement gateway refused every second round | Impossible reports are ignored |
+| The gateway and all replicas restarted together | 0 of 32 established clients got in | The replicas save the reports |
+| A forged ticket outlived a revocation on an open connection | The thief kept its places | The place goes with the key |
+| A thief on the path blocked handshakes | It kept a client's key for all 48 simulated hours | A client gives up a ticket that no handshake has renewed |
+| An upload repeated on a new TLS connection | The client lost its place | The connection learns it |
+
+These are left. The first two have failing tests in 1e224bd.
+
+- **A gateway that clients cannot reach, but the replicas can, is never found to be down.** During a flood its clients then enter the lottery. Letting
+  backups honour places anyway would let every attacker use its place twice.
+- **Adding gateways shrinks each share.** If a gateway was fuller than its new share, some of its clients lose their places. Raise the capacity in the same edition.
+- A ticket travels in the clear, and is used until it is replaced. An observer who drops the answers can link a client's addresses.
+- A revocation that is dated no later than the previous one replaces no key, and a gateway leaves expired keys to the garbage collector.
+- A full send buffer blocks the goroutine that reads that socket.

@@ -9,9 +9,8 @@
 // A gateway takes one onion for each ticket in each round, if it arrived before the
 // deadline, and sends Accepted only once the onion is on two disks. Between rounds it
 // only counts reserved places. All else about a client is in its ticket, which every
-// gateway can open (tickets.go).
-// So a client whose answer is lost, or whose gateway has
-// failed, just asks again, at any gateway.
+// gateway can open (tickets.go). So a client whose answer is lost, or whose gateway
+// has failed, just asks again, at any gateway.
 //
 // Board readers use TLS connections of their own (reader.go), and are served from a
 // local copy (mirror.go).

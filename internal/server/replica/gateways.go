@@ -31,6 +31,10 @@ import (
 // every client into a handshake.
 const ticketKeyFile = "ticketkey"
 
+// admissionsFile holds the gateways' last reports. A gateway that restarts needs its own, or
+// it would give its clients' places to a flood, and the replicas may have restarted too.
+const admissionsFile = "admissions"
+
 // A gatewayRegistry is safe for concurrent use.
 type gatewayRegistry struct {
 	replica *Replica
@@ -43,7 +47,23 @@ type gatewayRegistry struct {
 }
 
 func newGatewayRegistry(r *Replica) *gatewayRegistry {
-	return &gatewayRegistry{replica: r, started: time.Now(), heard: map[int]time.Time{}, admitted: map[int]record.Admissions{}}
+	g := &gatewayRegistry{replica: r, started: time.Now(), heard: map[int]time.Time{}, admitted: map[int]record.Admissions{}}
+	if stored, err := durable.Read(r.Disk, admissionsFile); err == nil {
+		json.Unmarshal(stored, &g.admitted) // the reports are only hints
+	}
+	return g
+}
+
+// storeAdmissions saves the reports once a period, until ctx ends.
+func (g *gatewayRegistry) storeAdmissions(ctx context.Context) {
+	r := g.replica
+	durable.Tidy(r.Disk, admissionsFile)
+	for sleep.For(ctx, r.Net.Period) {
+		g.mu.Lock()
+		reports, _ := json.Marshal(g.admitted) // numbers always encode
+		g.mu.Unlock()
+		r.Disk.Write(admissionsFile, reports) // a disk that fails is reported when a share is stored
+	}
 }
 
 func (g *gatewayRegistry) serve(_ context.Context, req rpc.Request, _ api.None) ([]byte, error) {

@@ -115,6 +115,7 @@ func (r *Replica) Run(ctx context.Context) {
 	wg.Go(func() { r.expireRounds(ctx) })
 	if r.gateways != nil {
 		wg.Go(func() { r.gateways.rotateKeys(ctx) })
+		wg.Go(func() { r.gateways.storeAdmissions(ctx) })
 	}
 	if r.Recorder != nil {
 		wg.Go(func() { r.observe(ctx) })
