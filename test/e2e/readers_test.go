@@ -97,9 +97,9 @@ func TestHostileReadersCannotStarveADesk(t *testing.T) {
 	first := b.round
 	t.Logf("no attack: the slowest desk had its board %.1f s after the deadline", b.roundWithDesks("calm").Seconds())
 
-	calm := map[*cluster.Node]int64{}
+	baseline := map[*cluster.Node]int64{}
 	for _, n := range b.Nodes() {
-		calm[n] = n.Usage().PeakRSS
+		baseline[n] = n.Usage().PeakRSS
 	}
 
 	for _, attack := range readerAttacks {
@@ -117,7 +117,7 @@ func TestHostileReadersCannotStarveADesk(t *testing.T) {
 	}
 
 	growth := map[netconf.Role]int64{}
-	for n, before := range calm {
+	for n, before := range baseline {
 		growth[n.ID.Role] = max(growth[n.ID.Role], n.Usage().PeakRSS-before)
 	}
 	for role, bytes := range growth {

@@ -129,10 +129,10 @@ func TestNoiseLooksLikeClients(t *testing.T) {
 			accesses int
 			genuine  bool
 		}
-		law, random, seen := nt.Must(noise.ForMean(600)), seeded(t.Name()), blocks{}
+		distribution, random, seen := nt.Must(noise.ForMean(600)), seeded(t.Name()), blocks{}
 		profiles, repeats := map[kind]*profile{}, 0
 		for range samples(10) {
-			tr := newTrial(honest, 3, law, nt.Must(mix.NewSecret(law, random)))
+			tr := newTrial(honest, 3, distribution, nt.Must(mix.NewSecret(distribution, random)))
 			cores := crowd{idle: 200, pairs: 100}.cores(tr.route, random)
 			output := tr.output(tr.deal(cores, random))
 			for _, mailbox := range tr.unwrap(output) {

@@ -86,17 +86,17 @@ func samplerCDF(n, k int) (p float64) {
 
 // addDraw tallies one round's noise against the distribution. The pairs, the knocks
 // and the extra singles are independent samples, from 0 to L, K and E.
-func (y tally) addDraw(t *testing.T, law noise.Distribution, n census) {
-	extra := n.total() - law.Min()
-	if n.crowds != 0 || n.pairs < 0 || n.pairs > law.L || n.knocks < 0 || n.knocks > law.K || extra < 0 || extra > law.E {
-		t.Fatalf("the distribution %+v cannot draw %+v", law, n)
+func (y tally) addDraw(t *testing.T, distribution noise.Distribution, n census) {
+	extra := n.total() - distribution.Min()
+	if n.crowds != 0 || n.pairs < 0 || n.pairs > distribution.L || n.knocks < 0 || n.knocks > distribution.K || extra < 0 || extra > distribution.E {
+		t.Fatalf("the distribution %+v cannot draw %+v", distribution, n)
 	}
-	for p := range law.L + 1 {
-		few := samplerCDF(law.L, p)
-		for k := range law.K + 1 {
-			for e := range law.E + 1 {
-				if p < law.L || k < law.K || e < law.E {
-					y.add(n.pairs <= p && n.knocks <= k && extra <= e, few*samplerCDF(law.K, k)*samplerCDF(law.E, e),
+	for p := range distribution.L + 1 {
+		few := samplerCDF(distribution.L, p)
+		for k := range distribution.K + 1 {
+			for e := range distribution.E + 1 {
+				if p < distribution.L || k < distribution.K || e < distribution.E {
+					y.add(n.pairs <= p && n.knocks <= k && extra <= e, few*samplerCDF(distribution.K, k)*samplerCDF(distribution.E, e),
 						"at most %d pairs, %d knocks and %d extra singles", p, k, e)
 				}
 			}

@@ -32,16 +32,16 @@ func (tr *trial) sizes(inputs [][]byte) map[string]int {
 
 // extremes returns the secrets with the fewest and the most pairs of many drawn,
 // and those with the fewest and the most knocks.
-func extremes(t *testing.T, law noise.Distribution) []*mix.Secret {
+func extremes(t *testing.T, distribution noise.Distribution) []*mix.Secret {
 	random, byPairs, byKnocks := seeded(t.Name()), map[int]*mix.Secret{}, map[int]*mix.Secret{}
 	for range 30 {
-		secret := nt.Must(mix.NewSecret(law, random))
-		n := newTrial(onion.Positions, 1, law, secret).noiseAmong(crowd{})
+		secret := nt.Must(mix.NewSecret(distribution, random))
+		n := newTrial(onion.Positions, 1, distribution, secret).noiseAmong(crowd{})
 		byPairs[n.pairs], byKnocks[n.knocks] = secret, secret
 	}
 	pairs := slices.Sorted(maps.Keys(byPairs))
 	fewest, most := pairs[0], pairs[len(pairs)-1]
-	if most-fewest < law.L/10 { // by chance, under 1e-17
+	if most-fewest < distribution.L/10 { // by chance, under 1e-17
 		t.Fatalf("30 secrets hold only %d to %d pairs", fewest, most)
 	}
 	knocks := slices.Sorted(maps.Keys(byKnocks))
@@ -56,10 +56,10 @@ func extremes(t *testing.T, law noise.Distribution) []*mix.Secret {
 func TestPiecesHaveTheSameSizesWhoeverTalks(t *testing.T) {
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		const shards, n = 4, 96
-		law, random := nt.Must(noise.ForMean(600)), seeded(t.Name())
+		distribution, random := nt.Must(noise.ForMean(600)), seeded(t.Name())
 		var want map[string]int
-		for k, secret := range extremes(t, law) {
-			tr := newTrial(honest, shards, law, secret)
+		for k, secret := range extremes(t, distribution) {
+			tr := newTrial(honest, shards, distribution, secret)
 			silent, talking := crowd{idle: n}.cores(tr.route, random), crowd{pairs: n / 2}.cores(tr.route, random)
 			var together []onion.Core // so that partners enter by one shard
 			for some := range slices.Chunk(talking, 2*shards) {

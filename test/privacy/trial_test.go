@@ -59,14 +59,14 @@ var corruptKeys = func() (keys [onion.Positions]struct {
 	return keys
 }()
 
-func newTrial(honest, shards int, law noise.Distribution, secret *mix.Secret) *trial {
+func newTrial(honest, shards int, distribution noise.Distribution, secret *mix.Secret) *trial {
 	tr := &trial{honest: honest, keys: onion.KeySet{Round: 7}, openers: map[int]*onion.Opener{}}
 	for i, key := range corruptKeys {
 		tr.keys.Offers[i] = onion.Offer{Key: key.public, Shards: uint16(shards)}
 	}
 	tr.keys.Offers[honest-1].Key = secret.PublicKey()
 	tr.route = nt.Must(onion.NewRoute(tr.keys))
-	tr.mixer = nt.Must(mix.NewRound(honest, tr.keys, secret, law))
+	tr.mixer = nt.Must(mix.NewRound(honest, tr.keys, secret, distribution))
 	for p := honest + 1; p <= onion.Positions; p++ {
 		tr.openers[p] = nt.Must(tr.route.Opener(p, &corruptKeys[p-1].private))
 	}

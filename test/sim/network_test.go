@@ -99,7 +99,7 @@ func (w *world) serve(req *http.Request, from, to netconf.ID) *response {
 	ctx, cancel := context.WithCancel(rpc.WithCaller(server.ctx, from))
 	defer cancel()
 	defer context.AfterFunc(req.Context(), cancel)()
-	r := &response{status: http.StatusOK, beat: func() {
+	r := &response{status: http.StatusOK, heartbeat: func() {
 		var open bool
 		if w.do(func() { open = w.open(to, from) }); open && ctx.Err() == nil {
 			httptrace.ContextClientTrace(req.Context()).Got1xxResponse(http.StatusProcessing, nil)
@@ -113,7 +113,7 @@ func (w *world) serve(req *http.Request, from, to netconf.ID) *response {
 	}
 	for range map[string]int{"cell": 8, "output": 2, "board": 2, "back": 2, "reply": 2, "table": 2}[route] {
 		server.work(30 * time.Millisecond)
-		r.beat()
+		r.heartbeat()
 	}
 	if server.ctx.Err() != nil {
 		return nil
@@ -126,15 +126,15 @@ func (w *world) serve(req *http.Request, from, to netconf.ID) *response {
 
 type response struct {
 	bytes.Buffer
-	status int
-	beat   func()
+	status    int
+	heartbeat func()
 }
 
 func (r *response) Header() http.Header { return http.Header{} }
 
 func (r *response) WriteHeader(status int) {
 	if status == http.StatusProcessing {
-		r.beat()
+		r.heartbeat()
 	} else {
 		r.status = status
 	}

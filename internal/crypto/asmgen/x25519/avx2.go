@@ -124,7 +124,8 @@ func (f *avx2) accumulate(z *[6]column, k int, x, y operand.Op, bound float64) {
 	build.VFMADD132PD(y, c.high, high)
 	rest := f.apply(build.VSUBPD, high, c.high)
 	build.VFMADD231PD(y, x, rest)
-	c.high, c.low = high, f.apply(build.VADDPD, c.low, rest)
+	c.high = high
+	c.low = f.apply(build.VADDPD, c.low, rest)
 }
 
 // tight is the largest amount that the product of tight limbs i and j can add to its

@@ -31,7 +31,8 @@ func (f *frame) open(slots int) {
 
 // slot returns an unused element of the frame.
 func (f *frame) slot() element {
-	if f.used++; f.used > f.slots {
+	f.used++
+	if f.used > f.slots {
 		panic("the frame is too small")
 	}
 	return f.at(f.base, f.used-1)

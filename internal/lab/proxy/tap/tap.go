@@ -73,7 +73,8 @@ func (t *Tap) proxy(caller netconf.ID) http.Handler {
 		},
 		ErrorLog: log.New(io.Discard, "", 0),
 		Rewrite: func(r *httputil.ProxyRequest) {
-			r.Out.URL.Scheme, r.Out.URL.Host = "https", t.Address
+			r.Out.URL.Scheme = "https"
+			r.Out.URL.Host = t.Address
 		},
 		ModifyResponse: func(resp *http.Response) error {
 			if resp.StatusCode != http.StatusOK {
