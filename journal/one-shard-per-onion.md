@@ -62,6 +62,40 @@ the period, not 100 ms. And there are three times as many logs to create and sea
 While reading for other hints we also saw that a cell's padding could be memory that had never been written, which is slower to send. That would
 show how full a cell is. We did not measure it; the padding is now written.
 
+## What the timing still tells
+
+`mix.TestLeakOfBucketTimes` repeats the attack in one process, with 60 shards, noise 3,000, and the least of five timings for each bucket. The adversary
+drops everyone but Alice and Bob, and scores each round by whether the slow buckets hold extra paired onions. The table is how far that score moves when
+they talk, in standard deviations a round, with 95% intervals. The noise itself lets through 0.0045. The two forbidden rows bypass the new checks.
+
+| where each of the two onions is | position 1, 7,212 rounds | position 2, 9,151 rounds |
+|---|---|---|
+| in all 60 shards, as before | 0.254 ± 0.047 (z = 10.8) | 0.248 ± 0.042 (z = 11.8) |
+| in two shards, as the plan allowed | 0.032 ± 0.047 | 0.015 ± 0.042 |
+| **the most that is possible now:** 60 times in its home shard at position 1, once at position 2 | 0.025 ± 0.047 (z = 1.1) | 0.024 ± 0.042 (z = 1.1) |
+
+So the old leak shows clearly, and what is left does not. These runs could not see a leak of under about ten times the bound. That none is left follows
+from the construction: `Gather` now gets the same cells whatever the adversary does with copies. Nothing was timed over real links.
+
+At position 3 (`TestLeakOfMatchTimes`, full noise, 3,120 buckets), one talking pair adds 42 ± 14 ns to its bucket's match, as a noise pair does. In all
+60 shards it added 130 ± 40 ns, and 640 ± 43 before equal tags were grouped.
+
+Against real workers, the overflow attack now gets the same response to an input that would overflow and to one that would not: silence without the input
+record, and the same refusal with it (`adversary.TestAnUnloggedInputGivesNoSecondLookAtTheShuffle`). On the old code one got a cell and the other an error.
+
+## What it costs
+
+This and the other fixes of that day together (6b1ba5f against 6b224d0), timed alternately on 32 EPYC cores without IFMA: `bench --direct`, 2,000,000
+clients, full noise, two rounds a run. Every reply was checked.
+
+| | before | after | ratio of medians |
+|---|---|---|---|
+| worst 99.9% latency, s | 4.87, 4.97, 5.24 | 4.98, 5.33, 4.71 | 1.00 |
+| server CPU a round, s | 216, 222, 231 | 242, 245, 237 | 1.09 |
+| peak memory, GB | 10.97, 10.63, 10.78 | 11.57, 11.75, 11.70 | 1.09 |
+
+The machine's own yardstick was 5% slower before the second set of runs. We did not split the extra CPU time by cause.
+
 ## What an independent attack on this change found
 
 **Repeated tags amplified the sort.** The adversary cannot copy Alice's onion any more, but it can wrap one result of *its own* 280,000 times, in a
