@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"runtime"
 	"time"
@@ -129,9 +128,6 @@ func (s server) runReplica(stop context.Context) error {
 }
 
 func (s server) runWorker(ctx context.Context) error {
-	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
-		go holdHeap(ctx, s.cfg.Net)
-	}
 	if err := durable.Tidy(durable.Dir(s.cfg.Data), entry.ProbeFile); err != nil {
 		s.log.Warn("could not remove old files", "err", err)
 	}
