@@ -45,6 +45,8 @@ pacer off and collects when the heap outgrows the most that eight rounds needed.
 back what the first freed, which is why the one before the deadline is conditional. *It costs* 1.4 GB against the limit, an idle worker
 holds most of its peak, and freed cells stay in memory until they are overwritten. `GOGC` or `GOMEMLIMIT` puts Go back in charge.
 
+*Later:* workers use Go's default collector again ([worker-heap.md](worker-heap.md)).
+
 **Peeling as bytes arrive** should matter on long links; it was not measured there, and on loopback it showed no gain. Only the first
 answer to begin is followed, and `Scatter` drops any work on bytes that differ from the winner's. *It costs* a shard's peeling twice, if
 upstream sends two versions.
