@@ -29,6 +29,9 @@ func (p *process) durably(write func(halves int) error) (err error) {
 		switch crash := p.onWrite; {
 		case p.ctx.Err() != nil:
 			err = errWrite
+		case p.losesNextWrite:
+			p.losesNextWrite = false
+			err = errWrite
 		case crash != nil || p.flaky > 0 && w.random.IntN(2) == 0:
 			err = errWrite
 			write(w.random.IntN(3))

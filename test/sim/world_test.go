@@ -67,6 +67,8 @@ type node struct {
 	flaky, full  int
 	skew         time.Duration
 	syncBlocked  bool // its configuration sync fails, though its other calls succeed
+	// losesNextWrite makes the next durable write fail with no effect.
+	losesNextWrite bool
 	// onWrite, if set, crashes the node in the middle of its next durable write.
 	onWrite func()
 }
