@@ -97,6 +97,7 @@ translates them.
 | [statistics](statistics.md) | Tests of shuffle and noise with false alarms under 10⁻⁹, and the timing channel behind a random delay of up to 80 ms |
 | [fuzzing](fuzzing.md) | 82 million inputs to 33 targets. Two bugs, of which fuzzing found one |
 | [bugs](bugs.md) | What the fault tests found, and what each would have cost |
+| [replanted-bugs](replanted-bugs.md) | After the test fixtures were merged, 89 bugs were planted again. 86 were caught, and the tests now catch the other three |
 | [flaky-tests](flaky-tests.md) | Go's race detector crashed in 40 fake-clock runs of 40; on one processor, in none |
 | [chance-failures](chance-failures.md) | Each random test's chance of a false failure. Two were above one in a million, at 6% and 0.02% |
 | [configuration-parser](configuration-parser.md) | A subset of TOML, read line by line. Refusing a hostile configuration takes 8 MB, where it took up to 596 |
