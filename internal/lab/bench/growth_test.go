@@ -6,6 +6,9 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/noise"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 )
 
@@ -26,6 +29,11 @@ func TestNoGrowth(t *testing.T) {
 	// Aborted rounds leave no replies, so an early disk is no measure. This is twice what two copies need.
 	limits := map[netconf.Role]int64{netconf.Worker: int64(4 * (netconf.Retention + 4) * w.Clients * intake.RowSize)}
 	limits[netconf.Replica] = r.Growth.Early[netconf.Replica].Disk * 11 / 10
+	// A gateway keeps a day of boards, and nothing else. Nobody knocks here, so a board is
+	// at most every position's fake knocks, and an index.
+	const indexSize = 128
+	boardSize := onion.Positions*nt.Must(noise.ForMean(w.Noise)).K*onion.BoxSize + indexSize
+	limits[netconf.Gateway] = int64(w.Machines * (w.Warmup + w.Rounds) * boardSize)
 	for role, early := range r.Growth.Early {
 		late := r.Growth.Late[role]
 		if late.Memory > early.Memory*3/2 || late.Files > early.Files*3/2+50 || late.Disk > limits[role] {

@@ -418,4 +418,3 @@ func TestACopyFromBeforeTheMeetingIsNoticed(t *testing.T) {
 	}
 	t.Errorf("nobody was told in 20000 rounds, of which %d were blocked; the copy is %s", lost, joining.State())
 }
-
