@@ -10,7 +10,7 @@ other down. Nobody had worked out by how much.
 
 ## The design
 
-Each gateway downloads each committed board once, and serves it from its own disk ([design](../docs/design.md#a-knocks-way)).
+Each gateway downloads each committed board once, and serves it from its own disk ([design](../docs/design.md#the-path-of-a-knock)).
 The alternatives in this section were weighed on paper only.
 
 - **A cache that is filled on demand** is smaller, but a reader who cycles through a day of boards still reaches the workers.
