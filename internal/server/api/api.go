@@ -2,8 +2,9 @@
 // arguments, its size limits and who may call it. Servers and callers both go through
 // these definitions. docs/api.md describes each endpoint.
 //
-// To add an endpoint, define it in endpoints.go, call its Serve method in the server, add a
-// row to docs/api.md, and say who may call it in test/adversary.
+// To add an endpoint, define it in endpoints.go and call its Serve method in the server. Then
+// add it to docs/api.md, to the allowed callers in test/adversary/access_test.go, and to the
+// allowed routes in test/privacy/rules_test.go.
 package api
 
 import (

@@ -37,7 +37,8 @@ const ProbeFile = "probe"
 // expected is a guess at the length of an intake shard.
 func (s *store) expected() int { return int(s.lastShard.Load()) * 9 / 8 }
 
-// serveBoot volunteers for the next intake, if the disk still takes writes.
+// serveBoot offers this worker for the next round's intake logs, if its disk still takes
+// writes. The answer is the ID of this process, Config.Boot.
 func (s *store) serveBoot(context.Context, rpc.Request, api.None) ([]byte, error) {
 	if err := s.Disk.Write(ProbeFile, make([]byte, 4096)); err != nil {
 		s.Log.Error("the data folder takes no writes; is the disk full?", "err", err)
@@ -51,11 +52,11 @@ type logCopy struct {
 	*intake.Log
 	head, tail netconf.ID
 	// lastBatch is when a batch last came to any of this worker's logs, or was confirmed.
-	// A log that is empty so far may yet be sent what another log failed to accept.
+	// The logs share it, because an empty log may yet be sent what another failed to accept.
 	lastBatch *atomic.Pointer[time.Time]
 }
 
-// quietTime is how long a shard must have had no batch before it is sealed.
+// quietTime is how long a worker must have had no batch, on any of its logs, before it seals one.
 const quietTime = 250 * time.Millisecond
 
 func (h logCopy) touch() { h.lastBatch.Store(new(time.Now())) }
@@ -205,8 +206,8 @@ func (s *store) serveOnions(ctx context.Context, req rpc.Request, args api.Onion
 	return nil, rpc.ErrMissing
 }
 
-// PeelEarly opens the onions of a shard's first log as they arrive, if this
-// worker holds it, so that little is left for after the deadline.
+// PeelEarly decrypts the onions of shard i's first log as they arrive, if this worker stores
+// that log, so that little is left for after the deadline. The first log has the shard's number.
 func (r *round) PeelEarly(shard *mix.Shard, i int, sealed <-chan struct{}) {
 	held, _ := r.logs().Wait(r.Ctx)
 	shard.Reserve(r.store.expected())
@@ -247,7 +248,7 @@ func (r *round) Input(i int) *worker.Future[[]byte] {
 			return nil, err
 		}
 
-		// The other logs are empty unless something failed, and then nothing is copied.
+		// The second and third logs are normally empty, so this normally copies nothing.
 		onions := parts[0]
 		for _, part := range parts[1:] {
 			onions = append(onions, part...)

@@ -11,8 +11,8 @@ import (
 	"github.com/harborline/deaddrop/internal/server/worker"
 )
 
-// A shard's replies are stored as a table on two workers. A replica's call to /keep creates
-// the demand that drives the whole chain.
+// A shard's replies are stored as a table on two workers. A replica's call to /keep starts
+// the requests that pull the replies back through all three positions.
 //
 //	replies i ─ /table ─ two workers' disks ─ /lookup ─ gateway
 
@@ -51,8 +51,8 @@ func (s *store) serveTable(ctx context.Context, req rpc.Request, args api.ShardA
 	}).Wait(ctx)
 }
 
-// serveKeep answers once a shard's table and page are synced here, with the
-// page's digest.
+// serveKeep fetches a shard's reply table and its page of the board, and syncs both to
+// this worker's disk. It then answers with the page's digest.
 func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
 	mixing, _, err := s.Admit(ctx, worker.StoreReplies, api.CellArgs{Round: args.Round, Shard: args.Shard})
 	if err != nil {

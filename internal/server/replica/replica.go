@@ -127,6 +127,7 @@ func (r *Replica) expireRounds(ctx context.Context) {
 		}
 		below := max(r.Net.Oldest(r.clock.Now()), 2) - 2
 		if r.Self.Position == 1 {
+			// This logs an abort, unless a commit was logged first.
 			ended, err := put(ctx, r, record.Outcome, round, record.Ended{})
 			if err == nil && !ended.Committed {
 				r.Log.Warn("round aborted", "round", round)

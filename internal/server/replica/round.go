@@ -87,8 +87,8 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 		return err
 	}
 
-	// All work in the chain is driven by the request for the replies, so that request
-	// is made before the seal.
+	// The seal runs beside commit, and not before it, so that commit's requests for the
+	// replies are already waiting in every position when the input is logged.
 	wg.Go(func() {
 		decide(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) { return r.seal(ctx, assignment) })
 	})
@@ -205,8 +205,8 @@ func (r round) keys(ctx context.Context, plan record.Planned) (onion.KeySet, err
 		case err != nil:
 		case offer.Edition != plan.Edition:
 			err = errors.New("the offer is under another edition of the network configuration")
-		// The next position's shards are this one's buckets. All three signed
-		// that number, so no one of them can thin our buckets or swell our cells.
+		// The next position's shards are this one's buckets. All three organisations signed
+		// that number, so that no position can choose the size of our buckets and cells.
 		case int(offer.Shards) != edition.Positions[position-1].Shards:
 			err = errors.New("the offer's shards differ from the network configuration")
 		}
@@ -264,8 +264,9 @@ func (r round) assign(ctx context.Context, shards int) (record.Assignment, error
 	return record.NewAssignment(shards, live, r.Random)
 }
 
-// seal fences every intake log, and names a copy of each that has every accepted onion. It
-// does not wait for a log's second worker if the first one's copy is complete.
+// seal makes position 1's input record. It closes every intake log, and takes the length and
+// digest of a copy that has every accepted onion. It does not wait for a log's second worker
+// if the first one's copy is complete.
 func (r round) seal(ctx context.Context, assignment record.Assignment) (mix.Input, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Seal(r.number)); err != nil {
 		return mix.Input{}, err
@@ -370,7 +371,8 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 	}
 	ended := record.Ended{Committed: true, Keepers: make([][2]int, len(hedges))}
 	for i, kept := range answers {
-		// Otherwise position 3 could choose which readers see which knocks.
+		// Each answer is the digest of the shard's page of the board. If the two could
+		// differ, position 3 could choose which readers see which knocks.
 		if !bytes.Equal(kept[0].Body, kept[1].Body) {
 			return record.Ended{}, errors.New("the last position gave out two versions of the board")
 		}

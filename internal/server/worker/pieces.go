@@ -17,13 +17,18 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// The steps of a round, each with what it pulls and what it serves:
+// These are the steps of a round, for shard i and bucket j. Each is a method of Round that
+// runs once and returns a Future.
 //
-//	input i     upstream's output i, or the intake logs of shard i  → its digest, to the replicas
-//	peeled i    input i, the input record                           → cells (i, ·)
-//	gathered j  cells (·, j)                                        → output j
-//	returned j  gathered j, downstream's replies j                  → back cells (·, j)
-//	replies i   peeled i, back cells (i, ·); logs that record       → replies i
+//	step      what it needs                             what it yields
+//	received  the previous position's output i          input shard i, and its digest
+//	peeled    input shard i, the input record           a cell for each bucket
+//	gathered  a cell from each shard                    output j
+//	returned  gathered j, the next position's replies   a back cell for each shard
+//	Replies   peeled i, a back cell from each bucket    the replies to shard i
+//
+// At position 1, the input comes from the entry store and not from received. At positions
+// 1 and 2, Replies has the replies record logged before it yields anything.
 //
 // Each step makes its calls before it waits for anything else. So when a worker
 // dies, those waiting on it for the way back turn to its backup worker at once, and
@@ -62,7 +67,7 @@ func Fetch[T any](r *Round, kind record.Kind[T]) *Future[T] {
 func (r *Round) keys() *Future[onion.KeySet] { return Fetch(r, record.Keys) }
 func (r *Round) logged() *Future[mix.Input]  { return Fetch(r, record.Input) }
 
-// mixer returns the round's secret keys.
+// mixer fetches the round secret from the replicas, and returns the mix.Round made from it.
 func (r *Round) mixer() *Future[*mix.Round] {
 	return Once(r, Step{Name: "secret"}, func() (*mix.Round, error) {
 		if _, err := r.shape().Wait(r.Ctx); err != nil {
@@ -151,6 +156,8 @@ func (r *Round) arrival(i int) *arrival {
 	return r.arrivals[i]
 }
 
+// peeled decrypts input shard i, adds its noise, and scatters it into cells once the input
+// record is logged.
 func (r *Round) peeled(i int) *Future[*mix.Peeled] {
 	return Once(r, Step{Name: "peel", Index: i}, func() (*mix.Peeled, error) {
 		mixer, err := r.mixer().Wait(r.Ctx)
@@ -172,8 +179,8 @@ func (r *Round) peeled(i int) *Future[*mix.Peeled] {
 		if err != nil {
 			return nil, err
 		}
-		// lastPeel sets timers that the network can read, so it leaves out the last
-		// position's scatter, which addJitter hides.
+		// lastPeel sets a hedge delay, which an observer of the network can measure. So it must
+		// not include the time of the last position's scatter, which addJitter hides.
 		if !mixer.Last() {
 			spent += time.Since(start)
 		}
@@ -186,8 +193,8 @@ func (r *Round) peeled(i int) *Future[*mix.Peeled] {
 	})
 }
 
-// peelInput makes a shard's noise, and opens its input as that arrives. It also
-// returns how long the opening took after the deadline. The caller must erase the
+// peelInput makes a shard's noise, and decrypts its input as that arrives. It also
+// returns how long the decryption took after the deadline. The caller must erase the
 // shard, even after an error.
 func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []byte, spent time.Duration, err error) {
 	if r.Self.Position == 1 {
@@ -247,10 +254,11 @@ func (r *Round) pullAll(n int, hedgeDelay time.Duration, calls func(k int) ([]rp
 	return pieces, nil
 }
 
+// gathered fetches bucket j's cell from every shard, and sorts their onions by tag.
 func (r *Round) gathered(shape mix.Shape, j int) *Future[*mix.Bucket] {
 	return Once(r, Step{Name: "gather", Index: j}, func() (*mix.Bucket, error) {
 		pending := r.mixer()
-		// Healthy workers finish peeling further apart the longer it takes.
+		// The longer peeling takes, the more the finishing times of healthy workers differ.
 		hedgeDelay := rpc.MinHedgeDelay + min(time.Duration(r.lastPeel.Load())/2, r.Net.MaxPeelSpread())
 		cells, err := r.pullAll(shape.Shards, hedgeDelay, func(i int) ([]rpc.Call, error) {
 			order, err := r.ShardOrder(i)
@@ -278,6 +286,8 @@ func (r *Round) gathered(shape mix.Shape, j int) *Future[*mix.Bucket] {
 	})
 }
 
+// returned divides the replies to bucket j into one back cell for each shard. It fetches
+// them from the next position, except at the last, where gathered has made them.
 func (r *Round) returned(shape mix.Shape, j int) *Future[[][]byte] {
 	s := Step{Name: "return", Index: j}
 	return Once(r, s, func() (_ [][]byte, err error) {
