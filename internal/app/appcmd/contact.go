@@ -22,7 +22,8 @@ func (s *store) add(route string, r web.Request) (c messenger.Contact, err error
 	return c, err
 }
 
-// change does something to a contact, and shows what has become of it.
+// change posts to the local API's route contacts/ID/verb, and returns the contact as it then
+// is. Package web lists the verbs.
 func (s *store) change(who, verb string, r web.Request) (cli.Answer, error) {
 	c, err := s.find(who)
 	if err == nil {

@@ -25,8 +25,8 @@ type Bucket struct {
 }
 
 // Gather merges one cell from each shard, if all were made from the logged
-// input. An honest onion is in one shard only, but a client can wrap its own result
-// several times. Those duplicates meet here, and leave as one.
+// input. An honest onion is in one shard only, but a dishonest client can upload several
+// onions that are identical once peeled. Those duplicates meet here, and leave as one.
 func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 	s := r.Shape
 	input := logged.sources()

@@ -12,11 +12,17 @@ import (
 
 // makeNoise returns a shard's part of the noise, as it leaves the position.
 //
-// Noise onions are numbered across the position, and the first 2×Pairs of them
-// share mailboxes two by two. Of the K that follow the first 2×L, the first Knocks
-// go to the board. They are assigned to the shards two at a time, so that every shard
-// has its part of both. How many a shard gets follows from the public total, and
-// the work is the same for every split.
+// The position's noise onions are numbered from 0, and an onion's number decides its kind.
+// Pairs and Knocks are the round's secret counts, and L and K are their public maximums:
+//
+//   - Those below 2×Pairs are pairs: 0 and 1 share a mailbox, 2 and 3 share another, and so on.
+//   - Those from 2×L up to, but not including, 2×L+Knocks are fake knocks.
+//   - All others are singles.
+//
+// The onions are dealt to the shards in turn, two at a time: 0 and 1 go to shard 0, 2 and 3
+// to shard 1, and so on. So a pair is made in one shard, and pairs and knocks are spread
+// evenly. How many onions a shard gets depends only on the public total, and the work is
+// the same whatever the secret counts are.
 func (r *Round) makeNoise(shard int) []byte {
 	total := r.counts.Total()
 	stride := 2 * r.Shards

@@ -19,10 +19,10 @@ const AbortsKept = 24 * time.Hour
 // from its deadline:
 //
 //	-2.5   Plan     positions draw their secrets and agree on the keys
-//	-7/6   Assign   position 1 chooses each intake shard's holders
+//	-7/6   Assign   position 1 chooses the two workers of each intake log
 //	-1     Opens    intake opens
 //	-0.6   Prepare  workers make noise, while no earlier round needs them
-//	-0.1   Start    pieces may be asked for, so that requests wait warm
+//	-0.1   Start    requests for pieces are sent, and wait for their answers
 //	 0     Deadline intake closes
 //	+5/6   Cutoff   a round that has not committed aborts; secrets are erased
 type Schedule struct {
@@ -30,8 +30,8 @@ type Schedule struct {
 	period  time.Duration
 }
 
-// Deadline is when intake closes for a round. Anyone can name a round, so one
-// too large to reckon with lies centuries ahead, and never wraps around.
+// Deadline is when intake closes for a round. A peer can send any round number, so a
+// number that would overflow is clamped, and gives a deadline centuries ahead.
 func (s Schedule) Deadline(round uint64) time.Time {
 	round = min(round, uint64(math.MaxInt64/max(s.period, 1)))
 	return s.genesis.Add(time.Duration(round) * s.period)
@@ -56,7 +56,7 @@ func (s Schedule) OldestBoard(t time.Time) uint64 { return s.RoundAt(t.Add(-Boar
 // Plan is when a position opens the round.
 func (s Schedule) Plan(round uint64) time.Time { return s.Deadline(round).Add(-s.period * 5 / 2) }
 
-// Assign is when the workers that answer are given the round's intake shards.
+// Assign is when the workers that answer are given the round's intake logs.
 func (s Schedule) Assign(round uint64) time.Time { return s.Opens(round).Add(-s.period / 6) }
 
 // Opens is when intake opens.
@@ -68,11 +68,11 @@ func (s Schedule) Prepare(round uint64) time.Time { return s.Deadline(round).Add
 // Start is when workers begin to serve the round's pieces.
 func (s Schedule) Start(round uint64) time.Time { return s.Deadline(round).Add(-s.period / 10) }
 
-// Seal is when the intake shards are sealed, unless the gateways are still passing
+// Seal is when the intake logs are sealed, unless the gateways are still passing
 // on what reached them in time.
 func (s Schedule) Seal(round uint64) time.Time { return s.Deadline(round).Add(100 * time.Millisecond) }
 
-// LastSeal is when a shard is sealed even if gateways are still passing onions on.
+// LastSeal is when an intake log is sealed even if gateways are still passing onions on.
 func (s Schedule) LastSeal(round uint64) time.Time {
 	return s.Seal(round).Add(min(s.period/8, 1500*time.Millisecond))
 }
@@ -101,7 +101,9 @@ func (s Schedule) PlanStagger() time.Duration { return s.period / 50 }
 // AssignTimeout is how long a replica waits for workers to volunteer for intake logs.
 func (s Schedule) AssignTimeout() time.Duration { return max(time.Second, s.period/15) }
 
-// HedgeDelay is how long an overdue shard or batch is waited for before a backup is asked.
+// HedgeDelay is how long a replica waits for an overdue shard before it asks a backup worker,
+// and how long a gateway waits for an intake log before it tries the next one. Package rpc
+// raises it to at least rpc.MinHedgeDelay, and rpc.Client.HedgeGroup decides what is overdue.
 func (s Schedule) HedgeDelay() time.Duration { return s.period / 60 }
 
 // MaxPeelSpread is the most that a bucket adds to its hedge delay because peeling is slow.

@@ -32,7 +32,8 @@ const (
 // Draws is how many distinct integers Sample takes the median of.
 const Draws = 7
 
-// A Distribution is the three ranges that noise is drawn from.
+// A Distribution is the three ranges that noise is drawn from. A round has up to L pairs and
+// up to K fake knocks. Singles bring its total to 2×L+K, plus up to E more.
 type Distribution struct{ L, K, E int }
 
 // ForMean gives 29/60 of the mean to L and 1/300 to K, and sets E so that the

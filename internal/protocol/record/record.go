@@ -50,7 +50,7 @@ func Steps(position int) []string {
 	}[position-1]
 }
 
-// Planned fixes a position's randomness for a round.
+// Planned is the value of the plan record. It fixes a position's randomness for a round.
 type Planned struct {
 	Format  int        // mix.Format
 	Edition mix.Digest // of the network configuration
@@ -72,8 +72,8 @@ type Offered struct {
 	Edition mix.Digest
 }
 
-// A Holder is one incarnation of a worker that stores an intake log. After a restart the
-// worker's Boot differs, so it can tell that it restarted even if it has lost its disk.
+// A Holder is an intake replica: one run of a worker that stores an intake log. After a
+// restart the worker's Boot differs, so it can tell that it restarted even if it has lost its disk.
 type Holder struct {
 	Worker int
 	Boot   uint64
@@ -86,8 +86,9 @@ type ReceivedShard struct {
 	UpstreamKey mix.ShuffleKey
 }
 
-// Ended says whether a round committed. If it did, Keepers names the two workers that store
-// each shard's replies and its page of the board.
+// Ended is the value of the outcome record. It says whether a round committed, and its zero
+// value is an abort. After a commit, Keepers holds the indexes of each shard's reply replicas,
+// the two workers that store its replies and its page of the board.
 type Ended struct {
 	Committed bool
 	Keepers   [][2]int `json:",omitempty"`
