@@ -103,6 +103,7 @@ translates them.
 | [configuration-parser](configuration-parser.md) | A subset of TOML, read line by line. Refusing a hostile configuration takes 8 MB, where it took up to 596 |
 | [wycheproof](wycheproof.md) | Outside test vectors in every lane of the assembly. They found no defect, and caught 16 of 16 planted ones |
 | [new-user](new-user.md) | From a fresh clone on two cores: a message 15 s after the build, and the tests in 8 min 13 s, with four left to CI |
+| [new-maintainer](new-maintainer.md) | A first reader followed one onion and placed six changes. Seven statements were wrong or incomplete, and the table of changes misled twice |
 | [peeling-on-arrival](peeling-on-arrival.md) | Peeling a shard while it arrives saves a sixth of the latency on a 400 Mbit/s link, so it stays |
 | [three-programs](three-programs.md) | The messenger, the server and the lab are separate programs. The messenger links 10 third-party modules, where it linked 52 |
 | [worker-heap](worker-heap.md) | Collecting garbage by hand was no faster than Go's default and saved 8% of the memory, so it is gone |
