@@ -252,7 +252,7 @@ func (c *checker) ticket(e Event) {
 	case e.Status == honoured:
 		c.tally["tickets honoured after a fault"]++
 	default:
-		c.violation("ticket lost", "gateway %d gave answer %d after %q", e.Gateway, e.Status, c.Faults[e.N].Name)
+		c.violation("ticket lost", "gateway %d gave answer %d to a ticket from %s, after %q", e.Gateway, e.Status, e.Who, c.Faults[e.N].Name)
 	}
 }
 
@@ -484,7 +484,8 @@ func (c *checker) nearbyFaults(r int) (excused, calm bool) {
 
 // stalls reports whether a fault left a position without a majority for the whole of the round.
 func (c *checker) stalls(f Fault, r int) bool {
-	return f.Stalls != 0 && c.steps[f.Start] <= float64(r) && c.Steps[f.End].At >= float64(r)+5.0/6
+	start, begun := c.steps[f.Start]
+	return f.Stalls != 0 && begun && start <= float64(r) && c.Steps[f.End].At >= float64(r)+5.0/6
 }
 
 // progress checks that a round stalls when it must, and commits when it should.

@@ -103,7 +103,7 @@ func (c *crowd) newAddress() net.IP {
 		return nil
 	}
 	n := c.sources.Add(1)
-	return net.IPv4(127, byte(160+n/256/250), byte(n), byte(1+n/256%250))
+	return net.IPv4(127, byte(128+int64(c.Seed%4)*30+n/256/250), byte(n), byte(1+n/256%250))
 }
 
 // connect makes a TLS connection to a gateway, or returns nil.

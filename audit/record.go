@@ -26,7 +26,7 @@ import (
 //	          An outcome has Hash, and Body once opened
 //	renew     a datagram was refused because of its ticket, which was received at Asked
 //	unproved  an unproved address has now received N bytes from Gateway, and has Sent it so many
-//	ticket    Gateway's answer (Status) to a ticket from Asked, before fault N; or from the start, if N is -1
+//	ticket    Gateway's answer (Status) to a ticket that Who issued at Asked, before fault N; or from the start, if N is -1
 //	missed    a line with no simulated loss sent nothing in Round
 //	unanswered  a line or a claim still had no outcome at the end
 //	announce  Round, Hash of the key set, Shards

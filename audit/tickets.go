@@ -1,7 +1,7 @@
 package main
 
 import (
-	"math/rand/v2"
+	"fmt"
 	"time"
 )
 
@@ -9,17 +9,19 @@ import (
 // The next fault may begin meanwhile.
 const ticketPatience = 10
 
-// probeTickets takes a ticket before each fault, and shows it to every gateway afterwards.
-// It also keeps one from the start, which must have lapsed by the end.
+// probeTickets takes a ticket from each gateway before each fault, and shows it to every
+// gateway afterwards. It also keeps some from the start, which must have lapsed by the end.
 func (c *crowd) probeTickets() {
-	for i, f := range c.Faults {
-		c.after(c.Steps[f.Start].At-0.4, func() { c.probe(i, c.Steps[f.End].At+0.5) })
+	for issuer := range gateways {
+		for i, f := range c.Faults {
+			c.after(c.Steps[f.Start].At-0.4, func() { c.probe(issuer, i, c.Steps[f.End].At+0.5) })
+		}
+		c.after(firstRound, func() { c.probe(issuer, -1, float64(c.Flood)) })
 	}
-	c.after(firstRound, func() { c.probe(-1, float64(c.Flood)) })
 }
 
-func (c *crowd) probe(fault int, at float64) {
-	t := c.fetchTicket()
+func (c *crowd) probe(issuer, fault int, at float64) {
+	t := c.fetchTicket(issuer)
 	if t == nil {
 		return
 	}
@@ -27,16 +29,16 @@ func (c *crowd) probe(fault int, at float64) {
 	for g := range gateways {
 		c.wg.Go(func() {
 			status := c.showTicket(t, g, at+ticketPatience)
-			c.rec.add(Event{Kind: "ticket", N: fault, Gateway: g, Status: status, Asked: c.at(t.received).UnixMilli()})
+			c.rec.add(Event{Kind: "ticket", Who: fmt.Sprint("gateway ", issuer), N: fault, Gateway: g, Status: status, Asked: c.at(t.received).UnixMilli()})
 		})
 	}
 }
 
-func (c *crowd) fetchTicket() *ticket {
+func (c *crowd) fetchTicket(gateway int) *ticket {
 	e := c.newEndpoint()
 	defer e.close()
 	for !c.over() {
-		e.sendTLS(&request{frame: frame{poll, int(c.now()) + 1, nil}, gateway: rand.IntN(gateways)})
+		e.sendTLS(&request{frame: frame{poll, int(c.now()) + 1, nil}, gateway: gateway})
 		if a, ok := e.await(newTicket); ok && a.kind == newTicket {
 			return parseTicket(a, c.now())
 		}
