@@ -11,8 +11,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -148,6 +150,12 @@ func (s server) runWorker(ctx context.Context) error {
 }
 
 func (s server) runGateway(stop context.Context) error {
+	// Handshakes make garbage, and by default Go would let the heap double before it
+	// collects any. That was a quarter of a TLS client's memory (journal/cheap-tls.md).
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(25)
+	}
+
 	sockets, _, err := udp.Listen(stop, s.cfg.Listen, runtime.GOMAXPROCS(0))
 	if err != nil {
 		return fmt.Errorf("listen for datagrams: %w", err)
