@@ -115,6 +115,7 @@ func (r *Replica) Run(ctx context.Context) {
 	wg.Go(func() { r.expireRounds(ctx) })
 	if r.gateways != nil {
 		wg.Go(func() { r.gateways.rotateKeys(ctx) })
+		wg.Go(func() { r.gateways.storeAdmissions(ctx) })
 	}
 	if r.Recorder != nil {
 		wg.Go(func() { r.observe(ctx) })
@@ -133,6 +134,7 @@ func (r *Replica) expireRounds(ctx context.Context) {
 		}
 		below := max(r.Net.Oldest(r.clock.Now()), 2) - 2
 		if r.Self.Position == 1 {
+			// This logs an abort, unless a commit was logged first.
 			ended, err := put(ctx, r, record.Outcome, round, record.Ended{})
 			if err == nil && !ended.Committed {
 				r.Log.Warn("round aborted", "round", round)
