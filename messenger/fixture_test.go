@@ -109,6 +109,7 @@ func (b fixture) checkOnions(lines int) {
 // A user is a store, and the messenger that has it open.
 type user struct {
 	*Messenger
+	tlsOnly bool
 	fixture fixture
 	dir     string
 	disk    *disk
@@ -137,7 +138,7 @@ func (u *user) reopen() *user {
 }
 
 func (u *user) start() *user {
-	go u.Run(context.Background(), Transport{Dial: u.fixture.Dial, Listen: u.fixture.Listen})
+	go u.Run(context.Background(), Transport{Dial: u.fixture.Dial, Listen: u.fixture.Listen, TLSOnly: u.tlsOnly})
 	time.Sleep(time.Millisecond)
 	return u
 }

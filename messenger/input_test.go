@@ -186,6 +186,7 @@ func TestAWrongClockLosesNothing(t *testing.T) {
 	})
 	withSameFixture(func(b fixture, desk, _ *user) { // the desk's clock is a month ahead
 		b.Greet = func(c *gw.Conn) bool { c.Send(b.Announce(15), b.Announce(16)); return true }
+		b.Announced = func(round uint64) bool { return round <= 16 }
 		time.Sleep(30 * 24 * time.Hour)
 		desk.start()
 		must(desk.Send(ids[0], "during"))

@@ -8,9 +8,18 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
+// Over TLS an edition comes with the next answer. A datagram client is told of it then, and
+// fetches it at a random time before its first round is planned.
 func TestAStoreFollowsEditions(t *testing.T) {
+	t.Run("over TLS", func(t *testing.T) { testFollowingEditions(t, true, 1) })
+	t.Run("by datagram", func(t *testing.T) { testFollowingEditions(t, false, netconf.Notice-1) })
+}
+
+func testFollowingEditions(t *testing.T, tlsOnly bool, roundsToLearn int) {
 	withFixture(t, func(b fixture) {
-		first, u := b.Net.Text(), b.create(Options{}).start()
+		first, u := b.Net.Text(), b.create(Options{})
+		u.tlsOnly = tlsOnly
+		u.start()
 		publish := func(noise int, change func(*netconf.Description)) {
 			b.Publish(b.Net.RoundAt(time.Now())+netconf.Notice, func(d *netconf.Description) { d.Noise = noise; change(d) })
 		}
@@ -21,11 +30,11 @@ func TestAStoreFollowsEditions(t *testing.T) {
 		}
 		b.rounds(2)
 		publish(2000, func(d *netconf.Description) { d.Positions[2].SigningKey = b.NewSigningKey() })
-		b.rounds(1)
+		b.rounds(roundsToLearn)
 		expect("before less noise begins", 2000)
 		publish(9000, func(*netconf.Description) {})
-		if b.rounds(8); len(b.onions()) != 10 {
-			t.Errorf("it sent in %d rounds of 10", len(b.onions()))
+		if b.rounds(8); len(b.onions()) != 9+roundsToLearn {
+			t.Errorf("it sent in %d rounds of %d", len(b.onions()), 9+roundsToLearn)
 		}
 		check(u.reopen().Adopt(first))
 		expect("after more noise, a restart and an old file", 2000)

@@ -87,7 +87,7 @@ func TestCostOfStayingOnline(t *testing.T) {
 	start := func(args ...string) *process {
 		p := &process{binary: binary, store: filepath.Join(t.TempDir(), "store")}
 		p.do(append([]string{"init", "--network", c.NetworkFile}, args...)...)
-		cmd := p.command("chat")
+		cmd := p.command("chat", "--tls-only") // TestTrafficPerMonth covers datagrams
 		out := nt.Must(cmd.StdoutPipe())
 		check(cmd.Start())
 		t.Cleanup(func() { cmd.Process.Kill(); cmd.Wait() })

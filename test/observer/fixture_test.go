@@ -215,7 +215,10 @@ func (c tap) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
+// Read takes a moment, as on a real link. Otherwise all the answers to a burst of requests
+// would come at one instant, and race with the client's reaction to the first.
 func (c tap) Read(b []byte) (int, error) {
+	time.Sleep(time.Millisecond)
 	n, err := c.Conn.Read(b)
 	if n > 0 {
 		c.u.see("down", n)

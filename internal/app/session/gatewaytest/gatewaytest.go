@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/tls"
 	"fmt"
 	"slices"
 	"sync"
@@ -70,15 +71,16 @@ type World struct {
 	key      onion.PrivateKey // of every position, in every round
 	public   onion.PublicKey
 
-	mu      sync.Mutex
-	modes   map[int]Mode
-	signers map[string]ed25519.PrivateKey // by public key
-	conns   []*Conn
-	sockets uint16
-	sealing ticket.SealingKey
-	owed    map[pendingReply]*Conn // the latest request of each
-	events  []Event
-	intake  map[uint64]map[onion.ID]peeled
+	mu           sync.Mutex
+	modes        map[int]Mode
+	signers      map[string]ed25519.PrivateKey // by public key
+	conns        []*Conn
+	certificates map[int]tls.Certificate // by gateway
+	sockets      uint16
+	sealing      ticket.SealingKey
+	owed         map[pendingReply]*Conn // the latest request of each
+	events       []Event
+	intake       map[uint64]map[onion.ID]peeled
 }
 
 // Describe returns an unsigned description with each gateway on its own host.
@@ -104,6 +106,10 @@ func New(t *testing.T, gateways int) *World {
 	w.Takes = func(uint64) (time.Duration, bool) { return Latency, false }
 	w.Announced = func(uint64) bool { return true }
 	w.owed = map[pendingReply]*Conn{}
+	w.certificates = map[int]tls.Certificate{}
+	for g := range gateways {
+		w.certificate(g)
+	}
 	w.EraseTicketKey()
 	rand.Read(w.key[:])
 	w.public = w.key.Public()

@@ -71,9 +71,7 @@ func (w *World) Dial(_ context.Context, _, address string) (net.Conn, error) {
 	c.ctx, c.Close = context.WithCancel(w.ctx)
 	context.AfterFunc(c.ctx, func() { far.Close() })
 	if w.mode(g) != Paused {
-		id := netconf.ID{Position: 1, Role: netconf.Gateway, Index: g}
-		cert := must(netconftest.Issue(w.founders.Authorities[0], id, time.Now(), 24*time.Hour))
-		config := &tls.Config{Certificates: []tls.Certificate{cert}, NextProtos: []string{wire.ALPN}, SessionTicketsDisabled: true}
+		config := &tls.Config{Certificates: []tls.Certificate{w.certificate(g)}, NextProtos: []string{wire.ALPN}, SessionTicketsDisabled: true}
 		w.tasks.Go(func() { c.serve(tls.Server(far, config)) })
 	}
 
@@ -81,6 +79,21 @@ func (w *World) Dial(_ context.Context, _, address string) (net.Conn, error) {
 	defer w.mu.Unlock()
 	w.conns = append(w.conns, c)
 	return near, nil
+}
+
+// certificate returns a gateway's certificate. It is reused, because the lengths of
+// certificates vary, and tests compare the traffic of clients byte for byte.
+func (w *World) certificate(gateway int) tls.Certificate {
+	const lifetime = 24 * time.Hour
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if known, ok := w.certificates[gateway]; ok && time.Until(known.Leaf.NotAfter) > lifetime/2 {
+		return known
+	}
+
+	id := netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway}
+	w.certificates[gateway] = must(netconftest.Issue(w.founders.Authorities[0], id, time.Now(), lifetime))
+	return w.certificates[gateway]
 }
 
 // Connections counts the TLS connections that are open.
