@@ -36,6 +36,7 @@ type client struct {
 	pin      int // the only gateway that it dials, from 1; 0 for any
 	away     bool
 	pending  int
+	told     roundSet                      // the rounds whose announcement its session has
 	uploaded [netconf.Retention + 2]uint64 // the rounds for which its session uploaded, indexed by round modulo the length
 	dropped  []uint64                      // the rounds in which it was disconnected and has not yet reconnected
 	unread   net.Conn                      // kept from round to round, and never read
@@ -65,6 +66,7 @@ func (c *client) startSession(ctx context.Context, gateway int) {
 	// gateway. The record must tell the two apart.
 	stream := c.sessions % 2 * sessionStream
 	c.sessions++
+	c.told = roundSet{}
 	dial := func(ctx context.Context, gateway int) (net.Conn, error) {
 		giveUp, _ := ctx.Deadline()
 		return c.dial(l.ctx, gateway, stream+gateway, time.Until(giveUp))
@@ -118,9 +120,14 @@ func (c *client) dial(ctx context.Context, gateway, stream int, timeout time.Dur
 }
 
 func (c *client) observe(stream int, f wire.Frame) {
-	if u, ok := f.(wire.Upload); ok {
+	switch f := f.(type) {
+	case wire.Upload:
 		c.mu.Lock()
-		*c.slot(u.Round) = u.Round
+		*c.slot(f.Round) = f.Round
+		c.mu.Unlock()
+	case wire.Announce:
+		c.mu.Lock()
+		c.told.add(f.Keys.Round)
 		c.mu.Unlock()
 	}
 	c.g.recorder.saw(c.number, stream, f)
@@ -144,6 +151,12 @@ func (c *client) arrange(ctx context.Context, part workload.Part, gateway int) {
 		c.startSession(ctx, c.nth(c.g.From+c.number))
 	}
 	c.retire()
+}
+
+func (c *client) knows(round uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.told.has(round)
 }
 
 // askForKeys has the session fetch a round's announcement, which the pool then knows.

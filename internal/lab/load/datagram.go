@@ -26,9 +26,9 @@ type datagramClient struct {
 	wakeAt  int64 // the slot of its timer; earlier entries in the schedule are stale
 	parked  int32 // its latest parked outcome, from 1
 	sent    uint32
-	moves   uint16    // how often it has changed its address
-	pin     uint16    // the only gateway that it uses, from 1; 0 for any
-	told    [4]uint64 // rounds whose announcement it has, by round modulo the length
+	moves   uint16   // how often it has changed its address
+	pin     uint16   // the only gateway that it uses, from 1; 0 for any
+	told    roundSet // the rounds whose announcement it has
 	started bool
 	away    bool
 	slow    bool // it reads outcomes slowly
@@ -58,7 +58,11 @@ func (b *batch) finishOne() {
 	}
 }
 
-func (c *datagramClient) knows(round uint64) bool { return c.told[round%uint64(len(c.told))] == round }
+// A roundSet holds a few consecutive rounds, each at its number modulo the length.
+type roundSet [4]uint64
+
+func (s *roundSet) add(round uint64)      { s[round%uint64(len(s))] = round }
+func (s *roundSet) has(round uint64) bool { return s[round%uint64(len(s))] == round }
 
 func (c *datagramClient) pendingFor(round uint64) *pendingOnion {
 	for k := range c.pending {
@@ -96,7 +100,7 @@ func (l *loop) socketOf(c *datagramClient) int { return (int(c.index) + int(c.mo
 // start gives a client a new machine, whose first action is to dial.
 func (l *loop) start(c *datagramClient, gateway int) {
 	c.machine = core.New(core.Config{Net: l.g.net, Gateway: gateway, Seed: rand.Uint64()}, time.Now())
-	c.told = [len(c.told)]uint64{}
+	c.told = roundSet{}
 	c.started = true
 }
 
@@ -154,7 +158,7 @@ func (l *loop) startPending(c *datagramClient, now time.Time) (retry time.Time) 
 		deadline := l.g.net.Deadline(round)
 		// A real client could not have built its onion without being told the keys. The
 		// clients of a flood belong to one attacker, who needs to be told only once.
-		hasKeys := c.knows(round) || int(c.number) >= l.g.numbers.regular
+		hasKeys := c.told.has(round) || int(c.number) >= l.g.numbers.regular
 
 		switch {
 		case p.uploaded && now.Before(deadline):
@@ -179,8 +183,8 @@ func (l *loop) startPending(c *datagramClient, now time.Time) (retry time.Time) 
 	return retry
 }
 
-// failed handles a request that ended without an outcome. The machine does not know of an
-// upload by the one that it replaced, so that must still be claimed.
+// failed handles a request that ended without an outcome. An onion that was uploaded is
+// claimed anyway, since the machine may have replaced one that uploaded it too.
 func (l *loop) failed(c *datagramClient, round uint64, now time.Time) {
 	p := c.pendingFor(round)
 	if p != nil && p.uploaded {
@@ -224,7 +228,7 @@ func (l *loop) receiveFrame(c *datagramClient, from *core.Source, gateway int, f
 		if !l.verified(&announce.Announcement) {
 			return
 		}
-		c.told[announce.Keys.Round%uint64(len(c.told))] = announce.Keys.Round
+		c.told.add(announce.Keys.Round)
 	}
 	l.g.recorder.sawAt(int(c.number), gateway, f, at)
 
@@ -263,7 +267,7 @@ func (l *loop) arrange(p *plan) {
 		if part.Churn != workload.Stay {
 			l.at(l.g.at(p.round, part.ChurnAt), func() { l.churn(c, p.round, part.Churn) })
 		}
-		if c.knows(p.round) {
+		if c.told.has(p.round) {
 			continue
 		}
 		// The first few ask at once, since the generator needs the keys to build any onion.
@@ -273,7 +277,7 @@ func (l *loop) arrange(p *plan) {
 			ask = l.startTime(c).Add(slot)
 		}
 		l.at(ask, func() {
-			if c.started && !c.knows(p.round) {
+			if c.started && !c.told.has(p.round) {
 				l.unpark(c)
 				c.machine.Want(time.Now(), p.round)
 				l.step(c)

@@ -124,9 +124,13 @@ func (c *clientPool) arrange(ctx context.Context, p *plan) {
 			continue
 		}
 
-		if scouts < maxScouts {
-			scouts++
-			c.tasks.Go(func() { each.askForKeys(p.round) })
+		if !each.knows(p.round) {
+			ask := c.g.at(p.round, part.Due-keysLead)
+			if scouts < maxScouts {
+				scouts++
+				ask = c.start
+			}
+			c.at(ctx, ask, func() { each.askForKeys(p.round) })
 		}
 		if part.Churn != workload.Stay {
 			c.at(ctx, c.g.at(p.round, part.ChurnAt), func() { each.churn(ctx, p.round, part) })
