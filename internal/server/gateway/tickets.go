@@ -60,18 +60,22 @@ func (g *Gateway) appendTicket(frames []byte, to *route, contents ticket.Content
 
 // syncWith exchanges news with one replica until the gateway stops.
 func (g *Gateway) syncWith(replica int) {
+	restored := false
 	for g.Relay.Agreed(g.ctx) == nil && g.ctx.Err() == nil {
-		// The replica's copy must not be overwritten before this process has read it.
+		// Each replica's copy must be read before it is overwritten. Another may have lost its own.
 		var report record.Admissions
-		if g.restored.Load() {
+		if restored {
 			report = g.admission.report()
 		}
 
 		news, err := g.Relay.Sync(g.ctx, replica, report)
+		open := g.Net.RoundAt(g.Relay.Now())
+		if err == nil && !restored {
+			g.admission.restore(news.Admissions, open)
+			restored = true
+		}
 		if err == nil {
-			g.roster.update(replica, news, g.Net.LastRevocation(1), g.Net.RoundAt(g.Relay.Now()))
-			g.restoring.Do(func() { g.admission.restore(news.Admissions) })
-			g.restored.Store(true)
+			g.roster.update(replica, news, g.Net.LastRevocation(1), open)
 		}
 		sleep.For(g.ctx, g.Net.GatewaySyncInterval())
 	}
@@ -128,7 +132,7 @@ func (r *roster) update(replica int, news record.GatewayNews, revoked int64, ope
 	r.sealing = nil
 	var best *knownKey
 	for _, k := range r.keys {
-		if k.Revoked >= revoked && (best == nil || r.prefers(k, best)) {
+		if !r.stolen(k) && (best == nil || r.prefers(k, best)) {
 			best = k
 			r.sealing = &k.key
 		}
@@ -150,6 +154,13 @@ func (r *roster) prefers(a, b *knownKey) bool {
 	}
 }
 
+// stolen reports whether a revoked node may have a key. A later key can tell of a revocation
+// that has not reached this gateway. An earlier one cannot, since revocations expire.
+func (r *roster) stolen(k *knownKey) bool {
+	superseded := func(later *knownKey) bool { return later.Round >= k.Round && later.Revoked > k.Revoked }
+	return k.Revoked < r.revoked || slices.ContainsFunc(r.keys, superseded)
+}
+
 func (r *roster) fresh(h hearing) bool { return time.Since(h.at) < r.schedule.GatewaySilence() }
 
 // key returns nil for an unknown key. stolen says that a revoked node may have it.
@@ -158,7 +169,7 @@ func (r *roster) key(id ticket.KeyID) (key *ticket.SealingKey, stolen bool) {
 	defer r.mu.RUnlock()
 	for _, k := range r.keys {
 		if k.ID == id {
-			return &k.key, k.Revoked < r.revoked
+			return &k.key, r.stolen(k)
 		}
 	}
 	return nil, false
