@@ -13,7 +13,7 @@ goal was to halve both figures. The cost went unnoticed at first because the one
 
 So the package `eventloop` calls epoll itself, and uses the standard `crypto/tls` unchanged.
 
-**Method.** The program is in the commit "experiments: compare designs for serving TLS clients". A server on two cores holds 15,000 real
+**Method.** The program is in b4e5255 (removed again in 0adb399). A server on two cores holds 15,000 real
 TLS connections, made through `connlimit` by a second process on two other cores, over loopback. In a round each client sends 267 bytes at
 its own time, evenly spread, and is answered with 156; then all are sent 540. TCP keep-alives are off. CPU time is the server's, user and
 system, and memory is its growth in resident set, which leaves out the kernel's sockets. "Goroutines" copies the structure of the old

@@ -4,7 +4,7 @@
 most 30 µs per round and 1 KB for each client. QUIC would give us encryption, retransmission and address changes from a maintained
 library, so we measured it before writing a protocol of our own.
 
-**Method.** The program is in the commit "experiments: measure what QUIC costs for each client", and uses quic-go 0.66.0. The method is
+**Method.** The program is in 84fc6ad (removed again in 152ca91), and uses quic-go 0.66.0. The method is
 that of [cheap-tls.md](cheap-tls.md): 15,000 clients in a second process, a server on two cores, loopback, and 267 bytes up and 156 and 540
 down in a round. Each column is one round of a real 30 s.
 
