@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"filippo.io/edwards25519"
@@ -19,7 +21,7 @@ import (
 const round = 1_000_000
 
 // writeInputs writes each case's inputs, and whether it is valid.
-func writeInputs() {
+func writeInputs(t *testing.T) {
 	n, f := nt.Found(func(d *netconf.Description) {
 		d.Edition = 1
 		d.Genesis, d.Period, d.Noise = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), 30*time.Second, 300_000
@@ -40,6 +42,10 @@ func writeInputs() {
 	write("onions", pair)
 	write("replies", replies(workOnion(nt.Keys(n, round), pair[0]), workOnion(nt.Keys(n, round), pair[1])))
 	write("knocks", knocks(nt.Keys(n, round)))
+
+	cryptotest.SetGlobalRandom(t, 1) // for the nonces
+	write("requests", requests())
+	write("responses", responses(nt.Announce(nt.Keys(n, round), f)))
 }
 
 func knocks(set onion.KeySet) []vector {
@@ -181,17 +187,20 @@ func frames(a netconf.Announcement) []vector {
 	}
 	return []vector{
 		sound("Upload", wire.Upload{Round: round, Onion: onion.Onion{0xaa, 255: 0xbb}}),
-		sound("Claim", wire.Claim{Round: round, ID: onion.ID{0xaa, 15: 0xbb}, Shard: wire.NoShard}),
+		sound("Claim", wire.Claim{Round: round, ID: onion.ID{0xaa, 15: 0xbb}}),
 		sound("Announce", wire.Announce{Announcement: a}),
-		sound("Accepted", wire.Accepted{Round: round, Shard: 258}),
-		sound("Refused", wire.Refused{Round: round, Reason: wire.Late, Open: round + 1}),
+		sound("Accepted", wire.Accepted{Round: round, AskAfterMillis: 2500}),
+		sound("Refused", wire.Refused{Round: round, Reason: wire.Full, Open: round, RetryMillis: 1000}),
 		sound("Outcome", wire.Outcome{Round: round, Status: wire.Replied, Reply: onion.Reply{0xaa, 143: 0xbb}}),
 		sound("Waiting", wire.Waiting{Round: round, State: wire.Stalled}),
 		sound("Fetch", wire.Fetch{Round: round, Page: 258, Box: 3}),
 		sound("Leaf, without the boxes that follow it", wire.Leaf{Round: round, Status: wire.Replied, Boxes: 1024}),
 		sound("Edition", wire.Edition{Number: 2, Left: 258, Slice: [wire.SliceSize]byte{0xaa, 1023: 0xbb}}),
+		sound("Ticket", sampleTicket),
+		sound("Poll", wire.Poll{Round: round}),
 		{Name: "type 0", Frame: []byte{0, 0, 0}},
-		{Name: "type 11", Frame: []byte{11, 0, 9, 11: 1}},
+		{Name: "type 13", Frame: []byte{13, 0, 9, 11: 1}},
+		{Name: "a Claim that names a shard", Frame: []byte{2, 0, 26, 10: 1, 28: 0}},
 		{Name: "a Waiting that is too short", Frame: []byte{7, 0, 8, 10: 1}},
 		{Name: "a Waiting that is too long", Frame: []byte{7, 0, 10, 11: 1, 0}},
 		{Name: "a Waiting that is cut off", Frame: []byte{7, 0, 9, 10: 1}},

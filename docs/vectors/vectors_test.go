@@ -59,6 +59,11 @@ type vector struct {
 
 	Ephemeral hexBytes `json:"ephemeral_private_key,omitzero"`
 	Box       hexBytes `json:"box,omitzero"`
+
+	Gateway   int      `json:"gateway,omitzero"`
+	Ticket    hexBytes `json:"ticket,omitzero"`
+	RequestID hexBytes `json:"request_id,omitzero"`
+	Datagram  hexBytes `json:"datagram,omitzero"`
 }
 
 type layer struct {
@@ -72,7 +77,7 @@ type layer struct {
 // TestVectors works each case out from its inputs alone, and compares.
 func TestVectors(t *testing.T) {
 	if *update {
-		writeInputs()
+		writeInputs(t)
 	}
 	n := nt.Must(netconf.Load("network.toml"))
 	set := nt.Must(wire.Read(bytes.NewReader(read("announcements")[0].Frame))).(wire.Announce).Keys
@@ -85,6 +90,8 @@ func TestVectors(t *testing.T) {
 		"announcements": func(v vector) vector { return workAnnouncement(n, v) },
 		"onions":        func(v vector) vector { return workOnion(set, v) },
 		"replies":       workReply,
+		"requests":      workRequest,
+		"responses":     workResponse,
 		"knocks":        func(v vector) vector { return workKnock(set, v) },
 	} {
 		vectors := read(file)
@@ -145,16 +152,16 @@ func workFrame(v vector) vector {
 	case wire.Upload:
 		fields = []any{f.Round, f.Onion}
 	case wire.Claim:
-		fields = []any{f.Round, f.ID, f.Shard}
+		fields = []any{f.Round, f.ID}
 	case wire.Announce:
 		fields = []any{f.Keys.Round, f.Keys.Network}
 		for i, o := range f.Keys.Offers {
 			fields = append(fields, o.Key, o.Shards, f.Signatures[i])
 		}
 	case wire.Accepted:
-		fields = []any{f.Round, f.Shard}
+		fields = []any{f.Round, f.AskAfterMillis}
 	case wire.Refused:
-		fields = []any{f.Round, f.Reason, f.Open}
+		fields = []any{f.Round, f.Reason, f.Open, f.RetryMillis}
 	case wire.Outcome:
 		fields = []any{f.Round, f.Status, f.Reply}
 	case wire.Waiting:
@@ -165,6 +172,10 @@ func workFrame(v vector) vector {
 		fields = []any{f.Round, f.Status, f.Boxes}
 	case wire.Edition:
 		fields = []any{f.Number, f.Left, f.Slice}
+	case wire.Ticket:
+		fields = []any{f.Edition, f.From, f.Home, f.Backup, [32]byte(f.Key), f.Ticket}
+	case wire.Poll:
+		fields = []any{f.Round}
 	}
 	got := vector{Valid: true, Frame: wire.Append(nil, f)}
 	for _, field := range fields {

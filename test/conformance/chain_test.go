@@ -59,6 +59,7 @@ func TestAgainstARunningChain(t *testing.T) {
 // A visit is one client's part in one round.
 type visit struct {
 	gateway         int
+	datagrams       bool
 	first           bool
 	secret, payload []byte
 	want            []byte // the partner's payload; nil when idle
@@ -76,14 +77,16 @@ func random(n int) []byte {
 	return b
 }
 
-// tryRound has two partners on different gateways, and two idle clients, take part in a round.
+// tryRound has two partners, on different gateways and transports, take part in a round
+// with some idle clients.
 func tryRound(n *network, round uint64) error {
 	secret, ping, pong := random(32), random(80), random(80)
 	visits := []*visit{
 		{gateway: 0, first: true, secret: secret, payload: ping, want: pong},
-		{gateway: 1, secret: secret, payload: pong, want: ping},
+		{gateway: 1, datagrams: true, secret: secret, payload: pong, want: ping},
 		{gateway: 0, first: true, secret: random(32), payload: make([]byte, 80)},
 		{gateway: 1, first: true, secret: random(32), payload: make([]byte, 80), repeats: true},
+		{gateway: 0, datagrams: true, first: true, secret: random(32), payload: make([]byte, 80), repeats: true},
 	}
 	var wg sync.WaitGroup
 	for _, v := range visits {
@@ -106,7 +109,12 @@ func tryRound(n *network, round uint64) error {
 			return fmt.Errorf("client %d: %w", i, err)
 		}
 	}
-	if err := checkLate(n, visits[0].set); err != nil {
+	for _, datagrams := range []bool{false, true} {
+		if err := checkLate(n, datagrams, visits[0].set); err != nil {
+			return err
+		}
+	}
+	if err := checkTicket(n); err != nil {
 		return err
 	}
 	return checkFetchRange(n, round)
@@ -114,12 +122,12 @@ func tryRound(n *network, round uint64) error {
 
 // run returns nil only if the round committed with the onion in it.
 func (v *visit) run(n *network, round uint64) error {
-	c, err := n.dial(v.gateway, n.deadline(round+2))
+	c, err := n.connect(v.datagrams, v.gateway, n.deadline(round+2))
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	announce, err := c.await(round, typeAnnounce)
+	announce, err := poll(c, round)
 	if err != nil {
 		return err
 	}
@@ -129,36 +137,52 @@ func (v *visit) run(n *network, round uint64) error {
 	v.onion = v.set.build(v.secret, v.first, v.payload)
 	time.Sleep(time.Until(n.deadline(round).Add(-n.Period / 2)))
 	if v.repeats {
-		if _, err := c.Write(uploadFrame(round, v.onion.bytes).encode()); err != nil {
-			return fmt.Errorf("%w: %v", errMissed, err)
-		}
-		if first, err := c.await(round, typeAccepted, typeRefused, typeOutcome); err != nil || first.kind != typeAccepted {
+		first, err := exchange(c, uploadFrame(round, v.onion.bytes), typeAccepted, typeRefused, typeOutcome)
+		if err != nil || first.kind != typeAccepted {
 			return fmt.Errorf("%w: the first upload got type %d, %v", errMissed, first.kind, err)
 		}
 	}
-	if v.answer, err = c.ask(uploadFrame(round, v.onion.bytes)); err != nil {
+	if v.answer, err = ask(c, uploadFrame(round, v.onion.bytes)); err != nil {
 		return err
 	}
 	a := v.answer
 	switch {
-	case v.repeats && a.shard == noShard: // as happens if the Outcome was sent before the repeat arrived
+	case v.repeats && !a.accepted: // as happens if the Outcome was sent before the repeat arrived
 		return fmt.Errorf("%w: a repeated upload got no second Accepted", errMissed)
+	case a.is(typeOutcome, statusReplied) && v.datagrams:
+		// The Poll has proved the address, so the Outcome comes twice.
+		again, err := await(c, round, typeOutcome)
+		if err == nil && !bytes.Equal(again.fields, a.fields) {
+			return fmt.Errorf("the Outcome %x was repeated as %x", a.fields, again.fields)
+		}
+		return err
 	case a.is(typeOutcome, statusReplied):
 		return nil
 	case a.is(typeRefused, reasonLate), a.is(typeRefused, reasonClosed),
-		a.is(typeOutcome, statusAborted), a.is(typeOutcome, statusNotIncluded) && a.shard == noShard:
+		a.is(typeOutcome, statusAborted), a.is(typeOutcome, statusNotIncluded) && !a.accepted:
 		return fmt.Errorf("%w: %v", errMissed, a)
 	}
 	return fmt.Errorf("an upload got %v", a)
 }
 
+// poll asks for a round's announcement until the gateway has it.
+func poll(c transport, round uint64) (frame, error) {
+	for {
+		f, err := exchange(c, pollFrame(round), typeAnnounce, typeWaiting)
+		if err != nil || f.kind == typeAnnounce {
+			return f, err
+		}
+		time.Sleep(300 * time.Millisecond)
+	}
+}
+
 func (a answer) is(kind, code byte) bool { return a.kind == kind && a.code() == code }
 
 func (a answer) String() string {
-	return fmt.Sprintf("type %d, code %d, after shard %#x", a.kind, a.code(), a.shard)
+	return fmt.Sprintf("type %d, code %d, accepted %v", a.kind, a.code(), a.accepted)
 }
 
-// check reads the reply, and claims it again on the other gateway, with the hint and without.
+// check reads the reply, and claims it again on the other gateway, by each transport.
 func (v *visit) check(n *network) error {
 	body, payload, err := v.onion.openReply(v.answer.fields[9:])
 	switch {
@@ -169,8 +193,8 @@ func (v *visit) check(n *network) error {
 	case v.want == nil && !bytes.Equal(body, make([]byte, 96)):
 		return fmt.Errorf("an idle onion got the body %x, want zeros", body)
 	}
-	for _, shard := range []uint16{v.answer.shard, noShard} {
-		claimed, err := n.askAnew(1-v.gateway, claimFrame(v.set.round, v.onion.id(), shard))
+	for _, datagrams := range []bool{false, true} {
+		claimed, err := n.askAnew(datagrams, 1-v.gateway, claimFrame(v.set.round, v.onion.id()))
 		if err != nil {
 			return err
 		}
@@ -182,23 +206,80 @@ func (v *visit) check(n *network) error {
 }
 
 // checkLate uploads to a round that has committed.
-func checkLate(n *network, set *keySet) error {
+func checkLate(n *network, datagrams bool, set *keySet) error {
 	o := set.build(random(32), true, make([]byte, 80))
-	a, err := n.askAnew(0, uploadFrame(set.round, o.bytes))
+	a, err := n.askAnew(datagrams, 0, uploadFrame(set.round, o.bytes))
 	if err != nil {
 		return err
 	}
-	if !a.is(typeRefused, reasonLate) || a.shard != noShard {
+	if !a.is(typeRefused, reasonLate) || a.accepted {
 		return fmt.Errorf("a late upload got %v", a)
 	}
 	if open := binary.BigEndian.Uint64(a.fields[9:]); open <= set.round || open > n.open(time.Now()) {
 		return fmt.Errorf("the refusal says that round %d is open", open)
 	}
-	if a, err = n.askAnew(1, claimFrame(set.round, o.id(), noShard)); err != nil {
+	if a, err = n.askAnew(datagrams, 1, claimFrame(set.round, o.id())); err != nil {
 		return err
 	}
 	if !a.is(typeOutcome, statusNotIncluded) || !bytes.Equal(a.fields[9:], make([]byte, 144)) {
 		return fmt.Errorf("a claim for a refused upload got %x", a.encode())
+	}
+	return nil
+}
+
+// checkTicket uploads from an address that is not proved, and then takes the ticket that
+// came with Accepted to a TLS connection, which must count as the same client.
+func checkTicket(n *network) error {
+	round := n.open(time.Now()) + 1
+	time.Sleep(time.Until(n.deadline(round - 1).Add(n.Period / 10)))
+	until := n.deadline(round + 2)
+	first, err := n.handshake(0, until)
+	if err != nil {
+		return err
+	}
+	if home := binary.BigEndian.Uint16(first.fields[16:]); home != noGateway {
+		return fmt.Errorf("a new client has a place at gateway %d", home)
+	}
+
+	s, err := n.dialUDP(1, first, until)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	ticket, err := exchange(s, uploadFrame(round, random(256)), typeTicket, typeRefused, typeOutcome)
+	if err != nil || ticket.kind != typeTicket {
+		return fmt.Errorf("%w: an upload got type %d, %v", errMissed, ticket.kind, err)
+	}
+	home := binary.BigEndian.Uint16(ticket.fields[16:])
+	backup := binary.BigEndian.Uint16(ticket.fields[18:])
+	if home != 1 || backup == 1 || int(backup) >= len(n.Position[0].Gateway) {
+		return fmt.Errorf("gateway 1 gave a client the home %d and the backup %d", home, backup)
+	}
+
+	c, err := n.dial(1, until)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.send(ticket); err != nil {
+		return err
+	}
+	a, err := ask(c, uploadFrame(round, random(256)))
+	switch {
+	case err != nil:
+		return err
+	case a.is(typeRefused, reasonLate):
+		return fmt.Errorf("%w: %v", errMissed, a)
+	case !a.is(typeRefused, reasonSecond):
+		return fmt.Errorf("a second onion under the same serial got %v", a)
+	}
+
+	if _, err := await(s, round, typeOutcome); err != nil {
+		return err
+	}
+	s.SetDeadline(time.Now().Add(time.Second))
+	if f, err := s.next(); err == nil || s.surplus > 0 {
+		return fmt.Errorf("an address that was not proved got %d bytes more than it sent, and the further frame %x", s.surplus, f.fields)
 	}
 	return nil
 }
@@ -212,8 +293,7 @@ func checkFetchRange(n *network, round uint64) error {
 			return frame{}, err
 		}
 		defer c.Close()
-		c.Write(fetchFrame(round, page, box).encode()) // an error shows in the read
-		return c.await(round, typeLeaf, typeRefused)
+		return exchange(c, fetchFrame(round, page, box), typeLeaf, typeRefused)
 	}
 
 	// This network's boards are small, so box 1,024 is in range and past the page's end.

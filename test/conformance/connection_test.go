@@ -23,20 +23,23 @@ const (
 	typeFetch
 	typeLeaf
 	typeEdition
+	typeTicket
+	typePoll
 )
 
 const (
 	reasonLate   = 1
+	reasonSecond = 3
 	reasonClosed = 4
 
 	statusReplied     = 1
 	statusAborted     = 2
 	statusNotIncluded = 3
 
-	noShard = 0xffff
+	noGateway = 0xffff
 )
 
-var gatewayLengths = map[byte]int{typeAnnounce: 334, typeAccepted: 10, typeRefused: 17, typeOutcome: 153, typeWaiting: 9, typeLeaf: 11, typeEdition: 1034}
+var gatewayLengths = map[byte]int{typeAnnounce: 334, typeAccepted: 12, typeRefused: 21, typeOutcome: 153, typeWaiting: 9, typeLeaf: 11, typeEdition: 1034, typeTicket: 180}
 
 // errMissed marks what the protocol allows to go wrong in a round. Any other
 // error means that the page and the network disagree.
@@ -51,9 +54,11 @@ func uploadFrame(round uint64, onion []byte) frame {
 	return frame{typeUpload, join(u64(round), onion)}
 }
 
-func claimFrame(round uint64, id []byte, shard uint16) frame {
-	return frame{typeClaim, join(u64(round), id, u16(shard))}
+func claimFrame(round uint64, id []byte) frame {
+	return frame{typeClaim, join(u64(round), id)}
 }
+
+func pollFrame(round uint64) frame { return frame{typePoll, u64(round)} }
 
 func fetchFrame(round uint64, page uint16, box uint32) frame {
 	return frame{typeFetch, binary.BigEndian.AppendUint32(join(u64(round), u16(page)), box)}
@@ -82,7 +87,24 @@ func readFrame(r io.Reader) (frame, error) {
 	return f, nil
 }
 
+// A transport carries frames to and from one gateway.
+type transport interface {
+	send(frame) error
+	next() (frame, error)
+	Close() error
+}
+
+// A connection is the TLS transport.
 type connection struct{ *tls.Conn }
+
+func (c connection) send(f frame) error {
+	if _, err := c.Write(f.encode()); err != nil {
+		return fmt.Errorf("%w: %v", errMissed, err)
+	}
+	return nil
+}
+
+func (c connection) next() (frame, error) { return readFrame(c) }
 
 // dial connects to a gateway. Every wait on the connection ends by until.
 func (n *network) dial(gateway int, until time.Time) (connection, error) {
@@ -107,47 +129,73 @@ func (n *network) dial(gateway int, until time.Time) (connection, error) {
 	return connection{c}, nil
 }
 
-// await skips to the round's next frame of one of these kinds.
-func (c connection) await(round uint64, kinds ...byte) (frame, error) {
+// await skips to the round's next frame of one of these kinds. A Ticket names no round.
+func await(c transport, round uint64, kinds ...byte) (frame, error) {
 	for {
-		f, err := readFrame(c)
+		f, err := c.next()
 		switch {
 		case err != nil:
 			return f, err
 		case f.kind == typeRefused && f.round() == 0:
 			return f, fmt.Errorf("the gateway hung up, for reason %d", f.code())
-		case f.round() == round && slices.Contains(kinds, f.kind):
+		case slices.Contains(kinds, f.kind) && (f.kind == typeTicket || f.round() == round):
 			return f, nil
 		}
 	}
 }
 
+// exchange sends a request, and waits for a frame of one of these kinds.
+func exchange(c transport, request frame, kinds ...byte) (frame, error) {
+	if err := c.send(request); err != nil {
+		return frame{}, err
+	}
+	return await(c, request.round(), kinds...)
+}
+
 // An answer is the Outcome or Refused that ends an Upload or a Claim.
 type answer struct {
 	frame
-	shard uint16 // from Accepted, or noShard
+	accepted bool // an Accepted came first
 }
 
-func (c connection) ask(request frame) (a answer, err error) {
-	a.shard = noShard
-	if _, err := c.Write(request.encode()); err != nil {
-		return a, fmt.Errorf("%w: %v", errMissed, err)
+func ask(c transport, request frame) (a answer, err error) {
+	a.frame, err = exchange(c, request, typeAccepted, typeRefused, typeOutcome)
+	if err == nil && a.kind == typeAccepted {
+		a.accepted = true
+		a.frame, err = await(c, request.round(), typeRefused, typeOutcome)
 	}
-	for {
-		a.frame, err = c.await(request.round(), typeAccepted, typeRefused, typeOutcome)
-		if err != nil || a.kind != typeAccepted {
-			return a, err
-		}
-		a.shard = binary.BigEndian.Uint16(a.fields[8:])
-	}
+	return a, err
 }
 
-// askAnew makes one request on a connection of its own.
-func (n *network) askAnew(gateway int, request frame) (answer, error) {
-	c, err := n.dial(gateway, time.Now().Add(3*n.Period))
+// handshake gets a new client its first ticket.
+func (n *network) handshake(gateway int, until time.Time) (frame, error) {
+	c, err := n.dial(gateway, until)
+	if err != nil {
+		return frame{}, err
+	}
+	defer c.Close()
+	return exchange(c, pollFrame(n.open(time.Now())), typeTicket)
+}
+
+// connect starts a new client. One that uses datagrams gets its ticket from gateway 0,
+// whichever gateway it then sends to.
+func (n *network) connect(datagrams bool, gateway int, until time.Time) (transport, error) {
+	if !datagrams {
+		return n.dial(gateway, until)
+	}
+	ticket, err := n.handshake(0, until)
+	if err != nil {
+		return nil, err
+	}
+	return n.dialUDP(gateway, ticket, until)
+}
+
+// askAnew makes one request as a new client.
+func (n *network) askAnew(datagrams bool, gateway int, request frame) (answer, error) {
+	c, err := n.connect(datagrams, gateway, time.Now().Add(3*n.Period))
 	if err != nil {
 		return answer{}, err
 	}
 	defer c.Close()
-	return c.ask(request)
+	return ask(c, request)
 }

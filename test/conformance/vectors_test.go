@@ -7,9 +7,12 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"os"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
+
+	"golang.org/x/crypto/chacha20poly1305"
 )
 
 const vectorFolder = "../../docs/vectors/"
@@ -28,10 +31,12 @@ type vector struct {
 	Valid, First       bool
 	Time               time.Time
 	Open               uint64
+	Gateway            int
 	Fields             []string
 
-	Canonical, Key, Frame, Secret, Payload, Core, Onion, Reply, Box hexBytes
+	Canonical, Key, Frame, Secret, Payload, Core, Onion, Reply, Box, Ticket, Datagram hexBytes
 
+	RequestID  hexBytes   `json:"request_id"`
 	NetworkID  hexBytes   `json:"network_id"`
 	SetHash    hexBytes   `json:"set_hash"`
 	OnionID    hexBytes   `json:"onion_id"`
@@ -112,14 +117,47 @@ func TestFrameVectors(t *testing.T) {
 		case v.Valid && v.Frame[0] == typeUpload:
 			f = uploadFrame(number(0), raw(1))
 		case v.Valid && v.Frame[0] == typeClaim:
-			f = claimFrame(number(0), raw(1), uint16(number(2)))
+			f = claimFrame(number(0), raw(1))
+		case v.Valid && v.Frame[0] == typePoll:
+			f = pollFrame(number(0))
 		case v.Valid && v.Frame[0] == typeFetch:
 			f = fetchFrame(number(0), uint16(number(1)), uint32(number(2)))
 		case err != nil || !v.Valid:
 			return err == nil
 		}
 		same(t, "the frame", f.encode(), v.Frame)
-		return f.round() == number(0) && (f.kind < typeRefused || f.kind == typeFetch || f.kind == typeEdition || uint64(f.code()) == number(1))
+		switch f.kind {
+		case typeRefused, typeOutcome, typeWaiting, typeLeaf:
+			same(t, "the code", u64(uint64(f.code())), u64(number(1)))
+		case typeTicket:
+			same(t, "the fields", f.fields[8:], join(u64(number(1)), u16(uint16(number(2))), u16(uint16(number(3))), raw(4), raw(5)))
+		}
+		return f.round() == number(0)
+	})
+}
+
+// A request is valid if sealing its frame again gives the same bytes.
+func TestRequestVectors(t *testing.T) {
+	eachVector(t, "requests.json", func(t *testing.T, v vector) bool {
+		ticket, nonce := v.Datagram[:128], v.Datagram[128:152]
+		padded, err := must(chacha20poly1305.NewX(v.Key)).Open(nil, nonce, v.Datagram[152:], requestData(v.Gateway, ticket))
+		if err != nil || !slices.Contains([]byte{typeUpload, typeClaim, typePoll}, padded[0]) {
+			return false
+		}
+		same(t, "the id", nonce[:8], v.RequestID)
+		return bytes.Equal(sealRequest(v.Key, v.Ticket, nonce, v.Gateway, v.Frame), v.Datagram)
+	})
+}
+
+func TestResponseVectors(t *testing.T) {
+	eachVector(t, "responses.json", func(t *testing.T, v vector) bool {
+		frames, err := openResponse(v.Key, v.Gateway, v.Datagram)
+		var joined []byte
+		for _, f := range frames {
+			joined = join(joined, f.encode())
+		}
+		same(t, "the frames", joined, v.Frame)
+		return err == nil
 	})
 }
 
