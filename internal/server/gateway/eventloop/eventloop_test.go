@@ -405,7 +405,6 @@ func TestClosedIsCalledOnceWhoeverCloses(t *testing.T) {
 			sessions = append(sessions, s)
 			racing.Go(func() { s.client.Write([]byte("x")); s.wire.Close() })
 			racing.Go(func() { s.conn.Send([]byte("y")); s.conn.CloseAfterFlush() })
-			racing.Go(f.loop.Sync)
 		}
 		f.loop.Close()
 		racing.Wait()

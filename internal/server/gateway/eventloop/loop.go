@@ -81,7 +81,6 @@ type Config struct {
 type Loop struct {
 	config  Config
 	running sync.WaitGroup // connections whose handler may still be called
-	syncing sync.Mutex
 
 	mu      sync.Mutex // is taken after a Conn's
 	conns   map[*Conn]struct{}
@@ -105,31 +104,9 @@ func (l *Loop) Wrap(raw net.Conn) *Conn {
 	return c
 }
 
-// Sync returns once the handlers have been given what had reached the machine before the
-// call, up to 4 KiB for each connection. It does not wait for connections that are
-// served by goroutines, and must not be called from a handler.
-func (l *Loop) Sync() {
-	l.syncing.Lock()
-	defer l.syncing.Unlock()
-
-	l.mu.Lock()
-	pollers := l.pollers
-	l.mu.Unlock()
-
-	for _, p := range pollers {
-		p.wake()
-	}
-	for _, p := range pollers {
-		p.awaitWoken()
-	}
-}
-
 // Close closes every started connection that has not been detached, and waits for their
 // handlers. It must not be called from a handler.
 func (l *Loop) Close() {
-	l.syncing.Lock()
-	defer l.syncing.Unlock()
-
 	l.mu.Lock()
 	l.closed = true
 	conns := l.conns
