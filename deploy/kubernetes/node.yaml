@@ -34,6 +34,7 @@ spec:
           args: [node, /etc/deaddrop/node.toml]
           ports:
             - {name: node, containerPort: 7000}
+            - {name: datagrams, containerPort: 7000, protocol: UDP} # gateways only
             - {name: ledger, containerPort: 7001}
             - {name: metrics, containerPort: 9100}
           readinessProbe:
@@ -66,6 +67,7 @@ spec:
         resources: {requests: {storage: 20Gi}}
 ---
 # The node's address in the configuration. The balancer must pass TCP through, not end TLS.
+# For a gateway it must pass UDP too, at the same address, and keep each client's source address.
 apiVersion: v1
 kind: Service
 metadata: {name: NODE, namespace: deaddrop}
@@ -76,3 +78,4 @@ spec:
   selector: {node: NODE}
   ports:
     - {name: node, port: 7000}
+    - {name: datagrams, port: 7000, protocol: UDP} # gateways only

@@ -26,6 +26,7 @@ spec:
   policyTypes: [Ingress]
   ingress:
     - ports: [{port: 7000}] # clients and the other positions
+    - ports: [{port: 7000, protocol: UDP}] # clients' datagrams
     - ports: [{port: 7001}]
       from: [{podSelector: {matchLabels: {role: replica}}}]
     - ports: [{port: 9100}]

@@ -99,3 +99,19 @@ groups:
         annotations:
           summary: "Over 80% of the gateways' connection slots are in use."
           runbook: docs/alerts.md#deaddropgatewaysfull
+      - alert: DeaddropNetworkFull
+        expr: >-
+          sum by (position) (deaddrop_places_reserved) / sum by (position) (deaddrop_places) > 0.9
+          or sum by (position) (increase(deaddrop_refused_full_total[2m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Clients are being refused as full, or over 90% of the capacity is reserved."
+          runbook: docs/alerts.md#deaddropnetworkfull
+      - alert: DeaddropDatagramsDropped
+        expr: increase(deaddrop_datagrams_dropped_total[2m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The kernel of {{ $labels.node }} keeps dropping datagrams."
+          runbook: docs/alerts.md#deaddropdatagramsdropped

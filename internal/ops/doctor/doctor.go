@@ -92,10 +92,17 @@ func Examine(ctx context.Context, path string) (r Report) {
 	if n.ID.Role != netconf.Operator {
 		r.machine(os.DirFS("/"), local)
 	}
-	if identified {
-		r.peers(ctx, n)
-	} else {
+	if n.ID.Role == netconf.Gateway {
+		r.udpPort(n.Listen)
+	}
+	if !identified {
 		r.add("peers", Warn, "fix the config, and run this again", "peers and clock not checked: there is no certificate to call with")
+		return r
+	}
+
+	r.peers(ctx, n)
+	if n.ID.Position == 1 && (n.ID.Role == netconf.Gateway || n.ID.Role == netconf.Operator) {
+		r.datagrams(ctx, n)
 	}
 	return r
 }

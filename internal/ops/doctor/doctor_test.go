@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/big"
 	"net"
@@ -65,7 +66,17 @@ func TestRunningNetwork(t *testing.T) {
 		expect(t, r, "clock", OK, "+0 ms")
 	}
 	gateway := c.Node(id("gateway0.p1"))
-	expect(t, Examine(ctx, filepath.Join(c.Operators[0].Dir, operator.NodeFile)), "peers", OK, "gateways of position 1: reached 2 of 2")
+	office := Examine(ctx, filepath.Join(c.Operators[0].Dir, operator.NodeFile))
+	expect(t, office, "peers", OK, "gateways of position 1: reached 2 of 2")
+	expect(t, office, "datagrams", OK, "answer by UDP: 2 of 2")
+
+	// A proxy that passes only TCP is like a firewall that blocks UDP.
+	gateway.Route(id("gateway1.p1"), forwardTCP(t, c.Node(id("gateway1.p1")).Address))
+	check(t, gateway.Save())
+	blocked := Examine(ctx, gateway.Config())
+	expect(t, blocked, "datagrams", OK, "both in use")
+	expect(t, blocked, "datagrams", OK, "answer by UDP: 1 of 2")
+	expect(t, blocked, "datagrams", Warn, "gateway1.p1 answers by TLS, but not by UDP")
 
 	// A gateway keeps no edition but its first, so the doctor must ask the replicas.
 	d, err := c.Agree(operator.Terms{From: c.Net.RoundAt(time.Now().Add(time.Hour)), Noise: 120}, time.Now())
@@ -101,6 +112,44 @@ func TestRunningNetwork(t *testing.T) {
 	if _, err := os.Stat(n.Data()); err == nil {
 		t.Error("the data folder was made anew")
 	}
+}
+
+// forwardTCP returns an address whose connections are passed on to another.
+func forwardTCP(t *testing.T, to string) string {
+	l := netconftest.Must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { l.Close() })
+	pass := func(dst, src net.Conn) {
+		io.Copy(dst, src)
+		dst.Close()
+	}
+	go func() {
+		for {
+			near, err := l.Accept()
+			if err != nil {
+				return
+			}
+			far, err := net.Dial("tcp", to)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			go pass(far, near)
+			go pass(near, far)
+		}
+	}()
+	return l.Addr().String()
+}
+
+func TestAGatewaysUDPPort(t *testing.T) {
+	gateway := testnet.Files(t, smallNetwork).Node(id("gateway0.p1"))
+	var r Report
+	r.udpPort(gateway.Address)
+	expect(t, r, "datagrams", OK, "can be bound")
+
+	other := netconftest.Must(net.ListenPacket("udp", gateway.Address))
+	defer other.Close()
+	r.udpPort(gateway.Address)
+	expect(t, r, "datagrams", Fail, "stop the program")
 }
 
 func TestWrongFiles(t *testing.T) {
@@ -219,6 +268,9 @@ func TestLevels(t *testing.T) {
 		{func(r *Report) { r.coreDumps(dumps("core")) }, "core dumps", OK, ""},
 		{func(r *Report) { r.coreDumps(dumps("|/bin/false")) }, "core dumps", OK, ""},
 		{func(r *Report) { r.coreDumps(dumps("|/usr/share/apport/apport %p")) }, "core dumps", Warn, "apport"},
+		{func(r *Report) { r.udpBuffer(kernel) }, "datagrams", OK, "16777216"},
+		{func(r *Report) { r.udpBuffer(root("proc/sys/net/core/rmem_max", "212992")) }, "datagrams", Warn, "rmem_max=4194304"},
+		{func(r *Report) { r.udpBuffer(root()) }, "datagrams", Warn, "not checked"},
 		{func(r *Report) { r.longLinks(kernel, 1000) }, "kernel", OK, "rmem_max"},
 		{func(r *Report) { r.longLinks(kernel, 1000) }, "kernel", Fail, "wmem_max=15625000"},
 		{func(r *Report) { r.longLinks(kernel, 1000) }, "kernel", Warn, "=bbr"},

@@ -114,6 +114,9 @@ func (r *Report) machine(root fs.FS, n *config.Node) {
 	r.files(fileLimit(), n)
 	r.swap(root)
 	r.coreDumps(root)
+	if n.ID.Role == netconf.Gateway {
+		r.udpBuffer(root)
+	}
 	if n.PaceMbit > 0 {
 		r.longLinks(root, int(n.PaceMbit))
 	}
@@ -140,8 +143,8 @@ func (r *Report) files(limit int, n *config.Node) {
 	advice := "raise the hard limit (LimitNOFILE in the unit)"
 	if n.ID.Role == netconf.Gateway {
 		e := n.Net.Current()
-		need += e.Capacity / len(e.Serving(1, netconf.Gateway))
-		advice += ", or add gateways: each client takes a file"
+		need += e.Capacity / len(e.Serving(1, netconf.Gateway)) / 4
+		advice += ", or add gateways: each TLS client takes a file, and this allows for a quarter of all clients"
 	}
 	r.add("files", grade(limit < need, limit < least), advice, "the limit is %d open files; with the network full it wants %d", limit, need)
 }

@@ -51,7 +51,11 @@ func (v View) Text(colour bool) string {
 	if v.Next > 0 {
 		edition += fmt.Sprintf("; %d from round %d, in %s", v.Next, v.NextFrom, span(time.Duration(float64(v.NextFrom-v.Open)*v.Period*float64(time.Second))))
 	}
-	p.line("\nLedger   %s\nEdition  %s\nNetwork  %s, a round every %gs\n", ledger, edition, v.Fingerprint, v.Period)
+	p.line("\nLedger   %s\nEdition  %s\nNetwork  %s, a round every %gs", ledger, edition, v.Fingerprint, v.Period)
+	if v.Capacity > 0 {
+		p.line("Clients  %d have a reserved place; the capacity is %d", v.Reserved, v.Capacity)
+	}
+	p.line("")
 	v.printRounds(p)
 	p.line("")
 	v.printNodes(p)

@@ -11,9 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/ops/probe"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/config/configsync"
@@ -64,36 +63,20 @@ func Survey(ctx context.Context, operator *config.Node, client *rpc.Client) []An
 	return answers
 }
 
-// probeGateway connects as a client would, since a gateway serves nothing else.
-func probeGateway(ctx context.Context, operator *config.Node, id netconf.ID) (r health.Report, err error) {
-	address, routed := operator.Routes[id.String()]
-	if listed, _ := operator.Net.Node(id); !routed {
-		address = listed.Address
+// probeGateway makes up a report from what a client would see.
+func probeGateway(ctx context.Context, operator *config.Node, id netconf.ID) (health.Report, error) {
+	seen, err := probe.Gateway(ctx, operator, id)
+	r := health.Report{Expires: seen.Expires}
+	switch {
+	case err != nil:
+	case !seen.Keys:
+		r.Waiting = "the open round's keys"
+	case !seen.Ticket:
+		r.Waiting = "a key for tickets"
+	case !seen.Datagrams:
+		r.Waiting = "datagrams: it answers by TLS, but not by UDP"
 	}
-	open := operator.Net.RoundAt(time.Now())
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return r, err
-	}
-	secure := operator.Net.DialTLS(id)
-	secure.NextProtos = []string{wire.ALPN}
-	conn, err := connlimit.Client(ctx, raw, secure)
-	if err != nil {
-		return r, err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	r.Expires = health.Expiry(conn.ConnectionState().PeerCertificates)
-	for {
-		f, err := wire.Read(conn)
-		if err != nil {
-			r.Waiting = "the open round's keys"
-			return r, nil
-		}
-		if a, ok := f.(wire.Announce); ok && (a.Keys.Round == open || a.Keys.Round == operator.Net.RoundAt(time.Now())) {
-			return r, nil
-		}
-	}
+	return r, err
 }
 
 // briefError says why a node gave no answer, in a few words where it can.

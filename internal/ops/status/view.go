@@ -35,6 +35,7 @@ const (
 	renewWithin = 48 * time.Hour
 	maxSkew     = 1.0
 	minDiskFree = 0.1
+	maxReserved = 0.9
 )
 
 // A View is a position at one moment.
@@ -54,6 +55,10 @@ type View struct {
 	Edition  int     `json:"edition"`
 	Next     int     `json:"next_edition,omitempty"`
 	NextFrom uint64  `json:"next_edition_from,omitempty"`
+
+	// These are of position 1 only.
+	Capacity int `json:"capacity,omitempty"`
+	Reserved int `json:"reserved,omitempty"` // places that the gateways keep for returning clients
 
 	Rounds []Round `json:"rounds"` // newest first
 	Nodes  []Node  `json:"nodes"`
@@ -89,6 +94,7 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []Answer
 		}
 		opens = append(opens, a.Report.Open)
 		first = min(first, a.Report.First)
+		v.Reserved = max(v.Reserved, a.Report.Reserved) // a replica that has just started knows less
 		if a.ID.Role == netconf.Replica && a.Report.Majority {
 			v.Quorum++
 			if a.Report.Leads {
@@ -103,6 +109,9 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []Answer
 		v.Open = opens[len(opens)/2]
 	}
 	v.Edition = n.At(v.Open).Edition
+	if position == 1 {
+		v.Capacity = n.At(v.Open).Capacity
+	}
 	if coming := n.Since(v.Open); len(coming) > 1 {
 		v.Next = coming[1].Edition
 		v.NextFrom = coming[1].From
@@ -116,6 +125,9 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []Answer
 	}
 	v.State = v.checkRounds()
 	v.checkMachines(n, answers)
+	if float64(v.Reserved) > maxReserved*float64(v.Capacity) {
+		v.problem("The network is nearly full, so new clients may be refused. Raise the capacity, unless this is a flood.")
+	}
 	if v.State == Well && len(v.Problems) > 0 {
 		v.State = Degraded
 	}

@@ -90,6 +90,7 @@ type Gateway struct {
 	searches    *rate.Limiter
 	lastTable   atomic.Int64  // how many clients the last round had
 	askAfter    atomic.Uint32 // see wire.Accepted
+	refusedFull atomic.Uint64
 	nextSocket  atomic.Uint32
 	outboxes    sync.Pool // of *outbox
 
@@ -104,10 +105,11 @@ type Gateway struct {
 	mirror     *mirror // nil without a Disk
 	readers    *readers
 
-	mu        sync.Mutex
-	slots     slots[*stream]
-	rounds    map[uint64]*round
-	latencies [4]time.Duration // of the last few rounds
+	mu          sync.Mutex
+	slots       slots[*stream]
+	rounds      map[uint64]*round
+	latencies   [4]time.Duration // of the last few rounds
+	lastUploads uploadCounts
 }
 
 // TLS is the configuration for clients' connections. It issues no TLS session

@@ -51,6 +51,7 @@ func (r *round) upload(out *outbox, req *request, f *wire.Upload, refusal wire.R
 	}
 
 	if retry, admitted := g.admit(&req.ticket, r.number); !admitted {
+		g.refusedFull.Add(1)
 		refusal.RetryMillis = millis(retry)
 		return refuse(wire.Full)
 	}

@@ -87,6 +87,16 @@ type Report struct {
 	Clients       int       `json:"clients,omitempty"`
 	Slots         int       `json:"seats,omitempty"`
 
+	// A gateway's admission. An observer can count these from the sizes of its answers.
+	Places int `json:"places,omitempty"` // its share of the capacity
+	// Reserved is the places that it keeps for returning clients. A replica of position 1
+	// reports the sum over the gateways.
+	Reserved        int    `json:"reserved,omitempty"`
+	DatagramUploads int    `json:"datagram_uploads,omitempty"` // these two are of the last round that ended
+	TLSUploads      int    `json:"tls_uploads,omitempty"`
+	RefusedFull     uint64 `json:"refused_full,omitempty"` // these two count from its start
+	Dropped         uint64 `json:"dropped,omitempty"`      // datagrams that the kernel had no room for
+
 	Period float64 `json:"period_s"`
 	First  uint64  `json:"first_round"` // open when it started
 	Open   uint64  `json:"open_round"`

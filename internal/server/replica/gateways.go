@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -93,6 +94,15 @@ func (g *gatewayRegistry) serve(_ context.Context, req rpc.Request, _ api.None) 
 	return json.Marshal(news)
 }
 
+// report adds up the reserved places, because an operator cannot ask a gateway for a report.
+func (g *gatewayRegistry) report(r *health.Report) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, id := range g.replica.Net.All(1, netconf.Gateway) {
+		r.Reserved += g.admitted[id.Index].Reserved
+	}
+}
+
 // rotateKeys keeps a current ticket key, and erases old ones, until ctx ends.
 func (g *gatewayRegistry) rotateKeys(ctx context.Context) {
 	r := g.replica
@@ -101,12 +111,16 @@ func (g *gatewayRegistry) rotateKeys(ctx context.Context) {
 	}
 	keys := g.loadKeys()
 
+	var swept uint64
 	for running := true; running; running = sleep.For(ctx, time.Second) {
 		open := r.Net.RoundAt(r.clock.Now())
 		revoked := r.Net.LastRevocation(1)
 		expired := func(round uint64) bool { return r.Net.TicketKeyExpired(round, open) }
-		if slices.ContainsFunc(keys, func(k record.TicketKey) bool { return expired(k.Round) }) {
-			keys = slices.DeleteFunc(keys, func(k record.TicketKey) bool { return expired(k.Round) })
+		keys = slices.DeleteFunc(keys, func(k record.TicketKey) bool { return expired(k.Round) })
+
+		// The disk may also have keys that could not be loaded, or erased at the first try.
+		if swept != open {
+			swept = open
 			if err := durable.Sweep(r.Disk, ticketKeyFile, expired, r.Disk.Erase); err != nil {
 				r.Log.Error("could not erase an old ticket key", "err", err)
 			}

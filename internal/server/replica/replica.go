@@ -99,6 +99,7 @@ func New(cfg Config) *Replica {
 		r.serve(api.Accepted, r.serveAccepted)
 		r.gateways = newGatewayRegistry(r)
 		api.Gateways.Serve(r.Mux, r.gateways.serve)
+		r.Recorder.AddSource(r.gateways.report)
 	}
 	if p < onion.Positions {
 		r.serve(api.Record(record.Replies), r.serveReplies)

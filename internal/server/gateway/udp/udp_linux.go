@@ -71,6 +71,21 @@ func (s *socket) Close() error {
 	return unix.Close(s.fd)
 }
 
+// Dropped is how many datagrams the kernel has dropped since the socket was opened,
+// mostly because its receive buffer was full. It is zero if the kernel does not say.
+func (s *socket) Dropped() uint64 {
+	s.inUse.RLock()
+	defer s.inUse.RUnlock()
+	if s.closed.Load() {
+		return 0
+	}
+
+	var info [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(info))
+	unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return uint64(info[unix.SK_MEMINFO_DROPS])
+}
+
 // A message is the kernel's struct mmsghdr.
 type message struct {
 	unix.Msghdr

@@ -1,0 +1,98 @@
+// Package probe checks a gateway in the way that a client uses it, since a gateway
+// serves nothing else. It never uploads, so it takes no place in a round.
+package probe
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"os"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/health"
+)
+
+const retransmitAfter = 300 * time.Millisecond
+
+// A Result is what a gateway has shown after a successful handshake.
+type Result struct {
+	Expires   time.Time // its certificate, or the issuer's if that is sooner
+	Keys      bool      // it announced the open round
+	Ticket    bool      // it issued a ticket
+	Datagrams bool      // it answered a datagram with that ticket
+}
+
+// Gateway makes a handshake, asks for a ticket, and tries that ticket by UDP. It waits
+// for a missing answer until ctx ends. It returns an error only if the handshake fails.
+func Gateway(ctx context.Context, from *config.Node, id netconf.ID) (Result, error) {
+	listed, _ := from.Net.Node(id)
+	address := cmp.Or(from.Routes[id.String()], listed.Address)
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return Result{}, err
+	}
+	secure := from.Net.DialTLS(id)
+	secure.NextProtos = []string{wire.ALPN}
+	conn, err := connlimit.Client(ctx, raw, secure)
+	if err != nil {
+		return Result{}, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+
+	r := Result{Expires: health.Expiry(conn.ConnectionState().PeerCertificates)}
+	open := from.Net.RoundAt(time.Now())
+	poll := wire.Append(nil, wire.Poll{Round: open})
+	conn.Write(poll) // an error shows in the read
+
+	// The greeting's announcements come before the answer to the Poll.
+	for {
+		f, err := wire.Read(conn)
+		if err != nil {
+			return r, nil
+		}
+		switch f := f.(type) {
+		case wire.Announce:
+			r.Keys = r.Keys || f.Keys.Round == open || f.Keys.Round == from.Net.RoundAt(time.Now())
+		case wire.Ticket:
+			r.Ticket = true
+			r.Datagrams = answersDatagram(ctx, raw.RemoteAddr().String(), id.Index, &f, poll)
+			return r, nil
+		}
+	}
+}
+
+// answersDatagram uses a connected socket. Like a NAT, that drops an answer which comes
+// from another address of the gateway's machine.
+func answersDatagram(ctx context.Context, address string, gateway int, t *wire.Ticket, frame []byte) bool {
+	conn, err := new(net.Dialer).DialContext(ctx, "udp", address)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+
+	var id ticket.RequestID
+	rand.Read(id[:])
+	response := make([]byte, ticket.MaxResponse)
+	for {
+		conn.Write(ticket.AppendRequest(nil, &t.Ticket, &t.Key, gateway, id, frame))
+		conn.SetReadDeadline(time.Now().Add(retransmitAfter))
+		n, err := conn.Read(response)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			continue
+		}
+		if err != nil {
+			return false
+		}
+		_, err = ticket.OpenResponse(response[:n], &t.Key, gateway)
+		return err == nil
+	}
+}

@@ -1,0 +1,243 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/json"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
+)
+
+// A registryFixture runs the part of one replica that serves gateways.
+type registryFixture struct {
+	t        *testing.T
+	net      *netconf.Network
+	founders *nt.Founders
+	disk     durable.Dir
+	signing  func(public []byte) ed25519.PrivateKey
+
+	replica *Replica
+	stop    func()
+}
+
+func testRegistry(t *testing.T, test func(*testing.T, *registryFixture)) {
+	bubble.Test(t, func(t *testing.T) {
+		n, founders := nt.Found(func(d *netconf.Description) {
+			d.Genesis = time.Now()
+			d.Period = 30 * time.Second
+			d.Positions[0].Gateways = []netconf.Node{{Address: "a:1"}, {Address: "b:1"}}
+		})
+		f := &registryFixture{t: t, net: n, founders: founders, disk: durable.Dir(t.TempDir()), signing: founders.Signing(1), stop: func() {}}
+		f.restartAfter(0)
+		defer func() { f.stop() }()
+		test(t, f)
+	})
+}
+
+// restartAfter stops the replica, and starts it again later with only its disk.
+func (f *registryFixture) restartAfter(down time.Duration) {
+	f.stop()
+	time.Sleep(down)
+
+	peers := rpctest.Peers(func(context.Context, netconf.ID, string, []byte) []byte { return rpctest.Time() })
+	r := New(Config{
+		Net: f.net, Self: netconf.ID{Position: 1, Role: netconf.Replica}, Signing: f.signing, Client: rpc.NewClient(peers),
+		Disk: f.disk, Random: rand.Reader, Wall: time.Now, Log: slog.New(slog.DiscardHandler),
+	})
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var wg sync.WaitGroup
+	wg.Go(func() { r.gateways.rotateKeys(ctx) })
+
+	// The clock keeps its last reading, and polling it for hours would only cost time.
+	polling, stopPolling := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer stopPolling()
+	r.clock.Run(polling)
+
+	f.replica = r
+	f.stop = func() {
+		cancel()
+		wg.Wait()
+	}
+}
+
+func (f *registryFixture) sync(gateway int, report record.Admissions) (news record.GatewayNews) {
+	f.t.Helper()
+	from := netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway}
+	answer := rpctest.Call(f.t.Context(), f.replica, from, "/gateways", nt.Must(json.Marshal(report)))
+	if err := json.Unmarshal(answer, &news); err != nil {
+		f.t.Fatal(err)
+	}
+	return news
+}
+
+// keys fails the test unless the replica hands out that many keys, and stores as many.
+func (f *registryFixture) keys(want int) []record.TicketKey {
+	f.t.Helper()
+	keys := f.sync(0, record.Admissions{}).Keys
+	files := nt.Must(f.disk.List())
+	if len(keys) != want || len(files) != want {
+		f.t.Fatalf("the replica has %d keys, and the files %q; want %d", len(keys), files, want)
+	}
+	return keys
+}
+
+func (f *registryFixture) path(key record.TicketKey) string {
+	return filepath.Join(string(f.disk), durable.Name(ticketKeyFile, key.Round, key.Revoked))
+}
+
+func (f *registryFixture) revoke(position int) {
+	root := f.founders.Authorities[position-1]
+	cert := nt.Must(nt.Issue(root, netconf.ID{Position: position, Role: netconf.Worker}, time.Now(), time.Hour))
+	if err := f.net.Revoke(root.Revoke(cert.Leaf, time.Now())); err != nil {
+		f.t.Fatal(err)
+	}
+	time.Sleep(2 * time.Second)
+}
+
+func TestTicketKeysSurviveARestart(t *testing.T) {
+	testRegistry(t, func(t *testing.T, f *registryFixture) {
+		time.Sleep(7 * time.Hour)
+		before := f.keys(2)
+		f.restartAfter(time.Minute)
+		if !slices.Equal(f.keys(2), before) {
+			t.Error("the restart changed the keys")
+		}
+	})
+}
+
+func TestTicketKeysRotateAndAreErased(t *testing.T) {
+	testRegistry(t, func(t *testing.T, f *registryFixture) {
+		first := f.keys(1)[0]
+		salt := nt.Must(os.ReadFile(f.path(first)))
+		// A second name for the file shows what is left in its blocks after it is removed.
+		blocks := filepath.Join(t.TempDir(), "link")
+		if err := os.Link(f.path(first), blocks); err != nil {
+			t.Skip(err)
+		}
+
+		time.Sleep(6*time.Hour - time.Minute)
+		f.keys(1)
+		time.Sleep(2 * time.Minute)
+		second := f.keys(2)[1]
+		if second.ID == first.ID || second.Secret == first.Secret {
+			t.Error("the new key is like the old one")
+		}
+
+		time.Sleep(6*time.Hour - 2*time.Minute)
+		if f.keys(2)[0] != first {
+			t.Error("the first key was dropped before 12 hours had passed")
+		}
+		time.Sleep(2 * time.Minute)
+		if f.keys(2)[0] != second {
+			t.Error("the first key is still handed out after 12 hours")
+		}
+		if bytes.Contains(nt.Must(os.ReadFile(blocks)), salt) {
+			t.Error("the first key's file was removed without being overwritten")
+		}
+	})
+}
+
+func TestTicketKeysThatExpiredWhileAReplicaWasDownAreErased(t *testing.T) {
+	for name, lostSigningKey := range map[string]bool{"it can read them": false, "it no longer has their signing key": true} {
+		t.Run(name, func(t *testing.T) {
+			testRegistry(t, func(t *testing.T, f *registryFixture) {
+				old := f.keys(1)[0]
+				if lostSigningKey {
+					f.signing = func([]byte) ed25519.PrivateKey { return nil }
+				}
+				f.restartAfter(13 * time.Hour)
+
+				if slices.Contains(f.sync(0, record.Admissions{}).Keys, old) {
+					t.Error("an expired key is handed out")
+				}
+				if _, err := os.Stat(f.path(old)); err == nil {
+					t.Error("an expired key is still on the disk")
+				}
+			})
+		})
+	}
+}
+
+func TestARevocationInPosition1ReplacesTheTicketKey(t *testing.T) {
+	testRegistry(t, func(t *testing.T, f *registryFixture) {
+		f.revoke(2)
+		old := f.keys(1)[0]
+
+		// The old key stays, so that gateways can tell its clients to renew.
+		f.revoke(1)
+		keys := f.keys(2)
+		if keys[0] != old || keys[1].Secret == old.Secret || keys[1].Revoked != f.net.LastRevocation(1) || keys[1].Revoked <= old.Revoked {
+			t.Errorf("the keys are marked with the revocations %d and %d, or the secret has not changed", keys[0].Revoked, keys[1].Revoked)
+		}
+
+		f.restartAfter(0)
+		if after := f.keys(2); !slices.Contains(after, keys[0]) || !slices.Contains(after, keys[1]) {
+			t.Error("the restart changed the keys")
+		}
+	})
+}
+
+func TestTheDataFolderAloneDoesNotGiveATicketKey(t *testing.T) {
+	testRegistry(t, func(t *testing.T, f *registryFixture) {
+		key := f.keys(1)[0]
+		if bytes.Contains(nt.Must(os.ReadFile(f.path(key))), key.Secret[:8]) {
+			t.Error("the key is on the disk")
+		}
+
+		// A thief runs the same code on the folder, with a signing key of his own.
+		f.signing = func([]byte) ed25519.PrivateKey { return f.founders.SigningKeys[1] }
+		f.restartAfter(0)
+		if stolen := f.keys(1)[0]; stolen.ID == key.ID || stolen.Secret == key.Secret {
+			t.Error("the key does not depend on the signing key")
+		}
+
+		// The signing key alone does not give it either.
+		f.signing = f.founders.Signing(1)
+		f.disk = durable.Dir(t.TempDir())
+		f.restartAfter(0)
+		if fresh := f.keys(1)[0]; fresh.Round != key.Round || fresh.Secret == key.Secret {
+			t.Error("the key does not depend on the folder")
+		}
+	})
+}
+
+func TestAReplicaReportsSilentGatewaysAndKeepsTheirCounts(t *testing.T) {
+	testRegistry(t, func(t *testing.T, f *registryFixture) {
+		counts := record.Admissions{Round: 1, Used: 5, Reserved: 4}
+		if news := f.sync(1, counts); news.Down != nil {
+			t.Errorf("a replica that has just started calls gateways %v down", news.Down)
+		}
+
+		time.Sleep(f.net.GatewaySilence() + time.Millisecond)
+		if news := f.sync(0, record.Admissions{}); !reflect.DeepEqual(news.Down, []int{1}) || news.Admissions != (record.Admissions{}) {
+			t.Errorf("gateway 0 was told that %v are down, and given the counts %+v", news.Down, news.Admissions)
+		}
+		if news := f.sync(1, record.Admissions{}); news.Down != nil || news.Admissions != counts {
+			t.Errorf("after a restart, gateway 1 was told that %v are down, and given the counts %+v", news.Down, news.Admissions)
+		}
+
+		f.sync(0, record.Admissions{Round: 1, Used: 3, Reserved: 3})
+		var report health.Report
+		f.replica.gateways.report(&report)
+		if report.Reserved != 7 {
+			t.Errorf("the replica reports %d reserved places, want 7", report.Reserved)
+		}
+	})
+}
