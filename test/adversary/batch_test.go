@@ -203,14 +203,15 @@ func (b *fixture) holdCommit() (commit func()) {
 
 // outcomes returns what position 1's gateways tell the onions' senders.
 func (r *round) outcomes(inputs []inputOnion) []wire.Outcome {
-	claims, got := make([]wire.Claim, len(inputs)), make([]wire.Outcome, len(inputs))
+	ids := make([]onion.ID, len(inputs))
+	got := make([]wire.Outcome, len(inputs))
 	for k, p := range inputs {
-		claims[k] = wire.Claim{Round: r.number, ID: (*onion.Onion)(p.sealed).ID(), Shard: wire.NoShard}
+		ids[k] = (*onion.Onion)(p.sealed).ID()
 	}
 	ctx, cancel := context.WithDeadline(r.t.Context(), r.Net.Cutoff(r.number).Add(time.Minute))
 	defer cancel()
 	gateway := relay.New(r.Net, r.as(1, netconf.Gateway))
-	if err := gateway.Outcomes(ctx, r.number, claims, func(k int, o wire.Outcome) { got[k] = o }); err != nil {
+	if err := gateway.Outcomes(ctx, r.number, ids, func(k int, o wire.Outcome) { got[k] = o }); err != nil {
 		r.t.Errorf("round %d has no outcome: %v", r.number, err)
 	}
 	return got

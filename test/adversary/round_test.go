@@ -306,9 +306,9 @@ func (r *round) deal(inputs []inputOnion) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	home := assignment.Homes()
+	home := assignment.HomeKey.Homes(assignment.Shards())
 	for _, o := range onions {
-		i := home((*onion.Onion)(o))
+		i := home((*onion.Onion)(o).ID())
 		r.batch[i] = append(r.batch[i], o...)
 	}
 	return r.batch, nil

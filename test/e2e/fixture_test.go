@@ -81,8 +81,9 @@ func (b *fixture) restart(nodes []*cluster.Node) {
 	}
 }
 
-// talk has pairs of clients trade payloads in the round under test. The function
-// that it returns waits for each to get its partner's.
+// talk has pairs of clients trade payloads in the round under test. One of each pair
+// uses datagrams, and the other only TLS. The function that it returns waits for each to
+// get its partner's payload.
 func (b *fixture) talk(pairs int) (wait func()) {
 	ctx, cancel := context.WithDeadline(b.t.Context(), b.Net.Deadline(b.round+1))
 	var wg sync.WaitGroup
@@ -107,7 +108,11 @@ func (b *fixture) talk(pairs int) (wait func()) {
 }
 
 func (b *fixture) exchange(ctx context.Context, secret *[32]byte, first bool, send *onion.Payload) (got onion.Payload, err error) {
-	c := session.New(session.Config{Net: b.Net, Dial: session.TLS(b.Net, new(net.Dialer).DialContext), Gateway: -1})
+	cfg := session.Config{Net: b.Net, Dial: session.TLS(b.Net, new(net.Dialer).DialContext), Gateway: -1}
+	if first {
+		cfg.Listen = session.ListenUDP
+	}
+	c := session.New(cfg)
 	go c.Run(ctx)
 	route, err := c.Route(ctx, b.round)
 	if err != nil {

@@ -43,7 +43,7 @@ func (r raw) send(f wire.Frame) raw {
 func (r raw) next() (wire.Frame, error) {
 	for {
 		switch f, err := wire.Read(r); f.(type) {
-		case wire.Announce, wire.Waiting:
+		case wire.Announce, wire.Waiting, wire.Ticket:
 		default:
 			return f, err
 		}
@@ -118,12 +118,13 @@ func TestBadUploads(t *testing.T) {
 	if got := expect[wire.Outcome](replay); want.Status != wire.Replied || got != want {
 		t.Errorf("a copy got %v, and the first %v", got.Status, want.Status)
 	}
-	for _, shard := range []uint16{0, 1, 2, 999, wire.NoShard} {
-		if got := expect[wire.Outcome](b.dial(1).send(wire.Claim{Round: b.round, ID: junk.Onion.ID(), Shard: shard})); got != want {
-			t.Errorf("a claim with shard %d got %v", shard, got.Status)
+	for gateway := range 2 {
+		claim := wire.Claim{Round: b.round, ID: junk.Onion.ID()}
+		if got := expect[wire.Outcome](b.dial(gateway).send(claim)); got != want {
+			t.Errorf("a claim at gateway %d got %v", gateway, got.Status)
 		}
 	}
-	claim := wire.Claim{Round: b.round, ID: late.Onion.ID(), Shard: wire.NoShard}
+	claim := wire.Claim{Round: b.round, ID: late.Onion.ID()}
 	if got := expect[wire.Outcome](slow.send(claim)); got.Status != wire.NotIncluded {
 		t.Errorf("the late onion: %v", got.Status)
 	}

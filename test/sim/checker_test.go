@@ -23,11 +23,13 @@ import (
 
 // A checker holds the history that the checks need.
 type checker struct {
-	violations []string
-	pieces     map[string][]byte              // by position and path
-	holders    map[string]map[netconf.ID]bool // who has synced a file or an onion, ever
-	uploads    map[[2]int]*upload             // by round and client
-	boards     map[uint64][]byte              // as read
+	violations   []string
+	pieces       map[string][]byte              // by position and path
+	holders      map[string]map[netconf.ID]bool // who has synced a file or an onion, ever
+	uploads      map[[2]int]*upload             // by round and client
+	boards       map[uint64][]byte              // as read
+	lastAccepted map[int]*upload                // by client, until the Ticket that follows Accepted
+	frames       map[int][]string               // by client, to explain a violation
 }
 
 // An upload is what one client sent in one round, and was told.
@@ -39,12 +41,16 @@ type upload struct {
 	sent    time.Time
 
 	accepted, refused bool
-	outcome           *wire.Outcome
-	told              time.Time
+	placed            bool          // the ticket that came with Accepted names a place
+	outcome           *wire.Outcome // as first heard; it may come any number of times
+	told              time.Time     // when Deliver returned it
 }
 
 func newChecker() checker {
-	return checker{pieces: map[string][]byte{}, holders: map[string]map[netconf.ID]bool{}, uploads: map[[2]int]*upload{}, boards: map[uint64][]byte{}}
+	return checker{
+		pieces: map[string][]byte{}, holders: map[string]map[netconf.ID]bool{}, uploads: map[[2]int]*upload{},
+		boards: map[uint64][]byte{}, lastAccepted: map[int]*upload{}, frames: map[int][]string{},
+	}
 }
 
 func (w *world) violate(format string, args ...any) {
@@ -133,13 +139,44 @@ func (w *world) committed(round uint64) (committed, ended bool) {
 	return outcome.Committed, err == nil
 }
 
+func (w *world) noteFrame(client int, sent bool, gateway int, f wire.Frame) {
+	var detail any
+	switch f := f.(type) {
+	case wire.Upload:
+		detail = f.Round
+	case wire.Claim:
+		detail = f.Round
+	case wire.Announce:
+		detail = f.Keys.Round
+	case wire.Outcome:
+		detail = fmt.Sprint(f.Round, f.Status)
+	case wire.Ticket:
+		detail = fmt.Sprint("home ", f.Home, ", backup ", f.Backup)
+	default:
+		detail = f
+	}
+
+	direction := "from"
+	if sent {
+		direction = "to"
+	}
+	line := fmt.Sprintf("%8.3f %s gateway %d: %T %v", time.Since(w.net.Genesis).Seconds(), direction, gateway, f, detail)
+	w.frames[client] = append(w.frames[client], line)
+}
+
 // heard checks a frame when a client receives it.
 func (w *world) heard(client int, f wire.Frame) {
 	switch f := f.(type) {
 	case wire.Accepted:
 		u := w.uploads[[2]int{int(f.Round), client}]
+		w.lastAccepted[client] = u
 		if u.accepted = true; len(w.holders[string(u.onion[:])]) < 2 {
 			w.violate("round %d: client %d was accepted before two machines had synced", f.Round, client)
+		}
+	case wire.Ticket:
+		if u := w.lastAccepted[client]; u != nil {
+			u.placed = f.Home != wire.NoGateway
+			delete(w.lastAccepted, client)
 		}
 	case wire.Outcome:
 		u := w.uploads[[2]int{int(f.Round), client}]
@@ -147,11 +184,20 @@ func (w *world) heard(client int, f wire.Frame) {
 			w.violate("round %d: client %d was told %v, which is not what is logged", f.Round, client, f.Status)
 		}
 		if u.outcome == nil {
-			u.outcome, u.told = &f, time.Now()
+			u.outcome = &f
 		} else if *u.outcome != f {
 			w.violate("round %d: client %d was told two things", f.Round, client)
 		}
 	}
+}
+
+// delivered checks the one outcome that a session hands to its application. A session
+// that tried to hand over a repeat would block, and its client would then fail other checks.
+func (w *world) delivered(round uint64, u *upload, outcome wire.Outcome) {
+	if u.outcome == nil || *u.outcome != outcome {
+		w.violate("round %d: a session delivered an outcome that no gateway sent for that round", round)
+	}
+	u.told = time.Now()
 }
 
 // caughtUp checks, soon after the last repair, that every copy is restored. Each
@@ -226,10 +272,10 @@ func (w *world) reclaim() {
 	id := netconf.ID{Position: 1, Role: netconf.Gateway}
 	ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
 	r := relay.New(w.net, rpc.NewClient(&process{node: w.nodes[id], w: w, ctx: ctx}))
-	claims, clients := map[uint64][]wire.Claim{}, map[uint64][]int{}
+	claims, clients := map[uint64][]onion.ID{}, map[uint64][]int{}
 	for at, u := range w.uploads {
 		if round := uint64(at[0]); u.outcome != nil {
-			claims[round] = append(claims[round], wire.Claim{ID: u.onion.ID(), Shard: wire.NoShard})
+			claims[round] = append(claims[round], u.onion.ID())
 			clients[round] = append(clients[round], at[1])
 		}
 	}
@@ -257,6 +303,7 @@ func (w *world) finalChecks(s schedule) {
 		if committed, _ := w.committed(round); !committed && (s.tolerable || round == lastRound) {
 			w.violate("round %d did not commit", round)
 		}
+		w.checkCapacity(round)
 		for p := 1; p < onion.Positions; p++ {
 			w.checkNoise(p, round)
 		}
@@ -297,18 +344,22 @@ func (w *world) checkNoise(position int, round uint64) {
 }
 
 func (w *world) checkUpload(s schedule, round, client int, u *upload) {
-	violate := func(what string) { w.violate("round %d: client %d %s", round, client, what) }
+	violate := func(what string) {
+		w.violate("round %d: client %d %s\n%s", round, client, what, strings.Join(w.frames[client], "\n"))
+	}
 	deadline, replied := w.net.Deadline(uint64(round)), u.outcome != nil && u.outcome.Status == wire.Replied
 	switch {
 	case u.outcome == nil && (u.accepted || !u.refused):
 		violate("never learnt its outcome")
+	case u.told.IsZero() && !u.refused:
+		violate("heard its outcome, but its session never delivered it")
 	case u.accepted && u.outcome.Status == wire.NotIncluded:
 		violate("was accepted, and left out")
 	case u.refused && replied:
 		violate("was refused, and included")
 	case u.sent.After(deadline) && (u.accepted || replied):
 		violate("was late, and taken")
-	case round == lastRound && u.sent.Before(deadline.Add(-time.Second)) && !replied:
+	case round == lastRound && u.sent.Before(deadline.Add(-time.Second)) && !replied && w.entitled(s, round, client):
 		violate("was not served two periods after the repair")
 	case s.tolerable && u.accepted && u.told.Sub(deadline) > 15*time.Second:
 		violate(fmt.Sprint("waited ", u.told.Sub(deadline)))

@@ -10,6 +10,10 @@
 // node learns late. The test delivers the edition, so configuration sync between nodes
 // is not simulated.
 //
+// Two in three clients use datagrams, which are lost, duplicated, reordered and replayed,
+// also from other addresses. The rest use streams. TestFloodSchedules runs a third as many
+// schedules with more clients than the network has places.
+//
 // A seed fixes the network's shape and the faults. It does not fix the secrets, or the
 // order in which goroutines run within one instant, so a rare failure may need -same
 // to appear again.

@@ -40,6 +40,7 @@ func newEditionSchedule(seed uint64) schedule {
 	// The late node must know by the time that the last round is planned.
 	c := &change{learns: between(r, period/2, lastRound*period-period*5/2-time.Second)}
 	s := schedule{seed: seed, tolerable: r.IntN(2) == 0, change: c}
+	s.datagrams = newDatagramFaults(seed, s.tolerable)
 	lateAt := 1 + r.IntN(onion.Positions)
 	for i := range onion.Positions {
 		old := 3 + r.IntN(2)

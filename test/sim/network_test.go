@@ -26,12 +26,16 @@ func (w *world) open(from, to netconf.ID) bool {
 			return false
 		}
 	}
+	return !w.cutOff(from, to)
+}
+
+func (w *world) cutOff(from, to netconf.ID) bool {
 	for c := range w.cuts {
 		if c.blocks(from, to) {
-			return false
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // travel takes bytes over a link. As in TCP, a cut delays them and loses none.

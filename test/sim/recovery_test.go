@@ -18,7 +18,7 @@ func mustCommitDespite(t *testing.T, fault func(*world)) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
-		sender := w.sendOne(ctx, 1)
+		sender := w.sendOne(ctx, 1, true)
 
 		fault(w)
 

@@ -36,11 +36,11 @@ func TestRolledBackIntakeAbortsTheRound(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithCancel(t.Context())
 				w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
-				w.sendOne(ctx, 1)
+				w.sendOne(ctx, 1, false)
 				time.Sleep(time.Second)
 				snapshots := map[int]map[string][]byte{}
 				w.position1(netconf.Worker, func(n *node) { snapshots[n.id.Index] = maps.Clone(n.files) })
-				sender := w.sendOne(ctx, 1)
+				sender := w.sendOne(ctx, 1, true)
 
 				w.position1(netconf.Worker, w.stop)
 				w.do(func() {

@@ -23,7 +23,10 @@ const (
 
 // A schedule is everything that a seed determines.
 type schedule struct {
-	gateways gatewayLimits
+	gateways  gatewayLimits
+	datagrams datagramFaults
+	capacity  int // 100 if zero
+	flood     int // further clients, which begin in round 2
 
 	seed uint64
 	// A tolerable schedule fails only one machine of a position at a time. Every round
@@ -43,6 +46,7 @@ type fault struct {
 
 func (s schedule) String() string {
 	lines := []string{fmt.Sprintf("seed %d, tolerable %v, machines %v, shards %v", s.seed, s.tolerable, s.machines, s.shards)}
+	lines = append(lines, fmt.Sprintf("datagrams %+v, flood %d", s.datagrams, s.flood))
 	if s.change != nil {
 		lines = append(lines, fmt.Sprintf("change %v", *s.change))
 	}
@@ -87,6 +91,7 @@ func machine(position, k int) []netconf.ID {
 func newSchedule(seed uint64) schedule {
 	r := rand.New(rand.NewPCG(seed, 0))
 	s := schedule{seed: seed, tolerable: r.IntN(2) == 0}
+	s.datagrams = newDatagramFaults(seed, s.tolerable)
 	for i := range onion.Positions {
 		s.machines[i] = 3 + r.IntN(2)
 		if s.shards[i] = s.machines[i]; s.tolerable {

@@ -80,7 +80,7 @@ func run(ctx context.Context, s schedule) *world {
 	for _, f := range s.faults {
 		w.running.Go(func() { w.inject(f) })
 	}
-	for client := range mailboxes {
+	for client := range len(mailboxes) + s.flood {
 		w.running.Go(func() { w.play(client, mrand.New(mrand.NewPCG(s.seed, uint64(2+client)))) })
 	}
 	for round := uint64(1); round <= lastRound; round++ {
@@ -97,14 +97,27 @@ func run(ctx context.Context, s schedule) *world {
 	return w
 }
 
-// play runs one client. Some of its uploads are at the last moment, or just late.
+// play runs one client. Two in three use datagrams. Some of its uploads are at the last moment, or just late.
 func (w *world) play(client int, r *mrand.Rand) {
-	c := session.New(session.Config{
-		Net: w.net, Dial: w.dial, Gateway: client % len(w.net.Newest().Positions[0].Gateways),
-		Observe: func(_ bool, _ int, f wire.Frame) { w.do(func() { w.heard(client, f) }) },
-	})
+	c := w.newSession(session.Config{
+		Gateway: client % len(w.net.Newest().Positions[0].Gateways),
+		Observe: func(sent bool, gateway int, f wire.Frame) {
+			w.do(func() {
+				w.noteFrame(client, sent, gateway, f)
+				w.heard(client, f)
+			})
+		},
+	}, client%3 != 1)
 	w.running.Go(func() { c.Run(w.ctx) })
-	for round := 1; round <= lastRound; round++ {
+
+	// A client of the flood has a mailbox to itself.
+	mailbox := client
+	firstRound := 2
+	if client < len(mailboxes) {
+		mailbox = mailboxes[client]
+		firstRound = 1
+	}
+	for round := firstRound; round <= lastRound; round++ {
 		route, err := c.Route(w.ctx, uint64(round))
 		if err != nil {
 			if round == lastRound {
@@ -114,12 +127,12 @@ func (w *world) play(client int, r *mrand.Rand) {
 		}
 		early, close := between(r, -period/2, -period/7), between(r, -400*time.Millisecond, 100*time.Millisecond)
 		w.sleepUntil(time.Duration(round)*period + pick(r, []time.Duration{early, early, close}))
-		core := onion.Core{byte(round), byte(mailboxes[client])}
+		core := onion.Core{byte(round), byte(mailbox)}
 		if client == knocker {
 			copy(core[:], new(route.Board())[:])
 		}
 		rand.Read(core[onion.MailboxSize:])
-		u := &upload{body: onion.Body(core[onion.MailboxSize:]), mailbox: mailboxes[client], sent: time.Now()}
+		u := &upload{body: onion.Body(core[onion.MailboxSize:]), mailbox: mailbox, sent: time.Now()}
 		u.onion, u.keys, _ = route.Wrap(&core, rand.Reader)
 		w.do(func() { w.uploads[[2]int{round, client}] = u })
 		w.running.Go(func() { w.deliver(c, route.Round(), u) })
@@ -130,10 +143,13 @@ func (w *world) play(client int, r *mrand.Rand) {
 // check that it is in no round. At the end it claims everything again, to check that
 // no reply was lost or changed.
 func (w *world) deliver(c *session.Session, round uint64, u *upload) {
-	_, err := c.Deliver(w.ctx, round, &u.onion)
+	outcome, err := c.Deliver(w.ctx, round, &u.onion)
 	if _, refused := errors.AsType[*session.RefusedError](err); refused || errors.Is(err, session.ErrMissed) {
 		w.do(func() { u.refused = true })
+	} else if err == nil {
+		w.do(func() { w.delivered(round, u, outcome) })
 	}
+
 	w.sleepUntil(lastRound * period)
 	sleep.For(w.ctx, time.Second)
 	ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)

@@ -22,13 +22,13 @@ type sender struct {
 }
 
 // sendOne returns once an onion has been accepted into the round. The client stops with ctx.
-func (w *world) sendOne(ctx context.Context, round uint64) *sender {
+func (w *world) sendOne(ctx context.Context, round uint64, datagrams bool) *sender {
 	s := &sender{accepted: make(chan struct{}, 8), outcome: make(chan wire.Status, 1)}
-	c := session.New(session.Config{Net: w.net, Dial: w.dial, Observe: func(_ bool, _ int, f wire.Frame) {
+	c := w.newSession(session.Config{Observe: func(_ bool, _ int, f wire.Frame) {
 		if _, ok := f.(wire.Accepted); ok {
 			s.accepted <- struct{}{}
 		}
-	}})
+	}}, datagrams)
 	time.Sleep(time.Until(w.net.Opens(round).Add(period / 3)))
 	w.running.Go(func() { c.Run(ctx) })
 
@@ -95,14 +95,15 @@ func TestLongStallIsReportedAsAborted(t *testing.T) {
 	const stallEnds = (netconf.Retention + 10) * period
 
 	// Round 1 commits. Then position 1 loses its majority, with round 2's onions accepted.
-	scenario := func(name string, play func(t *testing.T, w *world, committed, stalled *sender)) {
+	type script func(t *testing.T, w *world, committed, stalled *sender)
+	scenarioOn := func(name string, datagrams bool, play script) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithCancel(t.Context())
 				w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{2, 2, 2}})
-				committed := w.sendOne(ctx, 1)
-				stalled := w.sendOne(ctx, 2)
+				committed := w.sendOne(ctx, 1, datagrams)
+				stalled := w.sendOne(ctx, 2, datagrams)
 				wantStatus(t, "round 1", committed.told(), wire.Replied)
 				w.position1(netconf.Replica, func(n *node) {
 					if n.id.Index > 0 {
@@ -117,6 +118,10 @@ func TestLongStallIsReportedAsAborted(t *testing.T) {
 				w.finish(t, cancel)
 			})
 		})
+	}
+	scenario := func(name string, play script) {
+		scenarioOn(name+", on a stream", false, play)
+		scenarioOn(name+", by datagram", true, play)
 	}
 
 	scenario("the majority returns", func(t *testing.T, w *world, committed, stalled *sender) {

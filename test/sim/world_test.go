@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -45,6 +46,7 @@ type world struct {
 	// boardCalls counts the calls for leaves and past outcomes that gateways have made.
 	boardCalls int
 	gateways   gatewayLimits
+	udp        datagramNetwork
 	checker
 }
 
@@ -77,12 +79,13 @@ type node struct {
 // does has any effect.
 type process struct {
 	*node
-	w       *world
-	ctx     context.Context
-	kill    context.CancelFunc
-	handler http.Handler
-	clients chan net.Conn
-	joined  bool // the replica's ledger has rejoined
+	w         *world
+	ctx       context.Context
+	kill      context.CancelFunc
+	handler   http.Handler
+	clients   chan net.Conn
+	datagrams chan arrival
+	joined    bool // the replica's ledger has rejoined
 }
 
 // A cut blocks traffic in one direction. The zero ID means the clients.
@@ -91,7 +94,7 @@ type cut struct {
 }
 
 func newWorld(ctx context.Context, s schedule) *world {
-	d := netconf.Description{Name: "sim", Genesis: time.Now(), Period: period, Noise: noise.MinMean, Capacity: 100}
+	d := netconf.Description{Name: "sim", Genesis: time.Now(), Period: period, Noise: noise.MinMean, Capacity: cmp.Or(s.capacity, 100)}
 	nodes := func(n int) []netconf.Node {
 		list := make([]netconf.Node, n)
 		for k := range list {
@@ -111,6 +114,7 @@ func newWorld(ctx context.Context, s schedule) *world {
 	w := &world{
 		ctx: ctx, net: n, founders: founders, changed: make(chan struct{}), random: mrand.New(mrand.NewPCG(s.seed, 1)),
 		nodes: map[netconf.ID]*node{}, cuts: map[*cut]bool{}, checker: newChecker(), gateways: s.gateways,
+		udp: newDatagramNetwork(s.datagrams),
 	}
 	for i := range w.ledgers {
 		w.ledgers[i].values = map[key][]byte{}
@@ -200,7 +204,7 @@ func (w *world) start(n *node) {
 	if n.process != nil {
 		return
 	}
-	p := &process{node: n, w: w, clients: make(chan net.Conn, 64)}
+	p := &process{node: n, w: w, clients: make(chan net.Conn, 256), datagrams: make(chan arrival, 1024)}
 	p.ctx, p.kill = context.WithCancel(w.ctx)
 	n.process = p
 	client, log := rpc.NewClient(p), slog.New(slog.NewTextHandler(w, nil)).With("node", n.id.String())
@@ -226,6 +230,7 @@ func (w *world) start(n *node) {
 		cfg.BoardRoom = w.gateways.boardRoom
 		cfg.Self = n.id
 		cfg.Disk = diskOf{p}
+		cfg.Sockets = []gateway.Socket{socketOf{p}}
 		w.running.Go(func() { gateway.Serve(p.ctx, cfg, listenerOf{p}) })
 	}
 }

@@ -1,0 +1,302 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+// datagramFaults are chances, in percent, for each datagram in each direction.
+type datagramFaults struct {
+	loss      int // until the last repair; the others never stop
+	duplicate int
+	reorder   int // it is held back for up to half a second
+	replay    int // it is sent again up to two periods later, and a request also from a victim's address
+	rebind    int // a NAT gives the client a new address, and forgets the old one
+}
+
+// newDatagramFaults has a random stream of its own, so it does not change a seed's other faults.
+func newDatagramFaults(seed uint64, tolerable bool) datagramFaults {
+	r := rand.New(rand.NewPCG(seed, 1<<33))
+	losses := []int{0, 2, 10}
+	if !tolerable {
+		losses = append(losses, 30)
+	}
+	return datagramFaults{loss: pick(r, losses), duplicate: 10, reorder: 10, replay: 10, rebind: pick(r, []int{0, 10})}
+}
+
+// A datagramNetwork carries datagrams, and reads them with the clients' keys. The world's
+// lock guards it.
+type datagramNetwork struct {
+	faults    datagramFaults
+	addresses int
+	sockets   map[netip.AddrPort]*clientSocket
+
+	ticketKeys  map[ticket.Ticket]ticket.ClientKey
+	requestKeys map[ticket.RequestID]ticket.ClientKey
+	sentTo      map[ticket.Ticket]netip.AddrPort
+	flows       map[flowKey]*flow
+}
+
+type flowKey struct {
+	gateway int
+	peer    netip.AddrPort
+}
+
+// A flow is the traffic between one gateway and one address, with its headers.
+type flow struct {
+	received, sent int
+	proved         bool
+}
+
+const headerSize = 48
+
+func newDatagramNetwork(faults datagramFaults) datagramNetwork {
+	return datagramNetwork{
+		faults: faults, sockets: map[netip.AddrPort]*clientSocket{}, flows: map[flowKey]*flow{},
+		ticketKeys: map[ticket.Ticket]ticket.ClientKey{}, requestKeys: map[ticket.RequestID]ticket.ClientKey{}, sentTo: map[ticket.Ticket]netip.AddrPort{},
+	}
+}
+
+// newAddress returns one in a /24 of its own.
+func (d *datagramNetwork) newAddress() netip.AddrPort {
+	d.addresses++
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(d.addresses >> 8), byte(d.addresses), 1}), 5000)
+}
+
+func (d *datagramNetwork) flow(gateway int, peer netip.AddrPort) *flow {
+	key := flowKey{gateway, peer}
+	if d.flows[key] == nil {
+		d.flows[key] = new(flow)
+	}
+	return d.flows[key]
+}
+
+// newSession completes a session's configuration. Without datagrams it uses only streams.
+func (w *world) newSession(cfg session.Config, datagrams bool) *session.Session {
+	cfg.Net = w.net
+	cfg.Dial = w.dial
+	if datagrams {
+		cfg.Listen = w.listen
+	}
+
+	observe := cfg.Observe
+	cfg.Observe = func(sent bool, gateway int, f wire.Frame) {
+		if t, ok := f.(wire.Ticket); ok {
+			w.do(func() { w.udp.ticketKeys[t.Ticket] = t.Key })
+		}
+		if observe != nil {
+			observe(sent, gateway, f)
+		}
+	}
+	return session.New(cfg)
+}
+
+func (w *world) chance(percent int) bool { return w.random.IntN(100) < percent }
+
+func (w *world) beforeRepair() bool { return time.Since(w.net.Genesis) < repaired }
+
+// after runs f later, under the lock.
+func (w *world) after(delay time.Duration, f func()) {
+	w.running.Go(func() {
+		if sleep.For(w.ctx, delay) {
+			w.do(f)
+		}
+	})
+}
+
+// carry calls arrive once for each copy of a datagram that gets through. Unlike a
+// stream, a cut loses it.
+func (w *world) carry(from, to netconf.ID, arrive func()) {
+	faults := w.udp.faults
+	var delays []time.Duration
+	if !w.beforeRepair() || !w.chance(faults.loss) {
+		delays = append(delays, 0)
+	}
+	if w.chance(faults.duplicate) {
+		delays = append(delays, w.upTo(50*time.Millisecond))
+	}
+	if w.chance(faults.replay) {
+		delays = append(delays, w.upTo(2*period))
+	}
+
+	for _, delay := range delays {
+		if w.chance(faults.reorder) {
+			delay += w.upTo(500 * time.Millisecond)
+		}
+		w.after(delay+40*time.Millisecond+w.upTo(2*time.Millisecond), func() {
+			if !w.cutOff(from, to) {
+				arrive()
+			}
+		})
+	}
+}
+
+// A clientSocket is a session.Socket.
+type clientSocket struct {
+	w       *world
+	address netip.AddrPort
+	in      chan []byte
+	ctx     context.Context
+	cancel  context.CancelFunc
+}
+
+func (w *world) listen() (session.Socket, error) {
+	s := &clientSocket{w: w, in: make(chan []byte, 256)}
+	s.ctx, s.cancel = context.WithCancel(w.ctx)
+	w.do(s.rebind)
+	return s, nil
+}
+
+func (s *clientSocket) rebind() {
+	udp := &s.w.udp
+	delete(udp.sockets, s.address)
+	s.address = udp.newAddress()
+	udp.sockets[s.address] = s
+}
+
+func (s *clientSocket) Send(address string, datagram []byte) {
+	w := s.w
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.beforeRepair() && w.chance(w.udp.faults.rebind) {
+		s.rebind()
+	}
+
+	from := s.address
+	for _, id := range w.net.All(1, netconf.Gateway) {
+		if node, _ := w.net.Node(id); node.Address != address {
+			continue
+		}
+		w.carry(netconf.ID{}, id, func() { w.receiveRequest(id, from, datagram) })
+		if w.chance(w.udp.faults.replay) {
+			// An attacker's copy may overtake the real one.
+			victim := w.udp.newAddress()
+			w.after(w.upTo(pick(w.random, []time.Duration{80 * time.Millisecond, period})), func() { w.receiveRequest(id, victim, datagram) })
+		}
+	}
+}
+
+func (s *clientSocket) Receive(buffer []byte) (int, error) {
+	select {
+	case datagram := <-s.in:
+		return copy(buffer, datagram), nil
+	case <-s.ctx.Done():
+		return 0, net.ErrClosed
+	}
+}
+
+func (s *clientSocket) Close() error {
+	s.cancel()
+	return nil
+}
+
+// An arrival is a datagram in a gateway's receive buffer.
+type arrival struct {
+	from netip.AddrPort
+	data []byte
+	at   time.Time
+}
+
+// receiveRequest is the kernel of a gateway's machine, which works while the gateway is paused.
+func (w *world) receiveRequest(id netconf.ID, from netip.AddrPort, datagram []byte) {
+	n := w.nodes[id]
+	if n == nil || n.process == nil {
+		return
+	}
+
+	shown := ticket.Ticket(datagram)
+	w.udp.requestKeys[ticket.RequestID(datagram[ticket.Size:])] = w.udp.ticketKeys[shown]
+	f := w.udp.flow(id.Index, from)
+	f.received += len(datagram) + headerSize
+	f.proved = f.proved || w.udp.sentTo[shown] == from
+
+	select {
+	case n.process.datagrams <- arrival{from, datagram, time.Now()}:
+	default:
+	}
+}
+
+// socketOf is a gateway.Socket.
+type socketOf struct{ *process }
+
+func (s socketOf) ReadBatch(into []gateway.Datagram) (n int, err error) {
+	var next arrival
+	select {
+	case next = <-s.datagrams:
+	case <-s.ctx.Done():
+	}
+	if s.w.await(s.ctx, func() bool { return s.paused == 0 }) != nil {
+		return 0, net.ErrClosed
+	}
+
+	for {
+		data := into[n].Data[:cap(into[n].Data)]
+		into[n] = gateway.Datagram{Peer: next.from, Data: data[:copy(data, next.data)], Age: time.Since(next.at)}
+		n++
+		if n == len(into) || len(s.datagrams) == 0 {
+			return n, nil
+		}
+		next = <-s.datagrams
+	}
+}
+
+func (s socketOf) WriteBatch(datagrams []gateway.Datagram) {
+	w := s.w
+	for _, d := range datagrams {
+		data := bytes.Clone(d.Data)
+		w.running.Go(func() {
+			if w.await(s.ctx, func() bool { return s.paused == 0 }) != nil {
+				return
+			}
+			w.do(func() {
+				w.checkResponse(s.id, d.Peer, data)
+				w.carry(s.id, netconf.ID{}, func() { w.receiveResponse(d.Peer, data) })
+			})
+		})
+	}
+}
+
+func (socketOf) Close() error { return nil }
+
+func (w *world) receiveResponse(to netip.AddrPort, datagram []byte) {
+	if s := w.udp.sockets[to]; s != nil {
+		select {
+		case s.in <- datagram:
+		default:
+		}
+	}
+}
+
+// checkResponse checks that a gateway sends an address no more than it has received from
+// there, until that address has shown it a ticket which was sent there.
+func (w *world) checkResponse(from netconf.ID, to netip.AddrPort, datagram []byte) {
+	f := w.udp.flow(from.Index, to)
+	f.sent += len(datagram) + headerSize
+	if !f.proved && f.sent > f.received {
+		w.violate("%v sent %d bytes to %v, which is not proved and has sent %d", from, f.sent, to, f.received)
+	}
+
+	key := w.udp.requestKeys[ticket.RequestID(datagram)]
+	frames, err := ticket.OpenResponse(bytes.Clone(datagram), &key, from.Index)
+	for err == nil && len(frames) > 0 {
+		var frame wire.Frame
+		frame, frames, err = wire.Parse(frames)
+		if t, ok := frame.(wire.Ticket); ok {
+			w.udp.sentTo[t.Ticket] = to
+		}
+	}
+	if err != nil {
+		w.violate("%v sent a datagram that answers no request: %v", from, err)
+	}
+}
