@@ -77,6 +77,12 @@ Some bugs were also run against the other users of a merged check, and each of t
 `TestLinksAndLogsAreAlikeWhoeverTalks` and `TestMachinesFail`. One shard without noise failed `TestSchedules`, and an empty shard without noise failed the link test.
 Redrawn noise failed `TestPositionReplaysItsOutputAndRefusesAnotherBatch`, and a client's own body failed `TestBadUploads`.
 
+## A test that was itself wrong
+
+With no bug planted, `TestChangeFormat -long` failed: every round in the new format aborted. Its "other format" reversed the order of each bucket's output,
+and a position now refuses input that is not sorted under the shuffle key. We removed the reversal. The output now begins with that key, which the
+test also changes, so a bucket still gives other bytes for the same secret. The limits, timing and checks are unchanged.
+
 ## Not planted
 
 - A certificate pool for all roots in etcd alone. etcd now shares that code with the other listeners.

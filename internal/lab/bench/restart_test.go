@@ -58,14 +58,14 @@ func TestChangeGateway(t *testing.T) {
 }
 
 // otherFormat builds a program that really gives other bytes for the same secret,
-// in a shard and in a bucket.
+// in a shard and in a bucket. A bucket's output begins with the shuffle key, so it
+// changes too. It must stay sorted under that key, or the next position refuses it.
 func otherFormat(t *testing.T) string {
 	dir, overlay := t.TempDir(), map[string]string{}
 	for _, edit := range [][3]string{
 		{"mix.go", fmt.Sprint("const Format = ", mix.Format), fmt.Sprint("const Format = ", mix.Format+1)},
 		{"mix.go", `derive("shuffle")`, `derive("another shuffle")`},
 		{"mix.go", `derive("noise")`, `derive("other noise")`},
-		{"bucket.go", "entries = sorted(entries)", "entries = sorted(entries); for i, j := 0, total-1; i < j; i, j = i+1, j-1 { entries[i], entries[j] = entries[j], entries[i] }"},
 	} {
 		source, changed := nt.Must(filepath.Abs("../../protocol/mix/"+edit[0])), filepath.Join(dir, edit[0])
 		text, err := os.ReadFile(changed)
