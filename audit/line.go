@@ -33,6 +33,7 @@ type retry struct {
 // onions, and ends when its one pending onion has an outcome.
 type line struct {
 	*endpoint
+	number int
 	habit  string
 	useTLS bool
 	rng    *rand.Rand
@@ -213,7 +214,7 @@ func (l *line) makeOnion(s *keySet, habit string) *onion {
 	}
 
 	o.name = short(o.bytes)
-	l.rec.add(Event{Kind: "built", Round: o.round, Onion: o.name, Who: habit, Mailbox: short(core[:16]), Body: short(core[16:])})
+	l.rec.add(Event{Kind: "built", Round: o.round, Onion: o.name, Who: habit, N: l.number, Mailbox: short(core[:16]), Body: short(core[16:])})
 	return o
 }
 

@@ -64,6 +64,7 @@ func load(p *Plan, part int) error {
 	}
 	for i := range p.Clients {
 		l := c.newLine(habit(i), rand.New(rand.NewPCG(p.Seed, uint64(part*p.Clients+i+1))))
+		l.number = part*p.Clients + i + 1
 		l.secret, l.first = sum(u64(part), u64(i/2)), i%2 == 0
 		switch l.habit {
 		case "trio":

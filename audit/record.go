@@ -19,7 +19,7 @@ import (
 
 // An Event is one line of the record. Bytes stand in it as the start of their SHA-256.
 //
-//	built     Onion, Round, Who (its habit), Mailbox, Body
+//	built     Onion, Round, Who (its habit), Mailbox, Body, and the number N of its line
 //	upload    Onion to Gateway, timed before the write, on Conn or (if that is 0) in a datagram; claim is the same.
 //	          N is the last round in which its ticket was admitted
 //	accepted  the answer to a request for Onion that was made at Asked; refused and outcome too, with Status.
