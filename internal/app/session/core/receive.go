@@ -258,11 +258,18 @@ func (m *Machine) refusedAsFull(r *request, from *Source, retry time.Duration) {
 	case !from.Stream:
 		r.misses = 1 // one more miss leads to the backup
 		r.gateway = place
-	case !atBackup || !m.gateways.failedLately(place):
+	case !atBackup || !m.backupMayLag(place):
 		m.close(errFailBack)
 		m.gateways.current = place
 		m.gateways.fresh = 0
 	}
+}
+
+// backupMayLag reports whether the home gateway failed so recently that the backup may not
+// know yet. After that, a refusal by the backup means that home is up again.
+func (m *Machine) backupMayLag(home uint16) bool {
+	lag := m.net.GatewaySilence() + 2*m.net.GatewaySyncInterval()
+	return m.gateways.failedLately(home) && m.now-m.gateways.failedAt < lag
 }
 
 func (m *Machine) receiveTicket(from *Source, f *wire.Ticket) {
