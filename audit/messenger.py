@@ -375,9 +375,11 @@ def last_checks():
     for name in "replica0.p1", "worker1.p3", "gateway0.p1":
         ok, out = dd("doctor", nodes[name]["file"], "--json")
         expect("status", ok, f"doctor passes {name}", out)
-    sockets = subprocess.run(["ss", "-Htunp"], capture_output=True, text=True).stdout.splitlines()
-    direct = lambda name: [s for s in sockets if f"pid={procs[name].pid}," in s and HOST in s.split()[5]]
-    expect("socks5", direct("crowd") and not any(map(direct, users)), "only the crowd, which has no proxy, connects directly")
+    sockets = subprocess.run(["ss", "-Htunap"], capture_output=True, text=True).stdout.splitlines()
+    # A UDP socket need not be connected, so any of them counts as direct.
+    direct = lambda name: [s for s in sockets if f"pid={procs[name].pid}," in s and (s.startswith("udp") or HOST in s.split()[5])]
+    expect("socks5", direct("crowd") and not any(map(direct, users)), "only the crowd, which has no proxy, connects directly",
+           {name: direct(name)[:1] for name in ["crowd", *users] if direct(name)})
     for u in users.values(): expect("edition", u.view()["status"]["edition"] == 2, f"{u.name} has followed to edition 2")
     u, v = users["pair1a"], users["pair1b"]
     must(dd("wipe", "--yes", "--store", u.store, env={"DEADDROP_PASSPHRASE": ""})), time.sleep(1)
