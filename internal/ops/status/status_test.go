@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -84,6 +85,25 @@ func TestALargePositionFitsAScreen(t *testing.T) {
 		}
 		if r := v.Rounds[0]; r.Result != Served || r.Total != 3 || r.Stages["peel"] != 0.6 {
 			t.Errorf("%s: %+v", want, r)
+		}
+	}
+}
+
+func TestANearlyFullNetworkIsReported(t *testing.T) {
+	n, _ := netconftest.Found(func(d *netconf.Description) { d.Capacity = 1000 })
+	for reserved, want := range map[int]bool{800: false, 910: true} {
+		answers := []Answer{
+			{ID: netconf.ID{Position: 1, Role: netconf.Replica}, Report: health.Report{Majority: true, Reserved: reserved}},
+			{ID: netconf.ID{Position: 1, Role: netconf.Replica, Index: 1}, Report: health.Report{Majority: true}},
+		}
+		for k := range answers {
+			answers[k].Report.Open = 1
+		}
+
+		text := Summarize(n, 1, time.Now(), answers).Text(false)
+		line := fmt.Sprintf("%d have a reserved place; the capacity is 1000", reserved)
+		if !strings.Contains(text, line) || strings.Contains(text, "nearly full") != want {
+			t.Errorf("with %d places reserved:\n%s", reserved, text)
 		}
 	}
 }

@@ -44,15 +44,23 @@ type gatewayRegistry struct {
 	mu       sync.Mutex
 	keys     []record.TicketKey
 	heard    map[int]time.Time
-	admitted map[int]record.Admissions
+	admitted map[int]record.Admissions // see admissions
 }
 
 func newGatewayRegistry(r *Replica) *gatewayRegistry {
-	g := &gatewayRegistry{replica: r, started: time.Now(), heard: map[int]time.Time{}, admitted: map[int]record.Admissions{}}
-	if stored, err := durable.Read(r.Disk, admissionsFile); err == nil {
-		json.Unmarshal(stored, &g.admitted) // the reports are only hints
+	return &gatewayRegistry{replica: r, started: time.Now(), heard: map[int]time.Time{}}
+}
+
+// admissions returns the gateways' last reports. It reads the stored ones at its first
+// call, because New must not touch the disk. The caller holds g.mu.
+func (g *gatewayRegistry) admissions() map[int]record.Admissions {
+	if g.admitted == nil {
+		g.admitted = map[int]record.Admissions{}
+		if stored, err := durable.Read(g.replica.Disk, admissionsFile); err == nil {
+			json.Unmarshal(stored, &g.admitted) // the reports are only hints
+		}
 	}
-	return g
+	return g.admitted
 }
 
 // storeAdmissions saves the reports once a period, until ctx ends.
@@ -61,7 +69,7 @@ func (g *gatewayRegistry) storeAdmissions(ctx context.Context) {
 	durable.Tidy(r.Disk, admissionsFile)
 	for sleep.For(ctx, r.Net.Period) {
 		g.mu.Lock()
-		reports, _ := json.Marshal(g.admitted) // numbers always encode
+		reports, _ := json.Marshal(g.admissions()) // numbers always encode
 		g.mu.Unlock()
 		r.Disk.Write(admissionsFile, reports) // a disk that fails is reported when a share is stored
 	}
@@ -78,10 +86,10 @@ func (g *gatewayRegistry) serve(_ context.Context, req rpc.Request, _ api.None) 
 	defer g.mu.Unlock()
 	g.heard[from] = time.Now()
 	if report.Round > 0 {
-		g.admitted[from] = report
+		g.admissions()[from] = report
 	}
 
-	news := record.GatewayNews{Keys: g.keys, Admissions: g.admitted[from]}
+	news := record.GatewayNews{Keys: g.keys, Admissions: g.admissions()[from]}
 	for _, id := range g.replica.Net.All(1, netconf.Gateway) {
 		last, ok := g.heard[id.Index]
 		if !ok {
@@ -99,7 +107,7 @@ func (g *gatewayRegistry) report(r *health.Report) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, id := range g.replica.Net.All(1, netconf.Gateway) {
-		r.Reserved += g.admitted[id.Index].Reserved
+		r.Reserved += g.admissions()[id.Index].Reserved
 	}
 }
 
