@@ -58,6 +58,7 @@ translates them.
 | [quic](quic.md) | Rejected: 400 to 495 µs a round and 67 KB for each client |
 | [cheap-tls](cheap-tls.md) | One event loop below `crypto/tls`, which reads in batches: about 55 µs and 10 KB, where goroutines took 210 µs and 22 KB |
 | [admission](admission.md) | Each gateway admits a share of the capacity, and reserves places for clients that were already sending |
+| [one-client-state-machine](one-client-state-machine.md) | One pure state machine of about 700 bytes decides for both transports. Polls, and not unanswered uploads, decide when to fall back to TLS |
 | [leaving-a-gateway](leaving-a-gateway.md) | Leave a silent gateway 9 s after the deadline, stay with one that says it waits, and try eight others quickly |
 | [hostile-clients](hostile-clients.md) | Limit handshakes by processor and not by rate, keep a lobby, and seal after a lull. A storm ends in 11.9 s, not 22.5 |
 | [before-authentication](before-authentication.md) | Meter the bytes below TLS, on every listener and dial. Attacks that took a node 2 to 4 GB now take under 80 MB |

@@ -360,10 +360,10 @@ func TestAHostileGatewayIsLeft(t *testing.T) {
 			return c.Gateway == 0
 		}
 		s.start()
-		for round := uint64(1); round <= 4; round++ {
+		for round := uint64(1); round <= 5; round++ {
 			s.c.Route(s.Context(), round)
 		}
-		if _, err := s.c.Route(s.Context(), 5); err != nil {
+		if _, err := s.c.Route(s.Context(), 6); err != nil {
 			s.Errorf("got %v at %+v", err, s.c.Status())
 		}
 	})

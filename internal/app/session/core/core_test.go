@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -177,6 +178,30 @@ func TestAConnectionMadeInAStormIsKeptUntilItIsOver(t *testing.T) {
 		if stayed := c.now.Sub(timedOut); stayed < 4*gw.Period || stayed > 6*gw.Period || c.failDial() != 0 {
 			t.Fatalf("it left after %v", stayed)
 		}
+	}
+}
+
+// When a later position is down, no gateway has announcements, and all clients find that
+// out at the same deadline.
+func TestClientsDoNotAllLeaveAtOnceForLackOfAnnouncements(t *testing.T) {
+	n := network(3)
+	bySecond := map[time.Duration]int{}
+	for range 300 {
+		c := newClient(n, true)
+		c.connect()
+		for a := (core.Action{Kind: core.Write}); a.Kind != core.HangUp; a = c.Next(c.now) {
+			if a.Kind == core.Wait {
+				c.now = a.Until
+			} else {
+				c.receive(wire.Waiting{Round: a.Round, State: wire.Slow})
+			}
+			c.Want(c.now, n.RoundAt(c.now))
+		}
+		bySecond[c.now.Sub(n.Genesis).Truncate(time.Second)]++
+	}
+
+	if most := slices.Max(slices.Collect(maps.Values(bySecond))); most > 50 { // 10 on average
+		t.Errorf("%d of 300 clients left within one second", most)
 	}
 }
 

@@ -269,6 +269,8 @@ func (m *Machine) redirect(r *request) {
 type poll struct {
 	want uint64 // the round whose announcement is lacking, or zero
 	due  instant
+	// leaveAt is when to leave a connected gateway that announces nothing.
+	leaveAt instant
 
 	gateway     uint16
 	misses      uint8
@@ -307,6 +309,9 @@ func (m *Machine) expireWant() {
 	}
 	p.want = 0
 	increment(&p.unannounced)
+	if p.unannounced == maxUnannounced {
+		p.leaveAt = m.now + m.draw(m.net.Period, saltDelay) // every client may be here
+	}
 	if !p.awaiting {
 		p.due = never
 	}
@@ -316,7 +321,7 @@ func (m *Machine) stepPoll() Action {
 	p := &m.poll
 	m.expireWant()
 	transport := m.transport(!m.conn.gotTicket)
-	if transport == Write && p.unannounced >= maxUnannounced && !m.stalled {
+	if transport == Write && p.unannounced >= maxUnannounced && !m.stalled && m.reached(p.leaveAt) {
 		m.abandon(errUnannounced)
 		return m.reportHangUp()
 	}
