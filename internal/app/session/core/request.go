@@ -307,10 +307,11 @@ func (m *Machine) expireWant() {
 	if p.want == 0 || !m.reached(m.deadline(p.want)) {
 		return
 	}
+	deadline := m.deadline(p.want)
 	p.want = 0
 	increment(&p.unannounced)
 	if p.unannounced == maxUnannounced {
-		p.leaveAt = m.now + m.draw(m.net.Period, saltDelay) // every client may be here
+		p.leaveAt = deadline + m.drawAt(deadline, m.net.Period, saltDelay) // all clients may lack it
 	}
 	if !p.awaiting {
 		p.due = never

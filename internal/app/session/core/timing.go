@@ -69,12 +69,12 @@ const (
 	saltGateway // plus the gateway's number
 )
 
-// random hashes the seed, the time and a salt, with the finalizer of SplitMix64. A
+// random hashes the seed, a time and a salt, with the finalizer of SplitMix64. A
 // generator with a state would make each draw depend on the order of simultaneous events,
 // and then no test could compare two clients exactly.
-func (m *Machine) random(salt uint64) uint64 {
+func (m *Machine) random(at instant, salt uint64) uint64 {
 	x := m.seed
-	for _, input := range [...]uint64{uint64(m.now), salt} {
+	for _, input := range [...]uint64{uint64(at), salt} {
 		x += input + 0x9e3779b97f4a7c15
 		x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 		x = (x ^ x>>27) * 0x94d049bb133111eb
@@ -85,7 +85,12 @@ func (m *Machine) random(salt uint64) uint64 {
 
 // draw returns a duration from zero up to limit.
 func (m *Machine) draw(limit time.Duration, salt uint64) time.Duration {
-	return time.Duration(m.random(salt) % uint64(max(limit, 1)))
+	return m.drawAt(m.now, limit, salt)
+}
+
+// drawAt is the draw that would have been made at another time.
+func (m *Machine) drawAt(at instant, limit time.Duration, salt uint64) time.Duration {
+	return time.Duration(m.random(at, salt) % uint64(max(limit, 1)))
 }
 
 // jitter shortens a duration by up to a quarter.
