@@ -57,5 +57,8 @@ before the fix with "it stayed at the backup until the deadline". The same workl
 no longer push announcements and the generator asked only when an upload was due. Asking a quarter of a period earlier changed nothing. The record showed that
 they were late clients that churn had disconnected or replaced just before their upload was due, which is correct. The earlier request stayed, since it spares an upload near the deadline a round trip.
 
+**Two long tests failed when the default became one gateway for each machine.** They restart or replace gateways on a schedule, and with a threshold, that were written for two, and they now
+had three. A workload can now name its fewest gateways, so those tests have their old network again, and their limits are unchanged.
+
 **The first short flood workload was wrong.** It moved clients to the other transport in the round after the flood, and 49 of them were refused. A
 simulated client that changes transport starts as a newcomer, and the flood still held the free places, so admission was right. The change now comes before the flood.

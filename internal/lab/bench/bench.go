@@ -88,7 +88,7 @@ func SizeFor(w workload.Workload, cfg cluster.Config) cluster.Config {
 	_, tls := w.TLSShares()
 	cfg.Clients = w.Places()
 	cfg.Connectionless = cfg.Clients - int(math.Ceil(tls*float64(w.Clients)))
-	cfg.MinGateways = w.Machines
+	cfg.MinGateways = cmp.Or(w.Gateways, w.Machines)
 	return cfg
 }
 

@@ -24,6 +24,7 @@ type Workload struct {
 	Noise    int           `toml:"noise"`
 	Machines int           `toml:"machines"` // a position
 	Shards   int           `toml:"shards"`   // a position; chosen by the test bed if zero
+	Gateways int           `toml:"gateways"` // the fewest; one for each machine if zero
 	Cores    int           `toml:"cores"`    // a position; 0 shares all of them
 	Direct   bool          `toml:"direct"`   // the generator plays the gateways
 	Traffic
@@ -91,6 +92,8 @@ func (w Workload) Validate() error {
 		return fmt.Errorf("clients must be between 1 and %d", netconf.MaxCapacity/2)
 	case w.Rounds < 1 || w.Warmup < 0:
 		return errors.New("rounds must be at least 1, and warmup at least 0")
+	case w.Gateways < 0 || w.Gateways > 1000:
+		return errors.New("gateways must be between 0 and 1000")
 	case w.Cores < 0:
 		return errors.New("cores must not be negative")
 	}
