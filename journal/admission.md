@@ -71,3 +71,15 @@ These are left. The first two have failing tests in 1e224bd.
 - A ticket travels in the clear, and is used until it is replaced. An observer who drops the answers can link a client's addresses.
 - A revocation that is dated no later than the previous one replaces no key, and a gateway leaves expired keys to the garbage collector.
 - A full send buffer blocks the goroutine that reads that socket.
+
+## The audit under faults
+
+The independent audit then ran both transports under faults and floods, on about 630,000 onions. No message went wrong, but it found five broken promises.
+
+| found | cause | fix |
+|---|---|---|
+| After one replica lost its disk, a gateway that restarted ignored earlier tickets | Each key was on one replica. We had reasoned that running gateways remember it, and overlooked those that restart | Replicas copy one another's salts. Gateways no longer prefer the keys of replicas that are up |
+| A client that uploaded at its backup for three rounds lost its place | Only its home renewed the place | In its second round away, the place moves to the gateway that it uses |
+| After a long stall, a restarted gateway honoured lapsed tickets | Tickets lapse by commits, and the ledger had forgotten them | The gateway's report to the replicas lists the latest commits |
+| A round took 8,007 onions, with a capacity of 8,000 | A restarted gateway drew the round's lottery a second time | It counts the lottery as drawn in the round in which it starts |
+| The boards of a long stall's first rounds were reported as expired, and not as aborted | The mirror asked only the workers, and such rounds have no outcome | It also consults the history |

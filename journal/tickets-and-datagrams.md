@@ -15,7 +15,7 @@ does not need a connection. The plan was to follow Network Time Security: one TL
 |---|---|---|
 | The new ticket and the next announcement come with the Outcome | They come with Accepted | That moves two thirds of the bytes and of the cryptography out of the time after the deadline. Accepted is reliable anyway, since a client without it sends its upload again. And in a stall no Outcome comes, so tickets would go stale |
 | Both ends export the client's key from TLS, and step it forward | The gateway draws a new key for every ticket, and sends the two together | A thief who misses one datagram loses the client, where a stepped key would be his for good. TLS clients need tickets too, for admission, and now get them by the same code. It costs 32 bytes a round |
-| A ticket key that all gateways share | Each replica makes keys of its own, and gateways take them from all three | No agreement is needed, so it works in a stall, and no secret enters etcd. The key derives from a salt on the replica's disk and the signing key, so restarting the whole position causes no handshakes, and a seized data folder gives nothing |
+| A ticket key that all gateways share | Any replica may make a key, the others copy it, and gateways take them from all three | No agreement is needed, so it works in a stall, and no secret enters etcd. The key derives from a salt on the replica's disk and the signing key, so restarting the whole position causes no handshakes, and a seized data folder gives nothing |
 | Editions are published hours ahead, and emergencies are announced separately | Every ticket names the newest edition and its first round | One mechanism. A client handshakes at a random time before it needs the edition |
 | A receipt names the shard | No receipt | Since [an onion has one home shard](one-shard-per-onion.md), its ID says where its reply is. A claim used to cost a search of every shard |
 | Gateways send Waiting ten times a period | Gateways only answer | They hold no connection to send it on, and a client has to ask anyway to find a dead gateway. TLS clients now do the same, so the reminders are gone |

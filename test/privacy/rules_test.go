@@ -30,7 +30,7 @@ import (
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal received input replies outcome history ended gateways")
+	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal received input replies outcome history ended gateways salts")
 	publicFields = strings.Fields(`UnixNano Healthy Format Edition Secret Offer Key Shards Network Round Offers Keys
 		Signatures Worker Boot Len Digest State Committed Keepers Below Aborted HomeKey Logs UpstreamKey
 		Used Reserved Admissions Down ID Revoked`)

@@ -124,6 +124,16 @@ func TestLongStallIsReportedAsAborted(t *testing.T) {
 		scenarioOn(name+", by datagram", true, play)
 	}
 
+	scenarioOn("a desk asks for the stalled round's board", false, func(t *testing.T, w *world, _, _ *sender) {
+		w.position1(netconf.Replica, w.start)
+		time.Sleep(period)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*period)
+		defer cancel()
+		if boxes, err := session.NewReader(w.net, w.dial).Read(ctx, 2); err != nil || len(boxes) > 0 {
+			t.Errorf("it got %d bytes and the error %v, want the empty board of an aborted round", len(boxes), err)
+		}
+	})
+
 	scenario("the majority returns", func(t *testing.T, w *world, committed, stalled *sender) {
 		w.position1(netconf.Replica, w.start)
 		time.Sleep(period / 2)

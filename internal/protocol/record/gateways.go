@@ -1,6 +1,9 @@
 package record
 
-import "github.com/harborline/deaddrop/internal/protocol/ticket"
+import (
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+)
 
 // These are what gateways and replicas tell each other a few times a second. None of it
 // is logged: it is either secret, or only a hint.
@@ -11,6 +14,9 @@ type Admissions struct {
 	Round    uint64 // the latest in which it admitted anyone
 	Used     int    // uploads in that round
 	Reserved int    // places that it keeps for returning clients
+	// Commits has the latest rounds that committed, by which tickets and places lapse.
+	// After a long stall, a gateway that restarts could not learn them from the ledger.
+	Commits [netconf.Retention]uint64
 }
 
 // A TicketKey is a key for sealing tickets, as one replica made it.
@@ -30,5 +36,5 @@ type GatewayNews struct {
 	Admissions Admissions // the last that this gateway reported
 }
 
-// MaxTicketKeys is the most keys in one answer. A replica has two, or more after revocations.
-const MaxTicketKeys = 8
+// MaxTicketKeys is the most keys in one answer. There are up to six, or more after revocations.
+const MaxTicketKeys = 24

@@ -67,7 +67,8 @@ var (
 	Share     = define[uint64]("/share/{round}", len(mix.Digest{})+ShareSize, ShareSize, replicas)
 	History   = define[uint64]("/history/{round}", 0, record.MaxSize, gateways)
 	Accepted  = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
-	Gateways  = define[None]("/gateways", 256, 64<<10, gateways)
+	Gateways  = define[None]("/gateways", 1024, 64<<10, gateways)
+	Salts     = define[None]("/salts", 0, 8<<10, replicas)
 	Rejoin    = define[None]("/rejoin", 64<<10, 64<<10, replicas)
 	Leader    = define[None]("/leader", 0, 0, operators)
 

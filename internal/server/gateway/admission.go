@@ -145,11 +145,17 @@ func (a *admission) admit(t *ticket.Contents, place placement, round uint64, sha
 
 	// Uploads from before a restart count only against newcomers. Their serials are forgotten,
 	// so cheats could otherwise upload again, and use up the places of others.
-	full := a.held()+u.unreserved >= share || u.used+u.usedBefore >= share
+	taken := a.held() + u.unreserved
+	if round == a.restoredUntil {
+		taken += share / lotteryDivisor // the lottery may have been drawn before the restart
+	}
+	full := taken >= share || u.used+u.usedBefore >= share
 	if full || !a.wins(u, t) {
 		return a.refuse(u, t, place)
 	}
-	if place == nowhere && a.held() < share-share/lotteryDivisor {
+	// A client that stays away from its home moves its place here, or the place would lapse.
+	moves := place == nowhere || t.Admitted+1 < round
+	if moves && a.held() < share-share/lotteryDivisor {
 		if u.contested {
 			*a.prefixCount(u, t)++
 		}
@@ -320,6 +326,23 @@ func (c *commits) add(round uint64) {
 		c.rounds = slices.Insert(c.rounds, k, round)
 	}
 	c.rounds = c.rounds[max(0, len(c.rounds)-ticketCommits):]
+}
+
+// list returns the rounds, followed by zeros if few are known.
+func (c *commits) list() (rounds [ticketCommits]uint64) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	copy(rounds[:], c.rounds)
+	return rounds
+}
+
+// restore takes up a list from before a restart, and ignores impossible rounds.
+func (c *commits) restore(rounds [ticketCommits]uint64, open uint64) {
+	for _, round := range rounds {
+		if 0 < round && round < open {
+			c.add(round)
+		}
+	}
 }
 
 // nthLatest counts from 1. It returns round 1 if too few commits are known.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -176,6 +178,63 @@ func TestAnUnusedPlaceLapses(t *testing.T) {
 		}
 		if in != len(newcomers) {
 			f.Errorf("long after the others left, %d of %d newcomers got in", in, len(newcomers))
+		}
+	})
+}
+
+func TestAClientThatStaysAwayFromHomeMovesItsPlace(t *testing.T) {
+	const share = 32
+	withFixture(t, 2, 2*share, func(f *fixture) {
+		servers := []*server{f.start(0), f.start(1)}
+		clients := uploadAll(1, servers[0].provedClients(0, 1), only(servers[0]))
+		for round := uint64(2); round <= 5; round++ {
+			f.sleepUntil(round, -period/2)
+			uploadAll(round, clients, only(servers[1]))
+			if home := clients[0].ticket.Home; (home == 0) != (round == 2) {
+				f.Errorf("after round %d its home is %d", round, home)
+			}
+		}
+
+		f.sleepUntil(6, -period/2)
+		uploadAll(6, servers[1].provedClients(100, 2*share), only(servers[1]))
+		if len(uploadAll(6, clients, only(servers[1]))) != 1 {
+			f.Error("a flood displaced a client that had uploaded in every round")
+		}
+	})
+}
+
+func TestARestartDoesNotDrawTheLotteryAgain(t *testing.T) {
+	const capacity = 160
+	withFixture(t, 1, capacity, func(f *fixture) {
+		s := f.start(0)
+		established := uploadAll(1, s.provedClients(0, capacity-capacity/16), only(s))
+		f.sleepUntil(2, -period*2/3)
+		uploadAll(2, s.provedClients(1000, capacity), only(s))
+
+		s.kill()
+		s = f.start(0)
+		uploadAll(2, s.provedClients(2000, capacity), only(s))
+		if in := len(uploadAll(2, established, only(s))); in != len(established) || f.inRound(2) > capacity {
+			f.Errorf("the round has %d onions, and %d of %d established clients", f.inRound(2), in, len(established))
+		}
+	})
+}
+
+func TestARestartAfterALongStallDoesNotReviveALapsedTicket(t *testing.T) {
+	const lastCommit = netconf.Retention + 2
+	withFixture(t, 1, 1000, func(f *fixture) {
+		f.override = func(route string, round uint64) ([]byte, bool) {
+			return record.Outcome.Encode(record.Ended{}), route == "outcome" && round > lastCommit
+		}
+		s := f.start(0)
+		idle := s.provedClient(0)
+		uploadAll(1, s.provedClients(1, 1), only(s))
+
+		f.sleepUntil(lastCommit+netconf.Retention+2, period/2)
+		s.kill()
+		s = f.start(0)
+		if got := idle.ask(s, wire.Poll{}); refusal(got) != wire.Renew {
+			f.Errorf("a lapsed ticket got %v", got)
 		}
 	})
 }

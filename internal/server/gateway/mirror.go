@@ -362,6 +362,15 @@ func (m *mirror) pastOutcome(ctx context.Context, l lane, round uint64) (relay.E
 		workers := len(m.gateway.Net.All(1, netconf.Worker))
 		l.calls.ReserveN(time.Now(), min(workers-1, callBurst))
 	}
+
+	// A round that ended in a long stall has no outcome for the workers to keep.
+	if err == nil && end.Status == wire.Expired {
+		history := m.gateway.history.Load()
+		if !history.Covers(round) {
+			return relay.Ending{}, errors.New("the history does not reach the round yet")
+		}
+		end.Status = relay.OldStatus(*history, round)
+	}
 	return end, err
 }
 

@@ -66,12 +66,14 @@ func (g *Gateway) syncWith(replica int) {
 		var report record.Admissions
 		if restored {
 			report = g.admission.report()
+			report.Commits = g.commits.list()
 		}
 
 		news, err := g.Relay.Sync(g.ctx, replica, report)
 		open := g.Net.RoundAt(g.Relay.Now())
 		if err == nil && !restored {
 			g.admission.restore(news.Admissions, open)
+			g.commits.restore(news.Admissions.Commits, open)
 			restored = true
 		}
 		if err == nil {
@@ -82,7 +84,7 @@ func (g *Gateway) syncWith(replica int) {
 }
 
 // A roster is what the replicas have said about ticket keys and the other gateways.
-// Each replica makes keys of its own, so they need not agree on anything. It is safe for
+// Any replica may make a key, so they need not agree on anything. It is safe for
 // concurrent use.
 type roster struct {
 	schedule netconf.Schedule
@@ -97,7 +99,6 @@ type roster struct {
 type knownKey struct {
 	record.TicketKey
 	key     ticket.SealingKey
-	replica int
 	learned time.Time
 }
 
@@ -106,7 +107,7 @@ type hearing struct {
 	down []int
 }
 
-// keySpread is more than it takes every working gateway to learn a new key.
+// keySpread is more than it takes every working replica and gateway to learn a new key.
 const keySpread = 10 * time.Second
 
 func newRoster(schedule netconf.Schedule) *roster {
@@ -123,35 +124,29 @@ func (r *roster) update(replica int, news record.GatewayNews, revoked int64, ope
 		if !slices.ContainsFunc(r.keys, func(known *knownKey) bool { return known.ID == k.ID }) {
 			key := ticket.SealingKey{ID: k.ID, Secret: k.Secret}
 			clear(k.Secret[:])
-			r.keys = append(r.keys, &knownKey{TicketKey: k, key: key, replica: replica, learned: time.Now()})
+			r.keys = append(r.keys, &knownKey{TicketKey: k, key: key, learned: time.Now()})
 		}
 	}
-	// A key outlives its replica's memory of it, so a lost disk costs nobody a handshake.
 	r.keys = slices.DeleteFunc(r.keys, func(k *knownKey) bool { return r.schedule.TicketKeyExpired(k.Round, open) })
 
 	r.sealing = nil
 	var best *knownKey
 	for _, k := range r.keys {
-		if !r.stolen(k) && (best == nil || r.prefers(k, best)) {
+		if !r.stolen(k) && (best == nil || k.betterThan(best)) {
 			best = k
 			r.sealing = &k.key
 		}
 	}
 }
 
-// prefers reports whether a is the better key for new tickets. Every gateway should have
-// it already, and one that restarts should be able to get it again.
-func (r *roster) prefers(a, b *knownKey) bool {
+// betterThan reports whether k is the better key for new tickets: the newest that every
+// gateway should have by now.
+func (k *knownKey) betterThan(other *knownKey) bool {
 	spread := func(k *knownKey) bool { return time.Since(k.learned) > keySpread }
-	available := func(k *knownKey) bool { return r.fresh(r.heard[k.replica]) }
-	switch {
-	case spread(a) != spread(b):
-		return spread(a)
-	case available(a) != available(b):
-		return available(a)
-	default:
-		return a.Round > b.Round
+	if spread(k) != spread(other) {
+		return spread(k)
 	}
+	return k.Round > other.Round
 }
 
 // stolen reports whether a revoked node may have a key. A later key can tell of a revocation

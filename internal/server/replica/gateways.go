@@ -1,15 +1,8 @@
 package replica
 
 import (
-	"cmp"
 	"context"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -26,12 +19,6 @@ import (
 // seal clients' tickets, and learn which gateways have fallen silent. None of this goes
 // through the ledger, so it works in a stall too.
 
-// ticketKeyFile holds a random salt. A ticket key derives from that and the position's
-// signing key, so the data folder alone does not give it away, and erasing the file
-// erases the key. It is on disk so that restarting the whole position does not force
-// every client into a handshake.
-const ticketKeyFile = "ticketkey"
-
 // admissionsFile holds the gateways' last reports. A gateway that restarts needs its own, or
 // it would give its clients' places to a flood, and the replicas may have restarted too.
 const admissionsFile = "admissions"
@@ -42,7 +29,6 @@ type gatewayRegistry struct {
 	started time.Time
 
 	mu       sync.Mutex
-	keys     []record.TicketKey
 	heard    map[int]time.Time
 	admitted map[int]record.Admissions // see admissions
 }
@@ -89,7 +75,7 @@ func (g *gatewayRegistry) serve(_ context.Context, req rpc.Request, _ api.None) 
 		g.admissions()[from] = report
 	}
 
-	news := record.GatewayNews{Keys: g.keys, Admissions: g.admissions()[from]}
+	news := record.GatewayNews{Keys: g.replica.ticketKeys.list(), Admissions: g.admissions()[from]}
 	for _, id := range g.replica.Net.All(1, netconf.Gateway) {
 		last, ok := g.heard[id.Index]
 		if !ok {
@@ -109,100 +95,4 @@ func (g *gatewayRegistry) report(r *health.Report) {
 	for _, id := range g.replica.Net.All(1, netconf.Gateway) {
 		r.Reserved += g.admissions()[id.Index].Reserved
 	}
-}
-
-// rotateKeys keeps a current ticket key, and erases old ones, until ctx ends.
-func (g *gatewayRegistry) rotateKeys(ctx context.Context) {
-	r := g.replica
-	if r.clock.Agreed(ctx) != nil {
-		return
-	}
-	keys := g.loadKeys()
-
-	var swept uint64
-	for running := true; running; running = sleep.For(ctx, time.Second) {
-		open := r.Net.RoundAt(r.clock.Now())
-		revoked := r.Net.LastRevocation(1)
-		expired := func(round uint64) bool { return r.Net.TicketKeyExpired(round, open) }
-		keys = slices.DeleteFunc(keys, func(k record.TicketKey) bool { return expired(k.Round) })
-
-		// The disk may also have keys that could not be loaded, or erased at the first try.
-		if swept != open {
-			swept = open
-			if err := durable.Sweep(r.Disk, ticketKeyFile, expired, r.Disk.Erase); err != nil {
-				r.Log.Error("could not erase an old ticket key", "err", err)
-			}
-		}
-
-		current := func(k record.TicketKey) bool { return k.Revoked >= revoked && !r.Net.TicketKeyDue(k.Round, open) }
-		if !slices.ContainsFunc(keys, current) {
-			if key, err := g.newKey(open, revoked); err == nil {
-				keys = append(keys, key)
-			}
-		}
-
-		g.mu.Lock()
-		g.keys = slices.Clone(keys[max(0, len(keys)-record.MaxTicketKeys):])
-		g.mu.Unlock()
-	}
-}
-
-func (g *gatewayRegistry) newKey(round uint64, revoked int64) (record.TicketKey, error) {
-	r := g.replica
-	salt := make([]byte, 32)
-	defer clear(salt)
-	if _, err := io.ReadFull(r.Random, salt); err != nil {
-		return record.TicketKey{}, err
-	}
-	key, err := g.deriveKey(salt, round, revoked)
-	if err != nil {
-		return record.TicketKey{}, err
-	}
-
-	// A key that is only in memory still works, until this replica and a gateway have both restarted.
-	if err := r.Disk.Write(durable.Name(ticketKeyFile, round, revoked), salt); err != nil {
-		r.Log.Warn("could not store a ticket key", "err", err)
-	}
-	return key, nil
-}
-
-// loadKeys returns the stored keys, oldest first. It leaves out any that it cannot read.
-func (g *gatewayRegistry) loadKeys() (keys []record.TicketKey) {
-	disk := g.replica.Disk
-	names, _ := disk.List()
-	for _, name := range names {
-		var round uint64
-		var revoked int64
-		fmt.Sscanf(name, ticketKeyFile+"-%d-%d", &round, &revoked)
-		if name != durable.Name(ticketKeyFile, round, revoked) {
-			continue
-		}
-		salt, err := durable.Read(disk, name)
-		if err != nil || len(salt) != 32 {
-			continue
-		}
-		if key, err := g.deriveKey(salt, round, revoked); err == nil {
-			keys = append(keys, key)
-		}
-		clear(salt)
-	}
-	slices.SortFunc(keys, func(a, b record.TicketKey) int { return cmp.Compare(a.Round, b.Round) })
-	return keys
-}
-
-func (g *gatewayRegistry) deriveKey(salt []byte, round uint64, revoked int64) (record.TicketKey, error) {
-	r := g.replica
-	signing := r.Signing(r.Net.At(round).Positions[0].SigningKey)
-	if signing == nil {
-		return record.TicketKey{}, errors.New("signing_key lacks the key of that round's edition")
-	}
-
-	key := record.TicketKey{Round: round, Revoked: revoked}
-	derived, err := hkdf.Key(sha256.New, signing.Seed(), salt, "deaddrop ticket key", len(key.ID)+len(key.Secret))
-	if err != nil {
-		return record.TicketKey{}, err
-	}
-	defer clear(derived)
-	copy(key.Secret[:], derived[copy(key.ID[:], derived):])
-	return key, nil
 }

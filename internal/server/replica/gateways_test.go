@@ -32,6 +32,8 @@ type registryFixture struct {
 	founders *nt.Founders
 	disk     durable.Dir
 	signing  func(public []byte) ed25519.PrivateKey
+	// peerSalts is what the other replicas answer. Set it only while the replica is stopped.
+	peerSalts []byte
 
 	replica *Replica
 	stop    func()
@@ -56,14 +58,19 @@ func (f *registryFixture) restartAfter(down time.Duration) {
 	f.stop()
 	time.Sleep(down)
 
-	peers := rpctest.Peers(func(context.Context, netconf.ID, string, []byte) []byte { return rpctest.Time() })
+	peers := rpctest.Peers(func(_ context.Context, _ netconf.ID, path string, _ []byte) []byte {
+		if path == "/salts" {
+			return append([]byte{}, f.peerSalts...)
+		}
+		return rpctest.Time()
+	})
 	r := New(Config{
 		Net: f.net, Self: netconf.ID{Position: 1, Role: netconf.Replica}, Signing: f.signing, Client: rpc.NewClient(peers),
 		Disk: f.disk, Random: rand.Reader, Wall: time.Now, Log: slog.New(slog.DiscardHandler),
 	})
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var wg sync.WaitGroup
-	wg.Go(func() { r.gateways.rotateKeys(ctx) })
+	wg.Go(func() { r.ticketKeys.run(ctx) })
 
 	// The clock keeps its last reading, and polling it for hours would only cost time.
 	polling, stopPolling := context.WithTimeout(ctx, 100*time.Millisecond)
@@ -99,7 +106,7 @@ func (f *registryFixture) keys(want int) []record.TicketKey {
 }
 
 func (f *registryFixture) path(key record.TicketKey) string {
-	return filepath.Join(string(f.disk), durable.Name(ticketKeyFile, key.Round, key.Revoked))
+	return filepath.Join(string(f.disk), ticketKeyName(key))
 }
 
 func (f *registryFixture) revoke(position int) {
@@ -118,6 +125,34 @@ func TestTicketKeysSurviveARestart(t *testing.T) {
 		f.restartAfter(time.Minute)
 		if !slices.Equal(f.keys(2), before) {
 			t.Error("the restart changed the keys")
+		}
+	})
+}
+
+func TestAReplicaWithAnEmptyDiskCopiesTicketKeysFromTheOthers(t *testing.T) {
+	testRegistry(t, func(t *testing.T, f *registryFixture) {
+		before := f.keys(1)[0]
+		var salts []ticketSalt
+		peer := netconf.ID{Position: 1, Role: netconf.Replica, Index: 1}
+		if err := json.Unmarshal(rpctest.Call(t.Context(), f.replica, peer, "/salts", nil), &salts); err != nil {
+			t.Fatal(err)
+		}
+		planted := []ticketSalt{{Round: 1 << 40}, {Round: 1, Revoked: time.Now().Add(time.Hour).Unix()}}
+
+		for _, peerSalts := range [][]byte{nt.Must(json.Marshal(append(salts, planted...))), nil} {
+			f.stop()
+			if f.peerSalts = peerSalts; peerSalts != nil {
+				f.disk = durable.Dir(t.TempDir())
+			}
+			f.restartAfter(0)
+
+			keys := f.sync(0, record.Admissions{}).Keys
+			if !slices.Contains(keys, before) {
+				t.Errorf("the key is lost (the others answer: %v)", peerSalts != nil)
+			}
+			if slices.ContainsFunc(keys, func(k record.TicketKey) bool { return k.Round != before.Round || k.Revoked != before.Revoked }) {
+				t.Error("it took a key from the future")
+			}
 		}
 	})
 }

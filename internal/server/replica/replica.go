@@ -68,9 +68,12 @@ type Config struct {
 type Replica struct {
 	Config
 	*rpc.Mux
-	clock    *clock.Clock
-	secrets  *secretStore
-	gateways *gatewayRegistry // at position 1
+	clock   *clock.Clock
+	secrets *secretStore
+
+	// These are at position 1 only.
+	gateways   *gatewayRegistry
+	ticketKeys *ticketKeyStore
 
 	reported reportedLengths // at position 1
 }
@@ -97,6 +100,8 @@ func New(cfg Config) *Replica {
 		serveRecord(r, record.Outcome)
 		r.serve(api.History, r.serveHistory)
 		r.serve(api.Accepted, r.serveAccepted)
+		r.ticketKeys = &ticketKeyStore{replica: r}
+		api.Salts.Serve(r.Mux, r.ticketKeys.serveSalts)
 		r.gateways = newGatewayRegistry(r)
 		api.Gateways.Serve(r.Mux, r.gateways.serve)
 		r.Recorder.AddSource(r.gateways.report)
@@ -115,7 +120,7 @@ func (r *Replica) Run(ctx context.Context) {
 	wg.Go(func() { r.secrets.sweep(ctx) })
 	wg.Go(func() { r.expireRounds(ctx) })
 	if r.gateways != nil {
-		wg.Go(func() { r.gateways.rotateKeys(ctx) })
+		wg.Go(func() { r.ticketKeys.run(ctx) })
 		wg.Go(func() { r.gateways.storeAdmissions(ctx) })
 	}
 	if r.Recorder != nil {

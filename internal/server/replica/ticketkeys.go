@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+// The keys that seal clients' tickets derive from a random salt and position 1's signing
+// key. Only the salt is stored, so the data folder alone does not give a key away, and
+// erasing the file erases the key. Any replica may draw a salt, and the others copy it.
+// So neither a restart of the whole position nor a lost disk forces clients into handshakes.
+
+const ticketKeyFile = "ticketkey"
+
+// A ticketSalt is what replicas store of a key, and send one another.
+type ticketSalt struct {
+	Round   uint64 // as in record.TicketKey
+	Revoked int64
+	Salt    [32]byte
+}
+
+type saltedKey struct {
+	salt ticketSalt
+	key  record.TicketKey
+}
+
+// A ticketKeyStore is safe for concurrent use.
+type ticketKeyStore struct {
+	replica *Replica
+
+	mu   sync.Mutex
+	keys []saltedKey // oldest first
+}
+
+// run keeps a current key, copies those of the other replicas, and erases old ones, until ctx ends.
+func (s *ticketKeyStore) run(ctx context.Context) {
+	r := s.replica
+	if r.clock.Agreed(ctx) != nil {
+		return
+	}
+	s.load()
+
+	var copiers sync.WaitGroup
+	defer copiers.Wait()
+	for _, peer := range r.Net.All(1, netconf.Replica) {
+		if peer != r.Self {
+			copiers.Go(func() { s.copyFrom(ctx, peer) })
+		}
+	}
+
+	var swept uint64
+	for running := true; running; running = sleep.For(ctx, time.Second) {
+		open := r.Net.RoundAt(r.clock.Now())
+		revoked := r.Net.LastRevocation(1)
+		expired := func(round uint64) bool { return r.Net.TicketKeyExpired(round, open) }
+		s.mu.Lock()
+		s.keys = slices.DeleteFunc(s.keys, func(k saltedKey) bool { return expired(k.key.Round) })
+		s.mu.Unlock()
+
+		// The disk may also have keys that could not be loaded, or erased at the first try.
+		if swept != open {
+			swept = open
+			if err := durable.Sweep(r.Disk, ticketKeyFile, expired, r.Disk.Erase); err != nil {
+				r.Log.Error("could not erase an old ticket key", "err", err)
+			}
+		}
+
+		current := func(k record.TicketKey) bool { return k.Revoked >= revoked && !r.Net.TicketKeyDue(k.Round, open) }
+		if !slices.ContainsFunc(s.list(), current) {
+			salt := ticketSalt{Round: open, Revoked: revoked}
+			if _, err := io.ReadFull(r.Random, salt.Salt[:]); err == nil {
+				s.store(salt)
+			}
+		}
+	}
+}
+
+// copyFrom polls another replica. It is done with a new salt before gateways begin to seal under its key.
+func (s *ticketKeyStore) copyFrom(ctx context.Context, peer netconf.ID) {
+	r := s.replica
+	call := api.Salts.Call(api.None{}, nil)
+	call.To = peer
+	for running := true; running; running = sleep.For(ctx, min(r.Net.Period, 5*time.Second)) {
+		calling, cancel := context.WithTimeout(ctx, r.Net.Period)
+		answer, err := r.Client.Do(calling, call)
+		cancel()
+		var salts []ticketSalt
+		if err != nil || json.Unmarshal(answer, &salts) != nil {
+			continue
+		}
+		clear(answer)
+
+		// A stolen replica must not plant a key that would pass for one made after its revocation.
+		open := r.Net.RoundAt(r.clock.Now())
+		for _, salt := range salts {
+			possible := salt.Round <= open && salt.Revoked <= r.Net.LastRevocation(1)
+			if possible && !r.Net.TicketKeyExpired(salt.Round, open) && len(s.list()) < record.MaxTicketKeys {
+				s.store(salt)
+			}
+		}
+		clear(salts)
+	}
+}
+
+func (s *ticketKeyStore) serveSalts(context.Context, rpc.Request, api.None) ([]byte, error) {
+	var salts []ticketSalt
+	for _, k := range s.latest() {
+		salts = append(salts, k.salt)
+	}
+	return json.Marshal(salts)
+}
+
+// list returns the keys to give to gateways.
+func (s *ticketKeyStore) list() (keys []record.TicketKey) {
+	for _, k := range s.latest() {
+		keys = append(keys, k.key)
+	}
+	return keys
+}
+
+func (s *ticketKeyStore) latest() []saltedKey {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.keys[max(0, len(s.keys)-record.MaxTicketKeys):])
+}
+
+// store adds a salt's key, and writes the salt to the disk if it is new.
+func (s *ticketKeyStore) store(salt ticketSalt) {
+	key, added := s.add(salt)
+	if !added {
+		return
+	}
+	// The key works from memory too, and the other replicas will have it.
+	if err := s.replica.Disk.Write(ticketKeyName(key), salt.Salt[:]); err != nil {
+		s.replica.Log.Warn("could not store a ticket key", "err", err)
+	}
+}
+
+func ticketKeyName(key record.TicketKey) string {
+	return durable.Name(ticketKeyFile, key.Round, fmt.Sprintf("%d-%x", key.Revoked, key.ID[:]))
+}
+
+// load adds the stored keys. It leaves out any that it cannot read.
+func (s *ticketKeyStore) load() {
+	disk := s.replica.Disk
+	names, _ := disk.List()
+	for _, name := range names {
+		var salt ticketSalt
+		var id uint32
+		if _, err := fmt.Sscanf(name, ticketKeyFile+"-%d-%d-%x\n", &salt.Round, &salt.Revoked, &id); err != nil {
+			continue // another kind of file, or a temporary one
+		}
+		stored, err := durable.Read(disk, name)
+		if err == nil && len(stored) == len(salt.Salt) {
+			copy(salt.Salt[:], stored)
+			s.add(salt)
+		}
+		clear(stored)
+	}
+}
+
+// add reports false if the key is known already, or cannot be derived.
+func (s *ticketKeyStore) add(salt ticketSalt) (record.TicketKey, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(s.keys, func(k saltedKey) bool { return k.salt == salt }) {
+		return record.TicketKey{}, false
+	}
+	key, err := s.derive(salt)
+	if err != nil {
+		return record.TicketKey{}, false
+	}
+
+	s.keys = append(s.keys, saltedKey{salt, key})
+	slices.SortStableFunc(s.keys, func(a, b saltedKey) int { return cmp.Compare(a.key.Round, b.key.Round) })
+	return key, true
+}
+
+func (s *ticketKeyStore) derive(salt ticketSalt) (record.TicketKey, error) {
+	r := s.replica
+	signing := r.Signing(r.Net.At(salt.Round).Positions[0].SigningKey)
+	if signing == nil {
+		return record.TicketKey{}, errors.New("signing_key lacks the key of that round's edition")
+	}
+
+	key := record.TicketKey{Round: salt.Round, Revoked: salt.Revoked}
+	label := fmt.Sprintf("deaddrop ticket key %d %d", salt.Round, salt.Revoked)
+	derived, err := hkdf.Key(sha256.New, signing.Seed(), salt.Salt[:], label, len(key.ID)+len(key.Secret))
+	if err != nil {
+		return record.TicketKey{}, err
+	}
+	defer clear(derived)
+	copy(key.Secret[:], derived[copy(key.ID[:], derived):])
+	return key, nil
+}
