@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -37,8 +36,10 @@ const (
 	claimInterval = 200 * time.Millisecond
 	exemptClaims  = 3
 
-	// askMargin allows for an outcome's way to its client.
-	askMargin = 100 * time.Millisecond
+	// An outcome goes twice to a proved address. The repeat waits for everyone's first
+	// copy, within these limits. It is later than a burst of loss usually lasts.
+	minRepeatDelay = 200 * time.Millisecond
+	maxRepeatDelay = 600 * time.Millisecond
 )
 
 // A round is a gateway's part in one round, from its first request until its replies expire.
@@ -207,7 +208,7 @@ func (r *round) run() {
 		claims, release := r.takeClaims()
 		g.tasks.Go(func() {
 			defer release()
-			r.answer(ctx, claims)
+			r.answer(ctx, claims, nil)
 		})
 		sleep.For(ctx, gatherClaims)
 	}
@@ -239,7 +240,7 @@ func (r *round) answerTable(ctx context.Context) {
 			waiting.add(t.clients[index].id, to, t.clients[index].progress == accepted)
 		}
 	}
-	r.answer(ctx, waiting)
+	r.answer(ctx, waiting, r.done)
 	close(r.done)
 
 	if r.number+1 == g.Net.RoundAt(g.Relay.Now()) {
@@ -249,8 +250,9 @@ func (r *round) answerTable(ctx context.Context) {
 }
 
 // answer fetches outcomes, and sends each shard's as they arrive. Those that cannot be
-// fetched get no answer, so their clients ask again, or elsewhere.
-func (r *round) answer(ctx context.Context, l lookups) {
+// fetched get no answer, so their clients ask again, or elsewhere. If repeatAfter is
+// not nil, datagrams are repeated once it is closed.
+func (r *round) answer(ctx context.Context, l lookups, repeatAfter <-chan struct{}) {
 	g := r.gateway
 	fetching, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
@@ -258,6 +260,17 @@ func (r *round) answer(ctx context.Context, l lookups) {
 	err := g.Relay.Answer(fetching, *r.ending.Load(), l.ids, func(indexes []int, outcomes []wire.Outcome) {
 		r.send(l, indexes, outcomes, func(to *route) bool { return to.stream == nil })
 		r.send(l, indexes, outcomes, func(to *route) bool { return to.stream != nil })
+		if repeatAfter == nil {
+			return
+		}
+		g.tasks.Go(func() {
+			sleep.For(ctx, minRepeatDelay)
+			select {
+			case <-repeatAfter:
+			case <-time.After(maxRepeatDelay - minRepeatDelay):
+			}
+			r.send(l, indexes, outcomes, func(to *route) bool { return to.stream == nil && to.proved })
+		})
 	})
 	if err != nil {
 		r.checkExpired(ctx)
@@ -299,17 +312,15 @@ func (r *round) checkExpired(ctx context.Context) {
 }
 
 // noteLatency updates the time after which clients should ask for a missing outcome.
-// Asking is the only way to recover one, so the margin is small. It follows the second
-// slowest of the last few rounds, so that one slow round does not delay the next ones.
+// If that were too soon, every client would ask in every round; so it follows the
+// slowest of the last few rounds, with a margin.
 func (g *Gateway) noteLatency(round uint64, took time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.latencies[round%uint64(len(g.latencies))] = took
 
-	sorted := g.latencies
-	slices.Sort(sorted[:])
-	usual := cmp.Or(sorted[len(sorted)-2], took)
-	g.askAfter.Store(millis(min(usual+usual/8+askMargin, g.latestAsk())))
+	slowest := slices.Max(g.latencies[:])
+	g.askAfter.Store(millis(min(slowest+slowest/4+maxRepeatDelay, g.latestAsk())))
 }
 
 func (g *Gateway) latestAsk() time.Duration { return g.Net.Overdue(0).Sub(g.Net.Deadline(0)) }
