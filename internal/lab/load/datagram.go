@@ -211,7 +211,8 @@ func (l *loop) sendRequest(c *datagramClient, a core.Action, now time.Time) {
 	l.sending(c, a.Gateway, f, now)
 
 	id := c.nextID()
-	if _, poll := f.(wire.Poll); !poll {
+	switch f.(type) {
+	case wire.Upload, wire.Claim:
 		held, _ := c.machine.Ticket()
 		l.requests[0][id] = sentRequest{key: held.Key, gateway: uint16(a.Gateway), stream: uint16(a.Gateway), round: a.Round}
 	}
