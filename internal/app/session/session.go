@@ -319,11 +319,6 @@ func (s *Session) await(ctx context.Context, round uint64, start func(now time.T
 // receive gives a frame to the state machine. The caller must hold s.mu.
 func (s *Session) receive(now time.Time, from *core.Source, f wire.Frame) {
 	if s.machine.Receive(now, from, f) {
-		if a := s.machine.TakeAck(); a.Kind == core.Send {
-			if send := s.prepareDatagram(a); send != nil {
-				send()
-			}
-		}
 		outcome := f.(wire.Outcome)
 		s.finish(outcome.Round, result{outcome: outcome})
 	}

@@ -211,8 +211,7 @@ func (l *loop) sendRequest(c *datagramClient, a core.Action, now time.Time) {
 	l.sending(c, a.Gateway, f, now)
 
 	id := c.nextID()
-	switch f.(type) {
-	case wire.Upload, wire.Claim:
+	if _, poll := f.(wire.Poll); !poll {
 		held, _ := c.machine.Ticket()
 		l.requests[0][id] = sentRequest{key: held.Key, gateway: uint16(a.Gateway), stream: uint16(a.Gateway), round: a.Round}
 	}

@@ -61,9 +61,6 @@ type Accepted struct {
 // Poll asks for a new Ticket, and for a round's announcement.
 type Poll struct{ Round uint64 }
 
-// Ack says that a round's Outcome has arrived by datagram. It gets no answer.
-type Ack struct{ Round uint64 }
-
 // NoGateway in a Ticket says that the client has no reserved place.
 const NoGateway = 0xffff
 
@@ -189,7 +186,6 @@ const (
 	kindEdition
 	kindTicket
 	kindPoll
-	kindAck
 )
 
 func (Upload) kind() byte   { return kindUpload }
@@ -204,14 +200,12 @@ func (Leaf) kind() byte     { return kindLeaf }
 func (Edition) kind() byte  { return kindEdition }
 func (Ticket) kind() byte   { return kindTicket }
 func (Poll) kind() byte     { return kindPoll }
-func (Ack) kind() byte      { return kindAck }
 
 var be = binary.BigEndian
 
 func (f Upload) appendTo(b []byte) []byte { return append(be.AppendUint64(b, f.Round), f.Onion[:]...) }
 func (f Claim) appendTo(b []byte) []byte  { return append(be.AppendUint64(b, f.Round), f.ID[:]...) }
 func (f Poll) appendTo(b []byte) []byte   { return be.AppendUint64(b, f.Round) }
-func (f Ack) appendTo(b []byte) []byte    { return be.AppendUint64(b, f.Round) }
 func (f Accepted) appendTo(b []byte) []byte {
 	return be.AppendUint32(be.AppendUint64(b, f.Round), f.AskAfterMillis)
 }
@@ -259,7 +253,7 @@ func Size(f Frame) int { return HeaderSize + fieldSizes[f.kind()] }
 
 // fieldSizes holds the length of each type's fields. It is zero for an unknown type.
 var fieldSizes = func() (sizes [256]int) {
-	for _, f := range []Frame{Upload{}, Claim{}, Announce{}, Accepted{}, Refused{}, Outcome{}, Waiting{}, Fetch{}, Leaf{}, Edition{}, Ticket{}, Poll{}, Ack{}} {
+	for _, f := range []Frame{Upload{}, Claim{}, Announce{}, Accepted{}, Refused{}, Outcome{}, Waiting{}, Fetch{}, Leaf{}, Edition{}, Ticket{}, Poll{}} {
 		sizes[f.kind()] = len(f.appendTo(nil))
 	}
 	return sizes
@@ -325,8 +319,6 @@ func decode(kind byte, fields []byte) Frame {
 		return Claim{round, onion.ID(b)}
 	case kindPoll:
 		return Poll{round}
-	case kindAck:
-		return Ack{round}
 	case kindAccepted:
 		return Accepted{round, be.Uint32(b)}
 	case kindRefused:

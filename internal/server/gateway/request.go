@@ -27,9 +27,6 @@ func (g *Gateway) handle(out *outbox, req *request, f wire.Frame) bool {
 		g.handleClaim(out, req, f)
 	case wire.Poll:
 		g.handlePoll(out, req, f)
-	case wire.Ack:
-		g.handleAck(req, f)
-		return req.route.stream == nil
 	default:
 		return false
 	}
@@ -67,21 +64,6 @@ func (g *Gateway) handleClaim(out *outbox, req *request, f wire.Claim) {
 		g.round(f.Round).claim(out, req, f, open)
 	default:
 		out.reply(&req.route, g.answerOldClaim(f.Round))
-	}
-}
-
-func (g *Gateway) handleAck(req *request, f wire.Ack) {
-	g.mu.Lock()
-	r := g.rounds[f.Round]
-	g.mu.Unlock()
-	if r == nil {
-		return
-	}
-
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if index, known := r.answering[req.ticket.Serial]; known {
-		r.acknowledged[index].Store(true)
 	}
 }
 

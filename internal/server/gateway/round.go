@@ -36,10 +36,10 @@ const (
 	claimInterval = 200 * time.Millisecond
 	exemptClaims  = 3
 
-	// An outcome is sent again to a proved address until it is acknowledged. The delay
-	// doubles each time.
-	resendDelay = 300 * time.Millisecond
-	maxResends  = 3
+	// An outcome goes twice to a proved address. The repeat waits for everyone's first
+	// copy, within these limits. It is later than a burst of loss usually lasts.
+	minRepeatDelay = 200 * time.Millisecond
+	maxRepeatDelay = 600 * time.Millisecond
 )
 
 // A round is a gateway's part in one round, from its first request until its replies expire.
@@ -56,10 +56,6 @@ type round struct {
 	table  *table // nil once the round has ended
 	batch  *batch
 	claims lookups
-
-	// These outlive the table while outcomes may be sent again, and use its indexes.
-	answering    map[ticket.Serial]int32
-	acknowledged []atomic.Bool
 
 	recent      map[claimant]bool // those whose claims were queued since recentSince
 	recentSince time.Time
@@ -78,8 +74,6 @@ type lookups struct {
 	ids      []onion.ID
 	routes   []route
 	accepted []bool // by this gateway
-	// acknowledged is set only for a table's clients.
-	acknowledged []*atomic.Bool
 	// byClass counts those that were charged to the budget, and those that were exempt.
 	byClass [2]int64
 }
@@ -214,7 +208,7 @@ func (r *round) run() {
 		claims, release := r.takeClaims()
 		g.tasks.Go(func() {
 			defer release()
-			r.answer(ctx, claims)
+			r.answer(ctx, claims, nil)
 		})
 		sleep.For(ctx, gatherClaims)
 	}
@@ -238,27 +232,16 @@ func (r *round) answerTable(ctx context.Context) {
 	r.mu.Lock()
 	t := r.table
 	r.table = nil
-	acknowledged := make([]atomic.Bool, len(t.clients))
-	r.answering = t.bySerial
-	r.acknowledged = acknowledged
 	r.mu.Unlock()
 
 	waiting := lookups{ids: make([]onion.ID, 0, len(t.clients)), routes: make([]route, 0, len(t.clients))}
 	for index := range int32(len(t.clients)) {
 		for to := range t.routes(index) {
 			waiting.add(t.clients[index].id, to, t.clients[index].progress == accepted)
-			waiting.acknowledged = append(waiting.acknowledged, &acknowledged[index])
 		}
 	}
-	r.answer(ctx, waiting)
+	r.answer(ctx, waiting, r.done)
 	close(r.done)
-	g.tasks.Go(func() {
-		sleep.For(ctx, resendDelay<<maxResends)
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.answering = nil
-		r.acknowledged = nil
-	})
 
 	if r.number+1 == g.Net.RoundAt(g.Relay.Now()) {
 		g.lastTable.Store(int64(len(t.clients)))
@@ -267,24 +250,26 @@ func (r *round) answerTable(ctx context.Context) {
 }
 
 // answer fetches outcomes, and sends each shard's as they arrive. Those that cannot be
-// fetched get no answer, so their clients ask again, or elsewhere.
-func (r *round) answer(ctx context.Context, l lookups) {
+// fetched get no answer, so their clients ask again, or elsewhere. If repeatAfter is
+// not nil, datagrams are repeated once it is closed.
+func (r *round) answer(ctx context.Context, l lookups, repeatAfter <-chan struct{}) {
 	g := r.gateway
 	fetching, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 
 	err := g.Relay.Answer(fetching, *r.ending.Load(), l.ids, func(indexes []int, outcomes []wire.Outcome) {
-		r.send(l, indexes, outcomes, func(k int) bool { return l.routes[k].stream == nil })
-		r.send(l, indexes, outcomes, func(k int) bool { return l.routes[k].stream != nil })
-		if l.acknowledged == nil {
+		r.send(l, indexes, outcomes, func(to *route) bool { return to.stream == nil })
+		r.send(l, indexes, outcomes, func(to *route) bool { return to.stream != nil })
+		if repeatAfter == nil {
 			return
 		}
 		g.tasks.Go(func() {
-			for try := 0; try < maxResends && sleep.For(ctx, resendDelay<<try); try++ {
-				r.send(l, indexes, outcomes, func(k int) bool {
-					return l.routes[k].stream == nil && l.routes[k].proved && !l.acknowledged[k].Load()
-				})
+			sleep.For(ctx, minRepeatDelay)
+			select {
+			case <-repeatAfter:
+			case <-time.After(maxRepeatDelay - minRepeatDelay):
 			}
+			r.send(l, indexes, outcomes, func(to *route) bool { return to.stream == nil && to.proved })
 		})
 	})
 	if err != nil {
@@ -293,7 +278,7 @@ func (r *round) answer(ctx context.Context, l lookups) {
 }
 
 // send sends outcomes, by the routes that are wanted.
-func (r *round) send(l lookups, indexes []int, outcomes []wire.Outcome, wanted func(index int) bool) {
+func (r *round) send(l lookups, indexes []int, outcomes []wire.Outcome, wanted func(*route) bool) {
 	g := r.gateway
 	out := g.newOutbox()
 	defer out.release()
@@ -305,7 +290,7 @@ func (r *round) send(l lookups, indexes []int, outcomes []wire.Outcome, wanted f
 			})
 		}
 		to := &l.routes[index]
-		if !wanted(index) {
+		if !wanted(to) {
 			continue
 		}
 		if to.stream != nil && g.writes.Wait(g.ctx) != nil {
@@ -335,7 +320,7 @@ func (g *Gateway) noteLatency(round uint64, took time.Duration) {
 	g.latencies[round%uint64(len(g.latencies))] = took
 
 	slowest := slices.Max(g.latencies[:])
-	g.askAfter.Store(millis(min(slowest+slowest/4+2*resendDelay, g.latestAsk())))
+	g.askAfter.Store(millis(min(slowest+slowest/4+maxRepeatDelay, g.latestAsk())))
 }
 
 func (g *Gateway) latestAsk() time.Duration { return g.Net.Overdue(0).Sub(g.Net.Deadline(0)) }

@@ -29,9 +29,7 @@ func (m *Machine) AppendDatagram(dst []byte, a Action, id ticket.RequestID) []by
 	if a.frame == pollFrame {
 		d.round = 0
 	}
-	if a.frame != ackFrame {
-		m.remember(d)
-	}
+	m.remember(d)
 
 	// The frame is built in dst's spare room, behind the place of the datagram.
 	dst = slices.Grow(dst, ticket.RequestSize+ticket.RequestRoom)

@@ -71,7 +71,6 @@ const (
 	uploadFrame
 	claimFrame
 	ticketFrame
-	ackFrame
 )
 
 // ErrMissed says that the round's deadline passed with nothing sent, because there was
@@ -131,7 +130,6 @@ type Machine struct {
 
 	requests []request
 	poll     poll
-	ack      Action // the acknowledgement to send next, if any
 
 	ticket   wire.Ticket
 	renewAt  instant // when to get a new ticket by TLS
@@ -198,9 +196,6 @@ func (m *Machine) stepUrgent() Action {
 	if m.conn.abandoned != nil {
 		return m.reportHangUp()
 	}
-	if a := m.TakeAck(); a.Kind != Wait {
-		return a
-	}
 	if a := m.stepGreeting(); a.Kind != Wait {
 		return a
 	}
@@ -210,14 +205,6 @@ func (m *Machine) stepUrgent() Action {
 		}
 	}
 	return Action{}
-}
-
-// TakeAck returns the action that acknowledges the latest outcome, or else Wait. A caller
-// that opens replies must carry it out first, or its timing would show that work.
-func (m *Machine) TakeAck() Action {
-	a := m.ack
-	m.ack = Action{}
-	return a
 }
 
 func (m *Machine) stepTimers() Action {
@@ -282,8 +269,6 @@ func (m *Machine) AppendFrame(dst []byte, a Action) []byte {
 		return wire.Append(dst, wire.Upload{Round: a.Round, Onion: *m.request(a.Round).onion})
 	case claimFrame:
 		return wire.Append(dst, wire.Claim{Round: a.Round, ID: m.request(a.Round).id})
-	case ackFrame:
-		return wire.Append(dst, wire.Ack{Round: a.Round})
 	case ticketFrame:
 		return wire.Append(dst, m.ticket)
 	default:

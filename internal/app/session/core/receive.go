@@ -127,10 +127,6 @@ func (m *Machine) receiveOutcome(from *Source, f *wire.Outcome) bool {
 	if !from.Stream && r.misses > 0 && m.datagramsWork {
 		m.gateways.current = uint16(from.Gateway) // the one that it asked first is silent
 	}
-	// During a hold there is secret work that an acknowledgement's timing would show.
-	if !from.Stream && m.hasTicket && m.now >= m.holdUntil {
-		m.ack = Action{Kind: Send, frame: ackFrame, Gateway: from.Gateway, Round: f.Round}
-	}
 	m.Cancel(f.Round)
 	m.served(from)
 	m.hold()
