@@ -45,6 +45,7 @@ type fixture struct {
 	founders *nt.Founders
 	ctx      context.Context
 	tasks    sync.WaitGroup
+	slower   time.Duration // added to commitTime; set it before a gateway starts
 
 	mu       sync.Mutex
 	onions   map[uint64][]onion.ID // by round
@@ -101,7 +102,7 @@ func (f *fixture) answer(ctx context.Context, from int, at string, body []byte) 
 			return answer
 		}
 	}
-	logged := map[string]time.Time{"intake": f.net.Assign(round), "outcome": f.net.Deadline(round).Add(commitTime)}
+	logged := map[string]time.Time{"intake": f.net.Assign(round), "outcome": f.net.Deadline(round).Add(commitTime + f.slower)}
 	for time.Now().Before(logged[route]) {
 		httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil) // a heartbeat
 		if !sleep.For(ctx, min(time.Until(logged[route]), 400*time.Millisecond)) {

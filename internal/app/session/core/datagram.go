@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A sentDatagram holds what is needed to open the answers to one datagram.
@@ -78,6 +79,7 @@ func (m *Machine) Open(now time.Time, datagram []byte) (frames []byte, from Sour
 
 	m.advance(now)
 	from = Source{Gateway: int(d.gateway), round: d.round, first: !d.answered, currentKey: d.key == m.ticket.Key}
+	from.unproved = len(frames) == unprovedReceiptSize
 	d.answered = true
 	if d.round == 0 {
 		m.measureRTT(m.now - d.at)
@@ -90,6 +92,30 @@ func (m *Machine) Open(now time.Time, datagram []byte) (frames []byte, from Sour
 		m.probe = probe{}
 	}
 	return frames, from, true
+}
+
+// unprovedReceiptSize is the length of Accepted and a Ticket, with no announcement.
+var unprovedReceiptSize = wire.Size(wire.Accepted{}) + wire.Size(wire.Ticket{})
+
+// refreshRounds is for how many rounds a client assumes that a NAT will change its port again.
+const refreshRounds = 32
+
+// planRefresh makes a client behind a forgetful NAT claim shortly before the deadline. That
+// keeps the NAT's mapping alive until the outcome comes. It also proves the new address
+// with the ticket that came with Accepted, so the gateway sends the outcome twice.
+//
+// The sign of such a NAT is an Accepted without the next announcement. It does not show in
+// every round, since a poll or an earlier refresh may have proved the address.
+func (m *Machine) planRefresh(r *request, from *Source) {
+	if from.unproved {
+		m.refreshesLeft = refreshRounds
+	}
+	if from.Stream || m.refreshesLeft == 0 {
+		return
+	}
+
+	m.refreshesLeft--
+	r.due = m.deadline(r.round) - m.draw(m.net.Period/10, saltRefresh)
 }
 
 // A probe tests whether datagrams work, with polls to several gateways. Unanswered uploads

@@ -141,6 +141,7 @@ type Machine struct {
 
 	// newestEdition is the newest edition that has already moved renewAt.
 	newestEdition uint32
+	refreshesLeft uint8 // see planRefresh
 
 	tlsOnly       bool
 	hasTicket     bool

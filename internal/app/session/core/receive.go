@@ -27,6 +27,7 @@ type Source struct {
 	first       bool   // no earlier datagram has answered it, so this is no replay
 	currentKey  bool   // it was made with the present ticket
 	newAccepted bool   // the datagram held the first Accepted of its round
+	unproved    bool   // it is what an unproved address gets for an upload
 }
 
 // Stream is the source of the frames on the connection.
@@ -107,6 +108,7 @@ func (m *Machine) receiveAccepted(from *Source, f wire.Accepted) {
 	r.gateway = uint16(from.Gateway)
 	m.expectOutcome(r, min(millis(f.AskAfterMillis), m.net.Period/5))
 	r.due = r.askAt
+	m.planRefresh(r, from)
 
 	from.newAccepted = true
 	m.clockWrong = false

@@ -66,6 +66,7 @@ const (
 	saltQuiet
 	saltDelay
 	saltRenewal
+	saltRefresh
 	saltGateway // plus the gateway's number
 )
 
