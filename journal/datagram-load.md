@@ -62,3 +62,14 @@ had three. A workload can now name its fewest gateways, so those tests have thei
 
 **The first short flood workload was wrong.** It moved clients to the other transport in the round after the flood, and 49 of them were refused. A
 simulated client that changes transport starts as a newcomer, and the flood still held the free places, so admission was right. The change now comes before the flood.
+
+## What the long tests of operators' changes then showed
+
+With 2,000 mixed clients, two gateways and 5 s rounds, these tests demand a reply for every client in every round. No promise was broken, but three failed, and
+were not yet fixed when this was written. The causes come from reading the code beside the counts.
+
+- **`TestChangeStolen` and `TestChangeReplica`** (18,426 of 20,000 replies, and 16,474 of 18,000). Revoking any node of position 1, even a worker, makes every ticket
+  count as stolen. The handshakes are spread over two periods however small the network is, so about 1,300 onions were never sent. The clients then came back as
+  newcomers while their old places were still reserved, and about 240 were refused.
+- **`TestChangeMachines`** (29,750 of 30,000). A drained gateway keeps its share of the capacity, so listing a third gateway cut each share from 1,800 to 1,200, for
+  about 1,000 clients each. While the clients moved, 250 were refused.
