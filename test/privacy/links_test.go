@@ -121,7 +121,7 @@ func (w *wiretap) play(ctx context.Context, who crowd, last uint64) (played, err
 }
 
 // visit runs client k's round. Its byte count excludes the frames that depend only on
-// timing: announcements, waiting frames, and the receipt, which may come too late.
+// timing: announcements, waiting frames, and the receipt with its ticket, which may come too late.
 func (w *wiretap) visit(ctx context.Context, v *visit, round uint64, k int, secret *[32]byte, knocks bool) (met bool, err error) {
 	n, m := w.cluster.Net, new(meter)
 	conn, err := session.TLS(n, func(ctx context.Context, network, address string) (_ net.Conn, err error) {
@@ -136,6 +136,7 @@ func (w *wiretap) visit(ctx context.Context, v *visit, round uint64, k int, secr
 	m.take()
 	var drop onion.Drop
 	var keys onion.ReplyKeys
+	ticketsDue := 0
 	frames := bufio.NewReaderSize(conn, 1<<15)
 	for done := false; !done || frames.Buffered() > 0; {
 		f, err := wire.Read(frames)
@@ -161,7 +162,14 @@ func (w *wiretap) visit(ctx context.Context, v *visit, round uint64, k int, secr
 			}
 			done = true
 			continue
-		case wire.Waiting, wire.Accepted:
+		case wire.Waiting:
+		case wire.Accepted:
+			ticketsDue++
+		case wire.Ticket:
+			ticketsDue--
+			if ticketsDue < 0 {
+				return false, errors.New("a client got a ticket without a receipt")
+			}
 		default:
 			return false, fmt.Errorf("a client got %+v", f)
 		}

@@ -30,10 +30,11 @@ import (
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal received input replies outcome history ended gateways salts")
+	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal received input replies outcome history ended")
 	publicFields = strings.Fields(`UnixNano Healthy Format Edition Secret Offer Key Shards Network Round Offers Keys
-		Signatures Worker Boot Len Digest State Committed Keepers Below Aborted HomeKey Logs UpstreamKey
-		Used Reserved Admissions Down ID Revoked`)
+		Signatures Worker Boot Len Digest State Committed Keepers Below Aborted HomeKey Logs UpstreamKey`)
+	// These are for /gateways and /salts alone. On another route, an ID or a count could be an onion's or the noise's.
+	gatewayFields = strings.Fields("Round Used Reserved Admissions Commits Down Keys ID Secret Revoked Salt")
 	// These have one length of request and of answer; a share has two.
 	fixedRoutes = strings.Fields("secret share signature boot keep ping")
 
@@ -137,6 +138,8 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = asked == 0 && got%8 == 0
 		case x.route == "news": // a version, a flag and an empty description, since nothing is published
 			ok = onlyPublicFields(x.request.body) && got == 5
+		case x.route == "gateways", x.route == "salts":
+			ok = onlyFields(x.request.body, gatewayFields) && onlyFields(x.answer.body, gatewayFields)
 		case x.route == "lookup":
 			ok = got == asked/intake.IDSize*intake.AnswerSize
 		case slices.Contains(jsonRoutes, x.route):
@@ -157,9 +160,11 @@ func (v *view) checkBodies(t *testing.T) {
 
 var jsonField = regexp.MustCompile(`"([^"]*)":`)
 
-func onlyPublicFields(body []byte) bool {
+func onlyPublicFields(body []byte) bool { return onlyFields(body, publicFields) }
+
+func onlyFields(body []byte, allowed []string) bool {
 	for _, field := range jsonField.FindAllSubmatch(body, -1) {
-		if !slices.Contains(publicFields, string(field[1])) {
+		if !slices.Contains(allowed, string(field[1])) {
 			return false
 		}
 	}
