@@ -58,7 +58,7 @@ func FuzzClientStream(f *testing.F) {
 				}
 			}
 			time.Sleep(period * 3 / 2)
-			for round := range uint64(10) {
+			for round := range asked {
 				if f.inRound(round) > 1 {
 					f.Errorf("one connection put %d onions into round %d", f.inRound(round), round)
 				}

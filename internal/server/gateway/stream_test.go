@@ -60,12 +60,14 @@ func TestAStallBringsNoOldKeys(t *testing.T) {
 		s := f.start(0)
 		for open := uint64(1); open < 9; open++ {
 			f.sleepUntil(open, -period*3/4)
-			var heard []uint64
-			for _, a := range all[wire.Announce](listen(s.connect(wire.Poll{Round: open - 1}), time.Second)) {
-				heard = append(heard, a.Keys.Round)
-			}
-			if (len(heard) > 0 && slices.Min(heard) < open) || (open <= 2 && !slices.Contains(heard, open)) {
-				f.Errorf("in round %d a client is given the keys of %v", open, heard)
+			for name, requests := range map[string][]wire.Frame{"is silent": nil, "polls": {wire.Poll{Round: open - 1}}} {
+				var heard []uint64
+				for _, a := range all[wire.Announce](listen(s.connect(requests...), 100*time.Millisecond)) {
+					heard = append(heard, a.Keys.Round)
+				}
+				if (len(heard) > 0 && slices.Min(heard) < open) || (open <= 2 && !slices.Contains(heard, open)) {
+					f.Errorf("in round %d a client that %s is given the keys of %v", open, name, heard)
+				}
 			}
 		}
 	})
@@ -74,7 +76,7 @@ func TestAStallBringsNoOldKeys(t *testing.T) {
 // Each connection gets a new edition once, before the keys of its first round. It comes
 // with the answer to the client's own upload, so it is spread as the uploads are.
 func TestAnEditionComesBeforeItsRounds(t *testing.T) {
-	for _, from := range []uint64{1 + netconf.Notice, 4} {
+	for _, from := range []uint64{1 + netconf.Notice, 4, 3} {
 		withFixture(t, 1, 1000, func(f *fixture) {
 			s := f.start(0)
 			early := s.connect()
