@@ -2,12 +2,16 @@ package sim
 
 import (
 	"context"
+	"encoding/json"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
 // The random schedules rarely produce the faults in this file, so they are staged.
@@ -53,5 +57,42 @@ func TestALostLedgerWriteIsRepeated(t *testing.T) {
 	mustCommitDespite(t, func(w *world) {
 		w.sleepUntil(period - time.Second)
 		w.position1(netconf.Replica, func(n *node) { n.losesNextWrite = true })
+	})
+}
+
+// A gateway that restarts learns from the replicas how many places it has reserved.
+// Otherwise it would give them to a flood. That must work after a power cut too.
+func TestReplicasKeepGatewaysReportsThroughARestart(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
+		w.sendOne(ctx, 1, true)
+		w.sleepUntil(2 * period)
+
+		// The gateways stay down, so they cannot repeat their reports.
+		w.position1(netconf.Gateway, w.stop)
+		w.position1(netconf.Replica, w.stop)
+		w.position1(netconf.Replica, w.start)
+		time.Sleep(time.Second)
+
+		for _, replica := range w.net.All(1, netconf.Replica) {
+			var handler http.Handler
+			w.do(func() { handler = w.nodes[replica].process.handler })
+			reserved := 0
+			for _, gateway := range w.net.All(1, netconf.Gateway) {
+				var news record.GatewayNews
+				if err := json.Unmarshal(rpctest.Call(ctx, handler, gateway, "/gateways", []byte("{}")), &news); err != nil {
+					t.Errorf("%v answers %v: %v", replica, gateway, err)
+				}
+				reserved += news.Admissions.Reserved
+			}
+			if reserved != 1 {
+				t.Errorf("%v remembers %d reserved places, want 1", replica, reserved)
+			}
+		}
+
+		w.position1(netconf.Gateway, w.start)
+		w.finish(t, cancel)
 	})
 }

@@ -58,7 +58,7 @@ func (s schedule) String() string {
 
 var (
 	deaths = []string{"kill", "kill", "power loss", "crash in a write"}
-	ills   = []string{"pause", "slow", "mute", "syncBlocked", "isolate", "flaky writes", "full disk", "fast clock", "slow clock"}
+	ills   = []string{"pause", "slow", "mute", "deaf", "isolate", "flaky writes", "full disk", "fast clock", "slow clock"}
 )
 
 func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }
@@ -176,7 +176,7 @@ func (w *world) inject(f fault) {
 		switch f.what {
 		case "mute":
 			return out
-		case "syncBlocked":
+		case "deaf":
 			return in
 		case "isolate":
 			return in || out
