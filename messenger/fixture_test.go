@@ -4,6 +4,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
+	"flag"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -27,6 +28,8 @@ var (
 	passphrase = []byte("correct horse battery")
 	errDisk    = errors.New("the disk failed")
 )
+
+var allTLS = flag.Bool("tls", false, "have the fixture's users use TLS, and not datagrams")
 
 // secret stands in for a passphrase, which takes the race detector a second to stretch.
 func secret([]byte) []byte { return make([]byte, 32) }
@@ -138,7 +141,7 @@ func (u *user) reopen() *user {
 }
 
 func (u *user) start() *user {
-	go u.Run(context.Background(), Transport{Dial: u.fixture.Dial, Listen: u.fixture.Listen, TLSOnly: u.tlsOnly})
+	go u.Run(context.Background(), Transport{Dial: u.fixture.Dial, Listen: u.fixture.Listen, TLSOnly: u.tlsOnly || *allTLS})
 	time.Sleep(time.Millisecond)
 	return u
 }

@@ -169,7 +169,12 @@ func testADeskLooksTheSame(t *testing.T, p path) {
 }
 
 func TestAShortMessageArrivesInFourRounds(t *testing.T) {
-	withFixture(t, byDatagram, func(b fixture) {
+	t.Run("over TLS", func(t *testing.T) { testShortMessage(t, overTLS) })
+	t.Run("by datagram", func(t *testing.T) { testShortMessage(t, byDatagram) })
+}
+
+func testShortMessage(t *testing.T, p path) {
+	withFixture(t, p, func(b fixture) {
 		alice, bob := b.create(t.TempDir(), messenger.Options{}).run(), b.create(t.TempDir(), messenger.Options{}).run()
 		toBob, toAlice := introduce(alice, bob)
 		text := strings.Repeat("x", 280)

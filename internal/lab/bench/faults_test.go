@@ -14,6 +14,23 @@ import (
 
 var long = flag.Bool("long", false, "give rounds time enough, and demand that they commit; it needs an idle machine")
 
+var tlsOnly = flag.Bool("tls", false, "have every client use TLS, where by default nine in ten use datagrams")
+
+// loadWorkload reads a workload file, and applies the -tls flag to all its rounds.
+func loadWorkload(t *testing.T, path string) workload.Workload {
+	w, err := workload.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if *tlsOnly {
+		w.TLSShare = 1
+		for i := range w.Phases {
+			w.Phases[i].TLSShare = 1
+		}
+	}
+	return w
+}
+
 // play runs a workload to its verdict.
 func play(t *testing.T, w workload.Workload) *bench.Result {
 	binary := testnet.Path(t, testnet.Lab)
@@ -33,10 +50,7 @@ func play(t *testing.T, w workload.Workload) *bench.Result {
 // machine is.
 func runFaults(t *testing.T, file string) (workload.Workload, *bench.Result) {
 	t.Parallel()
-	w, err := workload.Load("testdata/" + file)
-	if err != nil {
-		t.Fatal(err)
-	}
+	w := loadWorkload(t, "testdata/"+file)
 	if *long {
 		w.Period, w.Clients, w.Warmup = 20*time.Second, 2000, 1
 	}

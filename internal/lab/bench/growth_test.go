@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
@@ -16,10 +15,7 @@ import (
 // Its limits leave room for pools of connections and heaps that a slow round has widened.
 func TestNoGrowth(t *testing.T) {
 	longOnly(t)
-	w, err := workload.Load("../../../workloads/soak.toml")
-	if err != nil {
-		t.Fatal(err)
-	}
+	w := loadWorkload(t, "../../../workloads/soak.toml")
 	w.Clients, w.Rounds, w.Period = w.Clients/10, 80, time.Second
 	w.Churn.Reconnect, w.Churn.Replace = 10*w.Churn.Reconnect, 10*w.Churn.Replace
 	r := play(t, w)

@@ -11,10 +11,7 @@ import (
 func TestHostileClients(t *testing.T) {
 	slow(t)
 	t.Parallel()
-	w, err := workload.Load("testdata/hostile.toml")
-	if err != nil {
-		t.Fatal(err)
-	}
+	w := loadWorkload(t, "testdata/hostile.toml")
 	if *long {
 		w.Period, w.Clients = 15*time.Second, 4000
 	}
@@ -35,7 +32,9 @@ func TestHostileClients(t *testing.T) {
 	if r.Committed != w.Rounds || r.Honest.Stranded+r.Honest.Delayed+r.Honest.Unanswered > 0 {
 		t.Error("every round must commit, with every honest onion that was due in good time")
 	}
+	tlsShare := w.TLSShare
 	w.Traffic, w.Phases = workload.Default().Traffic, nil
+	w.TLSShare = tlsShare
 	if calm := run(w); r.ServerPeakRSS > 2*calm.ServerPeakRSS {
 		t.Error("the servers took more than twice their calm memory")
 	}

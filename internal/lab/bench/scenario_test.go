@@ -52,7 +52,7 @@ func longOnly(t *testing.T) {
 func newScenario(t *testing.T, rounds int, edits ...func(*workload.Workload)) *scenario {
 	binary := testnet.Path(t, testnet.Lab) // before any scenario runs, from which it would take the processors
 	t.Parallel()
-	w := nt.Must(workload.Load("testdata/changes.toml"))
+	w := loadWorkload(t, "testdata/changes.toml")
 	w.Rounds = rounds
 	for _, edit := range edits {
 		edit(&w)
