@@ -83,3 +83,17 @@ The independent audit then ran both transports under faults and floods, on about
 | After a long stall, a restarted gateway honoured lapsed tickets | Tickets lapse by commits, and the ledger had forgotten them | The gateway's report to the replicas lists the latest commits |
 | A round took 8,007 onions, with a capacity of 8,000 | A restarted gateway drew the round's lottery a second time | It counts the lottery as drawn in the round in which it starts |
 | The boards of a long stall's first rounds were reported as expired, and not as aborted | The mirror asked only the workers, and such rounds have no outcome | It also consults the history |
+
+## Changes to the network
+
+Three long tests demand that no client loses a round while operators change the network. [They failed](datagram-load.md), and we changed the system.
+
+**A revocation cost most clients a round.** The plan was that an old ticket then buys only a place in a staggered handshake, and we had built that. But a revocation is
+routine: every replaced replica has one. We considered a shorter stagger for small networks, which would still cost a large one two rounds. Instead, old tickets work
+for four more periods. They hold no place, and a request to renew comes in place of their successor. The plan's concern was that a thief follows a client's keys for ever, and he
+still loses them at the handshake. What he gains is four periods in which he can forge newcomers' tickets, as he could before the revocation. Gateways also free all places at once, since
+the clients return with new serials.
+
+**Draining a gateway shrank the others' shares,** just when its clients moved to them. Sending a refused client to a second gateway would, by our estimate, still have left
+too little room, because a place stays reserved for three rounds after its client has moved. So only serving gateways divide the capacity, and a drained one gets an extra share for nine rounds.
+A flood in those rounds can exceed the capacity by that share. We preferred this to refusing honest clients at every planned change.

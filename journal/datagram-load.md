@@ -66,7 +66,7 @@ simulated client that changes transport starts as a newcomer, and the flood stil
 ## What the long tests of operators' changes then showed
 
 With 2,000 mixed clients, two gateways and 5 s rounds, these tests demand a reply for every client in every round. No promise was broken, but three failed, and
-were not yet fixed when this was written. The causes come from reading the code beside the counts.
+were then fixed, as [admission](admission.md#changes-to-the-network) describes. The causes come from reading the code beside the counts.
 
 - **`TestChangeStolen` and `TestChangeReplica`** (18,426 of 20,000 replies, and 16,474 of 18,000). Revoking any node of position 1, even a worker, makes every ticket
   count as stolen. The handshakes are spread over two periods however small the network is, so about 1,300 onions were never sent. The clients then came back as

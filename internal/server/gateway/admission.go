@@ -16,7 +16,7 @@ import (
 // Admission keeps a round within the network's capacity, without letting a flood of
 // newcomers displace those who were already sending.
 //
-// Each gateway has an equal share of the capacity. A client that it admits gets a reserved
+// Each gateway that serves has an equal share of the capacity. A client that it admits gets a reserved
 // place, noted in its ticket, and keeps it by coming back. Accepted cannot be taken back,
 // and attackers upload first, so a reserved place stays empty until its client comes.
 // Some places are never reserved, since an attacker never gives one up. When more newcomers
@@ -43,6 +43,7 @@ type placement int
 
 const (
 	nowhere   placement = iota // it has none, or its home no longer takes clients
+	retiring                   // it is about to be replaced by one with a new serial, so it gets no place
 	atOthers                   // at two other gateways
 	atBackup                   // this is its backup, but its home is up
 	inherited                  // this is its backup, and its home is down
@@ -69,12 +70,15 @@ func (g *Gateway) placeOf(t *ticket.Contents) placement {
 	}
 }
 
-// admit decides whether a client may upload in a round, and updates its place in t.
+// admit decides whether a client may upload in a round, and updates the place in its ticket.
 // If not, it says how long the client should wait.
-func (g *Gateway) admit(t *ticket.Contents, round uint64) (retry time.Duration, admitted bool) {
-	place := g.placeOf(t)
-	share := g.topology().share
-	if g.admission.admit(t, place, round, share, g.commits.nthLatest(recentCommits)) {
+func (g *Gateway) admit(req *request, round uint64) (retry time.Duration, admitted bool) {
+	place := g.placeOf(&req.ticket)
+	if req.retiring {
+		place = retiring
+	}
+	share := g.topology().shareOf(g.Self.Index, round)
+	if g.admission.admit(&req.ticket, place, round, share, g.commits.nthLatest(recentCommits)) {
 		return 0, true
 	}
 	if place == atBackup {
@@ -154,7 +158,7 @@ func (a *admission) admit(t *ticket.Contents, place placement, round uint64, sha
 		return a.refuse(u, t, place)
 	}
 	// A client that stays away from its home moves its place here, or the place would lapse.
-	moves := place == nowhere || t.Admitted+1 < round
+	moves := place == nowhere || (place != retiring && t.Admitted+1 < round)
 	if moves && a.held() < share-share/lotteryDivisor {
 		if u.contested {
 			*a.prefixCount(u, t)++
@@ -266,6 +270,14 @@ func (a *admission) expire(round, recent uint64) {
 	if oldest > a.restoredUntil {
 		a.restored = 0
 	}
+}
+
+// releaseAll frees every place.
+func (a *admission) releaseAll() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	clear(a.places)
+	a.restored = 0
 }
 
 func (a *admission) hash(t *ticket.Contents) uint64 { return maphash.Comparable(a.seed, t.Serial) }

@@ -82,12 +82,16 @@ func (g *Gateway) handleDatagram(out *outbox, d *Datagram) {
 
 	from := ticket.AddressOf(d.Peer)
 	req := request{
-		route:  route{address: from, key: contents.Key, request: id, credit: requestCredit},
+		route:  route{address: from, key: contents.Key, request: id, sealedBy: shown.KeyID(), credit: requestCredit},
 		ticket: contents,
 		age:    min(max(d.Age, 0), maxAge),
 	}
-	if ticketErr != nil {
-		g.refuseTicket(out, &req, wire.RoundOf(padded), errors.Is(ticketErr, errStolen))
+	switch {
+	case errors.Is(ticketErr, errRetiring):
+		req.retiring = true
+		req.ticket.Admitted = 0 // a thief may have forged the place
+	case ticketErr != nil:
+		out.reply(&req.route, g.renewal(wire.RoundOf(padded), errors.Is(ticketErr, errStolen)))
 		return
 	}
 	req.route.proved = from == contents.Address

@@ -239,11 +239,22 @@ func TestAfterARevocationOldTicketsBuyOnlyAHandshake(t *testing.T) {
 		}
 		newKey := record.TicketKey{ID: ticket.KeyID{2}, Secret: [32]byte{2}, Round: 1, Revoked: f.net.LastRevocation(1)}
 		f.change(func() { f.news.Keys = append(f.news.Keys, newKey) })
-		f.sleepUntil(2, -period/2)
+
+		// For four periods an old ticket still uploads, but is told to renew and gets no successor.
+		for round := uint64(2); round <= 4; round++ {
+			f.sleepUntil(round, -period/2)
+			clients[0].receive(s)
+			got := clients[0].ask(s, upload(round))
+			advice := all[wire.Refused](got)
+			if len(all[wire.Accepted](got)) != 1 || len(all[wire.Ticket](got)) > 0 || len(advice) != 1 || advice[0].Reason != wire.Renew || advice[0].Round != 0 {
+				f.Fatalf("in round %d an old ticket got %v", round, got)
+			}
+		}
+		f.sleepUntil(6, -period/2)
 
 		for _, c := range clients {
 			c.receive(s)
-			c.send(s, upload(2))
+			c.send(s, upload(6))
 		}
 		time.Sleep(time.Second)
 		var waits []uint32
@@ -254,8 +265,8 @@ func TestAfterARevocationOldTicketsBuyOnlyAHandshake(t *testing.T) {
 			}
 			waits = append(waits, got[0].(wire.Refused).RetryMillis)
 		}
-		if spread := time.Duration(slices.Max(waits)-slices.Min(waits)) * time.Millisecond; spread < period || f.inRound(2) > 0 {
-			f.Errorf("the handshakes are spread over %v, and the round has %d onions", spread, f.inRound(2))
+		if spread := time.Duration(slices.Max(waits)-slices.Min(waits)) * time.Millisecond; spread < period || f.inRound(6) > 0 {
+			f.Errorf("the handshakes are spread over %v, and the round has %d onions", spread, f.inRound(6))
 		}
 
 		renewed := all[wire.Ticket](listen(s.connect(clients[0].ticket, wire.Poll{}), time.Second))

@@ -125,7 +125,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 	g := &Gateway{
 		Config:     cfg,
 		ctx:        ctx,
-		roster:     newRoster(cfg.Net.Schedule),
+		roster:     newRoster(cfg.Net),
 		admission:  newAdmission(cfg.Self.Index),
 		searches:   rate.NewLimiter(searchesPerSecond, searchBurst),
 		loop:       eventloop.New(eventloop.Config{BatchDelay: readPause}),

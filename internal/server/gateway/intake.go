@@ -50,7 +50,7 @@ func (r *round) upload(out *outbox, req *request, f *wire.Upload, refusal wire.R
 		return refuse(wire.Closed)
 	}
 
-	if retry, admitted := g.admit(&req.ticket, r.number); !admitted {
+	if retry, admitted := g.admit(req, r.number); !admitted {
 		g.refusedFull.Add(1)
 		refusal.RetryMillis = millis(retry)
 		return refuse(wire.Full)

@@ -12,6 +12,8 @@ import (
 type request struct {
 	route  route
 	ticket ticket.Contents
+	// retiring says that the ticket is about to be replaced, after a revocation.
+	retiring bool
 	// age is how long ago the frame reached this machine. Lateness is judged by then,
 	// so that a backlog cannot make an upload late.
 	age time.Duration
@@ -90,17 +92,21 @@ func (g *Gateway) waiting(round uint64) wire.Waiting {
 	return wire.Waiting{Round: round, State: wire.State(g.state.Load())}
 }
 
-// renewalPeriods is the time over which the handshakes are spread when every ticket
-// must be replaced. 2,000,000 of them take about 2,000 CPU-seconds.
-const renewalPeriods = 2
+// After a revocation every ticket must be replaced by a handshake. 2,000,000 of those take
+// about 2,000 CPU-seconds, so they are spread over renewalPeriods. The old tickets work for
+// gracePeriods, so that nobody misses a round: a client hears of it at its next upload.
+const (
+	renewalPeriods = 2
+	gracePeriods   = renewalPeriods + 2
+)
 
-// refuseTicket tells a client when to get a new ticket by TLS.
-func (g *Gateway) refuseTicket(out *outbox, req *request, round uint64, stolen bool) {
+// renewal tells a client when to get a new ticket by TLS. With round 0 it refuses nothing.
+func (g *Gateway) renewal(round uint64, stolen bool) wire.Refused {
 	refusal := wire.Refused{Round: round, Reason: wire.Renew, Open: g.Net.RoundAt(g.Relay.Now())}
 	if stolen {
 		refusal.RetryMillis = millis(rand.N(renewalPeriods * g.Net.Period))
 	}
-	out.reply(&req.route, refusal)
+	return refusal
 }
 
 func millis(d time.Duration) uint32 { return uint32(max(d, 0).Milliseconds()) }

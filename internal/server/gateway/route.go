@@ -11,9 +11,10 @@ import (
 type route struct {
 	stream *stream
 
-	address ticket.Address
-	key     ticket.ClientKey
-	request ticket.RequestID
+	address  ticket.Address
+	key      ticket.ClientKey
+	request  ticket.RequestID
+	sealedBy ticket.KeyID // the key of the ticket that the request showed
 
 	// proved says that the client is known to receive at the address. Any other address
 	// may be a victim's, so it is sent no more bytes than came from it: its credit.

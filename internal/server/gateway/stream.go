@@ -147,7 +147,7 @@ func (s *stream) dropStolenPlace() {
 	if s.resumedUnder == nil {
 		return
 	}
-	if _, stolen := s.gateway.roster.key(*s.resumedUnder); stolen {
+	if _, err := s.gateway.roster.key(*s.resumedUnder); errors.Is(err, errRetiring) || errors.Is(err, errStolen) {
 		s.ticket.Admitted = 0
 		s.resumedUnder = nil
 	}

@@ -78,6 +78,7 @@ func (t *table) update(index int32, latest *route) *route {
 	for known := range t.routes(index) {
 		if known.sameDestination(latest) {
 			known.key = latest.key
+			known.sealedBy = latest.sealedBy
 			known.request = latest.request
 			known.proved = known.proved || latest.proved
 			known.credit = min(known.credit+latest.credit, maxCredit)

@@ -19,24 +19,25 @@ import (
 const ticketCommits = netconf.Retention
 
 var (
-	errLapsed = errors.New("the ticket has lapsed")
-	errStolen = errors.New("the ticket's key is older than a revocation")
+	errLapsed   = errors.New("the ticket has lapsed")
+	errRetiring = errors.New("the ticket's key is older than a revocation that has just happened")
+	errStolen   = errors.New("the ticket's key is older than a revocation")
 )
 
-// openTicket returns a ticket's contents. They are also returned with errLapsed and
-// errStolen, so that the client can be told to get a new ticket.
+// openTicket returns a ticket's contents. They are also returned with the errors above,
+// so that the client can be told to get a new ticket.
 func (g *Gateway) openTicket(t *ticket.Ticket) (ticket.Contents, error) {
-	key, stolen := g.roster.key(t.KeyID())
+	key, keyErr := g.roster.key(t.KeyID())
 	if key == nil {
-		return ticket.Contents{}, ticket.ErrInvalid
+		return ticket.Contents{}, keyErr
 	}
 	contents, err := key.Open(t)
 	switch {
 	case err != nil:
-	case stolen:
-		err = errStolen
 	case contents.Issued < g.commits.nthLatest(ticketCommits):
 		err = errLapsed
+	default:
+		err = keyErr
 	}
 	return contents, err
 }
@@ -47,6 +48,12 @@ func (g *Gateway) appendTicket(frames []byte, to *route, contents ticket.Content
 	key := g.roster.sealingKey()
 	if key == nil {
 		return frames
+	}
+	// A thief who has opened the old ticket could read the new one's key from this answer.
+	if to.stream == nil {
+		if _, err := g.roster.key(to.sealedBy); err != nil {
+			return wire.Append(frames, g.renewal(0, true))
+		}
 	}
 	rand.Read(contents.Key[:])
 	contents.Address = to.address
@@ -76,8 +83,8 @@ func (g *Gateway) syncWith(replica int) {
 			g.commits.restore(news.Admissions.Commits, open)
 			restored = true
 		}
-		if err == nil {
-			g.roster.update(replica, news, g.Net.LastRevocation(1), open)
+		if err == nil && g.roster.update(replica, news, g.Net.LastRevocation(1), open) {
+			g.admission.releaseAll() // their clients will come back with new serials
 		}
 		sleep.For(g.ctx, g.Net.GatewaySyncInterval())
 	}
@@ -88,6 +95,7 @@ func (g *Gateway) syncWith(replica int) {
 // concurrent use.
 type roster struct {
 	schedule netconf.Schedule
+	grace    time.Duration // see gracePeriods
 
 	mu      sync.RWMutex
 	keys    []*knownKey
@@ -100,6 +108,10 @@ type knownKey struct {
 	record.TicketKey
 	key     ticket.SealingKey
 	learned time.Time
+	// trusted is false once the key has been found stolen. If it was trusted before,
+	// its tickets still work until graceEnds.
+	trusted   bool
+	graceEnds time.Time
 }
 
 type hearing struct {
@@ -110,11 +122,12 @@ type hearing struct {
 // keySpread is more than it takes every working replica and gateway to learn a new key.
 const keySpread = 10 * time.Second
 
-func newRoster(schedule netconf.Schedule) *roster {
-	return &roster{schedule: schedule, heard: map[int]hearing{}}
+func newRoster(n *netconf.Network) *roster {
+	return &roster{schedule: n.Schedule, grace: gracePeriods * n.Period, heard: map[int]hearing{}}
 }
 
-func (r *roster) update(replica int, news record.GatewayNews, revoked int64, open uint64) {
+// update reports whether a key that was trusted has been found stolen.
+func (r *roster) update(replica int, news record.GatewayNews, revoked int64, open uint64) (retired bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.heard[replica] = hearing{time.Now(), news.Down}
@@ -132,11 +145,19 @@ func (r *roster) update(replica int, news record.GatewayNews, revoked int64, ope
 	r.sealing = nil
 	var best *knownKey
 	for _, k := range r.keys {
-		if !r.stolen(k) && (best == nil || k.betterThan(best)) {
+		stolen := r.stolen(k)
+		if stolen && k.trusted {
+			k.graceEnds = time.Now().Add(r.grace)
+			retired = true
+		}
+		k.trusted = !stolen
+
+		if k.trusted && (best == nil || k.betterThan(best)) {
 			best = k
 			r.sealing = &k.key
 		}
 	}
+	return retired
 }
 
 // betterThan reports whether k is the better key for new tickets: the newest that every
@@ -158,16 +179,23 @@ func (r *roster) stolen(k *knownKey) bool {
 
 func (r *roster) fresh(h hearing) bool { return time.Since(h.at) < r.schedule.GatewaySilence() }
 
-// key returns nil for an unknown key. stolen says that a revoked node may have it.
-func (r *roster) key(id ticket.KeyID) (key *ticket.SealingKey, stolen bool) {
+// key returns ticket.ErrInvalid for an unknown key. One that a revoked node may have is
+// returned with errRetiring, and later with errStolen.
+func (r *roster) key(id ticket.KeyID) (*ticket.SealingKey, error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, k := range r.keys {
-		if k.ID == id {
-			return &k.key, r.stolen(k)
+		switch {
+		case k.ID != id:
+		case k.trusted:
+			return &k.key, nil
+		case time.Now().Before(k.graceEnds):
+			return &k.key, errRetiring
+		default:
+			return &k.key, errStolen
 		}
 	}
-	return nil, false
+	return nil, ticket.ErrInvalid
 }
 
 func (r *roster) sealingKey() *ticket.SealingKey {

@@ -12,8 +12,7 @@ import (
 // A topology is what admission needs to know about the gateways of one edition.
 type topology struct {
 	edition *netconf.Edition
-	// share is each gateway's part of the capacity. A drained gateway still takes
-	// uploads, so it has one too.
+	// share is the part of the capacity of each gateway that serves.
 	share int
 	// backups lists, for each gateway that serves, those that may stand in for it.
 	backups map[int][]uint16
@@ -25,16 +24,10 @@ func newTopology(e *netconf.Edition) *topology {
 		name, _, _ := net.SplitHostPort(nodes[gateway].Address)
 		return name
 	}
-	listed := 0
-	for _, node := range nodes {
-		if node.Address != "" {
-			listed++
-		}
-	}
-	t := &topology{edition: e, share: max(e.Capacity/max(listed, 1), 1), backups: map[int][]uint16{}}
+	serving := e.Serving(1, netconf.Gateway)
+	t := &topology{edition: e, share: max(e.Capacity/max(len(serving), 1), 1), backups: map[int][]uint16{}}
 
 	// The gateways of one machine fail together, so a backup is on another if possible.
-	serving := e.Serving(1, netconf.Gateway)
 	for _, home := range serving {
 		var near, far []uint16
 		for _, other := range serving {
@@ -52,6 +45,18 @@ func newTopology(e *netconf.Edition) *topology {
 		}
 	}
 	return t
+}
+
+// drainRounds is how long the last client may take to leave a drained gateway.
+const drainRounds = 9
+
+// shareOf lends a drained gateway a share while its clients leave. Taking that from the
+// others would shrink their shares just when they need room for those clients.
+func (t *topology) shareOf(gateway int, round uint64) int {
+	if !t.serves(gateway) && round >= t.edition.From+drainRounds {
+		return 0
+	}
+	return t.share
 }
 
 func (t *topology) serves(gateway int) bool {

@@ -67,7 +67,7 @@ func (m *Machine) pick(rank func(gateway int) int) int {
 			continue
 		}
 		r := rank(g)
-		lot := m.random(m.now, saltGateway + uint64(g))
+		lot := m.random(m.now, saltGateway+uint64(g))
 		if best < 0 || r < bestRank || (r == bestRank && lot < bestLot) {
 			best = g
 			bestRank = r

@@ -186,7 +186,7 @@ func (m *Machine) receiveRefused(from *Source, f wire.Refused) {
 		m.clockWrong = ahead || f.Open > m.net.RoundAt(now.Add(m.gatewayTimeout()))
 	}
 	if f.Reason == wire.Renew && !from.Stream {
-		m.receiveRenew(from, millis(f.RetryMillis))
+		m.receiveRenew(from, f)
 		return
 	}
 
@@ -321,17 +321,26 @@ func (m *Machine) fetchEdition(f *wire.Ticket) {
 	m.renewAt = min(m.renewAt, max(at, m.conn.since+m.net.Period))
 }
 
-// receiveRenew drops a ticket that the gateways no longer honour.
-func (m *Machine) receiveRenew(from *Source, retry time.Duration) {
+// receiveRenew drops a ticket that the gateways no longer honour. If no round is refused,
+// the ticket still works, and is kept until the handshake.
+func (m *Machine) receiveRenew(from *Source, f wire.Refused) {
+	const longestRetry = 4 // periods
+	handshakeAt := m.now + min(millis(f.RetryMillis), longestRetry*m.net.Period)
+	if from.currentKey && f.Round == 0 {
+		m.renewAt = min(m.renewAt, max(handshakeAt, m.conn.since+m.net.Period))
+		if from.round == 0 {
+			m.pollAnswered(from)
+		}
+		return
+	}
 	if !from.currentKey || !from.first {
 		return
 	}
 
-	const longestRetry = 4 // periods
 	m.hasTicket = false
 	m.datagramsWork = false
 	m.probe.active = false
-	m.conn.notBefore = m.now + min(retry, longestRetry*m.net.Period)
+	m.conn.notBefore = handshakeAt
 	m.pause()
 
 	// If even a new ticket is refused, the next would be too. Stay on TLS for a while.
