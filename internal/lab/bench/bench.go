@@ -71,7 +71,7 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 	// Have round 1 close as soon as the nodes and the load can be ready for it.
 	// No gateway is ready much before round 1, so a longer preparation runs during empty rounds.
 	cfg.Lead = max(4*time.Second+b.preparation()-b.windowLead(), -w.Period/2)
-	for cfg.Lead > 4*time.Second+w.Period {
+	for w.Period > 0 && cfg.Lead > 4*time.Second+w.Period { // cluster.New refuses a bad period
 		cfg.Lead -= w.Period
 	}
 	var err error

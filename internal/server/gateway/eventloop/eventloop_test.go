@@ -14,10 +14,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/connlimit"
+
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 )
 
 // patience is how long a test waits for something that should happen at once.
@@ -324,7 +325,7 @@ func TestPeerThatDoesNotReadTimesOut(t *testing.T) {
 }
 
 func TestSlowPeerThatKeepsReadingIsKept(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := newFixture(t, securePipe, Config{})
 		s := f.connect(ignore)
 		s.client.SetDeadline(time.Time{})

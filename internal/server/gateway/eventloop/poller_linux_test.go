@@ -157,9 +157,15 @@ func TestSyncWaitsForEveryPoller(t *testing.T) {
 func TestDetachKeepsOutputThatTheKernelHadNoRoomFor(t *testing.T) {
 	f := newFixture(t, secureTCP, Config{})
 	s := f.connect(func(s *session, _ []byte, _ time.Duration) {
+		// The client's acknowledgements may have just made room, which this fills again.
+		s.conn.mu.Lock()
+		for len(s.conn.socket.unsent) == 0 && !s.conn.queue.empty() && s.conn.reason == nil {
+			s.conn.writeQueued()
+		}
 		if len(s.conn.socket.unsent) == 0 {
 			t.Error("the socket never filled up")
 		}
+		s.conn.mu.Unlock()
 		if _, _, err := s.conn.Detach(nil); err != nil {
 			t.Error(err)
 		}
