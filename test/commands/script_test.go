@@ -222,6 +222,7 @@ func skewed(t *testing.T, ts *testscript.TestScript, dir string) {
 		c.Send(w.Announce(w.Net.RoundAt(time.Now().Add(time.Hour))))
 		return true
 	}
+	w.Announced = func(uint64) bool { return false } // to this gateway, the client's rounds are long past
 	ctx, stop := context.WithCancel(context.Background())
 	server := checked(web.Start(ctx, web.Config{
 		Dir: ts.MkAbs(dir), Dial: w.Dial, Network: checked(w.Net.Newest().Description.Marshal()), Passphrase: []byte(ts.Getenv("DEADDROP_PASSPHRASE")),

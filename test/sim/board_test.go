@@ -115,8 +115,8 @@ func TestABoardLastsADay(t *testing.T) {
 		w.change(func() { w.stop(w.nodes[workers[1]]) })
 		check("after a lost disk and a lost machine", 1, nil)
 		check("aborted long ago", 2, nil)
-		if _, err := reader.Read(ctx, 100); err != session.ErrExpired {
-			t.Errorf("a round that never ran: %v", err)
+		if boxes, err := reader.Read(ctx, 100); err != nil || len(boxes) > 0 {
+			t.Errorf("a round that never ran is aborted, but its reader got %d bytes and the error %v", len(boxes), err)
 		}
 
 		// The gateways may have copied the board before the machine was lost.
