@@ -43,8 +43,9 @@ type Hosts struct {
 
 // Pace is given to the workers and to the gateways; config.File explains it.
 type Pace struct {
-	Mbit   uint16 `toml:"pace_mbit"`
-	Writes uint32 `toml:"pace_writes"`
+	Mbit      uint16 `toml:"pace_mbit"`
+	Writes    uint32 `toml:"pace_writes"`
+	Datagrams uint32 `toml:"pace_datagrams"`
 }
 
 // LoadHosts reads a list of hosts.

@@ -207,6 +207,7 @@ func (h *host) configure(ctx context.Context, id netconf.ID) (file string, err e
 		f.PaceMbit = h.Pace.Mbit
 	case netconf.Gateway:
 		f.PaceWrites = h.Pace.Writes
+		f.PaceDatagrams = h.Pace.Datagrams
 	}
 	listed, _ := h.net.Node(id)
 	f.Listen, f.LedgerListen = anyAddress(listed.Address), anyAddress(listed.Ledger)

@@ -44,10 +44,13 @@ type File struct {
 	// would overflow queues, and each loss costs round trips. Set it a little under the
 	// link's capacity. See docs/performance.md for the kernel settings that it needs.
 	PaceMbit uint16 `toml:"pace_mbit,omitempty"`
-	// PaceWrites is the most writes a second that a gateway makes to its clients.
+	// PaceWrites is the most writes a second that a gateway makes to its TLS clients.
 	// A round's replies are one packet each. Sent all at once they overflow the
 	// machine's queue, and each one lost waits 200 ms or more to be sent again.
 	PaceWrites uint32 `toml:"pace_writes,omitempty"`
+	// PaceDatagrams is the same limit for the replies that go by datagram. A client that
+	// loses both copies of its reply waits seconds before it asks for it.
+	PaceDatagrams uint32 `toml:"pace_datagrams,omitempty"`
 	// BoardMiB is the most disk space that a gateway, or a worker of position 1, uses
 	// for boards; 2048 if zero. In a flood of knocks, the oldest boards are deleted
 	// before their day is over. Leave that much space free, plus two rounds' boards,

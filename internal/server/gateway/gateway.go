@@ -54,9 +54,11 @@ type Config struct {
 	// leaves processors to the round.
 	Handshakes int
 	// Writes, if not zero, is the most outcomes a second to all TLS clients together.
-	Writes   int
-	Log      *slog.Logger
-	Recorder *health.Recorder // may be nil
+	Writes int
+	// Datagrams, if not zero, is the most outcomes a second by datagram, repeats included.
+	Datagrams int
+	Log       *slog.Logger
+	Recorder  *health.Recorder // may be nil
 	// Self is this gateway's name, which decides the boards that it keeps the longest.
 	Self netconf.ID
 	// Disk holds the gateway's copies of the boards. If it is nil, readers are turned away.
@@ -94,9 +96,13 @@ type Gateway struct {
 	nextSocket  atomic.Uint32
 	outboxes    sync.Pool // of *outbox
 
+	// The pace of outcomes; see pace.go.
+	streamPace   *rate.Limiter
+	datagramPace *rate.Limiter
+	firstCopies  atomic.Int64 // calls of sendFirstCopies that are in progress
+
 	// TLS connections.
 	loop       *eventloop.Loop
-	writes     *rate.Limiter
 	handshakes chan struct{} // one token for each handshake that is computing
 	securing   sync.Once
 	secure     *connlimit.Server // made from TLS at the first handshake
@@ -123,19 +129,17 @@ func TLS(cert tls.Certificate) *tls.Config {
 
 func newGateway(ctx context.Context, cfg Config) *Gateway {
 	g := &Gateway{
-		Config:     cfg,
-		ctx:        ctx,
-		roster:     newRoster(cfg.Net.Schedule),
-		admission:  newAdmission(cfg.Self.Index),
-		searches:   rate.NewLimiter(searchesPerSecond, searchBurst),
-		loop:       eventloop.New(eventloop.Config{BatchDelay: readPause}),
-		writes:     rate.NewLimiter(rate.Inf, 0),
-		handshakes: make(chan struct{}, cfg.Handshakes),
-		readers:    newReaders(cfg.BoardRate),
-		rounds:     map[uint64]*round{},
-	}
-	if g.Writes > 0 {
-		g.writes = rate.NewLimiter(rate.Limit(g.Writes), 1+g.Writes/200)
+		Config:       cfg,
+		ctx:          ctx,
+		roster:       newRoster(cfg.Net.Schedule),
+		admission:    newAdmission(cfg.Self.Index),
+		searches:     rate.NewLimiter(searchesPerSecond, searchBurst),
+		loop:         eventloop.New(eventloop.Config{BatchDelay: readPause}),
+		streamPace:   newPace(cfg.Writes, 1),
+		datagramPace: newPace(cfg.Datagrams, batchSize),
+		handshakes:   make(chan struct{}, cfg.Handshakes),
+		readers:      newReaders(cfg.BoardRate),
+		rounds:       map[uint64]*round{},
 	}
 	g.outboxes.New = func() any { return &outbox{gateway: g} }
 	g.slots.limit = g.MaxConns

@@ -37,7 +37,8 @@ const (
 	exemptClaims  = 3
 
 	// An outcome goes twice to a proved address. The repeat waits for everyone's first
-	// copy, within these limits. It is later than a burst of loss usually lasts.
+	// copy, within these limits, and for longer while first copies wait for the pace
+	// (pace.go). It is later than a burst of loss usually lasts.
 	minRepeatDelay = 200 * time.Millisecond
 	maxRepeatDelay = 600 * time.Millisecond
 )
@@ -259,18 +260,24 @@ func (r *round) answer(ctx context.Context, l lookups, repeatAfter <-chan struct
 	defer cancel()
 
 	err := g.Relay.Answer(fetching, *r.ending.Load(), l.ids, func(indexes []int, outcomes []wire.Outcome) {
-		r.send(l, indexes, outcomes, func(to *route) bool { return to.stream == nil })
-		r.send(l, indexes, outcomes, func(to *route) bool { return to.stream != nil })
+		streams, datagrams := r.deliveries(l, indexes, outcomes)
+
+		// Each transport has its own pace, so neither waits for the other.
+		var sending sync.WaitGroup
+		defer sending.Wait()
+		sending.Go(func() { g.sendOnStreams(streams) })
+		g.sendFirstCopies(datagrams)
 		if repeatAfter == nil {
 			return
 		}
+
 		g.tasks.Go(func() {
 			sleep.For(ctx, minRepeatDelay)
 			select {
 			case <-repeatAfter:
 			case <-time.After(maxRepeatDelay - minRepeatDelay):
 			}
-			r.send(l, indexes, outcomes, func(to *route) bool { return to.stream == nil && to.proved })
+			g.sendRepeats(datagrams)
 		})
 	})
 	if err != nil {
@@ -278,27 +285,24 @@ func (r *round) answer(ctx context.Context, l lookups, repeatAfter <-chan struct
 	}
 }
 
-// send sends outcomes, by the routes that are wanted.
-func (r *round) send(l lookups, indexes []int, outcomes []wire.Outcome, wanted func(*route) bool) {
-	g := r.gateway
-	out := g.newOutbox()
-	defer out.release()
-
+// deliveries pairs fetched outcomes with their routes, and sorts them by transport.
+func (r *round) deliveries(l lookups, indexes []int, outcomes []wire.Outcome) (streams, datagrams []delivery) {
+	datagrams = make([]delivery, 0, len(indexes))
 	for k, index := range indexes {
 		if outcomes[k].Status == wire.NotIncluded && l.accepted[index] {
 			r.leftOut.Do(func() {
-				g.Log.Error("a round committed without onions that were accepted; were several workers' disks rolled back?", "round", r.number)
+				r.gateway.Log.Error("a round committed without onions that were accepted; were several workers' disks rolled back?", "round", r.number)
 			})
 		}
-		to := &l.routes[index]
-		if !wanted(to) {
-			continue
+
+		d := delivery{to: &l.routes[index], outcome: &outcomes[k]}
+		if d.to.stream != nil {
+			streams = append(streams, d)
+		} else {
+			datagrams = append(datagrams, d)
 		}
-		if to.stream != nil && g.writes.Wait(g.ctx) != nil {
-			return
-		}
-		out.reply(to, outcomes[k])
 	}
+	return streams, datagrams
 }
 
 // checkExpired follows a failure to fetch replies. The position may have lost its disks

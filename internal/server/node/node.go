@@ -168,6 +168,7 @@ func (s server) runGateway(stop context.Context) error {
 		Net: s.cfg.Net, Relay: relay.Connect(s.cfg), TLS: s.cfg.Present(gateway.TLS(s.cfg.TLS)), Log: s.log, Recorder: s.recorder,
 		Sockets:    sockets,
 		Writes:     int(s.cfg.PaceWrites),
+		Datagrams:  int(s.cfg.PaceDatagrams),
 		Self:       s.cfg.ID,
 		Disk:       durable.Dir(s.cfg.Data),
 		BoardRoom:  int64(s.cfg.BoardMiB) << 20,
