@@ -264,3 +264,27 @@ func TestAfterARevocationOldTicketsBuyOnlyAHandshake(t *testing.T) {
 		}
 	})
 }
+
+// If the first clients were told to ask as soon as the empty rounds before them had ended,
+// they would all claim at once, in a round that is only as slow as any full one.
+func TestEmptyRoundsDoNotShortenTheWaitForAnOutcome(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		c := s.provedClient(0)
+		askAfter := func(round uint64) time.Duration {
+			f.sleepUntil(round, -period/2)
+			accepted := all[wire.Accepted](c.ask(s, upload(round)))
+			if len(accepted) != 1 {
+				f.Fatalf("round %d gave %d receipts", round, len(accepted))
+			}
+			return time.Duration(accepted[0].AskAfterMillis) * time.Millisecond
+		}
+
+		if wait := askAfter(3); wait != period/5 {
+			f.Errorf("after empty rounds, a client is to ask after %v", wait)
+		}
+		if wait := askAfter(4); wait < commitTime || wait > 2*commitTime {
+			f.Errorf("after a round that took %v, a client is to ask after %v", commitTime, wait)
+		}
+	})
+}

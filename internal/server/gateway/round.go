@@ -247,7 +247,11 @@ func (r *round) answerTable(ctx context.Context) {
 	if r.number+1 == g.Net.RoundAt(g.Relay.Now()) {
 		g.lastTable.Store(int64(len(t.clients)))
 		g.noteUploads(t)
-		g.noteLatency(r.number, g.Relay.Now().Sub(g.Net.Deadline(r.number)))
+
+		// A round with nobody to answer is quick, and says nothing about the next one.
+		if len(t.clients) > 0 {
+			g.noteLatency(r.number, g.Relay.Now().Sub(g.Net.Deadline(r.number)))
+		}
 	}
 }
 
