@@ -48,7 +48,7 @@ type File struct {
 	// A round's replies are one packet each. Sent all at once they overflow the
 	// machine's queue, and each one lost waits 200 ms or more to be sent again.
 	PaceWrites uint32 `toml:"pace_writes,omitempty"`
-	// PaceDatagrams is the same limit for the replies that go by datagram. A client that
+	// PaceDatagrams is the same limit for receipts and replies by datagram. A client that
 	// loses both copies of its reply waits seconds before it asks for it.
 	PaceDatagrams uint32 `toml:"pace_datagrams,omitempty"`
 	// BoardMiB is the most disk space that a gateway, or a worker of position 1, uses

@@ -55,7 +55,7 @@ type Config struct {
 	Handshakes int
 	// Writes, if not zero, is the most outcomes a second to all TLS clients together.
 	Writes int
-	// Datagrams, if not zero, is the most outcomes a second by datagram, repeats included.
+	// Datagrams, if not zero, is the most receipts and outcomes a second by datagram.
 	Datagrams int
 	Log       *slog.Logger
 	Recorder  *health.Recorder // may be nil

@@ -1,23 +1,27 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // A batch is uploads for one round that are submitted together.
 type batch struct {
 	onions  []onion.Onion
-	clients []int32 // their indexes in the round's table
+	clients []int32       // their indexes in the round's table
+	full    chan struct{} // closed when it has relay.MaxBatch onions
 }
 
 // maxUnconfirmed bounds the uploads that wait for an intake log, at about 70 MB.
 const maxUnconfirmed = 1 << 17
+
+// minLinger limits the rate of calls to the shards in the last moments before the deadline.
+const minLinger = 25 * time.Millisecond
 
 // upload takes an onion, or answers a repeat of one. refusal says why a new onion
 // cannot be taken now, if it cannot. upload returns the refusal to send, if any.
@@ -118,28 +122,40 @@ func (r *round) sendAccepted(out *outbox, c *client, to *route) {
 // enqueue adds an onion to the batch that is filling. The caller holds r.mu.
 func (r *round) enqueue(index int32, o *onion.Onion) {
 	g := r.gateway
-	if r.batch == nil || len(r.batch.onions) == relay.MaxBatch {
-		b := new(batch)
+	if r.batch == nil {
+		b := &batch{full: make(chan struct{})}
 		r.batch = b
 		g.tasks.Go(func() { r.submit(b) })
 	}
 	g.unconfirmed.Add(1)
 	r.batch.onions = append(r.batch.onions, *o)
 	r.batch.clients = append(r.batch.clients, index)
+
+	if len(r.batch.onions) == relay.MaxBatch {
+		close(r.batch.full)
+		r.batch = nil
+	}
 }
 
 // linger is how long a batch waits to fill. It costs a call and two syncs for each
-// shard, so the wait is long, but it shrinks as the deadline nears.
+// shard, so the wait is long, but it shrinks as the deadline nears. A client sends its
+// upload again after a third of the time that is left. The receipt must come well before
+// that, or the repeats would double a burst.
 func (r *round) linger() time.Duration {
 	g := r.gateway
 	longest := max(100*time.Millisecond, g.Net.Period/60)
 	left := g.Net.Deadline(r.number).Sub(g.Relay.Now())
-	return min(longest, max(left/4, 5*time.Millisecond))
+	return min(longest, max(left/8, minLinger))
 }
 
 func (r *round) submit(b *batch) {
 	g := r.gateway
-	sleep.For(g.ctx, r.linger())
+	select {
+	case <-b.full:
+	case <-time.After(r.linger()):
+	case <-g.ctx.Done():
+	}
+
 	r.mu.Lock()
 	if r.batch == b {
 		r.batch = nil
@@ -181,7 +197,13 @@ func (r *round) advance(b *batch, onions []int, to progress) {
 
 	out := r.gateway.newOutbox()
 	defer out.release()
-	for k := range receipts {
-		r.sendAccepted(out, &receipts[k], &receipts[k].route)
+	for some := range slices.Chunk(receipts, batchSize) {
+		if r.gateway.datagramPace.WaitN(r.gateway.ctx, len(some)) != nil {
+			return
+		}
+		for k := range some {
+			r.sendAccepted(out, &some[k], &some[k].route)
+		}
+		out.flush()
 	}
 }

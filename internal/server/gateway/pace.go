@@ -13,7 +13,8 @@ import (
 // A round's outcomes all become known at once, and each is one packet. A gateway can send
 // them faster than its machine's network interface takes them, and the interface then drops
 // the excess without telling the sender. So each transport's outcomes can be given a pace.
-// Other answers need none, since they leave at the rate at which requests arrive.
+// A batch's receipts come at once too, and share the datagrams' pace (intake.go). Other
+// answers need none, since they leave at the rate at which requests arrive.
 
 // A delivery is an outcome and where to send it.
 type delivery struct {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
+	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 )
 
 // A slowInterface is a socket on a network interface that sends one datagram in each
@@ -22,6 +23,20 @@ type slowInterface struct {
 	emptyAt time.Time
 	dropped int
 	peers   []netip.AddrPort // of the datagrams that were sent, in order
+}
+
+// activate ends the time in which the interface takes everything.
+func (s *slowInterface) activate() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.active = true
+}
+
+// install is an option of fixture.start. It gives the gateway the interface's rate as its pace.
+func (s *slowInterface) install(cfg *gateway.Config) {
+	s.Socket = cfg.Sockets[0]
+	cfg.Sockets[0] = s
+	cfg.Datagrams = int(time.Second / s.interval)
 }
 
 func (s *slowInterface) WriteBatch(datagrams []gateway.Datagram) {
@@ -50,11 +65,7 @@ func TestDatagramOutcomesArePacedAndRepeatsComeLast(t *testing.T) {
 	const count, perSecond = 400, 200
 	withFixture(t, 1, 1000, func(f *fixture) {
 		link := &slowInterface{interval: time.Second / perSecond, queue: 100}
-		s := f.start(0, func(cfg *gateway.Config) {
-			link.Socket = cfg.Sockets[0]
-			cfg.Sockets[0] = link
-			cfg.Datagrams = perSecond
-		})
+		s := f.start(0, link.install)
 
 		// The second shard's replies come while the first's are still being sent.
 		var firstLookup sync.Once
@@ -80,9 +91,7 @@ func TestDatagramOutcomesArePacedAndRepeatsComeLast(t *testing.T) {
 		}
 
 		f.sleepUntil(2, 0)
-		link.mu.Lock()
-		link.active = true
-		link.mu.Unlock()
+		link.activate()
 		f.sleepUntil(2, commitTime+2*count*time.Second/perSecond+time.Second)
 
 		link.mu.Lock()
@@ -101,6 +110,56 @@ func TestDatagramOutcomesArePacedAndRepeatsComeLast(t *testing.T) {
 		}
 		if len(served) < count {
 			f.Errorf("%d first copies were sent after a repeat", count-len(served))
+		}
+	})
+}
+
+// A full batch has nothing to wait for, and its receipts must not overflow the interface.
+func TestAFullBatchIsAcceptedAtOnceAndAtThePace(t *testing.T) {
+	const perSecond = 100_000
+	withFixture(t, 1, 2*relay.MaxBatch, func(f *fixture) {
+		link := &slowInterface{interval: time.Second / perSecond, queue: 1000}
+		s := f.start(0, link.install)
+		clients := make([]*client, relay.MaxBatch)
+		for k := range clients {
+			clients[k] = s.newClient(k)
+		}
+
+		f.sleepUntil(1, -period/4)
+		link.activate()
+		for _, c := range clients {
+			c.send(s, upload(1))
+		}
+		time.Sleep(100 * time.Millisecond)
+
+		receipts := 0
+		for _, c := range clients {
+			receipts += len(all[wire.Accepted](c.receive(s)))
+		}
+		if receipts != len(clients) {
+			f.Errorf("%d of %d uploads have a receipt", receipts, len(clients))
+		}
+	})
+}
+
+// A client repeats its upload after a third of the time that is left, and at least 250 ms.
+// If receipts took that long, the repeats would double a burst at the deadline.
+func TestAReceiptComesBeforeItsClientRepeats(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		c := s.provedClient(0)
+		for k, left := range []time.Duration{3 * time.Second, 1500 * time.Millisecond, 750 * time.Millisecond, 300 * time.Millisecond} {
+			round := uint64(k + 1)
+			f.sleepUntil(round, -left)
+			c.send(s, upload(round))
+			time.Sleep(max(left/3, 250*time.Millisecond) - roundTrip)
+
+			if len(all[wire.Accepted](c.receive(s))) != 1 {
+				f.Errorf("an upload with %v left would have been repeated", left)
+			}
+			time.Sleep(time.Second)
+			c.receive(s)
 		}
 	})
 }
