@@ -98,6 +98,7 @@ translates them.
 | [fault-injection](fault-injection.md) | Fail the real program from outside, with no root. Every run, the failed ones too; 15 s is met with under a second to spare |
 | [simulation](simulation.md) | The real servers on a fake clock, network and disk: 10,000 schedules with no violation, after a first run with 13 failures |
 | [real-machines](real-machines.md) | Forty rounds of power cuts and other faults on 28 machines, twice. No violation; two rounds still missed 15 s |
+| [gateways-on-real-machines](gateways-on-real-machines.md) | 2,000,000 mixed clients on 57 machines, with a burst at the deadline and with new addresses. Needless repeats lost uploads at first; after a fix every on-time upload got in |
 | [independent-check](independent-check.md) | Another's client, faults and checker: the promises held on 1,605,411 onions. The time limits need processors to spare |
 | [the audit](../docs/audit.md) | Two auditors, from the documents alone. No message went wrong; rounds were lost on slow disks and at a 6 s period |
 | [attacks](attacks.md) | Two corrupt positions against an honest one. Each defence was taken out in turn, and a test failed |
