@@ -97,3 +97,8 @@ the clients return with new serials.
 **Draining a gateway shrank the others' shares,** just when its clients moved to them. Sending a refused client to a second gateway would, by our estimate, still have left
 too little room, because a place stays reserved for three rounds after its client has moved. So only serving gateways divide the capacity, and a drained one gets an extra share for nine rounds.
 A flood in those rounds can exceed the capacity by that share. We preferred this to refusing honest clients at every planned change.
+
+## Claims during a flood
+
+In the first flood of 630,000 newcomers, three lottery winners whose gateway was killed never got their outcome, and the checker called that a violation. A refusal by datagram is not final, so every refused client
+claims too, and the winners' claims shared one budget with those. A winner's ticket now records the round, and its claims have the priority of a client with a place. A winner that lost its receipt as well still competes with the flood.

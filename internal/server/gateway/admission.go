@@ -166,6 +166,11 @@ func (a *admission) admit(t *ticket.Contents, place placement, round uint64, sha
 		a.reserve(u, t)
 		return true
 	}
+	if place == nowhere {
+		// The ticket still records the upload, which gives the claim for it priority.
+		t.Home = wire.NoGateway
+		t.Admitted = max(t.Admitted, round)
+	}
 	a.enter(u, t)
 	u.used++
 	u.unreserved++

@@ -238,3 +238,28 @@ func TestARestartAfterALongStallDoesNotReviveALapsedTicket(t *testing.T) {
 		}
 	})
 }
+
+func TestALotteryWinnerGetsItsReplyElsewhereDuringAFloodOfClaims(t *testing.T) {
+	const share = 32
+	withFixture(t, 2, 2*share, func(f *fixture) {
+		first, second := f.start(0), f.start(1)
+		uploadAll(1, first.provedClients(0, share-share/16), only(first))
+		winner, u := first.provedClient(100), upload(1)
+		if len(all[wire.Accepted](winner.ask(first, u))) != 1 || winner.ticket.Home != wire.NoGateway {
+			f.Fatal("the client did not win an unreserved place")
+		}
+		first.kill()
+		flood := second.provedClients(1000, 5000)
+
+		f.sleepUntil(1, commitTime+5*time.Second)
+		for range 16 { // enough to use up the budget for searches
+			time.Sleep(250 * time.Millisecond)
+			for _, c := range flood {
+				c.send(second, claimOf(upload(1)))
+			}
+		}
+		if f.replies(winner.ask(second, claimOf(u)), u) != 1 {
+			f.Error("its claim was dropped")
+		}
+	})
+}

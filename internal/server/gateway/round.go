@@ -103,7 +103,9 @@ func (g *Gateway) round(number uint64) *round {
 // claim answers a claim now, or arranges for that.
 func (r *round) claim(out *outbox, req *request, f wire.Claim, open uint64) {
 	g := r.gateway
-	placed := g.placeOf(&req.ticket) >= atBackup
+	// In a flood, all who were refused claim too. Those who were admitted must not queue behind them.
+	wonLottery := req.ticket.Home == wire.NoGateway && req.ticket.Admitted >= r.number
+	placed := wonLottery || g.placeOf(&req.ticket) >= atBackup
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
