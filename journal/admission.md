@@ -102,3 +102,9 @@ A flood in those rounds can exceed the capacity by that share. We preferred this
 
 In the first flood of 630,000 newcomers, three lottery winners whose gateway was killed never got their outcome, and the checker called that a violation. A refusal by datagram is not final, so every refused client
 claims too, and the winners' claims shared one budget with those. A winner's ticket now records the round, and its claims have the priority of a client with a place. A winner that lost its receipt as well still competes with the flood.
+
+## A review of those fixes
+
+Another reviewer reproduced two ways for a thief to outlast a revocation. A stolen replica could hand out a key that claimed a revocation far in the future, and that key then displaced every honest one.
+We had let keys announce revocations for the sake of a gateway that had missed one. Such a key is now provisional: it seals nothing, and is forgotten once no replica lists it. And repeating an upload on an open
+connection brought back the place that the revocation had removed, so the connection now also gets a new serial.

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"encoding/json"
+	"math"
 	"net/netip"
 	"sync/atomic"
 	"testing"
@@ -216,6 +217,67 @@ func TestAForgedPlaceDoesNotSurviveARevocation(t *testing.T) {
 			if got.Ticket.KeyID() == newKey && got.Home != wire.NoGateway {
 				f.Error("a forged place was sealed under the new key")
 			}
+		}
+	})
+}
+
+func TestRepeatingAnUploadDoesNotBringARevokedPlaceBack(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		thief := s.provedClient(0)
+		f.sleepUntil(2, -period+time.Second)
+		conn := s.connect(thief.ticket, wire.Poll{})
+		listen(conn, time.Second)
+		u := upload(2)
+		thief.ask(s, u)
+		f.revoke()
+
+		go conn.Write(wire.Append(nil, u))
+		oldKey := ticket.SealingKey{ID: ticket.KeyID{1}, Secret: [32]byte{1}}
+		newKey := ticket.SealingKey{ID: ticket.KeyID{2}, Secret: [32]byte{2}}
+		before := nt.Must(oldKey.Open(&thief.ticket.Ticket))
+		got := all[wire.Ticket](listen(conn, time.Second))
+		if len(got) != 1 || nt.Must(newKey.Open(&got[0].Ticket)).Serial == before.Serial {
+			f.Errorf("it got %d tickets, or kept its serial", len(got))
+		}
+	})
+}
+
+// A stolen replica hands out a key that claims to be newer than any revocation.
+func TestAPlantedKeyDoesNotSurviveARevocation(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		planted := record.TicketKey{ID: ticket.KeyID{9}, Secret: [32]byte{9}, Round: 100_000, Revoked: math.MaxInt64}
+		f.change(func() { f.news.Keys = append(f.news.Keys, planted) })
+		time.Sleep(3 * time.Second)
+
+		f.change(func() { f.news.Keys = f.news.Keys[:1] })
+		newKey := f.revoke()
+		if got := s.newClient(1).ticket.Ticket.KeyID(); got != newKey {
+			f.Errorf("tickets are sealed under key %v, want %v", got, newKey)
+		}
+	})
+}
+
+// A ticket from before a revocation is a newcomer's, during its grace period too.
+func TestAnOldTicketHoldsNoPlaceDuringItsGrace(t *testing.T) {
+	const capacity = 32
+	withFixture(t, 1, capacity, func(f *fixture) {
+		s := f.start(0)
+		old := uploadAll(1, s.provedClients(0, 1), only(s))
+		f.sleepUntil(1, time.Second)
+		f.revoke()
+
+		renewed := all[wire.Ticket](listen(s.connect(old[0].ticket, wire.Poll{}), time.Second))
+		if len(renewed) != 1 || renewed[0].Home != wire.NoGateway {
+			f.Errorf("the handshake gave %d tickets, or the old place", len(renewed))
+		}
+		round := f.net.RoundAt(time.Now())
+		uploadAll(round, s.provedClients(100, capacity-capacity/16), only(s))
+		f.sleepUntil(round+1, -period/2)
+		uploadAll(round+1, s.provedClients(200, capacity/16), only(s))
+		if len(uploadAll(round+1, old, only(s))) > 0 {
+			f.Error("it took a place that was reserved for another client")
 		}
 	})
 }

@@ -149,6 +149,7 @@ func (s *stream) dropStolenPlace() {
 	}
 	if _, err := s.gateway.roster.key(*s.resumedUnder); errors.Is(err, errRetiring) || errors.Is(err, errStolen) {
 		s.ticket.Admitted = 0
+		rand.Read(s.ticket.Serial[:]) // or repeating an upload would bring the place back
 		s.resumedUnder = nil
 	}
 }

@@ -76,14 +76,18 @@ func (g *Gateway) syncWith(replica int) {
 			report.Commits = g.commits.list()
 		}
 
+		revoked := g.Net.LastRevocation(1)
 		news, err := g.Relay.Sync(g.ctx, replica, report)
+		if g.Net.LastRevocation(1) != revoked {
+			continue // the answer may be the last word of a stolen replica
+		}
 		open := g.Net.RoundAt(g.Relay.Now())
 		if err == nil && !restored {
 			g.admission.restore(news.Admissions, open)
 			g.commits.restore(news.Admissions.Commits, open)
 			restored = true
 		}
-		if err == nil && g.roster.update(replica, news, g.Net.LastRevocation(1), open) {
+		if err == nil && g.roster.update(replica, news, revoked, open) {
 			g.admission.releaseAll() // their clients will come back with new serials
 		}
 		sleep.For(g.ctx, g.Net.GatewaySyncInterval())
@@ -108,6 +112,11 @@ type knownKey struct {
 	record.TicketKey
 	key     ticket.SealingKey
 	learned time.Time
+	// A key is provisional if it names a round or a revocation that this gateway does not know
+	// of yet. A stolen replica can invent those, so such a key seals nothing, and is forgotten
+	// as soon as no replica lists it.
+	provisional bool
+	listed      time.Time
 	// trusted is false once the key has been found stolen. If it was trusted before,
 	// its tickets still work until graceEnds.
 	trusted   bool
@@ -134,13 +143,20 @@ func (r *roster) update(replica int, news record.GatewayNews, revoked int64, ope
 	r.revoked = revoked
 
 	for _, k := range news.Keys {
-		if !slices.ContainsFunc(r.keys, func(known *knownKey) bool { return known.ID == k.ID }) {
+		index := slices.IndexFunc(r.keys, func(known *knownKey) bool { return known.ID == k.ID })
+		if index < 0 {
 			key := ticket.SealingKey{ID: k.ID, Secret: k.Secret}
 			clear(k.Secret[:])
-			r.keys = append(r.keys, &knownKey{TicketKey: k, key: key, learned: time.Now()})
+			index = len(r.keys)
+			r.keys = append(r.keys, &knownKey{TicketKey: k, key: key, learned: time.Now(), provisional: true})
 		}
+		known := r.keys[index]
+		known.listed = time.Now()
+		known.provisional = known.provisional && (known.Round > open+1 || known.Revoked > revoked)
 	}
-	r.keys = slices.DeleteFunc(r.keys, func(k *knownKey) bool { return r.schedule.TicketKeyExpired(k.Round, open) })
+	r.keys = slices.DeleteFunc(r.keys, func(k *knownKey) bool {
+		return r.schedule.TicketKeyExpired(k.Round, open) || (k.provisional && time.Since(k.listed) > r.schedule.GatewaySilence())
+	})
 
 	r.sealing = nil
 	var best *knownKey
@@ -150,7 +166,7 @@ func (r *roster) update(replica int, news record.GatewayNews, revoked int64, ope
 			k.graceEnds = time.Now().Add(r.grace)
 			retired = true
 		}
-		k.trusted = !stolen
+		k.trusted = !stolen && !k.provisional
 
 		if k.trusted && (best == nil || k.betterThan(best)) {
 			best = k
@@ -189,7 +205,7 @@ func (r *roster) key(id ticket.KeyID) (*ticket.SealingKey, error) {
 		case k.ID != id:
 		case k.trusted:
 			return &k.key, nil
-		case time.Now().Before(k.graceEnds):
+		case k.provisional || time.Now().Before(k.graceEnds):
 			return &k.key, errRetiring
 		default:
 			return &k.key, errStolen

@@ -97,6 +97,7 @@ func (s *ticketKeyStore) copyFrom(ctx context.Context, peer netconf.ID) {
 	call := api.Salts.Call(api.None{}, nil)
 	call.To = peer
 	for running := true; running; running = sleep.For(ctx, min(r.Net.Period, 5*time.Second)) {
+		revoked := r.Net.LastRevocation(1) // read first, so that it is not the peer's own revocation
 		calling, cancel := context.WithTimeout(ctx, r.Net.Period)
 		answer, err := r.Client.Do(calling, call)
 		cancel()
@@ -109,8 +110,10 @@ func (s *ticketKeyStore) copyFrom(ctx context.Context, peer netconf.ID) {
 		// A stolen replica must not plant a key that would pass for one made after its revocation.
 		open := r.Net.RoundAt(r.clock.Now())
 		for _, salt := range salts {
-			possible := salt.Round <= open && salt.Revoked <= r.Net.LastRevocation(1)
-			if possible && !r.Net.TicketKeyExpired(salt.Round, open) && len(s.list()) < record.MaxTicketKeys {
+			possible := salt.Round <= open && salt.Revoked <= revoked
+			unrevoked := slices.DeleteFunc(s.list(), func(k record.TicketKey) bool { return k.Revoked < revoked })
+			hasRoom := len(s.list()) < record.MaxTicketKeys || (salt.Revoked == revoked && len(unrevoked) < record.MaxTicketKeys)
+			if possible && hasRoom && !r.Net.TicketKeyExpired(salt.Round, open) {
 				s.store(salt)
 			}
 		}
