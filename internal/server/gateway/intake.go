@@ -28,6 +28,7 @@ const minLinger = 25 * time.Millisecond
 func (r *round) upload(out *outbox, req *request, f *wire.Upload, refusal wire.Refused) wire.Refused {
 	g := r.gateway
 	id := f.Onion.ID()
+	req.route.uploaded = true
 	refuse := func(why wire.Reason) wire.Refused {
 		refusal.Reason = why
 		return refusal
@@ -186,6 +187,9 @@ func (r *round) advance(b *batch, onions []int, to progress) {
 			continue
 		}
 		for known := range r.table.routes(b.clients[k]) {
+			if !known.uploaded {
+				continue
+			}
 			// The receipt takes the route's credit with it, but for what the outcome needs.
 			receipt := *c
 			receipt.route = *known

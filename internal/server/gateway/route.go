@@ -20,6 +20,8 @@ type route struct {
 	// may be a victim's, so it is sent no more bytes than came from it: its credit.
 	proved bool
 	credit int32
+
+	uploaded bool // the onion came this way, and not only a claim for it
 }
 
 // headerCost is the IPv6 and UDP headers, which count towards a datagram's size.

@@ -158,3 +158,26 @@ func TestClaimsForOldRoundsAreCheap(t *testing.T) {
 		}
 	})
 }
+
+// An upload waits for the intake logs. Meanwhile its client connects anew, and only claims.
+func TestAReceiptGoesOnlyWhereTheOnionCameFrom(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		f.override = func(route string, _ uint64) ([]byte, bool) {
+			if route == "append" {
+				time.Sleep(time.Second)
+			}
+			return nil, false
+		}
+		s := f.start(0)
+		c, u := s.provedClient(0), upload(1)
+		c.send(s, u)
+		time.Sleep(100 * time.Millisecond)
+
+		if got := listen(s.connect(c.ticket, claimOf(u)), 5*time.Second); len(all[wire.Accepted](got)) > 0 {
+			f.Error("a claim was answered with Accepted")
+		}
+		if len(all[wire.Accepted](c.receive(s))) != 1 {
+			f.Error("the upload got no receipt")
+		}
+	})
+}

@@ -80,6 +80,7 @@ func (t *table) update(index int32, latest *route) *route {
 			known.key = latest.key
 			known.sealedBy = latest.sealedBy
 			known.request = latest.request
+			known.uploaded = known.uploaded || latest.uploaded
 			known.proved = known.proved || latest.proved
 			known.credit = min(known.credit+latest.credit, maxCredit)
 			return known
