@@ -55,6 +55,16 @@ type tap struct {
 	u *user
 }
 
+// Read takes a moment. If a whole handshake took no time, the scheduler would decide
+// whether a request that starts with it goes over TLS or by datagram.
+func (c tap) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if err == nil && c.u.datagrams {
+		time.Sleep(time.Millisecond)
+	}
+	return n, err
+}
+
 func (c tap) Write(b []byte) (int, error) {
 	c.u.note(len(b))
 	return c.Conn.Write(b)
