@@ -97,7 +97,8 @@ func (b *Bench) connecting() time.Duration {
 		return 0
 	}
 	clients := b.workload.Clients + b.workload.FloodClients(cluster.Capacity(b.workload.Places()))
-	return connectCost * time.Duration(clients) / time.Duration(runtime.GOMAXPROCS(0))
+	computing := connectCost * time.Duration(clients) / time.Duration(runtime.GOMAXPROCS(0))
+	return max(computing, load.ConnectDelay(b.workload, b.generators))
 }
 
 // preparation is the time from the start of the load to its first upload.

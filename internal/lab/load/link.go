@@ -53,6 +53,14 @@ func transit(link workload.ClientsLink, buffer *[2]time.Duration) []time.Duratio
 	return delays
 }
 
+// ConnectDelay is the least time in which the generators can connect all of a workload's
+// clients, given the link's delay and the limit on handshakes in progress.
+func ConnectDelay(w workload.Workload, generators int) time.Duration {
+	const crossings = 8 // TCP, TLS and the first poll take six, and the rest is margin
+	each := crossings * w.Most(func(t workload.Traffic) float64 { return (t.ClientsLink.Delay + t.ClientsLink.Jitter).Seconds() })
+	return time.Duration(each * float64(w.Clients/(maxHandshakes*generators)) * float64(time.Second))
+}
+
 // delayDial adds the link's delay and jitter to TCP connections, if the workload has any.
 func (g *generator) delayDial(dial netem.Dial) netem.Dial {
 	longest := g.Workload.Most(func(t workload.Traffic) float64 { return (t.ClientsLink.Delay + t.ClientsLink.Jitter).Seconds() })
