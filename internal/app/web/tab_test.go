@@ -59,8 +59,10 @@ func newTab(t *testing.T, browser context.Context, url string) tab {
 		for m, err := range console {
 			// A refused call is logged too, and is the page's to explain.
 			refused := m.Source == "network" && strings.HasPrefix(m.URL, url+"api/")
-			if err == nil && m.Type != "debug" && !refused {
-				t.Errorf("console: %v", m)
+			// The browser fetches the tab's icon when it likes, which may be after the server has stopped.
+			lateIcon := m.Source == "network" && m.URL == url+"icon.svg" && strings.Contains(fmt.Sprint(m), "ERR_CONNECTION_REFUSED")
+			if err == nil && m.Type != "debug" && !refused && !lateIcon {
+				t.Errorf("console: %v (%s)", m, m.URL)
 			}
 		}
 	}()
