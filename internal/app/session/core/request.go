@@ -222,6 +222,11 @@ func (m *Machine) uploadTimeout(r *request) time.Duration {
 }
 
 func (m *Machine) claimTimeout(r *request) time.Duration {
+	// The first claims find a gateway that works, so one slow round trip must not draw them out.
+	const quickTries = 5
+	if !r.onStream && r.misses < quickTries {
+		return min(m.datagramTimeout(r.misses), m.gatewayTimeout()/2)
+	}
 	if !r.onStream {
 		return m.datagramTimeout(r.misses)
 	}

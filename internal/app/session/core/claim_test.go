@@ -1,0 +1,50 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/session/core"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// One poll's answer is delayed, so the client believes that round trips are long. Then its claims are lost.
+func TestOneSlowAnswerDoesNotDrawOutTheFirstClaims(t *testing.T) {
+	n, _ := nt.Found(func(d *netconf.Description) { d.Period = 30 * time.Second })
+	now := n.Deadline(1)
+	m := core.New(core.Config{Net: n, Seed: 1}, now)
+	known := wire.Ticket{Key: ticket.ClientKey{1}}
+
+	var claims []time.Time
+	for sent := 0; len(claims) < 5; {
+		a := m.Next(now)
+		switch {
+		case a.Kind == core.Wait:
+			now = a.Until
+		case a.Kind == core.Dial && sent == 0:
+			m.Connected(now)
+		case a.Kind == core.Write:
+			m.Receive(now, new(m.Stream()), known)
+		case a.Kind == core.Send:
+			sent++
+			id := ticket.RequestID{byte(sent)}
+			if _, ok := m.Frame(a).(wire.Claim); ok {
+				claims = append(claims, now)
+			}
+			m.AppendDatagram(nil, a, id)
+			if sent == 1 {
+				now = now.Add(1200 * time.Millisecond)
+				_, from, _ := m.Open(now, ticket.AppendResponse(nil, &known.Key, a.Gateway, id, wire.Append(nil, known)))
+				m.Receive(now, &from, known)
+				m.Claim(now, 1, onion.ID{1})
+			}
+		}
+	}
+	if took := claims[4].Sub(claims[0]); took > 6*time.Second {
+		t.Errorf("five claims took %v", took)
+	}
+}
