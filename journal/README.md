@@ -55,6 +55,7 @@ translates them.
 | | |
 |---|---|
 | [tickets-and-datagrams](tickets-and-datagrams.md) | One TLS handshake gives a ticket, and a round is then a few UDP datagrams. Waking a thread cost more than all the cryptography |
+| [gateway-results](gateway-results.md) | 2,000,000 mixed clients on one machine in 4.0 to 4.3 s and 19 GB. A datagram client costs 64 µs a round, where the goal was 30 |
 | [lost-replies](lost-replies.md) | Send each outcome twice: 1% loss adds 0.25 s at the 99.9th percentile. Acknowledging and asking lost. A client behind a NAT claims just before the deadline |
 | [quic](quic.md) | Rejected: 400 to 495 µs a round and 67 KB for each client |
 | [cheap-tls](cheap-tls.md) | One event loop below `crypto/tls`, which reads in batches: about 55 µs and 10 KB, where goroutines took 210 µs and 22 KB |
