@@ -108,3 +108,8 @@ claims too, and the winners' claims shared one budget with those. A winner's tic
 Another reviewer reproduced two ways for a thief to outlast a revocation. A stolen replica could hand out a key that claimed a revocation far in the future, and that key then displaced every honest one.
 We had let keys announce revocations for the sake of a gateway that had missed one. Such a key is now provisional: it seals nothing, and is forgotten once no replica lists it. And repeating an upload on an open
 connection brought back the place that the revocation had removed, so the connection now also gets a new serial.
+
+## One replica's counts are not enough
+
+In one simulated flood all of position 1 restarted, and for a round a gateway could hear only a replica with an old disk. It gave its clients' places to the flood, and later refused one of them.
+A gateway now reserves no new place until it has read the counts of two replicas. The saved counts can still be a period old, so a rarer form of this remains.

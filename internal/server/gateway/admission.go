@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -98,6 +99,8 @@ type admission struct {
 	places map[uint64]uint64
 	// restored counts the places from before a restart whose clients have not come back yet.
 	restored int
+	// copies counts the replicas whose copy of the counts has been read.
+	copies int
 	// restoredUntil is the last round in which any of those can have been used.
 	restoredUntil uint64
 	// served lists the last few rounds in which anyone uploaded here, oldest first.
@@ -159,7 +162,8 @@ func (a *admission) admit(t *ticket.Contents, place placement, round uint64, sha
 	}
 	// A client that stays away from its home moves its place here, or the place would lapse.
 	moves := place == nowhere || (place != retiring && t.Admitted+1 < round)
-	if moves && a.held() < share-share/lotteryDivisor {
+	informed := a.copies > netconf.Replicas/2 // a single replica may have an old disk
+	if moves && informed && a.held() < share-share/lotteryDivisor {
 		if u.contested {
 			*a.prefixCount(u, t)++
 		}
@@ -311,11 +315,12 @@ func (a *admission) report() record.Admissions {
 // restore takes up one replica's copy of the counts from before a restart. It ignores
 // impossible counts, which the thief of an earlier gateway may have left.
 func (a *admission) restore(before record.Admissions, open uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.copies++
 	if before.Round == 0 || before.Round > open || before.Used < 0 {
 		return
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	a.restored = max(a.restored, before.Reserved-len(a.places))
 	a.restoredUntil = open
 
