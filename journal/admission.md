@@ -112,4 +112,4 @@ connection brought back the place that the revocation had removed, so the connec
 ## One replica's counts are not enough
 
 In one simulated flood all of position 1 restarted, and for a round a gateway could hear only a replica with an old disk. It gave its clients' places to the flood, and later refused one of them.
-A gateway now reserves no new place until it has read the counts of two replicas. The saved counts can still be a period old, so a rarer form of this remains.
+A gateway now reserves no new place until it has read the counts of two replicas. In another schedule all replicas lost power 25 s after their last save, with the same result. They now save within a second when a gateway has reserved more places. Places from the last 1.5 s can still be given out twice.

@@ -31,6 +31,7 @@ type gatewayRegistry struct {
 	mu       sync.Mutex
 	heard    map[int]time.Time
 	admitted map[int]record.Admissions // see admissions
+	grew     bool                      // a gateway has reserved more places since the last save
 }
 
 func newGatewayRegistry(r *Replica) *gatewayRegistry {
@@ -49,15 +50,25 @@ func (g *gatewayRegistry) admissions() map[int]record.Admissions {
 	return g.admitted
 }
 
-// storeAdmissions saves the reports once a period, until ctx ends.
+// storeAdmissions saves the reports until ctx ends: once a period, and sooner when a
+// gateway has reserved more places, since it would give those out twice if they were lost.
 func (g *gatewayRegistry) storeAdmissions(ctx context.Context) {
 	r := g.replica
 	durable.Tidy(r.Disk, admissionsFile)
-	for sleep.For(ctx, r.Net.Period) {
+	saved := time.Now()
+	for sleep.For(ctx, time.Second) {
+		var reports []byte
 		g.mu.Lock()
-		reports, _ := json.Marshal(g.admissions()) // numbers always encode
+		if g.grew || time.Since(saved) >= r.Net.Period {
+			reports, _ = json.Marshal(g.admissions()) // numbers always encode
+			g.grew = false
+		}
 		g.mu.Unlock()
-		r.Disk.Write(admissionsFile, reports) // a disk that fails is reported when a share is stored
+
+		if reports != nil {
+			saved = time.Now()
+			r.Disk.Write(admissionsFile, reports) // a disk that fails is reported when a share is stored
+		}
 	}
 }
 
@@ -72,6 +83,7 @@ func (g *gatewayRegistry) serve(_ context.Context, req rpc.Request, _ api.None) 
 	defer g.mu.Unlock()
 	g.heard[from] = time.Now()
 	if report.Round > 0 {
+		g.grew = g.grew || report.Reserved > g.admissions()[from].Reserved
 		g.admissions()[from] = report
 	}
 

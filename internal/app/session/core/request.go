@@ -223,7 +223,7 @@ func (m *Machine) uploadTimeout(r *request) time.Duration {
 
 func (m *Machine) claimTimeout(r *request) time.Duration {
 	// The first claims find a gateway that works, so one slow round trip must not draw them out.
-	const quickTries = 5
+	const quickTries = 8
 	if !r.onStream && r.misses < quickTries {
 		return min(m.datagramTimeout(r.misses), m.gatewayTimeout()/2)
 	}
