@@ -113,3 +113,9 @@ connection brought back the place that the revocation had removed, so the connec
 
 In one simulated flood all of position 1 restarted, and for a round a gateway could hear only a replica with an old disk. It gave its clients' places to the flood, and later refused one of them.
 A gateway now reserves no new place until it has read the counts of two replicas. In another schedule all replicas lost power 25 s after their last save, with the same result. They now save within a second when a gateway has reserved more places. Places from the last 1.5 s can still be given out twice.
+
+## Newcomers during a rolling restart
+
+With every client on TLS and two gateways, a restart sent half the clients to the other gateway, and they filled its share. They could still go home, but up to 11 newcomers a round could not, and were refused.
+A client with a place elsewhere now leaves the last sixteenth of a share to those without one. That alone was not enough: refusing such a client also started the lottery in the next round, and now it does not.
+With both changes `TestChangeGateway` and `TestChangeFormat` passed with `-tls`. `TestChangeRestart` with `-tls` still failed, with 27,999 replies of 28,000, where it had had 27,968. That is not yet fixed.

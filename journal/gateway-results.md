@@ -96,5 +96,5 @@ A client uses 145 MB a month by datagram, and 122 MB over TLS, where it used 108
 
 At 1400eb9, 2 of 800 schedules of `sim.TestFloodSchedules` failed. Neither gave a wrong answer. CI runs about 100 new schedules, so it will sometimes fail on these until they are fixed.
 
-- Seed 202246826784 fails in about half of its runs. After 30% loss and a restart of all of position 1, a final claim gets no answer within 5 s. We have not found the cause.
-- Seed 202246826332 failed once, and not in 16 repeats. A client missed two rounds, won the lottery at its backup, and lost its place a round later. Refusing it at the backup would send it home in time, but we could not confirm that.
+- Seed 202246826784 fails in about half of its runs. After 30% loss and a restart of all of position 1, a final claim gets no answer within 5 s. We have not found the cause. Seed 819392393674, one of 150 later schedules, failed in the same way.
+- Seed 202246826332 failed once, and not in 16 repeats. A client missed two rounds, won the lottery at its backup, and lost its place a round later. A backup now refuses such a client, which sends it home, but we could not confirm that this cures it.

@@ -156,6 +156,9 @@ func (a *admission) admit(t *ticket.Contents, place placement, round uint64, sha
 	if round == a.restoredUntil {
 		taken += share / lotteryDivisor // the lottery may have been drawn before the restart
 	}
+	if place == atBackup || place == atOthers {
+		taken += share / lotteryDivisor // it can go home, so the last places are for those who cannot
+	}
 	full := taken >= share || u.used+u.usedBefore >= share
 	if full || !a.wins(u, t) {
 		return a.refuse(u, t, place)
@@ -182,7 +185,7 @@ func (a *admission) admit(t *ticket.Contents, place placement, round uint64, sha
 }
 
 func (a *admission) refuse(u *usage, t *ticket.Contents, place placement) bool {
-	if u != nil && place != atHome {
+	if u != nil && (place == nowhere || place == retiring) { // the others have a place to go to
 		u.refused = true
 		if a.firstRefusal(u, t) {
 			a.enter(u, t)
