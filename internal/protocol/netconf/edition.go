@@ -51,11 +51,31 @@ func (e *Edition) Order(position, piece int) []ID {
 // uploads after any one machine fails, even if the position has only three.
 const LogsPerShard = 3
 
-// LogLimit is the most onions in one intake log. Any one of a shard's logs has room
-// for all of the shard's share of the capacity.
+// GatewayShare is how many uploads a gateway admits as they arrive, in each round. The
+// shares add up to the capacity even when one gateway has failed.
+func (e *Edition) GatewayShare() int {
+	others := max(len(e.Serving(1, Gateway))-1, 1)
+	return (e.Capacity + others - 1) / others
+}
+
+// MaxUploads is the most that the gateways together admit to a flooded round. Each admits
+// a share on arrival, a share by a draw, and a share from TLS connections that were open
+// before the round. A drained gateway does too, since its clients leave it gradually.
+func (e *Edition) MaxUploads() int {
+	gateways := 0
+	for _, node := range e.Nodes(1, Gateway) {
+		if node.Address != "" {
+			gateways++
+		}
+	}
+	return 3 * e.GatewayShare() * gateways
+}
+
+// LogLimit is the most onions in one intake log. Any two of a shard's logs have room for
+// the shard's part of a flooded round, and any one for its part of the capacity.
 func (e *Edition) LogLimit() int {
-	share := e.Capacity / e.Positions[0].Shards
-	return min(e.Capacity, share*4/3+1024)
+	half := (e.MaxUploads() + 1) / 2
+	return min(half, half/e.Positions[0].Shards*4/3+1024)
 }
 
 // ShardLimit is the most onions in one input shard of a position. Later positions

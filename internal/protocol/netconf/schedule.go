@@ -23,6 +23,7 @@ const AbortsKept = 24 * time.Hour
 //	-1     Opens    intake opens
 //	-0.6   Prepare  workers make noise, while no earlier round needs them
 //	-0.1   Start    requests for pieces are sent, and wait for their answers
+//	-1/15  Draw     a flooded gateway draws among the uploads that wait
 //	 0     Deadline intake closes
 //	+5/6   Cutoff   a round that has not committed aborts; secrets are erased
 type Schedule struct {
@@ -67,6 +68,10 @@ func (s Schedule) Prepare(round uint64) time.Time { return s.Deadline(round).Add
 
 // Start is when workers begin to serve the round's pieces.
 func (s Schedule) Start(round uint64) time.Time { return s.Deadline(round).Add(-s.period / 10) }
+
+// Draw is when a gateway that has had more than its share of uploads admits the first of
+// those that wait. It admits more at the deadline.
+func (s Schedule) Draw(round uint64) time.Time { return s.Deadline(round).Add(-s.period / 15) }
 
 // Seal is when the intake logs are sealed, unless the gateways are still passing
 // on what reached them in time.

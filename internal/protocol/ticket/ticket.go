@@ -3,14 +3,14 @@
 // The design follows Network Time Security (RFC 8915). A client gets a ticket and a key
 // over TLS. The ticket is that key and a little state, encrypted under a key that only
 // position 1's gateways have. From then on the client sends its ticket with each
-// datagram (datagram.go), and the gateway recovers the key from it.
+// request (request.go), and the gateway recovers the key from it.
 //
 // Everything is encrypted with XChaCha20-Poly1305 under a random nonce. Gateways are
 // stateless, restart, and share keys with one another, so no counter could keep their
 // nonces distinct; 128 or more random bits do.
 //
 // The package has no socket, disk or clock, and decides nothing: whether a ticket is
-// too old, or earns a place in a round, is the gateway's policy.
+// too old is the gateway's policy.
 package ticket
 
 import (
@@ -25,61 +25,59 @@ import (
 )
 
 const (
-	keySize     = chacha20poly1305.KeySize
-	nonceSize   = chacha20poly1305.NonceSizeX
-	tagSize     = chacha20poly1305.Overhead
-	addressSize = 16 + 2
+	keySize   = chacha20poly1305.KeySize
+	nonceSize = chacha20poly1305.NonceSizeX
+	tagSize   = chacha20poly1305.Overhead
 
-	contentsSize = keySize + len(Serial{}) + addressSize + 8 + 8 + 2
+	contentsSize = keySize + len(Serial{}) + 4*8
 
 	// Size is the length of a ticket.
 	Size = len(KeyID{}) + nonceSize + contentsSize + tagSize
 )
 
-// ErrInvalid is a ticket or a datagram that is malformed or fails authentication.
+// ErrInvalid is a ticket, request or response that is malformed or fails authentication.
 // It is never more specific, and must never be answered.
 var ErrInvalid = errors.New("not authentic")
 
-// A ClientKey protects the datagrams of one client. Each ticket comes with a new one.
+// A ClientKey protects the requests and responses of one client. Each ticket comes with a new one.
 type ClientKey [keySize]byte
 
 // Format keeps the key out of logs.
 func (ClientKey) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
 
-// A Serial is the same in all the tickets that one running client is given.
+// A Serial is the same in all the tickets that descend from one TLS handshake.
 type Serial [16]byte
 
-// An Address is an IP address and a port. Unlike netip.AddrPort it holds no pointer,
-// so the garbage collector need not scan a table of millions.
-type Address [addressSize]byte
+// A Prefix is a block of IP addresses that counts as one source in a flood: an IPv4 /24
+// or an IPv6 /40. An ordinary IPv6 allocation, a /32, is then 256 prefixes. With /48s it
+// would be 65,536, which is enough to crowd out everybody else.
+type Prefix uint64
 
-// AddressOf drops any IPv6 zone.
-func AddressOf(from netip.AddrPort) (a Address) {
-	ip := from.Addr().As16()
-	copy(a[:], ip[:])
-	binary.BigEndian.PutUint16(a[len(ip):], from.Port())
-	return a
-}
-
-// AddrPort reverses AddressOf.
-func (a Address) AddrPort() netip.AddrPort {
-	ip := netip.AddrFrom16([16]byte(a[:])).Unmap()
-	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(a[16:]))
+// PrefixOf returns the prefix of an address, or zero if the address is not valid.
+func PrefixOf(address netip.Addr) Prefix {
+	if !address.IsValid() {
+		return 0
+	}
+	b := address.As16()
+	if address.Unmap().Is4() {
+		return 4<<40 | Prefix(binary.BigEndian.Uint32(b[12:])>>8)
+	}
+	return 6<<40 | Prefix(binary.BigEndian.Uint64(b[:])>>24)
 }
 
 // Contents is what a ticket tells a gateway.
 type Contents struct {
 	Key    ClientKey
 	Serial Serial
-	// Address is where the ticket was sent. A client that shows the ticket from there
-	// has proved that it receives what is sent there.
-	Address Address
-	// Issued is the round that was open when the ticket was made.
+	// Prefix is where the TLS handshake came from. Unlike a datagram's source, it
+	// cannot have been forged.
+	Prefix Prefix
+	// Handshake is the round that was open at that handshake.
+	Handshake uint64
+	// Issued is the round that was open when this ticket was made.
 	Issued uint64
-	// Admitted is the last round in which the client had a reserved place, or zero.
-	Admitted uint64
-	// Home is the gateway that holds that place.
-	Home uint16
+	// Accepted is the last round in which an upload with this serial was accepted, or zero.
+	Accepted uint64
 }
 
 // A Ticket is sealed Contents. It is opaque to the client.
@@ -92,7 +90,7 @@ type KeyID [4]byte
 func (t *Ticket) KeyID() KeyID { return KeyID(t[:]) }
 
 // A SealingKey is shared by position 1's gateways. Whoever has it can read and forge
-// the datagrams of every client whose ticket it sealed.
+// the requests of every client whose ticket it sealed.
 type SealingKey struct {
 	ID     KeyID
 	Secret [keySize]byte
@@ -110,10 +108,10 @@ func (k *SealingKey) Seal(c *Contents) (t Ticket) {
 	body := t[len(k.ID)+nonceSize:][:0]
 	body = append(body, c.Key[:]...)
 	body = append(body, c.Serial[:]...)
-	body = append(body, c.Address[:]...)
+	body = binary.BigEndian.AppendUint64(body, uint64(c.Prefix))
+	body = binary.BigEndian.AppendUint64(body, c.Handshake)
 	body = binary.BigEndian.AppendUint64(body, c.Issued)
-	body = binary.BigEndian.AppendUint64(body, c.Admitted)
-	body = binary.BigEndian.AppendUint16(body, c.Home)
+	body = binary.BigEndian.AppendUint64(body, c.Accepted)
 	seal(&k.Secret, body[:0], nonce, body, k.ID[:])
 	return t
 }
@@ -129,10 +127,10 @@ func (k *SealingKey) Open(t *Ticket) (c Contents, err error) {
 
 	body = body[copy(c.Key[:], body):]
 	body = body[copy(c.Serial[:], body):]
-	body = body[copy(c.Address[:], body):]
-	c.Issued = binary.BigEndian.Uint64(body)
-	c.Admitted = binary.BigEndian.Uint64(body[8:])
-	c.Home = binary.BigEndian.Uint16(body[16:])
+	c.Prefix = Prefix(binary.BigEndian.Uint64(body))
+	c.Handshake = binary.BigEndian.Uint64(body[8:])
+	c.Issued = binary.BigEndian.Uint64(body[16:])
+	c.Accepted = binary.BigEndian.Uint64(body[24:])
 	return c, nil
 }
 

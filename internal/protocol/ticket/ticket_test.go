@@ -12,8 +12,7 @@ import (
 var (
 	sealing  = SealingKey{ID: KeyID{1, 2, 3, 4}, Secret: [32]byte{5}}
 	contents = Contents{
-		Key: ClientKey{6}, Serial: Serial{7}, Address: AddressOf(netip.MustParseAddrPort("192.0.2.1:443")),
-		Issued: 8, Admitted: 9, Home: 10,
+		Key: ClientKey{6}, Serial: Serial{7}, Prefix: 8, Handshake: 9, Issued: 10, Accepted: 11,
 	}
 )
 
@@ -43,8 +42,8 @@ func TestADatagramIsForOneGatewayAndOneDirection(t *testing.T) {
 	const gateway = 3
 	sealed := sealing.Seal(&contents)
 	key := &contents.Key
-	request := AppendRequest(nil, &sealed, key, gateway, RequestID{1}, []byte("frame"))
-	response := AppendResponse(nil, key, gateway, RequestID{1}, make([]byte, RequestRoom))
+	request := AppendRequest(nil, &sealed, key, gateway, RequestID{1}, []byte("frame"), 300)
+	response := AppendResponse(nil, key, gateway, RequestID{1}, make([]byte, 260))
 	openRequest := func(b []byte, gateway int) error {
 		_, _, err := OpenRequest(slices.Clone(b), key, gateway)
 		return err
@@ -64,7 +63,7 @@ func TestADatagramIsForOneGatewayAndOneDirection(t *testing.T) {
 		"a reflected request":             openResponse(request[Size:], gateway),
 		"a reflected response":            openRequest(slices.Concat(sealed[:], response), gateway),
 		"a request with another ticket":   openRequest(slices.Concat(reissued[:], request[Size:]), gateway),
-		"a truncated request":             openRequest(request[:RequestSize-1], gateway),
+		"a truncated request":             openRequest(request[:len(request)-1], gateway),
 		"an oversized request":            openRequest(append(slices.Clone(request), 0), gateway),
 		"a response with another ID":      openResponse(slices.Concat([]byte{2}, response[1:]), gateway),
 	} {
@@ -74,10 +73,20 @@ func TestADatagramIsForOneGatewayAndOneDirection(t *testing.T) {
 	}
 }
 
-func TestAddressesSurviveTheTicket(t *testing.T) {
-	for _, text := range []string{"192.0.2.1:1", "[2001:db8::1]:65535"} {
-		if got := AddressOf(netip.MustParseAddrPort(text)).AddrPort().String(); got != text {
-			t.Errorf("%s came back as %s", text, got)
+func TestPrefixes(t *testing.T) {
+	for _, c := range []struct {
+		a, b string
+		same bool
+	}{
+		{"192.0.2.1", "192.0.2.255", true},
+		{"192.0.2.1", "::ffff:192.0.2.7", true},
+		{"192.0.2.1", "192.0.3.1", false},
+		{"2001:db8::1", "2001:db8:ff:ffff::1", true},
+		{"2001:db8::1", "2001:db8:100::1", false},
+		{"192.0.2.1", "0:c000:200::", false},
+	} {
+		if same := PrefixOf(netip.MustParseAddr(c.a)) == PrefixOf(netip.MustParseAddr(c.b)); same != c.same {
+			t.Errorf("%s and %s share a prefix: %v", c.a, c.b, same)
 		}
 	}
 }
@@ -92,7 +101,7 @@ func TestKeysAreNotPrinted(t *testing.T) {
 func FuzzDatagram(f *testing.F) {
 	frame := []byte("frame")
 	sealed := sealing.Seal(&contents)
-	f.Add(AppendRequest(nil, &sealed, &contents.Key, 0, RequestID{}, frame))
+	f.Add(AppendRequest(nil, &sealed, &contents.Key, 0, RequestID{}, frame, 300))
 	f.Add(AppendResponse(nil, &contents.Key, 0, RequestID{}, frame))
 
 	f.Fuzz(func(t *testing.T, datagram []byte) {
@@ -119,9 +128,9 @@ func FuzzDatagram(f *testing.F) {
 // BenchmarkRound is the cryptography that one client costs a gateway in one round.
 func BenchmarkRound(b *testing.B) {
 	sealed := sealing.Seal(&contents)
-	request := AppendRequest(nil, &sealed, &contents.Key, 0, RequestID{}, nil)
-	in := make([]byte, RequestSize)
-	out := make([]byte, 0, MaxResponse)
+	request := AppendRequest(nil, &sealed, &contents.Key, 0, RequestID{}, nil, 920)
+	in := make([]byte, len(request))
+	out := make([]byte, 0, MaxSize)
 	frames := make([]byte, 535)
 	b.ReportAllocs()
 	for b.Loop() {

@@ -2,8 +2,9 @@
 //
 // A frame is a type byte, a 16-bit length, and that type's fields in order,
 // with integers big-endian. Each type has exactly one length, so no frame's
-// size says anything about what it holds. Whatever Read accepts, Append turns
-// back into the same bytes. Only a Leaf has more behind it: boxes of a board.
+// size says anything about what it holds. The exception is Sealed, which is as long as
+// the frames inside it. Whatever Read accepts, Append turns back into the same bytes.
+// Only a Leaf has more behind it: boxes of a board.
 package wire
 
 import (
@@ -18,7 +19,7 @@ import (
 )
 
 // ALPN names this version of the protocol in the TLS handshake.
-const ALPN = "deaddrop/2"
+const ALPN = "deaddrop/3"
 
 // HeaderSize is the type byte and the length.
 const HeaderSize = 3
@@ -61,29 +62,27 @@ type Accepted struct {
 // Poll asks for a new Ticket, and for a round's announcement.
 type Poll struct{ Round uint64 }
 
-// NoGateway in a Ticket says that the client has no reserved place.
-const NoGateway = 0xffff
-
-// Ticket gives a client what it needs to send datagrams, and to keep its place in the
-// rounds. A client sends it back, unchanged, as the first frame of a new TLS connection.
+// Ticket gives a client what it needs to make requests.
 type Ticket struct {
 	Edition uint64 // the newest that the gateway knows
 	From    uint64 // that edition's first round
-	// Home and Backup are the gateways that honour the client's place.
-	Home, Backup uint16
-	Key          ticket.ClientKey
-	Ticket       ticket.Ticket
+	Key     ticket.ClientKey
+	Ticket  ticket.Ticket
 }
+
+// Sealed carries a request or a response (package ticket) over TLS. It holds the bytes
+// that would otherwise be a datagram.
+type Sealed []byte
 
 // Refused says that this gateway did not take a request. On TLS that is final if the
 // client has sent the onion only once. By datagram it is never final, since the network
-// can replay an upload after the deadline. With Malformed or Flooding, Round is 0 and
-// the gateway closes the connection.
+// can replay an upload after the deadline. With Malformed or Flooding, Round is 0, the
+// frame is not sealed, and the gateway closes the connection.
 type Refused struct {
 	Round       uint64
 	Reason      Reason
 	Open        uint64 // the round that the gateway is taking now
-	RetryMillis uint32 // with Full and Renew, how long to wait
+	RetryMillis uint32 // with Renew, how long to wait
 }
 
 // Outcome is the final answer for an onion that was passed on or claimed. It may
@@ -135,7 +134,7 @@ const (
 	Closed                      // the gateway cannot take uploads now; try another
 	Malformed                   // the bytes were not a frame that a client may send
 	Flooding                    // too many frames in one round
-	Full                        // the round has no place for this client
+	Full                        // the round is flooded, and this upload lost the draw
 	Renew                       // the ticket is no longer good; get another by TLS
 )
 
@@ -186,6 +185,7 @@ const (
 	kindEdition
 	kindTicket
 	kindPoll
+	kindSealed
 )
 
 func (Upload) kind() byte   { return kindUpload }
@@ -200,12 +200,14 @@ func (Leaf) kind() byte     { return kindLeaf }
 func (Edition) kind() byte  { return kindEdition }
 func (Ticket) kind() byte   { return kindTicket }
 func (Poll) kind() byte     { return kindPoll }
+func (Sealed) kind() byte   { return kindSealed }
 
 var be = binary.BigEndian
 
 func (f Upload) appendTo(b []byte) []byte { return append(be.AppendUint64(b, f.Round), f.Onion[:]...) }
 func (f Claim) appendTo(b []byte) []byte  { return append(be.AppendUint64(b, f.Round), f.ID[:]...) }
 func (f Poll) appendTo(b []byte) []byte   { return be.AppendUint64(b, f.Round) }
+func (f Sealed) appendTo(b []byte) []byte { return append(b, f...) }
 func (f Accepted) appendTo(b []byte) []byte {
 	return be.AppendUint32(be.AppendUint64(b, f.Round), f.AskAfterMillis)
 }
@@ -215,7 +217,6 @@ func (f Refused) appendTo(b []byte) []byte {
 }
 func (f Ticket) appendTo(b []byte) []byte {
 	b = be.AppendUint64(be.AppendUint64(b, f.Edition), f.From)
-	b = be.AppendUint16(be.AppendUint16(b, f.Home), f.Backup)
 	return append(append(b, f.Key[:]...), f.Ticket[:]...)
 }
 func (f Outcome) appendTo(b []byte) []byte {
@@ -248,7 +249,7 @@ func Append[F Frame](b []byte, f F) []byte {
 	return b
 }
 
-// Size is the length of a frame, with its header.
+// Size is the length of a frame other than Sealed, with its header.
 func Size(f Frame) int { return HeaderSize + fieldSizes[f.kind()] }
 
 // fieldSizes holds the length of each type's fields. It is zero for an unknown type.
@@ -261,8 +262,9 @@ var fieldSizes = func() (sizes [256]int) {
 
 // checkHeader returns the length of the fields that follow a header.
 func checkHeader(header []byte) (int, error) {
-	size := fieldSizes[header[0]]
-	if size == 0 || int(be.Uint16(header[1:])) != size {
+	size := int(be.Uint16(header[1:]))
+	sealed := header[0] == kindSealed && size <= ticket.MaxSize
+	if size == 0 || (!sealed && size != fieldSizes[header[0]]) {
 		return 0, ErrMalformed
 	}
 	return size, nil
@@ -289,8 +291,8 @@ func Read(r io.Reader) (Frame, error) {
 	return decode(header[0], fields), nil
 }
 
-// Parse returns the first frame in b, by value, and the bytes after it. If b ends
-// within that frame, the error is io.ErrUnexpectedEOF.
+// Parse returns the first frame in b and the bytes after it. Only a Sealed frame refers
+// to b. If b ends within the frame, the error is io.ErrUnexpectedEOF.
 func Parse(b []byte) (f Frame, rest []byte, err error) {
 	if len(b) < HeaderSize {
 		return nil, b, io.ErrUnexpectedEOF
@@ -305,11 +307,12 @@ func Parse(b []byte) (f Frame, rest []byte, err error) {
 	return decode(b[0], b[HeaderSize:][:size]), b[HeaderSize+size:], nil
 }
 
-// RoundOf is the round that an encoded Upload, Claim or Poll names.
-func RoundOf(frame []byte) uint64 { return be.Uint64(frame[HeaderSize:]) }
-
-// decode takes fields of the right length. Every type begins with a 64-bit number.
+// decode takes fields of the right length. Every type but Sealed begins with a 64-bit number.
 func decode(kind byte, fields []byte) Frame {
+	if kind == kindSealed {
+		return Sealed(fields)
+	}
+
 	round := be.Uint64(fields)
 	b := fields[8:]
 	switch kind {
@@ -334,8 +337,8 @@ func decode(kind byte, fields []byte) Frame {
 	case kindEdition:
 		return Edition{round, be.Uint16(b), [SliceSize]byte(b[2:])}
 	case kindTicket:
-		f := Ticket{Edition: round, From: be.Uint64(b), Home: be.Uint16(b[8:]), Backup: be.Uint16(b[10:]), Key: ticket.ClientKey(b[12:])}
-		f.Ticket = ticket.Ticket(b[12+len(f.Key):])
+		f := Ticket{Edition: round, From: be.Uint64(b), Key: ticket.ClientKey(b[8:])}
+		f.Ticket = ticket.Ticket(b[8+len(f.Key):])
 		return f
 	}
 	return decodeAnnounce(round, b)

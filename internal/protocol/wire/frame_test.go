@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -45,8 +46,9 @@ var vectors = []struct {
 	{Fetch{round, 0x0b0c, 0x0d0e0f10}, "08000e" + roundHex + "0b0c" + "0d0e0f10"},
 	{Leaf{round, Replied, 0x0b0c}, "09000b" + roundHex + "01" + "0b0c"},
 	{Edition{round, 0x0b0c, [SliceSize]byte{0xaa}}, "0a040a" + roundHex + "0b0c" + padded("aa", 1024)},
-	{Ticket{round, 0x0a, 0x0b0c, 0x0d0e, [32]byte{0xaa}, [128]byte{0xbb}}, "0b00b4" + roundHex + "000000000000000a" + "0b0c" + "0d0e" + padded("aa", 32) + padded("bb", 128)},
+	{Ticket{round, 0x0a, [32]byte{0xaa}, [124]byte{0xbb}}, "0b00ac" + roundHex + "000000000000000a" + padded("aa", 32) + padded("bb", 124)},
 	{Poll{round}, "0c0008" + roundHex},
+	{Sealed{0xaa, 0xbb}, "0d0002aabb"},
 }
 
 func TestVectors(t *testing.T) {
@@ -59,7 +61,7 @@ func TestVectors(t *testing.T) {
 	}
 	r := iotest.OneByteReader(bytes.NewReader(stream))
 	for _, v := range vectors {
-		if got, err := Read(r); err != nil || got != v.frame {
+		if got, err := Read(r); err != nil || !reflect.DeepEqual(got, v.frame) {
 			t.Errorf("read %v, %v; want %v", got, err, v.frame)
 		}
 	}

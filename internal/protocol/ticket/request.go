@@ -6,28 +6,25 @@ import (
 	"slices"
 )
 
-// A request, from a client to a gateway, is always RequestSize bytes:
+// A request goes from a client to a gateway, in a datagram or over TLS:
 //
-//	ticket ‖ request ID ‖ 16 random bytes ‖ encrypted (one frame ‖ zeros)
+//	ticket ‖ request ID ‖ 16 random bytes ‖ encrypted (one frame ‖ padding)
 //
 // A response repeats the ID of the request that it answers:
 //
 //	request ID ‖ 16 random bytes ‖ encrypted (frames)
 //
 // The ID and the random bytes together are the nonce. The associated data names the
-// direction and the gateway, so a datagram cannot be reflected, or shown to another
+// direction and the gateway, so a request cannot be reflected, or shown to another
 // gateway. A request's associated data also covers its ticket.
 const (
-	// RequestSize is padded, because an address that has not been proved is sent no
-	// more than it sent. It has room for a new ticket and a round's announcement.
-	RequestSize = 576
-	// RequestRoom is the most bytes of frames in a request.
-	RequestRoom = RequestSize - Size - nonceSize - tagSize
-
+	// RequestOverhead is what a request adds to its frame and its padding.
+	RequestOverhead = Size + nonceSize + tagSize
 	// ResponseOverhead is what a response adds to its frames.
 	ResponseOverhead = nonceSize + tagSize
-	// MaxResponse keeps a datagram from being fragmented on any common path.
-	MaxResponse = 1200
+	// MaxSize is the longest request or response. A datagram of this size is not
+	// fragmented on any common path.
+	MaxSize = 1200
 )
 
 // A RequestID is chosen by the client, and lets it find the key of a response without
@@ -35,8 +32,8 @@ const (
 type RequestID [8]byte
 
 const (
-	requestLabel  = "deaddrop/2 request"
-	responseLabel = "deaddrop/2 response"
+	requestLabel  = "deaddrop/3 request"
+	responseLabel = "deaddrop/3 response"
 )
 
 func associatedData(dst []byte, label string, gateway int) []byte {
@@ -51,24 +48,26 @@ func appendNonce(dst []byte, id RequestID) []byte {
 	return dst
 }
 
-// AppendRequest appends a client's datagram to dst. frame must fit in RequestRoom.
-func AppendRequest(dst []byte, t *Ticket, key *ClientKey, gateway int, id RequestID, frame []byte) []byte {
+// AppendRequest appends a request to dst. If it would be shorter than padTo, it is padded
+// to that length.
+func AppendRequest(dst []byte, t *Ticket, key *ClientKey, gateway int, id RequestID, frame []byte, padTo int) []byte {
 	var buffer [len(requestLabel) + 2 + Size]byte
 	associated := append(associatedData(buffer[:0], requestLabel, gateway), t[:]...)
+	padding := max(0, padTo-RequestOverhead-len(frame))
 
-	dst = slices.Grow(dst, RequestSize)
+	dst = slices.Grow(dst, RequestOverhead+len(frame)+padding)
 	dst = append(dst, t[:]...)
 	dst = appendNonce(dst, id)
 	nonce := dst[len(dst)-nonceSize:]
 
 	padded := append(dst[len(dst):], frame...)
-	padded = append(padded, make([]byte, RequestRoom-len(frame))...)
+	padded = append(padded, make([]byte, padding)...)
 	return seal((*[keySize]byte)(key), dst, nonce, padded, associated)
 }
 
-// TicketOf returns the ticket in a request, if the request has the right length.
+// TicketOf returns the ticket in a request, if the request has a possible length.
 func TicketOf(request []byte) (*Ticket, error) {
-	if len(request) != RequestSize {
+	if len(request) <= RequestOverhead || len(request) > MaxSize {
 		return nil, ErrInvalid
 	}
 	return (*Ticket)(request), nil
@@ -89,7 +88,7 @@ func OpenRequest(request []byte, key *ClientKey, gateway int) (RequestID, []byte
 	return RequestID(nonce), padded, err
 }
 
-// AppendResponse appends a gateway's datagram to dst.
+// AppendResponse appends a response to dst.
 func AppendResponse(dst []byte, key *ClientKey, gateway int, id RequestID, frames []byte) []byte {
 	var buffer [len(responseLabel) + 2]byte
 	associated := associatedData(buffer[:0], responseLabel, gateway)
@@ -101,7 +100,7 @@ func AppendResponse(dst []byte, key *ClientKey, gateway int, id RequestID, frame
 // RequestIDOf returns the ID that a response claims to answer, if the response has a
 // possible length. Nothing has been authenticated yet.
 func RequestIDOf(response []byte) (RequestID, error) {
-	if len(response) <= ResponseOverhead || len(response) > MaxResponse {
+	if len(response) <= ResponseOverhead || len(response) > MaxSize {
 		return RequestID{}, ErrInvalid
 	}
 	return RequestID(response), nil
