@@ -18,13 +18,13 @@ var (
 	sampleID = ticket.RequestID{1, 2, 3, 4, 5, 6, 7, 8}
 	// A ticket is opaque to clients, so any bytes will do.
 	sampleTicket = wire.Ticket{
-		Edition: 2, From: round + 1, Home: sampleGateway, Backup: 3,
+		Edition: 2, From: round + 1,
 		Key: ticket.ClientKey(nt.Seed("client key")), Ticket: ticket.Ticket{0xaa, ticket.Size - 1: 0xbb},
 	}
 )
 
-func sealRequest(gateway int, frame []byte) []byte {
-	return ticket.AppendRequest(nil, &sampleTicket.Ticket, &sampleTicket.Key, gateway, sampleID, frame)
+func sealRequest(gateway int, frame []byte, padTo int) []byte {
+	return ticket.AppendRequest(nil, &sampleTicket.Ticket, &sampleTicket.Key, gateway, sampleID, frame, padTo)
 }
 
 func sealResponse(gateway int, frames ...[]byte) []byte {
@@ -33,6 +33,13 @@ func sealResponse(gateway int, frames ...[]byte) []byte {
 
 func datagram(name string, valid bool, data []byte) vector {
 	return vector{Name: name, Valid: valid, Key: sampleTicket.Key[:], Gateway: sampleGateway, Datagram: data}
+}
+
+// overTLS is a request that arrives as the fields of a Sealed frame, and so needs no padding.
+func overTLS(name string, valid bool, data []byte) vector {
+	v := datagram(name, valid, data)
+	v.TLS = true
+	return v
 }
 
 // flipped changes one bit of a copy.
@@ -44,20 +51,35 @@ func flipped(data []byte, at int) []byte {
 
 func requests() []vector {
 	poll := wire.Append(nil, wire.Poll{Round: round})
-	sound := sealRequest(sampleGateway, poll)
+	upload := wire.Append(nil, wire.Upload{Round: round, Onion: onion.Onion{0xaa, 255: 0xbb}})
+	claim := wire.Append(nil, wire.Claim{Round: round, ID: onion.ID{0xaa, 15: 0xbb}})
+	sound := sealRequest(sampleGateway, poll, wire.PollDatagram)
+	padding := wire.PollDatagram - ticket.RequestOverhead - len(poll)
+
 	return []vector{
 		datagram("a Poll", true, sound),
-		datagram("an Upload", true, sealRequest(sampleGateway, wire.Append(nil, wire.Upload{Round: round, Onion: onion.Onion{0xaa, 255: 0xbb}}))),
-		datagram("a Claim", true, sealRequest(sampleGateway, wire.Append(nil, wire.Claim{Round: round, ID: onion.ID{0xaa, 15: 0xbb}}))),
-		datagram("sealed for another gateway", false, sealRequest(sampleGateway+1, poll)),
+		datagram("an Upload", true, sealRequest(sampleGateway, upload, wire.UploadDatagram)),
+		datagram("a Claim", true, sealRequest(sampleGateway, claim, wire.ClaimDatagram)),
+		datagram("a hedged Claim", true, sealRequest(sampleGateway, claim, wire.HedgeDatagram)),
+		datagram("a Poll with padding that is not zero", true, sealRequest(sampleGateway, slices.Concat(poll, bytes.Repeat([]byte{0xcc}, padding)), 0)),
+		datagram("a Poll of 1,200 bytes", true, sealRequest(sampleGateway, poll, ticket.MaxSize)),
+		overTLS("a Poll over TLS", true, sealRequest(sampleGateway, poll, 0)),
+		overTLS("an Upload over TLS", true, sealRequest(sampleGateway, upload, 0)),
+		overTLS("a Claim over TLS", true, sealRequest(sampleGateway, claim, 0)),
+		overTLS("a frame that is cut off, over TLS", false, sealRequest(sampleGateway, poll[:len(poll)-1], 0)),
+		datagram("sealed for another gateway", false, sealRequest(sampleGateway+1, poll, wire.PollDatagram)),
 		datagram("a changed ticket", false, flipped(sound, ticket.Size-1)),
 		datagram("a changed id", false, flipped(sound, ticket.Size)),
-		datagram("changed padding", false, flipped(sound, ticket.RequestSize-17)),
-		datagram("one byte short", false, sound[:len(sound)-1]),
-		datagram("one byte long", false, slices.Concat(sound, []byte{0})),
-		datagram("a response, reflected behind the ticket", false, slices.Concat(sampleTicket.Ticket[:], sealResponse(sampleGateway, poll, make([]byte, ticket.RequestRoom-len(poll))))),
-		datagram("authentic, but with no frame", false, sealRequest(sampleGateway, nil)),
-		datagram("authentic, but with a Fetch", false, sealRequest(sampleGateway, wire.Append(nil, wire.Fetch{Round: round}))),
+		datagram("changed padding", false, flipped(sound, len(sound)-17)),
+		datagram("one byte removed", false, sound[:len(sound)-1]),
+		datagram("one byte added", false, slices.Concat(sound, []byte{0})),
+		datagram("a response, reflected behind the ticket", false, slices.Concat(sampleTicket.Ticket[:], sealResponse(sampleGateway, poll, make([]byte, padding)))),
+		datagram("authentic, but with no frame", false, sealRequest(sampleGateway, nil, wire.PollDatagram)),
+		datagram("authentic, but with a Fetch", false, sealRequest(sampleGateway, wire.Append(nil, wire.Fetch{Round: round}), wire.PollDatagram)),
+		datagram("authentic, but a Poll of 559 bytes", false, sealRequest(sampleGateway, poll, wire.PollDatagram-1)),
+		datagram("authentic, but an Upload of 919 bytes", false, sealRequest(sampleGateway, upload, wire.UploadDatagram-1)),
+		datagram("authentic, but a Claim of 199 bytes", false, sealRequest(sampleGateway, claim, wire.HedgeDatagram-1)),
+		datagram("authentic, but over 1,200 bytes", false, sealRequest(sampleGateway, poll, ticket.MaxSize+1)),
 	}
 }
 
@@ -67,9 +89,9 @@ func responses(a netconf.Announcement) []vector {
 	sound := sealResponse(sampleGateway, outcome)
 	otherKey := ticket.ClientKey(nt.Seed("another key"))
 
-	// These frames fill a request exactly, so only the associated data is wrong.
+	// This request holds a whole frame and no padding, so only the associated data is wrong.
 	waiting := wire.Append(nil, wire.Waiting{Round: round, State: wire.Slow})
-	reflected := sealRequest(sampleGateway, bytes.Repeat(waiting, ticket.RequestRoom/len(waiting)))[ticket.Size:]
+	reflected := sealRequest(sampleGateway, waiting, 0)[ticket.Size:]
 
 	return []vector{
 		datagram("an Outcome", true, sound),
@@ -88,18 +110,24 @@ func responses(a netconf.Announcement) []vector {
 }
 
 func workRequest(v vector) vector {
-	got := vector{Key: v.Key, Gateway: v.Gateway, Datagram: v.Datagram}
+	got := vector{Key: v.Key, Gateway: v.Gateway, TLS: v.TLS, Datagram: v.Datagram}
 	id, padded, err := ticket.OpenRequest(bytes.Clone(v.Datagram), (*ticket.ClientKey)(v.Key), v.Gateway)
 	if err != nil {
 		return got
 	}
 
-	switch f, _, _ := wire.Parse(padded); f.(type) {
-	case wire.Upload, wire.Claim, wire.Poll:
-		got.Valid = true
-		got.Ticket = nt.Must(ticket.TicketOf(v.Datagram))[:]
-		got.RequestID = id[:]
-		got.Frame = wire.Append(nil, f)
+	request, err := wire.ParseRequest(padded)
+	if err != nil || (!v.TLS && len(v.Datagram) < request.Kind.MinDatagram()) {
+		return got
+	}
+
+	_, padding, _ := wire.Parse(padded)
+	got.Valid = true
+	got.Ticket = nt.Must(ticket.TicketOf(v.Datagram))[:]
+	got.RequestID = id[:]
+	got.Frame = padded[:len(padded)-len(padding)]
+	if len(padding) > 0 {
+		got.Padding = padding
 	}
 	return got
 }

@@ -61,6 +61,8 @@ type vector struct {
 	Box       hexBytes `json:"box,omitzero"`
 
 	Gateway   int      `json:"gateway,omitzero"`
+	TLS       bool     `json:"tls,omitzero"`
+	Padding   hexBytes `json:"padding,omitzero"`
 	Ticket    hexBytes `json:"ticket,omitzero"`
 	RequestID hexBytes `json:"request_id,omitzero"`
 	Datagram  hexBytes `json:"datagram,omitzero"`
@@ -173,14 +175,16 @@ func workFrame(v vector) vector {
 	case wire.Edition:
 		fields = []any{f.Number, f.Left, f.Slice}
 	case wire.Ticket:
-		fields = []any{f.Edition, f.From, f.Home, f.Backup, [32]byte(f.Key), f.Ticket}
+		fields = []any{f.Edition, f.From, [32]byte(f.Key), f.Ticket}
 	case wire.Poll:
 		fields = []any{f.Round}
+	case wire.Sealed:
+		fields = []any{[]byte(f)}
 	}
 	got := vector{Valid: true, Frame: wire.Append(nil, f)}
 	for _, field := range fields {
 		format := "%d"
-		if reflect.TypeOf(field).Kind() == reflect.Array {
+		if kind := reflect.TypeOf(field).Kind(); kind == reflect.Array || kind == reflect.Slice {
 			format = "%x"
 		}
 		got.Fields = append(got.Fields, fmt.Sprintf(format, field))
