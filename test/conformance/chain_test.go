@@ -114,8 +114,10 @@ func tryRound(n *network, round uint64) error {
 			return err
 		}
 	}
-	if err := checkTicket(n); err != nil {
-		return err
+	for _, check := range []func(*network) error{checkTicket, checkPadding, checkUnsealed} {
+		if err := check(n); err != nil {
+			return err
+		}
 	}
 	return checkFetchRange(n, round)
 }
@@ -149,13 +151,6 @@ func (v *visit) run(n *network, round uint64) error {
 	switch {
 	case v.repeats && !a.accepted: // as happens if the Outcome was sent before the repeat arrived
 		return fmt.Errorf("%w: a repeated upload got no second Accepted", errMissed)
-	case a.is(typeOutcome, statusReplied) && v.datagrams:
-		// The Poll has proved the address, so the Outcome comes twice.
-		again, err := await(c, round, typeOutcome)
-		if err == nil && !bytes.Equal(again.fields, a.fields) {
-			return fmt.Errorf("the Outcome %x was repeated as %x", a.fields, again.fields)
-		}
-		return err
 	case a.is(typeOutcome, statusReplied):
 		return nil
 	case a.is(typeRefused, reasonLate), a.is(typeRefused, reasonClosed),
@@ -227,8 +222,9 @@ func checkLate(n *network, datagrams bool, set *keySet) error {
 	return nil
 }
 
-// checkTicket uploads from an address that is not proved, and then takes the ticket that
-// came with Accepted to a TLS connection, which must count as the same client.
+// checkTicket uploads by datagram, and sends a hedged Claim to another gateway. Each must
+// send the Outcome exactly once. It also takes the ticket that came with Accepted to a TLS
+// connection, which must count as the same client.
 func checkTicket(n *network) error {
 	round := n.open(time.Now()) + 1
 	time.Sleep(time.Until(n.deadline(round - 1).Add(n.Period / 10)))
@@ -237,33 +233,52 @@ func checkTicket(n *network) error {
 	if err != nil {
 		return err
 	}
-	if home := binary.BigEndian.Uint16(first.fields[16:]); home != noGateway {
-		return fmt.Errorf("a new client has a place at gateway %d", home)
-	}
 
-	s, err := n.dialUDP(1, first, until)
+	var sockets [2]*socket
+	for gateway := range sockets {
+		if sockets[gateway], err = n.dialUDP(gateway, first, until); err != nil {
+			return err
+		}
+		defer sockets[gateway].Close()
+	}
+	o := &onion{bytes: random(256)}
+	ticket, err := exchange(sockets[1], uploadFrame(round, o.bytes), typeTicket, typeRefused, typeOutcome)
 	if err != nil {
 		return err
 	}
-	defer s.Close()
-	ticket, err := exchange(s, uploadFrame(round, random(256)), typeTicket, typeRefused, typeOutcome)
-	if err != nil || ticket.kind != typeTicket {
-		return fmt.Errorf("%w: an upload got type %d, %v", errMissed, ticket.kind, err)
+	if ticket.kind != typeTicket {
+		return fmt.Errorf("%w: an upload got type %d", errMissed, ticket.kind)
 	}
-	home := binary.BigEndian.Uint16(ticket.fields[16:])
-	backup := binary.BigEndian.Uint16(ticket.fields[18:])
-	if home != 1 || backup == 1 || int(backup) >= len(n.Position[0].Gateway) {
-		return fmt.Errorf("gateway 1 gave a client the home %d and the backup %d", home, backup)
+	if err := sockets[0].sendPadded(claimFrame(round, o.id()), hedgeSize); err != nil {
+		return err
+	}
+	if err := checkSecond(n, 1, ticket, round); err != nil {
+		return err
 	}
 
-	c, err := n.dial(1, until)
+	pushed, err := await(sockets[1], round, typeOutcome)
+	if err != nil {
+		return err
+	}
+	hedged, err := sockets[0].next()
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(hedged.encode(), pushed.encode()) {
+		return fmt.Errorf("a hedged Claim got %x, and the upload %x", hedged.encode(), pushed.encode())
+	}
+	return errors.Join(sockets[0].expectSilence(), sockets[1].expectSilence())
+}
+
+// checkSecond uploads another onion over TLS, with a ticket whose serial has uploaded to that gateway.
+func checkSecond(n *network, gateway int, ticket frame, round uint64) error {
+	c, err := n.dial(gateway, n.deadline(round+2))
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	if err := c.send(ticket); err != nil {
-		return err
-	}
+
+	c.newest = ticket
 	a, err := ask(c, uploadFrame(round, random(256)))
 	switch {
 	case err != nil:
@@ -273,13 +288,47 @@ func checkTicket(n *network) error {
 	case !a.is(typeRefused, reasonSecond):
 		return fmt.Errorf("a second onion under the same serial got %v", a)
 	}
+	return nil
+}
 
-	if _, err := await(s, round, typeOutcome); err != nil {
+// checkPadding sends authentic datagrams that are one byte too short, which must be ignored.
+func checkPadding(n *network) error {
+	round := n.open(time.Now())
+	ticket, err := n.handshake(0, n.deadline(round+2))
+	if err != nil {
 		return err
 	}
-	s.SetDeadline(time.Now().Add(time.Second))
-	if f, err := s.next(); err == nil || s.surplus > 0 {
-		return fmt.Errorf("an address that was not proved got %d bytes more than it sent, and the further frame %x", s.surplus, f.fields)
+	s, err := n.dialUDP(0, ticket, n.deadline(round+2))
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+
+	return errors.Join(
+		s.sendPadded(pollFrame(round), datagramSizes[typePoll]-1),
+		s.sendPadded(uploadFrame(round-1, random(256)), datagramSizes[typeUpload]-1),
+		s.sendPadded(claimFrame(round-2, random(16)), hedgeSize-1),
+		s.expectSilence(),
+	)
+}
+
+// checkUnsealed sends a bare Poll and a forged request over TLS. Each must be refused as malformed.
+func checkUnsealed(n *network) error {
+	round := n.open(time.Now())
+	for _, bad := range []frame{pollFrame(round), {typeSealed, random(175)}} {
+		c, err := n.dial(0, n.deadline(round+2))
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		if err := c.write(bad); err != nil {
+			return err
+		}
+
+		f, err := await(c, 0, typeRefused)
+		if f.kind != typeRefused || f.code() != reasonMalformed {
+			return fmt.Errorf("a bad frame of type %d got the frame %x and the error %v", bad.kind, f.fields, err)
+		}
 	}
 	return nil
 }

@@ -25,21 +25,21 @@ const (
 	typeEdition
 	typeTicket
 	typePoll
+	typeSealed
 )
 
 const (
-	reasonLate   = 1
-	reasonSecond = 3
-	reasonClosed = 4
+	reasonLate      = 1
+	reasonSecond    = 3
+	reasonClosed    = 4
+	reasonMalformed = 5
 
 	statusReplied     = 1
 	statusAborted     = 2
 	statusNotIncluded = 3
-
-	noGateway = 0xffff
 )
 
-var gatewayLengths = map[byte]int{typeAnnounce: 334, typeAccepted: 12, typeRefused: 21, typeOutcome: 153, typeWaiting: 9, typeLeaf: 11, typeEdition: 1034, typeTicket: 180}
+var gatewayLengths = map[byte]int{typeAnnounce: 334, typeAccepted: 12, typeRefused: 21, typeOutcome: 153, typeWaiting: 9, typeLeaf: 11, typeEdition: 1034, typeTicket: 172}
 
 // errMissed marks what the protocol allows to go wrong in a round. Any other
 // error means that the page and the network disagree.
@@ -77,7 +77,12 @@ func readFrame(r io.Reader) (frame, error) {
 		return frame{}, fmt.Errorf("%w: %v", errMissed, err)
 	}
 	length, known := gatewayLengths[head[0]]
-	if !known || length != int(binary.BigEndian.Uint16(head[1:])) {
+	stated := int(binary.BigEndian.Uint16(head[1:]))
+	if head[0] == typeSealed {
+		length = stated
+		known = stated >= 1 && stated <= maxSealed
+	}
+	if !known || length != stated {
 		return frame{}, fmt.Errorf("no gateway may send a frame that starts %x", head)
 	}
 	f := frame{head[0], make([]byte, length)}
@@ -95,38 +100,87 @@ type transport interface {
 }
 
 // A connection is the TLS transport.
-type connection struct{ *tls.Conn }
+type connection struct {
+	*tls.Conn
+	sealer
+}
 
-func (c connection) send(f frame) error {
+// write sends a frame as it is.
+func (c *connection) write(f frame) error {
 	if _, err := c.Write(f.encode()); err != nil {
 		return fmt.Errorf("%w: %v", errMissed, err)
 	}
 	return nil
 }
 
-func (c connection) next() (frame, error) { return readFrame(c) }
+func (c *connection) send(f frame) error {
+	if f.kind == typeFetch {
+		return c.write(f)
+	}
+	return c.write(frame{typeSealed, c.seal(f, 0)})
+}
 
-// dial connects to a gateway. Every wait on the connection ends by until.
-func (n *network) dial(gateway int, until time.Time) (connection, error) {
+func (c *connection) next() (frame, error) {
+	if len(c.unread) == 0 {
+		f, err := readFrame(c)
+		switch {
+		case err != nil:
+			return f, err
+		case f.kind == typeAccepted, f.kind == typeOutcome, f.kind == typeTicket:
+			return f, fmt.Errorf("a frame of type %d came after the greeting, and was not sealed", f.kind)
+		case f.kind != typeSealed:
+			return f, nil
+		}
+		if err := c.open(f.fields); err != nil {
+			return frame{}, err
+		}
+	}
+	return c.pop(), nil
+}
+
+// readGreeting reads as far as the Ticket.
+func (c *connection) readGreeting() error {
+	for {
+		f, err := readFrame(c)
+		switch {
+		case err != nil:
+			return err
+		case f.kind == typeTicket:
+			c.newest = f
+			return nil
+		case f.kind != typeEdition:
+			return fmt.Errorf("the greeting has a frame of type %d before its Ticket", f.kind)
+		}
+	}
+}
+
+// dial connects to a gateway, and takes the greeting's Ticket. Every wait on the connection ends by until.
+func (n *network) dial(gateway int, until time.Time) (*connection, error) {
 	roots := x509.NewCertPool()
 	roots.AddCert(n.roots[0])
 	c, err := tls.DialWithDialer(&net.Dialer{Deadline: until}, "tcp", n.Position[0].Gateway[gateway].Address, &tls.Config{
 		MinVersion: tls.VersionTLS13,
-		NextProtos: []string{"deaddrop/2"},
+		NextProtos: []string{"deaddrop/3"},
 		ServerName: fmt.Sprintf("gateway%d.p1.deaddrop.invalid", gateway),
 		RootCAs:    roots,
 	})
 	if _, bad := errors.AsType[*tls.CertificateVerificationError](err); bad {
-		return connection{}, err
+		return nil, err
 	} else if err != nil {
-		return connection{}, fmt.Errorf("%w: %v", errMissed, err)
+		return nil, fmt.Errorf("%w: %v", errMissed, err)
 	}
-	if c.ConnectionState().NegotiatedProtocol != "deaddrop/2" {
+	if c.ConnectionState().NegotiatedProtocol != "deaddrop/3" {
 		c.Close()
-		return connection{}, errors.New("the gateway did not select deaddrop/2")
+		return nil, errors.New("the gateway did not select deaddrop/3")
 	}
 	c.SetDeadline(until)
-	return connection{c}, nil
+
+	greeted := &connection{Conn: c, sealer: newSealer(gateway, frame{})}
+	if err := greeted.readGreeting(); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return greeted, nil
 }
 
 // await skips to the round's next frame of one of these kinds. A Ticket names no round.
@@ -174,7 +228,7 @@ func (n *network) handshake(gateway int, until time.Time) (frame, error) {
 		return frame{}, err
 	}
 	defer c.Close()
-	return exchange(c, pollFrame(n.open(time.Now())), typeTicket)
+	return c.newest, nil
 }
 
 // connect starts a new client. One that uses datagrams gets its ticket from gateway 0,

@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"os"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -28,13 +27,13 @@ func (b *hexBytes) UnmarshalText(text []byte) (err error) {
 type vector struct {
 	Name, TOML, Result string
 	Fingerprint        string
-	Valid, First       bool
+	Valid, First, TLS  bool
 	Time               time.Time
 	Open               uint64
 	Gateway            int
 	Fields             []string
 
-	Canonical, Key, Frame, Secret, Payload, Core, Onion, Reply, Box, Ticket, Datagram hexBytes
+	Canonical, Key, Frame, Secret, Payload, Core, Onion, Reply, Box, Ticket, Datagram, Padding hexBytes
 
 	RequestID  hexBytes   `json:"request_id"`
 	NetworkID  hexBytes   `json:"network_id"`
@@ -130,22 +129,34 @@ func TestFrameVectors(t *testing.T) {
 		case typeRefused, typeOutcome, typeWaiting, typeLeaf:
 			same(t, "the code", u64(uint64(f.code())), u64(number(1)))
 		case typeTicket:
-			same(t, "the fields", f.fields[8:], join(u64(number(1)), u16(uint16(number(2))), u16(uint16(number(3))), raw(4), raw(5)))
+			same(t, "the fields", f.fields[8:], join(u64(number(1)), raw(2), raw(3)))
+		case typeSealed:
+			return bytes.Equal(f.fields, raw(0))
 		}
 		return f.round() == number(0)
 	})
 }
 
-// A request is valid if sealing its frame again gives the same bytes.
+// Sealing a valid request's frame and padding again must give the same bytes.
 func TestRequestVectors(t *testing.T) {
 	eachVector(t, "requests.json", func(t *testing.T, v vector) bool {
-		ticket, nonce := v.Datagram[:128], v.Datagram[128:152]
-		padded, err := must(chacha20poly1305.NewX(v.Key)).Open(nil, nonce, v.Datagram[152:], requestData(v.Gateway, ticket))
-		if err != nil || !slices.Contains([]byte{typeUpload, typeClaim, typePoll}, padded[0]) {
+		ticket := v.Datagram[:ticketSize]
+		nonce := v.Datagram[ticketSize:][:24]
+		padded, err := must(chacha20poly1305.NewX(v.Key)).Open(nil, nonce, v.Datagram[ticketSize+24:], requestData(v.Gateway, ticket))
+		if err != nil || len(v.Datagram) > maxSealed {
 			return false
 		}
-		same(t, "the id", nonce[:8], v.RequestID)
-		return bytes.Equal(sealRequest(v.Key, v.Ticket, nonce, v.Gateway, v.Frame), v.Datagram)
+
+		frameSize, known := map[byte]int{typeUpload: 3 + 264, typeClaim: 3 + 24, typePoll: 3 + 8}[padded[0]]
+		least := map[byte]int{typeUpload: 920, typeClaim: hedgeSize, typePoll: 560}[padded[0]]
+		if !known || len(padded) < frameSize || (!v.TLS && len(v.Datagram) < least) {
+			return false
+		}
+		if v.Valid {
+			same(t, "the id", nonce[:8], v.RequestID)
+			same(t, "the request", sealRequest(v.Key, v.Ticket, nonce, v.Gateway, join(v.Frame, v.Padding)), v.Datagram)
+		}
+		return true
 	})
 }
 
