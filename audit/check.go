@@ -16,13 +16,16 @@ import (
 type trace struct {
 	Event
 	uploads, refusals int
-	punctual          [gateways]bool  // an upload went to this gateway before the deadline, allowing for clock skew
-	acceptedAt        [gateways]int64 // when this gateway first accepted it
+	punctual          [gateways]bool   // an upload went to this gateway before the deadline, allowing for clock skew
+	acceptedAt        map[holder]int64 // when it was first accepted there
 	accepted          bool
-	timely            bool  // an upload went to its home gateway a tenth of a period before the deadline, with a right to a place
+	timely            bool  // an upload went out a tenth of a period before the deadline, with a right to be admitted
 	overTLS           bool  // it was uploaded over TLS
 	outcome           Event // the first that was not "expired"
 }
+
+// A holder is one gateway's view of one serial.
+type holder struct{ gateway, chain int }
 
 func (o *trace) isJunk() bool { return o.Who == "junk" || o.Who == "flood" }
 
@@ -103,13 +106,19 @@ func check(p *Plan, events []Event) *checker {
 func (c *checker) note(e Event) {
 	switch e.Kind {
 	case "built":
-		c.onions[e.Onion] = &trace{Event: e}
+		c.onions[e.Onion] = &trace{Event: e, acceptedAt: map[holder]int64{}}
 		c.round(e.Round).onions = append(c.round(e.Round).onions, c.onions[e.Onion])
 		c.tally["onions"]++
 	case "upload", "claim", "accepted", "refused", "outcome":
 		c.frame(e)
-	case "unproved":
-		c.tally["datagrams to unproved addresses"]++
+	case "dismissed":
+		// The clients send nothing malformed, but a gateway that has just started may lack a ticket key.
+		c.tally[fmt.Sprint("connections dismissed, reason ", e.Status)]++
+		if _, calm := c.nearbyFaults(int(c.time(e)) + 1); calm {
+			c.violation("false refusal", "gateway %d hung up at %.2f, for reason %d", e.Gateway, c.time(e), e.Status)
+		}
+	case "bytes":
+		c.tally["comparisons of the bytes to and from an address"]++
 		if e.N > e.Sent {
 			c.violation("amplified", "round %d: gateway %d sent %d bytes for %d at %.2f", e.Round, e.Gateway, e.N, e.Sent, c.time(e))
 		}
@@ -163,9 +172,9 @@ func (c *checker) frame(e Event) {
 		x.uploads++
 		o.uploads++
 		o.punctual[e.Gateway] = o.punctual[e.Gateway] || at < deadline+c.skew()
-		// In a flood, admission is promised only to a client that shows a reservation.
-		entitled := e.Round < c.Flood || e.N > 0 && e.N >= e.Round-3
-		o.timely = o.timely || e.AtHome && entitled && at < deadline-0.1
+		// In a flood, admission is promised only to clients of sparse prefixes. Across hosts there are none.
+		entitled := e.Round < c.Flood || c.Loopback
+		o.timely = o.timely || (entitled && at < deadline-0.1)
 		o.overTLS = o.overTLS || e.Conn != 0
 		c.tally["uploads "+transport]++
 		if o.accepted && at > deadline {
@@ -178,17 +187,21 @@ func (c *checker) frame(e Event) {
 			c.tally["onions accepted "+transport]++
 		}
 		o.accepted = true
-		o.acceptedAt[e.Gateway] = cmp.Or(o.acceptedAt[e.Gateway], e.Time)
+		where := holder{e.Gateway, e.Chain}
+		o.acceptedAt[where] = cmp.Or(o.acceptedAt[where], e.Time)
 		if !o.punctual[e.Gateway] {
 			c.violation("late accepted", "round %d: onion %s, by gateway %d", e.Round, o.Onion, e.Gateway)
 		}
 	case "refused":
 		c.refusal(o, e, x)
 	case "outcome":
-		// A request earns one outcome over TLS, and two by datagram.
+		// A request earns at most one outcome.
 		x.outcomes++
-		if requests := x.uploads + x.claims; x.outcomes > 2*requests || e.Conn != 0 && x.outcomes > requests {
+		if requests := x.uploads + x.claims; x.outcomes > requests {
 			c.violation("doubled", "round %d: onion %s got %d outcomes %s for %d requests", e.Round, o.Onion, x.outcomes, transport, requests)
+		}
+		if e.Hedged {
+			c.tally["outcomes that answered a hedged Claim"]++
 		}
 		if at > deadline+5 && o.outcome.Status != 0 {
 			c.tally[fmt.Sprint("claims over 5 rounds later, status ", e.Status)]++
@@ -203,7 +216,7 @@ func (c *checker) refusal(o *trace, e Event, x exchangeCounts) {
 	if x.uploads > 0 && e.Status != early {
 		o.refusals++
 	}
-	if t := o.acceptedAt[e.Gateway]; t != 0 && t < e.Time {
+	if t := o.acceptedAt[holder{e.Gateway, e.Chain}]; t != 0 && t < e.Time {
 		c.round(e.Round).refusedRepeats = append(c.round(e.Round).refusedRepeats, e)
 	}
 
@@ -217,9 +230,8 @@ func (c *checker) refusal(o *trace, e Event, x exchangeCounts) {
 	case second:
 		untrue = o.Who != "extra"
 	case full:
-		// Before the flood, the clients need half of the capacity.
-		_, calm := c.nearbyFaults(e.Round)
-		untrue = calm && (e.Round < c.Flood && e.Round > firstRound)
+		// Before the flood, the clients would fit in two shares even if only one gateway worked.
+		untrue = e.Round < c.Flood
 	default:
 		untrue = e.Status != closed
 	}
@@ -256,16 +268,22 @@ func (c *checker) ticket(e Event) {
 	}
 }
 
-// admission checks the capacity, and that a gateway takes one onion from each client and stands by it.
+// admission checks the limits on a round's size, and that a gateway takes one onion from each client and stands by it.
 func (c *checker) admission(r int) {
 	rt := c.round(r)
 	_, calm := c.nearbyFaults(r)
 	admitted := 0
+	var byDatagram [gateways]int
 	for _, o := range rt.onions {
 		if !o.accepted && o.outcome.Status != replied {
 			continue
 		}
 		admitted++
+		for g := range byDatagram {
+			if !o.overTLS && o.acceptedBy(g) {
+				byDatagram[g]++
+			}
+		}
 		// A gateway that restarts forgets the first onion, but then a connection breaks too.
 		if o.Who == "extra" && (calm || o.overTLS) {
 			c.violation("second onion", "round %d: onion %s was taken", r, o.Onion)
@@ -274,8 +292,14 @@ func (c *checker) admission(r int) {
 	if r >= c.Flood {
 		c.tally[fmt.Sprintf("onions admitted in round %d, of %d built, with capacity %d", r, len(rt.onions), c.Capacity)] = admitted
 	}
-	if admitted > c.Capacity {
-		c.violation("over capacity", "round %d took %d onions, with a capacity of %d", r, admitted, c.Capacity)
+	if most := 3 * c.share() * gateways; admitted > most {
+		c.violation("over capacity", "round %d took %d onions, where the most is %d", r, admitted, most)
+	}
+	for g, n := range byDatagram {
+		// The third share is for TLS connections. A gateway that restarts begins to count again.
+		if most := 2 * c.share() * (1 + c.restarts(g, r)); n > most {
+			c.violation("over capacity", "round %d: gateway %d took %d onions by datagram, where the most is %d", r, g, n, most)
+		}
 	}
 
 	for _, e := range rt.refusedRepeats {
@@ -283,6 +307,26 @@ func (c *checker) admission(r int) {
 			c.violation("repeat refused", "round %d: onion %s, reason %d from gateway %d at %.3f", r, e.Onion, e.Status, e.Gateway, c.time(e))
 		}
 	}
+}
+
+func (o *trace) acceptedBy(gateway int) bool {
+	for where := range o.acceptedAt {
+		if where.gateway == gateway {
+			return true
+		}
+	}
+	return false
+}
+
+// restarts counts the steps that may have started a gateway while a round was open.
+func (c *checker) restarts(gateway, r int) (n int) {
+	for i, s := range c.Steps {
+		during := s.At < float64(r) && max(s.At, c.steps[i]) > float64(r-1)
+		if during && s.Do == "start" && slices.Contains(s.Nodes, fmt.Sprintf("gateway%d.p1", gateway)) {
+			n++
+		}
+	}
+	return n
 }
 
 // expiry checks that nobody is told "expired" about a round that never committed.
@@ -515,7 +559,9 @@ func (c *checker) progress(r int) {
 		c.violation("left out", "round %d: %d lines could send nothing, with no fault near", r, rt.missed)
 	}
 	for _, o := range rt.onions {
-		if calm && o.Who == "pair" && o.outcome.Status == notIncluded && o.timely {
+		// A line that hangs up at once may reset its connection before the gateway has read it.
+		entitled := o.timely && o.Who != "flood" && o.Who != "extra" && o.Who != "leave"
+		if calm && entitled && o.outcome.Status == notIncluded {
 			c.violation("left out", "round %d: onion %s, with no fault near", r, o.Onion)
 		}
 	}
@@ -535,7 +581,7 @@ func report(p *Plan) error {
 	}
 	tested := strings.Join(slices.Collect(maps.Keys(c.tally)), "\n")
 	for _, need := range []string{"messages delivered", "after a restart: output", "no majority", "new editions", "refused, reason 1", "later, status 1", "boards read, status 1",
-		"accepted over TLS", "accepted by datagram", "replayed after", "repeated outcomes", "unproved addresses", "refused, reason 3", "refused, reason 7", "over 25 periods later", "tickets honoured"} {
+		"accepted over TLS", "accepted by datagram", "replayed after", "repeated outcomes", "bytes to and from", "hedged Claim", "refused, reason 3", "refused, reason 7", "over 25 periods later", "tickets honoured"} {
 		if !strings.Contains(tested, need) {
 			c.violation("untested", "nothing like %q", need)
 		}

@@ -12,7 +12,7 @@ import (
 // sound is a small record that keeps every promise, with a name for each event. Round 3 commits;
 // round 4 aborts while position 2 has no majority. Alice uses datagrams, and the others TLS.
 func sound() (*Plan, map[string]*Event) {
-	p := &Plan{Genesis: time.UnixMilli(0), Period: time.Second, Skew: 10 * time.Millisecond, Noise: [2]int{6000, 6000}, Last: 4, Flood: 3, Capacity: 6,
+	p := &Plan{Genesis: time.UnixMilli(0), Period: time.Second, Skew: 10 * time.Millisecond, Noise: [2]int{6000, 6000}, Last: 4, Flood: 3, Capacity: 3, Loopback: true,
 		Steps:  []Step{{At: 0}, {At: 3.9}, {At: 5}},
 		Faults: []Fault{{Name: "no majority", Start: 1, End: 2, Severe: true, Stalls: 2}}}
 	r, conn := map[string]*Event{}, -1
@@ -23,7 +23,7 @@ func sound() (*Plan, map[string]*Event) {
 			hash = "reply to " + name
 		}
 		r["built "+name] = &Event{Time: t - 400, Kind: "built", Round: round, Onion: name, Who: habit, Mailbox: mailbox, Body: "from " + name}
-		r["upload "+name] = &Event{Time: t - 300, Kind: "upload", Round: round, Conn: conn, Onion: name, AtHome: true, N: round - 1}
+		r["upload "+name] = &Event{Time: t - 300, Kind: "upload", Round: round, Conn: conn, Onion: name}
 		r["accepted "+name] = &Event{Time: t + 50, Kind: "accepted", Round: round, Conn: conn, Onion: name}
 		r["outcome "+name] = &Event{Time: t + 500, Kind: "outcome", Round: round, Conn: conn, Onion: name, Status: status, Hash: hash, Body: got}
 	}
@@ -49,7 +49,7 @@ func sound() (*Plan, map[string]*Event) {
 		"extra outcome": {Time: 3500, Kind: "outcome", Round: 3, Onion: "extra", Status: notIncluded, Hash: noReply},
 		"old claim":     {Time: 40000, Kind: "claim", Round: 4, Onion: "dan"},
 		"old outcome":   {Time: 40010, Kind: "outcome", Round: 4, Onion: "dan", Status: aborted, Hash: noReply},
-		"unproved":      {Time: 3050, Kind: "unproved", Round: 3, N: 624, Sent: 624},
+		"bytes":         {Time: 3050, Kind: "bytes", Round: 3, N: 624, Sent: 624},
 		"ticket":        {Time: 6000, Kind: "ticket", Status: honoured, Asked: 3500},
 		"keys 3":        {Time: 1000, Kind: "announce", Round: 3, Hash: "k3", Shards: []int{1, 1, 1}},
 		"keys 4":        {Time: 2000, Kind: "announce", Round: 4, Hash: "k4", Shards: []int{1, 2, 1}},
@@ -69,6 +69,15 @@ func TestPlantedViolations(t *testing.T) {
 	type record = map[string]*Event
 	again := func(r record, name string) *Event { e := *r[name]; r["again"] = &e; return &e }
 	without := func(e *Event, status int) { e.Status, e.Hash, e.Body = status, noReply, "" }
+	// crowd has gateway 0 accept more onions on a connection, or by datagram if that is 0. A share is one onion.
+	crowd := func(r record, onions, conn int) {
+		for i := range onions {
+			name := fmt.Sprint("more ", i)
+			for j, kind := range []string{"built", "upload", "accepted"} {
+				r[kind+name] = &Event{Time: int64(2600 + j), Kind: kind, Round: 3, Conn: conn, Onion: name}
+			}
+		}
+	}
 	for i, c := range []struct {
 		rule  string
 		plant func(record)
@@ -80,13 +89,20 @@ func TestPlantedViolations(t *testing.T) {
 		{"wrong reply", func(r record) { r["outcome bob"].Body = "unreadable" }},
 		{"wrong reply", func(r record) { r["outcome x"].Body = "from y" }},
 		{"doubled", func(r record) { again(r, "outcome bob") }},
-		{"doubled", func(r record) { delete(r, "replay"); again(r, "repeated") }},
+		{"doubled", func(r record) { delete(r, "replay") }},
 		{"two answers", func(r record) { r["repeated"].Hash = "another" }},
 		{"two answers", func(r record) { without(r["repeated"], notIncluded) }},
 		{"unasked", func(r record) { r["repeated"].Gateway = 1 }},
 		{"unasked", func(r record) { again(r, "claimed").Kind = "accepted" }},
-		{"amplified", func(r record) { r["unproved"].N++ }},
-		{"over capacity", func(r record) { r["accepted tardy"].Kind = "accepted" }},
+		{"amplified", func(r record) { r["bytes"].N++ }},
+		{"over capacity", func(r record) { crowd(r, 2, 0) }},
+		{"over capacity", func(r record) { crowd(r, 7, 50) }},
+		{"false refusal", func(r record) { r["hang-up"] = &Event{Time: 1500, Kind: "dismissed", Status: 5} }},
+		{"false refusal", func(r record) {
+			r["early"] = &Event{Time: 1500, Kind: "built", Round: 2, Onion: "early"}
+			r["early upload"] = &Event{Time: 1600, Kind: "upload", Round: 2, Onion: "early"}
+			r["early refused"] = &Event{Time: 2000, Kind: "refused", Round: 2, Onion: "early", Status: full}
+		}},
 		{"wrongly expired", func(r record) { r["old outcome"].Status = expired }},
 		{"wrongly expired", func(r record) {
 			r["old outcome"].Status = expired

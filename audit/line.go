@@ -19,6 +19,8 @@ type pending struct {
 	*onion
 	claimOnly, accepted bool
 	retry
+	hedgeAt float64 // when a line on datagrams sends its hedged Claim, or 0
+	ticket  *ticket // that of the latest Upload
 }
 
 // A retry says when and where a request is sent next.
@@ -49,11 +51,11 @@ type line struct {
 	offset  float64 // from that round's deadline
 	keys    map[int]*keySet
 	poll    retry
-	pending map[int]*pending
+	pending map[*onion]*pending
 }
 
 func (c *crowd) newLine(habit string, rng *rand.Rand) *line {
-	l := &line{endpoint: c.newEndpoint(), habit: habit, rng: rng, next: firstRound, keys: map[int]*keySet{}, pending: map[int]*pending{}}
+	l := &line{endpoint: c.newEndpoint(), habit: habit, rng: rng, next: firstRound, keys: map[int]*keySet{}, pending: map[*onion]*pending{}}
 	l.gateway = rng.IntN(gateways)
 	l.poll.gateway = l.gateway
 	l.useTLS = rng.IntN(5) == 0
@@ -70,6 +72,7 @@ func (c *crowd) newLine(habit string, rng *rand.Rand) *line {
 		l.next = c.Flood
 		l.useTLS = false
 		l.lossy = false
+		l.flooding = true
 	case "":
 		l.next = c.Last + 1
 	default:
@@ -90,7 +93,7 @@ func (l *line) delegate(at float64, o *onion, claimOnly bool, t *ticket) {
 		other.ticket = t
 		other.handshake = math.Inf(1)
 	}
-	other.pending[o.round] = &pending{onion: o, claimOnly: claimOnly, retry: retry{gateway: other.gateway}}
+	other.pending[o] = &pending{onion: o, claimOnly: claimOnly, retry: retry{gateway: other.gateway}}
 	l.after(at, other.run)
 }
 
@@ -124,7 +127,7 @@ func (l *line) step() float64 {
 
 	if !l.useTLS {
 		if now >= l.handshake {
-			l.sendTLS(&request{frame: frame{poll, int(now) + 1, nil}, gateway: l.gateway, ticket: l.ticket})
+			l.openStream(l.gateway)
 			l.gateway = otherGateway(l.gateway)
 			l.handshake = now + 0.15 + 0.2*rand.Float64()
 		}
@@ -139,14 +142,30 @@ func (l *line) step() float64 {
 		if now >= p.due {
 			l.ask(p, now)
 		}
-		wake = min(wake, p.due)
+		wake = min(wake, p.due, l.hedge(p, now))
 	}
 	return wake
 }
 
-func (l *line) send(f frame, o *onion, gateway int) {
-	r := &request{frame: f, onion: o, gateway: gateway, ticket: l.ticket, created: l.now()}
-	r.atHome = l.ticket == nil || l.ticket.home == noGateway || l.ticket.home == gateway
+// hedge sends the hedged Claim if it is due, and otherwise returns when it will be.
+func (l *line) hedge(p *pending, now float64) float64 {
+	if p.hedgeAt == 0 {
+		return math.Inf(1)
+	}
+	if now < p.hedgeAt {
+		return p.hedgeAt
+	}
+	p.hedgeAt = 0
+	l.sendDatagram(&request{frame: p.claim(), onion: p.onion, gateway: otherGateway(p.gateway), ticket: p.ticket, hedged: true, created: now})
+	return math.Inf(1)
+}
+
+func (o *onion) claim() frame { return frame{claim, o.round, sum(o.bytes)[:16]} }
+
+func (l *line) send(f frame, o *onion, gateway int) { l.sendWith(l.ticket, f, o, gateway) }
+
+func (l *line) sendWith(t *ticket, f frame, o *onion, gateway int) {
+	r := &request{frame: f, onion: o, gateway: gateway, ticket: t, created: l.now()}
 	if l.useTLS {
 		l.sendTLS(r)
 		return
@@ -166,28 +185,31 @@ func (l *line) ask(p *pending, now float64) {
 		l.upload(p, now)
 		return
 	}
+	if l.flooding {
+		p.due = now + 0.4 + 0.4*rand.Float64()
+		l.send(p.claim(), p.onion, p.gateway)
+		return
+	}
 	if p.misses > 0 {
 		p.gateway = otherGateway(p.gateway)
 	}
 	p.misses++
 	p.due = now + 0.1 + 0.05*rand.Float64()
-	l.send(frame{claim, p.round, sum(p.bytes)[:16]}, p.onion, p.gateway)
+	l.send(p.claim(), p.onion, p.gateway)
 }
 
 func (l *line) upload(p *pending, now float64) {
-	switch t := l.ticket; {
-	case p.misses < 2:
-	case t == nil || t.backup == noGateway || p.misses > 4:
+	if p.misses >= 2 && !l.flooding {
 		p.gateway = otherGateway(p.gateway)
-	case p.gateway == t.home:
-		p.gateway = t.backup
-	default:
-		p.gateway = t.home
 	}
 	p.misses++
+	p.ticket = l.ticket
 
 	deadline := float64(p.round)
 	p.due = now + min(max((deadline-now)/3, 0.05), 0.2)
+	if l.flooding {
+		p.due = now + 0.35
+	}
 	if p.due >= deadline {
 		p.due = max(deadline, now) + 0.2*(1+rand.Float64())
 	}
@@ -247,12 +269,17 @@ func (l *line) build(now float64) float64 {
 		l.changeAddress()
 	}
 
-	p := &pending{onion: l.makeOnion(s, l.habit), retry: retry{gateway: l.gateway}}
-	if l.ticket != nil && l.ticket.home != noGateway {
-		p.gateway = l.ticket.home
+	if l.flooding {
+		// A serial may have one onion at each gateway, and the flood takes them all.
+		for g := range gateways {
+			l.begin(s, g, now)
+		}
+		return now
 	}
-	l.pending[r] = p
-	l.upload(p, now)
+	p := l.begin(s, l.gateway, now)
+	if !l.useTLS {
+		p.hedgeAt = float64(r) - 0.1*l.rng.Float64()
+	}
 
 	switch l.habit {
 	case "copy":
@@ -267,6 +294,14 @@ func (l *line) build(now float64) float64 {
 		p.due = now + 0.01
 	}
 	return now
+}
+
+// begin builds an onion and uploads it.
+func (l *line) begin(s *keySet, gateway int, now float64) *pending {
+	p := &pending{onion: l.makeOnion(s, l.habit), retry: retry{gateway: gateway}}
+	l.pending[p.onion] = p
+	l.upload(p, now)
+	return p
 }
 
 func (l *line) pollFor(r int, now float64) float64 {
@@ -291,31 +326,28 @@ func (l *line) receive(a answer) {
 		}
 	case a.kind == newTicket:
 		l.takeTicket(a)
+	case a.kind == refused && a.fields[0] == renew && l.useTLS:
+		l.hangUp(a.gateway)
+		l.ticket = nil
 	case a.kind == refused && a.fields[0] == renew:
 		l.handshake = min(l.handshake, l.now()+l.periods(a.fields[9:]))
 	case a.kind == waiting && a.onion == nil && a.fields[0] != cutOff:
 		l.poll.misses = 0
 	default:
-		if p := l.pending[a.round]; p != nil && p.onion == a.onion {
+		if p := l.pending[a.onion]; p != nil {
 			l.advance(p, a)
 		}
 	}
 }
 
 func (l *line) takeTicket(a answer) {
-	// An "unproved" line keeps the ticket of its handshake, as a forger of addresses must.
-	// The others ignore a delayed ticket that would take back their latest admission.
-	stale := l.ticket != nil && a.admitted < l.ticket.admitted
-	if a.socket == nil || l.habit != "unproved" && !stale {
-		l.ticket = parseTicket(a, l.now())
-	}
+	l.ticket = a.ticket
 	if a.round > l.known.Load().Edition {
 		l.handshake = min(l.handshake, l.now()+rand.Float64())
-	} else if a.socket == nil && !l.useTLS {
+	} else if a.stream != nil && !l.useTLS {
 		l.hangUp(a.gateway)
 		l.handshake = math.Inf(1)
 		l.gateway = a.gateway
-		l.send(frame{poll, int(l.now()) + 1, nil}, nil, a.gateway)
 	}
 }
 
@@ -325,10 +357,10 @@ func (l *line) advance(p *pending, a answer) {
 	deadline := float64(p.round)
 	switch status := a.fields[0]; {
 	case a.kind == outcome:
-		delete(l.pending, p.round)
+		delete(l.pending, p.onion)
 		delete(l.keys, p.round)
 		// One outcome in fifty is claimed again, up to 28 rounds later.
-		if l.habit != "" && l.rng.IntN(50) == 0 {
+		if l.habit != "" && !l.flooding && l.rng.IntN(50) == 0 {
 			l.delegate(deadline+28*l.rng.Float64(), p.onion, true, l.ticket)
 		}
 
@@ -339,7 +371,7 @@ func (l *line) advance(p *pending, a answer) {
 		l.sendExtra(p, a)
 
 	case a.kind == waiting && status == cutOff, a.kind == refused && status == closed:
-		if !p.accepted || now > deadline {
+		if !l.flooding && (!p.accepted || now > deadline) {
 			p.misses = max(p.misses, 2)
 			p.due = min(p.due, now+0.02*float64(p.misses))
 		}
@@ -351,26 +383,20 @@ func (l *line) advance(p *pending, a answer) {
 			p.due = max(now, deadline) + min(0.1+max(now-deadline, 0)/10, 0.5)*(1+rand.Float64())
 		}
 
-	case a.kind == refused && status == full && l.habit == "flood":
-		p.misses = 5 // it ignores the advice, and tries other gateways
-
 	case a.kind == refused && status == full && !p.accepted:
-		p.misses = 2
-		if l.ticket == nil || l.ticket.home == noGateway {
-			l.gateway = otherGateway(a.gateway)
-			p.due = now + l.periods(a.fields[9:])
-		}
+		p.claimOnly = true
+		p.due = deadline + 0.2*(1+rand.Float64())
 	}
 }
 
 // sendExtra follows an accepted onion with a second one, which the gateway must refuse.
 func (l *line) sendExtra(p *pending, a answer) {
 	s := l.keys[p.round]
-	if l.habit != "second" || s == nil || l.useTLS && (l.streams[a.gateway] == nil || l.streams[a.gateway].broken.Load()) {
+	if l.habit != "second" || s == nil || (l.useTLS && (l.streams[a.gateway] != a.stream || a.stream.broken.Load())) {
 		return
 	}
 	delete(l.keys, p.round)
 	extra := l.makeOnion(s, "extra")
-	l.send(frame{upload, p.round, extra.bytes}, extra, a.gateway)
+	l.sendWith(a.request.ticket, frame{upload, p.round, extra.bytes}, extra, a.gateway)
 	l.delegate(float64(p.round), extra, true, nil)
 }

@@ -31,7 +31,8 @@ type crowd struct {
 	wg    sync.WaitGroup
 
 	addresses [gateways]*net.UDPAddr
-	sources   atomic.Int64 // how many source addresses have been used
+	// How many source addresses the honest clients and the flood have used.
+	sources, floodSources atomic.Int64
 }
 
 // habits assigns a behaviour to each line in every group of a hundred. An
@@ -40,7 +41,7 @@ func habit(i int) string {
 	for _, h := range []struct {
 		below int
 		name  string
-	}{{56, "pair"}, {60, "copy"}, {62, "late"}, {64, "edge"}, {66, "leave"}, {69, "trio"}, {75, "crowd"}, {78, "knock"}, {79, "junk"}, {80, "second"}, {84, "roaming"}, {88, "unproved"}} {
+	}{{56, "pair"}, {60, "copy"}, {62, "late"}, {64, "edge"}, {66, "leave"}, {69, "trio"}, {75, "crowd"}, {78, "knock"}, {79, "junk"}, {80, "second"}, {88, "roaming"}} {
 		if i%100 < h.below {
 			return h.name
 		}
@@ -97,22 +98,27 @@ type conn struct {
 	slices      []byte
 }
 
-// newAddress returns a source address that has not been used, spread over many /24
-// networks. Across hosts it returns nil, which lets the system choose.
-func (c *crowd) newAddress() net.IP {
+// newAddress returns a source address that has not been used. Honest clients are spread
+// over 7,680 prefixes, and the flood over 256 others. Across hosts it returns nil, which
+// lets the system choose.
+func (c *crowd) newAddress(flood bool) net.IP {
 	if !c.Loopback {
 		return nil
 	}
+	if flood {
+		n := c.floodSources.Add(1)
+		return net.IPv4(127, byte(124+c.Seed%4), byte(n), byte(1+n/256%250))
+	}
 	n := c.sources.Add(1)
-	return net.IPv4(127, byte(128+int64(c.Seed%4)*30+n/256/250), byte(n), byte(1+n/256%250))
+	return net.IPv4(127, byte(128+int64(c.Seed%4)*30+n/256%30), byte(n), byte(1+n/256/30%250))
 }
 
 // connect makes a TLS connection to a gateway, or returns nil.
-func (c *crowd) connect(g int) *conn {
+func (c *crowd) connect(g int, from net.IP) *conn {
 	name := fmt.Sprintf("gateway%d.p1", g)
-	t, err := tls.DialWithDialer(&net.Dialer{Timeout: c.Period / 2, LocalAddr: &net.TCPAddr{IP: c.newAddress()}}, "tcp", c.addresses[g].String(),
-		&tls.Config{ServerName: name + ".deaddrop.invalid", RootCAs: c.roots, MinVersion: tls.VersionTLS13, NextProtos: []string{"deaddrop/2"}})
-	if bad := new(tls.CertificateVerificationError); errors.As(err, &bad) || err == nil && t.ConnectionState().NegotiatedProtocol != "deaddrop/2" {
+	t, err := tls.DialWithDialer(&net.Dialer{Timeout: c.Period / 2, LocalAddr: &net.TCPAddr{IP: from}}, "tcp", c.addresses[g].String(),
+		&tls.Config{ServerName: name + ".deaddrop.invalid", RootCAs: c.roots, MinVersion: tls.VersionTLS13, NextProtos: []string{"deaddrop/3"}})
+	if bad := new(tls.CertificateVerificationError); errors.As(err, &bad) || err == nil && t.ConnectionState().NegotiatedProtocol != "deaddrop/3" {
 		c.rec.wrong(name, "a bad handshake: %v", err)
 	}
 	if err != nil {
@@ -176,7 +182,7 @@ func (c *crowd) readBoard(round int) {
 	page, next, gateway := 0, 0, rand.IntN(gateways)
 	for !c.over() {
 		gateway = otherGateway(gateway)
-		cn := c.connect(gateway)
+		cn := c.connect(gateway, c.newAddress(false))
 		if cn == nil {
 			time.Sleep(rand.N(c.Period / 15))
 			continue

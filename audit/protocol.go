@@ -27,22 +27,24 @@ import (
 const (
 	upload, claim, announce, accepted, refused, outcome, waiting, fetch, leaf, edition = 1, 2, 3, 4, 5, 6, 7, 8, 9, 10
 
-	newTicket, poll = 11, 12
+	newTicket, poll, sealed = 11, 12, 13
 
 	replied, aborted, notIncluded, expired   = 1, 2, 3, 4
 	late, early, second, closed, full, renew = 1, 2, 3, 4, 7, 8
 	cutOff                                   = 3
 
-	noGateway   = 0xffff
-	ticketSize  = 128
+	ticketSize  = 124
 	idSize      = 8
-	paddedSize  = 408 // of the frame in a request
+	hedgeSize   = 200 // of the datagram of a hedged Claim
 	maxResponse = 1200
 	headerSize  = 48 // what a gateway counts for a datagram's IP and UDP headers
 	ticketLife  = 24 // committed rounds
 )
 
-var lengths = map[byte]int{announce: 334, accepted: 12, refused: 21, outcome: 153, waiting: 9, leaf: 11, edition: 1034, newTicket: 180}
+var lengths = map[byte]int{announce: 334, accepted: 12, refused: 21, outcome: 153, waiting: 9, leaf: 11, edition: 1034, newTicket: 172}
+
+// datagramSizes are the lengths to which requests are padded in datagrams.
+var datagramSizes = map[byte]int{upload: 920, claim: 300, poll: 560}
 
 func join(parts ...[]byte) []byte { return bytes.Join(parts, nil) }
 func u16(n int) []byte            { return bin.BigEndian.AppendUint16(nil, uint16(n)) }
@@ -62,7 +64,7 @@ func number(b []byte) (n int) {
 type frame struct {
 	kind   byte
 	round  int
-	fields []byte // those after the round
+	fields []byte // those after the round; all of them in a Sealed frame, which names none
 }
 
 func (f frame) bytes() []byte {
@@ -76,6 +78,11 @@ func readFrame(r io.Reader) (frame, error) {
 	if _, err := io.ReadFull(r, head); err != nil {
 		return frame{}, err
 	}
+	if n := number(head[1:]); head[0] == sealed && n >= 1 && n <= maxResponse {
+		b := make([]byte, n)
+		_, err := io.ReadFull(r, b)
+		return frame{kind: sealed, fields: b}, err
+	}
 	if n, ok := lengths[head[0]]; !ok || n != number(head[1:]) {
 		return frame{}, errFrame
 	}
@@ -86,24 +93,22 @@ func readFrame(r io.Reader) (frame, error) {
 
 // A ticket is the content of a Ticket frame.
 type ticket struct {
-	frame        frame
-	home, backup int
-	key, opaque  []byte
-	admitted     int // the last round whose Accepted this ticket descends from
-	received     float64
-	socket       *socket // the address that it proves, or nil if it came over TLS
+	key, opaque []byte
+	chain       int // the connection whose greeting it descends from, which stands for its serial
+	received    float64
 }
 
-func parseTicket(a answer, now float64) *ticket {
-	f := a.fields[8:]
-	return &ticket{frame: a.frame, home: number(f[:2]), backup: number(f[2:4]), key: f[4:36], opaque: f[36:], received: now, admitted: a.admitted, socket: a.socket}
+func parseTicket(f frame, chain int, now float64) *ticket {
+	return &ticket{key: f.fields[8:40], opaque: f.fields[40:], chain: chain, received: now}
 }
 
-func (t *ticket) sealRequest(gateway int, f frame) []byte {
-	padded := make([]byte, paddedSize)
-	copy(padded, f.bytes())
+// sealRequest pads the request to at least the given size.
+func (t *ticket) sealRequest(gateway int, f frame, size int) []byte {
+	const overhead = ticketSize + chacha20poly1305.NonceSizeX + chacha20poly1305.Overhead
+	padded := f.bytes()
+	padded = append(padded, random(max(0, size-overhead-len(padded)))...)
 	nonce := random(chacha20poly1305.NonceSizeX)
-	associated := join([]byte("deaddrop/2 request"), u16(gateway), t.opaque)
+	associated := join([]byte("deaddrop/3 request"), u16(gateway), t.opaque)
 	return must(chacha20poly1305.NewX(t.key)).Seal(join(t.opaque, nonce), nonce, padded, associated)
 }
 
@@ -112,7 +117,7 @@ func (t *ticket) openResponse(gateway int, datagram []byte) ([]byte, error) {
 	if len(datagram) <= n+chacha20poly1305.Overhead || len(datagram) > maxResponse {
 		return nil, fmt.Errorf("it has %d bytes", len(datagram))
 	}
-	associated := join([]byte("deaddrop/2 response"), u16(gateway))
+	associated := join([]byte("deaddrop/3 response"), u16(gateway))
 	return must(chacha20poly1305.NewX(t.key)).Open(nil, datagram[:n], datagram[n:], associated)
 }
 

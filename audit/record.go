@@ -21,11 +21,12 @@ import (
 //
 //	built     Onion, Round, Who (its habit), Mailbox, Body, and the number N of its line
 //	upload    Onion to Gateway, timed before the write, on Conn or (if that is 0) in a datagram; claim is the same.
-//	          N is the last round in which its ticket was admitted
+//	          Chain numbers the handshake that its ticket descends from
 //	accepted  the answer to a request for Onion that was made at Asked; refused and outcome too, with Status.
-//	          An outcome has Hash, and Body once opened
-//	renew     a datagram was refused because of its ticket, which was received at Asked
-//	unproved  an unproved address has now received N bytes from Gateway, and has Sent it so many
+//	          An outcome has Hash, Body once opened, and Hedged if it answers a hedged Claim
+//	renew     a request was refused because of its ticket, which was received at Asked
+//	dismissed Gateway hung up on Conn, for the reason Status
+//	bytes     an address has received N bytes from Gateway and has Sent it so many, its highest ratio so far
 //	ticket    Gateway's answer (Status) to a ticket that Who issued at Asked, before fault N; or from the start, if N is -1
 //	missed    a line with no simulated loss sent nothing in Round
 //	unanswered  a line or a claim still had no outcome at the end
@@ -42,7 +43,8 @@ type Event struct {
 	Conn    int      `json:"c,omitempty"`
 	Gateway int      `json:"g,omitempty"`
 	Asked   int64    `json:"a,omitempty"` // Unix milliseconds
-	AtHome  bool     `json:"home,omitempty"`
+	Chain   int      `json:"chain,omitempty"`
+	Hedged  bool     `json:"hedged,omitempty"`
 	Sent    int      `json:"sent,omitempty"`
 	Onion   string   `json:"o,omitempty"`
 	Status  int      `json:"s,omitempty"`

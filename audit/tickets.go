@@ -38,9 +38,9 @@ func (c *crowd) fetchTicket(gateway int) *ticket {
 	e := c.newEndpoint()
 	defer e.close()
 	for !c.over() {
-		e.sendTLS(&request{frame: frame{poll, int(c.now()) + 1, nil}, gateway: gateway})
+		e.openStream(gateway)
 		if a, ok := e.await(newTicket); ok && a.kind == newTicket {
-			return parseTicket(a, c.now())
+			return a.ticket
 		}
 	}
 	return nil

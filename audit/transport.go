@@ -2,10 +2,10 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,18 +16,19 @@ type request struct {
 	frame
 	onion   *onion // nil in a Poll
 	gateway int
-	atHome  bool    // the line has its place at this gateway, or has no place
-	ticket  *ticket // nil on a line's first connection
+	ticket  *ticket // over TLS, nil stands for the ticket of the connection's greeting
+	hedged  bool    // a Claim that is too short to be answered with Waiting
 	created float64
 }
 
 // An answer is one frame from a gateway.
 type answer struct {
 	frame
-	gateway  int
-	onion    *onion  // the onion that the frame is about, if any
-	socket   *socket // where it arrived, or nil on TLS
-	admitted int     // for a Ticket: the last round whose Accepted it descends from
+	gateway int
+	request *request // nil in a greeting
+	onion   *onion   // the onion that the frame is about, if any
+	ticket  *ticket  // what a Ticket frame holds
+	stream  *stream  // nil if it came in a datagram
 }
 
 // An endpoint is a client's end of both transports. It records what really goes out and
@@ -37,8 +38,9 @@ type endpoint struct {
 	*crowd
 	lossy    bool // it loses, duplicates, delays and replays datagrams
 	obeysCut bool // it cannot reach a gateway that is cut off from its position
+	flooding bool // it takes its addresses from the flood's prefixes
 	inbox    chan answer
-	requests sync.Map // a datagram's id: its *request
+	requests sync.Map // a request's id: its *request
 	socket   *socket
 	streams  [gateways]*stream
 }
@@ -78,19 +80,58 @@ func (e *endpoint) recordRequest(r *request, conn int) {
 	if r.kind == upload {
 		kind = "upload"
 	}
-	event := Event{Kind: kind, Round: r.round, Conn: conn, Gateway: r.gateway, Onion: r.onion.name, AtHome: r.atHome}
-	if r.ticket != nil && r.ticket.home == r.gateway {
-		event.N = r.ticket.admitted
+	e.rec.add(Event{Kind: kind, Round: r.round, Conn: conn, Gateway: r.gateway, Onion: r.onion.name, Chain: r.ticket.chain})
+}
+
+// seal returns a request's bytes, and remembers the request for as long as it may be answered.
+func (e *endpoint) seal(r *request, size int) []byte {
+	b := r.ticket.sealRequest(r.gateway, r.frame, size)
+	id := string(b[ticketSize:][:idSize])
+	e.requests.Store(id, r)
+	e.later(40, func() { e.requests.Delete(id) })
+	return b
+}
+
+// requestOf returns the request that a response names, or nil.
+func (e *endpoint) requestOf(response []byte) *request {
+	found, _ := e.requests.Load(string(response[:min(idSize, len(response))]))
+	r, _ := found.(*request)
+	return r
+}
+
+// open records the frames of a response to r, and returns them. conn is 0 for a datagram.
+func (e *endpoint) open(r *request, response []byte, conn int) (answers []answer) {
+	name := fmt.Sprintf("gateway%d.p1", r.gateway)
+	frames, err := r.ticket.openResponse(r.gateway, response)
+	if err != nil {
+		e.rec.wrong(name, "a bad response: %v", err)
+		return nil
 	}
-	e.rec.add(event)
+
+	for rest := bytes.NewReader(frames); rest.Len() > 0; {
+		f, err := readFrame(rest)
+		if err != nil || f.kind == leaf || f.kind == edition || f.kind == sealed {
+			e.rec.wrong(name, "a bad frame of type %d in a response: %v", f.kind, err)
+			return nil
+		}
+		if f.kind == waiting && r.hedged {
+			e.rec.wrong(name, "Waiting in answer to a hedged Claim")
+		}
+
+		a := answer{frame: f, gateway: r.gateway, request: r, onion: e.recordAnswer(f, r, conn)}
+		if f.kind == newTicket {
+			a.ticket = parseTicket(f, r.ticket.chain, e.now())
+		}
+		answers = append(answers, a)
+	}
+	return answers
 }
 
 // recordAnswer records a frame that answers r, and returns the onion that it is about.
-// r is nil if nothing was asked.
-func (e *endpoint) recordAnswer(f frame, r *request, gateway, conn int) *onion {
-	event := Event{Round: f.round, Conn: conn, Gateway: gateway, Status: int(f.fields[0])}
+func (e *endpoint) recordAnswer(f frame, r *request, conn int) *onion {
+	event := Event{Round: f.round, Conn: conn, Gateway: r.gateway, Status: int(f.fields[0]), Chain: r.ticket.chain, Hedged: r.hedged}
 	var o *onion
-	if r != nil && r.onion != nil && r.round == f.round {
+	if r.onion != nil && r.round == f.round {
 		o = r.onion
 		event.Onion = o.name
 		event.Asked = e.at(r.created).UnixMilli()
@@ -102,7 +143,7 @@ func (e *endpoint) recordAnswer(f frame, r *request, gateway, conn int) *onion {
 		event.Status = 0
 	case refused:
 		event.Kind = "refused"
-		if event.Status == renew && conn == 0 {
+		if event.Status == renew {
 			event.Kind = "renew"
 			event.Asked = e.at(r.ticket.received).UnixMilli()
 		}
@@ -125,12 +166,12 @@ type socket struct {
 	abandoned atomic.Bool // it still records what arrives, but the line no longer hears it
 
 	mu             sync.Mutex
-	proved         [gateways]bool // it has shown this gateway a ticket that was sent to it
-	sent, received [gateways]int  // bytes, with headers
+	sent, received [gateways]int     // bytes, with headers
+	worst          [gateways]float64 // the highest ratio of received to sent
 }
 
 func (e *endpoint) openSocket() *socket {
-	s := &socket{UDPConn: must(net.ListenUDP("udp4", &net.UDPAddr{IP: e.newAddress()}))}
+	s := &socket{UDPConn: must(net.ListenUDP("udp4", &net.UDPAddr{IP: e.newAddress(e.flooding)}))}
 	go func() {
 		buffer := make([]byte, maxResponse+1)
 		for {
@@ -162,10 +203,11 @@ func (e *endpoint) sendDatagram(r *request) {
 		e.socket = e.openSocket()
 	}
 	s := e.socket
-	datagram := r.ticket.sealRequest(r.gateway, r.frame)
-	id := string(datagram[ticketSize:][:idSize])
-	e.requests.Store(id, r)
-	e.later(32, func() { e.requests.Delete(id) })
+	size := datagramSizes[r.kind]
+	if r.hedged {
+		size = hedgeSize
+	}
+	datagram := e.seal(r, size)
 	write := func() { e.write(s, r, datagram) }
 
 	switch {
@@ -200,7 +242,6 @@ func (e *endpoint) write(s *socket, r *request, datagram []byte) {
 
 	s.mu.Lock()
 	s.sent[r.gateway] += len(datagram) + headerSize
-	s.proved[r.gateway] = s.proved[r.gateway] || r.ticket.socket == s
 	s.mu.Unlock()
 
 	e.recordRequest(r, 0)
@@ -208,43 +249,24 @@ func (e *endpoint) write(s *socket, r *request, datagram []byte) {
 }
 
 func (e *endpoint) receiveDatagram(s *socket, datagram []byte) {
-	found, ok := e.requests.Load(string(datagram[:min(idSize, len(datagram))]))
-	if !ok {
+	r := e.requestOf(datagram)
+	if r == nil {
 		// On one machine no address is used twice, so it cannot be meant for an earlier socket.
 		if e.Loopback {
 			e.rec.wrong("gateway", "a datagram that answers no request")
 		}
 		return
 	}
-	r := found.(*request)
-	name := fmt.Sprintf("gateway%d.p1", r.gateway)
 
 	s.mu.Lock()
 	s.received[r.gateway] += len(datagram) + headerSize
-	if !s.proved[r.gateway] {
-		e.rec.add(Event{Kind: "unproved", Round: r.round, Gateway: r.gateway, N: s.received[r.gateway], Sent: s.sent[r.gateway]})
+	if ratio := float64(s.received[r.gateway]) / float64(s.sent[r.gateway]); ratio > s.worst[r.gateway] {
+		s.worst[r.gateway] = ratio
+		e.rec.add(Event{Kind: "bytes", Round: r.round, Gateway: r.gateway, N: s.received[r.gateway], Sent: s.sent[r.gateway]})
 	}
 	s.mu.Unlock()
 
-	frames, err := r.ticket.openResponse(r.gateway, datagram)
-	if err != nil {
-		e.rec.wrong(name, "a bad datagram: %v", err)
-		return
-	}
-	var answers []answer
-	admitted := r.ticket.admitted
-	for rest := bytes.NewReader(frames); rest.Len() > 0; {
-		f, err := readFrame(rest)
-		if err != nil || f.kind == leaf || f.kind == edition {
-			e.rec.wrong(name, "a bad frame of type %d in a datagram: %v", f.kind, err)
-			return
-		}
-		if f.kind == accepted {
-			admitted = f.round
-		}
-		answers = append(answers, answer{f, r.gateway, e.recordAnswer(f, r, r.gateway, 0), s, admitted})
-	}
-
+	answers := e.open(r, datagram, 0)
 	deliver := func() {
 		for _, a := range answers {
 			e.deliver(a)
@@ -264,20 +286,23 @@ type stream struct {
 	queue    chan *request
 	broken   atomic.Bool
 	lastUsed float64
+}
 
-	mu    sync.Mutex
-	asked []*request // the uploads and claims that were written
+// openStream connects to a gateway, unless there is a connection already.
+func (e *endpoint) openStream(gateway int) *stream {
+	s := e.streams[gateway]
+	if s == nil || s.broken.Load() {
+		e.hangUp(gateway)
+		s = &stream{queue: make(chan *request, 16)}
+		e.streams[gateway] = s
+		go e.writeStream(s, gateway)
+	}
+	s.lastUsed = e.now()
+	return s
 }
 
 func (e *endpoint) sendTLS(r *request) {
-	s := e.streams[r.gateway]
-	if s == nil || s.broken.Load() {
-		e.hangUp(r.gateway)
-		s = &stream{queue: make(chan *request, 16)}
-		e.streams[r.gateway] = s
-		go e.writeStream(s, r.gateway, r.ticket)
-	}
-	s.lastUsed = e.now()
+	s := e.openStream(r.gateway)
 	select {
 	case s.queue <- r:
 	default: // the line will ask again
@@ -292,73 +317,80 @@ func (e *endpoint) hangUp(gateway int) {
 	}
 }
 
-func (e *endpoint) writeStream(s *stream, gateway int, t *ticket) {
+func (e *endpoint) writeStream(s *stream, gateway int) {
 	defer s.broken.Store(true)
 	if e.blocked(gateway) {
 		return
 	}
-	cn := e.connect(gateway)
+	cn := e.connect(gateway, e.newAddress(e.flooding))
 	if cn == nil {
 		return
 	}
 	defer cn.Close()
-	go e.readStream(s, cn, t)
+	greeting := e.readGreeting(s, cn)
+	if greeting == nil {
+		return
+	}
+	go e.readStream(s, cn)
 
 	// The reader notices a broken connection, so errors are ignored here.
-	if t != nil {
-		_, _ = cn.Write(t.frame.bytes())
-	}
 	for r := range s.queue {
 		if e.blocked(gateway) {
 			return
 		}
-		if r.onion != nil {
-			s.mu.Lock()
-			s.asked = append(s.asked, r)
-			s.mu.Unlock()
-		}
+		r.ticket = cmp.Or(r.ticket, greeting)
+		b := e.seal(r, 0)
 		e.recordRequest(r, cn.id)
 		_ = cn.SetWriteDeadline(time.Now().Add(e.Period))
-		_, _ = cn.Write(r.bytes())
+		_, _ = cn.Write(join([]byte{sealed}, u16(len(b)), b))
 	}
 }
 
-func (e *endpoint) readStream(s *stream, cn *conn, shown *ticket) {
-	defer s.broken.Store(true)
-	admitted := 0
-	if shown != nil {
-		admitted = shown.admitted
+// readGreeting returns the ticket that starts a connection, or nil if none comes.
+func (e *endpoint) readGreeting(s *stream, cn *conn) *ticket {
+	_ = cn.SetReadDeadline(time.Now().Add(e.Period))
+	f, err := e.read(cn)
+	if err != nil {
+		return nil
 	}
+	if f.kind != newTicket {
+		e.rec.wrong("gateway", "a greeting that starts with type %d", f.kind)
+		return nil
+	}
+	_ = cn.SetReadDeadline(time.Time{})
+
+	t := parseTicket(f, cn.id, e.now())
+	e.deliver(answer{frame: f, gateway: cn.gateway, ticket: t, stream: s})
+	return t
+}
+
+func (e *endpoint) readStream(s *stream, cn *conn) {
+	defer s.broken.Store(true)
 	for {
 		f, err := e.read(cn)
 		if err != nil {
 			return
 		}
-		if f.kind == accepted {
-			admitted = f.round
-		}
-		o := e.recordAnswer(f, s.requestFor(f), cn.gateway, cn.id)
-		if !e.blocked(cn.gateway) {
-			e.deliver(answer{f, cn.gateway, o, nil, admitted})
-		}
-	}
-}
 
-// requestFor finds the request that a frame answers. It is the first of that round,
-// except that a refusal is about a second onion if one was sent: the line sends one
-// only after the first was accepted.
-func (s *stream) requestFor(f frame) *request {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	i := -1
-	if f.kind == refused {
-		i = slices.IndexFunc(s.asked, func(r *request) bool { return r.round == f.round && r.onion.extra })
+		var answers []answer
+		switch {
+		case f.kind == announce:
+			answers = []answer{{frame: f, gateway: cn.gateway}}
+		case f.kind == refused && f.round == 0:
+			e.rec.add(Event{Kind: "dismissed", Conn: cn.id, Gateway: cn.gateway, Status: int(f.fields[0])})
+		case f.kind != sealed:
+			e.rec.wrong("gateway", "a frame of type %d that is not sealed", f.kind)
+		case e.requestOf(f.fields) == nil:
+			e.rec.wrong("gateway", "a response over TLS that answers no request")
+		default:
+			answers = e.open(e.requestOf(f.fields), f.fields, cn.id)
+		}
+
+		for _, a := range answers {
+			a.stream = s
+			if !e.blocked(cn.gateway) {
+				e.deliver(a)
+			}
+		}
 	}
-	if i < 0 {
-		i = slices.IndexFunc(s.asked, func(r *request) bool { return r.round == f.round })
-	}
-	if i < 0 {
-		return nil
-	}
-	return s.asked[i]
 }
