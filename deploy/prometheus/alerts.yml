@@ -101,12 +101,12 @@ groups:
           runbook: docs/alerts.md#deaddropgatewaysfull
       - alert: DeaddropNetworkFull
         expr: >-
-          sum by (position) (deaddrop_places_reserved) / sum by (position) (deaddrop_places) > 0.9
+          sum by (position) (deaddrop_uploads) / max by (position) (deaddrop_capacity) > 0.9
           or sum by (position) (increase(deaddrop_refused_full_total[2m])) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "Clients are being refused as full, or over 90% of the capacity is reserved."
+          summary: "Clients are being refused as full, or over 90% of the capacity is in use."
           runbook: docs/alerts.md#deaddropnetworkfull
       - alert: DeaddropDatagramsDropped
         expr: increase(deaddrop_datagrams_dropped_total[2m]) > 0

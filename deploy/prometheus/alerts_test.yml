@@ -201,15 +201,15 @@ tests:
   - name: "DeaddropNetworkFull: the recommended load does not fire it"
     interval: 30s
     input_series:
-      - {series: 'deaddrop_places{node="gateway0.p1",role="gateway",position="1"}', values: 100+0x60}
-      - {series: 'deaddrop_places_reserved{node="gateway0.p1",role="gateway",position="1"}', values: 80+0x29 92+0x30}
+      - {series: 'deaddrop_capacity{node="gateway0.p1",role="gateway",position="1"}', values: 100+0x60}
+      - {series: 'deaddrop_uploads{node="gateway0.p1",role="gateway",position="1"}', values: 80+0x29 92+0x30}
     alert_rule_test:
       - {alertname: DeaddropNetworkFull, eval_time: 24m}
       - alertname: DeaddropNetworkFull
         eval_time: 25m
         exp_alerts:
           - exp_labels: {position: "1", severity: "ticket"}
-            exp_annotations: {summary: "Clients are being refused as full, or over 90% of the capacity is reserved.", runbook: "docs/alerts.md#deaddropnetworkfull"}
+            exp_annotations: {summary: "Clients are being refused as full, or over 90% of the capacity is in use.", runbook: "docs/alerts.md#deaddropnetworkfull"}
 
   - name: "DeaddropNetworkFull: one burst of refusals does not fire it"
     interval: 30s
@@ -221,7 +221,7 @@ tests:
         eval_time: 26m
         exp_alerts:
           - exp_labels: {position: "1", severity: "ticket"}
-            exp_annotations: {summary: "Clients are being refused as full, or over 90% of the capacity is reserved.", runbook: "docs/alerts.md#deaddropnetworkfull"}
+            exp_annotations: {summary: "Clients are being refused as full, or over 90% of the capacity is in use.", runbook: "docs/alerts.md#deaddropnetworkfull"}
 
   - name: "DeaddropDatagramsDropped: one burst does not fire it"
     interval: 30s

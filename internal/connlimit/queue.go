@@ -1,8 +1,12 @@
 package connlimit
 
 import (
+	"cmp"
+	"errors"
+	"io"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -17,13 +21,16 @@ import (
 //   - Turns go to the sources in rotation, and within a source to its oldest connection.
 //
 // A source is a remote address, or a group of addresses that the caller has numbered.
-// Both choices scan every slot, so a queue should have no more than a few hundred.
+// Choosing whom to close scans every slot that is not protected, which takes about 0.1 ms
+// for 20,000.
 type Queue struct {
 	slots int
 
 	mu        sync.Mutex
 	freeTurns int
 	pending   []*Pending // oldest first
+	waiting   []*Pending // those that wait for a turn
+	protected int        // slots whose connections are never displaced
 	sources   map[sourceKey]*source
 	clock     uint64 // counts arrivals and turns, to put them in order
 }
@@ -31,7 +38,7 @@ type Queue struct {
 // A sourceKey has either an address or a group.
 type sourceKey struct {
 	address netip.Addr
-	group   int
+	group   uint64
 }
 
 type source struct {
@@ -65,9 +72,11 @@ type Pending struct {
 	source *source
 
 	// The queue's lock guards the rest.
-	progress time.Time // its arrival or its latest turn
-	waiter   chan bool // not nil while it waits; receives whether it got a turn
-	left     bool
+	progress  time.Time // its arrival or its latest turn
+	waiter    chan bool // not nil while it waits; receives whether it got a turn
+	left      bool
+	arrival   uint64
+	protected bool
 }
 
 // Add gives raw a slot, and closes another connection if there was none free.
@@ -77,7 +86,7 @@ func (q *Queue) Add(raw net.Conn) *Pending {
 
 // AddToGroup is Add for a connection whose address the caller knows to be one of many
 // with the same owner. The whole group gets one source's share.
-func (q *Queue) AddToGroup(raw net.Conn, group int) *Pending {
+func (q *Queue) AddToGroup(raw net.Conn, group uint64) *Pending {
 	return q.add(raw, sourceKey{group: group})
 }
 
@@ -88,11 +97,11 @@ const gracePeriod = 500 * time.Millisecond
 // Backlogged reports whether one more connection would displace one of the group's that
 // has not stalled: it is waiting for its turn, or has made progress within gracePeriod.
 // That never lasts if no more are added, since turns are short.
-func (q *Queue) Backlogged(group int) bool {
+func (q *Queue) Backlogged(group uint64) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 
-	if len(q.pending) < q.slots {
+	if len(q.pending)+q.protected < q.slots {
 		return false
 	}
 	victim := q.victim()
@@ -111,11 +120,11 @@ func (q *Queue) add(raw net.Conn, key sourceKey) *Pending {
 		q.sources[key] = from
 	}
 	from.slots++
-	p := &Pending{Conn: raw, queue: q, source: from, progress: time.Now()}
+	p := &Pending{Conn: raw, queue: q, source: from, progress: time.Now(), arrival: q.clock}
 	q.pending = append(q.pending, p)
 
 	var evicted *Pending
-	if len(q.pending) > q.slots {
+	if len(q.pending)+q.protected > q.slots {
 		evicted = q.victim()
 		q.remove(evicted)
 	}
@@ -149,8 +158,31 @@ func (q *Queue) remove(p *Pending) {
 	}
 
 	if p.waiter != nil {
-		p.waiter <- false
-		p.waiter = nil
+		q.wake(p, false)
+	}
+}
+
+// wake ends a connection's wait for a turn.
+func (q *Queue) wake(p *Pending, granted bool) {
+	i := slices.Index(q.waiting, p)
+	q.waiting = slices.Delete(q.waiting, i, i+1)
+	p.waiter <- granted
+	p.waiter = nil
+}
+
+// Protect keeps a connection that has proved useful from being displaced. A quarter of the
+// slots are never protected, so that whoever fills the others cannot keep newcomers out. If
+// only those are left, the call counts as progress.
+func (p *Pending) Protect() {
+	q := p.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+
+	p.progress = time.Now()
+	if !p.left && q.protected < q.slots*3/4 {
+		q.remove(p)
+		p.protected = true
+		q.protected++
 	}
 }
 
@@ -160,6 +192,11 @@ func (p *Pending) release() bool {
 	p.queue.mu.Lock()
 	defer p.queue.mu.Unlock()
 
+	if p.protected {
+		p.protected = false
+		p.queue.protected--
+		return true
+	}
 	if p.left {
 		return false
 	}
@@ -174,7 +211,10 @@ func (p *Pending) Close() error {
 }
 
 // takeTurn waits for a turn. It returns false if the connection loses its slot first.
-func (p *Pending) takeTurn() bool {
+func (p *Pending) takeTurn() bool { return <-p.requestTurn() }
+
+// requestTurn returns a channel that receives the result of takeTurn.
+func (p *Pending) requestTurn() chan bool {
 	q := p.queue
 	granted := make(chan bool, 1)
 
@@ -183,11 +223,12 @@ func (p *Pending) takeTurn() bool {
 		granted <- false
 	} else {
 		p.waiter = granted
+		q.waiting = append(q.waiting, p)
 		q.grantTurn()
 	}
 	q.mu.Unlock()
 
-	return <-granted
+	return granted
 }
 
 func (q *Queue) returnTurn() {
@@ -199,31 +240,32 @@ func (q *Queue) returnTurn() {
 }
 
 func (q *Queue) grantTurn() {
-	if q.freeTurns == 0 {
+	if q.freeTurns == 0 || len(q.waiting) == 0 {
 		return
 	}
-
-	var next *Pending
-	for _, p := range q.pending {
-		if p.waiter != nil && (next == nil || p.source.lastTurn < next.source.lastTurn) {
-			next = p
-		}
-	}
-	if next == nil {
-		return
-	}
+	next := slices.MinFunc(q.waiting, func(a, b *Pending) int {
+		return cmp.Or(cmp.Compare(a.source.lastTurn, b.source.lastTurn), cmp.Compare(a.arrival, b.arrival))
+	})
 
 	q.freeTurns--
 	q.clock++
 	next.progress = time.Now()
 	next.source.lastTurn = q.clock
-	next.waiter <- true
-	next.waiter = nil
+	q.wake(next, true)
 }
 
 // HandshakeQueued is Handshake for a connection in a Queue. It computes only during the
 // connection's turns, gives up after timeout, and frees the slot either way.
 func (s *Server) HandshakeQueued(p *Pending, timeout time.Duration) (*Conn, error) {
+	conn, err := s.HandshakeInSlot(p, timeout)
+	if !p.release() && err == nil {
+		return nil, net.ErrClosed
+	}
+	return conn, err
+}
+
+// HandshakeInSlot is HandshakeQueued for a connection that keeps its slot until p is closed.
+func (s *Server) HandshakeInSlot(p *Pending, timeout time.Duration) (*Conn, error) {
 	timer := time.AfterFunc(timeout, func() { p.Close() })
 	defer timer.Stop()
 
@@ -231,10 +273,6 @@ func (s *Server) HandshakeQueued(p *Pending, timeout time.Duration) (*Conn, erro
 	conn, err := s.Handshake(scheduled)
 	scheduled.endTurn()
 	scheduled.pending = nil
-
-	if !p.release() && err == nil {
-		return nil, net.ErrClosed
-	}
 	return conn, err
 }
 
@@ -264,7 +302,7 @@ func (c *scheduledConn) Read(b []byte) (int, error) {
 	}
 
 	if c.pending != nil && !c.hasTurn {
-		c.hasTurn = c.pending.takeTurn()
+		c.hasTurn = c.awaitTurn()
 		if !c.hasTurn {
 			return 0, net.ErrClosed
 		}
@@ -276,6 +314,30 @@ func (c *scheduledConn) Read(b []byte) (int, error) {
 		c.unread = nil
 	}
 	return n, nil
+}
+
+// awaitTurn reads while it waits, which is the only way to learn that the peer has given up.
+// In a storm, the turns would otherwise all go to connections that are no longer wanted.
+func (c *scheduledConn) awaitTurn() bool {
+	granted := c.pending.requestTurn()
+	if len(granted) > 0 {
+		return <-granted
+	}
+
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		more, err := io.ReadAll(io.LimitReader(c.Conn, maxHandshake))
+		c.unread = append(c.unread, more...)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			c.pending.Close()
+		}
+	})
+	hasTurn := <-granted
+
+	c.SetReadDeadline(time.Now())
+	reading.Wait()
+	c.SetReadDeadline(time.Time{})
+	return hasTurn
 }
 
 func (c *scheduledConn) Write(b []byte) (int, error) {

@@ -32,7 +32,7 @@ var (
 	publicMetrics = strings.Fields(`ready majority format edition newest_edition certificate_expiry_timestamp_seconds
 		clock_skew_seconds period_seconds first_round open_round last_good_round disk_free_ratio moment_seconds
 		ledger_leader rounds_total backup_requests_total clients connection_slots spare
-		places places_reserved uploads refused_full_total datagrams_dropped_total`)
+		capacity uploads refused_full_total datagrams_dropped_total`)
 	publicMoments = `received|scattered|forwarded|returned|replied|committed|aborted|no_majority|` +
 		`plan|keys|announcement|intake|input|replies|(offer|signature)_[123]`
 	publicLabels = map[string]string{
@@ -40,7 +40,7 @@ var (
 		"outcome": `committed|aborted`, "moment": publicMoments, "transport": `datagram|tls`,
 	}
 	publicFields = publicMoments + `|node|waiting|majority|leads|spare|format|edition|newest_edition|expires|skew_s|disk_free|` +
-		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|reserved`
+		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|uploads`
 )
 
 func matches(pattern, s string) bool { return regexp.MustCompile(`^(` + pattern + `)$`).MatchString(s) }

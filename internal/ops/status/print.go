@@ -53,7 +53,7 @@ func (v View) Text(colour bool) string {
 	}
 	p.line("\nLedger   %s\nEdition  %s\nNetwork  %s, a round every %gs", ledger, edition, v.Fingerprint, v.Period)
 	if v.Capacity > 0 {
-		p.line("Clients  %d have a reserved place; the capacity is %d", v.Reserved, v.Capacity)
+		p.line("Clients  %d in the last round; the capacity is %d", v.Uploads, v.Capacity)
 	}
 	p.line("")
 	v.printRounds(p)

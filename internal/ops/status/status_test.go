@@ -91,9 +91,9 @@ func TestALargePositionFitsAScreen(t *testing.T) {
 
 func TestANearlyFullNetworkIsReported(t *testing.T) {
 	n, _ := netconftest.Found(func(d *netconf.Description) { d.Capacity = 1000 })
-	for reserved, want := range map[int]bool{800: false, 910: true} {
+	for uploads, want := range map[int]bool{800: false, 910: true} {
 		answers := []Answer{
-			{ID: netconf.ID{Position: 1, Role: netconf.Replica}, Report: health.Report{Majority: true, Reserved: reserved}},
+			{ID: netconf.ID{Position: 1, Role: netconf.Replica}, Report: health.Report{Majority: true, Uploads: uploads}},
 			{ID: netconf.ID{Position: 1, Role: netconf.Replica, Index: 1}, Report: health.Report{Majority: true}},
 		}
 		for k := range answers {
@@ -101,9 +101,9 @@ func TestANearlyFullNetworkIsReported(t *testing.T) {
 		}
 
 		text := Summarize(n, 1, time.Now(), answers).Text(false)
-		line := fmt.Sprintf("%d have a reserved place; the capacity is 1000", reserved)
+		line := fmt.Sprintf("%d in the last round; the capacity is 1000", uploads)
 		if !strings.Contains(text, line) || strings.Contains(text, "nearly full") != want {
-			t.Errorf("with %d places reserved:\n%s", reserved, text)
+			t.Errorf("with %d uploads:\n%s", uploads, text)
 		}
 	}
 }

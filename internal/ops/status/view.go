@@ -35,7 +35,7 @@ const (
 	renewWithin = 48 * time.Hour
 	maxSkew     = 1.0
 	minDiskFree = 0.1
-	maxReserved = 0.9
+	maxLoad     = 0.9
 )
 
 // A View is a position at one moment.
@@ -58,7 +58,7 @@ type View struct {
 
 	// These are of position 1 only.
 	Capacity int `json:"capacity,omitempty"`
-	Reserved int `json:"reserved,omitempty"` // places that the gateways keep for returning clients
+	Uploads  int `json:"uploads,omitempty"` // in the last round
 
 	Rounds []Round `json:"rounds"` // newest first
 	Nodes  []Node  `json:"nodes"`
@@ -94,7 +94,7 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []Answer
 		}
 		opens = append(opens, a.Report.Open)
 		first = min(first, a.Report.First)
-		v.Reserved = max(v.Reserved, a.Report.Reserved) // a replica that has just started knows less
+		v.Uploads = max(v.Uploads, a.Report.Uploads) // a replica that has just started knows less
 		if a.ID.Role == netconf.Replica && a.Report.Majority {
 			v.Quorum++
 			if a.Report.Leads {
@@ -125,8 +125,8 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []Answer
 	}
 	v.State = v.checkRounds()
 	v.checkMachines(n, answers)
-	if float64(v.Reserved) > maxReserved*float64(v.Capacity) {
-		v.problem("The network is nearly full, so new clients may be refused. Raise the capacity, unless this is a flood.")
+	if float64(v.Uploads) > maxLoad*float64(v.Capacity) {
+		v.problem("The network is nearly full, so clients may be refused if a gateway fails. Raise the capacity, unless this is a flood.")
 	}
 	if v.State == Well && len(v.Problems) > 0 {
 		v.State = Degraded

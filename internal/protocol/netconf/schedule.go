@@ -70,8 +70,11 @@ func (s Schedule) Prepare(round uint64) time.Time { return s.Deadline(round).Add
 func (s Schedule) Start(round uint64) time.Time { return s.Deadline(round).Add(-s.period / 10) }
 
 // Draw is when a gateway that has had more than its share of uploads admits the first of
-// those that wait. It admits more at the deadline.
+// those that wait.
 func (s Schedule) Draw(round uint64) time.Time { return s.Deadline(round).Add(-s.period / 15) }
+
+// LastDraw is when it admits the rest, early enough for them to reach the logs before the Seal.
+func (s Schedule) LastDraw(round uint64) time.Time { return s.Deadline(round).Add(-s.period / 100) }
 
 // Seal is when the intake logs are sealed, unless the gateways are still passing
 // on what reached them in time.
@@ -135,12 +138,11 @@ func (s Schedule) ServerIdleTimeout() time.Duration { return 2*s.period + 2*time
 // MaxBoards is the most rounds whose boards are kept at one time.
 func (s Schedule) MaxBoards() int { return int(BoardsKept/s.period) + 2 }
 
-// GatewaySyncInterval is how often a gateway calls each replica for ticket keys, and
-// for news of the other gateways.
+// GatewaySyncInterval is how often a gateway calls each replica for ticket keys.
 func (s Schedule) GatewaySyncInterval() time.Duration { return max(s.period/60, 250*time.Millisecond) }
 
-// GatewaySilence is how long a gateway may go without such a call before it counts as down.
-func (s Schedule) GatewaySilence() time.Duration { return 3 * s.GatewaySyncInterval() }
+// RequestInterval is how often a gateway lets a client repeat one request, after the first few.
+func (s Schedule) RequestInterval() time.Duration { return max(s.period/60, 100*time.Millisecond) }
 
 // ticketKeyRotation is how often each replica makes a new key for sealing tickets.
 const ticketKeyRotation = 6 * time.Hour

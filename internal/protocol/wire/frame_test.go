@@ -118,7 +118,7 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		parsed, rest, err := Parse(b)
 		read, readErr := Read(bytes.NewReader(b))
-		if parsed != read || (err == nil) != (readErr == nil) {
+		if !reflect.DeepEqual(parsed, read) || (err == nil) != (readErr == nil) {
 			t.Fatalf("Parse gives %v, %v, and Read gives %v, %v", parsed, err, read, readErr)
 		}
 		if err == nil && !bytes.Equal(append(Append(nil, parsed), rest...), b) {

@@ -43,10 +43,11 @@ var (
 
 // Served by position 1's workers, in package entry: replies and boards on their way out.
 var (
-	Keep   = define[ShardArgs]("/keep/{round}/{shard}", 0, len(mix.Digest{}), replicas)
-	Table  = define[ShardArgs]("/table/{round}/{shard}", 0, Varies, workers)
-	Lookup = define[ShardArgs]("/lookup/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)
-	Leaf   = define[LeafArgs]("/leaf/{round}/{page}/{leaf}", 0, board.LeafSize, gateways)
+	Keep     = define[ShardArgs]("/keep/{round}/{shard}", 0, len(mix.Digest{}), replicas)
+	Table    = define[ShardArgs]("/table/{round}/{shard}", 0, Varies, workers)
+	Lookup   = define[ShardArgs]("/lookup/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)
+	Prefetch = define[ShardArgs]("/prefetch/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)
+	Leaf     = define[LeafArgs]("/leaf/{round}/{page}/{leaf}", 0, board.LeafSize, gateways)
 
 	StoredOutcome = define[uint64]("/ended/{round}", 0, record.MaxSize, workers, gateways)
 	StoredTable   = define[ShardArgs]("/kept/{round}/{shard}", 0, Varies, workers)
@@ -60,17 +61,17 @@ const ShareSize = 2 * len(mix.Secret{})
 // Served by replicas. Other positions learn only an offer and a signature, and gateways
 // learn nothing about the secret.
 var (
-	Time      = define[None]("/time", 0, 256, replicas, workers, gateways, operators)
-	Offer     = define[uint64]("/offer/{round}", 0, 512, Caller{netconf.Replica, Any})
-	Signature = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
-	Secret    = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
-	Share     = define[uint64]("/share/{round}", len(mix.Digest{})+ShareSize, ShareSize, replicas)
-	History   = define[uint64]("/history/{round}", 0, record.MaxSize, gateways)
-	Accepted  = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
-	Gateways  = define[None]("/gateways", 1024, 64<<10, gateways)
-	Salts     = define[None]("/salts", 0, 8<<10, replicas)
-	Rejoin    = define[None]("/rejoin", 64<<10, 64<<10, replicas)
-	Leader    = define[None]("/leader", 0, 0, operators)
+	Time       = define[None]("/time", 0, 256, replicas, workers, gateways, operators)
+	Offer      = define[uint64]("/offer/{round}", 0, 512, Caller{netconf.Replica, Any})
+	Signature  = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
+	Secret     = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
+	Share      = define[uint64]("/share/{round}", len(mix.Digest{})+ShareSize, ShareSize, replicas)
+	History    = define[uint64]("/history/{round}", 0, record.MaxSize, gateways)
+	Accepted   = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
+	TicketKeys = define[None]("/ticketkeys", 0, 64<<10, gateways)
+	Salts      = define[None]("/salts", 0, 8<<10, replicas)
+	Rejoin     = define[None]("/rejoin", 64<<10, 64<<10, replicas)
+	Leader     = define[None]("/leader", 0, 0, operators)
 
 	// The longest message holds a configuration, and all revocations in under 600 kB.
 	ConfigSync = define[None]("/news", 256, 2*netconf.MaxFile, Caller{netconf.Replica, Any}, workers, gateways, operators)

@@ -60,6 +60,7 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 	api.Keep.Serve(w.Mux, worker.Timed(w, health.Replied, s.serveKeep))
 	api.Table.Serve(w.Mux, s.serveTable)
 	api.Lookup.Serve(w.Mux, s.serveLookup)
+	api.Prefetch.Serve(w.Mux, s.servePrefetch)
 	api.Leaf.Serve(w.Mux, s.serveLeaf)
 
 	api.StoredOutcome.Serve(w.Mux, s.serveStoredOutcome)
@@ -75,7 +76,7 @@ type round struct {
 	store   *store
 	outcome *worker.Future[record.Ended]
 	stopped atomic.Bool
-	tables  sync.Map // the reply tables that this worker has synced, by shard
+	tables  sync.Map // of *fetchedTable, by shard
 }
 
 // Begin opens the round's intake logs, and ends the round once its outcome is logged.

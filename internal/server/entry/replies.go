@@ -14,7 +14,8 @@ import (
 // A shard's replies are stored as a table on two workers. A replica's call to /keep starts
 // the requests that pull the replies back through all three positions.
 //
-//	replies i ─ /table ─ two workers' disks ─ /lookup ─ gateway
+//	replies i ─ /table ─ two workers ─┬─ disks ─ /lookup ─ gateway
+//	                                      └─ /prefetch, before the commit ─ gateway
 
 // repliesFile holds a shard's table while its replies can be claimed. Nothing in it can be
 // decrypted without a client's keys.
@@ -73,6 +74,10 @@ func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardAr
 		if err != nil {
 			return nil, err
 		}
+		fetched := r.table(step.Index)
+		fetched.rows = table
+		close(fetched.ready)
+
 		r.MarkLate(worker.Step{Name: "page", Index: step.Index}, true) // the page has a shorter path than the replies
 		if err := s.Disk.Write(durable.Name(repliesFile, r.Number, step.Index), table); err != nil {
 			return nil, err
@@ -81,7 +86,6 @@ func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardAr
 		if err != nil {
 			return nil, err
 		}
-		r.tables.Store(step.Index, table)
 		return digest[:], nil
 	}).Wait(ctx)
 }
@@ -90,16 +94,44 @@ func (s *store) tableCall(endpoint api.Endpoint[api.ShardArgs], round uint64, i 
 	return endpoint.CallUpTo(s.Net.At(round).ShardLimit(1)*intake.RowSize, api.ShardArgs{Round: round, Shard: i}, nil)
 }
 
+// A fetchedTable is a reply table in memory, which may not be on disk yet.
+type fetchedTable struct {
+	ready chan struct{} // closed once rows is set
+	rows  []byte
+}
+
+func (r *round) table(shard int) *fetchedTable {
+	t, _ := r.tables.LoadOrStore(shard, &fetchedTable{ready: make(chan struct{})})
+	return t.(*fetchedTable)
+}
+
+// servePrefetch is serveLookup for a round that is still running. It waits until a replica
+// has had this worker fetch the table, and starts no work itself. A table is a function of
+// the logged records, so it is the one that will be stored if the round commits. The gateway
+// must send none of it before then.
+func (s *store) servePrefetch(ctx context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
+	r, err := s.round(args.Round)
+	if err != nil {
+		return nil, err
+	}
+	if args.Shard >= r.Edition.Positions[0].Shards {
+		return nil, rpc.ErrBadRequest
+	}
+
+	t := r.table(args.Shard)
+	select {
+	case <-t.ready:
+		return intake.Lookup(bytes.NewReader(t.rows), int64(len(t.rows)), req.Body)
+	case <-r.Ctx.Done():
+		return nil, rpc.ErrMissing
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 // serveLookup finds replies by their onions' IDs. A table is either complete or missing, so a
 // worker with an old or empty disk never wrongly reports an onion as absent.
 func (s *store) serveLookup(_ context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
-	if r, err := s.round(args.Round); err == nil {
-		if cached, ok := r.tables.Load(args.Shard); ok {
-			table := cached.([]byte)
-			return intake.Lookup(bytes.NewReader(table), int64(len(table)), req.Body)
-		}
-	}
-
 	file, err := s.Disk.Open(durable.Name(repliesFile, args.Round, args.Shard))
 	if err != nil {
 		return nil, rpc.ErrMissing

@@ -7,14 +7,16 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // A Datagram is one UDP packet.
 type Datagram struct {
 	Peer netip.AddrPort
-	Data []byte
+	// Local is the address of this machine that a request was sent to, and that its answer
+	// must come from, or a NAT would drop it. It is not valid, or unspecified, if unknown.
+	Local netip.Addr
+	Data  []byte
 	// Age is how long before it was read it reached the machine, or zero if unknown.
 	Age time.Duration
 }
@@ -30,19 +32,14 @@ type Socket interface {
 	Close() error
 }
 
-const (
-	// readPause lets requests gather when few are arriving. Waking up costs more than
-	// handling one, and the wait makes none late, since each carries its time of arrival.
-	readPause = 20 * time.Millisecond
-	// maxAge bounds the effect of a step of the machine's clock on Datagram.Age. An upload
-	// that is read later than this has missed the seal anyway.
-	maxAge = 2 * time.Second
-)
+// readPause lets requests gather when few are arriving. Waking up costs more than
+// handling one, and the wait makes none late, since each carries its time of arrival.
+const readPause = 20 * time.Millisecond
 
 func (g *Gateway) readDatagrams(socket Socket) {
 	datagrams := make([]Datagram, batchSize)
 	for k := range datagrams {
-		datagrams[k].Data = make([]byte, ticket.RequestSize+1) // so that a longer one shows
+		datagrams[k].Data = make([]byte, ticket.MaxSize+1) // so that a longer one shows
 	}
 	out := g.newOutbox()
 
@@ -61,41 +58,15 @@ func (g *Gateway) readDatagrams(socket Socket) {
 	}
 }
 
-// handleDatagram ignores whatever fails authentication. Any answer could be aimed at a victim.
+// handleDatagram ignores whatever fails authentication, or is too short to pay for its
+// answers. Any answer could be aimed at a victim.
 func (g *Gateway) handleDatagram(out *outbox, d *Datagram) {
-	shown, err := ticket.TicketOf(d.Data)
-	if err != nil || d.Peer.Port() == 0 {
+	req, err := g.openRequest(d.Data, peer{ip: d.Peer.Addr().As16(), port: d.Peer.Port(), local: d.Local.As16()})
+	if err != nil || req.size < req.Kind.MinDatagram() || d.Peer.Port() == 0 {
 		return
 	}
-	contents, ticketErr := g.openTicket(shown)
-	if errors.Is(ticketErr, ticket.ErrInvalid) {
-		return
-	}
-	id, padded, err := ticket.OpenRequest(d.Data, &contents.Key, g.Self.Index)
-	if err != nil {
-		return
-	}
-	f, _, err := wire.Parse(padded)
-	if err != nil {
-		return
-	}
-
-	from := ticket.AddressOf(d.Peer)
-	req := request{
-		route:  route{address: from, key: contents.Key, request: id, sealedBy: shown.KeyID(), credit: requestCredit},
-		ticket: contents,
-		age:    min(max(d.Age, 0), maxAge),
-	}
-	switch {
-	case errors.Is(ticketErr, errRetiring):
-		req.retiring = true
-		req.ticket.Admitted = 0 // a thief may have forged the place
-	case ticketErr != nil:
-		out.reply(&req.route, g.renewal(wire.RoundOf(padded), errors.Is(ticketErr, errStolen)))
-		return
-	}
-	req.route.proved = from == contents.Address
-	g.handle(out, &req, f)
+	req.age = d.Age
+	g.handle(out, &req)
 }
 
 // writeDatagrams sends a batch on the next socket in turn.

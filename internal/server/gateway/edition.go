@@ -35,5 +35,5 @@ func (r *reader) describe() error {
 		return nil
 	}
 	r.edition = newest.number
-	return r.writeBytes(newest.frames)
+	return r.write(newest.frames)
 }

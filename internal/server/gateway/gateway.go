@@ -1,16 +1,19 @@
 // Package gateway is where clients reach position 1. It never sees a round secret.
 //
-// Clients send the same frames by UDP (datagram.go) or TLS (stream.go). Either way a
-// frame becomes a request, and takes one path:
+// Clients send the same sealed requests by UDP (datagram.go) or TLS (stream.go). Either
+// way a request takes one path:
 //
-//	request ─ admission ─ the round's table ─ batch ─ relay.Submit ─ Accepted, Ticket
-//	                              └─ at the round's end ─ relay.Answer ─ Outcome
+//	request ─ budget ─ admission ─ the round's table ─ batch ─ relay.Submit ─ Accepted, Ticket
+//	                                  └─ relay.Prefetch ─ the commit ─ relay.Answer ─ Outcome
+//
+// The goroutine that reads a socket or a connection takes a request as far as the batch.
+// Each batch has a goroutine, and so has each round (round.go).
 //
 // A gateway takes one onion for each ticket in each round, if it arrived before the
-// deadline, and sends Accepted only once the onion is on two disks. Between rounds it
-// only counts reserved places. All else about a client is in its ticket, which every
-// gateway can open (tickets.go). So a client whose answer is lost, or whose gateway
-// has failed, just asks again, at any gateway.
+// deadline, and sends Accepted only once the onion is on two disks. It keeps nothing about
+// a client between rounds. That is all in the client's ticket, which every gateway can
+// open (tickets.go). So a client whose answer is lost, or whose gateway has failed, can
+// claim its outcome at any gateway (claims.go).
 //
 // Board readers use TLS connections of their own (reader.go), and are served from a
 // local copy (mirror.go).
@@ -19,22 +22,17 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/gateway/eventloop"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/sleep"
@@ -48,7 +46,7 @@ type Config struct {
 	TLS *tls.Config
 	// Sockets take datagrams. Serve closes them. Without any, clients can use only TLS.
 	Sockets []Socket
-	// MaxConns is the most TLS connections at once; see slots for who then leaves.
+	// MaxConns is the most TLS connections at once; connlimit.Queue says who then leaves.
 	MaxConns int
 	// Handshakes is the most that compute at once, so that a storm of them
 	// leaves processors to the round.
@@ -81,38 +79,38 @@ type Gateway struct {
 	announcements atomic.Pointer[map[uint64][]byte] // as frames, by round
 	history       atomic.Pointer[record.History]    // never nil; see history.go
 	state         atomic.Uint32                     // a wire.State
-	peers         atomic.Pointer[topology]
-	roster        *roster
+	keys          *keyring
 	commits       commits
 
-	admission *admission
-
-	unconfirmed atomic.Int64    // uploads that wait for an intake log
-	openClaims  [2]atomic.Int64 // see lookups.byClass
-	searches    *rate.Limiter
-	lastTable   atomic.Int64  // how many clients the last round had
-	askAfter    atomic.Uint32 // see wire.Accepted
+	// Requests.
+	budget      *budget
+	claims      *claimQueue
+	batches     sync.Pool     // of *batch
+	unconfirmed atomic.Int64  // uploads that wait for an intake log
+	flooded     atomic.Uint64 // the latest round that had entrants
+	untold      atomic.Int64  // losers of a draw that wait to be told
 	refusedFull atomic.Uint64
-	nextSocket  atomic.Uint32
-	outboxes    sync.Pool // of *outbox
+	lastRows    atomic.Int64 // how many rows the last round's table had
 
-	// The pace of outcomes; see pace.go.
-	streamPace   *rate.Limiter
-	datagramPace *rate.Limiter
-	firstCopies  atomic.Int64 // calls of sendFirstCopies that are in progress
+	// Responses.
+	askAfter     atomic.Uint32 // see wire.Accepted
+	outboxes     sync.Pool     // of *outbox
+	nextSocket   atomic.Uint32
+	streamPace   *pace
+	datagramPace *pace
 
 	// TLS connections.
-	loop       *eventloop.Loop
-	handshakes chan struct{} // one token for each handshake that is computing
-	securing   sync.Once
-	secure     *connlimit.Server // made from TLS at the first handshake
+	slots      *connlimit.Queue
+	secure     *connlimit.Server // nil without Config.TLS
+	streamsMu  sync.RWMutex
+	streams    map[uint64]*stream // by number
+	lastStream uint64
 	packing    sync.Mutex
 	packed     packedEdition
 	mirror     *mirror // nil without a Disk
 	readers    *readers
 
 	mu          sync.Mutex
-	slots       slots[*stream]
 	rounds      map[uint64]*round
 	latencies   [4]time.Duration // of the last few rounds
 	lastUploads uploadCounts
@@ -131,19 +129,21 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 	g := &Gateway{
 		Config:       cfg,
 		ctx:          ctx,
-		roster:       newRoster(cfg.Net),
-		admission:    newAdmission(cfg.Self.Index),
-		searches:     rate.NewLimiter(searchesPerSecond, searchBurst),
-		loop:         eventloop.New(eventloop.Config{BatchDelay: readPause}),
+		keys:         newKeyring(cfg.Net.Schedule),
+		budget:       newBudget(),
+		claims:       newClaimQueue(),
 		streamPace:   newPace(cfg.Writes, 1),
 		datagramPace: newPace(cfg.Datagrams, batchSize),
-		handshakes:   make(chan struct{}, cfg.Handshakes),
+		slots:        connlimit.NewQueue(cfg.MaxConns, cfg.Handshakes),
+		streams:      map[uint64]*stream{},
 		readers:      newReaders(cfg.BoardRate),
 		rounds:       map[uint64]*round{},
 	}
+	if cfg.TLS != nil {
+		g.secure = connlimit.NewPublicServer(cfg.TLS)
+	}
+	g.batches.New = func() any { return new(batch) }
 	g.outboxes.New = func() any { return &outbox{gateway: g} }
-	g.slots.limit = g.MaxConns
-	g.slots.lapse = g.Net.Period * 5 / 4
 	g.announcements.Store(new(map[uint64][]byte))
 	g.history.Store(new(record.History))
 	g.state.Store(uint32(wire.Slow))
@@ -167,8 +167,9 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.tasks.Go(g.recallCommits)
 	g.tasks.Go(g.followHistory)
 	g.tasks.Go(g.watchPosition)
+	g.tasks.Go(g.answerClaims)
 	for _, replica := range g.Net.All(1, netconf.Replica) {
-		g.tasks.Go(func() { g.syncWith(replica.Index) })
+		g.tasks.Go(func() { g.fetchKeys(replica) })
 	}
 	for _, socket := range g.Sockets {
 		context.AfterFunc(ctx, func() { socket.Close() })
@@ -185,77 +186,9 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 
 	err := g.accept(l)
 	cancel()
-	for _, s := range g.connections() {
-		s.close()
-	}
-	g.loop.Close()
+	g.closeStreams()
 	g.tasks.Wait()
 	return err
-}
-
-func (g *Gateway) accept(l net.Listener) error {
-	for g.ctx.Err() == nil {
-		raw, err := l.Accept()
-		switch {
-		case g.ctx.Err() != nil && err != nil:
-		case errors.Is(err, net.ErrClosed):
-			return fmt.Errorf("accept clients: %w", err)
-		case err != nil: // out of files, most likely
-			g.Log.Warn("could not accept a client", "err", err)
-			sleep.For(g.ctx, 100*time.Millisecond)
-		default:
-			g.startStream(&stream{gateway: g, conn: g.loop.Wrap(raw)})
-		}
-	}
-	return nil
-}
-
-// startStream waits in the handshakes' own queue, so connections are accepted no faster
-// than they are answered. The rest of a storm stays with the kernel, which turns it
-// away for next to nothing; taking it in would leave no processor to answer anyone.
-func (g *Gateway) startStream(c *stream) {
-	c.slot.conn = c
-	g.moveSlot(c, g.slots.arrive)
-	g.handshakes <- struct{}{}
-	g.tasks.Go(func() {
-		<-g.handshakes // here, so that goroutines cannot pile up unstarted either
-		secure := c.conn.Socket()
-		if g.TLS != nil {
-			var err error
-			secure, err = g.handshake(secure)
-			if err != nil {
-				g.drop(c)
-				return
-			}
-		}
-		g.moveSlot(c, g.slots.establish)
-		c.greet()
-		c.conn.Start(secure, c)
-		c.extendDeadline()
-	})
-}
-
-// moveSlot takes a step of slots, and closes the connection that loses its slot, if any.
-func (g *Gateway) moveSlot(c *stream, step func(*slot[*stream], time.Time) *slot[*stream]) {
-	g.mu.Lock()
-	out := step(&c.slot, time.Now())
-	g.mu.Unlock()
-	if out != nil {
-		out.conn.close()
-	}
-}
-
-func (g *Gateway) drop(c *stream) {
-	c.close()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	c.slot.leave()
-}
-
-func (g *Gateway) connections() []*stream {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.slots.all()
 }
 
 // follow fetches what a round's clients will need, before they need it.

@@ -30,10 +30,11 @@ func (g *Gateway) followHistory() {
 }
 
 // answerOldClaim answers for a round whose replies are no longer kept.
-func (g *Gateway) answerOldClaim(round uint64) wire.Frame {
+func (g *Gateway) answerOldClaim(out *outbox, req *request) {
 	h := g.history.Load()
-	if !h.Covers(round) {
-		return g.waiting(round)
+	if !h.Covers(req.Round) {
+		respond(out, &req.route, g.waiting(req.Round))
+		return
 	}
-	return wire.Outcome{Round: round, Status: relay.OldStatus(*h, round)}
+	respond(out, &req.route, wire.Outcome{Round: req.Round, Status: relay.OldStatus(*h, req.Round)})
 }

@@ -1,136 +1,155 @@
 package gateway
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+const (
+	// maxUnconfirmed bounds the uploads that wait for an intake log, at about 70 MB.
+	maxUnconfirmed = 1 << 17
+	// The winners of a draw are submitted only while fewer than this many wait. All gateways
+	// draw at once, and together must stay within an intake log's backlog.
+	winnersUnconfirmed = 4 * relay.MaxBatch
+
+	// minLinger limits the rate of calls to the shards in the last moments before the deadline.
+	minLinger = 25 * time.Millisecond
 )
 
 // A batch is uploads for one round that are submitted together.
 type batch struct {
 	onions  []onion.Onion
-	clients []int32       // their indexes in the round's table
-	full    chan struct{} // closed when it has relay.MaxBatch onions
+	clients []int32       // the index of each one's first row
+	full    chan struct{} // signalled when it has relay.MaxBatch onions
 }
 
-// maxUnconfirmed bounds the uploads that wait for an intake log, at about 70 MB.
-const maxUnconfirmed = 1 << 17
-
-// minLinger limits the rate of calls to the shards in the last moments before the deadline.
-const minLinger = 25 * time.Millisecond
-
 // upload takes an onion, or answers a repeat of one. refusal says why a new onion
-// cannot be taken now, if it cannot. upload returns the refusal to send, if any.
-func (r *round) upload(out *outbox, req *request, f *wire.Upload, refusal wire.Refused) wire.Refused {
+// cannot be taken now, if it cannot.
+func (r *round) upload(req *request, refusal wire.Reason) answer {
 	g := r.gateway
-	id := f.Onion.ID()
-	req.route.uploaded = true
-	refuse := func(why wire.Reason) wire.Refused {
-		refusal.Reason = why
-		return refusal
-	}
+	latest := row{route: req.route, id: req.Onion.ID(), uploaded: true}
+	onOldConnection := !req.connected.IsZero() && req.connected.Before(g.Net.Opens(r.number))
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.table == nil {
-		return refuse(wire.Late)
+		return answer{refusal: wire.Late}
 	}
-	index, known := r.table.bySerial[req.ticket.Serial]
+	if a, repeated := r.repeat(&latest); repeated {
+		return a
+	}
+
 	switch {
-	case known && r.table.clients[index].id != id:
-		return refuse(wire.Second)
-	case known && r.table.clients[index].progress != claimed:
-		// A new connection must learn of the place that the first upload was given.
-		req.ticket.Admitted = r.table.clients[index].admitted
-		req.ticket.Home = r.table.clients[index].home
-		r.answerRepeat(out, index, r.table.update(index, &req.route))
-		return refuse(0)
-	case refusal.Reason != 0:
-		return refusal
+	case refusal != 0:
+		return answer{refusal: refusal}
 	case g.unconfirmed.Load() >= maxUnconfirmed:
-		return refuse(wire.Closed)
-	}
-
-	if retry, admitted := g.admit(req, r.number); !admitted {
+		return answer{refusal: wire.Closed}
+	case r.admission.admitNow(onOldConnection):
+		r.enqueue(r.writableTable().add(&latest), req.Onion)
+		return answer{waiting: !g.Relay.IsOpen(r.number)}
+	case r.admission.drawn:
 		g.refusedFull.Add(1)
-		refusal.RetryMillis = millis(retry)
-		return refuse(wire.Full)
+		return answer{refusal: wire.Full}
+	default:
+		g.flooded.Store(r.number)
+		r.refuse(r.admission.enter(&latest, req.Onion))
+		return answer{waiting: true}
 	}
-	var to *route
-	if known {
-		to = r.table.update(index, &req.route)
-	} else {
-		if len(r.table.clients) == 0 {
-			r.table = newTable(int(g.lastTable.Load()) * 33 / 32)
-		}
-		index = r.table.add(req, id)
-		to = &r.table.clients[index].route
-	}
-	c := &r.table.clients[index]
-	c.progress = submitted
-	c.admitted = req.ticket.Admitted
-	c.home = req.ticket.Home
-	if req.route.stream != nil {
-		req.route.stream.uploaded = true
-	}
-
-	r.enqueue(index, &f.Onion)
-	r.answerRepeat(out, index, to)
-	return refuse(0)
 }
 
-// answerRepeat says what has become of an upload so far. While it is simply on its
-// way nothing is said, so that a client leaves a gateway that cannot reach the logs.
-// The caller holds r.mu.
-func (r *round) answerRepeat(out *outbox, index int32, to *route) {
-	g := r.gateway
-	c := &r.table.clients[index]
+// repeat answers an upload whose serial has uploaded already. While the onion is simply on
+// its way to a log, nothing is said, so that a client leaves a gateway that cannot reach the
+// logs. The caller holds r.mu.
+func (r *round) repeat(latest *row) (a answer, repeated bool) {
+	serial := latest.route.ticket.Serial
+	c := r.table.client(serial)
+	e := r.admission.entrant(serial)
 	switch {
-	case c.progress == accepted:
-		r.sendAccepted(out, c, to)
-	case c.progress == held || !g.Relay.IsOpen(r.number):
-		r.sendWaiting(out, to)
+	case (c != nil && c.id != latest.id) || (e != nil && e.row.id != latest.id):
+		return answer{refusal: wire.Second}, true
+	case e != nil && e.row.route.peer == latest.route.peer:
+		e.row = *latest
+		return answer{waiting: true}, true
+	case e != nil:
+		a.waiting = true
+	case c == nil || c.progress == claimed:
+		return answer{}, false
+	default:
+		a.accepted = c.progress == accepted
+		a.waiting = c.progress == held || !r.gateway.Relay.IsOpen(r.number)
 	}
+	r.table.addIfRoom(latest, other)
+	return a, true
 }
 
-func (r *round) sendWaiting(out *outbox, to *route) {
-	frames := wire.Append(out.scratch(), r.gateway.waiting(r.number))
-	if to.spend(len(frames), outcomeCost) {
-		out.send(to, frames)
-	}
-}
-
-// sendAccepted also gives the client all that it needs for the next round. That keeps
-// the work out of the time after the deadline, and a client that loses this answer
-// sends its upload again anyway.
-func (r *round) sendAccepted(out *outbox, c *client, to *route) {
+// draw admits the best entrants, submits them as fast as the logs confirm them, and refuses
+// those who can no longer win.
+func (r *round) draw(ctx context.Context, last bool) {
 	g := r.gateway
-	frames := wire.Append(out.scratch(), wire.Accepted{Round: r.number, AskAfterMillis: g.askAfter.Load()})
-	frames = g.appendTicket(frames, to, ticket.Contents{Serial: c.serial, Admitted: c.admitted, Home: c.home}, r.number)
-
-	withKeys := append(frames, g.announcement(r.number+1)...)
-	if to.spend(len(withKeys), outcomeCost) {
-		out.sendWithTicket(to, withKeys)
-	} else if to.spend(len(frames), outcomeCost) {
-		out.sendWithTicket(to, frames)
+	r.mu.Lock()
+	if r.table == nil {
+		r.mu.Unlock()
+		return
 	}
+	winners, losers := r.admission.draw(last)
+	r.refuse(losers)
+	clients := make([]int32, len(winners))
+	for k := range winners {
+		clients[k] = r.table.add(&winners[k].row)
+		r.table.rows[clients[k]].progress = held
+	}
+	r.mu.Unlock()
+
+	g.tasks.Go(func() {
+		for k := range winners {
+			for g.unconfirmed.Load() >= winnersUnconfirmed && sleep.For(ctx, paceInterval) {
+			}
+			r.mu.Lock()
+			if r.table != nil {
+				r.enqueue(clients[k], &winners[k].onion)
+			}
+			r.mu.Unlock()
+		}
+	})
 }
 
-// enqueue adds an onion to the batch that is filling. The caller holds r.mu.
-func (r *round) enqueue(index int32, o *onion.Onion) {
+// refuse tells the losers of a draw, unless too many others are still waiting to be told.
+// A client that is not told learns the same from its Claim.
+func (r *round) refuse(losers []route) {
+	g := r.gateway
+	g.refusedFull.Add(uint64(len(losers)))
+	if len(losers) == 0 || g.untold.Load() > int64(2*r.share) {
+		return
+	}
+
+	g.untold.Add(int64(len(losers)))
+	g.tasks.Go(func() {
+		defer g.untold.Add(-int64(len(losers)))
+		refusal := wire.Refused{Round: r.number, Reason: wire.Full, Open: r.number}
+		to := func(k int) *route { return &losers[k] }
+		g.sendMany(background, len(losers), to, func(out *outbox, k int) { respond(out, to(k), refusal) })
+	})
+}
+
+// enqueue adds a client's onion to the batch that is filling. The caller holds r.mu.
+func (r *round) enqueue(client int32, o *onion.Onion) {
 	g := r.gateway
 	if r.batch == nil {
-		b := &batch{full: make(chan struct{})}
+		b := g.batches.Get().(*batch)
+		b.full = make(chan struct{})
 		r.batch = b
 		g.tasks.Go(func() { r.submit(b) })
 	}
 	g.unconfirmed.Add(1)
+	r.table.rows[client].progress = submitted
 	r.batch.onions = append(r.batch.onions, *o)
-	r.batch.clients = append(r.batch.clients, index)
+	r.batch.clients = append(r.batch.clients, client)
 
 	if len(r.batch.onions) == relay.MaxBatch {
 		close(r.batch.full)
@@ -162,7 +181,6 @@ func (r *round) submit(b *batch) {
 		r.batch = nil
 	}
 	r.mu.Unlock()
-	defer g.unconfirmed.Add(-int64(len(b.onions)))
 
 	// After an error the onions may still be in the round, so nothing is said:
 	// the outcome will tell.
@@ -170,43 +188,50 @@ func (r *round) submit(b *batch) {
 		Accepted: func(onions []int) { r.advance(b, onions, accepted) },
 		Held:     func(onions []int) { r.advance(b, onions, held) },
 	})
+
+	g.unconfirmed.Add(-int64(len(b.onions)))
+	b.onions = b.onions[:0]
+	b.clients = b.clients[:0]
+	g.batches.Put(b)
 }
 
 // advance records the progress of some of a batch's onions, and tells their clients
 // if they are accepted. The encryption and the sending happen outside the lock.
 func (r *round) advance(b *batch, onions []int, to progress) {
-	var receipts []client
-	r.mu.Lock()
-	for _, k := range onions {
-		if r.table == nil {
-			break // the round has ended
-		}
-		c := &r.table.clients[b.clients[k]]
-		c.progress = to
-		if to != accepted {
-			continue
-		}
-		for known := range r.table.routes(b.clients[k]) {
-			if !known.uploaded {
-				continue
-			}
-			// The receipt takes the route's credit with it, but for what the outcome needs.
-			receipt := *c
-			receipt.route = *known
-			known.credit = min(known.credit, outcomeCost)
-			receipts = append(receipts, receipt)
-		}
-	}
-	r.mu.Unlock()
+	g := r.gateway
+	for some := range slices.Chunk(onions, batchSize) {
+		var buffer [batchSize]route
+		receipts := buffer[:0]
 
-	out := r.gateway.newOutbox()
+		r.mu.Lock()
+		for _, k := range some {
+			if r.table == nil {
+				break // the round has ended
+			}
+			r.table.rows[b.clients[k]].progress = to
+			for row := range r.table.rowsOf(b.clients[k]) {
+				if to == accepted && row.uploaded {
+					receipts = append(receipts, row.route)
+				}
+			}
+		}
+		r.mu.Unlock()
+
+		g.sendReceipts(receipts, r.number)
+	}
+}
+
+// sendReceipts uses the datagrams' pace for both transports. The pace of TLS is for outcomes,
+// and would delay receipts in a burst until their clients gave up.
+func (g *Gateway) sendReceipts(receipts []route, round uint64) {
+	out := g.newOutbox()
 	defer out.release()
 	for some := range slices.Chunk(receipts, batchSize) {
-		if r.gateway.datagramPace.WaitN(r.gateway.ctx, len(some)) != nil {
+		if g.datagramPace.limiter.WaitN(g.ctx, len(some)) != nil {
 			return
 		}
 		for k := range some {
-			r.sendAccepted(out, &some[k], &some[k].route)
+			g.sendAccepted(out, &some[k], round)
 		}
 		out.flush()
 	}

@@ -115,46 +115,33 @@ func (all *readers) leave(r *reader) {
 // writes in turn, and at any trouble hangs up.
 type reader struct {
 	*stream
-	secure net.Conn
-	ctx    context.Context
-	stop   context.CancelFunc
-	place  *list.Element
+	ctx   context.Context
+	stop  context.CancelFunc
+	place *list.Element
 }
 
 var errNotHere = errors.New("this gateway does not have the board")
 
-// becomeReader takes a connection out of the event loop, and gives it a goroutine.
-func (s *stream) becomeReader(f wire.Fetch, unread []byte) {
+// serveReader answers Fetches, of which the first is given, until the connection ends.
+func (s *stream) serveReader(f wire.Fetch) {
 	g := s.gateway
 	if g.mirror == nil {
-		s.close()
 		return
 	}
-	secure, raw, err := s.conn.Detach(unread)
-	if err != nil {
-		return
-	}
-	if tcp, ok := raw.(*net.TCPConn); ok {
+	if tcp, ok := s.slot.Conn.(*net.TCPConn); ok {
 		tcp.SetWriteBuffer(socketBuffer)
-		tcp.SetLinger(0) // what it has not read goes with the connection
-		limitUnsent(tcp, chunkSize)
 	}
+	s.writing.Wait() // for the greeting
 
-	r := &reader{stream: s, secure: secure}
+	r := &reader{stream: s}
 	r.ctx, r.stop = context.WithCancel(g.ctx)
-	g.tasks.Go(func() { r.serve(f) })
-}
-
-func (r *reader) serve(f wire.Fetch) {
-	g := r.gateway
-	defer g.drop(r.stream)
 	defer r.stop()
 	g.readers.admit(r)
 	defer g.readers.leave(r)
 
 	for r.answer(f) == nil {
-		r.secure.SetReadDeadline(time.Now().Add(idlePeriods * g.Net.Period))
-		next, _ := wire.Read(r.secure)
+		r.conn.SetReadDeadline(time.Now().Add(idlePeriods * g.Net.Period))
+		next, _ := wire.Read(r.conn)
 		fetch, ok := next.(wire.Fetch)
 		if !ok || g.readers.fetches.wait(r.ctx, 1) != nil {
 			return
@@ -178,7 +165,7 @@ func (r *reader) answer(f wire.Fetch) error {
 		return err
 	}
 	if open := g.Net.RoundAt(g.Relay.Now()); f.Round > open {
-		return r.write(wire.Refused{Round: f.Round, Reason: wire.Early, Open: open})
+		return r.writeFrame(wire.Refused{Round: f.Round, Reason: wire.Early, Open: open})
 	}
 
 	stored, err := r.awaitBoard(f.Round)
@@ -191,9 +178,9 @@ func (r *reader) answer(f wire.Fetch) error {
 
 	switch {
 	case stored == nil:
-		return r.write(wire.Leaf{Round: f.Round, Status: wire.Expired})
+		return r.writeFrame(wire.Leaf{Round: f.Round, Status: wire.Expired})
 	case stored.Aborted():
-		return r.write(wire.Leaf{Round: f.Round, Status: wire.Aborted})
+		return r.writeFrame(wire.Leaf{Round: f.Round, Status: wire.Aborted})
 	case stored.Pages() != board.Pages(g.Net.At(f.Round)) || int(f.Page) >= stored.Pages():
 		return errors.New("the round's edition is not known here yet") // part of its board would pass for the whole
 	default:
@@ -220,7 +207,7 @@ func (r *reader) awaitBoard(round uint64) (*boardstore.Copy, error) {
 		case <-changed:
 		case <-reminders.C:
 			reminded++
-			if err := r.write(g.waiting(round)); err != nil {
+			if err := r.writeFrame(g.waiting(round)); err != nil {
 				return nil, err
 			}
 		case <-r.ctx.Done():
@@ -265,7 +252,7 @@ func (w chunkWriter) Write(chunk []byte) (int, error) {
 	if err := r.gateway.readers.bytes.wait(r.ctx, len(chunk)); err != nil {
 		return 0, err
 	}
-	if err := r.writeBytes(chunk); err != nil {
+	if err := r.write(chunk); err != nil {
 		return 0, err
 	}
 
@@ -275,10 +262,4 @@ func (w chunkWriter) Write(chunk []byte) (int, error) {
 	return len(chunk), nil
 }
 
-func (r *reader) write(f wire.Frame) error { return r.writeBytes(wire.Append(nil, f)) }
-
-func (r *reader) writeBytes(b []byte) error {
-	r.secure.SetWriteDeadline(time.Now().Add(writeTimeout))
-	_, err := r.secure.Write(b)
-	return err
-}
+func (r *reader) writeFrame(f wire.Frame) error { return r.write(wire.Append(nil, f)) }

@@ -1,112 +1,151 @@
 package gateway
 
 import (
-	"math/rand/v2"
+	"errors"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
+// maxAge bounds the effect of a step of the machine's clock on a request's age. An upload
+// that is read later than this has missed the seal anyway.
+const maxAge = 2 * time.Second
+
 // A request is one authenticated frame from a client, by either transport.
 type request struct {
-	route  route
-	ticket ticket.Contents
-	// retiring says that the ticket is about to be replaced, after a revocation.
-	retiring bool
-	// age is how long ago the frame reached this machine. Lateness is judged by then,
+	wire.Request
+	route route
+	// size is the length of the datagram, which limits what may be sent back. Over TLS
+	// there is no such limit, and size is that of the longest datagram.
+	size int
+	// age is how long ago the request reached this machine. Lateness is judged by then,
 	// so that a backlog cannot make an upload late.
 	age time.Duration
+	// connected is when the request's TLS connection was accepted. It is zero for a datagram.
+	connected time.Time
 }
 
-// handle answers a frame. It reports false for one that a client may not send.
-// Admission may change req.ticket, which a TLS connection keeps for its next request.
-func (g *Gateway) handle(out *outbox, req *request, f wire.Frame) bool {
-	switch f := f.(type) {
-	case wire.Upload:
-		g.handleUpload(out, req, &f)
-	case wire.Claim:
-		g.handleClaim(out, req, f)
-	case wire.Poll:
-		g.handlePoll(out, req, f)
-	default:
-		return false
+// openRequest authenticates a sealed request, and decrypts it in place.
+func (g *Gateway) openRequest(sealed []byte, from peer) (request, error) {
+	shown, err := ticket.TicketOf(sealed)
+	if err != nil {
+		return request{}, err
 	}
-	return true
+	key := g.keys.find(shown.KeyID())
+	if key == nil {
+		return request{}, ticket.ErrInvalid
+	}
+
+	req := request{route: route{peer: from, sealedBy: key.ID}, size: len(sealed)}
+	req.route.ticket, err = key.Open(shown)
+	if err != nil {
+		return request{}, err
+	}
+	id, padded, err := ticket.OpenRequest(sealed, &req.route.ticket.Key, g.Self.Index)
+	if err != nil {
+		return request{}, err
+	}
+	req.route.request = id
+	req.Request, err = wire.ParseRequest(padded)
+	return req, err
 }
 
-func (g *Gateway) handleUpload(out *outbox, req *request, f *wire.Upload) {
-	open := g.Net.RoundAt(g.Relay.Now().Add(-req.age))
-	refusal := wire.Refused{Round: f.Round, Open: open}
+// handle answers a request now, or arranges for that, unless its sender is over budget.
+func (g *Gateway) handle(out *outbox, req *request) {
+	now := g.Relay.Now()
+	open := g.Net.RoundAt(now)
+	req.age = min(max(req.age, 0), maxAge)
+	if !g.withinBudget(req, now, open) {
+		return
+	}
+	if err := g.checkTicket(&req.route, open); err != nil {
+		respond(out, &req.route, g.renewal(req.Round, open, errors.Is(err, errStolen)))
+		return
+	}
+
 	switch {
-	case f.Round > open:
-		refusal.Reason = wire.Early
-	case f.Round < open:
-		refusal.Reason = wire.Late
+	case req.Kind == wire.PollRequest:
+		g.handlePoll(out, req, open)
+	case req.Kind == wire.UploadRequest:
+		g.handleUpload(out, req, now)
+	case req.Round > open:
+		respond(out, &req.route, wire.Refused{Round: req.Round, Reason: wire.Early, Open: open})
+	case req.Round < g.Net.Oldest(now):
+		g.answerOldClaim(out, req)
+	default:
+		g.handleClaim(out, req, open)
+	}
+}
+
+// An answer is what a round tells a request at once. The round decides it under its lock,
+// and the caller seals it afterwards. The zero answer says nothing.
+type answer struct {
+	accepted bool
+	waiting  bool
+	refusal  wire.Reason
+}
+
+func (g *Gateway) sendAnswer(out *outbox, req *request, a answer, open uint64) {
+	switch {
+	case a.accepted:
+		g.sendAccepted(out, &req.route, req.Round)
+	case a.refusal != 0:
+		respond(out, &req.route, wire.Refused{Round: req.Round, Reason: a.refusal, Open: open})
+	case a.waiting && req.size >= wire.ClaimDatagram: // a hedged Claim pays only for its Outcome
+		respond(out, &req.route, g.waiting(req.Round))
+	}
+}
+
+func (g *Gateway) handleUpload(out *outbox, req *request, now time.Time) {
+	open := g.Net.RoundAt(now.Add(-req.age))
+	var a answer
+	switch {
+	case req.Round > open:
+		a.refusal = wire.Early
+	case req.Round < open:
+		a.refusal = wire.Late
 	case !g.Relay.Latest().Add(-req.age).Before(g.Net.Deadline(open)):
-		refusal.Reason = wire.Closed // this machine was suspended, and may be past the deadline
+		a.refusal = wire.Closed // this machine was suspended, and may be past the deadline
 	}
 
 	// A repeat must not be refused as late, because the first may be in the round.
-	if f.Round == open || f.Round+1 == open {
-		refusal = g.round(f.Round).upload(out, req, f, refusal)
+	if req.Round == open || req.Round+1 == open {
+		a = g.round(req.Round).upload(req, a.refusal)
 	}
-	if refusal.Reason != 0 {
-		out.reply(&req.route, refusal)
-	}
+	g.sendAnswer(out, req, a, open)
 }
 
-func (g *Gateway) handleClaim(out *outbox, req *request, f wire.Claim) {
-	now := g.Relay.Now()
-	open := g.Net.RoundAt(now)
-	switch {
-	case f.Round > open:
-		out.reply(&req.route, wire.Refused{Round: f.Round, Reason: wire.Early, Open: open})
-	case f.Round >= g.Net.Oldest(now):
-		g.round(f.Round).claim(out, req, f, open)
-	default:
-		out.reply(&req.route, g.answerOldClaim(f.Round))
-	}
-}
-
-func (g *Gateway) handlePoll(out *outbox, req *request, f wire.Poll) {
-	open := g.Net.RoundAt(g.Relay.Now())
-	frames := g.appendTicket(out.scratch(), &req.route, req.ticket, open)
+func (g *Gateway) handlePoll(out *outbox, req *request, open uint64) {
+	frames := g.appendSuccessor(out.scratch(), &req.route, open, req.route.ticket.Accepted)
 
 	// Positions plan a round when the one two before it is open.
-	soon := open <= f.Round && f.Round <= open+2
+	soon := open <= req.Round && req.Round <= open+2
 	switch {
 	case !soon:
 		frames = append(frames, g.announcement(open)...) // it shows the client that its clock is wrong
-	case g.announcement(f.Round) != nil:
-		frames = append(frames, g.announcement(f.Round)...)
+	case g.announcement(req.Round) != nil:
+		frames = append(frames, g.announcement(req.Round)...)
 	default:
-		frames = wire.Append(frames, g.waiting(f.Round))
+		frames = wire.Append(frames, g.waiting(req.Round))
 	}
-	if len(frames) > 0 && req.route.spend(len(frames), 0) {
+	if len(frames) > 0 {
 		out.sendWithTicket(&req.route, frames)
 	}
 }
 
-func (g *Gateway) waiting(round uint64) wire.Waiting {
-	return wire.Waiting{Round: round, State: wire.State(g.state.Load())}
+// sendAccepted also gives the client all that it needs for the next round. That keeps
+// the work out of the time after the deadline, and a client that loses this answer
+// sends its upload again anyway.
+func (g *Gateway) sendAccepted(out *outbox, to *route, round uint64) {
+	frames := wire.Append(out.scratch(), wire.Accepted{Round: round, AskAfterMillis: g.askAfter.Load()})
+	frames = g.appendSuccessor(frames, to, round, round)
+	frames = append(frames, g.announcement(round+1)...)
+	out.sendWithTicket(to, frames)
 }
 
-// After a revocation every ticket must be replaced by a handshake. 2,000,000 of those take
-// about 2,000 CPU-seconds, so they are spread over renewalPeriods. The old tickets work for
-// gracePeriods, so that nobody misses a round: a client hears of it at its next upload.
-const (
-	renewalPeriods = 2
-	gracePeriods   = renewalPeriods + 2
-)
-
-// renewal tells a client when to get a new ticket by TLS. With round 0 it refuses nothing.
-func (g *Gateway) renewal(round uint64, stolen bool) wire.Refused {
-	refusal := wire.Refused{Round: round, Reason: wire.Renew, Open: g.Net.RoundAt(g.Relay.Now())}
-	if stolen {
-		refusal.RetryMillis = millis(rand.N(renewalPeriods * g.Net.Period))
-	}
-	return refusal
+func (g *Gateway) waiting(round uint64) wire.Waiting {
+	return wire.Waiting{Round: round, State: wire.State(g.state.Load())}
 }
 
 func millis(d time.Duration) uint32 { return uint32(max(d, 0).Milliseconds()) }

@@ -17,11 +17,14 @@ func (g *Gateway) awaitQuietMoment() {
 
 	busy := func() bool {
 		if g.Relay.Now().Before(opens) {
-			return len(g.connections()) > 0 || g.lastTable.Load() > 0 || g.hasWaiters(next-1)
+			return g.countStreams() > 0 || g.lastRows.Load() > 0 || g.hasWaiters(next-1)
 		}
 		return g.hasWaiters(next - 1)
 	}
 	for g.Relay.Now().Before(opens.Add(early)) && busy() && sleep.For(g.ctx, g.Net.Period/100) {
+	}
+	if g.countStreams() > 0 {
+		sleep.For(g.ctx, g.Net.Period/30) // closing a connection discards the outcome that is still on its way
 	}
 }
 
@@ -35,5 +38,5 @@ func (g *Gateway) hasWaiters(number uint64) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.table == nil || len(r.table.clients) > 0
+	return r.table == nil || len(r.table.rows) > 0
 }

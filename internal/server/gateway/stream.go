@@ -2,156 +2,223 @@ package gateway
 
 import (
 	"crypto/rand"
-	"crypto/subtle"
 	"errors"
-	"io"
+	"fmt"
+	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/gateway/eventloop"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 const (
 	maxFrames   = 64 // from one connection in one round's window
 	idlePeriods = 4
+	// maxUnwritten is the most responses that wait for a client to read. The frames of a
+	// round's window can cause no more.
+	maxUnwritten = 3 * maxFrames
+
+	// A handshake may wait in the queue for a period, and then has this long.
+	handshakeTimeout = 10 * time.Second
+	// keyTimeout is how long a gateway that has just started keeps a client waiting for a ticket.
+	keyTimeout = 2 * time.Second
+	// lastWords is how long a client has to read the reason for a hang-up.
+	lastWords = time.Second
 )
 
-// A stream is one client's TLS connection. After the handshake it has no goroutine:
-// the event loop calls Receive, and sending never waits.
+// A stream is one client's TLS connection. One goroutine reads it. Another exists only
+// while there is something to write, so that a client that does not read delays nobody.
 type stream struct {
-	gateway *Gateway
-	conn    *eventloop.Conn
-	slot    slot[*stream] // guarded by the gateway's lock
+	gateway   *Gateway
+	number    uint64
+	connected time.Time
+	// slot is the socket. When all slots are taken, connlimit.Queue decides which is closed.
+	slot *connlimit.Pending
+	conn net.Conn // above TLS
 
-	// These belong to Receive.
-	ticket       ticket.Contents
-	partial      []byte // the start of a frame
-	window       uint64 // the round in whose window frames were counted
-	frames       int
-	started      bool          // it has sent a frame
-	resumedUnder *ticket.KeyID // the key of the ticket that gave it its place, until a revocation
-	uploaded     bool          // an upload has been taken since this was last cleared
-
-	mu      sync.Mutex
-	edition int // the last that was sent
+	mu        sync.Mutex
+	edition   int // the last that was sent
+	unwritten [][]byte
+	writing   sync.WaitGroup
 }
 
-// Receive implements eventloop.Handler.
-func (s *stream) Receive(data []byte, age time.Duration) {
-	g := s.gateway
-	if s.partial != nil {
-		data = append(s.partial, data...)
-		s.partial = nil
+func (g *Gateway) accept(l net.Listener) error {
+	for g.ctx.Err() == nil {
+		raw, err := l.Accept()
+		switch {
+		case g.ctx.Err() != nil && err != nil:
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept clients: %w", err)
+		case err != nil: // out of files, most likely
+			g.Log.Warn("could not accept a client", "err", err)
+			sleep.For(g.ctx, 100*time.Millisecond)
+		default:
+			g.startStream(raw)
+		}
 	}
-	out := g.newOutbox()
-	defer out.release()
+	return nil
+}
 
-	for len(data) > 0 {
-		f, rest, err := wire.Parse(data)
-		if errors.Is(err, io.ErrUnexpectedEOF) {
-			s.partial = append([]byte{}, data...)
-			return
-		}
-		data = rest
+func (g *Gateway) startStream(raw net.Conn) {
+	if tcp, ok := raw.(*net.TCPConn); ok {
+		// A peer that does not read must not pin kernel memory, before or after the close.
+		limitUnsent(tcp, chunkSize)
+		tcp.SetLinger(0)
+	}
+	address, _ := netip.ParseAddrPort(raw.RemoteAddr().String())
+	prefix := ticket.PrefixOf(address.Addr())
+	s := &stream{gateway: g, connected: g.Relay.Now(), slot: g.slots.AddToGroup(raw, uint64(prefix))}
 
-		if fetch, ok := f.(wire.Fetch); ok && !s.started {
-			s.becomeReader(fetch, rest)
+	g.streamsMu.Lock()
+	g.lastStream++
+	s.number = g.lastStream
+	g.streams[s.number] = s
+	g.streamsMu.Unlock()
+
+	g.tasks.Go(func() {
+		if s.handshake() != nil || !s.greet(prefix) {
+			s.close()
 			return
 		}
-		if fatal := s.handle(out, f, min(age, maxAge)); fatal != 0 {
-			s.send(wire.Append(nil, wire.Refused{Reason: fatal, Open: s.window}))
-			s.conn.CloseAfterFlush()
-			return
-		}
-		s.started = true
-		s.extendDeadline()
+		g.tasks.Go(s.read) // the handshake has left this goroutine with a large stack
+	})
+}
+
+// stream returns nil if no open connection has the number.
+func (g *Gateway) stream(number uint64) *stream {
+	if number == 0 {
+		return nil
+	}
+	g.streamsMu.RLock()
+	defer g.streamsMu.RUnlock()
+	return g.streams[number]
+}
+
+func (g *Gateway) countStreams() int {
+	g.streamsMu.RLock()
+	defer g.streamsMu.RUnlock()
+	return len(g.streams)
+}
+
+// closeStreams makes each stream's goroutines end.
+func (g *Gateway) closeStreams() {
+	g.streamsMu.RLock()
+	defer g.streamsMu.RUnlock()
+	for _, s := range g.streams {
+		s.slot.Close()
 	}
 }
 
-// Closed implements eventloop.Handler.
-func (s *stream) Closed(error) { s.gateway.drop(s) }
-
-func (s *stream) extendDeadline() {
-	s.conn.SetDeadline(time.Now().Add(idlePeriods * s.gateway.Net.Period))
+func (s *stream) close() {
+	s.slot.Close()
+	g := s.gateway
+	g.streamsMu.Lock()
+	defer g.streamsMu.Unlock()
+	delete(g.streams, s.number)
 }
 
-// greet starts the connection as a new client, and sends what any client needs first.
-func (s *stream) greet() {
+func (s *stream) handshake() error {
 	g := s.gateway
-	rand.Read(s.ticket.Serial[:])
-	// The connection proves the IP address, but says nothing about any UDP port there.
-	peer, _ := netip.ParseAddrPort(s.conn.Socket().RemoteAddr().String())
-	s.ticket.Address = ticket.AddressOf(netip.AddrPortFrom(peer.Addr(), 0))
+	if g.secure == nil {
+		s.conn = s.slot
+		return nil
+	}
+	conn, err := g.secure.HandshakeInSlot(s.slot, g.Net.Period+handshakeTimeout)
+	s.conn = conn
+	return err
+}
 
-	s.sendEdition()
+// greet sends what any client needs first. It reports false if it has no ticket to give.
+func (s *stream) greet(prefix ticket.Prefix) bool {
+	g := s.gateway
+	for start := time.Now(); g.keys.sealing.Load() == nil; {
+		if time.Since(start) > keyTimeout || !sleep.For(g.ctx, keyTimeout/100) {
+			return false
+		}
+	}
+
+	open := g.Net.RoundAt(g.Relay.Now())
+	contents := ticket.Contents{Prefix: prefix, Handshake: open, Issued: open}
+	rand.Read(contents.Serial[:])
+	frames := g.appendTicket(nil, contents)
 
 	// Closed rounds are left out. Their keys linger in a stall, and would tell the
 	// client that its clock is ahead.
-	var frames []byte
-	open := g.Net.RoundAt(g.Relay.Now())
 	for round := open; round <= open+2; round++ {
 		frames = append(frames, g.announcement(round)...)
 	}
-	if len(frames) > 0 {
-		s.send(frames)
+	s.sendEdition()
+	s.send(frames)
+	return true
+}
+
+// read handles the client's frames until the connection ends.
+func (s *stream) read() {
+	g := s.gateway
+	defer s.close()
+
+	var window uint64 // the round in whose window frames are being counted
+	frames := 0
+	for first := true; ; first = false {
+		s.conn.SetReadDeadline(time.Now().Add(idlePeriods * g.Net.Period))
+		f, err := wire.Read(s.conn)
+		if err != nil && !errors.Is(err, wire.ErrMalformed) {
+			return
+		}
+		if fetch, ok := f.(wire.Fetch); ok && first {
+			s.serveReader(fetch)
+			return
+		}
+
+		if open := g.Net.RoundAt(g.Relay.Now()); open != window {
+			window = open
+			frames = 0
+		}
+		frames++
+		if reason := s.handle(f, frames, window); reason != 0 {
+			s.send(wire.Append(nil, wire.Refused{Reason: reason, Open: window}))
+			sleep.For(g.ctx, lastWords)
+			return
+		}
+
+		// Otherwise thousands of connections that each send many frames at once would
+		// all be served to the end before an honest client's one frame.
+		if frames > 1 {
+			runtime.Gosched()
+		}
 	}
 }
 
-// handle takes one frame. It returns the reason to hang up, if there is one.
-func (s *stream) handle(out *outbox, f wire.Frame, age time.Duration) wire.Reason {
+// handle takes the n'th frame in a round's window. It returns the reason to hang up, if any.
+func (s *stream) handle(f wire.Frame, n int, open uint64) wire.Reason {
 	g := s.gateway
-	if open := g.Net.RoundAt(g.Relay.Now()); s.window != open {
-		s.window = open
-		s.frames = 0
-	}
-	s.frames++
-	if s.frames > maxFrames {
+	if n > maxFrames {
 		return wire.Flooding
 	}
-
-	if shown, ok := f.(wire.Ticket); ok && !s.started {
-		s.resume(&shown)
-		return 0
-	}
-	s.dropStolenPlace()
-	req := request{route: route{stream: s, address: s.ticket.Address, proved: true}, ticket: s.ticket, age: age}
-	if !g.handle(out, &req, f) {
+	sealed, _ := f.(wire.Sealed)
+	req, err := g.openRequest(sealed, peer{stream: s.number})
+	if err != nil {
 		return wire.Malformed
 	}
-	s.ticket = req.ticket
-	if s.uploaded {
-		s.uploaded = false
-		g.moveSlot(s, g.slots.upload)
+
+	req.size = ticket.MaxSize
+	req.connected = s.connected
+	if req.Kind == wire.UploadRequest && req.Round < open {
+		req.age = sinceLastData(s.slot.Conn) // a system call, so only where it may matter
 	}
+	if req.Kind == wire.UploadRequest {
+		s.slot.Protect()
+	}
+
+	out := g.newOutbox()
+	defer out.release()
+	g.handle(out, &req)
 	return 0
-}
-
-// resume gives the connection the serial and the place of an earlier ticket. A ticket
-// travels in the clear in datagrams, so the client must show its key too.
-func (s *stream) resume(shown *wire.Ticket) {
-	contents, err := s.gateway.openTicket(&shown.Ticket)
-	if err != nil || subtle.ConstantTimeCompare(contents.Key[:], shown.Key[:]) != 1 {
-		return
-	}
-	s.ticket.Serial = contents.Serial
-	s.ticket.Admitted = min(contents.Admitted, s.window+1)
-	s.ticket.Home = contents.Home
-	s.resumedUnder = new(shown.Ticket.KeyID())
-}
-
-// dropStolenPlace gives up a place that came from a ticket which a thief could have forged.
-func (s *stream) dropStolenPlace() {
-	if s.resumedUnder == nil {
-		return
-	}
-	if _, err := s.gateway.roster.key(*s.resumedUnder); errors.Is(err, errRetiring) || errors.Is(err, errStolen) {
-		s.ticket.Admitted = 0
-		rand.Read(s.ticket.Serial[:]) // or repeating an upload would bring the place back
-		s.resumedUnder = nil
-	}
 }
 
 // sendEdition sends the newest edition, unless it has been sent.
@@ -161,11 +228,56 @@ func (s *stream) sendEdition() {
 	defer s.mu.Unlock()
 	if s.edition < newest.number {
 		s.edition = newest.number
-		s.conn.SendShared(newest.frames)
+		s.queue(newest.frames)
 	}
 }
 
-// send never waits. It closes the connection of a client that does not read.
-func (s *stream) send(frames []byte) { s.conn.Send(frames) }
+// send never waits, and keeps frames until they are written.
+func (s *stream) send(frames []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue(frames)
+}
 
-func (s *stream) close() { s.conn.Close() }
+// queue closes the connection of a client that does not read. The caller holds s.mu.
+func (s *stream) queue(frames []byte) {
+	if len(s.unwritten) == maxUnwritten {
+		s.slot.Close()
+		return
+	}
+	s.unwritten = append(s.unwritten, frames)
+	if len(s.unwritten) == 1 {
+		s.writing.Go(func() { s.writeAll(frames) })
+	}
+}
+
+// writeAll empties the queue, whose first element is given.
+func (s *stream) writeAll(frames []byte) {
+	for more := true; more; {
+		if s.write(frames) != nil {
+			s.slot.Close()
+		}
+
+		s.mu.Lock()
+		s.unwritten[0] = nil
+		s.unwritten = s.unwritten[1:]
+		more = len(s.unwritten) > 0
+		if more {
+			frames = s.unwritten[0]
+		}
+		s.mu.Unlock()
+	}
+}
+
+// write gives a slow link writeTimeout for each chunk.
+func (s *stream) write(b []byte) error {
+	for len(b) > 0 {
+		s.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		n, err := s.conn.Write(b[:min(len(b), chunkSize)])
+		if err != nil {
+			return err
+		}
+		b = b[n:]
+	}
+	return nil
+}

@@ -1,102 +1,146 @@
 package gateway
 
 import (
-	"slices"
+	"iter"
 
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 )
 
-// A table holds the clients that wait for one round's outcome. It is all that a gateway
-// keeps about a datagram client, and it goes when the outcomes have been sent.
+// A table holds those who wait for one round's outcome. It is all that a gateway keeps
+// about a datagram client, and it goes when the outcomes have been sent.
+//
+// A client has one row for each peer that its requests came from. The gateway cannot tell
+// a client that has moved from a replay with a forged address, so it answers both. Each has
+// paid for its answers with its padding.
 type table struct {
-	clients  []client
-	bySerial map[ticket.Serial]int32
-	// others holds the further routes of the few clients that have several. A replay
-	// from another address adds a route, so it cannot take the real one away.
-	others map[int32][]route
-	// unknown counts the clients that have only claimed, and hold no place here.
-	unknown int
+	rows  []row
+	first map[ticket.Serial]int32 // each client's first row
+	later map[rowKey]int32        // the other rows of the few clients that have several
+	// room is how many more rows of each class may be added. Admission limits the rows
+	// of admitted uploads instead.
+	room [classes]int
 }
 
-const maxOtherRoutes = 3
+type rowKey struct {
+	serial ticket.Serial
+	peer   peer
+}
 
-// A client is one serial's part in a round.
-type client struct {
+type row struct {
 	route    route
-	serial   ticket.Serial
 	id       onion.ID
-	admitted uint64 // these two go into its next ticket
-	home     uint16
-	progress progress
+	next     int32    // the client's next row, or zero
+	uploaded bool     // the onion came this way, and not only a claim for it
+	progress progress // in the client's first row only
 }
 
 // progress is how far a client's onion has come through this gateway.
 type progress uint8
 
 const (
-	claimed   progress = iota // not uploaded here
+	claimed   progress = iota // not admitted here
+	held                      // admitted, but no intake log is taking it yet
 	submitted                 // on its way to an intake log
-	held                      // every log of its shard has refused it so far
 	accepted                  // synced on two machines
 )
 
-func newTable(expected int) *table {
+// A class says which limited space a claim competes for. Anyone can invent claims, but
+// few in a flood can show that they had an upload accepted.
+type class int
+
+const (
+	participant class = iota // the ticket had an upload accepted in or next to the claimed round
+	other                    // any other claim, and any further one with the same serial
+	classes
+)
+
+// classOf allows a round either way, because a hedged Claim shows the previous round's
+// ticket, and a slow client may already have the next one's.
+func classOf(t *ticket.Contents, round uint64) class {
+	if t.Accepted != 0 && t.Accepted+1 >= round && t.Accepted <= round+1 {
+		return participant
+	}
+	return other
+}
+
+// newTable has room for a hedged Claim from everyone whom a flooded gateway admits.
+func newTable(share int) *table {
 	return &table{
-		clients:  make([]client, 0, expected),
-		bySerial: make(map[ticket.Serial]int32, expected),
-		others:   map[int32][]route{},
+		first: map[ticket.Serial]int32{},
+		later: map[rowKey]int32{},
+		room:  [classes]int{participant: 3 * share, other: share + 1024},
 	}
 }
 
-func (t *table) add(req *request, id onion.ID) int32 {
-	index := int32(len(t.clients))
-	t.clients = append(t.clients, client{route: req.route, serial: req.ticket.Serial, id: id})
-	t.bySerial[req.ticket.Serial] = index
-	return index
+// reserve allocates an empty table's rows in one step.
+func (t *table) reserve(rows int) {
+	t.rows = make([]row, 0, rows)
+	t.first = make(map[ticket.Serial]int32, rows)
 }
 
-// routes yields each route of a client.
-func (t *table) routes(index int32) func(yield func(*route) bool) {
-	return func(yield func(*route) bool) {
-		if !yield(&t.clients[index].route) {
+// client returns the first row of a serial, or nil. It is valid until a row is added.
+func (t *table) client(serial ticket.Serial) *row {
+	if first, ok := t.first[serial]; ok {
+		return &t.rows[first]
+	}
+	return nil
+}
+
+// refresh gives a peer's row the key and ID of its latest request. It reports false if
+// there is no such row.
+func (t *table) refresh(latest *row) bool {
+	serial := latest.route.ticket.Serial
+	index, ok := t.first[serial]
+	if ok && t.rows[index].route.peer != latest.route.peer {
+		index, ok = t.later[rowKey{serial, latest.route.peer}]
+	}
+	if ok {
+		t.rows[index].route = latest.route
+		t.rows[index].uploaded = t.rows[index].uploaded || latest.uploaded
+	}
+	return ok
+}
+
+// add adds or refreshes a row, whatever the room, and returns the index of the client's first.
+func (t *table) add(r *row) int32 {
+	serial := r.route.ticket.Serial
+	index := int32(len(t.rows))
+	first, known := t.first[serial]
+	if !known {
+		t.rows = append(t.rows, *r)
+		t.first[serial] = index
+		return index
+	}
+
+	if !t.refresh(r) {
+		t.rows = append(t.rows, *r)
+		t.rows[index].next = t.rows[first].next
+		t.rows[first].next = index
+		t.later[rowKey{serial, r.route.peer}] = index
+	}
+	return first
+}
+
+// addIfRoom is add for a request that admits nothing. Without a row, its sender has to ask again.
+func (t *table) addIfRoom(r *row, c class) {
+	if t.client(r.route.ticket.Serial) != nil {
+		if t.refresh(r) {
 			return
 		}
-		others := t.others[index]
-		for k := range others {
-			if !yield(&others[k]) {
-				return
-			}
-		}
+		c = other
+	}
+	if t.room[c] > 0 {
+		t.room[c]--
+		t.add(r)
 	}
 }
 
-// update records the route of a client's further request, and returns the route to
-// charge for the answer. A proved route is always kept. Another is dropped if there
-// is no room, and its client then has to ask for the outcome.
-func (t *table) update(index int32, latest *route) *route {
-	for known := range t.routes(index) {
-		if known.sameDestination(latest) {
-			known.key = latest.key
-			known.sealedBy = latest.sealedBy
-			known.request = latest.request
-			known.uploaded = known.uploaded || latest.uploaded
-			known.proved = known.proved || latest.proved
-			known.credit = min(known.credit+latest.credit, maxCredit)
-			return known
+// rowsOf yields each row of the client whose first row has the given index.
+func (t *table) rowsOf(first int32) iter.Seq[*row] {
+	return func(yield func(*row) bool) {
+		for r := &t.rows[first]; yield(r) && r.next != 0; {
+			r = &t.rows[r.next]
 		}
 	}
-
-	others := t.others[index]
-	if len(others) == maxOtherRoutes {
-		if !latest.proved {
-			return latest
-		}
-		unproved := slices.IndexFunc(others, func(r route) bool { return !r.proved })
-		evicted := max(unproved, 0) // or else the oldest
-		others = slices.Delete(others, evicted, evicted+1)
-	}
-	others = append(others, *latest)
-	t.others[index] = others
-	return &others[len(others)-1]
 }

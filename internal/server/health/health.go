@@ -87,11 +87,12 @@ type Report struct {
 	Clients       int       `json:"clients,omitempty"`
 	Slots         int       `json:"seats,omitempty"`
 
+	// Uploads is the size of the last input that a replica of position 1 saw logged. It is
+	// reported there because an operator cannot ask a gateway for a report.
+	Uploads int `json:"uploads,omitempty"`
+
 	// A gateway's admission. An observer can count these from the sizes of its answers.
-	Places int `json:"places,omitempty"` // its share of the capacity
-	// Reserved is the places that it keeps for returning clients. A replica of position 1
-	// reports the sum over the gateways.
-	Reserved        int    `json:"reserved,omitempty"`
+	Capacity        int    `json:"capacity,omitempty"`         // the whole network's
 	DatagramUploads int    `json:"datagram_uploads,omitempty"` // these two are of the last round that ended
 	TLSUploads      int    `json:"tls_uploads,omitempty"`
 	RefusedFull     uint64 `json:"refused_full,omitempty"` // these two count from its start

@@ -15,6 +15,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/durable"
@@ -72,8 +73,8 @@ type Replica struct {
 	secrets *secretStore
 
 	// These are at position 1 only.
-	gateways   *gatewayRegistry
 	ticketKeys *ticketKeyStore
+	uploads    atomic.Int64 // in position 1's last input
 
 	reported reportedLengths // at position 1
 }
@@ -102,9 +103,8 @@ func New(cfg Config) *Replica {
 		r.serve(api.Accepted, r.serveAccepted)
 		r.ticketKeys = &ticketKeyStore{replica: r}
 		api.Salts.Serve(r.Mux, r.ticketKeys.serveSalts)
-		r.gateways = newGatewayRegistry(r)
-		api.Gateways.Serve(r.Mux, r.gateways.serve)
-		r.Recorder.AddSource(r.gateways.report)
+		api.TicketKeys.Serve(r.Mux, r.ticketKeys.serveKeys)
+		r.Recorder.AddSource(func(report *health.Report) { report.Uploads = int(r.uploads.Load()) })
 	}
 	if p < onion.Positions {
 		r.serve(api.Record(record.Replies), r.serveReplies)
@@ -119,9 +119,8 @@ func (r *Replica) Run(ctx context.Context) {
 	wg.Go(func() { r.clock.Run(ctx) })
 	wg.Go(func() { r.secrets.sweep(ctx) })
 	wg.Go(func() { r.expireRounds(ctx) })
-	if r.gateways != nil {
+	if r.ticketKeys != nil {
 		wg.Go(func() { r.ticketKeys.run(ctx) })
-		wg.Go(func() { r.gateways.storeAdmissions(ctx) })
 	}
 	if r.Recorder != nil {
 		wg.Go(func() { r.observe(ctx) })

@@ -90,7 +90,14 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	// The seal runs beside commit, and not before it, so that commit's requests for the
 	// replies are already waiting in every position when the input is logged.
 	wg.Go(func() {
-		decide(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) { return r.seal(ctx, assignment) })
+		input, err := decide(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) { return r.seal(ctx, assignment) })
+		if err == nil {
+			uploads := 0
+			for shard := range input.Shards {
+				uploads += input.Source(shard).Len
+			}
+			r.uploads.Store(int64(uploads))
+		}
 	})
 	_, err = decide(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, assignment) })
 	return err

@@ -91,7 +91,7 @@ func (s *ticketKeyStore) run(ctx context.Context) {
 	}
 }
 
-// copyFrom polls another replica. It is done with a new salt before gateways begin to seal under its key.
+// copyFrom polls another replica.
 func (s *ticketKeyStore) copyFrom(ctx context.Context, peer netconf.ID) {
 	r := s.replica
 	call := api.Salts.Call(api.None{}, nil)
@@ -127,6 +127,10 @@ func (s *ticketKeyStore) serveSalts(context.Context, rpc.Request, api.None) ([]b
 		salts = append(salts, k.salt)
 	}
 	return json.Marshal(salts)
+}
+
+func (s *ticketKeyStore) serveKeys(context.Context, rpc.Request, api.None) ([]byte, error) {
+	return json.Marshal(s.list())
 }
 
 // list returns the keys to give to gateways.

@@ -119,10 +119,10 @@ func (l *listener) enqueue(raw net.Conn, source netip.Addr) *connlimit.Pending {
 	// Displacing the flood would displace our own nodes with it. So accept no faster than
 	// handshakes are answered, and let the rest wait in the kernel's queue.
 	const ourOrganisation = 1 << 0
-	for owners&ourOrganisation != 0 && l.known.Backlogged(owners) {
+	for owners&ourOrganisation != 0 && l.known.Backlogged(uint64(owners)) {
 		time.Sleep(time.Millisecond)
 	}
-	return l.known.AddToGroup(raw, owners)
+	return l.known.AddToGroup(raw, uint64(owners))
 }
 
 // owners returns a set with a bit for each organisation that lists the address or has

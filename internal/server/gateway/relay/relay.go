@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -200,140 +199,19 @@ func (r *Relay) deprioritise(intake openIntake, logs []int) {
 	}
 }
 
-// An Ending is how a round ended for everyone. Status is Replied if it committed.
-type Ending struct {
-	Round    uint64
-	Status   wire.Status
-	storedBy [][2]int
-	homeKey  record.HomeKey
-}
-
-// End waits for a round's outcome record. If the ledger has none and never will, the
-// history decides.
-func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
-	ended, err := replicaclient.Get(ctx, r.Client, record.Outcome, round)
-	if !errors.Is(err, rpc.ErrGone) {
-		return ending(round, ended, err)
-	}
-
-	h, err := r.History(ctx, round)
-	if err != nil {
-		return Ending{}, err
-	}
-	return Ending{Round: round, Status: OldStatus(h, round)}, nil
-}
-
-// OldStatus is the outcome of every onion of a round that the history covers, once the
-// round's replies cannot be had.
-func OldStatus(h record.History, round uint64) wire.Status {
-	if h.IsAborted(round) {
-		return wire.Aborted
-	}
-	return wire.Expired
-}
-
-func ending(round uint64, ended record.Ended, err error) (Ending, error) {
-	switch {
-	case errors.Is(err, rpc.ErrGone):
-		return Ending{Round: round, Status: wire.Expired}, nil
-	case err != nil:
-		return Ending{}, err
-	case !ended.Committed:
-		return Ending{Round: round, Status: wire.Aborted}, nil
-	default:
-		return Ending{round, wire.Replied, ended.Keepers, ended.HomeKey}, nil
-	}
-}
-
-// Shards is the number of shards in a round that committed.
-func (e Ending) Shards() int { return len(e.storedBy) }
-
-// Outcomes waits for a round's end, and then calls tell once for each onion. It is End
-// and Answer in one.
-func (r *Relay) Outcomes(ctx context.Context, round uint64, ids []onion.ID, tell func(int, wire.Outcome)) error {
-	end, err := r.End(ctx, round)
-	if err != nil {
-		return err
-	}
-	return r.Answer(ctx, end, ids, func(indexes []int, outcomes []wire.Outcome) {
-		for k, index := range indexes {
-			tell(index, outcomes[k])
-		}
-	})
-}
-
-// Answer fetches the outcomes of onions, each from its home shard. It calls tell with
-// some of the indexes at a time, and their outcomes, as they arrive and from several
-// goroutines. Unless it fails, it tells each index once.
-func (r *Relay) Answer(ctx context.Context, end Ending, ids []onion.ID, tell func([]int, []wire.Outcome)) error {
-	if end.Status == wire.Replied && end.Shards() == 0 {
-		return errors.New("the outcome record names no shard")
-	}
-	byShard := make([][]int, max(end.Shards(), 1))
-	home := end.homeKey.Homes(len(byShard))
-	for i, id := range ids {
-		shard := home(id)
-		byShard[shard] = append(byShard[shard], i)
-	}
-
-	var g errgroup.Group
-	for shard, all := range byShard {
-		for indexes := range slices.Chunk(all, intake.MaxLookup) {
-			g.Go(func() error {
-				outcomes, err := r.lookup(ctx, end, shard, ids, indexes)
-				if err == nil {
-					tell(indexes, outcomes)
-				}
-				return err
-			})
-		}
-	}
-	return g.Wait()
-}
-
-// lookup returns the outcomes of some onions that have one home shard.
-func (r *Relay) lookup(ctx context.Context, end Ending, shard int, ids []onion.ID, indexes []int) ([]wire.Outcome, error) {
-	outcomes := slices.Repeat([]wire.Outcome{{Round: end.Round, Status: end.Status}}, len(indexes))
-	if end.Status != wire.Replied {
-		return outcomes, nil
-	}
-
-	call := api.Lookup.CallUpTo(len(indexes)*intake.AnswerSize, api.ShardArgs{Round: end.Round, Shard: shard}, nil)
-	call.Body = make([]byte, 0, len(indexes)*intake.IDSize)
-	for _, i := range indexes {
-		call.Body = append(call.Body, ids[i][:]...)
-	}
-	answers, err := r.client.First(ctx, rpc.Hedge{Calls: call.Each(record.Workers(end.storedBy[shard][:]...)), Eager: true})
+// TicketKeys returns one replica's keys for tickets, oldest first.
+func (r *Relay) TicketKeys(ctx context.Context, replica netconf.ID) ([]record.TicketKey, error) {
+	answer, err := r.client.Do(ctx, api.TicketKeys.Call(api.None{}, nil).At(replica))
 	if err != nil {
 		return nil, err
 	}
-	if len(answers) != call.Limit {
-		return nil, errors.New("a lookup's answer is too short")
-	}
-
-	for k := range outcomes {
-		answer := answers[k*intake.AnswerSize:]
-		if answer[0] == 1 {
-			outcomes[k].Reply = onion.Reply(answer[1:])
-		} else {
-			outcomes[k].Status = wire.NotIncluded
-		}
-	}
-	return outcomes, nil
-}
-
-// Sync gives one replica this gateway's count of its places, and returns the replica's news.
-func (r *Relay) Sync(ctx context.Context, replica int, report record.Admissions) (news record.GatewayNews, err error) {
-	body, _ := json.Marshal(report) // a few numbers always encode
-	call := api.Gateways.Call(api.None{}, body)
-	call.To = netconf.ID{Position: 1, Role: netconf.Replica, Index: replica}
-	answer, err := r.client.Do(ctx, call)
-	if err != nil {
-		return news, err
-	}
 	defer clear(answer)
-	err = json.Unmarshal(answer, &news)
-	return news, err
+
+	var keys []record.TicketKey
+	if err := json.Unmarshal(answer, &keys); err != nil {
+		return nil, err
+	}
+	return keys[max(0, len(keys)-record.MaxTicketKeys):], nil
 }
 
 // State says why an outcome may be late. It distinguishes a position that has lost its ledger

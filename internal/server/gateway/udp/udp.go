@@ -1,5 +1,5 @@
 // Package udp gives a gateway its UDP sockets. On Linux they read and write in batches,
-// and report when each datagram reached the machine.
+// and report when, and at which of its addresses, each datagram reached the machine.
 package udp
 
 import (
@@ -10,7 +10,7 @@ import (
 )
 
 // BufferSize is the receive buffer that each socket asks for. Linux grants at most
-// net.core.rmem_max. A request takes about 1.3 kB of it.
+// net.core.rmem_max. A request takes up to 2.3 kB of it.
 const BufferSize = 4 << 20
 
 // Listen opens up to n sockets on one address. The kernel spreads the senders over them.

@@ -18,11 +18,16 @@ import (
 
 const maxSockets = 4
 
-func control(_, _ string, raw syscall.RawConn) (err error) {
+func control(network, _ string, raw syscall.RawConn) (err error) {
+	level, localAddress := unix.IPPROTO_IP, unix.IP_PKTINFO
+	if network == "udp6" { // it reports IPv4 addresses too, in their mapped form
+		level, localAddress = unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO
+	}
 	failed := raw.Control(func(fd uintptr) {
 		err = errors.Join(
 			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
 			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+			unix.SetsockoptInt(int(fd), level, localAddress, 1),
 		)
 	})
 	return errors.Join(failed, err)
@@ -102,11 +107,17 @@ type headers struct {
 type part struct {
 	data    unix.Iovec
 	address [unix.SizeofSockaddrInet6]byte
+	// The kernel writes the control messages in this order. A send has only the second.
 	control struct {
-		unix.Cmsghdr
-		arrived unix.Timespec
+		timestamp unix.Cmsghdr
+		arrived   unix.Timespec
+		pktinfo   unix.Cmsghdr
+		local     [24]byte // a struct in_pktinfo or in6_pktinfo, with its padding
 	}
 }
+
+// localIPv4Offset is that of ipi_spec_dst in a struct in_pktinfo.
+const localIPv4Offset = 4
 
 var outHeaders = sync.Pool{New: func() any { return new(headers) }}
 
@@ -156,8 +167,9 @@ func (s *socket) ReadBatch(datagrams []gateway.Datagram) (int, error) {
 	for k := range n {
 		p := &h.parts[k]
 		datagrams[k] = gateway.Datagram{Peer: s.decode(p.address[:]), Data: datagrams[k].Data[:h.messages[k].length]}
-		if h.messages[k].Controllen > 0 && p.control.Type == unix.SCM_TIMESTAMPNS {
+		if uintptr(h.messages[k].Controllen) > unsafe.Offsetof(p.control.local) {
 			datagrams[k].Age = now.Sub(time.Unix(p.control.arrived.Unix()))
+			datagrams[k].Local = s.localAddress(p)
 		}
 	}
 	return n, err
@@ -168,13 +180,42 @@ func (s *socket) WriteBatch(datagrams []gateway.Datagram) {
 	defer outHeaders.Put(h)
 	h.reserve(len(datagrams))
 	for k, d := range datagrams {
-		s.encode(h.point(k, d.Data).address[:], d.Peer)
+		p := h.point(k, d.Data)
+		s.encode(p.address[:], d.Peer)
+		if d.Local.IsValid() && !d.Local.IsUnspecified() {
+			h.messages[k].Control = (*byte)(unsafe.Pointer(&p.control.pktinfo))
+			h.messages[k].SetControllen(s.setLocalAddress(p, d.Local))
+		}
 	}
 
 	for rest := h.messages[:len(datagrams)]; len(rest) > 0; {
 		n, _ := s.call(unix.SYS_SENDMMSG, rest, 0)
 		rest = rest[max(n, 1):] // one that cannot be sent is dropped
 	}
+}
+
+func (s *socket) localAddress(p *part) netip.Addr {
+	if s.ipv6 {
+		return netip.AddrFrom16([16]byte(p.control.local[:])).Unmap()
+	}
+	return netip.AddrFrom4([4]byte(p.control.local[localIPv4Offset:]))
+}
+
+// setLocalAddress fills in the control message that chooses a source address, and returns its size.
+func (s *socket) setLocalAddress(p *part, local netip.Addr) int {
+	ip := local.As16()
+	clear(p.control.local[:])
+	size := unix.SizeofInet4Pktinfo
+	if s.ipv6 {
+		size = unix.SizeofInet6Pktinfo
+		p.control.pktinfo = unix.Cmsghdr{Level: unix.IPPROTO_IPV6, Type: unix.IPV6_PKTINFO}
+		copy(p.control.local[:], ip[:])
+	} else {
+		p.control.pktinfo = unix.Cmsghdr{Level: unix.IPPROTO_IP, Type: unix.IP_PKTINFO}
+		copy(p.control.local[localIPv4Offset:], ip[12:])
+	}
+	p.control.pktinfo.SetLen(unix.CmsgLen(size))
+	return unix.CmsgSpace(size)
 }
 
 // A struct sockaddr_in or sockaddr_in6 has the family, the port, and then the IP address

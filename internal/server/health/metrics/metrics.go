@@ -81,12 +81,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	case netconf.Gateway:
 		send(gauge, "clients", float64(r.Clients), "TLS connections that the gateway holds.")
 		send(gauge, "connection_slots", float64(r.Slots), "The most TLS connections that the gateway can hold.")
-		send(gauge, "places", float64(r.Places), "The gateway's share of the network's capacity, in uploads per round.")
-		send(gauge, "places_reserved", float64(r.Reserved), "Places that the gateway keeps for returning clients.")
+		send(gauge, "capacity", float64(r.Capacity), "The capacity of the whole network, in uploads per round.")
 		const help = "Uploads that the gateway took in the last round that ended."
 		send(gauge, "uploads", float64(r.DatagramUploads), help, "transport", "datagram")
 		send(gauge, "uploads", float64(r.TLSUploads), help, "transport", "tls")
-		send(counter, "refused_full_total", float64(r.RefusedFull), "Uploads that were refused because the gateway had no place for them.")
+		send(counter, "refused_full_total", float64(r.RefusedFull), "Uploads that were refused because they lost the draw in a flooded round.")
 		send(counter, "datagrams_dropped_total", float64(r.Dropped), "Datagrams that the kernel dropped before the gateway could read them.")
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -20,13 +19,12 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
-	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
-// A registryFixture runs the part of one replica that serves gateways.
-type registryFixture struct {
+// A keyFixture runs the part of one replica that serves gateways.
+type keyFixture struct {
 	t        *testing.T
 	net      *netconf.Network
 	founders *nt.Founders
@@ -39,14 +37,14 @@ type registryFixture struct {
 	stop    func()
 }
 
-func testRegistry(t *testing.T, test func(*testing.T, *registryFixture)) {
+func withKeyFixture(t *testing.T, test func(*testing.T, *keyFixture)) {
 	bubble.Test(t, func(t *testing.T) {
 		n, founders := nt.Found(func(d *netconf.Description) {
 			d.Genesis = time.Now()
 			d.Period = 30 * time.Second
 			d.Positions[0].Gateways = []netconf.Node{{Address: "a:1"}, {Address: "b:1"}}
 		})
-		f := &registryFixture{t: t, net: n, founders: founders, disk: durable.Dir(t.TempDir()), signing: founders.Signing(1), stop: func() {}}
+		f := &keyFixture{t: t, net: n, founders: founders, disk: durable.Dir(t.TempDir()), signing: founders.Signing(1), stop: func() {}}
 		f.restartAfter(0)
 		defer func() { f.stop() }()
 		test(t, f)
@@ -54,7 +52,7 @@ func testRegistry(t *testing.T, test func(*testing.T, *registryFixture)) {
 }
 
 // restartAfter stops the replica, and starts it again later with only its disk.
-func (f *registryFixture) restartAfter(down time.Duration) {
+func (f *keyFixture) restartAfter(down time.Duration) {
 	f.stop()
 	time.Sleep(down)
 
@@ -84,20 +82,20 @@ func (f *registryFixture) restartAfter(down time.Duration) {
 	}
 }
 
-func (f *registryFixture) sync(gateway int, report record.Admissions) (news record.GatewayNews) {
+// listed returns the keys that a gateway is given.
+func (f *keyFixture) listed() (keys []record.TicketKey) {
 	f.t.Helper()
-	from := netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway}
-	answer := rpctest.Call(f.t.Context(), f.replica, from, "/gateways", nt.Must(json.Marshal(report)))
-	if err := json.Unmarshal(answer, &news); err != nil {
+	from := netconf.ID{Position: 1, Role: netconf.Gateway}
+	if err := json.Unmarshal(rpctest.Call(f.t.Context(), f.replica, from, "/ticketkeys", nil), &keys); err != nil {
 		f.t.Fatal(err)
 	}
-	return news
+	return keys
 }
 
 // keys fails the test unless the replica hands out that many keys, and stores as many.
-func (f *registryFixture) keys(want int) []record.TicketKey {
+func (f *keyFixture) keys(want int) []record.TicketKey {
 	f.t.Helper()
-	keys := f.sync(0, record.Admissions{}).Keys
+	keys := f.listed()
 	files := nt.Must(f.disk.List())
 	if len(keys) != want || len(files) != want {
 		f.t.Fatalf("the replica has %d keys, and the files %q; want %d", len(keys), files, want)
@@ -105,11 +103,11 @@ func (f *registryFixture) keys(want int) []record.TicketKey {
 	return keys
 }
 
-func (f *registryFixture) path(key record.TicketKey) string {
+func (f *keyFixture) path(key record.TicketKey) string {
 	return filepath.Join(string(f.disk), ticketKeyName(key))
 }
 
-func (f *registryFixture) revoke(position int) {
+func (f *keyFixture) revoke(position int) {
 	root := f.founders.Authorities[position-1]
 	cert := nt.Must(nt.Issue(root, netconf.ID{Position: position, Role: netconf.Worker}, time.Now(), time.Hour))
 	if err := f.net.Revoke(root.Revoke(cert.Leaf, time.Now())); err != nil {
@@ -119,7 +117,7 @@ func (f *registryFixture) revoke(position int) {
 }
 
 func TestTicketKeysSurviveARestart(t *testing.T) {
-	testRegistry(t, func(t *testing.T, f *registryFixture) {
+	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
 		time.Sleep(7 * time.Hour)
 		before := f.keys(2)
 		f.restartAfter(time.Minute)
@@ -130,7 +128,7 @@ func TestTicketKeysSurviveARestart(t *testing.T) {
 }
 
 func TestAReplicaWithAnEmptyDiskCopiesTicketKeysFromTheOthers(t *testing.T) {
-	testRegistry(t, func(t *testing.T, f *registryFixture) {
+	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
 		before := f.keys(1)[0]
 		var salts []ticketSalt
 		peer := netconf.ID{Position: 1, Role: netconf.Replica, Index: 1}
@@ -146,7 +144,7 @@ func TestAReplicaWithAnEmptyDiskCopiesTicketKeysFromTheOthers(t *testing.T) {
 			}
 			f.restartAfter(0)
 
-			keys := f.sync(0, record.Admissions{}).Keys
+			keys := f.listed()
 			if !slices.Contains(keys, before) {
 				t.Errorf("the key is lost (the others answer: %v)", peerSalts != nil)
 			}
@@ -158,7 +156,7 @@ func TestAReplicaWithAnEmptyDiskCopiesTicketKeysFromTheOthers(t *testing.T) {
 }
 
 func TestTicketKeysRotateAndAreErased(t *testing.T) {
-	testRegistry(t, func(t *testing.T, f *registryFixture) {
+	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
 		first := f.keys(1)[0]
 		salt := nt.Must(os.ReadFile(f.path(first)))
 		// A second name for the file shows what is left in its blocks after it is removed.
@@ -192,14 +190,14 @@ func TestTicketKeysRotateAndAreErased(t *testing.T) {
 func TestTicketKeysThatExpiredWhileAReplicaWasDownAreErased(t *testing.T) {
 	for name, lostSigningKey := range map[string]bool{"it can read them": false, "it no longer has their signing key": true} {
 		t.Run(name, func(t *testing.T) {
-			testRegistry(t, func(t *testing.T, f *registryFixture) {
+			withKeyFixture(t, func(t *testing.T, f *keyFixture) {
 				old := f.keys(1)[0]
 				if lostSigningKey {
 					f.signing = func([]byte) ed25519.PrivateKey { return nil }
 				}
 				f.restartAfter(13 * time.Hour)
 
-				if slices.Contains(f.sync(0, record.Admissions{}).Keys, old) {
+				if slices.Contains(f.listed(), old) {
 					t.Error("an expired key is handed out")
 				}
 				if _, err := os.Stat(f.path(old)); err == nil {
@@ -211,7 +209,7 @@ func TestTicketKeysThatExpiredWhileAReplicaWasDownAreErased(t *testing.T) {
 }
 
 func TestARevocationInPosition1ReplacesTheTicketKey(t *testing.T) {
-	testRegistry(t, func(t *testing.T, f *registryFixture) {
+	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
 		f.revoke(2)
 		old := f.keys(1)[0]
 
@@ -230,7 +228,7 @@ func TestARevocationInPosition1ReplacesTheTicketKey(t *testing.T) {
 }
 
 func TestTheDataFolderAloneDoesNotGiveATicketKey(t *testing.T) {
-	testRegistry(t, func(t *testing.T, f *registryFixture) {
+	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
 		key := f.keys(1)[0]
 		if bytes.Contains(nt.Must(os.ReadFile(f.path(key))), key.Secret[:8]) {
 			t.Error("the key is on the disk")
@@ -249,30 +247,6 @@ func TestTheDataFolderAloneDoesNotGiveATicketKey(t *testing.T) {
 		f.restartAfter(0)
 		if fresh := f.keys(1)[0]; fresh.Round != key.Round || fresh.Secret == key.Secret {
 			t.Error("the key does not depend on the folder")
-		}
-	})
-}
-
-func TestAReplicaReportsSilentGatewaysAndKeepsTheirCounts(t *testing.T) {
-	testRegistry(t, func(t *testing.T, f *registryFixture) {
-		counts := record.Admissions{Round: 1, Used: 5, Reserved: 4}
-		if news := f.sync(1, counts); news.Down != nil {
-			t.Errorf("a replica that has just started calls gateways %v down", news.Down)
-		}
-
-		time.Sleep(f.net.GatewaySilence() + time.Millisecond)
-		if news := f.sync(0, record.Admissions{}); !reflect.DeepEqual(news.Down, []int{1}) || news.Admissions != (record.Admissions{}) {
-			t.Errorf("gateway 0 was told that %v are down, and given the counts %+v", news.Down, news.Admissions)
-		}
-		if news := f.sync(1, record.Admissions{}); news.Down != nil || news.Admissions != counts {
-			t.Errorf("after a restart, gateway 1 was told that %v are down, and given the counts %+v", news.Down, news.Admissions)
-		}
-
-		f.sync(0, record.Admissions{Round: 1, Used: 3, Reserved: 3})
-		var report health.Report
-		f.replica.gateways.report(&report)
-		if report.Reserved != 7 {
-			t.Errorf("the replica reports %d reserved places, want 7", report.Reserved)
 		}
 	})
 }

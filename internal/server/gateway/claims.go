@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+// A claim for a round that has ended costs a worker a search on disk, and anyone can invent
+// claims. So one goroutine looks them all up, one batch at a time, with a pause after each.
+// No number of claims can then raise the load on the workers above a fixed level.
+
+// A batch of claims is followed by a pause of claimPause, and pausePerClaim more for each claim.
+const (
+	claimPause    = 25 * time.Millisecond
+	pausePerClaim = 5 * time.Microsecond
+)
+
+// claimLimits holds, for each class, the most claims that wait and the most in one batch.
+var claimLimits = [classes]struct{ waiting, batch int }{
+	participant: {waiting: 1 << 16, batch: 1 << 14},
+	other:       {waiting: 1 << 13, batch: 1 << 9},
+}
+
+// A claimQueue holds the claims for rounds that have ended. It is safe for concurrent use.
+type claimQueue struct {
+	wake chan struct{}
+
+	mu      sync.Mutex
+	waiting [classes][]lateClaim
+	// participants has those who wait in that class. Each may do so once for each round.
+	participants map[claimant]bool
+}
+
+type lateClaim struct {
+	round uint64
+	row   row
+}
+
+type claimant struct {
+	round  uint64
+	serial ticket.Serial
+}
+
+func newClaimQueue() *claimQueue {
+	return &claimQueue{wake: make(chan struct{}, 1), participants: map[claimant]bool{}}
+}
+
+// add drops a claim for which there is no room. The client will ask again.
+func (q *claimQueue) add(round uint64, r *row, c class) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	who := claimant{round, r.route.ticket.Serial}
+	if q.participants[who] {
+		c = other
+	}
+	if len(q.waiting[c]) == claimLimits[c].waiting {
+		return
+	}
+
+	q.waiting[c] = append(q.waiting[c], lateClaim{round, *r})
+	if c == participant {
+		q.participants[who] = true
+	}
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
+
+// take removes a batch of one class: the oldest claim, and others for the same round.
+func (q *claimQueue) take(c class) (round uint64, rows []row) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiting[c]) == 0 {
+		return 0, nil
+	}
+
+	round = q.waiting[c][0].round
+	rest := q.waiting[c][:0]
+	for _, claim := range q.waiting[c] {
+		if claim.round != round || len(rows) == claimLimits[c].batch {
+			rest = append(rest, claim)
+			continue
+		}
+		rows = append(rows, claim.row)
+		if c == participant {
+			delete(q.participants, claimant{round, claim.row.route.ticket.Serial})
+		}
+	}
+	q.waiting[c] = rest
+	return round, rows
+}
+
+// handleClaim takes a claim for a round that is open, or whose replies are still kept.
+func (g *Gateway) handleClaim(out *outbox, req *request, open uint64) {
+	claim := row{route: req.route, id: req.ID}
+	c := classOf(&req.route.ticket, req.Round)
+	a, ended := g.round(req.Round).await(&claim, c)
+	if ended {
+		g.claims.add(req.Round, &claim, c)
+	}
+	g.sendAnswer(out, req, a, open)
+}
+
+// await gives a claim a row in the round's table, unless the round has ended.
+func (r *round) await(claim *row, c class) (a answer, ended bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.table == nil {
+		return answer{}, true
+	}
+
+	serial := claim.route.ticket.Serial
+	known := r.table.client(serial)
+	if e := r.admission.entrant(serial); e != nil {
+		known = &e.row
+	}
+	if known != nil && known.id != claim.id {
+		return answer{refusal: wire.Second}, false
+	}
+	r.table.addIfRoom(claim, c)
+	return answer{waiting: true}, false
+}
+
+// answerClaims takes the classes in turn, until the gateway stops.
+func (g *Gateway) answerClaims() {
+	for g.ctx.Err() == nil {
+		answered := 0
+		for c := range classes {
+			answered += g.answerBatch(g.claims.take(c))
+		}
+		if answered > 0 {
+			continue
+		}
+		select {
+		case <-g.claims.wake:
+		case <-g.ctx.Done():
+		}
+	}
+}
+
+// answerBatch returns the number of claims, after the pause that they call for.
+func (g *Gateway) answerBatch(round uint64, rows []row) int {
+	g.mu.Lock()
+	r := g.rounds[round]
+	g.mu.Unlock()
+	if len(rows) == 0 || r == nil || r.ending.Load() == nil { // the round may have expired meanwhile
+		return len(rows)
+	}
+
+	claims := &group{urgency: urgent}
+	for k := range rows {
+		claims.rows = append(claims.rows, int32(k))
+		claims.ids = append(claims.ids, rows[k].id)
+	}
+	r.answer(g.ctx, claims, rows)
+	sleep.For(g.ctx, claimPause+time.Duration(len(rows))*pausePerClaim)
+	return len(rows)
+}

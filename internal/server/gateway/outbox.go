@@ -1,0 +1,172 @@
+package gateway
+
+import (
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+// A peer is where a request came from: a TLS connection, or else a UDP address. It holds
+// no pointer, so the garbage collector need not scan a table of them, and a table keeps no
+// closed connection alive.
+type peer struct {
+	stream uint64 // the connection's number, which is never zero
+	ip     [16]byte
+	port   uint16
+	local  [16]byte // the address of this machine that the datagram was sent to
+}
+
+// A route is all that is needed to answer a request, now or later.
+type route struct {
+	peer     peer
+	request  ticket.RequestID
+	ticket   ticket.Contents
+	sealedBy ticket.KeyID // the key that the ticket was sealed under
+}
+
+// An outbox seals one goroutine's responses. It collects datagrams, so that one system call
+// sends many. What goes to a TLS connection is passed on at once.
+type outbox struct {
+	gateway   *Gateway
+	datagrams []Datagram
+	sealed    []byte // the datagrams' bytes, one after another
+	frames    [ticket.MaxSize]byte
+}
+
+// batchSize is the most datagrams for one system call.
+const batchSize = 64
+
+// newOutbox returns an outbox, which the caller must release.
+func (g *Gateway) newOutbox() *outbox { return g.outboxes.Get().(*outbox) }
+
+// release sends what is left.
+func (o *outbox) release() {
+	o.flush()
+	o.gateway.outboxes.Put(o)
+}
+
+// scratch returns an empty buffer for frames. It is valid until the next call.
+func (o *outbox) scratch() []byte { return o.frames[:0] }
+
+// respond sends one frame.
+func respond[F wire.Frame](o *outbox, to *route, f F) { o.send(to, wire.Append(o.scratch(), f)) }
+
+// sendWithTicket is send for frames that may include a Ticket. A Ticket names the newest
+// edition, so a TLS connection is first sent that edition, unless it has been already.
+func (o *outbox) sendWithTicket(to *route, frames []byte) {
+	if s := o.gateway.stream(to.peer.stream); s != nil {
+		s.sendEdition()
+	}
+	o.send(to, frames)
+}
+
+// send seals frames as one response. It does not keep them.
+func (o *outbox) send(to *route, frames []byte) {
+	start := len(o.sealed)
+	o.sealed = slices.Grow(o.sealed, len(frames)+ticket.ResponseOverhead)
+	o.sealed = ticket.AppendResponse(o.sealed, &to.ticket.Key, o.gateway.Self.Index, to.request, frames)
+
+	if to.peer.stream != 0 {
+		if s := o.gateway.stream(to.peer.stream); s != nil {
+			s.send(wire.Append(nil, wire.Sealed(o.sealed[start:])))
+		}
+		o.sealed = o.sealed[:start]
+		return
+	}
+
+	o.datagrams = append(o.datagrams, Datagram{
+		Peer:  netip.AddrPortFrom(netip.AddrFrom16(to.peer.ip).Unmap(), to.peer.port),
+		Local: netip.AddrFrom16(to.peer.local).Unmap(),
+		Data:  o.sealed[start:],
+	})
+	if len(o.datagrams) == batchSize {
+		o.flush()
+	}
+}
+
+func (o *outbox) flush() {
+	if len(o.datagrams) > 0 {
+		o.gateway.writeDatagrams(o.datagrams)
+	}
+	o.datagrams = o.datagrams[:0]
+	o.sealed = o.sealed[:0]
+}
+
+// A pace limits the rate at which one transport sends responses in bulk, such as a round's
+// outcomes. A gateway can send those faster than its machine's network interface takes
+// them, and the interface then drops the excess without telling the sender. Immediate
+// answers need no pace, since they leave at the rate at which requests arrive.
+type pace struct {
+	limiter *rate.Limiter
+	step    int          // how many responses wait for the limiter together
+	urgent  atomic.Int64 // how many goroutines are sending urgent responses
+}
+
+// paceInterval is the longest time whose packets may be sent together.
+const paceInterval = 5 * time.Millisecond
+
+// newPace takes a rate of zero as no limit.
+func newPace(perSecond, step int) *pace {
+	p := &pace{limiter: rate.NewLimiter(rate.Inf, 0), step: step}
+	if perSecond > 0 {
+		p.limiter = rate.NewLimiter(rate.Limit(perSecond), step+perSecond/int(time.Second/paceInterval))
+	}
+	return p
+}
+
+// An urgency says whether responses must wait for more important ones.
+type urgency bool
+
+const (
+	urgent     urgency = true
+	background urgency = false // these are sent only while no urgent ones are
+)
+
+// sendMany calls send for each k from 0 to n-1, at the pace of the transport of to(k).
+// Neither transport waits for the other.
+func (g *Gateway) sendMany(u urgency, n int, to func(k int) *route, send func(out *outbox, k int)) {
+	var streams, datagrams []int32
+	for k := range n {
+		if to(k).peer.stream != 0 {
+			streams = append(streams, int32(k))
+		} else {
+			datagrams = append(datagrams, int32(k))
+		}
+	}
+
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		g.sendPaced(g.streamPace, u, streams, send)
+	}()
+	g.sendPaced(g.datagramPace, u, datagrams, send)
+	<-done
+}
+
+func (g *Gateway) sendPaced(p *pace, u urgency, all []int32, send func(out *outbox, k int)) {
+	if u == urgent {
+		p.urgent.Add(1)
+		defer p.urgent.Add(-1)
+	}
+	out := g.newOutbox()
+	defer out.release()
+
+	for some := range slices.Chunk(all, p.step) {
+		for u == background && p.urgent.Load() > 0 && sleep.For(g.ctx, paceInterval) {
+		}
+		if p.limiter.WaitN(g.ctx, len(some)) != nil {
+			return
+		}
+		for _, k := range some {
+			send(out, int(k))
+		}
+		out.flush()
+	}
+}

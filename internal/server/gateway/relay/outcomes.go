@@ -1,0 +1,224 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/entry/intake"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// An Ending is how a round ended for everyone. Status is Replied if it committed.
+type Ending struct {
+	Round    uint64
+	Status   wire.Status
+	storedBy [][2]int
+	homeKey  record.HomeKey
+}
+
+// End waits for a round's outcome record. If the ledger has none and never will, the
+// history decides.
+func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
+	ended, err := replicaclient.Get(ctx, r.Client, record.Outcome, round)
+	if !errors.Is(err, rpc.ErrGone) {
+		return ending(round, ended, err)
+	}
+
+	h, err := r.History(ctx, round)
+	if err != nil {
+		return Ending{}, err
+	}
+	return Ending{Round: round, Status: OldStatus(h, round)}, nil
+}
+
+// OldStatus is the outcome of every onion of a round that the history covers, once the
+// round's replies cannot be had.
+func OldStatus(h record.History, round uint64) wire.Status {
+	if h.IsAborted(round) {
+		return wire.Aborted
+	}
+	return wire.Expired
+}
+
+func ending(round uint64, ended record.Ended, err error) (Ending, error) {
+	switch {
+	case errors.Is(err, rpc.ErrGone):
+		return Ending{Round: round, Status: wire.Expired}, nil
+	case err != nil:
+		return Ending{}, err
+	case !ended.Committed:
+		return Ending{Round: round, Status: wire.Aborted}, nil
+	default:
+		return Ending{round, wire.Replied, ended.Keepers, ended.HomeKey}, nil
+	}
+}
+
+// Shards is the number of shards in a round that committed.
+func (e Ending) Shards() int { return len(e.storedBy) }
+
+// Answers holds the outcomes of some of the onions that were asked for.
+type Answers struct {
+	Indexes []int // which onions
+	end     Ending
+	found   []byte // as intake.Lookup returns it; nil unless the round committed
+}
+
+// Outcome returns that of the onion at Indexes[k].
+func (a Answers) Outcome(k int) wire.Outcome {
+	outcome := wire.Outcome{Round: a.end.Round, Status: a.end.Status}
+	if a.end.Status != wire.Replied {
+		return outcome
+	}
+	if found := a.found[k*intake.AnswerSize:]; found[0] == 1 {
+		outcome.Reply = onion.Reply(found[1:])
+	} else {
+		outcome.Status = wire.NotIncluded
+	}
+	return outcome
+}
+
+// A lookup is one call's worth of onions, which all have one home shard.
+type lookup struct {
+	shard   int
+	indexes []int
+	ids     []byte
+
+	prefetched chan struct{} // nil without a prefetch; closed when that has ended
+	found      []byte        // the prefetch's result, or nil
+}
+
+func divide(ids []onion.ID, key record.HomeKey, shards int) (lookups []*lookup) {
+	byShard := make([][]int, max(shards, 1))
+	home := key.Homes(len(byShard))
+	for i, id := range ids {
+		shard := home(id)
+		byShard[shard] = append(byShard[shard], i)
+	}
+
+	for shard, all := range byShard {
+		for indexes := range slices.Chunk(all, intake.MaxLookup) {
+			l := &lookup{shard: shard, indexes: indexes, ids: make([]byte, 0, len(indexes)*intake.IDSize)}
+			for _, i := range indexes {
+				l.ids = append(l.ids, ids[i][:]...)
+			}
+			lookups = append(lookups, l)
+		}
+	}
+	return lookups
+}
+
+func (l *lookup) call(endpoint api.Endpoint[api.ShardArgs], round uint64) rpc.Call {
+	size := len(l.indexes) * intake.AnswerSize
+	call := endpoint.CallUpTo(size, api.ShardArgs{Round: round, Shard: l.shard}, l.ids)
+	call.Check = func(found []byte) error {
+		if len(found) != size {
+			return errors.New("a lookup's answer is too short")
+		}
+		return nil
+	}
+	return call
+}
+
+// Prefetched is replies that were asked for before their round ended. Only Answer can
+// read them, and it needs the round's Ending, so no reply can leave before the commit.
+type Prefetched struct {
+	round   uint64
+	homeKey record.HomeKey
+	shards  int
+	lookups []*lookup
+}
+
+// Prefetch starts to fetch replies, and returns at once. The workers answer as soon as they
+// have them, so the transfer overlaps their syncs and the commit. It may return nil.
+func (r *Relay) Prefetch(ctx context.Context, round uint64, ids []onion.ID) *Prefetched {
+	r.mu.Lock()
+	open := r.intakes[round%2]
+	r.mu.Unlock()
+	if open.round != round {
+		return nil
+	}
+
+	p := &Prefetched{round, open.HomeKey, open.Shards(), divide(ids, open.HomeKey, open.Shards())}
+	for _, l := range p.lookups {
+		// The first worker makes the table and sends it to the second. Asking the second
+		// keeps these transfers from competing with that one, which the commit waits for.
+		order := open.Order(r.net.At(round), l.shard)
+		calls := l.call(api.Prefetch, round).Each(record.Workers(order[1].Index, order[0].Index))
+		l.prefetched = make(chan struct{})
+		go func() {
+			defer close(l.prefetched)
+			l.found, _ = r.client.First(ctx, rpc.Hedge{Calls: calls, Once: true})
+		}()
+	}
+	return p
+}
+
+// Outcomes waits for a round's end, and then calls tell once for each onion. It is End
+// and Answer in one.
+func (r *Relay) Outcomes(ctx context.Context, round uint64, ids []onion.ID, tell func(int, wire.Outcome)) error {
+	end, err := r.End(ctx, round)
+	if err != nil {
+		return err
+	}
+	return r.Answer(ctx, end, ids, nil, func(answers Answers) {
+		for k, index := range answers.Indexes {
+			tell(index, answers.Outcome(k))
+		}
+	})
+}
+
+// Answer fetches the outcomes of onions, each from its home shard. It calls tell with
+// some of them at a time, as they arrive and from several goroutines. Unless it fails, it
+// tells each once. early is the result of Prefetch for the same onions, or nil.
+func (r *Relay) Answer(ctx context.Context, end Ending, ids []onion.ID, early *Prefetched, tell func(Answers)) error {
+	if end.Status == wire.Replied && end.Shards() == 0 {
+		return errors.New("the outcome record names no shard")
+	}
+	if early == nil || early.round != end.Round || early.homeKey != end.homeKey || early.shards != end.Shards() {
+		early = &Prefetched{lookups: divide(ids, end.homeKey, end.Shards())}
+	}
+
+	var g errgroup.Group
+	for _, l := range early.lookups {
+		g.Go(func() (err error) {
+			answers := Answers{Indexes: l.indexes, end: end}
+			if end.Status == wire.Replied {
+				answers.found, err = r.find(ctx, end, l)
+			}
+			if err == nil {
+				tell(answers)
+			}
+			return err
+		})
+	}
+	return g.Wait()
+}
+
+// prefetchGrace is how long after the commit a prefetch is still waited for. Its worker may
+// have failed, and another may have stored the replies in its place.
+const prefetchGrace = 300 * time.Millisecond
+
+// find returns the prefetch's result if that comes in time, and otherwise asks the workers
+// that the outcome record names.
+func (r *Relay) find(ctx context.Context, end Ending, l *lookup) ([]byte, error) {
+	if l.prefetched != nil {
+		select {
+		case <-l.prefetched:
+			if l.found != nil {
+				return l.found, nil
+			}
+		case <-time.After(prefetchGrace):
+		}
+	}
+	calls := l.call(api.Lookup, end.Round).Each(record.Workers(end.storedBy[l.shard][:]...))
+	return r.client.First(ctx, rpc.Hedge{Calls: calls, Eager: true})
+}

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package gateway
-
-import "net"
-
-// limitUnsent is implemented only on Linux. Elsewhere the socket's buffer is the limit.
-func limitUnsent(*net.TCPConn, int) {}
