@@ -1,4 +1,4 @@
-//go:build linux
+//go:build cluster && linux
 
 package messenger
 
@@ -23,9 +23,8 @@ import (
 func TestMain(m *testing.M) { testnet.Main(m) }
 
 var (
-	long      = flag.Bool("long", false, "run a desk with 500 lines on a local cluster")
-	period    = flag.Duration("period", 4*time.Second, "that cluster's period")
-	deskLines = flag.Int("lines", 500, "that desk's lines")
+	period    = flag.Duration("period", 4*time.Second, "the period of the big desk's network")
+	deskLines = flag.Int("lines", 500, "the big desk's lines")
 )
 
 const deskVariable = "MESSENGER_TEST_DESK"
@@ -37,9 +36,6 @@ func answer(text string) string { return "re: " + text }
 func TestABigDeskOnARealCluster(t *testing.T) {
 	if dir := os.Getenv(deskVariable); dir != "" {
 		serveDesk(dir)
-	}
-	if !*long {
-		t.Skip("needs -long")
 	}
 	c := testnet.Start(t, cluster.Config{Period: *period, Noise: 3000, Clients: 4 * *deskLines})
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
-	"flag"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -29,8 +28,6 @@ var (
 	errDisk    = errors.New("the disk failed")
 )
 
-var allTLS = flag.Bool("tls", false, "have the fixture's users use TLS, and not datagrams")
-
 // secret stands in for a passphrase, which takes the race detector a second to stretch.
 func secret([]byte) []byte { return make([]byte, 32) }
 
@@ -49,10 +46,16 @@ func check(err error) {
 type fixture struct {
 	*gw.World
 	*testing.T
+	tlsOnly bool // every user connects by TLS, and sends no datagrams
 }
 
+// withFixture runs f once for each transport.
 func withFixture(t *testing.T, f func(fixture)) {
-	bubble.Test(t, func(t *testing.T) { f(fixture{gw.New(t, 1), t}) })
+	for _, transport := range []string{"datagrams", "tls"} {
+		t.Run(transport, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) { f(fixture{World: gw.New(t, 1), T: t, tlsOnly: transport == "tls"}) })
+		})
+	}
 }
 
 // rounds sleeps until n more rounds have ended, and before the next is composed.
@@ -141,7 +144,7 @@ func (u *user) reopen() *user {
 }
 
 func (u *user) start() *user {
-	go u.Run(context.Background(), Transport{Dial: u.fixture.Dial, Listen: u.fixture.Listen, TLSOnly: u.tlsOnly || *allTLS})
+	go u.Run(context.Background(), Transport{Dial: u.fixture.Dial, Listen: u.fixture.Listen, TLSOnly: u.tlsOnly || u.fixture.tlsOnly})
 	time.Sleep(time.Millisecond)
 	return u
 }

@@ -1,3 +1,5 @@
+//go:build cluster
+
 package adversary
 
 import (
@@ -11,7 +13,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/rpc"
@@ -44,7 +45,6 @@ var stages = map[int][]stage{
 // Any output must contain all of the noise, and afterwards no trace of the secret may
 // remain.
 func TestAbortAtEachStageThenSeizeTheDisks(t *testing.T) {
-	nt.Slow(t)
 	eachHonest(t, func(t *testing.T, honest int) {
 		b := newFixture(t, honest, 5*time.Second, 0)
 		b.start()

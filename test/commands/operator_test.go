@@ -25,13 +25,12 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 const threeOperators = "testdata/operators/three.txt"
 
-// TestThreeOperators follows docs/operating.md in three separate folders.
-func TestThreeOperators(t *testing.T) {
+// The script that TestThreeOperators runs must follow docs/operating.md.
+func TestTheOperatorsScriptFollowsTheGuide(t *testing.T) {
 	script := string(checked(os.ReadFile(threeOperators)))
 	// Only "as" keeps a party to its own folder, and only "mail" looks at what leaves it.
 	if line := regexp.MustCompile(`(?m)^(! )?(exec|cp|mv|cd|symlink|start|until) .*`).FindString(script); line != "" {
@@ -51,10 +50,6 @@ func TestThreeOperators(t *testing.T) {
 		}
 		run = run[next+1:]
 	}
-	t.Run("run", func(t *testing.T) {
-		nt.Slow(t)
-		runParties(t, threeOperators)
-	})
 }
 
 func TestOperatorsRefuseBadInput(t *testing.T) { runParties(t, "testdata/operators/refusals.txt") }

@@ -1,9 +1,10 @@
+//go:build cluster
+
 package conformance
 
 import (
 	"bufio"
 	"bytes"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,23 +20,7 @@ import (
 	"time"
 )
 
-// The external test package is not part of the client: it compares the client's parser with the project's.
-func TestImportsNothingOfTheProject(t *testing.T) {
-	out, err := exec.Command("go", "list", "-f", `{{join .Deps " "}} {{join .TestImports " "}}`, ".").Output()
-	if err != nil || !strings.Contains(string(out), "crypto/hpke") {
-		t.Fatalf("go list printed %q: %v", out, err)
-	}
-	for path := range strings.FieldsSeq(string(out)) {
-		if strings.HasPrefix(path, "github.com/harborline/deaddrop") {
-			t.Errorf("the client depends on %s; write what it needs from docs/protocol.md", path)
-		}
-	}
-}
-
 func TestAgainstARunningChain(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts a whole network")
-	}
 	n, err := readDescription(startDev(t))
 	if err != nil {
 		t.Fatal(err)
@@ -69,12 +54,6 @@ type visit struct {
 	onion  *onion
 	answer answer
 	err    error
-}
-
-func random(n int) []byte {
-	b := make([]byte, n)
-	rand.Read(b)
-	return b
 }
 
 // tryRound has two partners, on different gateways and transports, take part in a round

@@ -1,3 +1,5 @@
+//go:build cluster
+
 package e2e
 
 import (
@@ -23,7 +25,6 @@ import (
 )
 
 var (
-	long           = flag.Bool("long", false, "run the tests that take minutes")
 	hostileReaders = flag.Int("readers", 3840, "how many sockets the hostile readers hold, over all gateways")
 	otherServers   = flag.String("servers", "", "a deaddrop program for the hostile readers to attack, in place of this tree's")
 )
@@ -89,9 +90,6 @@ var readerAttacks = []readerAttack{
 // Promise: hostile readers cost no round, little memory, and no desk its boards.
 // Each attack has a round of its own, and is aimed at every gateway.
 func TestHostileReadersCannotStarveADesk(t *testing.T) {
-	if !*long {
-		t.Skip("it takes minutes; give -long to run it")
-	}
 	b := newFixtureFrom(t, cluster.Config{Binary: *otherServers, Period: 30 * time.Second, Clients: attackedBoxes, Pages: attackedPages})
 	b.start()
 	first := b.round

@@ -1,3 +1,5 @@
+//go:build cluster
+
 package flood
 
 import (
@@ -30,7 +32,6 @@ type attack func(ctx context.Context, c *cluster.Cluster, p port) int64
 // Promise: under each attack on all four kinds of port at once, no node grows by more than
 // 100 MB, a peer can still make a new connection, and a client's every round commits.
 func TestFloodsCostNoRoundAndLittleMemory(t *testing.T) {
-	nt.Slow(t)
 	if probe, err := dialFrom(t.Context(), attackerAddress(0), listen(t)); err != nil {
 		t.Skip("this system has only one loopback address:", err)
 	} else {

@@ -1,8 +1,9 @@
+//go:build cluster
+
 package observer
 
 import (
 	"encoding/json"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -23,8 +24,6 @@ import (
 )
 
 func TestMain(m *testing.M) { testnet.Main(m) }
-
-var long = flag.Bool("long", false, "measure real processes at the real period and noise; it needs ss and four free cores")
 
 // A process is a deaddrop chat.
 type process struct {
@@ -78,9 +77,6 @@ func (p *process) cost(n *netconf.Network) (c cost) {
 }
 
 func TestCostOfStayingOnline(t *testing.T) {
-	if !*long {
-		t.Skip("it needs -long")
-	}
 	const period, rounds, month = 30 * time.Second, 8, 30 * 24 * time.Hour
 	binary := testnet.Path(t, testnet.Messenger)
 	c := testnet.Start(t, cluster.Config{Period: period, Noise: 300_000, Clients: 10})

@@ -7,5 +7,5 @@
 // they cannot see a leak through how busy a processor is. The last runs real
 // processes at the real period, and takes about ten minutes:
 //
-//	go test ./test/observer -run 'Cost|Traffic' -long -v
+//	go test ./test/observer -tags cluster -run 'Cost|Traffic' -v
 package observer

@@ -1,3 +1,5 @@
+//go:build cluster
+
 package observer
 
 import (
@@ -110,9 +112,6 @@ func (m *meter) read() (total traffic, dials int) {
 // TestTrafficPerMonth measures an idle line against real gateways, at the real period, so
 // that TCP's keepalives count as they would.
 func TestTrafficPerMonth(t *testing.T) {
-	if !*long {
-		t.Skip("it needs -long")
-	}
 	const period, rounds, month = 30 * time.Second, 4, 30 * 24 * time.Hour
 	const meanRenewal = 3 * time.Hour
 	c := testnet.Start(t, cluster.Config{Period: period, Noise: 3000, Clients: 100})

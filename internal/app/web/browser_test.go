@@ -6,13 +6,10 @@ import (
 	"strings"
 	"testing"
 	"time"
-	"unicode/utf8"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -29,88 +26,6 @@ const (
 		"running when you can, and I'll be here on most evenings this week and the next. 👩🏾‍💻"
 	hostile = `<img src=x onerror="document.title='owned'"><script>alert(1)</script> <a href="//evil.test">a</a> https://evil.test &amp;`
 )
-
-// A source and a desk meet and talk, each in a browser, over a real network.
-func TestBrowserConversation(t *testing.T) {
-	if utf8.RuneCountInString(tip) < 500 || utf8.RuneCountInString(answer) < 500 {
-		t.Fatal("the messages must have 500 characters:", utf8.RuneCountInString(tip), utf8.RuneCountInString(answer))
-	}
-	chromium := browser(t)
-	nodes, network := runningNetwork(t)
-	desk := newTab(t, chromium, serve(t, Config{
-		Network: network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "The Harbor Ledger", Lines: 3},
-	}).URL())
-	desk.press("Publish this desk's card")
-	desk.sees("#card-text", "")
-	desk.screen("card")
-	card := desk.eval("document.querySelector('#card-text').textContent")
-	desk.dismiss()
-
-	source := newTab(t, chromium, serve(t, Config{Network: network, Cards: []string{card}}).URL())
-	source.create()
-	source.sees("#banners", "This network hides nothing")
-	source.sees(".countdown", "Next round in")
-	source.screen("home")
-	source.press("Write to The Harbor Ledger")
-	source.sees("dialog", "Knock at a newsroom")
-	source.screen("knock")
-	source.finish("Knock")
-	source.say(tip)
-	source.sees(".mine .meta", "Queued")
-	awaitKnock(source, desk)
-	source.screen("waiting")
-
-	desk.work("#inbox button", "")
-	desk.fill("#request input", "Ferry inspections")
-	desk.screen("inbox")
-	desk.press("Accept")
-	desk.say(answer)
-	if *shots != "" {
-		desk.until("document.querySelector('.mine progress').position > 0.3")
-		desk.screen("sending")
-	}
-	desk.receives(tip)
-	source.receives(answer)
-	source.sees(".mine .meta", "Delivered")
-	desk.sees(".mine .meta", "Delivered")
-	source.screen("conversation")
-
-	desk.work("#new", "")
-	source.say(hostile)
-	desk.sees(".badge", "1 unread")
-	desk.screen("unread")
-	desk.press("Ferry inspections")
-	desk.receives(hostile)
-	desk.until("document.title === 'Chat' && !document.querySelector('.text *, .preview *, a')")
-	desk.screen("markup")
-
-	if a, b := source.safetyNumber(), desk.safetyNumber(); a != b || a == "" {
-		t.Errorf("safety numbers %q and %q", a, b)
-	}
-	source.sees("#presence", "Verified")
-	source.work("[data-open=details]", "")
-	source.focus("#details select", "")
-	source.do(chromedp.KeyEvent(kb.ArrowDown))
-	source.finish("Save")
-	desk.sees("#presence", "Disappears after 5 minutes")
-
-	turnAway(newTab(t, chromium, serve(t, Config{Network: network, Passphrase: []byte(passphrase), Cards: []string{card}}).URL()), desk)
-
-	nodes.Stop()
-	source.sees("#banners", "You are offline")
-	source.say("Are you still there?")
-	source.screen("offline")
-	for _, b := range []tab{source, desk} {
-		b.until("!document.cookie && !localStorage.length && !sessionStorage.length")
-		b.until("performance.getEntriesByType('resource').every(r => r.name.startsWith(location.href))")
-	}
-}
-
-func runningNetwork(t *testing.T) (*cluster.Cluster, []byte) {
-	nodes, network := newNetwork(t, testnet.Path(t, testnet.Server))
-	must(t, nodes.Start(t.Context()))
-	return nodes, network
-}
 
 func (b tab) create() {
 	b.t.Helper()

@@ -1,3 +1,5 @@
+//go:build cluster
+
 package bench_test
 
 import (
@@ -27,13 +29,12 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// The noise is doubled from a named round, and counted on the links. This scenario has
-// a short form, which demands only what holds however slow the machine is.
-func TestChangeNoise(t *testing.T) {
-	s := newScenario(t, 8, func(w *workload.Workload) {
-		if w.Hostile.OneMailbox = 0; !*long { // a crowd would be folded, and not counted
-			w.Clients, w.Noise, w.Period, w.Warmup, w.Rounds = 200, 600, 2*time.Second, 0, 7
-		}
+// The noise is doubled from a named round, and counted on the links.
+func TestChangeNoise(t *testing.T) { eachTransport(t, testChangeNoise) }
+
+func testChangeNoise(t *testing.T, over transport) {
+	s := newScenario(t, over, 8, func(w *workload.Workload) {
+		w.Hostile.OneMailbox = 0 // a crowd would be deduplicated, and not counted
 	})
 	onions := s.countOnions()
 	var from uint64
@@ -41,7 +42,7 @@ func TestChangeNoise(t *testing.T) {
 		from, err = s.Publish(ctx, operator.Terms{Noise: 2 * s.load.Noise})
 		return err
 	})
-	if *long && from > s.last {
+	if from > s.last {
 		t.Errorf("the new edition is from round %d, which was not measured", from)
 	}
 	for round := s.first; round <= s.last; round++ {
@@ -58,8 +59,8 @@ func TestChangeNoise(t *testing.T) {
 		}
 		for p := 1; p <= onion.Positions; p++ {
 			count, whole := onions(round, p)
-			if !whole && !*long {
-				break
+			if !whole {
+				t.Logf("round %d, position %d: the tap did not see exactly one version of each piece", round, p)
 			}
 			t.Logf("round %d, position %d: %d onions, so noise of %d", round, p, count, count-most)
 			if err := oracle.Noise(distribution, mean, 1, oracle.Input{Least: least, Most: most}, count); err != nil {
@@ -111,9 +112,10 @@ func (s *scenario) countOnions() func(round uint64, position int) (count int, wh
 
 // Each position adds a worker and drains another, with other shard counts, and the
 // first does the same with gateways. The drained are then stopped and removed.
-func TestChangeMachines(t *testing.T) {
-	longOnly(t)
-	s := newScenario(t, 15)
+func TestChangeMachines(t *testing.T) { eachTransport(t, testChangeMachines) }
+
+func testChangeMachines(t *testing.T, over transport) {
+	s := newScenario(t, over, 15)
 	drained := []*cluster.Node{s.node(1, netconf.Gateway, 0), s.node(1, netconf.Worker, 0), s.node(2, netconf.Worker, 1), s.node(3, netconf.Worker, 2)}
 	shards := [onion.Positions]int{5, 4, 6}
 	var added []*cluster.Node
@@ -222,9 +224,10 @@ func (s *scenario) hadShards(ctx context.Context, round uint64, shards [onion.Po
 
 // Each position loses the machine of its ledger's leader, and gets another at a new
 // address. Then a second replica stops, so that rounds need the new one's vote.
-func TestChangeReplica(t *testing.T) {
-	longOnly(t)
-	s := newScenario(t, 9)
+func TestChangeReplica(t *testing.T) { eachTransport(t, testChangeReplica) }
+
+func testChangeReplica(t *testing.T, over transport) {
+	s := newScenario(t, over, 9)
 	s.tell(func(ctx context.Context) error {
 		lost := map[int]netconf.ID{}
 		for p := 1; p <= onion.Positions; p++ {

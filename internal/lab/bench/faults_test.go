@@ -1,7 +1,8 @@
+//go:build cluster
+
 package bench_test
 
 import (
-	"flag"
 	"strings"
 	"testing"
 	"time"
@@ -12,17 +13,32 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/workload"
 )
 
-var long = flag.Bool("long", false, "give rounds time enough, and demand that they commit; it needs an idle machine")
+// A transport says how a workload's clients connect.
+type transport string
 
-var tlsOnly = flag.Bool("tls", false, "have every client use TLS, where by default nine in ten use datagrams")
+const (
+	mostlyDatagrams transport = "datagrams" // as the workload file says: by default, nine clients in ten
+	onlyTLS         transport = "tls"
+)
 
-// loadWorkload reads a workload file, and applies the -tls flag to all its rounds.
-func loadWorkload(t *testing.T, path string) workload.Workload {
+// eachTransport runs a test as two parallel subtests. When most clients use datagrams, a leak
+// or a lost reply on connections could go unnoticed, so in the second all of them use TLS.
+func eachTransport(t *testing.T, test func(*testing.T, transport)) {
+	for _, over := range []transport{mostlyDatagrams, onlyTLS} {
+		t.Run(string(over), func(t *testing.T) {
+			t.Parallel()
+			test(t, over)
+		})
+	}
+}
+
+// loadWorkload reads a workload file, and applies a transport to all its rounds.
+func loadWorkload(t *testing.T, path string, over transport) workload.Workload {
 	w, err := workload.Load(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if *tlsOnly {
+	if over == onlyTLS {
 		w.TLSShare = 1
 		for i := range w.Phases {
 			w.Phases[i].TLSShare = 1
@@ -46,14 +62,8 @@ func play(t *testing.T, w workload.Workload) *bench.Result {
 	return r
 }
 
-// runFaults runs a short form, and holds it to what is promised however slow the
-// machine is.
-func runFaults(t *testing.T, file string) (workload.Workload, *bench.Result) {
-	t.Parallel()
-	w := loadWorkload(t, "testdata/"+file)
-	if *long {
-		w.Period, w.Clients, w.Warmup = 20*time.Second, 2000, 1
-	}
+// runFaults runs a workload, and holds it to what is promised however slow the machine is.
+func runFaults(t *testing.T, w workload.Workload) *bench.Result {
 	r := play(t, w)
 	if r.Violations > 0 || r.Uninformed > 0 {
 		t.Error("a promise was broken")
@@ -61,29 +71,56 @@ func runFaults(t *testing.T, file string) (workload.Workload, *bench.Result) {
 	if r.FaultsInjected == 0 || fault.HasProxies && r.Watch.Repeats == 0 {
 		t.Error("the run tested nothing")
 	}
-	if want := len(w.Schedule()); r.FaultsInjected+len(r.NotRun) < want || *long && r.FaultsInjected != want {
+	if want := len(w.Schedule()); r.FaultsInjected+len(r.NotRun) < want {
+		t.Errorf("%d of %d faults were injected", r.FaultsInjected, want)
+	}
+	return r
+}
+
+// runEveryFault gives a workload more clients, and rounds that are long enough for every fault.
+func runEveryFault(t *testing.T, file string, over transport) (workload.Workload, *bench.Result) {
+	w := loadWorkload(t, file, over)
+	w.Period = 20 * time.Second
+	w.Clients = 2000
+	w.Warmup = 1
+
+	r := runFaults(t, w)
+	if want := len(w.Schedule()); r.FaultsInjected != want {
 		t.Errorf("%d of %d faults were injected", r.FaultsInjected, want)
 	}
 	return w, r
 }
 
-func TestMachinesFail(t *testing.T) {
-	w, r := runFaults(t, "faults.toml")
-	if !strings.Contains(strings.Join(r.NotRun, "\n"), string(workload.PowerLoss)) {
-		t.Error("a power loss passed for a real one")
-	}
-	if *long && (r.Committed != w.Rounds || r.LatencyP999 > 15) {
-		t.Error("every round must commit, with 99.9% of its replies within 15 s")
+// Rounds are so short here that faults may abort them. CI also runs this test with
+// the race detector, in the servers too.
+func TestFaultsInShortRounds(t *testing.T) {
+	for _, name := range []string{"faults", "disasters"} {
+		t.Run(name, func(t *testing.T) {
+			runFaults(t, loadWorkload(t, "testdata/"+name+".toml", mostlyDatagrams))
+		})
 	}
 }
 
+func TestMachinesFail(t *testing.T) {
+	eachTransport(t, func(t *testing.T, over transport) {
+		w, r := runEveryFault(t, "testdata/faults.toml", over)
+		if !strings.Contains(strings.Join(r.NotRun, "\n"), string(workload.PowerLoss)) {
+			t.Error("a power loss passed for a real one")
+		}
+		if r.Committed != w.Rounds || r.LatencyP999 > 15 {
+			t.Error("every round must commit, with 99.9% of its replies within 15 s")
+		}
+	})
+}
+
 func TestDisasters(t *testing.T) {
-	slow(t)
-	w, r := runFaults(t, "disasters.toml")
-	if *long && r.Committed == w.Rounds {
-		t.Error("no disaster cost a round")
-	}
-	if *long && (r.Recovery == nil || *r.Recovery > bench.Seconds(2*w.Period.Seconds())) {
-		t.Error("a round must commit within two periods of each repair")
-	}
+	eachTransport(t, func(t *testing.T, over transport) {
+		w, r := runEveryFault(t, "testdata/disasters.toml", over)
+		if r.Committed == w.Rounds {
+			t.Error("no disaster cost a round")
+		}
+		if r.Recovery == nil || *r.Recovery > bench.Seconds(2*w.Period.Seconds()) {
+			t.Error("a round must commit within two periods of each repair")
+		}
+	})
 }

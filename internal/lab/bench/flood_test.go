@@ -1,3 +1,5 @@
+//go:build cluster
+
 package bench_test
 
 import (
@@ -8,16 +10,12 @@ import (
 )
 
 func TestBothTransportsUnderLossAndFlood(t *testing.T) {
-	slow(t)
-	t.Parallel()
 	w, err := workload.Load("testdata/flood.toml")
 	if err != nil {
 		t.Fatal(err)
 	}
-	if *long {
-		w.Period = 15 * time.Second
-		w.Clients = 4000
-	}
+	w.Period = 15 * time.Second
+	w.Clients = 4000
 
 	r := play(t, w)
 	if r.Violations > 0 {
@@ -26,7 +24,7 @@ func TestBothTransportsUnderLossAndFlood(t *testing.T) {
 	if r.Transports.TLS == nil || r.Transports.Datagrams == nil || r.Hostile.Refused == 0 || r.Established == nil || len(r.NotRun) > 0 {
 		t.Fatal("the run did not test all that it should")
 	}
-	if *long && (r.Committed != w.Rounds || r.OnTime.Worst < 0.999 || r.Established.Worst < 0.999) {
+	if r.Committed != w.Rounds || r.OnTime.Worst < 0.999 || r.Established.Worst < 0.999 {
 		t.Error("every round must commit, with 99.9% of the honest on-time uploads")
 	}
 }

@@ -1,3 +1,5 @@
+//go:build cluster
+
 package bench_test
 
 import (
@@ -13,9 +15,10 @@ import (
 
 // A short form of workloads/soak.toml, with a tenth of the clients and ten times the churn.
 // Its limits leave room for pools of connections and heaps that a slow round has widened.
-func TestNoGrowth(t *testing.T) {
-	longOnly(t)
-	w := loadWorkload(t, "../../../workloads/soak.toml")
+func TestNoGrowth(t *testing.T) { eachTransport(t, testNoGrowth) }
+
+func testNoGrowth(t *testing.T, over transport) {
+	w := loadWorkload(t, "../../../workloads/soak.toml", over)
 	w.Clients, w.Rounds, w.Period = w.Clients/10, 80, time.Second
 	w.Churn.Reconnect, w.Churn.Replace = 10*w.Churn.Reconnect, 10*w.Churn.Replace
 	r := play(t, w)

@@ -1,3 +1,5 @@
+//go:build cluster
+
 package bench_test
 
 import (
@@ -8,13 +10,12 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/workload"
 )
 
-func TestHostileClients(t *testing.T) {
-	slow(t)
-	t.Parallel()
-	w := loadWorkload(t, "testdata/hostile.toml")
-	if *long {
-		w.Period, w.Clients = 15*time.Second, 4000
-	}
+func TestHostileClients(t *testing.T) { eachTransport(t, testHostileClients) }
+
+func testHostileClients(t *testing.T, over transport) {
+	w := loadWorkload(t, "testdata/hostile.toml", over)
+	w.Period = 15 * time.Second
+	w.Clients = 4000
 	run := func(w workload.Workload) *bench.Result {
 		r := play(t, w)
 		if r.Violations > 0 {
@@ -25,9 +26,6 @@ func TestHostileClients(t *testing.T) {
 	r := run(w)
 	if r.Honest.MessagesDelivered == 0 || r.Hostile.RepliesChecked == 0 || r.Refused == 0 || r.RejoinMax == 0 || len(r.NotRun) > 0 {
 		t.Error("the run did not test all that it should")
-	}
-	if !*long {
-		return
 	}
 	if r.Committed != w.Rounds || r.Honest.Stranded+r.Honest.Delayed+r.Honest.Unanswered > 0 {
 		t.Error("every round must commit, with every honest onion that was due in good time")

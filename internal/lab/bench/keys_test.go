@@ -1,3 +1,5 @@
+//go:build cluster
+
 package bench_test
 
 import (
@@ -27,9 +29,10 @@ import (
 
 // Every certificate of every node runs out three times: while clients upload, at a
 // deadline, and while the round is mixed. Each time the next was handed over a period before.
-func TestChangeCertificates(t *testing.T) {
-	longOnly(t)
-	s := newScenario(t, 9)
+func TestChangeCertificates(t *testing.T) { eachTransport(t, testChangeCertificates) }
+
+func testChangeCertificates(t *testing.T, over transport) {
+	s := newScenario(t, over, 9)
 	// Certificates count in whole seconds, and nodes look at them once a second.
 	ends := []time.Time{s.Net.Deadline(4).Add(-time.Second), s.Net.Deadline(6), s.Net.Deadline(8).Add(time.Second), s.Net.Deadline(1000)}
 	if err := s.Renew(ends[0]); err != nil {
@@ -130,9 +133,10 @@ type attacker struct {
 
 // A worker of position 1 and the leader of position 2's ledger are stolen. Their
 // operators shut them out, and then replace them and the replica's signing key.
-func TestChangeStolen(t *testing.T) {
-	longOnly(t)
-	s := newScenario(t, 10)
+func TestChangeStolen(t *testing.T) { eachTransport(t, testChangeStolen) }
+
+func testChangeStolen(t *testing.T, over transport) {
+	s := newScenario(t, over, 10)
 	s.tell(func(ctx context.Context) error {
 		leader, err := s.leader(ctx, 2)
 		if err != nil {

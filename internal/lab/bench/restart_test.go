@@ -1,3 +1,5 @@
+//go:build cluster
+
 package bench_test
 
 import (
@@ -23,9 +25,10 @@ import (
 
 // Each operator goes round and round its nodes, as fast as /readyz lets it, so that
 // restarts meet every stage of a round.
-func TestChangeRestart(t *testing.T) {
-	longOnly(t)
-	s := newScenario(t, 14)
+func TestChangeRestart(t *testing.T) { eachTransport(t, testChangeRestart) }
+
+func testChangeRestart(t *testing.T, over transport) {
+	s := newScenario(t, over, 14)
 	s.tell(func(ctx context.Context) error {
 		return eachOperator(ctx, func(ctx context.Context, p int) error {
 			nodes, restarts := s.Position(p), 0
@@ -43,9 +46,10 @@ func TestChangeRestart(t *testing.T) {
 }
 
 // Each gateway is told to stop while the last of its clients upload.
-func TestChangeGateway(t *testing.T) {
-	longOnly(t)
-	s := newScenario(t, 5)
+func TestChangeGateway(t *testing.T) { eachTransport(t, testChangeGateway) }
+
+func testChangeGateway(t *testing.T, over transport) {
+	s := newScenario(t, over, 5)
 	s.tell(func(ctx context.Context) error {
 		for i, n := range s.all(1, netconf.Gateway) {
 			busiest := s.Net.Deadline(s.first + 2*uint64(i)).Add(-s.Net.Period / 9)
@@ -92,9 +96,12 @@ func write(t *testing.T, path string, text []byte) {
 // Half of the workers go first, then the replicas, whose plans name the format, and
 // then the rest. So there are always two workers for a round of either format.
 func TestChangeFormat(t *testing.T) {
-	longOnly(t)
-	binary := otherFormat(t)
-	s := newScenario(t, 18, func(w *workload.Workload) { w.Machines = 4 })
+	binary := otherFormat(t) // before any network runs, from which it would take the processors
+	eachTransport(t, func(t *testing.T, over transport) { testChangeFormat(t, over, binary) })
+}
+
+func testChangeFormat(t *testing.T, over transport, binary string) {
+	s := newScenario(t, over, 18, func(w *workload.Workload) { w.Machines = 4 })
 	s.tell(func(ctx context.Context) error {
 		return eachOperator(ctx, func(ctx context.Context, p int) error {
 			incarnations, err := s.upgrade(ctx, p, binary)

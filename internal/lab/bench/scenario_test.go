@@ -1,3 +1,5 @@
+//go:build cluster
+
 package bench_test
 
 import (
@@ -24,7 +26,7 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-func TestMain(m *testing.M) { testnet.Main(m) }
+func TestMain(m *testing.M) { testnet.Main(m, testnet.Lab) }
 
 // A scenario is what operators do to a network under load, and no client may notice.
 // With -artifacts, the nodes' logs are kept.
@@ -36,23 +38,10 @@ type scenario struct {
 	first, last uint64 // the measured rounds
 }
 
-func slow(t *testing.T) {
-	if !*long {
-		nt.Slow(t)
-	}
-}
-
-func longOnly(t *testing.T) {
-	if !*long {
-		t.Skip("it needs -long")
-	}
-}
-
 // newScenario lays out a network, and a load of so many rounds.
-func newScenario(t *testing.T, rounds int, edits ...func(*workload.Workload)) *scenario {
-	binary := testnet.Path(t, testnet.Lab) // before any scenario runs, from which it would take the processors
-	t.Parallel()
-	w := loadWorkload(t, "testdata/changes.toml")
+func newScenario(t *testing.T, over transport, rounds int, edits ...func(*workload.Workload)) *scenario {
+	binary := testnet.Path(t, testnet.Lab)
+	w := loadWorkload(t, "testdata/changes.toml", over)
 	w.Rounds = rounds
 	for _, edit := range edits {
 		edit(&w)
@@ -66,7 +55,7 @@ func newScenario(t *testing.T, rounds int, edits ...func(*workload.Workload)) *s
 }
 
 // tell makes the changes from the opening of the first measured round, and before
-// the last closes. With -long, every client must have its reply in every round.
+// the last closes. Every client must have its reply in every round.
 func (s *scenario) tell(changes func(context.Context) error) {
 	s.bench.Meanwhile = func(ctx context.Context, first uint64) error {
 		s.first, s.last = first, first+uint64(s.load.Rounds)-1
@@ -85,10 +74,10 @@ func (s *scenario) tell(changes func(context.Context) error) {
 	if s.t.Log("\n", r); r.Violations > 0 || r.Uninformed > 0 {
 		s.t.Error("a promise was broken")
 	}
-	if all := s.load.Rounds * s.load.Clients; *long && (r.Committed != s.load.Rounds || r.RepliesChecked != all) {
+	if all := s.load.Rounds * s.load.Clients; r.Committed != s.load.Rounds || r.RepliesChecked != all {
 		s.t.Errorf("%d of %d rounds committed, and clients had %d of %d replies", r.Committed, s.load.Rounds, r.RepliesChecked, all)
 	}
-	if *long && (r.MessagesDelivered == 0 || r.KnocksChecked == 0) {
+	if r.MessagesDelivered == 0 || r.KnocksChecked == 0 {
 		s.t.Error("nobody talked, or nobody knocked")
 	}
 }

@@ -22,6 +22,10 @@ const (
 	Lab       Program = "deaddrop-lab"
 )
 
+// programsVariable may name a folder that already holds the three programs. CI sets it, so
+// that it builds them only once, and so that it can build them with the race detector.
+const programsVariable = "DEADDROP_PROGRAMS"
+
 // built is the programs that this test binary has compiled.
 var built struct {
 	sync.Mutex
@@ -86,6 +90,10 @@ func buildOnce(p Program) (string, error) {
 	defer built.Unlock()
 	if path, ok := built.paths[p]; ok {
 		return path, nil
+	}
+
+	if dir := os.Getenv(programsVariable); dir != "" {
+		return filepath.Join(dir, string(p)), nil
 	}
 
 	path, err := compile(built.dir, p, nil)

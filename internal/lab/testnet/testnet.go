@@ -3,7 +3,8 @@
 // when the test ends. The test fails if a node exited without being told to, and
 // a failed test prints the nodes' logs.
 //
-// A package that uses it must call Main from its TestMain.
+// A package that uses it must call Main from its TestMain. A test that starts a
+// network belongs in a file with the build tag "cluster", which a plain go test leaves out.
 package testnet
 
 import (

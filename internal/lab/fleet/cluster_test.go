@@ -1,0 +1,114 @@
+//go:build cluster
+
+package fleet
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/testnet"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+)
+
+func TestMain(m *testing.M) { testnet.Main(m) }
+
+func build(t *testing.T) string {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has many loopback addresses")
+	}
+	return testnet.Path(t, testnet.Lab)
+}
+
+// launch runs a host until stop, which returns how it ended.
+func launch(t *testing.T, at Paths) (stop func() error) {
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- Run(ctx, at) }()
+	stop = sync.OnceValue(func() error { cancel(); return <-ended })
+	t.Cleanup(func() { stop() })
+	return stop
+}
+
+func paths(binary, dir, host string) Paths {
+	return Paths{binary, filepath.Join(dir, "plan", host), filepath.Join(dir, "data", host), filepath.Join(dir, "out", host)}
+}
+
+func TestARunWithALostDisk(t *testing.T) {
+	binary, dir, h, w := build(t), t.TempDir(), hosts(3, 2), workload.Default()
+	w.Clients, w.Noise, w.Rounds, w.Warmup, w.Period = 100, 300, 4, 0, 5*time.Second
+	w.Links.Watch = true
+	plan, out := filepath.Join(dir, "plan"), filepath.Join(dir, "out")
+	times, err := Plan(h, w, plan, 3*time.Second)
+	must(t, err)
+	stop := map[string]func() error{}
+	for _, position := range h.Positions {
+		for _, host := range position {
+			stop[host] = launch(t, paths(binary, dir, host))
+		}
+	}
+	loaded := make(chan error, len(h.Load))
+	for _, host := range h.Load {
+		go func() { loaded <- Run(t.Context(), paths(binary, dir, host)) }()
+	}
+
+	time.Sleep(time.Until(times.FirstDeadline.Add(w.Period / 2)))
+	victim := h.Positions[0][1]
+	at := paths(binary, dir, victim)
+	if err := Run(t.Context(), at); err == nil {
+		t.Error("a host ran twice at once")
+	}
+	if _, err := Judge(plan, out); err == nil {
+		t.Error("there is a verdict before the load has finished")
+	}
+	must(t, stop[victim]())
+	must(t, os.RemoveAll(at.Data))
+	launch(t, at)
+	for range h.Load {
+		must(t, <-loaded)
+	}
+
+	r, err := Judge(plan, out)
+	must(t, err)
+	if r.Violations+len(r.Deaths)+len(r.Missing) > 0 || r.Restarts != 1 || len(r.Rows) != w.Rounds ||
+		r.MessagesDelivered == 0 || r.ServerCPU == 0 || r.WANBytes == 0 || r.Watch.WholeOutputs == 0 || r.NoiseChecked == 0 || len(r.Clocks) != len(h.Load) {
+		t.Errorf("%v\n%q", r, r.Deaths)
+	}
+	files, _ := filepath.Glob(filepath.Join(out, "load1", recordDir, "*"))
+	must(t, os.Remove(files[0]))
+	if _, err := Judge(plan, out); err == nil {
+		t.Error("there is a verdict on a record that lacks a file")
+	}
+}
+
+func TestOnlyAFirstStartInTimeFoundsALedger(t *testing.T) {
+	binary := build(t)
+	founds := func(at Paths) bool {
+		log := filepath.Join(at.Out, "replica0.p2.log")
+		os.Remove(log)
+		must(t, os.RemoveAll(at.Data))
+		defer launch(t, at)()
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
+			if text, _ := os.ReadFile(log); strings.Contains(string(text), "listening") {
+				ledgers, _ := filepath.Glob(filepath.Join(at.Data, "replica0.p2", "ledger", "from-*"))
+				return len(ledgers) > 0
+			}
+		}
+		t.Fatal("the replica did not start")
+		return false
+	}
+	for _, within := range []time.Duration{time.Hour, -time.Second} {
+		dir, h := t.TempDir(), hosts(3, 1)
+		_, err := Plan(h, workload.Default(), filepath.Join(dir, "plan"), within)
+		must(t, err)
+		at := paths(binary, dir, h.Positions[1][0])
+		if first, second := founds(at), founds(at); first != (within > 0) || second {
+			t.Errorf("with %v to go, the first start founds a ledger: %v; the second: %v", within, first, second)
+		}
+	}
+}
