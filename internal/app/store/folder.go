@@ -116,14 +116,17 @@ func loadKey(path string, secret Secret) (aead cipher.AEAD, repaired int, err er
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, 0, err
 	}
-	aead, intact, err := openKey(file, secret)
+	master, intact, err := openKey(file, secret)
+	if err != nil {
+		return nil, 0, err
+	}
 	for at := 0; at < len(file) && err == nil; at += pageSize {
 		if !bytes.Equal(file[at:][:summedSize+32], intact[:summedSize+32]) {
 			repaired = 1
 			err = durable.WriteAt(path, 0, int64(at), intact)
 		}
 	}
-	return aead, repaired, err
+	return newCipher(master), repaired, err
 }
 
 // attach opens the mirrors. It creates a missing one, which recover then fills.

@@ -51,17 +51,22 @@ func Passphrase(passphrase []byte) Secret {
 // newKey draws a master key, and returns it with its file.
 func newKey(secret Secret) (cipher.AEAD, []byte) {
 	master := make([]byte, chacha20poly1305.KeySize)
-	salt := make([]byte, saltSize)
 	rand.Read(master)
-	rand.Read(salt)
-	page := newCipher(secret(salt)).Seal(append([]byte(magic), salt...), zeroNonce, master, nil)
-	sum := sha256.Sum256(page)
-	page = slices.Concat(page, sum[:], make([]byte, pageSize-summedSize-len(sum)))
+	page := keyPage(master, secret)
 	return newCipher(master), slices.Concat(page, page)
 }
 
+// keyPage seals a master key with a new salt.
+func keyPage(master []byte, secret Secret) []byte {
+	salt := make([]byte, saltSize)
+	rand.Read(salt)
+	page := newCipher(secret(salt)).Seal(append([]byte(magic), salt...), zeroNonce, master, nil)
+	sum := sha256.Sum256(page)
+	return slices.Concat(page, sum[:], make([]byte, pageSize-summedSize-len(sum)))
+}
+
 // openKey returns the master key, and an intact copy of the page that held it.
-func openKey(file []byte, secret Secret) (cipher.AEAD, []byte, error) {
+func openKey(file []byte, secret Secret) (master, intact []byte, err error) {
 	for page := range slices.Chunk(file[:min(len(file), 2*pageSize)], pageSize) {
 		if len(page) < pageSize || !bytes.HasPrefix(page, []byte(magic)) {
 			continue
@@ -74,7 +79,7 @@ func openKey(file []byte, secret Secret) (cipher.AEAD, []byte, error) {
 		if err != nil {
 			return nil, nil, ErrPassphrase
 		}
-		return newCipher(master), page, nil
+		return master, page, nil
 	}
 	return nil, nil, fmt.Errorf("%w: its key is unreadable, or from another version", ErrDamaged)
 }

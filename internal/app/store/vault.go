@@ -66,12 +66,15 @@ type Vault struct {
 	mirrors [2]File
 	version atomic.Uint64 // the last version number that was assigned
 
-	growing sync.Mutex // held across writes
+	growing      sync.Mutex // held across writes
+	keying       sync.Mutex // held while the key file is read or rewritten
+	snapshotting sync.Mutex // held for the whole of a Snapshot
 
 	mu      sync.Mutex // never held across a write
 	pages   int
 	free    []int
 	records map[string]*record
+	written map[string][]byte // what has been put since a Snapshot began; nil if none is running
 }
 
 type record struct {
@@ -111,6 +114,7 @@ func (v *Vault) put(r *record, name string, data []byte) error {
 	err := v.write(r, func(i int) page { return pageOf(name, version, data, i) })
 	if err == nil {
 		r.dirty = need
+		v.noteWritten(name, data)
 	}
 	return err
 }

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/harborline/deaddrop/internal/durable"
+)
+
+// CheckSecret returns ErrPassphrase unless secret is the one that opens the store.
+func (v *Vault) CheckSecret(secret Secret) error {
+	v.keying.Lock()
+	defer v.keying.Unlock()
+	master, err := v.readMaster(secret)
+	clear(master)
+	return err
+}
+
+// ChangeSecret seals the master key under a new secret, and overwrites the old key file in
+// place. After a crash or an error, one of the two secrets opens the store.
+//
+// The master key stays the same, so an old copy of the key file still opens later copies of
+// the pages with the old secret.
+func (v *Vault) ChangeSecret(old, next Secret) error {
+	v.keying.Lock()
+	defer v.keying.Unlock()
+	master, err := v.readMaster(old)
+	if err != nil {
+		return err
+	}
+	defer clear(master)
+
+	// Open uses the first intact copy, and then repairs the other from it.
+	page := keyPage(master, next)
+	for _, at := range []int64{0, pageSize} {
+		if err := durable.WriteAt(filepath.Join(v.dir, keyFile), 0, at, page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *Vault) readMaster(secret Secret) ([]byte, error) {
+	file, err := os.ReadFile(filepath.Join(v.dir, keyFile))
+	if err != nil {
+		return nil, err
+	}
+	master, _, err := openKey(file, secret)
+	return master, err
+}

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// Snapshot returns the records as they all were at one moment, which is a state that a crash
+// could have left. It leaves out the records for which wanted returns false, and never makes
+// their writes wait. A write to any other record waits only while that record is read.
+//
+// The records are read one at a time. Meanwhile Put keeps a copy of whatever it writes, and
+// at the end those copies replace what was read.
+func (v *Vault) Snapshot(wanted func(name string) bool) (map[string][]byte, error) {
+	v.snapshotting.Lock()
+	defer v.snapshotting.Unlock()
+
+	v.mu.Lock()
+	v.written = map[string][]byte{}
+	records := maps.Clone(v.records)
+	v.mu.Unlock()
+
+	snapshot := map[string][]byte{}
+	var err error
+	for name, r := range records {
+		if err == nil && wanted(name) {
+			snapshot[name], err = v.read(r, name)
+		}
+	}
+
+	v.mu.Lock()
+	written := v.written
+	v.written = nil
+	v.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+
+	maps.Copy(snapshot, written)
+	maps.DeleteFunc(snapshot, func(name string, data []byte) bool {
+		return len(data) == 0 || name == sizeRecord || !wanted(name)
+	})
+	return snapshot, nil
+}
+
+// noteWritten tells a running Snapshot of a record's new value, which is empty if it was deleted.
+func (v *Vault) noteWritten(name string, data []byte) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.written != nil {
+		v.written[name] = slices.Clone(data)
+	}
+}
+
+// read returns a record from the disk, or nil if it has no value.
+func (v *Vault) read(r *record, name string) ([]byte, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+
+	v.mu.Lock()
+	deleted := v.records[name] != r
+	v.mu.Unlock()
+	if deleted || r.dirty == 0 {
+		return nil, nil
+	}
+
+	// After a failed write, only the mirror that would be written second is certain to be whole.
+	for _, mirror := range []int{1 - r.first, r.first} {
+		if data, whole := v.readMirror(v.mirrors[mirror], name, r.pages[:r.dirty]); whole {
+			return data, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: a record is unreadable in both copies; restart deaddrop to see what is lost", ErrDamaged)
+}
+
+func (v *Vault) readMirror(f File, name string, pages []int) (data []byte, whole bool) {
+	sealed := make([]byte, pageSize)
+	var version uint64
+	for index, at := range pages {
+		if _, err := f.ReadAt(sealed, int64(at)*pageSize); err != nil {
+			return nil, false
+		}
+		p := openPage(v.aead, sealed, at)
+		if p == nil {
+			return nil, false
+		}
+		if index == 0 {
+			if p.version == 0 {
+				return nil, true // its first write failed
+			}
+			version = p.version
+		}
+		if p.version != version || p.name != name || p.index != index {
+			return nil, false
+		}
+
+		data = append(data, p.piece...)
+		if len(data) == p.size {
+			return data, true
+		}
+	}
+	return nil, false
+}
