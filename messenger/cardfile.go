@@ -1,0 +1,92 @@
+package messenger
+
+// A card file is a desk's card followed by the network's configuration, so that a source's
+// first run needs one download:
+//
+//	DEADDROP-CARD:…  +DEADDROP-NETWORK:  base32(DEFLATE(the configuration's text))
+//
+// Each part carries its own signatures, and the card's signature covers the network's ID.
+
+import (
+	"bytes"
+	"compress/flate"
+	"encoding/base32"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// MaxCardFile is the size limit of a card file, in bytes.
+const MaxCardFile = 2 << 20
+
+const networkMarker = "+DEADDROP-NETWORK:"
+
+var (
+	networkLetters = base32.StdEncoding.WithPadding(base32.NoPadding)
+
+	errNoNetworkInCard = errors.New("this card does not include the network's configuration; download the newsroom's whole card file")
+	errCardFileDamaged = errors.New("this card file is damaged or incomplete; download it again")
+)
+
+// CardFile is Card with the network's configuration attached. It can be used wherever a card can.
+func (m *Messenger) CardFile() (string, error) {
+	card, err := m.Card()
+	if err != nil {
+		return "", err
+	}
+
+	var packed bytes.Buffer
+	w, _ := flate.NewWriter(&packed, flate.BestCompression) // the level is valid, and a buffer cannot fail
+	w.Write(m.net.Text())
+	w.Close()
+	return card + networkMarker + networkLetters.EncodeToString(packed.Bytes()), nil
+}
+
+// splitCardFile ignores case and white space, as cards do.
+func splitCardFile(text string) (card, network string, found bool) {
+	return strings.Cut(strings.ToUpper(strings.Join(strings.Fields(text), "")), networkMarker)
+}
+
+// BareCard returns the card in a card file, or the text itself if it is not a card file.
+func BareCard(text string) string {
+	if card, _, found := splitCardFile(text); found {
+		return card
+	}
+	return text
+}
+
+// ReadCardFile checks a card file's signatures. It returns what the card claims, and the
+// configuration for Options.Network. Anybody can make both, so show the user the desk's and the
+// network's fingerprints.
+//
+// Use the configuration only for a new store. A running messenger that changed gateways on
+// reading a card would show the network when it did so.
+func ReadCardFile(text string) (claim Claim, network []byte, err error) {
+	card, attached, found := splitCardFile(text)
+	if !found {
+		return Claim{}, nil, errNoNetworkInCard
+	}
+	packed, err := networkLetters.DecodeString(attached)
+	if err != nil {
+		return Claim{}, nil, errCardFileDamaged
+	}
+	network, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), netconf.MaxFile+1))
+	if err != nil || len(network) > netconf.MaxFile {
+		return Claim{}, nil, errCardFileDamaged
+	}
+
+	n, err := client.ParseNetwork(network)
+	if err != nil {
+		return Claim{}, nil, fmt.Errorf("the network's description cannot be used: %w", err)
+	}
+	desk, err := convo.ParseCard(n, card)
+	if err != nil {
+		return Claim{}, nil, err
+	}
+	return Claim{Name: desk.Name, Fingerprint: desk.Fingerprint}, network, nil
+}
