@@ -54,6 +54,7 @@ var messengerModules = []string{
 	"github.com/boombuler/barcode",
 	"github.com/klauspost/compress",
 	"github.com/rfjakob/eme",
+	"github.com/sethvargo/go-diceware",
 	"golang.org/x/crypto",
 	"golang.org/x/net",
 	"golang.org/x/sys",

@@ -184,6 +184,11 @@ func (m *Messenger) register(c *contact) ID {
 // Send queues a message, and returns its number once it is on the disk. After an
 // error from the disk and then a crash, it may turn out to have been queued.
 func (m *Messenger) Send(id ID, text string) (number uint64, err error) {
+	return m.SendAs("", id, text)
+}
+
+// SendAs is Send for a desk's journalist, whose name is stored with the message and is not sent.
+func (m *Messenger) SendAs(journalist string, id ID, text string) (number uint64, err error) {
 	err = m.edit(id, func(s *snapshot) error {
 		if err := s.usable(); err != nil {
 			return err
@@ -192,7 +197,7 @@ func (m *Messenger) Send(id ID, text string) (number uint64, err error) {
 		if err != nil {
 			return err
 		}
-		s.add(entry{Mine: true, Text: convo.Clean(text), Item: item}, time.Now())
+		s.add(entry{Mine: true, By: journalist, Text: convo.Clean(text), Item: item}, time.Now())
 		queued := 0
 		for _, e := range s.Recent {
 			if e.Item != 0 {

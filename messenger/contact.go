@@ -58,6 +58,9 @@ type saved struct {
 	Knocks      int                 `json:",omitzero"`
 	Knocked     time.Time           `json:",omitzero"` // when the last knock was sent, rounded up to the hour
 
+	Accepted bool   `json:",omitzero"` // it began as a request at this desk
+	Assignee string `json:",omitzero"` // see Messenger.Assign
+
 	Line       int    // from 1; 0 if it has none
 	From       uint64 // its first round on that line
 	AssignedAt int64  `json:"Seated"` // when it was given the line, in nanoseconds
@@ -77,6 +80,7 @@ type entry struct {
 	Number  uint64
 	Mine    bool `json:",omitzero"`
 	Text    string
+	By      string `json:",omitzero"` // see Messenger.SendAs
 	At      time.Time
 	Item    uint64        `json:",omitzero"` // its number in the conversation's queue, until it is delivered or has failed
 	Failed  bool          `json:",omitzero"`

@@ -86,6 +86,7 @@ func (m *Messenger) Accept(id ID, name string) error {
 				s.Talk, err = keys.Accept(*s.Note, nil) // a contact's ID prevents a note from being accepted twice
 			}
 			s.Note = nil
+			s.Accepted = true
 			return err
 		})
 	})

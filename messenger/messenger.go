@@ -105,6 +105,8 @@ type Messenger struct {
 	origin origin
 	desk   *desk // nil unless this messenger is a desk
 
+	newsroom newsroom
+
 	life    context.Context // ends with Close
 	end     context.CancelFunc
 	calls   sync.WaitGroup // calls in progress that may write
@@ -137,6 +139,9 @@ func Exists(dir string) bool { return store.Exists(dir) }
 func Create(dir string, passphrase []byte, o Options) error {
 	if len(passphrase) == 0 {
 		return errors.New("the passphrase is empty; choose one of several words")
+	}
+	if err := CheckNewPassphrase(passphrase); err != nil {
+		return err
 	}
 	return create(dir, store.Passphrase(passphrase), o)
 }

@@ -160,6 +160,7 @@ func (m *Messenger) load(c store.Contents) (err error) {
 	}
 	if m.origin.Desk != "" {
 		m.loadDesk(has, c.Records)
+		has(journalistsRecord, &m.newsroom.grants) // if it is lost, no journalist has access
 	}
 	return nil
 }

@@ -43,6 +43,10 @@ type Contact struct {
 	Fingerprint string `json:"fingerprint,omitempty"`
 	Unread      int    `json:"unread"`
 	Knocks      int    `json:"knocks"` // how many we have sent to it
+	// Accepted says that it began as a request at this desk.
+	Accepted bool `json:"accepted,omitempty"`
+	// Assignee is the journalist who is responsible for it, if any.
+	Assignee string `json:"assignee,omitempty"`
 	// Added is when the contact was made, or when its knock was posted.
 	Added     time.Time `json:"added"`
 	LastHeard time.Time `json:"lastHeard,omitzero"`
@@ -79,6 +83,8 @@ type Message struct {
 	Text   string       `json:"text"`
 	At     time.Time    `json:"at"`
 	State  MessageState `json:"state"`
+	// By is the journalist who wrote it, at a desk that several share.
+	By string `json:"by,omitempty"`
 	// Sent is how many of the message's Total bytes have been sent. Left is how long the rest
 	// takes if both ends stay online. All are zero for a received message.
 	Sent  int           `json:"sent"`
@@ -171,6 +177,8 @@ func (c *contact) view() Contact {
 	}
 	v.Problem = strings.TrimSpace(c.problem(s) + " " + m.explain(s))
 	v.Dismissible = s.Notice != notice{}
+	v.Accepted = s.Accepted
+	v.Assignee = m.journalistNamed(s.Assignee)
 	v.Unread, _ = s.unread()
 	if s.Talk != nil {
 		v.Invitation = s.Talk.Invitation()
@@ -245,6 +253,7 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 		if !e.Mine {
 			continue
 		}
+		v.By = e.By
 		v.State = Delivered
 		v.Sent = len(e.Text)
 		v.Total = len(e.Text)

@@ -1,0 +1,87 @@
+package messenger
+
+import (
+	"encoding/json"
+	"strings"
+
+	"github.com/harborline/deaddrop/internal/app/store"
+)
+
+// Errors from Restore.
+var (
+	ErrNotBackup        = store.ErrNotBackup
+	ErrBackupVersion    = store.ErrBackupVersion
+	ErrBackupDamaged    = store.ErrBackupDamaged
+	ErrBackupPassphrase = store.ErrBackupPassphrase
+)
+
+// Backup returns the whole store as one file, encrypted under the store's passphrase, which
+// the caller must give. The lines keep running, and never wait for it.
+//
+// Whoever has the file and the passphrase has what a thief of the device would have had at this
+// moment: every stored message, every conversation's keys, and a desk's identity and card keys.
+// Nothing that the messenger erases later is erased from the file.
+func (m *Messenger) Backup(passphrase []byte) ([]byte, error) {
+	return m.backup(store.Passphrase(passphrase))
+}
+
+func (m *Messenger) backup(secret store.Secret) (file []byte, err error) {
+	err = m.do(func() error {
+		if err := m.vault.CheckSecret(secret); err != nil {
+			return err
+		}
+		records, err := m.vault.Snapshot(func(name string) bool {
+			return !strings.HasPrefix(name, linePrefix) && !strings.HasPrefix(name, coverPrefix)
+		})
+		if err != nil {
+			return err
+		}
+
+		// A line keeps only its budget use. Its state holds its latest onions, which would tie
+		// the backup to a recording of the network.
+		m.mu.Lock()
+		lines := m.lines
+		m.mu.Unlock()
+		for _, l := range lines {
+			l.mu.Lock()
+			records[lineRecord(l.number)] = l.spent.encode(nil)
+			l.mu.Unlock()
+		}
+
+		// Otherwise a restore would bring back the access of someone who was revoked since.
+		if journalists := m.Journalists(); len(journalists) > 0 {
+			records[journalistsRecord] = encode(m.newsroom.allRevoked())
+		}
+
+		file = store.SealBackup(secret, records)
+		for _, data := range records {
+			clear(data)
+		}
+		return nil
+	})
+	return file, err
+}
+
+// Restore makes a store from a backup, whole or not at all, with the backup's passphrase. It
+// never replaces a store. Every journalist's access is revoked in the new store.
+//
+// Never run the restored store and the original at the same time.
+func Restore(dir string, passphrase, backup []byte) error {
+	return restore(dir, store.Passphrase(passphrase), backup)
+}
+
+func restore(dir string, secret store.Secret, backup []byte) error {
+	records, err := store.OpenBackup(secret, backup)
+	if err != nil {
+		return err
+	}
+
+	var first origin
+	for _, name := range originRecords {
+		json.Unmarshal(records[name], &first) // one of the two is enough
+	}
+	if first.Format != format {
+		return ErrBackupVersion
+	}
+	return store.Create(dir, secret, records)
+}
