@@ -69,7 +69,7 @@ func (n *Network) Restore(store Store) error {
 		err = n.Adopt(text)
 	}
 	if err != nil {
-		return fmt.Errorf("restore the network's description: %w", err)
+		return fmt.Errorf("restore the network's configuration: %w", err)
 	}
 	return nil
 }
@@ -81,7 +81,7 @@ func (n *Network) Keep(ctx context.Context, store Store) error {
 	for {
 		changed := n.n.Changed()
 		if err := store.Save(n.Text()); err != nil {
-			return fmt.Errorf("save the network's description: %w", err)
+			return fmt.Errorf("save the network's configuration: %w", err)
 		}
 		select {
 		case <-changed:

@@ -20,7 +20,7 @@ func TestAnEditionIsKeptAcrossRuns(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), 2*gw.Period) // it comes with the first upload's answer
 		defer stop()
 		go nt.Must(New(Config{Network: n, Store: new(memoryStore), Dial: w.Dial})).Run(ctx)
-		time.AfterFunc(time.Second, func() { w.Publish(9, func(*netconf.Description) {}) })
+		time.AfterFunc(time.Second, func() { w.Publish(9, func(*netconf.Configuration) {}) })
 		n.Keep(ctx, kept)
 
 		n = nt.Must(ParseNetwork(first))

@@ -136,6 +136,7 @@ The pages above are kept as they were written. The [glossary](../docs/glossary.m
 | fold; copies | deduplicate; duplicates |
 | gossip, news; behind | configuration sync; stale |
 | holder; keeper | intake replica; reply replica |
+| home shard | assigned shard |
 | homesick; shun | fail back; deprioritise |
 | law; chance | distribution; randomness |
 | life | incarnation: one run of a process |
@@ -143,6 +144,8 @@ The pages above are kept as they were written. The [glossary](../docs/glossary.m
 | patience | hedge delay, or timeout |
 | payer; debt | reply dispatcher; pending reply |
 | race, hurry; stand-in | hedged request; backup worker |
+| route, of a server | endpoint |
+| seal, of an intake log | freeze |
 | seat; lobby, guest, regular | connection slot; pending, idle and active connections |
 | shelf | board store |
 | standing; deaf | peer health; one-way partition |

@@ -159,7 +159,7 @@ func (m *Messenger) add(name, otherwise, fingerprint string, start func() (*conv
 		}
 		c := m.newContact(m.localID(t.ID()), saved{Name: name, Added: time.Now(), Talk: t, Fingerprint: fingerprint})
 		if err := m.move(c, freeLine(m.lines), nil); err != nil {
-			m.vault.Delete(contactRecord(c.id))
+			m.store.Delete(contactRecord(c.id))
 			return err
 		}
 		id = m.register(c)

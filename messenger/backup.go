@@ -27,10 +27,10 @@ func (m *Messenger) Backup(passphrase []byte) ([]byte, error) {
 
 func (m *Messenger) backup(secret store.Secret) (file []byte, err error) {
 	err = m.do(func() error {
-		if err := m.vault.CheckSecret(secret); err != nil {
+		if err := m.store.CheckSecret(secret); err != nil {
 			return err
 		}
-		records, err := m.vault.Snapshot(func(name string) bool {
+		records, err := m.store.Snapshot(func(name string) bool {
 			return !strings.HasPrefix(name, linePrefix) && !strings.HasPrefix(name, coverPrefix)
 		})
 		if err != nil {

@@ -82,7 +82,7 @@ func ReadCardFile(text string) (claim Claim, network []byte, err error) {
 
 	n, err := client.ParseNetwork(network)
 	if err != nil {
-		return Claim{}, nil, fmt.Errorf("the network's description cannot be used: %w", err)
+		return Claim{}, nil, fmt.Errorf("the network's configuration cannot be used: %w", err)
 	}
 	desk, err := convo.ParseCard(n, card)
 	if err != nil {

@@ -181,7 +181,7 @@ func (c *contact) updateLocked(change func(*snapshot) error) error {
 	}
 	c.now.Store(&s)
 	if s.Line > 0 {
-		c.m.vault.Reserve(contactRecord(c.id), len(data)+spareBytes)
+		c.m.store.Reserve(contactRecord(c.id), len(data)+spareBytes)
 	}
 	return nil
 }
@@ -357,7 +357,7 @@ func (c *contact) archive() error {
 
 func (c *contact) writePart(part int, entries []entry) error {
 	if len(entries) == 0 {
-		return diskError(c.m.vault.Delete(historyRecord(c.id, part)))
+		return diskError(c.m.store.Delete(historyRecord(c.id, part)))
 	}
 	return c.m.put(historyRecord(c.id, part), encode(entries))
 }
@@ -367,9 +367,9 @@ func (c *contact) erase() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.removed = true
-	err := c.m.vault.Delete(contactRecord(c.id))
+	err := c.m.store.Delete(contactRecord(c.id))
 	for part := range c.now.Load().parts + 1 {
-		err = errors.Join(err, c.m.vault.Delete(historyRecord(c.id, part+1)))
+		err = errors.Join(err, c.m.store.Delete(historyRecord(c.id, part+1)))
 	}
 	return diskError(err)
 }

@@ -15,11 +15,11 @@ import (
 // A source knocks at a desk and writes to it. This network has no servers, so the
 // message waits; `deaddrop-lab dev` starts one that has.
 func Example() {
-	desk := create(messenger.Options{Network: description, Lines: 20, Desk: "The Daily Signal"})
+	desk := create(messenger.Options{Network: configuration, Lines: 20, Desk: "The Daily Signal"})
 	defer desk.Wipe()
 	card := must(desk.Card()) // for the newsroom's web site
 
-	source := create(messenger.Options{Network: description})
+	source := create(messenger.Options{Network: configuration})
 	defer source.Wipe()
 	// Run for as long as the program does, whether or not there is anything to say.
 	go source.Run(context.Background(), messenger.Transport{})
@@ -70,10 +70,10 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// description stands for the file that a network's operators publish.
-var description = func() []byte {
+// configuration stands for the file that a network's operators publish.
+var configuration = func() []byte {
 	d := gatewaytest.Describe(1, time.Now())
 	d.Positions[0].Gateways[0].Address = "127.0.0.1:1"
 	n, _, err := nt.Fresh(d, time.Now())
-	return must(must(n, err).Newest().Description.Marshal())
+	return must(must(n, err).Newest().Configuration.Marshal())
 }()

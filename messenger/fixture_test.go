@@ -123,7 +123,7 @@ type user struct {
 
 func (b fixture) create(o Options) *user {
 	dir := filepath.Join(b.TempDir(), "store")
-	o.Network = must(b.Net.Newest().Description.Marshal())
+	o.Network = must(b.Net.Newest().Configuration.Marshal())
 	check(create(dir, secret, o))
 	return b.open(dir)
 }

@@ -164,7 +164,7 @@ func TestABacklogOfResultsMovesNoUpload(t *testing.T) {
 		for range lines {
 			must(u.Invite(""))
 		}
-		check(u.vault.Grow())
+		check(u.store.Grow())
 		u.slowDisk(8 * time.Millisecond)
 		u.start()
 		b.rounds(7)

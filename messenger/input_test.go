@@ -28,7 +28,7 @@ func errorOf[T any](_ T, err error) error { return err }
 
 func TestWrongPassphraseAndSecondOpening(t *testing.T) {
 	withFixture(t, func(b fixture) {
-		dir, o := b.TempDir(), Options{Network: must(b.Net.Newest().Description.Marshal())}
+		dir, o := b.TempDir(), Options{Network: must(b.Net.Newest().Configuration.Marshal())}
 		check(Create(dir, passphrase, o))
 		m := must(Open(dir, passphrase))
 		id := must(m.Invite("x"))
@@ -170,7 +170,7 @@ func TestAWrongClockLosesNothing(t *testing.T) {
 		withFixture(t, func(b fixture) {
 			if dirs[0] == "" {
 				for i, o := range []Options{{Desk: "Desk", Lines: 2}, {Lines: 2}} {
-					dirs[i], o.Network = t.TempDir(), must(b.Net.Newest().Description.Marshal())
+					dirs[i], o.Network = t.TempDir(), must(b.Net.Newest().Configuration.Marshal())
 					check(create(dirs[i], secret, o))
 				}
 			}

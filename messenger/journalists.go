@@ -83,7 +83,7 @@ func (m *Messenger) changeGrants(change func([]grant) ([]grant, error)) error {
 		if err := m.put(journalistsRecord, encode(grants)); err != nil {
 			return err
 		}
-		m.vault.Reserve(journalistsRecord, len(encode(grants))) // so that a full disk cannot prevent a revocation
+		m.store.Reserve(journalistsRecord, len(encode(grants))) // so that a full disk cannot prevent a revocation
 
 		n.mu.Lock()
 		defer n.mu.Unlock()

@@ -53,8 +53,8 @@ type line struct {
 }
 
 func (m *Messenger) newLine(number int) *line {
-	m.vault.Reserve(lineRecord(number), lineRecordSize)
-	m.vault.Reserve(coverRecord(number), coverSize)
+	m.store.Reserve(lineRecord(number), lineRecordSize)
+	m.store.Reserve(coverRecord(number), coverSize)
 	return &line{m: m, number: number, asked: m.round()}
 }
 
@@ -307,8 +307,8 @@ func (m *Messenger) dropLines(n int) error {
 	m.mu.Unlock()
 	for _, l := range dropped {
 		l.halt()
-		m.vault.Delete(coverRecord(l.number))
-		m.vault.Delete(lineRecord(l.number)) // if this fails, the next Open deletes it
+		m.store.Delete(coverRecord(l.number))
+		m.store.Delete(lineRecord(l.number)) // if this fails, the next Open deletes it
 	}
 	return nil
 }

@@ -76,7 +76,7 @@ var (
 
 // Options are a new store's settings.
 type Options struct {
-	Network []byte // the text of the network's description
+	Network []byte // the text of the network's configuration
 	// Fingerprint, if set, is the one that the network must have.
 	Fingerprint string
 	Lines       int    // 1 if zero
@@ -99,7 +99,7 @@ type Transport struct {
 // but sending and receiving works without Run.
 type Messenger struct {
 	dir    string
-	vault  *store.Vault
+	store  *store.Store
 	net    *client.Network
 	random io.Reader
 	origin origin
@@ -154,7 +154,7 @@ func create(dir string, secret store.Secret, o Options) error {
 	o.Lines = cmp.Or(o.Lines, 1)
 	switch {
 	case err != nil:
-		return fmt.Errorf("the network's description cannot be used: %w", err)
+		return fmt.Errorf("the network's configuration cannot be used: %w", err)
 	case o.Lines < 1 || o.Lines > MaxLines:
 		return errLines
 	}
@@ -196,7 +196,7 @@ func open(dir string, secret store.Secret, tap store.Tap, random io.Reader) (*Me
 	if err != nil {
 		return nil, err
 	}
-	m := &Messenger{dir: dir, vault: v, random: random, contacts: map[ID]*contact{}, warnings: map[string]string{}}
+	m := &Messenger{dir: dir, store: v, random: random, contacts: map[ID]*contact{}, warnings: map[string]string{}}
 	m.writers = make(chan struct{}, maxWriters)
 	m.changed.Store(new(make(chan struct{})))
 	if err := m.load(contents); err != nil {
@@ -219,7 +219,7 @@ func (m *Messenger) Close() error {
 		m.cleanUp(time.Now())
 	}
 	m.forget()
-	return m.vault.Close()
+	return m.store.Close()
 }
 
 // Wipe destroys a store that nobody has open, its key first. It needs no
@@ -234,10 +234,10 @@ func (m *Messenger) Wipe() error {
 	if m.life.Err() != nil {
 		return Wipe(m.dir)
 	}
-	store.DestroyKey(m.dir) // if this fails, the vault's Wipe tries again and says so
+	store.DestroyKey(m.dir) // if this fails, the store's Wipe tries again and says so
 	m.halt()
 	m.forget()
-	return m.vault.Wipe()
+	return m.store.Wipe()
 }
 
 // halt refuses new calls, and waits for those under way.

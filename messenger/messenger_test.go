@@ -189,7 +189,7 @@ func TestAFullDiskCostsNoRound(t *testing.T) {
 			}
 			return nil
 		})
-		for i := 0; alice.vault.Put(fmt.Sprint("filler", i), []byte{1}) == nil; i++ {
+		for i := 0; alice.store.Put(fmt.Sprint("filler", i), []byte{1}) == nil; i++ {
 		}
 		if _, err := alice.Invite("one too many"); err == nil || !strings.Contains(err.Error(), "disk") {
 			t.Fatalf("got %v", err)

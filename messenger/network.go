@@ -38,8 +38,8 @@ func (m *Messenger) loadNetwork(has func(string, any) bool) error {
 // Adopt switches to the given configuration of the store's network, if it is newer. Gateways
 // send new editions unasked, so it is needed only when every gateway that the store knows has
 // gone.
-func (m *Messenger) Adopt(description []byte) error {
-	return m.do(func() error { return cmp.Or(m.net.Adopt(description), m.keepNetwork()) })
+func (m *Messenger) Adopt(configuration []byte) error {
+	return m.do(func() error { return cmp.Or(m.net.Adopt(configuration), m.keepNetwork()) })
 }
 
 // noise returns the noise that the privacy level is computed from. More noise later does not

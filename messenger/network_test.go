@@ -20,8 +20,8 @@ func testFollowingEditions(t *testing.T, tlsOnly bool, roundsToLearn int) {
 		first, u := b.Net.Text(), b.create(Options{})
 		u.tlsOnly = tlsOnly
 		u.start()
-		publish := func(noise int, change func(*netconf.Description)) {
-			b.Publish(b.Net.RoundAt(time.Now())+netconf.Notice, func(d *netconf.Description) { d.Noise = noise; change(d) })
+		publish := func(noise int, change func(*netconf.Configuration)) {
+			b.Publish(b.Net.RoundAt(time.Now())+netconf.Notice, func(d *netconf.Configuration) { d.Noise = noise; change(d) })
 		}
 		expect := func(when string, noise int) {
 			if s := u.Status(); s.Edition != b.Net.Newest().Edition || s.Noise != noise || s.Network != netconf.Fingerprint(b.Net.ID) {
@@ -29,10 +29,10 @@ func testFollowingEditions(t *testing.T, tlsOnly bool, roundsToLearn int) {
 			}
 		}
 		b.rounds(2)
-		publish(2000, func(d *netconf.Description) { d.Positions[2].SigningKey = b.NewSigningKey() })
+		publish(2000, func(d *netconf.Configuration) { d.Positions[2].SigningKey = b.NewSigningKey() })
 		b.rounds(roundsToLearn)
 		expect("before less noise begins", 2000)
-		publish(9000, func(*netconf.Description) {})
+		publish(9000, func(*netconf.Configuration) {})
 		if b.rounds(8); len(b.onions()) != 9+roundsToLearn {
 			t.Errorf("it sent in %d rounds of %d", len(b.onions()), 9+roundsToLearn)
 		}
@@ -42,7 +42,7 @@ func testFollowingEditions(t *testing.T, tlsOnly bool, roundsToLearn int) {
 			t.Error("it took another network's file")
 		}
 
-		publish(9000, func(d *netconf.Description) { d.Positions[0].Gateways[0].Address = "elsewhere:443" })
+		publish(9000, func(d *netconf.Configuration) { d.Positions[0].Gateways[0].Address = "elsewhere:443" })
 		b.rounds(netconf.Notice + 1)
 		u.start()
 		b.until("a warning that the gateways may have moved", func() bool { return u.warned("--network") })

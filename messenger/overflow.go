@@ -93,7 +93,7 @@ func (o *overflow) drop(n int) error {
 		}
 		return err
 	}
-	err := o.m.vault.Delete(name)
+	err := o.m.store.Delete(name)
 	if err == nil {
 		o.set(0, nil)
 		o.parts = o.parts[1:]

@@ -68,7 +68,7 @@ func unpredictable(characters []rune) int {
 
 // CheckPassphrase returns ErrPassphrase unless this is the store's passphrase.
 func (m *Messenger) CheckPassphrase(passphrase []byte) error {
-	return m.do(func() error { return m.vault.CheckSecret(store.Passphrase(passphrase)) })
+	return m.do(func() error { return m.store.CheckSecret(store.Passphrase(passphrase)) })
 }
 
 // ChangePassphrase takes effect at once, and the lines keep running. It does not change the key
@@ -78,5 +78,5 @@ func (m *Messenger) ChangePassphrase(old, next []byte) error {
 	if err := CheckNewPassphrase(next); err != nil {
 		return err
 	}
-	return m.do(func() error { return m.vault.ChangeSecret(store.Passphrase(old), store.Passphrase(next)) })
+	return m.do(func() error { return m.store.ChangeSecret(store.Passphrase(old), store.Passphrase(next)) })
 }

@@ -117,7 +117,7 @@ func (m *Messenger) maintain(ctx context.Context) {
 
 // cleanUp grows the store if necessary, and erases what had expired by the given time.
 func (m *Messenger) cleanUp(erase time.Time) {
-	err := cmp.Or(diskError(m.vault.Grow()), m.keepNetwork())
+	err := cmp.Or(diskError(m.store.Grow()), m.keepNetwork())
 	for _, c := range m.all() {
 		if c.mu.TryLock() {
 			err = cmp.Or(c.cleanUp(erase), err)

@@ -17,7 +17,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
-// The names of the vault's records. All are JSON, except the line and cover records.
+// The names of the store's records. All are JSON, except the line and cover records.
 const (
 	format = 2
 
@@ -90,7 +90,7 @@ func (m *Messenger) put(name string, data []byte) error {
 // round.
 func (m *Messenger) putNow(name string, data []byte) (err error) {
 	for range 3 {
-		if err = m.vault.Put(name, data); err == nil {
+		if err = m.store.Put(name, data); err == nil {
 			return nil
 		}
 	}
@@ -114,7 +114,7 @@ func (m *Messenger) configure(change func(*settings)) error {
 	if err := m.put(settingsRecord, data); err != nil {
 		return err
 	}
-	m.vault.Reserve(settingsRecord, len(data)+spareBytes)
+	m.store.Reserve(settingsRecord, len(data)+spareBytes)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.settings = s
@@ -128,7 +128,7 @@ func (m *Messenger) localID(id convo.ID) ID {
 }
 
 // load builds the messenger from its records. A record that is missing was lost
-// to damage, which the vault has counted.
+// to damage, which the store has counted.
 func (m *Messenger) load(c store.Contents) (err error) {
 	has := func(name string, into any) bool { return json.Unmarshal(c.Records[name], into) == nil }
 	if !has(originRecords[0], &m.origin) && !has(originRecords[1], &m.origin) {
@@ -166,7 +166,7 @@ func (m *Messenger) load(c store.Contents) (err error) {
 }
 
 func (m *Messenger) reportDamage(c store.Contents) {
-	m.vault.Reserve(settingsRecord, len(c.Records[settingsRecord])+spareBytes)
+	m.store.Reserve(settingsRecord, len(c.Records[settingsRecord])+spareBytes)
 	if c.Lost != m.settings.Lost {
 		m.settings.Lost = c.Lost
 		m.settings.LostAt = time.Now()
@@ -187,8 +187,8 @@ func (m *Messenger) loadLines(records map[string][]byte) {
 		data := records[lineRecord(number)]
 		if number > m.settings.Lines {
 			if data != nil {
-				m.vault.Delete(coverRecord(number))
-				m.vault.Delete(lineRecord(number)) // SetLines was cut short
+				m.store.Delete(coverRecord(number))
+				m.store.Delete(lineRecord(number)) // SetLines was cut short
 			}
 			continue
 		}
@@ -211,7 +211,7 @@ func (m *Messenger) loadContacts(names []string, records map[string][]byte) erro
 		text, part, _ := strings.Cut(rest, "/")
 		id := ID(text)
 		if _, gone := m.settings.Removed[id]; gone {
-			m.vault.Delete(name) // Remove was cut short
+			m.store.Delete(name) // Remove was cut short
 			continue
 		}
 		if found[id] == nil {
@@ -239,7 +239,7 @@ func (m *Messenger) loadContacts(names []string, records map[string][]byte) erro
 		m.contacts[id] = c
 		if s.Line > 0 {
 			m.lines[s.Line-1].assign(c)
-			m.vault.Reserve(contactRecord(id), len(records[contactRecord(id)])+spareBytes)
+			m.store.Reserve(contactRecord(id), len(records[contactRecord(id)])+spareBytes)
 		}
 	}
 	return nil

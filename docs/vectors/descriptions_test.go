@@ -76,7 +76,7 @@ func syntaxCases(n *netconf.Network) (cases []vector) {
 
 // valueCases are well formed and signed.
 func valueCases(n *netconf.Network, f *nt.Founders) (cases []vector) {
-	type D = netconf.Description
+	type D = netconf.Configuration
 	add := func(valid bool, name string, change func(*D, *nt.Founders)) {
 		d := nt.Must(netconf.Decode(n.Text()))
 		signers := *f

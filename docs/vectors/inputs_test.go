@@ -22,7 +22,7 @@ const round = 1_000_000
 
 // writeInputs writes each case's inputs, and whether it is valid.
 func writeInputs(t *testing.T) {
-	n, f := nt.Found(func(d *netconf.Description) {
+	n, f := nt.Found(func(d *netconf.Configuration) {
 		d.Edition = 1
 		d.Genesis, d.Period, d.Noise = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), 30*time.Second, 300_000
 	})
@@ -69,7 +69,7 @@ func knocks(set onion.KeySet) []vector {
 }
 
 // second is the edition after n's, with a gateway drained, a place vacant and a gateway added.
-func second(n *netconf.Network) netconf.Description {
+func second(n *netconf.Network) netconf.Configuration {
 	d := n.Newest().Next(round+1, n.Deadline(round-10))
 	d.Noise, d.Positions[0].Gateways[0].Drained = 400_000, true
 	d.Positions[0].Gateways = append(d.Positions[0].Gateways, netconf.Node{}, netconf.Node{Address: "new.example.org:443"})
@@ -77,7 +77,7 @@ func second(n *netconf.Network) netconf.Description {
 }
 
 func editions(n *netconf.Network, f *nt.Founders) []vector {
-	packed := func(name string, valid bool, d netconf.Description) vector {
+	packed := func(name string, valid bool, d netconf.Configuration) vector {
 		return vector{Name: name, Valid: valid, Frame: nt.Must(wire.Pack(2, nt.Must(d.Marshal())))}
 	}
 	elsewhere := second(n)
@@ -85,19 +85,19 @@ func editions(n *netconf.Network, f *nt.Founders) []vector {
 	return []vector{
 		packed("the second edition", true, nt.Sign(second(n), f)),
 		packed("unsigned", false, second(n)),
-		packed("the first again, under a frame that says 2", false, n.Newest().Description),
+		packed("the first again, under a frame that says 2", false, n.Newest().Configuration),
 		packed("another network's, signed by the same roots", false, nt.Sign(elsewhere, f)),
 	}
 }
 
 func descriptions(n *netconf.Network, f *nt.Founders) []vector {
-	type D = netconf.Description
+	type D = netconf.Configuration
 	text := string(nt.Must(n.Newest().Marshal()))
 	edited := func(name string, valid bool, pairs ...string) vector {
 		return vector{Name: name, Valid: valid, TOML: strings.NewReplacer(pairs...).Replace(text)}
 	}
 	signed := func(name string, valid bool, change func(*D)) vector {
-		d := n.Newest().Description
+		d := n.Newest().Configuration
 		d.Positions = slices.Clone(d.Positions)
 		change(&d)
 		return vector{Name: name, Valid: valid, TOML: string(nt.Must(nt.Sign(d, f).Marshal()))}

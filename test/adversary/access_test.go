@@ -24,9 +24,9 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// routes says who may call each route of position p; R stands for a round. It is
+// endpoints says who may call each endpoint of position p; R stands for a round. It is
 // written apart from the servers' own lists, so a change to those must be made twice.
-func routes(p int) map[string][]rpc.Group {
+func endpoints(p int) map[string][]rpc.Group {
 	own := func(roles ...netconf.Role) (groups []rpc.Group) {
 		for _, role := range roles {
 			groups = append(groups, rpc.Group{Position: p, Role: role})
@@ -41,7 +41,7 @@ func routes(p int) map[string][]rpc.Group {
 		"/offer/R":     {{Position: 1, Role: replica}, {Position: 2, Role: replica}, {Position: 3, Role: replica}},
 		"/signature/R": {{Position: 1, Role: replica}},
 
-		"/news":    append(own(worker, gateway, operator), rpc.Group{Position: 1, Role: replica}, rpc.Group{Position: 2, Role: replica}, rpc.Group{Position: 3, Role: replica}),
+		"/config":  append(own(worker, gateway, operator), rpc.Group{Position: 1, Role: replica}, rpc.Group{Position: 2, Role: replica}, rpc.Group{Position: 3, Role: replica}),
 		"/publish": own(operator),
 
 		"/secret/R": own(replica, worker), "/share/R": own(replica), "/rejoin": own(replica),
@@ -54,15 +54,15 @@ func routes(p int) map[string][]rpc.Group {
 
 		"/cell/R/0/0": own(worker), "/back/R/0/0": own(worker), "/copy/R/0/0": own(worker), "/onions/R/0/0": own(worker),
 		"/table/R/0": own(worker), "/kept/R/0": own(worker),
-		"/boot": own(replica), "/received/R/0": own(replica), "/seal/R/0": own(replica, worker), "/keep/R/0": own(replica),
+		"/boot": own(replica), "/received/R/0": own(replica), "/freeze/R/0": own(replica, worker), "/keep/R/0": own(replica),
 		"/ping": own(gateway), "/append/R/0": own(gateway), "/lookup/R/0": own(gateway),
-		"/leaf/R/0/0": own(gateway), "/page/R/0": own(worker), "/ended/R": own(worker, gateway), "/shelf": own(worker),
+		"/leaf/R/0/0": own(gateway), "/page/R/0": own(worker), "/ended/R": own(worker, gateway), "/rounds": own(worker),
 	}
 }
 
-func TestEveryRouteIsAttacked(t *testing.T) {
+func TestEveryEndpointIsAttacked(t *testing.T) {
 	known := map[string]bool{}
-	for path := range routes(1) {
+	for path := range endpoints(1) {
 		known[strings.Split(path, "/")[1]] = true
 	}
 	declaration := regexp.MustCompile(`(?:Handle|define\[\w+\])\("/([a-z]+)`)
@@ -74,17 +74,17 @@ func TestEveryRouteIsAttacked(t *testing.T) {
 			}
 			for _, m := range declaration.FindAllStringSubmatch(string(nt.Must(os.ReadFile(file))), -1) {
 				if found++; !known[m[1]] {
-					t.Errorf("%s serves %s; say in routes who may call it", file, m[1])
+					t.Errorf("%s serves %s; say in endpoints who may call it", file, m[1])
 				}
 			}
 		}
 	}
 	if found < len(known) {
-		t.Errorf("found %d routes in the servers, of %d", found, len(known))
+		t.Errorf("found %d endpoints in the servers, of %d", found, len(known))
 	}
 }
 
-// checkAccess calls every route, and etcd's peer port, with every certificate that is
+// checkAccess calls every endpoint, and etcd's peer port, with every certificate that is
 // not allowed to. It runs while the round's cells and secret still exist.
 func (b *fixture) checkAccess(round uint64) {
 	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker} {
@@ -98,14 +98,14 @@ func (b *fixture) checkAccess(round uint64) {
 		}
 		for _, id := range b.callers() {
 			var paths []string
-			for path, allowed := range routes(b.honest) {
+			for path, allowed := range endpoints(b.honest) {
 				if !slices.Contains(allowed, rpc.Group{Position: id.Position, Role: id.Role}) {
 					paths = append(paths, strings.Replace(path, "R", fmt.Sprint(round), 1))
 				}
 			}
 			b.checkForbidden(server, id, paths)
 		}
-		// The handshake comes before any route.
+		// The handshake comes before any endpoint.
 		for name, cert := range b.fakes() {
 			if status := b.probe(server, address, cert, prize); status != 0 {
 				b.t.Errorf("%v let in %s, and answered %s with %d", server, name, prize, status)

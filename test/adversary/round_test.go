@@ -308,7 +308,7 @@ func (r *round) deal(inputs []inputOnion) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	home := assignment.HomeKey.Homes(assignment.Shards())
+	home := assignment.ShardKey.Chooser(assignment.Shards())
 	for _, o := range onions {
 		i := home((*onion.Onion)(o).ID())
 		r.batch[i] = append(r.batch[i], o...)

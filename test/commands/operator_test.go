@@ -188,7 +188,7 @@ func (p *parties) exec(name string, args []string) error {
 	return nil
 }
 
-// public checks that what an operator sends is a part or a description, with none of its keys in it.
+// public checks that what an operator sends is a part or a configuration, with none of its keys in it.
 func (p *parties) public(who rune, path string, text []byte) error {
 	if who > '3' {
 		return nil

@@ -204,7 +204,7 @@ func background(ts *testscript.TestScript, f func(context.Context)) {
 func oldNetwork(ts *testscript.TestScript, args []string) {
 	n, _, err := nt.Fresh(gatewaytest.Describe(1, time.Now().AddDate(-1, 0, 0)), time.Now())
 	ts.Check(err)
-	text := checked(n.Newest().Description.Marshal())
+	text := checked(n.Newest().Configuration.Marshal())
 	parsed := checked(client.ParseNetwork(text))
 	for ending, content := range map[string]string{
 		".toml":       string(text),
@@ -225,7 +225,7 @@ func skewed(t *testing.T, ts *testscript.TestScript, dir string) {
 	w.Announced = func(uint64) bool { return false } // to this gateway, the client's rounds are long past
 	ctx, stop := context.WithCancel(context.Background())
 	server := checked(web.Start(ctx, web.Config{
-		Dir: ts.MkAbs(dir), Dial: w.Dial, Network: checked(w.Net.Newest().Description.Marshal()), Passphrase: []byte(ts.Getenv("DEADDROP_PASSPHRASE")),
+		Dir: ts.MkAbs(dir), Dial: w.Dial, Network: checked(w.Net.Newest().Configuration.Marshal()), Passphrase: []byte(ts.Getenv("DEADDROP_PASSPHRASE")),
 	}))
 	ts.Defer(func() { stop(); server.Wait() })
 }

@@ -307,7 +307,7 @@ func buildCommand(t *testing.T) string {
 	return path
 }
 
-// startDev runs `deaddrop-lab dev` until the test ends, and returns the network's description.
+// startDev runs `deaddrop-lab dev` until the test ends, and returns the network's configuration.
 func startDev(t *testing.T) string {
 	cmd := exec.CommandContext(t.Context(), buildCommand(t), "dev", "--period=3s", "--clients=2", "--noise=60")
 	cmd.Env = append(os.Environ(), "TMPDIR="+t.TempDir())

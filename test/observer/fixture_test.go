@@ -131,7 +131,7 @@ func (b fixture) after(round uint64) {
 }
 
 func (b fixture) create(dir string, o messenger.Options) *user {
-	o.Network = nt.Must(b.Net.Newest().Description.Marshal())
+	o.Network = nt.Must(b.Net.Newest().Configuration.Marshal())
 	check(messenger.Create(dir, []byte(passphrase), o))
 	return b.open(dir)
 }

@@ -114,7 +114,7 @@ func (w *wiretap) play(ctx context.Context, who crowd, last uint64) (played, err
 	round.ledger = w.ledger.Load() - before
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		for _, x := range w.seen() {
-			if ended, _ := record.Outcome.Decode(x.answer.body); x.route == "outcome" && x.round == round.number && ended.Committed {
+			if ended, _ := record.Outcome.Decode(x.answer.body); x.endpoint == "outcome" && x.round == round.number && ended.Committed {
 				return round, nil
 			}
 		}

@@ -27,18 +27,18 @@ import (
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 )
 
-// A new route, JSON field or log attribute fails the test until it is listed
+// A new endpoint, JSON field or log attribute fails the test until it is listed
 // here. List it only if its length, or in a log its value, is the same whoever
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonRoutes   = strings.Fields("time plan offer keys announcement intake seal received input replies outcome history ended")
-	publicFields = strings.Fields(`UnixNano Healthy Format Edition Secret Offer Key Shards Network Round Offers Keys
+	jsonEndpoints = strings.Fields("time plan offer keys announcement intake freeze received input replies outcome history ended")
+	publicFields  = strings.Fields(`UnixNano Healthy Format Edition Secret Offer Key Shards Network Round Offers Keys
 		Signatures Worker Boot Len Digest State Committed Keepers Below Aborted HomeKey Logs UpstreamKey`)
-	// These are for /gateways and /salts alone. On another route, an ID or a count could be an onion's or the noise's.
+	// These are for /gateways and /salts alone. On another endpoint, an ID or a count could be an onion's or the noise's.
 	gatewayFields = strings.Fields("Round Used Reserved Admissions Commits Down Keys ID Secret Revoked Salt")
 	// These have one length of request and of answer; a share has two.
-	fixedRoutes = strings.Fields("secret share signature boot keep ping")
+	fixedEndpoints = strings.Fields("secret share signature boot keep ping")
 
 	publicAttributes = strings.Fields("time level msg node round err step index shard record reason sync to edition")
 	// A busy machine can cause these messages in any round.
@@ -63,11 +63,11 @@ type stage struct {
 func newView(n *netconf.Network, exchanges []exchange) *view {
 	v := &view{net: n, inputs: map[stage]mix.Input{}}
 	for _, x := range exchanges {
-		if x.route == "rejoin" { // the ledger's start, before any round
+		if x.endpoint == "rejoin" { // the ledger's start, before any round
 			continue
 		}
 		v.exchanges = append(v.exchanges, x)
-		if x.route == "input" && x.status == http.StatusOK {
+		if x.endpoint == "input" && x.status == http.StatusOK {
 			v.inputs[stage{x.round, x.server.Position}] = nt.Must(record.Input.Decode(x.answer.body))
 		}
 	}
@@ -91,16 +91,16 @@ func (v *view) pieceSize(x exchange) (size int, isPiece bool) {
 		"onions": func(n int) int { return n * onion.Size },
 		"table":  func(n int) int { return n * intake.RowSize },
 		"kept":   func(n int) int { return n * intake.RowSize },
-	}[x.route]
+	}[x.endpoint]
 	input := v.inputs[stage{x.round, p}]
-	if x.route == "output" {
+	if x.endpoint == "output" {
 		input = v.inputs[stage{x.round, p + 1}]
 	}
 	if !isPiece || input.Shards == nil {
 		return -1, isPiece
 	}
 	i := x.numbers[0]
-	if x.route == "onions" { // one of a shard's logs
+	if x.endpoint == "onions" { // one of a shard's logs
 		return rule(input.Shards[i%shape.Shards][i/shape.Shards].Len), true
 	}
 	return rule(input.Source(i).Len), true
@@ -115,7 +115,7 @@ func requestSize(x exchange) int {
 	return 0
 }
 
-// checkBodies compares each body's length with the rule for its route.
+// checkBodies compares each body's length with the rule for its endpoint.
 func (v *view) checkBodies(t *testing.T) {
 	var failures []string
 	fixed := map[string][][2]int{}
@@ -128,33 +128,33 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = got == 0
 		case isPiece:
 			ok = asked == requestSize(x) && (got == size || size < 0)
-		case x.route == "append": // the answer is the log's length
+		case x.endpoint == "append": // the answer is the log's length
 			ok = asked%onion.Size == 0 && got == 4
-		case x.route == "accepted": // the logs' lengths
+		case x.endpoint == "accepted": // the logs' lengths
 			ok = json.Unmarshal(x.request.body, new([]int)) == nil && got == 0
-		case x.route == "copy":
+		case x.endpoint == "copy":
 			ok = asked%onion.Size == 0 && got == 0
-		case x.route == "board", x.route == "page", x.route == "leaf": // bare boxes, which any reader can count
+		case x.endpoint == "board", x.endpoint == "page", x.endpoint == "leaf": // bare boxes, which any reader can count
 			ok = asked == requestSize(x) && got%onion.BoxSize == 0
-		case x.route == "shelf": // round numbers
+		case x.endpoint == "rounds": // round numbers
 			ok = asked == 0 && got%8 == 0
-		case x.route == "news": // a version, a flag and an empty description, since nothing is published
+		case x.endpoint == "config": // a version, a flag and an empty configuration, since nothing is published
 			ok = onlyPublicFields(x.request.body) && got == 5
-		case x.route == "gateways", x.route == "salts":
+		case x.endpoint == "gateways", x.endpoint == "salts":
 			ok = onlyFields(x.request.body, gatewayFields) && onlyFields(x.answer.body, gatewayFields)
-		case x.route == "lookup":
+		case x.endpoint == "lookup":
 			ok = got == asked/intake.IDSize*intake.AnswerSize
-		case slices.Contains(jsonRoutes, x.route):
+		case slices.Contains(jsonEndpoints, x.endpoint):
 			ok = onlyPublicFields(x.request.body) && onlyPublicFields(x.answer.body)
-		case slices.Contains(fixedRoutes, x.route):
-			if lengths := [2]int{asked, got}; !slices.Contains(fixed[x.route], lengths) {
-				fixed[x.route] = append(fixed[x.route], lengths)
+		case slices.Contains(fixedEndpoints, x.endpoint):
+			if lengths := [2]int{asked, got}; !slices.Contains(fixed[x.endpoint], lengths) {
+				fixed[x.endpoint] = append(fixed[x.endpoint], lengths)
 			}
-			ok = len(fixed[x.route]) == 1 || x.route == "share" && len(fixed[x.route]) == 2
+			ok = len(fixed[x.endpoint]) == 1 || x.endpoint == "share" && len(fixed[x.endpoint]) == 2
 		}
 		if !ok {
 			failures = append(failures, fmt.Sprintf("no rule allows %v to ask %v for /%s/%d%v with %d bytes and get %d: %.200q",
-				x.caller, x.server, x.route, x.round, x.numbers, asked, got, x.answer.body))
+				x.caller, x.server, x.endpoint, x.round, x.numbers, asked, got, x.answer.body))
 		}
 	}
 	report(t, failures, len(v.exchanges))
@@ -179,7 +179,7 @@ func (v *view) checkWire(t *testing.T) {
 	kinds := map[string][]message{}
 	for _, x := range v.exchanges {
 		for _, m := range []message{x.request, x.answer} {
-			kind := x.route + " " + m.form
+			kind := x.endpoint + " " + m.form
 			kinds[kind] = append(kinds[kind], m)
 		}
 	}
@@ -206,8 +206,8 @@ func (v *view) checkRounds(t *testing.T, rounds []played) {
 	for _, r := range rounds {
 		pieces := map[string]int{} // each is counted once, though a backup worker may fetch it again
 		for _, x := range v.exchanges {
-			if _, isPiece := v.pieceSize(x); isPiece && x.round == r.number && x.status == http.StatusOK && x.route != "onions" && x.route != "kept" {
-				pieces[fmt.Sprint(x.server.Position, x.route, x.numbers)] = x.request.bytes + x.answer.bytes
+			if _, isPiece := v.pieceSize(x); isPiece && x.round == r.number && x.status == http.StatusOK && x.endpoint != "onions" && x.endpoint != "kept" {
+				pieces[fmt.Sprint(x.server.Position, x.endpoint, x.numbers)] = x.request.bytes + x.answer.bytes
 			}
 		}
 		if want == nil {
@@ -248,7 +248,7 @@ func (v *view) checkRounds(t *testing.T, rounds []played) {
 func (v *view) checkBoard(t *testing.T, r played) {
 	parts, boxes := map[int]bool{}, 0
 	for _, x := range v.exchanges {
-		if x.route == "board" && x.round == r.number && x.status == http.StatusOK && !parts[x.numbers[0]] {
+		if x.endpoint == "board" && x.round == r.number && x.status == http.StatusOK && !parts[x.numbers[0]] {
 			parts[x.numbers[0]], boxes = true, boxes+len(x.answer.body)/onion.BoxSize
 		}
 	}

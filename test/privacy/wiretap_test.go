@@ -71,7 +71,7 @@ type message struct {
 // An exchange is one call between two nodes.
 type exchange struct {
 	caller, server  netconf.ID
-	route           string
+	endpoint        string
 	round           uint64
 	numbers         []int // the rest of the path
 	status          int
@@ -175,7 +175,7 @@ func (x *exchange) readRequest(r *bufio.Reader, m *meter) error {
 	form := req.Method + " " + req.Header.Get("Deaddrop-Late")
 	x.request = message{m.take(), body, form, len(req.RequestURI) + len(req.Host) + len(req.Header.Get("Content-Length"))}
 	parts := strings.Split(req.RequestURI, "/")[1:]
-	x.route = parts[0]
+	x.endpoint = parts[0]
 	for k, part := range parts[1:] {
 		if n, _ := strconv.Atoi(part); k == 0 {
 			x.round = uint64(n)

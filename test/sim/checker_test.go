@@ -122,7 +122,7 @@ func (w *world) logged(position int, k key, value []byte) {
 		if !ended.Committed && time.Now().Before(w.net.Cutoff(k.round).Add(-10*time.Millisecond)) {
 			w.violate("round %d aborted early", k.round)
 		}
-		for i, replyReplicas := range ended.Keepers {
+		for i, replyReplicas := range ended.ReplyReplicas {
 			held, ids := w.holders[durable.Name("replies", k.round, i)], record.Workers(replyReplicas[:]...)
 			if ids[0] == ids[1] || !held[ids[0]] || !held[ids[1]] {
 				w.violate("round %d committed before two machines had synced shard %d", k.round, i)
@@ -211,7 +211,7 @@ func (w *world) caughtUp(inMemory map[key]bool) {
 	}
 	for round := uint64(1); round <= lastRound; round++ {
 		ended, _ := record.Outcome.Decode(w.value(1, round, string(record.Outcome)))
-		for i, replyReplicas := range ended.Keepers {
+		for i, replyReplicas := range ended.ReplyReplicas {
 			for _, id := range record.Workers(replyReplicas[:]...) {
 				want(id, durable.Name("replies", round, i))
 				want(id, durable.Name("page", round, i))

@@ -65,7 +65,7 @@ func newEditionSchedule(seed uint64) schedule {
 // publish has all three operators sign the next edition, and starts the nodes that it
 // adds. The clients and the checker know the edition at once. The nodes know it only
 // after inform.
-func (w *world) publish(from uint64, edit func(*netconf.Description)) {
+func (w *world) publish(from uint64, edit func(*netconf.Configuration)) {
 	d := w.net.Newest().Next(from, time.Now())
 	edit(&d)
 	for _, a := range w.founders.Authorities {
@@ -78,7 +78,7 @@ func (w *world) publish(from uint64, edit func(*netconf.Description)) {
 func (w *world) inform(n *node) { nt.Must(n.net.Adopt(w.net.Text())) }
 
 func (w *world) changeEdition(c *change) {
-	w.publish(changeRound, func(d *netconf.Description) {
+	w.publish(changeRound, func(d *netconf.Configuration) {
 		d.Noise *= 2
 		for i := range d.Positions {
 			p := &d.Positions[i]
@@ -120,7 +120,7 @@ func (w *world) checkDuties(k key, value []byte) {
 			pairs = append(pairs, [2]int{h[0].Worker, h[1].Worker})
 		}
 	case string(record.Outcome):
-		pairs = nt.Must(record.Outcome.Decode(value)).Keepers
+		pairs = nt.Must(record.Outcome.Decode(value)).ReplyReplicas
 	}
 	edition := w.net.At(k.round)
 	if pairs != nil && len(pairs) != perShard*edition.Positions[0].Shards {
@@ -160,7 +160,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 				}
 			}
 		}
-		w.publish(3, func(d *netconf.Description) {
+		w.publish(3, func(d *netconf.Configuration) {
 			d.Positions[0].Shards, d.Positions[0].Workers[0].Drained, d.Positions[0].Workers[1] = 2, true, netconf.Node{}
 			d.Positions[1].Workers[0].Drained = true
 		})
@@ -186,7 +186,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 			w.stop(third)
 			delete(w.nodes, removed.id)
 		})
-		w.publish(8, func(d *netconf.Description) { d.Positions[0].Workers[1].Address = "new:1" })
+		w.publish(8, func(d *netconf.Configuration) { d.Positions[0].Workers[1].Address = "new:1" })
 		w.each(w.inform)
 		time.Sleep(period / 3)
 		state("while the other reply replica is down", w.nodes[removed.id], false, true)

@@ -52,7 +52,7 @@ func TestRolledBackIntakeAbortsTheRound(t *testing.T) {
 
 				if tc.losesReports { // the replicas are down for both, and the gateways stay
 					w.position1(netconf.Replica, w.stop)
-					time.Sleep(time.Until(w.net.LastSeal(1).Add(time.Second)))
+					time.Sleep(time.Until(w.net.LastFreeze(1).Add(time.Second)))
 					w.position1(netconf.Replica, w.start)
 				}
 

@@ -14,15 +14,15 @@ import (
 	"github.com/harborline/deaddrop/messenger"
 )
 
-// add makes a contact by one of the API's routes.
-func (s *store) add(route string, r web.Request) (c messenger.Contact, err error) {
-	if err = s.post(route, r, &c); err == nil {
+// add makes a contact by one of the API's endpoints.
+func (s *store) add(endpoint string, r web.Request) (c messenger.Contact, err error) {
+	if err = s.post(endpoint, r, &c); err == nil {
 		s.warnIfOffline(c)
 	}
 	return c, err
 }
 
-// change posts to the local API's route contacts/ID/verb, and returns the contact as it then
+// change posts to the local API's endpoint contacts/ID/verb, and returns the contact as it then
 // is. Package web lists the verbs.
 func (s *store) change(who, verb string, r web.Request) (cli.Answer, error) {
 	c, err := s.find(who)

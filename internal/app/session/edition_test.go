@@ -54,7 +54,7 @@ func testSpread(t *testing.T, datagrams bool) {
 			sending.Go(func() { everyRound(t, n, c, 1, from+core.MoveRounds) })
 		}
 		time.Sleep(time.Second)
-		w.Publish(from, func(d *netconf.Description) {
+		w.Publish(from, func(d *netconf.Configuration) {
 			d.Positions[0].Gateways[0].Drained = true
 			d.Positions[0].Gateways = append(d.Positions[0].Gateways, netconf.Node{Address: "new:443"})
 			d.Positions[1].SigningKey = w.NewSigningKey()
@@ -106,18 +106,18 @@ func TestFollowingEditions(t *testing.T) {
 	playBoth(t, "a drained gateway is left even if every round is slow", func(s *scenario) {
 		s.Takes = func(uint64) (time.Duration, bool) { return gw.Period / 2, false }
 		s.withOwnNetwork()
-		s.Publish(2, func(d *netconf.Description) { d.Positions[0].Gateways[0].Drained = true })
+		s.Publish(2, func(d *netconf.Configuration) { d.Positions[0].Gateways[0].Drained = true })
 		s.start()
 		if everyRound(s.T, s.Net, s.c, 1, 3+2*core.MoveRounds); s.c.Status().Gateway == 0 {
 			s.Error("it stayed")
 		}
 	})
 	playBoth(t, "after weeks, one known gateway is enough, even a drained one", func(s *scenario) {
-		s.Publish(2, func(d *netconf.Description) { d.Positions[0].Gateways[2].Drained = true })
+		s.Publish(2, func(d *netconf.Configuration) { d.Positions[0].Gateways[2].Drained = true })
 		n := s.withOwnNetwork()
 		for range 3 {
 			time.Sleep(7 * 24 * time.Hour)
-			s.Publish(s.Net.RoundAt(time.Now())+1, func(d *netconf.Description) {
+			s.Publish(s.Net.RoundAt(time.Now())+1, func(d *netconf.Configuration) {
 				d.Positions[0].Gateways = []netconf.Node{{}, {}, d.Positions[0].Gateways[2], {Address: "new:443"}}
 				d.Positions[0].SigningKey = s.NewSigningKey()
 			})
@@ -131,7 +131,7 @@ func TestFollowingEditions(t *testing.T) {
 	})
 	play(t, "boards on both sides of a change in shards", func(s *scenario) {
 		n := s.withOwnNetwork()
-		s.Publish(2, func(d *netconf.Description) { d.Positions[0].Shards = 5 })
+		s.Publish(2, func(d *netconf.Configuration) { d.Positions[0].Shards = 5 })
 		r := session.NewReader(n, session.TLS(n, s.Dial))
 		for _, round := range []uint64{2, 1, 3} {
 			if _, err := r.Read(s.Context(), round); err != nil || len(s.Dials()) != 1 {

@@ -41,7 +41,7 @@ func readFrom(t *testing.T, n *netconf.Network, answer func(wire.Fetch, io.Write
 }
 
 func TestAReaderGoesOnFromWhereItWasCut(t *testing.T) {
-	n, _ := nt.Found(func(d *netconf.Description) { d.Capacity = 10_000 })
+	n, _ := nt.Found(func(d *netconf.Configuration) { d.Capacity = 10_000 })
 	want := make([]byte, 7*board.LeafSize+onion.BoxSize)
 	rand.Read(want)
 	pages := [][]byte{want[:4*board.LeafSize], want[4*board.LeafSize:]}

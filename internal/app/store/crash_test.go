@@ -103,11 +103,11 @@ func (f *memory) Close() error               { return nil }
 func (f *memory) Stat() (os.FileInfo, error) { return f, nil }
 func (f *memory) Size() int64                { return int64(len(f.cache)) * pageSize }
 
-func (m *machine) attach() *Vault {
-	return &Vault{aead: newCipher(make([]byte, 32)), mirrors: [2]File{m.files[0], m.files[1]}, records: map[string]*record{}}
+func (m *machine) attach() *Store {
+	return &Store{aead: newCipher(make([]byte, 32)), mirrors: [2]File{m.files[0], m.files[1]}, records: map[string]*record{}}
 }
 
-func (m *machine) open(t *testing.T) (*Vault, Contents) {
+func (m *machine) open(t *testing.T) (*Store, Contents) {
 	t.Helper()
 	m.failAt = 0
 	v := m.attach()
@@ -153,7 +153,7 @@ var script = []struct {
 }
 
 // play returns the values that each record may have afterwards.
-func play(v *Vault, start map[string][]byte) map[string][][]byte {
+func play(v *Store, start map[string][]byte) map[string][][]byte {
 	may := map[string][][]byte{"c": {nil}, "d": {nil}, "e": {nil}}
 	for name, data := range start {
 		may[name] = [][]byte{data}

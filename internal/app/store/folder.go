@@ -23,7 +23,7 @@ const (
 
 var mirrorFiles = [2]string{"pages.1", "pages.2"}
 
-// A Tap wraps a vault's mirror files, so that tests can watch or disturb their writes. It may
+// A Tap wraps a store's mirror files, so that tests can watch or disturb their writes. It may
 // be nil.
 type Tap func(File) File
 
@@ -64,7 +64,7 @@ func Create(dir string, secret Secret, records map[string][]byte) error {
 	return nil
 }
 
-func (v *Vault) fill(records map[string][]byte) error {
+func (v *Store) fill(records map[string][]byte) error {
 	err := v.double(0)
 	for name, data := range records {
 		if err == nil {
@@ -75,7 +75,7 @@ func (v *Vault) fill(records map[string][]byte) error {
 }
 
 // Open locks a store, reads it, and repairs what a crash or damage has left.
-func Open(dir string, secret Secret, tap Tap) (_ *Vault, c Contents, err error) {
+func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) {
 	if !Exists(dir) {
 		return nil, c, ErrMissing
 	}
@@ -130,8 +130,8 @@ func loadKey(path string, secret Secret) (aead cipher.AEAD, repaired int, err er
 }
 
 // attach opens the mirrors. It creates a missing one, which recover then fills.
-func attach(dir string, aead cipher.AEAD, flags int, tap Tap) (*Vault, error) {
-	v := &Vault{dir: dir, aead: aead, records: map[string]*record{}}
+func attach(dir string, aead cipher.AEAD, flags int, tap Tap) (*Store, error) {
+	v := &Store{dir: dir, aead: aead, records: map[string]*record{}}
 	for m, name := range mirrorFiles {
 		f, err := os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE|flags, 0o600)
 		if err != nil {
@@ -163,8 +163,8 @@ func Wipe(dir string) error {
 	return errors.Join(DestroyKey(dir), removeAll(dir, lock))
 }
 
-// Wipe closes the vault and destroys it. No write may be under way.
-func (v *Vault) Wipe() error {
+// Wipe closes the store and destroys it. No write may be under way.
+func (v *Store) Wipe() error {
 	err := DestroyKey(v.dir)
 	v.closeMirrors()
 	return errors.Join(err, removeAll(v.dir, v.lock))

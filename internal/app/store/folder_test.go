@@ -26,7 +26,7 @@ func created(t testing.TB) string {
 	return dir
 }
 
-func mustOpen(t testing.TB, dir string) (*Vault, Contents) {
+func mustOpen(t testing.TB, dir string) (*Store, Contents) {
 	t.Helper()
 	v, c, err := Open(dir, passphrase, nil)
 	if err != nil || !bytes.Equal(c.Records["harbour"], secret) {
@@ -87,7 +87,7 @@ func TestUnfinishedCreateIsNoStore(t *testing.T) {
 }
 
 func TestSecondProcessIsLockedOut(t *testing.T) {
-	const variable = "VAULT_TEST_FOLDER"
+	const variable = "STORE_TEST_FOLDER"
 	if dir := os.Getenv(variable); dir != "" {
 		wantOpenError(t, dir, passphrase, ErrLocked)
 		if err := Wipe(dir); !errors.Is(err, ErrLocked) {

@@ -8,7 +8,7 @@ import (
 )
 
 // CheckSecret returns ErrPassphrase unless secret is the one that opens the store.
-func (v *Vault) CheckSecret(secret Secret) error {
+func (v *Store) CheckSecret(secret Secret) error {
 	v.keying.Lock()
 	defer v.keying.Unlock()
 	master, err := v.readMaster(secret)
@@ -21,7 +21,7 @@ func (v *Vault) CheckSecret(secret Secret) error {
 //
 // The master key stays the same, so an old copy of the key file still opens later copies of
 // the pages with the old secret.
-func (v *Vault) ChangeSecret(old, next Secret) error {
+func (v *Store) ChangeSecret(old, next Secret) error {
 	v.keying.Lock()
 	defer v.keying.Unlock()
 	master, err := v.readMaster(old)
@@ -40,7 +40,7 @@ func (v *Vault) ChangeSecret(old, next Secret) error {
 	return nil
 }
 
-func (v *Vault) readMaster(secret Secret) ([]byte, error) {
+func (v *Store) readMaster(secret Secret) ([]byte, error) {
 	file, err := os.ReadFile(filepath.Join(v.dir, keyFile))
 	if err != nil {
 		return nil, err

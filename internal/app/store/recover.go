@@ -32,7 +32,7 @@ type candidate struct {
 
 func (d *candidate) whole() bool { return d.found == len(d.at) }
 
-func (v *Vault) scan() (s scan, err error) {
+func (v *Store) scan() (s scan, err error) {
 	length := 0
 	for _, f := range v.mirrors {
 		// A killed process may have left writes in the cache. They must be on the
@@ -88,7 +88,7 @@ func (s scan) candidates() map[string][]*candidate {
 // recover finds each record's newest complete version, and makes both mirrors hold exactly
 // those. It overwrites no intact page of those versions, so a crash during recovery loses
 // nothing.
-func (v *Vault) recover() (Contents, error) {
+func (v *Store) recover() (Contents, error) {
 	c := Contents{Records: map[string][]byte{}}
 	s, err := v.scan()
 	if err != nil {
@@ -150,7 +150,7 @@ func markLost(want map[int]*page, candidates []*candidate) {
 
 // repair rewrites the pages that differ from want, one mirror at a time. Lost pages become
 // zeros, which hold no old secret and keep counting as lost.
-func (v *Vault) repair(s scan, want map[int]*page, c *Contents) error {
+func (v *Store) repair(s scan, want map[int]*page, c *Contents) error {
 	for m := range s {
 		s[m] = append(s[m], make([]*page, max(0, v.pages-len(s[m])))...)
 	}

@@ -12,7 +12,7 @@ import (
 //
 // The records are read one at a time. Meanwhile Put keeps a copy of whatever it writes, and
 // at the end those copies replace what was read.
-func (v *Vault) Snapshot(wanted func(name string) bool) (map[string][]byte, error) {
+func (v *Store) Snapshot(wanted func(name string) bool) (map[string][]byte, error) {
 	v.snapshotting.Lock()
 	defer v.snapshotting.Unlock()
 
@@ -45,7 +45,7 @@ func (v *Vault) Snapshot(wanted func(name string) bool) (map[string][]byte, erro
 }
 
 // noteWritten tells a running Snapshot of a record's new value, which is empty if it was deleted.
-func (v *Vault) noteWritten(name string, data []byte) {
+func (v *Store) noteWritten(name string, data []byte) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.written != nil {
@@ -54,7 +54,7 @@ func (v *Vault) noteWritten(name string, data []byte) {
 }
 
 // read returns a record from the disk, or nil if it has no value.
-func (v *Vault) read(r *record, name string) ([]byte, error) {
+func (v *Store) read(r *record, name string) ([]byte, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 
@@ -74,7 +74,7 @@ func (v *Vault) read(r *record, name string) ([]byte, error) {
 	return nil, fmt.Errorf("%w: a record is unreadable in both copies; restart deaddrop to see what is lost", ErrDamaged)
 }
 
-func (v *Vault) readMirror(f File, name string, pages []int) (data []byte, whole bool) {
+func (v *Store) readMirror(f File, name string, pages []int) (data []byte, whole bool) {
 	sealed := make([]byte, pageSize)
 	var version uint64
 	for index, at := range pages {

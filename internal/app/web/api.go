@@ -1,6 +1,6 @@
 package web
 
-// The routes, under the server's address. Bodies are JSON. A failure has a
+// The endpoints, under the server's address. Bodies are JSON. A failure has a
 // status of 400 or more and the body {"error": "a sentence for the user"}.
 //
 //	GET    api/state                                         State
@@ -45,9 +45,9 @@ import (
 	"github.com/harborline/deaddrop/messenger"
 )
 
-const maxBody = 1 << 20 // a network's description is the longest
+const maxBody = 1 << 20 // a network's configuration is the longest
 
-// A Request has the fields of every route's body.
+// A Request has the fields of every endpoint's body.
 type Request struct {
 	Name       string `json:"name,omitempty"`
 	Invitation string `json:"invitation,omitempty"`
@@ -64,7 +64,7 @@ type Request struct {
 	id messenger.ID
 }
 
-// API serves the routes for an open store. It has none of a Server's guards,
+// API serves the endpoints for an open store. It has none of a Server's guards,
 // so it is for calls within one process.
 func API(m *messenger.Messenger) http.Handler {
 	made := func(id messenger.ID, err error) (any, error) {
@@ -74,7 +74,7 @@ func API(m *messenger.Messenger) http.Handler {
 		return m.Contact(id)
 	}
 	mux := http.NewServeMux()
-	for pattern, f := range map[string]route{
+	for pattern, f := range map[string]endpoint{
 		"GET /api/card": func(Request) (any, error) {
 			card, err := m.Card()
 			return map[string]string{"card": card, "fingerprint": m.Status().Fingerprint}, err
@@ -142,16 +142,16 @@ func drawQR(w http.ResponseWriter, invitation string) error {
 	return png.Encode(w, code)
 }
 
-// A route answers one request with a value to send as JSON, or nil for {}.
-type route func(Request) (any, error)
+// An endpoint answers one request with a value to send as JSON, or nil for {}.
+type endpoint func(Request) (any, error)
 
-func (f route) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (f endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	in := Request{id: messenger.ID(r.PathValue("id"))}
 	if r.Body != nil {
 		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBody))
 		body.DisallowUnknownFields()
 		if err := body.Decode(&in); err != nil && err != io.EOF {
-			fail(w, http.StatusBadRequest, errors.New("the request is too long, or is not the JSON that this route takes"))
+			fail(w, http.StatusBadRequest, errors.New("the request is too long, or is not the JSON that this endpoint takes"))
 			return
 		}
 	}

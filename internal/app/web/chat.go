@@ -106,7 +106,7 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 		}
 	}
 	web := &http.Server{
-		Handler:        guard(host, secret, connlimit.Authenticated(s.routes())),
+		Handler:        guard(host, secret, connlimit.Authenticated(s.endpoints())),
 		ReadTimeout:    3 * longestWatch,
 		WriteTimeout:   6 * longestWatch,
 		MaxHeaderBytes: 64 << 10,
@@ -163,15 +163,15 @@ func listen(address string) (net.Listener, error) {
 	return net.Listen("tcp", at.String())
 }
 
-func (s *Server) routes() http.Handler {
+func (s *Server) endpoints() http.Handler {
 	page, _ := fs.Sub(files, "page")
 	mux := http.NewServeMux()
 	mux.Handle("/", http.FileServerFS(page))
 	mux.HandleFunc("/api/", s.forward)
-	mux.Handle("GET /api/alive", route(func(Request) (any, error) { return nil, nil }))
-	mux.Handle("GET /api/setup", route(s.setup))
-	mux.Handle("POST /api/create", route(s.create))
-	mux.Handle("POST /api/wipe", route(s.wipe))
-	mux.Handle("POST /api/unlock", route(func(r Request) (any, error) { return nil, s.unlock([]byte(r.Passphrase)) }))
+	mux.Handle("GET /api/alive", endpoint(func(Request) (any, error) { return nil, nil }))
+	mux.Handle("GET /api/setup", endpoint(s.setup))
+	mux.Handle("POST /api/create", endpoint(s.create))
+	mux.Handle("POST /api/wipe", endpoint(s.wipe))
+	mux.Handle("POST /api/unlock", endpoint(func(r Request) (any, error) { return nil, s.unlock([]byte(r.Passphrase)) }))
 	return mux
 }

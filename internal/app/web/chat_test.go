@@ -35,9 +35,9 @@ func must(t *testing.T, err error) {
 // newNetwork lays out a network, and starts none of it.
 func newNetwork(t *testing.T, binary string) (*cluster.Cluster, []byte) {
 	nodes := testnet.Files(t, cluster.Config{Binary: binary, Period: 1500 * time.Millisecond, Noise: 200, Clients: 100})
-	description, err := os.ReadFile(nodes.NetworkFile)
+	configuration, err := os.ReadFile(nodes.NetworkFile)
 	must(t, err)
-	return nodes, description
+	return nodes, configuration
 }
 
 func serve(t *testing.T, cfg Config) *Server {
@@ -49,9 +49,9 @@ func serve(t *testing.T, cfg Config) *Server {
 }
 
 func TestAChatWaitsForAScriptsCommand(t *testing.T) {
-	_, description := newNetwork(t, "")
+	_, configuration := newNetwork(t, "")
 	dir := t.TempDir()
-	must(t, messenger.Create(dir, []byte(passphrase), messenger.Options{Network: description}))
+	must(t, messenger.Create(dir, []byte(passphrase), messenger.Options{Network: configuration}))
 	m, err := messenger.Open(dir, []byte(passphrase))
 	must(t, err)
 	time.AfterFunc(500*time.Millisecond, func() { m.Close() })
@@ -110,10 +110,10 @@ func TestGuards(t *testing.T) {
 		"a site's link":    {page, []string{"Sec-Fetch-Site", "cross-site"}},
 		"a port's picture": {page, []string{"Sec-Fetch-Site", "same-site"}},
 	} {
-		for _, route := range []string{"GET ", "GET app.js", "GET api/state", "POST api/wipe", "OPTIONS api/wipe"} {
-			method, path, _ := strings.Cut(route, " ")
+		for _, endpoint := range []string{"GET ", "GET app.js", "GET api/state", "POST api/wipe", "OPTIONS api/wipe"} {
+			method, path, _ := strings.Cut(endpoint, " ")
 			if answer, body := call(t, method, c.base+path, "", c.headers...); answer.StatusCode != 404 || body != "404 page not found\n" {
-				t.Errorf("%s, %s: %s: %s", name, route, answer.Status, body)
+				t.Errorf("%s, %s: %s: %s", name, endpoint, answer.Status, body)
 			}
 		}
 	}

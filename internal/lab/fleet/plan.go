@@ -216,7 +216,7 @@ func enrolOperator(c *cluster.Cluster, position, index int, dir string) error {
 }
 
 func (p *plan) write(n *netconf.Network, dir string) error {
-	text, err := n.Newest().Description.Marshal()
+	text, err := n.Newest().Configuration.Marshal()
 	if err != nil {
 		return err
 	}

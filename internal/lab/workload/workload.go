@@ -85,7 +85,7 @@ func Parse(text []byte) (Workload, error) {
 	return file.Workload, nil
 }
 
-// Validate checks what the network's description does not.
+// Validate checks what the network's configuration does not.
 func (w Workload) Validate() error {
 	switch {
 	case w.Clients < 1 || w.Clients > netconf.MaxCapacity/2:

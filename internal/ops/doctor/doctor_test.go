@@ -147,7 +147,7 @@ func TestLevels(t *testing.T) {
 	}
 	dumps := func(pattern string) fstest.MapFS { return root("proc/sys/kernel/core_pattern", pattern) }
 	kernel := root("proc/sys/net/core/rmem_max", "16777216", "proc/sys/net/core/wmem_max", "212992", "proc/sys/net/ipv4/tcp_congestion_control", "cubic")
-	net, _ := netconftest.Found(func(d *netconf.Description) { d.Capacity = 15000 })
+	net, _ := netconftest.Found(func(d *netconf.Configuration) { d.Capacity = 15000 })
 	gateway := &config.Node{ID: id("gateway0.p1"), Net: net}
 
 	for _, tc := range []struct {

@@ -26,13 +26,13 @@ type Terms struct {
 
 // Draft is an unsigned configuration: the next edition, or the first if none is
 // accepted. It holds the operator's own part, and those of the others that are given.
-func (o *Operator) Draft(t Terms, parts []Part, now time.Time) (d netconf.Description, err error) {
+func (o *Operator) Draft(t Terms, parts []Part, now time.Time) (d netconf.Configuration, err error) {
 	switch n, err := o.Network(); {
 	case errors.Is(err, ErrNoNetwork):
 		if t.Name == "" || t.Noise == 0 || t.Capacity == 0 || t.From != 0 {
 			return d, errors.New("a first edition needs --name, --period, --noise, --capacity and --begin, and takes no --from")
 		}
-		d = netconf.Description{Name: t.Name, Genesis: t.Begin.UTC(), Period: t.Period, Edition: 1, From: 1, Positions: make([]netconf.Position, onion.Positions)}
+		d = netconf.Configuration{Name: t.Name, Genesis: t.Begin.UTC(), Period: t.Period, Edition: 1, From: 1, Positions: make([]netconf.Position, onion.Positions)}
 	case err != nil:
 		return d, err
 	case t.Name != "" || t.Period != 0:
@@ -71,10 +71,10 @@ func (o *Operator) Draft(t Terms, parts []Part, now time.Time) (d netconf.Descri
 }
 
 // ReadDraft reads one or more copies of a draft, with the signatures of them all.
-func ReadDraft(paths ...string) (d netconf.Description, err error) {
+func ReadDraft(paths ...string) (d netconf.Configuration, err error) {
 	signatures := make([]netconf.Bytes, onion.Positions)
 	for i, path := range paths {
-		var next netconf.Description
+		var next netconf.Configuration
 		err := decode(path, func(text []byte) (err error) {
 			next, err = netconf.Decode(text)
 			return err
@@ -104,7 +104,7 @@ func ReadDraft(paths ...string) (d netconf.Description, err error) {
 }
 
 // WriteDraft saves a draft. It replaces no file but a copy of the same draft.
-func WriteDraft(path string, d netconf.Description) error {
+func WriteDraft(path string, d netconf.Configuration) error {
 	text, err := d.Marshal()
 	if err != nil {
 		return err
@@ -117,7 +117,7 @@ func WriteDraft(path string, d netconf.Description) error {
 
 // Accept stores a fully signed configuration as the operator's newest. It tells no node,
 // so it is for the first edition, and for one that another operator has published.
-func (o *Operator) Accept(d netconf.Description, now time.Time) (*netconf.Network, error) {
+func (o *Operator) Accept(d netconf.Configuration, now time.Time) (*netconf.Network, error) {
 	n, err := o.acceptable(d)
 	if err != nil {
 		return nil, err
@@ -134,7 +134,7 @@ func (o *Operator) Accept(d netconf.Description, now time.Time) (*netconf.Networ
 	return n, nil
 }
 
-func (o *Operator) acceptable(d netconf.Description) (*netconf.Network, error) {
+func (o *Operator) acceptable(d netconf.Configuration) (*netconf.Network, error) {
 	n, err := d.Verify()
 	if err != nil {
 		return nil, err

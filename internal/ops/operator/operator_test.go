@@ -24,7 +24,7 @@ type trio struct {
 	*testing.T
 	ops   []*operator.Operator
 	now   time.Time
-	first netconf.Description // unsigned
+	first netconf.Configuration // unsigned
 }
 
 func (t *trio) check(err error) {
@@ -56,25 +56,25 @@ func meet(tt *testing.T) *trio {
 	return t
 }
 
-func (t *trio) sign(d netconf.Description) netconf.Description {
+func (t *trio) sign(d netconf.Configuration) netconf.Configuration {
 	for _, o := range t.ops {
 		d = nt.Must(o.Sign(d, false, t.now))
 	}
 	return d
 }
 
-func (t *trio) agree(d netconf.Description) {
+func (t *trio) agree(d netconf.Configuration) {
 	d = t.sign(d)
 	for _, o := range t.ops {
 		nt.Must(o.Accept(d, t.now))
 	}
 }
 
-func (t *trio) draft(terms operator.Terms) netconf.Description {
+func (t *trio) draft(terms operator.Terms) netconf.Configuration {
 	return nt.Must(t.ops[0].Draft(terms, nil, t.now))
 }
 
-func clone(d netconf.Description) netconf.Description {
+func clone(d netconf.Configuration) netconf.Configuration {
 	return nt.Must(netconf.Decode(nt.Must(d.Marshal())))
 }
 
@@ -86,31 +86,33 @@ func outsider() netconf.Position {
 
 type trick struct {
 	want string
-	edit func(*netconf.Description)
+	edit func(*netconf.Configuration)
 }
 
 // tricks are what the other two could do to any draft, against position 3.
 var tricks = map[string]trick{
-	"less noise": {"under your floor", func(d *netconf.Description) { d.Noise = 299 }},
-	"their worker as ours": {"worker2.p3: added", func(d *netconf.Description) {
+	"less noise": {"under your floor", func(d *netconf.Configuration) { d.Noise = 299 }},
+	"their worker as ours": {"worker2.p3: added", func(d *netconf.Configuration) {
 		d.Positions[2].Workers = append(d.Positions[2].Workers, netconf.Node{Address: "evil:1"})
 	}},
-	"a vacant place":        {"not as you wrote it", func(d *netconf.Description) { d.Positions[2].Workers = append(d.Positions[2].Workers, netconf.Node{}) }},
-	"our ledger elsewhere":  {"replica0.p3", func(d *netconf.Description) { d.Positions[2].Replicas[0].Ledger = "evil:1" }},
-	"our shards":            {"shards.p3", func(d *netconf.Description) { d.Positions[2].Shards = 1 }},
-	"their key as ours":     {"signing key.p3", func(d *netconf.Description) { d.Positions[2].SigningKey = outsider().SigningKey }},
-	"our key as theirs":     {"key of another position", func(d *netconf.Description) { d.Positions[0].SigningKey = d.Positions[2].SigningKey }},
-	"clients at our worker": {"which is yours", func(d *netconf.Description) { d.Positions[0].Gateways[0] = d.Positions[2].Workers[0] }},
-	"an escape in a host":   {"not host:port", func(d *netconf.Description) { d.Positions[0].Workers[0].Address = "\x1bc:1" }},
-	"an escape in a zone":   {"not host:port", func(d *netconf.Description) { d.Positions[0].Workers[0].Address = "[::1%\r]:1" }},
-	"a line in a port":      {"not host:port", func(d *netconf.Description) { d.Positions[0].Workers[0].Address = "a:1\n  noise 9" }},
-	"the last number":       {"its number", func(d *netconf.Description) { d.Edition = netconf.MaxEdition }},
-	"too long to follow": {"bytes at most", func(d *netconf.Description) {
+	"a vacant place": {"not as you wrote it", func(d *netconf.Configuration) {
+		d.Positions[2].Workers = append(d.Positions[2].Workers, netconf.Node{})
+	}},
+	"our ledger elsewhere":  {"replica0.p3", func(d *netconf.Configuration) { d.Positions[2].Replicas[0].Ledger = "evil:1" }},
+	"our shards":            {"shards.p3", func(d *netconf.Configuration) { d.Positions[2].Shards = 1 }},
+	"their key as ours":     {"signing key.p3", func(d *netconf.Configuration) { d.Positions[2].SigningKey = outsider().SigningKey }},
+	"our key as theirs":     {"key of another position", func(d *netconf.Configuration) { d.Positions[0].SigningKey = d.Positions[2].SigningKey }},
+	"clients at our worker": {"which is yours", func(d *netconf.Configuration) { d.Positions[0].Gateways[0] = d.Positions[2].Workers[0] }},
+	"an escape in a host":   {"not host:port", func(d *netconf.Configuration) { d.Positions[0].Workers[0].Address = "\x1bc:1" }},
+	"an escape in a zone":   {"not host:port", func(d *netconf.Configuration) { d.Positions[0].Workers[0].Address = "[::1%\r]:1" }},
+	"a line in a port":      {"not host:port", func(d *netconf.Configuration) { d.Positions[0].Workers[0].Address = "a:1\n  noise 9" }},
+	"the last number":       {"its number", func(d *netconf.Configuration) { d.Edition = netconf.MaxEdition }},
+	"too long to follow": {"bytes at most", func(d *netconf.Configuration) {
 		d.Positions[1].Workers = slices.Repeat([]netconf.Node{{Address: strings.Repeat("a", 200) + ":1"}}, 2000)
 	}},
 }
 
-func (t *trio) resist(d netconf.Description, more map[string]trick) {
+func (t *trio) resist(d netconf.Configuration, more map[string]trick) {
 	for _, all := range []map[string]trick{tricks, more} {
 		for name, trick := range all {
 			bad := clone(d)
@@ -127,14 +129,14 @@ func (t *trio) resist(d netconf.Description, more map[string]trick) {
 func TestASignerResistsAFirstDraft(tt *testing.T) {
 	t := meet(tt)
 	t.resist(t.first, map[string]trick{
-		"a name that moves the cursor": {"printable", func(d *netconf.Description) { d.Name = "a\x1b[A" }},
-		"a name written backwards":     {"printable", func(d *netconf.Description) { d.Name = "a\u202e" }},
-		"begun":                        {"too soon", func(d *netconf.Description) { d.Genesis = t.now.Add(-time.Second) }},
-		"years off":                    {"days from now", func(d *netconf.Description) { d.Genesis = t.now.Add(1000 * day) }},
-		"our root twice":               {"key of another position", func(d *netconf.Description) { d.Positions[1].CA = d.Positions[2].CA }},
-		"another root for us":          {"another's root", func(d *netconf.Description) { d.Positions[2].CA = outsider().CA }},
-		"their root twice":             {"key of another position", func(d *netconf.Description) { d.Positions[2].CA = d.Positions[1].CA }},
-		"a quiet past": {"not a first edition", func(d *netconf.Description) {
+		"a name that moves the cursor": {"printable", func(d *netconf.Configuration) { d.Name = "a\x1b[A" }},
+		"a name written backwards":     {"printable", func(d *netconf.Configuration) { d.Name = "a\u202e" }},
+		"begun":                        {"too soon", func(d *netconf.Configuration) { d.Genesis = t.now.Add(-time.Second) }},
+		"years off":                    {"days from now", func(d *netconf.Configuration) { d.Genesis = t.now.Add(1000 * day) }},
+		"our root twice":               {"key of another position", func(d *netconf.Configuration) { d.Positions[1].CA = d.Positions[2].CA }},
+		"another root for us":          {"another's root", func(d *netconf.Configuration) { d.Positions[2].CA = outsider().CA }},
+		"their root twice":             {"key of another position", func(d *netconf.Configuration) { d.Positions[2].CA = d.Positions[1].CA }},
+		"a quiet past": {"not a first edition", func(d *netconf.Configuration) {
 			*d = d.Next(1000, t.now)
 			d.Earlier[0].Noise = 60
 		}},
@@ -146,16 +148,16 @@ func TestASignerResistsALaterDraft(tt *testing.T) {
 	t.agree(t.first)
 	t.now = t.first.Genesis.Add(time.Hour) // round 121
 	t.resist(t.draft(operator.Terms{From: 1000}), map[string]trick{
-		"too soon":     {"too soon", func(d *netconf.Description) { d.From = 125 }},
-		"never":        {"days from now", func(d *netconf.Description) { d.From = 1 << 62 }},
-		"no past":      {"does not keep", func(d *netconf.Description) { d.Earlier = nil }},
-		"a quiet past": {"does not keep", func(d *netconf.Description) { d.Earlier[0].Noise = 60 }},
-		"a quiet edition slipped in": {"accept it first", func(d *netconf.Description) {
+		"too soon":     {"too soon", func(d *netconf.Configuration) { d.From = 125 }},
+		"never":        {"days from now", func(d *netconf.Configuration) { d.From = 1 << 62 }},
+		"no past":      {"does not keep", func(d *netconf.Configuration) { d.Earlier = nil }},
+		"a quiet past": {"does not keep", func(d *netconf.Configuration) { d.Earlier[0].Noise = 60 }},
+		"a quiet edition slipped in": {"accept it first", func(d *netconf.Configuration) {
 			d.From, d.Noise = 500, 60
 			*d = d.Next(1000, t.now)
 			d.Noise = 300
 		}},
-		"another period": {"another network", func(d *netconf.Description) { d.Period, d.Earlier[0].Period = time.Second, time.Second }},
+		"another period": {"another network", func(d *netconf.Configuration) { d.Period, d.Earlier[0].Period = time.Second, time.Second }},
 	})
 }
 

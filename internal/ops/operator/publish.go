@@ -22,7 +22,7 @@ import (
 // Publish sends a fully signed edition to the operator's replicas, from which every node
 // and client learns it, and then accepts it. It refuses an edition that comes too late:
 // nodes would already have planned its first rounds under the old one, and those would abort.
-func (o *Operator) Publish(ctx context.Context, d netconf.Description, now time.Time) (*netconf.Network, error) {
+func (o *Operator) Publish(ctx context.Context, d netconf.Configuration, now time.Time) (*netconf.Network, error) {
 	n, err := o.acceptable(d)
 	if err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func (o *Operator) Publish(ctx context.Context, d netconf.Description, now time.
 }
 
 // sendToReplicas sends a configuration, if there is one, and every revocation in force.
-func (o *Operator) sendToReplicas(ctx context.Context, description []byte, now time.Time) error {
+func (o *Operator) sendToReplicas(ctx context.Context, configuration []byte, now time.Time) error {
 	if _, err := o.Network(); err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (o *Operator) sendToReplicas(ctx context.Context, description []byte, now t
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	return configsync.Publish(ctx, rpc.Connect(cfg), cfg.Net, o.Position, configsync.Update{Description: description, Revocations: cfg.Net.Revocations()})
+	return configsync.Publish(ctx, rpc.Connect(cfg), cfg.Net, o.Position, configsync.Update{Configuration: configuration, Revocations: cfg.Net.Revocations()})
 }
 
 // Revoke revokes nodes' keys, and frees their names for new keys. If the replicas cannot be

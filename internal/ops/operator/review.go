@@ -36,12 +36,12 @@ func fact(name string, value any) Fact { return Fact{name, sanitize(fmt.Sprint(v
 func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
 
 // begins returns when the edition's first round opens. A time that would overflow is capped, centuries ahead.
-func begins(d netconf.Description) time.Time {
+func begins(d netconf.Configuration) time.Time {
 	return d.Genesis.Add(time.Duration(min(max(d.From, 1)-1, uint64(math.MaxInt64/d.Period))) * d.Period)
 }
 
 // Describe lays out a configuration that has passed its Check.
-func Describe(d netconf.Description) *Review {
+func Describe(d netconf.Configuration) *Review {
 	r := &Review{
 		Fingerprint: netconf.Fingerprint(d.ID()), Draft: netconf.Fingerprint(d.Hash()), Edition: d.Edition, From: d.From,
 		Begins: begins(d), PublishBy: begins(d), Unsigned: []int{}, Changes: []string{},
@@ -71,7 +71,7 @@ func Describe(d netconf.Description) *Review {
 	return r
 }
 
-func editionFacts(d netconf.Description) []Fact {
+func editionFacts(d netconf.Configuration) []Fact {
 	facts := []Fact{fact("noise", d.Noise), fact("capacity", d.Capacity)}
 	for i, p := range d.Positions {
 		facts = append(facts, partFacts(i+1, p)...)

@@ -24,7 +24,7 @@ const (
 )
 
 // Review returns what the operator must see before it signs a draft, or why it must not sign.
-func (o *Operator) Review(d netconf.Description, now time.Time) (*Review, error) {
+func (o *Operator) Review(d netconf.Configuration, now time.Time) (*Review, error) {
 	if err := errors.Join(d.Check(), checkPrintable(d)); err != nil {
 		return nil, errors.New(sanitize(err.Error()))
 	}
@@ -59,7 +59,7 @@ func (o *Operator) Review(d netconf.Description, now time.Time) (*Review, error)
 }
 
 // checkPrintable refuses a draft that could not be displayed faithfully, or is too large for later editions to include.
-func checkPrintable(d netconf.Description) error {
+func checkPrintable(d netconf.Configuration) error {
 	if d.Name == "" || len(d.Name) > maxName || strings.ContainsFunc(d.Name, unprintable) {
 		return fmt.Errorf("the name must be 1 to %d printable ASCII characters", maxName)
 	}
@@ -70,7 +70,7 @@ func checkPrintable(d netconf.Description) error {
 }
 
 // checkOwnPart makes sure that the draft has the operator's part unchanged, and that no other part lists its addresses.
-func (o *Operator) checkOwnPart(d netconf.Description) error {
+func (o *Operator) checkOwnPart(d netconf.Configuration) error {
 	part, err := o.Part()
 	if err != nil {
 		return err
@@ -96,7 +96,7 @@ func (o *Operator) checkOwnPart(d netconf.Description) error {
 }
 
 // checkHistory returns the number of the edition that d follows.
-func (o *Operator) checkHistory(d netconf.Description, now time.Time) (held int, err error) {
+func (o *Operator) checkHistory(d netconf.Configuration, now time.Time) (held int, err error) {
 	switch n, err := o.Network(); {
 	case errors.Is(err, ErrNoNetwork):
 		if len(d.Earlier) > 0 || d.From != 1 {
@@ -112,7 +112,7 @@ func (o *Operator) checkHistory(d netconf.Description, now time.Time) (held int,
 		if last := len(d.Earlier) - 1; last >= 0 && d.ID() == n.ID && d.Earlier[last].Edition > held {
 			return 0, fmt.Errorf("it follows edition %d, and you have only %d; if that one was published, accept it first", d.Earlier[last].Edition, held)
 		}
-		if err := d.Follows(n.Newest().Description, now); err != nil {
+		if err := d.Follows(n.Newest().Configuration, now); err != nil {
 			return 0, err
 		}
 	}
@@ -127,7 +127,7 @@ func (o *Operator) checkHistory(d netconf.Description, now time.Time) (held int,
 
 // Sign adds the operator's signature to a draft that passes Review. If the draft skips
 // an edition that was signed here and never accepted, abandon must be true.
-func (o *Operator) Sign(d netconf.Description, abandon bool, now time.Time) (netconf.Description, error) {
+func (o *Operator) Sign(d netconf.Configuration, abandon bool, now time.Time) (netconf.Configuration, error) {
 	r, err := o.Review(d, now)
 	if err != nil {
 		return d, err
@@ -149,13 +149,13 @@ func (o *Operator) Sign(d netconf.Description, abandon bool, now time.Time) (net
 		err = replaceFile(o.path(signedDir, fmt.Sprintf("%s.%d.toml", netconf.Fingerprint(d.ID()), d.Edition)), text)
 	}
 	if err != nil {
-		return netconf.Description{}, err
+		return netconf.Configuration{}, err
 	}
 	return d, nil
 }
 
 // signed lists the drafts of one network that the operator has signed.
-func (o *Operator) signed(id [32]byte) (drafts []netconf.Description, err error) {
+func (o *Operator) signed(id [32]byte) (drafts []netconf.Configuration, err error) {
 	paths, err := o.list(signedDir, ".toml")
 	for _, path := range paths {
 		if strings.HasPrefix(filepath.Base(path), netconf.Fingerprint(id)) {

@@ -124,7 +124,7 @@ type signedFiles struct {
 	folderFlags
 }
 
-func (f signedFiles) apply(done string, apply func(*operator.Operator, netconf.Description) (*netconf.Network, error)) error {
+func (f signedFiles) apply(done string, apply func(*operator.Operator, netconf.Configuration) (*netconf.Network, error)) error {
 	return f.use(func(o *operator.Operator) (cli.Answer, error) {
 		d, err := operator.ReadDraft(f.Files...)
 		if err != nil {
@@ -144,7 +144,7 @@ func (operatorAcceptCommand) Help() string {
 }
 
 func (c operatorAcceptCommand) Run() error {
-	return c.apply("Accepted", func(o *operator.Operator, d netconf.Description) (*netconf.Network, error) {
+	return c.apply("Accepted", func(o *operator.Operator, d netconf.Configuration) (*netconf.Network, error) {
 		return o.Accept(d, time.Now())
 	})
 }
@@ -157,7 +157,7 @@ func (operatorPublishCommand) Help() string {
 }
 
 func (c operatorPublishCommand) Run(ctx context.Context) error {
-	return c.apply("Published", func(o *operator.Operator, d netconf.Description) (*netconf.Network, error) {
+	return c.apply("Published", func(o *operator.Operator, d netconf.Configuration) (*netconf.Network, error) {
 		return o.Publish(ctx, d, time.Now())
 	})
 }

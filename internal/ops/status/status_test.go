@@ -19,7 +19,7 @@ func TestFailureReasons(t *testing.T) {
 		1: {
 			{"plan", "never opened"}, {"offer_2", "position 2 gave no round key"}, {"offer_3 keys", "position 3 gave no round key"},
 			{"signature_2", "position 2 gave no signature"}, {"signature_3 announcement", "position 3 gave no signature"},
-			{"intake", "fewer than two"}, {"input", "sealed"}, {"received scattered", "no cell"}, {"forwarded", "position 2 never got"},
+			{"intake", "fewer than two"}, {"input", "frozen"}, {"received scattered", "no cell"}, {"forwarded", "position 2 never got"},
 			{"replies", "back from position 2"}, {"", "two disks"},
 		},
 		3: {
@@ -56,7 +56,7 @@ func calm(now time.Time) (answers []Answer) {
 }
 
 func TestALargePositionFitsAScreen(t *testing.T) {
-	n, _ := netconftest.Found(func(d *netconf.Description) { d.Edition = 1 })
+	n, _ := netconftest.Found(func(d *netconf.Configuration) { d.Edition = 1 })
 	now := time.Now()
 	for want, spoil := range map[string]func(all []Answer, one *health.Report){
 		"60 workers  ready": func([]Answer, *health.Report) {},
@@ -90,7 +90,7 @@ func TestALargePositionFitsAScreen(t *testing.T) {
 }
 
 func TestANearlyFullNetworkIsReported(t *testing.T) {
-	n, _ := netconftest.Found(func(d *netconf.Description) { d.Capacity = 1000 })
+	n, _ := netconftest.Found(func(d *netconf.Configuration) { d.Capacity = 1000 })
 	for reserved, want := range map[int]bool{800: false, 910: true} {
 		answers := []Answer{
 			{ID: netconf.ID{Position: 1, Role: netconf.Replica}, Report: health.Report{Majority: true, Reserved: reserved}},

@@ -10,7 +10,7 @@ import (
 
 func TestPagesHoldEachPartOnceAndInOrder(t *testing.T) {
 	for _, shards := range [][2]int{{1, 1}, {3, 7}, {7, 3}, {60, 60}, {512, 1}, {1, 512}} {
-		n, _ := nt.Found(func(d *netconf.Description) { d.Positions[0].Shards, d.Positions[2].Shards = shards[0], shards[1] })
+		n, _ := nt.Found(func(d *netconf.Configuration) { d.Positions[0].Shards, d.Positions[2].Shards = shards[0], shards[1] })
 		next, room := 0, 0
 		for page := range Pages(n.Newest()) {
 			from, to := Parts(n.Newest(), page)

@@ -39,7 +39,7 @@ type placement struct {
 func placements(position int) []placement {
 	allowed := placement{"allowed: once", 1, 1}
 	if position == 1 {
-		allowed = placement{"allowed: 60 times in its home shard", 1, 60}
+		allowed = placement{"allowed: 60 times in its assigned shard", 1, 60}
 	}
 	return []placement{{"forbidden: in all 60 shards", leakShards, 1}, {"forbidden: in two shards", 2, 1}, allowed}
 }

@@ -50,8 +50,8 @@ func NewAuthority(position int, now time.Time) (*Authority, error) {
 }
 
 // Sign returns the position's signature for a configuration.
-func (a *Authority) Sign(d Description) Bytes {
-	return ed25519.Sign(a.Key, descriptionMessage(d.Hash()))
+func (a *Authority) Sign(d Configuration) Bytes {
+	return ed25519.Sign(a.Key, configurationMessage(d.Hash()))
 }
 
 // An Issuer signs and revokes the certificates of one organisation's nodes. It

@@ -36,7 +36,7 @@ const (
 var errTooLarge = fmt.Errorf("its editions are too large; their encodings may take %d bytes together", MaxEncoded)
 
 // Check validates everything in a configuration except its signatures.
-func (d Description) Check() error {
+func (d Configuration) Check() error {
 	if len(d.Earlier) > MaxEarlier {
 		return fmt.Errorf("it has more than %d earlier editions; wait until the oldest is a day old", MaxEarlier)
 	}
@@ -74,14 +74,14 @@ func (d Description) Check() error {
 
 // sameIdentity compares the fields that no edition may change. Comparing IDs would
 // not do, because an unchecked genesis can wrap around to the same 64 bits.
-func (d Description) sameIdentity(other Description) bool {
+func (d Configuration) sameIdentity(other Configuration) bool {
 	sameRoot := func(a, b Position) bool { return bytes.Equal(a.CA, b.CA) }
 	return d.Name == other.Name && d.Genesis.Equal(other.Genesis) && d.Period == other.Period &&
 		slices.EqualFunc(d.Positions, other.Positions, sameRoot)
 }
 
 // checkIdentity checks the fields that no edition may change, and returns the root keys.
-func (d Description) checkIdentity() (roots []string, err error) {
+func (d Configuration) checkIdentity() (roots []string, err error) {
 	switch {
 	case len(d.Name) > maxName || !utf8.ValidString(d.Name) || strings.ContainsFunc(d.Name, isControl):
 		return nil, fmt.Errorf("the name must be at most %d bytes of UTF-8, with no control character", maxName)
@@ -109,7 +109,7 @@ func (d Description) checkIdentity() (roots []string, err error) {
 // Two positions with one key would be one organisation that counts twice.
 var errSharedKey = errors.New("it is the key of another position, or has another use; each operator must make its own")
 
-func (d Description) checkEdition(roots []string) error {
+func (d Configuration) checkEdition(roots []string) error {
 	_, err := noise.ForMean(d.Noise)
 	switch {
 	case err != nil:

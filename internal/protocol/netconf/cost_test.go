@@ -44,9 +44,9 @@ func fill(head, format, tail string) []byte {
 
 // largest is a valid configuration with the most editions and places. Its roots are as
 // costly to parse as their size allows.
-func largest(node netconf.Node, rootNames int) netconf.Description {
+func largest(node netconf.Node, rootNames int) netconf.Configuration {
 	n, f := nt.Found()
-	d := n.Newest().Description
+	d := n.Newest().Configuration
 	d.Name = strings.Repeat(`"`, 255)
 	d.Positions = slices.Clone(d.Positions)
 	for i, root := range f.Authorities {
@@ -144,7 +144,7 @@ func TestAHugeFileIsNotRead(t *testing.T) {
 
 // Every node passes on the text that it writes itself, so the limit on encodings must
 // keep that text within the limit on files.
-func TestTheLargestDescriptionFitsItsFile(t *testing.T) {
+func TestTheLargestConfigurationFitsItsFile(t *testing.T) {
 	d := largest(netconf.Node{Address: "a:1", Drained: true}, 400)
 	n, err := netconf.Parse(nt.Must(d.Marshal()))
 	if err != nil {

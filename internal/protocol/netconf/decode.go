@@ -60,8 +60,8 @@ func ReadFile(path string) ([]byte, error) {
 
 // Decode reads the text of a configuration. It checks only the syntax, the keys and
 // their types; Check and Verify do the rest.
-func Decode(text []byte) (Description, error) {
-	var d Description
+func Decode(text []byte) (Configuration, error) {
+	var d Configuration
 	places := 0
 
 	err := scan(text, d.field, func(header string) (table, error) {
@@ -102,7 +102,7 @@ func Decode(text []byte) (Description, error) {
 		return edition.Positions[len(edition.Positions)-1].addNode(Role(role))
 	})
 	if err != nil {
-		return Description{}, err
+		return Configuration{}, err
 	}
 	return d, nil
 }
@@ -125,7 +125,7 @@ type table func(key string) any
 
 var errUnknownTable = errors.New("unknown table; check its spelling")
 
-func (d *Description) field(key string) any {
+func (d *Configuration) field(key string) any {
 	switch key {
 	case "name":
 		return &d.Name

@@ -16,7 +16,7 @@ const Notice = 5
 // An Edition is the configuration that applies to a range of rounds. All three operators
 // signed it. It must not be changed.
 type Edition struct {
-	Description
+	Configuration
 	Digest       [32]byte
 	Distribution noise.Distribution
 }
@@ -70,7 +70,7 @@ func (e *Edition) ShardLimit(position int) int {
 }
 
 // Next returns an unsigned copy to edit, as the edition that begins at a given round.
-func (d Description) Next(from uint64, now time.Time) Description {
+func (d Configuration) Next(from uint64, now time.Time) Configuration {
 	earlier := d.before(from)
 	for len(earlier) > 1 && earlier[1].From <= (Schedule{d.Genesis, d.Period}).OldestBoard(now) {
 		earlier = earlier[1:]
@@ -91,14 +91,14 @@ func (d Description) Next(from uint64, now time.Time) Description {
 }
 
 // before returns the editions that would remain if a new one began at round from.
-func (d Description) before(from uint64) []Description {
-	return slices.DeleteFunc(d.editions(), func(e Description) bool { return e.From >= from })
+func (d Configuration) before(from uint64) []Configuration {
+	return slices.DeleteFunc(d.editions(), func(e Configuration) bool { return e.From >= from })
 }
 
 // Follows checks that d may replace old. It must not change the configuration of any
 // round that is already planned, or whose board is still kept.
-func (d Description) Follows(old Description, now time.Time) error {
-	same := func(a, b Description) bool { return a.Digest() == b.Digest() }
+func (d Configuration) Follows(old Configuration, now time.Time) error {
+	same := func(a, b Configuration) bool { return a.Digest() == b.Digest() }
 	all := old.before(d.From)
 	kept := len(d.Earlier)
 	soonest := Schedule{old.Genesis, old.Period}.RoundAt(now) + Notice

@@ -11,7 +11,7 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
-func signed(d netconf.Description, f *nt.Founders) []byte {
+func signed(d netconf.Configuration, f *nt.Founders) []byte {
 	return nt.Must(nt.Sign(d, f).Marshal())
 }
 
@@ -39,17 +39,17 @@ func TestAnEditionBeginsAtItsRoundAndIsNeverUndone(t *testing.T) {
 
 func TestOnlyWhatAllThreeSignedIsAdopted(t *testing.T) {
 	n, f := nt.Found()
-	for name, change := range map[string]func(*netconf.Description){
-		"from":        func(d *netconf.Description) { d.From++ },
-		"number":      func(d *netconf.Description) { d.Edition++ },
-		"drained":     func(d *netconf.Description) { d.Positions[0].Workers[2].Drained = true },
-		"no history":  func(d *netconf.Description) { d.Earlier = nil },
-		"history":     func(d *netconf.Description) { d.Earlier[0].Noise++ },
-		"unsigned":    func(d *netconf.Description) { d.Signatures[1] = nil },
-		"other chart": func(d *netconf.Description) { d.Name, d.Earlier = "other", nil; *d = nt.Sign(*d, f) },
-		"two charts":  func(d *netconf.Description) { d.Earlier[0].Period *= 2; *d = nt.Sign(*d, f) },
-		"disorder":    func(d *netconf.Description) { d.Earlier[0].From = d.From; *d = nt.Sign(*d, f) },
-		"too long": func(d *netconf.Description) {
+	for name, change := range map[string]func(*netconf.Configuration){
+		"from":        func(d *netconf.Configuration) { d.From++ },
+		"number":      func(d *netconf.Configuration) { d.Edition++ },
+		"drained":     func(d *netconf.Configuration) { d.Positions[0].Workers[2].Drained = true },
+		"no history":  func(d *netconf.Configuration) { d.Earlier = nil },
+		"history":     func(d *netconf.Configuration) { d.Earlier[0].Noise++ },
+		"unsigned":    func(d *netconf.Configuration) { d.Signatures[1] = nil },
+		"other chart": func(d *netconf.Configuration) { d.Name, d.Earlier = "other", nil; *d = nt.Sign(*d, f) },
+		"two charts":  func(d *netconf.Configuration) { d.Earlier[0].Period *= 2; *d = nt.Sign(*d, f) },
+		"disorder":    func(d *netconf.Configuration) { d.Earlier[0].From = d.From; *d = nt.Sign(*d, f) },
+		"too long": func(d *netconf.Configuration) {
 			d.Positions[0].Workers = slices.Repeat([]netconf.Node{{Address: strings.Repeat("a", 200) + ":1"}}, 2000)
 			*d = nt.Sign(*d, f)
 		},
@@ -95,7 +95,7 @@ func TestASignerKeepsWhatStillMatters(t *testing.T) {
 	now := n.Deadline(20)
 	old := n.Newest().Next(10, n.Genesis).Next(100, now)
 	for name, tc := range map[string]struct {
-		d       netconf.Description
+		d       netconf.Configuration
 		now     time.Time
 		earlier int // or -1 if it is refused
 	}{

@@ -10,7 +10,7 @@ import (
 
 // Marshal returns the configuration as a file that Decode reads. The text of one that
 // passes Check always fits in MaxFile. A missing signature is an empty string.
-func (d Description) Marshal() ([]byte, error) {
+func (d Configuration) Marshal() ([]byte, error) {
 	// A large text is under three times its canonical size, so it is not copied to grow.
 	text := fileText(make([]byte, 0, min(MaxFile, 3*d.encodedSize())))
 	text.edition(d, "")
@@ -63,7 +63,7 @@ func (t *fileText) text(key, value string) {
 
 func quoted(b Bytes) string { return `"` + base64.StdEncoding.EncodeToString(b) + `"` }
 
-func (t *fileText) edition(d Description, prefix string) {
+func (t *fileText) edition(d Configuration, prefix string) {
 	t.text("name", d.Name)
 	t.pair("genesis", d.Genesis.Format(time.RFC3339Nano))
 	t.text("period", d.Period.String())

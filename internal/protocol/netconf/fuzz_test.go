@@ -13,7 +13,7 @@ import (
 )
 
 // The fuzzer cannot forge a signature, so what it decodes is also signed for it.
-func FuzzDescription(f *testing.F) {
+func FuzzConfiguration(f *testing.F) {
 	genuine, founders := nt.Found()
 	f.Add(nt.Must(genuine.Newest().Marshal()))
 	f.Fuzz(func(t *testing.T, text []byte) {

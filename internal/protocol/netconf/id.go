@@ -64,7 +64,7 @@ func (id *ID) UnmarshalText(text []byte) (err error) {
 }
 
 // Nodes is a position's list for one role, vacant places included.
-func (d *Description) Nodes(position int, role Role) []Node {
+func (d *Configuration) Nodes(position int, role Role) []Node {
 	if position < 1 || position > onion.Positions {
 		return nil
 	}

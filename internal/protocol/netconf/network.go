@@ -1,11 +1,11 @@
 // Package netconf holds what all servers and clients must agree on:
 //
-//   - the signed network configuration and its editions (description.go, network.go)
+//   - the signed network configuration and its editions (configuration.go, network.go)
 //   - the schedule of rounds (schedule.go)
 //   - the nodes' names, certificates and revocations (id.go, cert.go, revoke.go)
 //   - the signed announcement of each round's keys (announce.go)
 //
-// A Description is a parsed configuration file, which may be unsigned. A Network holds
+// A Configuration is a parsed configuration file, which may be unsigned. A Network holds
 // only what all three positions signed, and never goes back to an earlier edition.
 package netconf
 
@@ -65,7 +65,7 @@ func Parse(text []byte) (*Network, error) {
 }
 
 // Verify checks the configuration and all three signatures.
-func (d Description) Verify() (*Network, error) {
+func (d Configuration) Verify() (*Network, error) {
 	if err := d.Check(); err != nil {
 		return nil, err
 	}

@@ -64,7 +64,7 @@ func TestTheFile(t *testing.T) {
 func TestEveryPositionMustSign(t *testing.T) {
 	n, f := found(t)
 	for i := range onion.Positions {
-		d := n.Newest().Description
+		d := n.Newest().Configuration
 		d.Signatures = slices.Clone(d.Signatures)
 		d.Signatures[i] = f.Authorities[(i+1)%onion.Positions].Sign(d)
 		_, err := d.Verify()
@@ -76,7 +76,7 @@ func TestEveryPositionMustSign(t *testing.T) {
 }
 
 func TestSignedNonsenseIsRefused(t *testing.T) {
-	type D = netconf.Description
+	type D = netconf.Configuration
 	for part, change := range map[string]func(*D){
 		"noise 0":            func(d *D) { d.Noise = 0 },
 		"period":             func(d *D) { d.Period = 0 },
@@ -139,7 +139,7 @@ func TestSchedule(t *testing.T) {
 		if n.RoundAt(n.Opens(r)) != r || n.RoundAt(n.Deadline(r).Add(-1)) != r || n.RoundAt(n.Deadline(r)) != r+1 {
 			t.Errorf("round %d's window is wrong", r)
 		}
-		steps := []time.Time{n.Plan(r), n.Opens(r), n.Prepare(r), n.Start(r), n.Deadline(r), n.Seal(r), n.Overdue(r), n.Cutoff(r), n.Deadline(r + 1)}
+		steps := []time.Time{n.Plan(r), n.Opens(r), n.Prepare(r), n.Start(r), n.Deadline(r), n.Freeze(r), n.Overdue(r), n.Cutoff(r), n.Deadline(r + 1)}
 		if !slices.IsSortedFunc(steps, time.Time.Compare) {
 			t.Errorf("round %d's steps are out of order: %v", r, steps)
 		}

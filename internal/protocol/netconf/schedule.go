@@ -68,13 +68,15 @@ func (s Schedule) Prepare(round uint64) time.Time { return s.Deadline(round).Add
 // Start is when workers begin to serve the round's pieces.
 func (s Schedule) Start(round uint64) time.Time { return s.Deadline(round).Add(-s.period / 10) }
 
-// Seal is when the intake logs are sealed, unless the gateways are still passing
+// Freeze is when the intake logs are frozen, unless the gateways are still passing
 // on what reached them in time.
-func (s Schedule) Seal(round uint64) time.Time { return s.Deadline(round).Add(100 * time.Millisecond) }
+func (s Schedule) Freeze(round uint64) time.Time {
+	return s.Deadline(round).Add(100 * time.Millisecond)
+}
 
-// LastSeal is when an intake log is sealed even if gateways are still passing onions on.
-func (s Schedule) LastSeal(round uint64) time.Time {
-	return s.Seal(round).Add(min(s.period/8, 1500*time.Millisecond))
+// LastFreeze is when an intake log is frozen even if gateways are still passing onions on.
+func (s Schedule) LastFreeze(round uint64) time.Time {
+	return s.Freeze(round).Add(min(s.period/8, 1500*time.Millisecond))
 }
 
 // Cutoff is when the round ends, one way or the other.
@@ -90,7 +92,7 @@ func (s Schedule) Overdue(round uint64) time.Time { return s.Deadline(round).Add
 func (s Schedule) WorkerBegins(round uint64) time.Time { return s.Opens(round).Add(-s.period / 4) }
 
 // SubmitEnds is when a gateway stops waiting to hear that onions were accepted.
-func (s Schedule) SubmitEnds(round uint64) time.Time { return s.LastSeal(round).Add(time.Second) }
+func (s Schedule) SubmitEnds(round uint64) time.Time { return s.LastFreeze(round).Add(time.Second) }
 
 // The servers' delays and timeouts that depend on the period follow. schedule_test.go
 // checks the inequalities between them.
@@ -118,8 +120,8 @@ func (s Schedule) PingTimeout() time.Duration { return min(time.Second, s.period
 // RepairTimeout is how long one repair pass waits for the ledger's copy of an outcome.
 func (s Schedule) RepairTimeout() time.Duration { return s.period / 3 }
 
-// ShareSweepInterval is how often a replica erases leftover shares of ended rounds.
-func (s Schedule) ShareSweepInterval() time.Duration { return s.period / 6 }
+// SecretShareSweepInterval is how often a replica erases leftover shares of ended rounds.
+func (s Schedule) SecretShareSweepInterval() time.Duration { return s.period / 6 }
 
 // ClientIdleTimeout is how long a caller keeps an unused connection to another server.
 func (s Schedule) ClientIdleTimeout() time.Duration { return 2*s.period + time.Minute }

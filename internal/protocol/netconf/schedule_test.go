@@ -22,7 +22,7 @@ func TestScheduleInequalities(t *testing.T) {
 
 		check(0, "a round's steps are in order",
 			s.Plan(r), s.WorkerBegins(r), s.Assign(r), s.Opens(r), s.Prepare(r), s.Start(r),
-			s.Deadline(r), s.Seal(r), s.LastSeal(r), s.Cutoff(r), s.Expiry(r))
+			s.Deadline(r), s.Freeze(r), s.LastFreeze(r), s.Cutoff(r), s.Expiry(r))
 		check(0, "a round ends before the next one's pieces are served", s.Cutoff(r), s.Start(r+1))
 		check(0, "the next round's noise is made after this one is due", s.Overdue(r), s.Prepare(r+1))
 		check(0, "every replica gets its turn to plan before the workers need the plan",
@@ -31,12 +31,12 @@ func TestScheduleInequalities(t *testing.T) {
 			after(s.HedgeDelay()+s.MaxPeelSpread()), s.Overdue(r))
 		check(0, "a gateway learns whether it is cut off quickly", after(s.PingTimeout()), s.Overdue(r))
 		check(0, "held clients, repair and the erasure of shares each get a turn in every period",
-			after(max(s.HeldInterval(), s.RepairTimeout(), s.ShareSweepInterval())), s.Deadline(r+1))
+			after(max(s.HeldInterval(), s.RepairTimeout(), s.SecretShareSweepInterval())), s.Deadline(r+1))
 		check(0, "connections stay open from round to round, and the caller closes them first",
 			s.Deadline(r+1), after(s.ClientIdleTimeout()), after(s.ServerIdleTimeout()))
 
-		check(1500*time.Millisecond, "a round is not late while it may still take onions", s.LastSeal(r), s.Overdue(r))
-		check(2*time.Second, "a gateway gives up on a batch before the round ends", s.LastSeal(r), s.SubmitEnds(r), s.Cutoff(r))
+		check(1500*time.Millisecond, "a round is not late while it may still take onions", s.LastFreeze(r), s.Overdue(r))
+		check(2*time.Second, "a gateway gives up on a batch before the round ends", s.LastFreeze(r), s.SubmitEnds(r), s.Cutoff(r))
 		check(2*time.Second, "a gateway needs the intake records of two rounds at most", s.SubmitEnds(r), s.Assign(r+2))
 		check(6500*time.Millisecond, "a silent worker does not delay the opening of intake",
 			s.Assign(r).Add(s.AssignTimeout()), s.Opens(r))

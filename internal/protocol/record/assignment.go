@@ -14,14 +14,14 @@ import (
 
 // An Assignment says where position 1 stores a round's uploads.
 //
-// Each onion has one home shard, and no other shard accepts it. If it could be in
+// Each onion has one assigned shard, and no other shard accepts it. If it could be in
 // several, its bucket would take longer to gather than the bucket's public length
 // predicts, and the network could cause that just by dropping acknowledgements. So
 // that an upload still has somewhere to go when a machine fails, each shard is made
 // of several logs on different machines. Duplicates within a shard do no harm: they
 // are set aside before they are opened.
 type Assignment struct {
-	HomeKey HomeKey
+	ShardKey ShardKey `json:"HomeKey"`
 	// Logs holds the head and the tail of each intake log. See LogsOf.
 	Logs [][2]Holder
 }
@@ -30,8 +30,8 @@ type Assignment struct {
 // neighbours on the ring of workers, and a shard's logs are as far apart as possible.
 func NewAssignment(shards int, workers []Holder, random io.Reader) (Assignment, error) {
 	a := Assignment{Logs: make([][2]Holder, shards*netconf.LogsPerShard)}
-	if _, err := io.ReadFull(random, a.HomeKey[:]); err != nil {
-		return Assignment{}, fmt.Errorf("draw the key for home shards: %w", err)
+	if _, err := io.ReadFull(random, a.ShardKey[:]); err != nil {
+		return Assignment{}, fmt.Errorf("draw the key for assigned shards: %w", err)
 	}
 
 	n := len(workers)
@@ -56,12 +56,12 @@ func (a Assignment) LogsOf(shard int) (logs [netconf.LogsPerShard]int) {
 	return logs
 }
 
-// A HomeKey chooses a round's home shards. Clients do not know it, so they cannot
+// A ShardKey chooses a round's assigned shards. Clients do not know it, so they cannot
 // prepare distinct onions that fill one shard. Privacy does not depend on its secrecy.
-type HomeKey [16]byte
+type ShardKey [16]byte
 
-// Homes returns the function that gives an onion's home shard, by its ID.
-func (k HomeKey) Homes(shards int) func(onion.ID) int {
+// Chooser returns the function that gives an onion's assigned shard, by its ID.
+func (k ShardKey) Chooser(shards int) func(onion.ID) int {
 	block, err := aes.NewCipher(k[:])
 	if err != nil {
 		panic(err) // the key's length is fixed
@@ -77,9 +77,9 @@ func (k HomeKey) Homes(shards int) func(onion.ID) int {
 
 // Admits reports whether a batch consists of whole onions that all belong in a log's shard.
 func (a Assignment) Admits(log int, batch []byte) bool {
-	home := a.HomeKey.Homes(a.Shards())
+	shardOf := a.ShardKey.Chooser(a.Shards())
 	for o := range slices.Chunk(batch, onion.Size) {
-		if len(o) != onion.Size || home((*onion.Onion)(o).ID()) != log%a.Shards() {
+		if len(o) != onion.Size || shardOf((*onion.Onion)(o).ID()) != log%a.Shards() {
 			return false
 		}
 	}

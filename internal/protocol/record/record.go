@@ -87,13 +87,14 @@ type ReceivedShard struct {
 }
 
 // Ended is the value of the outcome record. It says whether a round committed, and its zero
-// value is an abort. After a commit, Keepers holds the indexes of each shard's reply replicas,
+// value is an abort. After a commit, ReplyReplicas holds the indexes of each shard's reply replicas,
 // the two workers that store its replies and its page of the board.
+// Ledgers hold these records, so two fields keep their earlier names in JSON.
 type Ended struct {
-	Committed bool
-	Keepers   [][2]int `json:",omitempty"`
-	// HomeKey is the intake record's. It says in which shard to look for an onion.
-	HomeKey HomeKey `json:",omitzero"`
+	Committed     bool
+	ReplyReplicas [][2]int `json:"Keepers,omitempty"`
+	// ShardKey is the intake record's. It says in which shard to look for an onion.
+	ShardKey ShardKey `json:"HomeKey,omitzero"`
 }
 
 // Encode returns the bytes that are logged.
@@ -125,9 +126,9 @@ func Workers(indexes ...int) []netconf.ID {
 // Remaining returns those of a shard's two storing workers that no later edition has removed.
 // A worker that the round's own edition does not list is kept, because that means n is out of
 // date.
-func Remaining(n *netconf.Network, round uint64, keepers [2]int) []netconf.ID {
+func Remaining(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.ID {
 	served := n.At(round).Serving(1, netconf.Worker)
-	return slices.DeleteFunc(Workers(keepers[:]...), func(id netconf.ID) bool {
+	return slices.DeleteFunc(Workers(replyReplicas[:]...), func(id netconf.ID) bool {
 		_, listed := n.Node(id)
 		return !listed && slices.Contains(served, id)
 	})

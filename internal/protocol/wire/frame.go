@@ -116,7 +116,7 @@ type Leaf struct {
 	Boxes  uint16
 }
 
-// Edition is one slice of the network's newest description; see Pack. Nobody asks
+// Edition is one slice of the network's newest configuration; see Pack. Nobody asks
 // for it, so no frame of a client's says which edition it has.
 type Edition struct {
 	Number uint64

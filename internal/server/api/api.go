@@ -4,7 +4,7 @@
 //
 // To add an endpoint, define it in endpoints.go and call its Serve method in the server. Then
 // add it to docs/api.md, to the allowed callers in test/adversary/access_test.go, and to the
-// allowed routes in test/privacy/rules_test.go.
+// allowed endpoints in test/privacy/rules_test.go.
 package api
 
 import (
@@ -104,7 +104,7 @@ func (e Endpoint[A]) CallUpTo(maxAnswer int, args A, body []byte) rpc.Call {
 	return rpc.Call{Path: e.Path(args), Body: body, Limit: maxAnswer}
 }
 
-// Serve adds the endpoint to a node's routes.
+// Serve adds the endpoint to a node's endpoints.
 func (e Endpoint[A]) Serve(mux *rpc.Mux, handle Handler[A]) {
 	var allowed []rpc.Group
 	for _, caller := range e.Callers {
@@ -124,7 +124,7 @@ func (e Endpoint[A]) Serve(mux *rpc.Mux, handle Handler[A]) {
 	}, allowed...)
 }
 
-// NewMux returns the routes that every replica and worker has.
+// NewMux returns the endpoints that every replica and worker has.
 func NewMux(position int, client *rpc.Client) *rpc.Mux {
 	mux := rpc.NewMux(position)
 	Stats.Serve(mux, func(context.Context, rpc.Request, None) ([]byte, error) {

@@ -26,7 +26,7 @@ var (
 	Boot   = define[None]("/boot", 0, 8, replicas)
 	Append = define[LogArgs]("/append/{round}/{log}", intake.MaxBatch*onion.Size, 4, gateways)
 	Copy   = define[CopyArgs]("/copy/{round}/{log}/{offset}", intake.MaxBacklog*onion.Size, 0, workers)
-	Seal   = define[LogArgs]("/seal/{round}/{log}", 0, 512, replicas, workers)
+	Freeze = define[LogArgs]("/freeze/{round}/{log}", 0, 512, replicas, workers)
 	Onions = define[OnionsArgs]("/onions/{round}/{log}/{count}", 0, Varies, workers)
 )
 
@@ -51,11 +51,11 @@ var (
 	StoredOutcome = define[uint64]("/ended/{round}", 0, record.MaxSize, workers, gateways)
 	StoredTable   = define[ShardArgs]("/kept/{round}/{shard}", 0, Varies, workers)
 	StoredPage    = define[ShardArgs]("/page/{round}/{shard}", 0, Varies, workers)
-	StoredRounds  = define[None]("/shelf", 0, Varies, workers)
+	StoredRounds  = define[None]("/rounds", 0, Varies, workers)
 )
 
-// ShareSize is the length of one replica's share of a round's secret.
-const ShareSize = 2 * len(mix.Secret{})
+// SecretShareSize is the length of one replica's share of a round's secret.
+const SecretShareSize = 2 * len(mix.Secret{})
 
 // Served by replicas. Other positions learn only an offer and a signature, and gateways
 // learn nothing about the secret.
@@ -64,7 +64,7 @@ var (
 	Offer     = define[uint64]("/offer/{round}", 0, 512, Caller{netconf.Replica, Any})
 	Signature = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
 	Secret    = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
-	Share     = define[uint64]("/share/{round}", len(mix.Digest{})+ShareSize, ShareSize, replicas)
+	Share     = define[uint64]("/share/{round}", len(mix.Digest{})+SecretShareSize, SecretShareSize, replicas)
 	History   = define[uint64]("/history/{round}", 0, record.MaxSize, gateways)
 	Accepted  = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
 	Gateways  = define[None]("/gateways", 1024, 64<<10, gateways)
@@ -73,7 +73,7 @@ var (
 	Leader    = define[None]("/leader", 0, 0, operators)
 
 	// The longest message holds a configuration, and all revocations in under 600 kB.
-	ConfigSync = define[None]("/news", 256, 2*netconf.MaxFile, Caller{netconf.Replica, Any}, workers, gateways, operators)
+	ConfigSync = define[None]("/config", 256, 2*netconf.MaxFile, Caller{netconf.Replica, Any}, workers, gateways, operators)
 	Publish    = define[None]("/publish", 2*netconf.MaxFile, 0, operators)
 
 	records = map[string]Endpoint[uint64]{

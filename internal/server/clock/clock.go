@@ -22,7 +22,7 @@ const (
 )
 
 // A Clock tells the position's time: the median of the replicas' clocks, so that
-// no one wrong clock, this node's included, opens, seals or aborts a round.
+// no one wrong clock, this node's included, opens, freezes or aborts a round.
 // Between readings it runs on the local monotonic clock.
 type Clock struct {
 	schedule netconf.Schedule

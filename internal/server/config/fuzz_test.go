@@ -24,14 +24,14 @@ func FuzzFiles(f *testing.F) {
 	path := nt.WriteNode(dir, file.Network, file.Data, cert, founders.SigningKeys[0])
 	get := func(name string) []byte { return nt.Must(os.ReadFile(filepath.Join(dir, name))) }
 	f.Add(nt.Must(toml.Marshal(file)), get("cert.pem"), get("key.pem"), get("signing.pem"))
-	description := nt.Must(n.Newest().Marshal())
+	configuration := nt.Must(n.Newest().Marshal())
 	f.Fuzz(func(t *testing.T, text, cert, key, signing []byte) {
 		var named File
 		netconf.DecodeTOML(text, &named)
 		if strings.ContainsAny(named.Network+named.Cert+named.Key+named.SigningKey, `/\`) {
 			return // the fuzzer must not read this machine's other files
 		}
-		for name, b := range map[string][]byte{"network.toml": description, "node.toml": text, "cert.pem": cert, "key.pem": key, "signing.pem": signing} {
+		for name, b := range map[string][]byte{"network.toml": configuration, "node.toml": text, "cert.pem": cert, "key.pem": key, "signing.pem": signing} {
 			if err := os.WriteFile(filepath.Join(dir, name), b, 0o600); err != nil {
 				t.Fatal(err)
 			}

@@ -14,7 +14,7 @@ import (
 func TestReloadKeepsTheOldIfTheNewIsBad(t *testing.T) {
 	f := newFolder(t, netconf.Replica)
 	n, signing := nt.Must(f.load()), f.founders.SigningKeys[0]
-	first, description := n.Certificate(), f.get("network.toml")
+	first, configuration := n.Certificate(), f.get("network.toml")
 	for want, spoil := range map[string]func(){
 		"has expired":           func() { f.issue(netconf.Replica, 0, -time.Hour, signing) },
 		"from another network":  func() { f.issue(netconf.Replica, 1, time.Hour, signing) },
@@ -33,7 +33,7 @@ func TestReloadKeepsTheOldIfTheNewIsBad(t *testing.T) {
 		if !n.Certificate().Leaf.Equal(first.Leaf) || n.SigningKeyFor(signing.Public().(ed25519.PublicKey)) == nil {
 			t.Fatalf("%q: the node lost its keys", want)
 		}
-		f.put("network.toml", description)
+		f.put("network.toml", configuration)
 		nt.WriteNode(f.dir, "network.toml", "data", *first, signing)
 		f.check(n.Reload())
 	}

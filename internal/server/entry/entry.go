@@ -41,7 +41,7 @@ type store struct {
 	lastShard atomic.Int64 // how many onions the last intake shard had
 }
 
-// Open adds the storage's routes to a worker. Use it as worker.Config.OpenStore.
+// Open adds the storage's endpoints to a worker. Use it as worker.Config.OpenStore.
 func (c Config) Open(w *worker.Worker) worker.Store {
 	s := &store{
 		Config:  c,
@@ -54,7 +54,7 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 	api.Boot.Serve(w.Mux, s.serveBoot)
 	api.Append.Serve(w.Mux, s.serveAppend)
 	api.Copy.Serve(w.Mux, s.serveCopy)
-	api.Seal.Serve(w.Mux, s.serveSeal)
+	api.Freeze.Serve(w.Mux, s.serveFreeze)
 	api.Onions.Serve(w.Mux, s.serveOnions)
 
 	api.Keep.Serve(w.Mux, worker.Timed(w, health.Replied, s.serveKeep))

@@ -25,7 +25,7 @@ import (
 // Uploads are stored by chain replication. A shard is made of several intake logs
 // (record.Assignment), and each log is synced by two workers, its head and its tail.
 //
-//	gateway ─ /append ─ head ─ /copy ─ tail;  replica ─ /seal ─ either;  then input i
+//	gateway ─ /append ─ head ─ /copy ─ tail;  replica ─ /freeze ─ either;  then input i
 
 // intakeFile holds a log's onions until the round's cutoff. An attacker who seizes it learns
 // only what the clients' own connections carried.
@@ -56,7 +56,7 @@ type logCopy struct {
 	lastBatch *atomic.Pointer[time.Time]
 }
 
-// quietTime is how long a worker must have had no batch, on any of its logs, before it seals one.
+// quietTime is how long a worker must have had no batch, on any of its logs, before it freezes one.
 const quietTime = 250 * time.Millisecond
 
 func (h logCopy) touch() { h.lastBatch.Store(new(time.Now())) }
@@ -93,18 +93,18 @@ func (r *round) logs() *worker.Future[map[int]logCopy] {
 	})
 }
 
-// catchUp restores a log that this worker stored before it restarted. It seals the other copy
-// and fetches it. Sealing loses nothing, since the log could accept no more onions anyway.
+// catchUp restores a log that this worker stored before it restarted. It freezes the other copy
+// and fetches it. Freezing loses nothing, since the log could accept no more onions anyway.
 func (r *round) catchUp(log *intake.Log, i int, other netconf.ID) error {
-	var sealed intake.Sealed
-	b, err := r.Client.First(r.Ctx, rpc.Hedge{Calls: api.Seal.Call(api.LogArgs{Round: r.Number, Log: i}, nil).Each([]netconf.ID{other})})
+	var frozen intake.Frozen
+	b, err := r.Client.First(r.Ctx, rpc.Hedge{Calls: api.Freeze.Call(api.LogArgs{Round: r.Number, Log: i}, nil).Each([]netconf.ID{other})})
 	if err == nil {
-		err = json.Unmarshal(b, &sealed)
+		err = json.Unmarshal(b, &frozen)
 	}
-	if err != nil || sealed.State != intake.Whole {
+	if err != nil || frozen.State != intake.Whole {
 		return err
 	}
-	onions, err := r.Client.First(r.Ctx, rpc.Hedge{Calls: r.onionsCall(i, sealed.Source).Each([]netconf.ID{other})})
+	onions, err := r.Client.First(r.Ctx, rpc.Hedge{Calls: r.onionsCall(i, frozen.Source).Each([]netconf.ID{other})})
 	if err != nil {
 		return err
 	}
@@ -176,23 +176,23 @@ func (s *store) serveCopy(ctx context.Context, req rpc.Request, args api.CopyArg
 	return nil, h.Copy(r.Ctx, args.Offset, req.Body)
 }
 
-// serveSeal lets the gateways finish forwarding the uploads that reached them in time. After
-// the deadline it waits until no batch has come for quietTime, but never past LastSeal.
-func (s *store) serveSeal(ctx context.Context, req rpc.Request, args api.LogArgs) ([]byte, error) {
+// serveFreeze lets the gateways finish forwarding the uploads that reached them in time. After
+// the deadline it waits until no batch has come for quietTime, but never past LastFreeze.
+func (s *store) serveFreeze(ctx context.Context, req rpc.Request, args api.LogArgs) ([]byte, error) {
 	r, h, err := s.findLog(ctx, args.Round, args.Log)
 	if err != nil {
 		return nil, err
 	}
 	if req.From.Role == netconf.Worker && req.From != h.head && req.From != h.tail {
-		return nil, rpc.ErrConflict // among workers, only the log's other replica may seal it, in order to catch up
+		return nil, rpc.ErrConflict // among workers, only the log's other replica may freeze it, in order to catch up
 	}
 	for h.lastBatch.Load() != nil && !r.Clock.Now().Before(r.Net.Deadline(r.Number)) {
-		left := min(time.Until(h.lastBatch.Load().Add(quietTime)), r.Net.LastSeal(r.Number).Sub(r.Clock.Now()))
+		left := min(time.Until(h.lastBatch.Load().Add(quietTime)), r.Net.LastFreeze(r.Number).Sub(r.Clock.Now()))
 		if left <= 0 || !sleep.For(r.Ctx, left) {
 			break
 		}
 	}
-	return json.Marshal(h.Seal())
+	return json.Marshal(h.Freeze())
 }
 
 func (s *store) serveOnions(ctx context.Context, req rpc.Request, args api.OnionsArgs) ([]byte, error) {
@@ -208,14 +208,14 @@ func (s *store) serveOnions(ctx context.Context, req rpc.Request, args api.Onion
 
 // PeelEarly decrypts the onions of shard i's first log as they arrive, if this worker stores
 // that log, so that little is left for after the deadline. The first log has the shard's number.
-func (r *round) PeelEarly(shard *mix.Shard, i int, sealed <-chan struct{}) {
+func (r *round) PeelEarly(shard *mix.Shard, i int, frozen <-chan struct{}) {
 	held, _ := r.logs().Wait(r.Ctx)
 	shard.Reserve(r.store.expected())
 	for h, ok := held[i]; ok; {
 		shard.Peel(h.All())
 		select {
 		case <-time.After(100 * time.Millisecond):
-		case <-sealed:
+		case <-frozen:
 			return
 		}
 	}
@@ -240,7 +240,7 @@ func (r *round) Input(i int) *worker.Future[[]byte] {
 		var g errgroup.Group
 		for k, log := range assignment.LogsOf(i) {
 			g.Go(func() (err error) {
-				parts[k], err = r.sealedLog(log, assignment.Logs[log], logged.Shards[i][k], r.Late(step))
+				parts[k], err = r.frozenLog(log, assignment.Logs[log], logged.Shards[i][k], r.Late(step))
 				return err
 			})
 		}
@@ -257,9 +257,9 @@ func (r *round) Input(i int) *worker.Future[[]byte] {
 	})
 }
 
-// sealedLog returns the wanted prefix of an intake log, from this worker's own copy
+// frozenLog returns the wanted prefix of an intake log, from this worker's own copy
 // or from one of the two workers that store it.
-func (r *round) sealedLog(log int, holders [2]record.Holder, want mix.Source, late <-chan struct{}) ([]byte, error) {
+func (r *round) frozenLog(log int, holders [2]record.Holder, want mix.Source, late <-chan struct{}) ([]byte, error) {
 	if want.Len == 0 {
 		return nil, nil
 	}

@@ -120,15 +120,15 @@ func (s *store) repairRound(ctx context.Context, number uint64) error {
 
 	edition := s.Net.At(number)
 	claimable := number >= s.Net.Oldest(s.Clock.Now())
-	for i := range max(len(ended.Keepers), board.Pages(edition)) {
-		if i >= len(ended.Keepers) || !slices.Contains(ended.Keepers[i][:], s.Self.Index) {
+	for i := range max(len(ended.ReplyReplicas), board.Pages(edition)) {
+		if i >= len(ended.ReplyReplicas) || !slices.Contains(ended.ReplyReplicas[i][:], s.Self.Index) {
 			if s.boards.Has(number, i) { // the round aborted, or others were quicker
 				err = errors.Join(err, s.boards.Drop(number, i))
 			}
 			continue
 		}
 
-		others := slices.DeleteFunc(record.Remaining(s.Net, number, ended.Keepers[i]), func(id netconf.ID) bool { return id == s.Self })
+		others := slices.DeleteFunc(record.Remaining(s.Net, number, ended.ReplyReplicas[i]), func(id netconf.ID) bool { return id == s.Self })
 		if table := durable.Name(repliesFile, number, i); claimable && !durable.Has(s.Disk, table) {
 			err = errors.Join(err, s.copy(ctx, others, s.tableCall(api.StoredTable, number, i), func(b []byte) error { return s.Disk.Write(table, b) }))
 		}

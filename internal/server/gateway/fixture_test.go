@@ -59,7 +59,7 @@ func withFixture(t *testing.T, gateways, capacity int, test func(*fixture)) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		f := &fixture{T: t, ctx: ctx, onions: map[uint64][]onion.ID{}, admitted: map[int]record.Admissions{}}
-		f.net, f.founders = nt.Found(func(d *netconf.Description) {
+		f.net, f.founders = nt.Found(func(d *netconf.Configuration) {
 			d.Period = period
 			d.Capacity = capacity
 			d.Positions[0].Gateways = nil
@@ -90,7 +90,7 @@ func (f *fixture) sleepUntil(round uint64, offset time.Duration) {
 
 // answer plays the replicas and the workers. An onion's reply begins with its ID.
 func (f *fixture) answer(ctx context.Context, from int, at string, body []byte) []byte {
-	route := rpctest.Route(at)
+	route := rpctest.Endpoint(at)
 	round, _ := strconv.ParseUint(path.Base(at), 10, 64)
 	if parts := strings.Split(at, "/"); len(parts) > 2 {
 		round, _ = strconv.ParseUint(parts[2], 10, 64)
@@ -135,7 +135,7 @@ func (f *fixture) answer(ctx context.Context, from int, at string, body []byte) 
 		}
 		return make([]byte, 4)
 	case "outcome":
-		return record.Outcome.Encode(record.Ended{Committed: true, Keepers: [][2]int{{0, 1}, {1, 0}}})
+		return record.Outcome.Encode(record.Ended{Committed: true, ReplyReplicas: [][2]int{{0, 1}, {1, 0}}})
 	case "leaf":
 		return make([]byte, onion.BoxSize)
 	case "lookup":

@@ -49,8 +49,8 @@ const (
 const NoMajority Moment = "no_majority"
 
 // Answered is when another position gave a replica its "offer" or its "signature".
-func Answered(route string, position int) Moment {
-	return Moment(fmt.Sprintf("%s_%d", route, position))
+func Answered(endpoint string, position int) Moment {
+	return Moment(fmt.Sprintf("%s_%d", endpoint, position))
 }
 
 // Expiry is when the first of a chain's certificates expires.
@@ -101,11 +101,11 @@ type Report struct {
 	First  uint64  `json:"first_round"` // open when it started
 	Open   uint64  `json:"open_round"`
 	// Good is the last round that it saw commit or, past position 1, sent replies for.
-	Good      uint64  `json:"last_good_round"`
-	Committed int     `json:"committed,omitempty"` // these three count from its start
-	Aborted   int     `json:"aborted,omitempty"`
-	Backups   int     `json:"stand_ins,omitempty"`
-	Rounds    []Round `json:"rounds"` // oldest first
+	Good           uint64  `json:"last_good_round"`
+	Committed      int     `json:"committed,omitempty"` // these three count from its start
+	Aborted        int     `json:"aborted,omitempty"`
+	BackupRequests int     `json:"stand_ins,omitempty"`
+	Rounds         []Round `json:"rounds"` // oldest first
 }
 
 // A Recorder collects a node's Report. It is safe for concurrent use. A nil Recorder
@@ -180,7 +180,7 @@ func (d *Recorder) RecordBackup(round uint64, other netconf.ID) {
 	d.locked(func() {
 		if r := d.round(round); !slices.Contains(r.BackupFor, other) {
 			r.BackupFor = append(r.BackupFor, other)
-			d.totals.Backups++
+			d.totals.BackupRequests++
 		}
 	})
 }

@@ -41,8 +41,8 @@ func TestARecorderCountsOnceAndForgets(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 		}
-		if r := d.Report(); r.Committed != 100 || r.Backups != 100 || len(r.Rounds) != Kept+1 {
-			t.Errorf("%d commits, %d stand-ins and %d rounds", r.Committed, r.Backups, len(r.Rounds))
+		if r := d.Report(); r.Committed != 100 || r.BackupRequests != 100 || len(r.Rounds) != Kept+1 {
+			t.Errorf("%d commits, %d stand-ins and %d rounds", r.Committed, r.BackupRequests, len(r.Rounds))
 		}
 	})
 }

@@ -71,7 +71,7 @@ type node struct {
 
 // newCluster makes three empty folders, and starts nothing.
 func newCluster(t testing.TB) *cluster {
-	n, founders := nt.Found(func(d *netconf.Description) {
+	n, founders := nt.Found(func(d *netconf.Configuration) {
 		for i := range replicas {
 			d.Positions[0].Replicas[i].Ledger = freeAddress(t)
 		}
@@ -94,9 +94,9 @@ func newCluster(t testing.TB) *cluster {
 }
 
 // enrol gives a replica a new key, and files of its own.
-func (c *cluster) enrol(i int, description []byte) *config.Node {
+func (c *cluster) enrol(i int, configuration []byte) *config.Node {
 	dir := c.t.TempDir()
-	check(c.t, os.WriteFile(filepath.Join(dir, "network.toml"), description, 0o600))
+	check(c.t, os.WriteFile(filepath.Join(dir, "network.toml"), configuration, 0o600))
 	cert := nt.Must(c.issuer.Issue(netconf.ID{Position: 1, Role: netconf.Replica, Index: i}, time.Now(), time.Hour))
 	return nt.Must(config.Load(nt.WriteNode(dir, "network.toml", ".", cert, c.founders.SigningKeys[0])))
 }

@@ -68,7 +68,7 @@ func (l firstRound) Wait(_ context.Context, round uint64, kind string) ([]byte, 
 }
 
 // Another position gets an offer and a signature from a replica, and no more.
-func FuzzRoutes(f *testing.F) {
+func FuzzEndpoints(f *testing.F) {
 	n, founders := nt.Found()
 	keys, secret := nt.Keys(n, 1), mix.Secret(bytes.Repeat([]byte("secret! "), 6))
 	plan := record.Planned{Format: mix.Format, Edition: n.At(1).Digest, Secret: secret.Hash(), Offer: keys.Offers[1]}
@@ -92,8 +92,8 @@ func FuzzRoutes(f *testing.F) {
 			defer r.secrets.eraseFiles(func(uint64) bool { return true })
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			answer, route := rpctest.Call(ctx, r, from, path, body), rpctest.Route(path)
-			if answer != nil && from.Position != 2 && route != "offer" && route != "signature" {
+			answer, endpoint := rpctest.Call(ctx, r, from, path, body), rpctest.Endpoint(path)
+			if answer != nil && from.Position != 2 && endpoint != "offer" && endpoint != "signature" {
 				t.Fatalf("%v was given %s", from, path)
 			}
 			if bytes.Contains(answer, secret[:]) && (from.Position != 2 || from.Role != netconf.Replica && from.Role != netconf.Worker) {

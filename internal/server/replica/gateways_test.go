@@ -41,7 +41,7 @@ type registryFixture struct {
 
 func testRegistry(t *testing.T, test func(*testing.T, *registryFixture)) {
 	bubble.Test(t, func(t *testing.T) {
-		n, founders := nt.Found(func(d *netconf.Description) {
+		n, founders := nt.Found(func(d *netconf.Configuration) {
 			d.Genesis = time.Now()
 			d.Period = 30 * time.Second
 			d.Positions[0].Gateways = []netconf.Node{{Address: "a:1"}, {Address: "b:1"}}

@@ -78,7 +78,7 @@ type Replica struct {
 	reported reportedLengths // at position 1
 }
 
-// New sets up a replica's routes.
+// New sets up a replica's endpoints.
 func New(cfg Config) *Replica {
 	p := cfg.Self.Position
 	r := &Replica{Config: cfg, Mux: api.NewMux(p, cfg.Client), clock: clock.New(cfg.Net, p, cfg.Client)}

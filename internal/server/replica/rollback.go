@@ -12,7 +12,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// If both workers that store an intake log have restarted, the seal takes the longer copy. That is right
+// If both workers that store an intake log have restarted, the freeze takes the longer copy. That is right
 // if at most one of the two disks is old, which is the fault model. Two old disks look just like a
 // log that never grew, so the evidence has to come from elsewhere: gateways report the lengths at
 // which they were told "accepted". A copy that is shorter than that has lost accepted onions, and
@@ -22,7 +22,7 @@ import (
 // They are used only after both workers have restarted, so a gateway that lies cannot abort
 // any other round.
 
-// reportGrace is how long after the last seal the gateways' reports are waited for.
+// reportGrace is how long after the last freeze the gateways' reports are waited for.
 const reportGrace = 300 * time.Millisecond
 
 var errRolledBack = errors.New("both copies of an intake log lack onions that were accepted")
@@ -59,12 +59,12 @@ func (r *Replica) serveAccepted(_ context.Context, req rpc.Request, round uint64
 
 // checkRollback returns an error if the copy that was chosen for a log, of the given length,
 // is known to lack accepted onions.
-func (r round) checkRollback(ctx context.Context, log int, copies [2]intake.Sealed, length int) error {
+func (r round) checkRollback(ctx context.Context, log int, copies [2]intake.Frozen, length int) error {
 	if copies[0].State == intake.Whole || copies[1].State == intake.Whole {
 		return nil
 	}
 	// Give the gateways' reports time to arrive.
-	if err := r.clock.SleepUntil(ctx, r.Net.LastSeal(r.number).Add(reportGrace)); err != nil {
+	if err := r.clock.SleepUntil(ctx, r.Net.LastFreeze(r.number).Add(reportGrace)); err != nil {
 		return err
 	}
 

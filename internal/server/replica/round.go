@@ -87,10 +87,10 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 		return err
 	}
 
-	// The seal runs beside commit, and not before it, so that commit's requests for the
+	// The freeze runs beside commit, and not before it, so that commit's requests for the
 	// replies are already waiting in every position when the input is logged.
 	wg.Go(func() {
-		decide(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) { return r.seal(ctx, assignment) })
+		decide(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) { return r.freeze(ctx, assignment) })
 	})
 	_, err = decide(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, assignment) })
 	return err
@@ -264,11 +264,11 @@ func (r round) assign(ctx context.Context, shards int) (record.Assignment, error
 	return record.NewAssignment(shards, live, r.Random)
 }
 
-// seal makes position 1's input record. It closes every intake log, and takes the length and
+// freeze makes position 1's input record. It closes every intake log, and takes the length and
 // digest of a copy that has every accepted onion. It does not wait for a log's second worker
 // if the first one's copy is complete.
-func (r round) seal(ctx context.Context, assignment record.Assignment) (mix.Input, error) {
-	if err := r.clock.SleepUntil(ctx, r.Net.Seal(r.number)); err != nil {
+func (r round) freeze(ctx context.Context, assignment record.Assignment) (mix.Input, error) {
+	if err := r.clock.SleepUntil(ctx, r.Net.Freeze(r.number)); err != nil {
 		return mix.Input{}, err
 	}
 
@@ -279,7 +279,7 @@ func (r round) seal(ctx context.Context, assignment record.Assignment) (mix.Inpu
 		input.Shards[shard] = parts
 		for k, log := range assignment.LogsOf(shard) {
 			g.Go(func() (err error) {
-				parts[k], err = r.sealLog(ctx, log, assignment.Logs[log])
+				parts[k], err = r.freezeLog(ctx, log, assignment.Logs[log])
 				return err
 			})
 		}
@@ -321,10 +321,10 @@ func (r round) collectInput(ctx context.Context, shards int) (mix.Input, error) 
 	return input, nil
 }
 
-func (r round) sealLog(ctx context.Context, i int, pair [2]record.Holder) (mix.Source, error) {
+func (r round) freezeLog(ctx context.Context, i int, pair [2]record.Holder) (mix.Source, error) {
 	var mu sync.Mutex
-	var copies [2]intake.Sealed
-	calls := api.Seal.Call(api.LogArgs{Round: r.number, Log: i}, nil).Each(record.Workers(pair[0].Worker, pair[1].Worker))
+	var copies [2]intake.Frozen
+	calls := api.Freeze.Call(api.LogArgs{Round: r.number, Log: i}, nil).Each(record.Workers(pair[0].Worker, pair[1].Worker))
 	for k := range calls {
 		calls[k].Check = func(b []byte) error {
 			mu.Lock()
@@ -369,14 +369,14 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 	if err != nil {
 		return record.Ended{}, err
 	}
-	ended := record.Ended{Committed: true, HomeKey: assignment.HomeKey, Keepers: make([][2]int, len(hedges))}
+	ended := record.Ended{Committed: true, ShardKey: assignment.ShardKey, ReplyReplicas: make([][2]int, len(hedges))}
 	for i, kept := range answers {
 		// Each answer is the digest of the shard's page of the board. If the two could
 		// differ, position 3 could choose which readers see which knocks.
 		if !bytes.Equal(kept[0].Body, kept[1].Body) {
 			return record.Ended{}, errors.New("the last position gave out two versions of the board")
 		}
-		ended.Keepers[i] = [2]int{hedges[i].Calls[kept[0].Index].To.Index, hedges[i].Calls[kept[1].Index].To.Index}
+		ended.ReplyReplicas[i] = [2]int{hedges[i].Calls[kept[0].Index].To.Index, hedges[i].Calls[kept[1].Index].To.Index}
 	}
 	return ended, nil
 }

@@ -190,7 +190,7 @@ func (s *secretStore) sweep(ctx context.Context) {
 	agreeing, cancel := context.WithTimeout(ctx, time.Second)
 	s.clock.Agreed(agreeing)
 	cancel()
-	for ok := true; ok; ok = sleep.For(ctx, s.Net.ShareSweepInterval()) {
+	for ok := true; ok; ok = sleep.For(ctx, s.Net.SecretShareSweepInterval()) {
 		s.eraseFiles(s.ended)
 		s.mu.Lock()
 		for round, h := range s.secrets {

@@ -17,7 +17,7 @@ import (
 // share can make the same one again.
 const (
 	partSize  = len(mix.Secret{})
-	shareSize = api.ShareSize // two parts
+	shareSize = api.SecretShareSize // two parts
 )
 
 func share(secret *mix.Secret, replica int) []byte {

@@ -30,7 +30,7 @@ const (
 	ErrBadRequest  Status = http.StatusBadRequest
 	ErrForbidden   Status = http.StatusForbidden
 	ErrMissing     Status = http.StatusNotFound
-	ErrConflict    Status = http.StatusConflict // it contradicts what is logged or sealed
+	ErrConflict    Status = http.StatusConflict // it contradicts what is logged or frozen
 	ErrGone        Status = http.StatusGone     // the round has ended
 	ErrEarly       Status = http.StatusTooEarly // the round has not begun
 	ErrUnavailable Status = http.StatusServiceUnavailable

@@ -7,7 +7,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// Shortcut makes the client answer calls to its own node in memory, through the same routes
+// Shortcut makes the client answer calls to its own node in memory, through the same endpoints
 // and checks. The answer is the handler's own buffer, so the caller must not change it. Call
 // Shortcut before the client is used. It has no effect on a node whose file gives a route to
 // itself.

@@ -20,10 +20,10 @@ func TestAShortcutSkipsNoCheck(t *testing.T) {
 		t.Errorf("got %q, %v", got, err)
 	}
 	for name, call := range map[string]Call{
-		"another group's route": {Path: "/theirs"},
-		"a long request":        {Path: "/ours", Body: []byte("hello"), Limit: 5},
-		"a long answer":         {Path: "/ours", Body: []byte("hi"), Limit: 1},
-		"a rejected answer":     {Path: "/ours", Check: func([]byte) error { return errors.New("no") }},
+		"another group's endpoint": {Path: "/theirs"},
+		"a long request":           {Path: "/ours", Body: []byte("hello"), Limit: 5},
+		"a long answer":            {Path: "/ours", Body: []byte("hi"), Limit: 1},
+		"a rejected answer":        {Path: "/ours", Check: func([]byte) error { return errors.New("no") }},
 	} {
 		call.To = self
 		if _, err := c.Do(t.Context(), call); err == nil {

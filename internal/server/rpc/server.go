@@ -24,7 +24,7 @@ type Group struct {
 	Role     netconf.Role
 }
 
-// A Request is a call that has passed its route's checks.
+// A Request is a call that has passed its endpoint's checks.
 type Request struct {
 	From netconf.ID
 	Args []uint64 // the path's numbers, in order; all but a {round} fit in 31 bits
@@ -36,7 +36,7 @@ type Request struct {
 // after it returns.
 type Handler func(context.Context, Request) ([]byte, error)
 
-// A Mux is a node's routes. Each route names who may call it.
+// A Mux is a node's endpoints. Each endpoint names who may call it.
 type Mux struct {
 	Position int // the node's own
 	mux      http.ServeMux
@@ -59,7 +59,7 @@ func WithCaller(ctx context.Context, id netconf.ID) context.Context {
 // ServeHTTP answers a request whose context is from WithCaller.
 func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) { m.mux.ServeHTTP(w, r) }
 
-// Handle adds a route, which takes bodies of at most limit bytes.
+// Handle adds an endpoint, which takes bodies of at most limit bytes.
 func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {
 	m.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		var body []byte
@@ -149,7 +149,7 @@ func Listen(ctx context.Context, node *config.Node) (net.Listener, error) {
 
 // A node whose configuration is stale may not know of a revocation. It serves only these
 // paths, which disclose nothing that a revoked node may not have.
-var servedWhileStale = []string{PingPath, "/time", "/news"}
+var servedWhileStale = []string{PingPath, "/time", "/config"}
 
 // Serve answers calls over mutual TLS until ctx ends.
 func Serve(ctx context.Context, l net.Listener, node *config.Node, h http.Handler, log *slog.Logger) error {

@@ -76,7 +76,7 @@ func (l *lone) answer(ctx context.Context, to netconf.ID, path string, body []by
 	switch {
 	case path == "/time":
 		return rpctest.Time()
-	case rpctest.Route(path) == "output":
+	case rpctest.Endpoint(path) == "output":
 		return l.output(l.Self.Position, int(path[len(path)-1]-'0'))
 	case to.Position != l.Self.Position:
 		return l.piece
@@ -104,7 +104,7 @@ func (l *lone) call(t *testing.T, from netconf.ID, path string, body []byte) []b
 	return answer
 }
 
-// A worker that stayed out of the round would give nothing to anyone, and pass FuzzRoutes.
+// A worker that stayed out of the round would give nothing to anyone, and pass FuzzEndpoints.
 func TestALoneWorkerHasPiecesToGiveAway(t *testing.T) {
 	n, _ := nt.Found()
 	bubble.Test(t, func(t *testing.T) {
@@ -126,11 +126,11 @@ func TestALoneWorkerHasPiecesToGiveAway(t *testing.T) {
 
 // Output goes only to the next position's workers, replies only to the previous
 // one's, the board only to the first one's, and nothing else leaves the position.
-func FuzzRoutes(f *testing.F) {
+func FuzzEndpoints(f *testing.F) {
 	n, _ := nt.Found()
 	for _, call := range [][2]string{
 		{"worker1.p1", "/cell/1/1/1"}, {"worker1.p1", "/onions/1/0/0"}, {"worker1.p1", "/kept/1/0"},
-		{"replica0.p1", "/seal/1/0"}, {"replica0.p1", "/keep/1/0"}, {"replica0.p1", "/boot"}, {"worker0.p2", "/output/1/1"},
+		{"replica0.p1", "/freeze/1/0"}, {"replica0.p1", "/keep/1/0"}, {"replica0.p1", "/boot"}, {"worker0.p2", "/output/1/1"},
 	} {
 		f.Add(uint8(0), call[0], call[1], []byte{}, []byte{})
 	}
@@ -142,7 +142,7 @@ func FuzzRoutes(f *testing.F) {
 	f.Add(uint8(2), "worker0.p2", "/reply/1/1", []byte{}, make([]byte, onion.SizeAt(3)))
 	f.Add(uint8(2), "worker0.p1", "/board/1/1", []byte{}, make([]byte, onion.SizeAt(3)))
 	f.Add(uint8(0), "replica0.p1", "/keep/1/1", []byte{}, make([]byte, onion.BoxSize))
-	for _, path := range []string{"/leaf/1/0/0", "/ended/1", "/page/1/0", "/shelf"} {
+	for _, path := range []string{"/leaf/1/0/0", "/ended/1", "/page/1/0", "/rounds"} {
 		f.Add(uint8(0), "gateway0.p1", path, []byte{}, []byte{})
 	}
 	folder := durable.Dir(f.TempDir())
@@ -151,13 +151,13 @@ func FuzzRoutes(f *testing.F) {
 		p := int(index)%onion.Positions + 1
 		bubble.Test(t, func(t *testing.T) {
 			l := newLone(n, p, folder, piece)
-			route := rpctest.Route(path)
-			if slices.Contains([]string{"output", "reply", "board"}, route) && len(body) == 0 {
+			endpoint := rpctest.Endpoint(path)
+			if slices.Contains([]string{"output", "reply", "board"}, endpoint) && len(body) == 0 {
 				body = l.keys[:] // the fuzzer would never guess it
 			}
 			answer := l.call(t, from, path, body)
-			neighbour := from.Role == netconf.Worker && (route == "output" && from.Position == p+1 || route == "reply" && from.Position == p-1 ||
-				route == "board" && from.Position == 1 && p == 3)
+			neighbour := from.Role == netconf.Worker && (endpoint == "output" && from.Position == p+1 || endpoint == "reply" && from.Position == p-1 ||
+				endpoint == "board" && from.Position == 1 && p == 3)
 			if answer != nil && from.Position != p && !neighbour {
 				t.Errorf("position %d gave %s to %v", p, path, from)
 			}

@@ -198,10 +198,10 @@ func (r *Round) peeled(i int) *Future[*mix.Peeled] {
 // shard, even after an error.
 func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []byte, spent time.Duration, err error) {
 	if r.Self.Position == 1 {
-		sealed := r.Store.Input(i)
+		frozen := r.Store.Input(i)
 		shard = mixer.NewShard(i)
-		r.Store.PeelEarly(shard, i, sealed.Done)
-		input, err = sealed.Wait(r.Ctx)
+		r.Store.PeelEarly(shard, i, frozen.Done)
+		input, err = frozen.Wait(r.Ctx)
 	} else {
 		received := r.received(mixer.Shape, i)
 		shard = mixer.NewShard(i)

@@ -58,10 +58,10 @@ type Store interface {
 
 // A RoundStore is a Store's part in one round.
 type RoundStore interface {
-	// Input returns the sealed onions of shard i.
+	// Input returns the frozen onions of shard i.
 	Input(i int) *Future[[]byte]
-	// PeelEarly opens the onions of shard i as they are uploaded, until sealed is closed.
-	PeelEarly(shard *mix.Shard, i int, sealed <-chan struct{})
+	// PeelEarly opens the onions of shard i as they are uploaded, until frozen is closed.
+	PeelEarly(shard *mix.Shard, i int, frozen <-chan struct{})
 	// Stopped is called once all of the round's steps have stopped.
 	Stopped()
 }
@@ -81,7 +81,7 @@ type Worker struct {
 	rounds map[uint64]*Round
 }
 
-// New sets up a worker's routes.
+// New sets up a worker's endpoints.
 func New(cfg Config) *Worker {
 	p := cfg.Self.Position
 	w := &Worker{

@@ -14,7 +14,7 @@ import (
 
 // One poll's answer is delayed, so the client believes that round trips are long. Then its claims are lost.
 func TestOneSlowAnswerDoesNotDrawOutTheFirstClaims(t *testing.T) {
-	n, _ := nt.Found(func(d *netconf.Description) { d.Period = 30 * time.Second })
+	n, _ := nt.Found(func(d *netconf.Configuration) { d.Period = 30 * time.Second })
 	now := n.Deadline(1)
 	m := core.New(core.Config{Net: n, Seed: 1}, now)
 	known := wire.Ticket{Key: ticket.ClientKey{1}}

@@ -14,7 +14,7 @@ import (
 // The thief of a gateway has the client's key, and sits on its path. He answers its
 // datagrams, and blocks every handshake, since his certificate would not pass for long.
 func TestAKeyIsGivenUpIfNoHandshakeRenewsIt(t *testing.T) {
-	n, _ := nt.Found(func(d *netconf.Description) { d.Period = 30 * time.Second })
+	n, _ := nt.Found(func(d *netconf.Configuration) { d.Period = 30 * time.Second })
 	start := n.Deadline(1)
 	now := start
 	m := core.New(core.Config{Net: n, Seed: 1}, now)

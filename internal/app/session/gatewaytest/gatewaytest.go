@@ -84,8 +84,8 @@ type World struct {
 }
 
 // Describe returns an unsigned description with each gateway on its own host.
-func Describe(gateways int, genesis time.Time) netconf.Description {
-	d := netconf.Description{Name: "test", Genesis: genesis, Period: Period, Noise: 3000, Capacity: 1000}
+func Describe(gateways int, genesis time.Time) netconf.Configuration {
+	d := netconf.Configuration{Name: "test", Genesis: genesis, Period: Period, Noise: 3000, Capacity: 1000}
 	for range onion.Positions {
 		nodes := slices.Repeat([]netconf.Node{{Address: "node:1", Ledger: "node:2"}}, netconf.Replicas)
 		d.Positions = append(d.Positions, netconf.Position{Shards: 2, Replicas: nodes, Workers: slices.Repeat([]netconf.Node{{Address: "node:3"}}, 3)})
@@ -142,7 +142,7 @@ func (w *World) NewSigningKey() netconf.Bytes {
 
 // Publish signs the next edition. Clients that are to learn of it from the gateways need a
 // Network of their own.
-func (w *World) Publish(from uint64, change func(*netconf.Description)) {
+func (w *World) Publish(from uint64, change func(*netconf.Configuration)) {
 	d := w.Net.Newest().Next(from, time.Now())
 	change(&d)
 	must(w.Net.Adopt(must(netconftest.Sign(d, w.founders).Marshal())))

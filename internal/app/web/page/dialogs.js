@@ -6,7 +6,7 @@ import { $, $$, announce, clone, complain, onSubmit, put } from "./dom.js";
 import { current, forget, get, model, post, select, tell } from "./model.js";
 import * as words from "./words.js";
 
-const start = route => async values => select((await post(route, values)).id);
+const start = endpoint => async values => select((await post(endpoint, values)).id);
 
 const end = verb => async (_, c) => {
   await tell(c.id, verb);

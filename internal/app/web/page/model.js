@@ -1,5 +1,5 @@
 // What the server has told us, in memory only, and the calls that change it.
-// api.go lists the routes.
+// api.go lists the endpoints.
 
 import { stopped } from "./words.js";
 

@@ -76,7 +76,7 @@ func TestOneWayCut(t *testing.T) {
 
 func TestGate(t *testing.T) {
 	far, path := nt.Must(net.Listen("tcp", "127.0.0.1:0")), filepath.Join(t.TempDir(), "gates")
-	n, _ := nt.Found(func(d *netconf.Description) { d.Positions[0].Gateways[0].Address = far.Addr().String() })
+	n, _ := nt.Found(func(d *netconf.Configuration) { d.Positions[0].Gateways[0].Address = far.Addr().String() })
 	w, gate := New(Conditions{}), Follow(t.Context(), path)
 	a, b := pair(t, w, gate, far)
 	publish := func(stalled bool) {

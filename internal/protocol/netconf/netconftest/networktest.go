@@ -20,8 +20,8 @@ func Seed(label ...any) [32]byte { return sha256.Sum256(fmt.Append(nil, label...
 
 // Describe returns a small unsigned configuration. Its genesis is the moment at
 // which testing/synctest starts its clock.
-func Describe() netconf.Description {
-	d := netconf.Description{Name: "test", Genesis: time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC), Period: 2 * time.Second, Noise: 60, Capacity: 1000}
+func Describe() netconf.Configuration {
+	d := netconf.Configuration{Name: "test", Genesis: time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC), Period: 2 * time.Second, Noise: 60, Capacity: 1000}
 	for p := 1; p <= onion.Positions; p++ {
 		host := func(k, port int) string { return fmt.Sprintf("192.0.2.%d:%d", 10*p+k, port) }
 		position := netconf.Position{Shards: 2, Workers: []netconf.Node{{Address: host(3, 7000)}, {Address: host(4, 7000)}}}
@@ -36,7 +36,7 @@ func Describe() netconf.Description {
 
 // Found is Fresh with the fixed keys, for Describe's configuration after
 // any changes.
-func Found(changes ...func(*netconf.Description)) (*netconf.Network, *Founders) {
+func Found(changes ...func(*netconf.Configuration)) (*netconf.Network, *Founders) {
 	d, f := Describe(), new(Founders)
 	for i := range d.Positions {
 		root, signing := Seed("root ", i+1), Seed("signing ", i+1)
@@ -57,7 +57,7 @@ func Found(changes ...func(*netconf.Description)) (*netconf.Network, *Founders) 
 }
 
 // Sign has all three positions sign a configuration, however bad it is.
-func Sign(d netconf.Description, f *Founders) netconf.Description {
+func Sign(d netconf.Configuration, f *Founders) netconf.Configuration {
 	d.Signatures = nil
 	for _, a := range f.Authorities {
 		d.Signatures = append(d.Signatures, a.Sign(d))

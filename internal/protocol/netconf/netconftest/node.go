@@ -20,12 +20,12 @@ func Issue(root *netconf.Authority, id netconf.ID, now time.Time, life time.Dura
 
 // WriteNode saves a node's file in dir, beside its keys, and returns its path. The
 // file names the given configuration and data folder. signing is nil but for replicas.
-func WriteNode(dir, description, data string, cert tls.Certificate, signing ed25519.PrivateKey) string {
+func WriteNode(dir, configuration, data string, cert tls.Certificate, signing ed25519.PrivateKey) string {
 	keyPEM := func(key any) []byte {
 		return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: Must(x509.MarshalPKCS8PrivateKey(key))})
 	}
 	files := map[string][]byte{
-		"node.toml": fmt.Appendf(nil, "network = %q\ncert = \"cert.pem\"\nkey = \"key.pem\"\ndata = %q\n", description, data),
+		"node.toml": fmt.Appendf(nil, "network = %q\ncert = \"cert.pem\"\nkey = \"key.pem\"\ndata = %q\n", configuration, data),
 		"key.pem":   keyPEM(cert.PrivateKey),
 	}
 	for _, der := range cert.Certificate {

@@ -114,8 +114,8 @@ func (f *Follower) poll(ctx context.Context, from netconf.ID) {
 }
 
 func (f *Follower) apply(update Update) (err error) {
-	if len(update.Description) > 0 {
-		_, err = f.node.Net.Adopt(update.Description)
+	if len(update.Configuration) > 0 {
+		_, err = f.node.Net.Adopt(update.Configuration)
 	}
 	if len(update.Revocations) > 0 {
 		err = errors.Join(err, f.node.Net.Revoke(update.Revocations...))
@@ -156,7 +156,7 @@ func (f *Follower) maintain(ctx context.Context) {
 	}
 }
 
-// Serve adds a replica's routes.
+// Serve adds a replica's endpoints.
 func (f *Follower) Serve(m *rpc.Mux) {
 	own := f.node.ID.Position
 	limiters := map[int]*rate.Limiter{}
@@ -180,7 +180,7 @@ func (f *Follower) respond(body []byte) ([]byte, error) {
 	a := syncResponse{Stale: f.node.Stale()} // read first, so that the data below is at least as new as this flag
 	ours := f.held()
 	if ours.Edition > theirs.Edition {
-		a.Description = f.node.Net.Text()
+		a.Configuration = f.node.Net.Text()
 	}
 	if !slices.Equal(ours.Digest, theirs.Digest) {
 		a.Revocations = f.node.Net.Revocations()
@@ -207,7 +207,7 @@ func (f *Follower) handlePublish(_ context.Context, req rpc.Request, _ api.None)
 
 // checkInForce returns an error if an update is correctly signed but has no effect.
 func (f *Follower) checkInForce(update Update) error {
-	if n, err := netconf.Parse(update.Description); err == nil && n.Newest().Hash() != f.node.Net.Newest().Hash() {
+	if n, err := netconf.Parse(update.Configuration); err == nil && n.Newest().Hash() != f.node.Net.Newest().Hash() {
 		return errors.New("another configuration, as new or newer, is in force")
 	}
 	held := f.node.Net.Revocations()

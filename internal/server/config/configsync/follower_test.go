@@ -37,7 +37,7 @@ type server struct {
 func newWorld(t *testing.T) *world {
 	t.Parallel()
 	w := &world{T: t, ports: map[string]*net.TCPListener{}}
-	w.net, w.founders = nt.Found(func(d *netconf.Description) {
+	w.net, w.founders = nt.Found(func(d *netconf.Configuration) {
 		for _, p := range d.Positions {
 			for _, nodes := range [][]netconf.Node{p.Replicas, p.Workers} {
 				for i := range nodes {
@@ -76,8 +76,8 @@ func (w *world) enrol(name string) *config.Node {
 	return nt.Must(config.Load(nt.WriteNode(dir, "first.toml", ".", cert, w.founders.SigningKeys[id.Position-1])))
 }
 
-// serve runs a node's routes, and more beside them.
-func (w *world) serve(node *config.Node, routes func(*rpc.Mux), beside func(context.Context)) *server {
+// serve runs a node's endpoints, and more beside them.
+func (w *world) serve(node *config.Node, endpoints func(*rpc.Mux), beside func(context.Context)) *server {
 	s := &server{Node: node, client: rpc.Connect(node)}
 	mux := api.NewMux(node.ID.Position, s.client)
 	mux.Handle("/wait", 0, func(ctx context.Context, _ rpc.Request) ([]byte, error) {
@@ -86,7 +86,7 @@ func (w *world) serve(node *config.Node, routes func(*rpc.Mux), beside func(cont
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}, rpc.Group{Position: 1, Role: netconf.Worker}, rpc.Group{Position: 2, Role: netconf.Worker})
-	routes(mux)
+	endpoints(mux)
 	file := nt.Must(w.ports[node.Listen].File())
 	defer file.Close()
 	l := nt.Must(net.FileListener(file))
@@ -189,12 +189,12 @@ func TestPublishSaysWhenItHadNoEffect(t *testing.T) {
 	replicas := w.startAll("replica0.p1", "replica1.p1", "replica2.p1")
 	replicas[0].stop()
 	w.ports[replicas[0].Listen].Close()
-	second := Update{Description: w.edition(80)}
+	second := Update{Configuration: w.edition(80)}
 	w.check(w.publish(second))
 	w.check(w.publish(second))
 	for what, update := range map[string]Update{
-		"an old edition": {Description: w.net.Text()}, "a rival": {Description: w.edition(90)},
-		"no configuration": {Description: []byte("x")}, "no revocation": {Revocations: make([]netconf.Revocation, 1)},
+		"an old edition": {Configuration: w.net.Text()}, "a rival": {Configuration: w.edition(90)},
+		"no configuration": {Configuration: []byte("x")}, "no revocation": {Revocations: make([]netconf.Revocation, 1)},
 	} {
 		if w.publish(update) == nil {
 			t.Errorf("%s was published", what)

@@ -18,8 +18,8 @@ const publishTimeout = 10 * time.Second
 
 // An Update is a signed network configuration, some revocations, or both.
 type Update struct {
-	Description []byte // the file's text
-	Revocations []netconf.Revocation
+	Configuration []byte // the file's text
+	Revocations   []netconf.Revocation
 }
 
 // Publish sends an update to a position's replicas, as its operator. When it returns

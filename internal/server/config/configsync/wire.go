@@ -27,9 +27,9 @@ func (a syncResponse) encode() []byte {
 	if a.Stale {
 		b[1] = 1
 	}
-	length := binary.BigEndian.AppendUint32(nil, uint32(len(a.Description)))
+	length := binary.BigEndian.AppendUint32(nil, uint32(len(a.Configuration)))
 	b = append(b, length[1:]...)
-	b = append(b, a.Description...)
+	b = append(b, a.Configuration...)
 
 	for _, r := range a.Revocations {
 		b = append(b, byte(r.Position))
@@ -52,7 +52,7 @@ func (a *syncResponse) decode(body []byte) error {
 	if !s.ReadUint8(&got) || got != version {
 		return errors.New("the configuration sync message is not of version 2; upgrade the older of the two programs")
 	}
-	if !s.ReadUint8(&stale) || stale > 1 || !s.ReadUint24LengthPrefixed((*cryptobyte.String)(&a.Description)) {
+	if !s.ReadUint8(&stale) || stale > 1 || !s.ReadUint24LengthPrefixed((*cryptobyte.String)(&a.Configuration)) {
 		return errMalformed
 	}
 	a.Stale = stale == 1

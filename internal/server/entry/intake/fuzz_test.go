@@ -22,7 +22,7 @@ func FuzzLog(f *testing.F) {
 		}
 		whole := file[:len(file)/onion.Size*onion.Size]
 		old, err := Recover(durable.Dir(dir), "old")
-		if err != nil || !bytes.Equal(old.All(), whole) || old.Seal().Len*onion.Size != len(whole) || old.Copy(t.Context(), 0, batch) == nil {
+		if err != nil || !bytes.Equal(old.All(), whole) || old.Freeze().Len*onion.Size != len(whole) || old.Copy(t.Context(), 0, batch) == nil {
 			t.Fatalf("a file of %d bytes was recovered wrongly: %v", len(file), err)
 		}
 		tail := Create(durable.Dir(dir), "new", 8)

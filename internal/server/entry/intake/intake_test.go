@@ -20,7 +20,7 @@ func onions(n int) []byte {
 	return b
 }
 
-// Whatever is lost, sealed or restarted, and when, a copy that Choose picks
+// Whatever is lost, frozen or restarted, and when, a copy that Choose picks
 // holds every batch that was confirmed, before or after the choice.
 func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 	ctx, root := t.Context(), t
@@ -28,20 +28,20 @@ func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 		folders := [2]durable.Dir{durable.Dir(root.TempDir()), durable.Dir(root.TempDir())}
 		logs := [2]*Log{Create(folders[0], "log", 1000), Create(folders[1], "log", 1000)}
 		var confirmed, chosen [][]byte
-		var answers [2]Sealed
+		var answers [2]Frozen
 		var copies [2][]byte
-		seal := func(k int) {
-			answers[k] = logs[k].Seal()
+		freeze := func(k int) {
+			answers[k] = logs[k].Freeze()
 			copies[k] = logs[k].All()[:answers[k].Len*onion.Size]
 			if source, ok := Choose(answers[0], answers[1]); ok {
-				chosen = append(chosen, copies[slices.IndexFunc(answers[:], func(a Sealed) bool { return a.Source == source })])
+				chosen = append(chosen, copies[slices.IndexFunc(answers[:], func(a Frozen) bool { return a.Source == source })])
 			}
 		}
 		holder, forgetful := rapid.IntRange(0, 1), rapid.IntRange(0, 1).Draw(t, "forgetful")
 		for range rapid.IntRange(1, 10).Draw(t, "steps") {
 			switch rapid.IntRange(0, 7).Draw(t, "step") {
 			case 0:
-				seal(holder.Draw(t, "sealed"))
+				freeze(holder.Draw(t, "frozen"))
 			case 1:
 				k := holder.Draw(t, "restarted")
 				if old, _ := durable.Read(folders[k], "log"); k == forgetful {
@@ -49,7 +49,7 @@ func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 				}
 				logs[k], _ = Recover(folders[k], "log")
 				if rapid.Bool().Draw(t, "catches up") {
-					if other := logs[1-k].Seal(); other.State == Whole {
+					if other := logs[1-k].Freeze(); other.State == Whole {
 						logs[k].CatchUp(logs[1-k].All()[:other.Len*onion.Size])
 					}
 				}
@@ -64,7 +64,7 @@ func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 						return errors.New("the answer was lost")
 					}
 					if trouble < 4 {
-						seal(trouble - 2)
+						freeze(trouble - 2)
 					}
 					return err
 				})
@@ -73,8 +73,8 @@ func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 				}
 			}
 		}
-		seal(0)
-		seal(1)
+		freeze(0)
+		freeze(1)
 		if len(chosen) == 0 {
 			t.Fatal("both workers answered, and no copy was chosen")
 		}
@@ -89,7 +89,7 @@ func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 }
 
 func TestTwoLostFilesAreNotAnEmptyShard(t *testing.T) {
-	lost := Sealed{mix.SourceOf(nil, onion.Size), Lost}
+	lost := Frozen{mix.SourceOf(nil, onion.Size), Lost}
 	if _, ok := Choose(lost, lost); ok {
 		t.Error("a copy was chosen")
 	}
@@ -121,8 +121,8 @@ func TestClusteredIDsCostFewReads(t *testing.T) {
 	}
 }
 
-// Every copy of an onion has the same home shard. If each took room there, one client
-// could shut out everyone else whose home it is.
+// Every copy of an onion has the same assigned shard. If each took room there, one client
+// could shut out everyone else who is assigned to it.
 func TestDuplicateOnionsTakeNoSpace(t *testing.T) {
 	log := Create(durable.Dir(t.TempDir()), "log", 2)
 	forward := func(int, []byte) error { return nil }
@@ -133,7 +133,7 @@ func TestDuplicateOnionsTakeNoSpace(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if got := log.Seal().Len; got != 2 {
+	if got := log.Freeze().Len; got != 2 {
 		t.Errorf("the log has %d onions, want 2", got)
 	}
 }

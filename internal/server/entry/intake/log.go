@@ -3,8 +3,8 @@
 //
 // A log uses chain replication over two workers. The head orders the batches and passes them
 // to the tail, so each copy is a prefix of one sequence. A batch is confirmed when both have
-// synced it and neither is sealed. Sealing either copy therefore fences the log, and the
-// sealed copy has every confirmed onion, unless its worker has restarted.
+// synced it and neither is frozen. Freezing either copy therefore fences the log, and the
+// frozen copy has every confirmed onion, unless its worker has restarted.
 package intake
 
 import (
@@ -32,7 +32,7 @@ const (
 )
 
 var (
-	errSealed    = errors.New("the shard is sealed")
+	errFrozen    = errors.New("the shard is frozen")
 	errNotOnions = errors.New("a batch must be whole onions")
 	errFull      = errors.New("the shard is full")
 )
@@ -53,8 +53,8 @@ type Log struct {
 	expected  int
 	offsets   map[uint64]int32 // at the head: the index of each onion, by its hash
 	confirmed int
-	digest    hash.Hash // of the confirmed onions, so that sealing takes no time
-	sealed    bool
+	digest    hash.Hash // of the confirmed onions, so that freezing takes no time
+	frozen    bool
 	state     State
 }
 
@@ -69,7 +69,7 @@ const (
 )
 
 // Create starts an empty log, of at most limit onions. If the disk fails, the
-// log takes nothing, but can still be sealed.
+// log takes nothing, but can still be frozen.
 func Create(folder durable.Folder, name string, limit int) *Log {
 	return &Log{
 		folder: folder, name: name, limit: limit * onion.Size, state: Whole, digest: sha256.New(),
@@ -78,10 +78,10 @@ func Create(folder durable.Folder, name string, limit int) *Log {
 	}
 }
 
-// Recover reads the log of a worker that has restarted. It is sealed, because
+// Recover reads the log of a worker that has restarted. It is frozen, because
 // the worker cannot know what it has forgotten.
 func Recover(folder durable.Folder, name string) (*Log, error) {
-	l := &Log{folder: folder, name: name, state: Restarted, digest: sha256.New(), sealed: true, writing: make(chan struct{}, 1)}
+	l := &Log{folder: folder, name: name, state: Restarted, digest: sha256.New(), frozen: true, writing: make(chan struct{}, 1)}
 	data, err := durable.Read(folder, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		l.state = Lost
@@ -93,8 +93,8 @@ func Recover(folder durable.Folder, name string) (*Log, error) {
 	return l, nil
 }
 
-// CatchUp makes a recovered log whole, from the other worker's whole and sealed
-// copy, so that the shard can lose that worker next. It stays sealed.
+// CatchUp makes a recovered log whole, from the other worker's whole and frozen
+// copy, so that the shard can lose that worker next. It stays frozen.
 func (l *Log) CatchUp(onions []byte) (err error) {
 	data := l.All()
 	if !bytes.HasPrefix(data, onions) {
@@ -136,7 +136,7 @@ func (l *Log) Append(ctx context.Context, onions []byte, forward func(offset int
 }
 
 // addNew appends the onions that the log does not have yet, and returns its length.
-// All copies of an onion have one home shard, so without this a client could fill
+// All copies of an onion have one assigned shard, so without this a client could fill
 // that shard by sending one onion again and again.
 func (l *Log) addNew(onions []byte) (end int, err error) {
 	l.mu.Lock()
@@ -144,8 +144,8 @@ func (l *Log) addNew(onions []byte) (end int, err error) {
 	if len(onions)%onion.Size != 0 {
 		return 0, errNotOnions
 	}
-	if l.sealed {
-		return 0, errSealed
+	if l.frozen {
+		return 0, errFrozen
 	}
 
 	for o := range slices.Chunk(onions, onion.Size) {
@@ -168,8 +168,8 @@ func (l *Log) add(onions []byte) error {
 	switch {
 	case len(onions)%onion.Size != 0:
 		return errNotOnions
-	case l.sealed:
-		return errSealed
+	case l.frozen:
+		return errFrozen
 	case end > l.limit || end-l.confirmed > MaxBacklog*onion.Size:
 		return errFull
 	}
@@ -223,8 +223,8 @@ func (l *Log) sync(data []byte) error {
 func (l *Log) confirm(length int) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.sealed {
-		return errSealed
+	if l.frozen {
+		return errFrozen
 	}
 	l.advance(length)
 	return nil
@@ -274,25 +274,25 @@ func (l *Log) All() []byte {
 	return l.data[:len(l.data):len(l.data)]
 }
 
-// A Sealed describes one worker's copy of a log once it is sealed.
-type Sealed struct {
+// A Frozen describes one worker's copy of a log once it is frozen.
+type Frozen struct {
 	mix.Source
 	State State
 }
 
-// Seal fences the log, without waiting for a write under way. It names only the
+// Freeze fences the log, without waiting for a write under way. It names only the
 // confirmed onions, which the other worker has too.
-func (l *Log) Seal() Sealed {
+func (l *Log) Freeze() Frozen {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.sealed = true
+	l.frozen = true
 	l.offsets = nil
-	return Sealed{l.source(), l.state}
+	return Frozen{l.source(), l.state}
 }
 
 // Choose picks a copy that holds every accepted onion, if the answers so far
-// allow that. A worker that has not answered is the zero Sealed.
-func Choose(a, b Sealed) (mix.Source, bool) {
+// allow that. A worker that has not answered is the zero Frozen.
+func Choose(a, b Frozen) (mix.Source, bool) {
 	if b.State == Whole && (a.State != Whole || b.Len < a.Len) {
 		return b.Source, true
 	}

@@ -65,7 +65,7 @@ func (a *acceptedLengths) encode(round uint64) []byte {
 func (r *Relay) ReportAccepted(ctx context.Context, round uint64) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for _, at := range []time.Time{r.net.Deadline(round), r.net.LastSeal(round)} {
+	for _, at := range []time.Time{r.net.Deadline(round), r.net.LastFreeze(round)} {
 		if r.SleepUntil(ctx, at) != nil {
 			return
 		}

@@ -20,12 +20,12 @@ import (
 // Whatever the outcome record and the lookups say, no claim is told twice.
 func FuzzAnswers(f *testing.F) {
 	n, _ := nt.Found()
-	f.Add([]byte(`{"Committed":true,"Keepers":[[0,1],[1,0]]}`), bytes.Repeat([]byte{1}, intake.AnswerSize))
+	f.Add([]byte(`{"Committed":true,"ReplyReplicas":[[0,1],[1,0]]}`), bytes.Repeat([]byte{1}, intake.AnswerSize))
 	f.Add([]byte(`{}`), []byte{})
 	f.Fuzz(func(t *testing.T, outcome, lookup []byte) {
 		bubble.Test(t, func(t *testing.T) {
 			r := New(n, rpc.NewClient(rpctest.Peers(func(_ context.Context, _ netconf.ID, path string, _ []byte) []byte {
-				if rpctest.Route(path) == "outcome" {
+				if rpctest.Endpoint(path) == "outcome" {
 					return outcome
 				}
 				return lookup

@@ -32,7 +32,7 @@ func (p refusing) RoundTrip(req *http.Request) (*http.Response, error) {
 func TestClientsAreHeldOnlyIfEveryShardRefuses(t *testing.T) {
 	for _, silent := range []string{"", "worker0.p1"} {
 		bubble.Test(t, func(t *testing.T) {
-			n, _ := netconftest.Found(func(d *netconf.Description) { d.Period = 30 * time.Second })
+			n, _ := netconftest.Found(func(d *netconf.Configuration) { d.Period = 30 * time.Second })
 			r := New(n, rpc.NewClient(refusing{silent}))
 			round := n.RoundAt(time.Now()) + 1
 			assignment := netconftest.Must(record.NewAssignment(2, []record.Holder{{Worker: 0}, {Worker: 1}}, rand.Reader))

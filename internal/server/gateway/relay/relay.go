@@ -100,7 +100,7 @@ type Progress struct {
 	Held func(onions []int)
 }
 
-// Submit sends each onion to its home shard, and returns nil once all are accepted.
+// Submit sends each onion to its assigned shard, and returns nil once all are accepted.
 // After an error, those that were not accepted may or may not be in the round; only
 // its outcome can tell.
 func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, progress Progress) error {
@@ -116,7 +116,7 @@ func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, 
 		return errors.New("intake has closed")
 	}
 
-	home := intake.HomeKey.Homes(intake.Shards())
+	home := intake.ShardKey.Chooser(intake.Shards())
 	byShard := map[int][]int{}
 	for k := range onions {
 		shard := home(onions[k].ID())
@@ -171,7 +171,7 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 			told = time.Now()
 			held()
 		}
-		if !r.Now().Before(r.net.Seal(round)) || !sleep.For(ctx, retryInterval) {
+		if !r.Now().Before(r.net.Freeze(round)) || !sleep.For(ctx, retryInterval) {
 			return err
 		}
 	}
@@ -205,7 +205,7 @@ type Ending struct {
 	Round    uint64
 	Status   wire.Status
 	storedBy [][2]int
-	homeKey  record.HomeKey
+	shardKey record.ShardKey
 }
 
 // End waits for a round's outcome record. If the ledger has none and never will, the
@@ -241,7 +241,7 @@ func ending(round uint64, ended record.Ended, err error) (Ending, error) {
 	case !ended.Committed:
 		return Ending{Round: round, Status: wire.Aborted}, nil
 	default:
-		return Ending{round, wire.Replied, ended.Keepers, ended.HomeKey}, nil
+		return Ending{round, wire.Replied, ended.ReplyReplicas, ended.ShardKey}, nil
 	}
 }
 
@@ -262,7 +262,7 @@ func (r *Relay) Outcomes(ctx context.Context, round uint64, ids []onion.ID, tell
 	})
 }
 
-// Answer fetches the outcomes of onions, each from its home shard. It calls tell with
+// Answer fetches the outcomes of onions, each from its assigned shard. It calls tell with
 // some of the indexes at a time, and their outcomes, as they arrive and from several
 // goroutines. Unless it fails, it tells each index once.
 func (r *Relay) Answer(ctx context.Context, end Ending, ids []onion.ID, tell func([]int, []wire.Outcome)) error {
@@ -270,7 +270,7 @@ func (r *Relay) Answer(ctx context.Context, end Ending, ids []onion.ID, tell fun
 		return errors.New("the outcome record names no shard")
 	}
 	byShard := make([][]int, max(end.Shards(), 1))
-	home := end.homeKey.Homes(len(byShard))
+	home := end.shardKey.Chooser(len(byShard))
 	for i, id := range ids {
 		shard := home(id)
 		byShard[shard] = append(byShard[shard], i)
@@ -291,7 +291,7 @@ func (r *Relay) Answer(ctx context.Context, end Ending, ids []onion.ID, tell fun
 	return g.Wait()
 }
 
-// lookup returns the outcomes of some onions that have one home shard.
+// lookup returns the outcomes of some onions that have one assigned shard.
 func (r *Relay) lookup(ctx context.Context, end Ending, shard int, ids []onion.ID, indexes []int) ([]wire.Outcome, error) {
 	outcomes := slices.Repeat([]wire.Outcome{{Round: end.Round, Status: end.Status}}, len(indexes))
 	if end.Status != wire.Replied {

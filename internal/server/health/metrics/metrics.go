@@ -77,7 +77,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		}
 	case netconf.Worker:
 		send(gauge, "spare", boolValue(r.Spare), "1 if the worker is drained and keeps nothing, so that it may be switched off.")
-		send(counter, "backup_requests_total", float64(r.Backups), "Times that the worker was asked to act as the backup of a slow or unresponsive worker.")
+		send(counter, "backup_requests_total", float64(r.BackupRequests), "Times that the worker was asked to act as the backup of a slow or unresponsive worker.")
 	case netconf.Gateway:
 		send(gauge, "clients", float64(r.Clients), "TLS connections that the gateway holds.")
 		send(gauge, "connection_slots", float64(r.Slots), "The most TLS connections that the gateway can hold.")

@@ -31,10 +31,10 @@ func (p Peers) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, ContentLength: int64(len(answer)), Body: io.NopCloser(bytes.NewReader(answer))}, nil
 }
 
-// Route is the first part of a path.
-func Route(path string) string {
-	route, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
-	return route
+// Endpoint is the first part of a path.
+func Endpoint(path string) string {
+	endpoint, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	return endpoint
 }
 
 // Time is a healthy replica's answer at /time.
@@ -43,7 +43,7 @@ func Time() []byte {
 	return b
 }
 
-// Call puts a request to a node's routes. It returns nil for a refusal.
+// Call puts a request to a node's endpoints. It returns nil for a refusal.
 func Call(ctx context.Context, h http.Handler, from netconf.ID, path string, body []byte) []byte {
 	r := httptest.NewRequestWithContext(rpc.WithCaller(ctx, from), http.MethodPost, "/", bytes.NewReader(body))
 	r.URL.Path = path

@@ -58,8 +58,8 @@ type File interface {
 	Stat() (os.FileInfo, error)
 }
 
-// A Vault is an open folder. It is safe for concurrent use.
-type Vault struct {
+// A Store is an open folder. It is safe for concurrent use.
+type Store struct {
 	dir     string
 	lock    io.Closer
 	aead    cipher.AEAD
@@ -84,9 +84,9 @@ type record struct {
 	first int        // the mirror to write first, since the other is whole
 }
 
-func (v *Vault) record(name string) *record {
+func (v *Store) record(name string) *record {
 	if name == "" || len(name) > MaxName {
-		panic("vault: bad record name")
+		panic("store: bad record name")
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -97,14 +97,14 @@ func (v *Vault) record(name string) *record {
 }
 
 // Put replaces a record. The data must not be empty.
-func (v *Vault) Put(name string, data []byte) error {
+func (v *Store) Put(name string, data []byte) error {
 	r := v.record(name)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return v.put(r, name, data)
 }
 
-func (v *Vault) put(r *record, name string, data []byte) error {
+func (v *Store) put(r *record, name string, data []byte) error {
 	need := pagesFor(len(data))
 	if err := v.reserve(r, need); err != nil {
 		return err
@@ -120,7 +120,7 @@ func (v *Vault) put(r *record, name string, data []byte) error {
 }
 
 // write replaces a record's dirty pages in one mirror, and then in the other.
-func (v *Vault) write(r *record, content func(index int) page) error {
+func (v *Store) write(r *record, content func(index int) page) error {
 	for range v.mirrors {
 		f := v.mirrors[r.first]
 		for i, at := range r.pages[:r.dirty] {
@@ -138,7 +138,7 @@ func (v *Vault) write(r *record, content func(index int) page) error {
 
 // Delete overwrites a record, if there is one, and frees its pages. It must not
 // run at the same time as another call for that name.
-func (v *Vault) Delete(name string) error {
+func (v *Store) Delete(name string) error {
 	r := v.record(name)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -160,14 +160,14 @@ func (v *Vault) Delete(name string) error {
 
 // Reserve sets room aside until Close, so that a Put of up to size bytes needs
 // nothing that other records could have used up.
-func (v *Vault) Reserve(name string, size int) error {
+func (v *Store) Reserve(name string, size int) error {
 	r := v.record(name)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return v.reserve(r, pagesFor(size))
 }
 
-func (v *Vault) reserve(r *record, pages int) error {
+func (v *Store) reserve(r *record, pages int) error {
 	for len(r.pages) < pages {
 		v.mu.Lock()
 		rest := len(v.free) - (pages - len(r.pages))
@@ -188,7 +188,7 @@ func (v *Vault) reserve(r *record, pages int) error {
 
 // Grow doubles the files if less than a quarter is free. Calling it regularly keeps that work
 // out of Put, and reports a full disk while the store still has room.
-func (v *Vault) Grow() error {
+func (v *Store) Grow() error {
 	v.mu.Lock()
 	free := len(v.free)
 	total := v.pages
@@ -199,7 +199,7 @@ func (v *Vault) Grow() error {
 	return v.double(total)
 }
 
-func (v *Vault) double(from int) error {
+func (v *Store) double(from int) error {
 	v.growing.Lock()
 	defer v.growing.Unlock()
 	if v.pages != from {
@@ -241,9 +241,9 @@ func (v *Vault) double(from int) error {
 }
 
 // Close lets another process in. No write may be under way.
-func (v *Vault) Close() error { return errors.Join(v.closeMirrors(), v.lock.Close()) }
+func (v *Store) Close() error { return errors.Join(v.closeMirrors(), v.lock.Close()) }
 
-func (v *Vault) closeMirrors() (err error) {
+func (v *Store) closeMirrors() (err error) {
 	for _, f := range v.mirrors {
 		if f != nil {
 			err = errors.Join(err, f.Close())

@@ -17,13 +17,13 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
-// A tail is sent an onion every 150 ms from the deadline on. With this period, LastSeal is at 350 ms.
-func TestSealWaitsForQuietButNotPastLastSeal(t *testing.T) {
+// A tail is sent an onion every 150 ms from the deadline on. With this period, LastFreeze is at 350 ms.
+func TestFreezeWaitsForQuietButNotPastLastFreeze(t *testing.T) {
 	n, _ := nt.Found()
 	for _, tc := range []struct {
 		sent, kept int
 		by         time.Time
-	}{{0, 0, n.Seal(1)}, {1, 1, n.Deadline(1).Add(250 * time.Millisecond)}, {3, 3, n.LastSeal(1)}, {10, 3, n.LastSeal(1)}} {
+	}{{0, 0, n.Freeze(1)}, {1, 1, n.Deadline(1).Add(250 * time.Millisecond)}, {3, 3, n.LastFreeze(1)}, {10, 3, n.LastFreeze(1)}} {
 		bubble.Test(t, func(t *testing.T) {
 			l := newLone(n, 1, durable.Dir(t.TempDir()), nil)
 			ctx, stop := context.WithCancel(t.Context())
@@ -36,11 +36,11 @@ func TestSealWaitsForQuietButNotPastLastSeal(t *testing.T) {
 					time.Sleep(150 * time.Millisecond)
 				}
 			})
-			time.Sleep(time.Until(n.Seal(1)))
-			var sealed intake.Sealed
-			err := json.Unmarshal(rpctest.Call(ctx, l, netconf.ID{Position: 1, Role: netconf.Replica}, "/seal/1/1", nil), &sealed)
-			if late := time.Since(tc.by); err != nil || sealed.Len != tc.kept || late > 0 {
-				t.Errorf("of %d onions %d were sealed in, want %d; %v late; %v", tc.sent, sealed.Len, tc.kept, late, err)
+			time.Sleep(time.Until(n.Freeze(1)))
+			var frozen intake.Frozen
+			err := json.Unmarshal(rpctest.Call(ctx, l, netconf.ID{Position: 1, Role: netconf.Replica}, "/freeze/1/1", nil), &frozen)
+			if late := time.Since(tc.by); err != nil || frozen.Len != tc.kept || late > 0 {
+				t.Errorf("of %d onions %d were frozen in, want %d; %v late; %v", tc.sent, frozen.Len, tc.kept, late, err)
 			}
 			stop()
 			running.Wait()

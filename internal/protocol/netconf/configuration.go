@@ -26,10 +26,10 @@ const MaxEdition = math.MaxInt32
 // MaxEarlier is the most earlier editions in one configuration.
 const MaxEarlier = 16
 
-// A Description is the network configuration: the public file that the three operators
+// A Configuration is the network configuration: the public file that the three operators
 // sign. Its name, genesis, period and root certificates are the network's identity, which
 // never changes. The other fields belong to one edition.
-type Description struct {
+type Configuration struct {
 	Name     string
 	Genesis  time.Time     // the deadline of round 0
 	Period   time.Duration // between two deadlines
@@ -42,7 +42,7 @@ type Description struct {
 	Positions  []Position
 	// Earlier is the editions for the rounds before From, oldest first, as far
 	// back as boards are kept. They have no signatures or earlier ones of their own.
-	Earlier []Description
+	Earlier []Configuration
 }
 
 // A Position is one organisation's part of the configuration.
@@ -101,7 +101,7 @@ func (e *encoding) text(s string) {
 }
 
 // ID is the hash of the network's identity. It never changes.
-func (d Description) ID() [32]byte {
+func (d Configuration) ID() [32]byte {
 	e := encoding("deaddrop network")
 	e.text(d.Name)
 	e.number(d.Genesis.UnixNano()) // Check refuses a year that would not fit
@@ -125,10 +125,10 @@ func Fingerprint(id [32]byte) string {
 }
 
 // Digest names one edition, whichever file carries it.
-func (d Description) Digest() [32]byte { return sha256.Sum256(d.Canonical()) }
+func (d Configuration) Digest() [32]byte { return sha256.Sum256(d.Canonical()) }
 
 // Canonical encodes the edition, however its file is laid out.
-func (d Description) Canonical() []byte {
+func (d Configuration) Canonical() []byte {
 	id := d.ID()
 	e := make(encoding, 0, d.canonicalSize())
 	e = append(e, editionLabel...)
@@ -163,7 +163,7 @@ const (
 )
 
 // canonicalSize is the length of Canonical.
-func (d Description) canonicalSize() int {
+func (d Configuration) canonicalSize() int {
 	size := len(editionLabel) + sha256.Size + 4*8
 	for _, p := range d.Positions {
 		size += len(p.SigningKey) + 5*8
@@ -177,7 +177,7 @@ func (d Description) canonicalSize() int {
 }
 
 // encodedSize is the canonical size of all its editions together.
-func (d Description) encodedSize() int {
+func (d Configuration) encodedSize() int {
 	size := d.canonicalSize()
 	for _, earlier := range d.Earlier {
 		size += earlier.canonicalSize()
@@ -186,7 +186,7 @@ func (d Description) encodedSize() int {
 }
 
 // Hash is what is signed: the digests of all its editions, oldest first.
-func (d Description) Hash() [32]byte {
+func (d Configuration) Hash() [32]byte {
 	var digests []byte
 	for _, e := range d.editions() {
 		digest := e.Digest()
@@ -196,23 +196,23 @@ func (d Description) Hash() [32]byte {
 }
 
 // editions lists the earlier ones, and then this one as it will be listed among them.
-func (d Description) editions() []Description {
+func (d Configuration) editions() []Configuration {
 	earlier := d.Earlier
 	d.Earlier, d.Signatures = nil, nil
 	return append(slices.Clip(earlier), d)
 }
 
 // SignedBy reports whether a position's root key has signed the configuration.
-func (d Description) SignedBy(position int) bool { return d.signedBy(position, d.Hash()) }
+func (d Configuration) SignedBy(position int) bool { return d.signedBy(position, d.Hash()) }
 
-func (d Description) signedBy(position int, hash [32]byte) bool {
+func (d Configuration) signedBy(position int, hash [32]byte) bool {
 	if position > min(len(d.Positions), len(d.Signatures)) {
 		return false
 	}
 	key, err := rootKey(d.Positions[position-1].CA)
-	return err == nil && ed25519.Verify(key, descriptionMessage(hash), d.Signatures[position-1])
+	return err == nil && ed25519.Verify(key, configurationMessage(hash), d.Signatures[position-1])
 }
 
-func descriptionMessage(hash [32]byte) []byte {
+func configurationMessage(hash [32]byte) []byte {
 	return append([]byte("deaddrop description"), hash[:]...)
 }
