@@ -34,16 +34,18 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 		return nil, err
 	}
 	b := &Bucket{shape: s, input: input, starts: make([]int, 1, len(cells)+1)}
+	slots := 0 // public, unlike the number that are used
 	for i, cell := range cells {
 		if len(cell) != s.CellSize(input[i].Len) || usedSlots(cell) > s.Slots(input[i].Len) {
 			return nil, errMalformed
 		}
 		b.starts = append(b.starts, b.starts[i]+usedSlots(cell))
+		slots += s.Slots(input[i].Len)
 	}
 
-	total := b.starts[len(cells)]
-	entries := make([]entry, 0, total)
-	contents := make([][]byte, 0, total)
+	entries := touched[entry](slots)[:0]
+	defer clear(entries[:slots])
+	contents := touched[[]byte](slots)[:0]
 	for _, cell := range cells {
 		for k := range usedSlots(cell) {
 			slot := item(cell[headerSize:], s.slotSize(), k)
@@ -51,16 +53,15 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 			contents = append(contents, slot[tagSize:])
 		}
 	}
-	entries = sorted(entries)
-	defer clear(entries)
+	sortByTag(entries, slots, s.Buckets)
 
-	b.answers = make([]int32, total)
+	b.answers = touched[int32](slots)
 	if s.Last() {
 		b.match(entries, contents)
 		return b, nil
 	}
 
-	b.Output = make([]byte, 0, OutputHeaderSize+total*s.resultSize())
+	b.Output = make([]byte, 0, OutputHeaderSize+len(entries)*s.resultSize())
 	b.Output = append(b.Output, r.shuffleKey[:]...)
 	for run := range runs(entries) {
 		for _, e := range run {
@@ -74,7 +75,7 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 // match swaps the bodies of each mailbox that holds exactly two distinct ones. A knock shares
 // its tag only with its own duplicates, and so gets the empty reply.
 func (b *Bucket) match(entries []entry, contents [][]byte) {
-	b.swapped = make([]byte, 0, len(entries)*onion.BodySize)
+	b.swapped = touched[byte](len(b.answers) * onion.BodySize)[:0]
 	for run := range runs(entries) {
 		var v mailbox
 		for _, e := range run {
@@ -125,9 +126,8 @@ func (b *Bucket) Return(replies []byte) ([][]byte, error) {
 	}
 
 	back := make([][]byte, s.Shards)
-	parallel(s.Shards, 1, func(i, _ int) {
-		back[i] = make([]byte, s.BackCellSize(b.input[i].Len))
-		clear(back[i]) // memory that was never written is slower to send
+	s.overSecrets(s.Shards, 1, func(i, _ int) {
+		back[i] = touched[byte](s.BackCellSize(b.input[i].Len))
 		putHeader(back[i], from, 0)
 		for k, answer := range b.answers[b.starts[i]:b.starts[i+1]] {
 			if answer >= 0 {
@@ -142,6 +142,6 @@ func (b *Bucket) Return(replies []byte) ([][]byte, error) {
 // used afterwards.
 func (b *Bucket) Erase() {
 	clear(b.answers)
-	clear(b.swapped)
+	clear(b.swapped[:cap(b.swapped)])
 	b.starts = nil
 }

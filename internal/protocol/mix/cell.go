@@ -122,9 +122,12 @@ func (t tag) compare(u tag) int {
 
 // bucket cuts the range of tags into equal parts, so that the output shards,
 // one after another, are in order of tag too.
-func (t tag) bucket(buckets int) int {
-	j, _ := bits.Mul64(t.hi, uint64(buckets))
-	return int(j)
+func (t tag) bucket(buckets int) int { return scale(t.hi, buckets) }
+
+// scale maps the range of a uint64 onto [0, n), in order.
+func scale(x uint64, n int) int {
+	scaled, _ := bits.Mul64(x, uint64(n))
+	return int(scaled)
 }
 
 // An entry is a tag, and the index of what it tags.
@@ -133,81 +136,79 @@ type entry struct {
 	index int32
 }
 
-// sorted returns the entries in order of tag.
+// sortByTag sorts entries in place. Their indexes must differ, and be less than limit. Their tags
+// must all be in one of the given number of buckets; pass 1 for tags from the whole range.
 //
-// Only the first entry with each tag takes part in the sort. A sender can repeat a
+// The number of entries may be secret, and at the last position the number of distinct tags is one
+// less if Alice and Bob talk. So every table is sized by limit, which must be public.
+//
+// Only one entry with each tag takes part in the sort. A sender can repeat a
 // tag of its own 100,000 times, and the time to sort those would otherwise show
 // whether Alice's tag lies next to it. The output then shows which onion that is.
-func sorted(entries []entry) []entry {
-	defer clear(entries) // a copy of the permutation
-	distinct, next := groupByTag(entries)
-	defer clear(next)
-	distinct = sortDistinct(distinct)
-	defer clear(distinct)
+func sortByTag(entries []entry, limit, buckets int) {
+	distinct, next := groupByTag(entries, limit)
+	defer clear(next) // a copy of the permutation
+	distinct = sortDistinct(distinct, limit, buckets)
+	defer clear(distinct[:limit])
 
-	out := make([]entry, 0, len(entries))
+	out := entries[:0]
 	for _, first := range distinct {
 		for k := first.index; k != endOfGroup; k = next[k] {
-			out = append(out, entry{first.tag, entries[k].index})
+			out = append(out, entry{first.tag, k})
 		}
 	}
-	return out
 }
 
 const endOfGroup = -1
 
-// groupByTag returns each tag once, with the position in entries at which its group
-// begins. next links each entry to the following one of its group.
-func groupByTag(entries []entry) (distinct []entry, next []int32) {
+// groupByTag overwrites the start of entries with one entry for each tag, and returns those.
+// next links the index of each entry to the index of another one with the same tag.
+func groupByTag(entries []entry, limit int) (distinct []entry, next []int32) {
 	// An open-addressing hash table of positions in distinct, plus one. Its hash is
 	// new each time, so which tags collide in it says nothing about the tags.
-	size := bits.Len(uint(2 * len(entries)))
-	table := make([]int32, 1<<size)
+	table := touched[int32](2*limit + 1)
 	multiplier := rand.Uint64() | 1
 
-	distinct = make([]entry, 0, len(entries))
-	next = make([]int32, len(entries))
-	for k, e := range slices.Backward(entries) {
-		slot := int((e.lo * multiplier) >> (64 - size))
+	distinct = entries[:0]
+	next = touched[int32](limit)
+	for _, e := range entries {
+		slot := scale(e.lo*multiplier, len(table))
 		for table[slot] != 0 && distinct[table[slot]-1].tag != e.tag {
-			slot = (slot + 1) & (len(table) - 1)
+			slot++
+			if slot == len(table) {
+				slot = 0
+			}
 		}
 		if table[slot] == 0 {
 			distinct = append(distinct, entry{e.tag, endOfGroup})
 			table[slot] = int32(len(distinct))
 		}
 		group := &distinct[table[slot]-1]
-		next[k] = group.index
-		group.index = int32(k)
+		next[e.index] = group.index
+		group.index = e.index
 	}
 	return distinct, next
 }
 
 // sortDistinct is a bucket sort for entries whose tags all differ. The tags are uniform over
 // their range and no sender can choose them, so one counting pass leaves only tiny groups to
-// sort.
-func sortDistinct(entries []entry) []entry {
-	defer clear(entries) // a copy of the permutation
-	low := ^uint64(0)
-	high := uint64(0)
-	for _, e := range entries {
-		low = min(low, e.hi)
-		high = max(high, e.hi)
-	}
+// sort. The result is a new slice, with capacity limit.
+func sortDistinct(entries []entry, limit, buckets int) []entry {
+	groups := limit/2 + 1
+	// The product's low 64 bits say where a tag lies within its bucket.
+	groupOf := func(e entry) int { return scale(e.hi*uint64(buckets), groups) }
 
-	groups := bits.Len(uint(len(entries) / 2)) // as a power of two
-	shift := max(0, bits.Len64(high-low)-groups)
-	ends := make([]int32, 1<<groups+1)
+	ends := touched[int32](groups + 1)
 	for _, e := range entries {
-		ends[(e.hi-low)>>shift+1]++
+		ends[groupOf(e)+1]++
 	}
 	for g := 1; g < len(ends); g++ {
 		ends[g] += ends[g-1]
 	}
 
-	out := make([]entry, len(entries))
+	out := touched[entry](limit)[:len(entries)]
 	for _, e := range entries {
-		at := &ends[(e.hi-low)>>shift]
+		at := &ends[groupOf(e)]
 		out[*at] = e
 		*at++
 	}
@@ -220,6 +221,14 @@ func sortDistinct(entries []entry) []entry {
 		start = end
 	}
 	return out
+}
+
+// touched allocates n zeros and writes them. The first write to a page of memory takes far longer
+// than the others, so a buffer that is written only as far as it is used would show how far that is.
+func touched[T any](n int) []T {
+	buffer := make([]T, n)
+	clear(buffer)
+	return buffer
 }
 
 // runs yields each stretch of sorted entries that share a tag.

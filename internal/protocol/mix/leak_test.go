@@ -25,7 +25,7 @@ var leakFor = flag.Duration("leak", 0, "how long to run each timing measurement;
 
 const (
 	leakShards = 60
-	leakLooks  = 5 // a worker serves five times its share, so a bucket can be timed five times
+	leakLooks  = 5 // how many times the adversary times each bucket
 )
 
 // A placement is how many times the adversary puts each target onion in the input.
@@ -312,6 +312,9 @@ func TestLeakOfRepeatedTags(t *testing.T) {
 	for range others {
 		entries = append(entries, entry{tag: tag{mrand.Uint64(), mrand.Uint64()}})
 	}
+	for k := range entries {
+		entries[k].index = int32(k)
+	}
 
 	var took [2][]float64
 	for time.Now().Before(until) {
@@ -320,7 +323,7 @@ func TestLeakOfRepeatedTags(t *testing.T) {
 			input[0].tag = tag{repeated.hi + [...]uint64{1 << 63, 1 << 30}[k], mrand.Uint64()}
 			runtime.GC()
 			start := time.Now()
-			sorted(input)
+			sortByTag(input, len(input), 1)
 			took[k] = append(took[k], float64(time.Since(start).Microseconds()))
 		}
 	}

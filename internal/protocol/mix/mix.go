@@ -12,6 +12,9 @@
 // record, and refuse anything that it does not name. So the shuffle is applied to
 // one input only, and no error or delay can give a second sample of it.
 //
+// Every allocation in those steps has a size that follows from public numbers, and is written in
+// full. A secret count decides only how often a loop runs, which costs nanoseconds for each onion.
+//
 // Buffers are flat arrays of fixed-size items. Nothing changes a buffer that it
 // was given or has returned.
 package mix
@@ -143,6 +146,19 @@ func parallel(n, chunk int, f func(from, to int)) {
 		})
 	}
 	wg.Wait()
+}
+
+// overSecrets is parallel for work whose duration depends on the shuffle or on the mailboxes. At
+// the last position it uses one core. With every core busy, a neighbour could time the work by
+// how much it delays the answers to pings, and the jitter that follows would not hide that.
+func (s Shape) overSecrets(n, chunk int, f func(from, to int)) {
+	if !s.Last() {
+		parallel(n, chunk, f)
+		return
+	}
+	for from := 0; from < n; from += chunk {
+		f(from, min(from+chunk, n))
+	}
 }
 
 // item is the i'th of the fixed-size items in a flat buffer.

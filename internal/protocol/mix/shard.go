@@ -221,7 +221,8 @@ func (s *Shard) tagged() []entry {
 	for k, t := range s.noiseTags {
 		entries = append(entries, entry{t, int32(len(s.tags) + k)})
 	}
-	return sorted(entries)
+	sortByTag(entries, cap(entries), 1)
+	return entries
 }
 
 // Peeled is a scattered shard: its cells, and what is needed to return its replies.
@@ -268,15 +269,7 @@ func (s *Shard) scatter(input []byte, source Source) (*Peeled, error) {
 		return sort.Search(len(entries), func(k int) bool { return entries[k].bucket(r.Buckets) >= j })
 	}
 	defer clear(entries)
-	fillCell := func(j, _ int) { used[j] = s.fillCell(p, j, entries[start(j):start(j+1)]) }
-	if r.Last() {
-		// With every core busy, a neighbour could time this step by how much it delays pings.
-		for j := range r.Buckets {
-			fillCell(j, j+1)
-		}
-	} else {
-		parallel(r.Buckets, 1, fillCell)
-	}
+	r.overSecrets(r.Buckets, 1, func(j, _ int) { used[j] = s.fillCell(p, j, entries[start(j):start(j+1)]) })
 	if slices.Contains(used, overflow) {
 		return nil, ErrOverflow
 	}
@@ -305,7 +298,7 @@ const (
 func (s *Shard) fillCell(p *Peeled, j int, entries []entry) (used int) {
 	r := s.round
 	n := len(s.keys)
-	p.Cells[j] = make([]byte, r.CellSize(n))
+	p.Cells[j] = touched[byte](r.CellSize(n))
 	slots := r.Slots(n)
 	for run := range runs(entries) {
 		// A run holds the duplicates of one result, which share one slot. At the last
@@ -343,8 +336,6 @@ func (s *Shard) fillCell(p *Peeled, j int, entries []entry) (used int) {
 			used++
 		}
 	}
-	// Memory that was never written is slower to send, so the padding is written too.
-	clear(p.Cells[j][headerSize+used*r.slotSize():])
 	return used
 }
 
@@ -405,7 +396,7 @@ func (p *Peeled) Replies(back [][]byte, replies Manifest) ([]byte, error) {
 	size := onion.ReplySizeAt(s.Position)
 	empty := make([]byte, s.answerSize())
 	out := make([]byte, n*size)
-	parallel(n, 4096, func(from, to int) {
+	s.overSecrets(n, 4096, func(from, to int) {
 		onion.SealReplies(out[from*size:to*size], p.keys[from:to], func(k int) []byte {
 			if at := p.places[from+k]; at != nowhere {
 				return item(back[at.bucket][headerSize:], s.answerSize(), int(at.slot))
