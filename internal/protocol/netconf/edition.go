@@ -38,12 +38,21 @@ func (e *Edition) Serving(position int, role Role) (ids []ID) {
 	return ids
 }
 
-// Order is the agreed order in which a position's workers are asked for the
-// pieces of a shard or bucket.
+// lastPositionWorkers is how many workers of the last position may compute one piece. Each hides
+// its running time with a jitter of its own, so each gives an observer one more sample of that
+// time. A piece is lost only if all of them fail.
+const lastPositionWorkers = 5
+
+// Order is the agreed order in which a position's workers are asked for the pieces of a shard
+// or bucket. At the last position it names only a few workers, and the others refuse.
 func (e *Edition) Order(position, piece int) []ID {
 	workers := e.Serving(position, Worker)
 	first := piece % len(workers)
-	return append(workers[first:], workers[:first]...)
+	order := append(workers[first:], workers[:first]...)
+	if position == len(e.Positions) {
+		return order[:min(len(order), lastPositionWorkers)]
+	}
+	return order
 }
 
 // LogsPerShard is the number of intake logs that make up one shard of position 1.

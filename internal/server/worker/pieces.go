@@ -1,20 +1,16 @@
 package worker
 
 import (
-	"crypto/rand"
-	"crypto/sha256"
 	"fmt"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // These are the steps of a round, for shard i and bucket j. Each is a method of Round that
@@ -159,7 +155,7 @@ func (r *Round) arrival(i int) *arrival {
 // peeled decrypts input shard i, adds its noise, and scatters it into cells once the input
 // record is logged.
 func (r *Round) peeled(i int) *Future[*mix.Peeled] {
-	return Once(r, Step{Name: "peel", Index: i}, func() (*mix.Peeled, error) {
+	return jittered(r, Step{Name: "peel", Index: i}, func() (*mix.Peeled, error) {
 		mixer, err := r.mixer().Wait(r.Ctx)
 		if err != nil {
 			return nil, err
@@ -180,15 +176,12 @@ func (r *Round) peeled(i int) *Future[*mix.Peeled] {
 			return nil, err
 		}
 		// lastPeel sets a hedge delay, which an observer of the network can measure. So it must
-		// not include the time of the last position's scatter, which addJitter hides.
+		// not include the time of the last position's scatter, which the jitter hides.
 		if !mixer.Last() {
 			spent += time.Since(start)
 		}
 		r.lastPeel.Store(int64(spent))
 		r.eraseAtEnd(peeled.Erase)
-		if mixer.Last() {
-			return peeled, r.addJitter()
-		}
 		return peeled, nil
 	})
 }
@@ -214,25 +207,6 @@ func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []by
 	return shard, input, spent, err
 }
 
-// addJitter hides how long the last position took to scatter. Two onions that share a mailbox
-// change that time by about 30 ns. The previous position chooses which onions share a shard,
-// and no noise covers that signal. The delay is drawn from the same distribution as the noise.
-// Timers wake in whole milliseconds, which would preserve the fraction, so part of the delay
-// is computation.
-func (r *Round) addJitter() error {
-	pause, err := noise.Sample(rand.Reader, int(80*time.Millisecond))
-	if err != nil {
-		return err
-	}
-	work, err := noise.Sample(rand.Reader, 40_000)
-	var sum [sha256.Size]byte
-	for range work {
-		sum = sha256.Sum256(sum[:])
-	}
-	sleep.For(r.Ctx, time.Duration(pause))
-	return err
-}
-
 // pullAll gets one piece from each of n shards or buckets.
 func (r *Round) pullAll(n int, hedgeDelay time.Duration, calls func(k int) ([]rpc.Call, error)) ([][]byte, error) {
 	hedges := make([]rpc.Hedge, n)
@@ -254,7 +228,8 @@ func (r *Round) pullAll(n int, hedgeDelay time.Duration, calls func(k int) ([]rp
 	return pieces, nil
 }
 
-// gathered fetches bucket j's cell from every shard, and sorts their onions by tag.
+// gathered fetches bucket j's cell from every shard, and sorts their onions by tag. At the last
+// position it shares the jitter of returned, so nothing of it may be served before that step ends.
 func (r *Round) gathered(shape mix.Shape, j int) *Future[*mix.Bucket] {
 	return Once(r, Step{Name: "gather", Index: j}, func() (*mix.Bucket, error) {
 		pending := r.mixer()
@@ -290,7 +265,7 @@ func (r *Round) gathered(shape mix.Shape, j int) *Future[*mix.Bucket] {
 // them from the next position, except at the last, where gathered has made them.
 func (r *Round) returned(shape mix.Shape, j int) *Future[[][]byte] {
 	s := Step{Name: "return", Index: j}
-	return Once(r, s, func() (_ [][]byte, err error) {
+	return jittered(r, s, func() (_ [][]byte, err error) {
 		gathered := r.gathered(shape, j)
 		var replies []byte
 		if next := r.Self.Position + 1; !shape.Last() {
@@ -312,7 +287,7 @@ func (r *Round) returned(shape mix.Shape, j int) *Future[[][]byte] {
 
 // Replies returns the replies to an input shard, in the order of its onions.
 func (r *Round) Replies(shape mix.Shape, i int) *Future[[]byte] {
-	return Once(r, Step{Name: "reply", Index: i}, func() ([]byte, error) {
+	return jittered(r, Step{Name: "reply", Index: i}, func() ([]byte, error) {
 		pending := r.peeled(i)
 		back, err := r.pullAll(shape.Buckets, rpc.MinHedgeDelay, func(j int) ([]rpc.Call, error) {
 			limit := shape.BackCellSize(r.Edition.ShardLimit(shape.Position))

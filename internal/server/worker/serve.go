@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"encoding/json"
+	"slices"
 
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -48,6 +49,10 @@ func (w *Worker) Admit(ctx context.Context, duty Duty, piece api.CellArgs) (*Rou
 	if duty == GatherBucket {
 		index, total = piece.Bucket, shape.Buckets
 	}
+	if shape.Last() && !slices.Contains(r.Edition.Order(shape.Position, index), w.Self) {
+		return nil, shape, rpc.ErrForbidden
+	}
+
 	fairShare := 1 + (total-1)/len(r.Edition.Serving(w.Self.Position, netconf.Worker))
 	if !r.takeOn(duty, index, maxLoad*fairShare) {
 		return nil, shape, rpc.ErrUnavailable
@@ -85,20 +90,22 @@ func (w *Worker) serveCell(ctx context.Context, req rpc.Request, args api.CellAr
 	return peeled.Cells[args.Bucket], nil
 }
 
-// bucketFor returns a gathered bucket to a caller from another position.
-func (w *Worker) bucketFor(ctx context.Context, req rpc.Request, args api.BucketArgs) (*mix.Bucket, error) {
-	r, shape, err := w.Admit(ctx, GatherBucket, api.CellArgs{Round: args.Round, Bucket: args.Bucket})
+// admitOutsider is Admit for a worker of another position, which must name this one's keys.
+func (w *Worker) admitOutsider(ctx context.Context, req rpc.Request, duty Duty, piece api.CellArgs) (*Round, mix.Shape, error) {
+	r, shape, err := w.Admit(ctx, duty, piece)
 	if err != nil {
-		return nil, err
+		return nil, shape, err
 	}
-	if err := r.checkKeys(ctx, req); err != nil {
-		return nil, err
-	}
-	return r.gathered(shape, args.Bucket).Wait(ctx)
+	return r, shape, r.checkKeys(ctx, req)
 }
 
 func (w *Worker) serveOutput(ctx context.Context, req rpc.Request, args api.BucketArgs) ([]byte, error) {
-	bucket, err := w.bucketFor(ctx, req, args)
+	r, shape, err := w.admitOutsider(ctx, req, GatherBucket, api.CellArgs{Round: args.Round, Bucket: args.Bucket})
+	if err != nil {
+		return nil, err
+	}
+
+	bucket, err := r.gathered(shape, args.Bucket).Wait(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +113,16 @@ func (w *Worker) serveOutput(ctx context.Context, req rpc.Request, args api.Buck
 }
 
 func (w *Worker) serveBoardPart(ctx context.Context, req rpc.Request, args api.BucketArgs) ([]byte, error) {
-	bucket, err := w.bucketFor(ctx, req, args)
+	r, shape, err := w.admitOutsider(ctx, req, GatherBucket, api.CellArgs{Round: args.Round, Bucket: args.Bucket})
+	if err != nil {
+		return nil, err
+	}
+
+	// The jitter that hides the time of the match is at the end of this step.
+	if _, err := r.returned(shape, args.Bucket).Wait(ctx); err != nil {
+		return nil, err
+	}
+	bucket, err := r.gathered(shape, args.Bucket).Wait(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -128,11 +144,8 @@ func (w *Worker) serveBackCell(ctx context.Context, req rpc.Request, args api.Ce
 }
 
 func (w *Worker) serveReplies(ctx context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
-	r, shape, err := w.Admit(ctx, PeelShard, api.CellArgs{Round: args.Round, Shard: args.Shard})
+	r, shape, err := w.admitOutsider(ctx, req, PeelShard, api.CellArgs{Round: args.Round, Shard: args.Shard})
 	if err != nil {
-		return nil, err
-	}
-	if err := r.checkKeys(ctx, req); err != nil {
 		return nil, err
 	}
 

@@ -12,7 +12,7 @@ import (
 
 // Timed records in the status report when a handler's answer leaves for another machine,
 // which an observer of the network sees too. The duration of a step itself must never be
-// recorded; see addJitter. The endpoint's first argument must be the round.
+// recorded; see jittered. The endpoint's first argument must be the round.
 func Timed[A any](w *Worker, m health.Moment, handle api.Handler[A]) api.Handler[A] {
 	return func(ctx context.Context, req rpc.Request, args A) ([]byte, error) {
 		piece, err := handle(ctx, req, args)

@@ -1,7 +1,7 @@
 // Package worker mixes: it computes and serves the pieces of a round. It stores nothing on
 // disk, and holds a round's secret in memory only until the round ends.
 //
-// Pieces are immutable, and are pulled by whoever needs them. A worker computes any piece
+// Pieces are immutable, and are pulled by whoever needs them. A worker computes a piece
 // that it is asked for, once, and pulls that piece's inputs in turn (pieces.go). A backup
 // worker therefore needs no coordination: it simply gets asked. Demand starts at position
 // 1's replicas, which ask for the replies to be stored. It travels down the chain and back

@@ -1,0 +1,51 @@
+package worker
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/noise"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+// The jitter is a sleep of up to maxJitter, and up to maxJitterHashes of computation. Timers wake
+// in whole milliseconds, so a sleep alone would preserve the fraction of a millisecond.
+// docs/privacy.md compares the jitter with the effects that it must cover.
+const (
+	maxJitter       = 80 * time.Millisecond
+	maxJitterHashes = 40_000
+)
+
+// jittered is Once for a step that touches mailboxes if this is the last position. There, the
+// step's result or error is held back for a random time. Two onions that share a mailbox change
+// the step's duration by some nanoseconds. The previous position chooses which onions share a
+// shard, so the noise does not cover that signal.
+func jittered[T any](r *Round, s Step, compute func() (T, error)) *Future[T] {
+	if r.Self.Position != onion.Positions {
+		return Once(r, s, compute)
+	}
+	return Once(r, s, func() (T, error) {
+		defer jitter(r.Ctx)
+		return compute()
+	})
+}
+
+// jitter waits for a time that is drawn from the same distribution as the noise.
+func jitter(ctx context.Context) {
+	var sum [sha256.Size]byte
+	for range draw(maxJitterHashes) {
+		sum = sha256.Sum256(sum[:])
+	}
+	sleep.For(ctx, time.Duration(draw(int(maxJitter))))
+}
+
+func draw(n int) int {
+	drawn, err := noise.Sample(rand.Reader, n)
+	if err != nil {
+		panic(err) // the system's random numbers never fail
+	}
+	return drawn
+}
