@@ -36,6 +36,7 @@ translates them.
 | [a-line-on-the-wire](a-line-on-the-wire.md) | A client asks, builds and sends at three fixed moments, whatever its application does |
 | [seeing](seeing.md) | A node shows only what its links show, to 0.1 s. No CPU or heap metrics |
 | [one-shard-per-onion](one-shard-per-onion.md) | Duplicates across shards, and an unlogged input, each showed which bucket holds an onion. Now an onion has one shard, and only logged input is scattered |
+| [secret-counts](secret-counts.md) | At position 3 a table's size followed a secret count, and one pair moved a step by 98 µs or more. Now by 0.2 µs, behind a jitter on every step |
 | [privacy-review](privacy-review.md) | What five independent readings found, and what is left. One: copies of two onions took 67.9 ms if they talked, 63.2 if not |
 
 ## Speed

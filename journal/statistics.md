@@ -104,3 +104,4 @@ adversary offers two workers the same shard with and without the suspects, and e
 The adversary can have at most five shards peeled by each of 60 workers, which is 88% of a round's allowance; and when the last position
 is the honest one, nothing else spends it. It costs about 60 ms of latency. This too is arithmetic: it has not been tried on real links,
 and it does nothing if something else shows when a worker is busy.
+*Later:* the effect could be far larger than 30 ns, and the wait now follows every step ([secret-counts](secret-counts.md)).
