@@ -56,10 +56,11 @@ type tap struct {
 }
 
 // Read takes a moment. If a whole handshake took no time, the scheduler would decide
-// whether a request that starts with it goes over TLS or by datagram.
+// whether a request that starts with it goes over TLS or by datagram, and whether a poll
+// that is wanted at that instant comes before or after the answer to the first.
 func (c tap) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	if err == nil && c.u.datagrams {
+	if err == nil {
 		time.Sleep(time.Millisecond)
 	}
 	return n, err
