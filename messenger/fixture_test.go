@@ -17,6 +17,7 @@ import (
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/app/store"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -49,13 +50,22 @@ type fixture struct {
 	tlsOnly bool // every user connects by TLS, and sends no datagrams
 }
 
-// withFixture runs f once for each transport.
-func withFixture(t *testing.T, f func(fixture)) {
-	for _, transport := range []string{"datagrams", "tls"} {
-		t.Run(transport, func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) { f(fixture{World: gw.New(t, 1), T: t, tlsOnly: transport == "tls"}) })
-		})
+// eachTransport runs a test by datagram, and in a full run also over TLS.
+func eachTransport(t *testing.T, test func(t *testing.T, tlsOnly bool)) {
+	t.Run("datagrams", func(t *testing.T) { test(t, false) })
+	if effort.Full {
+		t.Run("tls", func(t *testing.T) { test(t, true) })
 	}
+}
+
+// withFixture runs f once for each transport. A test that carries anything from one
+// fixture to the next must use eachTransport and withFixtureOver.
+func withFixture(t *testing.T, f func(fixture)) {
+	eachTransport(t, func(t *testing.T, tlsOnly bool) { withFixtureOver(t, tlsOnly, f) })
+}
+
+func withFixtureOver(t *testing.T, tlsOnly bool, f func(fixture)) {
+	bubble.Test(t, func(t *testing.T) { f(fixture{World: gw.New(t, 1), T: t, tlsOnly: tlsOnly}) })
 }
 
 // rounds sleeps until n more rounds have ended, and before the next is composed.

@@ -30,10 +30,12 @@ func (u *user) slowDisk(each time.Duration) {
 }
 
 // The adversary knocks once on each board of a backlog. Board 10 may hold Alice's knock too.
-func TestFetchesDoNotShowAKnock(t *testing.T) {
+func TestFetchesDoNotShowAKnock(t *testing.T) { eachTransport(t, testFetchesDoNotShowAKnock) }
+
+func testFetchesDoNotShowAKnock(t *testing.T, tlsOnly bool) {
 	var times [2][]time.Duration
 	for alice := range 2 {
-		withFixture(t, func(b fixture) {
+		withFixtureOver(t, tlsOnly, func(b fixture) {
 			desk := b.create(Options{Desk: "Desk"})
 			for round := 1; round <= 60; round++ {
 				if b.knock(desk, randomNotes(1)...); round == 10 {
@@ -128,9 +130,13 @@ func TestLinesAreGivenOutInNoOrder(t *testing.T) {
 }
 
 func TestAFreeLineSyncsAsOftenAsATakenOne(t *testing.T) {
+	eachTransport(t, testAFreeLineSyncsAsOftenAsATakenOne)
+}
+
+func testAFreeLineSyncsAsOftenAsATakenOne(t *testing.T, tlsOnly bool) {
 	var syncs [2]atomic.Int32
 	for taken := range syncs {
-		withFixture(t, func(b fixture) {
+		withFixtureOver(t, tlsOnly, func(b fixture) {
 			u := b.create(Options{})
 			for range taken {
 				must(u.Invite(""))

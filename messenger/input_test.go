@@ -161,13 +161,15 @@ func TestLongMessagesAndFullQueues(t *testing.T) {
 }
 
 // Each fixture's clock starts at the same moment, so the stores can go back in time.
-func TestAWrongClockLosesNothing(t *testing.T) {
+func TestAWrongClockLosesNothing(t *testing.T) { eachTransport(t, testAWrongClockLosesNothing) }
+
+func testAWrongClockLosesNothing(t *testing.T, tlsOnly bool) {
 	var dirs [2]string
 	var ids [2]ID
 	var card string
 	withSameFixture := func(f func(b fixture, desk, source *user)) {
 		cryptotest.SetGlobalRandom(t, 1)
-		withFixture(t, func(b fixture) {
+		withFixtureOver(t, tlsOnly, func(b fixture) {
 			if dirs[0] == "" {
 				for i, o := range []Options{{Desk: "Desk", Lines: 2}, {Lines: 2}} {
 					dirs[i], o.Network = t.TempDir(), must(b.Net.Newest().Configuration.Marshal())
