@@ -86,11 +86,11 @@ groups:
           summary: "The clock of {{ $labels.node }} is off by over a second."
           runbook: docs/alerts.md#deaddropclockskew
       - alert: DeaddropDiskFilling
-        expr: deaddrop_disk_free_ratio < 0.1
+        expr: deaddrop_disk_headroom_ratio < 1
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The disk of {{ $labels.node }} is over 90% full."
+          summary: "The disk of {{ $labels.node }} has less free space than the node needs."
           runbook: docs/alerts.md#deaddropdiskfilling
       - alert: DeaddropGatewaysFull
         expr: sum by (position) (deaddrop_clients) / sum by (position) (deaddrop_connection_slots) > 0.8

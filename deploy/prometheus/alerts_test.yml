@@ -172,17 +172,17 @@ tests:
         exp_alerts:
           - exp_labels: {node: "worker0.p2", role: "worker", position: "2", severity: "ticket"}
             exp_annotations: {summary: "The clock of worker0.p2 is off by over a second.", runbook: "docs/alerts.md#deaddropclockskew"}
-  - name: "DeaddropDiskFilling: under a tenth"
+  - name: "DeaddropDiskFilling: under the reserve"
     interval: 30s
     input_series:
-      - {series: 'deaddrop_disk_free_ratio{node="worker0.p1",role="worker",position="1"}', values: 0.2+0x9 0.09+0x20}
+      - {series: 'deaddrop_disk_headroom_ratio{node="worker0.p1",role="worker",position="1"}', values: 1+0x9 0.9+0x20}
     alert_rule_test:
       - {alertname: DeaddropDiskFilling, eval_time: 9m}
       - alertname: DeaddropDiskFilling
         eval_time: 10m
         exp_alerts:
           - exp_labels: {node: "worker0.p1", role: "worker", position: "1", severity: "ticket"}
-            exp_annotations: {summary: "The disk of worker0.p1 is over 90% full.", runbook: "docs/alerts.md#deaddropdiskfilling"}
+            exp_annotations: {summary: "The disk of worker0.p1 has less free space than the node needs.", runbook: "docs/alerts.md#deaddropdiskfilling"}
   - name: "DeaddropGatewaysFull: one full gateway does not fire it"
     interval: 30s
     input_series:

@@ -84,7 +84,7 @@ func (b *fixture) checkReport(n *cluster.Node) {
 				walk(key, inner)
 			}
 		case float64:
-			if key != "disk_free" && !inTenths(v) {
+			if !inTenths(v) {
 				b.t.Errorf("%v reports %s finely: %v", n.ID, key, v)
 			}
 		}

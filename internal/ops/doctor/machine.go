@@ -48,7 +48,7 @@ func (r *Report) disk(n *config.Node) {
 	if inMemory {
 		r.add("disk", Warn, "put it on a disk, or a power cut loses what the node has promised to keep", "%s is in memory", n.Data)
 	}
-	r.room(free, used(os.DirFS(n.Data)), spaceNeeded(n))
+	r.room(free, used(os.DirFS(n.Data)), spaceNeeded(n)+n.DiskReserve())
 }
 
 func (r *Report) room(free, used, need int64) {

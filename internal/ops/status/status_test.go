@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/health"
 )
 
@@ -67,7 +68,7 @@ func TestALargePositionFitsAScreen(t *testing.T) {
 		},
 		"renewal: worker7.":           func(_ []Answer, one *health.Report) { one.Expires = now.Add(47 * time.Hour) },
 		"a second: worker7.":          func(_ []Answer, one *health.Report) { one.Skew = -1.1 },
-		"full: worker7.":              func(_ []Answer, one *health.Report) { one.DiskFree = new(0.09) },
+		"full: worker7.":              func(_ []Answer, one *health.Report) { one.DiskHeadroom = new(0.9) },
 		"your network file only 1":    func(_ []Answer, one *health.Report) { one.NewestEdition = 2 },
 		"cannot lose another replica": func(all []Answer, _ *health.Report) { all[0].Report.Majority = false },
 		"worker4 and 35 more": func(all []Answer, _ *health.Report) {
@@ -118,5 +119,34 @@ func TestNobodyAnswers(t *testing.T) {
 	if v.State != Stalled || len(v.Rounds) > 0 || !strings.Contains(v.Problems[0], "No node answers") ||
 		slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.State != Silent }) {
 		t.Error(v.Text(false))
+	}
+}
+
+// Whether a disk is nearly full depends on what the node writes, and not on the disk's size.
+func TestADiskIsNearlyFullOnlyBelowTheNodesReserve(t *testing.T) {
+	for _, c := range []struct {
+		node     string
+		capacity int
+		free     int64
+		full     bool
+	}{
+		{"replica0.p3", 2_000_000, 1 << 30, false},
+		{"replica0.p3", 1000, 200 << 20, true},
+		{"gateway0.p1", 1000, 300 << 20, false},
+		{"gateway0.p1", 2_000_000, 900 << 20, true},
+		{"worker0.p1", 1000, 300 << 20, false},
+		{"worker0.p1", 2_000_000, 2 << 30, true},
+		{"worker0.p1", 2_000_000, 1 << 60, false},
+	} {
+		n, _ := netconftest.Found(func(d *netconf.Configuration) { d.Capacity = c.capacity })
+		node := config.Node{ID: netconftest.Must(netconf.ParseID(c.node)), Net: n}
+		now := time.Now()
+		answers := calm(now)
+		answers[10].Report.DiskHeadroom = new(health.Headroom(c.free, node.DiskReserve()))
+
+		text := Summarize(n, 3, now, answers).Text(false)
+		if strings.Contains(text, "Disk nearly full") != c.full {
+			t.Errorf("%+v:\n%s", c, text)
+		}
 	}
 }

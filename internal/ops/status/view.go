@@ -34,7 +34,7 @@ const (
 	// These are the thresholds of the alerts in deploy/prometheus.
 	renewWithin = 48 * time.Hour
 	maxSkew     = 1.0
-	minDiskFree = 0.1
+	minHeadroom = 1.0
 	maxReserved = 0.9
 )
 
@@ -220,7 +220,9 @@ func (v *View) checkMachines(n *netconf.Network, answers []Answer) {
 	reportNodes(fmt.Sprint("Without edition ", newest), func(n Node, _ Answer) bool { return n.reportsEdition() && n.Edition < newest })
 	reportNodes("Certificate due for renewal", func(n Node, _ Answer) bool { return v.renewalDue(n) })
 	reportNodes("Clock off by over a second", func(_ Node, a Answer) bool { return math.Abs(a.Report.Skew) > maxSkew })
-	reportNodes("Disk nearly full", func(_ Node, a Answer) bool { return a.Report.DiskFree != nil && *a.Report.DiskFree < minDiskFree })
+	reportNodes("Disk nearly full", func(_ Node, a Answer) bool {
+		return a.Report.DiskHeadroom != nil && *a.Report.DiskHeadroom < minHeadroom
+	})
 }
 
 func (v *View) renewalDue(n Node) bool {

@@ -70,6 +70,12 @@ type Round struct {
 	BackupFor []netconf.ID       `json:"stood_for,omitempty"` // workers whose shards it peeled in their place
 }
 
+// Headroom returns a disk's free space as a multiple of the reserve that the node needs, so
+// under 1 means nearly full. It is rounded down to a tenth, and is at most 10.
+func Headroom(free, reserve int64) float64 {
+	return float64(10*min(free, 10*reserve)/reserve) / 10
+}
+
 // A Report is a node's own description of its health.
 type Report struct {
 	Node     netconf.ID `json:"node"`
@@ -81,9 +87,9 @@ type Report struct {
 	Format        int       `json:"format"` // of the rounds that it can replay
 	Edition       int       `json:"edition"`
 	NewestEdition int       `json:"newest_edition"`
-	Expires       time.Time `json:"expires"`             // its certificate, or the issuer's if that is sooner
-	Skew          float64   `json:"skew_s"`              // how far its clock is ahead of the position's
-	DiskFree      *float64  `json:"disk_free,omitempty"` // as a share of its data folder's disk
+	Expires       time.Time `json:"expires"`                 // its certificate, or the issuer's if that is sooner
+	Skew          float64   `json:"skew_s"`                  // how far its clock is ahead of the position's
+	DiskHeadroom  *float64  `json:"disk_headroom,omitempty"` // see Headroom
 	Clients       int       `json:"clients,omitempty"`
 	Slots         int       `json:"seats,omitempty"`
 

@@ -8,4 +8,4 @@ func forbidCoreDumps() error { return errors.New("servers run on Unix systems on
 
 func openFileLimit() int { return 1024 }
 
-func diskFree(string) (float64, bool) { return 0, false }
+func diskFree(string) (int64, bool) { return 0, false }

@@ -15,11 +15,11 @@ func openFileLimit() int {
 	return int(min(limit.Cur, 1<<20))
 }
 
-// diskFree is the free share of a folder's disk, in whole hundredths.
-func diskFree(dir string) (float64, bool) {
+// diskFree returns the bytes that are available on a folder's disk.
+func diskFree(dir string) (int64, bool) {
 	var fs syscall.Statfs_t
 	if syscall.Statfs(dir, &fs) != nil || fs.Blocks == 0 {
 		return 0, false
 	}
-	return float64(100*uint64(fs.Bavail)/fs.Blocks) / 100, true
+	return int64(fs.Bavail) * int64(fs.Bsize), true
 }

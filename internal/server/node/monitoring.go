@@ -30,7 +30,7 @@ func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger) (*
 		chain, _ := netconf.Chain(*cfg.Certificate())
 		r.Expires = health.Expiry(chain)
 		if free, ok := diskFree(cfg.Data); ok {
-			r.DiskFree = &free
+			r.DiskHeadroom = new(health.Headroom(free, cfg.DiskReserve()))
 		}
 	})
 	if err := servePlain(ctx, cfg.Metrics, metrics.Handler(recorder.Report), 10*time.Second); err != nil {

@@ -61,8 +61,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	send(gauge, "first_round", float64(r.First), "The round that was open when the node started.")
 	send(gauge, "open_round", float64(r.Open), "The round whose intake is open.")
 	send(gauge, "last_good_round", float64(r.Good), "The last round that the node saw commit or, past position 1, sent replies for; 0 if none.")
-	if r.DiskFree != nil {
-		send(gauge, "disk_free_ratio", *r.DiskFree, "The free share of the data folder's disk.")
+	if r.DiskHeadroom != nil {
+		send(gauge, "disk_headroom_ratio", *r.DiskHeadroom, "Free space on the data folder's disk, divided by the reserve that the node needs. At most 10.")
 	}
 	for moment, seconds := range latest(r) {
 		send(gauge, "moment_seconds", seconds, "When each event happened in the last round, measured from its deadline, to 0.1 s.", "moment", string(moment))
