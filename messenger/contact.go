@@ -58,6 +58,9 @@ type saved struct {
 	Knocks      int                 `json:",omitzero"`
 	Knocked     time.Time           `json:",omitzero"` // when the last knock was sent, rounded up to the hour
 
+	Accepted bool   `json:",omitzero"` // it began as a request at this desk
+	Assignee string `json:",omitzero"` // see Messenger.Assign
+
 	Line       int    // from 1; 0 if it has none
 	From       uint64 // its first round on that line
 	AssignedAt int64  `json:"Seated"` // when it was given the line, in nanoseconds
@@ -77,6 +80,7 @@ type entry struct {
 	Number  uint64
 	Mine    bool `json:",omitzero"`
 	Text    string
+	By      string `json:",omitzero"` // see Messenger.SendAs
 	At      time.Time
 	Item    uint64        `json:",omitzero"` // its number in the conversation's queue, until it is delivered or has failed
 	Failed  bool          `json:",omitzero"`
@@ -177,7 +181,7 @@ func (c *contact) updateLocked(change func(*snapshot) error) error {
 	}
 	c.now.Store(&s)
 	if s.Line > 0 {
-		c.m.vault.Reserve(contactRecord(c.id), len(data)+spareBytes)
+		c.m.store.Reserve(contactRecord(c.id), len(data)+spareBytes)
 	}
 	return nil
 }
@@ -353,7 +357,7 @@ func (c *contact) archive() error {
 
 func (c *contact) writePart(part int, entries []entry) error {
 	if len(entries) == 0 {
-		return diskError(c.m.vault.Delete(historyRecord(c.id, part)))
+		return diskError(c.m.store.Delete(historyRecord(c.id, part)))
 	}
 	return c.m.put(historyRecord(c.id, part), encode(entries))
 }
@@ -363,9 +367,9 @@ func (c *contact) erase() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.removed = true
-	err := c.m.vault.Delete(contactRecord(c.id))
+	err := c.m.store.Delete(contactRecord(c.id))
 	for part := range c.now.Load().parts + 1 {
-		err = errors.Join(err, c.m.vault.Delete(historyRecord(c.id, part+1)))
+		err = errors.Join(err, c.m.store.Delete(historyRecord(c.id, part+1)))
 	}
 	return diskError(err)
 }

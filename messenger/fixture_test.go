@@ -4,7 +4,6 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
-	"flag"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -18,6 +17,7 @@ import (
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/app/store"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -28,8 +28,6 @@ var (
 	passphrase = []byte("correct horse battery")
 	errDisk    = errors.New("the disk failed")
 )
-
-var allTLS = flag.Bool("tls", false, "have the fixture's users use TLS, and not datagrams")
 
 // secret stands in for a passphrase, which takes the race detector a second to stretch.
 func secret([]byte) []byte { return make([]byte, 32) }
@@ -49,10 +47,25 @@ func check(err error) {
 type fixture struct {
 	*gw.World
 	*testing.T
+	tlsOnly bool // every user connects by TLS, and sends no datagrams
 }
 
+// eachTransport runs a test by datagram, and in a full run also over TLS.
+func eachTransport(t *testing.T, test func(t *testing.T, tlsOnly bool)) {
+	t.Run("datagrams", func(t *testing.T) { test(t, false) })
+	if effort.Full {
+		t.Run("tls", func(t *testing.T) { test(t, true) })
+	}
+}
+
+// withFixture runs f once for each transport. A test that carries anything from one
+// fixture to the next must use eachTransport and withFixtureOver.
 func withFixture(t *testing.T, f func(fixture)) {
-	bubble.Test(t, func(t *testing.T) { f(fixture{gw.New(t, 1), t}) })
+	eachTransport(t, func(t *testing.T, tlsOnly bool) { withFixtureOver(t, tlsOnly, f) })
+}
+
+func withFixtureOver(t *testing.T, tlsOnly bool, f func(fixture)) {
+	bubble.Test(t, func(t *testing.T) { f(fixture{World: gw.New(t, 1), T: t, tlsOnly: tlsOnly}) })
 }
 
 // rounds sleeps until n more rounds have ended, and before the next is composed.
@@ -120,7 +133,7 @@ type user struct {
 
 func (b fixture) create(o Options) *user {
 	dir := filepath.Join(b.TempDir(), "store")
-	o.Network = must(b.Net.Newest().Description.Marshal())
+	o.Network = must(b.Net.Newest().Configuration.Marshal())
 	check(create(dir, secret, o))
 	return b.open(dir)
 }
@@ -141,7 +154,7 @@ func (u *user) reopen() *user {
 }
 
 func (u *user) start() *user {
-	go u.Run(context.Background(), Transport{Dial: u.fixture.Dial, Listen: u.fixture.Listen, TLSOnly: u.tlsOnly || *allTLS})
+	go u.Run(context.Background(), Transport{Dial: u.fixture.Dial, Listen: u.fixture.Listen, TLSOnly: u.tlsOnly || u.fixture.tlsOnly})
 	time.Sleep(time.Millisecond)
 	return u
 }

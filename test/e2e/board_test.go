@@ -1,3 +1,5 @@
+//go:build cluster
+
 package e2e
 
 import (
@@ -172,13 +174,13 @@ func TestAFloodOfKnocksThenALostDisk(t *testing.T) {
 	b.must(err)
 	ended, err := replicaclient.Get(t.Context(), replicaclient.New(b.Net, 1, operator), record.Outcome, b.round)
 	b.must(err)
-	replyReplicas := record.Workers(ended.Keepers[0][:]...)
+	replyReplicas := record.Workers(ended.ReplyReplicas[0][:]...)
 	first, second := b.Node(replyReplicas[0]), b.Node(replyReplicas[1])
 	first.Kill()
 	b.must(errors.Join(os.RemoveAll(first.Data()), os.Mkdir(first.Data(), 0o700), first.Start()))
 	b.wipeGateways()
 	b.checkNotes(b.read(), desk, notes)
-	kept := len(slices.DeleteFunc(ended.Keepers, func(pair [2]int) bool { return !slices.Contains(pair[:], first.ID.Index) }))
+	kept := len(slices.DeleteFunc(ended.ReplyReplicas, func(pair [2]int) bool { return !slices.Contains(pair[:], first.ID.Index) }))
 	b.await("the pages were restored", func() bool { return len(b.pages(first.ID.Index)) == kept })
 	second.Kill()
 	b.wipeGateways()

@@ -1,5 +1,5 @@
 // Package probe checks a gateway in the way that a client uses it, since a gateway
-// serves nothing else. It never uploads, so it takes no place in a round.
+// serves nothing else. It never uploads, so it takes no part in a round.
 package probe
 
 import (
@@ -29,7 +29,7 @@ type Result struct {
 	Datagrams bool      // it answered a datagram with that ticket
 }
 
-// Gateway makes a handshake, asks for a ticket, and tries that ticket by UDP. It waits
+// Gateway makes a handshake, and tries the greeting's ticket by UDP. It waits
 // for a missing answer until ctx ends. It returns an error only if the handshake fails.
 func Gateway(ctx context.Context, from *config.Node, id netconf.ID) (Result, error) {
 	listed, _ := from.Net.Node(id)
@@ -49,24 +49,27 @@ func Gateway(ctx context.Context, from *config.Node, id netconf.ID) (Result, err
 
 	r := Result{Expires: health.Expiry(conn.ConnectionState().PeerCertificates)}
 	open := from.Net.RoundAt(time.Now())
-	poll := wire.Append(nil, wire.Poll{Round: open})
-	conn.Write(poll) // an error shows in the read
-
-	// The greeting's announcements come before the answer to the Poll.
-	for {
+	var given wire.Ticket
+	for !r.Keys {
 		f, err := wire.Read(conn)
 		if err != nil {
-			return r, nil
+			break
 		}
 		switch f := f.(type) {
-		case wire.Announce:
-			r.Keys = r.Keys || f.Keys.Round == open || f.Keys.Round == from.Net.RoundAt(time.Now())
 		case wire.Ticket:
 			r.Ticket = true
-			r.Datagrams = answersDatagram(ctx, raw.RemoteAddr().String(), id.Index, &f, poll)
-			return r, nil
+			given = f
+			conn.SetReadDeadline(time.Now().Add(retransmitAfter)) // any announcements come with the ticket
+		case wire.Announce:
+			r.Keys = f.Keys.Round == open || f.Keys.Round == from.Net.RoundAt(time.Now())
 		}
 	}
+
+	if r.Ticket {
+		poll := wire.Append(nil, wire.Poll{Round: open})
+		r.Datagrams = answersDatagram(ctx, raw.RemoteAddr().String(), id.Index, &given, poll)
+	}
+	return r, nil
 }
 
 // answersDatagram uses a connected socket. Like a NAT, that drops an answer which comes
@@ -81,9 +84,9 @@ func answersDatagram(ctx context.Context, address string, gateway int, t *wire.T
 
 	var id ticket.RequestID
 	rand.Read(id[:])
-	response := make([]byte, ticket.MaxResponse)
+	response := make([]byte, ticket.MaxSize)
 	for {
-		conn.Write(ticket.AppendRequest(nil, &t.Ticket, &t.Key, gateway, id, frame))
+		conn.Write(ticket.AppendRequest(nil, &t.Ticket, &t.Key, gateway, id, frame, wire.PollDatagram))
 		conn.SetReadDeadline(time.Now().Add(retransmitAfter))
 		n, err := conn.Read(response)
 		if errors.Is(err, os.ErrDeadlineExceeded) {

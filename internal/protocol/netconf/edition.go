@@ -16,7 +16,7 @@ const Notice = 5
 // An Edition is the configuration that applies to a range of rounds. All three operators
 // signed it. It must not be changed.
 type Edition struct {
-	Description
+	Configuration
 	Digest       [32]byte
 	Distribution noise.Distribution
 }
@@ -38,12 +38,21 @@ func (e *Edition) Serving(position int, role Role) (ids []ID) {
 	return ids
 }
 
-// Order is the agreed order in which a position's workers are asked for the
-// pieces of a shard or bucket.
+// lastPositionWorkers is how many workers of the last position may compute one piece. Each hides
+// its running time with a jitter of its own, so each gives an observer one more sample of that
+// time. A piece is lost only if all of them fail.
+const lastPositionWorkers = 5
+
+// Order is the agreed order in which a position's workers are asked for the pieces of a shard
+// or bucket. At the last position it names only a few workers, and the others refuse.
 func (e *Edition) Order(position, piece int) []ID {
 	workers := e.Serving(position, Worker)
 	first := piece % len(workers)
-	return append(workers[first:], workers[:first]...)
+	order := append(workers[first:], workers[:first]...)
+	if position == len(e.Positions) {
+		return order[:min(len(order), lastPositionWorkers)]
+	}
+	return order
 }
 
 // LogsPerShard is the number of intake logs that make up one shard of position 1.
@@ -90,7 +99,7 @@ func (e *Edition) ShardLimit(position int) int {
 }
 
 // Next returns an unsigned copy to edit, as the edition that begins at a given round.
-func (d Description) Next(from uint64, now time.Time) Description {
+func (d Configuration) Next(from uint64, now time.Time) Configuration {
 	earlier := d.before(from)
 	for len(earlier) > 1 && earlier[1].From <= (Schedule{d.Genesis, d.Period}).OldestBoard(now) {
 		earlier = earlier[1:]
@@ -111,14 +120,14 @@ func (d Description) Next(from uint64, now time.Time) Description {
 }
 
 // before returns the editions that would remain if a new one began at round from.
-func (d Description) before(from uint64) []Description {
-	return slices.DeleteFunc(d.editions(), func(e Description) bool { return e.From >= from })
+func (d Configuration) before(from uint64) []Configuration {
+	return slices.DeleteFunc(d.editions(), func(e Configuration) bool { return e.From >= from })
 }
 
 // Follows checks that d may replace old. It must not change the configuration of any
 // round that is already planned, or whose board is still kept.
-func (d Description) Follows(old Description, now time.Time) error {
-	same := func(a, b Description) bool { return a.Digest() == b.Digest() }
+func (d Configuration) Follows(old Configuration, now time.Time) error {
+	same := func(a, b Configuration) bool { return a.Digest() == b.Digest() }
 	all := old.before(d.From)
 	kept := len(d.Earlier)
 	soonest := Schedule{old.Genesis, old.Period}.RoundAt(now) + Notice

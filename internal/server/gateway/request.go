@@ -9,7 +9,7 @@ import (
 )
 
 // maxAge bounds the effect of a step of the machine's clock on a request's age. An upload
-// that is read later than this has missed the seal anyway.
+// that is read later than this has missed the freeze of the intake logs anyway.
 const maxAge = 2 * time.Second
 
 // A request is one authenticated frame from a client, by either transport.

@@ -142,7 +142,7 @@ func (r *round) closeIntake(untilEnd, ctx context.Context) []*group {
 	if g.Relay.SleepUntil(untilEnd, g.Net.LastDraw(r.number)) == nil {
 		r.draw(untilEnd, true)
 	}
-	if g.Relay.SleepUntil(untilEnd, g.Net.Seal(r.number)) != nil {
+	if g.Relay.SleepUntil(untilEnd, g.Net.Freeze(r.number)) != nil {
 		return nil
 	}
 

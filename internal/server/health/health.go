@@ -49,8 +49,8 @@ const (
 const NoMajority Moment = "no_majority"
 
 // Answered is when another position gave a replica its "offer" or its "signature".
-func Answered(route string, position int) Moment {
-	return Moment(fmt.Sprintf("%s_%d", route, position))
+func Answered(endpoint string, position int) Moment {
+	return Moment(fmt.Sprintf("%s_%d", endpoint, position))
 }
 
 // Expiry is when the first of a chain's certificates expires.
@@ -70,6 +70,12 @@ type Round struct {
 	BackupFor []netconf.ID       `json:"stood_for,omitempty"` // workers whose shards it peeled in their place
 }
 
+// Headroom returns a disk's free space as a multiple of the reserve that the node needs, so
+// under 1 means nearly full. It is rounded down to a tenth, and is at most 10.
+func Headroom(free, reserve int64) float64 {
+	return float64(10*min(free, 10*reserve)/reserve) / 10
+}
+
 // A Report is a node's own description of its health.
 type Report struct {
 	Node     netconf.ID `json:"node"`
@@ -81,9 +87,9 @@ type Report struct {
 	Format        int       `json:"format"` // of the rounds that it can replay
 	Edition       int       `json:"edition"`
 	NewestEdition int       `json:"newest_edition"`
-	Expires       time.Time `json:"expires"`             // its certificate, or the issuer's if that is sooner
-	Skew          float64   `json:"skew_s"`              // how far its clock is ahead of the position's
-	DiskFree      *float64  `json:"disk_free,omitempty"` // as a share of its data folder's disk
+	Expires       time.Time `json:"expires"`                 // its certificate, or the issuer's if that is sooner
+	Skew          float64   `json:"skew_s"`                  // how far its clock is ahead of the position's
+	DiskHeadroom  *float64  `json:"disk_headroom,omitempty"` // see Headroom
 	Clients       int       `json:"clients,omitempty"`
 	Slots         int       `json:"seats,omitempty"`
 
@@ -102,11 +108,11 @@ type Report struct {
 	First  uint64  `json:"first_round"` // open when it started
 	Open   uint64  `json:"open_round"`
 	// Good is the last round that it saw commit or, past position 1, sent replies for.
-	Good      uint64  `json:"last_good_round"`
-	Committed int     `json:"committed,omitempty"` // these three count from its start
-	Aborted   int     `json:"aborted,omitempty"`
-	Backups   int     `json:"stand_ins,omitempty"`
-	Rounds    []Round `json:"rounds"` // oldest first
+	Good           uint64  `json:"last_good_round"`
+	Committed      int     `json:"committed,omitempty"` // these three count from its start
+	Aborted        int     `json:"aborted,omitempty"`
+	BackupRequests int     `json:"stand_ins,omitempty"`
+	Rounds         []Round `json:"rounds"` // oldest first
 }
 
 // A Recorder collects a node's Report. It is safe for concurrent use. A nil Recorder
@@ -181,7 +187,7 @@ func (d *Recorder) RecordBackup(round uint64, other netconf.ID) {
 	d.locked(func() {
 		if r := d.round(round); !slices.Contains(r.BackupFor, other) {
 			r.BackupFor = append(r.BackupFor, other)
-			d.totals.Backups++
+			d.totals.BackupRequests++
 		}
 	})
 }

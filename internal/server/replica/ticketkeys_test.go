@@ -39,7 +39,7 @@ type keyFixture struct {
 
 func withKeyFixture(t *testing.T, test func(*testing.T, *keyFixture)) {
 	bubble.Test(t, func(t *testing.T) {
-		n, founders := nt.Found(func(d *netconf.Description) {
+		n, founders := nt.Found(func(d *netconf.Configuration) {
 			d.Genesis = time.Now()
 			d.Period = 30 * time.Second
 			d.Positions[0].Gateways = []netconf.Node{{Address: "a:1"}, {Address: "b:1"}}

@@ -22,7 +22,7 @@ type Ending struct {
 	Round    uint64
 	Status   wire.Status
 	storedBy [][2]int
-	homeKey  record.HomeKey
+	shardKey record.ShardKey
 }
 
 // End waits for a round's outcome record. If the ledger has none and never will, the
@@ -58,7 +58,7 @@ func ending(round uint64, ended record.Ended, err error) (Ending, error) {
 	case !ended.Committed:
 		return Ending{Round: round, Status: wire.Aborted}, nil
 	default:
-		return Ending{round, wire.Replied, ended.Keepers, ended.HomeKey}, nil
+		return Ending{round, wire.Replied, ended.ReplyReplicas, ended.ShardKey}, nil
 	}
 }
 
@@ -86,7 +86,7 @@ func (a Answers) Outcome(k int) wire.Outcome {
 	return outcome
 }
 
-// A lookup is one call's worth of onions, which all have one home shard.
+// A lookup is one call's worth of onions, which all have one assigned shard.
 type lookup struct {
 	shard   int
 	indexes []int
@@ -96,11 +96,11 @@ type lookup struct {
 	found      []byte        // the prefetch's result, or nil
 }
 
-func divide(ids []onion.ID, key record.HomeKey, shards int) (lookups []*lookup) {
+func divide(ids []onion.ID, key record.ShardKey, shards int) (lookups []*lookup) {
 	byShard := make([][]int, max(shards, 1))
-	home := key.Homes(len(byShard))
+	shardOf := key.Chooser(len(byShard))
 	for i, id := range ids {
-		shard := home(id)
+		shard := shardOf(id)
 		byShard[shard] = append(byShard[shard], i)
 	}
 
@@ -131,10 +131,10 @@ func (l *lookup) call(endpoint api.Endpoint[api.ShardArgs], round uint64) rpc.Ca
 // Prefetched is replies that were asked for before their round ended. Only Answer can
 // read them, and it needs the round's Ending, so no reply can leave before the commit.
 type Prefetched struct {
-	round   uint64
-	homeKey record.HomeKey
-	shards  int
-	lookups []*lookup
+	round    uint64
+	shardKey record.ShardKey
+	shards   int
+	lookups  []*lookup
 }
 
 // Prefetch starts to fetch replies, and returns at once. The workers answer as soon as they
@@ -147,7 +147,7 @@ func (r *Relay) Prefetch(ctx context.Context, round uint64, ids []onion.ID) *Pre
 		return nil
 	}
 
-	p := &Prefetched{round, open.HomeKey, open.Shards(), divide(ids, open.HomeKey, open.Shards())}
+	p := &Prefetched{round, open.ShardKey, open.Shards(), divide(ids, open.ShardKey, open.Shards())}
 	for _, l := range p.lookups {
 		// The first worker makes the table and sends it to the second. Asking the second
 		// keeps these transfers from competing with that one, which the commit waits for.
@@ -176,15 +176,15 @@ func (r *Relay) Outcomes(ctx context.Context, round uint64, ids []onion.ID, tell
 	})
 }
 
-// Answer fetches the outcomes of onions, each from its home shard. It calls tell with
+// Answer fetches the outcomes of onions, each from its assigned shard. It calls tell with
 // some of them at a time, as they arrive and from several goroutines. Unless it fails, it
 // tells each once. early is the result of Prefetch for the same onions, or nil.
 func (r *Relay) Answer(ctx context.Context, end Ending, ids []onion.ID, early *Prefetched, tell func(Answers)) error {
 	if end.Status == wire.Replied && end.Shards() == 0 {
 		return errors.New("the outcome record names no shard")
 	}
-	if early == nil || early.round != end.Round || early.homeKey != end.homeKey || early.shards != end.Shards() {
-		early = &Prefetched{lookups: divide(ids, end.homeKey, end.Shards())}
+	if early == nil || early.round != end.Round || early.shardKey != end.shardKey || early.shards != end.Shards() {
+		early = &Prefetched{lookups: divide(ids, end.shardKey, end.Shards())}
 	}
 
 	var g errgroup.Group

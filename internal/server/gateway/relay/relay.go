@@ -99,7 +99,7 @@ type Progress struct {
 	Held func(onions []int)
 }
 
-// Submit sends each onion to its home shard, and returns nil once all are accepted.
+// Submit sends each onion to its assigned shard, and returns nil once all are accepted.
 // After an error, those that were not accepted may or may not be in the round; only
 // its outcome can tell.
 func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, progress Progress) error {
@@ -115,7 +115,7 @@ func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, 
 		return errors.New("intake has closed")
 	}
 
-	home := intake.HomeKey.Homes(intake.Shards())
+	home := intake.ShardKey.Chooser(intake.Shards())
 	byShard := map[int][]int{}
 	for k := range onions {
 		shard := home(onions[k].ID())
@@ -170,7 +170,7 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 			told = time.Now()
 			held()
 		}
-		if !r.Now().Before(r.net.Seal(round)) || !sleep.For(ctx, retryInterval) {
+		if !r.Now().Before(r.net.Freeze(round)) || !sleep.For(ctx, retryInterval) {
 			return err
 		}
 	}
