@@ -81,10 +81,11 @@ func (s *Session) updateIfCurrent(c *connection, event func(now time.Time)) {
 	})
 }
 
+// disconnected leaves the socket open. The state machine closes it at a time that does not show
+// how busy the application was when the failure came.
 func (s *Session) disconnected(c *connection, why error) {
 	s.updateIfCurrent(c, func(now time.Time) {
 		s.machine.Disconnected(now)
-		s.hangUp()
 		s.lastErr = why
 	})
 }
@@ -107,9 +108,9 @@ func closeSocketOf(conn net.Conn) {
 }
 
 // write blocks only if the gateway has left a whole socket buffer unread.
-func (s *Session) write(c *connection, f wire.Frame) {
+func (s *Session) write(c *connection, request []byte) {
 	c.conn.SetWriteDeadline(time.Now().Add(max(s.cfg.Net.Period/10, time.Second)))
-	if _, err := c.conn.Write(wire.Append(nil, f)); err != nil {
+	if _, err := c.conn.Write(request); err != nil {
 		s.disconnected(c, err)
 	}
 }
@@ -124,24 +125,22 @@ func (s *Session) read(c *connection) error {
 		if err != nil {
 			return err
 		}
-		s.observe(false, c.gateway, f)
 		if time.Since(windowStart) >= s.cfg.Net.Period {
 			windowStart = time.Now()
 			frames = 0
 		}
 
+		from := core.Source{Gateway: c.gateway, Stream: true}
+		received := []wire.Frame{f}
 		switch f := f.(type) {
 		case wire.Edition:
 			editions.take(s.cfg.Net, f)
-		case wire.Announce:
-			if err := s.verify(f.Announcement); err != nil {
-				return err
-			}
+		case wire.Sealed:
+			from, received = s.open(f)
 		}
-		s.updateIfCurrent(c, func(now time.Time) {
-			from := s.machine.Stream()
-			s.receive(now, &from, f)
-		})
+		if err := s.receive(c, from, received...); err != nil {
+			return err
+		}
 	}
 	return core.ErrProtocol
 }

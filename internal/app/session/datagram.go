@@ -1,14 +1,11 @@
 package session
 
 import (
-	"crypto/rand"
 	"errors"
 	"net"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session/core"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A Socket sends and receives datagrams, all from one local port.
@@ -22,28 +19,19 @@ type Socket interface {
 	Close() error
 }
 
-// prepareDatagram encodes a Send action, and returns a function that sends it. The caller
-// must hold s.mu.
-func (s *Session) prepareDatagram(a core.Action) (send func()) {
-	var id ticket.RequestID
-	rand.Read(id[:])
-	datagram := s.machine.AppendDatagram(nil, a, id)
-
-	if s.socket == nil {
-		socket, err := s.cfg.Listen()
-		if err != nil {
-			return nil
-		}
-		s.socket = socket
-		s.tasks.Go(func() { s.readDatagrams(socket) })
+// openSocket returns the socket, or nil if none can be opened. The caller must hold s.mu.
+func (s *Session) openSocket() Socket {
+	if s.socket != nil {
+		return s.socket
 	}
-
-	socket := s.socket
-	address, listed := addressOf(s.cfg.Net, a.Gateway)
-	if !listed {
+	socket, err := s.cfg.Listen()
+	if err != nil {
 		return nil
 	}
-	return func() { socket.Send(address, datagram) }
+
+	s.socket = socket
+	s.tasks.Go(func() { s.readDatagrams(socket) })
+	return socket
 }
 
 // closeSocket closes the socket, if there is one. The caller must hold s.mu.
@@ -55,7 +43,7 @@ func (s *Session) closeSocket() {
 }
 
 func (s *Session) readDatagrams(socket Socket) {
-	buffer := make([]byte, ticket.MaxResponse+1) // so that a longer datagram shows
+	buffer := make([]byte, ticket.MaxSize+1) // so that a longer datagram shows
 	for {
 		n, err := socket.Receive(buffer)
 		switch {
@@ -66,37 +54,9 @@ func (s *Session) readDatagrams(socket Socket) {
 			// anyone can send those. The pause keeps a lasting error from spinning.
 			time.Sleep(time.Millisecond)
 		default:
-			s.receiveDatagram(buffer[:n])
+			if from, frames := s.open(buffer[:n]); frames != nil {
+				s.receive(nil, from, frames...) // a forged announcement is only ignored
+			}
 		}
 	}
-}
-
-// receiveDatagram ignores a datagram that does not authenticate, and any forged announcement.
-func (s *Session) receiveDatagram(datagram []byte) {
-	s.mu.Lock()
-	rest, from, ok := s.machine.Open(time.Now(), datagram)
-	s.mu.Unlock()
-	if !ok {
-		return
-	}
-
-	var frames []wire.Frame
-	for {
-		f, after, err := wire.Parse(rest)
-		if err != nil {
-			break
-		}
-		rest = after
-
-		s.observe(false, from.Gateway, f)
-		if a, ok := f.(wire.Announce); !ok || s.verify(a.Announcement) == nil {
-			frames = append(frames, f)
-		}
-	}
-
-	s.update(func(now time.Time) {
-		for _, f := range frames {
-			s.receive(now, &from, f)
-		}
-	})
 }

@@ -96,7 +96,7 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 			return nil, err
 		}
 
-		sleep.For(ctx, rand.N(r.net.Period/30*time.Duration(failures)+1))
+		sleep.For(ctx, core.Backoff(r.net.Period/60, r.net.Period/5, uint8(failures), rand.Uint64()))
 	}
 }
 
@@ -216,7 +216,7 @@ func (in *download) readFrom(conn net.Conn, n *netconf.Network) error {
 			return err
 		}
 		switch f := f.(type) {
-		case wire.Announce, wire.Waiting:
+		case wire.Ticket, wire.Announce, wire.Waiting:
 			if w, _ := f.(wire.Waiting); w.State == wire.CutOff {
 				return core.ErrCutOff
 			}

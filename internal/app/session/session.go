@@ -11,15 +11,19 @@
 package session
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
+	"crypto/rand"
+	"encoding/binary"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/app/session/core"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -100,7 +104,8 @@ func New(cfg Config) *Session {
 		cfg.Route = cfg.Net.Route
 	}
 	if cfg.Seed == 0 {
-		cfg.Seed = rand.Uint64()
+		id := randomID()
+		cfg.Seed = binary.BigEndian.Uint64(id[:])
 	}
 
 	return &Session{
@@ -151,16 +156,12 @@ func (s *Session) step(ctx context.Context) (until time.Time, waiting bool) {
 		s.dial(ctx, a.Gateway, a.Until)
 	case core.HangUp:
 		s.hangUp()
-		s.lastErr = a.Err
+		s.lastErr = cmp.Or(a.Err, s.lastErr)
 	case core.Fail:
 		s.finish(a.Round, result{err: a.Err})
-	case core.Write:
+	case core.Write, core.Send:
 		frame = s.machine.Frame(a)
-		c := s.conn
-		send = func() { s.write(c, frame) }
-	case core.Send:
-		frame = s.machine.Frame(a)
-		send = s.prepareDatagram(a)
+		send = s.prepare(a, s.machine.AppendRequest(nil, a, randomID()))
 	}
 	s.mu.Unlock()
 
@@ -169,6 +170,26 @@ func (s *Session) step(ctx context.Context) (until time.Time, waiting bool) {
 		send()
 	}
 	return a.Until, a.Kind == core.Wait
+}
+
+func randomID() (id ticket.RequestID) {
+	rand.Read(id[:])
+	return id
+}
+
+// prepare returns a function that sends a request, or nil if a datagram cannot be sent. The
+// caller must hold s.mu.
+func (s *Session) prepare(a core.Action, request []byte) (send func()) {
+	if c := s.conn; a.Kind == core.Write {
+		return func() { s.write(c, request) }
+	}
+
+	socket := s.openSocket()
+	address, listed := addressOf(s.cfg.Net, a.Gateway)
+	if socket == nil || !listed {
+		return nil
+	}
+	return func() { socket.Send(address, request) }
 }
 
 // update reports an event to the state machine, and wakes Run to act on it.
@@ -316,12 +337,44 @@ func (s *Session) await(ctx context.Context, round uint64, start func(now time.T
 	return r.outcome, r.err
 }
 
-// receive gives a frame to the state machine. The caller must hold s.mu.
-func (s *Session) receive(now time.Time, from *core.Source, f wire.Frame) {
-	if s.machine.Receive(now, from, f) {
-		outcome := f.(wire.Outcome)
-		s.finish(outcome.Round, result{outcome: outcome})
+// open returns the frames of a response. It returns none if the response does not authenticate.
+func (s *Session) open(response []byte) (from core.Source, frames []wire.Frame) {
+	s.mu.Lock()
+	rest, from, _ := s.machine.Open(time.Now(), response)
+	s.mu.Unlock()
+
+	for {
+		f, after, err := wire.Parse(rest)
+		if err != nil {
+			return from, frames
+		}
+		frames = append(frames, f)
+		rest = after
 	}
+}
+
+// receive gives frames to the state machine, unless they are from a connection that has been
+// replaced. It leaves out a forged announcement, and returns its error. For a datagram, c is nil.
+func (s *Session) receive(c *connection, from core.Source, frames ...wire.Frame) (forged error) {
+	frames = slices.DeleteFunc(frames, func(f wire.Frame) bool {
+		s.observe(false, from.Gateway, f)
+		var err error
+		if a, ok := f.(wire.Announce); ok {
+			err = s.verify(a.Announcement)
+		}
+		forged = cmp.Or(forged, err)
+		return err != nil
+	})
+
+	s.update(func(now time.Time) {
+		for _, f := range frames {
+			if (c == nil || c == s.conn) && s.machine.Receive(now, &from, f) {
+				outcome := f.(wire.Outcome)
+				s.finish(outcome.Round, result{outcome: outcome})
+			}
+		}
+	})
+	return forged
 }
 
 // finish wakes the caller that waits for a round. The caller must hold s.mu.

@@ -24,8 +24,7 @@ func ListenUDP() (Socket, error) {
 	return &udpSocket{UDPConn: conn, names: map[string]*lookup{}}, nil
 }
 
-// A udpSocket is not connected, so that every gateway sees the same address, and a ticket
-// from one gateway proves that address to the others.
+// A udpSocket is not connected, so that one port serves for every gateway.
 type udpSocket struct {
 	*net.UDPConn
 

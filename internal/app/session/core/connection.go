@@ -6,8 +6,9 @@ import (
 )
 
 var (
-	errFailBack = errors.New("going back to the home gateway")
-	errDropped  = errors.New("the connection was dropped on request")
+	errUnanswered = errors.New("the gateway did not answer")
+	errUnprepared = errors.New("the gateway sent no ticket, or announces no rounds")
+	errDropped    = errors.New("the connection was dropped on request")
 )
 
 type connState uint8
@@ -15,23 +16,35 @@ type connState uint8
 const (
 	closed connState = iota
 	dialing
+	greeting // connected, and waiting for the ticket
 	open
+	closing // given up, and the caller has yet to be told to close it
 )
 
-// A connection is the state of the one TLS connection that a client may have.
+// A connection is the state of the one TLS connection that a client may have, and of the
+// attempts to make one.
 type connection struct {
-	// abandoned is why the machine has given up a connection that the caller has yet to close.
-	abandoned error
-	since     instant // when the dial began, and then when it succeeded
-	notBefore instant // a gateway has asked for no handshake before this
+	why       error         // while closing, the reason
+	since     instant       // when the dial began, then when it succeeded, and then when the pause began
+	pause     time.Duration // before the next dial
+	notBefore instant       // a gateway has asked for no handshake before this
+	giveUpAt  instant       // when to leave a gateway that owes a ticket or an announcement
 
-	gateway    uint16
-	state      connState
-	resumed    bool // the ticket has been shown, if there is one
-	polled     bool
-	gotTicket  bool
-	dialFailed bool
-	probeFirst bool // see stepDial
+	editionSought uint32 // the newest edition that has already brought the next handshake forward
+	gateway       uint16
+	state         connState
+	failures      uint8 // dials and connections that have failed since one proved itself
+	slowDials     uint8 // those of them that timed out
+	timeouts      uint8 // connections that were left lately because a request went unanswered
+	postponed     uint8 // rounds for which a renewal has waited for outcomes
+	dialFailed    bool
+	probed        bool // see stepDial
+}
+
+// forgive resets the backoff of dials.
+func (c *connection) forgive() {
+	c.failures = 0
+	c.slowDials = 0
 }
 
 // Connected reports that a Dial has succeeded.
@@ -44,115 +57,136 @@ func (m *Machine) Connected(now time.Time) {
 
 	if !m.datagramsWork {
 		m.measureRTT((m.now - c.since) / 2)
-		m.gateways.current = c.gateway
 	}
-	*c = connection{state: open, gateway: c.gateway, since: m.now, notBefore: m.now}
-	m.poll.unannounced = 0
+	c.state = greeting
+	c.since = m.now
+	c.dialFailed = false
+	m.awaitGreeting()
+}
+
+// awaitGreeting restarts the wait for the greeting's ticket. A gateway may itself wait 2 s for
+// its keys, and must not be able to keep a client waiting for ever.
+func (m *Machine) awaitGreeting() {
+	if c := &m.conn; c.state == greeting {
+		c.giveUpAt = min(m.now+m.dialTimeout()+m.rtt, c.since+m.longestDial())
+	}
+}
+
+// greeted follows the ticket that a handshake brought.
+func (m *Machine) greeted() {
+	c := &m.conn
+	c.state = open
+	c.giveUpAt = never
+	c.editionSought = 0
+	c.postponed = 0
+
+	m.chain++
+	m.hasTicket = true
+	m.unannounced = 0
+	m.sentAt = m.now
+	m.renewAt = m.now + renewalInterval + m.draw(m.now, renewalInterval, saltRenewal)
+	if m.blocked == 0 {
+		m.end(m.asking(probe)) // it had the old ticket, whose key may be gone
+	}
+	m.startProbe(probeTries)
 }
 
 // Disconnected reports that a Dial has failed, or that the connection has ended. The
-// gateway is avoided for a while.
+// gateway goes to the end of the order. A HangUp follows, at a time that Hold allows.
 func (m *Machine) Disconnected(now time.Time) {
 	m.advance(now)
 	c := &m.conn
-	if c.state == closed {
+	if c.state == closed || c.state == closing {
 		return
 	}
 
 	if c.state == dialing {
 		c.dialFailed = true
 		if m.now-c.since >= m.dialTimeout() {
-			m.dialTimedOut()
+			increment(&c.slowDials)
 		}
 	}
-	c.probeFirst = m.probe.failures == 0
 	m.abandon(nil)
 }
 
 // Drop gives up the connection, if there is one, without blaming its gateway.
 func (m *Machine) Drop(now time.Time) {
 	m.advance(now)
-	if m.conn.state == open {
+	if m.conn.state == greeting || m.conn.state == open {
 		m.close(errDropped)
 	}
 }
 
-// abandon gives up the connection, and avoids its gateway for a while.
+// abandon gives up a connection that has failed. One that had lasted for a period has proved
+// itself, whatever its answers were, so the backoff starts afresh.
 func (m *Machine) abandon(why error) {
-	m.blame(m.conn.gateway)
+	c := &m.conn
+	if c.state == open && m.now-c.since >= m.net.Period {
+		c.forgive()
+	}
+	m.demote(c.gateway)
 	m.close(why)
+	increment(&c.failures)
 }
 
-// close gives up the connection, and pauses before the next. If there is a reason, Next
-// tells the caller to hang up.
+// close gives up the connection, and pauses before the next.
 func (m *Machine) close(why error) {
-	m.conn.state = closed
-	m.conn.abandoned = why
+	m.conn.state = closing
+	m.conn.why = why
 	m.pause()
 
 	for k := range m.requests {
 		if r := &m.requests[k]; r.onStream {
 			m.restart(r)
-			r.gateway = m.nextGateway(m.conn.gateway, 0)
 		}
 	}
-	m.forgetStreamPoll()
-}
-
-func (m *Machine) forgetStreamPoll() {
-	p := &m.poll
-	if !p.onStream {
-		return
-	}
-	p.onStream = false
-	p.awaiting = false
-	p.due = never
-	if p.want != 0 {
-		p.due = m.now
-	}
-}
-
-func (m *Machine) reportHangUp() Action {
-	a := Action{Kind: HangUp, Gateway: int(m.conn.gateway), Err: m.conn.abandoned}
-	m.conn.abandoned = nil
-	return a
-}
-
-// stepGreeting sends a connection's first frames. The old ticket keeps the client's serial
-// and place, and the poll brings a new one.
-func (m *Machine) stepGreeting() Action {
-	c := &m.conn
-	if c.state != open || c.polled {
-		return Action{}
-	}
-	if m.hasTicket && !c.resumed {
-		c.resumed = true
-		return Action{Kind: Write, frame: ticketFrame, Gateway: int(c.gateway)}
-	}
-	c.polled = true
-	return m.transmitPoll(Write)
 }
 
 // stepConnection dials when a connection is needed, and hangs up when it is not.
 func (m *Machine) stepConnection() Action {
 	c := &m.conn
-	needed := !m.datagramsWork || m.reached(m.renewAt)
-	if c.state == closed && needed {
-		return m.stepDial()
+	// Whoever has stolen a ticket's key could block every handshake, and so pass for the gateways
+	// for ever. A ticket whose renewal is long overdue is therefore given up.
+	if m.hasTicket && c.state != open && m.now-renewalInterval > m.renewAt {
+		m.dropTicket()
 	}
 
-	inUse := c.state == open && m.probe.active
-	for k := range m.requests {
-		inUse = inUse || m.requests[k].onStream
+	needed := !m.datagramsWork || m.reached(m.renewAt)
+	inUse := m.find(func(r *request) bool { return r.onStream || r.asks == probe }) != nil
+	switch {
+	case c.state == closed && needed:
+		return m.stepDial()
+	case c.state == closed:
+		c.forgive()
+	case c.state == closing:
+	case !needed && (c.state != open || !inUse):
+		m.close(nil)
+	case c.state != dialing && m.reached(c.giveUpAt):
+		m.abandon(errUnprepared)
+	case c.state == open:
+		m.stepRenewal()
 	}
-	if c.state == closed || needed || inUse {
+
+	if c.state != closing {
 		return Action{}
 	}
-
 	c.state = closed
-	m.forgetStreamPoll()
-	m.backoff.reset()
-	return m.reportHangUp()
+	return Action{Kind: HangUp, Gateway: int(c.gateway), Err: c.why}
+}
+
+// stepRenewal replaces a working connection. It picks a moment when nothing is about to be sent,
+// and waits for a few rounds if outcomes are owed then.
+func (m *Machine) stepRenewal() {
+	c := &m.conn
+	for m.reached(m.quietMoment(m.renewAt)) {
+		if c.postponed >= MoveRounds || m.find((*request).forOnion) == nil {
+			c.forgive()
+			m.close(nil)
+			return
+		}
+		c.postponed++
+		m.renewAt = max(m.renewAt, m.now) + m.net.Period
+	}
 }
 
 func (m *Machine) stepDial() Action {
@@ -162,88 +196,64 @@ func (m *Machine) stepDial() Action {
 	}
 
 	// After an outage every client is dialing. One poll spares each of them a handshake.
-	if c.probeFirst && !m.datagramsWork && !m.probe.active {
-		c.probeFirst = false
-		m.startProbe(m.dialTarget(), 1)
-		if m.probe.active {
-			return m.stepProbe()
+	if !m.datagramsWork && m.blocked == 0 {
+		if c.dialFailed && !c.probed {
+			c.probed = true
+			m.startProbe(1)
+			m.wake = m.now
 		}
-	}
-	if m.probe.active {
-		return Action{}
+		if m.asking(probe) != nil {
+			return Action{}
+		}
 	}
 
 	c.state = dialing
-	c.gateway = m.dialTarget()
+	c.gateway = m.order[0]
 	c.since = m.now
+	c.probed = false
 	return Action{Kind: Dial, Gateway: int(c.gateway), Until: m.net.Genesis.Add(m.now + m.dialTimeout())}
 }
-
-// A backoff decides when to dial next. The first try is quick, so that one failed
-// gateway's clients get their replies in time. So are a few more, because the next gateway
-// may be full or may have failed with the first. Later tries spread out, since by then
-// every client is likely to be dialing.
-type backoff struct {
-	from   instant // when the pause began
-	length time.Duration
-
-	// These count from when a gateway last accepted an onion or sent an outcome.
-	failures   uint8
-	quickTries uint8
-	timeouts   uint8
-	forgave    bool // one timeout has been left out of that count
-}
-
-const maxQuickTries = 8
-
-func (b *backoff) reset() { *b = backoff{from: b.from, length: b.length} }
 
 // dialTimeout bounds TCP and TLS together, since a paused gateway completes the first. It
 // grows, because in a storm a handshake waits in a long queue, and a client that gives up
 // goes to the back of another.
 func (m *Machine) dialTimeout() time.Duration {
-	period := m.net.Period
-	return doubled(max(period/10, 2*time.Second), m.backoff.timeouts, max(2*period, time.Minute))
+	return doubled(max(m.net.Period/10, 2*time.Second), m.longestDial(), m.conn.slowDials)
 }
 
-func (m *Machine) dialTimedOut() {
-	increment(&m.backoff.timeouts)
-	m.gateways.stormUntil = m.now + failureMemory*m.net.Period
-}
+func (m *Machine) longestDial() time.Duration { return max(2*m.net.Period, time.Minute) }
 
-// pause starts the wait before the next dial. It grows after timeouts too, because the pause
-// is the only random part: without it, clients that timed out together would keep dialing
-// together.
+// pause starts the wait before the next dial. The first few are short, so that one failed
+// gateway's clients get their replies in time, even if the next gateway is full or has failed
+// with it. Later ones grow, since by then every client is likely to be dialing. One dial that
+// timed out suggests a paused gateway, and a second suggests such a storm.
 func (m *Machine) pause() {
-	b := &m.backoff
+	c := &m.conn
 	period := m.net.Period
-	longest := doubled(period/30, b.failures, period/2)
-
-	// One timeout suggests a paused gateway. A second suggests a storm.
-	noStorm := b.timeouts == 0 || (b.timeouts == 1 && !b.forgave)
-	if b.failures == 1 && noStorm && int(b.quickTries) < min(maxQuickTries, len(m.nodes())-1) {
-		longest = period / 150
-		b.quickTries++
-		b.forgave = b.forgave || b.timeouts > 0
-		b.timeouts = 0
-	} else {
-		increment(&b.failures)
+	quickTries := uint8(min(8, len(m.order)))
+	if c.slowDials > 1 {
+		quickTries = 0
 	}
 
-	b.from = m.now
-	b.length = longest/4 + m.draw(longest*3/4, saltPause)
+	c.pause = m.backoff(period/75, period/75, 0)
+	if c.failures >= quickTries {
+		c.pause = m.backoff(period/15, period/2, c.failures-quickTries)
+	}
+	// The pause is the only random part of dialing. Without a wide spread, clients that timed
+	// out together would keep dialing together.
+	c.pause -= m.draw(m.now, c.pause/2, saltPause)
+	// During a hold, the moment at which a failure was noticed may depend on secret work.
+	c.since = max(m.now, m.holdUntil)
 }
 
 // pauseEnd shrinks the pause with the time that a waiting onion has left, so that backing
 // off does not cost the round.
 func (m *Machine) pauseEnd() instant {
-	b := &m.backoff
-	length := b.length
-	for k := range m.requests {
-		if r := &m.requests[k]; m.uploading(r) {
-			left := float64(m.deadline(r.round)-b.from) / float64(m.net.Period)
-			length = min(length, max(time.Duration(left*float64(b.length)), m.net.Period/30))
-		}
+	c := &m.conn
+	r := m.asking(upload)
+	if r == nil {
+		return c.since + c.pause
 	}
-	return b.from + length
+	left := float64(m.deadline(r.round)-c.since) / float64(m.net.Period)
+	return c.since + min(c.pause, max(time.Duration(left*float64(c.pause)), m.net.Period/30))
 }

@@ -3,10 +3,10 @@
 // millions of the same clients that package session runs one at a time.
 //
 // The caller reports each event with the present time, and then calls Next and carries
-// out its actions until one is Wait. There are two ways to send. Datagrams are the
-// default, and need a ticket from a TLS handshake. TLS is used while datagrams are not
-// known to work, and always if Config.TLSOnly is set. Both carry the same frames, and
-// gateways only ever answer, so the machine asks again for whatever it lacks.
+// out its actions until one is Wait. A TLS handshake brings a ticket, and every request is
+// sealed with one. Requests go by datagram once datagrams are known to work, and otherwise
+// on the connection. Gateways only ever answer, so the machine asks again for whatever it
+// lacks. "What a client does" in docs/protocol.md states the same rules in prose.
 //
 // The machine never sees what an onion or a reply holds. Its actions depend only on the
 // clock, its seed and what the network does, so they cannot show who talks.
@@ -14,7 +14,6 @@ package core
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -42,36 +41,27 @@ const (
 	// Dial starts a TLS connection to Gateway. Give up at Until, and report the result
 	// with Connected or Disconnected.
 	Dial
-	// HangUp closes the connection or cancels the dial. Report nothing more about it.
-	// Err says why, and is nil if the connection is simply not needed.
+	// HangUp closes the connection or cancels the dial. Report nothing more about it. Err says
+	// why, and is nil if the connection is not needed or was reported as Disconnected.
 	HangUp
-	// Write sends AppendFrame's bytes on the connection.
+	// Write sends AppendRequest's bytes on the connection.
 	Write
-	// Send sends AppendDatagram's bytes to Gateway.
+	// Send sends AppendRequest's bytes to Gateway in a datagram.
 	Send
 	// Fail ends the request for Round with Err, which is ErrMissed or a *RefusedError.
 	Fail
 )
 
-// An Action is one thing for the caller to do. Encode its frame before calling any other
-// method of the machine.
+// An Action is one thing for the caller to do. Encode its request before reporting any event.
 type Action struct {
 	Kind    Kind
-	frame   frameType
+	Hedged  bool // it is the Claim that asks a second gateway for a copy of the Outcome
+	asks    question
 	Gateway int
 	Round   uint64
 	Until   time.Time
 	Err     error
 }
-
-type frameType uint8
-
-const (
-	pollFrame frameType = iota
-	uploadFrame
-	claimFrame
-	ticketFrame
-)
 
 // ErrMissed says that the round's deadline passed with nothing sent, because there was
 // no way to reach a gateway or no announcement.
@@ -109,39 +99,34 @@ type Status struct {
 	ClockWrong bool
 }
 
-// An instant is a time, counted from the network's genesis. It is a third of the size of
-// a time.Time, and holds no pointer.
-type instant = time.Duration
-
-const never instant = math.MaxInt64
-
 // A Machine is one client. It is not safe for concurrent use, and must not be copied once
-// it is in use. With one round in progress it takes about 700 bytes.
+// it is in use. With one round in progress it takes about 800 bytes.
 type Machine struct {
 	net     *netconf.Network
 	edition *netconf.Edition // the one whose gateways it chooses from
 	seed    uint64
+	round   uint64 // the open one
 
 	now       instant // of the latest call
 	wake      instant // the earliest timer that Next has come across
 	holdUntil instant // see Hold
 	sentAt    instant // when it last sent anything
+	renewAt   instant // when to get a new ticket by TLS
 	rtt       time.Duration
+	askAfter  time.Duration // how long after a deadline the outcome is overdue
 
+	order    []uint16 // the gateways, best first
 	requests []request
-	poll     poll
-
-	ticket   wire.Ticket
-	renewAt  instant // when to get a new ticket by TLS
-	sent     []sentDatagram
-	probe    probe
+	sent     []attempt
 	conn     connection
-	backoff  backoff
-	gateways choice
 
-	// newestEdition is the newest edition that has already moved renewAt.
-	newestEdition uint32
-	refreshesLeft uint8 // see planRefresh
+	newest   credential
+	uploaded credential // the one that sealed the latest upload
+
+	chain       uint8 // counts handshakes, each of which begins a new chain of tickets
+	silences    uint8 // datagrams that have timed out since one was last answered
+	blocked     uint8 // probes in a row that have failed although a connection worked
+	unannounced uint8 // wanted rounds in a row that have closed unannounced
 
 	tlsOnly       bool
 	hasTicket     bool
@@ -152,33 +137,24 @@ type Machine struct {
 
 // New returns a machine whose first action is to dial.
 func New(cfg Config, now time.Time) Machine {
-	m := Machine{net: cfg.Net, seed: cfg.Seed, tlsOnly: cfg.TLSOnly, renewAt: never}
+	m := Machine{net: cfg.Net, seed: cfg.Seed, tlsOnly: cfg.TLSOnly, renewAt: never, askAfter: cfg.Net.Period / 5}
 	m.now = m.instant(now)
-	m.poll.due = never
-	m.backoff.from = m.now
-	m.conn.notBefore = m.now
+	m.round = m.net.RoundAt(now)
 	m.holdUntil = m.now
-	m.ticket.Home = wire.NoGateway
-	m.edition = m.net.At(m.openRound())
+	m.edition = m.net.At(m.round)
 
-	first := cfg.Gateway
-	if !m.serves(first) {
-		first = m.anyGateway()
-	}
-	m.gateways = choice{current: uint16(first), home: uint16(first), failBackAt: never}
-	m.conn.gateway = uint16(first)
+	m.shuffle(cfg.Gateway)
+	m.conn = connection{gateway: m.order[0], since: m.now, notBefore: m.now}
 	return m
 }
 
 // Next returns the next action. Call it after every event, and again until it returns Wait.
 func (m *Machine) Next(now time.Time) Action {
 	m.advance(now)
-	m.followEdition()
-	m.dropUnrenewedTicket()
 	m.wake = m.now + idlePeriods*m.net.Period
 
 	// Each step returns the zero Action if it has nothing to do.
-	a := m.stepUrgent()
+	a := m.eachRequest(m.stepUnsent)
 	if a.Kind == Wait && m.reached(m.holdUntil) {
 		a = m.stepTimers()
 	}
@@ -192,35 +168,11 @@ func (m *Machine) Next(now time.Time) Action {
 	return a
 }
 
-// stepUrgent does what Hold must not delay.
-func (m *Machine) stepUrgent() Action {
-	if m.conn.abandoned != nil {
-		return m.reportHangUp()
-	}
-	if a := m.stepGreeting(); a.Kind != Wait {
-		return a
-	}
-	for k := range m.requests {
-		if a := m.stepUnsent(&m.requests[k]); a.Kind != Wait {
-			return a
-		}
-	}
-	return Action{}
-}
-
+// stepTimers does everything that Hold postpones.
 func (m *Machine) stepTimers() Action {
-	for k := range m.requests {
-		if a := m.stepRequest(&m.requests[k]); a.Kind != Wait {
-			return a
-		}
-	}
-	if a := m.stepPoll(); a.Kind != Wait {
-		return a
-	}
-	if a := m.stepProbe(); a.Kind != Wait {
-		return a
-	}
-	if a := m.stepFailBack(); a.Kind != Wait {
+	m.expireWant()
+	m.startPolls()
+	if a := m.eachRequest(m.stepRequest); a.Kind != Wait {
 		return a
 	}
 	return m.stepConnection()
@@ -228,8 +180,8 @@ func (m *Machine) stepTimers() Action {
 
 // Hold postpones everything but an onion's first upload for a twentieth of a period. Call
 // it before work whose duration is secret, such as composing a message: on a busy
-// processor, that work would show in the timing of whatever was sent meanwhile. An
-// outcome starts a hold by itself.
+// processor, that work would show in the timing of whatever was sent or closed meanwhile.
+// An outcome starts a hold by itself.
 func (m *Machine) Hold(now time.Time) {
 	m.advance(now)
 	m.hold()
@@ -239,16 +191,12 @@ func (m *Machine) hold() { m.holdUntil = m.now + m.net.Period/20 }
 
 // Status returns the state at the given time.
 func (m *Machine) Status(now time.Time) Status {
-	s := Status{State: Connected, Gateway: int(m.gateways.current), Datagrams: m.datagramsWork, ClockWrong: m.clockWrong}
+	s := Status{State: Connected, Gateway: int(m.order[0]), Datagrams: m.datagramsWork, ClockWrong: m.clockWrong}
 	if !m.datagramsWork {
 		s.Gateway = int(m.conn.gateway)
 	}
 
-	overdue := false
-	for k := range m.requests {
-		overdue = overdue || now.After(m.net.Overdue(m.requests[k].round))
-	}
-
+	overdue := m.find(func(r *request) bool { return r.forOnion() && now.After(m.net.Overdue(r.round)) })
 	inReach := m.datagramsWork || m.conn.state == open
 	switch {
 	case !inReach && m.conn.dialFailed:
@@ -257,30 +205,10 @@ func (m *Machine) Status(now time.Time) Status {
 		s.State = Connecting
 	case m.stalled:
 		s.State = Stalled
-	case overdue:
+	case overdue != nil:
 		s.State = Slow
 	}
 	return s
-}
-
-// AppendFrame appends the frame of a Write or Send action.
-func (m *Machine) AppendFrame(dst []byte, a Action) []byte {
-	switch a.frame {
-	case uploadFrame:
-		return wire.Append(dst, wire.Upload{Round: a.Round, Onion: *m.request(a.Round).onion})
-	case claimFrame:
-		return wire.Append(dst, wire.Claim{Round: a.Round, ID: m.request(a.Round).id})
-	case ticketFrame:
-		return wire.Append(dst, m.ticket)
-	default:
-		return wire.Append(dst, wire.Poll{Round: a.Round})
-	}
-}
-
-// Frame returns the frame of a Write or Send action as a value, for logs and tests.
-func (m *Machine) Frame(a Action) wire.Frame {
-	f, _, _ := wire.Parse(m.AppendFrame(nil, a)) // it was encoded just now
-	return f
 }
 
 // advance sets the machine's clock. If that has been set far back, every timer would be
@@ -288,32 +216,17 @@ func (m *Machine) Frame(a Action) wire.Frame {
 func (m *Machine) advance(now time.Time) {
 	before := m.now
 	m.now = m.instant(now)
-	if m.now > before-m.net.Period {
-		return
-	}
-
-	for k := range m.requests {
-		m.requests[k].due = m.now
-	}
-	for _, timer := range []*instant{
-		&m.holdUntil, &m.sentAt, &m.renewAt, &m.poll.due, &m.probe.due,
-		&m.conn.notBefore, &m.backoff.from, &m.gateways.failBackAt,
-	} {
-		if *timer != never {
+	if m.now <= before-m.net.Period {
+		for k := range m.requests {
+			m.requests[k].due = m.now
+		}
+		for _, timer := range []*instant{&m.holdUntil, &m.sentAt, &m.renewAt, &m.conn.since, &m.conn.notBefore, &m.conn.giveUpAt} {
 			*timer = min(*timer, m.now)
 		}
 	}
-}
 
-// reached reports whether a timer has fired. If not, it makes Next wake up in time for it.
-func (m *Machine) reached(timer instant) bool {
-	if m.now >= timer {
-		return true
+	round := m.net.RoundAt(now)
+	if edition := m.net.At(round); round != m.round || edition.Edition != m.edition.Edition {
+		m.beginRound(round, edition)
 	}
-	m.wake = min(m.wake, timer)
-	return false
 }
-
-func (m *Machine) instant(t time.Time) instant   { return t.Sub(m.net.Genesis) }
-func (m *Machine) deadline(round uint64) instant { return m.instant(m.net.Deadline(round)) }
-func (m *Machine) openRound() uint64             { return m.net.RoundAt(m.net.Genesis.Add(m.now)) }

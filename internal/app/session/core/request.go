@@ -1,7 +1,6 @@
 package core
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,153 +8,279 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-var (
-	errUnanswered  = errors.New("the gateway did not answer")
-	errUnannounced = errors.New("the gateway announces no rounds")
+// A question is what a request asks.
+type question uint8
+
+const (
+	// An upload becomes a claim when a gateway accepts it, or when it can no longer help.
+	upload question = iota
+	claim
+	// A poll asks for a round's announcement. With round zero it wants only a sign of life.
+	poll
+	// A probe is a poll that tests whether datagrams work. Unanswered uploads and claims do not
+	// settle that, because a healthy gateway is silent about those while it waits for other
+	// servers. It answers a poll at once.
+	probe
 )
 
-// A request is one round's onion, until its outcome is known. It is uploaded until a
-// gateway accepts it or the deadline passes, and after that it is claimed.
+const (
+	probeTries       = 3
+	silencesPerProbe = 2
+	// maxProbeInterval is in periods. It is about an hour at a period of 30 s.
+	maxProbeInterval = 128
+	// maxUnannounced is how many rounds a connected gateway may fail to announce. Usually
+	// every gateway lacks the same announcements, so leaving sooner would only cause a storm.
+	maxUnannounced = 4
+)
+
+// A request is something that the client keeps asking until it has the answer. There is one
+// for each outstanding round, and at most one poll and one probe.
 type request struct {
 	round uint64
-	onion *onion.Onion // nil once there is no point in uploading it
+	due   instant // when the wait for an answer ends, or else when to send next
+	onion *onion.Onion
 	id    onion.ID
 	// refusal answered the only upload, which went over TLS. It is final unless the
 	// onion is uploaded again.
 	refusal *RefusedError
 
-	due       instant // when the wait for an answer ends, or else when to send next
-	sentAt    instant
-	notBefore instant // no upload before this, because the round was full
-	askAt     instant // when the outcome is overdue
-
-	gateway     uint16 // where its next datagram goes
-	uploads     uint8
-	connections uint8 // on which it has been sent
-	misses      uint8 // sends in a row that brought no usable answer
-	waits       uint8 // times that it has been told to wait
-	accepted    bool
-	awaiting    bool // an answer to the last send is expected
-	onStream    bool // it has been sent on the present connection
+	gateway  uint16 // where it went last, or goes next
+	asks     question
+	uploads  uint8
+	misses   uint8 // sends in a row that brought no usable answer
+	waits    uint8 // times that it has been told to wait
+	awaiting bool  // an answer to the last send is expected
+	onStream bool  // it has been sent on the present connection
+	accepted bool
+	unhedged bool // it has been uploaded by datagram, and the hedged Claim is still to be sent
 }
 
-// Deliver starts a request that uploads an onion and gets its outcome. The onion must not
-// change until the request ends, which it does when Receive returns true, with a Fail
-// action, or by Cancel. Several rounds may be outstanding, each once.
-func (m *Machine) Deliver(now time.Time, round uint64, o *onion.Onion) error {
-	return m.start(now, request{round: round, onion: o, id: o.ID()})
-}
+func (r *request) forOnion() bool { return r.asks <= claim }
 
-// Claim starts a request for the outcome of an onion that was sent earlier.
-func (m *Machine) Claim(now time.Time, round uint64, id onion.ID) error {
-	return m.start(now, request{round: round, id: id})
-}
-
-func (m *Machine) start(now time.Time, r request) error {
-	m.advance(now)
-	if m.request(r.round) != nil {
-		return fmt.Errorf("round %d is already outstanding", r.round)
-	}
-
-	r.due = m.now
-	r.notBefore = m.now
-	r.gateway = m.gateways.current
-	m.expectOutcome(&r, m.net.Period/5)
-	m.requests = append(m.requests, r)
-	return nil
-}
-
-// Cancel ends a round's request, if there is one.
-func (m *Machine) Cancel(round uint64) {
-	m.requests = slices.DeleteFunc(m.requests, func(r request) bool { return r.round == round })
-	m.sent = slices.DeleteFunc(m.sent, func(d sentDatagram) bool { return d.round == round })
-}
-
-func (m *Machine) request(round uint64) *request {
+func (m *Machine) find(match func(*request) bool) *request {
 	for k := range m.requests {
-		if m.requests[k].round == round {
+		if match(&m.requests[k]) {
 			return &m.requests[k]
 		}
 	}
 	return nil
 }
 
-// expectOutcome sets when to claim. The random part spreads the claims of a slow round.
-func (m *Machine) expectOutcome(r *request, after time.Duration) {
-	r.askAt = m.deadline(r.round) + after + m.draw(after/4, saltAsk)
+func (m *Machine) asking(q question) *request {
+	return m.find(func(r *request) bool { return r.asks == q })
 }
 
-// uploading reports whether an upload can still help.
-func (m *Machine) uploading(r *request) bool { return r.onion != nil && m.now < m.deadline(r.round) }
+func (m *Machine) outstanding(round uint64) *request {
+	return m.find(func(r *request) bool { return r.forOnion() && r.round == round })
+}
+
+func (m *Machine) eachRequest(step func(*request) Action) (a Action) {
+	for k := 0; k < len(m.requests) && a.Kind == Wait; k++ {
+		a = step(&m.requests[k])
+	}
+	return a
+}
+
+// start adds a request, which is due at once. Pointers to other requests become invalid.
+func (m *Machine) start(r request) *request {
+	r.due = m.now
+	r.gateway = m.order[0]
+	m.requests = append(m.requests, r)
+	return &m.requests[len(m.requests)-1]
+}
+
+// end removes a request, if r is not nil. Pointers to other requests become invalid.
+func (m *Machine) end(r *request) {
+	if r == nil {
+		return
+	}
+	ended := *r
+	m.requests = slices.DeleteFunc(m.requests, func(other request) bool { return other == ended })
+	m.sent = slices.DeleteFunc(m.sent, func(a attempt) bool { return a.belongsTo(&ended) })
+}
+
+// Deliver starts a request that uploads an onion and gets its outcome. The onion must not
+// change until the request ends, which it does when Receive returns true, with a Fail
+// action, or by Cancel. Several rounds may be outstanding, each once.
+func (m *Machine) Deliver(now time.Time, round uint64, o *onion.Onion) error {
+	return m.startRound(now, request{asks: upload, round: round, onion: o, id: o.ID()})
+}
+
+// Claim starts a request for the outcome of an onion that was sent earlier.
+func (m *Machine) Claim(now time.Time, round uint64, id onion.ID) error {
+	return m.startRound(now, request{asks: claim, round: round, id: id})
+}
+
+func (m *Machine) startRound(now time.Time, r request) error {
+	m.advance(now)
+	if m.outstanding(r.round) != nil {
+		return fmt.Errorf("round %d is already outstanding", r.round)
+	}
+	m.start(r)
+	return nil
+}
+
+// Cancel ends a round's request, if there is one.
+func (m *Machine) Cancel(round uint64) { m.end(m.outstanding(round)) }
+
+// Want makes the machine poll for a round's announcement, until Receive gets it or the
+// round closes. Call it only for one that is lacking, since the next round's normally
+// comes with the answer to an upload. Of several rounds it keeps the earliest.
+func (m *Machine) Want(now time.Time, round uint64) {
+	m.advance(now)
+	m.expireWant()
+	r := m.asking(poll)
+	if r == nil {
+		r = m.start(request{asks: poll, waits: m.unannounced})
+	}
+	if r.round != 0 && r.round <= round {
+		return
+	}
+
+	r.round = round
+	if !r.awaiting {
+		r.due = max(m.now, m.deadline(round)-2*m.net.Period)
+	}
+}
+
+// expireWant stops asking for the announcement of a round that has closed.
+func (m *Machine) expireWant() {
+	r := m.asking(poll)
+	if r == nil || r.round == 0 || !m.reached(m.deadline(r.round)) {
+		return
+	}
+
+	deadline := m.deadline(r.round)
+	increment(&m.unannounced)
+	if m.unannounced >= maxUnannounced && !m.stalled && m.conn.state == open {
+		m.conn.giveUpAt = min(m.conn.giveUpAt, deadline+m.draw(deadline, m.net.Period, saltDelay)) // all clients may lack it
+	}
+
+	r.round = 0 // a gateway that owes an answer must still give it
+	if !r.awaiting {
+		m.end(r)
+	}
+}
+
+// startPolls starts the polls that nobody has asked for.
+func (m *Machine) startPolls() {
+	if m.hasTicket && m.asking(poll) == nil && m.reached(m.sentAt+idlePeriods*m.net.Period) {
+		m.start(request{asks: poll})
+	}
+	if m.datagramsWork && m.silences >= silencesPerProbe {
+		m.startProbe(probeTries)
+	}
+}
+
+func (m *Machine) startProbe(tries uint8) {
+	if m.hasTicket && !m.tlsOnly && m.asking(probe) == nil {
+		m.start(request{asks: probe, misses: probeTries - tries})
+	}
+}
 
 // transport returns Write or Send, or Wait if there is no way to send. Datagrams are
 // tried even when they are not known to work, if there is nothing better.
-func (m *Machine) transport(preferStream bool) Kind {
+func (m *Machine) transport(r *request) Kind {
 	switch {
-	case m.conn.state == open && (preferStream || !m.datagramsWork):
-		return Write
-	case m.hasTicket && !m.tlsOnly:
-		return Send
-	default:
+	case !m.hasTicket:
 		return Wait
+	case m.conn.state == open && r.asks != probe && (r.onStream || !m.datagramsWork):
+		return Write
+	case m.tlsOnly:
+		return Wait
+	default:
+		return Send
 	}
 }
 
-// stepUnsent handles a request whose onion is in no round so far.
+// stepUnsent handles a request whose onion is in no round so far. Hold does not delay it.
 func (m *Machine) stepUnsent(r *request) Action {
-	unsent := r.onion != nil && r.uploads == 0
-	var err error
+	unsent := r.asks == upload && r.uploads == 0
+	a := Action{Kind: Fail, Round: r.round}
 	switch {
-	case unsent && m.transport(false) != Wait:
+	case unsent && m.transport(r) != Wait:
 		// The first upload goes out even if it seems late, since the gateway's clock decides.
-		return m.transmit(r, uploadFrame)
+		r.gateway = m.order[0]
+		return m.transmit(r)
 	case unsent && m.reached(m.deadline(r.round)):
-		err = ErrMissed
-	case r.refusal != nil && (r.onion == nil || m.reached(m.deadline(r.round))):
-		err = r.refusal
+		a.Err = ErrMissed
+	case r.refusal != nil && (r.asks == claim || m.reached(m.deadline(r.round))):
+		a.Err = r.refusal
 	default:
 		return Action{}
 	}
 
-	round := r.round
-	m.Cancel(round)
-	return Action{Kind: Fail, Round: round, Err: err}
+	m.end(r)
+	return a
 }
 
-// stepRequest retransmits an upload, or claims the outcome.
+// stepRequest sends a request when it is due, to another gateway if the last one was silent.
 func (m *Machine) stepRequest(r *request) Action {
-	transport := m.transport(r.onStream)
-	if transport == Wait {
-		return Action{}
+	if r.asks == upload && m.reached(m.deadline(r.round)) {
+		m.stopUploading(r)
 	}
-	if transport == Write && !r.onStream {
+	transport := m.transport(r)
+	switch {
+	case transport == Wait:
+		return Action{}
+	case transport == Send && r.unhedged && m.reached(m.hedgeAt(r.round)):
+		r.unhedged = false
+		return Action{Kind: Send, asks: claim, Hedged: true, Gateway: int(m.second(r.gateway)), Round: r.round}
+	case transport == Write && !r.onStream && (r.forOnion() || r.awaiting):
 		m.restart(r)
 	}
 	if !m.reached(r.due) {
 		return Action{}
 	}
 
-	if r.awaiting {
-		increment(&r.misses)
-		// One more upload goes to the same gateway. The first may have been lost, and a
-		// repeat makes a gateway say if intake is slow everywhere.
-		repeat := m.uploading(r) && r.misses == 1
-		switch {
-		case r.onStream && !repeat:
-			m.abandon(errUnanswered)
-			return m.reportHangUp()
-		case !r.onStream && !repeat:
-			r.gateway = m.nextGateway(r.gateway, r.misses)
-		}
-		if !r.onStream {
-			m.noteSilence(r.gateway)
-		}
+	if r.awaiting && !m.timedOut(r) {
+		m.wake = m.now // the other requests may have another way to go
+		return Action{}
+	}
+	return m.transmit(r)
+}
+
+// timedOut handles the lack of an answer, and reports whether to send again now.
+func (m *Machine) timedOut(r *request) bool {
+	increment(&r.misses)
+	// One more upload goes to the same gateway, if there is time. The first may have been lost,
+	// and a repeat makes a gateway say if intake is slow everywhere.
+	repeat := r.asks == upload && r.misses == 1 && (r.onStream || m.deadline(r.round)-m.now > 2*minTimeout)
+	if r.onStream && !repeat {
+		increment(&m.conn.timeouts)
+		m.abandon(errUnanswered)
+		return false
 	}
 
-	if m.uploading(r) {
-		return m.transmit(r, uploadFrame)
+	if !r.onStream {
+		increment(&m.silences)
 	}
-	return m.transmit(r, claimFrame)
+	if !repeat {
+		m.demote(r.gateway)
+		r.gateway = m.order[0]
+	}
+	if r.asks == probe && r.misses >= probeTries {
+		m.probeFailed(r)
+		return false
+	}
+	return true
+}
+
+// probeFailed turns to TLS. Without a connection, the cause may also be an outage, or that
+// the ticket's key is gone. With one, the ticket is new, so datagrams are blocked.
+func (m *Machine) probeFailed(r *request) {
+	if m.datagramsWork && m.conn.state == closed {
+		m.pause()
+	}
+	m.datagramsWork = false
+	if m.conn.state != open && m.blocked == 0 {
+		m.end(r)
+		return
+	}
+
+	increment(&m.blocked)
+	m.restart(r)
+	r.due = m.now + m.backoff(m.net.Period, maxProbeInterval*m.net.Period, m.blocked)
 }
 
 // restart makes a request due at once, because the way to send it has changed.
@@ -164,238 +289,79 @@ func (m *Machine) restart(r *request) {
 	r.awaiting = false
 	r.misses = 0
 	r.due = m.now
-	if r.notBefore > m.now && m.uploading(r) {
-		m.schedule(r, r.notBefore)
-	}
+	r.gateway = m.order[0]
 }
 
-func (m *Machine) transmit(r *request, frame frameType) Action {
-	a := Action{Kind: m.transport(r.onStream), frame: frame, Gateway: int(r.gateway), Round: r.round}
+func (m *Machine) transmit(r *request) Action {
+	a := Action{Kind: m.transport(r), asks: r.asks, Round: r.round}
 	if a.Kind == Write {
-		a.Gateway = int(m.conn.gateway)
 		r.gateway = m.conn.gateway
-		if !r.onStream {
-			increment(&r.connections)
-		}
 		r.onStream = true
 	}
+	a.Gateway = int(r.gateway)
+	if !r.forOnion() && r.round == 0 {
+		a.Round = m.round + 1
+	}
 
-	r.sentAt = m.now
-	r.awaiting = true
-	r.refusal = nil
-	if frame == uploadFrame {
+	if r.asks == upload {
+		m.uploaded = m.newest
+		r.unhedged = a.Kind == Send && (r.unhedged || m.now < m.hedgeAt(r.round) || r.uploads == 0)
 		increment(&r.uploads)
-		m.schedule(r, m.now+m.uploadTimeout(r))
-		return a
 	}
-
-	if r.onion != nil { // this is the first claim
-		r.onion = nil
-		r.misses = 0
-	}
-	r.due = m.now + m.claimTimeout(r)
+	r.refusal = nil
+	r.awaiting = true
+	r.due = m.now + m.timeout(r)
 	return a
 }
 
-// schedule sets a request's timer. If that leaves no time for another upload, the next
-// step is to claim, and the lack of an answer is no reason to leave the gateway.
-func (m *Machine) schedule(r *request, due instant) {
-	r.due = due
-	if r.onion != nil && due >= m.deadline(r.round) {
-		r.due = max(r.askAt, m.now+m.datagramTimeout(0))
-		r.awaiting = false
-	}
-}
-
-// uploadTimeout doubles after several failures, in case intake is slow for everyone. By
-// datagram it shrinks as the deadline nears, so that there is time for more tries.
-func (m *Machine) uploadTimeout(r *request) time.Duration {
-	if r.onStream {
-		return doubled(m.streamTimeout(), r.connections-1, m.net.Period)
-	}
-
-	const quickTries = 4
-	usual := time.Second + m.batchDelay()
-	longest := doubled(usual, max(r.misses, quickTries)-quickTries, max(usual, m.maxAskInterval()))
-	left := m.deadline(r.round) - m.now
-	return max(min(left/3, longest), m.rtt*3/2, minTimeout)
-}
-
-func (m *Machine) claimTimeout(r *request) time.Duration {
-	// The first claims find a gateway that works, so one slow round trip must not draw them out.
-	const quickTries = 8
-	if !r.onStream && r.misses < quickTries {
-		return min(m.datagramTimeout(r.misses), m.gatewayTimeout()/2)
-	}
-	if !r.onStream {
-		return m.datagramTimeout(r.misses)
-	}
-
-	// In a slow round every client claims, and a busy gateway must not lose them all.
-	timeout := m.streamTimeout()
-	if r.waits > 1 {
-		timeout *= 2
-	}
-	return max(timeout, m.instant(m.net.Overdue(r.round))+m.gatewayTimeout()-m.now)
+// stopUploading turns an upload into a claim. If the upload had no answer, that is no reason
+// to leave the gateway.
+func (m *Machine) stopUploading(r *request) {
+	r.asks = claim
+	r.onion = nil
+	r.awaiting = false
+	r.misses = 0
+	r.due = max(m.claimAt(r), m.now+minTimeout)
 }
 
 // wait backs off after a gateway has said that it has no answer yet.
 func (m *Machine) wait(r *request) {
+	period := m.net.Period
 	r.awaiting = false
 	r.misses = 0
-	interval := m.jitter(doubled(m.net.Period/10, r.waits, m.maxAskInterval()))
 
 	switch {
-	case m.uploading(r):
-		m.schedule(r, m.now+max(min(interval, (m.deadline(r.round)-m.now)/2), minTimeout))
-	case m.now < r.askAt-m.net.Period/20:
-		r.due = r.askAt
+	case r.asks == upload:
+		// The onion is waiting for a draw. Repeats show whether its gateway has died meanwhile.
+		left := m.deadline(r.round) - m.now
+		r.due = m.now + max(m.backoff(period/15, left/2, 0), minTimeout)
+	case r.asks == poll:
+		// The next poll goes to another gateway, as far as the transport allows.
+		r.gateway = m.order[(slices.Index(m.order, r.gateway)+1)%len(m.order)]
+		r.due = m.now + m.backoff(period/30, m.maxInterval(), r.waits)
+		increment(&r.waits)
+	case m.now < m.claimAt(r):
+		r.due = m.claimAt(r)
 	default:
 		// The outstanding rounds share one rate, so that a stall does not multiply it.
-		increment(&r.waits)
-		r.due = m.now + min(interval*time.Duration(len(m.requests)), m.jitter(m.net.Period))
+		rounds := time.Duration(len(m.requests))
+		r.due = m.now + m.backoff(rounds*period/10, min(rounds*m.maxInterval(), period), r.waits)
+		if m.now >= m.deadline(r.round)+m.askAfter {
+			increment(&r.waits)
+		}
 	}
 }
 
 // redirect sends a datagram request to the next gateway, after this one has said that it
 // cannot help. That is immediate only at first, since all of them may say so.
 func (m *Machine) redirect(r *request) {
-	increment(&r.misses)
-	r.gateway = m.nextGateway(r.gateway, r.misses)
+	m.demote(r.gateway)
+	r.gateway = m.order[0]
 	r.awaiting = false
 
 	const immediateTries = 2
+	increment(&r.misses)
 	if r.misses <= immediateTries {
-		m.schedule(r, m.now)
-	}
-}
-
-// A poll is the state of asking for an announcement, or just for a sign of life.
-type poll struct {
-	want uint64 // the round whose announcement is lacking, or zero
-	due  instant
-	// leaveAt is when to leave a connected gateway that announces nothing.
-	leaveAt instant
-
-	gateway     uint16
-	misses      uint8
-	waits       uint8
-	unannounced uint8 // wanted rounds in a row that have closed unannounced
-	awaiting    bool
-	onStream    bool
-}
-
-// maxUnannounced is how many rounds a connected gateway may fail to announce. Usually
-// every gateway lacks the same announcements, so leaving sooner would only cause a storm.
-const maxUnannounced = 4
-
-// Want makes the machine poll for a round's announcement, until Receive gets it or the
-// round closes. Call it only for one that is lacking, since the next round's normally
-// comes with the answer to an upload. Of several rounds it keeps the earliest.
-func (m *Machine) Want(now time.Time, round uint64) {
-	m.advance(now)
-	p := &m.poll
-	m.expireWant()
-	if p.want != 0 && p.want <= round {
-		return
-	}
-
-	p.want = round
-	if !p.awaiting {
-		p.gateway = m.gateways.current
-		p.due = max(m.now, m.deadline(round)-2*m.net.Period)
-	}
-}
-
-func (m *Machine) expireWant() {
-	p := &m.poll
-	if p.want == 0 || !m.reached(m.deadline(p.want)) {
-		return
-	}
-	deadline := m.deadline(p.want)
-	p.want = 0
-	increment(&p.unannounced)
-	if p.unannounced == maxUnannounced {
-		p.leaveAt = deadline + m.drawAt(deadline, m.net.Period, saltDelay) // all clients may lack it
-	}
-	if !p.awaiting {
-		p.due = never
-	}
-}
-
-func (m *Machine) stepPoll() Action {
-	p := &m.poll
-	m.expireWant()
-	transport := m.transport(!m.conn.gotTicket)
-	if transport == Write && p.unannounced >= maxUnannounced && !m.stalled && m.reached(p.leaveAt) {
-		m.abandon(errUnannounced)
-		return m.reportHangUp()
-	}
-	if transport == Wait {
-		return Action{}
-	}
-
-	if p.due == never && m.reached(m.sentAt+idlePeriods*m.net.Period) {
-		p.gateway = m.gateways.current
-		p.due = m.now
-	}
-	if !m.reached(p.due) {
-		return Action{}
-	}
-
-	if p.awaiting && p.onStream {
-		m.abandon(errUnanswered)
-		return m.reportHangUp()
-	}
-	if p.awaiting {
-		increment(&p.misses)
-		p.gateway = m.nextGateway(p.gateway, p.misses)
-		m.noteSilence(p.gateway)
-	}
-	return m.transmitPoll(transport)
-}
-
-func (m *Machine) transmitPoll(transport Kind) Action {
-	p := &m.poll
-	p.awaiting = true
-	p.onStream = transport == Write
-	p.due = m.now + m.datagramTimeout(p.misses)
-	if p.onStream {
-		p.gateway = m.conn.gateway
-		p.due = m.now + m.streamPollTimeout()
-	}
-	return m.pollAction(transport, p.gateway)
-}
-
-// streamPollTimeout is generous, because a poll follows each handshake, and in a storm of
-// handshakes a gateway is slow.
-func (m *Machine) streamPollTimeout() time.Duration {
-	first := 4 * m.streamTimeout()
-	return doubled(first, m.backoff.failures/2, max(first, m.net.Period))
-}
-
-func (m *Machine) pollAction(transport Kind, gateway uint16) Action {
-	round := m.poll.want
-	if round == 0 {
-		round = m.openRound() + 1
-	}
-	return Action{Kind: transport, frame: pollFrame, Gateway: int(gateway), Round: round}
-}
-
-// pollAnswered ends the wait for a poll. If the announcement is still lacking, the next
-// poll goes to another gateway, as far as the transport allows.
-func (m *Machine) pollAnswered(from *Source) {
-	p := &m.poll
-	if !p.awaiting || p.onStream != from.Stream {
-		return
-	}
-
-	p.awaiting = false
-	p.misses = 0
-	p.due = never
-	if p.want != 0 {
-		p.gateway = m.nextGateway(p.gateway, p.waits)
-		p.due = m.now + m.jitter(doubled(m.net.Period/30, p.waits, m.maxAskInterval()))
-		increment(&p.waits)
+		r.due = m.now
 	}
 }

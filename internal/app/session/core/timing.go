@@ -1,6 +1,15 @@
 package core
 
-import "time"
+import (
+	"math"
+	"time"
+)
+
+// An instant is a time, counted from the network's genesis. It is a third of the size of
+// a time.Time, and holds no pointer.
+type instant = time.Duration
+
+const never instant = math.MaxInt64
 
 const (
 	// minTimeout is the shortest wait for the answer to a datagram.
@@ -8,66 +17,120 @@ const (
 	// idlePeriods is how long a client may send nothing before it polls. That keeps its
 	// connection open and its ticket fresh.
 	idlePeriods = 2
-	// A datagram client repeats its handshake after one to two renewal intervals.
+	// A client repeats its handshake after one to two renewal intervals.
 	renewalInterval = 2 * time.Hour
 )
 
-// gatewayTimeout is how long a healthy gateway may take to answer over TLS. It is long,
-// because leaving a gateway costs a handshake. The minimum is for short periods on a
-// busy machine.
-func (m *Machine) gatewayTimeout() time.Duration { return max(m.net.Period/10, time.Second) }
-
-// batchDelay is the longest that a gateway lets an upload wait for others.
-func (m *Machine) batchDelay() time.Duration { return m.net.Period / 60 }
-
-// maxAskInterval is the limit of the backoff between two requests for the same thing.
-func (m *Machine) maxAskInterval() time.Duration { return max(m.net.Period/5, minTimeout) }
-
-// datagramTimeout is how long to wait for an answer that the gateway sends at once.
-func (m *Machine) datagramTimeout(misses uint8) time.Duration {
-	first := m.rtt*3/2 + minTimeout
-	if misses == 0 {
-		return first
-	}
-	return max(first, m.jitter(doubled(first, misses, m.maxAskInterval())))
+// Backoff is the one rule for every retry: exponential backoff with jitter. It doubles first
+// once for each failure, up to limit, and takes off up to a quarter as random decides.
+func Backoff(first, limit time.Duration, failures uint8, random uint64) time.Duration {
+	d := doubled(first, limit, failures)
+	return d - time.Duration(random%uint64(d/4+1))
 }
 
-// streamTimeout is how long to wait for an answer on the connection.
-func (m *Machine) streamTimeout() time.Duration {
-	return max(m.gatewayTimeout()/2, 2*m.rtt+m.batchDelay())
+func doubled(d, limit time.Duration, times uint8) time.Duration { return min(d<<min(times, 12), limit) }
+
+func (m *Machine) backoff(first, limit time.Duration, failures uint8) time.Duration {
+	return Backoff(first, limit, failures, m.random(m.now, saltJitter))
+}
+
+// maxInterval is the limit of the backoff between two requests for the same thing.
+func (m *Machine) maxInterval() time.Duration { return max(m.net.Period/5, minTimeout) }
+
+// timeout is how long to wait for the answer to a request that is being sent.
+func (m *Machine) timeout(r *request) time.Duration {
+	first := m.rtt*3/2 + minTimeout
+	if r.onStream {
+		first += 2 * minTimeout // TCP may have to retransmit
+	}
+	if r.asks == upload {
+		first = max(first, time.Second+m.net.Period/60) // a gateway gathers uploads for that part of a period
+	}
+
+	// Leaving a gateway costs a handshake. So a client gives a connection longer if it has had
+	// to leave several lately, or if the round is slow: every client is then claiming, and a
+	// gateway that is only busy must not lose them all.
+	if r.onStream {
+		return doubled(first, max(first, m.net.Period), m.conn.timeouts/2+min(r.waits/2, 1))
+	}
+
+	// The first few tries look for a gateway that works, so they stay quick, even after one
+	// slow round trip. If they all fail, the trouble is probably everywhere.
+	const quickTries = 8
+	limit := m.maxInterval()
+	if r.misses < quickTries {
+		limit = max(m.net.Period/20, 2*minTimeout)
+	}
+	if r.asks != upload {
+		return max(min(first, limit), m.backoff(first, limit, r.misses))
+	}
+
+	// Uploads get quicker as the deadline nears, so that there is time for more tries.
+	left := m.deadline(r.round) - m.now
+	return max(min(m.backoff(first, max(first, limit), r.misses+1), left/3), m.rtt*3/2, minTimeout)
 }
 
 // measureRTT takes the time that an immediate answer took.
-func (m *Machine) measureRTT(sample time.Duration) { m.rtt = min(max(sample, 0), m.gatewayTimeout()) }
+func (m *Machine) measureRTT(sample time.Duration) { m.rtt = min(max(sample, 0), m.clockSlack()) }
 
-// quietMoment returns a random moment in the first quiet part of a round from t on. By
+// clockSlack is the longest that an answer is assumed to take on its way.
+func (m *Machine) clockSlack() time.Duration { return max(m.net.Period/10, time.Second) }
+
+// hedgeAt is when a datagram client asks a second gateway for the round's outcome. It is late
+// in the round, so that a NAT still has the mapping when the outcome comes.
+func (m *Machine) hedgeAt(round uint64) instant {
+	deadline := m.deadline(round)
+	return deadline - m.draw(deadline, m.net.Period/10, saltHedge)
+}
+
+// claimAt is when to claim an outcome that has not come by itself. The random part spreads the
+// claims of a slow round. A TLS client gets no second copy, so it claims twice before that, to
+// find out in good time whether its gateway is alive.
+func (m *Machine) claimAt(r *request) instant {
+	deadline := m.deadline(r.round)
+	if !r.onStream {
+		return deadline + m.askAfter + m.draw(deadline, m.askAfter/4, saltClaim)
+	}
+
+	early := deadline + m.askAfter/8 + m.draw(deadline, m.askAfter*3/8, saltClaim)
+	if m.now < early {
+		return early
+	}
+	return early + m.askAfter*5/8
+}
+
+// quietMoment returns a random moment in the quiet part of the round that is open at t. By
 // then the last outcome has normally come, and no line has begun its next message.
 func (m *Machine) quietMoment(t instant) instant {
 	period := m.net.Period
-	at := t - t%period + period/4 + m.draw(period/20, saltQuiet)
-	if at <= t {
-		at += period
+	return t - t%period + period/4 + m.draw(t, period/20, saltQuiet)
+}
+
+// reached reports whether a timer has fired. If not, it makes Next wake up in time for it.
+func (m *Machine) reached(timer instant) bool {
+	if m.now < timer {
+		m.wake = min(m.wake, timer)
 	}
-	return at
+	return m.now >= timer
 }
 
-func doubled(d time.Duration, times uint8, limit time.Duration) time.Duration {
-	return min(d<<min(times, 10), limit)
-}
+func (m *Machine) instant(t time.Time) instant   { return t.Sub(m.net.Genesis) }
+func (m *Machine) deadline(round uint64) instant { return m.instant(m.net.Deadline(round)) }
 
-// increment adds one to a counter, which stops at its largest value.
-func increment(counter *uint8) { *counter = max(*counter, *counter+1) }
+// increment adds one to a counter, which stops well before it could overflow.
+func increment(counter *uint8) { *counter = min(*counter+1, 100) }
 
-// Salts keep apart the random draws that can be made at one instant.
+// Salts keep apart the random draws that can be made for one instant.
 const (
 	saltJitter = iota + 1
-	saltAsk
+	saltHedge
+	saltClaim
 	saltPause
 	saltQuiet
 	saltDelay
 	saltRenewal
-	saltRefresh
-	saltGateway // plus the gateway's number
+	saltRound
+	saltShuffle // plus a place in the order
 )
 
 // random hashes the seed, a time and a salt, with the finalizer of SplitMix64. A
@@ -84,17 +147,9 @@ func (m *Machine) random(at instant, salt uint64) uint64 {
 	return x
 }
 
-// draw returns a duration from zero up to limit.
-func (m *Machine) draw(limit time.Duration, salt uint64) time.Duration {
-	return m.drawAt(m.now, limit, salt)
-}
-
-// drawAt is the draw that would have been made at another time.
-func (m *Machine) drawAt(at instant, limit time.Duration, salt uint64) time.Duration {
+// draw returns a duration from zero up to limit, which is always the same for one instant.
+func (m *Machine) draw(at instant, limit time.Duration, salt uint64) time.Duration {
 	return time.Duration(m.random(at, salt) % uint64(max(limit, 1)))
 }
-
-// jitter shortens a duration by up to a quarter.
-func (m *Machine) jitter(d time.Duration) time.Duration { return d - m.draw(d/4, saltJitter) }
 
 func millis(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }

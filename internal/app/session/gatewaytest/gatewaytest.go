@@ -47,6 +47,7 @@ type Event struct {
 	Gateway  int
 	Frame    wire.Frame
 	Datagram bool
+	Hedged   bool
 }
 
 // A World is a network's gateways and the chain behind them. Round 1 opens when
@@ -54,7 +55,7 @@ type Event struct {
 type World struct {
 	Net *netconf.Network
 
-	// Greet, if it returns true, replaces the first announcements.
+	// Greet, if it returns true, replaces the announcements that follow the greeting's ticket.
 	Greet func(*Conn) bool
 	// Announced says whether the gateways have a round's announcement yet.
 	Announced func(round uint64) bool
@@ -76,7 +77,6 @@ type World struct {
 	signers      map[string]ed25519.PrivateKey // by public key
 	conns        []*Conn
 	certificates map[int]tls.Certificate // by gateway
-	sockets      uint16
 	sealing      ticket.SealingKey
 	owed         map[pendingReply]*Conn // the latest request of each
 	events       []Event
@@ -172,10 +172,11 @@ func (w *World) mode(gateway int) Mode {
 	return w.modes[gateway]
 }
 
-func (w *World) record(gateway int, f wire.Frame, datagram bool) {
+func (w *World) record(e Event) {
+	e.At = time.Now()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.events = append(w.events, Event{time.Now(), gateway, f, datagram})
+	w.events = append(w.events, e)
 }
 
 // Seen lists the events whose frame has type F.
@@ -202,7 +203,7 @@ func (c *Conn) sendBoard(round uint64) {
 		return
 	}
 	boxes := c.w.Board(round)
-	c.out <- append(wire.Append(nil, wire.Leaf{Round: round, Status: wire.Replied, Boxes: uint16(len(boxes) / onion.BoxSize)}), boxes...)
+	c.stream.out <- append(wire.Append(nil, wire.Leaf{Round: round, Status: wire.Replied, Boxes: uint16(len(boxes) / onion.BoxSize)}), boxes...)
 	for range board.Pages(c.w.Net.At(round)) - 1 {
 		c.Send(wire.Leaf{Round: round, Status: wire.Replied})
 	}

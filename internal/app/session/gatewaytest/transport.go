@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -18,24 +17,30 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A Conn is a gateway's way back to a client: a connection, or the answer to one datagram.
+// A Conn is a gateway's way back to a client: the answer to one sealed request, or else the
+// connection itself.
 type Conn struct {
 	Gateway  int
 	Datagram bool
+	Hedged   bool   // the request was a datagram that pays only for an Outcome
 	Close    func() // does nothing for a datagram
 
 	w      *World
 	ctx    context.Context
-	ticket ticket.Contents
+	stream *stream // nil for a datagram
+	socket *socket // nil on a connection
 
-	out     chan []byte // of a connection
-	edition int         // the last one sent on it
-
-	socket  *socket // of a datagram
-	request ticket.RequestID
+	ticket  ticket.Contents
+	request *ticket.RequestID // nil if frames are not to be sealed
 }
 
-// Serial identifies a running client, across transports and connections.
+// A stream is the sending side of a connection.
+type stream struct {
+	out     chan []byte
+	edition int // the last one sent
+}
+
+// Serial identifies a running client from one handshake to the next.
 func (c *Conn) Serial() ticket.Serial { return c.ticket.Serial }
 
 // Send sends frames, together. A gateway that is not up sends none.
@@ -44,14 +49,39 @@ func (c *Conn) Send(frames ...wire.Frame) {
 	for _, f := range frames {
 		data = wire.Append(data, f)
 	}
-	switch {
-	case len(data) == 0 || c.w.mode(c.Gateway) != Up:
-	case c.Datagram:
-		datagram := ticket.AppendResponse(nil, &c.ticket.Key, c.Gateway, c.request, data)
-		c.w.carry(false, func() { c.socket.deliver(datagram) })
-	default:
-		c.out <- data
+	if len(data) == 0 || c.w.mode(c.Gateway) != Up {
+		return
 	}
+	if c.request == nil {
+		c.stream.out <- data
+		return
+	}
+
+	response := ticket.AppendResponse(nil, &c.ticket.Key, c.Gateway, *c.request, data)
+	if c.Datagram {
+		c.w.carry(false, func() { c.socket.deliver(response) })
+	} else {
+		c.stream.out <- wire.Append(nil, wire.Sealed(response))
+	}
+}
+
+// handleSealed handles a request that arrived on c, and reports whether its ticket was good.
+func (c Conn) handleSealed(request []byte) bool {
+	contents, err := c.w.sealingKey().Open(must(ticket.TicketOf(request)))
+	if err != nil {
+		return false
+	}
+	id, padded := must2(ticket.OpenRequest(request, &contents.Key, c.Gateway))
+	if c.Datagram && len(request) < must(wire.ParseRequest(padded)).Kind.MinDatagram() {
+		panic("a datagram is too short")
+	}
+
+	c.Hedged = c.Datagram && len(request) < wire.ClaimDatagram
+	c.ticket = contents
+	c.request = &id
+	f, _ := must2(wire.Parse(padded))
+	c.handle(f)
+	return true
 }
 
 func (w *World) gatewayAt(address string) int {
@@ -61,13 +91,13 @@ func (w *World) gatewayAt(address string) int {
 // Dial can be used in place of net.Dialer's DialContext.
 func (w *World) Dial(_ context.Context, _, address string) (net.Conn, error) {
 	g := w.gatewayAt(address)
-	w.record(g, nil, false)
+	w.record(Event{Gateway: g})
 	if g < 0 || w.mode(g) == Down || w.ctx.Err() != nil {
 		return nil, errors.New("connection refused")
 	}
 
 	near, far := net.Pipe()
-	c := &Conn{Gateway: g, w: w, out: make(chan []byte, 4096)}
+	c := &Conn{Gateway: g, w: w, stream: &stream{out: make(chan []byte, 4096)}}
 	c.ctx, c.Close = context.WithCancel(w.ctx)
 	context.AfterFunc(c.ctx, func() { far.Close() })
 	if w.mode(g) != Paused {
@@ -116,7 +146,7 @@ func (c *Conn) serve(conn *tls.Conn) {
 	c.w.tasks.Go(func() {
 		for {
 			select {
-			case data := <-c.out:
+			case data := <-c.stream.out:
 				conn.Write(data)
 			case <-c.ctx.Done():
 				return
@@ -124,43 +154,40 @@ func (c *Conn) serve(conn *tls.Conn) {
 		}
 	})
 
+	open := c.w.Net.RoundAt(time.Now())
 	rand.Read(c.ticket.Serial[:])
-	c.sendEdition()
-	if open := c.w.Net.RoundAt(time.Now()); c.w.Greet == nil || !c.w.Greet(c) {
+	c.ticket.Handshake = open
+	c.Send(c.newTicket(open))
+	if c.w.Greet == nil || !c.w.Greet(c) {
 		c.Send(c.w.announcements(open, open+1)...)
 	}
 
-	for first := true; ; first = false {
+	for {
 		conn.SetReadDeadline(time.Now().Add(4 * Period))
-		f, err := wire.Read(conn)
-		if err != nil {
+		f, _ := wire.Read(conn)
+		switch f := f.(type) {
+		case wire.Fetch:
+			c.handle(f)
+		case wire.Sealed:
+			if !c.handleSealed(f) {
+				return
+			}
+		default:
 			return
 		}
-		if shown, ok := f.(wire.Ticket); ok && first {
-			c.resume(shown)
-		} else {
-			c.handle(f)
-		}
-	}
-}
-
-func (c *Conn) resume(shown wire.Ticket) {
-	contents, err := c.w.sealingKey().Open(&shown.Ticket)
-	if err == nil && contents.Key == shown.Key {
-		c.ticket = contents
-		c.ticket.Address = ticket.Address{}
 	}
 }
 
 // sendEdition sends the newest edition on a connection, once.
 func (c *Conn) sendEdition() {
-	if e := c.w.Net.Newest(); !c.Datagram && len(e.Earlier) > 0 && e.Edition > c.edition {
-		c.edition = e.Edition
-		c.out <- must(wire.Pack(uint64(e.Edition), c.w.Net.Text()))
+	if e := c.w.Net.Newest(); !c.Datagram && len(e.Earlier) > 0 && e.Edition > c.stream.edition {
+		c.stream.edition = e.Edition
+		c.stream.out <- must(wire.Pack(uint64(e.Edition), c.w.Net.Text()))
 	}
 }
 
-// EraseTicketKey makes every existing ticket invalid, so that its datagrams are ignored.
+// EraseTicketKey makes every existing ticket invalid, so that its datagrams are ignored and its
+// connections are closed.
 func (w *World) EraseTicketKey() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -175,21 +202,15 @@ func (w *World) sealingKey() *ticket.SealingKey {
 
 // A socket is a client's end of the in-memory datagrams.
 type socket struct {
-	w       *World
-	address ticket.Address
-	inbox   chan []byte
-	closed  chan struct{}
-	close   func()
+	w      *World
+	inbox  chan []byte
+	closed chan struct{}
+	close  func()
 }
 
 // Listen can be used in place of session.ListenUDP. Each socket has its own address.
 func (w *World) Listen() (session.Socket, error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.sockets++
-
 	s := &socket{w: w, inbox: make(chan []byte, 256), closed: make(chan struct{})}
-	s.address = ticket.AddressOf(netip.AddrPortFrom(netip.IPv6Loopback(), w.sockets))
 	s.close = sync.OnceFunc(func() { close(s.closed) })
 	return s, nil
 }
@@ -212,15 +233,9 @@ func (w *World) carry(toGateway bool, deliver func()) {
 
 // arrive is a gateway's handling of one of this socket's datagrams.
 func (s *socket) arrive(gateway int, datagram []byte) {
-	contents, err := s.w.sealingKey().Open(must(ticket.TicketOf(datagram)))
-	if err != nil || gateway < 0 {
-		return
+	if gateway >= 0 {
+		Conn{Gateway: gateway, Datagram: true, Close: func() {}, w: s.w, ctx: s.w.ctx, socket: s}.handleSealed(datagram)
 	}
-	id, padded := must2(ticket.OpenRequest(datagram, &contents.Key, gateway))
-	f, _ := must2(wire.Parse(padded))
-
-	c := &Conn{Gateway: gateway, Datagram: true, Close: func() {}, w: s.w, ctx: s.w.ctx, ticket: contents, socket: s, request: id}
-	c.handle(f)
 }
 
 func (s *socket) deliver(datagram []byte) {

@@ -1,0 +1,174 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// A credential is what a request is sealed with.
+type credential struct {
+	key    ticket.ClientKey
+	ticket ticket.Ticket
+}
+
+// An attempt is one sending of a request. It holds what is needed to open the responses.
+type attempt struct {
+	id       ticket.RequestID
+	key      ticket.ClientKey
+	round    uint64
+	at       instant
+	gateway  uint16
+	asks     question
+	chain    uint8
+	stream   bool
+	hedged   bool
+	answered bool
+}
+
+func (a *attempt) belongsTo(r *request) bool {
+	if r.forOnion() {
+		return a.asks <= claim && a.round == r.round
+	}
+	return a.asks == r.asks
+}
+
+// maxAttempts is how many attempts are remembered for each request. A gateway answers the
+// latest that it got, and a request moves among few gateways.
+const maxAttempts = 6
+
+// Ticket returns the newest ticket, if there is one. The load generator uses it to send what
+// no real client would.
+func (m *Machine) Ticket() (wire.Ticket, bool) {
+	return wire.Ticket{Key: m.newest.key, Ticket: m.newest.ticket}, m.hasTicket
+}
+
+// Key returns the key of a Write or Send action, with which its responses can be checked.
+func (m *Machine) Key(a Action) ticket.ClientKey { return m.credential(a).key }
+
+// credential returns the upload's ticket for a hedged Claim. The new one will carry the next
+// round's upload, so an observer could use it to link every change of address between rounds.
+func (m *Machine) credential(a Action) *credential {
+	if a.Hedged {
+		return &m.uploaded
+	}
+	return &m.newest
+}
+
+// Frame returns the frame of a Write or Send action as a value, for logs and tests.
+func (m *Machine) Frame(a Action) wire.Frame {
+	frame, _ := m.appendFrame(nil, a)
+	f, _, _ := wire.Parse(frame) // it was encoded just now
+	return f
+}
+
+// appendFrame also returns the length of the datagram that pays for the frame's answers.
+func (m *Machine) appendFrame(dst []byte, a Action) (frame []byte, padTo int) {
+	r := m.outstanding(a.Round)
+	switch {
+	case a.asks == upload:
+		return wire.Append(dst, wire.Upload{Round: a.Round, Onion: *r.onion}), wire.UploadDatagram
+	case a.Hedged:
+		return wire.Append(dst, wire.Claim{Round: a.Round, ID: r.id}), wire.HedgeDatagram
+	case a.asks == claim:
+		return wire.Append(dst, wire.Claim{Round: a.Round, ID: r.id}), wire.ClaimDatagram
+	default:
+		return wire.Append(dst, wire.Poll{Round: a.Round}), wire.PollDatagram
+	}
+}
+
+// AppendRequest appends the datagram of a Send action, or the Sealed frame of a Write action.
+// Call it exactly once for each. The ID must differ from the machine's other recent IDs, and a
+// real client draws it at random. If dst has room for 2,400 more bytes, it does not grow.
+func (m *Machine) AppendRequest(dst []byte, a Action, id ticket.RequestID) []byte {
+	c := m.credential(a)
+	m.remember(attempt{
+		id: id, key: c.key, round: a.Round, at: m.now, gateway: uint16(a.Gateway),
+		asks: a.asks, chain: m.chain, stream: a.Kind == Write, hedged: a.Hedged,
+	})
+
+	// The frame is built in dst's spare room, behind the place of the result.
+	dst = slices.Grow(dst, 2*ticket.MaxSize)
+	spare := dst[len(dst)+ticket.MaxSize:][:0]
+	frame, padTo := m.appendFrame(spare, a)
+	if a.Kind == Send {
+		return ticket.AppendRequest(dst, &c.ticket, &c.key, a.Gateway, id, frame, padTo)
+	}
+	return wire.Append(dst, wire.Sealed(ticket.AppendRequest(frame[len(frame):], &c.ticket, &c.key, a.Gateway, id, frame, 0)))
+}
+
+// owner returns the request of which an attempt was a sending, unless that has ended.
+func (m *Machine) owner(a *attempt) *request { return m.find(a.belongsTo) }
+
+// remember makes room by forgetting the request's oldest attempt. It spares the hedged Claim
+// and the last attempt that was answered, since the outcome may come under their keys.
+func (m *Machine) remember(added attempt) {
+	r := m.owner(&added)
+	count := 0
+	spared := -1
+	for k := range m.sent {
+		if a := &m.sent[k]; a.belongsTo(r) {
+			count++
+			if a.answered {
+				spared = k
+			}
+		}
+	}
+
+	for k := 0; count == maxAttempts; k++ {
+		if a := &m.sent[k]; a.belongsTo(r) && !a.hedged && k != spared {
+			m.sent = slices.Delete(m.sent, k, k+1)
+			count--
+		}
+	}
+	m.sent = append(m.sent, added)
+}
+
+// Open authenticates a datagram or the body of a Sealed frame, and decrypts it in place. Pass
+// each of its frames to Receive. If ok is false, the response is forged, or answers a request
+// that has ended, and nothing has changed. The sender's address does not matter.
+func (m *Machine) Open(now time.Time, response []byte) (frames []byte, from Source, ok bool) {
+	id, err := ticket.RequestIDOf(response)
+	k := slices.IndexFunc(m.sent, func(a attempt) bool { return a.id == id })
+	if err != nil || k < 0 {
+		return nil, Source{}, false
+	}
+	a := m.sent[k]
+	frames, err = ticket.OpenResponse(response, &a.key, int(a.gateway))
+	if err != nil {
+		return nil, Source{}, false
+	}
+
+	m.advance(now)
+	m.sent[k].answered = true
+	from = Source{Gateway: int(a.gateway), Stream: a.stream, sealed: true, attempt: a}
+	if a.answered {
+		return frames, from, true
+	}
+
+	if r := m.owner(&a); !r.forOnion() {
+		m.measureRTT(m.now - a.at)
+		m.pollAnswered(r, &from)
+	}
+	if !a.stream && m.hasTicket {
+		m.datagramsWork = true
+		m.conn.dialFailed = false
+		m.silences = 0
+		m.blocked = 0
+		m.end(m.asking(probe))
+	}
+	return frames, from, true
+}
+
+// pollAnswered ends a poll that wanted only a sign of life. Any other waits to ask again, unless
+// the announcement is among the frames that are about to be received.
+func (m *Machine) pollAnswered(r *request, from *Source) {
+	switch {
+	case r.round == 0:
+		m.end(r)
+	case r.awaiting && r.onStream == from.Stream:
+		m.wait(r)
+	}
+}
