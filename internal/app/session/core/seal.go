@@ -81,7 +81,7 @@ func (m *Machine) appendFrame(dst []byte, a Action) (frame []byte, padTo int) {
 
 // AppendRequest appends the datagram of a Send action, or the Sealed frame of a Write action.
 // Call it exactly once for each. The ID must differ from the machine's other recent IDs, and a
-// real client draws it at random. If dst has room for 2,400 more bytes, it does not grow.
+// real client draws it at random. It needs room in dst for wire.UploadDatagram bytes.
 func (m *Machine) AppendRequest(dst []byte, a Action, id ticket.RequestID) []byte {
 	c := m.credential(a)
 	m.remember(attempt{
@@ -89,14 +89,15 @@ func (m *Machine) AppendRequest(dst []byte, a Action, id ticket.RequestID) []byt
 		asks: a.asks, chain: m.chain, stream: a.Kind == Write, hedged: a.Hedged,
 	})
 
-	// The frame is built in dst's spare room, behind the place of the result.
-	dst = slices.Grow(dst, 2*ticket.MaxSize)
-	spare := dst[len(dst)+ticket.MaxSize:][:0]
-	frame, padTo := m.appendFrame(spare, a)
+	// The frame and the request are built in dst's spare room, each behind what will precede it.
+	dst = slices.Grow(dst, wire.UploadDatagram)
+	spare := dst[len(dst):cap(dst)]
+	frame, padTo := m.appendFrame(spare[ticket.RequestOverhead:][:0], a)
 	if a.Kind == Send {
 		return ticket.AppendRequest(dst, &c.ticket, &c.key, a.Gateway, id, frame, padTo)
 	}
-	return wire.Append(dst, wire.Sealed(ticket.AppendRequest(frame[len(frame):], &c.ticket, &c.key, a.Gateway, id, frame, 0)))
+	request := ticket.AppendRequest(spare[wire.HeaderSize:][:0], &c.ticket, &c.key, a.Gateway, id, frame, 0)
+	return wire.Append(dst, wire.Sealed(request))
 }
 
 // owner returns the request of which an attempt was a sending, unless that has ended.
