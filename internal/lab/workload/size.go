@@ -31,7 +31,7 @@ func (w Workload) FloodClients(capacity int) int {
 }
 
 // floodWindow is the quarter of a period before the other clients' uploads. An attacker
-// comes first, since a gateway cannot take back a place that it has given.
+// comes first, since a gateway admits its first share of uploads as they arrive.
 func (t Traffic) floodWindow() (from, to float64) {
 	from = max(min(t.Timing.From, 0)-0.25, -1)
 	return from, from + 0.25
@@ -85,31 +85,25 @@ func (w Workload) Sockets() int {
 	return int(math.Ceil((each + abandoned) * float64(w.Clients)))
 }
 
-// placeRounds is for how many rounds a gateway reserves a place for a client that used it once.
-const placeRounds = 4
-
-// Places is how many places in a round the network must have for the workload's clients,
-// without any flood. It is more than their number if some come back as newcomers, since
-// the places that they had stay reserved for a while.
-func (w Workload) Places() int {
+// Uploads bounds how many uploads the gateways see in a round, without any flood. It is
+// more than the number of clients if some send their onion under two tickets, or to two gateways.
+func (w Workload) Uploads() int {
 	if w.Direct {
 		return w.Clients
 	}
-	least, most := w.TLSShares()
-	newcomers := w.mostInRounds(placeRounds, func(t Traffic) float64 {
-		elsewhere := 0.0
+	again := w.Most(func(t Traffic) float64 {
+		n := 0.0
+		if t.Churn.To > t.firstUpload() { // a client may be replaced after it has uploaded
+			n = t.Churn.Replace
+		}
 		for _, g := range t.Timing.Groups {
 			if g.RetryElsewhere {
-				elsewhere += g.Share * float64(g.Retries)
+				n += g.Share * float64(g.Retries)
 			}
 		}
-		return t.Churn.Replace + t.Hostile.OneGateway + (1-t.TLSShare)*(elsewhere+t.Readers.Never) + t.TLSShare*t.extraConnections()
+		return n
 	})
-
-	// Those that change transport, or go offline and come back, are newcomers too.
-	connected := w.Most(func(t Traffic) float64 { return t.Connected })
-	returning := connected + w.Most(func(t Traffic) float64 { return -t.Connected })
-	return int((1 + newcomers + (most - least) + returning*most) * float64(w.Clients))
+	return int((1 + again) * float64(w.Clients))
 }
 
 // mostInRounds is the greatest sum of f over n consecutive rounds.

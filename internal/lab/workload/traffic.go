@@ -109,7 +109,9 @@ type Hostile struct {
 	Gateway          int     `toml:"gateway"`
 
 	// Flood is further clients with valid uploads, as a multiple of the network's capacity.
-	Flood float64 `toml:"flood"`
+	Flood           float64 `toml:"flood"`
+	FloodPrefixes   int     `toml:"flood_prefixes"`    // the address prefixes that they come from
+	FloodFromHonest bool    `toml:"flood_from_honest"` // those prefixes are honest clients' too
 
 	// Sockets that never upload, as multiples of the number of clients.
 	Mute       float64 `toml:"mute"`
@@ -157,7 +159,7 @@ func defaultTraffic() Traffic {
 		Talk:    Talk{Share: 0.6, Length: 5, NoShow: 0.05, ToDesks: 0.2, Desks: 20, DeskLines: 0.1, Zipf: 1.2, SurgeDesk: 1},
 		Knock:   Knock{Readers: 1},
 		Timing:  Timing{From: -0.5, To: -0.1},
-		Hostile: Hostile{OneMailbox: 0.01, CrowdSizes: []int{2, 3, 4, 100}, SharedBitCount: 64, GrindBits: 3, OnionsEach: 8},
+		Hostile: Hostile{OneMailbox: 0.01, CrowdSizes: []int{2, 3, 4, 100}, SharedBitCount: 64, GrindBits: 3, OnionsEach: 8, FloodPrefixes: 256},
 		Churn:   Churn{From: -0.5, To: 0.5, StormAt: -0.5, How: "clean"},
 		Readers: Readers{Rate: 2000},
 	}
@@ -230,6 +232,7 @@ func (t Traffic) bounds() []bound {
 		{"clients_link.duplicate", t.ClientsLink.Duplicate, 0, 1},
 		{"clients_link.reorder", t.ClientsLink.Reorder, 0, 1},
 		{"hostile.flood", h.Flood, 0, 100},
+		{"hostile.flood_prefixes", float64(h.FloodPrefixes), 1, 1 << 24},
 		{"talk.share", t.Talk.Share, 0, 1},
 		{"talk.length", t.Talk.Length, 1, 1e6},
 		{"talk.no_show", t.Talk.NoShow, 0, 1},
@@ -310,12 +313,18 @@ func (t Traffic) validate() error {
 // lacksUnit recognises a duration that was written as a bare number, which means nanoseconds.
 func lacksUnit(d time.Duration) bool { return d > 0 && d < time.Microsecond }
 
-// Earliest is when the first thing is due in a round.
-func (t Traffic) Earliest() float64 {
+// firstUpload is when the first of the workload's own clients is due in a round.
+func (t Traffic) firstUpload() float64 {
 	first := t.Timing.From
 	for _, g := range t.Timing.Groups {
 		first = min(first, g.From)
 	}
+	return first
+}
+
+// Earliest is when the first thing is due in a round.
+func (t Traffic) Earliest() float64 {
+	first := t.firstUpload()
 	if t.Churn.Reconnect+t.Churn.Replace > 0 {
 		first = min(first, t.Churn.From)
 	}
