@@ -16,24 +16,25 @@ type ViolationKind string
 
 // The violations that show in receipts and replies.
 const (
-	Lost            ViolationKind = "lost"             // an empty reply where the partner's message was due
-	Doubled         ViolationKind = "doubled"          // an outcome that reached the application twice
-	Misrouted       ViolationKind = "misrouted"        // a message of this round that was not due here
-	WrongRound      ViolationKind = "wrong round"      // a message of another round
-	Invented        ViolationKind = "invented"         // a message that nobody sent
-	Unreadable      ViolationKind = "unreadable"       // a reply that does not open
-	Forgotten       ViolationKind = "forgotten"        // a reply that came after its client had dropped the keys
-	Split           ViolationKind = "split outcome"    // one round ended in two ways, for one client or for two
-	NoOutcome       ViolationKind = "no outcome"       // an accepted onion never learnt its fate
-	WronglyExpired  ViolationKind = "wrongly expired"  // "expired" for a round that no client saw commit
-	LeftOut         ViolationKind = "left out"         // an accepted onion was not in its committed round
-	LateAccepted    ViolationKind = "late accepted"    // an onion first sent after the deadline was taken
-	RefusedIncluded ViolationKind = "refused included" // an onion was refused for good, yet taken
-	Stray           ViolationKind = "stray"            // an answer to a client, or on a connection, that had sent nothing
-	BadAccepted     ViolationKind = "bad accepted"     // a frame that must be refused was taken, or refused for another reason
-	JunkOpened      ViolationKind = "junk opened"      // the reply to a bad onion did not fail at the bad layer
-	Undelivered     ViolationKind = "undelivered"      // an outcome reached the client library, and not the application
-	OverCapacity    ViolationKind = "over capacity"    // a round took more onions than the network's capacity
+	Lost             ViolationKind = "lost"                 // an empty reply where the partner's message was due
+	Doubled          ViolationKind = "doubled"              // an outcome that reached the application twice
+	Misrouted        ViolationKind = "misrouted"            // a message of this round that was not due here
+	WrongRound       ViolationKind = "wrong round"          // a message of another round
+	Invented         ViolationKind = "invented"             // a message that nobody sent
+	Unreadable       ViolationKind = "unreadable"           // a reply that does not open
+	Forgotten        ViolationKind = "forgotten"            // a reply that came after its client had dropped the keys
+	Split            ViolationKind = "split outcome"        // one round ended in two ways, for one client or for two
+	NoOutcome        ViolationKind = "no outcome"           // an accepted onion never learnt its fate
+	WronglyExpired   ViolationKind = "wrongly expired"      // "expired" for a round that no client saw commit
+	LeftOut          ViolationKind = "left out"             // an accepted onion was not in its committed round
+	LateAccepted     ViolationKind = "late accepted"        // an onion first sent after the deadline was taken
+	RefusedIncluded  ViolationKind = "refused included"     // an onion was refused for good, yet taken
+	Stray            ViolationKind = "stray"                // an answer to a client, or on a connection, that had sent nothing
+	BadAccepted      ViolationKind = "bad accepted"         // a frame that must be refused was taken, or refused for another reason
+	JunkOpened       ViolationKind = "junk opened"          // the reply to a bad onion did not fail at the bad layer
+	Undelivered      ViolationKind = "undelivered"          // an outcome reached the client library, and not the application
+	OverCapacity     ViolationKind = "over capacity"        // a round took more onions than the gateways may admit in a flood
+	FullWithoutFlood ViolationKind = "full without a flood" // an upload was refused as full in a round that had no flood
 )
 
 // A Violation is one broken promise, as one client saw it.
@@ -74,6 +75,8 @@ type Round struct {
 	OnTime, WithMargin, Established Inclusion
 	// TLS and Datagrams are the latencies of each transport, as in Tally.
 	TLS, Datagrams Spread
+	// FirstReply is the seconds from the deadline until any client held a reply, or infinite.
+	FirstReply float64
 	// Lag is the furthest that the generator fell behind its schedule.
 	Lag time.Duration
 	// Rejoin is the time from a drop that the workload ordered to the next connection.
@@ -124,15 +127,18 @@ type Run struct {
 	Grace time.Duration
 	// MaxFakes is the most fake knocks that the positions together add to a round.
 	MaxFakes int
-	// Capacity, if set, is the most onions that a round may take.
-	Capacity func(round uint64) int
+	// MaxUploads, if set, is the most onions that a round may take.
+	MaxUploads func(round uint64) int
+	// Flooded, if set, says in which rounds a gateway may refuse an upload as full.
+	Flooded func(round uint64) bool
 }
 
 // Check evaluates a record. It fails only if the record cannot be read.
 func Check(run Run, record Record) (*Report, error) {
 	c := &checker{Report: Report{ByKind: map[ViolationKind]int{}}, clients: make([]client, run.Clients), grace: int64(run.Grace), wrong: map[Digest][]Violation{}}
 	c.fakes, c.maxFakes = map[Digest]uint64{}, run.MaxFakes
-	c.capacity = run.Capacity
+	c.maxUploads = run.MaxUploads
+	c.flooded = run.Flooded
 	c.lastIn = make([]uint64, run.Clients)
 	for round := run.First; round <= run.Last; round++ {
 		if err := c.read(round, record); err != nil {
@@ -164,7 +170,7 @@ type checker struct {
 	Report
 	grace   int64
 	clients []client        // of the current round
-	asked   map[stream]bool // the streams that have sent an upload or a claim, beyond each client's first
+	asked   map[stream]bool // the streams that have sent an upload or a claim, beyond each client's first two
 	// wrong holds the replies that were not due, by what they held, until trace
 	// finds out where that came from.
 	wrong map[Digest][]Violation
@@ -173,8 +179,9 @@ type checker struct {
 	fakes    map[Digest]uint64 // the boxes that no client of their round sent, and that round
 	maxFakes int
 
-	capacity func(round uint64) int
-	lastIn   []uint64 // by client, the last round that took its onion
+	maxUploads func(round uint64) int
+	flooded    func(round uint64) bool
+	lastIn     []uint64 // by client, the last round that took its onion
 }
 
 // trace reads the record again to classify each wrong reply. A correct run has none.

@@ -31,15 +31,65 @@ func TestLatencyIsThatOfTheFirstCopy(t *testing.T) {
 	}
 }
 
-func TestARoundMayNotExceedTheCapacity(t *testing.T) {
+func TestARoundMayNotExceedItsMaxUploads(t *testing.T) {
 	limited := run
-	limited.Capacity = func(round uint64) int { return 9 - int(round) }
+	limited.MaxUploads = func(round uint64) int { return 9 - int(round) }
 	report, err := Check(limited, correctRun().record)
 	if err != nil {
 		t.Fatal(err)
 	}
 	if report.Violations() != 1 || report.Examples[0].Kind != OverCapacity || report.Examples[0].Round != 2 {
 		t.Errorf("got %v", report.Examples)
+	}
+}
+
+func TestOnlyAFloodExcusesARefusalAsFull(t *testing.T) {
+	s := correctRun()
+	s.event(alone, Built).Marks = Datagram
+	s.drop(alone, Accepted)
+	s.tell(alone, wire.NotIncluded, Digest{})
+	// The refusal comes at the deadline, after the hedged claim.
+	s.add(2, Event{Kind: Claimed, Client: alone, Gateway: 1}, Event{Kind: Refused, Client: alone, Reason: wire.Full})
+
+	for _, floodedRound := range []uint64{1, 2} {
+		withFlood := run
+		withFlood.Flooded = func(round uint64) bool { return round == floodedRound }
+		report, err := Check(withFlood, s.record)
+		if err != nil {
+			t.Fatal(err)
+		}
+
+		want := 2 - int(floodedRound)
+		if report.Violations() != want || report.ByKind[FullWithoutFlood] != want || report.Rounds[1].Refused != 1 {
+			t.Errorf("with a flood in round %d, got %v and %+v", floodedRound, report.Examples, report.Rounds[1])
+		}
+	}
+}
+
+func TestTheSecondGatewaysOutcomeMustEqualTheFirst(t *testing.T) {
+	for _, tc := range []struct {
+		gateway uint16
+		body    Digest
+		want    ViolationKind
+	}{
+		{1, message(2, bob), ""},
+		{3, message(2, bob), ""},
+		{1, empty, Split},
+		{4, message(2, bob), Stray},
+	} {
+		s := correctRun()
+		for gateway := range uint16(4) {
+			s.add(2, Event{Kind: Claimed, Client: alice, Gateway: gateway})
+		}
+		s.add(2, Event{Kind: Outcome, Client: alice, Gateway: tc.gateway, At: at(2, 20), Status: wire.Replied, Body: tc.body})
+
+		var got ViolationKind
+		for _, v := range s.check(t).Examples {
+			got += v.Kind
+		}
+		if got != tc.want {
+			t.Errorf("a copy from gateway %d was reported as %q, want %q", tc.gateway, got, tc.want)
+		}
 	}
 }
 

@@ -20,7 +20,7 @@ type client struct {
 	handed, dropped, rejoined int64
 
 	id                        uint32
-	stream                    int32 // the first on which it sent anything, from 1
+	streams                   [2]int32 // the first two on which it sent anything, from 1
 	uploads, claims, refusals uint16
 	outcomes, deliveries      uint16
 	status                    wire.Status
@@ -28,6 +28,7 @@ type client struct {
 	demanded                  wire.Reason
 
 	built, accepted, wrongReason, stalled, expired bool
+	full                                           bool // a gateway refused it as full
 	owedToApplication                              bool // the client library received an outcome
 }
 
@@ -89,6 +90,7 @@ func (c *checker) read(round uint64, record Record) error {
 			if !s.accepted && s.claims == 0 { // else it may answer a claim
 				s.refusals++
 			}
+			s.full = s.full || e.Reason == wire.Full
 			s.wrongReason = s.wrongReason || (s.demanded != 0 && e.Reason != s.demanded && e.Reason != wire.Renew)
 		case Stalled:
 			s.stalled = true
@@ -110,20 +112,21 @@ type stream struct {
 	gateway uint16
 }
 
-// noteRequest records that a stream has sent an upload or a claim. Most clients use one
-// stream, which needs no map.
+// noteRequest records that a stream has sent an upload or a claim. Most clients use two
+// streams at most, which need no map.
 func (c *checker) noteRequest(s *client, gateway uint16) {
-	if s.stream == 0 {
-		s.stream = 1 + int32(gateway)
+	for k, known := range s.streams {
+		if known == 0 || known == 1+int32(gateway) {
+			s.streams[k] = 1 + int32(gateway)
+			return
+		}
 	}
-	if s.stream != 1+int32(gateway) {
-		c.asked[stream{s.id, gateway}] = true
-	}
+	c.asked[stream{s.id, gateway}] = true
 }
 
 // outcome allows an outcome to arrive any number of times, on streams that asked for it.
 func (c *checker) outcome(round uint64, s *client, e Event) {
-	asked := s.stream == 1+int32(e.Gateway) || c.asked[stream{s.id, e.Gateway}]
+	asked := slices.Contains(s.streams[:], 1+int32(e.Gateway)) || c.asked[stream{s.id, e.Gateway}]
 	if !asked && s.uploads > 0 { // a client that sent nothing at all is reported once, later
 		c.add(Stray, round, s.id)
 	}
@@ -159,9 +162,14 @@ func (c *checker) checkRound(round uint64, deadline int64) Round {
 			r.Verdict = Aborted
 		}
 	}
+	flooded := c.flooded != nil && c.flooded(round)
 	for i := range c.clients {
-		if b := c.clients[i].violation(r.Verdict, deadline+c.grace); b != "" {
-			c.add(b, round, c.clients[i].id)
+		s := &c.clients[i]
+		if b := s.violation(r.Verdict, deadline+c.grace); b != "" {
+			c.add(b, round, s.id)
+		}
+		if s.full && !flooded {
+			c.add(FullWithoutFlood, round, s.id)
 		}
 	}
 	r.count(c.clients, deadline)

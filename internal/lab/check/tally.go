@@ -19,7 +19,7 @@ const GoodTime = 100 * time.Millisecond
 const Margin = 500 * time.Millisecond
 
 // EstablishedRounds is for how many rounds after it was last in one a client counts as
-// established, and must not be displaced by a flood.
+// established. Gateways treat it like a newcomer, which the two shares should show.
 const EstablishedRounds = 3
 
 // An Inclusion counts some onions, and those of them that are known to be in their round.
@@ -32,7 +32,7 @@ func (n *Inclusion) add(in bool) {
 	}
 }
 
-// countIncluded counts the onions that got in, and checks their number against the capacity.
+// countIncluded counts the onions that got in, and checks their number against the limit.
 func (c *checker) countIncluded(r *Round, deadline int64) {
 	taken := 0
 	for i := range c.clients {
@@ -63,7 +63,7 @@ func (c *checker) countIncluded(r *Round, deadline int64) {
 		}
 	}
 
-	if c.capacity != nil && taken > c.capacity(r.Round) {
+	if c.maxUploads != nil && taken > c.maxUploads(r.Round) {
 		c.AddBetween(OverCapacity, r.Round, fmt.Sprintf("%d onions", taken))
 	}
 }
@@ -73,7 +73,7 @@ type Tally struct {
 	Uploaded   int // clients that sent their onion
 	Missed     int // clients that had one, and no way to send it
 	Accepted   int // with a receipt, or with a reply although the receipt was lost
-	Refused    int // finally; by datagram, and then found not to be in the round
+	Refused    int // finally, or else refused and then found not to be in the round
 	Excluded   int // neither, and then told that the round committed without them
 	Unanswered int // neither, and given no outcome
 	Uninformed int // accepted, and given no outcome
@@ -112,6 +112,7 @@ func (r *Round) tallies(s *client) [2]*Tally {
 func (r *Round) count(clients []client, deadline int64) {
 	latencies := map[*Tally][]float64{}
 	var away, tls, datagrams []float64
+	r.FirstReply = math.Inf(1)
 	for i := range clients {
 		s := &clients[i]
 		if s.dropped != 0 {
@@ -128,6 +129,7 @@ func (r *Round) count(clients []client, deadline int64) {
 		}
 
 		latency := since(deadline, s.answered, s.status == wire.Replied)
+		r.FirstReply = min(r.FirstReply, latency)
 		for _, t := range r.tallies(s) {
 			if t != &r.Tally || s.marks&Slow == 0 {
 				latencies[t] = append(latencies[t], latency)
@@ -175,7 +177,7 @@ func (t *Tally) add(s *client, verdict Verdict, deadline int64) {
 		if t.Accepted++; !s.informed() {
 			t.Uninformed++
 		}
-	case s.finallyRefused(), s.marks&Datagram != 0 && s.refusals > 0 && s.presence() == absent:
+	case s.finallyRefused(), (s.refusals > 0 || s.full) && s.presence() == absent:
 		t.Refused++
 	case s.status == wire.NotIncluded:
 		t.Excluded++
