@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,7 +58,7 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 	if err := w.Validate(); err != nil {
 		return nil, err
 	}
-	b := &Bench{workload: w, binary: binary, generators: load.Processes(w, cluster.MaxConnections)}
+	b := &Bench{workload: w, binary: binary, generators: load.Processes(w, cluster.Capacity(w.Uploads()), cluster.MaxConnections)}
 	cfg := cluster.Config{Binary: binary, Dir: dir, Period: w.Period, Noise: w.Noise, Machines: w.Machines, Cores: w.Cores}
 	cfg = SizeFor(w, cfg)
 	// Sorting and copying a shard is one core's work, so a big machine wants
@@ -86,7 +87,7 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 // number of gateways.
 func SizeFor(w workload.Workload, cfg cluster.Config) cluster.Config {
 	_, tls := w.TLSShares()
-	cfg.Clients = w.Places()
+	cfg.Clients = w.Uploads()
 	cfg.Connectionless = cfg.Clients - int(math.Ceil(tls*float64(w.Clients)))
 	cfg.MinGateways = cmp.Or(w.Gateways, w.Machines)
 	return cfg
@@ -96,16 +97,16 @@ func (b *Bench) connecting() time.Duration {
 	if b.workload.Direct {
 		return 0
 	}
-	clients := b.workload.Clients + b.workload.FloodClients(cluster.Capacity(b.workload.Places()))
+	clients := b.workload.Clients + b.workload.FloodClients(cluster.Capacity(b.workload.Uploads()))
 	computing := connectCost * time.Duration(clients) / time.Duration(runtime.GOMAXPROCS(0))
-	return max(computing, load.ConnectDelay(b.workload, b.generators))
+	return max(computing, load.ConnectTime(b.workload, clients, b.generators))
 }
 
 // preparation is the time from the start of the load to its first upload.
 // Onions are built in the order in which they are due, so half need to be ready.
 func (b *Bench) preparation() time.Duration {
 	building := buildCost * time.Duration(b.workload.Clients/2) / time.Duration(runtime.GOMAXPROCS(0))
-	return time.Second/2 + max(b.connecting(), building)
+	return time.Second/2 + load.HandshakeDelay(b.workload) + max(b.connecting(), building)
 }
 
 // windowLead is the time from the opening of intake to the first upload.
@@ -137,6 +138,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		Workload: w,
 		Network:  c.NetworkFile,
 		Records:  records,
+		Sources:  load.Sources(c.Net),
 		Connect:  b.connecting(),
 		Builders: (runtime.GOMAXPROCS(0)-1)/b.generators + 1,
 	}
@@ -149,15 +151,18 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 
 	var cost Costs
 	var growth *Growth
-	var outputs []Output
+	var ledgers ledgerReadings
 	loaded, endFaults := context.WithCancel(ctx)
 	defer endFaults()
 	group, running := errgroup.WithContext(ctx)
 	if b.injector != nil {
-		spec.Gates, spec.Halves = b.injector.Gates, len(w.Faults) > 0
+		spec.Gates = b.injector.Gates
+		spec.Halves = slices.ContainsFunc(w.Faults, func(f workload.Fault) bool {
+			return f.When.Stage == workload.HalfInput || f.When.Stage == workload.HalfReplies
+		})
 		group.Go(func() error { return b.injector.Run(loaded, measured) })
 	}
-	group.Go(func() (err error) { outputs, err = followOutputs(loaded, c, spec); return err })
+	group.Go(func() (err error) { ledgers, err = followLedgers(loaded, c, spec); return err })
 	if b.Meanwhile != nil {
 		group.Go(func() error { return b.Meanwhile(running, measured) })
 	}
@@ -168,10 +173,10 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		return nil, err
 	}
 	c.Stop()
-	return b.evaluate(spec, cost, growth, outputs, progress)
+	return b.evaluate(spec, cost, growth, ledgers, progress)
 }
 
-func (b *Bench) evaluate(spec load.Spec, cost Costs, growth *Growth, outputs []Output, progress io.Writer) (*Result, error) {
+func (b *Bench) evaluate(spec load.Spec, cost Costs, growth *Growth, ledgers ledgerReadings, progress io.Writer) (*Result, error) {
 	w := b.workload
 	run := spec.Covers(b.Cluster.Net)
 	if b.injector != nil {
@@ -188,11 +193,12 @@ func (b *Bench) evaluate(spec load.Spec, cost Costs, growth *Growth, outputs []O
 	if err != nil {
 		return nil, err
 	}
-	noise := CheckNoise(b.Cluster.Net, report, outputs)
+	noise := CheckNoise(b.Cluster.Net, report, ledgers.outputs)
 
-	result := Summarise(w, b.Cluster.Net, report, cost)
+	result := Summarise(spec, b.Cluster.Net, report, cost)
 	result.Watch, result.Growth = watched, growth
 	result.AddNoise(noise)
+	result.AddCommits(b.Cluster.Net, report.Rounds[w.Warmup:], ledgers.commits)
 	b.account(result, report.Rounds[w.Warmup:])
 	fmt.Fprint(progress, result.Table())
 	return result, nil

@@ -48,6 +48,15 @@ type Row struct {
 	P999     Seconds       `json:"latency_p999_s"`
 	Max      Seconds       `json:"latency_max_s"`
 
+	// Commit is from the deadline, and AfterCommit from the commit until P999.
+	Commit       *Seconds `json:"commit_s,omitempty"`
+	AfterCommit  *Seconds `json:"after_commit_p999_s,omitempty"`
+	GeneratorLag Seconds  `json:"generator_lag_s"`
+
+	ServerCPU    Seconds `json:"server_cpu_s"`
+	GatewayCPU   Seconds `json:"gateway_cpu_s"`
+	GatewayShare float64 `json:"gateway_cpu_share"`
+
 	// The shares of uploads that got in; see Admission.
 	OnTime      *float64 `json:"on_time_share,omitempty"`
 	WithMargin  *float64 `json:"on_time_by_half_s_share,omitempty"`
@@ -104,19 +113,23 @@ func CheckBetween(n *netconf.Network, report *check.Report, dirs ...string) (*ta
 	return verdict, nil
 }
 
-func rows(rounds []check.Round, direct bool) (all []Row) {
+func rows(rounds []check.Round, cost Costs, direct bool) (all []Row) {
 	for i, r := range rounds {
 		row := Row{
-			Round:       i + 1,
-			Verdict:     r.Verdict,
-			Accepted:    r.Accepted,
-			Outside:     r.Honest.Stranded + r.Honest.Delayed,
-			P50:         Seconds(r.P50),
-			P999:        Seconds(r.P999),
-			Max:         Seconds(r.Max),
-			OnTime:      shareOf(r.OnTime),
-			WithMargin:  shareOf(r.WithMargin),
-			Established: shareOf(r.Established),
+			Round:        i + 1,
+			Verdict:      r.Verdict,
+			Accepted:     r.Accepted,
+			Outside:      r.Honest.Stranded + r.Honest.Delayed,
+			P50:          Seconds(r.P50),
+			P999:         Seconds(r.P999),
+			Max:          Seconds(r.Max),
+			GeneratorLag: Seconds(r.Lag.Seconds()),
+			ServerCPU:    Seconds(cost.CPU[r.Round].All.Seconds()),
+			GatewayCPU:   Seconds(cost.CPU[r.Round].Gateways.Seconds()),
+			GatewayShare: cost.CPU[r.Round].gatewayShare(),
+			OnTime:       shareOf(r.OnTime),
+			WithMargin:   shareOf(r.WithMargin),
+			Established:  shareOf(r.Established),
 		}
 		if !direct {
 			row.Transports.add(r)
@@ -173,6 +186,9 @@ func (t FaultReport) Table() string {
 		fmt.Fprintf(&s, "%4d %-9s %7d accepted", row.Round, row.Verdict, row.Accepted)
 		if row.Verdict == check.Committed {
 			fmt.Fprintf(&s, ", %d outside; half in %5.2f s, 99.9%% in %5.2f s, all in %5.2f s", row.Outside, row.P50, row.P999, row.Max)
+		}
+		if row.Commit != nil {
+			fmt.Fprintf(&s, "; commit at %.2f s", *row.Commit)
 		}
 		for _, f := range t.Faults {
 			if f.Round == row.Round {

@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/oracle"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
+	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -34,25 +35,29 @@ type Output struct {
 }
 
 // FollowOutputs reads each round's input record with the keys of a worker of position 2 or
-// 3, and passes its size to note, from several goroutines. It returns when ctx ends, or
-// soon after the last round.
+// 3, and passes its size to note, from several goroutines.
 func FollowOutputs(ctx context.Context, worker *config.Node, first, last uint64, note func(Output)) {
-	n := worker.Net
-	replicas := replicaclient.New(n, worker.ID.Position, rpc.Connect(worker))
-	read := func(round uint64) {
-		// A round that aborts early never has the record.
-		ctx, cancel := context.WithDeadline(ctx, n.Cutoff(round+1))
-		defer cancel()
-		input, err := replicaclient.Get(ctx, replicas, record.Input, round)
-		if err != nil {
-			return
-		}
-
+	followRecords(ctx, worker, record.Input, first, last, func(round uint64, input mix.Input) {
 		output := Output{Round: round, Position: worker.ID.Position - 1}
 		for i := range input.Shards {
 			output.Onions += input.Source(i).Len
 		}
 		note(output)
+	})
+}
+
+// followRecords waits for one kind of record in each round, in a worker's own position. It
+// returns when ctx ends, or soon after the last round.
+func followRecords[T any](ctx context.Context, worker *config.Node, kind record.Kind[T], first, last uint64, note func(round uint64, value T)) {
+	n := worker.Net
+	replicas := replicaclient.New(n, worker.ID.Position, rpc.Connect(worker))
+	read := func(round uint64) {
+		// A round that aborts early may never have the record.
+		ctx, cancel := context.WithDeadline(ctx, n.Cutoff(round+1))
+		defer cancel()
+		if value, err := replicaclient.Get(ctx, replicas, kind, round); err == nil {
+			note(round, value)
+		}
 	}
 
 	var reads sync.WaitGroup
@@ -65,32 +70,43 @@ func FollowOutputs(ctx context.Context, worker *config.Node, first, last uint64,
 	}
 }
 
-// followOutputs is FollowOutputs for both positions of a local cluster.
-func followOutputs(ctx context.Context, c *cluster.Cluster, spec load.Spec) ([]Output, error) {
+// ledgerReadings is what the three ledgers of a local cluster showed.
+type ledgerReadings struct {
+	outputs []Output
+	commits []Commit
+}
+
+// followLedgers is FollowCommits and FollowOutputs for a local cluster.
+func followLedgers(ctx context.Context, c *cluster.Cluster, spec load.Spec) (read ledgerReadings, err error) {
 	var workers []*config.Node
-	for position := 2; position <= onion.Positions; position++ {
+	for position := 1; position <= onion.Positions; position++ {
 		id := c.Net.All(position, netconf.Worker)[0]
 		cert, err := c.Identity(id)
 		if err != nil {
-			return nil, err
+			return read, err
 		}
 		workers = append(workers, &config.Node{ID: id, Net: c.Net, TLS: cert})
 	}
 
 	var mu sync.Mutex
-	var outputs []Output
-	note := func(o Output) {
+	noteCommit := func(commit Commit) {
 		mu.Lock()
 		defer mu.Unlock()
-		outputs = append(outputs, o)
+		read.commits = append(read.commits, commit)
+	}
+	noteOutput := func(output Output) {
+		mu.Lock()
+		defer mu.Unlock()
+		read.outputs = append(read.outputs, output)
 	}
 
 	var followers sync.WaitGroup
-	for _, worker := range workers {
-		followers.Go(func() { FollowOutputs(ctx, worker, spec.First, spec.Last(), note) })
+	followers.Go(func() { FollowCommits(ctx, workers[0], spec.First, spec.Last(), noteCommit) })
+	for _, worker := range workers[1:] {
+		followers.Go(func() { FollowOutputs(ctx, worker, spec.First, spec.Last(), noteOutput) })
 	}
 	followers.Wait()
-	return outputs, nil
+	return read, nil
 }
 
 // A NoiseCheck says how much of a run was checked for its noise.

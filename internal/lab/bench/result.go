@@ -10,9 +10,10 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/proc"
-	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Seconds is a latency. JSON has no infinity, so an infinite one is null.
@@ -35,9 +36,10 @@ type Result struct {
 	Noise   int     `json:"noise"`
 	Direct  bool    `json:"direct"`
 
-	TLSShare float64 `json:"tls_share"`
-	Gateways int     `json:"gateways"`
-	Capacity int     `json:"capacity"`
+	TLSShare   float64 `json:"tls_share"`
+	Gateways   int     `json:"gateways"`
+	Capacity   int     `json:"capacity"`
+	MaxUploads int     `json:"max_uploads"`
 
 	Committed int `json:"committed"`
 	Aborted   int `json:"aborted"`
@@ -57,11 +59,12 @@ type Result struct {
 	FakeKnocks    int     `json:"fake_knocks"`
 	BoardLatency  Seconds `json:"board_latency_max_s"`
 
-	LatencyP50     Seconds `json:"latency_p50_s"`
-	LatencyP999    Seconds `json:"latency_p999_s"`
-	LatencyMax     Seconds `json:"latency_max_s"`
-	GeneratorLag   Seconds `json:"generator_lag_s"`
-	GeneratorDrops int     `json:"generator_drops"`
+	LatencyP50     Seconds  `json:"latency_p50_s"`
+	LatencyP999    Seconds  `json:"latency_p999_s"`
+	LatencyMax     Seconds  `json:"latency_max_s"`
+	AfterCommit    *Seconds `json:"after_commit_p999_s,omitempty"`
+	GeneratorLag   Seconds  `json:"generator_lag_s"`
+	GeneratorDrops int      `json:"generator_drops"`
 
 	Admission
 	Transports Transports `json:"by_transport"`
@@ -71,6 +74,7 @@ type Result struct {
 	ServerCPU      Seconds `json:"server_cpu_s_per_round"`
 	ServerPeakRSS  int64   `json:"server_peak_rss_bytes"`
 	GatewayCPU     Seconds `json:"gateway_cpu_s_per_round"`
+	GatewayShare   float64 `json:"gateway_cpu_share"`
 	GatewayPeakRSS int64   `json:"gateway_peak_rss_bytes"`
 	OtherCPU       Seconds `json:"other_servers_cpu_s_per_round"`
 	OtherPeakRSS   int64   `json:"other_servers_peak_rss_bytes"`
@@ -81,22 +85,27 @@ type Result struct {
 }
 
 // Summarise computes a run's figures, except for its faults and growth.
-func Summarise(w workload.Workload, n *netconf.Network, report *check.Report, cost Costs) *Result {
+func Summarise(spec load.Spec, n *netconf.Network, report *check.Report, cost Costs) *Result {
+	w := spec.Workload
+	prefixes := spec.Prefixes()
+	cpu := cost.totalCPU()
 	r := &Result{
 		Clients: w.Clients, Rounds: w.Rounds, Period: Seconds(w.Period.Seconds()), Noise: w.Noise, Direct: w.Direct,
 		Violations: report.Violations(), ByKind: report.ByKind, Examples: report.Examples,
-		ServerCPU:      Seconds(cost.CPU.Seconds() / float64(w.Rounds)),
+		ServerCPU:      Seconds(cpu.All.Seconds() / float64(w.Rounds)),
 		ServerPeakRSS:  cost.PeakRSS,
-		GatewayCPU:     Seconds(cost.Gateways.CPU.Seconds() / float64(w.Rounds)),
-		GatewayPeakRSS: cost.Gateways.PeakRSS,
-		OtherCPU:       Seconds((cost.CPU - cost.Gateways.CPU).Seconds() / float64(w.Rounds)),
-		OtherPeakRSS:   cost.PeakRSS - cost.Gateways.PeakRSS,
+		GatewayCPU:     Seconds(cpu.Gateways.Seconds() / float64(w.Rounds)),
+		GatewayShare:   cpu.gatewayShare(),
+		GatewayPeakRSS: cost.GatewayPeakRSS,
+		OtherCPU:       Seconds((cpu.All - cpu.Gateways).Seconds() / float64(w.Rounds)),
+		OtherPeakRSS:   cost.PeakRSS - cost.GatewayPeakRSS,
 		TLSShare:       w.TLSShare,
 		Gateways:       len(n.All(1, netconf.Gateway)),
 		Capacity:       n.Newest().Capacity,
+		MaxUploads:     n.Newest().MaxUploads(),
 		GeneratorDrops: report.Overflows,
 		WANBytes:       cost.WAN / int64(w.Rounds),
-		FaultReport:    FaultReport{NotRun: w.TrafficNotRun(), Rows: rows(report.Rounds[w.Warmup:], w.Direct)},
+		FaultReport:    FaultReport{NotRun: append(w.TrafficNotRun(), prefixes.NotRun...), Rows: rows(report.Rounds[w.Warmup:], cost, w.Direct)},
 	}
 	for i, round := range report.Rounds[w.Warmup:] {
 		switch {
@@ -118,7 +127,7 @@ func Summarise(w workload.Workload, n *netconf.Network, report *check.Report, co
 			r.Stalled++
 		}
 		r.Classes.add(round)
-		r.Admission.add(round, w.At(i+1).Hostile.Flood > 0 && !w.Direct)
+		r.Admission.add(round, w.At(i+1).Hostile.Flood > 0 && prefixes.CanFlood())
 		r.Counts.add(round.Tally)
 		r.Uninformed += round.Uninformed
 		r.GeneratorLag = max(r.GeneratorLag, Seconds(round.Lag.Seconds()))
@@ -148,6 +157,9 @@ func (r *Result) String() string {
 	fmt.Fprintf(&s, "latency     half in %.2f s, 99.9%% in %.2f s, all in %.2f s (worst committed round)\n",
 		r.LatencyP50, r.LatencyP999, r.LatencyMax)
 	s.WriteString(r.Transports.lines())
+	if r.AfterCommit != nil {
+		fmt.Fprintf(&s, "            99.9%% within %.2f s of the commit\n", *r.AfterCommit)
+	}
 	fmt.Fprintf(&s, "servers     %.1f CPU-seconds and %.1f MB between positions a round; peak memory %.0f MB\n",
 		r.ServerCPU, float64(r.WANBytes)/1e6, float64(r.ServerPeakRSS)/1e6)
 	if !r.Direct {
@@ -165,36 +177,59 @@ func (r *Result) String() string {
 
 // Costs is what the servers used over the measured rounds.
 type Costs struct {
-	CPU          time.Duration
-	PeakRSS, WAN int64      // bytes
-	Gateways     proc.Usage // their part of CPU and PeakRSS
+	CPU map[uint64]CPUTime // by round
+
+	// These are in bytes.
+	PeakRSS, GatewayPeakRSS, WAN int64
+}
+
+// CPUTime is the processor time of all the servers, and the gateways' part of it.
+type CPUTime struct{ All, Gateways time.Duration }
+
+// Plus returns the sum of two times.
+func (t CPUTime) Plus(u CPUTime) CPUTime { return CPUTime{t.All + u.All, t.Gateways + u.Gateways} }
+
+func (t CPUTime) gatewayShare() float64 {
+	return math.Round(1000*float64(t.Gateways)/float64(max(t.All, 1))) / 1000
+}
+
+func (c Costs) totalCPU() (total CPUTime) {
+	for _, t := range c.CPU {
+		total = total.Plus(t)
+	}
+	return total
 }
 
 // measure covers whole periods, from just before the servers start on the first round's noise, so that
 // each step of a round is counted exactly once.
 func measure(ctx context.Context, c *cluster.Cluster, first, last uint64) (Costs, error) {
-	var at [2]Costs
-	for i, round := range []uint64{first, last + 1} {
-		select {
-		case <-ctx.Done():
+	cost := Costs{CPU: map[uint64]CPUTime{}}
+	var before CPUTime
+	for round := first; round <= last+1; round++ {
+		if !sleep.For(ctx, time.Until(c.Net.Prepare(round))-c.Net.Period/100) {
 			return Costs{}, ctx.Err()
-		case <-time.After(time.Until(c.Net.Prepare(round)) - c.Net.Period/100):
 		}
-		usage := c.Usage()
-		at[i] = Costs{CPU: usage.CPU, PeakRSS: usage.PeakRSS}
+
+		all := c.Usage()
+		var gateways proc.Usage
 		for _, n := range c.Position(1) {
 			if n.ID.Role == netconf.Gateway {
 				u := n.Usage()
-				at[i].Gateways.CPU += u.CPU
-				at[i].Gateways.PeakRSS += u.PeakRSS
+				gateways.CPU += u.CPU
+				gateways.PeakRSS += u.PeakRSS
 			}
 		}
-		at[i].WAN = c.WANBytes(ctx)
+		cost.PeakRSS = all.PeakRSS
+		cost.GatewayPeakRSS = gateways.PeakRSS
+
+		if round == first {
+			cost.WAN = -c.WANBytes(ctx)
+		} else {
+			cost.CPU[round-1] = CPUTime{all.CPU - before.All, gateways.CPU - before.Gateways}
+		}
+		before = CPUTime{all.CPU, gateways.CPU}
 	}
 
-	cost := at[1]
-	cost.CPU -= at[0].CPU
-	cost.WAN -= at[0].WAN
-	cost.Gateways.CPU -= at[0].Gateways.CPU
+	cost.WAN += c.WANBytes(ctx)
 	return cost, nil
 }

@@ -157,7 +157,7 @@ func (s *scenario) uploads(round uint64) map[int]int {
 		}
 		if e.Kind == check.Accepted && !seen[e.Client] {
 			seen[e.Client] = true
-			counts[int(e.Gateway)%128]++ // the rest tells a client's connections apart
+			counts[int(e.Gateway)]++
 		}
 	}
 	return counts

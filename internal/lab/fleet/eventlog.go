@@ -37,6 +37,7 @@ type entry struct {
 
 	Clock  *offset       `json:",omitempty"` // a load host's clock, during the intake of Round
 	Output *bench.Output `json:",omitempty"` // the input that the host's position logged
+	Commit *bench.Commit `json:",omitempty"` // by the clock of a host of position 1
 }
 
 // openEventLog also locks the file, so that a host never runs twice at once.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
-	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
@@ -35,13 +34,13 @@ type hostReports struct {
 	records map[string]string  // the folder of each load host that finished
 	clocks  map[string]offsets // by load host
 	noise   []bench.Output
+	commits []bench.Commit
 	starts  map[string]int
 	deaths  []string
-	cpu     time.Duration
-	peakRSS map[string]int64 // by host
+	cpu     map[uint64]bench.CPUTime // by round
+	peakRSS map[string]int64         // by host
 	wan     int64
 
-	gatewayCPU time.Duration
 	gatewayRSS map[string]int64 // by host
 }
 
@@ -57,8 +56,7 @@ func Judge(dir, gathered string) (*Result, error) {
 		return nil, err
 	}
 	r := &Result{FirstDeadline: n.Deadline(p.Spec.Measured()), Deaths: ev.deaths}
-	var peakRSS int64
-	gateways := proc.Usage{CPU: ev.gatewayCPU}
+	cost := bench.Costs{CPU: ev.cpu, WAN: ev.wan}
 	for _, host := range slices.Sorted(maps.Keys(p.Hosts)) {
 		switch {
 		case len(p.Hosts[host].Loads) > 0 && ev.records[host] == "":
@@ -66,8 +64,9 @@ func Judge(dir, gathered string) (*Result, error) {
 		case ev.starts[host] == 0:
 			r.Missing = append(r.Missing, host)
 		default:
-			r.Restarts, peakRSS = r.Restarts+ev.starts[host]-1, peakRSS+ev.peakRSS[host]
-			gateways.PeakRSS += ev.gatewayRSS[host]
+			r.Restarts += ev.starts[host] - 1
+			cost.PeakRSS += ev.peakRSS[host]
+			cost.GatewayPeakRSS += ev.gatewayRSS[host]
 		}
 	}
 	w := p.Spec.Workload
@@ -95,9 +94,10 @@ func Judge(dir, gathered string) (*Result, error) {
 	}
 	noise := bench.CheckNoise(n, report, ev.noise)
 
-	r.Result = bench.Summarise(w, n, report, bench.Costs{CPU: ev.cpu, PeakRSS: peakRSS, WAN: ev.wan, Gateways: gateways})
+	r.Result = bench.Summarise(p.Spec, n, report, cost)
 	r.Watch = between
 	r.AddNoise(noise)
+	r.AddCommits(n, report.Rounds[w.Warmup:], ev.commits)
 	r.Clocks = clocks
 	r.NotRun = append(r.NotRun, unmeasured...)
 	return r, nil
@@ -105,6 +105,7 @@ func Judge(dir, gathered string) (*Result, error) {
 
 func gather(p *plan, n *netconf.Network, root string) (*hostReports, error) {
 	ev := &hostReports{starts: map[string]int{}, records: map[string]string{}, clocks: map[string]offsets{}, peakRSS: map[string]int64{}, gatewayRSS: map[string]int64{}}
+	ev.cpu = map[uint64]bench.CPUTime{}
 	return ev, filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
 		if err != nil || d.Name() != eventLogFile {
 			return err
@@ -128,11 +129,12 @@ func gather(p *plan, n *netconf.Network, root string) (*hostReports, error) {
 				ev.clocks[e.Host][e.Round] = *e.Clock
 			case e.Output != nil:
 				ev.noise = append(ev.noise, *e.Output)
+			case e.Commit != nil:
+				ev.commits = append(ev.commits, *e.Commit)
 			case e.Died != "":
 				ev.deaths = append(ev.deaths, e.Died)
 			case p.Spec.Measured() <= e.Round && e.Round <= p.Spec.Last():
-				ev.cpu += e.CPU
-				ev.gatewayCPU += e.Gateways.CPU
+				ev.cpu[e.Round] = ev.cpu[e.Round].Plus(bench.CPUTime{All: e.CPU, Gateways: e.Gateways.CPU})
 				ev.gatewayRSS[e.Host] = max(ev.gatewayRSS[e.Host], e.Gateways.PeakRSS)
 				ev.wan, ev.peakRSS[e.Host] = ev.wan+e.WAN, max(ev.peakRSS[e.Host], e.PeakRSS)
 			}
@@ -166,7 +168,7 @@ func (ev *hostReports) record(round uint64) iter.Seq2[check.Event, error] {
 		for _, host := range slices.Sorted(maps.Keys(ev.records)) {
 			behind := ev.clocks[host].nearest(round).Behind
 			for e, err := range check.Dir(ev.records[host])(round) {
-				if e.At != 0 {
+				if e.At != 0 && e.Kind != check.Overflowed { // that one's is a count
 					e.At += int64(behind)
 				}
 				if !yield(e, err) {

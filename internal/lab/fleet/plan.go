@@ -156,11 +156,12 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 // distribute gives each host its nodes or its clients, in a folder of its own.
 func (h Hosts) distribute(c *cluster.Cluster, w workload.Workload, dir string) (p *plan, err error) {
 	p = &plan{Spec: load.Spec{Workload: w, Connect: h.Connect, First: 1}, Hosts: map[string]part{}, Pace: h.Pace}
+	p.Spec.Sources = load.Sources(c.Net)
 	for c.Net.Opens(p.Spec.First).Before(begins(c.Net).Add(h.Connect)) {
 		p.Spec.First++
 	}
 	for i, host := range h.Load {
-		p.Hosts[host] = part{Loads: split(i*w.Clients/len(h.Load), (i+1)*w.Clients/len(h.Load), max(1, w.Clients/load.Processes(w, perAddress)))}
+		p.Hosts[host] = part{Loads: split(i*w.Clients/len(h.Load), (i+1)*w.Clients/len(h.Load), max(1, w.Clients/load.Processes(w, c.Net.Newest().Capacity, perAddress)))}
 		// The key is for reading position 1's clocks. Its index follows those of the servers.
 		if err := enrolOperator(c, 1, len(h.Positions[0])+i, filepath.Join(dir, host)); err != nil {
 			return nil, err

@@ -173,7 +173,7 @@ func (h *host) serve(ctx context.Context, nodes []netconf.ID, found bool) (err e
 		defer p.Kill()
 		running[id] = p
 		group.Go(func() error { return h.reportExit(ctx, id, p) })
-		group.Go(func() error { return h.followOutputs(ctx, id, file) })
+		group.Go(func() error { return h.followLedger(ctx, id, file) })
 	}
 	group.Go(func() error { return h.measure(ctx, running) })
 	return group.Wait()
@@ -253,16 +253,22 @@ func (h *host) operatorClient() (*rpc.Client, error) {
 	return rpc.Connect(operator), nil
 }
 
-// followOutputs notes how many onions reached a worker's position in each round. Only the
-// first three hosts of a position do, which is enough to outlast a fault.
-func (h *host) followOutputs(ctx context.Context, id netconf.ID, file string) error {
-	if id.Role != netconf.Worker || id.Position == 1 || id.Index >= netconf.Replicas {
+// followLedger notes when each round committed, in position 1, or else how many onions reached
+// the position. Only the first three hosts of a position do, which is enough to outlast a fault.
+func (h *host) followLedger(ctx context.Context, id netconf.ID, file string) error {
+	if id.Role != netconf.Worker || id.Index >= netconf.Replicas {
 		return nil
 	}
 
 	worker, err := config.Load(file)
 	if err != nil {
 		return err
+	}
+	if id.Position == 1 {
+		bench.FollowCommits(ctx, worker, h.Spec.First, h.Spec.Last(), func(c bench.Commit) {
+			h.note(entry{Commit: &c}) // if it fails, the round has no time of commit
+		})
+		return nil
 	}
 	bench.FollowOutputs(ctx, worker, h.Spec.First, h.Spec.Last(), func(o bench.Output) {
 		h.note(entry{Output: &o}) // if it fails, Judge says that the check was not run

@@ -113,6 +113,7 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 	w.Clients = c.Clients
 	w.Rounds = math.MaxInt32 - w.Warmup
 	spec := load.Spec{Workload: w, Network: nodes.NetworkFile, To: c.Clients, First: nodes.Net.RoundAt(time.Now().Add(c.Period / 2))}
+	spec.Sources = load.Sources(nodes.Net)
 	go func() { ended <- load.Run(ctx, spec, progressPrinter(os.Stdout, cli.IsTerminal(os.Stdout))) }()
 	select {
 	case err := <-ended:

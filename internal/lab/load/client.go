@@ -1,292 +1,421 @@
 package load
 
 import (
-	"context"
-	"net"
-	"slices"
-	"sync"
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
-	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/app/session/core"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// sessionStream is added to the gateway's number in the record for every second session of a client.
-const sessionStream = rawStream / 2
-
-// A client is one simulated user on TLS: a real Session, and access to its connection for injecting churn.
+// A client is the real client's state machine, and the application above it. It
+// has no goroutine, socket or timer of its own. Only its loop's goroutine uses it.
 type client struct {
-	*clientPool
-	number  int
-	dialTCP func(context.Context, string, string) (net.Conn, error)
-	dialTLS func(context.Context, int) (net.Conn, error)
+	machine core.Machine
+	pending []pendingOnion
+	conn    *connection // nil unless it is dialing or connected
+	unread  *rawConn    // kept from round to round, if it is a TLS client that never reads
 
-	mu       sync.Mutex
-	current  *incarnation // nil while the client is offline
-	sessions int          // how many sessions it has had
-	conn     *connlimit.Conn
-	gateway  int // of conn
-	stream   int // what the record calls conn
-	pin      int // the only gateway that it dials, from 1; 0 for any
+	number   int32 // among the generator's clients
+	index    int32 // among its loop's
+	wakeAt   int64 // the slot of its timer; earlier entries in the schedule are stale
+	parked   int32 // its latest parked outcome, from 1
+	sent     uint32
+	moves    uint16   // how often it has changed its address
+	pin      uint16   // the only gateway that it uses, from 1; 0 for any
+	told     roundSet // the rounds whose announcement it has
+	answered roundSet // the rounds whose outcome it has
+	started  bool
+	tls      bool // it sends no datagrams
 	away     bool
-	pending  int
-	told     roundSet                      // the rounds whose announcement its session has
-	uploaded [netconf.Retention + 2]uint64 // the rounds for which its session uploaded, indexed by round modulo the length
-	dropped  []uint64                      // the rounds in which it was disconnected and has not yet reconnected
-	unread   net.Conn                      // kept from round to round, and never read
+	slow     bool // it reads outcomes slowly
 }
 
-// An incarnation is one Session of a client. It lasts until churn replaces it or the client goes
-// offline.
-type incarnation struct {
-	*session.Session
-	ctx context.Context
-	end context.CancelFunc
+// A pendingOnion is one that the client has been handed, and whose outcome it lacks.
+type pendingOnion struct {
+	plan  *plan
+	onion *onion.Onion
+	batch *batch
+	// waitUntil ends the wait for datagrams to be known to work; see startPending.
+	waitUntil time.Time
+	started   bool // the machine has a request for it
+	uploaded  bool
+	accepted  bool
 }
 
-// nth returns the index of the k'th serving gateway, modulo their number.
-func (c *clientPool) nth(k int) int {
-	serving := c.g.net.Current().Serving(1, netconf.Gateway)
-	return serving[k%len(serving)].Index
+func (p *pendingOnion) part(c *client) *workload.Part { return &p.plan.parts[c.number] }
+
+// A batch counts the onions of one call of send that have no outcome yet.
+type batch struct {
+	left atomic.Int32
+	done chan struct{}
 }
 
-func (c *client) slot(round uint64) *uint64 { return &c.uploaded[round%uint64(len(c.uploaded))] }
-
-// startSession starts a new Session. The caller must hold c.mu.
-func (c *client) startSession(ctx context.Context, gateway int) {
-	l := new(incarnation)
-	l.ctx, l.end = context.WithCancel(ctx)
-	// A replaced session may still be reading its last frame when its successor claims at the same
-	// gateway. The record must tell the two apart.
-	stream := c.sessions % 2 * sessionStream
-	c.sessions++
-	c.told = roundSet{}
-	dial := func(ctx context.Context, gateway int) (net.Conn, error) {
-		giveUp, _ := ctx.Deadline()
-		return c.dial(l.ctx, gateway, stream+gateway, time.Until(giveUp))
+func (b *batch) finishOne() {
+	if b.left.Add(-1) == 0 {
+		close(b.done)
 	}
-	observe := func(_ bool, gateway int, f wire.Frame) { c.observe(stream+gateway, f) }
-	l.Session = session.New(session.Config{Net: c.g.net, Dial: dial, Gateway: gateway, Route: c.verify, Observe: observe})
-	c.current = l
-	c.at(l.ctx, c.start.Add(c.g.Connect*time.Duration(c.number)/time.Duration(len(c.clients))), func() { l.Run(l.ctx) })
 }
 
-func (c *client) pinned(gateway int) int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.pin != 0 {
-		return c.pin - 1
-	}
-	return gateway
-}
+// A roundSet holds a few consecutive rounds, each at its number modulo the length.
+type roundSet [4]uint32
 
-// connect opens a TLS connection. Its timeout starts only once the generator has a processor free for
-// the handshake; otherwise many clients would time out on the generator's own queue. A slow server
-// blocks that queue for at most a few milliseconds.
-func (c *client) connect(ctx context.Context, gateway int, timeout time.Duration) (net.Conn, error) {
-	select {
-	case c.hellos <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	next := sync.OnceFunc(func() { <-c.hellos })
-	defer next()
-	defer time.AfterFunc(2*time.Millisecond, next).Stop() // a busy generator's timers are late
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return c.dialTLS(ctx, gateway)
-}
+func (s *roundSet) add(round uint64)      { s[round%uint64(len(s))] = uint32(round) }
+func (s *roundSet) has(round uint64) bool { return s[round%uint64(len(s))] == uint32(round) }
 
-func (c *client) dial(ctx context.Context, gateway, stream int, timeout time.Duration) (net.Conn, error) {
-	gateway = c.pinned(gateway)
-	conn, err := c.connect(ctx, gateway, timeout)
-	if err != nil {
-		return nil, err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.conn, c.gateway, c.stream = conn.(*connlimit.Conn), gateway, stream
-	for _, round := range c.dropped {
-		c.g.recorder.mark(round, c.number, check.Rejoined)
-	}
-	c.dropped = nil
-	return conn, nil
-}
-
-func (c *client) observe(stream int, f wire.Frame) {
-	switch f := f.(type) {
-	case wire.Upload:
-		c.mu.Lock()
-		*c.slot(f.Round) = f.Round
-		c.mu.Unlock()
-	case wire.Announce:
-		c.mu.Lock()
-		c.told.add(f.Keys.Round)
-		c.mu.Unlock()
-	}
-	c.g.recorder.saw(c.number, stream, f)
-}
-
-// arrange prepares the client for the start of a round.
-func (c *client) arrange(ctx context.Context, part workload.Part, gateway int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.away, c.pin = part.Away, 0
-	if part.Pinned {
-		if c.pin = 1 + c.nth(gateway); c.current != nil && c.gateway != c.pin-1 {
-			c.tasks.Go(c.current.Drop)
+func (c *client) pendingFor(round uint64) *pendingOnion {
+	for k := range c.pending {
+		if c.pending[k].plan.round == round {
+			return &c.pending[k]
 		}
+	}
+	return nil
+}
+
+// finish ends the wait for a round's onion.
+func (c *client) finish(round uint64) {
+	p := c.pendingFor(round)
+	if p == nil {
+		return
+	}
+	p.batch.finishOne()
+
+	last := len(c.pending) - 1
+	*p = c.pending[last]
+	c.pending[last] = pendingOnion{}
+	c.pending = c.pending[:last]
+}
+
+func (l *loop) source(c *client) netip.Addr { return l.g.source(int(c.number), int(c.moves)) }
+
+func (l *loop) socketOf(c *client) int { return (int(c.index) + int(c.moves)) % len(l.sockets) }
+
+// start gives a client a new machine, whose first action is to dial. The machine knows nothing
+// of an earlier one's but the onions.
+func (l *loop) start(c *client, gateway int) {
+	l.hangUp(c)
+	c.machine = core.New(core.Config{Net: l.g.net, Gateway: gateway, TLSOnly: c.tls, Seed: rand.Uint64()}, time.Now())
+	c.told = roundSet{}
+	c.started = true
+	for k := range c.pending {
+		c.pending[k].started = false
+	}
+	l.step(c)
+}
+
+// step carries out a client's actions, and sets its timer. It follows every event.
+func (l *loop) step(c *client) {
+	if !c.started {
+		return
+	}
+	now := time.Now()
+	retry := l.startPending(c, now)
+	if c.away && len(c.pending) == 0 && l.goOffline(c, now) {
+		c.wakeAt = 0
+		return
+	}
+
+	for {
+		a := c.machine.Next(now)
+		if c.pin != 0 {
+			a.Gateway = int(c.pin - 1)
+		}
+		if a.Kind == core.Write {
+			a.Gateway = c.conn.gateway // a pin may have overridden the dial
+		}
+		switch a.Kind {
+		case core.Wait:
+			if !retry.IsZero() && retry.Before(a.Until) {
+				a.Until = retry
+			}
+			l.setTimer(c, a.Until)
+			return
+		case core.Dial:
+			l.dial(c, a.Gateway, a.Until.Sub(now))
+		case core.HangUp:
+			l.hangUp(c)
+		case core.Write, core.Send:
+			l.sendRequest(c, a, now)
+		case core.Fail:
+			l.failed(c, a.Round, now)
+		}
+	}
+}
+
+// goOffline reports whether a client can fall silent. A TLS client hangs up, and a datagram
+// client first gets a ticket to come back with.
+func (l *loop) goOffline(c *client, now time.Time) bool {
+	if c.tls {
+		l.hangUp(c)
+		c.started = false
+		return true
+	}
+	return c.conn == nil && c.machine.Status(now).Datagrams
+}
+
+// firstProbe is how long a new client is given to find out whether datagrams work.
+const firstProbe = 3 * time.Second
+
+// startPending gives the machine the onions that are ready. It returns when to look again
+// if one is not.
+func (l *loop) startPending(c *client, now time.Time) (retry time.Time) {
+	for k := len(c.pending) - 1; k >= 0; k-- {
+		p := &c.pending[k]
+		if p.started {
+			continue
+		}
+		round := p.plan.round
+		deadline := l.g.net.Deadline(round)
+		// A real client could not have built its onion without being told the keys. The
+		// clients of a flood belong to one attacker, who needs to be told only once.
+		hasKeys := c.told.has(round) || int(c.number) >= l.g.numbers.regular
+
+		switch {
+		case p.uploaded && now.Before(deadline):
+			c.machine.Deliver(now, round, p.onion)
+			p.started = true
+		case p.uploaded:
+			c.machine.Claim(now, round, p.onion.ID())
+			p.started = true
+		case !hasKeys && !now.Before(deadline):
+			c.finish(round)
+		case !hasKeys:
+			c.machine.Want(now, round)
+			retry = deadline
+		case !c.tls && now.Before(p.waitUntil) && !c.machine.Status(now).Datagrams:
+			// An upload during the first handshake would keep that connection open all round.
+			retry = p.waitUntil
+		default:
+			c.machine.Deliver(now, round, p.onion)
+			p.started = true
+		}
+	}
+	return retry
+}
+
+// failed handles a request that ended without an outcome. An onion that was uploaded is
+// claimed anyway, since the machine may have replaced one that uploaded it too.
+func (l *loop) failed(c *client, round uint64, now time.Time) {
+	p := c.pendingFor(round)
+	if p != nil && p.uploaded {
+		c.machine.Claim(now, round, p.onion.ID())
+		return
+	}
+	c.finish(round)
+}
+
+// sendRequest records and sends a request of the machine's, on either transport.
+func (l *loop) sendRequest(c *client, a core.Action, now time.Time) {
+	f := c.machine.Frame(a)
+	l.g.recorder.saw(int(c.number), a.Gateway, f, now)
+
+	id := c.nextID()
+	if _, poll := f.(wire.Poll); !poll {
+		l.requests[0][id] = sentRequest{key: c.machine.Key(a), gateway: uint16(a.Gateway), stream: uint16(a.Gateway), round: a.Round}
+	}
+	data := c.machine.AppendRequest(l.buffer(), a, id)
+	if _, upload := f.(wire.Upload); upload {
+		p := c.pendingFor(a.Round)
+		if !p.uploaded {
+			l.scheduleRetries(c, *p, a, data)
+		}
+		p.uploaded = true
+	}
+
+	if a.Kind == core.Write {
+		c.conn.write(data)
+	} else {
+		l.transmit(c, l.socketOf(c), a.Gateway, data)
+	}
+}
+
+// receiveFrame records a frame from either transport, and passes it to the machine.
+func (l *loop) receiveFrame(c *client, from *core.Source, gateway int, f wire.Frame, at time.Time) {
+	if announce, ok := f.(wire.Announce); ok {
+		if !l.verified(&announce.Announcement) {
+			return
+		}
+		c.told.add(announce.Keys.Round)
+	}
+	event := l.g.recorder.saw(int(c.number), gateway, f, at)
+
+	done := c.machine.Receive(at, from, f)
+	switch f := f.(type) {
+	case wire.Accepted:
+		l.accepted(c, gateway, f.Round)
+	case wire.Outcome:
+		if done {
+			l.g.recorder.milestones.delivered(f)
+			l.g.recorder.delivered(f.Round, int(c.number), event)
+			c.answered.add(f.Round)
+			c.finish(f.Round)
+		}
+	}
+}
+
+const (
+	// keysLead is how many periods before its upload a client that lacks the keys asks for them.
+	keysLead = 0.25
+	// maxScouts is how many of a loop's clients ask for a round's keys as soon as it is planned,
+	// since the generator needs them to build any onion.
+	maxScouts = 4
+)
+
+// arrange prepares a loop's clients for the start of a round.
+func (l *loop) arrange(p *plan) {
+	l.slowRate = p.Readers.Rate
+	pin := l.pool.nth(p.Hostile.Gateway)
+	scouts := 0
+	for k := range l.clients {
+		c := &l.clients[k]
+		part := &p.parts[c.number]
+		l.assign(c, part, pin)
+		if c.away || part.Act == workload.Flood {
+			continue
+		}
+
+		if part.Churn != workload.Stay {
+			l.at(l.g.at(p.round, part.ChurnAt), func() { l.churn(c, p.round, part) })
+		}
+		if c.told.has(p.round) {
+			continue
+		}
+		ask := l.g.at(p.round, part.Due-keysLead)
+		if scouts < maxScouts {
+			scouts++
+			ask = l.startTime(c).Add(slot)
+		}
+		l.at(ask, func() {
+			if c.started && !c.told.has(p.round) {
+				l.unpark(c)
+				c.machine.Want(time.Now(), p.round)
+				l.step(c)
+			}
+		})
+	}
+}
+
+// assign gives a client its transport and its gateway for a round, and starts it if necessary.
+func (l *loop) assign(c *client, part *workload.Part, pin int) {
+	l.unpark(c)
+	changed := c.tls != part.TLS
+	c.tls = part.TLS
+	c.away = part.Away
+	c.slow = part.Reader == workload.Slowly
+	c.pin = 0
+	if part.Pinned {
+		c.pin = uint16(1 + pin)
 	}
 	if c.unread != nil && (part.Reader != workload.Never || part.Away) {
-		socketOf(c.unread).Close()
+		c.unread.close()
 		c.unread = nil
 	}
-	if !c.away && c.current == nil {
-		c.startSession(ctx, c.nth(c.g.From+c.number))
+
+	first := l.pool.nth(l.g.numbers.inRecord(int(c.number)))
+	if part.Pinned {
+		first = pin
 	}
-	c.retire()
-}
-
-func (c *client) knows(round uint64) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.told.has(round)
-}
-
-// askForKeys has the session fetch a round's announcement, which the pool then knows.
-func (c *client) askForKeys(round uint64) {
-	c.mu.Lock()
-	current := c.current
-	c.mu.Unlock()
-	if current != nil {
-		current.Route(current.ctx, round)
+	switch {
+	case !c.started:
+		l.at(l.startTime(c), func() {
+			if !c.started {
+				l.start(c, first)
+			}
+		})
+	case changed, part.Pinned && c.conn != nil && c.conn.gateway != pin:
+		l.start(c, first)
+	case c.away && c.tls:
+		l.step(c)
 	}
 }
 
-// retire takes a client offline once it has all of its outcomes. The caller must hold c.mu.
-func (c *client) retire() {
-	if c.away && c.pending == 0 && c.current != nil {
-		c.current.end()
-		c.current = nil
-	}
+// startTime spreads the first handshakes over the time that the spec allows.
+func (l *loop) startTime(c *client) time.Time {
+	return l.pool.start.Add(l.g.Connect / time.Duration(len(l.clients)) * time.Duration(c.index))
 }
 
-func (c *client) churn(ctx context.Context, round uint64, part workload.Part) {
-	c.mu.Lock()
-	old, conn := c.current, c.conn
-	if old == nil || c.away {
-		c.mu.Unlock()
+// churn ends a TLS client's connection. It moves a datagram client to a new address and port,
+// of which the machine is not told.
+func (l *loop) churn(c *client, round uint64, part *workload.Part) {
+	l.unpark(c)
+	c.moves++
+	if !c.started || (!c.tls && part.Churn != workload.Replace) {
 		return
 	}
-	c.g.recorder.mark(round, c.number, check.Dropped)
-	c.dropped = append(c.dropped, round)
-	if conn != nil {
-		socketOf(conn).setCloseMode(ctx, part.CloseMode, workload.SilentPeriods*c.g.net.Period)
+
+	l.g.recorder.mark(round, int(c.number), check.Dropped)
+	l.dropped[c.index] = append(l.dropped[c.index], round)
+	if c.tls && c.conn != nil && c.conn.conn != nil {
+		l.endAs(c, part.CloseMode)
 	}
 	if part.Churn == workload.Replace {
-		c.startSession(ctx, -1)
-		defer old.end()
-	}
-	c.mu.Unlock()
-	if conn != nil && part.CloseMode == workload.Clean {
-		conn.CloseWrite()
-	}
-	old.Drop()
-}
-
-// send returns when the onion's outcome is known, or can no longer be learnt.
-func (c *client) send(ctx context.Context, p *plan, o *onion.Onion) {
-	c.g.recorder.mark(p.round, c.number, check.Handed)
-	c.mu.Lock()
-	c.pending++
-	c.mu.Unlock()
-	defer func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.pending--
-		c.retire()
-	}()
-	part := p.parts[c.number]
-	group := p.group(part)
-	if part.Act == workload.WrongLength || part.Act == workload.WrongRound {
-		c.sendRaw(ctx, p, o, 0)
+		l.start(c, -1)
 		return
 	}
-	var retries sync.WaitGroup
-	unknowns, told := make([]bool, group.Retries), false
-	for k := range unknowns {
-		retries.Go(func() { unknowns[k] = c.retry(ctx, p, o, k+1) })
+	c.machine.Drop(time.Now())
+	l.step(c)
+}
+
+// hand gives a client its onion.
+func (l *loop) hand(c *client, p pendingOnion) {
+	part := p.part(c)
+	l.g.recorder.mark(p.plan.round, int(c.number), check.Handed)
+	group := p.plan.group(*part)
+	if c.tls && group.RetryElsewhere {
+		l.retryOnNewConnections(c, p)
 	}
-	if part.Act != workload.Many && part.Reader == workload.Prompt && group.Withhold == 0 {
-		told = c.deliver(ctx, p.round, o, true)
-	} else if unknown := c.sendRaw(ctx, p, o, 0); unknown {
-		told = c.deliver(ctx, p.round, o, false)
-	}
-	// A retry may be in the round though the first try never left, or was refused.
-	if retries.Wait(); !told && slices.Contains(unknowns, true) {
-		c.deliver(ctx, p.round, o, false)
+
+	switch {
+	case c.tls && needsRawConn(part, group):
+		l.uploadOnRawConn(c, p, 0)
+	case group.Withhold > 0:
+		// A datagram cannot be sent in parts, so all of it is withheld.
+		l.at(l.g.at(p.plan.round, part.Due+group.Withhold), func() { l.upload(c, p) })
+	default:
+		l.upload(c, p)
 	}
 }
 
-// deliver uploads an onion and waits for its outcome, however often the session is replaced. If upload
-// is false it only claims. It reports whether an outcome arrived.
-func (c *client) deliver(ctx context.Context, round uint64, o *onion.Onion, upload bool) bool {
-	for ctx.Err() == nil {
-		c.mu.Lock()
-		l, sent := c.current, !upload || *c.slot(round) == round
-		c.mu.Unlock()
-		if l == nil {
-			break
-		}
-		var outcome wire.Outcome
-		err := session.ErrMissed
-		// A real client could not have built its onion without being told the keys.
-		if !sent {
-			_, err = l.Route(l.ctx, round)
-		}
-		if err == nil || upload && sent && time.Now().Before(c.g.net.Deadline(round)) {
-			outcome, err = l.Deliver(l.ctx, round, o)
-		}
-		if err != nil && sent {
-			outcome, err = l.Claim(l.ctx, round, o.ID())
-		}
-		if err == nil {
-			c.g.recorder.delivered(c.number, outcome, time.Now())
-		}
-		if err == nil || l.ctx.Err() == nil {
-			return err == nil
-		}
+// upload has a client send its onion now, as well or as badly as its part says.
+func (l *loop) upload(c *client, p pendingOnion) {
+	l.unpark(c)
+	switch part := p.part(c); {
+	case part.Act == workload.WrongLength || part.Act == workload.WrongRound:
+		l.sendBad(c, p.plan, p.onion)
+		p.batch.finishOne()
+	case part.Reader == workload.Never:
+		l.sendUnread(c, p)
+	default:
+		now := time.Now()
+		p.waitUntil = now.Add(min(firstProbe, l.g.net.Deadline(p.plan.round).Sub(now)/2))
+		c.pending = append(c.pending, p)
+		l.step(c)
 	}
-	return false
 }
 
-// retry uploads the same bytes for the k'th time, bypassing the session. Its result is that of
-// sendRaw.
-func (c *client) retry(ctx context.Context, p *plan, o *onion.Onion, k int) (unknown bool) {
-	part := p.parts[c.number]
-	group := p.group(part)
-	if sleep.For(ctx, time.Until(c.g.at(p.round, part.Due+group.Withhold+float64(k)*group.RetryGap))); group.RetryElsewhere {
-		return c.sendRaw(ctx, p, o, k)
+// claim has the machine find out what became of an onion that was sent without it.
+func (l *loop) claim(c *client, p pendingOnion) {
+	l.unpark(c)
+	if earlier := c.pendingFor(p.plan.round); earlier != nil {
+		earlier.uploaded = true
+		p.batch.finishOne()
+		return
 	}
-	// The session expects an answer only after it has uploaded.
-	for ctx.Err() == nil && time.Now().Before(c.g.at(p.round, 0.5)) {
-		c.mu.Lock()
-		conn, gateway, sent := c.conn, c.stream, *c.slot(p.round) == p.round
-		c.mu.Unlock()
-		if sent {
-			f := wire.Upload{Round: p.round, Onion: *o}
-			c.g.recorder.saw(c.number, gateway, f)
-			conn.SetWriteDeadline(time.Now().Add(c.g.net.Period))
-			conn.Write(wire.Append(nil, f))
-			break
-		}
-		sleep.For(ctx, tick)
+	if c.answered.has(p.plan.round) {
+		p.batch.finishOne()
+		return
 	}
-	return false
+
+	p.uploaded = true
+	c.pending = append(c.pending, p)
+	if c.started {
+		l.step(c)
+	} else {
+		l.start(c, -1)
+	}
 }

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -66,8 +67,9 @@ func (d *direct) arrange(context.Context, *plan) {}
 func (d *direct) send(ctx context.Context, p *plan, clients []int, onions []onion.Onion) {
 	round := p.round
 	all := func(f wire.Frame) {
+		now := time.Now()
 		for _, c := range clients {
-			d.g.recorder.saw(c, d.gateway, f)
+			d.g.recorder.saw(c, d.gateway, f, now)
 		}
 	}
 	all(wire.Upload{Round: round})
@@ -82,7 +84,7 @@ func (d *direct) send(ctx context.Context, p *plan, clients []int, onions []onio
 	// After an error, only the sealed round can say what became of the others.
 	d.relay.Submit(ctx, round, onions, relay.Progress{Accepted: func(accepted []int) {
 		for _, i := range accepted {
-			d.g.recorder.saw(clients[i], d.gateway, wire.Accepted{Round: round})
+			d.g.recorder.saw(clients[i], d.gateway, wire.Accepted{Round: round}, time.Now())
 		}
 	}})
 	d.mu.Lock()
@@ -122,10 +124,25 @@ func (d *direct) collect(ctx context.Context, round uint64) {
 	if o == nil {
 		return
 	}
+
+	// The outcomes are only stamped while the servers are timed. Their buffer is touched now,
+	// or its page faults would be counted in the servers' latency.
+	type arrival struct {
+		wire.Outcome
+		at int64 // Unix nanoseconds, or -1
+	}
+	arrivals := slices.Repeat([]arrival{{at: -1}}, len(o.claims))
 	// An error leaves clients without an outcome, which the checker reports.
 	d.relay.Outcomes(ctx, round, o.claims, func(i int, outcome wire.Outcome) {
-		now := time.Now()
-		d.g.recorder.sawAt(o.clients[i], d.gateway, outcome, now)
-		d.g.recorder.delivered(o.clients[i], outcome, now)
+		arrivals[i] = arrival{outcome, time.Now().UnixNano()}
+		d.g.recorder.milestones.delivered(outcome)
 	})
+
+	sleep.For(ctx, d.g.net.Period/stragglersDivisor)
+	for i, a := range arrivals {
+		if a.at != -1 {
+			event := d.g.recorder.saw(o.clients[i], d.gateway, a.Outcome, time.Unix(0, a.at))
+			d.g.recorder.delivered(round, o.clients[i], event)
+		}
+	}
 }

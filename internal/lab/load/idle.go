@@ -3,12 +3,15 @@ package load
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -26,17 +29,17 @@ const (
 func (c *clientPool) adjustIdlers(ctx context.Context, p *plan) {
 	h := p.Hostile
 	for kind, each := range [idlerKinds]float64{h.Mute, h.Abandoning, h.Idle, h.Trickling} {
-		have, want := c.idlers[kind], int(each*float64(len(c.clients))+0.5)
+		have, want := c.idlers[kind], int(each*float64(c.g.numbers.regular)+0.5)
 		for ; len(have) > want; have = have[1:] {
 			have[0]()
 		}
 		for len(have) < want {
 			ctx, end := context.WithCancel(ctx)
-			from := c.clients[len(have)%len(c.clients)] // supplies the source address and the pinned gateway
+			client := len(have) % c.g.numbers.regular // supplies the source address and the pinned gateway
 			have = append(have, end)
 			c.tasks.Go(func() {
 				for sleep.For(ctx, rand.N(c.g.net.Period/5)); ctx.Err() == nil; {
-					from.holdIdle(ctx, kind)
+					c.holdIdle(ctx, client, kind)
 					sleep.For(ctx, c.g.net.Period/5+rand.N(c.g.net.Period/5))
 				}
 			})
@@ -46,42 +49,48 @@ func (c *clientPool) adjustIdlers(ctx context.Context, p *plan) {
 }
 
 // holdIdle holds one socket open until the gateway closes it.
-func (c *client) holdIdle(ctx context.Context, kind int) {
-	gateway := c.pinned(c.nth(rand.Int()))
+func (c *clientPool) holdIdle(ctx context.Context, client, kind int) {
 	dialing, cancel := context.WithTimeout(ctx, c.g.net.Period)
 	defer cancel()
-	var conn, raw net.Conn
+	var tcp net.Conn
+	var secure *rawConn
 	var err error
 	if kind == mute || kind == abandoning {
-		conn, err = c.dialTCP(dialing, "tcp", c.address(gateway))
-		raw = conn
-	} else if conn, err = c.connect(ctx, gateway, c.g.net.Period); err == nil {
-		raw = socketOf(conn)
+		gateway, _ := c.g.net.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: c.anyGateway(client)})
+		tcp, err = c.g.dialFrom(c.g.source(client, 0))(dialing, "tcp", gateway.Address)
+	} else if secure, err = c.dialRaw(dialing, client); err == nil {
+		tcp = socketOf(secure.Conn)
 	}
 	if err != nil {
 		return
 	}
-	raw.(*socket).tcp().SetLinger(0) // so that no port is held afterwards
-	defer raw.Close()
-	defer context.AfterFunc(ctx, func() { raw.Close() })()
+
+	tcp.(*socket).tcp().SetLinger(0) // so that no port is held afterwards
+	defer tcp.Close()
+	defer context.AfterFunc(ctx, func() { tcp.Close() })()
 	switch kind {
+	case mute:
+		io.Copy(io.Discard, tcp)
 	case abandoning:
-		conn.Write(hello())
+		tcp.Write(hello())
 		sleep.For(ctx, tick)
+	case idle:
+		io.Copy(io.Discard, secure)
 	case trickling:
-		claim, buf := wire.Append(nil, wire.Claim{}), make([]byte, 256)
-		for i := 0; ; i++ {
-			conn.Write(claim[i%len(claim):][:1])
-			conn.SetReadDeadline(time.Now().Add(c.g.net.Period / 10))
-			for err = nil; err == nil; {
-				_, err = conn.Read(buf)
-			}
-			if timeout, ok := err.(net.Error); !ok || !timeout.Timeout() {
-				return
-			}
+		trickle(secure, c.g.net.Period/10)
+	}
+}
+
+// trickle sends claims a byte at a time, until the connection ends.
+func trickle(conn *rawConn, perByte time.Duration) {
+	claim := conn.seal(wire.Append(nil, wire.Claim{}))
+	for i := 0; ; i++ {
+		conn.Write(claim[i%len(claim):][:1])
+		conn.SetReadDeadline(time.Now().Add(perByte))
+		_, err := io.Copy(io.Discard, conn)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return
 		}
-	default:
-		io.Copy(io.Discard, conn)
 	}
 }
 

@@ -53,18 +53,27 @@ func transit(link workload.ClientsLink, buffer *[2]time.Duration) []time.Duratio
 	return delays
 }
 
-// ConnectDelay is the least time in which the generators can connect all of a workload's
-// clients, given the link's delay and the limit on handshakes in progress.
-func ConnectDelay(w workload.Workload, generators int) time.Duration {
-	const crossings = 8 // TCP, TLS and the first poll take six, and the rest is margin
-	each := crossings * w.Most(func(t workload.Traffic) float64 { return (t.ClientsLink.Delay + t.ClientsLink.Jitter).Seconds() })
-	return time.Duration(each * float64(w.Clients/(maxHandshakes*generators)) * float64(time.Second))
+// longestDelay is the most that the link adds to a write, in any round.
+func longestDelay(w workload.Workload) time.Duration {
+	return time.Duration(w.Most(func(t workload.Traffic) float64 { return float64(t.ClientsLink.Delay + t.ClientsLink.Jitter) }))
+}
+
+// HandshakeDelay is the most that the link adds to a new client's wait for its ticket.
+func HandshakeDelay(w workload.Workload) time.Duration {
+	const crossings = 8 // TCP, TLS and the greeting take six, and a first datagram and its answer two
+	return crossings * longestDelay(w)
+}
+
+// ConnectTime is the least time over which the generators can start so many clients. Each
+// handshake holds an open file for as long as the link delays it.
+func ConnectTime(w workload.Workload, clients, generators int) time.Duration {
+	spareFiles := max(maxFiles*generators-w.Sockets(), 1)
+	return HandshakeDelay(w) * time.Duration(clients) / time.Duration(spareFiles)
 }
 
 // delayDial adds the link's delay and jitter to TCP connections, if the workload has any.
 func (g *generator) delayDial(dial netem.Dial) netem.Dial {
-	longest := g.Workload.Most(func(t workload.Traffic) float64 { return (t.ClientsLink.Delay + t.ClientsLink.Jitter).Seconds() })
-	if longest == 0 {
+	if longestDelay(g.Workload) == 0 {
 		return dial
 	}
 

@@ -7,16 +7,18 @@
 //     servers while they are timed; but no longer than the schedule allows.
 //  2. Builders, in parallel, wrap a chunk of onions at a time, earliest first.
 //  3. A goroutine for each chunk sleeps until it is due, and sends it.
-//  4. Outcomes are stamped as they arrive, and opened at a later step 1.
+//  4. Outcomes are stamped as they arrive, and opened when they have stopped coming.
 //
-// A TLS client is a real Session with its own connection (client.go). Datagram clients
-// run the same state machine, many to a goroutine and a socket (datagram.go).
+// Every client is the real client's state machine, on either transport (client.go). Thousands
+// of them share the goroutine and the UDP sockets of one event loop (loop.go).
 package load
 
 import (
 	"cmp"
 	"context"
 	"math"
+	"net/netip"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,9 +44,12 @@ type Spec struct {
 	First    uint64        // the first round, warm-up included
 	Connect  time.Duration // the time over which connections are opened
 	Builders int           // processors to build onions on
+	Sources  netip.Prefix  // the clients' addresses; see Sources
 
 	Gates  string // the file that lists the gateways that are cut off; see netem.Gate
 	Halves bool   // report when half of a round is sent, and half replied to
+
+	ownProcess bool // the generator may control the garbage collector
 }
 
 // Measured is the run's first round after the warm-up.
@@ -56,22 +61,39 @@ func (s Spec) Last() uint64 { return s.Measured() + uint64(s.Workload.Rounds) - 
 // Covers describes, for the checker, the combined record of all of a run's generators.
 func (s Spec) Covers(n *netconf.Network) check.Run {
 	return check.Run{
-		Clients:  s.Workload.Clients + s.Workload.FloodClients(n.At(1).Capacity),
-		First:    s.First,
-		Last:     s.Last(),
-		Deadline: n.Deadline,
-		MaxFakes: onion.Positions * n.Newest().Distribution.K,
-		Capacity: func(round uint64) int { return n.At(round).Capacity },
+		Clients:    s.Workload.Clients + s.floodClients(n),
+		First:      s.First,
+		Last:       s.Last(),
+		Deadline:   n.Deadline,
+		MaxFakes:   onion.Positions * n.Newest().Distribution.K,
+		MaxUploads: func(round uint64) int { return n.At(round).MaxUploads() },
+		Flooded:    func(round uint64) bool { return s.flooded(n, round) },
 	}
+}
+
+func (s Spec) floodClients(n *netconf.Network) int {
+	if !s.Prefixes().CanFlood() {
+		return 0
+	}
+	return s.Workload.FloodClients(n.At(1).Capacity)
+}
+
+// flooded reports whether hostile clients send some gateway more than its share of a round.
+func (s Spec) flooded(n *netconf.Network, round uint64) bool {
+	hostile := s.traffic(round).Hostile
+	pinned := int(hostile.OneGateway * float64(s.Workload.Clients))
+	return (hostile.Flood > 0 && s.floodClients(n) > 0) || pinned > n.At(round).GatewayShare()
 }
 
 // perProcess is the most clients of one generator on any transport. It keeps each
 // generator's heap, and so the pauses of its garbage collector, moderate.
 const perProcess = 250_000
 
-// Processes is how many generators a workload needs, if each may hold so many connections.
-func Processes(w workload.Workload, connections int) int {
-	n := max((w.Sockets()-1)/connections+1, (w.Clients-1)/perProcess+1)
+// Processes is how many generators a workload needs on a network of some capacity, if each may
+// hold so many connections.
+func Processes(w workload.Workload, capacity, connections int) int {
+	clients := w.Clients + w.FloodClients(capacity)
+	n := max((w.Sockets()-1)/connections+1, (clients-1)/perProcess+1)
 	return min(n, w.Clients)
 }
 
@@ -86,7 +108,7 @@ type numbering struct {
 
 func newNumbering(s Spec, n *netconf.Network) numbering {
 	everyone := s.Workload.Clients
-	flood := s.Workload.FloodClients(n.At(1).Capacity)
+	flood := s.floodClients(n)
 	floodFrom := s.From * flood / everyone
 	return numbering{
 		from:      s.From,
@@ -133,9 +155,14 @@ type backend interface {
 // tick is the resolution of the upload schedule.
 const tick = 25 * time.Millisecond
 
+// stragglersDivisor gives the part of a period for which a generator that has all its replies
+// stays idle, since other generators' may still be on their way.
+const stragglersDivisor = 20
+
 type generator struct {
 	Spec
 	numbers  numbering
+	prefixes workload.Prefixes
 	net      *netconf.Network
 	backend  backend
 	recorder *recorder
@@ -161,7 +188,7 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 	if err != nil {
 		return err
 	}
-	g := &generator{Spec: spec, net: n, numbers: newNumbering(spec, n), maxChunk: 64}
+	g := &generator{Spec: spec, net: n, numbers: newNumbering(spec, n), prefixes: spec.Prefixes(), maxChunk: 64}
 	g.recorder = newRecorder(spec, n, g.numbers)
 	g.recorder.milestones = newMilestones(g, progress)
 	watching, unwatch := context.WithCancel(ctx)
@@ -181,7 +208,6 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 
 	population := workload.NewPopulation(spec.Workload.Seed, spec.Workload.Clients)
 	for round := spec.First; round <= spec.Last() && run.Err() == nil; round++ {
-		g.recorder.flush()
 		p := &plan{round: round, Traffic: g.traffic(round), older: g.last.Load()}
 		p.everyone = population.Next(p.Traffic)
 		p.parts = g.ownParts(p)
@@ -193,11 +219,10 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 			if p := g.recorder.finishRound(round); ctx.Err() == nil {
 				progress(p)
 			}
-			// Other generators' replies may still be on their way.
-			sleep.For(finished, time.Until(later(time.Now(), n.Deadline(round)).Add(n.Period/20)))
+			sleep.For(finished, time.Until(later(time.Now(), n.Deadline(round)).Add(n.Period/stragglersDivisor)))
 			finish()
 		})
-		<-finished.Done()
+		g.awaitQuietly(finished, round)
 	}
 	// Stay for a whole last period, so that the servers' costs are those of a
 	// steady round, and an outcome sent twice is still seen.
@@ -213,6 +238,16 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 	return ctx.Err()
 }
 
+// awaitQuietly returns when a round has finished. From just before its deadline it collects no
+// garbage, since a collection takes a processor from the servers for about a second.
+func (g *generator) awaitQuietly(finished context.Context, round uint64) {
+	if g.ownProcess && sleep.For(finished, time.Until(g.at(round, -0.02))) {
+		percent := debug.SetGCPercent(-1)
+		defer debug.SetGCPercent(percent)
+	}
+	<-finished.Done()
+}
+
 // ownParts lists what each of this generator's clients does in a round.
 func (g *generator) ownParts(p *plan) []workload.Part {
 	parts := slices.Grow(slices.Clip(p.everyone[g.From:g.To]), g.numbers.flood)
@@ -223,9 +258,9 @@ func (g *generator) ownParts(p *plan) []workload.Part {
 	return parts
 }
 
-func (g *generator) traffic(round uint64) workload.Traffic {
-	t := g.Workload.At(int(round-g.First) - g.Workload.Warmup + 1)
-	if g.Workload.Direct {
+func (s Spec) traffic(round uint64) workload.Traffic {
+	t := s.Workload.At(int(round-s.First) - s.Workload.Warmup + 1)
+	if s.Workload.Direct {
 		t, _ = t.WithoutConnections()
 	}
 	return t

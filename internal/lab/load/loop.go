@@ -14,33 +14,35 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// Datagram clients are divided among a few event loops. Each loop has one goroutine, one
-// lock, one schedule of timers, and a few sockets. On each pass it:
+// Clients are divided among a few event loops. Each loop has one goroutine, which owns its
+// clients, one schedule of timers, and a few UDP sockets. Other goroutines never wait for it:
+// they post work to its inbox. On each pass it:
 //
-//  1. reads every waiting packet, and finds its client by the request ID;
-//  2. fires the timers that are due, which is therefore never for lack of reading;
-//  3. starts queued handshakes, and sends the packets that it has gathered.
+//  1. reads every waiting datagram, and finds its client by the request ID;
+//  2. does the work in its inbox, which has new onions and the frames of TLS connections;
+//  3. fires the timers that are due, which is therefore never for lack of reading;
+//  4. starts queued handshakes, and sends the datagrams that it has gathered.
 //
 // On one machine the generator competes with the servers for processors, most of all while
-// the replies go out, which is when the servers are timed. So step 1 only parks an outcome,
-// with the kernel's time of arrival. It is decrypted once the outcomes have stopped coming,
+// the replies go out, which is when the servers are timed. So an outcome is at first only
+// parked, with its time of arrival. It is decrypted once the outcomes have stopped coming,
 // or before anything else happens to its client, so no client behaves differently for it.
 
 const (
 	// slot is the time between a loop's passes, and the resolution of its timers.
 	slot = 5 * time.Millisecond
-	// perLoop is how many clients justify another loop.
-	perLoop = 20_000
 	// maxSockets is the most of one loop.
 	maxSockets = 64
-	// maxHandshakes is how many a generator has in progress at once.
-	maxHandshakes = 256
 	// maxFiles is the most open files that a generator plans for. It is below a limit of
 	// 20,000, which leaves room for the record and the readers of boards.
 	maxFiles = 19_500
+	// maxRequest is the room for a request, on either transport.
+	maxRequest = wire.HeaderSize + ticket.MaxSize
+	// readEvery is how many tasks or timers a pass handles before it reads the sockets again,
+	// so that the answers to a long burst of requests do not overflow them.
+	readEvery = 1024
 
 	// outcomesOver is the silence after which parked outcomes are decrypted, and
 	// unparkBatch is how many of them one pass takes.
@@ -48,25 +50,22 @@ const (
 	unparkBatch  = 4096
 )
 
-// outcomeSize is the length of a datagram that holds an Outcome. No other response has it.
+// outcomeSize is the length of a response that holds an Outcome. No other has it.
 var outcomeSize = ticket.ResponseOverhead + wire.Size(wire.Outcome{})
 
-// datagramClients is those of a generator's clients that ever use datagrams.
-type datagramClients struct {
-	loops []*loop
-	// places has, by a client's number, its index times len(loops) plus its loop's index.
-	places []int32
-}
-
 type loop struct {
-	g            *generator
-	pool         *clientPool
-	ownAddresses bool // each client has a loopback address of its own
+	g    *generator
+	pool *clientPool
+	ctx  context.Context // of run
 
-	mu       sync.Mutex
-	clients  []datagramClient
+	mu    sync.Mutex // guards only the inbox
+	inbox []func()
+	spare []func() // the next inbox
+
+	clients  []client
 	schedule map[int64][]timer // by slot
 	fired    int64             // the last slot that has been handled
+	tasks    int               // handled since the sockets were last read
 
 	sockets  []*udpSocket
 	outbox   [][]packet // by socket
@@ -76,7 +75,7 @@ type loop struct {
 
 	gateways    []gatewayAddress
 	refreshedAt time.Time
-	announced   netconf.Announcement // the last that was verified
+	announced   [4]netconf.Announcement // those last verified, by round modulo the length
 
 	// requests has the uploads and claims of the last two to four periods, the newer first.
 	requests  [2]map[ticket.RequestID]sentRequest
@@ -87,10 +86,10 @@ type loop struct {
 	unparked   int // the parked outcomes before this one have been handled
 	parkedAt   time.Time
 
-	dials                       []*ticketConn
+	dials                       []*connection
 	handshakes, maxHandshakes   int
 	connections, maxConnections int
-	replaced                    map[int32][]uint64 // by client, the rounds since which it has not connected
+	dropped                     map[int32][]uint64 // by client, the rounds since whose churn it has not connected
 }
 
 // A timer calls do, or if that is nil wakes a client's machine.
@@ -119,60 +118,44 @@ type gatewayAddress struct {
 	cutTo, cutFrom bool
 }
 
-func newDatagramClients(pool *clientPool) (*datagramClients, error) {
+// newLoop returns the n'th of a pool's loops, which has no sockets yet.
+func newLoop(pool *clientPool, n, loops int) *loop {
 	g := pool.g
-	transports := g.Workload.Transports()
-	d := &datagramClients{places: make([]int32, g.numbers.count())}
-	var numbers []int32
-	for number := range g.numbers.count() {
-		_, datagrams := transports(g.numbers.inRecord(number))
-		if datagrams || number >= g.numbers.regular {
-			d.places[number] = int32(len(numbers))
-			numbers = append(numbers, int32(number))
-		}
+	l := &loop{
+		g:             g,
+		pool:          pool,
+		clients:       make([]client, (g.numbers.count()-n+loops-1)/loops),
+		schedule:      map[int64][]timer{},
+		fired:         slotOf(time.Now()),
+		arena:         make([]byte, 0, 4*udpBatch*maxRequest),
+		requests:      [2]map[ticket.RequestID]sentRequest{{}, {}},
+		dropped:       map[int32][]uint64{},
+		maxHandshakes: handshakesPerCore * max(g.Builders, 1) / loops,
 	}
-	if len(numbers) == 0 {
-		return d, nil
+	for k := range l.clients {
+		l.clients[k].index = int32(k)
+		l.clients[k].number = int32(k*loops + n)
 	}
 
-	loops := min(max(g.Builders, 1), len(numbers)/perLoop+1)
-	spareFiles := maxFiles - g.Workload.Sockets()*g.numbers.regular/g.Workload.Clients
-	for n := range loops {
-		l := &loop{
-			g:              g,
-			pool:           pool,
-			clients:        make([]datagramClient, (len(numbers)-n+loops-1)/loops),
-			schedule:       map[int64][]timer{},
-			fired:          slotOf(time.Now()),
-			requests:       [2]map[ticket.RequestID]sentRequest{{}, {}},
-			replaced:       map[int32][]uint64{},
-			maxHandshakes:  max(maxHandshakes/loops, 1),
-			maxConnections: max(spareFiles/loops-maxSockets, 1),
-		}
-		d.loops = append(d.loops, l)
-		for k := range l.clients {
-			l.clients[k].index = int32(k)
-			l.clients[k].number = numbers[k*loops+n]
-		}
-		if err := l.prepare(); err != nil {
-			d.close()
-			return nil, err
-		}
-	}
-	return d, nil
+	// These are touched now, or their page faults would be counted in the servers' latency.
+	l.parked = slices.Repeat([]parkedOutcome{{client: -1}}, 2*len(l.clients))[:0]
+	l.parkedData = slices.Repeat([]byte{1}, 2*len(l.clients)*outcomeSize)[:0]
+
+	_, tls := g.Workload.TLSShares()
+	otherSockets := float64(g.Workload.Sockets())/float64(g.Workload.Clients) - tls
+	l.maxConnections = (maxFiles - int(otherSockets*float64(g.numbers.regular))) / loops
+	return l
 }
 
-// prepare opens a loop's sockets, and schedules its clients' first handshakes.
-func (l *loop) prepare() error {
+// openSockets opens enough for their buffers to hold both copies of every outcome. A client
+// that changes its port needs a second socket to move to.
+func (l *loop) openSockets() error {
 	l.refreshGateways(time.Now())
-	first := l.gateways[l.pool.nth(0)].resolved.Addr()
-	l.ownAddresses = manyLoopbacks && first.Is4() && first.IsLoopback()
+	ipv6 := l.gateways[l.pool.nth(0)].resolved.Addr().Is6()
 
-	// The buffers should hold both copies of every outcome. A client that changes its port
-	// needs a second socket to move to.
 	scratch := new(udpScratch)
 	for room := 0; len(l.sockets) < 2 || (room < 2*len(l.clients) && len(l.sockets) < maxSockets); {
-		s, err := openUDP(first.Is6(), scratch)
+		s, err := openUDP(ipv6, scratch)
 		if err != nil {
 			return err
 		}
@@ -180,63 +163,45 @@ func (l *loop) prepare() error {
 		room += s.room()
 	}
 	l.outbox = make([][]packet, len(l.sockets))
-	l.arena = make([]byte, 0, 4*udpBatch*ticket.RequestSize)
-
-	// These are touched now, or their page faults would be counted in the servers' latency.
-	l.parked = slices.Repeat([]parkedOutcome{{client: -1}}, 2*len(l.clients))[:0]
-	l.parkedData = slices.Repeat([]byte{1}, 2*len(l.clients)*outcomeSize)[:0]
-
-	for k := range l.clients {
-		c := &l.clients[k]
-		l.at(l.startTime(c), func() {
-			l.start(c, l.pool.nth(l.g.numbers.inRecord(int(c.number))))
-			l.step(c)
-		})
-	}
+	l.maxConnections = max(l.maxConnections-len(l.sockets), 1)
 	return nil
 }
 
-func (l *loop) startTime(c *datagramClient) time.Time {
-	return l.pool.start.Add(l.g.Connect / time.Duration(len(l.clients)) * time.Duration(c.index))
+func (l *loop) closeSockets() {
+	for _, s := range l.sockets {
+		if dropped := s.overflows(); dropped > 0 {
+			l.g.recorder.add(0, 0, check.Event{Kind: check.Overflowed, At: int64(dropped)})
+		}
+		s.close()
+	}
 }
 
 // run returns when ctx has ended.
-func (d *datagramClients) run(ctx context.Context) {
-	var running sync.WaitGroup
-	for _, l := range d.loops {
-		running.Go(func() {
-			for sleep.For(ctx, slot) {
-				l.do(func() { l.pass(ctx) })
-			}
-			l.do(func() { l.unparkSome(len(l.parked)) })
-		})
+func (l *loop) run(ctx context.Context) {
+	l.ctx = ctx
+	passes := time.NewTicker(slot)
+	defer passes.Stop()
+	for ctx.Err() == nil {
+		l.pass()
+		<-passes.C
 	}
-	running.Wait()
-}
 
-func (d *datagramClients) close() {
-	for _, l := range d.loops {
-		l.do(func() {
-			for _, s := range l.sockets {
-				if dropped := s.overflows(); dropped > 0 {
-					l.g.recorder.add(0, 0, check.Event{Kind: check.Overflowed, At: int64(dropped)})
-				}
-				s.close()
-			}
-			l.gateways = nil // so that nothing more is sent
-		})
+	l.unparkSome(len(l.parked))
+	for k := range l.clients {
+		if unread := l.clients[k].unread; unread != nil {
+			unread.close()
+		}
 	}
 }
 
-// do runs f under the loop's lock, and sends what it has queued.
-func (l *loop) do(f func()) {
+// post has the loop call f in its next pass. It may be called from any goroutine.
+func (l *loop) post(f func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	f()
-	l.flush()
+	l.inbox = append(l.inbox, f)
 }
 
-func (l *loop) pass(ctx context.Context) {
+func (l *loop) pass() {
 	now := time.Now()
 	l.link = l.g.linkAt(now)
 	l.refreshGateways(now)
@@ -247,6 +212,7 @@ func (l *loop) pass(ctx context.Context) {
 	}
 
 	l.readSockets()
+	l.emptyInbox()
 	if now.Sub(l.parkedAt) > outcomesOver {
 		l.unparkSome(unparkBatch)
 	}
@@ -255,14 +221,34 @@ func (l *loop) pass(ctx context.Context) {
 		l.fired++
 		timers := l.schedule[l.fired]
 		delete(l.schedule, l.fired)
-		for k, t := range timers {
+		for _, t := range timers {
 			l.fire(t)
-			if k%1024 == 1023 {
-				l.readSockets() // a long burst of requests must not overflow them with its answers
-			}
+			l.countTask()
 		}
 	}
-	l.startDials(ctx)
+	l.startDials()
+	l.flush()
+}
+
+func (l *loop) emptyInbox() {
+	l.mu.Lock()
+	tasks := l.inbox
+	l.inbox = l.spare
+	l.mu.Unlock()
+
+	for _, task := range tasks {
+		task()
+		l.countTask()
+	}
+	clear(tasks)
+	l.spare = tasks[:0]
+}
+
+func (l *loop) countTask() {
+	l.tasks++
+	if l.tasks >= readEvery {
+		l.readSockets()
+	}
 }
 
 func (l *loop) fire(t timer) {
@@ -282,13 +268,13 @@ func slotOf(t time.Time) int64 { return t.UnixNano() / int64(slot) }
 // slotAfter is the first slot that is handled no earlier than t.
 func (l *loop) slotAfter(t time.Time) int64 { return max(slotOf(t), l.fired) + 1 }
 
-// at schedules f, which runs under the lock.
+// at has the loop call f at a time.
 func (l *loop) at(t time.Time, f func()) {
 	s := l.slotAfter(t)
 	l.schedule[s] = append(l.schedule[s], timer{do: f})
 }
 
-func (l *loop) setTimer(c *datagramClient, t time.Time) {
+func (l *loop) setTimer(c *client, t time.Time) {
 	s := l.slotAfter(t)
 	if s != c.wakeAt {
 		c.wakeAt = s
@@ -337,38 +323,39 @@ func (l *loop) resolve(gateway int, address string) {
 	}
 }
 
-// verified checks an announcement. Nearly all are the same as the one before.
+// verified checks an announcement. Nearly all have been seen before.
 func (l *loop) verified(a *netconf.Announcement) bool {
-	if *a == l.announced {
+	known := &l.announced[a.Keys.Round%uint64(len(l.announced))]
+	if *a == *known {
 		return true
 	}
 	if _, err := l.pool.verify(*a); err != nil {
 		return false
 	}
-	l.announced = *a
+	*known = *a
 	return true
 }
 
 // nextID begins with the client's index, by which a response finds it. A real client's is random.
-func (c *datagramClient) nextID() (id ticket.RequestID) {
+func (c *client) nextID() (id ticket.RequestID) {
 	c.sent++
 	binary.BigEndian.PutUint32(id[:], uint32(c.index))
 	binary.BigEndian.PutUint32(id[4:], c.sent)
 	return id
 }
 
-// buffer returns room for one request, which must be passed to transmit before the next call.
+// buffer returns room for one request, which must be sent or passed to transmit before the next call.
 func (l *loop) buffer() []byte {
-	if cap(l.arena)-len(l.arena) < 2*ticket.RequestSize {
+	if cap(l.arena)-len(l.arena) < maxRequest+ticket.MaxSize { // the machine uses the rest as scratch space
 		l.flush()
 	}
 	start := len(l.arena)
-	l.arena = l.arena[:start+ticket.RequestSize]
+	l.arena = l.arena[:start+maxRequest]
 	return l.arena[start:start]
 }
 
 // transmit puts a datagram on the emulated link.
-func (l *loop) transmit(c *datagramClient, socket, gateway int, data []byte) {
+func (l *loop) transmit(c *client, socket, gateway int, data []byte) {
 	source := l.source(c)
 	if l.link == (workload.ClientsLink{}) {
 		l.enqueue(socket, gateway, source, data)
@@ -399,6 +386,7 @@ func (l *loop) flush() {
 }
 
 func (l *loop) readSockets() {
+	l.tasks = 0
 	for k, s := range l.sockets {
 		s.receive(func(p packet) { l.receive(k, p) })
 	}
@@ -434,12 +422,17 @@ func (l *loop) cutFrom(peer netip.AddrPort) bool {
 }
 
 // arrive handles a datagram that has reached one of a client's ports.
-func (l *loop) arrive(c *datagramClient, socket int, data []byte, at time.Time) {
+func (l *loop) arrive(c *client, socket int, data []byte, at time.Time) {
 	if socket != l.socketOf(c) {
 		// It is for a port that the client has left, unless it answers a raw request.
 		l.openForRecord(c, data, at, true)
 		return
 	}
+	l.takeResponse(c, data, at)
+}
+
+// takeResponse parks a response if it is an outcome, and otherwise handles it.
+func (l *loop) takeResponse(c *client, data []byte, at time.Time) {
 	// A fault may be waiting for the moment at which half of the replies have come.
 	if len(data) != outcomeSize || l.g.Halves {
 		l.unpark(c)
@@ -450,13 +443,13 @@ func (l *loop) arrive(c *datagramClient, socket int, data []byte, at time.Time) 
 
 	l.parked = append(l.parked, parkedOutcome{at: at.UnixNano(), client: c.index, previous: c.parked})
 	l.parkedData = append(l.parkedData, data...)
-	l.parkedAt = at
+	l.parkedAt = later(l.parkedAt, at)
 	c.parked = int32(len(l.parked))
 }
 
 // unpark handles a client's parked outcomes, in order. The caller must then call step, or
 // leave the client's timer as it is.
-func (l *loop) unpark(c *datagramClient) {
+func (l *loop) unpark(c *client) {
 	var handle func(k int32)
 	handle = func(k int32) {
 		if k == 0 {
@@ -487,9 +480,10 @@ func (l *loop) unparkSome(most int) {
 	}
 }
 
-// open decrypts a datagram, and passes its frames to the machine.
-func (l *loop) open(c *datagramClient, data []byte, at time.Time) {
+// open decrypts a response, and passes its frames to the machine.
+func (l *loop) open(c *client, data []byte, at time.Time) {
 	if !c.started {
+		l.openForRecord(c, data, at, false)
 		return
 	}
 	frames, from, ok := c.machine.Open(at, data)
@@ -509,8 +503,8 @@ func (l *loop) open(c *datagramClient, data []byte, at time.Time) {
 }
 
 // openForRecord records the first frame of an answer that the machine does not read.
-func (l *loop) openForRecord(c *datagramClient, data []byte, at time.Time, onlyRaw bool) {
-	id := ticket.RequestID(data)
+func (l *loop) openForRecord(c *client, data []byte, at time.Time, onlyRaw bool) {
+	id, _ := ticket.RequestIDOf(data) // no request has the zero ID
 	request, known := l.requests[0][id]
 	if !known {
 		request, known = l.requests[1][id]
@@ -531,7 +525,7 @@ func (l *loop) openForRecord(c *datagramClient, data []byte, at time.Time, onlyR
 	if raw {
 		f = aboutRound(f, request.round)
 	}
-	l.g.recorder.sawAt(int(c.number), int(request.stream), f, at)
+	l.g.recorder.saw(int(c.number), int(request.stream), f, at)
 }
 
 // aboutRound files the answer to a raw request under the round of its onion, whatever

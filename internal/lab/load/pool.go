@@ -3,14 +3,11 @@ package load
 import (
 	"context"
 	"maps"
-	"net"
-	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/app/session"
-	"github.com/harborline/deaddrop/internal/lab/proxy/netem"
-	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/sleep"
@@ -19,13 +16,13 @@ import (
 // A clientPool is the backend that simulates real clients. They share one Network, so an edition that
 // reaches any of them has reached all.
 type clientPool struct {
-	g         *generator
-	clients   []*client // by number; nil for one that never uses TLS
-	datagrams *datagramClients
-	tasks     sync.WaitGroup // goroutines that outlive the call that started them
-	readers   []*session.Reader
-	start     time.Time
-	hellos    chan struct{} // a semaphore for handshakes that are starting
+	g *generator
+	// loops has the clients. A client's number is its index times len(loops), plus its loop's.
+	loops   []*loop
+	tasks   sync.WaitGroup // goroutines that outlive the call that started them
+	readers []*session.Reader
+	start   time.Time
+	latest  atomic.Pointer[plan]
 	// idlers cancels the idle sockets of each kind. Only arrange uses it.
 	idlers [idlerKinds][]context.CancelFunc
 
@@ -34,107 +31,51 @@ type clientPool struct {
 	routes map[netconf.Announcement]*onion.Route
 }
 
-// perSource is how many clients share a loopback address. The kernel slows
-// down long before an address runs out of ports.
-const perSource = 2000
-
-// maxScouts is how many clients on each transport ask for a round's keys as soon as it is planned.
-const maxScouts = 4
+// perLoop is how many clients justify another loop.
+const perLoop = 5000
 
 func newClientPool(g *generator) (*clientPool, error) {
-	c := &clientPool{
-		g:       g,
-		clients: make([]*client, g.numbers.regular),
-		start:   time.Now(),
-		hellos:  make(chan struct{}, 4*max(g.Builders, 1)),
-		routes:  map[netconf.Announcement]*onion.Route{},
-	}
-	to, _ := netip.ParseAddrPort(c.address(c.nth(0)))
-	transports := g.Workload.Transports()
-	// An idle socket borrows the address and the pinned gateway of any client.
-	idlers := g.Workload.Most(func(t workload.Traffic) float64 {
-		return t.Hostile.Mute + t.Hostile.Abandoning + t.Hostile.Idle + t.Hostile.Trickling
-	})
-
-	var dial netem.Dial
-	var secure func(context.Context, int) (net.Conn, error)
-	for i := range c.clients {
-		if i%perSource == 0 {
-			dialer := &net.Dialer{KeepAlive: -1}
-			if k := (g.From + i) / perSource; manyLoopbacks && to.Addr().IsLoopback() && to.Addr().Is4() {
-				dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 1, byte(k%250), byte(k/250+1))}
-				dialer.Control = deferPortChoice
-			}
-			dial = g.wrapDial(dialer.DialContext)
-			secure = session.TLS(g.net, dial)
-		}
-		if tls, _ := transports(g.From + i); tls || idlers > 0 {
-			c.clients[i] = &client{clientPool: c, number: i, dialTCP: dial, dialTLS: secure}
-		}
-	}
+	c := &clientPool{g: g, start: time.Now(), routes: map[netconf.Announcement]*onion.Route{}}
 	for range g.Workload.BoardReaders() {
-		c.readers = append(c.readers, session.NewReader(g.net, secure))
+		c.readers = append(c.readers, session.NewReader(g.net, session.TLS(g.net, g.dialFrom(g.source(0, 0)))))
 	}
 
-	var err error
-	c.datagrams, err = newDatagramClients(c)
-	return c, err
+	loops := min(max(g.Builders, 1), g.numbers.count()/perLoop+1)
+	for n := range loops {
+		l := newLoop(c, n, loops)
+		c.loops = append(c.loops, l)
+		if err := l.openSockets(); err != nil {
+			c.closeSockets()
+			return nil, err
+		}
+	}
+	return c, nil
 }
 
-// wrapDial puts the injected cuts and delays on a dialer's connections.
-func (g *generator) wrapDial(dial netem.Dial) netem.Dial {
-	return dialSocket(g.delayDial(g.gate.Around(dial)))
+func (c *clientPool) closeSockets() {
+	for _, l := range c.loops {
+		l.closeSockets()
+	}
 }
 
-func (c *clientPool) address(gateway int) string {
-	node, _ := c.g.net.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway})
-	return node.Address
+// nth returns the index of the k'th serving gateway, modulo their number.
+func (c *clientPool) nth(k int) int {
+	serving := c.g.net.Current().Serving(1, netconf.Gateway)
+	return serving[k%len(serving)].Index
 }
 
 func (c *clientPool) run(ctx context.Context) {
-	c.datagrams.run(ctx)
-	<-ctx.Done()
+	for _, l := range c.loops {
+		c.tasks.Go(func() { l.run(ctx) })
+	}
 	c.tasks.Wait()
-	c.datagrams.close()
-}
-
-// at runs f at a time, unless ctx ends first.
-func (c *clientPool) at(ctx context.Context, when time.Time, f func()) {
-	c.tasks.Go(func() {
-		if sleep.For(ctx, time.Until(when)); ctx.Err() == nil {
-			f()
-		}
-	})
+	c.closeSockets()
 }
 
 func (c *clientPool) arrange(ctx context.Context, p *plan) {
-	for _, l := range c.datagrams.loops {
-		l.do(func() { l.arrange(p) })
-	}
-
-	scouts := 0
-	for i, each := range c.clients {
-		if each == nil {
-			continue
-		}
-		part := p.parts[i]
-		part.Away = part.Away || !part.TLS
-		each.arrange(ctx, part, p.Hostile.Gateway)
-		if part.Away {
-			continue
-		}
-
-		if !each.knows(p.round) {
-			ask := c.g.at(p.round, part.Due-keysLead)
-			if scouts < maxScouts {
-				scouts++
-				ask = c.start
-			}
-			c.at(ctx, ask, func() { each.askForKeys(p.round) })
-		}
-		if part.Churn != workload.Stay {
-			c.at(ctx, c.g.at(p.round, part.ChurnAt), func() { each.churn(ctx, p.round, part) })
-		}
+	c.latest.Store(p)
+	for _, l := range c.loops {
+		l.post(func() { l.arrange(p) })
 	}
 	c.adjustIdlers(ctx, p)
 }
@@ -172,18 +113,24 @@ func (c *clientPool) route(ctx context.Context, round uint64) (route *onion.Rout
 	return nil, ctx.Err()
 }
 
+// send returns when all of the onions' outcomes are known, or can no longer be learnt.
 func (c *clientPool) send(ctx context.Context, p *plan, clients []int, onions []onion.Onion) {
-	var wg sync.WaitGroup
-	for i, client := range clients {
-		if p.parts[client].TLS {
-			wg.Go(func() { c.clients[client].send(ctx, p, &onions[i]) })
-		}
+	b := &batch{done: make(chan struct{})}
+	b.left.Store(int32(len(clients)))
+	for n, l := range c.loops {
+		l.post(func() {
+			for k, number := range clients {
+				if number%len(c.loops) == n {
+					l.hand(&l.clients[number/len(c.loops)], pendingOnion{plan: p, onion: &onions[k], batch: b})
+				}
+			}
+		})
 	}
+
 	select {
-	case <-c.datagrams.send(ctx, p, clients, onions):
+	case <-b.done:
 	case <-ctx.Done():
 	}
-	wg.Wait()
 }
 
 func (c *clientPool) board(ctx context.Context, round uint64, reader int) ([]byte, error) {

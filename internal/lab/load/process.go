@@ -30,6 +30,7 @@ func RunFile(ctx context.Context, path string, out io.Writer) error {
 	// Real clients have their own processors. With a thread for each core in every generator, the load
 	// would starve the servers on the same machine.
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), spec.Builders+1))
+	spec.ownProcess = true
 	var mu sync.Mutex
 	return Run(ctx, spec, func(p Progress) {
 		mu.Lock()

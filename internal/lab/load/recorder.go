@@ -2,6 +2,7 @@ package load
 
 import (
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -22,11 +23,9 @@ type recorder struct {
 	out        *check.Writer // nil if no record is kept
 	milestones *milestones
 
-	mu       sync.Mutex
-	rounds   map[uint64]*roundState
-	arrivals []arrival // not yet opened
-	spare    []arrival // the next buffer for arrivals; only flush uses it
-	quotes   []quote   // by client; nil unless the workload quotes
+	mu     sync.Mutex
+	rounds map[uint64]*roundState
+	quotes []quote // by client; nil unless the workload quotes
 }
 
 // A roundState is a round whose replies can still be decrypted.
@@ -39,27 +38,8 @@ type roundState struct {
 // A quote is the start of the last reply's body.
 type quote [32]byte
 
-type arrival struct {
-	wire.Outcome
-	at     int64 // Unix nanoseconds
-	client int32
-	stream uint16
-	kind   check.Kind // Outcome or Delivered
-}
-
 func newRecorder(spec Spec, n *netconf.Network, numbers numbering) *recorder {
 	r := &recorder{spec: spec, net: n, numbers: numbers, rounds: map[uint64]*roundState{}}
-
-	// An outcome arrives twice by datagram, and is then delivered. The buffers are touched
-	// now, or their page faults would be counted in the servers' latency.
-	for _, buffer := range []*[]arrival{&r.arrivals, &r.spare} {
-		touched := make([]arrival, 3*numbers.count())
-		for i := range touched {
-			touched[i].client = 1
-		}
-		*buffer = touched[:0]
-	}
-
 	if spec.Workload.Most(func(t workload.Traffic) float64 { return t.Talk.Quote }) > 0 {
 		r.quotes = make([]quote, numbers.count())
 	}
@@ -79,11 +59,15 @@ func (r *recorder) add(round uint64, client int, e check.Event) {
 	}
 }
 
-// begin returns the place for each client's reply keys.
+// begin returns the place for each client's reply keys. It discards the keys of rounds that
+// finished over a period ago; the checker reports any reply that comes later.
 func (r *recorder) begin(round uint64) []onion.ReplyKeys {
 	t := &roundState{Progress: Progress{Round: round}, keys: make([]onion.ReplyKeys, r.numbers.count())}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	maps.DeleteFunc(r.rounds, func(_ uint64, old *roundState) bool {
+		return !old.finished.IsZero() && time.Since(old.finished) > r.net.Period
+	})
 	r.rounds[round] = t
 	return t.keys
 }
@@ -110,50 +94,59 @@ func (r *recorder) quote(client int) quote {
 	return r.quotes[client]
 }
 
-// saw records a frame that a client is about to write, or has just read.
-func (r *recorder) saw(client, stream int, f wire.Frame) { r.sawAt(client, stream, f, time.Now()) }
-
-// sawAt is saw for a frame whose time is known.
-func (r *recorder) sawAt(client, stream int, f wire.Frame, at time.Time) {
+// saw records a frame that a client is about to write, or has read. It returns the event, which
+// is zero for a frame that the checker does not need.
+func (r *recorder) saw(client, stream int, f wire.Frame, at time.Time) check.Event {
 	if client < r.numbers.regular {
 		r.milestones.saw(f)
 	}
-	note := func(round uint64, kind check.Kind) {
-		r.add(round, client, check.Event{Kind: kind, Gateway: uint16(stream), At: at.UnixNano()})
-	}
+
+	var round uint64
+	var e check.Event
 	switch f := f.(type) {
 	case wire.Upload:
-		note(f.Round, check.Uploaded)
+		round, e = f.Round, check.Event{Kind: check.Uploaded}
 	case wire.Claim:
-		note(f.Round, check.Claimed)
+		round, e = f.Round, check.Event{Kind: check.Claimed}
 	case wire.Accepted:
-		note(f.Round, check.Accepted)
+		round, e = f.Round, check.Event{Kind: check.Accepted}
 	case wire.Refused:
-		r.add(f.Round, client, check.Event{Kind: check.Refused, Reason: f.Reason, Gateway: uint16(stream), At: at.UnixNano()})
+		round, e = f.Round, check.Event{Kind: check.Refused, Reason: f.Reason}
 	case wire.Waiting:
-		if f.State == wire.Stalled {
-			note(f.Round, check.Stalled)
+		if f.State != wire.Stalled {
+			return e
 		}
+		round, e = f.Round, check.Event{Kind: check.Stalled}
 	case wire.Outcome:
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.arrivals = append(r.arrivals, arrival{f, at.UnixNano(), int32(client), uint16(stream), check.Outcome})
+		// Every copy is decrypted, so that the checker can compare them.
+		round, e = f.Round, check.Event{Kind: check.Outcome, Status: f.Status, Body: r.digest(client, &f)}
+		if stream >= rawStream {
+			e.Marks = check.Raw
+		}
+	default:
+		return e
 	}
+
+	e.Gateway = uint16(stream)
+	e.At = at.UnixNano()
+	r.add(round, client, e)
+	return e
 }
 
-// delivered records an outcome that the client library has given to its application.
-func (r *recorder) delivered(client int, outcome wire.Outcome, at time.Time) {
-	r.milestones.delivered(outcome)
+// delivered records that the client library has given an outcome to its application. e is
+// what saw returned for that outcome.
+func (r *recorder) delivered(round uint64, client int, e check.Event) {
+	e.Kind = check.Delivered
+	r.add(round, client, e)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.arrivals = append(r.arrivals, arrival{outcome, at.UnixNano(), int32(client), 0, check.Delivered})
-	t := r.rounds[outcome.Round]
+	t := r.rounds[round]
 	if t == nil {
 		return
 	}
-	t.Latency = max(t.Latency, at.Sub(r.net.Deadline(outcome.Round)))
-	switch outcome.Status {
+	t.Latency = max(t.Latency, time.Unix(0, e.At).Sub(r.net.Deadline(round)))
+	switch e.Status {
 	case wire.Replied:
 		t.Replied++
 	case wire.Aborted:
@@ -173,58 +166,22 @@ func (r *recorder) finishRound(round uint64) Progress {
 	return t.Progress
 }
 
-// flush decrypts and writes the outcomes that have arrived. It discards a round's keys one period
-// after the round finished; the checker reports any reply that comes later.
-func (r *recorder) flush() {
-	r.mu.Lock()
-	arrivals := r.arrivals
-	r.arrivals = r.spare[:0]
-	keys := map[uint64][]onion.ReplyKeys{}
-	for round, t := range r.rounds {
-		keys[round] = t.keys
-		if !t.finished.IsZero() && time.Since(t.finished) > r.net.Period {
-			delete(r.rounds, round)
-		}
-	}
-	r.mu.Unlock()
-
-	r.open(arrivals, keys)
-	r.spare = arrivals
-}
-
-// open writes outcomes, each reply with its body's digest or with the position at whose
-// layer it failed.
-func (r *recorder) open(arrivals []arrival, keys map[uint64][]onion.ReplyKeys) {
-	var previous *arrival
-	var digest check.Digest
-	for i := range arrivals {
-		a := &arrivals[i]
-		// A delivery usually follows its outcome directly, and need not be decrypted again.
-		if previous == nil || previous.client != a.client || previous.Outcome != a.Outcome {
-			digest = r.digest(a, keys[a.Round])
-		}
-		previous = a
-
-		e := check.Event{Kind: a.kind, Status: a.Status, Gateway: a.stream, At: a.at, Body: digest}
-		if a.stream >= rawStream {
-			e.Marks = check.Raw
-		}
-		r.add(a.Round, int(a.client), e)
-	}
-}
-
-func (r *recorder) digest(a *arrival, keys []onion.ReplyKeys) check.Digest {
-	if a.Status != wire.Replied {
+// digest stands for a reply's body, or for the position at whose layer it failed.
+func (r *recorder) digest(client int, outcome *wire.Outcome) check.Digest {
+	if outcome.Status != wire.Replied {
 		return check.Digest{}
 	}
-	if keys == nil {
+	r.mu.Lock()
+	t := r.rounds[outcome.Round]
+	r.mu.Unlock()
+	if t == nil {
 		return check.KeysDiscarded()
 	}
 
-	body, digest := unseal(&keys[a.client], a.Reply)
+	body, digest := unseal(&t.keys[client], outcome.Reply)
 	if r.quotes != nil {
 		r.mu.Lock()
-		r.quotes[a.client] = quote(body[:])
+		r.quotes[client] = quote(body[:])
 		r.mu.Unlock()
 	}
 	return digest
@@ -246,7 +203,7 @@ func unseal(keys *onion.ReplyKeys, reply onion.Reply) (onion.Body, check.Digest)
 }
 
 func (r *recorder) close() error {
-	if r.flush(); r.out == nil {
+	if r.out == nil {
 		return nil
 	}
 	return r.out.Close()

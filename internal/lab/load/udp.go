@@ -23,13 +23,3 @@ const (
 	// maxDatagram is longer than any valid response.
 	maxDatagram = 1280
 )
-
-// loopbackAddress gives each client an address of its own in 127.16.0.0 to 127.254.255.255,
-// and a new one each time that it moves. Neighbouring clients are in different /24s,
-// since gateways limit the newcomers from each.
-func loopbackAddress(client, moves int) netip.Addr {
-	const addresses = 239 << 16
-	const stride = 257 // it has no factor in common with the number of addresses
-	n := (uint64(client) + uint64(moves)*5_000_011) * stride % addresses
-	return netip.AddrFrom4([4]byte{127, byte(16 + n>>16), byte(n >> 8), byte(n)})
-}

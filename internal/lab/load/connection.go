@@ -1,0 +1,188 @@
+package load
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// In an outage every client asks for a handshake, and a process has neither the files nor the
+// processors for them all at once. So they queue, and their timeouts start when they leave the
+// queue. A handshake stops counting against the processors after a short time, because it is
+// then waiting for a slow link or a silent gateway, and must not hold up the others.
+const (
+	handshakesPerCore = 32
+	handshakeTurn     = 25 * time.Millisecond
+)
+
+// A connection is a client's TLS connection. A datagram client's usually lasts only until it
+// has a ticket. One goroutine dials and reads; everything else belongs to the client's loop.
+type connection struct {
+	gateway int
+	timeout time.Duration // of the handshake
+	client  *client
+	hasTurn bool               // it counts among its loop's handshakes
+	cancel  context.CancelFunc // nil while it is in the queue
+	conn    net.Conn           // nil until the handshake has finished
+}
+
+// dial queues a handshake.
+func (l *loop) dial(c *client, gateway int, timeout time.Duration) {
+	c.conn = &connection{gateway: gateway, timeout: timeout, client: c}
+	l.dials = append(l.dials, c.conn)
+}
+
+// startDials starts as many queued handshakes as the limits allow.
+func (l *loop) startDials() {
+	for len(l.dials) > 0 && l.handshakes < l.maxHandshakes && l.connections < l.maxConnections {
+		t := l.dials[0]
+		l.dials = l.dials[1:]
+		c := t.client
+		if c.conn != t {
+			continue // the client no longer wants it
+		}
+
+		l.handshakes++
+		l.connections++
+		t.hasTurn = true
+		l.at(time.Now().Add(handshakeTurn), func() { l.endTurn(t) })
+
+		dial := session.TLS(l.g.net, l.g.dialFrom(l.source(c)))
+		brief := !c.tls
+		var open context.Context
+		open, t.cancel = context.WithCancel(l.ctx)
+		l.pool.tasks.Go(func() { l.serve(open, t, dial, brief) })
+	}
+}
+
+func (l *loop) endTurn(t *connection) {
+	if t.hasTurn {
+		t.hasTurn = false
+		l.handshakes--
+	}
+}
+
+// hangUp closes a client's connection, or cancels its dial.
+func (l *loop) hangUp(c *client) {
+	if c.conn != nil && c.conn.cancel != nil {
+		c.conn.cancel()
+	}
+	c.conn = nil
+}
+
+// write does not wait in practice, since a client sends far less than its socket's buffer holds.
+func (t *connection) write(frame []byte) {
+	t.conn.SetWriteDeadline(time.Now().Add(time.Second))
+	if _, err := t.conn.Write(frame); err != nil {
+		t.cancel() // serve then reports that the connection has ended
+	}
+}
+
+// endAs ends a client's established connection in a given way. The caller tells the machine.
+func (l *loop) endAs(c *client, how workload.CloseMode) {
+	socketOf(c.conn.conn).setCloseMode(l.ctx, how, workload.SilentPeriods*l.g.net.Period)
+	if how == workload.Clean {
+		c.conn.conn.(*connlimit.Conn).CloseWrite()
+	}
+	l.hangUp(c)
+}
+
+// report passes an event to the connection's client, unless that has hung up.
+func (l *loop) report(t *connection, event func(c *client, at time.Time)) {
+	at := time.Now()
+	l.post(func() {
+		l.endTurn(t)
+		if c := t.client; c.conn == t {
+			l.unpark(c)
+			event(c, at)
+			l.step(c)
+		}
+	})
+}
+
+// serve makes a connection and reads from it, until it fails or ctx ends.
+func (l *loop) serve(ctx context.Context, t *connection, dial func(context.Context, int) (net.Conn, error), brief bool) {
+	defer t.cancel()
+	defer l.post(func() { l.connections-- })
+	defer l.report(t, func(c *client, at time.Time) {
+		c.conn = nil
+		c.machine.Disconnected(at)
+	})
+
+	dialing, cancel := context.WithTimeout(ctx, t.timeout)
+	conn, err := dial(dialing, t.gateway)
+	cancel()
+	if err != nil {
+		return
+	}
+
+	raw := socketOf(conn)
+	if brief {
+		// It ends with a reset, or millions of closed connections would hold their ports for a minute.
+		raw.tcp().SetLinger(0)
+	}
+	defer raw.Close()
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+
+	l.report(t, func(c *client, at time.Time) {
+		t.conn = conn
+		c.machine.Connected(at)
+		for _, round := range l.dropped[c.index] {
+			l.g.recorder.mark(round, int(c.number), check.Rejoined)
+		}
+		delete(l.dropped, c.index)
+	})
+	l.readFrames(t, conn)
+}
+
+// readFrames stamps each frame, and leaves the rest of the work to the loop.
+func (l *loop) readFrames(t *connection, conn net.Conn) {
+	var edition []byte
+	for in := bufio.NewReaderSize(conn, 512); ; {
+		f, err := wire.Read(in)
+		if err != nil {
+			return
+		}
+
+		switch f := f.(type) {
+		case wire.Sealed:
+			at := time.Now()
+			l.post(func() {
+				if t.client.conn == t {
+					l.takeResponse(t.client, f, at)
+				}
+			})
+			continue
+		case wire.Edition:
+			edition = collectEdition(l.g.net, edition, &f)
+		}
+		l.report(t, func(c *client, at time.Time) {
+			from := c.machine.Stream()
+			l.receiveFrame(c, &from, t.gateway, f, at)
+		})
+	}
+}
+
+// collectEdition adds a slice to those so far, and adopts a newer edition once it is whole.
+func collectEdition(n *netconf.Network, packed []byte, f *wire.Edition) []byte {
+	if f.Number <= uint64(n.Newest().Edition) {
+		return nil
+	}
+	packed = append(packed, f.Slice[:]...)
+	if f.Left > 0 {
+		return packed
+	}
+
+	if text, err := wire.Unpack(packed); err == nil {
+		n.Adopt(text) // a bad one changes nothing
+	}
+	return nil
+}
