@@ -10,6 +10,7 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -109,19 +110,20 @@ func share(t *testing.T, w *gw.World, phase uint16, round uint64, datagrams bool
 }
 
 // Promise: the wire does not depend on the application, even on one processor.
-func TestGoingHomeKeepsClearOfCallbacks(t *testing.T) {
+func TestChangingGatewaysKeepsClearOfCallbacks(t *testing.T) {
 	for _, latency := range []time.Duration{time.Second, gw.Period/5 - time.Millisecond} {
 		bubble.Test(t, func(t *testing.T) {
 			w := gw.New(t, 2)
 			w.Takes = func(uint64) (time.Duration, bool) { return latency, false }
-			time.AfterFunc(2*gw.Period-5*time.Second, func() { // the first upload has made it the home
-				home := w.Dials()[0].Gateway
-				w.Set(home, gw.Down)
-				w.Set(home, gw.Up)
+			time.AfterFunc(2*gw.Period-5*time.Second, func() { // just after the first upload
+				first := w.Dials()[0].Gateway
+				w.Set(first, gw.Down)
+				w.Set(first, gw.Up)
+				w.Publish(10, func(c *netconf.Configuration) { c.Positions[0].Gateways[1-first].Drained = true })
 			})
 			share(t, w, 0, 45, false) // the earliest line
 			if dials := w.Dials(); len(dials) != 3 || dials[2].Gateway != dials[0].Gateway {
-				t.Errorf("the line did not leave and go home: %v", dials)
+				t.Errorf("the line did not leave a dead gateway and then a drained one: %v", dials)
 			}
 		})
 	}

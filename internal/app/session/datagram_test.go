@@ -18,10 +18,10 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// gatewaysOf lists where each frame of type F arrived, for one round.
-func gatewaysOf[F wire.Frame](s *scenario, round uint64) (gateways []int) {
-	for _, e := range gw.Seen[F](s.World) {
-		if wire.RoundOf(wire.Append(nil, e.Frame)) == round {
+// uploadsOf lists where each upload of a round arrived.
+func uploadsOf(s *scenario, round uint64) (gateways []int) {
+	for _, e := range gw.Seen[wire.Upload](s.World) {
+		if e.Frame.(wire.Upload).Round == round {
 			gateways = append(gateways, e.Gateway)
 		}
 	}
@@ -39,7 +39,7 @@ func (s *scenario) loseWhile() *atomic.Bool {
 	return lose
 }
 
-func TestARoundIsOneDatagramAndNoConnection(t *testing.T) {
+func TestARoundIsTwoDatagramsAndNoConnection(t *testing.T) {
 	playDatagrams(t, "fault-free", func(s *scenario) {
 		var up, down atomic.Int32
 		s.Carry = func(toGateway bool, deliver func()) {
@@ -50,8 +50,9 @@ func TestARoundIsOneDatagramAndNoConnection(t *testing.T) {
 		everyRound(s.T, s.Net, s.c, 1, 10)
 		time.Sleep(time.Second)
 
-		// One poll proves the address. Each round brings Accepted, and the outcome twice.
-		if up.Load() != 1+10 || down.Load() != 1+3*10 || len(s.Dials()) != 1 || s.Connections() != 0 {
+		// One poll shows that datagrams work. Each round takes an upload and a hedged claim, and
+		// brings Accepted and two copies of the outcome.
+		if up.Load() != 1+2*10 || down.Load() != 1+3*10 || len(s.Dials()) != 1 || s.Connections() != 0 {
 			s.Errorf("%d datagrams up, %d down, %d dials, %d connections", up.Load(), down.Load(), len(s.Dials()), s.Connections())
 		}
 	})
@@ -63,7 +64,7 @@ func TestDatagramsThroughFaults(t *testing.T) {
 		s.after(-11, func() { lose.Store(true) })
 		s.after(-9, func() { lose.Store(false) })
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
-		if got := gatewaysOf[wire.Upload](s, 1); !slices.Equal(got, []int{0}) {
+		if got := uploadsOf(s, 1); !slices.Equal(got, []int{0}) {
 			s.Errorf("uploads reached %v", got)
 		}
 	})
@@ -81,6 +82,13 @@ func TestDatagramsThroughFaults(t *testing.T) {
 	})
 	playDatagrams(t, "the gateway dies after the receipt", func(s *scenario) {
 		s.after(-8, func() { s.Set(0, gw.Down) })
+		s.wantOutcome(-10, wire.Replied, gw.Latency)
+		s.wantSeen(1, 1, 0)
+	})
+	playDatagrams(t, "the gateway dies, and the hedged claim is lost", func(s *scenario) {
+		lose := s.loseWhile()
+		s.after(-8, func() { s.Set(0, gw.Down); lose.Store(true) })
+		s.after(1, func() { lose.Store(false) })
 		s.wantOutcome(-10, wire.Replied, gw.AskAfter*5/4+time.Second/4)
 		s.wantSeen(1, 1, 1)
 	})
@@ -100,6 +108,11 @@ func TestDatagramsThroughFaults(t *testing.T) {
 	})
 	playDatagrams(t, "the address changes after the receipt", func(s *scenario) {
 		s.after(-5, s.c.Drop)
+		s.wantOutcome(-10, wire.Replied, gw.Latency)
+		s.wantSeen(1, 1, 0)
+	})
+	playDatagrams(t, "the address changes after the deadline", func(s *scenario) {
+		s.after(1, s.c.Drop)
 		s.wantOutcome(-10, wire.Replied, gw.AskAfter*5/4)
 		s.wantSeen(1, 1, 1)
 	})
@@ -211,7 +224,7 @@ func TestFallingBackToTLSAndReturning(t *testing.T) {
 		s.start()
 		everyRound(s.T, s.Net, s.c, 1, 6)
 		s.wantDials(2)
-		if got := s.c.Status(); got.Datagrams || got.Gateway != 0 {
+		if got := s.c.Status(); got.Datagrams || got.State != session.Connected {
 			s.Errorf("status %+v", got)
 		}
 	})
@@ -239,21 +252,21 @@ func (s *scenario) wantDials(want int) {
 }
 
 func TestRenewingATicket(t *testing.T) {
-	playDatagrams(t, "when told to, and not before", func(s *scenario) {
-		s.onUpload(func(c *gw.Conn, u wire.Upload) {
-			if c.Datagram {
+	playBoth(t, "when told to, and not before", func(s *scenario) {
+		s.Script = func(c *gw.Conn, f wire.Frame) bool {
+			_, upload := f.(wire.Upload)
+			refused := upload && len(s.Dials()) == 1
+			if refused {
 				c.Send(wire.Refused{Round: 1, Reason: wire.Renew, RetryMillis: 7000})
-				return
 			}
-			s.Take(u)
-			c.Owe(1, u.Onion.ID())
-		})
+			return refused
+		}
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 		if dials := s.Dials(); len(dials) != 2 || s.Net.Deadline(1).Sub(dials[1].At) != 3*time.Second {
 			s.Errorf("dials: %v", dials)
 		}
 	})
-	playDatagrams(t, "every few hours", func(s *scenario) {
+	playBoth(t, "every few hours", func(s *scenario) {
 		s.start()
 		everyRound(s.T, s.Net, s.c, 1, uint64(4*time.Hour/gw.Period)+1)
 		dials := s.Dials()
@@ -263,46 +276,59 @@ func TestRenewingATicket(t *testing.T) {
 	})
 }
 
-// In a flood, only a client's home takes its upload, or its backup once home is known to be down.
-func TestAPlaceIsKeptThroughAFloodAndAFailure(t *testing.T) {
-	playBoth(t, "flood", func(s *scenario) {
-		var knownDown atomic.Bool
-		s.Script = func(c *gw.Conn, f wire.Frame) bool {
-			u, ok := f.(wire.Upload)
-			if !ok || u.Round == 1 || c.Gateway == 0 || (c.Gateway == 1 && knownDown.Load()) {
-				return false
-			}
-			retry := time.Second
-			if c.Gateway == 2 {
-				retry = time.Until(s.Net.Deadline(u.Round))
-			}
-			c.Send(wire.Refused{Round: u.Round, Reason: wire.Full, Open: u.Round, RetryMillis: uint32(retry.Milliseconds())})
-			return true
+// flood makes every upload an entrant, which wins the first draw that its gateway lives to hold.
+func (s *scenario) flood() {
+	s.Script = func(c *gw.Conn, f wire.Frame) bool {
+		u, ok := f.(wire.Upload)
+		if !ok || !time.Now().Before(s.Net.LastDraw(u.Round)) {
+			return false
 		}
-		s.after(53.9, func() { s.Set(0, gw.Down) })
-		s.after(57.5, func() { knownDown.Store(true) })
-		s.after(140, func() {
-			s.Set(0, gw.Up)
-			knownDown.Store(false)
-		})
 
-		s.start()
-		everyRound(s.T, s.Net, s.c, 1, 8)
-		if got := gatewaysOf[wire.Upload](s, 4); !slices.Equal(got, []int{1}) {
-			s.Errorf("while home was down, uploads went to %v", got)
+		c.Send(wire.Waiting{Round: u.Round, State: wire.Slow})
+		draw := s.Net.Draw(u.Round)
+		if time.Now().After(draw) {
+			draw = s.Net.LastDraw(u.Round)
 		}
-		if got := gatewaysOf[wire.Upload](s, 8); !slices.Equal(got, []int{0}) {
-			s.Errorf("when home was back, uploads went to %v", got)
+		time.AfterFunc(time.Until(draw), func() {
+			if s.Mode(c.Gateway) == gw.Up {
+				s.Take(u)
+				c.Accept(u.Round)
+				c.Owe(u.Round, u.Onion.ID())
+			}
+		})
+		return true
+	}
+}
+
+func TestAnEntrantInAFlood(t *testing.T) {
+	playBoth(t, "stays at its gateway", func(s *scenario) {
+		s.flood()
+		s.wantOutcome(-15, wire.Replied, gw.Latency)
+		if got := uploadsOf(s, 1); len(got) > 11 || slices.Max(got) != 0 || len(s.Dials()) != 1 {
+			s.Errorf("uploads went to %v, with %d dials", got, len(s.Dials()))
 		}
 	})
-	playBoth(t, "a newcomer tries elsewhere in the next round", func(s *scenario) {
-		s.onUpload(func(c *gw.Conn, u wire.Upload) {
-			c.Send(wire.Refused{Round: u.Round, Reason: wire.Full, Open: u.Round, RetryMillis: 10_000})
+	for _, before := range []float64{12, 8, 5, 4, 3, 2.5, 2.1, 2.001} {
+		playBoth(t, "gets in although its gateway is killed", func(s *scenario) {
+			s.flood()
+			s.after(-before, func() { s.Set(0, gw.Down) })
+			s.wantOutcome(-15, wire.Replied, gw.Latency)
 		})
+	}
+	playBoth(t, "that loses is told, and tries again in the next round", func(s *scenario) {
+		s.Script = func(c *gw.Conn, f wire.Frame) bool {
+			u, ok := f.(wire.Upload)
+			if ok && u.Round == 1 {
+				c.Send(wire.Refused{Round: 1, Reason: wire.Full, Open: 1})
+			}
+			return ok && u.Round == 1
+		}
 		out, err := s.deliver(-10)
-		if _, refused := errors.AsType[*session.RefusedError](err); refused == s.datagrams || out.Status == wire.Replied {
+		_, refused := errors.AsType[*session.RefusedError](err)
+		if refused == s.datagrams || (s.datagrams && out.Status != wire.NotIncluded) {
 			s.Errorf("got %v, %v", out.Status, err)
 		}
+		s.wantSeen(1, 1, 0)
 		everyRound(s.T, s.Net, s.c, 2, 3)
 	})
 }
@@ -368,6 +394,9 @@ func TestAnOutcomeSetsOffNothingAtOnce(t *testing.T) {
 	playBoth(t, "another round's claim waits", func(s *scenario) {
 		// Round 1 ends just before round 2's first claim can be due.
 		ends := s.Net.Deadline(2).Add(gw.AskAfter - time.Millisecond)
+		if !s.datagrams {
+			ends = s.Net.Deadline(2).Add(gw.AskAfter/8 - time.Millisecond)
+		}
 		s.Takes = func(round uint64) (time.Duration, bool) {
 			return ends.Sub(s.Net.Deadline(round)) + time.Duration(round-1)*10*time.Second, false
 		}
@@ -376,7 +405,8 @@ func TestAnOutcomeSetsOffNothingAtOnce(t *testing.T) {
 		time.Sleep(gw.Period / 10)
 
 		claims := gw.Seen[wire.Claim](s.World)
-		if got := claims[len(claims)-1].At.Sub(ends); got != gw.Period/20 {
+		next := slices.IndexFunc(claims, func(e gw.Event) bool { return e.At.After(ends) })
+		if got := claims[next].At.Sub(ends); got < gw.Period/20 || (s.datagrams && got != gw.Period/20) {
 			s.Errorf("a claim left %v after an outcome", got)
 		}
 	})

@@ -64,7 +64,7 @@ func testSpread(t *testing.T, datagrams bool) {
 		var held [4]int
 		for i, c := range all {
 			g := c.Status().Gateway
-			if held[g]++; i%3 != 0 && g != i%3 && g != 3 {
+			if held[g]++; !datagrams && i%3 != 0 && g != i%3 && g != 3 {
 				t.Errorf("a client went from gateway %d to %d for nothing", i%3, g)
 			}
 		}
@@ -83,8 +83,13 @@ func testSpread(t *testing.T, datagrams bool) {
 				t.Errorf("a move %v into round %d", e.At.Sub(w.Net.Opens(round)), round)
 			}
 		}
-		if moves, claims := len(w.Dials())-clients, len(gw.Seen[wire.Claim](w)); len(rounds) < 3 || moves > clients || claims > 0 {
-			t.Errorf("%d moves in %d rounds, and %d claims", moves, len(rounds), claims)
+		if moves := len(w.Dials()) - clients; len(rounds) < 3 || moves > clients {
+			t.Errorf("%d moves in %d rounds", moves, len(rounds))
+		}
+		for _, e := range gw.Seen[wire.Claim](w) {
+			if late := e.At.Sub(w.Net.Deadline(e.Frame.(wire.Claim).Round)); late > gw.Latency {
+				t.Errorf("a claim %v after the deadline", late)
+			}
 		}
 	})
 }

@@ -21,9 +21,9 @@ import (
 func FuzzGatewayStream(f *testing.F) {
 	n, founders := nt.Found()
 	keys := nt.Keys(n, 1)
-	greeting := wire.Append(nil, wire.Announce{Announcement: nt.Announce(keys, founders)})
+	greeting := wire.Append(wire.Append(nil, wire.Ticket{}), wire.Announce{Announcement: nt.Announce(keys, founders)})
 	for _, fr := range []wire.Frame{
-		wire.Ticket{Edition: 9}, wire.Refused{Round: 1, Reason: wire.Full, RetryMillis: 1},
+		wire.Ticket{Edition: 9}, wire.Sealed(make([]byte, 100)), wire.Refused{Round: 1, Reason: wire.Full, RetryMillis: 1},
 		wire.Accepted{Round: 1}, wire.Waiting{Round: 1, State: wire.CutOff}, wire.Waiting{Round: 1, State: wire.Stalled},
 		wire.Refused{Round: 1, Reason: wire.Late, Open: 2}, wire.Refused{Round: 1, Reason: wire.Closed},
 	} {
@@ -52,14 +52,13 @@ func FuzzGatewayStream(f *testing.F) {
 			c := session.New(session.Config{Net: n, Dial: dial, Observe: func(out bool, _ int, fr wire.Frame) {
 				claim, _ := fr.(wire.Claim)
 				_, poll := fr.(wire.Poll)
-				_, shown := fr.(wire.Ticket)
-				if out && (poll || shown) {
+				if out && poll {
 					others++
 				}
 				if out && others > 128 {
-					t.Errorf("%d polls and tickets", others)
+					t.Errorf("%d polls", others)
 				}
-				if !out || poll || shown {
+				if !out || poll {
 					return
 				}
 				if sent++; sent > 64 || fr != (wire.Upload{Round: 1, Onion: anOnion}) && (claim.Round != 1 || claim.ID != anOnion.ID()) {

@@ -90,9 +90,31 @@ func (s *scenario) wantRefusal(seconds float64, want wire.Reason) {
 	}
 }
 
+// claims lists the claims that a fault or a slow round has caused. It leaves out those that every
+// round has, and checks their number: one hedged claim, or up to two early ones over TLS.
+func (s *scenario) claims() []gw.Event {
+	s.Helper()
+	dials := s.Dials()
+	routine := map[uint64]int{}
+	return slices.DeleteFunc(gw.Seen[wire.Claim](s.World), func(e gw.Event) bool {
+		round := e.Frame.(wire.Claim).Round
+		since := e.At.Sub(s.Net.Deadline(round))
+		followsDial := slices.ContainsFunc(dials, func(d gw.Event) bool { return d.At.Equal(e.At) })
+		liveness := !e.Datagram && !followsDial && since >= gw.AskAfter/8 && since <= gw.Period/5*9/8
+		if !e.Hedged && !liveness {
+			return false
+		}
+		routine[round]++
+		if routine[round] > 2 || (e.Hedged && routine[round] > 1) {
+			s.Errorf("round %d had %d routine claims", round, routine[round])
+		}
+		return true
+	})
+}
+
 func (s *scenario) wantSeen(dials, uploads, claims int) {
 	s.Helper()
-	got := [...]int{len(s.Dials()), len(gw.Seen[wire.Upload](s.World)), len(gw.Seen[wire.Claim](s.World))}
+	got := [...]int{len(s.Dials()), len(gw.Seen[wire.Upload](s.World)), len(s.claims())}
 	if want := [...]int{dials, uploads, claims}; got != want {
 		s.Errorf("dials, uploads and claims: got %v, want %v", got, want)
 	}
@@ -106,7 +128,7 @@ func (s *scenario) wantSeen(dials, uploads, claims int) {
 // wantSeenAtMost is wantSeen with an upper limit on the claims.
 func (s *scenario) wantSeenAtMost(dials, uploads, claims int) {
 	s.Helper()
-	s.wantSeen(dials, uploads, min(claims, len(gw.Seen[wire.Claim](s.World))))
+	s.wantSeen(dials, uploads, min(claims, len(s.claims())))
 }
 
 // onUpload scripts gateway 0's handling of uploads.
@@ -395,19 +417,18 @@ func TestAnIdleSessionStaysInTouch(t *testing.T) {
 	})
 }
 
-func TestAClientGoesBackToItsGateway(t *testing.T) {
-	playBoth(t, "down for one round", func(s *scenario) {
-		s.after(1, func() { s.Set(0, gw.Down) })
-		s.after(20, func() { s.Set(0, gw.Up) })
-		s.start()
-		for r := uint64(1); r <= 40; r++ {
-			s.at(float64(r)*30 - 40)
-			if out, err := s.c.Deliver(s.Context(), r, &anOnion); err != nil || out.Status != wire.Replied {
-				s.Fatalf("round %d: %v, %v", r, out.Status, err)
-			}
+// Promise: a paused or dead gateway costs a datagram client nothing, and a TLS client under 3 s.
+func TestAGatewayFailsAfterTheDeadline(t *testing.T) {
+	for name, mode := range map[string]gw.Mode{"paused": gw.Paused, "killed": gw.Down} {
+		for tenths := 1; tenths < 40; tenths += 2 {
+			playBoth(t, name, func(s *scenario) {
+				s.after(float64(tenths)/10, func() { s.Set(0, mode) })
+				within := gw.Latency
+				if !s.datagrams {
+					within += 3 * time.Second
+				}
+				s.wantOutcome(-10, wire.Replied, within)
+			})
 		}
-		if got := s.c.Status().Gateway; got != 0 {
-			s.Errorf("it is at gateway %d", got)
-		}
-	})
+	}
 }

@@ -27,7 +27,6 @@ func TestOneSlowAnswerDoesNotDrawOutTheFirstClaims(t *testing.T) {
 			now = a.Until
 		case a.Kind == core.Dial && sent == 0:
 			m.Connected(now)
-		case a.Kind == core.Write:
 			m.Receive(now, new(m.Stream()), known)
 		case a.Kind == core.Send:
 			sent++
@@ -35,7 +34,7 @@ func TestOneSlowAnswerDoesNotDrawOutTheFirstClaims(t *testing.T) {
 			if _, ok := m.Frame(a).(wire.Claim); ok {
 				claims = append(claims, now)
 			}
-			m.AppendDatagram(nil, a, id)
+			m.AppendRequest(nil, a, id)
 			if sent == 1 {
 				now = now.Add(1200 * time.Millisecond)
 				_, from, _ := m.Open(now, ticket.AppendResponse(nil, &known.Key, a.Gateway, id, wire.Append(nil, known)))

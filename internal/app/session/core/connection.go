@@ -85,8 +85,10 @@ func (m *Machine) greeted() {
 	m.unannounced = 0
 	m.sentAt = m.now
 	m.renewAt = m.now + renewalInterval + m.draw(m.now, renewalInterval, saltRenewal)
-	if m.blocked == 0 {
-		m.end(m.asking(probe)) // it had the old ticket, whose key may be gone
+	for k := range m.requests {
+		if r := &m.requests[k]; m.transport(r) == Write || (r.asks == probe && m.blocked == 0) {
+			m.restart(r)
+		}
 	}
 	m.startProbe(probeTries)
 }
@@ -235,15 +237,17 @@ func (m *Machine) pause() {
 		quickTries = 0
 	}
 
-	c.pause = m.backoff(period/75, period/75, 0)
-	if c.failures >= quickTries {
-		c.pause = m.backoff(period/15, period/2, c.failures-quickTries)
-	}
-	// The pause is the only random part of dialing. Without a wide spread, clients that timed
-	// out together would keep dialing together.
-	c.pause -= m.draw(m.now, c.pause/2, saltPause)
 	// During a hold, the moment at which a failure was noticed may depend on secret work.
 	c.since = max(m.now, m.holdUntil)
+	lot := m.random(c.since, saltJitter)
+	c.pause = Backoff(period/75, period/75, 0, lot)
+	if c.failures >= quickTries {
+		c.pause = Backoff(period/15, period/2, c.failures-quickTries, lot)
+	}
+
+	// The pause is the only random part of dialing. Without a wide spread, clients that timed
+	// out together would keep dialing together.
+	c.pause -= m.draw(c.since, c.pause/2, saltPause)
 }
 
 // pauseEnd shrinks the pause with the time that a waiting onion has left, so that backing

@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"maps"
 	"math/rand/v2"
 	"runtime"
@@ -37,7 +38,7 @@ type client struct {
 	now time.Time
 
 	key ticket.ClientKey // of its newest ticket
-	ids uint8
+	ids uint32
 }
 
 func newClient(n *netconf.Network, tlsOnly bool) *client {
@@ -64,24 +65,22 @@ func (c *client) failDial() int {
 	return a.Gateway
 }
 
+// connect completes the next dial, and its greeting.
 func (c *client) connect() {
 	c.until(core.Dial)
 	c.Connected(c.now)
-	c.until(core.Write)
-}
-
-func (c *client) receive(frames ...wire.Frame) {
-	for _, f := range frames {
-		from := c.Stream()
-		c.Receive(c.now, &from, f)
-	}
+	c.Receive(c.now, new(c.Stream()), c.newTicket())
 }
 
 // serve has the connected gateway accept an onion and send its outcome.
 func (c *client) serve(round uint64) {
 	c.Deliver(c.now, round, &anOnion)
-	c.until(core.Write)
-	c.receive(wire.Ticket{Home: wire.NoGateway}, wire.Accepted{Round: round}, wire.Outcome{Round: round, Status: wire.Replied})
+	c.answer(c.until(core.Write), wire.Accepted{Round: round}, wire.Outcome{Round: round, Status: wire.Replied})
+}
+
+// answer sends a request, and receives its response at once.
+func (c *client) answer(a core.Action, frames ...wire.Frame) {
+	c.take(c.seal(a, nil).answer(frames...))
 }
 
 func TestGatewaysOnAFailedHostAreAvoided(t *testing.T) {
@@ -149,6 +148,7 @@ func TestAWaitingOnionShortensThePause(t *testing.T) {
 	c.now = n.Deadline(round).Add(-10 * time.Second)
 	c.failDial()
 	failed := c.now
+	c.until(core.HangUp)
 	pause := c.Next(failed).Until.Sub(failed)
 
 	c.Deliver(failed, round, &anOnion)
@@ -158,26 +158,63 @@ func TestAWaitingOnionShortensThePause(t *testing.T) {
 	}
 }
 
-func TestAConnectionMadeInAStormIsKeptUntilItIsOver(t *testing.T) {
+// A TLS client leaves a gateway that works only to renew its ticket.
+func TestAWorkingConnectionIsKeptForHours(t *testing.T) {
 	n := network(3)
-	for range 100 {
+	for range 20 {
 		c := newClient(n, true)
 		c.now = c.until(core.Dial).Until
 		c.Disconnected(c.now)
-		timedOut := c.now
 		c.connect()
-		c.receive(wire.Ticket{Home: wire.NoGateway})
+		connected := c.now
 
 		for a := c.Next(c.now); a.Kind != core.HangUp; a = c.Next(c.now) {
 			if a.Kind == core.Wait {
 				c.now = a.Until
 			} else {
-				c.receive(wire.Ticket{Home: wire.NoGateway})
+				c.answer(a, c.newTicket())
 			}
 		}
-		if stayed := c.now.Sub(timedOut); stayed < 4*gw.Period || stayed > 6*gw.Period || c.failDial() != 0 {
-			t.Fatalf("it left after %v", stayed)
+		stayed := c.now.Sub(connected)
+		into := c.now.Sub(n.Opens(n.RoundAt(c.now)))
+		if stayed < 2*time.Hour-gw.Period || stayed > 4*time.Hour+gw.Period || into < gw.Period/4 || into > gw.Period*3/10 {
+			t.Fatalf("it left after %v, %v into a round", stayed, into)
 		}
+	}
+}
+
+// A client that is only ever refused once kept the backoff of an earlier outage, and then
+// paused for many seconds before it could claim.
+func TestAConnectionThatLastsResetsTheBackoff(t *testing.T) {
+	c := newClient(network(3), true)
+	for range 10 {
+		c.failDial()
+	}
+	c.connect()
+	c.now = c.now.Add(2 * gw.Period)
+	c.Disconnected(c.now)
+
+	failed := c.now
+	c.until(core.Dial)
+	if took := c.now.Sub(failed); took > time.Second/2 {
+		t.Errorf("it dialed after %v", took)
+	}
+}
+
+// If clients kept their order for ever, a gateway that had failed would stay empty.
+func TestClientsFillAGatewayThatHasComeBack(t *testing.T) {
+	const clients, rounds = 600, 100
+	n := network(3)
+	var held [3]int
+	for range clients {
+		c := newDatagramClient(n) // at gateway 0
+		for round := range uint64(rounds) {
+			c.Hold(n.Deadline(round))
+		}
+		held[c.Status(c.now).Gateway]++
+	}
+	if slices.Min(held[:]) < 130 { // 191 and more, give or take 12
+		t.Errorf("the gateways hold %v", held)
 	}
 }
 
@@ -189,11 +226,12 @@ func TestClientsDoNotAllLeaveAtOnceForLackOfAnnouncements(t *testing.T) {
 	for range 300 {
 		c := newClient(n, true)
 		c.connect()
-		for a := (core.Action{Kind: core.Write}); a.Kind != core.HangUp; a = c.Next(c.now) {
+		c.Want(c.now, 1)
+		for a := c.Next(c.now); a.Kind != core.HangUp; a = c.Next(c.now) {
 			if a.Kind == core.Wait {
 				c.now = a.Until
 			} else {
-				c.receive(wire.Waiting{Round: a.Round, State: wire.Slow})
+				c.answer(a, wire.Waiting{Round: a.Round, State: wire.Slow})
 			}
 			c.Want(c.now, n.RoundAt(c.now))
 		}
@@ -229,6 +267,9 @@ func storm(clients, gateways, perSecond, backlog int) (done []time.Duration) {
 				m.Disconnected(at)
 			}
 			a := m.Next(at)
+			if a.Kind == core.HangUp {
+				a = m.Next(at)
+			}
 			wait := a.Until.Sub(at)
 			dialing[m] = a.Kind == core.Dial
 
@@ -263,23 +304,27 @@ func TestAStormConverges(t *testing.T) {
 	}
 }
 
-// A sent is a datagram as a gateway sees it.
+// A sent is a request as a gateway sees it.
 type sent struct {
 	core.Action
-	id  ticket.RequestID
-	key ticket.ClientKey
+	id   ticket.RequestID
+	key  ticket.ClientKey
+	size int
 }
 
 func (c *client) newTicket() wire.Ticket {
 	c.key[0]++
-	return wire.Ticket{Home: 0, Backup: 1, Key: c.key, Ticket: ticket.Ticket{c.key[0]}}
+	return wire.Ticket{Key: c.key, Ticket: ticket.Ticket{c.key[0]}}
 }
 
 // send waits for the next datagram.
-func (c *client) send(buffer []byte) sent {
+func (c *client) send(buffer []byte) sent { return c.seal(c.until(core.Send), buffer) }
+
+func (c *client) seal(a core.Action, buffer []byte) sent {
 	c.ids++
-	s := sent{Action: c.until(core.Send), id: ticket.RequestID{c.ids}}
-	s.key[0] = c.AppendDatagram(buffer[:0], s.Action, s.id)[0] // these tickets are their keys
+	s := sent{Action: a, key: c.Key(a)}
+	binary.BigEndian.PutUint32(s.id[:], c.ids)
+	s.size = len(c.AppendRequest(buffer[:0], a, s.id))
 	return s
 }
 
@@ -308,27 +353,90 @@ func (c *client) take(datagram []byte) (ended int) {
 
 func newDatagramClient(n *netconf.Network) *client {
 	c := newClient(n, false)
-	c.connect()
-	c.receive(c.newTicket())
-	c.take(c.send(nil).answer(c.newTicket()))
-	c.until(core.HangUp)
+	c.useDatagrams()
 	return c
 }
 
-func TestAnUploadAlternatesBetweenHomeAndBackupBeforeOthers(t *testing.T) {
-	c := newDatagramClient(network(3))
-	c.Deliver(c.now, 1, &anOnion)
-	var got []int
-	for len(got) < 7 {
-		s := c.send(nil)
-		if _, upload := c.Frame(s.Action).(wire.Upload); upload {
-			got = append(got, s.Gateway)
-		} else {
-			c.take(s.answer(wire.Waiting{Round: 2, State: wire.Slow}))
+func (c *client) useDatagrams() {
+	c.connect()
+	c.take(c.send(nil).answer(c.newTicket()))
+	c.until(core.HangUp)
+}
+
+func TestAnUploadIsRepeatedOnceAndThenTriesEveryHostInTurn(t *testing.T) {
+	n := network(4, "a:1", "a:2", "b:1", "b:2")
+	for range 100 {
+		c := newDatagramClient(n)
+		c.Deliver(c.now, 1, &anOnion)
+		var got []int
+		for len(got) < 5 {
+			s := c.send(nil)
+			if _, upload := c.Frame(s.Action).(wire.Upload); upload {
+				got = append(got, s.Gateway)
+			} else {
+				c.take(s.answer(wire.Waiting{Round: 2, State: wire.Slow}))
+			}
+		}
+		if got[0] != 0 || got[1] != 0 || got[2] < 2 || got[3] != 1 || got[2]+got[4] != 2+3 {
+			t.Fatalf("uploads went to %v", got)
 		}
 	}
-	if want := []int{0, 0, 1, 0, 1, 2, 0}; !slices.Equal(got, want) {
-		t.Errorf("uploads went to %v, want %v", got, want)
+}
+
+// Promise: the hedged claim's time depends only on the clock, and its ticket links nothing new.
+func TestTheHedgedClaim(t *testing.T) {
+	n := network(3, "a:1", "a:2", "b:1")
+	for seed := range uint64(50) {
+		var times []time.Time
+		for _, delay := range []time.Duration{0, 100 * time.Millisecond, time.Second} {
+			c := &client{Machine: core.New(core.Config{Net: n, Seed: seed}, n.Genesis), now: n.Genesis}
+			c.useDatagrams()
+			c.Deliver(c.now, 1, &anOnion)
+			upload := c.send(nil)
+			c.now = c.now.Add(delay)
+			c.take(upload.answer(wire.Accepted{Round: 1, AskAfterMillis: 5000}, c.newTicket()))
+
+			hedge := c.send(nil)
+			times = append(times, c.now)
+			if !hedge.Hedged || hedge.Gateway != 2 || hedge.key != upload.key || hedge.size != wire.HedgeDatagram || upload.size != wire.UploadDatagram {
+				t.Fatalf("after %+v it sent %+v", upload, hedge)
+			}
+			if backstop := c.send(nil); backstop.Hedged || backstop.key != c.key || backstop.size != wire.ClaimDatagram {
+				t.Fatalf("with no outcome it sent %+v", backstop)
+			}
+			if c.take(hedge.answer(wire.Outcome{Round: 1, Status: wire.Replied})) != 1 {
+				t.Fatal("the second gateway's copy did not end the request")
+			}
+		}
+
+		before := n.Deadline(1).Sub(times[0])
+		if before < 0 || before > gw.Period/10 || len(slices.Compact(times)) != 1 {
+			t.Fatalf("it hedged at %v", times)
+		}
+	}
+}
+
+// Promise: whoever breaks a connection just after an outcome learns nothing from when it is closed.
+func TestAFailureDuringAHoldIsAnsweredWhenTheHoldEnds(t *testing.T) {
+	n := network(3)
+	var dials []time.Time
+	for _, noticed := range []time.Duration{272 * time.Microsecond, 456 * time.Microsecond, time.Second} {
+		c := &client{Machine: core.New(core.Config{Net: n, TLSOnly: true, Seed: 1}, n.Genesis), now: n.Genesis}
+		c.connect()
+		c.serve(1)
+		served := c.now
+		c.now = c.now.Add(noticed)
+		c.Disconnected(c.now)
+
+		c.until(core.HangUp)
+		if got := c.now.Sub(served); got != gw.Period/20 {
+			t.Errorf("it hung up %v after the outcome", got)
+		}
+		c.until(core.Dial)
+		dials = append(dials, c.now)
+	}
+	if len(slices.Compact(slices.Clone(dials))) != 1 {
+		t.Errorf("it dialed at %v", dials)
 	}
 }
 
@@ -364,7 +472,7 @@ func TestAnOutcomeEndsARequestOnceAndOnlyIfAuthentic(t *testing.T) {
 	}
 }
 
-// The ticket that comes with Accepted records the client's place. One from a poll that was
+// The ticket that comes with Accepted records the client's admission. One from a poll that was
 // sent earlier does not.
 func TestALateOrReplayedTicketReplacesNoNewerOne(t *testing.T) {
 	c := newDatagramClient(network(3))
@@ -378,8 +486,8 @@ func TestALateOrReplayedTicketReplacesNoNewerOne(t *testing.T) {
 	c.take(upload.answer(wire.Accepted{Round: 1}, c.newTicket()))
 	c.take(late)
 	c.take(repeated)
-	if got := c.send(nil).key; got != c.key {
-		t.Errorf("it uses ticket %d of %d", got[0], c.key[0])
+	if got, _ := c.Ticket(); got.Key != c.key {
+		t.Errorf("it uses ticket %d of %d", got.Key[0], c.key[0])
 	}
 }
 
@@ -435,7 +543,7 @@ func FuzzAnswers(f *testing.F) {
 	n := network(3)
 	for _, answer := range []wire.Frame{
 		wire.Accepted{Round: 1}, wire.Waiting{Round: 1, State: wire.CutOff}, wire.Waiting{Round: 1, State: wire.Stalled},
-		wire.Outcome{Round: 1, Status: wire.Replied}, wire.Ticket{Edition: 9, From: 1 << 63, Home: 7, Backup: 9},
+		wire.Outcome{Round: 1, Status: wire.Replied}, wire.Ticket{Edition: 9, From: 1 << 63},
 		wire.Refused{Round: 1, Reason: wire.Full}, wire.Refused{Round: 1, Reason: wire.Renew}, wire.Refused{Round: 1, Reason: wire.Late},
 	} {
 		f.Add(wire.Append(nil, answer), wire.Append(nil, wire.Waiting{Round: 1, State: wire.Slow}), []byte{1, 0, 2, 1, 1})
@@ -459,10 +567,9 @@ func FuzzAnswers(f *testing.F) {
 				if u, ok := c.Frame(a).(wire.Upload); ok && !bytes.Equal(u.Onion[:], anOnion[:]) {
 					t.Fatal("it uploaded other bytes")
 				}
-				id := ticket.RequestID{byte(actions), byte(actions >> 8)}
-				key := ticket.ClientKey{c.AppendDatagram(nil, a, id)[0]}
+				s := c.seal(a, nil)
 				frames := [][]byte{nil, first, second}[order[actions%len(order)]%3]
-				ended += c.take(ticket.AppendResponse(nil, &key, a.Gateway, id, frames))
+				ended += c.take(ticket.AppendResponse(nil, &s.key, a.Gateway, s.id, frames))
 			}
 		}
 	})

@@ -28,15 +28,14 @@ func TestAKeyIsGivenUpIfNoHandshakeRenewsIt(t *testing.T) {
 			now = a.Until
 		case a.Kind == core.Dial && now.Equal(start):
 			m.Connected(now)
+			m.Receive(now, new(m.Stream()), known)
 		case a.Kind == core.Dial:
 			m.Disconnected(now)
-		case a.Kind == core.Write:
-			m.Receive(now, new(m.Stream()), known)
 		case a.Kind == core.Send:
 			sent++
 			lastDatagram = now.Sub(start)
 			id := ticket.RequestID{byte(sent), byte(sent >> 8)}
-			m.AppendDatagram(nil, a, id)
+			m.AppendRequest(nil, a, id)
 			_, from, _ := m.Open(now, ticket.AppendResponse(nil, &known.Key, a.Gateway, id, wire.Append(nil, known)))
 			m.Receive(now, &from, known)
 		}

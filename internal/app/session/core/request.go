@@ -81,10 +81,9 @@ func (m *Machine) eachRequest(step func(*request) Action) (a Action) {
 	return a
 }
 
-// start adds a request, which is due at once. Pointers to other requests become invalid.
+// start adds a request. Pointers to other requests become invalid.
 func (m *Machine) start(r request) *request {
-	r.due = m.now
-	r.gateway = m.order[0]
+	m.restart(&r)
 	m.requests = append(m.requests, r)
 	return &m.requests[len(m.requests)-1]
 }
@@ -139,7 +138,7 @@ func (m *Machine) Want(now time.Time, round uint64) {
 
 	r.round = round
 	if !r.awaiting {
-		r.due = max(m.now, m.deadline(round)-2*m.net.Period)
+		r.due = max(m.now+pollDelay, m.deadline(round)-2*m.net.Period)
 	}
 }
 
@@ -174,7 +173,7 @@ func (m *Machine) startPolls() {
 
 func (m *Machine) startProbe(tries uint8) {
 	if m.hasTicket && !m.tlsOnly && m.asking(probe) == nil {
-		m.start(request{asks: probe, misses: probeTries - tries})
+		m.start(request{asks: probe}).misses = probeTries - tries
 	}
 }
 
@@ -226,8 +225,6 @@ func (m *Machine) stepRequest(r *request) Action {
 	case transport == Send && r.unhedged && m.reached(m.hedgeAt(r.round)):
 		r.unhedged = false
 		return Action{Kind: Send, asks: claim, Hedged: true, Gateway: int(m.second(r.gateway)), Round: r.round}
-	case transport == Write && !r.onStream && (r.forOnion() || r.awaiting):
-		m.restart(r)
 	}
 	if !m.reached(r.due) {
 		return Action{}
@@ -288,8 +285,11 @@ func (m *Machine) restart(r *request) {
 	r.onStream = false
 	r.awaiting = false
 	r.misses = 0
-	r.due = m.now
 	r.gateway = m.order[0]
+	r.due = m.now
+	if !r.forOnion() {
+		r.due += pollDelay
+	}
 }
 
 func (m *Machine) transmit(r *request) Action {
@@ -344,7 +344,12 @@ func (m *Machine) wait(r *request) {
 		r.due = m.claimAt(r)
 	default:
 		// The outstanding rounds share one rate, so that a stall does not multiply it.
-		rounds := time.Duration(len(m.requests))
+		var rounds time.Duration
+		for k := range m.requests {
+			if m.requests[k].forOnion() {
+				rounds++
+			}
+		}
 		r.due = m.now + m.backoff(rounds*period/10, min(rounds*m.maxInterval(), period), r.waits)
 		if m.now >= m.deadline(r.round)+m.askAfter {
 			increment(&r.waits)

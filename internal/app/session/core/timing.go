@@ -14,6 +14,9 @@ const never instant = math.MaxInt64
 const (
 	// minTimeout is the shortest wait for the answer to a datagram.
 	minTimeout = 250 * time.Millisecond
+	// pollDelay comes before a first poll. The announcements of a greeting are right behind its
+	// ticket, and must be read before a poll asks for them or a probe ends the connection.
+	pollDelay = 5 * time.Millisecond
 	// idlePeriods is how long a client may send nothing before it polls. That keeps its
 	// connection open and its ticket fresh.
 	idlePeriods = 2
@@ -61,13 +64,14 @@ func (m *Machine) timeout(r *request) time.Duration {
 	if r.misses < quickTries {
 		limit = max(m.net.Period/20, 2*minTimeout)
 	}
+	timeout := max(first, m.backoff(first, limit, r.misses))
 	if r.asks != upload {
-		return max(min(first, limit), m.backoff(first, limit, r.misses))
+		return min(timeout, limit)
 	}
 
 	// Uploads get quicker as the deadline nears, so that there is time for more tries.
 	left := m.deadline(r.round) - m.now
-	return max(min(m.backoff(first, max(first, limit), r.misses+1), left/3), m.rtt*3/2, minTimeout)
+	return max(min(timeout, left/3), m.rtt*3/2, minTimeout)
 }
 
 // measureRTT takes the time that an immediate answer took.

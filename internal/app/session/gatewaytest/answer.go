@@ -12,7 +12,7 @@ import (
 const AskAfter = Latency*5/4 + 600*time.Millisecond
 
 func (c *Conn) handle(f wire.Frame) {
-	if c.w.mode(c.Gateway) != Up {
+	if c.w.Mode(c.Gateway) != Up {
 		return
 	}
 	c.w.record(Event{Gateway: c.Gateway, Frame: f, Datagram: c.Datagram, Hedged: c.Hedged})

@@ -166,7 +166,8 @@ func (w *World) Set(gateway int, m Mode) {
 	}
 }
 
-func (w *World) mode(gateway int) Mode {
+// Mode returns a gateway's health.
+func (w *World) Mode(gateway int) Mode {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.modes[gateway]

@@ -49,7 +49,7 @@ func (c *Conn) Send(frames ...wire.Frame) {
 	for _, f := range frames {
 		data = wire.Append(data, f)
 	}
-	if len(data) == 0 || c.w.mode(c.Gateway) != Up {
+	if len(data) == 0 || c.w.Mode(c.Gateway) != Up {
 		return
 	}
 	if c.request == nil {
@@ -92,7 +92,7 @@ func (w *World) gatewayAt(address string) int {
 func (w *World) Dial(_ context.Context, _, address string) (net.Conn, error) {
 	g := w.gatewayAt(address)
 	w.record(Event{Gateway: g})
-	if g < 0 || w.mode(g) == Down || w.ctx.Err() != nil {
+	if g < 0 || w.Mode(g) == Down || w.ctx.Err() != nil {
 		return nil, errors.New("connection refused")
 	}
 
@@ -100,7 +100,7 @@ func (w *World) Dial(_ context.Context, _, address string) (net.Conn, error) {
 	c := &Conn{Gateway: g, w: w, stream: &stream{out: make(chan []byte, 4096)}}
 	c.ctx, c.Close = context.WithCancel(w.ctx)
 	context.AfterFunc(c.ctx, func() { far.Close() })
-	if w.mode(g) != Paused {
+	if w.Mode(g) != Paused {
 		config := &tls.Config{Certificates: []tls.Certificate{w.certificate(g)}, NextProtos: []string{wire.ALPN}, SessionTicketsDisabled: true}
 		w.tasks.Go(func() { c.serve(tls.Server(far, config)) })
 	}
