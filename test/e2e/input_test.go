@@ -15,59 +15,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
-
-// A raw is a client that sends arbitrary bytes.
-type raw struct {
-	net.Conn
-	b *fixture
-}
-
-func (b *fixture) dial(gateway int) raw {
-	conn, err := session.TLS(b.Net, new(net.Dialer).DialContext)(b.t.Context(), gateway)
-	b.must(err)
-	conn.SetDeadline(b.Net.Deadline(b.round + 1))
-	b.t.Cleanup(func() { conn.Close() })
-	return raw{conn, b}
-}
-
-func (r raw) send(f wire.Frame) raw {
-	r.Write(wire.Append(nil, f))
-	return r
-}
-
-// next returns the next frame that is an answer.
-func (r raw) next() (wire.Frame, error) {
-	for {
-		switch f, err := wire.Read(r); f.(type) {
-		case wire.Announce, wire.Waiting, wire.Ticket:
-		default:
-			return f, err
-		}
-	}
-}
-
-func expect[T wire.Frame](r raw) T {
-	r.b.t.Helper()
-	f, err := r.next()
-	got, ok := f.(T)
-	if !ok {
-		r.b.t.Fatalf("got %T %+v, %v; want %T", f, f, err, got)
-	}
-	return got
-}
-
-func (r raw) refused(why wire.Reason) {
-	r.b.t.Helper()
-	if got := expect[wire.Refused](r); got.Reason != why {
-		r.b.t.Errorf("refused as %v, want %v", got.Reason, why)
-	}
-}
 
 // Bad uploads get a clear refusal, and cost neither the round nor an honest message.
 func TestBadUploads(t *testing.T) {
@@ -77,13 +29,17 @@ func TestBadUploads(t *testing.T) {
 	delivered := b.talk(5)
 	junk := wire.Upload{Round: b.round}
 	rand.Read(junk.Onion[:])
-	good := wire.Append(nil, junk)
+	sealed := wire.Append(nil, wire.Sealed{0})
 
 	for _, bad := range [][]byte{
-		append([]byte{good[0], 0xff, 0xff}, make([]byte, 100)...), // oversized
-		{good[0], 0, 1, 0},                // too short
-		{0x7f, 0, 0},                      // no such type
-		wire.Append(nil, wire.Accepted{}), // not a client's frame
+		append([]byte{sealed[0], 0xff, 0xff}, make([]byte, 100)...), // oversized
+		sealed,                                   // too short
+		{0x7f, 0, 0},                             // no such type
+		wire.Append(nil, wire.Accepted{}),        // not a client's frame
+		wire.Append(nil, junk),                   // not sealed
+		wire.Append(nil, make(wire.Sealed, 431)), // not authentic
+		b.dial(0).seal(wire.Accepted{}),          // authentic, but not a request
+		b.dial(1).seal(junk),                     // for another gateway
 	} {
 		r := b.dial(0)
 		r.Write(bad)
@@ -97,22 +53,23 @@ func TestBadUploads(t *testing.T) {
 	b.dial(0).send(wire.Claim{Round: 1 << 63}).refused(wire.Early)
 
 	flood := b.dial(0)
-	flood.Write(bytes.Repeat(wire.Append(nil, wire.Upload{}), 65))
+	flood.Write(bytes.Repeat(flood.seal(wire.Upload{}), 65))
 	for last := wire.Late; last != wire.Flooding; {
 		last = expect[wire.Refused](flood).Reason
 	}
 
 	first, replay, zeros := b.dial(0).send(junk), b.dial(1).send(junk), b.dial(1).send(wire.Upload{Round: b.round})
-	for _, r := range []raw{first, replay, zeros} {
+	for _, r := range []*raw{first, replay, zeros} {
 		expect[wire.Accepted](r)
 	}
 	first.send(wire.Upload{Round: b.round}).refused(wire.Second)
 
 	// The last byte comes after the deadline.
 	late, slow := wire.Upload{Round: b.round, Onion: onion.Onion{1}}, b.dial(0)
-	slow.Write(wire.Append(nil, late)[:len(good)-1])
+	request := slow.seal(late)
+	slow.Write(request[:len(request)-1])
 	time.Sleep(time.Until(b.Net.Deadline(b.round).Add(time.Millisecond)))
-	slow.Write([]byte{0})
+	slow.Write(request[len(request)-1:])
 	slow.refused(wire.Late)
 
 	delivered()

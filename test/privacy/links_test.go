@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -123,60 +125,98 @@ func (w *wiretap) play(ctx context.Context, who crowd, last uint64) (played, err
 }
 
 // visit runs client k's round. Its byte count excludes the frames that depend only on
-// timing: announcements, waiting frames, and the receipt with its ticket, which may come too late.
+// timing: the greeting, waiting frames, and the receipt with its ticket, which may come too late.
 func (w *wiretap) visit(ctx context.Context, v *visit, round uint64, k int, secret *[32]byte, knocks bool) (met bool, err error) {
 	n, m := w.cluster.Net, new(meter)
+	gateway := k / 2 % len(n.Newest().Positions[0].Gateways)
 	conn, err := session.TLS(n, func(ctx context.Context, network, address string) (_ net.Conn, err error) {
 		m.Conn, err = new(net.Dialer).DialContext(ctx, network, address)
 		return m, err
-	})(ctx, k/2%len(n.Newest().Positions[0].Gateways))
+	})(ctx, gateway)
 	if err != nil {
 		return false, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	m.take()
+	var route *onion.Route
 	var drop onion.Drop
 	var keys onion.ReplyKeys
-	ticketsDue := 0
+	var greeting wire.Ticket
 	frames := bufio.NewReaderSize(conn, 1<<15)
 	for done := false; !done || frames.Buffered() > 0; {
 		f, err := wire.Read(frames)
 		if err != nil {
 			return false, err
 		}
+		size := len(wire.Append(nil, f))
+
 		switch f := f.(type) {
-		case wire.Announce:
-			if f.Keys.Round == round && v.up == 0 {
-				route, upload := nt.Must(n.Route(f.Announcement)), wire.Upload{Round: round}
-				drop = route.Drop(secret, k%2 == 0)
-				core := drop.Seal(new(onion.Payload))
-				if knocks {
-					core = knock(route, rand.Reader)
-				}
-				upload.Onion, keys, _ = route.Wrap(&core, rand.Reader)
-				v.up, _ = conn.Write(wire.Append(nil, upload))
+		case wire.Ticket:
+			if greeting != (wire.Ticket{}) {
+				return false, errors.New("a client got a second greeting")
 			}
-		case wire.Outcome:
-			body, genuine := keys.Open(f.Reply)
+			greeting = f
+		case wire.Announce:
+			if f.Keys.Round == round {
+				route = nt.Must(n.Route(f.Announcement))
+			}
+		case wire.Sealed:
+			outcome, err := readResponse(f, &greeting.Key, gateway)
+			if err != nil {
+				return false, err
+			}
+			if outcome == nil {
+				break
+			}
+			body, genuine := keys.Open(outcome.Reply)
 			if _, met = drop.Open(body); !genuine {
-				return false, fmt.Errorf("a client was told: %v", f.Status)
+				return false, fmt.Errorf("a client was told: %v", outcome.Status)
 			}
 			done = true
 			continue
-		case wire.Waiting:
-		case wire.Accepted:
-			ticketsDue++
-		case wire.Ticket:
-			ticketsDue--
-			if ticketsDue < 0 {
-				return false, errors.New("a client got a ticket without a receipt")
-			}
 		default:
 			return false, fmt.Errorf("a client got %+v", f)
 		}
-		v.down -= len(wire.Append(nil, f))
+		v.down -= size
+
+		if route != nil && v.up == 0 {
+			drop = route.Drop(secret, k%2 == 0)
+			core := drop.Seal(new(onion.Payload))
+			if knocks {
+				core = knock(route, rand.Reader)
+			}
+			upload := wire.Upload{Round: round}
+			upload.Onion, keys, _ = route.Wrap(&core, rand.Reader)
+			request := ticket.AppendRequest(nil, &greeting.Ticket, &greeting.Key, gateway, ticket.RequestID{}, wire.Append(nil, upload), 0)
+			v.up, _ = conn.Write(wire.Append(nil, wire.Sealed(request)))
+		}
 	}
 	v.down += m.take().plaintext()
 	return met, nil
+}
+
+// readResponse returns the Outcome in a response, or nil if the response is one of those
+// that depend only on timing.
+func readResponse(response wire.Sealed, key *ticket.ClientKey, gateway int) (*wire.Outcome, error) {
+	rest, err := ticket.OpenResponse(response, key, gateway)
+	var frames []wire.Frame
+	var shape string
+	for err == nil && len(rest) > 0 {
+		var f wire.Frame
+		f, rest, err = wire.Parse(rest)
+		frames = append(frames, f)
+		shape += strings.TrimPrefix(fmt.Sprintf("%T;", f), "wire.")
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	switch shape {
+	case "Outcome;":
+		return new(frames[0].(wire.Outcome)), nil
+	case "Waiting;", "Accepted;Ticket;", "Accepted;Ticket;Announce;":
+		return nil, nil
+	}
+	return nil, fmt.Errorf("a client got %+v", frames)
 }
