@@ -95,6 +95,9 @@ func (l *loop) source(c *client) netip.Addr { return l.g.source(int(c.number), i
 
 func (l *loop) socketOf(c *client) int { return (int(c.index) + int(c.moves)) % len(l.sockets) }
 
+// anyGateway has a new machine draw its first gateway.
+const anyGateway = -1
+
 // start gives a client a new machine, whose first action is to dial. The machine knows nothing
 // of an earlier one's but the onions.
 func (l *loop) start(c *client, gateway int) {
@@ -316,22 +319,30 @@ func (l *loop) assign(c *client, part *workload.Part, pin int) {
 		c.unread = nil
 	}
 
-	first := l.pool.nth(l.g.numbers.inRecord(int(c.number)))
-	if part.Pinned {
-		first = pin
-	}
 	switch {
 	case !c.started:
 		l.at(l.startTime(c), func() {
 			if !c.started {
-				l.start(c, first)
+				l.start(c, l.firstGateway(c))
 			}
 		})
 	case changed, part.Pinned && c.conn != nil && c.conn.gateway != pin:
-		l.start(c, first)
+		l.start(c, l.firstGateway(c))
 	case c.away && c.tls:
 		l.step(c)
 	}
+}
+
+// firstGateway spreads the workload's clients evenly. Flood clients choose at random, or each of
+// their prefixes, which are also dealt out in turn, might reach only one gateway.
+func (l *loop) firstGateway(c *client) int {
+	switch {
+	case c.pin != 0:
+		return int(c.pin - 1)
+	case int(c.number) >= l.g.numbers.regular:
+		return anyGateway
+	}
+	return l.pool.nth(l.g.numbers.inRecord(int(c.number)))
 }
 
 // startTime spreads the first handshakes over the time that the spec allows.
@@ -354,7 +365,7 @@ func (l *loop) churn(c *client, round uint64, part *workload.Part) {
 		l.endAs(c, part.CloseMode)
 	}
 	if part.Churn == workload.Replace {
-		l.start(c, -1)
+		l.start(c, anyGateway)
 		return
 	}
 	c.machine.Drop(time.Now())
@@ -416,6 +427,6 @@ func (l *loop) claim(c *client, p pendingOnion) {
 	if c.started {
 		l.step(c)
 	} else {
-		l.start(c, -1)
+		l.start(c, anyGateway)
 	}
 }

@@ -56,7 +56,7 @@ func (c *clientPool) holdIdle(ctx context.Context, client, kind int) {
 	var secure *rawConn
 	var err error
 	if kind == mute || kind == abandoning {
-		gateway, _ := c.g.net.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: c.anyGateway(client)})
+		gateway, _ := c.g.net.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: c.drawGateway(client)})
 		tcp, err = c.g.dialFrom(c.g.source(client, 0))(dialing, "tcp", gateway.Address)
 	} else if secure, err = c.dialRaw(dialing, client); err == nil {
 		tcp = socketOf(secure.Conn)

@@ -36,7 +36,7 @@ type rawConn struct {
 
 // dialRaw connects from a client's address, and reads the greeting up to its ticket.
 func (c *clientPool) dialRaw(ctx context.Context, client int) (*rawConn, error) {
-	gateway := c.anyGateway(client)
+	gateway := c.drawGateway(client)
 	conn, err := session.TLS(c.g.net, c.g.dialFrom(c.g.source(client, 0)))(ctx, gateway)
 	if err != nil {
 		return nil, err
@@ -57,8 +57,8 @@ func (c *clientPool) dialRaw(ctx context.Context, client int) (*rawConn, error) 
 	}
 }
 
-// anyGateway draws a gateway, unless the client is pinned to one.
-func (c *clientPool) anyGateway(client int) int {
+// drawGateway draws a gateway, unless the client is pinned to one.
+func (c *clientPool) drawGateway(client int) int {
 	if p := c.latest.Load(); p.parts[client].Pinned {
 		return c.nth(p.Hostile.Gateway)
 	}
