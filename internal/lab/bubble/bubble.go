@@ -27,7 +27,7 @@ var open struct {
 // for as long as any bubble is open.
 func Test(t *testing.T, f func(*testing.T)) {
 	t.Helper()
-	if racing {
+	if Racing {
 		enter()
 		defer leave()
 	}

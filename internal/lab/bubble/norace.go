@@ -2,4 +2,5 @@
 
 package bubble
 
-const racing = false
+// Racing reports whether the race detector is on.
+const Racing = false

@@ -2,4 +2,5 @@
 
 package bubble
 
-const racing = true
+// Racing reports whether the race detector is on.
+const Racing = true

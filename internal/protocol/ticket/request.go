@@ -51,7 +51,8 @@ func appendNonce(dst []byte, id RequestID) []byte {
 // AppendRequest appends a request to dst. If it would be shorter than padTo, it is padded
 // to that length.
 func AppendRequest(dst []byte, t *Ticket, key *ClientKey, gateway int, id RequestID, frame []byte, padTo int) []byte {
-	var buffer [len(requestLabel) + 2 + Size]byte
+	buffer := newScratch()
+	defer buffer.release()
 	associated := append(associatedData(buffer[:0], requestLabel, gateway), t[:]...)
 	padding := max(0, padTo-RequestOverhead-len(frame))
 
@@ -79,7 +80,8 @@ func OpenRequest(request []byte, key *ClientKey, gateway int) (RequestID, []byte
 	if err != nil {
 		return RequestID{}, nil, err
 	}
-	var buffer [len(requestLabel) + 2 + Size]byte
+	buffer := newScratch()
+	defer buffer.release()
 	associated := append(associatedData(buffer[:0], requestLabel, gateway), t[:]...)
 
 	nonce := request[Size:][:nonceSize]
@@ -90,7 +92,8 @@ func OpenRequest(request []byte, key *ClientKey, gateway int) (RequestID, []byte
 
 // AppendResponse appends a response to dst.
 func AppendResponse(dst []byte, key *ClientKey, gateway int, id RequestID, frames []byte) []byte {
-	var buffer [len(responseLabel) + 2]byte
+	buffer := newScratch()
+	defer buffer.release()
 	associated := associatedData(buffer[:0], responseLabel, gateway)
 
 	dst = appendNonce(dst, id)
@@ -112,7 +115,8 @@ func OpenResponse(response []byte, key *ClientKey, gateway int) ([]byte, error) 
 	if _, err := RequestIDOf(response); err != nil {
 		return nil, err
 	}
-	var buffer [len(responseLabel) + 2]byte
+	buffer := newScratch()
+	defer buffer.release()
 	associated := associatedData(buffer[:0], responseLabel, gateway)
 
 	ciphertext := response[nonceSize:]

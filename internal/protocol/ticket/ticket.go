@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"sync"
 
 	"golang.org/x/crypto/chacha20poly1305"
 )
@@ -100,7 +101,9 @@ type SealingKey struct {
 func (SealingKey) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
 
 // Seal makes a ticket. No two are alike, even with the same contents.
-func (k *SealingKey) Seal(c *Contents) (t Ticket) {
+func (k *SealingKey) Seal(c *Contents) Ticket {
+	t := newScratch()
+	defer t.release()
 	nonce := t[len(k.ID):][:nonceSize]
 	copy(t[:], k.ID[:])
 	rand.Read(nonce)
@@ -112,13 +115,14 @@ func (k *SealingKey) Seal(c *Contents) (t Ticket) {
 	body = binary.BigEndian.AppendUint64(body, c.Handshake)
 	body = binary.BigEndian.AppendUint64(body, c.Issued)
 	body = binary.BigEndian.AppendUint64(body, c.Accepted)
-	seal(&k.Secret, body[:0], nonce, body, k.ID[:])
-	return t
+	seal(&k.Secret, body[:0], nonce, body, t[:len(k.ID)])
+	return Ticket(t[:])
 }
 
 // Open reverses Seal.
 func (k *SealingKey) Open(t *Ticket) (c Contents, err error) {
-	var buffer [contentsSize]byte
+	buffer := newScratch()
+	defer buffer.release()
 	nonce := t[len(k.ID):][:nonceSize]
 	body, err := open(&k.Secret, buffer[:0], nonce, t[len(k.ID)+nonceSize:], t[:len(k.ID)])
 	if err != nil {
@@ -134,6 +138,20 @@ func (k *SealingKey) Open(t *Ticket) (c Contents, err error) {
 	return c, nil
 }
 
+// A scratch is a temporary buffer. Whatever is passed to a cipher.AEAD escapes to the heap,
+// so a local array would be allocated on every call.
+type scratch [len(requestLabel) + 2 + Size]byte
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func newScratch() *scratch { return scratches.Get().(*scratch) }
+
+func (s *scratch) release() {
+	clear(s[:])
+	scratches.Put(s)
+}
+
+// seal and open each allocate 32 bytes, for the library's copy of the key.
 func seal(key *[keySize]byte, dst, nonce, plaintext, associated []byte) []byte {
 	aead, err := chacha20poly1305.NewX(key[:])
 	if err != nil {

@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"cmp"
-	"hash/maphash"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -27,7 +30,7 @@ type admission struct {
 	forArrivals    int
 	forDraw        int
 
-	seed     maphash.Seed // new in each round, so that the same clients do not always lose
+	hash     cipher.Block // its key is new in each round, so that the same clients do not always lose
 	entrants []entrant
 	bySerial map[ticket.Serial]int // indexes in entrants
 	won      map[ticket.Prefix]int // each prefix's winners so far
@@ -41,20 +44,27 @@ type entrant struct {
 }
 
 func newAdmission(share int) *admission {
+	var key [16]byte
+	rand.Read(key[:])
+	hash, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // the key's length is fixed
+	}
+
 	return &admission{
 		forConnections: share,
 		forArrivals:    share,
 		forDraw:        share,
-		seed:           maphash.MakeSeed(),
+		hash:           hash,
 		bySerial:       map[ticket.Serial]int{},
 		won:            map[ticket.Prefix]int{},
 	}
 }
 
 // admitNow reports whether an upload gets in without a draw.
-func (a *admission) admitNow(onOldConnection bool) bool {
+func (a *admission) admitNow(established bool) bool {
 	switch {
-	case onOldConnection && a.forConnections > 0:
+	case established && a.forConnections > 0:
 		a.forConnections--
 	case a.forArrivals > 0:
 		a.forArrivals--
@@ -139,12 +149,21 @@ func (a *admission) split(admitted, kept int) (winners []entrant, losers []route
 
 // order sorts the entrants by their rank within their prefix, and then by their prefix.
 func (a *admission) order() []lot {
+	var block [aes.BlockSize]byte
+	hash := func(input [aes.BlockSize]byte) uint64 {
+		block = input
+		a.hash.Encrypt(block[:], block[:])
+		return binary.BigEndian.Uint64(block[:])
+	}
+
 	lots := make([]lot, len(a.entrants))
 	for k := range a.entrants {
 		t := &a.entrants[k].row.route.ticket
+		var prefix [aes.BlockSize]byte
+		binary.BigEndian.PutUint64(prefix[:], uint64(t.Prefix))
 		lots[k] = lot{
-			prefix:  maphash.Comparable(a.seed, t.Prefix),
-			serial:  maphash.Comparable(a.seed, t.Serial),
+			prefix:  hash(prefix),
+			serial:  hash(t.Serial),
 			rank:    int32(a.won[t.Prefix]),
 			entrant: int32(k),
 		}

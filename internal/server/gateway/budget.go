@@ -73,8 +73,11 @@ func (g *Gateway) withinBudget(req *request, now time.Time, open uint64) bool {
 	}
 
 	// Honest clients share prefixes, so a busy one is ignored only when someone has to be.
-	// Without a flood, that is never an upload.
+	// Without a flood, that is never an upload, or the claim of a client that has uploaded.
 	quiet := g.budget.take(account{prefix: req.route.ticket.Prefix}, g.Net.Period/busyPrefix, busyPrefix)
-	needed := req.Kind == wire.UploadRequest && g.flooded.Load() != req.Round
-	return quiet || needed || req.age < behind
+	if quiet || req.age < behind {
+		return true
+	}
+	participates := req.Kind == wire.ClaimRequest && classOf(&req.route.ticket, req.Round) == participant
+	return (req.Kind == wire.UploadRequest || participates) && g.flooded.Load() != req.Round
 }

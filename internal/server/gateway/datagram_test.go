@@ -16,28 +16,28 @@ import (
 
 func TestARoundByDatagram(t *testing.T) {
 	withFixture(t, 2, 1000, func(f *fixture) {
-		home, other := f.start(0), f.start(1)
-		c := home.provedClient(0)
+		first, other := f.start(0), f.start(1)
+		c := first.newClient(0)
 		before := c.ticket
 
 		u := upload(1)
-		got := c.ask(home, u)
+		got := c.ask(first, u)
 		announced := all[wire.Announce](got)
 		if len(all[wire.Accepted](got)) != 1 || len(announced) != 1 || announced[0].Keys.Round != 2 {
 			f.Fatalf("an upload got %v", got)
 		}
-		if c.ticket.Key == before.Key || c.ticket.Home != 0 || c.ticket.Backup != 1 {
-			f.Errorf("the new ticket has the old key, or places %d and %d", c.ticket.Home, c.ticket.Backup)
+		if c.ticket.Key == before.Key {
+			f.Error("the new ticket has the old key")
 		}
-		if again := c.ask(home, u); len(all[wire.Accepted](again)) != 1 {
+		if again := c.ask(first, u); len(all[wire.Accepted](again)) != 1 {
 			f.Errorf("a repeat got %v", again)
 		}
-		if second := c.ask(home, upload(1)); refusal(second) != wire.Second {
+		if second := c.ask(first, upload(1)); refusal(second) != wire.Second {
 			f.Errorf("a second onion got %v", second)
 		}
 
 		f.sleepUntil(1, commitTime+time.Second)
-		if n := f.replies(c.receive(home), u); n != 2 || f.inRound(1) != 1 {
+		if n := f.replies(c.receive(first), u); n != 1 || f.inRound(1) != 1 {
 			f.Errorf("the outcome came %d times, and the round has %d onions", n, f.inRound(1))
 		}
 		if f.replies(c.ask(other, claimOf(u)), u) != 1 {
@@ -50,7 +50,7 @@ func TestARoundByDatagram(t *testing.T) {
 func TestLatenessGoesByArrival(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		s := f.start(0)
-		replayed, backlogged, late := s.provedClient(0), s.provedClient(1), s.provedClient(2)
+		replayed, backlogged, late := s.newClient(0), s.newClient(1), s.newClient(2)
 		early := upload(1)
 		replayed.ask(s, early)
 
@@ -74,7 +74,7 @@ func TestLatenessGoesByArrival(t *testing.T) {
 func TestBadDatagramsGetNoAnswer(t *testing.T) {
 	withFixture(t, 2, 1000, func(f *fixture) {
 		s, other := f.start(0), f.start(1)
-		c := s.provedClient(0)
+		c := s.newClient(0)
 		good := c.seal(s, upload(1))
 		c.send(s, wire.Poll{})
 		time.Sleep(time.Second)
@@ -85,7 +85,9 @@ func TestBadDatagramsGetNoAnswer(t *testing.T) {
 		bad := [][]byte{
 			nil, good[:len(good)-1], append(bytes.Clone(good), 0), response, slices.Concat(response, good)[:len(good)],
 			c.seal(other, upload(1)), c.seal(s, wire.Outcome{}), c.seal(s, wire.Fetch{}),
-			ticket.AppendRequest(nil, &forged, &c.ticket.Key, 0, ticket.RequestID{}, wire.Append(nil, upload(1))),
+			c.sealPadded(s, upload(1), wire.UploadDatagram-1), c.sealPadded(s, upload(1), ticket.MaxSize+1),
+			c.sealPadded(s, wire.Poll{}, wire.PollDatagram-1), c.sealPadded(s, wire.Claim{Round: 9}, wire.HedgeDatagram-1),
+			ticket.AppendRequest(nil, &forged, &c.ticket.Key, 0, ticket.RequestID{}, wire.Append(nil, upload(1)), wire.UploadDatagram),
 		}
 		for i := range good {
 			changed := bytes.Clone(good)
@@ -110,21 +112,26 @@ func TestBadDatagramsGetNoAnswer(t *testing.T) {
 
 // An attacker with real tickets spoofs a victim's address, with each kind of request at
 // each stage of a round, alone and in pairs.
-func TestAnUnprovedAddressGetsNoMoreThanItSent(t *testing.T) {
-	const headers = 28 // those of IPv4, which favour the attacker
-	kinds := []func(wire.Upload) wire.Frame{
+func TestAnAddressGetsNoMoreThanItSent(t *testing.T) {
+	const headers = 48 // those of IPv6, which favour the attacker
+	kinds := []func(wire.Upload) (wire.Frame, int){
 		nil,
-		func(u wire.Upload) wire.Frame { return u },
-		func(u wire.Upload) wire.Frame { return claimOf(u) },
-		func(u wire.Upload) wire.Frame { return wire.Poll{Round: u.Round} },
-		func(u wire.Upload) wire.Frame { return wire.Poll{Round: u.Round + 9} },
+		func(u wire.Upload) (wire.Frame, int) { return u, wire.UploadDatagram },
+		func(u wire.Upload) (wire.Frame, int) { return claimOf(u), wire.ClaimDatagram },
+		func(u wire.Upload) (wire.Frame, int) { return claimOf(u), wire.HedgeDatagram },
+		func(u wire.Upload) (wire.Frame, int) { return wire.Poll{Round: u.Round}, wire.PollDatagram },
+		func(u wire.Upload) (wire.Frame, int) { return wire.Poll{Round: u.Round + 9}, wire.PollDatagram },
 	}
 	moments := []time.Duration{-20 * time.Second, -20*time.Second + time.Millisecond, -10 * time.Second, time.Second, commitTime + 3*time.Second}
 
-	for _, intakeDelay := range []time.Duration{0, 15 * time.Second} {
-		withFixture(t, 1, 100_000, func(f *fixture) {
+	// With a capacity of 1,000, most uploads wait for the draw, and many lose it.
+	for _, c := range []struct {
+		intakeDelay time.Duration
+		capacity    int
+	}{{0, 100_000}, {15 * time.Second, 100_000}, {0, 1000}} {
+		withFixture(t, 1, c.capacity, func(f *fixture) {
 			f.override = func(route string, round uint64) ([]byte, bool) {
-				return nil, route == "intake" && time.Now().Before(f.net.Opens(round).Add(intakeDelay))
+				return nil, route == "intake" && time.Now().Before(f.net.Opens(round).Add(c.intakeDelay))
 			}
 			s := f.start(0)
 			type attack struct {
@@ -134,7 +141,7 @@ func TestAnUnprovedAddressGetsNoMoreThanItSent(t *testing.T) {
 			}
 			// Each attack has its own digits, which choose the request for each moment.
 			var attacks []*attack
-			for number := range 5 * 5 * 5 * 5 * 5 {
+			for number := range 6 * 6 * 6 * 6 * 6 {
 				attacks = append(attacks, &attack{client: s.newClient(number), upload: upload(2)})
 			}
 			check := func() {
@@ -154,8 +161,9 @@ func TestAnUnprovedAddressGetsNoMoreThanItSent(t *testing.T) {
 				check()
 				for number, a := range attacks {
 					if kind := kinds[number/digit%len(kinds)]; kind != nil {
-						a.send(s, kind(a.upload))
-						a.sent += ticket.RequestSize + headers
+						frame, size := kind(a.upload)
+						s.in <- gateway.Datagram{Peer: a.address, Data: a.sealPadded(s, frame, size)}
+						a.sent += size + headers
 					}
 				}
 				digit *= len(kinds)
@@ -169,7 +177,7 @@ func TestAnUnprovedAddressGetsNoMoreThanItSent(t *testing.T) {
 func TestAClientThatMovesKeepsItsRound(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		s := f.start(0)
-		c := s.provedClient(0)
+		c := s.newClient(0)
 		c.address = netip.MustParseAddrPort("[2001:db8::1]:1")
 		u := upload(1)
 		if got := c.ask(s, u); len(all[wire.Accepted](got)) != 1 || len(all[wire.Ticket](got)) != 1 {
@@ -185,7 +193,7 @@ func TestAClientThatMovesKeepsItsRound(t *testing.T) {
 func TestAReplayFromElsewhereCostsNoReply(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		s := f.start(0)
-		c, u := s.provedClient(0), upload(1)
+		c, u := s.newClient(0), upload(1)
 		datagram := c.seal(s, u)
 		replay := func(first int) {
 			for port := range 20 {
@@ -197,7 +205,7 @@ func TestAReplayFromElsewhereCostsNoReply(t *testing.T) {
 		replay(100)
 
 		f.sleepUntil(1, commitTime+time.Second)
-		if got := c.receive(s); len(all[wire.Accepted](got)) != 1 || f.replies(got, u) != 2 || f.inRound(1) != 1 {
+		if got := c.receive(s); len(all[wire.Accepted](got)) != 1 || f.replies(got, u) != 1 || f.inRound(1) != 1 {
 			f.Errorf("the real client got %v", got)
 		}
 	})
@@ -210,7 +218,7 @@ func TestATicketLapsesByCommitsAndNotByTheClock(t *testing.T) {
 				return record.Outcome.Encode(record.Ended{}), stalled && route == "outcome"
 			}
 			s := f.start(0)
-			usable, idle := s.provedClient(0), s.provedClient(1)
+			usable, idle := s.newClient(0), s.newClient(1)
 			f.sleepUntil(netconf.Retention, period/2)
 			if got := usable.ask(s, wire.Poll{}); refusal(got) != 0 {
 				f.Errorf("a ticket lapsed early: %v", got)
@@ -229,7 +237,7 @@ func TestAfterARevocationOldTicketsBuyOnlyAHandshake(t *testing.T) {
 		s := f.start(0)
 		var clients []*client
 		for number := range 50 {
-			clients = append(clients, s.provedClient(number))
+			clients = append(clients, s.newClient(number))
 		}
 		clients[0].ask(s, upload(1))
 
@@ -238,7 +246,7 @@ func TestAfterARevocationOldTicketsBuyOnlyAHandshake(t *testing.T) {
 			f.Fatal(err)
 		}
 		newKey := record.TicketKey{ID: ticket.KeyID{2}, Secret: [32]byte{2}, Round: 1, Revoked: f.net.LastRevocation(1)}
-		f.change(func() { f.news.Keys = append(f.news.Keys, newKey) })
+		f.change(func() { f.keys = append(f.keys, newKey) })
 
 		// For four periods an old ticket still uploads, but is told to renew and gets no successor.
 		for round := uint64(2); round <= 4; round++ {
@@ -269,9 +277,8 @@ func TestAfterARevocationOldTicketsBuyOnlyAHandshake(t *testing.T) {
 			f.Errorf("the handshakes are spread over %v, and the round has %d onions", spread, f.inRound(6))
 		}
 
-		renewed := all[wire.Ticket](listen(s.connect(clients[0].ticket, wire.Poll{}), time.Second))
-		if len(renewed) != 1 || renewed[0].Ticket.KeyID() != newKey.ID || renewed[0].Home != wire.NoGateway {
-			f.Errorf("the handshake gave %d tickets, under the old key or with the old place", len(renewed))
+		if s.newClient(0).ticket.Ticket.KeyID() != newKey.ID {
+			f.Error("a handshake gave a ticket under the old key")
 		}
 	})
 }
@@ -281,7 +288,7 @@ func TestAfterARevocationOldTicketsBuyOnlyAHandshake(t *testing.T) {
 func TestEmptyRoundsDoNotShortenTheWaitForAnOutcome(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		s := f.start(0)
-		c := s.provedClient(0)
+		c := s.newClient(0)
 		askAfter := func(round uint64) time.Duration {
 			f.sleepUntil(round, -period/2)
 			accepted := all[wire.Accepted](c.ask(s, upload(round)))

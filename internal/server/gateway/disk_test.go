@@ -21,7 +21,7 @@ func TestClientsLeaveNothingOnTheDisk(t *testing.T) {
 			for round := uint64(1); round <= rounds; round++ {
 				f.sleepUntil(round, -period/2)
 				for k := range clients {
-					s.provedClient(int(round)*100+k).send(s, upload(round))
+					s.newClient(int(round)*100+k).send(s, upload(round))
 					s.connect(upload(round))
 				}
 				f.sleepUntil(round, period/3)

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
@@ -34,7 +35,8 @@ import (
 
 const (
 	period     = 30 * time.Second
-	commitTime = 2 * time.Second // after the deadline
+	commitTime = 2 * time.Second        // after the deadline
+	syncTime   = 500 * time.Millisecond // for how long before the commit the workers have the replies
 )
 
 // A fixture is real gateways, on a fake clock, in front of a scripted position 1 in
@@ -47,10 +49,10 @@ type fixture struct {
 	tasks    sync.WaitGroup
 	slower   time.Duration // added to commitTime; set it before a gateway starts
 
-	mu       sync.Mutex
-	onions   map[uint64][]onion.ID // by round
-	news     record.GatewayNews
-	admitted map[int]record.Admissions
+	mu     sync.Mutex
+	onions map[uint64][]onion.ID // by round
+	keys   []record.TicketKey
+	aborts bool // every round aborts instead
 	// override may answer a call in place of the position. It runs without the lock.
 	override func(route string, round uint64) (answer []byte, handled bool)
 }
@@ -58,7 +60,7 @@ type fixture struct {
 func withFixture(t *testing.T, gateways, capacity int, test func(*fixture)) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
-		f := &fixture{T: t, ctx: ctx, onions: map[uint64][]onion.ID{}, admitted: map[int]record.Admissions{}}
+		f := &fixture{T: t, ctx: ctx, onions: map[uint64][]onion.ID{}}
 		f.net, f.founders = nt.Found(func(d *netconf.Configuration) {
 			d.Period = period
 			d.Capacity = capacity
@@ -67,7 +69,7 @@ func withFixture(t *testing.T, gateways, capacity int, test func(*fixture)) {
 				d.Positions[0].Gateways = append(d.Positions[0].Gateways, netconf.Node{Address: "gateway" + strconv.Itoa(k) + ".example.org:443"})
 			}
 		})
-		f.news.Keys = []record.TicketKey{{ID: ticket.KeyID{1}, Secret: [32]byte{1}, Round: 1}}
+		f.keys = []record.TicketKey{{ID: ticket.KeyID{1}, Secret: [32]byte{1}, Round: 1}}
 		defer func() {
 			stop()
 			f.tasks.Wait()
@@ -89,7 +91,7 @@ func (f *fixture) sleepUntil(round uint64, offset time.Duration) {
 }
 
 // answer plays the replicas and the workers. An onion's reply begins with its ID.
-func (f *fixture) answer(ctx context.Context, from int, at string, body []byte) []byte {
+func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 	route := rpctest.Endpoint(at)
 	round, _ := strconv.ParseUint(path.Base(at), 10, 64)
 	if parts := strings.Split(at, "/"); len(parts) > 2 {
@@ -102,7 +104,8 @@ func (f *fixture) answer(ctx context.Context, from int, at string, body []byte) 
 			return answer
 		}
 	}
-	logged := map[string]time.Time{"intake": f.net.Assign(round), "outcome": f.net.Deadline(round).Add(commitTime + f.slower)}
+	commit := f.net.Deadline(round).Add(commitTime + f.slower)
+	logged := map[string]time.Time{"intake": f.net.Assign(round), "prefetch": commit.Add(-syncTime), "outcome": commit}
 	for time.Now().Before(logged[route]) {
 		httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil) // a heartbeat
 		if !sleep.For(ctx, min(time.Until(logged[route]), 400*time.Millisecond)) {
@@ -120,25 +123,23 @@ func (f *fixture) answer(ctx context.Context, from int, at string, body []byte) 
 	case "announcement":
 		return record.Announcement.Encode(netconf.Announcement{Keys: onion.KeySet{Round: round}})
 	case "intake":
-		return record.Intake.Encode(nt.Must(record.NewAssignment(1, []record.Holder{{Worker: 0}, {Worker: 1}}, rand.Reader)))
-	case "gateways":
-		var report record.Admissions
-		if json.Unmarshal(body, &report) == nil && report.Round > 0 {
-			f.admitted[from] = report
-		}
-		news := f.news
-		news.Admissions = f.admitted[from]
-		return nt.Must(json.Marshal(news))
+		zeroKey := bytes.NewReader(make([]byte, len(record.ShardKey{})))
+		return record.Intake.Encode(nt.Must(record.NewAssignment(2, []record.Holder{{Worker: 0}, {Worker: 1}}, zeroKey)))
+	case "ticketkeys":
+		return nt.Must(json.Marshal(f.keys))
 	case "append":
 		for o := range slices.Chunk(body, onion.Size) {
 			f.onions[round] = append(f.onions[round], (*onion.Onion)(o).ID())
 		}
 		return make([]byte, 4)
 	case "outcome":
+		if f.aborts {
+			return record.Outcome.Encode(record.Ended{})
+		}
 		return record.Outcome.Encode(record.Ended{Committed: true, ReplyReplicas: [][2]int{{0, 1}, {1, 0}}})
 	case "leaf":
 		return make([]byte, onion.BoxSize)
-	case "lookup":
+	case "lookup", "prefetch":
 		var answers []byte
 		for id := range slices.Chunk(body, len(onion.ID{})) {
 			answer := make([]byte, 1+onion.ReplySize)
@@ -178,7 +179,7 @@ func (f *fixture) start(index int, configure ...func(*gateway.Config)) *server {
 		conns: make(chan net.Conn, 100), in: make(chan gateway.Datagram, 10_000), out: map[netip.AddrPort][][]byte{},
 	}
 	peers := rpctest.Peers(func(ctx context.Context, _ netconf.ID, at string, body []byte) []byte {
-		return f.answer(ctx, index, at, body)
+		return f.answer(ctx, at, body)
 	})
 	cfg := gateway.Config{
 		Net: f.net, Relay: relay.New(f.net, rpc.NewClient(peers)), Self: netconf.ID{Position: 1, Role: netconf.Gateway, Index: index},
@@ -240,24 +241,89 @@ func (s *server) sentTo(address netip.AddrPort) [][]byte {
 	return s.out[address]
 }
 
-// connect opens a connection, and writes frames to it in the background.
-func (s *server) connect(frames ...wire.Frame) net.Conn {
+// addressOf gives each number an address in another /24.
+func addressOf(number int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(number >> 8), byte(number), 1}), 1000)
+}
+
+type addressedConn struct {
+	net.Conn
+	remote netip.AddrPort
+}
+
+func (c addressedConn) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(c.remote) }
+
+// dial opens a connection from the address with the given number, and reads nothing.
+func (s *server) dial(number int) net.Conn {
 	near, far := net.Pipe()
-	s.conns <- far
+	s.conns <- addressedConn{far, addressOf(number)}
 	context.AfterFunc(s.ctx, func() { near.Close() })
-	s.tasks.Go(func() {
-		for _, f := range frames {
-			near.Write(wire.Append(nil, f))
-		}
-	})
 	return near
 }
 
+// A connection is a client that sends its requests over a stream.
+type connection struct {
+	*client
+	net.Conn
+	server *server
+	in     *bufio.Reader
+	unread []wire.Frame
+}
+
+// connectFrom opens a connection, and reads as far as the greeting's ticket.
+func (s *server) connectFrom(number int) *connection {
+	conn := s.dial(number)
+	c := &connection{Conn: conn, server: s, in: bufio.NewReader(conn)}
+	c.client = &client{address: addressOf(number), keys: map[ticket.RequestID]ticket.ClientKey{}}
+	for c.ticket == (wire.Ticket{}) {
+		f, err := wire.Read(c.in)
+		if err != nil {
+			s.Fatal(err)
+		}
+		c.ticket, _ = f.(wire.Ticket)
+		c.unread = append(c.unread, f)
+	}
+	return c
+}
+
+// connect opens a connection, and sends requests on it.
+func (s *server) connect(frames ...wire.Frame) *connection {
+	c := s.connectFrom(0)
+	c.request(frames...)
+	return c
+}
+
+// request writes in the background.
+func (c *connection) request(frames ...wire.Frame) {
+	var stream []byte
+	for _, f := range frames {
+		stream = wire.Append(stream, wire.Sealed(c.sealPadded(c.server, f, 0)))
+	}
+	if len(stream) > 0 {
+		c.server.tasks.Go(func() { c.Write(stream) })
+	}
+}
+
+// next returns the next frame, from inside a response or not.
+func (c *connection) next() (wire.Frame, error) {
+	for len(c.unread) == 0 {
+		f, err := wire.Read(c.in)
+		sealed, ok := f.(wire.Sealed)
+		if !ok {
+			return f, err
+		}
+		c.unread = c.open(c.server, sealed)
+	}
+	f := c.unread[0]
+	c.unread = c.unread[1:]
+	return f, nil
+}
+
 // listen returns the frames that arrive on a connection within a time.
-func listen(conn net.Conn, d time.Duration) (frames []wire.Frame) {
-	conn.SetReadDeadline(time.Now().Add(d))
+func listen(c *connection, d time.Duration) (frames []wire.Frame) {
+	c.SetReadDeadline(time.Now().Add(d))
 	for {
-		f, err := wire.Read(conn)
+		f, err := c.next()
 		if err != nil {
 			return frames
 		}
@@ -282,37 +348,45 @@ type client struct {
 	keys    map[ticket.RequestID]ticket.ClientKey
 }
 
-// newClient gets a ticket on a connection. Each number gives an address in another /24.
+// newClient gets a ticket on a connection from the address with the given number.
 func (s *server) newClient(number int) *client {
-	conn := s.connect(wire.Poll{})
-	defer conn.Close()
-	c := &client{keys: map[ticket.RequestID]ticket.ClientKey{}}
-	c.address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(number >> 8), byte(number), 1}), 1000)
-	for c.ticket == (wire.Ticket{}) {
-		f, err := wire.Read(conn)
-		if err != nil {
-			s.Fatal(err)
-		}
-		c.ticket, _ = f.(wire.Ticket)
-	}
-	return c
+	c := s.connectFrom(number)
+	c.Close()
+	return c.client
 }
 
-// provedClient is newClient, after a datagram each way.
-func (s *server) provedClient(number int) *client {
-	c := s.newClient(number)
-	c.send(s, wire.Poll{})
-	for len(c.receive(s)) == 0 {
-		time.Sleep(time.Millisecond)
+// newClients returns clients that are spread over some prefixes, numbered from first.
+func (s *server) newClients(n, first, prefixes int) (clients []*client) {
+	for k := range n {
+		c := s.newClient(first + k%prefixes)
+		c.address = netip.AddrPortFrom(c.address.Addr(), uint16(2000+k))
+		clients = append(clients, c)
 	}
-	return c
+	return clients
 }
 
+// seal pads a request as an ordinary one of its kind.
 func (c *client) seal(s *server, f wire.Frame) []byte {
+	switch f.(type) {
+	case wire.Claim:
+		return c.sealPadded(s, f, wire.ClaimDatagram)
+	case wire.Poll:
+		return c.sealPadded(s, f, wire.PollDatagram)
+	default:
+		return c.sealPadded(s, f, wire.UploadDatagram)
+	}
+}
+
+func (c *client) sealPadded(s *server, f wire.Frame, size int) []byte {
 	var id ticket.RequestID
 	rand.Read(id[:])
 	c.keys[id] = c.ticket.Key
-	return ticket.AppendRequest(nil, &c.ticket.Ticket, &c.ticket.Key, s.index, id, wire.Append(nil, f))
+	return ticket.AppendRequest(nil, &c.ticket.Ticket, &c.ticket.Key, s.index, id, wire.Append(nil, f), size)
+}
+
+// hedge sends a hedged Claim.
+func (c *client) hedge(s *server, u wire.Upload) {
+	s.in <- gateway.Datagram{Peer: c.address, Data: c.sealPadded(s, claimOf(u), wire.HedgeDatagram)}
 }
 
 func (c *client) send(s *server, f wire.Frame) {
@@ -322,18 +396,23 @@ func (c *client) send(s *server, f wire.Frame) {
 // receive takes the frames that have been sent to the client.
 func (c *client) receive(s *server) (frames []wire.Frame) {
 	for _, datagram := range s.sentTo(c.address) {
-		key := c.keys[nt.Must(ticket.RequestIDOf(datagram))]
-		for rest := nt.Must(ticket.OpenResponse(datagram, &key, s.index)); len(rest) > 0; {
-			f, after, err := wire.Parse(rest)
-			if err != nil {
-				s.Fatal(err)
-			}
-			if newer, ok := f.(wire.Ticket); ok {
-				c.ticket = newer
-			}
-			frames = append(frames, f)
-			rest = after
+		frames = append(frames, c.open(s, datagram)...)
+	}
+	return frames
+}
+
+func (c *client) open(s *server, response []byte) (frames []wire.Frame) {
+	key := c.keys[nt.Must(ticket.RequestIDOf(response))]
+	for rest := nt.Must(ticket.OpenResponse(response, &key, s.index)); len(rest) > 0; {
+		f, after, err := wire.Parse(rest)
+		if err != nil {
+			s.Fatal(err)
 		}
+		if newer, ok := f.(wire.Ticket); ok {
+			c.ticket = newer
+		}
+		frames = append(frames, f)
+		rest = after
 	}
 	return frames
 }

@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"bytes"
 	"io"
-	"net"
 	"net/netip"
 	"slices"
 	"testing"
@@ -16,8 +15,8 @@ import (
 	"github.com/harborline/deaddrop/internal/server/gateway"
 )
 
-// The client writes its stream in pieces, with a pause after each. Whatever it
-// says, it gets whole frames, and no answer to what it did not ask.
+// The client seals each request in its stream, and writes the stream in pieces, with a pause
+// after each. Whatever it says, it gets whole frames, and no answer to what it did not ask.
 func FuzzClientStream(f *testing.F) {
 	var stream []byte
 	for _, fr := range []wire.Frame{
@@ -50,6 +49,7 @@ func FuzzClientStream(f *testing.F) {
 		withFixture(t, 1, 1000, func(f *fixture) {
 			s := f.start(0, func(cfg *gateway.Config) { cfg.Disk = durable.Dir(t.TempDir()) })
 			conn := s.connect()
+			stream := sealRequests(conn, stream)
 			f.tasks.Go(func() { checkAnswers(f.T, conn, asked) })
 			for i, piece := range slices.Collect(slices.Chunk(stream, onion.Size)) {
 				conn.Write(piece)
@@ -67,12 +67,28 @@ func FuzzClientStream(f *testing.F) {
 	})
 }
 
-// The client has a real ticket, and sends each piece of its input as one request from an
-// address that it has not proved.
+// sealRequests seals the requests in a stream, as far as it parses, and leaves the rest alone.
+func sealRequests(c *connection, stream []byte) (sealed []byte) {
+	for {
+		f, rest, err := wire.Parse(stream)
+		if err != nil {
+			return append(sealed, stream...)
+		}
+		if _, err := wire.ParseRequest(stream); err == nil {
+			f = wire.Sealed(c.sealPadded(c.server, f, 0))
+		}
+		sealed = wire.Append(sealed, f)
+		stream = rest
+	}
+}
+
+// The client has a real ticket, and sends each piece of its input as one request from a
+// victim's address, with as little padding as will be answered.
 func FuzzDatagrams(f *testing.F) {
+	const pieceSize = 300
 	var requests []byte
 	for _, frame := range []wire.Frame{wire.Upload{Round: 1}, wire.Upload{Round: 1, Onion: onion.Onion{1}}, wire.Claim{Round: 1}, wire.Poll{Round: 1}, wire.Ticket{}} {
-		requests = append(requests, append(wire.Append(nil, frame), make([]byte, ticket.RequestRoom)...)[:ticket.RequestRoom]...)
+		requests = append(requests, append(wire.Append(nil, frame), make([]byte, pieceSize)...)[:pieceSize]...)
 	}
 	f.Add(requests, []byte{})
 	f.Add(requests, []byte{20, 200, 50, 20})
@@ -82,8 +98,10 @@ func FuzzDatagrams(f *testing.F) {
 			c := s.newClient(0)
 			victim := netip.MustParseAddrPort("192.0.2.1:53")
 			balance := 0
-			for i, frame := range slices.Collect(slices.Chunk(requests, ticket.RequestRoom)) {
-				request := ticket.AppendRequest(nil, &c.ticket.Ticket, &c.ticket.Key, 0, ticket.RequestID{}, frame)
+			for i, frame := range slices.Collect(slices.Chunk(requests, pieceSize)) {
+				size := wire.RequestKind(frame[0]).MinDatagram()
+				frame = bytes.TrimRight(frame, "\x00")
+				request := ticket.AppendRequest(nil, &c.ticket.Ticket, &c.ticket.Key, 0, ticket.RequestID{}, frame, size)
 				s.in <- gateway.Datagram{Peer: victim, Data: request}
 				balance += len(request)
 				if i < min(len(pauses), 8) {
@@ -102,9 +120,9 @@ func FuzzDatagrams(f *testing.F) {
 	})
 }
 
-func checkAnswers(t *testing.T, conn net.Conn, asked map[uint64]int) {
+func checkAnswers(t *testing.T, conn *connection, asked map[uint64]int) {
 	for {
-		fr, err := wire.Read(conn)
+		fr, err := conn.next()
 		switch fr := fr.(type) {
 		case wire.Accepted:
 			if asked[fr.Round] == 0 {
@@ -115,7 +133,7 @@ func checkAnswers(t *testing.T, conn net.Conn, asked map[uint64]int) {
 				t.Errorf("an outcome too many for round %d", fr.Round)
 			}
 		case wire.Leaf:
-			if io.CopyN(io.Discard, conn, int64(fr.Boxes)*onion.BoxSize); asked[fr.Round] == 0 {
+			if io.CopyN(io.Discard, conn.in, int64(fr.Boxes)*onion.BoxSize); asked[fr.Round] == 0 {
 				t.Errorf("%+v, unasked", fr)
 			}
 		case wire.Upload, wire.Claim, wire.Fetch:

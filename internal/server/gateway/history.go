@@ -25,6 +25,7 @@ func (g *Gateway) followHistory() {
 		}
 
 		g.history.Store(&h)
+		g.commits.addFrom(h, next)
 		g.Relay.SleepUntil(g.ctx, g.Net.Expiry(next))
 	}
 }
@@ -33,7 +34,7 @@ func (g *Gateway) followHistory() {
 func (g *Gateway) answerOldClaim(out *outbox, req *request) {
 	h := g.history.Load()
 	if !h.Covers(req.Round) {
-		respond(out, &req.route, g.waiting(req.Round))
+		g.sendAnswer(out, req, answer{waiting: true}, 0)
 		return
 	}
 	respond(out, &req.route, wire.Outcome{Round: req.Round, Status: relay.OldStatus(*h, req.Round)})

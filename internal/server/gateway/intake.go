@@ -34,7 +34,6 @@ type batch struct {
 func (r *round) upload(req *request, refusal wire.Reason) answer {
 	g := r.gateway
 	latest := row{route: req.route, id: req.Onion.ID(), uploaded: true}
-	onOldConnection := !req.connected.IsZero() && req.connected.Before(g.Net.Opens(r.number))
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -50,7 +49,7 @@ func (r *round) upload(req *request, refusal wire.Reason) answer {
 		return answer{refusal: refusal}
 	case g.unconfirmed.Load() >= maxUnconfirmed:
 		return answer{refusal: wire.Closed}
-	case r.admission.admitNow(onOldConnection):
+	case r.admission.admitNow(req.established):
 		r.enqueue(r.writableTable().add(&latest), req.Onion)
 		return answer{waiting: !g.Relay.IsOpen(r.number)}
 	case r.admission.drawn:
@@ -199,9 +198,11 @@ func (r *round) submit(b *batch) {
 // if they are accepted. The encryption and the sending happen outside the lock.
 func (r *round) advance(b *batch, onions []int, to progress) {
 	g := r.gateway
+	out := g.newOutbox()
+	defer out.release()
+
 	for some := range slices.Chunk(onions, batchSize) {
-		var buffer [batchSize]route
-		receipts := buffer[:0]
+		receipts := out.routes[:0]
 
 		r.mu.Lock()
 		for _, k := range some {
@@ -217,15 +218,13 @@ func (r *round) advance(b *batch, onions []int, to progress) {
 		}
 		r.mu.Unlock()
 
-		g.sendReceipts(receipts, r.number)
+		g.sendReceipts(out, receipts, r.number)
 	}
 }
 
 // sendReceipts uses the datagrams' pace for both transports. The pace of TLS is for outcomes,
 // and would delay receipts in a burst until their clients gave up.
-func (g *Gateway) sendReceipts(receipts []route, round uint64) {
-	out := g.newOutbox()
-	defer out.release()
+func (g *Gateway) sendReceipts(out *outbox, receipts []route, round uint64) {
 	for some := range slices.Chunk(receipts, batchSize) {
 		if g.datagramPace.limiter.WaitN(g.ctx, len(some)) != nil {
 			return

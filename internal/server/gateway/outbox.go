@@ -37,7 +37,10 @@ type outbox struct {
 	gateway   *Gateway
 	datagrams []Datagram
 	sealed    []byte // the datagrams' bytes, one after another
-	frames    [ticket.MaxSize]byte
+
+	// These are scratch space for the outbox's user.
+	frames [ticket.MaxSize]byte
+	routes [batchSize]route
 }
 
 // batchSize is the most datagrams for one system call.

@@ -59,35 +59,28 @@ func (s *slowInterface) WriteBatch(datagrams []gateway.Datagram) {
 	}
 }
 
-// Sending every outcome takes longer than a repeat normally waits. None may be dropped, and
-// no repeat may delay a first copy.
-func TestDatagramOutcomesArePacedAndRepeatsComeLast(t *testing.T) {
+// Half of the clients uploaded here, and half send hedged Claims. No outcome may be dropped,
+// and no hedged one may delay an uploader's.
+func TestDatagramOutcomesArePacedAndHedgesComeLast(t *testing.T) {
 	const count, perSecond = 400, 200
-	withFixture(t, 1, 1000, func(f *fixture) {
+	withFixture(t, 2, 1000, func(f *fixture) {
 		link := &slowInterface{interval: time.Second / perSecond, queue: 100}
 		s := f.start(0, link.install)
-
-		// The second shard's replies come while the first's are still being sent.
-		var firstLookup sync.Once
-		f.change(func() {
-			f.override = func(route string, round uint64) ([]byte, bool) {
-				if route == "lookup" {
-					delay := 300 * time.Millisecond
-					firstLookup.Do(func() { delay = 0 })
-					time.Sleep(delay)
-				}
-				return nil, false
-			}
-		})
+		other := f.start(1)
 
 		uploads := map[*client]wire.Upload{}
-		for k := range count {
-			c := s.provedClient(k)
-			uploads[c] = upload(2)
-		}
+		uploadedHere := map[netip.AddrPort]bool{}
 		f.sleepUntil(2, -period/2)
-		for c, u := range uploads {
-			c.send(s, u)
+		for k := range 2 * count {
+			c := s.newClient(k)
+			uploads[c] = upload(2)
+			if k%2 == 0 {
+				uploadedHere[c.address] = true
+				c.send(s, uploads[c])
+			} else {
+				c.send(other, uploads[c])
+				c.hedge(s, uploads[c])
+			}
 		}
 
 		f.sleepUntil(2, 0)
@@ -100,16 +93,14 @@ func TestDatagramOutcomesArePacedAndRepeatsComeLast(t *testing.T) {
 			f.Fatalf("the interface dropped %d datagrams", link.dropped)
 		}
 		for c, u := range uploads {
-			if n := f.replies(c.receive(s), u); n != 2 {
+			if n := f.replies(c.receive(s), u); n != 1 {
 				f.Fatalf("an outcome came %d times", n)
 			}
 		}
-		served := map[netip.AddrPort]bool{}
 		for _, peer := range link.peers[:count] {
-			served[peer] = true
-		}
-		if len(served) < count {
-			f.Errorf("%d first copies were sent after a repeat", count-len(served))
+			if !uploadedHere[peer] {
+				f.Fatal("a hedged Claim was answered before an upload")
+			}
 		}
 	})
 }
@@ -148,7 +139,7 @@ func TestAReceiptComesBeforeItsClientRepeats(t *testing.T) {
 	const roundTrip = 100 * time.Millisecond
 	withFixture(t, 1, 1000, func(f *fixture) {
 		s := f.start(0)
-		c := s.provedClient(0)
+		c := s.newClient(0)
 		for k, left := range []time.Duration{3 * time.Second, 1500 * time.Millisecond, 750 * time.Millisecond, 300 * time.Millisecond} {
 			round := uint64(k + 1)
 			f.sleepUntil(round, -left)

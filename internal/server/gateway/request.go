@@ -22,8 +22,9 @@ type request struct {
 	// age is how long ago the request reached this machine. Lateness is judged by then,
 	// so that a backlog cannot make an upload late.
 	age time.Duration
-	// connected is when the request's TLS connection was accepted. It is zero for a datagram.
-	connected time.Time
+	// established says that this is the round's first upload on a TLS connection that was
+	// open before the round.
+	established bool
 }
 
 // openRequest authenticates a sealed request, and decrypts it in place.
@@ -60,7 +61,7 @@ func (g *Gateway) handle(out *outbox, req *request) {
 		return
 	}
 	if err := g.checkTicket(&req.route, open); err != nil {
-		respond(out, &req.route, g.renewal(req.Round, open, errors.Is(err, errStolen)))
+		respond(out, &req.route, g.renewal(&req.route, req.Round, open, errors.Is(err, errStolen)))
 		return
 	}
 

@@ -8,7 +8,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/health"
 )
 
-func TestAGatewayReportsItsPlaces(t *testing.T) {
+func TestAGatewayReportsItsAdmissions(t *testing.T) {
 	const capacity = 32
 	withFixture(t, 1, capacity, func(f *fixture) {
 		var recorder *health.Recorder
@@ -18,13 +18,15 @@ func TestAGatewayReportsItsPlaces(t *testing.T) {
 		})
 
 		listen(s.connect(upload(1)), time.Second)
-		uploadAll(1, s.provedClients(0, capacity+4), only(s))
+		for _, c := range s.newClients(2*capacity+4, 0, 10) {
+			c.send(s, upload(1))
+		}
 		f.sleepUntil(1, commitTime+time.Second)
 
 		r := recorder.Report()
-		got := [...]int{r.Places, r.Reserved, r.TLSUploads, r.DatagramUploads, int(r.RefusedFull)}
-		if want := [...]int{capacity, capacity * 15 / 16, 1, capacity - 1, 5}; got != want {
-			f.Errorf("places, reserved, TLS uploads, datagram uploads and refusals are %v, want %v", got, want)
+		got := [...]int{r.Capacity, r.TLSUploads, r.DatagramUploads, int(r.RefusedFull)}
+		if want := [...]int{capacity, 1, 2*capacity - 1, 5}; got != want {
+			f.Errorf("the capacity, TLS uploads, datagram uploads and refusals are %v, want %v", got, want)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"runtime"
@@ -34,12 +35,15 @@ const (
 // A stream is one client's TLS connection. One goroutine reads it. Another exists only
 // while there is something to write, so that a client that does not read delays nobody.
 type stream struct {
-	gateway   *Gateway
-	number    uint64
-	connected time.Time
+	gateway *Gateway
+	number  uint64
 	// slot is the socket. When all slots are taken, connlimit.Queue decides which is closed.
 	slot *connlimit.Pending
 	conn net.Conn // above TLS
+
+	// lastRound is the round of the last upload, or the one that was open when the client
+	// connected. Only the reading goroutine uses it.
+	lastRound uint64
 
 	mu        sync.Mutex
 	edition   int // the last that was sent
@@ -72,7 +76,7 @@ func (g *Gateway) startStream(raw net.Conn) {
 	}
 	address, _ := netip.ParseAddrPort(raw.RemoteAddr().String())
 	prefix := ticket.PrefixOf(address.Addr())
-	s := &stream{gateway: g, connected: g.Relay.Now(), slot: g.slots.AddToGroup(raw, uint64(prefix))}
+	s := &stream{gateway: g, lastRound: g.Net.RoundAt(g.Relay.Now()), slot: g.slots.AddToGroup(raw, uint64(prefix))}
 
 	g.streamsMu.Lock()
 	g.lastStream++
@@ -181,8 +185,7 @@ func (s *stream) read() {
 		}
 		frames++
 		if reason := s.handle(f, frames, window); reason != 0 {
-			s.send(wire.Append(nil, wire.Refused{Reason: reason, Open: window}))
-			sleep.For(g.ctx, lastWords)
+			s.hangUp(wire.Refused{Reason: reason, Open: window})
 			return
 		}
 
@@ -192,6 +195,13 @@ func (s *stream) read() {
 			runtime.Gosched()
 		}
 	}
+}
+
+// hangUp gives the client a moment to read why, since closing discards what is unread.
+func (s *stream) hangUp(why wire.Refused) {
+	s.send(wire.Append(nil, why))
+	s.conn.SetReadDeadline(time.Now().Add(lastWords))
+	io.CopyN(io.Discard, s.conn, maxFrames*ticket.MaxSize)
 }
 
 // handle takes the n'th frame in a round's window. It returns the reason to hang up, if any.
@@ -207,12 +217,13 @@ func (s *stream) handle(f wire.Frame, n int, open uint64) wire.Reason {
 	}
 
 	req.size = ticket.MaxSize
-	req.connected = s.connected
-	if req.Kind == wire.UploadRequest && req.Round < open {
-		req.age = sinceLastData(s.slot.Conn) // a system call, so only where it may matter
-	}
 	if req.Kind == wire.UploadRequest {
+		req.established = req.Round > s.lastRound
+		s.lastRound = max(s.lastRound, min(req.Round, open))
 		s.slot.Protect()
+		if req.Round < open {
+			req.age = sinceLastData(s.slot.Conn) // a system call, so only where it may matter
+		}
 	}
 
 	out := g.newOutbox()

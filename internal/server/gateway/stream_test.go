@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"bytes"
-	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -30,7 +29,7 @@ func TestOutcomesArePaced(t *testing.T) {
 			}
 			readers.Go(func() {
 				for {
-					frame, err := wire.Read(conn)
+					frame, err := conn.next()
 					if _, ok := frame.(wire.Outcome); ok || err != nil {
 						heard[k/2] = time.Since(committed)
 						return
@@ -80,15 +79,13 @@ func TestAnEditionComesBeforeItsRounds(t *testing.T) {
 		withFixture(t, 1, 1000, func(f *fixture) {
 			s := f.start(0)
 			early := s.connect()
-			f.tasks.Go(func() {
-				for round := uint64(1); round <= from; round++ {
-					f.sleepUntil(round, -period/2)
-					early.Write(wire.Append(nil, upload(round)))
-				}
-			})
 			heard := listen(early, period/4)
 			nt.Must(f.net.Adopt(nt.Must(nt.Sign(f.net.Newest().Next(from, time.Now()), f.founders).Marshal())))
-			heard = append(heard, listen(early, time.Duration(from)*period)...)
+			for round := uint64(1); round <= from; round++ {
+				heard = append(heard, listen(early, time.Until(f.net.Deadline(round).Add(-period/2)))...)
+				early.request(upload(round))
+			}
+			heard = append(heard, listen(early, period*3/4)...)
 
 			for name, frames := range map[string][]wire.Frame{"an old connection": heard, "a new one": listen(s.connect(), time.Second)} {
 				var packed []byte
@@ -107,7 +104,7 @@ func TestAnEditionComesBeforeItsRounds(t *testing.T) {
 					f.Errorf("%s got no edition, a wrong one, or two: %v", name, err)
 				}
 			}
-			if got := s.provedClient(0).ticket; int(got.Edition) != f.net.Newest().Edition || got.From != from {
+			if got := s.newClient(0).ticket; int(got.Edition) != f.net.Newest().Edition || got.From != from {
 				f.Errorf("a datagram client is told of edition %d, from round %d", got.Edition, got.From)
 			}
 		})
@@ -127,20 +124,24 @@ func TestClaimsForOldRoundsAreCheap(t *testing.T) {
 			if route == "lookup" || (route == "outcome" && round < 1100 && time.Now().After(claiming)) {
 				f.Errorf("a server was asked for %s of round %d", route, round)
 			}
-			return nil, route != "time"
+			return nil, route != "time" && route != "ticketkeys"
 		}
+		f.keys[0].Round = 1000
 		time.Sleep(time.Until(f.net.Opens(1000)))
 		s := f.start(0)
 		time.Sleep(time.Until(claiming))
-		claim := func(from, to uint64) net.Conn {
-			var claims []wire.Frame
+		// Each claim comes at a pace that the budget allows, unless there are too many for that to matter.
+		claim := func(from, to uint64, pause time.Duration) (got []wire.Frame) {
+			conn := s.connect()
+			listen(conn, time.Millisecond)
 			for round := from; round < to; round++ {
-				claims = append(claims, wire.Claim{Round: round})
+				conn.request(wire.Claim{Round: round})
+				got = append(got, listen(conn, pause)...)
 			}
-			return s.connect(claims...)
+			return got
 		}
 
-		outcomes := all[wire.Outcome](listen(claim(1, 61), time.Second))
+		outcomes := all[wire.Outcome](claim(1, 61, period/60))
 		for _, o := range outcomes {
 			aborted := 10 <= o.Round && o.Round < 20
 			if (aborted && o.Status != wire.Aborted) || (!aborted && o.Status != wire.Expired) {
@@ -150,10 +151,10 @@ func TestClaimsForOldRoundsAreCheap(t *testing.T) {
 		if len(outcomes) != 60 {
 			f.Errorf("60 claims got %d outcomes", len(outcomes))
 		}
-		if got := listen(claim(990, 1022), time.Second); len(got) != 32 || len(all[wire.Waiting](got)) != 32 {
+		if got := claim(990, 1022, period/60); len(got) != 32 || len(all[wire.Waiting](got)) != 32 {
 			f.Errorf("32 claims for rounds of the stall got %v", got)
 		}
-		if got := listen(claim(990, 1060), time.Second); len(all[wire.Outcome](got)) > 0 || refusal(got) != wire.Flooding {
+		if got := claim(990, 1060, time.Millisecond); len(all[wire.Outcome](got)) > 0 || refusal(got) != wire.Flooding {
 			f.Errorf("70 claims for rounds of the stall got %v", got)
 		}
 	})
@@ -169,11 +170,14 @@ func TestAReceiptGoesOnlyWhereTheOnionCameFrom(t *testing.T) {
 			return nil, false
 		}
 		s := f.start(0)
-		c, u := s.provedClient(0), upload(1)
+		c, u := s.newClient(0), upload(1)
 		c.send(s, u)
 		time.Sleep(100 * time.Millisecond)
 
-		if got := listen(s.connect(c.ticket, claimOf(u)), 5*time.Second); len(all[wire.Accepted](got)) > 0 {
+		conn := s.connect()
+		conn.ticket = c.ticket
+		conn.request(claimOf(u))
+		if got := listen(conn, 5*time.Second); len(all[wire.Accepted](got)) > 0 {
 			f.Error("a claim was answered with Accepted")
 		}
 		if len(all[wire.Accepted](c.receive(s))) != 1 {

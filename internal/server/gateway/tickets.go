@@ -2,14 +2,15 @@ package gateway
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
-	mathrand "math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -50,10 +51,11 @@ func (g *Gateway) checkTicket(r *route, open uint64) error {
 }
 
 // renewal tells a client when to make that handshake. With round 0 it refuses nothing.
-func (g *Gateway) renewal(round, open uint64, stolen bool) wire.Refused {
+func (g *Gateway) renewal(to *route, round, open uint64, stolen bool) wire.Refused {
 	refusal := wire.Refused{Round: round, Reason: wire.Renew, Open: open}
 	if stolen {
-		refusal.RetryMillis = millis(mathrand.N(renewalPeriods * g.Net.Period))
+		random := binary.BigEndian.Uint32(to.ticket.Serial[:])
+		refusal.RetryMillis = random % millis(renewalPeriods*g.Net.Period)
 	}
 	return refusal
 }
@@ -62,7 +64,7 @@ func (g *Gateway) renewal(round, open uint64, stolen bool) wire.Refused {
 func (g *Gateway) appendSuccessor(frames []byte, to *route, open, accepted uint64) []byte {
 	// A thief who has opened the old ticket could read the new one's key from this answer.
 	if key := g.keys.find(to.sealedBy); key == nil || key.replacedIn != 0 {
-		return wire.Append(frames, g.renewal(0, open, true))
+		return wire.Append(frames, g.renewal(to, 0, open, true))
 	}
 	next := to.ticket
 	next.Issued = open
@@ -100,5 +102,15 @@ func (c *commits) add(round uint64) {
 	if len(c.rounds) >= ticketCommits {
 		c.rounds = c.rounds[len(c.rounds)-ticketCommits:]
 		c.oldest.Store(c.rounds[0])
+	}
+}
+
+// addFrom adds the latest commits before a round, which a gateway that has restarted
+// can no longer learn from the ledger.
+func (c *commits) addFrom(h record.History, before uint64) {
+	for round := before - 1; round > c.oldest.Load(); round-- {
+		if h.Covers(round) && !h.IsAborted(round) {
+			c.add(round)
+		}
 	}
 }

@@ -150,10 +150,10 @@ func (s server) runWorker(ctx context.Context) error {
 }
 
 func (s server) runGateway(stop context.Context) error {
-	// Handshakes make garbage, and by default Go would let the heap double before it
-	// collects any. That was a quarter of a TLS client's memory (journal/cheap-tls.md).
+	// Most of a gateway's heap is TLS connections, which live long. By default Go would let
+	// it double before collecting.
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(25)
+		debug.SetGCPercent(50)
 	}
 
 	sockets, _, err := udp.Listen(stop, s.cfg.Listen, runtime.GOMAXPROCS(0))

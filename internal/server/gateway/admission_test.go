@@ -1,0 +1,216 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// A crowd is some clients, and what they upload in one round.
+type crowd map[*client]wire.Upload
+
+func uploadAll(s *server, round uint64, clients []*client) crowd {
+	uploads := crowd{}
+	for _, c := range clients {
+		uploads[c] = upload(round)
+		c.send(s, uploads[c])
+	}
+	return uploads
+}
+
+// replied counts the clients that were sent both Accepted and their reply. Any other must
+// have been sent neither.
+func (uploads crowd) replied(s *server) (n int) {
+	s.Helper()
+	for c, u := range uploads {
+		got := c.receive(s)
+		accepted := len(all[wire.Accepted](got)) > 0
+		if replies := s.replies(got, u); replies > 1 || accepted != (replies == 1) {
+			s.Fatalf("an upload got %v", got)
+		}
+		if accepted {
+			n++
+		}
+	}
+	return n
+}
+
+// Five times the capacity upload first in every round, from a few prefixes. The honest
+// clients are new in each round. One gateway is dead in some rounds, and restarts.
+func TestAFloodDisplacesNobody(t *testing.T) {
+	const gateways, capacity, honest = 3, 240, 150
+	withFixture(t, gateways, capacity, func(f *fixture) {
+		servers := []*server{f.start(0), f.start(1), f.start(2)}
+		flood := servers[0].newClients(5*capacity, 1000, 9)
+
+		for round := uint64(1); round <= 5; round++ {
+			f.sleepUntil(round, -period*3/4)
+			switch round {
+			case 2:
+				servers[2].kill()
+				servers = servers[:2]
+			case 4:
+				servers = append(servers, f.start(2))
+			}
+
+			crowds := map[*server]crowd{}
+			for _, s := range servers {
+				uploadAll(s, round, flood) // one serial may enter at every gateway
+				crowds[s] = uploadAll(s, round, s.newClients(honest/len(servers), 0, 25))
+			}
+			f.sleepUntil(round, commitTime+time.Second)
+
+			for s, uploads := range crowds {
+				if in := uploads.replied(s); in != len(uploads) {
+					f.Errorf("in round %d gateway %d took %d of %d honest uploads", round, s.index, in, len(uploads))
+				}
+			}
+			if most := 2 * f.net.Newest().GatewayShare() * len(servers); f.inRound(round) != most {
+				f.Errorf("round %d has %d onions, want %d", round, f.inRound(round), most)
+			}
+		}
+	})
+}
+
+// A gateway that gets twice its share, as when most others have failed, refuses nobody,
+// although all its clients are in one prefix.
+func TestTwoSharesGetInFromOnePrefix(t *testing.T) {
+	const capacity = 100
+	withFixture(t, 1, capacity, func(f *fixture) {
+		s := f.start(0)
+		clients := s.newClients(2*capacity, 0, 1)
+		uploads := uploadAll(s, 1, clients[2:])
+		f.sleepUntil(1, -time.Second)
+		betweenDraws := uploadAll(s, 1, clients[:1])
+		f.sleepUntil(1, -50*time.Millisecond)
+		afterDraws := uploadAll(s, 1, clients[1:2])
+
+		f.sleepUntil(1, commitTime+time.Second)
+		if in := uploads.replied(s) + betweenDraws.replied(s) + afterDraws.replied(s); in != len(clients) {
+			f.Errorf("%d of %d uploads got in", in, len(clients))
+		}
+	})
+}
+
+// Clients whose gateway died before its draw come here after the first draw.
+func TestTheLastDrawHasRoomForLatecomers(t *testing.T) {
+	const capacity = 200
+	withFixture(t, 1, capacity, func(f *fixture) {
+		s := f.start(0)
+		uploadAll(s, 1, s.newClients(5*capacity, 1000, 20))
+		latecomers := s.newClients(capacity/4, 0, capacity/8)
+		f.sleepUntil(1, -time.Second)
+		uploads := uploadAll(s, 1, latecomers)
+
+		f.sleepUntil(1, commitTime+time.Second)
+		if in := uploads.replied(s); in != len(uploads) {
+			f.Errorf("%d of %d latecomers got in", in, len(uploads))
+		}
+	})
+}
+
+// In a crowded prefix only some get in. They differ from round to round, the losers are told,
+// and neither coming first nor repeating an upload helps.
+func TestTheDrawWithinAPrefixIsFair(t *testing.T) {
+	const capacity, rounds = 40, 20
+	withFixture(t, 1, capacity, func(f *fixture) {
+		s := f.start(0)
+		fillers := s.newClients(capacity, 1, 1)
+		eager := s.newClients(capacity, 0, 1)
+		patient := s.newClients(2*capacity, 0, 1)[capacity:]
+
+		wins := map[*client]int{}
+		for round := uint64(1); round <= rounds; round++ {
+			f.sleepUntil(round, -period/2)
+			uploadAll(s, round, fillers)
+			for c, u := range uploadAll(s, round, eager) {
+				c.send(s, u)
+				c.send(s, u)
+			}
+			uploadAll(s, round, patient)
+			f.sleepUntil(round, commitTime+time.Second)
+
+			for _, c := range append(eager, patient...) {
+				got := c.receive(s)
+				won := len(all[wire.Accepted](got)) > 0
+				if won == (refusal(got) == wire.Full) {
+					f.Fatalf("an entrant got %v", got)
+				}
+				if won {
+					wins[c]++
+				}
+			}
+		}
+
+		total := 0
+		for _, c := range patient {
+			total += wins[c]
+		}
+		// Each wins half of the rounds. The total has a mean of 400 and a standard deviation of 10.
+		if total < 330 || total > 470 || len(wins) < 2*capacity-1 {
+			f.Errorf("those who came last won %d times, and %d clients ever won", total, len(wins))
+		}
+	})
+}
+
+// Tor users share a prefix with the flood, and keep their connections.
+func TestAnOpenConnectionNeedsNoDraw(t *testing.T) {
+	const capacity = 20
+	withFixture(t, 1, capacity, func(f *fixture) {
+		s := f.start(0)
+		var conns []*connection
+		for range capacity + 5 {
+			conns = append(conns, s.connectFrom(7))
+		}
+		f.sleepUntil(2, -period/2)
+		uploadAll(s, 2, s.newClients(10*capacity, 7, 1))
+		time.Sleep(time.Second)
+		conns = append([]*connection{s.connectFrom(7)}, conns...)
+
+		for k, c := range conns {
+			c.request(upload(2))
+			admitted := len(all[wire.Accepted](listen(c, period/60+100*time.Millisecond))) == 1
+			if want := 1 <= k && k <= capacity; admitted != want && time.Now().Before(f.net.Draw(2)) {
+				f.Errorf("connection %d was admitted at once: %v", k, admitted)
+			}
+		}
+	})
+}
+
+// One connection shows many tickets. Only its first upload skips the draw.
+func TestAnOpenConnectionSkipsTheDrawOnce(t *testing.T) {
+	const capacity = 20
+	withFixture(t, 1, capacity, func(f *fixture) {
+		s := f.start(0)
+		conn := s.connectFrom(7)
+		f.sleepUntil(2, -period/2)
+		uploadAll(s, 2, s.newClients(capacity, 0, 1))
+		for _, c := range s.newClients(10, 7, 1) {
+			conn.ticket = c.ticket
+			conn.request(upload(2))
+		}
+		if n := len(all[wire.Accepted](listen(conn, time.Second))); n != 1 {
+			f.Errorf("%d uploads skipped the draw", n)
+		}
+	})
+}
+
+func TestAnEntrantCannotChangeItsOnion(t *testing.T) {
+	withFixture(t, 1, 4, func(f *fixture) {
+		s := f.start(0)
+		uploadAll(s, 1, s.newClients(4, 0, 1))
+		c, u := s.newClient(9), upload(1)
+		if got := c.ask(s, u); len(all[wire.Waiting](got)) != 1 {
+			f.Fatalf("an entrant got %v", got)
+		}
+		if got := append(c.ask(s, claimOf(upload(1))), c.ask(s, upload(1))...); len(all[wire.Refused](got)) != 2 {
+			f.Errorf("another onion got %v", got)
+		}
+
+		f.sleepUntil(1, commitTime+time.Second)
+		if (crowd{c: u}).replied(s) != 1 {
+			f.Error("the first onion did not stand")
+		}
+	})
+}

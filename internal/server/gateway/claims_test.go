@@ -1,0 +1,257 @@
+package gateway_test
+
+import (
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway"
+)
+
+// An attacker spreads 2,500 invented claims a second over all the kept rounds, so that
+// batching by round gains nothing. Each call takes a worker 100 ms.
+func TestClaimsCannotOverloadWorkers(t *testing.T) {
+	const shards, seconds, perSecond, last = 2, 4, 2500, netconf.Retention
+	withFixture(t, 1, 1000, func(f *fixture) {
+		var mu sync.Mutex
+		var running, most, calls int
+		f.override = func(route string, _ uint64) ([]byte, bool) {
+			if route == "lookup" {
+				mu.Lock()
+				calls++
+				running++
+				most = max(most, running)
+				mu.Unlock()
+
+				time.Sleep(100 * time.Millisecond)
+				mu.Lock()
+				running--
+				mu.Unlock()
+			}
+			return nil, false
+		}
+		s := f.start(0)
+		f.sleepUntil(last, -period/2)
+		victim, u := s.newClient(0), upload(last)
+		victim.ask(s, u)
+		var attackers []*client
+		for k := range 60 {
+			attackers = append(attackers, s.newClient(1+k))
+		}
+		f.sleepUntil(last, commitTime+time.Second)
+		victim.receive(s) // as if its outcome had been lost
+
+		for k := range seconds * perSecond {
+			attackers[k/last%len(attackers)].send(s, claimOf(upload(uint64(1+k%last))))
+			if k == (seconds-1)*perSecond {
+				victim.send(s, claimOf(u))
+			}
+			time.Sleep(time.Second / perSecond)
+		}
+
+		mu.Lock()
+		defer mu.Unlock()
+		if most > shards || calls > shards*(seconds+1)*10 {
+			f.Errorf("the workers got %d calls, and up to %d at once", calls, most)
+		}
+		if f.replies(victim.receive(s), u) != 1 {
+			f.Error("an honest claim was not answered within a second")
+		}
+	})
+}
+
+// One client that was in the round claims invented onions as fast as it can.
+func TestOneTicketBuysFewSearches(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		attacker := s.newClient(0)
+		attacker.ask(s, upload(1))
+		f.sleepUntil(1, commitTime+5*time.Second)
+		attacker.receive(s)
+
+		for range 80_000 {
+			attacker.send(s, claimOf(upload(1)))
+		}
+		time.Sleep(time.Second)
+		if searches := len(s.sentTo(attacker.address)); searches > 100 {
+			f.Errorf("one ticket made the workers search for %d invented onions", searches)
+		}
+	})
+}
+
+// An observer with no ticket replays one claim from forged addresses while the workers are slow.
+func TestAReplayedClaimCrowdsOutNoOther(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		var slow atomic.Bool
+		f.override = func(route string, _ uint64) ([]byte, bool) {
+			if route == "lookup" && slow.Load() {
+				time.Sleep(300 * time.Millisecond)
+			}
+			return nil, false
+		}
+		s := f.start(0)
+		observed, victim := s.newClient(0), s.newClient(1)
+		first, second := upload(1), upload(1)
+		observed.ask(s, first)
+		victim.ask(s, second)
+		f.sleepUntil(1, commitTime+5*time.Second)
+		victim.receive(s) // as if its outcome had been lost
+
+		slow.Store(true)
+		captured := observed.seal(s, claimOf(first))
+		for k := range 70_000 {
+			s.in <- gateway.Datagram{Peer: netip.AddrPortFrom(addressOf(100+k/100).Addr(), uint16(1+k%100)), Data: captured}
+		}
+		if f.replies(victim.ask(s, claimOf(second)), second) != 1 {
+			f.Error("another client's claim was dropped")
+		}
+	})
+}
+
+// The network replays a client's requests with the client's own address on them.
+func TestReplaysAreNotAnsweredAndCostTheClientNothing(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		c := s.newClient(0)
+		captured := c.seal(s, upload(1))
+		replay := func() {
+			for range 5000 {
+				s.in <- gateway.Datagram{Peer: c.address, Data: captured}
+			}
+		}
+		replay()
+		time.Sleep(time.Second)
+		replay()
+		time.Sleep(time.Second)
+		if answers := len(s.sentTo(c.address)); answers > 10 {
+			f.Errorf("10,000 replays got %d answers", answers)
+		}
+
+		f.sleepUntil(2, -period/2)
+		replay()
+		if got := c.ask(s, upload(2)); len(all[wire.Accepted](got)) != 1 {
+			f.Errorf("the client's next upload got %v", got)
+		}
+	})
+}
+
+// A gateway that is behind ignores a busy prefix, but not its uploads, and not other prefixes.
+func TestABusyPrefixIsShedOnlyWhenTheGatewayIsBehind(t *testing.T) {
+	const busy = 300
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		crowded, sparse := s.newClients(busy, 0, 1), s.newClients(20, 1, 10)
+		answered := func(clients []*client, frame func() wire.Frame, age time.Duration) (n int) {
+			for _, c := range clients {
+				s.in <- gateway.Datagram{Peer: c.address, Data: c.seal(s, frame()), Age: age}
+			}
+			time.Sleep(time.Second)
+			for _, c := range clients {
+				n += min(1, len(c.receive(s)))
+			}
+			return n
+		}
+		poll := func() wire.Frame { return wire.Poll{Round: 1} }
+
+		if n := answered(crowded, poll, 0); n != busy {
+			f.Errorf("a gateway that keeps up answered %d polls", n)
+		}
+		if n := answered(crowded, poll, time.Second); n > busy/10 {
+			f.Errorf("a gateway that is behind answered %d polls", n)
+		}
+		if n := answered(sparse, poll, time.Second); n != len(sparse) {
+			f.Errorf("it answered %d polls from other prefixes", n)
+		}
+		if n := answered(crowded, func() wire.Frame { return upload(1) }, time.Second); n != busy {
+			f.Errorf("it answered %d uploads", n)
+		}
+	})
+}
+
+// The client's gateway dies after the deadline, and a flood of invented claims has filled
+// what it can of the second gateway's table.
+func TestAHedgedClaimBringsTheOutcomeFromASecondGateway(t *testing.T) {
+	withFixture(t, 2, 100, func(f *fixture) {
+		first, second := f.start(0), f.start(1)
+		c := first.newClient(0)
+		c.ask(first, upload(1))
+		f.sleepUntil(2, -period/2)
+		for _, attacker := range first.newClients(2000, 1, 1) {
+			attacker.hedge(second, upload(2))
+		}
+
+		u := upload(2)
+		c.send(first, u)
+		c.hedge(second, u)
+		f.sleepUntil(2, time.Second)
+		first.kill()
+		if got := c.receive(second); len(got) > 0 {
+			f.Errorf("a hedged Claim got %v", got)
+		}
+
+		f.sleepUntil(2, commitTime+200*time.Millisecond)
+		if got := c.receive(second); len(got) != 1 || f.replies(got, u) != 1 {
+			f.Errorf("the second gateway sent %v", got)
+		}
+	})
+}
+
+// The workers have the replies before the round ends, and it may then abort.
+func TestPrefetchedRepliesWaitForTheCommit(t *testing.T) {
+	for _, aborts := range []bool{false, true} {
+		withFixture(t, 1, 1000, func(f *fixture) {
+			var prefetches, lookups atomic.Int32
+			f.override = func(route string, _ uint64) ([]byte, bool) {
+				switch route {
+				case "prefetch":
+					prefetches.Add(1)
+				case "lookup":
+					lookups.Add(1)
+				}
+				return nil, false
+			}
+			f.aborts = aborts
+			s := f.start(0)
+			c, u := s.newClient(0), upload(1)
+			c.ask(s, u)
+
+			f.sleepUntil(1, commitTime-time.Millisecond)
+			if got := c.receive(s); len(got) > 0 || prefetches.Load() != 1 {
+				f.Fatalf("after %d prefetches, and before the round's end, the client got %v", prefetches.Load(), got)
+			}
+			time.Sleep(2 * time.Millisecond)
+			got := c.receive(s)
+			switch {
+			case len(got) != 1 || lookups.Load() > 0:
+				f.Errorf("after the round's end and %d lookups, the client got %v", lookups.Load(), got)
+			case aborts && got[0] != (wire.Outcome{Round: 1, Status: wire.Aborted}):
+				f.Errorf("an aborted round gave %v", got[0])
+			case !aborts:
+				f.replies(got, u)
+			}
+		})
+	}
+}
+
+// The workers that were asked early are silent, and others store the replies.
+func TestAStuckPrefetchIsNotWaitedFor(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		f.override = func(route string, _ uint64) ([]byte, bool) {
+			if route == "prefetch" {
+				time.Sleep(period)
+			}
+			return nil, false
+		}
+		s := f.start(0)
+		c, u := s.newClient(0), upload(1)
+		c.ask(s, u)
+		f.sleepUntil(1, commitTime+400*time.Millisecond)
+		if f.replies(c.receive(s), u) != 1 {
+			f.Error("the outcome has not come")
+		}
+	})
+}
