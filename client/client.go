@@ -19,7 +19,9 @@ import (
 	"errors"
 	"io"
 	"net"
+	"time"
 
+	"github.com/harborline/deaddrop/internal/app/quiet"
 	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
@@ -84,7 +86,8 @@ type Config struct {
 	Network *Network
 	Store   Store
 
-	// Compose is asked once a round for a message, and returns nil for none.
+	// Compose is asked once a round for a message, and returns nil for none. It is
+	// not asked in a round whose keys have not come, which the line misses.
 	// It has a twentieth of a period. If it takes longer, its answer is thrown
 	// away and the line idles until it has returned. The last round's result
 	// has normally been reported by then, but need not have been.
@@ -93,7 +96,8 @@ type Config struct {
 	// time. It may run at the same time as Compose. A result stays in the store until Report
 	// returns, so after a crash it may be reported again; recognise it by its round. On a busy
 	// machine, work that takes over a twentieth of a period can show in the timing of the
-	// line's traffic.
+	// line's traffic. Any work can show in the timing of the program's other traffic, that of
+	// other lines included, so do the same work for every result.
 	Report func(Result)
 
 	// By default a line sends UDP datagrams. It uses TLS to get a ticket for them, and for
@@ -158,14 +162,7 @@ func New(cfg Config) (*Line, error) {
 	if cfg.Network == nil || cfg.Store == nil {
 		return nil, errors.New("a line needs a network and a store")
 	}
-	if cfg.TLSOnly {
-		cfg.Listen = nil
-	} else if cfg.Dial == nil && cfg.Listen == nil {
-		cfg.Listen = session.ListenUDP
-	}
-	if cfg.Dial == nil {
-		cfg.Dial = new(net.Dialer).DialContext
-	}
+	cfg.Dial, cfg.Listen = quiet.Defaults(cfg.Dial, cfg.Listen, cfg.TLSOnly)
 	if cfg.Rand == nil {
 		cfg.Rand = rand.Reader
 	}
@@ -189,15 +186,21 @@ func New(cfg Config) (*Line, error) {
 		return nil, err
 	}
 
-	return &Line{
+	l := &Line{
 		cfg:     cfg,
 		net:     n,
-		session: session.New(session.Config{Net: n, Dial: session.TLS(n, cfg.Dial), Listen: cfg.Listen, Gateway: -1, Seed: timing.Seed}),
 		phase:   timing.Phase,
 		state:   s,
 		giveUp:  map[uint64]context.CancelFunc{},
 		changed: make(chan struct{}, 1),
-	}, nil
+	}
+	l.heldUntil.Store(new(time.Time))
+
+	var life context.Context
+	life, l.end = context.WithCancel(context.Background())
+	dial, listen := quiet.Gate(l.holdLeft).Transport(life, cfg.Dial, cfg.Listen)
+	l.session = session.New(session.Config{Net: n, Dial: session.TLS(n, dial), Listen: listen, Gateway: -1, Seed: timing.Seed})
+	return l, nil
 }
 
 // Status returns the present state. It may be called at any time.

@@ -2,12 +2,15 @@ package client
 
 // Each line uploads at its own moment T in every round. The steps before that are:
 //
+//	T - 6/20 period   keys   ask for the round's keys, if they have not come yet
 //	T - 3/20 period   ask    Compose starts, on a goroutine that nothing waits for
 //	T - 2/20 period   build  take its answer or none, wrap the onion, store it
 //	T                 send   hand the onion to the session
 //
-// The gaps hide how long the application, the cryptography and the disk take. No reply is
-// opened from the build until 1/20 period after the upload. Each round in flight has a
+// The gaps hide how long the application, the cryptography and the disk take. Nothing that
+// arrives can move these steps: without keys at the second one, the line misses the round.
+// No reply is opened from the build until 1/20 period after the upload, and nothing leaves for
+// 1/20 period after Compose starts or a reply is opened. Each round in flight has a
 // goroutine that waits for its outcome, and one more goroutine calls Report. They share only
 // the state, whose lock is never held across a callback or a write.
 
@@ -39,6 +42,8 @@ type Line struct {
 	started   atomic.Bool
 	composing atomic.Bool
 	building  atomic.Pointer[chan struct{}] // closed when replies may be opened again after the latest upload
+	heldUntil atomic.Pointer[time.Time]     // see hold
+	end       context.CancelFunc            // ends any hold for good
 	tasks     sync.WaitGroup
 	changed   chan struct{} // wakes the goroutine that calls Report
 
@@ -58,6 +63,7 @@ func (l *Line) Run(ctx context.Context) error {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	context.AfterFunc(ctx, l.end)
 
 	for _, e := range slices.Clone(l.state.entries) {
 		if e.Outcome == pending {
@@ -91,6 +97,16 @@ func (l *Line) sendAt(round uint64) time.Time {
 }
 func (l *Line) buildAt(round uint64) time.Time { return l.sendAt(round).Add(-l.net.Period * 2 / 20) }
 func (l *Line) askAt(round uint64) time.Time   { return l.sendAt(round).Add(-l.net.Period * 3 / 20) }
+func (l *Line) keysAt(round uint64) time.Time  { return l.sendAt(round).Add(-l.net.Period * 6 / 20) }
+
+// hold stops all of the line's traffic for a twentieth of a period. The session postpones what
+// it would begin, and a gate below TLS postpones what a peer provokes, such as an alert.
+func (l *Line) hold() {
+	l.heldUntil.Store(new(time.Now().Add(l.net.Period / 20)))
+	l.session.Hold()
+}
+
+func (l *Line) holdLeft() time.Duration { return time.Until(*l.heldUntil.Load()) }
 
 // clearOfUpload returns the first moment from t on at which a reply may be opened and
 // reported. Otherwise an attacker who delays a reply could make that work compete with an
@@ -109,7 +125,7 @@ func (l *Line) clearOfUpload(t time.Time) time.Time {
 func (l *Line) nextRound() uint64 {
 	now := time.Now()
 	round := l.net.RoundAt(now)
-	if now.After(l.askAt(round)) {
+	if !now.Before(l.askAt(round)) {
 		round++
 	}
 	l.mu.Lock()
@@ -119,15 +135,29 @@ func (l *Line) nextRound() uint64 {
 
 // runRound composes, builds and stores a round's onion, and starts its delivery.
 func (l *Line) runRound(ctx context.Context, round uint64) error {
+	if !l.sleepUntil(ctx, l.keysAt(round)) {
+		return ctx.Err()
+	}
+	l.giveUpOvertaken()
+	route := l.route(ctx, round)
 	if !l.sleepUntil(ctx, l.askAt(round)) {
 		return ctx.Err()
 	}
-	l.session.Hold()
+
+	l.hold()
+	missed := entry{Round: round, Outcome: Missed}
+	if route == nil {
+		l.update(func(s *state) { s.add(missed) }) // so that it is reported during the hold
+		return nil
+	}
 	answer := l.ask(round)
 	l.sleepUntil(ctx, l.buildAt(round))
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 
-	// A late announcement postpones the upload, so replies wait for the upload itself and not
-	// only for its usual time.
+	// A slow disk postpones the upload, so replies wait for the upload itself and not only for
+	// its usual time.
 	due := l.sendAt(round)
 	sent := make(chan struct{})
 	l.building.Store(&sent)
@@ -143,21 +173,8 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 	case m = <-answer:
 	default:
 	}
-
-	window, cancel := context.WithTimeout(ctx, l.net.Period)
-	defer cancel()
-	route, err := l.session.Route(window, round)
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-
-	// A gateway can withhold the announcement until it sends an outcome. If the upload then
-	// left as soon as it was stored, its timing would show how long the reply took to handle.
-	if soonest := time.Now().Add(due.Sub(l.buildAt(round)) / 2); soonest.After(due) {
-		due = soonest
-	}
-	if err != nil || !due.Before(l.net.Deadline(round)) {
-		l.update(func(s *state) { s.add(entry{Round: round, Outcome: Missed}) })
+	if !time.Now().Before(l.net.Deadline(round)) { // the machine slept
+		l.update(func(s *state) { s.add(missed) })
 		return nil
 	}
 
@@ -172,12 +189,30 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 		s.Phase = l.phase
 		s.add(e)
 	})
-	if err := l.save(); err != nil {
+	err = l.save()
+
+	// The wire must not show when the save ended, even if it overran or failed.
+	if late := time.Since(due); late > 0 {
+		step := l.net.Period / 20
+		due = due.Add(late.Truncate(step) + step)
+	}
+	if err != nil {
+		l.sleepUntil(ctx, due)
 		return err
 	}
 	l.startDelivery(ctx, e, due, false)
-	l.giveUpOvertaken()
 	return nil
+}
+
+// route returns a round's keys, or nil if they have not come when Compose is due. Waiting for
+// them any longer would let a gateway choose when the onion is stored. It could then have many
+// lines store theirs at once, and read the state of the disk from the times of their uploads.
+func (l *Line) route(ctx context.Context, round uint64) *onion.Route {
+	// The minimum is for a line that woke late, and has only to look the keys up.
+	window, cancel := context.WithTimeout(ctx, max(time.Until(l.askAt(round)), l.net.Period/100))
+	defer cancel()
+	route, _ := l.session.Route(window, round)
+	return route
 }
 
 // startDelivery runs deliver for a pending round. The wait has no time limit, because a stall
@@ -205,6 +240,7 @@ func (l *Line) giveUpOvertaken() {
 	defer l.mu.Unlock()
 	for round, giveUp := range l.giveUp {
 		if l.state.onionsAfter(round) > maxOvertaken {
+			l.hold() // the result is reported next
 			giveUp()
 		}
 	}
@@ -275,15 +311,17 @@ func (l *Line) deliver(running, waiting context.Context, e entry, due time.Time,
 	l.sleepUntil(waiting, due)
 	out, err := l.send(waiting, &e, resumed)
 
+	if err != nil && running.Err() != nil {
+		return // still pending, for the next run
+	}
+	gaveUp := waiting.Err() != nil
+	l.awaitUpload(running)
+
 	done := entry{Round: e.Round, Kind: e.Kind}
 	switch {
 	case err == nil:
-		l.awaitUpload(running)
 		done.Outcome, done.Payload = e.open(out)
-	case running.Err() != nil:
-		return // still pending, for the next run
-	case waiting.Err() != nil:
-		l.awaitUpload(running)
+	case gaveUp:
 		done.Outcome = Expired
 	default:
 		done.Outcome = Missed
@@ -297,7 +335,7 @@ func (l *Line) awaitUpload(ctx context.Context) {
 	if sent := l.building.Load(); sent != nil {
 		<-*sent
 	}
-	l.session.Hold()
+	l.hold()
 }
 
 // send uploads an onion and waits for its outcome. A resumed onion is one that an earlier run

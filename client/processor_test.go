@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,8 @@ import (
 type processor struct {
 	t *testing.T
 	w *gw.World
+
+	garble atomic.Bool // damage the next bytes that are read
 
 	mu    sync.Mutex
 	tasks []span
@@ -70,6 +73,14 @@ type watched struct {
 func (c watched) Write(b []byte) (int, error) { c.p.note("write"); return c.Conn.Write(b) }
 func (c watched) Close() error                { c.p.note("close"); return c.Conn.Close() }
 
+func (c watched) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if n > 0 && c.p.garble.Swap(false) {
+		b[n-1] ^= 1
+	}
+	return n, err
+}
+
 func (p *processor) listen() (Socket, error) {
 	socket, err := p.w.Listen()
 	return watchedSocket{socket, p}, err
@@ -85,9 +96,19 @@ func (s watchedSocket) Send(address string, datagram []byte) {
 	s.Socket.Send(address, datagram)
 }
 
-// share runs a line, whose callbacks keep the processor busy, until a round has opened.
+// share runs a line, whose callbacks keep the processor busy, until a round has opened. It
+// expects the results of all but the last round.
 func share(t *testing.T, w *gw.World, phase uint16, round uint64, datagrams bool) {
 	p := &processor{t: t, w: w}
+	if reports := p.run(phase, round, datagrams); reports != round-3 {
+		t.Errorf("%d results before round %d", reports, round)
+	}
+}
+
+// run runs a line on the processor until a round has opened, and counts its results.
+func (p *processor) run(phase uint16, round uint64, datagrams bool) uint64 {
+	t := p.t
+	w := p.w
 	var reports atomic.Uint64
 	line, err := New(Config{
 		Network: &Network{w.Net}, Dial: p.dial, Listen: p.listen, TLSOnly: !datagrams,
@@ -103,9 +124,8 @@ func share(t *testing.T, w *gw.World, phase uint16, round uint64, datagrams bool
 	defer cancel()
 	line.Run(ctx)
 	time.Sleep(time.Second)
-	if p.check(); reports.Load() != round-3 {
-		t.Errorf("%d results before round %d", reports.Load(), round)
-	}
+	p.check()
+	return reports.Load()
 }
 
 // Promise: the wire does not depend on the application, even on one processor.
@@ -141,9 +161,8 @@ func testAReplyAimedAtAnUpload(t *testing.T, datagrams bool) {
 	})
 }
 
-// Keys come 1 s after the line's moment, which moves its upload by 2.5 s; the last
-// reply comes just before that.
-func TestLateKeysDoNotMoveAnUploadOntoAReply(t *testing.T) {
+// Promise: nothing that arrives can move an upload. Keys come 1 s after the line's moment.
+func TestALineWhoseKeysAreLateMissesTheRound(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const rounds = 6
 		w := gw.New(t, 1)
@@ -171,6 +190,104 @@ func TestLateKeysDoNotMoveAnUploadOntoAReply(t *testing.T) {
 			}
 			return true
 		}
-		share(t, w, 0, rounds, false)
+		p := &processor{t: t, w: w}
+		if reports := p.run(0, rounds, false); reports != rounds-2 {
+			t.Errorf("%d results before round %d", reports, rounds)
+		}
+		for _, e := range gw.Seen[wire.Upload](w) {
+			t.Errorf("an upload left at %v", e.At.Sub(w.Net.Genesis))
+		}
 	})
+}
+
+// Promise: someone on the link cannot time Report by provoking an alert or a close.
+func TestAProbeIsNotAnsweredDuringAReport(t *testing.T) {
+	for name, probe := range map[string]func(*processor, *gw.Conn){
+		"a bad record": func(p *processor, c *gw.Conn) {
+			p.garble.Store(true)
+			c.Send(wire.Waiting{Round: 1, State: wire.Slow})
+		},
+		"the end of the connection": func(_ *processor, c *gw.Conn) { c.Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				const rounds = 7
+				w := gw.New(t, 1)
+				p := &processor{t: t, w: w}
+				w.Script = func(c *gw.Conn, f wire.Frame) bool {
+					if u, ok := f.(wire.Upload); ok && u.Round < rounds-1 {
+						time.AfterFunc(time.Until(w.Net.Deadline(u.Round).Add(gw.Latency+time.Millisecond)), func() { probe(p, c) })
+					}
+					return false
+				}
+				if reports := p.run(0, rounds, false); reports != rounds-3 || len(w.Dials()) != rounds-2 {
+					t.Errorf("%d results and %d dials", reports, len(w.Dials()))
+				}
+			})
+		})
+	}
+}
+
+// Promise: the wire does not show how long a save took. A gateway withholds one outcome on a
+// connection that has no other use, and the line closes that when it gives up. A save that
+// ends after the upload was due moves the upload only in coarse steps.
+func TestTheWireDoesNotShowWhenASaveEnds(t *testing.T) {
+	for _, takes := range []time.Duration{16 * time.Millisecond, 3200 * time.Millisecond} {
+		first := wireWithSavesOf(t, takes)
+		second := wireWithSavesOf(t, takes+time.Millisecond)
+		if !slices.Equal(first, second) {
+			t.Errorf("with saves of %v the wire was\n%v\nand with 1 ms more\n%v", takes, first, second)
+		}
+	}
+}
+
+func wireWithSavesOf(t *testing.T, takes time.Duration) (times []time.Duration) {
+	const withheld = 2
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		var sentByTLS atomic.Bool
+		w.Carry = func(_ bool, deliver func()) {
+			if sentByTLS.Load() {
+				time.AfterFunc(time.Millisecond, deliver)
+			}
+		}
+		w.Script = func(c *gw.Conn, f wire.Frame) bool {
+			if u, ok := f.(wire.Upload); ok && u.Round == withheld {
+				sentByTLS.Store(true)
+				c.Accept(withheld)
+				return true
+			}
+			if claim, ok := f.(wire.Claim); ok && claim.Round == withheld {
+				c.Send(wire.Waiting{Round: withheld, State: wire.Slow})
+				return true
+			}
+			return false
+		}
+
+		p := &processor{t: t, w: w}
+		store := new(memoryStore)
+		line, err := New(Config{Network: &Network{w.Net}, Dial: p.dial, Listen: w.Listen, Store: store, Rand: fixedTiming{}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		line.phase = 0
+		store.around = func(land func()) error {
+			time.Sleep(takes)
+			land()
+			return nil
+		}
+		ctx, cancel := context.WithDeadline(t.Context(), w.Net.Opens(31))
+		defer cancel()
+		line.Run(ctx)
+
+		for _, a := range p.wire {
+			if a.what == "close" {
+				times = append(times, a.at.Sub(w.Net.Genesis))
+			}
+		}
+		for _, e := range gw.Seen[wire.Upload](w) {
+			times = append(times, e.At.Sub(w.Net.Genesis))
+		}
+	})
+	return times
 }

@@ -25,8 +25,8 @@ var importRules = []struct {
 	{"examples", "client messenger", ""},
 
 	// The client's side never imports the servers' side, nor the reverse.
-	{"client", "app/session protocol durable", ""},
-	{"messenger", "client app/store protocol", ""},
+	{"client", "app/quiet app/session protocol durable", ""},
+	{"messenger", "client app/quiet app/store protocol", ""},
 	{"app", "client messenger protocol cli connlimit durable sleep", ""},
 	{"server", "protocol connlimit durable sleep", ""},
 	{"ops", "server protocol cli connlimit durable sleep", ""},

@@ -1,0 +1,190 @@
+// Package quiet keeps a client's traffic apart in time from its work on secrets.
+//
+// Whoever controls a client's link can provoke an answer at any moment, with a bad TLS record
+// or the next step of a handshake. If the processor is handling a message just then, the
+// answer's delay measures that work. So every dial, write, datagram and close passes a Gate,
+// below TLS. The gate shuts before the work starts, and opens at a time that was fixed
+// beforehand. Work that outlasts that time is not hidden.
+package quiet
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+// A Gate returns how long traffic must still wait, which is zero or less if the gate is open.
+type Gate func() time.Duration
+
+// A DialFunc is like net.Dialer's DialContext.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// A ListenFunc opens a socket for datagrams.
+type ListenFunc = func() (session.Socket, error)
+
+// Transport returns functions whose traffic waits at the gate, until ctx ends. If listen is
+// nil, so is the second result.
+func (g Gate) Transport(ctx context.Context, dial DialFunc, listen ListenFunc) (DialFunc, ListenFunc) {
+	gatedDial := func(dialing context.Context, network, address string) (net.Conn, error) {
+		g.wait(dialing)
+		raw, err := dial(dialing, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &conn{Conn: raw, queue: queue{ctx: ctx, gate: g}}, nil
+	}
+	if listen == nil {
+		return gatedDial, nil
+	}
+
+	return gatedDial, func() (session.Socket, error) {
+		raw, err := listen()
+		if err != nil {
+			return nil, err
+		}
+		return &socket{Socket: raw, queue: queue{ctx: ctx, gate: g}}, nil
+	}
+}
+
+func (g Gate) wait(ctx context.Context) {
+	for left := g(); left > 0 && sleep.For(ctx, left); left = g() {
+	}
+}
+
+// maxQueued bounds the writes that wait at the gate. An honest exchange needs a handful.
+const maxQueued = 64
+
+// A queue holds the writes that found the gate shut, in order. They do not block their
+// callers, which may hold locks.
+type queue struct {
+	ctx  context.Context
+	gate Gate
+
+	mu       sync.Mutex
+	writes   []func()
+	flushing bool
+	closed   bool
+}
+
+// mustWait reports whether a write has to go through add.
+func (q *queue) mustWait() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.closed || q.flushing || q.gate() > 0
+}
+
+// add queues a write, unless the queue is full or closed.
+func (q *queue) add(write func()) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.closed || len(q.writes) == maxQueued {
+		return false
+	}
+
+	q.writes = append(q.writes, write)
+	if !q.flushing {
+		q.flushing = true
+		go q.flush()
+	}
+	return true
+}
+
+func (q *queue) flush() {
+	for {
+		q.gate.wait(q.ctx)
+		q.mu.Lock()
+		if len(q.writes) == 0 || q.ctx.Err() != nil {
+			q.flushing = false
+			q.mu.Unlock()
+			return
+		}
+		write := q.writes[0]
+		q.writes = q.writes[1:]
+		q.mu.Unlock()
+
+		write()
+	}
+}
+
+// close discards the writes that are waiting.
+func (q *queue) close() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.closed = true
+	q.writes = nil
+}
+
+type conn struct {
+	net.Conn
+	queue queue
+}
+
+func (c *conn) Write(data []byte) (int, error) {
+	if !c.queue.mustWait() {
+		return c.Conn.Write(data)
+	}
+
+	data = slices.Clone(data)
+	queued := c.queue.add(func() {
+		if _, err := c.Conn.Write(data); err != nil {
+			c.Close() // the reader reports the failure
+		}
+	})
+	if !queued {
+		c.Close()
+		return 0, net.ErrClosed
+	}
+	return len(data), nil
+}
+
+func (c *conn) Close() error {
+	q := &c.queue
+	q.close()
+	if q.gate() <= 0 || q.ctx.Err() != nil {
+		return c.Conn.Close()
+	}
+
+	go func() {
+		q.gate.wait(q.ctx)
+		c.Conn.Close()
+	}()
+	return nil
+}
+
+type socket struct {
+	session.Socket
+	queue queue
+}
+
+func (s *socket) Send(address string, datagram []byte) {
+	if s.queue.mustWait() {
+		s.queue.add(func() { s.Socket.Send(address, datagram) })
+		return
+	}
+	s.Socket.Send(address, datagram)
+}
+
+// Close does not wait, because closing a UDP socket sends nothing.
+func (s *socket) Close() error {
+	s.queue.close()
+	return s.Socket.Close()
+}
+
+// Defaults fills in the transport that client.Config describes: with neither function, plain
+// TCP and UDP.
+func Defaults(dial DialFunc, listen ListenFunc, tlsOnly bool) (DialFunc, ListenFunc) {
+	if tlsOnly {
+		listen = nil
+	} else if dial == nil && listen == nil {
+		listen = session.ListenUDP
+	}
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	return dial, listen
+}
