@@ -105,6 +105,7 @@ translates them.
 | [the audit](../docs/audit.md) | Two auditors, from the documents alone. No message went wrong; rounds were lost on slow disks and at a 6 s period |
 | [attacks](attacks.md) | Two corrupt positions against an honest one. Each defence was taken out in turn, and a test failed |
 | [statistics](statistics.md) | Tests of shuffle and noise with false alarms under 10⁻⁹, and the timing channel behind a random delay of up to 80 ms |
+| [traffic-and-work](traffic-and-work.md) | A bad TLS record timed a client's work on a reply, and late keys timed its disk. Traffic now waits at a gate below TLS, and the work is padded |
 | [fuzzing](fuzzing.md) | 82 million inputs to 33 targets. Two bugs, of which fuzzing found one |
 | [bugs](bugs.md) | What the fault tests found, and what each would have cost |
 | [replanted-bugs](replanted-bugs.md) | After the test fixtures were merged, 89 bugs were planted again. 86 were caught, and the tests now catch the other three |

@@ -45,7 +45,7 @@ An independent reading of 0566d3a..6194926 found no second output and no wrong a
 | A worker's patience with its siblings followed its last scatter's time, so the network could read that time to 1 ms, past the last position's random delay. | At the last position it follows the peeling alone. |
 | Dealing cells on every core let a neighbour time the end of that scatter by its echoes, to about 0.5 ms. | The last position deals on one core again. The channel is older and **still there**, about twice as coarse; privacy.md says so. |
 | After a long batch was replaced by a short one, 990 of 1,000 reply keys outlived erasure. Copies of the tags did too. | Cleared; `TestNoReplyKeyOutlivesAnInputThatShrank`. |
-| A gateway could move an upload with late keys, and aim a reply's handling at it, every round. | Replies wait for the upload itself; `TestLateKeysDoNotMoveAnUploadOntoAReply`. |
+| A gateway could move an upload with late keys, and aim a reply's handling at it, every round. | Replies wait for the upload itself; `TestLateKeysDoNotMoveAnUploadOntoAReply`. [Late keys now cost the round](traffic-and-work.md). |
 | Clients that left kept their turns in a gateway's paced writes, without limit. | The line has a limit. |
 
 ## A third review, of the messenger

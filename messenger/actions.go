@@ -169,7 +169,7 @@ func (m *Messenger) add(name, otherwise, fingerprint string, start func() (*conv
 }
 
 func (m *Messenger) newContact(id ID, s saved) *contact {
-	c := &contact{m: m, id: id}
+	c := &contact{m: m, id: id, record: contactRecord(id)}
 	c.now.Store(&snapshot{saved: s})
 	return c
 }
@@ -310,6 +310,9 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 		delete(m.contacts, c.id)
 		m.mu.Unlock()
 		err = cmp.Or(c.erase(), err)
+	}
+	if m.desk != nil {
+		err = cmp.Or(m.desk.forget(ids...), err)
 	}
 	return err
 }

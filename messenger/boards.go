@@ -3,7 +3,8 @@ package messenger
 // A desk runs a pipeline of three goroutines. The reader fetches every board, the opener tries
 // to decrypt every knock, and saveLoop stores the ones that were for this desk. A gateway can
 // time the reader, so the reader never waits for saveLoop, and waits for the opener only in
-// coarse steps.
+// coarse steps. What saveLoop writes depends only on the sizes of the boards, because its
+// writes can delay those of the lines.
 
 import (
 	"context"
@@ -36,15 +37,10 @@ type fetched struct {
 	missed  bool      // this board, or one just before, was no longer kept
 }
 
-// A knock is a note, and the round of its board.
-type knock struct {
-	Note  convo.Note
-	Round uint64
-}
-
 // A batch is what some boards held for the desk, each note once.
 type batch struct {
 	boards       int
+	boxes        int
 	through      uint64 // from the last board
 	knocks       []knock
 	seen         map[convo.Note]bool
@@ -61,6 +57,7 @@ func (t *batchBuffer) add(f fetched, notes []convo.Note) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.boards = t.boards + 1
+	t.boxes += f.Len()
 	t.through = f.through
 	t.missed = t.missed || f.missed
 	if t.seen == nil {
@@ -86,7 +83,8 @@ func (t *batchBuffer) take() (b batch) {
 	return b
 }
 
-func (d *desk) run(ctx context.Context, transport Transport) {
+func (d *desk) run(r *run) {
+	ctx := r.ctx
 	var (
 		tasks    sync.WaitGroup
 		found    batchBuffer
@@ -108,8 +106,8 @@ func (d *desk) run(ctx context.Context, transport Transport) {
 			unopened.Add(-int64(f.Len()))
 		}
 	})
-	tasks.Go(func() { d.saveLoop(ctx, &found) })
-	d.read(ctx, client.NewBoards(d.m.net, transport.Dial), func(f fetched) {
+	tasks.Go(func() { d.saveLoop(r, &found) })
+	d.read(ctx, client.NewBoards(d.m.net, r.dial), func(f fetched) {
 		unopened.Add(int64(f.Len()))
 		queue <- f
 		for (len(queue) == aheadBoards || unopened.Load() > aheadBoxes) && sleep(ctx, d.m.net.Period()/100) {
@@ -159,19 +157,20 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 	}
 }
 
-// saveLoop saves batches on its own timer, and keeps retrying a batch until it is saved.
-func (d *desk) saveLoop(ctx context.Context, found *batchBuffer) {
+// saveLoop saves a batch in each slot, and keeps retrying a batch until it is saved.
+func (d *desk) saveLoop(r *run, found *batchBuffer) {
 	var b batch
 	p := *d.progress.Load()
 	kept := uint64(client.BoardsKept/d.m.net.Period()) + 1
-	for sleep(ctx, d.m.net.Period()/30) {
+	pace := func() { r.slots.Await(r.ctx) }
+	for r.slots.Next(r.ctx) {
 		if b.boards == 0 {
 			b = found.take()
 		}
-		if b.boards > 0 && d.saveBatch(ctx, b, &p) == nil {
+		if b.boards > 0 && d.saveBatch(b, &p, pace) == nil {
 			b = batch{}
 		}
-		d.refill(ctx)
+		d.showRequests(pace)
 		// Boards that are gone need no key, even if they were never read.
 		if confirmed := d.m.confirmed.Load(); confirmed > kept {
 			d.eraseKeys(confirmed - kept) // if this fails, the next iteration tries again
@@ -179,31 +178,25 @@ func (d *desk) saveLoop(ctx context.Context, found *batchBuffer) {
 	}
 }
 
-// saveBatch saves new requests, and only then records that their boards were read. After a
+// saveBatch saves new knocks, and only then records that their boards were read. After a
 // crash in between, the boards are read again and their knocks are recognised.
-func (d *desk) saveBatch(ctx context.Context, b batch, p *progress) error {
+func (d *desk) saveBatch(b batch, p *progress, pace func()) error {
 	defer d.m.notify()
-	rest := b.knocks
-	room := MaxOverflow - int(d.overflow.size.Load())
-	if room == MaxOverflow { // the overflow is empty
-		n, err := d.requestAll(ctx, rest)
-		if err != nil {
-			return err
-		}
-		rest = rest[n:]
-	}
-	rest = slices.DeleteFunc(slices.Clone(rest), func(k knock) bool { _, fresh := d.name(k); return !fresh || d.overflow.has[k.Note] })
-	if len(rest) > room {
-		rest = rest[:room]
-		b.full = true // earlier knocks stay, so a flood displaces nobody
-	}
-	if err := d.overflow.push(rest); err != nil {
+	defer pace()
+	fresh := slices.DeleteFunc(slices.Clone(b.knocks), func(k knock) bool {
+		pace()
+		_, fresh := d.name(k)
+		return !fresh
+	})
+	fitted, err := d.knocks.append(fresh, b.boxes)
+	if err != nil {
 		return err
 	}
+
 	if b.missed {
 		p.MissedAt = time.Now()
 	}
-	if b.full {
+	if b.full || !fitted {
 		p.FullAt = time.Now()
 	}
 	return d.advance(b.through, p)
@@ -214,37 +207,6 @@ func (d *desk) name(k knock) (ID, bool) {
 	name, ok := d.keys.Load().Request(k.Note)
 	id := d.m.localID(name)
 	return id, ok && !d.m.known(id)
-}
-
-// requestAll turns knocks into requests until the inbox is full, and returns how many knocks
-// it has consumed.
-func (d *desk) requestAll(ctx context.Context, knocks []knock) (int, error) {
-	m := d.m
-	room := MaxRequests - len(m.requests())
-	for i, k := range knocks {
-		if room <= 0 || ctx.Err() != nil {
-			return i, ctx.Err()
-		}
-		if id, fresh := d.name(k); fresh {
-			c := m.newContact(id, saved{Name: "Source " + string(id[:6]), Added: m.net.Deadline(k.Round), Note: &k.Note})
-			if err := c.update(func(*snapshot) error { return nil }); err != nil {
-				return i, err
-			}
-			m.register(c)
-			room--
-		}
-	}
-	return len(knocks), nil
-}
-
-// refill moves knocks from the overflow to the inbox. What fails is tried again the next time.
-func (d *desk) refill(ctx context.Context) {
-	for o := &d.overflow; len(o.parts) > 0; d.m.notify() {
-		n, _ := d.requestAll(ctx, o.parts[0])
-		if (n == 0 && len(o.parts[0]) > 0) || o.drop(n) != nil {
-			return
-		}
-	}
 }
 
 // advance saves the progress, and erases the keys that are no longer needed. It never goes

@@ -29,6 +29,7 @@ const (
 type contact struct {
 	m       *Messenger
 	id      ID
+	record  string
 	now     atomic.Pointer[snapshot]
 	failing atomic.Bool // its last save failed
 
@@ -172,8 +173,11 @@ func (c *contact) updateLocked(change func(*snapshot) error) error {
 	s.noteFailures()
 
 	data := encode(s.saved)
+	if s.Line > 0 {
+		data = pad(data, paddedRecordSize)
+	}
 	defer clear(data)
-	err := c.m.put(contactRecord(c.id), data)
+	err := c.m.put(c.record, data)
 	c.stale = err != nil
 	c.failing.Store(err != nil)
 	if err != nil {
@@ -181,7 +185,7 @@ func (c *contact) updateLocked(change func(*snapshot) error) error {
 	}
 	c.now.Store(&s)
 	if s.Line > 0 {
-		c.m.store.Reserve(contactRecord(c.id), len(data)+spareBytes)
+		c.m.store.Reserve(c.record, len(data)+spareBytes)
 	}
 	return nil
 }

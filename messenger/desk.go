@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,11 +28,15 @@ type desk struct {
 	keys     atomic.Pointer[convo.Desk]
 	progress atomic.Pointer[progress] // as saved
 	counted  atomic.Uint64            // the next round to read, moved back by the number of boards that await a retry
-	overflow overflow
+	knocks   knockLog
+	full     atomic.Bool // the inbox had no room when knocks were last moved to it
+
+	mu    sync.Mutex        // never held across a write
+	shown map[ID]convo.Note // the knocks that have been taken from the log, and are still in it
 }
 
 func (m *Messenger) loadDesk(has func(name string, into any) bool, records map[string][]byte) {
-	d := &desk{m: m}
+	d := &desk{m: m, shown: map[ID]convo.Note{}}
 	keys := new(convo.Desk)
 	p := new(progress)
 	if !has(deskRecord, keys) {
@@ -37,11 +44,64 @@ func (m *Messenger) loadDesk(has func(name string, into any) bool, records map[s
 		return
 	}
 	has(boardsRecord, p) // if it is lost, every board is read again
-	d.overflow.load(m, records)
+	d.knocks.load(m, records)
 	d.keys.Store(keys)
 	d.progress.Store(p)
 	d.counted.Store(p.Next)
 	m.desk = d
+	d.showRequests(func() {})
+
+	// A crash may have left answered knocks in the log.
+	answered := slices.DeleteFunc(slices.Collect(maps.Keys(d.shown)), m.isRequest)
+	d.forget(answered...) // if this fails, the next opening tries again
+}
+
+// showRequests turns knocks from the log into requests until the inbox is full. It writes
+// nothing. It calls pace before the work on each knock.
+func (d *desk) showRequests(pace func()) {
+	m := d.m
+	if d.knocks.waiting.Load() == 0 {
+		return
+	}
+	room := MaxRequests - len(m.requests())
+	for room > 0 {
+		pace()
+		k, ok := d.knocks.next()
+		if !ok {
+			break
+		}
+
+		id, fresh := d.name(k)
+		d.mu.Lock()
+		d.shown[id] = k.Note
+		d.mu.Unlock()
+		if fresh {
+			m.register(m.newContact(id, saved{Name: "Source " + string(id[:6]), Added: m.net.Deadline(k.Round), Note: &k.Note}))
+			m.notify()
+			room--
+		}
+	}
+	d.full.Store(room <= 0)
+}
+
+// forget erases the knocks of contacts that have been accepted or removed.
+func (d *desk) forget(ids ...ID) error {
+	var notes []convo.Note
+	d.mu.Lock()
+	for _, id := range ids {
+		if note, ok := d.shown[id]; ok {
+			notes = append(notes, note)
+			delete(d.shown, id)
+		}
+	}
+	d.mu.Unlock()
+	return d.knocks.erase(notes...)
+}
+
+func (m *Messenger) isRequest(id ID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.contacts[id] != nil && m.contacts[id].now.Load().Note != nil
 }
 
 func (m *Messenger) deskKeys() (*convo.Desk, error) {
@@ -77,7 +137,7 @@ func (m *Messenger) Accept(id ID, name string) error {
 		} else if m.atContactLimit() {
 			return errContactLimit
 		}
-		return m.move(c, freeLine(m.lines), func(s *snapshot) (err error) {
+		err = m.move(c, freeLine(m.lines), func(s *snapshot) (err error) {
 			if s.Note == nil {
 				return errNotRequest
 			}
@@ -89,6 +149,11 @@ func (m *Messenger) Accept(id ID, name string) error {
 			s.Accepted = true
 			return err
 		})
+		if err != nil {
+			return err
+		}
+		m.desk.forget(id) // if this fails, the next opening tries again
+		return nil
 	})
 }
 
@@ -118,7 +183,7 @@ func (d *desk) describe(s *Status) {
 	if time.Since(p.MissedAt) < client.BoardsKept {
 		s.Warnings = append(s.Warnings, "Some boards were gone before the desk could read them, and any knocks in them are lost. Boards are kept for a day at most, so keep the desk running.")
 	}
-	if waiting := d.overflow.size.Load(); waiting > 0 {
+	if waiting := d.knocks.waiting.Load(); waiting > 0 && d.full.Load() {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("The inbox is full, and %d more knocks are waiting. Someone may be flooding the desk. Accept or decline requests to make room.", waiting))
 	}
 	if time.Since(p.FullAt) < client.BoardsKept {

@@ -17,9 +17,9 @@ import (
 const (
 	// lineRecordSize is the space reserved for a line's record, which is never larger.
 	lineRecordSize = 19000
-	// coverSize is the size of the dummy record that a free line writes. It is close to the
-	// size of a quiet contact's record.
-	coverSize = 3000
+	// paddedRecordSize is the least size of the record of a contact that has a line. It is
+	// exceeded only while a long message is on its way.
+	paddedRecordSize = 11900
 
 	lineLost = "A line's saved state was lost. To be safe the line sits out one round, and then starts afresh. No message is lost."
 )
@@ -39,7 +39,8 @@ func (t budgetUse) encode(state []byte) []byte {
 type line struct {
 	m      *Messenger
 	number int
-	stop   func() // set while it runs, under m.admin
+	dummy  *contact // takes the place of a contact in every round that has none
+	stop   func()   // set while it runs, under m.admin
 
 	mu      sync.Mutex // never held across a write
 	serves  *contact
@@ -54,8 +55,26 @@ type line struct {
 
 func (m *Messenger) newLine(number int) *line {
 	m.store.Reserve(lineRecord(number), lineRecordSize)
-	m.store.Reserve(coverRecord(number), coverSize)
-	return &line{m: m, number: number, asked: m.round()}
+	m.store.Reserve(coverRecord(number), paddedRecordSize+spareBytes)
+	return &line{m: m, number: number, dummy: m.newDummy(number), asked: m.round()}
+}
+
+// newDummy makes a contact that has met its partner, who is then forgotten. It goes through the
+// same code and the same saves as a real one, so a free line does as much work as a busy line.
+// Its messages are not sent, and its record is never loaded.
+func (m *Messenger) newDummy(line int) *contact {
+	const round = 4 // one in which a guest visits the rendezvous
+	host := convo.Invite(m.net, round)
+	guest, err := convo.Join(m.net, host.Invitation(), round, nil)
+	if err != nil {
+		panic(err)
+	}
+	host.Compose(round)
+	host.HandleResult(client.Result{Round: round, Outcome: client.Delivered, Talked: true, Payload: guest.Compose(round).Payload})
+
+	c := m.newContact("", saved{Name: "Dummy", Added: time.Now(), Talk: host, Line: line, AssignedAt: time.Now().UnixNano()})
+	c.record = coverRecord(line)
+	return c
 }
 
 // decode loads the line's record, and reports whether there was one. Without it the client
@@ -109,13 +128,14 @@ func (l *line) compose(round uint64) (m *client.Message) {
 	defer l.mu.Unlock()
 	l.asked = round
 	l.cost = budgetUse{Rounds: 1}
-	if l.serves == nil {
-		return nil
+	if l.serves != nil {
+		if s := l.serves.now.Load(); s.owns(l.number, round) {
+			m = s.Talk.Compose(round)
+		}
 	}
-	if s := l.serves.now.Load(); s.owns(l.number, round) {
-		m = s.Talk.Compose(round)
-	}
-	if m != nil && m.Knock != nil {
+	if m == nil {
+		l.dummy.now.Load().Talk.Compose(round)
+	} else if m.Knock != nil {
 		l.cost.Knocks = 1
 	}
 	return m
@@ -130,24 +150,42 @@ func (l *line) report(r client.Result) {
 	}
 	l.mu.Unlock()
 	if c == nil || !c.handleResult(l.number, r) {
-		// Write a dummy record. A gateway chooses when results arrive, and could otherwise tell
-		// a free line from a busy one by timing the disk.
-		l.m.put(coverRecord(l.number), make([]byte, coverSize))
+		absent := r
+		if r.Outcome == client.Idle {
+			absent = client.Result{Round: r.Round, Outcome: client.PartnerAbsent, Talked: true}
+		}
+		l.dummy.handleResult(l.number, absent)
 	}
 	for was := l.m.confirmed.Load(); convo.Confirmed(r.Outcome) && was < r.Round; was = l.m.confirmed.Load() {
 		l.m.confirmed.CompareAndSwap(was, r.Round)
 	}
-	l.m.notify()
+}
+
+// config is the client's configuration. Its callbacks start only while no line is sending.
+func (l *line) config(ctx context.Context, r *run) client.Config {
+	compose := func(round uint64) *client.Message {
+		inTime, cancel := context.WithTimeout(ctx, l.m.net.Period()/50)
+		defer cancel()
+		r.slots.Await(inTime)
+		return l.compose(round)
+	}
+	report := func(result client.Result) {
+		r.slots.Await(ctx)
+		l.report(result)
+		r.slots.Await(ctx) // the disk took time, and those who watch for changes work on secrets too
+		l.m.notify()
+	}
+	return client.Config{
+		Network: l.m.net, Store: l, Compose: compose, Report: report, Rand: l.m.random,
+		Dial: r.dial, Listen: r.listen,
+	}
 }
 
 // run keeps the line going. Only a failing disk stops its client: an onion that
 // cannot be stored is not sent.
-func (l *line) run(ctx context.Context, transport Transport) {
+func (l *line) run(ctx context.Context, r *run) {
 	for ctx.Err() == nil {
-		c, err := client.New(client.Config{
-			Network: l.m.net, Store: l, Compose: l.compose, Report: l.report, Rand: l.m.random,
-			Dial: transport.Dial, Listen: transport.Listen, TLSOnly: transport.TLSOnly,
-		})
+		c, err := client.New(l.config(ctx, r))
 		l.mu.Lock()
 		l.client = c
 		if err != nil && len(l.state) > 0 {
@@ -176,7 +214,7 @@ func (l *line) start(r *run) {
 	}
 	go func() {
 		defer close(done)
-		l.run(ctx, r.transport)
+		l.run(ctx, r)
 	}()
 }
 

@@ -7,12 +7,24 @@ import (
 	"maps"
 	"sync"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/app/quiet"
 )
 
-// A run is one call of Run.
+// A run is one call of Run. All of its traffic waits at the gate of its slots, and all of its
+// work on secrets starts while that gate is shut.
 type run struct {
-	ctx       context.Context
-	transport Transport
+	ctx    context.Context
+	slots  quiet.Slots
+	dial   quiet.DialFunc
+	listen quiet.ListenFunc // nil if datagrams are off
+}
+
+func (m *Messenger) newRun(ctx context.Context, t Transport) *run {
+	r := &run{ctx: ctx, slots: quiet.NewSlots(m.net.Period())}
+	dial, listen := quiet.Defaults(t.Dial, t.Listen, t.TLSOnly)
+	r.dial, r.listen = quiet.Gate(r.slots.Gate).Transport(ctx, dial, listen)
+	return r
 }
 
 // Run keeps every line sending, and a desk reading the boards, until ctx ends or the messenger
@@ -26,15 +38,16 @@ func (m *Messenger) Run(ctx context.Context, transport Transport) error {
 		running, stop := context.WithCancel(ctx)
 		defer stop()
 		defer context.AfterFunc(m.life, stop)()
-		if err := m.begin(&run{running, transport}); err != nil {
+		r := m.newRun(running, transport)
+		if err := m.begin(r); err != nil {
 			return err
 		}
 		defer m.finish()
 		var tasks sync.WaitGroup
 		if m.desk != nil {
-			tasks.Go(func() { m.desk.run(running, transport) })
+			tasks.Go(func() { m.desk.run(r) })
 		}
-		m.maintain(running)
+		m.maintain(r)
 		tasks.Wait()
 		m.keepNetwork() // if this fails, a gateway sends the edition again
 		return cmp.Or(ctx.Err(), ErrClosed)
@@ -88,10 +101,10 @@ func (m *Messenger) finish() {
 const clockGraceTicks = 25
 
 // maintain does the background work that no round waits for, ten times a period.
-func (m *Messenger) maintain(ctx context.Context) {
+func (m *Messenger) maintain(r *run) {
 	var was Status
 	reached := time.Now()
-	for start := time.Now(); sleep(ctx, m.net.Period()/10); {
+	for start := time.Now(); sleep(r.ctx, m.net.Period()/10-m.net.Period()/120) && r.slots.Next(r.ctx); {
 		s := m.Status()
 		m.clockSuspectTicks.Add(1)
 		if !s.clockSuspect {

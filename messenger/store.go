@@ -1,6 +1,7 @@
 package messenger
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -17,16 +18,16 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
-// The names of the store's records. All are JSON, except the line and cover records.
+// The names of the store's records. All are JSON, except the line and knocks records.
 const (
-	format = 2
+	format = 3
 
 	settingsRecord = "settings"
 	deskRecord     = "desk"   // holds a convo.Desk
 	boardsRecord   = "boards" // holds a progress
 	linePrefix     = "line/"
-	overflowPrefix = "overflow/"
-	coverPrefix    = "cover/" // zeros, which a free line writes in place of a contact
+	knocksPrefix   = "knocks/"
+	coverPrefix    = "cover/" // a line's dummy contact
 	contactPrefix  = "contact/"
 	historyPrefix  = "history/"
 )
@@ -73,6 +74,14 @@ func encode(v any) []byte {
 		panic(err)
 	}
 	return data
+}
+
+// pad extends JSON with spaces to the given size, and erases the shorter copy.
+func pad(data []byte, size int) []byte {
+	padded := bytes.Repeat([]byte{' '}, max(size, len(data)))
+	copy(padded, data)
+	clear(data)
+	return padded
 }
 
 // maxWriters bounds the writes that can be ahead of a line's own at the disk.
@@ -225,7 +234,7 @@ func (m *Messenger) loadContacts(names []string, records map[string][]byte) erro
 	// that was assigned later gets it.
 	order := slices.SortedFunc(maps.Keys(found), func(a, b ID) int { return cmp.Compare(found[b].AssignedAt, found[a].AssignedAt) })
 	for _, id := range order {
-		c := &contact{m: m, id: id}
+		c := &contact{m: m, id: id, record: contactRecord(id)}
 		s := found[id]
 		if s.Talk != nil {
 			s.Talk.Rand = m.random

@@ -120,9 +120,15 @@ func (r *scriptedRand) Read(b []byte) (int, error) {
 
 func phase(line int32) uint16 { return uint16(0x3a3c + 0x6100*line) }
 
-// scripted is the offset that follows from a line's draw.
+// scripted is the offset that follows from a line's draw, in a messenger that started on a whole
+// second. An upload that is due in the last quarter of a slot leaves when the next slot begins.
 func scripted(line int32) time.Duration {
-	return gw.Period/2 + gw.Period*35/100*time.Duration(phase(line))>>16
+	const slot = gw.Period / 60
+	due := gw.Period/2 + gw.Period*35/100*time.Duration(phase(line))>>16
+	if due%slot >= slot*3/4 {
+		return due.Truncate(slot) + slot
+	}
+	return due
 }
 
 // after sleeps until a round has ended, and before anybody composes for the next.

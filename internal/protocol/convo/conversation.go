@@ -250,6 +250,7 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 	if known && step.met {
 		s.Tries = 0 // no knock is outstanding
 	}
+	payload := step.incoming.decipher(r.Payload) // even if nothing came, so that both take as long
 	switch {
 	case r.Outcome != exchange.Delivered || !r.Talked || !known || step.knock:
 		// A result from before a restart may be another contact's, or come from
@@ -262,7 +263,6 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 		s.Met = true
 		s.Meeting = nil
 		s.HeardAt = r.Round
-		payload := step.incoming.decipher(r.Payload)
 		s.receive(decodeFrame(&payload), step, &events)
 	}
 	if s.Met && known {

@@ -1,0 +1,37 @@
+# Keeping a client's traffic apart from its work
+
+**Problem.** A review found three ways in which a client's timing depended on a secret. Each earlier review had found others, and each had been fixed by itself.
+
+| how | what was measured |
+|---|---|
+| A corrupt position 1 withheld a round's keys from all lines of a desk, and released them with a board. The lines' saves queued at the disk, and a knock was one more write in that queue. | With 40 lines and syncs of 50 ms, the last upload came 4.1 s after the keys, or 4.2 s if the knock was for this desk |
+| Someone on the link sent a bad TLS record just after an outcome, and timed the alert. The session held back its own frames at that time, but `crypto/tls` writes an alert by itself. | On one core, 272 µs for an idle client and 456 µs for a talking one |
+| A line gave up an old round, and so closed a connection, as soon as a save had ended. | The gateway read the save's duration exactly |
+
+In all three, the adversary chose when the client worked, and the wire showed when the work ended.
+
+## Two independent defences
+
+**The wire does not show when work ends.**
+
+- A line's steps are fixed by the clock. Without keys at its moment it misses the round. A save that overruns moves the upload in steps of 1.5 s.
+- Every dial, write, datagram and close passes a gate *below* TLS (`internal/app/quiet`). So the rule also covers alerts, handshakes, and whatever the session does in future.
+  A line shuts its gate for 1.5 s before it composes a message or opens a reply.
+- One line's connection can be used to time another line's work, or the desk's. So a messenger has a second gate, which is shut for 125 ms of every 500 ms. Its work on secrets starts only in the first half of that time.
+
+**The work does not depend on secrets,** as far as that is affordable.
+
+- A free line runs a dummy conversation through the same code, and saves it. A record of a contact that has a line is padded to three pages.
+- A desk appends knocks to a log, with as many writes as if every box on the board had been one. Requests have no record of their own until the user touches them.
+  For a board of 300 boxes, a desk wrote 6 pages in a round if none was for it, 8 if one was, and 610 if all were. Now the three are equal (`messenger.TestEveryBoardCausesTheSameWrites`).
+
+## Options that were rejected without being built
+
+| option | why not |
+|---|---|
+| Round every answer up to the next tick of a clock | The attacker aims the probe so that the work ends near a tick, and the secret then decides which tick it gets. The work has to *start* at a safe distance from the tick, which is what the slots do |
+| Let any line's result hold all lines for 1.5 s | A thousand lines compose all through the round, so the gate would never open |
+| One grid of slots for the whole network | All clients would send in step, and the edge of a slot would show a client's clock error, which links its runs. Slots count from the start of the run |
+| Pad a board's write to a fixed number of knocks | An attacker fills the padding with knocks of its own, and sees whether Alice's spills over. The number of boxes is public and cannot be exceeded |
+
+**Cost.** A quarter of a messenger's packets wait for up to 125 ms, and a message is shown up to 0.5 s later. Keys must come 4.5 s before a line's moment; they normally come a round earlier, with the previous upload's answer.
