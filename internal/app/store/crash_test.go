@@ -104,7 +104,7 @@ func (f *memory) Stat() (os.FileInfo, error) { return f, nil }
 func (f *memory) Size() int64                { return int64(len(f.cache)) * pageSize }
 
 func (m *machine) attach() *Store {
-	return &Store{aead: newCipher(make([]byte, 32)), mirrors: [2]File{m.files[0], m.files[1]}, records: map[string]*record{}}
+	return &Store{aead: newCipher(make([]byte, 32)), opening: newOpening(), mirrors: [2]File{m.files[0], m.files[1]}, records: map[string]*record{}}
 }
 
 func (m *machine) open(t *testing.T) (*Store, Contents) {
@@ -123,8 +123,8 @@ func (m *machine) leftovers(t *testing.T, c Contents) {
 	t.Helper()
 	s, _ := m.clone().attach().scan()
 	for _, p := range slices.Concat(s[0], s[1]) {
-		if p != nil && p.version != 0 && p.name != sizeRecord {
-			if now := c.Records[p.name]; len(now) != p.size || !bytes.Equal(pageOf(p.name, 0, now, p.index).piece, p.piece) {
+		if p != nil && !p.free() && p.name != sizeRecord {
+			if now := c.Records[p.name]; len(now) != p.size || !bytes.Equal(pageOf(p.name, stamp{}, now, p.index).piece, p.piece) {
 				t.Fatalf("an old page of %q is still there", p.name)
 			}
 		}
@@ -281,5 +281,99 @@ func TestFullDiskStopsOnlyWhatNeedsNewRoom(t *testing.T) {
 	}
 	if err := errors.Join(v.Put("a", filled(1, 20000)), v.Put("b", filled(1, 9000)), v.Delete("0"), v.Put("new", []byte{1})); err != nil || !warned {
 		t.Fatalf("warned: %v; error: %v", warned, err)
+	}
+}
+
+// scribble makes random changes to a store, and the same ones to records.
+func scribble(t *testing.T, v *Store, records map[string][]byte, rng *rand.Rand) {
+	for range 1 + rng.IntN(12) {
+		name := fmt.Sprint(rng.IntN(6))
+		var err error
+		if rng.IntN(3) == 0 {
+			delete(records, name)
+			err = v.Delete(name)
+		} else {
+			records[name] = filled(byte(rng.Int()), 1+rng.IntN(3*pieceSize))
+			err = v.Put(name, records[name])
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// An old copy replaces one mirror: all of it, or only the first pages, with or without the
+// rest cut off. The first repair is then interrupted.
+func TestAnOldMirrorChangesNoRecord(t *testing.T) {
+	base, start := started(t)
+	for seed := range uint64(120) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		m, records := base.clone(), maps.Clone(start)
+		v, _ := m.open(t)
+		scribble(t, v, records, rng)
+		old := m.clone()
+		if rng.IntN(2) == 0 {
+			v, _ = m.open(t)
+		}
+		scribble(t, v, records, rng)
+
+		f, copied := m.files[seed%2], old.files[seed%2].cache
+		switch part := copied[:rng.IntN(20)]; rng.IntN(3) {
+		case 0:
+			f.cache = copied
+		case 1:
+			f.cache = part
+		case 2:
+			copy(f.cache, part)
+		}
+		m.calls = 0
+		m.failAt = 1 + rng.IntN(20)
+		m.dies = true
+		m.attach().recover()
+		m.cutPower(rng)
+
+		for range 2 {
+			v, c := m.open(t)
+			if !maps.EqualFunc(c.Records, records, bytes.Equal) || c.Lost > 0 {
+				t.Fatalf("seed %d: the records are %q, want %q; %d pages are lost", seed, slices.Sorted(maps.Keys(c.Records)), slices.Sorted(maps.Keys(records)), c.Lost)
+			}
+			m.leftovers(t, c)
+			scribble(t, v, records, rng)
+		}
+	}
+}
+
+// Records of two copies must not be combined. The store either becomes one of the copies, or
+// refuses to open and writes nothing.
+func TestMirrorsOfTwoCopiesAreNotMerged(t *testing.T) {
+	base, start := started(t)
+	refused := 0
+	for seed := range uint64(60) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		mixed := newMachine()
+		var copies []map[string][]byte
+		for i := range mixed.files {
+			m, records := base.clone(), maps.Clone(start)
+			v, _ := m.open(t)
+			scribble(t, v, records, rng)
+			mixed.files[i].cache = m.files[i].cache
+			copies = append(copies, records)
+		}
+
+		before := mixed.clone()
+		c, err := mixed.attach().recover()
+		if errors.Is(err, ErrMixed) {
+			refused++
+			for i, f := range mixed.files {
+				if !slices.EqualFunc(f.cache, before.files[i].cache, bytes.Equal) {
+					t.Fatalf("seed %d: a mirror was changed", seed)
+				}
+			}
+		} else if !slices.ContainsFunc(copies, func(r map[string][]byte) bool { return maps.EqualFunc(r, c.Records, bytes.Equal) }) {
+			t.Fatalf("seed %d: the records are those of neither copy: %v", seed, err)
+		}
+	}
+	if refused == 0 {
+		t.Error("no pair of mirrors was refused")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/cipher"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -131,7 +132,7 @@ func loadKey(path string, secret Secret) (aead cipher.AEAD, repaired int, err er
 
 // attach opens the mirrors. It creates a missing one, which recover then fills.
 func attach(dir string, aead cipher.AEAD, flags int, tap Tap) (*Store, error) {
-	v := &Store{dir: dir, aead: aead, records: map[string]*record{}}
+	v := &Store{dir: dir, aead: aead, opening: newOpening(), records: map[string]*record{}}
 	for m, name := range mirrorFiles {
 		f, err := os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE|flags, 0o600)
 		if err != nil {
@@ -148,6 +149,12 @@ func attach(dir string, aead cipher.AEAD, flags int, tap Tap) (*Store, error) {
 		return nil, err
 	}
 	return v, nil
+}
+
+func newOpening() uint64 {
+	var b [8]byte
+	rand.Read(b[:])
+	return binary.BigEndian.Uint64(b[:])
 }
 
 // Wipe destroys a store that nobody has open. It needs no passphrase, and

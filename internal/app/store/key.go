@@ -19,7 +19,7 @@ import (
 // The checksum needs no passphrase, so damage is never mistaken for a wrong passphrase. The
 // magic string fixes Argon2id's cost, so a hostile file cannot choose it.
 const (
-	magic      = "deaddrop vault 1"
+	magic      = "deaddrop vault 2"
 	saltSize   = 32
 	sealedSize = chacha20poly1305.KeySize + chacha20poly1305.Overhead
 	summedSize = len(magic) + saltSize + sealedSize

@@ -13,27 +13,36 @@ import (
 const (
 	pageSize   = 4096
 	plainSize  = pageSize - chacha20poly1305.NonceSizeX - chacha20poly1305.Overhead
-	headerSize = 8 + 4 + 4 + 1 + MaxName
+	headerSize = 8 + 8 + 4 + 4 + 1 + MaxName
 	pieceSize  = plainSize - headerSize
 )
 
-// A page holds one piece of one version of a record. The zero page is free.
-type page struct {
-	version uint64
-	size    int // of the whole record; zero says that it is deleted
-	index   int
-	name    string
-	piece   []byte
+// A stamp identifies one write of a record.
+type stamp struct {
+	version uint64 // higher than that of every earlier write
+	opening uint64 // drawn each time the store is opened, so that copies of a store differ
 }
+
+// A page holds one piece of one version of a record. A page without a name is free. It keeps
+// the stamp of the write that freed it, so that an old mirror cannot bring a record back.
+type page struct {
+	stamp
+	size  int // of the whole record; zero says that it is deleted
+	index int
+	name  string
+	piece []byte
+}
+
+func (p *page) free() bool { return p.name == "" }
 
 // pagesFor is how many pages a record takes.
 func pagesFor(size int) int { return max(1, (size+pieceSize-1)/pieceSize) }
 
-func pageOf(name string, version uint64, data []byte, index int) page {
+func pageOf(name string, s stamp, data []byte, index int) page {
 	if index >= pagesFor(len(data)) {
-		return page{}
+		return page{stamp: s}
 	}
-	return page{version, len(data), index, name, data[index*pieceSize : min(len(data), (index+1)*pieceSize)]}
+	return page{s, len(data), index, name, data[index*pieceSize : min(len(data), (index+1)*pieceSize)]}
 }
 
 // associatedData binds a page to its position in the file.
@@ -45,9 +54,10 @@ func (p page) seal(aead cipher.AEAD, at int) []byte {
 	plain := out[aead.NonceSize():][:plainSize]
 	rand.Read(nonce)
 	binary.BigEndian.PutUint64(plain, p.version)
-	binary.BigEndian.PutUint32(plain[8:], uint32(p.size))
-	binary.BigEndian.PutUint32(plain[12:], uint32(p.index))
-	plain[16] = byte(copy(plain[17:headerSize], p.name))
+	binary.BigEndian.PutUint64(plain[8:], p.opening)
+	binary.BigEndian.PutUint32(plain[16:], uint32(p.size))
+	binary.BigEndian.PutUint32(plain[20:], uint32(p.index))
+	plain[24] = byte(copy(plain[25:headerSize], p.name))
 	copy(plain[headerSize:], p.piece)
 	aead.Seal(plain[:0], nonce, plain, associatedData(at))
 	return out
@@ -60,12 +70,12 @@ func openPage(aead cipher.AEAD, sealed []byte, at int) *page {
 		return nil
 	}
 	p := &page{
-		version: binary.BigEndian.Uint64(plain),
-		size:    int(binary.BigEndian.Uint32(plain[8:])),
-		index:   int(binary.BigEndian.Uint32(plain[12:])),
-		name:    string(plain[17:][:plain[16]]),
+		stamp: stamp{version: binary.BigEndian.Uint64(plain), opening: binary.BigEndian.Uint64(plain[8:])},
+		size:  int(binary.BigEndian.Uint32(plain[16:])),
+		index: int(binary.BigEndian.Uint32(plain[20:])),
+		name:  string(plain[25:][:plain[24]]),
 	}
-	if p.version != 0 {
+	if !p.free() {
 		p.piece = plain[headerSize:][:min(pieceSize, p.size-p.index*pieceSize)]
 	}
 	return p

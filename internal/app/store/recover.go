@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -13,6 +15,9 @@ type Contents struct {
 	// Repaired counts the pages that were torn or damaged in one mirror, and have
 	// been restored from the other.
 	Repaired int
+	// Outdated counts the pages that were older in one mirror than in the other. A crash
+	// leaves a few, and restoring only one mirror leaves many.
+	Outdated int
 	// Lost counts the pages that are gone from both, at this opening or any
 	// before. Their records are missing.
 	Lost int
@@ -44,7 +49,6 @@ func (v *Store) scan() (s scan, err error) {
 		length = max(length, int(min(info.Size()/pageSize, maxPages)))
 	}
 	sealed := make([]byte, pageSize)
-	free := new(page)
 	for m, f := range v.mirrors {
 		s[m] = make([]*page, length)
 		for at := range s[m] {
@@ -52,23 +56,54 @@ func (v *Store) scan() (s scan, err error) {
 				continue // a bad sector is damage like any other
 			}
 			s[m][at] = openPage(v.aead, sealed, at)
-			if s[m][at] != nil && s[m][at].version == 0 {
-				s[m][at] = free
-			}
 		}
 	}
 	return s, nil
 }
 
-// candidates gathers each record's versions.
+// newest returns the later of the two pages at a place, or nil if neither can be read.
+func (s scan) newest(at int) *page {
+	first, second := s[0][at], s[1][at]
+	if first == nil || (second != nil && second.version > first.version) {
+		return second
+	}
+	return first
+}
+
+// mixed reports whether the mirrors come from two copies of the store that have both been used.
+// Each then has writes that the other lacks. A crash can cause that too, but only among the
+// writes of one opening, since every opening begins by making the mirrors equal.
+func (s scan) mixed() bool {
+	var ahead [2]bool
+	openings := map[uint64]bool{}
+	for m := range s {
+		for at, p := range s[m] {
+			other := s[1-m][at]
+			if p != nil && other != nil && p.stamp != other.stamp && p.version >= other.version {
+				ahead[m] = true
+				openings[p.opening] = true
+			}
+		}
+	}
+	return ahead[0] && ahead[1] && len(openings) > 1
+}
+
+// deleted reports whether a page is the first of a record that the other mirror has since
+// deleted. A record's first page keeps its place until then.
+func (s scan) deleted(p *page, at int) bool {
+	newest := s.newest(at)
+	return p.index == 0 && newest.version > p.version && newest.name != p.name
+}
+
+// candidates gathers each record's versions. Those of a deleted record lack their first page.
 func (s scan) candidates() map[string][]*candidate {
 	all := map[string][]*candidate{}
 	for m := range s {
 		for at, p := range s[m] {
-			if p == nil || p.version == 0 {
+			if p == nil || p.free() || s.deleted(p, at) {
 				continue
 			}
-			i := slices.IndexFunc(all[p.name], func(d *candidate) bool { return d.version == p.version })
+			i := slices.IndexFunc(all[p.name], func(d *candidate) bool { return d.stamp == p.stamp })
 			if n := pagesFor(p.size); i < 0 {
 				i = len(all[p.name])
 				all[p.name] = append(all[p.name], &candidate{page: *p, at: make([]int, n), pieces: make([][]byte, n)})
@@ -85,47 +120,80 @@ func (s scan) candidates() map[string][]*candidate {
 	return all
 }
 
-// recover finds each record's newest complete version, and makes both mirrors hold exactly
-// those. It overwrites no intact page of those versions, so a crash during recovery loses
-// nothing.
+// choose returns each record's newest complete version, and the pages that both mirrors should
+// hold. There nil marks a loss, and a page that is not listed is free.
+func (s scan) choose() (chosen []*candidate, want map[int]*page) {
+	all := slices.Concat(slices.Collect(maps.Values(s.candidates()))...)
+	slices.SortFunc(all, func(a, b *candidate) int { return cmp.Compare(b.version, a.version) })
+
+	want = map[int]*page{}
+	found := map[string]bool{}
+	taken := func(at int) bool { return want[at] != nil }
+	for _, d := range all {
+		if found[d.name] || !d.whole() || slices.ContainsFunc(d.at, taken) {
+			continue
+		}
+		found[d.name] = true
+		chosen = append(chosen, d)
+		for i, at := range d.at {
+			p := d.page
+			p.index = i
+			p.piece = d.pieces[i]
+			want[at] = &p
+		}
+	}
+
+	// What remains of a record without a complete version is lost, unless it is only a first
+	// write that never finished, or the other mirror has since reused its place.
+	for _, d := range all {
+		for i, at := range d.at {
+			remains := d.pieces[i] != nil && !taken(at) && s.newest(at).stamp == d.stamp
+			if remains && d.copied && !found[d.name] {
+				want[at] = nil
+			}
+		}
+	}
+	return chosen, want
+}
+
+// recover makes both mirrors hold exactly the records that choose returns. It overwrites no
+// intact page of those, so a crash during recovery loses nothing.
 func (v *Store) recover() (Contents, error) {
 	c := Contents{Records: map[string][]byte{}}
 	s, err := v.scan()
 	if err != nil {
 		return c, err
 	}
-	want := map[int]*page{} // nil marks a loss; pages that are not here are free
-	for name, candidates := range s.candidates() {
-		var best *candidate
-		for _, d := range candidates {
-			v.version.Store(max(v.version.Load(), d.version))
-			if d.whole() && (best == nil || d.version > best.version) {
-				best = d
-			}
-		}
-		if best == nil {
-			markLost(want, candidates)
-			continue
-		}
-		data := slices.Concat(best.pieces...)
-		for i, at := range best.at {
-			want[at] = new(pageOf(name, best.version, data, i))
-		}
-		v.records[name] = &record{pages: best.at, dirty: len(best.at)}
-		c.Records[name] = data
+	if s.mixed() {
+		return c, ErrMixed
 	}
-	if len(c.Records) == 0 {
+	for at := range s[0] {
+		if p := s.newest(at); p != nil {
+			v.version.Store(max(v.version.Load(), p.version))
+		}
+	}
+
+	chosen, want := s.choose()
+	if len(chosen) == 0 {
 		return c, fmt.Errorf("%w: none of its pages can be read", ErrDamaged)
 	}
+	needed := 0
+	for _, d := range chosen {
+		v.records[d.name] = &record{pages: d.at, dirty: len(d.at)}
+		c.Records[d.name] = slices.Concat(d.pieces...)
+		needed = max(needed, slices.Max(d.at)+1)
+	}
+
 	if size := c.Records[sizeRecord]; size != nil {
-		v.pages = int(binary.BigEndian.Uint32(size))
+		needed = max(needed, int(binary.BigEndian.Uint32(size)))
 	} else {
-		for v.pages = firstPages; v.pages < len(s[0]); v.pages *= 2 {
-		}
+		needed = len(s[0])
+	}
+	for v.pages = firstPages; v.pages < needed; v.pages *= 2 {
 	}
 	delete(c.Records, sizeRecord)
 	if err := v.repair(s, want, &c); err != nil {
-		return c, err
+		return c, fmt.Errorf("the store needs repair, and could not be written; check that the disk has room: %w", err)
 	}
 	for name, data := range c.Records {
 		if len(data) == 0 {
@@ -134,18 +202,6 @@ func (v *Store) recover() (Contents, error) {
 		}
 	}
 	return c, err
-}
-
-// markLost marks as lost the remaining pages of a record that has no complete version, unless
-// they are only a first write that never finished.
-func markLost(want map[int]*page, candidates []*candidate) {
-	for _, d := range candidates {
-		for i, at := range d.at {
-			if d.copied && d.pieces[i] != nil {
-				want[at] = nil
-			}
-		}
-	}
 }
 
 // repair rewrites the pages that differ from want, one mirror at a time. Lost pages become
@@ -162,11 +218,13 @@ func (v *Store) repair(s scan, want map[int]*page, c *Contents) error {
 			c.Lost++
 			continue
 		case !used:
-			want[at] = new(page)
+			want[at] = &page{stamp: s.newest(at).stamp}
 			v.free = append(v.free, at)
 		}
 		if s[0][at] == nil || s[1][at] == nil {
 			c.Repaired++
+		} else if s[0][at].stamp != s[1][at].stamp {
+			c.Outdated++
 		}
 	}
 	for m, f := range v.mirrors {
@@ -176,7 +234,7 @@ func (v *Store) repair(s scan, want map[int]*page, c *Contents) error {
 			switch {
 			case p == nil:
 				sealed = make([]byte, pageSize)
-			case have == nil || have.version != p.version:
+			case have == nil || have.stamp != p.stamp || have.name != p.name:
 				sealed = p.seal(v.aead, at)
 			default:
 				continue

@@ -86,7 +86,7 @@ func (v *Store) readMirror(f File, name string, pages []int) (data []byte, whole
 			return nil, false
 		}
 		if index == 0 {
-			if p.version == 0 {
+			if p.free() {
 				return nil, true // its first write failed
 			}
 			version = p.version

@@ -3,7 +3,8 @@
 // Each record is stored in two files, called mirrors. Once Put has returned nil, the record
 // survives a power cut or the loss of either mirror, and its old value has been overwritten in
 // place. A Put that failed or was interrupted leaves the old value or the new one. A page that
-// is lost from both mirrors is counted, and affects no other record.
+// is lost from both mirrors is counted, and affects no other record. If one mirror is older than
+// the other, as after an interrupted restore, it is brought up to date.
 //
 // Without the passphrase, the folder reveals four files with fixed names, a size that is a
 // power of two, and when it was last written. Two snapshots of it reveal which pages changed
@@ -44,9 +45,11 @@ const (
 var (
 	ErrPassphrase = errors.New("that passphrase is wrong")
 	ErrDamaged    = errors.New("the store is damaged")
-	ErrLocked     = errors.New("the store is in use by another process; stop that one first")
-	ErrMissing    = errors.New("there is no store here")
-	ErrExists     = errors.New("there is a store here already")
+	ErrMixed      = errors.New("the store's files pages.1 and pages.2 come from two copies of it that were both used, and nothing has been changed; " +
+		"restore both from one backup, or move one of them out of the folder to go on with the other")
+	ErrLocked  = errors.New("the store is in use by another process; stop that one first")
+	ErrMissing = errors.New("there is no store here")
+	ErrExists  = errors.New("there is a store here already")
 )
 
 // A File is a mirror, or the key file.
@@ -65,6 +68,7 @@ type Store struct {
 	aead    cipher.AEAD
 	mirrors [2]File
 	version atomic.Uint64 // the last version number that was assigned
+	opening uint64        // see stamp
 
 	growing      sync.Mutex // held across writes
 	keying       sync.Mutex // held while the key file is read or rewritten
@@ -110,14 +114,16 @@ func (v *Store) put(r *record, name string, data []byte) error {
 		return err
 	}
 	r.dirty = max(r.dirty, need)
-	version := v.version.Add(1)
-	err := v.write(r, func(i int) page { return pageOf(name, version, data, i) })
+	s := v.newStamp()
+	err := v.write(r, func(i int) page { return pageOf(name, s, data, i) })
 	if err == nil {
 		r.dirty = need
 		v.noteWritten(name, data)
 	}
 	return err
 }
+
+func (v *Store) newStamp() stamp { return stamp{version: v.version.Add(1), opening: v.opening} }
 
 // write replaces a record's dirty pages in one mirror, and then in the other.
 func (v *Store) write(r *record, content func(index int) page) error {
@@ -147,7 +153,8 @@ func (v *Store) Delete(name string) error {
 		if err := v.put(r, name, nil); err != nil {
 			return err
 		}
-		if err := v.write(r, func(int) page { return page{} }); err != nil {
+		freed := page{stamp: v.newStamp()}
+		if err := v.write(r, func(int) page { return freed }); err != nil {
 			return err
 		}
 	}
