@@ -197,7 +197,7 @@ func (m *Messenger) SendAs(journalist string, id ID, text string) (number uint64
 		if err != nil {
 			return err
 		}
-		s.add(entry{Mine: true, By: journalist, Text: convo.Clean(text), Item: item}, time.Now())
+		s.add(entry{Mine: true, By: journalist, Text: convo.Clean(text), Item: item, Keep: s.Talk.Lifetime()}, m.now())
 		queued := 0
 		for _, e := range s.Recent {
 			if e.Item != 0 {
@@ -221,26 +221,35 @@ func (m *Messenger) MarkRead(id ID) error { return m.MarkReadTo(id, math.MaxUint
 
 // MarkReadTo is like MarkRead, but only up to the given message number. Messages that have
 // arrived since the caller looked stay unread.
-func (m *Messenger) MarkReadTo(id ID, number uint64) error {
+func (m *Messenger) MarkReadTo(id ID, number uint64) error { return m.mark(id, number, number) }
+
+// MarkShownTo says that a contact's messages up to the given number have been handed to another
+// program. Their lifetimes start, as if they had been read, but they still count as unread.
+func (m *Messenger) MarkShownTo(id ID, number uint64) error { return m.mark(id, 0, number) }
+
+func (m *Messenger) mark(id ID, read, shown uint64) error {
 	c, err := m.find(id)
 	if err != nil {
 		return err
 	}
-	if s := c.now.Load(); min(number, s.Count) <= s.Read {
+	if s := c.now.Load(); min(read, s.Count) <= s.Read && min(shown, s.Count) <= s.Shown {
 		return nil
 	}
+
 	return m.do(func() error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		start := m.timerStart()
 		err := c.updateLocked(func(s *snapshot) error {
-			s.Read = max(s.Read, min(number, s.Count))
-			s.Recent, _ = s.aged(s.Recent, time.Now(), time.Time{})
+			s.Read = max(s.Read, min(read, s.Count))
+			s.Shown = max(s.Shown, min(shown, s.Count))
+			s.Recent, _ = s.aged(s.Recent, start, time.Time{})
 			return nil
 		})
 		if err != nil {
 			return err
 		}
-		return c.ageHistory(time.Now(), time.Time{})
+		return c.ageHistory(start, time.Time{})
 	})
 }
 
@@ -264,14 +273,15 @@ func (m *Messenger) SetVerified(id ID, verified bool) error {
 }
 
 // SetExpiry makes later messages disappear, on both sides, that long after they
-// are delivered or read. Zero keeps them. Either side can change the setting, and
-// nothing makes a partner honour it.
+// are delivered or read. Zero keeps them. Either side can change the setting, and the later
+// choice wins. A message keeps the lifetime that it was written with. Nothing makes a partner
+// honour it.
 func (m *Messenger) SetExpiry(id ID, d time.Duration) error {
 	return m.edit(id, func(s *snapshot) error {
 		if err := s.usable(); err != nil {
 			return err
 		}
-		return s.setExpiry(d)
+		return s.Talk.SetLifetime(d, m.round())
 	})
 }
 

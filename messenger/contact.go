@@ -66,13 +66,12 @@ type saved struct {
 	From       uint64 // its first round on that line
 	AssignedAt int64  `json:"Seated"` // when it was given the line, in nanoseconds
 
-	Expiry  time.Duration `json:",omitzero"`
-	Setting uint64        `json:",omitzero"` // the item that tells the partner of Expiry, until it is delivered
-
-	Notice notice `json:",omitzero"`
+	Notice  notice   `json:",omitzero"`
+	Missing []uint64 `json:",omitzero"` // the delivered messages that the partner may have lost, sorted; never changed, only replaced
 
 	Count  uint64  // messages so far
 	Read   uint64  // how many of those the user has seen
+	Shown  uint64  // how many have been read or handed to another program, so that their lifetimes run
 	Recent []entry `json:",omitzero"`
 }
 
@@ -85,6 +84,7 @@ type entry struct {
 	At      time.Time
 	Item    uint64        `json:",omitzero"` // its number in the conversation's queue, until it is delivered or has failed
 	Failed  bool          `json:",omitzero"`
+	Receipt convo.Receipt `json:",omitzero"` // set once it is delivered
 	Keep    time.Duration `json:",omitzero"` // how long it stays once delivered or read
 	Expires time.Time     `json:",omitzero"`
 
@@ -141,12 +141,9 @@ func (s *snapshot) unread() (count, size int) {
 	return count, size
 }
 
-// owns reports whether a round on the given line belongs to this contact. The rounds just
-// before From may belong to another contact, or to this one on another line. A round far
-// before From means that From came from a wrong clock.
-func (s *snapshot) owns(line int, round uint64) bool {
-	return s.Line == line && (round >= s.From || s.From-round > 2*client.Backlog)
-}
+// owns reports whether a round on the given line belongs to this contact. The rounds before
+// From may belong to another contact, or to this one on another line.
+func (s *snapshot) owns(line int, round uint64) bool { return s.Line == line && round >= s.From }
 
 // update changes a copy, saves it, and only then lets anyone see it.
 func (c *contact) update(change func(*snapshot) error) error {
@@ -201,7 +198,8 @@ func (c *contact) handleResult(line int, r client.Result) bool {
 		if _, size := s.unread(); size >= maxUnread && r.Outcome == client.Delivered {
 			r.Outcome = client.PartnerAbsent
 		}
-		s.apply(s.Talk.HandleResult(r), time.Now())
+		s.apply(s.Talk.HandleResult(r), c.m.now())
+		s.Recent, _ = s.aged(s.Recent, c.m.timerStart(), time.Time{})
 		return nil
 	})
 	return !errors.Is(err, ErrNoContact)
@@ -213,52 +211,34 @@ func (s *snapshot) apply(events convo.Events, now time.Time) {
 		s.Knocked = now.UTC().Truncate(time.Hour).Add(time.Hour)
 	}
 	for _, item := range events.Delivered {
-		if item == s.Setting {
-			s.Setting = 0
-		}
 		if i := slices.IndexFunc(s.Recent, func(e entry) bool { return e.Item == item }); i >= 0 {
 			s.Recent[i].Item = 0
+			s.Recent[i].Receipt = events.Receipt
 		}
 	}
 	s.noteRestore(events)
 	for _, item := range events.Arrived {
-		switch {
-		case item.Text != "":
-			s.add(entry{Text: item.Text}, now)
-		case s.Setting == 0:
-			s.Expiry = item.Expiry
-		case item.Expiry != 0 && (s.Expiry == 0 || item.Expiry < s.Expiry):
-			// Both sides changed the setting at once. The shorter one wins, and is sent again so
-			// that both agree.
-			s.setExpiry(item.Expiry)
-		}
+		s.add(entry{Text: item.Text, Keep: item.Lifetime}, now)
 	}
-	s.Recent, _ = s.aged(s.Recent, now, time.Time{})
 }
 
 func (s *snapshot) add(e entry, now time.Time) {
 	s.Count++
 	e.Number = s.Count
 	e.At = now.UTC().Truncate(time.Second)
-	e.Keep = s.Expiry
 	s.Recent = append(s.Recent, e)
 }
 
-func (s *snapshot) setExpiry(d time.Duration) error {
-	item, err := s.Talk.SayExpiry(d)
-	if err == nil {
-		s.Expiry = d.Truncate(time.Second)
-		s.Setting = item
-	}
-	return err
-}
-
 // aged starts the expiry timer of messages that have been delivered or read, and drops those
-// that had expired by the time erase. It returns the new list and the history parts that
-// changed, and does not modify its argument.
+// that had expired by the time erase. It starts no timer if now is zero. It returns the new list
+// and the history parts that changed, and does not modify its argument.
 func (s *snapshot) aged(entries []entry, now, erase time.Time) ([]entry, []int) {
 	starts := func(e entry) bool {
-		return e.Keep > 0 && e.Expires.IsZero() && e.Item == 0 && (e.Mine || e.Number <= s.Read)
+		if now.IsZero() || e.Keep == 0 || e.Item != 0 || (!e.Mine && e.Number > s.Shown) {
+			return false
+		}
+		// A timer with more than its lifetime left was started by a clock that was ahead.
+		return e.Expires.IsZero() || e.Expires.Sub(now) > e.Keep
 	}
 	if !slices.ContainsFunc(entries, func(e entry) bool { return starts(e) || e.expired(erase) }) {
 		return entries, nil
@@ -271,7 +251,7 @@ func (s *snapshot) aged(entries []entry, now, erase time.Time) ([]entry, []int) 
 			changed = append(changed, e.part)
 			continue
 		case starts(e):
-			e.Expires = now.UTC().Add(e.Keep)
+			e.Expires = now.Add(e.Keep)
 			changed = append(changed, e.part)
 		}
 		kept = append(kept, e)
@@ -280,24 +260,26 @@ func (s *snapshot) aged(entries []entry, now, erase time.Time) ([]entry, []int) 
 	return kept, slices.Compact(changed)
 }
 
-// cleanUp expires messages, moves finished ones to the history, and erases the old keys of a
-// contact without a line. Whatever fails is tried again in the next call. The caller must hold
-// c.mu.
+// cleanUp expires messages, moves finished ones to the history, erases the old keys of a contact
+// without a line, and corrects a first round that came from a wrong clock. Whatever fails is
+// tried again in the next call. The caller must hold c.mu.
 func (c *contact) cleanUp(erase time.Time) error {
 	if c.removed {
 		return nil
 	}
-	now := time.Now()
-	err := errors.Join(c.ageHistory(now, erase), c.archive())
+	now := c.m.timerStart()
+	err := errors.Join(c.archive(), c.ageHistory(now, erase)) // in this order, or an expired message could slip between them
 	s := c.now.Load()
 	confirmed := c.m.confirmed.Load()
 	recent, changed := s.aged(s.Recent, now, erase)
 	advance := s.Line == 0 && s.Talk != nil && confirmed >= c.erased+parkedLag
-	if changed == nil && !advance && !c.stale {
+	next := max(c.m.round(), c.m.lastEnded()) + 1 // no line has composed this round
+	if changed == nil && !advance && s.From <= next && !c.stale {
 		return err
 	}
 	failed := c.updateLocked(func(s *snapshot) error {
 		s.Recent = recent
+		s.From = min(s.From, next)
 		if advance {
 			s.Talk.Advance(confirmed)
 		}

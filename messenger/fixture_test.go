@@ -1,6 +1,7 @@
 package messenger
 
 import (
+	"bytes"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -181,6 +182,15 @@ func (u *user) records() map[string][]byte {
 	check(err)
 	check(v.Close())
 	return contents.Records
+}
+
+// holds reports whether a text is anywhere in the store. It restarts the messenger.
+func (u *user) holds(text string) (found bool) {
+	for _, data := range u.records() {
+		found = found || bytes.Contains(data, []byte(text))
+	}
+	u.reopen().start()
+	return found
 }
 
 // pagesOf returns the offsets that a call writes to.

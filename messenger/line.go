@@ -253,7 +253,7 @@ func (m *Messenger) move(c *contact, to *line, change func(*snapshot) error) err
 				from = m.round() + 1
 			}
 			s.Line = to.number
-			s.From = from
+			s.From = max(from, m.lastEnded()+1) // the clock may be behind
 			s.AssignedAt = time.Now().UnixNano()
 		}
 		if change != nil {

@@ -61,6 +61,7 @@ const (
 var (
 	ErrPassphrase = store.ErrPassphrase
 	ErrDamaged    = store.ErrDamaged
+	ErrMixed      = store.ErrMixed
 	ErrLocked     = store.ErrLocked
 	ErrNoStore    = store.ErrMissing
 	ErrExists     = store.ErrExists
@@ -114,6 +115,8 @@ type Messenger struct {
 
 	changed           atomic.Pointer[chan struct{}]
 	confirmed         atomic.Uint64 // the latest round that the network has confirmed to be over
+	endedBefore       uint64        // the same, as the store recorded it in earlier runs
+	clockError        atomic.Int64  // nanoseconds; tests set it to give one messenger a wrong clock
 	clockSuspectTicks atomic.Int64  // consecutive maintenance ticks in which the clock seemed wrong
 
 	networkMu    sync.Mutex
@@ -216,7 +219,7 @@ func (m *Messenger) Close() error {
 	}
 	m.halt()
 	if !m.ran {
-		m.cleanUp(time.Now())
+		m.cleanUp(m.now())
 	}
 	m.forget()
 	return m.store.Close()
@@ -291,6 +294,10 @@ func (m *Messenger) Changed() <-chan struct{} { return *m.changed.Load() }
 
 func (m *Messenger) notify() { close(*m.changed.Swap(new(make(chan struct{})))) }
 
+// Warn adds a warning of the caller's own to Status, or replaces the one that has the same
+// topic. An empty text removes it.
+func (m *Messenger) Warn(topic, text string) { m.warn("caller/"+topic, text) }
+
 // warn sets the warning on a topic. An empty text removes the warning.
 func (m *Messenger) warn(topic, text string) {
 	m.mu.Lock()
@@ -304,5 +311,3 @@ func (m *Messenger) warn(topic, text string) {
 	}
 	m.notify()
 }
-
-func (m *Messenger) round() uint64 { return m.net.RoundAt(time.Now()) }

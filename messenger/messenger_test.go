@@ -1,7 +1,6 @@
 package messenger
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -223,13 +222,6 @@ func TestALineThatCannotSaveSendsNothingAndComesBack(t *testing.T) {
 }
 
 func TestDisappearedAndRemovedMessagesLeaveTheStore(t *testing.T) {
-	holds := func(u *user, text string) (found bool) {
-		for _, data := range u.records() {
-			found = found || bytes.Contains(data, []byte(text))
-		}
-		u.reopen().start()
-		return found
-	}
 	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		must(alice.Send(toBob, "for ever"))
@@ -239,17 +231,17 @@ func TestDisappearedAndRemovedMessagesLeaveTheStore(t *testing.T) {
 		}
 		b.until("delivery", func() bool { return alice.sees(toBob).Last.State == Delivered })
 		b.rounds(121)
-		if len(alice.Messages(toBob)) != 1 || holds(alice, "fleeting") || bob.sees(toAlice).Unread != 41 || bob.sees(toAlice).Expiry != time.Hour {
+		if len(alice.Messages(toBob)) != 1 || alice.holds("fleeting") || bob.sees(toAlice).Unread != 41 || bob.sees(toAlice).Expiry != time.Hour {
 			t.Fatal("the sender's copies stay, or the unread ones do not")
 		}
 		check(bob.MarkRead(toAlice))
 		if b.rounds(119); len(bob.Messages(toAlice)) != 41 {
 			t.Fatal("they went too soon")
 		}
-		if b.rounds(2); len(bob.Messages(toAlice)) != 1 || holds(bob, "fleeting") || !holds(bob, "for ever") {
+		if b.rounds(2); len(bob.Messages(toAlice)) != 1 || bob.holds("fleeting") || !bob.holds("for ever") {
 			t.Fatal("the receiver's copies stay")
 		}
-		if check(bob.Remove(toAlice)); holds(bob, "for ever") || bob.Status().FreeLines != 1 {
+		if check(bob.Remove(toAlice)); bob.holds("for ever") || bob.Status().FreeLines != 1 {
 			t.Fatal("a removed contact stays")
 		}
 	})
@@ -306,6 +298,34 @@ func TestWipeWhileRunning(t *testing.T) {
 		_, err := Open(u.dir, passphrase)
 		if b.want(err, ErrNoStore); len(u.Contacts()) > 0 {
 			t.Fatal("contacts are still shown")
+		}
+	})
+}
+
+// The partner's disk refuses writes, but its line's record still fits.
+func TestASenderIsToldThatThePartnerStoresNothing(t *testing.T) {
+	withFixture(t, func(b fixture) {
+		alice, bob, toBob, toAlice := b.pair()
+		pages := bob.pagesOf(func() { check(bob.Rename(toAlice, "x")) })
+		bob.disk.set(func(at int64) error {
+			if slices.Contains(pages, at) {
+				return errDisk
+			}
+			return nil
+		})
+		must(alice.Send(toBob, "are you there?"))
+		b.rounds(15)
+		if c := alice.sees(toBob); c.Present || c.Last.State != Queued || !alice.told(toBob, "disk may be full") {
+			b.Errorf("present: %v; the message is %s; the problem is %q", c.Present, c.Last.State, c.Problem)
+		}
+		if !bob.told(toAlice, "disk has room") {
+			b.Errorf("the receiver is told %q", bob.sees(toAlice).Problem)
+		}
+
+		bob.disk.set(nil)
+		b.rounds(3)
+		if c := alice.sees(toBob); !c.Present || c.Last.State != Delivered || c.Problem != "" {
+			b.Errorf("afterwards: %+v", c)
 		}
 	})
 }

@@ -11,8 +11,8 @@ import (
 // A notice is what the user must be told about a conversation's past. It is saved
 // in the write that causes it, and is part of Contact.Problem until Dismiss.
 type notice struct {
-	Restored     convo.Restored `json:",omitzero"`
-	PartnerUntil uint64         `json:",omitzero"` // the earliest Events.PartnerUntil so far
+	Restored    convo.Restored `json:",omitzero"`
+	PartnerLost bool           `json:",omitzero"` // the partner's store went back to before something that it had stored
 	// Messages have failed because the partner may have had them before a restore,
 	// or because the invitation ran out.
 	FailedAsRepeat bool `json:",omitzero"`
@@ -31,16 +31,24 @@ func (m *Messenger) Dismiss(id ID) error {
 // noteRestore records that the two sides' histories differ.
 func (s *snapshot) noteRestore(events convo.Events) {
 	s.Notice.Restored |= events.Restored
-	until := events.PartnerUntil
-	if until != 0 && (s.Notice.PartnerUntil == 0 || until < s.Notice.PartnerUntil) {
-		s.Notice.PartnerUntil = until
+	if events.PartnerHas == nil {
+		return
 	}
 
-	// A restored store may have lost the setting for disappearing messages.
-	resynchronised := events.Restored&(convo.RestoredHere|convo.RestoredThere) != 0
-	if resynchronised && s.Expiry != 0 && s.Setting == 0 {
-		s.setExpiry(s.Expiry)
+	s.Notice.PartnerLost = true
+	var missing []uint64
+	for _, e := range slices.Concat(s.history, s.Recent) {
+		if s.mayBeMissing(e) || !events.PartnerHas.Covers(e.Receipt) {
+			missing = append(missing, e.Number)
+		}
 	}
+	slices.Sort(missing)
+	s.Missing = missing
+}
+
+func (s *snapshot) mayBeMissing(e entry) bool {
+	_, found := slices.BinarySearch(s.Missing, e.Number)
+	return found
 }
 
 // noteFailures marks the messages that have left the queue without being delivered.
@@ -66,11 +74,6 @@ func (s *snapshot) noteFailures() {
 			s.Notice.FailedAsRepeat = true
 		}
 	}
-
-	if dropped(s.Setting) {
-		s.Setting = 0
-		s.setExpiry(s.Expiry) // saying a setting twice does no harm
-	}
 }
 
 // explain puts a contact's notice into sentences, together with any sign that two
@@ -83,13 +86,14 @@ func (m *Messenger) explain(s *snapshot) string {
 	here := n.Restored&convo.RestoredHere != 0
 	there := n.Restored&convo.RestoredThere != 0
 	if here {
-		say("This store seems to have been restored from a backup, or a copy of it has been used. Messages that only the other copy sent or received are missing here. Ask them to repeat anything recent.")
+		say("This store seems to have been restored from a backup, or a copy of it has been used. Messages that only the other copy sent or received are missing here. Ask them to repeat anything recent. " +
+			"If their store has ever been restored too, it may also lack messages that are shown here as delivered.")
 	}
 	if there {
 		say("Their store seems to have been restored from a backup, or they are using a copy of it.")
 	}
-	if n.PartnerUntil != 0 {
-		say(m.explainLoss(s))
+	if n.PartnerLost {
+		say("It may lack messages of yours that had been delivered. Those that you still have are marked as possibly missing. Send again what still matters.")
 	}
 	if n.Restored != 0 && !here && !there {
 		say("Your store or theirs has been restored from a backup, or copied, so one of you may be missing messages. The conversation recovers by itself while you are both online.")
@@ -110,16 +114,6 @@ func (m *Messenger) explain(s *snapshot) string {
 	return strings.Join(sentences, " ")
 }
 
-// explainLoss says which of our delivered messages the partner's store may lack.
-func (m *Messenger) explainLoss(s *snapshot) string {
-	until := m.net.Deadline(s.Notice.PartnerUntil)
-	if until.Before(s.Added) {
-		return "It may lack every message of yours from before that, even those marked as delivered. Send again what still matters."
-	}
-	when := until.UTC().Format("2 January 2006, 15:04 MST")
-	return "It may lack your messages from " + when + " until the restore, even those marked as delivered. Send again what still matters."
-}
-
 // longSilence is how long messages wait for a silent partner before the user is told
 // that the partner may never answer.
 const longSilence = 24 * time.Hour
@@ -135,7 +129,7 @@ func (m *Messenger) waitedLong(s *snapshot) bool {
 	if s.Talk == nil || s.Line == 0 {
 		return false
 	}
-	long := func(t time.Time) bool { return time.Since(t) > longSilence }
+	long := func(t time.Time) bool { return m.now().Sub(t) > longSilence }
 	if s.state() != Active {
 		return long(time.Unix(0, s.AssignedAt))
 	}

@@ -3,6 +3,7 @@ package messenger
 // What happens when a store is restored from a backup, or copied.
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -25,9 +26,13 @@ func (b fixture) copyStore(dir string) string {
 	to := filepath.Join(b.TempDir(), "copy")
 	check(os.Mkdir(to, 0o700))
 	for _, f := range must(os.ReadDir(dir)) {
-		check(os.WriteFile(filepath.Join(to, f.Name()), must(os.ReadFile(filepath.Join(dir, f.Name()))), 0o600))
+		copyFile(dir, to, f.Name())
 	}
 	return to
+}
+
+func copyFile(from, to, name string) {
+	check(os.WriteFile(filepath.Join(to, name), must(os.ReadFile(filepath.Join(from, name))), 0o600))
 }
 
 func (u *user) waiting(id ID) bool {
@@ -108,6 +113,72 @@ func TestANoticeStaysUntilItIsDismissed(t *testing.T) {
 			t.Errorf("after Dismiss: %q", c.Problem)
 		}
 	})
+}
+
+// The messages were written two hours before they were delivered, so no time can name them.
+func TestARestoreMarksTheMessagesThatItLost(t *testing.T) {
+	withFixture(t, func(b fixture) {
+		source, desk, toDesk, toSource := b.pair()
+		check(desk.Close())
+		source.reopen()
+		for _, text := range []string{"hello", strings.Repeat("the tip ", partSize/8), "do NOT call my office"} {
+			must(source.Send(toDesk, text))
+		}
+		time.Sleep(2 * time.Hour)
+		source.start()
+		desk.reopen().start()
+		b.until("the first arrives", func() bool { return len(desk.texts(toSource, false)) == 1 })
+		backup := b.copyStore(desk.dir)
+		b.until("all are delivered", func() bool { return !source.waiting(toDesk) })
+		b.rounds(1)
+		check(desk.Close())
+
+		desk = b.open(backup).start()
+		must(source.Send(toDesk, "afterwards"))
+		b.rounds(10)
+		check(source.Dismiss(toDesk))
+		for _, m := range source.reopen().Messages(toDesk) {
+			marked := bytes.Contains(encode(m), []byte(`"mayBeMissing":true`))
+			if has := slices.Contains(desk.texts(toSource, false), m.Text); has == marked {
+				b.Errorf("%.25q: the desk has it: %v; it is marked: %v", m.Text, has, marked)
+			}
+		}
+	})
+}
+
+// One of the two files is old, as after an interrupted restore. Since then a message has
+// disappeared, and another has taken its pages.
+func TestStoreFilesOfDifferentAgesLoseNothing(t *testing.T) {
+	for _, file := range []string{"pages.1", "pages.2"} {
+		withFixture(t, func(b fixture) {
+			alice, bob, toBob, toAlice := b.pair()
+			send := func(text string, lifetime time.Duration) {
+				check(alice.SetExpiry(toBob, lifetime))
+				must(alice.Send(toBob, text))
+				b.until("it is delivered", func() bool { return !alice.waiting(toBob) })
+				b.rounds(2)
+			}
+			send(strings.Repeat("fleeting ", 340), time.Minute)
+			old := b.copyStore(bob.dir)
+			check(bob.MarkRead(toAlice))
+			b.rounds(4)
+			kept := strings.Repeat("keep this ", 320)
+			send(kept, 0)
+			check(bob.Close())
+			copyFile(old, bob.dir, file)
+
+			for start := range 3 {
+				bob.reopen().start()
+				if got := bob.texts(toAlice, false); !slices.Equal(got, []string{kept}) {
+					b.Errorf("with an old %s, start %d shows %.20q", file, start+1, got)
+				}
+				if bob.warned("older than the other") != (start == 0) {
+					b.Errorf("with an old %s, start %d warns %q", file, start+1, bob.Status().Warnings)
+				}
+				b.rounds(4)
+			}
+		})
+	}
 }
 
 func TestAMessageInAVeryOldBackupFails(t *testing.T) {

@@ -104,7 +104,8 @@ const clockGraceTicks = 25
 func (m *Messenger) maintain(r *run) {
 	var was Status
 	reached := time.Now()
-	for start := time.Now(); sleep(r.ctx, m.net.Period()/10-m.net.Period()/120) && r.slots.Next(r.ctx); {
+	var lastTick, steadySince time.Time
+	for sleep(r.ctx, m.net.Period()/10-m.net.Period()/120) && r.slots.Next(r.ctx) {
 		s := m.Status()
 		m.clockSuspectTicks.Add(1)
 		if !s.clockSuspect {
@@ -115,14 +116,17 @@ func (m *Messenger) maintain(r *run) {
 		}
 		was = s
 		reached = m.trackNetwork(s, reached)
-		// A clock that is ahead would erase messages early. So during the first period, and
-		// while the clock is suspect, erase only what had expired by the end of the last
-		// confirmed round.
-		erase := time.Now()
-		if s.clockSuspect || time.Since(start) < m.net.Period() {
-			if ended := m.net.Deadline(m.confirmed.Load()); ended.Before(erase) {
-				erase = ended
-			}
+
+		// A clock that is ahead would erase messages early. So for a period after the start or a
+		// jump of the clock, and while the clock is suspect, erase only what had expired by the
+		// end of the last confirmed round.
+		erase := m.now().Round(0) // without the monotonic reading, which hides a jump
+		if erase.Sub(lastTick).Abs() > m.net.Period() {
+			steadySince = erase
+		}
+		lastTick = erase
+		if s.clockSuspect || erase.Sub(steadySince) < m.net.Period() {
+			erase = m.confirmedTime()
 		}
 		m.cleanUp(erase)
 	}

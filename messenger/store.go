@@ -186,6 +186,9 @@ func (m *Messenger) reportDamage(c store.Contents) {
 	}
 	if c.Lost > 0 && time.Since(m.settings.LostAt) < warnFor {
 		m.warn("damage", "Part of the store is damaged beyond repair. A contact or some old messages may be missing; all else is intact. Have the disk checked.")
+	} else if c.Outdated > 0 {
+		m.warn("damage", "One of the store's two files was older than the other, as after a crash or an unfinished restore. "+
+			"It has been brought up to date, and nothing was lost. If you meant to go back to a backup, restore the whole folder.")
 	} else if c.Repaired > 0 {
 		m.warn("damage", "Part of the store was damaged or half written, and has been restored from its second copy. Nothing was lost.")
 	}
@@ -238,6 +241,7 @@ func (m *Messenger) loadContacts(names []string, records map[string][]byte) erro
 		s := found[id]
 		if s.Talk != nil {
 			s.Talk.Rand = m.random
+			m.endedBefore = max(m.endedBefore, s.Talk.Erased())
 		}
 		c.stale = s.deduplicate()
 		if s.Line > len(m.lines) || (s.Line > 0 && m.lines[s.Line-1].contact() != nil) {

@@ -50,10 +50,10 @@ type Contact struct {
 	// Added is when the contact was made, or when its knock was posted.
 	Added     time.Time `json:"added"`
 	LastHeard time.Time `json:"lastHeard,omitzero"`
-	// Present says that it was heard in the last few rounds. Messages move
-	// only while both ends are online.
+	// Present says that it was heard in the last few rounds, and is storing what we send.
+	// Messages move only while both ends are online.
 	Present bool `json:"present"`
-	// Expiry is how long messages are kept; zero is for ever.
+	// Expiry is the lifetime of the messages that are written now; zero is for ever.
 	Expiry time.Duration `json:"expiry"`
 	Last   *Message      `json:"last,omitempty"`
 	// Problem is one or more sentences about what the user should know or fix.
@@ -90,6 +90,11 @@ type Message struct {
 	Sent  int           `json:"sent"`
 	Total int           `json:"total"`
 	Left  time.Duration `json:"left"`
+	// MayBeMissing says that it was delivered, and that the partner's store has since been
+	// restored from a backup that may not have it.
+	MayBeMissing bool `json:"mayBeMissing,omitempty"`
+	// Lifetime is how long it stays once delivered or read, as its writer chose. Zero is for ever.
+	Lifetime time.Duration `json:"lifetime,omitempty"`
 	// Expires is when the message disappears, once its timer has started.
 	Expires time.Time `json:"expires,omitzero"`
 }
@@ -140,7 +145,7 @@ func (s *snapshot) state() State {
 }
 
 func (m *Messenger) present(s *snapshot) bool {
-	return s.Line > 0 && s.Talk.LastHeard() > 0 && s.Talk.LastHeard()+presentFor >= m.round()
+	return s.Line > 0 && s.Talk.LastHeard() > 0 && s.Talk.LastHeard()+presentFor >= m.round() && !s.Talk.Stalled()
 }
 
 // Contacts lists all contacts and requests, the most recently active first.
@@ -173,7 +178,7 @@ func (c *contact) view() Contact {
 	s := c.now.Load()
 	v := Contact{
 		ID: c.id, Name: s.Name, State: s.state(), Parked: s.Line == 0 && s.Note == nil, Verified: s.Verified,
-		Fingerprint: s.Fingerprint, Knocks: s.Knocks, Added: s.Added, Present: m.present(s), Expiry: s.Expiry,
+		Fingerprint: s.Fingerprint, Knocks: s.Knocks, Added: s.Added, Present: m.present(s),
 	}
 	v.Problem = strings.TrimSpace(c.problem(s) + " " + m.explain(s))
 	v.Dismissible = s.Notice != notice{}
@@ -181,6 +186,7 @@ func (c *contact) view() Contact {
 	v.Assignee = m.journalistNamed(s.Assignee)
 	v.Unread, _ = s.unread()
 	if s.Talk != nil {
+		v.Expiry = s.Talk.Lifetime()
 		v.Invitation = s.Talk.Invitation()
 		v.SafetyNumber = s.Talk.SafetyNumber()
 		if round := s.Talk.LastHeard(); round > 0 {
@@ -190,7 +196,7 @@ func (c *contact) view() Contact {
 	var last entry
 	for _, entries := range [][]entry{s.history, s.Recent} {
 		for _, e := range slices.Backward(entries) {
-			if !e.expired(time.Now()) {
+			if !e.expired(m.now()) {
 				last = slices.MaxFunc([]entry{last, e}, byNumber)
 				break
 			}
@@ -213,6 +219,9 @@ func (c *contact) problem(s *snapshot) string {
 		return "The invitation ran out before you were both online. Remove this contact, and start again with a new invitation."
 	case unread >= maxUnread:
 		return "So much is unread that this conversation waits until you have looked at it."
+	case state == Active && s.Talk.Stalled():
+		return "When last heard, their messenger was running but was not storing what you send. Their disk may be full, or they may have too much unread. " +
+			"Your messages wait, and none is lost."
 	case state == Waiting && !s.Talk.Posted():
 		return "The knock may not have reached the desk, and is not tried again unless you ask."
 	case state == Waiting && time.Since(s.Knocked) > client.BoardsKept:
@@ -220,6 +229,8 @@ func (c *contact) problem(s *snapshot) string {
 			"If the desk had already answered and you have since restored a backup, remove this contact and knock afresh."
 	case state == Invited && c.m.waitedLong(s):
 		return "Nobody has used this invitation for over a day. If it had been used and you have since restored a backup, make a new one."
+	case state == Joining && s.Accepted && c.m.waitedLong(s):
+		return "The source has not come back for over a day. If this desk's store has been copied or restored, another copy may have answered them first, and this one never will."
 	case (state == Active || state == Joining) && c.m.waitedLong(s):
 		return neverAnswers
 	case state == Joining && s.Line > 0 && c.m.confirmed.Load() > s.From+4*presentFor && c.m.desk == nil:
@@ -235,7 +246,7 @@ func (m *Messenger) Messages(id ID) []Message {
 		return []Message{}
 	}
 	s := c.now.Load()
-	now := time.Now()
+	now := m.now()
 	entries := slices.DeleteFunc(slices.Concat(s.history, s.Recent), func(e entry) bool { return e.expired(now) })
 	slices.SortFunc(entries, byNumber)
 	return m.show(s, entries)
@@ -249,11 +260,12 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 	list := make([]Message, len(entries))
 	for i, e := range entries {
 		v := &list[i]
-		*v = Message{Number: e.Number, Mine: e.Mine, Text: e.Text, At: e.At, State: Received, Expires: e.Expires}
+		*v = Message{Number: e.Number, Mine: e.Mine, Text: e.Text, At: e.At, State: Received, Lifetime: e.Keep, Expires: e.Expires}
 		if !e.Mine {
 			continue
 		}
 		v.By = e.By
+		v.MayBeMissing = s.mayBeMissing(e)
 		v.State = Delivered
 		v.Sent = len(e.Text)
 		v.Total = len(e.Text)
@@ -300,7 +312,7 @@ func (m *Messenger) Status() Status {
 		m.desk.describe(&s)
 	}
 	describeLines(&s, lines)
-	s.ClockWrong = s.clockSuspect && m.clockSuspectTicks.Load() > clockGraceTicks
+	s.ClockWrong = m.clockBehind() || (s.clockSuspect && m.clockSuspectTicks.Load() > clockGraceTicks)
 	return s
 }
 

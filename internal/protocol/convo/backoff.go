@@ -7,6 +7,9 @@ package convo
 //
 // The line then sends what an idle line sends, at its usual moment, so the network
 // sees no change. A partner who was really offline is met at most one round later.
+//
+// Copies can also block the rendezvous, as when two copies of a desk accept one knock. Backoff
+// there is rarer, because partners who have not met share only five rounds in twelve.
 
 import (
 	"io"
@@ -16,6 +19,9 @@ import (
 
 const (
 	backoffEvery = 3 // rounds
+	// Before the partners have met, backoff needs this much silence, and happens in the rounds
+	// that are an odd multiple of it. A guest visits the rendezvous in all of those.
+	meetingBackoff = 6
 	// crowdEvidence is how many exchanges in a row must have come only in a backoff
 	// round, after silence, before the user is told.
 	crowdEvidence = 3
@@ -30,14 +36,17 @@ type silence struct {
 	Evidence int `json:",omitzero"` // up to crowdEvidence
 }
 
-func (s silence) backsOff(round uint64) bool {
+func (s silence) backsOff(round uint64, met bool) bool {
+	if !met {
+		return round%(2*meetingBackoff) == meetingBackoff && s.Rounds >= meetingBackoff
+	}
 	return round%backoffEvery == 0 && s.Rounds >= backoffEvery-1
 }
 
 // skipsRound reports whether to miss a round, and if so replaces the round's secret with
 // one that nobody shares. The draw must be random: two copies have all else in common.
-func (s silence) skipsRound(round uint64, secret *[32]byte, random io.Reader) bool {
-	if !s.backsOff(round) {
+func (s silence) skipsRound(round uint64, met bool, secret *[32]byte, random io.Reader) bool {
+	if !s.backsOff(round, met) {
 		return false
 	}
 
@@ -50,9 +59,9 @@ func (s silence) skipsRound(round uint64, secret *[32]byte, random io.Reader) bo
 	return true
 }
 
-func (s *silence) note(r exchange.Result) {
+func (s *silence) note(r exchange.Result, met bool) {
 	switch {
-	case r.Outcome == exchange.Delivered && s.backsOff(r.Round):
+	case r.Outcome == exchange.Delivered && s.backsOff(r.Round, met):
 		*s = silence{Evidence: min(s.Evidence+1, crowdEvidence)}
 	case r.Outcome == exchange.Delivered && r.Round%backoffEvery == 0:
 		s.Rounds = 0 // a crowd lets this round through too, so it proves nothing

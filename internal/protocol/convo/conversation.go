@@ -81,6 +81,7 @@ type saved struct {
 	Keys    *ratchet `json:",omitzero"` // nil until both public keys are known
 	Out     outbox
 	In      inbox
+	Setting setting `json:",omitzero"`
 	Silence silence `json:",omitzero"`
 }
 
@@ -138,6 +139,15 @@ func (c *Conversation) SafetyNumber() string {
 // LastHeard is the last round in which the partner was there, or 0.
 func (c *Conversation) LastHeard() uint64 { return c.s.HeardAt }
 
+// Erased is the last round whose keys have been erased, or 0. The network has confirmed that
+// it is over.
+func (c *Conversation) Erased() uint64 {
+	if c.s.Keys == nil {
+		return 0
+	}
+	return max(c.s.Keys.From, 1) - 1
+}
+
 // State says how far the meeting is.
 func (c *Conversation) State() State {
 	switch m := c.s.Meeting; {
@@ -194,7 +204,7 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 	if !ok {
 		return nil
 	}
-	if s.Silence.skipsRound(round, &secret, c.random()) {
+	if s.Silence.skipsRound(round, s.Met, &secret, c.random()) {
 		step.carried = false
 	}
 
@@ -213,14 +223,25 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 type Events struct {
 	Arrived   []Item   // from the partner, in order
 	Delivered []uint64 // the numbers of our items that the partner has now stored
+	Receipt   Receipt  // covers the items in Delivered
 	Knocked   bool     // a knock of ours went out, or may have, and spent privacy budget
 
 	// Restored is not zero if the two sides' histories turned out to differ.
 	Restored Restored
-	// PartnerUntil, if not zero, is the last round from which the partner's restored state has
-	// anything of ours. Items that were delivered later are missing there.
-	PartnerUntil uint64
+	// PartnerHas, if not nil, is how much of our stream the partner's restored state holds.
+	PartnerHas *Receipt
 }
+
+// A Receipt says how much of our stream the partner has stored, and by when.
+type Receipt struct {
+	Round uint64 // the last round in which a piece can have arrived
+	Count uint64 // pieces
+}
+
+// Covers reports whether a partner that holds r also holds the items that were delivered with
+// another receipt. Copies of a store can reach one count with different pieces, so the rounds
+// are compared too. When in doubt it says no.
+func (r Receipt) Covers(other Receipt) bool { return other.Round <= r.Round && other.Count <= r.Count }
 
 // Restored is a set of flags that say whose state was rolled back, or is one of several
 // copies. It relies on what the partner reports, and may name only one side when both were
@@ -265,8 +286,8 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 		s.HeardAt = r.Round
 		s.receive(decodeFrame(&payload), step, &events)
 	}
-	if s.Met && known {
-		s.Silence.note(r)
+	if known && !step.knock {
+		s.Silence.note(r, step.met)
 	}
 	if r.Talked || Confirmed(r.Outcome) {
 		s.Round = r.Round
@@ -281,7 +302,14 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 
 // receive takes the partner's frame of the step's round.
 func (s *saved) receive(f frame, step step, events *Events) {
-	s.In.receive(f, step.round, events)
+	if s.In.receive(f, step.round, events) {
+		switch f.Control {
+		case typeSetting:
+			s.receiveSetting(f.Data)
+		case typeRestart:
+			s.Out.SettingDue = true // the partner may have lost its own choice
+		}
+	}
 	s.Out.acknowledge(f.ack, step, events)
 
 	theirs, ok := decodeStatus(f, step.round)
@@ -293,7 +321,7 @@ func (s *saved) receive(f frame, step step, events *Events) {
 	if ok && s.Out.Diverged {
 		s.Out.restart(theirs, step.round, events)
 	}
-	s.Out.fill()
+	s.Out.fill(s.Setting)
 }
 
 // Confirmed reports whether an outcome shows that its round is really over.

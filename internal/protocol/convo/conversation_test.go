@@ -378,7 +378,7 @@ func TestHostileText(t *testing.T) {
 	for range 1000 {
 		tellPiece(c, piece{Control: typeText, Data: bytes.Repeat([]byte("a\xff"), 38)})
 	}
-	if len(c.s.In.Partial) > idSize+MaxText {
+	if len(c.s.In.Partial) > idSize+lifetimeSize+MaxText {
 		t.Error("an endless message is kept")
 	}
 	if got := tellPiece(c, piece{Control: typeText | flagLast}).Arrived; len(got) != 1 || !safe(got[0]) {
@@ -386,8 +386,17 @@ func TestHostileText(t *testing.T) {
 	}
 }
 
+// Dropping a page break would turn two numbers into one.
+func TestLineBreaksOfEveryKindAreKept(t *testing.T) {
+	for _, mark := range []string{"\f", "\v", "\r", "\r\n", "\x1c", "\x1f", "\u0085", "\u2029"} {
+		if got := Clean("1" + mark + "000"); got != "1\n000" {
+			t.Errorf("%q gives %q", mark, got)
+		}
+	}
+}
+
 func safe(it Item) bool {
-	return len(it.Text) <= MaxText && it.Text == Clean(it.Text) && it.Expiry >= 0 && it.Expiry <= MaxExpiry
+	return len(it.Text) <= MaxText && it.Text == Clean(it.Text) && it.Lifetime >= 0 && it.Lifetime <= MaxLifetime
 }
 
 // An acknowledgement with the right count and another history confirms nothing.
@@ -412,10 +421,10 @@ func TestFalseAcknowledgements(t *testing.T) {
 func TestSayErrors(t *testing.T) {
 	c := Invite(net, 1)
 	for want, err := range map[error]error{
-		ErrEmpty:   second(c.Say(" \x00\n")),
-		ErrNotText: second(c.Say("\xff")),
-		ErrTooLong: second(c.Say(strings.Repeat("é", MaxText/2) + "a")),
-		ErrExpiry:  second(c.SayExpiry(time.Millisecond)),
+		ErrEmpty:    second(c.Say(" \x00\n")),
+		ErrNotText:  second(c.Say("\xff")),
+		ErrTooLong:  second(c.Say(strings.Repeat("é", MaxText/2) + "a")),
+		ErrLifetime: c.SetLifetime(time.Millisecond, 1),
 	} {
 		if !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)

@@ -44,7 +44,7 @@ const (
 	// These are pieces of the stream.
 	typeRestart // a restart; see that type
 	typeText    // a record that holds a message
-	typeExpiry  // a record that holds seconds, in four bytes
+	typeSetting // a setting; see that type
 )
 
 // A piece is the part of a frame that is not its two marks. Data is never changed.

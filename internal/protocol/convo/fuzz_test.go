@@ -13,7 +13,8 @@ import (
 func FuzzPayloads(f *testing.F) {
 	for _, seed := range []piece{
 		textPiece("hi\xff"),
-		{Control: typeExpiry | flagLast, Data: slices.Repeat([]byte{255}, idSize+4)},
+		textPiece("\xff\xff\xff\xff\xffhi"),
+		setting{Seconds: 1<<32 - 1, Version: 7}.piece(),
 		{Control: typeHello, Data: slices.Repeat([]byte{9}, 32)},
 		status{Asks: true, At: position{Count: 7}, Forgotten: 1 << 30}.piece(),
 		restart{Resent: 1000}.piece(),

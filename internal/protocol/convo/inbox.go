@@ -10,7 +10,7 @@ import (
 type inbox struct {
 	At        position
 	LastPiece uint64 // the round in which the last piece was stored
-	Partial   []byte `json:",omitzero"` // the record being received: its ID, and up to MaxText bytes of its body
+	Partial   []byte `json:",omitzero"` // the record being received: its ID, and as much of its body as a message can have
 
 	Seen   seen `json:",omitzero"`
 	Resent int  `json:",omitzero"` // records still to come that may have arrived before
@@ -22,9 +22,10 @@ func (in *inbox) status(asks bool) status {
 	return status{Asks: asks, At: in.At, LastPiece: in.LastPiece, Forgotten: in.Seen.aged(0).Forgotten}
 }
 
-func (in *inbox) receive(f frame, round uint64, events *Events) {
+// receive reports whether a frame holds the stream's next piece, and if so stores it.
+func (in *inbox) receive(f frame, round uint64, events *Events) bool {
 	if f.Control&typeMask < typeRestart || f.follows != in.At.mark(round) {
-		return
+		return false
 	}
 	in.At = in.At.after(f.piece)
 	in.LastPiece = round
@@ -33,13 +34,14 @@ func (in *inbox) receive(f frame, round uint64, events *Events) {
 	switch f.Control &^ flagLast {
 	case typeRestart:
 		in.restart(f.Data, round, events)
-	case typeText, typeExpiry:
+	case typeText:
 		in.Partial = append(in.Partial, f.Data...)
-		in.Partial = in.Partial[:min(len(in.Partial), idSize+MaxText)]
+		in.Partial = in.Partial[:min(len(in.Partial), idSize+lifetimeSize+MaxText)]
 		if f.Control&flagLast != 0 {
-			in.complete(f.Control&typeMask, round, events)
+			in.complete(round, events)
 		}
 	}
+	return true
 }
 
 func (in *inbox) restart(data []byte, round uint64, events *Events) {
@@ -59,7 +61,7 @@ func (in *inbox) restart(data []byte, round uint64, events *Events) {
 }
 
 // complete delivers the record in Partial, unless it is a duplicate.
-func (in *inbox) complete(recordType byte, round uint64, events *Events) {
+func (in *inbox) complete(round uint64, events *Events) {
 	defer in.discard()
 	if len(in.Partial) < idSize {
 		return
@@ -71,7 +73,7 @@ func (in *inbox) complete(recordType byte, round uint64, events *Events) {
 	in.Resent = max(in.Resent-1, 0)
 	if !repeat {
 		in.Seen.New = append(in.Seen.New, id...)
-		if item, ok := decodeItem(recordType, in.Partial[idSize:]); ok {
+		if item, ok := decodeItem(in.Partial[idSize:]); ok {
 			events.Arrived = append(events.Arrived, item)
 		}
 	}

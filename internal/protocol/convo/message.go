@@ -11,27 +11,26 @@ import (
 
 // Limits.
 const (
-	MaxText   = 4000 // bytes in a message
-	MaxQueue  = 256  // items that the partner has not acknowledged
-	MaxExpiry = 366 * 24 * time.Hour
+	MaxText  = 4000 // bytes in a message
+	MaxQueue = 256  // items that the partner has not acknowledged
 )
 
-// Errors of Say and SayExpiry.
+// Errors of Say.
 var (
 	ErrEmpty   = errors.New("the message is empty")
 	ErrTooLong = errors.New("the message is longer than 4,000 bytes; split it in two")
 	ErrNotText = errors.New("the message is not valid UTF-8 text")
 	ErrFull    = errors.New("too many messages are waiting for this contact; try again when some are delivered")
-	ErrExpiry  = errors.New("messages can be set to disappear after one second at least and a year at most")
 )
 
-// An Item is a message or, if Text is empty, a new setting for disappearing messages.
+// An Item is a message.
 type Item struct {
-	Text   string        `json:",omitzero"`
-	Expiry time.Duration `json:",omitzero"` // 0: messages stay
+	Text     string
+	Lifetime time.Duration `json:",omitzero"` // how long it stays once delivered or read; 0 is for ever
 }
 
-// Say queues Clean(text), and returns its number. Items count from 1. It changes c.
+// Say queues Clean(text) with the present Lifetime, and returns its number. Items count from 1.
+// It changes c.
 func (c *Conversation) Say(text string) (uint64, error) {
 	if !utf8.ValidString(text) {
 		return 0, ErrNotText
@@ -42,47 +41,43 @@ func (c *Conversation) Say(text string) (uint64, error) {
 	case strings.TrimSpace(text) == "":
 		return 0, ErrEmpty
 	}
-	return c.queue(Item{Text: text})
-}
 
-// SayExpiry queues a setting for disappearing messages, in whole seconds; 0 turns
-// it off. It is numbered and delivered like a message. It changes c.
-func (c *Conversation) SayExpiry(d time.Duration) (uint64, error) {
-	if d != 0 && (d < time.Second || d > MaxExpiry) {
-		return 0, ErrExpiry
-	}
-	return c.queue(Item{Expiry: d.Truncate(time.Second)})
-}
-
-func (c *Conversation) queue(it Item) (uint64, error) {
 	var earliest uint64
 	if c.s.Keys != nil {
 		earliest = c.s.Keys.From // no copy of this state has the key of an earlier round
 	}
-	return c.s.Out.add(it, earliest, c.random())
+	number, err := c.s.Out.add(Item{Text: text, Lifetime: c.Lifetime()}, earliest, c.random())
+	c.s.Out.fill(c.s.Setting)
+	return number, err
 }
 
-// encode returns the type and the body of the record that carries an item.
-func (it Item) encode() (recordType byte, body string) {
-	if it.Text == "" {
-		return typeExpiry, string(binary.BigEndian.AppendUint32(nil, uint32(it.Expiry/time.Second)))
+// tagLifetime begins the body of a message that has a lifetime. UTF-8 never uses this byte, so
+// a message that has none pays nothing for it.
+const (
+	tagLifetime  = 0xff
+	lifetimeSize = 1 + 4
+)
+
+// encode returns the body of the record that carries an item.
+func (it Item) encode() []byte {
+	var body []byte
+	if it.Lifetime != 0 {
+		body = binary.BigEndian.AppendUint32([]byte{tagLifetime}, uint32(it.Lifetime/time.Second))
 	}
-	return typeText, it.Text
+	return append(body, it.Text...)
 }
 
 // decodeItem reports false for a record that holds nothing to show.
-func decodeItem(recordType byte, body []byte) (Item, bool) {
-	switch {
-	case recordType == typeExpiry && len(body) == 4:
-		seconds := time.Duration(binary.BigEndian.Uint32(body))
-		return Item{Expiry: min(seconds*time.Second, MaxExpiry)}, true
-	case recordType == typeText:
-		// Replacement characters are longer than the bytes that they stand for.
-		text := Clean(string(body))
-		text = strings.ToValidUTF8(text[:min(len(text), MaxText)], "")
-		return Item{Text: text}, strings.TrimSpace(text) != ""
+func decodeItem(body []byte) (it Item, ok bool) {
+	if len(body) >= lifetimeSize && body[0] == tagLifetime {
+		it.Lifetime = lifetimeOf(binary.BigEndian.Uint32(body[1:]))
+		body = body[lifetimeSize:]
 	}
-	return Item{}, false
+
+	// Replacement characters are longer than the bytes that they stand for.
+	text := Clean(string(body))
+	it.Text = strings.ToValidUTF8(text[:min(len(text), MaxText)], "")
+	return it, strings.TrimSpace(it.Text) != ""
 }
 
 // Progress is how far an undelivered item has got.
@@ -111,17 +106,22 @@ func (c *Conversation) Pending() []Progress {
 	return list
 }
 
+// lineBreaks are the characters that separate lines or pages. Dropping one would join the words
+// or numbers on its two sides.
+const lineBreaks = "\n\v\f\r\x1c\x1d\x1e\x1f\u0085\u2028\u2029"
+
 // Clean removes the characters that could move a cursor, control a terminal or reorder the
-// text around them. It keeps newlines, tabs and the joiners of emoji.
+// text around them. It keeps tabs and the joiners of emoji, and makes every line break a newline.
 func Clean(text string) string {
+	text = strings.ToValidUTF8(text, "\uFFFD")
+	text = strings.ReplaceAll(text, "\r\n", "\n")
 	return strings.Map(func(r rune) rune {
 		switch {
-		case r == '\n' || r == '\t':
-		case unicode.In(r, unicode.Zl, unicode.Zp):
+		case strings.ContainsRune(lineBreaks, r):
 			return '\n'
-		case unicode.In(r, unicode.Cc, unicode.Bidi_Control):
+		case r != '\t' && unicode.In(r, unicode.Cc, unicode.Bidi_Control):
 			return -1
 		}
 		return r
-	}, strings.ToValidUTF8(text, "\uFFFD"))
+	}, text)
 }

@@ -11,6 +11,10 @@ const (
 	window = 4
 
 	idSize = 4
+
+	// stalledAfter is in how many rounds a partner may be heard without storing anything, before
+	// the user is told.
+	stalledAfter = 10
 )
 
 // An outgoing is a queued item. It travels as a record: its ID and then its body, cut into pieces.
@@ -22,13 +26,12 @@ type outgoing struct {
 }
 
 func (r outgoing) pieces() int {
-	_, body := r.encode()
-	return (idSize + len(body) + PieceSize - 1) / PieceSize
+	return (idSize + len(r.encode()) + PieceSize - 1) / PieceSize
 }
 
 func (r outgoing) piece(i int) piece {
-	control, body := r.encode()
-	data := append(r.ID[:], body...)[i*PieceSize:]
+	control := byte(typeText)
+	data := append(r.ID[:], r.encode()...)[i*PieceSize:]
 	if len(data) <= PieceSize {
 		control |= flagLast
 	}
@@ -49,6 +52,9 @@ type outbox struct {
 
 	Diverged  bool   `json:",omitzero"` // the last acknowledgement matched no position in Window
 	Restarted uint64 `json:",omitzero"` // the round of the last restart
+
+	SettingDue bool `json:",omitzero"` // the setting has yet to enter Window
+	Ignored    int  `json:",omitzero"` // rounds in which the partner was heard and stored nothing, up to stalledAfter
 }
 
 func (o *outbox) end() uint64 { return o.Acked.Count + uint64(len(o.Window)) }
@@ -84,12 +90,18 @@ func (o *outbox) add(it Item, earliest uint64, random io.Reader) (uint64, error)
 	r := outgoing{Item: it, Number: o.Count, Earliest: earliest}
 	must(io.ReadFull(random, r.ID[:]))
 	o.Queue = append(o.Queue, r)
-	o.fill()
 	return r.Number, nil
 }
 
 // fill moves pieces into Window. It alone decides the order of the stream.
-func (o *outbox) fill() {
+func (o *outbox) fill(current setting) {
+	if o.SettingDue && len(o.Window) < window {
+		o.SettingDue = false
+		if current != (setting{}) {
+			o.Window = append(o.Window, current.piece())
+		}
+	}
+
 	start := 0
 	for _, r := range o.Queue {
 		for o.Cut < start+r.pieces() {
@@ -141,6 +153,11 @@ func (o *outbox) acknowledge(ack mark, s step, events *Events) {
 		stored++
 	}
 	o.Diverged = at.mark(s.round) != ack
+	if o.Diverged || (stored == 0 && len(o.Window) > 0) {
+		o.Ignored = min(o.Ignored+1, stalledAfter)
+	} else {
+		o.Ignored = 0
+	}
 	if o.Diverged {
 		return
 	}
@@ -148,6 +165,7 @@ func (o *outbox) acknowledge(ack mark, s step, events *Events) {
 	for _, p := range o.Window[:stored] {
 		if p.Control&flagLast != 0 {
 			events.Delivered = append(events.Delivered, o.Queue[0].Number)
+			events.Receipt = Receipt{Round: s.round - 1, Count: at.Count}
 			o.Cut -= o.Queue[0].pieces()
 			o.Queue = slices.Delete(o.Queue, 0, 1)
 		}
@@ -169,7 +187,7 @@ func (o *outbox) restart(theirs status, round uint64, events *Events) {
 	// last restart did not reach. Otherwise it has pieces from another copy of us.
 	if theirs.At.Count < o.Acked.Count || theirs.LastPiece < o.Restarted {
 		events.Restored |= RestoredThere
-		events.PartnerUntil = max(theirs.LastPiece, 1)
+		events.PartnerHas = &Receipt{Round: theirs.LastPiece, Count: theirs.At.Count}
 	} else {
 		events.Restored |= RestoredHere
 	}
@@ -177,7 +195,7 @@ func (o *outbox) restart(theirs status, round uint64, events *Events) {
 	o.Queue = slices.DeleteFunc(o.Queue, func(r outgoing) bool {
 		return theirs.Forgotten > 0 && r.Earliest <= theirs.Forgotten
 	})
-	first := restart{Mine: events.PartnerUntil == 0, Resent: uint16(len(o.Queue))}
+	first := restart{Mine: events.PartnerHas == nil, Resent: uint16(len(o.Queue))}
 
 	o.Cut = 0
 	o.Acked = theirs.At
@@ -185,4 +203,9 @@ func (o *outbox) restart(theirs status, round uint64, events *Events) {
 	o.Next = theirs.At.Count
 	o.Diverged = false
 	o.Restarted = round
+	o.SettingDue = true // the partner may have lost it
 }
+
+// Stalled reports whether the partner's messenger takes part in rounds, but has stopped storing
+// what we send, as when its disk is full.
+func (c *Conversation) Stalled() bool { return c.s.Out.Ignored >= stalledAfter }

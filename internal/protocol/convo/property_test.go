@@ -49,7 +49,9 @@ func TestExactlyOnceInOrder(t *testing.T) {
 					limit += unacknowledged(s.change().C)
 				}
 			}
-			w.run(limit, w.drained)
+			w.run(limit, func() bool {
+				return w.drained() && host.saved.C.Lifetime() == w.sides[1].saved.C.Lifetime()
+			})
 			if a, b := host.saved.C.SafetyNumber(), w.sides[1].saved.C.SafetyNumber(); a != b || len(a) != 29 {
 				t.Fatalf("safety numbers %q and %q", a, b)
 			}
@@ -60,6 +62,9 @@ func TestExactlyOnceInOrder(t *testing.T) {
 // unacknowledged counts the pieces that c has yet to get through.
 func unacknowledged(c *Conversation) int {
 	count := len(c.s.Out.Window) - c.s.Out.Cut
+	if c.s.Out.SettingDue {
+		count++
+	}
 	for _, r := range c.s.Out.Queue {
 		count += r.pieces()
 	}
@@ -97,8 +102,7 @@ func disturb(t *rapid.T, w *world, s *side, chance func(int) bool, trouble int) 
 		size := rapid.SampledFrom([]int{0, 1, 70, 73, 74, 149, 280, MaxText - 10}).Draw(t, "size")
 		if size == 0 {
 			d := time.Duration(len(r.Said)) * time.Second
-			must(r.C.SayExpiry(d))
-			r.Said = append(r.Said, Item{Expiry: d})
+			must(0, r.C.SetLifetime(d, w.round))
 		} else {
 			s.say(fmt.Sprintf("%03d", len(r.Said)) + strings.Repeat("é", size/2) + strings.Repeat("x", size%2))
 		}

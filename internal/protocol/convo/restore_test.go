@@ -418,3 +418,19 @@ func TestACopyFromBeforeTheMeetingIsNoticed(t *testing.T) {
 	}
 	t.Errorf("nobody was told in 20000 rounds, of which %d were blocked; the copy is %s", lost, joining.State())
 }
+
+// Two copies of a desk accept one knock while the source is away, so the rendezvous has
+// three visitors. The backoff is random, and the limit is over 30 times the mean.
+func TestTwoGuestsDoNotBlockTheRendezvous(t *testing.T) {
+	first := byKnock(t)
+	first.run(20, func() bool { return true })
+	w := &forkedWorld{t: t, round: first.round}
+	w.machines[0] = []*machine{{store: store{c: first.sides[0].saved.C}}}
+	for range 2 {
+		w.machines[1] = append(w.machines[1], &machine{store: store{c: must(first.desk.Accept(first.notes[0], nil))}})
+	}
+
+	w.run(3000, func() bool {
+		return slices.ContainsFunc(w.machines[1], func(m *machine) bool { return m.c.State() == Active })
+	})
+}

@@ -29,7 +29,7 @@ var (
 )
 
 const (
-	textVersion = 2
+	textVersion = 3
 	tagSize     = 4 // the length of the network ID's prefix, and of the checksum
 	maxPasted   = 16 << 10
 )

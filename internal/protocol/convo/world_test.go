@@ -68,7 +68,7 @@ func reload(c *Conversation) *Conversation {
 func (s *side) say(text string) {
 	r := s.change()
 	must(r.C.Say(text))
-	r.Said = append(r.Said, Item{Text: text})
+	r.Said = append(r.Said, Item{Text: text, Lifetime: r.C.Lifetime()})
 }
 
 func (s *side) hear(t failer, result exchange.Result) {
