@@ -21,7 +21,7 @@ type inboxCommand struct {
 }
 
 func (*inboxCommand) Help() string {
-	return `Shows how the network stands, and each contact with its messages. At a desk, a contact in the state "request" is a knock to accept or decline. docs/scripts.md explains what --json prints.
+	return `Shows how the network stands, and each contact with its messages. At a desk, a contact in the state "request" is a knock to accept or decline. Showing a message starts its lifetime, if it has one. It also marks it as read, except with --json. docs/scripts.md explains what --json prints.
 
 Example:
 
@@ -66,7 +66,7 @@ func (c *inboxCommand) read(s *store) (_ cli.Answer, err error) {
 		switch {
 		case k.Last == nil:
 		case !c.New:
-			err = s.get("contacts/"+string(k.ID)+"/messages", &shown.Messages)
+			shown.Messages, err = c.takeAll(s, k)
 		case k.Unread > 0:
 			shown.Messages, err = s.takeUnread(k)
 		}
@@ -76,6 +76,25 @@ func (c *inboxCommand) read(s *store) (_ cli.Answer, err error) {
 		box.Contacts = append(box.Contacts, shown)
 	}
 	return cli.Answer{Value: box, Text: box.String()}, nil
+}
+
+// takeAll returns a contact's messages. Those that disappear must do so however they were read.
+// A person has read what is printed as text. With --json the messages still count as unread, so
+// that a script that polls the inbox hides nothing from a later --new.
+func (c *inboxCommand) takeAll(s *store, k messenger.Contact) (messages []messenger.Message, err error) {
+	path := "contacts/" + string(k.ID)
+	if err := s.get(path+"/messages", &messages); err != nil || len(messages) == 0 {
+		return messages, err
+	}
+
+	mark := "/read"
+	if c.JSON {
+		mark = "/shown"
+	}
+	if err := s.post(path+mark, web.Request{Number: messages[len(messages)-1].Number}, nil); err != nil {
+		cli.Notice("The messages of %s could not be marked as read, so they will not disappear yet: %v.", k.Name, err)
+	}
+	return messages, nil
 }
 
 // takeUnread returns the unread messages. Any that arrived after c was read stay unread.
@@ -163,6 +182,9 @@ func describe(c messenger.Contact) string {
 func progress(m messenger.Message) string {
 	if m.State == messenger.Sending {
 		return fmt.Sprintf("sending (%d of %d bytes, about %v left)", m.Sent, m.Total, m.Left.Round(time.Second))
+	}
+	if m.MayBeMissing {
+		return "delivered, but possibly missing since they restored a backup"
 	}
 	if m.State == messenger.Failed {
 		return "failed (it will not be delivered)"

@@ -1,9 +1,13 @@
 package appcmd
 
 import (
+	"encoding/json"
+	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -15,6 +19,32 @@ func TestInboxShowsAFailedMessageAndWhy(t *testing.T) {
 	for _, want := range []string{"you, failed (it will not be delivered)", "The invitation ran out.", "deaddrop dismiss 6ee1"} {
 		if !strings.Contains(box.String(), want) {
 			t.Errorf("%q is not in:\n%s", want, box)
+		}
+	}
+}
+
+// Messages that a plain inbox printed were never marked, so they never disappeared.
+func TestInboxMarksWhatItPrints(t *testing.T) {
+	for asJSON, want := range map[bool]string{false: "/api/contacts/6ee1/read 7", true: "/api/contacts/6ee1/shown 7"} {
+		message := messenger.Message{Number: 7, Text: "burn after reading"}
+		marked := ""
+		api := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var answer any = web.State{Contacts: []messenger.Contact{{ID: "6ee1", Unread: 1, Last: &message}}}
+			if strings.HasSuffix(r.URL.Path, "/messages") {
+				answer = []messenger.Message{message}
+			}
+			if r.Method == http.MethodPost {
+				var in web.Request
+				json.NewDecoder(r.Body).Decode(&in)
+				marked = fmt.Sprint(r.URL.Path, " ", in.Number)
+			}
+			json.NewEncoder(w).Encode(answer)
+		})
+
+		var c inboxCommand
+		c.JSON = asJSON
+		if _, err := c.read(&store{ctx: t.Context(), url: "http://store/", transport: inProcess{api}}); err != nil || marked != want {
+			t.Errorf("got %q and %v, want %q", marked, err, want)
 		}
 	}
 }

@@ -20,6 +20,7 @@ package web
 //	POST   api/contacts/ID/verify      {"verified"}
 //	POST   api/contacts/ID/expiry      {"seconds"}
 //	POST   api/contacts/ID/read        {"number"}            up to that message, or all
+//	POST   api/contacts/ID/shown       {"number"}            starts their lifetimes, and leaves them unread
 //	POST   api/contacts/ID/VERB        decline, dismiss, knock, park, remove or resume
 //
 // A Server answers those with 423 until its store is open, and adds:
@@ -105,6 +106,7 @@ func API(m *messenger.Messenger) http.Handler {
 		"POST /api/contacts/{id}/read": func(r Request) (any, error) {
 			return nil, m.MarkReadTo(r.id, cmp.Or(r.Number, math.MaxUint64))
 		},
+		"POST /api/contacts/{id}/shown": func(r Request) (any, error) { return nil, m.MarkShownTo(r.id, r.Number) },
 		"POST /api/contacts/{id}/expiry": func(r Request) (any, error) {
 			return nil, m.SetExpiry(r.id, time.Duration(r.Seconds)*time.Second)
 		},
