@@ -58,9 +58,11 @@ func writeAddress(dir, url string) (*os.File, error) {
 		}
 		if err == nil {
 			_, err = f.WriteString(url)
-			if err == nil {
-				return f, nil
+			if err != nil {
+				removeAddress(f)
+				return nil, err
 			}
+			return f, nil
 		}
 		f.Close()
 		if time.Since(start) > lockLimit {
@@ -69,8 +71,11 @@ func writeAddress(dir, url string) (*os.File, error) {
 	}
 }
 
-// removeAddress unlocks and deletes the address file. It may be called twice.
+// removeAddress unlocks and deletes the address file. It may be called twice, or with nil.
 func removeAddress(f *os.File) {
+	if f == nil {
+		return
+	}
 	f.Close()
 	os.Remove(f.Name())
 }

@@ -65,8 +65,9 @@ func (s *Server) unlock(passphrase []byte) error {
 	}
 	address, err := writeAddress(s.cfg.Dir, s.url)
 	if err != nil {
-		m.Close()
-		return fmt.Errorf("leaving the page's address for other commands: %w", err)
+		// The store has room of its own, so a full disk must not keep the user from their messages.
+		m.Warn("address", "This page works, but commands such as deaddrop inbox cannot reach it. "+
+			"Check that the disk has room, and then restart deaddrop: "+err.Error()+".")
 	}
 	open := &session{m: m, api: API(m), address: address}
 	open.ctx, open.stop = context.WithCancel(s.ctx)
