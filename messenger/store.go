@@ -1,6 +1,7 @@
 package messenger
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -17,16 +18,16 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
-// The names of the store's records. All are JSON, except the line and cover records.
+// The names of the store's records. All are JSON, except the line and knocks records.
 const (
-	format = 2
+	format = 3
 
 	settingsRecord = "settings"
 	deskRecord     = "desk"   // holds a convo.Desk
 	boardsRecord   = "boards" // holds a progress
 	linePrefix     = "line/"
-	overflowPrefix = "overflow/"
-	coverPrefix    = "cover/" // zeros, which a free line writes in place of a contact
+	knocksPrefix   = "knocks/"
+	coverPrefix    = "cover/" // a line's dummy contact
 	contactPrefix  = "contact/"
 	historyPrefix  = "history/"
 )
@@ -73,6 +74,14 @@ func encode(v any) []byte {
 		panic(err)
 	}
 	return data
+}
+
+// pad extends JSON with spaces to the given size, and erases the shorter copy.
+func pad(data []byte, size int) []byte {
+	padded := bytes.Repeat([]byte{' '}, max(size, len(data)))
+	copy(padded, data)
+	clear(data)
+	return padded
 }
 
 // maxWriters bounds the writes that can be ahead of a line's own at the disk.
@@ -177,6 +186,9 @@ func (m *Messenger) reportDamage(c store.Contents) {
 	}
 	if c.Lost > 0 && time.Since(m.settings.LostAt) < warnFor {
 		m.warn("damage", "Part of the store is damaged beyond repair. A contact or some old messages may be missing; all else is intact. Have the disk checked.")
+	} else if c.Outdated > 0 {
+		m.warn("damage", "One of the store's two files was older than the other, as after a crash or an unfinished restore. "+
+			"It has been brought up to date, and nothing was lost. If you meant to go back to a backup, restore the whole folder.")
 	} else if c.Repaired > 0 {
 		m.warn("damage", "Part of the store was damaged or half written, and has been restored from its second copy. Nothing was lost.")
 	}
@@ -225,10 +237,11 @@ func (m *Messenger) loadContacts(names []string, records map[string][]byte) erro
 	// that was assigned later gets it.
 	order := slices.SortedFunc(maps.Keys(found), func(a, b ID) int { return cmp.Compare(found[b].AssignedAt, found[a].AssignedAt) })
 	for _, id := range order {
-		c := &contact{m: m, id: id}
+		c := &contact{m: m, id: id, record: contactRecord(id)}
 		s := found[id]
 		if s.Talk != nil {
 			s.Talk.Rand = m.random
+			m.endedBefore = max(m.endedBefore, s.Talk.Erased())
 		}
 		c.stale = s.deduplicate()
 		if s.Line > len(m.lines) || (s.Line > 0 && m.lines[s.Line-1].contact() != nil) {
