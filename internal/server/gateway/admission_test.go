@@ -186,6 +186,7 @@ func TestAnOpenConnectionSkipsTheDrawOnce(t *testing.T) {
 		conn := s.connectFrom(7)
 		f.sleepUntil(2, -period/2)
 		uploadAll(s, 2, s.newClients(capacity, 0, 1))
+		time.Sleep(time.Second) // they have taken the first share
 		for _, c := range s.newClients(10, 7, 1) {
 			conn.ticket = c.ticket
 			conn.request(upload(2))
