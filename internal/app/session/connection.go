@@ -39,6 +39,7 @@ func TLS(n *netconf.Network, dial func(ctx context.Context, network, address str
 			raw.Close()
 			return nil, fmt.Errorf("handshake with gateway %d: %w", gateway, err)
 		}
+		conn.DeferReplies()
 		return conn, nil
 	}
 }
