@@ -89,8 +89,9 @@ func (m *Machine) beginRound(round uint64, edition *netconf.Edition) {
 	opens := m.deadline(round - 1)
 	lot := m.random(opens, saltRound)
 
+	moving := m.renewAt-opens < MoveRounds*m.net.Period // to the first in the present order
 	switch {
-	case edition.Edition != before.Edition || lot%shuffleRounds == 0:
+	case edition.Edition != before.Edition || (lot%shuffleRounds == 0 && !moving):
 		m.shuffle(-1)
 	case m.conn.failures == 0:
 		m.moveToEnd(func(g uint16) bool { return !m.serves(g) })

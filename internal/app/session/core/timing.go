@@ -47,7 +47,9 @@ func (m *Machine) timeout(r *request) time.Duration {
 		first += 2 * minTimeout // TCP may have to retransmit
 	}
 	if r.asks == upload {
-		first = max(first, time.Second+m.net.Period/60) // a gateway gathers uploads for that part of a period
+		// A gateway gathers uploads for a sixtieth of a period. The random part keeps a repeat
+		// apart from a line's other steps, which follow its upload at fixed times.
+		first = max(first, time.Second+m.net.Period/60) + m.draw(m.now, minTimeout/5, saltDelay)
 	}
 
 	// Leaving a gateway costs a handshake. So a client gives a connection longer if it has had
@@ -88,19 +90,20 @@ func (m *Machine) hedgeAt(round uint64) instant {
 }
 
 // claimAt is when to claim an outcome that has not come by itself. The random part spreads the
-// claims of a slow round. A TLS client gets no second copy, so it claims twice before that, to
-// find out in good time whether its gateway is alive.
+// claims of a slow round. A TLS client gets no second copy of the outcome, so it claims sooner,
+// and once more before that, to find out in good time whether its gateway is alive.
 func (m *Machine) claimAt(r *request) instant {
 	deadline := m.deadline(r.round)
-	if !r.onStream {
-		return deadline + m.askAfter + m.draw(deadline, m.askAfter/4, saltClaim)
+	spread := m.draw(deadline, m.askAfter/4, saltClaim)
+	liveness := deadline + m.askAfter/8 + spread*3/2
+	switch {
+	case !r.onStream:
+		return deadline + m.askAfter + spread
+	case m.now < liveness:
+		return liveness
+	default:
+		return deadline + m.askAfter*3/4 + spread
 	}
-
-	early := deadline + m.askAfter/8 + m.draw(deadline, m.askAfter*3/8, saltClaim)
-	if m.now < early {
-		return early
-	}
-	return early + m.askAfter*5/8
 }
 
 // quietMoment returns a random moment in the quiet part of the round that is open at t. By
