@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -113,6 +114,7 @@ func TestAnEditionComesBeforeItsRounds(t *testing.T) {
 
 // Anyone can invent claims for old rounds. They cause no call to any server.
 func TestClaimsForOldRoundsAreCheap(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, 1, 1000, func(f *fixture) {
 		// Rounds 10 to 19 aborted, and position 1 has been stalled since round 990.
 		history := record.History{Below: 990, Aborted: []record.Span{{10, 20}}}

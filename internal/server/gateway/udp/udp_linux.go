@@ -137,11 +137,20 @@ func (h *headers) reserve(n int) {
 	}
 }
 
+// call tries a system call without waiting, and waits only if it must. The first try does not
+// tell Go's scheduler, which would take the processor away during a call of this length. Handing
+// processors from thread to thread cost more than the calls did.
 func (s *socket) call(number uintptr, messages []message, flags int) (int, error) {
 	s.inUse.RLock()
 	defer s.inUse.RUnlock()
+	fd := uintptr(s.fd)
+	count := uintptr(len(messages))
+
 	for !s.closed.Load() {
-		n, _, errno := unix.Syscall6(number, uintptr(s.fd), uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), uintptr(flags), 0, 0)
+		n, _, errno := unix.RawSyscall6(number, fd, uintptr(unsafe.Pointer(&messages[0])), count, unix.MSG_DONTWAIT, 0, 0)
+		if errno == unix.EAGAIN {
+			n, _, errno = unix.Syscall6(number, fd, uintptr(unsafe.Pointer(&messages[0])), count, uintptr(flags), 0, 0)
+		}
 		switch {
 		case s.closed.Load(), errno == unix.EINTR:
 		case errno != 0:
