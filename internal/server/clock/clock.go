@@ -153,7 +153,9 @@ func (c *Clock) Agreed(ctx context.Context) error {
 // SleepUntil waits for the position's time to reach t.
 func (c *Clock) SleepUntil(ctx context.Context, t time.Time) error {
 	for c.Agreed(ctx) == nil && c.Now().Before(t) && ctx.Err() == nil {
-		sleep.For(ctx, min(t.Sub(c.Now()), pollInterval))
+		// The position's time may be corrected meanwhile. All sleepers look again at the same
+		// moments, since each separate one would have to wake a thread.
+		sleep.For(ctx, min(t.Sub(c.Now()), pollInterval-time.Since(c.start)%pollInterval))
 	}
 	return ctx.Err()
 }

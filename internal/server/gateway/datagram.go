@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // A Datagram is one UDP packet.
@@ -36,6 +35,11 @@ type Socket interface {
 // handling one, and the wait makes none late, since each carries its time of arrival.
 const readPause = 20 * time.Millisecond
 
+// pauseReading ends at a multiple of readPause, so that all of a gateway's readers wake together.
+func (g *Gateway) pauseReading() {
+	time.Sleep(readPause - time.Duration(time.Now().UnixNano())%readPause)
+}
+
 func (g *Gateway) readDatagrams(socket Socket) {
 	datagrams := make([]Datagram, batchSize)
 	for k := range datagrams {
@@ -53,7 +57,7 @@ func (g *Gateway) readDatagrams(socket Socket) {
 		}
 		out.flush()
 		if n < batchSize/2 {
-			sleep.For(g.ctx, readPause)
+			g.pauseReading()
 		}
 	}
 }

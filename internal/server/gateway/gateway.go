@@ -34,6 +34,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -102,6 +103,7 @@ type Gateway struct {
 	// TLS connections.
 	slots      *connlimit.Queue
 	secure     *connlimit.Server // nil without Config.TLS
+	poller     *tcp.Poller
 	streamsMu  sync.RWMutex
 	streams    map[uint64]*stream // by number
 	lastStream uint64
@@ -139,6 +141,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 		readers:      newReaders(cfg.BoardRate),
 		rounds:       map[uint64]*round{},
 	}
+	g.poller = tcp.NewPoller(g.pauseReading)
 	if cfg.TLS != nil {
 		g.secure = connlimit.NewPublicServer(cfg.TLS)
 	}
@@ -188,6 +191,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	cancel()
 	g.closeStreams()
 	g.tasks.Wait()
+	g.poller.Close()
 	return err
 }
 
@@ -209,6 +213,7 @@ func (g *Gateway) follow(ctx context.Context, round uint64) {
 	g.announcements.Store(&known)
 	g.mu.Unlock()
 
+	g.Relay.SleepUntil(ctx, g.Net.Assign(round)) // a request that waits costs heartbeats
 	g.Relay.Open(ctx, round)
 	g.Relay.ReportAccepted(ctx, round)
 }

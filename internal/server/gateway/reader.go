@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"sync"
 	"time"
 
@@ -24,7 +23,6 @@ const (
 	maxReaders   = 1024
 	writeTimeout = 10 * time.Second
 	chunkSize    = 8 << 10
-	socketBuffer = 256 << 10 // for bytes that have been sent, and are not yet acknowledged
 
 	defaultBoardRate = 32_000_000 // bytes a second
 
@@ -127,9 +125,6 @@ func (s *stream) serveReader(f wire.Fetch) {
 	g := s.gateway
 	if g.mirror == nil {
 		return
-	}
-	if tcp, ok := s.slot.Conn.(*net.TCPConn); ok {
-		tcp.SetWriteBuffer(socketBuffer)
 	}
 	s.writing.Wait() // for the greeting
 

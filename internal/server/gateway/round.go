@@ -106,6 +106,7 @@ func (r *round) run() {
 	untilEnd, ended := context.WithCancel(ctx)
 	intake.Go(func() { prefetched = r.closeIntake(untilEnd, ctx) })
 
+	g.Relay.SleepUntil(ctx, g.Net.Start(r.number)) // a request that waits costs heartbeats
 	end, err := g.Relay.End(ctx, r.number)
 	for err != nil && sleep.For(ctx, time.Second) {
 		end, err = g.Relay.End(ctx, r.number)

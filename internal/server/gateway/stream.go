@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
@@ -69,10 +70,8 @@ func (g *Gateway) accept(l net.Listener) error {
 }
 
 func (g *Gateway) startStream(raw net.Conn) {
-	if tcp, ok := raw.(*net.TCPConn); ok {
-		// A peer that does not read must not pin kernel memory, before or after the close.
-		limitUnsent(tcp, chunkSize)
-		tcp.SetLinger(0)
+	if conn, ok := raw.(*net.TCPConn); ok {
+		raw = g.poller.Wrap(conn)
 	}
 	address, _ := netip.ParseAddrPort(raw.RemoteAddr().String())
 	prefix := ticket.PrefixOf(address.Addr())
@@ -178,6 +177,10 @@ func (s *stream) read() {
 			s.serveReader(fetch)
 			return
 		}
+		if conn, ok := s.slot.Conn.(tcp.Conn); ok && first {
+			s.writing.Wait() // for the greeting
+			conn.Batch()
+		}
 
 		if open := g.Net.RoundAt(g.Relay.Now()); open != window {
 			window = open
@@ -221,8 +224,8 @@ func (s *stream) handle(f wire.Frame, n int, open uint64) wire.Reason {
 		req.established = req.Round > s.lastRound
 		s.lastRound = max(s.lastRound, min(req.Round, open))
 		s.slot.Protect()
-		if req.Round < open {
-			req.age = sinceLastData(s.slot.Conn) // a system call, so only where it may matter
+		if conn, ok := s.slot.Conn.(tcp.Conn); ok && req.Round < open {
+			req.age = conn.Age() // a system call, so only where it may matter
 		}
 	}
 
