@@ -22,12 +22,18 @@ const (
 	budgetBuckets = 1 << 19
 )
 
-// A budget is a fixed array of token buckets, indexed by a keyed hash. It takes no lock and
+// A budget limits each sender, and each prefix. The two have separate arrays, because an
+// ordinary prefix's spending would empty the much smaller bucket of a sender that collided with it.
+type budget struct{ senders, prefixes *buckets }
+
+func newBudget() *budget { return &budget{senders: newBuckets(), prefixes: newBuckets()} }
+
+// A buckets is a fixed array of token buckets, indexed by a keyed hash. It takes no lock and
 // never grows. Senders whose hashes collide share a bucket, but nobody can aim at another's.
 //
 // Each bucket is one number, the time at which it will be full again. This is the generic
 // cell rate algorithm.
-type budget struct {
+type buckets struct {
 	seed    maphash.Seed
 	started time.Time
 	fullAt  []atomic.Int64 // in nanoseconds since started
@@ -46,12 +52,12 @@ type account struct {
 	round uint64
 }
 
-func newBudget() *budget {
-	return &budget{seed: maphash.MakeSeed(), started: time.Now(), fullAt: make([]atomic.Int64, budgetBuckets)}
+func newBuckets() *buckets {
+	return &buckets{seed: maphash.MakeSeed(), started: time.Now(), fullAt: make([]atomic.Int64, budgetBuckets)}
 }
 
 // take reports whether an account had a token. It gains one in each interval, and holds at most burst.
-func (b *budget) take(a account, interval time.Duration, burst int) bool {
+func (b *buckets) take(a account, interval time.Duration, burst int) bool {
 	bucket := &b.fullAt[maphash.Comparable(b.seed, a)%budgetBuckets]
 	now := time.Since(b.started)
 	fullAt := max(time.Duration(bucket.Load()), now) + interval
@@ -68,13 +74,13 @@ func (g *Gateway) withinBudget(req *request, now time.Time, open uint64) bool {
 	if g.Net.Oldest(now) <= req.Round && req.Round <= open+2 {
 		sender.round = req.Round
 	}
-	if !g.budget.take(sender, g.Net.RequestInterval(), requestBurst) {
+	if !g.budget.senders.take(sender, g.Net.RequestInterval(), requestBurst) {
 		return false
 	}
 
 	// Honest clients share prefixes, so a busy one is ignored only when someone has to be.
 	// Without a flood, that is never an upload, or the claim of a client that has uploaded.
-	quiet := g.budget.take(account{prefix: req.route.ticket.Prefix}, g.Net.Period/busyPrefix, busyPrefix)
+	quiet := g.budget.prefixes.take(account{prefix: req.route.ticket.Prefix}, g.Net.Period/busyPrefix, busyPrefix)
 	if quiet || req.age < behind {
 		return true
 	}
