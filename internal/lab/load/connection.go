@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"net"
+	"runtime/metrics"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/app/session"
@@ -16,12 +17,19 @@ import (
 
 // In an outage every client asks for a handshake, and a process has neither the files nor the
 // processors for them all at once. So they queue, and their timeouts start when they leave the
-// queue. A handshake stops counting against the processors after a short time, because it is
-// then waiting for a slow link or a silent gateway, and must not hold up the others.
-const (
-	handshakesPerCore = 32
-	handshakeTurn     = 25 * time.Millisecond
-)
+// queue. They leave it while few goroutines wait for a processor. A limit on those in progress
+// would let a slow link, or one silent gateway, hold up all the others.
+
+// maxRunnable is how many goroutines for each processor may be waiting when handshakes start.
+// Beyond that a loop starts only one in each pass.
+const maxRunnable = 8
+
+// runnable is how many goroutines are waiting for a processor.
+func runnable() int {
+	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample)
+	return int(sample[0].Value.Uint64())
+}
 
 // A connection is a client's TLS connection. A datagram client's usually lasts only until it
 // has a ticket. One goroutine dials and reads; everything else belongs to the client's loop.
@@ -29,7 +37,6 @@ type connection struct {
 	gateway int
 	timeout time.Duration // of the handshake
 	client  *client
-	hasTurn bool               // it counts among its loop's handshakes
 	cancel  context.CancelFunc // nil while it is in the queue
 	conn    net.Conn           // nil until the handshake has finished
 }
@@ -42,7 +49,12 @@ func (l *loop) dial(c *client, gateway int, timeout time.Duration) {
 
 // startDials starts as many queued handshakes as the limits allow.
 func (l *loop) startDials() {
-	for len(l.dials) > 0 && l.handshakes < l.maxHandshakes && l.connections < l.maxConnections {
+	if len(l.dials) == 0 {
+		return
+	}
+
+	room := max((maxRunnable*max(l.g.Builders, 1)-runnable())/len(l.pool.loops), 1)
+	for len(l.dials) > 0 && room > 0 && l.connections < l.maxConnections {
 		t := l.dials[0]
 		l.dials = l.dials[1:]
 		c := t.client
@@ -50,23 +62,13 @@ func (l *loop) startDials() {
 			continue // the client no longer wants it
 		}
 
-		l.handshakes++
+		room--
 		l.connections++
-		t.hasTurn = true
-		l.at(time.Now().Add(handshakeTurn), func() { l.endTurn(t) })
-
 		dial := session.TLS(l.g.net, l.g.dialFrom(l.source(c)))
 		brief := !c.tls
 		var open context.Context
 		open, t.cancel = context.WithCancel(l.ctx)
 		l.pool.tasks.Go(func() { l.serve(open, t, dial, brief) })
-	}
-}
-
-func (l *loop) endTurn(t *connection) {
-	if t.hasTurn {
-		t.hasTurn = false
-		l.handshakes--
 	}
 }
 
@@ -99,7 +101,6 @@ func (l *loop) endAs(c *client, how workload.CloseMode) {
 func (l *loop) report(t *connection, event func(c *client, at time.Time)) {
 	at := time.Now()
 	l.post(func() {
-		l.endTurn(t)
 		if c := t.client; c.conn == t {
 			l.unpark(c)
 			event(c, at)

@@ -87,7 +87,6 @@ type loop struct {
 	parkedAt   time.Time
 
 	dials                       []*connection
-	handshakes, maxHandshakes   int
 	connections, maxConnections int
 	dropped                     map[int32][]uint64 // by client, the rounds since whose churn it has not connected
 }
@@ -122,15 +121,14 @@ type gatewayAddress struct {
 func newLoop(pool *clientPool, n, loops int) *loop {
 	g := pool.g
 	l := &loop{
-		g:             g,
-		pool:          pool,
-		clients:       make([]client, (g.numbers.count()-n+loops-1)/loops),
-		schedule:      map[int64][]timer{},
-		fired:         slotOf(time.Now()),
-		arena:         make([]byte, 0, 4*udpBatch*maxRequest),
-		requests:      [2]map[ticket.RequestID]sentRequest{{}, {}},
-		dropped:       map[int32][]uint64{},
-		maxHandshakes: handshakesPerCore * max(g.Builders, 1) / loops,
+		g:        g,
+		pool:     pool,
+		clients:  make([]client, (g.numbers.count()-n+loops-1)/loops),
+		schedule: map[int64][]timer{},
+		fired:    slotOf(time.Now()),
+		arena:    make([]byte, 0, 4*udpBatch*maxRequest),
+		requests: [2]map[ticket.RequestID]sentRequest{{}, {}},
+		dropped:  map[int32][]uint64{},
 	}
 	for k := range l.clients {
 		l.clients[k].index = int32(k)
