@@ -486,30 +486,31 @@ def check(record):
     return count, bad
 
 def check_wire(wire, hold):
-    """In the calm rounds, idle, talking and knocking clients send one 267-byte frame at a fixed offset, and get the same bytes."""
+    """In the calm rounds, idle, talking and knocking clients send one Upload at a fixed offset, and get the same bytes.
+
+    Besides that, a client claims after the deadline if its Outcome has not come yet. Each Claim earns one Waiting or one more Outcome."""
+    UPLOAD, CLAIM, WAITING, OUTCOME = 434, 194, 55, 199  # as Sealed frames
     lines, down = collections.defaultdict(list), {}
     for e in wire: lines[e["who"]].append(e)
     for who in sorted(set(lines) - {"desk"}):
-        home, calm = lines[who][0], [e for e in lines[who] if CALM[0] + 0.45 <= e["t"] / P < CALM[1] + 0.45]
-        for hello in [e for e in calm if (e["way"], e["size"]) == ("up", home["size"])][:1]:
-            # One that had moved may go back to its first gateway, a quarter period after a deadline: a handshake and announcements.
-            burst = [e for e in calm if 0 <= e["t"] - hello["t"] < P / 10 and e["gateway"] == hello["gateway"]]
-            hold("equal wire", calm[0]["gateway"] != hello["gateway"] == home["gateway"] and 0.25 <= hello["t"] / P % 1 < 0.35
-                 and [e["size"] for e in burst[:9]] == [e["size"] for e in lines[who][:9]]
-                 and all(e["way"] == "down" and e["size"] % 337 == 0 for e in burst[9:]), who, "reconnected", burst)
-            calm = [e for e in calm if e not in burst]
-        up = [(e["t"] / P, e["size"]) for e in calm if e["way"] == "up"]
-        hold("equal wire", [(int(t), size) for t, size in up] == [(r, 267) for r in range(*CALM)], who, up)
+        calm = [e for e in lines[who] if CALM[0] + 0.45 <= e["t"] / P < CALM[1] + 0.45]
+        claims = [e["t"] / P for e in calm if (e["way"], e["size"]) == ("up", CLAIM)]
+        up = [(e["t"] / P, e["size"]) for e in calm if e["way"] == "up" and e["size"] != CLAIM]
+        hold("equal wire", [(int(t), size) for t, size in up] == [(r, UPLOAD) for r in range(*CALM)], who, up)
         middle = statistics.median([t % 1 for t, _ in up] or [0])
         hold("equal wire", 0.5 <= middle <= 0.87 and all(abs(t % 1 - middle) < 0.1 for t, _ in up), who, "offsets", up)
-        down[who] = sum(e["size"] for e in calm if e["way"] == "down" and e["size"] != 12)  # 12: Waiting, for a slow round
+        sizes = [e["size"] for e in calm if e["way"] == "down"]
+        arrivals = [e["t"] / P for e in calm if (e["way"], e["size"]) == ("down", OUTCOME)]
+        hold("equal wire", not any(int(a) == int(t) and a + 0.02 < t for a in arrivals for t in claims), who, "claimed after its outcome", claims)
+        hold("equal wire", len(up) <= len(arrivals) <= len(up) + len(claims), who, "outcomes", arrivals)
+        down[who] = sum(size for size in sizes if size not in (WAITING, OUTCOME))
     hold("equal wire", len(down) == 36 and len(set(down.values())) == 1, "bytes received", down)
 
 def plants(record):
     """Violations to plant, one at a time: each is a promise, the events to pick from, and what to do to the last of them."""
     one = lambda e: next(iter(e["contacts"].values()))
     view = lambda who, lo=0, hi=1e9: lambda e: e["kind"] == "view" and e["who"] == who and lo < e["t"] < hi
-    wire = lambda way: lambda e: e["kind"] == "wire" and (e["who"], e["way"]) == ("pair0a", way) and e["t"] < 20 and e["size"] > 12
+    wire = lambda way: lambda e: e["kind"] == "wire" and (e["who"], e["way"]) == ("pair0a", way) and e["t"] < 20 and e["size"] > 194
     stall = next(e for e in record if e["kind"] == "stall")
     sent = [e["text"] for e in record if e["kind"] == "send" and e["who"] == "canarya"]
     return [("once, in order", view("canaryb"), lambda e: one(e)["got"].append(sent[-1])),
@@ -523,7 +524,7 @@ def plants(record):
             ("knocks", view("desk"), lambda e: e["contacts"].popitem()),
             ("inbox --new", lambda e: e["kind"] == "new" and any(c["got"] for c in e["contacts"].values()),
              lambda e: [c["got"].extend(c["got"]) for c in e["contacts"].values()]),
-            ("equal wire", wire("up"), lambda e: e.update(size=268)), ("equal wire", wire("up"), lambda e: e.update(t=e["t"] - 0.3)),
+            ("equal wire", wire("up"), lambda e: e.update(size=435)), ("equal wire", wire("up"), lambda e: e.update(t=e["t"] - 0.3)),
             ("equal wire", wire("down"), lambda e: e.update(way="up", size=next(w["size"] for w in record if w["kind"] == "wire"))),
             ("equal wire", wire("down"), lambda e: e.update(size=e["size"] + 1))]
 
