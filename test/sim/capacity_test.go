@@ -1,23 +1,50 @@
 package sim
 
 import (
+	"context"
+	"crypto/rand"
+	mrand "math/rand/v2"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/app/session/core"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// Promise: no round exceeds the capacity, and a flood does not displace a client that holds
-// a place. These are the ordinary schedules, with twice as many newcomers as there are places.
-func TestFloodSchedules(t *testing.T) {
-	testSchedules(t, *schedules/3, func(seed uint64) schedule {
+const (
+	smallCapacity = 48
+	floodPrefixes = 2
+)
+
+// Promise: no round exceeds what the gateways may admit, and a flood from a few address prefixes
+// displaces no client elsewhere. These are the ordinary schedules, with a flood of twice the
+// capacity, which brings some gateways to a draw.
+func TestFloodSchedules(t *testing.T) { testSchedules(t, *schedules/3, withFlood(2)) }
+
+// With a flood of five times the capacity, every gateway holds a draw in every round.
+func TestLargeFloodSchedules(t *testing.T) { testSchedules(t, *schedules/6, withFlood(5)) }
+
+func withFlood(timesCapacity int) func(seed uint64) schedule {
+	return func(seed uint64) schedule {
 		s := newSchedule(seed)
-		s.capacity = 48
-		s.flood = 2 * s.capacity
+		s.capacity = smallCapacity
+		s.flood = timesCapacity * s.capacity
 		s.gateways.connections = 1000
 		return s
-	})
+	}
 }
 
+// floods reports whether a client is one of a flood's.
+func (w *world) floods(client int) bool { return w.flooded && client >= len(mailboxes) }
+
+// checkCapacity allows for gateways that restarted, since each then starts to count again.
 func (w *world) checkCapacity(round uint64) {
 	included := 0
 	for at, u := range w.uploads {
@@ -25,14 +52,149 @@ func (w *world) checkCapacity(round uint64) {
 			included++
 		}
 	}
-	if capacity := w.net.At(round).Capacity; included > capacity {
-		w.violate("round %d had %d onions, and the capacity is %d", round, included, capacity)
+	edition := w.net.At(round)
+	if most := edition.MaxUploads() + 3*edition.GatewayShare()*w.gatewayStarts[round]; included > most {
+		w.violate("round %d had %d onions, and the gateways may admit %d", round, included, most)
 	}
 }
 
-// entitled reports whether a client must be admitted in a round. In a flood, that is so
-// only if it was accepted in the round before, and was then told that it has a place.
-func (w *world) entitled(s schedule, round, client int) bool {
-	before := w.uploads[[2]int{round - 1, client}]
-	return s.flood == 0 || (before != nil && before.accepted && before.placed)
+// checkRefusal checks a refusal when a client receives it. Only a flood's own clients lose a
+// draw. Another can be refused as full only if it comes after the last one, which
+// checkUpload covers.
+func (w *world) checkRefusal(client int, f wire.Refused) {
+	beforeLastDraw := time.Now().Before(w.net.LastDraw(f.Round))
+	if f.Reason == wire.Full && !w.floods(client) && (beforeLastDraw || !w.flooded) {
+		w.violate("round %d: client %d was refused as full", f.Round, client)
+	}
+}
+
+// Promise: without a flood, every upload that is on time gets in, whatever happens to the gateways.
+// The network has as many clients as its capacity, and they all share one address prefix.
+func TestNobodyIsRefusedWithoutAFlood(t *testing.T) {
+	for name, event := range gatewayEvents {
+		for seed := range uint64(max(*schedules, effort.Pick(1, 5))) {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				bubble.Test(t, func(t *testing.T) { testNobodyIsRefused(t, *firstSeed+seed, event) })
+			})
+		}
+	}
+}
+
+// steadyRounds is long enough to leave a drained gateway, or to outlast a revocation's grace.
+const steadyRounds = 4 + core.MoveRounds
+
+// gatewayEvents happen to a network of three gateways, from the first deadline on.
+var gatewayEvents = map[string]func(w *world, r *mrand.Rand){
+	"each restarts in turn": func(w *world, r *mrand.Rand) {
+		for round := 2; round <= steadyRounds; round++ {
+			at := time.Duration(round)*period - between(r, 0, period/2)
+			w.inject(fault{what: "kill", who: gatewayID(round % 3), at: at, until: at + between(r, 0, period/3), disk: "kept"})
+		}
+	},
+	"one dies, returns, and another hangs": func(w *world, r *mrand.Rand) {
+		w.inject(fault{what: "power loss", who: gatewayID(0), at: between(r, period, 2*period), until: 4 * period, disk: "empty"})
+		w.inject(fault{what: "pause", who: gatewayID(1), at: between(r, 5*period, 6*period), until: (steadyRounds + 1) * period})
+	},
+	"one is drained and stopped": func(w *world, r *mrand.Rand) {
+		w.publish(4, func(c *netconf.Configuration) { c.Positions[0].Gateways[0].Drained = true })
+		w.each(w.inform)
+		w.sleepUntil(between(r, 3*period, steadyRounds*period))
+		w.change(func() { w.stop(w.nodes[gatewayID(0)[0]]) })
+	},
+	"two are added, and an old one dies": func(w *world, r *mrand.Rand) {
+		w.publish(4, func(c *netconf.Configuration) {
+			c.Positions[0].Gateways = append(c.Positions[0].Gateways, netconf.Node{Address: "added0:1"}, netconf.Node{Address: "added1:1"})
+		})
+		w.each(w.inform)
+		w.sleepUntil(between(r, 3*period, 5*period))
+		w.change(func() { w.stop(w.nodes[gatewayID(0)[0]]) })
+	},
+	"a key is revoked": func(w *world, r *mrand.Rand) {
+		w.sleepUntil(between(r, period, 2*period))
+		root := w.founders.Authorities[0]
+		stolen := nt.Must(nt.Issue(root, gatewayID(0)[0], time.Now(), time.Hour))
+		revocation := root.Revoke(stolen.Leaf, time.Now())
+		w.each(func(n *node) {
+			w.after(w.upTo(2*time.Second), func() { n.net.Revoke(revocation) })
+		})
+
+		w.sleepUntil(steadyRounds * period)
+		w.do(func() {
+			for client := range smallCapacity {
+				if !strings.Contains(strings.Join(w.frames[client], "\n"), "renew") {
+					w.violate("client %d was never told to renew, so the scenario shows nothing", client)
+				}
+			}
+		})
+	},
+}
+
+func gatewayID(index int) []netconf.ID {
+	return []netconf.ID{{Position: 1, Role: netconf.Gateway, Index: index}}
+}
+
+func testNobodyIsRefused(t *testing.T, seed uint64, event func(*world, *mrand.Rand)) {
+	ctx, cancel := context.WithCancel(t.Context())
+	w := newWorld(ctx, schedule{
+		seed: seed, capacity: smallCapacity, machines: [3]int{3, 3, 3}, shards: [3]int{2, 2, 2},
+		datagrams: datagramFaults{duplicate: 10, replay: 10},
+	})
+	r := mrand.New(mrand.NewPCG(seed, 0))
+	for client := range smallCapacity {
+		w.startSteadyClient(client, r)
+	}
+	w.running.Go(func() {
+		w.sleepUntil(period)
+		event(w, r)
+	})
+
+	w.sleepUntil(steadyRounds*period + period/2)
+	w.do(func() {
+		for round := 1; round <= steadyRounds; round++ {
+			for client := range smallCapacity {
+				if u := w.uploads[[2]int{round, client}]; u == nil || u.told.IsZero() || u.outcome.Status != wire.Replied {
+					w.violate("seed %d, round %d: client %d did not get in\n%s", seed, round, client, strings.Join(w.frames[client], "\n"))
+				}
+			}
+		}
+	})
+	w.finish(t, cancel)
+}
+
+// startSteadyClient starts a client that asks for keys and uploads when a line would. Half of
+// these use datagrams. Like real clients, they learn of editions only from the gateways.
+func (w *world) startSteadyClient(client int, r *mrand.Rand) {
+	c := w.newSession(session.Config{
+		Net: nt.Must(netconf.Parse(w.net.Text())), Gateway: -1, Seed: r.Uint64(),
+		Observe: func(sent bool, gateway int, f wire.Frame) {
+			w.do(func() {
+				w.noteFrame(client, sent, gateway, f)
+				w.heard(client, f)
+			})
+		},
+	}, client%2 == 0)
+	w.running.Go(func() { c.Run(w.ctx) })
+
+	early := between(r, period*15/100, period/2)
+	for round := uint64(1); round <= steadyRounds; round++ {
+		w.running.Go(func() {
+			sendAt := time.Duration(round)*period - early
+			w.sleepUntil(sendAt - period*6/20)
+			route, err := c.Route(w.ctx, round)
+			if err != nil {
+				return
+			}
+
+			w.sleepUntil(sendAt)
+			var core onion.Core
+			rand.Read(core[:])
+			u := new(upload)
+			u.onion, u.keys, _ = route.Wrap(&core, rand.Reader)
+			w.do(func() { w.uploads[[2]int{int(round), client}] = u })
+			if outcome, err := c.Deliver(w.ctx, round, &u.onion); err == nil {
+				w.do(func() { w.delivered(round, u, outcome) })
+			}
+		})
+	}
 }

@@ -23,13 +23,13 @@ import (
 
 // A checker holds the history that the checks need.
 type checker struct {
-	violations   []string
-	pieces       map[string][]byte              // by position and path
-	holders      map[string]map[netconf.ID]bool // who has synced a file or an onion, ever
-	uploads      map[[2]int]*upload             // by round and client
-	boards       map[uint64][]byte              // as read
-	lastAccepted map[int]*upload                // by client, until the Ticket that follows Accepted
-	frames       map[int][]string               // by client, to explain a violation
+	violations    []string
+	pieces        map[string][]byte              // by position and path
+	holders       map[string]map[netconf.ID]bool // who has synced a file or an onion, ever
+	uploads       map[[2]int]*upload             // by round and client
+	boards        map[uint64][]byte              // as read
+	gatewayStarts map[uint64]int                 // by the round that was open
+	frames        map[int][]string               // by client, to explain a violation
 }
 
 // An upload is what one client sent in one round, and was told.
@@ -41,7 +41,6 @@ type upload struct {
 	sent    time.Time
 
 	accepted, refused bool
-	placed            bool          // the ticket that came with Accepted names a place
 	outcome           *wire.Outcome // as first heard; it may come any number of times
 	told              time.Time     // when Deliver returned it
 }
@@ -49,7 +48,7 @@ type upload struct {
 func newChecker() checker {
 	return checker{
 		pieces: map[string][]byte{}, holders: map[string]map[netconf.ID]bool{}, uploads: map[[2]int]*upload{},
-		boards: map[uint64][]byte{}, lastAccepted: map[int]*upload{}, frames: map[int][]string{},
+		boards: map[uint64][]byte{}, gatewayStarts: map[uint64]int{}, frames: map[int][]string{},
 	}
 }
 
@@ -151,7 +150,7 @@ func (w *world) noteFrame(client int, sent bool, gateway int, f wire.Frame) {
 	case wire.Outcome:
 		detail = fmt.Sprint(f.Round, f.Status)
 	case wire.Ticket:
-		detail = fmt.Sprint("home ", f.Home, ", backup ", f.Backup)
+		detail = fmt.Sprint("edition ", f.Edition)
 	default:
 		detail = f
 	}
@@ -169,15 +168,11 @@ func (w *world) heard(client int, f wire.Frame) {
 	switch f := f.(type) {
 	case wire.Accepted:
 		u := w.uploads[[2]int{int(f.Round), client}]
-		w.lastAccepted[client] = u
 		if u.accepted = true; len(w.holders[string(u.onion[:])]) < 2 {
 			w.violate("round %d: client %d was accepted before two machines had synced", f.Round, client)
 		}
-	case wire.Ticket:
-		if u := w.lastAccepted[client]; u != nil {
-			u.placed = f.Home != wire.NoGateway
-			delete(w.lastAccepted, client)
-		}
+	case wire.Refused:
+		w.checkRefusal(client, f)
 	case wire.Outcome:
 		u := w.uploads[[2]int{int(f.Round), client}]
 		if committed, ended := w.committed(f.Round); !ended || committed == (f.Status == wire.Aborted) || f.Status == wire.Expired {
@@ -359,7 +354,7 @@ func (w *world) checkUpload(s schedule, round, client int, u *upload) {
 		violate("was refused, and included")
 	case u.sent.After(deadline) && (u.accepted || replied):
 		violate("was late, and taken")
-	case round == lastRound && u.sent.Before(deadline.Add(-time.Second)) && !replied && w.entitled(s, round, client):
+	case round == lastRound && u.sent.Before(deadline.Add(-time.Second)) && !replied && !w.floods(client):
 		violate("was not served two periods after the repair")
 	case s.tolerable && u.accepted && u.told.Sub(deadline) > 15*time.Second:
 		violate(fmt.Sprint("waited ", u.told.Sub(deadline)))

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -44,7 +45,6 @@ type datagramNetwork struct {
 
 	ticketKeys  map[ticket.Ticket]ticket.ClientKey
 	requestKeys map[ticket.RequestID]ticket.ClientKey
-	sentTo      map[ticket.Ticket]netip.AddrPort
 	flows       map[flowKey]*flow
 }
 
@@ -54,17 +54,14 @@ type flowKey struct {
 }
 
 // A flow is the traffic between one gateway and one address, with its headers.
-type flow struct {
-	received, sent int
-	proved         bool
-}
+type flow struct{ received, sent int }
 
 const headerSize = 48
 
 func newDatagramNetwork(faults datagramFaults) datagramNetwork {
 	return datagramNetwork{
 		faults: faults, sockets: map[netip.AddrPort]*clientSocket{}, flows: map[flowKey]*flow{},
-		ticketKeys: map[ticket.Ticket]ticket.ClientKey{}, requestKeys: map[ticket.RequestID]ticket.ClientKey{}, sentTo: map[ticket.Ticket]netip.AddrPort{},
+		ticketKeys: map[ticket.Ticket]ticket.ClientKey{}, requestKeys: map[ticket.RequestID]ticket.ClientKey{},
 	}
 }
 
@@ -84,8 +81,10 @@ func (d *datagramNetwork) flow(gateway int, peer netip.AddrPort) *flow {
 
 // newSession completes a session's configuration. Without datagrams it uses only streams.
 func (w *world) newSession(cfg session.Config, datagrams bool) *session.Session {
-	cfg.Net = w.net
-	cfg.Dial = w.dial
+	cfg.Net = cmp.Or(cfg.Net, w.net)
+	if cfg.Dial == nil {
+		cfg.Dial = w.dial
+	}
 	if datagrams {
 		cfg.Listen = w.listen
 	}
@@ -219,7 +218,6 @@ func (w *world) receiveRequest(id netconf.ID, from netip.AddrPort, datagram []by
 	w.udp.requestKeys[ticket.RequestID(datagram[ticket.Size:])] = w.udp.ticketKeys[shown]
 	f := w.udp.flow(id.Index, from)
 	f.received += len(datagram) + headerSize
-	f.proved = f.proved || w.udp.sentTo[shown] == from
 
 	select {
 	case n.process.datagrams <- arrival{from, datagram, time.Now()}:
@@ -278,23 +276,18 @@ func (w *world) receiveResponse(to netip.AddrPort, datagram []byte) {
 	}
 }
 
-// checkResponse checks that a gateway sends an address no more than it has received from
-// there, until that address has shown it a ticket which was sent there.
+// checkResponse checks that a gateway sends an address no more than it has received from there.
 func (w *world) checkResponse(from netconf.ID, to netip.AddrPort, datagram []byte) {
 	f := w.udp.flow(from.Index, to)
 	f.sent += len(datagram) + headerSize
-	if !f.proved && f.sent > f.received {
-		w.violate("%v sent %d bytes to %v, which is not proved and has sent %d", from, f.sent, to, f.received)
+	if f.sent > f.received {
+		w.violate("%v sent %d bytes to %v, which has sent %d", from, f.sent, to, f.received)
 	}
 
 	key := w.udp.requestKeys[ticket.RequestID(datagram)]
 	frames, err := ticket.OpenResponse(bytes.Clone(datagram), &key, from.Index)
 	for err == nil && len(frames) > 0 {
-		var frame wire.Frame
-		frame, frames, err = wire.Parse(frames)
-		if t, ok := frame.(wire.Ticket); ok {
-			w.udp.sentTo[t.Ticket] = to
-		}
+		_, frames, err = wire.Parse(frames)
 	}
 	if err != nil {
 		w.violate("%v sent a datagram that answers no request: %v", from, err)

@@ -144,8 +144,33 @@ func (r *response) WriteHeader(status int) {
 	}
 }
 
-// dial connects a client. Like a TLS handshake, it needs an answer.
+// dial connects a client whose address does not matter.
 func (w *world) dial(ctx context.Context, gateway int) (net.Conn, error) {
+	return w.dialFrom(ctx, 0, gateway)
+}
+
+// dialer is a session's Dial. The flood's clients share a few address prefixes, and each other
+// client has one to itself.
+func (w *world) dialer(client int) func(context.Context, int) (net.Conn, error) {
+	prefix := 1 + floodPrefixes + client
+	if w.floods(client) {
+		prefix = 1 + client%floodPrefixes
+	}
+	return func(ctx context.Context, gateway int) (net.Conn, error) { return w.dialFrom(ctx, prefix, gateway) }
+}
+
+// An acceptedConn is a gateway's end of a connection.
+type acceptedConn struct {
+	net.Conn
+	prefix int
+}
+
+func (c acceptedConn) RemoteAddr() net.Addr {
+	return &net.TCPAddr{IP: net.IPv4(11, byte(c.prefix>>8), byte(c.prefix), 1), Port: 5000}
+}
+
+// dialFrom connects a client. Like a TLS handshake, it needs an answer.
+func (w *world) dialFrom(ctx context.Context, prefix, gateway int) (net.Conn, error) {
 	id := netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway}
 	if err := errors.Join(w.travel(ctx, netconf.ID{}, id), w.travel(ctx, id, netconf.ID{})); err != nil {
 		return nil, err
@@ -159,7 +184,7 @@ func (w *world) dial(ctx context.Context, gateway int) (net.Conn, error) {
 	context.AfterFunc(p.ctx, func() { server.Close() })
 	w.pump(near, far, netconf.ID{}, id)
 	w.pump(far, near, id, netconf.ID{})
-	p.clients <- server
+	p.clients <- acceptedConn{server, prefix}
 	return client, nil
 }
 

@@ -101,6 +101,7 @@ func run(ctx context.Context, s schedule) *world {
 func (w *world) play(client int, r *mrand.Rand) {
 	c := w.newSession(session.Config{
 		Gateway: client % len(w.net.Newest().Positions[0].Gateways),
+		Dial:    w.dialer(client),
 		Observe: func(sent bool, gateway int, f wire.Frame) {
 			w.do(func() {
 				w.noteFrame(client, sent, gateway, f)

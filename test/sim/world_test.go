@@ -46,6 +46,7 @@ type world struct {
 	// boardCalls counts the calls for leaves and past outcomes that gateways have made.
 	boardCalls int
 	gateways   gatewayLimits
+	flooded    bool // the schedule has a flood
 	udp        datagramNetwork
 	checker
 }
@@ -116,6 +117,7 @@ func newWorld(ctx context.Context, s schedule) *world {
 		nodes: map[netconf.ID]*node{}, cuts: map[*cut]bool{}, checker: newChecker(), gateways: s.gateways,
 		udp: newDatagramNetwork(s.datagrams),
 	}
+	w.flooded = s.flood > 0
 	for i := range w.ledgers {
 		w.ledgers[i].values = map[key][]byte{}
 	}
@@ -225,6 +227,9 @@ func (w *world) start(n *node) {
 		client.Shortcut(n.id, http.HandlerFunc(p.serveSelf))
 		w.running.Go(func() { k.Run(p.ctx) })
 	case netconf.Gateway:
+		if time.Now().After(w.net.Genesis) {
+			w.gatewayStarts[w.net.RoundAt(time.Now())]++
+		}
 		cfg := gateway.Config{Net: n.net, Relay: relay.New(n.net, client), MaxConns: 100, Handshakes: 100, Log: log}
 		cfg.MaxConns = max(cfg.MaxConns, w.gateways.connections)
 		cfg.BoardRoom = w.gateways.boardRoom
