@@ -50,7 +50,6 @@ type meter struct {
 	// longBuffers counts the server's connections that have a long buffer. It is nil if
 	// there is no limit, or if this connection has been counted.
 	longBuffers *atomic.Int64
-	deferred    *deferredWrites // nil unless Conn.DeferReplies has been called
 
 	handshakeBytes int // announced by the headers so far
 	undelivered    int // content of complete records since the handshake, less what Conn.Read returned
@@ -75,16 +74,6 @@ func (m *meter) Read(b []byte) (int, error) {
 		return 0, refused
 	}
 	return n, err
-}
-
-func (m *meter) Write(b []byte) (int, error) {
-	if m.deferred == nil {
-		return m.Conn.Write(b)
-	}
-	m.deferred.mu.Lock()
-	defer m.deferred.mu.Unlock()
-	m.deferred.bytes = append(m.deferred.bytes, b...)
-	return len(b), nil
 }
 
 // follow advances through the stream. It refuses a record by its header, before

@@ -48,41 +48,6 @@ func (c *Conn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// DeferReplies stops Read from writing. crypto/tls answers a bad record or a key update at once,
-// so a peer could use either to measure how busy this machine is. From now on, such an answer
-// leaves with the next Write, or never. Call it before the connection is in use.
-func (c *Conn) DeferReplies() { c.meter.deferred = new(deferredWrites) }
-
-// deferredWrites holds what crypto/tls has written and Conn.Write has not yet sent. The meter's
-// limit on overhead bounds what a peer can add to it.
-type deferredWrites struct {
-	mu    sync.Mutex // guards bytes
-	bytes []byte
-
-	sending sync.Mutex // keeps records in order
-}
-
-// Write sends application data, after whatever DeferReplies has held back.
-func (c *Conn) Write(b []byte) (int, error) {
-	n, err := c.Conn.Write(b)
-	d := c.meter.deferred
-	if d == nil || err != nil {
-		return n, err
-	}
-
-	d.sending.Lock()
-	defer d.sending.Unlock()
-	d.mu.Lock()
-	records := d.bytes
-	d.bytes = nil
-	d.mu.Unlock()
-
-	if _, err := c.meter.Conn.Write(records); err != nil {
-		return 0, err
-	}
-	return n, nil
-}
-
 // NetConn returns the connection below TLS. Closing that one never waits for the peer.
 func (c *Conn) NetConn() net.Conn { return c.meter.Conn }
 

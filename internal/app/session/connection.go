@@ -39,7 +39,6 @@ func TLS(n *netconf.Network, dial func(ctx context.Context, network, address str
 			raw.Close()
 			return nil, fmt.Errorf("handshake with gateway %d: %w", gateway, err)
 		}
-		conn.DeferReplies()
 		return conn, nil
 	}
 }
