@@ -2,16 +2,18 @@ package sim
 
 import (
 	"context"
-	"encoding/json"
-	"net/http"
+	"crypto/rand"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/record"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
 // The random schedules rarely produce the faults in this file, so they are staged.
@@ -60,39 +62,32 @@ func TestALostLedgerWriteIsRepeated(t *testing.T) {
 	})
 }
 
-// A gateway that restarts learns from the replicas how many places it has reserved.
-// Otherwise it would give them to a flood. That must work after a power cut too.
-func TestReplicasKeepGatewaysReportsThroughARestart(t *testing.T) {
+// Promise: a power cut at all of position 1's gateways and replicas costs a datagram client
+// neither its place in the next round nor a handshake, which every client would make at once.
+func TestATicketOutlivesARestartOfEveryGatewayAndReplica(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
-		w.sendOne(ctx, 1, true)
-		w.sleepUntil(2 * period)
+		var dials atomic.Int32
+		c := w.newSession(session.Config{Dial: func(ctx context.Context, gateway int) (net.Conn, error) {
+			dials.Add(1)
+			return w.dial(ctx, gateway)
+		}}, true)
+		w.sleepUntil(period / 3)
+		w.running.Go(func() { c.Run(ctx) })
+		w.sleepUntil(period + period/6)
 
-		// The gateways stay down, so they cannot repeat their reports.
 		w.position1(netconf.Gateway, w.stop)
 		w.position1(netconf.Replica, w.stop)
 		w.position1(netconf.Replica, w.start)
-		time.Sleep(time.Second)
-
-		for _, replica := range w.net.All(1, netconf.Replica) {
-			var handler http.Handler
-			w.do(func() { handler = w.nodes[replica].process.handler })
-			reserved := 0
-			for _, gateway := range w.net.All(1, netconf.Gateway) {
-				var news record.GatewayNews
-				if err := json.Unmarshal(rpctest.Call(ctx, handler, gateway, "/gateways", []byte("{}")), &news); err != nil {
-					t.Errorf("%v answers %v: %v", replica, gateway, err)
-				}
-				reserved += news.Admissions.Reserved
-			}
-			if reserved != 1 {
-				t.Errorf("%v remembers %d reserved places, want 1", replica, reserved)
-			}
-		}
-
 		w.position1(netconf.Gateway, w.start)
+		w.sleepUntil(period + period/2)
+
+		o, _, _ := nt.Must(c.Route(ctx, 2)).Wrap(new(onion.Core), rand.Reader)
+		if out, err := c.Deliver(ctx, 2, &o); out.Status != wire.Replied || dials.Load() != 1 {
+			t.Errorf("got %v, %v, after %d dials", out.Status, err, dials.Load())
+		}
 		w.finish(t, cancel)
 	})
 }
