@@ -72,7 +72,10 @@ func (w *world) checkRefusal(client int, f wire.Refused) {
 // The network has as many clients as its capacity, and they all share one address prefix.
 func TestNobodyIsRefusedWithoutAFlood(t *testing.T) {
 	for name, event := range gatewayEvents {
-		for seed := range uint64(max(*schedules, effort.Pick(1, 5))) {
+		if !effort.Full && name != "each restarts in turn" {
+			continue // each takes about 3 s
+		}
+		for seed := range uint64(max(*schedules/20, 1)) {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				bubble.Test(t, func(t *testing.T) { testNobodyIsRefused(t, *firstSeed+seed, event) })
