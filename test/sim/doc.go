@@ -3,8 +3,9 @@
 // clock, network, disk and ledger. It checks the system's promises on everything that
 // a node sends or writes, and everything that a client is told.
 //
-//	go test ./test/sim -schedules 10000          # new seeds
-//	go test ./test/sim -schedules 20 -seed 1234 -same
+//	go test ./test/sim -tags full         # every seed in testdata/seeds.txt
+//	go test ./test/sim -schedules 1000    # new seeds; .ci/explore does this on every core
+//	go test ./test/sim -run TestSchedules -schedules 20 -seed 1234 -same -artifacts
 //
 // TestEditionSchedules runs half as many schedules with a change of edition, which one
 // node learns late. The test delivers the edition, so configuration sync between nodes
@@ -14,9 +15,10 @@
 // also from other addresses. The rest use streams. TestFloodSchedules runs a third as many
 // schedules with more clients than the network has places.
 //
-// A seed fixes the network's shape and the faults. It does not fix the secrets, or the
-// order in which goroutines run within one instant, so a rare failure may need -same
-// to appear again.
+// A seed fixes the network's shape and the faults, and seeds the randomness of the nodes and
+// the clients. It does not fix the order of maps, of select or of goroutines within one instant,
+// nor what is drawn from math/rand and maphash, so a rare failure may need -same to appear again.
+// With -artifacts, a failure's trace is kept in a file.
 //
 // Three things are not simulated: etcd, which package ledger tests with real members;
 // TLS; and processor time. A slow machine is one whose answers and writes are delayed.

@@ -2,14 +2,12 @@ package sim
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"flag"
 	"fmt"
 	mrand "math/rand/v2"
-	"strings"
-	"sync/atomic"
+	"runtime"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/app/session"
@@ -19,12 +17,6 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-var (
-	schedules = flag.Int("schedules", 12, "how many schedules to run")
-	firstSeed = flag.Uint64("seed", 0, "the first seed; a new one if zero")
-	same      = flag.Bool("same", false, "run the one seed every time")
-)
-
 // Clients 0 to 5 talk in pairs, 6 to 8 crowd one mailbox, 9 is idle, and 10 knocks.
 var mailboxes = []int{0, 0, 1, 1, 2, 2, 3, 3, 3, 4, 5}
 
@@ -32,40 +24,40 @@ const knocker = 10
 
 func TestSchedules(t *testing.T) { testSchedules(t, *schedules, newSchedule) }
 
+// testSchedules runs the test's committed seeds or, with -schedules, count others.
 func testSchedules(t *testing.T, count int, newSchedule func(seed uint64) schedule) {
-	seed := *firstSeed
-	if seed == 0 {
-		seed = mrand.Uint64N(1 << 40)
+	if *schedules == 0 {
+		// With one processor, goroutines run in much the same order each time.
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	}
-	var rounds, committed, replies atomic.Int64
-	t.Cleanup(func() {
-		t.Logf("%d schedules from seed %d: %d of %d rounds committed, %d replies checked", count, seed, committed.Load(), rounds.Load(), replies.Load())
-	})
-	for i := range uint64(count) {
-		s := newSchedule(seed + i)
-		if *same {
-			s = newSchedule(seed)
-		}
-		t.Run(fmt.Sprint(s.seed), func(t *testing.T) {
-			t.Parallel()
-			bubble.Test(t, func(t *testing.T) {
-				w := run(t.Context(), s)
-				if len(w.violations) > 0 {
-					t.Errorf("%s\n%v\n\n%s", w.violations[0], s, strings.Join(w.trace, "\n"))
+
+	var ran, committed, replies int
+	for _, seed := range chooseSeeds(t, count) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			// This seeds the gateways and the workers, which take no source of randomness.
+			// It is why schedules cannot run in parallel.
+			cryptotest.SetGlobalRandom(t, seed)
+			s := newSchedule(seed)
+			var w *world
+			bubble.Test(t, func(t *testing.T) { w = run(t.Context(), s) })
+			if len(w.violations) > 0 {
+				reportFailure(t, s, w)
+			}
+
+			ran++
+			for round := uint64(1); round <= lastRound; round++ {
+				if first(w.committed(round)) {
+					committed++
 				}
-				for round := uint64(1); round <= lastRound; round++ {
-					if rounds.Add(1); first(w.committed(round)) {
-						committed.Add(1)
-					}
+			}
+			for _, u := range w.uploads {
+				if u.outcome != nil && u.outcome.Status == wire.Replied {
+					replies++
 				}
-				for _, u := range w.uploads {
-					if u.outcome != nil && u.outcome.Status == wire.Replied {
-						replies.Add(1)
-					}
-				}
-			})
+			}
 		})
 	}
+	t.Logf("%d schedules: %d of %d rounds committed, %d replies checked", ran, committed, ran*lastRound, replies)
 }
 
 func first(a, _ bool) bool { return a }
@@ -100,6 +92,7 @@ func run(ctx context.Context, s schedule) *world {
 // play runs one client. Two in three use datagrams. Some of its uploads are at the last moment, or just late.
 func (w *world) play(client int, r *mrand.Rand) {
 	c := w.newSession(session.Config{
+		Seed:    mrand.NewPCG(w.seed, 1<<34+uint64(client)).Uint64(),
 		Gateway: client % len(w.net.Newest().Positions[0].Gateways),
 		Observe: func(sent bool, gateway int, f wire.Frame) {
 			w.do(func() {
@@ -109,6 +102,8 @@ func (w *world) play(client int, r *mrand.Rand) {
 		},
 	}, client%3 != 1)
 	w.running.Go(func() { c.Run(w.ctx) })
+
+	random := newLockedReader(w.seed, "client", client)
 
 	// A client of the flood has a mailbox to itself.
 	mailbox := client
@@ -131,9 +126,9 @@ func (w *world) play(client int, r *mrand.Rand) {
 		if client == knocker {
 			copy(core[:], new(route.Board())[:])
 		}
-		rand.Read(core[onion.MailboxSize:])
+		random.Read(core[onion.MailboxSize:])
 		u := &upload{body: onion.Body(core[onion.MailboxSize:]), mailbox: mailbox, sent: time.Now()}
-		u.onion, u.keys, _ = route.Wrap(&core, rand.Reader)
+		u.onion, u.keys, _ = route.Wrap(&core, random)
 		w.do(func() { w.uploads[[2]int{round, client}] = u })
 		w.running.Go(func() { w.deliver(c, route.Round(), u) })
 	}

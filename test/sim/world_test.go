@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"log/slog"
 	mrand "math/rand/v2"
@@ -38,7 +37,9 @@ type world struct {
 
 	mu      sync.Mutex
 	changed chan struct{}
+	seed    uint64
 	random  *mrand.Rand
+	streams map[string]int // how many each party has been given; see randomness
 	nodes   map[netconf.ID]*node
 	cuts    map[*cut]bool
 	ledgers [onion.Positions]records
@@ -114,7 +115,7 @@ func newWorld(ctx context.Context, s schedule) *world {
 	w := &world{
 		ctx: ctx, net: n, founders: founders, changed: make(chan struct{}), random: mrand.New(mrand.NewPCG(s.seed, 1)),
 		nodes: map[netconf.ID]*node{}, cuts: map[*cut]bool{}, checker: newChecker(), gateways: s.gateways,
-		udp: newDatagramNetwork(s.datagrams),
+		udp: newDatagramNetwork(s.datagrams), seed: s.seed, streams: map[string]int{},
 	}
 	for i := range w.ledgers {
 		w.ledgers[i].values = map[key][]byte{}
@@ -212,7 +213,7 @@ func (w *world) start(n *node) {
 	case netconf.Replica:
 		r := replica.New(replica.Config{
 			Net: n.net, Self: n.id, Signing: w.founders.Signing(n.id.Position), Ledger: ledgerOf{p}, Client: client,
-			Disk: diskOf{p}, Random: rand.Reader, Wall: p.wall, Log: log, CatchUp: p.catchUp,
+			Disk: diskOf{p}, Random: w.randomness(n.id), Wall: p.wall, Log: log, CatchUp: p.catchUp,
 		})
 		p.handler = r
 		w.running.Go(func() { r.Run(p.ctx) })

@@ -5,10 +5,20 @@
 // which CI sets. Its assertions must hold at both sizes.
 package effort
 
+import "testing"
+
 // Pick returns full under the build tag "full", and otherwise quick.
 func Pick[T any](quick, full T) T {
 	if Full {
 		return full
 	}
 	return quick
+}
+
+// SkipUnlessFull skips a test that has no quick form.
+func SkipUnlessFull(t testing.TB) {
+	t.Helper()
+	if !Full {
+		t.Skip("it is slow; run it with -tags full")
+	}
 }
