@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -158,6 +159,7 @@ func testAFreeLineSyncsAsOftenAsATakenOne(t *testing.T, tlsOnly bool) {
 
 // The gateway holds round 3's outcome, and lets four rounds' results go as round 7 is built.
 func TestABacklogOfResultsMovesNoUpload(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const lines = 300
 	withFixture(t, func(b fixture) {
 		b.Takes = func(round uint64) (time.Duration, bool) {
@@ -188,6 +190,7 @@ func TestABacklogOfResultsMovesNoUpload(t *testing.T) {
 }
 
 func TestAKnockOutlastsAFlood(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
 		flood := randomNotes(MaxRequests + 150)

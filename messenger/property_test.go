@@ -11,9 +11,10 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
-var histories = flag.Int("histories", 6, "random histories in the property test")
+var histories = flag.Int("histories", effort.Pick(1, 6), "random histories in the property test")
 
 // A side is a user whom the property test plagues.
 type side struct {

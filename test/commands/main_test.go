@@ -4,11 +4,13 @@
 package commands
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/harborline/deaddrop/internal/app/appcmd"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/labcmd"
 	"github.com/harborline/deaddrop/internal/ops/servercmd"
 )
@@ -31,6 +33,12 @@ func runScripts(t *testing.T, dir string) {
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("GORACE", "halt_on_error=1") // a race in a node must not hide in its log
 			return nil
+		},
+		Condition: func(name string) (bool, error) {
+			if name != "full" {
+				return false, fmt.Errorf("unknown condition %q", name)
+			}
+			return effort.Full, nil
 		},
 		Cmds: scriptCommands(t),
 	})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
@@ -101,6 +102,7 @@ func (c cast) play(t *testing.T, blocked func(round uint64) bool) (v view, fromA
 // Promise: blocking one contact changes nothing that another contact sees. If it
 // did, a hostile contact could block clients in turn, and find the others.
 func TestBlockingOneContactShowsNothingToAnother(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Run("over TLS", func(t *testing.T) { testBlocking(t, overTLS) })
 	t.Run("by datagram", func(t *testing.T) { testBlocking(t, byDatagram) })
 }

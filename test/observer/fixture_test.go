@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -52,6 +53,7 @@ var (
 	byDatagram = path{datagrams: true}
 )
 
+// onEveryPath runs f on one path, or in a full run on all of them.
 func onEveryPath(t *testing.T, f func(*testing.T, path)) {
 	for name, p := range map[string]path{
 		"over TLS":                          overTLS,
@@ -59,7 +61,9 @@ func onEveryPath(t *testing.T, f func(*testing.T, path)) {
 		"by datagram with loss":             {datagrams: true, loss: 0.2},
 		"with datagrams blocked for a time": {datagrams: true, blockedFrom: 9 * gw.Period, blockedUntil: 20 * gw.Period},
 	} {
-		t.Run(name, func(t *testing.T) { f(t, p) })
+		if effort.Full || p == byDatagram {
+			t.Run(name, func(t *testing.T) { f(t, p) })
+		}
 	}
 }
 

@@ -123,7 +123,7 @@ func (seen blocks) repeated(mailbox []sighting) bool {
 // Promise: no later position can tell noise from clients' onions, nor a noise
 // pair from two people who talk, even if it knows what they say.
 func TestNoiseLooksLikeClients(t *testing.T) {
-	skipIfRacing(t)
+	takesManySamples(t)
 	eachHonest(t, 2, func(t *testing.T, honest int) {
 		type kind struct {
 			accesses int

@@ -38,7 +38,7 @@ func (s sighting) box() []byte { return s.layers[len(s.layers)-1][onion.MailboxS
 // Promise: fake knocks follow their distribution at every position and every load,
 // independently of the pairs and of the public total.
 func TestFakeKnocksFollowTheirDistribution(t *testing.T) {
-	skipIfRacing(t)
+	takesManySamples(t)
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		random, y := seeded(t.Name()), tally{}
 		loads := []crowd{{}, {knocks: 1}, {knocks: 6}, {idle: 1, pairs: 1, knocks: 1}}
@@ -83,7 +83,7 @@ func TestFakeKnocksAreFixedByTheSecretAlone(t *testing.T) {
 // Promise: nobody without the desk's key can tell a fake knock from a real one, at
 // any later layer or on the board, even knowing the desk and the note.
 func TestFakeKnocksLookLikeRealOnes(t *testing.T) {
-	skipIfRacing(t)
+	takesManySamples(t)
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		random, seen, repeats := seeded(t.Name()), blocks{}, 0
 		profiles := map[bool]*profile{false: {traits: map[trait][]int{}}, true: {traits: map[trait][]int{}}}
@@ -147,7 +147,7 @@ func newBoxes(shards, each int) (boxes [][][]byte) {
 // Promise: the order of the board is uniform, among real and fake boxes alike, and
 // new each round. The same six boxes enter by the same shards every time.
 func TestTheBoardIsInANewOrderEachRound(t *testing.T) {
-	skipIfRacing(t)
+	takesManySamples(t)
 	t.Parallel()
 	const shards, n = 3, 6
 	random, y, boxes := seeded(t.Name()), tally{}, newBoxes(shards, n/shards)

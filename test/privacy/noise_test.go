@@ -110,7 +110,7 @@ var loads = []crowd{{}, {idle: 1}, {idle: 12}, {pairs: 6}}
 // every load. Rounds are cheapest at the last position, so it gets the most samples.
 // The next test shows that the other two positions add the same counts.
 func TestNoiseFollowsItsDistribution(t *testing.T) {
-	skipIfRacing(t)
+	takesManySamples(t)
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		random, y := seeded(t.Name()), tally{}
 		for round := range []int{samples(150), samples(250), 3000}[honest-1] {

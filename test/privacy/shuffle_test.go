@@ -81,7 +81,7 @@ func ranks(found ...sighting) []int {
 // round. The same twelve onions enter by the same shards every time, and at
 // position 1 in the same order.
 func TestTheShuffleIsUniformAndNewEachRound(t *testing.T) {
-	skipIfRacing(t)
+	takesManySamples(t)
 	eachHonest(t, 2, func(t *testing.T, honest int) {
 		const shards, n = 3, 12
 		random, y := seeded(t.Name()), tally{}
@@ -147,7 +147,7 @@ func mac(key, b []byte) []byte {
 // One large round, in shards of very unequal lengths, shows biases that twelve
 // onions cannot, and any order that follows from public values.
 func TestTheShuffleOfALargeBatch(t *testing.T) {
-	skipIfRacing(t)
+	takesManySamples(t)
 	eachHonest(t, 2, func(t *testing.T, honest int) {
 		const parts = 8
 		random, y, unit := seeded(t.Name()), tally{}, 500

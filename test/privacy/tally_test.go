@@ -6,28 +6,24 @@ import (
 	"math"
 	"slices"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // falseAlarm is the most that one check may fail by chance.
 const falseAlarm = 1e-15
 
-var racing bool
-
-// skipIfRacing is for the tests that take many samples. Their seeds are fixed, so
-// under the race detector they would find the same, ten times as slowly.
-func skipIfRacing(t *testing.T) {
-	if racing {
+// takesManySamples skips a test except in a full run without the race detector. Its seeds
+// are fixed, so with the detector it would find the same, ten times as slowly.
+func takesManySamples(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if effort.Racing {
 		t.Skip("run it without -race")
 	}
 }
 
-// samples is n, or a fifth of it under -short.
-func samples(n int) int {
-	if testing.Short() {
-		return n / 5
-	}
-	return n
-}
+// samples is n, or a fifth of it in a plain go test.
+func samples(n int) int { return effort.Pick(n/5, n) }
 
 // unlikely reports whether k hits in n trials of chance p lie outside the
 // two-sided Chernoff bound. The bound also holds for draws without replacement.

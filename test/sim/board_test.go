@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -80,6 +81,7 @@ func (w *world) checkKnock(round uint64, u *upload) {
 // Promise: a board survives the deletion of its round from the ledger, the loss of a
 // disk, and then the loss of a machine. After a day it is gone.
 func TestABoardLastsADay(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
@@ -199,6 +201,7 @@ func (w *world) knockInBulk(round uint64, n int) {
 // Only the ledger knows of the commit, and the outage lasts longer than a client may
 // claim a reply.
 func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	for _, outage := range []string{"workers die", "all die", "replicas die", "all die and a disk is lost"} {
 		bubble.Test(t, func(t *testing.T) {
@@ -247,6 +250,7 @@ func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 // The wiped worker lists the other workers' boards before any of them has heard of the
 // commit. The ledger is then down for longer than a client may claim a reply.
 func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

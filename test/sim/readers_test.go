@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -21,6 +22,7 @@ import (
 // The hostile ones ask again and again for the empty leaf behind the last page.
 // e2e has a test of this name with real processes, and with other attacks.
 func TestHostileReadersCannotStarveADesk(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	const pages, readersEach = 60, 400
 	bubble.Test(t, func(t *testing.T) {
@@ -77,6 +79,7 @@ func (w *world) fetchForever(ctx context.Context, gateway int, f wire.Fetch) {
 // Promise: a gateway with an empty or old disk never calls a board expired or absent,
 // even while it cannot reach the workers. It then fetches what it lacks.
 func TestAGatewayCatchesUpOnBoards(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	const pages, rounds = 3, 4
 	bubble.Test(t, func(t *testing.T) {
@@ -132,6 +135,7 @@ func TestAGatewayCatchesUpOnBoards(t *testing.T) {
 // Promise: when the boards no longer fit on one gateway, the gateways divide them, and
 // a desk still finds the one that it wants.
 func TestGatewaysShareBoardsThatOutgrowOne(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	// A board here takes a little over 8 KiB, so a gateway has room for 11.
 	const rounds, room = 20, 100 << 10
@@ -158,6 +162,7 @@ func TestGatewaysShareBoardsThatOutgrowOne(t *testing.T) {
 // One home gateway has evicted a board while the other still serves it. A desk takes
 // "expired" as final, so it must ask both.
 func TestABoardThatOneHomeEvictedIsStillRead(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const rounds, room = 40, 100 << 10
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -92,6 +93,7 @@ func wantStatus(t *testing.T, what string, got, want wire.Status) {
 // "aborted", however long the stall, and for a day after it. "Expired" is only for a
 // round that did or may have committed.
 func TestLongStallIsReportedAsAborted(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const stallEnds = (netconf.Retention + 10) * period
 
 	// Round 1 commits. Then position 1 loses its majority, with round 2's onions accepted.

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/deaddrop/internal/app/session"
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -281,6 +282,7 @@ func TestARefusalIsFinalOnlyForAnOnionSentNowhereElse(t *testing.T) {
 }
 
 func TestNoTightLoop(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	answers := map[string]func(*gw.Conn){
 		"closed":  func(c *gw.Conn) { c.Send(wire.Refused{Round: 1, Reason: wire.Closed}) },
 		"cut off": func(c *gw.Conn) { c.Send(wire.Waiting{Round: 1, State: wire.CutOff}) },

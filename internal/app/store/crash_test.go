@@ -10,6 +10,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // A machine has two mirrors in memory, and fails their nth write or sync.
@@ -189,7 +191,7 @@ func TestEveryWriteFailsBothWays(t *testing.T) {
 	for mode := range 6 {
 		t.Run(fmt.Sprintf("lands=%v,%s", mode&1 != 0, []string{"lives", "dies", "dies later"}[mode/2]), func(t *testing.T) {
 			t.Parallel()
-			for n := 1; n <= dry.calls; n++ {
+			for n := 1; n <= dry.calls; n += effort.Pick(11, 1) {
 				rng, m := rand.New(rand.NewPCG(uint64(n), uint64(mode))), base.clone()
 				v, _ := m.open(t)
 				m.calls, m.failAt, m.lands, m.dies = 0, n, mode&1 != 0, mode >= 2

@@ -16,6 +16,7 @@ import (
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 var shots = flag.String("shots", "", "a folder for pictures of each screen: light, dark and narrow")
@@ -23,8 +24,9 @@ var shots = flag.String("shots", "", "a folder for pictures of each screen: ligh
 // patience bounds a wait for one thing to show. It is no measure of speed.
 const patience = 2 * time.Minute
 
-// browser starts headless Chromium, or skips the test if there is none.
+// browser starts headless Chromium, or skips the test if there is none or the run is not a full one.
 func browser(t *testing.T) context.Context {
+	effort.SkipUnlessFull(t)
 	names := []string{"chromium", "chromium-browser", "google-chrome"}
 	i := slices.IndexFunc(names, func(name string) bool { _, err := exec.LookPath(name); return err == nil })
 	if i < 0 && os.Getenv("DEADDROP_NEED_BROWSER") != "" {

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"filippo.io/edwards25519/field"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // paths names each implementation that this processor can run.
@@ -142,6 +143,7 @@ func compare(t *testing.T, one [32]byte, many [][32]byte) {
 }
 
 func TestEdgesAgainstEachOther(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, one := range edges()[:len(edges())/2] {
 		compare(t, one, edges())
 	}

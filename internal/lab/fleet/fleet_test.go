@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
@@ -35,6 +36,7 @@ func hosts(machines, loads int) Hosts {
 }
 
 func TestAPlanAtFullSize(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	dir, w := filepath.Join(t.TempDir(), "plan"), workload.Default()
 	w.Clients, w.Noise, w.TLSShare = 2_000_000, 300_000, 1
 	if _, err := Plan(hosts(60, 2), w, dir, time.Minute); err == nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -55,6 +56,7 @@ func judgeOneUpload(t *testing.T, sent time.Duration, clock string) *Result {
 }
 
 func TestJudgeUsesTheHostsClockOffsets(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const ms = time.Millisecond
 	for _, tc := range []struct {
 		name         string

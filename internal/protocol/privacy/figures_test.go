@@ -7,6 +7,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 )
 
@@ -24,6 +25,7 @@ func near(t *testing.T, what any, got, want float64) {
 func covered(a *Accountant) float64 { return float64(a.Rounds(math.Ln2, 1e-4)) }
 
 func TestFiguresForOurDistribution(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	for l, want := range map[int]float64{7250: 64_333, 14_500: 257_332, 72_500: 6_433_323, 145_000: 25_733_292} {
 		got := covered(New(noise.Distribution{L: l}, 1))

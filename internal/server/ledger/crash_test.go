@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
@@ -23,6 +24,7 @@ var (
 
 // Replica 2 runs on, cut off, while 0 and 1 commit a record. Then 0 goes down and 1 loses its disk.
 func TestEmptyDiskMeetsLaggingSurvivor(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := newProcesses(t)
 	c.start(0, 1, 2)
@@ -48,6 +50,7 @@ func TestEmptyDiskMeetsLaggingSurvivor(t *testing.T) {
 }
 
 func TestFullDisk(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := newProcesses(t)
 	c.start(0, 1, 2)
@@ -114,6 +117,7 @@ func (h *history) audit(c *processes, latest uint64) {
 // rejoin or a cold start. In each episode one replica may lose its disk, any number of times; by the
 // end of it all three must be answering again, with no operator. A seed fixes the faults, not the timing.
 func TestRandomFaults(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
@@ -99,6 +100,7 @@ func (c *cluster) life() (l life) {
 
 // Each power cut may leave a copy of a torn file.
 func TestCrashesLeaveNoGrowingFiles(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	c.put(0, 1, "first", "first")

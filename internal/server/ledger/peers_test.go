@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
@@ -75,6 +76,7 @@ func (c *cluster) refusedAt(i int, cert tls.Certificate) {
 
 // The thief has the leader, running, with all its connections open.
 func TestARevokedReplicaIsCutOffAndReplaced(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	stolen := c.leader()
@@ -111,6 +113,7 @@ func (c *cluster) move(i int, told ...int) []byte {
 
 // The old machine is neither stopped nor revoked, and the others learn of the new one at different times.
 func TestTwoMachinesAreNeverOneMember(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	c.put(0, 1, "before", "before")

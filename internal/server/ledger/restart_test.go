@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 )
 
@@ -33,6 +34,7 @@ func TestRejoinWithOldOrEmptyDisk(t *testing.T) {
 // The record is on replicas 0 and 1 when 1 loses it. It and replica 2, which lagged, are a majority
 // that has never seen the record.
 func TestEmptyDiskMeetsLagging(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	for _, test := range []struct {
 		name  string
@@ -62,6 +64,7 @@ func TestEmptyDiskMeetsLagging(t *testing.T) {
 }
 
 func TestSurvivorAloneWhileTwoRestart(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	for round, survivor := range []func() int{c.leader, func() int { return (c.leader() + 1) % replicas }} {
@@ -77,6 +80,7 @@ func TestSurvivorAloneWhileTwoRestart(t *testing.T) {
 }
 
 func TestEmptyDiskAfterCompaction(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	var writers sync.WaitGroup
@@ -116,6 +120,7 @@ func TestEmptyFoldersNeverStart(t *testing.T) {
 }
 
 func TestLostLedger(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	c.put(0, 5, "first", "first")
@@ -147,6 +152,7 @@ func TestLostLedger(t *testing.T) {
 
 // The operator goes round one replica at a time, and never gets to the last.
 func TestNewLedgerWhileTheOldRuns(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	c.put(2, 5, "first", "first")
@@ -191,6 +197,7 @@ func TestTornTails(t *testing.T) {
 }
 
 func TestDamagedFiles(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	c.put(0, 1, "first", "first")
@@ -208,6 +215,7 @@ func TestDamagedFiles(t *testing.T) {
 }
 
 func TestSlowLeaderIsMoved(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	slow := c.leader()

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/api"
@@ -269,6 +270,7 @@ func FuzzNews(f *testing.F) {
 // Publish needs only two replicas, and the adversary can keep the news from any node
 // while it lets rounds through. That node must not go on as if it knew who is revoked.
 func TestANodeThatGetsNoAnswersDoesNotStayFresh(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	w := newWorld(t)
 	follow := func(name string) *Follower {
 		f := Follow(w.enrol(name), slog.New(slog.DiscardHandler))

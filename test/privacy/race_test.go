@@ -1,5 +1,0 @@
-//go:build race
-
-package privacy
-
-func init() { racing = true }
