@@ -16,7 +16,7 @@ func TestAChatStartsOnAFullDisk(t *testing.T) {
 	must(t, os.Symlink("/dev/full", filepath.Join(dir, addressFile))) // every write to it finds no space
 
 	s := serve(t, Config{Dir: dir, Passphrase: []byte(passphrase)})
-	if warnings := s.session().m.Status().Warnings; !strings.Contains(strings.Join(warnings, ""), "disk has room") {
+	if warnings := s.open.Load().m.Status().Warnings; !strings.Contains(strings.Join(warnings, ""), "disk has room") {
 		t.Errorf("the user is told %q", warnings)
 	}
 }

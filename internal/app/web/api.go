@@ -3,31 +3,50 @@ package web
 // The endpoints, under the server's address. Bodies are JSON. A failure has a
 // status of 400 or more and the body {"error": "a sentence for the user"}.
 //
-//	GET    api/state                                         State
-//	GET    api/state?open=ID&seen=VERSION                    State with ID's messages, once it differs from VERSION
+//	GET    api/state?open=ID&find=TEXT&seen=VERSION          State, once it differs from VERSION; all three are optional
 //	GET    api/card                                          {"card","fingerprint"}
+//	GET    api/drafts                                        {ID: text}
+//	POST   api/drafts/ID               {"text"}
 //	POST   api/inspect                 {"card"}              {"name","fingerprint"}
 //	POST   api/invite                  {"name"}              Contact
 //	POST   api/join                    {"name","invitation"} Contact
-//	POST   api/knock                   {"name","card"}       Contact
-//	POST   api/lines                   {"lines"}
-//	POST   api/wipe
 //	GET    api/contacts/ID/messages                          [Message]
 //	GET    api/contacts/ID/qr                                the invitation as a PNG
 //	POST   api/contacts/ID/send        {"text"}              {"number"}
 //	POST   api/contacts/ID/accept      {"name"}
+//	POST   api/contacts/ID/assign      {"name"}              a journalist's, or none
 //	POST   api/contacts/ID/rename      {"name"}
 //	POST   api/contacts/ID/verify      {"verified"}
 //	POST   api/contacts/ID/expiry      {"seconds"}
 //	POST   api/contacts/ID/read        {"number"}            up to that message, or all
 //	POST   api/contacts/ID/shown       {"number"}            starts their lifetimes, and leaves them unread
-//	POST   api/contacts/ID/VERB        decline, dismiss, knock, park, remove or resume
+//	POST   api/contacts/ID/delete      {"number"}
+//	POST   api/contacts/ID/VERB        decline, dismiss, park, remove or resume
 //
-// A Server answers those with 423 until its store is open, and adds:
+// These are for the store's owner, and give a journalist 403:
+//
+//	POST   api/knock                   {"name","card"}       Contact
+//	POST   api/contacts/ID/knock
+//	POST   api/lines                   {"lines"}
+//	POST   api/journalists/add         {"name"}              {"token"}
+//	POST   api/journalists/revoke      {"name"}
+//	POST   api/backup                  {"passphrase"}        {"backup"}, in base64
+//	POST   api/passphrase              {"passphrase","next"}
+//	POST   api/wipe
+//
+// A Server answers all of those with 423 while its store is closed or locked, and adds:
 //
 //	GET    api/alive                                         {}
 //	GET    api/setup                                         what the page needs to start
+//	POST   api/preferences             {"language","notify"}
+//
+// and, for the owner:
+//
+//	GET    api/suggestion                                    {"passphrase"}
+//	POST   api/preview                 {"network"}           the fingerprints in a card file or a configuration
 //	POST   api/create                  {"passphrase","desk","lines","network"}
+//	POST   api/restore                 {"passphrase","backup"}
+//	POST   api/lock
 //	POST   api/unlock                  {"passphrase"}
 
 import (
@@ -46,7 +65,11 @@ import (
 	"github.com/harborline/deaddrop/messenger"
 )
 
-const maxBody = 1 << 20 // a network's configuration is the longest
+const (
+	maxBody = 2 * messenger.MaxCardFile
+	// MaxBackup is the size limit of a backup that the API carries, in bytes.
+	MaxBackup = 1<<30 + 1<<10
+)
 
 // A Request has the fields of every endpoint's body.
 type Request struct {
@@ -59,61 +82,35 @@ type Request struct {
 	Seconds    int32  `json:"seconds,omitempty"`
 	Lines      int    `json:"lines,omitempty"`
 	Passphrase string `json:"passphrase,omitempty"`
+	Next       string `json:"next,omitempty"` // a new passphrase
 	Desk       string `json:"desk,omitempty"`
-	Network    string `json:"network,omitempty"`
+	Network    string `json:"network,omitempty"` // a card file, or a network's configuration
+	Backup     []byte `json:"backup,omitempty"`
+	Language   string `json:"language,omitempty"`
+	Notify     bool   `json:"notify,omitempty"`
 
-	id messenger.ID
+	id         messenger.ID
+	journalist string // empty for the store's owner
+}
+
+// An api holds what the endpoints of an open store share.
+type api struct {
+	m      *messenger.Messenger
+	drafts drafts
 }
 
 // API serves the endpoints for an open store. It has none of a Server's guards,
 // so it is for calls within one process.
 func API(m *messenger.Messenger) http.Handler {
-	made := func(id messenger.ID, err error) (any, error) {
-		if err != nil {
-			return nil, err
-		}
-		return m.Contact(id)
-	}
+	a := &api{m: m}
 	mux := http.NewServeMux()
-	for pattern, f := range map[string]endpoint{
-		"GET /api/card": func(Request) (any, error) {
-			card, err := m.Card()
-			return map[string]string{"card": card, "fingerprint": m.Status().Fingerprint}, err
-		},
-		"POST /api/inspect": func(r Request) (any, error) { return m.Inspect(r.Card) },
-		"POST /api/invite":  func(r Request) (any, error) { return made(m.Invite(r.Name)) },
-		"POST /api/join":    func(r Request) (any, error) { return made(m.Join(r.Name, r.Invitation)) },
-		"POST /api/knock":   func(r Request) (any, error) { return made(m.Knock(r.Name, r.Card)) },
-		"POST /api/lines":   func(r Request) (any, error) { return nil, m.SetLines(r.Lines) },
-		"POST /api/wipe":    func(Request) (any, error) { return nil, m.Wipe() },
-		"GET /api/contacts/{id}/messages": func(r Request) (any, error) {
-			_, err := m.Contact(r.id)
-			return append([]messenger.Message{}, m.Messages(r.id)...), err
-		},
-		"POST /api/contacts/{id}/send": func(r Request) (any, error) {
-			number, err := m.Send(r.id, r.Text)
-			return map[string]uint64{"number": number}, err
-		},
-		"POST /api/contacts/{id}/accept":  func(r Request) (any, error) { return nil, m.Accept(r.id, r.Name) },
-		"POST /api/contacts/{id}/rename":  func(r Request) (any, error) { return nil, m.Rename(r.id, r.Name) },
-		"POST /api/contacts/{id}/verify":  func(r Request) (any, error) { return nil, m.SetVerified(r.id, r.Verified) },
-		"POST /api/contacts/{id}/decline": func(r Request) (any, error) { return nil, m.Decline(r.id) },
-		"POST /api/contacts/{id}/dismiss": func(r Request) (any, error) { return nil, m.Dismiss(r.id) },
-		"POST /api/contacts/{id}/knock":   func(r Request) (any, error) { return nil, m.KnockAgain(r.id) },
-		"POST /api/contacts/{id}/park":    func(r Request) (any, error) { return nil, m.Park(r.id) },
-		"POST /api/contacts/{id}/remove":  func(r Request) (any, error) { return nil, m.Remove(r.id) },
-		"POST /api/contacts/{id}/resume":  func(r Request) (any, error) { return nil, m.Resume(r.id) },
-		"POST /api/contacts/{id}/read": func(r Request) (any, error) {
-			return nil, m.MarkReadTo(r.id, cmp.Or(r.Number, math.MaxUint64))
-		},
-		"POST /api/contacts/{id}/shown": func(r Request) (any, error) { return nil, m.MarkShownTo(r.id, r.Number) },
-		"POST /api/contacts/{id}/expiry": func(r Request) (any, error) {
-			return nil, m.SetExpiry(r.id, time.Duration(r.Seconds)*time.Second)
-		},
-	} {
+	for pattern, f := range a.sharedEndpoints() {
 		mux.Handle(pattern, f)
 	}
-	mux.Handle("GET /api/state", watcher{m})
+	for pattern, f := range a.ownerEndpoints() {
+		mux.Handle(pattern, ownerOnly(f))
+	}
+	mux.HandleFunc("GET /api/state", a.watch)
 	mux.HandleFunc("GET /api/contacts/{id}/qr", func(w http.ResponseWriter, r *http.Request) {
 		c, err := m.Contact(messenger.ID(r.PathValue("id")))
 		if err == nil {
@@ -124,6 +121,106 @@ func API(m *messenger.Messenger) http.Handler {
 		}
 	})
 	return mux
+}
+
+// sharedEndpoints are those that a journalist may use. None of them changes anything that an
+// observer of the network can see, or spends a privacy budget.
+func (a *api) sharedEndpoints() map[string]endpoint {
+	m := a.m
+	return map[string]endpoint{
+		"GET /api/card": func(Request) (any, error) {
+			card, err := m.CardFile()
+			return map[string]string{"card": card, "fingerprint": m.Status().Fingerprint}, err
+		},
+		"GET /api/drafts":       func(r Request) (any, error) { return a.drafts.of(r.journalist), nil },
+		"POST /api/drafts/{id}": a.saveDraft,
+		"POST /api/inspect":     func(r Request) (any, error) { return m.Inspect(messenger.BareCard(r.Card)) },
+		"POST /api/invite":      func(r Request) (any, error) { return a.made(m.Invite(r.Name)) },
+		"POST /api/join":        func(r Request) (any, error) { return a.made(m.Join(r.Name, messenger.BareCard(r.Invitation))) },
+		"GET /api/contacts/{id}/messages": func(r Request) (any, error) {
+			_, err := m.Contact(r.id)
+			return append([]messenger.Message{}, m.Messages(r.id)...), err
+		},
+		"POST /api/contacts/{id}/send": func(r Request) (any, error) {
+			number, err := m.SendAs(r.journalist, r.id, r.Text)
+			return map[string]uint64{"number": number}, err
+		},
+		"POST /api/contacts/{id}/accept":  a.accept,
+		"POST /api/contacts/{id}/assign":  func(r Request) (any, error) { return nil, m.Assign(r.id, r.Name) },
+		"POST /api/contacts/{id}/rename":  func(r Request) (any, error) { return nil, m.Rename(r.id, r.Name) },
+		"POST /api/contacts/{id}/verify":  func(r Request) (any, error) { return nil, m.SetVerified(r.id, r.Verified) },
+		"POST /api/contacts/{id}/delete":  func(r Request) (any, error) { return nil, m.DeleteMessage(r.id, r.Number) },
+		"POST /api/contacts/{id}/decline": a.ending(m.Decline),
+		"POST /api/contacts/{id}/remove":  a.ending(m.Remove),
+		"POST /api/contacts/{id}/shown":   func(r Request) (any, error) { return nil, m.MarkShownTo(r.id, r.Number) },
+		"POST /api/contacts/{id}/dismiss": func(r Request) (any, error) { return nil, m.Dismiss(r.id) },
+		"POST /api/contacts/{id}/park":    func(r Request) (any, error) { return nil, m.Park(r.id) },
+		"POST /api/contacts/{id}/resume":  func(r Request) (any, error) { return nil, m.Resume(r.id) },
+		"POST /api/contacts/{id}/read": func(r Request) (any, error) {
+			return nil, m.MarkReadTo(r.id, cmp.Or(r.Number, math.MaxUint64))
+		},
+		"POST /api/contacts/{id}/expiry": func(r Request) (any, error) {
+			return nil, m.SetExpiry(r.id, time.Duration(r.Seconds)*time.Second)
+		},
+	}
+}
+
+func (a *api) ownerEndpoints() map[string]endpoint {
+	m := a.m
+	return map[string]endpoint{
+		"POST /api/knock":               func(r Request) (any, error) { return a.made(m.Knock(r.Name, messenger.BareCard(r.Card))) },
+		"POST /api/contacts/{id}/knock": func(r Request) (any, error) { return nil, m.KnockAgain(r.id) },
+		"POST /api/lines":               func(r Request) (any, error) { return nil, m.SetLines(r.Lines) },
+		"POST /api/wipe":                func(Request) (any, error) { return nil, m.Wipe() },
+		"POST /api/journalists/add": func(r Request) (any, error) {
+			token, err := m.AddJournalist(r.Name)
+			return map[string]string{"token": token}, err
+		},
+		"POST /api/journalists/revoke": func(r Request) (any, error) {
+			err := m.RevokeJournalist(r.Name)
+			if err == nil {
+				a.drafts.dropAuthor(r.Name)
+			}
+			return nil, err
+		},
+		"POST /api/backup": func(r Request) (any, error) {
+			backup, err := m.Backup([]byte(r.Passphrase))
+			return map[string][]byte{"backup": backup}, err
+		},
+		"POST /api/passphrase": func(r Request) (any, error) {
+			return nil, m.ChangePassphrase([]byte(r.Passphrase), []byte(r.Next))
+		},
+	}
+}
+
+// made answers with a contact that was just made.
+func (a *api) made(id messenger.ID, err error) (any, error) {
+	if err != nil {
+		return nil, err
+	}
+	return a.m.Contact(id)
+}
+
+// accept also assigns the conversation to the journalist who accepts it, unless it has an assignee.
+func (a *api) accept(r Request) (any, error) {
+	if err := a.m.Accept(r.id, r.Name); err != nil {
+		return nil, err
+	}
+	if c, _ := a.m.Contact(r.id); r.journalist != "" && c.Assignee == "" {
+		return nil, a.m.Assign(r.id, r.journalist)
+	}
+	return nil, nil
+}
+
+// ending makes an endpoint that erases a contact, and everyone's drafts for it.
+func (a *api) ending(erase func(messenger.ID) error) endpoint {
+	return func(r Request) (any, error) {
+		err := erase(r.id)
+		if err == nil {
+			a.drafts.dropContact(r.id)
+		}
+		return nil, err
+	}
 }
 
 // drawQR writes an invitation as a QR code. The page adds the blank margin around it.
@@ -147,10 +244,13 @@ func drawQR(w http.ResponseWriter, invitation string) error {
 // An endpoint answers one request with a value to send as JSON, or nil for {}.
 type endpoint func(Request) (any, error)
 
-func (f endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	in := Request{id: messenger.ID(r.PathValue("id"))}
+func (f endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) { f.serve(w, r, maxBody) }
+
+// serve refuses a body of more than limit bytes.
+func (f endpoint) serve(w http.ResponseWriter, r *http.Request, limit int64) {
+	in := Request{id: messenger.ID(r.PathValue("id")), journalist: userOf(r).journalist}
 	if r.Body != nil {
-		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBody))
+		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit))
 		body.DisallowUnknownFields()
 		if err := body.Decode(&in); err != nil && err != io.EOF {
 			fail(w, http.StatusBadRequest, errors.New("the request is too long, or is not the JSON that this endpoint takes"))

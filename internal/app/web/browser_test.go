@@ -130,8 +130,7 @@ func TestBrowserAlone(t *testing.T) {
 	b.finish("Give it the line")
 	b.until("document.querySelector('#notice').hidden")
 	for _, dialog := range []string{"privacy", "settings"} {
-		b.work("nav [data-open="+dialog+"]", "")
-		b.sees("dialog#"+dialog, "")
+		b.open(dialog)
 		b.screen(dialog)
 		b.dismiss()
 	}
@@ -157,7 +156,8 @@ func TestBrowserAlone(t *testing.T) {
 	b.sees("dialog#wipe", "")
 	b.screen("wipe")
 	b.press("Wipe everything now")
-	b.sees("#banners", "Everything has been wiped")
+	b.sees("h1", "Everything has been wiped")
+	b.screen("wiped")
 	b.until("!document.body.textContent.includes('Maya')")
 	b.do(chromedp.Reload())
 	b.sees("#create", "Choose a passphrase")

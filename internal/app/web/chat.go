@@ -1,9 +1,10 @@
 // Package web serves the messenger as a page in the user's own browser.
 //
-// It listens on loopback only, and answers only requests that carry a secret,
-// new at each start, and come from no other site. The page loads nothing from
+// It listens on loopback only, and answers only requests that carry a secret and
+// come from no other site. The owner's secret is new at each start; a desk's
+// journalists each have a lasting one, until it is revoked. The page loads nothing from
 // outside, stores nothing in the browser, and never treats text as markup.
-// Opening or closing the page changes nothing on the wire: the lines run for as
+// Opening, closing or locking the page changes nothing on the wire: the lines run for as
 // long as the store is open.
 //
 // It cannot protect against the browser's extensions, or other programs of the same user. Once
@@ -23,8 +24,10 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/connlimit"
@@ -33,6 +36,10 @@ import (
 
 // BusyLimit is how long to wait for a script's command to let go of the store.
 const BusyLimit = 10 * time.Second
+
+// DeskLines is the number of lines that a new desk gets unless its owner chooses another. An
+// observer sees the number change, so it leaves room for sources who have yet to write.
+const DeskLines = 32
 
 //go:embed page
 var files embed.FS
@@ -52,13 +59,14 @@ type Config struct {
 	// is nil the page asks.
 	Passphrase []byte
 
-	// Network is the network's configuration for a new store. If it is nil the page asks. An
-	// existing store adopts it if it is newer, and refuses that of another network.
+	// Network is the network's configuration for a new store. If it is nil, the first of Cards
+	// may supply it, and otherwise the page asks. An existing store adopts it if it is newer,
+	// and refuses that of another network.
 	Network []byte
 	// Options has a new store's lines and desk, which the page may change, and any
 	// fingerprint that a store's network must have.
 	Options messenger.Options
-	// Cards are desks' cards that the page offers to knock at.
+	// Cards are desks' cards or card files that the page offers to knock at.
 	Cards []string
 }
 
@@ -74,8 +82,11 @@ type Server struct {
 	stop context.CancelCauseFunc
 	done chan struct{}
 
-	mu   sync.Mutex // held while the store is opened, closed or wiped
-	open *session   // nil while the store is locked or missing
+	mu    sync.Mutex              // held while the store is opened, closed, locked or wiped
+	open  atomic.Pointer[session] // nil while the store is closed or missing
+	cards []string                // Config.Cards, and the card file of a first run
+
+	preferences sync.Map // from a journalist's name, which is empty for the owner, to their preferences
 }
 
 // Start serves the page until ctx ends.
@@ -92,10 +103,11 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 	secret := strings.ToLower(rand.Text())
 	s := &Server{cfg: cfg, url: "http://" + host + "/" + secret + "/", done: make(chan struct{})}
 	s.cfg.Passphrase = nil
+	s.cards = slices.Clone(cfg.Cards)
 	s.ctx, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	if cfg.Passphrase != nil {
 		if !messenger.Exists(cfg.Dir) {
-			err = messenger.Create(cfg.Dir, cfg.Passphrase, cfg.Options)
+			err = s.createStore(cfg.Passphrase, cfg.Options, s.givenFile())
 		}
 		if err == nil {
 			err = s.unlock(cfg.Passphrase)
@@ -106,7 +118,7 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 		}
 	}
 	web := &http.Server{
-		Handler:        guard(host, secret, connlimit.Authenticated(s.endpoints())),
+		Handler:        s.guard(host, secret),
 		ReadTimeout:    3 * longestWatch,
 		WriteTimeout:   6 * longestWatch,
 		MaxHeaderBytes: 64 << 10,
@@ -122,8 +134,8 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.open != nil {
-			removeAddress(s.open.address) // before the port is free for others
+		if open := s.open.Load(); open != nil {
+			removeAddress(open.address) // before the port is free for others
 		}
 		web.Close()
 		s.closeStore((*messenger.Messenger).Close)
@@ -163,15 +175,42 @@ func listen(address string) (net.Listener, error) {
 	return net.Listen("tcp", at.String())
 }
 
-func (s *Server) endpoints() http.Handler {
+func (s *Server) guard(host, secret string) http.Handler {
 	page, _ := fs.Sub(files, "page")
+
+	// A revoked journalist still gets the page, which tells them so in their language.
+	revoked := http.NewServeMux()
+	revoked.Handle("/", http.FileServerFS(page))
+	revoked.HandleFunc("/api/", func(w http.ResponseWriter, _ *http.Request) {
+		fail(w, http.StatusUnauthorized, messenger.ErrRevoked)
+	})
+
+	admitted := s.endpoints()
+	admitted.Handle("/", http.FileServerFS(page))
+	return guard{
+		host: host, secret: secret, proofKey: []byte(rand.Text()), authenticate: s.authenticate,
+		admitted: connlimit.Authenticated(admitted), revoked: revoked,
+	}
+}
+
+func (s *Server) endpoints() *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("/", http.FileServerFS(page))
 	mux.HandleFunc("/api/", s.forward)
 	mux.Handle("GET /api/alive", endpoint(func(Request) (any, error) { return nil, nil }))
 	mux.Handle("GET /api/setup", endpoint(s.setup))
-	mux.Handle("POST /api/create", endpoint(s.create))
-	mux.Handle("POST /api/wipe", endpoint(s.wipe))
-	mux.Handle("POST /api/unlock", endpoint(func(r Request) (any, error) { return nil, s.unlock([]byte(r.Passphrase)) }))
+	mux.Handle("POST /api/preferences", endpoint(s.setPreferences))
+	for pattern, f := range map[string]endpoint{
+		"GET /api/suggestion": func(Request) (any, error) { return map[string]string{"passphrase": messenger.SuggestPassphrase()}, nil },
+		"POST /api/preview":   func(r Request) (any, error) { return s.preview(r.Network) },
+		"POST /api/create":    s.create,
+		"POST /api/wipe":      s.wipe,
+		"POST /api/lock":      s.lock,
+		"POST /api/unlock":    func(r Request) (any, error) { return nil, s.unlock([]byte(r.Passphrase)) },
+	} {
+		mux.Handle(pattern, ownerOnly(f))
+	}
+	mux.Handle("POST /api/restore", ownerOnly(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		endpoint(s.restore).serve(w, r, MaxBackup/3*4+maxBody)
+	})))
 	return mux
 }

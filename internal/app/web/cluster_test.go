@@ -48,6 +48,9 @@ func TestBrowserConversation(t *testing.T) {
 	desk.fill("#request input", "Ferry inspections")
 	desk.screen("inbox")
 	desk.press("Accept")
+	desk.sees("#stage", "You have accepted")
+	desk.until("document.querySelector('#composer textarea').scrollHeight <= document.querySelector('#composer textarea').clientHeight")
+	desk.screen("accepted")
 	desk.say(answer)
 	if *shots != "" {
 		desk.until("document.querySelector('.mine progress').position > 0.3")

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
+	"sync/atomic"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/protocol/convo"
-	"github.com/harborline/deaddrop/internal/protocol/privacy"
 	"github.com/harborline/deaddrop/messenger"
 )
+
+// ErrPageLocked is the answer to the owner's requests while the store is closed or locked.
+var ErrPageLocked = errors.New("the messenger is locked; unlock it on its page, or with deaddrop unlock")
 
 // A session is an open store with its lines running.
 type session struct {
@@ -20,33 +23,71 @@ type session struct {
 	address *os.File
 	ctx     context.Context
 	stop    context.CancelFunc
+	owner   atomic.Pointer[ownerAccess]
 }
 
-func (s *Server) session() *session {
+// An ownerAccess lasts from one unlocking until the next locking, or the end of the session.
+type ownerAccess struct {
+	ctx context.Context
+	end context.CancelFunc
+}
+
+func (o *session) admitOwner() {
+	ctx, end := context.WithCancel(o.ctx)
+	o.owner.Store(&ownerAccess{ctx, end})
+}
+
+// access returns a context that has ended if the session is locked or closed to a user.
+func (o *session) access(journalist string) context.Context {
+	if journalist != "" {
+		return o.ctx
+	}
+	return o.owner.Load().ctx
+}
+
+func (s *Server) authenticate(token string) (string, error) {
+	open := s.open.Load()
+	if open == nil {
+		return "", messenger.ErrNoJournalist
+	}
+	return open.m.Authenticate(token)
+}
+
+// lock shuts out the owner's page and commands until the passphrase is given again. The store
+// stays open and its keys stay in memory, because stopping the lines would show the network
+// when the user stepped away. Journalists are not affected.
+func (s *Server) lock(Request) (any, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.open
+	if open := s.open.Load(); open != nil {
+		open.owner.Load().end()
+	}
+	return nil, nil
 }
 
-func (s *Server) create(r Request) (any, error) {
-	o := s.cfg.Options
-	o.Desk = r.Desk
-	o.Lines = r.Lines
-	if o.Network == nil {
-		o.Network = []byte(r.Network)
-	}
-	if err := messenger.Create(s.cfg.Dir, []byte(r.Passphrase), o); err != nil {
-		return nil, err
-	}
-	return nil, s.unlock([]byte(r.Passphrase))
-}
-
+// unlock undoes lock, or opens the store and starts its lines.
 func (s *Server) unlock(passphrase []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.open != nil || s.ctx.Err() != nil {
+	open := s.open.Load()
+	switch {
+	case s.ctx.Err() != nil:
 		return s.ctx.Err()
+	case open == nil:
+		return s.openStore(passphrase)
+	case open.access("").Err() == nil:
+		return nil
 	}
+
+	if err := open.m.CheckPassphrase(passphrase); err != nil {
+		return err
+	}
+	open.admitOwner()
+	return nil
+}
+
+// openStore needs s.mu held.
+func (s *Server) openStore(passphrase []byte) error {
 	m, err := messenger.Open(s.cfg.Dir, passphrase)
 	// Another command may hold the store for a moment, so wait for it. Another chat would have
 	// written its address, so give up at once if there is one.
@@ -71,12 +112,13 @@ func (s *Server) unlock(passphrase []byte) error {
 	}
 	open := &session{m: m, api: API(m), address: address}
 	open.ctx, open.stop = context.WithCancel(s.ctx)
+	open.admitOwner()
 	go func() {
 		if err := m.Run(open.ctx, messenger.Transport{Dial: s.cfg.Dial, TLSOnly: s.cfg.TLSOnly}); open.ctx.Err() == nil {
 			s.stop(err)
 		}
 	}()
-	s.open = open
+	s.open.Store(open)
 	return nil
 }
 
@@ -106,11 +148,10 @@ func (s *Server) check(m *messenger.Messenger) error {
 // closeStore stops the open store's lines and then calls end, which waits for them. The caller
 // must hold s.mu.
 func (s *Server) closeStore(end func(*messenger.Messenger) error) error {
-	open := s.open
+	open := s.open.Swap(nil)
 	if open == nil {
 		return nil
 	}
-	s.open = nil
 	open.stop()
 	removeAddress(open.address)
 	return end(open.m)
@@ -121,67 +162,28 @@ func (s *Server) closeStore(end func(*messenger.Messenger) error) error {
 func (s *Server) wipe(Request) (any, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.open == nil {
+	s.cards = slices.Clone(s.cfg.Cards)
+	if s.open.Load() == nil {
 		return nil, messenger.Wipe(s.cfg.Dir)
 	}
 	return nil, s.closeStore((*messenger.Messenger).Wipe)
 }
 
-// forward hands a request to the open store, and ends it if the store closes.
+// forward hands a request to the open store, and ends it if the store is locked or closed.
 func (s *Server) forward(w http.ResponseWriter, r *http.Request) {
-	open := s.session()
+	open := s.open.Load()
 	if open == nil {
-		fail(w, http.StatusLocked, errors.New("the store is not open; unlock it on the chat page"))
+		fail(w, http.StatusLocked, ErrPageLocked)
 		return
 	}
+	access := open.access(userOf(r).journalist)
+	if access.Err() != nil {
+		fail(w, http.StatusLocked, ErrPageLocked)
+		return
+	}
+
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	defer context.AfterFunc(open.ctx, cancel)()
+	defer context.AfterFunc(access, cancel)()
 	open.api.ServeHTTP(w, r.WithContext(ctx))
-}
-
-// A setup is what the page needs to start. The last three fields are set only once the store
-// is open, because the network's configuration is in the store.
-type setup struct {
-	Exists        bool          `json:"exists"`
-	Open          bool          `json:"open"`
-	HasNetwork    bool          `json:"hasNetwork"`
-	Desk          string        `json:"desk"`
-	Lines         int           `json:"lines"`
-	MaxLines      int           `json:"maxLines"`
-	MaxMessage    int           `json:"maxMessage"`
-	BytesPerRound int           `json:"bytesPerRound"`
-	Noise         int           `json:"noise"` // the noise that Level was computed for
-	Level         privacy.Level `json:"level"`
-	Cards         []offer       `json:"cards"`
-}
-
-type offer struct {
-	Name string `json:"name"`
-	Card string `json:"card"`
-}
-
-func (s *Server) setup(Request) (_ any, err error) {
-	o := s.cfg.Options
-	open := s.session()
-	out := setup{
-		Exists: messenger.Exists(s.cfg.Dir), Open: open != nil, HasNetwork: o.Network != nil,
-		Desk: o.Desk, Lines: max(o.Lines, 1), Cards: []offer{},
-		MaxLines: messenger.MaxLines, MaxMessage: messenger.MaxMessage, BytesPerRound: convo.PieceSize,
-	}
-	if open == nil {
-		return out, nil
-	}
-	n := open.m.Network()
-	for _, text := range s.cfg.Cards {
-		// A bad card is offered too, so that knocking says what is wrong with it.
-		name := "a desk"
-		if card, err := convo.ParseCard(n, text); err == nil {
-			name = card.Name
-		}
-		out.Cards = append(out.Cards, offer{name, text})
-	}
-	out.Noise = open.m.Status().Noise
-	out.Level, err = privacy.Describe(out.Noise, n.Period())
-	return out, err
 }

@@ -1,11 +1,16 @@
 package web
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"net/http"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -15,51 +20,149 @@ const (
 	// watchGap limits how often the state is rebuilt, since a desk's lines report hundreds of
 	// changes a round.
 	watchGap = 200 * time.Millisecond
+
+	// A journalist's page gets the state once in each pacedInterval, padded to a power of two
+	// that is at least smallestPaced bytes. The state is built pacedLead before it is sent.
+	pacedInterval = 3 * time.Second
+	pacedLead     = 500 * time.Millisecond
+	smallestPaced = 128 << 10
 )
 
 // State is everything that the page shows of an open store.
 type State struct {
-	Status   messenger.Status    `json:"status"`
-	Contacts []messenger.Contact `json:"contacts"`
-	Messages []messenger.Message `json:"messages"` // of the contact that was asked for
-	Period   time.Duration       `json:"period"`
-	Version  string              `json:"version"` // a digest of the rest
+	Status      messenger.Status       `json:"status"`
+	Contacts    []messenger.Contact    `json:"contacts"`
+	Journalists []messenger.Journalist `json:"journalists"`
+	Period      time.Duration          `json:"period"`
+
+	// These two belong to the contact that was asked for. Writing lists the other journalists
+	// who have a draft for it.
+	Messages []messenger.Message `json:"messages"`
+	Writing  []string            `json:"writing"`
+	// Found has, for each contact with a message that holds the text searched for, an excerpt
+	// of the newest such message.
+	Found map[messenger.ID]string `json:"found"`
+
+	Version string `json:"version"` // a digest of the rest
 }
 
-// A watcher implements long polling. It holds a request until the state differs from the
-// version that the caller has seen, so the page misses no change.
-type watcher struct{ m *messenger.Messenger }
+func (a *api) watch(w http.ResponseWriter, r *http.Request) {
+	if userOf(r).journalist != "" {
+		a.watchPaced(w, r)
+	} else {
+		a.watchChanges(w, r)
+	}
+}
 
-func (v watcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	open := messenger.ID(r.FormValue("open"))
-	seen := r.FormValue("seen")
+// watchChanges implements long polling. It holds a request until the state differs from the
+// version that the caller has seen, so the page misses no change.
+func (a *api) watchChanges(w http.ResponseWriter, r *http.Request) {
 	limit := time.After(longestWatch)
-	for {
-		changed := v.m.Changed()
-		s := v.state(open)
-		if s.Version == seen {
+	for r.Context().Err() == nil {
+		changed := a.m.Changed()
+		s := a.state(r)
+		if s.Version == r.FormValue("seen") {
 			select {
 			case <-changed:
 				time.Sleep(watchGap)
 				continue
-			case <-limit:
 			case <-r.Context().Done():
+				continue
+			case <-limit:
 			}
 		}
 		reply(w, http.StatusOK, s)
 		return
 	}
+	fail(w, http.StatusLocked, ErrPageLocked)
 }
 
-func (v watcher) state(open messenger.ID) State {
-	s := State{
-		Status:   v.m.Status(),
-		Contacts: append([]messenger.Contact{}, v.m.Contacts()...),
-		Messages: append([]messenger.Message{}, v.m.Messages(open)...),
-		Period:   v.m.Network().Period(),
+// watchPaced answers a journalist, whose page is at the far end of a tunnel that an observer can
+// watch. An answer at each change would show that observer when a source writes or falls silent.
+// So the answers keep to a fixed schedule and a padded size. A request that has seen no version
+// follows an action of the journalist's own, and is answered at once.
+func (a *api) watchPaced(w http.ResponseWriter, r *http.Request) {
+	due := time.Now()
+	if r.FormValue("seen") != "" {
+		due = due.Add(pacedLead).Truncate(pacedInterval).Add(pacedInterval)
 	}
+	waitUntil := func(t time.Time) {
+		select {
+		case <-time.After(time.Until(t)):
+		case <-r.Context().Done():
+		}
+	}
+
+	waitUntil(due.Add(-pacedLead))
+	body, _ := json.Marshal(a.state(r)) // nothing in a State fails to encode
+	size := smallestPaced
+	for size < len(body) {
+		size *= 2
+	}
+	body = append(body, bytes.Repeat([]byte{' '}, size-len(body))...)
+	waitUntil(due)
+
+	// Access may have ended while the request waited.
+	if r.Context().Err() != nil {
+		fail(w, http.StatusLocked, ErrPageLocked)
+		return
+	}
+	if _, err := a.m.Authenticate(userOf(r).token); err != nil {
+		fail(w, http.StatusUnauthorized, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(size))
+	w.Write(body)
+}
+
+func (a *api) state(r *http.Request) State {
+	open := messenger.ID(r.FormValue("open"))
+	s := State{
+		Status:      a.m.Status(),
+		Contacts:    append([]messenger.Contact{}, a.m.Contacts()...),
+		Journalists: a.m.Journalists(),
+		Period:      a.m.Network().Period(),
+		Messages:    append([]messenger.Message{}, a.m.Messages(open)...),
+		Writing:     a.drafts.otherAuthors(userOf(r).journalist, open),
+	}
+	s.Found = a.search(s.Contacts, r.FormValue("find"))
+
 	digest := sha256.New()
 	json.NewEncoder(digest).Encode(s)
 	s.Version = hex.EncodeToString(digest.Sum(nil)[:12])
 	return s
+}
+
+// search looks through every stored message, ignoring case.
+func (a *api) search(contacts []messenger.Contact, query string) map[messenger.ID]string {
+	found := map[messenger.ID]string{}
+	if query == "" {
+		return found
+	}
+	query = strings.ToLower(query)
+	for _, c := range contacts {
+		for _, m := range slices.Backward(a.m.Messages(c.ID)) {
+			if before, _, ok := strings.Cut(strings.ToLower(m.Text), query); ok {
+				found[c.ID] = excerpt(m.Text, utf8.RuneCountInString(before))
+				break
+			}
+		}
+	}
+	return found
+}
+
+// excerpt returns the part of a text that begins a little before the character at an index.
+func excerpt(text string, index int) string {
+	const lead, length = 12, 120
+	characters := []rune(text)
+	start := max(0, index-lead)
+	if space := slices.Index(characters[start:index], ' '); start > 0 && space >= 0 {
+		start += space + 1
+	}
+	part := string(characters[start:min(len(characters), start+length)])
+	if start > 0 {
+		return "…" + part
+	}
+	return part
 }

@@ -2,6 +2,8 @@ package web
 
 import (
 	"context"
+	"encoding/base64"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -14,12 +16,16 @@ import (
 
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/cdproto/input"
+	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
-var shots = flag.String("shots", "", "a folder for pictures of each screen: light, dark and narrow")
+var (
+	shots = flag.String("shots", "", "a folder for pictures of each screen: wide and narrow, in both languages, and dark")
+	axe   = flag.String("axe", "", "the path of axe-core's axe.min.js, with which to check each screen's accessibility")
+)
 
 // patience bounds a wait for one thing to show. It is no measure of speed.
 const patience = 2 * time.Minute
@@ -37,6 +43,7 @@ func browser(t *testing.T) context.Context {
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(names[i]), chromedp.DisableGPU,
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // it refuses to start as root otherwise
+		chromedp.Flag("accept-lang", "en-GB"),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))...)
 	t.Cleanup(stop)
@@ -163,26 +170,115 @@ func (b tab) say(text string) {
 const unnamed = `[...document.querySelectorAll("button, input, textarea, select, img")].filter(e => e.checkVisibility() &&
 	!e.ariaLabel && !e.labels?.length && !e.hasAttribute("alt") && !e.innerText.trim()).map(e => e.outerHTML).join("\n")`
 
+// outline is an expression for what is wrong with the page's structure at its present size.
+const outline = `["main", "h1"].filter(name => ![...document.querySelectorAll(name)].some(e => e.checkVisibility())).
+	map(name => "no " + name).concat(document.documentElement.scrollWidth > innerWidth ? "too wide" : []).join(", ")`
+
 // screen checks that what is on show is fit to use, and takes its pictures.
 func (b tab) screen(name string) {
 	b.t.Helper()
 	if controls := b.eval(unnamed); controls != "" {
 		b.t.Errorf("%s: controls without a name:\n%s", name, controls)
 	}
-	if *shots == "" {
-		return
+	looks := []look{{"narrow", "en", "light", 360}, {"light", "en", "light", 1040}}
+	if *shots != "" || *axe != "" {
+		looks = append([]look{{"narrow-es", "es", "light", 360}, {"dark-es", "es", "dark", 1040}}, looks...)
 	}
-	for _, look := range []struct {
-		name, scheme  string
-		width, height int64
-	}{{"narrow", "light", 360, 680}, {"dark", "dark", 1040, 680}, {"light", "light", 1040, 680}} {
-		_, err := chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{
-			Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: look.scheme}},
-		})
-		must(b.t, err)
-		b.do(chromedp.EmulateViewport(look.width, look.height), chromedp.Sleep(100*time.Millisecond))
-		picture, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
-		must(b.t, err)
-		must(b.t, os.WriteFile(filepath.Join(*shots, name+"-"+look.name+".png"), picture, 0o644))
+	for _, l := range looks {
+		b.show(l)
+		if wrong := b.eval(outline); wrong != "" {
+			b.t.Errorf("%s, %s: %s", name, l.name, wrong)
+		}
+		if *axe != "" {
+			b.checkWithAxe(name + ", " + l.name)
+		}
+		if *shots != "" {
+			picture, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+			must(b.t, err)
+			must(b.t, os.WriteFile(filepath.Join(*shots, name+"-"+l.name+".png"), picture, 0o644))
+		}
 	}
+}
+
+// A look is one way of showing the page.
+type look struct {
+	name, language, scheme string
+	width                  int64
+}
+
+func (b tab) show(l look) {
+	b.t.Helper()
+	_, err := chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{
+		Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: l.scheme}},
+	})
+	must(b.t, err)
+	b.do(chromedp.EmulateViewport(l.width, 680))
+	b.speak(l.language)
+	if *shots != "" {
+		b.do(chromedp.Sleep(150 * time.Millisecond))
+	}
+}
+
+// speak chooses a language, whether or not its menu is on show.
+func (b tab) speak(language string) {
+	b.t.Helper()
+	b.until(`document.documentElement.lang === %[1]q || (menu => {
+		menu.value = %[1]q;
+		menu.dispatchEvent(new Event("change"));
+	})(document.querySelector("[name=language]"))`, language)
+}
+
+// await returns the text that a promise resolves to.
+func (b tab) await(promise string) string {
+	b.t.Helper()
+	result, err := chromedp.Call(b.ctx, runtime.Evaluate, runtime.EvaluateParams{Expression: promise, AwaitPromise: new(true)})
+	must(b.t, err)
+	var text string
+	if err := json.Unmarshal(result.Result.Value, &text); err != nil {
+		b.t.Fatalf("%s: %+v", promise, result.ExceptionDetails)
+	}
+	return text
+}
+
+func (b tab) checkWithAxe(name string) {
+	b.t.Helper()
+	if !b.holds("window.axe") {
+		script, err := os.ReadFile(*axe)
+		must(b.t, err)
+		b.eval(string(script) + `;""`)
+	}
+	found := b.await(`axe.run({preload: false}).then(r => r.violations.map(v => v.id + ": " + v.nodes.map(n => n.target)).join("\n"))`)
+	if found != "" {
+		b.t.Errorf("%s:\n%s", name, found)
+	}
+}
+
+// choose gives a file to a file field.
+func (b tab) choose(selector string, content []byte) {
+	b.t.Helper()
+	path := filepath.Join(b.t.TempDir(), "chosen")
+	must(b.t, os.WriteFile(path, content, 0o600))
+	b.sees(selector, "")
+	b.do(chromedp.SetUploadFiles(chromedp.CSS(selector), []string{path}))
+}
+
+// download presses a button, and returns the file that the page hands to the browser.
+func (b tab) download(button string) []byte {
+	b.t.Helper()
+	b.eval(`window.saved = null; URL.createObjectURL = blob => (saved = blob, ""); HTMLAnchorElement.prototype.click = () => {}; ""`)
+	b.press(button)
+	b.until("saved")
+	content, err := base64.StdEncoding.DecodeString(b.await(`new Promise(done => {
+		const reader = Object.assign(new FileReader(), {onload: () => done(reader.result.split(",")[1])});
+		reader.readAsDataURL(saved);
+	})`))
+	must(b.t, err)
+	return content
+}
+
+// open presses the button that opens a dialog.
+func (b tab) open(dialog string) {
+	b.t.Helper()
+	b.work(":is(dialog[open], body:not(:has(dialog[open]))) [data-open="+dialog+"]", "")
+	b.sees("dialog#"+dialog, "")
 }

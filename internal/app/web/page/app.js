@@ -1,9 +1,12 @@
 // Chooses the screen, and draws it again whenever the model changes.
 
 import { openDialog } from "./dialogs.js";
-import { $, $$, announce, clone, onSubmit, put, reconcile } from "./dom.js";
+import { $, $$, announce, clone, emptyLists, emptyPage, put, reconcile } from "./dom.js";
+import { caveat, fromProgram, language, t, useLanguage } from "./language.js";
 import { drawList } from "./list.js";
-import { current, model, post, select, watch } from "./model.js";
+import { current, model, select, watch } from "./model.js";
+import { drawJournalists } from "./settings.js";
+import { drawLocked, drawWelcome, enterWelcome } from "./start.js";
 import { drawThread } from "./thread.js";
 import * as words from "./words.js";
 
@@ -11,18 +14,56 @@ let screen = "";
 let atHome = false; // on a narrow screen: the ways to start are on show, not the list
 let before = null; // the contacts at the last drawing
 
-function draw() {
-  const { setup, state } = model;
-  reconcile($("#banners"), words.banners(model), text => text, () => document.createElement("p"), put);
-  if (model.wiped) {
-    put($("title"), "Chat");
-    before = null;
-    return document.body.replaceChildren($("#banners"));
-  }
-  const next = state ? "app" : !setup || setup.open ? screen : setup.exists ? "locked" : "welcome";
-  if (next !== screen) enter(next);
-  if (!state) return;
+function chooseScreen() {
+  const { ended, setup, state } = model;
+  if (ended) return "ended";
+  if (state) return "app";
+  if (!setup || setup.open) return screen;
+  return setup.exists ? "locked" : "welcome";
+}
 
+function draw() {
+  const next = chooseScreen();
+  if (useLanguage(model.setup?.preferences.language ?? "")) emptyLists();
+  if (next !== screen) enter(next);
+
+  for (const choice of $$("select[name=language]")) choice.value = language;
+  for (const note of $$(".caveat")) put(note, caveat());
+  reconcile($("#banners"), words.banners(model), text => text, () => document.createElement("p"), put);
+  if (screen !== "app") put($("title"), "Chat");
+  ({ app: drawApp, welcome: drawWelcome, locked: drawLocked, ended: drawEnded })[screen]?.();
+}
+
+function enter(next) {
+  if (screen === "app" || next === "ended") {
+    emptyPage();
+    drawThread();
+    before = null;
+  }
+  screen = next;
+  for (const main of $$("main")) main.hidden = main.id !== screen;
+  if (screen === "ended") return $("#ended h1").focus();
+
+  const { setup, state } = model;
+  for (const field of $$("input[name=lines]")) field.max = setup.maxLines;
+  if (screen === "welcome") enterWelcome();
+  if (screen === "locked") $("#unlock input").focus();
+  if (screen === "app") {
+    atHome = !state.contacts.length;
+    put($("#brand"), state.status.desk || "deaddrop");
+    document.body.classList.toggle("is-desk", !!state.status.desk);
+    document.body.classList.toggle("is-journalist", !!setup.journalist);
+  }
+}
+
+function drawEnded() {
+  const [title, text] = words.ending(model.ended);
+  put($("#ended h1"), title);
+  put($("#ended p"), text);
+}
+
+function drawApp() {
+  if (!model.state) return;
   const open = !!current();
   if (open) atHome = false;
   $("#thread").hidden = !open;
@@ -31,52 +72,34 @@ function draw() {
   drawOffers();
   drawList();
   drawThread();
+  drawJournalists();
   drawStatus();
   tellNews();
 }
 
-function enter(next) {
-  screen = next;
-  const { setup, state } = model;
-  for (const name of ["welcome", "locked", "app"]) $(`#${name}`).hidden = name !== screen;
-  for (const field of $$("input[name=lines]")) field.max = setup.maxLines;
-  if (screen === "app") {
-    atHome = !state.contacts.length;
-    put($("#brand"), state.status.desk || "deaddrop");
-    $("#show-card").hidden = !state.status.desk;
-    return;
-  }
-  const fields = $("#create").elements;
-  fields.network.disabled = $("#network-field").hidden = setup.hasNetwork;
-  fields.desk.value = setup.desk;
-  fields.lines.value = setup.lines;
-  $("#desk-fields").open = !!setup.desk;
-  $(`#${screen} input`).focus({ preventScroll: true });
-}
-
 // drawOffers leaves out a desk that we have knocked at, since knocks cost privacy.
 function drawOffers() {
-  const offers = model.setup.cards.filter(offer => !model.state.contacts.some(c => c.name === offer.name));
+  const offers = model.setup.cards.filter(offer => !model.state.contacts.some(c => c.fingerprint === offer.fingerprint));
   reconcile($("#offers"), offers, offer => offer.card, () => clone("#offer"), (button, { name, card }) => {
-    put($("b", button), `Write to ${name}`);
+    put($("b", button), name ? t("Write to {name}", { name }) : t("Write to a newsroom"));
     button.onclick = () => openDialog("knock", { card });
   });
 }
 
 function drawStatus() {
   const { status } = model.state;
-  put($("#level-text"), model.setup.level.headline);
+  put($("#level-text"), fromProgram(model.setup.level.headline));
   $("#level").classList.toggle("weak", model.setup.level.weak);
   const state = model.gone ? "offline" : status.state;
   const aborted = state === "connected" && status.lastOutcome === "aborted";
-  put($("#connection"), aborted ? "Last round called off" : words.connection[state]);
+  put($("#connection"), aborted ? t("Last round called off") : words.connection(state));
   $("#connection").title = words.lastRound(status);
-  put($("#transport"), model.gone ? "" : words.transport[status.transport] ?? "");
+  put($("#transport"), model.gone ? "" : words.transport(status.transport));
   $("#ring").dataset.state = aborted ? "slow" : state;
   tick();
 }
 
-// tick counts down. The server is on this machine, so the clocks agree.
+// tick counts down. It assumes that the browser's clock agrees with the server's.
 function tick() {
   if (!model.state) return;
   const { status } = model.state;
@@ -84,7 +107,7 @@ function tick() {
   const until = (Date.parse(status.nextDeadline) - Date.now()) / 1000;
   const left = ((until % period) + period) % period;
   const running = !model.gone && ["connected", "slow"].includes(status.state);
-  for (const timer of $$(".countdown")) put(timer, running ? `Next round in ${Math.ceil(left)} s` : "");
+  for (const timer of $$(".countdown")) put(timer, running ? t("Next round in {n} s", { n: Math.ceil(left) }) : "");
   $("#arc").style.strokeDasharray = `${running ? 100 * (1 - left / period) : 100} 100`;
 }
 
@@ -94,8 +117,19 @@ function tellNews() {
   const unread = contacts.filter(c => c.unread || c.state === "request").length;
   put($("title"), unread ? `(${unread}) Chat` : "Chat");
   const news = before ? contacts.map(c => words.news(before.get(c.id), c, c.id === model.open)).filter(Boolean) : [];
-  if (news.length) announce(news.length > 3 ? `News in ${news.length} conversations.` : news.join(" "));
+  if (news.length) announce(news.length > 3 ? t("News in {n} conversations.", { n: news.length }) : news.join(" "));
+  if (before && contacts.some(c => concernsMe(c) && words.arrived(before.get(c.id), c))) notify();
   before = new Map(contacts.map(c => [c.id, c]));
+}
+
+const concernsMe = c => !c.assignee || !model.setup.journalist || c.assignee === model.setup.journalist;
+
+// notify shows no name, text or count, because the operating system may keep a notification,
+// or show it on a locked screen.
+function notify() {
+  if (!model.setup.preferences.notify || document.hasFocus() || window.Notification?.permission !== "granted") return;
+  const note = new Notification("Chat", { body: t("There is something new."), tag: "news", renotify: true });
+  note.onclick = () => window.focus();
 }
 
 function leave(home, focus) {
@@ -103,18 +137,6 @@ function leave(home, focus) {
   select();
   $(focus).focus();
 }
-
-onSubmit($("#create"), async ({ passphrase, again, desk, lines, network }) => {
-  if (passphrase !== again) throw new Error("the two passphrases differ");
-  await post("create", { passphrase, desk, lines: +lines, network: await network?.text() });
-  $("#create").reset();
-});
-
-onSubmit($("#unlock"), async ({ passphrase }) => {
-  $("#unlock input").select();
-  await post("unlock", { passphrase });
-  $("#unlock").reset();
-});
 
 $("#new").addEventListener("click", () => leave(true, "#home-title"));
 for (const back of $$(".back")) back.addEventListener("click", () => leave(false, "#search"));
@@ -125,7 +147,25 @@ document.addEventListener("keydown", event => {
   if ($("#search").checkVisibility()) $("#search").focus();
   else leave(false, "#search");
 });
+// A browser would otherwise leave the page to show a dropped file.
+document.addEventListener("dragover", event => event.dataTransfer.types.includes("Files") && event.preventDefault());
+for (const type of ["drop", "paste"]) document.addEventListener(type, takeFile);
+
+function takeFile(event) {
+  const { files } = event.dataTransfer ?? event.clipboardData;
+  if (!files.length || event.clipboardData?.getData("text/plain")) return;
+  event.preventDefault();
+  const field = $$("input[type=file]", $("dialog[open]") ?? document).find(input => input.checkVisibility());
+  if (field) {
+    field.files = files;
+    field.dispatchEvent(new Event("change"));
+  } else if (screen === "app") {
+    openDialog("files");
+  }
+}
+
 document.addEventListener("visibilitychange", draw);
 
+useLanguage("");
 setInterval(tick, 250);
 watch(draw);

@@ -1,9 +1,12 @@
-// The dialogs. A button with data-open="name" opens one. Each may have a fill,
-// which gets its fields, and a submit, which gets their values. Both get the
-// conversation as it was on opening.
+// The dialogs. A button with data-open="name" opens one, and the button's other data attributes
+// set the fields of the same names. Each may have a fill, which gets its fields, and a submit,
+// which gets their values. Both get the conversation as it was on opening. A submit may
+// return { next: "name" } to open another dialog.
 
-import { $, $$, announce, clone, complain, onSubmit, put } from "./dom.js";
-import { current, forget, get, model, post, select, tell } from "./model.js";
+import { $, $$, announce, clone, complain, onSubmit, put, saveFile } from "./dom.js";
+import { fromProgram, t } from "./language.js";
+import { current, get, model, post, select, send, tell } from "./model.js";
+import { settingsDialogs } from "./settings.js";
 import * as words from "./words.js";
 
 const start = endpoint => async values => select((await post(endpoint, values)).id);
@@ -21,9 +24,9 @@ async function inspect() {
   inspected = null;
   $("#claim").hidden = true;
   if (!card) return;
-  const { name, fingerprint } = await post("inspect", { card });
+  const { name, fingerprint } = await send("inspect", { card });
   if (card !== cardField.value) return;
-  put($("#claim-name"), `Fingerprint of “${name}”`);
+  put($("#claim-name"), t("Fingerprint of “{name}”", { name }));
   put($("#claim-fingerprint"), fingerprint);
   $("#claim").hidden = false;
   inspected = card;
@@ -31,13 +34,23 @@ async function inspect() {
 
 cardField.addEventListener("input", () => inspect().catch(() => {})); // knocking says what is wrong
 
+$("#knock [type=file]").addEventListener("change", async ({ target }) => {
+  cardField.value = (await target.files[0]?.text()) ?? "";
+  complain(target.form, "");
+  await inspect().catch(error => complain(target.form, error.message));
+});
+
+$("#save-card").addEventListener("click", () => saveFile("newsroom.card", $("#card-text").textContent + "\n"));
+
 const dialogs = {
+  ...settingsDialogs,
+
   knock: {
     fill: inspect,
-    async submit(values) {
-      if (cardField.value === inspected) return start("knock")(values);
+    async submit({ name, card }) {
+      if (cardField.value === inspected) return start("knock")({ name, card });
       await inspect();
-      throw new Error("compare the fingerprint first, and then knock");
+      throw new Error(t("Compare the fingerprint first, and then go on."));
     },
   },
 
@@ -47,6 +60,15 @@ const dialogs = {
   park: { submit: (_, c) => tell(c.id, "park") },
   decline: { submit: end("decline") },
   remove: { submit: end("remove") },
+  delete: { submit: ({ number }, c) => tell(c.id, "delete", { number: +number }) },
+  files: {},
+
+  export: {
+    async submit(_, c) {
+      const messages = await get(`contacts/${encodeURIComponent(c.id)}/messages`);
+      saveFile("conversation.txt", words.transcript(c, messages));
+    },
+  },
 
   card: {
     async fill() {
@@ -67,7 +89,7 @@ const dialogs = {
       fields.name.value = c.name;
       fields.verified.checked = c.verified;
       const kept = words.seconds(c.expiry);
-      if (![...fields.seconds.options].some(o => +o.value === kept)) fields.seconds.add(new Option(`After ${words.span(kept)}`, kept));
+      if (![...fields.seconds.options].some(o => +o.value === kept)) fields.seconds.add(new Option(t("After {time}", { time: words.span(kept) }), kept));
       fields.seconds.value = kept;
       put($("#safety-number"), c.safetyNumber ?? "");
       $("#safety").hidden = !c.safetyNumber;
@@ -100,29 +122,14 @@ const dialogs = {
     fill() {
       const { level } = model.setup;
       const { roundsUsed, knocksUsed, network, edition } = model.state.status;
-      put($("#privacy-headline"), level.headline);
-      put($("#privacy-claim"), `${level.talking} ${level.knocking}`);
+      put($("#privacy-headline"), fromProgram(level.headline));
+      put($("#privacy-claim"), fromProgram(`${level.talking} ${level.knocking}`));
       $("#privacy-claim").className = level.weak ? "caution" : "";
-      put($("#privacy-meaning"), level.meaning);
-      put($("#privacy-network"), `This network's fingerprint is ${network} (edition ${edition}). Compare it with the one that its operators publish.`);
-      put($("#privacy-used"), `So far you have used ${words.counted(roundsUsed, "round")} and ${words.counted(knocksUsed, "knock")}.`);
-    },
-  },
-
-  settings: {
-    fill(fields) {
-      const { lines, freeLines, err } = model.state.status;
-      put($("#why-offline"), err ? `Why there is no connection: ${err}` : "");
-      fields.lines.value = lines;
-      put($("#lines-used"), `${lines - freeLines} of ${lines} in use.`);
-    },
-    submit: ({ lines }) => post("lines", { lines: +lines }),
-  },
-
-  wipe: {
-    async submit() {
-      await post("wipe");
-      forget();
+      put($("#privacy-meaning"), fromProgram(level.meaning));
+      put($("#privacy-network"), t("This network's fingerprint is {network} (edition {edition}). Compare it with the one that its operators publish.", { network, edition }));
+      const rounds = t("{n} round|{n} rounds", { n: roundsUsed });
+      const knocks = t("{n} knock|{n} knocks", { n: knocksUsed });
+      put($("#privacy-used"), t("So far you have used {rounds} and {knocks}.", { rounds, knocks }));
     },
   },
 };
@@ -143,7 +150,7 @@ export async function openDialog(name, values = {}) {
     complain(form, error.message);
   }
   dialog.showModal();
-  if (Object.keys(values).length) $(".primary", form).focus();
+  if (values.card) $(".primary", form).focus();
 }
 
 for (const [name, { submit }] of Object.entries(dialogs)) {
@@ -151,32 +158,32 @@ for (const [name, { submit }] of Object.entries(dialogs)) {
   const form = $("form", dialog);
   $("h2", dialog).id ||= `${name}-title`;
   dialog.setAttribute("aria-labelledby", $("h2", dialog).id);
+  dialog.addEventListener("close", () => dialog.open || form.reset()); // a passphrase must not stay in its field
   const closer = clone("#closer");
   closer.addEventListener("click", () => dialog.close());
   // A dialog that only asks starts on Close, so that a stray Enter does no harm.
   if ($("label", form)) form.append(closer);
   else form.prepend(closer);
   onSubmit(form, async values => {
-    await submit?.(values, subject);
+    const outcome = await submit?.(values, subject);
     dialog.close();
-    form.reset();
+    if (outcome?.next) await openDialog(outcome.next);
   });
 }
-
-for (const note of $$(".parking")) put(note, words.parking);
 
 async function copy(button) {
   const source = $(`#${button.dataset.copy}`);
   getSelection().selectAllChildren(source);
-  const result = await navigator.clipboard.writeText(source.textContent).then(() => "Copied", () => "Press Ctrl C to copy");
-  button.dataset.label ??= button.textContent;
-  put(button, result);
+  const result = await navigator.clipboard.writeText(source.textContent).then(() => t("Copied"), () => t("Press Ctrl C to copy"));
+  button.label ??= button.firstChild; // the node itself, which a change of language updates
+  button.replaceChildren(result);
   announce(result);
-  setTimeout(() => put(button, button.dataset.label), 2000);
+  setTimeout(() => button.replaceChildren(button.label), 2000);
 }
 
 document.addEventListener("click", event => {
   const button = event.target.closest("button");
-  if (button?.dataset.open) openDialog(button.dataset.open);
+  const { open, ...values } = button?.dataset ?? {};
+  if (open) openDialog(open, values);
   if (button?.dataset.copy) copy(button);
 });

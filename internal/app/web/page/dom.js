@@ -6,7 +6,31 @@ export const $$ = (selector, within = document) => [...within.querySelectorAll(s
 // put leaves unchanged text alone, so that a selection survives and a screen
 // reader does not repeat itself.
 export function put(element, text) {
-  if (element.textContent !== String(text)) element.textContent = text;
+  if (element.textContent === String(text)) return;
+  element.textContent = text;
+  element.dataset.filled = "";
+}
+
+// emptyLists removes every child that reconcile has made.
+export function emptyLists() {
+  for (const child of $$("[data-key]")) child.remove();
+}
+
+// emptyPage removes everything that came from the store or was typed.
+export function emptyPage() {
+  $("dialog[open]")?.close();
+  emptyLists();
+  for (const element of $$("[data-filled], #announcer, select[name=other]")) element.replaceChildren();
+  for (const form of $$("form")) form.reset();
+  $("#search").value = "";
+  $("#qr").removeAttribute("src");
+}
+
+// saveFile hands bytes or a text to the browser as a download.
+export function saveFile(name, content) {
+  const href = URL.createObjectURL(new Blob([content], { type: "application/octet-stream" }));
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
 export const clone = template => $(template).content.firstElementChild.cloneNode(true);

@@ -1,16 +1,26 @@
 // The list of conversations, with a desk's inbox above it.
 
 import { $, $$, clone, paintAvatar, put, reconcile } from "./dom.js";
-import { model, select } from "./model.js";
+import { t } from "./language.js";
+import { model, search, select } from "./model.js";
 import * as words from "./words.js";
 
-const search = $("#search");
+const searchField = $("#search");
+const filter = $("#filter");
 const latest = c => Date.parse(c.last?.at ?? c.added);
+const found = c => (model.query ? model.state.found[c.id] : undefined);
+
+// passesFilter applies a desk's choice of whose conversations to show.
+function passesFilter(c) {
+  if (filter.hidden) return true;
+  return { all: true, mine: c.assignee === model.setup.journalist, unassigned: !c.assignee }[filter.elements.show.value];
+}
 
 export function drawList() {
-  const query = search.value.trim().toLowerCase();
+  const query = model.query.toLowerCase();
+  filter.hidden = !model.state.journalists.some(j => !j.revoked);
   const shown = model.state.contacts
-    .filter(c => `${c.name}\n${words.preview(c)}`.toLowerCase().includes(query))
+    .filter(c => passesFilter(c) && (c.name.toLowerCase().includes(query) || found(c)))
     .sort((a, b) => latest(b) - latest(a));
   const requests = shown.filter(c => c.state === "request");
   const others = shown.filter(c => c.state !== "request");
@@ -19,11 +29,11 @@ export function drawList() {
   for (const [list, contacts] of [[$("#inbox"), requests], [$("#contacts"), others]]) {
     reconcile(list, contacts, c => c.id, () => clone("#row"), (row, c) => drawRow(row, c, c === stop));
   }
-  put($("#inbox-title"), `Inbox · ${words.counted(requests.length, "knock")}`);
+  put($("#inbox-title"), t("Inbox · {n} request|Inbox · {n} requests", { n: requests.length }));
   $("#inbox-head").hidden = $("#inbox").hidden = !requests.length;
-  $("#clear-button").hidden = requests.length < 5 || !!query;
+  $("#clear-button").hidden = requests.length < 5 || shown.length < model.state.contacts.length;
   $("#contacts-title").hidden = !requests.length || !others.length;
-  put($("#none"), shown.length ? "" : query ? "Nothing matches." : "No conversations yet.");
+  put($("#none"), shown.length ? "" : model.state.contacts.length ? t("Nothing matches.") : t("No conversations yet."));
 }
 
 function drawRow(row, c, isStop) {
@@ -34,12 +44,14 @@ function drawRow(row, c, isStop) {
   paintAvatar($(".avatar", row), c);
   put($("b", row), c.name);
   put($("time", row), words.when(latest(c)));
-  put($(".preview", row), words.preview(c));
+  put($(".preview", row), found(c) ?? words.preview(c, c.id !== model.open && model.drafts.get(c.id), model.setup.journalist));
+  put($(".assignee", row), c.assignee ?? "");
   put($(".badge span", row), c.unread);
   $(".badge", row).hidden = !c.unread;
 }
 
-search.addEventListener("input", drawList);
+searchField.addEventListener("input", () => search(searchField.value.trim()));
+filter.addEventListener("change", drawList);
 
 $("#lists").addEventListener("click", event => {
   const row = event.target.closest("li");
@@ -47,7 +59,7 @@ $("#lists").addEventListener("click", event => {
 });
 
 $("nav").addEventListener("keydown", event => {
-  const stops = [search, ...$$(".contact")];
+  const stops = [searchField, ...$$(".contact")];
   const at = stops.indexOf(event.target);
   const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
   if (at >= 0 && step) {

@@ -1,20 +1,27 @@
 // What the server has told us, in memory only, and the calls that change it.
 // api.go lists the endpoints.
 
+import { fromProgram } from "./language.js";
 import { stopped } from "./words.js";
 
 export const model = {
   setup: null, // from api/setup
-  state: null, // from api/state, while the store is open
+  state: null, // from api/state, while the store is open and unlocked
+  drafts: new Map(), // by conversation
   open: "", // the conversation on show
   loaded: "", // the conversation that state.messages belongs to
+  query: "", // what the user is searching for
   gone: false, // the server has failed us once, so the page has stopped for good
-  wiped: false,
+  ended: "", // "wiped" or "revoked", if that is why it stopped
 };
+
+const revokedStatus = 401;
+const lockedStatus = 423;
 
 let draw = () => {};
 let proof; // the server's, which we never send
 let watching = new AbortController();
+let seen = ""; // the version of the state that we have, unless we have asked for another
 
 export const current = () => model.state?.contacts.find(c => c.id === model.open);
 
@@ -26,9 +33,15 @@ function stop() {
   queueMicrotask(draw);
 }
 
-// forget follows a wipe, here or elsewhere.
-export function forget() {
-  Object.assign(model, { wiped: true, setup: null, state: null });
+// forget drops everything that came from the store.
+function forget() {
+  Object.assign(model, { state: null, drafts: new Map(), open: "", loaded: "", query: "" });
+}
+
+// end follows a wipe or a revocation, here or elsewhere.
+export function end(reason) {
+  forget();
+  model.ended = reason;
   stop();
 }
 
@@ -37,17 +50,29 @@ async function call(path, options) {
   proof ??= response?.headers.get("Proof");
   const answer = proof && response?.headers.get("Proof") === proof && (await response.json().catch(() => null));
   if (!answer && !options?.signal?.aborted) stop();
-  if (!answer || model.gone) throw new Error(stopped);
-  if (!response.ok) throw Object.assign(new Error(answer.error), { status: response.status });
+  if (!answer || model.gone) throw new Error(stopped(model.setup));
+  if (response.status === revokedStatus) end("revoked");
+  if (!response.ok) throw Object.assign(new Error(fromProgram(answer.error)), { status: response.status });
   return answer;
 }
 
 export const get = path => call(path);
 
-export async function post(path, body = {}) {
+// send makes a call that changes nothing that the page shows.
+export async function send(path, body = {}) {
   await call("alive"); // the port may have changed hands since the last answer
-  const answer = await call(path, { method: "POST", body: JSON.stringify(body) });
+  return call(path, { method: "POST", body: JSON.stringify(body) });
+}
+
+// reload asks for the state at once, without waiting for a change.
+function reload() {
+  seen = "";
   watching.abort();
+}
+
+export async function post(path, body) {
+  const answer = await send(path, body);
+  reload();
   return answer;
 }
 
@@ -56,19 +81,68 @@ export const tell = (id, verb, body) => post(`contacts/${encodeURIComponent(id)}
 // select shows a conversation, or with no id the ways to start one.
 export function select(id = "") {
   model.open = id;
-  watching.abort();
+  reload();
   draw();
+}
+
+export function search(query) {
+  model.query = query;
+  reload();
+  draw();
+}
+
+export function prefer(changes) {
+  Object.assign(model.setup.preferences, changes);
+  draw();
+  return post("preferences", model.setup.preferences);
+}
+
+// unsaved holds the conversations whose drafts the server does not have yet.
+const unsaved = new Set();
+const draftGap = 400; // milliseconds between two saves, which also hides the rhythm of typing
+let saving = false;
+
+// keepDraft has the server hold a draft, so that a reload does not lose it.
+export async function keepDraft(id, text) {
+  model.drafts.set(id, text);
+  unsaved.add(id);
+  if (saving) return;
+
+  saving = true;
+  for (const next of unsaved) {
+    unsaved.delete(next);
+    // If this fails, the text is still in its field.
+    if (model.drafts.has(next)) await send(`drafts/${encodeURIComponent(next)}`, { text: model.drafts.get(next) }).catch(() => {});
+    await new Promise(resume => setTimeout(resume, draftGap));
+  }
+  saving = false;
 }
 
 async function refresh(signal) {
   if (!model.state || model.state.status.noise !== model.setup.noise) {
     model.setup = await call("setup", { signal });
-    if (!model.setup.open) return;
+    if (!model.setup.open) return forget();
+  }
+  if (!model.state) {
+    model.drafts = new Map(Object.entries(await call("drafts", { signal })));
+    model.open ||= [...model.drafts.keys()][0] ?? "";
+    seen = "";
   }
   const open = model.open;
-  const seen = model.loaded === open ? model.state?.version ?? "" : "";
-  model.state = await call("state?" + new URLSearchParams({ open, seen }), { signal });
+  const state = await call("state?" + new URLSearchParams({ open, find: model.query, seen }), { signal });
+  signal.throwIfAborted();
+  model.state = state;
   model.loaded = open;
+  seen = state.version;
+}
+
+// learnWhyLocked tells a locked page from a wiped store and from a server that is stopping.
+async function learnWhyLocked() {
+  const setup = await call("setup").catch(() => null);
+  if (setup && !setup.exists) return end("wiped");
+  if (!setup?.running) return stop();
+  model.setup = setup;
+  forget();
 }
 
 // watch calls onChange whenever the model may have changed, until the page stops.
@@ -81,7 +155,8 @@ export async function watch(onChange) {
       await refresh(signal);
     } catch (error) {
       if (signal.aborted) continue;
-      return error.status === 423 ? forget() : stop();
+      if (error.status !== lockedStatus) return stop();
+      await learnWhyLocked();
     }
     queueMicrotask(draw); // so that a fault in drawing does not end the loop
     if (!model.state && !signal.aborted) {

@@ -1,14 +1,17 @@
 // The open conversation: how far it has come, its messages, and the composer.
 
-import { $, clone, complain, onSubmit, paintAvatar, put, reconcile } from "./dom.js";
-import { current, model, tell } from "./model.js";
+import { $, $$, clone, complain, onSubmit, paintAvatar, put, reconcile } from "./dom.js";
+import { t } from "./language.js";
+import { current, keepDraft, model, tell } from "./model.js";
 import * as words from "./words.js";
 
 const composer = $("#composer");
 const field = $("textarea", composer);
-const drafts = new Map();
+const assignee = $("#assignee");
 let shown = ""; // the conversation that the composer's text is for
 let marking = false;
+let looked = false; // the user has opened or touched the conversation since it was last drawn
+let revealed = ""; // the conversation and search whose match has been scrolled to
 
 export function drawThread() {
   const c = current();
@@ -22,37 +25,69 @@ export function drawThread() {
   put($("#name"), c.name);
   put($("#presence"), [
     words.presence(c),
-    c.verified && "Verified",
-    c.expiry && `Disappears after ${words.span(words.seconds(c.expiry))}`,
+    c.verified && t("Verified"),
+    c.expiry && t("Disappears after {time}", { time: words.span(words.seconds(c.expiry)) }),
   ].filter(Boolean).join(" · "));
+  drawAssignment(c);
   drawStage(c);
   const moving = c.present && !c.parked && !model.gone && ["connected", "slow"].includes(status.state);
   reconcile($("#messages"), messages, m => m.number, () => clone("#bubble"),
     (item, m, i) => drawBubble(item, m, messages[i - 1], c, moving));
 
-  const notice = words.notice(c, status, messages.some(m => ["queued", "sending"].includes(m.state)));
+  const notice = words.notice(c, status, messages.some(words.unfinished));
   put($("#notice-text"), notice);
   $("#notice").hidden = !notice;
   $("#dismiss").hidden = !c.dismissible;
-  const accepted = composer.hidden && c.state === "active";
+  const wasHidden = composer.hidden;
   composer.hidden = c.state === "request" || c.state === "expired";
   $("#resume").hidden = !c.parked || composer.hidden;
 
-  if (arrived || accepted) {
+  if (arrived || (wasHidden && !composer.hidden)) {
     fit();
     $("#scroll").scrollTop = c.last ? 0 : -$("#scroll").scrollHeight;
     (composer.hidden ? $("#name") : field).focus();
   }
-  if (c.unread && messages.length && !document.hidden && !marking) {
-    marking = true;
-    tell(c.id, "read", { number: messages.at(-1).number }).catch(() => {}).finally(() => (marking = false));
-  }
+  drawCost();
+  revealMatch();
+  markRead(c);
+}
+
+// markRead waits for a journalist to act, because a request that followed each arriving message
+// would show the message's round to whoever watches their tunnel.
+function markRead(c) {
+  if (model.loaded !== c.id) return;
+  const attentive = model.setup.journalist ? looked : !document.hidden;
+  const newest = model.state.messages.at(-1);
+  looked = false;
+  if (!c.unread || !newest || !attentive || marking) return;
+  marking = true;
+  tell(c.id, "read", { number: newest.number }).catch(() => {}).finally(() => (marking = false));
+}
+
+// revealMatch scrolls once to the newest message that a search found.
+function revealMatch() {
+  const match = $$("#messages .match").at(-1);
+  const key = match ? `${shown} ${model.query}` : "";
+  if (key !== revealed) match?.scrollIntoView({ block: "center" });
+  revealed = key;
+}
+
+function drawAssignment(c) {
+  const names = model.state.journalists.filter(j => !j.revoked).map(j => j.name);
+  $("#assignment").hidden = !names.length;
+  reconcile(assignee, ["", ...names], name => name, () => new Option(), (option, name) => {
+    option.value = name;
+    put(option, name || t("Nobody"));
+  });
+  if (assignee.value !== (c.assignee ?? "")) assignee.value = c.assignee ?? "";
+  const writing = (model.loaded === c.id && model.state.writing) || [];
+  put($("#writing"), writing.length ? t("{names} has a draft here|{names} have drafts here", { names: writing.join(", "), n: writing.length }) : "");
 }
 
 function switchTo(id) {
-  drafts.set(shown, field.value);
   shown = id;
-  field.value = drafts.get(id) ?? "";
+  looked = true;
+  field.value = model.drafts.get(id) ?? "";
   $("#messages").replaceChildren();
   $("#request").reset();
   complain($("#request"), "");
@@ -60,7 +95,7 @@ function switchTo(id) {
 }
 
 function drawStage(c) {
-  const [title, text] = words.stage(c);
+  const [title, text] = words.stage(c, model.state.status);
   $("#stage").hidden = !title;
   put($("#stage-title"), title);
   put($("#stage-text"), text);
@@ -76,26 +111,47 @@ function drawStage(c) {
 function drawBubble(item, m, before, c, moving) {
   item.className = `${m.mine ? "mine" : "theirs"} ${m.state}`;
   put($(".day", item), before && words.day(before.at) === words.day(m.at) ? "" : words.day(m.at));
-  put($(".who", item), m.mine ? "You:" : `${c.name}:`);
+  item.classList.toggle("match", !!model.query && m.text.toLowerCase().includes(model.query.toLowerCase()));
+  put($(".who", item), m.mine ? words.author(m, model.setup.journalist) : c.name);
+  $(".who", item).classList.toggle("unseen", !m.mine || !model.state.journalists.length);
+  $("button", item).dataset.number = m.number;
+  $("button", item).hidden = words.unfinished(m);
   put($(".text", item), m.text);
   put($(".meta span", item), words.progress(m, moving));
-  $("use", item).setAttribute("href", { delivered: "#i-check", failed: "#i-close" }[m.state] ?? "#i-clock");
+  $(".meta use", item).setAttribute("href", { delivered: "#i-check", failed: "#i-close" }[m.state] ?? "#i-clock");
   Object.assign($("progress", item), { hidden: m.state !== "sending", max: m.total || 1, value: m.sent });
 }
 
-// fit grows the field with its text, and says what the text will cost.
+// fit grows the field with its text.
 function fit() {
   field.style.height = "auto";
   field.style.height = `${field.scrollHeight}px`;
+  drawCost();
+}
+
+function drawCost() {
   const { maxMessage, bytesPerRound } = model.setup;
   const size = new TextEncoder().encode(field.value).length;
   const time = words.span(Math.ceil(size / bytesPerRound) * words.seconds(model.state.period));
   const over = size - maxMessage;
-  put($("#cost"), over > 0 ? `Too long by ${words.counted(over, "byte")}. Send it in parts.` : size ? `About ${time} to send` : "");
+  const cost = size ? t("About {time} to send", { time }) : "";
+  put($("#cost"), over > 0 ? t("Too long by {n} byte. Send it in parts.|Too long by {n} bytes. Send it in parts.", { n: over }) : cost);
   $("#cost").classList.toggle("over", over > 0);
 }
 
-field.addEventListener("input", fit);
+field.addEventListener("input", () => {
+  fit();
+  keepDraft(shown, field.value);
+});
+
+for (const type of ["pointerdown", "keydown"]) {
+  $("#thread").addEventListener(type, () => {
+    looked = true;
+    if (current()) markRead(current());
+  });
+}
+
+assignee.addEventListener("change", () => tell(shown, "assign", { name: assignee.value }).catch(drawThread));
 
 field.addEventListener("keydown", event => {
   if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
@@ -108,7 +164,8 @@ onSubmit(composer, async () => {
   const [id, text] = [shown, field.value];
   if (!text.trim()) return;
   await tell(id, "send", { text });
-  drafts.delete(id);
+  const draft = model.drafts.get(id) ?? "";
+  if (draft.startsWith(text)) keepDraft(id, draft.slice(text.length));
   if (id !== shown) return;
   if (field.value.startsWith(text)) field.value = field.value.slice(text.length);
   fit();

@@ -1,142 +1,185 @@
-// Plain words for every state. These are pure functions of what the server says.
+// Plain words for every state. These are pure functions of what the server says, and of the language.
+
+import { amount, fromProgram, locale, t } from "./language.js";
 
 export const seconds = duration => duration / 1e9; // Go counts nanoseconds
 
-export const counted = (n, unit) => `${n.toLocaleString("en")} ${unit}${n === 1 ? "" : "s"}`;
-
 export function span(s) {
   for (const [unit, size] of [["week", 604800], ["day", 86400], ["hour", 3600], ["minute", 60]]) {
-    if (s >= 1.5 * size || s === size) return counted(Math.round(s / size), unit);
+    if (s >= 1.5 * size || s === size) return amount(Math.round(s / size), unit);
   }
-  return counted(Math.max(1, Math.round(s)), "second");
+  return amount(Math.max(1, Math.round(s)), "second");
 }
 
-const times = new Intl.DateTimeFormat([], { hour: "numeric", minute: "2-digit" });
-const dates = new Intl.DateTimeFormat([], { month: "short", day: "numeric" });
-const sameDay = (a, b) => new Date(a).toDateString() === new Date(b).toDateString();
-export const clock = at => times.format(new Date(at));
-export const day = at => (sameDay(at, Date.now()) ? "Today" : dates.format(new Date(at)));
-export const when = at => (sameDay(at, Date.now()) ? clock(at) : day(at));
+// formatter keeps its Intl.DateTimeFormat for each locale, because making one is slow.
+function formatter(options) {
+  const kept = {};
+  return at => (kept[locale] ??= new Intl.DateTimeFormat(locale, options)).format(new Date(at));
+}
 
-export const parking =
-  "What parking shows: the network sees no change, but the person you park sees you fall silent, and when. " +
-  "If they compare notes with someone else you talk to, or watch the network, that moment may tell them who took their place. " +
-  "So do not park in answer to someone coming or going.";
+const isToday = at => new Date(at).toDateString() === new Date().toDateString();
+export const clock = formatter({ hour: "numeric", minute: "2-digit" });
+export const date = formatter({ month: "short", day: "numeric" });
+export const day = at => (isToday(at) ? t("Today") : date(at));
+export const when = at => (isToday(at) ? clock(at) : date(at));
 
-export const connection = {
-  connecting: "Connecting…",
-  connected: "Connected",
-  slow: "A round is late",
-  stalled: "Rounds have stopped",
-  offline: "Offline",
-};
+export const connection = state => ({
+  connecting: t("Connecting…"),
+  connected: t("Connected"),
+  slow: t("A round is late"),
+  stalled: t("Rounds have stopped"),
+  offline: t("Offline"),
+})[state];
 
-export const transport = { datagrams: "over UDP", tls: "over TLS" };
+export const transport = name => ({ datagrams: t("over UDP"), tls: t("over TLS") })[name] ?? "";
 
-const troubles = {
-  offline: "You are offline: the network cannot be reached. Your messages wait here, and go out when it is back.",
-  stalled: "Rounds have stopped, because some of the network's servers are down. It waits for them rather than run with less privacy. Nothing is lost.",
-};
+const trouble = state => ({
+  offline: t("You are offline: the network cannot be reached. Your messages wait here, and go out when it is back."),
+  stalled: t("Rounds have stopped, because some of the network's servers are down. It waits for them rather than run with less privacy. Nothing is lost."),
+})[state];
 
-const lostRounds = {
-  "aborted": "The last round was called off for everyone. Nothing is lost: your messages go in the next one.",
-  "not included": "The last round went ahead without you. Nothing is lost: your messages go in the next one.",
-  "missed": "You missed the last round. Nothing is lost: your messages go in the next one.",
-  "expired": "The network did not say how the last round ended. Anything unconfirmed is sent again.",
-  "garbled": "A server damaged the last round's reply. Anything unconfirmed is sent again.",
-};
+const lostRound = outcome => ({
+  "aborted": t("The last round was called off for everyone. Nothing is lost: your messages go in the next one."),
+  "not included": t("The last round went ahead without you. Nothing is lost: your messages go in the next one."),
+  "missed": t("You missed the last round. Nothing is lost: your messages go in the next one."),
+  "expired": t("The network did not say how the last round ended. Anything unconfirmed is sent again."),
+  "garbled": t("A server damaged the last round's reply. Anything unconfirmed is sent again."),
+})[outcome];
 
 // hidesNothing is true of a toy network, whose cover would not last a day.
 export const hidesNothing = (level, state) => level.rounds * seconds(state.period) < 86400;
 
-export const stopped =
-  "deaddrop has stopped, or this page has lost it. Close this tab, and do not reload it: another program may answer in its place. " +
-  "Start deaddrop again if need be, and paste the address that it prints into a new tab.";
+export const stopped = setup => (setup?.journalist
+  ? t("This page has lost the desk. Check that your tunnel to it is open, and only then reload. The desk keeps your drafts unless it has restarted.")
+  : t("deaddrop has stopped, or this page has lost it. Close this tab, and do not reload it: another program may answer in its place. Start deaddrop again if need be, and paste the address that it prints into a new tab."));
+
+export const ending = reason => ({
+  wiped: [t("Everything has been wiped"), t("Close this tab. To start afresh, paste the address that deaddrop printed into a new one.")],
+  revoked: [t("Your access has been revoked"), t("This address no longer opens the desk. Your earlier answers stay there. If this is a mistake, ask the person who runs the desk for a new address.")],
+})[reason];
 
 // banners lists what is wrong, the worst first.
-export function banners({ gone, wiped, setup, state }) {
-  if (wiped) return ["Everything has been wiped. Close this tab. To start afresh, paste the address that deaddrop printed into a new one."];
-  if (gone) return [stopped];
+export function banners({ gone, ended, setup, state }) {
+  if (ended) return [];
+  if (gone) return [stopped(setup)];
   if (!state) return [];
   const { status } = state;
   return [
-    status.clockWrong && "This computer's clock is wrong, so it misses rounds. Set the date and time, and messages will move again.",
-    ...(status.warnings ?? []),
-    troubles[status.state],
-    hidesNothing(setup.level, state) && "This network hides nothing. Use it only to try things out.",
+    status.clockWrong && t("This computer's clock is wrong, so it misses rounds. Set the date and time, and messages will move again."),
+    ...(status.warnings ?? []).map(fromProgram),
+    trouble(status.state),
+    hidesNothing(setup.level, state) && t("This network hides nothing. Use it only to try things out."),
   ].filter(Boolean);
 }
 
 // lastRound is about a round that was lost, if the last one was.
-export const lastRound = status => (status.state === "connected" && lostRounds[status.lastOutcome]) || "";
-
-const states = {
-  invited: "Invitation not used yet",
-  joining: "Waiting to meet",
-  knocking: "Knocking…",
-  waiting: "Waiting for an answer",
-  request: "Wants to talk",
-  expired: "Expired",
-};
+export const lastRound = status => (status.state === "connected" && lostRound(status.lastOutcome)) || "";
 
 export function presence(c) {
-  if (c.state !== "active") return states[c.state];
-  if (c.parked) return "Parked";
-  if (c.present) return "Online";
-  return c.lastHeard ? `Last heard ${day(c.lastHeard).replace("Today", "today")}, ${clock(c.lastHeard)}` : "Not heard from yet";
+  if (c.state === "joining" && c.accepted) return c.parked ? t("Parked") : t("Accepted, and not heard from yet");
+  if (c.state !== "active") {
+    return {
+      invited: t("Invitation not used yet"),
+      joining: t("Waiting to meet"),
+      knocking: t("Knocking…"),
+      waiting: t("Waiting for an answer"),
+      request: t("Wants to talk"),
+      expired: t("Expired"),
+    }[c.state];
+  }
+  if (c.parked) return t("Parked");
+  if (c.present) return t("Online");
+  if (!c.lastHeard) return t("Not heard from yet");
+  const time = clock(c.lastHeard);
+  return isToday(c.lastHeard) ? t("Last heard today, {time}", { time }) : t("Last heard {date}, {time}", { date: date(c.lastHeard), time });
 }
 
-export function preview(c) {
-  if (c.dismissible) return "Needs your attention";
-  const last = c.last && (c.last.mine ? "You: " : "") + c.last.text.slice(0, 120);
+// author names the writer of one of our messages, as the given journalist sees it.
+export const author = (m, journalist) => ((m.by ?? "") === journalist ? t("You") : m.by ?? t("The desk's owner"));
+
+export function preview(c, draft, journalist) {
+  if (c.dismissible) return t("Needs your attention");
+  if (draft) return t("Draft: {text}", { text: draft.slice(0, 120) });
+  const last = c.last && (c.last.mine ? `${author(c.last, journalist)}: ` : "") + c.last.text.slice(0, 120);
   if (c.state !== "active" || !last) return presence(c);
-  return c.parked ? "Parked · " + last : last;
+  return c.parked ? `${t("Parked")} · ${last}` : last;
 }
 
-// stages explain each state before a conversation is under way.
-const stages = {
-  invited: ["Hand over this invitation", "In person is best: sending it by mail or chat shows that you two know each other. It works once, and you meet when you are both online."],
-  joining: ["Waiting to meet", "You meet when you are both online. If they are and nothing happens, the invitation may have been used already: ask for a new one."],
-  knocking: ["Knocking…", "Your knock goes out in a coming round, and looks like any other packet. You can write your message now."],
-  waiting: ["Your knock is out", "Someone at the desk has to accept it, which may take hours or days. Leave deaddrop running. What you write now goes out once they answer."],
-  request: ["Someone has knocked", "You know nothing about them yet. If you accept, they get a free line, and what they wrote arrives once you are both online."],
-};
-
-export function stage(c) {
-  if (c.state === "waiting" && c.problem) return ["Your knock may not have arrived", "If the desk does not answer, knock again."];
-  return stages[c.state] ?? ["", ""];
+// stage explains each state before a conversation is under way, with a title and a text.
+export function stage(c, status) {
+  switch (c.state) {
+    case "invited":
+      return [t("Hand over this invitation"), t("In person is best: sending it by mail or chat shows that you two know each other. It works once, and you meet when you are both online.")];
+    case "joining":
+      if (c.accepted) return [t("You have accepted"), t("You can write now. The desk delivers it when the source is next online, which may be days from now.")];
+      return [t("Waiting to meet"), t("You meet when you are both online. If they are and nothing happens, the invitation may have been used already: ask for a new one.")];
+    case "knocking":
+      return [t("Knocking…"), t("Your knock goes out in a coming round, and looks like any other packet. You can write your message now.")];
+    case "waiting":
+      if (c.problem) return [t("Your knock may not have arrived"), t("If the desk does not answer, knock again.")];
+      return [t("Your knock is out"), t("Someone at the desk has to accept it, which may take hours or days. Leave deaddrop running. What you write now goes out once they answer.")];
+    case "request":
+      return [t("Someone has knocked"), accepting(status)];
+  }
+  return ["", ""];
 }
+
+const accepting = ({ freeLines }) => (freeLines
+  ? t("Accepting gives them the last free line, so that you can answer.|Accepting gives them one of the {n} free lines, so that you can answer.", { n: freeLines })
+  : t("Every line is taken. If you accept, this conversation starts parked, and nothing comes or goes until you give it a line."));
+
+export const unfinished = m => ["queued", "sending"].includes(m.state);
 
 // notice says why messages are not moving, if they are not.
 export function notice(c, status, waiting) {
-  if (c.problem) return c.problem;
+  if (c.problem) return fromProgram(c.problem);
   if (c.state === "request" || c.state === "expired") return "";
-  if (c.parked) return "This conversation is parked: it has no line, so nothing comes or goes.";
+  if (c.parked) return t("This conversation is parked: it has no line, so nothing comes or goes.");
   if (!waiting) return "";
   if (lastRound(status) || c.state !== "active" || c.present || status.state !== "connected") return lastRound(status);
-  return "They are not online now. Both of you must be, so your message waits here. Leave deaddrop running.";
+  if (status.desk) return t("They are not online now. The desk delivers your message when they are.");
+  return t("They are not online now. Both of you must be, so your message waits here. Leave deaddrop running.");
 }
 
 // progress is the line under a message. moving says that both ends are online.
 export function progress(m, moving) {
-  const share = `${Math.floor((100 * m.sent) / (m.total || 1))}%`;
-  const left = m.left ? ` · about ${span(seconds(m.left))} left` : "";
-  if (m.state === "sending") return moving ? `Sending ${share}${left}` : `Waiting at ${share}`;
-  if (m.state === "queued") return moving ? `Queued${left}` : "Queued";
-  const expires = m.expires ? ` · disappears ${when(m.expires)}` : "";
-  if (m.state === "failed") return `${clock(m.at)}${expires} · Failed: it will not be delivered`;
-  return clock(m.at) + expires + (m.mine ? " · Delivered" : "");
+  const share = (Math.floor((100 * m.sent) / (m.total || 1)) / 100).toLocaleString(locale, { style: "percent" });
+  const left = moving && m.left > 0 && t("about {time} left", { time: span(seconds(m.left)) });
+  const lifetime = m.lifetime && t("kept for {time}", { time: span(seconds(m.lifetime)) });
+  const expires = m.expires ? t("disappears {when}", { when: when(m.expires) }) : lifetime;
+  const parts = {
+    queued: [t("Queued"), left, expires],
+    sending: [moving ? t("Sending {share}", { share }) : t("Waiting at {share}", { share }), left],
+    delivered: [clock(m.at), expires, m.mayBeMissing ? t("Delivered, but possibly missing since they restored a backup") : t("Delivered")],
+    failed: [clock(m.at), expires, t("Failed: it will not be delivered")],
+    received: [clock(m.at), expires],
+  }[m.state];
+  return parts.filter(Boolean).join(" · ");
+}
+
+// transcript is a conversation as plain text. It leaves out the times, because the times at which
+// a source was online can identify them. The bars keep a message from passing for a heading.
+export function transcript(c, messages) {
+  const entries = messages.map(m => {
+    const unsent = m.mine && m.state !== "delivered" ? ` (${t("not delivered")})` : "";
+    return `${m.at.slice(0, 10)}, ${m.mine ? m.by ?? t("You") : c.name}${unsent}\n| ${m.text.replaceAll("\n", "\n| ")}`;
+  });
+  return [t("Conversation with {name}", c), ...entries].join("\n\n") + "\n";
+}
+
+// arrived reports whether a contact has a new request or message since it was last seen.
+export function arrived(was, c) {
+  if (!was) return c.state === "request";
+  return !!c.last && !c.last.mine && c.last.number > (was.last?.number ?? 0) && c.unread > was.unread;
 }
 
 // news is what a screen reader should say of a change in one contact.
 export function news(was, c, isOpen) {
-  if (!was) return c.state === "request" ? "Someone has knocked." : "";
-  if (c.dismissible && !was.dismissible) return `${c.name}: ${c.problem}`;
-  if (c.last && !c.last.mine && c.last.number > (was.last?.number ?? 0)) {
-    return isOpen ? `${c.name}: ${c.last.text}` : `New message from ${c.name}.`;
-  }
+  if (!was) return c.state === "request" ? t("Someone has knocked") : "";
+  if (c.dismissible && !was.dismissible) return `${c.name}: ${fromProgram(c.problem)}`;
+  if (arrived(was, c)) return isOpen ? `${c.name}: ${c.last.text}` : t("New message from {name}.", c);
   if (c.last?.state === "delivered" && was.last?.number === c.last.number && was.last.state !== "delivered") {
-    return `Delivered to ${c.name}.`;
+    return t("Delivered to {name}.", c);
   }
   return was.state !== c.state ? `${c.name}: ${presence(c)}.` : "";
 }

@@ -1,0 +1,89 @@
+// The screens that come before the conversations: a first run, and unlocking.
+
+import { $, $$, complain, onSubmit, put } from "./dom.js";
+import { t } from "./language.js";
+import { get, model, post, send } from "./model.js";
+
+const create = $("#create");
+const fileField = create.elements.network;
+let chosen = null; // the fingerprints in the file that the user chose
+
+export function enterWelcome() {
+  const { given, desk, deskLines } = model.setup;
+  fileField.disabled = !!given;
+  $("#network-field").hidden = !!given;
+  create.elements.desk.value = desk;
+  create.elements.lines.value = deskLines;
+  $("#desk-fields").open = !!desk;
+  (given ? create.elements.passphrase : fileField).focus({ preventScroll: true });
+}
+
+export function drawWelcome() {
+  const preview = model.setup.given ?? chosen;
+  $("#fingerprints").hidden = !preview;
+  $("#first-desk").hidden = !preview?.desk;
+  put($("#first-desk-name"), preview?.desk ? t("Fingerprint of “{name}”", preview.desk) : "");
+  put($("#first-desk-print"), preview?.desk?.fingerprint ?? "");
+  put($("#first-network-print"), preview?.network ?? "");
+}
+
+export function drawLocked() {
+  const { running } = model.setup;
+  put($("#locked h1"), running ? t("Locked") : t("Welcome back"));
+  put($("#locked-text"), running
+    ? t("Messages still come and go, so the network sees no change. The keys stay in memory: if this computer may be seized, turn it off.")
+    : t("Nothing is sent or received until you unlock."));
+}
+
+fileField.addEventListener("change", async () => {
+  chosen = null;
+  complain(create, "");
+  drawWelcome();
+  const [file] = fileField.files;
+  try {
+    const preview = file && (await send("preview", { network: await file.text() }));
+    if (file === fileField.files[0]) chosen = preview;
+  } catch (error) {
+    complain(create, error.message);
+  }
+  drawWelcome();
+});
+
+export function requireSame(passphrase, again) {
+  if (passphrase !== again) throw new Error(t("The two passphrases differ."));
+}
+
+onSubmit(create, async ({ passphrase, again, desk, lines, network }) => {
+  requireSame(passphrase, again);
+  await post("create", { passphrase, desk, lines: +lines, network: await network?.text() });
+  create.reset();
+});
+
+onSubmit($("#unlock"), async ({ passphrase }) => {
+  $("#unlock input").select();
+  await post("unlock", { passphrase });
+  $("#unlock").reset();
+});
+
+// A suggestion fills only the first field, so that the user has to copy it once.
+for (const button of $$("[data-suggest]")) {
+  const { form } = button;
+  const shown = $(".suggestion", form);
+  button.addEventListener("click", async () => {
+    try {
+      const { passphrase } = await get("suggestion");
+      put($("code", shown), passphrase);
+      shown.hidden = false;
+      form.elements[button.dataset.suggest].value = passphrase;
+      form.elements.again.value = "";
+      form.elements.again.focus();
+      complain(form, "");
+    } catch (error) {
+      complain(form, error.message);
+    }
+  });
+  form.addEventListener("reset", () => {
+    put($("code", shown), "");
+    shown.hidden = true;
+  });
+}

@@ -1,0 +1,138 @@
+//go:build full || cluster
+
+package web
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/harborline/deaddrop/messenger"
+)
+
+func TestBrowserSearchesOldMessagesAndKeepsADraft(t *testing.T) {
+	_, network := newNetwork(t, "")
+	b := newTab(t, browser(t), serve(t, Config{Network: network, Passphrase: []byte(passphrase)}).URL())
+	b.invite("Jonas Berg")
+	b.invite("Maya Okafor")
+	b.say("The logs of the three FERRIES were signed at home.")
+	b.say("And a later message.")
+
+	b.fill("#search", "ferries")
+	b.sees(".preview", "FERRIES were signed")
+	b.until("document.querySelectorAll('.contact').length === 1 && document.querySelectorAll('.match').length === 1")
+	b.screen("search-old")
+
+	b.fill("#composer textarea", "Half a thought")
+	b.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes('Half a thought'))")
+	b.do(chromedp.Reload())
+	b.until("document.querySelector('#composer textarea').value === 'Half a thought'")
+
+	b.eval(`const dataTransfer = new DataTransfer();
+		dataTransfer.items.add(new File(["pixels"], "photo.png"));
+		document.querySelector("#scroll").dispatchEvent(new DragEvent("drop", {dataTransfer, bubbles: true, cancelable: true})); ""`)
+	b.sees("dialog", "Files cannot be sent")
+	b.screen("files")
+	b.finish("Got it")
+
+	b.open("details")
+	b.open("export")
+	b.screen("export")
+	if text := string(b.download("Save as a text file")); !strings.Contains(text, "You (not delivered)\n| And a later message.\n") {
+		t.Errorf("the export is:\n%s", text)
+	}
+}
+
+func TestBrowserStartsFromOneFile(t *testing.T) {
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "The Harbor Ledger"}})
+	status := server.open.Load().m.Status()
+	if status.Lines != DeskLines {
+		t.Errorf("a new desk has %d lines", status.Lines)
+	}
+	desk := newTab(t, chromium, server.URL())
+	desk.open("card")
+	card := desk.download("Save as a file")
+
+	source := newTab(t, chromium, serve(t, Config{}).URL())
+	source.choose("[name=network]", card[:len(card)-50])
+	source.sees("#create .error", "damaged or incomplete")
+	source.choose("[name=network]", card)
+	source.sees("#fingerprints", status.Fingerprint)
+	source.sees("#fingerprints", status.Network)
+
+	source.fill("#create [name=passphrase]", "password1234")
+	source.fill("#create [name=again]", "password1234")
+	source.speak("es")
+	source.press("Empezar")
+	source.sees("#create .error", "demasiado fácil de adivinar")
+	source.sees(".caveat", "hablante nativo")
+	source.speak("en")
+
+	source.press("Suggest a passphrase")
+	source.sees(".suggestion", "Write these words down")
+	source.screen("first-run")
+	source.fill("#create [name=again]", source.eval("document.querySelector('#create code').textContent"))
+	source.press("Start")
+	source.sees("#offers", "Write to The Harbor Ledger")
+}
+
+func TestBrowserLocksBacksUpAndRestores(t *testing.T) {
+	const next = "harbour otter violin mustard"
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	b := newTab(t, chromium, serve(t, Config{Network: network, Passphrase: []byte(passphrase)}).URL())
+	b.invite("Maya Okafor")
+	b.say("Hello, Maya")
+
+	b.open("settings")
+	b.open("passphrase")
+	b.fill("#passphrase [name=passphrase]", passphrase)
+	b.fill("#passphrase [name=next]", next)
+	b.fill("#passphrase [name=again]", next)
+	b.screen("passphrase")
+	b.press("Change it")
+	b.sees("dialog", "The passphrase is changed")
+	b.screen("changed")
+	b.finish("Got it")
+
+	b.fill("#composer textarea", "A draft for Maya")
+	b.work("[data-lock]", "")
+	b.sees("#locked", "Messages still come and go")
+	b.until(`!/Maya|DEADDROP-INVITE/.test(document.body.outerHTML) && [...document.querySelectorAll("textarea, [type=password]")].every(e => !e.value)`)
+	b.screen("locked")
+	b.fill("#unlock input", passphrase)
+	b.press("Unlock")
+	b.sees("#unlock .error", "passphrase is wrong")
+	b.fill("#unlock input", next)
+	b.press("Unlock")
+
+	b.open("settings")
+	b.open("backup")
+	b.fill("#backup input", next)
+	b.screen("backup")
+	backup := b.download("Save the backup")
+
+	b = newTab(t, chromium, serve(t, Config{}).URL())
+	b.open("restore")
+	for _, try := range []struct {
+		file                []byte
+		passphrase, message string
+	}{
+		{backup[:1000], next, "damaged or incomplete"},
+		{backup, passphrase, "wrong for this backup"},
+	} {
+		b.choose("#restore [type=file]", try.file)
+		b.fill("#restore [type=password]", try.passphrase)
+		b.press("Restore")
+		b.sees("#restore .error", try.message)
+	}
+	b.screen("restore")
+	b.fill("#restore [type=password]", next)
+	b.finish("Restore")
+	b.sees(".preview", "Invitation not used yet")
+	b.press("Maya Okafor")
+	b.sees(".mine .text", "Hello, Maya")
+}

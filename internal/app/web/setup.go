@@ -1,0 +1,179 @@
+package web
+
+// What the page needs before it shows conversations: a first run, a restore, and its settings.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+	"github.com/harborline/deaddrop/internal/protocol/privacy"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+// A setup is what the page needs to start.
+type setup struct {
+	Exists  bool `json:"exists"`
+	Running bool `json:"running"` // the lines run, though the page may be locked
+	Open    bool `json:"open"`    // this user may see the conversations
+
+	Journalist  string      `json:"journalist"` // empty for the owner
+	Preferences preferences `json:"preferences"`
+
+	// These are for a first run. Given is set if the command line named a file.
+	Given     *preview `json:"given"`
+	Desk      string   `json:"desk"`
+	DeskLines int      `json:"deskLines"`
+
+	MaxLines      int `json:"maxLines"`
+	MaxMessage    int `json:"maxMessage"`
+	BytesPerRound int `json:"bytesPerRound"`
+
+	// These are set only if Open is, because the network's configuration is in the store.
+	Noise int           `json:"noise"` // the noise that Level was computed for
+	Level privacy.Level `json:"level"`
+	Cards []offer       `json:"cards"`
+}
+
+// preferences are one user's choices. They are kept in memory, so that they survive a reload
+// and the browser stores nothing.
+type preferences struct {
+	Language string `json:"language"` // empty for the browser's own
+	Notify   bool   `json:"notify"`
+}
+
+type offer struct {
+	Name        string `json:"name"`
+	Fingerprint string `json:"fingerprint"`
+	Card        string `json:"card"`
+}
+
+func (s *Server) setup(r Request) (_ any, err error) {
+	s.mu.Lock() // so as not to report a store that is half opened or half wiped
+	open := s.open.Load()
+	exists := messenger.Exists(s.cfg.Dir)
+	cards := slices.Clone(s.cards)
+	s.mu.Unlock()
+
+	o := s.cfg.Options
+	out := setup{
+		Exists: exists, Running: open != nil, Open: open != nil && open.access(r.journalist).Err() == nil,
+		Journalist: r.journalist, Cards: []offer{},
+		MaxLines: messenger.MaxLines, MaxMessage: messenger.MaxMessage, BytesPerRound: convo.PieceSize,
+	}
+	if chosen, ok := s.preferences.Load(r.journalist); ok {
+		out.Preferences = chosen.(preferences)
+	}
+	if !exists {
+		out.Desk = o.Desk
+		out.DeskLines = cmp.Or(o.Lines, DeskLines)
+		if given, err := s.preview(s.givenFile()); err == nil {
+			out.Given = &given
+		}
+	}
+	if !out.Open {
+		return out, nil
+	}
+
+	for _, text := range cards {
+		// A bad card is offered too, so that knocking says what is wrong with it.
+		card := messenger.BareCard(text)
+		claim, _ := open.m.Inspect(card)
+		out.Cards = append(out.Cards, offer{claim.Name, claim.Fingerprint, card})
+	}
+	out.Noise = open.m.Status().Noise
+	out.Level, err = privacy.Describe(out.Noise, open.m.Network().Period())
+	return out, err
+}
+
+func (s *Server) setPreferences(r Request) (any, error) {
+	const longestTag = 35
+	s.preferences.Store(r.journalist, preferences{r.Language[:min(len(r.Language), longestTag)], r.Notify})
+	return nil, nil
+}
+
+// givenFile is the file for a first run that the command line named, if it named one.
+func (s *Server) givenFile() string {
+	if s.cfg.Options.Network == nil && len(s.cfg.Cards) > 0 {
+		return s.cfg.Cards[0]
+	}
+	return string(s.cfg.Options.Network)
+}
+
+// A preview has the fingerprints in a first run's file, for the user to check.
+type preview struct {
+	Network string           `json:"network"`
+	Desk    *messenger.Claim `json:"desk"` // nil unless the file is a card file
+
+	configuration []byte
+}
+
+// preview reads a card file or a network's configuration.
+func (s *Server) preview(file string) (p preview, err error) {
+	p.configuration = []byte(file)
+	if strings.HasPrefix(strings.ToUpper(strings.TrimSpace(file)), "DEADDROP-") {
+		p.Desk = new(messenger.Claim)
+		*p.Desk, p.configuration, err = messenger.ReadCardFile(file)
+		if err != nil {
+			return preview{}, err
+		}
+	}
+
+	n, err := client.ParseNetwork(p.configuration)
+	if err != nil {
+		return preview{}, fmt.Errorf("this file is neither a newsroom's card nor a network's configuration: %w", err)
+	}
+	p.Network = n.Fingerprint()
+	if wanted := s.cfg.Options.Fingerprint; wanted != "" {
+		err = n.Require(wanted)
+	}
+	return p, err
+}
+
+func (s *Server) create(r Request) (any, error) {
+	o := s.cfg.Options
+	o.Desk = strings.TrimSpace(r.Desk)
+	if o.Desk != "" {
+		o.Lines = r.Lines
+	}
+	if err := s.createStore([]byte(r.Passphrase), o, cmp.Or(r.Network, s.givenFile())); err != nil {
+		return nil, err
+	}
+	return nil, s.unlock([]byte(r.Passphrase))
+}
+
+// createStore makes a store for the network in a first run's file, and offers the file's card.
+func (s *Server) createStore(passphrase []byte, o messenger.Options, file string) error {
+	if file == "" {
+		return errors.New("choose the newsroom's card, or the network's configuration")
+	}
+	p, err := s.preview(file)
+	if err != nil {
+		return err
+	}
+	o.Network = p.configuration
+	if o.Desk != "" {
+		o.Lines = cmp.Or(o.Lines, DeskLines)
+	}
+	if err := messenger.Create(s.cfg.Dir, passphrase, o); err != nil {
+		return err
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p.Desk != nil && !slices.Contains(s.cards, file) {
+		s.cards = append(s.cards, file)
+	}
+	return nil
+}
+
+func (s *Server) restore(r Request) (any, error) {
+	if err := messenger.Restore(s.cfg.Dir, []byte(r.Passphrase), r.Backup); err != nil {
+		return nil, err
+	}
+	return nil, s.unlock([]byte(r.Passphrase))
+}
