@@ -1,6 +1,7 @@
 package appcmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,15 +16,16 @@ import (
 
 // newStoreFlags are the settings that a store is made with.
 type newStoreFlags struct {
-	Network     string  `placeholder:"FILE" help:"The network's signed configuration. A new store needs it, and one that exists adopts it if it is newer."`
+	Network     string  `placeholder:"FILE" help:"The network's signed configuration. A new store needs it or --card, and one that exists adopts it if it is newer."`
 	Fingerprint *string `placeholder:"TEXT" help:"Refuse any network but the one with this fingerprint, which its operators publish."`
 	Desk        string  `placeholder:"NAME" help:"For a new store: make it a desk of this name, at which sources can knock."`
-	Lines       int     `placeholder:"N" default:"1" help:"For a new store: how many conversations it can hold at once (1). Every line always sends."`
+	Lines       *int    `placeholder:"N" help:"For a new store: how many conversations it can hold at once (1, or 32 for a desk). Every line always sends."`
 }
 
 func (f *newStoreFlags) options() (o messenger.Options, err error) {
-	o.Desk, o.Lines = f.Desk, f.Lines
-	if f.Lines < 1 || f.Lines > messenger.MaxLines {
+	o.Desk = f.Desk
+	cli.Override(&o.Lines, f.Lines)
+	if f.Lines != nil && (o.Lines < 1 || o.Lines > messenger.MaxLines) {
 		return o, fmt.Errorf("--lines must be between 1 and %d", messenger.MaxLines)
 	}
 	if f.Fingerprint != nil {
@@ -47,16 +49,38 @@ func (f *newStoreFlags) options() (o messenger.Options, err error) {
 	return o, err
 }
 
-var errNoNetwork = errors.New("a new store needs --network, the configuration that the network's operators publish")
+var errNoNetwork = errors.New("a new store needs --network, the configuration that the network's operators publish, or --card, a newsroom's card file")
+
+// transportFlags say how the lines reach the network.
+type transportFlags struct {
+	Socks5  *string `name:"socks5" env:"DEADDROP_SOCKS5" placeholder:"HOST:PORT" help:"Connect only through this proxy, and require one from now on. Tor's is 127.0.0.1:9050, and Tor Browser's 127.0.0.1:9150."`
+	Direct  bool    `help:"Connect without a proxy this once, though the store requires one. That can tie your address to your sessions through Tor."`
+	TLSOnly bool    `name:"tls-only" help:"Send no UDP datagrams, and keep a TLS connection for each line. A proxy implies this, and so does a network that blocks UDP."`
+}
+
+func (f *transportFlags) config() (web.Config, error) {
+	cfg := web.Config{Direct: f.Direct, TLSOnly: f.TLSOnly}
+	// An empty value is more likely a slip in a script than a wish to go without Tor.
+	if f.Socks5 == nil {
+		return cfg, nil
+	}
+	if f.Direct {
+		return cfg, errors.New("give --direct or a proxy, not both; DEADDROP_SOCKS5 names one too")
+	}
+	proxy := socks.Proxy(*f.Socks5)
+	if err := proxy.Check(); err != nil {
+		return cfg, fmt.Errorf("--socks5: %w", err)
+	}
+	cfg.Dial = proxy.Dial
+	return cfg, nil
+}
 
 type chatCommand struct {
 	newStoreFlags
-	Card    []string `placeholder:"FILE" sep:"none" help:"A desk's card for the page to offer. May be repeated."`
-	Socks5  *string  `name:"socks5" env:"DEADDROP_SOCKS5" placeholder:"HOST:PORT" help:"Connect only through this proxy, and require one from now on. Tor's is 127.0.0.1:9050, and Tor Browser's 127.0.0.1:9150."`
-	Direct  bool     `help:"Connect without a proxy this once, though the store requires one. That can tie your address to your sessions through Tor."`
-	TLSOnly bool     `name:"tls-only" help:"Send no UDP datagrams, and keep a TLS connection for each line. A proxy implies this, and so does a network that blocks UDP."`
-	Listen  string   `placeholder:"HOST:PORT" help:"Where to serve the page, on loopback only. The default, a new address each time, is safest: another user of this machine can lie in wait at a fixed one."`
-	Ask     bool     `help:"Ask for the passphrase on the terminal, and not on the page."`
+	Card   []string `placeholder:"FILE" sep:"none" help:"A newsroom's card file, for the page to offer. It also brings a new store its network. May be repeated."`
+	Listen string   `placeholder:"HOST:PORT" help:"Where to serve the page, on loopback only. The default, a new address each time, is safest: another user of this machine can lie in wait at a fixed one."`
+	Ask    bool     `help:"Ask for the passphrase on the terminal, and not on the page."`
+	transportFlags
 	storeFlags
 }
 
@@ -67,7 +91,7 @@ While it runs, invite, knock, send, inbox and the others work through it, and ne
 
 Example:
 
-  deaddrop chat --network network.toml --card newsroom.card
+  deaddrop chat --card newsroom.card
   deaddrop chat --socks5 127.0.0.1:9050`
 }
 
@@ -86,19 +110,13 @@ func (c *chatCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *chatCommand) start(ctx context.Context) (_ *web.Server, err error) {
-	cfg := web.Config{Dir: c.Store, Listen: c.Listen, Direct: c.Direct, TLSOnly: c.TLSOnly}
-	// An empty value is more likely a slip in a script than a wish to go without Tor.
-	if c.Socks5 != nil {
-		if c.Direct {
-			return nil, errors.New("give --direct or a proxy, not both; DEADDROP_SOCKS5 names one too")
-		}
-		proxy := socks.Proxy(*c.Socks5)
-		if err := proxy.Check(); err != nil {
-			return nil, fmt.Errorf("--socks5: %w", err)
-		}
-		cfg.Dial = proxy.Dial
+func (c *chatCommand) start(ctx context.Context) (*web.Server, error) {
+	cfg, err := c.config()
+	if err != nil {
+		return nil, err
 	}
+	cfg.Dir = c.Store
+	cfg.Listen = c.Listen
 	if cfg.Options, err = c.options(); err != nil {
 		return nil, err
 	}
@@ -119,10 +137,10 @@ func (c *chatCommand) start(ctx context.Context) (_ *web.Server, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if fresh && cfg.Passphrase != nil && c.Network == "" {
+	if fresh && cfg.Passphrase != nil && c.Network == "" && len(c.Card) == 0 {
 		return nil, errNoNetwork
 	}
-	if !fresh && (c.Desk != "" || c.Lines != 1) {
+	if !fresh && (c.Desk != "" || c.Lines != nil) {
 		cli.Notice("The store in %s keeps the desk and lines that it has.", c.Store)
 	}
 	return web.Start(ctx, cfg)
@@ -130,6 +148,7 @@ func (c *chatCommand) start(ctx context.Context) (_ *web.Server, err error) {
 
 type initCommand struct {
 	newStoreFlags
+	Card string `placeholder:"FILE" help:"A newsroom's card file, which brings the network's configuration with it."`
 	storeFlags
 }
 
@@ -138,12 +157,15 @@ func (*initCommand) Help() string {
 
 Example:
 
-  deaddrop init --network network.toml --fingerprint k7q2m-x4dwa-…
-  deaddrop init --network network.toml --store desk --desk "The Harbor Times" --lines 500`
+  deaddrop init --card newsroom.card --fingerprint k7q2m-x4dwa-…
+  deaddrop init --network network.toml --store desk --desk "The Harbor Times" --lines 100`
 }
 
 func (c *initCommand) Run(ctx context.Context) error {
 	o, err := c.options()
+	if err == nil && o.Network == nil && c.Card != "" {
+		o.Network, err = networkOfCard(ctx, c.Card)
+	}
 	if err == nil {
 		err = c.create(ctx, o)
 	}
@@ -155,16 +177,33 @@ func (c *initCommand) Run(ctx context.Context) error {
 	return c.Print(cli.Answer{Value: map[string]string{"store": c.Store, "network": n.Fingerprint()}, Text: text}, nil)
 }
 
+// networkOfCard returns the configuration in a card file, and shows the card's fingerprint.
+func networkOfCard(ctx context.Context, path string) ([]byte, error) {
+	text, err := readText(ctx, path, "card")
+	if err != nil {
+		return nil, err
+	}
+	claim, network, err := messenger.ReadCardFile(text)
+	if err != nil {
+		return nil, err
+	}
+	cli.Notice("%s", describeClaim(claim))
+	return network, nil
+}
+
 func (c *initCommand) create(ctx context.Context, o messenger.Options) error {
 	switch {
 	case o.Network == nil:
 		return errNoNetwork
 	case messenger.Exists(c.Store):
-		return fmt.Errorf("there is a store in %s already; name another folder with --store", c.Store)
+		return c.storeExists()
 	}
 	passphrase, err := c.passphrase(ctx, true)
 	if err != nil {
 		return err
+	}
+	if o.Desk != "" {
+		o.Lines = cmp.Or(o.Lines, web.DeskLines)
 	}
 	return messenger.Create(c.Store, passphrase, o)
 }

@@ -17,10 +17,23 @@ type commands struct {
 	Resume  resumeCommand  `cmd:"" group:"Messenger" help:"Put a parked contact back on a line."`
 	Dismiss dismissCommand `cmd:"" group:"Messenger" help:"Say that you have read a contact's notice."`
 	Remove  removeCommand  `cmd:"" group:"Messenger" help:"Delete one contact."`
-	Wipe    wipeCommand    `cmd:"" group:"Messenger" help:"Destroy the store."`
-	Card    cardCommand    `cmd:"" group:"Desk" help:"Print the desk's card, for sources to knock with."`
-	Accept  acceptCommand  `cmd:"" group:"Desk" help:"Answer a source's knock."`
-	Decline declineCommand `cmd:"" group:"Desk" help:"Drop a source's knock."`
+	Delete  deleteCommand  `cmd:"" group:"Messenger" help:"Delete one message."`
+	Export  exportCommand  `cmd:"" group:"Messenger" help:"Print a conversation as plain text."`
+
+	Lines      linesCommand      `cmd:"" group:"Store" help:"Change the number of lines."`
+	Lock       lockCommand       `cmd:"" group:"Store" help:"Hide everything until the passphrase is given, and keep the lines running."`
+	Unlock     unlockCommand     `cmd:"" group:"Store" help:"Unlock a running messenger."`
+	Passphrase passphraseCommand `cmd:"" group:"Store" help:"Change the passphrase, or suggest one."`
+	Backup     backupCommand     `cmd:"" group:"Store" help:"Write an encrypted backup."`
+	Restore    restoreCommand    `cmd:"" group:"Store" help:"Make a store from a backup."`
+	Wipe       wipeCommand       `cmd:"" group:"Store" help:"Destroy the store."`
+
+	Serve      serveCommand      `cmd:"" group:"Desk" help:"Run a desk unattended, as a service."`
+	Journalist journalistCommand `cmd:"" group:"Desk" help:"Give, list or revoke journalists' access."`
+	Assign     assignCommand     `cmd:"" group:"Desk" help:"Make a journalist responsible for a conversation."`
+	Card       cardCommand       `cmd:"" group:"Desk" help:"Print the desk's card, for sources to knock with."`
+	Accept     acceptCommand     `cmd:"" group:"Desk" help:"Answer a source's knock."`
+	Decline    declineCommand    `cmd:"" group:"Desk" help:"Drop a source's knock."`
 
 	Privacy privacyCommand     `cmd:"" help:"Work out how long the noise hides a conversation."`
 	Version cli.VersionCommand `cmd:"" help:"Print the version."`

@@ -94,7 +94,7 @@ func (c *joinCommand) Run(ctx context.Context) error {
 type cardCommand struct{ storeFlags }
 
 func (*cardCommand) Help() string {
-	return `The card is public. Put it where sources can be sure that it is yours, and replace it from time to time: its keys are dated, and each new copy lasts longer.
+	return `The card is public, and includes the network's configuration, so it is the only file that a source needs. Put it where sources can be sure that it is yours, and replace it from time to time: its keys are dated, and each new copy lasts longer.
 
 Example:
 
@@ -145,7 +145,7 @@ func (c *knockCommand) Run(ctx context.Context) error {
 	return c.use(ctx, func(s *store) (cli.Answer, error) {
 		var claim messenger.Claim
 		err := s.post("inspect", web.Request{Card: card}, &claim)
-		text := fmt.Sprintf("The card says that it is from %q. Its fingerprint is %s", claim.Name, claim.Fingerprint)
+		text := describeClaim(claim)
 		if err != nil || c.Check {
 			return cli.Answer{Value: claim, Text: text}, err
 		}
@@ -156,6 +156,10 @@ func (c *knockCommand) Run(ctx context.Context) error {
 		made, err := s.add("knock", web.Request{Name: c.Name, Card: card})
 		return cli.Answer{Value: made, Text: describe(made)}, err
 	})
+}
+
+func describeClaim(claim messenger.Claim) string {
+	return fmt.Sprintf("The card says that it is from %q. Its fingerprint is %s", claim.Name, claim.Fingerprint)
 }
 
 // contactArgs are for a command that takes one contact.
@@ -178,7 +182,7 @@ func (*acceptCommand) Help() string {
 
 Example:
 
-  deaddrop inbox --wait 1h
+  deaddrop inbox --requests --wait 1h
   deaddrop accept 6ee18067407e --name "Port source"`
 }
 

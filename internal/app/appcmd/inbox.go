@@ -1,6 +1,7 @@
 package appcmd
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -14,9 +15,10 @@ import (
 )
 
 type inboxCommand struct {
-	Contact string        `arg:"" optional:"" help:"Show only the contact with this name or ID."`
-	New     bool          `help:"Show only unread messages, and mark them read."`
-	Wait    time.Duration `placeholder:"TIME" help:"Wait this long for an unread message or an unanswered knock, and fail if there is none."`
+	Contact  string        `arg:"" optional:"" help:"Show only the contact with this name or ID."`
+	New      bool          `help:"Show only unread messages, and mark them read."`
+	Requests bool          `help:"Show and wait for only the knocks that have no answer yet."`
+	Wait     time.Duration `placeholder:"TIME" help:"Wait this long for an unread message or an unanswered knock, and fail if there is none."`
 	storeFlags
 }
 
@@ -48,7 +50,9 @@ func (c *inboxCommand) read(s *store) (_ cli.Answer, err error) {
 			return cli.Answer{}, err
 		}
 	}
-	wanted := func(k messenger.Contact) bool { return only.ID == "" || k.ID == only.ID }
+	wanted := func(k messenger.Contact) bool {
+		return (only.ID == "" || k.ID == only.ID) && (!c.Requests || k.State == messenger.Request)
+	}
 	state, err := s.await("", c.Wait, func(state web.State) bool {
 		return slices.ContainsFunc(state.Contacts, func(k messenger.Contact) bool {
 			return wanted(k) && (k.Unread > 0 || k.State == messenger.Request)
@@ -128,7 +132,7 @@ func (box inbox) String() string {
 		for _, m := range c.Messages {
 			from := "them"
 			if m.Mine {
-				from = "you, " + progress(m)
+				from = cmp.Or(m.By, "you") + ", " + progress(m)
 			}
 			// The prefix stops a contact's text from imitating this program's output.
 			lines = append(lines, fmt.Sprintf("  %d. %s, %s", m.Number, m.At.Local().Format("2 Jan 15:04"), from),
@@ -172,6 +176,9 @@ func describe(c messenger.Contact) string {
 		text += ", parked"
 	case c.State == messenger.Active && !c.Present:
 		text += ", not online now, so messages wait"
+	}
+	if c.Assignee != "" {
+		text += ", assigned to " + c.Assignee
 	}
 	if c.Unread > 0 {
 		text += fmt.Sprintf(", %d unread", c.Unread)

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -31,6 +34,9 @@ Example:
 func (c *sendCommand) Run(ctx context.Context) (err error) {
 	if c.Text == "-" {
 		c.Text, err = readText(ctx, "-", "message")
+	} else if looksLikeFile(c.Text) {
+		err = errors.New("that looks like the name of a file, and nothing was sent: deaddrop carries only text. " +
+			"To send a text file's contents, or these very characters, put them on standard input")
 	}
 	if err == nil && !utf8.ValidString(c.Text) { // JSON encoding would silently change it
 		err = errors.New("the message is not text in UTF-8")
@@ -40,6 +46,17 @@ func (c *sendCommand) Run(ctx context.Context) (err error) {
 	}
 	return c.use(ctx, c.send)
 }
+
+// looksLikeFile reports whether an argument is more likely a file's path than a message. A plain
+// word is a message, even if a file has that name.
+func looksLikeFile(arg string) bool {
+	if _, err := os.Stat(arg); err == nil {
+		return strings.ContainsAny(strings.TrimRight(arg, "./"), `./\`)
+	}
+	return pathWithExtension.MatchString(arg)
+}
+
+var pathWithExtension = regexp.MustCompile(`^(~|\.{0,2}|[A-Za-z]:)[/\\]\S+\.\w{2,4}$`)
 
 func (c *sendCommand) send(s *store) (cli.Answer, error) {
 	to, err := s.find(c.Contact)

@@ -24,7 +24,7 @@ import (
 
 const (
 	callLimit = time.Minute
-	maxAnswer = 256 << 20
+	maxAnswer = 2 * web.MaxBackup
 )
 
 // storeFlags are the flags of every command that uses a store.
@@ -32,6 +32,8 @@ type storeFlags struct {
 	Store          string `env:"DEADDROP_STORE" placeholder:"DIR" help:"The store's folder. The default is deaddrop in your configuration folder."`
 	PassphraseFile string `env:"DEADDROP_PASSPHRASE_FILE" placeholder:"FILE" help:"A file whose first line is the passphrase. Otherwise it is DEADDROP_PASSPHRASE, or is asked for."`
 	cli.JSONFlag
+
+	known []byte // the passphrase, once it has been read
 }
 
 // AfterApply is called by kong.
@@ -88,6 +90,10 @@ func (f *storeFlags) open(ctx context.Context) (*store, error) {
 
 func (f *storeFlags) noStore() error {
 	return fmt.Errorf("there is no store in %s; make one with deaddrop init or deaddrop chat, or name another with --store", f.Store)
+}
+
+func (f *storeFlags) storeExists() error {
+	return fmt.Errorf("there is a store in %s already; name another folder with --store", f.Store)
 }
 
 // runningChat returns nil unless a chat has the store open.

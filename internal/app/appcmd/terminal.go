@@ -14,48 +14,79 @@ import (
 	"golang.org/x/term"
 
 	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/messenger"
 )
 
-const maxInput = 64 << 10
+// maxInput is the longest message, invitation or card that a command reads.
+const maxInput = messenger.MaxCardFile
+
+var errEmptyPassphrase = errors.New("the passphrase is empty")
 
 // givenPassphrase is the one in the file or the environment, or nil. No flag takes
 // one, since every user of a machine can see arguments.
 func (f *storeFlags) givenPassphrase() ([]byte, error) {
-	text, given := os.LookupEnv("DEADDROP_PASSPHRASE")
 	if f.PassphraseFile != "" {
-		file, err := os.Open(f.PassphraseFile)
-		if err != nil {
-			return nil, fmt.Errorf("read the passphrase: %w", err)
-		}
-		defer file.Close()
-		if text, err = cli.FirstLine(file); err != nil {
-			return nil, fmt.Errorf("read the passphrase: %w", err)
-		}
-	} else if !given {
-		return nil, nil
+		return readPassphraseFile(f.PassphraseFile)
 	}
-	if text == "" {
-		return nil, errors.New("the passphrase is empty")
+	text, given := os.LookupEnv("DEADDROP_PASSPHRASE")
+	switch {
+	case !given:
+		return nil, nil
+	case text == "":
+		return nil, errEmptyPassphrase
 	}
 	return []byte(text), nil
 }
 
-// passphrase asks on the terminal if none was given, and twice for a new one.
-func (f *storeFlags) passphrase(ctx context.Context, fresh bool) ([]byte, error) {
-	if given, err := f.givenPassphrase(); given != nil || err != nil {
-		return given, err
+func readPassphraseFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the passphrase: %w", err)
 	}
+	defer file.Close()
+	text, err := cli.FirstLine(file)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("read the passphrase: %w", err)
+	case text == "":
+		return nil, errEmptyPassphrase
+	}
+	return []byte(text), nil
+}
+
+// passphrase asks on the terminal if none was given. It reads or asks only once in a command.
+func (f *storeFlags) passphrase(ctx context.Context, fresh bool) (_ []byte, err error) {
+	if f.known == nil {
+		f.known, err = f.givenPassphrase()
+	}
+	if f.known == nil && err == nil {
+		f.known, err = askPassphrase(ctx, fresh, "use --passphrase-file, or set DEADDROP_PASSPHRASE")
+	}
+	return f.known, err
+}
+
+// askPassphrase asks twice for a new passphrase, and offers one. The advice is for a user who has
+// no terminal.
+func askPassphrase(ctx context.Context, fresh bool, advice string) ([]byte, error) {
 	tty := os.Stdin
 	if own, err := os.Open("/dev/tty"); err == nil { // standard input may be a message
 		defer own.Close()
 		tty = own
 	}
 	if !cli.IsTerminal(tty) {
-		return nil, errors.New("there is no terminal to ask for the passphrase; use --passphrase-file, or set DEADDROP_PASSPHRASE")
+		return nil, errors.New("there is no terminal to ask for the passphrase; " + advice)
 	}
-	passphrase, err := readHidden(ctx, tty, "Passphrase: ")
-	if err != nil || !fresh {
-		return passphrase, err
+	if !fresh {
+		return readHidden(ctx, tty, "Passphrase: ")
+	}
+
+	cli.Notice("Nobody can reset a passphrase. These random words would make a strong one: %s", messenger.SuggestPassphrase())
+	passphrase, err := readHidden(ctx, tty, "New passphrase: ")
+	if err == nil {
+		err = messenger.CheckNewPassphrase(passphrase)
+	}
+	if err != nil {
+		return nil, err
 	}
 	again, err := readHidden(ctx, tty, "The same again: ")
 	if err == nil && !bytes.Equal(passphrase, again) {

@@ -1,0 +1,104 @@
+package appcmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+type backupCommand struct {
+	File string `arg:"" help:"The file to write. It must not exist."`
+	storeFlags
+}
+
+func (*backupCommand) Help() string {
+	return `Writes the whole store to one file, encrypted under the store's passphrase. A running messenger keeps running.
+
+A thief who has the file and the passphrase reads every message in it, even those that you delete later, and holds each conversation's keys as they are now. From a desk's backup the thief can also read later tips, and pose as the desk. docs/newsroom.md has the details. A source is safest with no backup.
+
+Example:
+
+  deaddrop backup desk-2027-01-05.backup`
+}
+
+func (c *backupCommand) Run(ctx context.Context) error {
+	if _, err := os.Lstat(c.File); err == nil {
+		return c.Print(cli.Answer{}, fmt.Errorf("%s exists already, and a backup never replaces a file; choose another name", c.File))
+	}
+	return c.use(ctx, func(s *store) (cli.Answer, error) {
+		passphrase, err := c.passphrase(ctx, false)
+		if err != nil {
+			return cli.Answer{}, err
+		}
+		var made struct{ Backup []byte }
+		if err := s.post("backup", web.Request{Passphrase: string(passphrase)}, &made); err != nil {
+			return cli.Answer{}, err
+		}
+		if err := writeNew(c.File, made.Backup); err != nil {
+			return cli.Answer{}, fmt.Errorf("write the backup: %w", err)
+		}
+		text := "Wrote " + c.File + ". Whoever has it and the passphrase has your messages and keys, so keep the two apart."
+		return cli.Answer{Value: map[string]string{"backup": c.File}, Text: text}, nil
+	})
+}
+
+// writeNew syncs a new file that only its owner can read, and removes it if that fails.
+func writeNew(path string, data []byte) error {
+	err := durable.WriteAt(path, os.O_CREATE|os.O_EXCL, 0, data)
+	if err != nil {
+		if !errors.Is(err, os.ErrExist) {
+			os.Remove(path)
+		}
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(path))
+}
+
+type restoreCommand struct {
+	File string `arg:"" help:"A file from deaddrop backup."`
+	storeFlags
+}
+
+func (*restoreCommand) Help() string {
+	return `Makes a new store from a backup, and never replaces one. It needs the passphrase that the store had when the backup was made. Messages from after the backup are missing, and journalists must be added again.
+
+Never run the restored store and the original at the same time. To test a backup, restore it to a spare folder, look at it with inbox, and wipe it.
+
+Example:
+
+  deaddrop restore desk-2027-01-05.backup --store desk`
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	text := "Restored the store in " + c.Store + ". Make sure that the original never runs again."
+	return c.Print(cli.Answer{Value: map[string]string{"store": c.Store}, Text: text}, c.restore(ctx))
+}
+
+func (c *restoreCommand) restore(ctx context.Context) error {
+	if messenger.Exists(c.Store) {
+		return c.storeExists()
+	}
+	file, err := os.Open(c.File)
+	if err != nil {
+		return fmt.Errorf("read the backup: %w", err)
+	}
+	defer file.Close()
+	backup, err := io.ReadAll(io.LimitReader(file, web.MaxBackup))
+	if err != nil {
+		return fmt.Errorf("read the backup: %w", err)
+	}
+
+	passphrase, err := c.passphrase(ctx, false)
+	if err != nil {
+		return err
+	}
+	return messenger.Restore(c.Store, passphrase, backup)
+}

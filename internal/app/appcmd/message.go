@@ -1,0 +1,80 @@
+package appcmd
+
+// The commands that act on messages that are already stored.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+// messageArgs are for a command that takes one message.
+type messageArgs struct {
+	contactArgs
+	Number uint64 `arg:"" help:"The message's number, as inbox shows it."`
+}
+
+// act posts to the endpoint contacts/ID/verb. The answer says that the message is now in a state.
+func (c *messageArgs) act(ctx context.Context, verb, state string) error {
+	return c.use(ctx, func(s *store) (cli.Answer, error) {
+		contact, err := s.find(c.Contact)
+		if err == nil {
+			err = s.post("contacts/"+string(contact.ID)+"/"+verb, web.Request{Number: c.Number}, nil)
+		}
+		value := map[string]any{"contact": contact.ID, state: c.Number}
+		return cli.Answer{Value: value, Text: fmt.Sprintf("Message %d is %s.", c.Number, state)}, err
+	})
+}
+
+type deleteCommand struct{ messageArgs }
+
+func (*deleteCommand) Help() string {
+	return "It is overwritten in this store. The other person keeps their copy, and so does any backup.\n\nExample:\n\n  deaddrop delete Bob 3"
+}
+
+func (c *deleteCommand) Run(ctx context.Context) error { return c.act(ctx, "delete", "deleted") }
+
+type exportCommand struct{ contactArgs }
+
+func (*exportCommand) Help() string {
+	return `The text is not encrypted, and deaddrop cannot erase it later. It gives each message's date but not its time, because the times at which a source was online can identify them.
+
+Example:
+
+  deaddrop export "Port source" > port.txt`
+}
+
+func (c *exportCommand) Run(ctx context.Context) error {
+	return c.use(ctx, func(s *store) (cli.Answer, error) {
+		contact, err := s.find(c.Contact)
+		if err != nil {
+			return cli.Answer{}, err
+		}
+		var messages []messenger.Message
+		err = s.get("contacts/"+string(contact.ID)+"/messages", &messages)
+		if err == nil && len(messages) > 0 { // showing a message starts its lifetime
+			err = s.post("contacts/"+string(contact.ID)+"/shown", web.Request{Number: messages[len(messages)-1].Number}, nil)
+		}
+		text := transcript(contact, messages)
+		return cli.Answer{Value: map[string]string{"name": contact.Name, "text": text}, Text: text}, err
+	})
+}
+
+// transcript prefixes each line of a message, so that no text can pass for a heading.
+func transcript(c messenger.Contact, messages []messenger.Message) string {
+	parts := []string{"Conversation with " + c.Name}
+	for _, m := range messages {
+		author := c.Name
+		if m.Mine {
+			author = fmt.Sprintf("%s (%s)", cmp.Or(m.By, "You"), m.State)
+		}
+		parts = append(parts, fmt.Sprintf("%s, %s\n| %s", m.At.UTC().Format(time.DateOnly), author, strings.ReplaceAll(m.Text, "\n", "\n| ")))
+	}
+	return strings.Join(parts, "\n\n")
+}

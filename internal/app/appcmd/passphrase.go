@@ -1,0 +1,86 @@
+package appcmd
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+type passphraseCommand struct {
+	NewFile string `xor:"suggest" placeholder:"FILE" help:"A file whose first line is the new passphrase. Otherwise it is asked for."`
+	Suggest bool   `xor:"suggest" help:"Only print six random words, which make a strong passphrase."`
+	storeFlags
+}
+
+func (*passphraseCommand) Help() string {
+	return `The change takes effect at once, and a running messenger keeps running. Earlier backups keep the old passphrase.
+
+If someone may have both the old passphrase and a copy of the store's folder, changing it is not enough, because the key behind it stays the same. Change it, make a backup, restore that to a new folder, and wipe the old one.
+
+Example:
+
+  deaddrop passphrase --suggest
+  deaddrop passphrase`
+}
+
+func (c *passphraseCommand) Run(ctx context.Context) error {
+	if c.Suggest {
+		words := messenger.SuggestPassphrase()
+		return c.Print(cli.Answer{Value: map[string]string{"passphrase": words}, Text: words}, nil)
+	}
+	return c.use(ctx, func(s *store) (cli.Answer, error) {
+		old, err := c.passphrase(ctx, false)
+		if err != nil {
+			return cli.Answer{}, err
+		}
+		var next []byte
+		if c.NewFile != "" {
+			next, err = readPassphraseFile(c.NewFile)
+		} else {
+			next, err = askPassphrase(ctx, true, "use --new-file")
+		}
+		if err == nil {
+			err = s.post("passphrase", web.Request{Passphrase: string(old), Next: string(next)}, nil)
+		}
+		return cli.Answer{Value: map[string]string{"store": c.Store}, Text: "Changed the passphrase."}, err
+	})
+}
+
+var errNotRunning = errors.New("no messenger is running on this store, so it is locked already; deaddrop chat opens it")
+
+type lockCommand struct{ storeFlags }
+
+func (*lockCommand) Help() string {
+	return `The page and the commands show nothing until you unlock. The lines keep sending and receiving, so the network sees no change, and journalists keep their access. The keys therefore stay in memory: if the computer may be seized, turn it off.
+
+Example:
+
+  deaddrop lock`
+}
+
+func (c *lockCommand) Run(ctx context.Context) error {
+	err := errNotRunning
+	if s := runningChat(ctx, c.Store); s != nil {
+		err = s.post("lock", web.Request{}, nil)
+	}
+	return c.Print(cli.Answer{Value: map[string]bool{"locked": true}, Text: "Locked. The lines keep running."}, err)
+}
+
+type unlockCommand struct{ storeFlags }
+
+func (*unlockCommand) Help() string { return "Undoes deaddrop lock.\n\nExample:\n\n  deaddrop unlock" }
+
+func (c *unlockCommand) Run(ctx context.Context) error {
+	s := runningChat(ctx, c.Store)
+	if s == nil {
+		return c.Print(cli.Answer{}, errNotRunning)
+	}
+	passphrase, err := c.passphrase(ctx, false)
+	if err == nil {
+		err = s.post("unlock", web.Request{Passphrase: string(passphrase)}, nil)
+	}
+	return c.Print(cli.Answer{Value: map[string]bool{"locked": false}, Text: "Unlocked."}, err)
+}
