@@ -1,0 +1,46 @@
+# Lifetimes, wrong clocks, and files of different ages
+
+Testing from outside found that a disappearing message could stay for ever, that a saved message could be destroyed, and that a conversation could stop in silence.
+Each case now has a test that failed on the old code. The alternatives below were rejected on paper.
+
+## A lifetime belongs to the message
+
+The lifetime was a setting that each side applied to what it received. A restored desk had lost the setting, and the repeat was queued behind a message. A restored source also repeated its old setting over a newer one.
+
+Sending the repeat first would have fixed only the first case. Now each message carries its lifetime, at a cost of five bytes if it has one. The setting has a version, and the later choice wins.
+A plain counter was not enough for a version: a restored store would count from an old value, and lose its user's newest choice. So the version is the round of the choice.
+The price is that a later *Never* now beats an earlier short lifetime that it had not heard of. Messages that were already written keep theirs.
+
+We did not let the receiver shorten a lifetime to its own setting, since a restored receiver would then erase what its sender meant to keep.
+
+`inbox --json` starts lifetimes, but leaves messages unread. Marking them read was simpler, but the README's own script polls with `inbox` and then fetches with `--new`, and would have missed messages.
+
+## Wrong clocks
+
+The network only tells us that a round is over, so the store has a lower bound on the time. A timer with more than its lifetime left must have been started by a fast clock, and starts again.
+That rule alone would let a slow clock cut every timer short, so no timer starts or restarts while the clock is before the bound.
+Running timers on confirmed rounds alone would be exact, but then nothing would ever disappear from a machine that stays offline.
+
+A contact's first round on a line had a special case for values far in the future, which ended 64 rounds too early. The special case is gone, and maintenance corrects the value.
+
+## Which messages a restore lost
+
+The notice named a time of delivery, and messages show their time of writing. Each delivered message now keeps the count and round of its acknowledgement, and is marked if the restored partner's status does not cover both.
+The property test then found messages that were lost and not marked: both stores had been restored, to different branches. Neither side has the information, so the notice now says that this can happen.
+
+## Files of different ages
+
+Recovery took each record's newest whole version from either file. A free page had no version, so a record that the newer file had deleted came back from the older one, on pages that had been reused.
+
+| option | against it |
+|---|---|
+| Take the newer file whole | A copy that was interrupted leaves one file that is part old and part new. |
+| Refuse to open whenever the files differ | Every crash leaves them different. |
+| **Stamp freed pages, and compare page by page** | Chosen. A record is deleted if its first page has been overwritten by a later write. |
+
+Files from two copies that were both used cannot be merged, because a contact's record and its history would disagree. Each page names the opening of the store that wrote it, which tells that case from a crash. The store then refuses to open.
+
+## The property test
+
+`TestEveryMessageArrivesOrItsSenderIsTold` uses real stores, but passes payloads between the lines itself. A history through the scripted gateways costs 2.7 CPU-seconds, mostly for onions, and one without them about 0.4.
+It gives each messenger its own clock, and plays the gateways' verdict on that clock itself. Besides the case above it found one slip: a message that expired in the same pass in which it was archived stayed for one more pass.
