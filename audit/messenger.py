@@ -246,7 +246,7 @@ def refusals():
     Path("bad.toml").write_text(Path("network.toml").read_text().replace("noise = 500", "noise = 499"))
     refused("a changed network file", dd("init", "--store", "no1", "--network", "bad.toml"), "sign")
     refused("another fingerprint", dd("init", "--store", "no2", "--network", "network.toml", "--fingerprint", "-".join(["aaaaa"] * 6)), "fingerprint")
-    refused("4,001 bytes", users["pair0a"].run("send", MARK + "pair0b", text="a" * 4001), "4,000")
+    refused("10,001 characters", users["pair0a"].run("send", MARK + "pair0b", text="a" * 10001), "10,000")
     refused("a second chat on one store", users["idle0"].run("chat"), "running|in use")
 
 # ---- Messengers
@@ -461,13 +461,14 @@ def check(record):
         mine, out = sends[who, i], [text for text, _ in c["out"]]
         hold("queued survives", out == [s["text"] for s in mine if s["ok"] or s["text"] in out], who, i, "queue is not what was sent")
         theirs = [text for text, _ in last[peer[who, i]]["out"]] if (who, i) in peer else []
-        hold("all arrives", c["got"] == theirs and all(s == "delivered" for _, s in c["out"]), who, i, c["state"], len(c["got"]), "of", len(theirs))
+        long = {s["text"] for s in sends[peer[who, i]] if s["size"] > 1000} if (who, i) in peer else set()
+        hold("all arrives", len(c["got"]) == len(theirs) and in_order(c["got"], theirs, long) and all(s == "delivered" for _, s in c["out"]), who, i, c["state"], len(c["got"]), "of", len(theirs))
         told = [(v["t"], {t for t, s in at(v, i)["out"] if s == "delivered"}) for v in views[who]]
         told += [(s["t"], {s["text"]}) for s in mine if s["delivered"]]
         for v in views[who]:
             got, queue, where = at(v, i)["got"], dict(at(v, i)["out"]), (who, i, f"at {v['t']:.1f}")
             hold("right person", set(got) <= set(theirs), *where, "has a text that its partner did not send")
-            hold("once, in order", got == theirs[:len(got)], *where, got, theirs)
+            hold("once, in order", in_order(got, theirs, long), *where, got, theirs)
             hold("queued survives", all(s["text"] in queue for s in mine if s["ok"] and s["t"] < v["since"]), *where)
             hold("nothing goes back", all(len(at(w, i)["got"]) <= len(got) for w in views[who] if w["t"] < v["since"]) and
                  all(queue.get(x) == "delivered" for t, xs in told if t < v["since"] for x in xs), *where)
@@ -484,6 +485,14 @@ def check(record):
     for promise in "stall", "delivered means stored", "equal wire", "inbox --new", "revocation", "wipe":
         hold("the run", count[promise], promise, "was never put to the test")
     return count, bad
+
+def in_order(got, sent, long):
+    """Each text that arrived was the oldest one outstanding, except that a short text may overtake long ones."""
+    waiting = list(sent)
+    for text in got:
+        if text != next((x for x in waiting if x == text or text in long or x not in long), None): return False
+        waiting.remove(text)
+    return True
 
 def check_wire(wire, hold):
     """In the calm rounds, idle, talking and knocking clients send one 267-byte frame at a fixed offset, and get the same bytes."""

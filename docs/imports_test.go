@@ -51,6 +51,7 @@ var messengerModules = []string{
 	"filippo.io/edwards25519",
 	"github.com/BurntSushi/toml",
 	"github.com/alecthomas/kong",
+	"github.com/andybalholm/brotli",
 	"github.com/boombuler/barcode",
 	"github.com/klauspost/compress",
 	"github.com/rfjakob/eme",

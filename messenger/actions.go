@@ -189,15 +189,20 @@ func (m *Messenger) Send(id ID, text string) (number uint64, err error) {
 
 // SendAs is Send for a desk's journalist, whose name is stored with the message and is not sent.
 func (m *Messenger) SendAs(journalist string, id ID, text string) (number uint64, err error) {
+	text, packed, err := m.prepare(text)
+	if err != nil {
+		return 0, err
+	}
+
 	err = m.edit(id, func(s *snapshot) error {
 		if err := s.usable(); err != nil {
 			return err
 		}
-		item, err := s.Talk.Say(text)
+		item, err := s.Talk.SayPacked(packed)
 		if err != nil {
 			return err
 		}
-		s.add(entry{Mine: true, By: journalist, Text: convo.Clean(text), Item: item, Keep: s.Talk.Lifetime()}, m.now())
+		s.add(entry{Mine: true, By: journalist, Text: text, Item: item, Keep: s.Talk.Lifetime()}, m.now())
 		queued := 0
 		for _, e := range s.Recent {
 			if e.Item != 0 {
@@ -214,6 +219,58 @@ func (m *Messenger) SendAs(journalist string, id ID, text string) (number uint64
 		return 0, err
 	}
 	return number, nil
+}
+
+// prepare checks, cleans and compresses a text. Compression takes up to tens of milliseconds, so
+// it starts only while no line is sending.
+func (m *Messenger) prepare(text string) (clean string, packed []byte, err error) {
+	clean, err = convo.CheckText(text)
+	if err != nil {
+		return "", nil, err
+	}
+
+	m.mu.Lock()
+	r := m.run
+	m.mu.Unlock()
+	if r != nil {
+		r.slots.Await(r.ctx)
+	}
+	return clean, m.pack(clean), nil
+}
+
+// Rounds says how many rounds a text would take to reach a contact, if nothing is ahead of it
+// and both ends stay online. It sends nothing.
+func (m *Messenger) Rounds(id ID, text string) (int, error) {
+	c, err := m.Contact(id)
+	if err != nil {
+		return 0, err
+	}
+	_, packed, err := m.prepare(text)
+	if err != nil {
+		return 0, err
+	}
+	return convo.Rounds(packed, c.Expiry), nil
+}
+
+// Cancel stops sending a message. The partner discards what they have of it, and is shown none
+// of it. If its last piece may have left already, it is marked MayHaveArrived until the partner
+// is next heard. It then either loses that mark or becomes Delivered.
+func (m *Messenger) Cancel(id ID, number uint64) error {
+	return m.edit(id, func(s *snapshot) error {
+		i := slices.IndexFunc(s.Recent, func(e entry) bool { return e.Number == number && e.Item != 0 })
+		if i < 0 || s.Talk == nil {
+			return ErrNotPending
+		}
+
+		e := &s.Recent[i]
+		certain, err := s.Talk.Cancel(e.Item)
+		e.Cancelled = true
+		e.MayHaveArrived = !certain && s.state() == Active
+		if !e.MayHaveArrived {
+			e.Item = 0
+		}
+		return err
+	})
 }
 
 // MarkRead says that the user has seen a contact's messages. The partner is not told.

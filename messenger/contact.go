@@ -77,16 +77,18 @@ type saved struct {
 
 // An entry is a stored message.
 type entry struct {
-	Number  uint64
-	Mine    bool `json:",omitzero"`
-	Text    string
-	By      string `json:",omitzero"` // see Messenger.SendAs
-	At      time.Time
-	Item    uint64        `json:",omitzero"` // its number in the conversation's queue, until it is delivered or has failed
-	Failed  bool          `json:",omitzero"`
-	Receipt convo.Receipt `json:",omitzero"` // set once it is delivered
-	Keep    time.Duration `json:",omitzero"` // how long it stays once delivered or read
-	Expires time.Time     `json:",omitzero"`
+	Number         uint64
+	Mine           bool `json:",omitzero"`
+	Text           string
+	By             string `json:",omitzero"` // see Messenger.SendAs
+	At             time.Time
+	Item           uint64        `json:",omitzero"` // its number in the conversation's queue, until it is delivered or has failed
+	Failed         bool          `json:",omitzero"`
+	Cancelled      bool          `json:",omitzero"`
+	MayHaveArrived bool          `json:",omitzero"` // although it was cancelled
+	Receipt        convo.Receipt `json:",omitzero"` // set once it is delivered
+	Keep           time.Duration `json:",omitzero"` // how long it stays once delivered or read
+	Expires        time.Time     `json:",omitzero"`
 
 	part int // the number of the history record that holds it
 }
@@ -210,11 +212,21 @@ func (s *snapshot) apply(events convo.Events, now time.Time) {
 		s.Knocks = s.Knocks + 1
 		s.Knocked = now.UTC().Truncate(time.Hour).Add(time.Hour)
 	}
-	for _, item := range events.Delivered {
-		if i := slices.IndexFunc(s.Recent, func(e entry) bool { return e.Item == item }); i >= 0 {
-			s.Recent[i].Item = 0
-			s.Recent[i].Receipt = events.Receipt
+	for i := range s.Recent {
+		e := &s.Recent[i]
+		switch {
+		case slices.Contains(events.Delivered, e.Item):
+			e.Receipt = events.Receipt
+			e.Cancelled = false
+		case !slices.Contains(events.Withdrawn, e.Item):
+			continue
 		}
+		e.Item = 0
+		e.MayHaveArrived = false
+	}
+
+	if events.Unreadable {
+		s.Notice.Unreadable = true
 	}
 	s.noteRestore(events)
 	for _, item := range events.Arrived {

@@ -7,7 +7,7 @@ import (
 
 var (
 	errNoMessage  = errors.New("there is no such message")
-	errUnfinished = errors.New("this message is still on its way, so it cannot be deleted yet")
+	errUnfinished = errors.New("this message is still on its way, so cancel it first")
 )
 
 // DeleteMessage overwrites one message in this store. The partner keeps their copy, and is not
@@ -34,7 +34,7 @@ func (c *contact) deleteMessage(number uint64) error {
 		switch {
 		case i < 0 && !slices.ContainsFunc(s.history, isIt):
 			return errNoMessage
-		case i >= 0 && s.Recent[i].Item != 0:
+		case i >= 0 && s.Recent[i].Item != 0 && !s.Recent[i].Cancelled:
 			return errUnfinished
 		}
 		s.Recent = slices.DeleteFunc(s.Recent, isIt)

@@ -49,6 +49,8 @@ type fixture struct {
 	*gw.World
 	*testing.T
 	tlsOnly bool // every user connects by TLS, and sends no datagrams
+	// compress is off by default, so that a text's length decides how many rounds it takes.
+	compress bool
 }
 
 // eachTransport runs a test by datagram, and in a full run also over TLS.
@@ -151,6 +153,9 @@ func (u *user) reopen() *user {
 	}
 	u.disk = new(disk)
 	u.Messenger = must(open(u.dir, secret, u.disk.tap, cryptorand.Reader))
+	if !u.fixture.compress {
+		u.pack = func(text string) []byte { return []byte(text) }
+	}
 	return u
 }
 

@@ -32,7 +32,7 @@ var (
 
 const day = 24 * time.Hour
 
-// Promise: under lost rounds, wrong clocks, full disks, and restores of whole stores or of single
+// Promise: under cancelling, lost rounds, wrong clocks, full disks, and restores of whole stores or of single
 // files, every message arrives or its sender is told why not. Every message that was read is gone
 // from both ends after its lifetime, and none goes before that.
 func TestEveryMessageArrivesOrItsSenderIsTold(t *testing.T) {
@@ -104,7 +104,7 @@ const (
 )
 
 func newHistory(t *testing.T, seed uint64) *history {
-	h := &history{fixture: fixture{World: gw.New(t, 1), T: t}, written: map[string]time.Duration{}, counts: map[string]int{}}
+	h := &history{fixture: fixture{World: gw.New(t, 1), T: t, compress: true}, written: map[string]time.Duration{}, counts: map[string]int{}}
 	h.rng = rand.New(rand.NewPCG(seed, 2))
 	h.trouble = pick(h.rng, 0, 5, 25)
 	h.restores = h.rng.IntN(2) == 0
@@ -154,9 +154,11 @@ func (h *history) use(a *actor) {
 		err = h.send(a)
 	case dice < 45:
 		err = a.SetExpiry(a.id, pick(h.rng, 0, time.Minute, 5*time.Minute, 20*time.Minute, day))
-	case dice < 70:
+	case dice < 52:
+		err = h.cancel(a)
+	case dice < 72:
 		h.read(a)
-	case dice < 73:
+	case dice < 75:
 		err = a.Park(a.id)
 	default:
 		err = a.Resume(a.id)
@@ -184,6 +186,14 @@ func (h *history) send(a *actor) error {
 		a.messages[text] = known{Message: Message{Number: number, Mine: true, State: Queued}}
 	}
 	return err
+}
+
+func (h *history) cancel(a *actor) error {
+	waiting := slices.DeleteFunc(a.Messages(a.id), func(m Message) bool { return m.State != Queued && m.State != Sending })
+	if len(waiting) == 0 {
+		return nil
+	}
+	return a.Cancel(a.id, pick(h.rng, waiting...).Number)
 }
 
 func (h *history) read(a *actor) {
@@ -418,6 +428,12 @@ func (h *history) look(a *actor) {
 	held := a.Messages(a.id)
 	a.clockError.Store(int64(a.skew))
 
+	finished := map[uint64]bool{} // a message that was cancelled may still await the partner's word
+	s := must(a.find(a.id)).now.Load()
+	for _, e := range slices.Concat(s.history, s.Recent) {
+		finished[e.Number] = e.Item == 0
+	}
+
 	present := map[string]bool{}
 	for _, m := range held {
 		k, seen := a.messages[m.Text]
@@ -431,7 +447,7 @@ func (h *history) look(a *actor) {
 			h.Fatalf("%.20q is called delivered, and the partner never had it", m.Text)
 		}
 
-		if m.Mine && m.State != Queued && m.State != Sending && k.started.IsZero() {
+		if m.Mine && finished[m.Number] && k.started.IsZero() {
 			k.started = time.Now()
 		}
 		k.Message = m
@@ -507,6 +523,10 @@ func (h *history) fate(a *actor, text string) string {
 	k := a.messages[text]
 	_, arrived := a.partner.messages[text]
 	switch {
+	case k.State == Cancelled && !arrived:
+		return "cancelled"
+	case k.State == Cancelled && !k.MayHaveArrived && !a.wentBack:
+		h.Fatalf("%.20q is called cancelled, and the partner has it", text)
 	case arrived:
 		return "arrived"
 	case k.State == Failed && a.told(a.id, "marked as failed"):

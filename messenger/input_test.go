@@ -147,7 +147,7 @@ func TestLongMessagesAndFullQueues(t *testing.T) {
 	withFixture(t, func(b fixture) {
 		u := b.create(Options{})
 		id := must(u.Invite("x"))
-		b.want(errorOf(u.Send(id, strings.Repeat("é", MaxMessage/2+1))), ErrTooLong)
+		b.want(errorOf(u.Send(id, strings.Repeat("é", MaxMessage+1))), ErrTooLong)
 		b.want(errorOf(u.Send(id, "\xff")), convo.ErrNotText)
 		b.want(errorOf(u.Send("nobody", "hello")), ErrNoContact)
 		for range MaxQueued / MaxMessage {
@@ -254,7 +254,7 @@ func TestHostileBytesAndMarkup(t *testing.T) {
 			t.Fatalf("%.100q", got)
 		}
 		for _, text := range got {
-			if len(text) > MaxMessage || !utf8.ValidString(text) || strings.ContainsAny(text, "\x00\x1b\u202e") {
+			if utf8.RuneCountInString(text) > MaxMessage || !utf8.ValidString(text) || strings.ContainsAny(text, "\x00\x1b\u202e") {
 				t.Errorf("%.100q", text)
 			}
 		}

@@ -1,7 +1,8 @@
 // Package messenger provides contacts and messages over a deaddrop network. It keeps them in a
 // store that is encrypted under a passphrase.
 //
-// Every message is shown once and in order, despite aborted rounds, absences and crashes. A
+// Every message is shown once, despite aborted rounds, absences and crashes. Messages keep their
+// order, except that a short one overtakes a long one that is still on its way. A
 // message is on the disk when Send returns, and is marked delivered only once it is on the
 // partner's disk. Both ends must be online at the same time.
 //
@@ -47,8 +48,8 @@ import (
 
 // Limits.
 const (
-	MaxMessage  = convo.MaxText   // bytes of UTF-8
-	MaxQueued   = 16 * MaxMessage // bytes not yet delivered to one contact
+	MaxMessage  = convo.MaxText   // characters (Unicode code points)
+	MaxQueued   = 16 * MaxMessage // bytes of text not yet delivered to one contact
 	MaxName     = 100             // bytes
 	MaxLines    = 1000
 	MaxContacts = 5000
@@ -67,6 +68,7 @@ var (
 	ErrExists     = store.ErrExists
 	ErrTooLong    = convo.ErrTooLong
 	ErrQueueFull  = convo.ErrFull
+	ErrNotPending = convo.ErrNotPending
 	ErrNoContact  = errors.New("there is no such contact")
 	ErrNoLine     = errors.New("every line is taken; park another contact, or add a line")
 	ErrNoDesk     = errors.New("this messenger is not a desk")
@@ -103,6 +105,7 @@ type Messenger struct {
 	store  *store.Store
 	net    *client.Network
 	random io.Reader
+	pack   func(text string) []byte // convo.Pack, except in tests that need messages of a known length
 	origin origin
 	desk   *desk // nil unless this messenger is a desk
 
@@ -200,6 +203,7 @@ func open(dir string, secret store.Secret, tap store.Tap, random io.Reader) (*Me
 		return nil, err
 	}
 	m := &Messenger{dir: dir, store: v, random: random, contacts: map[ID]*contact{}, warnings: map[string]string{}}
+	m.pack = convo.Pack
 	m.writers = make(chan struct{}, maxWriters)
 	m.changed.Store(new(make(chan struct{})))
 	if err := m.load(contents); err != nil {

@@ -193,7 +193,7 @@ func TestAFullDiskCostsNoRound(t *testing.T) {
 		if _, err := alice.Invite("one too many"); err == nil || !strings.Contains(err.Error(), "disk") {
 			t.Fatalf("got %v", err)
 		}
-		must(bob.Send(toAlice, strings.Repeat("b", MaxMessage)))
+		must(bob.Send(toAlice, strings.Repeat("b", 4000)))
 		must(alice.Send(toBob, "still here"))
 		if got := bob.heard(toAlice, 60); got != 60 || len(alice.Messages(toBob)) != 2 || !alice.warned("disk is full") {
 			t.Fatalf("heard in %d rounds of 60; warnings: %q", got, alice.Status().Warnings)

@@ -13,6 +13,7 @@ import (
 type notice struct {
 	Restored    convo.Restored `json:",omitzero"`
 	PartnerLost bool           `json:",omitzero"` // the partner's store went back to before something that it had stored
+	Unreadable  bool           `json:",omitzero"` // see convo.Events
 	// Messages have failed because the partner may have had them before a restore,
 	// or because the invitation ran out.
 	FailedAsRepeat bool `json:",omitzero"`
@@ -67,6 +68,9 @@ func (s *snapshot) noteFailures() {
 			continue
 		}
 		e.Item = 0
+		if e.Cancelled {
+			continue
+		}
 		e.Failed = true
 		if s.state() == Expired {
 			s.Notice.FailedToMeet = true
@@ -104,6 +108,9 @@ func (m *Messenger) explain(s *snapshot) string {
 
 	if s.Talk != nil && s.Talk.Crowded() {
 		say("Two copies of your store, or of theirs, seem to be running at the same time. They block each other, and the servers can notice it. Stop all but one.")
+	}
+	if n.Unreadable {
+		say("They sent a message that was damaged, or that expands to more than a message may hold. It has been discarded. An unmodified messenger never sends one.")
 	}
 	if n.FailedAsRepeat {
 		say("The messages marked as failed are not sent, because they may have arrived before the restore and would then be shown twice. Send them again if they still matter.")

@@ -65,7 +65,7 @@ const (
 	warnFor    = 7 * 24 * time.Hour
 
 	// spareBytes is kept free in a record, for when the disk has filled up.
-	spareBytes = 2 * MaxMessage
+	spareBytes = 8000
 )
 
 func encode(v any) []byte {

@@ -56,10 +56,22 @@ type Contact struct {
 	// Expiry is the lifetime of the messages that are written now; zero is for ever.
 	Expiry time.Duration `json:"expiry"`
 	Last   *Message      `json:"last,omitempty"`
+	// Incoming is set while a message from the contact has begun to arrive.
+	Incoming *Incoming `json:"incoming,omitempty"`
 	// Problem is one or more sentences about what the user should know or fix.
 	Problem string `json:"problem,omitempty"`
 	// Dismissible says that some of Problem is about the past, and stays until Dismiss.
 	Dismissible bool `json:"dismissible,omitempty"`
+}
+
+// An Incoming is a message that has begun to arrive. None of its text is shown until all has.
+type Incoming struct {
+	// Received is how many of the message's Total pieces have come, at one a round. Left is how
+	// long the rest takes if both ends stay online. A message of a few pieces does not give its
+	// length, and then Total and Left are zero.
+	Received int           `json:"received"`
+	Total    int           `json:"total"`
+	Left     time.Duration `json:"left"`
 }
 
 // A MessageState is how far a message has come.
@@ -71,6 +83,7 @@ const (
 	Sending   MessageState = "sending"   // on its way
 	Delivered MessageState = "delivered" // saved on the partner's disk
 	Failed    MessageState = "failed"    // it will not be delivered; the contact's Problem says why
+	Cancelled MessageState = "cancelled" // the user stopped it; see Message.MayHaveArrived
 	Received  MessageState = "received"  // the partner's
 )
 
@@ -93,6 +106,9 @@ type Message struct {
 	// MayBeMissing says that it was delivered, and that the partner's store has since been
 	// restored from a backup that may not have it.
 	MayBeMissing bool `json:"mayBeMissing,omitempty"`
+	// MayHaveArrived says that it was cancelled when its last piece may already have left. If the
+	// partner turns out to have it, the state becomes Delivered.
+	MayHaveArrived bool `json:"mayHaveArrived,omitempty"`
 	// Lifetime is how long it stays once delivered or read, as its writer chose. Zero is for ever.
 	Lifetime time.Duration `json:"lifetime,omitempty"`
 	// Expires is when the message disappears, once its timer has started.
@@ -192,6 +208,9 @@ func (c *contact) view() Contact {
 		if round := s.Talk.LastHeard(); round > 0 {
 			v.LastHeard = m.net.Deadline(round)
 		}
+		if a, ok := s.Talk.Incoming(); ok {
+			v.Incoming = &Incoming{Received: a.Pieces, Total: a.Total, Left: time.Duration(max(a.Total-a.Pieces, 0)) * m.net.Period()}
+		}
 	}
 	var last entry
 	for _, entries := range [][]entry{s.history, s.Recent} {
@@ -269,16 +288,22 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 		v.State = Delivered
 		v.Sent = len(e.Text)
 		v.Total = len(e.Text)
-		if e.Failed {
+		v.MayHaveArrived = e.MayHaveArrived
+
+		at := slices.IndexFunc(pending, func(p convo.Progress) bool { return p.Number == e.Item })
+		switch {
+		case e.Failed:
 			v.State = Failed
 			v.Sent = 0
-		}
-		if at := slices.IndexFunc(pending, func(p convo.Progress) bool { return p.Number == e.Item }); at >= 0 {
+		case e.Cancelled:
+			v.State = Cancelled
+			v.Sent = 0
+		case at >= 0:
 			p := pending[at]
 			v.State = Queued
-			v.Sent = p.Bytes
+			v.Sent = v.Total * p.Bytes / max(p.Size, 1)
 			v.Left = time.Duration(p.Rounds) * m.net.Period()
-			if m.present(s) && (at == 0 || pending[at-1].Sent == pending[at-1].Total) {
+			if m.present(s) && (p.Ahead == 0 || p.Sent > 0) {
 				v.State = Sending
 			}
 		}

@@ -18,7 +18,7 @@ import (
 
 type sendCommand struct {
 	contactArgs
-	Text string        `arg:"" optional:"" default:"-" help:"Up to 4,000 bytes. Leave it out to use standard input, which keeps it from ps and the shell's history; line ends that close it are then dropped."`
+	Text string        `arg:"" optional:"" default:"-" help:"Up to 10,000 characters. Leave it out to use standard input, which keeps it from ps and the shell's history; line ends that close it are then dropped."`
 	Wait time.Duration `placeholder:"TIME" help:"Wait this long for it to be delivered, and fail if it is not. It stays in the queue when the time runs out."`
 }
 

@@ -2,8 +2,9 @@
 // knock, erase their keys as rounds pass (forward secrecy), and send each message in pieces,
 // one piece a round. It has no socket, disk or clock. docs/messenger.md gives the formats.
 //
-// Each message arrives once and in order, whichever rounds are lost in whichever
-// direction, and is called delivered only once the partner has stored it. The
+// Each message arrives once, whichever rounds are lost in whichever direction, and is called
+// delivered only once the partner has stored it. Messages keep their order, except that a short
+// one overtakes a long one. The
 // partner may be hostile: what it sends is bounded, and cleaned of everything
 // but markup. All this holds if the caller keeps two rules:
 //
@@ -119,7 +120,9 @@ func (c *Conversation) Clone() *Conversation {
 	}
 	d.s.Out.Queue = slices.Clone(c.s.Out.Queue)
 	d.s.Out.Window = slices.Clone(c.s.Out.Window)
-	d.s.In.Partial = slices.Clone(c.s.In.Partial)
+	for i, partial := range c.s.In.Partial {
+		d.s.In.Partial[i] = slices.Clone(partial)
+	}
 	d.s.In.Seen.New = slices.Clone(c.s.In.Seen.New)
 	return &d
 }
@@ -221,10 +224,12 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 
 // Events lists what happened in one round.
 type Events struct {
-	Arrived   []Item   // from the partner, in order
-	Delivered []uint64 // the numbers of our items that the partner has now stored
-	Receipt   Receipt  // covers the items in Delivered
-	Knocked   bool     // a knock of ours went out, or may have, and spent privacy budget
+	Arrived    []Item   // from the partner, in order
+	Delivered  []uint64 // the numbers of our items that the partner has now stored
+	Receipt    Receipt  // covers the items in Delivered
+	Withdrawn  []uint64 // the numbers of cancelled items that are now certain not to have arrived
+	Unreadable bool     // the partner sent a message that could not be unpacked
+	Knocked    bool     // a knock of ours went out, or may have, and spent privacy budget
 
 	// Restored is not zero if the two sides' histories turned out to differ.
 	Restored Restored

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
@@ -23,7 +24,7 @@ func met(t failer) *world {
 }
 
 func TestRoundsForAMessage(t *testing.T) {
-	for size, want := range map[int]int{1: 1, 67: 1, 68: 2, 280: 4, 281: 5, MaxText: 57} {
+	for size, want := range map[int]int{1: 1, 67: 1, 68: 2, 280: 4, 281: 5, 4000: 57} {
 		w := met(t)
 		for range 6 { // far enough for piece numbers to wrap
 			a, b := w.sides[0], w.sides[1]
@@ -55,7 +56,7 @@ func TestCostOfTrouble(t *testing.T) {
 		{"always late", [2]fate{}, true, 54},
 	} {
 		w := met(t)
-		w.sides[0].say(strings.Repeat("a", 53*PieceSize-idSize))
+		w.sides[0].say(strings.Repeat("a", 53*PieceSize-idSize-lengthSize))
 		w.sides[0].save()
 		n := 0
 		for ; len(w.sides[1].saved.Shown) == 0 && n < 500; n++ {
@@ -378,7 +379,7 @@ func TestHostileText(t *testing.T) {
 	for range 1000 {
 		tellPiece(c, piece{Control: typeText, Data: bytes.Repeat([]byte("a\xff"), 38)})
 	}
-	if len(c.s.In.Partial) > idSize+lifetimeSize+MaxText {
+	if len(c.s.In.Partial[0]) > maxRecord {
 		t.Error("an endless message is kept")
 	}
 	if got := tellPiece(c, piece{Control: typeText | flagLast}).Arrived; len(got) != 1 || !safe(got[0]) {
@@ -396,7 +397,7 @@ func TestLineBreaksOfEveryKindAreKept(t *testing.T) {
 }
 
 func safe(it Item) bool {
-	return len(it.Text) <= MaxText && it.Text == Clean(it.Text) && it.Lifetime >= 0 && it.Lifetime <= MaxLifetime
+	return utf8.RuneCountInString(it.Text) <= MaxText && it.Text == Clean(it.Text) && it.Lifetime >= 0 && it.Lifetime <= MaxLifetime
 }
 
 // An acknowledgement with the right count and another history confirms nothing.
@@ -409,7 +410,7 @@ func TestFalseAcknowledgements(t *testing.T) {
 		}
 		lie()
 		must(c.Say("one piece"))
-		must(c.Say(strings.Repeat("a", 10*PieceSize)))
+		must(c.SayPacked(bytes.Repeat([]byte("a"), 10*PieceSize)))
 		for n := 1; n < 20; n++ {
 			if len(lie().Delivered) > 0 {
 				t.Fatalf("a count that was %d ahead delivered a message in %d rounds", ahead, n)
@@ -423,7 +424,7 @@ func TestSayErrors(t *testing.T) {
 	for want, err := range map[error]error{
 		ErrEmpty:    second(c.Say(" \x00\n")),
 		ErrNotText:  second(c.Say("\xff")),
-		ErrTooLong:  second(c.Say(strings.Repeat("é", MaxText/2) + "a")),
+		ErrTooLong:  second(c.Say(strings.Repeat("é", MaxText) + "a")),
 		ErrLifetime: c.SetLifetime(time.Millisecond, 1),
 	} {
 		if !errors.Is(err, want) {

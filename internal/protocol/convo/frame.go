@@ -30,12 +30,13 @@ const (
 const (
 	flagShort = 0x80 // the data does not fill the frame, whose last byte is its length
 	flagLast  = 0x40 // the piece ends its record
-	// The bits 0x30 are a channel number. Each channel carries one record at a time,
-	// so that records can be interleaved. This version uses channel 0 only.
+	// flagLong selects the second of two channels. Each carries one record at a time, so the
+	// pieces of a short message can pass those of a long one.
+	flagLong = 0x10
 	typeMask = 0x0f
 )
 
-// The types of frame. docs/messenger.md lists those that are reserved.
+// The types of frame.
 const (
 	typeNone   = iota // only an acknowledgement
 	typeHello         // at the rendezvous: the guest's public key
@@ -45,6 +46,7 @@ const (
 	typeRestart // a restart; see that type
 	typeText    // a record that holds a message
 	typeSetting // a setting; see that type
+	typeCancel  // discards its channel's unfinished record
 )
 
 // A piece is the part of a frame that is not its two marks. Data is never changed.

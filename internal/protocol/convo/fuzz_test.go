@@ -3,7 +3,6 @@ package convo
 import (
 	"encoding/json"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
@@ -14,6 +13,8 @@ func FuzzPayloads(f *testing.F) {
 	for _, seed := range []piece{
 		textPiece("hi\xff"),
 		textPiece("\xff\xff\xff\xff\xffhi"),
+		textPiece(string(bomb(1<<20, windowBits)[:40])),
+		cancelPiece(flagLong),
 		setting{Seconds: 1<<32 - 1, Version: 7}.piece(),
 		{Control: typeHello, Data: slices.Repeat([]byte{9}, 32)},
 		status{Asks: true, At: position{Count: 7}, Forgotten: 1 << 30}.piece(),
@@ -28,7 +29,7 @@ func FuzzPayloads(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, c := range stages {
 			c = reload(c)
-			must(c.Say(strings.Repeat("a", 200)))
+			must(c.SayPacked(slices.Repeat([]byte("a"), 200)))
 			for chunk := range slices.Chunk(data, exchange.PayloadSize) {
 				var p [exchange.PayloadSize]byte
 				copy(p[:], chunk)
@@ -95,8 +96,8 @@ func FuzzState(f *testing.F) {
 		if json.Unmarshal(data, c) == nil {
 			tellPiece(c, textPiece("hi"))
 			at := c.s.Out.Acked
-			for _, p := range c.s.Out.Window {
-				at = at.after(p)
+			for _, s := range c.s.Out.Window {
+				at = at.after(s.piece)
 			}
 			tell(c, frame{ack: at.mark(c.s.Round + 1)})
 			tell(c, frame{})

@@ -3,6 +3,7 @@ package convo
 import (
 	"bytes"
 	"slices"
+	"strings"
 )
 
 // An inbox is the receiving half of a stream. It accepts only the piece that directly follows
@@ -10,7 +11,9 @@ import (
 type inbox struct {
 	At        position
 	LastPiece uint64 // the round in which the last piece was stored
-	Partial   []byte `json:",omitzero"` // the record being received: its ID, and as much of its body as a message can have
+	// Partial is the record being received on each channel: its ID, and as much of its body as a
+	// message can have. The long channel comes second.
+	Partial [2][]byte `json:",omitzero"`
 
 	Seen   seen `json:",omitzero"`
 	Resent int  `json:",omitzero"` // records still to come that may have arrived before
@@ -30,15 +33,22 @@ func (in *inbox) receive(f frame, round uint64, events *Events) bool {
 	in.At = in.At.after(f.piece)
 	in.LastPiece = round
 
-	// A piece of another type or channel is skipped.
-	switch f.Control &^ flagLast {
+	partial := &in.Partial[0]
+	if f.Control&flagLong != 0 {
+		partial = &in.Partial[1]
+	}
+
+	// A piece of another type is skipped.
+	switch f.Control &^ (flagLast | flagLong) {
 	case typeRestart:
 		in.restart(f.Data, round, events)
+	case typeCancel:
+		discard(partial)
 	case typeText:
-		in.Partial = append(in.Partial, f.Data...)
-		in.Partial = in.Partial[:min(len(in.Partial), idSize+lifetimeSize+MaxText)]
+		*partial = append(*partial, f.Data[:min(len(f.Data), max(maxRecord-len(*partial), 0))]...)
 		if f.Control&flagLast != 0 {
-			in.complete(round, events)
+			in.complete(*partial, round, events)
+			discard(partial)
 		}
 	}
 	return true
@@ -50,7 +60,8 @@ func (in *inbox) restart(data []byte, round uint64, events *Events) {
 		return
 	}
 
-	in.discard()
+	discard(&in.Partial[0])
+	discard(&in.Partial[1])
 	in.Seen = in.Seen.aged(round)
 	in.Resent = min(int(r.Resent), MaxQueue)
 	if r.Mine {
@@ -60,20 +71,21 @@ func (in *inbox) restart(data []byte, round uint64, events *Events) {
 	}
 }
 
-// complete delivers the record in Partial, unless it is a duplicate.
-func (in *inbox) complete(round uint64, events *Events) {
-	defer in.discard()
-	if len(in.Partial) < idSize {
+// complete delivers a record, unless it is a duplicate.
+func (in *inbox) complete(record []byte, round uint64, events *Events) {
+	if len(record) < idSize {
 		return
 	}
-	id := in.Partial[:idSize]
+	id := record[:idSize]
 
 	// Only a resent record is compared, so a chance match of IDs cannot lose any other.
 	repeat := in.Resent > 0 && in.Seen.has(id)
 	in.Resent = max(in.Resent-1, 0)
 	if !repeat {
 		in.Seen.New = append(in.Seen.New, id...)
-		if item, ok := decodeItem(in.Partial[idSize:]); ok {
+		if item, err := decodeBody(record[idSize:]); err != nil {
+			events.Unreadable = true
+		} else if strings.TrimSpace(item.Text) != "" {
 			events.Arrived = append(events.Arrived, item)
 		}
 	}
@@ -84,9 +96,30 @@ func (in *inbox) complete(round uint64, events *Events) {
 	}
 }
 
-func (in *inbox) discard() {
-	clear(in.Partial)
-	in.Partial = nil
+func discard(partial *[]byte) {
+	clear(*partial)
+	*partial = nil
+}
+
+// An Arrival is a message of which only some pieces have come.
+type Arrival struct {
+	Pieces int
+	Total  int // as the partner claims; 0 for a message of a few pieces, which does not say
+}
+
+// Incoming reports the message that is on its way from the partner. Of two, it is the longer.
+func (c *Conversation) Incoming() (a Arrival, ok bool) {
+	for _, record := range slices.Backward(c.s.In.Partial[:]) {
+		if len(record) < idSize {
+			continue
+		}
+		a.Pieces = piecesFor(len(record) - idSize)
+		if length, _ := cutLength(record[idSize:]); length > 0 {
+			a.Total = max(piecesFor(lengthSize+length), a.Pieces+1)
+		}
+		return a, true
+	}
+	return a, false
 }
 
 // remembered is the least number of record IDs that an inbox keeps.

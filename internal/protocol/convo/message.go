@@ -11,14 +11,16 @@ import (
 
 // Limits.
 const (
-	MaxText  = 4000 // bytes in a message
-	MaxQueue = 256  // items that the partner has not acknowledged
+	MaxText  = 10_000 // characters (Unicode code points) in a message
+	MaxQueue = 256    // items that the partner has not acknowledged
+
+	maxTextBytes = MaxText * utf8.UTFMax
 )
 
 // Errors of Say.
 var (
 	ErrEmpty   = errors.New("the message is empty")
-	ErrTooLong = errors.New("the message is longer than 4,000 bytes; split it in two")
+	ErrTooLong = errors.New("the message is longer than 10,000 characters; split it in two")
 	ErrNotText = errors.New("the message is not valid UTF-8 text")
 	ErrFull    = errors.New("too many messages are waiting for this contact; try again when some are delivered")
 )
@@ -32,78 +34,72 @@ type Item struct {
 // Say queues Clean(text) with the present Lifetime, and returns its number. Items count from 1.
 // It changes c.
 func (c *Conversation) Say(text string) (uint64, error) {
-	if !utf8.ValidString(text) {
-		return 0, ErrNotText
+	text, err := CheckText(text)
+	if err != nil {
+		return 0, err
 	}
-	switch text = Clean(text); {
-	case len(text) > MaxText:
-		return 0, ErrTooLong
-	case strings.TrimSpace(text) == "":
-		return 0, ErrEmpty
-	}
+	return c.SayPacked(Pack(text))
+}
 
+// SayPacked is Say for a caller that has run CheckText and Pack itself, outside its locks.
+func (c *Conversation) SayPacked(packed []byte) (uint64, error) {
 	var earliest uint64
 	if c.s.Keys != nil {
 		earliest = c.s.Keys.From // no copy of this state has the key of an earlier round
 	}
-	number, err := c.s.Out.add(Item{Text: text, Lifetime: c.Lifetime()}, earliest, c.random())
+	number, err := c.s.Out.add(encodeBody(packed, c.Lifetime()), earliest, c.random())
 	c.s.Out.fill(c.s.Setting)
 	return number, err
 }
 
-// tagLifetime begins the body of a message that has a lifetime. UTF-8 never uses this byte, so
-// a message that has none pays nothing for it.
+// A message's body is its packed text, after up to two fields. Each field begins with a byte that
+// UTF-8 never uses, so a message pays only for the fields that it has.
 const (
-	tagLifetime  = 0xff
+	tagLength    = 0xfd // the length of the rest follows
+	lengthSize   = 1 + 2
+	tagLifetime  = 0xff // the lifetime follows, in seconds
 	lifetimeSize = 1 + 4
+
+	maxRecord = idSize + lengthSize + lifetimeSize + maxTextBytes
+
+	// A record of more pieces than this gives its length, so that the receiver can show progress.
+	piecesWithoutLength = 4
 )
 
-// encode returns the body of the record that carries an item.
-func (it Item) encode() []byte {
+func encodeBody(packed []byte, lifetime time.Duration) []byte {
 	var body []byte
-	if it.Lifetime != 0 {
-		body = binary.BigEndian.AppendUint32([]byte{tagLifetime}, uint32(it.Lifetime/time.Second))
+	if lifetime != 0 {
+		body = binary.BigEndian.AppendUint32([]byte{tagLifetime}, uint32(lifetime/time.Second))
 	}
-	return append(body, it.Text...)
+	body = append(body, packed...)
+
+	if piecesFor(len(body)) > piecesWithoutLength {
+		body = append(binary.BigEndian.AppendUint16([]byte{tagLength}, uint16(len(body))), body...)
+	}
+	return body
 }
 
-// decodeItem reports false for a record that holds nothing to show.
-func decodeItem(body []byte) (it Item, ok bool) {
+// cutLength returns the length that a body gives, or 0, and the rest of the body.
+func cutLength(body []byte) (length int, rest []byte) {
+	if len(body) < lengthSize || body[0] != tagLength {
+		return 0, body
+	}
+	return int(binary.BigEndian.Uint16(body[1:])), body[lengthSize:]
+}
+
+func decodeBody(body []byte) (it Item, err error) {
+	_, body = cutLength(body)
 	if len(body) >= lifetimeSize && body[0] == tagLifetime {
 		it.Lifetime = lifetimeOf(binary.BigEndian.Uint32(body[1:]))
 		body = body[lifetimeSize:]
 	}
-
-	// Replacement characters are longer than the bytes that they stand for.
-	text := Clean(string(body))
-	it.Text = strings.ToValidUTF8(text[:min(len(text), MaxText)], "")
-	return it, strings.TrimSpace(it.Text) != ""
+	it.Text, err = Unpack(body)
+	return it, err
 }
 
-// Progress is how far an undelivered item has got.
-type Progress struct {
-	Number      uint64
-	Sent, Total int // pieces; Sent can fall when one turns out lost
-	Bytes       int // of the item's text, in the pieces that are sent
-	Rounds      int // until it is acknowledged, if the partner stays and nothing is lost
-}
-
-// Pending lists the undelivered items, oldest first. An item that leaves the list
-// without being named in Events.Delivered has failed, and is not sent again.
-func (c *Conversation) Pending() []Progress {
-	o := &c.s.Out
-	list := make([]Progress, len(o.Queue))
-
-	sent := o.Cut - int(o.end()-o.Next) // counted from the start of the record at hand
-	for i, r := range o.Queue {
-		p := Progress{Number: r.Number, Total: r.pieces()}
-		p.Sent = min(max(sent, 0), p.Total)
-		p.Bytes = min(max(p.Sent*PieceSize-idSize, 0), len(r.Text))
-		p.Rounds = max(p.Total-sent, 0) + 1
-		list[i] = p
-		sent -= p.Total
-	}
-	return list
+// Rounds is how many rounds a packed text takes to arrive, if nothing is ahead of it or lost.
+func Rounds(packed []byte, lifetime time.Duration) int {
+	return piecesFor(len(encodeBody(packed, lifetime)))
 }
 
 // lineBreaks are the characters that separate lines or pages. Dropping one would join the words

@@ -1,6 +1,8 @@
 package convo
 
 import (
+	"cmp"
+	"errors"
 	"io"
 	"slices"
 )
@@ -12,6 +14,9 @@ const (
 
 	idSize = 4
 
+	// shortPieces is the most that a short record has. Short records overtake long ones.
+	shortPieces = 8
+
 	// stalledAfter is in how many rounds a partner may be heard without storing anything, before
 	// the user is told.
 	stalledAfter = 10
@@ -19,23 +24,56 @@ const (
 
 // An outgoing is a queued item. It travels as a record: its ID and then its body, cut into pieces.
 type outgoing struct {
-	Item
 	Number   uint64
 	ID       [idSize]byte // random, so that the receiver can tell a repeat from a new item
+	Body     []byte       // never changed
 	Earliest uint64       // no copy of this state can have sent it before this round
+
+	Cut       int  `json:",omitzero"` // how many of its pieces have entered Window
+	Resent    bool `json:",omitzero"` // it was queued before the last restart
+	Cancelled bool `json:",omitzero"`
 }
 
-func (r outgoing) pieces() int {
-	return (idSize + len(r.encode()) + PieceSize - 1) / PieceSize
+// piecesFor is how many pieces a record with a body of this size has.
+func piecesFor(bodySize int) int { return (idSize + bodySize + PieceSize - 1) / PieceSize }
+
+func (r outgoing) pieces() int { return piecesFor(len(r.Body)) }
+
+func (r outgoing) channel() byte {
+	if r.pieces() > shortPieces {
+		return flagLong
+	}
+	return 0
 }
 
 func (r outgoing) piece(i int) piece {
-	control := byte(typeText)
-	data := append(r.ID[:], r.encode()...)[i*PieceSize:]
+	control := typeText | r.channel()
+	data := append(r.ID[:], r.Body...)[i*PieceSize:]
 	if len(data) <= PieceSize {
 		control |= flagLast
 	}
 	return piece{Control: control, Data: slices.Clone(data[:min(len(data), PieceSize)])}
+}
+
+// A slot is a place in the window.
+//
+// When a record is cancelled, the partner may or may not have the pieces that are in the window.
+// From then on their slots are sent as cancel pieces, and both versions of the stream are kept
+// in mind. The partner can store only one, and its acknowledgement shows which.
+type slot struct {
+	piece
+	Number    uint64 `json:",omitzero"` // of the record that the piece belongs to
+	Cancelled bool   `json:",omitzero"`
+}
+
+func cancelPiece(channel byte) piece { return piece{Control: typeCancel | channel} }
+
+// current is the piece that is sent for a slot now.
+func (s slot) current() piece {
+	if s.Cancelled {
+		return cancelPiece(s.Control & flagLong)
+	}
+	return s.piece
 }
 
 // An outbox is the sending half of a stream. A piece gets its place in the stream
@@ -44,10 +82,9 @@ func (r outgoing) piece(i int) piece {
 type outbox struct {
 	Queue []outgoing `json:",omitzero"`
 	Count uint64     // items so far
-	Cut   int        // how many pieces of Queue have entered Window
 
 	Acked  position // what the partner has stored
-	Window []piece  `json:",omitzero"` // the pieces that follow Acked
+	Window []slot   `json:",omitzero"` // the pieces that follow Acked
 	Next   uint64   // the count of pieces that the partner has probably got
 
 	Diverged  bool   `json:",omitzero"` // the last acknowledgement matched no position in Window
@@ -60,37 +97,33 @@ type outbox struct {
 func (o *outbox) end() uint64 { return o.Acked.Count + uint64(len(o.Window)) }
 
 func (o *outbox) valid() bool {
-	total := 0
-	for _, r := range o.Queue {
-		total += r.pieces()
-	}
-
-	// Each last piece in Window must belong to a record that is wholly cut.
-	cut := o.Cut
-	ends := 0
-	for _, p := range o.Window {
-		if p.Control&flagLast == 0 {
-			continue
-		}
-		if ends == len(o.Queue) {
-			return false
-		}
-		cut -= o.Queue[ends].pieces()
-		ends++
-	}
-	return cut >= 0 && o.Cut <= total && len(o.Window) <= window && o.Acked.Count <= o.Next && o.Next <= o.end()
+	overcut := func(r outgoing) bool { return r.Cut < 0 || r.Cut > r.pieces() }
+	return !slices.ContainsFunc(o.Queue, overcut) && len(o.Window) <= window && o.Acked.Count <= o.Next && o.Next <= o.end()
 }
 
-func (o *outbox) add(it Item, earliest uint64, random io.Reader) (uint64, error) {
+func (o *outbox) add(body []byte, earliest uint64, random io.Reader) (uint64, error) {
 	if len(o.Queue) >= MaxQueue {
 		return 0, ErrFull
 	}
 
 	o.Count++
-	r := outgoing{Item: it, Number: o.Count, Earliest: earliest}
+	r := outgoing{Number: o.Count, Body: body, Earliest: earliest}
 	must(io.ReadFull(random, r.ID[:]))
 	o.Queue = append(o.Queue, r)
 	return r.Number, nil
+}
+
+func (o *outbox) remove(number uint64) {
+	o.Queue = slices.DeleteFunc(o.Queue, func(r outgoing) bool { return r.Number == number })
+}
+
+// byTurn orders records as their pieces enter Window. Resent records come first, because the
+// receiver checks only that many for repeats. Short records come before long ones.
+func byTurn(a, b outgoing) int {
+	if a.Resent != b.Resent {
+		return cmp.Compare(a.Number, b.Number) // the resent one is the older
+	}
+	return cmp.Or(cmp.Compare(a.channel(), b.channel()), cmp.Compare(a.Number, b.Number))
 }
 
 // fill moves pieces into Window. It alone decides the order of the stream.
@@ -98,21 +131,51 @@ func (o *outbox) fill(current setting) {
 	if o.SettingDue && len(o.Window) < window {
 		o.SettingDue = false
 		if current != (setting{}) {
-			o.Window = append(o.Window, current.piece())
+			o.Window = append(o.Window, slot{piece: current.piece()})
 		}
 	}
 
-	start := 0
-	for _, r := range o.Queue {
-		for o.Cut < start+r.pieces() {
-			if len(o.Window) == window {
-				return
-			}
-			o.Window = append(o.Window, r.piece(o.Cut-start))
-			o.Cut++
+	slices.SortFunc(o.Queue, byTurn)
+	for i := 0; i < len(o.Queue) && len(o.Window) < window; {
+		switch r := &o.Queue[i]; {
+		case r.Cut == r.pieces():
+			i++
+		case r.Cancelled:
+			o.Window = append(o.Window, slot{piece: cancelPiece(r.channel())})
+			o.remove(r.Number)
+		default:
+			o.Window = append(o.Window, slot{piece: r.piece(r.Cut), Number: r.Number})
+			r.Cut++
 		}
-		start += r.pieces()
 	}
+}
+
+// ErrNotPending is the error of Cancel.
+var ErrNotPending = errors.New("this message is no longer on its way, so it cannot be cancelled")
+
+// Cancel stops sending an item, and makes the partner discard what it has of it. If the last
+// piece may have left already, Cancel reports that it is not certain. The item then stays pending
+// until it is named in Events.Withdrawn or Events.Delivered. It changes c.
+func (c *Conversation) Cancel(number uint64) (certain bool, err error) {
+	o := &c.s.Out
+	i := slices.IndexFunc(o.Queue, func(r outgoing) bool { return r.Number == number && !r.Cancelled })
+	if i < 0 {
+		return false, ErrNotPending
+	}
+
+	r := &o.Queue[i]
+	r.Cancelled = true
+	certain = r.Cut < r.pieces()
+	for i := range o.Window {
+		if o.Window[i].Number == number {
+			o.Window[i].Cancelled = true
+		}
+	}
+	if r.Cut == 0 {
+		o.remove(number)
+	}
+	o.fill(c.s.Setting)
+	return certain, nil
 }
 
 // choose picks a round's piece. It does not wait for acknowledgements, which
@@ -137,23 +200,40 @@ func (c *Conversation) choose(round uint64) (number uint64, ok bool) {
 func (o *outbox) piece(number, round uint64) (piece, mark) {
 	i := number - o.Acked.Count
 	at := o.Acked
-	for _, p := range o.Window[:i] {
-		at = at.after(p)
+	for _, s := range o.Window[:i] {
+		at = at.after(s.current())
 	}
-	return o.Window[i], at.mark(round)
+	return o.Window[i].current(), at.mark(round)
+}
+
+// pathTo finds the pieces that lead from a position, through the first few slots, to the one that
+// has the given mark.
+func pathTo(ack mark, round uint64, from position, slots []slot) (path []piece, found bool) {
+	if from.mark(round) == ack {
+		return nil, true
+	}
+	if len(slots) == 0 {
+		return nil, false
+	}
+
+	versions := []piece{slots[0].current()}
+	if slots[0].Cancelled {
+		versions = append(versions, slots[0].piece)
+	}
+	for _, p := range versions {
+		if rest, found := pathTo(ack, round, from.after(p), slots[1:]); found {
+			return append([]piece{p}, rest...), true
+		}
+	}
+	return nil, false
 }
 
 // acknowledge processes the partner's acknowledgement from a round in which the partner
 // probably received the frame that s describes.
 func (o *outbox) acknowledge(ack mark, s step, events *Events) {
-	at := o.Acked
-	stored := 0
-	for at.mark(s.round) != ack && stored < len(o.Window) {
-		at = at.after(o.Window[stored])
-		stored++
-	}
-	o.Diverged = at.mark(s.round) != ack
-	if o.Diverged || (stored == 0 && len(o.Window) > 0) {
+	stored, found := pathTo(ack, s.round, o.Acked, o.Window)
+	o.Diverged = !found
+	if o.Diverged || (len(stored) == 0 && len(o.Window) > 0) {
 		o.Ignored = min(o.Ignored+1, stalledAfter)
 	} else {
 		o.Ignored = 0
@@ -162,21 +242,27 @@ func (o *outbox) acknowledge(ack mark, s step, events *Events) {
 		return
 	}
 
-	for _, p := range o.Window[:stored] {
-		if p.Control&flagLast != 0 {
-			events.Delivered = append(events.Delivered, o.Queue[0].Number)
-			events.Receipt = Receipt{Round: s.round - 1, Count: at.Count}
-			o.Cut -= o.Queue[0].pieces()
-			o.Queue = slices.Delete(o.Queue, 0, 1)
+	for i, p := range stored {
+		o.Acked = o.Acked.after(p)
+		slot := o.Window[i]
+		if slot.Control&flagLast == 0 {
+			continue
+		}
+
+		o.remove(slot.Number)
+		if p.Control&flagLast == 0 {
+			events.Withdrawn = append(events.Withdrawn, slot.Number)
+		} else {
+			events.Delivered = append(events.Delivered, slot.Number)
+			events.Receipt = Receipt{Round: s.round - 1, Count: o.Acked.Count}
 		}
 	}
-	o.Acked = at
-	o.Window = slices.Delete(o.Window, 0, stored)
+	o.Window = slices.Delete(o.Window, 0, len(stored))
 
-	if s.carried && s.piece <= max(o.Next, at.Count) {
+	if s.carried && s.piece <= max(o.Next, o.Acked.Count) {
 		o.Next = s.piece + 1
 	}
-	o.Next = min(max(o.Next, at.Count), o.end())
+	o.Next = min(max(o.Next, o.Acked.Count), o.end())
 }
 
 // restart continues the stream from where the partner really is, and sends every
@@ -193,17 +279,62 @@ func (o *outbox) restart(theirs status, round uint64, events *Events) {
 	}
 
 	o.Queue = slices.DeleteFunc(o.Queue, func(r outgoing) bool {
-		return theirs.Forgotten > 0 && r.Earliest <= theirs.Forgotten
+		return r.Cancelled || (theirs.Forgotten > 0 && r.Earliest <= theirs.Forgotten)
 	})
+	for i := range o.Queue {
+		o.Queue[i].Cut = 0
+		o.Queue[i].Resent = true
+	}
 	first := restart{Mine: events.PartnerHas == nil, Resent: uint16(len(o.Queue))}
 
-	o.Cut = 0
 	o.Acked = theirs.At
-	o.Window = []piece{first.piece()}
+	o.Window = []slot{{piece: first.piece()}}
 	o.Next = theirs.At.Count
 	o.Diverged = false
 	o.Restarted = round
 	o.SettingDue = true // the partner may have lost it
+}
+
+// Progress is how far an undelivered item has got.
+type Progress struct {
+	Number      uint64
+	Sent, Total int // pieces; Sent can fall when one turns out lost
+	Bytes, Size int // how much of the item's body is in the pieces that are sent, and in all
+	Ahead       int // pieces of other items that have yet to be sent before its next
+	Rounds      int // until it is acknowledged, if the partner stays and nothing is lost
+}
+
+// Pending lists the undelivered items, oldest first. An item that leaves the list without being
+// cancelled or named in Events.Delivered has failed, and is not sent again.
+func (c *Conversation) Pending() []Progress {
+	o := &c.s.Out
+
+	// unsent lists the pieces that have yet to be sent, in order, by their item's number.
+	var unsent []uint64
+	for _, s := range o.Window[o.Next-o.Acked.Count:] {
+		unsent = append(unsent, s.Number)
+	}
+	var list []Progress
+	for _, r := range o.Queue {
+		if r.Cancelled && r.Cut < r.pieces() {
+			continue
+		}
+		unsent = append(unsent, slices.Repeat([]uint64{r.Number}, r.pieces()-r.Cut)...)
+
+		p := Progress{Number: r.Number, Sent: r.pieces(), Total: r.pieces(), Size: len(r.Body), Rounds: 1}
+		p.Ahead = max(slices.Index(unsent, r.Number), 0)
+		for i, number := range unsent {
+			if number == r.Number {
+				p.Sent--
+				p.Rounds = i + 2
+			}
+		}
+		p.Bytes = min(max(p.Sent*PieceSize-idSize, 0), p.Size)
+		list = append(list, p)
+	}
+
+	slices.SortFunc(list, func(a, b Progress) int { return cmp.Compare(a.Number, b.Number) })
+	return list
 }
 
 // Stalled reports whether the partner's messenger takes part in rounds, but has stopped storing

@@ -61,12 +61,12 @@ func TestExactlyOnceInOrder(t *testing.T) {
 
 // unacknowledged counts the pieces that c has yet to get through.
 func unacknowledged(c *Conversation) int {
-	count := len(c.s.Out.Window) - c.s.Out.Cut
+	count := len(c.s.Out.Window)
 	if c.s.Out.SettingDue {
 		count++
 	}
 	for _, r := range c.s.Out.Queue {
-		count += r.pieces()
+		count += r.pieces() - r.Cut
 	}
 	return count
 }
@@ -99,7 +99,7 @@ func drawFates(t *rapid.T, chance func(int) bool, trouble int) (fates [2]fate) {
 // disturb is all that can happen to one side between two rounds.
 func disturb(t *rapid.T, w *world, s *side, chance func(int) bool, trouble int) {
 	if r := s.change(); chance(15) && len(r.C.Pending()) < 20 {
-		size := rapid.SampledFrom([]int{0, 1, 70, 73, 74, 149, 280, MaxText - 10}).Draw(t, "size")
+		size := rapid.SampledFrom([]int{0, 1, 70, 73, 74, 149, 280, 3990}).Draw(t, "size")
 		if size == 0 {
 			d := time.Duration(len(r.Said)) * time.Second
 			must(0, r.C.SetLifetime(d, w.round))

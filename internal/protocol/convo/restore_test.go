@@ -18,6 +18,7 @@ type store struct {
 	c         *Conversation
 	said      map[uint64]string // by item number
 	delivered []string
+	withdrawn []string // cancelled, and certain not to have arrived
 	shown     []string
 	restored  Restored
 }
@@ -26,6 +27,7 @@ func (s store) clone() store {
 	s.c = s.c.Clone()
 	s.said = maps.Clone(s.said)
 	s.delivered = slices.Clip(s.delivered)
+	s.withdrawn = slices.Clip(s.withdrawn)
 	s.shown = slices.Clip(s.shown)
 	return s
 }
@@ -71,9 +73,16 @@ func newForkedWorld(t failer) *forkedWorld {
 func (w *forkedWorld) say(side int, m *machine, size int) string {
 	word := fmt.Sprintf("%d.%d ", side, len(w.said[side]))
 	text := strings.Repeat(word, 1+size/len(word))
-	m.said[must(m.c.Say(text))] = text
+	m.said[must(m.c.SayPacked([]byte(text)))] = text
 	w.said[side][text] = true
 	return text
+}
+
+// cancel does nothing if the item has been cancelled already.
+func (w *forkedWorld) cancel(m *machine, number uint64) {
+	if certain, _ := m.c.Cancel(number); certain {
+		m.withdrawn = append(m.withdrawn, m.said[number])
+	}
 }
 
 // play runs a round under position 3's rule: only two different bodies are swapped.
@@ -135,6 +144,9 @@ func (w *forkedWorld) report(side int, m *machine, saved bool) {
 			w.t.Fatalf("side %d calls %q delivered, and the machine that answered lacks it", side, s.said[number])
 		}
 		s.delivered = append(s.delivered, s.said[number])
+	}
+	for _, number := range events.Withdrawn {
+		s.withdrawn = append(s.withdrawn, s.said[number])
 	}
 	s.restored |= events.Restored
 	if saved {

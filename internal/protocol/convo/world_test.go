@@ -27,7 +27,7 @@ type record struct {
 	C         *Conversation
 	Said      []Item
 	Shown     []Item
-	Delivered uint64
+	Delivered []uint64 // item numbers
 	Knocks    int
 }
 
@@ -44,6 +44,7 @@ func (s *side) change() *record {
 	if s.changed == nil {
 		r := s.saved
 		r.C, r.Said, r.Shown = r.C.Clone(), slices.Clip(r.Said), slices.Clip(r.Shown)
+		r.Delivered = slices.Clip(r.Delivered)
 		s.changed = &r
 	}
 	return s.changed
@@ -65,9 +66,10 @@ func reload(c *Conversation) *Conversation {
 	return d
 }
 
+// say sends a text without compression, so that its length decides how many pieces it has.
 func (s *side) say(text string) {
 	r := s.change()
-	must(r.C.Say(text))
+	must(r.C.SayPacked([]byte(text)))
 	r.Said = append(r.Said, Item{Text: text, Lifetime: r.C.Lifetime()})
 }
 
@@ -75,11 +77,7 @@ func (s *side) hear(t failer, result exchange.Result) {
 	r := s.change()
 	events := r.C.HandleResult(result)
 	r.Shown = append(r.Shown, events.Arrived...)
-	for _, n := range events.Delivered {
-		if r.Delivered++; n != r.Delivered {
-			t.Fatalf("item %d was delivered in place of %d", n, r.Delivered)
-		}
-	}
+	r.Delivered = append(r.Delivered, events.Delivered...)
 	if events.Restored != 0 {
 		t.Fatalf("a restore was reported in round %d, and there was none", result.Round)
 	}
@@ -261,7 +259,7 @@ func (w *world) active() bool {
 
 func (w *world) drained() bool {
 	a, b := &w.sides[0].saved, &w.sides[1].saved
-	return w.active() && int(a.Delivered) == len(a.Said) && int(b.Delivered) == len(b.Said)
+	return w.active() && len(a.Delivered) == len(a.Said) && len(b.Delivered) == len(b.Said)
 }
 
 // check holds what each side has been told, even unsaved, against the other's disk.
@@ -278,14 +276,41 @@ func (w *world) check() {
 		if s.changed != nil {
 			r = s.changed
 		}
-		if len(r.Shown) > len(other.Said) || !slices.Equal(r.Shown, other.Said[:len(r.Shown)]) {
+		if !inOrder(r.Shown, other.Said) {
 			w.t.Fatalf("side %d was shown %v, but its partner said %v", i, r.Shown, other.Said)
 		}
-		if int(r.Delivered) > len(other.Shown) {
-			w.t.Fatalf("side %d believes %d delivered, but its partner has stored %d", i, r.Delivered, len(other.Shown))
+		for n, number := range r.Delivered {
+			if n >= len(other.Shown) || other.Shown[n] != r.Said[number-1] {
+				w.t.Fatalf("side %d believes item %d delivered, but its partner has not stored it in that place", i, number)
+			}
 		}
-		if got := len(r.C.Pending()); got != len(r.Said)-int(r.Delivered) {
-			w.t.Fatalf("side %d has %d pending of %d, with %d delivered", i, got, len(r.Said), r.Delivered)
+		if got := len(r.C.Pending()); got != len(r.Said)-len(r.Delivered) {
+			w.t.Fatalf("side %d has %d pending of %d, with %d delivered", i, got, len(r.Said), len(r.Delivered))
 		}
 	}
+}
+
+// inOrder reports whether each item was shown when it was the oldest of those that were said and
+// not yet shown, or else was short and had only long ones before it.
+func inOrder(shown, said []Item) bool {
+	long := func(it Item) bool {
+		size := len(it.Text) + lengthSize
+		if it.Lifetime != 0 {
+			size += lifetimeSize
+		}
+		return piecesFor(size) > shortPieces
+	}
+
+	waiting := slices.Clone(said)
+	for _, it := range shown {
+		i := 0
+		for i < len(waiting) && !long(it) && long(waiting[i]) {
+			i++
+		}
+		if i == len(waiting) || waiting[i] != it {
+			return false
+		}
+		waiting = slices.Delete(waiting, i, i+1)
+	}
+	return true
 }
