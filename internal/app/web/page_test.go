@@ -1,5 +1,3 @@
-//go:build full || cluster
-
 package web
 
 import (
