@@ -17,6 +17,7 @@ type commands struct {
 	Resume  resumeCommand  `cmd:"" group:"Messenger" help:"Put a parked contact back on a line."`
 	Dismiss dismissCommand `cmd:"" group:"Messenger" help:"Say that you have read a contact's notice."`
 	Remove  removeCommand  `cmd:"" group:"Messenger" help:"Delete one contact."`
+	Cancel  cancelCommand  `cmd:"" group:"Messenger" help:"Stop sending a message."`
 	Delete  deleteCommand  `cmd:"" group:"Messenger" help:"Delete one message."`
 	Export  exportCommand  `cmd:"" group:"Messenger" help:"Print a conversation as plain text."`
 

@@ -177,6 +177,9 @@ func describe(c messenger.Contact) string {
 	case c.State == messenger.Active && !c.Present:
 		text += ", not online now, so messages wait"
 	}
+	if c.Incoming != nil {
+		text += ", a message is on its way"
+	}
 	if c.Assignee != "" {
 		text += ", assigned to " + c.Assignee
 	}
@@ -189,6 +192,9 @@ func describe(c messenger.Contact) string {
 func progress(m messenger.Message) string {
 	if m.State == messenger.Sending {
 		return fmt.Sprintf("sending (%d of %d bytes, about %v left)", m.Sent, m.Total, m.Left.Round(time.Second))
+	}
+	if m.MayHaveArrived {
+		return "cancelled, but it may already have arrived"
 	}
 	if m.MayBeMissing {
 		return "delivered, but possibly missing since they restored a backup"

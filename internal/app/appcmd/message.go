@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,8 +25,18 @@ type messageArgs struct {
 func (c *messageArgs) act(ctx context.Context, verb, state string) error {
 	return c.use(ctx, func(s *store) (cli.Answer, error) {
 		contact, err := s.find(c.Contact)
-		if err == nil {
-			err = s.post("contacts/"+string(contact.ID)+"/"+verb, web.Request{Number: c.Number}, nil)
+		if err != nil {
+			return cli.Answer{}, err
+		}
+		path := "contacts/" + string(contact.ID) + "/"
+		if err := s.post(path+verb, web.Request{Number: c.Number}, nil); err != nil {
+			return cli.Answer{}, err
+		}
+
+		var messages []messenger.Message
+		err = s.get(path+"messages", &messages)
+		if slices.ContainsFunc(messages, func(m messenger.Message) bool { return m.Number == c.Number && m.MayHaveArrived }) {
+			cli.Notice("Its last piece may have left already, so it may still arrive.")
 		}
 		value := map[string]any{"contact": contact.ID, state: c.Number}
 		return cli.Answer{Value: value, Text: fmt.Sprintf("Message %d is %s.", c.Number, state)}, err
@@ -39,6 +50,14 @@ func (*deleteCommand) Help() string {
 }
 
 func (c *deleteCommand) Run(ctx context.Context) error { return c.act(ctx, "delete", "deleted") }
+
+type cancelCommand struct{ messageArgs }
+
+func (*cancelCommand) Help() string {
+	return "Sending stops, and the other person's messenger discards the part that it has. If the last piece has already left, the message may still arrive; inbox says so.\n\nExample:\n\n  deaddrop cancel Bob 3"
+}
+
+func (c *cancelCommand) Run(ctx context.Context) error { return c.act(ctx, "cancel", "cancelled") }
 
 type exportCommand struct{ contactArgs }
 

@@ -23,7 +23,7 @@ type sendCommand struct {
 }
 
 func (*sendCommand) Help() string {
-	return `Puts a message in the queue, on the disk. It travels about 70 bytes a round, while both of you have deaddrop chat running.
+	return `Puts a message in the queue, on the disk. It travels about 70 compressed bytes a round, while both of you have deaddrop chat running.
 
 Example:
 
@@ -76,13 +76,16 @@ func (c *sendCommand) send(s *store) (cli.Answer, error) {
 		if i := slices.IndexFunc(state.Contacts, func(c messenger.Contact) bool { return c.ID == to.ID }); i >= 0 {
 			problem = state.Contacts[i].Problem
 		}
-		return sent.State == messenger.Delivered || sent.State == messenger.Failed
+		return sent.State == messenger.Delivered || sent.State == messenger.Failed || sent.State == messenger.Cancelled
 	}
 	if _, err := s.await(to.ID, c.Wait, settled); err != nil {
 		return cli.Answer{}, fmt.Errorf("message %d is saved, so do not send it again, but it is not known to be delivered: %w", sent.Number, err)
 	}
 	if sent.State == messenger.Failed {
 		return cli.Answer{}, fmt.Errorf("message %d has failed, and will not be delivered. %s", sent.Number, problem)
+	}
+	if sent.State == messenger.Cancelled {
+		return cli.Answer{}, fmt.Errorf("message %d was %s", sent.Number, progress(sent))
 	}
 	if problem != "" {
 		cli.Notice("%s", problem)

@@ -6,7 +6,7 @@ package web
 //	GET    api/state?open=ID&find=TEXT&seen=VERSION          State, once it differs from VERSION; all three are optional
 //	GET    api/card                                          {"card","fingerprint"}
 //	GET    api/drafts                                        {ID: text}
-//	POST   api/drafts/ID               {"text"}
+//	POST   api/drafts/ID               {"text"}              {"rounds"} that it would take to send
 //	POST   api/inspect                 {"card"}              {"name","fingerprint"}
 //	POST   api/invite                  {"name"}              Contact
 //	POST   api/join                    {"name","invitation"} Contact
@@ -20,6 +20,7 @@ package web
 //	POST   api/contacts/ID/expiry      {"seconds"}
 //	POST   api/contacts/ID/read        {"number"}            up to that message, or all
 //	POST   api/contacts/ID/shown       {"number"}            starts their lifetimes, and leaves them unread
+//	POST   api/contacts/ID/cancel      {"number"}
 //	POST   api/contacts/ID/delete      {"number"}
 //	POST   api/contacts/ID/VERB        decline, dismiss, park, remove or resume
 //
@@ -149,6 +150,7 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 		"POST /api/contacts/{id}/assign":  func(r Request) (any, error) { return nil, m.Assign(r.id, r.Name) },
 		"POST /api/contacts/{id}/rename":  func(r Request) (any, error) { return nil, m.Rename(r.id, r.Name) },
 		"POST /api/contacts/{id}/verify":  func(r Request) (any, error) { return nil, m.SetVerified(r.id, r.Verified) },
+		"POST /api/contacts/{id}/cancel":  func(r Request) (any, error) { return nil, m.Cancel(r.id, r.Number) },
 		"POST /api/contacts/{id}/delete":  func(r Request) (any, error) { return nil, m.DeleteMessage(r.id, r.Number) },
 		"POST /api/contacts/{id}/decline": a.ending(m.Decline),
 		"POST /api/contacts/{id}/remove":  a.ending(m.Remove),

@@ -115,10 +115,10 @@ func TestBrowserAlone(t *testing.T) {
 	b.invite("Maya Okafor")
 	b.until("document.querySelector('#qr').naturalWidth > 0")
 	b.screen("invitation")
-	b.fill("#composer textarea", strings.Repeat("é", 2001))
-	b.sees("#cost", "Too long by 2 bytes")
+	b.fill("#composer textarea", strings.Repeat("é", 10001))
+	b.sees("#cost", "Too long by 1 character")
 	b.work("#composer button", "")
-	b.until("document.querySelector('#composer .error').textContent && document.querySelector('#composer textarea').value.length === 2001")
+	b.until("document.querySelector('#composer .error').textContent && document.querySelector('#composer textarea').value.length === 10001")
 	b.say("Hello, Maya")
 
 	b.invite("Jonas Berg")

@@ -52,10 +52,8 @@ func TestBrowserConversation(t *testing.T) {
 	desk.until("document.querySelector('#composer textarea').scrollHeight <= document.querySelector('#composer textarea').clientHeight")
 	desk.screen("accepted")
 	desk.say(answer)
-	if *shots != "" {
-		desk.until("document.querySelector('.mine progress').position > 0.3")
-		desk.screen("sending")
-	}
+	source.sees("#incoming", "A message is on its way")
+	desk.screen("sending")
 	desk.receives(tip)
 	source.receives(answer)
 	source.sees(".mine .meta", "Delivered")

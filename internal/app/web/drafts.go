@@ -32,19 +32,22 @@ func (a *api) saveDraft(r Request) (any, error) {
 	if len(r.Text) > maxDraft {
 		return nil, messenger.ErrTooLong
 	}
+	a.drafts.put(draftKey{r.journalist, r.id}, r.Text)
 
-	d := &a.drafts
+	rounds, _ := a.m.Rounds(r.id, r.Text) // a text that cannot be sent takes none, and sending it says why
+	return map[string]int{"rounds": rounds}, nil
+}
+
+func (d *drafts) put(key draftKey, text string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.texts == nil {
 		d.texts = map[draftKey]string{}
 	}
-	key := draftKey{r.journalist, r.id}
-	d.texts[key] = r.Text
-	if r.Text == "" {
+	d.texts[key] = text
+	if text == "" {
 		delete(d.texts, key)
 	}
-	return nil, nil
 }
 
 // of returns one user's drafts.

@@ -34,6 +34,17 @@ func TestBrowserSearchesOldMessagesAndKeepsADraft(t *testing.T) {
 	b.screen("files")
 	b.finish("Got it")
 
+	b.sees("#cost", "to send")
+	b.open("cancel")
+	b.screen("cancel")
+	b.finish("Stop sending it")
+	b.sees(".cancelled", "FERRIES")
+	b.screen("cancelled")
+	b.open("delete")
+	b.screen("delete")
+	b.finish("Delete")
+	b.until("document.querySelectorAll('#messages li').length === 1")
+
 	b.open("details")
 	b.open("export")
 	b.screen("export")

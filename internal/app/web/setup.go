@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/privacy"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -29,9 +28,8 @@ type setup struct {
 	Desk      string   `json:"desk"`
 	DeskLines int      `json:"deskLines"`
 
-	MaxLines      int `json:"maxLines"`
-	MaxMessage    int `json:"maxMessage"`
-	BytesPerRound int `json:"bytesPerRound"`
+	MaxLines   int `json:"maxLines"`
+	MaxMessage int `json:"maxMessage"`
 
 	// These are set only if Open is, because the network's configuration is in the store.
 	Noise int           `json:"noise"` // the noise that Level was computed for
@@ -63,7 +61,7 @@ func (s *Server) setup(r Request) (_ any, err error) {
 	out := setup{
 		Exists: exists, Running: open != nil, Open: open != nil && open.access(r.journalist).Err() == nil,
 		Journalist: r.journalist, Cards: []offer{},
-		MaxLines: messenger.MaxLines, MaxMessage: messenger.MaxMessage, BytesPerRound: convo.PieceSize,
+		MaxLines: messenger.MaxLines, MaxMessage: messenger.MaxMessage,
 	}
 	if chosen, ok := s.preferences.Load(r.journalist); ok {
 		out.Preferences = chosen.(preferences)

@@ -61,6 +61,7 @@ const dialogs = {
   decline: { submit: end("decline") },
   remove: { submit: end("remove") },
   delete: { submit: ({ number }, c) => tell(c.id, "delete", { number: +number }) },
+  cancel: { submit: ({ number }, c) => tell(c.id, "cancel", { number: +number }) },
   files: {},
 
   export: {

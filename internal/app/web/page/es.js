@@ -211,7 +211,6 @@ export default {
     "Nobody": "Nadie",
     "{names} has a draft here|{names} have drafts here": "{names} tiene un borrador aquí|{names} tienen borradores aquí",
     "About {time} to send": "Tardará {time}, más o menos",
-    "Too long by {n} byte. Send it in parts.|Too long by {n} bytes. Send it in parts.": "Sobra {n} byte. Envíelo por partes.|Sobran {n} bytes. Envíelo por partes.",
     "Today": "Hoy",
     "Connecting…": "Conectando…",
     "Connected": "Conectado",
@@ -279,7 +278,18 @@ export default {
     "New message from {name}.": "Mensaje nuevo de {name}.",
     "Delivered to {name}.": "Entregado a {name}.",
     "kept for {time}": "se guarda {time}",
-    "Delivered, but possibly missing since they restored a backup": "Entregado, pero puede faltarle porque restauró una copia"
+    "Delivered, but possibly missing since they restored a backup": "Entregado, pero puede faltarle porque restauró una copia",
+    "Received so far": "Recibido hasta ahora",
+    "Cancel this message": "Cancelar este mensaje",
+    "Cancel this message?": "¿Cancelar este mensaje?",
+    "Sending stops, and the other person is shown none of it. They may have seen that a message was on its way.": "El envío se detiene, y a la otra persona no se le muestra nada de él. Puede haber visto que había un mensaje en camino.",
+    "Only an unchanged copy of deaddrop discards the part that has already gone, and a tip that has been posted cannot be taken back.": "Solo una copia de deaddrop sin modificar descarta la parte que ya salió, y una pista ya depositada no se puede retirar.",
+    "Stop sending it": "Detener el envío",
+    "Too long by {n} character. Send it in parts.|Too long by {n} characters. Send it in parts.": "Sobra {n} carácter. Envíelo por partes.|Sobran {n} caracteres. Envíelo por partes.",
+    "A message is on its way": "Hay un mensaje en camino",
+    "Cancelled, but it may already have arrived": "Cancelado, pero puede que ya haya llegado",
+    "Cancelled": "Cancelado",
+    "Part of a message has come. The rest follows when you are both online.": "Ha llegado parte de un mensaje. El resto llegará cuando ambos estén conectados."
   },
   "program": {
     "no chat has the store open": "ningún chat tiene abierto el almacén",
@@ -315,7 +325,6 @@ export default {
     "this card file is damaged or incomplete; download it again": "el archivo de esta tarjeta está dañado o incompleto; descárguelo de nuevo",
     "the network's configuration cannot be used:": "no se puede usar la configuración de la red:",
     "there is no such message": "ese mensaje no existe",
-    "this message is still on its way, so it cannot be deleted yet": "este mensaje aún está en camino, así que todavía no se puede eliminar",
     "the desk's keys were lost to damage, so nobody new can reach it; make a new desk, and publish its card": "las claves de la mesa se perdieron por un daño, así que nadie nuevo puede contactarla; cree otra mesa y publique su tarjeta",
     "The desk's keys were lost to damage, so nobody new can reach it. Its conversations go on. Make a new desk, and publish its card.": "Las claves de la mesa se perdieron por un daño, así que nadie nuevo puede contactarla. Sus conversaciones continúan. Cree otra mesa y publique su tarjeta.",
     "Some boards were gone before the desk could read them, and any knocks in them are lost. Boards are kept for a day at most, so keep the desk running.": "Algunos tablones desaparecieron antes de que la mesa pudiera leerlos, y sus llamadas se han perdido. Los tablones se guardan un día como máximo, así que mantenga la mesa en marcha.",
@@ -373,7 +382,6 @@ export default {
     "you have used this invitation already; each works once": "ya ha usado esta invitación; cada una sirve una sola vez",
     "it holds a key that is not safe to use; ask for a new one": "contiene una clave que no es segura; pida otra",
     "the message is empty": "el mensaje está vacío",
-    "the message is longer than 4,000 bytes; split it in two": "el mensaje supera los 4000 bytes; divídalo en dos",
     "the message is not valid UTF-8 text": "el mensaje no es texto UTF-8 válido",
     "too many messages are waiting for this contact; try again when some are delivered": "hay demasiados mensajes en espera para este contacto; vuelva a intentarlo cuando se entreguen algunos",
     "messages can be set to disappear after one second at least and a year at most": "el plazo para que desaparezcan los mensajes debe estar entre un segundo y un año",
@@ -404,6 +412,11 @@ export default {
     "It may lack messages of yours that had been delivered. Those that you still have are marked as possibly missing. Send again what still matters.": "Pueden faltarle mensajes de usted que ya se habían entregado. Los que usted conserva llevan un aviso. Envíe de nuevo lo que aún importe.",
     "One of the store's two files was older than the other, as after a crash or an unfinished restore. It has been brought up to date, and nothing was lost. If you meant to go back to a backup, restore the whole folder.": "Uno de los dos archivos del almacén era más antiguo que el otro, como ocurre tras un fallo o una restauración a medias. Se ha puesto al día, y no se ha perdido nada. Si quería volver a una copia de seguridad, restaure la carpeta entera.",
     "When last heard, their messenger was running but was not storing what you send. Their disk may be full, or they may have too much unread. Your messages wait, and none is lost.": "La última vez, el programa de la otra persona estaba en marcha pero no guardaba lo que usted envía. Puede tener el disco lleno, o demasiado sin leer. Sus mensajes esperan, y no se pierde ninguno.",
-    "The source has not come back for over a day. If this desk's store has been copied or restored, another copy may have answered them first, and this one never will.": "La fuente lleva más de un día sin volver. Si el almacén de esta mesa se ha copiado o restaurado, puede que otra copia le respondiera antes, y esta ya no podrá hacerlo."
+    "The source has not come back for over a day. If this desk's store has been copied or restored, another copy may have answered them first, and this one never will.": "La fuente lleva más de un día sin volver. Si el almacén de esta mesa se ha copiado o restaurado, puede que otra copia le respondiera antes, y esta ya no podrá hacerlo.",
+    "this message is still on its way, so cancel it first": "este mensaje aún está en camino, así que cancélelo primero",
+    "They sent a message that was damaged, or that expands to more than a message may hold. It has been discarded. An unmodified messenger never sends one.": "La otra persona envió un mensaje dañado, o que al descomprimirse supera el tamaño permitido. Se ha descartado. Un programa sin modificar nunca envía algo así.",
+    "the message is longer than 10,000 characters; split it in two": "el mensaje supera los 10 000 caracteres; divídalo en dos",
+    "this message is no longer on its way, so it cannot be cancelled": "este mensaje ya no está en camino, así que no se puede cancelar",
+    "the message is damaged, or expands to more than a message may hold": "el mensaje está dañado, o al descomprimirse supera el tamaño permitido"
   }
 };

@@ -8,6 +8,7 @@ export const model = {
   setup: null, // from api/setup
   state: null, // from api/state, while the store is open and unlocked
   drafts: new Map(), // by conversation
+  costs: new Map(), // by conversation: the server's answer to the last draft that it got, with that draft's text
   open: "", // the conversation on show
   loaded: "", // the conversation that state.messages belongs to
   query: "", // what the user is searching for
@@ -35,7 +36,7 @@ function stop() {
 
 // forget drops everything that came from the store.
 function forget() {
-  Object.assign(model, { state: null, drafts: new Map(), open: "", loaded: "", query: "" });
+  Object.assign(model, { state: null, drafts: new Map(), costs: new Map(), open: "", loaded: "", query: "" });
 }
 
 // end follows a wipe or a revocation, here or elsewhere.
@@ -102,7 +103,7 @@ const unsaved = new Set();
 const draftGap = 400; // milliseconds between two saves, which also hides the rhythm of typing
 let saving = false;
 
-// keepDraft has the server hold a draft, so that a reload does not lose it.
+// keepDraft has the server hold a draft, so that a reload does not lose it, and learns what it would cost.
 export async function keepDraft(id, text) {
   model.drafts.set(id, text);
   unsaved.add(id);
@@ -111,11 +112,17 @@ export async function keepDraft(id, text) {
   saving = true;
   for (const next of unsaved) {
     unsaved.delete(next);
-    // If this fails, the text is still in its field.
-    if (model.drafts.has(next)) await send(`drafts/${encodeURIComponent(next)}`, { text: model.drafts.get(next) }).catch(() => {});
+    if (model.drafts.has(next)) await saveDraft(next, model.drafts.get(next));
     await new Promise(resume => setTimeout(resume, draftGap));
   }
   saving = false;
+}
+
+async function saveDraft(id, text) {
+  const cost = await send(`drafts/${encodeURIComponent(id)}`, { text }).catch(() => null); // the text is still in its field
+  if (!cost || !model.state) return;
+  model.costs.set(id, { ...cost, text });
+  draw();
 }
 
 async function refresh(signal) {

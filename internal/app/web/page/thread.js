@@ -33,6 +33,7 @@ export function drawThread() {
   const moving = c.present && !c.parked && !model.gone && ["connected", "slow"].includes(status.state);
   reconcile($("#messages"), messages, m => m.number, () => clone("#bubble"),
     (item, m, i) => drawBubble(item, m, messages[i - 1], c, moving));
+  drawIncoming(c, moving);
 
   const notice = words.notice(c, status, messages.some(words.unfinished));
   put($("#notice-text"), notice);
@@ -88,6 +89,7 @@ function switchTo(id) {
   shown = id;
   looked = true;
   field.value = model.drafts.get(id) ?? "";
+  if (field.value && !model.costs.has(id)) keepDraft(id, field.value); // it comes from before a reload
   $("#messages").replaceChildren();
   $("#request").reset();
   complain($("#request"), "");
@@ -108,17 +110,25 @@ function drawStage(c) {
   else if ($("#qr").getAttribute("src") !== picture) $("#qr").src = picture;
 }
 
+function drawIncoming({ incoming }, moving) {
+  $("#incoming").hidden = !incoming;
+  if (!incoming) return;
+  put($("#incoming p"), words.incoming(incoming, moving));
+  Object.assign($("#incoming progress"), { hidden: !incoming.total, max: incoming.total || 1, value: incoming.received });
+}
+
 function drawBubble(item, m, before, c, moving) {
   item.className = `${m.mine ? "mine" : "theirs"} ${m.state}`;
   put($(".day", item), before && words.day(before.at) === words.day(m.at) ? "" : words.day(m.at));
   item.classList.toggle("match", !!model.query && m.text.toLowerCase().includes(model.query.toLowerCase()));
   put($(".who", item), m.mine ? words.author(m, model.setup.journalist) : c.name);
   $(".who", item).classList.toggle("unseen", !m.mine || !model.state.journalists.length);
-  $("button", item).dataset.number = m.number;
-  $("button", item).hidden = words.unfinished(m);
+  for (const button of $$("button", item)) button.dataset.number = m.number;
+  $("[data-open=cancel]", item).hidden = !words.unfinished(m);
+  $("[data-open=delete]", item).hidden = words.unfinished(m) || !!m.mayHaveArrived;
   put($(".text", item), m.text);
   put($(".meta span", item), words.progress(m, moving));
-  $(".meta use", item).setAttribute("href", { delivered: "#i-check", failed: "#i-close" }[m.state] ?? "#i-clock");
+  $(".meta use", item).setAttribute("href", { delivered: "#i-check", failed: "#i-close", cancelled: "#i-close" }[m.state] ?? "#i-clock");
   Object.assign($("progress", item), { hidden: m.state !== "sending", max: m.total || 1, value: m.sent });
 }
 
@@ -130,12 +140,10 @@ function fit() {
 }
 
 function drawCost() {
-  const { maxMessage, bytesPerRound } = model.setup;
-  const size = new TextEncoder().encode(field.value).length;
-  const time = words.span(Math.ceil(size / bytesPerRound) * words.seconds(model.state.period));
-  const over = size - maxMessage;
-  const cost = size ? t("About {time} to send", { time }) : "";
-  put($("#cost"), over > 0 ? t("Too long by {n} byte. Send it in parts.|Too long by {n} bytes. Send it in parts.", { n: over }) : cost);
+  const over = [...field.value].length - model.setup.maxMessage;
+  const rounds = field.value && model.costs.get(shown)?.rounds;
+  const cost = rounds ? t("About {time} to send", { time: words.span(rounds * words.seconds(model.state.period)) }) : "";
+  put($("#cost"), over > 0 ? t("Too long by {n} character. Send it in parts.|Too long by {n} characters. Send it in parts.", { n: over }) : cost);
   $("#cost").classList.toggle("over", over > 0);
 }
 

@@ -100,6 +100,7 @@ export const author = (m, journalist) => ((m.by ?? "") === journalist ? t("You")
 export function preview(c, draft, journalist) {
   if (c.dismissible) return t("Needs your attention");
   if (draft) return t("Draft: {text}", { text: draft.slice(0, 120) });
+  if (c.incoming && !c.unread) return t("A message is on its way");
   const last = c.last && (c.last.mine ? `${author(c.last, journalist)}: ` : "") + c.last.text.slice(0, 120);
   if (c.state !== "active" || !last) return presence(c);
   return c.parked ? `${t("Parked")} · ${last}` : last;
@@ -152,9 +153,16 @@ export function progress(m, moving) {
     sending: [moving ? t("Sending {share}", { share }) : t("Waiting at {share}", { share }), left],
     delivered: [clock(m.at), expires, m.mayBeMissing ? t("Delivered, but possibly missing since they restored a backup") : t("Delivered")],
     failed: [clock(m.at), expires, t("Failed: it will not be delivered")],
+    cancelled: [clock(m.at), expires, m.mayHaveArrived ? t("Cancelled, but it may already have arrived") : t("Cancelled")],
     received: [clock(m.at), expires],
   }[m.state];
   return parts.filter(Boolean).join(" · ");
+}
+
+// incoming describes a message that has begun to arrive.
+export function incoming({ left }, moving) {
+  if (!moving) return t("Part of a message has come. The rest follows when you are both online.");
+  return [t("A message is on its way"), left > 0 && t("about {time} left", { time: span(seconds(left)) })].filter(Boolean).join(" · ");
 }
 
 // transcript is a conversation as plain text. It leaves out the times, because the times at which
