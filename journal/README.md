@@ -79,6 +79,9 @@ translates them.
 | [lines](lines.md) | Only the user moves a line. A desk with 500 takes about one CPU-second a round |
 | [store](store.md) | Two mirrors of sealed pages, overwritten in place: 0.5 ms a save |
 | [page](page.md) | The page's secret is in its path, and one held request brings the whole state: 11 ms to draw 600 contacts |
+| [shared-desk](shared-desk.md) | Each journalist has a revocable address, through SSH. Their page is paced and padded, because the tunnel can be watched. A lock leaves the lines running |
+| [backups](backups.md) | A snapshot of a running store, without making a line wait. A backup is as dangerous as a seized desk |
+| [translation](translation.md) | The English text is the key, for Go's sentences too, and a test finds what a catalogue lacks |
 | [watching-a-messenger](watching-a-messenger.md) | Copies of a store must look exactly alike on the wire; ten planted leaks were caught. A source uses 108 MB a month |
 
 ## Running a network
