@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -15,12 +18,12 @@ import (
 
 type sendCommand struct {
 	contactArgs
-	Text string        `arg:"" optional:"" default:"-" help:"Up to 4,000 bytes. Leave it out to use standard input, which keeps it from ps and the shell's history; line ends that close it are then dropped."`
+	Text string        `arg:"" optional:"" default:"-" help:"Up to 10,000 characters. Leave it out to use standard input, which keeps it from ps and the shell's history; line ends that close it are then dropped."`
 	Wait time.Duration `placeholder:"TIME" help:"Wait this long for it to be delivered, and fail if it is not. It stays in the queue when the time runs out."`
 }
 
 func (*sendCommand) Help() string {
-	return `Puts a message in the queue, on the disk. It travels about 70 bytes a round, while both of you have deaddrop chat running.
+	return `Puts a message in the queue, on the disk. It travels about 70 compressed bytes a round, while both of you have deaddrop chat running.
 
 Example:
 
@@ -31,6 +34,9 @@ Example:
 func (c *sendCommand) Run(ctx context.Context) (err error) {
 	if c.Text == "-" {
 		c.Text, err = readText(ctx, "-", "message")
+	} else if looksLikeFile(c.Text) {
+		err = errors.New("that looks like the name of a file, and nothing was sent: deaddrop carries only text. " +
+			"To send a text file's contents, or these very characters, put them on standard input")
 	}
 	if err == nil && !utf8.ValidString(c.Text) { // JSON encoding would silently change it
 		err = errors.New("the message is not text in UTF-8")
@@ -40,6 +46,17 @@ func (c *sendCommand) Run(ctx context.Context) (err error) {
 	}
 	return c.use(ctx, c.send)
 }
+
+// looksLikeFile reports whether an argument is more likely a file's path than a message. A plain
+// word is a message, even if a file has that name.
+func looksLikeFile(arg string) bool {
+	if _, err := os.Stat(arg); err == nil {
+		return strings.ContainsAny(strings.TrimRight(arg, "./"), `./\`)
+	}
+	return pathWithExtension.MatchString(arg)
+}
+
+var pathWithExtension = regexp.MustCompile(`^(~|\.{0,2}|[A-Za-z]:)[/\\]\S+\.\w{2,4}$`)
 
 func (c *sendCommand) send(s *store) (cli.Answer, error) {
 	to, err := s.find(c.Contact)
@@ -59,13 +76,16 @@ func (c *sendCommand) send(s *store) (cli.Answer, error) {
 		if i := slices.IndexFunc(state.Contacts, func(c messenger.Contact) bool { return c.ID == to.ID }); i >= 0 {
 			problem = state.Contacts[i].Problem
 		}
-		return sent.State == messenger.Delivered || sent.State == messenger.Failed
+		return sent.State == messenger.Delivered || sent.State == messenger.Failed || sent.State == messenger.Cancelled
 	}
 	if _, err := s.await(to.ID, c.Wait, settled); err != nil {
 		return cli.Answer{}, fmt.Errorf("message %d is saved, so do not send it again, but it is not known to be delivered: %w", sent.Number, err)
 	}
 	if sent.State == messenger.Failed {
 		return cli.Answer{}, fmt.Errorf("message %d has failed, and will not be delivered. %s", sent.Number, problem)
+	}
+	if sent.State == messenger.Cancelled {
+		return cli.Answer{}, fmt.Errorf("message %d was %s", sent.Number, progress(sent))
 	}
 	if problem != "" {
 		cli.Notice("%s", problem)

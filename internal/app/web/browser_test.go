@@ -115,10 +115,10 @@ func TestBrowserAlone(t *testing.T) {
 	b.invite("Maya Okafor")
 	b.until("document.querySelector('#qr').naturalWidth > 0")
 	b.screen("invitation")
-	b.fill("#composer textarea", strings.Repeat("é", 2001))
-	b.sees("#cost", "Too long by 2 bytes")
+	b.fill("#composer textarea", strings.Repeat("é", 10001))
+	b.sees("#cost", "Too long by 1 character")
 	b.work("#composer button", "")
-	b.until("document.querySelector('#composer .error').textContent && document.querySelector('#composer textarea').value.length === 2001")
+	b.until("document.querySelector('#composer .error').textContent && document.querySelector('#composer textarea').value.length === 10001")
 	b.say("Hello, Maya")
 
 	b.invite("Jonas Berg")
@@ -130,8 +130,7 @@ func TestBrowserAlone(t *testing.T) {
 	b.finish("Give it the line")
 	b.until("document.querySelector('#notice').hidden")
 	for _, dialog := range []string{"privacy", "settings"} {
-		b.work("nav [data-open="+dialog+"]", "")
-		b.sees("dialog#"+dialog, "")
+		b.open(dialog)
 		b.screen(dialog)
 		b.dismiss()
 	}
@@ -157,7 +156,8 @@ func TestBrowserAlone(t *testing.T) {
 	b.sees("dialog#wipe", "")
 	b.screen("wipe")
 	b.press("Wipe everything now")
-	b.sees("#banners", "Everything has been wiped")
+	b.sees("h1", "Everything has been wiped")
+	b.screen("wiped")
 	b.until("!document.body.textContent.includes('Maya')")
 	b.do(chromedp.Reload())
 	b.sees("#create", "Choose a passphrase")
