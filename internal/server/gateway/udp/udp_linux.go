@@ -28,6 +28,8 @@ func control(network, _ string, raw syscall.RawConn) (err error) {
 			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
 			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
 			unix.SetsockoptInt(int(fd), level, localAddress, 1),
+			// Responses are too short to need fragments, so the kernel need not number them.
+			unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE),
 		)
 	})
 	return errors.Join(failed, err)

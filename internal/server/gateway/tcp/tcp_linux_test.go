@@ -1,0 +1,102 @@
+package tcp
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+)
+
+// eachMode runs a test on a connection before Batch, and on one after it.
+func eachMode(t *testing.T, test func(t *testing.T, c Conn, peer net.Conn)) {
+	for _, mode := range []string{"plain", "batched"} {
+		t.Run(mode, func(t *testing.T) {
+			l := nt.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+			defer l.Close()
+			peer := nt.Must(net.Dial("tcp", l.Addr().String()))
+			defer peer.Close()
+			peer.SetDeadline(time.Now().Add(time.Minute))
+
+			p := NewPoller(func() { time.Sleep(time.Millisecond) })
+			defer p.Close()
+			c := p.Wrap(nt.Must(l.AcceptTCP()))
+			defer c.Close()
+			if mode == "batched" {
+				c.Batch()
+				if c.(*conn).ready == nil {
+					t.Fatal("the connection was not batched")
+				}
+			}
+			c.SetDeadline(time.Now().Add(time.Minute))
+			test(t, c, peer)
+		})
+	}
+}
+
+// There is more to write than the kernel holds.
+func TestBytesPassBothWaysUntilTheEnd(t *testing.T) {
+	eachMode(t, func(t *testing.T, c Conn, peer net.Conn) {
+		sent := bytes.Repeat([]byte("0123456789"), 40_000)
+		go func() {
+			peer.Write(sent)
+			peer.(*net.TCPConn).CloseWrite()
+		}()
+		if got, err := io.ReadAll(c); err != nil || !bytes.Equal(got, sent) {
+			t.Fatalf("read %d bytes, %v", len(got), err)
+		}
+
+		go c.Write(sent)
+		got := make([]byte, len(sent))
+		if _, err := io.ReadFull(peer, got); err != nil || !bytes.Equal(got, sent) {
+			t.Errorf("the peer read other bytes, or %v", err)
+		}
+	})
+}
+
+func TestDeadlinesAndCloseEndAWait(t *testing.T) {
+	eachMode(t, func(t *testing.T, c Conn, peer net.Conn) {
+		c.SetDeadline(time.Now().Add(50 * time.Millisecond))
+		if _, err := c.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("a read ended with %v", err)
+		}
+		if _, err := c.Write(make([]byte, 64<<20)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("a write ended with %v", err)
+		}
+
+		c.SetDeadline(time.Time{})
+		time.AfterFunc(10*time.Millisecond, func() { c.Close() })
+		if _, err := c.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
+			t.Errorf("after Close a read ended with %v", err)
+		}
+	})
+}
+
+// After an ordinary close the kernel would keep the bytes, and go on offering them to the peer.
+func TestCloseDiscardsWhatThePeerHasNotRead(t *testing.T) {
+	eachMode(t, func(t *testing.T, c Conn, peer net.Conn) {
+		c.SetWriteDeadline(time.Now().Add(50 * time.Millisecond))
+		c.Write(make([]byte, 64<<20))
+		c.Close()
+		if _, err := io.Copy(io.Discard, peer); !errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("the peer's connection ended with %v", err)
+		}
+	})
+}
+
+func TestAgeIsALowerBound(t *testing.T) {
+	eachMode(t, func(t *testing.T, c Conn, peer net.Conn) {
+		sent := time.Now()
+		peer.Write([]byte{1})
+		nt.Must(c.Read(make([]byte, 1)))
+		time.Sleep(100 * time.Millisecond)
+		if age := c.Age(); age < 50*time.Millisecond || age > time.Since(sent) {
+			t.Errorf("input that came %v ago has an age of %v", time.Since(sent), age)
+		}
+	})
+}
