@@ -56,7 +56,7 @@ func (m *Machine) Connected(now time.Time) {
 	}
 
 	if !m.datagramsWork {
-		m.measureRTT((m.now - c.since) / 2)
+		m.immediateDelay = (m.now - c.since) / 2
 	}
 	c.state = greeting
 	c.since = m.now
@@ -68,7 +68,7 @@ func (m *Machine) Connected(now time.Time) {
 // its keys, and must not be able to keep a client waiting for ever.
 func (m *Machine) awaitGreeting() {
 	if c := &m.conn; c.state == greeting {
-		c.giveUpAt = min(m.now+m.dialTimeout()+m.rtt, c.since+m.longestDial())
+		c.giveUpAt = min(m.now+m.dialTimeout()+m.rtt(), c.since+m.longestDial())
 	}
 }
 

@@ -112,8 +112,10 @@ type Machine struct {
 	holdUntil instant // see Hold
 	sentAt    instant // when it last sent anything
 	renewAt   instant // when to get a new ticket by TLS
-	rtt       time.Duration
-	askAfter  time.Duration // how long after a deadline the outcome is overdue
+
+	immediateDelay time.Duration // how long the latest immediate answer took; see rtt
+	acceptedDelay  time.Duration // and the latest Accepted
+	askAfter       time.Duration // how long after a deadline the outcome is overdue
 
 	order    []uint16 // the gateways, best first
 	requests []request
@@ -137,7 +139,7 @@ type Machine struct {
 
 // New returns a machine whose first action is to dial.
 func New(cfg Config, now time.Time) Machine {
-	m := Machine{net: cfg.Net, seed: cfg.Seed, tlsOnly: cfg.TLSOnly, renewAt: never, askAfter: cfg.Net.Period / 5}
+	m := Machine{net: cfg.Net, seed: cfg.Seed, tlsOnly: cfg.TLSOnly, renewAt: never, acceptedDelay: never, askAfter: cfg.Net.Period / 5}
 	m.now = m.instant(now)
 	m.round = m.net.RoundAt(now)
 	m.holdUntil = m.now

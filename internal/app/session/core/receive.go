@@ -91,7 +91,7 @@ func (m *Machine) receiveAccepted(from *Source, f wire.Accepted) {
 	if r == nil || r.accepted || r.uploads == 0 {
 		return
 	}
-	m.measureRTT(min(m.rtt, m.now-from.attempt.at)) // the batching delay makes this an upper bound
+	m.acceptedDelay = m.now - from.attempt.at
 	m.askAfter = min(millis(f.AskAfterMillis), m.net.Period/5)
 	m.clockWrong = false
 	m.served(from)
@@ -145,7 +145,7 @@ func (m *Machine) receiveWaiting(from *Source, f wire.Waiting) {
 		m.wait(r)
 	}
 	if current && from.attempt.asks == claim && !from.attempt.answered {
-		m.measureRTT(m.now - from.attempt.at)
+		m.immediateDelay = m.now - from.attempt.at
 	}
 }
 

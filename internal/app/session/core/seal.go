@@ -150,7 +150,7 @@ func (m *Machine) Open(now time.Time, response []byte) (frames []byte, from Sour
 	}
 
 	if r := m.owner(&a); !r.forOnion() {
-		m.measureRTT(m.now - a.at)
+		m.immediateDelay = m.now - a.at
 		m.pollAnswered(r, &from)
 	}
 	if !a.stream && m.hasTicket {

@@ -42,7 +42,7 @@ func (m *Machine) maxInterval() time.Duration { return max(m.net.Period/5, minTi
 
 // timeout is how long to wait for the answer to a request that is being sent.
 func (m *Machine) timeout(r *request) time.Duration {
-	first := m.rtt*3/2 + minTimeout
+	first := m.rtt()*3/2 + minTimeout
 	if r.onStream {
 		first += 2 * minTimeout // TCP may have to retransmit
 	}
@@ -73,11 +73,14 @@ func (m *Machine) timeout(r *request) time.Duration {
 
 	// Uploads get quicker as the deadline nears, so that there is time for more tries.
 	left := m.deadline(r.round) - m.now
-	return max(min(timeout, left/3), m.rtt*3/2, minTimeout)
+	return max(min(timeout, left/3), m.rtt()*3/2, minTimeout)
 }
 
-// measureRTT takes the time that an immediate answer took.
-func (m *Machine) measureRTT(sample time.Duration) { m.rtt = min(max(sample, 0), m.clockSlack()) }
+// rtt estimates the round trip. A client seldom gets an immediate answer, and the last one may
+// have been slow. It gets Accepted in every round, but batching makes that only an upper bound.
+func (m *Machine) rtt() time.Duration {
+	return max(min(m.immediateDelay, m.acceptedDelay, m.clockSlack()), 0)
+}
 
 // clockSlack is the longest that an answer is assumed to take on its way.
 func (m *Machine) clockSlack() time.Duration { return max(m.net.Period/10, time.Second) }

@@ -100,28 +100,37 @@ type pendingReply struct {
 // request for that round.
 func (c *Conn) Owe(round uint64, id onion.ID) {
 	w := c.w
+	latency, aborts := w.Takes(round)
+	ends := w.Net.Deadline(round).Add(latency)
+	send := func(to *Conn) {
+		if aborts {
+			to.Send(wire.Outcome{Round: round, Status: wire.Aborted})
+		} else {
+			to.Send(w.Outcome(round, id))
+		}
+	}
+	// A request that comes just as the round ends always gets an answer of its own. Otherwise
+	// the number of outcomes would depend on a race.
+	if !time.Now().Before(ends) {
+		send(c)
+		return
+	}
+
 	key := pendingReply{gateway: c.Gateway, round: round, stream: c.stream, socket: c.socket}
 	w.mu.Lock()
 	w.owed[key] = c
 	w.mu.Unlock()
 
-	latency, aborts := w.Takes(round)
 	w.tasks.Go(func() {
-		if !c.sleepUntil(w.Net.Deadline(round).Add(latency)) {
+		if !c.sleepUntil(ends) {
 			return
 		}
 		w.mu.Lock()
 		latest := w.owed[key]
 		delete(w.owed, key)
 		w.mu.Unlock()
-		if latest == nil {
-			return
+		if latest != nil {
+			send(latest)
 		}
-
-		out := wire.Outcome{Round: round, Status: wire.Aborted}
-		if !aborts {
-			out = w.Outcome(round, id)
-		}
-		latest.Send(out)
 	})
 }
