@@ -34,15 +34,20 @@ type Reader struct {
 	net  *netconf.Network
 	dial func(ctx context.Context, gateway int) (net.Conn, error)
 
-	mu      sync.Mutex
-	gateway int
-	idle    net.Conn
-	expiry  *time.Timer // closes idle
+	mu     sync.Mutex
+	idle   *link
+	expiry *time.Timer // closes idle
+}
+
+// A link is a reader's connection.
+type link struct {
+	net.Conn
+	gateway netconf.ID
 }
 
 // NewReader connects to nothing until Read. dial is as in Config.
 func NewReader(n *netconf.Network, dial func(ctx context.Context, gateway int) (net.Conn, error)) *Reader {
-	return &Reader{net: n, dial: dial, gateway: anyOf(n.Current().Serving(1, netconf.Gateway))}
+	return &Reader{net: n, dial: dial}
 }
 
 // A download is a board that has been partly read.
@@ -60,11 +65,14 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 			return nil, ctx.Err()
 		}
 	}
+
 	in := download{next: wire.Fetch{Round: round}}
-	unasked := board.Homes(r.net.Current(), round)
-	for failures := 0; ; {
+	homes := board.Homes(r.net.Current(), round)
+	unasked := slices.Clone(homes)
+	choices := r.serving()
+	for failures := uint8(0); ; {
 		reached := in.next
-		err := r.try(ctx, &in)
+		gateway, err := r.try(ctx, choices, &in)
 		switch {
 		case err == nil:
 			return in.boxes, nil
@@ -72,51 +80,43 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 			return nil, ctx.Err()
 		case errors.Is(err, ErrExpired):
 			// Each of a board's two home gateways evicts it on its own, so both must agree.
-			if round < r.net.OldestBoard(time.Now()) {
+			// Any other gateway says "expired" only if the workers do.
+			if round < r.net.OldestBoard(time.Now()) || len(unasked) == 1 || !slices.Contains(unasked, gateway) {
 				return nil, err
 			}
-			unasked = r.turnToOtherHome(unasked)
-			if len(unasked) == 0 {
-				return nil, err
-			}
+			unasked = without(unasked, gateway)
+			choices = unasked
 			continue
 		}
 
+		choices = without(r.serving(), gateway)
 		switch {
 		case in.next != reached:
 			failures = 0
 		case hungUp(err) && time.Now().Before(r.net.Cutoff(round)):
-			// A crowded gateway ends the connections that are waiting for the round's end.
-			failures = 1
+			failures = 1 // a crowded gateway ends the connections that are waiting for the round's end
 		default:
 			failures++
-			r.preferHome(round, failures)
+			// After a flood of knocks, an old board's home gateways may be the only ones that still have it.
+			if round+board.Recent < r.net.RoundAt(time.Now()) && int(failures) <= len(homes) {
+				choices = homes[failures-1:][:1]
+			}
 		}
 		if failures == maxFailures {
 			return nil, err
 		}
-
-		sleep.For(ctx, core.Backoff(r.net.Period/60, r.net.Period/5, uint8(failures), rand.Uint64()))
+		sleep.For(ctx, core.Backoff(r.net.Period/60, r.net.Period/5, failures, rand.Uint64()))
 	}
 }
 
-// turnToOtherHome follows an answer from one of the given home gateways. It directs the
-// next try to another, and returns those that are left. It returns none if the answer
-// came from another gateway, which says "expired" only if the workers do.
-func (r *Reader) turnToOtherHome(homes []netconf.ID) []netconf.ID {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	left := slices.DeleteFunc(slices.Clone(homes), func(id netconf.ID) bool { return id.Index == r.gateway })
-	if len(left) == 0 || len(left) == len(homes) {
-		return nil
-	}
+func (r *Reader) serving() []netconf.ID { return r.net.Current().Serving(1, netconf.Gateway) }
 
-	r.gateway = left[0].Index
-	if r.idle != nil {
-		r.expiry.Reset(0)
-		r.idle = nil
+// without leaves a gateway out of a list, unless it is the only one.
+func without(gateways []netconf.ID, gateway netconf.ID) []netconf.ID {
+	if len(gateways) == 1 {
+		return gateways
 	}
-	return left
+	return slices.DeleteFunc(slices.Clone(gateways), func(id netconf.ID) bool { return id == gateway })
 }
 
 // hungUp reports whether an error is the end of a connection that had been made.
@@ -127,78 +127,46 @@ func hungUp(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
-// preferHome directs the next tries for an old board to its home gateways, which
-// after a flood of knocks may be the only ones that still have it.
-func (r *Reader) preferHome(round uint64, failures int) {
-	homes := board.Homes(r.net.Current(), round)
-	recent := round+board.Recent >= r.net.RoundAt(time.Now())
-	if recent || failures > len(homes) {
-		return
+// try continues a download at one of the given gateways, for as long as one connection lasts.
+func (r *Reader) try(ctx context.Context, choices []netconf.ID, in *download) (gateway netconf.ID, err error) {
+	l := r.swapIdle(nil)
+	if l != nil && !slices.Contains(choices, l.gateway) {
+		closeSocketOf(l.Conn)
+		l = nil
 	}
-
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.gateway = homes[failures-1].Index
-}
-
-// try continues a download for as long as one connection lasts.
-func (r *Reader) try(ctx context.Context, in *download) (err error) {
-	conn, gateway := r.take()
-	if conn == nil {
+	if l == nil {
+		l = &link{gateway: choices[rand.N(len(choices))]}
 		dialing, cancel := context.WithTimeout(ctx, readTimeout)
-		conn, err = r.dial(dialing, gateway)
-		cancel()
-	}
-	if err == nil {
-		stop := context.AfterFunc(ctx, func() { closeSocketOf(conn) })
-		err = in.readFrom(conn, r.net)
-		if stop() && (err == nil || err == ErrExpired) {
-			r.keep(conn)
-			return err
+		defer cancel()
+		if l.Conn, err = r.dial(dialing, l.gateway.Index); err != nil {
+			return l.gateway, err
 		}
-		closeSocketOf(conn)
 	}
-	if err != nil {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.gateway = r.another(gateway)
+
+	stop := context.AfterFunc(ctx, func() { closeSocketOf(l.Conn) })
+	err = in.readFrom(l, r.net)
+	unwanted := l
+	if stop() && (err == nil || err == ErrExpired) {
+		unwanted = r.swapIdle(l)
 	}
-	return err
+	if unwanted != nil {
+		closeSocketOf(unwanted.Conn)
+	}
+	return l.gateway, err
 }
 
-func anyOf(gateways []netconf.ID) int { return gateways[rand.N(len(gateways))].Index }
-
-func (r *Reader) another(gateway int) int {
-	others := slices.DeleteFunc(r.net.Current().Serving(1, netconf.Gateway), func(id netconf.ID) bool { return id.Index == gateway })
-	if len(others) == 0 {
-		return gateway
-	}
-	return anyOf(others)
-}
-
-func (r *Reader) take() (conn net.Conn, gateway int) {
+// swapIdle keeps a connection, or none, for two periods. It returns the one that was being kept.
+func (r *Reader) swapIdle(l *link) (kept *link) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.idle != nil && r.expiry.Stop() {
-		conn = r.idle
+		kept = r.idle
 	}
-	r.idle = nil
-	if !slices.ContainsFunc(r.net.Current().Serving(1, netconf.Gateway), func(id netconf.ID) bool { return id.Index == r.gateway }) {
-		if conn != nil {
-			closeSocketOf(conn)
-		}
-		conn, r.gateway = nil, r.another(r.gateway)
+	r.idle = l
+	if l != nil {
+		r.expiry = time.AfterFunc(2*r.net.Period, func() { closeSocketOf(l.Conn) })
 	}
-	return conn, r.gateway
-}
-
-func (r *Reader) keep(conn net.Conn) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.idle != nil {
-		r.expiry.Reset(0)
-	}
-	r.idle, r.expiry = conn, time.AfterFunc(2*r.net.Period, func() { closeSocketOf(conn) })
+	return kept
 }
 
 func (in *download) readFrom(conn net.Conn, n *netconf.Network) error {
