@@ -247,7 +247,10 @@ type socketTap struct {
 	u *user
 }
 
+// Send takes a moment, as on a real link. Otherwise the answers to requests that left together
+// would arrive at one instant, in an order that differs from run to run.
 func (s socketTap) Send(address string, datagram []byte) {
+	defer time.Sleep(time.Microsecond)
 	s.u.see("datagram up", len(datagram))
 	if !s.u.blocked.Load() {
 		s.Socket.Send(address, datagram)
