@@ -457,3 +457,26 @@ func TestAUDPSocketUsesOnePortForAddressesAndNames(t *testing.T) {
 		t.Errorf("it used ports %v, and after Close got %v", ports, err)
 	}
 }
+
+// After a revocation old tickets work for four more rounds. A TLS client would rather not renew
+// while an outcome is owed, and once waited so long in slow rounds that it was refused.
+func TestARevokedTicketIsRenewedInTimeAlthoughRoundsAreSlow(t *testing.T) {
+	playBoth(t, "revoked in round 1", func(s *scenario) {
+		s.Takes = func(uint64) (time.Duration, bool) { return gw.Period / 2, false }
+		s.Script = func(c *gw.Conn, f wire.Frame) bool {
+			u, ok := f.(wire.Upload)
+			if !ok || u.Round == 1 || len(s.Dials()) > 1 {
+				return false
+			}
+			if u.Round > 1+4 {
+				s.Errorf("the ticket was still in use in round %d", u.Round)
+			}
+			s.Take(u)
+			c.Send(wire.Accepted{Round: u.Round}, wire.Refused{Reason: wire.Renew, RetryMillis: 59_000}, s.Announce(u.Round+1))
+			c.Owe(u.Round, u.Onion.ID())
+			return true
+		}
+		s.start()
+		everyRound(s.T, s.Net, s.c, 1, 8)
+	})
+}

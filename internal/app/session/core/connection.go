@@ -77,6 +77,7 @@ func (m *Machine) greeted() {
 	c := &m.conn
 	c.state = open
 	c.giveUpAt = never
+	c.notBefore = m.now
 	c.editionSought = 0
 	c.postponed = 0
 

@@ -537,7 +537,7 @@ func TestAClientIsSmallAndItsRoundsAllocateNothing(t *testing.T) {
 	}
 }
 
-// Whatever authentic datagrams the gateways send, and whenever, the machine sends only its
+// Whatever authentic responses the gateways send, and whenever, the machine sends only its
 // one onion, at a bounded rate, and ends its request at most once.
 func FuzzAnswers(f *testing.F) {
 	n := network(3)
@@ -546,11 +546,16 @@ func FuzzAnswers(f *testing.F) {
 		wire.Outcome{Round: 1, Status: wire.Replied}, wire.Ticket{Edition: 9, From: 1 << 63},
 		wire.Refused{Round: 1, Reason: wire.Full}, wire.Refused{Round: 1, Reason: wire.Renew}, wire.Refused{Round: 1, Reason: wire.Late},
 	} {
-		f.Add(wire.Append(nil, answer), wire.Append(nil, wire.Waiting{Round: 1, State: wire.Slow}), []byte{1, 0, 2, 1, 1})
+		for _, tlsOnly := range []bool{false, true} {
+			f.Add(tlsOnly, wire.Append(nil, answer), wire.Append(nil, wire.Waiting{Round: 1, State: wire.Slow}), []byte{1, 0, 2, 1, 1})
+		}
 	}
 
-	f.Fuzz(func(t *testing.T, first, second, order []byte) {
-		c := newDatagramClient(n)
+	f.Fuzz(func(t *testing.T, tlsOnly bool, first, second, order []byte) {
+		c := newClient(n, tlsOnly)
+		if !tlsOnly {
+			c.useDatagrams()
+		}
 		c.Deliver(c.now, 1, &anOnion)
 		c.Want(c.now, 2)
 		ended := 0
@@ -561,9 +566,12 @@ func FuzzAnswers(f *testing.F) {
 				t.Fatalf("%d actions and %d outcomes", actions, ended)
 			case a.Kind == core.Wait:
 				c.now = a.Until
+			case a.Kind == core.Dial && tlsOnly:
+				c.Connected(c.now)
+				c.Receive(c.now, new(c.Stream()), c.newTicket())
 			case a.Kind == core.Dial:
 				c.Disconnected(c.now)
-			case a.Kind == core.Send && len(order) > 0:
+			case (a.Kind == core.Send || a.Kind == core.Write) && len(order) > 0:
 				if u, ok := c.Frame(a).(wire.Upload); ok && !bytes.Equal(u.Onion[:], anOnion[:]) {
 					t.Fatal("it uploaded other bytes")
 				}
