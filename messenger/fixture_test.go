@@ -53,10 +53,10 @@ type fixture struct {
 	compress bool
 }
 
-// eachTransport runs a test by datagram, and in a full run also over TLS.
+// eachTransport runs a test by datagram, and in a full run without the race detector also over TLS.
 func eachTransport(t *testing.T, test func(t *testing.T, tlsOnly bool)) {
 	t.Run("datagrams", func(t *testing.T) { test(t, false) })
-	if effort.Full {
+	if effort.Full && !effort.Racing {
 		t.Run("tls", func(t *testing.T) { test(t, true) })
 	}
 }
