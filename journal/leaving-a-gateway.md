@@ -1,5 +1,7 @@
 # When a client leaves a gateway, and where it goes
 
+*Later:* [client-second-pass](client-second-pass.md) replaced the home gateway, failing back and most of these timeouts.
+
 Two needs pull against each other. The clients of one paused gateway must have their reply within 15 s of a 30 s
 round's deadline, so the first move must be quick. But when everyone loses their connection at once, or a round is
 merely slow, quick moves are a flood of TLS handshakes, which cost a gateway about 1 ms each (earlier measurements).

@@ -1,5 +1,7 @@
 # One client state machine, with two ways to send
 
+*Later:* [client-second-pass](client-second-pass.md) replaced the home gateway, failing back and most of these timeouts.
+
 **Problem.** Gateways now serve clients by datagram as well as over TLS, and they only ever answer: they send no reminders and no late
 announcements. The old client was built around one connection. Each request had its own goroutine and timer, and the decisions were spread
 over the reading goroutine, the requests and two kinds of timer callback. A second transport would have doubled that. The load generator also
