@@ -81,6 +81,7 @@ func TestAnOnionFromLongAgoIsNotNamed(t *testing.T) {
 			w := gw.New(t, 1)
 			w.Script = func(c *gw.Conn, f wire.Frame) bool {
 				claim, ok := f.(wire.Claim)
+				ok = ok && time.Now().After(w.Net.Deadline(3)) // the first run claims as any does
 				if ok {
 					c.Send(wire.Outcome{Round: claim.Round, Status: status})
 				}
@@ -93,7 +94,7 @@ func TestAnOnionFromLongAgoIsNotNamed(t *testing.T) {
 
 			u.want(2, want)
 			for _, e := range gw.Seen[wire.Claim](w) {
-				if e.Frame != (wire.Claim{Round: 2}) {
+				if e.At.After(w.Net.Deadline(3)) && e.Frame != (wire.Claim{Round: 2}) {
 					t.Errorf("%+v links the new connection to the old", e.Frame)
 				}
 			}

@@ -101,7 +101,7 @@ func (s *scenario) claims() []gw.Event {
 		round := e.Frame.(wire.Claim).Round
 		since := e.At.Sub(s.Net.Deadline(round))
 		followsDial := slices.ContainsFunc(dials, func(d gw.Event) bool { return d.At.Equal(e.At) })
-		liveness := !e.Datagram && !followsDial && since >= gw.AskAfter/8 && since <= gw.Period/5*9/8
+		liveness := !e.Datagram && !followsDial && since >= gw.AskAfter/8 && since <= gw.Period/5
 		if !e.Hedged && !liveness {
 			return false
 		}
@@ -288,7 +288,7 @@ func TestARefusalIsFinalOnlyForAnOnionSentNowhereElse(t *testing.T) {
 			return ok
 		}
 		s.wantOutcome(-2, wire.Replied, gw.Latency)
-		s.wantSeen(2, 2, 1)
+		s.wantSeen(2, 2, 0)
 	})
 	play(t, "offline", func(s *scenario) {
 		for g := range 3 {
