@@ -11,7 +11,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -139,11 +138,10 @@ func TestChangingGatewaysKeepsClearOfCallbacks(t *testing.T) {
 				first := w.Dials()[0].Gateway
 				w.Set(first, gw.Down)
 				w.Set(first, gw.Up)
-				w.Publish(10, func(c *netconf.Configuration) { c.Positions[0].Gateways[1-first].Drained = true })
 			})
 			share(t, w, 0, 45, false) // the earliest line
 			if dials := w.Dials(); len(dials) != 3 || dials[2].Gateway != dials[0].Gateway {
-				t.Errorf("the line did not leave a dead gateway and then a drained one: %v", dials)
+				t.Errorf("the line did not leave and go back: %v", dials)
 			}
 		})
 	}

@@ -434,3 +434,29 @@ func TestAGatewayFailsAfterTheDeadline(t *testing.T) {
 		}
 	}
 }
+
+// If TLS clients stayed where a failure sent them, restarting the gateways in turn would gather
+// them all on a few, whose own restarts would then be storms.
+func TestATLSClientGoesBackToItsGateway(t *testing.T) {
+	play(t, "down for one round", func(s *scenario) {
+		s.after(1, func() { s.Set(0, gw.Down) })
+		s.after(5, func() { s.Set(0, gw.Up) })
+		s.start()
+		everyRound(s.T, s.Net, s.c, 1, 4)
+		if got := s.c.Status().Gateway; got != 0 {
+			s.Errorf("it is at gateway %d", got)
+		}
+		everyRound(s.T, s.Net, s.c, 5, 40)
+		s.wantDials(3)
+	})
+	for name, mode := range map[string]gw.Mode{"down": gw.Down, "paused": gw.Paused} {
+		play(t, name+" for good", func(s *scenario) {
+			s.after(1, func() { s.Set(0, mode) })
+			s.start()
+			everyRound(s.T, s.Net, s.c, 1, 100)
+			if got := len(s.Dials()); got > 2+2*6 { // it tries after 1, 2, 4 and more periods
+				s.Errorf("%d dials", got)
+			}
+		})
+	}
+}

@@ -32,13 +32,17 @@ type connection struct {
 
 	editionSought uint32 // the newest edition that has already brought the next handshake forward
 	gateway       uint16
-	state         connState
-	failures      uint8 // dials and connections that have failed since one proved itself
-	slowDials     uint8 // those of them that timed out
-	timeouts      uint8 // connections that were left lately because a request went unanswered
-	postponed     uint8 // rounds for which a renewal has waited for outcomes
-	dialFailed    bool
-	probed        bool // see stepDial
+	// origin is the gateway that a TLS client goes back to, if departures is not zero. Otherwise
+	// restarts would gather all such clients on a few gateways.
+	origin     uint16
+	departures uint8 // how often origin has failed since it last served the client
+	state      connState
+	failures   uint8 // dials and connections that have failed since one proved itself
+	slowDials  uint8 // those of them that timed out
+	timeouts   uint8 // connections that were left lately because a request went unanswered
+	postponed  uint8 // rounds for which a renewal has waited for outcomes
+	dialFailed bool
+	probed     bool // see stepDial
 }
 
 // forgive resets the backoff of dials.
@@ -86,6 +90,10 @@ func (m *Machine) greeted() {
 	m.unannounced = 0
 	m.sentAt = m.now
 	m.renewAt = m.now + renewalInterval + m.draw(m.now, renewalInterval, saltRenewal)
+	if c.departures > 0 && c.gateway != c.origin && !m.datagramsWork {
+		m.renewAt = m.now + doubled(m.net.Period/2, renewalInterval, c.departures) + m.draw(m.now, m.net.Period, saltDelay)
+	}
+
 	for k := range m.requests {
 		if r := &m.requests[k]; m.transport(r) == Write || (r.asks == probe && m.blocked == 0) {
 			m.restart(r)
@@ -127,6 +135,13 @@ func (m *Machine) abandon(why error) {
 	if c.state == open && m.now-c.since >= m.net.Period {
 		c.forgive()
 	}
+	if c.departures == 0 && c.state == open && !m.datagramsWork && m.serves(c.gateway) {
+		c.origin = c.gateway
+		c.departures = 1
+	} else if c.departures > 0 && c.gateway == c.origin {
+		increment(&c.departures)
+	}
+
 	m.demote(c.gateway)
 	m.close(why)
 	increment(&c.failures)
@@ -183,6 +198,7 @@ func (m *Machine) stepRenewal() {
 	c := &m.conn
 	for m.reached(m.quietMoment(m.renewAt)) {
 		if c.postponed >= MoveRounds || m.find((*request).forOnion) == nil {
+			m.moveToEnd(func(g uint16) bool { return c.departures > 0 && g != c.origin })
 			c.forgive()
 			m.close(nil)
 			return

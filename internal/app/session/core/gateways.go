@@ -91,7 +91,10 @@ func (m *Machine) beginRound(round uint64, edition *netconf.Edition) {
 
 	moving := m.renewAt-opens < MoveRounds*m.net.Period // to the first in the present order
 	switch {
-	case edition.Edition != before.Edition || (lot%shuffleRounds == 0 && !moving):
+	case edition.Edition != before.Edition:
+		m.shuffle(-1)
+		m.conn.departures = 0
+	case lot%shuffleRounds == 0 && !moving:
 		m.shuffle(-1)
 	case m.conn.failures == 0:
 		m.moveToEnd(func(g uint16) bool { return !m.serves(g) })

@@ -127,6 +127,9 @@ func (m *Machine) served(from *Source) {
 	if from.Stream {
 		m.conn.forgive()
 	}
+	if from.Gateway == int(m.conn.origin) {
+		m.conn.departures = 0
+	}
 }
 
 func (m *Machine) receiveWaiting(from *Source, f wire.Waiting) {
