@@ -76,6 +76,7 @@ translates them.
 | [ratchet](ratchet.md) | Keys step by round, in a tree of hashes: 3.6 µs after a year away, where a chain takes 108 ms. Four bytes of header |
 | [restored-stores](restored-stores.md) | Pieces name a hash of the stream before them, so a restored or copied store is noticed and recovers in a few rounds. The header grows to nine bytes |
 | [lifetimes](lifetimes.md) | Each message carries its lifetime, timers allow for a wrong clock, and a freed page keeps its version, so one old file brings nothing back |
+| [healing](healing.md) | A hybrid key exchange in idle frames, at the meeting and then daily. A listener is shut out after two turns, and so is an old backup |
 | [compression](compression.md) | Brotli beat a trained zstd in every language: 3,000 characters in 16 rounds, from 43. A cancelled piece has two versions, and the acknowledgement picks one |
 | [lines](lines.md) | Only the user moves a line. A desk with 500 takes about one CPU-second a round |
 | [store](store.md) | Two mirrors of sealed pages, overwritten in place: 0.5 ms a save |

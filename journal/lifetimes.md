@@ -44,3 +44,6 @@ Files from two copies that were both used cannot be merged, because a contact's 
 
 `TestEveryMessageArrivesOrItsSenderIsTold` uses real stores, but passes payloads between the lines itself. A history through the scripted gateways costs 2.7 CPU-seconds, mostly for onions, and one without them about 0.4.
 It gives each messenger its own clock, and plays the gateways' verdict on that clock itself. Besides the case above it found one slip: a message that expired in the same pass in which it was archived stayed for one more pass.
+
+The first run of 10,000 histories passed. It had 36,036 clock jumps, 35,933 full disks, 26,805 restores of one file and 7,966 of a whole store. 299,056 messages arrived, and restores lost 8,442 that had been delivered.
+Of those, 4,977 were marked, 3,279 had already disappeared from their sender's store, and 186 were lost between two restored stores. The sender had a notice in every case.

@@ -20,6 +20,8 @@ put far back. The tree needs none, and a desk's dated keys are the same structur
 A Diffie-Hellman ratchet would heal after a seizure. We did not build one: both sides must agree on the mailbox before they can say anything, so each
 step would need the guest's looking in two places, which halves the speed while it lasts.
 
+*Later:* the keys are now [renewed in turns](healing.md), at no cost in rounds.
+
 ## Meeting
 
 The plan derived a knock's keys from the source's key and the desk's dated key. That key lives a week and a day, and boards are public, so a desk

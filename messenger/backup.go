@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/harborline/deaddrop/internal/app/store"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 // Errors from Restore.
@@ -63,7 +64,8 @@ func (m *Messenger) backup(secret store.Secret) (file []byte, err error) {
 }
 
 // Restore makes a store from a backup, whole or not at all, with the backup's passphrase. It
-// never replaces a store. Every journalist's access is revoked in the new store.
+// never replaces a store. Every journalist's access is revoked in the new store. A conversation
+// whose keys were renewed after the backup keeps its messages, but cannot go on.
 //
 // Never run the restored store and the original at the same time.
 func Restore(dir string, passphrase, backup []byte) error {
@@ -82,6 +84,14 @@ func restore(dir string, secret store.Secret, backup []byte) error {
 	}
 	if first.Format != format {
 		return ErrBackupVersion
+	}
+
+	for name, data := range records {
+		var s saved
+		if strings.HasPrefix(name, contactPrefix) && json.Unmarshal(data, &s) == nil && s.Talk != nil && s.Talk.State() == convo.Active {
+			s.Notice.FromBackup = true
+			records[name] = encode(s)
+		}
 	}
 	return store.Create(dir, secret, records)
 }

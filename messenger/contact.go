@@ -201,6 +201,9 @@ func (c *contact) handleResult(line int, r client.Result) bool {
 			r.Outcome = client.PartnerAbsent
 		}
 		s.apply(s.Talk.HandleResult(r), c.m.now())
+		if s.Talk.LastHeard() == r.Round {
+			s.Notice.FromBackup = false
+		}
 		s.Recent, _ = s.aged(s.Recent, c.m.timerStart(), time.Time{})
 		return nil
 	})

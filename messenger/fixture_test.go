@@ -229,6 +229,14 @@ func (b fixture) pair() (alice, bob *user, toBob, toAlice ID) {
 	return alice, bob, toBob, toAlice
 }
 
+// settledPair is pair after the first renewal of the keys, which a backup does not survive. The
+// next one is a day away.
+func (b fixture) settledPair() (alice, bob *user, toBob, toAlice ID) {
+	alice, bob, toBob, toAlice = b.pair()
+	b.until("the keys are renewed", func() bool { return alice.sees(toBob).Renewals == 1 && bob.sees(toAlice).Renewals == 1 })
+	return alice, bob, toBob, toAlice
+}
+
 // A disk lies under a store's real files. It keeps what a power cut would undo, so
 // it has no need of real syncs.
 type disk struct {

@@ -32,7 +32,7 @@ var (
 
 const day = 24 * time.Hour
 
-// Promise: under cancelling, lost rounds, wrong clocks, full disks, and restores of whole stores or of single
+// Promise: under cancelling, renewals of the keys, lost rounds, wrong clocks, full disks, and restores of whole stores or of single
 // files, every message arrives or its sender is told why not. Every message that was read is gone
 // from both ends after its lifetime, and none goes before that.
 func TestEveryMessageArrivesOrItsSenderIsTold(t *testing.T) {
@@ -53,6 +53,7 @@ type history struct {
 	written  map[string]time.Duration // every message's lifetime, by its text
 	trouble  int                      // the percentage of rounds that go wrong
 	restores bool                     // whether whole stores go back
+	renewals uint64                   // the most that any store has seen
 	counts   map[string]int           // what has happened, for the log
 }
 
@@ -65,7 +66,8 @@ type actor struct {
 	backups []savedCopy
 	stored  map[string]bool // the partner's messages that any copy of this store has held
 
-	wentBack  bool // its whole store has been restored
+	oldest    uint64 // the fewest renewals in any backup that it went back to
+	wentBack  bool   // its whole store has been restored
 	online    bool
 	skew      time.Duration // the clock's error
 	slack     time.Duration // the most that the clock was ever behind without that being provable
@@ -121,6 +123,9 @@ func newHistory(t *testing.T, seed uint64) *history {
 	b.partner = a
 	a.id, b.id = introduce(a.user, b.user)
 	h.runUntil("they meet", func() bool { return a.sees(a.id).State == Active && b.sees(b.id).State == Active })
+	if h.rng.IntN(2) == 0 {
+		h.runUntil("the keys are renewed", func() bool { return a.sees(a.id).Renewals == 1 && b.sees(b.id).Renewals == 1 })
+	}
 	return h
 }
 
@@ -234,8 +239,21 @@ func (h *history) disturb(a *actor) {
 	case dice < 52:
 		h.counts["pauses"]++
 		time.Sleep(pick(h.rng, time.Hour, 2*day))
+	case dice < 55:
+		h.rest()
 	default:
 		h.mend(a)
+	}
+}
+
+// rest lets both stay online for a while and write nothing, so that a renewal can get on.
+func (h *history) rest() {
+	for _, a := range h.actors {
+		h.mend(a)
+		check(a.Resume(a.id))
+	}
+	for range h.rng.IntN(60) {
+		h.round(h.trouble)
 	}
 }
 
@@ -313,6 +331,9 @@ func (h *history) restoreAll(a *actor, backup int) {
 
 func (a *actor) goBackTo(backup int) {
 	a.knowledge = a.backups[backup].knowledge.clone()
+	if renewals := a.sees(a.id).Renewals; !a.wentBack || renewals < a.oldest {
+		a.oldest = renewals
+	}
 	a.wentBack = true
 	a.wellSince = time.Time{}
 }
@@ -468,7 +489,9 @@ func (h *history) look(a *actor) {
 		a.messages[text] = k
 	}
 
-	if !h.restores && a.sees(a.id).Dismissible {
+	c := a.sees(a.id)
+	h.renewals = max(h.renewals, c.Renewals)
+	if !h.restores && c.Dismissible {
 		h.Fatalf("no store went back, and the user is told %q", a.problem())
 	}
 }
@@ -495,16 +518,26 @@ func (h *history) finishSending() {
 	for _, a := range h.actors {
 		check(a.Resume(a.id))
 	}
-	quiet := 0
+	quiet, apart := 0, 0
 	h.runUntil("nothing waits", func() bool {
 		quiet++
+		apart++
 		for _, a := range h.actors {
-			if a.waiting(a.id) || !a.sees(a.id).Present {
+			present := a.sees(a.id).Present
+			if present {
+				apart = 0
+			}
+			if a.waiting(a.id) || !present {
 				quiet = 0
 			}
 		}
-		return quiet > 10
+		return quiet > 10 || apart > 30
 	})
+	h.counts["renewals"] = int(h.renewals)
+	if apart > 0 {
+		h.checkEnded()
+		return
+	}
 
 	for _, a := range h.actors {
 		if mine, theirs := a.sees(a.id).Expiry, a.partner.sees(a.partner.id).Expiry; mine != theirs {
@@ -514,6 +547,23 @@ func (h *history) finishSending() {
 			if k.Mine {
 				h.counts[h.fate(a, text)]++
 			}
+		}
+	}
+}
+
+// checkEnded is for partners who no longer find each other. Only a backup from before a renewal
+// may cause that, and both must be told within a day.
+func (h *history) checkEnded() {
+	h.counts["ended by an old backup"]++
+	if !slices.ContainsFunc(h.actors[:], func(a *actor) bool { return a.wentBack && a.oldest < h.renewals }) {
+		h.Fatalf("the partners have lost each other, and no backup was from before a renewal")
+	}
+
+	time.Sleep(longSilence)
+	h.round(0)
+	for _, a := range h.actors {
+		if !a.told(a.id, "restored a backup") || !a.told(a.id, "start a new conversation") {
+			h.Fatalf("the conversation has ended, and the user is told %q", a.problem())
 		}
 	}
 }
@@ -553,9 +603,9 @@ func (h *history) finishReading() {
 
 	for _, a := range h.actors {
 		records := bytes.Join(slices.Collect(maps.Values(a.records())), nil)
-		for text := range a.messages {
+		for text, k := range a.messages {
 			name, _, _ := strings.Cut(text, " ")
-			if bytes.Contains(records, []byte(name)) != (h.written[text] == 0) {
+			if bytes.Contains(records, []byte(name)) != (k.Lifetime == 0 || k.started.IsZero()) {
 				h.Fatalf("%s has a lifetime of %v, and the store disagrees", name, h.written[text])
 			}
 		}

@@ -157,6 +157,23 @@ func testAFreeLineSyncsAsOftenAsATakenOne(t *testing.T, tlsOnly bool) {
 	}
 }
 
+// A larger record would take longer to save. It must also have room for a part of the history
+// that has yet to move out, and for the IDs of the latest messages.
+func TestARenewalFitsInThePaddedRecord(t *testing.T) {
+	const messageIDs = 1500
+	withFixture(t, func(b fixture) {
+		alice, bob, toBob, toAlice := b.pair()
+		b.until("the keys are renewed", func() bool {
+			for _, c := range []*contact{must(alice.find(toBob)), must(bob.find(toAlice))} {
+				if size := len(encode(c.now.Load().saved)); size+partSize+messageIDs > paddedRecordSize {
+					b.Fatalf("a record has %d bytes", size)
+				}
+			}
+			return bob.sees(toAlice).Renewals == 1
+		})
+	})
+}
+
 // The gateway holds round 3's outcome, and lets four rounds' results go as round 7 is built.
 func TestABacklogOfResultsMovesNoUpload(t *testing.T) {
 	effort.SkipUnlessFull(t)

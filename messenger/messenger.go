@@ -8,7 +8,8 @@
 //
 // If a store is restored from a backup, or copied, no message is shown cut, spliced
 // or twice, and none is called delivered falsely. The conversation resynchronises,
-// and Contact.Problem tells both users what may be missing and what to do.
+// and Contact.Problem tells both users what may be missing and what to do. The keys are renewed
+// about once a day, and a backup from before that cannot continue the conversation.
 //
 // A messenger runs a number of lines (clients of the network) that its user chose. All of them
 // send in every round, whether or not there is anything to say. A line serves one contact or

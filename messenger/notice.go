@@ -13,6 +13,7 @@ import (
 type notice struct {
 	Restored    convo.Restored `json:",omitzero"`
 	PartnerLost bool           `json:",omitzero"` // the partner's store went back to before something that it had stored
+	FromBackup  bool           `json:",omitzero"` // Restore made this record, and the partner has not been heard since
 	Unreadable  bool           `json:",omitzero"` // see convo.Events
 	// Messages have failed because the partner may have had them before a restore,
 	// or because the invitation ran out.
@@ -87,6 +88,10 @@ func (m *Messenger) explain(s *snapshot) string {
 	say := func(text string) { sentences = append(sentences, text) }
 
 	n := s.Notice
+	if n.FromBackup {
+		say("This conversation comes from a backup, and they have not been heard since. If its keys were renewed after the backup was made, it cannot go on, " +
+			"and you or they must start a new one. Keys are renewed about once a day, while you are both online. If they were not, it goes on when you next are.")
+	}
 	here := n.Restored&convo.RestoredHere != 0
 	there := n.Restored&convo.RestoredThere != 0
 	if here {
@@ -126,12 +131,15 @@ func (m *Messenger) explain(s *snapshot) string {
 const longSilence = 24 * time.Hour
 
 // neverAnswers warns of the one kind of restore that the protocol cannot detect: a backup from
-// before the partners met has no key to the mailbox that the other side now uses.
+// before the partners met, or last renewed their keys, has no key to the mailbox that the other
+// side now uses.
 const neverAnswers = "Nothing has been heard from them for over a day. They may be offline. " +
-	"But if either of you has restored a backup from before you first met, or they have removed this contact, no message will arrive: start a new conversation."
+	"But if either of you has restored a backup that is older than this conversation's latest keys, or they have removed this contact, " +
+	"no message will arrive, and they may lack some that were delivered: start a new conversation."
 
 // waitedLong reports whether a message or a meeting has waited for longSilence, with
-// nothing heard from the partner in that time.
+// nothing heard from the partner in that time. The silence alone is enough, except at a desk,
+// whose sources are usually away.
 func (m *Messenger) waitedLong(s *snapshot) bool {
 	if s.Talk == nil || s.Line == 0 {
 		return false
@@ -142,5 +150,6 @@ func (m *Messenger) waitedLong(s *snapshot) bool {
 	}
 
 	waiting := slices.ContainsFunc(s.Recent, func(e entry) bool { return e.Item != 0 && long(e.At) })
-	return waiting && long(m.net.Deadline(s.Talk.LastHeard()))
+	missed := !s.Accepted && s.Talk.Absent()
+	return (waiting || missed) && long(m.net.Deadline(s.Talk.LastHeard()))
 }

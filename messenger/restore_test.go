@@ -233,10 +233,56 @@ func TestABackupFromBeforeTheMeetingIsNotLeftInSilence(t *testing.T) {
 	})
 }
 
+// The partner has erased every key that the backup holds, and must not look for it.
+func TestABackupFromBeforeARenewalEndsTheConversation(t *testing.T) {
+	withFixture(t, func(b fixture) {
+		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
+		card := must(desk.Card())
+		toDesk := must(source.Knock("", card))
+		must(source.Send(toDesk, "the tip"))
+		b.until("the knock arrives", func() bool { return len(desk.requests()) == 1 })
+		toSource := desk.requests()[0]
+		check(desk.Accept(toSource, ""))
+		b.until("it is delivered", func() bool { return !source.waiting(toDesk) })
+		backup := must(desk.backup(secret))
+		restored := func() *user {
+			check(desk.Close())
+			dir := b.TempDir()
+			check(restore(dir, secret, backup))
+			return b.open(dir)
+		}
+
+		desk = restored()
+		if !desk.told(toSource, "cannot go on") {
+			b.Errorf("straight after a restore the desk is told %q", desk.sees(toSource).Problem)
+		}
+		desk.start()
+		b.until("the keys are renewed", func() bool { return desk.sees(toSource).Renewals == 1 && source.sees(toDesk).Renewals == 1 })
+		if desk.told(toSource, "cannot go on") {
+			b.Error("the notice stays although the conversation has gone on")
+		}
+
+		desk = restored()
+		source.reopen()
+		time.Sleep(longSilence)
+		source.start()
+		b.until("the source is told", func() bool { return source.told(toDesk, "start a new conversation") })
+		desk.start()
+		b.rounds(5)
+		if !desk.told(toSource, "cannot go on") || source.sees(toDesk).Present || len(desk.Messages(toSource)) != 1 {
+			b.Errorf("the desk has %+v", desk.sees(toSource))
+		}
+
+		check(source.Remove(toDesk))
+		must(source.Knock("", card))
+		b.until("the new knock arrives", func() bool { return len(desk.requests()) == 1 })
+	})
+}
+
 // The backoff that breaks up a crowd must not show on the wire.
 func TestTwoRunningCopiesAreToldAndSendAsBefore(t *testing.T) {
 	withFixture(t, func(b fixture) {
-		alice, bob, toBob, toAlice := b.pair()
+		alice, bob, toBob, toAlice := b.settledPair()
 		twin := b.open(b.copyStore(alice.dir)).start()
 		must(alice.Send(toBob, "from the original"))
 		must(twin.Send(toBob, "from the copy"))
@@ -301,7 +347,7 @@ func playRestores(b fixture, seed uint64, forks bool) {
 		}
 		return time.Duration(1+dice.IntN(24)) * time.Second, dice.IntN(2) == 0
 	}
-	alice, bob, toBob, toAlice := b.pair()
+	alice, bob, toBob, toAlice := b.settledPair()
 	people := [2]*person{{id: toBob, machines: []*user{alice}}, {id: toAlice, machines: []*user{bob}}}
 	for _, p := range people {
 		p.backups = []string{b.copyStore(p.machines[0].dir)}

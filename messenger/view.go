@@ -56,6 +56,9 @@ type Contact struct {
 	// Expiry is the lifetime of the messages that are written now; zero is for ever.
 	Expiry time.Duration `json:"expiry"`
 	Last   *Message      `json:"last,omitempty"`
+	// Renewals counts how often the keys have been renewed. From the first on, the messages
+	// resist a quantum computer. A backup from before the latest cannot continue the conversation.
+	Renewals uint64 `json:"renewals"`
 	// Incoming is set while a message from the contact has begun to arrive.
 	Incoming *Incoming `json:"incoming,omitempty"`
 	// Problem is one or more sentences about what the user should know or fix.
@@ -202,6 +205,7 @@ func (c *contact) view() Contact {
 	v.Assignee = m.journalistNamed(s.Assignee)
 	v.Unread, _ = s.unread()
 	if s.Talk != nil {
+		v.Renewals = s.Talk.Epoch()
 		v.Expiry = s.Talk.Lifetime()
 		v.Invitation = s.Talk.Invitation()
 		v.SafetyNumber = s.Talk.SafetyNumber()

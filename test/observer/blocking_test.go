@@ -33,7 +33,9 @@ const (
 	mallory
 	oscar
 
-	castBy  = 20 // the round by which all have met
+	// castBy is the round by which all have met and renewed their keys. A renewal draws fresh
+	// keys, so the mailboxes of two runs could not be compared during one.
+	castBy  = 80
 	endedBy = castBy + 80
 )
 
@@ -46,7 +48,7 @@ func newCast(t *testing.T, p path) (c cast) {
 			users[who] = b.create(c.dirs[who], messenger.Options{Lines: []int{2, 1, 1, 1}[who]}).run()
 		}
 		c.there[oscar], c.callee[oscar] = introduce(users[reporter], users[oscar])
-		b.after(castBy / 2)
+		b.after(10)
 		check(users[reporter].Park(c.there[oscar]))
 		for _, who := range []int{alice, mallory} {
 			c.there[who], c.callee[who] = introduce(users[reporter], users[who])

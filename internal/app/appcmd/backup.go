@@ -68,7 +68,7 @@ type restoreCommand struct {
 }
 
 func (*restoreCommand) Help() string {
-	return `Makes a new store from a backup, and never replaces one. It needs the passphrase that the store had when the backup was made. Messages from after the backup are missing, and journalists must be added again.
+	return `Makes a new store from a backup, and never replaces one. It needs the passphrase that the store had when the backup was made. Messages from after the backup are missing, and journalists must be added again. A conversation whose keys were renewed after the backup, which happens about daily, cannot go on.
 
 Never run the restored store and the original at the same time. To test a backup, restore it to a spare folder, look at it with inbox, and wipe it.
 

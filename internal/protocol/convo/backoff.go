@@ -28,6 +28,8 @@ const (
 	// crowdLapse is after how many silent rounds that evidence is dropped. In a crowd
 	// of three a copy gets through once in 24 rounds, so this is rare while it lasts.
 	crowdLapse = 240
+	// absentAfter is after how many silent rounds the partner counts as absent.
+	absentAfter = 20
 )
 
 // silence is what a side has noticed about the rounds in which it heard nothing.
@@ -73,6 +75,10 @@ func (s *silence) note(r exchange.Result, met bool) {
 		s.Evidence = 0
 	}
 }
+
+// Absent reports whether we have looked for the partner in vain for a while, as opposed to having
+// been offline ourselves.
+func (c *Conversation) Absent() bool { return c.s.Silence.Rounds >= absentAfter }
 
 // Crowded reports whether two copies of one side's state seem to be running now.
 func (c *Conversation) Crowded() bool { return c.s.Silence.Evidence >= crowdEvidence }

@@ -1,6 +1,8 @@
 // Package convo is the messenger's end-to-end protocol. Partners meet by invitation or by
-// knock, erase their keys as rounds pass (forward secrecy), and send each message in pieces,
-// one piece a round. It has no socket, disk or clock. docs/messenger.md gives the formats.
+// knock, erase their keys as rounds pass (forward secrecy), renew them in turns (post-compromise
+// security), and send each message in pieces, one piece a round.
+//
+// It has no socket, disk or clock. docs/messenger.md gives the formats.
 //
 // Each message arrives once, whichever rounds are lost in whichever direction, and is called
 // delivered only once the partner has stored it. Messages keep their order, except that a short
@@ -16,7 +18,8 @@
 // A saved state may also be rolled back, or run in two places. Messages still
 // arrive whole and at most once, and delivered still means that the partner stored
 // that very message. Both sides are told (Events.Restored, Crowded), and the stream
-// resynchronises. What only the abandoned state held is not recovered.
+// resynchronises. What only the abandoned state held is not recovered. A state from
+// before the last renewal of the keys cannot find its partner at all.
 package convo
 
 import (
@@ -80,6 +83,7 @@ type saved struct {
 
 	Meeting *meeting `json:",omitzero"` // nil once met or expired
 	Keys    *ratchet `json:",omitzero"` // nil until both public keys are known
+	Turn    turn
 	Out     outbox
 	In      inbox
 	Setting setting `json:",omitzero"`
@@ -101,7 +105,7 @@ func (c *Conversation) UnmarshalJSON(data []byte) error {
 
 	needsKeys := s.Met || (s.Meeting != nil && !s.Host)
 	consistent := (s.Keys != nil || !needsKeys) && (s.Meeting == nil || !s.Met)
-	if !consistent || !s.Out.valid() || !s.In.Seen.valid() {
+	if !consistent || !s.Out.valid() || !s.Turn.valid() || !s.In.Seen.valid() {
 		return errors.New("the conversation's state is damaged")
 	}
 	*c = Conversation{s: s, history: &history{restarted: true}}
@@ -117,6 +121,9 @@ func (c *Conversation) Clone() *Conversation {
 	}
 	if c.s.Keys != nil {
 		d.s.Keys = new(*c.s.Keys)
+	}
+	if c.s.Turn.Pending != nil {
+		d.s.Turn.Pending = new(*c.s.Turn.Pending)
 	}
 	d.s.Out.Queue = slices.Clone(c.s.Out.Queue)
 	d.s.Out.Window = slices.Clone(c.s.Out.Window)
@@ -181,7 +188,13 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 	}
 
 	keys := s.Keys
-	step := step{round: round, met: s.Met}
+	step := step{round: round, met: s.Met, epoch: s.Turn.Epoch}
+	if s.visitsNextEpoch(round) {
+		keys = &s.Turn.Pending.Keys
+		step.epoch++
+		step.turnTag = s.Turn.Tag
+	}
+
 	f := frame{ack: s.In.At.mark(round)}
 	switch {
 	case s.Met && (s.Out.Diverged || s.In.Asked):
@@ -191,6 +204,10 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 		step.piece, step.carried = c.choose(round)
 		if step.carried {
 			f.piece, f.follows = s.Out.piece(step.piece, round)
+		} else if step.epoch == s.Turn.Epoch {
+			f.piece, f.follows = s.Turn.frame()
+			step.turnPiece = f.Control != typeNone
+			step.turnLabel = f.follows
 		}
 	case s.Meeting != nil && s.Meeting.open(round) && (s.Host || guestVisitsRendezvous(round)):
 		keys = &s.Meeting.Keys
@@ -285,7 +302,7 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 		if s.Host && s.Meeting != nil {
 			c.receiveHello(r)
 		}
-	case s.Keys != nil:
+	case s.Keys != nil && s.followEpoch(step):
 		s.Met = true
 		s.Meeting = nil
 		s.HeardAt = r.Round
@@ -316,6 +333,7 @@ func (s *saved) receive(f frame, step step, events *Events) {
 		}
 	}
 	s.Out.acknowledge(f.ack, step, events)
+	s.takeTurn(f, step)
 
 	theirs, ok := decodeStatus(f, step.round)
 	asks := ok && theirs.Asks
@@ -339,6 +357,9 @@ func Confirmed(o exchange.Outcome) bool { return o != exchange.Missed && o != ex
 func (c *Conversation) Advance(round uint64) {
 	if c.s.Keys != nil {
 		c.s.Keys.erase(round)
+	}
+	if next := c.s.Turn.Pending; next != nil {
+		next.Keys.erase(round)
 	}
 	if m := c.s.Meeting; m != nil {
 		m.Keys.erase(round)

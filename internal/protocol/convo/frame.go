@@ -38,7 +38,7 @@ const (
 
 // The types of frame.
 const (
-	typeNone   = iota // only an acknowledgement
+	typeNone   = iota // only an acknowledgement, and the piece of a turn that is wanted
 	typeHello         // at the rendezvous: the guest's public key
 	typeStatus        // a status; see that type
 
@@ -47,12 +47,21 @@ const (
 	typeText    // a record that holds a message
 	typeSetting // a setting; see that type
 	typeCancel  // discards its channel's unfinished record
+
+	// These are pieces of a turn, which are not in the stream.
+	typeOffer
+	typeAnswer
 )
 
 // A piece is the part of a frame that is not its two marks. Data is never changed.
 type piece struct {
 	Control byte   // the first byte, without flagShort
 	Data    []byte `json:",omitzero"`
+}
+
+func (p piece) inStream() bool {
+	kind := p.Control & typeMask
+	return kind >= typeRestart && kind != typeOffer && kind != typeAnswer
 }
 
 // A position is a place in a stream. Equal positions have equal histories.
@@ -80,7 +89,7 @@ func (p position) mark(round uint64) mark {
 // A frame is one round's payload.
 type frame struct {
 	piece
-	follows mark // the position in the sender's stream just before the piece
+	follows mark // the position in the sender's stream just before the piece, or a turn's label
 	ack     mark // the position up to which the sender has stored its partner's stream
 }
 

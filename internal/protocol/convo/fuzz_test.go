@@ -15,6 +15,8 @@ func FuzzPayloads(f *testing.F) {
 		textPiece("\xff\xff\xff\xff\xffhi"),
 		textPiece(string(bomb(1<<20, windowBits)[:40])),
 		cancelPiece(flagLong),
+		{Control: typeOffer, Data: make([]byte, PieceSize)},
+		{Control: typeAnswer, Data: make([]byte, PieceSize)},
 		setting{Seconds: 1<<32 - 1, Version: 7}.piece(),
 		{Control: typeHello, Data: slices.Repeat([]byte{9}, 32)},
 		status{Asks: true, At: position{Count: 7}, Forgotten: 1 << 30}.piece(),

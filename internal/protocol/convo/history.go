@@ -15,6 +15,10 @@ type step struct {
 	status     bool
 	carried    bool // the frame held a piece
 	piece      uint64
+	epoch      uint64 // of the mailbox
+	turnTag    uint32 // the offer that led to that epoch, if we had not yet moved there
+	turnPiece  bool   // the frame held a piece of a turn
+	turnLabel  mark
 	incoming   frameKey // decrypts the partner's frame, which may arrive after the ratchet has moved on
 }
 

@@ -27,7 +27,7 @@ func (in *inbox) status(asks bool) status {
 
 // receive reports whether a frame holds the stream's next piece, and if so stores it.
 func (in *inbox) receive(f frame, round uint64, events *Events) bool {
-	if f.Control&typeMask < typeRestart || f.follows != in.At.mark(round) {
+	if !f.inStream() || f.follows != in.At.mark(round) {
 		return false
 	}
 	in.At = in.At.after(f.piece)

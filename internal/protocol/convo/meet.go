@@ -140,6 +140,7 @@ func (s *saved) agree(secret []byte, salt, guest [32]byte) {
 	defer clear(secret)
 	context := slices.Concat(salt[:], guest[:])
 	s.Keys = new(newRatchet(derive(secret, context, "keys")))
+	s.Turn.Chain = derive(secret, context, "chain")
 	s.Safety = digits(derive(secret, context, "safety"))
 
 	// Each stream's hash starts from a secret that its first piece overwrites. A thief

@@ -57,14 +57,24 @@ type forkedWorld struct {
 	round    uint64
 	machines [2][]*machine
 	said     [2]map[string]bool // by any machine of a side
+
+	recording bool
+	tape      []visit
 }
 
-func newForkedWorld(t failer) *forkedWorld {
+// newForkedWorld starts after the first turn, so no backup is outdated by one for a day.
+func newForkedWorld(t failer) *forkedWorld { return newForkedWorldAt(t, 1) }
+
+// newForkedWorldAt starts at the beginning of epoch 0 or 1.
+func newForkedWorldAt(t failer, epoch uint64) *forkedWorld {
 	first := met(t)
 	w := &forkedWorld{t: t, round: first.round}
 	for i, s := range first.sides {
 		w.machines[i] = []*machine{{store: store{c: s.saved.C, said: map[uint64]string{}}}}
 		w.said[i] = map[string]bool{}
+	}
+	if epoch > 0 {
+		w.run(turnRounds, w.inEpoch(epoch))
 	}
 	return w
 }
@@ -101,6 +111,10 @@ func (w *forkedWorld) play(fateOf func() fate) {
 	}
 
 	for _, v := range visitors {
+		if w.recording {
+			w.tape = append(w.tape, visit{w.round, v.Message})
+		}
+
 		others := map[exchange.Message]*machine{}
 		for _, o := range visitors {
 			if o.Secret == v.Secret && o.Message != v.Message && o.fate != exchange.NotIncluded {
