@@ -35,6 +35,15 @@ func (b Board) Open(private [32]byte) [][NoteSize]byte {
 	return onion.OpenKnocks(b.network, b.round, (*onion.PrivateKey)(&private), b.boxes)
 }
 
+// Contents returns what follows the public key in each box. See Knock.
+func (b Board) Contents() []BoxContent {
+	contents := make([]BoxContent, b.Len())
+	for i := range contents {
+		contents[i] = BoxContent(b.boxes[i*onion.BoxSize+onion.KeySize:])
+	}
+	return contents
+}
+
 // Boards reads a network's boards, on connections that no line uses. An observer can see that
 // a client reads boards, so read every board in full.
 type Boards struct {

@@ -46,9 +46,16 @@ type Message = exchange.Message
 // A Knock is a note to someone who shares no secret with us, and reads the boards. Far
 // less noise covers knocks than conversations, so count them. Its fields are:
 //
-//	To    [32]byte        the reader's X25519 public key; if it has small order, the line idles
-//	Note  [NoteSize]byte
+//	To       [32]byte        the reader's X25519 public key; if it has small order, the line idles
+//	Note     [NoteSize]byte
+//	Content  *BoxContent     if set, it is posted instead of a note
+//
+// Content is for a sender who already shares a key with the reader. It is posted as it is,
+// after a fresh public key. It must be pseudorandom and new, or the box stands out from fakes.
 type Knock = exchange.Knock
+
+// A BoxContent is the 64 bytes of a box that follow its public key.
+type BoxContent = exchange.BoxContent
 
 // A Result is the end of one round. Its fields are:
 //

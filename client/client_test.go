@@ -346,6 +346,26 @@ func TestAKnockIsPostedThroughACrash(t *testing.T) {
 	})
 }
 
+func TestABoxsContentFollowsAFreshKey(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		content := BoxContent{1, 2, 3}
+		u := newUser(t, w, func(uint64) *Message { return &Message{Knock: &Knock{Content: &content}} })
+		u.must(u.run(3, 5))
+		u.want(2, Posted, Posted)
+
+		keys := map[onion.PublicKey]bool{}
+		for round := range onions(t, w) {
+			board := Board{w.Net.ID, round, w.Board(round)}
+			key := onion.PublicKey(board.boxes)
+			if !slices.Equal(board.Contents(), []BoxContent{{1, 2, 3}}) || key.Validate() != nil || keys[key] {
+				t.Errorf("round %d's board is %x", round, board.boxes)
+			}
+			keys[key] = true
+		}
+	})
+}
+
 func TestIdleOnionsHoldFreshCores(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)

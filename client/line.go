@@ -259,11 +259,17 @@ func (l *Line) ask(round uint64) <-chan *Message {
 			if m.Knock != nil {
 				own.Knock = new(*m.Knock)
 			}
+			if m.Knock != nil && m.Knock.Content != nil {
+				own.Knock = &Knock{To: basePoint, Content: new(*m.Knock.Content)}
+			}
 			answer <- &own
 		}
 	})
 	return answer
 }
+
+// basePoint is the reader of a knock whose note is discarded.
+var basePoint = [32]byte{9}
 
 // build wraps a message, or with a nil message makes an idle onion, and erases the
 // message. An idle onion is a message under a random secret that is then forgotten. So
@@ -290,8 +296,11 @@ func build(route *onion.Route, m *Message, random io.Reader) (entry, error) {
 	core := drop.Seal((*onion.Payload)(&m.Payload))
 	e.BodyKey = drop.Incoming()
 
-	k := cmp.Or(m.Knock, &Knock{To: [32]byte{9}})
+	k := cmp.Or(m.Knock, &Knock{To: basePoint})
 	knock, err := route.SealKnock(k.To, &k.Note, ephemeral)
+	if k.Content != nil {
+		copy(knock[len(knock)-len(k.Content):], k.Content[:])
+	}
 	*m = Message{}
 	*k = Knock{}
 	if err != nil {

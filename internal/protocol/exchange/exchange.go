@@ -15,6 +15,8 @@ const (
 	PayloadSize = onion.PayloadSize
 	// NoteSize is how many bytes a knock carries.
 	NoteSize = onion.NoteSize
+	// BoxContentSize is how many bytes of a box follow its public key.
+	BoxContentSize = onion.BoxSize - onion.KeySize
 	// Backlog is how many unreported results a client keeps.
 	Backlog = 32
 )
@@ -65,9 +67,13 @@ type Result struct {
 
 // A Knock is a note to the reader of a board; see client.Knock.
 type Knock struct {
-	To   [32]byte
-	Note [NoteSize]byte
+	To      [32]byte
+	Note    [NoteSize]byte
+	Content *BoxContent
 }
+
+// A BoxContent is the part of a box that follows its public key.
+type BoxContent = [BoxContentSize]byte
 
 // Format keeps the reader and the note out of logs.
 func (Knock) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
