@@ -54,6 +54,8 @@ var messengerModules = []string{
 	"github.com/andybalholm/brotli",
 	"github.com/boombuler/barcode",
 	"github.com/klauspost/compress",
+	"github.com/klauspost/cpuid/v2",
+	"github.com/klauspost/reedsolomon",
 	"github.com/rfjakob/eme",
 	"github.com/sethvargo/go-diceware",
 	"golang.org/x/crypto",

@@ -89,12 +89,12 @@ func (m *Messenger) edit(id ID, change func(*snapshot) error) error {
 // Invite makes a contact whose Invitation one person can use. Like every new
 // contact it takes a free line, or else starts parked.
 func (m *Messenger) Invite(name string) (ID, error) {
-	return m.add(name, "New contact", "", func() (*convo.Conversation, error) { return convo.Invite(m.net, m.round()), nil })
+	return m.add(name, "New contact", saved{}, func() (*convo.Conversation, error) { return convo.Invite(m.net, m.round()), nil })
 }
 
 // Join takes someone's invitation.
 func (m *Messenger) Join(name, invitation string) (ID, error) {
-	return m.add(name, "New contact", "", func() (*convo.Conversation, error) {
+	return m.add(name, "New contact", saved{}, func() (*convo.Conversation, error) {
 		var others []*convo.Conversation
 		for _, c := range m.all() {
 			if t := c.now.Load().Talk; t != nil {
@@ -128,7 +128,7 @@ func (m *Messenger) Knock(name, card string) (ID, error) {
 	if err != nil {
 		return "", err
 	}
-	return m.add(name, desk.Name, desk.Fingerprint, func() (*convo.Conversation, error) { return convo.Knock(m.net, card, m.round()) })
+	return m.add(name, desk.Name, saved{Fingerprint: desk.Fingerprint}, func() (*convo.Conversation, error) { return convo.Knock(m.net, card, m.round()) })
 }
 
 // KnockAgain allows three more tries. The desk still sees one request.
@@ -141,7 +141,8 @@ func (m *Messenger) KnockAgain(id ID) error {
 	})
 }
 
-func (m *Messenger) add(name, otherwise, fingerprint string, start func() (*convo.Conversation, error)) (ID, error) {
+// add makes a contact whose record begins as s.
+func (m *Messenger) add(name, otherwise string, s saved, start func() (*convo.Conversation, error)) (ID, error) {
 	name, err := cleanName(name, otherwise)
 	if err != nil {
 		return "", err
@@ -157,7 +158,10 @@ func (m *Messenger) add(name, otherwise, fingerprint string, start func() (*conv
 		case m.atContactLimit():
 			return errContactLimit
 		}
-		c := m.newContact(m.localID(t.ID()), saved{Name: name, Added: time.Now(), Talk: t, Fingerprint: fingerprint})
+		s.Name = name
+		s.Added = time.Now()
+		s.Talk = t
+		c := m.newContact(m.localID(t.ID()), s)
 		if err := m.move(c, freeLine(m.lines), nil); err != nil {
 			m.store.Delete(contactRecord(c.id))
 			return err
@@ -378,10 +382,7 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 		m.mu.Unlock()
 		err = cmp.Or(c.erase(), err)
 	}
-	if m.desk != nil {
-		err = cmp.Or(m.desk.forget(ids...), err)
-	}
-	return err
+	return cmp.Or(m.pruneKnocks(), err)
 }
 
 // Park takes a contact's line away; the line goes on sending. The network sees

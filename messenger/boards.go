@@ -1,7 +1,7 @@
 package messenger
 
 // A desk runs a pipeline of three goroutines. The reader fetches every board, the opener tries
-// to decrypt every knock, and saveLoop stores the ones that were for this desk. A gateway can
+// to decrypt every knock, and saveLoop finds the pieces of tips and stores both. A gateway can
 // time the reader, so the reader never waits for saveLoop, and waits for the opener only in
 // coarse steps. What saveLoop writes depends only on the sizes of the boards, because its
 // writes can delay those of the lines.
@@ -9,6 +9,7 @@ package messenger
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,10 @@ const (
 	// maxNotes is how many different notes may wait for saveLoop. It is enough to fill the
 	// inbox and the overflow even if every note that the desk already knows is among them.
 	maxNotes = MaxRequests + MaxOverflow + MaxContacts + maxRemoved
+
+	// maxBoxes is how many boxes may wait to be searched for pieces of tips. It is about
+	// three days of boards without a flood, and takes 256 MB.
+	maxBoxes = 4_000_000
 )
 
 // fetched is a board on its way to the opener.
@@ -37,12 +42,19 @@ type fetched struct {
 	missed  bool      // this board, or one just before, was no longer kept
 }
 
-// A batch is what some boards held for the desk, each note once.
+// A foundNote is a note for this desk, and the round of its board.
+type foundNote struct {
+	note  convo.Note
+	round uint64
+}
+
+// A batch is some boards, and the notes that they held for the desk, each once.
 type batch struct {
-	boards       int
+	count        int // of boards
 	boxes        int
+	boards       []convo.TipBoard
 	through      uint64 // from the last board
-	knocks       []knock
+	notes        []foundNote
 	seen         map[convo.Note]bool
 	missed, full bool
 }
@@ -54,10 +66,14 @@ type batchBuffer struct {
 }
 
 func (t *batchBuffer) add(f fetched, notes []convo.Note) {
+	board := convo.NewTipBoard(f.round, f.Contents())
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.boards = t.boards + 1
+	t.count++
 	t.boxes += f.Len()
+	if f.Len() > 0 && t.boxes <= maxBoxes {
+		t.boards = append(t.boards, board)
+	}
 	t.through = f.through
 	t.missed = t.missed || f.missed
 	if t.seen == nil {
@@ -66,9 +82,9 @@ func (t *batchBuffer) add(f fetched, notes []convo.Note) {
 	for _, note := range notes {
 		switch {
 		case t.seen[note]:
-		case len(t.knocks) < maxNotes:
+		case len(t.notes) < maxNotes:
 			t.seen[note] = true
-			t.knocks = append(t.knocks, knock{note, f.round})
+			t.notes = append(t.notes, foundNote{note, f.round})
 		default:
 			t.full = true
 		}
@@ -157,20 +173,35 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 	}
 }
 
+// A saver is the state of saveLoop.
+type saver struct {
+	*desk
+	pace    func() // waits until work on secrets may start
+	reached progress
+	// held are the boards that were read ahead of an earlier one, which may have the knock of
+	// a tip whose pieces they hold.
+	held []convo.TipBoard
+}
+
 // saveLoop saves a batch in each slot, and keeps retrying a batch until it is saved.
 func (d *desk) saveLoop(r *run, found *batchBuffer) {
-	var b batch
-	p := *d.progress.Load()
+	s := saver{desk: d, pace: func() { r.slots.Await(r.ctx) }, reached: *d.progress.Load()}
 	kept := uint64(client.BoardsKept/d.m.net.Period()) + 1
-	pace := func() { r.slots.Await(r.ctx) }
+	var b batch
+	tipsShown := true
 	for r.slots.Next(r.ctx) {
-		if b.boards == 0 {
+		if b.count == 0 {
 			b = found.take()
 		}
-		if b.boards > 0 && d.saveBatch(b, &p, pace) == nil {
+		if b.count > 0 && s.save(b) == nil {
 			b = batch{}
+			tipsShown = false
 		}
-		d.showRequests(pace)
+		if b.count == 0 {
+			tipsShown = tipsShown || d.showTips(s.pace)
+			d.showRequests(s.pace)
+		}
+
 		// Boards that are gone need no key, even if they were never read.
 		if confirmed := d.m.confirmed.Load(); confirmed > kept {
 			d.eraseKeys(confirmed - kept) // if this fails, the next iteration tries again
@@ -178,35 +209,127 @@ func (d *desk) saveLoop(r *run, found *batchBuffer) {
 	}
 }
 
-// saveBatch saves new knocks, and only then records that their boards were read. After a
-// crash in between, the boards are read again and their knocks are recognised.
-func (d *desk) saveBatch(b batch, p *progress, pace func()) error {
-	defer d.m.notify()
-	defer pace()
-	fresh := slices.DeleteFunc(slices.Clone(b.knocks), func(k knock) bool {
-		pace()
-		_, fresh := d.name(k)
-		return !fresh
-	})
-	fitted, err := d.knocks.append(fresh, b.boxes)
-	if err != nil {
+// save saves new knocks and pieces, and only then records that their boards were read. After a
+// crash in between, the boards are read again and their contents are recognised.
+func (s *saver) save(b batch) error {
+	fitted := s.addKnocks(b.notes)
+	boards, boxes := s.boardsToSearch(b)
+	s.pace()
+	tips := s.knocks.arriving()
+	s.addPieces(tips, boards)
+
+	// These writes would hold an entry for every box. The first may have room for only one.
+	if err := s.knocks.save(1 + (min(boxes, maxBoxes+maxNotes)+entriesPerPart-1)/entriesPerPart); err != nil {
+		return err
+	}
+
+	// A tip's key is replaced only once its pieces are on the disk. These writes erase keys,
+	// and catch up within a few boards if there are too many.
+	s.endTips(tips, min(b.through, s.m.confirmed.Load()))
+	s.pace()
+	s.prune()
+	if err := s.knocks.save(1 + min(boxes, maxBoxes)/(8*entriesPerPart)); err != nil {
 		return err
 	}
 
 	if b.missed {
-		p.MissedAt = time.Now()
+		s.reached.MissedAt = time.Now()
 	}
 	if b.full || !fitted {
-		p.FullAt = time.Now()
+		s.reached.FullAt = time.Now()
 	}
-	return d.advance(b.through, p)
+	if err := s.advance(b.through, &s.reached); err != nil {
+		return err
+	}
+	s.hold(b)
+	s.pace()
+	return nil
 }
 
-// name returns a knock's contact ID, and whether the knock is both usable and new.
-func (d *desk) name(k knock) (ID, bool) {
-	name, ok := d.keys.Load().Request(k.Note)
-	id := d.m.localID(name)
-	return id, ok && !d.m.known(id)
+// addKnocks adds the notes that are usable and new to the log, and reports whether all fitted.
+func (s *saver) addKnocks(notes []foundNote) (fitted bool) {
+	keys := s.keys.Load()
+	fitted = true
+	for _, found := range notes {
+		s.pace()
+		note, key, isTip := keys.SplitNote(found.note)
+		name, usable := keys.Request(note)
+		k := knock{id: s.m.localID(name), kind: plainKnock, round: found.round, note: note, key: key}
+		if isTip {
+			k.kind = arrivingTip
+		}
+		if usable && !s.m.known(k.id) {
+			fitted = s.knocks.add(k) && fitted
+		}
+	}
+	return fitted
+}
+
+// boardsToSearch adds the held boards to a batch that has an earlier one. It also counts the boxes.
+func (s *saver) boardsToSearch(b batch) (boards []convo.TipBoard, boxes int) {
+	earliest := uint64(math.MaxUint64)
+	for _, board := range b.boards {
+		earliest = min(earliest, board.Round())
+	}
+
+	boards = slices.Clone(b.boards)
+	boxes = b.boxes
+	for _, board := range s.held {
+		if board.Round() > earliest {
+			boards = append(boards, board)
+			boxes += board.Len()
+		}
+	}
+	return boards, boxes
+}
+
+// hold keeps the boards that come after one that is still unread, as far as there is room.
+func (s *saver) hold(b batch) {
+	boxes := 0
+	s.held = slices.DeleteFunc(append(s.held, b.boards...), func(board convo.TipBoard) bool {
+		if board.Round() <= b.through {
+			return true
+		}
+		boxes += board.Len()
+		return boxes > maxBoxes
+	})
+}
+
+func (s *saver) addPieces(tips []knock, boards []convo.TipBoard) {
+	for _, board := range boards {
+		for some := range slices.Chunk(tips, 1000) {
+			s.pace()
+			for i := range some {
+				if piece, found := board.Find((*convo.TipKey)(&some[i].key)); found {
+					s.knocks.addPiece(some[i].id, piece)
+				}
+			}
+		}
+	}
+}
+
+// endTips opens the tips that have all their pieces, and gives up those that can get no more.
+// Every board up to the given round has been read.
+func (s *saver) endTips(tips []knock, through uint64) {
+	keys := s.keys.Load()
+	defer clear(tips)
+	for _, tip := range tips {
+		s.pace()
+		if !s.knocks.hasAllPieces(tip.id) {
+			if through >= tip.round+keys.TipRounds() {
+				s.knocks.endTip(tip.id, incompleteTip, convo.TextKey{})
+			}
+			continue
+		}
+
+		k, _ := s.knocks.get(tip.id)
+		textKey, err := keys.OpenTip((*convo.TipKey)(&k.key), k.round, k.pieces)
+		if err != nil {
+			s.knocks.endTip(tip.id, damagedTip, convo.TextKey{})
+		} else {
+			s.knocks.endTip(tip.id, wholeTip, textKey)
+		}
+	}
 }
 
 // advance saves the progress, and erases the keys that are no longer needed. It never goes

@@ -45,6 +45,8 @@ type snapshot struct {
 	saved
 	history []entry // the finished entries that have left Recent, sorted by number
 	parts   int     // the number of the last history record
+	// unsaved says that some of it is not in the contact's record, but only in the desk's log.
+	unsaved bool
 }
 
 // saved is a contact's record. A message arrives in the same write as the state
@@ -61,6 +63,9 @@ type saved struct {
 
 	Accepted bool   `json:",omitzero"` // it began as a request at this desk
 	Assignee string `json:",omitzero"` // see Messenger.Assign
+
+	Tip            Tip    `json:",omitzero"` // at a desk, the source's tip
+	UnconfirmedTip uint64 `json:",omitzero"` // its message, if the source may send that again
 
 	Line       int    // from 1; 0 if it has none
 	From       uint64 // its first round on that line
@@ -170,6 +175,7 @@ func (c *contact) updateLocked(change func(*snapshot) error) error {
 		s.Talk.Rand = c.m.random
 	}
 	s.noteFailures()
+	s.unsaved = false
 
 	data := encode(s.saved)
 	if s.Line > 0 {
@@ -233,7 +239,9 @@ func (s *snapshot) apply(events convo.Events, now time.Time) {
 	}
 	s.noteRestore(events)
 	for _, item := range events.Arrived {
-		s.add(entry{Text: item.Text, Keep: item.Lifetime}, now)
+		if !s.repeatsTip(item.Text) {
+			s.add(entry{Text: item.Text, Keep: item.Lifetime}, now)
+		}
 	}
 }
 
@@ -339,7 +347,7 @@ func (c *contact) archive() error {
 		size += e.size()
 		moving = append(moving, e)
 	}
-	if size < partSize && !c.partUncertain {
+	if (size < partSize && !c.partUncertain) || s.unsaved {
 		return nil
 	}
 	err := c.writePart(s.parts+1, moving)

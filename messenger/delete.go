@@ -19,8 +19,12 @@ func (m *Messenger) DeleteMessage(id ID, number uint64) error {
 			return err
 		}
 		c.mu.Lock()
-		defer c.mu.Unlock()
-		return c.deleteMessage(number)
+		err = c.deleteMessage(number)
+		c.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		return m.pruneKnocks() // it may have been a tip
 	})
 }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,12 +29,12 @@ type desk struct {
 	knocks   knockLog
 	full     atomic.Bool // the inbox had no room when knocks were last moved to it
 
-	mu    sync.Mutex        // never held across a write
-	shown map[ID]convo.Note // the knocks that have been taken from the log, and are still in it
+	mu    sync.Mutex  // never held across a write
+	shown map[ID]bool // the knocks that have left the log's queue, and are still in the log
 }
 
 func (m *Messenger) loadDesk(has func(name string, into any) bool, records map[string][]byte) {
-	d := &desk{m: m, shown: map[ID]convo.Note{}}
+	d := &desk{m: m, shown: map[ID]bool{}}
 	keys := new(convo.Desk)
 	p := new(progress)
 	if !has(deskRecord, keys) {
@@ -49,59 +47,13 @@ func (m *Messenger) loadDesk(has func(name string, into any) bool, records map[s
 	d.progress.Store(p)
 	d.counted.Store(p.Next)
 	m.desk = d
+
+	for _, id := range d.knocks.takeKnown() {
+		d.markShown(id)
+	}
+	d.showTips(func() {})
 	d.showRequests(func() {})
-
-	// A crash may have left answered knocks in the log.
-	answered := slices.DeleteFunc(slices.Collect(maps.Keys(d.shown)), m.isRequest)
-	d.forget(answered...) // if this fails, the next opening tries again
-}
-
-// showRequests turns knocks from the log into requests until the inbox is full. It writes
-// nothing. It calls pace before the work on each knock.
-func (d *desk) showRequests(pace func()) {
-	m := d.m
-	if d.knocks.waiting.Load() == 0 {
-		return
-	}
-	room := MaxRequests - len(m.requests())
-	for room > 0 {
-		pace()
-		k, ok := d.knocks.next()
-		if !ok {
-			break
-		}
-
-		id, fresh := d.name(k)
-		d.mu.Lock()
-		d.shown[id] = k.Note
-		d.mu.Unlock()
-		if fresh {
-			m.register(m.newContact(id, saved{Name: "Source " + string(id[:6]), Added: m.net.Deadline(k.Round), Note: &k.Note}))
-			m.notify()
-			room--
-		}
-	}
-	d.full.Store(room <= 0)
-}
-
-// forget erases the knocks of contacts that have been accepted or removed.
-func (d *desk) forget(ids ...ID) error {
-	var notes []convo.Note
-	d.mu.Lock()
-	for _, id := range ids {
-		if note, ok := d.shown[id]; ok {
-			notes = append(notes, note)
-			delete(d.shown, id)
-		}
-	}
-	d.mu.Unlock()
-	return d.knocks.erase(notes...)
-}
-
-func (m *Messenger) isRequest(id ID) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.contacts[id] != nil && m.contacts[id].now.Load().Note != nil
+	m.pruneKnocks() // a crash may have left answered knocks in the log
 }
 
 func (m *Messenger) deskKeys() (*convo.Desk, error) {
@@ -145,6 +97,9 @@ func (m *Messenger) Accept(id ID, name string) error {
 			if err == nil {
 				s.Talk, err = keys.Accept(*s.Note, nil) // a contact's ID prevents a note from being accepted twice
 			}
+			if err == nil && s.Tip.State == TipWhole {
+				s.Talk.ConfirmTip()
+			}
 			s.Note = nil
 			s.Accepted = true
 			return err
@@ -152,7 +107,7 @@ func (m *Messenger) Accept(id ID, name string) error {
 		if err != nil {
 			return err
 		}
-		m.desk.forget(id) // if this fails, the next opening tries again
+		m.pruneKnocks() // the request is accepted even if this fails
 		return nil
 	})
 }

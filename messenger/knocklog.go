@@ -2,6 +2,8 @@ package messenger
 
 import (
 	"encoding/binary"
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,148 +12,351 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
-// knocksPerPart is how many knocks share a record.
-const knocksPerPart = 512
+// entriesPerPart is how many entries of the log share a record.
+const entriesPerPart = 512
 
-// A knock is a note, and the round of its board. No board has round zero, so the zero knock
-// serves as padding.
-type knock struct {
-	Note  convo.Note
-	Round uint64
+// An entryKind says what an entry of the log holds. They are stored, so new ones go last.
+type entryKind uint8
+
+const (
+	erasedEntry   entryKind = iota // also the padding of a record
+	plainKnock                     // a note
+	arrivingTip                    // a note and a convo.TipKey
+	wholeTip                       // a note and a convo.TextKey
+	incompleteTip                  // a note
+	damagedTip                     // a note
+	tipPiece                       // a convo.TipPiece; its round is not kept, because it shows when the source was online
+)
+
+// A logEntry is what one box held for the desk.
+type logEntry struct {
+	kind  entryKind
+	id    [idSize]byte // the contact's
+	round uint64
+	body  [client.NoteSize + 32]byte
+
+	part int // the number of the record that holds it
 }
 
-// A knockLog stores the knocks that the user has neither accepted nor declined, oldest first.
-// The first MaxRequests of them are shown as requests, which need no record of their own, and
-// the rest wait for room.
+const logEntrySize = 1 + idSize + 8 + len(logEntry{}.body)
+
+func (e *logEntry) append(data []byte) []byte {
+	data = append(data, byte(e.kind))
+	data = append(data, e.id[:]...)
+	data = binary.BigEndian.AppendUint64(data, e.round)
+	return append(data, e.body[:]...)
+}
+
+func decodeLogEntry(data []byte) *logEntry {
+	e := &logEntry{kind: entryKind(data[0]), id: [idSize]byte(data[1:]), round: binary.BigEndian.Uint64(data[1+idSize:])}
+	copy(e.body[:], data[1+idSize+8:])
+	return e
+}
+
+func (e *logEntry) piece() convo.TipPiece { return convo.TipPiece(e.body[:]) }
+
+func (e *logEntry) contact() ID { return ID(hex.EncodeToString(e.id[:])) }
+
+func (e *logEntry) knock() knock {
+	return knock{id: e.contact(), kind: e.kind, round: e.round, note: convo.Note(e.body[:]), key: [32]byte(e.body[client.NoteSize:])}
+}
+
+// A knock is a copy of what the log knows about one source.
+type knock struct {
+	id     ID
+	kind   entryKind
+	round  uint64
+	note   convo.Note
+	key    [32]byte
+	pieces []convo.TipPiece
+}
+
+// A source is the entries of one knock and its tip.
+type source struct {
+	head   *logEntry
+	pieces []*logEntry
+}
+
+func (s *source) hasAllPieces() bool {
+	return len(s.pieces) > 0 && len(s.pieces) == s.pieces[0].piece().Needed()
+}
+
+// A knockLog stores knocks and their tips, oldest first, until a contact's own record holds
+// them or the user declines them. The first MaxRequests are shown as requests, and the rest
+// wait for room. Nothing displaces an entry.
 //
-// Appending to it causes writes whose number and size depend only on how many boxes the boards
-// had, which is public. It changes only after the change has been saved.
+// Changes are made in memory, and mark their records as dirty. Every record has the same size,
+// and save writes as many as it is told to, dirty or not. A box adds at most one entry, so the
+// desk can choose that number from the sizes of the boards alone.
 type knockLog struct {
 	m       *Messenger
 	waiting atomic.Int64 // knocks that are not shown yet
 
-	mu    sync.Mutex      // held across its writes
-	parts map[int][]knock // by the number of their record
-	last  int             // the part that is being filled
-	part  map[convo.Note]int
-	queue []knock // those that are not shown yet
+	mu      sync.Mutex          // held across its writes
+	parts   map[int][]*logEntry // by the number of their record
+	last    int                 // the part that is being filled
+	grown   map[int]bool        // parts with entries that are not on the disk
+	dirty   map[int]bool        // parts with any other change
+	sources map[ID]*source
+	queue   []ID // those that are not shown yet
 }
+
+var errLogBehind = errors.New("not all knocks have been saved yet")
 
 func knocksRecord(part int) string { return fmt.Sprint(knocksPrefix, part) }
 
 func (l *knockLog) load(m *Messenger, records map[string][]byte) {
 	l.m = m
-	l.parts = map[int][]knock{}
-	l.part = map[convo.Note]int{}
+	l.parts = map[int][]*logEntry{}
+	l.grown = map[int]bool{}
+	l.dirty = map[int]bool{}
+	l.sources = map[ID]*source{}
+
+	var numbers []int
 	for name, data := range records {
 		text, ours := strings.CutPrefix(name, knocksPrefix)
-		number, err := strconv.Atoi(text)
-		if !ours || err != nil {
-			continue
-		}
-		part := make([]knock, knocksPerPart)
-		if _, err := binary.Decode(data, binary.BigEndian, part); err == nil {
-			l.parts[number] = slices.DeleteFunc(part, func(k knock) bool { return k.Round == 0 })
+		if number, err := strconv.Atoi(text); ours && err == nil && len(data) == entriesPerPart*logEntrySize {
+			numbers = append(numbers, number)
 		}
 	}
+	slices.Sort(numbers)
 
-	for _, number := range slices.Sorted(maps.Keys(l.parts)) {
+	for _, number := range numbers {
 		l.last = number
-		l.enqueue(number, l.parts[number])
+		for data := range slices.Chunk(records[knocksRecord(number)], logEntrySize) {
+			// A piece is left without its knock if a crash interrupts their erasure.
+			if e := decodeLogEntry(data); e.kind != erasedEntry && !l.insert(e) {
+				l.dirty[number] = true
+			}
+		}
 	}
 }
 
-func (l *knockLog) enqueue(part int, knocks []knock) {
-	for _, k := range knocks {
-		l.part[k.Note] = part
+// insert puts an entry in the last part, unless it adds nothing. The caller must hold l.mu.
+func (l *knockLog) insert(e *logEntry) bool {
+	id := e.contact()
+	s := l.sources[id]
+	switch {
+	case e.kind != tipPiece && s == nil:
+		l.sources[id] = &source{head: e}
+		l.queue = append(l.queue, id)
+		l.waiting.Store(int64(len(l.queue)))
+	case e.kind != tipPiece || s == nil || s.hasAllPieces():
+		return false
+	case slices.ContainsFunc(s.pieces, func(p *logEntry) bool { return p.piece().Index() == e.piece().Index() }):
+		return false
+	default:
+		s.pieces = append(s.pieces, e)
 	}
-	l.queue = append(l.queue, knocks...)
-	l.waiting.Store(int64(len(l.queue)))
+
+	e.part = l.last
+	l.parts[l.last] = append(l.parts[l.last], e)
+	return true
 }
 
-// write saves knocks in a record of fixed size.
-func (l *knockLog) write(record string, knocks []knock) error {
-	padded := make([]knock, knocksPerPart)
-	copy(padded, knocks)
-	defer clear(padded)
-	data, _ := binary.Append(nil, binary.BigEndian, padded) // it has a fixed size
-	defer clear(data)
-	return l.m.put(record, data)
+func (l *knockLog) append(id ID, e *logEntry) {
+	hex.Decode(e.id[:], []byte(id))
+	if len(l.parts[l.last]) == entriesPerPart {
+		l.last++
+	}
+	if l.insert(e) {
+		l.grown[l.last] = true
+	}
 }
 
-// append saves the knocks that were found among a number of boxes, and reports whether there was
-// room for all. It writes as many records as it would if every box had been a new knock.
-func (l *knockLog) append(knocks []knock, boxes int) (fitted bool, err error) {
+// add adds a knock, unless it is known. It reports false if the log is full. Earlier knocks
+// stay, so a flood displaces nobody.
+func (l *knockLog) add(k knock) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	knocks = slices.DeleteFunc(slices.Clone(knocks), func(k knock) bool { _, has := l.part[k.Note]; return has })
-	room := max(0, MaxRequests+MaxOverflow-len(l.part))
-	fitted = len(knocks) <= room
-	knocks = knocks[:min(room, len(knocks))] // earlier knocks stay, so a flood displaces nobody
-
-	// The first write may find room for only one knock.
-	for range 1 + (min(boxes, maxNotes)+knocksPerPart-1)/knocksPerPart {
-		if len(l.parts[l.last]) == knocksPerPart {
-			l.last++
-		}
-		added := knocks[:min(len(knocks), knocksPerPart-len(l.parts[l.last]))]
-		part := slices.Concat(l.parts[l.last], added)
-		if err := l.write(knocksRecord(l.last), part); err != nil {
-			return fitted, err
-		}
-		l.parts[l.last] = part
-		l.enqueue(l.last, added)
-		knocks = knocks[len(added):]
+	if len(l.sources) >= MaxRequests+MaxOverflow {
+		return l.sources[k.id] != nil
 	}
-	return fitted, nil
+
+	e := &logEntry{kind: k.kind, round: k.round}
+	copy(e.body[:], k.note[:])
+	copy(e.body[client.NoteSize:], k.key[:])
+	l.append(k.id, e)
+	return true
 }
 
-// next takes the oldest knock that is not shown yet.
-func (l *knockLog) next() (knock, bool) {
+// addPiece adds a piece to a tip, if that still needs it.
+func (l *knockLog) addPiece(id ID, p convo.TipPiece) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.queue) == 0 {
+	e := &logEntry{kind: tipPiece}
+	copy(e.body[:], p[:])
+	l.append(id, e)
+}
+
+// arriving lists the tips that are being waited for, without their pieces. They are in the order
+// of the log, so that the pieces of one inbox of requests lie together, and are cheap to erase.
+func (l *knockLog) arriving() (tips []knock) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, part := range slices.Sorted(maps.Keys(l.parts)) {
+		for _, e := range l.parts[part] {
+			if e.kind == arrivingTip {
+				tips = append(tips, e.knock())
+			}
+		}
+	}
+	return tips
+}
+
+func (l *knockLog) hasAllPieces(id ID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.sources[id] != nil && l.sources[id].hasAllPieces()
+}
+
+// get returns a knock with its pieces.
+func (l *knockLog) get(id ID) (knock, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := l.sources[id]
+	if s == nil {
 		return knock{}, false
 	}
 
-	k := l.queue[0]
-	l.queue[0] = knock{}
-	l.queue = l.queue[1:]
-	l.waiting.Store(int64(len(l.queue)))
+	k := s.head.knock()
+	for _, e := range s.pieces {
+		k.pieces = append(k.pieces, e.piece())
+	}
 	return k, true
 }
 
-// erase removes knocks that next has returned. Only the user's actions may lead to it, because
-// its writes are not padded in number.
-func (l *knockLog) erase(notes ...convo.Note) error {
+// next takes the oldest knock that is not shown yet.
+func (l *knockLog) next() (ID, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	gone := map[int][]convo.Note{}
-	for _, note := range notes {
-		if number, has := l.part[note]; has {
-			gone[number] = append(gone[number], note)
-		}
+	if len(l.queue) == 0 {
+		return "", false
 	}
 
-	for number, notes := range gone {
-		part := slices.DeleteFunc(slices.Clone(l.parts[number]), func(k knock) bool { return slices.Contains(notes, k.Note) })
-		var err error
-		if len(part) == 0 && number != l.last {
-			err = diskError(l.m.store.Delete(knocksRecord(number)))
-		} else {
-			err = l.write(knocksRecord(number), part)
+	id := l.queue[0]
+	l.queue = l.queue[1:]
+	l.waiting.Store(int64(len(l.queue)))
+	return id, true
+}
+
+// takeKnown takes the knocks that already have a contact, or had one.
+func (l *knockLog) takeKnown() (ids []ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue = slices.DeleteFunc(l.queue, func(id ID) bool {
+		known := l.m.known(id)
+		if known {
+			ids = append(ids, id)
 		}
-		if err != nil {
+		return known
+	})
+	l.waiting.Store(int64(len(l.queue)))
+	return ids
+}
+
+func (l *knockLog) change(id ID, f func(*source)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s := l.sources[id]; s != nil {
+		f(s)
+	}
+}
+
+// endTip replaces a tip's key. The knock and its key are one entry, so a crash cannot split them.
+func (l *knockLog) endTip(id ID, kind entryKind, key convo.TextKey) {
+	l.change(id, func(s *source) {
+		s.head.kind = kind
+		copy(s.head.body[client.NoteSize:], key[:])
+		l.dirty[s.head.part] = true
+	})
+}
+
+// eraseNote keeps only a knock's tip.
+func (l *knockLog) eraseNote(id ID) {
+	l.change(id, func(s *source) {
+		if convo.Note(s.head.body[:]) != (convo.Note{}) {
+			clear(s.head.body[:client.NoteSize])
+			l.dirty[s.head.part] = true
+		}
+	})
+}
+
+// erase removes a knock that has been shown, with its tip.
+func (l *knockLog) erase(id ID) {
+	l.change(id, func(s *source) {
+		for _, e := range append(s.pieces, s.head) {
+			l.dirty[e.part] = true
+			l.parts[e.part] = slices.DeleteFunc(l.parts[e.part], func(other *logEntry) bool { return other == e })
+			*e = logEntry{}
+		}
+		delete(l.sources, id)
+	})
+}
+
+// save writes exactly the given number of records. It fails unless every entry is then on the
+// disk. Other changes may have to wait for a later call.
+func (l *knockLog) save(records int) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	due := l.due()
+	for i := range records {
+		part := l.last
+		if i < len(due) {
+			part = due[i]
+		}
+		if err := l.write(part); err != nil {
 			return err
 		}
+	}
+	if len(l.grown) > 0 {
+		return errLogBehind
+	}
+	return nil
+}
 
-		l.parts[number] = part
-		for _, note := range notes {
-			delete(l.part, note)
+// saveAll writes every change. The number of its writes is secret, so only the user's actions
+// may lead to it.
+func (l *knockLog) saveAll() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, part := range l.due() {
+		if err := l.write(part); err != nil {
+			return err
 		}
 	}
+
+	for part, entries := range l.parts {
+		if len(entries) == 0 && part != l.last && l.m.store.Delete(knocksRecord(part)) == nil {
+			delete(l.parts, part)
+		}
+	}
+	return nil
+}
+
+// due lists the parts to write. New entries go first and in order, so that a knock reaches the
+// disk before its pieces.
+func (l *knockLog) due() []int {
+	dirty := slices.DeleteFunc(slices.Sorted(maps.Keys(l.dirty)), func(part int) bool { return l.grown[part] })
+	return append(slices.Sorted(maps.Keys(l.grown)), dirty...)
+}
+
+func (l *knockLog) write(part int) error {
+	data := make([]byte, entriesPerPart*logEntrySize)
+	defer clear(data)
+	used := data[:0]
+	for _, e := range l.parts[part] {
+		used = e.append(used)
+	}
+	if err := l.m.put(knocksRecord(part), data); err != nil {
+		return err
+	}
+
+	delete(l.grown, part)
+	delete(l.dirty, part)
 	return nil
 }

@@ -130,10 +130,13 @@ func (m *Messenger) configure(change func(*settings)) error {
 	return nil
 }
 
+// idSize is the length of a contact's ID, in bytes before they are written in hexadecimal.
+const idSize = 6
+
 func (m *Messenger) localID(id convo.ID) ID {
 	mac := hmac.New(sha256.New, []byte(m.origin.Salt))
 	mac.Write([]byte(id))
-	return ID(hex.EncodeToString(mac.Sum(nil)[:6]))
+	return ID(hex.EncodeToString(mac.Sum(nil)[:idSize]))
 }
 
 // load builds the messenger from its records. A record that is missing was lost

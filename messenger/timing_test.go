@@ -84,9 +84,8 @@ func lastUploadAfterLateKeys(t *testing.T, knocked bool) (last time.Duration) {
 	return last
 }
 
-// diskWork counts the pages and syncs that a user's disk gets in each of some rounds. The
-// function each is called as a round opens.
-func (u *user) diskWork(rounds int, each func()) (work [][2]int32) {
+// countDiskWork returns a function that gives the pages and syncs since its last call.
+func (u *user) countDiskWork() func() [2]int32 {
 	var pages, syncs atomic.Int32
 	u.disk.set(func(at int64) error {
 		if at < 0 {
@@ -96,12 +95,17 @@ func (u *user) diskWork(rounds int, each func()) (work [][2]int32) {
 		}
 		return nil
 	})
-	defer u.disk.set(nil)
+	return func() [2]int32 { return [2]int32{pages.Swap(0), syncs.Swap(0)} }
+}
 
+// diskWork counts the pages and syncs that a user's disk gets in each of some rounds. The
+// function each is called as a round opens.
+func (u *user) diskWork(rounds int, each func()) (work [][2]int32) {
+	count := u.countDiskWork()
 	for range rounds {
 		each()
 		u.fixture.rounds(1)
-		work = append(work, [2]int32{pages.Swap(0), syncs.Swap(0)})
+		work = append(work, count())
 	}
 	return work
 }

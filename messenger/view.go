@@ -61,6 +61,8 @@ type Contact struct {
 	Renewals uint64 `json:"renewals"`
 	// Incoming is set while a message from the contact has begun to arrive.
 	Incoming *Incoming `json:"incoming,omitempty"`
+	// Tip is set at a desk if the source sent one, and at the source until the desk has answered.
+	Tip *Tip `json:"tip,omitempty"`
 	// Problem is one or more sentences about what the user should know or fix.
 	Problem string `json:"problem,omitempty"`
 	// Dismissible says that some of Problem is about the past, and stays until Dismiss.
@@ -84,6 +86,7 @@ type MessageState string
 const (
 	Queued    MessageState = "queued"    // saved here, and waiting its turn or for the partner
 	Sending   MessageState = "sending"   // on its way
+	Posted    MessageState = "posted"    // a tip that is on the boards, whether or not the desk has read it
 	Delivered MessageState = "delivered" // saved on the partner's disk
 	Failed    MessageState = "failed"    // it will not be delivered; the contact's Problem says why
 	Cancelled MessageState = "cancelled" // the user stopped it; see Message.MayHaveArrived
@@ -199,7 +202,8 @@ func (c *contact) view() Contact {
 		ID: c.id, Name: s.Name, State: s.state(), Parked: s.Line == 0 && s.Note == nil, Verified: s.Verified,
 		Fingerprint: s.Fingerprint, Knocks: s.Knocks, Added: s.Added, Present: m.present(s),
 	}
-	v.Problem = strings.TrimSpace(c.problem(s) + " " + m.explain(s))
+	v.Problem = strings.Join(strings.Fields(c.problem(s)+" "+s.explainTip()+" "+m.explain(s)), " ")
+	v.Tip = s.tip()
 	v.Dismissible = s.Notice != notice{}
 	v.Accepted = s.Accepted
 	v.Assignee = m.journalistNamed(s.Assignee)
@@ -310,6 +314,7 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 			if m.present(s) && (p.Ahead == 0 || p.Sent > 0) {
 				v.State = Sending
 			}
+			m.showOwnTip(s, e.Item, v)
 		}
 	}
 	return list

@@ -43,8 +43,8 @@ func (b fixture) knocks() (n int) {
 	return n
 }
 
-// Promise: an idle, a talking and a knocking client send the same sizes on the
-// same schedule. They also receive the same, and connect and hang up alike.
+// Promise: an idle, a talking and a knocking client, and one that posts a tip, send the same
+// sizes on the same schedule. They also receive the same, and connect and hang up alike.
 func TestIdleTalkingAndKnockingLookTheSame(t *testing.T) { onEveryPath(t, testClientsLookTheSame) }
 
 func testClientsLookTheSame(t *testing.T, p path) {
@@ -61,7 +61,7 @@ func testClientsLookTheSame(t *testing.T, p path) {
 		desk := b.create(t.TempDir(), messenger.Options{Desk: "A desk"})
 
 		users := map[string]*user{}
-		for _, name := range []string{"idle", "writer", "reader", "knocker", "unanswered", "busy"} {
+		for _, name := range []string{"idle", "writer", "reader", "knocker", "tipper", "unanswered", "busy"} {
 			users[name] = b.twin(original)
 		}
 		// Some have their contacts before they connect, and some get them later.
@@ -74,6 +74,7 @@ func testClientsLookTheSame(t *testing.T, p path) {
 		b.after(5)
 		toDesk := nt.Must(users["knocker"].Knock("", nt.Must(desk.Card()))) // its first knock may abort
 		nt.Must(users["knocker"].Send(toDesk, "a tip"))
+		withTip := nt.Must(users["tipper"].KnockWithTip("", nt.Must(desk.Card()), "a tip"))
 		nt.Must(users["unanswered"].Send(nt.Must(users["unanswered"].Invite("nobody")), "hello?"))
 		for round := uint64(8); round < last; round += 4 {
 			b.after(round)
@@ -83,6 +84,9 @@ func testClientsLookTheSame(t *testing.T, p path) {
 		check(users["knocker"].KnockAgain(toDesk))
 		b.after(last + 3)
 
+		if tip := users["tipper"].Messages(withTip)[0]; tip.State != messenger.Posted {
+			t.Errorf("the tip is %+v", tip)
+		}
 		idle := users["idle"].seen()
 		for name, u := range users {
 			sameList(t, name+" beside an idle client", u.seen(), idle)
@@ -93,7 +97,7 @@ func testClientsLookTheSame(t *testing.T, p path) {
 			t.Errorf("uploads went by datagram: %v; over TLS: %v", byDatagram, overTLS)
 		}
 		uploads := slices.DeleteFunc(idle, func(s observation) bool { return !strings.HasSuffix(s.what, "up") })
-		if len(uploads) < 2*(last-start) || b.knocks() < 2 ||
+		if len(uploads) < 2*(last-start) || b.knocks() < 2+nt.Must(users["tipper"].TipCost("a tip")).Knocks ||
 			!slices.Equal(users["reader"].received(toWriter), []string{long}) || len(users["writer"].received(toReader)) < 4 {
 			t.Errorf("the clients did not do as planned: %d writes, %d knocks", len(uploads), b.knocks())
 		}
@@ -166,6 +170,27 @@ func testADeskLooksTheSame(t *testing.T, p path) {
 	if sameList(t, "a busy desk beside a quiet one", got, want); none != 0 || heard != sources-1 {
 		t.Errorf("the desks heard %d and %d sources", none, heard)
 	}
+}
+
+// Promise: a desk's link does not show that a tip arrives, becomes whole, or is answered.
+func TestADeskLooksTheSameWhetherATipIsForItOrNot(t *testing.T) {
+	onEveryPath(t, func(t *testing.T, p path) {
+		withFixture(t, p, func(b fixture) {
+			addressed := b.create(t.TempDir(), messenger.Options{Desk: "A desk"}).run()
+			other := b.create(t.TempDir(), messenger.Options{Desk: "Another"}).run()
+			source := b.create(t.TempDir(), messenger.Options{}).run()
+			toDesk := nt.Must(source.KnockWithTip("", nt.Must(addressed.Card()), "a tip"))
+			b.after(32)
+
+			request := addressed.Contacts()[0].ID
+			sameList(t, "the request has", addressed.received(request), []string{"a tip"})
+			check(addressed.Accept(request, ""))
+			nt.Must(addressed.Send(request, "go on"))
+			b.after(42)
+			sameList(t, "the source has", source.received(toDesk), []string{"go on"})
+			sameList(t, "a desk with a tip beside one without", addressed.seen(), other.seen())
+		})
+	})
 }
 
 func TestAShortMessageArrivesInFourRounds(t *testing.T) {

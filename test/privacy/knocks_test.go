@@ -5,8 +5,12 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
@@ -83,6 +87,36 @@ func TestFakeKnocksAreFixedByTheSecretAlone(t *testing.T) {
 // Promise: nobody without the desk's key can tell a fake knock from a real one, at
 // any later layer or on the board, even knowing the desk and the note.
 func TestFakeKnocksLookLikeRealOnes(t *testing.T) {
+	compareWithFakeKnocks(t, func(*onion.Core) {})
+}
+
+// Promise: nor can anybody tell a fake knock from a box of a tip. Every box here holds the
+// same piece of the same tip, in another round.
+func TestATipsBoxesLookLikeFakeKnocks(t *testing.T) {
+	desk := nt.Must(convo.NewDesk(tipNetwork{}, "desk"))
+	source := nt.Must(convo.KnockWithTip(tipNetwork{}, desk.Card(1), []byte("a tip"), 1))
+	source.Compose(1)
+	source.HandleResult(client.Result{Round: 1, Outcome: client.Posted, Talked: true})
+
+	var mu sync.Mutex
+	round := uint64(1)
+	compareWithFakeKnocks(t, func(core *onion.Core) {
+		mu.Lock()
+		defer mu.Unlock()
+		round++
+		copy(core[onion.MailboxSize+onion.KeySize:], source.Compose(round).Knock.Content[:]) // as a line does
+		source.HandleResult(client.Result{Round: round, Outcome: client.Missed})
+	})
+}
+
+// A tipNetwork has so short a period that one tip lasts for all the samples.
+type tipNetwork struct{}
+
+func (tipNetwork) ID() [32]byte          { return [32]byte{} }
+func (tipNetwork) Period() time.Duration { return time.Second }
+
+// compareWithFakeKnocks compares real knocks with fake ones, after changing each real one.
+func compareWithFakeKnocks(t *testing.T, change func(*onion.Core)) {
 	takesManySamples(t)
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		random, seen, repeats := seeded(t.Name()), blocks{}, 0
@@ -90,6 +124,9 @@ func TestFakeKnocksLookLikeRealOnes(t *testing.T) {
 		for range samples(5) {
 			tr := newTrial(honest, 3, manyKnocks, nt.Must(mix.NewSecret(manyKnocks, random)))
 			cores := crowd{knocks: manyKnocks.K / 2}.cores(tr.route, random)
+			for i := range cores {
+				change(&cores[i])
+			}
 			knocks, total := tr.knocks(tr.deal(cores, random))
 			for _, s := range knocks {
 				p := profiles[slices.Contains(cores, s.core())]

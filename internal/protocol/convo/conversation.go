@@ -81,6 +81,8 @@ type saved struct {
 	Tries   int    `json:",omitzero"` // knocks still allowed
 	Knocks  int    `json:",omitzero"` // knocks made
 
+	TipNeeded int `json:",omitzero"` // how many pieces give our tip, if we sent one
+
 	Meeting *meeting `json:",omitzero"` // nil once met or expired
 	Keys    *ratchet `json:",omitzero"` // nil until both public keys are known
 	Turn    turn
@@ -104,7 +106,7 @@ func (c *Conversation) UnmarshalJSON(data []byte) error {
 	}
 
 	needsKeys := s.Met || (s.Meeting != nil && !s.Host)
-	consistent := (s.Keys != nil || !needsKeys) && (s.Meeting == nil || !s.Met)
+	consistent := (s.Keys != nil || !needsKeys) && (s.Meeting == nil || (!s.Met && s.Meeting.valid()))
 	if !consistent || !s.Out.valid() || !s.Turn.valid() || !s.In.Seen.valid() {
 		return errors.New("the conversation's state is damaged")
 	}
@@ -167,7 +169,7 @@ func (c *Conversation) State() State {
 		return Expired
 	case !c.s.Host:
 		return Joining
-	case m.Card == "":
+	case m.Desk == nil:
 		return Invited
 	case c.s.Tries > 0:
 		return Knocking
@@ -185,6 +187,9 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 	}
 	if knock := c.knock(round); knock != nil {
 		return &exchange.Message{Knock: knock}
+	}
+	if c.sendsTip(round) && (s.Meeting.Posted || s.Tries > 0) {
+		return c.composeTip(round)
 	}
 
 	keys := s.Keys
@@ -300,7 +305,7 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 		// the rendezvous. It counts as lost, and the partner sends it again.
 	case step.rendezvous: // anyone with a copy of the note can send to the rendezvous
 		if s.Host && s.Meeting != nil {
-			c.receiveHello(r)
+			c.receiveHello(r, &events)
 		}
 	case s.Keys != nil && s.followEpoch(step):
 		s.Met = true
@@ -363,6 +368,9 @@ func (c *Conversation) Advance(round uint64) {
 	}
 	if m := c.s.Meeting; m != nil {
 		m.Keys.erase(round)
+		if !c.sendsTip(round + 1) {
+			m.Tip.finish()
+		}
 		if !m.open(round + 1) {
 			*m = meeting{}
 			c.s.Meeting = nil

@@ -3,6 +3,7 @@ package convo
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/mlkem"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -256,7 +257,7 @@ func TestOneVisitARound(t *testing.T) {
 }
 
 func TestOneNoteAtTwoDesks(t *testing.T) {
-	_, note := host(net.ID(), nil)
+	_, note := newNote()
 	a, b := must(NewDesk(net, "a")), must(NewDesk(net, "b"))
 	first := must(a.Accept(note, nil))
 	mailbox := first.Compose(2).Secret
@@ -289,7 +290,8 @@ func TestDegenerateKeys(t *testing.T) {
 			t.Errorf("a host takes %x", key)
 		}
 		body := must(cardText.decode(net, d.Card(1)))
-		body = append(body[:len(body)-ed25519.SignatureSize], key[:]...)
+		body = body[:len(body)-ed25519.SignatureSize]
+		copy(body[len(body)-cardWeeks*mlkem.EncapsulationKeySize768-32:], key[:]) // the last day's key
 		body = append(body, ed25519.Sign(ed25519.NewKeyFromSeed(d.Identity[:]), signed(net.ID(), body))...)
 		if _, err := Knock(net, cardText.encode(net, body), 1); !errors.Is(err, ErrBadKey) {
 			t.Errorf("a card with %x gives %v", key, err)

@@ -2,6 +2,9 @@ package convo
 
 import (
 	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/mlkem"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,11 +14,15 @@ import (
 	"time"
 )
 
-// A card holds cardKeys keys, each for the knocks of one KeyLife.
+// A card holds cardKeys X25519 keys, each for the knocks of one KeyLife. It also holds an ML-KEM
+// key for the tips of each week. Daily ones would make it seven times as large.
 const (
-	KeyLife  = 7 * 24 * time.Hour
-	cardKeys = 26
-	MaxName  = 64 // bytes in a desk's name
+	KeyLife   = 24 * time.Hour
+	cardKeys  = 26 * daysPerWeek
+	cardWeeks = cardKeys/daysPerWeek + 1 // the first and the last may be partial
+	MaxName   = 64                       // bytes in a desk's name
+
+	daysPerWeek = 7
 )
 
 // Errors of desks and cards.
@@ -35,6 +42,7 @@ type Desk struct {
 	Identity [ed25519.SeedSize]byte
 	Span     uint64  // how many rounds each key is used for
 	Keys     ratchet // indexed by round / Span
+	KEMKeys  ratchet // indexed by week
 }
 
 // Format keeps secrets out of logs.
@@ -50,11 +58,26 @@ func NewDesk(n Network, name string) (*Desk, error) {
 	if !validName(name) {
 		return nil, ErrName
 	}
-	return &Desk{name, n.ID(), random(), rounds(n, KeyLife), newRatchet(random())}, nil
+	return &Desk{name, n.ID(), random(), rounds(n, KeyLife), newRatchet(random()), newRatchet(random())}, nil
 }
 
 // Key is the private key that opens a round's board, unless it has been erased.
 func (d *Desk) Key(round uint64) (private [32]byte, ok bool) { return d.Keys.at(round / d.Span) }
+
+func (d *Desk) kemSpan() uint64 { return daysPerWeek * d.Span }
+
+func (d *Desk) kemKey(week uint64) (*mlkem.DecapsulationKey768, bool) {
+	leaf, kept := d.KEMKeys.at(week)
+	if !kept {
+		return nil, false
+	}
+	seed := must(hkdf.Key(sha256.New, leaf[:], nil, "deaddrop talk 1 kem seed", mlkem.SeedSize))
+	defer clear(seed)
+	return must(mlkem.NewDecapsulationKey768(seed)), true
+}
+
+// TipRounds is for how many rounds after a knock the pieces of its tip may come.
+func (d *Desk) TipRounds() uint64 { return tipDays * d.Span }
 
 // Advance erases every key that is needed only for this round and earlier ones. Call it once
 // their boards have been read or have expired, and only with a round whose outcome is
@@ -62,6 +85,10 @@ func (d *Desk) Key(round uint64) (private [32]byte, ok bool) { return d.Keys.at(
 func (d *Desk) Advance(round uint64) {
 	if next := (round + 1) / d.Span; next > 0 {
 		d.Keys.erase(next - 1)
+	}
+	// A tip may be posted for some time after the week in which it was written.
+	if next := (max(round+1, d.TipRounds()) - d.TipRounds()) / d.kemSpan(); next > 0 {
+		d.KEMKeys.erase(next - 1)
 	}
 }
 
@@ -80,13 +107,15 @@ func (d *Desk) Card(round uint64) string {
 	body := binary.BigEndian.AppendUint64(d.identity(), first)
 	body = binary.BigEndian.AppendUint64(body, d.Span)
 	body = append(append(body, byte(len(d.Name))), d.Name...)
-	for i := range uint64(cardKeys) {
-		private, ok := d.Keys.at(first + i)
-		if !ok {
-			break
-		}
+	for day := first; day < first+cardKeys; day++ {
+		private, _ := d.Keys.at(day)
 		key := public(private)
 		body = append(body, key[:]...)
+	}
+	for week := range uint64(cardWeeks) {
+		if private, kept := d.kemKey(first/daysPerWeek + week); kept {
+			body = append(body, private.EncapsulationKey().Bytes()...)
+		}
 	}
 	body = append(body, ed25519.Sign(ed25519.NewKeyFromSeed(d.Identity[:]), signed(d.Network, body))...)
 	return cardText.seal(slices.Concat([]byte{textVersion}, d.Network[:tagSize], body))
@@ -122,8 +151,15 @@ type Card struct {
 	From, Until uint64 // the first and last round for a knock
 
 	identity []byte
-	span     uint64
-	keys     []byte
+	keys     datedKeys
+	kemKeys  []byte
+}
+
+// datedKeys are a desk's public keys for consecutive days.
+type datedKeys struct {
+	First uint64 // the first key's day
+	Span  uint64 // rounds in a day
+	Keys  []byte
 }
 
 // ParseCard checks a card's network, signature and keys, but not its dates.
@@ -140,8 +176,13 @@ func ParseCard(n Network, text string) (*Card, error) {
 	if !ed25519.Verify(c.identity, signed(n.ID(), body[:cut]), body[cut:]) {
 		return nil, cardText.fail(ErrForged)
 	}
-	for key := range slices.Chunk(c.keys, 32) {
+	for key := range slices.Chunk(c.keys.Keys, 32) {
 		if !usable([32]byte(key)) {
+			return nil, cardText.fail(ErrBadKey)
+		}
+	}
+	for key := range slices.Chunk(c.kemKeys, mlkem.EncapsulationKeySize768) {
+		if _, err := mlkem.NewEncapsulationKey768(key); err != nil {
 			return nil, cardText.fail(ErrBadKey)
 		}
 	}
@@ -158,22 +199,36 @@ func splitCard(body []byte) (*Card, bool) {
 	rest := body[head : len(body)-ed25519.SignatureSize]
 	name := string(rest[:body[head-1]])
 	keys := rest[body[head-1]:]
-	if !validName(name) || len(keys) == 0 || len(keys)%32 != 0 || span == 0 || span >= 1<<depth || first >= 1<<depth/span {
+	if !validName(name) || len(keys) != cardKeys*32+cardWeeks*mlkem.EncapsulationKeySize768 || span == 0 || span >= 1<<depth || first >= 1<<depth/span {
 		return nil, false
 	}
 	return &Card{
 		Name: name, Fingerprint: fingerprint(body[:32]),
-		From: first * span, Until: (first+uint64(len(keys)/32))*span - 1,
-		identity: body[:32], span: span, keys: keys,
+		From: first * span, Until: (first+cardKeys)*span - 1,
+		identity: body[:32], keys: datedKeys{First: first, Span: span, Keys: keys[:cardKeys*32]}, kemKeys: keys[cardKeys*32:],
 	}, true
 }
 
-func (c *Card) key(round uint64) (key [32]byte, err error) {
+// kemKey returns the key for a tip that is written in a round. The card must be valid in that round.
+func (c *Card) kemKey(round uint64) *mlkem.EncapsulationKey768 {
+	week := round/c.keys.Span/daysPerWeek - c.keys.First/daysPerWeek
+	return must(mlkem.NewEncapsulationKey768(c.kemKeys[week*mlkem.EncapsulationKeySize768:][:mlkem.EncapsulationKeySize768]))
+}
+
+func (k *datedKeys) at(round uint64) (key [32]byte, err error) {
+	day := round / k.Span
 	switch {
-	case round < c.From:
+	case day < k.First:
 		return key, ErrCardEarly
-	case round > c.Until:
+	case day-k.First >= uint64(len(k.Keys)/32):
 		return key, ErrCardExpired
 	}
-	return [32]byte(c.keys[(round-c.From)/c.span*32:]), nil
+	return [32]byte(k.Keys[(day-k.First)*32:]), nil
+}
+
+// some copies the keys of up to a number of days, from a round that has a key.
+func (k *datedKeys) some(round uint64, days int) *datedKeys {
+	day := round / k.Span
+	keys := k.Keys[(day-k.First)*32:]
+	return &datedKeys{First: day, Span: k.Span, Keys: slices.Clone(keys[:min(len(keys), days*32)])}
 }

@@ -69,8 +69,8 @@ func FuzzPasted(f *testing.F) {
 			}
 		}
 		if c, ok := splitCard(data); ok { // as a desk might sign it
-			must(c.key(c.From))
-			must(c.key(c.Until))
+			must(c.keys.at(c.From))
+			must(c.keys.at(c.Until))
 		}
 	})
 }

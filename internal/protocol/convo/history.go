@@ -1,6 +1,7 @@
 package convo
 
 import (
+	"maps"
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
@@ -10,6 +11,7 @@ import (
 type step struct {
 	round      uint64
 	knock      bool
+	tip        bool // the knock was a piece of a tip
 	rendezvous bool
 	met        bool
 	status     bool
@@ -27,10 +29,11 @@ type step struct {
 type history struct {
 	restarted bool // an earlier process may have results outstanding
 
-	mu    sync.Mutex
-	first uint64 // the first round composed
-	knock uint64 // the last round with a knock
-	steps [2 * exchange.Backlog]step
+	mu     sync.Mutex
+	first  uint64            // the first round composed
+	knock  uint64            // the last round with a knock
+	pieces map[uint64]uint64 // the index of the tip's piece in each round that may be outstanding
+	steps  [2 * exchange.Backlog]step
 }
 
 func (t *history) add(s step) {
@@ -41,6 +44,12 @@ func (t *history) add(s step) {
 	}
 	if s.knock {
 		t.knock = s.round
+	}
+	if s.tip {
+		if t.pieces == nil {
+			t.pieces = map[uint64]uint64{}
+		}
+		t.pieces[s.round] = s.piece
 	}
 	t.steps[s.round%uint64(len(t.steps))] = s
 }
@@ -59,7 +68,24 @@ func (t *history) find(round uint64) (step, bool) {
 func (t *history) counted(round uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.knock <= round && (!t.restarted || (t.first != 0 && t.first <= round))
+	return t.knock <= round && t.knowsAllAfter(round)
+}
+
+// knowsAllAfter reports whether no earlier process can have composed a round after the given one.
+func (t *history) knowsAllAfter(round uint64) bool {
+	return !t.restarted || (t.first != 0 && t.first <= round)
+}
+
+// outstandingPieces returns one bit for each piece of a tip that was sent after the round of the
+// last result, and whether those are certainly all.
+func (t *history) outstandingPieces(round uint64) (pieces uint64, known bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	maps.DeleteFunc(t.pieces, func(sent, _ uint64) bool { return sent <= round })
+	for _, index := range t.pieces {
+		pieces |= 1 << index
+	}
+	return pieces, t.knowsAllAfter(round)
 }
 
 func (t *history) lastKnock() uint64 {
@@ -72,6 +98,7 @@ func (t *history) lastKnock() uint64 {
 func (t *history) cancelKnock(round uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	delete(t.pieces, round)
 	if t.knock == round {
 		t.knock = 0
 	}

@@ -13,30 +13,43 @@ const MaxTries = 3
 // ErrNoKnock is KnockAgain's answer for any state but Knocking and Waiting.
 var ErrNoKnock = errors.New("this contact is not a desk that has yet to answer")
 
+// keptDays is how many of a card's keys a source keeps for knocking again. Its record is written
+// in every round, and must not be larger than any other.
+const keptDays = 32
+
 // Knock starts a conversation with a card's desk. Round is the present one.
 func Knock(n Network, card string, round uint64) (*Conversation, error) {
-	desk, err := ParseCard(n, card)
+	desk, err := parseCurrentCard(n, card, round)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := desk.key(round); err != nil {
-		return nil, err
+	private, note := newNote()
+	return knockWith(n, desk, private, note, round), nil
+}
+
+func parseCurrentCard(n Network, card string, round uint64) (*Card, error) {
+	desk, err := ParseCard(n, card)
+	if err == nil {
+		_, err = desk.keys.at(round)
 	}
-	c, note := host(n.ID(), desk.identity)
-	m := c.s.Meeting
-	m.Card = card
-	m.Note = note
+	return desk, err
+}
+
+func knockWith(n Network, desk *Card, private [32]byte, note Note, round uint64) *Conversation {
+	c := host(n.ID(), desk.identity, private, note)
+	c.s.Meeting.Desk = desk.keys.some(round, keptDays)
+	c.s.Meeting.Note = note
 	c.s.Tries = MaxTries
-	return c, nil
+	return c
 }
 
 // KnockAgain allows MaxTries more tries of the same knock. It changes c.
 func (c *Conversation) KnockAgain(round uint64) error {
 	m := c.s.Meeting
-	if m == nil || m.Card == "" {
+	if m == nil || m.Desk == nil {
 		return ErrNoKnock
 	}
-	if _, err := m.deskKey(round); err != nil {
+	if _, err := m.Desk.at(round); err != nil {
 		return err
 	}
 	c.s.Tries = MaxTries
@@ -48,29 +61,21 @@ func (c *Conversation) KnockAgain(round uint64) error {
 // is Waiting and it has not, the user should be offered KnockAgain.
 func (c *Conversation) Posted() bool { return c.s.Meeting != nil && c.s.Meeting.Posted }
 
-// deskKey returns the desk's public key for a round. It does not check the card's signature,
-// because Knock has done so.
-func (m *meeting) deskKey(round uint64) ([32]byte, error) {
-	_, body, _ := cardText.open(m.Card)
-	card, ok := splitCard(body)
-	if !ok {
-		return [32]byte{}, ErrNoKnock
-	}
-	return card.key(round)
-}
-
 // knock returns the knock to send in a round, if any. Only one is outstanding at a time, so
 // that each is counted before the next is sent.
 func (c *Conversation) knock(round uint64) *exchange.Knock {
 	m := c.s.Meeting
-	if m == nil || c.s.Tries <= 0 || !c.history.counted(c.s.Round) {
+	if m == nil || m.Desk == nil || c.s.Tries <= 0 || !c.history.counted(c.s.Round) {
 		return nil
 	}
-	key, err := m.deskKey(round)
+	key, err := m.Desk.at(round)
 	if err != nil {
 		return nil
 	}
 	c.history.add(step{round: round, knock: true})
+	if c.sendsTip(round) {
+		return &exchange.Knock{To: key, Note: m.Tip.Note}
+	}
 	return &exchange.Knock{To: key, Note: m.Note}
 }
 
@@ -80,17 +85,31 @@ func (c *Conversation) knock(round uint64) *exchange.Knock {
 func (c *Conversation) countKnock(r exchange.Result, step step, known bool) bool {
 	s := &c.s
 	last := c.history.lastKnock()
-	unsure := !known && c.history.restarted && s.Tries > 0 && r.Outcome != exchange.PartnerAbsent && r.Outcome != exchange.Delivered
+	tipping := c.sendsTip(r.Round)
+	maybeKnock := (s.Tries > 0 || tipping) && r.Outcome != exchange.PartnerAbsent && r.Outcome != exchange.Delivered
+	unsure := !known && c.history.restarted && maybeKnock
 	spent := (r.Talked && (step.knock || unsure)) || (s.Round < last && last < r.Round)
 	if spent {
 		s.Knocks++
+	}
+	if tipping && (step.tip || s.Meeting.Posted) {
+		c.countPiece(r, step, spent)
+	}
+	if step.tip {
+		return spent
+	}
+
+	if spent {
 		s.Tries = max(s.Tries-1, 0)
 	}
-	if m := s.Meeting; m != nil && step.knock && r.Outcome == exchange.Posted {
+	m := s.Meeting
+	switch {
+	case m == nil || m.Desk == nil:
+	case step.knock && (r.Outcome == exchange.Posted || (tipping && onBoard(r))):
 		s.Tries = 0
 		m.Posted = true
-	} else if m != nil && s.Tries > 0 {
-		if _, err := m.deskKey(r.Round + 1); errors.Is(err, ErrCardExpired) {
+	case s.Tries > 0:
+		if _, err := m.Desk.at(r.Round + 1); errors.Is(err, ErrCardExpired) {
 			s.Tries = 0
 		}
 	}

@@ -51,10 +51,15 @@ type meeting struct {
 
 	Invitation string `json:",omitzero"`
 
-	Card   string `json:",omitzero"`
-	Note   Note   `json:",omitzero"`
-	Posted bool   `json:",omitzero"`
+	Desk   *datedKeys `json:",omitzero"` // never changed; set only if we knocked
+	Note   Note       `json:",omitzero"`
+	Posted bool       `json:",omitzero"`
+	Tip    tip        `json:",omitzero"`
+
+	HasTip bool `json:",omitzero"` // guest only; the desk has stored the source's tip
 }
+
+func (m *meeting) valid() bool { return m.Tip.valid() && (m.Desk == nil || m.Desk.Span > 0) }
 
 func (m *meeting) open(round uint64) bool { return m.Expires == 0 || round <= m.Expires }
 
@@ -62,7 +67,11 @@ func (m *meeting) hello(host bool) [exchange.PayloadSize]byte {
 	if host {
 		return frame{piece: piece{Control: typeHello}}.encode()
 	}
-	return frame{piece: piece{Control: typeHello, Data: m.Public[:]}}.encode()
+	data := slices.Clone(m.Public[:])
+	if m.HasTip {
+		data = append(data, 1)
+	}
+	return frame{piece: piece{Control: typeHello, Data: data}}.encode()
 }
 
 func must[T any](v T, err error) T {
@@ -111,15 +120,18 @@ func (s seed) id() ID {
 func (s seed) rendezvous() ratchet { return newRatchet(derive(s[:], nil, "rendezvous")) }
 func (s seed) salt() [32]byte      { return derive(s[:], nil, "salt") }
 
-func host(network [32]byte, desk []byte) (*Conversation, Note) {
-	private := random()
+func newNote() (private [32]byte, note Note) {
+	private = random()
 	key := public(private)
-	var note Note
 	rand.Read(note[:secretSize])
 	copy(note[secretSize:], key[:])
+	return private, note
+}
+
+func host(network [32]byte, desk []byte, private [32]byte, note Note) *Conversation {
 	s := newSeed(network, desk, &note)
 	m := &meeting{Keys: s.rendezvous(), Salt: s.salt(), Private: private}
-	return &Conversation{s: saved{ID: s.id(), Host: true, Meeting: m}, history: new(history)}, note
+	return &Conversation{s: saved{ID: s.id(), Host: true, Meeting: m}, history: new(history)}
 }
 
 // guest starts the guest's side of a conversation. It never stores its private key.
@@ -167,10 +179,11 @@ func digits(sum [32]byte) string {
 
 // receiveHello completes the key agreement, if the host received a valid hello at the
 // rendezvous.
-func (c *Conversation) receiveHello(r exchange.Result) {
+func (c *Conversation) receiveHello(r exchange.Result, events *Events) {
 	f := decodeFrame(&r.Payload)
 	m := c.s.Meeting
-	if f.Control != typeHello || len(f.Data) != 32 {
+	hasTip := len(f.Data) == 33 && f.Data[32] == 1
+	if f.Control != typeHello || (len(f.Data) != 32 && !hasTip) {
 		return
 	}
 	secret, err := shared(m.Private, [32]byte(f.Data))
@@ -179,6 +192,9 @@ func (c *Conversation) receiveHello(r exchange.Result) {
 	}
 	c.s.agree(secret, m.Salt, [32]byte(f.Data))
 	c.s.Keys.erase(max(m.Keys.From, 1) - 1)
+	if hasTip {
+		c.tipConfirmed(events)
+	}
 	*m = meeting{}
 	c.s.Met = true
 	c.s.Meeting = nil
@@ -187,7 +203,8 @@ func (c *Conversation) receiveHello(r exchange.Result) {
 
 // Invite starts a conversation that one person can join. Round is the present one.
 func Invite(n Network, round uint64) *Conversation {
-	c, note := host(n.ID(), nil)
+	private, note := newNote()
+	c := host(n.ID(), nil, private, note)
 	m := c.s.Meeting
 	m.Expires = round + rounds(n, InvitationLife)
 	m.Invitation = invitationText.encode(n, append(binary.BigEndian.AppendUint64(nil, m.Expires), note[:]...))

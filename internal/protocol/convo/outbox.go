@@ -162,6 +162,9 @@ func (c *Conversation) Cancel(number uint64) (certain bool, err error) {
 	if i < 0 {
 		return false, ErrNotPending
 	}
+	if number == TipItem && c.tipMayBeWhole() {
+		return false, ErrTipPosted
+	}
 
 	r := &o.Queue[i]
 	r.Cancelled = true

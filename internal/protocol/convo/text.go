@@ -31,7 +31,7 @@ var (
 const (
 	textVersion = 3
 	tagSize     = 4 // the length of the network ID's prefix, and of the checksum
-	maxPasted   = 16 << 10
+	maxPasted   = 128 << 10
 )
 
 func (k textKind) fail(err error) error { return fmt.Errorf("this %s cannot be used: %w", k.name, err) }

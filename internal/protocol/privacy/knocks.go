@@ -20,3 +20,12 @@ func Together(talk *Accountant, rounds int64, board *Accountant, knocks int64, d
 	}
 	return compose(talk.after(rounds), board.after(knocks)).epsilon(delta)
 }
+
+// OfKnocks is the ε of some knocks of one line, at UsualDelta.
+func OfKnocks(mean int, knocks int64) (float64, error) {
+	dist, err := noise.ForMean(mean)
+	if err != nil {
+		return 0, err
+	}
+	return NewKnocks(dist, 1).Epsilon(knocks, UsualDelta), nil
+}

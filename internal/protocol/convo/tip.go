@@ -1,0 +1,189 @@
+package convo
+
+// This file is the source's side of a tip. The text is also the first item in the outbox. It is
+// withdrawn from there only if the desk's hello says that the desk has it, so a tip that is lost
+// on the boards arrives as the conversation's first message.
+
+import (
+	"errors"
+	"math/bits"
+	"slices"
+
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
+)
+
+const (
+	// TipItem is the number of a tip's text in the outbox.
+	TipItem = 1
+
+	// tipDays is for how many days a tip may be posted after it was written. A desk waits for
+	// its pieces for as long, from the knock on.
+	tipDays = 2
+	// tipRetries is how many of a tip's boxes may fail. The adversary can make each one fail, and
+	// each spends the knock budget.
+	tipRetries = 16
+	// maxOutstanding is how many boxes may be waiting for their outcomes.
+	maxOutstanding = 3
+)
+
+// A tip is how far a source has got with posting one.
+type tip struct {
+	Pieces int
+	Posted uint64 // one bit for each piece that is on a board
+
+	// The rest is erased once the tip is posted, or has failed.
+	Note   Note   `json:",omitzero"` // the note that announces it
+	Key    TipKey `json:",omitzero"`
+	Shards []byte `json:",omitzero"` // never changed
+	Tries  int    `json:",omitzero"` // boxes still allowed
+	Until  uint64 `json:",omitzero"` // the last round for a box
+}
+
+func (t *tip) sending() bool { return t.Shards != nil }
+func (t *tip) posted() int   { return bits.OnesCount64(t.Posted) }
+func (t *tip) finish()       { *t = tip{Pieces: t.Pieces, Posted: t.Posted} }
+
+func (t *tip) valid() bool {
+	return !t.sending() || (t.Pieces <= maxNeeded+sparePieces && len(t.Shards) == t.Pieces*shardSize)
+}
+
+func (t *tip) piece(index int) TipPiece {
+	p := TipPiece{byte(index), byte(t.Pieces - sparePieces)}
+	copy(p[2:], t.Shards[index*shardSize:])
+	return p
+}
+
+// TipKnocks is how many knocks a packed text spends as a tip if every round commits, and at most.
+func TipKnocks(packed []byte) (usual, most int, err error) {
+	needed := piecesNeeded(len(packed))
+	if needed > maxNeeded {
+		return 0, 0, ErrTipTooLong
+	}
+	pieces := needed + sparePieces
+	return 1 + pieces, MaxTries + pieces + tipRetries, nil
+}
+
+// MostTipKnocks is what the longest tip spends with every retry.
+const MostTipKnocks = MaxTries + maxNeeded + sparePieces + tipRetries
+
+// KnockWithTip is like Knock, but the knock is followed by a text, which is item 1. The
+// text comes from Pack, and has at most MaxTipLength characters.
+func KnockWithTip(n Network, card string, packed []byte, round uint64) (*Conversation, error) {
+	desk, err := parseCurrentCard(n, card, round)
+	if err != nil {
+		return nil, err
+	}
+	if _, _, err := TipKnocks(packed); err != nil {
+		return nil, err
+	}
+
+	private, tipNote := newNote()
+	tipNote[len(tipNote)-1] |= tipFlag
+	note, key := splitTipNote(n.ID(), desk.identity, tipNote)
+	c := knockWith(n, desk, private, note, round)
+	must(c.SayPacked(packed))
+
+	shards := encodeTip(&key, desk.kemKey(round), packed)
+	pieces := len(shards) / shardSize
+	c.s.TipNeeded = pieces - sparePieces
+	c.s.Meeting.Tip = tip{
+		Pieces: pieces, Note: tipNote, Key: key, Shards: shards,
+		Tries: pieces + tipRetries, Until: round + tipDays*desk.keys.Span,
+	}
+	return c, nil
+}
+
+// A TipProgress says how much of a source's tip is on the boards. If the tip is neither being
+// sent nor whole, it has failed.
+type TipProgress struct {
+	Posted, Pieces int
+	Sending        bool
+}
+
+// Tip reports on the tip, if there is one, until the desk has answered.
+func (c *Conversation) Tip() (TipProgress, bool) {
+	m := c.s.Meeting
+	if m == nil || !c.tipQueued() {
+		return TipProgress{}, false
+	}
+	t := &m.Tip
+	return TipProgress{Posted: t.posted(), Pieces: t.Pieces, Sending: t.sending()}, true
+}
+
+func (c *Conversation) tipQueued() bool {
+	return c.s.TipNeeded > 0 && slices.ContainsFunc(c.s.Out.Queue, func(r outgoing) bool { return r.Number == TipItem && !r.Cancelled })
+}
+
+// ErrTipPosted is the error of Cancel for a tip that the desk may be able to read.
+var ErrTipPosted = errors.New("so much of this tip has been posted that the desk may have it, so it cannot be cancelled")
+
+// tipMayBeWhole counts every box that may have left. The first knock carries no piece.
+func (c *Conversation) tipMayBeWhole() bool {
+	return c.tipQueued() && c.s.Knocks-1+maxOutstanding >= c.s.TipNeeded
+}
+
+// sendsTip reports whether a round may be used for the tip.
+func (c *Conversation) sendsTip(round uint64) bool {
+	m := c.s.Meeting
+	return m != nil && m.Tip.sending() && round <= m.Tip.Until && c.tipQueued()
+}
+
+// composeTip returns a round's box, or nil if the line must wait for an outcome. It does not
+// visit the rendezvous meanwhile, because meeting the desk would end the tip.
+func (c *Conversation) composeTip(round uint64) *exchange.Message {
+	t := &c.s.Meeting.Tip
+	outstanding, known := c.history.outstandingPieces(c.s.Round)
+	index := bits.TrailingZeros64(^(t.Posted | outstanding))
+	allowed := bits.OnesCount64(outstanding) < min(maxOutstanding, t.Tries)
+	if !c.s.Meeting.Posted || !known || !allowed || index >= t.Pieces {
+		c.history.add(step{round: round})
+		return nil
+	}
+
+	c.history.add(step{round: round, knock: true, tip: true, piece: uint64(index)})
+	return &exchange.Message{Knock: &exchange.Knock{Content: t.Key.seal(round, t.piece(index))}}
+}
+
+// onBoard reports whether a round committed with our onion. That is public. Whether its reply
+// was genuine is not, so it must not decide whether a box is sent again.
+func onBoard(r exchange.Result) bool {
+	return r.Outcome == exchange.Posted || (r.Outcome == exchange.Garbled && r.Talked)
+}
+
+// countPiece processes a result that came after the tip's knock was posted.
+func (c *Conversation) countPiece(r exchange.Result, step step, spent bool) {
+	t := &c.s.Meeting.Tip
+	if step.tip && onBoard(r) {
+		t.Posted |= 1 << step.piece
+	}
+	if spent {
+		t.Tries--
+	}
+	t.Tries -= min(r.Dropped, maxOutstanding) // those results may have been of boxes
+	if t.posted() == t.Pieces || t.Tries <= 0 {
+		t.finish()
+	}
+}
+
+// ConfirmTip makes a desk tell the source that it has stored the whole tip. It changes c.
+func (c *Conversation) ConfirmTip() {
+	if c.s.Meeting != nil {
+		c.s.Meeting.HasTip = true
+	}
+}
+
+// tipConfirmed delivers the tip's item. No piece of the outbox has been sent yet.
+func (c *Conversation) tipConfirmed(events *Events) {
+	if !c.tipQueued() {
+		return
+	}
+	events.Delivered = append(events.Delivered, TipItem)
+
+	s := &c.s
+	rest := slices.DeleteFunc(s.Out.Queue, func(r outgoing) bool { return r.Number == TipItem || r.Cancelled })
+	for i := range rest {
+		rest[i].Cut = 0
+	}
+	s.Out = outbox{Queue: rest, Count: s.Out.Count, Acked: s.Out.Acked, SettingDue: true}
+	s.Out.fill(s.Setting)
+}

@@ -1,0 +1,272 @@
+package convo
+
+// A tip is a first message that travels on the boards, so that nobody has to be at the desk.
+//
+//	text     is compressed, and sealed under the tip key and an ML-KEM-768 secret
+//	pieces   are a Reed-Solomon code over the ML-KEM ciphertext and the sealed text
+//	boxes    carry one piece each, under keys that depend on the tip key and the round
+//
+// The tip key derives from the note of an ordinary knock, which comes first. Both sides then
+// keep only a one-way image of that note, so that erasing the tip key erases it for good.
+
+import (
+	"bytes"
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/mlkem"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/klauspost/reedsolomon"
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
+)
+
+const (
+	// MaxTipLength is the most characters in a tip.
+	MaxTipLength = 4000
+
+	// A tip has up to maxNeeded pieces of data. Any two pieces may be lost after they were posted.
+	maxNeeded   = 60
+	sparePieces = 2
+
+	markerSize = 4
+	boxMACSize = 8
+	// TipPieceSize is the size of a piece: its index, how many are needed, and a shard of the code.
+	TipPieceSize = exchange.BoxContentSize - markerSize - boxMACSize
+	shardSize    = TipPieceSize - 2
+
+	tipOverhead = mlkem.CiphertextSize768 + 2 + chacha20poly1305.Overhead
+
+	// tipFlag is the bit of a note's last byte which says that a tip follows. No X25519 public
+	// key has it set.
+	tipFlag = 0x80
+
+	// maxCandidates is how many boxes with one marker are checked. Only a corrupt position can
+	// put more on a board, and it could as well drop the real one.
+	maxCandidates = 4
+)
+
+// Errors of tips.
+var (
+	ErrTipTooLong = errors.New("the tip is too long; shorten it to the essentials, and send the rest once the desk has answered")
+	ErrTipDamaged = errors.New("the tip is damaged or forged")
+)
+
+// A TipKey finds and opens a tip's boxes. With the ML-KEM secret, it also gives the TextKey.
+type TipKey [32]byte
+
+// A TextKey opens a tip's text, given enough pieces. It does not find the boxes.
+type TextKey [32]byte
+
+// Format keeps the key out of logs.
+func (TipKey) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
+
+// Format keeps the key out of logs.
+func (TextKey) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
+
+// A TipPiece is what one box carries.
+type TipPiece [TipPieceSize]byte
+
+// Index is the piece's number, which is below 64.
+func (p TipPiece) Index() int { return int(p[0]) }
+
+// Needed is how many different pieces give the whole tip.
+func (p TipPiece) Needed() int { return int(p[1]) }
+
+func (p TipPiece) valid() bool {
+	return p.Needed() >= piecesNeeded(0) && p.Needed() <= maxNeeded && p.Index() < p.Needed()+sparePieces
+}
+
+func piecesNeeded(packed int) int { return (tipOverhead + packed + shardSize - 1) / shardSize }
+
+// splitTipNote derives the note that the meeting uses, and the tip key.
+func splitTipNote(network [32]byte, desk []byte, tipNote Note) (Note, TipKey) {
+	context := slices.Concat(network[:], desk)
+	secret := derive(tipNote[:], context, "note after tip")
+
+	note := tipNote
+	copy(note[:secretSize], secret[:])
+	note[len(note)-1] &^= tipFlag
+	return note, derive(tipNote[:], context, "tip key")
+}
+
+// SplitNote returns the note to give to Request and Accept. If a tip follows the knock, it also
+// returns the tip's key, and the caller must erase the note that it passed in.
+func (d *Desk) SplitNote(found Note) (note Note, key TipKey, isTip bool) {
+	if found[len(found)-1]&tipFlag == 0 {
+		return found, key, false
+	}
+	note, key = splitTipNote(d.Network, d.identity(), found)
+	return note, key, true
+}
+
+// marker costs one hash, because a desk computes it for every tip that it is waiting for.
+func (k *TipKey) marker(round uint64) [markerSize]byte {
+	var input [len(k) + 8]byte
+	copy(input[:], k[:])
+	binary.BigEndian.PutUint64(input[len(k):], round)
+	sum := sha256.Sum256(input[:])
+	return [markerSize]byte(sum[:])
+}
+
+func (k *TipKey) boxKeys(round uint64) (pad, macKey []byte) {
+	salt := binary.BigEndian.AppendUint64(nil, round)
+	keys := must(hkdf.Key(sha256.New, k[:], salt, "deaddrop talk 1 tip box", TipPieceSize+32))
+	return keys[:TipPieceSize], keys[TipPieceSize:]
+}
+
+func boxMAC(key, ciphertext []byte) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(ciphertext)
+	return mac.Sum(nil)[:boxMACSize]
+}
+
+func (k *TipKey) seal(round uint64, p TipPiece) *exchange.BoxContent {
+	marker := k.marker(round)
+	pad, macKey := k.boxKeys(round)
+	subtle.XORBytes(p[:], p[:], pad)
+	return (*exchange.BoxContent)(slices.Concat(marker[:], p[:], boxMAC(macKey, p[:])))
+}
+
+// A TipBoard is a board that is sorted for finding pieces.
+type TipBoard struct {
+	round uint64
+	boxes []exchange.BoxContent
+}
+
+// NewTipBoard takes over the contents of a round's boxes. Its work depends on no secret.
+func NewTipBoard(round uint64, boxes []exchange.BoxContent) TipBoard {
+	slices.SortFunc(boxes, func(a, b exchange.BoxContent) int { return bytes.Compare(a[:], b[:]) })
+	return TipBoard{round: round, boxes: slices.Compact(boxes)}
+}
+
+// Round is the board's round.
+func (b TipBoard) Round() uint64 { return b.round }
+
+// Len is the number of different boxes.
+func (b TipBoard) Len() int { return len(b.boxes) }
+
+// Find returns the piece of a tip that is on the board, if any.
+func (b TipBoard) Find(key *TipKey) (p TipPiece, found bool) {
+	marker := key.marker(b.round)
+	first, found := slices.BinarySearchFunc(b.boxes, marker, func(box exchange.BoxContent, marker [markerSize]byte) int {
+		return bytes.Compare(box[:markerSize], marker[:])
+	})
+	if !found {
+		return p, false
+	}
+
+	pad, macKey := key.boxKeys(b.round)
+	for _, box := range b.boxes[first:min(first+maxCandidates, len(b.boxes))] {
+		ciphertext := box[markerSize:][:TipPieceSize]
+		if hmac.Equal(boxMAC(macKey, ciphertext), box[markerSize+TipPieceSize:]) {
+			subtle.XORBytes(p[:], ciphertext, pad)
+			return p, p.valid()
+		}
+	}
+	return p, false
+}
+
+func erasureCode(needed int) reedsolomon.Encoder {
+	return must(reedsolomon.New(needed, sparePieces,
+		reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false)))
+}
+
+func (k *TipKey) textKey(kemSecret, kemCiphertext []byte) TextKey {
+	defer clear(kemSecret)
+	return derive(slices.Concat(kemSecret, k[:]), kemCiphertext, "tip text")
+}
+
+// encodeTip returns all the shards of a tip, one after another.
+func encodeTip(key *TipKey, to *mlkem.EncapsulationKey768, packed []byte) []byte {
+	needed := piecesNeeded(len(packed))
+	plain := make([]byte, needed*shardSize-tipOverhead+2)
+	defer clear(plain)
+	binary.BigEndian.PutUint16(plain, uint16(len(packed)))
+	copy(plain[2:], packed)
+
+	secret, ciphertext := to.Encapsulate()
+	textKey := key.textKey(secret, ciphertext)
+	aead := must(chacha20poly1305.New(textKey[:]))
+	all := aead.Seal(ciphertext, make([]byte, aead.NonceSize()), plain, nil)
+
+	all = append(all, make([]byte, sparePieces*shardSize)...)
+	must(0, erasureCode(needed).Encode(slices.Collect(slices.Chunk(all, shardSize))))
+	return all
+}
+
+// joinPieces returns the ML-KEM ciphertext and the sealed text.
+func joinPieces(pieces []TipPiece) (ciphertext, sealed []byte, err error) {
+	if len(pieces) == 0 {
+		return nil, nil, ErrTipDamaged
+	}
+	needed := pieces[0].Needed()
+	shards := make([][]byte, needed+sparePieces)
+	for _, p := range pieces {
+		if !p.valid() || p.Needed() != needed {
+			return nil, nil, ErrTipDamaged
+		}
+		shards[p.Index()] = p[2:]
+	}
+
+	missing := func(shard []byte) bool { return shard == nil }
+	if slices.ContainsFunc(shards[:needed], missing) && erasureCode(needed).ReconstructData(shards) != nil {
+		return nil, nil, ErrTipDamaged
+	}
+	all := slices.Concat(shards[:needed]...)
+	return all[:mlkem.CiphertextSize768], all[mlkem.CiphertextSize768:], nil
+}
+
+// OpenTip returns the key of a tip's text, after checking that it gives a text. Round is that of
+// the knock. The caller then erases the tip key.
+func (d *Desk) OpenTip(key *TipKey, round uint64, pieces []TipPiece) (TextKey, error) {
+	ciphertext, sealed, err := joinPieces(pieces)
+	if err != nil {
+		return TextKey{}, err
+	}
+
+	// The tip may have been written some time before its knock, or by a clock that was wrong.
+	week := round / d.kemSpan()
+	for _, week := range []uint64{week, week - 1, week + 1} {
+		if private, kept := d.kemKey(week); kept {
+			textKey := key.textKey(must(private.Decapsulate(ciphertext)), ciphertext)
+			if _, err := textKey.open(sealed); err == nil {
+				return textKey, nil
+			}
+		}
+	}
+	return TextKey{}, ErrTipDamaged
+}
+
+// Text returns the text of a tip that OpenTip has opened. It is cleaned like any message.
+func (k *TextKey) Text(pieces []TipPiece) (string, error) {
+	_, sealed, err := joinPieces(pieces)
+	if err != nil {
+		return "", err
+	}
+	return k.open(sealed)
+}
+
+func (k *TextKey) open(sealed []byte) (string, error) {
+	aead := must(chacha20poly1305.New(k[:]))
+	plain, err := aead.Open(nil, make([]byte, aead.NonceSize()), sealed, nil)
+	defer clear(plain)
+	if err != nil || int(binary.BigEndian.Uint16(plain)) > len(plain)-2 {
+		return "", ErrTipDamaged
+	}
+
+	text, err := Unpack(plain[2:][:binary.BigEndian.Uint16(plain)])
+	if err != nil || strings.TrimSpace(text) == "" || utf8.RuneCountInString(text) > MaxTipLength {
+		return "", ErrTipDamaged
+	}
+	return text, nil
+}

@@ -1,0 +1,171 @@
+package messenger
+
+// A request is shown from the desk's log, and gets a record of its own only when the user
+// changes it. A tip is added to its contact in the same way, without a write. So what arrives on
+// the boards causes no writes but the log's, which are padded.
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+)
+
+// showRequests turns knocks from the log into requests until the inbox is full. It calls pace
+// before the work on each knock.
+func (d *desk) showRequests(pace func()) {
+	m := d.m
+	if d.knocks.waiting.Load() == 0 {
+		return
+	}
+
+	room := MaxRequests - len(m.requests())
+	for room > 0 {
+		pace()
+		id, ok := d.knocks.next()
+		if !ok {
+			break
+		}
+
+		if k, ok := d.knocks.get(id); ok && !m.known(id) && k.note != (convo.Note{}) {
+			s := snapshot{unsaved: true}
+			s.saved = saved{Name: "Source " + string(id[:6]), Added: m.net.Deadline(k.round), Note: new(k.note)}
+			if k.kind != plainKnock {
+				s.showTip(k)
+			}
+			c := m.newContact(id, saved{})
+			c.now.Store(&s)
+			m.register(c)
+			m.notify()
+			room--
+		}
+		d.markShown(id)
+	}
+	d.full.Store(room <= 0)
+}
+
+func (d *desk) markShown(id ID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.shown[id] = true
+}
+
+// shownContacts calls f for each knock that has been shown and is still in the log. The contact
+// is nil if it has been removed.
+func (d *desk) shownContacts(f func(ID, *contact)) {
+	d.mu.Lock()
+	ids := slices.Collect(maps.Keys(d.shown))
+	d.mu.Unlock()
+
+	for _, id := range ids {
+		d.m.mu.Lock()
+		c := d.m.contacts[id]
+		d.m.mu.Unlock()
+		f(id, c)
+	}
+}
+
+// showTips brings the contacts whose tips are arriving up to date, and reports whether it could
+// reach them all. It does not wait for a contact that is being saved.
+func (d *desk) showTips(pace func()) (done bool) {
+	done = true
+	d.shownContacts(func(id ID, c *contact) {
+		if c == nil || !c.now.Load().awaitsTip() {
+			return
+		}
+		pace()
+		k, ok := d.knocks.get(id)
+		if !ok {
+			return
+		}
+		if !c.mu.TryLock() {
+			done = false
+			return
+		}
+		defer c.mu.Unlock()
+
+		if s := *c.now.Load(); s.awaitsTip() {
+			s.showTip(k)
+			c.now.Store(&s)
+		}
+	})
+	d.m.notify()
+	return done
+}
+
+// awaitsTip is false once the source has been met, because it then sends the text again.
+func (s *snapshot) awaitsTip() bool {
+	return s.Tip.State == TipArriving && (s.state() == Request || s.state() == Joining)
+}
+
+// showTip copies the state of a tip from the log into a new snapshot.
+func (s *snapshot) showTip(k knock) {
+	states := map[entryKind]TipState{arrivingTip: TipArriving, wholeTip: TipWhole, incompleteTip: TipIncomplete, damagedTip: TipDamaged}
+	s.unsaved = true
+	s.Tip = Tip{State: states[k.kind], Pieces: len(k.pieces)}
+	if len(k.pieces) > 0 {
+		s.Tip.Total = k.pieces[0].Needed()
+	}
+	if k.kind != wholeTip {
+		return
+	}
+
+	text, err := (*convo.TextKey)(&k.key).Text(k.pieces)
+	if err != nil { // part of the log was lost
+		s.Tip.State = TipDamaged
+		return
+	}
+	s.Recent = slices.Clone(s.Recent)
+	s.add(entry{Text: text}, s.Added)
+	if s.Talk != nil {
+		s.Talk = s.Talk.Clone()
+		s.Talk.ConfirmTip()
+		s.UnconfirmedTip = s.Count
+	}
+}
+
+// repeatsTip notes that a message has come from the source, and reports whether it is a tip
+// that is shown already. That happens if the source heard our hello before the tip was whole.
+func (s *snapshot) repeatsTip(text string) bool {
+	if s.Tip.State != TipWhole {
+		s.Tip = Tip{}
+	}
+	isIt := func(e entry) bool { return e.Number == s.UnconfirmedTip && e.Text == text }
+	if s.UnconfirmedTip == 0 || !slices.ContainsFunc(slices.Concat(s.history, s.Recent), isIt) {
+		return false
+	}
+	s.UnconfirmedTip = 0
+	return true
+}
+
+// prune erases from the log's memory what the contacts' own records hold, and what the user has
+// removed.
+func (d *desk) prune() {
+	d.shownContacts(func(id ID, c *contact) {
+		var s snapshot
+		if c != nil {
+			s = *c.now.Load()
+		}
+		if s.Note == nil {
+			d.knocks.eraseNote(id)
+		}
+		if s.unsaved || s.awaitsTip() {
+			return
+		}
+
+		d.knocks.erase(id)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.shown, id)
+	})
+}
+
+// pruneKnocks erases from the disk what an action of the user has made unnecessary in a desk's
+// log. If it fails, the desk's next writes or the next opening finish the work.
+func (m *Messenger) pruneKnocks() error {
+	if m.desk == nil {
+		return nil
+	}
+	m.desk.prune()
+	return m.desk.knocks.saveAll()
+}

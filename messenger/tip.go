@@ -1,0 +1,189 @@
+package messenger
+
+import (
+	"errors"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+	"github.com/harborline/deaddrop/internal/protocol/privacy"
+)
+
+// MaxTip is the most characters in a tip. A text that compresses badly must be shorter.
+const MaxTip = convo.MaxTipLength
+
+// Errors of TipCost and KnockWithTip.
+var (
+	ErrTipTooLong    = convo.ErrTipTooLong
+	ErrTipNotCovered = errors.New("this network has too little cover traffic to hide this tip; knock without it, and write once the desk has answered")
+)
+
+// A TipState is how far a tip has come.
+type TipState string
+
+// The states of a tip.
+const (
+	TipSending TipState = "sending" // ours is being posted
+	TipPosted  TipState = "posted"  // all of ours is on the boards
+	TipFailed  TipState = "failed"  // ours could not be posted, and waits for the conversation
+
+	TipArriving   TipState = "arriving"   // at a desk: pieces are still expected
+	TipWhole      TipState = "whole"      // it is among the contact's messages
+	TipIncomplete TipState = "incomplete" // pieces are missing, and no more can come
+	TipDamaged    TipState = "damaged"    // the pieces give no text
+)
+
+// A Tip is the progress of a first message that travels on the boards, one piece a round. A
+// desk learns Total from the first piece.
+type Tip struct {
+	State  TipState `json:"state"`
+	Pieces int      `json:"pieces"`
+	Total  int      `json:"total"`
+}
+
+// A TipCost is what posting a tip takes. Each piece of it counts as a knock.
+type TipCost struct {
+	Knocks     int           `json:"knocks"`     // if every round commits
+	MostKnocks int           `json:"mostKnocks"` // with every retry
+	Time       time.Duration `json:"time"`       // online, if every round commits
+	// Hidden is false on a network that hides no knock at all. Otherwise Epsilon is the privacy
+	// loss of Knocks, at the δ of Budget.
+	Hidden  bool    `json:"hidden"`
+	Epsilon float64 `json:"epsilon,omitempty"`
+}
+
+// TipCost checks a tip, and sends nothing. Show the cost before calling KnockWithTip. The
+// first call takes about a second.
+func (m *Messenger) TipCost(text string) (TipCost, error) {
+	_, packed, err := m.prepareTip(text)
+	if err != nil {
+		return TipCost{}, err
+	}
+	return tipCost(packed, m.noise(), m.net.Period())
+}
+
+func (m *Messenger) prepareTip(text string) (clean string, packed []byte, err error) {
+	if utf8.RuneCountInString(convo.Clean(text)) > MaxTip {
+		return "", nil, ErrTipTooLong
+	}
+	return m.prepare(text)
+}
+
+func tipCost(packed []byte, noise int, period time.Duration) (TipCost, error) {
+	usual, most, err := convo.TipKnocks(packed)
+	if err != nil {
+		return TipCost{}, err
+	}
+	level, err := privacy.Describe(noise, period)
+	if err != nil {
+		return TipCost{}, err
+	}
+
+	cost := TipCost{Knocks: usual, MostKnocks: most, Time: time.Duration(usual) * period}
+	switch {
+	case level.Knocks == 0: // the user is told already that knocks are not hidden here
+		return cost, nil
+	case level.Knocks < int64(most):
+		return TipCost{}, ErrTipNotCovered
+	}
+	cost.Hidden = true
+	cost.Epsilon, err = privacy.OfKnocks(noise, int64(usual))
+	return cost, err
+}
+
+// KnockWithTip is Knock with a first message that needs nobody at the desk. The text is posted
+// on the boards, and the desk reads it before accepting. If the desk does not get all of it, it
+// is sent again as the conversation's first message.
+//
+// An observer sees when the messenger runs. Decide how long to stay online before writing, and
+// do not stop when the tip is posted.
+func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
+	desk, err := convo.ParseCard(m.net, card)
+	if err != nil {
+		return "", err
+	}
+	text, packed, err := m.prepareTip(text)
+	if err == nil {
+		_, err = tipCost(packed, m.noise(), m.net.Period())
+	}
+	if err != nil {
+		return "", err
+	}
+
+	s := snapshot{saved: saved{Fingerprint: desk.Fingerprint}}
+	s.add(entry{Mine: true, Text: text, Item: convo.TipItem}, m.now())
+	return m.add(name, desk.Name, s.saved, func() (*convo.Conversation, error) {
+		return convo.KnockWithTip(m.net, card, packed, m.round())
+	})
+}
+
+// tip returns the progress of a contact's tip, at either end, or nil.
+func (s *snapshot) tip() *Tip {
+	if s.Tip.State != "" {
+		return new(s.Tip)
+	}
+	if s.Talk == nil {
+		return nil
+	}
+	p, ok := s.Talk.Tip()
+	if !ok {
+		return nil
+	}
+
+	t := &Tip{State: TipFailed, Pieces: p.Posted, Total: p.Pieces}
+	if p.Sending {
+		t.State = TipSending
+	} else if p.Posted == p.Pieces {
+		t.State = TipPosted
+	}
+	return t
+}
+
+// showOwnTip corrects the view of a queued message, if it is a tip on the boards.
+func (m *Messenger) showOwnTip(s *snapshot, item uint64, v *Message) {
+	p, ok := s.Talk.Tip()
+	if !ok || item != convo.TipItem {
+		return
+	}
+
+	left := p.Pieces - p.Posted
+	if left > 0 && !p.Sending {
+		return // it waits for the conversation
+	}
+	v.State = Posted
+	v.Sent = v.Total * p.Posted / p.Pieces
+	v.Left = time.Duration(left) * m.net.Period()
+	if left > 0 {
+		v.State = Sending
+	}
+}
+
+// explainTip says what is wrong with a contact's tip, if anything.
+func (s *snapshot) explainTip() string {
+	t := s.tip()
+	if t == nil {
+		return ""
+	}
+
+	again := "If you accept, the source's messenger sends it again as its first message."
+	if s.Note == nil {
+		again = "The source's messenger sends it again while you are both online."
+	}
+	pieces := "None of its pieces has come."
+	if t.Pieces > 0 {
+		pieces = fmt.Sprintf("%d of its %d pieces have come.", t.Pieces, t.Total)
+	}
+
+	switch {
+	case t.State == TipFailed:
+		return "The tip could not be posted in full, so the desk cannot read it yet. It is sent as your first message once the desk has accepted and you are both online."
+	case t.State == TipDamaged:
+		return "This source's tip is damaged or forged, and cannot be read. " + again
+	case t.State == TipIncomplete || (t.State == TipArriving && !s.awaitsTip()):
+		return "This source's tip is incomplete, and none of it can be read. " + pieces + " " + again
+	case t.State == TipArriving:
+		return "A tip from this source is on its way, and can be read once it is whole. " + pieces
+	}
+	return ""
+}
