@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/internal/cli"
@@ -113,25 +114,34 @@ func (c *cardCommand) Run(ctx context.Context) error {
 }
 
 type knockCommand struct {
-	Card  string `arg:"" optional:"" help:"The desk's card, or a file that holds it. Leave it out to use standard input."`
-	Name  string `help:"What to call the desk. The default is the name on its card."`
-	Check bool   `xor:"check" help:"Only show the card's name and fingerprint."`
-	Again string `xor:"check" placeholder:"CONTACT" help:"Knock once more at a desk that has not answered."`
+	Card  string        `arg:"" optional:"" help:"The desk's card, or a file that holds it. Leave it out to use standard input."`
+	Name  string        `help:"What to call the desk. The default is the name on its card."`
+	Check bool          `xor:"check" help:"Only show the card's name and fingerprint."`
+	Again string        `xor:"check" placeholder:"CONTACT" help:"Knock once more at a desk that has not answered."`
+	Tip   string        `placeholder:"FILE" help:"Post the text in this file, or - for standard input, as a tip of up to 4,000 characters. With --check, only show its cost."`
+	Wait  time.Duration `placeholder:"TIME" help:"Wait this long for all of the tip to be posted, and fail if it is not. Posting goes on when the time runs out."`
 	storeFlags
 }
 
 func (*knockCommand) Help() string {
-	return `The desk learns only that somebody has knocked. You can send at once: messages wait until it accepts. Knocks have a far smaller privacy budget than messages, so do not knock in a loop.
+	return `Without a tip, the desk learns only that somebody has knocked. You can send at once: messages wait until it accepts. Knocks have a far smaller privacy budget than messages, so do not knock in a loop.
+
+A tip is a first message that needs nobody at the desk. It is posted as one knock a round while deaddrop chat runs: about 36 for 1,000 characters. Others can see when chat runs, so decide how long to stay online before you write, and do not stop when the tip is posted.
 
 Anybody can make a card with a newsroom's name. Compare its fingerprint with the one that the newsroom gives somewhere else. On a terminal you are asked to; a script should use --check first.
 
 Example:
 
   deaddrop knock newsroom.card --check
-  deaddrop knock newsroom.card --name Newsroom`
+  deaddrop knock newsroom.card --name Newsroom
+  deaddrop knock newsroom.card --name Newsroom --tip tip.txt --wait 1h`
 }
 
 func (c *knockCommand) Run(ctx context.Context) error {
+	tip, err := c.readTip(ctx)
+	if err != nil {
+		return c.Print(cli.Answer{}, err)
+	}
 	if c.Again != "" {
 		if c.Card != "" {
 			return c.Print(cli.Answer{}, errors.New("give a card or --again, not both"))
@@ -143,17 +153,26 @@ func (c *knockCommand) Run(ctx context.Context) error {
 		return c.Print(cli.Answer{}, err)
 	}
 	return c.use(ctx, func(s *store) (cli.Answer, error) {
-		var claim messenger.Claim
-		err := s.post("inspect", web.Request{Card: card}, &claim)
-		text := describeClaim(claim)
-		if err != nil || c.Check {
-			return cli.Answer{Value: claim, Text: text}, err
+		var checked checkedKnock
+		err := s.post("inspect", web.Request{Card: card}, &checked.Claim)
+		text := describeClaim(checked.Claim)
+		if err == nil && tip != "" {
+			checked.Tip = new(messenger.TipCost)
+			err = s.post("tipcost", web.Request{Text: tip}, checked.Tip)
+			text += "\n" + describeCost(*checked.Tip)
 		}
+		if err != nil || c.Check {
+			return cli.Answer{Value: checked, Text: text}, err
+		}
+
 		cli.Notice("%s", text)
 		if cli.IsTerminal(os.Stdin) && !c.JSON && !cli.Confirm(ctx, "Does the newsroom give the same fingerprint?") {
 			return cli.Answer{}, errors.New("no knock was sent")
 		}
-		made, err := s.add("knock", web.Request{Name: c.Name, Card: card})
+		made, err := s.add("knock", web.Request{Name: c.Name, Card: card, Text: tip})
+		if err == nil && c.Wait > 0 {
+			made, err = s.awaitTip(made, c.Wait)
+		}
 		return cli.Answer{Value: made, Text: describe(made)}, err
 	})
 }

@@ -180,6 +180,9 @@ func describe(c messenger.Contact) string {
 	if c.Incoming != nil {
 		text += ", a message is on its way"
 	}
+	if c.Tip != nil && c.Tip.State != messenger.TipWhole {
+		text += fmt.Sprintf("; tip %s", c.Tip.State)
+	}
 	if c.Assignee != "" {
 		text += ", assigned to " + c.Assignee
 	}

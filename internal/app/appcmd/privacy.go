@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/privacy"
 )
@@ -54,7 +55,15 @@ type privacyAnswer struct {
 	Knocks       int64 `json:"knocks"`
 	KnockEpsilon bound `json:"knock_epsilon"`
 	BothEpsilon  bound `json:"both_epsilon"` // of the rounds and the knocks together
+
+	TipKnocks         int64 `json:"tip_knocks"` // of a tip of 1,000 characters
+	TipEpsilon        bound `json:"tip_epsilon"`
+	LongestTipKnocks  int64 `json:"longest_tip_knocks"` // with every retry
+	LongestTipEpsilon bound `json:"longest_tip_epsilon"`
 }
+
+// typicalTip is the most knocks that 1,000 characters of English take, if every round commits.
+const typicalTip = 40
 
 // A bound is an ε. JSON has no infinity, so where none was found it is null.
 type bound float64
@@ -81,6 +90,11 @@ func (a *privacyAnswer) addKnocks(talk *privacy.Accountant, knocks *int64) error
 	}
 	a.KnockEpsilon = bound(privacy.Together(talk, 0, board, a.Knocks, a.Delta))
 	a.BothEpsilon = bound(privacy.Together(talk, a.Rounds, board, a.Knocks, a.Delta))
+
+	a.TipKnocks = typicalTip
+	a.TipEpsilon = bound(board.Epsilon(a.TipKnocks, a.Delta))
+	a.LongestTipKnocks = convo.MostTipKnocks
+	a.LongestTipEpsilon = bound(board.Epsilon(a.LongestTipKnocks, a.Delta))
 	return nil
 }
 
@@ -89,7 +103,10 @@ func (a privacyAnswer) knocking() string {
 		return "No knocks are covered by that: they have their own, much smaller budget."
 	}
 	return fmt.Sprintf(`Knocks have their own, much smaller budget. At the same δ, ε is %s for %s of them alone,
-and %s for those and all that talk together.`, showEpsilon(float64(a.KnockEpsilon)), privacy.Commas(a.Knocks), showEpsilon(float64(a.BothEpsilon)))
+and %s for those and all that talk together. A tip of 1,000 characters takes up to %d knocks,
+and costs ε = %s. The longest tip, with every retry, takes %d and costs ε = %s.`,
+		showEpsilon(float64(a.KnockEpsilon)), privacy.Commas(a.Knocks), showEpsilon(float64(a.BothEpsilon)),
+		a.TipKnocks, showEpsilon(float64(a.TipEpsilon)), a.LongestTipKnocks, showEpsilon(float64(a.LongestTipEpsilon)))
 }
 
 func (c *privacyCommand) Run() error {

@@ -26,7 +26,8 @@ package web
 //
 // These are for the store's owner, and give a journalist 403:
 //
-//	POST   api/knock                   {"name","card"}       Contact
+//	POST   api/knock                   {"name","card","text"} Contact; the text is a tip, and is optional
+//	POST   api/tipcost                 {"text"}              TipCost
 //	POST   api/contacts/ID/knock
 //	POST   api/lines                   {"lines"}
 //	POST   api/journalists/add         {"name"}              {"token"}
@@ -170,7 +171,8 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 func (a *api) ownerEndpoints() map[string]endpoint {
 	m := a.m
 	return map[string]endpoint{
-		"POST /api/knock":               func(r Request) (any, error) { return a.made(m.Knock(r.Name, messenger.BareCard(r.Card))) },
+		"POST /api/knock":               a.knock,
+		"POST /api/tipcost":             func(r Request) (any, error) { return m.TipCost(r.Text) },
 		"POST /api/contacts/{id}/knock": func(r Request) (any, error) { return nil, m.KnockAgain(r.id) },
 		"POST /api/lines":               func(r Request) (any, error) { return nil, m.SetLines(r.Lines) },
 		"POST /api/wipe":                func(Request) (any, error) { return nil, m.Wipe() },
@@ -196,6 +198,14 @@ func (a *api) ownerEndpoints() map[string]endpoint {
 }
 
 // made answers with a contact that was just made.
+func (a *api) knock(r Request) (any, error) {
+	card := messenger.BareCard(r.Card)
+	if r.Text == "" {
+		return a.made(a.m.Knock(r.Name, card))
+	}
+	return a.made(a.m.KnockWithTip(r.Name, card, r.Text))
+}
+
 func (a *api) made(id messenger.ID, err error) (any, error) {
 	if err != nil {
 		return nil, err

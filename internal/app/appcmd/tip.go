@@ -1,0 +1,77 @@
+package appcmd
+
+// The parts of the knock command that post a tip.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+// A checkedKnock is what knock --check prints.
+type checkedKnock struct {
+	messenger.Claim
+	Tip *messenger.TipCost `json:"tip,omitempty"`
+}
+
+// readTip returns the tip, or nothing if none was asked for.
+func (c *knockCommand) readTip(ctx context.Context) (string, error) {
+	switch {
+	case c.Tip == "" && c.Wait > 0:
+		return "", errors.New("--wait is for a tip; give --tip too")
+	case c.Tip == "":
+		return "", nil
+	case c.Again != "":
+		return "", errors.New("a tip goes only with a first knock; leave out --tip or --again")
+	case c.Tip == "-" && (c.Card == "" || c.Card == "-"):
+		return "", errors.New("the card and the tip cannot both come from standard input; put one in a file")
+	}
+
+	text, err := readText(ctx, c.Tip, "tip")
+	switch {
+	case err != nil:
+		return "", err
+	case !utf8.ValidString(text): // JSON encoding would silently change it
+		return "", errors.New("the tip is not text in UTF-8")
+	case strings.TrimSpace(text) == "":
+		return "", errors.New("the tip is empty")
+	}
+	return text, nil
+}
+
+func describeCost(cost messenger.TipCost) string {
+	text := fmt.Sprintf("The tip takes %d knocks and about %v online, or up to %d knocks if rounds fail.",
+		cost.Knocks, cost.Time.Round(time.Second), cost.MostKnocks)
+	if !cost.Hidden {
+		return text + " This network has too little cover traffic to hide that you sent it."
+	}
+	return text + fmt.Sprintf(" It costs ε = %s of your knock budget.", showEpsilon(cost.Epsilon))
+}
+
+// awaitTip waits until all of a contact's tip is on the boards, and returns the contact.
+func (s *store) awaitTip(c messenger.Contact, wait time.Duration) (messenger.Contact, error) {
+	sending := func() bool { return c.Tip != nil && c.Tip.State == messenger.TipSending }
+	_, err := s.await(c.ID, wait, func(state web.State) bool {
+		i := slices.IndexFunc(state.Contacts, func(other messenger.Contact) bool { return other.ID == c.ID })
+		if i >= 0 {
+			c = state.Contacts[i]
+		}
+		return i < 0 || !sending() || c.Problem != ""
+	})
+
+	posted := c.Tip != nil && c.Tip.State == messenger.TipPosted
+	switch {
+	case err != nil:
+		return c, fmt.Errorf("the tip is saved, so do not send it again, but it is not all posted yet: %w", err)
+	case posted || c.State == messenger.Active:
+		return c, nil
+	}
+	return c, errors.New(strings.TrimSpace("the tip has not been posted. " + c.Problem))
+}
