@@ -108,6 +108,12 @@ groups:
         annotations:
           summary: "Clients are being refused as full, or over 90% of the capacity is in use."
           runbook: docs/alerts.md#deaddropnetworkfull
+      - alert: DeaddropUploadsLeftOut
+        expr: max by (position) (increase(deaddrop_left_out_total[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A round committed without some uploads that reached a gateway in time."
+          runbook: docs/alerts.md#deaddropuploadsleftout
       - alert: DeaddropDatagramsDropped
         expr: increase(deaddrop_datagrams_dropped_total[2m]) > 0
         for: 10m

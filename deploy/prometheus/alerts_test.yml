@@ -223,6 +223,19 @@ tests:
           - exp_labels: {position: "1", severity: "ticket"}
             exp_annotations: {summary: "Clients are being refused as full, or over 90% of the capacity is in use.", runbook: "docs/alerts.md#deaddropnetworkfull"}
 
+  - name: "DeaddropUploadsLeftOut: one round fires it"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_left_out_total{node="replica0.p1",role="replica",position="1"}', values: 0+0x19 7+0x40}
+    alert_rule_test:
+      - {alertname: DeaddropUploadsLeftOut, eval_time: 9m}
+      - alertname: DeaddropUploadsLeftOut
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {position: "1", severity: "ticket"}
+            exp_annotations: {summary: "A round committed without some uploads that reached a gateway in time.", runbook: "docs/alerts.md#deaddropuploadsleftout"}
+      - {alertname: DeaddropUploadsLeftOut, eval_time: 25m}
+
   - name: "DeaddropDatagramsDropped: one burst does not fire it"
     interval: 30s
     input_series:

@@ -49,8 +49,8 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/status": own(operator),
 
 		"/plan/R": own(worker), "/keys/R": own(worker), "/input/R": own(worker), "/replies/R": own(worker),
-		"/announcement/R": own(gateway), "/intake/R": own(worker, gateway), "/outcome/R": own(worker, gateway, operator),
-		"/history/R": own(gateway), "/accepted/R": own(gateway), "/ticketkeys": own(gateway), "/salts": own(replica),
+		"/announcement/R": own(gateway), "/intake/R": own(worker, gateway), "/reassignment/R": own(worker, gateway), "/outcome/R": own(worker, gateway, operator),
+		"/history/R": own(gateway), "/accepted/R": own(gateway), "/leftout/R": own(gateway), "/ticketkeys": own(gateway), "/salts": own(replica),
 
 		"/cell/R/0/0": own(worker), "/back/R/0/0": own(worker), "/copy/R/0/0": own(worker), "/onions/R/0/0": own(worker),
 		"/table/R/0": own(worker), "/kept/R/0": own(worker),

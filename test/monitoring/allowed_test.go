@@ -9,7 +9,7 @@ var (
 	publicMetrics = strings.Fields(`ready majority format edition newest_edition certificate_expiry_timestamp_seconds
 		clock_skew_seconds period_seconds first_round open_round last_good_round disk_headroom_ratio moment_seconds
 		ledger_leader rounds_total backup_requests_total clients connection_slots spare
-		capacity uploads refused_full_total datagrams_dropped_total`)
+		capacity uploads refused_full_total left_out_total datagrams_dropped_total`)
 	publicMoments = `received|scattered|forwarded|returned|replied|committed|aborted|no_majority|` +
 		`plan|keys|announcement|intake|input|replies|(offer|signature)_[123]`
 	publicLabels = map[string]string{
@@ -17,5 +17,5 @@ var (
 		"outcome": `committed|aborted`, "moment": publicMoments, "transport": `datagram|tls`,
 	}
 	publicFields = publicMoments + `|node|waiting|majority|leads|spare|format|edition|newest_edition|expires|skew_s|disk_headroom|` +
-		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|uploads`
+		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|uploads|left_out|left_out_round`
 )

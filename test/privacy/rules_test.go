@@ -32,13 +32,13 @@ import (
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonEndpoints = strings.Fields("time plan offer keys announcement intake freeze received input replies outcome history ended")
+	jsonEndpoints = strings.Fields("time plan offer keys announcement intake reassignment freeze received input replies outcome history ended")
 	publicFields  = strings.Fields(`UnixNano Healthy Format Edition Secret Offer Key Shards Network Round Offers Keys
 		Signatures Worker Boot Len Digest State Committed Keepers Below Aborted HomeKey Logs UpstreamKey`)
 	// These are for /ticketkeys and /salts alone. On another endpoint, an ID or a count could be an onion's or the noise's.
 	ticketKeyFields = strings.Fields("Round ID Secret Revoked Salt")
 	// These have one length of request and of answer; a share has two.
-	fixedEndpoints = strings.Fields("secret share signature boot keep ping")
+	fixedEndpoints = strings.Fields("secret share signature boot keep ping leftout")
 
 	publicAttributes = strings.Fields("time level msg node round err step index shard record reason sync to edition")
 	// A busy machine can cause these messages in any round.

@@ -91,3 +91,30 @@ func TestATicketOutlivesARestartOfEveryGatewayAndReplica(t *testing.T) {
 		w.finish(t, cancel)
 	})
 }
+
+// Every worker of position 1 restarts during round 1, after the logs of both that round and
+// the next have been assigned. None of those logs can accept another onion.
+func TestIntakeSurvivesARestartOfAllWorkers(t *testing.T) {
+	t.Parallel()
+	for _, restartAt := range []time.Duration{period / 2, period * 7 / 8} {
+		for _, datagrams := range []bool{true, false} {
+			bubble.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithCancel(t.Context())
+				w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
+				before := w.sendOne(ctx, 1, datagrams)
+
+				w.sleepUntil(restartAt)
+				w.position1(netconf.Worker, w.stop)
+				w.position1(netconf.Worker, w.start)
+				after := w.sendOne(ctx, 1, datagrams)
+				next := w.sendOne(ctx, 2, datagrams)
+
+				w.sleepUntil(3 * period)
+				wantStatus(t, "an onion from before the restart", before.told(), wire.Replied)
+				wantStatus(t, "an onion from after it", after.told(), wire.Replied)
+				wantStatus(t, "an onion in the next round", next.told(), wire.Replied)
+				w.finish(t, cancel)
+			})
+		}
+	}
+}

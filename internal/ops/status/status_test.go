@@ -109,6 +109,17 @@ func TestANearlyFullNetworkIsReported(t *testing.T) {
 	}
 }
 
+func TestARoundThatLeftUploadsOutIsReportedForAWhile(t *testing.T) {
+	n, _ := netconftest.Found()
+	for open, want := range map[uint64]bool{8: true, 20: false} {
+		answers := []Answer{{ID: netconf.ID{Position: 1, Role: netconf.Replica}, Report: health.Report{Majority: true, LeftOutRound: 7}}}
+		answers[0].Report.Open = open
+		if text := Summarize(n, 1, time.Now(), answers).Text(false); strings.Contains(text, "Round 7 committed without") != want {
+			t.Errorf("in round %d:\n%s", open, text)
+		}
+	}
+}
+
 func TestNobodyAnswers(t *testing.T) {
 	answers := calm(time.Now())
 	for i, a := range answers {

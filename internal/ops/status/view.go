@@ -59,6 +59,8 @@ type View struct {
 	// These are of position 1 only.
 	Capacity int `json:"capacity,omitempty"`
 	Uploads  int `json:"uploads,omitempty"` // in the last round
+	// LeftOutRound is the latest round that committed without uploads that came in time.
+	LeftOutRound uint64 `json:"left_out_round,omitempty"`
 
 	Rounds []Round `json:"rounds"` // newest first
 	Nodes  []Node  `json:"nodes"`
@@ -94,6 +96,7 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []Answer
 		}
 		opens = append(opens, a.Report.Open)
 		first = min(first, a.Report.First)
+		v.LeftOutRound = max(v.LeftOutRound, a.Report.LeftOutRound)
 		v.Uploads = max(v.Uploads, a.Report.Uploads) // a replica that has just started knows less
 		if a.ID.Role == netconf.Replica && a.Report.Majority {
 			v.Quorum++
@@ -125,6 +128,9 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []Answer
 	}
 	v.State = v.checkRounds()
 	v.checkMachines(n, answers)
+	if v.LeftOutRound > 0 && v.LeftOutRound+recentRounds >= v.Open {
+		v.problem("Round %d committed without some uploads that came in time. Check the workers' disks, and the gateways' links to them.", v.LeftOutRound)
+	}
 	if float64(v.Uploads) > maxLoad*float64(v.Capacity) {
 		v.problem("The network is nearly full, so clients may be refused if a gateway fails. Raise the capacity, unless this is a flood.")
 	}

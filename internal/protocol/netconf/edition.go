@@ -55,7 +55,7 @@ func (e *Edition) Order(position, piece int) []ID {
 	return order
 }
 
-// LogsPerShard is the number of intake logs that make up one shard of position 1.
+// LogsPerShard is the number of intake logs that one shard of position 1 starts a round with.
 // Each is held by a different pair of workers. With three, a shard can still accept
 // uploads after any one machine fails, even if the position has only three.
 const LogsPerShard = 3
@@ -92,7 +92,7 @@ func (e *Edition) LogLimit() int {
 func (e *Edition) ShardLimit(position int) int {
 	shards := e.Positions[position-1].Shards
 	if position == 1 {
-		return LogsPerShard * e.LogLimit()
+		return (LogsPerShard + 1) * e.LogLimit() // with the reserve log
 	}
 	total := e.Positions[0].Shards*e.ShardLimit(1) + (position-1)*e.Distribution.Max()
 	return min(total, 2*total/shards+1024)

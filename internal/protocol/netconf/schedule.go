@@ -76,6 +76,9 @@ func (s Schedule) Draw(round uint64) time.Time { return s.Deadline(round).Add(-s
 // LastDraw is when it admits the rest, early enough for them to reach the logs before the Freeze.
 func (s Schedule) LastDraw(round uint64) time.Time { return s.Deadline(round).Add(-s.period / 100) }
 
+// LastReassign is when position 1 stops waiting for a reason to give the shards reserve logs.
+func (s Schedule) LastReassign(round uint64) time.Time { return s.Deadline(round).Add(-s.period / 30) }
+
 // Freeze is when the intake logs are frozen, unless the gateways are still passing
 // on what reached them in time.
 func (s Schedule) Freeze(round uint64) time.Time {

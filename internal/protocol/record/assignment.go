@@ -56,6 +56,38 @@ func (a Assignment) LogsOf(shard int) (logs [netconf.LogsPerShard]int) {
 	return logs
 }
 
+// A Reserve holds the head and the tail of one more log for each shard. A log stops accepting
+// onions when either of its workers restarts, so without these a restart of all workers would
+// leave a round with nobody in it. The reserve is chosen when a gateway finds that a shard accepts
+// nothing. In most rounds none does, and an empty Reserve is logged just before the deadline.
+type Reserve [][2]Holder
+
+// NewReserve spreads the logs over at least two workers.
+func NewReserve(shards int, workers []Holder) Reserve {
+	reserve := make(Reserve, shards)
+	for shard := range reserve {
+		reserve[shard] = [2]Holder{workers[shard%len(workers)], workers[(shard+1)%len(workers)]}
+	}
+	return reserve
+}
+
+// A Log is one intake log.
+type Log struct {
+	Number  int
+	Holders [2]Holder
+}
+
+// AllLogsOf returns a shard's logs in order, with its reserve log last if it has one.
+func (a Assignment) AllLogsOf(shard int, reserve Reserve) (logs []Log) {
+	for _, number := range a.LogsOf(shard) {
+		logs = append(logs, Log{number, a.Logs[number]})
+	}
+	if shard < len(reserve) {
+		logs = append(logs, Log{len(a.Logs) + shard, reserve[shard]})
+	}
+	return logs
+}
+
 // A ShardKey chooses a round's assigned shards. Clients do not know it, so they cannot
 // prepare distinct onions that fill one shard. Privacy does not depend on its secrecy.
 type ShardKey [16]byte

@@ -7,6 +7,7 @@
 //	keys          the key set is signed, or noise is made
 //	announcement  clients get the keys (position 1)
 //	intake        any onion is accepted (position 1)
+//	reassignment  any onion is accepted into a reserve log, or intake is frozen (position 1)
 //	input         any shard is scattered
 //	replies       any reply leaves (positions 1 and 2)
 //	outcome       any client is told (position 1)
@@ -36,6 +37,7 @@ const (
 	Keys         Kind[onion.KeySet]         = "keys"
 	Announcement Kind[netconf.Announcement] = "announcement"
 	Intake       Kind[Assignment]           = "intake"
+	Reassignment Kind[Reserve]              = "reassignment"
 	Input        Kind[mix.Input]            = "input"
 	Replies      Kind[mix.Manifest]         = "replies"
 	Outcome      Kind[Ended]                = "outcome"

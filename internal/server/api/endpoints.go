@@ -68,6 +68,7 @@ var (
 	Share      = define[uint64]("/share/{round}", len(mix.Digest{})+SecretShareSize, SecretShareSize, replicas)
 	History    = define[uint64]("/history/{round}", 0, record.MaxSize, gateways)
 	Accepted   = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
+	LeftOut    = define[uint64]("/leftout/{round}", 4, 0, gateways)
 	TicketKeys = define[None]("/ticketkeys", 0, 64<<10, gateways)
 	Salts      = define[None]("/salts", 0, 8<<10, replicas)
 	Rejoin     = define[None]("/rejoin", 64<<10, 64<<10, replicas)
@@ -82,6 +83,7 @@ var (
 		string(record.Keys):         define[uint64]("/keys/{round}", 0, record.MaxSize, workers),
 		string(record.Announcement): define[uint64]("/announcement/{round}", 0, record.MaxSize, gateways),
 		string(record.Intake):       define[uint64]("/intake/{round}", 0, record.MaxSize, workers, gateways),
+		string(record.Reassignment): define[uint64]("/reassignment/{round}", 0, record.MaxSize, workers, gateways),
 		string(record.Input):        define[uint64]("/input/{round}", 0, record.MaxSize, workers),
 		string(record.Replies):      define[uint64]("/replies/{round}", record.MaxSize, record.MaxSize, workers),
 		string(record.Outcome):      define[uint64]("/outcome/{round}", 0, record.MaxSize, workers, gateways, operators),

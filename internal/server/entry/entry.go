@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -73,16 +74,18 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 // A round is the storage's state for one of the worker's rounds.
 type round struct {
 	*worker.Round
-	store   *store
-	outcome *worker.Future[record.Ended]
-	stopped atomic.Bool
-	tables  sync.Map // of *fetchedTable, by shard
+	store     *store
+	outcome   *worker.Future[record.Ended]
+	stopped   atomic.Bool
+	lastBatch atomic.Pointer[time.Time] // see logCopy
+	tables    sync.Map                  // of *fetchedTable, by shard
 }
 
 // Begin opens the round's intake logs, and ends the round once its outcome is logged.
 func (s *store) Begin(mixing *worker.Round) worker.RoundStore {
 	r := &round{Round: mixing, store: s}
 	r.logs()
+	r.reserveLogs()
 	r.outcome = worker.Once(mixing, worker.Step{Name: "outcome"}, func() (record.Ended, error) {
 		ended, err := replicaclient.Get(r.Ctx, r.Records, record.Outcome, r.Number)
 		r.End()

@@ -68,29 +68,49 @@ func (r *round) logs() *worker.Future[map[int]logCopy] {
 		if err != nil {
 			return nil, err
 		}
-		held := map[int]logCopy{}
-		lastBatch := new(atomic.Pointer[time.Time])
-		for i, holders := range assignment.Logs {
-			pair := record.Workers(holders[0].Worker, holders[1].Worker)
-			h := logCopy{head: pair[0], tail: pair[1], lastBatch: lastBatch}
-			name := durable.Name(intakeFile, r.Number, i)
-			switch me := slices.Index(pair, r.Self); {
-			case me < 0:
-				continue
-			case holders[me].Boot == r.store.Boot:
-				h.Log = intake.Create(r.store.Disk, name, r.Edition.LogLimit())
-				h.Expect(r.store.expected())
-			default:
-				h.Log, err = intake.Recover(r.store.Disk, name)
-				if err != nil {
-					return nil, err
-				}
-				worker.Once(r.Round, worker.Step{Name: "catch up", Index: i}, func() (any, error) { return nil, r.catchUp(h.Log, i, pair[1-me]) })
-			}
-			held[i] = h
-		}
-		return held, nil
+		return r.open(assignment.Logs, 0)
 	})
+}
+
+// reserveLogs opens the logs that the reassignment record gives to this worker.
+func (r *round) reserveLogs() *worker.Future[map[int]logCopy] {
+	return worker.Once(r.Round, worker.Step{Name: "reserve"}, func() (map[int]logCopy, error) {
+		assignment, err := worker.Fetch(r.Round, record.Intake).Wait(r.Ctx)
+		if err != nil {
+			return nil, err
+		}
+		reserve, err := worker.Fetch(r.Round, record.Reassignment).Wait(r.Ctx)
+		if err != nil {
+			return nil, err
+		}
+		return r.open(reserve, len(assignment.Logs))
+	})
+}
+
+// open returns this worker's copies of some logs, which are numbered from first.
+func (r *round) open(logs [][2]record.Holder, first int) (held map[int]logCopy, err error) {
+	held = map[int]logCopy{}
+	for k, holders := range logs {
+		i := first + k
+		pair := record.Workers(holders[0].Worker, holders[1].Worker)
+		h := logCopy{head: pair[0], tail: pair[1], lastBatch: &r.lastBatch}
+		name := durable.Name(intakeFile, r.Number, i)
+		switch me := slices.Index(pair, r.Self); {
+		case me < 0:
+			continue
+		case holders[me].Boot == r.store.Boot:
+			h.Log = intake.Create(r.store.Disk, name, r.Edition.LogLimit())
+			h.Expect(r.store.expected())
+		default:
+			h.Log, err = intake.Recover(r.store.Disk, name)
+			if err != nil {
+				return nil, err
+			}
+			worker.Once(r.Round, worker.Step{Name: "catch up", Index: i}, func() (any, error) { return nil, r.catchUp(h.Log, i, pair[1-me]) })
+		}
+		held[i] = h
+	}
+	return held, nil
 }
 
 // catchUp restores a log that this worker stored before it restarted. It freezes the other copy
@@ -128,15 +148,24 @@ func (s *store) findLog(ctx context.Context, number uint64, log int) (*round, lo
 	if err != nil {
 		return nil, logCopy{}, err
 	}
-	held, err := r.logs().Wait(ctx)
+	h, err := r.findLog(ctx, log)
+	return r, h, err
+}
+
+func (r *round) findLog(ctx context.Context, log int) (logCopy, error) {
+	logs := r.logs()
+	if log >= netconf.LogsPerShard*r.Edition.Positions[0].Shards {
+		logs = r.reserveLogs()
+	}
+	held, err := logs.Wait(ctx)
 	if err != nil {
-		return nil, logCopy{}, err
+		return logCopy{}, err
 	}
 	h, ok := held[log]
 	if !ok {
-		return nil, logCopy{}, rpc.ErrMissing
+		return logCopy{}, rpc.ErrMissing
 	}
-	return r, h, nil
+	return h, nil
 }
 
 func (s *store) serveAppend(ctx context.Context, req rpc.Request, args api.LogArgs) ([]byte, error) {
@@ -234,13 +263,18 @@ func (r *round) Input(i int) *worker.Future[[]byte] {
 		if err != nil {
 			return nil, err
 		}
+		reserve, err := worker.Fetch(r.Round, record.Reassignment).Wait(r.Ctx)
+		if err != nil {
+			return nil, err
+		}
 		r.store.lastShard.Store(int64(logged.Source(i).Len))
 
-		parts := make([][]byte, netconf.LogsPerShard)
+		logs := assignment.AllLogsOf(i, reserve)
+		parts := make([][]byte, len(logs))
 		var g errgroup.Group
-		for k, log := range assignment.LogsOf(i) {
+		for k, log := range logs {
 			g.Go(func() (err error) {
-				parts[k], err = r.frozenLog(log, assignment.Logs[log], logged.Shards[i][k], r.Late(step))
+				parts[k], err = r.frozenLog(log.Number, log.Holders, logged.Shards[i][k], r.Late(step))
 				return err
 			})
 		}
@@ -248,7 +282,7 @@ func (r *round) Input(i int) *worker.Future[[]byte] {
 			return nil, err
 		}
 
-		// The second and third logs are normally empty, so this normally copies nothing.
+		// All logs but the first are normally empty, so this normally copies nothing.
 		onions := parts[0]
 		for _, part := range parts[1:] {
 			onions = append(onions, part...)
@@ -263,8 +297,7 @@ func (r *round) frozenLog(log int, holders [2]record.Holder, want mix.Source, la
 	if want.Len == 0 {
 		return nil, nil
 	}
-	held, _ := r.logs().Wait(r.Ctx)
-	if h, ok := held[log]; ok {
+	if h, err := r.findLog(r.Ctx, log); err == nil {
 		if own, ok := h.Prefix(want); ok {
 			return own, nil
 		}

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/json"
 	"log/slog"
 	"net"
@@ -49,10 +50,11 @@ type fixture struct {
 	tasks    sync.WaitGroup
 	slower   time.Duration // added to commitTime; set it before a gateway starts
 
-	mu     sync.Mutex
-	onions map[uint64][]onion.ID // by round
-	keys   []record.TicketKey
-	aborts bool // every round aborts instead
+	mu      sync.Mutex
+	onions  map[uint64][]onion.ID // by round
+	keys    []record.TicketKey
+	aborts  bool   // every round aborts instead
+	leftOut uint32 // as last reported
 	// override may answer a call in place of the position. It runs without the lock.
 	override func(route string, round uint64) (answer []byte, handled bool)
 }
@@ -132,6 +134,9 @@ func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 			f.onions[round] = append(f.onions[round], (*onion.Onion)(o).ID())
 		}
 		return make([]byte, 4)
+	case "leftout":
+		f.leftOut = binary.BigEndian.Uint32(body)
+		return []byte{}
 	case "outcome":
 		if f.aborts {
 			return record.Outcome.Encode(record.Ended{})

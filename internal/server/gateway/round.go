@@ -30,7 +30,8 @@ type round struct {
 	done    chan struct{} // closed once the table's clients have been answered
 
 	ending  atomic.Pointer[relay.Ending] // set before table becomes nil
-	leftOut sync.Once
+	leftOut atomic.Int64                 // admitted uploads that the committed round lacks
+	lost    sync.Once                    // some of those had been accepted
 
 	mu        sync.Mutex
 	table     *table     // nil once the round has ended
@@ -187,6 +188,9 @@ func (r *round) answerTable(ctx context.Context, prefetched []*group) {
 	if r.number+1 == g.Net.RoundAt(g.Relay.Now()) {
 		g.noteRound(r.number, t)
 	}
+	if leftOut := int(r.leftOut.Load()); leftOut > 0 {
+		g.tasks.Go(func() { g.Relay.ReportLeftOut(ctx, r.number, leftOut) })
+	}
 }
 
 // answer fetches a group's outcomes, and sends each shard's as they arrive. Those that
@@ -201,8 +205,8 @@ func (r *round) answer(ctx context.Context, group *group, rows []row) {
 		to := func(k int) *route { return &rowOf(k).route }
 		g.sendMany(group.urgency, len(answers.Indexes), to, func(out *outbox, k int) {
 			outcome := answers.Outcome(k)
-			if outcome.Status == wire.NotIncluded && rowOf(k).progress == accepted {
-				r.leftOut.Do(r.reportLeftOut)
+			if outcome.Status == wire.NotIncluded {
+				r.noteNotIncluded(rowOf(k).progress)
 			}
 			respond(out, to(k), outcome)
 		})
@@ -212,8 +216,15 @@ func (r *round) answer(ctx context.Context, group *group, rows []row) {
 	}
 }
 
-func (r *round) reportLeftOut() {
-	r.gateway.Log.Error("a round committed without onions that were accepted; were several workers' disks rolled back?", "round", r.number)
+func (r *round) noteNotIncluded(p progress) {
+	if p != claimed {
+		r.leftOut.Add(1)
+	}
+	if p == accepted {
+		r.lost.Do(func() {
+			r.gateway.Log.Error("a round committed without onions that were accepted; were several workers' disks rolled back?", "round", r.number)
+		})
+	}
 }
 
 // checkExpired follows a failure to fetch replies. The position may have lost its disks

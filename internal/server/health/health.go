@@ -96,6 +96,10 @@ type Report struct {
 	// Uploads is the size of the last input that a replica of position 1 saw logged. It is
 	// reported there because an operator cannot ask a gateway for a report.
 	Uploads int `json:"uploads,omitempty"`
+	// LeftOut counts, from the replica's start, the uploads that reached a gateway in time and
+	// were admitted, but missed a round that committed. LeftOutRound is the latest such round.
+	LeftOut      uint64 `json:"left_out,omitempty"`
+	LeftOutRound uint64 `json:"left_out_round,omitempty"`
 
 	// A gateway's admission. An observer can count these from the sizes of its answers.
 	Capacity        int    `json:"capacity,omitempty"`         // the whole network's

@@ -15,7 +15,6 @@ import (
 	"io"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/durable"
@@ -74,7 +73,7 @@ type Replica struct {
 
 	// These are at position 1 only.
 	ticketKeys *ticketKeyStore
-	uploads    atomic.Int64 // in position 1's last input
+	intake     intakeState
 
 	reported reportedLengths // at position 1
 }
@@ -98,13 +97,15 @@ func New(cfg Config) *Replica {
 	if p == 1 {
 		serveRecord(r, record.Announcement)
 		serveRecord(r, record.Intake)
+		r.serve(api.Record(record.Reassignment), r.serveReassignment)
 		serveRecord(r, record.Outcome)
 		r.serve(api.History, r.serveHistory)
 		r.serve(api.Accepted, r.serveAccepted)
+		r.serve(api.LeftOut, r.intake.serveLeftOut)
 		r.ticketKeys = &ticketKeyStore{replica: r}
 		api.Salts.Serve(r.Mux, r.ticketKeys.serveSalts)
 		api.TicketKeys.Serve(r.Mux, r.ticketKeys.serveKeys)
-		r.Recorder.AddSource(func(report *health.Report) { report.Uploads = int(r.uploads.Load()) })
+		r.Recorder.AddSource(r.intake.report)
 	}
 	if p < onion.Positions {
 		r.serve(api.Record(record.Replies), r.serveReplies)

@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"sync"
@@ -89,16 +88,7 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 
 	// The freeze runs beside commit, and not before it, so that commit's requests for the
 	// replies are already waiting in every position when the input is logged.
-	wg.Go(func() {
-		input, err := decide(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) { return r.freeze(ctx, assignment) })
-		if err == nil {
-			uploads := 0
-			for shard := range input.Shards {
-				uploads += input.Source(shard).Len
-			}
-			r.uploads.Store(int64(uploads))
-		}
-	})
+	wg.Go(func() { r.closeIntake(ctx, assignment) })
 	_, err = decide(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, assignment) })
 	return err
 }
@@ -249,32 +239,10 @@ func (r round) announce(ctx context.Context, keys onion.KeySet) (netconf.Announc
 	return a, err
 }
 
-// assign gives each intake log to two of the workers that answer now.
-func (r round) assign(ctx context.Context, shards int) (record.Assignment, error) {
-	if err := r.clock.SleepUntil(ctx, r.Net.Assign(r.number)); err != nil {
-		return record.Assignment{}, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
-	defer cancel()
-	workers := r.Net.At(r.number).Serving(1, netconf.Worker)
-	boots, _ := r.Client.BroadcastAll(ctx, api.Boot.Call(api.None{}, nil).Each(workers))
-
-	var live []record.Holder
-	for i, boot := range boots {
-		if len(boot) == 8 {
-			live = append(live, record.Holder{Worker: workers[i].Index, Boot: binary.BigEndian.Uint64(boot)})
-		}
-	}
-	if len(live) < 2 {
-		return record.Assignment{}, errors.New("fewer than two workers can hold uploads")
-	}
-	return record.NewAssignment(shards, live, r.Random)
-}
-
 // freeze makes position 1's input record. It closes every intake log, and takes the length and
 // digest of a copy that has every accepted onion. It does not wait for a log's second worker
 // if the first one's copy is complete.
-func (r round) freeze(ctx context.Context, assignment record.Assignment) (mix.Input, error) {
+func (r round) freeze(ctx context.Context, assignment record.Assignment, reserve record.Reserve) (mix.Input, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Freeze(r.number)); err != nil {
 		return mix.Input{}, err
 	}
@@ -282,11 +250,12 @@ func (r round) freeze(ctx context.Context, assignment record.Assignment) (mix.In
 	input := mix.Input{Shards: make([]mix.Manifest, assignment.Shards())}
 	var g errgroup.Group
 	for shard := range input.Shards {
-		parts := make(mix.Manifest, netconf.LogsPerShard)
+		logs := assignment.AllLogsOf(shard, reserve)
+		parts := make(mix.Manifest, len(logs))
 		input.Shards[shard] = parts
-		for k, log := range assignment.LogsOf(shard) {
+		for k, log := range logs {
 			g.Go(func() (err error) {
-				parts[k], err = r.freezeLog(ctx, log, assignment.Logs[log])
+				parts[k], err = r.freezeLog(ctx, log.Number, log.Holders)
 				return err
 			})
 		}

@@ -40,10 +40,11 @@ func newLone(n *netconf.Network, position int, folder durable.Folder, piece []by
 	secret, keys := nt.Must(mix.NewSecret(n.Newest().Distribution, rand.NewChaCha8([32]byte{}))), nt.Keys(n, 1)
 	keys.Offers[position-1].Key = secret.PublicKey()
 	l := &lone{piece: piece, keys: keys.Hash(), records: map[string][]byte{
-		"/plan/1":   record.Plan.Encode(record.Planned{Format: mix.Format, Edition: n.At(1).Digest, Secret: secret.Hash()}),
-		"/keys/1":   record.Keys.Encode(keys),
-		"/secret/1": secret[:],
-		"/intake/1": record.Intake.Encode(nt.Must(record.NewAssignment(2, []record.Holder{{Worker: 0}, {Worker: 1}}, rand.NewChaCha8([32]byte{})))),
+		"/plan/1":         record.Plan.Encode(record.Planned{Format: mix.Format, Edition: n.At(1).Digest, Secret: secret.Hash()}),
+		"/keys/1":         record.Keys.Encode(keys),
+		"/secret/1":       secret[:],
+		"/reassignment/1": record.Reassignment.Encode(record.Reserve{}),
+		"/intake/1":       record.Intake.Encode(nt.Must(record.NewAssignment(2, []record.Holder{{Worker: 0}, {Worker: 1}}, rand.NewChaCha8([32]byte{})))),
 	}}
 	// Each shard of position 1 is empty. Elsewhere the shards are what the neighbour answers.
 	var input mix.Input

@@ -78,3 +78,10 @@ func (r *Relay) ReportAccepted(ctx context.Context, round uint64) {
 		calls.Go(func() { r.client.BroadcastAll(ctx, report.Each(r.net.All(1, netconf.Replica))) })
 	}
 }
+
+// ReportLeftOut tells the replicas that a round committed without some uploads which this
+// gateway admitted in time. Operators see the count, and nothing depends on it.
+func (r *Relay) ReportLeftOut(ctx context.Context, round uint64, uploads int) {
+	report := api.LeftOut.Call(round, binary.BigEndian.AppendUint32(nil, uint32(uploads)))
+	r.client.BroadcastAll(ctx, report.Each(r.net.All(1, netconf.Replica)))
+}

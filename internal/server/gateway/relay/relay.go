@@ -52,7 +52,14 @@ type Relay struct {
 type openIntake struct {
 	round uint64
 	record.Assignment
-	failedAt []time.Time // when each log was last slow or failed
+	failedAt map[int]time.Time // when each log was last slow or failed
+	reserve  *lazyReserve
+}
+
+// A lazyReserve is fetched only if it is needed, since asking for it makes the replicas choose it.
+type lazyReserve struct {
+	asked bool
+	logs  record.Reserve
 }
 
 // Connect returns the relay of a gateway.
@@ -77,7 +84,7 @@ func (r *Relay) Open(ctx context.Context, round uint64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s := &r.intakes[round%2]; err == nil && round > s.round {
-		*s = openIntake{round, assignment, make([]time.Time, len(assignment.Logs))}
+		*s = openIntake{round, assignment, map[int]time.Time{}, new(lazyReserve)}
 	}
 	return err
 }
@@ -153,15 +160,17 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 		logs := r.preferredLogs(intake, shard)
 		calls := make([]rpc.Call, len(logs))
 		for k, log := range logs {
-			head := record.Workers(intake.Logs[log][0].Worker)[0]
-			calls[k] = api.Append.Call(api.LogArgs{Round: round, Log: log}, body).At(head)
+			head := record.Workers(log.Holders[0].Worker)[0]
+			calls[k] = api.Append.Call(api.LogArgs{Round: round, Log: log.Number}, body).At(head)
 		}
 		answers, err := r.client.Hedge(ctx, rpc.Hedge{Calls: calls, Once: true, Eager: true, Delay: r.net.HedgeDelay()})
 		if err == nil {
-			r.accepted.note(round, logs[answers[0].Index], answers[0].Body)
+			r.accepted.note(round, logs[answers[0].Index].Number, answers[0].Body)
 			r.deprioritise(intake, logs[:answers[0].Index])
 			return nil
 		}
+
+		r.askForReserve(ctx, intake)
 
 		// A call to a silent worker fails last. So if the last error is a refusal, every
 		// worker was reachable.
@@ -176,13 +185,31 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 	}
 }
 
-// preferredLogs lists a shard's logs in order, but with those that recently failed last.
-func (r *Relay) preferredLogs(intake openIntake, shard int) []int {
+// askForReserve has the replicas give the shards reserve logs, and returns at once. The
+// request lasts as long as ctx. If it fails, the next batch that is stuck asks again.
+func (r *Relay) askForReserve(ctx context.Context, intake openIntake) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var good, bad []int
-	for _, log := range intake.LogsOf(shard) {
-		if time.Since(intake.failedAt[log]) < deprioritiseFor {
+	if intake.reserve.asked {
+		return
+	}
+	intake.reserve.asked = true
+
+	go func() {
+		logs, err := replicaclient.Get(ctx, r.Client, record.Reassignment, intake.round)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		*intake.reserve = lazyReserve{asked: err == nil, logs: logs}
+	}()
+}
+
+// preferredLogs lists a shard's logs in order, but with those that recently failed last.
+func (r *Relay) preferredLogs(intake openIntake, shard int) []record.Log {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var good, bad []record.Log
+	for _, log := range intake.AllLogsOf(shard, intake.reserve.logs) {
+		if time.Since(intake.failedAt[log.Number]) < deprioritiseFor {
 			bad = append(bad, log)
 		} else {
 			good = append(good, log)
@@ -191,11 +218,11 @@ func (r *Relay) preferredLogs(intake openIntake, shard int) []int {
 	return append(good, bad...)
 }
 
-func (r *Relay) deprioritise(intake openIntake, logs []int) {
+func (r *Relay) deprioritise(intake openIntake, logs []record.Log) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, log := range logs {
-		intake.failedAt[log] = time.Now()
+		intake.failedAt[log.Number] = time.Now()
 	}
 }
 

@@ -74,6 +74,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			const help = "Rounds whose outcome the replica has seen."
 			send(counter, "rounds_total", float64(r.Committed), help, "outcome", string(health.Committed))
 			send(counter, "rounds_total", float64(r.Aborted), help, "outcome", string(health.Aborted))
+			send(counter, "left_out_total", float64(r.LeftOut), "Uploads that a gateway admitted in time, and that their committed round lacked.")
 		}
 	case netconf.Worker:
 		send(gauge, "spare", boolValue(r.Spare), "1 if the worker is drained and keeps nothing, so that it may be switched off.")

@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+// intakeState is what a replica of position 1 has heard about intake. None of it is logged.
+type intakeState struct {
+	mu           sync.Mutex
+	stuck        uint64 // the latest round in which a gateway found a shard that accepts nothing
+	uploads      int    // in the last input
+	leftOut      uint64 // uploads that gateways admitted in time, and that their rounds lacked
+	leftOutRound uint64 // the latest such round
+}
+
+func (s *intakeState) report(r *health.Report) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.Uploads = s.uploads
+	r.LeftOut = s.leftOut
+	r.LeftOutRound = s.leftOutRound
+}
+
+func (s *intakeState) serveLeftOut(_ context.Context, req rpc.Request, round uint64) ([]byte, error) {
+	if len(req.Body) != 4 {
+		return nil, rpc.ErrBadRequest
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leftOut += uint64(binary.BigEndian.Uint32(req.Body))
+	s.leftOutRound = max(s.leftOutRound, round)
+	return nil, nil
+}
+
+func (s *intakeState) isStuck(round uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stuck == round
+}
+
+// serveReassignment takes a gateway's request for the record as a request for reserve logs.
+func (r *Replica) serveReassignment(ctx context.Context, req rpc.Request, round uint64) ([]byte, error) {
+	if req.From.Role == netconf.Gateway && round == r.Net.RoundAt(r.clock.Now()) {
+		r.intake.mu.Lock()
+		r.intake.stuck = round
+		r.intake.mu.Unlock()
+	}
+	return r.Ledger.Wait(ctx, round, string(record.Reassignment))
+}
+
+// volunteers returns the workers that answer now and can write to their disks, if there are enough.
+func (r round) volunteers(ctx context.Context, enough int) ([]record.Holder, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
+	defer cancel()
+	workers := r.Net.At(r.number).Serving(1, netconf.Worker)
+	boots, _ := r.Client.BroadcastAll(ctx, api.Boot.Call(api.None{}, nil).Each(workers))
+
+	var live []record.Holder
+	for i, boot := range boots {
+		if len(boot) == 8 {
+			live = append(live, record.Holder{Worker: workers[i].Index, Boot: binary.BigEndian.Uint64(boot)})
+		}
+	}
+	if len(live) < enough {
+		return nil, fmt.Errorf("fewer than %d workers can hold uploads", enough)
+	}
+	return live, nil
+}
+
+// assign gives each intake log to two workers.
+func (r round) assign(ctx context.Context, shards int) (record.Assignment, error) {
+	if err := r.clock.SleepUntil(ctx, r.Net.Assign(r.number)); err != nil {
+		return record.Assignment{}, err
+	}
+	live, err := r.volunteers(ctx, 2)
+	if err != nil {
+		return record.Assignment{}, err
+	}
+	return record.NewAssignment(shards, live, r.Random)
+}
+
+// reassign chooses reserve logs if a gateway asks for them in time, and otherwise none. After a
+// restart it waits for most of the workers, so that the first two do not get the whole round.
+func (r round) reassign(ctx context.Context, assignment record.Assignment) (record.Reserve, error) {
+	assigned := map[int]bool{}
+	for _, holders := range assignment.Logs {
+		assigned[holders[0].Worker] = true
+	}
+
+	waiting, cancel := r.clock.Until(ctx, r.Net.LastReassign(r.number))
+	defer cancel()
+	for sleep.For(waiting, r.Net.HedgeDelay()) {
+		if !r.intake.isStuck(r.number) {
+			continue
+		}
+		if live, err := r.volunteers(waiting, max(2, len(assigned)/2+1)); err == nil {
+			return record.NewReserve(assignment.Shards(), live), nil
+		}
+	}
+	return record.Reserve{}, ctx.Err()
+}
+
+// closeIntake logs the reassignment, and then the input. So no log can accept an onion
+// without being frozen and counted.
+func (r round) closeIntake(ctx context.Context, assignment record.Assignment) {
+	reserve, err := decide(ctx, r, record.Reassignment, func(ctx context.Context) (record.Reserve, error) { return r.reassign(ctx, assignment) })
+	if err != nil {
+		return
+	}
+	input, err := decide(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) { return r.freeze(ctx, assignment, reserve) })
+	if err != nil {
+		return
+	}
+
+	r.intake.mu.Lock()
+	defer r.intake.mu.Unlock()
+	r.intake.uploads = 0
+	for shard := range input.Shards {
+		r.intake.uploads += input.Source(shard).Len
+	}
+}
