@@ -17,7 +17,7 @@ timers and their own rule for the next gateway. A dead gateway cost its clients 
 | two copies of the Outcome from one gateway, and 32 rounds of extra claims behind a NAT | one hedged Claim to a second gateway |
 | over TLS, leave a silent gateway 9 s after the deadline | claim twice before the outcome is overdue, and leave after 1.5 round trips plus 750 ms |
 
-A machine with a round in progress takes 763 bytes (it was about 720; it now keeps the Upload's ticket for the hedged Claim), and its decisions allocate nothing.
+A machine with a round in progress takes about 770 bytes (it was about 720; it now keeps the Upload's ticket for the hedged Claim), and its decisions allocate nothing.
 
 ## Choices
 
@@ -28,9 +28,10 @@ A machine with a round in progress takes 763 bytes (it was about 720; it now kee
 - **A busy gateway must not lose its TLS clients.** The timeout is now short, so each client remembers the connections that it left for silence, and doubles the timeout for every two. It forgets one about every four rounds. The first
   is free, so that two real failures in a row are both noticed quickly. This was reasoned, and not measured against an overloaded gateway.
 - **An entrant repeats its Upload at half the time that is left.** That gives a repeat shortly after the first draw without a rule for it, so the client does not depend on when the draws are.
-- **Datagram clients reshuffle, and TLS clients do not return.** A new order costs a datagram client nothing, so it draws one in 1 round of 32. After 100 rounds, 600 clients that began at one gateway are spread over all three.
-  A TLS client would pay a handshake, so it moves only when it renews, or when an edition drains or adds a gateway. The price is that **TLS clients stay uneven for up to four hours after a restart.**
-  With two gateways restarted in turn, all of them are on one.
+- **Datagram clients reshuffle.** A new order costs them nothing, so they draw one in 1 round of 32. After 100 rounds, 600 clients that began at one gateway are spread over all three.
+- **TLS clients go back after all.** At first they moved only when they renewed. After two gateways had restarted in turn, all were on one for hours, and its next restart needed twice the handshakes. Picking afresh soon after a failure would
+  bring back only one in `n` of a gateway's clients. So a client remembers the gateway that it left, and its next renewal, brought forward with backoff, goes there (79ef0fb). That is 20 lines, since renewing already waits for a quiet moment.
+  It does not make `TestChangeRestart/tls` pass on two cores, where 20 nodes and 2,000 clients compete: 366 of 28,000 uploads were left out, against 1,845 with the old client and gateway (one measured run each; an earlier run of the new code failed too).
 - **The probe stays.** An entrant gets Waiting, but an upload on its way to a log still gets nothing, so silence about uploads still does not show that UDP is blocked.
 - **TLS alerts.** Someone on the link could time the alert that answers a bad record. We first made `connlimit` hold such writes until the next request (9a84ee6), and removed that (5703580) once package `quiet`
   held back all of a line's writes. The state machine still closes a failed connection only when its hold is over, and counts the next dial's pause from then.
@@ -49,7 +50,7 @@ A machine with a round in progress takes 763 bytes (it was about 720; it now kee
 
 | lines, without tests | before | after |
 |---|---|---|
-| `session/core` | 1,899 | 1,588 |
+| `session/core` | 1,899 | 1,610 |
 | `session` | 997 | 976 |
 
 The aim was 1,700 in all. The mechanisms that went made room for new ones: the hedged Claim, the early Claims, the greeting, and renewal over TLS. Package `session` is mostly sockets, name lookups and the board reader,
