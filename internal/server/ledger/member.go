@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
@@ -68,7 +69,8 @@ func memberID(c *membership.RaftCluster, replica int) uint64 {
 }
 
 // startMember starts etcd from the log on disk if keep is set, and otherwise from the beginning.
-func startMember(cfg Config, peers http.RoundTripper, epoch uint64, keep bool) (*member, error) {
+// It ignores messages from before the given term.
+func startMember(cfg Config, peers http.RoundTripper, epoch, term uint64, keep bool) (*member, error) {
 	cluster, urls, token, err := clusterOf(cfg, epoch)
 	if err != nil {
 		return nil, err
@@ -101,7 +103,7 @@ func startMember(cfg Config, peers http.RoundTripper, epoch uint64, keep bool) (
 	// etcd is opened on its own goroutine, because OnWrite may end that goroutine.
 	opened := make(chan struct{})
 	go func() {
-		if err := m.open(settings, peers); err != nil {
+		if err := m.open(settings, peers, term); err != nil {
 			m.fail(err)
 			return
 		}
@@ -115,12 +117,15 @@ func startMember(cfg Config, peers http.RoundTripper, epoch uint64, keep bool) (
 	}
 }
 
-func (m *member) open(settings config.ServerConfig, peers http.RoundTripper) (err error) {
+func (m *member) open(settings config.ServerConfig, peers http.RoundTripper, term uint64) (err error) {
 	if m.server, err = etcdserver.NewServer(settings); err != nil {
 		return err
 	}
 	// etcd does not sync all the folders that it makes, and a power cut must not take the log with one.
 	if err := syncDirs(settings.SnapDir(), settings.MemberDir(), settings.DataDir); err != nil {
+		return err
+	}
+	if err := m.enterTerm(term); err != nil {
 		return err
 	}
 	if err := reroute(m.server, peers); err != nil {
@@ -130,6 +135,17 @@ func (m *member) open(settings config.ServerConfig, peers http.RoundTripper) (er
 	m.client = v3client.New(m.server)
 	m.handler = etcdhttp.NewPeerHandler(settings.Logger, m.server)
 	return nil
+}
+
+// enterTerm raises the member's term, before it can hear from any peer. A message from an earlier
+// term may still be on its way, and would assume that the member has all that it had then. Raft
+// adopts the term of any message, and this one has no other effect.
+func (m *member) enterTerm(term uint64) error {
+	if term == 0 {
+		return nil
+	}
+	self := uint64(m.server.MemberID())
+	return m.server.Process(m.ctx, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), To: &self, Term: &term})
 }
 
 // OnWrite is called where etcd would exit the process, such as when a write to its log fails. It ends

@@ -36,6 +36,7 @@ type request struct {
 type response struct {
 	Status status
 	Sync   time.Duration
+	Term   uint64 // admit
 }
 
 // Serve answers a Call from replica from, whom the caller has authenticated. It works before Run.
@@ -62,7 +63,7 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 			}
 		}
 	case opAdmit:
-		err = l.admit(ctx, from, r.Epoch)
+		resp.Term, err = l.admit(ctx, from, r.Epoch)
 	case opCheck:
 		if r.Peers != l.cfg.peers() {
 			err = errors.New("the replicas' addresses differ")
@@ -123,10 +124,11 @@ func (l *Ledger) collect(ctx context.Context) (all [replicas]status) {
 }
 
 // admit makes it safe for replica from, whose etcd is stopped, to start with any disk.
-func (l *Ledger) admit(ctx context.Context, from int, epoch uint64) error {
+// It returns the first term in which no leader knows what that replica had before.
+func (l *Ledger) admit(ctx context.Context, from int, epoch uint64) (uint64, error) {
 	m := l.runningMember()
 	if m == nil || m.epoch != epoch || !m.leads() {
-		return errors.New("not the leader of that ledger")
+		return 0, errors.New("not the leader of that ledger")
 	}
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
@@ -134,29 +136,29 @@ func (l *Ledger) admit(ctx context.Context, from int, epoch uint64) error {
 
 	// If the joining replica replaces a machine, both running replicas must already refuse the old one.
 	if _, err := l.call(ctx, third(l.cfg.Self, from), request{Op: opCheck, Peers: l.cfg.peers()}, peerTimeout); err != nil {
-		return fmt.Errorf("compare addresses with the third replica: %w", err)
+		return 0, fmt.Errorf("compare addresses with the third replica: %w", err)
 	}
 	// Admission forces an election. On a slow disk that might never end, and rounds would stop.
 	took, _ := l.measureDisk() // if it fails, so will etcd
 	if took > slowestVote {
-		return errors.New("the leader's disk is too slow for an election")
+		return 0, errors.New("the leader's disk is too slow for an election")
 	}
 	// This write is newer than the request, so only we and the third replica can have committed it.
 	term, err := m.commit(ctx, took)
 	if err != nil {
-		return fmt.Errorf("commit without the joining replica: %w", err)
+		return 0, fmt.Errorf("commit without the joining replica: %w", err)
 	}
 	// A leader remembers how much each follower has, and would never resend it. A new term resets that.
 	// Only the change of term is checked, because on slow disks the transfer outlasts its timeout.
 	moved := m.transferLeadership(ctx, third(l.cfg.Self, from))
 	newTerm, err := m.commit(ctx, took)
 	if err != nil {
-		return fmt.Errorf("commit in a new term: %w", errors.Join(err, moved))
+		return 0, fmt.Errorf("commit in a new term: %w", errors.Join(err, moved))
 	}
 	if newTerm <= term {
-		return errors.Join(errors.New("the term did not change"), moved)
+		return 0, errors.Join(errors.New("the term did not change"), moved)
 	}
-	return nil
+	return newTerm, nil
 }
 
 func (l *Ledger) runningMember() *member {

@@ -8,9 +8,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 func TestRejoinWithOldOrEmptyDisk(t *testing.T) {
@@ -28,6 +30,29 @@ func TestRejoinWithOldOrEmptyDisk(t *testing.T) {
 	}
 	c.stop(0, 1, 2)
 	c.start(0, 1, 2)
+	c.holds(1, "first")
+}
+
+// A heartbeat that was sent before a replica lost its disk arrives just after it has been
+// admitted. It says to commit entries that the replica had then, and no longer has.
+func TestAHeartbeatFromBeforeTheAdmissionIsIgnored(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	c.put(0, 1, "first", "first")
+	c.stop(2)
+	c.put(0, 2, "second", "second")
+	leader := c.node(c.leader()).runningMember()
+	stale := &raftpb.Message{
+		Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(leader.server.MemberID())), To: new(memberID(leader.cluster, 2)),
+		Term: new(leader.server.Term()), Commit: new(leader.server.CommittedIndex()),
+	}
+
+	c.restore(2, "")
+	c.start(2)
+	for ctx := c.within(time.Minute); c.node(2).runningMember() == nil && ctx.Err() == nil; {
+		time.Sleep(50 * time.Microsecond)
+	}
+	check(t, c.node(2).runningMember().server.Process(t.Context(), stale))
 	c.holds(1, "first")
 }
 

@@ -63,17 +63,17 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 		return err
 	}
 	l.update(func() { l.status = status{Phase: waiting, ID: rand.Text(), Disk: d} })
-	mv, ok := l.awaitTurn(ctx)
+	mv, term, ok := l.awaitTurn(ctx)
 	if !ok {
 		return nil
 	}
 	keep := d.Valid && d.Epoch == mv.epoch && d.Index > 0
 	peers := l.dialPeers()
 	defer peers.CloseIdleConnections()
-	m, err := startMember(l.cfg, peers, mv.epoch, keep)
+	m, err := startMember(l.cfg, peers, mv.epoch, term, keep)
 	if err != nil && keep && mv.action == askAdmission {
 		l.cfg.Log.Warn("etcd cannot start from this disk; copying the ledger from the others", "err", err)
-		m, err = startMember(l.cfg, peers, mv.epoch, false)
+		m, err = startMember(l.cfg, peers, mv.epoch, term, false)
 	}
 	if err != nil {
 		return fmt.Errorf("start etcd (if the other replicas are healthy, empty the folder): %w", err)
@@ -87,31 +87,35 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 	return l.participate(ctx, m)
 }
 
-// awaitTurn blocks until this replica may start etcd, and leaves its status at running.
-func (l *Ledger) awaitTurn(ctx context.Context) (move, bool) {
+// awaitTurn blocks until this replica may start etcd, and leaves its status at running. If the
+// replica was admitted, it also returns the term that the admission began.
+func (l *Ledger) awaitTurn(ctx context.Context) (move, uint64, bool) {
 	var why string
 	for began := time.Now(); ; {
 		all := l.collect(ctx)
 		mv := next(l.cfg.Self, all)
-		if mv.action != wait && l.confirm(ctx, mv, all) {
-			return mv, true
+		if mv.action != wait {
+			if term, ok := l.confirm(ctx, mv, all); ok {
+				return mv, term, true
+			}
 		}
 		if mv.why != "" && mv.why != why && time.Since(began) > 3*time.Second {
 			why = mv.why
 			l.cfg.Log.Warn("waiting to join the ledger", "reason", why)
 		}
 		if !sleep.For(ctx, pollEvery) {
-			return move{}, false
+			return move{}, 0, false
 		}
 	}
 }
 
 // confirm checks that a move is safe. It marks this replica busy first, so that no peer can
 // start on the assumption that this one is still waiting.
-func (l *Ledger) confirm(ctx context.Context, mv move, before [replicas]status) (ok bool) {
+func (l *Ledger) confirm(ctx context.Context, mv move, before [replicas]status) (term uint64, ok bool) {
 	l.update(func() { l.status.Phase = busy })
 	if mv.action == askAdmission {
-		_, err := l.call(ctx, mv.peer, request{Op: opAdmit, Epoch: mv.epoch}, admitTimeout)
+		admitted, err := l.call(ctx, mv.peer, request{Op: opAdmit, Epoch: mv.epoch}, admitTimeout)
+		term = admitted.Term
 		ok = err == nil
 		if !ok && ctx.Err() == nil {
 			l.cfg.Log.Info("not admitted to the ledger yet", "err", err)
@@ -136,7 +140,7 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before [replicas]status) 
 			l.status.Second = before[mv.peer].ID
 		}
 	})
-	return ok
+	return term, ok
 }
 
 // participate serves from m until ctx ends, m fails or this replica is stranded, and then stops m.
