@@ -31,7 +31,7 @@ import (
 // and those clients send each request only once.
 
 var (
-	pollers    = flag.Int("pollers", 4000, "hostile TLS connections at the attacked gateway")
+	pollers    = flag.Int("pollers", 12_000, "hostile TLS connections at the attacked gateway")
 	claimRate  = flag.Int("claims", 5000, "invented claims a second, at each gateway")
 	replayRate = flag.Int("replays", 100_000, "replayed datagrams a second")
 )
