@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -139,6 +140,7 @@ func TestADeskCatchesUpAndDeletesOldKeys(t *testing.T) {
 }
 
 func TestAFloodOfKnocksCostsNoRoundAndNoEarlierRequest(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
 		_, toDesk := introduce(desk, source)

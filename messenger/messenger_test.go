@@ -9,6 +9,7 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 func TestAMessageWaitsThenTakesFourRounds(t *testing.T) {
@@ -180,6 +181,7 @@ func TestOneContactsTroubleIsNotAnothers(t *testing.T) {
 }
 
 func TestAFullDiskCostsNoRound(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		alice.disk.set(func(at int64) error {

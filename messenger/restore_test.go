@@ -16,6 +16,7 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -182,6 +183,7 @@ func TestStoreFilesOfDifferentAgesLoseNothing(t *testing.T) {
 }
 
 func TestAMessageInAVeryOldBackupFails(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		must(alice.Send(toBob, "only once"))

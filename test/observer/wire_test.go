@@ -8,6 +8,7 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -122,6 +123,7 @@ func useEveryAction(u *user) {
 
 // Promise: a desk's link does not show whether anyone knocks, nor what it does then.
 func TestADeskLooksTheSameWhetherItIsKnockedAtOrNot(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	onEveryPath(t, testADeskLooksTheSame)
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/mix/mixtest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -72,6 +73,7 @@ func TestTheBoard(t *testing.T) {
 
 // The sizes of the last position's cells follow from its input's length alone.
 func TestKnocksDoNotShowInCells(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const n = 1000
 	c := newChain([onion.Positions]int{1, 1, 4})
 	var sizes [2][]int
