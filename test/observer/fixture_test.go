@@ -138,6 +138,7 @@ func scripted(line int32) time.Duration {
 // after sleeps until a round has ended, and before anybody composes for the next.
 func (b fixture) after(round uint64) {
 	time.Sleep(time.Until(b.Net.Deadline(round).Add(gw.Latency + time.Second)))
+	synctest.Wait() // clients may be sending at this very instant
 }
 
 func (b fixture) create(dir string, o messenger.Options) *user {
