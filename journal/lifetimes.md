@@ -13,7 +13,7 @@ The price is that a later *Never* now beats an earlier short lifetime that it ha
 
 We did not let the receiver shorten a lifetime to its own setting, since a restored receiver would then erase what its sender meant to keep.
 
-`inbox --json` starts lifetimes, but leaves messages unread. Marking them read was simpler, but the README's own script polls with `inbox` and then fetches with `--new`, and would have missed messages.
+`inbox` starts lifetimes, but leaves messages unread. We first marked them read unless the output was JSON. A test script that waits with `inbox --wait` and then fetches with `--new` missed its message, as any user's would have.
 
 ## Wrong clocks
 

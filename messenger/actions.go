@@ -284,8 +284,8 @@ func (m *Messenger) MarkRead(id ID) error { return m.MarkReadTo(id, math.MaxUint
 // arrived since the caller looked stay unread.
 func (m *Messenger) MarkReadTo(id ID, number uint64) error { return m.mark(id, number, number) }
 
-// MarkShownTo says that a contact's messages up to the given number have been handed to another
-// program. Their lifetimes start, as if they had been read, but they still count as unread.
+// MarkShownTo says that a contact's messages up to the given number have been printed for a command or
+// a script. Their lifetimes start, as if they had been read, but they still count as unread.
 func (m *Messenger) MarkShownTo(id ID, number uint64) error { return m.mark(id, 0, number) }
 
 func (m *Messenger) mark(id ID, read, shown uint64) error {

@@ -23,7 +23,7 @@ type inboxCommand struct {
 }
 
 func (*inboxCommand) Help() string {
-	return `Shows how the network stands, and each contact with its messages. At a desk, a contact in the state "request" is a knock to accept or decline. Showing a message starts its lifetime, if it has one. It also marks it as read, except with --json. docs/scripts.md explains what --json prints.
+	return `Shows how the network stands, and each contact with its messages. At a desk, a contact in the state "request" is a knock to accept or decline. Showing a message starts its lifetime, if it has one. It counts as unread until --new has shown it. docs/scripts.md explains what --json prints.
 
 Example:
 
@@ -70,7 +70,7 @@ func (c *inboxCommand) read(s *store) (_ cli.Answer, err error) {
 		switch {
 		case k.Last == nil:
 		case !c.New:
-			shown.Messages, err = c.takeAll(s, k)
+			shown.Messages, err = s.showAll(k)
 		case k.Unread > 0:
 			shown.Messages, err = s.takeUnread(k)
 		}
@@ -82,21 +82,16 @@ func (c *inboxCommand) read(s *store) (_ cli.Answer, err error) {
 	return cli.Answer{Value: box, Text: box.String()}, nil
 }
 
-// takeAll returns a contact's messages. Those that disappear must do so however they were read.
-// A person has read what is printed as text. With --json the messages still count as unread, so
-// that a script that polls the inbox hides nothing from a later --new.
-func (c *inboxCommand) takeAll(s *store, k messenger.Contact) (messages []messenger.Message, err error) {
+// showAll returns a contact's messages, and starts their lifetimes. They still count as unread, so
+// that a script that waits or polls with inbox hides nothing from a later --new.
+func (s *store) showAll(k messenger.Contact) (messages []messenger.Message, err error) {
 	path := "contacts/" + string(k.ID)
 	if err := s.get(path+"/messages", &messages); err != nil || len(messages) == 0 {
 		return messages, err
 	}
 
-	mark := "/read"
-	if c.JSON {
-		mark = "/shown"
-	}
-	if err := s.post(path+mark, web.Request{Number: messages[len(messages)-1].Number}, nil); err != nil {
-		cli.Notice("The messages of %s could not be marked as read, so they will not disappear yet: %v.", k.Name, err)
+	if err := s.post(path+"/shown", web.Request{Number: messages[len(messages)-1].Number}, nil); err != nil {
+		cli.Notice("The messages of %s could not be marked as shown, so they will not disappear yet: %v.", k.Name, err)
 	}
 	return messages, nil
 }

@@ -25,7 +25,8 @@ func TestInboxShowsAFailedMessageAndWhy(t *testing.T) {
 
 // Messages that a plain inbox printed were never marked, so they never disappeared.
 func TestInboxMarksWhatItPrints(t *testing.T) {
-	for asJSON, want := range map[bool]string{false: "/api/contacts/6ee1/read 7", true: "/api/contacts/6ee1/shown 7"} {
+	const want = "/api/contacts/6ee1/shown 7"
+	for _, asJSON := range []bool{false, true} {
 		message := messenger.Message{Number: 7, Text: "burn after reading"}
 		marked := ""
 		api := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
