@@ -28,6 +28,7 @@ package web
 //
 //	POST   api/knock                   {"name","card","text"} Contact; the text is a tip, and is optional
 //	POST   api/tipcost                 {"text"}              TipCost
+//	POST   api/drafts/tip              {"text"}              {"tip"}, a TipCost, or {"refusal"}
 //	POST   api/contacts/ID/knock
 //	POST   api/lines                   {"lines"}
 //	POST   api/journalists/add         {"name"}              {"token"}
@@ -40,7 +41,7 @@ package web
 //
 //	GET    api/alive                                         {}
 //	GET    api/setup                                         what the page needs to start
-//	POST   api/preferences             {"language","notify"}
+//	POST   api/preferences             {"language","notify","stayUntil"}
 //
 // and, for the owner:
 //
@@ -90,6 +91,7 @@ type Request struct {
 	Backup     []byte `json:"backup,omitempty"`
 	Language   string `json:"language,omitempty"`
 	Notify     bool   `json:"notify,omitempty"`
+	StayUntil  int64  `json:"stayUntil,omitempty"`
 
 	id         messenger.ID
 	journalist string // empty for the store's owner
@@ -174,6 +176,7 @@ func (a *api) ownerEndpoints() map[string]endpoint {
 		"POST /api/knock":               a.knock,
 		"POST /api/tipcost":             func(r Request) (any, error) { return m.TipCost(r.Text) },
 		"POST /api/contacts/{id}/knock": func(r Request) (any, error) { return nil, m.KnockAgain(r.id) },
+		"POST /api/drafts/tip":          a.saveTip,
 		"POST /api/lines":               func(r Request) (any, error) { return nil, m.SetLines(r.Lines) },
 		"POST /api/wipe":                func(Request) (any, error) { return nil, m.Wipe() },
 		"POST /api/journalists/add": func(r Request) (any, error) {

@@ -35,6 +35,13 @@ func (b tab) create() {
 	b.sees("#home", "Start a conversation")
 }
 
+// knock goes on from the dialog that shows a card, and sends no tip.
+func (b tab) knock() {
+	b.t.Helper()
+	b.press("Continue")
+	b.finish("Only knock")
+}
+
 // awaitKnock does as the page says if lost rounds have used up a knock's tries.
 func awaitKnock(source, desk tab) {
 	for limit := time.Now().Add(patience); time.Now().Before(limit); time.Sleep(50 * time.Millisecond) {
@@ -54,7 +61,7 @@ func awaitKnock(source, desk tab) {
 func turnAway(unknownSource, desk tab) {
 	unknownSource.press("Write to The Harbor Ledger")
 	unknownSource.sees("#claim", "Fingerprint")
-	unknownSource.finish("Knock")
+	unknownSource.knock()
 	awaitKnock(unknownSource, desk)
 	unknownSource.press("Knock again…")
 	unknownSource.finish("Knock again")
@@ -187,7 +194,7 @@ func TestBrowserFingerprint(t *testing.T) {
 		desk.press("Publish this desk's card")
 		desk.sees("#card-fingerprint", " ")
 		desk.screen("card")
-		cards[i] = desk.eval("document.querySelector('#card-text').textContent")
+		cards[i] = string(desk.download("Save as a file"))
 		prints[i] = desk.eval("document.querySelector('#card-fingerprint').textContent")
 	}
 	if prints[0] == prints[1] {
@@ -196,10 +203,12 @@ func TestBrowserFingerprint(t *testing.T) {
 	source := newTab(t, chromium, serve(t, Config{Network: network, Passphrase: []byte(passphrase), Cards: cards[:1]}).URL())
 	source.press("Write to The Harbor Ledger")
 	source.sees("#claim", prints[0])
-	source.fill("#knock [name=card]", cards[1])
+	source.dismiss()
+	source.open("knock")
+	source.choose("#knock [name=file]", []byte(cards[1]))
 	source.sees("#claim", prints[1])
 	source.screen("fingerprint")
-	source.finish("Knock")
+	source.knock()
 	source.work("[data-open=details]", "")
 	source.sees("#their-card", prints[1])
 }

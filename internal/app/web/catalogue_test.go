@@ -37,7 +37,7 @@ var (
 	notProse = regexp.MustCompile(`^"deaddrop |2006|^"this %s cannot`)
 	// loosePrefix and looseSuffix match a value at either end of a text, which is translated by itself.
 	loosePrefix = regexp.MustCompile(`^(%s[:;,.] )+`)
-	looseSuffix = regexp.MustCompile(`%s\.?$`)
+	looseSuffix = regexp.MustCompile(`( ?%s)+\.?$`)
 )
 
 // pageTexts returns the English of index.html, and of each call of t in the scripts.

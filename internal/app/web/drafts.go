@@ -38,6 +38,20 @@ func (a *api) saveDraft(r Request) (any, error) {
 	return map[string]int{"rounds": rounds}, nil
 }
 
+// saveTip keeps the draft of a tip, which has no contact yet, and answers with what it would cost.
+func (a *api) saveTip(r Request) (any, error) {
+	if len(r.Text) > maxDraft {
+		return nil, messenger.ErrTipTooLong
+	}
+	a.drafts.put(draftKey{contact: "tip"}, r.Text)
+
+	cost, err := a.m.TipCost(r.Text)
+	if err != nil {
+		return map[string]string{"refusal": err.Error()}, nil
+	}
+	return map[string]messenger.TipCost{"tip": cost}, nil
+}
+
 func (d *drafts) put(key draftKey, text string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -42,6 +42,9 @@ type setup struct {
 type preferences struct {
 	Language string `json:"language"` // empty for the browser's own
 	Notify   bool   `json:"notify"`
+	// StayUntil is when a source has chosen to stop, in Unix milliseconds. The page reminds them
+	// of it, and nothing else depends on it.
+	StayUntil int64 `json:"stayUntil"`
 }
 
 type offer struct {
@@ -90,7 +93,7 @@ func (s *Server) setup(r Request) (_ any, err error) {
 
 func (s *Server) setPreferences(r Request) (any, error) {
 	const longestTag = 35
-	s.preferences.Store(r.journalist, preferences{r.Language[:min(len(r.Language), longestTag)], r.Notify})
+	s.preferences.Store(r.journalist, preferences{r.Language[:min(len(r.Language), longestTag)], r.Notify, r.StayUntil})
 	return nil, nil
 }
 

@@ -8,6 +8,7 @@ import { current, model, select, watch } from "./model.js";
 import { drawJournalists } from "./settings.js";
 import { drawLocked, drawWelcome, enterWelcome } from "./start.js";
 import { drawThread } from "./thread.js";
+import { drawTip, stayUntil } from "./tip.js";
 import * as words from "./words.js";
 
 let screen = "";
@@ -73,6 +74,7 @@ function drawApp() {
   drawList();
   drawThread();
   drawJournalists();
+  drawTip();
   drawStatus();
   tellNews();
 }
@@ -95,6 +97,8 @@ function drawStatus() {
   put($("#connection"), aborted ? t("Last round called off") : words.connection(state));
   $("#connection").title = words.lastRound(status);
   put($("#transport"), model.gone ? "" : words.transport(status.transport));
+  $("#stay").hidden = !stayUntil();
+  for (const reminder of $$(".stay")) put(reminder, stayUntil() ? words.stay(stayUntil()) : "");
   $("#ring").dataset.state = aborted ? "slow" : state;
   tick();
 }

@@ -5,8 +5,9 @@
 
 import { $, $$, announce, clone, complain, onSubmit, put, saveFile } from "./dom.js";
 import { fromProgram, t } from "./language.js";
-import { current, get, model, post, select, send, tell } from "./model.js";
+import { current, get, model, post, select, tell } from "./model.js";
 import { settingsDialogs } from "./settings.js";
+import { tipDialogs } from "./tip.js";
 import * as words from "./words.js";
 
 const start = endpoint => async values => select((await post(endpoint, values)).id);
@@ -16,43 +17,13 @@ const end = verb => async (_, c) => {
   select();
 };
 
-const cardField = $("#knock [name=card]");
-let inspected; // the card whose fingerprint is on show
+let cardFile = "";
 
-async function inspect() {
-  const card = cardField.value;
-  inspected = null;
-  $("#claim").hidden = true;
-  if (!card) return;
-  const { name, fingerprint } = await send("inspect", { card });
-  if (card !== cardField.value) return;
-  put($("#claim-name"), t("Fingerprint of “{name}”", { name }));
-  put($("#claim-fingerprint"), fingerprint);
-  $("#claim").hidden = false;
-  inspected = card;
-}
-
-cardField.addEventListener("input", () => inspect().catch(() => {})); // knocking says what is wrong
-
-$("#knock [type=file]").addEventListener("change", async ({ target }) => {
-  cardField.value = (await target.files[0]?.text()) ?? "";
-  complain(target.form, "");
-  await inspect().catch(error => complain(target.form, error.message));
-});
-
-$("#save-card").addEventListener("click", () => saveFile("newsroom.card", $("#card-text").textContent + "\n"));
+$("#save-card").addEventListener("click", () => saveFile("newsroom.card", cardFile + "\n"));
 
 const dialogs = {
   ...settingsDialogs,
-
-  knock: {
-    fill: inspect,
-    async submit({ name, card }) {
-      if (cardField.value === inspected) return start("knock")({ name, card });
-      await inspect();
-      throw new Error(t("Compare the fingerprint first, and then go on."));
-    },
-  },
+  ...tipDialogs,
 
   invite: { submit: start("invite") },
   join: { submit: start("join") },
@@ -74,7 +45,7 @@ const dialogs = {
   card: {
     async fill() {
       const { card, fingerprint } = await get("card");
-      put($("#card-text"), card);
+      cardFile = card;
       put($("#card-fingerprint"), fingerprint);
     },
   },
@@ -143,6 +114,7 @@ export async function openDialog(name, values = {}) {
   const form = $("form", dialog);
   subject = current();
   form.reset();
+  for (const field of $$("[type=hidden]", form)) field.value = ""; // a reset leaves these alone
   complain(form, "");
   for (const [field, value] of Object.entries(values)) form.elements[field].value = value;
   try {
@@ -151,7 +123,6 @@ export async function openDialog(name, values = {}) {
     complain(form, error.message);
   }
   dialog.showModal();
-  if (values.card) $(".primary", form).focus();
 }
 
 for (const [name, { submit }] of Object.entries(dialogs)) {

@@ -22,7 +22,7 @@ export function emptyPage() {
   emptyLists();
   for (const element of $$("[data-filled], #announcer, select[name=other]")) element.replaceChildren();
   for (const form of $$("form")) form.reset();
-  $("#search").value = "";
+  for (const field of $$("[type=hidden], #search")) field.value = "";
   $("#qr").removeAttribute("src");
 }
 
@@ -71,10 +71,10 @@ export function announce(text) {
   setTimeout(() => line.remove(), 5000);
 }
 
-export function complain(form, message) {
-  const capital = message.charAt(0).toUpperCase() + message.slice(1);
-  put($(".error", form), capital.replace(/([^.?!])$/, "$1."));
-}
+// sentence gives an error message a capital letter and a full stop.
+export const sentence = message => (message.charAt(0).toUpperCase() + message.slice(1)).replace(/([^.?!])$/, "$1.");
+
+export const complain = (form, message) => put($(".error", form), sentence(message));
 
 // onSubmit runs action with a form's fields, once at a time, and shows in the
 // form what it throws. What the user typed stays.

@@ -13,7 +13,7 @@ const found = c => (model.query ? model.state.found[c.id] : undefined);
 // passesFilter applies a desk's choice of whose conversations to show.
 function passesFilter(c) {
   if (filter.hidden) return true;
-  return { all: true, mine: c.assignee === model.setup.journalist, unassigned: !c.assignee }[filter.elements.show.value];
+  return { all: true, mine: c.assignee === model.setup.journalist, unassigned: !c.assignee }[$(":checked", filter).value];
 }
 
 export function drawList() {

@@ -1,6 +1,7 @@
 // What the server has told us, in memory only, and the calls that change it.
 // api.go lists the endpoints.
 
+import { sentence } from "./dom.js";
 import { fromProgram } from "./language.js";
 import { stopped } from "./words.js";
 
@@ -121,7 +122,7 @@ export async function keepDraft(id, text) {
 async function saveDraft(id, text) {
   const cost = await send(`drafts/${encodeURIComponent(id)}`, { text }).catch(() => null); // the text is still in its field
   if (!cost || !model.state) return;
-  model.costs.set(id, { ...cost, text });
+  model.costs.set(id, { ...cost, text, refusal: cost.refusal && sentence(fromProgram(cost.refusal)) });
   draw();
 }
 
@@ -132,7 +133,7 @@ async function refresh(signal) {
   }
   if (!model.state) {
     model.drafts = new Map(Object.entries(await call("drafts", { signal })));
-    model.open ||= [...model.drafts.keys()][0] ?? "";
+    model.open ||= [...model.drafts.keys()].find(id => id !== "tip") ?? "";
     seen = "";
   }
   const open = model.open;

@@ -11,6 +11,7 @@ const assignee = $("#assignee");
 let shown = ""; // the conversation that the composer's text is for
 let marking = false;
 let looked = false; // the user has opened or touched the conversation since it was last drawn
+let wasReading = false;
 let revealed = ""; // the conversation and search whose match has been scrolled to
 
 export function drawThread() {
@@ -30,7 +31,7 @@ export function drawThread() {
   ].filter(Boolean).join(" · "));
   drawAssignment(c);
   drawStage(c);
-  const moving = c.present && !c.parked && !model.gone && ["connected", "slow"].includes(status.state);
+  const moving = (c.present || c.tip?.state === "sending") && !c.parked && !model.gone && ["connected", "slow"].includes(status.state);
   reconcile($("#messages"), messages, m => m.number, () => clone("#bubble"),
     (item, m, i) => drawBubble(item, m, messages[i - 1], c, moving));
   drawIncoming(c, moving);
@@ -43,9 +44,12 @@ export function drawThread() {
   composer.hidden = c.state === "request" || c.state === "expired";
   $("#resume").hidden = !c.parked || composer.hidden;
 
+  const reading = c.state === "request" && messages.length > 0; // a tip is read from its beginning
+  if (reading && !wasReading) $("#scroll").scrollTop = -$("#scroll").scrollHeight;
+  wasReading = reading;
   if (arrived || (wasHidden && !composer.hidden)) {
     fit();
-    $("#scroll").scrollTop = c.last ? 0 : -$("#scroll").scrollHeight;
+    $("#scroll").scrollTop = c.last && !reading ? 0 : -$("#scroll").scrollHeight;
     (composer.hidden ? $("#name") : field).focus();
   }
   drawCost();
@@ -87,6 +91,7 @@ function drawAssignment(c) {
 
 function switchTo(id) {
   shown = id;
+  wasReading = false;
   looked = true;
   field.value = model.drafts.get(id) ?? "";
   if (field.value && !model.costs.has(id)) keepDraft(id, field.value); // it comes from before a reload
@@ -101,8 +106,11 @@ function drawStage(c) {
   $("#stage").hidden = !title;
   put($("#stage-title"), title);
   put($("#stage-text"), text);
+  $("#stage").classList.toggle("below", !!c.tip && !!c.last);
+  const arriving = c.tip?.state === "arriving" && c.tip.total > 0;
+  Object.assign($("#tip-progress"), { hidden: !arriving, max: c.tip?.total || 1, value: c.tip?.pieces ?? 0 });
   $("#request").hidden = c.state !== "request";
-  $("#knock-again").hidden = c.state !== "waiting";
+  $("#knock-again").hidden = c.state !== "waiting" || (!!c.tip && !c.problem);
   $("#invitation").hidden = !c.invitation;
   put($("#invitation-text"), c.invitation ?? "");
   const picture = `api/contacts/${encodeURIComponent(c.id)}/qr`;
@@ -125,10 +133,10 @@ function drawBubble(item, m, before, c, moving) {
   $(".who", item).classList.toggle("unseen", !m.mine || !model.state.journalists.length);
   for (const button of $$("button", item)) button.dataset.number = m.number;
   $("[data-open=cancel]", item).hidden = !words.unfinished(m);
-  $("[data-open=delete]", item).hidden = words.unfinished(m) || !!m.mayHaveArrived;
+  $("[data-open=delete]", item).hidden = words.unfinished(m) || m.state === "posted" || !!m.mayHaveArrived;
   put($(".text", item), m.text);
   put($(".meta span", item), words.progress(m, moving));
-  $(".meta use", item).setAttribute("href", { delivered: "#i-check", failed: "#i-close", cancelled: "#i-close" }[m.state] ?? "#i-clock");
+  $(".meta use", item).setAttribute("href", { delivered: "#i-check", posted: "#i-check", failed: "#i-close", cancelled: "#i-close" }[m.state] ?? "#i-clock");
   Object.assign($("progress", item), { hidden: m.state !== "sending", max: m.total || 1, value: m.sent });
 }
 

@@ -75,7 +75,14 @@ export function banners({ gone, ended, setup, state }) {
 // lastRound is about a round that was lost, if the last one was.
 export const lastRound = status => (status.state === "connected" && lostRound(status.lastOutcome)) || "";
 
+export const stay = until => (isToday(until)
+  ? t("Leave deaddrop running until {time}, whatever happens.", { time: clock(until) })
+  : t("Leave deaddrop running until {date}, {time}, whatever happens.", { date: date(until), time: clock(until) }));
+
 export function presence(c) {
+  if (c.tip?.state === "sending") return t("Posting your tip…");
+  if (c.state === "request" && c.tip?.state === "arriving") return t("A tip is on its way");
+  if (c.state === "request" && c.tip?.state === "whole") return t("Has sent a tip");
   if (c.state === "joining" && c.accepted) return c.parked ? t("Parked") : t("Accepted, and not heard from yet");
   if (c.state !== "active") {
     return {
@@ -102,12 +109,18 @@ export function preview(c, draft, journalist) {
   if (draft) return t("Draft: {text}", { text: draft.slice(0, 120) });
   if (c.incoming && !c.unread) return t("A message is on its way");
   const last = c.last && (c.last.mine ? `${author(c.last, journalist)}: ` : "") + c.last.text.slice(0, 120);
-  if (c.state !== "active" || !last) return presence(c);
+  if (!last || (c.state !== "active" && c.state !== "request" && !c.accepted)) return presence(c);
   return c.parked ? `${t("Parked")} · ${last}` : last;
 }
 
 // stage explains each state before a conversation is under way, with a title and a text.
 export function stage(c, status) {
+  if (c.tip?.state === "sending") {
+    return [t("Your tip is being posted"), t("One piece goes out in each round, and looks like any other packet. The newsroom can read it once it is whole.")];
+  }
+  if (c.tip?.state === "posted") {
+    return [t("Your tip is posted"), t("The newsroom has a day to collect it, and an answer may take days. You get it when you are online after that. Keep to the hours that you chose, because stopping just after a tip would single you out.")];
+  }
   switch (c.state) {
     case "invited":
       return [t("Hand over this invitation"), t("In person is best: sending it by mail or chat shows that you two know each other. It works once, and you meet when you are both online.")];
@@ -120,7 +133,7 @@ export function stage(c, status) {
       if (c.problem) return [t("Your knock may not have arrived"), t("If the desk does not answer, knock again.")];
       return [t("Your knock is out"), t("Someone at the desk has to accept it, which may take hours or days. Leave deaddrop running. What you write now goes out once they answer.")];
     case "request":
-      return [t("Someone has knocked"), accepting(status)];
+      return [c.tip?.state === "whole" ? t("Answer this source?") : t("Someone has knocked"), accepting(status)];
   }
   return ["", ""];
 }
@@ -154,6 +167,7 @@ export function progress(m, moving) {
     delivered: [clock(m.at), expires, m.mayBeMissing ? t("Delivered, but possibly missing since they restored a backup") : t("Delivered")],
     failed: [clock(m.at), expires, t("Failed: it will not be delivered")],
     cancelled: [clock(m.at), expires, m.mayHaveArrived ? t("Cancelled, but it may already have arrived") : t("Cancelled")],
+    posted: [clock(m.at), t("Posted, and not yet confirmed by the newsroom")],
     received: [clock(m.at), expires],
   }[m.state];
   return parts.filter(Boolean).join(" · ");

@@ -1,0 +1,119 @@
+// Writing to a newsroom, in two dialogs: first the card and how long to stay online, then the tip.
+// dialogs.js describes their form.
+
+import { $, complain, put } from "./dom.js";
+import { locale, t } from "./language.js";
+import { keepDraft, model, post, prefer, select, send } from "./model.js";
+import * as words from "./words.js";
+
+const tipDraft = "tip"; // the key of the tip among the drafts
+const textField = $("#tip textarea");
+let desk = null; // the chosen card, with its name and fingerprint
+let contactName = "";
+let priced = ""; // the text whose cost is on show
+
+// stayUntil is the time until which the user has chosen to stay online, or 0 if it has passed.
+export function stayUntil() {
+  const until = model.setup.preferences.stayUntil ?? 0;
+  return until > Date.now() ? until : 0;
+}
+
+// chooseStay lengthens the stay by a random part of it. The desk knows when a tip was written, so
+// leaving a round number of hours later would point to its author.
+function chooseStay(hours) {
+  const [random] = crypto.getRandomValues(new Uint32Array(1));
+  return prefer({ stayUntil: Math.round(Date.now() + hours * 3600_000 * (1 + random / 2 ** 32)) });
+}
+
+function showDesk(chosen) {
+  desk = chosen;
+  $("#claim").hidden = !desk;
+  put($("#claim-name"), desk ? t("Fingerprint of “{name}”", desk) : "");
+  put($("#claim-fingerprint"), desk?.fingerprint ?? "");
+}
+
+async function inspect(card) {
+  showDesk(null);
+  showDesk({ card, ...(await send("inspect", { card })) });
+}
+
+async function knock(text) {
+  const { id } = await post("knock", { name: contactName, card: desk.card, text });
+  if (text) keepDraft(tipDraft, "");
+  select(id);
+}
+
+export const tipDialogs = {
+  knock: {
+    async fill(fields) {
+      const offered = fields.card.value;
+      fields.file.disabled = !!offered;
+      $("#card-field").hidden = !!offered;
+      // Once the user has begun to write, the choice is not offered again.
+      $("#stay-choice").hidden = !!stayUntil();
+      showDesk(null);
+      if (offered) await inspect(offered);
+    },
+    async submit({ name, hours, card, file }) {
+      if (!desk) {
+        await inspect(card || (await file.text()));
+        throw new Error(t("Compare the fingerprint first, and then go on."));
+      }
+      if (!stayUntil()) await chooseStay(+hours);
+      contactName = name;
+      return { next: "tip" };
+    },
+  },
+
+  tip: {
+    fill() {
+      textField.value = model.drafts.get(tipDraft) ?? "";
+      if (textField.value) keepDraft(tipDraft, textField.value);
+      priced = "";
+      drawTip();
+    },
+    async submit() {
+      const text = textField.value;
+      if (text === priced) return knock(text);
+      throw new Error(model.costs.get(tipDraft)?.refusal ?? t("Look at what this tip costs first, and then send it."));
+    },
+  },
+};
+
+export function drawTip() {
+  if (!desk) return;
+  put($("#tip h2"), t("Your tip to {name}", desk));
+  const cost = textField.value ? model.costs.get(tipDraft) : null;
+  priced = cost?.tip ? cost.text : "";
+  put($("#tip-cost"), cost?.refusal ?? (cost?.tip ? describeCost(cost.tip) : ""));
+  $("#tip-cost").classList.toggle("over", !!cost?.refusal);
+}
+
+function describeCost({ knocks, mostKnocks, time, hidden, epsilon }) {
+  const left = Math.max(0, model.setup.level.knocks - model.state.status.knocksUsed);
+  const loss = epsilon?.toLocaleString(locale, { maximumSignificantDigits: 2 });
+  return [
+    t("Posting it takes about {time}.", { time: words.span(words.seconds(time)) }),
+    t("It counts as {knocks} knocks, or up to {mostKnocks} if rounds fail.", { knocks, mostKnocks }),
+    hidden
+      ? t("Your privacy budget has {left} knocks left. The privacy loss is ε = {loss}.", { left, loss })
+      : t("This network does not hide that you sent it."),
+  ].join(" ");
+}
+
+$("#knock [name=file]").addEventListener("change", async ({ target }) => {
+  complain(target.form, "");
+  showDesk(null);
+  if (target.files.length) await inspect(await target.files[0].text()).catch(error => complain(target.form, error.message));
+});
+
+textField.addEventListener("input", () => {
+  complain(textField.form, "");
+  keepDraft(tipDraft, textField.value);
+});
+
+$("#knock-only").addEventListener("click", async ({ target }) => {
+  target.disabled = true;
+  await knock("").then(() => $("#tip").close(), error => complain(target.form, error.message));
+  target.disabled = false;
+});
