@@ -33,7 +33,7 @@ There are no events to miss or order, and scripts use the same route. The price 
 - On a narrow screen, the warning about a toy network was out of sight in a conversation. It is now a banner.
 
 docs/chat.png is a real desk on `deaddrop dev --period 30s --noise 300000`. Its "Hidden for 24 years" follows from the
-description alone: the page cannot know that one machine held all three positions.
+description alone: the page cannot know that one machine held all three positions. *Later:* the picture was replaced by one from `TestBrowserTipWhileTheDeskIsOff`.
 
 ## The test
 
@@ -43,3 +43,12 @@ On 2 cores `TestBrowserConversation` took 38 s; 38 to 43 s under `-race` beside 
 
 Not tried: Firefox, Tor Browser, Safari, or a real screen reader. The words for aborted, stalled and a wrong clock were
 seen only with made-up states. The page cannot stop extensions, or a browser's offer to save the passphrase.
+
+## Later: asking a source how long they will stay
+
+When a client is online is not hidden, so a source who leaves when the tip is posted stands out. The page asks for a stay before it shows the box for the text, and does not ask again until that time has passed.
+
+A fixed stay, such as two hours, was the first plan. But the desk knows when the tip began, which is minutes after the choice, so leaving exactly two hours later would point to its author almost as well. The page therefore draws the time
+from a range of one to two times the choice. It only shows a reminder. Stopping the lines at that time was rejected: only tip writers would stop by timer, and someone who would have stayed longer would be cut short.
+
+This narrows the leak and does not close it. A source who is online only for the tip still differs from one who runs the messenger every day, and the guide says to do the latter.
