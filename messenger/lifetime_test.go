@@ -144,6 +144,23 @@ func TestReadingWithTheClockBehindErasesNoMessageEarly(t *testing.T) {
 	})
 }
 
+// The gateways need up to a round to say that the clock is wrong.
+func TestAJumpOfTheClockErasesNothingAtOnce(t *testing.T) {
+	withFixture(t, func(b fixture) {
+		alice, _, toBob, _ := b.pair()
+		check(alice.SetExpiry(toBob, time.Hour))
+		must(alice.Send(toBob, "fleeting"))
+		b.rounds(5)
+
+		alice.clockError.Store(int64(48 * time.Hour))
+		time.Sleep(gw.Period * 9 / 10)
+		alice.clockError.Store(0)
+		if len(alice.Messages(toBob)) != 1 {
+			b.Error("the message went early")
+		}
+	})
+}
+
 func TestAContactResumedWithTheClockAheadIsHeardOnceItIsSet(t *testing.T) {
 	for _, ahead := range []int{30, 90} {
 		m := &timeMachine{t: t}
