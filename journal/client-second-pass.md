@@ -17,7 +17,7 @@ timers and their own rule for the next gateway. A dead gateway cost its clients 
 | two copies of the Outcome from one gateway, and 32 rounds of extra claims behind a NAT | one hedged Claim to a second gateway |
 | over TLS, leave a silent gateway 9 s after the deadline | claim twice before the outcome is overdue, and leave after 1.5 round trips plus 750 ms |
 
-A machine with a round in progress takes about 770 bytes (it was about 720; it now keeps the Upload's ticket for the hedged Claim), and its decisions allocate nothing.
+A machine with a round in progress takes 763 bytes (it was about 720; it now keeps the Upload's ticket for the hedged Claim), and its decisions allocate nothing.
 
 ## Choices
 

@@ -582,3 +582,20 @@ func FuzzAnswers(f *testing.F) {
 		}
 	})
 }
+
+// The answer to a late upload comes when the request has already turned to claiming.
+func TestARefusalThatComesAfterTheDeadlineIsStillFinal(t *testing.T) {
+	n := network(3)
+	c := newClient(n, true)
+	c.connect()
+	c.now = n.Deadline(1).Add(-time.Millisecond)
+	c.Deliver(c.now, 1, &anOnion)
+	upload := c.seal(c.until(core.Write), nil)
+
+	c.now = c.now.Add(100 * time.Millisecond)
+	c.Next(c.now)
+	c.take(upload.answer(wire.Refused{Round: 1, Reason: wire.Late, Open: 2}))
+	if a := c.Next(c.now); a.Kind != core.Fail {
+		t.Errorf("its next action is %+v", a)
+	}
+}

@@ -194,7 +194,7 @@ func (m *Machine) receiveRefused(from *Source, f wire.Refused) {
 // the onion. By datagram there may always be one, since the network can replay it.
 func (m *Machine) refuse(r *request, from *Source, f wire.Refused) {
 	ofUpload := r.asks == upload && from.attempt.gateway == r.gateway
-	final := ofUpload && from.Stream && r.uploads == 1
+	final := from.attempt.asks == upload && from.Stream && r.uploads == 1 && !r.accepted
 	if final {
 		r.refusal = &RefusedError{f}
 	}
