@@ -23,4 +23,6 @@ No native speaker has checked the Spanish, and the page says so beside the langu
 - A desk's name was cut off beside the new lock button. It now wraps.
 - In Spanish at phone size, two banners took a fifth of the screen. They are smaller there.
 - The composer's estimate stayed in English after a change of language, because it was drawn only on typing.
+- axe-core found one fault, a role that a form may not have, on the desk's filter. After that it found none on 50 screens.
+- At phone size a fingerprint left one group of digits alone on a second line.
 - A suggested passphrase left the old error and the old second field in place.

@@ -1,11 +1,15 @@
 package web
 
 import (
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -144,4 +148,36 @@ func TestBrowserLocksBacksUpAndRestores(t *testing.T) {
 	b.sees(".preview", "Invitation not used yet")
 	b.press("Maya Okafor")
 	b.sees(".mine .text", "Hello, Maya")
+}
+
+// The network has full noise, so the page shows a privacy level and a tip's privacy loss.
+func TestBrowserShowsTheProgramsSentencesInSpanish(t *testing.T) {
+	chromium := browser(t)
+	nodes := testnet.Files(t, cluster.Config{Period: 30 * time.Second, Noise: 300_000, Clients: 100})
+	network, err := os.ReadFile(nodes.NetworkFile)
+	must(t, err)
+	desk := serve(t, Config{Network: network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "El Faro", Lines: 1}})
+	card, err := desk.open.Load().m.CardFile()
+	must(t, err)
+
+	b := newTab(t, chromium, serve(t, Config{Passphrase: []byte(passphrase), Cards: []string{card}}).URL())
+	b.sees("#home", "Write to El Faro")
+	b.speak("es")
+	b.open("privacy")
+	b.until(`/Oculto durante \d+ años[^]*durante \d+ años de conexión[^]*durante \d+ llamadas\./.test(document.querySelector("#privacy").innerText)`)
+	b.picture("privacy-in-spanish")
+	b.dismiss()
+
+	b.open("join")
+	b.fill("#join textarea", "nonsense")
+	b.fill("#join input", "Nadie")
+	b.press("Unirse")
+	b.sees("#join .error", "Esta invitación no se puede usar: está mal escrita")
+	b.dismiss()
+
+	b.press("Escribir a El Faro")
+	b.press("Continuar")
+	b.fill("#tip textarea", "Las inspecciones de los transbordadores se firman sin que nadie suba a bordo.")
+	b.sees("#tip-cost", "La pérdida de privacidad es ε = 0,")
+	b.picture("tip-in-spanish")
 }

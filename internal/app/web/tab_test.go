@@ -192,12 +192,19 @@ func (b tab) screen(name string) {
 		if *axe != "" {
 			b.checkWithAxe(name + ", " + l.name)
 		}
-		if *shots != "" {
-			picture, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
-			must(b.t, err)
-			must(b.t, os.WriteFile(filepath.Join(*shots, name+"-"+l.name+".png"), picture, 0o644))
-		}
+		b.picture(name + "-" + l.name)
 	}
+}
+
+// picture saves a screenshot, if the flag asks for them.
+func (b tab) picture(name string) {
+	b.t.Helper()
+	if *shots == "" {
+		return
+	}
+	png, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+	must(b.t, err)
+	must(b.t, os.WriteFile(filepath.Join(*shots, name+".png"), png, 0o644))
 }
 
 // A look is one way of showing the page.

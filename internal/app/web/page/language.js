@@ -33,7 +33,10 @@ export const amount = (n, unit) => n.toLocaleString(locale, { style: "unit", uni
 export function fromProgram(text) {
   if (language === "en") return text;
   for (const [pattern, translation] of patterns) text = text.replace(pattern, translation);
-  return text.replace(/(\d[\d,]*) (year|day|hour|minute|second)s?\b/g, (_, n, unit) => amount(+n.replaceAll(",", ""), unit));
+  return text.replace(/(\d+(?:,\d{3})*) (year|day|hour|minute|second)s?\b|\d+(?:,\d{3})+/g, (whole, n = whole, unit) => {
+    const value = +n.replaceAll(",", ""); // in many languages a comma would begin a fraction
+    return unit ? amount(value, unit) : value.toLocaleString(locale);
+  });
 }
 
 // compile turns each %s of the program's texts into a group. The longest texts come first,
