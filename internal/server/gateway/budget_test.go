@@ -3,9 +3,9 @@ package gateway
 import (
 	"encoding/binary"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -14,7 +14,7 @@ import (
 // A prefix may spend far more than one sender. If the two shared buckets, a few clients of one
 // prefix would empty the bucket of some other client, whose only upload would then be dropped.
 func TestOtherPrefixesDoNotSpendAClientsBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := &Gateway{budget: newBudget()}
 		g.Net, _ = nt.Found()
 		var serial uint64
