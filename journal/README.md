@@ -119,6 +119,7 @@ translates them.
 | [bugs](bugs.md) | What the fault tests found, and what each would have cost |
 | [replanted-bugs](replanted-bugs.md) | After the test fixtures were merged, 89 bugs were planted again. 86 were caught, and the tests now catch the other three |
 | [flaky-tests](flaky-tests.md) | Go's race detector crashed in 40 fake-clock runs of 40; on one processor, in none |
+| [test-suite](test-suite.md) | A plain `go test` in about 4½ minutes on two cores, where it took 11; CI in lanes; the causes of three failures; and where each old CI step went |
 | [chance-failures](chance-failures.md) | Each random test's chance of a false failure. Two were above one in a million, at 6% and 0.02% |
 | [configuration-parser](configuration-parser.md) | A subset of TOML, read line by line. Refusing a hostile configuration takes 8 MB, where it took up to 596 |
 | [wycheproof](wycheproof.md) | Outside test vectors in every lane of the assembly. They found no defect, and caught 16 of 16 planted ones |
