@@ -292,6 +292,7 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 	}
 	step, known := c.history.find(r.Round)
 	if !r.Talked && !Confirmed(r.Outcome) && !(known && step.knock) {
+		c.history.forget(r.Round)
 		return events // only our own clock says that this round has passed
 	}
 	events.Knocked = c.countKnock(r, step, known)
@@ -319,7 +320,7 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 	if r.Talked || Confirmed(r.Outcome) {
 		s.Round = r.Round
 	} else {
-		c.history.cancelKnock(r.Round)
+		c.history.forget(r.Round)
 	}
 	if Confirmed(r.Outcome) {
 		c.Advance(r.Round)

@@ -155,6 +155,18 @@ func TestWrongClockErasesNothing(t *testing.T) {
 	w.run(2, w.drained)
 }
 
+// The rounds that a fast clock composed, and never sent, come again once it is set.
+func TestRoundsThatAWrongClockMissedAreNotLostLater(t *testing.T) {
+	w := met(t)
+	c := w.sides[0].saved.C
+	for round := w.round + 1; round <= w.round+40; round++ {
+		c.Compose(round)
+		c.HandleResult(exchange.Result{Round: round, Outcome: exchange.Missed})
+	}
+	w.sides[0].say("still here")
+	w.run(2, w.drained)
+}
+
 func TestLongAbsence(t *testing.T) {
 	w := met(t)
 	w.round += 3_000_000

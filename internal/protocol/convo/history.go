@@ -94,10 +94,14 @@ func (t *history) lastKnock() uint64 {
 	return t.knock
 }
 
-// cancelKnock forgets a knock that never left.
-func (t *history) cancelKnock(round uint64) {
+// forget removes a round for which no onion was built. If the clock was ahead, that round is
+// still to come, and must then be composed again.
+func (t *history) forget(round uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if s := &t.steps[round%uint64(len(t.steps))]; s.round == round {
+		*s = step{}
+	}
 	delete(t.pieces, round)
 	if t.knock == round {
 		t.knock = 0
