@@ -47,3 +47,10 @@ It gives each messenger its own clock, and plays the gateways' verdict on that c
 
 The first run of 10,000 histories passed. It had 36,036 clock jumps, 35,933 full disks, 26,805 restores of one file and 7,966 of a whole store. 299,056 messages arrived, and restores lost 8,442 that had been delivered.
 Of those, 4,977 were marked, 3,279 had already disappeared from their sender's store, and 186 were lost between two restored stores. The sender had a notice in every case.
+
+With cancelling and renewals added, six of the first 6,000 histories failed, from three defects that the first run had not shown:
+
+- **A contact was silent for as long as its clock had been ahead,** up to 64 rounds. A conversation composes each round only once, and remembered the future rounds that the wrong clock had asked for. It now forgets a round for which no onion was built.
+  The first run had waited such silences out. The new check for partners who have lost each other did not.
+- The notice about a partner's full disk hid the one about a day of silence.
+- When both stores had been restored, a sender could be told only of the other's restore, by a notice that claimed that every lost message was marked.

@@ -331,3 +331,26 @@ func TestASenderIsToldThatThePartnerStoresNothing(t *testing.T) {
 		}
 	})
 }
+
+// The partner's disk is full, and the partner then stays away.
+func TestADayOfSilenceOutranksAFullDisk(t *testing.T) {
+	withFixture(t, func(b fixture) {
+		alice, bob, toBob, toAlice := b.pair()
+		pages := bob.pagesOf(func() { check(bob.Rename(toAlice, "x")) })
+		bob.disk.set(func(at int64) error {
+			if slices.Contains(pages, at) {
+				return errDisk
+			}
+			return nil
+		})
+		must(alice.Send(toBob, "are you there?"))
+		b.until("the sender is told", func() bool { return alice.told(toBob, "disk may be full") })
+
+		bob.reopen()
+		alice.reopen()
+		time.Sleep(longSilence + time.Minute)
+		if !alice.told(toBob, "start a new conversation") {
+			b.Errorf("the sender is told %q", alice.sees(toBob).Problem)
+		}
+	})
+}

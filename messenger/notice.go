@@ -102,7 +102,8 @@ func (m *Messenger) explain(s *snapshot) string {
 		say("Their store seems to have been restored from a backup, or they are using a copy of it.")
 	}
 	if n.PartnerLost {
-		say("It may lack messages of yours that had been delivered. Those that you still have are marked as possibly missing. Send again what still matters.")
+		say("It may lack messages of yours that had been delivered. Those that you still have are marked as possibly missing. " +
+			"If this store has ever been restored too, others may be missing as well. Send again what still matters.")
 	}
 	if n.Restored != 0 && !here && !there {
 		say("Your store or theirs has been restored from a backup, or copied, so one of you may be missing messages. The conversation recovers by itself while you are both online.")

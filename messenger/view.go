@@ -246,7 +246,7 @@ func (c *contact) problem(s *snapshot) string {
 		return "The invitation ran out before you were both online. Remove this contact, and start again with a new invitation."
 	case unread >= maxUnread:
 		return "So much is unread that this conversation waits until you have looked at it."
-	case state == Active && s.Talk.Stalled():
+	case state == Active && s.Talk.Stalled() && !c.m.waitedLong(s):
 		return "When last heard, their messenger was running but was not storing what you send. Their disk may be full, or they may have too much unread. " +
 			"Your messages wait, and none is lost."
 	case state == Waiting && !s.Talk.Posted():
