@@ -18,25 +18,22 @@ const (
 	behind     = 100 * time.Millisecond
 	busyPrefix = 64
 
-	// budgetBuckets is so many that a gateway cannot read requests fast enough to empty them all.
-	budgetBuckets = 1 << 19
+	// budgetBuckets is so many that two busy accounts seldom use the same one.
+	budgetBuckets = 1 << 20
+	// ownerMask is the bits of a bucket that tell its account from others. The time loses 65 µs by it.
+	ownerMask = 1<<16 - 1
 )
 
-// A budget limits each sender, and each prefix. The two have separate arrays, because an
-// ordinary prefix's spending would empty the much smaller bucket of a sender that collided with it.
-type budget struct{ senders, prefixes *buckets }
-
-func newBudget() *budget { return &budget{senders: newBuckets(), prefixes: newBuckets()} }
-
-// A buckets is a fixed array of token buckets, indexed by a keyed hash. It takes no lock and
-// never grows. Senders whose hashes collide share a bucket, but nobody can aim at another's.
+// A budget is a fixed array of token buckets, indexed by a keyed hash of an account. It takes no
+// lock and never grows. An account that finds another's bucket replaces it with a full one. If they
+// shared it, one sender with many ports could empty the buckets of everyone else.
 //
 // Each bucket is one number, the time at which it will be full again. This is the generic
 // cell rate algorithm.
-type buckets struct {
+type budget struct {
 	seed    maphash.Seed
 	started time.Time
-	fullAt  []atomic.Int64 // in nanoseconds since started
+	fullAt  []atomic.Int64 // in nanoseconds since started, and the owner
 }
 
 // An account is what a request is charged to: either a prefix alone, or all the other fields.
@@ -52,19 +49,25 @@ type account struct {
 	round uint64
 }
 
-func newBuckets() *buckets {
-	return &buckets{seed: maphash.MakeSeed(), started: time.Now(), fullAt: make([]atomic.Int64, budgetBuckets)}
+func newBudget() *budget {
+	return &budget{seed: maphash.MakeSeed(), started: time.Now(), fullAt: make([]atomic.Int64, budgetBuckets)}
 }
 
 // take reports whether an account had a token. It gains one in each interval, and holds at most burst.
-func (b *buckets) take(a account, interval time.Duration, burst int) bool {
-	bucket := &b.fullAt[maphash.Comparable(b.seed, a)%budgetBuckets]
+func (b *budget) take(a account, interval time.Duration, burst int) bool {
+	hash := maphash.Comparable(b.seed, a)
+	bucket := &b.fullAt[hash%budgetBuckets]
+	owner := int64(hash / budgetBuckets & ownerMask)
+
 	now := time.Since(b.started)
-	fullAt := max(time.Duration(bucket.Load()), now) + interval
+	fullAt := now + interval
+	if stored := bucket.Load(); stored&ownerMask == owner {
+		fullAt = max(time.Duration(stored&^ownerMask), now) + interval
+	}
 	if fullAt-now > time.Duration(burst)*interval {
 		return false
 	}
-	bucket.Store(int64(fullAt)) // two goroutines may get the same token, which does no harm
+	bucket.Store(int64(fullAt)&^ownerMask | owner) // two goroutines may get the same token, which does no harm
 	return true
 }
 
@@ -74,13 +77,13 @@ func (g *Gateway) withinBudget(req *request, now time.Time, open uint64) bool {
 	if g.Net.Oldest(now) <= req.Round && req.Round <= open+2 {
 		sender.round = req.Round
 	}
-	if !g.budget.senders.take(sender, g.Net.RequestInterval(), requestBurst) {
+	if !g.budget.take(sender, g.Net.RequestInterval(), requestBurst) {
 		return false
 	}
 
 	// Honest clients share prefixes, so a busy one is ignored only when someone has to be.
 	// Without a flood, that is never an upload, or the claim of a client that has uploaded.
-	quiet := g.budget.prefixes.take(account{prefix: req.route.ticket.Prefix}, g.Net.Period/busyPrefix, busyPrefix)
+	quiet := g.budget.take(account{prefix: req.route.ticket.Prefix}, g.Net.Period/busyPrefix, busyPrefix)
 	if quiet || req.age < behind {
 		return true
 	}

@@ -38,3 +38,32 @@ func TestOtherPrefixesDoNotSpendAClientsBudget(t *testing.T) {
 		}
 	})
 }
+
+// One ticket gets a new account for each port and round. If accounts that collide shared their
+// tokens, it could keep any part of the array empty, and other clients would be ignored.
+func TestOneTicketDoesNotSpendAClientsBudget(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		g := &Gateway{budget: newBudget()}
+		g.Net, _ = nt.Found()
+		for port := range uint16(50_000) {
+			for range requestBurst {
+				req := request{Request: wire.Request{Kind: wire.ClaimRequest}}
+				req.route.peer.port = port
+				g.withinBudget(&req, time.Now(), 1)
+			}
+		}
+
+		const clients = 1000
+		dropped := 0
+		for k := range uint64(clients) {
+			req := request{Request: wire.Request{Kind: wire.UploadRequest}}
+			binary.BigEndian.PutUint64(req.route.ticket.Serial[:], 1+k)
+			if !g.withinBudget(&req, time.Now(), 1) {
+				dropped++
+			}
+		}
+		if dropped > 0 {
+			t.Errorf("%d of %d first uploads were dropped", dropped, clients)
+		}
+	})
+}
