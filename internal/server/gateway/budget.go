@@ -36,7 +36,7 @@ type budget struct {
 	fullAt  []atomic.Int64 // in nanoseconds since started, and the owner
 }
 
-// An account is what a request is charged to: either a prefix alone, or all the other fields.
+// An account is what a request is charged to: either a prefix alone, or the other fields.
 type account struct {
 	prefix ticket.Prefix
 
@@ -83,10 +83,13 @@ func (g *Gateway) withinBudget(req *request, now time.Time, open uint64) bool {
 
 	// Honest clients share prefixes, so a busy one is ignored only when someone has to be.
 	// Without a flood, that is never an upload, or the claim of a client that has uploaded.
+	// But their copies from all addresses then share one bucket.
 	quiet := g.budget.take(account{prefix: req.route.ticket.Prefix}, g.Net.Period/busyPrefix, busyPrefix)
 	if quiet || req.age < behind {
 		return true
 	}
 	participates := req.Kind == wire.ClaimRequest && classOf(&req.route.ticket, req.Round) == participant
-	return (req.Kind == wire.UploadRequest || participates) && g.flooded.Load() != req.Round
+	spared := (req.Kind == wire.UploadRequest || participates) && g.flooded.Load() != req.Round
+	sender.from = peer{}
+	return spared && g.budget.take(sender, g.Net.RequestInterval(), requestBurst)
 }

@@ -255,3 +255,29 @@ func TestAStuckPrefetchIsNotWaitedFor(t *testing.T) {
 		}
 	})
 }
+
+// fromPorts sends copies of a datagram, each from another port of one address.
+func (s *server) fromPorts(ports int, d gateway.Datagram) {
+	for port := range ports {
+		d.Peer = netip.AddrPortFrom(d.Peer.Addr(), uint16(1+port))
+		s.in <- d
+	}
+}
+
+// Each port has a budget of its own, and a gateway spares the uploads of a busy prefix.
+func TestAReplayFromManyPortsIsShedWhenTheGatewayIsBehind(t *testing.T) {
+	const ports = 5000
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		attacker, u := s.newClient(0), upload(1)
+		attacker.ask(s, u)
+
+		s.fromPorts(ports, gateway.Datagram{Peer: addressOf(9), Data: attacker.seal(s, u), Age: time.Second})
+		time.Sleep(time.Second)
+		s.outMu.Lock()
+		defer s.outMu.Unlock()
+		if len(s.out) > 100 {
+			f.Errorf("%d of %d replays were answered", len(s.out), ports)
+		}
+	})
+}
