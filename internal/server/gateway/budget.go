@@ -13,8 +13,8 @@ const (
 	// requestBurst is how many times a client may send one request before it has to slow down.
 	requestBurst = 4
 
-	// A gateway is behind when requests wait this long to be read. It then ignores each
-	// prefix that sends more than busyPrefix requests in a period.
+	// A prefix is busy if it sends more than busyPrefix requests in a period. A gateway is behind
+	// when requests wait this long to be read, and it then ignores busy prefixes.
 	behind     = 100 * time.Millisecond
 	busyPrefix = 64
 
@@ -84,11 +84,11 @@ func (g *Gateway) withinBudget(req *request, now time.Time, open uint64) bool {
 	// Honest clients share prefixes, so a busy one is ignored only when someone has to be.
 	// Without a flood, that is never an upload, or the claim of a client that has uploaded.
 	// But their copies from all addresses then share one bucket.
-	quiet := g.budget.take(account{prefix: req.route.ticket.Prefix}, g.Net.Period/busyPrefix, busyPrefix)
-	if quiet || req.age < behind {
+	req.busy = !g.budget.take(account{prefix: req.route.ticket.Prefix}, g.Net.Period/busyPrefix, busyPrefix)
+	if !req.busy || req.age < behind {
 		return true
 	}
-	participates := req.Kind == wire.ClaimRequest && classOf(&req.route.ticket, req.Round) == participant
+	participates := req.Kind == wire.ClaimRequest && classOf(req) == participant
 	spared := (req.Kind == wire.UploadRequest || participates) && g.flooded.Load() != req.Round
 	sender.from = peer{}
 	return spared && g.budget.take(sender, g.Net.RequestInterval(), requestBurst)

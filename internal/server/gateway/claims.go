@@ -22,6 +22,7 @@ const (
 // claimLimits holds, for each class, the most claims that wait and the most in one batch.
 var claimLimits = [classes]struct{ waiting, batch int }{
 	participant: {waiting: 1 << 16, batch: 1 << 14},
+	sparse:      {waiting: 1 << 13, batch: 1 << 9},
 	other:       {waiting: 1 << 13, batch: 1 << 9},
 }
 
@@ -98,7 +99,7 @@ func (q *claimQueue) take(c class) (round uint64, rows []row) {
 // handleClaim takes a claim for a round that is open, or whose replies are still kept.
 func (g *Gateway) handleClaim(out *outbox, req *request, open uint64) {
 	claim := row{route: req.route, id: req.ID}
-	c := classOf(&req.route.ticket, req.Round)
+	c := classOf(req)
 	a, ended := g.round(req.Round).await(&claim, c)
 	if ended {
 		g.claims.add(req.Round, &claim, c)

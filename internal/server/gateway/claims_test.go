@@ -281,3 +281,36 @@ func TestAReplayFromManyPortsIsShedWhenTheGatewayIsBehind(t *testing.T) {
 		}
 	})
 }
+
+// A client that has reconnected or restarted has a new ticket, which shows no accepted upload.
+// One stranger fills what it can of the round's table, and then of the queue of lookups.
+func TestOneAddressCrowdsOutNoClaimWithANewTicket(t *testing.T) {
+	withFixture(t, 2, 1000, func(f *fixture) {
+		f.override = func(route string, _ uint64) ([]byte, bool) {
+			if route == "lookup" {
+				time.Sleep(100 * time.Millisecond)
+			}
+			return nil, false
+		}
+		first, second := f.start(0), f.start(1)
+		u := upload(1)
+		first.newClient(0).ask(first, u)
+		attacker := second.newClient(9)
+		flood := gateway.Datagram{Peer: attacker.address, Data: attacker.seal(second, claimOf(upload(1)))}
+
+		second.fromPorts(3000, flood)
+		time.Sleep(time.Second)
+		waiting := second.newClient(1)
+		waiting.ask(second, claimOf(u))
+		f.sleepUntil(1, commitTime+time.Second)
+		if f.replies(waiting.receive(second), u) != 1 {
+			f.Error("a claim before the commit got no outcome")
+		}
+
+		late := second.newClient(2)
+		second.fromPorts(10_000, flood)
+		if f.replies(late.ask(second, claimOf(u)), u) != 1 {
+			f.Error("a claim after the commit got no outcome")
+		}
+	})
+}

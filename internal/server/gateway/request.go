@@ -25,6 +25,8 @@ type request struct {
 	// established says that this is the round's first upload on a TLS connection that was
 	// open before the round.
 	established bool
+	// busy says that the ticket's prefix is over its budget.
+	busy bool
 }
 
 // openRequest authenticates a sealed request, and decrypts it in place.

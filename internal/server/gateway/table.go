@@ -45,23 +45,29 @@ const (
 	accepted                  // synced on two machines
 )
 
-// A class says which limited space a claim competes for. Anyone can invent claims, but
-// few in a flood can show that they had an upload accepted.
+// A class says which limited space a claim competes for. Anyone can invent claims, but few in
+// a flood can show that they had an upload accepted, and few addresses make only busy prefixes.
 type class int
 
 const (
 	participant class = iota // the ticket had an upload accepted in or next to the claimed round
+	sparse                   // its prefix is not busy; most clients that have just reconnected are here
 	other                    // any other claim, and any further one with the same serial
 	classes
 )
 
 // classOf allows a round either way, because a hedged Claim shows the previous round's
 // ticket, and a slow client may already have the next one's.
-func classOf(t *ticket.Contents, round uint64) class {
-	if t.Accepted != 0 && t.Accepted+1 >= round && t.Accepted <= round+1 {
+func classOf(req *request) class {
+	accepted := req.route.ticket.Accepted
+	switch {
+	case accepted != 0 && accepted+1 >= req.Round && accepted <= req.Round+1:
 		return participant
+	case !req.busy:
+		return sparse
+	default:
+		return other
 	}
-	return other
 }
 
 // newTable has room for a hedged Claim from everyone whom a flooded gateway admits.
@@ -69,7 +75,7 @@ func newTable(share int) *table {
 	return &table{
 		first: map[ticket.Serial]int32{},
 		later: map[rowKey]int32{},
-		room:  [classes]int{participant: 3 * share, other: share + 1024},
+		room:  [classes]int{participant: 3 * share, sparse: share + 1024, other: share + 1024},
 	}
 }
 
