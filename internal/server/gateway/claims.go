@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -72,8 +74,9 @@ func (q *claimQueue) add(round uint64, r *row, c class) {
 	}
 }
 
-// take removes a batch of one class: the oldest claim, and others for the same round.
-func (q *claimQueue) take(c class) (round uint64, rows []row) {
+// take removes a batch of one class, for one round. That is the latest round that is claimed,
+// or else the round of the claim that has waited longest.
+func (q *claimQueue) take(c class, latest bool) (round uint64, rows []row) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.waiting[c]) == 0 {
@@ -81,6 +84,9 @@ func (q *claimQueue) take(c class) (round uint64, rows []row) {
 	}
 
 	round = q.waiting[c][0].round
+	if latest {
+		round = slices.MaxFunc(q.waiting[c], func(a, b lateClaim) int { return cmp.Compare(a.round, b.round) }).round
+	}
 	rest := q.waiting[c][:0]
 	for _, claim := range q.waiting[c] {
 		if claim.round != round || len(rows) == claimLimits[c].batch {
@@ -127,12 +133,13 @@ func (r *round) await(claim *row, c class) (a answer, ended bool) {
 	return answer{waiting: true}, false
 }
 
-// answerClaims takes the classes in turn, until the gateway stops.
+// answerClaims takes the classes in turn, until the gateway stops. Every other pass is for the
+// latest round. Otherwise one invented claim for each kept round would put 24 batches before it.
 func (g *Gateway) answerClaims() {
-	for g.ctx.Err() == nil {
+	for latest := true; g.ctx.Err() == nil; latest = !latest {
 		answered := 0
 		for c := range classes {
-			answered += g.answerBatch(g.claims.take(c))
+			answered += g.answerBatch(g.claims.take(c, latest))
 		}
 		if answered > 0 {
 			continue

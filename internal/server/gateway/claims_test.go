@@ -314,3 +314,32 @@ func TestOneAddressCrowdsOutNoClaimWithANewTicket(t *testing.T) {
 		}
 	})
 }
+
+// A batch is for one round. A stranger keeps a claim waiting for each kept round, which takes
+// 50 datagrams a second. A TLS client would give up its connection after 750 ms.
+func TestClaimsForOldRoundsDoNotDelayTheLatest(t *testing.T) {
+	const last = netconf.Retention
+	withFixture(t, 1, 1000, func(f *fixture) {
+		f.override = func(route string, _ uint64) ([]byte, bool) {
+			if route == "lookup" {
+				time.Sleep(50 * time.Millisecond)
+			}
+			return nil, false
+		}
+		s := f.start(0)
+		f.sleepUntil(last, -period/2)
+		u := upload(last)
+		s.newClient(0).ask(s, u)
+		attacker, victim := s.newClient(1), s.newClient(2)
+		f.sleepUntil(last, commitTime+time.Second)
+
+		for round := uint64(1); round < last; round++ {
+			attacker.send(s, claimOf(upload(round)))
+		}
+		victim.send(s, claimOf(u))
+		time.Sleep(400 * time.Millisecond)
+		if f.replies(victim.receive(s), u) != 1 {
+			f.Error("the claim waited for all the older rounds")
+		}
+	})
+}
