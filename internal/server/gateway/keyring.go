@@ -85,14 +85,16 @@ func (r *keyring) update(listed []record.TicketKey, revoked int64, open uint64) 
 }
 
 // replacedIn computes ticketKey.replacedIn. A later key can tell of a revocation that has
-// not reached this gateway. An earlier one cannot, since revocations expire.
+// not reached this gateway. An earlier one cannot, since revocations expire. But it can be the
+// replacement, because a stolen replica may list a new key until this gateway hears that it is revoked.
 func replacedIn(key *ticketKey, all []ticketKey, revoked int64, open uint64) uint64 {
 	stolen := key.revoked < revoked
 	round := open
-	for _, later := range all {
-		if later.round >= key.round && later.revoked > key.revoked {
+	for _, other := range all {
+		followsRevocation := key.revoked < revoked && other.revoked >= revoked
+		if followsRevocation || (other.round >= key.round && other.revoked > key.revoked) {
 			stolen = true
-			round = min(round, later.round)
+			round = min(round, other.round)
 		}
 	}
 	if !stolen {

@@ -146,3 +146,29 @@ func TestARestartAfterALongStallDoesNotReviveALapsedTicket(t *testing.T) {
 		}
 	})
 }
+
+// The replicas make the new key just before a round ends. A stolen replica plants its own in the
+// next round, before this gateway has heard of the revocation.
+func TestAKeyThatIsPlantedAfterItsReplacementLosesItsGrace(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		f.sleepUntil(1, time.Second)
+		planted := record.TicketKey{ID: ticket.KeyID{9}, Secret: [32]byte{9}, Round: 2}
+		f.change(func() { f.keys = append(f.keys, planted) })
+		time.Sleep(3 * time.Second)
+
+		f.change(func() { f.keys = f.keys[:1] })
+		if err := f.net.Revoke(f.founders.Authorities[0].Revoke(f.founders.Authorities[1].Cert, time.Now())); err != nil {
+			f.Fatal(err)
+		}
+		replacement := record.TicketKey{ID: ticket.KeyID{2}, Secret: [32]byte{2}, Round: 1, Revoked: f.net.LastRevocation(1)}
+		f.change(func() { f.keys = append(f.keys, replacement) })
+
+		f.sleepUntil(8, -period/2)
+		thief := s.newClient(1)
+		thief.ticket = forge(planted)
+		if got := thief.ask(s, upload(8)); len(all[wire.Accepted](got)) > 0 {
+			f.Error("a ticket under the planted key still uploads")
+		}
+	})
+}
