@@ -79,15 +79,23 @@ type group struct {
 	early   *relay.Prefetched
 }
 
-// groups divides the rows from a given one on. A datagram client that only claimed here has
-// nearly always had its outcome from another gateway, so it can wait.
-func (t *table) groups(from int) []*group {
+// groups divides a table's rows from a given one on. A datagram client that only claimed here has
+// nearly always had its outcome from another gateway, so it can wait. So can all but one row of
+// each open connection: a client needs no more, and one stranger could fill the table with them.
+func (g *Gateway) groups(t *table, from int) []*group {
 	first := &group{urgency: urgent}
 	hedged := &group{urgency: background}
+	served := map[uint64]bool{} // connections
 	for k := from; k < len(t.rows); k++ {
-		to := first
-		if !t.rows[k].uploaded && t.rows[k].route.peer.stream == 0 {
-			to = hedged
+		isUrgent := t.rows[k].uploaded
+		if stream := t.rows[k].route.peer.stream; stream != 0 {
+			isUrgent = !served[stream] && g.stream(stream) != nil
+			served[stream] = true
+		}
+
+		to := hedged
+		if isUrgent {
+			to = first
 		}
 		to.rows = append(to.rows, int32(k))
 		to.ids = append(to.ids, t.rows[k].id)
@@ -149,7 +157,7 @@ func (r *round) closeIntake(untilEnd, ctx context.Context) []*group {
 	}
 
 	r.mu.Lock()
-	groups := r.table.groups(0)
+	groups := g.groups(r.table, 0)
 	r.mu.Unlock()
 	for _, group := range groups {
 		group.early = g.Relay.Prefetch(ctx, r.number, group.ids)
@@ -172,7 +180,7 @@ func (r *round) answerTable(ctx context.Context, prefetched []*group) {
 		covered += len(group.rows)
 	}
 	var sending sync.WaitGroup
-	for _, group := range append(prefetched, t.groups(covered)...) {
+	for _, group := range append(prefetched, g.groups(t, covered)...) {
 		if len(group.rows) == 0 {
 			continue
 		}

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"sync"
 	"testing"
@@ -184,6 +185,39 @@ func TestAReceiptGoesOnlyWhereTheOnionCameFrom(t *testing.T) {
 		}
 		if len(all[wire.Accepted](c.receive(s))) != 1 {
 			f.Error("the upload got no receipt")
+		}
+	})
+}
+
+// A connection can show another ticket in each frame. Twenty of them claim under sixty serials
+// each, and before the honest client uploads. The pace of TLS is set for one outcome a connection.
+func TestConnectionsWithManyTicketsDelayNoOutcome(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0, func(cfg *gateway.Config) { cfg.Writes = 100 })
+		tickets := s.newClients(60, 9, 1)
+		invented := claimOf(upload(1))
+		for range 20 {
+			conn := s.connectFrom(9)
+			f.tasks.Go(func() { io.Copy(io.Discard, conn.in) })
+			for _, c := range tickets {
+				conn.ticket = c.ticket
+				conn.request(invented)
+			}
+		}
+		time.Sleep(time.Second)
+
+		var honest []*connection
+		var uploads []wire.Upload
+		for k := range 10 {
+			uploads = append(uploads, upload(1))
+			honest = append(honest, s.connect(uploads[k]))
+			listen(honest[k], time.Second)
+		}
+		f.sleepUntil(1, commitTime+time.Second)
+		for k, conn := range honest {
+			if f.replies(listen(conn, time.Millisecond), uploads[k]) != 1 {
+				f.Fatal("an outcome has not come a second after the commit")
+			}
 		}
 	})
 }
