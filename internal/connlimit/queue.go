@@ -17,12 +17,12 @@ import (
 // sources, so a flood slows down and displaces its own connections first:
 //
 //   - When the slots are full, the source that holds the most loses the connection that
-//     has made no progress for longest.
+//     has made no progress for longest. Protected connections are counted apart, and are
+//     spared while they hold at most three quarters of the slots.
 //   - Turns go to the sources in rotation, and within a source to its oldest connection.
 //
 // A source is a remote address, or a group of addresses that the caller has numbered.
-// Choosing whom to close scans every slot that is not protected, which takes about 0.1 ms
-// for 20,000.
+// Choosing whom to close scans every slot, which takes about 0.1 ms for 20,000.
 type Queue struct {
 	slots int
 
@@ -30,15 +30,16 @@ type Queue struct {
 	freeTurns int
 	pending   []*Pending // oldest first
 	waiting   []*Pending // those that wait for a turn
-	protected int        // slots whose connections are never displaced
+	protected int        // how many of pending are
 	sources   map[sourceKey]*source
 	clock     uint64 // counts arrivals and turns, to put them in order
 }
 
 // A sourceKey has either an address or a group.
 type sourceKey struct {
-	address netip.Addr
-	group   uint64
+	address   netip.Addr
+	group     uint64
+	protected bool
 }
 
 type source struct {
@@ -68,15 +69,14 @@ func Source(hostPort string) netip.Addr {
 // A Pending is a connection that holds a slot until it is released or closed.
 type Pending struct {
 	net.Conn
-	queue  *Queue
-	source *source
+	queue *Queue
 
 	// The queue's lock guards the rest.
-	progress  time.Time // its arrival or its latest turn
-	waiter    chan bool // not nil while it waits; receives whether it got a turn
-	left      bool
-	arrival   uint64
-	protected bool
+	source   *source
+	progress time.Time // its arrival or its latest turn
+	waiter   chan bool // not nil while it waits; receives whether it got a turn
+	left     bool
+	arrival  uint64
 }
 
 // Add gives raw a slot, and closes another connection if there was none free.
@@ -101,7 +101,7 @@ func (q *Queue) Backlogged(group uint64) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 
-	if len(q.pending)+q.protected < q.slots {
+	if len(q.pending) < q.slots {
 		return false
 	}
 	victim := q.victim()
@@ -114,17 +114,12 @@ func (q *Queue) Backlogged(group uint64) bool {
 func (q *Queue) add(raw net.Conn, key sourceKey) *Pending {
 	q.mu.Lock()
 	q.clock++
-	from := q.sources[key]
-	if from == nil {
-		from = &source{key: key, lastTurn: q.clock}
-		q.sources[key] = from
-	}
-	from.slots++
-	p := &Pending{Conn: raw, queue: q, source: from, progress: time.Now(), arrival: q.clock}
+	p := &Pending{Conn: raw, queue: q, progress: time.Now(), arrival: q.clock}
+	q.join(p, key)
 	q.pending = append(q.pending, p)
 
 	var evicted *Pending
-	if len(q.pending)+q.protected > q.slots {
+	if len(q.pending) > q.slots {
 		evicted = q.victim()
 		q.remove(evicted)
 	}
@@ -136,26 +131,59 @@ func (q *Queue) add(raw net.Conn, key sourceKey) *Pending {
 	return p
 }
 
-func (q *Queue) victim() *Pending {
-	victim := q.pending[0]
-	for _, p := range q.pending[1:] {
-		excess := p.source.slots - victim.source.slots
-		if excess > 0 || (excess == 0 && p.progress.Before(victim.progress)) {
+// join counts a connection under a source, and leave reverses that.
+func (q *Queue) join(p *Pending, key sourceKey) {
+	if q.sources[key] == nil {
+		q.sources[key] = &source{key: key, lastTurn: q.clock}
+	}
+	p.source = q.sources[key]
+	p.source.slots++
+	if key.protected {
+		q.protected++
+	}
+}
+
+func (q *Queue) leave(p *Pending) {
+	p.source.slots--
+	if p.source.slots == 0 {
+		delete(q.sources, p.source.key)
+	}
+	if p.source.key.protected {
+		q.protected--
+	}
+}
+
+// victim chooses whom a full queue closes.
+func (q *Queue) victim() (victim *Pending) {
+	spare := q.protected <= q.slots*3/4
+	for _, p := range q.pending {
+		if !(spare && p.source.key.protected) && (victim == nil || p.goesBefore(victim)) {
 			victim = p
 		}
 	}
 	return victim
 }
 
+// goesBefore takes a source's protected connections newest first. A flood can always make more
+// progress than the clients that share its prefix, but it cannot have come before them.
+func (p *Pending) goesBefore(other *Pending) bool {
+	switch {
+	case p.source.slots != other.source.slots:
+		return p.source.slots > other.source.slots
+	case p.source.key.protected != other.source.key.protected:
+		return other.source.key.protected
+	case p.source.key.protected:
+		return p.arrival > other.arrival
+	default:
+		return p.progress.Before(other.progress)
+	}
+}
+
 func (q *Queue) remove(p *Pending) {
 	p.left = true
 	i := slices.Index(q.pending, p)
 	q.pending = slices.Delete(q.pending, i, i+1)
-
-	p.source.slots--
-	if p.source.slots == 0 {
-		delete(q.sources, p.source.key)
-	}
+	q.leave(p)
 
 	if p.waiter != nil {
 		q.wake(p, false)
@@ -170,19 +198,18 @@ func (q *Queue) wake(p *Pending, granted bool) {
 	p.waiter = nil
 }
 
-// Protect keeps a connection that has proved useful from being displaced. A quarter of the
-// slots are never protected, so that whoever fills the others cannot keep newcomers out. If
-// only those are left, the call counts as progress.
+// Protect keeps a connection that has proved useful from being displaced by those that have not.
+// Protected connections are sure of only three quarters of the slots, and share those fairly
+// between sources. So whoever fills them first can keep neither newcomers nor other clients out.
 func (p *Pending) Protect() {
 	q := p.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
 
-	p.progress = time.Now()
-	if !p.left && q.protected < q.slots*3/4 {
-		q.remove(p)
-		p.protected = true
-		q.protected++
+	if key := p.source.key; !p.left && !key.protected {
+		q.leave(p)
+		key.protected = true
+		q.join(p, key)
 	}
 }
 
@@ -192,11 +219,6 @@ func (p *Pending) release() bool {
 	p.queue.mu.Lock()
 	defer p.queue.mu.Unlock()
 
-	if p.protected {
-		p.protected = false
-		p.queue.protected--
-		return true
-	}
 	if p.left {
 		return false
 	}

@@ -155,3 +155,33 @@ func TestOneAddressDelaysAHandshakeByOneTurn(t *testing.T) {
 		}
 	})
 }
+
+// One address uploads on every slot first, as it could after a restart. Then come as many
+// clients as the gateway has room for, each from another prefix.
+func TestOneAddressCannotKeepTheProtectedSlots(t *testing.T) {
+	withFixture(t, 1, 10_000, func(f *fixture) {
+		s := f.start(0)
+		for range 100 {
+			c := s.connect(upload(1))
+			f.tasks.Go(func() { io.Copy(io.Discard, c.in) })
+			synctest.Wait()
+		}
+
+		var clients []*connection
+		for k := range 70 {
+			c := s.connectFrom(1 + k)
+			c.request(upload(1))
+			listen(c, 50*time.Millisecond)
+			clients = append(clients, c)
+		}
+		connected := 0
+		for _, c := range clients {
+			listen(c, time.Millisecond)
+			c.request(wire.Poll{})
+			connected += min(1, len(all[wire.Ticket](listen(c, 50*time.Millisecond))))
+		}
+		if connected != len(clients) {
+			f.Errorf("%d of %d clients kept their connections", connected, len(clients))
+		}
+	})
+}
