@@ -118,3 +118,22 @@ func TestAGroupIsBackloggedUntilAConnectionStalls(t *testing.T) {
 		}
 	})
 }
+
+// A client can provoke a HelloRetryRequest, and send its second hello with the first.
+func TestAHelloThatWasReadAheadTakesATurn(t *testing.T) {
+	q := NewQueue(1, 1)
+	near, pending := arrive(q, "192.0.2.1")
+	defer near.Close()
+	go func() {
+		near.Write([]byte("12"))
+		io.Copy(io.Discard, near)
+	}()
+
+	c := &scheduledConn{Conn: pending.Conn, pending: pending}
+	c.Read(make([]byte, 1))
+	c.Write([]byte("retry"))
+	c.Read(make([]byte, 1))
+	if q.freeTurns != 0 {
+		t.Error("the second hello was returned without a turn")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -212,6 +213,55 @@ func TestAnEntrantCannotChangeItsOnion(t *testing.T) {
 		f.sleepUntil(1, commitTime+time.Second)
 		if (crowd{c: u}).replied(s) != 1 {
 			f.Error("the first onion did not stand")
+		}
+	})
+}
+
+// The gateway restarts, forgets the flood's uploads, and is sent them again.
+func TestARestartWithinARoundDisplacesNobody(t *testing.T) {
+	const capacity = 64
+	withFixture(t, 1, capacity, func(f *fixture) {
+		s := f.start(0)
+		honest, flood := s.newClients(28, 0, 28), s.newClients(5*capacity, 100, 4)
+		uploadAll(s, 1, flood)
+		time.Sleep(time.Second)
+		s.kill()
+		time.Sleep(time.Second)
+
+		s = f.start(0)
+		uploadAll(s, 1, flood)
+		uploads := uploadAll(s, 1, honest)
+		f.sleepUntil(1, commitTime+time.Second)
+		if in := uploads.replied(s); in != len(honest) {
+			f.Errorf("the round has %d of %d honest clients", in, len(honest))
+		}
+	})
+}
+
+// For three rounds intake never opens, and every upload is left unconfirmed.
+func TestAStallDoesNotFillTheGateway(t *testing.T) {
+	const capacity = 80
+	withFixture(t, 1, capacity, func(f *fixture) {
+		f.override = func(route string, round uint64) ([]byte, bool) {
+			if route == "outcome" && round <= 3 && time.Now().After(f.net.Deadline(round)) {
+				return record.Outcome.Encode(record.Ended{}), true
+			}
+			return nil, round <= 3 && (route == "intake" || route == "outcome")
+		}
+		s := f.start(0)
+		established := s.newClients(capacity/2, 0, 1)
+		for round := uint64(1); round <= 3; round++ {
+			f.sleepUntil(round, -period/2)
+			uploadAll(s, round, established)
+		}
+
+		f.sleepUntil(4, -period/2)
+		for _, c := range append(established, s.newClients(capacity/2, 1, 1)...) {
+			c.send(s, upload(4))
+		}
+		time.Sleep(time.Second)
+		if in := f.inRound(4); in != capacity {
+			f.Errorf("after a stall, %d of %d uploads were admitted at once", in, capacity)
 		}
 	})
 }

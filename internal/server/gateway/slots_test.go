@@ -185,3 +185,39 @@ func TestOneAddressCannotKeepTheProtectedSlots(t *testing.T) {
 		}
 	})
 }
+
+// Clients hold three quarters of the slots, all from one prefix. Idle connections come from there,
+// and from many others.
+func TestIdlePeersDisplaceNoClientOfACrowdedPrefix(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		var clients []*connection
+		for range 75 {
+			clients = append(clients, s.connect(upload(1)))
+		}
+		time.Sleep(time.Second)
+		for k := range 600 {
+			s.connectFrom(k % 2 * k)
+		}
+
+		for k, c := range clients {
+			if len(all[wire.Accepted](listen(c, time.Millisecond))) != 1 {
+				f.Fatalf("client %d lost its connection", k)
+			}
+		}
+	})
+}
+
+func TestAGatewayThatStopsWaitsForNoHandshake(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.withSlowHandshakes(1, 0, func(string) {})
+		silent := s.dial(0)
+		synctest.Wait()
+		s.kill()
+
+		silent.SetReadDeadline(time.Now().Add(time.Millisecond))
+		if _, err := silent.Read(make([]byte, 1)); err != io.EOF {
+			f.Errorf("reading from the connection gave %v", err)
+		}
+	})
+}

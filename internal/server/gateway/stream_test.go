@@ -221,3 +221,72 @@ func TestConnectionsWithManyTicketsDelayNoOutcome(t *testing.T) {
 		}
 	})
 }
+
+func TestARequestMayArriveAByteAtATime(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		conn := s.connect()
+		listen(conn, time.Millisecond)
+		for _, b := range wire.Append(nil, wire.Sealed(conn.sealPadded(s, upload(1), 0))) {
+			conn.Write([]byte{b})
+			time.Sleep(10 * time.Millisecond)
+		}
+		if got := listen(conn, time.Second); len(all[wire.Accepted](got)) != 1 {
+			f.Errorf("the upload got %v", got)
+		}
+	})
+}
+
+// The reason comes after the answers to the requests before it.
+func TestAForgedRequestEndsItsConnection(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		conn := f.start(0).connect(wire.Poll{})
+		time.Sleep(time.Second)
+		conn.ticket.Key[0]++
+		conn.request(upload(1))
+
+		start := time.Now()
+		got := listen(conn, period)
+		if len(all[wire.Ticket](got)) != 2 || refusal(got[len(got)-1:]) != wire.Malformed || time.Since(start) > time.Second {
+			f.Errorf("it got %v, and was closed after %v", got, time.Since(start))
+		}
+	})
+}
+
+// Receipts and outcomes come from a goroutine for each shard.
+func TestConcurrentResponsesStayWhole(t *testing.T) {
+	const uploads = 60
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		conn := s.connect()
+		for _, c := range s.newClients(uploads, 0, 1) {
+			conn.ticket = c.ticket
+			conn.request(upload(1))
+		}
+		got := listen(conn, period+commitTime+time.Second)
+		if len(all[wire.Accepted](got)) != uploads || len(all[wire.Outcome](got)) != uploads {
+			f.Errorf("%d receipts and %d outcomes came", len(all[wire.Accepted](got)), len(all[wire.Outcome](got)))
+		}
+	})
+}
+
+func TestOnlyAClientThatStopsReadingIsClosed(t *testing.T) {
+	const polls = 4
+	for pause, want := range map[time.Duration]int{9 * time.Second: polls, 11 * time.Second: 0} {
+		withFixture(t, 1, 1000, func(f *fixture) {
+			conn := f.start(0).connect(slices.Repeat([]wire.Frame{wire.Poll{}}, polls)...)
+			conn.in.Discard(conn.in.Buffered()) // the rest of the greeting
+			answers := 0
+			for answers < polls {
+				time.Sleep(pause)
+				if _, err := wire.Read(conn.in); err != nil {
+					break
+				}
+				answers++
+			}
+			if answers != want {
+				f.Errorf("a client that reads every %v got %d answers", pause, answers)
+			}
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -97,6 +98,21 @@ func TestAgeIsALowerBound(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		if age := c.Age(); age < 50*time.Millisecond || age > time.Since(sent) {
 			t.Errorf("input that came %v ago has an age of %v", time.Since(sent), age)
+		}
+	})
+}
+
+// Batch copies the descriptor, and the garbage collector would never close that copy.
+func TestCloseLeavesNoDescriptor(t *testing.T) {
+	eachMode(t, func(t *testing.T, c Conn, _ net.Conn) {
+		var socket string
+		c.(*conn).control(func(fd int) { socket = nt.Must(os.Readlink("/proc/self/fd/" + strconv.Itoa(fd))) })
+		c.Close()
+
+		for _, entry := range nt.Must(os.ReadDir("/proc/self/fd")) {
+			if target, _ := os.Readlink("/proc/self/fd/" + entry.Name()); target == socket {
+				t.Errorf("descriptor %s is still open", entry.Name())
+			}
 		}
 	})
 }
