@@ -1,5 +1,7 @@
 # Admission
 
+*Later:* reserved places were a mistake, and [a fair draw](fair-draw.md) replaced them.
+
 Built in fc8e2a2. The options that lost were only reasoned about.
 
 ## The problem

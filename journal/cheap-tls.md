@@ -1,5 +1,7 @@
 # A cheaper TLS path
 
+*Later:* the event loop let one address stall every client. [Goroutines that wake together](gateway-cpu.md) replaced it.
+
 **The problem.** In earlier measurements of the whole gateway, a TLS client cost about 250 µs of CPU time per round and 36 KB. Each
 connection had a reading goroutine, and each write started another. Clients behind Tor or a firewall that blocks UDP stay on TLS, so the
 goal was to halve both figures. The cost went unnoticed at first because the one-machine benchmark bypassed the connections.

@@ -113,3 +113,9 @@ vote that must be synced. A longer election timeout would slow every failover, s
 - A replica gets a new address only with an empty folder, so one at a time ([certificates](certificates.md)).
 - These tests do not cut power, so they do not test the syncs; torn tails are written by hand, and the full
   disk is a file size limit. They pause processes but cut no links.
+
+## A heartbeat from before the admission
+
+An audit on busy cores saw two replicas with old or empty disks crash as they rejoined: "tocommit(120) is out of range". Admission starts a new term so that no leader remembers what the replica had.
+We had assumed that this was enough. But a heartbeat from the old term can still be on its way, and a replica that has forgotten its term accepts it. With a longer but different log, it could have committed wrong entries.
+An admitted replica now enters the new term before it hears from any peer (5dee417). Filtering messages by term would have needed more of etcd's private fields. `TestAHeartbeatFromBeforeTheAdmissionIsIgnored` delivers such a heartbeat, and on the earlier code the replica never rejoins.

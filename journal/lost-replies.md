@@ -1,5 +1,7 @@
 # Lost replies, and NATs
 
+*Later:* [a second gateway](gateway-second-pass.md) now sends the second copy.
+
 ## The problem
 
 A client does not know when its round commits, so it cannot tell a lost Outcome from a slow round. With 1% loss, the way in which a lost Outcome is recovered

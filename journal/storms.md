@@ -1,5 +1,7 @@
 # Everyone at the door at once
 
+*Later:* gateways now accept at once, and give handshakes their turns fairly among address prefixes, so that one address cannot fill the queue. A connection that has closed still takes no turn.
+
 **Problem.** With 8 and 10 machines of 4 cores for 2,000,000 clients, the gateways drowned in connection attempts (full-size.md).
 
 **Set-up.** The ratio of the 8 machines, on one core: four real gateways (`GOMAXPROCS=4`) with the rest of position 1, 62,000 real couriers
