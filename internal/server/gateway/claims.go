@@ -106,17 +106,22 @@ func (q *claimQueue) take(c class, latest bool) (round uint64, rows []row) {
 func (g *Gateway) handleClaim(out *outbox, req *request, open uint64) {
 	claim := row{route: req.route, id: req.ID}
 	c := classOf(req)
-	a, ended := g.round(req.Round).await(&claim, c)
-	if ended {
+	a, lookUp := g.round(req.Round).await(&claim, c)
+	if lookUp {
 		g.claims.add(req.Round, &claim, c)
 	}
 	g.sendAnswer(out, req, a, open)
 }
 
-// await gives a claim a row in the round's table, unless the round has ended.
-func (r *round) await(claim *row, c class) (a answer, ended bool) {
+// await gives a claim a row in the round's table, or else says whether it must be looked up.
+func (r *round) await(claim *row, c class) (a answer, lookUp bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.answering != nil {
+		// In a slow round everybody claims. Answering twice would delay those who have had nothing.
+		_, due := r.answering.find(&claim.route)
+		return answer{waiting: due}, !due
+	}
 	if r.table == nil {
 		return answer{}, true
 	}

@@ -154,3 +154,21 @@ func TestAReceiptComesBeforeItsClientRepeats(t *testing.T) {
 		}
 	})
 }
+
+// In a slow round every client claims while its outcome is waiting for the pace.
+func TestClaimsDoNotDelayTheOutcomesThatAreBeingSent(t *testing.T) {
+	const count, perSecond = 400, 200
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0, func(cfg *gateway.Config) { cfg.Datagrams = perSecond })
+		uploads := uploadAll(s, 1, s.newClients(count, 0, count))
+		f.sleepUntil(1, commitTime+100*time.Millisecond)
+		for c, u := range uploads {
+			c.send(s, claimOf(u))
+		}
+
+		f.sleepUntil(1, commitTime+count*time.Second/perSecond)
+		if n := uploads.replied(s); n != count {
+			f.Errorf("%d of %d clients have their outcome", n, count)
+		}
+	})
+}

@@ -37,6 +37,7 @@ type round struct {
 	table     *table     // nil once the round has ended
 	admission *admission // likewise
 	batch     *batch
+	answering *table // the table, from the round's end until its rows have been answered
 }
 
 // round returns the state of a round that is open, or can still be claimed.
@@ -171,6 +172,7 @@ func (r *round) answerTable(ctx context.Context, prefetched []*group) {
 	g := r.gateway
 	r.mu.Lock()
 	t := r.table
+	r.answering = t
 	r.table = nil
 	r.admission = nil
 	r.mu.Unlock()
@@ -193,6 +195,9 @@ func (r *round) answerTable(ctx context.Context, prefetched []*group) {
 	}
 	sending.Wait()
 
+	r.mu.Lock()
+	r.answering = nil
+	r.mu.Unlock()
 	if r.number+1 == g.Net.RoundAt(g.Relay.Now()) {
 		g.noteRound(r.number, t)
 	}

@@ -93,14 +93,19 @@ func (t *table) client(serial ticket.Serial) *row {
 	return nil
 }
 
+// find returns the index of the row for a route's client and peer.
+func (t *table) find(r *route) (int32, bool) {
+	index, ok := t.first[r.ticket.Serial]
+	if ok && t.rows[index].route.peer != r.peer {
+		index, ok = t.later[rowKey{r.ticket.Serial, r.peer}]
+	}
+	return index, ok
+}
+
 // refresh gives a peer's row the key and ID of its latest request. It reports false if
 // there is no such row.
 func (t *table) refresh(latest *row) bool {
-	serial := latest.route.ticket.Serial
-	index, ok := t.first[serial]
-	if ok && t.rows[index].route.peer != latest.route.peer {
-		index, ok = t.later[rowKey{serial, latest.route.peer}]
-	}
+	index, ok := t.find(&latest.route)
 	if ok {
 		t.rows[index].route = latest.route
 		t.rows[index].uploaded = t.rows[index].uploaded || latest.uploaded
