@@ -119,7 +119,8 @@ func (r *round) await(claim *row, c class) (a answer, lookUp bool) {
 	defer r.mu.Unlock()
 	if r.answering != nil {
 		// In a slow round everybody claims. Answering twice would delay those who have had nothing.
-		_, due := r.answering.find(&claim.route)
+		index, ok := r.answering.find(&claim.route)
+		due := ok && !r.answering.rows[index].hedged()
 		return answer{waiting: due}, !due
 	}
 	if r.table == nil {
@@ -133,6 +134,9 @@ func (r *round) await(claim *row, c class) (a answer, lookUp bool) {
 	}
 	if known != nil && known.id != claim.id {
 		return answer{refusal: wire.Second}, false
+	}
+	if index, ok := r.table.find(&claim.route); ok && c == participant && r.table.rows[index].hedged() {
+		r.table.rows[index].stranded = true
 	}
 	r.table.addIfRoom(claim, c)
 	return answer{waiting: true}, false
@@ -167,8 +171,7 @@ func (g *Gateway) answerBatch(round uint64, rows []row) int {
 
 	claims := &group{urgency: urgent}
 	for k := range rows {
-		claims.rows = append(claims.rows, int32(k))
-		claims.ids = append(claims.ids, rows[k].id)
+		claims.add(k, &rows[k])
 	}
 	r.answer(g.ctx, claims, rows)
 	sleep.For(g.ctx, claimPause+time.Duration(len(rows))*pausePerClaim)

@@ -172,3 +172,27 @@ func TestClaimsDoNotDelayTheOutcomesThatAreBeingSent(t *testing.T) {
 		}
 	})
 }
+
+// The client's first gateway is dead, and the round is so slow that it claims at its second.
+// Its hedged copy comes last, and if that were lost it would not ask again for seconds.
+func TestAClientWhoseGatewayIsSilentGetsAnEarlyCopyToo(t *testing.T) {
+	const count, perSecond = 400, 200
+	withFixture(t, 2, 1000, func(f *fixture) {
+		first := f.start(0)
+		second := f.start(1, func(cfg *gateway.Config) { cfg.Datagrams = perSecond })
+		uploadAll(second, 1, second.newClients(count, 1, count))
+		c, u := first.newClient(0), upload(1)
+		c.ask(first, u)
+		c.hedge(second, u)
+		first.kill()
+		f.sleepUntil(1, time.Second)
+		c.send(second, claimOf(u))
+
+		for _, after := range []time.Duration{time.Second, 3 * time.Second} {
+			f.sleepUntil(1, commitTime+after)
+			if n := f.replies(c.receive(second), u); n != 1 {
+				f.Errorf("%d copies came by %v after the commit", n, after)
+			}
+		}
+	})
+}

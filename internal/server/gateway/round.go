@@ -80,6 +80,11 @@ type group struct {
 	early   *relay.Prefetched
 }
 
+func (g *group) add(index int, r *row) {
+	g.rows = append(g.rows, int32(index))
+	g.ids = append(g.ids, r.id)
+}
+
 // groups divides a table's rows from a given one on. A datagram client that only claimed here has
 // nearly always had its outcome from another gateway, so it can wait. So can all but one row of
 // each open connection: a client needs no more, and one stranger could fill the table with them.
@@ -98,8 +103,7 @@ func (g *Gateway) groups(t *table, from int) []*group {
 		if isUrgent {
 			to = first
 		}
-		to.rows = append(to.rows, int32(k))
-		to.ids = append(to.ids, t.rows[k].id)
+		to.add(k, &t.rows[k])
 	}
 	return []*group{first, hedged}
 }
@@ -181,8 +185,15 @@ func (r *round) answerTable(ctx context.Context, prefetched []*group) {
 	for _, group := range prefetched {
 		covered += len(group.rows)
 	}
+	stranded := &group{urgency: urgent}
+	for k := range t.rows {
+		if t.rows[k].stranded {
+			stranded.add(k, &t.rows[k])
+		}
+	}
+
 	var sending sync.WaitGroup
-	for _, group := range append(prefetched, g.groups(t, covered)...) {
+	for _, group := range append(slices.Concat(prefetched, g.groups(t, covered)), stranded) {
 		if len(group.rows) == 0 {
 			continue
 		}

@@ -33,7 +33,13 @@ type row struct {
 	next     int32    // the client's next row, or zero
 	uploaded bool     // the onion came this way, and not only a claim for it
 	progress progress // in the client's first row only
+	// stranded says that a participant has followed its hedged Claim with another, which it does
+	// when its first gateway is silent. It gets an urgent copy of the outcome as well.
+	stranded bool
 }
+
+// hedged reports whether the row is a datagram client's that has only claimed here.
+func (r *row) hedged() bool { return !r.uploaded && r.route.peer.stream == 0 }
 
 // progress is how far a client's onion has come through this gateway.
 type progress uint8
