@@ -54,3 +54,6 @@ With cancelling and renewals added, six of the first 6,000 histories failed, fro
   The first run had waited such silences out. The new check for partners who have lost each other did not.
 - The notice about a partner's full disk hid the one about a day of silence.
 - When both stores had been restored, a sender could be told only of the other's restore, by a notice that claimed that every lost message was marked.
+
+After those fixes the same 10,000 seeds passed, with 10,138 renewals of the keys and 32,795 cancelled messages. In 395 histories a backup from before a renewal ended the conversation, and both users were told.
+`go test ./messenger -run TestEveryMessageArrivesOrItsSenderIsTold -quick-histories 10000 -timeout 1h` repeats that, in about 15 minutes on three cores with `TMPDIR` in memory.
