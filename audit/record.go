@@ -65,6 +65,12 @@ func short(b []byte) string {
 }
 
 type recorder struct {
+	// A compressing recorder only queues an event in add. A request is timed just before it is
+	// written, so if add waited for the compressor, the request would leave later than recorded.
+	queued  bool
+	queueMu sync.Mutex
+	queue   []Event
+
 	mu      sync.Mutex
 	enc     *json.Encoder
 	closers []io.Closer
@@ -79,19 +85,44 @@ func newRecorder(name string, compress bool) *recorder {
 		f := must(os.Create(path))
 		return &recorder{enc: json.NewEncoder(f), closers: []io.Closer{f}}
 	}
+
 	f := must(os.Create(path + ".gz"))
 	z := must(gzip.NewWriterLevel(f, 2))
-	return &recorder{enc: json.NewEncoder(z), closers: []io.Closer{z, f}}
+	r := &recorder{queued: true, enc: json.NewEncoder(z), closers: []io.Closer{z, f}}
+	go func() {
+		for range time.Tick(50 * time.Millisecond) {
+			r.flush()
+		}
+	}()
+	return r
 }
 
 func (r *recorder) add(e Event) {
 	if e.Time == 0 {
 		e.Time = time.Now().UnixMilli()
 	}
+	r.queueMu.Lock()
+	r.queue = append(r.queue, e)
+	r.queueMu.Unlock()
+
+	if !r.queued {
+		r.flush()
+	}
+}
+
+// flush writes the queued events, in order.
+func (r *recorder) flush() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.enc != nil && r.err == nil {
-		r.err = r.enc.Encode(e)
+	r.queueMu.Lock()
+	events := r.queue
+	r.queue = nil
+	r.queueMu.Unlock()
+
+	for _, e := range events {
+		if r.enc != nil && r.err == nil {
+			r.err = r.enc.Encode(e)
+		}
 	}
 }
 
@@ -100,6 +131,7 @@ func (r *recorder) wrong(who, format string, args ...any) {
 }
 
 func (r *recorder) close() error {
+	r.flush()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.enc = nil
