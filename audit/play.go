@@ -127,6 +127,7 @@ func (pl *player) start(n Node, step int) error {
 	fmt.Fprintf(log, "audit: step %d starts it at %.2f\n", step, pl.now())
 	cmd := exec.Command(*binary, "node", file)
 	cmd.Stdout, cmd.Stderr = log, log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} // no node outlives an audit that crashes
 	pl.tap.boots.Store(n.Name, step)
 	if err := cmd.Start(); err != nil {
 		return err
