@@ -22,10 +22,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 var (
@@ -68,7 +71,9 @@ type probeKind struct {
 
 type prober struct {
 	*gw.World
-	mu     sync.Mutex              // held while a probe is being sent, and for 25 ms before
+	uploads [lastProbe + 2]atomic.Int32 // by round
+
+	mu     sync.Mutex              // held while a probe is being sent
 	delays map[probeKind][]float64 // in microseconds
 }
 
@@ -85,7 +90,6 @@ func (p *prober) bridge(l net.Listener, scenario string) {
 		go func() {
 			defer near.Close()
 			if outcome := p.forwardUntilOutcome(far, near); outcome != nil {
-				time.Sleep(300*time.Millisecond + rand.N(100*time.Millisecond))
 				p.probe(near, outcome, reacted, scenario)
 			}
 		}()
@@ -108,14 +112,38 @@ func forward(near, far net.Conn, reacted chan<- time.Time) {
 	}
 }
 
+// answer is the gateway's script. It sends the outcomes of a round 30 ms apart, so that each
+// victim has the processor to itself, and answers every claim with Waiting until then.
+func (p *prober) answer(c *gw.Conn, f wire.Frame) bool {
+	switch f := f.(type) {
+	case wire.Upload:
+		p.Take(f)
+		c.Accept(f.Round)
+		turn := time.Duration(p.uploads[f.Round].Add(1)) * 30 * time.Millisecond
+		time.AfterFunc(time.Until(p.Net.Deadline(f.Round))+time.Second+turn, func() { c.Send(p.Outcome(f.Round, f.Onion.ID())) })
+	case wire.Claim:
+		if time.Since(p.Net.Deadline(f.Round)) > 10*time.Second {
+			return false
+		}
+		c.Send(wire.Waiting{Round: f.Round, State: wire.Slow})
+	default:
+		return false
+	}
+	return true
+}
+
+// forwardUntilOutcome knows an outcome by its time and its size, on a connection that has carried
+// the round's upload.
 func (p *prober) forwardUntilOutcome(far, near net.Conn) []byte {
+	connected := time.Now()
 	for buffer := make([]byte, 8192); ; {
 		n, err := far.Read(buffer)
 		if err != nil {
 			return nil
 		}
 		round := p.Net.RoundAt(time.Now()) - 1
-		if round >= firstProbe && (time.Since(p.Net.Deadline(round))-time.Second).Abs() < time.Second/2 {
+		deadline := p.Net.Deadline(round)
+		if round >= firstProbe && n > len(onion.Reply{}) && connected.Before(deadline) && time.Since(deadline) < 10*time.Second {
 			return buffer[:n]
 		}
 		near.Write(buffer[:n])
@@ -124,7 +152,6 @@ func (p *prober) forwardUntilOutcome(far, near net.Conn) []byte {
 
 func (p *prober) probe(near net.Conn, outcome []byte, reacted chan time.Time, scenario string) {
 	p.mu.Lock()
-	time.Sleep(25 * time.Millisecond)
 	for len(reacted) > 0 {
 		<-reacted
 	}
@@ -164,7 +191,7 @@ func (p *prober) newVictim(t *testing.T, scenario string) (dir string) {
 	toBob := must(alice.Invite("Bob"))
 	toAlice := must(bob.Join("Alice", must(alice.Contact(toBob)).Invitation))
 	go bob.Run(t.Context(), Transport{Dial: p.Dial})
-	time.AfterFunc(time.Until(p.Net.Deadline(firstProbe-1).Add(5*time.Second)), func() {
+	time.AfterFunc(time.Until(p.Net.Deadline(firstProbe-1).Add(9*time.Second)), func() {
 		if must(bob.Contact(toAlice)).State != Active {
 			t.Error("a pair has not met")
 		} else if scenario == "partner blocked" {
@@ -195,7 +222,7 @@ func TestProbe(t *testing.T) {
 		t.Skip("a measurement in real time; set -probe-cpu")
 	}
 	p := &prober{World: gw.New(t, 1), delays: map[probeKind][]float64{}}
-	p.Takes = func(uint64) (time.Duration, bool) { return time.Second, false }
+	p.Script = p.answer
 
 	var victims strings.Builder
 	for k := range *probeVictims * len(probeScenarios) {
@@ -220,8 +247,8 @@ func TestProbe(t *testing.T) {
 	for _, gap := range probeGaps {
 		for _, scenario := range probeScenarios {
 			d := slices.Sorted(slices.Values(p.delays[probeKind{scenario, gap}]))
-			if len(d) == 0 {
-				t.Fatalf("%s clients never reacted", scenario)
+			if len(d) < *probeVictims { // two fifths of what is expected
+				t.Fatalf("only %d probes of %s clients were answered", len(d), scenario)
 			}
 			chance, standardError := chanceOfMore(p.delays[probeKind{"talking", gap}], d)
 			t.Logf("gap %v, %-16s %3d probes; quartiles %.0f, %.0f, %.0f µs; a talking client is slower with chance %.2f ± %.2f",
