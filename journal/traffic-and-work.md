@@ -34,21 +34,25 @@ In all three, the adversary chose when the client worked, and the wire showed wh
 | One grid of slots for the whole network | All clients would send in step, and the edge of a slot would show a client's clock error, which links its runs. Slots count from the start of the run |
 | Pad a board's write to a fixed number of knocks | An attacker fills the padding with knocks of its own, and sees whether Alice's spills over. The number of boxes is public and cannot be exceeded |
 
-**Cost.** A quarter of a messenger's packets wait for up to 125 ms, and a message is shown up to 0.5 s later. Keys must come 4.5 s before a line's moment; they normally come a round earlier, with the previous upload's answer.
+**Cost.** A quarter of a messenger's packets wait for up to 125 ms, and a message is shown up to 0.5 s later. A desk with 500 busy lines took 1.7 CPU-seconds a round where it took 1.2, and its store doubled to twice 64 MiB. That is one run of each, and includes other changes. Keys must come 4.5 s before a line's moment; they normally come a round earlier, with the previous upload's answer.
 
 ## The probe, before and after
 
 `messenger.TestProbe` runs 120 real messengers on one core: 40 idle, 40 talking, and 40 whose partner is blocked. It sends each a bad TLS record 200 to 550 µs after an outcome, and times the first reaction, for ten rounds.
 That is 400 probes for each scenario, as many as showed the leak. The figure is the chance that a talking client reacts later than an idle one, averaged over the four gaps. It is 0.50 ± 0.02 if they cannot be told apart.
-Old and new code ran side by side, three times, on a shared machine.
+Old and new code ran side by side, four times, on a shared machine.
 
 | run | old | new | old, median delay at a gap of 200 µs, idle and talking | new |
 |---|---|---|---|---|
 | 1 | 0.65 | 0.49 | 674 and 811 µs | 1,501.3 and 1,501.2 ms |
 | 2 | 0.66 | 0.53 | 579 and 783 µs | 1,501.3 and 1,501.2 ms |
 | 3 | 0.68 | 0.49 | 609 and 812 µs | 1,501.1 and 1,501.0 ms |
+| 4 | 0.63 | 0.49 | 721 and 950 µs | 1,500.9 and 1,500.7 ms |
 
-The worst single gap gave 0.57 ± 0.04 with the new code, and 0.71 with the old. The probe measures a line's gate. The slots are tested only on a fake clock, and we have not measured how equal the work itself now is.
+Run 4 has version 3 of the client protocol on the new side, and a revised probe on both. Version 3 claims early over TLS, and the first probe took the answers to those claims for outcomes.
+Its one run on version 3 gave 0.49 too, but with a third fewer samples, and with many of those aimed at nothing.
+
+Among these four runs, the worst single gap gave 0.57 ± 0.04 with the new code, and 0.71 with the old. The probe measures a line's gate. The slots are tested only on a fake clock, and we have not measured how equal the work itself now is.
 
 **A mistake on the way.** At first a line still called `Compose` in a round that it was about to miss. The miss was then reported before the knock was composed, so the knock stayed outstanding and used up a try.
 `TestAKnockIsTriedThreeTimesUnasked` caught it.
