@@ -59,18 +59,20 @@ type Client struct {
 	self         netconf.ID
 	own          http.Handler // nil without a Shortcut
 	routedToSelf bool
+	detector     *detector
 
 	mu    sync.Mutex
 	pools map[string]http.RoundTripper // by Call.Dedicated
-	peers map[netconf.ID]peerHealth
 }
 
 // NewClient calls over any transport. A request's host is the node's name.
 func NewClient(transport http.RoundTripper) *Client {
-	return &Client{
-		newPool: func() http.RoundTripper { return transport },
-		pools:   map[string]http.RoundTripper{}, peers: map[netconf.ID]peerHealth{},
-	}
+	c := &Client{newPool: func() http.RoundTripper { return transport }, pools: map[string]http.RoundTripper{}}
+	c.detector = newDetector(func(ctx context.Context, id netconf.ID) error {
+		_, err := c.Do(ctx, Call{To: id, Path: PingPath})
+		return err
+	})
+	return c
 }
 
 // Connect returns a client that calls over mutual TLS as the given node.
@@ -119,16 +121,16 @@ func (c *Client) WANBytes() int64 { return c.wan.Load() }
 
 // Do makes one call, once.
 func (c *Client) Do(ctx context.Context, call Call) ([]byte, error) {
-	return c.do(ctx, call, false, func() {})
+	return c.do(ctx, call, false)
 }
 
 var errSilent = errors.New("the peer stopped sending")
 
-func (c *Client) do(ctx context.Context, call Call, late bool, suspect func()) (body []byte, err error) {
-	if c.own != nil && call.To == c.self {
+func (c *Client) do(ctx context.Context, call Call, late bool) (body []byte, err error) {
+	if c.isSelf(call.To) {
 		body, err = c.askSelf(ctx, call, late)
 	} else {
-		body, err = c.askOther(ctx, call, late, suspect)
+		body, err = c.askOther(ctx, call, late)
 	}
 	if err == nil && call.Check != nil {
 		err = call.Check(body)
@@ -139,26 +141,18 @@ func (c *Client) do(ctx context.Context, call Call, late bool, suspect func()) (
 	return body, nil
 }
 
-// askOther calls suspect when the node falls silent, but keeps the call open for a while
-// longer. An overloaded node that had to start again would only fall further behind.
-func (c *Client) askOther(ctx context.Context, call Call, late bool, suspect func()) ([]byte, error) {
+// askOther cancels the call if its connection carries nothing for idleTimeout.
+func (c *Client) askOther(ctx context.Context, call Call, late bool) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	suspectTimer := time.AfterFunc(c.timeToSuspect(call.To), func() { c.markSuspected(call.To); suspect() })
-	defer suspectTimer.Stop()
 	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errSilent) })
 	defer idleTimer.Stop()
-	if c.recentlySuspected(call.To) {
-		suspect()
-	}
-	sent := time.Now()
+
 	return c.roundTrip(ctx, call, late, func(heartbeat bool) {
-		if c.noteActivity(ctx, call.To, sent, heartbeat) && heartbeat {
-			suspect()
-			return
-		}
-		suspectTimer.Reset(suspectAfter)
 		idleTimer.Reset(idleTimeout)
+		if !heartbeat {
+			c.detector.heard(call.To)
+		}
 	})
 }
 

@@ -28,7 +28,7 @@ const (
 )
 
 // A Hedge is a hedged request: several nodes can give the same answer, and they are asked
-// in order. The next one is asked when a node fails, falls silent or is late. The caller
+// in order. The next one is asked when a node fails, is suspected or is late. The caller
 // decides what is late; a node's own explanation is never trusted.
 type Hedge struct {
 	Calls []Call
@@ -100,26 +100,25 @@ type callState int
 const (
 	idle callState = iota
 	running
-	suspected // still open, but the node has fallen silent
 	answered
 )
 
 type event struct {
 	Answer
-	suspect bool
-	err     error
+	err error
 }
 
 // fanOutState is one Hedge or Broadcast in progress. Only fanOut's goroutine touches it.
 type fanOutState struct {
 	Hedge
-	width   int // calls to keep running, not counting backups
-	states  []callState
-	cursor  int // the next call of this pass through the list
-	backups int // calls added because an answer was late
-	missing int // calls that failed with ErrMissing
-	answers []Answer
-	lastErr error
+	detector *detector
+	width    int // calls to keep running, not counting backups
+	states   []callState
+	cursor   int // the next call of this pass through the list
+	backups  int // calls added because an answer was late
+	missing  int // calls that failed with ErrMissing
+	answers  []Answer
+	lastErr  error
 }
 
 func (f *fanOutState) count(s callState) (n int) {
@@ -131,27 +130,34 @@ func (f *fanOutState) count(s callState) (n int) {
 	return n
 }
 
+// hedged reports whether some calls are held in reserve. If none is, a suspicion would change nothing.
+func (f *fanOutState) hedged() bool { return f.width < len(f.Calls) }
+
 // wantsMore reports whether too few nodes are believed to be working on an answer.
-// Asking more than that would make a whole position compute one piece.
+// Asking more than that would make a whole position compute one piece. A suspected node's call
+// stays open, and counts again as soon as the node answers a ping.
 func (f *fanOutState) wantsMore() bool {
-	return f.count(running)+len(f.answers) < f.width+f.backups && f.count(suspected) < maxSuspected
+	suspected := 0
+	for i, state := range f.states {
+		if state == running && f.hedged() && f.detector.suspects(f.Calls[i].To) {
+			suspected++
+		}
+	}
+	working := f.count(running) - suspected + len(f.answers)
+	return working < f.width+f.backups && suspected < maxSuspected
 }
 
 func (f *fanOutState) handle(e event) {
-	switch {
-	case e.suspect:
-		if f.states[e.Index] == running {
-			f.states[e.Index] = suspected
-		}
-	case e.err != nil:
-		f.states[e.Index] = idle
-		f.lastErr = e.err
-		if errors.Is(e.err, ErrMissing) {
-			f.missing++
-		}
-	default:
+	if e.err == nil {
 		f.states[e.Index] = answered
 		f.answers = append(f.answers, e.Answer)
+		return
+	}
+
+	f.states[e.Index] = idle
+	f.lastErr = e.err
+	if errors.Is(e.err, ErrMissing) {
+		f.missing++
 	}
 }
 
@@ -161,7 +167,7 @@ func (f *fanOutState) failure() error {
 		return ErrGone
 	}
 	final := f.Final != nil && errors.Is(f.lastErr, f.Final)
-	exhausted := f.Once && f.count(running)+f.count(suspected) == 0
+	exhausted := f.Once && f.count(running) == 0
 	if final || exhausted {
 		return errors.Join(errors.New("no node answered"), f.lastErr)
 	}
@@ -172,7 +178,7 @@ func (f *fanOutState) failure() error {
 func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, error) {
 	h.Need = max(h.Need, 1)
 	h.Delay = max(h.Delay, MinHedgeDelay)
-	f := fanOutState{Hedge: h, width: max(width, h.Need), states: make([]callState, len(h.Calls))}
+	f := fanOutState{Hedge: h, detector: c.detector, width: max(width, h.Need), states: make([]callState, len(h.Calls))}
 
 	callCtx, cancel := context.WithCancel(ctx)
 	grace := linger
@@ -181,19 +187,20 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 	}
 	defer func() { time.AfterFunc(grace, cancel) }()
 
-	events := make(chan event)
-	done := make(chan struct{})
-	defer close(done)
-	report := func(e event) {
-		select {
-		case events <- e:
-		case <-done:
+	events := make(chan event, len(h.Calls)) // each call runs once at a time, so no send blocks
+	suspicion := make(chan struct{}, 1)
+	start := func(i int) {
+		f.states[i] = running
+		late := f.backups > 0
+		unwatch := func() {}
+		if to := h.Calls[i].To; f.hedged() && !c.isSelf(to) {
+			unwatch = c.detector.watch(callCtx, to, suspicion)
 		}
-	}
-	start := func(i int, late bool) {
-		suspect := func() { report(event{Answer: Answer{Index: i}, suspect: true}) }
-		body, err := c.do(callCtx, h.Calls[i], late, suspect)
-		report(event{Answer: Answer{i, body}, err: err})
+		go func() {
+			body, err := c.do(callCtx, h.Calls[i], late)
+			unwatch()
+			events <- event{Answer{i, body}, err}
+		}()
 	}
 
 	var retry, addBackup <-chan time.Time
@@ -203,8 +210,7 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 	for backoff := minBackoff; len(f.answers) < f.Need; {
 		for ; f.cursor < len(f.Calls) && f.wantsMore(); f.cursor++ {
 			if f.states[f.cursor] == idle {
-				f.states[f.cursor] = running
-				go start(f.cursor, f.backups > 0)
+				start(f.cursor)
 			}
 		}
 		if err := f.failure(); err != nil {
@@ -223,6 +229,7 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 				f.Late = nil
 				addBackup = time.After(f.Delay)
 			}
+		case <-suspicion:
 		case <-retry:
 			retry = nil
 			f.cursor = 0

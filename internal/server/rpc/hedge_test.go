@@ -15,14 +15,20 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
+
+// suspectAfter is how long a silent peer is waited for, if its round trips took no time.
+const suspectAfter = minPingInterval + minPingTimeout
 
 // A peer behaves in one way on every call.
 type peer struct {
 	after  time.Duration // when it answers
 	status int           // 200 if zero
-	mute   bool          // it sends no heartbeats
+	mute   bool          // it sends nothing until then
 	oneWay bool          // it hears nothing after its first call
+	// roundTrip, if set, is how long it takes to answer a ping that is sent now.
+	roundTrip func() time.Duration
 }
 
 type peers struct {
@@ -30,15 +36,28 @@ type peers struct {
 
 	mu    sync.Mutex
 	asked []int
+	pings int
+}
+
+func (p *peers) answerPing(ctx context.Context, me peer) (*http.Response, error) {
+	p.mu.Lock()
+	p.pings++
+	p.mu.Unlock()
+	if me.mute || me.oneWay {
+		<-ctx.Done()
+	} else if me.roundTrip != nil {
+		sleep.For(ctx, me.roundTrip())
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
 }
 
 func (p *peers) RoundTrip(r *http.Request) (*http.Response, error) {
 	id, _ := netconf.ParseID(r.Host)
-	if r.URL.Path == PingPath && p.list[id.Index].oneWay {
-		<-r.Context().Done()
-		return nil, r.Context().Err()
-	} else if r.URL.Path == PingPath {
-		return httptest.NewRecorder().Result(), nil
+	if r.URL.Path == PingPath {
+		return p.answerPing(r.Context(), p.list[id.Index])
 	}
 	p.mu.Lock()
 	p.asked = append(p.asked, id.Index)
@@ -73,7 +92,7 @@ func TestHedgeAndBroadcast(t *testing.T) {
 		"a busy node is waited for":          {[]peer{busy, quick}, Hedge{}, []int{0}, time.Minute, nil},
 		"a dead one costs nothing":           {[]peer{dead, quick, quick}, Hedge{}, []int{0, 1}, 0, nil},
 		"a paused one costs silence":         {[]peer{paused, quick, quick}, Hedge{}, []int{0, 1}, suspectAfter, nil},
-		"a one-way partition costs a ping":   {[]peer{{after: time.Hour, oneWay: true}, quick}, Hedge{}, []int{0, 1}, 7 * heartbeatInterval, nil},
+		"a one-way partition costs a ping":   {[]peer{{after: time.Hour, oneWay: true}, quick}, Hedge{}, []int{0, 1}, suspectAfter, nil},
 		"a late one costs the delay":         {[]peer{busy, quick, quick}, Hedge{Late: late}, []int{0, 1}, MinHedgeDelay, nil},
 		"a backup is left to work":           {[]peer{dead, busy, quick}, Hedge{}, []int{0, 1}, time.Minute, nil},
 		"two answers":                        {[]peer{quick, paused, quick}, Hedge{Need: 2}, []int{0, 1, 2}, MinHedgeDelay, nil},
@@ -114,7 +133,7 @@ func TestAWatchedNodeIsNotWaitedForTwice(t *testing.T) {
 		first peer
 		took  time.Duration
 	}{
-		"silent": {peer{after: time.Hour, mute: true, oneWay: true}, suspectAfter - time.Second},
+		"silent": {peer{after: time.Hour, mute: true, oneWay: true}, suspectAfter / 4},
 		"busy":   {peer{after: time.Minute}, time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -123,7 +142,7 @@ func TestAWatchedNodeIsNotWaitedForTwice(t *testing.T) {
 				nodes := []netconf.ID{{Position: 1, Role: netconf.Worker}, {Position: 1, Role: netconf.Worker, Index: 1}}
 				ctx, stop := context.WithCancel(context.Background())
 				go client.Watch(ctx, nodes[0])
-				time.Sleep(time.Second)
+				time.Sleep(suspectAfter * 3 / 4)
 				start := time.Now()
 				if _, err := client.First(ctx, Hedge{Calls: Call{Path: "/"}.Each(nodes)}); err != nil || time.Since(start) != c.took {
 					t.Errorf("took %v, error %v", time.Since(start), err)

@@ -2,8 +2,10 @@
 // caller's position and role from its certificate. Package api lists the endpoints.
 //
 // Every call is idempotent, and may be made before its answer exists. While a server works or
-// waits, it sends heartbeats (102 Processing), so a caller can tell a busy node from one that
-// is dead, paused or partitioned. Every body has a size limit and every silence a timeout.
+// waits, it sends heartbeats (102 Processing), so a caller can tell that the connection is alive.
+// A caller that could ask another node does not wait for those: its failure detector (detector.go)
+// notices a dead, paused or partitioned node sooner. Every body has a size limit and every
+// silence a timeout.
 // Connections from unauthenticated peers and from other organisations are limited in number.
 package rpc
 
@@ -15,9 +17,8 @@ import (
 )
 
 const (
-	heartbeatInterval = 400 * time.Millisecond
-	suspectAfter      = 1500 * time.Millisecond // after this much silence, ask another node too
-	idleTimeout       = 5 * time.Second         // and after this much, cancel the call
+	heartbeatInterval = 1500 * time.Millisecond
+	idleTimeout       = 5 * time.Second // after this much silence, cancel the call
 
 	lateHeader = "Deaddrop-Late"
 )

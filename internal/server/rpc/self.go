@@ -18,6 +18,8 @@ func (c *Client) Shortcut(self netconf.ID, h http.Handler) {
 	}
 }
 
+func (c *Client) isSelf(id netconf.ID) bool { return c.own != nil && id == c.self }
+
 func (c *Client) askSelf(ctx context.Context, call Call, late bool) ([]byte, error) {
 	req, err := newRequest(WithCaller(ctx, c.self), call, late)
 	if err != nil {

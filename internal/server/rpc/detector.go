@@ -1,0 +1,234 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// PingPath is answered with no content by every Mux, to any authenticated caller.
+const PingPath = "/echo"
+
+const (
+	// A watched peer is pinged every minPingInterval, unless it has just answered a call. With many
+	// watched peers the interval grows, so that a node sends one ping in pingSpacing at most.
+	minPingInterval = 200 * time.Millisecond
+	pingSpacing     = 15 * time.Millisecond
+
+	// A ping's timeout is minPingTimeout, which allows for one TCP retransmission, plus twice the
+	// slowest recent round trip. A mean would not do: servers are idle for most of a period, and
+	// only their round trips in the busy seconds matter. So the slowest one is remembered for a
+	// few periods.
+	minPingTimeout    = 400 * time.Millisecond
+	maxPingTimeout    = 1500 * time.Millisecond
+	roundTripHalfLife = time.Minute
+)
+
+// A detector is a node's failure detector. It suspects a peer that has answered nothing, not even
+// a ping, for an adaptive timeout. Only answers count, and not heartbeats: behind a one-way
+// partition a peer would send those for ever, on calls that it cannot finish.
+//
+// It pings a peer only while somebody watches it. A hedged request does so while it has another
+// node to turn to. A suspicion cancels no call, so a false one costs only duplicate work.
+type detector struct {
+	ping func(context.Context, netconf.ID) error
+
+	mu      sync.Mutex
+	peers   map[netconf.ID]*peerState
+	watched int // how many peers have watchers
+	// lastRoundTrip is by position. It is the estimate for a peer that has never been pinged.
+	lastRoundTrip map[int]time.Duration
+}
+
+type peerState struct {
+	id        netconf.ID
+	watchers  map[*watcher]bool
+	unwatched time.Time // when the last watcher left
+
+	quietSince time.Time // the last answer, or the first watcher's arrival if that is later
+	suspected  bool
+	pinging    bool
+	pingEnded  time.Time
+
+	slowest   time.Duration // the slowest recent round trip, as of slowestAt
+	slowestAt time.Time
+
+	timer *time.Timer // runs check
+	due   time.Time
+}
+
+type watcher struct {
+	ctx     context.Context // for pings
+	changed chan<- struct{}
+}
+
+func newDetector(ping func(context.Context, netconf.ID) error) *detector {
+	return &detector{ping: ping, peers: map[netconf.ID]*peerState{}, lastRoundTrip: map[int]time.Duration{}}
+}
+
+// watch monitors a peer until stop is called. When the peer becomes suspected, it sends on
+// changed without blocking.
+func (d *detector) watch(ctx context.Context, id netconf.ID, changed chan<- struct{}) (stop func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	p := d.peers[id]
+	if p == nil {
+		p = &peerState{id: id, watchers: map[*watcher]bool{}}
+		p.timer = time.AfterFunc(minPingInterval, func() { d.check(p) })
+		d.peers[id] = p
+	}
+
+	w := &watcher{ctx, changed}
+	p.watchers[w] = true
+	if len(p.watchers) == 1 {
+		d.watched++
+		// A recent suspicion stands, so that each stage of a round need not wait for the same dead node.
+		p.suspected = p.suspected && time.Since(p.unwatched) < idleTimeout
+		p.quietSince = time.Now()
+		d.schedule(p)
+	}
+
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(p.watchers, w)
+		if len(p.watchers) == 0 {
+			d.watched--
+			p.unwatched = time.Now()
+			p.timer.Stop()
+		}
+	}
+}
+
+// suspects reports whether a watched peer is suspected.
+func (d *detector) suspects(id netconf.ID) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	p := d.peers[id]
+	return p != nil && len(p.watchers) > 0 && p.suspected
+}
+
+// heard records that a peer has sent an answer, or part of one.
+func (d *detector) heard(id netconf.ID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	p := d.peers[id]
+	if p == nil {
+		return
+	}
+
+	p.quietSince = time.Now()
+	if p.suspected {
+		p.suspected = false
+		d.schedule(p)
+	}
+}
+
+// The caller of the next four methods holds d.mu.
+
+func (d *detector) roundTrip(p *peerState) time.Duration {
+	if p.slowestAt.IsZero() {
+		return d.lastRoundTrip[p.id.Position]
+	}
+	halvings := float64(time.Since(p.slowestAt)) / float64(roundTripHalfLife)
+	return time.Duration(float64(p.slowest) * math.Exp2(-halvings))
+}
+
+func (d *detector) pingInterval() time.Duration {
+	return max(minPingInterval, time.Duration(d.watched)*pingSpacing)
+}
+
+// deadlines returns when a peer is to be pinged, and when suspected, if it stays silent.
+func (d *detector) deadlines(p *peerState) (ping, suspect time.Time) {
+	// Pings leave together, on a tick of the clock, because that takes less processor time.
+	interval := d.pingInterval()
+	tickAfter := func(t time.Time) time.Time { return t.Add(t.Add(interval * 3 / 2).Truncate(interval).Sub(t)) }
+
+	ping = tickAfter(p.quietSince)
+	suspect = ping.Add(min(minPingTimeout+2*d.roundTrip(p), maxPingTimeout))
+	if p.pingEnded.After(p.quietSince) {
+		ping = tickAfter(p.pingEnded)
+	}
+	return ping, suspect
+}
+
+// schedule sets a watched peer's timer for the first deadline that applies.
+func (d *detector) schedule(p *peerState) {
+	ping, suspect := d.deadlines(p)
+	switch {
+	case len(p.watchers) == 0, p.pinging && p.suspected:
+		p.timer.Stop()
+		return
+	case p.pinging:
+		p.due = suspect
+	case p.suspected, ping.Before(suspect):
+		p.due = ping
+	default:
+		p.due = suspect
+	}
+	if now := time.Now(); p.due.Before(now) {
+		p.due = now
+	}
+	p.timer.Reset(time.Until(p.due))
+}
+
+// check pings or suspects a peer, if it is time to.
+func (d *detector) check(p *peerState) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	ping, suspect := d.deadlines(p)
+
+	// If this timer is late, this node was paused or starved, and may have answers that it has
+	// not read yet. So the peer gets a whole new timeout.
+	if now.Sub(p.due) > minPingTimeout/2 {
+		p.quietSince = now
+		_, suspect = d.deadlines(p)
+	}
+
+	for w := range p.watchers {
+		if !p.pinging && !now.Before(ping) {
+			p.pinging = true
+			go d.measure(w.ctx, p)
+		}
+		if !now.Before(suspect) {
+			p.suspected = true
+			select {
+			case w.changed <- struct{}{}:
+			default:
+			}
+		}
+	}
+	d.schedule(p)
+}
+
+// measure pings a peer once, and records the round trip.
+func (d *detector) measure(ctx context.Context, p *peerState) {
+	start := time.Now()
+	err := d.ping(ctx, p.id)
+	took := time.Since(start)
+	_, answered := errors.AsType[Status](err) // "no content" is a Status too
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	// A longer wait was an outage, and says nothing about how a working peer answers.
+	if answered && took < maxPingTimeout {
+		d.lastRoundTrip[p.id.Position] = took
+		p.slowest = max(took, d.roundTrip(p))
+		p.slowestAt = time.Now()
+	}
+	p.pinging = false
+	p.pingEnded = time.Now()
+	d.schedule(p)
+}
+
+// Watch monitors a node until ctx ends. If the node falls silent, a later hedged request
+// need not wait for it.
+func (c *Client) Watch(ctx context.Context, id netconf.ID) {
+	defer c.detector.watch(ctx, id, nil)()
+	<-ctx.Done()
+}
