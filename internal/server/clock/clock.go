@@ -88,7 +88,7 @@ func (c *Clock) Run(ctx context.Context) {
 					c.record(i, p, drift, sent, c.local())
 					retry = pollInterval
 				}
-				sleep.For(ctx, retry)
+				sleep.UntilTick(ctx, retry)
 			}
 		})
 	}
@@ -153,9 +153,11 @@ func (c *Clock) Agreed(ctx context.Context) error {
 // SleepUntil waits for the position's time to reach t.
 func (c *Clock) SleepUntil(ctx context.Context, t time.Time) error {
 	for c.Agreed(ctx) == nil && c.Now().Before(t) && ctx.Err() == nil {
-		// The position's time may be corrected meanwhile. All sleepers look again at the same
-		// moments, since each separate one would have to wake a thread.
-		sleep.For(ctx, min(t.Sub(c.Now()), pollInterval-time.Since(c.start)%pollInterval))
+		if left := t.Sub(c.Now()); left < pollInterval {
+			sleep.For(ctx, left)
+		} else {
+			sleep.UntilTick(ctx, pollInterval) // the position's time may be corrected meanwhile
+		}
 	}
 	return ctx.Err()
 }

@@ -19,7 +19,7 @@ const (
 
 // probeQuorum supplies the evidence for Healthy. A linearizable read needs a majority, but no disk.
 func (l *Ledger) probeQuorum(ctx context.Context, m *member) {
-	for sleep.For(ctx, quorumProbeEvery) {
+	for sleep.UntilTick(ctx, quorumProbeEvery) {
 		attempt, cancel := m.attempt(ctx, peerTimeout)
 		_, err := m.client.Get(attempt, lowWaterKey)
 		cancel()
@@ -34,7 +34,7 @@ func (l *Ledger) probeQuorum(ctx context.Context, m *member) {
 // compact has the leader drop etcd's history of the records that Forget deleted.
 // It is not part of Forget, whose caller may crash between the two steps.
 func (l *Ledger) compact(ctx context.Context, m *member) {
-	for done := int64(0); sleep.For(ctx, probeEvery); {
+	for done := int64(0); sleep.UntilTick(ctx, probeEvery); {
 		if !m.leads() {
 			continue
 		}
@@ -51,7 +51,7 @@ func (l *Ledger) compact(ctx context.Context, m *member) {
 // resignIfDiskIsSlow transfers leadership if our disk is slow and a peer's is much faster. Raft would never
 // depose such a leader, as its heartbeats still go out, yet every write waits for its disk.
 func (l *Ledger) resignIfDiskIsSlow(ctx context.Context, m *member) {
-	for slow := 0; sleep.For(ctx, probeEvery); {
+	for slow := 0; sleep.UntilTick(ctx, probeEvery); {
 		if !m.leads() {
 			slow = 0
 			continue

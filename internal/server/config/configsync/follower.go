@@ -91,7 +91,7 @@ func (f *Follower) held() syncRequest {
 }
 
 func (f *Follower) poll(ctx context.Context, from netconf.ID) {
-	for rest := time.Duration(0); sleep.For(ctx, rest); {
+	for ctx.Err() == nil {
 		asked := time.Now()
 		body, _ := json.Marshal(f.held())
 		call, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -103,12 +103,13 @@ func (f *Follower) poll(ctx context.Context, from netconf.ID) {
 			f.node.RecordSync(from, asked, a.Stale)
 		}
 
-		rest = pollInterval
-		if f.node.Stale() {
-			rest = stalePollInterval
-		}
 		if from.Position != f.node.ID.Position {
-			rest = max(rest, restFactor*time.Since(began))
+			sleep.For(ctx, restFactor*time.Since(began))
+		}
+		if f.node.Stale() {
+			sleep.For(ctx, stalePollInterval)
+		} else {
+			sleep.UntilTick(ctx, pollInterval)
 		}
 	}
 }
@@ -128,7 +129,7 @@ func (f *Follower) apply(update Update) (err error) {
 func (f *Follower) maintain(ctx context.Context) {
 	lastWarning := ""
 	before := f.held()
-	for first := true; first || sleep.For(ctx, pollInterval); first = false {
+	for first := true; first || sleep.UntilTick(ctx, pollInterval); first = false {
 		cert := f.node.Certificate().Leaf
 		problem := f.node.Reload()
 		f.node.Net.Recheck()
