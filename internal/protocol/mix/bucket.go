@@ -2,6 +2,7 @@ package mix
 
 import (
 	"bytes"
+	"sync"
 
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -58,18 +59,30 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 	b.answers = touched[int32](slots)
 	if s.Last() {
 		b.match(entries, contents)
-		return b, nil
-	}
-
-	b.Output = make([]byte, 0, OutputHeaderSize+len(entries)*s.resultSize())
-	b.Output = append(b.Output, r.shuffleKey[:]...)
-	for run := range runs(entries) {
-		for _, e := range run {
-			b.answers[e.index] = int32(b.outputLen())
-		}
-		b.Output = append(b.Output, contents[run[0].index]...)
+	} else {
+		b.merge(entries, contents, r.shuffleKey)
 	}
 	return b, nil
+}
+
+// merge makes the output, with one onion for each tag. It overwrites entries.
+func (b *Bucket) merge(entries []entry, contents [][]byte, key ShuffleKey) {
+	distinct := entries[:0]
+	for run := range runs(entries) {
+		for _, e := range run {
+			b.answers[e.index] = int32(len(distinct))
+		}
+		distinct = append(distinct, run[0])
+	}
+
+	size := b.shape.resultSize()
+	b.Output = make([]byte, OutputHeaderSize+len(distinct)*size)
+	copy(b.Output, key[:])
+	parallel(len(distinct), 4096, func(from, to int) {
+		for k := from; k < to; k++ {
+			copy(item(b.Output[OutputHeaderSize:], size, k), contents[distinct[k].index])
+		}
+	})
 }
 
 // match swaps the bodies of each mailbox that holds exactly two distinct ones. A knock shares
@@ -119,22 +132,27 @@ func (b *Bucket) Return(replies []byte) ([][]byte, error) {
 		return nil, errMalformed
 	}
 	var from Source
+	var hashing sync.WaitGroup
 	if s.Last() {
 		replies = b.swapped
 	} else {
-		from = SourceOf(replies, s.answerSize())
+		hashing.Go(func() { from = SourceOf(replies, s.answerSize()) })
 	}
 
 	back := make([][]byte, s.Shards)
 	s.overSecrets(s.Shards, 1, func(i, _ int) {
 		back[i] = touched[byte](s.BackCellSize(b.input[i].Len))
-		putHeader(back[i], from, 0)
 		for k, answer := range b.answers[b.starts[i]:b.starts[i+1]] {
 			if answer >= 0 {
 				copy(item(back[i][headerSize:], s.answerSize(), k), item(replies, s.answerSize(), int(answer)))
 			}
 		}
 	})
+
+	hashing.Wait()
+	for _, cell := range back {
+		putHeader(cell, from, 0)
+	}
 	return back, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 )
 
@@ -223,11 +224,17 @@ func sortDistinct(entries []entry, limit, buckets int) []entry {
 	return out
 }
 
-// touched allocates n zeros and writes them. The first write to a page of memory takes far longer
+// touched allocates n zeros and writes to each of their pages. The first write to a page of memory takes far longer
 // than the others, so a buffer that is written only as far as it is used would show how far that is.
 func touched[T any](n int) []T {
+	const pageSize = 4096 // or a multiple of it
+	var zero T
 	buffer := make([]T, n)
-	clear(buffer)
+	step := max(1, pageSize/int(reflect.TypeFor[T]().Size()))
+	for k := 0; k < n; k += step {
+		buffer[k] = zero
+	}
+	clear(buffer[max(0, n-step):])
 	return buffer
 }
 

@@ -12,8 +12,8 @@
 // record, and refuse anything that it does not name. So the shuffle is applied to
 // one input only, and no error or delay can give a second sample of it.
 //
-// Every allocation in those steps has a size that follows from public numbers, and is written in
-// full. A secret count decides only how often a loop runs, which costs nanoseconds for each onion.
+// Every allocation in those steps has a size that follows from public numbers, and each of its
+// pages is written. A secret count decides only how often a loop runs, which costs nanoseconds for each onion.
 //
 // Buffers are flat arrays of fixed-size items. Nothing changes a buffer that it
 // was given or has returned.

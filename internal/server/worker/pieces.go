@@ -161,7 +161,7 @@ func (r *Round) peeled(i int) *Future[*mix.Peeled] {
 			return nil, err
 		}
 		shard, input, spent, err := r.peelInput(mixer, i)
-		defer shard.Erase()
+		defer r.steps.Go(shard.Erase) // the cells need not wait for it
 		if err != nil {
 			return nil, err
 		}

@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -61,10 +64,21 @@ func place(id []byte, n int) int { return int(uint64(binary.BigEndian.Uint32(id)
 
 // Table joins the index with the replies, which are in the order of the onions.
 func (index Index) Table(replies []byte) []byte {
-	table := make([]byte, 0, len(index)*RowSize)
-	for _, r := range index {
-		table = append(append(table, r.id[:]...), replies[int(r.onion)*onion.ReplySize:][:onion.ReplySize]...)
+	const rowsAtOnce = 16384
+	table := make([]byte, len(index)*RowSize)
+	var parts errgroup.Group
+	parts.SetLimit(runtime.GOMAXPROCS(0))
+	for first := 0; first < len(index); first += rowsAtOnce {
+		parts.Go(func() error {
+			for k := first; k < min(first+rowsAtOnce, len(index)); k++ {
+				out := table[k*RowSize:][:RowSize]
+				copy(out, index[k].id[:])
+				copy(out[IDSize:], replies[int(index[k].onion)*onion.ReplySize:][:onion.ReplySize])
+			}
+			return nil
+		})
 	}
+	parts.Wait()
 	return table
 }
 
