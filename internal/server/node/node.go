@@ -131,6 +131,9 @@ func (s server) runReplica(stop context.Context) error {
 }
 
 func (s server) runWorker(ctx context.Context) error {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		steadyHeap(s.cfg.Net.Period)
+	}
 	if err := durable.Tidy(durable.Dir(s.cfg.Data), entry.ProbeFile); err != nil {
 		s.log.Warn("could not remove old files", "err", err)
 	}
