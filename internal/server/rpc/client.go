@@ -68,10 +68,7 @@ type Client struct {
 // NewClient calls over any transport. A request's host is the node's name.
 func NewClient(transport http.RoundTripper) *Client {
 	c := &Client{newPool: func() http.RoundTripper { return transport }, pools: map[string]http.RoundTripper{}}
-	c.detector = newDetector(func(ctx context.Context, id netconf.ID) error {
-		_, err := c.Do(ctx, Call{To: id, Path: PingPath})
-		return err
-	})
+	c.detector = newDetector(func(ctx context.Context, id netconf.ID) error { return c.ping(ctx, id, "") })
 	return c
 }
 
@@ -148,12 +145,16 @@ func (c *Client) askOther(ctx context.Context, call Call, late bool) ([]byte, er
 	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errSilent) })
 	defer idleTimer.Stop()
 
-	return c.roundTrip(ctx, call, late, func(heartbeat bool) {
+	body, err := c.roundTrip(ctx, call, late, func(heartbeat bool) {
 		idleTimer.Reset(idleTimeout)
 		if !heartbeat {
 			c.detector.heard(call.To)
 		}
 	})
+	if err != nil && context.Cause(ctx) == errSilent {
+		return nil, errSilent
+	}
+	return body, err
 }
 
 func newRequest(ctx context.Context, call Call, late bool) (*http.Request, error) {

@@ -53,6 +53,7 @@ type peerState struct {
 	suspected  bool
 	pinging    bool
 	pingEnded  time.Time
+	pingFailed bool
 
 	slowest   time.Duration // the slowest recent round trip, as of slowestAt
 	slowestAt time.Time
@@ -126,6 +127,17 @@ func (d *detector) heard(id netconf.ID) {
 		p.suspected = false
 		d.schedule(p)
 	}
+}
+
+// allowance is how much longer than usual an overdue answer from a peer is waited for. When all
+// servers are overloaded, their round trips grow, and so hedging slows down.
+func (d *detector) allowance(id netconf.ID) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if p := d.peers[id]; p != nil {
+		return 2 * d.roundTrip(p)
+	}
+	return 0
 }
 
 // The caller of the next four methods holds d.mu.
@@ -209,21 +221,42 @@ func (d *detector) check(p *peerState) {
 // measure pings a peer once, and records the round trip.
 func (d *detector) measure(ctx context.Context, p *peerState) {
 	start := time.Now()
-	err := d.ping(ctx, p.id)
+	answered := d.ping(ctx, p.id) == nil
 	took := time.Since(start)
-	_, answered := errors.AsType[Status](err) // "no content" is a Status too
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	// A longer wait was an outage, and says nothing about how a working peer answers.
-	if answered && took < maxPingTimeout {
-		d.lastRoundTrip[p.id.Position] = took
-		p.slowest = max(took, d.roundTrip(p))
+	// The end of an outage says nothing about how a working peer answers.
+	if answered && !p.pingFailed {
+		p.slowest = max(min(took, maxPingTimeout), d.roundTrip(p))
+		d.lastRoundTrip[p.id.Position] = min(took, maxPingTimeout)
 		p.slowestAt = time.Now()
 	}
 	p.pinging = false
+	p.pingFailed = !answered
 	p.pingEnded = time.Now()
 	d.schedule(p)
+}
+
+// ping returns nil if a node answers at all. dedicated is as in a Call.
+func (c *Client) ping(ctx context.Context, id netconf.ID, dedicated string) error {
+	_, err := c.Do(ctx, Call{To: id, Path: PingPath, Dedicated: dedicated})
+	if _, answered := errors.AsType[Status](err); answered { // "no content" is a Status too
+		return nil
+	}
+	return err
+}
+
+// probe returns nil once a call's node has answered a ping in time. It pings on the call's own
+// connection, which is then open when the call is made.
+func (c *Client) probe(ctx context.Context, call Call) error {
+	for {
+		deadline := time.Now().Add(minPingTimeout + c.detector.allowance(call.To))
+		err := c.ping(ctx, call.To, call.Dedicated)
+		if err != nil || time.Now().Before(deadline) {
+			return err
+		}
+	}
 }
 
 // Watch monitors a node until ctx ends. If the node falls silent, a later hedged request

@@ -114,3 +114,41 @@ func TestPingsAreLimited(t *testing.T) {
 		}
 	})
 }
+
+// A node that can send but not hear finds every peer silent. It must not make them all work.
+func TestANodeThatCannotHearAsksNoBackup(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := &peers{list: slices.Repeat([]peer{{after: time.Hour, mute: true}}, 8)}
+		ctx, stop := context.WithTimeout(t.Context(), 25*time.Second)
+		defer stop()
+		NewClient(p).First(ctx, Hedge{Calls: p.inOrder(), Eager: true})
+		time.Sleep(time.Second)
+		if !slices.Equal(p.asked, []int{0}) {
+			t.Errorf("asked %v", p.asked)
+		}
+	})
+}
+
+func TestAStallOfAllPeersAddsNoWork(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		// The first choice is the last to recover.
+		p := new(peers)
+		for k := range time.Duration(5) {
+			recovers := time.Now().Add(4*time.Second - k*time.Microsecond)
+			roundTrip := func() time.Duration { return max(time.Until(recovers), time.Millisecond) }
+			p.list = append(p.list, peer{after: 10 * time.Second, roundTrip: roundTrip})
+		}
+		if _, asked := p.first(t, NewClient(p)); !slices.Equal(asked, []int{0}) {
+			t.Errorf("asked %v", asked)
+		}
+	})
+}
+
+func TestARowOfSilentPeersIsPassed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := &peers{list: append(slices.Repeat([]peer{{after: time.Hour, mute: true}}, 6), peer{})}
+		if took, asked := p.first(t, NewClient(p)); took > 6*suspectAfter || !slices.Equal(asked, []int{0, 6}) {
+			t.Errorf("asked %v, and took %v", asked, took)
+		}
+	})
+}

@@ -98,11 +98,13 @@ func (c *Client) HedgeGroup(ctx context.Context, hedges []Hedge) ([][]Answer, er
 type callState int
 
 const (
-	idle callState = iota
+	idle    callState = iota
+	probing           // its node has been pinged, and will be asked once it answers
 	running
 	answered
 )
 
+// An event is the end of a call, or of its probe.
 type event struct {
 	Answer
 	err error
@@ -111,53 +113,121 @@ type event struct {
 // fanOutState is one Hedge or Broadcast in progress. Only fanOut's goroutine touches it.
 type fanOutState struct {
 	Hedge
-	detector *detector
-	width    int // calls to keep running, not counting backups
-	states   []callState
-	cursor   int // the next call of this pass through the list
-	backups  int // calls added because an answer was late
+	client    *Client
+	ctx       context.Context // for the calls
+	events    chan event
+	suspicion chan struct{}
+
+	width   int // calls to keep running, not counting backups
+	states  []callState
+	cursor  int // the next call of this pass through the list
+	backups int // calls added because an answer was late
+	// doubtful is set once a node has been silent or late. The cause may be that this node cannot
+	// hear, or that all are overloaded, and more calls would then only add load. So from then on
+	// a node is asked only if it answers a ping in time, and if it is still needed by then.
+	doubtful bool
 	missing  int // calls that failed with ErrMissing
 	answers  []Answer
 	lastErr  error
 }
 
-func (f *fanOutState) count(s callState) (n int) {
-	for _, state := range f.states {
-		if state == s {
-			n++
-		}
-	}
-	return n
-}
-
 // hedged reports whether some calls are held in reserve. If none is, a suspicion would change nothing.
 func (f *fanOutState) hedged() bool { return f.width < len(f.Calls) }
 
-// wantsMore reports whether too few nodes are believed to be working on an answer.
+// count returns how many calls are in a state, and how many of their nodes are suspected.
+func (f *fanOutState) count(s callState) (n, suspected int) {
+	for i, state := range f.states {
+		if state != s {
+			continue
+		}
+		n++
+		if f.hedged() && f.client.detector.suspects(f.Calls[i].To) {
+			suspected++
+			f.doubtful = true
+		}
+	}
+	return n, suspected
+}
+
+// wantsMore reports whether too few nodes are believed to be working on an answer, or about to be.
 // Asking more than that would make a whole position compute one piece. A suspected node's call
 // stays open, and counts again as soon as the node answers a ping.
 func (f *fanOutState) wantsMore() bool {
-	suspected := 0
-	for i, state := range f.states {
-		if state == running && f.hedged() && f.detector.suspects(f.Calls[i].To) {
-			suspected++
+	probes, silentProbes := f.count(probing)
+	return f.shortfall() > probes-silentProbes
+}
+
+// shortfall is how many more calls should be running.
+func (f *fanOutState) shortfall() int {
+	open, suspected := f.count(running)
+	if suspected >= maxSuspected {
+		return 0
+	}
+	return f.width + f.backups - len(f.answers) - (open - suspected)
+}
+
+// startMore goes on through the list until enough calls are under way.
+func (f *fanOutState) startMore() {
+	for ; f.cursor < len(f.Calls) && f.wantsMore(); f.cursor++ {
+		switch {
+		case f.states[f.cursor] != idle:
+		case f.doubtful && !f.client.isSelf(f.Calls[f.cursor].To):
+			f.start(f.cursor, probing)
+		default:
+			f.start(f.cursor, running)
 		}
 	}
-	working := f.count(running) - suspected + len(f.answers)
-	return working < f.width+f.backups && suspected < maxSuspected
+}
+
+func (f *fanOutState) start(i int, state callState) {
+	f.states[i] = state
+	call := f.Calls[i]
+	late := f.backups > 0
+	unwatch := func() {}
+	if f.hedged() && !f.client.isSelf(call.To) {
+		unwatch = f.client.detector.watch(f.ctx, call.To, f.suspicion)
+	}
+
+	go func() {
+		e := event{Answer: Answer{Index: i}}
+		if state == probing {
+			e.err = f.client.probe(f.ctx, call)
+		} else {
+			e.Body, e.err = f.client.do(f.ctx, call, late)
+		}
+		unwatch()
+		f.events <- e
+	}()
 }
 
 func (f *fanOutState) handle(e event) {
-	if e.err == nil {
+	was := f.states[e.Index]
+	f.states[e.Index] = idle
+	switch {
+	case e.err != nil:
+		f.fail(e)
+	case was == running:
 		f.states[e.Index] = answered
 		f.answers = append(f.answers, e.Answer)
-		return
+	case f.shortfall() > 0:
+		f.start(e.Index, running)
+	default:
+		f.cursor = min(f.cursor, e.Index) // it is still the next in line
 	}
+}
 
-	f.states[e.Index] = idle
+func (f *fanOutState) fail(e event) {
 	f.lastErr = e.err
 	if errors.Is(e.err, ErrMissing) {
 		f.missing++
+	}
+	// It may be only the connection that failed, or this node that was paused. The same node
+	// gets the first chance, since it may have the answer already.
+	if errors.Is(e.err, errSilent) && f.hedged() {
+		f.doubtful = true
+		if !f.Once {
+			f.cursor = min(f.cursor, e.Index)
+		}
 	}
 }
 
@@ -167,52 +237,43 @@ func (f *fanOutState) failure() error {
 		return ErrGone
 	}
 	final := f.Final != nil && errors.Is(f.lastErr, f.Final)
-	exhausted := f.Once && f.count(running) == 0
+	exhausted := f.Once && !slices.Contains(f.states, running) && !slices.Contains(f.states, probing)
 	if final || exhausted {
 		return errors.Join(errors.New("no node answered"), f.lastErr)
 	}
 	return nil
 }
 
+// hedgeDelay is Delay, plus an allowance for a first choice that has been slow to answer pings.
+func (f *fanOutState) hedgeDelay() time.Duration {
+	return max(f.Delay, MinHedgeDelay) + f.client.detector.allowance(f.Calls[0].To)
+}
+
 // fanOut implements Hedge and Broadcast, which differ in how many calls run at first.
 func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, error) {
-	h.Need = max(h.Need, 1)
-	h.Delay = max(h.Delay, MinHedgeDelay)
-	f := fanOutState{Hedge: h, detector: c.detector, width: max(width, h.Need), states: make([]callState, len(h.Calls))}
-
+	if len(h.Calls) == 0 {
+		return nil, errors.New("there is no node to ask")
+	}
 	callCtx, cancel := context.WithCancel(ctx)
 	grace := linger
-	if len(h.Calls) > 0 && h.Calls[0].Dedicated != "" {
+	if h.Calls[0].Dedicated != "" {
 		grace = dedicatedLinger
 	}
 	defer func() { time.AfterFunc(grace, cancel) }()
 
-	events := make(chan event, len(h.Calls)) // each call runs once at a time, so no send blocks
-	suspicion := make(chan struct{}, 1)
-	start := func(i int) {
-		f.states[i] = running
-		late := f.backups > 0
-		unwatch := func() {}
-		if to := h.Calls[i].To; f.hedged() && !c.isSelf(to) {
-			unwatch = c.detector.watch(callCtx, to, suspicion)
-		}
-		go func() {
-			body, err := c.do(callCtx, h.Calls[i], late)
-			unwatch()
-			events <- event{Answer{i, body}, err}
-		}()
+	h.Need = max(h.Need, 1)
+	f := &fanOutState{
+		Hedge: h, client: c, ctx: callCtx, width: max(width, h.Need), states: make([]callState, len(h.Calls)),
+		events:    make(chan event, len(h.Calls)), // each call runs once at a time, so no send blocks
+		suspicion: make(chan struct{}, 1),
 	}
 
 	var retry, addBackup <-chan time.Time
 	if f.Eager {
-		addBackup = time.After(f.Delay)
+		addBackup = time.After(f.hedgeDelay())
 	}
 	for backoff := minBackoff; len(f.answers) < f.Need; {
-		for ; f.cursor < len(f.Calls) && f.wantsMore(); f.cursor++ {
-			if f.states[f.cursor] == idle {
-				start(f.cursor)
-			}
-		}
+		f.startMore()
 		if err := f.failure(); err != nil {
 			return nil, err
 		}
@@ -222,24 +283,25 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 		}
 
 		select {
-		case e := <-events:
+		case e := <-f.events:
 			f.handle(e)
 			// When several answers are needed, the first makes the others overdue.
 			if len(f.answers) > 0 && addBackup == nil {
 				f.Late = nil
-				addBackup = time.After(f.Delay)
+				addBackup = time.After(f.hedgeDelay())
 			}
-		case <-suspicion:
+		case <-f.suspicion:
 		case <-retry:
 			retry = nil
 			f.cursor = 0
 		case <-f.Late:
 			f.Late = nil
-			addBackup = time.After(f.Delay)
+			addBackup = time.After(f.hedgeDelay())
 		case <-addBackup:
 			f.backups++
+			f.doubtful = f.hedged()
 			if f.backups < maxBackups {
-				addBackup = time.After(3 * f.Delay)
+				addBackup = time.After(3 * f.hedgeDelay())
 			}
 		case <-ctx.Done():
 			return nil, errors.Join(ctx.Err(), f.lastErr)
