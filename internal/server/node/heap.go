@@ -61,6 +61,7 @@ func steadyHeap(period time.Duration) {
 			live += s.Value.Uint64()
 		}
 		debug.SetGCPercent(policy.percent(live, time.Now()))
+		debug.SetMemoryLimit(int64(max(policy.current, policy.previous)*145/100 + 48<<20))
 		runtime.AddCleanup(new(*byte), adjust, struct{}{}) // the next collection frees this object
 	}
 	adjust(struct{}{})
