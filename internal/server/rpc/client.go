@@ -68,7 +68,8 @@ type Client struct {
 // NewClient calls over any transport. A request's host is the node's name.
 func NewClient(transport http.RoundTripper) *Client {
 	c := &Client{newPool: func() http.RoundTripper { return transport }, pools: map[string]http.RoundTripper{}}
-	c.detector = newDetector(func(ctx context.Context, id netconf.ID) error { return c.ping(ctx, id, "") })
+	// Pings have their own connections, so that they never wait for a handshake behind other calls.
+	c.detector = newDetector(func(ctx context.Context, id netconf.ID) error { return c.ping(ctx, id, "pings") })
 	return c
 }
 
@@ -81,8 +82,9 @@ func Connect(node *config.Node) *Client {
 			DialTLSContext: func(ctx context.Context, _, host string) (net.Conn, error) {
 				return c.dial(ctx, node, strings.TrimSuffix(host, ":443"))
 			},
-			DisableCompression:  true,
-			MaxIdleConnsPerHost: 16,
+			DisableCompression: true,
+			// Two workers with five shards each have 50 calls open to each other in every round.
+			MaxIdleConnsPerHost: 64,
 			// Connections stay warm from one round to the next.
 			IdleConnTimeout:        node.Net.ClientIdleTimeout(),
 			MaxResponseHeaderBytes: 4 << 10,

@@ -24,7 +24,7 @@ const (
 	// only their round trips in the busy seconds matter. So the slowest one is remembered for a
 	// few periods.
 	minPingTimeout    = 400 * time.Millisecond
-	maxPingTimeout    = 1500 * time.Millisecond
+	maxPingTimeout    = 1300 * time.Millisecond
 	roundTripHalfLife = time.Minute
 )
 
@@ -40,8 +40,6 @@ type detector struct {
 	mu      sync.Mutex
 	peers   map[netconf.ID]*peerState
 	watched int // how many peers have watchers
-	// lastRoundTrip is by position. It is the estimate for a peer that has never been pinged.
-	lastRoundTrip map[int]time.Duration
 }
 
 type peerState struct {
@@ -68,7 +66,7 @@ type watcher struct {
 }
 
 func newDetector(ping func(context.Context, netconf.ID) error) *detector {
-	return &detector{ping: ping, peers: map[netconf.ID]*peerState{}, lastRoundTrip: map[int]time.Duration{}}
+	return &detector{ping: ping, peers: map[netconf.ID]*peerState{}}
 }
 
 // watch monitors a peer until stop is called. When the peer becomes suspected, it sends on
@@ -135,19 +133,24 @@ func (d *detector) allowance(id netconf.ID) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if p := d.peers[id]; p != nil {
-		return 2 * d.roundTrip(p)
+		return 2 * p.roundTrip()
 	}
 	return 0
 }
 
-// The caller of the next four methods holds d.mu.
+// The caller of the next five methods holds d.mu.
 
-func (d *detector) roundTrip(p *peerState) time.Duration {
-	if p.slowestAt.IsZero() {
-		return d.lastRoundTrip[p.id.Position]
-	}
+// roundTrip is the slowest recent one, or zero if none has been measured.
+func (p *peerState) roundTrip() time.Duration {
 	halvings := float64(time.Since(p.slowestAt)) / float64(roundTripHalfLife)
 	return time.Duration(float64(p.slowest) * math.Exp2(-halvings))
+}
+
+func (p *peerState) timeout() time.Duration {
+	if p.slowestAt.IsZero() {
+		return maxPingTimeout // the first ping needs a handshake, at a time when many others do
+	}
+	return min(minPingTimeout+2*p.roundTrip(), maxPingTimeout)
 }
 
 func (d *detector) pingInterval() time.Duration {
@@ -161,7 +164,7 @@ func (d *detector) deadlines(p *peerState) (ping, suspect time.Time) {
 	tickAfter := func(t time.Time) time.Time { return t.Add(t.Add(interval * 3 / 2).Truncate(interval).Sub(t)) }
 
 	ping = tickAfter(p.quietSince)
-	suspect = ping.Add(min(minPingTimeout+2*d.roundTrip(p), maxPingTimeout))
+	suspect = ping.Add(p.timeout())
 	if p.pingEnded.After(p.quietSince) {
 		ping = tickAfter(p.pingEnded)
 	}
@@ -228,8 +231,7 @@ func (d *detector) measure(ctx context.Context, p *peerState) {
 	defer d.mu.Unlock()
 	// The end of an outage says nothing about how a working peer answers.
 	if answered && !p.pingFailed {
-		p.slowest = max(min(took, maxPingTimeout), d.roundTrip(p))
-		d.lastRoundTrip[p.id.Position] = min(took, maxPingTimeout)
+		p.slowest = max(min(took, maxPingTimeout), p.roundTrip())
 		p.slowestAt = time.Now()
 	}
 	p.pinging = false

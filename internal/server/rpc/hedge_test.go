@@ -18,8 +18,8 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-// suspectAfter is how long a silent peer is waited for, if its round trips took no time.
-const suspectAfter = minPingInterval + minPingTimeout
+// suspectAfter is how long a silent peer is waited for, if it has never answered a ping.
+const suspectAfter = 1500 * time.Millisecond
 
 // A peer behaves in one way on every call.
 type peer struct {
@@ -133,7 +133,7 @@ func TestAWatchedNodeIsNotWaitedForTwice(t *testing.T) {
 		first peer
 		took  time.Duration
 	}{
-		"silent": {peer{after: time.Hour, mute: true, oneWay: true}, suspectAfter / 4},
+		"silent": {peer{after: time.Hour, mute: true, oneWay: true}, suspectAfter - time.Second},
 		"busy":   {peer{after: time.Minute}, time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -142,7 +142,7 @@ func TestAWatchedNodeIsNotWaitedForTwice(t *testing.T) {
 				nodes := []netconf.ID{{Position: 1, Role: netconf.Worker}, {Position: 1, Role: netconf.Worker, Index: 1}}
 				ctx, stop := context.WithCancel(context.Background())
 				go client.Watch(ctx, nodes[0])
-				time.Sleep(suspectAfter * 3 / 4)
+				time.Sleep(time.Second)
 				start := time.Now()
 				if _, err := client.First(ctx, Hedge{Calls: Call{Path: "/"}.Each(nodes)}); err != nil || time.Since(start) != c.took {
 					t.Errorf("took %v, error %v", time.Since(start), err)
