@@ -131,8 +131,10 @@ func (s server) runReplica(stop context.Context) error {
 }
 
 func (s server) runWorker(ctx context.Context) error {
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		steadyHeap(s.cfg.Net.Period)
+	// The heap is large buffers with no pointers in them, so collecting often is cheap. Go's default
+	// would let it grow to twice what is in use.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(30)
 	}
 	if err := durable.Tidy(durable.Dir(s.cfg.Data), entry.ProbeFile); err != nil {
 		s.log.Warn("could not remove old files", "err", err)
