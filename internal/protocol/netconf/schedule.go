@@ -102,6 +102,12 @@ func (s Schedule) Overdue(round uint64) time.Time { return s.Deadline(round).Add
 // WorkerBegins is when workers start to follow a round, in time to open its intake logs.
 func (s Schedule) WorkerBegins(round uint64) time.Time { return s.Opens(round).Add(-s.period / 4) }
 
+// WatchEnds is when backup workers stop pinging in advance. Positions 2 and 3 never learn that a
+// round has committed, and nearly every round has by then.
+func (s Schedule) WatchEnds(round uint64) time.Time {
+	return s.Deadline(round).Add(max(s.period/4, 5*time.Second))
+}
+
 // SubmitEnds is when a gateway stops waiting to hear that onions were accepted.
 func (s Schedule) SubmitEnds(round uint64) time.Time { return s.LastFreeze(round).Add(time.Second) }
 

@@ -66,28 +66,37 @@ func (r *Round) run() {
 	<-r.Ctx.Done()
 }
 
-// watch pings the workers of other positions that this one would have to call if it were used
-// as a backup. If machines of two positions fail together, the two failures are then detected
-// at the same time, and not one after the other.
+// watch monitors the workers that this one would replace as their first backup, and those of other
+// positions that it would then call. When it is asked for a piece, it already knows which of them
+// have failed, so several failures cost one timeout, and not one each.
 func (r *Round) watch(shape mix.Shape) {
 	p := r.Self.Position
 	watched := map[netconf.ID]bool{}
 	for i := range shape.Shards {
-		if p > 1 && r.Edition.Order(p, i)[1] == r.Self {
-			watched[r.Edition.Order(p-1, i)[0]] = true
+		if order, err := r.ShardOrder(i); err == nil && order[1] == r.Self {
+			watched[order[0]] = true
+			if p > 1 {
+				watched[r.Edition.Order(p-1, i)[0]] = true
+			}
 		}
 	}
 	for j := range shape.Buckets {
-		if !shape.Last() && r.Edition.Order(p, j)[1] == r.Self {
-			watched[r.Edition.Order(p+1, j)[0]] = true
+		if order := r.Edition.Order(p, j); order[1] == r.Self {
+			watched[order[0]] = true
+			if !shape.Last() {
+				watched[r.Edition.Order(p+1, j)[0]] = true
+			}
 		}
 	}
 	if r.Clock.SleepUntil(r.Ctx, r.Net.Start(r.Number)) != nil {
 		return
 	}
+
+	ctx, cancel := r.Clock.Until(r.Ctx, r.Net.WatchEnds(r.Number))
+	defer cancel()
 	var watches sync.WaitGroup
 	for id := range watched {
-		watches.Go(func() { r.Client.Watch(r.Ctx, id) })
+		watches.Go(func() { r.Client.Watch(ctx, id) })
 	}
 	watches.Wait()
 }
