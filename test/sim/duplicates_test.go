@@ -31,7 +31,8 @@ func withClients(t *testing.T, machines int, scenario func(t *testing.T, w *worl
 	})
 }
 
-// The network drops every answer from a worker to a gateway. Gateways then resend
+// The network drops every answer from a worker to a gateway, except those to pings, since a
+// gateway sends nothing to a backup that seems to be dead. Gateways then resend
 // their batches, and clients try other gateways. An onion must still be in one
 // shard only, or the time that its bucket takes would show where it went.
 func TestLostAcknowledgementsPutNoOnionInTwoShards(t *testing.T) {
@@ -40,6 +41,7 @@ func TestLostAcknowledgementsPutNoOnionInTwoShards(t *testing.T) {
 	withClients(t, machines, func(t *testing.T, w *world) {
 		w.sleepUntil(round*period - period*2/3)
 		w.change(func() {
+			w.pingsPass = true
 			w.cuts[&cut{func(from, to netconf.ID) bool { return from.Role == netconf.Worker && to.Role == netconf.Gateway }}] = true
 		})
 		w.sleepUntil(round*period + time.Second)

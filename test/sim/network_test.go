@@ -75,7 +75,9 @@ func (p *process) RoundTrip(req *http.Request) (*http.Response, error) {
 		if w.travel(sending, p.id, to) == nil {
 			r = w.serve(req, p.id, to)
 		}
-		if w.travel(req.Context(), to, p.id) == nil {
+		passes := false
+		w.do(func() { passes = w.pingsPass && req.URL.Path == rpc.PingPath })
+		if passes || w.travel(req.Context(), to, p.id) == nil {
 			answered <- r
 		}
 	})

@@ -49,6 +49,7 @@ type world struct {
 	gateways   gatewayLimits
 	flooded    bool // the schedule has a flood
 	udp        datagramNetwork
+	pingsPass  bool // answers to pings are never held up by a cut
 	checker
 }
 

@@ -147,7 +147,7 @@ func TestAStallOfAllPeersAddsNoWork(t *testing.T) {
 func TestARowOfSilentPeersIsPassed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		p := &peers{list: append(slices.Repeat([]peer{{after: time.Hour, mute: true}}, 6), peer{})}
-		if took, asked := p.first(t, NewClient(p)); took > 6*suspectAfter || !slices.Equal(asked, []int{0, 6}) {
+		if took, asked := p.first(t, NewClient(p)); took > 6*(suspectAfter+minPingInterval) || !slices.Equal(asked, []int{0, 6}) {
 			t.Errorf("asked %v, and took %v", asked, took)
 		}
 	})
