@@ -15,6 +15,7 @@ reset, and from outside looks just like one that is busy peeling. With one such 
 
 A server that is working or waiting sends a beat every 400 ms. The next is asked after 1.5 s of silence, or when a piece is still missing
 0.3 s after two thirds of its siblings arrived. No node's own account of why it is late counts.
+*Later:* the timeout adapts to measured round trips ([failure-detector](failure-detector.md)).
 
 **What it gives.** At the full size, with one machine of each position killed, paused or without power, all nine rounds committed, and
 99.9% had their replies in 5.8 to 11.0 s ([performance.md](../docs/performance.md)).

@@ -24,3 +24,28 @@ the memory. An operator who is short of memory can set `GOGC` or `GOMEMLIMIT`; `
 
 **Not measured.** The policy was tuned for 2,000,000 clients on 32 cores, where a heap swings by gigabytes and page faults are a larger
 share of a round. These runs are a quarter of that size, and three or four rounds long.
+
+## At full size
+
+With Go's default, 2,000,000 clients needed 14.4 GB, against an aim of 12. The runs above had been too small to show it. We estimate from a heap profile that about 7 GB is in use at a round's end,
+mostly cells and outputs that a backup worker may still ask for, and the default lets the heap grow to twice that.
+
+Each row is one run of `bench --direct` with 2,000,000 clients and a 15 s period, on 32 AMD EPYC cores without IFMA. The last two rows are from another such machine.
+
+| collector | three rounds, s | CPU-seconds a round | memory, GB |
+|---|---|---|---|
+| Go's default | 5.05, 5.02, 5.02 | 220 | 14.4 |
+| `GOGC=25` | 5.45, 5.60, 5.42 | 226 | 10.4 |
+| a level heap goal, set after each collection | 4.90, 4.93, 4.87 | 213 | 18.8 |
+| `GOGC=25` | 5.49, 5.34, 5.71 | 243 | 10.4 |
+| the level goal, with a memory limit | 5.56, 5.00, 5.51 | 237 | 11.8 |
+
+The level goal was meant to keep memory between rounds, and so avoid page faults. Without a limit it used the most memory, probably because its setting is stale from the end of a collection until it is adjusted.
+With a limit it avoided only a fifth of the faults.
+
+**The choice.** Workers collect at 30% growth, unless `GOGC` is set. That meets the aim for memory, and **costs about a tenth in latency on one machine**; [performance.md](../docs/performance.md#memory-failover-and-small-networks) has the final runs.
+The aim of less CPU time was missed. Without IFMA most of it is X25519. With IFMA, in a profile at 500,000 clients, copying and page faults were 10 to 20%, and hashing about 5%.
+
+**Memory on separate machines.** One run with faults had peaks that added up to three times the fault-free figure. We could not repeat that run, but found two causes. A worker that cannot hear made its peers compute up to four shards
+in place of one ([failure-detector](failure-detector.md)), and the default collector then doubled each one's share. And the figure adds up each process's peak over the whole run, so one such round sets it.
+With 150,000 clients and three such faults, the old code needed 3.8 GB and the new 2.8.
