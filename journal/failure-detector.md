@@ -11,8 +11,8 @@ A silent machine cost 1.5 s in each position, even on a link with a round trip o
 |---|---|
 | Faster heartbeats, with a phi-accrual detector | Only reasoned about. Heartbeats are sent for each call, and a position has two calls for each pair of shards. They measure no round trip, and a one-way partition still needs pings |
 | A timeout from the mean and variance of the round trip, as in TCP | Only reasoned about. Servers are idle for most of a period, so the estimate would be lowest just when the load begins |
-| Pings to each peer, with a timeout from the slowest recent round trip | Failover was faster, but see below |
-| **The same, and a backup is asked only if it answers a ping in time and is still needed** | Chosen |
+| Pings to each peer, with a timeout from the slowest recent round trip (d4e411a) | Failover was faster, but see below |
+| **The same, and a backup is asked only if it answers a ping in time and is still needed** (b499ed7) | Chosen |
 
 Only hedged requests ping. A broadcast has nobody else to ask, so the permanent calls that wait for records cost no pings. Heartbeats remain, every 1.5 s, to find dead connections.
 

@@ -36,9 +36,9 @@ Each row is one run of `bench --direct` with 2,000,000 clients and a 15 s period
 |---|---|---|---|
 | Go's default | 5.05, 5.02, 5.02 | 220 | 14.4 |
 | `GOGC=25` | 5.45, 5.60, 5.42 | 226 | 10.4 |
-| a level heap goal, set after each collection | 4.90, 4.93, 4.87 | 213 | 18.8 |
+| a level heap goal, set after each collection (2da516b) | 4.90, 4.93, 4.87 | 213 | 18.8 |
 | `GOGC=25` | 5.49, 5.34, 5.71 | 243 | 10.4 |
-| the level goal, with a memory limit | 5.56, 5.00, 5.51 | 237 | 11.8 |
+| the level goal, with a memory limit (c4834b6) | 5.56, 5.00, 5.51 | 237 | 11.8 |
 
 The level goal was meant to keep memory between rounds, and so avoid page faults. Without a limit it used the most memory, probably because its setting is stale from the end of a collection until it is adjusted.
 With a limit it avoided only a fifth of the faults.
