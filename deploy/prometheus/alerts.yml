@@ -25,7 +25,7 @@ groups:
           summary: "No node can be scraped, so no other alert can fire."
           runbook: docs/alerts.md#deaddropnometrics
       - alert: DeaddropLedgerAtRisk
-        expr: sum by (position) (deaddrop_majority{role="replica"}) == 2
+        expr: sum by (position) (deaddrop_majority{role="replica"}) == ceil(max by (position) (deaddrop_ledger_replicas) / 2)
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -69,10 +69,26 @@ tests:
       - {series: 'deaddrop_majority{node="replica0.p2",role="replica",position="2"}', values: 1+0x20}
       - {series: 'deaddrop_majority{node="replica1.p2",role="replica",position="2"}', values: 1+0x20}
       - {series: 'deaddrop_majority{node="replica2.p2",role="replica",position="2"}', values: 1 1 stale}
+      - {series: 'deaddrop_ledger_replicas{node="replica0.p2",role="replica",position="2"}', values: 3+0x20}
     alert_rule_test:
       - {alertname: DeaddropLedgerAtRisk, eval_time: 5m30s}
       - alertname: DeaddropLedgerAtRisk
         eval_time: 6m
+        exp_alerts:
+          - exp_labels: {position: "2", severity: "ticket"}
+            exp_annotations: {summary: "The ledger of position 2 cannot lose another replica.", runbook: "docs/alerts.md#deaddropledgeratrisk"}
+  - name: "DeaddropLedgerAtRisk: one of five does not fire it, and two do"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_majority{node="replica0.p2",role="replica",position="2"}', values: 1+0x30}
+      - {series: 'deaddrop_majority{node="replica1.p2",role="replica",position="2"}', values: 1+0x30}
+      - {series: 'deaddrop_majority{node="replica2.p2",role="replica",position="2"}', values: 1+0x30}
+      - {series: 'deaddrop_majority{node="replica3.p2",role="replica",position="2"}', values: 1+0x13 stale}
+      - {series: 'deaddrop_ledger_replicas{node="replica0.p2",role="replica",position="2"}', values: 5+0x30}
+    alert_rule_test:
+      - {alertname: DeaddropLedgerAtRisk, eval_time: 11m30s}
+      - alertname: DeaddropLedgerAtRisk
+        eval_time: 12m
         exp_alerts:
           - exp_labels: {position: "2", severity: "ticket"}
             exp_annotations: {summary: "The ledger of position 2 cannot lose another replica.", runbook: "docs/alerts.md#deaddropledgeratrisk"}

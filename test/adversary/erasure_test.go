@@ -147,7 +147,7 @@ func share(id netconf.ID) []string {
 	if id.Role != netconf.Replica {
 		return nil
 	}
-	return slices.Sorted(slices.Values([]string{fmt.Sprint("part ", id.Index), fmt.Sprint("part ", (id.Index+1)%netconf.Replicas)}))
+	return slices.Sorted(slices.Values([]string{fmt.Sprint("part ", id.Index), fmt.Sprint("part ", (id.Index+1)%netconf.MinReplicas)}))
 }
 
 // findShares shows that the search works. While the round is open it finds two

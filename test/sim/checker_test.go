@@ -109,8 +109,8 @@ func (w *world) logged(position int, k key, value []byte) {
 	w.checkDuties(k, value)
 	switch k.kind {
 	case string(record.Plan):
-		if plan, _ := record.Plan.Decode(value); len(w.holders[durable.Name("share", k.round, plan.Secret)]) < 2 {
-			w.violate("position %d planned round %d before two shares were synced", position, k.round)
+		if plan, _ := record.Plan.Decode(value); len(w.holders[durable.Name("share", k.round, plan.Secret)]) < w.net.Majority(position) {
+			w.violate("position %d planned round %d before a majority of its shares was synced", position, k.round)
 		}
 	case string(record.Input):
 		if time.Now().Before(w.net.Deadline(k.round)) {
@@ -216,7 +216,7 @@ func (w *world) caughtUp(inMemory map[key]bool) {
 			if plan, err := record.Plan.Decode(w.value(p, round, string(record.Plan))); err == nil {
 				name := durable.Name("share", round, plan.Secret)
 				for _, id := range w.net.All(p, netconf.Replica) {
-					if inMemory[key{round, fmt.Sprint(p)}] || !w.beyondRepair(name) {
+					if inMemory[key{round, fmt.Sprint(p)}] || !w.beyondRepair(name, w.net.Majority(p)) {
 						want(id, name)
 					}
 				}
@@ -243,10 +243,10 @@ func (w *world) secretsInMemory() map[key]bool {
 	return found
 }
 
-// beyondRepair reports whether a secret was synced on only two disks, and a fault then
-// removed it from one of them. One share reveals nothing, so the secret can then be
+// beyondRepair reports whether a secret was synced on a bare majority of disks, and a fault then
+// removed it from one of them. The shares that are left reveal nothing, so the secret can then be
 // recovered only from a replica's memory.
-func (w *world) beyondRepair(share string) bool {
+func (w *world) beyondRepair(share string, majority int) bool {
 	left, wiped, other := 0, 0, 0
 	for id := range w.holders[share] {
 		switch n := w.nodes[id]; {
@@ -258,7 +258,7 @@ func (w *world) beyondRepair(share string) bool {
 			other++
 		}
 	}
-	return left == 1 && wiped == 1 && other == 0
+	return left == majority-1 && wiped == 1 && other == 0
 }
 
 // reclaim claims again every outcome that a client has received. It runs when nodes

@@ -48,7 +48,7 @@ func newEditionSchedule(seed uint64) schedule {
 		c.drained[i], c.shards[i] = r.IntN(old), pick(r, []int{2, old + 1})
 		if i+1 == lateAt {
 			// A late replica may cost a round, by planning it under the old edition.
-			ids := slices.DeleteFunc(machine(i+1, r.IntN(old)), func(id netconf.ID) bool { return s.tolerable && id.Role == netconf.Replica })
+			ids := slices.DeleteFunc(s.machine(i+1, r.IntN(old)), func(id netconf.ID) bool { return s.tolerable && id.Role == netconf.Replica })
 			c.late = pick(r, ids)
 		}
 		if !s.tolerable {

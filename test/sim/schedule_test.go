@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -26,6 +27,7 @@ type schedule struct {
 	gateways  gatewayLimits
 	datagrams datagramFaults
 	capacity  int // 100 if zero
+	replicas  int // in each position; three if zero
 	flood     int // further clients, which begin in round 2
 
 	seed uint64
@@ -77,9 +79,9 @@ func moment(r *rand.Rand, round int) time.Duration {
 	})
 }
 
-func machine(position, k int) []netconf.ID {
+func (s schedule) machine(position, k int) []netconf.ID {
 	ids := []netconf.ID{{Position: position, Role: netconf.Worker, Index: k}}
-	if k < netconf.Replicas {
+	if k < cmp.Or(s.replicas, netconf.MinReplicas) {
 		ids = append(ids, netconf.ID{Position: position, Role: netconf.Replica, Index: k})
 	}
 	if position == 1 {
@@ -105,6 +107,36 @@ func newSchedule(seed uint64) schedule {
 	return s
 }
 
+// newFiveReplicaSchedule is like newSchedule, with five replicas in each position. If it is
+// tolerable, one more replica of each position is dead or cut off throughout the faults.
+func newFiveReplicaSchedule(seed uint64) schedule {
+	r := rand.New(rand.NewPCG(seed, 5))
+	s := schedule{seed: seed, replicas: netconf.MaxReplicas, tolerable: r.IntN(2) == 0}
+	s.datagrams = newDatagramFaults(seed, s.tolerable)
+	for i := range onion.Positions {
+		s.machines[i] = netconf.MaxReplicas
+		if !s.tolerable {
+			s.shards[i] = 1 + r.IntN(4)
+			s.addSevere(r, i+1)
+			continue
+		}
+
+		s.shards[i] = s.machines[i]
+		s.addTolerable(r, i+1)
+		absent := netconf.ID{Position: i + 1, Role: netconf.Replica, Index: r.IntN(s.replicas)}
+		f := fault{what: pick(r, []string{"kill", "power loss", "isolate"}), who: []netconf.ID{absent}, at: between(r, 0, period), until: repaired}
+		if f.what != "isolate" {
+			f.disk = pick(r, []string{"kept", "empty", "old"})
+		}
+		for k, other := range s.faults { // the repair of another fault must not bring it back
+			s.faults[k].who = slices.DeleteFunc(other.who, func(id netconf.ID) bool { return id == absent })
+		}
+		s.faults = append(s.faults, f)
+	}
+	slices.SortFunc(s.faults, func(a, b fault) int { return int(a.at - b.at) })
+	return s
+}
+
 func newFault(r *rand.Rand, who []netconf.ID, at, until time.Duration) fault {
 	f := fault{what: pick(r, slices.Concat(deaths, ills)), who: who, at: at, until: min(until, repaired)}
 	if slices.Contains(deaths, f.what) {
@@ -120,7 +152,7 @@ func (s *schedule) addTolerable(r *rand.Rand, position int) {
 	for round := 1; round <= faultyRounds; round++ {
 		if at := moment(r, round); at > free {
 			lasts := pick(r, []time.Duration{between(r, 0, 2*time.Second), between(r, 0, period/2), period})
-			f := newFault(r, machine(position, r.IntN(s.machines[position-1])), at, at+lasts)
+			f := newFault(r, s.machine(position, r.IntN(s.machines[position-1])), at, at+lasts)
 			s.faults, free = append(s.faults, f), f.until+5*time.Second
 		}
 	}
@@ -130,11 +162,11 @@ func (s *schedule) addTolerable(r *rand.Rand, position int) {
 // position loses data, and one has a wrong clock.
 func (s *schedule) addSevere(r *rand.Rand, position int) {
 	machines := s.machines[position-1]
-	odd := machine(position, r.IntN(machines))
+	odd := s.machine(position, r.IntN(machines))
 	for range r.IntN(5) {
 		var who []netconf.ID
 		for _, k := range r.Perm(machines)[:pick(r, []int{1, 1, 2, machines})] {
-			who = append(who, machine(position, k)...)
+			who = append(who, s.machine(position, k)...)
 		}
 		if r.IntN(4) == 0 {
 			who = []netconf.ID{pick(r, who)}

@@ -24,6 +24,8 @@ const knocker = 10
 
 func TestSchedules(t *testing.T) { testSchedules(t, *schedules, newSchedule) }
 
+func TestFiveReplicaSchedules(t *testing.T) { testSchedules(t, *schedules, newFiveReplicaSchedule) }
+
 // testSchedules runs the test's committed seeds or, with -schedules, count others.
 func testSchedules(t *testing.T, count int, newSchedule func(seed uint64) schedule) {
 	if *schedules == 0 {

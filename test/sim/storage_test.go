@@ -133,11 +133,13 @@ func (w *world) peers(p *process, joinedOnly bool) (n int) {
 	return n
 }
 
-// rejoin follows the real ledger: after a restart, a replica needs both others.
+// rejoin follows the real ledger: after a restart, a replica needs all the others, or a
+// majority that is running.
 func (w *world) rejoin() {
 	for _, n := range w.nodes {
 		if p := n.process; p != nil && n.id.Role == netconf.Replica && !p.joined {
-			p.joined = w.peers(p, false) == netconf.Replicas-1
+			position := n.id.Position
+			p.joined = w.peers(p, false) == w.net.Replicas(position)-1 || w.peers(p, true) >= w.net.Majority(position)
 		}
 	}
 }
@@ -146,7 +148,9 @@ func (w *world) rejoin() {
 type ledgerOf struct{ *process }
 
 func (l ledgerOf) records() *records { return &l.w.ledgers[l.id.Position-1] }
-func (l ledgerOf) healthy() bool     { return l.joined && l.w.peers(l.process, true) > 0 }
+func (l ledgerOf) healthy() bool {
+	return l.joined && 1+l.w.peers(l.process, true) >= l.w.net.Majority(l.id.Position)
+}
 
 func (l ledgerOf) Healthy() (ok bool) {
 	l.w.do(func() { ok = l.healthy() })

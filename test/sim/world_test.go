@@ -105,7 +105,7 @@ func newWorld(ctx context.Context, s schedule) *world {
 		}
 		return list
 	}
-	replicas := slices.Repeat([]netconf.Node{{Address: "replica:1", Ledger: "replica:2"}}, netconf.Replicas)
+	replicas := slices.Repeat([]netconf.Node{{Address: "replica:1", Ledger: "replica:2"}}, cmp.Or(s.replicas, netconf.MinReplicas))
 	for p := range onion.Positions {
 		d.Positions = append(d.Positions, netconf.Position{Shards: s.shards[p], Replicas: replicas, Workers: nodes(s.machines[p])})
 	}

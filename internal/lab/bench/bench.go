@@ -59,7 +59,7 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 		return nil, err
 	}
 	b := &Bench{workload: w, binary: binary, generators: load.Processes(w, cluster.Capacity(w.Uploads()), cluster.MaxConnections)}
-	cfg := cluster.Config{Binary: binary, Dir: dir, Period: w.Period, Noise: w.Noise, Machines: w.Machines, Cores: w.Cores}
+	cfg := cluster.Config{Binary: binary, Dir: dir, Period: w.Period, Noise: w.Noise, Machines: w.Machines, Replicas: w.Replicas, Cores: w.Cores}
 	cfg = SizeFor(w, cfg)
 	// Sorting and copying a shard is one core's work, so a big machine wants
 	// several, as long as they are large enough for padding to stay small.

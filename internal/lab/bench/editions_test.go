@@ -243,7 +243,7 @@ func testChangeReplica(t *testing.T, over transport) {
 			return err
 		}
 		return eachOperator(ctx, func(ctx context.Context, p int) error {
-			other := s.node(p, netconf.Replica, (lost[p].Index+1)%netconf.Replicas)
+			other := s.node(p, netconf.Replica, (lost[p].Index+1)%netconf.MinReplicas)
 			if err := inTurn(other.Stop, func() error { return s.until(ctx, s.Net.Cutoff(from+1)) }); err != nil {
 				return err
 			}

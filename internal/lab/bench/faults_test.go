@@ -124,3 +124,14 @@ func TestDisasters(t *testing.T) {
 		}
 	})
 }
+
+func TestReplicaRestartsWhileAnotherIsDown(t *testing.T) {
+	w := loadWorkload(t, "testdata/five-replicas.toml", mostlyDatagrams)
+	r := runFaults(t, w)
+	if want := len(w.Schedule()); r.FaultsInjected != want {
+		t.Errorf("%d of %d faults were injected", r.FaultsInjected, want)
+	}
+	if r.Committed != w.Rounds {
+		t.Errorf("%d of %d rounds committed", r.Committed, w.Rounds)
+	}
+}

@@ -44,7 +44,8 @@ func (b *Injector) choose(ctx context.Context, f workload.Fault, used map[netcon
 		nodes = nodes[:min(1, len(nodes))]
 	}
 
-	switch follower := (index + 1) % netconf.Replicas; f.Who {
+	replicas := c.Net.Replicas(p)
+	switch follower := (index + 1) % replicas; f.Who {
 	case workload.Machine:
 		nodes = c.Machine(p, index)
 	case workload.Replica, workload.Worker, workload.Gateway:
@@ -54,7 +55,11 @@ func (b *Injector) choose(ctx context.Context, f workload.Fault, used map[netcon
 	case workload.Minority:
 		keep(netconf.Replica, follower)
 	case workload.Majority:
-		keep(netconf.Replica, index, follower)
+		var majority []int
+		for k := range netconf.Majority(replicas) {
+			majority = append(majority, (index+k)%replicas)
+		}
+		keep(netconf.Replica, majority...)
 	case workload.BusiestWorker:
 		most(netconf.Worker, func(n *cluster.Node) int64 { return int64(n.Usage().CPU - used[n.ID]) })
 	case workload.FullestGateway:

@@ -31,7 +31,7 @@ type offset struct {
 // first pays for a handshake and any may wait for a busy processor.
 const probes = 5
 
-// measureOffset needs answers from all three replicas, because two do not show which
+// measureOffset needs answers from all the replicas, because fewer do not show which
 // clock is the median.
 func measureOffset(ctx context.Context, client *rpc.Client, replicas []netconf.ID) (offset, bool) {
 	quickest := make([]*offset, len(replicas))

@@ -134,7 +134,7 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 	var p *plan
 	taken := map[string]int{}
 	c, err := cluster.New(bench.SizeFor(w, cluster.Config{
-		Dir: dir, Period: w.Period, Noise: w.Noise, Machines: w.Machines, Shards: w.Shards, Lead: within + w.Period*3/2,
+		Dir: dir, Period: w.Period, Noise: w.Noise, Machines: w.Machines, Replicas: w.Replicas, Shards: w.Shards, Lead: within + w.Period*3/2,
 		Address: func(position, machine int) string {
 			host := h.Positions[position-1][machine]
 			taken[host]++

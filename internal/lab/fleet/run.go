@@ -256,7 +256,7 @@ func (h *host) operatorClient() (*rpc.Client, error) {
 // followLedger notes when each round committed, in position 1, or else how many onions reached
 // the position. Only the first three hosts of a position do, which is enough to outlast a fault.
 func (h *host) followLedger(ctx context.Context, id netconf.ID, file string) error {
-	if id.Role != netconf.Worker || id.Index >= netconf.Replicas {
+	if id.Role != netconf.Worker || id.Index >= netconf.MinReplicas {
 		return nil
 	}
 

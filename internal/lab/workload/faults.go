@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
@@ -259,8 +258,8 @@ func (w Workload) validateDisruptions() error {
 		return errors.New(`links.delay and links.jitter need a unit, as in "40ms"`)
 	}
 	for i, s := range w.Skews {
-		if s.Replica < 0 || s.Replica >= netconf.Replicas || s.By.Abs() < time.Microsecond {
-			return fmt.Errorf(`skew %d needs a replica from 0 to 2, and by, such as "-5s"`, i+1)
+		if s.Replica < 0 || s.Replica >= w.Replicas || s.By.Abs() < time.Microsecond {
+			return fmt.Errorf(`skew %d needs a replica from 0 to %d, and by, such as "-5s"`, i+1, w.Replicas-1)
 		}
 	}
 	for i, f := range w.Faults {
@@ -272,7 +271,7 @@ func (w Workload) validateDisruptions() error {
 }
 
 func (f Fault) validate(w Workload) error {
-	among := map[Who]int{Machine: w.Machines, Worker: w.Machines, Replica: netconf.Replicas, Gateway: math.MaxInt}[f.Who]
+	among := map[Who]int{Machine: w.Machines, Worker: w.Machines, Replica: w.Replicas, Gateway: math.MaxInt}[f.Who]
 	switch {
 	case !slices.Contains(whos, f.Who):
 		return fmt.Errorf("who must be one of %q", whos)

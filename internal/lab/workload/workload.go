@@ -23,6 +23,7 @@ type Workload struct {
 	Period   time.Duration `toml:"period"`
 	Noise    int           `toml:"noise"`
 	Machines int           `toml:"machines"` // a position
+	Replicas int           `toml:"replicas"` // a position
 	Shards   int           `toml:"shards"`   // a position; chosen by the test bed if zero
 	Gateways int           `toml:"gateways"` // the fewest; one for each machine if zero
 	Cores    int           `toml:"cores"`    // a position; 0 shares all of them
@@ -42,7 +43,7 @@ type Phase struct {
 // Default returns the values of the keys that a file leaves out.
 func Default() Workload {
 	return Workload{
-		Seed: 1, Clients: 5000, Rounds: 4, Warmup: 1, Period: 6 * time.Second, Noise: 3000, Machines: 3,
+		Seed: 1, Clients: 5000, Rounds: 4, Warmup: 1, Period: 6 * time.Second, Noise: 3000, Machines: 3, Replicas: netconf.MinReplicas,
 		Traffic: defaultTraffic(),
 	}
 }
@@ -94,6 +95,8 @@ func (w Workload) Validate() error {
 		return errors.New("rounds must be at least 1, and warmup at least 0")
 	case w.Gateways < 0 || w.Gateways > 1000:
 		return errors.New("gateways must be between 0 and 1000")
+	case w.Replicas != netconf.MinReplicas && w.Replicas != netconf.MaxReplicas:
+		return fmt.Errorf("replicas must be %d or %d", netconf.MinReplicas, netconf.MaxReplicas)
 	case w.Cores < 0:
 		return errors.New("cores must not be negative")
 	}

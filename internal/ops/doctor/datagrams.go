@@ -85,6 +85,6 @@ func (r *Report) datagrams(ctx context.Context, n *config.Node) {
 		r.add("datagrams", OK, "", "gateways that answer by UDP: %d of %d", answered, len(gateways))
 	}
 	if unchecked > 0 {
-		r.add("datagrams", Warn, "run this again when they and two replicas are up", "gateways not checked, because they gave no ticket by TLS: %d", unchecked)
+		r.add("datagrams", Warn, "run this again when they and most replicas are up", "gateways not checked, because they gave no ticket by TLS: %d", unchecked)
 	}
 }

@@ -86,7 +86,7 @@ func (r *Report) peers(ctx context.Context, n *config.Node) {
 		}
 	}
 	wg.Wait()
-	r.clock(offsets)
+	r.clock(offsets, n.Net.Majority(n.ID.Position))
 	for i, ids := range groups {
 		answered := len(ids)
 		for k, err := range errs[i] {
@@ -170,13 +170,13 @@ func readClocks(ctx context.Context, client *rpc.Client, n *config.Node) (offset
 	return offsets
 }
 
-func (r *Report) clock(offsets []time.Duration) {
-	if len(offsets) < 2 {
-		r.add("clock", Warn, "run this again when two replicas are up", "not checked: it takes two replicas' clocks")
+func (r *Report) clock(offsets []time.Duration, majority int) {
+	if len(offsets) < majority {
+		r.add("clock", Warn, "run this again when most replicas are up", "not checked: it takes the clocks of a majority of the replicas")
 		return
 	}
 	slices.Sort(offsets)
-	ahead := offsets[1] // rounds follow the latest time that two replicas have reached
+	ahead := offsets[majority-1] // rounds follow the latest time that a majority has reached
 	r.add("clock", grade(ahead.Abs() > clockWarn, ahead.Abs() > clockFail), "keep this machine's time with NTP (chrony or systemd-timesyncd)",
 		"%+d ms from the position's time", ahead.Milliseconds())
 	if apart := offsets[len(offsets)-1] - offsets[0]; apart > clockWarn {

@@ -119,8 +119,8 @@ func (o *Operator) Add(role netconf.Role, nodes ...netconf.Node) (ids []netconf.
 		if list == nil || (role == netconf.Gateway && o.Position != 1) {
 			return fmt.Errorf("position %d has no %ss", o.Position, role)
 		}
-		if role == netconf.Replica && len(*list)+len(nodes) > netconf.Replicas {
-			return fmt.Errorf("a position has exactly %d replicas; to replace one's machine, use move", netconf.Replicas)
+		if role == netconf.Replica && len(*list)+len(nodes) > netconf.MaxReplicas {
+			return fmt.Errorf("a position has at most %d replicas; to replace one's machine, use move", netconf.MaxReplicas)
 		}
 		for _, node := range nodes {
 			if err := checkLedger(role, node); err != nil {

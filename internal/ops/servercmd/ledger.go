@@ -13,7 +13,7 @@ import (
 // LedgerCommand groups the commands that create a replica's ledger.
 type LedgerCommand struct {
 	Init    ledgerInitCommand    `cmd:"" help:"Start the first ledger of a new network."`
-	Replace ledgerReplaceCommand `cmd:"" help:"Start a new ledger after two replicas have lost their disks."`
+	Replace ledgerReplaceCommand `cmd:"" help:"Start a new ledger after most replicas have lost their disks."`
 }
 
 func (LedgerCommand) Help() string {
@@ -25,7 +25,7 @@ type ledgerInitCommand struct {
 }
 
 func (ledgerInitCommand) Help() string {
-	return "Run it once for each of a position's three replicas, before their first start. " +
+	return "Run it once for each of a position's replicas, before their first start. " +
 		"A replica that later loses its disk needs no command: it catches up from the other two.\n\n" +
 		"Example:\n\n\tdeaddrop-server ledger init replica0/node.toml"
 }
@@ -44,11 +44,11 @@ func (c ledgerInitCommand) Run() error {
 
 type ledgerReplaceCommand struct {
 	File string `arg:"" help:"A replica's TOML file."`
-	From uint64 `help:"The first round of the new ledger. Give the same on all three replicas."`
+	From uint64 `help:"The first round of the new ledger. Give the same on all the replicas."`
 }
 
 func (ledgerReplaceCommand) Help() string {
-	return "Stop all three replicas, check their clocks, and run this on each with the same --from. " +
+	return "Stop all the replicas, check their clocks, and run this on each with the same --from. " +
 		"The new ledger refuses every earlier round, since the lost one may have opened it. " +
 		"Without --from, it says which round to choose.\n\n" +
 		"Example:\n\n\tdeaddrop-server ledger replace replica0/node.toml --from 90210"
@@ -62,7 +62,7 @@ func (c ledgerReplaceCommand) Run() error {
 	now := time.Now()
 	// Rounds open 2.5 periods ahead; one period more allows for the clocks.
 	if safe := cfg.Net.RoundAt(now) + 4; c.From < safe {
-		return fmt.Errorf("the lost ledger may have opened rounds up to %d; give --from %d to leave ten minutes for all three replicas",
+		return fmt.Errorf("the lost ledger may have opened rounds up to %d; give --from %d to leave ten minutes for all the replicas",
 			safe-1, cfg.Net.RoundAt(now.Add(10*time.Minute))+4)
 	}
 	return ledger.Init(node.LedgerDir(cfg), c.From)

@@ -109,7 +109,7 @@ type operatorAddCommand struct {
 }
 
 func (operatorAddCommand) Help() string {
-	return examples("A position has three replicas, and a worker on each machine. Gateways on one machine should share a host name.",
+	return examples("A position has five replicas, or three, and a worker on each machine. Gateways on one machine should share a host name.",
 		"add replica a1.example.org:7000 --ledger a1.example.org:7001", "add worker a1.example.org:7002 a2.example.org:7002")
 }
 
@@ -195,6 +195,6 @@ func (operatorRekeyCommand) Help() string {
 
 func (c operatorRekeyCommand) Run() error {
 	return c.use(func(o *operator.Operator) (cli.Answer, error) {
-		return editedAnswer(o, "Copy "+filepath.Join(o.Dir, operator.SigningFile)+", which is secret, to your three replicas now.\nYour part names the new key"), o.NewSigningKey()
+		return editedAnswer(o, "Copy "+filepath.Join(o.Dir, operator.SigningFile)+", which is secret, to your replicas now.\nYour part names the new key"), o.NewSigningKey()
 	})
 }

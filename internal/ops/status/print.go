@@ -41,7 +41,7 @@ func (v View) Text(colour bool) string {
 		p.line("  %s %s", p.styled(v.State, "!", 0), problem)
 	}
 
-	ledger := fmt.Sprintf("%d of %d replicas", v.Quorum, netconf.Replicas)
+	ledger := fmt.Sprintf("%d of %d replicas", v.Quorum, v.Replicas)
 	edition := fmt.Sprint(v.Edition)
 	if v.Quorum == 0 {
 		ledger = "no majority"

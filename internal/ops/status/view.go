@@ -47,8 +47,9 @@ type View struct {
 	State       string    `json:"state"`
 	Problems    []string  `json:"problems"` // the most serious first
 
-	Quorum int    `json:"quorum"` // replicas that can reach a majority
-	Leader string `json:"leader,omitempty"`
+	Replicas int    `json:"replicas"`
+	Quorum   int    `json:"quorum"` // replicas that can reach a majority
+	Leader   string `json:"leader,omitempty"`
 
 	Period   float64 `json:"period_s"`
 	Open     uint64  `json:"open_round"`
@@ -85,7 +86,8 @@ func (n Node) reportsEdition() bool { return n.answers() && n.ID.Role != netconf
 // Summarize makes one view of the nodes' answers.
 func Summarize(n *netconf.Network, position int, now time.Time, answers []Answer) View {
 	v := View{
-		Network: n.Name, Fingerprint: netconf.Fingerprint(n.ID), Position: position, Time: now.Truncate(time.Second),
+		Replicas: n.Replicas(position),
+		Network:  n.Name, Fingerprint: netconf.Fingerprint(n.ID), Position: position, Time: now.Truncate(time.Second),
 		Period: n.Period.Seconds(), Problems: []string{}, Rounds: []Round{},
 	}
 	var opens []uint64
@@ -183,7 +185,7 @@ func (v *View) checkRounds() (state string) {
 		return Stalled
 	}
 	if v.Quorum == 0 {
-		v.problem("The ledger has no majority, so no round can run. Bring back all three replicas.")
+		v.problem("The ledger has no majority, so no round can run. Bring back all the replicas.")
 		return Stalled
 	}
 	ended := v.ended()
@@ -198,7 +200,7 @@ func (v *View) checkRounds() (state string) {
 }
 
 func (v *View) checkMachines(n *netconf.Network, answers []Answer) {
-	if 0 < v.Quorum && v.Quorum < netconf.Replicas {
+	if 0 < v.Quorum && v.Quorum <= netconf.Majority(v.Replicas) {
 		v.problem("The ledger cannot lose another replica. Restart none.")
 	}
 	newest := n.Newest().Edition

@@ -58,6 +58,8 @@ func (d Configuration) Check() error {
 		switch {
 		case !earlier.sameIdentity(d):
 			err = errors.New("it belongs to another network")
+		case !earlier.sameReplicaCounts(d):
+			err = errReplicaCount
 		case len(earlier.Earlier)+len(earlier.Signatures) > 0:
 			err = errors.New("it has signatures or earlier editions of its own")
 		case earlier.Edition >= next.Edition || earlier.From >= next.From:
@@ -140,8 +142,8 @@ func (p Position) check(position int) error {
 		return errors.New("signing_key is not an Ed25519 public key")
 	case p.Shards < 1 || p.Shards > onion.MaxShards:
 		return fmt.Errorf("shards must be between 1 and %d", onion.MaxShards)
-	case len(p.Replicas) != Replicas || len(serving(p.Replicas)) != Replicas:
-		return fmt.Errorf("it needs exactly %d replicas", Replicas)
+	case (len(p.Replicas) != MinReplicas && len(p.Replicas) != MaxReplicas) || len(serving(p.Replicas)) != len(p.Replicas):
+		return fmt.Errorf("it needs exactly %d replicas or exactly %d", MinReplicas, MaxReplicas)
 	case len(serving(p.Workers)) < 2:
 		return errors.New("it needs at least 2 workers that are not drained")
 	case max(len(p.Workers), len(p.Gateways)) > maxNodes:

@@ -14,8 +14,14 @@ import (
 	"time"
 )
 
-// Replicas is the number of replicas in every position.
-const Replicas = 3
+// A position has either of these numbers of replicas, and keeps it for life.
+const (
+	MinReplicas = 3
+	MaxReplicas = 5
+)
+
+// Majority is the smallest number that is more than half of the replicas.
+func Majority(replicas int) int { return replicas/2 + 1 }
 
 // MaxCapacity keeps every count of onions within 32 bits.
 const MaxCapacity = 200_000_000

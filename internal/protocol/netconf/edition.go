@@ -124,6 +124,13 @@ func (d Configuration) before(from uint64) []Configuration {
 	return slices.DeleteFunc(d.editions(), func(e Configuration) bool { return e.From >= from })
 }
 
+// Majorities of three replicas and of five need not overlap, so a ledger cannot change its size.
+var errReplicaCount = errors.New("it changes the number of a position's replicas, which is fixed for the network's life")
+
+func (d Configuration) sameReplicaCounts(other Configuration) bool {
+	return slices.EqualFunc(d.Positions, other.Positions, func(a, b Position) bool { return len(a.Replicas) == len(b.Replicas) })
+}
+
 // Follows checks that d may replace old. It must not change the configuration of any
 // round that is already planned, or whose board is still kept.
 func (d Configuration) Follows(old Configuration, now time.Time) error {
@@ -136,6 +143,8 @@ func (d Configuration) Follows(old Configuration, now time.Time) error {
 		return errors.New("it is for another network: the name, genesis, period or a root certificate differs")
 	case d.Edition <= old.Edition:
 		return fmt.Errorf("it is edition %d, and edition %d is already signed", d.Edition, old.Edition)
+	case !d.sameReplicaCounts(old):
+		return errReplicaCount
 	case d.From < soonest:
 		return fmt.Errorf("its first round, %d, is too soon; draft it again from round %d or later", d.From, soonest)
 	case kept < len(old.Next(d.From, now).Earlier) || kept > len(all) || !slices.EqualFunc(d.Earlier, all[len(all)-kept:], same):

@@ -113,3 +113,21 @@ func TestASignerKeepsWhatStillMatters(t *testing.T) {
 		}
 	}
 }
+
+func TestNoEditionChangesTheNumberOfReplicas(t *testing.T) {
+	n, founders := nt.Found()
+	now := n.Genesis
+	next := n.Newest().Next(100, now)
+	nt.FiveReplicas(&next)
+	if next.Follows(n.Newest().Configuration, now) == nil || next.Check() == nil {
+		t.Error("an edition with five replicas may follow one with three")
+	}
+
+	// A node that has been away for long is sent none of the editions that it knows.
+	five, _ := nt.Found(nt.FiveReplicas)
+	text := nt.Must(nt.Sign(five.Newest().Next(100, now), founders).Marshal())
+	nt.Must(five.Adopt(text))
+	if _, err := n.Adopt(text); err == nil {
+		t.Error("a node with three replicas adopted five")
+	}
+}

@@ -63,6 +63,12 @@ func (id *ID) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
+// Replicas is the number of a position's replicas, which no edition changes.
+func (n *Network) Replicas(position int) int { return len(n.Newest().Nodes(position, Replica)) }
+
+// Majority is the smallest number of a position's replicas that is more than half.
+func (n *Network) Majority(position int) int { return Majority(n.Replicas(position)) }
+
 // Nodes is a position's list for one role, vacant places included.
 func (d *Configuration) Nodes(position int, role Role) []Node {
 	if position < 1 || position > onion.Positions {

@@ -103,6 +103,9 @@ func (n *Network) Adopt(text []byte) (newer bool, err error) {
 	if other.ID != n.ID {
 		return false, errors.New("the configuration is of another network")
 	}
+	if !other.Newest().sameReplicaCounts(n.Newest().Configuration) {
+		return false, errReplicaCount
+	}
 	for {
 		old := n.known.Load()
 		if other.Newest().Edition <= old.newest().Edition {

@@ -26,7 +26,7 @@ func TestScheduleInequalities(t *testing.T) {
 		check(0, "a round ends before the next one's pieces are served", s.Cutoff(r), s.Start(r+1))
 		check(0, "the next round's noise is made after this one is due", s.Overdue(r), s.Prepare(r+1))
 		check(0, "every replica gets its turn to plan before the workers need the plan",
-			s.Plan(r).Add(Replicas*s.PlanStagger()), s.WorkerBegins(r))
+			s.Plan(r).Add(MaxReplicas*s.PlanStagger()), s.WorkerBegins(r))
 		check(0, "backups are asked before clients are told that the round is late",
 			after(s.HedgeDelay()+s.MaxPeelSpread()), s.Overdue(r))
 		check(0, "a gateway learns whether it is cut off quickly", after(s.PingTimeout()), s.Overdue(r))

@@ -55,8 +55,8 @@ var (
 	StoredRounds  = define[None]("/rounds", 0, Varies, workers)
 )
 
-// SecretShareSize is the length of one replica's share of a round's secret.
-const SecretShareSize = 2 * len(mix.Secret{})
+// MaxSecretShare is the length of one replica's share of a round's secret, where there are five replicas.
+const MaxSecretShare = 6 * len(mix.Secret{})
 
 // Served by replicas. Other positions learn only an offer and a signature, and gateways
 // learn nothing about the secret.
@@ -65,7 +65,7 @@ var (
 	Offer      = define[uint64]("/offer/{round}", 0, 512, Caller{netconf.Replica, Any})
 	Signature  = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
 	Secret     = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
-	Share      = define[uint64]("/share/{round}", len(mix.Digest{})+SecretShareSize, SecretShareSize, replicas)
+	Share      = define[uint64]("/share/{round}", len(mix.Digest{})+MaxSecretShare, MaxSecretShare, replicas)
 	History    = define[uint64]("/history/{round}", 0, record.MaxSize, gateways)
 	Accepted   = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
 	LeftOut    = define[uint64]("/leftout/{round}", 4, 0, gateways)

@@ -32,12 +32,12 @@ type Clock struct {
 	start  time.Time
 	wall   func() time.Time
 	offset atomic.Int64
-	// checked is the drift that had already happened when two replicas were last read.
+	// checked is the drift that had already happened when a majority was last read.
 	checked atomic.Int64
-	agreed  chan struct{} // closed once two replicas have answered
+	agreed  chan struct{} // closed once a majority has answered
 
 	mu       sync.Mutex
-	readings [netconf.Replicas]reading
+	readings []reading
 }
 
 type reading struct {
@@ -51,7 +51,8 @@ type reading struct {
 func New(n *netconf.Network, position int, client *rpc.Client) *Clock {
 	return &Clock{
 		schedule: n.Schedule, client: client, replicas: n.All(position, netconf.Replica),
-		start: time.Now(), wall: time.Now, agreed: make(chan struct{}),
+		readings: make([]reading, n.Replicas(position)),
+		start:    time.Now(), wall: time.Now, agreed: make(chan struct{}),
 	}
 }
 
@@ -59,7 +60,7 @@ func New(n *netconf.Network, position int, client *rpc.Client) *Clock {
 // the machine's clock does not move it.
 func (c *Clock) local() time.Time { return c.start.Round(0).Add(time.Since(c.start)) }
 
-// Now is the position's time, or this machine's until two replicas have answered.
+// Now is the position's time, or this machine's until a majority has answered.
 func (c *Clock) Now() time.Time { return c.local().Add(time.Duration(c.offset.Load())) }
 
 // drift is how far this machine's clock has been set forward since start.
@@ -67,7 +68,7 @@ func (c *Clock) drift() time.Duration { return c.wall().Sub(c.local()) }
 
 // Latest is an upper bound on the position's time. When a machine is frozen or suspended, its
 // monotonic clock stops, and the only sign is a jump of its wall clock. So Latest includes
-// such a jump until two replicas have been read again.
+// such a jump until a majority has been read again.
 func (c *Clock) Latest() time.Time {
 	jump := c.drift() - time.Duration(c.checked.Load())
 	return c.Now().Add(max(0, jump))
@@ -110,14 +111,15 @@ func (c *Clock) record(i int, p api.TimeAnswer, drift time.Duration, sent, recei
 			drifts = append(drifts, r.drift)
 		}
 	}
-	if len(offsets) < 2 {
+	majority := netconf.Majority(len(c.readings))
+	if len(offsets) < majority {
 		return
 	}
 
 	slices.Sort(offsets)
-	c.offset.Store(int64(offsets[len(offsets)-2])) // the latest time that two have reached
+	c.offset.Store(int64(offsets[len(offsets)-majority])) // the latest time that a majority has reached
 	slices.Sort(drifts)
-	c.checked.Store(int64(drifts[len(drifts)-2]))
+	c.checked.Store(int64(drifts[len(drifts)-majority]))
 
 	select {
 	case <-c.agreed:

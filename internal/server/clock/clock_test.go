@@ -16,6 +16,26 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
+func TestTwoWrongClocksOfFiveHaveNoEffect(t *testing.T) {
+	n, _ := nt.Found(nt.FiveReplicas)
+	for _, wrong := range []time.Duration{time.Minute, -time.Minute} {
+		bubble.Test(t, func(t *testing.T) {
+			c := clock.New(n, 1, rpc.NewClient(rpctest.Peers(func(_ context.Context, to netconf.ID, _ string, _ []byte) []byte {
+				now := time.Now()
+				if to.Index < 2 {
+					now = now.Add(wrong)
+				}
+				return nt.Must(json.Marshal(api.TimeAnswer{UnixNano: now.UnixNano()}))
+			})))
+			go c.Run(t.Context())
+			time.Sleep(time.Second / 2)
+			if ahead := time.Until(c.Now()); ahead != 0 {
+				t.Errorf("two clocks that are wrong by %v moved the time by %v", wrong, ahead)
+			}
+		})
+	}
+}
+
 // A freeze looks like a jump of every wall clock. A jump of this machine's alone
 // is a wrong clock. Latest must allow for either until the replicas tell which.
 func TestAJumpOfTheWallClock(t *testing.T) {

@@ -3,11 +3,11 @@ package config
 // This file alone decides whether a node's configuration is stale, and what a node
 // with a stale configuration may do.
 //
-// An operator's publication succeeds once two of its three replicas have stored it, so
-// any two replicas include one that has every edition and revocation. A node that
+// An operator's publication succeeds once a majority of its replicas have stored it, so
+// any majority includes one that has every edition and revocation. A node that
 // starts may have lost its disk, and could then trust a revoked key. So it is stale
-// until two of its position's replicas have answered. An attacker could also cut a
-// running node off from updates, so before each round it needs two recent answers.
+// until a majority of its position's replicas have answered. An attacker could also cut a
+// running node off from updates, so before each round it needs a majority of recent answers.
 
 import (
 	"sync"
@@ -17,12 +17,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-const (
-	// syncQuorum is the number of replicas that must have answered.
-	syncQuorum = netconf.Replicas - 1
-	// freshFor is how long an answer counts as recent, from when it was requested.
-	freshFor = 10 * time.Second
-)
+// freshFor is how long an answer counts as recent, from when it was requested.
+const freshFor = 10 * time.Second
 
 // freshness is what a node knows about the age of its configuration. The zero value is
 // not stale, which suits tools that serve nobody.
@@ -66,8 +62,8 @@ func (n *Node) RecordSync(from netconf.ID, requested time.Time, peerStale bool) 
 	if from.Position != n.ID.Position {
 		return
 	}
-	// A replica needs answers from both other replicas, so it can count stale ones.
-	// Otherwise three replicas that start together would wait for each other for ever.
+	// A replica needs a majority without itself, so it can count stale ones.
+	// Otherwise replicas that start together would wait for each other for ever.
 	if peerStale && n.ID.Role != netconf.Replica {
 		return
 	}
@@ -79,7 +75,7 @@ func (n *Node) RecordSync(from netconf.ID, requested time.Time, peerStale bool) 
 		f.synced = map[netconf.ID]syncResult{}
 	}
 	f.synced[from] = syncResult{requested, peerStale}
-	if len(f.synced) == syncQuorum {
+	if len(f.synced) >= n.Net.Majority(n.ID.Position) {
 		f.stale.Store(false)
 	}
 }
@@ -91,16 +87,21 @@ func (n *Node) Fresh() bool {
 	defer f.mu.Unlock()
 
 	recent := 0
+	current := 0 // the recent answers from replicas that were not stale
 	for _, result := range f.synced {
 		if time.Since(result.requested) >= freshFor {
 			continue
 		}
 		recent++
-		// A replica counts itself too, if the other one is not stale. That is safe
-		// even if it has been revoked: a publication never counts a revoked replica.
-		if n.ID.Role == netconf.Replica && !result.peerStale {
-			recent++
+		if !result.peerStale {
+			current++
 		}
 	}
-	return recent >= syncQuorum && !n.Stale()
+
+	// A replica counts itself too, if the others that it counts are not stale. That is safe
+	// even if it has been revoked: a publication never counts a revoked replica.
+	if n.ID.Role == netconf.Replica {
+		current++
+	}
+	return max(recent, current) >= n.Net.Majority(n.ID.Position) && !n.Stale()
 }

@@ -79,10 +79,11 @@ func Headroom(free, reserve int64) float64 {
 // A Report is a node's own description of its health.
 type Report struct {
 	Node     netconf.ID `json:"node"`
-	Waiting  string     `json:"waiting,omitempty"` // what it waits for; empty if it is ready
-	Majority bool       `json:"majority"`          // it can reach a ledger that has a quorum
-	Leads    bool       `json:"leads,omitempty"`   // it is the ledger's leader
-	Spare    bool       `json:"spare,omitempty"`   // a drained worker that keeps nothing, and may be switched off
+	Waiting  string     `json:"waiting,omitempty"`  // what it waits for; empty if it is ready
+	Majority bool       `json:"majority"`           // it can reach a ledger that has a quorum
+	Leads    bool       `json:"leads,omitempty"`    // it is the ledger's leader
+	Replicas int        `json:"replicas,omitempty"` // how many the position has; only replicas say
+	Spare    bool       `json:"spare,omitempty"`    // a drained worker that keeps nothing, and may be switched off
 
 	Format        int       `json:"format"` // of the rounds that it can replay
 	Edition       int       `json:"edition"`

@@ -19,6 +19,8 @@ import (
 )
 
 const (
+	replicas = netconf.MinReplicas // where a test does not choose
+
 	patience = 60 * time.Second // for things that must happen, on a busy machine
 	quiet    = 3 * time.Second  // for things that must not: longer than an election
 )
@@ -50,16 +52,17 @@ func freeAddress(t testing.TB) string {
 	return ""
 }
 
-// A cluster is three real etcd members on loopback.
+// A cluster is three or five real etcd members on loopback.
 type cluster struct {
 	t        testing.TB
+	all      []int // the replicas' indexes
 	founders *nt.Founders
 	issuer   *netconf.Issuer
-	cfg      [replicas]Config
-	slow     [replicas]atomic.Bool // the disk probe reports a slow disk
+	cfg      [netconf.MaxReplicas]Config
+	slow     [netconf.MaxReplicas]atomic.Bool // the disk probe reports a slow disk
 
 	mu    sync.Mutex
-	nodes [replicas]*node
+	nodes [netconf.MaxReplicas]*node
 }
 
 type node struct {
@@ -70,14 +73,20 @@ type node struct {
 }
 
 // newCluster makes three empty folders, and starts nothing.
-func newCluster(t testing.TB) *cluster {
+func newCluster(t testing.TB) *cluster { return newClusterOf(t, replicas) }
+
+func newClusterOf(t testing.TB, size int) *cluster {
 	n, founders := nt.Found(func(d *netconf.Configuration) {
-		for i := range replicas {
+		if size == netconf.MaxReplicas {
+			nt.FiveReplicas(d)
+		}
+		for i := range size {
 			d.Positions[0].Replicas[i].Ledger = freeAddress(t)
 		}
 	})
 	c := &cluster{t: t, founders: founders, issuer: nt.Must(founders.Authorities[0].Delegate(time.Now(), netconf.IssuerLife))}
-	for i := range replicas {
+	for i := range size {
+		c.all = append(c.all, i)
 		c.cfg[i] = Config{
 			Dir: filepath.Join(t.TempDir(), "ledger"), Self: i, Node: c.enrol(i, n.Text()), Cluster: t.Name(),
 			Log: slog.New(slog.NewTextHandler(t.Output(), nil)).With("replica", i),
@@ -89,7 +98,7 @@ func newCluster(t testing.TB) *cluster {
 			},
 		}
 	}
-	t.Cleanup(func() { c.stop(0, 1, 2) })
+	t.Cleanup(func() { c.stop(c.all...) })
 	return c
 }
 
@@ -102,11 +111,13 @@ func (c *cluster) enrol(i int, configuration []byte) *config.Node {
 }
 
 // bootCluster starts a new ledger and waits for all three to join.
-func bootCluster(t testing.TB) *cluster {
-	c := newCluster(t)
-	c.init(0, 0, 1, 2)
-	c.start(0, 1, 2)
-	c.joined(0, 1, 2)
+func bootCluster(t testing.TB) *cluster { return bootClusterOf(t, replicas) }
+
+func bootClusterOf(t testing.TB, size int) *cluster {
+	c := newClusterOf(t, size)
+	c.init(0, c.all...)
+	c.start(c.all...)
+	c.joined(c.all...)
 	return c
 }
 
@@ -181,7 +192,7 @@ func (c *cluster) joined(which ...int) {
 func (c *cluster) leader() (leader int) {
 	c.t.Helper()
 	c.eventually("there is a leader", func() bool {
-		for leader = range replicas {
+		for leader = range c.all {
 			if n := c.node(leader); n != nil && n.ownStatus().Leader {
 				return true
 			}
@@ -224,14 +235,14 @@ func (c *cluster) put(i int, round uint64, value, want string) {
 // holds checks that no replica lets the record be replaced.
 func (c *cluster) holds(round uint64, want string) {
 	c.t.Helper()
-	for i := range replicas {
+	for i := range c.all {
 		c.put(i, round, "a second draw", want)
 	}
 }
 
 func (c *cluster) gone(round uint64) {
 	c.t.Helper()
-	for i := range replicas {
+	for i := range c.all {
 		_, putErr := c.node(i).Put(c.within(patience), round, "new kind", nil)
 		_, waitErr := c.node(i).Wait(c.within(patience), round, "plan")
 		if !errors.Is(putErr, ErrGone) || !errors.Is(waitErr, ErrGone) {

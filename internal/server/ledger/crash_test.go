@@ -26,7 +26,7 @@ var (
 func TestEmptyDiskMeetsLaggingSurvivor(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
-	c := newProcesses(t)
+	c := newProcesses(t, replicas)
 	c.start(0, 1, 2)
 	c.must(0, "put", 0, "first")
 	c.holds(0, "first")
@@ -52,7 +52,7 @@ func TestEmptyDiskMeetsLaggingSurvivor(t *testing.T) {
 func TestFullDisk(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
-	c := newProcesses(t)
+	c := newProcesses(t, replicas)
 	c.start(0, 1, 2)
 	c.must(0, "put", 0, "first")
 	c.holds(0, "first")
@@ -106,7 +106,7 @@ func (h *history) write(ctx context.Context, c *processes, replica int, latest *
 
 // audit has every replica answer for every round.
 func (h *history) audit(c *processes, latest uint64) {
-	for i := range replicas {
+	for i := range c.all {
 		for round := max(h.lowWater.Load(), 1); round <= latest; round++ {
 			h.saw(i, round, c.must(i, "put", round, "audit"))
 		}
@@ -117,12 +117,18 @@ func (h *history) audit(c *processes, latest uint64) {
 // rejoin or a cold start. In each episode one replica may lose its disk, any number of times; by the
 // end of it all three must be answering again, with no operator. A seed fixes the faults, not the timing.
 func TestRandomFaults(t *testing.T) {
+	testRandomFaults(t, replicas, func(s *schedule) []func() {
+		return []func(){s.episode, s.episode, s.episode, s.episode, s.ambush}
+	})
+}
+
+func testRandomFaults(t *testing.T, size int, episodes func(*schedule) []func()) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			c := newProcesses(t)
+			c := newProcesses(t, size)
 			h := &history{t: t, answers: map[uint64]string{}}
 			s := &schedule{processes: c, rng: rand.New(rand.NewPCG(seed, 0))}
 			var latest atomic.Uint64
@@ -130,18 +136,18 @@ func TestRandomFaults(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer writers.Wait()
 			defer cancel()
-			for i := range replicas {
-				s.backups[i] = []string{"", c.backup(i)}
+			for i := range size {
+				s.backups = append(s.backups, []string{"", c.backup(i)})
 				writers.Go(func() { h.write(ctx, c, i, &latest) })
 			}
-			c.start(0, 1, 2)
-			for episode, faults := range []func(){s.episode, s.episode, s.episode, s.episode, s.ambush} {
+			c.start(c.all...)
+			for episode, faults := range episodes(s) {
 				faults()
 				goal := latest.Load() + 50
 				c.eventually("writes go on", func() bool { return latest.Load() > goal })
 				h.audit(c, latest.Load())
 				h.lowWater.Store(latest.Load() / 4)
-				c.must(episode%replicas, "forget", h.lowWater.Load(), "")
+				c.must(episode%size, "forget", h.lowWater.Load(), "")
 			}
 			t.Logf("%d rounds checked", latest.Load())
 		})
@@ -151,7 +157,7 @@ func TestRandomFaults(t *testing.T) {
 type schedule struct {
 	*processes
 	rng     *rand.Rand
-	backups [replicas][]string
+	backups [][]string
 }
 
 func (s *schedule) episode() {
@@ -220,7 +226,7 @@ func (s *schedule) forget(i int) {
 }
 
 func (s *schedule) repair() {
-	for i := range replicas {
+	for i := range s.all {
 		s.resume(i)
 		s.start(i)
 	}

@@ -33,7 +33,7 @@ const (
 )
 
 // Init starts a new ledger that refuses rounds below lowWater, and discards any earlier one in dir.
-// Run it on each stopped replica with the same value: at first boot, or when two disks are lost.
+// Run it on each stopped replica with the same value: at first boot, or when most disks are lost.
 //
 // lowWater also identifies the ledger. It must be higher than that of any earlier ledger, and above
 // every round that an earlier ledger could have opened. Init can check only what dir still shows.
@@ -140,7 +140,7 @@ func inspectDisk(cfg Config) (disk, error) {
 	if owner != memberID(cluster, cfg.Self) {
 		return disk{}, errors.New("the log is of another replica or network; check the configuration, or empty the folder")
 	}
-	if index <= replicas {
+	if index <= uint64(cfg.replicas()) {
 		// The log holds at most the entries that add the members. A crash may have left only some, so start afresh.
 		term, index = 0, 0
 	}

@@ -25,7 +25,7 @@ import (
 func FuzzRejoinMessages(f *testing.F) {
 	peer := []byte(`{"Status":{"Phase":1,"ID":"b","Disk":{"Valid":true,"Epoch":1,"Term":2,"Index":8}}}`)
 	f.Add([]byte(`{"Op":"status","Waiting":true,"Address":"192.0.2.11:7001"}`), peer, peer)
-	f.Add([]byte(`{"Op":"admit","Epoch":1,"Address":"192.0.2.11:7001"}`), []byte(`{"Status":{"Phase":2,"Leader":true,"Second":"a","Disk":{"Epoch":1}}}`), peer)
+	f.Add([]byte(`{"Op":"admit","Epoch":1,"Address":"192.0.2.11:7001"}`), []byte(`{"Status":{"Phase":2,"Leader":true,"Seconds":["a"],"Disk":{"Epoch":1}}}`), peer)
 	f.Add([]byte(`{"Op":"time-disk","Address":"192.0.2.11:7001"}`), peer, []byte(`{"Sync":5}`))
 	n, _ := nt.Found()
 	node := &config.Node{ID: netconf.ID{Position: 1, Role: netconf.Replica}, Net: n}
@@ -42,8 +42,11 @@ func FuzzRejoinMessages(f *testing.F) {
 			t.Fatalf("answered %s", answer)
 		}
 		all := l.collect(t.Context())
-		stranded(0, all)
+		stranded(all)
 		m := next(0, all)
+		if m.action == startFirst {
+			m.peer = m.seconds[0]
+		}
 		if m.action != wait && m.peer != 1 && m.peer != 2 {
 			t.Fatalf("%+v names no peer", m)
 		}

@@ -1,12 +1,13 @@
-// Package ledger keeps a position's write-once records on three embedded etcd members.
+// Package ledger keeps a position's write-once records on three or five embedded etcd members.
 //
-// A record that Put or Wait has returned is on two disks and never changes. Forget raises a
+// A record that Put or Wait has returned is on a majority of the disks and never changes. Forget raises a
 // low-water mark: the records of earlier rounds are deleted, and can never be written again.
-// This holds through any number of crashes, pauses and partitions, provided that only one
-// replica at a time comes back with an old or empty disk. Without a safe quorum, calls block.
+// This holds through any number of crashes, pauses and partitions, provided that only a minority
+// at a time comes back with old or empty disks. Without a safe quorum, calls block.
 //
 // The cost is that a replica cannot tell whether its own disk is old, so after a restart it
-// needs both other replicas before it takes part. rules.go explains why that is enough.
+// needs a running majority of the replicas, or else all of them, before it takes part.
+// rules.go explains why that is enough.
 package ledger
 
 import (
@@ -14,15 +15,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/server/config"
 )
 
-const replicas = 3
-
-// Config describes one replica. Cluster must be the same on all three, for the ledger's life.
+// Config describes one replica. Cluster must be the same on all of them, for the ledger's life.
 type Config struct {
 	Dir     string       // this replica's ledger folder; may be missing, empty or old
 	Self    int          // this replica's index
@@ -60,15 +60,15 @@ type Ledger struct {
 
 // New checks the configuration. Nothing starts before Run.
 func New(cfg Config) (*Ledger, error) {
-	if cfg.Self < 0 || cfg.Self >= replicas {
-		return nil, fmt.Errorf("ledger: replica index %d is not 0, 1 or 2", cfg.Self)
-	}
 	if cfg.Dir == "" || cfg.Cluster == "" || cfg.Node == nil || cfg.Call == nil {
 		return nil, errors.New("ledger: Dir, Cluster, Node and Call must all be set")
 	}
 	peers := cfg.peers()
+	if cfg.Self < 0 || cfg.Self >= len(peers) {
+		return nil, fmt.Errorf("ledger: replica index %d is not between 0 and %d", cfg.Self, len(peers)-1)
+	}
 	for i, addr := range peers {
-		if addr == peers[(i+1)%replicas] {
+		if slices.Contains(peers[:i], addr) {
 			return nil, fmt.Errorf("ledger: two replicas share the address %s; give each its own", addr)
 		}
 	}

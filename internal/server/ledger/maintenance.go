@@ -14,7 +14,7 @@ const (
 	probeEvery = time.Second
 	slowSync   = 50 * time.Millisecond
 	slowProbes = 3 // in a row, before the leader looks for a better disk
-	fasterBy   = 4 // so that three slow disks do not pass leadership around
+	fasterBy   = 4 // so that equally slow disks do not pass leadership around
 )
 
 // probeQuorum supplies the evidence for Healthy. A linearizable read needs a majority, but no disk.
@@ -65,7 +65,7 @@ func (l *Ledger) resignIfDiskIsSlow(ctx context.Context, m *member) {
 		if slow < slowProbes {
 			continue
 		}
-		for peer := range replicas {
+		for peer := range l.cfg.replicas() {
 			if peer == l.cfg.Self {
 				continue
 			}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"runtime"
 	"strconv"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -54,7 +55,7 @@ type member struct {
 // refuses traffic between one ledger and the next.
 func clusterOf(cfg Config, epoch uint64) (c *membership.RaftCluster, urls types.URLsMap, token string, err error) {
 	urls = types.URLsMap{}
-	for i := range replicas {
+	for i := range cfg.replicas() {
 		if urls[strconv.Itoa(i)], err = types.NewURLs([]string{"http://" + placeholderAddress(i)}); err != nil {
 			return nil, nil, "", err
 		}
@@ -218,6 +219,24 @@ func (m *member) commit(ctx context.Context, sync time.Duration) (term uint64, e
 		}
 		limit = min(limit, admitTimeout)
 	}
+}
+
+// agreedAddresses returns the last list of addresses that every replica confirmed, if there is one.
+func (m *member) agreedAddresses(ctx context.Context) ([]string, error) {
+	ctx, cancel := m.attempt(ctx, peerTimeout)
+	defer cancel()
+	resp, err := m.client.Get(ctx, addressesKey)
+	if err != nil || len(resp.Kvs) == 0 {
+		return nil, err
+	}
+	return strings.Fields(string(resp.Kvs[0].Value)), nil
+}
+
+func (m *member) setAgreedAddresses(ctx context.Context, addresses []string) error {
+	ctx, cancel := m.attempt(ctx, admitTimeout)
+	defer cancel()
+	_, err := m.client.Put(ctx, addressesKey, strings.Join(addresses, " "))
+	return err
 }
 
 // transferLeadership makes a peer the leader in place of this member.

@@ -5,8 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // Replicas talk in two ways: etcd's own traffic (transport.go), and our requests through Config.Call.
@@ -25,12 +29,14 @@ const (
 	opTimeDisk = "time-disk"
 )
 
+var errAddressesDiffer = errors.New("the replicas' addresses differ")
+
 type request struct {
 	Op      string
-	Waiting bool             // status: the sender's etcd is not running
-	Epoch   uint64           // admit: the ledger that the sender means to join
-	Address string           // the sender's own; see transport.go
-	Peers   [replicas]string // check: where the sender believes the replicas are
+	Waiting bool     // status: the sender's etcd is not running
+	Epoch   uint64   // admit: the ledger that the sender means to join
+	Address string   // the sender's own; see transport.go
+	Peers   []string // admit and check: where the sender believes the replicas are
 }
 
 type response struct {
@@ -41,7 +47,7 @@ type response struct {
 
 // Serve answers a Call from replica from, whom the caller has authenticated. It works before Run.
 func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error) {
-	if from < 0 || from >= replicas || from == l.cfg.Self {
+	if from < 0 || from >= l.cfg.replicas() || from == l.cfg.Self {
 		return nil, fmt.Errorf("ledger: %d is not another replica", from)
 	}
 	var r request
@@ -63,10 +69,11 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 			}
 		}
 	case opAdmit:
-		resp.Term, err = l.admit(ctx, from, r.Epoch)
+		resp.Term, err = l.admit(ctx, from, r)
 	case opCheck:
-		if r.Peers != l.cfg.peers() {
-			err = errors.New("the replicas' addresses differ")
+		resp.Status = l.ownStatus()
+		if !slices.Equal(r.Peers, l.cfg.peers()) {
+			err = errAddressesDiffer
 		}
 	case opTimeDisk:
 		resp.Status = l.ownStatus()
@@ -103,8 +110,9 @@ func (l *Ledger) ownStatus() status {
 	return s
 }
 
-// collect returns the status of all three replicas.
-func (l *Ledger) collect(ctx context.Context) (all [replicas]status) {
+// collect returns the status of every replica.
+func (l *Ledger) collect(ctx context.Context) []status {
+	all := make([]status, l.cfg.replicas())
 	all[l.cfg.Self] = l.ownStatus()
 	r := request{Op: opStatus, Waiting: all[l.cfg.Self].Phase != running}
 	var calls sync.WaitGroup
@@ -125,32 +133,32 @@ func (l *Ledger) collect(ctx context.Context) (all [replicas]status) {
 
 // admit makes it safe for replica from, whose etcd is stopped, to start with any disk.
 // It returns the first term in which no leader knows what that replica had before.
-func (l *Ledger) admit(ctx context.Context, from int, epoch uint64) (uint64, error) {
+func (l *Ledger) admit(ctx context.Context, from int, r request) (uint64, error) {
 	m := l.runningMember()
-	if m == nil || m.epoch != epoch || !m.leads() {
+	if m == nil || m.epoch != r.Epoch || !m.leads() {
 		return 0, errors.New("not the leader of that ledger")
 	}
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
 	defer context.AfterFunc(m.ctx, cancel)()
 
-	// If the joining replica replaces a machine, both running replicas must already refuse the old one.
-	if _, err := l.call(ctx, third(l.cfg.Self, from), request{Op: opCheck, Peers: l.cfg.peers()}, peerTimeout); err != nil {
-		return 0, fmt.Errorf("compare addresses with the third replica: %w", err)
+	successor, err := l.checkAddress(ctx, m, from, r.Peers)
+	if err != nil {
+		return 0, fmt.Errorf("compare addresses with the other replicas: %w", err)
 	}
 	// Admission forces an election. On a slow disk that might never end, and rounds would stop.
 	took, _ := l.measureDisk() // if it fails, so will etcd
 	if took > slowestVote {
 		return 0, errors.New("the leader's disk is too slow for an election")
 	}
-	// This write is newer than the request, so only we and the third replica can have committed it.
+	// This write is newer than the request, so the joining replica can have had no part in committing it.
 	term, err := m.commit(ctx, took)
 	if err != nil {
 		return 0, fmt.Errorf("commit without the joining replica: %w", err)
 	}
 	// A leader remembers how much each follower has, and would never resend it. A new term resets that.
 	// Only the change of term is checked, because on slow disks the transfer outlasts its timeout.
-	moved := m.transferLeadership(ctx, third(l.cfg.Self, from))
+	moved := m.transferLeadership(ctx, successor)
 	newTerm, err := m.commit(ctx, took)
 	if err != nil {
 		return 0, fmt.Errorf("commit in a new term: %w", errors.Join(err, moved))
@@ -159,6 +167,77 @@ func (l *Ledger) admit(ctx context.Context, from int, epoch uint64) (uint64, err
 		return 0, errors.Join(errors.New("the term did not change"), moved)
 	}
 	return newTerm, nil
+}
+
+// checkAddress makes sure that no replica still accepts a machine which the joining one replaces.
+// It returns a running replica, other than these two, that can take over as the leader.
+//
+// For a new address a majority is not enough: one replica that still accepted the old machine could
+// count its vote. So all must agree once, and the ledger remembers that they did.
+func (l *Ledger) checkAddress(ctx context.Context, m *member, joining int, theirs []string) (successor int, err error) {
+	peers := l.cfg.peers()
+	all := len(peers) - 2 // but this replica and the joining one
+	enough := netconf.Majority(len(peers)) - 1
+	if enough == all { // three replicas, which have nothing to remember
+		return l.compareAddresses(ctx, peers, joining, all)
+	}
+
+	agreed, err := m.agreedAddresses(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if len(agreed) == len(peers) && agreed[joining] == peers[joining] {
+		return l.compareAddresses(ctx, peers, joining, enough)
+	}
+	if !slices.Equal(theirs, peers) {
+		return 0, errAddressesDiffer
+	}
+	if successor, err = l.compareAddresses(ctx, peers, joining, all); err != nil {
+		return 0, fmt.Errorf("a new address needs every replica: %w", err)
+	}
+	return successor, m.setAgreedAddresses(ctx, peers)
+}
+
+// compareAddresses waits until need replicas, apart from this one and the joining one, have confirmed
+// the addresses, and one of them is running. It returns one that is, chosen at random so that a
+// replica which cannot take over does not block every admission.
+func (l *Ledger) compareAddresses(ctx context.Context, peers []string, joining, need int) (int, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	type answer struct {
+		peer  int
+		phase phase
+		err   error
+	}
+	answers := make(chan answer, len(peers))
+	for peer := range peers {
+		if peer == l.cfg.Self || peer == joining {
+			continue
+		}
+		go func() {
+			resp, err := l.call(ctx, peer, request{Op: opCheck, Peers: peers}, peerTimeout)
+			answers <- answer{peer, resp.Status.Phase, err}
+		}()
+	}
+
+	var candidates []int
+	failure := errors.New("too few confirmed them, or none of those is running")
+	for range len(peers) - 2 {
+		a := <-answers
+		if a.err != nil {
+			failure = fmt.Errorf("%w; replica %d: %w", failure, a.peer, a.err)
+			continue
+		}
+		need--
+		if a.phase == running {
+			candidates = append(candidates, a.peer)
+		}
+		if need <= 0 && len(candidates) > 0 {
+			return candidates[rand.IntN(len(candidates))], nil
+		}
+	}
+	return 0, failure
 }
 
 func (l *Ledger) runningMember() *member {

@@ -148,11 +148,11 @@ func TestCertificatesChangeWithNoRestart(t *testing.T) {
 	c := bootCluster(t)
 	revocation := c.founders.Authorities[0].Revoke(c.issuer.Cert, time.Now())
 	c.issuer = nt.Must(c.founders.Authorities[0].Delegate(time.Now(), time.Hour))
-	for i, cfg := range c.cfg {
+	for i, cfg := range c.cfg[:replicas] {
 		fresh := c.enrol(i, cfg.Node.Net.Text())
 		check(t, errors.Join(os.Rename(fresh.Cert, cfg.Node.Cert), os.Rename(fresh.Key, cfg.Node.Key), cfg.Node.Reload()))
 	}
-	for _, cfg := range c.cfg {
+	for _, cfg := range c.cfg[:replicas] {
 		check(t, cfg.Node.Net.Revoke(revocation))
 	}
 	c.put(0, 1, "after", "after")

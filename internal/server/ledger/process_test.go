@@ -31,7 +31,7 @@ const childEnv = "LEDGER_TEST_REPLICA"
 type childConfig struct {
 	Dir, Cluster, File string
 	Self               int
-	Control            [replicas]string
+	Control            []string
 }
 
 func TestMain(m *testing.M) {
@@ -83,6 +83,8 @@ func control(l *Ledger) http.HandlerFunc {
 			out, err = l.Serve(r.Context(), int(n), in)
 		case "/put":
 			out, err = l.Put(r.Context(), n, "plan", in)
+		case "/leads":
+			out = strconv.AppendBool(nil, l.Leads())
 		case "/forget":
 			err = l.Forget(r.Context(), n)
 		case "/fill-disk": // the kernel now fails every write to a file
@@ -120,8 +122,8 @@ func post(ctx context.Context, addr, verb string, n uint64, body []byte) ([]byte
 // processes is a cluster whose replicas are child processes.
 type processes struct {
 	*cluster
-	control  [replicas]string
-	children [replicas]*child
+	control  []string
+	children []*child
 }
 
 type child struct {
@@ -130,10 +132,13 @@ type child struct {
 	exited  chan struct{}
 }
 
-func newProcesses(t *testing.T) *processes {
-	c := &processes{cluster: newCluster(t), control: [replicas]string{freeAddress(t), freeAddress(t), freeAddress(t)}}
-	c.init(0, 0, 1, 2)
-	t.Cleanup(func() { c.kill(0, 1, 2) })
+func newProcesses(t *testing.T, size int) *processes {
+	c := &processes{cluster: newClusterOf(t, size), children: make([]*child, size)}
+	for range size {
+		c.control = append(c.control, freeAddress(t))
+	}
+	c.init(0, c.all...)
+	t.Cleanup(func() { c.kill(c.all...) })
 	return c
 }
 
@@ -221,7 +226,7 @@ func (c *processes) must(i int, verb string, n uint64, body string) string {
 
 func (c *processes) holds(round uint64, want string) {
 	c.t.Helper()
-	for i := range replicas {
+	for i := range c.all {
 		if got := c.must(i, "put", round, "a second draw"); got != want {
 			c.t.Fatalf("replica %d, round %d: got %q, want %q", i, round, got, want)
 		}

@@ -28,7 +28,8 @@ const (
 	lowWaterKey  = "floor"  // absent until the first Forget
 	closedKey    = "closed" // this and the next are absent until the first Close
 	summaryKey   = "summary"
-	recordPrefix = "r" // then the round, big-endian, then the kind
+	addressesKey = "addresses" // see checkAddress
+	recordPrefix = "r"         // then the round, big-endian, then the kind
 )
 
 type name struct {
@@ -221,6 +222,7 @@ func (l *Ledger) learn(kv *mvccpb.KeyValue) {
 		l.closed = binary.BigEndian.Uint64(kv.Value)
 	case summaryKey:
 		l.summary = kv.Value
+	case addressesKey: // not part of the view
 	default:
 		key := kv.Key[len(recordPrefix):]
 		l.records[name{binary.BigEndian.Uint64(key), string(key[8:])}] = kv.Value

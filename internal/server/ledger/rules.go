@@ -3,25 +3,31 @@ package ledger
 import (
 	"cmp"
 	"slices"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // This file decides when a replica may run its etcd. Raft assumes that no member forgets, so a
-// member that may have forgotten must never be able to form a majority with one that lagged.
+// member that may have forgotten must never be able to form a majority with members that lagged.
 // There are three ways to start:
 //
-//   - admitted: the other two commit a fresh write without us. Both then hold all that we ever
-//     acknowledged, and whatever our disk holds, we are only a member that lags.
-//   - first: nobody runs, and our log is the newest of all three. Every committed record was on two
-//     disks and at most one forgot, so the newest log has them all.
-//   - second: the replica that started first named us. It votes for no log older than its own, and
-//     the third stays out until we two admit it.
+//   - admitted: a majority commits a fresh write without us. It then holds all that we ever
+//     acknowledged, and whatever our disk holds, we are only a member that lags. No candidate for
+//     whom we voted before can win any more, because it lacks that write.
+//   - first: nobody runs, and our log is the newest of all. Every committed record was on a
+//     majority of the disks and only a minority forgot, so the newest log has them all.
+//   - second: the replica that started first named us. It names just enough replicas for a
+//     majority, so no leader is elected without its vote, and it votes for no log older than its
+//     own. The rest stay out until that majority admits them.
 //
-// A replica left running alone stops, which is always safe, so that all three logs can be compared.
+// A minority that nobody may join stops, which is always safe, so that all the logs can be compared.
+// That comparison never goes ahead without a silent replica, which may still be running and
+// counting on a vote that another has forgotten.
 
 type phase int
 
 const (
-	// busy is about to start or has just stopped. Nobody starts first unless both others are waiting,
+	// busy is about to start or has just stopped. Nobody starts first unless all the others are waiting,
 	// so a replica that turns busy before its last look at them cannot be overtaken while it starts.
 	busy    phase = iota
 	waiting       // etcd is stopped, and Disk is what it would start from
@@ -31,11 +37,11 @@ const (
 
 // status is what a replica tells its peers.
 type status struct {
-	Phase  phase
-	ID     string // random, and new whenever etcd has stopped: while it stays, so does Disk
-	Disk   disk
-	Leader bool
-	Second string // the ID that this replica named when it started first
+	Phase   phase
+	ID      string // random, and new whenever etcd has stopped: while it stays, so does Disk
+	Disk    disk
+	Leader  bool
+	Seconds []string // the IDs that this replica named when it started first
 }
 
 // disk sums up a replica's folder.
@@ -56,32 +62,46 @@ const (
 
 // A move is what a replica that is not running does next.
 type move struct {
-	action action
-	peer   int    // whom to ask, whom to name, or who named us
-	epoch  uint64 // the ledger to start in
-	why    string // for the operator, when the action is wait
+	action  action
+	peer    int    // whom to ask, or who named us
+	seconds []int  // whom to name
+	epoch   uint64 // the ledger to start in
+	why     string // for the operator, when the action is wait
 }
 
+func (m move) equal(o move) bool {
+	return m.action == o.action && m.peer == o.peer && m.epoch == o.epoch && slices.Equal(m.seconds, o.seconds)
+}
+
+// mayRun reports whether the replica's etcd is running, for all that we know.
+func (s status) mayRun() bool { return s.Phase == running || s.Phase == silent }
+
 // next chooses the move for replica self, which is not running.
-func next(self int, all [replicas]status) move {
+func next(self int, all []status) move {
 	me := all[self]
+	mayRun := 0
+	for _, p := range all {
+		if p.mayRun() {
+			mayRun++
+		}
+	}
+
 	for i, p := range all {
 		if i == self || p.Phase != running {
 			continue
 		}
-		other := all[third(self, i)].Phase
 		switch {
 		case p.Disk.Epoch < me.Disk.Epoch:
 			return move{why: "the others still run an earlier ledger; start the new one on them too"}
-		case p.Second == me.ID:
+		case slices.Contains(p.Seconds, me.ID):
 			return move{action: startSecond, peer: i, epoch: p.Disk.Epoch}
-		case p.Leader && (other == running || other == silent):
+		case p.Leader && mayRun >= netconf.Majority(len(all)):
 			return move{action: askAdmission, peer: i, epoch: p.Disk.Epoch}
 		}
 	}
 	for i, p := range all {
 		if i != self && p.Phase == silent {
-			return move{why: "a replica does not answer, and a restart needs both others"}
+			return move{why: "a replica does not answer, and unless a majority is running, a restart needs all the others"}
 		}
 	}
 	for i, p := range all {
@@ -93,8 +113,11 @@ func next(self int, all [replicas]status) move {
 }
 
 // coldStart chooses the move when nobody runs.
-func coldStart(self int, all [replicas]status) move {
-	epoch := max(all[0].Disk.Epoch, all[1].Disk.Epoch, all[2].Disk.Epoch)
+func coldStart(self int, all []status) move {
+	var epoch uint64
+	for _, p := range all {
+		epoch = max(epoch, p.Disk.Epoch)
+	}
 	var order []int // the replicas with a disk of the latest ledger, newest first
 	for i, p := range all {
 		if p.Disk.Valid && p.Disk.Epoch == epoch {
@@ -105,27 +128,30 @@ func coldStart(self int, all [replicas]status) move {
 		a, b := all[i].Disk, all[j].Disk
 		return cmp.Or(cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index))
 	})
+
+	majority := netconf.Majority(len(all))
 	switch {
-	case len(order) < 2: // a lone disk may be the one that lagged
-		return move{why: "fewer than two replicas hold the ledger; restore a disk, or start a new ledger on all three"}
+	case len(order) < majority: // these disks may be the ones that lagged
+		return move{why: "only a minority of the replicas holds the ledger; restore a disk, or start a new ledger on all of them"}
 	case order[0] != self:
 		return move{why: "the others are not ready"}
 	}
-	return move{action: startFirst, peer: order[1], epoch: epoch}
+	return move{action: startFirst, seconds: order[1:majority], epoch: epoch}
 }
 
-// stranded reports whether the running replica self is alone, with nobody allowed to join it.
-func stranded(self int, all [replicas]status) bool {
-	for i, p := range all {
-		if i == self {
-			continue
-		}
-		if named := p.ID != "" && p.ID == all[self].Second; named || p.Phase == running || p.Phase == silent {
-			return false
+// stranded reports whether the replicas that may be running are a minority, even with those that
+// are allowed to join them.
+func stranded(all []status) bool {
+	var named []string
+	for _, p := range all {
+		named = append(named, p.Seconds...)
+	}
+
+	members := 0
+	for _, p := range all {
+		if p.mayRun() || (p.ID != "" && slices.Contains(named, p.ID)) {
+			members++
 		}
 	}
-	return true
+	return members < netconf.Majority(len(all))
 }
-
-// third returns the replica that is neither a nor b.
-func third(a, b int) int { return 0 + 1 + 2 - a - b }

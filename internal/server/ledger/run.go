@@ -111,10 +111,10 @@ func (l *Ledger) awaitTurn(ctx context.Context) (move, uint64, bool) {
 
 // confirm checks that a move is safe. It marks this replica busy first, so that no peer can
 // start on the assumption that this one is still waiting.
-func (l *Ledger) confirm(ctx context.Context, mv move, before [replicas]status) (term uint64, ok bool) {
+func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (term uint64, ok bool) {
 	l.update(func() { l.status.Phase = busy })
 	if mv.action == askAdmission {
-		admitted, err := l.call(ctx, mv.peer, request{Op: opAdmit, Epoch: mv.epoch}, admitTimeout)
+		admitted, err := l.call(ctx, mv.peer, request{Op: opAdmit, Epoch: mv.epoch, Peers: l.cfg.peers()}, admitTimeout)
 		term = admitted.Term
 		ok = err == nil
 		if !ok && ctx.Err() == nil {
@@ -124,7 +124,7 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before [replicas]status) 
 		// The peers answer at different times. If two passes agree, there was one moment at which
 		// all their answers were true.
 		after := l.collect(ctx)
-		ok = next(l.cfg.Self, after) == mv
+		ok = next(l.cfg.Self, after).equal(mv)
 		for i := range after {
 			ok = ok && after[i].ID == before[i].ID
 		}
@@ -136,8 +136,8 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before [replicas]status) 
 		}
 		l.status.Phase = running
 		l.status.Disk = disk{Epoch: mv.epoch}
-		if mv.action == startFirst {
-			l.status.Second = before[mv.peer].ID
+		for _, second := range mv.seconds {
+			l.status.Seconds = append(l.status.Seconds, before[second].ID)
 		}
 	})
 	return term, ok
@@ -152,10 +152,10 @@ func (l *Ledger) participate(ctx context.Context, m *member) error {
 	for {
 		select {
 		case <-l.peerWaits:
-			if !stranded(l.cfg.Self, l.collect(ctx)) {
+			if !stranded(l.collect(ctx)) {
 				continue
 			}
-			l.cfg.Log.Info("both other replicas restarted; stopping etcd to compare logs")
+			l.cfg.Log.Info("a majority of the replicas restarted; stopping etcd to compare logs")
 		case <-m.ctx.Done():
 		case <-m.server.StopNotify():
 			m.fail(errStoppedItself)

@@ -26,7 +26,7 @@ import (
 // If two machines were accepted as the same member, two majorities could form. Three rules prevent that:
 //   - Every request carries the address at which the sender started, and is accepted only while the
 //     network configuration lists that address.
-//   - A new machine is admitted only when both other replicas list its address.
+//   - A new machine is admitted only when all the other replicas list its address; see checkAddress.
 //   - A data folder can be used only at the address at which it was first used.
 
 const (
@@ -48,10 +48,12 @@ func (c Config) id(replica int) netconf.ID {
 	return netconf.ID{Position: c.Node.ID.Position, Role: netconf.Replica, Index: replica}
 }
 
+func (c Config) replicas() int { return c.Node.Net.Replicas(c.Node.ID.Position) }
+
 // peers returns the replicas' addresses in the newest network configuration.
-func (c Config) peers() (addresses [replicas]string) {
-	for i, r := range c.Node.Net.Newest().Nodes(c.Node.ID.Position, netconf.Replica) {
-		addresses[i] = r.Ledger
+func (c Config) peers() (addresses []string) {
+	for _, r := range c.Node.Net.Newest().Nodes(c.Node.ID.Position, netconf.Replica) {
+		addresses = append(addresses, r.Ledger)
 	}
 	return addresses
 }
@@ -72,11 +74,11 @@ func bindToAddress(dir, address string) error {
 // A peerTransport sends each of etcd's requests to the replica that its placeholder address names.
 type peerTransport struct {
 	ledger *Ledger
-	pools  [replicas]*http.Transport
+	pools  []*http.Transport
 }
 
 func (l *Ledger) dialPeers() *peerTransport {
-	c := &peerTransport{ledger: l}
+	c := &peerTransport{ledger: l, pools: make([]*http.Transport, l.cfg.replicas())}
 	for i := range c.pools {
 		c.pools[i] = &http.Transport{
 			MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute, DisableCompression: true,

@@ -105,7 +105,10 @@ func (s server) runReplica(stop context.Context) error {
 		Disk: durable.Dir(s.cfg.Data), Random: rand.Reader, Wall: time.Now, Log: s.log, Recorder: s.recorder, CatchUp: s.follower.CatchUp,
 	})
 	s.follower.Serve(r.Mux)
-	s.recorder.AddSource(func(report *health.Report) { report.Leads = report.Majority && records.Leads() })
+	s.recorder.AddSource(func(report *health.Report) {
+		report.Leads = report.Majority && records.Leads()
+		report.Replicas = s.cfg.Net.Replicas(s.cfg.ID.Position)
+	})
 	serveStatus(r.Mux, s.recorder)
 	api.Rejoin.Serve(r.Mux, func(ctx context.Context, req rpc.Request, _ api.None) ([]byte, error) {
 		return records.Serve(ctx, req.From.Index, req.Body)

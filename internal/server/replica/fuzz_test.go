@@ -37,12 +37,13 @@ func FuzzOffer(f *testing.F) {
 // One share of any bytes never gives a wrong secret, nor spoils the other two.
 func FuzzShare(f *testing.F) {
 	secret := &mix.Secret{1, 2, 3}
-	f.Add(uint8(0), uint8(1), share(secret, 0))
+	const three = sharing(netconf.MinReplicas)
+	f.Add(uint8(0), uint8(1), three.share(secret, 0))
 	f.Fuzz(func(t *testing.T, spoilt, missing uint8, b []byte) {
-		shares := [...][]byte{share(secret, 0), share(secret, 1), share(secret, 2)}
+		shares := [][]byte{three.share(secret, 0), three.share(secret, 1), three.share(secret, 2)}
 		shares[missing%3] = nil
 		shares[spoilt%3] = b
-		if got, ok := combine(shares, secret.Hash()); ok && *got != *secret || !ok && spoilt%3 == missing%3 {
+		if got, ok := three.combine(shares, secret.Hash()); ok && *got != *secret || !ok && spoilt%3 == missing%3 {
 			t.Fatalf("combined: %v", ok)
 		}
 	})
@@ -78,7 +79,7 @@ func FuzzEndpoints(f *testing.F) {
 		f.Add("worker0.p2", path, []byte{})
 	}
 	f.Add("worker0.p2", "/replies/1", record.Replies.Encode(make(mix.Manifest, 2)))
-	f.Add("replica1.p2", "/share/1", make([]byte, shareRequestSize))
+	f.Add("replica1.p2", "/share/1", make([]byte, len(mix.Digest{})+sharing(netconf.MinReplicas).shareSize()))
 	f.Add("replica1.p2", "/share/1", plan.Secret[:])
 	folder := durable.Dir(f.TempDir())
 	f.Fuzz(func(t *testing.T, caller, path string, body []byte) {

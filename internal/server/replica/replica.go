@@ -1,6 +1,6 @@
 // Package replica drives a position's rounds through its ledger.
 //
-// All three replicas run the same steps (round.go), and the first write of each
+// All the replicas run the same steps (round.go), and the first write of each
 // record wins, so there is no leader of our own to fail over, and a restarted
 // replica simply runs the steps again and finds most of them done. Nothing is
 // served before it is logged. Without a majority nothing is logged, and rounds
@@ -57,7 +57,7 @@ type Config struct {
 	Client  *rpc.Client
 	Disk    durable.Folder // for shares of round secrets
 	Random  io.Reader
-	Wall    func() time.Time // this machine's clock: one vote of three
+	Wall    func() time.Time // this machine's clock: one vote among the replicas
 	Log     *slog.Logger
 	// CatchUp, if set, returns once Net has what the other replicas knew just now.
 	CatchUp  func(context.Context)

@@ -140,7 +140,7 @@ func decide[T any](ctx context.Context, r round, kind record.Kind[T], propose fu
 // another replica's plan is logged instead, these shares are erased with the round.
 func (r round) plan(ctx context.Context) (record.Planned, error) {
 	// Replicas take turns to go first, so that one draw is normally enough.
-	turn := (uint64(r.Self.Index) + r.number) % netconf.Replicas
+	turn := (uint64(r.Self.Index) + r.number) % uint64(r.Net.Replicas(r.Self.Position))
 	for sleep.For(ctx, time.Duration(turn)*r.Net.PlanStagger()) && !r.Ledger.Healthy() {
 		turn = max(turn, 1)
 	}

@@ -18,12 +18,7 @@ import (
 	"github.com/harborline/deaddrop/internal/sleep"
 )
 
-const (
-	shareFile = "share"
-	// A share request is the secret's hash, to fetch a share; or the hash and a
-	// share, to store it.
-	shareRequestSize = len(mix.Digest{}) + shareSize
-)
+const shareFile = "share"
 
 // A secretStore keeps this replica's share of each open round's secret on disk, and
 // the secret itself in memory. Neither ever enters the ledger.
@@ -64,14 +59,33 @@ func (s *secretStore) shareCalls(round uint64, body func(replica int) []byte) []
 	return calls
 }
 
-// distribute returns once two replicas have synced their shares.
+func (s *secretStore) sharing() sharing { return sharing(s.Net.Replicas(s.Self.Position)) }
+
+// distribute returns once a majority of the replicas have synced their shares.
+//
+// Five replicas are meant to outlast two failures, and a bare majority of shares outlasts none. So
+// there it first gives every replica a moment to answer. It cannot insist on more than a majority,
+// because rounds must go on while two replicas are down.
 func (s *secretStore) distribute(ctx context.Context, round uint64, secret *mix.Secret) error {
 	hash := secret.Hash()
-	calls := s.shareCalls(round, func(k int) []byte { return slices.Concat(hash[:], share(secret, k)) })
-	_, err := s.Client.Broadcast(ctx, rpc.Broadcast{Calls: calls, Need: 2})
+	request := func(k int) []byte { return slices.Concat(hash[:], s.sharing().share(secret, k)) }
+	majority := s.Net.Majority(s.Self.Position)
+
+	if s.sharing() > netconf.MinReplicas {
+		moment, cancel := context.WithTimeout(ctx, s.Net.PlanStagger()/2)
+		_, errs := s.Client.BroadcastAll(moment, s.shareCalls(round, request))
+		cancel()
+		synced := slices.DeleteFunc(errs, func(err error) bool { return err != nil })
+		if len(synced) >= majority {
+			return nil
+		}
+	}
+
+	_, err := s.Client.Broadcast(ctx, rpc.Broadcast{Calls: s.shareCalls(round, request), Need: majority})
 	return err
 }
 
+// serveShare takes the secret's hash, to fetch a share; or the hash and a share, to store it.
 func (s *secretStore) serveShare(_ context.Context, req rpc.Request, round uint64) ([]byte, error) {
 	defer clear(req.Body)
 	if s.ended(round) {
@@ -80,25 +94,25 @@ func (s *secretStore) serveShare(_ context.Context, req rpc.Request, round uint6
 	switch n := len(mix.Digest{}); len(req.Body) {
 	case n:
 		return durable.Read(s.Disk, durable.Name(shareFile, round, mix.Digest(req.Body)))
-	case shareRequestSize:
+	case n + s.sharing().shareSize():
 		return nil, s.store(durable.Name(shareFile, round, mix.Digest(req.Body)), req.Body[n:])
 	}
 	return nil, rpc.ErrBadRequest
 }
 
-// recover gets the secret that the plan names, from two shares or from a replica
+// recover gets the secret that the plan names, from a majority of the shares or from a replica
 // that has it in memory. It never draws another. Then it stores this replica's
 // share if that is missing, so that the round can lose any one disk again.
 func (s *secretStore) recover(ctx context.Context, round uint64, hash mix.Digest) {
 	var mu sync.Mutex
-	var shares [netconf.Replicas][]byte
+	shares := make([][]byte, s.sharing())
 	calls := s.shareCalls(round, func(int) []byte { return hash[:] })
 	for k := range calls {
 		calls[k].Check = func(b []byte) error {
 			mu.Lock()
 			defer mu.Unlock()
 			shares[k] = b
-			secret, ok := combine(shares, hash)
+			secret, ok := s.sharing().combine(shares, hash)
 			if !ok {
 				return errors.New("another share is needed")
 			}
@@ -113,7 +127,7 @@ func (s *secretStore) recover(ctx context.Context, round uint64, hash mix.Digest
 	}
 
 	mu.Lock()
-	secret, ok := combine(shares, hash)
+	secret, ok := s.sharing().combine(shares, hash)
 	mu.Unlock()
 	if b := answers[0].Body; len(b) == len(mix.Secret{}) {
 		secret = (*mix.Secret)(b)
@@ -121,7 +135,7 @@ func (s *secretStore) recover(ctx context.Context, round uint64, hash mix.Digest
 		return
 	}
 
-	own := share(secret, s.Self.Index)
+	own := s.sharing().share(secret, s.Self.Index)
 	name := durable.Name(shareFile, round, hash)
 	defer clear(own)
 	s.set(round, secret)

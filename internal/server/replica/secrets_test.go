@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"math/bits"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,7 +35,7 @@ func TestASecretIsRecoveredFromAPeersMemory(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				defer time.Sleep(time.Second) // the losers of races linger
 				disks := [2]durable.Dir{durable.Dir(t.TempDir()), durable.Dir(t.TempDir())}
-				if err := disks[0].Write(durable.Name(shareFile, 1, secret.Hash()), share(&secret, 0)); err != nil {
+				if err := disks[0].Write(durable.Name(shareFile, 1, secret.Hash()), sharing(netconf.MinReplicas).share(&secret, 0)); err != nil {
 					t.Fatal(err)
 				}
 				pair := bootPair(n, disks)
@@ -74,4 +76,33 @@ func recovered(ctx context.Context, r *Replica, hash mix.Digest) *mix.Secret {
 	defer cancel()
 	r.secrets.recover(ctx, 1, hash)
 	return r.secrets.entry(1).secret
+}
+
+// The plan is logged when distribute returns, so the shares that are synced by then are all that
+// a failure may leave.
+func TestEveryReplicaOfFiveThatAnswersSyncsItsShare(t *testing.T) {
+	n, _ := nt.Found(nt.FiveReplicas)
+	for silent := range 4 {
+		bubble.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Second) // the losers of races linger
+			var synced atomic.Int32
+			peers := rpctest.Peers(func(ctx context.Context, to netconf.ID, _ string, _ []byte) []byte {
+				if to.Index < silent {
+					<-ctx.Done()
+					return nil
+				}
+				time.Sleep(time.Duration(to.Index) * time.Millisecond)
+				synced.Or(1 << to.Index)
+				return []byte{}
+			})
+			store := newSecretStore(Config{Net: n, Self: netconf.ID{Position: 2, Role: netconf.Replica, Index: 4}, Client: rpc.NewClient(peers)}, nil)
+
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			err := store.distribute(ctx, 1, &mix.Secret{1})
+			if shares := bits.OnesCount(uint(synced.Load())); (err == nil) != (silent <= 2) || shares != 5-silent {
+				t.Errorf("with %d replicas silent, %d shares were synced: %v", silent, shares, err)
+			}
+		})
+	}
 }

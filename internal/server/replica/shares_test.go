@@ -3,26 +3,62 @@ package replica
 import (
 	"bytes"
 	"crypto/rand"
+	"math/bits"
+	"slices"
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 )
 
-func TestAnyTwoSharesAndNoFewerMakeTheSecret(t *testing.T) {
+func TestAMajorityOfSharesAndNoFewerMakeTheSecret(t *testing.T) {
 	secret := new(mix.Secret)
 	rand.Read(secret[:])
-	for missing := range netconf.Replicas {
-		var two, one [netconf.Replicas][]byte
-		for k := range two {
-			two[k] = share(secret, k)
+	for _, n := range []sharing{netconf.MinReplicas, netconf.MaxReplicas} {
+		if n.shareSize() > api.MaxSecretShare {
+			t.Errorf("a share of %d bytes does not fit in a call", n.shareSize())
 		}
-		one[missing], two[missing] = two[missing], nil
-		if got, ok := combine(two, secret.Hash()); !ok || *got != *secret {
-			t.Errorf("no secret without share %d", missing)
+		for set := range uint(1) << n {
+			shares := make([][]byte, n)
+			parts := map[mix.Secret]bool{}
+			for k := range shares {
+				if set>>k&1 == 1 {
+					shares[k] = n.share(secret, k)
+				}
+				for part := range slices.Chunk(shares[k], partSize) {
+					parts[mix.Secret(part)] = true
+				}
+				if bytes.Contains(shares[k], secret[:8]) {
+					t.Errorf("share %d of %d shows the secret", k, n)
+				}
+			}
+
+			majority := bits.OnesCount(set) >= netconf.Majority(int(n))
+			if got, ok := n.combine(shares, secret.Hash()); ok != majority || (ok && *got != *secret) {
+				t.Errorf("shares %05b of %d: combined is %v", set, n, ok)
+			}
+			if (len(parts) == n.parts()) != majority {
+				t.Errorf("shares %05b of %d hold %d of %d parts", set, n, len(parts), n.parts())
+			}
 		}
-		if _, ok := combine(one, secret.Hash()); ok || bytes.Contains(one[missing], secret[:8]) {
-			t.Errorf("share %d alone gives the secret", missing)
+	}
+}
+
+func TestWrongSharesAreLeftOut(t *testing.T) {
+	secret := &mix.Secret{1}
+	n := sharing(netconf.MaxReplicas)
+	for first := range int(n) {
+		for second := range first {
+			shares := make([][]byte, n)
+			for k := range shares {
+				shares[k] = n.share(secret, k)
+			}
+			rand.Read(shares[first])
+			rand.Read(shares[second])
+			if got, ok := n.combine(shares, secret.Hash()); !ok || *got != *secret {
+				t.Errorf("no secret when shares %d and %d are wrong", first, second)
+			}
 		}
 	}
 }

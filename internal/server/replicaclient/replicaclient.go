@@ -1,5 +1,5 @@
 // Package replicaclient reads a round's records and secret from a position's replicas, and
-// proposes records to them. It asks all three replicas and takes the first answer, so one dead
+// proposes records to them. It asks all the replicas and takes the first answer, so one dead
 // replica causes no delay.
 package replicaclient
 

@@ -25,13 +25,24 @@ func Describe() netconf.Configuration {
 	for p := 1; p <= onion.Positions; p++ {
 		host := func(k, port int) string { return fmt.Sprintf("192.0.2.%d:%d", 10*p+k, port) }
 		position := netconf.Position{Shards: 2, Workers: []netconf.Node{{Address: host(3, 7000)}, {Address: host(4, 7000)}}}
-		for k := range netconf.Replicas {
+		for k := range netconf.MinReplicas {
 			position.Replicas = append(position.Replicas, netconf.Node{Address: host(k, 7000), Ledger: host(k, 7001)})
 		}
 		d.Positions = append(d.Positions, position)
 	}
 	d.Positions[0].Gateways = []netconf.Node{{Address: "gateway.example.org:443"}}
 	return d
+}
+
+// FiveReplicas is a change for Found that gives every position five replicas.
+func FiveReplicas(d *netconf.Configuration) {
+	for i := range d.Positions {
+		p := &d.Positions[i]
+		for k := len(p.Replicas); k < netconf.MaxReplicas; k++ {
+			host := fmt.Sprintf("198.51.100.%d", 10*(i+1)+k)
+			p.Replicas = append(p.Replicas, netconf.Node{Address: host + ":7000", Ledger: host + ":7001"})
+		}
+	}
 }
 
 // Found is Fresh with the fixed keys, for Describe's configuration after

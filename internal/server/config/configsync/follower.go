@@ -34,7 +34,7 @@ const (
 	stalePollInterval = 100 * time.Millisecond // while the node is stale
 	requestTimeout    = 10 * time.Second
 	restFactor        = 20 // so that one peer's answers take a twentieth of a core at most
-	foreignRate       = 6  // answers a second to another position, whose three replicas need three
+	foreignRate       = 2  // answers a second for each replica of another position, which needs one
 )
 
 // A syncRequest says what the caller already has.
@@ -162,7 +162,8 @@ func (f *Follower) Serve(m *rpc.Mux) {
 	own := f.node.ID.Position
 	limiters := map[int]*rate.Limiter{}
 	for position := 1; position <= onion.Positions; position++ {
-		limiters[position] = rate.NewLimiter(foreignRate, foreignRate)
+		limit := foreignRate * f.node.Net.Replicas(position)
+		limiters[position] = rate.NewLimiter(rate.Limit(limit), limit)
 	}
 	api.ConfigSync.Serve(m, func(_ context.Context, req rpc.Request, _ api.None) ([]byte, error) {
 		if req.From.Position != own && !limiters[req.From.Position].Allow() {

@@ -222,7 +222,7 @@ func TestACorruptPosition(t *testing.T) {
 		{nt.Must(unsigned.Marshal()), []netconf.Revocation{forger.Revoke(honest[1].TLS.Leaf, time.Now())}},
 		{nil, []netconf.Revocation{w.founders.Authorities[1].Revoke(honest[1].TLS.Leaf, time.Now())}},
 	}
-	var asked [netconf.Replicas]atomic.Int32
+	var asked [netconf.MinReplicas]atomic.Int32
 	var liar *server
 	for i, id := range w.net.All(2, netconf.Replica) {
 		liar = w.serve(w.enrol(id.String()), func(m *rpc.Mux) {
@@ -247,7 +247,7 @@ func TestACorruptPosition(t *testing.T) {
 			answers++
 		}
 	}
-	if answers == 0 || float64(answers) > foreignRate*(1+time.Since(began).Seconds()) {
+	if answers == 0 || float64(answers) > foreignRate*netconf.MinReplicas*(1+time.Since(began).Seconds()) {
 		t.Errorf("%d answers in %v", answers, time.Since(began))
 	}
 }

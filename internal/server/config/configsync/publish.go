@@ -23,7 +23,7 @@ type Update struct {
 }
 
 // Publish sends an update to a position's replicas, as its operator. When it returns
-// nil, at least two have applied it and stored it, and every node will receive it.
+// nil, a majority has applied it and stored it, and every node will receive it.
 func Publish(ctx context.Context, client *rpc.Client, n *netconf.Network, position int, update Update) error {
 	body := syncResponse{Update: update}.encode()
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
@@ -36,14 +36,14 @@ func Publish(ctx context.Context, client *rpc.Client, n *netconf.Network, positi
 			stored++
 		}
 	}
-	if stored <= netconf.Replicas/2 {
-		return fmt.Errorf("%d of %d replicas took it, which is too few to be sure; see their logs and publish again: %w", stored, netconf.Replicas, errors.Join(errs...))
+	if stored < n.Majority(position) {
+		return fmt.Errorf("%d of %d replicas took it, which is too few to be sure; see their logs and publish again: %w", stored, n.Replicas(position), errors.Join(errs...))
 	}
 	return nil
 }
 
 // LearnRevocations gives n the revocations that a position's replicas hold, for a caller
-// that runs no Follower. It returns once two replicas have answered, since any two have all
+// that runs no Follower. It returns once a majority has answered, since any majority has all
 // that was published. It returns with what it has if too few answer or ctx ends.
 func LearnRevocations(ctx context.Context, client *rpc.Client, n *netconf.Network, position int) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -57,7 +57,7 @@ func LearnRevocations(ctx context.Context, client *rpc.Client, n *netconf.Networ
 		if a.decode(b) != nil || n.Revoke(a.Revocations...) != nil || a.Stale {
 			return errors.New("the answer is malformed or stale")
 		}
-		if current.Add(1) > netconf.Replicas/2 {
+		if int(current.Add(1)) >= n.Majority(position) {
 			cancel()
 		}
 		return nil

@@ -250,11 +250,11 @@ func (r *Relay) State(ctx context.Context) wire.State {
 	if healthy {
 		return wire.Slow
 	}
-	if heard < 2 {
+	if heard < r.net.Majority(1) {
 		ctx, cancel := context.WithTimeout(ctx, r.net.PingTimeout())
 		defer cancel()
 		calls := api.Ping.Call(api.None{}, nil).Each(r.net.All(1, netconf.Worker))
-		if _, err := r.client.Broadcast(ctx, rpc.Broadcast{Calls: calls, Need: 2, Once: true}); err != nil {
+		if _, err := r.client.Broadcast(ctx, rpc.Broadcast{Calls: calls, Need: r.net.Majority(1), Once: true}); err != nil {
 			return wire.CutOff
 		}
 	}

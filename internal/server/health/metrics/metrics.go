@@ -69,6 +69,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	switch r.Node.Role {
 	case netconf.Replica:
+		send(gauge, "ledger_replicas", float64(r.Replicas), "How many replicas the position has.")
 		send(gauge, "ledger_leader", boolValue(r.Leads), "1 if the replica leads the ledger.")
 		if r.Node.Position == 1 {
 			const help = "Rounds whose outcome the replica has seen."
