@@ -19,6 +19,7 @@ translates them.
 | [shuffle](shuffle.md) | Sort by a keyed hash, in one exchange of padded cells: 19% padding at 32 shards, and 27% at the last position |
 | [intake](intake.md) | A head and a tail for each shard, so the first of two answers seals it. Outcomes are claimed by a 16-byte digest |
 | [ledger](ledger.md) | Write-once records on etcd, and three safe ways to restart. None lost in 59,705 rounds of random faults |
+| [five-replicas](five-replicas.md) | With five, one dead and one restarting cost no round. A cold start and a new address still need all of them |
 | [long-stalls](long-stalls.md) | Keep a run-length encoded list of the rounds that never committed, so that a stall of any length ends in *aborted* |
 | [rolled-back-intake](rolled-back-intake.md) | Two old disks cannot show that they are old. Gateways report what they saw accepted, and the round aborts |
 | [reserve-logs](reserve-logs.md) | A fourth intake log, chosen when a gateway asks, so that a restart of every worker does not empty a round |
