@@ -74,6 +74,8 @@ const (
 	MaxBackup = 1<<30 + 1<<10
 )
 
+var errBadBody = errors.New("the request is too long, or is not the JSON that this endpoint takes")
+
 // A Request has the fields of every endpoint's body.
 type Request struct {
 	Name       string `json:"name,omitempty"`
@@ -268,7 +270,7 @@ func (f endpoint) serve(w http.ResponseWriter, r *http.Request, limit int64) {
 		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit))
 		body.DisallowUnknownFields()
 		if err := body.Decode(&in); err != nil && err != io.EOF {
-			fail(w, http.StatusBadRequest, errors.New("the request is too long, or is not the JSON that this endpoint takes"))
+			fail(w, http.StatusBadRequest, errBadBody)
 			return
 		}
 	}

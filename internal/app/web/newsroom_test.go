@@ -1,10 +1,14 @@
 package web
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
+	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -151,4 +155,54 @@ func TestAJournalistsUpdatesKeepTheirSizeAndTime(t *testing.T) {
 			t.Errorf("a request that was waiting at the revocation gets %d", last.Code)
 		}
 	})
+}
+
+// hold sends a request without its body, and waits until the server asks for that. The result
+// sends the body, and returns the status.
+func (c caller) hold(method, path string, in Request) func() int {
+	c.t.Helper()
+	body, _ := json.Marshal(in)
+	u, err := url.Parse(c.url + "api/" + path)
+	must(c.t, err)
+	conn, err := net.Dial("tcp", u.Host)
+	must(c.t, err)
+	c.t.Cleanup(func() { conn.Close() })
+
+	answers := bufio.NewReader(conn)
+	status := func() int {
+		answer, err := http.ReadResponse(answers, nil)
+		must(c.t, err)
+		return answer.StatusCode
+	}
+	fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", method, u.Path, u.Host, len(body))
+	if got := status(); got != http.StatusContinue {
+		c.t.Fatalf("%s: status %d before the body", path, got)
+	}
+	return func() int {
+		conn.Write(body)
+		return status()
+	}
+}
+
+// Someone who expects to lose access can keep requests open, and finish them afterwards.
+func TestAnUnfinishedRequestDoesNotOutliveAccess(t *testing.T) {
+	_, network := newNetwork(t, "")
+	owner := caller{t, serve(t, Config{Network: network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "Desk", Lines: 1}}).URL()}
+	ben := owner.addJournalist("Ben")
+	var source messenger.Contact
+	owner.post("invite", Request{Name: "Source"}, &source)
+	conversation := "contacts/" + string(source.ID) + "/"
+
+	read := ben.hold("GET", conversation+"messages", Request{})
+	write := ben.hold("POST", conversation+"send", Request{Text: "Meet me at noon."})
+	owner.post("journalists/revoke", Request{Name: "Ben"}, nil)
+	if read, write := read(), write(); read != http.StatusUnauthorized || write != http.StatusUnauthorized {
+		t.Errorf("after the revocation, reading gets %d and writing %d", read, write)
+	}
+
+	add := owner.hold("POST", "journalists/add", Request{Name: "Mallory"})
+	owner.post("lock", Request{}, nil)
+	if status := add(); status != http.StatusLocked {
+		t.Errorf("after the lock, adding a journalist gets %d", status)
+	}
 }

@@ -1,9 +1,11 @@
 package web
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -169,16 +171,29 @@ func (s *Server) wipe(Request) (any, error) {
 	return nil, s.closeStore((*messenger.Messenger).Wipe)
 }
 
-// forward hands a request to the open store, and ends it if the store is locked or closed.
+// forward hands a request to the open store, and ends it if the store is locked or closed. It
+// checks access only once the whole body has come, because the sender chooses when that is.
 func (s *Server) forward(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBody))
+	if err != nil {
+		fail(w, http.StatusBadRequest, errBadBody)
+		return
+	}
+	r.Body = io.NopCloser(bytes.NewReader(body))
+
+	who := userOf(r)
 	open := s.open.Load()
 	if open == nil {
 		fail(w, http.StatusLocked, ErrPageLocked)
 		return
 	}
-	access := open.access(userOf(r).journalist)
+	access := open.access(who.journalist)
 	if access.Err() != nil {
 		fail(w, http.StatusLocked, ErrPageLocked)
+		return
+	}
+	if _, err := open.m.Authenticate(who.token); who.token != "" && err != nil {
+		fail(w, http.StatusUnauthorized, err)
 		return
 	}
 
