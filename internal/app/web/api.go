@@ -3,7 +3,8 @@ package web
 // The endpoints, under the server's address. Bodies are JSON. A failure has a
 // status of 400 or more and the body {"error": "a sentence for the user"}.
 //
-//	GET    api/state?open=ID&find=TEXT&seen=VERSION          State, once it differs from VERSION; all three are optional
+//	GET    api/state?open=ID&find=TEXT&seen=VERSION&brief=1  State, once it differs from VERSION; all four are optional,
+//	                                                         and brief shortens the last message of the other contacts
 //	GET    api/card                                          {"card","fingerprint"}
 //	GET    api/drafts                                        {ID: text}
 //	POST   api/drafts/ID               {"text"}              {"rounds"} that it would take to send

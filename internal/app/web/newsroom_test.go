@@ -206,3 +206,22 @@ func TestAnUnfinishedRequestDoesNotOutliveAccess(t *testing.T) {
 		t.Errorf("after the lock, adding a journalist gets %d", status)
 	}
 }
+
+// Anybody can fill the inbox with long tips, and the page asks for the list every few seconds.
+func TestTheListCarriesOnlyTheStartOfEachText(t *testing.T) {
+	_, network := newNetwork(t, "")
+	owner := caller{t, serve(t, Config{Network: network, Passphrase: []byte(passphrase)}).URL()}
+	text := strings.Repeat("<", messenger.MaxTip)
+	var contact messenger.Contact
+	for range 10 {
+		owner.post("invite", Request{}, &contact)
+		owner.post("contacts/"+string(contact.ID)+"/send", Request{Text: text}, nil)
+	}
+
+	if size := len(owner.expect(200, "GET", "state?brief=1", Request{})); size > 20_000 {
+		t.Errorf("the state of 10 conversations has %d bytes", size)
+	}
+	if owner.state("").Contacts[0].Last.Text != text {
+		t.Error("a command does not get the whole text")
+	}
+}

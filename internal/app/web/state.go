@@ -127,6 +127,11 @@ func (a *api) state(r *http.Request) State {
 		Writing:     a.drafts.otherAuthors(userOf(r).journalist, open),
 	}
 	s.Found = a.search(s.Contacts, r.FormValue("find"))
+	for _, c := range s.Contacts {
+		if r.FormValue("brief") != "" && c.ID != open && c.Last != nil {
+			c.Last.Text = excerpt(c.Last.Text, 0)
+		}
+	}
 
 	digest := sha256.New()
 	json.NewEncoder(digest).Encode(s)

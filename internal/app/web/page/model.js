@@ -137,7 +137,7 @@ async function refresh(signal) {
     seen = "";
   }
   const open = model.open;
-  const state = await call("state?" + new URLSearchParams({ open, find: model.query, seen }), { signal });
+  const state = await call("state?" + new URLSearchParams({ open, find: model.query, seen, brief: 1 }), { signal });
   signal.throwIfAborted();
   model.state = state;
   model.loaded = open;
