@@ -269,7 +269,7 @@ func (m *Messenger) Cancel(id ID, number uint64) error {
 		e := &s.Recent[i]
 		certain, err := s.Talk.Cancel(e.Item)
 		e.Cancelled = true
-		e.MayHaveArrived = !certain && s.state() == Active
+		e.MayHaveArrived = !certain
 		if !e.MayHaveArrived {
 			e.Item = 0
 		}

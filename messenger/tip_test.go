@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
 	"flag"
@@ -408,4 +409,43 @@ func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 			b.Errorf("%d honest tips were read", read)
 		}
 	})
+}
+
+// Promise: a seized device gives away nothing of a tip that was cancelled and deleted, and at most
+// the window's pieces of any other message.
+func TestACancelledTextLeavesTheStore(t *testing.T) {
+	const opening, ending = "THE OPENING OF THE TEXT", "THE ENDING OF THE TEXT"
+	text := opening + strings.Repeat(" and more", 60) + ending
+
+	withFixture(t, func(b fixture) {
+		source := b.create(Options{})
+		toDesk := must(source.KnockWithTip("", must(b.create(Options{Desk: "Desk"}).Card()), text))
+		check(source.Cancel(toDesk, 1))
+		check(source.DeleteMessage(toDesk, 1))
+		if source.holdsEncoded(opening) || source.holdsEncoded(ending) || source.holds(`"Shards"`) {
+			b.Error("the store still holds the tip")
+		}
+
+		alice, bob, toBob, _ := b.pair()
+		check(bob.Close())
+		number := must(alice.Send(toBob, text))
+		if !alice.holdsEncoded(ending) {
+			b.Fatal("the test cannot see the text")
+		}
+		check(alice.Cancel(toBob, number))
+		check(alice.DeleteMessage(toBob, number))
+		if alice.holdsEncoded(ending) {
+			b.Error("the store still holds the whole message")
+		}
+	})
+}
+
+// holdsEncoded is like holds, for a text that is somewhere inside a value in base64.
+func (u *user) holdsEncoded(text string) bool {
+	for offset := range 3 {
+		if u.holds(base64.StdEncoding.EncodeToString([]byte(text[offset:][:18]))) {
+			return true
+		}
+	}
+	return false
 }

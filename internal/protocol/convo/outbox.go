@@ -165,9 +165,14 @@ func (c *Conversation) Cancel(number uint64) (certain bool, err error) {
 	if number == TipItem && c.tipMayBeWhole() {
 		return false, ErrTipPosted
 	}
+	if !c.s.Met {
+		c.s.withdrawUnsent(number)
+		return true, nil
+	}
 
 	r := &o.Queue[i]
 	r.Cancelled = true
+	r.Body = make([]byte, len(r.Body)) // the record may stay for as long as the partner is away
 	certain = r.Cut < r.pieces()
 	for i := range o.Window {
 		if o.Window[i].Number == number {
@@ -179,6 +184,21 @@ func (c *Conversation) Cancel(number uint64) (certain bool, err error) {
 	}
 	o.fill(c.s.Setting)
 	return certain, nil
+}
+
+// withdrawUnsent erases every trace of an item. Call it only before the partners have met, when
+// no piece has been sent and the window can be filled afresh.
+func (s *saved) withdrawUnsent(number uint64) {
+	if number == TipItem && s.Meeting != nil {
+		s.Meeting.Tip.finish()
+	}
+
+	s.Out.remove(number)
+	for i := range s.Out.Queue {
+		s.Out.Queue[i].Cut = 0
+	}
+	s.Out = outbox{Queue: s.Out.Queue, Count: s.Out.Count, Acked: s.Out.Acked, SettingDue: true}
+	s.Out.fill(s.Setting)
 }
 
 // choose picks a round's piece. It does not wait for acknowledgements, which

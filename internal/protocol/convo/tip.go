@@ -178,12 +178,5 @@ func (c *Conversation) tipConfirmed(events *Events) {
 		return
 	}
 	events.Delivered = append(events.Delivered, TipItem)
-
-	s := &c.s
-	rest := slices.DeleteFunc(s.Out.Queue, func(r outgoing) bool { return r.Number == TipItem || r.Cancelled })
-	for i := range rest {
-		rest[i].Cut = 0
-	}
-	s.Out = outbox{Queue: rest, Count: s.Out.Count, Acked: s.Out.Acked, SettingDue: true}
-	s.Out.fill(s.Setting)
+	c.s.withdrawUnsent(TipItem)
 }
