@@ -411,6 +411,34 @@ func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 	})
 }
 
+// A corrupt position can make any tip fail. If the text were then sent under the meeting's keys,
+// X25519 alone would protect it.
+func TestATipIsSentAgainOnlyUnderHybridKeys(t *testing.T) {
+	withFixture(t, func(b fixture) {
+		var mended atomic.Bool
+		b.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round > 5 && !mended.Load() }
+		desk := b.create(Options{Desk: "Desk"}).start()
+		source, toDesk := b.sendTip(desk, shortTip)
+		b.until("it fails", func() bool { return source.tipState(toDesk) == TipFailed })
+		mended.Store(true)
+		toSource := desk.requests()[0]
+		check(desk.Accept(toSource, ""))
+		b.until("they meet", func() bool { return source.sees(toDesk).State == Active })
+
+		promised := time.Now().Add(source.Messages(toDesk)[0].Left)
+		b.until("it is delivered", func() bool {
+			c := source.sees(toDesk)
+			if c.Problem != "" || (c.Renewals == 0 && (c.Last.Sent > 0 || desk.sees(toSource).Last != nil)) {
+				b.Fatalf("the source sees %+v, with %+v", c, c.Last)
+			}
+			return c.Last.State == Delivered
+		})
+		if late := time.Since(promised); late.Abs() > 3*gw.Period {
+			b.Errorf("it came %v after the time that was shown", late)
+		}
+	})
+}
+
 // Promise: a seized device gives away nothing of a tip that was cancelled and deleted, and at most
 // the window's pieces of any other message.
 func TestACancelledTextLeavesTheStore(t *testing.T) {

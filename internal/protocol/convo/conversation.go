@@ -206,7 +206,9 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 		f.piece = s.In.status(s.Out.Diverged).piece()
 		step.status = true
 	case s.Met:
-		step.piece, step.carried = c.choose(round)
+		if !s.holdsTextBack() {
+			step.piece, step.carried = c.choose(round)
+		}
 		if step.carried {
 			f.piece, f.follows = s.Out.piece(step.piece, round)
 		} else if step.epoch == s.Turn.Epoch {
@@ -339,6 +341,9 @@ func (s *saved) receive(f frame, step step, events *Events) {
 		}
 	}
 	s.Out.acknowledge(f.ack, step, events)
+	if s.holdsTextBack() {
+		s.Out.Ignored = 0 // the partner has been sent nothing to store
+	}
 	s.takeTurn(f, step)
 
 	theirs, ok := decodeStatus(f, step.round)

@@ -334,6 +334,9 @@ func (c *Conversation) Pending() []Progress {
 
 	// unsent lists the pieces that have yet to be sent, in order, by their item's number.
 	var unsent []uint64
+	if c.s.holdsTextBack() {
+		unsent = make([]uint64, c.s.Turn.offerersPiecesLeft()) // these belong to no item
+	}
 	for _, s := range o.Window[o.Next-o.Acked.Count:] {
 		unsent = append(unsent, s.Number)
 	}

@@ -2,7 +2,7 @@ package convo
 
 // This file is the source's side of a tip. The text is also the first item in the outbox. It is
 // withdrawn from there only if the desk's hello says that the desk has it, so a tip that is lost
-// on the boards arrives as the conversation's first message.
+// on the boards arrives as the conversation's first message, after the first turn.
 
 import (
 	"errors"
@@ -103,29 +103,34 @@ type TipProgress struct {
 // Tip reports on the tip, if there is one, until the desk has answered.
 func (c *Conversation) Tip() (TipProgress, bool) {
 	m := c.s.Meeting
-	if m == nil || !c.tipQueued() {
+	if m == nil || !c.s.tipQueued() {
 		return TipProgress{}, false
 	}
 	t := &m.Tip
 	return TipProgress{Posted: t.posted(), Pieces: t.Pieces, Sending: t.sending()}, true
 }
 
-func (c *Conversation) tipQueued() bool {
-	return c.s.TipNeeded > 0 && slices.ContainsFunc(c.s.Out.Queue, func(r outgoing) bool { return r.Number == TipItem && !r.Cancelled })
+func (s *saved) tipQueued() bool {
+	return s.TipNeeded > 0 && slices.ContainsFunc(s.Out.Queue, func(r outgoing) bool { return r.Number == TipItem && !r.Cancelled })
 }
+
+// holdsTextBack reports whether the stream waits for the first turn, because it begins with a tip
+// that the desk did not confirm. A corrupt position can make any tip fail, and must not get it
+// sent under X25519 alone in that way.
+func (s *saved) holdsTextBack() bool { return s.Met && s.Turn.Epoch == 0 && s.tipQueued() }
 
 // ErrTipPosted is the error of Cancel for a tip that the desk may be able to read.
 var ErrTipPosted = errors.New("so much of this tip has been posted that the desk may have it, so it cannot be cancelled")
 
 // tipMayBeWhole counts every box that may have left. The first knock carries no piece.
 func (c *Conversation) tipMayBeWhole() bool {
-	return c.tipQueued() && c.s.Knocks-1+maxOutstanding >= c.s.TipNeeded
+	return c.s.tipQueued() && c.s.Knocks-1+maxOutstanding >= c.s.TipNeeded
 }
 
 // sendsTip reports whether a round may be used for the tip.
 func (c *Conversation) sendsTip(round uint64) bool {
 	m := c.s.Meeting
-	return m != nil && m.Tip.sending() && round <= m.Tip.Until && c.tipQueued()
+	return m != nil && m.Tip.sending() && round <= m.Tip.Until && c.s.tipQueued()
 }
 
 // composeTip returns a round's box, or nil if the line must wait for an outcome. It does not
@@ -174,7 +179,7 @@ func (c *Conversation) ConfirmTip() {
 
 // tipConfirmed delivers the tip's item. No piece of the outbox has been sent yet.
 func (c *Conversation) tipConfirmed(events *Events) {
-	if !c.tipQueued() {
+	if !c.s.tipQueued() {
 		return
 	}
 	events.Delivered = append(events.Delivered, TipItem)

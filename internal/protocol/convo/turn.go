@@ -93,6 +93,15 @@ func splitLabel(label mark) (tag uint32, index int) {
 
 func (t *turn) pieces() int { return (len(t.Outgoing) + PieceSize - 1) / PieceSize }
 
+// offerersPiecesLeft is how many pieces the offerer has yet to send and receive in this turn.
+func (t *turn) offerersPiecesLeft() int {
+	left := (answerSize - len(t.Incoming) + PieceSize - 1) / PieceSize
+	if !t.Answered {
+		left += (offerSize+PieceSize-1)/PieceSize - t.Next
+	}
+	return left
+}
+
 func (t *turn) valid() bool {
 	return t.Next >= 0 && t.Next < max(t.pieces(), 1) && len(t.Incoming) < offerSize
 }
