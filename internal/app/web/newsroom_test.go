@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -223,5 +224,32 @@ func TestTheListCarriesOnlyTheStartOfEachText(t *testing.T) {
 	}
 	if owner.state("").Contacts[0].Last.Text != text {
 		t.Error("a command does not get the whole text")
+	}
+}
+
+// Anybody can knock until the state is just short of a larger size, and then watch a journalist's
+// tunnel to learn whether one more knock was for this desk.
+func TestKnocksDoNotChangeTheSizeOfAJournalistsUpdates(t *testing.T) {
+	tip := &messenger.Message{Text: strings.Repeat("<", 120)}
+	contacts := []messenger.Contact{{ID: "accepted", State: messenger.Active}}
+	empty := len(encodePadded(State{Contacts: contacts}))
+
+	var body []byte
+	found := map[messenger.ID]string{}
+	for i := range 200 {
+		id := messenger.ID(fmt.Sprint(i))
+		contacts = slices.Insert(contacts, 0, messenger.Contact{ID: id, State: messenger.Request, Last: tip})
+		found[id] = tip.Text
+		body = encodePadded(State{Contacts: contacts, Found: found})
+		if len(body) != empty {
+			t.Fatalf("knock %d takes the size from %d to %d", i+1, empty, len(body))
+		}
+	}
+
+	var s State
+	must(t, json.Unmarshal(body, &s))
+	listed := s.Contacts[len(s.Contacts)-2:]
+	if listed[0].ID != "0" || listed[1].ID != "accepted" || len(s.Contacts) < 50 || len(s.Status.Warnings) != 1 {
+		t.Errorf("the page gets %d contacts, ending with %+v, and the warnings %q", len(s.Contacts), listed, s.Status.Warnings)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -22,10 +23,13 @@ const (
 	watchGap = 200 * time.Millisecond
 
 	// A journalist's page gets the state once in each pacedInterval, padded to a power of two
-	// that is at least smallestPaced bytes. The state is built pacedLead before it is sent.
+	// that is at least smallestPaced bytes, plus requestSpace. The state is built pacedLead before it is sent.
 	pacedInterval = 3 * time.Second
 	pacedLead     = 500 * time.Millisecond
 	smallestPaced = 128 << 10
+	requestSpace  = 128 << 10
+
+	unlistedRequests = "There are more requests than this page can list, so it shows the oldest. Accept or decline some to see the others."
 )
 
 // State is everything that the page shows of an open store.
@@ -94,12 +98,7 @@ func (a *api) watchPaced(w http.ResponseWriter, r *http.Request) {
 	}
 
 	waitUntil(due.Add(-pacedLead))
-	body, _ := json.Marshal(a.state(r)) // nothing in a State fails to encode
-	size := smallestPaced
-	for size < len(body) {
-		size *= 2
-	}
-	body = append(body, bytes.Repeat([]byte{' '}, size-len(body))...)
+	body := encodePadded(a.state(r))
 	waitUntil(due)
 
 	// Access may have ended while the request waited.
@@ -112,8 +111,48 @@ func (a *api) watchPaced(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Content-Length", strconv.Itoa(size))
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.Write(body)
+}
+
+// encodePadded gives requests a fixed space, and pads the rest to a power of two. If they shared
+// one size, anybody could knock until it was about to double, and then see the next knock come.
+func encodePadded(s State) []byte {
+	rest, _ := json.Marshal(s.withRequests(0)) // nothing in a State fails to encode
+	size := smallestPaced
+	for size < len(rest) {
+		size *= 2
+	}
+
+	body, _ := json.Marshal(s.withRequests(requestSpace - len(unlistedRequests) - len(`"warnings":[""],`)))
+	return append(body, bytes.Repeat([]byte{' '}, size+requestSpace-len(body))...)
+}
+
+// withRequests returns a copy with only the oldest requests, as many as fit in a number of bytes.
+// It warns if it lists only some.
+func (s State) withRequests(space int) State {
+	all := s.Contacts
+	s.Contacts = []messenger.Contact{}
+	s.Found = maps.Clone(s.Found)
+
+	left := space
+	for _, c := range slices.Backward(all) {
+		if c.State == messenger.Request && left >= 0 {
+			encoded, _ := json.Marshal([]any{c, c.ID, s.Found[c.ID]}) // at least what it adds to a State
+			left -= len(encoded)
+		}
+		if c.State == messenger.Request && left < 0 {
+			delete(s.Found, c.ID)
+		} else {
+			s.Contacts = append(s.Contacts, c)
+		}
+	}
+	slices.Reverse(s.Contacts)
+
+	if left < 0 && space > 0 {
+		s.Status.Warnings = append(slices.Clip(s.Status.Warnings), unlistedRequests)
+	}
+	return s
 }
 
 func (a *api) state(r *http.Request) State {
