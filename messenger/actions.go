@@ -233,12 +233,7 @@ func (m *Messenger) prepare(text string) (clean string, packed []byte, err error
 		return "", nil, err
 	}
 
-	m.mu.Lock()
-	r := m.run
-	m.mu.Unlock()
-	if r != nil {
-		r.slots.Await(r.ctx)
-	}
+	m.awaitQuiet()
 	return clean, m.pack(clean), nil
 }
 

@@ -189,7 +189,7 @@ func TestABacklogOfResultsMovesNoUpload(t *testing.T) {
 		for range lines {
 			must(u.Invite(""))
 		}
-		check(u.store.Grow())
+		check(u.store.Grow(func() {}))
 		u.slowDisk(8 * time.Millisecond)
 		u.start()
 		b.rounds(7)

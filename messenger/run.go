@@ -27,6 +27,16 @@ func (m *Messenger) newRun(ctx context.Context, t Transport) *run {
 	return r
 }
 
+// awaitQuiet returns once work on secrets may start.
+func (m *Messenger) awaitQuiet() {
+	m.mu.Lock()
+	r := m.run
+	m.mu.Unlock()
+	if r != nil {
+		r.slots.Await(r.ctx)
+	}
+}
+
 // Run keeps every line sending, and a desk reading the boards, until ctx ends or the messenger
 // is closed. It returns ctx's error or ErrClosed. Network and disk failures do not stop it;
 // they show in Status.
@@ -134,7 +144,7 @@ func (m *Messenger) maintain(r *run) {
 
 // cleanUp grows the store if necessary, and erases what had expired by the given time.
 func (m *Messenger) cleanUp(erase time.Time) {
-	err := cmp.Or(diskError(m.store.Grow()), m.keepNetwork())
+	err := cmp.Or(diskError(m.store.Grow(m.awaitQuiet)), m.keepNetwork())
 	for _, c := range m.all() {
 		if c.mu.TryLock() {
 			err = cmp.Or(c.cleanUp(erase), err)

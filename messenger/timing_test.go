@@ -63,7 +63,7 @@ func lastUploadAfterLateKeys(t *testing.T, knocked bool) (last time.Duration) {
 		if !knocked {
 			addressee = b.create(Options{Desk: "Other"})
 		}
-		check(desk.store.Grow())
+		check(desk.store.Grow(func() {}))
 		desk.tlsOnly = true
 		desk.slowDisk(eachSync)
 		desk.start()
@@ -214,6 +214,35 @@ func TestOneLineCannotBeUsedToTimeAnother(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if !probed.Load() || len(b.Dials()) != 4 {
 			t.Errorf("probed: %v; %d dials", probed.Load(), len(b.Dials()))
+		}
+	})
+}
+
+// Anybody can knock until one more knock makes a desk's store double. That takes up to seconds of
+// encrypting and writing, which would show in the delay of any answer that the desk gave meanwhile.
+func TestTheStoreGrowsOnlyWhileTheGateIsShut(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		const size = 4 << 20
+		const growthSteps = 8 // 1 MiB each, in two mirrors
+		u := b.create(Options{})
+		check(u.store.Reserve("ballast", size*8/10))
+		u.start()
+
+		var steps, exposed atomic.Int32
+		slots := u.run.slots
+		u.disk.set(func(at int64) error {
+			if at >= size && steps.Load() < growthSteps { // later writes there are of records
+				steps.Add(1)
+				if slots.Gate() <= 0 {
+					exposed.Add(1)
+				}
+				time.Sleep(40 * time.Millisecond)
+			}
+			return nil
+		})
+		b.rounds(1)
+		if steps.Load() < growthSteps || exposed.Load() > 0 {
+			b.Errorf("%d of %d steps began while traffic could leave", exposed.Load(), steps.Load())
 		}
 	})
 }

@@ -164,7 +164,7 @@ func play(v *Store, start map[string][]byte) map[string][][]byte {
 		var err error
 		switch {
 		case step.name == "grow":
-			v.double(v.pages)
+			v.double(v.pages, unpaced)
 			continue
 		case step.data == nil:
 			err = v.Delete(step.name)
@@ -255,7 +255,7 @@ func TestDamageToBothCopiesLosesOneRecordAndSaysSo(t *testing.T) {
 				t.Fatalf("page %d: %d records, %d pages lost", at, len(c.Records), c.Lost)
 			}
 			m.leftovers(t, c)
-			if err := v.double(v.pages); err != nil {
+			if err := v.double(v.pages, unpaced); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -279,7 +279,7 @@ func TestFullDiskStopsOnlyWhatNeedsNewRoom(t *testing.T) {
 	}
 	warned := false
 	for i := 0; v.Put(fmt.Sprint(i), []byte{1}) == nil; i++ {
-		warned = warned || v.Grow() != nil
+		warned = warned || v.Grow(unpaced) != nil
 	}
 	if err := errors.Join(v.Put("a", filled(1, 20000)), v.Put("b", filled(1, 9000)), v.Delete("0"), v.Put("new", []byte{1})); err != nil || !warned {
 		t.Fatalf("warned: %v; error: %v", warned, err)

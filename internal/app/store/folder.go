@@ -66,7 +66,7 @@ func Create(dir string, secret Secret, records map[string][]byte) error {
 }
 
 func (v *Store) fill(records map[string][]byte) error {
-	err := v.double(0)
+	err := v.double(0, unpaced)
 	for name, data := range records {
 		if err == nil {
 			err = v.Put(name, data)

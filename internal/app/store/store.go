@@ -185,7 +185,7 @@ func (v *Store) reserve(r *record, pages int) error {
 		}
 		v.mu.Unlock()
 		if rest < 0 {
-			if err := v.double(total); err != nil {
+			if err := v.double(total, unpaced); err != nil {
 				return err
 			}
 		}
@@ -194,8 +194,9 @@ func (v *Store) reserve(r *record, pages int) error {
 }
 
 // Grow doubles the files if less than a quarter is free. Calling it regularly keeps that work
-// out of Put, and reports a full disk while the store still has room.
-func (v *Store) Grow() error {
+// out of Put, and reports a full disk while the store still has room. It calls pace before each
+// step, which takes a few milliseconds.
+func (v *Store) Grow(pace func()) error {
 	v.mu.Lock()
 	free := len(v.free)
 	total := v.pages
@@ -203,10 +204,12 @@ func (v *Store) Grow() error {
 	if free >= total/4 {
 		return nil
 	}
-	return v.double(total)
+	return v.double(total, pace)
 }
 
-func (v *Store) double(from int) error {
+func unpaced() {}
+
+func (v *Store) double(from int, pace func()) error {
 	v.growing.Lock()
 	defer v.growing.Unlock()
 	if v.pages != from {
@@ -218,6 +221,7 @@ func (v *Store) double(from int) error {
 	}
 	for _, f := range v.mirrors {
 		for start := from; start < to; start += growStep {
+			pace()
 			blank := make([]byte, 0, growStep*pageSize)
 			for at := start; at < start+growStep; at++ {
 				blank = append(blank, page{}.seal(v.aead, at)...)
