@@ -120,7 +120,7 @@ func (s *saved) tipQueued() bool {
 func (s *saved) holdsTextBack() bool { return s.Met && s.Turn.Epoch == 0 && s.tipQueued() }
 
 // ErrTipPosted is the error of Cancel for a tip that the desk may be able to read.
-var ErrTipPosted = errors.New("so much of this tip has been posted that the desk may have it, so it cannot be cancelled")
+var ErrTipPosted = errors.New("so much of this tip has been posted that the desk may have it, so it cannot be cancelled; to erase it here, remove the conversation")
 
 // tipMayBeWhole counts every box that may have left. The first knock carries no piece.
 func (c *Conversation) tipMayBeWhole() bool {
