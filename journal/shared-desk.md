@@ -28,6 +28,8 @@ Through a real tunnel three answers in a row had 131,072 bytes each, and the sec
 
 What is left: the size doubles when the state crosses a power of two, and a journalist's own actions show. Hiding those needs cover traffic from the browser. The guide says so, and tells newsrooms to keep the tunnel on their own cable.
 
+*Later:* anybody could knock until the size was about to double, so requests now have [a fixed space of their own](messenger-review.md), and an update takes 256 KiB.
+
 ## Locking
 
 The obvious lock closes the store. That stops the lines, and so shows the network when the user left the keyboard, which is often just after they wrote. Our lock leaves the store open, and shuts out the
