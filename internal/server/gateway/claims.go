@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
@@ -120,7 +121,7 @@ func (r *round) await(claim *row, c class) (a answer, lookUp bool) {
 	if r.answering != nil {
 		// In a slow round everybody claims. Answering twice would delay those who have had nothing.
 		index, ok := r.answering.find(&claim.route)
-		due := ok && !r.answering.rows[index].hedged()
+		due := ok && !r.answering.rows[index].hedged() && atomic.LoadUint32(&r.answering.rows[index].sent) == 0
 		return answer{waiting: due}, !due
 	}
 	if r.table == nil {

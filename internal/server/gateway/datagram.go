@@ -45,7 +45,7 @@ func (g *Gateway) readDatagrams(socket Socket) {
 	for k := range datagrams {
 		datagrams[k].Data = make([]byte, ticket.MaxSize+1) // so that a longer one shows
 	}
-	out := g.newOutbox()
+	out := &outbox{gateway: g}
 
 	for g.ctx.Err() == nil {
 		n, err := socket.ReadBatch(datagrams)
@@ -56,6 +56,8 @@ func (g *Gateway) readDatagrams(socket Socket) {
 			g.handleDatagram(out, &datagrams[k])
 		}
 		out.flush()
+		g.datagramPace.charge(min(out.flushed, batchSize))
+		out.flushed = 0
 		if n < batchSize/2 {
 			g.pauseReading()
 		}

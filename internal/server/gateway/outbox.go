@@ -37,6 +37,7 @@ type outbox struct {
 	gateway   *Gateway
 	datagrams []Datagram
 	sealed    []byte // the datagrams' bytes, one after another
+	flushed   int    // counts the datagrams that have been sent
 
 	// These are scratch space for the outbox's user.
 	frames [ticket.MaxSize]byte
@@ -97,6 +98,7 @@ func (o *outbox) send(to *route, frames []byte) {
 func (o *outbox) flush() {
 	if len(o.datagrams) > 0 {
 		o.gateway.writeDatagrams(o.datagrams)
+		o.flushed += len(o.datagrams)
 	}
 	o.datagrams = o.datagrams[:0]
 	o.sealed = o.sealed[:0]
@@ -105,11 +107,12 @@ func (o *outbox) flush() {
 // A pace limits the rate at which one transport sends responses in bulk, such as a round's
 // outcomes. A gateway can send those faster than its machine's network interface takes
 // them, and the interface then drops the excess without telling the sender. Immediate
-// answers need no pace, since they leave at the rate at which requests arrive.
+// answers never wait, but responses in bulk leave room for them.
 type pace struct {
 	limiter *rate.Limiter
-	step    int          // how many responses wait for the limiter together
-	urgent  atomic.Int64 // how many goroutines are sending urgent responses
+	answers *rate.Limiter // the part of limiter that immediate answers can take
+	step    int           // how many responses wait for the limiter together
+	urgent  atomic.Int64  // how many goroutines are sending urgent responses
 }
 
 // paceInterval is the longest time whose packets may be sent together.
@@ -117,11 +120,20 @@ const paceInterval = 5 * time.Millisecond
 
 // newPace takes a rate of zero as no limit.
 func newPace(perSecond, step int) *pace {
-	p := &pace{limiter: rate.NewLimiter(rate.Inf, 0), step: step}
+	p := &pace{limiter: rate.NewLimiter(rate.Inf, 0), answers: rate.NewLimiter(0, 0), step: step}
 	if perSecond > 0 {
 		p.limiter = rate.NewLimiter(rate.Limit(perSecond), step+perSecond/int(time.Second/paceInterval))
+		p.answers = rate.NewLimiter(rate.Limit(perSecond)*3/4, step+perSecond/int(time.Second/readPause))
 	}
 	return p
+}
+
+// charge accounts for up to step immediate answers. They can take three quarters of the pace
+// and no more, so that a flood of requests cannot stop the outcomes.
+func (p *pace) charge(answers int) {
+	if now := time.Now(); p.answers.AllowN(now, answers) {
+		p.limiter.ReserveN(now, answers)
+	}
 }
 
 // An urgency says whether responses must wait for more important ones.

@@ -156,8 +156,9 @@ func TestAReceiptComesBeforeItsClientRepeats(t *testing.T) {
 }
 
 // In a slow round every client claims while its outcome is waiting for the pace.
-func TestClaimsDoNotDelayTheOutcomesThatAreBeingSent(t *testing.T) {
+func TestAnOutcomeThatIsAboutToBeSentIsNotLookedUp(t *testing.T) {
 	const count, perSecond = 400, 200
+	const sentAtOnce = 64 // before the claims come
 	withFixture(t, 1, 1000, func(f *fixture) {
 		s := f.start(0, func(cfg *gateway.Config) { cfg.Datagrams = perSecond })
 		uploads := uploadAll(s, 1, s.newClients(count, 0, count))
@@ -166,9 +167,32 @@ func TestClaimsDoNotDelayTheOutcomesThatAreBeingSent(t *testing.T) {
 			c.send(s, claimOf(u))
 		}
 
-		f.sleepUntil(1, commitTime+count*time.Second/perSecond)
-		if n := uploads.replied(s); n != count {
-			f.Errorf("%d of %d clients have their outcome", n, count)
+		f.sleepUntil(1, commitTime+10*time.Second)
+		copies := 0
+		for c, u := range uploads {
+			copies += f.replies(c.receive(s), u)
+		}
+		if copies < count || copies > count+sentAtOnce {
+			f.Errorf("%d clients got %d outcomes", count, copies)
+		}
+	})
+}
+
+// A client's outcome was among the first to be sent, and was lost. Others are still being sent.
+func TestAClaimForALostOutcomeIsAnsweredWhileOthersAreSent(t *testing.T) {
+	const count, perSecond = 400, 200
+	withFixture(t, 2, 1000, func(f *fixture) {
+		s := f.start(0, func(cfg *gateway.Config) { cfg.Datagrams = perSecond })
+		c, u := s.newClient(0), upload(1)
+		c.ask(s, u)
+		for _, other := range s.newClients(count, 1, count) {
+			other.hedge(s, upload(1))
+		}
+
+		f.sleepUntil(1, commitTime+200*time.Millisecond)
+		c.receive(s)
+		if f.replies(c.ask(s, claimOf(u)), u) != 1 {
+			f.Error("the claim got no outcome")
 		}
 	})
 }

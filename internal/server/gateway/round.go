@@ -232,6 +232,7 @@ func (r *round) answer(ctx context.Context, group *group, rows []row) {
 			if outcome.Status == wire.NotIncluded {
 				r.noteNotIncluded(rowOf(k).progress)
 			}
+			atomic.StoreUint32(&rowOf(k).sent, 1)
 			respond(out, to(k), outcome)
 		})
 	})

@@ -36,6 +36,7 @@ type row struct {
 	// stranded says that a participant has followed its hedged Claim with another, which it does
 	// when its first gateway is silent. It gets an urgent copy of the outcome as well.
 	stranded bool
+	sent     uint32 // 1 once the outcome has been sent; atomic, since claims look at it meanwhile
 }
 
 // hedged reports whether the row is a datagram client's that has only claimed here.
