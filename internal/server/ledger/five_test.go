@@ -66,6 +66,9 @@ func TestANewMachineNeedsAllFourOthers(t *testing.T) {
 
 // TestRandomFaultsWithFiveReplicas is like TestRandomFaults. In each episode two replicas may lose their disks.
 func TestRandomFaultsWithFiveReplicas(t *testing.T) {
+	if effort.Racing {
+		t.Skip("with the race detector it takes over five minutes")
+	}
 	testRandomFaults(t, five, func(s *schedule) []func() {
 		return []func(){s.episodeOfFive, s.restartBesideADeadReplica, s.episodeOfFive, s.ambushColdStart, s.ambushSurvivors, s.loseMostDisks, s.strandTwo}
 	})
