@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -84,7 +83,7 @@ func (c cast) play(t *testing.T, blocked func(round uint64) bool) (v view, fromA
 		for round := uint64(castBy + 4); round <= endedBy; round++ {
 			users[alice].blocked.Store(blocked(round - castBy))
 			for who := alice; who <= oscar && round%6 == 0; who++ {
-				text := fmt.Sprint(round, strings.Repeat(".", 50*int(round%5)))
+				text := fmt.Sprint(round, randomText(50*int(round%5)))
 				nt.Must(users[who].Send(c.callee[who], text))
 				nt.Must(users[reporter].Send(c.there[who], text))
 			}

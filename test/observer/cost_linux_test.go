@@ -105,7 +105,7 @@ func TestCostOfStayingOnline(t *testing.T) {
 	}
 
 	during(first + 2)
-	alice.do("send", "Bob", strings.Repeat("x", 280))
+	alice.do("send", "Bob", randomText(280))
 	var inbox struct{ Contacts []struct{ Unread int } }
 	check(json.Unmarshal([]byte(bob.do("inbox", "--json", "--wait", "5m")), &inbox))
 	took := c.Net.RoundAt(time.Now()) - (first + 2)

@@ -67,7 +67,7 @@ func testClientsLookTheSame(t *testing.T, p path) {
 		}
 		// Some have their contacts before they connect, and some get them later.
 		toReader, toWriter := introduce(users["writer"], users["reader"])
-		long := strings.Repeat("secret ", 100) + "end"
+		long := randomText(703)
 		nt.Must(users["writer"].Send(toReader, long))
 		for _, u := range users {
 			u.run()
@@ -204,7 +204,7 @@ func testShortMessage(t *testing.T, p path) {
 	withFixture(t, p, func(b fixture) {
 		alice, bob := b.create(t.TempDir(), messenger.Options{}).run(), b.create(t.TempDir(), messenger.Options{}).run()
 		toBob, toAlice := introduce(alice, bob)
-		text := strings.Repeat("x", 280)
+		text := randomText(280)
 		b.after(10)
 		nt.Must(alice.Send(toBob, text))
 		nt.Must(bob.Send(toAlice, text)) // it costs nothing that both talk at once
