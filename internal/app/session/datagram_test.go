@@ -391,25 +391,39 @@ func TestNoTightLoopOfDatagrams(t *testing.T) {
 }
 
 func TestAnOutcomeSetsOffNothingAtOnce(t *testing.T) {
-	playBoth(t, "another round's claim waits", func(s *scenario) {
-		// Round 1 ends just before round 2's first claim can be due.
-		ends := s.Net.Deadline(2).Add(gw.AskAfter - time.Millisecond)
-		if !s.datagrams {
-			ends = s.Net.Deadline(2).Add(gw.AskAfter/8 - time.Millisecond)
-		}
-		s.Takes = func(round uint64) (time.Duration, bool) {
-			return ends.Sub(s.Net.Deadline(round)) + time.Duration(round-1)*10*time.Second, false
-		}
-		s.after(20, func() { s.c.Deliver(s.Context(), 2, &anOnion) })
-		s.wantOutcome(-10, wire.Replied, 2*gw.Period)
-		time.Sleep(gw.Period / 10)
-
-		claims := gw.Seen[wire.Claim](s.World)
-		next := slices.IndexFunc(claims, func(e gw.Event) bool { return e.At.After(ends) })
-		if got := claims[next].At.Sub(ends); got < gw.Period/20 || (s.datagrams && got != gw.Period/20) {
+	const hold = gw.Period / 20
+	playDatagrams(t, "another round's claim waits by datagram", func(s *scenario) {
+		if got := s.claimAfterOutcome(gw.AskAfter); got != hold {
 			s.Errorf("a claim left %v after an outcome", got)
 		}
 	})
+
+	// Over TLS the claim's time is random, and falls within the hold in seven cases out of ten.
+	var delays []time.Duration
+	for range 20 {
+		play(t, "another round's claim waits over TLS", func(s *scenario) {
+			delays = append(delays, s.claimAfterOutcome(gw.AskAfter/8))
+		})
+	}
+	if len(delays) > 0 && (slices.Min(delays) != hold || slices.Max(delays) > gw.AskAfter/2-gw.AskAfter/8+time.Millisecond) {
+		t.Errorf("claims left %v after an outcome", delays)
+	}
+}
+
+// claimAfterOutcome ends round 1 just before round 2's first claim can be due, which is at
+// earliest after that round's deadline. It returns how long after the outcome the next claim left.
+func (s *scenario) claimAfterOutcome(earliest time.Duration) time.Duration {
+	ends := s.Net.Deadline(2).Add(earliest - time.Millisecond)
+	s.Takes = func(round uint64) (time.Duration, bool) {
+		return ends.Sub(s.Net.Deadline(round)) + time.Duration(round-1)*10*time.Second, false
+	}
+	s.after(20, func() { s.c.Deliver(s.Context(), 2, &anOnion) })
+	s.wantOutcome(-10, wire.Replied, 2*gw.Period)
+	time.Sleep(gw.Period / 10)
+
+	claims := gw.Seen[wire.Claim](s.World)
+	next := slices.IndexFunc(claims, func(e gw.Event) bool { return !e.At.Before(ends) })
+	return claims[next].At.Sub(ends)
 }
 
 func TestAWrongClockIsNoticedByDatagram(t *testing.T) {

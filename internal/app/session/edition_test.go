@@ -86,9 +86,14 @@ func testSpread(t *testing.T, datagrams bool) {
 		if moves := len(w.Dials()) - clients; len(rounds) < 3 || moves > clients {
 			t.Errorf("%d moves in %d rounds", moves, len(rounds))
 		}
+
+		// A move causes no claim. The only ones are each client's check that its gateway is alive.
+		claims := map[uint64]int{}
 		for _, e := range gw.Seen[wire.Claim](w) {
-			if late := e.At.Sub(w.Net.Deadline(e.Frame.(wire.Claim).Round)); late > gw.Latency {
-				t.Errorf("a claim %v after the deadline", late)
+			round := e.Frame.(wire.Claim).Round
+			claims[round]++
+			if late := e.At.Sub(w.Net.Deadline(round)); late < gw.AskAfter/8 || late > gw.AskAfter/2 || claims[round] > clients {
+				t.Errorf("claim %d of round %d came %v after the deadline", claims[round], round, late)
 			}
 		}
 	})

@@ -92,7 +92,7 @@ func (s *scenario) wantRefusal(seconds float64, want wire.Reason) {
 }
 
 // claims lists the claims that a fault or a slow round has caused. It leaves out those that every
-// round has, and checks their number: one hedged claim, or up to two early ones over TLS.
+// round has, and checks their number: one hedged claim, or one check that a TLS gateway is alive.
 func (s *scenario) claims() []gw.Event {
 	s.Helper()
 	dials := s.Dials()
@@ -101,12 +101,12 @@ func (s *scenario) claims() []gw.Event {
 		round := e.Frame.(wire.Claim).Round
 		since := e.At.Sub(s.Net.Deadline(round))
 		followsDial := slices.ContainsFunc(dials, func(d gw.Event) bool { return d.At.Equal(e.At) })
-		liveness := !e.Datagram && !followsDial && since >= gw.AskAfter/8 && since <= gw.Period/5
+		liveness := !e.Datagram && !followsDial && since >= gw.AskAfter/8 && since <= gw.Period/10
 		if !e.Hedged && !liveness {
 			return false
 		}
 		routine[round]++
-		if routine[round] > 2 || (e.Hedged && routine[round] > 1) {
+		if routine[round] > 1 {
 			s.Errorf("round %d had %d routine claims", round, routine[round])
 		}
 		return true
@@ -440,7 +440,7 @@ func TestAGatewayFailsAfterTheDeadline(t *testing.T) {
 func TestATLSClientGoesBackToItsGateway(t *testing.T) {
 	play(t, "down for one round", func(s *scenario) {
 		s.after(1, func() { s.Set(0, gw.Down) })
-		s.after(5, func() { s.Set(0, gw.Up) })
+		s.after(20, func() { s.Set(0, gw.Up) })
 		s.start()
 		everyRound(s.T, s.Net, s.c, 1, 4)
 		if got := s.c.Status().Gateway; got != 0 {

@@ -161,7 +161,7 @@ func TestAWaitingOnionShortensThePause(t *testing.T) {
 // A TLS client leaves a gateway that works only to renew its ticket.
 func TestAWorkingConnectionIsKeptForHours(t *testing.T) {
 	n := network(3)
-	for range 20 {
+	for range 100 {
 		c := newClient(n, true)
 		c.now = c.until(core.Dial).Until
 		c.Disconnected(c.now)
