@@ -29,7 +29,7 @@ const (
 func TestFloodSchedules(t *testing.T) { testSchedules(t, *schedules/3, withFlood(2)) }
 
 // With a flood of five times the capacity, every gateway holds a draw in every round.
-func TestLargeFloodSchedules(t *testing.T) { testSchedules(t, *schedules/6, withFlood(5)) }
+func TestLargeFloodSchedules(t *testing.T) { testSchedules(t, *schedules/3, withFlood(5)) }
 
 func withFlood(timesCapacity int) func(seed uint64) schedule {
 	return func(seed uint64) schedule {
@@ -44,16 +44,44 @@ func withFlood(timesCapacity int) func(seed uint64) schedule {
 // floods reports whether a client is one of a flood's.
 func (w *world) floods(client int) bool { return w.flooded && client >= len(mailboxes) }
 
-// checkCapacity allows for gateways that restarted, since each then starts to count again.
+func (w *world) noteAdmission(client, gateway int, f wire.Frame) {
+	if accepted, ok := f.(wire.Accepted); ok {
+		at := [2]int{int(accepted.Round), gateway}
+		if w.admitted[at] == nil {
+			w.admitted[at] = map[int]bool{}
+		}
+		w.admitted[at][client] = true
+	}
+}
+
+// checkCapacity holds each gateway to two shares, and a third for uploads on streams. It allows
+// for gateways that restarted, since each then starts to count again.
 func (w *world) checkCapacity(round uint64) {
+	edition := w.net.At(round)
+	share := edition.GatewayShare()
+	most := 0
+	for gateway := range edition.Nodes(1, netconf.Gateway) {
+		at := [2]int{int(round), gateway}
+		runs := 1 + w.gatewayStarts[at]
+		streamed := 0
+		for client := range w.admitted[at] {
+			if w.streamed[[2]int{int(round), client}] {
+				streamed++
+			}
+		}
+		if limit := 2*share*runs + min(streamed, share*runs); len(w.admitted[at]) > limit {
+			w.violate("round %d: gateway %d accepted %d onions, and may admit %d", round, gateway, len(w.admitted[at]), limit)
+		}
+		most += 3 * share * runs
+	}
+
 	included := 0
 	for at, u := range w.uploads {
 		if uint64(at[0]) == round && u.outcome != nil && u.outcome.Status == wire.Replied {
 			included++
 		}
 	}
-	edition := w.net.At(round)
-	if most := edition.MaxUploads() + 3*edition.GatewayShare()*w.gatewayStarts[round]; included > most {
+	if included > most {
 		w.violate("round %d had %d onions, and the gateways may admit %d", round, included, most)
 	}
 }

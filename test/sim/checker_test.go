@@ -28,7 +28,9 @@ type checker struct {
 	holders       map[string]map[netconf.ID]bool // who has synced a file or an onion, ever
 	uploads       map[[2]int]*upload             // by round and client
 	boards        map[uint64][]byte              // as read
-	gatewayStarts map[uint64]int                 // by the round that was open
+	gatewayStarts map[[2]int]int                 // by the round that was open, and gateway
+	admitted      map[[2]int]map[int]bool        // the clients that were accepted, by round and gateway
+	streamed      map[[2]int]bool                // whether an upload was sent on a stream, by round and client
 	frames        map[int][]string               // by client, to explain a violation
 }
 
@@ -48,7 +50,8 @@ type upload struct {
 func newChecker() checker {
 	return checker{
 		pieces: map[string][]byte{}, holders: map[string]map[netconf.ID]bool{}, uploads: map[[2]int]*upload{},
-		boards: map[uint64][]byte{}, gatewayStarts: map[uint64]int{}, frames: map[int][]string{},
+		boards: map[uint64][]byte{}, gatewayStarts: map[[2]int]int{}, frames: map[int][]string{},
+		admitted: map[[2]int]map[int]bool{}, streamed: map[[2]int]bool{},
 	}
 }
 

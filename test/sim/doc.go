@@ -13,7 +13,7 @@
 //
 // Two in three clients use datagrams, which are lost, duplicated, reordered and replayed,
 // also from other addresses. The rest use streams. TestFloodSchedules runs a third as many
-// schedules with a flood of twice the capacity, and TestLargeFloodSchedules a sixth as many with
+// schedules with a flood of twice the capacity, and TestLargeFloodSchedules as many with
 // five times. TestNobodyIsRefusedWithoutAFlood runs a twentieth as many of each of its scenarios.
 //
 // A seed fixes the network's shape and the faults, and seeds the randomness of the nodes and

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/sleep"
 )
@@ -158,7 +159,28 @@ func (w *world) dialer(client int) func(context.Context, int) (net.Conn, error) 
 	if w.floods(client) {
 		prefix = 1 + client%floodPrefixes
 	}
-	return func(ctx context.Context, gateway int) (net.Conn, error) { return w.dialFrom(ctx, prefix, gateway) }
+	return func(ctx context.Context, gateway int) (net.Conn, error) {
+		conn, err := w.dialFrom(ctx, prefix, gateway)
+		if err != nil {
+			return nil, err
+		}
+		return dialedConn{conn, w, client}, nil
+	}
+}
+
+// A dialedConn is a client's end of a connection. It notes the rounds in which it carries an upload.
+type dialedConn struct {
+	net.Conn
+	w      *world
+	client int
+}
+
+func (c dialedConn) Write(b []byte) (int, error) {
+	if len(b) > onion.Size { // no other request is as long
+		round := int(c.w.net.RoundAt(time.Now()))
+		c.w.do(func() { c.w.streamed[[2]int{round, c.client}] = true })
+	}
+	return c.Conn.Write(b)
 }
 
 // An acceptedConn is a gateway's end of a connection.

@@ -100,6 +100,7 @@ func (w *world) play(client int, r *mrand.Rand) {
 		Observe: func(sent bool, gateway int, f wire.Frame) {
 			w.do(func() {
 				w.noteFrame(client, sent, gateway, f)
+				w.noteAdmission(client, gateway, f)
 				w.heard(client, f)
 			})
 		},

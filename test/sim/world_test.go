@@ -230,7 +230,7 @@ func (w *world) start(n *node) {
 		w.running.Go(func() { k.Run(p.ctx) })
 	case netconf.Gateway:
 		if time.Now().After(w.net.Genesis) {
-			w.gatewayStarts[w.net.RoundAt(time.Now())]++
+			w.gatewayStarts[[2]int{int(w.net.RoundAt(time.Now())), n.id.Index}]++
 		}
 		cfg := gateway.Config{Net: n.net, Relay: relay.New(n.net, client), MaxConns: 100, Handshakes: 100, Log: log}
 		cfg.MaxConns = max(cfg.MaxConns, w.gateways.connections)
