@@ -85,3 +85,30 @@ The session has since been rewritten. With it, those two seeds and 202246826332 
 | `ledger -run LongLife -rounds 2000` | Unit, unchanged. |
 | `.ci/fuzz` | `.ci/explore`. Each target's committed inputs still run in unit. |
 | not run: `e2e.TestHostileReadersCannotStarveADesk`, `TestCostOfStayingOnline`, `TestTrafficPerMonth` | Cluster. |
+
+## An independent check
+
+A reviewer who wrote none of these changes compared the old `.ci/run` with the new one, and read every change since a4e442c to an existing test, workload or checker. The tests of `internal/server/gateway` and of its
+deleted event loop were left to another reviewer, and are not judged here.
+
+**The table above is right.** Of the 664 tests, fuzz targets, examples and benchmarks at a4e442c, 60 names are gone, and 42 of those were the gateway's. Of the other 18, seven were renamed. The rest tested reserved places,
+home gateways, addresses in tickets, one datagram a round, or an upload that late keys could move; each has a successor where the new design still makes a promise. The tests that moved behind `cluster` kept their assertions.
+
+**CI could pass with a test that had not run.** A failed job or a dead lane did fail the run. A skipped test, a pattern that matched nothing and a stale line in `.ci/jobs.txt` did not, and the last would have dropped a network from the race build.
+All three now fail, except for the skips in `.ci/skips.txt`. `.ci/explore` now also gives new seeds to `TestNobodyIsRefusedWithoutAFlood`.
+
+| change | verdict |
+|---|---|
+| `TestCostOfStayingOnline`, `TestAShortMessageArrivesInFourRounds`, and the observer's tests of talking and blocking | **Weakened**, without an edit: their repeated text now compressed to one piece. Restored with random text. |
+| The simulator's bound on a round's size | The design raised it, but it was also **weakened**: it exceeded the small flood, and only 12 schedules had a large one. Each gateway is now held to its own shares, in 100 large floods. With a quarter of a share too much admitted, the old check passed three seeds of three, and the new one failed at the first. |
+| Claim counts that leave out routine claims; the spread over an edition's gateways by TLS | Routine claims are the design's, but the tests were **looser** than it: two a round, in a wider window, and any number in the spread. Now one for each client and round. |
+| `TestAnOutcomeSetsOffNothingAtOnce` | **Weakened** over TLS, where a claim that was never held back could pass. The least delay in 20 trials must now equal the hold. |
+| `TestATLSClientGoesBackToItsGateway`, `TestAWorkingConnectionIsKeptForHours` | The outage had shrunk from 20 s to 5 s, and the trials from 100 to 20. Restored. |
+| The spread by datagram; the gateway after falling back to TLS | By design: the order of gateways is random, so no particular one is promised. The balance and the number of dials are still checked. |
+| `TestAnOnionFromLongAgoIsNotNamed` | As strict. It ignores only the claims of the run before the restart. |
+| The simulator's other flood checks | Stricter. Every honest client must be served, and not only one with a place; false refusals are checked; no address is exempt from the limit on amplification. |
+| `bench/testdata/flood.toml`, `workloads/flood.toml` | By design. The first has three times the flood, and the same limits. Both confine the flood to some prefixes, since only that is promised; a client that shares the flood's prefix has lost its old guarantee. |
+| Four cores for `TestChangeRestart/tls` and `TestChangeGateway/tls` | As strict. Eight such networks shared 32 cores before. |
+| Networks under the race detector | As planned, and **less in one respect**. Servers, load and messenger now have the detector in four jobs. The in-process clients of `test/e2e`, `test/flood` and the two browser tests with a network no longer do. |
+| Messages in order; backups and forks, which start after the first renewal of keys | By design. A short message may overtake only long ones, and that is checked exactly. A backup from before a renewal no longer continues its conversation, and a test pins what the user is told. |
+| Delays added to the fake links of `client` and `test/observer` | As strict. They remove ties at one instant, and the traffic must still be exactly equal. |
