@@ -89,7 +89,7 @@ The session has since been rewritten. With it, those two seeds and 202246826332 
 ## An independent check
 
 A reviewer who wrote none of these changes compared the old `.ci/run` with the new one, and read every change since a4e442c to an existing test, workload or checker. The tests of `internal/server/gateway` and of its
-deleted event loop were left to another reviewer, and are not judged here.
+deleted event loop had [a reviewer of their own](gateway-attack.md), and are not judged here.
 
 **The table above is right.** Of the 664 tests, fuzz targets, examples and benchmarks at a4e442c, 60 names are gone, and 42 of those were the gateway's. Of the other 18, seven were renamed. The rest tested reserved places,
 home gateways, addresses in tickets, one datagram a round, or an upload that late keys could move; each has a successor where the new design still makes a promise. The tests that moved behind `cluster` kept their assertions.
@@ -112,3 +112,5 @@ All three now fail, except for the skips in `.ci/skips.txt`. `.ci/explore` now a
 | Networks under the race detector | As planned, and **less in one respect**. Servers, load and messenger now have the detector in four jobs. The in-process clients of `test/e2e`, `test/flood` and the two browser tests with a network no longer do. |
 | Messages in order; backups and forks, which start after the first renewal of keys | By design. A short message may overtake only long ones, and that is checked exactly. A backup from before a renewal no longer continues its conversation, and a test pins what the user is told. |
 | Delays added to the fake links of `client` and `test/observer` | As strict. They remove ties at one instant, and the traffic must still be exactly equal. |
+| The failure detector's tests in `rpc` | Stricter. A one-way partition must now be noticed in 1.5 s, and not 2.8 s. The other times are unchanged, and still exact. |
+| `TestLostAcknowledgementsPutNoOnionInTwoShards`, which now lets pings through | Needed, or nothing is resent. But the old fault had been **dropped**, so the test now runs both. |

@@ -31,17 +31,22 @@ func withClients(t *testing.T, machines int, scenario func(t *testing.T, w *worl
 	})
 }
 
-// The network drops every answer from a worker to a gateway, except those to pings, since a
-// gateway sends nothing to a backup that seems to be dead. Gateways then resend
-// their batches, and clients try other gateways. An onion must still be in one
+// The network drops every answer from a worker to a gateway, with or without those to pings.
+// Clients then try other gateways. If pings are answered, gateways also resend
+// their batches, which they do not to a backup that seems to be dead. An onion must still be in one
 // shard only, or the time that its bucket takes would show where it went.
 func TestLostAcknowledgementsPutNoOnionInTwoShards(t *testing.T) {
 	t.Parallel()
+	t.Run("pings are answered", func(t *testing.T) { testLostAcknowledgements(t, true) })
+	t.Run("nothing is answered", func(t *testing.T) { testLostAcknowledgements(t, false) })
+}
+
+func testLostAcknowledgements(t *testing.T, pingsPass bool) {
 	const machines, round = 6, 2
 	withClients(t, machines, func(t *testing.T, w *world) {
 		w.sleepUntil(round*period - period*2/3)
 		w.change(func() {
-			w.pingsPass = true
+			w.pingsPass = pingsPass
 			w.cuts[&cut{func(from, to netconf.ID) bool { return from.Role == netconf.Worker && to.Role == netconf.Gateway }}] = true
 		})
 		w.sleepUntil(round*period + time.Second)
@@ -65,8 +70,8 @@ func TestLostAcknowledgementsPutNoOnionInTwoShards(t *testing.T) {
 				t.Errorf("an onion is in the logs %v, which belong to several shards", in)
 			}
 		}
-		if resent == 0 {
-			t.Error("no onion was resent, so the scenario shows nothing")
+		if len(logs) == 0 || (pingsPass && resent == 0) {
+			t.Error("no onion was logged or none was resent, so the scenario shows nothing")
 		}
 	})
 }
