@@ -114,3 +114,4 @@ All three now fail, except for the skips in `.ci/skips.txt`. `.ci/explore` now a
 | Delays added to the fake links of `client` and `test/observer` | As strict. They remove ties at one instant, and the traffic must still be exactly equal. |
 | The failure detector's tests in `rpc` | Stricter. A one-way partition must now be noticed in 1.5 s, and not 2.8 s. The other times are unchanged, and still exact. |
 | `TestLostAcknowledgementsPutNoOnionInTwoShards`, which now lets pings through | Needed, or nothing is resent. But the old fault had been **dropped**, so the test now runs both. |
+| Tests of the ledger, the shares and the simulator, adapted to five replicas | As strict: with three replicas, every limit and every seed means what it did. |
