@@ -229,7 +229,9 @@ func TestTheStoreGrowsOnlyWhileTheGateIsShut(t *testing.T) {
 		u.start()
 
 		var steps, exposed atomic.Int32
+		u.mu.Lock()
 		slots := u.run.slots
+		u.mu.Unlock()
 		u.disk.set(func(at int64) error {
 			if at >= size && steps.Load() < growthSteps { // later writes there are of records
 				steps.Add(1)
