@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -75,6 +76,12 @@ func bytesAllocated(step func()) float64 {
 	return float64(after.TotalAlloc - before.TotalAlloc)
 }
 
+func skipIfRacing(t *testing.T) {
+	if bubble.Racing {
+		t.Skip("under the race detector, runs of the same input differ by a few bytes")
+	}
+}
+
 // leastAllocated leaves out what the runtime happens to allocate meanwhile.
 func (p *lastPosition) leastAllocated() [len(lastSteps)]float64 {
 	least := p.run(bytesAllocated)
@@ -90,6 +97,7 @@ func (p *lastPosition) leastAllocated() [len(lastSteps)]float64 {
 // a millisecond, when one pair takes that count past a threshold. Position 2 can add onions of
 // its own until the count is at the threshold.
 func TestNoSizeDependsOnWhoSharesAMailbox(t *testing.T) {
+	skipIfRacing(t)
 	for _, size := range []int{1023, 1024, 1025, 1500, 4096} {
 		p := newLastPosition(size)
 		apart := p.leastAllocated()
@@ -104,6 +112,7 @@ func TestNoSizeDependsOnWhoSharesAMailbox(t *testing.T) {
 
 // How full a bucket's cells are is secret too.
 func TestNoSizeDependsOnHowFullACellIs(t *testing.T) {
+	skipIfRacing(t)
 	p := newLastPosition(1024)
 	full := p.leastAllocated()[1]
 	p.shard.opened[0] = false
