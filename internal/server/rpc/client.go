@@ -78,11 +78,10 @@ func Connect(node *config.Node) *Client {
 	c := NewClient(nil)
 	_, c.routedToSelf = node.Routes[node.ID.String()]
 	c.newPool = func() http.RoundTripper {
-		dials := &dialQueue{dial: func(ctx context.Context, host string) (net.Conn, error) {
-			return c.dial(ctx, node, strings.TrimSuffix(host, ":443"))
-		}}
 		return &http.Transport{
-			DialTLSContext:     dials.dialInTurn,
+			DialTLSContext: func(ctx context.Context, _, host string) (net.Conn, error) {
+				return c.dial(ctx, node, strings.TrimSuffix(host, ":443"))
+			},
 			DisableCompression: true,
 			// Two workers with five shards each have 50 calls open to each other in every round.
 			MaxIdleConnsPerHost: 64,
@@ -184,8 +183,6 @@ func withinLimit(length int64, limit int) error {
 }
 
 func (c *Client) roundTrip(ctx context.Context, call Call, late bool, onActivity func(heartbeat bool)) ([]byte, error) {
-	// net/http gives a dial the values of the call's context, but not its end.
-	ctx = context.WithValue(ctx, wantedKey{}, ctx.Done())
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		Got1xxResponse: func(int, textproto.MIMEHeader) error { onActivity(true); return nil },
 	})
