@@ -599,3 +599,20 @@ func TestARefusalThatComesAfterTheDeadlineIsStillFinal(t *testing.T) {
 		t.Errorf("its next action is %+v", a)
 	}
 }
+
+// Otherwise a burst of uploads at the deadline would bring as many hedged Claims with it.
+func TestALateUploadIsHedgedAfterTheDeadline(t *testing.T) {
+	n := network(3, "a:1", "a:2", "b:1")
+	for seed := range uint64(50) {
+		start := n.Deadline(1).Add(-gw.Period / 15)
+		c := &client{Machine: core.New(core.Config{Net: n, Seed: seed}, start), now: start}
+		c.useDatagrams()
+		c.Deliver(c.now, 1, &anOnion)
+		c.take(c.send(nil).answer(wire.Accepted{Round: 1, AskAfterMillis: 5000}, c.newTicket()))
+
+		hedge := c.send(nil)
+		if after := c.now.Sub(n.Deadline(1)); !hedge.Hedged || after < gw.Period/60 || after > gw.Period/20 {
+			t.Fatalf("%v after the deadline it sent %+v", after, hedge)
+		}
+	}
+}

@@ -44,15 +44,16 @@ type request struct {
 	// onion is uploaded again.
 	refusal *RefusedError
 
-	gateway  uint16 // where it went last, or goes next
-	asks     question
-	uploads  uint8
-	misses   uint8 // sends in a row that brought no usable answer
-	waits    uint8 // times that it has been told to wait
-	awaiting bool  // an answer to the last send is expected
-	onStream bool  // it has been sent on the present connection
-	accepted bool
-	unhedged bool // it has been uploaded by datagram, and the hedged Claim is still to be sent
+	gateway      uint16 // where it went last, or goes next
+	asks         question
+	uploads      uint8
+	misses       uint8 // sends in a row that brought no usable answer
+	waits        uint8 // times that it has been told to wait
+	uploadedLate bool  // its first upload was in the last tenth of the period
+	awaiting     bool  // an answer to the last send is expected
+	onStream     bool  // it has been sent on the present connection
+	accepted     bool
+	unhedged     bool // it has been uploaded by datagram, and the hedged Claim is still to be sent
 }
 
 func (r *request) forOnion() bool { return r.asks <= claim }
@@ -222,7 +223,7 @@ func (m *Machine) stepRequest(r *request) Action {
 	switch {
 	case transport == Wait:
 		return Action{}
-	case transport == Send && r.unhedged && m.reached(m.hedgeAt(r.round)):
+	case transport == Send && r.unhedged && m.reached(m.hedgeAt(r)):
 		r.unhedged = false
 		return Action{Kind: Send, asks: claim, Hedged: true, Gateway: int(m.second(r.gateway)), Round: r.round}
 	}
@@ -305,7 +306,10 @@ func (m *Machine) transmit(r *request) Action {
 
 	if r.asks == upload {
 		m.uploaded = m.newest
-		r.unhedged = a.Kind == Send && (r.unhedged || m.now < m.hedgeAt(r.round) || r.uploads == 0)
+		if r.uploads == 0 {
+			r.uploadedLate = m.now > m.deadline(r.round)-m.net.Period/10
+		}
+		r.unhedged = a.Kind == Send && (r.unhedged || m.now < m.hedgeAt(r) || r.uploads == 0)
 		increment(&r.uploads)
 	}
 	r.refusal = nil

@@ -86,10 +86,16 @@ func (m *Machine) rtt() time.Duration {
 func (m *Machine) clockSlack() time.Duration { return max(m.net.Period/10, time.Second) }
 
 // hedgeAt is when a datagram client asks a second gateway for the round's outcome. It is late
-// in the round, so that a NAT still has the mapping when the outcome comes.
-func (m *Machine) hedgeAt(round uint64) instant {
-	deadline := m.deadline(round)
-	return deadline - m.draw(deadline, m.net.Period/10, saltHedge)
+// in the round, so that a NAT still has the mapping when the outcome comes. A client
+// that first uploads in that last tenth waits until after the deadline, so that its hedged
+// Claim does not add to a burst of uploads.
+func (m *Machine) hedgeAt(r *request) instant {
+	deadline := m.deadline(r.round)
+	spread := m.draw(deadline, m.net.Period/10, saltHedge)
+	if r.uploadedLate {
+		return deadline + m.net.Period/60 + spread/3
+	}
+	return deadline - spread
 }
 
 // claimAt is when to claim an outcome that has not come by itself. The random part spreads the
