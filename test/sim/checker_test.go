@@ -64,18 +64,20 @@ func (w *world) value(position int, round uint64, kind string) []byte {
 	return w.ledgers[position-1].values[key{round, kind}]
 }
 
+// pieceGuards lists the ledger records that fix the content of each kind of piece.
+var pieceGuards = map[string][]string{
+	"offer": {"plan"}, "signature": {"keys"}, "cell": {"plan", "keys", "input"}, "output": {"input"}, "back": {"input"}, "board": {"input"},
+	"reply": {"input", "replies"}, "table": {"input", "replies"},
+}
+
 // emitted checks that a piece has only one version, and that it is sent only after the
 // ledger records that fix its content.
 func (w *world) emitted(from netconf.ID, path string, body []byte) {
-	parts := strings.Split(path, "/")
-	guards, isPiece := map[string][]string{
-		"offer": {"plan"}, "signature": {"keys"}, "cell": {"plan", "keys", "input"}, "output": {"input"}, "back": {"input"}, "board": {"input"},
-		"reply": {"input", "replies"}, "table": {"input", "replies"},
-	}[parts[1]]
+	guards, isPiece := pieceGuards[routeOf(path)]
 	if !isPiece {
 		return
 	}
-	round, _ := strconv.ParseUint(parts[2], 10, 64)
+	round, _ := strconv.ParseUint(strings.Split(path, "/")[2], 10, 64)
 	w.checkEmitter(from, round, path)
 	for _, kind := range guards {
 		if w.value(from.Position, round, kind) == nil && (kind != "replies" || from.Position < onion.Positions) {

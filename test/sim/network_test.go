@@ -10,12 +10,12 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 var errReset = errors.New("connection reset")
@@ -49,7 +49,7 @@ func (w *world) travel(ctx context.Context, from, to netconf.ID) error {
 		return w.open(from, to)
 	})
 	if err == nil {
-		sleep.For(ctx, delay)
+		time.Sleep(delay) // it is short, and this costs far less than a sleep that can be cancelled
 	}
 	return ctx.Err()
 }
@@ -93,6 +93,18 @@ func (p *process) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 }
 
+// workSteps is how long each kind of piece takes to compute, in steps of up to 30 ms.
+var workSteps = map[string]int{"cell": 8, "output": 2, "board": 2, "back": 2, "reply": 2, "table": 2}
+
+// headers are written by handlers, and read by nobody.
+var headers = sync.Pool{New: func() any { return http.Header{} }}
+
+// routeOf returns a path's first segment.
+func routeOf(path string) string {
+	route, _, _ := strings.Cut(path[1:], "/")
+	return route
+}
+
 // serve returns nil if the server is down, or dies before it answers.
 func (w *world) serve(req *http.Request, from, to netconf.ID) *response {
 	var server *process
@@ -112,13 +124,16 @@ func (w *world) serve(req *http.Request, from, to netconf.ID) *response {
 			httptrace.ContextClientTrace(req.Context()).Got1xxResponse(http.StatusProcessing, nil)
 		}
 	}}
+	r.header = headers.Get().(http.Header)
 	server.handler.ServeHTTP(r, req.WithContext(ctx))
+	headers.Put(r.header)
+
 	// A piece takes time to compute, and the server sends heartbeats meanwhile.
-	route := strings.Split(req.URL.Path, "/")[1]
+	route := routeOf(req.URL.Path)
 	if from.Role == netconf.Gateway && (route == "leaf" || route == "ended") {
 		w.do(func() { w.boardCalls++ })
 	}
-	for range map[string]int{"cell": 8, "output": 2, "board": 2, "back": 2, "reply": 2, "table": 2}[route] {
+	for range workSteps[route] {
 		server.work(30 * time.Millisecond)
 		r.heartbeat()
 	}
@@ -134,10 +149,13 @@ func (w *world) serve(req *http.Request, from, to netconf.ID) *response {
 type response struct {
 	bytes.Buffer
 	status    int
+	header    http.Header
 	heartbeat func()
 }
 
-func (r *response) Header() http.Header { return http.Header{} }
+func (r *response) Header() http.Header { return r.header }
+
+func (r *response) SetWriteDeadline(time.Time) error { return nil }
 
 func (r *response) WriteHeader(status int) {
 	if status == http.StatusProcessing {
