@@ -38,6 +38,7 @@ type Clock struct {
 
 	mu       sync.Mutex
 	readings []reading
+	advanced chan struct{} // closed and replaced when the offset grows
 }
 
 type reading struct {
@@ -52,7 +53,7 @@ func New(n *netconf.Network, position int, client *rpc.Client) *Clock {
 	return &Clock{
 		schedule: n.Schedule, client: client, replicas: n.All(position, netconf.Replica),
 		readings: make([]reading, n.Replicas(position)),
-		start:    time.Now(), wall: time.Now, agreed: make(chan struct{}),
+		start:    time.Now(), wall: time.Now, agreed: make(chan struct{}), advanced: make(chan struct{}),
 	}
 }
 
@@ -117,7 +118,11 @@ func (c *Clock) record(i int, p api.TimeAnswer, drift time.Duration, sent, recei
 	}
 
 	slices.Sort(offsets)
-	c.offset.Store(int64(offsets[len(offsets)-majority])) // the latest time that a majority has reached
+	latest := int64(offsets[len(offsets)-majority]) // the latest time that a majority has reached
+	if c.offset.Swap(latest) < latest {
+		close(c.advanced)
+		c.advanced = make(chan struct{})
+	}
 	slices.Sort(drifts)
 	c.checked.Store(int64(drifts[len(drifts)-majority]))
 
@@ -152,13 +157,21 @@ func (c *Clock) Agreed(ctx context.Context) error {
 	}
 }
 
-// SleepUntil waits for the position's time to reach t.
+// SleepUntil waits for the position's time to reach t, even if that time is corrected meanwhile.
 func (c *Clock) SleepUntil(ctx context.Context, t time.Time) error {
-	for c.Agreed(ctx) == nil && c.Now().Before(t) && ctx.Err() == nil {
-		if left := t.Sub(c.Now()); left < pollInterval {
-			sleep.For(ctx, left)
-		} else {
-			sleep.UntilTick(ctx, pollInterval) // the position's time may be corrected meanwhile
+	for c.Agreed(ctx) == nil && ctx.Err() == nil {
+		c.mu.Lock()
+		advanced := c.advanced
+		left := t.Sub(c.Now())
+		c.mu.Unlock()
+		if left <= 0 {
+			break
+		}
+
+		select {
+		case <-time.After(left):
+		case <-advanced:
+		case <-ctx.Done():
 		}
 	}
 	return ctx.Err()

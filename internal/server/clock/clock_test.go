@@ -61,3 +61,23 @@ func TestAJumpOfTheWallClock(t *testing.T) {
 		})
 	}
 }
+
+func TestASleepFollowsACorrectionOfTheTime(t *testing.T) {
+	n, _ := nt.Found()
+	for _, correction := range []time.Duration{time.Minute, -time.Minute} {
+		bubble.Test(t, func(t *testing.T) {
+			var ahead atomic.Int64
+			c := clock.New(n, 1, rpc.NewClient(rpctest.Peers(func(context.Context, netconf.ID, string, []byte) []byte {
+				return nt.Must(json.Marshal(api.TimeAnswer{UnixNano: time.Now().UnixNano() + ahead.Load()}))
+			})))
+			go c.Run(t.Context())
+			time.AfterFunc(10*time.Second, func() { ahead.Store(int64(correction)) })
+
+			start := time.Now()
+			c.SleepUntil(t.Context(), start.Add(2*time.Minute))
+			if slept, want := time.Since(start), 2*time.Minute-correction; slept != want {
+				t.Errorf("with a correction of %v, the sleep took %v; want %v", correction, slept, want)
+			}
+		})
+	}
+}
