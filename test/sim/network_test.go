@@ -59,7 +59,8 @@ func (w *world) travel(ctx context.Context, from, to netconf.ID) error {
 // waited in a socket would be.
 func (p *process) RoundTrip(req *http.Request) (*http.Response, error) {
 	w := p.w
-	to, _ := netconf.ParseID(req.Host)
+	var to netconf.ID
+	w.do(func() { to = w.hosts[req.Host] })
 	if err := w.await(req.Context(), func() bool { return p.paused == 0 }); err != nil || p.ctx.Err() != nil {
 		return nil, errReset
 	}

@@ -41,6 +41,7 @@ type world struct {
 	random  *mrand.Rand
 	streams map[string]int // how many each party has been given; see randomness
 	nodes   map[netconf.ID]*node
+	hosts   map[string]netconf.ID // by name
 	cuts    map[*cut]bool
 	ledgers [onion.Positions]records
 	trace   []string
@@ -116,7 +117,7 @@ func newWorld(ctx context.Context, s schedule) *world {
 	}
 	w := &world{
 		ctx: ctx, net: n, founders: founders, changed: make(chan struct{}), random: mrand.New(mrand.NewPCG(s.seed, 1)),
-		nodes: map[netconf.ID]*node{}, cuts: map[*cut]bool{}, checker: newChecker(), gateways: s.gateways,
+		nodes: map[netconf.ID]*node{}, hosts: map[string]netconf.ID{}, cuts: map[*cut]bool{}, checker: newChecker(), gateways: s.gateways,
 		udp: newDatagramNetwork(s.datagrams), seed: s.seed, streams: map[string]int{},
 	}
 	w.flooded = s.flood > 0
@@ -135,6 +136,7 @@ func (w *world) addNodes() {
 				if w.nodes[id] == nil {
 					known := nt.Must(netconf.Parse(w.net.Text()))
 					w.nodes[id] = &node{id: id, net: known, files: map[string][]byte{}, confirmed: map[string]bool{}, wiped: map[string]bool{}}
+					w.hosts[id.String()] = id
 					w.start(w.nodes[id])
 				}
 			}

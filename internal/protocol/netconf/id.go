@@ -31,7 +31,9 @@ type ID struct {
 }
 
 // String gives the form "worker0.p2".
-func (id ID) String() string { return fmt.Sprintf("%s%d.p%d", id.Role, id.Index, id.Position) }
+func (id ID) String() string {
+	return string(id.Role) + strconv.Itoa(id.Index) + ".p" + strconv.Itoa(id.Position)
+}
 
 const domain = ".deaddrop.invalid"
 
