@@ -35,8 +35,8 @@ var (
 	jsonEndpoints = strings.Fields("time plan offer keys announcement intake reassignment freeze received input replies outcome history ended")
 	publicFields  = strings.Fields(`UnixNano Healthy Format Edition Secret Offer Key Shards Network Round Offers Keys
 		Signatures Worker Boot Len Digest State Committed Keepers Below Aborted HomeKey Logs UpstreamKey`)
-	// These are for /ticketkeys and /salts alone. On another endpoint, an ID or a count could be an onion's or the noise's.
-	ticketKeyFields = strings.Fields("Round ID Secret Revoked Salt")
+	// These are for /salts alone.
+	saltFields = strings.Fields("Round Revoked Salt")
 	// These have one length of request and of answer; a share has two.
 	fixedEndpoints = strings.Fields("secret share signature boot keep ping leftout")
 
@@ -140,8 +140,10 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = asked == 0 && got%8 == 0
 		case x.endpoint == "config": // a version, a flag and an empty configuration, since nothing is published
 			ok = onlyPublicFields(x.request.body) && got == 5
-		case x.endpoint == "ticketkeys", x.endpoint == "salts":
-			ok = onlyFields(x.request.body, ticketKeyFields) && onlyFields(x.answer.body, ticketKeyFields)
+		case x.endpoint == "ticketkeys":
+			ok = asked == 0 && got%record.TicketKeySize == 0
+		case x.endpoint == "salts":
+			ok = onlyFields(x.request.body, saltFields) && onlyFields(x.answer.body, saltFields)
 		case x.endpoint == "lookup", x.endpoint == "prefetch":
 			ok = got == asked/intake.IDSize*intake.AnswerSize
 		case slices.Contains(jsonEndpoints, x.endpoint):

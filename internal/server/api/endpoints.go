@@ -69,7 +69,7 @@ var (
 	History    = define[uint64]("/history/{round}", 0, record.MaxSize, gateways)
 	Accepted   = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
 	LeftOut    = define[uint64]("/leftout/{round}", 4, 0, gateways)
-	TicketKeys = define[None]("/ticketkeys", 0, 64<<10, gateways)
+	TicketKeys = define[None]("/ticketkeys", 0, record.MaxTicketKeys*record.TicketKeySize, gateways)
 	Salts      = define[None]("/salts", 0, 8<<10, replicas)
 	Rejoin     = define[None]("/rejoin", 64<<10, 64<<10, replicas)
 	Leader     = define[None]("/leader", 0, 0, operators)

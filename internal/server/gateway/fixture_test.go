@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"encoding/json"
 	"log/slog"
 	"net"
 	"net/http"
@@ -128,7 +127,7 @@ func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 		zeroKey := bytes.NewReader(make([]byte, len(record.ShardKey{})))
 		return record.Intake.Encode(nt.Must(record.NewAssignment(2, []record.Holder{{Worker: 0}, {Worker: 1}}, zeroKey)))
 	case "ticketkeys":
-		return nt.Must(json.Marshal(f.keys))
+		return record.EncodeTicketKeys(f.keys)
 	case "append":
 		for o := range slices.Chunk(body, onion.Size) {
 			f.onions[round] = append(f.onions[round], (*onion.Onion)(o).ID())

@@ -130,7 +130,7 @@ func (s *ticketKeyStore) serveSalts(context.Context, rpc.Request, api.None) ([]b
 }
 
 func (s *ticketKeyStore) serveKeys(context.Context, rpc.Request, api.None) ([]byte, error) {
-	return json.Marshal(s.list())
+	return record.EncodeTicketKeys(s.list()), nil
 }
 
 // list returns the keys to give to gateways.

@@ -83,10 +83,11 @@ func (f *keyFixture) restartAfter(down time.Duration) {
 }
 
 // listed returns the keys that a gateway is given.
-func (f *keyFixture) listed() (keys []record.TicketKey) {
+func (f *keyFixture) listed() []record.TicketKey {
 	f.t.Helper()
 	from := netconf.ID{Position: 1, Role: netconf.Gateway}
-	if err := json.Unmarshal(rpctest.Call(f.t.Context(), f.replica, from, "/ticketkeys", nil), &keys); err != nil {
+	keys, err := record.DecodeTicketKeys(rpctest.Call(f.t.Context(), f.replica, from, "/ticketkeys", nil))
+	if err != nil {
 		f.t.Fatal(err)
 	}
 	return keys

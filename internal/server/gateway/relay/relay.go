@@ -5,7 +5,6 @@ package relay
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"sync"
 	"time"
@@ -233,12 +232,7 @@ func (r *Relay) TicketKeys(ctx context.Context, replica netconf.ID) ([]record.Ti
 		return nil, err
 	}
 	defer clear(answer)
-
-	var keys []record.TicketKey
-	if err := json.Unmarshal(answer, &keys); err != nil {
-		return nil, err
-	}
-	return keys[max(0, len(keys)-record.MaxTicketKeys):], nil
+	return record.DecodeTicketKeys(answer)
 }
 
 // State says why an outcome may be late. It distinguishes a position that has lost its ledger
