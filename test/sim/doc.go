@@ -6,6 +6,7 @@
 //	go test ./test/sim -tags full         # every seed in testdata/seeds.txt
 //	go test ./test/sim -schedules 1000    # new seeds; .ci/explore does this on every core
 //	go test ./test/sim -run TestSchedules -schedules 20 -seed 1234 -same -artifacts
+//	go test ./test/sim -run TestSearch -search 1000 -v -timeout 0    # a mixture of every kind, with a summary
 //
 // TestEditionSchedules runs half as many schedules with a change of edition, which one
 // node learns late. The test delivers the edition, so configuration sync between nodes

@@ -22,7 +22,7 @@ import (
 
 var (
 	schedules = flag.Int("schedules", 0, "how many schedules to run, in place of those in "+seedsFile)
-	firstSeed = flag.Uint64("seed", 0, "with -schedules: the first seed; a new one if zero")
+	firstSeed = flag.Uint64("seed", 0, "with -schedules or -search: the first seed; a new one if zero")
 	same      = flag.Bool("same", false, "with -schedules: run the first seed every time")
 )
 
@@ -39,7 +39,7 @@ func chooseSeeds(t *testing.T, count int) (seeds []uint64) {
 		return committedSeeds(t)
 	}
 
-	seed := cmp.Or(*firstSeed, rand.Uint64N(1<<40))
+	seed := chooseFirstSeed()
 	for range count {
 		seeds = append(seeds, seed)
 		if !*same {
@@ -48,6 +48,8 @@ func chooseSeeds(t *testing.T, count int) (seeds []uint64) {
 	}
 	return seeds
 }
+
+func chooseFirstSeed() uint64 { return cmp.Or(*firstSeed, rand.Uint64N(1<<40)) }
 
 func committedSeeds(t *testing.T) (seeds []uint64) {
 	wanted := map[string]bool{"quick": true, "race": effort.Full, "full": effort.Full && !effort.Racing}

@@ -33,33 +33,60 @@ func testSchedules(t *testing.T, count int, newSchedule func(seed uint64) schedu
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	}
 
-	var ran, committed, replies int
+	var all totals
 	for _, seed := range chooseSeeds(t, count) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			// This seeds the gateways and the workers, which take no source of randomness.
-			// It is why schedules cannot run in parallel.
-			cryptotest.SetGlobalRandom(t, seed)
-			s := newSchedule(seed)
-			var w *world
-			bubble.Test(t, func(t *testing.T) { w = run(t.Context(), s) })
-			if len(w.violations) > 0 {
-				reportFailure(t, s, w)
-			}
-
-			ran++
-			for round := uint64(1); round <= lastRound; round++ {
-				if first(w.committed(round)) {
-					committed++
-				}
-			}
-			for _, u := range w.uploads {
-				if u.outcome != nil && u.outcome.Status == wire.Replied {
-					replies++
-				}
-			}
-		})
+		testSchedule(t, newSchedule(seed), &all)
 	}
-	t.Logf("%d schedules: %d of %d rounds committed, %d replies checked", ran, committed, ran*lastRound, replies)
+	t.Log(all)
+}
+
+// testSchedule runs a schedule as a subtest, adds what it checked to all, and reports whether it passed.
+func testSchedule(t *testing.T, s schedule, all *totals) bool {
+	return t.Run(fmt.Sprint(s.seed), func(t *testing.T) {
+		// This seeds the gateways and the workers, which take no source of randomness.
+		// It is why schedules cannot run in parallel.
+		cryptotest.SetGlobalRandom(t, s.seed)
+		var w *world
+		bubble.Test(t, func(t *testing.T) { w = run(t.Context(), s) })
+		if len(w.violations) > 0 {
+			reportFailure(t, s, w)
+		}
+		all.add(w.totals())
+	})
+}
+
+// totals says how much some schedules checked. A reply counts as streamed if its client sent
+// the upload on a stream, whether or not it also sent it in a datagram.
+type totals struct{ Rounds, Committed, DatagramReplies, StreamReplies int }
+
+func (t *totals) add(more totals) {
+	t.Rounds += more.Rounds
+	t.Committed += more.Committed
+	t.DatagramReplies += more.DatagramReplies
+	t.StreamReplies += more.StreamReplies
+}
+
+func (t totals) String() string {
+	return fmt.Sprintf("rounds=%d committed=%d datagram_replies=%d stream_replies=%d", t.Rounds, t.Committed, t.DatagramReplies, t.StreamReplies)
+}
+
+func (w *world) totals() totals {
+	t := totals{Rounds: lastRound}
+	for round := uint64(1); round <= lastRound; round++ {
+		if first(w.committed(round)) {
+			t.Committed++
+		}
+	}
+	for at, u := range w.uploads {
+		switch {
+		case u.outcome == nil || u.outcome.Status != wire.Replied:
+		case w.streamed[at]:
+			t.StreamReplies++
+		default:
+			t.DatagramReplies++
+		}
+	}
+	return t
 }
 
 func first(a, _ bool) bool { return a }
