@@ -79,7 +79,7 @@ func (o *outbox) send(to *route, frames []byte) {
 
 	if to.peer.stream != 0 {
 		if s := o.gateway.stream(to.peer.stream); s != nil {
-			s.send(wire.Append(nil, wire.Sealed(o.sealed[start:])))
+			s.send(wire.Append(o.scratch(), wire.Sealed(o.sealed[start:])))
 		}
 		o.sealed = o.sealed[:start]
 		return

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -34,7 +35,7 @@ const (
 )
 
 // A stream is one client's TLS connection. One goroutine reads it. Another exists only
-// while there is something to write, so that a client that does not read delays nobody.
+// while the socket has no room for a write, so that a client that does not read delays nobody.
 type stream struct {
 	gateway *Gateway
 	number  uint64
@@ -246,11 +247,16 @@ func (s *stream) sendEdition() {
 	}
 }
 
-// send never waits, and keeps frames until they are written.
+// send never waits, and does not keep frames. They must be short, like one response.
 func (s *stream) send(frames []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.queue(frames)
+	conn, ok := s.slot.Conn.(tcp.Conn)
+	if !ok || len(s.unwritten) > 0 || !conn.HasRoom() {
+		s.queue(bytes.Clone(frames))
+	} else if s.write(frames) != nil {
+		s.slot.Close()
+	}
 }
 
 // queue closes the connection of a client that does not read. The caller holds s.mu.

@@ -18,6 +18,9 @@ type Conn interface {
 	// Batch makes input wait for the poller's next interval. It suits a connection that
 	// carries only short messages. No Read or Write may be in progress.
 	Batch()
+	// HasRoom reports whether a Write of a short message would return without waiting. It is
+	// false before Batch.
+	HasRoom() bool
 	// Age is a lower bound on how long ago the latest input reached the machine.
 	Age() time.Duration
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -42,7 +43,10 @@ func (p *Poller) run(epoll int) {
 	defer unix.Close(epoll)
 	events := make([]unix.EpollEvent, 1024)
 	for !p.closed.Load() {
-		n, _ := unix.EpollWait(epoll, events, 1000)
+		n, _ := instant(unix.SYS_EPOLL_PWAIT, epoll, unsafe.Pointer(&events[0]), len(events), 0)
+		if n == 0 {
+			n, _ = unix.EpollWait(epoll, events, 1000)
+		}
 		p.mu.Lock()
 		for _, event := range events[:max(n, 0)] {
 			signal(p.readers[event.Fd])
@@ -53,6 +57,16 @@ func (p *Poller) run(epoll int) {
 			p.pause()
 		}
 	}
+}
+
+// instant makes a system call that does not wait, and does not tell Go's scheduler. Telling it
+// would wake its monitor thread, which then wakes every 20 µs for a millisecond.
+func instant(number uintptr, fd int, data unsafe.Pointer, length, flags int) (int, error) {
+	n, _, errno := unix.RawSyscall6(number, uintptr(fd), uintptr(data), uintptr(length), uintptr(flags), 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }
 
 func signal(c chan struct{}) {
@@ -137,6 +151,18 @@ func (c *conn) Batch() {
 	}
 }
 
+func (c *conn) HasRoom() bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.ready == nil || c.closed {
+		return false
+	}
+	asked := unix.PollFd{Fd: int32(c.fd), Events: unix.POLLOUT}
+	var noWait unix.Timespec
+	unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&asked)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
+	return asked.Revents&unix.POLLOUT != 0
+}
+
 func (c *conn) Age() (age time.Duration) {
 	const tick = 10 * time.Millisecond // the kernel counts in ticks of at most this length
 	c.control(func(fd int) {
@@ -153,7 +179,7 @@ func (c *conn) Read(b []byte) (n int, err error) {
 	}
 	for {
 		err = net.ErrClosed
-		c.control(func(fd int) { n, err = unix.Read(fd, b) })
+		c.control(func(fd int) { n, err = instant(unix.SYS_RECVFROM, fd, unsafe.Pointer(unsafe.SliceData(b)), len(b), 0) })
 		if n == 0 && err == nil {
 			return 0, io.EOF
 		}
@@ -181,7 +207,9 @@ func (c *conn) Write(b []byte) (written int, err error) {
 	for written < len(b) {
 		var n int
 		err = net.ErrClosed
-		c.control(func(fd int) { n, err = unix.SendmsgN(fd, b[written:], nil, nil, unix.MSG_NOSIGNAL) })
+		c.control(func(fd int) {
+			n, err = instant(unix.SYS_SENDTO, fd, unsafe.Pointer(&b[written]), len(b)-written, unix.MSG_NOSIGNAL)
+		})
 		switch {
 		case err == nil:
 			written += n

@@ -90,6 +90,18 @@ func TestCloseDiscardsWhatThePeerHasNotRead(t *testing.T) {
 	})
 }
 
+func TestHasRoomOnlyWhileAWriteWouldNotWait(t *testing.T) {
+	eachMode(t, func(t *testing.T, c Conn, _ net.Conn) {
+		if batched := c.(*conn).ready != nil; c.HasRoom() != batched {
+			t.Errorf("HasRoom is %v for an empty socket", !batched)
+		}
+		c.SetWriteDeadline(time.Now()) // a write that waited would fail
+		for c.HasRoom() {
+			nt.Must(c.Write(make([]byte, 1300)))
+		}
+	})
+}
+
 func TestAgeIsALowerBound(t *testing.T) {
 	eachMode(t, func(t *testing.T, c Conn, peer net.Conn) {
 		sent := time.Now()

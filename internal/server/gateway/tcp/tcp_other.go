@@ -25,4 +25,5 @@ func (*Poller) Wrap(conn *net.TCPConn) Conn {
 type plain struct{ net.Conn }
 
 func (plain) Batch()             {}
+func (plain) HasRoom() bool      { return false }
 func (plain) Age() time.Duration { return 0 }
