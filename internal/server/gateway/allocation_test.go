@@ -59,9 +59,7 @@ func TestTheDatagramPathAllocatesOnlyCiphers(t *testing.T) {
 
 		out := g.newOutbox()
 		allocations := testing.AllocsPerRun(clients, func() {
-			for k := range requests[0] {
-				g.handleDatagram(out, &requests[0][k])
-			}
+			g.handleDatagrams(out, requests[0])
 			requests = requests[1:]
 
 			rows := g.round(1).table.rows

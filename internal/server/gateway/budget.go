@@ -71,11 +71,28 @@ func (b *budget) take(a account, interval time.Duration, burst int) bool {
 	return true
 }
 
+func senderOf(req *request) account {
+	return account{serial: req.route.ticket.Serial, from: req.route.peer, kind: req.Kind, round: req.Round}
+}
+
+// preload brings the buckets of up to batchSize requests into the processor's cache. Reads that
+// follow each other closely wait for memory together, while take would wait for each in turn.
+func (b *budget) preload(requests []request) {
+	hashes := make([]uint64, 0, 2*batchSize)
+	for k := range requests {
+		hashes = append(hashes, maphash.Comparable(b.seed, senderOf(&requests[k])))
+		hashes = append(hashes, maphash.Comparable(b.seed, account{prefix: requests[k].route.ticket.Prefix}))
+	}
+	for _, hash := range hashes {
+		b.fullAt[hash%budgetBuckets].Load()
+	}
+}
+
 // withinBudget charges a request, before any lock is taken or any answer is sealed.
 func (g *Gateway) withinBudget(req *request, now time.Time, open uint64) bool {
-	sender := account{serial: req.route.ticket.Serial, from: req.route.peer, kind: req.Kind}
-	if g.Net.Oldest(now) <= req.Round && req.Round <= open+2 {
-		sender.round = req.Round
+	sender := senderOf(req)
+	if req.Round < g.Net.Oldest(now) || req.Round > open+2 {
+		sender.round = 0 // or each invented round would have a full bucket
 	}
 	if !g.budget.take(sender, g.Net.RequestInterval(), requestBurst) {
 		return false

@@ -31,13 +31,21 @@ type Socket interface {
 	Close() error
 }
 
-// readPause lets requests gather when few are arriving. Waking up costs more than
-// handling one, and the wait makes none late, since each carries its time of arrival.
-const readPause = 20 * time.Millisecond
+// Readers pause to let requests gather. Waking up costs more than handling one, and the wait
+// makes none late, since each carries its time of arrival. The pause is shorter in a round's
+// last tenth, when the most requests arrive and the intake logs are about to be frozen.
+const (
+	readPause     = 20 * time.Millisecond
+	calmReadPause = 50 * time.Millisecond
+)
 
-// pauseReading ends at a multiple of readPause, so that all of a gateway's readers wake together.
+// pauseReading ends at a multiple of the pause, so that all of a gateway's readers wake together.
 func (g *Gateway) pauseReading() {
-	time.Sleep(readPause - time.Duration(time.Now().UnixNano())%readPause)
+	pause := readPause
+	if now := g.Relay.Now(); now.Before(g.Net.Start(g.Net.RoundAt(now))) {
+		pause = calmReadPause
+	}
+	time.Sleep(pause - time.Duration(time.Now().UnixNano())%pause)
 }
 
 func (g *Gateway) readDatagrams(socket Socket) {
@@ -52,27 +60,32 @@ func (g *Gateway) readDatagrams(socket Socket) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		for k := range n {
-			g.handleDatagram(out, &datagrams[k])
-		}
+		g.handleDatagrams(out, datagrams[:n])
 		out.flush()
 		g.datagramPace.charge(min(out.flushed, batchSize))
 		out.flushed = 0
-		if n < batchSize/2 {
+		if n < batchSize {
 			g.pauseReading()
 		}
 	}
 }
 
-// handleDatagram ignores whatever fails authentication, or is too short to pay for its
-// answers. Any answer could be aimed at a victim.
-func (g *Gateway) handleDatagram(out *outbox, d *Datagram) {
-	req, err := g.openRequest(d.Data, peer{ip: d.Peer.Addr().As16(), port: d.Peer.Port(), local: d.Local.As16()})
-	if err != nil || req.size < req.Kind.MinDatagram() || d.Peer.Port() == 0 {
-		return
+// handleDatagrams takes up to batchSize of them. It ignores whatever fails authentication, or
+// is too short to pay for its answers. Any answer could be aimed at a victim.
+func (g *Gateway) handleDatagrams(out *outbox, datagrams []Datagram) {
+	requests := make([]request, 0, batchSize)
+	for _, d := range datagrams {
+		req, err := g.openRequest(d.Data, peer{ip: d.Peer.Addr().As16(), port: d.Peer.Port(), local: d.Local.As16()})
+		if err == nil && req.size >= req.Kind.MinDatagram() && d.Peer.Port() != 0 {
+			req.age = d.Age
+			requests = append(requests, req)
+		}
 	}
-	req.age = d.Age
-	g.handle(out, &req)
+
+	g.budget.preload(requests)
+	for k := range requests {
+		g.handle(out, &requests[k])
+	}
 }
 
 // writeDatagrams sends a batch on the next socket in turn.

@@ -91,7 +91,8 @@ type Gateway struct {
 	flooded     atomic.Uint64 // the latest round that had entrants
 	untold      atomic.Int64  // losers of a draw that wait to be told
 	refusedFull atomic.Uint64
-	lastRows    atomic.Int64 // how many rows the last round's table had
+	lastRows    atomic.Int64          // how many rows the last round's table had
+	spareTable  atomic.Pointer[table] // an earlier round's, emptied
 
 	// Responses.
 	askAfter     atomic.Uint32 // see wire.Accepted
@@ -234,7 +235,7 @@ func (g *Gateway) recallCommits() {
 
 // watchPosition keeps the state that Waiting frames report up to date.
 func (g *Gateway) watchPosition() {
-	for sleep.For(g.ctx, g.Net.GatewaySyncInterval()) {
+	for sleep.UntilTick(g.ctx, g.Net.GatewaySyncInterval()) {
 		g.state.Store(uint32(g.Relay.State(g.ctx)))
 	}
 }

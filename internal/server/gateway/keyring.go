@@ -113,6 +113,6 @@ func (g *Gateway) fetchKeys(replica netconf.ID) {
 		}
 		g.keys.update(listed, revoked, g.Net.RoundAt(g.Relay.Now()))
 		clear(listed)
-		sleep.For(g.ctx, g.Net.GatewaySyncInterval())
+		sleep.UntilTick(g.ctx, g.Net.GatewaySyncInterval())
 	}
 }

@@ -118,8 +118,10 @@ type pace struct {
 // paceInterval is the longest time whose packets may be sent together.
 const paceInterval = 5 * time.Millisecond
 
-// newPace takes a rate of zero as no limit.
+// newPace takes a rate of zero as no limit. A step is at least the given number of responses, and
+// at least a millisecond's worth, because a sender has to be woken for each.
 func newPace(perSecond, step int) *pace {
+	step = max(step, perSecond/1000)
 	p := &pace{limiter: rate.NewLimiter(rate.Inf, 0), answers: rate.NewLimiter(0, 0), step: step}
 	if perSecond > 0 {
 		p.limiter = rate.NewLimiter(rate.Limit(perSecond), step+perSecond/int(time.Second/paceInterval))

@@ -62,12 +62,15 @@ func (g *Gateway) round(number uint64) *round {
 	return r
 }
 
-// writableTable returns the table, with as many rows reserved as the last round needed.
-// That waits for the first admission, so that claims for other rounds allocate little.
+// writableTable returns the table, which takes over the memory of an earlier round's.
+// That waits for the first admission, so that claims for other rounds do not take it.
 // The caller holds r.mu.
 func (r *round) writableTable() *table {
 	if len(r.table.rows) == 0 {
-		r.table.reserve(int(r.gateway.lastRows.Load()) * 33 / 32)
+		if spare := r.gateway.spareTable.Swap(nil); spare != nil {
+			r.table.rows = spare.rows
+			r.table.first = spare.first
+		}
 	}
 	return r.table
 }
@@ -89,8 +92,9 @@ func (g *group) add(index int, r *row) {
 // nearly always had its outcome from another gateway, so it can wait. So can all but one row of
 // each open connection: a client needs no more, and one stranger could fill the table with them.
 func (g *Gateway) groups(t *table, from int) []*group {
-	first := &group{urgency: urgent}
-	hedged := &group{urgency: background}
+	half := (len(t.rows) - from) * 9 / 16 // with some to spare
+	first := &group{urgency: urgent, rows: make([]int32, 0, half), ids: make([]onion.ID, 0, half)}
+	hedged := &group{urgency: background, rows: make([]int32, 0, half), ids: make([]onion.ID, 0, half)}
 	served := map[uint64]bool{} // connections
 	for k := from; k < len(t.rows); k++ {
 		isUrgent := t.rows[k].uploaded
@@ -211,6 +215,9 @@ func (r *round) answerTable(ctx context.Context, prefetched []*group) {
 	r.mu.Unlock()
 	if r.number+1 == g.Net.RoundAt(g.Relay.Now()) {
 		g.noteRound(r.number, t)
+	}
+	if len(t.rows) > cap(t.rows)/2 { // the memory that a flood needed is not kept for long
+		g.spareTable.Store(t.emptied())
 	}
 	if leftOut := int(r.leftOut.Load()); leftOut > 0 {
 		g.tasks.Go(func() { g.Relay.ReportLeftOut(ctx, r.number, leftOut) })

@@ -86,10 +86,11 @@ func newTable(share int) *table {
 	}
 }
 
-// reserve allocates an empty table's rows in one step.
-func (t *table) reserve(rows int) {
-	t.rows = make([]row, 0, rows)
-	t.first = make(map[ticket.Serial]int32, rows)
+// emptied erases the table, and returns its memory for another round to use.
+func (t *table) emptied() *table {
+	clear(t.rows)
+	clear(t.first)
+	return &table{rows: t.rows[:0], first: t.first}
 }
 
 // client returns the first row of a serial, or nil. It is valid until a row is added.

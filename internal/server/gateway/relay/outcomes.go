@@ -98,6 +98,9 @@ type lookup struct {
 
 func divide(ids []onion.ID, key record.ShardKey, shards int) (lookups []*lookup) {
 	byShard := make([][]int, max(shards, 1))
+	for shard := range byShard {
+		byShard[shard] = make([]int, 0, len(ids)/len(byShard)*9/8)
+	}
 	shardOf := key.Chooser(len(byShard))
 	for i, id := range ids {
 		shard := shardOf(id)
