@@ -35,3 +35,16 @@ That first mend covered only leads above zero, and the next run failed `TestOneR
 nodes were up with only seconds of their 20 and 18 left. It now covers every lead, and the operators' steps run side by side: 1.2 s where it was 6.4,
 with syncs held to 20 ms, in three runs each. In the first run the adversary's bed also panicked, reading a key after its folder was gone, which
 may have hidden the same miss. The simulation took 399 s of its 600 under `-race`, so its two longest stories now run in a process beside the rest.
+
+**A TLS client made one claim too many in a slow round.** `TestASlowRoundMakesNobodyReconnect` failed once in CI, under `-race` on a busy host. Neither of those was the cause:
+the test runs on a fake clock. It failed in 990 of 6,000 runs, always over TLS, and always with six claims where five are allowed. A TLS client claims before the outcome is overdue,
+and that claim did not count towards its backoff, so it used the shortest wait twice. Its random waits then decided whether a sixth claim fitted into a round of 25 s.
+
+| option | |
+|---|---|
+| allow six claims | hides that TLS clients load a slow network more than datagram clients do |
+| count the early claim, and change nothing else | by calculation a sixth claim can still come at 24.5 s, and a gateway that pauses at 7 s can be noticed later than another test allows |
+| count it, and start the backoff when the outcome is overdue | chosen: both transports then keep the same schedule, and a sixth claim comes at 25.8 s at the soonest |
+
+The price is that a TLS client's next claim after the early one comes up to 1.5 s later, and the one after that up to 4.5 s later. That matters only if a round is slow and the client's gateway
+then pauses as well. The test has the same limits, and now plays the case 30 times. It passed 6,000 of 6,000 on each transport.

@@ -219,19 +219,21 @@ func TestAnOutcomeThroughFaults(t *testing.T) {
 }
 
 func TestASlowRoundMakesNobodyReconnect(t *testing.T) {
-	playBoth(t, "slow", func(s *scenario) {
-		s.Takes = func(uint64) (time.Duration, bool) { return 25 * time.Second, true }
-		s.after(7, func() {
-			if got := s.c.Status().State; got != session.Slow {
+	for range 30 { // the times of the claims are random
+		playBoth(t, "slow", func(s *scenario) {
+			s.Takes = func(uint64) (time.Duration, bool) { return 25 * time.Second, true }
+			s.after(7, func() {
+				if got := s.c.Status().State; got != session.Slow {
+					s.Errorf("state %v", got)
+				}
+			})
+			s.wantOutcome(-10, wire.Aborted, 25*time.Second)
+			s.wantSeenAtMost(1, 1, 5)
+			if got := s.c.Status().State; got != session.Connected {
 				s.Errorf("state %v", got)
 			}
 		})
-		s.wantOutcome(-10, wire.Aborted, 25*time.Second)
-		s.wantSeenAtMost(1, 1, 5)
-		if got := s.c.Status().State; got != session.Connected {
-			s.Errorf("state %v", got)
-		}
-	})
+	}
 	playBoth(t, "several rounds outstanding", func(s *scenario) {
 		s.Takes = func(r uint64) (time.Duration, bool) { return time.Duration(4-r) * gw.Period, false }
 		s.start()

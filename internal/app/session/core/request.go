@@ -354,10 +354,11 @@ func (m *Machine) wait(r *request) {
 				rounds++
 			}
 		}
-		r.due = m.now + m.backoff(rounds*period/10, min(rounds*m.maxInterval(), period), r.waits)
-		if m.now >= m.deadline(r.round)+m.askAfter {
-			increment(&r.waits)
-		}
+		// The backoff starts when the outcome is overdue, so that a TLS client, which claims
+		// before then, makes no more claims in a slow round than a datagram client does.
+		delay := m.backoff(rounds*period/10, min(rounds*m.maxInterval(), period), r.waits)
+		r.due = max(m.now, m.overdueAt(r)) + delay
+		increment(&r.waits)
 	}
 }
 

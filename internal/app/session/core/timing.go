@@ -98,20 +98,29 @@ func (m *Machine) hedgeAt(r *request) instant {
 	return deadline - spread
 }
 
-// claimAt is when to claim an outcome that has not come by itself. The random part spreads the
-// claims of a slow round. A TLS client gets no second copy of the outcome, so it claims sooner,
-// and once more before that, to find out in good time whether its gateway is alive.
+// claimSpread is the random part of the times of a round's claims, which keeps apart the clients
+// of a slow round.
+func (m *Machine) claimSpread(r *request) time.Duration {
+	return m.draw(m.deadline(r.round), m.askAfter/4, saltClaim)
+}
+
+// overdueAt is when this client takes a round's outcome to be overdue.
+func (m *Machine) overdueAt(r *request) instant {
+	return m.deadline(r.round) + m.askAfter + m.claimSpread(r)
+}
+
+// claimAt is when to claim an outcome that has not come by itself. A TLS client gets no second
+// copy of the outcome, so it claims before that is overdue, and once more before that, to find
+// out in good time whether its gateway is alive.
 func (m *Machine) claimAt(r *request) instant {
-	deadline := m.deadline(r.round)
-	spread := m.draw(deadline, m.askAfter/4, saltClaim)
-	liveness := deadline + m.askAfter/8 + spread*3/2
+	liveness := m.deadline(r.round) + m.askAfter/8 + m.claimSpread(r)*3/2
 	switch {
 	case !r.onStream:
-		return deadline + m.askAfter + spread
+		return m.overdueAt(r)
 	case m.now < liveness:
 		return liveness
 	default:
-		return deadline + m.askAfter*3/4 + spread
+		return m.overdueAt(r) - m.askAfter/4
 	}
 }
 
