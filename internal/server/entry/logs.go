@@ -180,10 +180,13 @@ func (s *store) serveAppend(ctx context.Context, req rpc.Request, args api.LogAr
 	if !assignment.Admits(args.Log, req.Body) {
 		return nil, rpc.ErrBadRequest
 	}
+	if r.Client.Suspects(h.tail) {
+		return nil, rpc.ErrUnavailable // the gateway turns to the shard's next log
+	}
 
 	h.touch()
 	err = h.Append(r.Ctx, req.Body, func(offset int, onions []byte) error {
-		_, err := r.Client.Do(r.Ctx, api.Copy.Call(api.CopyArgs{Round: r.Number, Log: args.Log, Offset: offset}, onions).At(h.tail))
+		_, err := r.Client.DoUnlessSuspected(r.Ctx, api.Copy.Call(api.CopyArgs{Round: r.Number, Log: args.Log, Offset: offset}, onions).At(h.tail))
 		if err == nil {
 			h.touch()
 		}

@@ -87,19 +87,6 @@ func (s *store) peers(listed bool) []netconf.ID {
 	return slices.DeleteFunc(s.Net.All(1, netconf.Worker), func(id netconf.ID) bool { return s.repairs.hasListed(id) != listed })
 }
 
-// ask calls a worker, unless it was unreachable earlier in this pass. A silent worker then
-// costs one timeout for each pass, and not one for each file.
-func (s *store) ask(ctx context.Context, id netconf.ID, call rpc.Call) ([]byte, error) {
-	if !s.repairs.hasListed(id) {
-		return nil, rpc.ErrUnavailable
-	}
-	body, err := s.Client.Do(ctx, call.At(id))
-	if _, refused := errors.AsType[rpc.Status](err); err != nil && !refused {
-		s.repairs.markUnreachable(id)
-	}
-	return body, err
-}
-
 // repairRound returns nil if there is no more to do for a round.
 func (s *store) repairRound(ctx context.Context, number uint64) error {
 	r, _ := s.round(number)
@@ -170,7 +157,7 @@ func (s *store) findOutcome(ctx context.Context, number uint64, r *round) (ended
 // copy saves the first answer. It returns nil also if they all lack the file.
 func (s *store) copy(ctx context.Context, from []netconf.ID, call rpc.Call, save func([]byte) error) (failed error) {
 	for _, id := range from {
-		if b, err := s.ask(ctx, id, call); err == nil {
+		if b, err := s.Client.DoUnlessSuspected(ctx, call.At(id)); err == nil {
 			return save(b)
 		} else if !errors.Is(err, rpc.ErrMissing) {
 			failed = err

@@ -18,8 +18,7 @@ type repairQueue struct {
 	// rounds holds the rounds to repair. The value is true if some worker may have a file of the
 	// round. Such a round stays queued for a day, and the others only while they can be claimed.
 	rounds map[uint64]bool
-	// listed holds the workers whose stored rounds have been queued. A worker that then fails
-	// to answer is not asked for files until it has listed its rounds again.
+	// listed holds the workers whose stored rounds have been queued.
 	listed     map[netconf.ID]bool
 	listedMost bool   // a majority of the workers have listed their rounds
 	started    uint64 // the last round that can have had files before this process began
@@ -68,12 +67,6 @@ func (q *repairQueue) hasListed(id netconf.ID) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.listed[id]
-}
-
-func (q *repairQueue) markUnreachable(id netconf.ID) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	delete(q.listed, id)
 }
 
 func (q *repairQueue) markListedMost() {

@@ -85,8 +85,7 @@ func (d *detector) watch(ctx context.Context, id netconf.ID, changed chan<- stru
 	p.watchers[w] = true
 	if len(p.watchers) == 1 {
 		d.watched++
-		// A recent suspicion stands, so that each stage of a round need not wait for the same dead node.
-		p.suspected = p.suspected && time.Since(p.unwatched) < idleTimeout
+		p.suspected = p.suspected && p.recentlyWatched()
 		p.quietSince = time.Now()
 		d.schedule(p)
 	}
@@ -103,12 +102,12 @@ func (d *detector) watch(ctx context.Context, id netconf.ID, changed chan<- stru
 	}
 }
 
-// suspects reports whether a watched peer is suspected.
+// suspects reports whether a peer is suspected.
 func (d *detector) suspects(id netconf.ID) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p := d.peers[id]
-	return p != nil && len(p.watchers) > 0 && p.suspected
+	return p != nil && p.suspected && (len(p.watchers) > 0 || p.recentlyWatched())
 }
 
 // heard records that a peer has sent an answer, or part of one.
@@ -138,7 +137,11 @@ func (d *detector) allowance(id netconf.ID) time.Duration {
 	return 0
 }
 
-// The caller of the next five methods holds d.mu.
+// The caller of the next six methods holds d.mu.
+
+// recentlyWatched reports whether a suspicion still stands after the last watcher has left. It does
+// for a while, so that each stage of a round need not wait for the same dead node.
+func (p *peerState) recentlyWatched() bool { return time.Since(p.unwatched) < idleTimeout }
 
 // roundTrip is the slowest recent one, or zero if none has been measured.
 func (p *peerState) roundTrip() time.Duration {
@@ -266,4 +269,34 @@ func (c *Client) probe(ctx context.Context, call Call) error {
 func (c *Client) Watch(ctx context.Context, id netconf.ID) {
 	defer c.detector.watch(ctx, id, nil)()
 	<-ctx.Done()
+}
+
+// AwaitSuspicion monitors a node, and returns true once it is suspected, or false when ctx ends.
+func (c *Client) AwaitSuspicion(ctx context.Context, id netconf.ID) bool {
+	changed := make(chan struct{}, 1)
+	defer c.detector.watch(ctx, id, changed)()
+	for !c.Suspects(id) {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// Suspects reports whether a node is suspected. Only a node that is monitored can become so.
+func (c *Client) Suspects(id netconf.ID) bool { return c.detector.suspects(id) }
+
+// DoUnlessSuspected is Do for a caller that makes many calls to one node. It monitors the node
+// while it waits, and fails at once if the node is already suspected. So a silent node holds up
+// the first calls only.
+func (c *Client) DoUnlessSuspected(ctx context.Context, call Call) ([]byte, error) {
+	if c.Suspects(call.To) {
+		return nil, errSilent
+	}
+	if !c.isSelf(call.To) {
+		defer c.detector.watch(ctx, call.To, nil)()
+	}
+	return c.Do(ctx, call)
 }

@@ -18,10 +18,10 @@ const (
 	maxBackups   = 2 // extra nodes that are asked because the first ones are late
 	maxSuspected = 4 // calls left open to silent nodes
 
-	// Calls that are no longer needed get this long to finish, so that their connections
-	// stay open. A dedicated connection gets longer, because a new one would be slow again.
-	linger          = 250 * time.Millisecond
-	dedicatedLinger = 2 * time.Second
+	// Calls that are no longer needed get this long to finish, so that their connections stay
+	// open. It is also long enough for a silent node to become suspected, even if a backup
+	// answered first. The next request then need not wait for that node.
+	linger = 2 * time.Second
 
 	minBackoff = 50 * time.Millisecond
 	maxBackoff = time.Second
@@ -255,11 +255,7 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 		return nil, errors.New("there is no node to ask")
 	}
 	callCtx, cancel := context.WithCancel(ctx)
-	grace := linger
-	if h.Calls[0].Dedicated != "" {
-		grace = dedicatedLinger
-	}
-	defer func() { time.AfterFunc(grace, cancel) }()
+	defer func() { time.AfterFunc(linger, cancel) }()
 
 	h.Need = max(h.Need, 1)
 	f := &fanOutState{

@@ -36,7 +36,7 @@ func TestClientsAreHeldOnlyIfEveryShardRefuses(t *testing.T) {
 			r := New(n, rpc.NewClient(refusing{silent}))
 			round := n.RoundAt(time.Now()) + 1
 			assignment := netconftest.Must(record.NewAssignment(2, []record.Holder{{Worker: 0}, {Worker: 1}}, rand.Reader))
-			r.intakes[round%2] = openIntake{round, assignment, map[int]time.Time{}, new(lazyReserve)}
+			r.intakes[round%2] = openIntake{round, assignment, new(lazyReserve)}
 			time.Sleep(time.Until(n.Opens(round)))
 			ctx, cancel := context.WithTimeout(t.Context(), n.Period*9/10)
 			defer cancel()

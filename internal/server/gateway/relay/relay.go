@@ -27,9 +27,6 @@ import (
 // MaxBatch is the most onions for one Submit.
 const MaxBatch = intake.MaxBatch
 
-// deprioritiseFor is how long an intake log that was slow or failed is tried last.
-const deprioritiseFor = 3 * time.Second
-
 // retryInterval is the pause before a batch that no log accepted is sent again.
 const retryInterval = 300 * time.Millisecond
 
@@ -51,8 +48,7 @@ type Relay struct {
 type openIntake struct {
 	round uint64
 	record.Assignment
-	failedAt map[int]time.Time // when each log was last slow or failed
-	reserve  *lazyReserve
+	reserve *lazyReserve
 }
 
 // A lazyReserve is fetched only if it is needed, since asking for it makes the replicas choose it.
@@ -83,7 +79,7 @@ func (r *Relay) Open(ctx context.Context, round uint64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s := &r.intakes[round%2]; err == nil && round > s.round {
-		*s = openIntake{round, assignment, map[int]time.Time{}, new(lazyReserve)}
+		*s = openIntake{round, assignment, new(lazyReserve)}
 	}
 	return err
 }
@@ -153,10 +149,13 @@ func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, 
 // submitToShard returns nil once one of a shard's logs has accepted a batch. If a
 // log is slow or fails, it sends the batch to the next one too. The shard's worker
 // sets the duplicates aside before it opens them.
+//
+// A failed machine delays only the first few batches. If it is a log's head, this gateway then
+// suspects it. If it is the tail, the head suspects it, and refuses batches at once.
 func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int, body []byte, held func()) error {
 	round := intake.round
 	for told := (time.Time{}); ; {
-		logs := r.preferredLogs(intake, shard)
+		logs := r.logsOf(intake, shard)
 		calls := make([]rpc.Call, len(logs))
 		for k, log := range logs {
 			head := record.Workers(log.Holders[0].Worker)[0]
@@ -165,7 +164,6 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 		answers, err := r.client.Hedge(ctx, rpc.Hedge{Calls: calls, Once: true, Eager: true, Delay: r.net.HedgeDelay()})
 		if err == nil {
 			r.accepted.note(round, logs[answers[0].Index].Number, answers[0].Body)
-			r.deprioritise(intake, logs[:answers[0].Index])
 			return nil
 		}
 
@@ -202,27 +200,11 @@ func (r *Relay) askForReserve(ctx context.Context, intake openIntake) {
 	}()
 }
 
-// preferredLogs lists a shard's logs in order, but with those that recently failed last.
-func (r *Relay) preferredLogs(intake openIntake, shard int) []record.Log {
+// logsOf lists a shard's logs, in the order in which they are tried.
+func (r *Relay) logsOf(intake openIntake, shard int) []record.Log {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var good, bad []record.Log
-	for _, log := range intake.AllLogsOf(shard, intake.reserve.logs) {
-		if time.Since(intake.failedAt[log.Number]) < deprioritiseFor {
-			bad = append(bad, log)
-		} else {
-			good = append(good, log)
-		}
-	}
-	return append(good, bad...)
-}
-
-func (r *Relay) deprioritise(intake openIntake, logs []record.Log) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, log := range logs {
-		intake.failedAt[log.Number] = time.Now()
-	}
+	return intake.AllLogsOf(shard, intake.reserve.logs)
 }
 
 // TicketKeys returns one replica's keys for tickets, oldest first.
