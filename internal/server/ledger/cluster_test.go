@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 const (
@@ -54,12 +55,13 @@ func freeAddress(t testing.TB) string {
 
 // A cluster is three or five real etcd members on loopback.
 type cluster struct {
-	t        testing.TB
-	all      []int // the replicas' indexes
-	founders *nt.Founders
-	issuer   *netconf.Issuer
-	cfg      [netconf.MaxReplicas]Config
-	slow     [netconf.MaxReplicas]atomic.Bool // the disk probe reports a slow disk
+	t          testing.TB
+	all        []int // the replicas' indexes
+	founders   *nt.Founders
+	issuer     *netconf.Issuer
+	cfg        [netconf.MaxReplicas]Config
+	slow       [netconf.MaxReplicas]atomic.Bool // the disk probe reports a slow disk
+	suspicious [netconf.MaxReplicas]atomic.Bool // the failure detector suspects everyone
 
 	mu    sync.Mutex
 	nodes [netconf.MaxReplicas]*node
@@ -95,6 +97,18 @@ func newClusterOf(t testing.TB, size int) *cluster {
 					return n.Serve(ctx, i, req)
 				}
 				return nil, errors.New("down")
+			},
+			AwaitSuspicion: func(ctx context.Context, peer int) bool {
+				for sleep.For(ctx, 10*time.Millisecond) {
+					if c.suspicious[i].Load() {
+						// All suspect at the same moment, which drifts against Raft's heartbeats.
+						return sleep.UntilTick(ctx, 1237*time.Millisecond)
+					}
+					if c.node(peer) == nil {
+						return true
+					}
+				}
+				return false
 			},
 		}
 	}

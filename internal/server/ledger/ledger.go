@@ -31,7 +31,9 @@ type Config struct {
 
 	// Call is an authenticated RPC that reaches that peer's Serve. It must obey ctx.
 	Call func(ctx context.Context, peer int, req []byte) ([]byte, error)
-	Log  *slog.Logger
+	// AwaitSuspicion returns true once the node's failure detector suspects a peer, or false when ctx ends.
+	AwaitSuspicion func(ctx context.Context, peer int) bool
+	Log            *slog.Logger
 }
 
 // A Ledger is one replica's handle on the records. Its methods are safe for concurrent use.
@@ -60,8 +62,8 @@ type Ledger struct {
 
 // New checks the configuration. Nothing starts before Run.
 func New(cfg Config) (*Ledger, error) {
-	if cfg.Dir == "" || cfg.Cluster == "" || cfg.Node == nil || cfg.Call == nil {
-		return nil, errors.New("ledger: Dir, Cluster, Node and Call must all be set")
+	if cfg.Dir == "" || cfg.Cluster == "" || cfg.Node == nil || cfg.Call == nil || cfg.AwaitSuspicion == nil {
+		return nil, errors.New("ledger: Dir, Cluster, Node, Call and AwaitSuspicion must all be set")
 	}
 	peers := cfg.peers()
 	if cfg.Self < 0 || cfg.Self >= len(peers) {

@@ -15,6 +15,10 @@ const (
 	slowSync   = 50 * time.Millisecond
 	slowProbes = 3 // in a row, before the leader looks for a better disk
 	fasterBy   = 4 // so that equally slow disks do not pass leadership around
+
+	// Followers that suspect the leader take turns to stand for election, so as not to split the vote.
+	firstCampaign   = 30 * time.Millisecond
+	campaignStagger = 150 * time.Millisecond
 )
 
 // probeQuorum supplies the evidence for Healthy. A linearizable read needs a majority, but no disk.
@@ -28,6 +32,31 @@ func (l *Ledger) probeQuorum(ctx context.Context, m *member) {
 			l.lastQuorum = time.Now()
 			l.mu.Unlock()
 		}
+	}
+}
+
+// replaceSilentLeader starts an election as soon as the failure detector suspects the leader. Raft's
+// own timeout is 1 to 2 s, and cannot be shorter, because it also limits the time for syncing votes.
+//
+// The election begins with a pre-vote, which a follower grants only if it has no leader. So a working
+// leader is deposed only if a majority suspects it at the same time.
+func (l *Ledger) replaceSilentLeader(ctx context.Context, m *member) {
+	for sleep.UntilTick(ctx, pollEvery) {
+		unchanged, cancel := m.attempt(ctx, time.Hour)
+		leader, known := m.leader()
+		switch {
+		case !known:
+		case leader == l.cfg.Self:
+			<-unchanged.Done()
+		case l.cfg.AwaitSuspicion(unchanged, leader):
+			m.forgetLeader(unchanged)
+			turn := (l.cfg.Self - leader - 1 + l.cfg.replicas()) % l.cfg.replicas()
+			if sleep.For(unchanged, firstCampaign+time.Duration(turn)*campaignStagger) {
+				m.campaign(unchanged)
+			}
+			sleep.For(ctx, probeEvery) // the suspicion may be false, and may last
+		}
+		cancel()
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
@@ -188,6 +189,29 @@ func (m *member) stop(waitForUsers func()) error {
 }
 
 func (m *member) leads() bool { return m.server.Leader() == m.server.MemberID() }
+
+// leader returns the replica that this member follows, if there is one.
+func (m *member) leader() (replica int, known bool) {
+	leader := m.cluster.Member(m.server.Leader())
+	if leader == nil {
+		return 0, false
+	}
+	replica, err := strconv.Atoi(leader.Name)
+	return replica, err == nil
+}
+
+// forgetLeader lets this member grant pre-votes, until it next hears from a leader.
+func (m *member) forgetLeader(ctx context.Context) { m.tellRaft(ctx, raftpb.MsgForgetLeader) }
+
+// campaign does what Raft does when its election timeout ends.
+func (m *member) campaign(ctx context.Context) { m.tellRaft(ctx, raftpb.MsgHup) }
+
+// tellRaft passes Raft a local message, for which etcd has no method. If the message is lost, Raft's
+// own timeout still applies.
+func (m *member) tellRaft(ctx context.Context, kind raftpb.MessageType) {
+	self := uint64(m.server.MemberID())
+	_ = m.server.Process(ctx, &raftpb.Message{Type: kind.Enum(), From: new(raft.LocalApplyThread), To: &self})
+}
 
 // attempt bounds one request. It ends early if the leader changes, which may have dropped the request.
 func (m *member) attempt(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {

@@ -173,6 +173,22 @@ func TestALeaderStepsDown(t *testing.T) {
 	})
 }
 
+// The leader stays alive here, so Raft's own timeout would not replace it.
+func TestALeaderThatTheOthersSuspectIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	old := c.node(c.leader())
+	for _, i := range c.all {
+		c.suspicious[i].Store(true)
+	}
+	c.eventually("the lead has moved", func() bool { return !old.Leads() })
+
+	for _, i := range c.all {
+		c.suspicious[i].Store(false)
+	}
+	c.put(0, 1, "a", "a")
+}
+
 func TestServeRefusesBadRequests(t *testing.T) {
 	cfg := newCluster(t).cfg[0]
 	l, err := New(cfg)

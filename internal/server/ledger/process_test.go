@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Crashes need real processes, so the test binary can run as one replica behind a small HTTP server.
@@ -58,6 +59,17 @@ func runChild(settings string) error {
 		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("replica", c.Self),
 		Call: func(ctx context.Context, peer int, req []byte) ([]byte, error) {
 			return post(ctx, c.Control[peer], "call", uint64(c.Self), req)
+		},
+		AwaitSuspicion: func(ctx context.Context, peer int) bool {
+			for sleep.For(ctx, 200*time.Millisecond) {
+				ping, cancel := context.WithTimeout(ctx, 400*time.Millisecond)
+				_, err := post(ping, c.Control[peer], "leads", 0, nil)
+				cancel()
+				if err != nil {
+					return ctx.Err() == nil
+				}
+			}
+			return false
 		},
 	})
 	if err != nil {

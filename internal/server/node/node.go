@@ -81,6 +81,7 @@ func LedgerDir(cfg *config.Node) string { return filepath.Join(cfg.Data, "ledger
 
 func openLedger(cfg *config.Node, client *rpc.Client, log *slog.Logger) (*ledger.Ledger, error) {
 	p := cfg.ID.Position
+	replica := func(peer int) netconf.ID { return netconf.ID{Position: p, Role: netconf.Replica, Index: peer} }
 	return ledger.New(ledger.Config{
 		Dir: LedgerDir(cfg), Self: cfg.ID.Index, Node: cfg, Log: log,
 		Cluster: fmt.Sprintf("%s/%d/%d", cfg.Net.Name, cfg.Net.Genesis.UnixNano(), p),
@@ -88,9 +89,9 @@ func openLedger(cfg *config.Node, client *rpc.Client, log *slog.Logger) (*ledger
 			if cfg.Stale() { // the peer may be revoked, or replaced
 				return nil, rpc.ErrUnavailable
 			}
-			to := netconf.ID{Position: p, Role: netconf.Replica, Index: peer}
-			return client.Do(ctx, api.Rejoin.Call(api.None{}, req).At(to))
+			return client.Do(ctx, api.Rejoin.Call(api.None{}, req).At(replica(peer)))
 		},
+		AwaitSuspicion: func(ctx context.Context, peer int) bool { return client.AwaitSuspicion(ctx, replica(peer)) },
 	})
 }
 
