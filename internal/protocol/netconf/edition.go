@@ -48,12 +48,19 @@ const lastPositionWorkers = 5
 func (e *Edition) Order(position, piece int) []ID {
 	workers := e.Serving(position, Worker)
 	first := piece % len(workers)
-	order := append(workers[first:], workers[:first]...)
+	backup := BackupOf(piece, len(workers))
+	order := slices.Concat(workers[backup:], workers[:backup])
+	order = slices.DeleteFunc(order, func(id ID) bool { return id == workers[first] })
+	order = slices.Insert(order, 0, workers[first])
 	if position == len(e.Positions) {
 		return order[:min(len(order), lastPositionWorkers)]
 	}
 	return order
 }
+
+// BackupOf is which of n workers is second in line for a piece. The first is piece modulo n. One
+// worker's pieces have different backups, so that several machines share its work if it fails.
+func BackupOf(piece, n int) int { return (piece + 1 + piece/n%max(n-1, 1)) % n }
 
 // LogsPerShard is the number of intake logs that one shard of position 1 starts a round with.
 // Each is held by a different pair of workers. With three, a shard can still accept

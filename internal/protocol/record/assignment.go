@@ -26,8 +26,8 @@ type Assignment struct {
 	Logs [][2]Holder
 }
 
-// NewAssignment spreads the logs over at least two workers. Each log goes to two
-// neighbours on the ring of workers, and a shard's logs are as far apart as possible.
+// NewAssignment spreads the logs over at least two workers. A shard's first log goes to
+// its worker and that worker's backup. Its other logs are as far round the ring of workers as possible.
 func NewAssignment(shards int, workers []Holder, random io.Reader) (Assignment, error) {
 	a := Assignment{Logs: make([][2]Holder, shards*netconf.LogsPerShard)}
 	if _, err := io.ReadFull(random, a.ShardKey[:]); err != nil {
@@ -37,8 +37,8 @@ func NewAssignment(shards int, workers []Holder, random io.Reader) (Assignment, 
 	n := len(workers)
 	for shard := range shards {
 		for k, log := range a.LogsOf(shard) {
-			head := shard + k*n/netconf.LogsPerShard
-			a.Logs[log] = [2]Holder{workers[head%n], workers[(head+1)%n]}
+			shift := k * n / netconf.LogsPerShard
+			a.Logs[log] = [2]Holder{workers[(shard+shift)%n], workers[(netconf.BackupOf(shard, n)+shift)%n]}
 		}
 	}
 	return a, nil
