@@ -38,6 +38,7 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/output/R/0":  {{Position: p + 1, Role: worker}},
 		"/reply/R/0":   {{Position: p - 1, Role: worker}},
 		"/board/R/0":   {{Position: 1, Role: worker}},
+		"/filler/1":    {{Position: p + 1, Role: worker}, {Position: p - 1, Role: worker}},
 		"/offer/R":     {{Position: 1, Role: replica}, {Position: 2, Role: replica}, {Position: 3, Role: replica}},
 		"/signature/R": {{Position: 1, Role: replica}},
 

@@ -136,6 +136,10 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = asked%onion.Size == 0 && got == 0
 		case x.endpoint == "board", x.endpoint == "page", x.endpoint == "leaf": // bare boxes, which any reader can count
 			ok = asked == requestSize(x) && got%onion.BoxSize == 0
+		case x.endpoint == "filler": // its length follows from the edition
+			edition := v.net.Newest()
+			p := x.caller.Position
+			ok = asked == 0 && got == edition.Capacity/edition.Positions[p-1].Shards*onion.SizeAt(p)
 		case x.endpoint == "rounds": // round numbers
 			ok = asked == 0 && got%8 == 0
 		case x.endpoint == "config": // a version, a flag and an empty configuration, since nothing is published

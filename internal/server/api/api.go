@@ -57,7 +57,7 @@ type Spec struct {
 var All []Spec
 
 // An Endpoint takes arguments of type A, which are numbers in the path. A is either a
-// round's number or a struct, whose fields appear in the path in their order.
+// single number or a struct, whose fields appear in the path in their order.
 type Endpoint[A any] struct{ Spec }
 
 // A Handler answers calls to an endpoint. See rpc.Handler.

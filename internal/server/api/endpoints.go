@@ -41,6 +41,13 @@ var (
 	Reply    = define[ShardArgs]("/reply/{round}/{shard}", sha256.Size, Varies, Caller{netconf.Worker, Previous})
 )
 
+// Filler is as many zero bytes as its argument says, up to MaxFiller. Workers serve it, so that their
+// neighbours can take a new connection through TCP's slow start before they need it.
+var Filler = define[int]("/filler/{bytes}", 0, Varies, Caller{netconf.Worker, Next}, Caller{netconf.Worker, Previous})
+
+// MaxFiller is more than a link of 1 Gbit/s holds in flight, with a round trip of 100 ms.
+const MaxFiller = 16 << 20
+
 // Served by position 1's workers, in package entry: replies and boards on their way out.
 var (
 	Keep     = define[ShardArgs]("/keep/{round}/{shard}", 0, len(mix.Digest{}), replicas)

@@ -60,6 +60,7 @@ type Client struct {
 	own          http.Handler // nil without a Shortcut
 	routedToSelf bool
 	detector     *detector
+	warming      chan struct{} // held during a call by Warm
 
 	mu    sync.Mutex
 	pools map[string]http.RoundTripper // by Call.Dedicated
@@ -68,6 +69,7 @@ type Client struct {
 // NewClient calls over any transport. A request's host is the node's name.
 func NewClient(transport http.RoundTripper) *Client {
 	c := &Client{newPool: func() http.RoundTripper { return transport }, pools: map[string]http.RoundTripper{}}
+	c.warming = make(chan struct{}, 1)
 	// Pings have their own connections, so that they never wait for a handshake behind other calls.
 	c.detector = newDetector(func(ctx context.Context, id netconf.ID) error { return c.ping(ctx, id, "pings") })
 	return c

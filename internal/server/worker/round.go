@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
@@ -61,44 +60,9 @@ func (r *Round) run() {
 				r.peeled(i)
 			}
 		}
-		r.watch(shape)
+		r.standBy(shape)
 	}
 	<-r.Ctx.Done()
-}
-
-// watch monitors the workers that this one would replace as their first backup, and those of other
-// positions that it would then call. When it is asked for a piece, it already knows which of them
-// have failed, so several failures cost one timeout, and not one each.
-func (r *Round) watch(shape mix.Shape) {
-	p := r.Self.Position
-	watched := map[netconf.ID]bool{}
-	for i := range shape.Shards {
-		if order, err := r.ShardOrder(i); err == nil && order[1] == r.Self {
-			watched[order[0]] = true
-			if p > 1 {
-				watched[r.Edition.Order(p-1, i)[0]] = true
-			}
-		}
-	}
-	for j := range shape.Buckets {
-		if order := r.Edition.Order(p, j); order[1] == r.Self {
-			watched[order[0]] = true
-			if !shape.Last() {
-				watched[r.Edition.Order(p+1, j)[0]] = true
-			}
-		}
-	}
-	if r.Clock.SleepUntil(r.Ctx, r.Net.Start(r.Number)) != nil {
-		return
-	}
-
-	ctx, cancel := r.Clock.Until(r.Ctx, r.Net.WatchEnds(r.Number))
-	defer cancel()
-	var watches sync.WaitGroup
-	for id := range watched {
-		watches.Go(func() { r.Client.Watch(ctx, id) })
-	}
-	watches.Wait()
 }
 
 // erase waits for the steps to stop, so that none of them computes on a wiped key.

@@ -1,0 +1,120 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// A worker is the first backup for some shards and buckets. Computing those in every round would
+// double the cost of mixing, so it does only what is cheap in advance: it keeps the connections that
+// it would need at full speed, and it monitors the workers that it would replace or call.
+
+// The names of the dedicated connections that carry pieces between positions.
+func outputConnection(shard int) string { return fmt.Sprint("output ", shard) }
+func replyConnection(bucket int) string { return fmt.Sprint("reply ", bucket) }
+
+// An assignment is a shard or a bucket for which this worker is the first or the second choice.
+type assignment struct {
+	first netconf.ID // the first choice, which may be this worker
+	begin func()     // starts all of its steps
+
+	// sources are the first two choices for its input, in the previous or the next position.
+	sources    []netconf.ID
+	connection string
+}
+
+func (r *Round) assignments(shape mix.Shape) (all []assignment) {
+	p := r.Self.Position
+	for i := range shape.Shards {
+		order, err := r.ShardOrder(i)
+		if err != nil || !slices.Contains(order[:2], r.Self) {
+			continue
+		}
+		a := assignment{first: order[0], begin: func() { r.Replies(shape, i) }}
+		if p > 1 {
+			a.sources = r.Edition.Order(p-1, i)[:2]
+			a.connection = outputConnection(i)
+		}
+		all = append(all, a)
+	}
+
+	for j := range shape.Buckets {
+		order := r.Edition.Order(p, j)
+		if !slices.Contains(order[:2], r.Self) {
+			continue
+		}
+		a := assignment{first: order[0], begin: func() { r.returned(shape, j) }}
+		if !shape.Last() {
+			a.sources = r.Edition.Order(p+1, j)[:2]
+			a.connection = replyConnection(j)
+		}
+		all = append(all, a)
+	}
+	return all
+}
+
+// standBy returns when the round has ended, or at WatchEnds.
+func (r *Round) standBy(shape mix.Shape) {
+	assignments := r.assignments(shape)
+	r.warmConnections(shape, assignments)
+	if r.Clock.SleepUntil(r.Ctx, r.Net.Start(r.Number)) != nil {
+		return
+	}
+
+	ctx, cancel := r.Clock.Until(r.Ctx, r.Net.WatchEnds(r.Number))
+	defer cancel()
+	var watches sync.WaitGroup
+	for _, a := range assignments {
+		if a.first == r.Self {
+			continue
+		}
+		// It takes over without being asked, since the callers in other positions are slower to notice.
+		watches.Go(func() {
+			if r.Client.AwaitSuspicion(ctx, a.first) {
+				a.begin()
+				r.Client.Watch(ctx, a.first) // a false suspicion ends with the next answer
+			}
+		})
+		// If the source has failed too, both failures then cost one timeout, and not one each.
+		if a.sources != nil {
+			watches.Go(func() { r.Client.Watch(ctx, a.sources[0]) })
+		}
+	}
+	watches.Wait()
+}
+
+// warmConnections prepares every connection between positions that this worker needs if one worker
+// of each position fails. It gives up at Start, when the connections must be free.
+func (r *Round) warmConnections(shape mix.Shape, assignments []assignment) {
+	ctx, cancel := r.Clock.Until(r.Ctx, r.Net.Start(r.Number))
+	defer cancel()
+
+	size := min(r.Edition.Capacity/shape.Shards*onion.SizeAt(shape.Position), api.MaxFiller)
+	var calls sync.WaitGroup
+	for _, a := range assignments {
+		filler := api.Filler.CallUpTo(size, size, nil)
+		filler.Dedicated = a.connection
+		for _, source := range a.sources {
+			calls.Go(func() { r.Client.Warm(ctx, filler.At(source)) })
+		}
+	}
+	calls.Wait()
+}
+
+// filler is never written, so the operating system gives it no memory.
+var filler [api.MaxFiller]byte
+
+func serveFiller(_ context.Context, _ rpc.Request, size int) ([]byte, error) {
+	if size > len(filler) {
+		return nil, rpc.ErrBadRequest
+	}
+	return filler[:size], nil
+}
