@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -23,7 +25,7 @@ const (
 	// slowest recent round trip. A mean would not do: servers are idle for most of a period, and
 	// only their round trips in the busy seconds matter. So the slowest one is remembered for a
 	// few periods.
-	minPingTimeout    = 400 * time.Millisecond
+	minPingTimeout    = 300 * time.Millisecond
 	maxPingTimeout    = 1300 * time.Millisecond
 	roundTripHalfLife = time.Minute
 )
@@ -226,9 +228,14 @@ func (d *detector) check(p *peerState) {
 
 // measure pings a peer once, and records the round trip.
 func (d *detector) measure(ctx context.Context, p *peerState) {
-	start := time.Now()
+	// A handshake takes several round trips, and would lengthen the timeout for minutes.
+	var start atomic.Pointer[time.Time]
+	start.Store(new(time.Now()))
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { start.Store(new(time.Now())) },
+	})
 	answered := d.ping(ctx, p.id) == nil
-	took := time.Since(start)
+	took := time.Since(*start.Load())
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
