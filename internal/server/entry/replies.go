@@ -35,8 +35,8 @@ func (s *store) serveTable(ctx context.Context, req rpc.Request, args api.ShardA
 		return nil, err
 	}
 	r.MarkLate(worker.InputStep(i), req.Late)
-	// If a backup worker is asked, this worker must not go on waiting for the first.
-	r.MarkLate(worker.Step{Name: "keep", Index: i}, order[0] != r.Self)
+	// If the caller found the first worker late, this worker must not go on waiting for it either.
+	r.MarkLate(worker.Step{Name: "keep", Index: i}, req.Late && order[0] != r.Self)
 	return worker.Once(r.Round, worker.Step{Name: "table", Index: i}, func() ([]byte, error) {
 		pending := r.Replies(shape, i)
 		onions, err := r.Input(i).Wait(r.Ctx)

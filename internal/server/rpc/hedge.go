@@ -121,7 +121,7 @@ type fanOutState struct {
 	width   int // calls to keep running, not counting backups
 	states  []callState
 	cursor  int // the next call of this pass through the list
-	backups int // calls added because an answer was late
+	backups int // how often the answer has been found late
 	// doubtful is set once a node has been silent or late. The cause may be that this node cannot
 	// hear, or that all are overloaded, and more calls would then only add load. So from then on
 	// a node is asked only if it answers a ping in time, and if it is still needed by then.
@@ -163,7 +163,14 @@ func (f *fanOutState) shortfall() int {
 	if suspected >= maxSuspected {
 		return 0
 	}
-	return f.width + f.backups - len(f.answers) - (open - suspected)
+
+	// The answer of a node that has taken over is always late. So the first lateness
+	// adds no node, if one has been added for a failure.
+	backups := f.backups
+	if suspected > 0 || f.lastErr != nil {
+		backups = max(backups-1, 0)
+	}
+	return f.width + backups - len(f.answers) - (open - suspected)
 }
 
 // startMore goes on through the list until enough calls are under way.

@@ -95,6 +95,8 @@ func TestHedgeAndBroadcast(t *testing.T) {
 		"a one-way partition costs a ping":   {[]peer{{after: time.Hour, oneWay: true}, quick}, Hedge{}, []int{0, 1}, suspectAfter, nil},
 		"a late one costs the delay":         {[]peer{busy, quick, quick}, Hedge{Late: late}, []int{0, 1}, MinHedgeDelay, nil},
 		"a backup is left to work":           {[]peer{dead, busy, quick}, Hedge{}, []int{0, 1}, time.Minute, nil},
+		"a late backup is given longer":      {[]peer{dead, {after: time.Second}, quick}, Hedge{Late: late}, []int{0, 1}, time.Second, nil},
+		"but not for ever":                   {[]peer{dead, busy, quick}, Hedge{Late: late}, []int{0, 1, 2}, 4 * MinHedgeDelay, nil},
 		"two answers":                        {[]peer{quick, paused, quick}, Hedge{Need: 2}, []int{0, 1, 2}, MinHedgeDelay, nil},
 		"once":                               {[]peer{dead, dead}, Hedge{Once: true}, []int{0, 1}, 0, ErrUnavailable},
 		"a broadcast stops at a final error": {[]peer{{status: 410}, busy}, Hedge{Final: ErrGone}, []int{0, 1}, 0, ErrGone},
