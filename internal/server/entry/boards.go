@@ -29,8 +29,36 @@ import (
 
 // storePage syncs a page here, and returns its digest.
 func (r *round) storePage(i int) *worker.Future[mix.Digest] {
+	return worker.Once(r.Round, worker.Step{Name: "store page", Index: i}, func() (mix.Digest, error) {
+		page, err := r.fetchPage(i).Take(r.Ctx)
+		if err != nil {
+			return mix.Digest{}, err
+		}
+		return mix.SourceOf(page, onion.BoxSize).Digest, r.store.boards.Put(r.Number, i, page)
+	})
+}
+
+// fetchSparePages fetches the pages that this worker must store if one of their two workers fails.
+// Otherwise it would begin only then, and might have to wait for a failed worker of position 3 as well.
+func (r *round) fetchSparePages() (any, error) {
+	if err := r.Clock.SleepUntil(r.Ctx, r.Net.Start(r.Number)); err != nil {
+		return nil, err
+	}
+	for i := range r.Edition.Positions[0].Shards {
+		order, err := r.ShardOrder(i)
+		if err != nil {
+			return nil, err
+		}
+		if len(order) > 2 && order[2] == r.Self {
+			r.fetchPage(i)
+		}
+	}
+	return nil, nil
+}
+
+func (r *round) fetchPage(i int) *worker.Future[[]byte] {
 	step := worker.Step{Name: "page", Index: i}
-	return worker.Once(r.Round, step, func() (mix.Digest, error) {
+	return worker.Once(r.Round, step, func() ([]byte, error) {
 		from, to := board.Parts(r.Edition, i)
 		parts := make([][]byte, to-from)
 		var g errgroup.Group
@@ -43,10 +71,9 @@ func (r *round) storePage(i int) *worker.Future[mix.Digest] {
 			})
 		}
 		if err := g.Wait(); err != nil {
-			return mix.Digest{}, err
+			return nil, err
 		}
-		page := slices.Concat(parts...)
-		return mix.SourceOf(page, onion.BoxSize).Digest, r.store.boards.Put(r.Number, i, page)
+		return slices.Concat(parts...), nil
 	})
 }
 

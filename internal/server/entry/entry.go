@@ -86,6 +86,7 @@ func (s *store) Begin(mixing *worker.Round) worker.RoundStore {
 	r := &round{Round: mixing, store: s}
 	r.logs()
 	r.reserveLogs()
+	worker.Once(mixing, worker.Step{Name: "spare pages"}, r.fetchSparePages)
 	r.outcome = worker.Once(mixing, worker.Step{Name: "outcome"}, func() (record.Ended, error) {
 		ended, err := replicaclient.Get(r.Ctx, r.Records, record.Outcome, r.Number)
 		r.End()
