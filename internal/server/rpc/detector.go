@@ -239,8 +239,9 @@ func (d *detector) measure(ctx context.Context, p *peerState) {
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	// The end of an outage says nothing about how a working peer answers.
-	if answered && !p.pingFailed {
+	// The end of an outage says nothing about how a working peer answers. Nor does a ping that
+	// outlasted its own timeout, which means that this node was paused.
+	if answered && !p.pingFailed && took < idleTimeout {
 		p.slowest = max(min(took, maxPingTimeout), p.roundTrip())
 		p.slowestAt = time.Now()
 	}
