@@ -180,19 +180,28 @@ func (s *store) serveAppend(ctx context.Context, req rpc.Request, args api.LogAr
 	if !assignment.Admits(args.Log, req.Body) {
 		return nil, rpc.ErrBadRequest
 	}
+	r.monitor(h.tail)
 	if r.Client.Suspects(h.tail) {
 		return nil, rpc.ErrUnavailable // the gateway turns to the shard's next log
 	}
 
 	h.touch()
 	err = h.Append(r.Ctx, req.Body, func(offset int, onions []byte) error {
-		_, err := r.Client.DoUnlessSuspected(r.Ctx, api.Copy.Call(api.CopyArgs{Round: r.Number, Log: args.Log, Offset: offset}, onions).At(h.tail))
+		_, err := r.Client.Do(r.Ctx, api.Copy.Call(api.CopyArgs{Round: r.Number, Log: args.Log, Offset: offset}, onions).At(h.tail))
 		if err == nil {
 			h.touch()
 		}
 		return err
 	})
 	return binary.BigEndian.AppendUint32(nil, uint32(h.Confirmed())), err
+}
+
+// monitor keeps the failure detector's view of a worker up to date, from now until the round ends.
+func (r *round) monitor(id netconf.ID) {
+	worker.Once(r.Round, worker.Step{Name: "monitor", Index: id.Index}, func() (any, error) {
+		r.Client.Watch(r.Ctx, id)
+		return nil, nil
+	})
 }
 
 func (s *store) serveCopy(ctx context.Context, req rpc.Request, args api.CopyArgs) ([]byte, error) {
