@@ -168,7 +168,9 @@ func (m *member) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
 func (m *member) stop(waitForUsers func()) error {
 	m.fail(errStopped)
 	cause := context.Cause(m.ctx)
-	limit := time.Second // a failed etcd may never finish stopping
+	// A failed etcd may never finish stopping. Until this process exits it answers pings, so
+	// the others do not suspect it, and wait for Raft's own timeout.
+	limit := 100 * time.Millisecond
 	if cause == errStopped {
 		cause = nil
 		limit = stopTimeout
