@@ -350,7 +350,8 @@ func (c *scheduledConn) awaitTurn() bool {
 	reading.Go(func() {
 		more, err := io.ReadAll(io.LimitReader(c.Conn, maxHandshake))
 		c.unread = append(c.unread, more...)
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
+		// Reaching the limit is no fault, since a request can follow the handshake at once.
+		if len(more) < maxHandshake && !errors.Is(err, os.ErrDeadlineExceeded) {
 			c.pending.Close()
 		}
 	})

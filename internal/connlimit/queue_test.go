@@ -137,3 +137,24 @@ func TestAHelloThatWasReadAheadTakesATurn(t *testing.T) {
 		t.Error("the second hello was returned without a turn")
 	}
 }
+
+// A TLS client sends its first request right behind its last handshake message.
+func TestALongRequestMayArriveWhileItsHandshakeWaits(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		q := NewQueue(2, 1)
+		_, other := arrive(q, "192.0.2.1")
+		other.takeTurn()
+		time.AfterFunc(time.Second, q.returnTurn)
+
+		near, pending := arrive(q, "192.0.2.2")
+		const size = 10 * maxHandshake
+		go func() {
+			near.Write(make([]byte, size))
+			near.Close()
+		}()
+		got, err := io.ReadAll(&scheduledConn{Conn: pending.Conn, pending: pending})
+		if len(got) != size || err != nil {
+			t.Errorf("read %d of %d bytes: %v", len(got), size, err)
+		}
+	})
+}
