@@ -152,3 +152,34 @@ func TestARowOfSilentPeersIsPassed(t *testing.T) {
 		}
 	})
 }
+
+// A backup can answer sooner than a silent node becomes suspected. That must not keep it trusted.
+func TestASilentPeerDelaysOnlyTheFirstOfManyRequests(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := &peers{list: []peer{{after: time.Hour, mute: true}, {}}}
+		client := NewClient(p)
+		for _, want := range []time.Duration{MinHedgeDelay, 0, 0} {
+			start := time.Now()
+			_, err := client.First(t.Context(), Hedge{Calls: p.inOrder(), Eager: true})
+			if took := time.Since(start); err != nil || took != want {
+				t.Errorf("took %v, want %v: %v", took, want, err)
+			}
+			time.Sleep(2 * linger)
+		}
+	})
+}
+
+func TestASuspectedPeerIsSkippedForAWhile(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := &peers{list: []peer{{after: time.Hour, mute: true}}}
+		client := NewClient(p)
+		for range 10 {
+			client.DoUnlessSuspected(t.Context(), p.inOrder()[0])
+		}
+		time.Sleep(idleTimeout)
+		client.DoUnlessSuspected(t.Context(), p.inOrder()[0])
+		if len(p.asked) != 2 {
+			t.Errorf("it was called %d times, want 2", len(p.asked))
+		}
+	})
+}
