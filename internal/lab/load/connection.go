@@ -41,22 +41,33 @@ type connection struct {
 	conn    net.Conn           // nil until the handshake has finished
 }
 
-// dial queues a handshake.
+// dial queues a handshake. A flood's have a queue of their own, because a real client waits for
+// an attacker's handshakes only at the gateway.
 func (l *loop) dial(c *client, gateway int, timeout time.Duration) {
 	c.conn = &connection{gateway: gateway, timeout: timeout, client: c}
-	l.dials = append(l.dials, c.conn)
+	if int(c.number) < l.g.numbers.regular {
+		l.dials = append(l.dials, c.conn)
+	} else {
+		l.floodDials = append(l.floodDials, c.conn)
+	}
 }
 
 // startDials starts as many queued handshakes as the limits allow.
 func (l *loop) startDials() {
-	if len(l.dials) == 0 {
+	if len(l.dials)+len(l.floodDials) == 0 {
 		return
 	}
 
 	room := max((maxRunnable*max(l.g.Builders, 1)-runnable())/len(l.pool.loops), 1)
-	for len(l.dials) > 0 && room > 0 && l.connections < l.maxConnections {
-		t := l.dials[0]
-		l.dials = l.dials[1:]
+	l.dials, room = l.startFrom(l.dials, room)
+	l.floodDials, _ = l.startFrom(l.floodDials, room)
+}
+
+// startFrom starts at most room of a queue's handshakes, and returns what is left of both.
+func (l *loop) startFrom(queue []*connection, room int) ([]*connection, int) {
+	for len(queue) > 0 && room > 0 && l.connections < l.maxConnections {
+		t := queue[0]
+		queue = queue[1:]
 		c := t.client
 		if c.conn != t {
 			continue // the client no longer wants it
@@ -70,6 +81,7 @@ func (l *loop) startDials() {
 		open, t.cancel = context.WithCancel(l.ctx)
 		l.pool.tasks.Go(func() { l.serve(open, t, dial, brief) })
 	}
+	return queue, room
 }
 
 // hangUp closes a client's connection, or cancels its dial.

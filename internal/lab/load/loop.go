@@ -86,7 +86,7 @@ type loop struct {
 	unparked   int // the parked outcomes before this one have been handled
 	parkedAt   time.Time
 
-	dials                       []*connection
+	dials, floodDials           []*connection
 	connections, maxConnections int
 	dropped                     map[int32][]uint64 // by client, the rounds since whose churn it has not connected
 }
