@@ -135,11 +135,7 @@ func (s server) runReplica(stop context.Context) error {
 }
 
 func (s server) runWorker(ctx context.Context) error {
-	// The heap is large buffers with no pointers in them, so collecting often is cheap. Go's default
-	// would let it grow to twice what is in use.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(30)
-	}
+	defer runtime.KeepAlive(tuneCollector())
 	if err := durable.Tidy(durable.Dir(s.cfg.Data), entry.ProbeFile); err != nil {
 		s.log.Warn("could not remove old files", "err", err)
 	}
@@ -151,6 +147,7 @@ func (s server) runWorker(ctx context.Context) error {
 		OpenStore: entry.Config{Disk: durable.Dir(s.cfg.Data), Boot: binary.BigEndian.Uint64(boot[:]), BoardRoom: int64(s.cfg.BoardMiB) << 20}.Open,
 	})
 	serveStatus(w.Mux, s.recorder)
+	go warmHeap(ctx, w.Clock, s.cfg.Net.Schedule)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return rpc.Serve(ctx, s.listener, s.cfg, w, s.log) })
 	s.follower.CatchUp(ctx)

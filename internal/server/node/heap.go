@@ -1,0 +1,73 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/clock"
+	"github.com/harborline/deaddrop/internal/sleep"
+)
+
+// tuneCollector sets how often a worker collects garbage, unless GOGC does. Go's default would let
+// a large heap grow to twice what is in use, so it collects at 30% growth. But a heap that starts
+// each round nearly empty would then be collected 30 times on its way up. The ballast, which the
+// caller must keep, counts as heap and so spaces those collections out. It is never written, and
+// so takes no physical memory.
+func tuneCollector() (ballast []byte) {
+	if os.Getenv("GOGC") != "" {
+		return nil
+	}
+	debug.SetGCPercent(30)
+	return make([]byte, 128<<20)
+}
+
+// warmHeap gets from the kernel, just before each deadline, the memory that the round will need.
+//
+// A worker's heap grows by hundreds of megabytes after the deadline, and Go returns that memory
+// to the kernel between rounds. Getting it back costs a page fault for every 4 KiB, which is
+// better paid while the round is not yet waiting. The amount is what the last round needed, and
+// follows from public sizes.
+func warmHeap(ctx context.Context, clock *clock.Clock, schedule netconf.Schedule) {
+	for growth := 0; ; {
+		round := schedule.RoundAt(clock.Now())
+		if clock.SleepUntil(ctx, schedule.Start(round)) != nil {
+			return
+		}
+		chunks := touch(growth)
+		if clock.SleepUntil(ctx, schedule.Deadline(round)) != nil {
+			return
+		}
+		runtime.KeepAlive(chunks)
+		runtime.GC()
+
+		before := heapSize()
+		growth = 0
+		for clock.Now().Before(schedule.Prepare(round+1)) && sleep.For(ctx, 200*time.Millisecond) {
+			growth = max(growth, heapSize()-before)
+		}
+	}
+}
+
+// touch allocates size bytes, and writes to every page of them.
+func touch(size int) (chunks [][]byte) {
+	const chunkSize, pageSize = 1 << 20, 4096
+	for range size / chunkSize {
+		chunk := make([]byte, chunkSize)
+		for k := 0; k < chunkSize; k += pageSize {
+			chunk[k] = 1
+		}
+		chunks = append(chunks, chunk)
+	}
+	return chunks
+}
+
+func heapSize() int {
+	sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(sample)
+	return int(sample[0].Value.Uint64())
+}
