@@ -46,6 +46,8 @@ With a limit it avoided only a fifth of the faults.
 **The choice.** Workers collect at 30% growth, unless `GOGC` is set. That meets the aim for memory, and **costs about a tenth in latency on one machine**; [performance.md](../docs/performance.md#memory-failover-and-small-networks) has the final runs.
 The aim of less CPU time was missed. Without IFMA most of it is X25519. With IFMA, in a profile at 500,000 clients, copying and page faults were 10 to 20%, and hashing about 5%.
 
+*Later:* a worker fetches its memory before the deadline, and keeps a ballast ([critical-path](critical-path.md#the-heap)).
+
 **Worth trying next.** With `GODEBUG=madvdontneed=0`, Go lets the kernel take freed pages only when it needs them. With 700,000 clients on six cores of a busy machine, in two alternate runs, that avoided three quarters of the page faults.
 CPU time fell from 58.0 and 55.6 s to 51.4 and 52.7, and memory was about the same. The worst rounds were 5.87 and 5.11 s against 5.08 and 5.42, which shows no clear gain.
 It is not the default: it was not measured at full size, a program cannot set it for itself, and freed cells would stay in the process for longer.
