@@ -165,6 +165,10 @@ func TestAnOutcomeThroughFaults(t *testing.T) {
 		s.after(-20, func() { s.Set(0, gw.Paused) })
 		s.wantOutcome(-4.5, wire.Replied, gw.Latency)
 	})
+	play(t, "paused, with three seconds left", func(s *scenario) {
+		s.after(-20, func() { s.Set(0, gw.Paused) })
+		s.wantOutcome(-3, wire.Replied, gw.Latency)
+	})
 	play(t, "paused after the receipt", func(s *scenario) {
 		s.after(-1, func() { s.Set(0, gw.Paused) })
 		s.wantOutcome(-10, wire.Replied, 10*time.Second)

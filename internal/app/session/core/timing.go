@@ -46,7 +46,10 @@ func (m *Machine) timeout(r *request) time.Duration {
 	if r.onStream {
 		first += 2 * minTimeout // TCP may have to retransmit
 	}
-	if r.asks == upload {
+	// Over TLS, the repeat of an upload is the last try before the client leaves. Near the deadline
+	// it gets no extra time, so that there is still time to upload elsewhere.
+	hurried := r.onStream && r.misses > 0 && m.deadline(r.round)-m.now < m.net.Period/15
+	if r.asks == upload && !hurried {
 		// A gateway gathers uploads for a sixtieth of a period. The random part keeps a repeat
 		// apart from a line's other steps, which follow its upload at fixed times.
 		first = max(first, time.Second+m.net.Period/60) + m.draw(m.now, minTimeout/5, saltDelay)
