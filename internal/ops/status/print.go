@@ -52,6 +52,11 @@ func (v View) Text(colour bool) string {
 		edition += fmt.Sprintf("; %d from round %d, in %s", v.Next, v.NextFrom, span(time.Duration(float64(v.NextFrom-v.Open)*v.Period*float64(time.Second))))
 	}
 	p.line("\nLedger   %s\nEdition  %s\nNetwork  %s, a round every %gs", ledger, edition, v.Fingerprint, v.Period)
+	if !v.started() {
+		p.line("Starts   %s, in %s\n", v.Starts.UTC().Format("2006-01-02 15:04:05 UTC"), span(v.Starts.Sub(v.Time)))
+		v.printNodes(p)
+		return p.String()
+	}
 	if v.Capacity > 0 {
 		p.line("Clients  %d in the last round; the capacity is %d", v.Uploads, v.Capacity)
 	}

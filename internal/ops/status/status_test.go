@@ -120,6 +120,33 @@ func TestARoundThatLeftUploadsOutIsReportedForAWhile(t *testing.T) {
 	}
 }
 
+func TestBeforeTheFirstRound(t *testing.T) {
+	n, _ := netconftest.Found(func(d *netconf.Configuration) { d.Edition = 1 })
+	answers := calm(n.Genesis)[:5]
+	for i := range answers {
+		answers[i].Report.Open = 1
+		answers[i].Report.Rounds = nil
+		if answers[i].ID.Role == netconf.Worker {
+			answers[i].Report.Waiting = "the open round's keys"
+		}
+	}
+	early := n.Genesis.Add(-time.Hour)
+	v := Summarize(n, 3, early, answers)
+	if text := v.Text(false); !strings.Contains(text, "is NOT STARTED YET") || !strings.Contains(text, ", in 60m") || len(v.Problems) > 0 {
+		t.Errorf("healthy nodes that wait for the start:\n%s", text)
+	}
+	if v := Summarize(n, 3, n.Genesis.Add(time.Second), answers); v.State != Degraded {
+		t.Errorf("the same nodes after the start:\n%s", v.Text(false))
+	}
+
+	answers[3].Report.Majority = false
+	answers[4] = Answer{ID: answers[4].ID, Err: context.DeadlineExceeded}
+	v = Summarize(n, 3, early, answers)
+	if v.State != NotStarted || !slices.Equal(v.Problems, []string{"Silent: worker1.", "Not ready: worker0."}) {
+		t.Errorf("real problems before the start:\n%s", v.Text(false))
+	}
+}
+
 func TestNobodyAnswers(t *testing.T) {
 	answers := calm(time.Now())
 	for i, a := range answers {

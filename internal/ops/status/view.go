@@ -16,6 +16,8 @@ import (
 const (
 	Well     = "well"
 	Degraded = "degraded" // rounds go through, but something needs a look
+	// NotStarted is the state before the first round opens, whatever problems are listed.
+	NotStarted = "not started yet"
 )
 
 // The states of a node.
@@ -51,11 +53,12 @@ type View struct {
 	Quorum   int    `json:"quorum"` // replicas that can reach a majority
 	Leader   string `json:"leader,omitempty"`
 
-	Period   float64 `json:"period_s"`
-	Open     uint64  `json:"open_round"`
-	Edition  int     `json:"edition"`
-	Next     int     `json:"next_edition,omitempty"`
-	NextFrom uint64  `json:"next_edition_from,omitempty"`
+	Starts   time.Time `json:"starts,omitzero"` // when the first round opens, if it has not yet
+	Period   float64   `json:"period_s"`
+	Open     uint64    `json:"open_round"`
+	Edition  int       `json:"edition"`
+	Next     int       `json:"next_edition,omitempty"`
+	NextFrom uint64    `json:"next_edition_from,omitempty"`
 
 	// These are of position 1 only.
 	Capacity int `json:"capacity,omitempty"`
@@ -113,6 +116,9 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []Answer
 		slices.Sort(opens)
 		v.Open = opens[len(opens)/2]
 	}
+	if v.Open == 1 && now.Before(n.Genesis) {
+		v.Starts = n.Genesis
+	}
 	v.Edition = n.At(v.Open).Edition
 	if position == 1 {
 		v.Capacity = n.At(v.Open).Capacity
@@ -136,11 +142,15 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []Answer
 	if float64(v.Uploads) > maxLoad*float64(v.Capacity) {
 		v.problem("The network is nearly full, so clients may be refused if a gateway fails. Raise the capacity, unless this is a flood.")
 	}
-	if v.State == Well && len(v.Problems) > 0 {
+	if !v.started() {
+		v.State = NotStarted
+	} else if v.State == Well && len(v.Problems) > 0 {
 		v.State = Degraded
 	}
 	return v
 }
+
+func (v *View) started() bool { return v.Starts.IsZero() }
 
 // ended is the last few rounds that are over, newest first.
 func (v *View) ended() []Round {
@@ -223,7 +233,11 @@ func (v *View) checkMachines(n *netconf.Network, answers []Answer) {
 	}
 	reportNodes("Revoked", func(n Node, _ Answer) bool { return n.State == Revoked })
 	reportNodes("Silent", func(n Node, _ Answer) bool { return n.State == Silent })
-	reportNodes("Not ready", func(n Node, _ Answer) bool { return n.State == Waiting && v.State != Stalled })
+	reportNodes("Not ready", func(n Node, a Answer) bool {
+		// Before the first round, even a healthy worker or gateway waits for that round's keys.
+		early := !v.started() && (n.ID.Role == netconf.Gateway || (n.ID.Role == netconf.Worker && a.Report.Majority))
+		return n.State == Waiting && v.State != Stalled && !early
+	})
 	reportNodes("Slow", func(n Node, _ Answer) bool { return n.State == Slow })
 	reportNodes(fmt.Sprint("Without edition ", newest), func(n Node, _ Answer) bool { return n.reportsEdition() && n.Edition < newest })
 	reportNodes("Certificate due for renewal", func(n Node, _ Answer) bool { return v.renewalDue(n) })
