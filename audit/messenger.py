@@ -83,12 +83,22 @@ def sign(p, file, *more):
     return op(p, "sign", file, "--approve", shown["draft"] if ok else "aaaaa", *more)
 
 def sign_all(file):
-    copies = [shutil.copy(file, f"{p}.{file}") for p in (1, 2, 3)]
-    for p in (1, 2, 3): must(sign(p, copies[p - 1]))
-    return copies
+    return [must(sign(p, file))["file"] for p in (1, 2, 3)]
+
+def entry(name, address, ledger=None):
+    return f'{name} = {{ address = "{address}"' + (f', ledger = "{ledger}"' if ledger else "") + " }\n"
+
+def edit_inventory(p, pattern, text, keep=True):
+    """Replaces the first match in an operator's inventory, and has the operator check the result."""
+    file = Path(f"office{p}/inventory.toml")
+    old = file.read_text()
+    file.write_text(re.sub(pattern, text, old, count=1))
+    result = op(p, "part")
+    if not keep: file.write_text(old)
+    return result
 
 def enrol(p, into, *names):
-    for name, folder in must(op(p, "enrol", *names, "--into", into, "--data", Path(f"data{p}").resolve()))["folders"].items():
+    for name, folder in must(op(p, "enrol", *names, "--into", into))["folders"].items():
         data, file = Path(f"data{p}", Path(folder).name), Path(folder, "node.toml")
         metrics = nodes[name]["metrics"] if name in nodes else f"{HOST}{p}:{17100 + len(nodes)}"
         data.mkdir(parents=True, exist_ok=True)
@@ -98,11 +108,12 @@ def enrol(p, into, *names):
 def set_up():
     global GENESIS
     for p, floor in (1, 200), (2, 400), (3, 400):
-        must(dd("operator", "init", f"office{p}", "--position", p, "--floor", floor, "--root", f"root{p}.pem"))
-        for i in range(3): must(op(p, "add", "replica", f"{HOST}{p}:1700{i}", "--ledger", f"{HOST}{p}:1701{i}"))
-        must(op(p, "add", "worker", *(f"{HOST}{p}:1702{i}" for i in range(4))))
-    must(op(1, "add", "gateway", *(f"{HOST}1:1703{i}" for i in range(3))))
-    first = must(op(1, "draft", "1.toml", "--part", "office2/part.toml", "--part", "office3/part.toml", "--name", "Audit",
+        entries = [entry(f"replica{i}", f"{HOST}{p}:1700{i}", f"{HOST}{p}:1701{i}") for i in range(3)]
+        entries += [entry(f"worker{i}", f"{HOST}{p}:1702{i}") for i in range(4)]
+        entries += [entry(f"gateway{i}", f"{HOST}1:1703{i}") for i in range(3) if p == 1]
+        Path(f"inventory{p}.toml").write_text(f'data = "{Path.cwd()}/data{p}"\n[nodes]\n' + "".join(entries))
+        must(dd("operator", "init", f"office{p}", "--inventory", f"inventory{p}.toml", "--position", p, "--floor", floor, "--root", f"root{p}.pem"))
+    first = must(op(1, "draft", "1.toml", "--part", "office2/position2.part.toml", "--part", "office3/position3.part.toml", "--name", "Audit",
                     "--period", f"{P}s", "--noise", 500, "--capacity", 1000, "--begin", "15s"))
     GENESIS = calendar.timegm(time.strptime(first["begins"], "%Y-%m-%dT%H:%M:%SZ"))
     copies = sign_all("1.toml")
@@ -204,8 +215,8 @@ def disasters():
     back(*three), until((first - 1) * P), note("stall", since=since)
 
 def edition():
-    must(op(1, "add", "worker", f"{HOST}1:17024")), must(op(1, "drain", "worker0"))
-    refused("removing a worker that keeps boards", op(1, "remove", "worker0"), "needed")
+    must(edit_inventory(1, r"\Z", entry("worker4", f"{HOST}1:17024"))), must(edit_inventory(1, "worker0 = {", "worker0 = { drained = true,"))
+    refused("removing a worker that keeps boards", edit_inventory(1, "worker0.*", "", keep=False), "needed")
     with office:
         must(op(1, "draft", "2.toml", "--noise", 800, "--begin", "30s")), must(op(1, "draft", "rival.toml", "--noise", 900, "--begin", "30s"))
         copies = sign_all("2.toml")
@@ -239,10 +250,10 @@ def refusals():
     refused("signing another draft than was read", op(2, "sign", "good.toml", "--approve", "aaaaa"), "draft")
     refused("signing with another's root", sign(2, "good.toml", "--root", "root3.pem"), "root")
     refused("a new period", op(1, "draft", "x.toml", "--period", "3s", "--begin", "1h"), "never change")
-    refused("draining a replica", op(2, "drain", "replica0"), "never")
-    refused("removing a worker that is not drained", op(2, "remove", "worker0"), "drain")
-    refused("a fourth replica", op(2, "add", "replica", "127.0.0.9:1", "--ledger", "127.0.0.9:2"), "exactly 3")
-    refused("a gateway at position 2", op(2, "add", "gateway", "127.0.0.9:1"), "no gateways")
+    refused("draining a replica", edit_inventory(2, "replica0 = {", "replica0 = { drained = true,", keep=False), "never")
+    refused("removing a worker that is not drained", edit_inventory(2, "worker0.*", "", keep=False), "drain")
+    refused("a fourth replica", edit_inventory(2, r"\Z", entry("replica3", "127.0.0.9:1", "127.0.0.9:2"), keep=False), "exactly 3")
+    refused("a gateway at position 2", edit_inventory(2, r"\Z", entry("gateway0", "127.0.0.9:1"), keep=False), "no gateways")
     Path("bad.toml").write_text(Path("network.toml").read_text().replace("noise = 500", "noise = 499"))
     refused("a changed network file", dd("init", "--store", "no1", "--network", "bad.toml"), "sign")
     refused("another fingerprint", dd("init", "--store", "no2", "--network", "network.toml", "--fingerprint", "-".join(["aaaaa"] * 6)), "fingerprint")

@@ -33,26 +33,40 @@ func (s *shell) run(format string, args ...any) []byte {
 	return stdout
 }
 
-func (s *shell) add(n Node) {
+// list appends a node to an inventory.
+func (s *shell) list(file string, n Node) {
 	ledger := ""
 	if n.Role == "replica" {
-		ledger = fmt.Sprintf("--ledger %s:%d", n.Host, n.Port+1)
+		ledger = fmt.Sprintf("ledger = '%s:%d'\n", n.Host, n.Port+1)
 	}
-	s.run("operator add %s %s:%d %s --dir office%d", n.Role, n.Host, n.Port, ledger, n.Position)
+	s.edit(file, func(text string) string {
+		return text + fmt.Sprintf("[nodes.%s]\naddress = '%s:%d'\n%s", n.short(), n.Host, n.Port, ledger)
+	})
 }
 
-// edition has the first operator draft, and all three sign.
-func (s *shell) edition(file, flags string) (genesis time.Time) {
+// edit changes a file in the network's folder, or creates it.
+func (s *shell) edit(file string, change func(text string) string) {
+	if s.err == nil {
+		text, _ := os.ReadFile(filepath.Join(*dir, file))
+		s.err = os.WriteFile(filepath.Join(*dir, file), []byte(change(string(text))), 0o600)
+	}
+}
+
+// edition has the first operator draft, and all three sign in turn. The result is NAME.signed1.signed2.signed3.toml.
+func (s *shell) edition(name, flags string) (genesis time.Time) {
 	var draft struct {
 		Draft  string
 		Begins time.Time
 	}
-	b := s.run("operator draft %s --dir office1 --part office2/part.toml --part office3/part.toml --json %s", file, flags)
+	s.run("operator part --dir office2")
+	s.run("operator part --dir office3")
+	b := s.run("operator draft %s.toml --dir office1 --part office2/position2.part.toml --part office3/position3.part.toml --json %s", name, flags)
 	if s.err == nil {
 		s.err = json.Unmarshal(b, &draft)
 	}
 	for i := 1; i <= 3; i++ {
-		s.run("operator sign %s --dir office%d --root root%d.pem --approve %s", file, i, i, draft.Draft)
+		s.run("operator sign %s.toml --dir office%d --root root%d.pem --approve %s", name, i, i, draft.Draft)
+		name += fmt.Sprint(".signed", i)
 	}
 	return draft.Begins
 }
@@ -101,17 +115,17 @@ func setup() error {
 	p.lay(list)
 	p.draw()
 	s := &shell{os.Mkdir(*dir, 0o700)}
-	for i := 1; i <= 3; i++ {
-		s.run("operator init office%d --position %d --floor %d --root root%d.pem", i, i, p.Noise[0], i)
-	}
 	for _, n := range p.Nodes {
 		if n.Machine >= 0 {
-			s.add(n)
+			s.list(fmt.Sprintf("inventory%d.toml", n.Position), n)
 		}
 	}
-	p.Genesis = s.edition("1.toml", fmt.Sprintf("--name audit --period %s --noise %d --capacity %d --begin %s", p.Period, p.Noise[0], p.Capacity, *begin))
 	for i := 1; i <= 3; i++ {
-		s.run("operator accept 1.toml --dir office%d", i)
+		s.run("operator init office%d --inventory inventory%[1]d.toml --position %[1]d --floor %d --root root%[1]d.pem", i, p.Noise[0])
+	}
+	p.Genesis = s.edition("1", fmt.Sprintf("--name audit --period %s --noise %d --capacity %d --begin %s", p.Period, p.Noise[0], p.Capacity, *begin))
+	for i := 1; i <= 3; i++ {
+		s.run("operator accept 1.signed1.signed2.signed3.toml --dir office%d", i)
 	}
 	for _, n := range p.Nodes {
 		if n.Machine >= 0 {
@@ -128,12 +142,14 @@ func setup() error {
 func publish(p *Plan, late []Node) error {
 	s := new(shell)
 	for _, n := range late {
-		s.add(n)
+		s.list(fmt.Sprintf("office%d/inventory.toml", n.Position), n)
 	}
-	s.run("operator drain worker0 --dir office1")
-	s.edition("2.toml", fmt.Sprintf("--noise %d --from %d", p.Noise[1], p.From))
+	s.edit("office1/inventory.toml", func(text string) string {
+		return strings.Replace(text, "[nodes.worker0]\n", "[nodes.worker0]\ndrained = true\n", 1)
+	})
+	s.edition("2", fmt.Sprintf("--noise %d --from %d", p.Noise[1], p.From))
 	for i := 1; i <= 3; i++ {
-		s.run("operator publish 2.toml --dir office%d", i)
+		s.run("operator publish 2.signed1.signed2.signed3.toml --dir office%d", i)
 	}
 	for _, n := range late {
 		s.enrol(n, time.Hour)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -21,6 +22,8 @@ func TestEveryKeyIsDocumented(t *testing.T) {
 		{"scripts.md", "json", messenger.Message{}},
 		{"scripts.md", "json", messenger.Status{}},
 		{"operating.md", "toml", config.File{}},
+		{"operating.md", "toml", operator.Inventory{}},
+		{"operating.md", "toml", operator.Entry{}},
 	} {
 		text, err := os.ReadFile("../../docs/" + c.page)
 		if err != nil {

@@ -92,7 +92,7 @@ func (p *parties) home(who rune) string { return filepath.Join(p.ts.Getenv("WORK
 var choices = regexp.MustCompile(`\{(\w+(,\w+)+)\}`)
 
 // as WHO ACTION... has each of some parties act. In the action, {n} is the party,
-// {home} its home, {address} a free one, and {x,y} repeats it for x and for y.
+// {home} its home, and {x,y} repeats it for x and for y.
 func (p *parties) as(ts *testscript.TestScript, negated bool, args []string) {
 	p.ts = ts
 	each := []string{""}
@@ -107,9 +107,6 @@ func (p *parties) as(ts *testscript.TestScript, negated bool, args []string) {
 			}
 			action := slices.Clone(args[1:])
 			for i, arg := range action {
-				if arg == "{address}" {
-					arg = checked(p.ports.SpareAddress())
-				}
 				action[i] = strings.NewReplacer("{n}", string(who), "{home}", p.home(who)).Replace(choices.ReplaceAllString(arg, choice))
 				if !filepath.IsLocal(checked(filepath.Rel(p.home(who), ts.MkAbs(action[i])))) {
 					ts.Fatalf("%s is outside the home of %c", action[i], who)
@@ -130,19 +127,30 @@ func (p *parties) act(who rune, verb string, args []string) error {
 		return os.Remove(root)
 	case "plug":
 		return os.WriteFile(root, p.safes[who], 0o600)
-	case "mail": // FILE WHOM: it arrives as ../SENDER.FILE
+	case "mail": // FILE WHOM: it arrives in their homes under its own name
 		text := []byte(ts.ReadFile(args[0]))
 		if err := p.public(who, ts.MkAbs(args[0]), text); err != nil {
 			return err
 		}
 		for _, to := range args[1] {
 			ts.Check(os.MkdirAll(p.home(to), 0o700))
-			ts.Check(os.WriteFile(filepath.Join(p.home(to), string(who)+"."+filepath.Base(args[0])), text, 0o600))
+			ts.Check(os.WriteFile(filepath.Join(p.home(to), filepath.Base(args[0])), text, 0o600))
 		}
 	case "edit": // FILE PATTERN TEXT: replaces the first match
 		text := ts.ReadFile(args[0])
 		at := regexp.MustCompile(args[1]).FindStringIndex(text)
 		return os.WriteFile(ts.MkAbs(args[0]), []byte(text[:at[0]]+args[2]+text[at[1]:]), 0o600)
+	case "list": // FILE NAME: appends a node with free addresses to an inventory, in place of any with that name
+		text, _ := os.ReadFile(ts.MkAbs(args[0]))
+		text = regexp.MustCompile(`(?m)^`+args[1]+` .*\n`).ReplaceAll(text, nil)
+		if len(text) == 0 {
+			text = fmt.Appendf(nil, "data = %q\n[nodes]\n", filepath.Join(p.home(who), "disks"))
+		}
+		text = fmt.Appendf(text, "%s = { address = %q", args[1], checked(p.ports.SpareAddress()))
+		if strings.HasPrefix(args[1], "replica") {
+			text = fmt.Appendf(text, ", ledger = %q", checked(p.ports.SpareAddress()))
+		}
+		return os.WriteFile(ts.MkAbs(args[0]), append(text, " }\n"...), 0o600)
 	case "save": // FILE: writes the last output
 		return os.WriteFile(ts.MkAbs(args[0]), []byte(ts.Getenv("OUTPUT")), 0o600)
 	case "stop": // the last argument of a command in the background

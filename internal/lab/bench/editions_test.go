@@ -149,9 +149,11 @@ func testChangeMachines(t *testing.T, over transport) {
 func (s *scenario) swap(ctx context.Context, drained []*cluster.Node, shards [onion.Positions]int) (from uint64, added []*cluster.Node, err error) {
 	var ids []netconf.ID
 	for _, n := range drained {
-		o := s.Operators[n.ID.Position-1]
 		id, err := s.add(n.ID.Position, n.ID.Role)
-		err = errors.Join(err, o.Drain(n.ID, true), o.Edit(func(p *operator.Part) error { p.Shards = shards[p.Number-1]; return nil }))
+		err = errors.Join(err, s.EditInventory(n.ID.Position, func(inv *operator.Inventory) {
+			inv.Nodes[operator.ShortName(n.ID)] = operator.Entry{Address: n.Address, Drained: true}
+			inv.Shards = shards[n.ID.Position-1]
+		}))
 		if ids = append(ids, id); err != nil {
 			return 0, nil, err
 		}
@@ -169,26 +171,23 @@ func (s *scenario) swap(ctx context.Context, drained []*cluster.Node, shards [on
 	return from, added, nil
 }
 
-// add lists a node in its operator's part.
+// add lists a new node in its operator's inventory.
 func (s *scenario) add(position int, role netconf.Role) (netconf.ID, error) {
-	place, err := s.Place(netconf.ID{Position: position, Role: role, Index: len(s.Net.Newest().Nodes(position, role))})
-	if err != nil {
-		return netconf.ID{}, err
-	}
-	ids, err := s.Operators[position-1].Add(role, place)
-	if err != nil {
-		return netconf.ID{}, err
-	}
-	return ids[0], nil
+	id := netconf.ID{Position: position, Role: role, Index: len(s.Net.Newest().Nodes(position, role))}
+	return id, s.Place(id)
 }
 
 // remove vacates the places of drained nodes, and goes back to a shard a worker.
 func (s *scenario) remove(ctx context.Context, drained []*cluster.Node) (from uint64, err error) {
 	for _, n := range drained {
-		// Such a worker keeps boards for a day. This test cannot wait, and so leaves one copy.
-		lost := n.ID.Role == netconf.Worker && n.ID.Position == 1
-		o := s.Operators[n.ID.Position-1]
-		err = errors.Join(err, o.Remove(n.ID, lost, time.Now()), o.Edit(func(p *operator.Part) error { p.Shards = 0; return nil }))
+		err = errors.Join(err, s.EditInventory(n.ID.Position, func(inv *operator.Inventory) {
+			inv.Shards = 0
+			delete(inv.Nodes, operator.ShortName(n.ID))
+			// Such a worker keeps boards for a day. This test cannot wait, and so leaves one copy.
+			if n.ID.Role == netconf.Worker && n.ID.Position == 1 {
+				inv.Nodes[operator.ShortName(n.ID)] = operator.Entry{Lost: true}
+			}
+		}))
 	}
 	if err != nil {
 		return 0, err
@@ -264,8 +263,7 @@ func (s *scenario) leader(ctx context.Context, position int) (*cluster.Node, err
 func (s *scenario) replace(ctx context.Context, replicas ...netconf.ID) (from uint64, err error) {
 	for _, id := range replicas {
 		o := s.Operators[id.Position-1]
-		place, err := s.Place(id)
-		if err = errors.Join(err, o.Revoke(ctx, []netconf.ID{id}, time.Now()), o.Move(id, place)); err != nil {
+		if err := errors.Join(o.Revoke(ctx, []netconf.ID{id}, time.Now()), s.Place(id)); err != nil {
 			return 0, err
 		}
 	}

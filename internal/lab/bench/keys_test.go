@@ -150,7 +150,9 @@ func testChangeStolen(t *testing.T, over transport) {
 			func() error { return s.until(ctx, s.Net.Deadline(s.first)) }, // with a round in their hands
 			func() error { cut = s.open(); return s.shutOut(ctx, attackers) },
 			func() (err error) { added, err = s.add(1, netconf.Worker); return err },
-			func() error { return s.Operators[0].Remove(attackers[0].machine.ID, true, time.Now()) },
+			func() error {
+				return s.EditInventory(1, func(inv *operator.Inventory) { inv.Nodes["worker0"] = operator.Entry{Lost: true} })
+			},
 			func() error { return s.rotate(2, leader) },
 			func() (err error) { from, err = s.replace(ctx, leader.ID); return err },
 			func() error { _, err := s.Join(added); return err },

@@ -7,6 +7,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/BurntSushi/toml"
+
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -36,12 +38,28 @@ func (n *Node) Report(ctx context.Context) (r health.Report, err error) {
 	return r, err
 }
 
-// Place allocates new addresses for a node, for its operator to put in an edition.
-func (c *Cluster) Place(id netconf.ID) (n netconf.Node, err error) {
-	if n.Address, err = c.address(id); err == nil && id.Role == netconf.Replica {
-		n.Ledger, err = c.address(id)
+// EditInventory changes a position's inventory file, as its operator would with an editor.
+func (c *Cluster) EditInventory(position int, change func(*operator.Inventory)) error {
+	o := c.Operators[position-1]
+	inv, err := o.Inventory()
+	if err != nil {
+		return err
 	}
-	return n, err
+	change(&inv)
+	text, err := toml.Marshal(inv)
+	if err != nil {
+		return err
+	}
+	return durable.Dir(o.Dir).Write(operator.InventoryFile, text)
+}
+
+// Place lists a node in its operator's inventory with new addresses, which adds or moves it.
+func (c *Cluster) Place(id netconf.ID) error {
+	e, err := c.place(id)
+	if err != nil {
+		return err
+	}
+	return c.EditInventory(id.Position, func(inv *operator.Inventory) { inv.Nodes[operator.ShortName(id)] = e })
 }
 
 // Publish has all three operators sign a new edition with their current parts. The

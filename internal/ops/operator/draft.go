@@ -43,7 +43,7 @@ func (o *Operator) Draft(t Terms, parts []Part, now time.Time) (d netconf.Config
 	d.Noise = cmp.Or(t.Noise, d.Noise)
 	d.Capacity = cmp.Or(t.Capacity, d.Capacity)
 
-	own, err := o.Part()
+	own, err := o.Part(now)
 	if err != nil {
 		return d, err
 	}
@@ -52,11 +52,11 @@ func (o *Operator) Draft(t Terms, parts []Part, now time.Time) (d netconf.Config
 		if given[p.Number] && p.Number != o.Position {
 			return d, fmt.Errorf("two parts claim position %d; agree on who runs which", p.Number)
 		}
-		d.Positions[p.Number-1] = p.withDefaultShards()
+		d.Positions[p.Number-1] = p.Position
 		given[p.Number] = true
 	}
 	if i := slices.IndexFunc(d.Positions, func(p netconf.Position) bool { return p.CA == nil }); i >= 0 {
-		return d, fmt.Errorf("the part of position %d is missing; ask its operator for %s", i+1, PartFile)
+		return d, fmt.Errorf("the part of position %d is missing; ask its operator for %s", i+1, PartFile(i+1))
 	}
 	signed, err := o.signed(d.ID())
 	if err != nil {
@@ -139,11 +139,7 @@ func (o *Operator) acceptable(d netconf.Configuration) (*netconf.Network, error)
 	if err != nil {
 		return nil, err
 	}
-	own, err := o.Part()
-	if err != nil {
-		return nil, err
-	}
-	if !slices.Equal(d.Positions[o.Position-1].CA, own.CA) {
+	if !slices.Equal(d.Positions[o.Position-1].CA, o.CA) {
 		return nil, errNotOurs
 	}
 	switch old, err := o.Network(); {

@@ -19,15 +19,11 @@ import (
 
 // Root reads the root key, from wherever it is kept.
 func (o *Operator) Root() (*netconf.Authority, error) {
-	own, err := o.Part()
-	if err != nil {
-		return nil, err
-	}
 	key, err := os.ReadFile(o.RootKey)
 	if err != nil {
 		return nil, fmt.Errorf("this needs the root key: %w; plug its disk in, or name it with --root", err)
 	}
-	pair, err := tls.X509KeyPair(config.CertPEM(own.CA), key)
+	pair, err := tls.X509KeyPair(config.CertPEM(o.CA), key)
 	private, ok := pair.PrivateKey.(ed25519.PrivateKey)
 	if err != nil || !ok {
 		return nil, fmt.Errorf("%s is not the root key of this folder; name the right one with --root", o.RootKey)
@@ -73,15 +69,16 @@ func (o *Operator) NewIssuer(now time.Time) error {
 // NewSigningKey puts a new key for announcements into the operator's part. The
 // replicas need SigningFile before an edition with that part is published.
 func (o *Operator) NewSigningKey() error {
-	return o.Edit(func(p *Part) error {
-		keys, err := o.signingKeys()
-		if err != nil {
-			return err
-		}
-		public, key, _ := ed25519.GenerateKey(nil)
-		p.SigningKey = netconf.Bytes(public)
-		return o.write(SigningFile, append(keys, keyPEM(key)...))
-	})
+	keys, err := o.signingKeys()
+	if err != nil {
+		return err
+	}
+	public, key, _ := ed25519.GenerateKey(nil)
+	if err := o.write(SigningFile, append(keys, keyPEM(key)...)); err != nil {
+		return err
+	}
+	o.SigningKey = netconf.Bytes(public)
+	return o.writeSettings()
 }
 
 func (o *Operator) signingKeys() ([]byte, error) {
@@ -114,7 +111,7 @@ func (o *Operator) Enrol(id netconf.ID, dir string, f config.File, now time.Time
 		return f, err
 	}
 	if !o.lists(n, id) {
-		return f, fmt.Errorf("%v is not one of your nodes in edition %d; add it, and publish the edition that lists it", id, n.Newest().Edition)
+		return f, fmt.Errorf("%v is not one of your nodes in edition %d; put it in your inventory, and publish the edition that lists it", id, n.Newest().Edition)
 	}
 	// Only one certificate is kept for each name, so a second key would make the first impossible to revoke.
 	if _, err := os.Stat(o.Cert(id)); !errors.Is(err, fs.ErrNotExist) {

@@ -25,11 +25,11 @@ import (
 
 // The files of an operator's folder. A node's folder uses the same names.
 const (
-	PartFile    = "part.toml"    // public: the position as this operator wants it
-	NetworkFile = "network.toml" // public: the newest configuration that it accepted
-	NodeFile    = "node.toml"    // with CertFile and keyFile, the credentials for calling its own nodes
-	CertFile    = "cert.pem"
-	SigningFile = "signing.pem" // secret: the keys for announcements, newest last
+	InventoryFile = "inventory.toml" // the position's machines, which the operator edits by hand
+	NetworkFile   = "network.toml"   // public: the newest configuration that it accepted
+	NodeFile      = "node.toml"      // with CertFile and keyFile, the credentials for calling its own nodes
+	CertFile      = "cert.pem"
+	SigningFile   = "signing.pem" // secret: the keys for announcements, newest last
 
 	keyFile      = "key.pem"
 	settingsFile = "operator.toml"
@@ -45,6 +45,10 @@ type Settings struct {
 	Position int    `toml:"position"`
 	Floor    int    `toml:"floor"`    // the minimum noise that it will sign
 	RootKey  string `toml:"root_key"` // where the root key is, while it is needed
+
+	// These are the public keys of the operator's part. Init sets them.
+	CA         netconf.Bytes `toml:"ca"`
+	SigningKey netconf.Bytes `toml:"signing_key"`
 }
 
 func (s Settings) check() error {
@@ -63,8 +67,8 @@ type Operator struct {
 	Settings
 }
 
-// Init makes a folder, and a root key at a path outside it. Neither may exist.
-func Init(dir string, s Settings, now time.Time) (o *Operator, err error) {
+// Init makes a folder with the given text of an inventory, and a root key at a path outside it. Neither may exist.
+func Init(dir string, s Settings, inventory []byte, now time.Time) (o *Operator, err error) {
 	if err := s.check(); err != nil {
 		return nil, err
 	}
@@ -83,7 +87,10 @@ func Init(dir string, s Settings, now time.Time) (o *Operator, err error) {
 	}
 	o = &Operator{dir, s}
 	err = createDir(dir, func() error {
-		if err := o.populate(root, now); err != nil {
+		if err := o.populate(root, inventory, now); err != nil {
+			return err
+		}
+		if _, err := o.WritePart(now); err != nil {
 			return err
 		}
 		return createFile(s.RootKey, keyPEM(root.Key))
@@ -91,17 +98,26 @@ func Init(dir string, s Settings, now time.Time) (o *Operator, err error) {
 	return o, err
 }
 
-func (o *Operator) populate(root *netconf.Authority, now time.Time) error {
+func (o *Operator) populate(root *netconf.Authority, inventory []byte, now time.Time) (err error) {
 	public, signing, _ := ed25519.GenerateKey(nil)
-	settings, err := toml.Marshal(o.Settings)
+	o.CA = root.Cert.Raw
+	o.SigningKey = netconf.Bytes(public)
 	for _, name := range []string{signedDir, certsDir, retiredDir, revokedDir} {
 		err = errors.Join(err, os.Mkdir(o.path(name), 0o700))
 	}
 	return errors.Join(err,
 		o.delegate(root, now),
 		o.write(SigningFile, keyPEM(signing)),
-		o.writePart(Part{o.Position, netconf.Position{CA: root.Cert.Raw, SigningKey: netconf.Bytes(public)}}),
-		o.write(settingsFile, settings))
+		o.write(InventoryFile, inventory),
+		o.writeSettings())
+}
+
+func (o *Operator) writeSettings() error {
+	text, err := toml.Marshal(o.Settings)
+	if err != nil {
+		return err
+	}
+	return o.write(settingsFile, text)
 }
 
 // Open reads the settings of a folder that Init made. Each key is read only by the step
@@ -117,7 +133,10 @@ func Open(dir string) (*Operator, error) {
 	if err := o.check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", o.path(settingsFile), err)
 	}
-	for _, name := range []string{PartFile, signedDir, certsDir, retiredDir, revokedDir} {
+	if len(o.CA) == 0 || len(o.SigningKey) == 0 {
+		return nil, fmt.Errorf("%s lacks the public keys, so it is damaged or from an older version; restore it from the folder's backup", o.path(settingsFile))
+	}
+	for _, name := range []string{signedDir, certsDir, retiredDir, revokedDir} {
 		if _, err := os.Stat(o.path(name)); err != nil {
 			return nil, fmt.Errorf("%w; restore it from the folder's backup", err)
 		}

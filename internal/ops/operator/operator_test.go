@@ -1,11 +1,13 @@
 package operator_test
 
 import (
+	"cmp"
 	"crypto/x509"
 	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -39,18 +41,28 @@ func (t *trio) refused(err error, want string) {
 	}
 }
 
+// inventory lists a small position, at addresses where nothing answers.
+func inventory(position int) string {
+	text := "[nodes]\n"
+	for i := range 3 {
+		text += fmt.Sprintf("replica%d = { address = '127.0.0.1:%d1%[1]d', ledger = '127.0.0.1:%[2]d2%[1]d' }\n", i, position)
+	}
+	for i := range 2 {
+		text += fmt.Sprintf("worker%d = { address = 'w%[1]d.p%d:1' }\n", i, position)
+	}
+	if position == 1 {
+		text += "gateway0 = { address = 'g0.p1:1' }\n"
+	}
+	return text
+}
+
 func meet(tt *testing.T) *trio {
 	t, dir := &trio{T: tt, now: time.Now()}, tt.TempDir()
 	var parts []operator.Part
 	for p := 1; p <= 3; p++ {
 		name := filepath.Join(dir, fmt.Sprint(p))
-		o := nt.Must(operator.Init(name, operator.Settings{Position: p, Floor: 300, RootKey: name + ".pem"}, t.now))
-		t.check(o.Edit(func(part *operator.Part) error {
-			m := nt.Describe().Positions[p-1]
-			part.Replicas, part.Workers, part.Gateways = m.Replicas, m.Workers, m.Gateways
-			return nil
-		}))
-		t.ops, parts = append(t.ops, o), append(parts, nt.Must(o.Part()))
+		o := nt.Must(operator.Init(name, operator.Settings{Position: p, Floor: 300, RootKey: name + ".pem"}, []byte(inventory(p)), t.now))
+		t.ops, parts = append(t.ops, o), append(parts, nt.Must(o.Part(t.now)))
 	}
 	t.first = nt.Must(t.ops[0].Draft(operator.Terms{Name: "test", Period: 30 * time.Second, Noise: 300, Capacity: 1000, Begin: t.now.Add(3 * day)}, parts, t.now))
 	return t
@@ -240,13 +252,6 @@ func TestEveryFieldIsShown(tt *testing.T) {
 
 func TestARevokedKeyIsNeverRenewed(tt *testing.T) {
 	t := meet(tt)
-	t.check(t.ops[0].Edit(func(p *operator.Part) error {
-		for i := range p.Replicas {
-			p.Replicas[i].Address = fmt.Sprint("127.0.0.1:", i+1) // where nothing answers
-		}
-		t.first.Positions[0].Replicas = p.Replicas
-		return nil
-	}))
 	t.agree(t.first)
 	o, dir := t.ops[0], t.TempDir()
 	enrol := func(name string, index int) *x509.Certificate {
@@ -269,6 +274,71 @@ func TestARevokedKeyIsNeverRenewed(tt *testing.T) {
 	if slices.Equal(netconf.KeyHash(enrol("new", 0)), netconf.KeyHash(stolen)) {
 		t.Error("the name was enrolled again with the stolen key")
 	}
+}
+
+// edit replaces the first match in the inventory of position 1. An empty pattern appends.
+func (t *trio) edit(pattern, text string) (operator.Part, error) {
+	path := filepath.Join(t.ops[0].Dir, operator.InventoryFile)
+	old := string(nt.Must(os.ReadFile(path)))
+	at := regexp.MustCompile(cmp.Or(pattern, `\z`)).FindStringIndex(old)
+	t.check(os.WriteFile(path, []byte(old[:at[0]]+text+old[at[1]:]), 0o600))
+	return t.ops[0].Part(t.now)
+}
+
+func TestAWrongInventory(tt *testing.T) {
+	t := meet(tt)
+	t.agree(t.first)
+	for _, c := range []struct{ pattern, text, want string }{
+		{"", "worker2 = {", "init --help shows a correct one"},
+		{"", "worker1 = { address = 'x:1' }", "cannot be read"},
+		{"", "worker2 = { adress = 'x:1' }", "check its spelling"},
+		{"", "wroker2 = { address = 'x:1' }", "use names such as"},
+		{"", "operator1 = { address = 'x:1' }", "use names such as"},
+		{"", "worker3 = { address = 'x:1' }", "call it worker2"},
+		{"", "worker2 = {}", "worker2: address"},
+		{"", "worker2 = { address = 'w0.p1:1' }", "already listed for worker0"},
+		{"", "worker2 = { address = '127.0.0.1:120' }", "already listed for replica0"},
+		{"", "worker2 = { address = 'x:1', ledger = 'x:2' }", "only a replica"},
+		{", ledger = '.*'", "", "needs a second address"},
+		{"ledger", "drained = true, ledger", "never drained"},
+		{"ledger", "lost = true, ledger", "never drained or removed"},
+		{"replica1.*", "", "exactly 3 replicas for life"},
+		{"", "replica3 = { address = 'x:1', ledger = 'x:2' }\nreplica4 = { address = 'y:1', ledger = 'y:2' }", "exactly 3 replicas for life"},
+		{"worker0 = .", "worker0 = { drained = true,", "at least 2 workers"},
+		{"gateway0.*", "gateway0 = { lost = true }", "must have gateways"},
+		{"worker0", "worker2", "worker0 is still needed"},
+		{"^", "shards = -1\n", "shards must be"},
+	} {
+		t.edit("(?s).*", inventory(1))
+		_, err := t.edit(c.pattern, c.text)
+		t.refused(err, c.want)
+	}
+}
+
+func TestRemovingANodeRenamesNoOther(tt *testing.T) {
+	t := meet(tt)
+	t.agree(t.first)
+	t.now = t.first.Genesis
+	nextEdition := func() { t.agree(t.draft(operator.Terms{Begin: t.now.Add(time.Minute * 5)})) }
+	nt.Must(t.edit("", "worker2 = { address = 'w2:1' }\nworker3 = { address = 'w3:1' }\n"))
+	nt.Must(t.edit("worker0 = .", "worker0 = { drained = true,"))
+	nextEdition()
+
+	t.now = t.now.Add(day)
+	_, err := t.edit("worker0.*", "")
+	t.refused(err, "wait a day")
+	t.now = t.now.Add(time.Hour)
+	part := nt.Must(t.edit("worker3 = .", "worker3 = { lost = true,"))
+	if want := []netconf.Node{{}, {Address: "w1.p1:1"}, {Address: "w2:1"}, {}}; !slices.Equal(part.Workers, want) || part.Shards != 2 {
+		t.Fatalf("got %v in %d shards, want %v in 2", part.Workers, part.Shards, want)
+	}
+	nextEdition()
+
+	if after := nt.Must(t.edit("worker3.*", "")); !reflect.DeepEqual(after, part) {
+		t.Errorf("deleting the line of a lost worker changed the part to %v", after.Workers)
+	}
+	_, err = t.edit("", "worker3 = { address = 'new:1' }")
+	t.refused(err, "never used again")
 }
 
 // Changes are shown against the edition before, which leaves out one that is accepted and yet to begin.

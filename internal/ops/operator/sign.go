@@ -28,7 +28,7 @@ func (o *Operator) Review(d netconf.Configuration, now time.Time) (*Review, erro
 	if err := errors.Join(d.Check(), checkPrintable(d)); err != nil {
 		return nil, errors.New(sanitize(err.Error()))
 	}
-	if err := o.checkOwnPart(d); err != nil {
+	if err := o.checkOwnPart(d, now); err != nil {
 		return nil, err
 	}
 	if d.Noise < o.Floor {
@@ -70,18 +70,18 @@ func checkPrintable(d netconf.Configuration) error {
 }
 
 // checkOwnPart makes sure that the draft has the operator's part unchanged, and that no other part lists its addresses.
-func (o *Operator) checkOwnPart(d netconf.Configuration) error {
-	part, err := o.Part()
+func (o *Operator) checkOwnPart(d netconf.Configuration, now time.Time) error {
+	part, err := o.Part(now)
 	if err != nil {
 		return err
 	}
-	own := part.withDefaultShards()
+	own := part.Position
 	drafted := d.Positions[o.Position-1]
 	if !bytes.Equal(drafted.CA, own.CA) {
 		return fmt.Errorf("position %d has another's root in it: %w", o.Position, errNotOurs)
 	}
 	if wrong := differences(partFacts(o.Position, own), partFacts(o.Position, drafted)); len(wrong) > 0 {
-		return fmt.Errorf("your part is not as you wrote it (%s); send %s to whoever drafts", wrong[0], o.path(PartFile))
+		return fmt.Errorf("your part is not as you wrote it (%s); run deaddrop-server operator part, and send %s to whoever drafts", wrong[0], PartFile(o.Position))
 	}
 	ours := addresses(own)
 	for i, p := range d.Positions {

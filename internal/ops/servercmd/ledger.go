@@ -26,7 +26,7 @@ type ledgerInitCommand struct {
 
 func (ledgerInitCommand) Help() string {
 	return "Run it once for each of a position's replicas, before their first start. " +
-		"A replica that later loses its disk needs no command: it catches up from the other two.\n\n" +
+		"A replica that later loses its disk needs no command: it catches up from the others.\n\n" +
 		"Example:\n\n\tdeaddrop-server ledger init replica0/node.toml"
 }
 

@@ -13,12 +13,9 @@ import (
 
 // OperatorCommand groups the commands that work in an operator's folder.
 type OperatorCommand struct {
-	Init   operatorInitCommand   `cmd:"" group:"Your part" help:"Make your folder and your root key."`
-	Add    operatorAddCommand    `cmd:"" group:"Your part" help:"List new nodes."`
-	Drain  operatorDrainCommand  `cmd:"" group:"Your part" help:"Give workers or gateways no new work."`
-	Remove operatorRemoveCommand `cmd:"" group:"Your part" help:"Take drained nodes off the list."`
-	Move   operatorMoveCommand   `cmd:"" group:"Your part" help:"Give a node another address."`
-	Rekey  operatorRekeyCommand  `cmd:"" group:"Your part" help:"Make a new signing key for your replicas."`
+	Init  operatorInitCommand  `cmd:"" group:"Your part" help:"Make your folder and your root key."`
+	Part  operatorPartCommand  `cmd:"" group:"Your part" help:"Check your inventory, and write the part to send."`
+	Rekey operatorRekeyCommand `cmd:"" group:"Your part" help:"Make a new signing key for your replicas."`
 
 	Draft   operatorDraftCommand   `cmd:"" group:"Editions" help:"Write a configuration for all three to sign."`
 	Show    operatorShowCommand    `cmd:"" group:"Editions" help:"Show all that a configuration says."`
@@ -33,8 +30,8 @@ type OperatorCommand struct {
 }
 
 func (OperatorCommand) Help() string {
-	return examples("Changes to your part wait until all three operators have signed an edition with it. Certificates are yours alone. See docs/operating.md.",
-		"init harbor --position 1 --floor 300000 --root /media/usb/root.pem")
+	return examples("Changes to your inventory wait until all three operators have signed an edition with them. Certificates are yours alone. See docs/operating.md.",
+		"init office --inventory inventory.toml --position 1 --floor 300000 --root /media/usb/root.pem")
 }
 
 func examples(text string, commands ...string) string {
@@ -76,114 +73,48 @@ func nodeNames(o *operator.Operator, names []string) (ids []netconf.ID, err erro
 	return ids, nil
 }
 
-// editedAnswer is the answer of every command that changes the operator's part.
-func editedAnswer(o *operator.Operator, done string, ids ...netconf.ID) cli.Answer {
-	part := filepath.Join(o.Dir, operator.PartFile)
-	return cli.Answer{Value: map[string]any{"nodes": ids, "part": part}, Text: done + ". That waits for an edition: draft one, or send " + part + " to whoever does."}
-}
-
 type operatorInitCommand struct {
-	Dir      string `arg:"" help:"The folder to make."`
-	Position int    `required:"" placeholder:"N" help:"Your place in the chain: 1, 2 or 3. Position 1 has the gateways."`
-	Floor    int    `required:"" placeholder:"NOISE" help:"The minimum noise that you will sign. See deaddrop privacy."`
-	Root     string `required:"" placeholder:"FILE" help:"Where to write the root key: on a disk that you can take away."`
+	Dir       string `arg:"" help:"The folder to make."`
+	Inventory string `required:"" placeholder:"FILE" help:"The list of your machines. It is copied into the folder; edit that copy from then on."`
+	Position  int    `required:"" placeholder:"N" help:"Your place in the chain: 1, 2 or 3. Position 1 has the gateways."`
+	Floor     int    `required:"" placeholder:"NOISE" help:"The minimum noise that you will sign. See deaddrop privacy."`
+	Root      string `required:"" placeholder:"FILE" help:"Where to write the root key: on a disk that you can take away."`
 	cli.JSONFlag
 }
 
 func (operatorInitCommand) Help() string {
-	return examples("Run it once, on a machine that runs no node. The root key can never be replaced, so keep a second copy offline.",
-		"init harbor --position 1 --floor 300000 --root /media/usb/root.pem")
+	return examples("Run it once, on a machine that runs no node. The root key can never be replaced, so keep a second copy offline. "+
+		"Give a position five replicas, each on its own machine, and a worker on each machine. An inventory looks like this:\n\n"+
+		"\tdata = \"/var/lib/deaddrop\"\n\t[nodes]\n"+
+		"\treplica0 = { address = \"a1.example.org:7000\", ledger = \"a1.example.org:7001\" }\n"+
+		"\tworker0 = { address = \"a1.example.org:7002\", metrics = \"10.0.0.1:9101\" }\n"+
+		"\tgateway0 = { address = \"a1.example.org:443\" }",
+		"init office --inventory inventory.toml --position 1 --floor 300000 --root /media/usb/root.pem")
 }
 
 func (c operatorInitCommand) Run() error {
-	_, err := operator.Init(c.Dir, operator.Settings{Position: c.Position, Floor: c.Floor, RootKey: c.Root}, time.Now())
-	return c.Print(cli.Answer{Value: map[string]string{"dir": c.Dir, "root": c.Root},
-		Text: fmt.Sprintf("Made %s. Copy %s to a second disk, and lock both away until you sign.\nNext, in that folder, list your machines with deaddrop-server operator add.", c.Dir, c.Root)}, err)
+	inventory, err := netconf.ReadFile(c.Inventory)
+	if err == nil {
+		_, err = operator.Init(c.Dir, operator.Settings{Position: c.Position, Floor: c.Floor, RootKey: c.Root}, inventory, time.Now())
+	}
+	part := filepath.Join(c.Dir, operator.PartFile(c.Position))
+	return c.Print(cli.Answer{Value: map[string]string{"dir": c.Dir, "root": c.Root, "part": part},
+		Text: fmt.Sprintf("Made %s. Copy %s to a second disk, and lock both away until you sign.\nSend %s to whoever drafts the first edition.", c.Dir, c.Root, part)}, err)
 }
 
-type operatorAddCommand struct {
-	Role      netconf.Role `arg:"" enum:"replica,worker,gateway" help:"replica, worker or gateway."`
-	Addresses []string     `arg:"" help:"HOST:PORT of each new node."`
-	Ledger    string       `placeholder:"HOST:PORT" help:"A replica's second address, for its ledger."`
-	folderFlags
+type operatorPartCommand struct{ folderFlags }
+
+func (operatorPartCommand) Help() string {
+	return examples("To add, drain, move or remove a node, edit inventory.toml in your folder, and then run this. It lists what would change. "+
+		"No node is affected until all three operators have signed an edition with the new part.", "part")
 }
 
-func (operatorAddCommand) Help() string {
-	return examples("A position has five replicas, or three, and a worker on each machine. Gateways on one machine should share a host name.",
-		"add replica a1.example.org:7000 --ledger a1.example.org:7001", "add worker a1.example.org:7002 a2.example.org:7002")
-}
-
-func (c operatorAddCommand) Run() error {
+func (c operatorPartCommand) Run() error {
 	return c.use(func(o *operator.Operator) (cli.Answer, error) {
-		var nodes []netconf.Node
-		for _, address := range c.Addresses {
-			nodes = append(nodes, netconf.Node{Address: address, Ledger: c.Ledger})
-		}
-		ids, err := o.Add(c.Role, nodes...)
-		return editedAnswer(o, fmt.Sprint("Added ", ids), ids...), err
-	})
-}
-
-// editNodes changes each named node in turn.
-func (f folderFlags) editNodes(names []string, done string, edit func(*operator.Operator, netconf.ID) error) error {
-	return f.use(func(o *operator.Operator) (cli.Answer, error) {
-		ids, err := nodeNames(o, names)
-		for i, id := range ids {
-			if err = edit(o, id); err != nil && i > 0 {
-				return cli.Answer{}, fmt.Errorf("%s %v, but: %w", strings.ToLower(done), ids[:i], err)
-			} else if err != nil {
-				break
-			}
-		}
-		return editedAnswer(o, fmt.Sprint(done, " ", ids), ids...), err
-	})
-}
-
-type operatorDrainCommand struct {
-	Nodes []string `arg:"" help:"Their names."`
-	Undo  bool     `help:"Give them work again."`
-	folderFlags
-}
-
-func (operatorDrainCommand) Help() string {
-	return examples("A drained node gets no new rounds or clients, and still serves what it keeps. Leave it running until it is removed.", "drain worker3 gateway0")
-}
-
-func (c operatorDrainCommand) Run() error {
-	return c.editNodes(c.Nodes, map[bool]string{false: "Drained", true: "Restored"}[c.Undo], func(o *operator.Operator, id netconf.ID) error {
-		return o.Drain(id, !c.Undo)
-	})
-}
-
-type operatorRemoveCommand struct {
-	Nodes []string `arg:"" help:"Their names."`
-	Lost  bool     `help:"Their machines are gone, so there is nothing to wait for."`
-	folderFlags
-}
-
-func (operatorRemoveCommand) Help() string {
-	return examples("A worker of position 1 must have been drained for a day, and any other node for a round. The name is never used again.", "remove worker3")
-}
-
-func (c operatorRemoveCommand) Run() error {
-	return c.editNodes(c.Nodes, "Removed", func(o *operator.Operator, id netconf.ID) error { return o.Remove(id, c.Lost, time.Now()) })
-}
-
-type operatorMoveCommand struct {
-	Node    string `arg:"" help:"Its name."`
-	Address string `arg:"" help:"Its new HOST:PORT."`
-	Ledger  string `placeholder:"HOST:PORT" help:"A replica's second address, for its ledger."`
-	folderFlags
-}
-
-func (operatorMoveCommand) Help() string {
-	return examples("The new address is used from the moment that the edition is published. Move one node in an edition.",
-		"move replica1 a9.example.org:7000 --ledger a9.example.org:7001")
-}
-
-func (c operatorMoveCommand) Run() error {
-	return c.editNodes([]string{c.Node}, "Moved", func(o *operator.Operator, id netconf.ID) error {
-		return o.Move(id, netconf.Node{Address: c.Address, Ledger: c.Ledger})
+		changes, err := o.WritePart(time.Now())
+		part := filepath.Join(o.Dir, operator.PartFile(o.Position))
+		text := strings.Join(append(changes, "Wrote "+part+". Draft an edition, or send that file to whoever does."), "\n")
+		return cli.Answer{Value: map[string]any{"changes": append([]string{}, changes...), "part": part}, Text: text}, err
 	})
 }
 
@@ -195,6 +126,8 @@ func (operatorRekeyCommand) Help() string {
 
 func (c operatorRekeyCommand) Run() error {
 	return c.use(func(o *operator.Operator) (cli.Answer, error) {
-		return editedAnswer(o, "Copy "+filepath.Join(o.Dir, operator.SigningFile)+", which is secret, to your replicas now.\nYour part names the new key"), o.NewSigningKey()
+		keys := filepath.Join(o.Dir, operator.SigningFile)
+		text := "Copy " + keys + ", which is secret, to your replicas now.\nThe new key waits for an edition: draft one, or run deaddrop-server operator part for whoever does."
+		return cli.Answer{Value: map[string]string{"keys": keys}, Text: text}, o.NewSigningKey()
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/harborline/deaddrop/internal/cli"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/server/config"
 )
 
 type lifeFlag struct {
@@ -27,17 +26,15 @@ func (f lifeFlag) Validate() error {
 }
 
 type operatorEnrolCommand struct {
-	Nodes   []string `arg:"" optional:"" help:"Their names. The default is every node that is listed and has no key."`
-	Into    string   `required:"" placeholder:"DIR" help:"Where to make a folder for each, named after it."`
-	Data    string   `placeholder:"DIR" help:"On their machines, the folder in which each has a data folder named after it. The default is one beside its keys."`
-	Metrics string   `placeholder:"HOST:PORT" help:"Where each serves metrics and health checks."`
+	Nodes []string `arg:"" optional:"" help:"Their names. The default is every node that is listed and has no key."`
+	Into  string   `required:"" placeholder:"DIR" help:"Where to make a folder for each, named after it."`
 	lifeFlag
 	folderFlags
 }
 
 func (operatorEnrolCommand) Help() string {
 	return examples("Each folder holds secret keys: move it to its machine, and keep no copy. The names from operator1 on are for machines that only run deaddrop-server status.",
-		"enrol --into ../nodes --data /var/lib/deaddrop", "enrol worker3 --into ../nodes --metrics :9101")
+		"enrol worker3 --into ../machines")
 }
 
 func (c operatorEnrolCommand) Run() error {
@@ -51,20 +48,28 @@ func (c operatorEnrolCommand) Run() error {
 		if err != nil {
 			return cli.Answer{}, err
 		}
-		made := map[netconf.ID]string{}
-		for _, id := range ids {
-			name, f := fmt.Sprint(id.Role, id.Index), config.File{Metrics: c.Metrics}
-			if c.Data != "" && id.Role != netconf.Operator {
-				f.Data = filepath.Join(c.Data, name)
-			}
-			made[id] = filepath.Join(c.Into, name)
-			if _, err := o.Enrol(id, made[id], f, time.Now(), c.Life); err != nil {
-				return cli.Answer{}, err
-			}
-			cli.Notice("%v: %s", id, made[id])
-		}
-		return cli.Answer{Value: map[string]any{"folders": made}, Text: "Move each folder to its machine, and keep no copy."}, nil
+		made, err := enrol(o, ids, c.Into, c.Life)
+		return cli.Answer{Value: map[string]any{"folders": made}, Text: moveFolders}, err
 	})
+}
+
+const moveFolders = "Move each node's folder to its machine, and keep no copy."
+
+// enrol makes a folder for each node, with the settings that the inventory gives it.
+func enrol(o *operator.Operator, ids []netconf.ID, into string, life time.Duration) (map[netconf.ID]string, error) {
+	inventory, err := o.Inventory()
+	if err != nil {
+		return nil, err
+	}
+	made := map[netconf.ID]string{}
+	for _, id := range ids {
+		made[id] = filepath.Join(into, operator.ShortName(id))
+		if _, err := o.Enrol(id, made[id], inventory.NodeFile(id), time.Now(), life); err != nil {
+			return nil, err
+		}
+		cli.Notice("%v: %s", id, made[id])
+	}
+	return made, nil
 }
 
 type operatorRenewCommand struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/cli"
@@ -25,7 +26,7 @@ func (m *timeFlag) UnmarshalText(text []byte) error {
 
 type operatorDraftCommand struct {
 	File     string        `arg:"" help:"The draft to write."`
-	Part     []string      `placeholder:"FILE" sep:"none" help:"Another operator's part.toml. A later edition needs only those that changed."`
+	Part     []string      `placeholder:"FILE" sep:"none" help:"Another operator's part. A later edition needs only those that changed."`
 	Begin    timeFlag      `xor:"start" required:"" placeholder:"WHEN" help:"When its first round opens: 72h from now, or 2030-01-31T09:00:00Z."`
 	From     uint64        `xor:"start" required:"" placeholder:"ROUND" help:"Its first round, in place of --begin. Not for a first edition."`
 	Name     string        `help:"The network's name. First edition only."`
@@ -39,8 +40,8 @@ type operatorDraftCommand struct {
 func (operatorDraftCommand) Help() string {
 	return examples("Any operator may draft. Leave all three enough time to sign: a draft that is not published before it begins is void. "+
 		"What a later edition does not mention stays as it is.",
-		"draft 1.toml --part second.toml --part third.toml --name Harborline --period 30s --noise 300000 --capacity 3000000 --begin 168h",
-		"draft 2.toml --noise 400000 --from 90000")
+		"draft edition1.toml --part position2.part.toml --part position3.part.toml --name Harborline --period 30s --noise 300000 --capacity 3000000 --begin 168h",
+		"draft edition2.toml --noise 400000 --from 90000")
 }
 
 func (c operatorDraftCommand) Run() error {
@@ -82,7 +83,7 @@ func (c operatorShowCommand) Run() error {
 }
 
 type operatorSignCommand struct {
-	File    string `arg:"" help:"The draft. Your signature is added to it."`
+	File    string `arg:"" help:"The draft. A signed copy is written beside it, with your position in its name."`
 	Approve string `placeholder:"DRAFT" help:"Do not ask: you have read the draft that has this \"draft\" line."`
 	Abandon bool   `help:"An edition that you signed was never published, and this one may skip it."`
 	rootFlag
@@ -91,7 +92,7 @@ type operatorSignCommand struct {
 
 func (operatorSignCommand) Help() string {
 	return examples("It needs the root key, and no network. It refuses noise under your floor, a part of yours that is not as you wrote it, "+
-		"a changed past, a beginning that is too soon or over 90 days away, and a second draft under one number. The rest is for you to read.", "sign 2.toml")
+		"a changed past, a beginning that is too soon or over 90 days away, and a second draft under one number. The rest is for you to read.", "sign edition2.toml")
 }
 
 func (c operatorSignCommand) Run(ctx context.Context) error {
@@ -114,13 +115,23 @@ func (c operatorSignCommand) Run(ctx context.Context) error {
 		if d, err = o.Sign(d, c.Abandon, time.Now()); err != nil {
 			return cli.Answer{}, fmt.Errorf("%s is not signed: %w", c.File, err)
 		}
-		r = operator.Describe(d)
-		return cli.Answer{Value: r, Text: fmt.Sprintf("Signed. Put the root key away, and send %s to the other two.", c.File)}, operator.WriteDraft(c.File, d)
+		signed := fmt.Sprintf("%s.signed%d.toml", strings.TrimSuffix(c.File, ".toml"), o.Position)
+		return cli.Answer{Value: editionAnswer{Review: operator.Describe(d), File: signed},
+			Text: fmt.Sprintf("Signed. Put the root key away, and send %s to the other two.", signed)}, operator.WriteDraft(signed, d)
 	})
+}
+
+// An editionAnswer is a configuration's review, with what a command wrote.
+type editionAnswer struct {
+	*operator.Review
+	File    string                `json:"file,omitempty"`
+	Folders map[netconf.ID]string `json:"folders,omitempty"`
 }
 
 type signedFiles struct {
 	Files []string `arg:"" help:"The configuration, or copies that hold all three signatures between them."`
+	Enrol string   `placeholder:"DIR" help:"Then make a folder in DIR for each of your nodes that has no key, as enrol does."`
+	lifeFlag
 	folderFlags
 }
 
@@ -130,17 +141,34 @@ func (f signedFiles) apply(done string, apply func(*operator.Operator, netconf.C
 		if err != nil {
 			return cli.Answer{}, err
 		}
-		r := operator.Describe(d)
-		_, err = apply(o, d)
-		return cli.Answer{Value: r, Text: fmt.Sprintf("%s edition %d, from round %d at %s. It is now your %s.\nfingerprint %s",
-			done, r.Edition, r.From, r.Begins.UTC().Format(time.RFC3339), operator.NetworkFile, r.Fingerprint)}, err
+		if _, err := apply(o, d); err != nil {
+			return cli.Answer{}, err
+		}
+		r := editionAnswer{Review: operator.Describe(d)}
+		text := fmt.Sprintf("%s edition %d, from round %d at %s. It is now your %s.\nfingerprint %s",
+			done, r.Edition, r.From, r.Begins.UTC().Format(time.RFC3339), operator.NetworkFile, r.Fingerprint)
+		if f.Enrol == "" {
+			return cli.Answer{Value: r, Text: text}, nil
+		}
+
+		ids, err := o.Unenrolled()
+		if err == nil {
+			r.Folders, err = enrol(o, ids, f.Enrol, f.Life)
+		}
+		if err != nil {
+			return cli.Answer{}, fmt.Errorf("the edition is %s, but not every node is enrolled; correct this, and run deaddrop-server operator enrol: %w", strings.ToLower(done), err)
+		}
+		if len(ids) > 0 {
+			text += "\n" + moveFolders
+		}
+		return cli.Answer{Value: r, Text: text}, nil
 	})
 }
 
 type operatorAcceptCommand struct{ signedFiles }
 
 func (operatorAcceptCommand) Help() string {
-	return examples("It tells no node. Before anyone uses a new network, compare its fingerprint with both other operators, by voice.", "accept 1.toml 1.second.toml 1.third.toml")
+	return examples("It tells no node. Before anyone uses a new network, compare its fingerprint with both other operators, by voice.", "accept edition1.signed?.toml --enrol ../machines")
 }
 
 func (c operatorAcceptCommand) Run() error {
@@ -153,7 +181,7 @@ type operatorPublishCommand struct{ signedFiles }
 
 func (operatorPublishCommand) Help() string {
 	return examples("It goes to your replicas, and from them to every node and client. One operator's publishing is enough, and more do no harm. "+
-		"It is refused in the last four periods before the edition begins.", "publish 2.toml 2.second.toml 2.third.toml")
+		"It is refused in the last four periods before the edition begins.", "publish edition2.signed?.toml")
 }
 
 func (c operatorPublishCommand) Run(ctx context.Context) error {

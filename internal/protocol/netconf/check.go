@@ -129,14 +129,15 @@ func (d Configuration) checkEdition(roots []string) error {
 		}
 		keys = append(keys, string(p.SigningKey))
 
-		if err := p.check(i + 1); err != nil {
+		if err := p.Check(i + 1); err != nil {
 			return fmt.Errorf("position %d: %w", i+1, err)
 		}
 	}
 	return nil
 }
 
-func (p Position) check(position int) error {
+// Check validates one position's part by itself, except for its root certificate.
+func (p Position) Check(position int) error {
 	switch {
 	case !validKey(p.SigningKey):
 		return errors.New("signing_key is not an Ed25519 public key")
