@@ -57,5 +57,5 @@ Both recover within two rounds. The new code also keeps its intake.
 
 - A host that stalls for seconds still causes duplicate work. Three of eight runs with 2,000,000 clients and a 15 s period, all on a host that was short of processors, needed 16 GB and took up to 10 s. Two of them were before the pings had their own connection.
   The old code did the same in its one such run (20 GB). A worker that is its own backup is not probed, and the hedge delay does not grow with the cost of the work.
-- The ledger's elections have their own timeout of 1 to 2 s.
-- A gateway still tries a slow intake log last, and the repair loop still skips a worker that failed to answer. Neither has a timer of its own for silence.
+
+*Later:* the ledger's elections, the gateways and the repair loop now use this detector too. See [fast-failover](fast-failover.md).
