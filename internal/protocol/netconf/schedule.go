@@ -125,6 +125,10 @@ func (s Schedule) AssignTimeout() time.Duration { return max(time.Second, s.peri
 // raises it to at least rpc.MinHedgeDelay, and rpc.Client.HedgeGroup decides what is overdue.
 func (s Schedule) HedgeDelay() time.Duration { return s.period / 60 }
 
+// IntakeSyncInterval is how often an intake log syncs the batches that it has gathered, until
+// Start. It is at most a fifth of HedgeDelay.
+func (s Schedule) IntakeSyncInterval() time.Duration { return min(s.period/300, 100*time.Millisecond) }
+
 // MaxPeelSpread is the most that a bucket adds to its hedge delay because peeling is slow.
 func (s Schedule) MaxPeelSpread() time.Duration { return s.period / 20 }
 

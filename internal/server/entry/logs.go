@@ -185,8 +185,13 @@ func (s *store) serveAppend(ctx context.Context, req rpc.Request, args api.LogAr
 		return nil, rpc.ErrUnavailable // the gateway turns to the shard's next log
 	}
 
+	var gather time.Duration // near the deadline a receipt must not wait, or its client repeats the upload
+	if r.Clock.Now().Before(r.Net.Start(r.Number)) {
+		gather = r.Net.IntakeSyncInterval()
+	}
+
 	h.touch()
-	err = h.Append(r.Ctx, req.Body, func(offset int, onions []byte) error {
+	err = h.Append(r.Ctx, req.Body, gather, func(offset int, onions []byte) error {
 		_, err := r.Client.Do(r.Ctx, api.Copy.Call(api.CopyArgs{Round: r.Number, Log: args.Log, Offset: offset}, onions).At(h.tail))
 		if err == nil {
 			h.touch()

@@ -5,7 +5,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -55,7 +58,7 @@ func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 				}
 			default:
 				batch, trouble := onions(2), rapid.IntRange(0, 9).Draw(t, "trouble")
-				err := logs[0].Append(ctx, batch, func(offset int, b []byte) error {
+				err := logs[0].Append(ctx, batch, 0, func(offset int, b []byte) error {
 					if trouble == 0 {
 						return errors.New("the call was lost")
 					}
@@ -129,11 +132,41 @@ func TestDuplicateOnionsTakeNoSpace(t *testing.T) {
 	copies := make([]byte, 100*onion.Size)
 	another := bytes.Repeat([]byte{1}, onion.Size)
 	for _, batch := range [][]byte{copies, copies, another, copies} {
-		if err := log.Append(t.Context(), batch, forward); err != nil {
+		if err := log.Append(t.Context(), batch, 0, forward); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if got := log.Freeze().Len; got != 2 {
 		t.Errorf("the log has %d onions, want 2", got)
 	}
+}
+
+// A sync on two machines costs far more than a batch's onions do.
+func TestBatchesWithinOneIntervalShareASync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batches, gather = 30, 100 * time.Millisecond
+		log := Create(durable.Dir(t.TempDir()), "log", batches)
+		copies := 0
+		forward := func(int, []byte) error {
+			copies++
+			return nil
+		}
+
+		var appends sync.WaitGroup
+		for k := range batches {
+			appends.Go(func() {
+				start := time.Now()
+				err := log.Append(t.Context(), bytes.Repeat([]byte{byte(k)}, onion.Size), gather, forward)
+				if err != nil || log.Confirmed() <= k || time.Since(start) > gather {
+					t.Errorf("batch %d returned %v after %v, with %d confirmed", k, err, time.Since(start), log.Confirmed())
+				}
+			})
+			time.Sleep(gather / 10)
+			synctest.Wait()
+		}
+		appends.Wait()
+		if copies != batches/10 {
+			t.Errorf("%d batches in %d intervals took %d copies", batches, batches/10, copies)
+		}
+	})
 }

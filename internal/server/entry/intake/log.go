@@ -18,10 +18,12 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/durable"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 const (
@@ -113,12 +115,19 @@ func (l *Log) CatchUp(onions []byte) (err error) {
 
 // Append is the head's side. It returns nil once the onions are confirmed.
 // After an error they may still end up in the round. forward calls the tail's
-// Copy. Batches that arrive during one sync share the next.
-func (l *Log) Append(ctx context.Context, onions []byte, forward func(offset int, onions []byte) error) error {
+// Copy.
+//
+// This is group commit: batches that arrive during one sync share the next. If gather is
+// not zero, so do all that arrive before the clock's next multiple of it.
+func (l *Log) Append(ctx context.Context, onions []byte, gather time.Duration, forward func(offset int, onions []byte) error) error {
 	end, err := l.addNew(onions)
 	if err != nil {
 		return err
 	}
+	if gather > 0 && !sleep.UntilTick(ctx, gather) {
+		return ctx.Err()
+	}
+
 	return l.exclusively(ctx, func() error {
 		l.mu.Lock()
 		data, from := l.data, l.confirmed
