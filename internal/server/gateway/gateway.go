@@ -55,6 +55,7 @@ type Config struct {
 	// Writes, if not zero, is the most outcomes a second to all TLS clients together.
 	Writes int
 	// Datagrams, if not zero, is the most receipts and outcomes a second by datagram.
+	// Outcomes over TLS count against it too.
 	Datagrams int
 	Log       *slog.Logger
 	Recorder  *health.Recorder // may be nil

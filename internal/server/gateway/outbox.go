@@ -130,8 +130,8 @@ func newPace(perSecond, step int) *pace {
 	return p
 }
 
-// charge accounts for up to step immediate answers. They can take three quarters of the pace
-// and no more, so that a flood of requests cannot stop the outcomes.
+// charge accounts for packets that did not wait for this pace, such as immediate answers. They can
+// take three quarters of it and no more, so that a flood of requests cannot stop the outcomes.
 func (p *pace) charge(answers int) {
 	if now := time.Now(); p.answers.AllowN(now, answers) {
 		p.limiter.ReserveN(now, answers)
@@ -147,7 +147,7 @@ const (
 )
 
 // sendMany calls send for each k from 0 to n-1, at the pace of the transport of to(k).
-// Neither transport waits for the other.
+// The two transports send at the same time.
 func (g *Gateway) sendMany(u urgency, n int, to func(k int) *route, send func(out *outbox, k int)) {
 	var streams, datagrams []int32
 	for k := range n {
@@ -180,6 +180,9 @@ func (g *Gateway) sendPaced(p *pace, u urgency, all []int32, send func(out *outb
 		}
 		if p.limiter.WaitN(g.ctx, len(some)) != nil {
 			return
+		}
+		if p == g.streamPace {
+			g.datagramPace.charge(len(some)) // the same interface has to take both
 		}
 		for _, k := range some {
 			send(out, int(k))

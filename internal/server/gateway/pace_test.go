@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"io"
 	"net/netip"
 	"sync"
 	"testing"
@@ -101,6 +102,34 @@ func TestDatagramOutcomesArePacedAndHedgesComeLast(t *testing.T) {
 			if !uploadedHere[peer] {
 				f.Fatal("a hedged Claim was answered before an upload")
 			}
+		}
+	})
+}
+
+// Both transports' outcomes leave through one interface, whose queue is short.
+func TestOutcomesOverTLSCountAgainstThePaceOfDatagrams(t *testing.T) {
+	const count, perSecond = 1000, 400
+	const connections, writes = 200, 100
+	withFixture(t, 1, 2000, func(f *fixture) {
+		s := f.start(0, func(cfg *gateway.Config) {
+			cfg.Datagrams = perSecond
+			cfg.Writes = writes
+			cfg.MaxConns = connections
+		})
+		uploads := uploadAll(s, 1, s.newClients(count, 0, count))
+		for range connections {
+			conn := s.connect(upload(1))
+			f.tasks.Go(func() { io.Copy(io.Discard, conn.in) })
+		}
+
+		f.sleepUntil(1, commitTime+2*time.Second)
+		sent := 0
+		for c, u := range uploads {
+			sent += f.replies(c.receive(s), u)
+		}
+		const want, batch = 2 * (perSecond - writes), 64 // the first batch does not wait, and the last is rounded up
+		if sent < want || sent > want+2*batch {
+			f.Errorf("%d datagrams left in two seconds, want about %d", sent, want)
 		}
 	})
 }
