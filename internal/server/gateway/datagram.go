@@ -22,7 +22,8 @@ type Datagram struct {
 
 // A Socket reads and writes datagrams in batches. All of a gateway's have one address.
 type Socket interface {
-	// ReadBatch waits for at least one datagram, and returns how many it has filled in.
+	// ReadBatch returns how many datagrams it has filled in. If none has arrived, it may
+	// wait for one or return zero.
 	// It reads into the capacity of each Data. Only one goroutine calls it. After Close
 	// it returns net.ErrClosed.
 	ReadBatch([]Datagram) (int, error)

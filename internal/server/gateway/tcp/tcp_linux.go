@@ -39,14 +39,23 @@ func NewPoller(pause func()) *Poller {
 // Close ends the polling goroutine within a second. The connections must be closed first.
 func (p *Poller) Close() { p.closed.Store(true) }
 
+// idleAfter is how long there must have been no input before the poller waits for some.
+// Such a wait costs more than many polls, for the reason that is given at instant.
+const idleAfter = time.Second
+
 func (p *Poller) run(epoll int) {
 	defer unix.Close(epoll)
 	events := make([]unix.EpollEvent, 1024)
+	var lastInput time.Time
 	for !p.closed.Load() {
 		n, _ := instant(unix.SYS_EPOLL_PWAIT, epoll, unsafe.Pointer(&events[0]), len(events), 0)
-		if n == 0 {
+		if n == 0 && time.Since(lastInput) > idleAfter {
 			n, _ = unix.EpollWait(epoll, events, 1000)
 		}
+		if n > 0 {
+			lastInput = time.Now()
+		}
+
 		p.mu.Lock()
 		for _, event := range events[:max(n, 0)] {
 			signal(p.readers[event.Fd])

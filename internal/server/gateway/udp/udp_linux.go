@@ -39,12 +39,18 @@ func control(network, _ string, raw syscall.RawConn) (err error) {
 // a thread for every datagram, even while the reader pauses to let them gather, and it lets
 // only one goroutine write at a time. golang.org/x/net has these calls, but only through it.
 type socket struct {
-	fd     int
-	ipv6   bool
-	closed atomic.Bool
-	inUse  sync.RWMutex // keeps fd from being closed, and reused, during a call
-	in     headers      // for the one reader
+	fd       int
+	ipv6     bool
+	closed   atomic.Bool
+	inUse    sync.RWMutex // keeps fd from being closed, and reused, during a call
+	in       headers      // for the one reader
+	lastRead time.Time    // when it last got a datagram
 }
+
+// idleAfter is how long a socket must have had no datagram before its reader waits for one.
+// Until then the reader polls. A call that waits keeps Go's monitor thread busy for 10 ms,
+// which costs more than many polls.
+const idleAfter = time.Second
 
 // newSocket takes the descriptor from conn, and closes conn.
 func newSocket(conn *net.UDPConn) (gateway.Socket, error) {
@@ -139,10 +145,10 @@ func (h *headers) reserve(n int) {
 	}
 }
 
-// call tries a system call without waiting, and waits only if it must. The first try does not
+// call tries a system call without waiting, and waits only if it must and may. The first try does not
 // tell Go's scheduler, which would take the processor away during a call of this length. Handing
 // processors from thread to thread cost more than the calls did.
-func (s *socket) call(number uintptr, messages []message, flags int) (int, error) {
+func (s *socket) call(number uintptr, messages []message, flags int, mayWait bool) (int, error) {
 	s.inUse.RLock()
 	defer s.inUse.RUnlock()
 	fd := uintptr(s.fd)
@@ -150,6 +156,9 @@ func (s *socket) call(number uintptr, messages []message, flags int) (int, error
 
 	for !s.closed.Load() {
 		n, _, errno := unix.RawSyscall6(number, fd, uintptr(unsafe.Pointer(&messages[0])), count, unix.MSG_DONTWAIT, 0, 0)
+		if errno == unix.EAGAIN && !mayWait {
+			return 0, nil
+		}
 		if errno == unix.EAGAIN {
 			n, _, errno = unix.Syscall6(number, fd, uintptr(unsafe.Pointer(&messages[0])), count, uintptr(flags), 0, 0)
 		}
@@ -173,8 +182,11 @@ func (s *socket) ReadBatch(datagrams []gateway.Datagram) (int, error) {
 		h.messages[k].SetControllen(int(unsafe.Sizeof(p.control)))
 	}
 
-	n, err := s.call(unix.SYS_RECVMMSG, h.messages[:len(datagrams)], unix.MSG_WAITFORONE)
+	n, err := s.call(unix.SYS_RECVMMSG, h.messages[:len(datagrams)], unix.MSG_WAITFORONE, time.Since(s.lastRead) > idleAfter)
 	now := time.Now()
+	if n > 0 {
+		s.lastRead = now
+	}
 	for k := range n {
 		p := &h.parts[k]
 		datagrams[k] = gateway.Datagram{Peer: s.decode(p.address[:]), Data: datagrams[k].Data[:h.messages[k].length]}
@@ -200,7 +212,7 @@ func (s *socket) WriteBatch(datagrams []gateway.Datagram) {
 	}
 
 	for rest := h.messages[:len(datagrams)]; len(rest) > 0; {
-		n, _ := s.call(unix.SYS_SENDMMSG, rest, 0)
+		n, _ := s.call(unix.SYS_SENDMMSG, rest, 0, true)
 		rest = rest[max(n, 1):] // one that cannot be sent is dropped
 	}
 }

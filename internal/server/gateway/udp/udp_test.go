@@ -63,8 +63,12 @@ func TestASocketEchoesAndReportsArrivalTimes(t *testing.T) {
 			t.Errorf("%s: the answer is %q, %v", address, answer[:n], err)
 		}
 
-		time.AfterFunc(10*time.Millisecond, func() { s.Close() })
-		if _, err := s.ReadBatch(in); !errors.Is(err, net.ErrClosed) {
+		// The socket is idle by then, so Close has to end a call that waits.
+		time.AfterFunc(1100*time.Millisecond, func() { s.Close() })
+		for err = nil; err == nil; time.Sleep(10 * time.Millisecond) {
+			_, err = s.ReadBatch(in)
+		}
+		if !errors.Is(err, net.ErrClosed) {
 			t.Errorf("%s: after Close: %v", address, err)
 		}
 		s.WriteBatch(in[:1])
