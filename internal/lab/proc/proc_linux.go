@@ -24,6 +24,10 @@ func Cores() (cores []int) {
 	return cores
 }
 
+// timerSlack is the TimerSlackNSec of deploy/systemd/deaddrop@.service. A child inherits it
+// from the thread that starts it.
+const timerSlack = time.Millisecond
+
 func startTied(cmd *exec.Cmd, cores []int) (untie func(), err error) {
 	if cores != nil {
 		var set unix.CPUSet
@@ -34,6 +38,7 @@ func startTied(cmd *exec.Cmd, cores []int) (untie func(), err error) {
 			return nil, fmt.Errorf("choose cores: %w", err)
 		}
 	}
+	unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) // without it the child only costs more
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	return func() {}, cmd.Start()
 }
