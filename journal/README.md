@@ -68,7 +68,7 @@ translates them.
 | [cheap-tls](cheap-tls.md) | One event loop below `crypto/tls`, which reads in batches: about 55 µs and 10 KB, where goroutines took 210 µs and 22 KB |
 | [admission](admission.md) | Each gateway admits a share of the capacity, and reserves places for clients that were already sending |
 | [fair-draw](fair-draw.md) | A draw among address prefixes, with no state between rounds, replaces reserved places. One budget stands in front of every request |
-| [gateway-cpu](gateway-cpu.md) | Waking threads and the kernel cost far more than allocation did. Goroutines that wake together replace the event loop |
+| [gateway-cpu](gateway-cpu.md) | Waking threads and the kernel cost far more than allocation did. Goroutines that wake together replace the event loop. A second pass removed more wake-ups, and shared the intake logs' syncs |
 | [gateway-second-pass](gateway-second-pass.md) | Outcomes from two gateways, fetched before the commit, measured against the earlier design |
 | [datagram-load](datagram-load.md) | The test bed runs the real state machine, thousands of clients to a socket, for 2 µs of its own on each reply datagram while the servers are timed |
 | [load-in-floods](load-in-floods.md) | Event loops that own their clients on both transports, and handshakes paced by the run queue: 0.29 s behind schedule in a flood of five times the capacity |
