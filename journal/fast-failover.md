@@ -71,9 +71,10 @@ The figures are the share of on-time uploads that got in. The goal is to be full
 | 100,000 clients, 7 s | 4 | 52% | 23% | 92.7% | 96.9% | 100% |
 | e343a6f, 150,000 clients, 10 s | 8 | 57% | 90.71% | 100% | 100% | 100% |
 | again | 8 | 55% | 93.90% | 100% | 100% | 100% |
+| again | 8 | 56% | 91.55% | 100% | 100% | 100% |
 
 **At about half the CPU, the goal was missed in every run on four cores.** There the load generator shares those cores and fell up to 7 s behind. It pays for each handshake as the gateways do, and that probably explains the difference from eight cores.
-In all runs the commit is back within about 3 s from the first round. In the runs that we counted, a squeezed period decrypted at most 55 shards, where a round has 30.
+In all runs the commit is back within about 3 s from the first round. No period decrypted more than 96 shards, where a round has 30.
 What collapses is the gateways: they answer too slowly, and the clients all start handshakes. Hardly any upload gets in during the squeeze, with the old code as well.
 Afterwards the TLS clients need about 15 s to reconnect on eight cores, and 25 s or more on four. The missing uploads match the missing connections.
 
