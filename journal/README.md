@@ -116,7 +116,7 @@ translates them.
 | [checker](checker.md) | Record every frame, and judge by the mailbox rule alone: about 140 bytes a client a round |
 | [noise-and-clocks-in-the-lab](noise-and-clocks-in-the-lab.md) | Count the noise from the ledgers in every run, and convert each load host's record to position 1's time |
 | [fault-injection](fault-injection.md) | Fail the real program from outside, with no root. Every run, the failed ones too; 15 s is met with under a second to spare |
-| [simulation](simulation.md) | The real servers on a fake clock, network and disk: 10,000 schedules with no violation, after a first run with 13 failures |
+| [simulation](simulation.md) | The real servers on a fake clock, network and disk: 10,000 schedules with no violation, after a first run with 13 failures; then a search of every kind of schedule, and what it costs |
 | [real-machines](real-machines.md) | Forty rounds of power cuts and other faults on 28 machines, twice. No violation; two rounds still missed 15 s |
 | [gateways-on-real-machines](gateways-on-real-machines.md) | 2,000,000 mixed clients on 57 machines, with a burst at the deadline and with new addresses. Needless repeats lost uploads at first; after a fix every on-time upload got in |
 | [independent-check](independent-check.md) | Another's client, faults and checker: the promises held on 1,605,411 onions. The time limits need processors to spare |

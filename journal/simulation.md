@@ -15,8 +15,9 @@ rejoining. The real one has its own random schedules (ledger.md).
 reply within 15 s. The rest are *wild*, and must only keep the promises and recover within two periods. Without the mild half the
 simulation would have found nothing: each bug that it found (bugs.md) was a needless abort, which breaks no promise.
 
-**Cost.** A schedule is six rounds of 30 s, about 25 nodes and ten clients, and takes 0.9 CPU-seconds in a process with one core. With
+**Cost.** A schedule is six rounds of 30 s, about 25 nodes and ten clients, and at first took 0.9 CPU-seconds in a process with one core. With
 32 cores in one process it takes twice that, most of it the garbage collector scanning stacks; so run many processes for a long search.
+[The last section](#a-long-search) has later figures.
 
 **Does it bite?** One defence at a time was taken out by hand, and seeds 1 to 200 were run.
 
@@ -43,3 +44,34 @@ later and never came back. That was mended in the simulation, and no check was c
 bugs.md has the first run of those seeds, which failed 13 times. One more defence was taken out then, and **survived** 200 schedules:
 fetching a secret from another replica's memory. It is needed too rarely, so `TestASecretIsRecoveredFromAPeersMemory` now stages it,
 and fails without it.
+
+## A long search
+
+`TestSearch` runs a range of seeds on one core, and prints one line of totals and failing seeds:
+
+```sh
+go test -c -o sim ./test/sim
+./sim -test.run TestSearch -search 1000 -seed 50000000
+```
+
+Of any 100 consecutive seeds, 55 are ordinary schedules with three replicas, 25 have five replicas, 10 change the edition, and 10 have a flood.
+In every schedule, two clients in three use datagrams and the rest use streams. The schedules run in a child process, so a panic or a hang costs only its own seed.
+With the fastest clock put in place of the median, and a panic planted in one seed, a search of 30 seeds reported 9 failures and ran to its end.
+
+**Where the time goes.** An ordinary schedule makes about 32,000 calls, and 28,000 of them are polls: 13,500 for the time, 10,000 pings and 4,500 for ticket keys.
+Polling less often would change how soon the servers notice things, so the rates stayed as they were, and the calls were made cheaper. The machine was busy, and
+the same binary's time varied by half from one run to the next. So the binaries of each comparison shared one core at the same time. Each comparison was run once, on 10 or 15 seeds.
+
+| change | CPU-seconds per ordinary schedule | kept |
+|---|---|---|
+| The simulated transport builds no tables, headers or cancellable timers for each call (b8de143). | 1.56 to 1.43 | yes |
+| Sleepers no longer poll the cluster clock (2230ef0), names are formatted without `fmt` (0da96fc), and ticket keys are not JSON (c922022). | 1.43 to 1.25 | yes |
+| `GOGC` of 100, 200 or 800, in place of 400. | 1.26 to 1.29 for all four | no |
+| Profile-guided optimisation. | 1.28 to 1.33 | no |
+| A change to the simulated ledger wakes only the goroutines that it concerns. | 1.13 to 1.16 | no |
+
+The profile is now flat. The largest single items are real work: position 3's jitter (5%) and the validation of round keys (5%). A schedule with five replicas costs
+about twice as much as an ordinary one. The mixture averaged 1.6 CPU-seconds on the busy machine, and a process holds about 0.9 GB.
+
+**31,913 schedules,** after the gateway, the client's session, the failure detector and intake had been rewritten. They ran at 9bacbf0, af1f097 and a2823cb, and 120 of them had the
+race detector. There was no violation: 186,345 of 191,478 rounds committed, and 3,461,463 replies were checked, 1,234,600 of them to uploads on streams.
