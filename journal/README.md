@@ -102,6 +102,7 @@ translates them.
 | | |
 |---|---|
 | [set-up](set-up.md) | Three operators sign files that any channel can carry, with a tool that answers ten tricks of the other two |
+| [inventory](inventory.md) | One file of named nodes replaces four commands, and six commands lead to running nodes. The code did not get smaller |
 | [editions](editions.md) | One signed file carries the editions that still matter, 16 earlier ones at most, so machines and noise change while rounds run |
 | [following](following.md) | Gateways send that file to every client unasked: about 5 KB a connection |
 | [certificates](certificates.md) | An offline root, a year's issuer, and 7 days for a node. Revoking a key closes its open connections |

@@ -9,7 +9,7 @@ is a defence: whatever it signs, its own nodes and every client will obey. And t
 |---|---|---|
 | Files that any channel can carry | a ceremony over the network | The root key can stay offline, and there is no server to trust or to keep up. |
 | Signing in parallel; `accept` and `publish` merge the copies | passing one file round | Three delays would add up. One file with all three still works. |
-| `add`, `drain`, `remove`, `move` | editing `part.toml` | A node's name is its place in a list. Deleting three lines would rename every later worker. |
+| `add`, `drain`, `remove`, `move` | editing `part.toml` | A node's name is its place in a list. Deleting three lines would rename every later worker. An [inventory](inventory.md) with named entries has since replaced these commands. |
 | Places are never used again | reusing vacant ones | Records and certificates name them. A vacant place costs about 40 bytes. |
 | One live key for each name | enrolling again at will | The older key could no longer be revoked, as nothing would remember it. |
 | `sign --approve DRAFT` for scripts | `--yes` | A script then signs the text that someone read, and not whatever arrived. |
