@@ -254,7 +254,12 @@ func (s *stream) send(frames []byte) {
 	conn, ok := s.slot.Conn.(tcp.Conn)
 	if !ok || len(s.unwritten) > 0 || !conn.HasRoom() {
 		s.queue(bytes.Clone(frames))
-	} else if s.write(frames) != nil {
+		return
+	}
+
+	// The kernel may still refuse, if it is short of memory. Other clients' outcomes must not wait for that.
+	s.conn.SetWriteDeadline(time.Now())
+	if _, err := s.conn.Write(frames); err != nil {
 		s.slot.Close()
 	}
 }

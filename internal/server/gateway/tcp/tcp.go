@@ -19,7 +19,8 @@ type Conn interface {
 	// carries only short messages. No Read or Write may be in progress.
 	Batch()
 	// HasRoom reports whether a Write of a short message would return without waiting. It is
-	// false before Batch.
+	// false before Batch, and for good once a Write has found the socket full: crypto/tls
+	// may still hold its lock for that Write when the peer has emptied the socket.
 	HasRoom() bool
 	// Age is a lower bound on how long ago the latest input reached the machine.
 	Age() time.Duration

@@ -123,6 +123,7 @@ type conn struct {
 
 	readBy  time.Time
 	writeBy atomic.Int64  // in Unix nanoseconds, or zero; crypto/tls may write during a Read
+	filled  atomic.Bool   // a write has found the socket full
 	ready   chan struct{} // nil until Batch
 	timer   *time.Timer
 
@@ -163,7 +164,7 @@ func (c *conn) Batch() {
 func (c *conn) HasRoom() bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	if c.ready == nil || c.closed {
+	if c.ready == nil || c.closed || c.filled.Load() {
 		return false
 	}
 	asked := unix.PollFd{Fd: int32(c.fd), Events: unix.POLLOUT}
@@ -219,16 +220,19 @@ func (c *conn) Write(b []byte) (written int, err error) {
 		c.control(func(fd int) {
 			n, err = instant(unix.SYS_SENDTO, fd, unsafe.Pointer(&b[written]), len(b)-written, unix.MSG_NOSIGNAL)
 		})
-		switch {
-		case err == nil:
+		if err == nil {
 			written += n
-		case !errors.Is(err, unix.EAGAIN):
-			return written, err
-		case c.writeBy.Load() != 0 && time.Now().UnixNano() > c.writeBy.Load():
-			return written, os.ErrDeadlineExceeded
-		default:
-			time.Sleep(100 * time.Millisecond)
+			continue
 		}
+		if !errors.Is(err, unix.EAGAIN) {
+			return written, err
+		}
+
+		c.filled.Store(true)
+		if by := c.writeBy.Load(); by != 0 && time.Now().UnixNano() > by {
+			return written, os.ErrDeadlineExceeded
+		}
+		time.Sleep(100 * time.Millisecond)
 	}
 	return written, nil
 }

@@ -102,6 +102,26 @@ func TestHasRoomOnlyWhileAWriteWouldNotWait(t *testing.T) {
 	})
 }
 
+// crypto/tls answers a KeyUpdate message during a Read, and holds its lock for writing meanwhile. A peer
+// can make that write wait, and then empty the socket. Another write would then wait for the lock.
+func TestHasNoRoomWhileAnotherWriteWaits(t *testing.T) {
+	eachMode(t, func(t *testing.T, c Conn, peer net.Conn) {
+		c.SetWriteDeadline(time.Now().Add(50 * time.Millisecond))
+		c.Write(make([]byte, 64<<20)) // this fills the socket
+
+		c.SetWriteDeadline(time.Time{})
+		go c.Write(make([]byte, 1))
+		time.Sleep(10 * time.Millisecond)
+		go io.Copy(io.Discard, peer)
+		for range 50 {
+			if c.HasRoom() {
+				t.Fatal("HasRoom is true")
+			}
+			time.Sleep(time.Millisecond)
+		}
+	})
+}
+
 func TestAgeIsALowerBound(t *testing.T) {
 	eachMode(t, func(t *testing.T, c Conn, peer net.Conn) {
 		sent := time.Now()
