@@ -46,21 +46,24 @@ const lastPositionWorkers = 5
 // Order is the agreed order in which a position's workers are asked for the pieces of a shard
 // or bucket. At the last position it names only a few workers, and the others refuse.
 func (e *Edition) Order(position, piece int) []ID {
-	workers := e.Serving(position, Worker)
-	first := piece % len(workers)
-	backup := BackupOf(piece, len(workers))
-	order := slices.Concat(workers[backup:], workers[:backup])
-	order = slices.DeleteFunc(order, func(id ID) bool { return id == workers[first] })
-	order = slices.Insert(order, 0, workers[first])
+	order := Ranked(e.Serving(position, Worker), piece)
 	if position == len(e.Positions) {
 		return order[:min(len(order), lastPositionWorkers)]
 	}
 	return order
 }
 
-// BackupOf is which of n workers is second in line for a piece. The first is piece modulo n. One
-// worker's pieces have different backups, so that several machines share its work if it fails.
-func BackupOf(piece, n int) int { return (piece + 1 + piece/n%max(n-1, 1)) % n }
+// Ranked puts n workers in order for a piece. The first is piece modulo n, and the second is its backup.
+// One worker's pieces have different backups, so that several machines share its work if it fails.
+func Ranked[W comparable](workers []W, piece int) []W {
+	n := len(workers)
+	first := workers[piece%n]
+	backup := (piece + 1 + piece/n%max(n-1, 1)) % n
+
+	order := slices.Concat(workers[backup:], workers[:backup])
+	order = slices.DeleteFunc(order, func(w W) bool { return w == first })
+	return slices.Insert(order, 0, first)
+}
 
 // LogsPerShard is the number of intake logs that one shard of position 1 starts a round with.
 // Each is held by a different pair of workers. With three, a shard can still accept

@@ -27,7 +27,7 @@ type Assignment struct {
 }
 
 // NewAssignment spreads the logs over at least two workers. A shard's first log goes to
-// its worker and that worker's backup. Its other logs are as far round the ring of workers as possible.
+// its worker and that worker's backup. A shard's logs have as few workers in common as possible.
 func NewAssignment(shards int, workers []Holder, random io.Reader) (Assignment, error) {
 	a := Assignment{Logs: make([][2]Holder, shards*netconf.LogsPerShard)}
 	if _, err := io.ReadFull(random, a.ShardKey[:]); err != nil {
@@ -36,9 +36,10 @@ func NewAssignment(shards int, workers []Holder, random io.Reader) (Assignment, 
 
 	n := len(workers)
 	for shard := range shards {
+		ring := netconf.Ranked(workers, shard)
 		for k, log := range a.LogsOf(shard) {
-			shift := k * n / netconf.LogsPerShard
-			a.Logs[log] = [2]Holder{workers[(shard+shift)%n], workers[(netconf.BackupOf(shard, n)+shift)%n]}
+			head := k * n / netconf.LogsPerShard
+			a.Logs[log] = [2]Holder{ring[head], ring[(head+1)%n]}
 		}
 	}
 	return a, nil

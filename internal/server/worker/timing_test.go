@@ -93,7 +93,7 @@ func TestOnlyAFewWorkersComputeOnePiece(t *testing.T) {
 			}
 		}
 	})
-	for piece := range workers {
+	for piece := range workers * workers { // with every choice of backup
 		if asked := n.Newest().Order(onion.Positions, piece); len(asked) != 5 {
 			t.Errorf("%d workers may compute piece %d, but docs/privacy.md allows for 5", len(asked), piece)
 		}
