@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -143,7 +144,7 @@ func TestDuplicateOnionsTakeNoSpace(t *testing.T) {
 
 // A sync on two machines costs far more than a batch's onions do.
 func TestBatchesWithinOneIntervalShareASync(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const batches, gather = 30, 100 * time.Millisecond
 		log := Create(durable.Dir(t.TempDir()), "log", batches)
 		copies := 0
