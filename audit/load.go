@@ -51,7 +51,7 @@ func habit(i int) string {
 
 func load(p *Plan, part int) error {
 	c := &crowd{Plan: p, rec: newRecorder("load", true), roots: x509.NewCertPool()}
-	c.known.Store(must(parseDescription(must(os.ReadFile(filepath.Join(*dir, "1.toml"))))))
+	c.known.Store(must(parseDescription(must(os.ReadFile(filepath.Join(*dir, firstEdition))))))
 	c.roots.AddCert(c.known.Load().Position[0].root())
 	c.desk = must(kem.DeriveKeyPair(sum([]byte("desk"), u64(int(p.Seed)))))
 	c.conns.Store(int64(part) << 24)

@@ -14,6 +14,9 @@ import (
 	"time"
 )
 
+// firstEdition is the file in which setup leaves the first edition, with all three signatures.
+const firstEdition = "1.signed1.signed2.signed3.toml"
+
 // A shell runs the product's commands in the network's folder, and keeps the first failure.
 type shell struct{ err error }
 
@@ -125,7 +128,7 @@ func setup() error {
 	}
 	p.Genesis = s.edition("1", fmt.Sprintf("--name audit --period %s --noise %d --capacity %d --begin %s", p.Period, p.Noise[0], p.Capacity, *begin))
 	for i := 1; i <= 3; i++ {
-		s.run("operator accept 1.signed1.signed2.signed3.toml --dir office%d", i)
+		s.run("operator accept %s --dir office%d", firstEdition, i)
 	}
 	for _, n := range p.Nodes {
 		if n.Machine >= 0 {

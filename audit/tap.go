@@ -31,7 +31,7 @@ type tap struct {
 
 func newTap(rec *recorder) *tap {
 	t := &tap{rec: rec, roots: x509.NewCertPool()}
-	for _, p := range must(parseDescription(must(os.ReadFile(filepath.Join(*dir, "1.toml"))))).Position {
+	for _, p := range must(parseDescription(must(os.ReadFile(filepath.Join(*dir, firstEdition))))).Position {
 		t.roots.AddCert(p.root())
 	}
 	t.cut.Store(&Step{})
