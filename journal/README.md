@@ -106,6 +106,7 @@ translates them.
 | [editions](editions.md) | One signed file carries the editions that still matter, 16 earlier ones at most, so machines and noise change while rounds run |
 | [following](following.md) | Gateways send that file to every client unasked: about 5 KB a connection |
 | [certificates](certificates.md) | An offline root, a year's issuer, and 7 days for a node. Revoking a key closes its open connections |
+| [renewal-and-expiry](renewal-and-expiry.md) | Renewals travel as editions do, and reach expired nodes too. A client whose configuration has expired sends only idle onions |
 | [gossip](gossip.md) | Every server pulls editions and revocations each second. A thief was cut off two hops away in 0.8 s |
 | [changes-under-load](changes-under-load.md) | Eight kinds of change, with 176,000 of 176,000 replies. On two shared cores, two of them cost clients rounds |
 | [shipping](shipping.md) | One 25 MB program, built reproducibly, and why the usual systemd and Kubernetes forms were not used |

@@ -10,7 +10,7 @@ as it is used, was checked only at its handshake.
 ## What we chose
 
 Root (30 years, offline) → issuer (a year, on the operator's machine) → node (7 days). Renewal certifies the same key
-again, so only a public file travels, and a node rereads its files every second. Short lives deal with the theft that
+again, so only a public file travels, and a node rereads its files every second. (*Later:* [nobody copies it](renewal-and-expiry.md).) Short lives deal with the theft that
 nobody notices only if somebody stops renewing that key, so there are revocations too:
 
 - A revocation names a **key**. A serial number would miss the same key's other certificates; a name would bar the

@@ -58,7 +58,7 @@ spec:
             - {name: config, mountPath: /etc/deaddrop, readOnly: true}
             - {name: data, mountPath: /var/lib/deaddrop}
       volumes:
-        - name: config # mounted whole, so that a renewed certificate arrives without a restart
+        - name: config # mounted whole, so that a new signing key arrives without a restart
           secret: {secretName: NODE, defaultMode: 0440}
   volumeClaimTemplates:
     - metadata: {name: data} # use a class without snapshots: they keep what a node has erased

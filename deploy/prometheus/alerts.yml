@@ -65,6 +65,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has not caught up."
           runbook: docs/alerts.md#deaddropnodenotready
+      - alert: DeaddropRenewalMissed
+        expr: deaddrop_certificate_expiry_timestamp_seconds - time() < 5 * 24 * 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.node }} has not been renewed for two days."
+          runbook: docs/alerts.md#deaddroprenewalmissed
       - alert: DeaddropCertificateExpiring
         expr: deaddrop_certificate_expiry_timestamp_seconds - time() < 48 * 3600
         labels: {severity: page}

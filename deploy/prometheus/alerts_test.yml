@@ -152,6 +152,17 @@ tests:
         exp_alerts:
           - exp_labels: {node: "worker0.p1", role: "worker", position: "1", severity: "ticket"}
             exp_annotations: {summary: "worker0.p1 has not caught up.", runbook: "docs/alerts.md#deaddropnodenotready"}
+  - name: "DeaddropRenewalMissed: five days before"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_certificate_expiry_timestamp_seconds{node="worker0.p2",role="worker",position="2"}', values: 432300+0x20}
+    alert_rule_test:
+      - {alertname: DeaddropRenewalMissed, eval_time: 4m}
+      - alertname: DeaddropRenewalMissed
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {node: "worker0.p2", role: "worker", position: "2", severity: "ticket"}
+            exp_annotations: {summary: "The certificate of worker0.p2 has not been renewed for two days.", runbook: "docs/alerts.md#deaddroprenewalmissed"}
   - name: "DeaddropCertificateExpiring: two days before"
     interval: 30s
     input_series:

@@ -14,6 +14,7 @@
 package connlimit
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -71,6 +72,20 @@ func Client(ctx context.Context, raw net.Conn, config *tls.Config) (*Conn, error
 	// off, and the same one runs once checkCertificates has passed.
 	restricted := restrict(config, func(chain []*x509.Certificate) error {
 		return verifyServer(chain, config)
+	})
+	restricted.InsecureSkipVerify = true
+
+	return handshake(ctx, raw, tls.Client, restricted, nil)
+}
+
+// PinnedClient is Client for a caller that already has a verified certificate of the server.
+// The server must have that certificate's key, whichever certificate it presents for it.
+func PinnedClient(ctx context.Context, raw net.Conn, config *tls.Config, pinned *x509.Certificate) (*Conn, error) {
+	restricted := restrict(config, func(chain []*x509.Certificate) error {
+		if len(chain) == 0 || !bytes.Equal(chain[0].RawSubjectPublicKeyInfo, pinned.RawSubjectPublicKeyInfo) {
+			return errors.New("the server does not have the key that was certified for it")
+		}
+		return nil
 	})
 	restricted.InsecureSkipVerify = true
 

@@ -28,24 +28,24 @@ import (
 )
 
 // Every certificate of every node runs out three times: while clients upload, at a
-// deadline, and while the round is mixed. Each time the next was handed over a period before.
+// deadline, and while the round is mixed. Each time the next was published a period before.
 func TestChangeCertificates(t *testing.T) { eachTransport(t, testChangeCertificates) }
 
 func testChangeCertificates(t *testing.T, over transport) {
 	s := newScenario(t, over, 9)
 	// Certificates count in whole seconds, and nodes look at them once a second.
 	ends := []time.Time{s.Net.Deadline(4).Add(-time.Second), s.Net.Deadline(6), s.Net.Deadline(8).Add(time.Second), s.Net.Deadline(1000)}
-	if err := s.Renew(ends[0]); err != nil {
-		t.Fatal(err)
-	}
 	s.tell(func(ctx context.Context) error {
+		if err := inTurn(func() error { return s.Renew(ctx, ends[0]) }, func() error { return s.awaitStored(ctx, ends[0]) }); err != nil {
+			return err
+		}
 		for i, end := range ends[:3] {
 			old := nt.Must(config.Load(s.node(1, netconf.Worker, 0).Config()))
-			asOld := func() (*line, error) { return s.dial(old.TLS, s.node(1, netconf.Replica, 0)) }
+			asOld := func() (*line, error) { return s.dial(*old.Certificate(), s.node(1, netconf.Replica, 0)) }
 			var open *line
 			err := inTurn(
 				func() error { return s.until(ctx, end.Add(-s.Net.Period)) },
-				func() error { return s.Renew(ends[i+1]) },
+				func() error { return s.Renew(ctx, ends[i+1]) },
 				func() (err error) { open, err = asOld(); return err },
 				func() error { return open.get("/time") },
 				func() error { return s.until(ctx, end.Add(2*time.Second)) },
@@ -60,6 +60,19 @@ func testChangeCertificates(t *testing.T, over transport) {
 		}
 		return nil
 	})
+}
+
+// awaitStored waits until worker 0 of position 1 has stored a certificate that ends at a given time.
+func (s *scenario) awaitStored(ctx context.Context, end time.Time) error {
+	for {
+		n, err := config.Load(s.node(1, netconf.Worker, 0).Config())
+		if err != nil || n.Certificate().Leaf.NotAfter.Sub(end).Abs() <= time.Second {
+			return err
+		}
+		if err := s.until(ctx, time.Now().Add(50*time.Millisecond)); err != nil {
+			return err
+		}
+	}
 }
 
 // allShow demands that each node shows a certificate that ends at a given time.

@@ -108,18 +108,15 @@ func (n *Node) InstallFile(path, name string) error {
 	return durable.Dir(n.Dir).Write(name, text)
 }
 
-// Renew has each operator certify its nodes' keys until the given time, and installs
-// the new certificates.
-func (c *Cluster) Renew(until time.Time) error {
+// Renew has each operator certify its nodes' keys until the given time, and publish the
+// new certificates to its replicas.
+func (c *Cluster) Renew(ctx context.Context, until time.Time) error {
 	for _, o := range c.Operators {
 		now := time.Now()
-		renewed, err := o.Renew(now, until.Sub(now))
-		for _, r := range renewed {
-			if err == nil {
-				err = c.Node(r.Node).InstallFile(r.File, operator.CertFile)
-			}
+		if _, err := o.Renew(now, until.Sub(now)); err != nil {
+			return err
 		}
-		if err != nil {
+		if err := o.PublishRenewals(ctx, now); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ package doctor
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -76,7 +77,9 @@ func Examine(ctx context.Context, path string) (r Report) {
 		r.add("config", OK, "", "%v", n.ID)
 	}
 	if identified {
-		if err := catchUp(ctx, n, syncWait); err != nil {
+		// A certificate that has only expired is reported below.
+		err := catchUp(ctx, n, syncWait)
+		if errors.Is(err, netconf.ErrRevoked) || errors.Is(err, netconf.ErrNotListed) {
 			r.add("certificate", Fail, "enrol the node again, or retire it", "according to the replicas: %v", err)
 		}
 	}
@@ -87,7 +90,7 @@ func Examine(ctx context.Context, path string) (r Report) {
 	if n.ID.Role == netconf.Operator {
 		r.keyPermissions(filepath.Join(filepath.Dir(path), "issuer.pem"), filepath.Join(filepath.Dir(path), "signing.pem"))
 	}
-	r.expiry(n.TLS.Certificate, time.Now())
+	r.expiry(n.Certificate().Certificate, time.Now())
 	r.disk(local)
 	if n.ID.Role != netconf.Operator {
 		r.machine(os.DirFS("/"), local)
@@ -129,11 +132,11 @@ func (r *Report) expiry(chain [][]byte, now time.Time) {
 		}
 		whose := "the node's"
 		notice := 2 * day
-		advice := "run deaddrop-server operator renew and copy the certificate here; see why your timer did not"
+		advice := "run deaddrop-server operator renew, and see why your timer did not; the node then fetches its certificate from the replicas"
 		if i > 0 {
 			whose = "the issuer's"
 			notice = 30 * day
-			advice = "make a new issuer with deaddrop-server operator issuer, and renew every node"
+			advice = "make a new issuer with deaddrop-server operator issuer, which renews every node"
 		}
 		if now.Before(cert.NotBefore) {
 			r.add("certificate", Fail, "set this machine's clock", "%s is not valid until %s", whose, cert.NotBefore.Format(time.RFC3339))

@@ -99,7 +99,7 @@ func withKeys(f config.File) config.File {
 	return f
 }
 
-// Cert is the path of a node's newest certificate, which it needs as its CertFile.
+// Cert is the path of a node's newest certificate.
 func (o *Operator) Cert(id netconf.ID) string { return o.path(certsDir, id.String()+".pem") }
 
 // Enrol makes a folder with everything that a node needs, and returns the node's file.
@@ -195,7 +195,7 @@ func (o *Operator) issue(id netconf.ID, dir string, now time.Time, life time.Dur
 	return chain, errors.Join(replaceFile(filepath.Join(dir, keyFile), keyPEM(cert.PrivateKey.(ed25519.PrivateKey))), replaceFile(filepath.Join(dir, CertFile), chain))
 }
 
-// A Renewal is a certificate to copy to its node.
+// A Renewal is a new certificate for a node's existing key.
 type Renewal struct {
 	Node    netconf.ID `json:"node"`
 	File    string     `json:"file"`
@@ -204,6 +204,7 @@ type Renewal struct {
 
 // Renew issues a new certificate for the existing key of each node that is enrolled and
 // still listed. The operator's own key never leaves this folder, so it is replaced as well.
+// PublishRenewals then delivers them.
 func (o *Operator) Renew(now time.Time, life time.Duration) (renewed []Renewal, err error) {
 	n, err := o.Network()
 	if err != nil {

@@ -3,6 +3,7 @@ package operator
 import (
 	"bytes"
 	"context"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -34,14 +35,44 @@ func (o *Operator) Publish(ctx context.Context, d netconf.Configuration, now tim
 		return nil, fmt.Errorf("it is too late: edition %d had to be published before %s; draft it again or, if deaddrop-server status shows that another operator has published it, accept it",
 			d.Edition, formatTime(Describe(d).PublishBy))
 	}
-	if err := o.sendToReplicas(ctx, n.Text(), now); err != nil {
+	if err := o.sendToReplicas(ctx, configsync.Update{Configuration: n.Text()}, now); err != nil {
 		return nil, err
 	}
 	return o.Accept(d, now)
 }
 
-// sendToReplicas sends a configuration, if there is one, and every revocation in force.
-func (o *Operator) sendToReplicas(ctx context.Context, configuration []byte, now time.Time) error {
+// PublishRenewals sends the nodes' newest certificates to the replicas, from which each
+// node fetches its own. It reaches replicas whose certificates have expired too.
+func (o *Operator) PublishRenewals(ctx context.Context, now time.Time) error {
+	renewals, err := o.certificates()
+	if err != nil {
+		return err
+	}
+	if err := o.sendToReplicas(ctx, configsync.Update{Renewals: renewals}, now); err != nil {
+		return fmt.Errorf("the nodes may not get their new certificates; check that the replicas run, and run deaddrop-server operator renew again: %w", err)
+	}
+	return nil
+}
+
+// certificates reads the newest chain of each enrolled node, as DER.
+func (o *Operator) certificates() (chains []netconf.Bytes, err error) {
+	paths, err := o.list(certsDir, ".pem")
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		var chain netconf.Bytes
+		for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+			chain = append(chain, block.Bytes...)
+		}
+		chains = append(chains, chain)
+	}
+	return chains, err
+}
+
+// sendToReplicas sends an update, together with every revocation in force.
+func (o *Operator) sendToReplicas(ctx context.Context, update configsync.Update, now time.Time) error {
 	if _, err := o.Network(); err != nil {
 		return err
 	}
@@ -66,7 +97,14 @@ func (o *Operator) sendToReplicas(ctx context.Context, configuration []byte, now
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	return configsync.Publish(ctx, rpc.Connect(cfg), cfg.Net, o.Position, configsync.Update{Configuration: configuration, Revocations: cfg.Net.Revocations()})
+	update.Revocations = cfg.Net.Revocations()
+
+	// Once the operator holds a replica's renewal, it knows that replica by its key. Adopting
+	// fails for the old certificate of a node that is no longer listed, which is not sent.
+	update.Renewals = slices.DeleteFunc(update.Renewals, func(chain netconf.Bytes) bool {
+		return errors.Is(cfg.AdoptRenewal(chain), netconf.ErrNotListed)
+	})
+	return configsync.Publish(ctx, rpc.Connect(cfg), cfg.Net, o.Position, update)
 }
 
 // Revoke revokes nodes' keys, and frees their names for new keys. If the replicas cannot be
@@ -88,11 +126,11 @@ func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) 
 			return fmt.Errorf("%v is not enrolled from this folder; check the name, or replace and revoke the issuer", id)
 		}
 	}
-	return o.revoke(ctx, issuer, slices.Compact(slices.Sorted(slices.Values(paths))), now)
+	return o.revoke(ctx, issuer, slices.Compact(slices.Sorted(slices.Values(paths))), nil, now)
 }
 
-// RevokeIssuers revokes every issuer before the present one, and so every node that
-// does not yet have a certificate from the present one.
+// RevokeIssuers revokes every issuer before the present one. It sends the nodes' newest
+// certificates with the revocations, for any node that does not have its own yet.
 func (o *Operator) RevokeIssuers(ctx context.Context, now time.Time) error {
 	root, err := o.Root()
 	if err != nil {
@@ -112,17 +150,17 @@ func (o *Operator) RevokeIssuers(ctx context.Context, now time.Time) error {
 		return err == nil && bytes.Equal(cert.Raw, issuer.Cert.Raw)
 	})
 	if done, _ := filepath.Glob(o.path(revokedDir, "issuer.*")); len(paths)+len(done) == 0 {
-		return errors.New("there is no earlier issuer; make a new one first, and give every node its new certificate")
+		return errors.New("there is no earlier issuer; make a new one first")
 	}
-	// Publishing to a replica that still has an old issuer's certificate fails, so a position cannot lock itself out.
-	if err := o.revoke(ctx, (*netconf.Issuer)(root), paths, now); err != nil {
-		return fmt.Errorf("%w\nhas every replica been given its certificate from the new issuer?", err)
+	renewals, err := o.certificates()
+	if err != nil {
+		return err
 	}
-	return nil
+	return o.revoke(ctx, (*netconf.Issuer)(root), paths, renewals, now)
 }
 
 // revoke replaces each certificate file with a revocation file, and publishes the revocations.
-func (o *Operator) revoke(ctx context.Context, by *netconf.Issuer, paths []string, now time.Time) error {
+func (o *Operator) revoke(ctx context.Context, by *netconf.Issuer, paths []string, renewals []netconf.Bytes, now time.Time) error {
 	for _, path := range paths {
 		cert, err := readCert(path)
 		if err != nil {
@@ -140,7 +178,7 @@ func (o *Operator) revoke(ctx context.Context, by *netconf.Issuer, paths []strin
 			return err
 		}
 	}
-	if err := o.sendToReplicas(ctx, nil, now); err != nil {
+	if err := o.sendToReplicas(ctx, configsync.Update{Renewals: renewals}, now); err != nil {
 		return fmt.Errorf("nothing is revoked yet, so run this again: %w", err)
 	}
 	return nil

@@ -14,7 +14,7 @@ import (
 )
 
 type lifeFlag struct {
-	Life time.Duration `default:"168h" help:"How long the certificates are valid. If a theft goes unnoticed, the key can be used for that long."`
+	Life time.Duration `default:"168h" help:"How long the certificates are valid. A node stops working that long after its last renewal."`
 }
 
 // Validate is called by kong.
@@ -78,14 +78,15 @@ type operatorRenewCommand struct {
 }
 
 func (operatorRenewCommand) Help() string {
-	return examples("Run it every day. Copy each file that it names, which is public, over that node's cert.pem; the node needs no restart.", "renew --json")
+	return examples("Run it every day. It sends the new certificates to your replicas, and each node fetches its own within seconds, or when it next starts. "+
+		"That works after certificates have expired too. A revoked node is not renewed.", "renew --json")
 }
 
-func (c operatorRenewCommand) Run() error {
-	return c.use(func(o *operator.Operator) (cli.Answer, error) { return renew(o, c.Life) })
+func (c operatorRenewCommand) Run(ctx context.Context) error {
+	return c.use(func(o *operator.Operator) (cli.Answer, error) { return renew(ctx, o, c.Life) })
 }
 
-func renew(o *operator.Operator, life time.Duration) (cli.Answer, error) {
+func renew(ctx context.Context, o *operator.Operator, life time.Duration) (cli.Answer, error) {
 	renewed, err := o.Renew(time.Now(), life)
 	if err != nil {
 		return cli.Answer{}, err
@@ -93,11 +94,15 @@ func renew(o *operator.Operator, life time.Duration) (cli.Answer, error) {
 	if issuer, err := o.Issuer(); err == nil && time.Until(issuer.Cert.NotAfter) < 30*24*time.Hour {
 		cli.Notice("Your issuer expires on %s, and every certificate with it. Replace it with deaddrop-server operator issuer.", issuer.Cert.NotAfter.Format(time.DateOnly))
 	}
+	if err := o.PublishRenewals(ctx, time.Now()); err != nil {
+		return cli.Answer{}, err
+	}
+
 	var text strings.Builder
 	for _, r := range renewed {
-		fmt.Fprintf(&text, "%s, until %s\n", r.File, r.Expires.Format(time.RFC3339))
+		fmt.Fprintf(&text, "%v, until %s\n", r.Node, r.Expires.Format(time.RFC3339))
 	}
-	return cli.Answer{Value: map[string]any{"renewed": renewed}, Text: text.String() + "Copy each over its node's " + operator.CertFile + "."}, nil
+	return cli.Answer{Value: map[string]any{"renewed": renewed}, Text: text.String() + "Your replicas have the new certificates, and each node fetches its own."}, nil
 }
 
 type operatorIssuerCommand struct {
@@ -111,7 +116,7 @@ func (operatorIssuerCommand) Help() string {
 		"The old certificates are valid until they expire, or until revoke --old-issuers.", "issuer")
 }
 
-func (c operatorIssuerCommand) Run() error {
+func (c operatorIssuerCommand) Run(ctx context.Context) error {
 	return c.use(func(o *operator.Operator) (cli.Answer, error) {
 		c.apply(o)
 		if _, err := o.Network(); err != nil {
@@ -120,7 +125,7 @@ func (c operatorIssuerCommand) Run() error {
 		if err := o.NewIssuer(time.Now()); err != nil {
 			return cli.Answer{}, err
 		}
-		return renew(o, c.Life)
+		return renew(ctx, o, c.Life)
 	})
 }
 

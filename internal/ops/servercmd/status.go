@@ -38,6 +38,9 @@ func (c StatusCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s is the file of %v; give the node.toml in the operator's own folder", c.File, cfg.ID)
 	}
 	client := rpc.Connect(cfg)
+	if err := status.CheckCertificate(ctx, cfg, client); err != nil {
+		return err
+	}
 	look := func() status.View {
 		answers := status.Survey(ctx, cfg, client)
 		return status.Summarize(cfg.Net, cfg.ID.Position, time.Now(), answers)

@@ -30,11 +30,22 @@ type Answer struct {
 	Err    error
 }
 
+// CheckCertificate returns the reason why the nodes would refuse the operator. If its
+// certificate has lapsed, it first asks the replicas for a renewal.
+func CheckCertificate(ctx context.Context, operator *config.Node, client *rpc.Client) error {
+	if operator.CheckCertificate() != nil {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		configsync.Learn(ctx, client, operator)
+	}
+	return operator.CheckCertificate()
+}
+
 // Survey queries every node of the operator's position at once. It first learns the
 // revocations, so that it does not trust a stolen machine's report.
 func Survey(ctx context.Context, operator *config.Node, client *rpc.Client) []Answer {
 	learning, cancel := context.WithTimeout(ctx, requestTimeout)
-	configsync.LearnRevocations(learning, client, operator.Net, operator.ID.Position)
+	configsync.Learn(learning, client, operator)
 	cancel()
 
 	ctx, cancel = context.WithTimeout(ctx, requestTimeout)

@@ -240,7 +240,7 @@ func (v *View) checkMachines(n *netconf.Network, answers []Answer) {
 	})
 	reportNodes("Slow", func(n Node, _ Answer) bool { return n.State == Slow })
 	reportNodes(fmt.Sprint("Without edition ", newest), func(n Node, _ Answer) bool { return n.reportsEdition() && n.Edition < newest })
-	reportNodes("Certificate due for renewal", func(n Node, _ Answer) bool { return v.renewalDue(n) })
+	reportNodes("Run deaddrop-server operator renew, because certificates are due for renewal", func(n Node, _ Answer) bool { return v.renewalDue(n) })
 	reportNodes("Clock off by over a second", func(_ Node, a Answer) bool { return math.Abs(a.Report.Skew) > maxSkew })
 	reportNodes("Disk nearly full", func(_ Node, a Answer) bool {
 		return a.Report.DiskHeadroom != nil && *a.Report.DiskHeadroom < minHeadroom

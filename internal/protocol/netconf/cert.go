@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// These are the default lifetimes of certificates. They bound how long an unnoticed theft of a key is useful.
+// These are the default lifetimes of certificates. They bound how long a key is useful once it is no longer renewed.
 const (
 	IssuerLife = 365 * 24 * time.Hour
 	NodeLife   = 7 * 24 * time.Hour
@@ -169,7 +169,7 @@ func (n *Network) Identify(chain ...*x509.Certificate) (ID, error) {
 	if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown && checkDates(id, chain) == nil {
 		return ID{}, fmt.Errorf("the certificate of %v is from another network, or lacks its issuer's; check that these files belong together", id)
 	}
-	if invalid := n.checkStillValid(id, chain); invalid != nil {
+	if invalid := n.CheckStillValid(id, chain); invalid != nil {
 		return ID{}, invalid
 	}
 	if err != nil {
@@ -178,26 +178,33 @@ func (n *Network) Identify(chain ...*x509.Certificate) (ID, error) {
 	return id, nil
 }
 
-// checkStillValid checks what can change after a chain has been verified: its dates,
-// whether the node is still listed, and revocation.
-func (n *Network) checkStillValid(id ID, chain []*x509.Certificate) error {
-	if err := checkDates(id, chain); err != nil {
-		return err
-	}
+// ErrNotListed is wrapped in the error for the certificate of a node that no present edition lists.
+var ErrNotListed = errors.New("not in the network configuration")
+
+// ErrLapsed is wrapped in the error for a certificate that a renewal would mend: it has
+// expired or its issuer is revoked, but its node is listed and its key is not revoked.
+var ErrLapsed = errors.New("renew it with deaddrop-server operator renew")
+
+// CheckStillValid checks what can change after a chain has been verified: whether the
+// node is still listed, revocation, and its dates.
+func (n *Network) CheckStillValid(id ID, chain []*x509.Certificate) error {
 	if _, listed := n.Node(id); !listed && id.Role != Operator {
-		return fmt.Errorf("%v is not in the network configuration; use the edition that lists it", id)
+		return fmt.Errorf("%v is %w; use the edition that lists it", id, ErrNotListed)
 	}
 	if n.trust.isRevoked(id.Position, chain) {
-		return fmt.Errorf("the key of %v, or its issuer, is %w; enrol the node again with a new key", id, ErrRevoked)
+		if n.trust.isRevoked(id.Position, chain[:1]) {
+			return fmt.Errorf("the key of %v is %w; enrol the node again with a new key", id, ErrRevoked)
+		}
+		return fmt.Errorf("the issuer of the certificate of %v is %w; %w", id, ErrRevoked, ErrLapsed)
 	}
-	return nil
+	return checkDates(id, chain)
 }
 
 func checkDates(id ID, chain []*x509.Certificate) error {
 	for _, cert := range chain {
 		now := time.Now()
 		if now.After(cert.NotAfter) {
-			return fmt.Errorf("the certificate of %v has expired (%s); renew it, or check this machine's clock", id, day(cert.NotAfter))
+			return fmt.Errorf("the certificate of %v has expired (%s); %w, or check this machine's clock", id, day(cert.NotAfter), ErrLapsed)
 		}
 		if now.Before(cert.NotBefore) {
 			return fmt.Errorf("the certificate of %v is not valid before %s; check this machine's clock", id, day(cert.NotBefore))
@@ -211,7 +218,7 @@ func checkDates(id ID, chain []*x509.Certificate) error {
 func (n *Network) DialTLS(to ID) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, RootCAs: n.pool(to.Position), ServerName: to.Host(),
-		VerifyConnection: func(s tls.ConnectionState) error { return n.checkStillValid(to, s.PeerCertificates) },
+		VerifyConnection: func(s tls.ConnectionState) error { return n.CheckStillValid(to, s.PeerCertificates) },
 	}
 }
 

@@ -216,7 +216,7 @@ func (n *Network) Watch(id ID, chain []*x509.Certificate, conn io.Closer) (relea
 func (n *Network) Recheck() { n.enforce([onion.Positions][]verifiedRevocation{}) }
 
 func (n *Network) recheck(w *watch) {
-	if n.checkStillValid(w.id, w.chain) != nil {
+	if n.CheckStillValid(w.id, w.chain) != nil {
 		w.conn.Close()
 	}
 }

@@ -81,9 +81,10 @@ var (
 	Rejoin     = define[None]("/rejoin", 64<<10, 64<<10, replicas)
 	Leader     = define[None]("/leader", 0, 0, operators)
 
-	// The longest message holds a configuration, and all revocations in under 600 kB.
-	ConfigSync = define[None]("/config", 256, 2*netconf.MaxFile, Caller{netconf.Replica, Any}, workers, gateways, operators)
-	Publish    = define[None]("/publish", 2*netconf.MaxFile, 0, operators)
+	// The longest message holds a configuration, all revocations in under 600 kB, and a
+	// position's renewed certificates in under 1.6 MB.
+	ConfigSync = define[None]("/config", 256, 4*netconf.MaxFile, Caller{netconf.Replica, Any}, workers, gateways, operators)
+	Publish    = define[None]("/publish", 4*netconf.MaxFile, 0, operators)
 
 	records = map[string]Endpoint[uint64]{
 		string(record.Plan):         define[uint64]("/plan/{round}", 0, record.MaxSize, workers),

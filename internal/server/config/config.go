@@ -1,7 +1,8 @@
 // Package config reads the one file that configures a node, and the keys that it
 // points to. It never invents or recreates anything that is missing. A running node
 // reloads its certificate and the network configuration, and keeps the old version if
-// the new one is invalid. freshness.go decides whether that configuration is stale.
+// the new one is invalid. freshness.go decides whether that configuration is stale, and
+// renewal.go which renewed certificates the node holds.
 package config
 
 import (
@@ -23,7 +24,7 @@ import (
 // Network, Cert, Key and SigningKey name, but not this one.
 type File struct {
 	Network string `toml:"network"` // the signed configuration
-	Cert    string `toml:"cert"`    // the node's certificate, PEM
+	Cert    string `toml:"cert"`    // the node's first certificate, PEM; renewals go into Data
 	Key     string `toml:"key"`     // its private key, PEM
 
 	// Data is the folder for the node's state. It must exist. It
@@ -85,7 +86,8 @@ type Node struct {
 	live
 }
 
-// Load reads a node's file.
+// Load reads a node's file. The node's certificate may have lapsed (see CheckCertificate),
+// because only a node that runs can fetch its renewal.
 func Load(path string) (*Node, error) {
 	n, err := Inspect(path)
 	if err != nil {
@@ -121,9 +123,14 @@ func Inspect(path string) (*Node, error) {
 	if n.TLS, err = tls.LoadX509KeyPair(n.Cert, n.Key); err != nil {
 		return n, fmt.Errorf("load cert and key: %w", err)
 	}
-	if n.ID, err = n.identify(n.TLS); err != nil {
+	n.ID, err = n.identify(n.TLS)
+	if errors.Is(err, netconf.ErrLapsed) {
+		n.ID, err = netconf.Named(n.TLS.Leaf)
+	}
+	if err != nil {
 		return n, err
 	}
+	n.loadRenewals()
 	if err := n.checkAddresses(); err != nil {
 		return n, err
 	}

@@ -83,6 +83,17 @@ func TestLoad(t *testing.T) {
 	}
 }
 
+// Only a node that runs can fetch its renewal.
+func TestANodeLoadsWithAnExpiredCertificate(t *testing.T) {
+	f := newFolder(t, netconf.Worker)
+	f.issue(netconf.Worker, 0, -time.Hour, nil)
+	n, err := f.load()
+	f.check(err)
+	if err := n.CheckCertificate(); err == nil || !strings.Contains(err.Error(), "has expired") || !strings.Contains(err.Error(), "operator renew") {
+		t.Errorf("got %v, want the reason and the remedy", err)
+	}
+}
+
 func TestBadFilesGetClearErrors(t *testing.T) {
 	const replica = netconf.Replica
 	for want, spoil := range map[string]func(*folder){
@@ -99,7 +110,6 @@ func TestBadFilesGetClearErrors(t *testing.T) {
 		"did not sign":                func(f *folder) { f.edit("network.toml", "noise = 3000", "noise = 60") },
 		"load cert and key":           func(f *folder) { f.remove("key.pem") },
 		"does not match":              func(f *folder) { f.put("key.pem", f.get("signing.pem")) },
-		"has expired":                 func(f *folder) { f.issue(replica, 0, -time.Hour, f.founders.SigningKeys[0]) },
 		"from another network":        func(f *folder) { f.issue(replica, 1, time.Hour, f.founders.SigningKeys[0]) },
 		"mount or create it":          func(f *folder) { f.remove("data") },
 		"data must be set":            func(f *folder) { f.edit("node.toml", "data =", "# ") },

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/tls"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,10 +21,11 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// These files in the data folder hold what a node has learnt from its peers. Both are public and signed.
+// These files in the data folder hold what a node has learnt from its peers. All are public and signed.
 const (
 	persistedNetwork     = "network.toml"
 	persistedRevocations = "revoked.toml"
+	persistedRenewals    = "renewals.txt" // one chain a line, in base64
 )
 
 type revokedFile struct {
@@ -33,6 +35,7 @@ type revokedFile struct {
 // live is the part of a Node that changes while it runs.
 type live struct {
 	freshness freshness
+	renewals  renewals
 
 	cert    atomic.Pointer[tls.Certificate]
 	signing atomic.Pointer[[]ed25519.PrivateKey]
@@ -41,7 +44,7 @@ type live struct {
 	lastSeen map[string][]byte // by path: what was last read with success, or written
 }
 
-// Certificate returns the newest valid certificate that the node's files have held.
+// Certificate returns the node's newest certificate, from its files or from a renewal.
 func (n *Node) Certificate() *tls.Certificate {
 	if cert := n.cert.Load(); cert != nil {
 		return cert
@@ -114,7 +117,17 @@ func (n *Node) reloadCert(texts [][]byte) error {
 	if err != nil {
 		return err
 	}
-	id, err := n.identify(cert)
+	chain, err := netconf.Chain(cert)
+	if err != nil {
+		return err
+	}
+
+	n.renewals.mu.Lock()
+	defer n.renewals.mu.Unlock()
+	if current, err := netconf.Chain(*n.Certificate()); err == nil && sameKey(chain, current) && !newer(chain, current) {
+		return nil // renewals leave the file behind
+	}
+	id, err := n.Net.Identify(chain...)
 	if err != nil {
 		return err
 	}
@@ -159,7 +172,7 @@ func (n *Node) reloadSigning(texts [][]byte) error {
 	return nil
 }
 
-// Persist syncs the newest network configuration and the revocations to the data folder, if there is one.
+// Persist syncs the newest network configuration, the revocations and the renewals to the data folder, if there is one.
 func (n *Node) Persist() error {
 	if n.Data == "" {
 		return nil
@@ -170,7 +183,12 @@ func (n *Node) Persist() error {
 	if err != nil {
 		return err
 	}
-	for name, text := range map[string][]byte{persistedRevocations: revoked, persistedNetwork: n.Net.Text()} {
+	var renewals []byte
+	for _, chain := range n.RenewalsFor(n.ID) {
+		renewals = append(base64.StdEncoding.AppendEncode(renewals, chain), '\n')
+	}
+
+	for name, text := range map[string][]byte{persistedRevocations: revoked, persistedNetwork: n.Net.Text(), persistedRenewals: renewals} {
 		path := filepath.Join(n.Data, name)
 		if bytes.Equal(n.lastSeen[path], text) {
 			continue
@@ -205,4 +223,19 @@ func (n *Node) loadPersisted() error {
 		}
 	}
 	return nil
+}
+
+// loadRenewals skips whatever is missing, damaged or no longer valid. The node then
+// fetches it from its replicas, as it would with an empty disk.
+func (n *Node) loadRenewals() {
+	if n.Data == "" {
+		return
+	}
+	text, _ := os.ReadFile(filepath.Join(n.Data, persistedRenewals))
+	for line := range bytes.FieldsSeq(text) {
+		var chain netconf.Bytes
+		if chain.UnmarshalText(line) == nil {
+			n.AdoptRenewal(chain)
+		}
+	}
 }

@@ -17,6 +17,10 @@ import (
 
 // Every connection between servers is made here. Each presents the node's current
 // certificate, and is closed when the peer's certificate is revoked or expires.
+//
+// Two exceptions let a lapsed certificate be renewed. Each rests on a valid renewal of the
+// same key, which the side that makes the exception holds. An operator reaches the replicas
+// that it is renewing, and a replica lets a node fetch its renewal and nothing else.
 
 // Dial connects to a node at the given address.
 func Dial(ctx context.Context, node *config.Node, to netconf.ID, address string) (net.Conn, error) {
@@ -42,6 +46,15 @@ func dial(ctx context.Context, node *config.Node, to netconf.ID, address string,
 	}
 	cfg := node.Present(node.Net.DialTLS(to))
 	cfg.DynamicRecordSizingDisabled = true
+	if renewal := node.Renewal(to); renewal != nil && node.ID.Role == netconf.Operator {
+		cfg.VerifyConnection = nil // Watch checks the renewal in place of what is presented
+		conn, err := connlimit.PinnedClient(ctx, raw, cfg, renewal[0])
+		if err != nil {
+			return nil, err
+		}
+		return watched{conn, node.Net.Watch(to, renewal, raw)}, nil
+	}
+
 	conn, err := connlimit.Client(ctx, raw, cfg)
 	if err != nil {
 		return nil, err
@@ -65,7 +78,8 @@ func Peer(s *tls.ConnectionState) netconf.ID {
 	return id
 }
 
-// ServeTLS runs server for the network's nodes, or only for those of one group.
+// ServeTLS runs server for the network's nodes, or only for those of one group. With no
+// group it admits lapsed peers too, so the server's handler must check each request with lapsed.
 func ServeTLS(server *http.Server, l net.Listener, node *config.Node, only *Group) error {
 	cfg := node.Present(node.Net.ListenTLS(node.TLS))
 	cfg.DynamicRecordSizingDisabled = true
@@ -74,24 +88,40 @@ func ServeTLS(server *http.Server, l net.Listener, node *config.Node, only *Grou
 		if from := Peer(&s); only != nil && *only != (Group{from.Position, from.Role}) {
 			return ErrForbidden
 		}
+		if only == nil && node.RenewalOfLapsed(s.PeerCertificates) != nil {
+			return nil
+		}
 		return verify(s)
 	}
+
 	var releases sync.Map
+	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		conn := c.(*accepted)
+		s := conn.ConnectionState()
+		chain := s.PeerCertificates
+		if renewal := node.RenewalOfLapsed(chain); renewal != nil && only == nil {
+			chain = renewal
+			ctx = context.WithValue(ctx, lapsedKey{}, true)
+		}
+		releases.Store(c, node.Net.Watch(Peer(&s), chain, conn.NetConn()))
+		return ctx
+	}
 	server.ConnState = func(c net.Conn, state http.ConnState) {
-		switch state {
-		case http.StateNew:
-			conn := c.(*accepted)
-			s := conn.ConnectionState()
-			releases.Store(c, node.Net.Watch(Peer(&s), s.PeerCertificates, conn.NetConn()))
-		case http.StateClosed:
-			if release, ok := releases.LoadAndDelete(c); ok {
-				release.(func())()
-			}
+		if state != http.StateClosed {
+			return
+		}
+		if release, ok := releases.LoadAndDelete(c); ok {
+			release.(func())()
 		}
 	}
 	organisationOf := func(s tls.ConnectionState) int { return organisation(node, Peer(&s).Position) }
 	return server.Serve(newListener(l, cfg, organisationOf, serverAddresses(node)...))
 }
+
+type lapsedKey struct{}
+
+// lapsed reports whether a request's connection was made with a lapsed certificate.
+func lapsed(r *http.Request) bool { return r.Context().Value(lapsedKey{}) != nil }
 
 // organisation numbers a position as a listener does: 0 is the node's own.
 func organisation(node *config.Node, position int) int {

@@ -149,14 +149,22 @@ func Listen(ctx context.Context, node *config.Node) (net.Listener, error) {
 
 // A node whose configuration is stale may not know of a revocation. It serves only these
 // paths, which disclose nothing that a revoked node may not have.
-var servedWhileStale = []string{PingPath, "/time", "/config"}
+var servedWhileStale = []string{PingPath, "/time", syncPath}
+
+// syncPath is all that a peer with a lapsed certificate may call. Its renewal is there.
+const syncPath = "/config"
 
 // Serve answers calls over mutual TLS until ctx ends.
 func Serve(ctx context.Context, l net.Listener, node *config.Node, h http.Handler, log *slog.Logger) error {
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			from := Peer(r.TLS)
-			if !node.MayServe(from, slices.Contains(servedWhileStale, r.URL.Path)) {
+			allowed := node.MayServe(from, slices.Contains(servedWhileStale, r.URL.Path))
+			if lapsed(r) {
+				allowed = r.URL.Path == syncPath
+				w.Header().Set("Connection", "close") // the next connection will present the renewal
+			}
+			if !allowed {
 				w.WriteHeader(int(ErrUnavailable))
 				return
 			}

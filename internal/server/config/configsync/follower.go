@@ -1,15 +1,17 @@
-// Package configsync delivers new editions of the network configuration, and
-// revocations, to every server within seconds.
+// Package configsync delivers new editions of the network configuration, revocations
+// and renewed certificates to every server within seconds.
 //
-// Both are signed and monotonic, so it does not matter who passes them on: a corrupt
+// All are signed and monotonic, so it does not matter who passes them on: a corrupt
 // peer can withhold an update, but cannot forge or undo one. Replicas poll all other
 // replicas, and other nodes poll their own position's three. Only a position's own
-// operator pushes anything, so each node controls its own load.
+// operator pushes anything, so each node controls its own load. Renewals stay within
+// their position.
 //
 // This package only moves updates. Package config decides whether a node is stale.
 package configsync
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -39,8 +41,9 @@ const (
 
 // A syncRequest says what the caller already has.
 type syncRequest struct {
-	Edition int
-	Digest  []byte // of its revocations
+	Edition  int
+	Digest   []byte // of its revocations
+	Renewals []byte // a digest of those that it holds
 }
 
 type syncResponse struct {
@@ -87,7 +90,15 @@ func (f *Follower) held() syncRequest {
 	for _, r := range f.node.Net.Revocations() {
 		digest.Write(r.Signature)
 	}
-	return syncRequest{f.node.Net.Newest().Edition, digest.Sum(nil)}
+	return syncRequest{f.node.Net.Newest().Edition, digest.Sum(nil), digestOf(f.node.RenewalsFor(f.node.ID))}
+}
+
+func digestOf(renewals []netconf.Bytes) []byte {
+	digest := sha256.New()
+	for _, chain := range renewals {
+		digest.Write(chain)
+	}
+	return digest.Sum(nil)
 }
 
 func (f *Follower) poll(ctx context.Context, from netconf.ID) {
@@ -100,6 +111,9 @@ func (f *Follower) poll(ctx context.Context, from netconf.ID) {
 		began := time.Now()
 		var a syncResponse
 		if err == nil && a.decode(body) == nil && f.apply(a.Update) == nil {
+			if from.Position == f.node.ID.Position {
+				f.adoptRenewals(a.Renewals) // a replica that is behind offers some that are out of date
+			}
 			f.node.RecordSync(from, asked, a.Stale)
 		}
 
@@ -124,13 +138,21 @@ func (f *Follower) apply(update Update) (err error) {
 	return err
 }
 
+// adoptRenewals tries every renewal, and returns the first error.
+func (f *Follower) adoptRenewals(renewals []netconf.Bytes) (err error) {
+	for _, chain := range renewals {
+		err = cmp.Or(err, f.node.AdoptRenewal(chain))
+	}
+	return err
+}
+
 // maintain reloads the node's files, persists what it has learnt, and closes
 // connections whose certificates are no longer valid.
 func (f *Follower) maintain(ctx context.Context) {
 	lastWarning := ""
 	before := f.held()
+	cert := f.node.Certificate().Leaf
 	for first := true; first || sleep.UntilTick(ctx, pollInterval); first = false {
-		cert := f.node.Certificate().Leaf
 		problem := f.node.Reload()
 		f.node.Net.Recheck()
 		problem = errors.Join(problem, f.node.Persist(), f.node.CheckCertificate())
@@ -143,7 +165,8 @@ func (f *Follower) maintain(ctx context.Context) {
 			lastWarning = problem.Error()
 			f.log.Warn("not up to date", "err", problem)
 		}
-		if !cert.Equal(f.node.Certificate().Leaf) {
+		if current := f.node.Certificate().Leaf; !cert.Equal(current) {
+			cert = current
 			f.log.Info("loaded a new certificate")
 		}
 		now := f.held()
@@ -169,12 +192,12 @@ func (f *Follower) Serve(m *rpc.Mux) {
 		if req.From.Position != own && !limiters[req.From.Position].Allow() {
 			return nil, rpc.ErrUnavailable
 		}
-		return f.respond(req.Body)
+		return f.respond(req.From, req.Body)
 	})
 	api.Publish.Serve(m, f.handlePublish)
 }
 
-func (f *Follower) respond(body []byte) ([]byte, error) {
+func (f *Follower) respond(to netconf.ID, body []byte) ([]byte, error) {
 	var theirs syncRequest
 	if json.Unmarshal(body, &theirs) != nil {
 		return nil, rpc.ErrBadRequest
@@ -186,6 +209,9 @@ func (f *Follower) respond(body []byte) ([]byte, error) {
 	}
 	if !slices.Equal(ours.Digest, theirs.Digest) {
 		a.Revocations = f.node.Net.Revocations()
+	}
+	if renewals := f.node.RenewalsFor(to); !slices.Equal(digestOf(renewals), theirs.Renewals) {
+		a.Renewals = renewals
 	}
 	return a.encode(), nil
 }
@@ -200,7 +226,7 @@ func (f *Follower) handlePublish(_ context.Context, req rpc.Request, _ api.None)
 		f.log.Warn("refused what the operator published", "err", err)
 		return nil, rpc.ErrBadRequest
 	}
-	if err := f.checkInForce(message.Update); err != nil {
+	if err := errors.Join(f.adoptRenewals(message.Renewals), f.checkInForce(message.Update)); err != nil {
 		f.log.Warn("refused what the operator published", "err", err)
 		return nil, rpc.ErrConflict
 	}

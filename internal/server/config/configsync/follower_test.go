@@ -162,7 +162,7 @@ func TestAnEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	w := newWorld(t)
 	replicas := w.startAll("replica0.p1", "replica1.p1", "replica2.p1")
 	stolen := w.enrol("worker1.p1")
-	w.check(w.publish(Update{w.edition(80), w.revocation(stolen)}))
+	w.check(w.publish(Update{Configuration: w.edition(80), Revocations: w.revocation(stolen)}))
 	for _, r := range replicas {
 		r.stop()
 	}
@@ -212,15 +212,15 @@ func TestPublishSaysWhenItHadNoEffect(t *testing.T) {
 func TestACorruptPosition(t *testing.T) {
 	w := newWorld(t)
 	honest := w.startAll("replica0.p1", "replica1.p1", "replica2.p1")
-	w.check(w.publish(Update{w.edition(80), w.revocation(w.enrol("worker0.p1"))}))
+	w.check(w.publish(Update{Configuration: w.edition(80), Revocations: w.revocation(w.enrol("worker0.p1"))}))
 	unsigned := honest[0].Net.Newest().Next(w.net.RoundAt(time.Now())+2000, time.Now())
 	unsigned.Signatures = []netconf.Bytes{nil, w.founders.Authorities[1].Sign(unsigned), nil}
 	forger := *w.founders.Authorities[1]
 	forger.Position = 1
 	lies := []Update{
-		{w.net.Text(), nil},
-		{nt.Must(unsigned.Marshal()), []netconf.Revocation{forger.Revoke(honest[1].TLS.Leaf, time.Now())}},
-		{nil, []netconf.Revocation{w.founders.Authorities[1].Revoke(honest[1].TLS.Leaf, time.Now())}},
+		{Configuration: w.net.Text()},
+		{Configuration: nt.Must(unsigned.Marshal()), Revocations: []netconf.Revocation{forger.Revoke(honest[1].TLS.Leaf, time.Now())}},
+		{Revocations: []netconf.Revocation{w.founders.Authorities[1].Revoke(honest[1].TLS.Leaf, time.Now())}},
 	}
 	var asked [netconf.MinReplicas]atomic.Int32
 	var liar *server
@@ -255,12 +255,12 @@ func TestACorruptPosition(t *testing.T) {
 // Without the keys, nothing that a peer says changes a node.
 func FuzzNews(f *testing.F) {
 	n, founders := nt.Found()
-	f.Add(syncResponse{Update: Update{n.Text(), []netconf.Revocation{{Position: 1, Key: make([]byte, 32), Issuer: founders.Authorities[0].Cert.Raw}}}}.encode())
+	f.Add(syncResponse{Update: Update{Configuration: n.Text(), Renewals: []netconf.Bytes{founders.Authorities[0].Cert.Raw}, Revocations: []netconf.Revocation{{Position: 1, Key: make([]byte, 32), Issuer: founders.Authorities[0].Cert.Raw}}}}.encode())
 	f.Add([]byte(`{"Edition":-1,"Digest":"AA=="}`))
 	follower := Follow(&config.Node{Net: n}, slog.New(slog.DiscardHandler))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		changed := n.Changed()
-		follower.respond(body)
+		follower.respond(netconf.ID{}, body)
 		if follower.handlePublish(t.Context(), rpc.Request{Body: body}, api.None{}); changed != n.Changed() || len(n.Revocations()) > 0 {
 			t.Fatal("the node changed")
 		}

@@ -11,20 +11,25 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 const publishTimeout = 10 * time.Second
 
-// An Update is a signed network configuration, some revocations, or both.
+// An Update is any of a signed network configuration, revocations and renewed certificates.
 type Update struct {
 	Configuration []byte // the file's text
 	Revocations   []netconf.Revocation
+	Renewals      []netconf.Bytes // each is a node's certificate and its issuer's, in DER
 }
 
 // Publish sends an update to a position's replicas, as its operator. When it returns
 // nil, a majority has applied it and stored it, and every node will receive it.
 func Publish(ctx context.Context, client *rpc.Client, n *netconf.Network, position int, update Update) error {
+	if len(update.Renewals) > config.MaxRenewals {
+		return fmt.Errorf("a position can renew at most %d nodes; revoke those that you no longer use", config.MaxRenewals)
+	}
 	body := syncResponse{Update: update}.encode()
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
@@ -42,10 +47,12 @@ func Publish(ctx context.Context, client *rpc.Client, n *netconf.Network, positi
 	return nil
 }
 
-// LearnRevocations gives n the revocations that a position's replicas hold, for a caller
-// that runs no Follower. It returns once a majority has answered, since any majority has all
-// that was published. It returns with what it has if too few answer or ctx ends.
-func LearnRevocations(ctx context.Context, client *rpc.Client, n *netconf.Network, position int) {
+// Learn gives a node that runs no Follower the revocations that its replicas hold, and the
+// renewal of its own certificate. It returns once a majority has answered, since any majority
+// has all that was published. It returns with what it has if too few answer or ctx ends.
+func Learn(ctx context.Context, client *rpc.Client, node *config.Node) {
+	n := node.Net
+	position := node.ID.Position
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	body, _ := json.Marshal(syncRequest{Edition: math.MaxInt32}) // so that no configuration is sent
@@ -56,6 +63,9 @@ func LearnRevocations(ctx context.Context, client *rpc.Client, n *netconf.Networ
 		var a syncResponse
 		if a.decode(b) != nil || n.Revoke(a.Revocations...) != nil || a.Stale {
 			return errors.New("the answer is malformed or stale")
+		}
+		for _, chain := range a.Renewals {
+			node.AdoptRenewal(chain) // a bad one leaves the certificate that it has
 		}
 		if int(current.Add(1)) >= n.Majority(position) {
 			cancel()

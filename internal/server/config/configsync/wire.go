@@ -1,6 +1,7 @@
 package configsync
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -8,11 +9,16 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/config"
 )
 
 // A response, and what an operator publishes, is encoded as
 //
-//	u8(version) u8(stale) u24(length) configuration
+//	u8(version) u8(stale) u24(length) configuration u16(count)
+//
+// then, for each of count renewals,
+//
+//	u16(length) certificates
 //
 // and then, for each revocation,
 //
@@ -20,7 +26,10 @@ import (
 //
 // A corrupt position writes these bytes, so decoding them must be cheap. Version 1
 // was JSON, in which three bytes made the decoder allocate a whole revocation.
-const version = 2
+const version = 3
+
+// maxRenewal is two certificates of the greatest size that a handshake accepts.
+const maxRenewal = 2 * 768
 
 func (a syncResponse) encode() []byte {
 	b := []byte{version, 0}
@@ -30,6 +39,12 @@ func (a syncResponse) encode() []byte {
 	length := binary.BigEndian.AppendUint32(nil, uint32(len(a.Configuration)))
 	b = append(b, length[1:]...)
 	b = append(b, a.Configuration...)
+
+	b = binary.BigEndian.AppendUint16(b, uint16(len(a.Renewals)))
+	for _, chain := range a.Renewals {
+		b = binary.BigEndian.AppendUint16(b, uint16(len(chain)))
+		b = append(b, chain...)
+	}
 
 	for _, r := range a.Revocations {
 		b = append(b, byte(r.Position))
@@ -44,18 +59,30 @@ func (a syncResponse) encode() []byte {
 
 var errMalformed = errors.New("the configuration sync message is malformed")
 
-// decode leaves the configuration pointing into body. It copies the revocations, which
-// are kept for a long time.
+// decode leaves the configuration pointing into body. It copies the renewals and the
+// revocations, which are kept for a long time.
 func (a *syncResponse) decode(body []byte) error {
 	s := cryptobyte.String(body)
 	var got, stale uint8
 	if !s.ReadUint8(&got) || got != version {
-		return errors.New("the configuration sync message is not of version 2; upgrade the older of the two programs")
+		return errors.New("the configuration sync message is not of version 3; upgrade the older of the two programs")
 	}
 	if !s.ReadUint8(&stale) || stale > 1 || !s.ReadUint24LengthPrefixed((*cryptobyte.String)(&a.Configuration)) {
 		return errMalformed
 	}
 	a.Stale = stale == 1
+
+	var renewals uint16
+	if !s.ReadUint16(&renewals) || renewals > config.MaxRenewals {
+		return errMalformed
+	}
+	for range renewals {
+		var chain cryptobyte.String
+		if !s.ReadUint16LengthPrefixed(&chain) || len(chain) > maxRenewal {
+			return errMalformed
+		}
+		a.Renewals = append(a.Renewals, bytes.Clone(chain))
+	}
 
 	for !s.Empty() {
 		var position uint8

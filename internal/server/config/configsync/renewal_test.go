@@ -1,0 +1,187 @@
+package configsync
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// issuer makes an issuer of position 1 that began some hours ago.
+func (w *world) issuer(hoursAgo int) *netconf.Issuer {
+	return nt.Must(w.founders.Authorities[0].Delegate(time.Now().Add(-time.Duration(hoursAgo)*time.Hour), netconf.IssuerLife))
+}
+
+// enrolWith makes a node whose certificate was issued two hours ago, with the given life.
+func (w *world) enrolWith(issuer *netconf.Issuer, name string, life time.Duration) *config.Node {
+	dir := w.TempDir()
+	w.check(os.WriteFile(filepath.Join(dir, "first.toml"), w.net.Text(), 0o600))
+	cert := nt.Must(issuer.Issue(nt.Must(netconf.ParseID(name)), time.Now().Add(-2*time.Hour), life))
+	return nt.Must(config.Load(nt.WriteNode(dir, "first.toml", ".", cert, w.founders.SigningKeys[0])))
+}
+
+func renewal(issuer *netconf.Issuer, node *config.Node, at time.Time, life time.Duration) netconf.Bytes {
+	return bytes.Join(nt.Must(issuer.Renew(node.TLS.Leaf, at, life)), nil)
+}
+
+// renew publishes new certificates for the nodes, as their operator does.
+func (w *world) renew(issuer *netconf.Issuer, revocations []netconf.Revocation, nodes ...*config.Node) error {
+	operator := w.enrol("operator0.p1")
+	update := Update{Revocations: revocations}
+	for _, node := range nodes {
+		chain := renewal(issuer, node, time.Now(), netconf.NodeLife)
+		w.check(operator.AdoptRenewal(chain))
+		update.Renewals = append(update.Renewals, chain)
+	}
+	return Publish(w.Context(), rpc.Connect(operator), w.net, 1, update)
+}
+
+func (w *world) awaitRenewed(nodes ...*config.Node) {
+	for _, node := range nodes {
+		w.eventually(node.ID.String()+" is renewed", func() bool {
+			return !node.Certificate().Leaf.Equal(node.TLS.Leaf) && node.CheckCertificate() == nil && node.Fresh()
+		})
+	}
+}
+
+func TestOneRenewalMendsAPositionWhoseCertificatesHaveAllExpired(t *testing.T) {
+	w := newWorld(t)
+	issuer := w.issuer(3)
+	var nodes []*config.Node
+	for _, name := range []string{"replica0.p1", "replica1.p1", "worker0.p1", "replica2.p1", "worker1.p1"} {
+		nodes = append(nodes, w.enrolWith(issuer, name, time.Hour))
+	}
+	for _, node := range nodes[:4] {
+		w.start(node)
+	}
+	if w.publish(Update{}) == nil {
+		t.Fatal("replicas with expired certificates were trusted")
+	}
+	statusOnly := w.enrolWith(issuer, "operator1.p1", time.Hour)
+	w.check(w.renew(issuer, nil, append(nodes, statusOnly)...))
+	w.awaitRenewed(nodes[:4]...)
+
+	// This worker was off during the renewal. It keeps what it fetches through a restart.
+	w.start(nodes[4])
+	w.awaitRenewed(nodes[4])
+	w.eventually("the renewal is stored", func() bool {
+		again := nt.Must(config.Load(filepath.Join(nodes[4].Data, "node.toml")))
+		return again.Reload() == nil && again.CheckCertificate() == nil
+	})
+
+	Learn(t.Context(), rpc.Connect(statusOnly), statusOnly)
+	w.check(statusOnly.CheckCertificate())
+}
+
+func TestAReplicaThatMissedARenewalGetsEveryNodesCertificate(t *testing.T) {
+	w := newWorld(t)
+	issuer := w.issuer(3)
+	first := w.startAll("replica0.p1", "replica1.p1", "replica2.p1")
+	late := first[2]
+	late.stop()
+	worker := w.enrolWith(issuer, "worker0.p1", time.Hour)
+	chain := renewal(issuer, worker, time.Now(), netconf.NodeLife)
+	w.check(first[0].AdoptRenewal(chain))
+
+	w.start(late.Node)
+	w.eventually("the replica has it", func() bool { return late.Renewal(worker.ID) != nil })
+}
+
+func TestALapsedCertificateIsGoodOnlyForFetchingItsOwnRenewal(t *testing.T) {
+	w := newWorld(t)
+	issuer := w.issuer(3)
+	replica := w.startAll("replica0.p1", "replica1.p1", "replica2.p1")[0]
+	lapsed := w.enrolWith(issuer, "worker0.p1", time.Hour)
+	formerKey := w.enrolWith(issuer, "worker0.p1", time.Hour)
+	call := func(as *config.Node, path string) error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute/2)
+		defer cancel()
+		_, err := rpc.Connect(as).Do(ctx, rpc.Call{To: replica.ID, Path: path, Body: []byte("{}"), Limit: 1 << 20})
+		return err
+	}
+	wantNoAnswer := func(who string, as *config.Node) {
+		err := call(as, "/config")
+		if _, answered := errors.AsType[rpc.Status](err); answered || err == nil {
+			t.Errorf("%s was admitted: %v", who, err)
+		}
+	}
+
+	wantNoAnswer("a key that is not renewed", lapsed)
+	w.check(w.renew(issuer, nil, lapsed))
+	w.check(call(lapsed, "/config"))
+	for _, path := range []string{"/wait", rpc.PingPath, "/publish"} {
+		if err := call(lapsed, path); !errors.Is(err, rpc.ErrUnavailable) {
+			t.Errorf("%s with a lapsed certificate: %v", path, err)
+		}
+	}
+	wantNoAnswer("another key of the same name", formerKey)
+
+	w.check(w.publish(Update{Revocations: w.revocation(lapsed)}))
+	wantNoAnswer("a revoked key", lapsed)
+	if w.renew(issuer, nil, lapsed) == nil || replica.Renewal(lapsed.ID) != nil {
+		t.Error("a revoked key was renewed")
+	}
+}
+
+// These are the lies that a stolen replica can tell, and a thief with a former issuer.
+func TestNobodyCanForgeOrUndoARenewal(t *testing.T) {
+	w := newWorld(t)
+	stolen, issuer := w.issuer(4), w.issuer(3)
+	worker := w.enrolWith(stolen, "worker0.p1", netconf.NodeLife)
+	now := time.Now()
+	w.check(worker.AdoptRenewal(renewal(issuer, worker, now, netconf.NodeLife)))
+	want := worker.Certificate()
+
+	foreign := nt.Must(w.founders.Authorities[1].Delegate(now, netconf.IssuerLife))
+	for what, chain := range map[string]netconf.Bytes{
+		"an earlier certificate":   renewal(issuer, worker, now.Add(-time.Hour), netconf.IssuerLife),
+		"the former issuer's":      renewal(stolen, worker, now.Add(time.Hour), netconf.IssuerLife),
+		"another position's":       renewal(foreign, worker, now.Add(time.Hour), time.Hour),
+		"one that is not yet good": renewal(issuer, worker, now.Add(48*time.Hour), time.Hour),
+		"another node's":           renewal(issuer, w.enrol("worker1.p1"), now.Add(time.Hour), time.Hour),
+		"no certificate":           nil,
+	} {
+		if worker.AdoptRenewal(chain) == nil || worker.Certificate() != want {
+			t.Errorf("%s was adopted", what)
+		}
+	}
+	worker.AdoptRenewal(renewal(issuer, w.enrol("worker0.p1"), now.Add(time.Hour), time.Hour))
+	if worker.Certificate() != want {
+		t.Error("the node presents a certificate whose key it lacks")
+	}
+}
+
+func TestRevokingAnIssuerLocksNoNodeOut(t *testing.T) {
+	w := newWorld(t)
+	stolen, issuer := w.issuer(4), w.issuer(3)
+	var nodes []*config.Node
+	for _, name := range []string{"replica0.p1", "replica1.p1", "replica2.p1", "worker0.p1"} {
+		nodes = append(nodes, w.enrolWith(stolen, name, netconf.NodeLife))
+		w.start(nodes[len(nodes)-1])
+	}
+	w.check(w.renew(issuer, []netconf.Revocation{w.founders.Authorities[0].Revoke(stolen.Cert, time.Now())}, nodes...))
+	w.awaitRenewed(nodes...)
+}
+
+func TestAnOperatorRenewsOnlyAReplicaThatHasItsKey(t *testing.T) {
+	w := newWorld(t)
+	issuer := w.issuer(3)
+	var enrolled []*config.Node
+	for _, name := range []string{"replica0.p1", "replica1.p1", "replica2.p1"} {
+		node := w.enrolWith(issuer, name, time.Hour)
+		enrolled = append(enrolled, node)
+		impostor := w.enrolWith(issuer, name, time.Hour)
+		w.start(impostor)
+	}
+	if w.renew(issuer, nil, enrolled...) == nil {
+		t.Error("replicas with other keys counted as a majority")
+	}
+}

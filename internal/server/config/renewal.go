@@ -1,0 +1,151 @@
+package config
+
+// This file holds the renewed certificates that a node has learnt. A renewal certifies a
+// key that its node already has, so it is public, and of no use without that key. A replica
+// holds those of its whole position, and any other server only its own.
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// MaxRenewals is the most nodes of one position whose renewals a replica holds.
+const MaxRenewals = 1024
+
+type renewals struct {
+	mu     sync.Mutex                         // also held while the node's own certificate changes
+	chains map[netconf.ID][]*x509.Certificate // each has passed Identify
+}
+
+// newer reports whether chain a was issued after chain b. The issuers' dates count first,
+// because only the root can set those. So nothing from a stolen issuer can displace
+// what its successor has issued.
+func newer(a, b []*x509.Certificate) bool {
+	return cmp.Or(
+		a[len(a)-1].NotBefore.Compare(b[len(b)-1].NotBefore),
+		a[0].NotBefore.Compare(b[0].NotBefore),
+		a[0].NotAfter.Compare(b[0].NotAfter),
+		bytes.Compare(a[0].Raw, b[0].Raw),
+	) > 0
+}
+
+func sameKey(a, b []*x509.Certificate) bool {
+	return bytes.Equal(a[0].RawSubjectPublicKeyInfo, b[0].RawSubjectPublicKeyInfo)
+}
+
+func rawChain(chain []*x509.Certificate) (raw [][]byte) {
+	for _, cert := range chain {
+		raw = append(raw, cert.Raw)
+	}
+	return raw
+}
+
+// AdoptRenewal verifies a chain of DER certificates, and keeps it unless a newer one is held
+// for the same node. If it is for this node's own key, new connections present it.
+// It returns an error unless that key is now certified for at least as long as the chain says.
+func (n *Node) AdoptRenewal(der []byte) error {
+	chain, err := x509.ParseCertificates(der)
+	if err != nil {
+		return err
+	}
+	id, err := n.Net.Identify(chain...)
+	if err != nil {
+		return err
+	}
+	holdsAll := n.ID.Role == netconf.Replica || n.ID.Role == netconf.Operator
+	if id.Position != n.ID.Position || (id != n.ID && !holdsAll) {
+		return fmt.Errorf("%v has no use for the certificate of %v", n.ID, id)
+	}
+
+	r := &n.renewals
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.chains == nil {
+		r.chains = map[netconf.ID][]*x509.Certificate{}
+	}
+	switch held := n.validRenewal(id); {
+	case held == nil && len(r.chains) >= MaxRenewals:
+		return fmt.Errorf("a position can renew at most %d nodes", MaxRenewals)
+	case held == nil || newer(chain, held):
+		r.chains[id] = chain
+	case sameKey(chain, held) && !held[0].NotAfter.Before(chain[0].NotAfter):
+		return nil
+	default:
+		return fmt.Errorf("%v has a later certificate, with another key or an earlier end; check the operator's clock and issuer", id)
+	}
+
+	if id == n.ID {
+		n.presentIfBetter(chain)
+	}
+	return nil
+}
+
+func (n *Node) presentIfBetter(chain []*x509.Certificate) {
+	current := n.Certificate()
+	old, err := netconf.Chain(*current)
+	if err != nil || !sameKey(chain, old) {
+		return
+	}
+	if newer(chain, old) || n.Net.CheckStillValid(n.ID, old) != nil {
+		n.cert.Store(&tls.Certificate{Certificate: rawChain(chain), PrivateKey: current.PrivateKey, Leaf: chain[0]})
+	}
+}
+
+// validRenewal forgets a renewal that has expired or is revoked, or whose node is no longer
+// listed. The caller must hold the lock.
+func (n *Node) validRenewal(id netconf.ID) []*x509.Certificate {
+	if chain := n.renewals.chains[id]; chain != nil && n.Net.CheckStillValid(id, chain) != nil {
+		delete(n.renewals.chains, id)
+	}
+	return n.renewals.chains[id]
+}
+
+// Renewal returns the renewed chain of a node, or nil if none is held that is still valid.
+func (n *Node) Renewal(id netconf.ID) []*x509.Certificate {
+	n.renewals.mu.Lock()
+	defer n.renewals.mu.Unlock()
+	return n.validRenewal(id)
+}
+
+// RenewalsFor lists the renewals that a node should have, in an order that all nodes share.
+// Each is in the form that AdoptRenewal takes.
+func (n *Node) RenewalsFor(node netconf.ID) (list []netconf.Bytes) {
+	if node.Position != n.ID.Position {
+		return nil
+	}
+	n.renewals.mu.Lock()
+	defer n.renewals.mu.Unlock()
+	for id := range n.renewals.chains {
+		if id != node && node.Role != netconf.Replica {
+			continue
+		}
+		if chain := n.validRenewal(id); chain != nil {
+			list = append(list, bytes.Join(rawChain(chain), nil))
+		}
+	}
+	slices.SortFunc(list, func(a, b netconf.Bytes) int { return bytes.Compare(a, b) })
+	return list
+}
+
+// RenewalOfLapsed returns the valid renewal of a peer's key, if the chain that the peer
+// presents has lapsed. Otherwise it returns nil. The presented chain need not have been
+// verified: the handshake proves that the peer has the key, and the renewal says whose it is.
+func (n *Node) RenewalOfLapsed(presented []*x509.Certificate) []*x509.Certificate {
+	id, err := netconf.Named(presented[0])
+	if err != nil {
+		return nil
+	}
+	renewal := n.Renewal(id)
+	if renewal == nil || !sameKey(renewal, presented) || !errors.Is(n.Net.CheckStillValid(id, presented), netconf.ErrLapsed) {
+		return nil
+	}
+	return renewal
+}

@@ -1,0 +1,38 @@
+# Renewing certificates, and a configuration that expires
+
+## Renewal
+
+**The problem.** A certificate lasts 7 days, and the operator had to copy each renewal to its node: 20 files a day on the smallest network, with a script that we left to them.
+A renewal certifies a key that the node already has, so it is public and signed, as editions and revocations are. It now travels [as they do](gossip.md): the operator publishes to the replicas,
+and each node pulls its own. This was settled by argument, and only the last option in each table was built.
+
+| who issues | why not |
+|---|---|
+| the replicas, on request, as in ACME | a stolen replica would hold an issuer's key, and could certify any node |
+| the operator's machine, as a service | it would have to be up, and to take connections from every node |
+| **the operator's timer, which publishes to the replicas** | a replica only stores signed certificates. It can withhold one, and a node asks all its replicas |
+
+**A node that was off for too long** cannot make a handshake, so it cannot fetch anything. After a week of missed renewals, neither can the operator reach a replica.
+
+| way | why not |
+|---|---|
+| copy the file by hand in that case | it keeps the old procedure, for the day when nobody remembers it |
+| serve certificates with no authentication | it opens an HTTP server to strangers on every replica |
+| accept any expired certificate for one endpoint | revocations are forgotten once their certificates have expired, so a key that was stolen long ago would be let in again |
+| **accept a lapsed certificate only if a valid renewal of the same key is at hand** | a key that is revoked, or no longer renewed, gets no further than before |
+
+Such a peer may call `/config`, and then its connection is closed. The operator likewise knows a replica by the key that it has just renewed. The same rule covers a certificate whose issuer
+was revoked, so replacing a stolen issuer no longer has to wait for every node.
+
+**Which certificate wins.** Preferring the latest expiry would let a thief with the old issuer pin a year-long certificate on every node, which would all fail when that issuer was revoked.
+So the issuer's start date counts first, which only the root can set, and then the certificate's own.
+
+**Limits.**
+
+- A key is renewed until it is revoked or its node is removed. Before, a machine that had been carried off got no new certificate, and now it can fetch one. A thief who had only copied a key could always
+  take the renewal from the real node's handshake. So short lives never ended a theft by themselves, although the help text said that they did.
+- A replica holds the renewals of at most 1,024 nodes.
+- A node can still be given a certificate through its `cert.pem`, which is how it takes up a new key. No procedure needs that.
+
+**Under load.** RESULT
+The first version of that test failed its own precondition: the lab enrols nodes for 300 days, so the worker that was off fell back on that certificate, and had not lapsed.
