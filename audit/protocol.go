@@ -137,7 +137,7 @@ func (p position) root() *x509.Certificate { return must(x509.ParseCertificate(d
 
 type description struct {
 	Name                           string
-	Genesis                        time.Time
+	Genesis, Expires               time.Time
 	Period                         time.Duration
 	Edition, From, Noise, Capacity int
 	Signatures                     []string
@@ -154,7 +154,7 @@ func (d *description) id() []byte {
 }
 
 func (d *description) canonical() []byte {
-	b := join([]byte("deaddrop edition"), d.id(), u64(d.Edition), u64(d.From), u64(d.Noise), u64(d.Capacity))
+	b := join([]byte("deaddrop edition v2"), d.id(), u64(d.Edition), u64(d.From), u64(d.Noise), u64(d.Capacity), u64(int(d.Expires.UnixNano())))
 	for _, p := range d.Position {
 		b = join(b, str(decode(p.SigningKey)), u64(p.Shards))
 		for _, list := range [][]place{p.Replica, p.Worker, p.Gateway} {

@@ -94,7 +94,8 @@ type Config struct {
 	Store   Store
 
 	// Compose is asked once a round for a message, and returns nil for none. It is
-	// not asked in a round whose keys have not come, which the line misses.
+	// not asked in a round whose keys have not come, which the line misses, or after
+	// the network's configuration has expired, when the line idles (see Status.Expiry).
 	// It has a twentieth of a period. If it takes longer, its answer is thrown
 	// away and the line idles until it has returned. The last round's result
 	// has normally been reported by then, but need not have been.
@@ -162,7 +163,16 @@ type Status struct {
 	ClockWrong bool
 	// Err is why there is no connection, if that is known.
 	Err error
+	// Expiry is what Network.CheckExpiry returns now. Show it to the user, unless it is nil.
+	Expiry error
 }
+
+// These are the results of Network.CheckExpiry. A line that is running fetches a newer
+// edition by itself, so either one lasts only if there is none, or if it is being withheld.
+var (
+	ErrConfigurationExpiring = errors.New("the network's configuration expires soon, and no message will be sent after that; get a newer file from its operators")
+	ErrConfigurationExpired  = errors.New("the network's configuration has expired, so no message is sent; get a newer file from its operators")
+)
 
 // New loads a line from its store, or starts one if the store is empty.
 func New(cfg Config) (*Line, error) {
@@ -213,7 +223,7 @@ func New(cfg Config) (*Line, error) {
 // Status returns the present state. It may be called at any time.
 func (l *Line) Status() Status {
 	s := l.session.Status()
-	status := Status{State: State(s.State.String()), ClockWrong: s.ClockWrong, Err: s.Err}
+	status := Status{State: State(s.State.String()), ClockWrong: s.ClockWrong, Err: s.Err, Expiry: l.cfg.Network.CheckExpiry(time.Now())}
 	switch {
 	case s.Datagrams:
 		status.Transport = Datagrams

@@ -246,9 +246,12 @@ func (l *Line) giveUpOvertaken() {
 	}
 }
 
-// ask calls Compose on its own goroutine, unless the previous call is still running.
+// ask calls Compose on its own goroutine, unless the previous call is still running or the
+// network's configuration has expired. In both cases the round gets an idle onion. That has
+// nothing to lose under stolen keys, while falling silent would show every observer which
+// edition the line has, and would stop the answers that bring the next one.
 func (l *Line) ask(round uint64) <-chan *Message {
-	if l.composing.Swap(true) {
+	if l.net.Expired(round) || l.composing.Swap(true) {
 		return nil
 	}
 	answer := make(chan *Message, 1)

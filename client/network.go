@@ -46,6 +46,22 @@ func (n *Network) Require(fingerprint string) error {
 // Edition is the number of the newest edition that is known.
 func (n *Network) Edition() int { return n.n.Newest().Edition }
 
+// Expires is when the newest known configuration expires. After that, lines send only idle
+// onions until they have a newer one.
+func (n *Network) Expires() time.Time { return n.n.Expires() }
+
+// CheckExpiry returns ErrConfigurationExpired if the round that is open at t can carry no message,
+// ErrConfigurationExpiring in the 30 days before that, and otherwise nil.
+func (n *Network) CheckExpiry(t time.Time) error {
+	switch {
+	case n.n.Expired(n.RoundAt(t)):
+		return ErrConfigurationExpired
+	case n.Expires().Sub(t) < netconf.UserWarning:
+		return ErrConfigurationExpiring
+	}
+	return nil
+}
+
 // Text returns the newest configuration, as the contents of a file.
 func (n *Network) Text() []byte { return append([]byte(nil), n.n.Text()...) }
 

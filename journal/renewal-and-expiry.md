@@ -34,5 +34,24 @@ So the issuer's start date counts first, which only the root can set, and then t
 - A replica holds the renewals of at most 1,024 nodes.
 - A node can still be given a certificate through its `cert.pem`, which is how it takes up a new key. No procedure needs that.
 
-**Under load.** RESULT
+**Under load.** In `TestCertificatesRenewWithoutCopying`, 20 nodes on four cores serve 2,000 clients in 5 s rounds, while certificates last 12 s and are renewed every 4 s. One worker is revoked, and another is off until its
+certificate has expired. In the first whole run, 12 of 12 rounds committed, all 24,000 replies were right, and the last of a round came within 0.40 s.
 The first version of that test failed its own precondition: the lab enrols nodes for 300 days, so the worker that was off fell back on that certificate, and had not lapsed.
+
+## Expiry
+
+**The problem.** A thief with a position's signing key, helped by the other two positions, can announce round keys of its own. Only a new edition ends that, and position 1 can withhold it. So a client stayed exposed for ever.
+Each edition now has a signed `expires`, a year ahead by default. A signer refuses more than two years, because a draft that it has signed can be released later. A shorter life would protect sooner, but every edition
+takes three root keys out of their safes, and one operator who is late stops all messages.
+
+| after the expiry, a client | why not |
+|---|---|
+| refuses the file | someone who was away for a year could not connect to fetch the next edition |
+| refuses announcements, and so falls silent | the round in which it stops names its edition to every observer of its link, and it would poll in a pattern of its own |
+| **sends idle onions** | they have nothing to lose under stolen keys. The wire does not change, and the next edition arrives as any other does |
+
+The rule is one condition, at the point where a line asks its application for a message. It compares the round's deadline with the date, and trusts no gateway's clock.
+Servers only warn. If they stopped, that would protect nobody from corrupt servers, and nothing would be left to spread the next edition.
+
+**Limits.** A client whose clock is set back is not protected, and neither is one that does not implement the rule. Clients still trust position 1's root for TLS after the expiry. A root key cannot be replaced, so expiry does nothing against its theft
+once the other two operators sign with the thief.

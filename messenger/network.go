@@ -37,7 +37,7 @@ func (m *Messenger) loadNetwork(has func(string, any) bool) error {
 
 // Adopt switches to the given configuration of the store's network, if it is newer. Gateways
 // send new editions unasked, so it is needed only when every gateway that the store knows has
-// gone.
+// gone, or withholds them.
 func (m *Messenger) Adopt(configuration []byte) error {
 	return m.do(func() error { return cmp.Or(m.net.Adopt(configuration), m.keepNetwork()) })
 }
@@ -84,4 +84,23 @@ func (m *Messenger) trackNetwork(s Status, reached time.Time) time.Time {
 			"Only a file of this network, %s, will be taken.", s.Network))
 	}
 	return reached
+}
+
+// describeExpiry warns of a configuration that has expired, or soon will.
+func (m *Messenger) describeExpiry(s *Status) {
+	s.Expires = m.net.Expires()
+	date := s.Expires.UTC().Format(time.DateOnly)
+	switch m.net.CheckExpiry(time.Now()) {
+	case client.ErrConfigurationExpiring:
+		s.ExpiryWarning = fmt.Sprintf("The network's configuration expires on %s, and no message will be sent after that. "+
+			"A newer one arrives by itself while you are online. If this warning stays, "+
+			"get the network's newest file from its operators, and start deaddrop chat with --network and that file.", date)
+	case client.ErrConfigurationExpired:
+		s.ExpiryWarning = fmt.Sprintf("The network's configuration expired on %s, so no message is sent or received. "+
+			"A newer one arrives by itself while you are online. If this warning stays for more than a few minutes, check this machine's clock. Then "+
+			"get the network's newest file from its operators, and start deaddrop chat with --network and that file.", date)
+	default:
+		return
+	}
+	s.Warnings = append(s.Warnings, s.ExpiryWarning)
 }

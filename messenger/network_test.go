@@ -55,3 +55,31 @@ func testFollowingEditions(t *testing.T, tlsOnly bool, roundsToLearn int) {
 		}
 	})
 }
+
+func TestMessagesWaitWhileTheConfigurationIsExpired(t *testing.T) {
+	withFixture(t, func(b fixture) {
+		alice, bob, toBob, toAlice := b.pair()
+		expireIn := func(d time.Duration) {
+			b.Publish(b.Net.RoundAt(time.Now())+netconf.Notice, func(c *netconf.Configuration) { c.Expires = time.Now().Add(d) })
+		}
+		if alice.warned("configuration") {
+			t.Fatalf("warned with years to go: %q", alice.Status().Warnings)
+		}
+
+		expireIn(20 * b.Net.Period)
+		b.until("an early warning", func() bool { return alice.warned("configuration expires on") })
+		b.until("the expiry", func() bool { return alice.warned("configuration expired on") && bob.warned("configuration expired on") })
+		must(alice.Send(toBob, "late"))
+		b.rounds(10)
+		if got := bob.texts(toAlice, false); len(got) > 0 {
+			t.Fatalf("%q was sent under an expired configuration", got)
+		}
+
+		expireIn(netconf.ConfigurationLife)
+		b.until("the message arrives", func() bool { return len(bob.texts(toAlice, false)) == 1 })
+		if alice.warned("configuration") {
+			t.Errorf("still warned: %q", alice.Status().Warnings)
+		}
+		b.checkOnions(2)
+	})
+}

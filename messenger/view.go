@@ -141,6 +141,10 @@ type Status struct {
 	Edition int    `json:"edition"`
 	// Noise is the lowest noise that this store has been online under, or is about to be.
 	Noise int `json:"noise"`
+	// Expires is when the newest edition expires. From 30 days before, ExpiryWarning says what to
+	// do about it, and is one of the Warnings too.
+	Expires       time.Time `json:"expires"`
+	ExpiryWarning string    `json:"expiryWarning,omitempty"`
 	// Fingerprint is the desk's fingerprint, for sources to compare.
 	Fingerprint string `json:"fingerprint,omitempty"`
 	// BoardsBehind is how many ended rounds' boards a desk has yet to read.
@@ -346,6 +350,7 @@ func (m *Messenger) Status() Status {
 		m.desk.describe(&s)
 	}
 	describeLines(&s, lines)
+	m.describeExpiry(&s)
 	s.ClockWrong = m.clockBehind() || (s.clockSuspect && m.clockSuspectTicks.Load() > clockGraceTicks)
 	return s
 }

@@ -77,6 +77,18 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.node }}, or of its issuer, expires within two days."
           runbook: docs/alerts.md#deaddropcertificateexpiring
+      - alert: DeaddropEditionDue
+        expr: max by (position) (deaddrop_configuration_expiry_timestamp_seconds) - time() < 90 * 24 * 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "The network configuration expires within 90 days."
+          runbook: docs/alerts.md#deaddropeditiondue
+      - alert: DeaddropConfigurationExpiring
+        expr: max by (position) (deaddrop_configuration_expiry_timestamp_seconds) - time() < 40 * 24 * 3600
+        labels: {severity: page}
+        annotations:
+          summary: "The network configuration expires within 40 days, and clients will then send no messages."
+          runbook: docs/alerts.md#deaddropconfigurationexpiring
       - alert: DeaddropEditionStale
         expr: deaddrop_newest_edition < on (position) group_left max by (position) (deaddrop_newest_edition)
         for: 5m

@@ -174,6 +174,28 @@ tests:
         exp_alerts:
           - exp_labels: {node: "worker0.p2", role: "worker", position: "2", severity: "page"}
             exp_annotations: {summary: "The certificate of worker0.p2, or of its issuer, expires within two days.", runbook: "docs/alerts.md#deaddropcertificateexpiring"}
+  - name: "DeaddropEditionDue: 90 days before"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_configuration_expiry_timestamp_seconds{node="worker0.p2",role="worker",position="2"}', values: 7776300+0x20}
+    alert_rule_test:
+      - {alertname: DeaddropEditionDue, eval_time: 4m}
+      - alertname: DeaddropEditionDue
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {position: "2", severity: "ticket"}
+            exp_annotations: {summary: "The network configuration expires within 90 days.", runbook: "docs/alerts.md#deaddropeditiondue"}
+  - name: "DeaddropConfigurationExpiring: 40 days before"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_configuration_expiry_timestamp_seconds{node="worker0.p2",role="worker",position="2"}', values: 3456300+0x20}
+    alert_rule_test:
+      - {alertname: DeaddropConfigurationExpiring, eval_time: 4m}
+      - alertname: DeaddropConfigurationExpiring
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {position: "2", severity: "page"}
+            exp_annotations: {summary: "The network configuration expires within 40 days, and clients will then send no messages.", runbook: "docs/alerts.md#deaddropconfigurationexpiring"}
   - name: "DeaddropEditionStale: one gets it late, and one never"
     interval: 30s
     input_series:

@@ -24,6 +24,7 @@ const round = 1_000_000
 func writeInputs(t *testing.T) {
 	n, f := nt.Found(func(d *netconf.Configuration) {
 		d.Edition = 1
+		d.Expires = time.Date(2126, 1, 1, 12, 30, 30, 0, time.UTC)
 		d.Genesis, d.Period, d.Noise = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), 30*time.Second, 300_000
 	})
 	nt.Must(0, os.WriteFile("network.toml", nt.Must(n.Newest().Marshal()), 0o644))
@@ -117,6 +118,10 @@ func descriptions(n *netconf.Network, f *nt.Founders) []vector {
 		{Name: "an earlier edition changed after signing", TOML: strings.Replace(string(nt.Must(nt.Sign(second(n), f).Marshal())), "300000", "60", 1)},
 		edited("noise changed after signing", false, "300000", "60"),
 		edited("a gateway changed after signing", false, "gateway.example.org", "gateway.example.com"),
+		edited("the expiry changed after signing", false, "2126-", "2127-"),
+		edited("no expiry, as in the first format", false, "expires = 2126-01-01T12:30:30Z\n", ""),
+		signed("long expired, which a client must still be able to load", true, func(d *D) { d.Expires = d.Genesis.Add(time.Hour) }),
+		signed("an expiry after the year 2200", false, func(d *D) { d.Expires = d.Expires.AddDate(75, 0, 0) }),
 		edited("two signatures only", false, ", "+signature(2), ""),
 		edited("signatures out of order", false, signature(0), signature(1), signature(1), signature(0)),
 		edited("an unknown key", false, "noise =", "colour = 1\nnoise ="),

@@ -53,6 +53,7 @@ type position struct {
 type network struct {
 	Name            string
 	Genesis         time.Time
+	Expires         time.Time
 	Period          time.Duration `toml:"-"`
 	WrittenPeriod   any           `toml:"period"`
 	Edition         int
@@ -160,7 +161,7 @@ func serving(list []node) int {
 
 func (n *network) withinLimits() bool {
 	ok := len(n.Name) <= 255 && within(n.Genesis.UTC().Year(), 2000, 2200) && time.Second <= n.Period && n.Period <= time.Hour &&
-		within(n.Edition, 0, 1<<31-1) && n.From >= 0 &&
+		within(n.Edition, 0, 1<<31-1) && n.From >= 0 && within(n.Expires.UTC().Year(), 2000, 2200) &&
 		within(n.Noise, 60, 100_000_000) && within(n.Capacity, 1, 200_000_000) && len(n.Position) == 3
 	for i, p := range n.Position {
 		ok = ok && len(p.SigningKey) == 32 && within(p.Shards, 1, 512) && len(p.Replica) == 3 && serving(p.Replica) == 3 &&
@@ -191,7 +192,8 @@ func (n *network) fingerprint() string {
 }
 
 func (n *network) canonical() []byte {
-	b := join([]byte("deaddrop edition"), n.charter(), u64(uint64(n.Edition)), u64(uint64(n.From)), u64(uint64(n.Noise)), u64(uint64(n.Capacity)))
+	b := join([]byte("deaddrop edition v2"), n.charter(), u64(uint64(n.Edition)), u64(uint64(n.From)), u64(uint64(n.Noise)), u64(uint64(n.Capacity)))
+	b = join(b, u64(uint64(n.Expires.UnixNano())))
 	for _, p := range n.Position {
 		b = join(b, str(p.SigningKey), u64(uint64(p.Shards)))
 		for _, list := range [][]node{p.Replica, p.Worker, p.Gateway} {

@@ -29,7 +29,7 @@ var (
 		`(name|ca|signing_key|address|ledger)` + equals + aString,
 		`(period|edition|from|noise|capacity|shards)` + equals + anInteger,
 		`period` + equals + `"(` + aTerm + `)+"`,
-		`genesis` + equals + aTime,
+		`(genesis|expires)` + equals + aTime,
 		`drained` + equals + `(true|false)`,
 		`signatures` + equals + `\[` + space + aString + space + `(,` + space + aString + space + `)*\]`,
 	}, "|") + `)?` + space + `(#[^\x00-\x08\x0a-\x1f\x7f]*)?(\r?\n)?$`)

@@ -198,6 +198,15 @@ func (s *store) warnIfOffline(c messenger.Contact) {
 	if s.own != nil {
 		cli.Notice("Saved. Nothing comes or goes until deaddrop chat runs.")
 	}
+	s.warnOfExpiry()
+}
+
+// warnOfExpiry tells the user if the network's configuration has expired, or soon will.
+func (s *store) warnOfExpiry() {
+	var state web.State
+	if s.get("state", &state) == nil && state.Status.ExpiryWarning != "" {
+		cli.Notice("%s", state.Status.ExpiryWarning)
+	}
 }
 
 // inProcess answers a request with no socket between.

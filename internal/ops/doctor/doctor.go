@@ -85,6 +85,7 @@ func Examine(ctx context.Context, path string) (r Report) {
 	}
 	if n.Net != nil {
 		r.add("network", OK, "", "%s, edition %d, fingerprint %s", n.Net.Name, n.Net.Newest().Edition, netconf.Fingerprint(n.Net.ID))
+		r.configurationExpiry(n.Net, time.Now())
 	}
 	r.keyPermissions(n.Key, n.SigningKey)
 	if n.ID.Role == netconf.Operator {
@@ -120,6 +121,13 @@ func (r *Report) keyPermissions(keys ...string) {
 		r.add("key", grade(mode&0o070 != 0, mode&0o007 != 0),
 			"chmod 600 it; if anyone else may have read it, revoke it", "%s has mode %03o", key, mode)
 	}
+}
+
+func (r *Report) configurationExpiry(n *netconf.Network, now time.Time) {
+	left := n.Expires().Sub(now)
+	r.add("network", grade(left < netconf.OperatorWarning, left < 0),
+		"clients send no messages after that; draft, sign and publish a new edition with the other two operators",
+		"the configuration is valid until %s", n.Expires().UTC().Format(time.RFC3339))
 }
 
 // expiry looks at a node's certificate, and at the issuer's after it.

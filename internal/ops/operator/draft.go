@@ -21,6 +21,7 @@ type Terms struct {
 	Noise, Capacity int
 	Begin           time.Time // when its first round opens
 	From            uint64    // in a later edition, that round itself
+	Expires         time.Time // if zero, a year from now, in a later edition too
 	Edition         int       // if zero, the first number that this operator has not signed
 }
 
@@ -42,6 +43,10 @@ func (o *Operator) Draft(t Terms, parts []Part, now time.Time) (d netconf.Config
 	}
 	d.Noise = cmp.Or(t.Noise, d.Noise)
 	d.Capacity = cmp.Or(t.Capacity, d.Capacity)
+	d.Expires = t.Expires.UTC()
+	if t.Expires.IsZero() {
+		d.Expires = now.Add(netconf.ConfigurationLife).Truncate(time.Second).UTC()
+	}
 
 	own, err := o.Part(now)
 	if err != nil {

@@ -160,10 +160,12 @@ func TestASignerResistsALaterDraft(tt *testing.T) {
 	t.agree(t.first)
 	t.now = t.first.Genesis.Add(time.Hour) // round 121
 	t.resist(t.draft(operator.Terms{From: 1000}), map[string]trick{
-		"too soon":     {"too soon", func(d *netconf.Configuration) { d.From = 125 }},
-		"never":        {"days from now", func(d *netconf.Configuration) { d.From = 1 << 62 }},
-		"no past":      {"does not keep", func(d *netconf.Configuration) { d.Earlier = nil }},
-		"a quiet past": {"does not keep", func(d *netconf.Configuration) { d.Earlier[0].Noise = 60 }},
+		"too soon":        {"too soon", func(d *netconf.Configuration) { d.From = 125 }},
+		"never":           {"days from now", func(d *netconf.Configuration) { d.From = 1 << 62 }},
+		"for ever":        {"two years from now", func(d *netconf.Configuration) { d.Expires = t.now.Add(731 * day) }},
+		"expired at once": {"two years from now", func(d *netconf.Configuration) { d.Expires = t.now }},
+		"no past":         {"does not keep", func(d *netconf.Configuration) { d.Earlier = nil }},
+		"a quiet past":    {"does not keep", func(d *netconf.Configuration) { d.Earlier[0].Noise = 60 }},
 		"a quiet edition slipped in": {"accept it first", func(d *netconf.Configuration) {
 			d.From, d.Noise = 500, 60
 			*d = d.Next(1000, t.now)

@@ -55,8 +55,8 @@ func Describe(d netconf.Configuration) *Review {
 		fact("edition", d.Edition), fact("first round", fmt.Sprintf("%d, which opens at %s", d.From, formatTime(r.Begins))),
 	}
 	all := editionFacts(d)
-	r.Terms = append(r.Terms, all[:2]...)
-	r.Parts = all[2:]
+	r.Terms = append(r.Terms, all[:3]...)
+	r.Parts = all[3:]
 	if len(d.Earlier) > 0 {
 		r.PublishBy = r.Begins.Add(-(netconf.Notice - 1) * d.Period)
 		r.Terms = append(r.Terms, Fact{"earlier editions", strings.Join(history, ", ")}, fact("publish before", formatTime(r.PublishBy)))
@@ -72,7 +72,7 @@ func Describe(d netconf.Configuration) *Review {
 }
 
 func editionFacts(d netconf.Configuration) []Fact {
-	facts := []Fact{fact("noise", d.Noise), fact("capacity", d.Capacity)}
+	facts := []Fact{fact("noise", d.Noise), fact("capacity", d.Capacity), fact("expires", formatTime(d.Expires))}
 	for i, p := range d.Positions {
 		facts = append(facts, partFacts(i+1, p)...)
 	}

@@ -18,6 +18,8 @@ const (
 	maxSkip = 100
 	// maxAhead limits how far off a draft may begin, so that it cannot delay an urgent change or take effect long after it was reviewed.
 	maxAhead = 90 * 24 * time.Hour
+	// maxLife limits how long a signature can keep clients trusting a signing key, even if the draft is abandoned.
+	maxLife = 2 * netconf.ConfigurationLife
 	// maxEdition is in bytes of canonical encoding. The next configuration must carry this edition too, and fit.
 	maxEdition = netconf.MaxEncoded / 3
 	maxName    = 64
@@ -37,6 +39,9 @@ func (o *Operator) Review(d netconf.Configuration, now time.Time) (*Review, erro
 	held, err := o.checkHistory(d, now)
 	if err != nil {
 		return nil, err
+	}
+	if !d.Expires.After(begins(d)) || d.Expires.After(now.Add(maxLife)) {
+		return nil, fmt.Errorf("it expires at %s, which is not between its beginning and two years from now; draft it again with another --expires", formatTime(d.Expires))
 	}
 	signed, err := o.signed(d.ID())
 	if err != nil {

@@ -94,6 +94,9 @@ func renew(ctx context.Context, o *operator.Operator, life time.Duration) (cli.A
 	if issuer, err := o.Issuer(); err == nil && time.Until(issuer.Cert.NotAfter) < 30*24*time.Hour {
 		cli.Notice("Your issuer expires on %s, and every certificate with it. Replace it with deaddrop-server operator issuer.", issuer.Cert.NotAfter.Format(time.DateOnly))
 	}
+	if n, err := o.Network(); err == nil && n.CheckExpiry(time.Now()) != nil {
+		cli.Notice("Warning: %v.", n.CheckExpiry(time.Now()))
+	}
 	if err := o.PublishRenewals(ctx, time.Now()); err != nil {
 		return cli.Answer{}, err
 	}

@@ -33,13 +33,14 @@ type operatorDraftCommand struct {
 	Period   time.Duration `help:"Time between deadlines. First edition only."`
 	Noise    int           `placeholder:"N" help:"Mean noise onions a position."`
 	Capacity int           `placeholder:"N" help:"Most uploads a round, resends included."`
+	Expires  timeFlag      `placeholder:"WHEN" help:"When clients stop trusting it, at most two years from now. The default is a year from now."`
 	Edition  int           `placeholder:"N" help:"Its number, if a signer has used up the next one."`
 	folderFlags
 }
 
 func (operatorDraftCommand) Help() string {
 	return examples("Any operator may draft. Leave all three enough time to sign: a draft that is not published before it begins is void. "+
-		"What a later edition does not mention stays as it is.",
+		"What a later edition does not mention stays as it is, except for its expiry date.",
 		"draft edition1.toml --part position2.part.toml --part position3.part.toml --name Harborline --period 30s --noise 300000 --capacity 3000000 --begin 168h",
 		"draft edition2.toml --noise 400000 --from 90000")
 }
@@ -54,7 +55,7 @@ func (c operatorDraftCommand) Run() error {
 			}
 			parts = append(parts, part)
 		}
-		terms := operator.Terms{Name: c.Name, Period: c.Period, Noise: c.Noise, Capacity: c.Capacity, Begin: c.Begin.Time, From: c.From, Edition: c.Edition}
+		terms := operator.Terms{Name: c.Name, Period: c.Period, Noise: c.Noise, Capacity: c.Capacity, Begin: c.Begin.Time, From: c.From, Expires: c.Expires.Time, Edition: c.Edition}
 		d, err := o.Draft(terms, parts, time.Now())
 		if err != nil {
 			return cli.Answer{}, err
@@ -92,7 +93,7 @@ type operatorSignCommand struct {
 
 func (operatorSignCommand) Help() string {
 	return examples("It needs the root key, and no network. It refuses noise under your floor, a part of yours that is not as you wrote it, "+
-		"a changed past, a beginning that is too soon or over 90 days away, and a second draft under one number. The rest is for you to read.", "sign edition2.toml")
+		"a changed past, a beginning that is too soon or over 90 days away, an expiry over two years away, and a second draft under one number. The rest is for you to read.", "sign edition2.toml")
 }
 
 func (c operatorSignCommand) Run(ctx context.Context) error {

@@ -51,7 +51,8 @@ func (v View) Text(colour bool) string {
 	if v.Next > 0 {
 		edition += fmt.Sprintf("; %d from round %d, in %s", v.Next, v.NextFrom, span(time.Duration(float64(v.NextFrom-v.Open)*v.Period*float64(time.Second))))
 	}
-	p.line("\nLedger   %s\nEdition  %s\nNetwork  %s, a round every %gs", ledger, edition, v.Fingerprint, v.Period)
+	p.line("\nLedger   %s\nEdition  %s\nExpires  %s", ledger, edition, v.Expires.UTC().Format(time.DateOnly))
+	p.line("Network  %s, a round every %gs", v.Fingerprint, v.Period)
 	if !v.started() {
 		p.line("Starts   %s, in %s\n", v.Starts.UTC().Format("2006-01-02 15:04:05 UTC"), span(v.Starts.Sub(v.Time)))
 		v.printNodes(p)

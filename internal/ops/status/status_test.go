@@ -188,3 +188,16 @@ func TestADiskIsNearlyFullOnlyBelowTheNodesReserve(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExpiringConfigurationIsAProblem(t *testing.T) {
+	now := time.Now()
+	for days, want := range map[time.Duration]string{91: "is WELL", 89: "configuration expires on", -1: "configuration expired on"} {
+		n, _ := netconftest.Found(func(d *netconf.Configuration) {
+			d.Edition = 1
+			d.Expires = now.Add(days * 24 * time.Hour)
+		})
+		if text := Summarize(n, 3, now, calm(now)).Text(false); !strings.Contains(strings.ToLower(text), strings.ToLower(want)) {
+			t.Errorf("with %d days left, wanted %q and got\n%s", days, want, text)
+		}
+	}
+}

@@ -59,6 +59,7 @@ type View struct {
 	Edition  int       `json:"edition"`
 	Next     int       `json:"next_edition,omitempty"`
 	NextFrom uint64    `json:"next_edition_from,omitempty"`
+	Expires  time.Time `json:"expires"` // the operator's newest edition
 
 	// These are of position 1 only.
 	Capacity int `json:"capacity,omitempty"`
@@ -135,6 +136,10 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []Answer
 		v.Nodes = append(v.Nodes, v.summarizeNode(n, a))
 	}
 	v.State = v.checkRounds()
+	v.Expires = n.Expires()
+	if err := n.CheckExpiry(now); err != nil {
+		v.problem("A new edition is due: %v.", err)
+	}
 	v.checkMachines(n, answers)
 	if v.LeftOutRound > 0 && v.LeftOutRound+recentRounds >= v.Open {
 		v.problem("Round %d committed without some uploads that came in time. Check the workers' disks, and the gateways' links to them.", v.LeftOutRound)

@@ -120,6 +120,10 @@ func (d Configuration) checkEdition(roots []string) error {
 		return errors.New("edition or from is out of range")
 	case d.Capacity < 1 || d.Capacity > MaxCapacity:
 		return fmt.Errorf("capacity %d is not between 1 and %d", d.Capacity, MaxCapacity)
+	case d.Expires.IsZero():
+		return errors.New("it has no expiry date, so it is of format 1, which is no longer accepted; its operators must sign a new one with this release")
+	case d.Expires.UTC().Year() < 2000 || d.Expires.UTC().Year() > 2200:
+		return errors.New("expires is not between the years 2000 and 2200")
 	}
 
 	keys := slices.Clone(roots)

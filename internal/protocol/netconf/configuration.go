@@ -43,6 +43,8 @@ type Configuration struct {
 	From     uint64        // this edition's first round
 	Noise    int           // mean noise onions a position
 	Capacity int           // most uploads a round, resends included
+	// Expires ends clients' trust in the signing keys. Only the newest edition's counts.
+	Expires time.Time
 	// Signatures holds one signature by each position's root key, in order.
 	Signatures []Bytes
 	Positions  []Position
@@ -143,6 +145,7 @@ func (d Configuration) Canonical() []byte {
 	e.number(int64(d.From))
 	e.number(int64(d.Noise))
 	e.number(int64(d.Capacity))
+	e.number(d.Expires.UnixNano()) // Check refuses a year that would not fit
 	for _, p := range d.Positions {
 		e.text(string(p.SigningKey))
 		e.number(int64(p.Shards))
@@ -163,14 +166,15 @@ func (d Configuration) Canonical() []byte {
 }
 
 const (
-	editionLabel = "deaddrop edition"
+	// editionLabel names the format. The first had no expiry date.
+	editionLabel = "deaddrop edition v2"
 	// encodedNodeSize is the canonical size of a node without its addresses.
 	encodedNodeSize = 3 * 8
 )
 
 // canonicalSize is the length of Canonical.
 func (d Configuration) canonicalSize() int {
-	size := len(editionLabel) + sha256.Size + 4*8
+	size := len(editionLabel) + sha256.Size + 5*8
 	for _, p := range d.Positions {
 		size += len(p.SigningKey) + 5*8
 		for _, nodes := range [][]Node{p.Replicas, p.Workers, p.Gateways} {

@@ -141,6 +141,8 @@ func (d *Configuration) field(key string) any {
 		return &d.Noise
 	case "capacity":
 		return &d.Capacity
+	case "expires":
+		return &d.Expires
 	case "signatures":
 		return &d.Signatures
 	}

@@ -71,6 +71,7 @@ func (t *fileText) edition(d Configuration, prefix string) {
 	t.pair("from", strconv.FormatUint(d.From, 10))
 	t.pair("noise", strconv.Itoa(d.Noise))
 	t.pair("capacity", strconv.Itoa(d.Capacity))
+	t.pair("expires", d.Expires.Format(time.RFC3339Nano))
 
 	if len(d.Signatures) > 0 {
 		var signatures []string

@@ -85,14 +85,15 @@ type Report struct {
 	Replicas int        `json:"replicas,omitempty"` // how many the position has; only replicas say
 	Spare    bool       `json:"spare,omitempty"`    // a drained worker that keeps nothing, and may be switched off
 
-	Format        int       `json:"format"` // of the rounds that it can replay
-	Edition       int       `json:"edition"`
-	NewestEdition int       `json:"newest_edition"`
-	Expires       time.Time `json:"expires"`                 // its certificate, or the issuer's if that is sooner
-	Skew          float64   `json:"skew_s"`                  // how far its clock is ahead of the position's
-	DiskHeadroom  *float64  `json:"disk_headroom,omitempty"` // see Headroom
-	Clients       int       `json:"clients,omitempty"`
-	Slots         int       `json:"seats,omitempty"`
+	Format               int       `json:"format"` // of the rounds that it can replay
+	Edition              int       `json:"edition"`
+	NewestEdition        int       `json:"newest_edition"`
+	ConfigurationExpires time.Time `json:"configuration_expires"`   // of the newest edition
+	Expires              time.Time `json:"expires"`                 // its certificate, or the issuer's if that is sooner
+	Skew                 float64   `json:"skew_s"`                  // how far its clock is ahead of the position's
+	DiskHeadroom         *float64  `json:"disk_headroom,omitempty"` // see Headroom
+	Clients              int       `json:"clients,omitempty"`
+	Slots                int       `json:"seats,omitempty"`
 
 	// Uploads is the size of the last input that a replica of position 1 saw logged. It is
 	// reported there because an operator cannot ask a gateway for a report.
@@ -225,6 +226,7 @@ func (d *Recorder) Report() Report {
 	report.Open = d.net.RoundAt(at)
 	report.Edition = d.net.At(report.Open).Edition
 	report.NewestEdition = d.net.Newest().Edition
+	report.ConfigurationExpires = d.net.Expires()
 	report.Skew = float64(time.Now().Round(0).Sub(at).Round(Step).Milliseconds()) / 1000
 	for _, fill := range sources {
 		fill(&report)

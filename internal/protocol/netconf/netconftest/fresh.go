@@ -24,6 +24,9 @@ func (f *Founders) Signing(position int) func(public []byte) ed25519.PrivateKey 
 // Fresh makes random keys for a configuration that has none, and signs it with them.
 func Fresh(d netconf.Configuration, now time.Time) (*netconf.Network, *Founders, error) {
 	f := new(Founders)
+	if d.Expires.IsZero() {
+		d.Expires = farFuture
+	}
 	d.Positions, d.Signatures = slices.Clone(d.Positions), nil
 	for i := range min(len(d.Positions), onion.Positions) {
 		a, err := netconf.NewAuthority(i+1, now)

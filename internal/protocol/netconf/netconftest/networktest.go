@@ -18,10 +18,13 @@ import (
 // Seed is 32 bytes that depend on their label alone.
 func Seed(label ...any) [32]byte { return sha256.Sum256(fmt.Append(nil, label...)) }
 
+// farFuture is when a test's configuration expires, unless the test says otherwise.
+var farFuture = time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
+
 // Describe returns a small unsigned configuration. Its genesis is the moment at
 // which testing/synctest starts its clock.
 func Describe() netconf.Configuration {
-	d := netconf.Configuration{Name: "test", Genesis: time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC), Period: 2 * time.Second, Noise: 60, Capacity: 1000}
+	d := netconf.Configuration{Name: "test", Genesis: time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC), Period: 2 * time.Second, Noise: 60, Capacity: 1000, Expires: farFuture}
 	for p := 1; p <= onion.Positions; p++ {
 		host := func(k, port int) string { return fmt.Sprintf("192.0.2.%d:%d", 10*p+k, port) }
 		position := netconf.Position{Shards: 2, Workers: []netconf.Node{{Address: host(3, 7000)}, {Address: host(4, 7000)}}}

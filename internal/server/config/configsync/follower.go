@@ -150,6 +150,7 @@ func (f *Follower) adoptRenewals(renewals []netconf.Bytes) (err error) {
 // connections whose certificates are no longer valid.
 func (f *Follower) maintain(ctx context.Context) {
 	lastWarning := ""
+	var warnedOfExpiry time.Time
 	before := f.held()
 	cert := f.node.Certificate().Leaf
 	for first := true; first || sleep.UntilTick(ctx, pollInterval); first = false {
@@ -164,6 +165,10 @@ func (f *Follower) maintain(ctx context.Context) {
 		} else if problem.Error() != lastWarning {
 			lastWarning = problem.Error()
 			f.log.Warn("not up to date", "err", problem)
+		}
+		if err := f.node.Net.CheckExpiry(time.Now()); err != nil && time.Since(warnedOfExpiry) > time.Hour {
+			warnedOfExpiry = time.Now()
+			f.log.Warn("a new edition is due", "err", err)
 		}
 		if current := f.node.Certificate().Leaf; !cert.Equal(current) {
 			cert = current
