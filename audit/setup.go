@@ -160,7 +160,8 @@ func publish(p *Plan, late []Node) error {
 	return s.err
 }
 
-// renewCertificates has each operator renew, and copies the files over these nodes' certificates.
+// renewCertificates has each operator renew. The nodes fetch their own certificates, but the tap
+// presents what is in their folders, so it also copies the files over these nodes' certificates.
 func renewCertificates(nodes []Node) error {
 	s := new(shell)
 	for i := 1; i <= 3; i++ {

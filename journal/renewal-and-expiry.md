@@ -35,7 +35,7 @@ So the issuer's start date counts first, which only the root can set, and then t
 - A node can still be given a certificate through its `cert.pem`, which is how it takes up a new key. No procedure needs that.
 
 **Under load.** In `TestCertificatesRenewWithoutCopying`, 20 nodes on four cores serve 2,000 clients in 5 s rounds, while certificates last 12 s and are renewed every 4 s. One worker is revoked, and another is off until its
-certificate has expired. In the first whole run, 12 of 12 rounds committed, all 24,000 replies were right, and the last of a round came within 0.40 s.
+certificate has expired. In each of two runs, 12 of 12 rounds committed and all 24,000 replies were right. The slowest came 0.40 s and 0.45 s after its deadline.
 The first version of that test failed its own precondition: the lab enrols nodes for 300 days, so the worker that was off fell back on that certificate, and had not lapsed.
 
 ## Expiry
