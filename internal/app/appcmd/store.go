@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ const (
 
 // storeFlags are the flags of every command that uses a store.
 type storeFlags struct {
-	Store          string `env:"DEADDROP_STORE" placeholder:"DIR" help:"The store's folder. The default is deaddrop in your configuration folder."`
+	Store          string `env:"DEADDROP_STORE" placeholder:"DIR" help:"The store's folder. The default is deaddrop in your configuration folder, or in %LocalAppData% on Windows."`
 	PassphraseFile string `env:"DEADDROP_PASSPHRASE_FILE" placeholder:"FILE" help:"A file whose first line is the passphrase. Otherwise it is DEADDROP_PASSPHRASE, or is asked for."`
 	cli.JSONFlag
 
@@ -42,6 +43,11 @@ func (f *storeFlags) AfterApply() error {
 		return nil
 	}
 	base, err := os.UserConfigDir()
+	if runtime.GOOS == "windows" {
+		// That is AppData\Roaming, which Windows may copy to an organisation's server and keep there.
+		// This is AppData\Local, which stays on the computer.
+		base, err = os.UserCacheDir()
+	}
 	if err != nil {
 		return fmt.Errorf("%w; name a folder with --store", err)
 	}
