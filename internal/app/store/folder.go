@@ -186,7 +186,7 @@ func DestroyKey(dir string) error {
 func removeAll(dir string, lock io.Closer) error {
 	// The pages are overwritten too, in case the disk has kept the key.
 	err := errors.Join(shred(filepath.Join(dir, mirrorFiles[0])), shred(filepath.Join(dir, mirrorFiles[1])))
-	err = errors.Join(err, release(lock, filepath.Join(dir, lockFile)), durable.SyncDir(dir))
+	err = errors.Join(err, Release(lock, filepath.Join(dir, lockFile)), durable.SyncDir(dir))
 	os.Remove(dir) // if nothing else is in it
 	return err
 }

@@ -22,5 +22,5 @@ func Lock(f *os.File, shared bool) error {
 	return err
 }
 
-// release removes the lock's file while it is still held.
-func release(lock io.Closer, path string) error { return errors.Join(os.Remove(path), lock.Close()) }
+// Release removes a locked file and closes it, in that order, so that nobody locks it in between.
+func Release(lock io.Closer, path string) error { return errors.Join(os.Remove(path), lock.Close()) }

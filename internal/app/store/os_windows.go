@@ -22,5 +22,6 @@ func Lock(f *os.File, shared bool) error {
 	return err
 }
 
-// release closes the lock first, since Windows removes no open file.
-func release(lock io.Closer, path string) error { return errors.Join(lock.Close(), os.Remove(path)) }
+// Release closes a locked file and removes it, in that order, since Windows removes no open file.
+// For the same reason it cannot remove a file that someone else has locked in between.
+func Release(lock io.Closer, path string) error { return errors.Join(lock.Close(), os.Remove(path)) }

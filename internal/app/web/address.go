@@ -39,7 +39,7 @@ func Address(dir string) (string, error) {
 	case errors.Is(held, store.ErrLocked):
 		return string(url), nil
 	case held == nil:
-		os.Remove(f.Name())
+		store.Release(f, f.Name())
 	}
 	return "", errNoChat
 }
