@@ -12,7 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// version is set by deploy/release.
+// version is set by the linker; see deploy/goreleaser.yaml.
 var version string
 
 // VersionCommand is the version command of all three programs.
