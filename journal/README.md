@@ -110,6 +110,7 @@ translates them.
 | [gossip](gossip.md) | Every server pulls editions and revocations each second. A thief was cut off two hops away in 0.8 s |
 | [changes-under-load](changes-under-load.md) | Eight kinds of change, with 176,000 of 176,000 replies. On two shared cores, two of them cost clients rounds |
 | [shipping](shipping.md) | One 25 MB program, built reproducibly, and why the usual systemd and Kubernetes forms were not used |
+| [releases](releases.md) | GoReleaser makes 16 reproducible files. The units work under systemd; Wine showed two faults on Windows |
 
 ## How we know
 

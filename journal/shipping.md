@@ -1,6 +1,6 @@
 # Shipping
 
-[deploy/README.md](../deploy/README.md) says what was run. Most of these choices were reasoned, not measured.
+[releases.md](releases.md) has the later release tool, and the first runs under systemd and Wine. Most of these choices were reasoned, not measured.
 
 **One program, less on Windows.** We assumed that the client built everywhere. macOS did; Windows did not, because
 the program holds the test bed, which pauses processes with signals. A second, client-only program would be smaller than
