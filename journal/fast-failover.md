@@ -85,3 +85,24 @@ Afterwards the TLS clients need about 15 s to reconnect on eight cores, and 25 s
 - The datagram clients of a failed gateway get their replies after the other gateways' own clients. At full size that is up to 0.9 s later, by calculation. A gateway cannot tell whose clients they are.
 - Failures that strike one after another still cost about 1 s each with these links, of which 0.5 to 0.8 s is detection.
 - A TLS client that uploads to a silent gateway less than about 2.7 s before the deadline misses the round.
+
+## An independent attack
+
+A reviewer who wrote none of this read it for privacy leaks, broken invariants and cheap denial of service. It found one defect.
+
+**A shard's intake logs could share workers.** The new backup's distance from its worker could equal the distance between two logs. With six workers, shard 6 had its logs on workers {0,2}, {2,4} and {4,0},
+so two failures stopped all three, and left only the reserve log. Before 5ec9220 that took three failures. It needed more shards than workers. Fixed in fc40fe9, with a test of every backup for 3 to 12 workers.
+
+These held, by reading:
+
+- **Five timings of a piece at position 3.** Only the second of the five takes over unasked, and it runs the same step, once and with the same jitter. The third worker's fetch of a page passes through the same check as any other.
+- **The ledger with an old or empty disk.** A replica can stand for election only once it has been allowed to run etcd. Neither Raft's safety nor those rules depend on when an election starts.
+
+These remain, and were not measured:
+
+- **`/filler` answers a short request with 16 MiB, at any time and without a limit on the rate.** Only a neighbouring position's workers may call it, and they could already fetch a piece again and again, or abort the round.
+  A stream of filler also shows when a worker is busy, as a stream of pings does. [privacy.md](../docs/privacy.md#timing-at-the-servers) does not claim to hide that.
+- **A round that is still running after 0.4 periods holds its connections when the next one warms them.** New ones are then opened, and their filler competes with the late round.
+- **Whoever can silence a worker for half a second makes its backup compute its pieces too.** That at most doubles the work. It is not counted against `maxLoad`, which limits only what callers ask for.
+- **Whoever can silence the leader's RPC port moves the ledger's leadership,** even if Raft's own port works.
+- **Programs from before and after 5ec9220 must not run together at position 3** if it has more shards than workers. They would allow different sets of five workers.

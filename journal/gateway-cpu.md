@@ -101,3 +101,15 @@ In one pair of profiled runs at 30 s, shared syncs cut the time in `fsync` by 64
 
 **The time after the commit** is set by packets. A gateway with 133,000 clients whose machine can send 110,000 packets a second needs 1.2 s for the first copies alone.
 The paces used to add up, so 130,000 datagrams and 14,000 writes were 144,000 packets a second. Outcomes over TLS now count against `pace_datagrams`. We have not measured that on separate machines.
+
+## An independent attack on the second pass
+
+**An inline TLS write could wait.** `crypto/tls` answers a KeyUpdate during a read, and holds its write lock until the socket takes that answer. A client could fill its socket, send a KeyUpdate, and then empty the socket.
+The kernel then reported room, and the goroutine that sends many clients' outcomes waited up to 100 ms for the lock, once for each such connection. A test reproduces this below TLS; we did not build the whole attack.
+Since 2060122, a connection that has once been full always uses the queue, and an inline write that the kernel refuses closes the connection.
+
+The reviewer found no defect in the rest, by reading:
+
+- A table is cleared, and passed to a later round, only after every sender has finished with it. Receipts copy their routes under the round's lock.
+- A shared intake sync only starts later. A batch is still accepted only after both machines have synced it.
+- The timer slack adds a delay that depends on no secret to position 3's jitter, and so takes nothing from it.

@@ -115,3 +115,25 @@ All three now fail, except for the skips in `.ci/skips.txt`. `.ci/explore` now a
 | The failure detector's tests in `rpc` | Stricter. A one-way partition must now be noticed in 1.5 s, and not 2.8 s. The other times are unchanged, and still exact. |
 | `TestLostAcknowledgementsPutNoOnionInTwoShards`, which now lets pings through | Needed, or nothing is resent. But the old fault had been **dropped**, so the test now runs both. |
 | Tests of the ledger, the shares and the simulator, adapted to five replicas | As strict: with three replicas, every limit and every seed means what it did. |
+
+## A second independent check
+
+Another reviewer read every change to an existing test from 73b1f86 to 26e308d.
+
+| change | verdict |
+|---|---|
+| `mix.TestNoSizeDependsOn…` skipped under the race detector (36748c1) | As strict. The plain build, which is the one that ships, still demands equal allocations. |
+| `TestRandomFaultsWithFiveReplicas` skipped under the race detector (c5c8fc1) | It still runs without it. The detector sees random faults with three replicas only. |
+| A lock in `TestTheStoreGrowsOnlyWhileTheGateIsShut` (f6dd59c) | As strict. The race was the test's own. |
+| The expected `Order` | By design, and still exact. But **no test covered** how a shard's logs are spread, and [that had become worse](fast-failover.md#an-independent-attack). The limit of five workers is now checked for every choice of backup. |
+| `/filler` and `/ticketkeys` in the lists of access and of lengths | As strict. Filler has one exact, public length, and only two groups may call it. |
+| The operators' scripts, after the inventory file | **One check was lost:** that a draft shows the round given with `--from`. Restored. Every other refusal has a successor, and there are more of them. |
+| `TestChange…`, after the inventory file | As strict. Only the way in which they edit a position changed. |
+| The session's tests | Stricter. The slow round keeps its limits and is played 30 times, and a gateway paused 3 s before the deadline is new. |
+| `udp.TestASocketEchoesAndReportsArrivalTimes` | As strict. Close must still end a read that waits. |
+| The simulator's cheaper calls | As strict. The seeds, the faults and the checks are the same. |
+| The load generator starts honest handshakes before a flood's (d0f2100) | Easier for the system, and right: a real client does not wait in an attacker's process. The flood asks for the same handshakes, and the limits are unchanged. |
+| `TestChangeCertificates`, after renewal without copying | As strict. The certificates end at the same times, and an expired one must still be refused, on old and new connections. |
+| An expired certificate no longer stops a node from starting | By design, since the node must run to fetch its renewal. New tests show that such a certificate is good for nothing else. |
+| The operators' scripts, after renewal without copying | **Weakened:** one repeated `operator renew` until it worked, and the count of nodes in its JSON was no longer checked. Both restored. |
+| `.ci/deploy`, after the move to GoReleaser | **Less in one respect.** It still compares two builds of the programs, but no longer runs `deploy/release`. The scripts that do are run by hand. |
