@@ -74,14 +74,17 @@ func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardAr
 		if err != nil {
 			return nil, err
 		}
-		fetched := r.table(step.Index)
-		fetched.rows = table
-		close(fetched.ready)
 
 		r.MarkLate(worker.Step{Name: "page", Index: step.Index}, true) // the page has a shorter path than the replies
 		if err := s.Disk.Write(durable.Name(repliesFile, r.Number, step.Index), table); err != nil {
 			return nil, err
 		}
+
+		// Answering the gateways any sooner would flood the network while other tables are still on it.
+		fetched := r.table(step.Index)
+		fetched.rows = table
+		close(fetched.ready)
+
 		digest, err := page.Wait(r.Ctx)
 		if err != nil {
 			return nil, err
@@ -94,7 +97,7 @@ func (s *store) tableCall(endpoint api.Endpoint[api.ShardArgs], round uint64, i 
 	return endpoint.CallUpTo(s.Net.At(round).ShardLimit(1)*intake.RowSize, api.ShardArgs{Round: round, Shard: i}, nil)
 }
 
-// A fetchedTable is a reply table in memory, which may not be on disk yet.
+// A fetchedTable is a reply table in memory, of a round that may not have committed yet.
 type fetchedTable struct {
 	ready chan struct{} // closed once rows is set
 	rows  []byte
@@ -106,7 +109,7 @@ func (r *round) table(shard int) *fetchedTable {
 }
 
 // servePrefetch is serveLookup for a round that is still running. It waits until a replica
-// has had this worker fetch the table, and starts no work itself. A table is a function of
+// has had this worker store the table, and starts no work itself. A table is a function of
 // the logged records, so it is the one that will be stored if the round commits. The gateway
 // must send none of it before then.
 func (s *store) servePrefetch(ctx context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {

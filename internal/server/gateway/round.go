@@ -151,7 +151,7 @@ func (r *round) forget() {
 }
 
 // closeIntake holds the two draws, and then asks for the replies of everyone in the table,
-// so that they arrive while the workers are still syncing them. It stops waiting for those
+// so that most of them arrive before the commit. It stops waiting for those
 // moments when untilEnd ends.
 func (r *round) closeIntake(untilEnd, ctx context.Context) []*group {
 	g := r.gateway

@@ -141,7 +141,8 @@ type Prefetched struct {
 }
 
 // Prefetch starts to fetch replies, and returns at once. The workers answer as soon as they
-// have them, so the transfer overlaps their syncs and the commit. It may return nil.
+// have synced them, so the transfer overlaps the slower shards and the commit. It may
+// return nil.
 func (r *Relay) Prefetch(ctx context.Context, round uint64, ids []onion.ID) *Prefetched {
 	r.mu.Lock()
 	open := r.intakes[round%2]
