@@ -306,3 +306,25 @@ func TestEmptyRoundsDoNotShortenTheWaitForAnOutcome(t *testing.T) {
 		}
 	})
 }
+
+// Otherwise every client of a network whose rounds are slow would claim in each of them.
+func TestTheWaitForAnOutcomeFollowsRoundsUpToHalfAPeriod(t *testing.T) {
+	for _, slower := range []time.Duration{period / 4, period * 9 / 20} {
+		withFixture(t, 1, 1000, func(f *fixture) {
+			f.slower = slower
+			s := f.start(0)
+			c := s.newClient(0)
+			var wait time.Duration
+			for round := uint64(3); round <= 7; round++ {
+				f.sleepUntil(round, -period/4)
+				wait = time.Duration(all[wire.Accepted](c.ask(s, upload(round)))[0].AskAfterMillis) * time.Millisecond
+				if round < 7 && wait != period/5 {
+					f.Errorf("after only %d slow rounds, a client is to ask after %v", round-3, wait)
+				}
+			}
+			if took := commitTime + slower; wait < min(took, period/2) || wait > period/2 {
+				f.Errorf("after four rounds that took %v, a client is to ask after %v", took, wait)
+			}
+		})
+	}
+}

@@ -152,7 +152,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 	g.announcements.Store(new(map[uint64][]byte))
 	g.history.Store(new(record.History))
 	g.state.Store(uint32(wire.Slow))
-	g.askAfter.Store(millis(g.latestAsk()))
+	g.askAfter.Store(millis(g.usualAskLimit()))
 	return g
 }
 

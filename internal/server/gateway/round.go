@@ -273,6 +273,8 @@ func (r *round) checkExpired(ctx context.Context) {
 // noteRound takes figures from a round whose outcomes have just been sent. One of them is
 // the time after which clients should ask for a missing outcome. If that were too soon, every
 // client would ask in every round; so it follows the slowest of the last few, with a margin.
+// It passes a fifth of the period only if all of them were that slow, since a client that loses
+// its outcome in a quick round should not pay for one slow round before it.
 func (g *Gateway) noteRound(round uint64, t *table) {
 	uploads := countUploads(t)
 	g.lastRows.Store(int64(len(t.rows)))
@@ -286,8 +288,9 @@ func (g *Gateway) noteRound(round uint64, t *table) {
 
 	const margin = 400 * time.Millisecond
 	g.latencies[round%uint64(len(g.latencies))] = g.Relay.Now().Sub(g.Net.Deadline(round))
-	slowest := slices.Max(g.latencies[:])
-	g.askAfter.Store(millis(min(slowest+slowest/4+margin, g.latestAsk())))
+	withMargin := func(latency time.Duration) time.Duration { return latency + latency/4 + margin }
+	limit := min(max(withMargin(slices.Min(g.latencies[:])), g.usualAskLimit()), g.Net.Period/2)
+	g.askAfter.Store(millis(min(withMargin(slices.Max(g.latencies[:])), limit)))
 }
 
-func (g *Gateway) latestAsk() time.Duration { return g.Net.Overdue(0).Sub(g.Net.Deadline(0)) }
+func (g *Gateway) usualAskLimit() time.Duration { return g.Net.Overdue(0).Sub(g.Net.Deadline(0)) }

@@ -115,6 +115,7 @@ func (m *Machine) Disconnected(now time.Time) {
 		c.dialFailed = true
 		if m.now-c.since >= m.dialTimeout() {
 			increment(&c.slowDials)
+			m.suspectCongestion()
 		}
 	}
 	m.abandon(nil)

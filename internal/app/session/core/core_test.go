@@ -410,7 +410,7 @@ func TestTheHedgedClaim(t *testing.T) {
 		}
 
 		before := n.Deadline(1).Sub(times[0])
-		if before < 0 || before > gw.Period/10 || len(slices.Compact(times)) != 1 {
+		if before < 0 || before > gw.Period*3/20 || len(slices.Compact(times)) != 1 {
 			t.Fatalf("it hedged at %v", times)
 		}
 	}

@@ -127,6 +127,7 @@ type Machine struct {
 
 	chain       uint8 // counts handshakes, each of which begins a new chain of tickets
 	silences    uint8 // datagrams that have timed out since one was last answered
+	caution     uint8 // see suspectCongestion
 	blocked     uint8 // probes in a row that have failed although a connection worked
 	unannounced uint8 // wanted rounds in a row that have closed unannounced
 

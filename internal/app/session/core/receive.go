@@ -92,7 +92,10 @@ func (m *Machine) receiveAccepted(from *Source, f wire.Accepted) {
 		return
 	}
 	m.acceptedDelay = m.now - from.attempt.at
-	m.askAfter = min(millis(f.AskAfterMillis), m.net.Period/5)
+	m.askAfter = min(millis(f.AskAfterMillis), m.net.Period/2)
+	if from.Stream {
+		m.askAfter = min(m.askAfter, m.net.Period/5) // only its claims show a TLS client that its gateway is alive
+	}
 	m.clockWrong = false
 	m.served(from)
 

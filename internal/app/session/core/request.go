@@ -167,7 +167,7 @@ func (m *Machine) startPolls() {
 	if m.hasTicket && m.asking(poll) == nil && m.reached(m.sentAt+idlePeriods*m.net.Period) {
 		m.start(request{asks: poll})
 	}
-	if m.datagramsWork && m.silences >= silencesPerProbe {
+	if m.datagramsWork && m.silences >= silencesPerProbe+m.caution {
 		m.startProbe(probeTries)
 	}
 }
@@ -269,6 +269,7 @@ func (m *Machine) timedOut(r *request) bool {
 func (m *Machine) probeFailed(r *request) {
 	if m.datagramsWork && m.conn.state == closed {
 		m.pause()
+		m.suspectCongestion()
 	}
 	m.datagramsWork = false
 	if m.conn.state != open && m.blocked == 0 {
@@ -347,16 +348,9 @@ func (m *Machine) wait(r *request) {
 	case m.now < m.claimAt(r):
 		r.due = m.claimAt(r)
 	default:
-		// The outstanding rounds share one rate, so that a stall does not multiply it.
-		var rounds time.Duration
-		for k := range m.requests {
-			if m.requests[k].forOnion() {
-				rounds++
-			}
-		}
 		// The backoff starts when the outcome is overdue, so that a TLS client, which claims
 		// before then, makes no more claims in a slow round than a datagram client does.
-		delay := m.backoff(rounds*period/10, min(rounds*m.maxInterval(), period), r.waits)
+		delay := m.backoff(m.roundsOutstanding()*period/10, m.sharedInterval(), r.waits)
 		r.due = max(m.now, m.overdueAt(r)) + delay
 		increment(&r.waits)
 	}

@@ -20,6 +20,8 @@ const (
 	// idlePeriods is how long a client may send nothing before it polls. That keeps its
 	// connection open and its ticket fresh.
 	idlePeriods = 2
+	// maxCaution takes the shortest timeout past maxInterval, at a period of 30 s.
+	maxCaution = 5
 	// A client repeats its handshake after one to two renewal intervals.
 	renewalInterval = 2 * time.Hour
 )
@@ -39,6 +41,32 @@ func (m *Machine) backoff(first, limit time.Duration, failures uint8) time.Durat
 
 // maxInterval is the limit of the backoff between two requests for the same thing.
 func (m *Machine) maxInterval() time.Duration { return max(m.net.Period/5, minTimeout) }
+
+// sharedInterval is maxInterval for each outstanding round, so that a stall or an outage does not
+// multiply the client's rate.
+func (m *Machine) sharedInterval() time.Duration {
+	return min(m.roundsOutstanding()*m.maxInterval(), m.net.Period)
+}
+
+func (m *Machine) roundsOutstanding() (rounds time.Duration) {
+	for k := range m.requests {
+		if m.requests[k].forOnion() {
+			rounds++
+		}
+	}
+	return max(rounds, 1)
+}
+
+// suspectCongestion follows a silence that one lost datagram or one dead gateway cannot explain.
+// The quick retries and the handshakes that mend those faults would make congestion permanent. So
+// each level of caution doubles the timeouts of datagrams, and adds a miss to those that start a
+// probe. Caution falls by one level in each round. An answer does not end it, since a congested
+// network passes some.
+func (m *Machine) suspectCongestion() {
+	if m.hasTicket {
+		m.caution = maxCaution
+	}
+}
 
 // timeout is how long to wait for the answer to a request that is being sent.
 func (m *Machine) timeout(r *request) time.Duration {
@@ -62,6 +90,17 @@ func (m *Machine) timeout(r *request) time.Duration {
 		return doubled(first, max(first, m.net.Period), m.conn.timeouts/2+min(r.waits/2, 1))
 	}
 
+	// The poll between two dials delays the second, so it stays quick while dials fail promptly.
+	left := m.deadline(r.round) - m.now
+	betweenDials := r.asks == probe && m.conn.dialFailed && m.conn.slowDials == 0
+	if m.caution > 0 && !betweenDials {
+		timeout := m.backoff(first, m.sharedInterval(), m.caution+r.misses)
+		if r.asks == upload {
+			return max(min(timeout, left/2), first)
+		}
+		return timeout
+	}
+
 	// The first few tries look for a gateway that works, so they stay quick, even after one
 	// slow round trip. If they all fail, the trouble is probably everywhere.
 	const quickTries = 8
@@ -75,7 +114,6 @@ func (m *Machine) timeout(r *request) time.Duration {
 	}
 
 	// Uploads get quicker as the deadline nears, so that there is time for more tries.
-	left := m.deadline(r.round) - m.now
 	return max(min(timeout, left/3), m.rtt()*3/2, minTimeout)
 }
 
@@ -89,14 +127,14 @@ func (m *Machine) rtt() time.Duration {
 func (m *Machine) clockSlack() time.Duration { return max(m.net.Period/10, time.Second) }
 
 // hedgeAt is when a datagram client asks a second gateway for the round's outcome. It is late
-// in the round, so that a NAT still has the mapping when the outcome comes. A client
-// that first uploads in that last tenth waits until after the deadline, so that its hedged
-// Claim does not add to a burst of uploads.
+// in the round, so that a NAT still has the mapping when the outcome comes, and it is spread over
+// all the time that lines leave free of uploads. A client that first uploads in the last tenth
+// waits until after the deadline, so that its hedged Claim does not add to a burst of uploads.
 func (m *Machine) hedgeAt(r *request) instant {
 	deadline := m.deadline(r.round)
-	spread := m.draw(deadline, m.net.Period/10, saltHedge)
+	spread := m.draw(deadline, m.net.Period*3/20, saltHedge)
 	if r.uploadedLate {
-		return deadline + m.net.Period/60 + spread/3
+		return deadline + m.net.Period/60 + spread*2/9
 	}
 	return deadline - spread
 }
