@@ -37,6 +37,8 @@ var (
 		Signatures Worker Boot Len Digest State Committed Keepers Below Aborted HomeKey Logs UpstreamKey`)
 	// These are for /salts alone.
 	saltFields = strings.Fields("Round Revoked Salt")
+	// These are for /config alone: the caller's edition, and digests of its revocations and renewals.
+	syncFields = strings.Fields("Edition Digest Renewals")
 	// These have one length of request and of answer; a share has two.
 	fixedEndpoints = strings.Fields("secret share signature boot keep ping leftout")
 
@@ -142,8 +144,8 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = asked == 0 && got == edition.Capacity/edition.Positions[p-1].Shards*onion.SizeAt(p)
 		case x.endpoint == "rounds": // round numbers
 			ok = asked == 0 && got%8 == 0
-		case x.endpoint == "config": // a version, a flag and an empty configuration, since nothing is published
-			ok = onlyPublicFields(x.request.body) && got == 5
+		case x.endpoint == "config": // a version, a flag, an empty configuration and no renewals, since nothing is published
+			ok = onlyFields(x.request.body, syncFields) && got == 7
 		case x.endpoint == "ticketkeys":
 			ok = asked == 0 && got%record.TicketKeySize == 0
 		case x.endpoint == "salts":
