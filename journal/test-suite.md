@@ -118,7 +118,7 @@ All three now fail, except for the skips in `.ci/skips.txt`. `.ci/explore` now a
 
 ## A second independent check
 
-Another reviewer read every change to an existing test from 73b1f86 to 26e308d.
+Another reviewer read every change to an existing test from 73b1f86 to e62e349.
 
 | change | verdict |
 |---|---|
@@ -137,3 +137,6 @@ Another reviewer read every change to an existing test from 73b1f86 to 26e308d.
 | An expired certificate no longer stops a node from starting | By design, since the node must run to fetch its renewal. New tests show that such a certificate is good for nothing else. |
 | The operators' scripts, after renewal without copying | **Weakened:** one repeated `operator renew` until it worked, and the count of nodes in its JSON was no longer checked. Both restored. |
 | `.ci/deploy`, after the move to GoReleaser | **Less in one respect.** It still compares two builds of the programs, but no longer runs `deploy/release`. The scripts that do are run by hand. |
+| `core.TestTheHedgedClaim`, whose window grew from 10% to 15% of a period | By design. The claim must still be sent at the same moment in every case. |
+
+`privacy.TestLinksAndLogsAreAlikeWhoeverTalks` failed after 1c2a04e, as it should when a message gains a field. The reviewer added the rule for the renewals' digest and count, so nobody independent has checked that rule.
