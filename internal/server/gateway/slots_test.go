@@ -221,3 +221,19 @@ func TestAGatewayThatStopsWaitsForNoHandshake(t *testing.T) {
 		}
 	})
 }
+
+// A client that has come from another gateway uploads nothing until the next round.
+func TestNewcomersDisplaceNoClientThatWaitsForAnOutcome(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		waiting := s.connect(wire.Claim{Round: 1})
+		listen(waiting, time.Second)
+		for range 300 {
+			s.connect()
+		}
+
+		if len(all[wire.Outcome](listen(waiting, time.Until(f.net.Deadline(2))))) != 1 {
+			f.Error("it got no outcome")
+		}
+	})
+}

@@ -221,10 +221,12 @@ func (s *stream) handle(f wire.Frame, n int, open uint64) wire.Reason {
 	}
 
 	req.size = ticket.MaxSize
+	if req.Kind != wire.PollRequest {
+		s.slot.Protect() // the client now waits for an outcome
+	}
 	if req.Kind == wire.UploadRequest {
 		req.established = req.Round > s.lastRound
 		s.lastRound = max(s.lastRound, min(req.Round, open))
-		s.slot.Protect()
 		if conn, ok := s.slot.Conn.(tcp.Conn); ok && req.Round < open {
 			req.age = conn.Age() // a system call, so only where it may matter
 		}
