@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/app/session"
-	"github.com/harborline/deaddrop/internal/app/session/core"
 	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
@@ -36,25 +35,20 @@ func runnable() int {
 // has a ticket. One goroutine dials and reads; everything else belongs to the client's loop.
 type connection struct {
 	gateway int
-	link    uint8
 	timeout time.Duration // of the handshake
 	client  *client
 	cancel  context.CancelFunc // nil while it is in the queue
 	conn    net.Conn           // nil until the handshake has finished
 }
 
-// current reports whether the client still has the connection.
-func (t *connection) current() bool { return t.client.conns[t.link] == t }
-
 // dial queues a handshake. A flood's have a queue of their own, because a real client waits for
 // an attacker's handshakes only at the gateway.
-func (l *loop) dial(c *client, link uint8, gateway int, timeout time.Duration) {
-	t := &connection{gateway: gateway, link: link, timeout: timeout, client: c}
-	c.conns[link] = t
+func (l *loop) dial(c *client, gateway int, timeout time.Duration) {
+	c.conn = &connection{gateway: gateway, timeout: timeout, client: c}
 	if int(c.number) < l.g.numbers.regular {
-		l.dials = append(l.dials, t)
+		l.dials = append(l.dials, c.conn)
 	} else {
-		l.floodDials = append(l.floodDials, t)
+		l.floodDials = append(l.floodDials, c.conn)
 	}
 }
 
@@ -75,7 +69,7 @@ func (l *loop) startFrom(queue []*connection, room int) ([]*connection, int) {
 		t := queue[0]
 		queue = queue[1:]
 		c := t.client
-		if !t.current() {
+		if c.conn != t {
 			continue // the client no longer wants it
 		}
 
@@ -90,18 +84,12 @@ func (l *loop) startFrom(queue []*connection, room int) ([]*connection, int) {
 	return queue, room
 }
 
-// hangUp closes a link's connection, or cancels its dial.
-func (l *loop) hangUp(c *client, link uint8) {
-	if t := c.conns[link]; t != nil && t.cancel != nil {
-		t.cancel()
+// hangUp closes a client's connection, or cancels its dial.
+func (l *loop) hangUp(c *client) {
+	if c.conn != nil && c.conn.cancel != nil {
+		c.conn.cancel()
 	}
-	c.conns[link] = nil
-}
-
-func (l *loop) hangUpAll(c *client) {
-	for link := range uint8(core.Links) {
-		l.hangUp(c, link)
-	}
+	c.conn = nil
 }
 
 // write does not wait in practice, since a client sends far less than its socket's buffer holds.
@@ -113,19 +101,19 @@ func (t *connection) write(frame []byte) {
 }
 
 // endAs ends a client's established connection in a given way. The caller tells the machine.
-func (l *loop) endAs(t *connection, how workload.CloseMode) {
-	socketOf(t.conn).setCloseMode(l.ctx, how, workload.SilentPeriods*l.g.net.Period)
+func (l *loop) endAs(c *client, how workload.CloseMode) {
+	socketOf(c.conn.conn).setCloseMode(l.ctx, how, workload.SilentPeriods*l.g.net.Period)
 	if how == workload.Clean {
-		t.conn.(*connlimit.Conn).CloseWrite()
+		c.conn.conn.(*connlimit.Conn).CloseWrite()
 	}
-	l.hangUp(t.client, t.link)
+	l.hangUp(c)
 }
 
 // report passes an event to the connection's client, unless that has hung up.
 func (l *loop) report(t *connection, event func(c *client, at time.Time)) {
 	at := time.Now()
 	l.post(func() {
-		if c := t.client; t.current() {
+		if c := t.client; c.conn == t {
 			l.unpark(c)
 			event(c, at)
 			l.step(c)
@@ -138,8 +126,8 @@ func (l *loop) serve(ctx context.Context, t *connection, dial func(context.Conte
 	defer t.cancel()
 	defer l.post(func() { l.connections-- })
 	defer l.report(t, func(c *client, at time.Time) {
-		c.conns[t.link] = nil
-		c.machine.Disconnected(at, t.link)
+		c.conn = nil
+		c.machine.Disconnected(at)
 	})
 
 	dialing, cancel := context.WithTimeout(ctx, t.timeout)
@@ -181,7 +169,7 @@ func (l *loop) readFrames(t *connection, conn net.Conn) {
 		case wire.Sealed:
 			at := time.Now()
 			l.post(func() {
-				if t.current() {
+				if t.client.conn == t {
 					l.takeResponse(t.client, f, at)
 				}
 			})
@@ -190,7 +178,7 @@ func (l *loop) readFrames(t *connection, conn net.Conn) {
 			edition = collectEdition(l.g.net, edition, &f)
 		}
 		l.report(t, func(c *client, at time.Time) {
-			from := core.Source{Gateway: t.gateway, Stream: true, Link: t.link}
+			from := c.machine.Stream()
 			l.receiveFrame(c, &from, t.gateway, f, at)
 		})
 	}

@@ -81,7 +81,7 @@ type member struct {
 	client
 	*crowd
 	wake      time.Time
-	conns     [core.Links]*bool // whether each link's latest connection is still in use
+	conn      *bool // whether the present connection is still in use
 	announced map[uint64]bool
 	waiting   uint64 // the round whose upload waits for an announcement
 }
@@ -126,18 +126,18 @@ func (w *crowd) segment(inUse *bool, timeout time.Duration, arrive func()) {
 
 const synTimeout, segmentTimeout = time.Second, 250 * time.Millisecond
 
-func (m *member) handshake(link uint8, conn *bool, left int, timeout time.Duration, connected *bool) {
+func (m *member) handshake(conn *bool, left int, timeout time.Duration, connected *bool) {
 	m.segment(conn, timeout, func() {
 		switch left {
 		case 1:
-			m.step(func(now time.Time) { m.Receive(now, &core.Source{Stream: true, Link: link}, m.newTicket()) })
+			m.step(func(now time.Time) { m.Receive(now, new(m.Stream()), m.newTicket()) })
 			m.announced[m.net.RoundAt(m.crowd.now)] = true
 			return
 		case 2:
 			*connected = true
 			m.step(m.Connected)
 		}
-		m.handshake(link, conn, left-1, segmentTimeout, connected)
+		m.handshake(conn, left-1, segmentTimeout, connected)
 	})
 }
 
@@ -172,18 +172,18 @@ func (m *member) act(a core.Action) {
 	case core.Dial:
 		counts.dials++
 		conn, connected := new(true), new(false)
-		m.conns[a.Link] = conn
-		m.handshake(a.Link, conn, handshakeSegments, synTimeout, connected)
+		m.conn = conn
+		m.handshake(conn, handshakeSegments, synTimeout, connected)
 		m.at(a.Until, func() {
 			if *conn && !*connected {
-				m.step(func(now time.Time) { m.Disconnected(now, a.Link) })
+				m.step(m.Disconnected)
 			}
 		})
 	case core.HangUp:
-		*m.conns[a.Link] = false
+		*m.conn = false
 		m.packet(func() { m.packet(func() {}) })
 	case core.Write:
-		conn := m.conns[a.Link]
+		conn := m.conn
 		m.request(a, func(arrive func()) { m.segment(conn, segmentTimeout, arrive) })
 	case core.Send:
 		counts.datagrams++
@@ -380,7 +380,7 @@ func TestAClientThatHearsNothingSendsLittle(t *testing.T) {
 				dial = a
 			case a.Kind == core.Wait && dial.Kind == core.Dial && !a.Until.Before(dial.Until):
 				c.now = dial.Until
-				c.Disconnected(c.now, 0)
+				c.Disconnected(c.now)
 				dial = core.Action{}
 			case a.Kind == core.Wait:
 				c.now = a.Until

@@ -38,13 +38,13 @@ type Kind uint8
 const (
 	// Wait says that there is nothing to do before Until, or before the next event.
 	Wait Kind = iota
-	// Dial starts a TLS connection to Gateway, on Link. Give up at Until, and report the result
+	// Dial starts a TLS connection to Gateway. Give up at Until, and report the result
 	// with Connected or Disconnected.
 	Dial
-	// HangUp closes Link's connection or cancels its dial. Report nothing more about it. Err says
-	// why, and is nil if the connection is not needed, is replaced or was reported as Disconnected.
+	// HangUp closes the connection or cancels the dial. Report nothing more about it. Err says
+	// why, and is nil if the connection is not needed or was reported as Disconnected.
 	HangUp
-	// Write sends AppendRequest's bytes on Link's connection.
+	// Write sends AppendRequest's bytes on the connection.
 	Write
 	// Send sends AppendRequest's bytes to Gateway in a datagram.
 	Send
@@ -57,7 +57,6 @@ type Action struct {
 	Kind    Kind
 	Hedged  bool // it is the Claim that asks a second gateway for a copy of the Outcome
 	asks    question
-	Link    uint8
 	Gateway int
 	Round   uint64
 	Until   time.Time
@@ -122,7 +121,6 @@ type Machine struct {
 	requests []request
 	sent     []attempt
 	conn     connection
-	old      oldConnection
 
 	newest   credential
 	uploaded credential // the one that sealed the latest upload
@@ -175,9 +173,6 @@ func (m *Machine) Next(now time.Time) Action {
 
 // stepTimers does everything that Hold postpones.
 func (m *Machine) stepTimers() Action {
-	if a := m.stepOld(); a.Kind != Wait {
-		return a
-	}
 	m.expireWant()
 	m.startPolls()
 	if a := m.eachRequest(m.stepRequest); a.Kind != Wait {
@@ -228,7 +223,7 @@ func (m *Machine) advance(now time.Time) {
 		for k := range m.requests {
 			m.requests[k].due = m.now
 		}
-		for _, timer := range []*instant{&m.holdUntil, &m.sentAt, &m.renewAt, &m.conn.since, &m.conn.notBefore, &m.conn.giveUpAt, &m.old.giveUpAt} {
+		for _, timer := range []*instant{&m.holdUntil, &m.sentAt, &m.renewAt, &m.conn.since, &m.conn.notBefore, &m.conn.giveUpAt} {
 			*timer = min(*timer, m.now)
 		}
 	}

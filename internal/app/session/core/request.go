@@ -184,7 +184,7 @@ func (m *Machine) transport(r *request) Kind {
 	switch {
 	case !m.hasTicket:
 		return Wait
-	case (m.conn.state == open || m.handingOver()) && r.asks != probe && (r.onStream || !m.datagramsWork):
+	case m.conn.state == open && r.asks != probe && (r.onStream || !m.datagramsWork):
 		return Write
 	case m.tlsOnly:
 		return Wait
@@ -245,7 +245,8 @@ func (m *Machine) timedOut(r *request) bool {
 	// and a repeat makes a gateway say if intake is slow everywhere.
 	repeat := r.asks == upload && r.misses == 1 && (r.onStream || m.deadline(r.round)-m.now > 2*minTimeout)
 	if r.onStream && !repeat {
-		m.missedOnStream(r)
+		increment(&m.conn.timeouts)
+		m.abandon(errUnanswered)
 		return false
 	}
 
@@ -261,19 +262,6 @@ func (m *Machine) timedOut(r *request) bool {
 		return false
 	}
 	return true
-}
-
-// missedOnStream begins a handover, unless datagrams can take the connection's place at once. During a
-// handover the request is repeated as after Waiting, since a busy gateway may have dropped it.
-func (m *Machine) missedOnStream(r *request) {
-	if m.datagramsWork {
-		m.abandon(errUnanswered)
-		return
-	}
-	if !m.handingOver() {
-		m.beginHandover()
-	}
-	m.wait(r)
 }
 
 // probeFailed turns to TLS. Without a connection, the cause may also be an outage, or that
@@ -309,7 +297,7 @@ func (m *Machine) restart(r *request) {
 func (m *Machine) transmit(r *request) Action {
 	a := Action{Kind: m.transport(r), asks: r.asks, Round: r.round}
 	if a.Kind == Write {
-		a.Link, r.gateway = m.carrier()
+		r.gateway = m.conn.gateway
 		r.onStream = true
 	}
 	a.Gateway = int(r.gateway)

@@ -83,8 +83,8 @@ func (m *Machine) timeout(r *request) time.Duration {
 		first = max(first, time.Second+m.net.Period/60) + m.draw(m.now, minTimeout/5, saltDelay)
 	}
 
-	// Leaving a gateway costs a handshake. So a client gives a connection longer if it has begun
-	// several handovers lately, or if the round is slow: every client is then claiming, and a
+	// Leaving a gateway costs a handshake. So a client gives a connection longer if it has had
+	// to leave several lately, or if the round is slow: every client is then claiming, and a
 	// gateway that is only busy must not lose them all.
 	if r.onStream {
 		return doubled(first, max(first, m.net.Period), m.conn.timeouts/2+min(r.waits/2, 1))
