@@ -26,7 +26,7 @@ A machine with a round in progress takes 763 bytes (it was about 720; it now kee
   pauses the gateway at 20 moments of a 4 s round, and saw replies up to 3.4 s late. The second Claim is now drawn from the last quarter of `ask after` (1e24f11). The worst case is then 2.75 s plus the new handshake, and
   in a round of the usual length that Claim is never sent. It costs every TLS client one more request in each round.
 - **A busy gateway must not lose its TLS clients.** The timeout is now short, so each client remembers the connections that it left for silence, and doubles the timeout for every two. It forgets one about every four rounds. The first
-  is free, so that two real failures in a row are both noticed quickly. This was reasoned, and not measured against an overloaded gateway.
+  is free, so that two real failures in a row are both noticed quickly. This was reasoned, and it is [not enough](#make-before-break-an-open-fault).
 - **An entrant repeats its Upload at half the time that is left.** That gives a repeat shortly after the first draw without a rule for it, so the client does not depend on when the draws are.
 - **Datagram clients reshuffle.** A new order costs them nothing, so they draw one in 1 round of 32. After 100 rounds, 600 clients that began at one gateway are spread over all three.
 - **TLS clients go back after all.** At first they moved only when they renewed. After two gateways had restarted in turn, all were on one for hours, and its next restart needed twice the handshakes. Picking afresh soon after a failure would
@@ -45,6 +45,35 @@ A machine with a round in progress takes 763 bytes (it was about 720; it now kee
   An upload's first timeout was exactly as long as a hold, and now has a random part. The estimate of the round trip depended on which of two answers was read first. Two more ties were in the fake gateways and the fake link.
   None depended on a secret, but each would have hidden a difference that did.
 - **Storms** behave as before in the model of [one-client-state-machine](one-client-state-machine.md#what-the-tests-found): 135, 50 and 112 s until 99.9% are connected, against 133, 75 and 109 s (one run each).
+
+## Make before break: an open fault
+
+**Problem.** A run on real machines broke the promise that every accepted onion gets an outcome. 2,000,000 mixed clients connected over 75 s to a position 1 that was too small for that: 12 machines of 2 cores.
+They were saturated, so packets were delayed by up to seconds and some were dropped. About 130,000 handshakes a round succeeded, while over a million clients kept trying. All 11 rounds committed, and datagram
+clients got all their replies. But 94,775 onions that had been accepted from TLS clients had no outcome when the run ended, some after ten rounds. **This is not yet fixed.**
+
+**Causes.** We reproduced two. We did not trace the clients of the real run, so there may be others.
+
+1. One late answer makes a TLS client end its working connection, and it must then win a handshake against all the newcomers. `TestABusyGatewayIsKeptWhileNoHandshakeSucceeds`, in 2f70d0a, delays the answers
+   and lets no second handshake finish. The client loses the first round's outcome in each of its three cases.
+2. A full gateway protected a connection only from its first Upload, so newcomers could displace a client that had just come from another gateway and was waiting for its outcome. A Claim now protects it too
+   (`TestNewcomersDisplaceNoClientThatWaitsForAnOutcome`). That gives an attacker nothing, since any Upload already did.
+
+**Tried for the first, and reverted (2f70d0a).** After a miss the client dials, but keeps the old connection and goes on using it. It closes that when the new gateway greets it, and cancels the dial if the old one answers first.
+That test then got all its 20 outcomes, and a paused gateway still cost under 3 s. The client began 8 to 11 handshakes in the 20 rounds, and 20 to 60 without the rule that doubles timeouts, so that rule must stay.
+
+But hanging up also sheds load. With the connections kept, the [model of congestion](congestion.md) recovers later on its narrow link. Its test demands replies for 99% of the clients in round 7. The model is deterministic, and each row is one run.
+
+| rules | after a slow round | after a squeeze |
+|---|---|---|
+| break before make, as now | 100% | 99.8% |
+| make before break | 85.5% | 25.4% |
+| and nothing is repeated on the old connection | 99.3% | 89.3% |
+| and a client that may use datagrams hangs up, unless three probes in a row have failed | 100% | 88.4% |
+| and after two dials have timed out, one dial in a period | 100% | 97.8% |
+| and a missed request waits a period, and so does the first dial if any has lately timed out | 100% | 99.6% |
+
+Of about 30 variants, only the last row passed. Its last rule would let a paused gateway cost a period and not 3 s, for five rounds after any dial has timed out. The third row is the place to go on from.
 
 ## Size: a miss
 
