@@ -54,12 +54,12 @@ clients got all their replies. But 94,775 onions that had been accepted from TLS
 
 **Causes.** We reproduced two. We did not trace the clients of the real run, so there may be others.
 
-1. One late answer makes a TLS client end its working connection, and it must then win a handshake against all the newcomers. `TestABusyGatewayIsKeptWhileNoHandshakeSucceeds`, in 2f70d0a, delays the answers
+1. One late answer makes a TLS client end its working connection, and it must then win a handshake against all the newcomers. `TestABusyGatewayIsKeptWhileNoHandshakeSucceeds`, in 75dc379, delays the answers
    and lets no second handshake finish. The client loses the first round's outcome in each of its three cases.
 2. A full gateway protected a connection only from its first Upload, so newcomers could displace a client that had just come from another gateway and was waiting for its outcome. A Claim now protects it too
    (`TestNewcomersDisplaceNoClientThatWaitsForAnOutcome`). That gives an attacker nothing, since any Upload already did.
 
-**Tried for the first, and reverted (2f70d0a).** After a miss the client dials, but keeps the old connection and goes on using it. It closes that when the new gateway greets it, and cancels the dial if the old one answers first.
+**Tried for the first, and reverted (75dc379).** After a miss the client dials, but keeps the old connection and goes on using it. It closes that when the new gateway greets it, and cancels the dial if the old one answers first.
 That test then got all its 20 outcomes, and a paused gateway still cost under 3 s. The client began 8 to 11 handshakes in the 20 rounds, and 20 to 60 without the rule that doubles timeouts, so that rule must stay.
 
 But hanging up also sheds load. With the connections kept, the [model of congestion](congestion.md) recovers later on its narrow link. Its test demands replies for 99% of the clients in round 7. The model is deterministic, and each row is one run.
