@@ -163,14 +163,19 @@ func restrict(config *tls.Config, verifyChain func([]*x509.Certificate) error) *
 // valid ones: a corrupt organisation can sign anything. It runs before any signature is
 // checked, so it also restricts the handshake's signature scheme to Ed25519.
 func checkCertificates(state tls.ConnectionState) error {
-	if len(state.PeerCertificates) > maxChain {
-		return fmt.Errorf("the peer sent more than %d certificates", maxChain)
-	}
 	if len(state.OCSPResponse) > 0 || len(state.SignedCertificateTimestamps) > 0 {
 		return errors.New("the peer's certificate comes with an OCSP response or timestamps")
 	}
+	return CheckChain(state.PeerCertificates)
+}
 
-	for _, cert := range state.PeerCertificates {
+// CheckChain returns the reason why every handshake refuses a chain, whoever signed it, or nil.
+func CheckChain(chain []*x509.Certificate) error {
+	if len(chain) > maxChain {
+		return fmt.Errorf("the peer sent more than %d certificates", maxChain)
+	}
+
+	for _, cert := range chain {
 		switch {
 		case len(cert.Raw) > maxCertificate:
 			return fmt.Errorf("the peer's certificate is longer than %d bytes", maxCertificate)

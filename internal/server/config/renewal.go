@@ -9,11 +9,14 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/harborline/deaddrop/internal/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -48,11 +51,38 @@ func rawChain(chain []*x509.Certificate) (raw [][]byte) {
 	return raw
 }
 
+var ed25519Algorithm = pkix.AlgorithmIdentifier{Algorithm: asn1.ObjectIdentifier{1, 3, 101, 112}} // RFC 8410
+
+// parseRenewal accepts only a chain that peers will accept in a handshake, because a node that
+// presents any other cannot be sent a better one. Each certificate must also be exactly as its
+// signer encoded it: crypto/x509 ignores bytes after the signature, which anyone can add.
+func parseRenewal(der []byte) ([]*x509.Certificate, error) {
+	chain, err := x509.ParseCertificates(der)
+	if err != nil {
+		return nil, err
+	}
+	for _, cert := range chain {
+		canonical, err := asn1.Marshal(struct {
+			Signed    asn1.RawValue
+			Algorithm pkix.AlgorithmIdentifier
+			Signature asn1.BitString
+		}{
+			asn1.RawValue{FullBytes: cert.RawTBSCertificate},
+			ed25519Algorithm,
+			asn1.BitString{Bytes: cert.Signature, BitLength: 8 * len(cert.Signature)},
+		})
+		if err != nil || !bytes.Equal(canonical, cert.Raw) {
+			return nil, errors.New("a renewed certificate is not encoded as its signer made it")
+		}
+	}
+	return chain, connlimit.CheckChain(chain)
+}
+
 // AdoptRenewal verifies a chain of DER certificates, and keeps it unless a newer one is held
 // for the same node. If it is for this node's own key, new connections present it.
 // It returns an error unless that key is now certified for at least as long as the chain says.
 func (n *Node) AdoptRenewal(der []byte) error {
-	chain, err := x509.ParseCertificates(der)
+	chain, err := parseRenewal(der)
 	if err != nil {
 		return err
 	}

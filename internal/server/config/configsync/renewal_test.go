@@ -3,14 +3,22 @@ package configsync
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
+	"crypto/x509"
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
+
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
@@ -184,4 +192,92 @@ func TestAnOperatorRenewsOnlyAReplicaThatHasItsKey(t *testing.T) {
 	if w.renew(issuer, nil, enrolled...) == nil {
 		t.Error("replicas with other keys counted as a majority")
 	}
+}
+
+// padded puts zeros after the signature of one certificate of a chain. No signature covers them.
+func padded(chain netconf.Bytes, which, zeros int) netconf.Bytes {
+	var b cryptobyte.Builder
+	for i, cert := range nt.Must(x509.ParseCertificates(chain)) {
+		var content cryptobyte.String
+		raw := cryptobyte.String(cert.Raw)
+		raw.ReadASN1(&content, asn1.SEQUENCE)
+		b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
+			b.AddBytes(content)
+			if i == which {
+				b.AddBytes(make([]byte, zeros))
+			}
+		})
+	}
+	return b.BytesOrPanic()
+}
+
+// A node that presents a certificate which no handshake accepts cannot be sent a better one.
+func TestAStolenReplicaCannotLockNodesOutWithAPaddedRenewal(t *testing.T) {
+	w := newWorld(t)
+	issuer := w.issuer(3)
+	var nodes []*config.Node
+	var lies []netconf.Bytes
+	for _, name := range []string{"replica0.p1", "replica1.p1"} {
+		node := w.enrolWith(issuer, name, netconf.NodeLife)
+		genuine := renewal(issuer, node, time.Now().Add(-time.Hour), netconf.NodeLife)
+		lies = append(lies, padded(genuine, 0, 500))
+		nodes = append(nodes, node)
+	}
+
+	var polls atomic.Int32
+	w.serve(w.enrol("replica2.p1"), func(m *rpc.Mux) {
+		api.ConfigSync.Serve(m, func(context.Context, rpc.Request, api.None) ([]byte, error) {
+			polls.Add(1)
+			return syncResponse{Update: Update{Renewals: lies}}.encode(), nil
+		})
+	}, func(context.Context) {})
+	for _, node := range nodes {
+		w.start(node)
+	}
+	w.eventually("a replica has taken in the lies and asked again", func() bool { return polls.Load() > 4 })
+
+	w.check(w.renew(issuer, nil, nodes...))
+	w.awaitRenewed(nodes...)
+}
+
+func TestARenewalHasOneEncodingAndFitsAHandshake(t *testing.T) {
+	w := newWorld(t)
+	issuer := w.issuer(3)
+	worker := w.enrolWith(issuer, "worker0.p1", netconf.NodeLife)
+	genuine := renewal(issuer, worker, time.Now(), netconf.NodeLife)
+
+	// A thief with the issuer's key can sign a certificate of any size.
+	template := *nt.Must(x509.ParseCertificates(genuine))[0]
+	template.DNSNames = append(template.DNSNames, strings.Repeat("a.", 250)+"a")
+	large := nt.Must(x509.CreateCertificate(rand.Reader, &template, issuer.Cert, template.PublicKey, issuer.Key))
+
+	for what, chain := range map[string]netconf.Bytes{
+		"a padded certificate": padded(genuine, 0, 1),
+		"a padded issuer":      padded(genuine, 1, 1),
+		"a large certificate":  append(large, issuer.Cert.Raw...),
+	} {
+		if worker.AdoptRenewal(chain) == nil {
+			t.Errorf("%s was adopted", what)
+		}
+	}
+	w.check(worker.AdoptRenewal(genuine))
+}
+
+// Operators' names are not listed in any edition, so a thief with an issuer can make up any number.
+func TestRevokingAnIssuerFreesTheRoomThatItsRenewalsTook(t *testing.T) {
+	w := newWorld(t)
+	stolen, issuer := w.issuer(4), w.issuer(3)
+	replica := w.enrolWith(issuer, "replica0.p1", netconf.NodeLife)
+	for i := range config.MaxRenewals {
+		cert := nt.Must(stolen.Issue(netconf.ID{Position: 1, Role: netconf.Operator, Index: i}, time.Now(), time.Hour))
+		w.check(replica.AdoptRenewal(bytes.Join(cert.Certificate, nil)))
+	}
+	genuine := renewal(issuer, replica, time.Now(), netconf.NodeLife)
+	if replica.AdoptRenewal(genuine) == nil {
+		t.Fatal("a replica holds more renewals than a message can carry")
+	}
+
+	w.check(replica.Net.Revoke(w.founders.Authorities[0].Revoke(stolen.Cert, time.Now())))
+	w.start(replica)
+	w.eventually("there is room again", func() bool { return replica.AdoptRenewal(genuine) == nil })
 }
