@@ -47,3 +47,17 @@ func TestCheckExpiry(t *testing.T) {
 		}
 	}
 }
+
+// The keys of the expired edition are then trusted again until the new one begins, as docs/privacy.md warns.
+func TestANewEditionEndsTheExpiryBeforeItBegins(t *testing.T) {
+	n, founders := nt.Found(func(d *netconf.Configuration) { d.Expires = d.Genesis.Add(time.Hour) })
+	now := time.Now()
+	next := n.Newest().Next(n.RoundAt(now)+100_000, now)
+	next.Expires = now.Add(netconf.ConfigurationLife)
+
+	before := n.Expired(n.RoundAt(now))
+	nt.Must(n.Adopt(nt.Must(nt.Sign(next, founders).Marshal())))
+	if after := n.Expired(n.RoundAt(now)); !before || after {
+		t.Errorf("expired: %v with the old edition, and %v with the new one", before, after)
+	}
+}

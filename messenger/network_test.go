@@ -1,6 +1,7 @@
 package messenger
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -81,5 +82,33 @@ func TestMessagesWaitWhileTheConfigurationIsExpired(t *testing.T) {
 			t.Errorf("still warned: %q", alice.Status().Warnings)
 		}
 		b.checkOnions(2)
+	})
+}
+
+// The expiry outlasts the time for which the desk waits for the rest of a tip.
+func TestATipThatTheExpiryCutsShortIsNotShownAsPosted(t *testing.T) {
+	withFixture(t, func(b fixture) {
+		expireIn := func(d time.Duration) {
+			b.Publish(b.Net.RoundAt(time.Now())+netconf.Notice, func(c *netconf.Configuration) { c.Expires = time.Now().Add(d) })
+		}
+		desk := b.create(Options{Desk: "Desk"})
+		source, toDesk := b.sendTip(desk, tipOf(1000))
+		expireIn(10 * b.Net.Period)
+		b.until("the expiry", func() bool { return source.warned("configuration expired on") })
+		b.rounds(2)
+		sent := b.knocksSent()
+		b.rounds(40)
+		if state := source.tipState(toDesk); b.knocksSent() != sent || state == TipPosted {
+			b.Fatalf("%d knocks were sent after the expiry, and the tip is %s", b.knocksSent()-sent, state)
+		}
+
+		check(source.Close())
+		time.Sleep(3 * 24 * time.Hour)
+		expireIn(netconf.ConfigurationLife)
+		source.reopen().start()
+		b.until("the tip ends", func() bool { return source.tipState(toDesk) != TipSending })
+		if c := source.sees(toDesk); c.Tip.State != TipFailed || !strings.Contains(c.Problem, "could not be posted") {
+			b.Errorf("the source sees %+v, %+v", c, c.Tip)
+		}
 	})
 }

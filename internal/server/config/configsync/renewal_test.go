@@ -281,3 +281,23 @@ func TestRevokingAnIssuerFreesTheRoomThatItsRenewalsTook(t *testing.T) {
 	w.start(replica)
 	w.eventually("there is room again", func() bool { return replica.AdoptRenewal(genuine) == nil })
 }
+
+// Revoking an issuer undoes its revocations, so the operator's records alone keep such a key
+// out. docs/operating.md says what to do when those records come from an older backup.
+func TestAKeyThatAFormerIssuerRevokedReturnsOnlyIfItIsRenewed(t *testing.T) {
+	w := newWorld(t)
+	former, issuer := w.issuer(4), w.issuer(3)
+	replica := w.startAll("replica0.p1", "replica1.p1", "replica2.p1")[0]
+	thief := w.enrolWith(former, "worker0.p1", netconf.NodeLife)
+	w.check(w.publish(Update{Revocations: []netconf.Revocation{former.Revoke(thief.TLS.Leaf, time.Now())}}))
+	w.check(w.publish(Update{Revocations: []netconf.Revocation{w.founders.Authorities[0].Revoke(former.Cert, time.Now())}}))
+
+	_, err := rpc.Connect(thief).Do(t.Context(), rpc.Call{To: replica.ID, Path: "/config", Body: []byte("{}"), Limit: 1 << 20})
+	if _, answered := errors.AsType[rpc.Status](err); answered || err == nil {
+		t.Fatalf("the key was admitted with no renewal: %v", err)
+	}
+
+	w.check(w.renew(issuer, nil, thief))
+	w.start(thief)
+	w.awaitRenewed(thief)
+}
