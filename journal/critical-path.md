@@ -35,7 +35,8 @@ A round has four long transfers, seven inside positions, and one packet for each
 And the clients' claims, which wait at most a fifth of a period, came in the middle of the round and filled position 1's network. Neither happened at 20 s.
 
 **An overloaded start misleads as well.** Three early runs gave the clients 10 s to connect, where the load machines needed over 30. Two reported violations, and their details were not kept.
-Our script had killed their servers while the clients were still claiming, which would show as *no outcome*. The third, whose servers were left running, had none. That explanation is an inference.
+Our script had killed their servers while clients were still claiming, which would show as *no outcome*. The third, whose servers were left running, had none, but its TLS clients waited up to 45 s.
+We blamed the script alone. A later run showed [a real defect](client-second-pass.md) with the same symptoms.
 
 ## The heap
 
