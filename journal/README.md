@@ -51,10 +51,11 @@ translates them.
 | [one-machine](one-machine.md) | More shards than workers, and memory that is kept: under 3 s a round. Huge pages gained nothing |
 | [long-links](long-links.md) | One paced connection for each piece, with BBR: a transfer over 80 ms falls from 0.7 to 0.2 s |
 | [critical-path](critical-path.md) | A round follows the load on each machine's network, so more and smaller machines are faster. Six kinds of tuning gained nothing |
+| [earlier-runs](earlier-runs.md) | The measurements of earlier versions, on one machine and on many, with their plots |
 | [full-size](full-size.md) | 2,000,000 connections on 30 machines a position; gateways pace their writes at 14,000 a second. One calm round of 30 missed 5 s |
 | [failure-detector](failure-detector.md) | Ping a peer while a hedged request waits, and probe a backup before using it. A silent machine is suspected after 0.6 to 0.9 s, not 1.5 |
 | [fast-failover](fast-failover.md) | Backups take over by themselves, on connections that are already at full speed, and a suspected leader is replaced at once. Three failed machines cost 1 to 2 s where they cost 3.5 to 4, in a small network |
-| [congestion](congestion.md) | The clients' retries and handshakes made congestion permanent. A client that meets a long silence now stays slow for five rounds |
+| [congestion](congestion.md) | The clients' retries and handshakes made congestion permanent. A client that meets a long silence now stays slow for five rounds. That cured a model, but not the real machines |
 | [small-networks](small-networks.md) | Waking processes for single polls cost more than the mixing. Polling together takes 33 nodes from 30 to 21 CPU-seconds a round |
 | [growth](growth.md) | Memory and disks stay level over 200 rounds. Only crashes left anything behind |
 

@@ -66,7 +66,7 @@ On a machine that was busy with other work, so small differences mean nothing.
 - 600 simulated schedules of faults, with a knocking client and a reader of every board: no breach.
 
 Not measured here: the board at full size, or over long links. *Later:* with it on, ten calm rounds of 2,000,000 on separate machines took
-3.2 to 4.8 s, as before ([performance](../docs/performance.md#again-with-boards-and-editions)).
+3.2 to 4.8 s, as before ([performance](earlier-runs.md#again-with-boards-and-editions)).
 *Later:* [performance.md](../docs/performance.md) has 2,000,000 onions on one machine with the board on.
 
 ## What broke

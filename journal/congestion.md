@@ -64,3 +64,19 @@ The first guess was that the triggers, changes 1 and 2, mattered most. Alone the
 - A gateway says at most P/5 until it has measured four slow rounds, and Claims still come within a quarter of `ask after`, since a wider window would delay the repair of every lost Outcome.
   So the first four rounds that take over 6 s each still get a burst of Claims. In the model, that and one round of the old quick retries cost a quarter of the next round's clients.
 - The model has no limit on CPU, and the new rules had not run on real machines when this was written.
+
+## On real machines, the change was not enough
+
+The same six machines ran again at 7702c68. The first loaded round again took 16.9 s. The network then swung between two states, and did not settle in eleven rounds:
+
+| round | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| commit, s | 10.2 | 3.8 | 16.0 | 24.1 | aborted | 6.6 | 6.0 | 21.0 | aborted | 19.7 | 7.2 |
+| uploads that got in | 12% | 3% | 66% | 82% | 32% | 5% | 11% | 87% | 48% | 44% | 5% |
+
+In one sample the storm of TCP connections was gone, but the machine had no idle CPU time, and its gateways' sockets dropped a sixth of the datagrams. The model has no limit on CPU, and that is probably what it lacks.
+Every round with most of the clients in it took 16 s or more, probably because mixing shares position 1's cores and network with the clients' claims. So the backoff may only have removed one symptom of too small a cluster.
+
+The checker found 483 onions with no outcome, and 17 outcomes of the last round but one that a client had received and not passed on. Those 17 may have been held back when the run ended; we did not keep the record to tell.
+
+**To try next:** run gateways on other machines than workers, so that clients cannot slow the round that they wait for; and let a gateway say how long to wait as soon as one round is slow.

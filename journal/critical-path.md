@@ -23,7 +23,7 @@ A round has four long transfers, seven inside positions, and one packet for each
 | two shards for each worker | one run, spoilt by an overloaded start. It doubles the connections, but not the machine's network | no |
 | `pace_mbit` of 1,500 or 2,500 in place of 1,000 | 2.04 to 2.18 s, and 1.95 to 2.24 s. Some paths carry only about 700 Mbit/s, and lose the end of a faster burst | no |
 | no pace inside a position | the reply table's transfer took 0.11 s with it and without | no |
-| a least retransmission timeout of 40 ms (`TCP_RTO_MIN_US`) | 2.04 to 2.76 s, in a run that also had huge pages | no |
+| a least retransmission timeout of 40 ms (`TCP_RTO_MIN_US`) | 2.04 to 2.76 s, in a run that also had huge pages | later, [at full size](#at-full-size) |
 | one long transfer to train each new connection | bare TCP, 10 MB: 0.16 to 0.21 s trained, and 0.16 to 0.22 s not | no |
 | four or eight connections for each piece | bare TCP, 10 MB: 0.14 to 0.25 s, and more outliers. A cold transfer gains 0.1 s | no |
 | huge pages for the heap (58bfefa, removed in f5167d5) | a tenth of the page faults, but more system time. On one machine 2.11 to 2.44 s, against 2.06 to 2.23 | no |
@@ -37,6 +37,21 @@ And the clients' claims, which wait at most a fifth of a period, came in the mid
 **An overloaded start misleads as well.** Three early runs gave the clients 10 s to connect, where the load machines needed over 30. Two reported violations, and their details were not kept.
 Our script had killed their servers while clients were still claiming, which would show as *no outcome*. The third, whose servers were left running, had none, but its TLS clients waited up to 45 s.
 We blamed the script alone. A later run showed [a real defect](client-second-pass.md) with the same symptoms.
+
+## At full size
+
+With 30 machines a position the median transfer was as fast as at a fifth of the size, but the commit came at 2.7 to 3.2 s and not 1.9. Each step waits for the slowest of 30, and about a tenth of the long transfers were late by 0.05 to 0.9 s.
+The settings were changed during [the run](../docs/performance.md#on-separate-machines), so each row below includes those above it.
+
+| | rounds | commit: best, median, worst, s |
+|---|---|---|
+| `pace_mbit = 900` | 7 | 2.70, 2.93, 3.18 |
+| 600 at positions 2 and 3 | 8 | 2.45, 2.76, 3.21 |
+| 700 at position 1, where gateways are answered only after the sync, and a retransmission waits 40 ms (41f6e00) | 14 | **2.05, 2.34, 2.91** |
+
+The last row has three changes at once, so we do not know each one's share. The slowest reply table had taken about 0.45 s to reach its second worker, and now takes 0.25. Positions 2 and 3 get the shorter timeout too, and were not measured with it at this size.
+
+**Worth trying next:** when a long transfer stalls, ask the same worker for the rest on a second, warm connection. A backup worker must compute the piece first, and so helps only after a second.
 
 ## The heap
 

@@ -1,6 +1,6 @@
 # Two million connections on separate machines
 
-The figures are in [docs/performance.md](../docs/performance.md). This is how they were reached.
+The figures are in [earlier-runs](earlier-runs.md). This is how they were reached.
 
 ## First a tenth, which missed
 

@@ -16,7 +16,7 @@ uneven conversations and 2,000 knocks a round. After two rounds of warm-up come 
 
 Position 1 had 15 virtual machines of 8 cores, with one gateway each. The other positions had 15 of 4 cores, and 12 machines of 8 cores held the clients. All were AMD EPYC with IFMA.
 Round trips between positions were 80 ms. Nothing was added between clients and gateways. Such machines differ up to twofold in speed, and their network is a tunnel that uses their own cores. Its MTU was 60,000,
-which helps the servers' transfers but not the clients' datagrams. The kernel settings were those of [performance.md](../docs/performance.md#on-separate-machines), and the list of hosts had:
+which helps the servers' transfers but not the clients' datagrams. The kernel settings were those of [earlier-runs](earlier-runs.md#on-separate-machines), and the list of hosts had:
 
 ```toml
 connect = "55s"

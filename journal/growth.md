@@ -1,6 +1,6 @@
 # Does anything grow?
 
-A network runs for years, a million rounds in each. The figures are in [docs/performance.md](../docs/performance.md); this is how we looked.
+A network runs for years, a million rounds in each. The figures are in [earlier-runs](earlier-runs.md); this is how we looked.
 
 **From outside, or from inside?** `bench` reads resident memory, open files and folder sizes from the operating system. We added no heap
 or goroutine counts to the nodes' `/stats`: the adversary reads that, and nobody has shown that a heap's size is blind to the noise split.

@@ -75,3 +75,5 @@ about twice as much as an ordinary one. The mixture averaged 1.6 CPU-seconds on 
 
 **31,913 schedules,** after the gateway, the client's session, the failure detector and intake had been rewritten. They ran at 9bacbf0, af1f097 and a2823cb, and 120 of them had the
 race detector. There was no violation: 186,345 of 191,478 rounds committed, and 3,461,463 replies were checked, 1,234,600 of them to uploads on streams.
+
+**42,776 in all so far,** with no violation. The others were 6,140 up to d3821ec, and 4,723 at 094fd36. The goal of 100,000 has not been reached.

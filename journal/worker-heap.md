@@ -43,7 +43,7 @@ Each row is one run of `bench --direct` with 2,000,000 clients and a 15 s period
 The level goal was meant to keep memory between rounds, and so avoid page faults. Without a limit it used the most memory, probably because its setting is stale from the end of a collection until it is adjusted.
 With a limit it avoided only a fifth of the faults.
 
-**The choice.** Workers collect at 30% growth, unless `GOGC` is set. That meets the aim for memory, and **costs about a tenth in latency on one machine**; [performance.md](../docs/performance.md#memory-failover-and-small-networks) has the final runs.
+**The choice.** Workers collect at 30% growth, unless `GOGC` is set. That meets the aim for memory, and **costs about a tenth in latency on one machine**; [earlier-runs](earlier-runs.md#memory-failover-and-small-networks) has the final runs.
 The aim of less CPU time was missed. Without IFMA most of it is X25519. With IFMA, in a profile at 500,000 clients, copying and page faults were 10 to 20%, and hashing about 5%.
 
 *Later:* a worker fetches its memory before the deadline, and keeps a ballast ([critical-path](critical-path.md#the-heap)).
