@@ -65,6 +65,9 @@ The first guess was that the triggers, changes 1 and 2, mattered most. Alone the
   So the first four rounds that take over 6 s each still get a burst of Claims. In the model, that and one round of the old quick retries cost a quarter of the next round's clients.
 - The model has no limit on CPU, and the new rules had not run on real machines when this was written.
 
+**The model's test has a loosened limit.** It first demanded 99% in round 6 on the narrow link, failed, and was changed to round 7. An independent check found that the first limit was right: the trouble is over before round 6's uploads.
+So recovery within two rounds is a miss, and the limit should go back when the client meets it.
+
 ## On real machines, the change was not enough
 
 The same six machines ran again at 7702c68. The first loaded round again took 16.9 s. The network then swung between two states, and did not settle in eleven rounds:
