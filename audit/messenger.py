@@ -7,7 +7,8 @@
 
 Three operators set up a network with 2 s rounds. On it run 37 messengers, one of them a desk, each behind a SOCKS5 proxy that
 notes every TLS record, and 300 idle lines. After a calm spell, nodes and messengers are killed, paused, cut off, revoked and
-given old or empty disks, and an edition is published. The seed draws the faults and the traffic, but not the scheduler's timing.
+given old or empty disks, and an edition is published. The nodes' first certificates expire before the faults begin, so from then
+on they depend on renewals from the replicas. The seed draws the faults and the traffic, but not the scheduler's timing.
 All that is sent and shown goes to record.jsonl. The checker reads only that, and must then also catch violations planted in copies
 of it. The exit status is 0 only if no promise was broken and every plant was caught.
 """
@@ -18,6 +19,7 @@ from pathlib import Path
 
 P, CALM, STORM, TALK = 2, (5, 17), 38, 200  # period; the rounds whose wire is compared; when faults begin and sends end (s)
 READY, SHUT, SLACK = 60, 10, 25  # seconds to be ready; "in seconds" for a revocation; rounds to drain, on top of one a piece
+RENEW, EXPIRY = 20, 32  # when the operators renew, and when the nodes' first certificates expire (s)
 MARK, PASS = "Qz7leak", "Qz7leak horse battery staple five"  # MARK is in every text, name and passphrase
 HOST = "127.%d.%d." % (64 + os.getpid() // 250 % 60, os.getpid() % 250)
 events, procs, nodes, users, cut = [], {}, {}, {}, set()
@@ -97,8 +99,8 @@ def edit_inventory(p, pattern, text, keep=True):
     if not keep: file.write_text(old)
     return result
 
-def enrol(p, into, *names):
-    for name, folder in must(op(p, "enrol", *names, "--into", into))["folders"].items():
+def enrol(p, into, *args):
+    for name, folder in must(op(p, "enrol", *args, "--into", into))["folders"].items():
         data, file = Path(f"data{p}", Path(folder).name), Path(folder, "node.toml")
         metrics = nodes[name]["metrics"] if name in nodes else f"{HOST}{p}:{17100 + len(nodes)}"
         data.mkdir(parents=True, exist_ok=True)
@@ -118,7 +120,7 @@ def set_up():
     GENESIS = calendar.timegm(time.strptime(first["begins"], "%Y-%m-%dT%H:%M:%SZ"))
     copies = sign_all("1.toml")
     refused("accept with two signatures", op(1, "accept", *copies[:2]), "sign")
-    for p in 1, 2, 3: must(op(p, "accept", *copies)), enrol(p, f"machines{p}")
+    for p in 1, 2, 3: must(op(p, "accept", *copies)), enrol(p, f"machines{p}", "--life", f"{int(EXPIRY - now())}s")
     shutil.copy("office1/network.toml", "network.toml")
     for name, n in nodes.items():
         if "replica" in name: must(dd("ledger", "init", n["file"]))
@@ -156,17 +158,40 @@ def fault(how, name, seconds):
         if how != "kill": disk(name, f"old/{name}" if how == "old" else None)
     back(name)
 
-def revoke(name):
-    """Holds the node's key as a thief would, with a connection open to each other replica and to a worker of each position."""
-    p, folder, tls = name[-1], nodes[name]["file"].parent, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+enrolled = lambda name: nodes[name]["file"].parent / "cert.pem"
+renewed = lambda name: Path(f"office{name[-1]}/certs/{name}.pem")
+
+def caller(name, certificate):
+    """Returns a function that calls an address with a node's key, and gives the connection if an answer with that start comes."""
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
-    tls.load_cert_chain(folder / "cert.pem", folder / "key.pem")
-    def ask(at, s=None):
+    tls.load_cert_chain(certificate, nodes[name]["file"].parent / "key.pem")
+    def ask(at, s=None, path=b"/", answer=b"HTTP"):
         try:
             s = s or tls.wrap_socket(socket.create_connection(at, 2))
-            s.sendall(b"GET / HTTP/1.1\r\nHost: x\r\n\r\n")
-            return s if s.recv(4096).startswith(b"HTTP") else None
+            s.sendall(b"GET %s HTTP/1.1\r\nHost: x\r\n\r\n" % path)
+            return s if s.recv(4096).startswith(answer) else None
         except OSError: return None
+    return ask
+
+def renewal():
+    """Renews every certificate and copies none, so a node that later loses its disk has only an expired one."""
+    first = {name: enrolled(name).read_text() for name in nodes}
+    until(RENEW)
+    for p in 1, 2, 3: must(op(p, "renew"))
+    until(EXPIRY + 2)
+    for name in list(nodes):
+        worker, new, old = (HOST + name[-1], 17023), caller(name, renewed(name)), caller(name, enrolled(name))
+        expect("renewal", enrolled(name).read_text() == first[name], f"{name}'s cert.pem stays as it is")
+        expect("renewal", new(worker, path=b"/echo", answer=b"HTTP/1.1 204"), f"a worker serves {name}'s new certificate")
+        # A worker holds the renewal of its own key, so that key gets as far as an error. No other finishes the handshake.
+        shut_out = old(worker, path=b"/echo", answer=b"HTTP/1.1 503") if name.startswith("worker3.") else not old(worker)
+        expect("renewal", shut_out, f"a worker refuses {name}'s expired certificate")
+        expect("renewal", get(name, "/readyz")[0] == 200, f"{name} is ready after its first certificate has expired")
+
+def revoke(name):
+    """Holds the node's key as a thief would, with a connection open to each other replica and to a worker of each position."""
+    p, ask, certificate = name[-1], caller(name, renewed(name)), renewed(name).read_text()
     targets = [(HOST + p, 17000 + i) for i in range(3) if name != f"replica{i}.p{p}"] + [(HOST + q, 17023) for q in "123"]
     held = {at: s for at in targets if (s := ask(at))}
     expect("revocation", len(held) >= 2, f"{name}'s key opens doors before it is revoked", list(held))
@@ -174,6 +199,8 @@ def revoke(name):
     let_in = lambda: [at for at, s in held.items() if ask(at, s) or ask(at)]
     expect("revocation", within(SHUT, lambda: not let_in()), f"{name} is shut out, on open connections too", let_in())
     expect("revocation", within(SHUT, lambda: shown(name) != "ready"), f"revoked {name} is not shown as ready")
+    must(op(p, "renew"))
+    expect("renewal", not renewed(name).exists() or renewed(name).read_text() == certificate, f"revoked {name} is not renewed")
     kill(name), disk(name), enrol(p, f"again{p}", name[:-3]), back(name)
     expect("revocation", not any(map(ask, targets)), f"{name}'s old key stays out once the name has a new one")
 
@@ -244,6 +271,7 @@ def refusals():
             ("a dropped past", good[:earlier], "earlier|past|edition"),
             ("another period", good.replace('period = "2s"', 'period = "3s"'), "network"),
             ("a beginning too soon", re.sub(r"from = \d+", f"from = {int(now() / P) + 2}", good, 1), "soon|begun"),
+            ("an expiry too far", re.sub(r"expires = (\d+)", lambda m: f"expires = {int(m[1]) + 2}", good, 1), "two years|2 years"),
             ("a beginning too far", re.sub(r"from = \d+", f"from = {91 * 86400 // P}", good, 1), "90 days")]:
         Path("bad.toml").write_text(text)
         refused("signing " + what, sign(2, "bad.toml"), why)
@@ -256,6 +284,10 @@ def refusals():
     refused("a gateway at position 2", edit_inventory(2, r"\Z", entry("gateway0", "127.0.0.9:1"), keep=False), "no gateways")
     Path("bad.toml").write_text(Path("network.toml").read_text().replace("noise = 500", "noise = 499"))
     refused("a changed network file", dd("init", "--store", "no1", "--network", "bad.toml"), "sign")
+    Path("bad.toml").write_text(re.sub(r"expires = (\d+)", lambda m: f"expires = {int(m[1]) + 1}", Path("network.toml").read_text()))
+    refused("a network file with a later expiry", dd("init", "--store", "no3", "--network", "bad.toml"), "sign")
+    Path("bad.toml").write_text(re.sub(r"expires = .*\n", "", Path("network.toml").read_text()))
+    refused("a network file with no expiry", dd("init", "--store", "no4", "--network", "bad.toml"), "expir|format")
     refused("another fingerprint", dd("init", "--store", "no2", "--network", "network.toml", "--fingerprint", "-".join(["aaaaa"] * 6)), "fingerprint")
     refused("10,001 characters", users["pair0a"].run("send", MARK + "pair0b", text="a" * 10001), "10,000")
     refused("a second chat on one store", users["idle0"].run("chat"), "running|in use")
@@ -418,7 +450,7 @@ def run():
         talkers.append(spawn(pair, f"pair{i}a", f"pair{i}b", {0: 4000, 1: 1500}.get(i, 0), pieces, r.choice([4, 12, 25])))
     for i in range(12):
         talkers.append(spawn(source, users[f"source{i}"], card, r.uniform(*[(12, 22), (STORM, STORM + 12), (60, 170)][i % 3])))
-    spawn(desk, users["desk"]), [spawn(watch, u) for u in users.values()]
+    spawn(renewal), spawn(desk, users["desk"]), [spawn(watch, u) for u in users.values()]
     until(CALM[1] * P + 1), refusals(), until(STORM)
     for name, n in nodes.items(): pause(name, lambda: shutil.copytree(n["data"], f"old/{name}"))
     def storm():
@@ -493,7 +525,7 @@ def check(record):
             read, lost = [x for e in of["new"] for x in at(e, i)["got"]], any(e["new"] for e in of["blind"])
             hold("inbox --new", read == [x for x in c["got"] if x in read or not lost], i, read, c["got"])
     check_wire(of["wire"], hold)
-    for promise in "stall", "delivered means stored", "equal wire", "inbox --new", "revocation", "wipe":
+    for promise in "stall", "delivered means stored", "equal wire", "inbox --new", "revocation", "renewal", "wipe":
         hold("the run", count[promise], promise, "was never put to the test")
     return count, bad
 
