@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )

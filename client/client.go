@@ -21,8 +21,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/quiet"
-	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/device/quiet"
+	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 

@@ -8,7 +8,7 @@ COPY . .
 ARG TARGETARCH
 ARG VERSION=unknown
 RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -buildvcs=false \
-    -ldflags "-s -w -X github.com/harborline/deaddrop/internal/cli.version=$VERSION" -o /out/ ./cmd/deaddrop-server
+    -ldflags "-s -w -X github.com/harborline/deaddrop/internal/host/cli.version=$VERSION" -o /out/ ./cmd/deaddrop-server
 
 # Nodes trust only the roots in the network's configuration, so the image needs nothing else.
 FROM scratch

@@ -14,7 +14,7 @@ builds:
     goarch: [amd64, arm64] # at their oldest levels: fast instructions are chosen when the program starts
     env: [CGO_ENABLED=0, GOEXPERIMENT=, GOFIPS140=off, GOFLAGS=-mod=readonly, GOWORK=off]
     flags: [-trimpath, -buildvcs=false]
-    ldflags: ["-s -w -X github.com/harborline/deaddrop/internal/cli.version={{ .Version }}"]
+    ldflags: ["-s -w -X github.com/harborline/deaddrop/internal/host/cli.version={{ .Version }}"]
     mod_timestamp: "{{ .CommitTimestamp }}"
   - <<: *program
     id: deaddrop-server

@@ -25,12 +25,13 @@ var importRules = []struct {
 	{"examples", "client messenger", ""},
 
 	// The client's side never imports the servers' side, nor the reverse.
-	{"client", "app/quiet app/session protocol durable", ""},
-	{"messenger", "client app/quiet app/store protocol", ""},
-	{"app", "client messenger protocol cli connlimit durable sleep", ""},
-	{"server", "protocol connlimit durable sleep", ""},
-	{"ops", "server protocol cli connlimit durable sleep", ""},
-	{"lab", "client messenger app server ops protocol cli connlimit durable sleep", ""},
+	{"app", "messenger client device protocol host", ""},
+	{"messenger", "client device protocol", ""},
+	{"client", "device protocol host", ""},
+	{"device", "protocol host", ""},
+	{"ops", "server protocol host", ""},
+	{"server", "protocol host", ""},
+	{"lab", "app messenger client device ops server protocol host", ""},
 
 	// The protocol has no sockets and no disks, with two exceptions: netconf.Load reads
 	// the configuration file, and plot is a program that draws a figure for the documents.
@@ -39,10 +40,7 @@ var importRules = []struct {
 	{"protocol", "crypto", "net net/http os"},
 	{"crypto", "", "net net/http os"},
 
-	{"cli", "", ""},
-	{"connlimit", "", ""},
-	{"durable", "", ""},
-	{"sleep", "", ""},
+	{"host", "", ""},
 }
 
 // messengerModules is all the third-party code in the program that a source installs.

@@ -179,7 +179,7 @@ The pages above are kept as they were written. The [glossary](../docs/glossary.m
 | standing; deaf | peer health; one-way partition |
 | stranger | unauthenticated peer |
 | the packages `frame`, `network`, `talk` | `wire`, `netconf` and `convo`, in `internal/protocol` |
-| the packages `chat`, `vault`, `disk` | `internal/app/web`, `internal/app/store` and `internal/durable` |
+| the packages `chat`, `vault`, `disk` | `internal/app/web`, `internal/device/store` and `internal/host/durable` |
 | the tests `stats`, `reference`, `watch` | `test/privacy`, `test/conformance` and `test/monitoring` |
 | `deaddrop node`, `ledger`, `operator`, `status`, `doctor` | the same commands of `deaddrop-server` |
 | `deaddrop dev`, `bench`, `fleet` | the same commands of `deaddrop-lab` |

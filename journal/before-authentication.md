@@ -11,7 +11,7 @@ handshakes, but not the size of one. The gateway limited the hello and nothing a
 
 ## The design
 
-`internal/connlimit` makes every TLS connection, and `TestNoOtherPackageMakesATLSConnection` fails if other product code does.
+`internal/host/connlimit` makes every TLS connection, and `TestNoOtherPackageMakesATLSConnection` fails if other product code does.
 
 | limit | value |
 |---|---|

@@ -12,7 +12,7 @@ The client's rules were made for one lost datagram, one dead gateway and blocked
 
 ## The model
 
-`internal/app/session/core/congestion_test.go` runs 2,000 real client machines, a tenth on TLS, behind one link with a drop-tail queue. The link passes 0.45 packets a second for each client, as the real machines did, or 0.3 (the narrow link).
+`internal/device/session/core/congestion_test.go` runs 2,000 real client machines, a tenth on TLS, behind one link with a drop-tail queue. The link passes 0.45 packets a second for each client, as the real machines did, or 0.3 (the narrow link).
 TCP and the gateways are reduced to their packets. A round needs 200 packets of its own to cross the link, so congestion slows it. The trouble is either 12 s added to round 4, or a squeeze of the link to a tenth while rounds 4 and 5 are open.
 On the old rules the model behaves like the real run: 25 to 31 datagrams and over two dials for each client in a period.
 

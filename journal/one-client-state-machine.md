@@ -9,7 +9,7 @@ has to run 2,000,000 real clients, which it cannot do with several goroutines ea
 
 ## The design
 
-`internal/app/session/core` is a state machine with no socket, goroutine or clock. Events go in, and `Next` returns actions and then a time to wake up.
+`internal/device/session/core` is a state machine with no socket, goroutine or clock. Events go in, and `Next` returns actions and then a time to wake up.
 `session` gives it sockets. With a round in progress a machine takes about 720 bytes, and its decisions allocate nothing. (Parsing a received frame allocates once.)
 
 A request is uploaded until it is accepted or the deadline passes, and then claimed. The transports differ only in what a timeout means: another

@@ -15,7 +15,7 @@ In all three, the adversary chose when the client worked, and the wire showed wh
 **The wire does not show when work ends.**
 
 - A line's steps are fixed by the clock. Without keys at its moment it misses the round. A save that overruns moves the upload in steps of 1.5 s.
-- Every dial, write, datagram and close passes a gate *below* TLS (`internal/app/quiet`). So the rule also covers alerts, handshakes, and whatever the session does in future.
+- Every dial, write, datagram and close passes a gate *below* TLS (`internal/device/quiet`). So the rule also covers alerts, handshakes, and whatever the session does in future.
   A line shuts its gate for 1.5 s before it composes a message or opens a reply.
 - One line's connection can be used to time another line's work, or the desk's. So a messenger has a second gate, which is shut for 125 ms of every 500 ms. Its work on secrets starts only in the first half of that time.
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/deaddrop/internal/app/store"
+	"github.com/harborline/deaddrop/internal/device/store"
 )
 
 func otherSecret([]byte) []byte { return bytes.Repeat([]byte{1}, 32) }

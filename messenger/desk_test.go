@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/onion"

@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/messenger"
 )

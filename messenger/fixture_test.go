@@ -15,8 +15,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
-	"github.com/harborline/deaddrop/internal/app/store"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/device/store"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/onion"

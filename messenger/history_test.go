@@ -20,7 +20,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 )

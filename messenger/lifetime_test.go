@@ -7,7 +7,7 @@ import (
 	"testing/cryptotest"
 	"time"
 
-	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 )
 

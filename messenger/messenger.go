@@ -43,7 +43,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/app/store"
+	"github.com/harborline/deaddrop/internal/device/store"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 

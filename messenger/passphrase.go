@@ -8,7 +8,7 @@ import (
 
 	"github.com/sethvargo/go-diceware/diceware"
 
-	"github.com/harborline/deaddrop/internal/app/store"
+	"github.com/harborline/deaddrop/internal/device/store"
 )
 
 // ErrTrivial is the error for a new passphrase that would be among an attacker's first guesses.

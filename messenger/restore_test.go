@@ -15,7 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/wire"

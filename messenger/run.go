@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/quiet"
+	"github.com/harborline/deaddrop/internal/device/quiet"
 )
 
 // A run is one call of Run. All of its traffic waits at the gate of its slots, and all of its

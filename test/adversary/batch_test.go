@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -21,7 +22,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // grace is how long a position is given to act on a false answer.

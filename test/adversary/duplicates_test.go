@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -21,7 +22,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // openRound starts the honest position, and returns a round whose keys are signed.

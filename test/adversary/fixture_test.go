@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -25,7 +26,6 @@ import (
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m, testnet.Server) }

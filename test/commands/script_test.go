@@ -20,9 +20,9 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/app/session/gatewaytest"
-	"github.com/harborline/deaddrop/internal/app/socks/sockstest"
 	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/device/socks/sockstest"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )

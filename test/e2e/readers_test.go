@@ -13,7 +13,8 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -21,7 +22,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 var (

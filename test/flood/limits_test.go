@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
 	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/ops/status"

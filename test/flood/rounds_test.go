@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"

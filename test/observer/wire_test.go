@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"

@@ -12,15 +12,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
-	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // desk reads each round's board while the faults are active, and again after the

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
-	"github.com/harborline/deaddrop/internal/app/session/core"
+	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"

@@ -9,12 +9,12 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // datagramFaults are chances, in percent, for each datagram in each direction.

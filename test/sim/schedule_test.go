@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Faults occur in the first rounds. All are repaired one period before the last

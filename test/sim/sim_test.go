@@ -10,11 +10,11 @@ import (
 	"testing/cryptotest"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Clients 0 to 5 talk in pairs, 6 to 8 crowd one mailbox, 9 is idle, and 10 knocks.

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
@@ -23,7 +24,6 @@ import (
 	"github.com/harborline/deaddrop/internal/server/replica"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/worker"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 const period = 30 * time.Second

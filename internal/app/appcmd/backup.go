@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 
 	"github.com/harborline/deaddrop/internal/app/web"
-	"github.com/harborline/deaddrop/internal/cli"
-	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/host/cli"
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/messenger"
 )
 

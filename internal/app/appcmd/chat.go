@@ -7,9 +7,9 @@ import (
 	"fmt"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/app/socks"
 	"github.com/harborline/deaddrop/internal/app/web"
-	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/device/socks"
+	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/messenger"
 )

@@ -2,7 +2,7 @@
 // and desks install. It must not import server code.
 package appcmd
 
-import "github.com/harborline/deaddrop/internal/cli"
+import "github.com/harborline/deaddrop/internal/host/cli"
 
 // commands has a field for each subcommand.
 type commands struct {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/app/web"
-	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/messenger"
 )
 

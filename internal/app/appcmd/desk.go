@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/harborline/deaddrop/internal/app/web"
-	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/messenger"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/app/web"
-	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/messenger"
 )
 

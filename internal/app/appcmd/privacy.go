@@ -10,7 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/privacy"

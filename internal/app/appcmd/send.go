@@ -12,7 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/harborline/deaddrop/internal/app/web"
-	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/messenger"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/boombuler/barcode/qr"
 	"golang.org/x/term"
 
-	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/messenger"
 )
 

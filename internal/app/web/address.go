@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/store"
+	"github.com/harborline/deaddrop/internal/device/store"
 )
 
 const (

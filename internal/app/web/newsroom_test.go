@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/messenger"
 )

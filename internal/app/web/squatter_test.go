@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/store"
+	"github.com/harborline/deaddrop/internal/device/store"
 	"github.com/harborline/deaddrop/messenger"
 )
 

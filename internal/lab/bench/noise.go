@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/load"
@@ -19,7 +20,6 @@ import (
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Every run checks the noise from the ledgers, which needs no taps on the links. A position

@@ -8,12 +8,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Seconds is a latency. JSON has no infinity, so an infinite one is null.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
@@ -23,7 +24,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m, testnet.Lab) }

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/sleep"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 )
 
 // EnableMetrics sets File.Metrics on every node that lacks a metrics address. It takes

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m) }

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // A victim is a node that may be subject to several faults at once. It counts them, so

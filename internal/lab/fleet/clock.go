@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Position 1's clock, the median of its replicas' clocks, decides whether an upload is

@@ -16,6 +16,7 @@ import (
 	"github.com/BurntSushi/toml"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
@@ -23,7 +24,6 @@ import (
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 const recordDir = "record"

@@ -10,7 +10,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/workload"

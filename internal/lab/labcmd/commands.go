@@ -5,7 +5,7 @@
 package labcmd
 
 import (
-	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/internal/ops/servercmd"
 )
 

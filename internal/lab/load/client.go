@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session/core"
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/onion"

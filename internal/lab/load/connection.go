@@ -7,8 +7,8 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
-	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"

@@ -7,14 +7,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/config/configsync"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // direct is the backend that acts as a gateway, with that gateway's keys and its relay code. It

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // The kinds of socket that occupy a gateway's connection slots and never upload.

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/proxy/netem"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // The link between clients and gateways is emulated inside the generator, in both

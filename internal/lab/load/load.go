@@ -24,12 +24,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/proxy/netem"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // A Spec configures one generator. A run consists of generators, on any number of hosts, that have the

@@ -8,12 +8,12 @@ import (
 	"net"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // This file has what no real TLS client would do. It happens on a second connection, with a

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/lab/proxy/netem"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 )

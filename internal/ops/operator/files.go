@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 

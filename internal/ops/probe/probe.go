@@ -11,7 +11,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"

@@ -2,7 +2,7 @@
 // command types are exported because deaddrop-lab embeds them.
 package servercmd
 
-import "github.com/harborline/deaddrop/internal/cli"
+import "github.com/harborline/deaddrop/internal/host/cli"
 
 // commands has a field for each subcommand.
 type commands struct {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/cli"
+	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )

@@ -16,7 +16,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 

@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/boardstore"

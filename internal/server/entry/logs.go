@@ -10,7 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -19,7 +20,6 @@ import (
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/worker"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Uploads are stored by chain replication. A shard is made of several intake logs

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"

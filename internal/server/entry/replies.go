@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 	"github.com/harborline/deaddrop/internal/server/rpc"

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/host/durable"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 )

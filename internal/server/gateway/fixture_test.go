@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -30,7 +31,6 @@ import (
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 const (

@@ -28,15 +28,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/connlimit"
-	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/host/connlimit"
+	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
 	"github.com/harborline/deaddrop/internal/server/health"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Config is everything that a gateway touches.

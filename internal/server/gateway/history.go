@@ -3,9 +3,9 @@ package gateway
 import (
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Replies are kept for netconf.Retention rounds. A claim for an older round is answered

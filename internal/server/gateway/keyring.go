@@ -5,10 +5,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // maxKeys bounds a keyring, whatever a stolen replica lists.

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -33,7 +34,6 @@ import (
 	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // What the mirror may cost the workers. A call brings at most one leaf, so the board

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session/core"
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"

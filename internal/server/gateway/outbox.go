@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // A peer is where a request came from: a TLS connection, or else a UDP address. It holds

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"github.com/harborline/deaddrop/internal/sleep"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 )
 
 // awaitQuietMoment returns when clients can best change gateways: early in a round, once

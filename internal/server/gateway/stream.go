@@ -12,11 +12,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/host/connlimit"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 const (

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/config"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 var (

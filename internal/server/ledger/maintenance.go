@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/sleep"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 )
 
 const (

@@ -25,7 +25,7 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
-	"github.com/harborline/deaddrop/internal/sleep"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 )
 
 const (

@@ -21,8 +21,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/server/config"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Crashes need real processes, so the test binary can run as one replica behind a small HTTP server.

@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/harborline/deaddrop/internal/sleep"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 )
 
 // ErrGone is returned for a round below the low-water mark, whose records are deleted, and for a record

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/sleep"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 )
 
 const pollEvery = 100 * time.Millisecond

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/sleep"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 )
 
 var syncDelay = flag.Duration("sync", 0, "for TestRejoinOnSlowDisks: how long strace holds up each sync")

@@ -8,9 +8,9 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/clock"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // tuneCollector sets how often a worker collects garbage, unless GOGC does. Go's default would let

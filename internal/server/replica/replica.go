@@ -17,7 +17,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -27,7 +28,6 @@ import (
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/ledger"
 	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // retryInterval is the pause before a failed proposal or write is repeated.

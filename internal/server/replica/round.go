@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -18,7 +19,6 @@ import (
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // A round is one replica's pass through a round's records, in order.

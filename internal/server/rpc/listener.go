@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/host/connlimit"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"crypto/sha256"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // The jitter is a sleep of up to maxJitter, and up to maxJitterHashes of computation. Timers wake

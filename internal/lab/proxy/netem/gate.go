@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // A proxy would need two more open files for each client. So cuts between clients and

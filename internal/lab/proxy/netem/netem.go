@@ -15,8 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // Conditions apply between any two positions, in each direction.

@@ -23,12 +23,12 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/onion"

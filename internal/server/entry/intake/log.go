@@ -20,10 +20,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 const (

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -21,7 +22,6 @@ import (
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // MaxBatch is the most onions for one Submit.

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/host/durable"
 )
 
 // Between the reads of any two records, a token moves to a new record. A snapshot that only

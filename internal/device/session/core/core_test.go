@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session/core"
-	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/device/session/core"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"

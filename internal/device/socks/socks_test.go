@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/socks/sockstest"
+	"github.com/harborline/deaddrop/internal/device/socks/sockstest"
 )
 
 func listen(t *testing.T) *net.TCPListener {

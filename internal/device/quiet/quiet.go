@@ -14,8 +14,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
-	"github.com/harborline/deaddrop/internal/sleep"
+	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 )
 
 // A Gate returns how long traffic must still wait, which is zero or less if the gate is open.

@@ -37,7 +37,7 @@ func TestNoOtherPackageMakesATLSConnection(t *testing.T) {
 		pkg, file, _ := strings.Cut(strings.TrimSpace(line), " ")
 		// The lab and the test helpers play attackers and taps.
 		forTests := strings.HasPrefix(pkg, module+"internal/lab/") || strings.HasPrefix(pkg, module+"test/") || strings.HasSuffix(pkg, "test") || strings.HasSuffix(file, "_test.go")
-		if !forTests && pkg != module+"internal/connlimit" {
+		if !forTests && pkg != module+"internal/host/connlimit" {
 			checkFile(t, file)
 		}
 	}

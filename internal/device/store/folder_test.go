@@ -10,7 +10,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/harborline/deaddrop/internal/durable"
+	"github.com/harborline/deaddrop/internal/host/durable"
 )
 
 var (

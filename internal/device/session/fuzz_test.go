@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
+	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"

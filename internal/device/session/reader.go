@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session/core"
+	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/sleep"
 )
 
 // ErrExpired is a board that the network no longer keeps.

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
-	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/device/session"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )

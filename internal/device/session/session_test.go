@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session"
-	gw "github.com/harborline/deaddrop/internal/app/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/device/session"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"

@@ -6,8 +6,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/app/session/core"
-	"github.com/harborline/deaddrop/internal/connlimit"
+	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
