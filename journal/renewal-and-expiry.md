@@ -63,8 +63,8 @@ Someone who wrote none of this code attacked renewal, expiry and the inventory. 
 | finding | test | outcome |
 |---|---|---|
 | **One stolen replica could shut its position down, and block its own revocation.** `crypto/x509` ignores bytes after a signature. A genuine renewal with 500 zeros added verified, won the tie against the original, and was too large for any handshake. The nodes presented it, and 0 of 3 replicas took the operator's next publication. A thief with the issuer could sign a large certificate to the same effect | `TestAStolenReplicaCannotLockNodesOutWithAPaddedRenewal`, `TestARenewalHasOneEncodingAndFitsAHandshake` | Fixed. A renewal must be in its canonical encoding, and pass a handshake's checks. A size limit alone would still let a replica make the nodes disagree on the bytes |
-| **An old backup of the operator's folder can let a revoked key back in.** The backup still lists the key, so it is renewed. Revoking the old issuer undoes that issuer's revocations, as does its expiry, and the thief then fetches the renewal | `TestAKeyThatAFormerIssuerRevokedReturnsOnlyIfItIsRenewed`, at the replicas | Open. A replica cannot tell this from the undoing of a thief's revocations. The recovery procedure now revokes those nodes again first. A better cure is for `revoke --old-issuers` to list the keys that it would let back in, and ask |
-| **A new edition ends the expiry before it begins.** A client then sends messages under the expired edition's keys for up to 90 days | `TestANewEditionEndsTheExpiryBeforeItBegins` | Open, and stated in docs/privacy.md. The honest operator signs the first round, and so controls the gap. Counting the expiry of the edition in force too would close it, and change the protocol |
+| **An old backup of the operator's folder can let a revoked key back in.** The backup still lists the key, so it is renewed. Revoking the old issuer undoes that issuer's revocations, as does its expiry, and the thief then fetches the renewal | `TestAKeyThatAFormerIssuerRevokedReturnsOnlyIfItIsRenewed`, at the replicas | Open. A replica cannot tell this from the undoing of a thief's revocations. The recovery procedure now revokes those nodes again first. A better cure is for `revoke --old-issuers` to list the keys that it would let back in, and ask. *Later:* [it does](libraries.md#two-open-findings) |
+| **A new edition ends the expiry before it begins.** A client then sends messages under the expired edition's keys for up to 90 days | now `TestANewEditionEndsTheExpiryOnlyWhenItBegins` | Open, and stated in docs/privacy.md. The honest operator signs the first round, and so controls the gap. Counting the expiry of the edition in force too would close it, and change the protocol. *Later:* [it counts](libraries.md#two-open-findings) |
 | A thief with the issuer can fill a replica's 1,024 places with made-up operators. A node that has no renewal there then gets none | `TestRevokingAnIssuerFreesTheRoomThatItsRenewalsTook` | Open. Revoking the issuer frees the room at the next poll, so `revoke --old-issuers` may have to be run twice |
 | A stolen replica can send 1,024 renewals in each answer to the nodes of its position | none kept; verifying them took 137, 146 and 142 ms of one core | Open. It ends when the replica is revoked. Renewals from other positions are never verified |
 

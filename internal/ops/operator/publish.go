@@ -3,6 +3,7 @@ package operator
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -48,10 +49,54 @@ func (o *Operator) PublishRenewals(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if err := o.sendToReplicas(ctx, configsync.Update{Renewals: renewals}, now); err != nil {
-		return fmt.Errorf("the nodes may not get their new certificates; check that the replicas run, and run deaddrop-server operator renew again: %w", err)
+	err = o.sendToReplicas(ctx, configsync.Update{Renewals: renewals}, now)
+	if err == nil {
+		return nil
 	}
-	return nil
+	if errors.Is(err, rpc.ErrConflict) {
+		if revoked, _ := o.revokedElsewhere(ctx, renewals, now); len(revoked) > 0 {
+			return revokedElsewhereError(revoked)
+		}
+	}
+	return fmt.Errorf("the nodes may not get their new certificates; check that the replicas run, and run deaddrop-server operator renew again: %w", err)
+}
+
+// revokedElsewhere lists the nodes whose keys this folder renews although the replicas hold a
+// revocation of them. Either the folder is an old backup, or a thief has used the issuer.
+// With an error, the list may be incomplete.
+func (o *Operator) revokedElsewhere(ctx context.Context, renewals []netconf.Bytes, now time.Time) (ids []netconf.ID, err error) {
+	cfg, _, err := o.credentials(renewals, now)
+	if err != nil {
+		return nil, err
+	}
+	theirs, err := o.Network() // a second copy, so that a thief's revocations do not cut us off from the replicas
+	if err != nil {
+		return nil, err
+	}
+	incomplete := configsync.LearnRevocations(ctx, rpc.Connect(cfg), theirs, o.Position)
+
+	for _, der := range renewals {
+		chain, err := x509.ParseCertificates(der)
+		if err != nil || len(chain) == 0 {
+			return nil, fmt.Errorf("a certificate in %s is damaged; restore it from the folder's backup", o.path(certsDir))
+		}
+		id, _ := netconf.Named(chain[0])
+		if errors.Is(theirs.CheckStillValid(id, chain[:1]), netconf.ErrRevoked) {
+			ids = append(ids, id)
+		}
+	}
+	return ids, incomplete
+}
+
+func revokedElsewhereError(ids []netconf.ID) error {
+	var names []string
+	for _, id := range ids {
+		names = append(names, ShortName(id))
+	}
+	return fmt.Errorf("the replicas hold revocations of keys that this folder still renews, and those end with the issuer that signed them. "+
+		"If you made them after this folder was backed up, run deaddrop-server operator revoke %s. "+
+		"If a thief made them and you have a new issuer, run deaddrop-server operator revoke --old-issuers --readmit %s",
+		strings.Join(names, " "), strings.Join(names, ","))
 }
 
 // certificates reads the newest chain of each enrolled node, as DER.
@@ -73,38 +118,50 @@ func (o *Operator) certificates() (chains []netconf.Bytes, err error) {
 
 // sendToReplicas sends an update, together with every revocation in force.
 func (o *Operator) sendToReplicas(ctx context.Context, update configsync.Update, now time.Time) error {
-	if _, err := o.Network(); err != nil {
+	cfg, listed, err := o.credentials(update.Renewals, now)
+	if err != nil {
 		return err
+	}
+	update.Renewals = listed
+	update.Revocations = cfg.Net.Revocations()
+	return configsync.Publish(ctx, rpc.Connect(cfg), cfg.Net, o.Position, update)
+}
+
+// credentials returns what the operator calls its replicas with, which includes the folder's
+// revocations. It also returns those of the renewals whose nodes are still listed.
+func (o *Operator) credentials(renewals []netconf.Bytes, now time.Time) (cfg *config.Node, listed []netconf.Bytes, err error) {
+	if _, err := o.Network(); err != nil {
+		return nil, nil, err
 	}
 	// Renew the operator's own certificate first, so that its expiry cannot block an urgent revocation.
 	if _, err := o.issue(o.self(), o.Dir, now, netconf.NodeLife); err != nil {
-		return err
+		return nil, nil, err
 	}
-	cfg, err := config.Load(o.path(NodeFile))
-	if err != nil {
-		return err
+	if cfg, err = config.Load(o.path(NodeFile)); err != nil {
+		return nil, nil, err
 	}
+
 	paths, err := o.list(revokedDir, ".toml")
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	for _, path := range paths {
 		var r netconf.Revocation
 		if err := decodeOwn(path, &r); err != nil {
-			return err
+			return nil, nil, err
 		}
 		if err := cfg.Net.Revoke(r); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+			return nil, nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	update.Revocations = cfg.Net.Revocations()
 
-	// Once the operator holds a replica's renewal, it knows that replica by its key. Adopting
-	// fails for the old certificate of a node that is no longer listed, which is not sent.
-	update.Renewals = slices.DeleteFunc(update.Renewals, func(chain netconf.Bytes) bool {
-		return errors.Is(cfg.AdoptRenewal(chain), netconf.ErrNotListed)
-	})
-	return configsync.Publish(ctx, rpc.Connect(cfg), cfg.Net, o.Position, update)
+	// Once the operator holds a replica's renewal, it knows that replica by its key.
+	for _, chain := range renewals {
+		if !errors.Is(cfg.AdoptRenewal(chain), netconf.ErrNotListed) {
+			listed = append(listed, chain)
+		}
+	}
+	return cfg, listed, nil
 }
 
 // Revoke revokes nodes' keys, and frees their names for new keys. If the replicas cannot be
@@ -131,7 +188,10 @@ func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) 
 
 // RevokeIssuers revokes every issuer before the present one. It sends the nodes' newest
 // certificates with the revocations, for any node that does not have its own yet.
-func (o *Operator) RevokeIssuers(ctx context.Context, now time.Time) error {
+//
+// Revoking an issuer undoes its revocations. So RevokeIssuers refuses if that would let a
+// key back in whose node is not named in readmit.
+func (o *Operator) RevokeIssuers(ctx context.Context, readmit []netconf.ID, now time.Time) error {
 	root, err := o.Root()
 	if err != nil {
 		return err
@@ -155,6 +215,18 @@ func (o *Operator) RevokeIssuers(ctx context.Context, now time.Time) error {
 	renewals, err := o.certificates()
 	if err != nil {
 		return err
+	}
+
+	// With no paths, an earlier call has passed this check and failed to publish.
+	if len(paths) > 0 {
+		revoked, err := o.revokedElsewhere(ctx, renewals, now)
+		revoked = slices.DeleteFunc(revoked, func(id netconf.ID) bool { return slices.Contains(readmit, id) })
+		if len(revoked) > 0 {
+			err = revokedElsewhereError(revoked)
+		}
+		if err != nil {
+			return fmt.Errorf("nothing is revoked yet: %w", err)
+		}
 	}
 	return o.revoke(ctx, (*netconf.Issuer)(root), paths, renewals, now)
 }

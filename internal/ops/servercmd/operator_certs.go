@@ -135,6 +135,7 @@ func (c operatorIssuerCommand) Run(ctx context.Context) error {
 type operatorRevokeCommand struct {
 	Nodes      []string `arg:"" optional:"" help:"Every node that was on the machine."`
 	OldIssuers bool     `help:"Revoke all issuers before the present one, and every certificate from them. Needs the root key."`
+	Readmit    []string `placeholder:"NODE" help:"With --old-issuers: the nodes that a thief has revoked with an old issuer, and whose keys may work again."`
 	rootFlag
 	folderFlags
 }
@@ -147,11 +148,19 @@ func (operatorRevokeCommand) Help() string {
 func (c operatorRevokeCommand) Run(ctx context.Context) error {
 	return c.use(func(o *operator.Operator) (cli.Answer, error) {
 		c.apply(o)
-		if c.OldIssuers == (len(c.Nodes) > 0) {
+		switch {
+		case c.OldIssuers == (len(c.Nodes) > 0):
 			return cli.Answer{}, errors.New("name some nodes, or give --old-issuers")
-		} else if c.OldIssuers {
-			return cli.Answer{Value: map[string]bool{"old_issuers": true}, Text: "The earlier issuers are revoked."}, o.RevokeIssuers(ctx, time.Now())
+		case !c.OldIssuers && len(c.Readmit) > 0:
+			return cli.Answer{}, errors.New("--readmit goes only with --old-issuers")
+		case c.OldIssuers:
+			readmit, err := nodeNames(o, c.Readmit)
+			if err != nil {
+				return cli.Answer{}, err
+			}
+			return cli.Answer{Value: map[string]bool{"old_issuers": true}, Text: "The earlier issuers are revoked."}, o.RevokeIssuers(ctx, readmit, time.Now())
 		}
+
 		ids, err := nodeNames(o, c.Nodes)
 		if err != nil {
 			return cli.Answer{}, err

@@ -51,21 +51,44 @@ func Publish(ctx context.Context, client *rpc.Client, n *netconf.Network, positi
 // renewal of its own certificate. It returns once a majority has answered, since any majority
 // has all that was published. It returns with what it has if too few answer or ctx ends.
 func Learn(ctx context.Context, client *rpc.Client, node *config.Node) {
-	n := node.Net
-	position := node.ID.Position
+	ask(ctx, client, node.Net, node.ID.Position, func(chain []byte) {
+		node.AdoptRenewal(chain) // a bad one leaves the certificate that it has
+	})
+}
+
+// LearnRevocations applies the revocations that a position's replicas hold to n. It returns an
+// error if some may be missing. If n is not the client's own Network, replicas that are revoked
+// are asked too.
+func LearnRevocations(ctx context.Context, client *rpc.Client, n *netconf.Network, position int) error {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	if !ask(ctx, client, n, position, func([]byte) {}) {
+		return errors.New("too few replicas answered; it takes all of them, or a majority that has caught up")
+	}
+	return nil
+}
+
+// ask applies the replicas' revocations to n, and passes on the caller's renewals. It reports
+// whether it has heard from a majority that is not stale, or from every replica.
+func ask(ctx context.Context, client *rpc.Client, n *netconf.Network, position int, renewal func([]byte)) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	body, _ := json.Marshal(syncRequest{Edition: math.MaxInt32}) // so that no configuration is sent
 
-	var current atomic.Int32
+	var answered, current atomic.Int32
 	call := api.ConfigSync.Call(api.None{}, body)
 	call.Check = func(b []byte) error {
 		var a syncResponse
-		if a.decode(b) != nil || n.Revoke(a.Revocations...) != nil || a.Stale {
-			return errors.New("the answer is malformed or stale")
+		if a.decode(b) != nil || n.Revoke(a.Revocations...) != nil {
+			return errors.New("the answer is malformed")
 		}
+		answered.Add(1)
+		if a.Stale {
+			return nil
+		}
+
 		for _, chain := range a.Renewals {
-			node.AdoptRenewal(chain) // a bad one leaves the certificate that it has
+			renewal(chain)
 		}
 		if int(current.Add(1)) >= n.Majority(position) {
 			cancel()
@@ -73,4 +96,5 @@ func Learn(ctx context.Context, client *rpc.Client, node *config.Node) {
 		return nil
 	}
 	client.BroadcastAll(ctx, call.Each(n.All(position, netconf.Replica)))
+	return int(current.Load()) >= n.Majority(position) || int(answered.Load()) == n.Replicas(position)
 }
