@@ -42,22 +42,43 @@ func TestAnExpiredLineIdlesAndLooksTheSame(t *testing.T) {
 func TestCheckExpiry(t *testing.T) {
 	n, _ := nt.Found()
 	for days, want := range map[time.Duration]error{31: nil, 29: ErrConfigurationExpiring, 0: ErrConfigurationExpired} {
-		if got := (&Network{n}).CheckExpiry(n.Expires().Add(-days * 24 * time.Hour)); got != want {
+		if got := (&Network{n}).CheckExpiry(n.Newest().Expires.Add(-days * 24 * time.Hour)); got != want {
 			t.Errorf("with %d days left: got %v, want %v", days, got, want)
 		}
 	}
 }
 
-// The keys of the expired edition are then trusted again until the new one begins, as docs/privacy.md warns.
-func TestANewEditionEndsTheExpiryBeforeItBegins(t *testing.T) {
-	n, founders := nt.Found(func(d *netconf.Configuration) { d.Expires = d.Genesis.Add(time.Hour) })
-	now := time.Now()
-	next := n.Newest().Next(n.RoundAt(now)+100_000, now)
-	next.Expires = now.Add(netconf.ConfigurationLife)
+// Promise: a round carries no message under an edition that has expired, even if a later one is known.
+// The later one may replace a stolen key, but only from its first round.
+func TestANewEditionEndsTheExpiryOnlyWhenItBegins(t *testing.T) {
+	onBothTransports(t, func(t *testing.T, datagrams bool) {
+		bubble.Test(t, func(t *testing.T) {
+			w := gw.New(t, 2)
+			w.Publish(2, func(d *netconf.Configuration) { d.Expires = w.Net.Deadline(2) })
+			w.Publish(5, func(d *netconf.Configuration) { d.Expires = w.Net.Deadline(1000) })
+			u := newUser(t, w, says("hello", true))
+			u.datagrams = datagrams
+			u.must(u.run(5, 10))
+			u.want(2, PartnerAbsent, Idle, Idle, PartnerAbsent)
+		})
+	})
+}
 
-	before := n.Expired(n.RoundAt(now))
+func TestAGapBetweenEditionsIsWarnedOf(t *testing.T) {
+	const day = 24 * time.Hour
+	now := time.Now()
+	expires, begins := now.Add(40*day), now.Add(50*day)
+	n, founders := nt.Found(func(d *netconf.Configuration) { d.Expires = expires })
+	next := n.Newest().Next(n.RoundAt(begins), now)
+	next.Expires = now.Add(netconf.ConfigurationLife)
 	nt.Must(n.Adopt(nt.Must(nt.Sign(next, founders).Marshal())))
-	if after := n.Expired(n.RoundAt(now)); !before || after {
-		t.Errorf("expired: %v with the old edition, and %v with the new one", before, after)
+
+	for days, want := range map[time.Duration]error{0: nil, 20: ErrConfigurationExpiring, 45: ErrConfigurationExpired, 50: nil} {
+		if got := (&Network{n}).CheckExpiry(now.Add(days * day)); got != want {
+			t.Errorf("after %d days: got %v, want %v", days, got, want)
+		}
+	}
+	if n.CheckExpiry(now) == nil || n.CheckExpiry(begins) != nil {
+		t.Errorf("operators are told %v before the gap, and %v after it", n.CheckExpiry(now), n.CheckExpiry(begins))
 	}
 }

@@ -46,17 +46,26 @@ func (n *Network) Require(fingerprint string) error {
 // Edition is the number of the newest edition that is known.
 func (n *Network) Edition() int { return n.n.Newest().Edition }
 
-// Expires is when the newest known configuration expires. After that, lines send only idle
-// onions until they have a newer one.
-func (n *Network) Expires() time.Time { return n.n.Expires() }
+// Expires is when the configuration expires. After that, lines send only idle onions until
+// a newer edition begins.
+func (n *Network) Expires() time.Time {
+	expires, _ := n.n.Expires(time.Now())
+	return expires
+}
+
+// Resumes is when the newer edition begins that ends the expiry, or zero if none is known.
+func (n *Network) Resumes() time.Time {
+	_, resumes := n.n.Expires(time.Now())
+	return resumes
+}
 
 // CheckExpiry returns ErrConfigurationExpired if the round that is open at t can carry no message,
 // ErrConfigurationExpiring in the 30 days before that, and otherwise nil.
 func (n *Network) CheckExpiry(t time.Time) error {
-	switch {
+	switch expires, _ := n.n.Expires(t); {
 	case n.n.Expired(n.RoundAt(t)):
 		return ErrConfigurationExpired
-	case n.Expires().Sub(t) < netconf.UserWarning:
+	case expires.Sub(t) < netconf.UserWarning:
 		return ErrConfigurationExpiring
 	}
 	return nil

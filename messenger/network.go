@@ -90,17 +90,20 @@ func (m *Messenger) trackNetwork(s Status, reached time.Time) time.Time {
 func (m *Messenger) describeExpiry(s *Status) {
 	s.Expires = m.net.Expires()
 	date := s.Expires.UTC().Format(time.DateOnly)
-	switch m.net.CheckExpiry(time.Now()) {
-	case client.ErrConfigurationExpiring:
+	switch err, resumes := m.net.CheckExpiry(time.Now()), m.net.Resumes(); {
+	case err == nil:
+		return
+	case !resumes.IsZero():
+		s.ExpiryWarning = fmt.Sprintf("No message is sent or received between %s, when the network's configuration expires, and %s, when the next one begins.",
+			date, resumes.UTC().Format("2006-01-02 15:04 UTC"))
+	case err == client.ErrConfigurationExpiring:
 		s.ExpiryWarning = fmt.Sprintf("The network's configuration expires on %s, and no message will be sent after that. "+
 			"A newer one arrives by itself while you are online. If this warning stays, "+
 			"get the network's newest file from its operators, and start deaddrop chat with --network and that file.", date)
-	case client.ErrConfigurationExpired:
+	default:
 		s.ExpiryWarning = fmt.Sprintf("The network's configuration expired on %s, so no message is sent or received. "+
 			"A newer one arrives by itself while you are online. If this warning stays for more than a few minutes, check this machine's clock. Then "+
 			"get the network's newest file from its operators, and start deaddrop chat with --network and that file.", date)
-	default:
-		return
 	}
 	s.Warnings = append(s.Warnings, s.ExpiryWarning)
 }

@@ -77,6 +77,7 @@ func TestMessagesWaitWhileTheConfigurationIsExpired(t *testing.T) {
 		}
 
 		expireIn(netconf.ConfigurationLife)
+		b.until("the end of the wait is shown", func() bool { return alice.warned("when the next one begins") })
 		b.until("the message arrives", func() bool { return len(bob.texts(toAlice, false)) == 1 })
 		if alice.warned("configuration") {
 			t.Errorf("still warned: %q", alice.Status().Warnings)

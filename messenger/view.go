@@ -141,7 +141,7 @@ type Status struct {
 	Edition int    `json:"edition"`
 	// Noise is the lowest noise that this store has been online under, or is about to be.
 	Noise int `json:"noise"`
-	// Expires is when the newest edition expires. From 30 days before, ExpiryWarning says what to
+	// Expires is when the configuration expires. From 30 days before, ExpiryWarning says what to
 	// do about it, and is one of the Warnings too.
 	Expires       time.Time `json:"expires"`
 	ExpiryWarning string    `json:"expiryWarning,omitempty"`

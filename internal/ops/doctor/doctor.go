@@ -124,10 +124,11 @@ func (r *Report) keyPermissions(keys ...string) {
 }
 
 func (r *Report) configurationExpiry(n *netconf.Network, now time.Time) {
-	left := n.Expires().Sub(now)
+	expires, _ := n.Expires(now)
+	left := expires.Sub(now)
 	r.add("network", grade(left < netconf.OperatorWarning, left < 0),
 		"clients send no messages after that; draft, sign and publish a new edition with the other two operators",
-		"the configuration is valid until %s", n.Expires().UTC().Format(time.RFC3339))
+		"the configuration is valid until %s", expires.UTC().Format(time.RFC3339))
 }
 
 // expiry looks at a node's certificate, and at the issuer's after it.

@@ -195,7 +195,7 @@ func TestConfigurationExpiry(t *testing.T) {
 	n, _ := netconftest.Found()
 	for days, want := range map[time.Duration]Level{91: OK, 89: Warn, -1: Fail} {
 		var r Report
-		r.configurationExpiry(n, n.Expires().Add(-days*24*time.Hour))
+		r.configurationExpiry(n, n.Newest().Expires.Add(-days*24*time.Hour))
 		if r[0].Level != want {
 			t.Errorf("with %d days left: %+v", days, r[0])
 		}

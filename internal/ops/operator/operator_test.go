@@ -353,3 +353,15 @@ func TestASignerIsToldOfACancelledEdition(tt *testing.T) {
 		t.Error("more noise was called off in silence:\n", shown)
 	}
 }
+
+func TestASignerIsToldOfAGapBetweenEditions(tt *testing.T) {
+	t := meet(tt)
+	t.first.Expires = t.now.Add(10 * day)
+	t.agree(t.first)
+	for days, want := range map[time.Duration]bool{9: false, 11: true} {
+		r := nt.Must(t.ops[1].Review(t.draft(operator.Terms{Begin: t.now.Add(days * day)}), t.now))
+		if strings.Contains(r.String(), "clients send no messages") != want {
+			t.Errorf("an edition that begins in %d days is shown as:\n%v", days, r)
+		}
+	}
+}

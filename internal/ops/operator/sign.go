@@ -51,6 +51,10 @@ func (o *Operator) Review(d netconf.Configuration, now time.Time) (*Review, erro
 	if last := len(d.Earlier) - 1; last >= 0 && d.Earlier[last].Edition < held {
 		r.Changes = append(r.Changes, fmt.Sprintf("edition %d, which you accepted, is cancelled before it begins", held))
 	}
+	if last := len(d.Earlier) - 1; last >= 0 && r.Begins.After(d.Earlier[last].Expires) {
+		r.Changes = append(r.Changes, fmt.Sprintf("clients send no messages from %s, when edition %d expires, until this one begins",
+			formatTime(d.Earlier[last].Expires), d.Earlier[last].Edition))
+	}
 	for _, s := range signed {
 		switch {
 		case s.Hash() == d.Hash():

@@ -136,7 +136,7 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []Answer
 		v.Nodes = append(v.Nodes, v.summarizeNode(n, a))
 	}
 	v.State = v.checkRounds()
-	v.Expires = n.Expires()
+	v.Expires, _ = n.Expires(now)
 	if err := n.CheckExpiry(now); err != nil {
 		v.problem("A new edition is due: %v.", err)
 	}

@@ -226,7 +226,7 @@ func (d *Recorder) Report() Report {
 	report.Open = d.net.RoundAt(at)
 	report.Edition = d.net.At(report.Open).Edition
 	report.NewestEdition = d.net.Newest().Edition
-	report.ConfigurationExpires = d.net.Expires()
+	report.ConfigurationExpires, _ = d.net.Expires(at)
 	report.Skew = float64(time.Now().Round(0).Sub(at).Round(Step).Milliseconds()) / 1000
 	for _, fill := range sources {
 		fill(&report)
