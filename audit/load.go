@@ -30,7 +30,8 @@ type crowd struct {
 	conns atomic.Int64
 	wg    sync.WaitGroup
 
-	addresses [gateways]*net.UDPAddr
+	addresses []*net.UDPAddr // by gateway
+
 	// How many source addresses the honest clients and the flood have used.
 	sources, floodSources atomic.Int64
 }
@@ -49,15 +50,20 @@ func habit(i int) string {
 	return "idle"
 }
 
-func load(p *Plan, part int) error {
-	c := &crowd{Plan: p, rec: newRecorder("load", true), roots: x509.NewCertPool()}
-	c.known.Store(must(parseDescription(must(os.ReadFile(filepath.Join(*dir, firstEdition))))))
-	c.roots.AddCert(c.known.Load().Position[0].root())
+func newCrowd(p *Plan, rec *recorder, d *description) *crowd {
+	c := &crowd{Plan: p, rec: rec, roots: x509.NewCertPool()}
+	c.known.Store(d)
+	c.roots.AddCert(d.Position[0].root())
 	c.desk = must(kem.DeriveKeyPair(sum([]byte("desk"), u64(int(p.Seed)))))
-	c.conns.Store(int64(part) << 24)
-	for g := range c.addresses {
-		c.addresses[g] = must(net.ResolveUDPAddr("udp4", c.known.Load().Position[0].Gateway[g].Address))
+	for _, gateway := range d.Position[0].Gateway {
+		c.addresses = append(c.addresses, must(net.ResolveUDPAddr("udp4", gateway.Address)))
 	}
+	return c
+}
+
+func load(p *Plan, part int) error {
+	c := newCrowd(p, newRecorder("load", true), must(parseDescription(must(os.ReadFile(filepath.Join(*dir, firstEdition))))))
+	c.conns.Store(int64(part) << 24)
 	c.probeTickets()
 	for i := range p.Clients * 3 / 2 {
 		l := c.newLine("flood", rand.New(rand.NewPCG(^p.Seed, uint64(part<<24+i))))
@@ -154,7 +160,7 @@ func (c *crowd) read(cn *conn) (frame, error) {
 func inflate(b []byte) (*description, error) {
 	z, err := zlib.NewReader(bytes.NewReader(b))
 	if err == nil {
-		b, err = io.ReadAll(io.LimitReader(z, 1<<20))
+		b, err = io.ReadAll(io.LimitReader(z, 1<<20+1))
 	}
 	if err != nil {
 		return nil, err
@@ -187,7 +193,7 @@ func (c *crowd) readBoard(round int) {
 			time.Sleep(rand.N(c.Period / 15))
 			continue
 		}
-		_, err := cn.Write(frame{fetch, round, join(u16(page), u64(next)[4:])}.bytes())
+		_, err := cn.Write(fetchFrame(round, page, next).bytes())
 		for err == nil && !c.over() {
 			_ = cn.SetDeadline(time.Now().Add(c.Period))
 			var f frame

@@ -30,8 +30,12 @@ var (
 )
 
 func main() {
+	if len(os.Args) == 2 && os.Args[1] == "parse" {
+		must(0, parseEach(os.Stdin, os.Stdout))
+		return
+	}
 	if len(os.Args) < 2 || flag.CommandLine.Parse(os.Args[2:]) != nil || *dir == "" {
-		fmt.Fprintln(os.Stderr, "usage: audit run|setup|play|load|wait|mark|check -dir DIR [flags]")
+		fmt.Fprintln(os.Stderr, "usage: audit run|setup|play|load|wait|mark|check -dir DIR [flags], or audit parse")
 		flag.PrintDefaults()
 		os.Exit(2)
 	}

@@ -10,17 +10,13 @@ import (
 	"crypto/hpke"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/x509"
-	"encoding/base64"
 	bin "encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math/big"
 	"slices"
-	"time"
 
-	"github.com/BurntSushi/toml"
 	"golang.org/x/crypto/chacha20poly1305"
 )
 
@@ -52,7 +48,6 @@ func u64(n int) []byte            { return bin.BigEndian.AppendUint64(nil, uint6
 func str(b []byte) []byte         { return join(u64(len(b)), b) }
 func sum(parts ...[]byte) []byte  { h := sha256.Sum256(join(parts...)); return h[:] }
 func random(n int) []byte         { b := make([]byte, n); rand.Read(b); return b }
-func decode(s string) []byte      { b, _ := base64.StdEncoding.DecodeString(s); return b }
 
 func number(b []byte) (n int) {
 	for _, c := range b {
@@ -68,7 +63,14 @@ type frame struct {
 }
 
 func (f frame) bytes() []byte {
+	if f.kind == sealed {
+		return join([]byte{sealed}, u16(len(f.fields)), f.fields)
+	}
 	return join([]byte{f.kind}, u16(8+len(f.fields)), u64(f.round), f.fields)
+}
+
+func fetchFrame(round, page, box int) frame {
+	return frame{fetch, round, join(u16(page), u64(box)[4:])}
 }
 
 var errFrame = errors.New("a frame of no known type and length")
@@ -107,93 +109,33 @@ func (t *ticket) sealRequest(gateway int, f frame, size int) []byte {
 	const overhead = ticketSize + chacha20poly1305.NonceSizeX + chacha20poly1305.Overhead
 	padded := f.bytes()
 	padded = append(padded, random(max(0, size-overhead-len(padded)))...)
-	nonce := random(chacha20poly1305.NonceSizeX)
+	return t.sealPadded(gateway, random(chacha20poly1305.NonceSizeX), padded)
+}
+
+func (t *ticket) sealPadded(gateway int, nonce, padded []byte) []byte {
 	associated := join([]byte("deaddrop/3 request"), u16(gateway), t.opaque)
 	return must(chacha20poly1305.NewX(t.key)).Seal(join(t.opaque, nonce), nonce, padded, associated)
 }
 
-func (t *ticket) openResponse(gateway int, datagram []byte) ([]byte, error) {
+func (t *ticket) openResponse(gateway int, datagram []byte) (frames []frame, err error) {
 	const n = chacha20poly1305.NonceSizeX
 	if len(datagram) <= n+chacha20poly1305.Overhead || len(datagram) > maxResponse {
 		return nil, fmt.Errorf("it has %d bytes", len(datagram))
 	}
 	associated := join([]byte("deaddrop/3 response"), u16(gateway))
-	return must(chacha20poly1305.NewX(t.key)).Open(nil, datagram[:n], datagram[n:], associated)
-}
-
-type place struct {
-	Address, Ledger string
-	Drained         bool
-}
-
-type position struct {
-	CA                       string
-	SigningKey               string `toml:"signing_key"`
-	Shards                   int
-	Replica, Worker, Gateway []place
-}
-
-func (p position) root() *x509.Certificate { return must(x509.ParseCertificate(decode(p.CA))) }
-
-type description struct {
-	Name                           string
-	Genesis, Expires               time.Time
-	Period                         time.Duration
-	Edition, From, Noise, Capacity int
-	Signatures                     []string
-	Position                       []position
-	Earlier                        []description
-}
-
-func (d *description) id() []byte {
-	b := join([]byte("deaddrop network"), str([]byte(d.Name)), u64(int(d.Genesis.UnixNano())), u64(int(d.Period)), u64(3))
-	for _, p := range d.Position {
-		b = join(b, str(decode(p.CA)))
+	plain, err := must(chacha20poly1305.NewX(t.key)).Open(nil, datagram[:n], datagram[n:], associated)
+	if err != nil {
+		return nil, err
 	}
-	return sum(b)
-}
 
-func (d *description) canonical() []byte {
-	b := join([]byte("deaddrop edition v2"), d.id(), u64(d.Edition), u64(d.From), u64(d.Noise), u64(d.Capacity), u64(int(d.Expires.UnixNano())))
-	for _, p := range d.Position {
-		b = join(b, str(decode(p.SigningKey)), u64(p.Shards))
-		for _, list := range [][]place{p.Replica, p.Worker, p.Gateway} {
-			b = join(b, u64(len(list)))
-			for _, n := range list {
-				b = join(b, str([]byte(n.Address)), str([]byte(n.Ledger)), u64(map[bool]int{true: 1}[n.Drained]))
-			}
+	for rest := bytes.NewReader(plain); rest.Len() > 0; {
+		f, err := readFrame(rest)
+		if err != nil || f.kind == leaf || f.kind == edition || f.kind == sealed {
+			return nil, fmt.Errorf("a bad frame of type %d: %v", f.kind, err)
 		}
+		frames = append(frames, f)
 	}
-	return b
-}
-
-func parseDescription(file []byte) (*description, error) {
-	d := new(description)
-	meta, err := toml.Decode(string(file), d)
-	if err != nil || len(meta.Undecoded()) > 0 || len(d.Position) != 3 || len(d.Signatures) != 3 {
-		return nil, fmt.Errorf("not a description: %v %v", err, meta.Undecoded())
-	}
-	var hashes []byte
-	for _, e := range append(slices.Clone(d.Earlier), *d) {
-		hashes = join(hashes, sum(e.canonical()))
-	}
-	for i, p := range d.Position {
-		if !ed25519.Verify(p.root().PublicKey.(ed25519.PublicKey), join([]byte("deaddrop description"), sum(hashes)), decode(d.Signatures[i])) {
-			return nil, fmt.Errorf("position %d did not sign the description", i+1)
-		}
-	}
-	return d, nil
-}
-
-// of gives a round's edition.
-func (d *description) of(round int) *description {
-	for i := len(d.Earlier) - 1; i >= 0 && d.From > round; {
-		if e := &d.Earlier[i]; i == 0 || e.From <= round {
-			return e
-		}
-		i--
-	}
-	return d
+	return frames, nil
 }
 
 type keySet struct {
@@ -211,7 +153,7 @@ func (d *description) keySet(f frame) (*keySet, error) {
 	s.hash = sum([]byte("deaddrop key set"), s.id, u64(f.round), parts[0][:34], parts[1][:34], parts[2][:34])
 	for i, b := range parts {
 		shards := number(b[32:34])
-		signed := ed25519.Verify(decode(d.of(f.round).Position[i].SigningKey), join([]byte("deaddrop announcement"), s.hash), b[34:])
+		signed := ed25519.Verify([]byte(d.of(f.round).Position[i].SigningKey), join([]byte("deaddrop announcement"), s.hash), b[34:])
 		if !signed || !bytes.Equal(f.fields[:32], s.id) || shards < 1 || shards > 512 || !primeOrder(b[:32]) {
 			return nil, fmt.Errorf("round %d: position %d's part of the announcement fails its checks", f.round, i+1)
 		}
@@ -246,13 +188,21 @@ func primeOrder(key []byte) bool {
 
 var nonce = make([]byte, 12)
 
-func (s *keySet) drop(secret []byte, first bool, payload []byte) (core []byte) {
+func (s *keySet) dropKeys(secret []byte, first bool) (mailbox, sendKey, receiveKey []byte) {
 	okm := must(hkdf.Key(sha256.New, secret, nil, string(join([]byte("deaddrop drop"), u64(s.round), s.hash)), 80))
-	key := okm[48:80]
 	if first {
-		key = okm[16:48]
+		return okm[:16], okm[16:48], okm[48:]
 	}
-	return join(okm[:16], must(chacha20poly1305.New(key)).Seal(nil, nonce, payload, nil))
+	return okm[:16], okm[48:], okm[16:48]
+}
+
+func (s *keySet) drop(secret []byte, first bool, payload []byte) (core []byte) {
+	mailbox, key, _ := s.dropKeys(secret, first)
+	return join(mailbox, must(chacha20poly1305.New(key)).Seal(nil, nonce, payload, nil))
+}
+
+func decrypt(key, x []byte) ([]byte, error) {
+	return must(chacha20poly1305.New(key)).Open(nil, nonce, x, nil)
 }
 
 func knockInfo(id []byte, round int) []byte { return join([]byte("deaddrop knock"), id, u64(round)) }
@@ -272,16 +222,24 @@ func (s *keySet) wrap(x []byte) (onion []byte, replyKeys [3][]byte) {
 	return x, replyKeys
 }
 
-// openReply names the body that a reply holds.
-func openReply(keys [3][]byte, reply []byte) string {
-	for _, key := range keys {
-		var err error
-		if reply, err = must(chacha20poly1305.New(key)).Open(nil, nonce, reply, nil); err != nil {
-			return "unreadable"
+// replyBody removes the three positions' layers from a reply.
+func replyBody(keys [3][]byte, reply []byte) (body []byte, err error) {
+	for i, key := range keys {
+		if reply, err = decrypt(key, reply); err != nil {
+			return nil, fmt.Errorf("position %d's layer of the reply does not open", i+1)
 		}
 	}
-	if bytes.Equal(reply, make([]byte, 96)) {
+	return reply, nil
+}
+
+// openReply names the body that a reply holds.
+func openReply(keys [3][]byte, reply []byte) string {
+	body, err := replyBody(keys, reply)
+	switch {
+	case err != nil:
+		return "unreadable"
+	case bytes.Equal(body, make([]byte, 96)):
 		return "empty"
 	}
-	return short(reply)
+	return short(body)
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"math/rand/v2"
@@ -108,12 +107,7 @@ func (e *endpoint) open(r *request, response []byte, conn int) (answers []answer
 		return nil
 	}
 
-	for rest := bytes.NewReader(frames); rest.Len() > 0; {
-		f, err := readFrame(rest)
-		if err != nil || f.kind == leaf || f.kind == edition || f.kind == sealed {
-			e.rec.wrong(name, "a bad frame of type %d in a response: %v", f.kind, err)
-			return nil
-		}
+	for _, f := range frames {
 		if f.kind == waiting && r.hedged {
 			e.rec.wrong(name, "Waiting in answer to a hedged Claim")
 		}
@@ -342,7 +336,7 @@ func (e *endpoint) writeStream(s *stream, gateway int) {
 		b := e.seal(r, 0)
 		e.recordRequest(r, cn.id)
 		_ = cn.SetWriteDeadline(time.Now().Add(e.Period))
-		_, _ = cn.Write(join([]byte{sealed}, u16(len(b)), b))
+		_, _ = cn.Write(frame{kind: sealed, fields: b}.bytes())
 	}
 }
 

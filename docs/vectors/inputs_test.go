@@ -130,6 +130,9 @@ func descriptions(n *netconf.Network, f *nt.Founders) []vector {
 		signed("two positions", false, func(d *D) { d.Positions = d.Positions[:2] }),
 		signed("a short signing key", false, func(d *D) { d.Positions[1].SigningKey = d.Positions[1].SigningKey[:31] }),
 		signed("no gateway", false, func(d *D) { d.Positions[0].Gateways = nil }),
+		signed("five replicas", true, nt.FiveReplicas),
+		signed("four replicas", false, func(d *D) { nt.FiveReplicas(d); d.Positions[1].Replicas = d.Positions[1].Replicas[:4] }),
+		signed("five replicas after an edition with three", false, func(d *D) { *d = second(n); nt.FiveReplicas(d) }),
 	}, slices.Concat(syntaxCases(n), valueCases(n, f))...)
 }
 

@@ -1,12 +1,16 @@
-package conformance_test
+package conformance
 
 import (
-	"bytes"
+	"bufio"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,14 +18,52 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-	"github.com/harborline/deaddrop/test/conformance"
 )
 
 var mutations = flag.Int("mutations", 1000, "how many edited files the two parsers compare")
 
+// A parser returns, in hex, the hash that a configuration's roots must sign.
+type parser func(t *testing.T, text string) (hash string, err error)
+
+// startReference runs `audit parse` until the test ends.
+func startReference(t testing.TB) parser {
+	// With no import to go by, the test cache sees a change only in files that the test reads.
+	for _, file := range nt.Must(filepath.Glob("../../audit/*.go")) {
+		nt.Must(os.Stat(file))
+	}
+
+	cmd := exec.Command("go", "-C", "../../audit", "run", ".", "parse")
+	cmd.Stderr = os.Stderr
+	in := nt.Must(cmd.StdinPipe())
+	out := bufio.NewReader(nt.Must(cmd.StdoutPipe()))
+	nt.Must(0, cmd.Start())
+	t.Cleanup(func() {
+		in.Close()
+		cmd.Wait()
+	})
+
+	ask := func(t testing.TB, text string) string {
+		fmt.Fprintf(in, "%x\n", text)
+		line, err := out.ReadString('\n')
+		if err != nil {
+			t.Fatalf("the audit's parser ended (%v) on:\n%q", err, text)
+		}
+		return strings.TrimSpace(line)
+	}
+	ask(t, "") // waits for the build, which the fuzzer would take for a hang
+
+	return func(t *testing.T, text string) (string, error) {
+		line := ask(t, text)
+		if strings.HasPrefix(line, "refused") {
+			return "", errors.New(line)
+		}
+		return line, nil
+	}
+}
+
 // compare requires both parsers to refuse a text, or to read the same values from it.
 // It leaves out only the verification of signatures, which would refuse most edits.
-func compare(t *testing.T, text string) (accepted bool) {
+func compare(t *testing.T, reference parser, text string) (accepted bool) {
 	d, ours := netconf.Decode([]byte(text))
 	if ours == nil {
 		ours = d.Check()
@@ -30,7 +72,7 @@ func compare(t *testing.T, text string) (accepted bool) {
 		ours = errors.New("not three signatures")
 	}
 
-	want, theirs := conformance.SignedHash(text)
+	want, theirs := reference(t, text)
 	if (ours == nil) != (theirs == nil) {
 		t.Fatalf("our parser says %v, and the reference says %v, of:\n%q", ours, theirs, text)
 	}
@@ -38,9 +80,9 @@ func compare(t *testing.T, text string) (accepted bool) {
 		return false
 	}
 
-	again, err := conformance.SignedHash(string(nt.Must(d.Marshal())))
-	if got := d.Hash(); !bytes.Equal(got[:], want) || !bytes.Equal(again, want) {
-		t.Fatalf("we read %x, the reference %x, and from our own text %x (%v), in:\n%q", got, want, again, err, text)
+	again, err := reference(t, string(nt.Must(d.Marshal())))
+	if got := d.Hash(); hex.EncodeToString(got[:]) != want || again != want {
+		t.Fatalf("we read %x, the reference %s, and from our own text %s (%v), in:\n%q", got, want, again, err, text)
 	}
 	return true
 }
@@ -65,7 +107,8 @@ func FuzzParsersAgree(f *testing.F) {
 	for _, text := range all {
 		f.Add(text)
 	}
-	f.Fuzz(func(t *testing.T, text string) { compare(t, text) })
+	reference := startReference(f)
+	f.Fuzz(func(t *testing.T, text string) { compare(t, reference, text) })
 }
 
 // A byte fuzzer spends most of its edits on base64. These edits are of whole lines and
@@ -89,6 +132,7 @@ func TestParsersAgreeOnEditedFiles(t *testing.T) {
 		return slices.Replace(list, at, end, choices[random.IntN(len(choices))])
 	}
 
+	reference := startReference(t)
 	accepted := 0
 	for range *mutations {
 		file := slices.Collect(strings.Lines(valid[random.IntN(len(valid))]))
@@ -100,7 +144,7 @@ func TestParsersAgreeOnEditedFiles(t *testing.T) {
 				file[at] = strings.Join(edit(token.FindAllString(file[at], -1), tokens), "")
 			}
 		}
-		if compare(t, strings.Join(file, "")) {
+		if compare(t, reference, strings.Join(file, "")) {
 			accepted++
 		}
 	}

@@ -1,4 +1,4 @@
-package conformance
+package main
 
 import (
 	"errors"
@@ -77,14 +77,4 @@ func readPeriod(written any) time.Duration {
 func hostPort(address string) bool {
 	parts := addressForm.FindStringSubmatch(address)
 	return parts != nil && must(strconv.Atoi(parts[2])) <= 65535 && (parts[1] == "" || net.ParseIP(parts[1]) != nil)
-}
-
-// SignedHash is for the comparison with the project's own parser, which is in an
-// external test package so that this client still imports nothing of the project.
-func SignedHash(text string) ([]byte, error) {
-	n, err := readUnverified(text)
-	if err != nil {
-		return nil, err
-	}
-	return n.signed, nil
 }
