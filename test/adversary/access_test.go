@@ -51,13 +51,13 @@ func endpoints(p int) map[string][]rpc.Group {
 
 		"/plan/R": own(worker), "/keys/R": own(worker), "/input/R": own(worker), "/replies/R": own(worker),
 		"/announcement/R": own(gateway), "/intake/R": own(worker, gateway), "/reassignment/R": own(worker, gateway), "/outcome/R": own(worker, gateway, operator),
-		"/history/R": own(gateway), "/accepted/R": own(gateway), "/leftout/R": own(gateway), "/ticketkeys": own(gateway), "/salts": own(replica),
+		"/commits/R": own(worker, gateway), "/accepted/R": own(gateway), "/leftout/R": own(gateway), "/ticketkeys": own(gateway), "/salts": own(replica),
 
 		"/cell/R/0/0": own(worker), "/back/R/0/0": own(worker), "/copy/R/0/0": own(worker), "/onions/R/0/0": own(worker),
 		"/table/R/0": own(worker), "/kept/R/0": own(worker),
 		"/boot": own(replica), "/received/R/0": own(replica), "/freeze/R/0": own(replica, worker), "/keep/R/0": own(replica),
 		"/ping": own(gateway), "/append/R/0": own(gateway), "/lookup/R/0": own(gateway), "/prefetch/R/0": own(gateway),
-		"/leaf/R/0/0": own(gateway), "/page/R/0": own(worker), "/ended/R": own(worker, gateway), "/rounds": own(worker),
+		"/leaf/R/0/0": own(gateway), "/page/R/0": own(worker),
 	}
 }
 

@@ -32,9 +32,9 @@ import (
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonEndpoints = strings.Fields("time plan offer keys announcement intake reassignment freeze received input replies outcome history ended")
+	jsonEndpoints = strings.Fields("time plan offer keys announcement intake reassignment freeze received input replies outcome commits")
 	publicFields  = strings.Fields(`UnixNano Healthy Format Edition Secret Offer Key Shards Network Round Offers Keys
-		Signatures Worker Boot Len Digest State Committed Keepers Below Aborted HomeKey Logs UpstreamKey`)
+		Signatures Worker Boot Len Digest State Committed Keepers From Below Rounds HomeKey Logs UpstreamKey`)
 	// These are for /salts alone.
 	saltFields = strings.Fields("Round Revoked Salt")
 	// These are for /config alone: the caller's edition, and digests of its revocations and renewals.
@@ -142,8 +142,6 @@ func (v *view) checkBodies(t *testing.T) {
 			edition := v.net.Newest()
 			p := x.caller.Position
 			ok = asked == 0 && got == edition.Capacity/edition.Positions[p-1].Shards*onion.SizeAt(p)
-		case x.endpoint == "rounds": // round numbers
-			ok = asked == 0 && got%8 == 0
 		case x.endpoint == "config": // a version, a flag, an empty configuration and no renewals, since nothing is published
 			ok = onlyFields(x.request.body, syncFields) && got == 7
 		case x.endpoint == "ticketkeys":

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
-	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
@@ -136,7 +135,7 @@ func TestABoardLastsADay(t *testing.T) {
 			if copies := append(w.filesOf(boardstore.BoxesFile+"-1-"), w.filesOf(boardstore.IndexFile+"-1-")...); len(copies) > 0 {
 				t.Errorf("the gateways' files %v are left after a day", copies)
 			}
-			if left := append(w.filesOf(boardstore.PageFile+"-1-"), w.filesOf(boardstore.OutcomeFile+"-1-")...); len(left)+len(w.violations) > 0 {
+			if left := w.filesOf(boardstore.PageFile + "-1-"); len(left)+len(w.violations) > 0 {
 				t.Errorf("files %v are left after a day; violations: %v", left, w.violations)
 			}
 		})
@@ -144,6 +143,45 @@ func TestABoardLastsADay(t *testing.T) {
 		w.running.Wait()
 		time.Sleep(3 * period) // wait for the reader's connection and for abandoned hedged requests to end
 	})
+}
+
+// After a replica's machine is stolen, its gateway starts with an empty disk, and the ledger is
+// replaced. That gateway cannot find the board, and must not call it expired while others have it.
+func TestABoardOutlastsTheLedger(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	for lost := range 3 {
+		bubble.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 4}})
+			w.knockInBulk(1, 40)
+			w.sleepUntil(2*period - time.Second)
+
+			var pages []string
+			w.each(w.stop)
+			w.do(func() {
+				pages = w.filesOf(boardstore.PageFile + "-1-")
+				clear(w.nodes[w.net.All(1, netconf.Gateway)[lost]].files)
+			})
+			w.replaceLedger()
+			w.each(w.start)
+			time.Sleep(period)
+
+			// Each reader starts at a random gateway.
+			for range 20 {
+				boxes, err := session.NewReader(w.net, w.dial).Read(ctx, 1)
+				if err != nil || len(boxes) < 40*onion.BoxSize {
+					t.Errorf("with gateway %d wiped, a reader got %d bytes and the error %v", lost, len(boxes), err)
+				}
+			}
+			w.do(func() {
+				if left := w.filesOf(boardstore.PageFile + "-1-"); len(left) != len(pages) {
+					t.Errorf("the pages were %v, and are %v", pages, left)
+				}
+			})
+			w.finish(t, cancel)
+		})
+	}
 }
 
 // wipeGateways empties every gateway's disk, and restarts those that are running, so
@@ -224,9 +262,8 @@ func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 			}
 			w.knockInBulk(1, 40)
 			read("before")
-			time.Sleep(time.Second) // so that no copy of the outcome is still being written
+			time.Sleep(time.Second)
 			each(outage != "workers die", outage != "replicas die", w.stop)
-			each(false, true, func(n *node) { delete(n.files, durable.Name(boardstore.OutcomeFile, 1, 0)) })
 			if outage == "all die and a disk is lost" {
 				w.do(func() { clear(w.nodes[workers[0]].files) })
 			}
@@ -247,8 +284,8 @@ func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 	}
 }
 
-// The wiped worker lists the other workers' boards before any of them has heard of the
-// commit. The ledger is then down for longer than a client may claim a reply.
+// The wiped worker starts while the ledger is down, which lasts for longer than a client may
+// claim a reply.
 func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
@@ -260,13 +297,12 @@ func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 		if err := w.read(ctx, session.NewReader(w.net, w.dial), 1); err != nil {
 			t.Error(err)
 		}
-		time.Sleep(time.Second) // so that no copy of the outcome is still being written
+		time.Sleep(time.Second)
 		var before []string
 		w.change(func() {
 			before = w.filesOf(boardstore.PageFile + "-1-")
 			for _, n := range w.nodes {
 				w.stop(n)
-				delete(n.files, durable.Name(boardstore.OutcomeFile, 1, 0))
 			}
 			clear(w.nodes[workers[0]].files)
 			for _, n := range w.nodes {

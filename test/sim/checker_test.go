@@ -123,8 +123,8 @@ func (w *world) logged(position int, k key, value []byte) {
 		}
 	case string(record.Outcome):
 		ended, _ := record.Outcome.Decode(value)
-		if !ended.Committed && time.Now().Before(w.net.Cutoff(k.round).Add(-10*time.Millisecond)) {
-			w.violate("round %d aborted early", k.round)
+		if !ended.Committed {
+			w.violate("round %d: an abort was logged, and would be listed as a commit", k.round)
 		}
 		for i, replyReplicas := range ended.ReplyReplicas {
 			held, ids := w.holders[durable.Name("replies", k.round, i)], record.Workers(replyReplicas[:]...)
@@ -138,9 +138,17 @@ func (w *world) logged(position int, k key, value []byte) {
 	}
 }
 
+// closed checks that position 1 closes a round, and so aborts it, no sooner than its cutoff.
+func (w *world) closed(round uint64) {
+	w.tell("position 1 closed %d", round)
+	if time.Now().Before(w.net.Cutoff(round).Add(-10 * time.Millisecond)) {
+		w.violate("round %d aborted early", round)
+	}
+}
+
 func (w *world) committed(round uint64) (committed, ended bool) {
 	outcome, err := record.Outcome.Decode(w.value(1, round, string(record.Outcome)))
-	return outcome.Committed, err == nil
+	return outcome.Committed, err == nil || round < w.ledgers[0].closed
 }
 
 func (w *world) noteFrame(client int, sent bool, gateway int, f wire.Frame) {

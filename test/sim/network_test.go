@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -106,6 +107,12 @@ func routeOf(path string) string {
 	return route
 }
 
+// isPastOutcome reports whether a path asks for the outcome of a round whose replies have expired.
+func (w *world) isPastOutcome(path string) bool {
+	round, err := strconv.ParseUint(strings.TrimPrefix(path, "/outcome/"), 10, 64)
+	return err == nil && round < w.net.Oldest(time.Now())
+}
+
 // serve returns nil if the server is down, or dies before it answers.
 func (w *world) serve(req *http.Request, from, to netconf.ID) *response {
 	var server *process
@@ -131,7 +138,7 @@ func (w *world) serve(req *http.Request, from, to netconf.ID) *response {
 
 	// A piece takes time to compute, and the server sends heartbeats meanwhile.
 	route := routeOf(req.URL.Path)
-	if from.Role == netconf.Gateway && (route == "leaf" || route == "ended") {
+	if from.Role == netconf.Gateway && (route == "leaf" || w.isPastOutcome(req.URL.Path)) {
 		w.do(func() { w.boardCalls++ })
 	}
 	for range workSteps[route] {

@@ -82,6 +82,12 @@ func (w *world) skip(d time.Duration) {
 	w.each(w.start)
 }
 
+// replaceLedger gives position 1 a new ledger. Its replicas must be stopped.
+func (w *world) replaceLedger() {
+	from := w.net.RoundAt(time.Now()) + 4
+	w.do(func() { w.ledgers[0] = records{values: map[key][]byte{}, floor: from, keptFrom: from} })
+}
+
 func wantStatus(t *testing.T, what string, got, want wire.Status) {
 	t.Helper()
 	if got != want {
@@ -171,7 +177,7 @@ func TestLongStallIsReportedAsAborted(t *testing.T) {
 	// Nobody can then know what the lost ledger held.
 	scenario("the ledger is replaced", func(t *testing.T, w *world, committed, stalled *sender) {
 		w.position1(netconf.Replica, w.stop)
-		w.do(func() { w.ledgers[0] = records{values: map[key][]byte{}, floor: w.net.RoundAt(time.Now()) + 4} })
+		w.replaceLedger()
 		w.position1(netconf.Replica, w.start)
 		time.Sleep(period / 2)
 		wantStatus(t, "the waiting client", stalled.told(), wire.Expired)

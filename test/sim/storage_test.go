@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/ledger"
 )
 
@@ -110,13 +111,37 @@ func (d diskOf) Erase(name string) error { return d.Remove(name) }
 
 // records is a position's ledger, as a majority holds it.
 type records struct {
-	values  map[key][]byte
-	floor   uint64
-	closed  uint64
-	summary []byte
+	values   map[key][]byte
+	floor    uint64
+	closed   uint64
+	keptFrom uint64
 }
 
 func (r *records) firstOpen() uint64 { return max(r.floor, r.closed) }
+
+// commits lists the commits that the ledger still has. values keeps the others too, for the checker.
+func (r *records) commits() record.Commits {
+	list := record.Commits{From: r.keptFrom, Below: r.firstOpen()}
+	for k := range r.values {
+		if k.kind == string(record.Outcome) && k.round >= r.keptFrom {
+			list.Rounds = append(list.Rounds, k.round)
+		}
+	}
+	slices.Sort(list.Rounds)
+	return list
+}
+
+// read returns a record, or reports that it is gone. It does neither if the record may yet be written.
+func (r *records) read(k key) (value []byte, gone bool) {
+	value = r.values[k]
+	if k.kind != string(record.Outcome) {
+		return value, k.round < r.floor || (value == nil && k.round < r.closed)
+	}
+	if value == nil && k.round < r.firstOpen() {
+		value = record.Outcome.Encode(record.Ended{})
+	}
+	return value, k.round < max(r.keptFrom, 1)
+}
 
 type key struct {
 	round uint64
@@ -189,8 +214,7 @@ func (l ledgerOf) Put(ctx context.Context, round uint64, kind string, value []by
 func (l ledgerOf) Wait(ctx context.Context, round uint64, kind string) (value []byte, err error) {
 	gone := false
 	err = l.w.await(ctx, func() bool {
-		value = l.records().values[key{round, kind}]
-		gone = round < l.records().floor || (value == nil && round < l.records().closed)
+		value, gone = l.records().read(key{round, kind})
 		return (value != nil || gone) && l.healthy()
 	})
 	if err == nil && gone {
@@ -207,33 +231,32 @@ func (l ledgerOf) Forget(ctx context.Context, below uint64) error {
 	return err
 }
 
-func (l ledgerOf) Close(ctx context.Context, below uint64, kind string, fold ledger.Fold) error {
+func (l ledgerOf) Close(ctx context.Context, below uint64, keep int) error {
 	if err := l.w.await(ctx, l.healthy); err != nil {
 		return err
 	}
 	l.w.change(func() {
 		r := l.records()
-		from := r.firstOpen()
-		if from >= below {
+		if r.firstOpen() >= below {
 			return
 		}
-
-		closing := map[uint64][]byte{}
-		for k, value := range r.values {
-			if k.kind == kind && from <= k.round && k.round < below {
-				closing[k.round] = value
-			}
-		}
-		r.summary = fold(ledger.Summary{Below: from, Data: r.summary}, closing)
+		l.w.closed(below - 1)
 		r.closed = below
+		commits := r.commits().Rounds
+		if closed, _ := slices.BinarySearch(commits, below); closed > keep {
+			r.keptFrom = commits[closed-keep-1] + 1
+		}
 	})
 	return nil
 }
 
-func (l ledgerOf) Summary(ctx context.Context, round uint64) (s ledger.Summary, err error) {
+func (l ledgerOf) Commits(ctx context.Context, next uint64) (update record.Commits, err error) {
 	err = l.w.await(ctx, func() bool {
-		s = ledger.Summary{Below: l.records().firstOpen(), Data: l.records().summary}
-		return round < s.Below && l.healthy()
+		if !l.healthy() {
+			return false
+		}
+		update = l.records().commits().Update(next)
+		return update.Covers(next)
 	})
-	return s, err
+	return update, err
 }

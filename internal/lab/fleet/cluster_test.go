@@ -98,7 +98,7 @@ func TestOnlyAFirstStartInTimeFoundsALedger(t *testing.T) {
 		defer launch(t, at)()
 		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
 			if text, _ := os.ReadFile(log); strings.Contains(string(text), "listening") {
-				ledgers, _ := filepath.Glob(filepath.Join(at.Data, "replica0.p2", "ledger", "from-*"))
+				ledgers, _ := filepath.Glob(filepath.Join(at.Data, "replica0.p2", "ledger", "*from-*"))
 				return len(ledgers) > 0
 			}
 		}

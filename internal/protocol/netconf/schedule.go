@@ -48,9 +48,6 @@ func (s Schedule) Oldest(t time.Time) uint64 {
 	return max(s.RoundAt(t), Retention+2) - Retention - 1
 }
 
-// OldestAborted is the first round whose abort must still be remembered at t.
-func (s Schedule) OldestAborted(t time.Time) uint64 { return s.Oldest(t.Add(-AbortsKept)) }
-
 // OldestBoard is the first round whose board can still be read at t.
 func (s Schedule) OldestBoard(t time.Time) uint64 { return s.RoundAt(t.Add(-BoardsKept)) }
 
@@ -138,7 +135,7 @@ func (s Schedule) HeldInterval() time.Duration { return s.period / 6 }
 // PingTimeout is how long a gateway waits for workers, to learn whether it is cut off.
 func (s Schedule) PingTimeout() time.Duration { return min(time.Second, s.period/10) }
 
-// RepairTimeout is how long one repair pass waits for the ledger's copy of an outcome.
+// RepairTimeout is how long a worker's repair loop waits for an answer from the ledger.
 func (s Schedule) RepairTimeout() time.Duration { return s.period / 3 }
 
 // SecretShareSweepInterval is how often a replica erases leftover shares of ended rounds.
@@ -150,8 +147,9 @@ func (s Schedule) ClientIdleTimeout() time.Duration { return 2*s.period + time.M
 // ServerIdleTimeout is how long a server keeps an unused connection from another server.
 func (s Schedule) ServerIdleTimeout() time.Duration { return 2*s.period + 2*time.Minute }
 
-// MaxBoards is the most rounds whose boards are kept at one time.
-func (s Schedule) MaxBoards() int { return int(BoardsKept/s.period) + 2 }
+// CommitsKept is how many commit records the ledger keeps. At most one round commits in a period, so
+// they cover every board that can be read, and every stall that must still be reported as aborted.
+func (s Schedule) CommitsKept() int { return int(max(BoardsKept, AbortsKept)/s.period) + Retention + 3 }
 
 // GatewaySyncInterval is how often a gateway calls each replica for ticket keys.
 func (s Schedule) GatewaySyncInterval() time.Duration { return max(s.period/60, 250*time.Millisecond) }

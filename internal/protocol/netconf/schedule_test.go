@@ -41,8 +41,12 @@ func TestScheduleInequalities(t *testing.T) {
 		check(6500*time.Millisecond, "a silent worker does not delay the opening of intake",
 			s.Assign(r).Add(s.AssignTimeout()), s.Opens(r))
 
-		if kept := s.RoundAt(after(BoardsKept)) - s.OldestBoard(after(BoardsKept)) + 1; kept > uint64(s.MaxBoards()) {
-			t.Fatalf("period %v: %d boards are kept, but MaxBoards is %d", period, kept, s.MaxBoards())
+		if kept := s.RoundAt(after(BoardsKept)) - s.OldestBoard(after(BoardsKept)) + 1; kept > uint64(s.CommitsKept()) {
+			t.Fatalf("period %v: %d boards are kept, but CommitsKept is %d", period, kept, s.CommitsKept())
+		}
+		// A stall ends with round r, and every round after it commits.
+		if commits := s.RoundAt(s.Expiry(r).Add(AbortsKept)) - r; commits > uint64(s.CommitsKept()) {
+			t.Fatalf("period %v: a stall must be remembered for %d commits, but CommitsKept is %d", period, commits, s.CommitsKept())
 		}
 	}
 }

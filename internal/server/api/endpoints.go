@@ -56,14 +56,15 @@ var (
 	Prefetch = define[ShardArgs]("/prefetch/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)
 	Leaf     = define[LeafArgs]("/leaf/{round}/{page}/{leaf}", 0, board.LeafSize, gateways)
 
-	StoredOutcome = define[uint64]("/ended/{round}", 0, record.MaxSize, workers, gateways)
-	StoredTable   = define[ShardArgs]("/kept/{round}/{shard}", 0, Varies, workers)
-	StoredPage    = define[ShardArgs]("/page/{round}/{shard}", 0, Varies, workers)
-	StoredRounds  = define[None]("/rounds", 0, Varies, workers)
+	StoredTable = define[ShardArgs]("/kept/{round}/{shard}", 0, Varies, workers)
+	StoredPage  = define[ShardArgs]("/page/{round}/{shard}", 0, Varies, workers)
 )
 
 // MaxSecretShare is the length of one replica's share of a round's secret, where there are five replicas.
 const MaxSecretShare = 6 * len(mix.Secret{})
+
+// maxCommits holds a day's round numbers in JSON, at the shortest period.
+const maxCommits = 2 << 20
 
 // Served by replicas. Other positions learn only an offer and a signature, and gateways
 // learn nothing about the secret.
@@ -73,7 +74,7 @@ var (
 	Signature  = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
 	Secret     = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
 	Share      = define[uint64]("/share/{round}", len(mix.Digest{})+MaxSecretShare, MaxSecretShare, replicas)
-	History    = define[uint64]("/history/{round}", 0, record.MaxSize, gateways)
+	Commits    = define[uint64]("/commits/{round}", 0, maxCommits, workers, gateways)
 	Accepted   = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
 	LeftOut    = define[uint64]("/leftout/{round}", 4, 0, gateways)
 	TicketKeys = define[None]("/ticketkeys", 0, record.MaxTicketKeys*record.TicketKeySize, gateways)

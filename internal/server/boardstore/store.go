@@ -12,15 +12,11 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/board"
-	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
-// The files of a Store. An attacker who seizes them gets what any reader can get, and the
+// PageFile is the file of a Store. An attacker who seizes them gets what any reader can get, and the
 // pages of a round that has not yet ended, which already include all their noise.
-const (
-	PageFile    = "page"
-	OutcomeFile = "outcome" // the round's record, which the ledger soon forgets
-)
+const PageFile = "page"
 
 // DefaultRoom holds a day of a fault-free network's pages many times over.
 const DefaultRoom = 2 << 30
@@ -28,7 +24,7 @@ const DefaultRoom = 2 << 30
 // blockSize is the least that a file takes on disk.
 const blockSize = 4 << 10
 
-// A Store is the pages that one worker keeps, and how each round ended. It is safe
+// A Store is the pages that one worker keeps. It is safe
 // for concurrent use. A file is whole or missing, which is fs.ErrNotExist.
 type Store struct {
 	folder durable.Folder
@@ -94,48 +90,6 @@ func (s *Store) remove(name string) error {
 	return nil
 }
 
-// End syncs a copy of a round's outcome record.
-func (s *Store) End(round uint64, ended record.Ended) error {
-	return s.folder.Write(durable.Name(OutcomeFile, round, 0), record.Outcome.Encode(ended))
-}
-
-// Ended returns what End was given.
-func (s *Store) Ended(round uint64) (record.Ended, error) {
-	b, err := durable.Read(s.folder, durable.Name(OutcomeFile, round, 0))
-	if err != nil {
-		return record.Ended{}, err
-	}
-	return record.Outcome.Decode(b)
-}
-
-// Rounds lists the rounds that have an outcome or a page here, oldest first.
-func (s *Store) Rounds() (rounds []uint64, err error) {
-	names, err := s.folder.List()
-	for _, name := range names {
-		for _, kind := range []string{OutcomeFile, PageFile} {
-			if round, ok := durable.RoundOf(name, kind); ok {
-				rounds = append(rounds, round)
-			}
-		}
-	}
-	slices.Sort(rounds)
-	return slices.Compact(rounds), err
-}
-
-// Undecided lists the rounds that have a page here, but no outcome.
-func (s *Store) Undecided() (rounds []uint64, err error) {
-	names, err := s.folder.List()
-	slices.Sort(names)
-	for _, name := range names {
-		if round, ok := durable.RoundOf(name, PageFile); ok && !slices.Contains(rounds, round) {
-			if _, ended := slices.BinarySearch(names, durable.Name(OutcomeFile, round, 0)); !ended {
-				rounds = append(rounds, round)
-			}
-		}
-	}
-	return rounds, err
-}
-
 // Sweep removes everything from before round first. Then it removes pages, oldest round first,
 // until the rest fit, but never those of round spared or later. It returns how many rounds
 // lost their pages early.
@@ -150,8 +104,7 @@ func (s *Store) Sweep(first, spared uint64) (early int, err error) {
 	var used int64
 	for _, name := range names {
 		round, page := durable.RoundOf(name, PageFile)
-		ended, outcome := durable.RoundOf(name, OutcomeFile)
-		if (outcome && ended < first) || (page && round < first) {
+		if page && round < first {
 			err = errors.Join(err, s.remove(name))
 		} else if page {
 			sizes[name] = known[name]

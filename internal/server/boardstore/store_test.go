@@ -12,7 +12,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
 func TestLeavesMakeUpThePage(t *testing.T) {
@@ -34,26 +33,25 @@ func TestLeavesMakeUpThePage(t *testing.T) {
 	}
 }
 
-// Promise: a flood cannot fill the disk. The oldest pages go first, and the
-// outcomes stay, so that a reader is told that the board has expired.
+// Promise: a flood cannot fill the disk. The oldest pages go first.
 func TestAFloodPushesOutTheOldest(t *testing.T) {
 	const size = 100_000
 	folder := durable.Dir(t.TempDir())
 	s := New(folder, 7*size)
 	for round := uint64(1); round <= 20; round++ {
-		nt.Must(0, errors.Join(s.Put(round, 0, make([]byte, size)), s.Put(round, 1, make([]byte, size)), s.End(round, record.Ended{Committed: true})))
+		nt.Must(0, errors.Join(s.Put(round, 0, make([]byte, size)), s.Put(round, 1, make([]byte, size))))
 		if early := nt.Must(s.Sweep(1, round)); (early == 1) != (round > 3) || s.Full() {
 			t.Errorf("after round %d, %d went early", round, early)
 		}
 	}
-	if s.Has(17, 1) || !s.Has(18, 0) || len(nt.Must(s.Rounds())) != 20 {
+	if s.Has(17, 1) || !s.Has(18, 0) || len(nt.Must(folder.List())) != 6 {
 		t.Errorf("the store holds %v", nt.Must(folder.List()))
 	}
 
 	s = New(folder, 1) // as after a restart
-	nt.Must(0, folder.Write(durable.Name(OutcomeFile, 3, "0.1.tmp"), nil))
+	nt.Must(0, folder.Write(durable.Name(PageFile, 3, "0.1.tmp"), nil))
 	nt.Must(s.Sweep(19, 20))
-	if got := nt.Must(folder.List()); !slices.Equal(got, []string{"outcome-19-0", "outcome-20-0", "page-20-0", "page-20-1"}) || !s.Full() {
+	if got := nt.Must(folder.List()); !slices.Equal(got, []string{"page-20-0", "page-20-1"}) || !s.Full() {
 		t.Errorf("the store holds %v", got)
 	}
 }

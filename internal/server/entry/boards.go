@@ -2,7 +2,6 @@ package entry
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"io/fs"
 	"slices"
@@ -11,9 +10,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/worker"
@@ -24,8 +21,7 @@ import (
 //
 //	gathered j ─ /board ─ page i ─ board store ─ /leaf ─ gateway
 //
-// A board outlives its round's records in the ledger. So every worker of position 1 copies each
-// outcome to its board store (repair.go). The outcome says whether there is a board, and where.
+// The round's outcome record says whether there is a board, and which workers store its pages.
 
 // storePage syncs a page here, and returns its digest.
 func (r *round) storePage(i int) *worker.Future[mix.Digest] {
@@ -100,23 +96,6 @@ func (s *store) serveLeaf(_ context.Context, _ rpc.Request, args api.LeafArgs) (
 
 func (s *store) serveStoredPage(_ context.Context, _ rpc.Request, args api.ShardArgs) ([]byte, error) {
 	return stored(s.boards.Page(args.Round, args.Shard))
-}
-
-func (s *store) serveStoredOutcome(_ context.Context, req rpc.Request, round uint64) ([]byte, error) {
-	mayYetAppear := req.From.Role == netconf.Gateway && s.repairs.mayYetAppear(round)
-	ended, err := s.boards.Ended(round)
-	if err != nil && mayYetAppear {
-		return nil, rpc.ErrUnavailable // a disk that is not yet repaired must not claim that the round has expired
-	}
-	return stored(record.Outcome.Encode(ended), err)
-}
-
-func (s *store) serveStoredRounds(context.Context, rpc.Request, api.None) ([]byte, error) {
-	rounds, err := s.boards.Rounds()
-	if err != nil {
-		return nil, err
-	}
-	return binary.Append(nil, binary.BigEndian, rounds[max(0, len(rounds)-s.Net.MaxBoards()):])
 }
 
 func (s *store) sweepBoards() {

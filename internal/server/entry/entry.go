@@ -38,17 +38,18 @@ type store struct {
 	Config
 	*worker.Worker
 	boards    *boardstore.Store
-	repairs   *repairQueue
+	wake      chan struct{} // tells the repair loop that a round has stopped
+	caughtUp  atomic.Bool
 	lastShard atomic.Int64 // how many onions the last intake shard had
 }
 
 // Open adds the storage's endpoints to a worker. Use it as worker.Config.OpenStore.
 func (c Config) Open(w *worker.Worker) worker.Store {
 	s := &store{
-		Config:  c,
-		Worker:  w,
-		boards:  boardstore.New(c.Disk, cmp.Or(c.BoardRoom, boardstore.DefaultRoom)),
-		repairs: newRepairQueue(w.Net.Schedule),
+		Config: c,
+		Worker: w,
+		boards: boardstore.New(c.Disk, cmp.Or(c.BoardRoom, boardstore.DefaultRoom)),
+		wake:   make(chan struct{}, 1),
 	}
 
 	api.Ping.Serve(w.Mux, func(context.Context, rpc.Request, api.None) ([]byte, error) { return nil, nil })
@@ -64,10 +65,8 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 	api.Prefetch.Serve(w.Mux, s.servePrefetch)
 	api.Leaf.Serve(w.Mux, s.serveLeaf)
 
-	api.StoredOutcome.Serve(w.Mux, s.serveStoredOutcome)
 	api.StoredTable.Serve(w.Mux, s.serveStoredTable)
 	api.StoredPage.Serve(w.Mux, s.serveStoredPage)
-	api.StoredRounds.Serve(w.Mux, s.serveStoredRounds)
 	return s
 }
 
@@ -75,7 +74,6 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 type round struct {
 	*worker.Round
 	store     *store
-	outcome   *worker.Future[record.Ended]
 	stopped   atomic.Bool
 	lastBatch atomic.Pointer[time.Time] // see logCopy
 	tables    sync.Map                  // of *fetchedTable, by shard
@@ -87,7 +85,7 @@ func (s *store) Begin(mixing *worker.Round) worker.RoundStore {
 	r.logs()
 	r.reserveLogs()
 	worker.Once(mixing, worker.Step{Name: "spare pages"}, r.fetchSparePages)
-	r.outcome = worker.Once(mixing, worker.Step{Name: "outcome"}, func() (record.Ended, error) {
+	worker.Once(mixing, worker.Step{Name: "outcome"}, func() (record.Ended, error) {
 		ended, err := replicaclient.Get(r.Ctx, r.Records, record.Outcome, r.Number)
 		r.End()
 		if ended.Committed {
@@ -102,7 +100,7 @@ func (s *store) Begin(mixing *worker.Round) worker.RoundStore {
 func (r *round) Stopped() {
 	r.stopped.Store(true)
 	select {
-	case r.store.repairs.wake <- struct{}{}:
+	case r.store.wake <- struct{}{}:
 	default:
 	}
 }
@@ -129,7 +127,7 @@ func (s *store) Sweep() {
 }
 
 // CaughtUp implements worker.Store.
-func (s *store) CaughtUp() bool { return s.repairs.caughtUp() }
+func (s *store) CaughtUp() bool { return s.caughtUp.Load() }
 
 // HasCopies implements worker.Store.
 func (s *store) HasCopies() bool {

@@ -2,7 +2,6 @@ package entry
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -19,12 +18,20 @@ import (
 )
 
 // Repair is anti-entropy between position 1's workers. A round is repaired when this disk has
-// its outcome, and the tables and pages that the outcome assigns to this worker, or when no
-// worker has those any more. The same loop runs after a commit, a restart or a lost disk, and
-// on a new machine. Nothing else writes an outcome to the board store.
+// the tables and pages that the round's outcome assigns to this worker, or when no worker has
+// those any more. The loop goes through every round of the last day once, as the ledger's list of
+// commits comes to cover it. So the same code runs after a commit, a restart or a lost disk, and
+// on a new machine.
 
-// maxConcurrentRepairs is more than the rounds that can be waiting for an unavailable ledger.
-const maxConcurrentRepairs = netconf.Retention + 8
+// maxConcurrentRepairs also limits the calls that one worker has waiting at the replicas.
+const maxConcurrentRepairs = 8
+
+// A repair is a round that has ended, and whose files have yet to be checked.
+type repair struct {
+	round uint64
+	ended *record.Ended // nil until it has been read from the ledger
+	done  bool
+}
 
 // Run makes a repair pass each second, and when a round ends, until ctx ends.
 func (s *store) Run(ctx context.Context) {
@@ -32,79 +39,84 @@ func (s *store) Run(ctx context.Context) {
 		return
 	}
 	s.sweepBoards()
-	s.repairs.start(s.Clock.Now())
-	for next := uint64(0); ctx.Err() == nil; {
+
+	started := s.Net.RoundAt(s.Clock.Now()) // only earlier rounds can have had files before this process began
+	var list record.Commits
+	var queue []repair // in order
+	for next := uint64(1); ctx.Err() == nil; {
 		tick := time.After(time.Second)
-		if now := s.Clock.Now(); next < s.Net.RoundAt(now) {
-			undecided, _ := s.boards.Undecided() // after an error, the next round tries again
-			s.repairs.addClosed(next, undecided, now)
-			next = s.Net.RoundAt(now)
+		list = s.updateCommits(ctx, list)
+
+		now := s.Clock.Now()
+		oldest := s.Net.OldestBoard(now)
+		for next = max(next, oldest); list.Covers(next) && next < s.Net.RoundAt(now); next++ {
+			r := repair{round: next}
+			if list.Aborted(next) {
+				r.ended = new(record.Ended)
+			}
+			queue = append(queue, r)
 		}
-		s.listPeers(ctx)
 
 		var g errgroup.Group
 		g.SetLimit(maxConcurrentRepairs)
-		for _, number := range slices.Backward(s.repairs.pending()) { // if disk space is short, the newest rounds get it
+		for k := range slices.Backward(queue) { // if disk space is short, the newest rounds get it
 			g.Go(func() error {
-				if ctx.Err() == nil && s.repairRound(ctx, number) == nil {
-					s.repairs.remove(number)
-				}
+				queue[k].done = ctx.Err() == nil && s.repairRound(ctx, &queue[k]) == nil
 				return nil
 			})
 		}
 		g.Wait()
+		queue = slices.DeleteFunc(queue, func(r repair) bool { return r.done || r.round < oldest })
+		s.caughtUp.Store(next >= started && (len(queue) == 0 || queue[0].round >= started))
 
 		select {
 		case <-tick:
-		case <-s.repairs.wake:
+		case <-s.wake:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// listPeers asks each worker that has not yet done so, including this one, which rounds it
-// stores.
-func (s *store) listPeers(ctx context.Context) {
-	calls := api.StoredRounds.CallUpTo(8*s.Net.MaxBoards(), api.None{}, nil).Each(s.peers(false))
-	for k := range calls {
-		// Each list is queued as it arrives, without waiting for a silent worker.
-		calls[k].Check = func(list []byte) error {
-			rounds := make([]uint64, len(list)/8)
-			binary.Decode(list, binary.BigEndian, rounds) // the list is long enough, so this cannot fail
-			s.repairs.addListed(calls[k].To, rounds, s.Clock.Now())
-			return nil
-		}
+// updateCommits asks the ledger for the rounds that have ended since list was made, if there should
+// be any. If it gets no answer in time, it returns the list as it was.
+func (s *store) updateCommits(ctx context.Context, list record.Commits) record.Commits {
+	if list.Next() >= s.Net.RoundAt(s.Clock.Now()) || s.isRunning(list.Next()) {
+		return list
 	}
-	s.Client.BroadcastAll(ctx, calls)
-
-	if 2*len(s.peers(false)) < len(s.Net.All(1, netconf.Worker)) {
-		s.repairs.markListedMost()
-	}
+	ctx, cancel := context.WithTimeout(ctx, s.Net.RepairTimeout())
+	defer cancel()
+	list, _ = s.Records.Commits(ctx, list)
+	return list
 }
 
-// peers returns the workers that have listed their rounds, or those that have not.
-func (s *store) peers(listed bool) []netconf.ID {
-	return slices.DeleteFunc(s.Net.All(1, netconf.Worker), func(id netconf.ID) bool { return s.repairs.hasListed(id) != listed })
+// isRunning reports whether a round's steps may yet write a page.
+func (s *store) isRunning(number uint64) bool {
+	r, err := s.round(number)
+	return err == nil && !r.stopped.Load()
 }
 
 // repairRound returns nil if there is no more to do for a round.
-func (s *store) repairRound(ctx context.Context, number uint64) error {
-	r, _ := s.round(number)
-	if r != nil && !r.stopped.Load() {
-		return rpc.ErrEarly // its steps may yet write a page
+func (s *store) repairRound(ctx context.Context, r *repair) error {
+	if s.isRunning(r.round) {
+		return rpc.ErrEarly
 	}
-	ended, err := s.boards.Ended(number)
-	if err != nil {
-		ended, err = s.findOutcome(ctx, number, r)
+	if r.ended == nil {
+		asking, cancel := context.WithTimeout(ctx, s.Net.RepairTimeout())
+		defer cancel()
+		ended, err := replicaclient.Get(asking, s.Records, record.Outcome, r.round)
 		if errors.Is(err, rpc.ErrGone) {
-			return nil
+			return nil // the ledger was replaced. The round may have committed, so its pages stay.
 		}
 		if err != nil {
 			return err
 		}
-		err = s.boards.End(number, ended)
+		r.ended = &ended
 	}
+	return s.repairFiles(ctx, r.round, *r.ended)
+}
 
+// repairFiles fetches the files that an outcome assigns to this worker, and drops the other pages.
+func (s *store) repairFiles(ctx context.Context, number uint64, ended record.Ended) (err error) {
 	edition := s.Net.At(number)
 	claimable := number >= s.Net.Oldest(s.Clock.Now())
 	for i := range max(len(ended.ReplyReplicas), board.Pages(edition)) {
@@ -125,33 +137,6 @@ func (s *store) repairRound(ctx context.Context, number uint64) error {
 		}
 	}
 	return err
-}
-
-// findOutcome takes an outcome from the round's own steps, another board store or the
-// ledger. It returns rpc.ErrGone if none of them has it, or ever will.
-func (s *store) findOutcome(ctx context.Context, number uint64, r *round) (ended record.Ended, err error) {
-	if r != nil {
-		if ended, ok := r.outcome.Known(); ok {
-			return ended, nil
-		}
-	}
-	found := false
-	failed := s.copy(ctx, s.peers(true), api.StoredOutcome.Call(number, nil), func(b []byte) error {
-		ended, err = record.Outcome.Decode(b)
-		found = err == nil
-		return err
-	})
-	if found {
-		return ended, nil
-	}
-
-	ctx, cancel := context.WithTimeout(ctx, s.Net.RepairTimeout())
-	defer cancel()
-	ended, err = replicaclient.Get(ctx, s.Records, record.Outcome, number)
-	if err != nil && failed != nil {
-		err = failed
-	}
-	return ended, err
 }
 
 // copy saves the first answer. It returns nil also if they all lack the file.

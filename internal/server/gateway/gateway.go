@@ -79,7 +79,7 @@ type Gateway struct {
 
 	// What it knows of the position.
 	announcements atomic.Pointer[map[uint64][]byte] // as frames, by round
-	history       atomic.Pointer[record.History]    // never nil; see history.go
+	committed     atomic.Pointer[record.Commits]    // never nil; see oldrounds.go
 	state         atomic.Uint32                     // a wire.State
 	keys          *keyring
 	commits       commits
@@ -150,7 +150,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 	g.batches.New = func() any { return new(batch) }
 	g.outboxes.New = func() any { return &outbox{gateway: g} }
 	g.announcements.Store(new(map[uint64][]byte))
-	g.history.Store(new(record.History))
+	g.committed.Store(new(record.Commits))
 	g.state.Store(uint32(wire.Slow))
 	g.askAfter.Store(millis(g.usualAskLimit()))
 	return g
@@ -170,7 +170,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.tasks.Go(func() { g.Relay.Run(ctx) })
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.follow) })
 	g.tasks.Go(g.recallCommits)
-	g.tasks.Go(g.followHistory)
+	g.tasks.Go(g.followCommits)
 	g.tasks.Go(g.watchPosition)
 	g.tasks.Go(g.answerClaims)
 	for _, replica := range g.Net.All(1, netconf.Replica) {

@@ -1,10 +1,12 @@
 package gateway_test
 
 import (
+	"encoding/json"
 	"math"
 	"testing"
 	"time"
 
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -126,8 +128,9 @@ func TestAChainOfTicketsEnds(t *testing.T) {
 func TestARestartAfterALongStallDoesNotReviveALapsedTicket(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		f.aborts = true
-		f.override = func(route string, _ uint64) ([]byte, bool) {
-			return record.History{Below: 100, Aborted: []record.Span{{31, 100}}}.Encode(), route == "history"
+		list := commitsExcept(31, 100, 100)
+		f.override = func(route string, round uint64) ([]byte, bool) {
+			return nt.Must(json.Marshal(list.Update(round))), route == "commits" && list.Covers(round)
 		}
 		var clients []*client
 		for _, round := range []uint64{6, 7} {

@@ -77,6 +77,7 @@ func newLane() lane {
 type missingBoard struct {
 	end       relay.Ending // its Status is zero while the outcome is unknown
 	watched   bool         // watch is waiting for the ledger
+	unknown   bool         // the outcome was lost with an earlier ledger, but other gateways may have the board
 	busy      bool         // an attempt is under way
 	failures  int
 	retryAt   time.Time
@@ -162,8 +163,8 @@ func (m *mirror) listMissing(now time.Time) (watch []uint64) {
 	return watch
 }
 
-// watch waits for the ledger to log a round's outcome. If the ledger forgets the
-// round first, copyOlder asks the workers.
+// watch waits for the ledger to log a round's outcome. After a long stall,
+// copyOlder asks again.
 func (m *mirror) watch(ctx context.Context, round uint64) {
 	g := m.gateway
 	ctx, cancel := g.Relay.Until(ctx, g.Net.Expiry(round))
@@ -338,6 +339,7 @@ func (m *mirror) copy(ctx context.Context, l lane, round uint64, b *missingBoard
 	case wire.Replied:
 		return m.download(ctx, l, b)
 	default:
+		b.unknown = true
 		return rpc.ErrGone
 	}
 }
@@ -350,28 +352,19 @@ func storageError(err error) error {
 }
 
 func (m *mirror) pastOutcome(ctx context.Context, l lane, round uint64) (relay.Ending, error) {
+	switch list := m.gateway.committed.Load(); {
+	case !list.Covers(round):
+		return relay.Ending{}, errors.New("the round is stalled")
+	case list.Aborted(round):
+		return relay.Ending{Round: round, Status: wire.Aborted}, nil
+	}
 	if err := m.awaitTurn(ctx, l); err != nil {
 		return relay.Ending{}, err
 	}
 
 	calling, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	end, err := m.gateway.Relay.PastEnd(calling, round)
-
-	if end.Status != wire.Replied { // every worker may have been asked
-		workers := len(m.gateway.Net.All(1, netconf.Worker))
-		l.calls.ReserveN(time.Now(), min(workers-1, callBurst))
-	}
-
-	// A round that ended in a long stall has no outcome for the workers to keep.
-	if err == nil && end.Status == wire.Expired {
-		history := m.gateway.history.Load()
-		if !history.Covers(round) {
-			return relay.Ending{}, errors.New("the history does not reach the round yet")
-		}
-		end.Status = relay.OldStatus(*history, round)
-	}
-	return end, err
+	return m.gateway.Relay.End(calling, round)
 }
 
 func (m *mirror) download(ctx context.Context, l lane, b *missingBoard) error {
@@ -468,6 +461,8 @@ func (m *mirror) look(round uint64) (availability, *boardstore.Copy, <-chan stru
 		b = *listed
 	}
 	switch {
+	case b.unknown && !m.isHome(round):
+		return elsewhere, nil, nil
 	case b.end.Status == wire.Expired:
 		return expired, nil, nil
 	case m.crowdedOut(round) && m.isHome(round):

@@ -112,7 +112,7 @@ func (g *Gateway) groups(t *table, from int) []*group {
 	return []*group{first, hedged}
 }
 
-// run takes a round through its steps. After the last, the history answers for it (history.go).
+// run takes a round through its steps. After the last, the list of commits answers for it (oldrounds.go).
 func (r *round) run() {
 	g := r.gateway
 	ctx, cancel := g.Relay.Until(g.ctx, g.Net.Expiry(r.number))

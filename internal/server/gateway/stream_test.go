@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"io"
 	"slices"
 	"sync"
@@ -113,19 +114,33 @@ func TestAnEditionComesBeforeItsRounds(t *testing.T) {
 	}
 }
 
+// commitsExcept is the list in which every round under below committed, but for those in [from, to).
+func commitsExcept(from, to, below uint64) record.Commits {
+	list := record.Commits{Below: below}
+	for round := uint64(1); round < below; round++ {
+		if round < from || round >= to {
+			list.Rounds = append(list.Rounds, round)
+		}
+	}
+	return list
+}
+
 // Anyone can invent claims for old rounds. They cause no call to any server.
 func TestClaimsForOldRoundsAreCheap(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	withFixture(t, 1, 1000, func(f *fixture) {
 		// Rounds 10 to 19 aborted, and position 1 has been stalled since round 990.
-		history := record.History{Below: 990, Aborted: []record.Span{{10, 20}}}
+		list := commitsExcept(10, 20, 990)
 		claiming := f.net.Opens(1126)
 		f.override = func(route string, round uint64) ([]byte, bool) {
-			if route == "history" && history.Covers(round) {
-				return history.Encode(), true
+			if route == "commits" && list.Covers(round) {
+				return nt.Must(json.Marshal(list.Update(round))), true
 			}
 			if route == "lookup" || (route == "outcome" && round < 1100 && time.Now().After(claiming)) {
 				f.Errorf("a server was asked for %s of round %d", route, round)
+			}
+			if route == "outcome" && list.Covers(round) { // the mirror asks once
+				return record.Outcome.Encode(record.Ended{Committed: !list.Aborted(round)}), true
 			}
 			return nil, route != "time" && route != "ticketkeys"
 		}

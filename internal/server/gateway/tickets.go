@@ -105,11 +105,10 @@ func (c *commits) add(round uint64) {
 	}
 }
 
-// addFrom adds the latest commits before a round, which a gateway that has restarted
-// can no longer learn from the ledger.
-func (c *commits) addFrom(h record.History, before uint64) {
+// addFrom adds the latest commits before a round, which a gateway that has restarted did not see.
+func (c *commits) addFrom(list record.Commits, before uint64) {
 	for round := before - 1; round > c.oldest.Load(); round-- {
-		if h.Covers(round) && !h.IsAborted(round) {
+		if list.Covers(round) && !list.Aborted(round) {
 			c.add(round)
 		}
 	}

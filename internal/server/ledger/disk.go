@@ -20,13 +20,17 @@ import (
 	"github.com/harborline/deaddrop/internal/host/durable"
 )
 
-// A replica's folder holds one etcd data folder, named from-N. N is the ledger's epoch: the
+// A replica's folder holds one etcd data folder, named v2-from-N. N is the ledger's epoch: the
 // low-water mark with which it began. Only Init creates that folder, or a replica that learns the
 // epoch from replicas that are running it. If the folder has no log, the member has not yet
 // acknowledged anything.
+//
+// A folder in another format counts as an empty disk, and members with different formats cannot
+// join each other. An earlier format lacks the old commits, whose rounds would pass for aborted.
 
 const (
-	epochPrefix  = "from-"
+	format       = "v2"
+	epochPrefix  = format + "-from-"
 	trashName    = "trash"
 	probeName    = "probe"
 	spaceToStart = 4 * walSegment
@@ -63,7 +67,7 @@ func epochs(dir string) (found []uint64, err error) {
 	}
 	for _, entry := range entries {
 		if digits, ok := strings.CutPrefix(entry.Name(), epochPrefix); ok {
-			// A stray folder from-007 must not count as evidence for epoch 7.
+			// A stray folder v2-from-007 must not count as evidence for epoch 7.
 			if epoch, err := strconv.ParseUint(digits, 10, 64); err == nil && strconv.FormatUint(epoch, 10) == digits {
 				found = append(found, epoch)
 			}

@@ -22,9 +22,10 @@ var lifetime = flag.Uint64("rounds", 0, "how many rounds TestLongLife logs; a ye
 // etcd's first log segment, so it says nothing of whether old ones are ever removed.
 func TestLongLife(t *testing.T) {
 	const (
-		kept   = 28  // rounds, as a replica keeps
-		stride = 250 // rounds between waits for compaction, which runs once a second at any pace
-		stages = 8
+		kept    = 28  // rounds, as a replica keeps
+		stride  = 250 // rounds between waits for compaction, which runs once a second at any pace
+		stages  = 8
+		commits = 2907 // as a replica keeps at a period of 30 s
 	)
 	if *lifetime == 0 {
 		t.Skip("it needs -rounds")
@@ -44,6 +45,7 @@ func TestLongLife(t *testing.T) {
 				}
 			})
 		}
+		check(t, writer.Close(t.Context(), round, commits))
 		check(t, writer.Forget(t.Context(), max(round, kept)-kept))
 		writes.Wait()
 		if store := c.store(0); round%stride == 0 {
@@ -57,7 +59,7 @@ func TestLongLife(t *testing.T) {
 		if t.Logf("round %d: %+v", round, now); first == (life{}) {
 			first = now
 		}
-		if now.Records > replicas*(kept+2)*len(sizes) || now.Goroutines > first.Goroutines+100 || now.Heap > first.Heap+32<<20 || now.Database > 64<<20 {
+		if now.Records > replicas*((kept+2)*len(sizes)+commits) || now.Goroutines > first.Goroutines+100 || now.Heap > first.Heap+32<<20 || now.Database > 64<<20 {
 			t.Fatal("the ledger grows")
 		}
 	}

@@ -2,6 +2,7 @@
 //
 // A record that Put or Wait has returned is on a majority of the disks and never changes. Forget raises a
 // low-water mark: the records of earlier rounds are deleted, and can never be written again.
+// Only the records of commits are kept for longer (commits.go).
 // This holds through any number of crashes, pauses and partitions, provided that only a minority
 // at a time comes back with old or empty disks. Without a safe quorum, calls block.
 //
@@ -52,9 +53,9 @@ type Ledger struct {
 	// These fields are the view: a local copy of committed state, which may lag.
 	lowWater uint64 // earlier rounds are deleted; see Forget
 	records  map[name][]byte
-	closed   uint64 // earlier rounds are read-only; see Close
-	summary  []byte
-	revision int64 // etcd's revision of the latest write
+	closed   uint64   // earlier rounds are read-only; see Close
+	keptFrom uint64   // earlier rounds' commits are deleted, or belonged to an earlier ledger
+	commits  []uint64 // the rounds that have an outcome record, in order
 
 	proposed map[name]bool // records that some Put is proposing now
 	changed  chan struct{} // closed and replaced when any of the above changes

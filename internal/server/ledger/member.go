@@ -61,7 +61,7 @@ func clusterOf(cfg Config, epoch uint64) (c *membership.RaftCluster, urls types.
 			return nil, nil, "", err
 		}
 	}
-	token = fmt.Sprintf("%s/%d", cfg.Cluster, epoch)
+	token = fmt.Sprintf("%s/%s/%d", cfg.Cluster, format, epoch)
 	c, err = membership.NewClusterFromURLsMap(zap.NewNop(), token, urls)
 	return c, urls, token, err
 }

@@ -7,16 +7,18 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
-// ErrGone is returned for a round below the low-water mark, whose records are deleted, and for a record
-// that a closed round does not have.
+// ErrGone is returned for a record that has been deleted, or that a closed round does not have.
+// For an outcome it means that the round may have committed.
 var ErrGone = errors.New("ledger: round is below the low-water mark")
 
 const (
@@ -25,11 +27,12 @@ const (
 	// A write that went to a dead leader gets no answer, so it is sent again after this long.
 	retryAfter = 250 * time.Millisecond
 
-	lowWaterKey  = "floor"  // absent until the first Forget
-	closedKey    = "closed" // this and the next are absent until the first Close
-	summaryKey   = "summary"
+	lowWaterKey  = "floor"     // absent until the first Forget
+	closedKey    = "closed"    // absent until the first Close
+	keptKey      = "kept"      // absent until Close first deletes a commit
 	addressesKey = "addresses" // see checkAddress
 	recordPrefix = "r"         // then the round, big-endian, then the kind
+	commitPrefix = "o"         // takes the place of recordPrefix for outcome records, which Forget leaves
 )
 
 type name struct {
@@ -37,7 +40,12 @@ type name struct {
 	kind  string
 }
 
-func (n name) key() string { return recordPrefix + ordered(n.round) + n.kind }
+func (n name) key() string {
+	if n.kind == outcomeKind {
+		return commitPrefix + ordered(n.round) + n.kind
+	}
+	return recordPrefix + ordered(n.round) + n.kind
+}
 
 // ordered encodes a round so that etcd's byte order is numeric order.
 func ordered(round uint64) string { return string(binary.BigEndian.AppendUint64(nil, round)) }
@@ -79,14 +87,17 @@ func putOp(n name, value []byte) clientv3.Op {
 	return unlessGone(n.round, unlessUnder(closedKey, n.round, putIfAbsent))
 }
 
-// Wait blocks until the record is committed and has reached this replica.
+// Wait blocks until the record is committed and has reached this replica. If a round was closed
+// without an outcome record, it returns the record of an abort.
 func (l *Ledger) Wait(ctx context.Context, round uint64, kind string) ([]byte, error) {
 	n := name{round, kind}
 	var value []byte
 	var found bool
 	if err := l.await(ctx, func() bool {
 		value, found = l.records[n]
-		found = found && round >= l.lowWater
+		if kind == outcomeKind && l.allCommits().Aborted(round) {
+			value, found = record.Outcome.Encode(record.Ended{}), true
+		}
 		return l.knows(n)
 	}); err != nil {
 		return nil, err
@@ -180,8 +191,8 @@ func (l *Ledger) load(m *member, all *clientv3.GetResponse) {
 		clear(l.records)
 		l.lowWater = m.epoch
 		l.closed = 0
-		l.summary = nil
-		l.revision = 0
+		l.keptFrom = m.epoch
+		l.commits = nil
 		for _, kv := range all.Kvs {
 			l.learn(kv)
 		}
@@ -212,19 +223,25 @@ func (l *Ledger) watch(ctx context.Context, m *member, from int64) {
 
 // learn adds a committed write to the view. The lock must be held.
 func (l *Ledger) learn(kv *mvccpb.KeyValue) {
-	l.revision = max(l.revision, kv.ModRevision)
-
 	switch string(kv.Key) {
 	case lowWaterKey:
 		l.lowWater = max(l.lowWater, binary.BigEndian.Uint64(kv.Value))
-		maps.DeleteFunc(l.records, func(n name, _ []byte) bool { return n.round < l.lowWater })
+		maps.DeleteFunc(l.records, func(n name, _ []byte) bool { return n.round < l.lowWater && n.kind != outcomeKind })
 	case closedKey:
 		l.closed = binary.BigEndian.Uint64(kv.Value)
-	case summaryKey:
-		l.summary = kv.Value
+	case keptKey:
+		l.keptFrom = binary.BigEndian.Uint64(kv.Value)
+		for len(l.commits) > 0 && l.commits[0] < l.keptFrom {
+			delete(l.records, name{l.commits[0], outcomeKind})
+			l.commits = l.commits[1:]
+		}
 	case addressesKey: // not part of the view
 	default:
 		key := kv.Key[len(recordPrefix):]
-		l.records[name{binary.BigEndian.Uint64(key), string(key[8:])}] = kv.Value
+		n := name{binary.BigEndian.Uint64(key), string(key[8:])}
+		l.records[n] = kv.Value
+		if k, listed := slices.BinarySearch(l.commits, n.round); n.kind == outcomeKind && !listed {
+			l.commits = slices.Insert(l.commits, k, n.round)
+		}
 	}
 }

@@ -40,10 +40,11 @@ type Ledger interface {
 	// After an error, value may or may not yet become the record.
 	Put(ctx context.Context, round uint64, kind string, value []byte) ([]byte, error)
 	Wait(ctx context.Context, round uint64, kind string) ([]byte, error)
-	// Close makes the rounds under below read-only, and folds their records of one
-	// kind into the summary. Summary waits until a round is closed.
-	Close(ctx context.Context, below uint64, kind string, fold ledger.Fold) error
-	Summary(ctx context.Context, round uint64) (ledger.Summary, error)
+	// Close makes the rounds under below read-only. Those that have no outcome record have then
+	// aborted, and Wait says so. It keeps the records of the last keep commits, which Forget leaves.
+	Close(ctx context.Context, below uint64, keep int) error
+	// Commits waits until the round next has ended, and returns record.Commits.Update for it.
+	Commits(ctx context.Context, next uint64) (record.Commits, error)
 	Forget(ctx context.Context, below uint64) error
 	Healthy() bool
 }
@@ -99,7 +100,7 @@ func New(cfg Config) *Replica {
 		serveRecord(r, record.Intake)
 		r.serve(api.Record(record.Reassignment), r.serveReassignment)
 		serveRecord(r, record.Outcome)
-		r.serve(api.History, r.serveHistory)
+		r.serve(api.Commits, r.serveCommits)
 		r.serve(api.Accepted, r.serveAccepted)
 		r.serve(api.LeftOut, r.intake.serveLeftOut)
 		r.ticketKeys = &ticketKeyStore{replica: r}
@@ -129,9 +130,9 @@ func (r *Replica) Run(ctx context.Context) {
 	r.clock.EachRound(ctx, r.Net.Plan, r.drive)
 }
 
-// expireRounds runs at each cutoff. Position 1 aborts each round that has not committed by
-// then, including rounds that passed while it was down. It adds them to the history, so that
-// every claim has an answer. Then the ledger forgets the rounds that can no longer be claimed.
+// expireRounds runs at each cutoff. Position 1 closes the round, and any that passed while it was
+// down, which aborts those that have not committed. Then the ledger forgets the rounds that can no
+// longer be claimed. The ledger's calls fail only when ctx ends.
 func (r *Replica) expireRounds(ctx context.Context) {
 	for round := uint64(1); r.clock.Agreed(ctx) == nil; round++ {
 		round = max(round, r.Net.Oldest(r.clock.Now()))
@@ -140,23 +141,15 @@ func (r *Replica) expireRounds(ctx context.Context) {
 		}
 		below := max(r.Net.Oldest(r.clock.Now()), 2) - 2
 		if r.Self.Position == 1 {
-			// This logs an abort, unless a commit was logged first.
-			ended, err := put(ctx, r, record.Outcome, round, record.Ended{})
-			if err == nil && !ended.Committed {
+			if r.Ledger.Close(ctx, round+1, r.Net.CommitsKept()) != nil {
+				return
+			}
+			if ended, err := wait(ctx, r, record.Outcome, round); err == nil && !ended.Committed {
 				r.Log.Warn("round aborted", "round", round)
-			}
-			if r.closeRounds(ctx, round+1) != nil {
-				return // it fails only when ctx ends
-			}
-			// The workers may have died before they copied the last committed outcome, without which its
-			// board cannot be read. So keep old records until another commit shows that the workers are
-			// back.
-			if !ended.Committed {
-				below = min(below, r.Net.OldestBoard(r.clock.Now())-1)
 			}
 		}
 		if below > 0 {
-			r.Ledger.Forget(ctx, min(below, round)) // it fails only when ctx ends
+			r.Ledger.Forget(ctx, min(below, round))
 		}
 	}
 }
@@ -200,6 +193,14 @@ func serveRecord[T any](r *Replica, kind record.Kind[T]) {
 	r.serve(api.Record(kind), func(ctx context.Context, _ rpc.Request, round uint64) ([]byte, error) {
 		return r.Ledger.Wait(ctx, round, string(kind))
 	})
+}
+
+func (r *Replica) serveCommits(ctx context.Context, _ rpc.Request, next uint64) ([]byte, error) {
+	update, err := r.Ledger.Commits(ctx, next)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(update)
 }
 
 // serveReplies serves the replies record, the only one that workers may propose.

@@ -5,7 +5,9 @@ package replicaclient
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -53,13 +55,18 @@ func exchange[T any](ctx context.Context, c *Client, kind record.Kind[T], round 
 	return kind.Decode(b)
 }
 
-// History waits until position 1's history covers a round.
-func (c *Client) History(ctx context.Context, round uint64) (record.History, error) {
-	b, err := c.ask(ctx, api.History.Call(round, nil), nil)
+// Commits waits until position 1 knows the outcome of the first round that a list does not cover,
+// and returns the list brought up to date.
+func (c *Client) Commits(ctx context.Context, list record.Commits) (record.Commits, error) {
+	b, err := c.ask(ctx, api.Commits.Call(list.Next(), nil), nil)
 	if err != nil {
-		return record.History{}, err
+		return list, err
 	}
-	return record.DecodeHistory(b)
+	var update record.Commits
+	if err := json.Unmarshal(b, &update); err != nil {
+		return list, fmt.Errorf("decode the list of commits: %w", err)
+	}
+	return list.Apply(update), nil
 }
 
 // SecretCall asks a replica for the secret that a round's plan names.

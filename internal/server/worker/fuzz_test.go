@@ -143,7 +143,7 @@ func FuzzEndpoints(f *testing.F) {
 	f.Add(uint8(2), "worker0.p2", "/reply/1/1", []byte{}, make([]byte, onion.SizeAt(3)))
 	f.Add(uint8(2), "worker0.p1", "/board/1/1", []byte{}, make([]byte, onion.SizeAt(3)))
 	f.Add(uint8(0), "replica0.p1", "/keep/1/1", []byte{}, make([]byte, onion.BoxSize))
-	for _, path := range []string{"/leaf/1/0/0", "/ended/1", "/page/1/0", "/rounds"} {
+	for _, path := range []string{"/leaf/1/0/0", "/page/1/0"} {
 		f.Add(uint8(0), "gateway0.p1", path, []byte{}, []byte{})
 	}
 	folder := durable.Dir(f.TempDir())

@@ -25,31 +25,10 @@ type Ending struct {
 	shardKey record.ShardKey
 }
 
-// End waits for a round's outcome record. If the ledger has none and never will, the
-// history decides.
+// End waits for a round's outcome. The ledger knows that of any round of the last day. The Status is
+// Expired only for an older round, or for one from before the ledger was replaced.
 func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
 	ended, err := replicaclient.Get(ctx, r.Client, record.Outcome, round)
-	if !errors.Is(err, rpc.ErrGone) {
-		return ending(round, ended, err)
-	}
-
-	h, err := r.History(ctx, round)
-	if err != nil {
-		return Ending{}, err
-	}
-	return Ending{Round: round, Status: OldStatus(h, round)}, nil
-}
-
-// OldStatus is the outcome of every onion of a round that the history covers, once the
-// round's replies cannot be had.
-func OldStatus(h record.History, round uint64) wire.Status {
-	if h.IsAborted(round) {
-		return wire.Aborted
-	}
-	return wire.Expired
-}
-
-func ending(round uint64, ended record.Ended, err error) (Ending, error) {
 	switch {
 	case errors.Is(err, rpc.ErrGone):
 		return Ending{Round: round, Status: wire.Expired}, nil

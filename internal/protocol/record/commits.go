@@ -1,0 +1,54 @@
+package record
+
+import "slices"
+
+// Commits lists the rounds that committed, from the round From up to, but not including, the round
+// Below. Every other round in that range aborted, so a stall of any length takes no space.
+// A round before From may have committed: its record was deleted, or was lost with an earlier ledger.
+//
+// The methods never change the elements of Rounds, so a copy may be read while the next is made.
+type Commits struct {
+	From, Below uint64
+	Rounds      []uint64 // in order
+}
+
+// Covers reports whether the list has its final answer for a round. Rounds count from 1, so even
+// an empty list covers round 0.
+func (c Commits) Covers(round uint64) bool { return round < c.Next() }
+
+// Next is the first round that the list does not cover.
+func (c Commits) Next() uint64 { return max(c.Below, 1) }
+
+// Aborted reports whether a round is certain never to commit.
+func (c Commits) Aborted(round uint64) bool {
+	_, committed := slices.BinarySearch(c.Rounds, round)
+	return !committed && max(c.From, 1) <= round && round < c.Below
+}
+
+// Since returns the commits in the given round and later ones.
+func (c Commits) Since(round uint64) []uint64 {
+	k, _ := slices.BinarySearch(c.Rounds, round)
+	return c.Rounds[k:]
+}
+
+// Update is a replica's answer to a caller whose own list covers every round before next. It is
+// only for Apply, because it leaves out the commits that the caller has. It also covers the
+// commits that directly follow Below, which are final before their rounds are closed.
+func (c Commits) Update(next uint64) Commits {
+	for _, round := range c.Since(c.Below) {
+		if round == c.Next() {
+			c.Below = round + 1
+		}
+	}
+
+	news := c.Since(next)
+	end, _ := slices.BinarySearch(news, c.Below)
+	c.Rounds = slices.Clone(news[:end])
+	return c
+}
+
+// Apply returns the list with an Update for c.Next() added. It forgets what the ledger has forgotten.
+func (c Commits) Apply(update Commits) Commits {
+	from := max(c.From, update.From)
+	return Commits{From: from, Below: update.Below, Rounds: slices.Concat(c.Since(from), update.Since(from))}
+}

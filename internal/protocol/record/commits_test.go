@@ -1,0 +1,68 @@
+package record
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// A follower's list calls a round aborted exactly if the round was closed without a commit, and the
+// ledger has not forgotten it. The follower asks at random times, and some answers are from the past.
+func TestAFollowersListOfCommits(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		first := rapid.Uint64Range(0, 5).Draw(t, "first") // above 0 in a replaced ledger
+		states := []Commits{{From: first, Below: first}}
+		committed := map[uint64]bool{}
+		var list Commits
+		var forgotten uint64
+
+		for range rapid.IntRange(1, 30).Draw(t, "steps") {
+			ledger := states[len(states)-1]
+			ahead := ledger.Next() + rapid.Uint64Range(0, 2).Draw(t, "ahead")
+			switch rapid.SampledFrom([]string{"commit", "close", "forget", "replace"}).Draw(t, "step") {
+			case "commit":
+				if len(ledger.Since(ahead)) == 0 {
+					ledger.Rounds = append(ledger.Rounds, ahead)
+					committed[ahead] = true
+				}
+			case "close":
+				ledger.Below = ahead + 1
+			case "forget":
+				if len(ledger.Rounds) > 0 && ledger.Rounds[0] < ledger.Below {
+					ledger.From = ledger.Rounds[0] + 1
+					ledger.Rounds = ledger.Rounds[1:]
+				}
+			case "replace":
+				ledger = Commits{From: ahead + 40, Below: ahead + 40}
+			}
+			states = append(states, ledger)
+
+			replica := rapid.SampledFrom(states).Draw(t, "replica")
+			if update := replica.Update(list.Next()); update.Covers(list.Next()) {
+				list = list.Apply(update)
+				forgotten = max(forgotten, replica.From)
+				if list.Below < replica.Below {
+					t.Fatalf("%+v is behind %+v", list, replica)
+				}
+			}
+
+			for round := range list.Below + 4 {
+				want := max(forgotten, 1) <= round && round < list.Below && !committed[round]
+				if list.Aborted(round) != want || (want && round >= ledger.Below) {
+					t.Fatalf("round %d of %+v: aborted should be %v, and the ledger is %+v", round, list, want, ledger)
+				}
+			}
+			if len(list.Since(list.From)) != len(list.Rounds) {
+				t.Fatalf("%+v keeps commits that the ledger has forgotten", list)
+			}
+		}
+	})
+}
+
+// Repair must not wait for the cutoff of a round that has committed.
+func TestAnUpdateCoversTheCommitsThatFollowTheClosedRounds(t *testing.T) {
+	update := Commits{Below: 5, Rounds: []uint64{2, 5, 7}}.Update(5)
+	if !update.Covers(5) || update.Covers(6) {
+		t.Errorf("the update is %+v", update)
+	}
+}

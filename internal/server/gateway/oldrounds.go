@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// Replies are kept for netconf.Retention rounds. A claim for an older round is answered
+// from the gateway's copy of the ledger's list of commits (record.Commits): "aborted" if the
+// round never committed, and "expired" if it did or may have. Such a claim causes no
+// call to any server, so invented ones cost only a search in memory. During a stall the
+// list stops growing, and the client is told to wait and ask again.
+
+// followCommits brings the list up to date once a period, whatever clients ask.
+func (g *Gateway) followCommits() {
+	for g.Relay.Agreed(g.ctx) == nil && g.ctx.Err() == nil {
+		list, err := g.Relay.Commits(g.ctx, *g.committed.Load())
+		if err != nil {
+			sleep.For(g.ctx, time.Second)
+			continue
+		}
+
+		next := g.Net.Oldest(g.Relay.Now()) // the next round to expire
+		g.committed.Store(&list)
+		g.commits.addFrom(list, next)
+		if list.Covers(next) {
+			g.Relay.SleepUntil(g.ctx, g.Net.Expiry(next))
+		}
+	}
+}
+
+// answerOldClaim answers for a round whose replies are no longer kept.
+func (g *Gateway) answerOldClaim(out *outbox, req *request) {
+	switch list := g.committed.Load(); {
+	case !list.Covers(req.Round):
+		g.sendAnswer(out, req, answer{waiting: true}, 0)
+	case list.Aborted(req.Round):
+		respond(out, &req.route, wire.Outcome{Round: req.Round, Status: wire.Aborted})
+	default:
+		respond(out, &req.route, wire.Outcome{Round: req.Round, Status: wire.Expired})
+	}
+}

@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/harborline/deaddrop/internal/protocol/record"
+)
+
+// An outcome record is written only for a commit, and Forget does not delete it. A round aborts by
+// being closed without one. Put checks in its own transaction that the round is open, so a delayed
+// commit either lands before the round is closed, or never lands.
+//
+// The ledger keeps a fixed number of commits, and not those of a fixed time. So neither a stall nor
+// a jump of the clocks deletes any, and every round since the last deleted commit has a known outcome.
+
+const outcomeKind = string(record.Outcome)
+
+// Close makes the rounds under below read-only, which aborts those that have not committed. It also
+// deletes the oldest commits, so that keep of the closed rounds' commits are left.
+// It never reopens a round. It retries until ctx ends.
+func (l *Ledger) Close(ctx context.Context, below uint64, keep int) error {
+	build := func() clientv3.Op { return l.closeOp(below, keep) }
+	return l.propose(ctx, build, func() bool { return l.firstOpen() >= below })
+}
+
+// closeOp builds the transaction of Close from the view. The lock must be held. A view that lags
+// does no harm: the mark of the deleted commits is raised in the transaction that deletes them.
+func (l *Ledger) closeOp(below uint64, keep int) clientv3.Op {
+	ops := []clientv3.Op{clientv3.OpPut(closedKey, ordered(below))}
+
+	closed, _ := slices.BinarySearch(l.commits, below)
+	if closed > keep {
+		last := l.commits[closed-keep-1]
+		ops = append(ops, unlessUnder(keptKey, last,
+			clientv3.OpPut(keptKey, ordered(last+1)),
+			clientv3.OpDelete(commitPrefix, clientv3.WithRange(commitPrefix+ordered(last+1)))))
+	}
+	return unlessUnder(closedKey, below-1, ops...)
+}
+
+// Commits blocks until this replica knows the final outcome of the round next, and returns
+// the update for a list that ends there.
+func (l *Ledger) Commits(ctx context.Context, next uint64) (update record.Commits, err error) {
+	err = l.await(ctx, func() bool {
+		update = l.allCommits().Update(next)
+		return update.Covers(next)
+	})
+	return update, err
+}
+
+// allCommits lists the view's commits. The lock must be held while the result is in use.
+func (l *Ledger) allCommits() record.Commits {
+	return record.Commits{From: l.keptFrom, Below: l.firstOpen(), Rounds: l.commits}
+}
+
+// firstOpen is the first round that can still be written. The lock must be held.
+func (l *Ledger) firstOpen() uint64 { return max(l.lowWater, l.closed) }

@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/harborline/deaddrop/internal/protocol/record"
+)
+
+const committed, aborted, unknown = "committed", "aborted", "unknown"
+
+func (c *cluster) commit(replica int, rounds ...uint64) {
+	c.t.Helper()
+	for _, round := range rounds {
+		_, err := c.node(replica).Put(c.within(patience), round, outcomeKind, record.Outcome.Encode(record.Ended{Committed: true}))
+		check(c.t, err)
+	}
+}
+
+// wantOutcomes checks what Wait and Commits say on every replica, once it knows that last has ended.
+func (c *cluster) wantOutcomes(last uint64, want map[uint64]string) {
+	c.t.Helper()
+	ctx := c.within(patience)
+	for i := range replicas {
+		_, err := c.node(i).Commits(ctx, last)
+		check(c.t, err)
+		list, err := c.node(i).Commits(ctx, 1)
+		check(c.t, err)
+
+		for round, outcome := range want {
+			b, err := c.node(i).Wait(ctx, round, outcomeKind)
+			got := unknown
+			if !errors.Is(err, ErrGone) {
+				ended, err := record.Outcome.Decode(b)
+				check(c.t, err)
+				got = map[bool]string{true: committed, false: aborted}[ended.Committed]
+			}
+			if got != outcome || list.Aborted(round) != (got == aborted) || slices.Contains(list.Rounds, round) != (got == committed) {
+				c.t.Fatalf("replica %d: round %d is %s, want %s; the list is %+v", i, round, got, outcome, list)
+			}
+		}
+	}
+}
+
+func TestClose(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	ctx := c.within(patience)
+	l := c.node(0)
+	do := func(op clientv3.Op) {
+		_, err := l.runningMember().client.Do(ctx, op)
+		check(t, err)
+	}
+
+	// A Close that was built before a commit landed does not abort that round.
+	c.commit(0, 1)
+	var stale clientv3.Op
+	l.update(func() { stale = l.closeOp(7, 100) })
+	c.commit(0, 5)
+	do(stale)
+
+	// Neither a late Close nor a delayed write reopens a round.
+	check(t, c.node(1).Close(ctx, 10, 100))
+	do(stale)
+	if _, err := c.node(2).Put(ctx, 6, "plan", []byte("too late")); !errors.Is(err, ErrGone) {
+		t.Fatalf("a write to a closed round returned %v", err)
+	}
+	do(putOp(name{6, "plan"}, []byte("delayed")))
+	do(putOp(name{8, outcomeKind}, record.Outcome.Encode(record.Ended{Committed: true})))
+	c.commit(0, 10)
+	c.wantOutcomes(10, map[uint64]string{1: committed, 4: aborted, 5: committed, 8: aborted, 9: aborted, 10: committed})
+	c.gone(6)
+
+	// The outcomes outlive the other records, and a restart.
+	check(t, l.Close(ctx, 20, 100))
+	check(t, l.Forget(ctx, 20))
+	c.stop(2)
+	c.start(2)
+	c.commit(0, 20)
+	c.wantOutcomes(20, map[uint64]string{1: committed, 5: committed, 8: aborted, 10: committed, 19: aborted})
+}
+
+// Promise: a stall of any length deletes no commit, and a deleted commit never passes for an abort.
+func TestOnlyCommitsPushOutCommits(t *testing.T) {
+	t.Parallel()
+	const keep, later = 2, 1 << 40
+	c := bootCluster(t)
+	ctx := c.within(patience)
+	l := c.node(0)
+
+	c.commit(0, 2, 4, 6)
+	check(t, l.Close(ctx, later, keep))
+	check(t, l.Forget(ctx, later))
+	c.wantOutcomes(later-1, map[uint64]string{1: unknown, 2: unknown, 3: aborted, 4: committed, 6: committed, 7: aborted, later - 1: aborted})
+
+	c.commit(0, later, later+1)
+	check(t, l.Close(ctx, later+3, keep))
+	c.stop(2)
+	c.start(2)
+	c.wantOutcomes(later+2, map[uint64]string{4: unknown, 6: unknown, 7: aborted, later - 1: aborted, later: committed})
+
+	left, err := l.runningMember().client.Get(ctx, commitPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+	check(t, err)
+	if left.Count != keep {
+		t.Errorf("etcd holds %d commits, want %d", left.Count, keep)
+	}
+}
+
+// Promise: no round from before a ledger was replaced is called aborted.
+func TestANewLedgerKnowsNoEarlierOutcome(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	c.commit(0, 3)
+	for i := range replicas {
+		c.stop(i)
+		check(t, Init(c.cfg[i].Dir, 50))
+	}
+	for i := range replicas {
+		c.start(i)
+	}
+
+	check(t, c.node(0).Close(c.within(patience), 52, 100))
+	c.wantOutcomes(51, map[uint64]string{3: unknown, 49: unknown, 50: aborted, 51: aborted})
+}
