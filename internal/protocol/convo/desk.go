@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/crypto/cryptobyte"
 )
 
 // A card holds cardKeys X25519 keys, each for the knocks of one KeyLife. It also holds an ML-KEM
@@ -189,24 +191,26 @@ func ParseCard(n Network, text string) (*Card, error) {
 	return c, nil
 }
 
-func splitCard(body []byte) (*Card, bool) {
-	const head = ed25519.PublicKeySize + 8 + 8 + 1
-	if len(body) < head || len(body) < head+int(body[head-1])+ed25519.SignatureSize {
+func splitCard(body cryptobyte.String) (*Card, bool) {
+	c := &Card{}
+	var name cryptobyte.String
+	complete := body.ReadBytes(&c.identity, ed25519.PublicKeySize) &&
+		body.ReadUint64(&c.keys.First) &&
+		body.ReadUint64(&c.keys.Span) &&
+		body.ReadUint8LengthPrefixed(&name) &&
+		body.ReadBytes(&c.keys.Keys, cardKeys*32) &&
+		body.ReadBytes(&c.kemKeys, cardWeeks*mlkem.EncapsulationKeySize768) &&
+		len(body) == ed25519.SignatureSize
+
+	first, span := c.keys.First, c.keys.Span
+	if !complete || !validName(string(name)) || span == 0 || span >= 1<<depth || first >= 1<<depth/span {
 		return nil, false
 	}
-	first := binary.BigEndian.Uint64(body[32:])
-	span := binary.BigEndian.Uint64(body[40:])
-	rest := body[head : len(body)-ed25519.SignatureSize]
-	name := string(rest[:body[head-1]])
-	keys := rest[body[head-1]:]
-	if !validName(name) || len(keys) != cardKeys*32+cardWeeks*mlkem.EncapsulationKeySize768 || span == 0 || span >= 1<<depth || first >= 1<<depth/span {
-		return nil, false
-	}
-	return &Card{
-		Name: name, Fingerprint: fingerprint(body[:32]),
-		From: first * span, Until: (first+cardKeys)*span - 1,
-		identity: body[:32], keys: datedKeys{First: first, Span: span, Keys: keys[:cardKeys*32]}, kemKeys: keys[cardKeys*32:],
-	}, true
+	c.Name = string(name)
+	c.Fingerprint = fingerprint(c.identity)
+	c.From = first * span
+	c.Until = (first+cardKeys)*span - 1
+	return c, true
 }
 
 // kemKey returns the key for a tip that is written in a round. The card must be valid in that round.

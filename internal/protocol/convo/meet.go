@@ -19,6 +19,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/crypto/cryptobyte"
+
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
@@ -227,10 +229,12 @@ func Join(n Network, invitation string, round uint64, others []*Conversation) (*
 	if err != nil {
 		return nil, err
 	}
-	if len(body) != 8+exchange.NoteSize {
+	var expires uint64
+	note := cryptobyte.String(body)
+	if !note.ReadUint64(&expires) || len(note) != exchange.NoteSize {
 		return nil, invitationText.fail(ErrMistyped)
 	}
-	c, err := guest(n.ID(), nil, (*Note)(body[8:]))
+	c, err := guest(n.ID(), nil, (*Note)(note))
 	if err != nil {
 		return nil, invitationText.fail(err)
 	}
@@ -241,7 +245,6 @@ func Join(n Network, invitation string, round uint64, others []*Conversation) (*
 			return nil, ErrUsed
 		}
 	}
-	expires := binary.BigEndian.Uint64(body)
 	if expires < max(round, 1) {
 		return nil, ErrExpired
 	}

@@ -1,12 +1,15 @@
 package convo
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/crypto/cryptobyte"
 )
 
 // Limits.
@@ -81,17 +84,23 @@ func encodeBody(packed []byte, lifetime time.Duration) []byte {
 
 // cutLength returns the length that a body gives, or 0, and the rest of the body.
 func cutLength(body []byte) (length int, rest []byte) {
-	if len(body) < lengthSize || body[0] != tagLength {
-		return 0, body
+	var n uint16
+	if s, tagged := cutTag(body, tagLength); tagged && s.ReadUint16(&n) {
+		return int(n), s
 	}
-	return int(binary.BigEndian.Uint16(body[1:])), body[lengthSize:]
+	return 0, body
+}
+
+func cutTag(body []byte, tag byte) (rest cryptobyte.String, found bool) {
+	return bytes.CutPrefix(body, []byte{tag})
 }
 
 func decodeBody(body []byte) (it Item, err error) {
 	_, body = cutLength(body)
-	if len(body) >= lifetimeSize && body[0] == tagLifetime {
-		it.Lifetime = lifetimeOf(binary.BigEndian.Uint32(body[1:]))
-		body = body[lifetimeSize:]
+	var seconds uint32
+	if s, tagged := cutTag(body, tagLifetime); tagged && s.ReadUint32(&seconds) {
+		it.Lifetime = lifetimeOf(seconds)
+		body = s
 	}
 	it.Text, err = Unpack(body)
 	return it, err

@@ -26,6 +26,7 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 	"golang.org/x/crypto/chacha20poly1305"
+	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
@@ -260,11 +261,13 @@ func (k *TextKey) open(sealed []byte) (string, error) {
 	aead := must(chacha20poly1305.New(k[:]))
 	plain, err := aead.Open(nil, make([]byte, aead.NonceSize()), sealed, nil)
 	defer clear(plain)
-	if err != nil || int(binary.BigEndian.Uint16(plain)) > len(plain)-2 {
+	padded := cryptobyte.String(plain)
+	var packed cryptobyte.String
+	if err != nil || !padded.ReadUint16LengthPrefixed(&packed) {
 		return "", ErrTipDamaged
 	}
 
-	text, err := Unpack(plain[2:][:binary.BigEndian.Uint16(plain)])
+	text, err := Unpack(packed)
 	if err != nil || strings.TrimSpace(text) == "" || utf8.RuneCountInString(text) > MaxTipLength {
 		return "", ErrTipDamaged
 	}
