@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"io"
 
+	"golang.org/x/crypto/cryptobyte"
+
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
@@ -294,63 +296,96 @@ func Read(r io.Reader) (Frame, error) {
 // Parse returns the first frame in b and the bytes after it. Only a Sealed frame refers
 // to b. If b ends within the frame, the error is io.ErrUnexpectedEOF.
 func Parse(b []byte) (f Frame, rest []byte, err error) {
-	if len(b) < HeaderSize {
-		return nil, b, io.ErrUnexpectedEOF
-	}
-	size, err := checkHeader(b)
+	kind, fields, rest, err := split(b)
 	if err != nil {
 		return nil, b, err
 	}
-	if len(b) < HeaderSize+size {
-		return nil, b, io.ErrUnexpectedEOF
-	}
-	return decode(b[0], b[HeaderSize:][:size]), b[HeaderSize+size:], nil
+	return decode(kind, fields), rest, nil
 }
 
-// decode takes fields of the right length. Every type but Sealed begins with a 64-bit number.
-func decode(kind byte, fields []byte) Frame {
+// split returns the type and the fields of the first frame in b, and the bytes after it.
+func split(b cryptobyte.String) (kind byte, fields cryptobyte.String, rest []byte, err error) {
+	var header []byte
+	if !b.ReadBytes(&header, HeaderSize) {
+		return 0, nil, nil, io.ErrUnexpectedEOF
+	}
+	size, err := checkHeader(header)
+	if err != nil {
+		return 0, nil, nil, err
+	}
+	if !b.ReadBytes((*[]byte)(&fields), size) {
+		return 0, nil, nil, io.ErrUnexpectedEOF
+	}
+	return header[0], fields, b, nil
+}
+
+// decode takes fields whose length checkHeader has accepted, so no read can fail.
+// Every type but Sealed begins with a 64-bit number.
+func decode(kind byte, s cryptobyte.String) Frame {
 	if kind == kindSealed {
-		return Sealed(fields)
+		return Sealed(s)
 	}
 
-	round := be.Uint64(fields)
-	b := fields[8:]
+	var round uint64
+	s.ReadUint64(&round)
 	switch kind {
 	case kindUpload:
-		return Upload{round, onion.Onion(b)}
+		return Upload{round, onion.Onion(s)}
 	case kindClaim:
-		return Claim{round, onion.ID(b)}
+		return Claim{round, onion.ID(s)}
 	case kindPoll:
 		return Poll{round}
 	case kindAccepted:
-		return Accepted{round, be.Uint32(b)}
+		f := Accepted{Round: round}
+		s.ReadUint32(&f.AskAfterMillis)
+		return f
 	case kindRefused:
-		return Refused{round, Reason(b[0]), be.Uint64(b[1:]), be.Uint32(b[9:])}
+		f := Refused{Round: round}
+		s.ReadUint8((*uint8)(&f.Reason))
+		s.ReadUint64(&f.Open)
+		s.ReadUint32(&f.RetryMillis)
+		return f
 	case kindOutcome:
-		return Outcome{round, Status(b[0]), onion.Reply(b[1:])}
+		f := Outcome{Round: round}
+		s.ReadUint8((*uint8)(&f.Status))
+		s.CopyBytes(f.Reply[:])
+		return f
 	case kindWaiting:
-		return Waiting{round, State(b[0])}
+		f := Waiting{Round: round}
+		s.ReadUint8((*uint8)(&f.State))
+		return f
 	case kindFetch:
-		return Fetch{round, be.Uint16(b), be.Uint32(b[2:])}
+		f := Fetch{Round: round}
+		s.ReadUint16(&f.Page)
+		s.ReadUint32(&f.Box)
+		return f
 	case kindLeaf:
-		return Leaf{round, Status(b[0]), be.Uint16(b[1:])}
+		f := Leaf{Round: round}
+		s.ReadUint8((*uint8)(&f.Status))
+		s.ReadUint16(&f.Boxes)
+		return f
 	case kindEdition:
-		return Edition{round, be.Uint16(b), [SliceSize]byte(b[2:])}
+		f := Edition{Number: round}
+		s.ReadUint16(&f.Left)
+		s.CopyBytes(f.Slice[:])
+		return f
 	case kindTicket:
-		f := Ticket{Edition: round, From: be.Uint64(b), Key: ticket.ClientKey(b[8:])}
-		f.Ticket = ticket.Ticket(b[8+len(f.Key):])
+		f := Ticket{Edition: round}
+		s.ReadUint64(&f.From)
+		s.CopyBytes(f.Key[:])
+		s.CopyBytes(f.Ticket[:])
 		return f
 	}
-	return decodeAnnounce(round, b)
+	return decodeAnnounce(round, s)
 }
 
-func decodeAnnounce(round uint64, b []byte) (f Announce) {
+func decodeAnnounce(round uint64, s cryptobyte.String) (f Announce) {
 	f.Keys.Round = round
-	b = b[copy(f.Keys.Network[:], b):]
+	s.CopyBytes(f.Keys.Network[:])
 	for i := range f.Keys.Offers {
-		b = b[copy(f.Keys.Offers[i].Key[:], b):]
-		f.Keys.Offers[i].Shards, b = be.Uint16(b), b[2:]
-		b = b[copy(f.Signatures[i][:], b):]
+		s.CopyBytes(f.Keys.Offers[i].Key[:])
+		s.ReadUint16(&f.Keys.Offers[i].Shards)
+		s.CopyBytes(f.Signatures[i][:])
 	}
 	return f
 }

@@ -49,22 +49,20 @@ type Request struct {
 
 // ParseRequest returns the request at the start of b. Whatever follows it is padding.
 func ParseRequest(b []byte) (Request, error) {
-	if len(b) < HeaderSize {
-		return Request{}, ErrMalformed
-	}
-	size, err := checkHeader(b)
-	if err != nil || len(b) < HeaderSize+size {
+	kind, fields, _, err := split(b)
+	r := Request{Kind: RequestKind(kind)}
+	if err != nil || !fields.ReadUint64(&r.Round) {
 		return Request{}, ErrMalformed
 	}
 
-	fields := b[HeaderSize:]
-	switch kind := RequestKind(b[0]); kind {
+	switch r.Kind {
 	case UploadRequest:
-		return Request{Kind: kind, Round: be.Uint64(fields), Onion: (*onion.Onion)(fields[8:])}, nil
+		r.Onion = (*onion.Onion)(fields)
 	case ClaimRequest:
-		return Request{Kind: kind, Round: be.Uint64(fields), ID: onion.ID(fields[8:])}, nil
+		r.ID = onion.ID(fields)
 	case PollRequest:
-		return Request{Kind: kind, Round: be.Uint64(fields)}, nil
+	default:
+		return Request{}, ErrMalformed
 	}
-	return Request{}, ErrMalformed
+	return r, nil
 }

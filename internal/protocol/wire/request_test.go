@@ -59,3 +59,19 @@ func TestOnlyWholeRequestsParse(t *testing.T) {
 		}
 	}
 }
+
+func TestParsingARequestAllocatesNothing(t *testing.T) {
+	for _, f := range []Frame{Upload{}, Claim{}, Poll{}, Outcome{}} {
+		b := Append(nil, f)
+		if n := testing.AllocsPerRun(100, func() { ParseRequest(b) }); n != 0 {
+			t.Errorf("%T takes %v allocations", f, n)
+		}
+	}
+}
+
+func BenchmarkParseRequest(b *testing.B) {
+	upload := Append(nil, Upload{Round: round})
+	for b.Loop() {
+		ParseRequest(upload)
+	}
+}
