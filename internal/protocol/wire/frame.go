@@ -319,73 +319,50 @@ func split(b cryptobyte.String) (kind byte, fields cryptobyte.String, rest []byt
 	return header[0], fields, b, nil
 }
 
-// decode takes fields whose length checkHeader has accepted, so no read can fail.
-// Every type but Sealed begins with a 64-bit number.
-func decode(kind byte, s cryptobyte.String) Frame {
+// decode takes fields of the right length. Every type but Sealed begins with a 64-bit number.
+func decode(kind byte, fields []byte) Frame {
 	if kind == kindSealed {
-		return Sealed(s)
+		return Sealed(fields)
 	}
 
-	var round uint64
-	s.ReadUint64(&round)
+	round := be.Uint64(fields)
+	b := fields[8:]
 	switch kind {
 	case kindUpload:
-		return Upload{round, onion.Onion(s)}
+		return Upload{round, onion.Onion(b)}
 	case kindClaim:
-		return Claim{round, onion.ID(s)}
+		return Claim{round, onion.ID(b)}
 	case kindPoll:
 		return Poll{round}
 	case kindAccepted:
-		f := Accepted{Round: round}
-		s.ReadUint32(&f.AskAfterMillis)
-		return f
+		return Accepted{round, be.Uint32(b)}
 	case kindRefused:
-		f := Refused{Round: round}
-		s.ReadUint8((*uint8)(&f.Reason))
-		s.ReadUint64(&f.Open)
-		s.ReadUint32(&f.RetryMillis)
-		return f
+		return Refused{round, Reason(b[0]), be.Uint64(b[1:]), be.Uint32(b[9:])}
 	case kindOutcome:
-		f := Outcome{Round: round}
-		s.ReadUint8((*uint8)(&f.Status))
-		s.CopyBytes(f.Reply[:])
-		return f
+		return Outcome{round, Status(b[0]), onion.Reply(b[1:])}
 	case kindWaiting:
-		f := Waiting{Round: round}
-		s.ReadUint8((*uint8)(&f.State))
-		return f
+		return Waiting{round, State(b[0])}
 	case kindFetch:
-		f := Fetch{Round: round}
-		s.ReadUint16(&f.Page)
-		s.ReadUint32(&f.Box)
-		return f
+		return Fetch{round, be.Uint16(b), be.Uint32(b[2:])}
 	case kindLeaf:
-		f := Leaf{Round: round}
-		s.ReadUint8((*uint8)(&f.Status))
-		s.ReadUint16(&f.Boxes)
-		return f
+		return Leaf{round, Status(b[0]), be.Uint16(b[1:])}
 	case kindEdition:
-		f := Edition{Number: round}
-		s.ReadUint16(&f.Left)
-		s.CopyBytes(f.Slice[:])
-		return f
+		return Edition{round, be.Uint16(b), [SliceSize]byte(b[2:])}
 	case kindTicket:
-		f := Ticket{Edition: round}
-		s.ReadUint64(&f.From)
-		s.CopyBytes(f.Key[:])
-		s.CopyBytes(f.Ticket[:])
+		f := Ticket{Edition: round, From: be.Uint64(b), Key: ticket.ClientKey(b[8:])}
+		f.Ticket = ticket.Ticket(b[8+len(f.Key):])
 		return f
 	}
-	return decodeAnnounce(round, s)
+	return decodeAnnounce(round, b)
 }
 
-func decodeAnnounce(round uint64, s cryptobyte.String) (f Announce) {
+func decodeAnnounce(round uint64, b []byte) (f Announce) {
 	f.Keys.Round = round
-	s.CopyBytes(f.Keys.Network[:])
+	b = b[copy(f.Keys.Network[:], b):]
 	for i := range f.Keys.Offers {
-		s.CopyBytes(f.Keys.Offers[i].Key[:])
-		s.ReadUint16(&f.Keys.Offers[i].Shards)
-		s.CopyBytes(f.Signatures[i][:])
+		b = b[copy(f.Keys.Offers[i].Key[:], b):]
+		f.Keys.Offers[i].Shards, b = be.Uint16(b), b[2:]
+		b = b[copy(f.Signatures[i][:], b):]
 	}
 	return f
 }
