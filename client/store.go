@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/host/lockfile"
 )
 
 // A Store keeps one line's state, which is replaced once a round. The state is normally about
@@ -32,7 +33,7 @@ var ErrLocked = errors.New("it is in use by another process; stop that one first
 // until this process dies.
 type FileStore struct {
 	path string
-	lock *os.File
+	lock *lockfile.Lock
 }
 
 // OpenFileStore opens the store at path, and makes its folder if need be.
@@ -40,15 +41,14 @@ func OpenFileStore(path string) (*FileStore, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	f, err := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return nil, fmt.Errorf("open store: %w", err)
+	lock, err := lockfile.Exclusive(path + ".lock")
+	if errors.Is(err, lockfile.ErrHeld) {
+		err = ErrLocked
 	}
-	if err := lock(f); err != nil {
-		f.Close()
+	if err != nil {
 		return nil, fmt.Errorf("lock %s: %w", path, err)
 	}
-	return &FileStore{path, f}, nil
+	return &FileStore{path, lock}, nil
 }
 
 // Load implements Store.
@@ -62,8 +62,8 @@ func (s *FileStore) Load() ([]byte, error) {
 
 // Save implements Store.
 func (s *FileStore) Save(data []byte) error {
-	if _, err := s.lock.Stat(); err != nil {
-		return err // closed, so another process may own the file
+	if !s.lock.Held() {
+		return fs.ErrClosed // another process may own the file
 	}
 	temporary := s.path + ".new"
 	if err := durable.WriteAt(temporary, os.O_CREATE|os.O_TRUNC, 0, data); err != nil {

@@ -51,6 +51,7 @@ var messengerModules = []string{
 	"github.com/alecthomas/kong",
 	"github.com/andybalholm/brotli",
 	"github.com/boombuler/barcode",
+	"github.com/gofrs/flock",
 	"github.com/klauspost/compress",
 	"github.com/klauspost/cpuid/v2",
 	"github.com/klauspost/reedsolomon",

@@ -1,7 +1,7 @@
 package web
 
 // A running "deaddrop chat" writes its URL to a file in the store's folder, for the other
-// commands, and holds a lock on that file. If the file is not locked, the chat has crashed,
+// commands, and holds a lock beside that file. If the lock is free, the chat has crashed,
 // and anybody may have taken its port. The store's own lock cannot serve this purpose, because
 // other commands take it too.
 
@@ -12,12 +12,13 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/store"
+	"github.com/harborline/deaddrop/internal/host/lockfile"
 )
 
 const (
 	addressFile = "chat-address"
-	lockLimit   = 5 * time.Second // how long to wait for callers of Address to release the lock
+	addressLock = "chat-address.lock" // a file of its own, since nobody can read a locked file on Windows
+	lockLimit   = 5 * time.Second     // how long to wait for callers of Address to release the lock
 )
 
 var errNoChat = errors.New("no chat has the store open")
@@ -25,57 +26,53 @@ var errNoChat = errors.New("no chat has the store open")
 // Address is the URL of the chat that has the store in dir open. One that a
 // crash left behind is deleted.
 func Address(dir string) (string, error) {
+	// The lock is shared, so that two commands do not take each other for a chat.
+	lock, err := lockfile.Shared(filepath.Join(dir, addressLock))
+	if !errors.Is(err, lockfile.ErrHeld) {
+		removeAddress(dir, lock)
+		return "", errNoChat
+	}
+
 	f, err := os.Open(filepath.Join(dir, addressFile))
 	if err != nil {
-		return "", err
+		return "", errNoChat
 	}
 	defer f.Close()
-	// The lock is shared, so that two commands do not take each other for a chat.
-	held := store.Lock(f, true)
 	url, err := io.ReadAll(io.LimitReader(f, 1<<10))
-	switch {
-	case err != nil || len(url) == 0: // a chat is about to write it
+	if err != nil || len(url) == 0 { // a chat is about to write it
 		return "", errNoChat
-	case errors.Is(held, store.ErrLocked):
-		return string(url), nil
-	case held == nil:
-		store.Release(f, f.Name())
 	}
-	return "", errNoChat
+	return string(url), nil
 }
 
-// writeAddress writes and locks the address file. The caller must hold the store's lock. It
-// empties the file first, so that an old address is never found locked.
-func writeAddress(dir, url string) (*os.File, error) {
+// writeAddress takes the lock and writes the address file. The caller must hold the store's
+// lock. It empties the file first, so that an old address is never found locked.
+func writeAddress(dir, url string) (*lockfile.Lock, error) {
 	path := filepath.Join(dir, addressFile)
-	for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-		if err != nil {
-			return nil, err
-		}
-		if err = store.Lock(f, false); err == nil {
-			_, err = os.Stat(path) // a command may just have deleted it
-		}
-		if err == nil {
-			_, err = f.WriteString(url)
-			if err != nil {
-				removeAddress(f)
-				return nil, err
-			}
-			return f, nil
-		}
-		f.Close()
-		if time.Since(start) > lockLimit {
-			return nil, err
-		}
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		return nil, err
 	}
+
+	lock, err := lockfile.Exclusive(filepath.Join(dir, addressLock))
+	for start := time.Now(); err != nil && time.Since(start) < lockLimit; {
+		time.Sleep(10 * time.Millisecond)
+		lock, err = lockfile.Exclusive(filepath.Join(dir, addressLock))
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	if err := os.WriteFile(path, []byte(url), 0o600); err != nil {
+		removeAddress(dir, lock)
+		return nil, err
+	}
+	return lock, nil
 }
 
-// removeAddress unlocks and deletes the address file. It may be called twice, or with nil.
-func removeAddress(f *os.File) {
-	if f == nil {
-		return
+// removeAddress deletes the address file and its lock. It may be called twice, or with nil.
+func removeAddress(dir string, lock *lockfile.Lock) {
+	if lock != nil && lock.Held() {
+		os.Remove(filepath.Join(dir, addressFile))
+		lock.Remove()
 	}
-	f.Close()
-	os.Remove(f.Name())
 }

@@ -135,7 +135,7 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if open := s.open.Load(); open != nil {
-			removeAddress(open.address) // before the port is free for others
+			removeAddress(s.cfg.Dir, open.address) // before the port is free for others
 		}
 		web.Close()
 		s.closeStore((*messenger.Messenger).Close)

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/lockfile"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -22,7 +22,7 @@ var ErrPageLocked = errors.New("the messenger is locked; unlock it on its page, 
 type session struct {
 	m       *messenger.Messenger
 	api     http.Handler
-	address *os.File
+	address *lockfile.Lock
 	ctx     context.Context
 	stop    context.CancelFunc
 	owner   atomic.Pointer[ownerAccess]
@@ -155,7 +155,7 @@ func (s *Server) closeStore(end func(*messenger.Messenger) error) error {
 		return nil
 	}
 	open.stop()
-	removeAddress(open.address)
+	removeAddress(s.cfg.Dir, open.address)
 	return end(open.m)
 }
 

@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/store"
+	"github.com/harborline/deaddrop/internal/host/lockfile"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -102,11 +102,42 @@ func TestStaleAddress(t *testing.T) {
 	m, err := messenger.Open(dir, []byte(passphrase))
 	must(t, err)
 	defer m.Close()
-	other, err := os.Open(path)
+	other, err := lockfile.Shared(filepath.Join(dir, addressLock))
 	must(t, err)
 	defer other.Close()
-	must(t, store.Lock(other, true))
 	if address, err := Address(dir); err == nil {
 		t.Errorf("no chat runs, but a command trusts %s", address)
+	}
+}
+
+// A command may ask for the address at any moment while a chat replaces one that crashed.
+func TestAnOldAddressIsNeverFoundLocked(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, addressFile)
+	must(t, os.WriteFile(path, []byte("stale"), 0o600))
+	command, err := lockfile.Shared(filepath.Join(dir, addressLock))
+	must(t, err)
+
+	started := make(chan *lockfile.Lock)
+	go func() {
+		lock, _ := writeAddress(dir, "fresh")
+		started <- lock
+	}()
+	for text := []byte("stale"); len(text) > 0; text, _ = os.ReadFile(path) {
+		select {
+		case <-started:
+			t.Fatal("the chat asked for the lock before it emptied the file")
+		case <-time.After(time.Millisecond):
+		}
+	}
+	command.Close()
+
+	lock := <-started
+	if address, err := Address(dir); address != "fresh" {
+		t.Errorf("got %q, %v", address, err)
+	}
+	removeAddress(dir, lock)
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("%v is left behind", left)
 	}
 }

@@ -6,12 +6,12 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/host/lockfile"
 )
 
 // The folder's files. The key file is created last and destroyed first, so a folder holds a
@@ -183,10 +183,10 @@ func DestroyKey(dir string) error {
 	return errors.Join(shred(filepath.Join(dir, keyFile)), shred(filepath.Join(dir, newFile)), durable.SyncDir(dir))
 }
 
-func removeAll(dir string, lock io.Closer) error {
+func removeAll(dir string, lock *lockfile.Lock) error {
 	// The pages are overwritten too, in case the disk has kept the key.
 	err := errors.Join(shred(filepath.Join(dir, mirrorFiles[0])), shred(filepath.Join(dir, mirrorFiles[1])))
-	err = errors.Join(err, Release(lock, filepath.Join(dir, lockFile)), durable.SyncDir(dir))
+	err = errors.Join(err, lock.Remove(), durable.SyncDir(dir))
 	os.Remove(dir) // if nothing else is in it
 	return err
 }
@@ -208,22 +208,10 @@ func shred(path string) error {
 }
 
 // lockFolder keeps other processes out until Close, or until this one dies.
-func lockFolder(dir string) (io.Closer, error) {
-	path := filepath.Join(dir, lockFile)
-	f, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return nil, err
+func lockFolder(dir string) (*lockfile.Lock, error) {
+	lock, err := lockfile.Exclusive(filepath.Join(dir, lockFile))
+	if errors.Is(err, lockfile.ErrHeld) || errors.Is(err, lockfile.ErrRemoved) {
+		return nil, ErrLocked
 	}
-	if err = Lock(f, false); err == nil {
-		// A wipe may have removed the file that we opened.
-		ours, _ := f.Stat()
-		if named, _ := os.Stat(path); !os.SameFile(ours, named) {
-			err = ErrLocked
-		}
-	}
-	if err != nil {
-		f.Close()
-		return nil, err
-	}
-	return f, nil
+	return lock, err
 }

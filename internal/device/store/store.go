@@ -29,6 +29,8 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+
+	"github.com/harborline/deaddrop/internal/host/lockfile"
 )
 
 // MaxName is the longest name of a record, in bytes.
@@ -64,7 +66,7 @@ type File interface {
 // A Store is an open folder. It is safe for concurrent use.
 type Store struct {
 	dir     string
-	lock    io.Closer
+	lock    *lockfile.Lock
 	aead    cipher.AEAD
 	mirrors [2]File
 	version atomic.Uint64 // the last version number that was assigned
