@@ -1,23 +1,16 @@
 package doctor
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"net"
 	"os"
 	"strconv"
-	"sync"
 	"syscall"
-	"time"
 
-	"github.com/harborline/deaddrop/internal/ops/probe"
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/ops/survey"
 	"github.com/harborline/deaddrop/internal/server/gateway/udp"
 )
-
-const probeTimeout = 4 * time.Second
 
 // udpPort checks that a gateway can bind its address for datagrams.
 func (r *Report) udpPort(address string) {
@@ -56,27 +49,17 @@ func (r *Report) udpBuffer(root fs.FS) {
 	r.add("datagrams", grade(size < udp.BufferSize, false), advice, "net.core.rmem_max is %s", text)
 }
 
-// datagrams tries every gateway by UDP. A failure is only a warning, because clients
+// datagrams reports which gateways answered by UDP. A failure is only a warning, because clients
 // fall back to TLS, and because the fault may be in this machine's own network.
-func (r *Report) datagrams(ctx context.Context, n *config.Node) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	gateways := n.Net.All(1, netconf.Gateway)
-	results := make([]probe.Result, len(gateways))
-	var wg sync.WaitGroup
-	for i, id := range gateways {
-		wg.Go(func() { results[i], _ = probe.Gateway(ctx, n, id) })
-	}
-	wg.Wait()
-
+func (r *Report) datagrams(gateways []survey.Answer) {
 	var answered, unchecked int
-	for i, result := range results {
+	for _, a := range gateways {
 		switch {
-		case result.Datagrams:
+		case a.Gateway.Datagrams:
 			answered++
-		case result.Ticket:
+		case a.Gateway.Ticket:
 			r.add("datagrams", Warn, "open its UDP port in every firewall and load balancer; if its machine has several addresses, put the public one in listen",
-				"%v answers by TLS, but not by UDP", gateways[i])
+				"%v answers by TLS, but not by UDP", a.ID)
 		default:
 			unchecked++
 		}

@@ -105,9 +105,6 @@ func Examine(ctx context.Context, path string) (r Report) {
 	}
 
 	r.peers(ctx, n)
-	if n.ID.Position == 1 && (n.ID.Role == netconf.Gateway || n.ID.Role == netconf.Operator) {
-		r.datagrams(ctx, n)
-	}
 	return r
 }
 

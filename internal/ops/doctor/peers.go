@@ -1,11 +1,9 @@
 package doctor
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -13,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/ops/survey"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/api"
@@ -75,57 +74,45 @@ func (r *Report) peers(ctx context.Context, n *config.Node) {
 	defer cancel()
 	client := rpc.Connect(n)
 	groups := peersCalledBy(n)
+	if n.ID.Role == netconf.Gateway { // it calls no gateway, but can try them as a client
+		groups = append(groups, n.Net.All(1, netconf.Gateway))
+	}
+
 	var wg sync.WaitGroup
 	var offsets []time.Duration
 	wg.Go(func() { offsets = readClocks(ctx, client, n) })
-	errs := make([][]error, len(groups))
+	answers := make([][]survey.Answer, len(groups))
 	for i, ids := range groups {
-		errs[i] = make([]error, len(ids))
-		for k, id := range ids {
-			wg.Go(func() { errs[i][k] = reach(ctx, client, n, id) })
-		}
+		wg.Go(func() { answers[i] = survey.Nodes(ctx, n, client, ids) })
 	}
 	wg.Wait()
+
 	r.clock(offsets, n.Net.Majority(n.ID.Position))
-	for i, ids := range groups {
-		answered := len(ids)
-		for k, err := range errs[i] {
-			if err != nil {
-				answered--
-				listed, _ := n.Net.Node(ids[k])
-				r.add("peers", grade(true, !listed.Drained), remedy(err), "%v: %v", ids[k], err)
-			}
+	for _, group := range answers {
+		role := group[0].ID.Role
+		if role != netconf.Gateway || n.ID.Role == netconf.Operator {
+			r.reached(n.Net, group)
 		}
-		if answered > 0 {
-			r.add("peers", OK, "", "%ss of position %d: reached %d of %d", ids[0].Role, ids[0].Position, answered, len(ids))
+		if role == netconf.Gateway {
+			r.datagrams(group)
 		}
 	}
 }
 
-// reach succeeds if the peer proves who it is and admits this node.
-func reach(ctx context.Context, client *rpc.Client, n *config.Node, to netconf.ID) error {
-	listed, _ := n.Net.Node(to)
-	if to.Role == netconf.Gateway { // it speaks no HTTP
-		return closeIfConnected(rpc.Dial(ctx, n, to, cmp.Or(n.Routes[to.String()], listed.Address)))
-	}
-	// Any status will do: it comes only after both certificates were accepted.
-	_, err := client.Do(ctx, rpc.Call{To: to, Path: rpc.PingPath})
-	if _, answered := errors.AsType[rpc.Status](err); err != nil && !answered {
-		return errors.Unwrap(err)
-	}
-	if n.ID.Role == netconf.Replica && to.Role == netconf.Replica && to.Position == n.ID.Position {
-		if err := closeIfConnected(rpc.Dial(ctx, n, to, listed.Ledger)); err != nil {
-			return fmt.Errorf("its ledger: %w", err)
+// reached reports on the nodes of one role and position.
+func (r *Report) reached(n *netconf.Network, group []survey.Answer) {
+	reached := 0
+	for _, a := range group {
+		if a.Err == nil {
+			reached++
+			continue
 		}
+		listed, _ := n.Node(a.ID)
+		r.add("peers", grade(true, !listed.Drained), remedy(a.Err), "%v: %v", a.ID, a.Err)
 	}
-	return nil
-}
-
-func closeIfConnected(conn net.Conn, err error) error {
-	if err == nil {
-		conn.Close()
+	if id := group[0].ID; reached > 0 {
+		r.add("peers", OK, "", "%ss of position %d: reached %d of %d", id.Role, id.Position, reached, len(group))
 	}
-	return err
 }
 
 func remedy(err error) string {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/harborline/deaddrop/internal/ops/survey"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -57,7 +58,7 @@ func (s observations) has(m health.Moment) bool { return len(s[m]) > 0 }
 
 func median(sorted []float64) float64 { return sorted[(len(sorted)-1)/2] }
 
-func summarizeRound(position int, number, open uint64, answers []Answer) Round {
+func summarizeRound(position int, number, open uint64, answers []survey.Answer) Round {
 	r := Round{Number: number, Stages: map[string]float64{}}
 	seen := observations{}
 	peels := map[netconf.ID]float64{}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/ops/survey"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/config"
@@ -41,9 +42,9 @@ func TestFailureReasons(t *testing.T) {
 }
 
 // calm is three replicas and sixty workers of position 3, while round 101 is open.
-func calm(now time.Time) (answers []Answer) {
+func calm(now time.Time) (answers []survey.Answer) {
 	for i := range 63 {
-		a := Answer{ID: netconf.ID{Position: 3, Role: netconf.Replica, Index: i}}
+		a := survey.Answer{ID: netconf.ID{Position: 3, Role: netconf.Replica, Index: i}}
 		a.Report = health.Report{Majority: true, First: 1, Open: 101, NewestEdition: 1, Expires: now.Add(100 * time.Hour)}
 		for number := uint64(80); number <= 100 && i >= 3; number++ {
 			a.ID.Role, a.ID.Index = netconf.Worker, i-3
@@ -59,21 +60,21 @@ func calm(now time.Time) (answers []Answer) {
 func TestALargePositionFitsAScreen(t *testing.T) {
 	n, _ := netconftest.Found(func(d *netconf.Configuration) { d.Edition = 1 })
 	now := time.Now()
-	for want, spoil := range map[string]func(all []Answer, one *health.Report){
-		"60 workers  ready": func([]Answer, *health.Report) {},
-		"Slow: worker7.": func(_ []Answer, one *health.Report) {
+	for want, spoil := range map[string]func(all []survey.Answer, one *health.Report){
+		"60 workers  ready": func([]survey.Answer, *health.Report) {},
+		"Slow: worker7.": func(_ []survey.Answer, one *health.Report) {
 			for _, r := range one.Rounds {
 				r.Moments[health.Scattered] = 4
 			}
 		},
-		"renewal: worker7.":           func(_ []Answer, one *health.Report) { one.Expires = now.Add(47 * time.Hour) },
-		"a second: worker7.":          func(_ []Answer, one *health.Report) { one.Skew = -1.1 },
-		"full: worker7.":              func(_ []Answer, one *health.Report) { one.DiskHeadroom = new(0.9) },
-		"your network file only 1":    func(_ []Answer, one *health.Report) { one.NewestEdition = 2 },
-		"cannot lose another replica": func(all []Answer, _ *health.Report) { all[0].Report.Majority = false },
-		"worker4 and 35 more": func(all []Answer, _ *health.Report) {
+		"renewal: worker7.":           func(_ []survey.Answer, one *health.Report) { one.Expires = now.Add(47 * time.Hour) },
+		"a second: worker7.":          func(_ []survey.Answer, one *health.Report) { one.Skew = -1.1 },
+		"full: worker7.":              func(_ []survey.Answer, one *health.Report) { one.DiskHeadroom = new(0.9) },
+		"your network file only 1":    func(_ []survey.Answer, one *health.Report) { one.NewestEdition = 2 },
+		"cannot lose another replica": func(all []survey.Answer, _ *health.Report) { all[0].Report.Majority = false },
+		"worker4 and 35 more": func(all []survey.Answer, _ *health.Report) {
 			for i := range 40 {
-				all[3+i] = Answer{ID: all[3+i].ID, Err: context.DeadlineExceeded}
+				all[3+i] = survey.Answer{ID: all[3+i].ID, Err: context.DeadlineExceeded}
 			}
 		},
 	} {
@@ -93,7 +94,7 @@ func TestALargePositionFitsAScreen(t *testing.T) {
 func TestANearlyFullNetworkIsReported(t *testing.T) {
 	n, _ := netconftest.Found(func(d *netconf.Configuration) { d.Capacity = 1000 })
 	for uploads, want := range map[int]bool{800: false, 910: true} {
-		answers := []Answer{
+		answers := []survey.Answer{
 			{ID: netconf.ID{Position: 1, Role: netconf.Replica}, Report: health.Report{Majority: true, Uploads: uploads}},
 			{ID: netconf.ID{Position: 1, Role: netconf.Replica, Index: 1}, Report: health.Report{Majority: true}},
 		}
@@ -112,7 +113,7 @@ func TestANearlyFullNetworkIsReported(t *testing.T) {
 func TestARoundThatLeftUploadsOutIsReportedForAWhile(t *testing.T) {
 	n, _ := netconftest.Found()
 	for open, want := range map[uint64]bool{8: true, 20: false} {
-		answers := []Answer{{ID: netconf.ID{Position: 1, Role: netconf.Replica}, Report: health.Report{Majority: true, LeftOutRound: 7}}}
+		answers := []survey.Answer{{ID: netconf.ID{Position: 1, Role: netconf.Replica}, Report: health.Report{Majority: true, LeftOutRound: 7}}}
 		answers[0].Report.Open = open
 		if text := Summarize(n, 1, time.Now(), answers).Text(false); strings.Contains(text, "Round 7 committed without") != want {
 			t.Errorf("in round %d:\n%s", open, text)
@@ -140,7 +141,7 @@ func TestBeforeTheFirstRound(t *testing.T) {
 	}
 
 	answers[3].Report.Majority = false
-	answers[4] = Answer{ID: answers[4].ID, Err: context.DeadlineExceeded}
+	answers[4] = survey.Answer{ID: answers[4].ID, Err: context.DeadlineExceeded}
 	v = Summarize(n, 3, early, answers)
 	if v.State != NotStarted || !slices.Equal(v.Problems, []string{"Silent: worker1.", "Not ready: worker0."}) {
 		t.Errorf("real problems before the start:\n%s", v.Text(false))
@@ -150,7 +151,7 @@ func TestBeforeTheFirstRound(t *testing.T) {
 func TestNobodyAnswers(t *testing.T) {
 	answers := calm(time.Now())
 	for i, a := range answers {
-		answers[i] = Answer{ID: a.ID, Err: context.DeadlineExceeded}
+		answers[i] = survey.Answer{ID: a.ID, Err: context.DeadlineExceeded}
 	}
 	n, _ := netconftest.Found()
 	v := Summarize(n, 3, time.Now(), answers)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/ops/survey"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -88,7 +89,7 @@ func (n Node) answers() bool { return n.State != Silent && n.State != Revoked }
 func (n Node) reportsEdition() bool { return n.answers() && n.ID.Role != netconf.Gateway }
 
 // Summarize makes one view of the nodes' answers.
-func Summarize(n *netconf.Network, position int, now time.Time, answers []Answer) View {
+func Summarize(n *netconf.Network, position int, now time.Time, answers []survey.Answer) View {
 	v := View{
 		Replicas: n.Replicas(position),
 		Network:  n.Name, Fingerprint: netconf.Fingerprint(n.ID), Position: position, Time: now.Truncate(time.Second),
@@ -163,7 +164,7 @@ func (v *View) ended() []Round {
 	return ended[:min(len(ended), recentRounds)]
 }
 
-func (v *View) summarizeNode(n *netconf.Network, a Answer) Node {
+func (v *View) summarizeNode(n *netconf.Network, a survey.Answer) Node {
 	listed, _ := n.Node(a.ID)
 	node := Node{ID: a.ID, Address: listed.Address, Drained: listed.Drained, State: Ready, Edition: a.Report.NewestEdition, Expires: a.Report.Expires}
 	node.Spare = a.Report.Spare
@@ -214,7 +215,7 @@ func (v *View) checkRounds() (state string) {
 	return Well
 }
 
-func (v *View) checkMachines(n *netconf.Network, answers []Answer) {
+func (v *View) checkMachines(n *netconf.Network, answers []survey.Answer) {
 	if 0 < v.Quorum && v.Quorum <= netconf.Majority(v.Replicas) {
 		v.problem("The ledger cannot lose another replica. Restart none.")
 	}
@@ -225,7 +226,7 @@ func (v *View) checkMachines(n *netconf.Network, answers []Answer) {
 	if newest > n.Newest().Edition {
 		v.problem("Nodes have edition %d, and your network file only %d. This view may lack machines.", newest, n.Newest().Edition)
 	}
-	reportNodes := func(problem string, is func(Node, Answer) bool) {
+	reportNodes := func(problem string, is func(Node, survey.Answer) bool) {
 		var names []string
 		for i, node := range v.Nodes {
 			if is(node, answers[i]) {
@@ -236,18 +237,18 @@ func (v *View) checkMachines(n *netconf.Network, answers []Answer) {
 			v.problem("%s: %s.", problem, joinFew(names))
 		}
 	}
-	reportNodes("Revoked", func(n Node, _ Answer) bool { return n.State == Revoked })
-	reportNodes("Silent", func(n Node, _ Answer) bool { return n.State == Silent })
-	reportNodes("Not ready", func(n Node, a Answer) bool {
+	reportNodes("Revoked", func(n Node, _ survey.Answer) bool { return n.State == Revoked })
+	reportNodes("Silent", func(n Node, _ survey.Answer) bool { return n.State == Silent })
+	reportNodes("Not ready", func(n Node, a survey.Answer) bool {
 		// Before the first round, even a healthy worker or gateway waits for that round's keys.
 		early := !v.started() && (n.ID.Role == netconf.Gateway || (n.ID.Role == netconf.Worker && a.Report.Majority))
 		return n.State == Waiting && v.State != Stalled && !early
 	})
-	reportNodes("Slow", func(n Node, _ Answer) bool { return n.State == Slow })
-	reportNodes(fmt.Sprint("Without edition ", newest), func(n Node, _ Answer) bool { return n.reportsEdition() && n.Edition < newest })
-	reportNodes("Run deaddrop-server operator renew, because certificates are due for renewal", func(n Node, _ Answer) bool { return v.renewalDue(n) })
-	reportNodes("Clock off by over a second", func(_ Node, a Answer) bool { return math.Abs(a.Report.Skew) > maxSkew })
-	reportNodes("Disk nearly full", func(_ Node, a Answer) bool {
+	reportNodes("Slow", func(n Node, _ survey.Answer) bool { return n.State == Slow })
+	reportNodes(fmt.Sprint("Without edition ", newest), func(n Node, _ survey.Answer) bool { return n.reportsEdition() && n.Edition < newest })
+	reportNodes("Run deaddrop-server operator renew, because certificates are due for renewal", func(n Node, _ survey.Answer) bool { return v.renewalDue(n) })
+	reportNodes("Clock off by over a second", func(_ Node, a survey.Answer) bool { return math.Abs(a.Report.Skew) > maxSkew })
+	reportNodes("Disk nearly full", func(_ Node, a survey.Answer) bool {
 		return a.Report.DiskHeadroom != nil && *a.Report.DiskHeadroom < minHeadroom
 	})
 }

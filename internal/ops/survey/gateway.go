@@ -1,6 +1,4 @@
-// Package probe checks a gateway in the way that a client uses it, since a gateway
-// serves nothing else. It never uploads, so it takes no part in a round.
-package probe
+package survey
 
 import (
 	"cmp"
@@ -19,35 +17,55 @@ import (
 	"github.com/harborline/deaddrop/internal/server/health"
 )
 
-const retransmitAfter = 300 * time.Millisecond
+const (
+	retransmitAfter = 300 * time.Millisecond
+	answerWait      = 4 * time.Second // after the handshake
+)
 
-// A Result is what a gateway has shown after a successful handshake.
-type Result struct {
+// A Gateway is what a gateway has shown after a successful handshake.
+type Gateway struct {
 	Expires   time.Time // its certificate, or the issuer's if that is sooner
 	Keys      bool      // it announced the open round
 	Ticket    bool      // it issued a ticket
 	Datagrams bool      // it answered a datagram with that ticket
 }
 
-// Gateway makes a handshake, and tries the greeting's ticket by UDP. It waits
-// for a missing answer until ctx ends. It returns an error only if the handshake fails.
-func Gateway(ctx context.Context, from *config.Node, id netconf.ID) (Result, error) {
+// report makes up the report that a gateway does not serve.
+func (g Gateway) report() health.Report {
+	r := health.Report{Expires: g.Expires}
+	switch {
+	case g.Expires.IsZero(): // there was no handshake
+	case !g.Keys:
+		r.Waiting = "the open round's keys"
+	case !g.Ticket:
+		r.Waiting = "a key for tickets"
+	case !g.Datagrams:
+		r.Waiting = "datagrams: it answers by TLS, but not by UDP"
+	}
+	return r
+}
+
+// tryGateway makes a handshake, and tries the greeting's ticket by UDP. It never uploads, so it
+// takes no part in a round. It returns an error only if the handshake fails.
+func tryGateway(ctx context.Context, from *config.Node, id netconf.ID) (Gateway, error) {
 	listed, _ := from.Net.Node(id)
 	address := cmp.Or(from.Routes[id.String()], listed.Address)
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
-		return Result{}, err
+		return Gateway{}, err
 	}
 	secure := from.Net.DialTLS(id)
 	secure.NextProtos = []string{wire.ALPN}
 	conn, err := connlimit.Client(ctx, raw, secure)
 	if err != nil {
-		return Result{}, err
+		return Gateway{}, err
 	}
 	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 
-	r := Result{Expires: health.Expiry(conn.ConnectionState().PeerCertificates)}
+	r := Gateway{Expires: health.Expiry(conn.ConnectionState().PeerCertificates)}
 	open := from.Net.RoundAt(time.Now())
 	var given wire.Ticket
 	for !r.Keys {

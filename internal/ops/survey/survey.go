@@ -1,0 +1,73 @@
+// Package survey calls a list of nodes at once, for the status and doctor commands. It asks each
+// server for its report, and tries each gateway as a client would. It changes nothing on any node.
+package survey
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// An Answer is a node's report, or why there is none.
+type Answer struct {
+	ID      netconf.ID
+	Report  health.Report
+	Gateway Gateway // only for a gateway
+	Err     error
+}
+
+// Nodes returns an Answer for each ID, in order. Dead nodes cost one wait in all, until ctx ends.
+func Nodes(ctx context.Context, from *config.Node, client *rpc.Client, ids []netconf.ID) []Answer {
+	answers := make([]Answer, len(ids))
+	var wg sync.WaitGroup
+	for i, id := range ids {
+		a := &answers[i]
+		a.ID = id
+		wg.Go(func() {
+			if id.Role == netconf.Gateway {
+				a.Gateway, a.Err = tryGateway(ctx, from, id)
+				a.Report = a.Gateway.report()
+			} else {
+				a.Report, a.Err = askServer(ctx, from, client, id)
+			}
+		})
+	}
+	wg.Wait()
+	return answers
+}
+
+// askServer returns a report only to an operator. Any other node just learns that the server
+// admits it, at each address that it would call.
+func askServer(ctx context.Context, from *config.Node, client *rpc.Client, id netconf.ID) (r health.Report, err error) {
+	if from.ID.Role == netconf.Operator {
+		b, err := client.Do(ctx, api.Status.Call(api.None{}, nil).At(id))
+		if err != nil {
+			return r, errors.Unwrap(err) // without the node's name, which the Answer has
+		}
+		err = json.Unmarshal(b, &r)
+		return r, err
+	}
+
+	// Any status will do: it comes only after both certificates were accepted.
+	_, err = client.Do(ctx, rpc.Call{To: id, Path: rpc.PingPath})
+	if _, answered := errors.AsType[rpc.Status](err); err != nil && !answered {
+		return r, errors.Unwrap(err)
+	}
+	if from.ID.Role == netconf.Replica && id.Role == netconf.Replica && id.Position == from.ID.Position {
+		listed, _ := from.Net.Node(id)
+		conn, err := rpc.Dial(ctx, from, id, listed.Ledger)
+		if err != nil {
+			return r, fmt.Errorf("its ledger: %w", err)
+		}
+		conn.Close()
+	}
+	return r, nil
+}
