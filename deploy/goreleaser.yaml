@@ -5,6 +5,12 @@
 version: 2
 project_name: deaddrop
 
+before:
+  hooks:
+    - mkdir -p bin/notices
+    - sh -c 'deploy/notices deaddrop >bin/notices/deaddrop'
+    - sh -c 'deploy/notices deaddrop-server >bin/notices/deaddrop-server'
+
 builds:
   - &program
     id: deaddrop
@@ -30,10 +36,14 @@ archives:
     format_overrides: [{goos: windows, formats: [zip]}]
     builds_info: {owner: root, group: root, mode: 0755, mtime: "{{ .CommitDate }}"}
     files:
-      - {src: LICENSE, info: {owner: root, group: root, mode: 0644, mtime: "{{ .CommitDate }}"}}
+      - &licence {src: LICENSE, info: &archived {owner: root, group: root, mode: 0644, mtime: "{{ .CommitDate }}"}}
+      - {src: bin/notices/deaddrop, dst: NOTICES.txt, info: *archived}
   - <<: *archive
     id: deaddrop-server
     ids: [deaddrop-server]
+    files:
+      - *licence
+      - {src: bin/notices/deaddrop-server, dst: NOTICES.txt, info: *archived}
 
 # The packages have no maintainer scripts. Nodes must be restarted one at a time, and a desk's restart is
 # visible to an observer, so installing or upgrading a package never starts or stops anything.
@@ -55,6 +65,7 @@ nfpms:
     mtime: "{{ .CommitDate }}"
     contents:
       - {src: LICENSE, dst: /usr/share/doc/deaddrop/copyright, file_info: &text {mode: 0644, mtime: "{{ .CommitDate }}"}}
+      - {src: bin/notices/deaddrop, dst: /usr/share/doc/deaddrop/NOTICES.txt, file_info: *text}
       - {src: deploy/systemd/deaddrop-desk.service, dst: /usr/lib/systemd/system/, file_info: *text}
   - <<: *package
     id: deaddrop-server
@@ -65,6 +76,7 @@ nfpms:
       This package has the nodes, the operator's commands, and their systemd units.
     contents:
       - {src: LICENSE, dst: /usr/share/doc/deaddrop-server/copyright, file_info: *text}
+      - {src: bin/notices/deaddrop-server, dst: /usr/share/doc/deaddrop-server/NOTICES.txt, file_info: *text}
       - {src: deploy/systemd/deaddrop@.service, dst: /usr/lib/systemd/system/, file_info: *text}
       - {src: deploy/systemd/deaddrop-renew.service, dst: /usr/lib/systemd/system/, file_info: *text}
       - {src: deploy/systemd/deaddrop-renew.timer, dst: /usr/lib/systemd/system/, file_info: *text}

@@ -40,5 +40,5 @@ was still down. It now waits for the state `well`. A run takes two and a half mi
 
 ## Not done
 
-Releases are not signed, because the project has nobody to hold a key. They carry our licence, but not yet the notices of the libraries in them, which a published release needs.
+Releases are not signed, because the project has nobody to hold a key. They carry our licence, but not yet the notices of the libraries in them, which a published release needs. *Later:* `deploy/notices` collects them.
 The packages' maintainer address is a placeholder.
