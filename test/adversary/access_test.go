@@ -46,12 +46,12 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/publish": own(operator),
 
 		"/secret/R": own(replica, worker), "/share/R": own(replica), "/rejoin": own(replica),
-		"/time": own(replica, worker, gateway, operator), "/stats": own(operator), "/leader": own(operator),
+		"/poll": own(replica, worker, gateway, operator), "/stats": own(operator), "/leader": own(operator),
 		"/status": own(operator),
 
 		"/plan/R": own(worker), "/keys/R": own(worker), "/input/R": own(worker), "/replies/R": own(worker),
 		"/announcement/R": own(gateway), "/intake/R": own(worker, gateway), "/reassignment/R": own(worker, gateway), "/outcome/R": own(worker, gateway, operator),
-		"/commits/R": own(worker, gateway), "/accepted/R": own(gateway), "/leftout/R": own(gateway), "/ticketkeys": own(gateway), "/salts": own(replica),
+		"/commits/R": own(worker, gateway), "/accepted/R": own(gateway), "/leftout/R": own(gateway),
 
 		"/cell/R/0/0": own(worker), "/back/R/0/0": own(worker), "/copy/R/0/0": own(worker), "/onions/R/0/0": own(worker),
 		"/table/R/0": own(worker), "/kept/R/0": own(worker),

@@ -32,11 +32,9 @@ import (
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonEndpoints = strings.Fields("time plan offer keys announcement intake reassignment freeze received input replies outcome commits")
-	publicFields  = strings.Fields(`UnixNano Healthy Format Edition Secret Offer Key Shards Network Round Offers Keys
+	jsonEndpoints = strings.Fields("plan offer keys announcement intake reassignment freeze received input replies outcome commits")
+	publicFields  = strings.Fields(`Format Edition Secret Offer Key Shards Network Round Offers Keys
 		Signatures Worker Boot Len Digest State Committed Keepers From Below Rounds HomeKey Logs UpstreamKey`)
-	// These are for /salts alone.
-	saltFields = strings.Fields("Round Revoked Salt")
 	// These are for /config alone: the caller's edition, and digests of its revocations and renewals.
 	syncFields = strings.Fields("Edition Digest Renewals")
 	// These have one length of request and of answer; a share has two.
@@ -144,10 +142,8 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = asked == 0 && got == edition.Capacity/edition.Positions[p-1].Shards*onion.SizeAt(p)
 		case x.endpoint == "config": // a version, a flag, an empty configuration and no renewals, since nothing is published
 			ok = onlyFields(x.request.body, syncFields) && got == 7
-		case x.endpoint == "ticketkeys":
-			ok = asked == 0 && got%record.TicketKeySize == 0
-		case x.endpoint == "salts":
-			ok = onlyFields(x.request.body, saltFields) && onlyFields(x.answer.body, saltFields)
+		case x.endpoint == "poll":
+			ok = asked == 0 && isPollAnswerFor(x.caller, x.answer.body)
 		case x.endpoint == "lookup", x.endpoint == "prefetch":
 			ok = got == asked/intake.IDSize*intake.AnswerSize
 		case slices.Contains(jsonEndpoints, x.endpoint):
@@ -164,6 +160,27 @@ func (v *view) checkBodies(t *testing.T) {
 		}
 	}
 	report(t, failures, len(v.exchanges))
+}
+
+// isPollAnswerFor checks that only position 1's gateways get ticket keys, and only its replicas
+// their salts. Each of those has a fixed length. A stale replica must send neither.
+func isPollAnswerFor(caller netconf.ID, body []byte) bool {
+	const saltSize = 8 + 8 + 32
+	var answer struct {
+		Config, TicketKeys, Salts []byte
+		Stale                     bool
+	}
+	if json.Unmarshal(body, &answer) != nil {
+		return false
+	}
+
+	allowed := strings.Fields("UnixNano Healthy Config Stale")
+	secrets := map[netconf.Role]string{netconf.Gateway: "TicketKeys", netconf.Replica: "Salts"}
+	if field, ok := secrets[caller.Role]; ok && caller.Position == 1 && !answer.Stale {
+		allowed = append(allowed, field)
+	}
+	return onlyFields(body, allowed) && len(answer.Config) == sha256.Size &&
+		len(answer.TicketKeys)%record.TicketKeySize == 0 && len(answer.Salts)%saltSize == 0
 }
 
 var jsonField = regexp.MustCompile(`"([^"]*)":`)

@@ -47,14 +47,14 @@ func testChangeCertificates(t *testing.T, over transport) {
 				func() error { return s.until(ctx, end.Add(-s.Net.Period)) },
 				func() error { return s.Renew(ctx, ends[i+1]) },
 				func() (err error) { open, err = asOld(); return err },
-				func() error { return open.get("/time") },
+				func() error { return open.get("/poll") },
 				func() error { return s.until(ctx, end.Add(2*time.Second)) },
 				func() error { return s.allShow(ends[i+1]) },
 			)
 			if err != nil {
 				return err
 			}
-			if l, err := asOld(); err == nil && l.get("/time") == nil || open.get("/time") == nil {
+			if l, err := asOld(); err == nil && l.get("/poll") == nil || open.get("/poll") == nil {
 				t.Error("a certificate that has run out was served")
 			}
 		}

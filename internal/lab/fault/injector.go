@@ -183,9 +183,9 @@ type tamper struct {
 }
 
 func (b *Injector) modify(caller, server netconf.ID, resp *http.Response) error {
-	if resp.Request.URL.Path == "/time" {
+	if resp.Request.URL.Path == "/poll" {
 		return tap.Rewrite(resp, func(body []byte) ([]byte, error) {
-			var pulse api.TimeAnswer
+			var pulse api.PollAnswer
 			if err := json.Unmarshal(body, &pulse); err != nil {
 				return nil, err
 			}

@@ -64,13 +64,13 @@ func measureOffset(ctx context.Context, client *rpc.Client, replicas []netconf.I
 
 func probe(ctx context.Context, client *rpc.Client, replica netconf.ID) (offset, error) {
 	sent := time.Now()
-	body, err := client.Do(ctx, api.Time.Call(api.None{}, nil).At(replica))
+	body, err := client.Do(ctx, api.Poll.Call(api.None{}, nil).At(replica))
 	roundTrip := time.Since(sent)
 	if err != nil {
 		return offset{}, err
 	}
 
-	var pulse api.TimeAnswer
+	var pulse api.PollAnswer
 	if err := json.Unmarshal(body, &pulse); err != nil {
 		return offset{}, err
 	}

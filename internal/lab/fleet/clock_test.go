@@ -26,7 +26,7 @@ func TestTheOffsetIsFromTheMedianClock(t *testing.T) {
 			}
 			time.Sleep(10 * time.Millisecond)
 			defer time.Sleep(10 * time.Millisecond)
-			return nt.Must(json.Marshal(api.TimeAnswer{UnixNano: time.Now().Add(ahead[to.Index]).UnixNano()}))
+			return nt.Must(json.Marshal(api.PollAnswer{UnixNano: time.Now().Add(ahead[to.Index]).UnixNano()}))
 		}))
 
 		got, ok := measureOffset(t.Context(), client, n.All(1, netconf.Replica))

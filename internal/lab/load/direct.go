@@ -49,8 +49,7 @@ func (d *direct) run(ctx context.Context) {
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { d.follower.Run(ctx) })
-	d.follower.CatchUp(ctx)
-	d.relay.Run(ctx)
+	d.relay.Run(ctx, d.follower.Sync)
 }
 
 func (d *direct) route(ctx context.Context, round uint64) (*onion.Route, error) {

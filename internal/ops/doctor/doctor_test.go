@@ -96,8 +96,8 @@ func TestClock(t *testing.T) {
 			for i, ahead := range tc.replicas {
 				n := netconftest.Must(config.Load(c.Node(id(fmt.Sprintf("replica%d.p1", i))).Config()))
 				mux := api.NewMux(1, rpc.Connect(n))
-				mux.Handle("/time", 0, func(context.Context, rpc.Request) ([]byte, error) {
-					return json.Marshal(api.TimeAnswer{UnixNano: time.Now().Add(ahead).UnixNano()})
+				mux.Handle("/poll", 0, func(context.Context, rpc.Request) ([]byte, error) {
+					return json.Marshal(api.PollAnswer{UnixNano: time.Now().Add(ahead).UnixNano()})
 				}, rpc.Group{Position: 1, Role: netconf.Gateway})
 				go rpc.Serve(t.Context(), netconftest.Must(net.Listen("tcp", n.Listen)), n, mux, slog.New(slog.DiscardHandler))
 			}

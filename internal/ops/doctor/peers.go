@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/config/configsync"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -38,7 +39,10 @@ func catchUp(ctx context.Context, n *config.Node, wait time.Duration) error {
 		follower.CatchUp(ctx)
 		cancel()
 	}()
-	follower.Run(ctx)
+	var following sync.WaitGroup
+	following.Go(func() { follower.Run(ctx) })
+	replicaclient.New(n.Net, n.ID.Position, rpc.Connect(n)).Poll(ctx, replicaclient.PollInterval, follower.Sync)
+	following.Wait()
 	n.IgnoreStaleness() // with the replicas down, the other peers are still worth a call
 	return n.CheckCertificate()
 }
@@ -139,9 +143,9 @@ func readClocks(ctx context.Context, client *rpc.Client, n *config.Node) (offset
 		wg.Go(func() {
 			var offset time.Duration
 			for i := 0; i < 2 && id != n.ID; i++ { // the first call has a handshake in it
-				var pulse api.TimeAnswer
+				var pulse api.PollAnswer
 				sent := time.Now()
-				b, err := client.Do(ctx, api.Time.Call(api.None{}, nil).At(id))
+				b, err := client.Do(ctx, api.Poll.Call(api.None{}, nil).At(id))
 				if err != nil || json.Unmarshal(b, &pulse) != nil {
 					return
 				}

@@ -151,7 +151,7 @@ func (s Schedule) ServerIdleTimeout() time.Duration { return 2*s.period + 2*time
 // they cover every board that can be read, and every stall that must still be reported as aborted.
 func (s Schedule) CommitsKept() int { return int(max(BoardsKept, AbortsKept)/s.period) + Retention + 3 }
 
-// GatewaySyncInterval is how often a gateway calls each replica for ticket keys.
+// GatewaySyncInterval is how often a gateway polls each replica, and checks whether it is cut off.
 func (s Schedule) GatewaySyncInterval() time.Duration { return max(s.period/60, 250*time.Millisecond) }
 
 // RequestInterval is how often a gateway lets a client repeat one request, after the first few.

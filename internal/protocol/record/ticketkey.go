@@ -38,7 +38,7 @@ func EncodeTicketKeys(keys []TicketKey) []byte {
 
 // DecodeTicketKeys reverses EncodeTicketKeys.
 func DecodeTicketKeys(b []byte) ([]TicketKey, error) {
-	if len(b)%TicketKeySize != 0 {
+	if len(b)%TicketKeySize != 0 || len(b) > MaxTicketKeys*TicketKeySize {
 		return nil, fmt.Errorf("%d bytes are not a list of ticket keys", len(b))
 	}
 

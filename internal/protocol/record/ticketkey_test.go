@@ -16,6 +16,9 @@ func TestTicketKeysSurviveEncoding(t *testing.T) {
 	if decoded, err := DecodeTicketKeys(encoded); err != nil || !slices.Equal(decoded, keys) {
 		t.Errorf("got %v, %v; want %v", decoded, err, keys)
 	}
+	if _, err := DecodeTicketKeys(make([]byte, (MaxTicketKeys+1)*TicketKeySize)); err == nil {
+		t.Error("too many keys were decoded")
+	}
 	if _, err := DecodeTicketKeys(encoded[1:]); err == nil {
 		t.Error("a truncated list was accepted")
 	}

@@ -69,18 +69,16 @@ const maxCommits = 2 << 20
 // Served by replicas. Other positions learn only an offer and a signature, and gateways
 // learn nothing about the secret.
 var (
-	Time       = define[None]("/time", 0, 256, replicas, workers, gateways, operators)
-	Offer      = define[uint64]("/offer/{round}", 0, 512, Caller{netconf.Replica, Any})
-	Signature  = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
-	Secret     = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
-	Share      = define[uint64]("/share/{round}", len(mix.Digest{})+MaxSecretShare, MaxSecretShare, replicas)
-	Commits    = define[uint64]("/commits/{round}", 0, maxCommits, workers, gateways)
-	Accepted   = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
-	LeftOut    = define[uint64]("/leftout/{round}", 4, 0, gateways)
-	TicketKeys = define[None]("/ticketkeys", 0, record.MaxTicketKeys*record.TicketKeySize, gateways)
-	Salts      = define[None]("/salts", 0, 8<<10, replicas)
-	Rejoin     = define[None]("/rejoin", 64<<10, 64<<10, replicas)
-	Leader     = define[None]("/leader", 0, 0, operators)
+	Poll      = define[None]("/poll", 0, 256+2*record.MaxTicketKeys*record.TicketKeySize, replicas, workers, gateways, operators)
+	Offer     = define[uint64]("/offer/{round}", 0, 512, Caller{netconf.Replica, Any})
+	Signature = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
+	Secret    = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
+	Share     = define[uint64]("/share/{round}", len(mix.Digest{})+MaxSecretShare, MaxSecretShare, replicas)
+	Commits   = define[uint64]("/commits/{round}", 0, maxCommits, workers, gateways)
+	Accepted  = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
+	LeftOut   = define[uint64]("/leftout/{round}", 4, 0, gateways)
+	Rejoin    = define[None]("/rejoin", 64<<10, 64<<10, replicas)
+	Leader    = define[None]("/leader", 0, 0, operators)
 
 	// The longest message holds a configuration, all revocations in under 600 kB, and a
 	// position's renewed certificates in under 1.6 MB.
@@ -148,10 +146,18 @@ type (
 	}
 )
 
-// A TimeAnswer is a replica's answer to Time, in JSON.
-type TimeAnswer struct {
+// A PollAnswer is a replica's answer to Poll, in JSON. It is always short, because the caller
+// sets its clock by the round trip. So it carries only a digest of the configuration.
+type PollAnswer struct {
 	UnixNano int64 // the replica's own clock
 	Healthy  bool  // its ledger is in contact with a majority
+
+	Config []byte `json:",omitempty"` // a digest of all that ConfigSync could give this caller
+	Stale  bool   `json:",omitempty"` // the replica may have missed an edition or a revocation
+
+	// These are secret. Only position 1 has them, and a stale replica sends neither.
+	TicketKeys []byte `json:",omitempty"` // only for gateways; see record.EncodeTicketKeys
+	Salts      []byte `json:",omitempty"` // only for replicas; the keys derive from them
 }
 
 // A StatsAnswer is a node's answer to Stats, in JSON.

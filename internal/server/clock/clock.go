@@ -4,30 +4,23 @@ package clock
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
-	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 )
 
-const (
-	pollInterval   = time.Second
-	contactTimeout = 3 * pollInterval
-)
+const contactTimeout = 3 * replicaclient.PollInterval
 
 // A Clock tells the position's time: the median of the replicas' clocks, so that
 // no one wrong clock, this node's included, opens, freezes or aborts a round.
 // Between readings it runs on the local monotonic clock.
 type Clock struct {
 	schedule netconf.Schedule
-	client   *rpc.Client
-	replicas []netconf.ID
 
 	start  time.Time
 	wall   func() time.Time
@@ -48,10 +41,10 @@ type reading struct {
 	healthy bool
 }
 
-// New returns the clock of a position. Run must be running while it is used.
-func New(n *netconf.Network, position int, client *rpc.Client) *Clock {
+// New returns the clock of a position. Its Read method must be subscribed to the node's poll.
+func New(n *netconf.Network, position int) *Clock {
 	return &Clock{
-		schedule: n.Schedule, client: client, replicas: n.All(position, netconf.Replica),
+		schedule: n.Schedule,
 		readings: make([]reading, n.Replicas(position)),
 		start:    time.Now(), wall: time.Now, agreed: make(chan struct{}), advanced: make(chan struct{}),
 	}
@@ -75,28 +68,19 @@ func (c *Clock) Latest() time.Time {
 	return c.Now().Add(max(0, jump))
 }
 
-// Run reads the replicas' clocks until ctx ends.
-func (c *Clock) Run(ctx context.Context) {
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	for i, id := range c.replicas {
-		wg.Go(func() {
-			for retry := pollInterval / 16; ctx.Err() == nil; retry = min(2*retry, pollInterval) {
-				var p api.TimeAnswer
-				drift := c.drift()
-				sent := c.local()
-				b, err := c.client.Do(ctx, api.Time.Call(api.None{}, nil).At(id))
-				if err == nil && json.Unmarshal(b, &p) == nil {
-					c.record(i, p, drift, sent, c.local())
-					retry = pollInterval
-				}
-				sleep.UntilTick(ctx, retry)
-			}
-		})
+// Read is the replicaclient.Subscriber that reads the replicas' clocks.
+func (c *Clock) Read(_ context.Context, replica netconf.ID) replicaclient.PollHandler {
+	drift := c.drift()
+	sent := c.local()
+	return func(answer api.PollAnswer, err error) bool {
+		if err == nil {
+			c.record(replica.Index, answer, drift, sent, c.local())
+		}
+		return false
 	}
 }
 
-func (c *Clock) record(i int, p api.TimeAnswer, drift time.Duration, sent, received time.Time) {
+func (c *Clock) record(i int, p api.PollAnswer, drift time.Duration, sent, received time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// The replica read its clock between sent and received. Move the estimate
@@ -126,9 +110,7 @@ func (c *Clock) record(i int, p api.TimeAnswer, drift time.Duration, sent, recei
 	slices.Sort(drifts)
 	c.checked.Store(int64(drifts[len(drifts)-majority]))
 
-	select {
-	case <-c.agreed:
-	default:
+	if !c.HasAgreed() {
 		close(c.agreed)
 	}
 }
@@ -145,6 +127,16 @@ func (c *Clock) Contact() (heard int, healthy bool) {
 		}
 	}
 	return heard, healthy
+}
+
+// HasAgreed reports whether Now is the position's time.
+func (c *Clock) HasAgreed() bool {
+	select {
+	case <-c.agreed:
+		return true
+	default:
+		return false
+	}
 }
 
 // Agreed waits until Now is the position's time.

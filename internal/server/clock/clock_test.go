@@ -12,22 +12,32 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/clock"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
+
+// polledClock returns a clock that is read from scripted replicas, after any set-up.
+func polledClock(t *testing.T, n *netconf.Network, replicas rpctest.Peers, setUp ...func(*clock.Clock)) *clock.Clock {
+	c := clock.New(n, 1)
+	for _, change := range setUp {
+		change(c)
+	}
+	go replicaclient.New(n, 1, rpc.NewClient(replicas)).Poll(t.Context(), replicaclient.PollInterval, c.Read)
+	return c
+}
 
 func TestTwoWrongClocksOfFiveHaveNoEffect(t *testing.T) {
 	n, _ := nt.Found(nt.FiveReplicas)
 	for _, wrong := range []time.Duration{time.Minute, -time.Minute} {
 		bubble.Test(t, func(t *testing.T) {
-			c := clock.New(n, 1, rpc.NewClient(rpctest.Peers(func(_ context.Context, to netconf.ID, _ string, _ []byte) []byte {
+			c := polledClock(t, n, func(_ context.Context, to netconf.ID, _ string, _ []byte) []byte {
 				now := time.Now()
 				if to.Index < 2 {
 					now = now.Add(wrong)
 				}
-				return nt.Must(json.Marshal(api.TimeAnswer{UnixNano: now.UnixNano()}))
-			})))
-			go c.Run(t.Context())
+				return nt.Must(json.Marshal(api.PollAnswer{UnixNano: now.UnixNano()}))
+			})
 			time.Sleep(time.Second / 2)
 			if ahead := time.Until(c.Now()); ahead != 0 {
 				t.Errorf("two clocks that are wrong by %v moved the time by %v", wrong, ahead)
@@ -43,11 +53,11 @@ func TestAJumpOfTheWallClock(t *testing.T) {
 	for _, everywhere := range []time.Duration{0, time.Minute} {
 		bubble.Test(t, func(t *testing.T) {
 			var jumped atomic.Int64
-			c := clock.New(n, 1, rpc.NewClient(rpctest.Peers(func(context.Context, netconf.ID, string, []byte) []byte {
-				return nt.Must(json.Marshal(api.TimeAnswer{UnixNano: time.Now().UnixNano() + jumped.Load()*int64(everywhere)}))
-			})))
-			c.SetWall(func() time.Time { return time.Now().Add(time.Duration(jumped.Load()) * time.Minute) })
-			go c.Run(t.Context())
+			c := polledClock(t, n, func(context.Context, netconf.ID, string, []byte) []byte {
+				return nt.Must(json.Marshal(api.PollAnswer{UnixNano: time.Now().UnixNano() + jumped.Load()*int64(everywhere)}))
+			}, func(c *clock.Clock) {
+				c.SetWall(func() time.Time { return time.Now().Add(time.Duration(jumped.Load()) * time.Minute) })
+			})
 			time.Sleep(3 * time.Second / 2)
 
 			jumped.Store(1)
@@ -67,10 +77,9 @@ func TestASleepFollowsACorrectionOfTheTime(t *testing.T) {
 	for _, correction := range []time.Duration{time.Minute, -time.Minute} {
 		bubble.Test(t, func(t *testing.T) {
 			var ahead atomic.Int64
-			c := clock.New(n, 1, rpc.NewClient(rpctest.Peers(func(context.Context, netconf.ID, string, []byte) []byte {
-				return nt.Must(json.Marshal(api.TimeAnswer{UnixNano: time.Now().UnixNano() + ahead.Load()}))
-			})))
-			go c.Run(t.Context())
+			c := polledClock(t, n, func(context.Context, netconf.ID, string, []byte) []byte {
+				return nt.Must(json.Marshal(api.PollAnswer{UnixNano: time.Now().UnixNano() + ahead.Load()}))
+			})
 			time.AfterFunc(10*time.Second, func() { ahead.Store(int64(correction)) })
 
 			start := time.Now()

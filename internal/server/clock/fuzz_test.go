@@ -8,8 +8,6 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-	"github.com/harborline/deaddrop/internal/server/clock"
-	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
@@ -20,13 +18,12 @@ func FuzzTimeAnswer(f *testing.F) {
 	f.Add([]byte(`{"UnixNano":-9223372036854775808}`))
 	f.Fuzz(func(t *testing.T, answer []byte) {
 		bubble.Test(t, func(t *testing.T) {
-			c := clock.New(n, 1, rpc.NewClient(rpctest.Peers(func(_ context.Context, to netconf.ID, _ string, _ []byte) []byte {
+			c := polledClock(t, n, func(_ context.Context, to netconf.ID, _ string, _ []byte) []byte {
 				if to.Index == 0 {
 					return answer
 				}
-				return rpctest.Time()
-			})))
-			go c.Run(t.Context())
+				return rpctest.Poll()
+			})
 			if time.Sleep(1500 * time.Millisecond); !c.Now().Equal(time.Now()) {
 				t.Fatalf("the time became %v", c.Now())
 			}

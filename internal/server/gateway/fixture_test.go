@@ -119,15 +119,13 @@ func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 	switch route {
 	case "echo":
 		return []byte{}
-	case "time":
-		return rpctest.Time()
+	case "poll":
+		return rpctest.Poll(f.keys...)
 	case "announcement":
 		return record.Announcement.Encode(netconf.Announcement{Keys: onion.KeySet{Round: round}})
 	case "intake":
 		zeroKey := bytes.NewReader(make([]byte, len(record.ShardKey{})))
 		return record.Intake.Encode(nt.Must(record.NewAssignment(2, []record.Holder{{Worker: 0}, {Worker: 1}}, zeroKey)))
-	case "ticketkeys":
-		return record.EncodeTicketKeys(f.keys)
 	case "append":
 		for o := range slices.Chunk(body, onion.Size) {
 			f.onions[round] = append(f.onions[round], (*onion.Onion)(o).ID())

@@ -37,12 +37,15 @@ import (
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
 	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 )
 
 // Config is everything that a gateway touches.
 type Config struct {
 	Net   *netconf.Network
 	Relay *relay.Relay
+	// Sync, if set, keeps Net up to date. See package configsync.
+	Sync replicaclient.Subscriber
 	// TLS secures each connection. It is nil only where there is no network.
 	TLS *tls.Config
 	// Sockets take datagrams. Serve closes them. Without any, clients can use only TLS.
@@ -167,15 +170,12 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 		g.mirror = newMirror(g)
 		g.tasks.Go(func() { g.mirror.run(ctx) })
 	}
-	g.tasks.Go(func() { g.Relay.Run(ctx) })
+	g.tasks.Go(func() { g.Relay.Run(ctx, g.receiveKeys, g.Sync) })
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.follow) })
 	g.tasks.Go(g.recallCommits)
 	g.tasks.Go(g.followCommits)
 	g.tasks.Go(g.watchPosition)
 	g.tasks.Go(g.answerClaims)
-	for _, replica := range g.Net.All(1, netconf.Replica) {
-		g.tasks.Go(func() { g.fetchKeys(replica) })
-	}
 	for _, socket := range g.Sockets {
 		context.AfterFunc(ctx, func() { socket.Close() })
 		g.tasks.Go(func() { g.readDatagrams(socket) })

@@ -1,14 +1,16 @@
 package gateway
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 )
 
 // maxKeys bounds a keyring, whatever a stolen replica lists.
@@ -103,16 +105,20 @@ func replacedIn(key *ticketKey, all []ticketKey, revoked int64, open uint64) uin
 	return max(round, 1)
 }
 
-// fetchKeys polls one replica until the gateway stops.
-func (g *Gateway) fetchKeys(replica netconf.ID) {
-	for g.Relay.Agreed(g.ctx) == nil && g.ctx.Err() == nil {
-		revoked := g.Net.LastRevocation(1)
-		listed, _ := g.Relay.TicketKeys(g.ctx, replica) // without an answer, old keys still expire
-		if g.Net.LastRevocation(1) != revoked {
-			continue // the answer may be the last word of a stolen replica
+// receiveKeys is the replicaclient.Subscriber that keeps the keyring up to date.
+func (g *Gateway) receiveKeys(context.Context, netconf.ID) replicaclient.PollHandler {
+	revoked := g.Net.LastRevocation(1)
+	return func(answer api.PollAnswer, err error) bool {
+		if !g.Relay.HasAgreed() {
+			return err == nil // keys cannot be dated yet
 		}
+		if g.Net.LastRevocation(1) != revoked {
+			return true // the answer may be the last word of a stolen replica
+		}
+
+		listed, _ := record.DecodeTicketKeys(answer.TicketKeys) // without an answer, old keys still expire
 		g.keys.update(listed, revoked, g.Net.RoundAt(g.Relay.Now()))
 		clear(listed)
-		sleep.UntilTick(g.ctx, g.Net.GatewaySyncInterval())
+		return false
 	}
 }

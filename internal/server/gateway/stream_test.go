@@ -142,7 +142,7 @@ func TestClaimsForOldRoundsAreCheap(t *testing.T) {
 			if route == "outcome" && list.Covers(round) { // the mirror asks once
 				return record.Outcome.Encode(record.Ended{Committed: !list.Aborted(round)}), true
 			}
-			return nil, route != "time" && route != "ticketkeys"
+			return nil, route != "poll"
 		}
 		f.keys[0].Round = 1000
 		time.Sleep(time.Until(f.net.Opens(1000)))

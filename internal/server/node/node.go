@@ -103,7 +103,8 @@ func (s server) runReplica(stop context.Context) error {
 	}
 	r := replica.New(replica.Config{
 		Net: s.cfg.Net, Self: s.cfg.ID, Signing: s.cfg.SigningKeyFor, Ledger: records, Client: client,
-		Disk: durable.Dir(s.cfg.Data), Random: rand.Reader, Wall: time.Now, Log: s.log, Recorder: s.recorder, CatchUp: s.follower.CatchUp,
+		Disk: durable.Dir(s.cfg.Data), Random: rand.Reader, Wall: time.Now, Log: s.log, Recorder: s.recorder,
+		CatchUp: s.follower.CatchUp, Sync: s.follower.Sync, Describe: s.follower.Describe,
 	})
 	s.follower.Serve(r.Mux)
 	s.recorder.AddSource(func(report *health.Report) {
@@ -143,14 +144,13 @@ func (s server) runWorker(ctx context.Context) error {
 	rand.Read(boot[:])
 	w := worker.New(worker.Config{
 		Net: s.cfg.Net, Self: s.cfg.ID, Client: rpc.Connect(s.cfg),
-		Log: s.log, Recorder: s.recorder, CatchUp: s.follower.CatchUp,
+		Log: s.log, Recorder: s.recorder, CatchUp: s.follower.CatchUp, Sync: s.follower.Sync,
 		OpenStore: entry.Config{Disk: durable.Dir(s.cfg.Data), Boot: binary.BigEndian.Uint64(boot[:]), BoardRoom: int64(s.cfg.BoardMiB) << 20}.Open,
 	})
 	serveStatus(w.Mux, s.recorder)
 	go warmHeap(ctx, w.Clock, s.cfg.Net.Schedule)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return rpc.Serve(ctx, s.listener, s.cfg, w, s.log) })
-	s.follower.CatchUp(ctx)
 	w.Run(ctx)
 	return g.Wait()
 }
@@ -172,6 +172,7 @@ func (s server) runGateway(stop context.Context) error {
 	reserve := min(files/2, 256+16*len(s.cfg.Net.Newest().Positions[0].Workers))
 	return gateway.Serve(context.WithoutCancel(stop), gateway.Config{
 		Net: s.cfg.Net, Relay: relay.Connect(s.cfg), TLS: s.cfg.Present(gateway.TLS(s.cfg.TLS)), Log: s.log, Recorder: s.recorder,
+		Sync:       s.follower.Sync,
 		Sockets:    sockets,
 		Writes:     int(s.cfg.PaceWrites),
 		Datagrams:  int(s.cfg.PaceDatagrams),

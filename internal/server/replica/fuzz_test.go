@@ -74,7 +74,7 @@ func FuzzEndpoints(f *testing.F) {
 	keys, secret := nt.Keys(n, 1), mix.Secret(bytes.Repeat([]byte("secret! "), 6))
 	plan := record.Planned{Format: mix.Format, Edition: n.At(1).Digest, Secret: secret.Hash(), Offer: keys.Offers[1]}
 	log := firstRound{records: map[string][]byte{"plan": record.Plan.Encode(plan), "keys": record.Keys.Encode(keys)}}
-	for _, path := range []string{"/time", "/offer/1", "/signature/1", "/secret/1", "/plan/1", "/input/1"} {
+	for _, path := range []string{"/poll", "/offer/1", "/signature/1", "/secret/1", "/plan/1", "/input/1"} {
 		f.Add("replica0.p1", path, []byte{})
 		f.Add("worker0.p2", path, []byte{})
 	}

@@ -27,6 +27,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/clock"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/ledger"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -61,7 +62,10 @@ type Config struct {
 	Wall    func() time.Time // this machine's clock: one vote among the replicas
 	Log     *slog.Logger
 	// CatchUp, if set, returns once Net has what the other replicas knew just now.
-	CatchUp  func(context.Context)
+	CatchUp func(context.Context)
+	// Sync and Describe, if set, are the two ends of the poll for the configuration. See package configsync.
+	Sync     replicaclient.Subscriber
+	Describe func(caller netconf.ID) (digest []byte, stale bool)
 	Recorder *health.Recorder // may be nil
 }
 
@@ -82,12 +86,12 @@ type Replica struct {
 // New sets up a replica's endpoints.
 func New(cfg Config) *Replica {
 	p := cfg.Self.Position
-	r := &Replica{Config: cfg, Mux: api.NewMux(p, cfg.Client), clock: clock.New(cfg.Net, p, cfg.Client)}
+	r := &Replica{Config: cfg, Mux: api.NewMux(p, cfg.Client), clock: clock.New(cfg.Net, p)}
 	r.secrets = newSecretStore(cfg, r.clock)
 	r.reported.rounds = map[uint64][]int{}
 	r.Recorder.SetServer(r.clock.Now, func(report *health.Report) { report.Majority = r.Ledger.Healthy() })
 
-	api.Time.Serve(r.Mux, r.serveTime)
+	api.Poll.Serve(r.Mux, r.servePoll)
 	r.serve(api.Offer, r.serveOffer)
 	r.serve(api.Signature, r.serveSignature)
 	r.serve(api.Secret, r.secrets.serveSecret)
@@ -103,9 +107,7 @@ func New(cfg Config) *Replica {
 		r.serve(api.Commits, r.serveCommits)
 		r.serve(api.Accepted, r.serveAccepted)
 		r.serve(api.LeftOut, r.intake.serveLeftOut)
-		r.ticketKeys = &ticketKeyStore{replica: r}
-		api.Salts.Serve(r.Mux, r.ticketKeys.serveSalts)
-		api.TicketKeys.Serve(r.Mux, r.ticketKeys.serveKeys)
+		r.ticketKeys = newTicketKeyStore(r)
 		r.Recorder.AddSource(r.intake.report)
 	}
 	if p < onion.Positions {
@@ -118,7 +120,7 @@ func New(cfg Config) *Replica {
 func (r *Replica) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { r.clock.Run(ctx) })
+	wg.Go(func() { r.poll(ctx) })
 	wg.Go(func() { r.secrets.sweep(ctx) })
 	wg.Go(func() { r.expireRounds(ctx) })
 	if r.ticketKeys != nil {
@@ -128,6 +130,15 @@ func (r *Replica) Run(ctx context.Context) {
 		wg.Go(func() { r.observe(ctx) })
 	}
 	r.clock.EachRound(ctx, r.Net.Plan, r.drive)
+}
+
+func (r *Replica) poll(ctx context.Context) {
+	var copySalts replicaclient.Subscriber
+	if r.ticketKeys != nil {
+		copySalts = r.ticketKeys.receive
+	}
+	replicas := replicaclient.New(r.Net, r.Self.Position, r.Client)
+	replicas.Poll(ctx, replicaclient.PollInterval, r.clock.Read, copySalts, r.Sync)
 }
 
 // expireRounds runs at each cutoff. Position 1 closes the round, and any that passed while it was
@@ -222,8 +233,22 @@ func (r *Replica) serveReplies(ctx context.Context, req rpc.Request, round uint6
 	return r.Ledger.Put(ctx, round, string(kind), kind.Encode(proposal))
 }
 
-func (r *Replica) serveTime(context.Context, rpc.Request, api.None) ([]byte, error) {
-	return json.Marshal(api.TimeAnswer{UnixNano: r.Wall().UnixNano(), Healthy: r.Ledger.Healthy()})
+func (r *Replica) servePoll(_ context.Context, req rpc.Request, _ api.None) ([]byte, error) {
+	answer := api.PollAnswer{UnixNano: r.Wall().UnixNano(), Healthy: r.Ledger.Healthy()}
+	if r.Describe != nil {
+		answer.Config, answer.Stale = r.Describe(req.From)
+	}
+
+	// A stale replica may not know that the caller is revoked.
+	if r.ticketKeys != nil && !answer.Stale {
+		switch req.From.Role {
+		case netconf.Gateway:
+			answer.TicketKeys = record.EncodeTicketKeys(r.ticketKeys.list())
+		case netconf.Replica:
+			answer.Salts = r.ticketKeys.encodeSalts()
+		}
+	}
+	return json.Marshal(answer)
 }
 
 func (r *Replica) serveOffer(ctx context.Context, _ rpc.Request, round uint64) ([]byte, error) {

@@ -5,7 +5,7 @@ import (
 	"context"
 	"crypto/hkdf"
 	"crypto/sha256"
-	"encoding/json"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -14,11 +14,10 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
-	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
-	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 )
 
 // The keys that seal clients' tickets derive from a random salt and position 1's signing
@@ -43,9 +42,20 @@ type saltedKey struct {
 // A ticketKeyStore is safe for concurrent use.
 type ticketKeyStore struct {
 	replica *Replica
+	copied  chan copiedSalts // from the poll to run, so that a slow disk cannot hold up the poll
 
 	mu   sync.Mutex
 	keys []saltedKey // oldest first
+}
+
+// copiedSalts is one answer from another replica.
+type copiedSalts struct {
+	salts   []ticketSalt
+	revoked int64 // the latest revocation before the poll, which therefore is not that replica's own
+}
+
+func newTicketKeyStore(r *Replica) *ticketKeyStore {
+	return &ticketKeyStore{replica: r, copied: make(chan copiedSalts, r.Net.Replicas(1))}
 }
 
 // run keeps a current key, copies those of the other replicas, and erases old ones, until ctx ends.
@@ -56,16 +66,8 @@ func (s *ticketKeyStore) run(ctx context.Context) {
 	}
 	s.load()
 
-	var copiers sync.WaitGroup
-	defer copiers.Wait()
-	for _, peer := range r.Net.All(1, netconf.Replica) {
-		if peer != r.Self {
-			copiers.Go(func() { s.copyFrom(ctx, peer) })
-		}
-	}
-
 	var swept uint64
-	for running := true; running; running = sleep.For(ctx, time.Second) {
+	for ctx.Err() == nil {
 		open := r.Net.RoundAt(r.clock.Now())
 		revoked := r.Net.LastRevocation(1)
 		expired := func(round uint64) bool { return r.Net.TicketKeyExpired(round, open) }
@@ -88,49 +90,57 @@ func (s *ticketKeyStore) run(ctx context.Context) {
 				s.store(salt)
 			}
 		}
+
+		select {
+		case answer := <-s.copied:
+			s.adopt(answer.salts, answer.revoked)
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+		}
 	}
 }
 
-// copyFrom polls another replica.
-func (s *ticketKeyStore) copyFrom(ctx context.Context, peer netconf.ID) {
+// receive is the replicaclient.Subscriber that copies the other replicas' salts.
+func (s *ticketKeyStore) receive(_ context.Context, peer netconf.ID) replicaclient.PollHandler {
+	revoked := s.replica.Net.LastRevocation(1)
+	return func(answer api.PollAnswer, _ error) bool {
+		salts := make([]ticketSalt, len(answer.Salts)/binary.Size(ticketSalt{}))
+		if peer == s.replica.Self || len(salts) == 0 {
+			return false
+		}
+
+		binary.Decode(answer.Salts, binary.BigEndian, salts) // it fails only if the input is too short
+		select {
+		case s.copied <- copiedSalts{salts, revoked}:
+		default:
+			clear(salts) // the next poll brings them again
+		}
+		return false
+	}
+}
+
+// adopt stores another replica's salts. A stolen replica must not plant a key that would pass
+// for one made after its revocation.
+func (s *ticketKeyStore) adopt(salts []ticketSalt, revoked int64) {
+	defer clear(salts)
 	r := s.replica
-	call := api.Salts.Call(api.None{}, nil)
-	call.To = peer
-	for running := true; running; running = sleep.For(ctx, min(r.Net.Period, 5*time.Second)) {
-		revoked := r.Net.LastRevocation(1) // read first, so that it is not the peer's own revocation
-		calling, cancel := context.WithTimeout(ctx, r.Net.Period)
-		answer, err := r.Client.Do(calling, call)
-		cancel()
-		var salts []ticketSalt
-		if err != nil || json.Unmarshal(answer, &salts) != nil {
-			continue
+	open := r.Net.RoundAt(r.clock.Now())
+	for _, salt := range salts {
+		possible := salt.Round <= open && salt.Revoked <= revoked
+		unrevoked := slices.DeleteFunc(s.list(), func(k record.TicketKey) bool { return k.Revoked < revoked })
+		hasRoom := len(s.list()) < record.MaxTicketKeys || (salt.Revoked == revoked && len(unrevoked) < record.MaxTicketKeys)
+		if possible && hasRoom && !r.Net.TicketKeyExpired(salt.Round, open) {
+			s.store(salt)
 		}
-		clear(answer)
-
-		// A stolen replica must not plant a key that would pass for one made after its revocation.
-		open := r.Net.RoundAt(r.clock.Now())
-		for _, salt := range salts {
-			possible := salt.Round <= open && salt.Revoked <= revoked
-			unrevoked := slices.DeleteFunc(s.list(), func(k record.TicketKey) bool { return k.Revoked < revoked })
-			hasRoom := len(s.list()) < record.MaxTicketKeys || (salt.Revoked == revoked && len(unrevoked) < record.MaxTicketKeys)
-			if possible && hasRoom && !r.Net.TicketKeyExpired(salt.Round, open) {
-				s.store(salt)
-			}
-		}
-		clear(salts)
 	}
 }
 
-func (s *ticketKeyStore) serveSalts(context.Context, rpc.Request, api.None) ([]byte, error) {
-	var salts []ticketSalt
+// encodeSalts returns the salts to give to other replicas.
+func (s *ticketKeyStore) encodeSalts() (b []byte) {
 	for _, k := range s.latest() {
-		salts = append(salts, k.salt)
+		b, _ = binary.Append(b, binary.BigEndian, k.salt) // it fails only for a type of no fixed size
 	}
-	return json.Marshal(salts)
-}
-
-func (s *ticketKeyStore) serveKeys(context.Context, rpc.Request, api.None) ([]byte, error) {
-	return record.EncodeTicketKeys(s.list()), nil
+	return b
 }
 
 // list returns the keys to give to gateways.

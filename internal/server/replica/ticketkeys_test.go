@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/json"
 	"log/slog"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
@@ -56,15 +58,12 @@ func (f *keyFixture) restartAfter(down time.Duration) {
 	f.stop()
 	time.Sleep(down)
 
-	peers := rpctest.Peers(func(_ context.Context, _ netconf.ID, path string, _ []byte) []byte {
-		if path == "/salts" {
-			return append([]byte{}, f.peerSalts...)
-		}
-		return rpctest.Time()
+	peers := rpctest.Peers(func(context.Context, netconf.ID, string, []byte) []byte {
+		return nt.Must(json.Marshal(api.PollAnswer{UnixNano: time.Now().UnixNano(), Salts: f.peerSalts}))
 	})
 	r := New(Config{
 		Net: f.net, Self: netconf.ID{Position: 1, Role: netconf.Replica}, Signing: f.signing, Client: rpc.NewClient(peers),
-		Disk: f.disk, Random: rand.Reader, Wall: time.Now, Log: slog.New(slog.DiscardHandler),
+		Disk: f.disk, Random: rand.Reader, Wall: time.Now, Log: slog.New(slog.DiscardHandler), Ledger: firstRound{},
 	})
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var wg sync.WaitGroup
@@ -73,7 +72,7 @@ func (f *keyFixture) restartAfter(down time.Duration) {
 	// The clock keeps its last reading, and polling it for hours would only cost time.
 	polling, stopPolling := context.WithTimeout(ctx, 100*time.Millisecond)
 	defer stopPolling()
-	r.clock.Run(polling)
+	r.poll(polling)
 
 	f.replica = r
 	f.stop = func() {
@@ -82,11 +81,20 @@ func (f *keyFixture) restartAfter(down time.Duration) {
 	}
 }
 
+// poll returns the replica's answer to another node of its position.
+func (f *keyFixture) poll(role netconf.Role) (answer api.PollAnswer) {
+	f.t.Helper()
+	body := rpctest.Call(f.t.Context(), f.replica, netconf.ID{Position: 1, Role: role, Index: 1}, "/poll", nil)
+	if err := json.Unmarshal(body, &answer); err != nil || len(body) > api.Poll.MaxAnswer {
+		f.t.Fatalf("an answer of %d bytes: %v", len(body), err)
+	}
+	return answer
+}
+
 // listed returns the keys that a gateway is given.
 func (f *keyFixture) listed() []record.TicketKey {
 	f.t.Helper()
-	from := netconf.ID{Position: 1, Role: netconf.Gateway}
-	keys, err := record.DecodeTicketKeys(rpctest.Call(f.t.Context(), f.replica, from, "/ticketkeys", nil))
+	keys, err := record.DecodeTicketKeys(f.poll(netconf.Gateway).TicketKeys)
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -117,6 +125,26 @@ func (f *keyFixture) revoke(position int) {
 	time.Sleep(2 * time.Second)
 }
 
+// Everyone polls the same endpoint, so its list of callers cannot protect the secrets in it.
+func TestAPollGivesKeysOnlyToGatewaysAndSaltsOnlyToReplicas(t *testing.T) {
+	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
+		for i := range 2 * record.MaxTicketKeys { // for the longest answer
+			f.replica.ticketKeys.add(ticketSalt{Round: 1, Salt: [32]byte{byte(i)}})
+		}
+		for _, stale := range []bool{false, true} {
+			f.replica.Describe = func(netconf.ID) ([]byte, bool) { return make([]byte, 32), stale }
+			for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway, netconf.Operator} {
+				answer := f.poll(role)
+				wantKeys := role == netconf.Gateway && !stale
+				wantSalts := role == netconf.Replica && !stale
+				if (len(answer.TicketKeys) > 0) != wantKeys || (len(answer.Salts) > 0) != wantSalts || answer.Stale != stale {
+					t.Errorf("a %s got %d bytes of keys and %d of salts (stale: %v)", role, len(answer.TicketKeys), len(answer.Salts), stale)
+				}
+			}
+		}
+	})
+}
+
 func TestTicketKeysSurviveARestart(t *testing.T) {
 	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
 		time.Sleep(7 * time.Hour)
@@ -131,14 +159,10 @@ func TestTicketKeysSurviveARestart(t *testing.T) {
 func TestAReplicaWithAnEmptyDiskCopiesTicketKeysFromTheOthers(t *testing.T) {
 	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
 		before := f.keys(1)[0]
-		var salts []ticketSalt
-		peer := netconf.ID{Position: 1, Role: netconf.Replica, Index: 1}
-		if err := json.Unmarshal(rpctest.Call(t.Context(), f.replica, peer, "/salts", nil), &salts); err != nil {
-			t.Fatal(err)
-		}
 		planted := []ticketSalt{{Round: 1 << 40}, {Round: 1, Revoked: time.Now().Add(time.Hour).Unix()}}
+		salts := nt.Must(binary.Append(f.poll(netconf.Replica).Salts, binary.BigEndian, planted))
 
-		for _, peerSalts := range [][]byte{nt.Must(json.Marshal(append(salts, planted...))), nil} {
+		for _, peerSalts := range [][]byte{salts, nil} {
 			f.stop()
 			if f.peerSalts = peerSalts; peerSalts != nil {
 				f.disk = durable.Dir(t.TempDir())

@@ -1,6 +1,6 @@
 // Package replicaclient reads a round's records and secret from a position's replicas, and
 // proposes records to them. It asks all the replicas and takes the first answer, so one dead
-// replica causes no delay.
+// replica causes no delay. It also runs a node's one poll of its replicas (poll.go).
 package replicaclient
 
 import (

@@ -148,8 +148,9 @@ func Listen(ctx context.Context, node *config.Node) (net.Listener, error) {
 }
 
 // A node whose configuration is stale may not know of a revocation. It serves only these
-// paths, which disclose nothing that a revoked node may not have.
-var servedWhileStale = []string{PingPath, "/time", syncPath}
+// paths, which disclose nothing that a revoked node may not have. For that reason a stale
+// replica leaves the ticket keys out of its answer to a poll.
+var servedWhileStale = []string{PingPath, "/poll", syncPath}
 
 // syncPath is all that a peer with a lapsed certificate may call. Its renewal is there.
 const syncPath = "/config"

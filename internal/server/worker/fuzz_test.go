@@ -75,8 +75,8 @@ func (l *lone) output(position, shard int) []byte {
 
 func (l *lone) answer(ctx context.Context, to netconf.ID, path string, body []byte) []byte {
 	switch {
-	case path == "/time":
-		return rpctest.Time()
+	case path == "/poll":
+		return rpctest.Poll()
 	case rpctest.Endpoint(path) == "output":
 		return l.output(l.Self.Position, int(path[len(path)-1]-'0'))
 	case to.Position != l.Self.Position:

@@ -37,6 +37,8 @@ type Config struct {
 	Recorder *health.Recorder // may be nil
 	// CatchUp, if set, returns once Net has what the replicas knew just now.
 	CatchUp func(context.Context)
+	// Sync, if set, keeps Net up to date. See package configsync.
+	Sync replicaclient.Subscriber
 	// OpenStore is called once by New, and only at position 1.
 	OpenStore func(*Worker) Store
 }
@@ -87,7 +89,7 @@ func New(cfg Config) *Worker {
 	w := &Worker{
 		Config:  cfg,
 		Mux:     api.NewMux(p, cfg.Client),
-		Clock:   clock.New(cfg.Net, p, cfg.Client),
+		Clock:   clock.New(cfg.Net, p),
 		Records: replicaclient.New(cfg.Net, p, cfg.Client),
 		started: time.Now(),
 		rounds:  map[uint64]*Round{},
@@ -117,7 +119,10 @@ func New(cfg Config) *Worker {
 func (w *Worker) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { w.Clock.Run(ctx) })
+	wg.Go(func() { w.Records.Poll(ctx, replicaclient.PollInterval, w.Clock.Read, w.Sync) })
+	if w.CatchUp != nil {
+		w.CatchUp(ctx) // or the store might copy an outcome from a revoked replica
+	}
 	if w.store != nil {
 		wg.Go(func() { w.store.Run(ctx) })
 	}

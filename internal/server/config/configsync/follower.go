@@ -2,8 +2,9 @@
 // and renewed certificates to every server within seconds.
 //
 // All are signed and monotonic, so it does not matter who passes them on: a corrupt
-// peer can withhold an update, but cannot forge or undo one. Replicas poll all other
-// replicas, and other nodes poll their own position's three. Only a position's own
+// peer can withhold an update, but cannot forge or undo one. Every node's poll of its own
+// replicas brings a digest of what they hold, and the node fetches an update if its own digest
+// differs. Replicas also ask the replicas of other positions each second. Only a position's own
 // operator pushes anything, so each node controls its own load. Renewals stay within
 // their position.
 //
@@ -28,15 +29,16 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 const (
-	pollInterval      = time.Second
-	stalePollInterval = 100 * time.Millisecond // while the node is stale
-	requestTimeout    = 10 * time.Second
-	restFactor        = 20 // so that one peer's answers take a twentieth of a core at most
-	foreignRate       = 2  // answers a second for each replica of another position, which needs one
+	pollInterval    = replicaclient.PollInterval
+	catchUpInterval = 25 * time.Millisecond
+	requestTimeout  = 10 * time.Second
+	restFactor      = 20 // so that one peer's answers take a twentieth of a core at most
+	foreignRate     = 2  // answers a second for each replica of another position, which needs one
 )
 
 // A syncRequest says what the caller already has.
@@ -66,31 +68,41 @@ func Follow(node *config.Node, log *slog.Logger) *Follower {
 
 // CatchUp returns when the node's configuration is fresh, or ctx ends.
 func (f *Follower) CatchUp(ctx context.Context) {
-	for !f.node.Fresh() && sleep.For(ctx, stalePollInterval/4) {
+	for !f.node.Fresh() && sleep.For(ctx, catchUpInterval) {
 	}
 }
 
-// Run keeps the node up to date until ctx ends.
+// Run keeps the node up to date until ctx ends. Sync must also be subscribed to the node's poll.
 func (f *Follower) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	self := f.node.ID
 	for position := 1; position <= onion.Positions; position++ {
+		if self.Role != netconf.Replica || position == self.Position {
+			continue
+		}
 		for _, id := range f.node.Net.All(position, netconf.Replica) {
-			if id != self && (position == self.Position || self.Role == netconf.Replica) {
-				wg.Go(func() { f.poll(ctx, id) })
-			}
+			wg.Go(func() { f.followForeign(ctx, id) })
 		}
 	}
 	f.maintain(ctx)
 }
 
-func (f *Follower) held() syncRequest {
+// held describes what this node holds, counting only the renewals that another node should have.
+func (f *Follower) held(other netconf.ID) syncRequest {
 	digest := sha256.New()
 	for _, r := range f.node.Net.Revocations() {
 		digest.Write(r.Signature)
 	}
-	return syncRequest{f.node.Net.Newest().Edition, digest.Sum(nil), digestOf(f.node.RenewalsFor(f.node.ID))}
+	return syncRequest{f.node.Net.Newest().Edition, digest.Sum(nil), digestOf(f.node.RenewalsFor(other))}
+}
+
+// Describe returns the fields Config and Stale of a replica's api.PollAnswer.
+func (f *Follower) Describe(caller netconf.ID) (digest []byte, stale bool) {
+	stale = f.node.Stale() // read first, so that the digest is at least as new as this flag
+	held, _ := json.Marshal(f.held(caller))
+	sum := sha256.Sum256(held)
+	return sum[:], stale
 }
 
 func digestOf(renewals []netconf.Bytes) []byte {
@@ -101,31 +113,54 @@ func digestOf(renewals []netconf.Bytes) []byte {
 	return digest.Sum(nil)
 }
 
-func (f *Follower) poll(ctx context.Context, from netconf.ID) {
-	for ctx.Err() == nil {
-		asked := time.Now()
-		body, _ := json.Marshal(f.held())
-		call, cancel := context.WithTimeout(ctx, requestTimeout)
-		body, err := f.client.Do(call, api.ConfigSync.Call(api.None{}, body).At(from))
-		cancel()
-		began := time.Now()
-		var a syncResponse
-		if err == nil && a.decode(body) == nil && f.apply(a.Update) == nil {
-			if from.Position == f.node.ID.Position {
-				f.adoptRenewals(a.Renewals) // a replica that is behind offers some that are out of date
-			}
-			f.node.RecordSync(from, asked, a.Stale)
+// Sync is the replicaclient.Subscriber that follows the node's own replicas. It blocks while it
+// fetches an update.
+func (f *Follower) Sync(ctx context.Context, replica netconf.ID) replicaclient.PollHandler {
+	asked := time.Now()
+	return func(answer api.PollAnswer, err error) bool {
+		if replica == f.node.ID {
+			return false
 		}
 
-		if from.Position != f.node.ID.Position {
-			sleep.For(ctx, restFactor*time.Since(began))
+		// A replica refuses the poll if this node's certificate has lapsed, but gives it the renewal.
+		_, refused := errors.AsType[rpc.Status](err)
+		ours, _ := f.Describe(f.node.ID)
+		if err == nil && slices.Equal(answer.Config, ours) {
+			f.node.RecordSync(replica, asked, answer.Stale)
+		} else if err == nil || refused {
+			f.fetch(ctx, replica)
 		}
-		if f.node.Stale() {
-			sleep.For(ctx, stalePollInterval)
-		} else {
-			sleep.UntilTick(ctx, pollInterval)
-		}
+		return f.node.Stale()
 	}
+}
+
+// followForeign follows a replica of another position, which may be corrupt.
+func (f *Follower) followForeign(ctx context.Context, replica netconf.ID) {
+	f.CatchUp(ctx) // until then it may call only its own position
+	for ctx.Err() == nil {
+		work := f.fetch(ctx, replica)
+		sleep.For(ctx, restFactor*work)
+		sleep.UntilTick(ctx, pollInterval)
+	}
+}
+
+// fetch asks a replica for what this node lacks, and returns how long the answer took to check.
+func (f *Follower) fetch(ctx context.Context, from netconf.ID) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	asked := time.Now()
+	body, _ := json.Marshal(f.held(f.node.ID))
+	body, err := f.client.Do(ctx, api.ConfigSync.Call(api.None{}, body).At(from))
+
+	began := time.Now()
+	var a syncResponse
+	if err == nil && a.decode(body) == nil && f.apply(a.Update) == nil {
+		if from.Position == f.node.ID.Position {
+			f.adoptRenewals(a.Renewals) // a replica that is behind offers some that are out of date
+		}
+		f.node.RecordSync(from, asked, a.Stale)
+	}
+	return time.Since(began)
 }
 
 func (f *Follower) apply(update Update) (err error) {
@@ -151,14 +186,14 @@ func (f *Follower) adoptRenewals(renewals []netconf.Bytes) (err error) {
 func (f *Follower) maintain(ctx context.Context) {
 	lastWarning := ""
 	var warnedOfExpiry time.Time
-	before := f.held()
+	before := f.held(f.node.ID)
 	cert := f.node.Certificate().Leaf
 	for first := true; first || sleep.UntilTick(ctx, pollInterval); first = false {
 		problem := f.node.Reload()
 		f.node.Net.Recheck()
 		problem = errors.Join(problem, f.node.Persist(), f.node.CheckCertificate())
 		if !first && !f.node.Fresh() {
-			problem = errors.Join(problem, errors.New("waiting to hear from two of the position's replicas"))
+			problem = errors.Join(problem, errors.New("waiting to hear from a majority of the position's replicas"))
 		}
 		if problem == nil {
 			lastWarning = ""
@@ -174,7 +209,7 @@ func (f *Follower) maintain(ctx context.Context) {
 			cert = current
 			f.log.Info("loaded a new certificate")
 		}
-		now := f.held()
+		now := f.held(f.node.ID)
 		if now.Edition != before.Edition {
 			f.log.Info("adopted a new network configuration", "edition", now.Edition)
 		}
@@ -208,15 +243,15 @@ func (f *Follower) respond(to netconf.ID, body []byte) ([]byte, error) {
 		return nil, rpc.ErrBadRequest
 	}
 	a := syncResponse{Stale: f.node.Stale()} // read first, so that the data below is at least as new as this flag
-	ours := f.held()
+	ours := f.held(to)
 	if ours.Edition > theirs.Edition {
 		a.Configuration = f.node.Net.Text()
 	}
 	if !slices.Equal(ours.Digest, theirs.Digest) {
 		a.Revocations = f.node.Net.Revocations()
 	}
-	if renewals := f.node.RenewalsFor(to); !slices.Equal(digestOf(renewals), theirs.Renewals) {
-		a.Renewals = renewals
+	if !slices.Equal(ours.Renewals, theirs.Renewals) {
+		a.Renewals = f.node.RenewalsFor(to)
 	}
 	return a.encode(), nil
 }

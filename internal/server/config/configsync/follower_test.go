@@ -2,6 +2,7 @@ package configsync
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"net"
@@ -17,6 +18,7 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -102,7 +104,24 @@ func (w *world) serve(node *config.Node, endpoints func(*rpc.Mux), beside func(c
 
 func (w *world) start(node *config.Node) *server {
 	f := Follow(node, slog.New(slog.NewTextHandler(w.Output(), nil)).With("node", node.ID))
-	return w.serve(node, f.Serve, f.Run)
+	return w.run(f)
+}
+
+// run connects a follower to both ends of the poll, as a server does.
+func (w *world) run(f *Follower) *server {
+	endpoints := func(m *rpc.Mux) {
+		f.Serve(m)
+		api.Poll.Serve(m, func(_ context.Context, req rpc.Request, _ api.None) ([]byte, error) {
+			digest, stale := f.Describe(req.From)
+			return json.Marshal(api.PollAnswer{Config: digest, Stale: stale})
+		})
+	}
+	return w.serve(f.node, endpoints, func(ctx context.Context) {
+		var wg sync.WaitGroup
+		wg.Go(func() { f.Run(ctx) })
+		replicaclient.New(f.node.Net, f.node.ID.Position, rpc.Connect(f.node)).Poll(ctx, pollInterval, f.Sync)
+		wg.Wait()
+	})
 }
 
 func (w *world) startAll(names ...string) (all []*server) {
@@ -175,7 +194,7 @@ func TestAnEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 		if cancel(); !errors.Is(err, rpc.ErrUnavailable) || !worker.Stale() {
 			t.Fatal("a node that knows nothing served a revoked one:", err)
 		}
-		time.Sleep(stalePollInterval)
+		time.Sleep(100 * time.Millisecond)
 	}
 	w.start(w.enrol("replica1.p1"))
 	w.start(nt.Must(config.Load(filepath.Join(replicas[2].Data, "node.toml"))))
@@ -274,7 +293,7 @@ func TestANodeThatGetsNoAnswersDoesNotStayFresh(t *testing.T) {
 	w := newWorld(t)
 	follow := func(name string) *Follower {
 		f := Follow(w.enrol(name), slog.New(slog.DiscardHandler))
-		w.serve(f.node, f.Serve, f.Run)
+		w.run(f)
 		return f
 	}
 	caughtUp := func(f *Follower) bool {

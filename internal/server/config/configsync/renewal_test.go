@@ -125,7 +125,7 @@ func TestALapsedCertificateIsGoodOnlyForFetchingItsOwnRenewal(t *testing.T) {
 	wantNoAnswer("a key that is not renewed", lapsed)
 	w.check(w.renew(issuer, nil, lapsed))
 	w.check(call(lapsed, "/config"))
-	for _, path := range []string{"/wait", rpc.PingPath, "/publish"} {
+	for _, path := range []string{"/wait", rpc.PingPath, "/poll", "/publish"} {
 		if err := call(lapsed, path); !errors.Is(err, rpc.ErrUnavailable) {
 			t.Errorf("%s with a lapsed certificate: %v", path, err)
 		}

@@ -62,7 +62,12 @@ func Connect(node *config.Node) *Relay { return New(node.Net, rpc.Connect(node))
 
 // New is Connect over any client. Run must be running while it is used.
 func New(n *netconf.Network, client *rpc.Client) *Relay {
-	return &Relay{Clock: clock.New(n, 1, client), Client: replicaclient.New(n, 1, client), net: n, client: client}
+	return &Relay{Clock: clock.New(n, 1), Client: replicaclient.New(n, 1, client), net: n, client: client}
+}
+
+// Run polls the replicas until ctx ends, for the relay's clock and for any other subscribers.
+func (r *Relay) Run(ctx context.Context, others ...replicaclient.Subscriber) {
+	r.Poll(ctx, r.net.GatewaySyncInterval(), append([]replicaclient.Subscriber{r.Clock.Read}, others...)...)
 }
 
 // Announcement waits for a round's signed keys.
@@ -205,16 +210,6 @@ func (r *Relay) logsOf(intake openIntake, shard int) []record.Log {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return intake.AllLogsOf(shard, intake.reserve.logs)
-}
-
-// TicketKeys returns one replica's keys for tickets, oldest first.
-func (r *Relay) TicketKeys(ctx context.Context, replica netconf.ID) ([]record.TicketKey, error) {
-	answer, err := r.client.Do(ctx, api.TicketKeys.Call(api.None{}, nil).At(replica))
-	if err != nil {
-		return nil, err
-	}
-	defer clear(answer)
-	return record.DecodeTicketKeys(answer)
 }
 
 // State says why an outcome may be late. It distinguishes a position that has lost its ledger

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
@@ -37,9 +38,9 @@ func Endpoint(path string) string {
 	return endpoint
 }
 
-// Time is a healthy replica's answer at /time.
-func Time() []byte {
-	b, _ := json.Marshal(api.TimeAnswer{UnixNano: time.Now().UnixNano(), Healthy: true})
+// Poll is a healthy replica's answer at /poll, which lists the given ticket keys.
+func Poll(keys ...record.TicketKey) []byte {
+	b, _ := json.Marshal(api.PollAnswer{UnixNano: time.Now().UnixNano(), Healthy: true, TicketKeys: record.EncodeTicketKeys(keys)})
 	return b
 }
 
