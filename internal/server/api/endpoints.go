@@ -22,7 +22,6 @@ var (
 
 // Served by position 1's workers, in package entry: uploads on their way in.
 var (
-	Ping   = define[None]("/ping", 0, 0, gateways)
 	Boot   = define[None]("/boot", 0, 8, replicas)
 	Append = define[LogArgs]("/append/{round}/{log}", intake.MaxBatch*onion.Size, 4, gateways)
 	Copy   = define[CopyArgs]("/copy/{round}/{log}/{offset}", intake.MaxBacklog*onion.Size, 0, workers)

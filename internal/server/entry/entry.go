@@ -9,7 +9,6 @@ package entry
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -22,7 +21,6 @@ import (
 	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
-	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/worker"
 )
 
@@ -52,7 +50,6 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 		wake:   make(chan struct{}, 1),
 	}
 
-	api.Ping.Serve(w.Mux, func(context.Context, rpc.Request, api.None) ([]byte, error) { return nil, nil })
 	api.Boot.Serve(w.Mux, s.serveBoot)
 	api.Append.Serve(w.Mux, s.serveAppend)
 	api.Copy.Serve(w.Mux, s.serveCopy)

@@ -12,7 +12,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// PingPath is answered with no content by every Mux, to any authenticated caller.
+// PingPath gets an empty answer from every Mux, to any authenticated caller.
 const PingPath = "/echo"
 
 const (
@@ -254,7 +254,7 @@ func (d *detector) measure(ctx context.Context, p *peerState) {
 // ping returns nil if a node answers at all. dedicated is as in a Call.
 func (c *Client) ping(ctx context.Context, id netconf.ID, dedicated string) error {
 	_, err := c.Do(ctx, Call{To: id, Path: PingPath, Dedicated: dedicated})
-	if _, answered := errors.AsType[Status](err); answered { // "no content" is a Status too
+	if _, answered := errors.AsType[Status](err); answered {
 		return nil
 	}
 	return err

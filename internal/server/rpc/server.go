@@ -45,7 +45,7 @@ type Mux struct {
 // NewMux returns a Mux that answers only pings.
 func NewMux(position int) *Mux {
 	m := &Mux{Position: position}
-	m.mux.HandleFunc(PingPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	m.mux.HandleFunc(PingPath, func(http.ResponseWriter, *http.Request) {})
 	return m
 }
 

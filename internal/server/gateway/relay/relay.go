@@ -214,8 +214,8 @@ func (r *Relay) logsOf(intake openIntake, shard int) []record.Log {
 
 // State says why an outcome may be late. It distinguishes a position that has lost its ledger
 // from a gateway that is cut off from its position, because clients should change gateway only
-// in the second case. A gateway that reaches two workers reaches a machine other than its own,
-// so it is not cut off.
+// in the second case. A gateway that reaches as many workers as make a majority of the replicas
+// reaches a machine other than its own, so it is not cut off.
 func (r *Relay) State(ctx context.Context) wire.State {
 	heard, healthy := r.Contact()
 	if healthy {
@@ -224,7 +224,7 @@ func (r *Relay) State(ctx context.Context) wire.State {
 	if heard < r.net.Majority(1) {
 		ctx, cancel := context.WithTimeout(ctx, r.net.PingTimeout())
 		defer cancel()
-		calls := api.Ping.Call(api.None{}, nil).Each(r.net.All(1, netconf.Worker))
+		calls := rpc.Call{Path: rpc.PingPath}.Each(r.net.All(1, netconf.Worker))
 		if _, err := r.client.Broadcast(ctx, rpc.Broadcast{Calls: calls, Need: r.net.Majority(1), Once: true}); err != nil {
 			return wire.CutOff
 		}
