@@ -1,8 +1,10 @@
-// Package sleep waits for time to pass, or for a context to end.
+// Package sleep waits for time to pass, or for a context to end, and repeats what fails.
 package sleep
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 )
 
@@ -13,6 +15,18 @@ func For(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// Retry calls try until it succeeds or ctx ends, with a pause after each failure. It returns the
+// last call's results. It also gives up on any of the final errors.
+func Retry[T any](ctx context.Context, pause time.Duration, try func() (T, error), final ...error) (T, error) {
+	for {
+		v, err := try()
+		isFinal := slices.ContainsFunc(final, func(target error) bool { return errors.Is(err, target) })
+		if err == nil || isFinal || !For(ctx, pause) {
+			return v, err
+		}
+	}
 }
 
 // UntilTick waits for the wall clock's next multiple of interval, and so for at most that long. It

@@ -233,18 +233,16 @@ func (m *member) attempt(ctx context.Context, limit time.Duration) (context.Cont
 // entry deletes a key that never exists. A retry queues behind the first attempt, so the timeout
 // allows for several disk syncs of the given length.
 func (m *member) commit(ctx context.Context, sync time.Duration) (term uint64, err error) {
-	for limit := retryAfter + 4*sync; ; limit *= 2 {
+	limit := retryAfter + 4*sync
+	return sleep.Retry(ctx, 10*time.Millisecond, func() (uint64, error) {
 		attempt, cancel := m.attempt(ctx, limit)
-		_, err := m.client.Delete(attempt, "nothing")
-		cancel()
-		if err == nil {
-			return m.server.Term(), nil
-		}
-		if !sleep.For(ctx, 10*time.Millisecond) {
+		defer cancel()
+		limit = 2 * min(limit, admitTimeout)
+		if _, err := m.client.Delete(attempt, "nothing"); err != nil {
 			return 0, err
 		}
-		limit = min(limit, admitTimeout)
-	}
+		return m.server.Term(), nil
+	})
 }
 
 // agreedAddresses returns the last list of addresses that every replica confirmed, if there is one.

@@ -167,15 +167,12 @@ func (r *Replica) expireRounds(ctx context.Context) {
 
 // put repeats a write whose result is unknown, which write-once makes harmless.
 func put[T any](ctx context.Context, r *Replica, kind record.Kind[T], round uint64, v T) (T, error) {
-	for {
-		logged, err := r.Ledger.Put(ctx, round, string(kind), kind.Encode(v))
-		if err == nil {
-			return kind.Decode(logged)
-		}
-		if errors.Is(err, ledger.ErrGone) || !sleep.For(ctx, retryInterval) {
-			return v, err
-		}
+	write := func() ([]byte, error) { return r.Ledger.Put(ctx, round, string(kind), kind.Encode(v)) }
+	logged, err := sleep.Retry(ctx, retryInterval, write, ledger.ErrGone)
+	if err != nil {
+		return v, err
 	}
+	return kind.Decode(logged)
 }
 
 func wait[T any](ctx context.Context, r *Replica, kind record.Kind[T], round uint64) (v T, err error) {

@@ -119,18 +119,17 @@ func decide[T any](ctx context.Context, r round, kind record.Kind[T], propose fu
 	proposing, stop := context.WithCancel(ctx)
 	defer stop()
 	wg.Go(func() {
-		for warned := false; ; warned = true {
+		warned := false
+		v, err := sleep.Retry(proposing, retryInterval, func() (T, error) {
 			v, err := propose(proposing)
-			if err == nil {
-				put(proposing, r.Replica, kind, r.number, v)
-				return
-			}
-			if !warned && proposing.Err() == nil {
+			if err != nil && !warned && proposing.Err() == nil {
+				warned = true
 				r.Log.Info("record is held up", "round", r.number, "record", string(kind), "err", err)
 			}
-			if !sleep.For(proposing, retryInterval) {
-				return
-			}
+			return v, err
+		})
+		if err == nil {
+			put(proposing, r.Replica, kind, r.number, v)
 		}
 	})
 	return wait(ctx, r.Replica, kind, r.number)

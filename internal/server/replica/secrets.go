@@ -139,8 +139,7 @@ func (s *secretStore) recover(ctx context.Context, round uint64, hash mix.Digest
 	name := durable.Name(shareFile, round, hash)
 	defer clear(own)
 	s.set(round, secret)
-	for s.store(name, own) != nil && sleep.For(ctx, time.Second) {
-	}
+	sleep.Retry(ctx, time.Second, func() (any, error) { return nil, s.store(name, own) })
 }
 
 // store syncs a share. It never writes over one, which would free the old
