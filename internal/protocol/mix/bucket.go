@@ -44,9 +44,9 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 		slots += s.Slots(input[i].Len)
 	}
 
-	entries := touched[entry](slots)[:0]
+	entries := Touched[entry](slots)[:0]
 	defer clear(entries[:slots])
-	contents := touched[[]byte](slots)[:0]
+	contents := Touched[[]byte](slots)[:0]
 	for _, cell := range cells {
 		for k := range usedSlots(cell) {
 			slot := item(cell[headerSize:], s.slotSize(), k)
@@ -56,7 +56,7 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 	}
 	sortByTag(entries, slots, s.Buckets)
 
-	b.answers = touched[int32](slots)
+	b.answers = Touched[int32](slots)
 	if s.Last() {
 		b.match(entries, contents)
 	} else {
@@ -88,7 +88,7 @@ func (b *Bucket) merge(entries []entry, contents [][]byte, key ShuffleKey) {
 // match swaps the bodies of each mailbox that holds exactly two distinct ones. A knock shares
 // its tag only with its own duplicates, and so gets the empty reply.
 func (b *Bucket) match(entries []entry, contents [][]byte) {
-	b.swapped = touched[byte](len(b.answers) * onion.BodySize)[:0]
+	b.swapped = Touched[byte](len(b.answers) * onion.BodySize)[:0]
 	for run := range runs(entries) {
 		var v mailbox
 		for _, e := range run {
@@ -141,7 +141,7 @@ func (b *Bucket) Return(replies []byte) ([][]byte, error) {
 
 	back := make([][]byte, s.Shards)
 	s.overSecrets(s.Shards, 1, func(i, _ int) {
-		back[i] = touched[byte](s.BackCellSize(b.input[i].Len))
+		back[i] = Touched[byte](s.BackCellSize(b.input[i].Len))
 		for k, answer := range b.answers[b.starts[i]:b.starts[i+1]] {
 			if answer >= 0 {
 				copy(item(back[i][headerSize:], s.answerSize(), k), item(replies, s.answerSize(), int(answer)))

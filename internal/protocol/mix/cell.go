@@ -167,11 +167,11 @@ const endOfGroup = -1
 func groupByTag(entries []entry, limit int) (distinct []entry, next []int32) {
 	// An open-addressing hash table of positions in distinct, plus one. Its hash is
 	// new each time, so which tags collide in it says nothing about the tags.
-	table := touched[int32](2*limit + 1)
+	table := Touched[int32](2*limit + 1)
 	multiplier := rand.Uint64() | 1
 
 	distinct = entries[:0]
-	next = touched[int32](limit)
+	next = Touched[int32](limit)
 	for _, e := range entries {
 		slot := scale(e.lo*multiplier, len(table))
 		for table[slot] != 0 && distinct[table[slot]-1].tag != e.tag {
@@ -199,7 +199,7 @@ func sortDistinct(entries []entry, limit, buckets int) []entry {
 	// The product's low 64 bits say where a tag lies within its bucket.
 	groupOf := func(e entry) int { return scale(e.hi*uint64(buckets), groups) }
 
-	ends := touched[int32](groups + 1)
+	ends := Touched[int32](groups + 1)
 	for _, e := range entries {
 		ends[groupOf(e)+1]++
 	}
@@ -207,7 +207,7 @@ func sortDistinct(entries []entry, limit, buckets int) []entry {
 		ends[g] += ends[g-1]
 	}
 
-	out := touched[entry](limit)[:len(entries)]
+	out := Touched[entry](limit)[:len(entries)]
 	for _, e := range entries {
 		at := &ends[groupOf(e)]
 		out[*at] = e
@@ -224,9 +224,9 @@ func sortDistinct(entries []entry, limit, buckets int) []entry {
 	return out
 }
 
-// touched allocates n zeros and writes to each of their pages. The first write to a page of memory takes far longer
+// Touched allocates n zeros and writes to each of their pages. The first write to a page of memory takes far longer
 // than the others, so a buffer that is written only as far as it is used would show how far that is.
-func touched[T any](n int) []T {
+func Touched[T any](n int) []T {
 	const pageSize = 4096 // or a multiple of it
 	var zero T
 	buffer := make([]T, n)

@@ -298,7 +298,7 @@ const (
 func (s *Shard) fillCell(p *Peeled, j int, entries []entry) (used int) {
 	r := s.round
 	n := len(s.keys)
-	p.Cells[j] = touched[byte](r.CellSize(n))
+	p.Cells[j] = Touched[byte](r.CellSize(n))
 	slots := r.Slots(n)
 	for run := range runs(entries) {
 		// A run holds the duplicates of one result, which share one slot. At the last

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/clock"
 )
@@ -53,15 +54,11 @@ func warmHeap(ctx context.Context, clock *clock.Clock, schedule netconf.Schedule
 	}
 }
 
-// touch allocates size bytes, and writes to every page of them.
+// touch gets size bytes from the kernel, in chunks that fit the gaps in the heap.
 func touch(size int) (chunks [][]byte) {
-	const chunkSize, pageSize = 1 << 20, 4096
+	const chunkSize = 1 << 20
 	for range size / chunkSize {
-		chunk := make([]byte, chunkSize)
-		for k := 0; k < chunkSize; k += pageSize {
-			chunk[k] = 1
-		}
-		chunks = append(chunks, chunk)
+		chunks = append(chunks, mix.Touched[byte](chunkSize))
 	}
 	return chunks
 }
