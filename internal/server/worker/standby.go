@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -112,9 +115,23 @@ func (r *Round) warmConnections(shape mix.Shape, assignments []assignment) {
 // filler is never written, so the operating system gives it no memory.
 var filler [api.MaxFiller]byte
 
-func serveFiller(_ context.Context, _ rpc.Request, size int) ([]byte, error) {
-	if size > len(filler) {
-		return nil, rpc.ErrBadRequest
+// fillerPerPeriod is how many bytes of filler each neighbouring position may ask for in a period.
+// That warms every connection to a worker that is the first choice for 8 pieces and the second
+// for 8 more, each with two callers. A connection that is refused only starts more slowly.
+const fillerPerPeriod = 32 * api.MaxFiller
+
+func newFillerHandler(period time.Duration) api.Handler[int] {
+	var limiters [onion.Positions]*rate.Limiter
+	for i := range limiters {
+		limiters[i] = rate.NewLimiter(rate.Limit(fillerPerPeriod/period.Seconds()), fillerPerPeriod)
 	}
-	return filler[:size], nil
+	return func(_ context.Context, req rpc.Request, size int) ([]byte, error) {
+		if size > len(filler) {
+			return nil, rpc.ErrBadRequest
+		}
+		if !limiters[req.From.Position-1].AllowN(time.Now(), size) {
+			return nil, rpc.ErrUnavailable
+		}
+		return filler[:size], nil
+	}
 }

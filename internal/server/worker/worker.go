@@ -97,7 +97,7 @@ func New(cfg Config) *Worker {
 
 	api.Cell.Serve(w.Mux, Timed(w, health.Scattered, w.serveCell))
 	api.Back.Serve(w.Mux, Timed(w, health.Returned, w.serveBackCell))
-	api.Filler.Serve(w.Mux, serveFiller)
+	api.Filler.Serve(w.Mux, newFillerHandler(cfg.Net.Period))
 	if p < onion.Positions {
 		api.Output.Serve(w.Mux, Timed(w, health.Forwarded, w.serveOutput))
 	} else {
