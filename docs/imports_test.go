@@ -43,6 +43,27 @@ var importRules = []struct {
 	{"host", "", ""},
 }
 
+// layers orders the packages inside two folders, from the bottom up. A package may import only
+// from the layers below its own. Each name is one package, without its subfolders.
+var layers = map[string][]string{
+	"protocol": {
+		"onion noise ticket",
+		"netconf mix exchange privacy",
+		"record wire board convo privacy/plot",
+	},
+	"server": {
+		"config health boardstore entry/intake gateway/tcp",
+		"rpc health/metrics",
+		"api ledger",
+		"replicaclient",
+		"clock config/configsync",
+		"replica worker gateway/relay",
+		"entry gateway",
+		"gateway/udp",
+		"node",
+	},
+}
+
 // messengerModules is all the third-party code in the program that a source installs.
 // Think hard before you add to it, and never let it grow past 16.
 var messengerModules = []string{
@@ -107,6 +128,30 @@ func checkImports(t *testing.T, pkg string, imports []string) {
 	t.Errorf("no import rule covers %s", pkg)
 }
 
+// layerOf returns -1 for a package that is in none of a folder's layers.
+func layerOf(folder, path string) int {
+	name := strings.TrimPrefix(path, module+"internal/"+folder+"/")
+	return slices.IndexFunc(layers[folder], func(layer string) bool { return slices.Contains(strings.Fields(layer), name) })
+}
+
+func checkLayers(t *testing.T, pkg string, imports []string) {
+	for folder := range layers {
+		if !within(pkg, folder) {
+			continue
+		}
+		layer := layerOf(folder, pkg)
+		if layer < 0 {
+			t.Errorf("%s is in no layer", pkg)
+			return
+		}
+		for _, path := range imports {
+			if within(path, folder) && layerOf(folder, path) >= layer {
+				t.Errorf("%s must not import %s, which is not in a lower layer", pkg, path)
+			}
+		}
+	}
+}
+
 func TestImportsFollowTheRules(t *testing.T) {
 	listing := goList(t, "linux", "-f", `{{.ImportPath}} {{join .Imports " "}}`,
 		"./cmd/...", "./client/...", "./messenger/...", "./examples/...", "./internal/...")
@@ -114,6 +159,7 @@ func TestImportsFollowTheRules(t *testing.T) {
 		paths := strings.Fields(line)
 		if !isTestHelper(paths[0]) {
 			checkImports(t, paths[0], paths[1:])
+			checkLayers(t, paths[0], paths[1:])
 		}
 	}
 }
