@@ -61,6 +61,9 @@ func parseRenewal(der []byte) ([]*x509.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(chain) == 0 {
+		return nil, errors.New("a renewal holds no certificate")
+	}
 	for _, cert := range chain {
 		canonical, err := asn1.Marshal(struct {
 			Signed    asn1.RawValue
@@ -78,6 +81,10 @@ func parseRenewal(der []byte) ([]*x509.Certificate, error) {
 	return chain, connlimit.CheckChain(chain)
 }
 
+// ErrForged is wrapped in the error for a renewal whose signatures do not verify. Unlike one
+// that is out of date, no honest node passes it on.
+var ErrForged = errors.New("the renewal is not genuine")
+
 // AdoptRenewal verifies a chain of DER certificates, and keeps it unless a newer one is held
 // for the same node. If it is for this node's own key, new connections present it.
 // It returns an error unless that key is now certified for at least as long as the chain says.
@@ -86,8 +93,11 @@ func (n *Node) AdoptRenewal(der []byte) error {
 	if err != nil {
 		return err
 	}
-	id, err := n.Net.Identify(chain...)
+	id, err := netconf.Named(chain[0])
 	if err != nil {
+		return err
+	}
+	if err := n.Net.CheckStillValid(id, chain); err != nil {
 		return err
 	}
 	holdsAll := n.ID.Role == netconf.Replica || n.ID.Role == netconf.Operator
@@ -105,6 +115,10 @@ func (n *Node) AdoptRenewal(der []byte) error {
 	case held == nil && len(r.chains) >= MaxRenewals:
 		return fmt.Errorf("a position can renew at most %d nodes", MaxRenewals)
 	case held == nil || newer(chain, held):
+		// Signatures are the costly check, so only a chain that would be kept gets this far.
+		if _, err := n.Net.Identify(chain...); err != nil {
+			return fmt.Errorf("%w: %w", ErrForged, err)
+		}
 		r.chains[id] = chain
 	case sameKey(chain, held) && !held[0].NotAfter.Before(chain[0].NotAfter):
 		return nil

@@ -173,12 +173,20 @@ func (f *Follower) apply(update Update) (err error) {
 	return err
 }
 
-// adoptRenewals tries every renewal, and returns the first error.
-func (f *Follower) adoptRenewals(renewals []netconf.Bytes) (err error) {
-	for _, chain := range renewals {
-		err = cmp.Or(err, f.node.AdoptRenewal(chain))
+// adoptRenewals returns the first error. To limit the work that a stolen replica can cause, it
+// stops at a forgery, and at more renewals than this node has a use for.
+func (f *Follower) adoptRenewals(renewals []netconf.Bytes) (first error) {
+	if f.node.ID.Role != netconf.Replica && len(renewals) > 1 {
+		return errors.New("only a replica takes more than one renewal")
 	}
-	return err
+	for _, chain := range renewals {
+		err := f.node.AdoptRenewal(chain)
+		if errors.Is(err, config.ErrForged) {
+			return err
+		}
+		first = cmp.Or(first, err)
+	}
+	return first
 }
 
 // maintain reloads the node's files, persists what it has learnt, and closes

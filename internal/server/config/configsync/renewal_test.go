@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -238,6 +239,30 @@ func TestAStolenReplicaCannotLockNodesOutWithAPaddedRenewal(t *testing.T) {
 
 	w.check(w.renew(issuer, nil, nodes...))
 	w.awaitRenewed(nodes...)
+}
+
+func TestAnAnswerIsNotReadPastAForgedRenewal(t *testing.T) {
+	w := newWorld(t)
+	issuer := w.issuer(3)
+	replica := w.enrolWith(issuer, "replica0.p1", netconf.NodeLife)
+	worker := w.enrolWith(issuer, "worker0.p1", netconf.NodeLife)
+	adopt := func(node *config.Node, renewals ...netconf.Bytes) error {
+		return Follow(node, slog.New(slog.DiscardHandler)).adoptRenewals(renewals)
+	}
+	w.check(adopt(replica, renewal(issuer, replica, time.Now(), netconf.NodeLife)))
+	outdated := renewal(issuer, replica, time.Now().Add(-time.Hour), netconf.IssuerLife)
+	genuine := renewal(issuer, worker, time.Now(), netconf.NodeLife)
+	forged := renewal(nt.Must(w.founders.Authorities[1].Delegate(time.Now(), netconf.IssuerLife)), worker, time.Now(), time.Hour)
+
+	if err := adopt(replica, forged, genuine); !errors.Is(err, config.ErrForged) || replica.Renewal(worker.ID) != nil {
+		t.Errorf("the replica read on after a forgery: %v", err)
+	}
+	if adopt(replica, outdated, genuine); replica.Renewal(worker.ID) == nil {
+		t.Error("a renewal that was only out of date hid the next one")
+	}
+	if adopt(worker, genuine, genuine) == nil || worker.Renewal(worker.ID) != nil {
+		t.Error("a worker read a list of renewals")
+	}
 }
 
 func TestARenewalHasOneEncodingAndFitsAHandshake(t *testing.T) {
