@@ -201,3 +201,12 @@ func TestConfigurationExpiry(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaTriesTheOthersLedgers(t *testing.T) {
+	c := testnet.Files(t, smallNetwork)
+	other := netconftest.Must(config.Load(c.Node(id("replica1.p1")).Config()))
+	listener := netconftest.Must(net.Listen("tcp", other.Listen))
+	go rpc.Serve(t.Context(), listener, other, api.NewMux(1, rpc.Connect(other)), slog.New(slog.DiscardHandler))
+
+	expect(t, Examine(t.Context(), c.Node(id("replica0.p1")).Config()), "peers", Fail, "replica1.p1: its ledger")
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/mlkem"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -191,6 +192,7 @@ func TestInvitationErrors(t *testing.T) {
 		{Invite(testNetwork(2), firstRound).Invitation(), 0, nil, ErrForeign},
 		{invitationText.seal(make([]byte, 70)), 0, nil, ErrVersion},
 		{invitationText.encode(net, make([]byte, 8+exchange.NoteSize)), 0, nil, ErrBadKey},
+		{invitationText.encode(net, append(must(invitationText.decode(net, text)), 0)), 0, nil, ErrMistyped},
 		{text, firstRound + rounds(net, InvitationLife) + 1, nil, ErrExpired},
 		{text, firstRound, []*Conversation{own}, ErrOwn},
 		{text, firstRound, []*Conversation{used}, ErrUsed},
@@ -338,6 +340,34 @@ func TestCard(t *testing.T) {
 		}
 		if _, ok := d.Key(round - d.Span); ok {
 			t.Errorf("the desk keeps the key before round %d's", round)
+		}
+	}
+}
+
+// A desk can sign any bytes, so a signature does not make a card safe to use.
+func TestAHostileDesksCardIsRefused(t *testing.T) {
+	d := must(NewDesk(net, "desk"))
+	body := must(cardText.decode(net, d.Card(firstRound)))
+	good := body[:len(body)-ed25519.SignatureSize]
+	parse := func(body []byte) error {
+		signature := ed25519.Sign(ed25519.NewKeyFromSeed(d.Identity[:]), signed(net.ID(), body))
+		return second(ParseCard(net, cardText.encode(net, slices.Concat(body, signature))))
+	}
+	dated := func(first, span uint64) []byte {
+		dates := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, first), span)
+		return slices.Concat(good[:32], dates, good[48:])
+	}
+
+	must(0, parse(dated(1, 1)))
+	for name, body := range map[string][]byte{
+		"days without rounds":        dated(1, 0),
+		"days that overflow":         dated(0, 1<<63),
+		"a first day that overflows": dated(1<<63, 2),
+		"a byte too many":            append(slices.Clone(good), 0),
+		"a byte too few":             good[:len(good)-1],
+	} {
+		if err := parse(body); !errors.Is(err, ErrMistyped) {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/crypto/chacha20poly1305"
+
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
@@ -163,6 +165,15 @@ func TestForgedTipsAreRefused(t *testing.T) {
 		if text, err := l.read(key, pieces); !errors.Is(err, ErrTipDamaged) {
 			t.Errorf("%s gives %q, %v", name, text, err)
 		}
+	}
+}
+
+func TestATipWhoseLengthExceedsItsTextIsRefused(t *testing.T) {
+	var key TextKey
+	aead := must(chacha20poly1305.New(key[:]))
+	sealed := aead.Seal(nil, make([]byte, aead.NonceSize()), []byte("\xff\xfftext"), nil)
+	if text, err := key.open(sealed); !errors.Is(err, ErrTipDamaged) {
+		t.Errorf("got %q, %v", text, err)
 	}
 }
 
