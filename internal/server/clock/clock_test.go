@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -89,4 +90,60 @@ func TestASleepFollowsACorrectionOfTheTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A reading says only that the replica's clock showed a time at some point during the poll.
+func TestASlowAnswerDoesNotMoveTheTime(t *testing.T) {
+	n, _ := nt.Found()
+	for _, delay := range []struct{ request, answer time.Duration }{{2 * time.Second, 0}, {0, 2 * time.Second}} {
+		bubble.Test(t, func(t *testing.T) {
+			c := polledClock(t, n, func(ctx context.Context, _ netconf.ID, _ string, _ []byte) []byte {
+				sleep.For(ctx, delay.request)
+				defer sleep.For(ctx, delay.answer)
+				return rpctest.Poll()
+			})
+			time.Sleep(10 * time.Second)
+			if ahead := time.Until(c.Now()); ahead != 0 {
+				t.Errorf("delays of %+v moved the time by %v", delay, ahead)
+			}
+		})
+	}
+}
+
+func TestOneReplicaDoesNotSetTheTime(t *testing.T) {
+	n, _ := nt.Found()
+	bubble.Test(t, func(t *testing.T) {
+		c := polledClock(t, n, func(_ context.Context, to netconf.ID, _ string, _ []byte) []byte {
+			if to.Index > 0 {
+				return nil
+			}
+			return nt.Must(json.Marshal(api.PollAnswer{UnixNano: time.Now().Add(-time.Minute).UnixNano()}))
+		})
+		time.Sleep(10 * time.Second)
+		if heard, _ := c.Contact(); heard != 1 || c.HasAgreed() || time.Until(c.Now()) != 0 {
+			t.Errorf("it heard %d replicas, and moved the time by %v (agreed: %v)", heard, time.Until(c.Now()), c.HasAgreed())
+		}
+	})
+}
+
+// An answer that was on its way during a freeze says nothing about the time since.
+func TestAnAnswerFromBeforeAJumpDoesNotExplainIt(t *testing.T) {
+	n, _ := nt.Found()
+	bubble.Test(t, func(t *testing.T) {
+		var jump atomic.Int64
+		c := clock.New(n, 1)
+		c.SetWall(func() time.Time { return time.Now().Add(time.Duration(jump.Load())) })
+		var handlers []replicaclient.PollHandler
+		for _, replica := range n.All(1, netconf.Replica) {
+			handlers = append(handlers, c.Read(t.Context(), replica))
+		}
+
+		jump.Store(int64(time.Minute))
+		for _, handle := range handlers {
+			handle(api.PollAnswer{UnixNano: time.Now().UnixNano()}, nil)
+		}
+		if ahead := time.Until(c.Latest()); ahead != time.Minute {
+			t.Errorf("Latest is %v ahead", ahead)
+		}
+	})
 }

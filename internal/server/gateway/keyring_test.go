@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"encoding/json"
 	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
 // revoke revokes a node, and has the replicas supply a new ticket key.
@@ -67,6 +69,33 @@ func TestAPlantedKeyDoesNotSurviveARevocation(t *testing.T) {
 		thief.ticket = forge(planted)
 		f.sleepUntil(6, -period/2)
 		if got := thief.ask(s, upload(6)); len(got) != 1 || refusal(got) != wire.Renew {
+			f.Errorf("a ticket under the planted key got %v", got)
+		}
+	})
+}
+
+// A stolen replica delays its answer until the gateway has heard of its revocation.
+func TestAKeyFromAPollThatSpansARevocationIsRefused(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		planted := record.TicketKey{ID: ticket.KeyID{9}, Secret: [32]byte{9}, Round: 1, Revoked: math.MaxInt64}
+		var told atomic.Bool
+		f.change(func() {
+			f.override = func(route string, _ uint64) ([]byte, bool) {
+				if route != "poll" || told.Swap(true) {
+					return nil, false
+				}
+				time.Sleep(2 * time.Second)
+				return rpctest.Poll(planted), true
+			}
+		})
+		time.Sleep(time.Second)
+		f.revoke()
+
+		thief := s.newClient(1)
+		thief.ticket = forge(planted)
+		f.sleepUntil(6, -period/2)
+		if got := thief.ask(s, upload(6)); len(all[wire.Accepted](got)) > 0 {
 			f.Errorf("a ticket under the planted key got %v", got)
 		}
 	})

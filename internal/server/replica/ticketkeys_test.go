@@ -180,6 +180,18 @@ func TestAReplicaWithAnEmptyDiskCopiesTicketKeysFromTheOthers(t *testing.T) {
 	})
 }
 
+// A stolen replica answers, after its revocation, a poll that was sent before it.
+func TestASaltFromAPollThatSpansARevocationIsRefused(t *testing.T) {
+	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
+		handle := f.replica.ticketKeys.receive(t.Context(), netconf.ID{Position: 1, Role: netconf.Replica, Index: 1})
+		f.revoke(1)
+		planted := ticketSalt{Round: 1, Revoked: f.net.LastRevocation(1)}
+		handle(api.PollAnswer{Salts: nt.Must(binary.Append(nil, binary.BigEndian, planted))}, nil)
+		time.Sleep(2 * time.Second)
+		f.keys(2) // its own, from before the revocation and after
+	})
+}
+
 func TestTicketKeysRotateAndAreErased(t *testing.T) {
 	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
 		first := f.keys(1)[0]

@@ -204,6 +204,38 @@ func TestAnEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	}
 }
 
+func TestANodeFetchesOnlyWhenAPollShowsADifference(t *testing.T) {
+	w := newWorld(t)
+	replica := Follow(w.enrol("replica0.p1"), slog.New(slog.DiscardHandler))
+	worker := Follow(w.enrol("worker0.p1"), slog.New(slog.DiscardHandler))
+	var fetches atomic.Int32
+	w.serve(replica.node, func(m *rpc.Mux) {
+		api.ConfigSync.Serve(m, func(_ context.Context, req rpc.Request, _ api.None) ([]byte, error) {
+			fetches.Add(1)
+			return replica.respond(req.From, req.Body)
+		})
+	}, func(context.Context) {})
+	pollTwice := func(wantFetches int32) {
+		for range 2 {
+			digest, _ := replica.Describe(worker.node.ID)
+			worker.Sync(t.Context(), replica.node.ID)(api.PollAnswer{Config: digest}, nil)
+		}
+		if got := fetches.Swap(0); got != wantFetches {
+			t.Errorf("it fetched %d times, want %d", got, wantFetches)
+		}
+	}
+
+	pollTwice(0)
+	for _, update := range []Update{
+		{Configuration: w.edition(80)},
+		{Revocations: w.revocation(w.enrol("worker1.p1"))},
+		{Renewals: []netconf.Bytes{renewal(w.issuer(0), worker.node, time.Now(), netconf.NodeLife)}},
+	} {
+		w.check(errors.Join(replica.apply(update), replica.adoptRenewals(update.Renewals)))
+		pollTwice(1)
+	}
+}
+
 func TestPublishSaysWhenItHadNoEffect(t *testing.T) {
 	w := newWorld(t)
 	replicas := w.startAll("replica0.p1", "replica1.p1", "replica2.p1")
