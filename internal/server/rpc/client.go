@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,8 +35,6 @@ type Call struct {
 	// the answer's whole length. The call may still fail, or another node may answer first.
 	// Arriving must not block.
 	Arriving func(prefix []byte)
-
-	from int // the offset at which the answer is to start
 }
 
 // At returns the call addressed to one node.
@@ -148,7 +145,7 @@ func (c *Client) do(ctx context.Context, call Call, late bool) (body []byte, err
 // askOther cancels the call if its connection carries nothing for idleTimeout.
 func (c *Client) askOther(ctx context.Context, call Call, late bool) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer func() { time.AfterFunc(linger, func() { cancel(nil) }) }() // the loser's connection stays warm
+	defer cancel(nil)
 	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errSilent) })
 	defer idleTimer.Stop()
 
@@ -174,9 +171,6 @@ func newRequest(ctx context.Context, call Call, late bool) (*http.Request, error
 		return nil, err
 	}
 	req.Header["Idempotency-Key"] = nil // lets net/http resend on a stale connection
-	if call.from > 0 {
-		req.Header.Set(fromHeader, strconv.Itoa(call.from))
-	}
 	if late {
 		req.Header.Set(lateHeader, "1")
 	}
@@ -202,11 +196,8 @@ func (c *Client) roundTrip(ctx context.Context, call Call, late bool, onActivity
 	if err != nil {
 		return nil, err
 	}
+	defer resp.Body.Close()
 	onActivity(false)
-	resumable := call.Dedicated != "" && call.from == 0 && resp.StatusCode == http.StatusOK && resp.ContentLength > 0
-	if !resumable {
-		defer resp.Body.Close()
-	}
 	if resp.StatusCode != http.StatusOK {
 		return nil, Status(resp.StatusCode)
 	}
@@ -214,9 +205,6 @@ func (c *Client) roundTrip(ctx context.Context, call Call, late bool, onActivity
 		return nil, err
 	}
 	body := make([]byte, resp.ContentLength)
-	if resumable {
-		return c.readOrResume(ctx, call, resp.Body, body, onActivity)
-	}
 	for rest := body; len(rest) > 0; onActivity(false) {
 		n, err := io.ReadFull(resp.Body, rest[:min(len(rest), 64<<10)])
 		if err != nil {

@@ -75,9 +75,6 @@ func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {
 			w.WriteHeader(int(statusOf(err))) // the reason stays here: the caller may be the adversary
 			return
 		}
-		if from, err := strconv.Atoi(r.Header.Get(fromHeader)); err == nil {
-			body = body[min(max(from, 0), len(body)):]
-		}
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		w.Write(body)

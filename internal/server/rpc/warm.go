@@ -10,12 +10,6 @@ import (
 // makes the call, which should have a long answer. TCP then finishes its slow start now, and not
 // during a transfer that a round is waiting for. A failure only leaves the connection cold.
 func (c *Client) Warm(ctx context.Context, call Call) {
-	c.warm(ctx, call)
-	call.Dedicated += spareSuffix
-	c.warm(ctx, call)
-}
-
-func (c *Client) warm(ctx context.Context, call Call) {
 	var isNew atomic.Bool
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(conn httptrace.GotConnInfo) { isNew.Store(!conn.Reused) },
@@ -27,7 +21,6 @@ func (c *Client) warm(ctx context.Context, call Call) {
 	// Transfers that shared this machine's link would each learn only a part of its speed.
 	select {
 	case c.warming <- struct{}{}:
-		call.from = 1 // so that it is not resumed
 		c.Do(ctx, call)
 		<-c.warming
 	case <-ctx.Done():
