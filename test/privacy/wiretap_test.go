@@ -4,6 +4,7 @@ package privacy
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -18,6 +19,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // recordOverhead is what TLS 1.3 adds to each record: a header, a type and a tag.
@@ -172,7 +174,7 @@ func (x *exchange) readRequest(r *bufio.Reader, m *meter) error {
 		return err
 	}
 	body, err := io.ReadAll(req.Body)
-	form := req.Method + " " + req.Header.Get("Deaddrop-Late")
+	form := req.Method + " " + req.Header.Get("Deaddrop-Late") + " " + req.Header.Get(rpc.ProbesHeader)
 	x.request = message{m.take(), body, form, len(req.RequestURI) + len(req.Host) + len(req.Header.Get("Content-Length"))}
 	parts := strings.Split(req.RequestURI, "/")[1:]
 	x.endpoint = parts[0]
@@ -195,6 +197,9 @@ func (x *exchange) readAnswer(r *bufio.Reader, m *meter) error {
 		}
 		body, err := io.ReadAll(resp.Body)
 		form := resp.Status + " " + strconv.FormatBool(resp.Close)
+		if resp.Header.Get(rpc.ProbesHeader) != "" {
+			body = bytes.TrimSuffix(body, make([]byte, rpc.LossProbes)) // any other ending makes the piece too long
+		}
 		x.status, x.answer = resp.StatusCode, message{m.take(), body, form, len(resp.Header.Get("Content-Length"))}
 		if err != nil || x.status != http.StatusProcessing {
 			return err

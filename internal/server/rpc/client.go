@@ -59,6 +59,7 @@ type Client struct {
 	self         netconf.ID
 	own          http.Handler // nil without a Shortcut
 	routedToSelf bool
+	overTCP      bool // the transport can lose packets, so loss probes help
 	detector     *detector
 	warming      chan struct{} // held during a call by Warm
 
@@ -78,6 +79,7 @@ func NewClient(transport http.RoundTripper) *Client {
 // Connect returns a client that calls over mutual TLS as the given node.
 func Connect(node *config.Node) *Client {
 	c := NewClient(nil)
+	c.overTCP = true
 	_, c.routedToSelf = node.Routes[node.ID.String()]
 	c.newPool = func() http.RoundTripper {
 		return &http.Transport{
@@ -192,20 +194,36 @@ func (c *Client) roundTrip(ctx context.Context, call Call, late bool, onActivity
 	if err != nil {
 		return nil, err
 	}
+	finish := func(resp *http.Response) { resp.Body.Close() }
+	if c.overTCP && call.Dedicated != "" {
+		req, finish = askForProbes(req)
+	}
+
 	resp, err := c.pool(call.Dedicated).RoundTrip(req)
 	if err != nil {
 		return nil, err
 	}
-	defer resp.Body.Close()
 	onActivity(false)
+	body, err := readAnswer(resp, call, func() { onActivity(false) })
+	if err != nil {
+		resp.Body.Close()
+		return nil, err
+	}
+	finish(resp)
+	return body, nil
+}
+
+func readAnswer(resp *http.Response, call Call, onProgress func()) ([]byte, error) {
 	if resp.StatusCode != http.StatusOK {
 		return nil, Status(resp.StatusCode)
 	}
-	if err := withinLimit(resp.ContentLength, call.Limit); err != nil {
+	length := resp.ContentLength - probesIn(resp)
+	if err := withinLimit(length, call.Limit); err != nil {
 		return nil, err
 	}
-	body := make([]byte, resp.ContentLength)
-	for rest := body; len(rest) > 0; onActivity(false) {
+
+	body := make([]byte, length)
+	for rest := body; len(rest) > 0; onProgress() {
 		n, err := io.ReadFull(resp.Body, rest[:min(len(rest), 64<<10)])
 		if err != nil {
 			return nil, err

@@ -76,6 +76,10 @@ func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {
 			return
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
+		if r.Header.Get(ProbesHeader) != "" {
+			writeWithProbes(r.Context(), w, body)
+			return
+		}
 		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		w.Write(body)
 	})

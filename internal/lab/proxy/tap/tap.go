@@ -75,6 +75,7 @@ func (t *Tap) proxy(caller netconf.ID) http.Handler {
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.Scheme = "https"
 			r.Out.URL.Host = t.Address
+			r.Out.Header.Del(rpc.ProbesHeader) // so that a body is only the answer
 		},
 		ModifyResponse: func(resp *http.Response) error {
 			if resp.StatusCode != http.StatusOK {
