@@ -1,7 +1,6 @@
 package entry
 
 import (
-	"bytes"
 	"context"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
@@ -82,7 +81,10 @@ func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardAr
 
 		// Answering the gateways any sooner would flood the network while other tables are still on it.
 		fetched := r.table(step.Index)
-		fetched.rows = table
+		fetched.Table, err = intake.NewTable(table)
+		if err != nil {
+			return nil, err
+		}
 		close(fetched.ready)
 
 		digest, err := page.Wait(r.Ctx)
@@ -99,13 +101,28 @@ func (s *store) tableCall(endpoint api.Endpoint[api.ShardArgs], round uint64, i 
 
 // A fetchedTable is a reply table in memory, of a round that may not have committed yet.
 type fetchedTable struct {
-	ready chan struct{} // closed once rows is set
-	rows  []byte
+	*intake.Table
+	ready chan struct{} // closed once Table is set
 }
 
 func (r *round) table(shard int) *fetchedTable {
 	t, _ := r.tables.LoadOrStore(shard, &fetchedTable{ready: make(chan struct{})})
 	return t.(*fetchedTable)
+}
+
+// tableInMemory returns nil unless this process has stored the table, and the round's cutoff has not passed.
+func (s *store) tableInMemory(args api.ShardArgs) *intake.Table {
+	r, err := s.round(args.Round)
+	if err != nil || args.Shard >= r.Edition.Positions[0].Shards {
+		return nil
+	}
+	t := r.table(args.Shard)
+	select {
+	case <-t.ready:
+		return t.Table
+	default:
+		return nil
+	}
 }
 
 // servePrefetch is serveLookup for a round that is still running. It waits until a replica
@@ -124,7 +141,7 @@ func (s *store) servePrefetch(ctx context.Context, req rpc.Request, args api.Sha
 	t := r.table(args.Shard)
 	select {
 	case <-t.ready:
-		return intake.Lookup(bytes.NewReader(t.rows), int64(len(t.rows)), req.Body)
+		return t.Lookup(req.Body)
 	case <-r.Ctx.Done():
 		return nil, rpc.ErrMissing
 	case <-ctx.Done():
@@ -135,6 +152,10 @@ func (s *store) servePrefetch(ctx context.Context, req rpc.Request, args api.Sha
 // serveLookup finds replies by their onions' IDs. A table is either complete or missing, so a
 // worker with an old or empty disk never wrongly reports an onion as absent.
 func (s *store) serveLookup(_ context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
+	if t := s.tableInMemory(args); t != nil {
+		return t.Lookup(req.Body)
+	}
+
 	file, err := s.Disk.Open(durable.Name(repliesFile, args.Round, args.Shard))
 	if err != nil {
 		return nil, rpc.ErrMissing

@@ -45,6 +45,11 @@ func FuzzLookup(f *testing.F) {
 		if (err == nil) != (len(table)%RowSize == 0 && len(ids)%IDSize == 0) {
 			t.Fatalf("%d and %d bytes: %v", len(table), len(ids), err)
 		}
+		if inMemory, err := NewTable(table); err == nil {
+			more, _ := inMemory.Lookup(ids)
+			answers = append(answers, more...)
+			ids = slices.Concat(ids, ids)
+		}
 		for i := 0; err == nil && i < len(ids)/IDSize; i++ {
 			answer := answers[i*AnswerSize:][:AnswerSize]
 			if row := slices.Concat(ids[i*IDSize:][:IDSize], answer[1:]); !bytes.Equal(answer, make([]byte, AnswerSize)) && !bytes.Contains(table, row) {

@@ -3,6 +3,7 @@ package intake
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
@@ -110,6 +111,62 @@ func TestLookup(t *testing.T) {
 		if err != nil || !bytes.Equal(got, want) {
 			t.Fatalf("onion %d: %x, %v", k, got, err)
 		}
+	}
+}
+
+func TestATableInMemoryAnswersAsOneOnDiskDoes(t *testing.T) {
+	for _, n := range []int{0, 1, 2, 1000} {
+		spread := NewIndex(onions(n)).Table(onions(n))
+		clustered := bytes.Clone(spread)
+		for k := range n {
+			binary.BigEndian.PutUint64(clustered[k*RowSize:], uint64(k))
+		}
+
+		for _, rows := range [][]byte{spread, clustered} {
+			var ids []byte
+			for row := range slices.Chunk(rows, RowSize) {
+				ids = append(ids, row[:IDSize]...)
+				ids = append(append(ids, row[:IDSize-1]...), ^row[IDSize-1])
+			}
+			ids = slices.Concat(ids, make([]byte, IDSize), bytes.Repeat([]byte{0xff}, IDSize))
+
+			table, err := NewTable(rows)
+			if err != nil {
+				t.Fatal(err)
+			}
+			got, err := table.Lookup(ids)
+			want, _ := Lookup(bytes.NewReader(rows), int64(len(rows)), ids)
+			if err != nil || !bytes.Equal(got, want) {
+				t.Errorf("the answers from %d rows differ: %v", n, err)
+			}
+		}
+	}
+}
+
+// BenchmarkLookup has enough tables that they do not stay in the processor's cache.
+func BenchmarkLookup(b *testing.B) {
+	const rows, tables, asked = 1 << 17, 16, 1 << 13
+	in := onions(rows)
+	var ids []byte
+	for o := range slices.Chunk(in[:asked*onion.Size], onion.Size) {
+		id := (*onion.Onion)(o).ID()
+		ids = append(ids, id[:]...)
+	}
+	var all [tables]*Table
+	for k := range all {
+		all[k], _ = NewTable(NewIndex(in).Table(in))
+	}
+
+	for name, lookup := range map[string]func(*Table){
+		"directory": func(t *Table) { t.Lookup(ids) },
+		"search":    func(t *Table) { Lookup(bytes.NewReader(t.rows), int64(len(t.rows)), ids) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for k := 0; b.Loop(); k++ {
+				lookup(all[k%tables])
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*asked), "ns/ID")
+		})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sort"
 
 	"golang.org/x/sync/errgroup"
 
@@ -82,10 +83,79 @@ func (index Index) Table(replies []byte) []byte {
 	return table
 }
 
+var errMalformed = errors.New("malformed lookup or table")
+
+// A Table is a table in memory, with a directory that leads straight to an ID's row. Gateways ask
+// for each row twice while the round is waiting, and a search would miss the cache at every step.
+type Table struct {
+	rows   []byte
+	starts []int32 // the IDs whose place is g are in the rows from starts[g] to starts[g+1]
+}
+
+// NewTable makes the directory. It keeps rows.
+func NewTable(rows []byte) (*Table, error) {
+	if len(rows)%RowSize != 0 {
+		return nil, errMalformed
+	}
+	n := len(rows) / RowSize
+	t := &Table{rows: rows, starts: make([]int32, n+2)}
+	for k := range n {
+		t.starts[place(t.row(k), n)+1]++
+	}
+	for g := 1; g < len(t.starts); g++ {
+		t.starts[g] += t.starts[g-1]
+	}
+	return t, nil
+}
+
+func (t *Table) row(k int) []byte { return t.rows[k*RowSize:][:RowSize] }
+
+// candidates returns the range of rows that an ID can be in. It seldom has more than three.
+func (t *Table) candidates(id []byte) (from, to int) {
+	g := place(id, len(t.rows)/RowSize)
+	return int(t.starts[g]), int(t.starts[g+1])
+}
+
 // Lookup returns an answer for each ID, in order.
+func (t *Table) Lookup(ids []byte) ([]byte, error) {
+	if len(ids)%IDSize != 0 {
+		return nil, errMalformed
+	}
+	answers := make([]byte, len(ids)/IDSize*AnswerSize)
+	answer := answers
+	for some := range slices.Chunk(ids, 64*IDSize) {
+		t.preload(some)
+		for id := range slices.Chunk(some, IDSize) {
+			from, to := t.candidates(id)
+			k, found := sort.Find(to-from, func(k int) int { return bytes.Compare(id, t.row(from + k)[:IDSize]) })
+			if found {
+				answer[0] = 1
+				copy(answer[1:AnswerSize], t.row(from + k)[IDSize:])
+			}
+			answer = answer[AnswerSize:]
+		}
+	}
+	return answers, nil
+}
+
+// preload brings the IDs' rows into the processor's cache. Reads that follow each other closely
+// wait for memory together.
+func (t *Table) preload(ids []byte) {
+	const cacheLine, mostRows = 64, 3
+	var sum byte
+	for id := range slices.Chunk(ids, IDSize) {
+		from, to := t.candidates(id)
+		for at := from * RowSize; at < min(to, from+mostRows)*RowSize; at += cacheLine {
+			sum += t.rows[at]
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// Lookup is Table.Lookup for a table on disk.
 func Lookup(table io.ReaderAt, size int64, ids []byte) (answers []byte, err error) {
 	if len(ids)%IDSize != 0 || size%int64(RowSize) != 0 {
-		return nil, errors.New("malformed lookup or table")
+		return nil, errMalformed
 	}
 	rows := int(size / int64(RowSize))
 	buf := make([]byte, IDSize)
