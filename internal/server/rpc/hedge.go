@@ -121,7 +121,7 @@ type fanOutState struct {
 	width   int // calls to keep running, not counting backups
 	states  []callState
 	cursor  int // the next call of this pass through the list
-	backups int // how often the answer has been found late
+	overdue int // the calls before this one in the list have had their time
 	// doubtful is set once a node has been silent or late. The cause may be that this node cannot
 	// hear, or that all are overloaded, and more calls would then only add load. So from then on
 	// a node is asked only if it answers a ping in time, and if it is still needed by then.
@@ -134,43 +134,52 @@ type fanOutState struct {
 // hedged reports whether some calls are held in reserve. If none is, a suspicion would change nothing.
 func (f *fanOutState) hedged() bool { return f.width < len(f.Calls) }
 
-// count returns how many calls are in a state, and how many of their nodes are suspected.
-func (f *fanOutState) count(s callState) (n, suspected int) {
+// count returns how many calls are in a state, and divides them: those whose nodes are suspected,
+// those of the others that are overdue, and the rest.
+func (f *fanOutState) count(s callState) (suspected, overdue, trusted int) {
 	for i, state := range f.states {
-		if state != s {
-			continue
-		}
-		n++
-		if f.hedged() && f.client.detector.suspects(f.Calls[i].To) {
+		switch {
+		case state != s:
+		case f.hedged() && f.client.detector.suspects(f.Calls[i].To):
 			suspected++
 			f.doubtful = true
+		case i < f.overdue:
+			overdue++
+		default:
+			trusted++
 		}
 	}
-	return n, suspected
+	return suspected, overdue, trusted
 }
 
 // wantsMore reports whether too few nodes are believed to be working on an answer, or about to be.
 // Asking more than that would make a whole position compute one piece. A suspected node's call
 // stays open, and counts again as soon as the node answers a ping.
 func (f *fanOutState) wantsMore() bool {
-	probes, silentProbes := f.count(probing)
-	return f.shortfall() > probes-silentProbes
+	_, overdueProbes, trustedProbes := f.count(probing)
+	return f.shortfall() > overdueProbes+trustedProbes
 }
 
-// shortfall is how many more calls should be running.
+// shortfall is how many more calls should be running. Each suspected or overdue call is replaced,
+// up to a limit for each kind.
 func (f *fanOutState) shortfall() int {
-	open, suspected := f.count(running)
+	suspected, overdue, trusted := f.count(running)
 	if suspected >= maxSuspected {
 		return 0
 	}
+	return f.width - len(f.answers) - trusted - max(overdue-maxBackups, 0)
+}
 
-	// The answer of a node that has taken over is always late. So the first lateness
-	// adds no node, if one has been added for a failure.
-	backups := f.backups
-	if suspected > 0 || f.lastErr != nil {
-		backups = max(backups-1, 0)
+// blameNext makes the next unanswered call in the list overdue, and reports whether more may follow.
+// If that call has failed or is suspected, it has been replaced already. Its replacement, which
+// has had to catch up, is then left to work until its own turn comes.
+func (f *fanOutState) blameNext() bool {
+	for f.overdue < len(f.Calls) && f.states[f.overdue] == answered {
+		f.overdue++
 	}
-	return f.width + backups - len(f.answers) - (open - suspected)
+	f.overdue++
+	f.doubtful = f.hedged()
+	return f.overdue < len(f.Calls)
 }
 
 // startMore goes on through the list until enough calls are under way.
@@ -189,7 +198,7 @@ func (f *fanOutState) startMore() {
 func (f *fanOutState) start(i int, state callState) {
 	f.states[i] = state
 	call := f.Calls[i]
-	late := f.backups > 0
+	late := f.overdue > 0
 	unwatch := func() {}
 	if f.hedged() && !f.client.isSelf(call.To) {
 		unwatch = f.client.detector.watch(f.ctx, call.To, f.suspicion)
@@ -301,9 +310,7 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 			f.Late = nil
 			addBackup = time.After(f.hedgeDelay())
 		case <-addBackup:
-			f.backups++
-			f.doubtful = f.hedged()
-			if f.backups < maxBackups {
+			if f.blameNext() {
 				addBackup = time.After(3 * f.hedgeDelay())
 			}
 		case <-ctx.Done():
