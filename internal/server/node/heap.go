@@ -27,6 +27,23 @@ func tuneCollector() (ballast []byte) {
 	return make([]byte, 128<<20)
 }
 
+// tuneGatewayCollector sets how often a gateway collects garbage, unless GOGC does. Most of its heap
+// is TLS connections, which live long, so it collects at 50% growth. But the replies that it fetches
+// would then start a collection in most rounds, just when they should be sent. So from Start until
+// the outcomes are overdue, it lets the heap grow further.
+func tuneGatewayCollector(ctx context.Context, clock *clock.Clock, schedule netconf.Schedule) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	for ctx.Err() == nil {
+		round := schedule.RoundAt(clock.Now())
+		debug.SetGCPercent(50)
+		clock.SleepUntil(ctx, schedule.Start(round))
+		debug.SetGCPercent(120)
+		clock.SleepUntil(ctx, schedule.Overdue(round))
+	}
+}
+
 // warmHeap gets from the kernel, just before each deadline, the memory that the round will need.
 //
 // A worker's heap grows by hundreds of megabytes after the deadline, and Go returns that memory

@@ -11,10 +11,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -156,11 +154,8 @@ func (s server) runWorker(ctx context.Context) error {
 }
 
 func (s server) runGateway(stop context.Context) error {
-	// Most of a gateway's heap is TLS connections, which live long. By default Go would let
-	// it double before collecting.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(50)
-	}
+	position := relay.Connect(s.cfg)
+	go tuneGatewayCollector(stop, position.Clock, s.cfg.Net.Schedule)
 
 	sockets, _, err := udp.Listen(stop, s.cfg.Listen, runtime.GOMAXPROCS(0))
 	if err != nil {
@@ -171,7 +166,7 @@ func (s server) runGateway(stop context.Context) error {
 	files := openFileLimit()
 	reserve := min(files/2, 256+16*len(s.cfg.Net.Newest().Positions[0].Workers))
 	return gateway.Serve(context.WithoutCancel(stop), gateway.Config{
-		Net: s.cfg.Net, Relay: relay.Connect(s.cfg), TLS: s.cfg.Present(gateway.TLS(s.cfg.TLS)), Log: s.log, Recorder: s.recorder,
+		Net: s.cfg.Net, Relay: position, TLS: s.cfg.Present(gateway.TLS(s.cfg.TLS)), Log: s.log, Recorder: s.recorder,
 		Sync:       s.follower.Sync,
 		Sockets:    sockets,
 		Writes:     int(s.cfg.PaceWrites),
