@@ -44,22 +44,23 @@ func TLS(n *netconf.Network, dial func(ctx context.Context, network, address str
 }
 
 // A connection is one dial, and the TLS connection that comes of it. Once it is no longer
-// Session.conn, nothing that happens to it is reported to the state machine.
+// in Session.conns, nothing that happens to it is reported to the state machine.
 type connection struct {
 	gateway int
+	link    uint8
 	close   context.CancelFunc
 	conn    net.Conn // set before the state machine is told that it is connected
 }
 
 // dial starts a connection. The caller must hold s.mu.
-func (s *Session) dial(ctx context.Context, gateway int, giveUp time.Time) {
+func (s *Session) dial(ctx context.Context, a core.Action) {
 	ctx, cancel := context.WithCancel(ctx)
-	c := &connection{gateway: gateway, close: cancel}
-	s.conn = c
+	c := &connection{gateway: a.Gateway, link: a.Link, close: cancel}
+	s.conns[c.link] = c
 
 	s.tasks.Go(func() {
-		dialing, cancel := context.WithDeadline(ctx, giveUp)
-		conn, err := s.cfg.Dial(dialing, gateway)
+		dialing, cancel := context.WithDeadline(ctx, a.Until)
+		conn, err := s.cfg.Dial(dialing, c.gateway)
 		cancel()
 		if err != nil {
 			s.disconnected(c, err)
@@ -75,7 +76,7 @@ func (s *Session) dial(ctx context.Context, gateway int, giveUp time.Time) {
 
 func (s *Session) updateIfCurrent(c *connection, event func(now time.Time)) {
 	s.update(func(now time.Time) {
-		if s.conn == c {
+		if s.conns[c.link] == c {
 			event(now)
 		}
 	})
@@ -85,16 +86,16 @@ func (s *Session) updateIfCurrent(c *connection, event func(now time.Time)) {
 // how busy the application was when the failure came.
 func (s *Session) disconnected(c *connection, why error) {
 	s.updateIfCurrent(c, func(now time.Time) {
-		s.machine.Disconnected(now)
+		s.machine.Disconnected(now, c.link)
 		s.lastErr = why
 	})
 }
 
-// hangUp closes the connection or cancels the dial, if any. The caller must hold s.mu.
-func (s *Session) hangUp() {
-	if s.conn != nil {
-		s.conn.close()
-		s.conn = nil
+// hangUp closes a link's connection or cancels its dial, if any. The caller must hold s.mu.
+func (s *Session) hangUp(link uint8) {
+	if c := s.conns[link]; c != nil {
+		c.close()
+		s.conns[link] = nil
 	}
 }
 
@@ -130,7 +131,7 @@ func (s *Session) read(c *connection) error {
 			frames = 0
 		}
 
-		from := core.Source{Gateway: c.gateway, Stream: true}
+		from := core.Source{Gateway: c.gateway, Stream: true, Link: c.link}
 		received := []wire.Frame{f}
 		switch f := f.(type) {
 		case wire.Edition:

@@ -4,7 +4,7 @@
 // Package core makes every decision about what to send, where and when. This package gives
 // that state machine its sockets and its clock, verifies announcements, and adopts new
 // editions of the network's configuration. Run's goroutine does all the sending. One more
-// goroutine reads the TLS connection, if there is one, and another reads datagrams.
+// goroutine reads each TLS connection, and another reads datagrams.
 //
 // A session never opens a reply, so nothing that it sends can depend on one. A gateway can
 // make it hold one frame, a few announcements and one edition, and nothing else.
@@ -84,8 +84,8 @@ type Session struct {
 
 	mu        sync.Mutex
 	machine   core.Machine
-	conn      *connection // nil if there is neither a connection nor a dial
-	socket    Socket      // nil until a datagram is sent
+	conns     [core.Links]*connection // nil where there is neither a connection nor a dial
+	socket    Socket                  // nil until a datagram is sent
 	lastErr   error
 	waiters   map[uint64]chan<- result // by round
 	routes    [keptRoutes]*onion.Route // by round, modulo the length
@@ -136,8 +136,10 @@ func (s *Session) Run(ctx context.Context) error {
 	}
 
 	s.update(func(now time.Time) {
-		s.machine.Disconnected(now)
-		s.hangUp()
+		for link := range uint8(core.Links) {
+			s.machine.Disconnected(now, link)
+			s.hangUp(link)
+		}
 		s.closeSocket()
 	})
 	s.tasks.Wait()
@@ -153,9 +155,9 @@ func (s *Session) step(ctx context.Context) (until time.Time, waiting bool) {
 	var send func()
 	switch a.Kind {
 	case core.Dial:
-		s.dial(ctx, a.Gateway, a.Until)
+		s.dial(ctx, a)
 	case core.HangUp:
-		s.hangUp()
+		s.hangUp(a.Link)
 		s.lastErr = cmp.Or(a.Err, s.lastErr)
 	case core.Fail:
 		s.finish(a.Round, result{err: a.Err})
@@ -180,7 +182,7 @@ func randomID() (id ticket.RequestID) {
 // prepare returns a function that sends a request, or nil if a datagram cannot be sent. The
 // caller must hold s.mu.
 func (s *Session) prepare(a core.Action, request []byte) (send func()) {
-	if c := s.conn; a.Kind == core.Write {
+	if c := s.conns[a.Link]; a.Kind == core.Write {
 		return func() { s.write(c, request) }
 	}
 
@@ -368,7 +370,7 @@ func (s *Session) receive(c *connection, from core.Source, frames ...wire.Frame)
 
 	s.update(func(now time.Time) {
 		for _, f := range frames {
-			if (c == nil || c == s.conn) && s.machine.Receive(now, &from, f) {
+			if (c == nil || c == s.conns[c.link]) && s.machine.Receive(now, &from, f) {
 				outcome := f.(wire.Outcome)
 				s.finish(outcome.Round, result{outcome: outcome})
 			}

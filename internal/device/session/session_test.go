@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -465,4 +466,111 @@ func TestATLSClientGoesBackToItsGateway(t *testing.T) {
 			}
 		})
 	}
+}
+
+// overload makes the gateways answer every Upload and Claim late.
+func (s *scenario) overload(uploadDelay, claimDelay time.Duration) {
+	s.Script = func(c *gw.Conn, f wire.Frame) bool {
+		switch f := f.(type) {
+		case wire.Upload:
+			s.Take(f)
+			time.AfterFunc(uploadDelay, func() { c.Accept(f.Round); c.Owe(f.Round, f.Onion.ID()) })
+		case wire.Claim:
+			time.AfterFunc(claimDelay, func() { c.Send(wire.Waiting{Round: f.Round, State: wire.Slow}) })
+		default:
+			return false
+		}
+		return true
+	}
+}
+
+// hangRedials replaces the session with one whose dials all hang but the first, as they do in a
+// storm. It returns the count of those that hung.
+func (s *scenario) hangRedials() *atomic.Int32 {
+	var hung atomic.Int32
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if len(s.Dials()) == 0 {
+			return s.Dial(ctx, network, address)
+		}
+		hung.Add(1)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	s.c = session.New(session.Config{Net: s.Net, Dial: session.TLS(s.Net, dial), Seed: 1})
+	return &hung
+}
+
+// Promise: every accepted onion gets its outcome. A client that ended its connection after a
+// miss had to win a handshake against all the newcomers before it could claim.
+func TestABusyGatewayIsKeptWhileNoHandshakeSucceeds(t *testing.T) {
+	const rounds = 20
+	for name, delays := range map[string][2]time.Duration{
+		"late claims":  {0, 2500 * time.Millisecond},
+		"late uploads": {4 * time.Second, 0},
+		"all late":     {7 * time.Second, 7 * time.Second},
+	} {
+		play(t, name, func(s *scenario) {
+			s.Takes = func(uint64) (time.Duration, bool) { return 12 * time.Second, false }
+			s.overload(delays[0], delays[1])
+			hung := s.hangRedials()
+			s.start()
+			for round := uint64(1); round <= rounds; round++ {
+				s.at(float64(round)*30 - 40)
+				ctx, cancel := context.WithDeadline(s.Context(), s.Net.Deadline(round).Add(13*time.Second))
+				out, err := s.c.Deliver(ctx, round, &anOnion)
+				cancel()
+				if err != nil || out.Status != wire.Replied {
+					s.Fatalf("round %d: got %v, %v", round, out.Status, err)
+				}
+			}
+
+			// The client must not feed the storm.
+			s.Logf("%d handshakes begun in %d rounds", hung.Load(), rounds)
+			if hung.Load() > rounds {
+				s.Error("that is too many")
+			}
+		})
+	}
+}
+
+func TestAHandoverLeavesNoConnectionBehind(t *testing.T) {
+	wantOnly := func(s *scenario, gateway func(int) bool) {
+		s.Helper()
+		s.at(10)
+		got := s.c.Status()
+		if got.State != session.Connected || !gateway(got.Gateway) || s.Connections() != 1 {
+			s.Errorf("status %+v with %d connections", got, s.Connections())
+		}
+	}
+	ignoreClaims := func(c *gw.Conn, f wire.Frame) bool {
+		_, claim := f.(wire.Claim)
+		return claim && c.Gateway == 0
+	}
+
+	play(t, "the new gateway greets first", func(s *scenario) {
+		s.after(-1, func() { s.Set(0, gw.Paused) })
+		s.wantOutcome(-10, wire.Replied, gw.Latency+3*time.Second)
+		wantOnly(s, func(g int) bool { return g != 0 })
+	})
+	play(t, "the old gateway answers first", func(s *scenario) {
+		s.Takes = func(uint64) (time.Duration, bool) { return 5 * time.Second, false }
+		s.Script = ignoreClaims
+		s.hangRedials()
+		s.wantOutcome(-10, wire.Replied, 5*time.Second)
+		wantOnly(s, func(g int) bool { return g == 0 })
+	})
+	play(t, "neither does", func(s *scenario) {
+		s.after(-1, func() { s.Set(0, gw.Paused) })
+		s.hangRedials()
+		s.after(-10, func() { s.c.Deliver(s.Context(), 1, &anOnion) })
+		s.start()
+		s.at(10)
+		if got := s.c.Status(); got.State != session.Offline || s.Connections() != 1 {
+			s.Errorf("status %+v with %d connections", got, s.Connections())
+		}
+		s.at(130)
+		if s.Connections() != 0 {
+			s.Error("a silent connection was kept for over four periods")
+		}
+	})
 }

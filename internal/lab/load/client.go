@@ -3,6 +3,7 @@ package load
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,8 +19,8 @@ import (
 type client struct {
 	machine core.Machine
 	pending []pendingOnion
-	conn    *connection // nil unless it is dialing or connected
-	unread  *rawConn    // kept from round to round, if it is a TLS client that never reads
+	conns   [core.Links]*connection // nil unless it is dialing or connected
+	unread  *rawConn                // kept from round to round, if it is a TLS client that never reads
 
 	number   int32 // among the generator's clients
 	index    int32 // among its loop's
@@ -101,7 +102,7 @@ const anyGateway = -1
 // start gives a client a new machine, whose first action is to dial. The machine knows nothing
 // of an earlier one's but the onions.
 func (l *loop) start(c *client, gateway int) {
-	l.hangUp(c)
+	l.hangUpAll(c)
 	c.machine = core.New(core.Config{Net: l.g.net, Gateway: gateway, TLSOnly: c.tls, Seed: rand.Uint64()}, time.Now())
 	c.told = roundSet{}
 	c.started = true
@@ -129,7 +130,7 @@ func (l *loop) step(c *client) {
 			a.Gateway = int(c.pin - 1)
 		}
 		if a.Kind == core.Write {
-			a.Gateway = c.conn.gateway // a pin may have overridden the dial
+			a.Gateway = c.conns[a.Link].gateway // a pin may have overridden the dial
 		}
 		switch a.Kind {
 		case core.Wait:
@@ -139,9 +140,9 @@ func (l *loop) step(c *client) {
 			l.setTimer(c, a.Until)
 			return
 		case core.Dial:
-			l.dial(c, a.Gateway, a.Until.Sub(now))
+			l.dial(c, a.Link, a.Gateway, a.Until.Sub(now))
 		case core.HangUp:
-			l.hangUp(c)
+			l.hangUp(c, a.Link)
 		case core.Write, core.Send:
 			l.sendRequest(c, a, now)
 		case core.Fail:
@@ -154,11 +155,11 @@ func (l *loop) step(c *client) {
 // client first gets a ticket to come back with.
 func (l *loop) goOffline(c *client, now time.Time) bool {
 	if c.tls {
-		l.hangUp(c)
+		l.hangUpAll(c)
 		c.started = false
 		return true
 	}
-	return c.conn == nil && c.machine.Status(now).Datagrams
+	return c.conns == [core.Links]*connection{} && c.machine.Status(now).Datagrams
 }
 
 // firstProbe is how long a new client is given to find out whether datagrams work.
@@ -231,7 +232,7 @@ func (l *loop) sendRequest(c *client, a core.Action, now time.Time) {
 	}
 
 	if a.Kind == core.Write {
-		c.conn.write(data)
+		c.conns[a.Link].write(data)
 	} else {
 		l.transmit(c, l.socketOf(c), a.Gateway, data)
 	}
@@ -319,6 +320,7 @@ func (l *loop) assign(c *client, part *workload.Part, pin int) {
 		c.unread = nil
 	}
 
+	elsewhere := func(t *connection) bool { return t != nil && t.gateway != pin }
 	switch {
 	case !c.started:
 		l.at(l.startTime(c), func() {
@@ -326,7 +328,7 @@ func (l *loop) assign(c *client, part *workload.Part, pin int) {
 				l.start(c, l.firstGateway(c))
 			}
 		})
-	case changed, part.Pinned && c.conn != nil && c.conn.gateway != pin:
+	case changed, part.Pinned && slices.ContainsFunc(c.conns[:], elsewhere):
 		l.start(c, l.firstGateway(c))
 	case c.away && c.tls:
 		l.step(c)
@@ -361,8 +363,10 @@ func (l *loop) churn(c *client, round uint64, part *workload.Part) {
 
 	l.g.recorder.mark(round, int(c.number), check.Dropped)
 	l.dropped[c.index] = append(l.dropped[c.index], round)
-	if c.tls && c.conn != nil && c.conn.conn != nil {
-		l.endAs(c, part.CloseMode)
+	for _, t := range c.conns {
+		if c.tls && t != nil && t.conn != nil {
+			l.endAs(t, part.CloseMode)
+		}
 	}
 	if part.Churn == workload.Replace {
 		l.start(c, anyGateway)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
@@ -35,20 +36,25 @@ func runnable() int {
 // has a ticket. One goroutine dials and reads; everything else belongs to the client's loop.
 type connection struct {
 	gateway int
+	link    uint8
 	timeout time.Duration // of the handshake
 	client  *client
 	cancel  context.CancelFunc // nil while it is in the queue
 	conn    net.Conn           // nil until the handshake has finished
 }
 
+// current reports whether the client still has the connection.
+func (t *connection) current() bool { return t.client.conns[t.link] == t }
+
 // dial queues a handshake. A flood's have a queue of their own, because a real client waits for
 // an attacker's handshakes only at the gateway.
-func (l *loop) dial(c *client, gateway int, timeout time.Duration) {
-	c.conn = &connection{gateway: gateway, timeout: timeout, client: c}
+func (l *loop) dial(c *client, link uint8, gateway int, timeout time.Duration) {
+	t := &connection{gateway: gateway, link: link, timeout: timeout, client: c}
+	c.conns[link] = t
 	if int(c.number) < l.g.numbers.regular {
-		l.dials = append(l.dials, c.conn)
+		l.dials = append(l.dials, t)
 	} else {
-		l.floodDials = append(l.floodDials, c.conn)
+		l.floodDials = append(l.floodDials, t)
 	}
 }
 
@@ -69,7 +75,7 @@ func (l *loop) startFrom(queue []*connection, room int) ([]*connection, int) {
 		t := queue[0]
 		queue = queue[1:]
 		c := t.client
-		if c.conn != t {
+		if !t.current() {
 			continue // the client no longer wants it
 		}
 
@@ -84,12 +90,18 @@ func (l *loop) startFrom(queue []*connection, room int) ([]*connection, int) {
 	return queue, room
 }
 
-// hangUp closes a client's connection, or cancels its dial.
-func (l *loop) hangUp(c *client) {
-	if c.conn != nil && c.conn.cancel != nil {
-		c.conn.cancel()
+// hangUp closes a link's connection, or cancels its dial.
+func (l *loop) hangUp(c *client, link uint8) {
+	if t := c.conns[link]; t != nil && t.cancel != nil {
+		t.cancel()
 	}
-	c.conn = nil
+	c.conns[link] = nil
+}
+
+func (l *loop) hangUpAll(c *client) {
+	for link := range uint8(core.Links) {
+		l.hangUp(c, link)
+	}
 }
 
 // write does not wait in practice, since a client sends far less than its socket's buffer holds.
@@ -101,19 +113,19 @@ func (t *connection) write(frame []byte) {
 }
 
 // endAs ends a client's established connection in a given way. The caller tells the machine.
-func (l *loop) endAs(c *client, how workload.CloseMode) {
-	socketOf(c.conn.conn).setCloseMode(l.ctx, how, workload.SilentPeriods*l.g.net.Period)
+func (l *loop) endAs(t *connection, how workload.CloseMode) {
+	socketOf(t.conn).setCloseMode(l.ctx, how, workload.SilentPeriods*l.g.net.Period)
 	if how == workload.Clean {
-		c.conn.conn.(*connlimit.Conn).CloseWrite()
+		t.conn.(*connlimit.Conn).CloseWrite()
 	}
-	l.hangUp(c)
+	l.hangUp(t.client, t.link)
 }
 
 // report passes an event to the connection's client, unless that has hung up.
 func (l *loop) report(t *connection, event func(c *client, at time.Time)) {
 	at := time.Now()
 	l.post(func() {
-		if c := t.client; c.conn == t {
+		if c := t.client; t.current() {
 			l.unpark(c)
 			event(c, at)
 			l.step(c)
@@ -126,8 +138,8 @@ func (l *loop) serve(ctx context.Context, t *connection, dial func(context.Conte
 	defer t.cancel()
 	defer l.post(func() { l.connections-- })
 	defer l.report(t, func(c *client, at time.Time) {
-		c.conn = nil
-		c.machine.Disconnected(at)
+		c.conns[t.link] = nil
+		c.machine.Disconnected(at, t.link)
 	})
 
 	dialing, cancel := context.WithTimeout(ctx, t.timeout)
@@ -169,7 +181,7 @@ func (l *loop) readFrames(t *connection, conn net.Conn) {
 		case wire.Sealed:
 			at := time.Now()
 			l.post(func() {
-				if t.client.conn == t {
+				if t.current() {
 					l.takeResponse(t.client, f, at)
 				}
 			})
@@ -178,7 +190,7 @@ func (l *loop) readFrames(t *connection, conn net.Conn) {
 			edition = collectEdition(l.g.net, edition, &f)
 		}
 		l.report(t, func(c *client, at time.Time) {
-			from := c.machine.Stream()
+			from := core.Source{Gateway: t.gateway, Stream: true, Link: t.link}
 			l.receiveFrame(c, &from, t.gateway, f, at)
 		})
 	}

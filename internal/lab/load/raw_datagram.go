@@ -92,7 +92,7 @@ func (l *loop) scheduleRetries(c *client, p pendingOnion, first core.Action, req
 
 	upload := wire.Upload{Round: first.Round, Onion: *p.onion}
 	repeat := slices.Clone(request)
-	conn := c.conn
+	conn := c.conns[first.Link]
 	for k := 1; k <= group.Retries; k++ {
 		l.at(l.g.retryTime(p.plan, part, k), func() {
 			switch {
@@ -101,7 +101,7 @@ func (l *loop) scheduleRetries(c *client, p pendingOnion, first core.Action, req
 			case first.Kind == core.Send:
 				l.g.recorder.saw(int(c.number), first.Gateway, upload, time.Now())
 				l.transmit(c, l.socketOf(c), first.Gateway, repeat)
-			case c.conn == conn:
+			case conn.current():
 				l.g.recorder.saw(int(c.number), first.Gateway, upload, time.Now())
 				conn.write(repeat)
 			}

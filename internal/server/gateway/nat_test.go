@@ -82,7 +82,7 @@ func (c *natClient) readConnection() {
 		if sealed, ok := f.(wire.Sealed); ok {
 			c.receiveResponse(sealed)
 		} else {
-			c.receiveFrame(new(c.machine.Stream()), f)
+			c.receiveFrame(&core.Source{Stream: true}, f)
 		}
 	}
 }

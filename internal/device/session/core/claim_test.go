@@ -27,7 +27,7 @@ func TestOneSlowAnswerDoesNotDrawOutTheFirstClaims(t *testing.T) {
 			now = a.Until
 		case a.Kind == core.Dial && sent == 0:
 			m.Connected(now)
-			m.Receive(now, new(m.Stream()), known)
+			m.Receive(now, &core.Source{Stream: true}, known)
 		case a.Kind == core.Send:
 			sent++
 			id := ticket.RequestID{byte(sent)}

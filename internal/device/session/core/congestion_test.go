@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"testing"
 	"time"
 
@@ -58,7 +59,11 @@ type crowd struct {
 	packetTime time.Duration // how long a packet occupies the link
 	busyUntil  time.Time
 	rounds     map[uint64]*crowdRound
+	tag        string
+	use        map[int]map[string]int
 }
+
+func (w *crowd) tagged(tag string) { w.tag = tag }
 
 // A crowdRound is the gateways' state for one round, and the counts of its period.
 type crowdRound struct {
@@ -81,7 +86,7 @@ type member struct {
 	client
 	*crowd
 	wake      time.Time
-	conn      *bool // whether the present connection is still in use
+	conns     [core.Links]*bool // whether each link's latest connection is still in use
 	announced map[uint64]bool
 	waiting   uint64 // the round whose upload waits for an announcement
 }
@@ -103,6 +108,17 @@ func (w *crowd) round(number uint64) *crowdRound {
 // packet reports whether there was room in the queue.
 func (w *crowd) packet(arrive func()) bool {
 	wait := max(w.busyUntil.Sub(w.now), 0)
+	slot := int(w.now.Sub(w.net.Genesis) / (5 * time.Second))
+	if w.use == nil {
+		w.use = map[int]map[string]int{}
+	}
+	if w.use[slot] == nil {
+		w.use[slot] = map[string]int{}
+	}
+	tag := w.tag
+	w.use[slot][tag]++
+	inner := arrive
+	arrive = func() { w.tag = tag; inner() }
 	if wait > queueDelay {
 		return false
 	}
@@ -120,24 +136,25 @@ func (w *crowd) segment(inUse *bool, timeout time.Duration, arrive func()) {
 		}
 	}
 	if *inUse && !w.packet(acknowledge) {
-		w.after(timeout, func() { w.segment(inUse, 2*timeout, arrive) })
+		tag := w.tag
+		w.after(timeout, func() { w.tag = tag; w.segment(inUse, 2*timeout, arrive) })
 	}
 }
 
 const synTimeout, segmentTimeout = time.Second, 250 * time.Millisecond
 
-func (m *member) handshake(conn *bool, left int, timeout time.Duration, connected *bool) {
+func (m *member) handshake(link uint8, conn *bool, left int, timeout time.Duration, connected *bool) {
 	m.segment(conn, timeout, func() {
 		switch left {
 		case 1:
-			m.step(func(now time.Time) { m.Receive(now, new(m.Stream()), m.newTicket()) })
+			m.step(func(now time.Time) { m.Receive(now, &core.Source{Stream: true, Link: link}, m.newTicket()) })
 			m.announced[m.net.RoundAt(m.crowd.now)] = true
 			return
 		case 2:
 			*connected = true
 			m.step(m.Connected)
 		}
-		m.handshake(conn, left-1, segmentTimeout, connected)
+		m.handshake(link, conn, left-1, segmentTimeout, connected)
 	})
 }
 
@@ -168,22 +185,32 @@ func (m *member) step(event func(now time.Time)) {
 
 func (m *member) act(a core.Action) {
 	counts := m.round(m.net.RoundAt(m.crowd.now))
+	m.tag = "dial"
+	if a.Kind == core.Send || a.Kind == core.Write {
+		m.tag = fmt.Sprintf("%T", m.Frame(a))[5:]
+		if a.Hedged {
+			m.tag = "hedge"
+		}
+		if a.Kind == core.Write {
+			m.tag = "tls"
+		}
+	}
 	switch a.Kind {
 	case core.Dial:
 		counts.dials++
 		conn, connected := new(true), new(false)
-		m.conn = conn
-		m.handshake(conn, handshakeSegments, synTimeout, connected)
+		m.conns[a.Link] = conn
+		m.handshake(a.Link, conn, handshakeSegments, synTimeout, connected)
 		m.at(a.Until, func() {
 			if *conn && !*connected {
-				m.step(m.Disconnected)
+				m.step(func(now time.Time) { m.Disconnected(now, a.Link) })
 			}
 		})
 	case core.HangUp:
-		*m.conn = false
+		*m.conns[a.Link] = false
 		m.packet(func() { m.packet(func() {}) })
 	case core.Write:
-		conn := m.conn
+		conn := m.conns[a.Link]
 		m.request(a, func(arrive func()) { m.segment(conn, segmentTimeout, arrive) })
 	case core.Send:
 		counts.datagrams++
@@ -264,6 +291,7 @@ func (r *crowdRound) outcome(number uint64, m *member) wire.Outcome {
 // mix takes a round from its deadline to its last outcome. Outcomes are paced to fit the link.
 func (w *crowd) mix(number uint64, steps int) {
 	if steps > 0 {
+		w.tag = "mix"
 		if w.packet(func() {}) {
 			steps--
 		}
@@ -276,7 +304,7 @@ func (w *crowd) mix(number uint64, steps int) {
 	var delay time.Duration
 	for _, to := range append(r.first, r.second...) {
 		delay += w.packetTime * 5 / 4
-		w.after(delay, func() { r.routes[to](r.outcome(number, to.member)) })
+		w.after(delay, func() { w.tag = "out"; r.routes[to](r.outcome(number, to.member)) })
 	}
 	r.latency = w.now.Add(delay).Sub(w.net.Deadline(number))
 }
@@ -295,7 +323,7 @@ const firstRound, lastRound = 4, 9
 
 func playCrowd(trouble trouble) *crowd {
 	n := network(6)
-	w := &crowd{net: n, random: rand.New(rand.NewPCG(1, 2)), now: n.Genesis, rounds: map[uint64]*crowdRound{}}
+	w := &crowd{net: n, random: rand.New(rand.NewPCG(core.Seed(), 2)), now: n.Genesis, rounds: map[uint64]*crowdRound{}}
 	w.packetTime = time.Duration(float64(time.Second) / trouble.capacity / crowdSize)
 
 	for k := range crowdSize {
@@ -346,6 +374,22 @@ func TestACrowdRecoversFromCongestion(t *testing.T) {
 		t.Run(trouble.name, func(t *testing.T) {
 			t.Parallel()
 			w := playCrowd(trouble)
+			line := ""
+			for round := uint64(firstRound); round <= lastRound; round++ {
+				line += fmt.Sprintf(" %5.1f", 100*float64(w.round(round).replied)/crowdSize)
+			}
+			fmt.Println("R", line, trouble.name)
+			if os.Getenv("USE") == trouble.name {
+				for k := int(w.net.Opens(firstRound).Sub(w.net.Genesis) / (5 * time.Second)); k < int(w.net.Deadline(7).Sub(w.net.Genesis)/(5*time.Second)); k++ {
+					s := ""
+					tot := 0
+					for _, tag := range []string{"Upload", "hedge", "Claim", "Poll", "dial", "tls", "out"} {
+						s += fmt.Sprintf(" %s %.2f", tag, float64(w.use[k][tag])/crowdSize/5)
+						tot += w.use[k][tag]
+					}
+					fmt.Printf("U r%d+%2d tot %.2f %s\n", w.net.RoundAt(w.net.Genesis.Add(time.Duration(k)*5*time.Second+1)), k%6*5, float64(tot)/crowdSize/5, s)
+				}
+			}
 			for round := uint64(firstRound); round <= lastRound; round++ {
 				r := w.round(round)
 				report := fmt.Sprintf("round %d: %.1f%% replied, last outcome at %.1f s; %.1f datagrams and %.2f dials for each client",
@@ -380,7 +424,7 @@ func TestAClientThatHearsNothingSendsLittle(t *testing.T) {
 				dial = a
 			case a.Kind == core.Wait && dial.Kind == core.Dial && !a.Until.Before(dial.Until):
 				c.now = dial.Until
-				c.Disconnected(c.now)
+				c.Disconnected(c.now, 0)
 				dial = core.Action{}
 			case a.Kind == core.Wait:
 				c.now = a.Until

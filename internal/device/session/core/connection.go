@@ -21,8 +21,7 @@ const (
 	closing // given up, and the caller has yet to be told to close it
 )
 
-// A connection is the state of the one TLS connection that a client may have, and of the
-// attempts to make one.
+// A connection is the state of a client's newest TLS connection, and of the attempts to make one.
 type connection struct {
 	why       error         // while closing, the reason
 	since     instant       // when the dial began, then when it succeeded, and then when the pause began
@@ -37,9 +36,10 @@ type connection struct {
 	origin     uint16
 	departures uint8 // how often origin has failed since it last served the client
 	state      connState
+	link       uint8
 	failures   uint8 // dials and connections that have failed since one proved itself
 	slowDials  uint8 // those of them that timed out
-	timeouts   uint8 // connections that were left lately because a request went unanswered
+	timeouts   uint8 // handovers that were begun lately
 	postponed  uint8 // rounds for which a renewal has waited for outcomes
 	dialFailed bool
 	probed     bool // see stepDial
@@ -78,6 +78,7 @@ func (m *Machine) awaitGreeting() {
 
 // greeted follows the ticket that a handshake brought.
 func (m *Machine) greeted() {
+	m.closeOld()
 	c := &m.conn
 	c.state = open
 	c.giveUpAt = never
@@ -102,11 +103,15 @@ func (m *Machine) greeted() {
 	m.startProbe(probeTries)
 }
 
-// Disconnected reports that a Dial has failed, or that the connection has ended. The
+// Disconnected reports that a link's Dial has failed, or that its connection has ended. The
 // gateway goes to the end of the order. A HangUp follows, at a time that Hold allows.
-func (m *Machine) Disconnected(now time.Time) {
+func (m *Machine) Disconnected(now time.Time, link uint8) {
 	m.advance(now)
 	c := &m.conn
+	if link != c.link {
+		m.closeOld()
+		return
+	}
 	if c.state == closed || c.state == closing {
 		return
 	}
@@ -115,15 +120,18 @@ func (m *Machine) Disconnected(now time.Time) {
 		c.dialFailed = true
 		if m.now-c.since >= m.dialTimeout() {
 			increment(&c.slowDials)
-			m.suspectCongestion()
+			if m.hasTicket && !m.tlsOnly && m.blocked == 0 && kDial > 0 {
+				c.notBefore = m.now + m.backoff(time.Duration(kDial)*m.net.Period, time.Duration(kDial)*m.net.Period, 0)
+			}
 		}
 	}
 	m.abandon(nil)
 }
 
-// Drop gives up the connection, if there is one, without blaming its gateway.
+// Drop gives up every connection, without blaming a gateway.
 func (m *Machine) Drop(now time.Time) {
 	m.advance(now)
+	m.closeOld()
 	if m.conn.state == greeting || m.conn.state == open {
 		m.close(errDropped)
 	}
@@ -153,7 +161,12 @@ func (m *Machine) close(why error) {
 	m.conn.state = closing
 	m.conn.why = why
 	m.pause()
+	if !m.handingOver() {
+		m.restartStreamRequests()
+	}
+}
 
+func (m *Machine) restartStreamRequests() {
 	for k := range m.requests {
 		if r := &m.requests[k]; r.onStream {
 			m.restart(r)
@@ -190,7 +203,7 @@ func (m *Machine) stepConnection() Action {
 		return Action{}
 	}
 	c.state = closed
-	return Action{Kind: HangUp, Gateway: int(c.gateway), Err: c.why}
+	return Action{Kind: HangUp, Link: c.link, Gateway: int(c.gateway), Err: c.why}
 }
 
 // stepRenewal replaces a working connection. It picks a moment when nothing is about to be sent,
@@ -227,11 +240,21 @@ func (m *Machine) stepDial() Action {
 		}
 	}
 
+	if m.hasTicket && !m.tlsOnly && m.blocked == 0 && kDB > 0 {
+		if !m.reached(m.budgetFullAt - time.Duration(kDB-1)*m.maxInterval()) {
+			return Action{}
+		}
+	}
+	if m.hasTicket && !m.tlsOnly && m.blocked == 0 {
+		for range kDS {
+			m.spendRetry()
+		}
+	}
 	c.state = dialing
 	c.gateway = m.order[0]
 	c.since = m.now
 	c.probed = false
-	return Action{Kind: Dial, Gateway: int(c.gateway), Until: m.net.Genesis.Add(m.now + m.dialTimeout())}
+	return Action{Kind: Dial, Link: c.link, Gateway: int(c.gateway), Until: m.net.Genesis.Add(m.now + m.dialTimeout())}
 }
 
 // dialTimeout bounds TCP and TLS together, since a paused gateway completes the first. It

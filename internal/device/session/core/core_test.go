@@ -61,7 +61,7 @@ func (c *client) until(kind core.Kind) core.Action {
 // failDial refuses the next dial, and returns its gateway.
 func (c *client) failDial() int {
 	a := c.until(core.Dial)
-	c.Disconnected(c.now)
+	c.Disconnected(c.now, 0)
 	return a.Gateway
 }
 
@@ -69,7 +69,7 @@ func (c *client) failDial() int {
 func (c *client) connect() {
 	c.until(core.Dial)
 	c.Connected(c.now)
-	c.Receive(c.now, new(c.Stream()), c.newTicket())
+	c.Receive(c.now, &core.Source{Stream: true}, c.newTicket())
 }
 
 // serve has the connected gateway accept an onion and send its outcome.
@@ -104,7 +104,7 @@ func TestAFreshFailureOutweighsOldOnes(t *testing.T) {
 		c.failDial()
 		c.connect()
 		c.serve(1)
-		c.Disconnected(c.now)
+		c.Disconnected(c.now, 0)
 		if picked := c.failDial(); picked != 1 {
 			t.Fatalf("picked %d", picked)
 		}
@@ -131,7 +131,7 @@ func TestTheDialTimeoutGrowsFromTheFirstAttempt(t *testing.T) {
 		a := c.until(core.Dial)
 		got = append(got, a.Until.Sub(c.now)/time.Second)
 		c.now = a.Until
-		c.Disconnected(c.now)
+		c.Disconnected(c.now, 0)
 	}
 	if want := []time.Duration{3, 6, 12, 24, 48, 60}; !slices.Equal(got, want) {
 		t.Errorf("it waits %d seconds, want %d", got, want)
@@ -164,7 +164,7 @@ func TestAWorkingConnectionIsKeptForHours(t *testing.T) {
 	for range 100 {
 		c := newClient(n, true)
 		c.now = c.until(core.Dial).Until
-		c.Disconnected(c.now)
+		c.Disconnected(c.now, 0)
 		c.connect()
 		connected := c.now
 
@@ -192,7 +192,7 @@ func TestAConnectionThatLastsResetsTheBackoff(t *testing.T) {
 	}
 	c.connect()
 	c.now = c.now.Add(2 * gw.Period)
-	c.Disconnected(c.now)
+	c.Disconnected(c.now, 0)
 
 	failed := c.now
 	c.until(core.Dial)
@@ -264,7 +264,7 @@ func storm(clients, gateways, perSecond, backlog int) (done []time.Duration) {
 		at := n.Genesis.Add(now)
 		for _, m := range due[now] {
 			if now == 0 || dialing[m] {
-				m.Disconnected(at)
+				m.Disconnected(at, 0)
 			}
 			a := m.Next(at)
 			if a.Kind == core.HangUp {
@@ -426,7 +426,7 @@ func TestAFailureDuringAHoldIsAnsweredWhenTheHoldEnds(t *testing.T) {
 		c.serve(1)
 		served := c.now
 		c.now = c.now.Add(noticed)
-		c.Disconnected(c.now)
+		c.Disconnected(c.now, 0)
 
 		c.until(core.HangUp)
 		if got := c.now.Sub(served); got != gw.Period/20 {
@@ -568,9 +568,9 @@ func FuzzAnswers(f *testing.F) {
 				c.now = a.Until
 			case a.Kind == core.Dial && tlsOnly:
 				c.Connected(c.now)
-				c.Receive(c.now, new(c.Stream()), c.newTicket())
+				c.Receive(c.now, &core.Source{Stream: true}, c.newTicket())
 			case a.Kind == core.Dial:
-				c.Disconnected(c.now)
+				c.Disconnected(c.now, 0)
 			case (a.Kind == core.Send || a.Kind == core.Write) && len(order) > 0:
 				if u, ok := c.Frame(a).(wire.Upload); ok && !bytes.Equal(u.Onion[:], anOnion[:]) {
 					t.Fatal("it uploaded other bytes")

@@ -99,7 +99,6 @@ func (m *Machine) beginRound(round uint64, edition *netconf.Edition) {
 	case m.conn.failures == 0:
 		m.moveToEnd(func(g uint16) bool { return !m.serves(g) })
 	}
-	m.caution -= min(m.caution, 1)
 	if lot%4 == 1 && m.conn.timeouts > 0 {
 		m.conn.timeouts-- // so each is remembered for about four rounds
 	}

@@ -38,13 +38,13 @@ type Kind uint8
 const (
 	// Wait says that there is nothing to do before Until, or before the next event.
 	Wait Kind = iota
-	// Dial starts a TLS connection to Gateway. Give up at Until, and report the result
+	// Dial starts a TLS connection to Gateway, on Link. Give up at Until, and report the result
 	// with Connected or Disconnected.
 	Dial
-	// HangUp closes the connection or cancels the dial. Report nothing more about it. Err says
-	// why, and is nil if the connection is not needed or was reported as Disconnected.
+	// HangUp closes Link's connection or cancels its dial. Report nothing more about it. Err says
+	// why, and is nil if the connection is not needed, is replaced or was reported as Disconnected.
 	HangUp
-	// Write sends AppendRequest's bytes on the connection.
+	// Write sends AppendRequest's bytes on Link's connection.
 	Write
 	// Send sends AppendRequest's bytes to Gateway in a datagram.
 	Send
@@ -57,6 +57,7 @@ type Action struct {
 	Kind    Kind
 	Hedged  bool // it is the Claim that asks a second gateway for a copy of the Outcome
 	asks    question
+	Link    uint8
 	Gateway int
 	Round   uint64
 	Until   time.Time
@@ -107,11 +108,13 @@ type Machine struct {
 	seed    uint64
 	round   uint64 // the open one
 
-	now       instant // of the latest call
-	wake      instant // the earliest timer that Next has come across
-	holdUntil instant // see Hold
-	sentAt    instant // when it last sent anything
-	renewAt   instant // when to get a new ticket by TLS
+	now                   instant // of the latest call
+	wake                  instant // the earliest timer that Next has come across
+	holdUntil             instant // see Hold
+	sentAt                instant // when it last sent anything
+	announced, lastUpload uint64
+	budgetFullAt          instant
+	renewAt               instant // when to get a new ticket by TLS
 
 	immediateDelay time.Duration // how long the latest immediate answer took; see rtt
 	acceptedDelay  time.Duration // and the latest Accepted
@@ -121,13 +124,13 @@ type Machine struct {
 	requests []request
 	sent     []attempt
 	conn     connection
+	old      oldConnection
 
 	newest   credential
 	uploaded credential // the one that sealed the latest upload
 
 	chain       uint8 // counts handshakes, each of which begins a new chain of tickets
 	silences    uint8 // datagrams that have timed out since one was last answered
-	caution     uint8 // see suspectCongestion
 	blocked     uint8 // probes in a row that have failed although a connection worked
 	unannounced uint8 // wanted rounds in a row that have closed unannounced
 
@@ -173,6 +176,9 @@ func (m *Machine) Next(now time.Time) Action {
 
 // stepTimers does everything that Hold postpones.
 func (m *Machine) stepTimers() Action {
+	if a := m.stepOld(); a.Kind != Wait {
+		return a
+	}
 	m.expireWant()
 	m.startPolls()
 	if a := m.eachRequest(m.stepRequest); a.Kind != Wait {
@@ -223,7 +229,7 @@ func (m *Machine) advance(now time.Time) {
 		for k := range m.requests {
 			m.requests[k].due = m.now
 		}
-		for _, timer := range []*instant{&m.holdUntil, &m.sentAt, &m.renewAt, &m.conn.since, &m.conn.notBefore, &m.conn.giveUpAt} {
+		for _, timer := range []*instant{&m.holdUntil, &m.sentAt, &m.renewAt, &m.conn.since, &m.conn.notBefore, &m.conn.giveUpAt, &m.old.giveUpAt} {
 			*timer = min(*timer, m.now)
 		}
 	}

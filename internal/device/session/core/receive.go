@@ -17,19 +17,17 @@ var (
 // Positions plan less than two rounds ahead.
 const Lookahead = 4
 
-// A Source says where frames came from. Get one from Open or Stream, and pass the same one
-// to Receive with each frame of a response.
+// A Source says where frames came from. Get one from Open, and pass the same one to Receive
+// with each frame of a response. For a frame that is not sealed, fill in the exported fields.
 type Source struct {
 	Gateway int
-	Stream  bool // the frames came over TLS
+	Stream  bool  // the frames came over TLS
+	Link    uint8 // and on which connection
 
 	sealed      bool
 	attempt     attempt // the one that they answer, as it was before this response
 	newAccepted bool    // the response held the first Accepted of its round
 }
-
-// Stream is the source of the frames on the connection that are not sealed.
-func (m *Machine) Stream() Source { return Source{Gateway: int(m.conn.gateway), Stream: true} }
 
 // Receive handles a frame. It returns true if the frame is the Outcome that ends a request,
 // which happens once, however often an outcome arrives.
@@ -38,7 +36,11 @@ func (m *Machine) Stream() Source { return Source{Gateway: int(m.conn.gateway), 
 // frames too, except for an announcement that fails verification.
 func (m *Machine) Receive(now time.Time, from *Source, frame wire.Frame) (done bool) {
 	m.advance(now)
-	if from.Stream && m.conn.state != greeting && m.conn.state != open {
+	if from.Stream && from.sealed && from.Link != m.conn.link && m.handingOver() {
+		m.callOffHandover()
+	}
+	established := m.conn.state == greeting || m.conn.state == open
+	if from.Stream && (from.Link != m.conn.link || !established) {
 		return false
 	}
 
@@ -162,6 +164,7 @@ func (m *Machine) receiveAnnounce(round uint64) {
 	}
 
 	m.unannounced = 0
+	m.announced = max(m.announced, min(round, m.round+1))
 	if m.conn.state == open {
 		m.conn.giveUpAt = never
 	}
@@ -267,6 +270,7 @@ func (m *Machine) receiveRenew(from *Source, f wire.Refused) {
 }
 
 func (m *Machine) dropTicket() {
+	m.closeOld()
 	m.hasTicket = false
 	m.datagramsWork = false
 	m.end(m.asking(probe))

@@ -28,9 +28,9 @@ func TestAKeyIsGivenUpIfNoHandshakeRenewsIt(t *testing.T) {
 			now = a.Until
 		case a.Kind == core.Dial && now.Equal(start):
 			m.Connected(now)
-			m.Receive(now, new(m.Stream()), known)
+			m.Receive(now, &core.Source{Stream: true}, known)
 		case a.Kind == core.Dial:
-			m.Disconnected(now)
+			m.Disconnected(now, 0)
 		case a.Kind == core.Send:
 			sent++
 			lastDatagram = now.Sub(start)

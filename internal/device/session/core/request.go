@@ -167,7 +167,12 @@ func (m *Machine) startPolls() {
 	if m.hasTicket && m.asking(poll) == nil && m.reached(m.sentAt+idlePeriods*m.net.Period) {
 		m.start(request{asks: poll})
 	}
-	if m.datagramsWork && m.silences >= silencesPerProbe+m.caution {
+	urgent := m.asking(upload) != nil || m.asking(poll) != nil || kDC == 0 || int(m.silences) >= kDC
+	if kEP > 0 && m.lastUpload > 0 && m.lastUpload+1 == m.round && m.announced < m.round && m.asking(poll) == nil && m.reached(m.deadline(m.round-1)+m.net.Period/4+m.draw(m.deadline(m.round), m.net.Period/4, saltQuiet)) {
+		m.start(request{asks: poll, round: m.round})
+		m.lastUpload = 0
+	}
+	if m.datagramsWork && m.silences >= silencesPerProbe && urgent && (kPG == 0 || int(m.silences) >= kSL || m.reached(m.budgetFullAt-time.Duration(kPG)*m.maxInterval())) {
 		m.startProbe(probeTries)
 	}
 }
@@ -184,7 +189,7 @@ func (m *Machine) transport(r *request) Kind {
 	switch {
 	case !m.hasTicket:
 		return Wait
-	case m.conn.state == open && r.asks != probe && (r.onStream || !m.datagramsWork):
+	case (m.conn.state == open || m.handingOver()) && r.asks != probe && (r.onStream || !m.datagramsWork):
 		return Write
 	case m.tlsOnly:
 		return Wait
@@ -231,6 +236,17 @@ func (m *Machine) stepRequest(r *request) Action {
 		return Action{}
 	}
 
+	if r.awaiting && r.asks == probe {
+		old := m.budgetFullAt
+		m.spendRetry()
+		m.budgetFullAt = max(old, min(m.budgetFullAt, r.due+time.Duration(kBurst-kRes)*m.maxInterval()-2*time.Second))
+	}
+	if (r.awaiting || r.misses > 2) && r.asks != probe && (!r.onStream || kTG > 0) && !(kCQ > 0 && r.asks == claim) {
+		if !m.reached(m.retryAt(r)) {
+			return Action{}
+		}
+		m.spendRetry()
+	}
 	if r.awaiting && !m.timedOut(r) {
 		m.wake = m.now // the other requests may have another way to go
 		return Action{}
@@ -245,12 +261,11 @@ func (m *Machine) timedOut(r *request) bool {
 	// and a repeat makes a gateway say if intake is slow everywhere.
 	repeat := r.asks == upload && r.misses == 1 && (r.onStream || m.deadline(r.round)-m.now > 2*minTimeout)
 	if r.onStream && !repeat {
-		increment(&m.conn.timeouts)
-		m.abandon(errUnanswered)
+		m.missedOnStream(r)
 		return false
 	}
 
-	if !r.onStream {
+	if !r.onStream && !(r.asks == claim && int(r.misses) <= kClaimDial) {
 		increment(&m.silences)
 	}
 	if !repeat {
@@ -264,12 +279,27 @@ func (m *Machine) timedOut(r *request) bool {
 	return true
 }
 
+// missedOnStream begins a handover, unless datagrams can take the connection's place at once. During a
+// handover the request is repeated as after Waiting, since a busy gateway may have dropped it.
+func (m *Machine) missedOnStream(r *request) {
+	if m.datagramsWork {
+		m.abandon(errUnanswered)
+		return
+	}
+	if !m.handingOver() {
+		m.beginHandover()
+	}
+	m.wait(r)
+	if kH > 0 {
+		r.due = max(r.due, m.now+time.Duration(kH)*m.net.Period)
+	}
+}
+
 // probeFailed turns to TLS. Without a connection, the cause may also be an outage, or that
 // the ticket's key is gone. With one, the ticket is new, so datagrams are blocked.
 func (m *Machine) probeFailed(r *request) {
 	if m.datagramsWork && m.conn.state == closed {
 		m.pause()
-		m.suspectCongestion()
 	}
 	m.datagramsWork = false
 	if m.conn.state != open && m.blocked == 0 {
@@ -297,16 +327,20 @@ func (m *Machine) restart(r *request) {
 func (m *Machine) transmit(r *request) Action {
 	a := Action{Kind: m.transport(r), asks: r.asks, Round: r.round}
 	if a.Kind == Write {
-		r.gateway = m.conn.gateway
+		a.Link, r.gateway = m.carrier()
 		r.onStream = true
 	}
 	a.Gateway = int(r.gateway)
 	if !r.forOnion() && r.round == 0 {
 		a.Round = m.round + 1
+		if kAn > 0 && m.announced < m.round {
+			a.Round = m.round
+		}
 	}
 
 	if r.asks == upload {
 		m.uploaded = m.newest
+		m.lastUpload = r.round
 		if r.uploads == 0 {
 			r.uploadedLate = m.now > m.deadline(r.round)-m.net.Period/10
 		}
@@ -350,8 +384,12 @@ func (m *Machine) wait(r *request) {
 	default:
 		// The backoff starts when the outcome is overdue, so that a TLS client, which claims
 		// before then, makes no more claims in a slow round than a datagram client does.
-		delay := m.backoff(m.roundsOutstanding()*period/10, m.sharedInterval(), r.waits)
+		delay := m.backoff(m.roundsOutstanding()*period*time.Duration(kW1)/30, min(period, m.roundsOutstanding()*period*time.Duration(kW2)/30), r.waits)
 		r.due = max(m.now, m.overdueAt(r)) + delay
+		if kWF > 0 {
+			m.spendRetry()
+			r.due = max(r.due, m.retryAt(r))
+		}
 		increment(&r.waits)
 	}
 }

@@ -23,6 +23,7 @@ type attempt struct {
 	gateway  uint16
 	asks     question
 	chain    uint8
+	link     uint8
 	stream   bool
 	hedged   bool
 	answered bool
@@ -86,7 +87,7 @@ func (m *Machine) AppendRequest(dst []byte, a Action, id ticket.RequestID) []byt
 	c := m.credential(a)
 	m.remember(attempt{
 		id: id, key: c.key, round: a.Round, at: m.now, gateway: uint16(a.Gateway),
-		asks: a.asks, chain: m.chain, stream: a.Kind == Write, hedged: a.Hedged,
+		asks: a.asks, chain: m.chain, link: a.Link, stream: a.Kind == Write, hedged: a.Hedged,
 	})
 
 	// The frame and the request are built in dst's spare room, each behind what will precede it.
@@ -144,7 +145,7 @@ func (m *Machine) Open(now time.Time, response []byte) (frames []byte, from Sour
 
 	m.advance(now)
 	m.sent[k].answered = true
-	from = Source{Gateway: int(a.gateway), Stream: a.stream, sealed: true, attempt: a}
+	from = Source{Gateway: int(a.gateway), Stream: a.stream, Link: a.link, sealed: true, attempt: a}
 	if a.answered {
 		return frames, from, true
 	}
@@ -157,6 +158,7 @@ func (m *Machine) Open(now time.Time, response []byte) (frames []byte, from Sour
 		m.datagramsWork = true
 		m.conn.dialFailed = false
 		m.silences = 0
+		m.budgetFullAt -= time.Duration(kRefund) * m.maxInterval()
 		m.blocked = 0
 		m.end(m.asking(probe))
 	}

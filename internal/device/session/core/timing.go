@@ -57,15 +57,19 @@ func (m *Machine) roundsOutstanding() (rounds time.Duration) {
 	return max(rounds, 1)
 }
 
-// suspectCongestion follows a silence that one lost datagram or one dead gateway cannot explain.
-// The quick retries and the handshakes that mend those faults would make congestion permanent. So
-// each level of caution doubles the timeouts of datagrams, and adds a miss to those that start a
-// probe. Caution falls by one level in each round. An answer does not end it, since a congested
-// network passes some.
-func (m *Machine) suspectCongestion() {
-	if m.hasTicket {
-		m.caution = maxCaution
+func (m *Machine) retryAt(r *request) instant {
+	burst := kBurst
+	if r.asks == upload {
+		burst += kUp
 	}
+	if r.asks == claim {
+		burst -= kRes
+	}
+	rank := [...]time.Duration{upload: 0, probe: 2, poll: 1, claim: 3}[r.asks] * time.Duration(kRank)
+	return m.budgetFullAt - time.Duration(burst-1)*(time.Duration(kI)*time.Millisecond) + rank*time.Millisecond
+}
+func (m *Machine) spendRetry() {
+	m.budgetFullAt = min(max(m.budgetFullAt, m.now)+m.backoff((time.Duration(kI)*time.Millisecond), (time.Duration(kI)*time.Millisecond), 0), m.now+time.Duration(kBurst)*(time.Duration(kI)*time.Millisecond)+time.Duration(kUp)*(time.Duration(kI)*time.Millisecond))
 }
 
 // timeout is how long to wait for the answer to a request that is being sent.
@@ -83,30 +87,17 @@ func (m *Machine) timeout(r *request) time.Duration {
 		first = max(first, time.Second+m.net.Period/60) + m.draw(m.now, minTimeout/5, saltDelay)
 	}
 
-	// Leaving a gateway costs a handshake. So a client gives a connection longer if it has had
-	// to leave several lately, or if the round is slow: every client is then claiming, and a
+	// Leaving a gateway costs a handshake. So a client gives a connection longer if it has begun
+	// several handovers lately, or if the round is slow: every client is then claiming, and a
 	// gateway that is only busy must not lose them all.
 	if r.onStream {
 		return doubled(first, max(first, m.net.Period), m.conn.timeouts/2+min(r.waits/2, 1))
 	}
 
-	// The poll between two dials delays the second, so it stays quick while dials fail promptly.
 	left := m.deadline(r.round) - m.now
-	betweenDials := r.asks == probe && m.conn.dialFailed && m.conn.slowDials == 0
-	if m.caution > 0 && !betweenDials {
-		timeout := m.backoff(first, m.sharedInterval(), m.caution+r.misses)
-		if r.asks == upload {
-			return max(min(timeout, left/2), first)
-		}
-		return timeout
-	}
-
-	// The first few tries look for a gateway that works, so they stay quick, even after one
-	// slow round trip. If they all fail, the trouble is probably everywhere.
-	const quickTries = 8
-	limit := m.maxInterval()
-	if r.misses < quickTries {
-		limit = max(m.net.Period/20, 2*minTimeout)
+	limit := max(m.net.Period/20, 2*minTimeout)
+	if kCQ > 0 && r.asks == claim && int(r.misses) >= kCQ {
+		return m.backoff(m.sharedInterval(), m.sharedInterval(), 0)
 	}
 	timeout := max(first, m.backoff(first, limit, r.misses))
 	if r.asks != upload {

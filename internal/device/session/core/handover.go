@@ -1,0 +1,81 @@
+package core
+
+// A client leaves a silent gateway by make-before-break. The gateway may be only busy, and then
+// handshakes are hard to get too, so a client that hung up first could be left with nothing.
+// During such a handover the old connection goes on carrying requests while the client dials. The
+// handover ends when the new gateway greets the client, or when the old one answers.
+
+// Links is the most TLS connections that a client has at once. Actions and events name a
+// connection by its link, which is a number below Links.
+const Links = 2
+
+// maxHandoverPeriods is how long a silent connection is kept. A gateway would close it by then.
+const maxHandoverPeriods = 4
+
+// An oldConnection is on the link that Machine.conn is not on. It is open during a handover. When a
+// handover is called off, the dial takes its place, until the caller has been told to cancel that.
+type oldConnection struct {
+	since    instant // when it was made
+	giveUpAt instant
+	gateway  uint16
+	state    connState // closed, open or closing
+}
+
+func (m *Machine) handingOver() bool { return m.old.state == open }
+
+// carrier returns the link and the gateway of the connection that carries requests.
+func (m *Machine) carrier() (link uint8, gateway uint16) {
+	if m.handingOver() {
+		return 1 - m.conn.link, m.old.gateway
+	}
+	return m.conn.link, m.conn.gateway
+}
+
+// beginHandover follows a miss on the open connection.
+func (m *Machine) beginHandover() {
+	c := &m.conn
+	m.old = oldConnection{since: c.since, giveUpAt: m.now + maxHandoverPeriods*m.net.Period, gateway: c.gateway, state: open}
+	increment(&c.timeouts)
+	m.abandon(nil)
+	c.link = 1 - c.link
+	c.state = closed
+}
+
+// callOffHandover goes back to the old connection, which has answered.
+func (m *Machine) callOffHandover() {
+	c := &m.conn
+	kept := m.old
+	m.old = oldConnection{gateway: c.gateway}
+	if c.state != closed {
+		m.old.state = closing
+	}
+
+	c.link = 1 - c.link
+	c.state = open
+	c.gateway = kept.gateway
+	c.since = kept.since
+	c.giveUpAt = never
+	c.dialFailed = false
+	m.startProbe(probeTries) // one may have ended meanwhile, for lack of a connection
+}
+
+// closeOld gives up the old connection, if there is one.
+func (m *Machine) closeOld() {
+	if m.handingOver() {
+		m.old.state = closing
+		m.restartStreamRequests()
+	}
+}
+
+// stepOld hangs up the old connection once it has no use. It comes before the steps of the
+// requests, so that the link is free if one of them begins a handover.
+func (m *Machine) stepOld() Action {
+	if m.handingOver() && (m.datagramsWork || m.reached(m.old.giveUpAt)) {
+		m.closeOld()
+	}
+	if m.old.state != closing {
+		return Action{}
+	}
+	m.old.state = closed
+	return Action{Kind: HangUp, Link: 1 - m.conn.link, Gateway: int(m.old.gateway)}
+}
