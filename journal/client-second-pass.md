@@ -50,7 +50,7 @@ A machine with a round in progress takes 763 bytes (it was about 720; it now kee
 
 **Problem.** A run on real machines broke the promise that every accepted onion gets an outcome. 2,000,000 mixed clients connected over 75 s to a position 1 that was too small for that: 12 machines of 2 cores.
 They were saturated, so packets were delayed by up to seconds and some were dropped. About 130,000 handshakes a round succeeded, while over a million clients kept trying. All 11 rounds committed, and datagram
-clients got all their replies. But 94,775 onions that had been accepted from TLS clients had no outcome when the run ended, some after ten rounds. **This is not yet fixed.**
+clients got all their replies. But 94,775 onions that had been accepted from TLS clients had no outcome when the run ended, some after ten rounds. It was [fixed later](retry-budget.md).
 
 **Causes.** We reproduced two. We did not trace the clients of the real run, so there may be others.
 

@@ -1,4 +1,6 @@
-# Congestion collapse, and the client's caution
+# Congestion collapse, and the client's first backoff
+
+The rule called *caution* here was not enough, and [a retry budget](retry-budget.md) has replaced it.
 
 ## The problem
 
@@ -37,7 +39,7 @@ The figures are the share of clients that had their reply within a period of the
 2. **`ask after` follows the measured rounds up to half a period,** and not a fifth, once each of the last four rounds has needed that. A network whose rounds steadily take 6 to 11 s no longer gets a Claim from everyone in each.
    The first version followed the slowest of the four. The simulator's fault schedules failed on it: after one slow round, clients that lost an Outcome waited 16 to 19 s.
    A TLS client keeps the old limit, because only its claims tell it that its gateway has died.
-3. **Caution** ([protocol.md](../docs/protocol.md#caution)). A failed probe, or a handshake that times out, slows a client's datagrams and makes it slower to start the next probe. It wears off over five rounds, and no answer ends it.
+3. **Caution**. A failed probe, or a handshake that times out, slows a client's datagrams and makes it slower to start the next probe. It wears off over five rounds, and no answer ends it.
    This change is the one that ends the collapse. A client that hears nothing sends about 13 datagrams in a period, and dials less than once.
 
 ## Options tried
@@ -66,7 +68,7 @@ The first guess was that the triggers, changes 1 and 2, mattered most. Alone the
 - The model has no limit on CPU, and the new rules had not run on real machines when this was written.
 
 **The model's test has a loosened limit.** It first demanded 99% in round 6 on the narrow link, failed, and was changed to round 7. An independent check found that the first limit was right: the trouble is over before round 6's uploads.
-So recovery within two rounds is a miss, and the limit should go back when the client meets it.
+So recovery within two rounds was a miss. The limit went back to round 6 with the retry budget.
 
 ## On real machines, the change was not enough
 

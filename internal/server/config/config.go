@@ -51,7 +51,8 @@ type File struct {
 	PaceWrites uint32 `toml:"pace_writes,omitempty"`
 	// PaceDatagrams is the same limit for receipts and replies by datagram. A client that
 	// loses both copies of its reply waits seconds before it asks for it. Replies over TLS
-	// count against this limit too, so set it to what the machine can send in all.
+	// count against this limit too, so set it to what the machine can send in all. If several
+	// gateways share a machine, divide that among them.
 	PaceDatagrams uint32 `toml:"pace_datagrams,omitempty"`
 	// BoardMiB is the most disk space that a gateway, or a worker of position 1, uses
 	// for boards; 2048 if zero. In a flood of knocks, the oldest boards are deleted

@@ -99,11 +99,11 @@ type Gateway struct {
 	spareTable  atomic.Pointer[table] // an earlier round's, emptied
 
 	// Responses.
-	askAfter     atomic.Uint32 // see wire.Accepted
-	outboxes     sync.Pool     // of *outbox
-	nextSocket   atomic.Uint32
-	streamPace   *pace
-	datagramPace *pace
+	expectedLatency atomic.Int64 // a time.Duration; see noteRound
+	outboxes        sync.Pool    // of *outbox
+	nextSocket      atomic.Uint32
+	streamPace      *pace
+	datagramPace    *pace
 
 	// TLS connections.
 	slots      *connlimit.Queue
@@ -155,7 +155,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 	g.announcements.Store(new(map[uint64][]byte))
 	g.committed.Store(new(record.Commits))
 	g.state.Store(uint32(wire.Slow))
-	g.askAfter.Store(millis(g.usualAskLimit()))
+	g.expectedLatency.Store(int64(g.usualAskLimit()))
 	return g
 }
 

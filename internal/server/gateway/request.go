@@ -141,7 +141,7 @@ func (g *Gateway) handlePoll(out *outbox, req *request, open uint64) {
 // the work out of the time after the deadline, and a client that loses this answer
 // sends its upload again anyway.
 func (g *Gateway) sendAccepted(out *outbox, to *route, round uint64) {
-	frames := wire.Append(out.scratch(), wire.Accepted{Round: round, AskAfterMillis: g.askAfter.Load()})
+	frames := wire.Append(out.scratch(), wire.Accepted{Round: round, AskAfterMillis: millis(g.askAfter(round))})
 	frames = g.appendSuccessor(frames, to, round, round)
 	frames = append(frames, g.announcement(round+1)...)
 	out.sendWithTicket(to, frames)

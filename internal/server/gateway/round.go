@@ -290,7 +290,19 @@ func (g *Gateway) noteRound(round uint64, t *table) {
 	g.latencies[round%uint64(len(g.latencies))] = g.Relay.Now().Sub(g.Net.Deadline(round))
 	withMargin := func(latency time.Duration) time.Duration { return latency + latency/4 + margin }
 	limit := min(max(withMargin(slices.Min(g.latencies[:])), g.usualAskLimit()), g.Net.Period/2)
-	g.askAfter.Store(millis(min(withMargin(slices.Max(g.latencies[:])), limit)))
+	g.expectedLatency.Store(int64(min(withMargin(slices.Max(g.latencies[:])), limit)))
+}
+
+// askAfter is how long after a round's deadline clients should wait before they claim. They all
+// do so in a slow round, within a further quarter of that time. It must be long enough for those
+// claims and their answers to fit the pace, or they would make the round slower still.
+func (g *Gateway) askAfter(round uint64) time.Duration {
+	wait := time.Duration(g.expectedLatency.Load())
+	if g.Datagrams > 0 {
+		packets := 2 * g.Net.At(round).GatewayShare()
+		wait = max(wait, 4*time.Second*time.Duration(packets)/time.Duration(g.Datagrams))
+	}
+	return min(wait, g.Net.Period/2)
 }
 
 func (g *Gateway) usualAskLimit() time.Duration { return g.Net.Overdue(0).Sub(g.Net.Deadline(0)) }

@@ -4,7 +4,6 @@ import (
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"testing"
 	"time"
 
@@ -59,11 +58,7 @@ type crowd struct {
 	packetTime time.Duration // how long a packet occupies the link
 	busyUntil  time.Time
 	rounds     map[uint64]*crowdRound
-	tag        string
-	use        map[int]map[string]int
 }
-
-func (w *crowd) tagged(tag string) { w.tag = tag }
 
 // A crowdRound is the gateways' state for one round, and the counts of its period.
 type crowdRound struct {
@@ -108,17 +103,6 @@ func (w *crowd) round(number uint64) *crowdRound {
 // packet reports whether there was room in the queue.
 func (w *crowd) packet(arrive func()) bool {
 	wait := max(w.busyUntil.Sub(w.now), 0)
-	slot := int(w.now.Sub(w.net.Genesis) / (5 * time.Second))
-	if w.use == nil {
-		w.use = map[int]map[string]int{}
-	}
-	if w.use[slot] == nil {
-		w.use[slot] = map[string]int{}
-	}
-	tag := w.tag
-	w.use[slot][tag]++
-	inner := arrive
-	arrive = func() { w.tag = tag; inner() }
 	if wait > queueDelay {
 		return false
 	}
@@ -136,8 +120,7 @@ func (w *crowd) segment(inUse *bool, timeout time.Duration, arrive func()) {
 		}
 	}
 	if *inUse && !w.packet(acknowledge) {
-		tag := w.tag
-		w.after(timeout, func() { w.tag = tag; w.segment(inUse, 2*timeout, arrive) })
+		w.after(timeout, func() { w.segment(inUse, 2*timeout, arrive) })
 	}
 }
 
@@ -185,16 +168,6 @@ func (m *member) step(event func(now time.Time)) {
 
 func (m *member) act(a core.Action) {
 	counts := m.round(m.net.RoundAt(m.crowd.now))
-	m.tag = "dial"
-	if a.Kind == core.Send || a.Kind == core.Write {
-		m.tag = fmt.Sprintf("%T", m.Frame(a))[5:]
-		if a.Hedged {
-			m.tag = "hedge"
-		}
-		if a.Kind == core.Write {
-			m.tag = "tls"
-		}
-	}
 	switch a.Kind {
 	case core.Dial:
 		counts.dials++
@@ -291,7 +264,6 @@ func (r *crowdRound) outcome(number uint64, m *member) wire.Outcome {
 // mix takes a round from its deadline to its last outcome. Outcomes are paced to fit the link.
 func (w *crowd) mix(number uint64, steps int) {
 	if steps > 0 {
-		w.tag = "mix"
 		if w.packet(func() {}) {
 			steps--
 		}
@@ -304,7 +276,7 @@ func (w *crowd) mix(number uint64, steps int) {
 	var delay time.Duration
 	for _, to := range append(r.first, r.second...) {
 		delay += w.packetTime * 5 / 4
-		w.after(delay, func() { w.tag = "out"; r.routes[to](r.outcome(number, to.member)) })
+		w.after(delay, func() { r.routes[to](r.outcome(number, to.member)) })
 	}
 	r.latency = w.now.Add(delay).Sub(w.net.Deadline(number))
 }
@@ -323,7 +295,7 @@ const firstRound, lastRound = 4, 9
 
 func playCrowd(trouble trouble) *crowd {
 	n := network(6)
-	w := &crowd{net: n, random: rand.New(rand.NewPCG(core.Seed(), 2)), now: n.Genesis, rounds: map[uint64]*crowdRound{}}
+	w := &crowd{net: n, random: rand.New(rand.NewPCG(1, 2)), now: n.Genesis, rounds: map[uint64]*crowdRound{}}
 	w.packetTime = time.Duration(float64(time.Second) / trouble.capacity / crowdSize)
 
 	for k := range crowdSize {
@@ -362,34 +334,18 @@ func playCrowd(trouble trouble) *crowd {
 
 // A steady round takes about 0.18 packets a second for each client. With 2,000,000 clients, six
 // machines that could pass 0.45 never recovered from one slow round; see journal/congestion.md.
-// Each trouble here ends while round 5 is open.
+// Each trouble here is over when round 6 opens.
 func TestACrowdRecoversFromCongestion(t *testing.T) {
 	for _, trouble := range []trouble{
 		{name: "none", capacity: 0.45, recovered: 4},
 		{name: "a slow round", capacity: 0.45, slower: 12 * time.Second, recovered: 6},
-		{name: "a squeeze", capacity: 0.45, squeeze: 2 * gw.Period, recovered: 7},
-		{name: "a slow round on a narrow link", capacity: 0.3, slower: 12 * time.Second, recovered: 7},
-		{name: "a squeeze on a narrow link", capacity: 0.3, squeeze: 2 * gw.Period, recovered: 7},
+		{name: "a squeeze", capacity: 0.45, squeeze: 2 * gw.Period, recovered: 6},
+		{name: "a slow round on a narrow link", capacity: 0.3, slower: 12 * time.Second, recovered: 6},
+		{name: "a squeeze on a narrow link", capacity: 0.3, squeeze: 2 * gw.Period, recovered: 6},
 	} {
 		t.Run(trouble.name, func(t *testing.T) {
 			t.Parallel()
 			w := playCrowd(trouble)
-			line := ""
-			for round := uint64(firstRound); round <= lastRound; round++ {
-				line += fmt.Sprintf(" %5.1f", 100*float64(w.round(round).replied)/crowdSize)
-			}
-			fmt.Println("R", line, trouble.name)
-			if os.Getenv("USE") == trouble.name {
-				for k := int(w.net.Opens(firstRound).Sub(w.net.Genesis) / (5 * time.Second)); k < int(w.net.Deadline(7).Sub(w.net.Genesis)/(5*time.Second)); k++ {
-					s := ""
-					tot := 0
-					for _, tag := range []string{"Upload", "hedge", "Claim", "Poll", "dial", "tls", "out"} {
-						s += fmt.Sprintf(" %s %.2f", tag, float64(w.use[k][tag])/crowdSize/5)
-						tot += w.use[k][tag]
-					}
-					fmt.Printf("U r%d+%2d tot %.2f %s\n", w.net.RoundAt(w.net.Genesis.Add(time.Duration(k)*5*time.Second+1)), k%6*5, float64(tot)/crowdSize/5, s)
-				}
-			}
 			for round := uint64(firstRound); round <= lastRound; round++ {
 				r := w.round(round)
 				report := fmt.Sprintf("round %d: %.1f%% replied, last outcome at %.1f s; %.1f datagrams and %.2f dials for each client",

@@ -26,7 +26,7 @@ type connection struct {
 	why       error         // while closing, the reason
 	since     instant       // when the dial began, then when it succeeded, and then when the pause began
 	pause     time.Duration // before the next dial
-	notBefore instant       // a gateway has asked for no handshake before this
+	notBefore instant       // no handshake begins before this
 	giveUpAt  instant       // when to leave a gateway that owes a ticket or an announcement
 
 	editionSought uint32 // the newest edition that has already brought the next handshake forward
@@ -119,13 +119,19 @@ func (m *Machine) Disconnected(now time.Time, link uint8) {
 	if c.state == dialing {
 		c.dialFailed = true
 		if m.now-c.since >= m.dialTimeout() {
-			increment(&c.slowDials)
-			if m.hasTicket && !m.tlsOnly && m.blocked == 0 && kDial > 0 {
-				c.notBefore = m.now + m.backoff(time.Duration(kDial)*m.net.Period, time.Duration(kDial)*m.net.Period, 0)
-			}
+			m.dialTimedOut()
 		}
 	}
 	m.abandon(nil)
+}
+
+// dialTimedOut slows later dials. If the client can send datagrams, it now knows that TCP fares no
+// better, so the cause is an outage or congestion. A handshake would cure neither.
+func (m *Machine) dialTimedOut() {
+	increment(&m.conn.slowDials)
+	if m.hasTicket && !m.tlsOnly && m.blocked == 0 {
+		m.conn.notBefore = m.now + m.backoff(2*m.net.Period, 2*m.net.Period, 0)
+	}
 }
 
 // Drop gives up every connection, without blaming a gateway.
@@ -240,16 +246,6 @@ func (m *Machine) stepDial() Action {
 		}
 	}
 
-	if m.hasTicket && !m.tlsOnly && m.blocked == 0 && kDB > 0 {
-		if !m.reached(m.budgetFullAt - time.Duration(kDB-1)*m.maxInterval()) {
-			return Action{}
-		}
-	}
-	if m.hasTicket && !m.tlsOnly && m.blocked == 0 {
-		for range kDS {
-			m.spendRetry()
-		}
-	}
 	c.state = dialing
 	c.gateway = m.order[0]
 	c.since = m.now

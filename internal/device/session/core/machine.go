@@ -13,7 +13,9 @@
 package core
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -106,15 +108,17 @@ type Machine struct {
 	net     *netconf.Network
 	edition *netconf.Edition // the one whose gateways it chooses from
 	seed    uint64
-	round   uint64 // the open one
 
-	now                   instant // of the latest call
-	wake                  instant // the earliest timer that Next has come across
-	holdUntil             instant // see Hold
-	sentAt                instant // when it last sent anything
-	announced, lastUpload uint64
-	budgetFullAt          instant
-	renewAt               instant // when to get a new ticket by TLS
+	round     uint64 // the open one
+	announced uint64 // the latest whose announcement has come
+
+	now       instant // of the latest call
+	wake      instant // the earliest timer that Next has come across
+	holdUntil instant // see Hold
+	sentAt    instant // when it last sent anything
+	renewAt   instant // when to get a new ticket by TLS
+
+	budgetFullAt instant // see budget.go
 
 	immediateDelay time.Duration // how long the latest immediate answer took; see rtt
 	acceptedDelay  time.Duration // and the latest Accepted
@@ -147,6 +151,7 @@ func New(cfg Config, now time.Time) Machine {
 	m.now = m.instant(now)
 	m.round = m.net.RoundAt(now)
 	m.holdUntil = m.now
+	m.budgetFullAt = m.now
 	m.edition = m.net.At(m.round)
 
 	m.shuffle(cfg.Gateway)
@@ -181,6 +186,11 @@ func (m *Machine) stepTimers() Action {
 	}
 	m.expireWant()
 	m.startPolls()
+
+	// The request that has waited longest goes first, so that all get their turn at the retry budget.
+	slices.SortFunc(m.requests, func(a, b request) int {
+		return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.asks, b.asks), cmp.Compare(a.round, b.round))
+	})
 	if a := m.eachRequest(m.stepRequest); a.Kind != Wait {
 		return a
 	}
@@ -229,7 +239,7 @@ func (m *Machine) advance(now time.Time) {
 		for k := range m.requests {
 			m.requests[k].due = m.now
 		}
-		for _, timer := range []*instant{&m.holdUntil, &m.sentAt, &m.renewAt, &m.conn.since, &m.conn.notBefore, &m.conn.giveUpAt, &m.old.giveUpAt} {
+		for _, timer := range []*instant{&m.holdUntil, &m.sentAt, &m.renewAt, &m.budgetFullAt, &m.conn.since, &m.conn.notBefore, &m.conn.giveUpAt, &m.old.giveUpAt} {
 			*timer = min(*timer, m.now)
 		}
 	}

@@ -163,8 +163,8 @@ func (m *Machine) receiveAnnounce(round uint64) {
 		m.clockWrong = true
 	}
 
-	m.unannounced = 0
 	m.announced = max(m.announced, min(round, m.round+1))
+	m.unannounced = 0
 	if m.conn.state == open {
 		m.conn.giveUpAt = never
 	}

@@ -24,8 +24,9 @@ const (
 )
 
 const (
-	probeTries       = 3
-	silencesPerProbe = 2
+	probeTries = 3
+	// immediateTries is how often a request goes on to the next gateway as soon as one refuses it.
+	immediateTries = 2
 	// maxProbeInterval is in periods. It is about an hour at a period of 30 s.
 	maxProbeInterval = 128
 	// maxUnannounced is how many rounds a connected gateway may fail to announce. Usually
@@ -49,7 +50,7 @@ type request struct {
 	uploads      uint8
 	misses       uint8 // sends in a row that brought no usable answer
 	waits        uint8 // times that it has been told to wait
-	uploadedLate bool  // its first upload was in the last tenth of the period
+	uploadedLate bool  // its first upload was in the burst window
 	awaiting     bool  // an answer to the last send is expected
 	onStream     bool  // it has been sent on the present connection
 	accepted     bool
@@ -167,12 +168,7 @@ func (m *Machine) startPolls() {
 	if m.hasTicket && m.asking(poll) == nil && m.reached(m.sentAt+idlePeriods*m.net.Period) {
 		m.start(request{asks: poll})
 	}
-	urgent := m.asking(upload) != nil || m.asking(poll) != nil || kDC == 0 || int(m.silences) >= kDC
-	if kEP > 0 && m.lastUpload > 0 && m.lastUpload+1 == m.round && m.announced < m.round && m.asking(poll) == nil && m.reached(m.deadline(m.round-1)+m.net.Period/4+m.draw(m.deadline(m.round), m.net.Period/4, saltQuiet)) {
-		m.start(request{asks: poll, round: m.round})
-		m.lastUpload = 0
-	}
-	if m.datagramsWork && m.silences >= silencesPerProbe && urgent && (kPG == 0 || int(m.silences) >= kSL || m.reached(m.budgetFullAt-time.Duration(kPG)*m.maxInterval())) {
+	if m.datagramsWork && m.datagramsMayBeBlocked() {
 		m.startProbe(probeTries)
 	}
 }
@@ -236,16 +232,9 @@ func (m *Machine) stepRequest(r *request) Action {
 		return Action{}
 	}
 
-	if r.awaiting && r.asks == probe {
-		old := m.budgetFullAt
-		m.spendRetry()
-		m.budgetFullAt = max(old, min(m.budgetFullAt, r.due+time.Duration(kBurst-kRes)*m.maxInterval()-2*time.Second))
-	}
-	if (r.awaiting || r.misses > 2) && r.asks != probe && (!r.onStream || kTG > 0) && !(kCQ > 0 && r.asks == claim) {
-		if !m.reached(m.retryAt(r)) {
-			return Action{}
-		}
-		m.spendRetry()
+	unanswered := r.awaiting || r.misses > immediateTries
+	if unanswered && !r.onStream && !m.mayRetry(r) {
+		return Action{}
 	}
 	if r.awaiting && !m.timedOut(r) {
 		m.wake = m.now // the other requests may have another way to go
@@ -265,7 +254,7 @@ func (m *Machine) timedOut(r *request) bool {
 		return false
 	}
 
-	if !r.onStream && !(r.asks == claim && int(r.misses) <= kClaimDial) {
+	if !r.onStream {
 		increment(&m.silences)
 	}
 	if !repeat {
@@ -279,8 +268,8 @@ func (m *Machine) timedOut(r *request) bool {
 	return true
 }
 
-// missedOnStream begins a handover, unless datagrams can take the connection's place at once. During a
-// handover the request is repeated as after Waiting, since a busy gateway may have dropped it.
+// missedOnStream begins a handover, unless datagrams can take the connection's place at once. TCP
+// still has the request, so it is repeated only after a period, in case a busy gateway dropped it.
 func (m *Machine) missedOnStream(r *request) {
 	if m.datagramsWork {
 		m.abandon(errUnanswered)
@@ -290,9 +279,7 @@ func (m *Machine) missedOnStream(r *request) {
 		m.beginHandover()
 	}
 	m.wait(r)
-	if kH > 0 {
-		r.due = max(r.due, m.now+time.Duration(kH)*m.net.Period)
-	}
+	r.due = max(r.due, m.now+m.net.Period)
 }
 
 // probeFailed turns to TLS. Without a connection, the cause may also be an outage, or that
@@ -332,17 +319,14 @@ func (m *Machine) transmit(r *request) Action {
 	}
 	a.Gateway = int(r.gateway)
 	if !r.forOnion() && r.round == 0 {
-		a.Round = m.round + 1
-		if kAn > 0 && m.announced < m.round {
-			a.Round = m.round
-		}
+		// It wants only a sign of life, but may as well bring the announcement that is needed next.
+		a.Round = min(max(m.announced+1, m.round), m.round+1)
 	}
 
 	if r.asks == upload {
 		m.uploaded = m.newest
-		m.lastUpload = r.round
 		if r.uploads == 0 {
-			r.uploadedLate = m.now > m.deadline(r.round)-m.net.Period/10
+			r.uploadedLate = m.now > m.deadline(r.round)-m.burstWindow()
 		}
 		r.unhedged = a.Kind == Send && (r.unhedged || m.now < m.hedgeAt(r) || r.uploads == 0)
 		increment(&r.uploads)
@@ -384,12 +368,9 @@ func (m *Machine) wait(r *request) {
 	default:
 		// The backoff starts when the outcome is overdue, so that a TLS client, which claims
 		// before then, makes no more claims in a slow round than a datagram client does.
-		delay := m.backoff(m.roundsOutstanding()*period*time.Duration(kW1)/30, min(period, m.roundsOutstanding()*period*time.Duration(kW2)/30), r.waits)
-		r.due = max(m.now, m.overdueAt(r)) + delay
-		if kWF > 0 {
-			m.spendRetry()
-			r.due = max(r.due, m.retryAt(r))
-		}
+		delay := m.backoff(m.roundsOutstanding()*period/10, m.sharedInterval(), r.waits)
+		m.takeToken(r)
+		r.due = max(max(m.now, m.overdueAt(r))+delay, m.tokenAt(r))
 		increment(&r.waits)
 	}
 }
@@ -401,7 +382,6 @@ func (m *Machine) redirect(r *request) {
 	r.gateway = m.order[0]
 	r.awaiting = false
 
-	const immediateTries = 2
 	increment(&r.misses)
 	if r.misses <= immediateTries {
 		r.due = m.now

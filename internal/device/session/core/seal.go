@@ -158,7 +158,6 @@ func (m *Machine) Open(now time.Time, response []byte) (frames []byte, from Sour
 		m.datagramsWork = true
 		m.conn.dialFailed = false
 		m.silences = 0
-		m.budgetFullAt -= time.Duration(kRefund) * m.maxInterval()
 		m.blocked = 0
 		m.end(m.asking(probe))
 	}

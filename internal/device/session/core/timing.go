@@ -20,8 +20,6 @@ const (
 	// idlePeriods is how long a client may send nothing before it polls. That keeps its
 	// connection open and its ticket fresh.
 	idlePeriods = 2
-	// maxCaution takes the shortest timeout past maxInterval, at a period of 30 s.
-	maxCaution = 5
 	// A client repeats its handshake after one to two renewal intervals.
 	renewalInterval = 2 * time.Hour
 )
@@ -57,55 +55,43 @@ func (m *Machine) roundsOutstanding() (rounds time.Duration) {
 	return max(rounds, 1)
 }
 
-func (m *Machine) retryAt(r *request) instant {
-	burst := kBurst
-	if r.asks == upload {
-		burst += kUp
-	}
-	if r.asks == claim {
-		burst -= kRes
-	}
-	rank := [...]time.Duration{upload: 0, probe: 2, poll: 1, claim: 3}[r.asks] * time.Duration(kRank)
-	return m.budgetFullAt - time.Duration(burst-1)*(time.Duration(kI)*time.Millisecond) + rank*time.Millisecond
-}
-func (m *Machine) spendRetry() {
-	m.budgetFullAt = min(max(m.budgetFullAt, m.now)+m.backoff((time.Duration(kI)*time.Millisecond), (time.Duration(kI)*time.Millisecond), 0), m.now+time.Duration(kBurst)*(time.Duration(kI)*time.Millisecond)+time.Duration(kUp)*(time.Duration(kI)*time.Millisecond))
-}
-
 // timeout is how long to wait for the answer to a request that is being sent.
 func (m *Machine) timeout(r *request) time.Duration {
 	first := m.rtt()*3/2 + minTimeout
 	if r.onStream {
-		first += 2 * minTimeout // TCP may have to retransmit
-	}
-	// Over TLS, the repeat of an upload is the last try before the client leaves. Near the deadline
-	// it gets no extra time, so that there is still time to upload elsewhere.
-	hurried := r.onStream && r.misses > 0 && m.deadline(r.round)-m.now < m.net.Period/15
-	if r.asks == upload && !hurried {
-		// A gateway gathers uploads for a sixtieth of a period. The random part keeps a repeat
-		// apart from a line's other steps, which follow its upload at fixed times.
-		first = max(first, time.Second+m.net.Period/60) + m.draw(m.now, minTimeout/5, saltDelay)
+		return m.streamTimeout(r, first+2*minTimeout) // TCP may have to retransmit
 	}
 
-	// Leaving a gateway costs a handshake. So a client gives a connection longer if it has begun
-	// several handovers lately, or if the round is slow: every client is then claiming, and a
-	// gateway that is only busy must not lose them all.
-	if r.onStream {
-		return doubled(first, max(first, m.net.Period), m.conn.timeouts/2+min(r.waits/2, 1))
-	}
-
-	left := m.deadline(r.round) - m.now
+	// Tries look for a gateway that works, so they stay quick, even after one slow round trip.
+	// It is the retry budget that slows them down.
 	limit := max(m.net.Period/20, 2*minTimeout)
-	if kCQ > 0 && r.asks == claim && int(r.misses) >= kCQ {
-		return m.backoff(m.sharedInterval(), m.sharedInterval(), 0)
-	}
-	timeout := max(first, m.backoff(first, limit, r.misses))
 	if r.asks != upload {
-		return min(timeout, limit)
+		return min(max(first, m.backoff(first, limit, r.misses)), limit)
 	}
 
 	// Uploads get quicker as the deadline nears, so that there is time for more tries.
-	return max(min(timeout, left/3), m.rtt()*3/2, minTimeout)
+	left := m.deadline(r.round) - m.now
+	return max(min(m.uploadTimeout(first), left/3), m.rtt()*3/2, minTimeout)
+}
+
+// uploadTimeout allows for a gateway that gathers uploads for a sixtieth of a period. The random
+// part keeps a repeat apart from a line's other steps, which follow its upload at fixed times.
+func (m *Machine) uploadTimeout(least time.Duration) time.Duration {
+	return max(least, time.Second+m.net.Period/60) + m.draw(m.now, minTimeout/5, saltDelay)
+}
+
+// streamTimeout is the timeout of a request over TLS, where a miss begins a handover.
+func (m *Machine) streamTimeout(r *request, first time.Duration) time.Duration {
+	// The repeat of an upload is the last try at this gateway. Near the deadline it gets no extra
+	// time, so that there is still time to upload elsewhere.
+	lastChance := r.misses > 0 && m.deadline(r.round)-m.now < m.net.Period/15
+	if r.asks == upload && !lastChance {
+		first = m.uploadTimeout(first)
+	}
+
+	// A handover costs a handshake. So a client gives a connection longer if it has begun several
+	// lately, or if the round is slow: every client is then claiming, and the gateway is busy.
+	return doubled(first, max(first, m.net.Period), m.conn.timeouts/2+min(r.waits/2, 1))
 }
 
 // rtt estimates the round trip. A client seldom gets an immediate answer, and the last one may
@@ -117,17 +103,21 @@ func (m *Machine) rtt() time.Duration {
 // clockSlack is the longest that an answer is assumed to take on its way.
 func (m *Machine) clockSlack() time.Duration { return max(m.net.Period/10, time.Second) }
 
+// hedgeWindow is the end of a round, which lines leave free of uploads.
+func (m *Machine) hedgeWindow() time.Duration { return m.net.Period * 15 / 100 }
+
+// burstWindow is the end of a round in which a first upload counts as part of a burst.
+func (m *Machine) burstWindow() time.Duration { return m.net.Period / 10 }
+
 // hedgeAt is when a datagram client asks a second gateway for the round's outcome. It is late
-// in the round, so that a NAT still has the mapping when the outcome comes, and it is spread over
-// all the time that lines leave free of uploads. A client that first uploads in the last tenth
-// waits until after the deadline, so that its hedged Claim does not add to a burst of uploads.
+// in the round, so that a NAT still has the mapping when the outcome comes. A client that uploads
+// in the burst window waits until just after the deadline, so that it does not add to the burst.
 func (m *Machine) hedgeAt(r *request) instant {
 	deadline := m.deadline(r.round)
-	spread := m.draw(deadline, m.net.Period*3/20, saltHedge)
 	if r.uploadedLate {
-		return deadline + m.net.Period/60 + spread*2/9
+		return deadline + m.net.Period/60 + m.draw(deadline, m.net.Period/30, saltHedge)
 	}
-	return deadline - spread
+	return deadline - m.draw(deadline, m.hedgeWindow(), saltHedge)
 }
 
 // claimSpread is the random part of the times of a round's claims, which keeps apart the clients

@@ -1,0 +1,60 @@
+package core
+
+import "time"
+
+// Quick retries make up for a lost datagram or a dead gateway, but they would make congestion
+// permanent. So every client has a retry budget: a token bucket, from which each retry takes a
+// token, and which regains one in each maxInterval. A rare fault gets quick retries, and a lasting
+// one gets about five in a period, however many requests are outstanding. Answers return no
+// tokens, since a congested network passes some.
+//
+// The bucket is one number, Machine.budgetFullAt, which is when it will be full again.
+const (
+	retryTokens = 8
+	// claimTokens is the part of the bucket that claims may use. A late claim only delays a reply,
+	// but a late upload or poll costs a round.
+	claimTokens = retryTokens / 2
+)
+
+// owesAtMost returns the time from which the bucket lacks no more than the given number of tokens.
+func (m *Machine) owesAtMost(tokens int) instant {
+	return m.budgetFullAt - time.Duration(tokens)*m.maxInterval()
+}
+
+// allowance is how far a kind of request may empty the bucket.
+func (q question) allowance() int {
+	if q == upload || q == poll {
+		return retryTokens
+	}
+	return claimTokens
+}
+
+// tokenAt is when there will be a token for a request.
+func (m *Machine) tokenAt(r *request) instant { return m.owesAtMost(r.asks.allowance() - 1) }
+
+// takeToken empties the bucket no further than the request's allowance. The time that a token takes
+// to return has a random part, which keeps clients apart.
+func (m *Machine) takeToken(r *request) {
+	interval := m.maxInterval()
+	fullAt := max(m.budgetFullAt, m.now) + m.backoff(interval, interval, 0)
+	limit := m.now + time.Duration(r.asks.allowance())*interval - interval/3
+	m.budgetFullAt = max(m.budgetFullAt, min(fullAt, limit))
+}
+
+// mayRetry takes a token for a datagram that has had no usable answer, or else reports false.
+// A probe does not wait for its tokens, because its tries are few and a handshake waits for them.
+func (m *Machine) mayRetry(r *request) bool {
+	if r.asks != probe && !m.reached(m.tokenAt(r)) {
+		return false
+	}
+	m.takeToken(r)
+	return true
+}
+
+// datagramsMayBeBlocked reports whether to probe. A failed probe leads to a handshake, which
+// takes more packets than two rounds. So it must follow either a sudden silence, in which the
+// misses are the only recent retries, or a long one. Congestion causes neither.
+func (m *Machine) datagramsMayBeBlocked() bool {
+	const sudden, long = 2, 8
+	return m.silences >= long || (m.silences >= sudden && m.reached(m.owesAtMost(sudden)))
+}
