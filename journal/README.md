@@ -56,6 +56,7 @@ translates them.
 | [failure-detector](failure-detector.md) | Ping a peer while a hedged request waits, and probe a backup before using it. A silent machine is suspected after 0.6 to 0.9 s, not 1.5 |
 | [fast-failover](fast-failover.md) | Backups take over by themselves, on connections that are already at full speed, and a suspected leader is replaced at once. Three failed machines cost 1 to 2 s where they cost 3.5 to 4, in a small network |
 | [congestion](congestion.md) | The clients' retries and handshakes made congestion permanent. A client that meets a long silence now stays slow for five rounds. That cured a model, but not the real machines |
+| [retry-budget](retry-budget.md) | One token bucket limits all of a client's retries, and a TLS client keeps a slow connection until it has another |
 | [small-networks](small-networks.md) | Waking processes for single polls cost more than the mixing. Polling together takes 33 nodes from 30 to 21 CPU-seconds a round |
 | [growth](growth.md) | Memory and disks stay level over 200 rounds. Only crashes left anything behind |
 
