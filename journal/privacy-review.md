@@ -73,7 +73,7 @@ second half of a window now sits that round out.
 | **High.** The tab went on polling after the chat had stopped. Another local user could take the port and answer 423, and the page reloaded into theirs, to ask for the passphrase or leave a service worker. | The page stops for good at its first failed request, and never reloads. `TestPageStopsForGood`. |
 | Found while mending that: the port can change hands between two polls, and the squatter was then sent the passphrase. | Every answer has a proof that no request repeats, and the page checks it just before each post. `TestPageKnowsItsServer`. |
 | A service worker left at an origin saw the next chat there. | A random 127.x.y.z and port at each start. `TestFreshOrigin`. Not a name under .localhost: a browser may try ::1 for it, where someone else can listen. |
-| After a crash, a command that found the store locked by another command trusted the old address. | The chat locks the address file itself. `TestStaleAddress`. |
+| After a crash, a command that found the store locked by another command trusted the old address. | The chat locks the address file itself. `TestStaleAddress`. *Later:* it locks [a file beside it](libraries.md). |
 | One start without `--socks5` tied a user's address to their Tor sessions. | The store remembers, and wants a proxy or `--direct` from then on; also if damage took its settings. `testdata/store.txt`. |
 | A card's fingerprint was shown nowhere, so a forged card looked the same. | It is shown at the desk, before knocking and in the contact's details. `TestBrowserFingerprint`, `testdata/store.txt`. |
 | A click on the address put its secret in the browser's arguments. | Users are told to paste it. A single-use secret would go to whoever reads the arguments before the browser has started. |
