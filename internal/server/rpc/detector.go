@@ -50,6 +50,7 @@ type peerState struct {
 	unwatched time.Time // when the last watcher left
 
 	quietSince time.Time // the last answer, or the first watcher's arrival if that is later
+	firstPing  time.Time // when the first ping of a silence was sent
 	suspected  bool
 	pinging    bool
 	pingEnded  time.Time
@@ -170,6 +171,9 @@ func (d *detector) deadlines(p *peerState) (ping, suspect time.Time) {
 
 	ping = tickAfter(p.quietSince)
 	suspect = ping.Add(p.timeout())
+	if p.firstPing.After(ping) { // the interval may have shrunk since that ping was scheduled
+		suspect = p.firstPing.Add(p.timeout())
+	}
 	if p.pingEnded.After(p.quietSince) {
 		ping = tickAfter(p.pingEnded)
 	}
@@ -201,21 +205,23 @@ func (d *detector) check(p *peerState) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
-	ping, suspect := d.deadlines(p)
+	ping, _ := d.deadlines(p)
 
 	// If this timer is late, this node was paused or starved, and may have answers that it has
 	// not read yet. So the peer gets a whole new timeout.
 	if now.Sub(p.due) > minPingTimeout/2 {
 		p.quietSince = now
-		_, suspect = d.deadlines(p)
 	}
 
 	for w := range p.watchers {
 		if !p.pinging && !now.Before(ping) {
 			p.pinging = true
+			if !p.firstPing.After(p.quietSince) {
+				p.firstPing = now
+			}
 			go d.measure(w.ctx, p)
 		}
-		if !now.Before(suspect) {
+		if _, suspect := d.deadlines(p); !now.Before(suspect) {
 			p.suspected = true
 			select {
 			case w.changed <- struct{}{}:

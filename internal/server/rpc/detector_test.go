@@ -183,3 +183,27 @@ func TestASuspectedPeerIsSkippedForAWhile(t *testing.T) {
 		}
 	})
 }
+
+// When many calls end, the remaining peers are pinged more often. None of them has been silent because
+// of a ping that the new interval would have had sent earlier.
+func TestAShorterIntervalCausesNoSuspicion(t *testing.T) {
+	for callsEnd := 3 * time.Second; callsEnd < 4*time.Second; callsEnd += 50 * time.Millisecond {
+		bubble.Test(t, func(t *testing.T) {
+			p := &peers{list: slices.Repeat([]peer{{after: callsEnd}}, 32)}
+			p.list[0] = peer{after: 2 * callsEnd, roundTrip: func() time.Duration { return time.Millisecond }}
+			client := NewClient(p)
+			for _, call := range p.inOrder()[1:] {
+				go client.DoUnlessSuspected(t.Context(), call)
+			}
+
+			suspected := make(chan struct{}, 1)
+			stop := client.detector.watch(t.Context(), p.inOrder()[0].To, suspected)
+			time.Sleep(2 * callsEnd)
+			stop()
+			if len(suspected) > 0 {
+				t.Errorf("a healthy peer was suspected when the calls to others ended after %v", callsEnd)
+			}
+			time.Sleep(time.Second)
+		})
+	}
+}
