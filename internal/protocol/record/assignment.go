@@ -21,7 +21,7 @@ import (
 // of several logs on different machines. Duplicates within a shard do no harm: they
 // are set aside before they are opened.
 type Assignment struct {
-	ShardKey ShardKey `json:"HomeKey"`
+	ShardKey ShardKey
 	// Logs holds the head and the tail of each intake log. See LogsOf.
 	Logs [][2]Holder
 }

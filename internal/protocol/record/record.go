@@ -91,12 +91,11 @@ type ReceivedShard struct {
 // Ended is the value of the outcome record. It says whether a round committed, and its zero
 // value is an abort, which the ledger serves but does not store. After a commit, ReplyReplicas holds the indexes of each shard's reply replicas,
 // the two workers that store its replies and its page of the board.
-// Ledgers hold these records, so two fields keep their earlier names in JSON.
 type Ended struct {
 	Committed     bool
-	ReplyReplicas [][2]int `json:"Keepers,omitempty"`
+	ReplyReplicas [][2]int `json:",omitempty"`
 	// ShardKey is the intake record's. It says in which shard to look for an onion.
-	ShardKey ShardKey `json:"HomeKey,omitzero"`
+	ShardKey ShardKey `json:",omitzero"`
 }
 
 // Encode returns the bytes that are logged.

@@ -52,7 +52,7 @@ type logCopy struct {
 	*intake.Log
 	head, tail netconf.ID
 	// lastBatch is when a batch last came to any of this worker's logs, or was confirmed.
-	// The logs share it, because an empty log may yet be sent what another failed to accept.
+	// It is one value for all the logs, because an empty log may yet be sent what another failed to accept.
 	lastBatch *atomic.Pointer[time.Time]
 }
 

@@ -46,7 +46,7 @@ func (r *Replica) drive(ctx context.Context, number uint64) {
 	<-ctx.Done()
 	wg.Wait()
 	r.secrets.set(number, nil)
-	// If the process is only stopping, the share stays for its next start.
+	// If the process is only stopping, the secret share stays for its next start.
 	r.secrets.eraseFiles(func(n uint64) bool { return n == number && (logged || r.secrets.ended(n)) })
 }
 

@@ -117,7 +117,7 @@ func (l *Log) CatchUp(onions []byte) (err error) {
 // After an error they may still end up in the round. forward calls the tail's
 // Copy.
 //
-// This is group commit: batches that arrive during one sync share the next. If gather is
+// This is group commit: batches that arrive during one sync all go in the next. If gather is
 // not zero, so do all that arrive before the clock's next multiple of it.
 func (l *Log) Append(ctx context.Context, onions []byte, gather time.Duration, forward func(offset int, onions []byte) error) error {
 	end, err := l.addNew(onions)
