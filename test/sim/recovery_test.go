@@ -35,7 +35,7 @@ func mustCommitDespite(t *testing.T, fault func(*world)) {
 }
 
 // One worker restarts during intake, and later another dies. The failures do not
-// overlap, as in a rolling upgrade. The logs that the two share can be sealed only if
+// overlap, as in a rolling upgrade. The logs that the two share can be frozen only if
 // the first has caught up from the second in between.
 func TestARestartedIntakeReplicaCatchesUp(t *testing.T) {
 	t.Parallel()
@@ -117,4 +117,29 @@ func TestIntakeSurvivesARestartOfAllWorkers(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A worker comes back with a disk that is empty, and takes no writes at first. Its copies
+// must return within seconds of the disk's recovery, and not at the end of the next round.
+func TestRepairIsRepeatedSoonAfterAFullDisk(t *testing.T) {
+	t.Parallel()
+	mustCommitDespite(t, func(w *world) {
+		n := w.nodes[netconf.ID{Position: 1, Role: netconf.Worker}]
+		w.sleepUntil(period + 5*time.Second)
+		w.change(func() {
+			w.stop(n)
+			clear(n.files)
+			n.full++
+			w.start(n)
+		})
+		time.Sleep(5 * time.Second)
+		w.do(func() { n.full-- })
+
+		time.Sleep(3 * time.Second)
+		w.do(func() {
+			if tables := w.filesOf("replies-1-"); len(tables) != 6 {
+				w.violate("three shards have the reply tables %v", tables)
+			}
+		})
+	})
 }
