@@ -21,6 +21,7 @@ translates them.
 | [ledger](ledger.md) | Write-once records on etcd, and three safe ways to restart. None lost in 59,705 rounds of random faults |
 | [five-replicas](five-replicas.md) | With five, one dead and one restarting cost no round. A cold start and a new address still need all of them |
 | [long-stalls](long-stalls.md) | Keep a run-length encoded list of the rounds that never committed, so that a stall of any length ends in *aborted* |
+| [outcomes](outcomes.md) | The ledger keeps a day of commits, and a closed round without one aborted. That replaced the history and the workers' copies |
 | [rolled-back-intake](rolled-back-intake.md) | Two old disks cannot show that they are old. Gateways report what they saw accepted, and the round aborts |
 | [reserve-logs](reserve-logs.md) | A fourth intake log, chosen when a gateway asks, so that a restart of every worker does not empty a round |
 | [stand-ins](stand-ins.md) | Pull each piece, and ask the next worker after 1.5 s of silence. No coordinator |

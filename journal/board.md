@@ -16,7 +16,7 @@ slow is asked of a stand-in once the table has come, since that took the long wa
 **Two versions.** A corrupt position 3 could give the two keepers different parts, and a reader who changed keeper midway would get a
 board that never was. Each keeper now answers with its page's digest, and the round aborts if they differ. Position 3 could abort it anyway.
 
-**After 24 rounds.** Keeping outcomes in etcd for a day meant a second floor in the ledger, whose restart rules are the hardest code
+**After 24 rounds.** (*Later:* the ledger [does keep them](outcomes.md).) Keeping outcomes in etcd for a day meant a second floor in the ledger, whose restart rules are the hardest code
 we have. Every worker copies the record to a file instead. In the first draft a worker with an empty disk said "missing" at once, and
 counted towards the majority that makes a round *expired*; it now abstains until it has gone through most of the others' shelves.
 Likewise a gateway could have said *expired* by its own wrong clock, just after a start. Both were found by reading, not by a test.

@@ -1,5 +1,7 @@
 # A long stall ends in "aborted"
 
+*Later:* [a list of commits](outcomes.md) replaced the history.
+
 ## The problem
 
 Testing from outside stalled position 1 for more than 25 periods. 572 accepted onions, in rounds that never committed, were then told
