@@ -101,7 +101,7 @@ func TestABoardLastsADay(t *testing.T) {
 		check("aborted", 2, nil)
 		w.sleepUntil(3*period + time.Second)
 		w.do(func() {
-			if pages := w.filesOf(boardstore.PageFile + "-2-"); len(pages) > 0 {
+			if pages := w.filesOf(netconf.Worker, boardstore.PageFile+"-2-"); len(pages) > 0 {
 				t.Errorf("an aborted round left %v", pages)
 			}
 			clear(w.cuts)
@@ -132,10 +132,10 @@ func TestABoardLastsADay(t *testing.T) {
 		time.Sleep(period / 3)
 		check("after a day", 1, session.ErrExpired)
 		w.do(func() {
-			if copies := append(w.filesOf(boardstore.BoxesFile+"-1-"), w.filesOf(boardstore.IndexFile+"-1-")...); len(copies) > 0 {
+			if copies := w.filesOf(netconf.Gateway, boardstore.PageFile+"-1-"); len(copies) > 0 {
 				t.Errorf("the gateways' files %v are left after a day", copies)
 			}
-			if left := w.filesOf(boardstore.PageFile + "-1-"); len(left)+len(w.violations) > 0 {
+			if left := w.filesOf(netconf.Worker, boardstore.PageFile+"-1-"); len(left)+len(w.violations) > 0 {
 				t.Errorf("files %v are left after a day; violations: %v", left, w.violations)
 			}
 		})
@@ -160,7 +160,7 @@ func TestABoardOutlastsTheLedger(t *testing.T) {
 			var pages []string
 			w.each(w.stop)
 			w.do(func() {
-				pages = w.filesOf(boardstore.PageFile + "-1-")
+				pages = w.filesOf(netconf.Worker, boardstore.PageFile+"-1-")
 				clear(w.nodes[w.net.All(1, netconf.Gateway)[lost]].files)
 			})
 			w.replaceLedger()
@@ -175,7 +175,7 @@ func TestABoardOutlastsTheLedger(t *testing.T) {
 				}
 			}
 			w.do(func() {
-				if left := w.filesOf(boardstore.PageFile + "-1-"); len(left) != len(pages) {
+				if left := w.filesOf(netconf.Worker, boardstore.PageFile+"-1-"); len(left) != len(pages) {
 					t.Errorf("the pages were %v, and are %v", pages, left)
 				}
 			})
@@ -212,9 +212,11 @@ func (w *world) finish(t *testing.T, cancel context.CancelFunc) {
 	time.Sleep(3 * period) // wait for readers' connections and for abandoned hedged requests to end
 }
 
-func (w *world) filesOf(prefix string) (names []string) {
+func (w *world) filesOf(role netconf.Role, prefix string) (names []string) {
 	for _, n := range w.nodes {
-		names = slices.AppendSeq(names, maps.Keys(n.files))
+		if n.id.Role == role {
+			names = slices.AppendSeq(names, maps.Keys(n.files))
+		}
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
 }
@@ -300,7 +302,7 @@ func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 		time.Sleep(time.Second)
 		var before []string
 		w.change(func() {
-			before = w.filesOf(boardstore.PageFile + "-1-")
+			before = w.filesOf(netconf.Worker, boardstore.PageFile+"-1-")
 			for _, n := range w.nodes {
 				w.stop(n)
 			}
@@ -315,7 +317,7 @@ func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 		w.change(func() { w.start(last) })
 		time.Sleep(5 * period)
 		w.change(func() {
-			if after := w.filesOf(boardstore.PageFile + "-1-"); len(before) != 6 || len(after) != 6 {
+			if after := w.filesOf(netconf.Worker, boardstore.PageFile+"-1-"); len(before) != 6 || len(after) != 6 {
 				t.Errorf("the copies were %v, and are %v", before, after)
 			}
 			w.stop(w.nodes[workers[1]])
@@ -325,6 +327,24 @@ func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 		defer stop()
 		if err := w.read(reading, session.NewReader(w.net, w.dial), 1); err != nil {
 			t.Errorf("with a machine down: %v", err)
+		}
+		w.finish(t, cancel)
+	})
+}
+
+// Promise: a flood cannot fill a worker's disk, and a reader is told that an evicted board has expired.
+func TestAWorkerEvictsItsOldestPages(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}, workerRoom: 1})
+		w.sleepUntil(4*period + period/6)
+		w.wipeGateways()
+		if err := w.read(ctx, session.NewReader(w.net, w.dial), 4); err != nil {
+			t.Errorf("the latest board: %v", err)
+		}
+		if _, err := session.NewReader(w.net, w.dial).Read(ctx, 1); err != session.ErrExpired {
+			t.Errorf("the oldest board: %v", err)
 		}
 		w.finish(t, cancel)
 	})

@@ -5,15 +5,18 @@ import (
 	"errors"
 	"maps"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
 )
@@ -145,7 +148,7 @@ func TestGatewaysShareBoardsThatOutgrowOne(t *testing.T) {
 		w.sleepUntil(rounds*period + period/3)
 
 		w.do(func() {
-			if copies := w.filesOf(boardstore.BoxesFile + "-1-"); len(copies) != 2 {
+			if copies := w.filesOf(netconf.Gateway, boardstore.PageFile+"-1-"); len(copies) != 2 {
 				t.Errorf("the oldest board has %d copies on gateways; want 2", len(copies))
 			}
 		})
@@ -188,6 +191,54 @@ func TestABoardThatOneHomeEvictedIsStillRead(t *testing.T) {
 				t.Errorf("round %d: homes answer %v; %d of 10 ordinary readers got expired", round, errs, expired)
 			}
 		}
+		w.finish(t, cancel)
+	})
+}
+
+// Promise: a reader gets the board that was committed, even if a worker's disk has lost or changed a page.
+// The damage does not spread to a worker that is repairing its disk.
+func TestADamagedPageIsNotCopied(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 4}})
+		w.knockInBulk(1, 40)
+		w.sleepUntil(period + period/6)
+
+		page := durable.Name(boardstore.PageFile, 1, 0)
+		var damaged, intact *node
+		var file []byte
+		w.do(func() {
+			ended, _ := record.Outcome.Decode(w.value(1, 1, string(record.Outcome)))
+			ids := record.Workers(ended.ReplyReplicas[0][:]...)
+			damaged, intact = w.nodes[ids[0]], w.nodes[ids[1]]
+			file = slices.Clone(damaged.files[page])
+			file[len(file)-1] ^= 1
+		})
+		for _, bad := range [][]byte{nil, file} { // lost, and then changed
+			w.do(func() { damaged.files[page] = bad })
+			for range 8 { // each gateway chooses at random which worker to ask first
+				w.wipeGateways()
+				if err := w.read(ctx, session.NewReader(w.net, w.dial), 1); err != nil {
+					t.Errorf("with one bad copy, of %d bytes: %v", len(bad), err)
+				}
+			}
+		}
+
+		w.change(func() {
+			w.stop(intact)
+			clear(intact.files)
+			w.start(intact)
+		})
+		w.wipeGateways()
+		if err := w.read(ctx, session.NewReader(w.net, w.dial), 1); err == nil {
+			t.Error("a board was read, although its only copy is damaged")
+		}
+		w.do(func() {
+			if intact.files[page] != nil {
+				t.Error("a worker copied the damaged page")
+			}
+		})
 		w.finish(t, cancel)
 	})
 }

@@ -137,7 +137,7 @@ func TestRepairIsRepeatedSoonAfterAFullDisk(t *testing.T) {
 
 		time.Sleep(3 * time.Second)
 		w.do(func() {
-			if tables := w.filesOf("replies-1-"); len(tables) != 6 {
+			if tables := w.filesOf(netconf.Worker, "replies-1-"); len(tables) != 6 {
 				w.violate("three shards have the reply tables %v", tables)
 			}
 		})

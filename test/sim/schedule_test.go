@@ -24,11 +24,12 @@ const (
 
 // A schedule is everything that a seed determines.
 type schedule struct {
-	gateways  gatewayLimits
-	datagrams datagramFaults
-	capacity  int // 100 if zero
-	replicas  int // in each position; three if zero
-	flood     int // further clients, which begin in round 2
+	gateways   gatewayLimits
+	workerRoom int64 // for boards; the default if zero
+	datagrams  datagramFaults
+	capacity   int // 100 if zero
+	replicas   int // in each position; three if zero
+	flood      int // further clients, which begin in round 2
 
 	seed uint64
 	// A tolerable schedule fails only one machine of a position at a time. Every round

@@ -48,6 +48,7 @@ type world struct {
 	// boardCalls counts the calls for leaves and past outcomes that gateways have made.
 	boardCalls int
 	gateways   gatewayLimits
+	workerRoom int64
 	flooded    bool // the schedule has a flood
 	udp        datagramNetwork
 	pingsPass  bool // answers to pings are never held up by a cut
@@ -117,7 +118,7 @@ func newWorld(ctx context.Context, s schedule) *world {
 	}
 	w := &world{
 		ctx: ctx, net: n, founders: founders, changed: make(chan struct{}), random: mrand.New(mrand.NewPCG(s.seed, 1)),
-		nodes: map[netconf.ID]*node{}, hosts: map[string]netconf.ID{}, cuts: map[*cut]bool{}, checker: newChecker(), gateways: s.gateways,
+		nodes: map[netconf.ID]*node{}, hosts: map[string]netconf.ID{}, cuts: map[*cut]bool{}, checker: newChecker(), gateways: s.gateways, workerRoom: s.workerRoom,
 		udp: newDatagramNetwork(s.datagrams), seed: s.seed, streams: map[string]int{},
 	}
 	w.flooded = s.flood > 0
@@ -225,7 +226,7 @@ func (w *world) start(n *node) {
 	case netconf.Worker:
 		k := worker.New(worker.Config{
 			Net: n.net, Self: n.id, Client: client, Log: log, CatchUp: p.catchUp,
-			OpenStore: entry.Config{Disk: diskOf{p}, Boot: w.random.Uint64()}.Open,
+			OpenStore: entry.Config{Disk: diskOf{p}, Boot: w.random.Uint64(), BoardRoom: w.workerRoom}.Open,
 		})
 		p.handler = k
 		client.Shortcut(n.id, http.HandlerFunc(p.serveSelf))

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/host/sleep"
-	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/config"
@@ -103,14 +102,12 @@ func (d *direct) board(ctx context.Context, round uint64, _ int) (boxes []byte, 
 	case end.Status != wire.Replied:
 		return nil, session.ErrExpired
 	}
-	for page, leaf := 0, 0; page < board.Pages(d.g.net.At(round)); {
-		some, err := d.relay.Leaf(ctx, end, page, leaf)
+	for page := range end.Shards() {
+		some, err := d.relay.Page(ctx, end, page, context.Context.Err) // with no pause between leaves
 		if err != nil {
 			return nil, err
 		}
-		if boxes, leaf = append(boxes, some...), leaf+1; len(some) < board.LeafSize {
-			page, leaf = page+1, 0
-		}
+		boxes = append(boxes, some...)
 	}
 	return boxes, nil
 }

@@ -16,7 +16,10 @@
 package record
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -96,6 +99,23 @@ type Ended struct {
 	ReplyReplicas [][2]int `json:",omitempty"`
 	// ShardKey is the intake record's. It says in which shard to look for an onion.
 	ShardKey ShardKey `json:",omitzero"`
+	// PageDigests identifies the round's board.
+	PageDigests PageDigests `json:",omitempty"`
+}
+
+// PageDigests is the SHA-256 digest of each page of a board, one after another.
+type PageDigests []byte
+
+// ErrWrongPage means that a copy of a page is not the page that was committed.
+var ErrWrongPage = errors.New("a page of a board does not have its logged digest")
+
+// Check returns ErrWrongPage unless boxes is the given page.
+func (d PageDigests) Check(page int, boxes []byte) error {
+	digest := sha256.Sum256(boxes)
+	if !bytes.HasPrefix(d[min(page*sha256.Size, len(d)):], digest[:]) {
+		return ErrWrongPage
+	}
+	return nil
 }
 
 // Encode returns the bytes that are logged.

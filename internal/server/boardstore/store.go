@@ -1,5 +1,9 @@
-// Package boardstore keeps boards on disk. A Store holds the pages that a worker of position 1
-// replicates. An Archive is a gateway's cache of whole boards.
+// Package boardstore keeps the pages of boards on disk, within a limit on space. A worker of
+// position 1 stores the pages that it replicates, one to a file. A gateway stores whole boards,
+// and writes many small pages to one file, because it would otherwise sync each of them.
+//
+// A page is whole or missing, whatever a crash has left. A missing page says nothing about
+// its round.
 package boardstore
 
 import (
@@ -12,133 +16,347 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
-
-// PageFile is the file of a Store. An attacker who seizes them gets what any reader can get, and the
-// pages of a round that has not yet ended, which already include all their noise.
-const PageFile = "page"
 
 // DefaultRoom holds a day of a fault-free network's pages many times over.
 const DefaultRoom = 2 << 30
 
-// blockSize is the least that a file takes on disk.
-const blockSize = 4 << 10
+const (
+	fileOverhead = 8 << 10 // an allowance for a file's last block, its inode and its name
+	maxReads     = 4       // files that are open for reading at one time
+)
 
-// A Store is the pages that one worker keeps. It is safe
-// for concurrent use. A file is whole or missing, which is fs.ErrNotExist.
+// A Store is safe for concurrent use. It holds an index of its files in memory, which is
+// empty until the first Sweep.
 type Store struct {
 	folder durable.Folder
 	room   int64
+	reads  chan struct{} // a semaphore
 
 	mu    sync.Mutex
-	sizes map[string]int64 // of the pages at the last Sweep
+	index map[uint64][]*file // by round
 	used  int64
+	// The newest round that Trim has evicted, among the boards whose home is this node and
+	// among the others.
+	evictedHome  uint64
+	evictedOther uint64
 }
 
-// New returns a store that keeps at most room bytes of pages, in addition to the latest
-// round's.
-func New(folder durable.Folder, room int64) *Store { return &Store{folder: folder, room: room} }
+// A file is an entry of the index. It does not change.
+type file struct {
+	name string
+	size int64
+	// header is nil if the file is damaged or temporary. Such a file only takes room, until it is
+	// replaced or its round is removed.
+	header header
+}
 
-// Put syncs a page.
-func (s *Store) Put(round uint64, page int, boxes []byte) error {
-	err := s.folder.Write(durable.Name(PageFile, round, page), boxes)
+func (f *file) aborted() bool { return f.header != nil && len(f.header) == 0 }
+
+// footprint is what files count against the room. The record of an abort is never evicted.
+func footprint(files ...*file) (total int64) {
+	for _, f := range files {
+		if !f.aborted() {
+			total += f.size + fileOverhead
+		}
+	}
+	return total
+}
+
+// New returns a store that keeps at most room bytes, in addition to the rounds that Trim spares.
+func New(folder durable.Folder, room int64) *Store {
+	return &Store{folder: folder, room: room, reads: make(chan struct{}, maxReads), index: map[uint64][]*file{}}
+}
+
+// Put syncs some pages, by number, of a board that has total pages. A total of 0 records that
+// the round aborted.
+func (s *Store) Put(round uint64, total int, pages map[int][]byte) error {
+	h, data := encodeFile(total, pages)
+	f := &file{name: h.fileName(round), size: int64(len(data)), header: h}
+	if err := s.folder.Write(f.name, data); err != nil {
+		return err
+	}
+	s.add(round, f)
+	return nil
+}
+
+func (s *Store) add(round uint64, f *file) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.used += int64(len(boxes)) + blockSize
-	return err
+	s.forget(round, f.name)
+	s.index[round] = append(s.index[round], f)
+	s.used += footprint(f)
 }
 
-// Full reports whether the next Sweep may remove pages before their time.
-func (s *Store) Full() bool {
+// forget takes a file out of the index. The caller holds s.mu.
+func (s *Store) forget(round uint64, name string) {
+	files := s.index[round]
+	if i := slices.IndexFunc(files, func(f *file) bool { return f.name == name }); i >= 0 {
+		s.used -= footprint(files[i])
+		s.index[round] = slices.Concat(files[:i], files[i+1:]) // a copy, since others may hold the old list
+	}
+	if len(s.index[round]) == 0 {
+		delete(s.index, round)
+	}
+}
+
+func (s *Store) filesOf(round uint64) []*file {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.used >= s.room
+	return s.index[round]
 }
 
-// Has reports whether a page is here.
+// indexed returns the file in which the index has a page, or nil.
+func indexed(files []*file, page int) *file {
+	for _, f := range files {
+		if f.header.has(page) {
+			return f
+		}
+	}
+	return nil
+}
+
+// Missing lists the pages that the index lacks, of a board that has total pages.
+func (s *Store) Missing(round uint64, total int) (pages []int) {
+	files := s.filesOf(round)
+	for page := range total {
+		if indexed(files, page) == nil {
+			pages = append(pages, page)
+		}
+	}
+	return pages
+}
+
+// Whole reports whether the index has every page of a board, and how many those are. An
+// aborted round's board is whole with none. Whole does not touch the disk.
+func (s *Store) Whole(round uint64) (total int, ok bool) {
+	for _, f := range s.filesOf(round) {
+		if f.header != nil {
+			return len(f.header), len(s.Missing(round, len(f.header))) == 0
+		}
+	}
+	return 0, false
+}
+
+// read opens a file for as long as use takes.
+func (s *Store) read(name string, use func(durable.File) error) error {
+	s.reads <- struct{}{}
+	defer func() { <-s.reads }()
+
+	f, err := s.folder.Open(name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return use(f)
+}
+
+// load reads a file's entry for the index.
+func (s *Store) load(round uint64, name string) (*file, error) {
+	entry := &file{name: name}
+	err := s.read(name, func(f durable.File) (err error) {
+		entry.size = f.Size()
+		entry.header, err = readHeader(f)
+		return err
+	})
+	if name != entry.header.fileName(round) { // it is the temporary file of an unfinished write
+		entry.header = nil
+	}
+	if errors.Is(err, errDamaged) {
+		err = nil
+	}
+	return entry, err
+}
+
+// Page returns a page, which holds no file open between reads. The error is fs.ErrNotExist if the
+// page is missing. A page that was Put alone is missing only if the disk says so, even before the
+// first Sweep, because a worker's word on that is final.
+func (s *Store) Page(round uint64, page int) (_ *io.SectionReader, err error) {
+	f := indexed(s.filesOf(round), page)
+	if f == nil {
+		if f, err = s.load(round, durable.Name(PageFile, round, page)); err != nil {
+			return nil, err
+		}
+	}
+	if !f.header.has(page) {
+		return nil, fs.ErrNotExist
+	}
+	return io.NewSectionReader(pageReader{s, f.name, page}, 0, f.header.pageSize(page)), nil
+}
+
+// Has reports whether Page would succeed.
 func (s *Store) Has(round uint64, page int) bool {
-	return durable.Has(s.folder, durable.Name(PageFile, round, page))
+	_, err := s.Page(round, page)
+	return err == nil
 }
 
-// Page returns a whole page.
-func (s *Store) Page(round uint64, page int) ([]byte, error) {
-	return durable.Read(s.folder, durable.Name(PageFile, round, page))
-}
-
-// Leaf returns one leaf of a page, which is empty past the page's end.
-func (s *Store) Leaf(round uint64, page, leaf int) ([]byte, error) {
-	file, err := s.folder.Open(durable.Name(PageFile, round, page))
+// Leaf returns the leaf that begins at a given box of a page, which is empty past the page's end.
+func (s *Store) Leaf(round uint64, page int, box int64) (*io.SectionReader, error) {
+	boxes, err := s.Page(round, page)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	from := min(int64(leaf)*board.LeafSize, file.Size())
-	boxes := make([]byte, min(board.LeafSize, file.Size()-from))
-	_, err = io.ReadFull(io.NewSectionReader(file, from, int64(len(boxes))), boxes)
-	return boxes, err
+	from := min(box*onion.BoxSize, boxes.Size())
+	return io.NewSectionReader(boxes, from, min(board.LeafSize, boxes.Size()-from)), nil
 }
 
-// Drop removes a page, if it is here.
+type pageReader struct {
+	store *Store
+	name  string
+	page  int
+}
+
+// ReadAt reads the header each time, because the file may have been evicted and then written
+// again with other pages.
+func (r pageReader) ReadAt(b []byte, offset int64) (int, error) {
+	err := r.store.read(r.name, func(f durable.File) error {
+		h, err := readHeader(f)
+		if err != nil {
+			return err
+		}
+		if !h.has(r.page) {
+			return fs.ErrNotExist
+		}
+		if n, err := f.ReadAt(b, h.offset(r.page)+offset); n < len(b) {
+			return errors.Join(io.ErrUnexpectedEOF, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return len(b), nil
+}
+
+// Drop removes a page that was Put alone, if it is here.
 func (s *Store) Drop(round uint64, page int) error {
-	return s.remove(durable.Name(PageFile, round, page))
+	return s.remove(round, durable.Name(PageFile, round, page))
 }
 
-func (s *Store) remove(name string) error {
+// DropRound removes what the index has of a round.
+func (s *Store) DropRound(round uint64) (err error) {
+	for _, f := range s.filesOf(round) {
+		err = errors.Join(err, s.remove(round, f.name))
+	}
+	return err
+}
+
+// remove forgets a file even if it cannot be removed. The next Sweep then finds it again.
+func (s *Store) remove(round uint64, name string) error {
+	s.mu.Lock()
+	s.forget(round, name)
+	s.mu.Unlock()
+
 	if err := s.folder.Remove(name); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
 }
 
-// Sweep removes everything from before round first. Then it removes pages, oldest round first,
-// until the rest fit, but never those of round spared or later. It returns how many rounds
-// lost their pages early.
-func (s *Store) Sweep(first, spared uint64) (early int, err error) {
-	names, err := s.folder.List()
+// Sweep removes everything from before round first, and makes the index agree with the disk.
+func (s *Store) Sweep(first uint64) error {
 	s.mu.Lock()
-	known := s.sizes
+	known := maps.Clone(s.index) // taken before the listing, so that a concurrent Put is not forgotten
 	s.mu.Unlock()
 
-	sizes := map[string]int64{}
-	pages := map[uint64][]string{}
-	var used int64
-	for _, name := range names {
-		round, page := durable.RoundOf(name, PageFile)
-		if page && round < first {
-			err = errors.Join(err, s.remove(name))
-		} else if page {
-			sizes[name] = known[name]
-			if sizes[name] == 0 {
-				size, _ := s.size(name) // an error means that the file has just been removed
-				sizes[name] = size + blockSize
-			}
-			pages[round] = append(pages[round], name)
-			used += sizes[name]
-		}
+	names, err := s.folder.List()
+	if err != nil {
+		return err
 	}
+	slices.Sort(names)
 
-	for _, round := range slices.Sorted(maps.Keys(pages)) {
-		if used <= s.room || round >= spared {
-			break
-		}
-		for _, name := range pages[round] {
-			used -= sizes[name]
-			err = errors.Join(err, s.remove(name))
-		}
-		early++
-	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.sizes = sizes
-	s.used = used
-	return early, err
+	for round, files := range known {
+		for _, f := range files {
+			if _, listed := slices.BinarySearch(names, f.name); !listed {
+				s.forget(round, f.name)
+			}
+		}
+	}
+	s.mu.Unlock()
+
+	for _, name := range names {
+		round, ours := durable.RoundOf(name, PageFile)
+		switch {
+		case !ours:
+		case round < first:
+			err = errors.Join(err, s.remove(round, name))
+		case !slices.ContainsFunc(known[round], func(f *file) bool { return f.name == name }):
+			if f, failed := s.load(round, name); failed == nil { // the next Sweep tries again
+				s.add(round, f)
+			}
+		}
+	}
+	return err
 }
 
-func (s *Store) size(name string) (int64, error) {
-	file, err := s.folder.Open(name)
-	if err != nil {
-		return 0, err
+// Full reports whether the next Trim may evict boards.
+func (s *Store) Full() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.used >= s.room
+}
+
+// Trim evicts rounds until the rest fit the room, but none from round spared on. The oldest
+// go first. Boards whose home is elsewhere go before this node's own, until they are down to
+// a quarter of the room: that much is kept for desks that are only a little behind. Trim
+// returns how many of its own boards it evicted.
+func (s *Store) Trim(spared uint64, isHome func(round uint64) bool) (lost int, err error) {
+	for _, round := range s.chooseEvictions(spared, isHome) {
+		if isHome(round) {
+			lost++
+		}
+		err = errors.Join(err, s.DropRound(round))
 	}
-	defer file.Close()
-	return file.Size(), nil
+	return lost, err
+}
+
+func (s *Store) chooseEvictions(spared uint64, isHome func(round uint64) bool) (evicted []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.used <= s.room {
+		return nil
+	}
+
+	var own, others []uint64
+	var usedByOthers int64
+	for _, round := range slices.Sorted(maps.Keys(s.index)) {
+		switch files := s.index[round]; {
+		case round >= spared || slices.ContainsFunc(files, (*file).aborted):
+		case isHome(round):
+			own = append(own, round)
+		default:
+			others = append(others, round)
+			usedByOthers += footprint(files...)
+		}
+	}
+
+	for used := s.used; used > s.room && len(own)+len(others) > 0; {
+		var round uint64
+		if len(own) == 0 || usedByOthers > s.room/4 {
+			round = others[0]
+			others = others[1:]
+			usedByOthers -= footprint(s.index[round]...)
+			s.evictedOther = max(s.evictedOther, round)
+		} else {
+			round = own[0]
+			own = own[1:]
+			s.evictedHome = max(s.evictedHome, round)
+		}
+		used -= footprint(s.index[round]...)
+		evicted = append(evicted, round)
+	}
+	return evicted
+}
+
+// CrowdedOut reports whether a board has been evicted, or is older than one of its kind that
+// has, so that downloading it would be in vain.
+func (s *Store) CrowdedOut(round uint64, home bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if home {
+		return round <= s.evictedHome
+	}
+	return round <= s.evictedOther
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"io"
 	"io/fs"
 	"slices"
 	"testing"
@@ -14,44 +15,175 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-func TestLeavesMakeUpThePage(t *testing.T) {
-	s := New(durable.Dir(t.TempDir()), DefaultRoom)
-	for page, boxes := range []int{0, 1, board.LeafBoxes, 2*board.LeafBoxes + 1} {
-		want := make([]byte, boxes*onion.BoxSize)
-		rand.Read(want)
-		nt.Must(0, s.Put(1, page, want))
-		var got []byte
-		for leaf := 0; len(got) == leaf*board.LeafSize; leaf++ {
-			got = append(got, nt.Must(s.Leaf(1, page, leaf))...)
+func randomBoxes(count int) []byte {
+	boxes := make([]byte, count*onion.BoxSize)
+	rand.Read(boxes)
+	return boxes
+}
+
+func always(uint64) bool { return true }
+
+func isWhole(s *Store, round uint64) bool {
+	_, whole := s.Whole(round)
+	return whole
+}
+
+func TestLeavesMakeUpThePagesAfterARestart(t *testing.T) {
+	pages := [][]byte{randomBoxes(1), nil, randomBoxes(board.LeafBoxes), randomBoxes(25*board.LeafBoxes + 1)}
+	for _, files := range [][][]int{{{0, 1, 2, 3}}, {{3, 1}, {0, 2}}, {{2}, {0}, {3}, {1}}} {
+		folder := durable.Dir(t.TempDir())
+		s := New(folder, DefaultRoom)
+		for _, numbers := range files {
+			if isWhole(s, 1) {
+				t.Errorf("in files %v, a part of the board passed for the whole", files)
+			}
+			some := map[int][]byte{}
+			for _, page := range numbers {
+				some[page] = pages[page]
+			}
+			nt.Must(0, s.Put(1, len(pages), some))
 		}
-		if !bytes.Equal(got, want) || len(nt.Must(s.Leaf(1, page, 1<<31-1))) != 0 {
-			t.Errorf("a page of %d boxes came back with %d", boxes, len(got)/onion.BoxSize)
+
+		s = New(folder, DefaultRoom)
+		nt.Must(0, s.Sweep(1))
+		if total, whole := s.Whole(1); !whole || total != len(pages) {
+			t.Errorf("in files %v, the board has %d pages, and whole is %v", files, total, whole)
 		}
-	}
-	if _, err := s.Leaf(2, 0, 0); !errors.Is(err, fs.ErrNotExist) {
-		t.Errorf("a missing page: %v", err)
+		for page, want := range pages {
+			var got []byte
+			for leaf := 0; len(got) == leaf*board.LeafSize; leaf++ {
+				got = append(got, nt.Must(io.ReadAll(nt.Must(s.Leaf(1, page, int64(leaf)*board.LeafBoxes))))...)
+			}
+			if !bytes.Equal(got, want) || nt.Must(s.Leaf(1, page, 1<<31-1)).Size() != 0 {
+				t.Errorf("in files %v, page %d came back wrong", files, page)
+			}
+		}
+		if got := nt.Must(io.ReadAll(nt.Must(s.Leaf(1, 3, 7)))); !bytes.Equal(got, pages[3][7*onion.BoxSize:][:board.LeafSize]) {
+			t.Errorf("in files %v, a reader cannot resume at any box", files)
+		}
 	}
 }
 
-// Promise: a flood cannot fill the disk. The oldest pages go first.
-func TestAFloodPushesOutTheOldest(t *testing.T) {
-	const size = 100_000
+// unreadable is a disk on which no file can be opened.
+type unreadable struct{ durable.Folder }
+
+func (unreadable) Open(string) (durable.File, error) { return nil, errors.New("too many open files") }
+
+// Promise: a worker says that it lacks a page only if it does, since that can make a board expire.
+func TestOnlyTheDiskSaysThatAPageIsMissing(t *testing.T) {
 	folder := durable.Dir(t.TempDir())
-	s := New(folder, 7*size)
+	nt.Must(0, New(folder, DefaultRoom).Put(1, 3, map[int][]byte{2: randomBoxes(1)}))
+
+	s := New(folder, DefaultRoom)
+	if !s.Has(1, 2) {
+		t.Error("a page is missing before the first sweep")
+	}
+	if _, err := s.Leaf(1, 1, 0); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a missing page: %v", err)
+	}
+
+	s = New(unreadable{folder}, DefaultRoom)
+	nt.Must(0, s.Sweep(1))
+	if _, err := s.Leaf(1, 2, 0); err == nil || errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a page that cannot be opened: %v", err)
+	}
+}
+
+// Promise: a reader gets a whole board or an error, whatever a crash or an eviction has left.
+func TestAStoreOffersOnlyWhatIsWhole(t *testing.T) {
+	folder := durable.Dir(t.TempDir())
+	s := New(folder, DefaultRoom)
+	name := func(round uint64) string { return durable.Name(PageFile, round, 0) }
+	pages := map[int][]byte{0: randomBoxes(2), 1: randomBoxes(2)}
+	nt.Must(0, s.Put(1, 3, pages))
+	for round := uint64(2); round <= 6; round++ {
+		nt.Must(0, s.Put(round, 2, pages))
+	}
+	nt.Must(0, s.Put(7, 0, nil))
+
+	file := nt.Must(durable.Read(folder, name(2)))
+	nt.Must(0, folder.Write(name(2), file[:len(file)-onion.BoxSize]))
+	nt.Must(0, folder.Write(name(3), nil))
+	nt.Must(0, durable.Rename(string(folder)+"/"+name(4), string(folder)+"/"+name(4)+".1.tmp"))
+	if _, err := io.ReadAll(nt.Must(s.Leaf(2, 1, 0))); err == nil {
+		t.Error("a truncated board was read without an error")
+	}
+
+	s = New(folder, DefaultRoom)
+	nt.Must(0, s.Sweep(1))
+	nt.Must(0, folder.Remove(name(5)))
+	nt.Must(0, s.Sweep(1))
+	for round := uint64(1); round <= 5; round++ {
+		if isWhole(s, round) {
+			t.Errorf("round %d is still offered", round)
+		}
+	}
+	if total, whole := s.Whole(7); !whole || total != 0 {
+		t.Error("the record of an abort was lost")
+	}
+	if nt.Must(0, s.Put(2, 2, pages)); !isWhole(s, 2) {
+		t.Error("a damaged file was not replaced")
+	}
+
+	leaf := nt.Must(s.Leaf(6, 1, 0))
+	nt.Must(0, s.DropRound(6))
+	nt.Must(0, s.Put(6, 2, map[int][]byte{0: randomBoxes(4)}))
+	if _, err := io.ReadAll(leaf); err == nil {
+		t.Error("a page was read from a file that had since been written without it")
+	}
+
+	nt.Must(0, s.Sweep(7))
+	if left := nt.Must(folder.List()); !slices.Equal(left, []string{name(7)}) || s.used != 0 {
+		t.Errorf("the folder holds %v, which count as %d bytes", left, s.used)
+	}
+}
+
+// Promise: a flood cannot fill a worker's disk. The oldest pages go first.
+func TestAFloodPushesOutTheOldest(t *testing.T) {
+	boxes := randomBoxes(2000)
+	folder := durable.Dir(t.TempDir())
+	s := New(folder, 7*int64(len(boxes)))
 	for round := uint64(1); round <= 20; round++ {
-		nt.Must(0, errors.Join(s.Put(round, 0, make([]byte, size)), s.Put(round, 1, make([]byte, size))))
-		if early := nt.Must(s.Sweep(1, round)); (early == 1) != (round > 3) || s.Full() {
+		nt.Must(0, errors.Join(s.Put(round, 2, map[int][]byte{0: boxes}), s.Put(round, 2, map[int][]byte{1: boxes})))
+		if early := nt.Must(s.Trim(round, always)); (early == 1) != (round > 3) || s.Full() {
 			t.Errorf("after round %d, %d went early", round, early)
 		}
 	}
-	if s.Has(17, 1) || !s.Has(18, 0) || len(nt.Must(folder.List())) != 6 {
+	if s.Has(17, 1) || !s.Has(18, 0) {
 		t.Errorf("the store holds %v", nt.Must(folder.List()))
 	}
 
 	s = New(folder, 1) // as after a restart
-	nt.Must(0, folder.Write(durable.Name(PageFile, 3, "0.1.tmp"), nil))
-	nt.Must(s.Sweep(19, 20))
+	nt.Must(0, folder.Write(durable.Name(PageFile, 19, "0.1.tmp"), nil))
+	nt.Must(0, s.Sweep(19))
+	nt.Must(s.Trim(20, always))
 	if got := nt.Must(folder.List()); !slices.Equal(got, []string{"page-20-0", "page-20-1"}) || !s.Full() {
 		t.Errorf("the store holds %v", got)
+	}
+}
+
+// Promise: a flood cannot fill a gateway's disk. It keeps the latest boards, and then
+// those whose home it is.
+func TestAFullStorePrefersItsOwnBoards(t *testing.T) {
+	pages := map[int][]byte{0: randomBoxes(100)}
+	_, file := encodeFile(1, pages)
+	s := New(durable.Dir(t.TempDir()), 8*(int64(len(file))+fileOverhead))
+	isHome := func(round uint64) bool { return round%10 == 0 }
+	for round := uint64(1); round <= 69; round++ {
+		nt.Must(0, s.Put(round, 1, pages))
+		nt.Must(s.Trim(round, isHome))
+	}
+
+	var kept []uint64
+	for round := uint64(1); round <= 69; round++ {
+		if isWhole(s, round) {
+			kept = append(kept, round)
+		}
+		if crowdedOut := s.CrowdedOut(round, isHome(round)); crowdedOut == isWhole(s, round) {
+			t.Errorf("round %d: crowded out is %v", round, crowdedOut)
+		}
+	}
+	if !slices.Equal(kept, []uint64{20, 30, 40, 50, 60, 67, 68, 69}) {
+		t.Errorf("the store holds %v", kept)
 	}
 }

@@ -3,6 +3,7 @@ package entry
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"slices"
 
@@ -30,7 +31,7 @@ func (r *round) storePage(i int) *worker.Future[mix.Digest] {
 		if err != nil {
 			return mix.Digest{}, err
 		}
-		return mix.SourceOf(page, onion.BoxSize).Digest, r.store.boards.Put(r.Number, i, page)
+		return mix.SourceOf(page, onion.BoxSize).Digest, r.store.boards.Put(r.Number, board.Pages(r.Edition), map[int][]byte{i: page})
 	})
 }
 
@@ -89,22 +90,32 @@ func stored(b []byte, err error) ([]byte, error) {
 	return b, err
 }
 
+func readAll(boxes *io.SectionReader, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	b := make([]byte, boxes.Size())
+	_, err = io.ReadFull(boxes, b)
+	return b, err
+}
+
 // serveLeaf answers a gateway that is copying a board. Readers never cause this call.
 func (s *store) serveLeaf(_ context.Context, _ rpc.Request, args api.LeafArgs) ([]byte, error) {
-	return stored(s.boards.Leaf(args.Round, args.Page, args.Leaf))
+	return stored(readAll(s.boards.Leaf(args.Round, args.Page, int64(args.Leaf)*board.LeafBoxes)))
 }
 
 func (s *store) serveStoredPage(_ context.Context, _ rpc.Request, args api.ShardArgs) ([]byte, error) {
-	return stored(s.boards.Page(args.Round, args.Shard))
+	return stored(readAll(s.boards.Page(args.Round, args.Shard)))
 }
 
 func (s *store) sweepBoards() {
 	now := s.Clock.Now()
-	early, err := s.boards.Sweep(s.Net.OldestBoard(now), s.Net.RoundAt(now)-1)
+	swept := s.boards.Sweep(s.Net.OldestBoard(now))
+	early, err := s.boards.Trim(s.Net.RoundAt(now)-1, func(uint64) bool { return true }) // all its pages are its own
 	if early > 0 {
 		s.Log.Warn("removed the oldest boards before their day was over; board_mib gives them more room")
 	}
-	if err != nil {
+	if err := errors.Join(swept, err); err != nil {
 		s.Log.Warn("could not remove old files", "err", err)
 	}
 }

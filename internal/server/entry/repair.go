@@ -133,7 +133,10 @@ func (s *store) repairFiles(ctx context.Context, number uint64, ended record.End
 		}
 		if (claimable || !s.boards.Full()) && !s.boards.Has(number, i) {
 			call := api.StoredPage.CallUpTo(board.PageLimit(edition, i), api.ShardArgs{Round: number, Shard: i}, nil)
-			err = errors.Join(err, s.copy(ctx, others, call, func(b []byte) error { return s.boards.Put(number, i, b) }))
+			call.Check = func(b []byte) error { return ended.PageDigests.Check(i, b) }
+			err = errors.Join(err, s.copy(ctx, others, call, func(b []byte) error {
+				return s.boards.Put(number, len(ended.ReplyReplicas), map[int][]byte{i: b})
+			}))
 		}
 	}
 	return err

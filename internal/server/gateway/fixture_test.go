@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"log/slog"
 	"net"
@@ -138,7 +139,8 @@ func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 		if f.aborts {
 			return record.Outcome.Encode(record.Ended{})
 		}
-		return record.Outcome.Encode(record.Ended{Committed: true, ReplyReplicas: [][2]int{{0, 1}, {1, 0}}})
+		page := sha256.Sum256(make([]byte, onion.BoxSize))
+		return record.Outcome.Encode(record.Ended{Committed: true, ReplyReplicas: [][2]int{{0, 1}, {1, 0}}, PageDigests: bytes.Repeat(page[:], 2)})
 	case "leaf":
 		return make([]byte, onion.BoxSize)
 	case "lookup", "prefetch":

@@ -1,35 +1,30 @@
 package gateway
 
-// The mirror copies every board of the last day from the workers to this gateway's
-// disk. Only the clock and the ledger drive it: readers look at what it has, and
-// cannot make it call anyone.
+// The mirror copies every board of the last day from the workers to this gateway's disk. Only
+// the clock and the ledger drive it: readers look at what it has, and cannot make it call anyone.
 //
-//	watch, one for each round that the ledger may know ─ outcome ─┐
-//	copyRecent, for the latest rounds ────────────────────────────┼─ download ─ archive
-//	copyOlder, newest first, after a restart or a failure ────────┘
+// It is one loop. Each step chooses a board, newest first, and adds one file of pages to it. So a
+// new board waits for at most one step of a day's backlog, and a failure or a restart loses at
+// most one step's work. A page is stored only if it has the digest that the outcome record gives.
 //
-// A round that is not in the archive is unknown, never absent. It counts as expired
-// only on the workers' word, or once this gateway, as its home, has had to evict it.
+// A round that is not in the store is unknown, never absent. It counts as expired only on the
+// workers' word, or if this gateway is its home and has had to evict it or can no longer find it.
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
@@ -39,439 +34,349 @@ import (
 // What the mirror may cost the workers. A call brings at most one leaf, so the board
 // of 2,000,000 knocks takes 4 s, and a calm day of 60 pages a board takes 6 minutes.
 const (
-	callsPerSecond = 512 // in each lane
+	callsPerSecond = 512
 	callBurst      = 64
-	maxOlderRounds = 4 // whose outcomes are asked for at one time
 	callTimeout    = 5 * time.Second
+
+	stepSize = 1 << 20 // a step ends with the page that brings it to this many bytes
 )
 
 var errStorage = errors.New("could not store a board")
 
 type mirror struct {
-	gateway *Gateway
-	archive *boardstore.Archive
-	recent  lane
-	older   lane
-	wake    chan struct{} // tells copyRecent of an outcome
+	gateway   *Gateway
+	store     *boardstore.Store
+	calls     *rate.Limiter
+	delivered uint64 // the latest round whose replies awaitQuiet has waited for
 
-	delivering atomic.Int32  // rounds whose replies are on their way to clients
-	ended      atomic.Uint64 // the latest round whose outcome has been seen
-
-	mu      sync.Mutex
-	missing map[uint64]*missingBoard // every closed round of the last day that is not in the archive
-	changed chan struct{}            // closed and replaced when a reader may have its answer
+	mu sync.Mutex
+	// missing holds every closed round of the last day whose board is not whole here. Only the
+	// loop writes to it, so the loop reads it without the lock.
+	missing map[uint64]missingBoard
+	changed chan struct{} // closed and replaced when a reader may have its answer
 }
 
-// A lane paces calls, and downloads one board at a time. Recent boards have their
-// own, so that a day's backlog does not delay them.
-type lane struct {
-	calls    *rate.Limiter
-	download chan struct{} // a semaphore
-}
-
-func newLane() lane {
-	return lane{calls: rate.NewLimiter(callsPerSecond, callBurst), download: make(chan struct{}, 1)}
-}
-
-// A missingBoard is the state of one round's copying. The mirror's lock guards it.
+// A missingBoard is the state of one round's copying.
 type missingBoard struct {
-	end       relay.Ending // its Status is zero while the outcome is unknown
-	watched   bool         // watch is waiting for the ledger
-	unknown   bool         // the outcome was lost with an earlier ledger, but other gateways may have the board
-	busy      bool         // an attempt is under way
-	failures  int
-	retryAt   time.Time
-	firstPage int // where the next attempt begins, modulo the number of pages
+	// The Status of end is zero until a step has found the outcome. It is Expired if the outcome was
+	// lost with an earlier ledger, and other gateways may then still have the board.
+	end      relay.Ending
+	gone     bool // the workers no longer have the board
+	failures int
+	retryAt  time.Time
 }
 
 func newMirror(g *Gateway) *mirror {
 	return &mirror{
 		gateway: g,
-		archive: boardstore.NewArchive(g.Disk, cmp.Or(g.BoardRoom, boardstore.DefaultRoom)),
-		recent:  newLane(),
-		older:   newLane(),
-		wake:    make(chan struct{}, 1),
-		missing: map[uint64]*missingBoard{},
+		store:   boardstore.New(g.Disk, cmp.Or(g.BoardRoom, boardstore.DefaultRoom)),
+		calls:   rate.NewLimiter(callsPerSecond, callBurst),
+		missing: map[uint64]missingBoard{},
 		changed: make(chan struct{}),
 	}
 }
 
 func (m *mirror) openRound() uint64 { return m.gateway.Net.RoundAt(m.gateway.Relay.Now()) }
 
-// firstRecent is the oldest of the rounds that copyRecent is responsible for.
+// firstRecent is the oldest of the rounds that every gateway keeps, and copies before any other.
 func (m *mirror) firstRecent() uint64 { return max(m.openRound(), board.Recent+1) - board.Recent }
 
 func (m *mirror) isHome(round uint64) bool {
 	return slices.Contains(board.Homes(m.gateway.Net.Current(), round), m.gateway.Self)
 }
 
-// run keeps the archive complete until ctx ends.
+func (m *mirror) crowdedOut(round uint64) bool { return m.store.CrowdedOut(round, m.isHome(round)) }
+
+// run keeps the store complete until ctx ends.
 func (m *mirror) run(ctx context.Context) {
 	g := m.gateway
-	if err := m.archive.Load(); err != nil {
-		g.Log.Warn("could not tidy the stored boards", "err", err)
-	}
-	m.wakeReaders()
-
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	tasks.Go(func() { m.copyRecent(ctx) })
-	tasks.Go(func() { m.copyOlder(ctx) })
-
-	for g.Relay.Agreed(ctx) == nil && ctx.Err() == nil {
-		now := g.Relay.Now()
-		for _, round := range m.listMissing(now) {
-			tasks.Go(func() { m.watch(ctx, round) })
+	for listed := uint64(0); g.Relay.Agreed(ctx) == nil && ctx.Err() == nil; {
+		if open := m.openRound(); open != listed {
+			m.listMissing(open)
+			if listed == 0 {
+				sleep.For(ctx, g.Net.Period/100) // or the first board would be the one whose outcome arrives first
+			}
+			listed = open
 		}
 
-		if err := m.archive.Sweep(g.Net.OldestBoard(now)); err != nil {
-			g.Log.Warn("could not remove old boards", "err", err)
+		m.awaitQuiet(ctx)
+		if round, ok := m.next(); ok {
+			m.step(ctx, round)
+		} else {
+			sleep.For(ctx, min(g.Net.Period/30, g.Net.Deadline(listed).Sub(g.Relay.Now())))
 		}
-		g.Relay.SleepUntil(ctx, g.Net.Deadline(g.Net.RoundAt(now)))
 	}
 }
 
-// wakeReaders makes the readers that are waiting look again.
-func (m *mirror) wakeReaders() {
+// listMissing removes the boards whose day is over, and brings m.missing up to date.
+func (m *mirror) listMissing(open uint64) {
+	g := m.gateway
+	oldest := g.Net.OldestBoard(g.Relay.Now())
+	if err := m.store.Sweep(oldest); err != nil {
+		g.Log.Warn("could not remove old boards", "err", err)
+	}
+
+	missing := map[uint64]missingBoard{}
+	for round := oldest; round < open; round++ {
+		if _, whole := m.store.Whole(round); !whole {
+			missing[round] = m.missing[round]
+		}
+	}
+	for round := g.Net.Oldest(g.Relay.Now()); round < open; round++ {
+		g.round(round) // a start or a pause may have left it without anyone to ask for its outcome
+	}
+
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.missing = missing
+	m.wakeReaders()
+}
+
+// wakeReaders makes the readers that are waiting look again. The caller holds m.mu.
+func (m *mirror) wakeReaders() {
 	close(m.changed)
 	m.changed = make(chan struct{})
 }
 
-// listMissing brings m.missing up to date, and returns the new rounds that the ledger
-// can be asked about.
-func (m *mirror) listMissing(now time.Time) (watch []uint64) {
-	schedule := m.gateway.Net.Schedule
-	oldest := schedule.OldestBoard(now)
+// followed returns the outcome that the gateway has seen for a round (round.go). waiting is
+// true while it is still asking the ledger.
+func (m *mirror) followed(number uint64) (end relay.Ending, waiting bool) {
+	g := m.gateway
+	g.mu.Lock()
+	r := g.rounds[number]
+	g.mu.Unlock()
 
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	maps.DeleteFunc(m.missing, func(round uint64, _ *missingBoard) bool { return round < oldest })
-	for round := oldest; round < schedule.RoundAt(now); round++ {
-		if m.missing[round] != nil || m.archive.Get(round) != nil {
+	if r == nil {
+		return end, false
+	}
+	if seen := r.ending.Load(); seen != nil {
+		return *seen, false
+	}
+	return end, true
+}
+
+// awaitQuiet waits while the last round is being mixed, or its replies are being delivered. A
+// round that has no outcome after a third of a period is stalled, and no longer holds the
+// boards back.
+func (m *mirror) awaitQuiet(ctx context.Context) {
+	g := m.gateway
+	for last := m.openRound() - 1; m.delivered < last; last = m.openRound() - 1 {
+		end, waiting := m.followed(last)
+		if waiting {
+			stalled := g.Relay.Now().After(g.Net.Deadline(last).Add(g.Net.Period / 3))
+			if stalled || !sleep.For(ctx, g.Net.Period/300) {
+				return
+			}
 			continue
 		}
 
-		// Gateways begin at different pages, or all would ask the same two workers at once.
-		b := &missingBoard{watched: round >= schedule.Oldest(now), firstPage: rand.IntN(onion.MaxShards)}
-		m.missing[round] = b
-		if b.watched {
-			watch = append(watch, round)
-		}
-	}
-	return watch
-}
-
-// watch waits for the ledger to log a round's outcome. After a long stall,
-// copyOlder asks again.
-func (m *mirror) watch(ctx context.Context, round uint64) {
-	g := m.gateway
-	ctx, cancel := g.Relay.Until(ctx, g.Net.Expiry(round))
-	defer cancel()
-	end, err := g.Relay.End(ctx, round)
-	for err != nil && sleep.For(ctx, time.Second) {
-		end, err = g.Relay.End(ctx, round)
-	}
-
-	if end.Status == wire.Replied && round+1 >= m.openRound() {
-		m.awaitReplies(ctx, round)
-	}
-
-	m.mu.Lock()
-	m.ended.Store(max(m.ended.Load(), round))
-	if b := m.missing[round]; b != nil {
-		b.watched = false
-		if end.Status == wire.Replied || end.Status == wire.Aborted {
-			b.end = end
-		}
-	}
-	m.mu.Unlock()
-
-	select {
-	case m.wake <- struct{}{}:
-	default:
-	}
-}
-
-// awaitReplies holds all downloads back until this gateway's clients have a round's
-// replies, and the other gateways have had time to look up theirs.
-// It waits a tenth of a period at most.
-func (m *mirror) awaitReplies(ctx context.Context, round uint64) {
-	g := m.gateway
-	m.delivering.Add(1)
-	defer m.delivering.Add(-1)
-
-	ctx, cancel := context.WithTimeout(ctx, g.Net.Period/10)
-	defer cancel()
-	for sleep.For(ctx, g.Net.Period/30) && g.hasWaiters(round) {
-	}
-}
-
-// awaitTurn waits until a call may be made. None is made while a round is
-// being mixed or its replies are being delivered. A round that has no outcome after
-// a third of a period is stalled, and no longer holds the boards back.
-func (m *mirror) awaitTurn(ctx context.Context, l lane) error {
-	g := m.gateway
-	if err := l.calls.Wait(ctx); err != nil {
-		return err
-	}
-
-	for {
-		now := g.Relay.Now()
-		last := g.Net.RoundAt(now) - 1
-		mixing := m.ended.Load() < last && now.Before(g.Net.Deadline(last).Add(g.Net.Period/3))
-		if !mixing && m.delivering.Load() == 0 {
-			return nil
-		}
-		if !sleep.For(ctx, g.Net.Period/100) {
-			return ctx.Err()
-		}
-	}
-}
-
-func (m *mirror) copyRecent(ctx context.Context) {
-	for ctx.Err() == nil {
-		for _, round := range m.due(m.firstRecent(), m.openRound()) {
-			m.attempt(ctx, m.recent, round)
-		}
-
-		select {
-		case <-m.wake:
-		case <-time.After(m.gateway.Net.Period / 30):
-		case <-ctx.Done():
-		}
-	}
-}
-
-func (m *mirror) copyOlder(ctx context.Context) {
-	for sleep.For(ctx, m.gateway.Net.Period/30) {
-		var attempts errgroup.Group
-		attempts.SetLimit(maxOlderRounds)
-		for _, round := range m.due(0, m.firstRecent()) {
-			if ctx.Err() != nil {
+		// The first pause gives the other gateways time to look up their clients' replies.
+		for pauses := 0; end.Status == wire.Replied && pauses < 3; pauses++ {
+			if !sleep.For(ctx, g.Net.Period/30) || !g.hasWaiters(last) {
 				break
 			}
-			attempts.Go(func() error {
-				m.attempt(ctx, m.older, round)
-				return nil
-			})
 		}
-		attempts.Wait()
+		m.delivered = last
 	}
 }
 
-// due lists the rounds in [from, to) that are worth an attempt now, newest first.
-func (m *mirror) due(from, to uint64) (rounds []uint64) {
+// awaitTurn waits until a call may be made.
+func (m *mirror) awaitTurn(ctx context.Context) error {
+	err := m.calls.Wait(ctx)
+	m.awaitQuiet(ctx)
+	return err
+}
+
+// next chooses the board for the next step: the newest of those that have failed least often, so
+// that boards which cannot be had do not hold up the rest. Failures do not count against a
+// recent board.
+func (m *mirror) next() (best uint64, ok bool) {
 	now := time.Now()
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	recent := m.firstRecent()
+	var fewest int
 	for round, b := range m.missing {
-		switch {
-		case round < from || round >= to:
-		case b.watched || b.end.Status == wire.Expired || now.Before(b.retryAt):
-		case b.end.Status == wire.Replied && m.crowdedOut(round):
-		default:
-			rounds = append(rounds, round)
+		failures := b.failures
+		if round >= recent {
+			failures = 0
+		}
+
+		better := !ok || failures < fewest || (failures == fewest && round > best)
+		if better && !now.Before(b.retryAt) && m.canProceed(round, b) {
+			best = round
+			fewest = failures
+			ok = true
 		}
 	}
-
-	slices.Sort(rounds)
-	slices.Reverse(rounds)
-	return rounds
+	return best, ok
 }
 
-func (m *mirror) crowdedOut(round uint64) bool { return m.archive.CrowdedOut(round, m.isHome(round)) }
-
-// attempt tries once to bring a round into the archive.
-func (m *mirror) attempt(ctx context.Context, l lane, round uint64) {
-	m.mu.Lock()
-	b := m.missing[round]
-	if b == nil || b.busy {
-		m.mu.Unlock()
-		return
+// canProceed reports whether a step could achieve anything for a board without waiting for its
+// round to end.
+func (m *mirror) canProceed(round uint64, b missingBoard) bool {
+	switch b.end.Status {
+	case wire.Aborted:
+		return true
+	case wire.Replied:
+		return !b.gone && !m.crowdedOut(round)
+	case wire.Expired:
+		return false
+	default:
+		end, _ := m.followed(round)
+		return end.Status != 0 || m.gateway.committed.Load().Covers(round)
 	}
-	b.busy = true
-	state := *b
-	m.mu.Unlock()
+}
 
-	err := m.copy(ctx, l, round, &state)
+// step works on one board, and records how that went.
+func (m *mirror) step(ctx context.Context, round uint64) {
+	g := m.gateway
+	b := m.missing[round]
+	err := m.copy(ctx, round, &b)
 	switch {
 	case errors.Is(err, rpc.ErrGone):
-		state.end.Status = wire.Expired
+		b.gone = true
+		m.store.DropRound(round) // if this fails, the pages only take room until their day is over
 	case err != nil:
-		state.failures++
-		state.retryAt = time.Now().Add(m.gateway.Net.Period / 30 * time.Duration(min(state.failures, 10)))
+		b.failures++
+		b.retryAt = time.Now().Add(g.Net.Period / 30 * time.Duration(min(b.failures, 10)))
 	}
 
-	state.busy = false
 	m.mu.Lock()
-	*b = state
-	if m.archive.Get(round) != nil {
+	m.missing[round] = b
+	if _, whole := m.store.Whole(round); whole {
 		delete(m.missing, round)
 	}
-	m.mu.Unlock()
-
 	// Readers of older boards look again by themselves. A mirror that is catching up
 	// would otherwise wake every waiting reader hundreds of times a second.
 	if round+netconf.Retention >= m.openRound() {
 		m.wakeReaders()
 	}
+	m.mu.Unlock()
 
 	if errors.Is(err, errStorage) && ctx.Err() == nil {
-		m.gateway.Log.Warn("readers must go to other gateways; check this one's disk", "err", err)
-		sleep.For(ctx, m.gateway.Net.Period/10) // the next board would fail too
+		g.Log.Warn("readers must go to other gateways; check this one's disk", "err", err)
+		sleep.For(ctx, g.Net.Period/10) // the next board would fail too
 	}
 }
 
-// copy finds a round's outcome if it is still unknown, and stores the board. It
-// returns rpc.ErrGone if the workers say that they no longer have it.
-func (m *mirror) copy(ctx context.Context, l lane, round uint64, b *missingBoard) (err error) {
+// copy finds a round's outcome if it is still unknown, and stores one file. It returns
+// rpc.ErrGone if the workers say that they no longer have the board.
+func (m *mirror) copy(ctx context.Context, round uint64, b *missingBoard) (err error) {
 	if b.end.Status == 0 {
-		if b.end, err = m.pastOutcome(ctx, l, round); err != nil {
+		if b.end, err = m.outcome(ctx, round); err != nil {
 			return err
 		}
 	}
 
-	switch b.end.Status {
-	case wire.Aborted:
-		return storageError(m.archive.PutAborted(round))
-	case wire.Replied:
-		return m.download(ctx, l, b)
-	default:
-		b.unknown = true
-		return rpc.ErrGone
+	switch {
+	case b.end.Status == wire.Aborted:
+		return m.put(round, 0, nil)
+	case b.end.Status == wire.Expired:
+		return nil
+	case b.end.Shards() != board.Pages(m.gateway.Net.At(round)):
+		return errors.New("the round's edition is not known here yet") // part of its board would pass for the whole
+	case m.crowdedOut(round):
+		return nil
 	}
+
+	pages, err := m.download(ctx, b.end)
+	if len(pages) > 0 && !errors.Is(err, rpc.ErrGone) {
+		err = errors.Join(err, m.put(round, b.end.Shards(), pages))
+	}
+	return err
 }
 
-func storageError(err error) error {
-	if err != nil {
-		return fmt.Errorf("%w: %w", errStorage, err)
+func (m *mirror) outcome(ctx context.Context, round uint64) (relay.Ending, error) {
+	g := m.gateway
+	if end, _ := m.followed(round); end.Status != 0 {
+		return end, nil
 	}
-	return nil
-}
-
-func (m *mirror) pastOutcome(ctx context.Context, l lane, round uint64) (relay.Ending, error) {
-	switch list := m.gateway.committed.Load(); {
-	case !list.Covers(round):
-		return relay.Ending{}, errors.New("the round is stalled")
-	case list.Aborted(round):
+	if g.committed.Load().Aborted(round) {
 		return relay.Ending{Round: round, Status: wire.Aborted}, nil
 	}
-	if err := m.awaitTurn(ctx, l); err != nil {
+	if err := m.awaitTurn(ctx); err != nil {
 		return relay.Ending{}, err
 	}
 
 	calling, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return m.gateway.Relay.End(calling, round)
+	return g.Relay.End(calling, round)
 }
 
-func (m *mirror) download(ctx context.Context, l lane, b *missingBoard) error {
-	g := m.gateway
-	round := b.end.Round
-	pages := board.Pages(g.Net.At(round))
-	if b.end.Shards() != pages {
-		return errors.New("the round's edition is not known here yet") // part of its board would pass for the whole
-	}
+// download fetches a step's worth of a board's missing pages. With an error, it returns
+// the pages that came before it.
+func (m *mirror) download(ctx context.Context, end relay.Ending) (map[int][]byte, error) {
+	// Gateways take the pages in different orders, or all would ask the same two workers at once.
+	missing := m.store.Missing(end.Round, end.Shards())
+	rand.Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
 
-	l.download <- struct{}{}
-	defer func() { <-l.download }()
-	if m.crowdedOut(round) {
-		return nil
-	}
-
-	first := b.firstPage % pages
-	d := m.archive.Download(round, pages, first)
-	for i := range pages {
-		// If this page fails, the next attempt begins with it, and wastes no transfer.
-		b.firstPage = (first + i) % pages
-		if err := m.downloadPage(ctx, l, d, b.end, b.firstPage); err != nil {
-			d.Abandon()
-			return err
+	pages := map[int][]byte{}
+	size := 0
+	for _, page := range missing {
+		boxes, err := m.gateway.Relay.Page(ctx, end, page, m.awaitTurn)
+		if err != nil {
+			return pages, err
+		}
+		pages[page] = boxes
+		size += len(boxes)
+		if size >= stepSize {
+			break
 		}
 	}
-	if err := d.Finish(); err != nil {
-		d.Abandon()
-		return storageError(err)
+	return pages, nil
+}
+
+// put stores pages, and evicts older boards if they no longer fit.
+func (m *mirror) put(round uint64, total int, pages map[int][]byte) error {
+	if err := m.store.Put(round, total, pages); err != nil {
+		return fmt.Errorf("%w: %w", errStorage, err)
 	}
 
-	lost, err := m.archive.Trim(m.firstRecent(), m.isHome)
+	lost, err := m.store.Trim(m.firstRecent(), m.isHome)
 	if lost > 0 {
-		g.Log.Warn("removed the oldest boards before their day was over; board_mib gives them more room")
+		m.gateway.Log.Warn("removed the oldest boards before their day was over; board_mib gives them more room")
 	}
 	if err != nil {
-		g.Log.Warn("could not remove old boards", "err", err)
+		m.gateway.Log.Warn("could not remove old boards", "err", err)
 	}
 	return nil
-}
-
-func (m *mirror) downloadPage(ctx context.Context, l lane, d *boardstore.Download, end relay.Ending, page int) error {
-	limit := board.PageLimit(m.gateway.Net.At(end.Round), page)
-	for leaf := 0; ; leaf++ {
-		if err := m.awaitTurn(ctx, l); err != nil {
-			return err
-		}
-
-		calling, cancel := context.WithTimeout(ctx, callTimeout)
-		boxes, err := m.gateway.Relay.Leaf(calling, end, page, leaf)
-		cancel()
-		if err != nil {
-			return err
-		}
-		if len(boxes)%onion.BoxSize != 0 || leaf*board.LeafSize+len(boxes) > limit {
-			return errors.New("a worker sent a malformed page")
-		}
-
-		if err := d.Add(page, boxes); err != nil {
-			return storageError(err)
-		}
-		if len(boxes) < board.LeafSize {
-			return nil
-		}
-	}
 }
 
 // An availability is what a reader can expect for a round.
 type availability int
 
 const (
-	stored    availability = iota // the archive has the board, or the record of an abort
+	stored    availability = iota // the store has the whole board, or the record of an abort
 	expired                       // nobody keeps it any more
 	coming                        // the round has not ended, or its board is on its way here
 	delayed                       // other gateways probably have it sooner
-	elsewhere                     // it was evicted here, and its home gateways may have it
+	elsewhere                     // it will not come here, but its home gateways may have it
 )
 
-// look says what there is of a round, and returns a channel that is closed when that
-// may have changed. It starts no work. The gateway's clock must be the position's.
-func (m *mirror) look(round uint64) (availability, *boardstore.Copy, <-chan struct{}) {
+// look says what there is of a round, and how many pages its board has if it is stored. The
+// channel is closed when that may have changed. look starts no work. The gateway's clock must
+// be the position's.
+func (m *mirror) look(round uint64) (_ availability, pages int, changed <-chan struct{}) {
 	g := m.gateway
 	m.mu.Lock()
-	defer m.mu.Unlock()
-	if round < g.Net.OldestBoard(g.Relay.Now()) {
-		return expired, nil, nil
-	}
-	if c := m.archive.Get(round); c != nil {
-		return stored, c, nil
-	}
+	b := m.missing[round]
+	changed = m.changed
+	m.mu.Unlock()
 
-	var b missingBoard
-	if listed := m.missing[round]; listed != nil {
-		b = *listed
-	}
+	pages, whole := m.store.Whole(round)
+	_, waiting := m.followed(round)
+	onlyAtHomes := m.crowdedOut(round) || b.end.Status == wire.Expired
 	switch {
-	case b.unknown && !m.isHome(round):
-		return elsewhere, nil, nil
-	case b.end.Status == wire.Expired:
-		return expired, nil, nil
-	case m.crowdedOut(round) && m.isHome(round):
-		return expired, nil, nil
-	case m.crowdedOut(round):
-		return elsewhere, nil, nil
-	case b.watched || (round >= m.firstRecent() && b.failures == 0):
-		return coming, nil, m.changed
+	case round < g.Net.OldestBoard(g.Relay.Now()):
+		return expired, 0, nil
+	case whole:
+		return stored, pages, nil
+	case b.gone || (onlyAtHomes && m.isHome(round)):
+		return expired, 0, nil
+	case onlyAtHomes:
+		return elsewhere, 0, nil
+	case waiting || (round >= m.firstRecent() && b.failures == 0):
+		return coming, 0, changed
 	default:
-		return delayed, nil, m.changed
+		return delayed, 0, changed
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/boardstore"
 )
 
 // What readers may cost. Each holds one chunk in memory, however large the board and
@@ -163,7 +162,7 @@ func (r *reader) answer(f wire.Fetch) error {
 		return r.writeFrame(wire.Refused{Round: f.Round, Reason: wire.Early, Open: open})
 	}
 
-	stored, err := r.awaitBoard(f.Round)
+	state, pages, err := r.awaitBoard(f.Round)
 	if err != nil {
 		return err
 	}
@@ -172,30 +171,30 @@ func (r *reader) answer(f wire.Fetch) error {
 	}
 
 	switch {
-	case stored == nil:
+	case state == expired:
 		return r.writeFrame(wire.Leaf{Round: f.Round, Status: wire.Expired})
-	case stored.Aborted():
+	case pages == 0:
 		return r.writeFrame(wire.Leaf{Round: f.Round, Status: wire.Aborted})
-	case stored.Pages() != board.Pages(g.Net.At(f.Round)) || int(f.Page) >= stored.Pages():
+	case pages != board.Pages(g.Net.At(f.Round)) || int(f.Page) >= pages:
 		return errors.New("the round's edition is not known here yet") // part of its board would pass for the whole
 	default:
-		return r.sendBoard(stored, f)
+		return r.sendBoard(f, pages)
 	}
 }
 
-// awaitBoard returns the mirror's copy of a round, or nil if the board has expired.
-func (r *reader) awaitBoard(round uint64) (*boardstore.Copy, error) {
+// awaitBoard waits until the mirror says that a round's board is stored or has expired.
+func (r *reader) awaitBoard(round uint64) (_ availability, pages int, _ error) {
 	g := r.gateway
 	reminders := time.NewTicker(g.Net.Period / 10)
 	defer reminders.Stop()
 
 	for reminded := 0; ; {
-		state, c, changed := g.mirror.look(round)
+		state, pages, changed := g.mirror.look(round)
 		switch {
 		case state == stored || state == expired:
-			return c, nil
+			return state, pages, nil
 		case state == elsewhere || (state == delayed && reminded >= 2):
-			return nil, errNotHere
+			return state, 0, errNotHere
 		}
 
 		select {
@@ -203,16 +202,16 @@ func (r *reader) awaitBoard(round uint64) (*boardstore.Copy, error) {
 		case <-reminders.C:
 			reminded++
 			if err := r.writeFrame(g.waiting(round)); err != nil {
-				return nil, err
+				return state, 0, err
 			}
 		case <-r.ctx.Done():
-			return nil, r.ctx.Err()
+			return state, 0, r.ctx.Err()
 		}
 	}
 }
 
 // sendBoard sends everything from the box that f names, packed into chunks.
-func (r *reader) sendBoard(c *boardstore.Copy, f wire.Fetch) error {
+func (r *reader) sendBoard(f wire.Fetch, pages int) error {
 	buffers := &r.gateway.readers.buffers
 	out := buffers.Get().(*bufio.Writer)
 	out.Reset(chunkWriter{r})
@@ -220,8 +219,11 @@ func (r *reader) sendBoard(c *boardstore.Copy, f wire.Fetch) error {
 	defer out.Reset(nil)
 
 	box := int64(f.Box)
-	for page := int(f.Page); page < c.Pages(); {
-		boxes := c.Leaf(page, box)
+	for page := int(f.Page); page < pages; {
+		boxes, err := r.gateway.mirror.store.Leaf(f.Round, page, box)
+		if err != nil {
+			return err
+		}
 		header := wire.Leaf{Round: f.Round, Status: wire.Replied, Boxes: uint16(boxes.Size() / onion.BoxSize)}
 		if _, err := out.Write(wire.Append(nil, header)); err != nil {
 			return err

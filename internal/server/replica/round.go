@@ -352,6 +352,7 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 			return record.Ended{}, errors.New("the last position gave out two versions of the board")
 		}
 		ended.ReplyReplicas[i] = [2]int{hedges[i].Calls[kept[0].Index].To.Index, hedges[i].Calls[kept[1].Index].To.Index}
+		ended.PageDigests = append(ended.PageDigests, kept[0].Body...)
 	}
 	return ended, nil
 }

@@ -1,0 +1,119 @@
+package gateway_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway"
+	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
+)
+
+// A leafCall is a gateway's request for part of a round's board.
+type leafCall struct {
+	round uint64
+	at    time.Time
+}
+
+// startMirror starts a gateway with an empty disk, and records its requests for boards. serve
+// may delay each, and reports whether the worker has a right answer.
+func (f *fixture) startMirror(serve func(round uint64) bool) (calls func() []leafCall) {
+	var all []leafCall
+	f.override = func(route string, round uint64) ([]byte, bool) {
+		if route != "leaf" {
+			return nil, false
+		}
+		f.change(func() { all = append(all, leafCall{round, time.Now()}) })
+		return []byte("damaged"), !serve(round)
+	}
+	disk := durable.Dir(f.TempDir())
+	f.start(0, func(cfg *gateway.Config) { cfg.Disk = disk })
+
+	return func() (calls []leafCall) {
+		f.change(func() { calls = slices.Clone(all) })
+		return calls
+	}
+}
+
+// Promise: a gateway's backlog of boards delays neither a round nor that round's board.
+func TestABacklogOfBoardsGivesWayToANewRound(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		f.sleepUntil(19, period-5*time.Second)
+		calls := f.startMirror(func(uint64) bool {
+			time.Sleep(200 * time.Millisecond)
+			return true
+		})
+		f.sleepUntil(20, period/2)
+
+		var order []uint64
+		for _, call := range calls() {
+			order = append(order, call.round)
+			if since := call.at.Sub(f.net.Deadline(20)); since > 0 && since < commitTime+period/30 {
+				t.Errorf("a worker was asked for a board %v after the deadline, before the replies were delivered", since)
+			} else if call.round == 20 && since > commitTime+period/15 {
+				t.Errorf("the new board was asked for %v after the deadline", since)
+			}
+		}
+
+		order = slices.Compact(order)
+		if at := slices.Index(order, 20); at < 1 || at == len(order)-1 {
+			f.Fatalf("the new board did not interrupt the backlog: %v", order)
+		}
+		backlog := slices.DeleteFunc(order, func(round uint64) bool { return round == 20 })
+		if slices.Reverse(backlog); len(backlog) != 19 || !slices.IsSorted(backlog) {
+			t.Errorf("the backlog was not copied once, newest first: %v", calls())
+		}
+	})
+}
+
+// Each failure takes so long that the first board is due again before the last has been tried.
+func TestBoardsThatCannotBeHadDoNotHoldUpOlderOnes(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		f.sleepUntil(16, period/6)
+		calls := f.startMirror(func(round uint64) bool {
+			if round == 1 || round >= 15 {
+				return true
+			}
+			time.Sleep(time.Second)
+			return false
+		})
+		f.sleepUntil(18, period/2)
+		if !slices.ContainsFunc(calls(), func(call leafCall) bool { return call.round == 1 }) {
+			t.Error("the oldest board was never asked for")
+		}
+	})
+}
+
+// A desk takes "expired" as final, and a machine's own clock may be a day ahead.
+func TestAGatewaysOwnClockExpiresNoBoard(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		time.Sleep(netconf.BoardsKept + 5*period)
+		f.keys[0].Round = f.net.RoundAt(time.Now())
+
+		// The time of one replica is not the position's.
+		oneReplica := rpctest.Peers(func(ctx context.Context, to netconf.ID, at string, body []byte) []byte {
+			if to.Index > 0 {
+				return nil
+			}
+			return f.answer(ctx, at, body)
+		})
+		conn := f.start(0, func(cfg *gateway.Config) {
+			cfg.Disk = durable.Dir(f.TempDir())
+			cfg.Relay = relay.New(f.net, rpc.NewClient(oneReplica))
+		}).dial(0)
+		defer conn.Close()
+
+		f.tasks.Go(func() { conn.Write(wire.Append(nil, wire.Fetch{Round: 1})) })
+		for frame, err := wire.Read(conn); err == nil; frame, err = wire.Read(conn) {
+			if leaf, ok := frame.(wire.Leaf); ok {
+				f.Errorf("a gateway that has not been told the time answered %v", leaf.Status)
+			}
+		}
+	})
+}
