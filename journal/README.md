@@ -28,6 +28,7 @@ translates them.
 | [clocks](clocks.md) | Every server goes by the median of three replicas. With the fastest, 39 of 200 schedules failed |
 | [board](board.md) | Position 1 pulls knocks straight from position 3, and keeps them for a day. About 0.01 s more a round, at 20,000 clients |
 | [hostile-readers](hostile-readers.md) | Each gateway copies each board once, and serves it by itself. Against 15,360 hostile sockets a desk had its board in 14 s |
+| [one-page-store](one-page-store.md) | Workers and gateways store boards in one format, one loop copies them, and copies are checked against a digest. 80 lines fewer, not the 450 we had guessed |
 
 ## Privacy
 
