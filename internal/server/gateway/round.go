@@ -125,10 +125,7 @@ func (r *round) run() {
 	intake.Go(func() { prefetched = r.closeIntake(untilEnd, ctx) })
 
 	g.Relay.SleepUntil(ctx, g.Net.Start(r.number)) // a request that waits costs heartbeats
-	end, err := g.Relay.End(ctx, r.number)
-	for err != nil && sleep.For(ctx, time.Second) {
-		end, err = g.Relay.End(ctx, r.number)
-	}
+	end, err := sleep.Retry(ctx, time.Second, func() (relay.Ending, error) { return g.Relay.End(ctx, r.number) })
 	ended()
 	intake.Wait()
 
