@@ -101,7 +101,7 @@ These held, by reading:
 These remain, and were not measured:
 
 - **`/filler` answers a short request with 16 MiB, at any time and without a limit on the rate.** Only a neighbouring position's workers may call it, and they could already fetch a piece again and again, or abort the round.
-  A stream of filler also shows when a worker is busy, as a stream of pings does. [privacy.md](../docs/privacy.md#timing-at-the-servers) does not claim to hide that.
+  A stream of filler also shows when a worker is busy, as a stream of pings does. [privacy.md](../docs/privacy.md#timing-at-the-servers) does not claim to hide that. *Later:* the rate is [limited](one-poll.md#two-limits).
 - **A round that is still running after 0.4 periods holds its connections when the next one warms them.** New ones are then opened, and their filler competes with the late round.
 - **Whoever can silence a worker for half a second makes its backup compute its pieces too.** That at most doubles the work. It is not counted against `maxLoad`, which limits only what callers ask for.
 - **Whoever can silence the leader's RPC port moves the ledger's leadership,** even if Raft's own port works.

@@ -66,7 +66,7 @@ Someone who wrote none of this code attacked renewal, expiry and the inventory. 
 | **An old backup of the operator's folder can let a revoked key back in.** The backup still lists the key, so it is renewed. Revoking the old issuer undoes that issuer's revocations, as does its expiry, and the thief then fetches the renewal | `TestAKeyThatAFormerIssuerRevokedReturnsOnlyIfItIsRenewed`, at the replicas | Open. A replica cannot tell this from the undoing of a thief's revocations. The recovery procedure now revokes those nodes again first. A better cure is for `revoke --old-issuers` to list the keys that it would let back in, and ask. *Later:* [it does](libraries.md#two-open-findings) |
 | **A new edition ends the expiry before it begins.** A client then sends messages under the expired edition's keys for up to 90 days | now `TestANewEditionEndsTheExpiryOnlyWhenItBegins` | Open, and stated in docs/privacy.md. The honest operator signs the first round, and so controls the gap. Counting the expiry of the edition in force too would close it, and change the protocol. *Later:* [it counts](libraries.md#two-open-findings) |
 | A thief with the issuer can fill a replica's 1,024 places with made-up operators. A node that has no renewal there then gets none | `TestRevokingAnIssuerFreesTheRoomThatItsRenewalsTook` | Open. Revoking the issuer frees the room at the next poll, so `revoke --old-issuers` may have to be run twice |
-| A stolen replica can send 1,024 renewals in each answer to the nodes of its position | none kept; verifying them took 137, 146 and 142 ms of one core | Open. It ends when the replica is revoked. Renewals from other positions are never verified |
+| A stolen replica can send 1,024 renewals in each answer to the nodes of its position | none kept; verifying them took 137, 146 and 142 ms of one core | Since [limited](one-poll.md#two-limits) to about 25 ms at a replica, and nothing elsewhere. Renewals from other positions are never verified |
 
 A tip that the expiry cuts short sends no more knocks, and is reported as failed (`TestATipThatTheExpiryCutsShortIsNotShownAsPosted`).
 Reading the code found no way for a lapsed key to reach more than `/config`, no use of a gateway's time in the expiry rule, and no check of the old `add`, `drain`, `remove` and `move` that the inventory lacks.
