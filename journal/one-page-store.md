@@ -16,7 +16,9 @@ The runs alternated, on ext4 on a busy machine. Every file is now written atomic
 at start-up are gone. A temporary or damaged file counts against the room until its round is removed.
 The price is memory: a gateway holds a whole page, twice while it writes, where it held 1 MiB. That is about 6 MB in a flood at full size.
 
-Pages in the old format count as missing, and nothing removes a gateway's old `boxes-` and `index-` files. Empty a gateway's data folder when you upgrade it.
+At first, pages in the old format silently counted as missing, and nothing removed a gateway's old `boxes-` and `index-` files. Now a node refuses to start on
+such a folder, and says which files to delete. The old pages had no header, so their contents cannot tell them from damaged files, which must not stop a node.
+The new files therefore have a new name, `pages-`. A marker file would also work, but a node could not write it on a full disk.
 
 ## The mirror
 

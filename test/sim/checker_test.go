@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
@@ -131,7 +132,7 @@ func (w *world) logged(position int, k key, value []byte) {
 			if ids[0] == ids[1] || !held[ids[0]] || !held[ids[1]] {
 				w.violate("round %d committed before two machines had synced shard %d", k.round, i)
 			}
-			if held = w.holders[durable.Name("page", k.round, i)]; !held[ids[0]] || !held[ids[1]] {
+			if held = w.holders[durable.Name(boardstore.PageFile, k.round, i)]; !held[ids[0]] || !held[ids[1]] {
 				w.violate("round %d committed before two machines had synced page %d", k.round, i)
 			}
 		}
@@ -222,7 +223,7 @@ func (w *world) caughtUp(inMemory map[key]bool) {
 		for i, replyReplicas := range ended.ReplyReplicas {
 			for _, id := range record.Workers(replyReplicas[:]...) {
 				want(id, durable.Name("replies", round, i))
-				want(id, durable.Name("page", round, i))
+				want(id, durable.Name(boardstore.PageFile, round, i))
 			}
 		}
 		for p := 1; p <= onion.Positions && time.Now().Before(w.net.Deadline(round)); p++ {

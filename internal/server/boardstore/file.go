@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -21,7 +22,27 @@ import (
 //
 // An attacker who seizes the files gets what any reader can get, and the pages of a round
 // that has not yet ended, which already include all their noise.
-const PageFile = "page"
+//
+// A new format needs a new kind, because only its name tells an old file from a damaged one.
+const PageFile = "pages"
+
+// oldKinds are the kinds of file that version 1 wrote.
+var oldKinds = []string{"page", "outcome", "boxes", "index"}
+
+// CheckFormat returns an error if a folder holds boards in an earlier format. A Store would
+// neither serve those files nor ever remove them.
+func CheckFormat(folder durable.Folder) error {
+	names, err := folder.List()
+	for _, name := range names {
+		for _, kind := range oldKinds {
+			if _, old := durable.RoundOf(name, kind); old {
+				return fmt.Errorf("%s holds a board in format 1, but this program reads only format %d; delete the files whose names begin with %s-, and start the node again",
+					name, formatVersion, strings.Join(oldKinds, "-, "))
+			}
+		}
+	}
+	return err
+}
 
 const (
 	formatVersion = 2
@@ -29,7 +50,7 @@ const (
 )
 
 // errDamaged counts as a missing file, so that its pages are fetched again.
-var errDamaged = fmt.Errorf("a file of pages is damaged or of another version: %w", fs.ErrNotExist)
+var errDamaged = fmt.Errorf("a file of pages is damaged: %w", fs.ErrNotExist)
 
 // A header is the number of boxes in each page of a board, or absent.
 type header []int32

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
@@ -157,7 +158,7 @@ func TestAFloodPushesOutTheOldest(t *testing.T) {
 	nt.Must(0, folder.Write(durable.Name(PageFile, 19, "0.1.tmp"), nil))
 	nt.Must(0, s.Sweep(19))
 	nt.Must(s.Trim(20, always))
-	if got := nt.Must(folder.List()); !slices.Equal(got, []string{"page-20-0", "page-20-1"}) || !s.Full() {
+	if got := nt.Must(folder.List()); !slices.Equal(got, []string{"pages-20-0", "pages-20-1"}) || !s.Full() {
 		t.Errorf("the store holds %v", got)
 	}
 }
@@ -185,5 +186,23 @@ func TestAFullStorePrefersItsOwnBoards(t *testing.T) {
 	}
 	if !slices.Equal(kept, []uint64{20, 30, 40, 50, 60, 67, 68, 69}) {
 		t.Errorf("the store holds %v", kept)
+	}
+}
+
+func TestTheOldFormatIsRefusedButDamageIsNot(t *testing.T) {
+	folder := durable.Dir(t.TempDir())
+	nt.Must(0, New(folder, DefaultRoom).Put(7, 1, map[int][]byte{0: randomBoxes(1)}))
+	nt.Must(0, folder.Write(durable.Name(PageFile, 8, 0), []byte("damaged")))
+	nt.Must(0, folder.Write(durable.Name("replies", 8, 0), nil))
+	if err := CheckFormat(folder); err != nil {
+		t.Errorf("a folder in the current format: %v", err)
+	}
+
+	for _, name := range []string{"page-7-0", "outcome-7-0", "boxes-7-0", "index-7-0"} {
+		nt.Must(0, folder.Write(name, nil))
+		if err := CheckFormat(folder); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("a folder with %s: %v", name, err)
+		}
+		nt.Must(0, folder.Remove(name))
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/config/configsync"
 	"github.com/harborline/deaddrop/internal/server/entry"
@@ -56,6 +57,10 @@ func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
 	if err := forbidCoreDumps(); err != nil {
 		return fmt.Errorf("turn off core dumps: %w", err)
 	}
+	if err := boardstore.CheckFormat(durable.Dir(cfg.Data)); err != nil {
+		return fmt.Errorf("data folder %s: %w", cfg.Data, err)
+	}
+
 	l, err := rpc.Listen(stop, cfg)
 	if err != nil {
 		return err
