@@ -21,7 +21,7 @@ import (
 
 // programFiles are the Go files whose errors and notices can reach the page.
 var programFiles = []string{
-	"*.go", "../store/*.go", "../../../messenger/*.go", "../../protocol/convo/*.go",
+	"*.go", "../../device/store/*.go", "../../../messenger/*.go", "../../protocol/convo/*.go",
 	"../../protocol/privacy/level.go", "../../../client/network.go",
 }
 
@@ -80,6 +80,9 @@ func programTexts(t *testing.T) []string {
 	texts := slices.Clone(assembledTexts)
 	for _, pattern := range programFiles {
 		names, _ := filepath.Glob(pattern)
+		if len(names) == 0 {
+			t.Errorf("no file matches %s; correct programFiles", pattern)
+		}
 		for _, name := range slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, "_test.go") }) {
 			file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.SkipObjectResolution)
 			must(t, err)
