@@ -2,17 +2,18 @@ package client
 
 // Each line uploads at its own moment T in every round. The steps before that are:
 //
-//	T - 6/20 period   keys   ask for the round's keys, if they have not come yet
-//	T - 3/20 period   ask    Compose starts, on a goroutine that nothing waits for
-//	T - 2/20 period   build  take its answer or none, wrap the onion, store it
-//	T                 send   hand the onion to the session
+//	T - 6/20 period   keys     ask for the round's keys, if they have not come yet
+//	T - 3/20 period   compose  start Config.Compose, on a goroutine that nothing waits for
+//	T - 2/20 period   build    take its message if it is ready, wrap the onion, and store it
+//	T                 send     hand the onion to the session
 //
 // The gaps hide how long the application, the cryptography and the disk take. Nothing that
-// arrives can move these steps: without keys at the second one, the line misses the round.
-// No reply is opened from the build until 1/20 period after the upload, and nothing leaves for
-// 1/20 period after Compose starts or a reply is opened. Each round in flight has a
-// goroutine that waits for its outcome, and one more goroutine calls Report. They share only
-// the state, whose lock is never held across a callback or a write.
+// arrives can move these steps: if the keys have not come by the compose step, the line misses the round.
+// No reply is opened from the build until 1/20 period after the upload, and nothing is sent for
+// 1/20 period after Compose starts or a reply is opened.
+//
+// Each round in flight has a goroutine that waits for its outcome, and one more goroutine calls
+// Report. They share only the state, whose lock is never held across a callback or a write.
 
 import (
 	"cmp"
@@ -39,13 +40,13 @@ type Line struct {
 	// runs, even through Tor.
 	phase uint16
 
-	started   atomic.Bool
-	composing atomic.Bool
-	building  atomic.Pointer[chan struct{}] // closed when replies may be opened again after the latest upload
-	heldUntil atomic.Pointer[time.Time]     // see hold
-	end       context.CancelFunc            // ends any hold for good
-	tasks     sync.WaitGroup
-	changed   chan struct{} // wakes the goroutine that calls Report
+	started    atomic.Bool
+	composing  atomic.Bool
+	uploadOver atomic.Pointer[chan struct{}] // closed when replies may be opened again after the latest upload
+	heldUntil  atomic.Pointer[time.Time]     // see hold
+	end        context.CancelFunc            // ends any hold for good
+	tasks      sync.WaitGroup
+	changed    chan struct{} // wakes the goroutine that calls Report
 
 	mu    sync.Mutex
 	state *state
@@ -95,9 +96,9 @@ func (l *Line) Run(ctx context.Context) error {
 func (l *Line) sendAt(round uint64) time.Time {
 	return l.net.Opens(round).Add(offset(l.phase, l.net.Period))
 }
-func (l *Line) buildAt(round uint64) time.Time { return l.sendAt(round).Add(-l.net.Period * 2 / 20) }
-func (l *Line) askAt(round uint64) time.Time   { return l.sendAt(round).Add(-l.net.Period * 3 / 20) }
-func (l *Line) keysAt(round uint64) time.Time  { return l.sendAt(round).Add(-l.net.Period * 6 / 20) }
+func (l *Line) buildAt(round uint64) time.Time   { return l.sendAt(round).Add(-l.net.Period * 2 / 20) }
+func (l *Line) composeAt(round uint64) time.Time { return l.sendAt(round).Add(-l.net.Period * 3 / 20) }
+func (l *Line) keysAt(round uint64) time.Time    { return l.sendAt(round).Add(-l.net.Period * 6 / 20) }
 
 // hold stops all of the line's traffic for a twentieth of a period. The session postpones what
 // it would begin, and a gate below TLS postpones what a peer provokes, such as an alert.
@@ -125,7 +126,7 @@ func (l *Line) clearOfUpload(t time.Time) time.Time {
 func (l *Line) nextRound() uint64 {
 	now := time.Now()
 	round := l.net.RoundAt(now)
-	if !now.Before(l.askAt(round)) {
+	if !now.Before(l.composeAt(round)) {
 		round++
 	}
 	l.mu.Lock()
@@ -140,7 +141,7 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 	}
 	l.giveUpOvertaken()
 	route := l.route(ctx, round)
-	if !l.sleepUntil(ctx, l.askAt(round)) {
+	if !l.sleepUntil(ctx, l.composeAt(round)) {
 		return ctx.Err()
 	}
 
@@ -150,7 +151,7 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 		l.update(func(s *state) { s.add(missed) }) // so that it is reported during the hold
 		return nil
 	}
-	answer := l.ask(round)
+	composed := l.startCompose(round)
 	l.sleepUntil(ctx, l.buildAt(round))
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -160,7 +161,7 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 	// its usual time.
 	due := l.sendAt(round)
 	sent := make(chan struct{})
-	l.building.Store(&sent)
+	l.uploadOver.Store(&sent)
 	defer func() {
 		l.tasks.Go(func() {
 			l.sleepUntil(ctx, due.Add(l.net.Period/20))
@@ -170,7 +171,7 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 
 	var m *Message
 	select {
-	case m = <-answer:
+	case m = <-composed:
 	default:
 	}
 	if !time.Now().Before(l.net.Deadline(round)) { // the machine slept
@@ -191,7 +192,8 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 	})
 	err = l.save()
 
-	// The wire must not show when the save ended, even if it overran or failed.
+	// The upload's time must not show how long the save took. So after a save that overran, the
+	// upload is postponed by whole steps. A failed save is reported no sooner than that either.
 	if late := time.Since(due); late > 0 {
 		step := l.net.Period / 20
 		due = due.Add(late.Truncate(step) + step)
@@ -209,7 +211,7 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 // lines store theirs at once, and read the state of the disk from the times of their uploads.
 func (l *Line) route(ctx context.Context, round uint64) *onion.Route {
 	// The minimum is for a line that woke late, and has only to look the keys up.
-	window, cancel := context.WithTimeout(ctx, max(time.Until(l.askAt(round)), l.net.Period/100))
+	window, cancel := context.WithTimeout(ctx, max(time.Until(l.composeAt(round)), l.net.Period/100))
 	defer cancel()
 	route, _ := l.session.Route(window, round)
 	return route
@@ -233,8 +235,9 @@ func (l *Line) startDelivery(running context.Context, e entry, due time.Time, re
 	})
 }
 
-// giveUpOvertaken stops waiting for outcomes that a working network has withheld.
-// Otherwise one gateway could hold back every later result for good.
+// giveUpOvertaken stops waiting for a round's outcome once more than maxOvertaken later rounds
+// have had an onion. Results are reported in order, so a gateway that withheld one outcome
+// could otherwise hold back every later result for good.
 func (l *Line) giveUpOvertaken() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -246,15 +249,16 @@ func (l *Line) giveUpOvertaken() {
 	}
 }
 
-// ask calls Compose on its own goroutine, unless the previous call is still running or the
-// network's configuration has expired. In both cases the round gets an idle onion. That has
-// nothing to lose under stolen keys, while falling silent would show every observer which
-// edition the line has, and would stop the answers that bring the next one.
-func (l *Line) ask(round uint64) <-chan *Message {
+// startCompose calls Compose on its own goroutine, unless the previous call is still running or the
+// network's configuration has expired. In both cases the round gets an idle onion. An
+// expired configuration may name stolen keys, but an idle onion has nothing for a thief to read.
+// Sending nothing would show every observer which edition the line has, and would stop the
+// responses that bring the next edition.
+func (l *Line) startCompose(round uint64) <-chan *Message {
 	if l.net.Expired(round) || l.composing.Swap(true) {
 		return nil
 	}
-	answer := make(chan *Message, 1)
+	composed := make(chan *Message, 1)
 	l.tasks.Go(func() {
 		defer l.composing.Store(false)
 		if m := l.cfg.Compose(round); m != nil {
@@ -265,13 +269,14 @@ func (l *Line) ask(round uint64) <-chan *Message {
 			if m.Knock != nil && m.Knock.Content != nil {
 				own.Knock = &Knock{To: basePoint, Content: new(*m.Knock.Content)}
 			}
-			answer <- &own
+			composed <- &own
 		}
 	})
-	return answer
+	return composed
 }
 
-// basePoint is the reader of a knock whose note is discarded.
+// basePoint is X25519's base point. It stands in for the recipient's public key when a knock's
+// encrypted note will be discarded or overwritten.
 var basePoint = [32]byte{9}
 
 // build wraps a message, or with a nil message makes an idle onion, and erases the
@@ -279,13 +284,13 @@ var basePoint = [32]byte{9}
 // that every kind of onion takes the same work, build always seals both a mailbox
 // message and a knock, and discards one of them.
 func build(route *onion.Route, m *Message, random io.Reader) (entry, error) {
-	var draw [32 + onion.KeySize]byte
-	defer clear(draw[:])
-	if _, err := io.ReadFull(random, draw[:]); err != nil {
+	var secrets [32 + onion.KeySize]byte
+	defer clear(secrets[:])
+	if _, err := io.ReadFull(random, secrets[:]); err != nil {
 		return entry{}, err
 	}
-	idleSecret := draw[:32]
-	ephemeral := draw[32:]
+	idleSecret := secrets[:32]
+	ephemeral := secrets[32:]
 
 	e := entry{Round: route.Round(), Kind: talkKind}
 	if m == nil {
@@ -344,7 +349,7 @@ func (l *Line) deliver(running, waiting context.Context, e entry, due time.Time,
 // awaitUpload returns once a result can be handled without delaying anything that is sent.
 func (l *Line) awaitUpload(ctx context.Context) {
 	l.sleepUntil(ctx, l.clearOfUpload(time.Now()))
-	if sent := l.building.Load(); sent != nil {
+	if sent := l.uploadOver.Load(); sent != nil {
 		<-*sent
 	}
 	l.hold()
@@ -382,7 +387,7 @@ func (e *entry) open(out wire.Outcome) (Outcome, onion.Payload) {
 		return Expired, onion.Payload{}
 	}
 	body, genuine := e.ReplyKeys.Open(out.Reply)
-	payload, met := e.BodyKey.Open(body)
+	payload, fromPartner := e.BodyKey.Open(body)
 	switch {
 	case !genuine:
 		return Garbled, onion.Payload{}
@@ -390,7 +395,7 @@ func (e *entry) open(out wire.Outcome) (Outcome, onion.Payload) {
 		return Idle, onion.Payload{}
 	case e.Kind == knockKind:
 		return Posted, onion.Payload{}
-	case !met:
+	case !fromPartner:
 		return PartnerAbsent, onion.Payload{}
 	}
 	return Delivered, payload

@@ -16,9 +16,9 @@ const (
 	claimTokens = retryTokens / 2
 )
 
-// owesAtMost returns the time from which the bucket lacks no more than the given number of tokens.
-func (m *Machine) owesAtMost(tokens int) instant {
-	return m.budgetFullAt - time.Duration(tokens)*m.maxInterval()
+// refilledAt returns the time from which the bucket lacks no more than the given number of tokens.
+func (m *Machine) refilledAt(missing int) instant {
+	return m.budgetFullAt - time.Duration(missing)*m.maxInterval()
 }
 
 // allowance is how far a kind of request may empty the bucket.
@@ -30,7 +30,7 @@ func (q question) allowance() int {
 }
 
 // tokenAt is when there will be a token for a request.
-func (m *Machine) tokenAt(r *request) instant { return m.owesAtMost(r.asks.allowance() - 1) }
+func (m *Machine) tokenAt(r *request) instant { return m.refilledAt(r.asks.allowance() - 1) }
 
 // takeToken empties the bucket no further than the request's allowance. The time that a token takes
 // to return has a random part, which keeps clients apart.
@@ -52,9 +52,9 @@ func (m *Machine) mayRetry(r *request) bool {
 }
 
 // datagramsMayBeBlocked reports whether to probe. A failed probe leads to a handshake, which
-// takes more packets than two rounds. So it must follow either a sudden silence, in which the
-// misses are the only recent retries, or a long one. Congestion causes neither.
+// takes more packets than two rounds. So a probe needs either two unanswered datagrams in a row
+// with no other recent retries, or eight in a row. Congestion causes neither.
 func (m *Machine) datagramsMayBeBlocked() bool {
 	const sudden, long = 2, 8
-	return m.silences >= long || (m.silences >= sudden && m.reached(m.owesAtMost(sudden)))
+	return m.silences >= long || (m.silences >= sudden && m.reached(m.refilledAt(sudden)))
 }

@@ -6,9 +6,9 @@ import (
 )
 
 var (
-	errUnanswered = errors.New("the gateway did not answer")
-	errUnprepared = errors.New("the gateway sent no ticket, or announces no rounds")
-	errDropped    = errors.New("the connection was dropped on request")
+	errUnanswered     = errors.New("the gateway did not answer")
+	errNothingOffered = errors.New("the gateway sent no ticket, or announces no rounds")
+	errDropped        = errors.New("the connection was dropped on request")
 )
 
 type connState uint8
@@ -37,7 +37,7 @@ type connection struct {
 	departures uint8 // how often origin has failed since it last served the client
 	state      connState
 	link       uint8
-	failures   uint8 // dials and connections that have failed since one proved itself
+	failures   uint8 // dials and connections that have failed since the backoff was last reset
 	slowDials  uint8 // those of them that timed out
 	timeouts   uint8 // handovers that were begun lately
 	postponed  uint8 // rounds for which a renewal has waited for outcomes
@@ -45,8 +45,8 @@ type connection struct {
 	probed     bool // see stepDial
 }
 
-// forgive resets the backoff of dials.
-func (c *connection) forgive() {
+// resetBackoff makes the pause before the next dial short again.
+func (c *connection) resetBackoff() {
 	c.failures = 0
 	c.slowDials = 0
 }
@@ -76,7 +76,7 @@ func (m *Machine) awaitGreeting() {
 	}
 }
 
-// greeted follows the ticket that a handshake brought.
+// greeted opens the connection, once the gateway has sent the ticket that follows a handshake.
 func (m *Machine) greeted() {
 	m.closeOld()
 	c := &m.conn
@@ -143,12 +143,12 @@ func (m *Machine) Drop(now time.Time) {
 	}
 }
 
-// abandon gives up a connection that has failed. One that had lasted for a period has proved
-// itself, whatever its answers were, so the backoff starts afresh.
+// abandon gives up a connection that has failed. If it had lasted for a period, the backoff
+// starts afresh, whatever the gateway's answers were.
 func (m *Machine) abandon(why error) {
 	c := &m.conn
 	if c.state == open && m.now-c.since >= m.net.Period {
-		c.forgive()
+		c.resetBackoff()
 	}
 	if c.departures == 0 && c.state == open && !m.datagramsWork && m.serves(c.gateway) {
 		c.origin = c.gateway
@@ -195,12 +195,12 @@ func (m *Machine) stepConnection() Action {
 	case c.state == closed && needed:
 		return m.stepDial()
 	case c.state == closed:
-		c.forgive()
+		c.resetBackoff()
 	case c.state == closing:
 	case !needed && (c.state != open || !inUse):
 		m.close(nil)
 	case c.state != dialing && m.reached(c.giveUpAt):
-		m.abandon(errUnprepared)
+		m.abandon(errNothingOffered)
 	case c.state == open:
 		m.stepRenewal()
 	}
@@ -219,7 +219,7 @@ func (m *Machine) stepRenewal() {
 	for m.reached(m.quietMoment(m.renewAt)) {
 		if c.postponed >= MoveRounds || m.find((*request).forOnion) == nil {
 			m.moveToEnd(func(g uint16) bool { return c.departures > 0 && g != c.origin })
-			c.forgive()
+			c.resetBackoff()
 			m.close(nil)
 			return
 		}
@@ -234,14 +234,15 @@ func (m *Machine) stepDial() Action {
 		return Action{}
 	}
 
-	// After an outage every client is dialing. One poll spares each of them a handshake.
+	// After an outage every client is dialing. So each first sends one probe: if that is answered,
+	// it needs no handshake.
 	if !m.datagramsWork && m.blocked == 0 {
 		if c.dialFailed && !c.probed {
 			c.probed = true
 			m.startProbe(1)
 			m.wake = m.now
 		}
-		if m.asking(probe) != nil {
+		if m.findByQuestion(probe) != nil {
 			return Action{}
 		}
 	}
@@ -276,10 +277,10 @@ func (m *Machine) pause() {
 
 	// During a hold, the moment at which a failure was noticed may depend on secret work.
 	c.since = max(m.now, m.holdUntil)
-	lot := m.random(c.since, saltJitter)
-	c.pause = Backoff(period/75, period/75, 0, lot)
+	random := m.random(c.since, saltJitter)
+	c.pause = Backoff(period/75, period/75, 0, random)
 	if c.failures >= quickTries {
-		c.pause = Backoff(period/15, period/2, c.failures-quickTries, lot)
+		c.pause = Backoff(period/15, period/2, c.failures-quickTries, random)
 	}
 
 	// The pause is the only random part of dialing. Without a wide spread, clients that timed
@@ -291,7 +292,7 @@ func (m *Machine) pause() {
 // off does not cost the round.
 func (m *Machine) pauseEnd() instant {
 	c := &m.conn
-	r := m.asking(upload)
+	r := m.findByQuestion(upload)
 	if r == nil {
 		return c.since + c.pause
 	}

@@ -12,7 +12,7 @@ import (
 // gateways that a client knows, if it has been away for weeks.
 
 const (
-	// MoveRounds is over how many rounds TLS clients leave a drained gateway, or fill a new one.
+	// MoveRounds is the number of rounds over which TLS clients leave a drained gateway, or fill a new one.
 	MoveRounds = 4
 	// shuffleRounds is how long an order lasts on average. Without new ones, a gateway that
 	// had failed would stay empty.
@@ -66,8 +66,8 @@ func (m *Machine) demote(gateway uint16) {
 	m.moveToEnd(func(g uint16) bool { return g == gateway })
 }
 
-// second returns the best gateway that is unlikely to fail together with the given one.
-func (m *Machine) second(gateway uint16) uint16 {
+// secondGateway returns the best gateway that is unlikely to fail together with the given one.
+func (m *Machine) secondGateway(gateway uint16) uint16 {
 	best := gateway
 	for _, g := range m.order {
 		switch {
@@ -81,25 +81,27 @@ func (m *Machine) second(gateway uint16) uint16 {
 	return best
 }
 
-// beginRound follows the start of a round, or the news of an edition that is already in force.
+// beginRound updates the order of the gateways. It is called when a round opens, and when the client
+// learns of an edition that is already in force.
 func (m *Machine) beginRound(round uint64, edition *netconf.Edition) {
 	before := m.edition
 	m.round = round
 	m.edition = edition
 	opens := m.deadline(round - 1)
-	lot := m.random(opens, saltRound)
+	random := m.random(opens, saltRound)
 
-	moving := m.renewAt-opens < MoveRounds*m.net.Period // to the first in the present order
+	// A client that is about to reconnect keeps its order, because it has chosen its next gateway.
+	moving := m.renewAt-opens < MoveRounds*m.net.Period
 	switch {
 	case edition.Edition != before.Edition:
 		m.shuffle(-1)
 		m.conn.departures = 0
-	case lot%shuffleRounds == 0 && !moving:
+	case random%shuffleRounds == 0 && !moving:
 		m.shuffle(-1)
 	case m.conn.failures == 0:
 		m.moveToEnd(func(g uint16) bool { return !m.serves(g) })
 	}
-	if lot%4 == 1 && m.conn.timeouts > 0 {
+	if random%4 == 1 && m.conn.timeouts > 0 {
 		m.conn.timeouts-- // so each is remembered for about four rounds
 	}
 

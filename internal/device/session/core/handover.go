@@ -31,7 +31,7 @@ func (m *Machine) carrier() (link uint8, gateway uint16) {
 	return m.conn.link, m.conn.gateway
 }
 
-// beginHandover follows a miss on the open connection.
+// beginHandover is called when a request on the open connection has timed out.
 func (m *Machine) beginHandover() {
 	c := &m.conn
 	m.old = oldConnection{since: c.since, giveUpAt: m.now + maxHandoverPeriods*m.net.Period, gateway: c.gateway, state: open}

@@ -25,7 +25,7 @@ type Source struct {
 	Link    uint8 // and on which connection
 
 	sealed      bool
-	attempt     attempt // the one that they answer, as it was before this response
+	attempt     attempt // the attempt that the frames answer, as it was before this response
 	newAccepted bool    // the response held the first Accepted of its round
 }
 
@@ -58,7 +58,7 @@ func (m *Machine) Receive(now time.Time, from *Source, frame wire.Frame) (done b
 	case wire.Outcome:
 		return m.receiveOutcome(from, &f)
 	case wire.Edition:
-		m.awaitGreeting() // it may be behind a long download
+		m.awaitGreeting() // the greeting's ticket comes after the edition, which may be a long download
 	default:
 		m.reject(from, ErrProtocol)
 	}
@@ -73,23 +73,23 @@ func (m *Machine) reject(from *Source, why error) {
 	}
 }
 
-// asked returns a round's request, if the source is an answer to it.
-func (m *Machine) asked(from *Source, round uint64) *request {
+// answeredRequest returns a round's request, if the frames answer one of its attempts.
+func (m *Machine) answeredRequest(from *Source, round uint64) *request {
 	if r := m.outstanding(round); r != nil && from.sealed && from.attempt.belongsTo(r) {
 		return r
 	}
 	return nil
 }
 
-// current reports whether a frame is news from the gateway that a request is at. Only such a
-// frame may postpone the request, or a replay could keep a client at a dead gateway.
-func (r *request) current(from *Source) bool {
+// isFresh reports whether a frame comes from the request's present gateway, and cannot be a replay.
+// Only such a frame may postpone the request, or a replay could keep a client at a dead gateway.
+func (r *request) isFresh(from *Source) bool {
 	a := &from.attempt
 	return a.stream == r.onStream && a.gateway == r.gateway && !a.hedged && (a.stream || !a.answered)
 }
 
 func (m *Machine) receiveAccepted(from *Source, f wire.Accepted) {
-	r := m.asked(from, f.Round)
+	r := m.answeredRequest(from, f.Round)
 	if r == nil || r.accepted || r.uploads == 0 {
 		return
 	}
@@ -115,7 +115,7 @@ func (m *Machine) receiveOutcome(from *Source, f *wire.Outcome) bool {
 		m.reject(from, ErrProtocol)
 		return false
 	}
-	r := m.asked(from, f.Round)
+	r := m.answeredRequest(from, f.Round)
 	if r == nil {
 		return false
 	}
@@ -130,7 +130,7 @@ func (m *Machine) receiveOutcome(from *Source, f *wire.Outcome) bool {
 func (m *Machine) served(from *Source) {
 	m.stalled = false
 	if from.Stream {
-		m.conn.forgive()
+		m.conn.resetBackoff()
 	}
 	if from.Gateway == int(m.conn.origin) {
 		m.conn.departures = 0
@@ -138,10 +138,10 @@ func (m *Machine) served(from *Source) {
 }
 
 func (m *Machine) receiveWaiting(from *Source, f wire.Waiting) {
-	r := m.asked(from, f.Round)
-	current := r != nil && r.current(from)
+	r := m.answeredRequest(from, f.Round)
+	fresh := r != nil && r.isFresh(from)
 	if f.State != wire.Slow && f.State != wire.Stalled {
-		if current && !from.Stream {
+		if fresh && !from.Stream {
 			m.redirect(r)
 		}
 		m.reject(from, ErrCutOff)
@@ -149,10 +149,10 @@ func (m *Machine) receiveWaiting(from *Source, f wire.Waiting) {
 	}
 
 	m.stalled = f.State == wire.Stalled
-	if current && r.awaiting {
+	if fresh && r.awaiting {
 		m.wait(r)
 	}
-	if current && from.attempt.asks == claim && !from.attempt.answered {
+	if fresh && from.attempt.asks == claim && !from.attempt.answered {
 		m.immediateDelay = m.now - from.attempt.at
 	}
 }
@@ -168,7 +168,7 @@ func (m *Machine) receiveAnnounce(round uint64) {
 	if m.conn.state == open {
 		m.conn.giveUpAt = never
 	}
-	if r := m.asking(poll); r != nil && r.round == round {
+	if r := m.findByQuestion(poll); r != nil && r.round == round {
 		m.end(r)
 		m.stalled = false
 	}
@@ -176,7 +176,8 @@ func (m *Machine) receiveAnnounce(round uint64) {
 
 func (m *Machine) receiveRefused(from *Source, f wire.Refused) {
 	if f.Reason == wire.Late || f.Reason == wire.Early {
-		// A clock that is ahead is never late. Such a refusal has only waited to be read.
+		// A client whose clock is ahead is refused as early, never as late. So if a refusal as late
+		// names an old round, it was only delayed, and says nothing about the clock.
 		now := m.net.Genesis.Add(m.now)
 		ahead := f.Reason == wire.Early && f.Open < m.net.RoundAt(now.Add(-m.clockSlack()))
 		m.clockWrong = ahead || f.Open > m.net.RoundAt(now.Add(m.clockSlack()))
@@ -186,7 +187,7 @@ func (m *Machine) receiveRefused(from *Source, f wire.Refused) {
 		return
 	}
 
-	if r := m.asked(from, f.Round); r != nil {
+	if r := m.answeredRequest(from, f.Round); r != nil {
 		m.refuse(r, from, f)
 	}
 	aboutOneRound := f.Reason == wire.Late || f.Reason == wire.Early || f.Reason == wire.Second || f.Reason == wire.Full
@@ -209,11 +210,11 @@ func (m *Machine) refuse(r *request, from *Source, f wire.Refused) {
 	case f.Reason == wire.Late, f.Reason == wire.Full, f.Reason == wire.Second, f.Reason == wire.Early && final:
 		if ofUpload {
 			m.stopUploading(r)
-		} else if r.current(from) && from.attempt.asks == claim {
+		} else if r.isFresh(from) && from.attempt.asks == claim {
 			m.wait(r)
 		}
-	case !r.current(from) || from.attempt.asks != r.asks:
-		// It is a replay, or answers an upload that is behind us. The request's own timer goes on.
+	case !r.isFresh(from) || from.attempt.asks != r.asks:
+		// It is a replay, or answers an upload that has since become a claim. The request's own timer goes on.
 	case f.Reason == wire.Early:
 		m.wait(r)
 	case !from.Stream:
@@ -247,8 +248,8 @@ func (m *Machine) renewWithin(delay time.Duration) {
 	m.renewAt = min(m.renewAt, max(m.now+delay, m.conn.since+m.net.Period))
 }
 
-// receiveRenew drops a ticket that the gateways no longer honour. If no round is refused,
-// the ticket still works, and is kept until the handshake.
+// receiveRenew drops a ticket that the gateways no longer honour. A refusal with round zero is
+// only a warning: the ticket still works, and is kept until the next handshake.
 func (m *Machine) receiveRenew(from *Source, f wire.Refused) {
 	const longestRetry = 4 // periods
 	retry := min(millis(f.RetryMillis), longestRetry*m.net.Period)
@@ -273,5 +274,5 @@ func (m *Machine) dropTicket() {
 	m.closeOld()
 	m.hasTicket = false
 	m.datagramsWork = false
-	m.end(m.asking(probe))
+	m.end(m.findByQuestion(probe))
 }

@@ -8,11 +8,11 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// A question is what a request asks.
+// A question is the kind of a request.
 type question uint8
 
 const (
-	// An upload becomes a claim when a gateway accepts it, or when it can no longer help.
+	// An upload becomes a claim when a gateway accepts it, or when sending it again can no longer help.
 	upload question = iota
 	claim
 	// A poll asks for a round's announcement. With round zero it wants only a sign of life.
@@ -41,8 +41,8 @@ type request struct {
 	due   instant // when the wait for an answer ends, or else when to send next
 	onion *onion.Onion
 	id    onion.ID
-	// refusal answered the only upload, which went over TLS. It is final unless the
-	// onion is uploaded again.
+	// refusal is set if the onion was uploaded only once, over TLS, and was refused. It is
+	// final unless the onion is uploaded again.
 	refusal *RefusedError
 
 	gateway      uint16 // where it went last, or goes next
@@ -54,9 +54,10 @@ type request struct {
 	awaiting     bool  // an answer to the last send is expected
 	onStream     bool  // it has been sent on the present connection
 	accepted     bool
-	unhedged     bool // it has been uploaded by datagram, and the hedged Claim is still to be sent
+	hedgePending bool // it has been uploaded by datagram, and the hedged Claim is still to be sent
 }
 
+// forOnion reports whether the request is an upload or a claim.
 func (r *request) forOnion() bool { return r.asks <= claim }
 
 func (m *Machine) find(match func(*request) bool) *request {
@@ -68,7 +69,7 @@ func (m *Machine) find(match func(*request) bool) *request {
 	return nil
 }
 
-func (m *Machine) asking(q question) *request {
+func (m *Machine) findByQuestion(q question) *request {
 	return m.find(func(r *request) bool { return r.asks == q })
 }
 
@@ -130,7 +131,7 @@ func (m *Machine) Cancel(round uint64) { m.end(m.outstanding(round)) }
 func (m *Machine) Want(now time.Time, round uint64) {
 	m.advance(now)
 	m.expireWant()
-	r := m.asking(poll)
+	r := m.findByQuestion(poll)
 	if r == nil {
 		r = m.start(request{asks: poll, waits: m.unannounced})
 	}
@@ -146,7 +147,7 @@ func (m *Machine) Want(now time.Time, round uint64) {
 
 // expireWant stops asking for the announcement of a round that has closed.
 func (m *Machine) expireWant() {
-	r := m.asking(poll)
+	r := m.findByQuestion(poll)
 	if r == nil || r.round == 0 || !m.reached(m.deadline(r.round)) {
 		return
 	}
@@ -157,15 +158,15 @@ func (m *Machine) expireWant() {
 		m.conn.giveUpAt = min(m.conn.giveUpAt, deadline+m.draw(deadline, m.net.Period, saltDelay)) // all clients may lack it
 	}
 
-	r.round = 0 // a gateway that owes an answer must still give it
+	r.round = 0 // if the poll is in flight, its answer still shows whether the gateway is alive
 	if !r.awaiting {
 		m.end(r)
 	}
 }
 
-// startPolls starts the polls that nobody has asked for.
+// startPolls starts the machine's own polls: one after a long idle time, and a probe after losses.
 func (m *Machine) startPolls() {
-	if m.hasTicket && m.asking(poll) == nil && m.reached(m.sentAt+idlePeriods*m.net.Period) {
+	if m.hasTicket && m.findByQuestion(poll) == nil && m.reached(m.sentAt+idlePeriods*m.net.Period) {
 		m.start(request{asks: poll})
 	}
 	if m.datagramsWork && m.datagramsMayBeBlocked() {
@@ -174,7 +175,7 @@ func (m *Machine) startPolls() {
 }
 
 func (m *Machine) startProbe(tries uint8) {
-	if m.hasTicket && !m.tlsOnly && m.asking(probe) == nil {
+	if m.hasTicket && !m.tlsOnly && m.findByQuestion(probe) == nil {
 		m.start(request{asks: probe}).misses = probeTries - tries
 	}
 }
@@ -194,7 +195,8 @@ func (m *Machine) transport(r *request) Kind {
 	}
 }
 
-// stepUnsent handles a request whose onion is in no round so far. Hold does not delay it.
+// stepUnsent sends an onion's first upload, or fails a request whose onion can be in no round.
+// Hold does not delay it.
 func (m *Machine) stepUnsent(r *request) Action {
 	unsent := r.asks == upload && r.uploads == 0
 	a := Action{Kind: Fail, Round: r.round}
@@ -224,9 +226,9 @@ func (m *Machine) stepRequest(r *request) Action {
 	switch {
 	case transport == Wait:
 		return Action{}
-	case transport == Send && r.unhedged && m.reached(m.hedgeAt(r)):
-		r.unhedged = false
-		return Action{Kind: Send, asks: claim, Hedged: true, Gateway: int(m.second(r.gateway)), Round: r.round}
+	case transport == Send && r.hedgePending && m.reached(m.hedgeAt(r)):
+		r.hedgePending = false
+		return Action{Kind: Send, asks: claim, Hedged: true, Gateway: int(m.secondGateway(r.gateway)), Round: r.round}
 	}
 	if !m.reached(r.due) {
 		return Action{}
@@ -237,7 +239,7 @@ func (m *Machine) stepRequest(r *request) Action {
 		return Action{}
 	}
 	if r.awaiting && !m.timedOut(r) {
-		m.wake = m.now // the other requests may have another way to go
+		m.wake = m.now // the timeout may have changed the transport of the other requests
 		return Action{}
 	}
 	return m.transmit(r)
@@ -246,8 +248,9 @@ func (m *Machine) stepRequest(r *request) Action {
 // timedOut handles the lack of an answer, and reports whether to send again now.
 func (m *Machine) timedOut(r *request) bool {
 	increment(&r.misses)
-	// One more upload goes to the same gateway, if there is time. The first may have been lost,
-	// and a repeat makes a gateway say if intake is slow everywhere.
+	// One more upload goes to the same gateway, if there is time. The first may have been lost. And
+	// if no intake log is accepting onions, the gateway answers a repeat with Waiting, which tells
+	// the client that another gateway would do no better.
 	repeat := r.asks == upload && r.misses == 1 && (r.onStream || m.deadline(r.round)-m.now > 2*minTimeout)
 	if r.onStream && !repeat {
 		m.missedOnStream(r)
@@ -282,8 +285,9 @@ func (m *Machine) missedOnStream(r *request) {
 	r.due = max(r.due, m.now+m.net.Period)
 }
 
-// probeFailed turns to TLS. Without a connection, the cause may also be an outage, or that
-// the ticket's key is gone. With one, the ticket is new, so datagrams are blocked.
+// probeFailed switches to TLS. If a connection is open, the ticket is new and the network works,
+// so datagrams must be blocked. Otherwise the cause may also be an outage, or that the gateways
+// no longer have the key to the ticket.
 func (m *Machine) probeFailed(r *request) {
 	if m.datagramsWork && m.conn.state == closed {
 		m.pause()
@@ -299,7 +303,7 @@ func (m *Machine) probeFailed(r *request) {
 	r.due = m.now + m.backoff(m.net.Period, maxProbeInterval*m.net.Period, m.blocked)
 }
 
-// restart makes a request due at once, because the way to send it has changed.
+// restart makes a request due at once. It is for a new request, or one whose transport has changed.
 func (m *Machine) restart(r *request) {
 	r.onStream = false
 	r.awaiting = false
@@ -328,7 +332,7 @@ func (m *Machine) transmit(r *request) Action {
 		if r.uploads == 0 {
 			r.uploadedLate = m.now > m.deadline(r.round)-m.burstWindow()
 		}
-		r.unhedged = a.Kind == Send && (r.unhedged || m.now < m.hedgeAt(r) || r.uploads == 0)
+		r.hedgePending = a.Kind == Send && (r.hedgePending || m.now < m.hedgeAt(r) || r.uploads == 0)
 		increment(&r.uploads)
 	}
 	r.refusal = nil
@@ -368,7 +372,7 @@ func (m *Machine) wait(r *request) {
 	default:
 		// The backoff starts when the outcome is overdue, so that a TLS client, which claims
 		// before then, makes no more claims in a slow round than a datagram client does.
-		delay := m.backoff(m.roundsOutstanding()*period/10, m.sharedInterval(), r.waits)
+		delay := m.backoff(m.roundsOutstanding()*period/10, m.maxClaimInterval(), r.waits)
 		m.takeToken(r)
 		r.due = max(max(m.now, m.overdueAt(r))+delay, m.tokenAt(r))
 		increment(&r.waits)

@@ -49,8 +49,9 @@ func (m *Machine) Ticket() (wire.Ticket, bool) {
 // Key returns the key of a Write or Send action, with which its responses can be checked.
 func (m *Machine) Key(a Action) ticket.ClientKey { return m.credential(a).key }
 
-// credential returns the upload's ticket for a hedged Claim. The new one will carry the next
-// round's upload, so an observer could use it to link every change of address between rounds.
+// credential returns the newest ticket, except for a hedged Claim, which shows the upload's ticket
+// again. The newest will be shown with the next round's upload. If it were seen in both rounds, an
+// observer could follow the client through a change of address.
 func (m *Machine) credential(a Action) *credential {
 	if a.Hedged {
 		return &m.uploaded
@@ -65,7 +66,8 @@ func (m *Machine) Frame(a Action) wire.Frame {
 	return f
 }
 
-// appendFrame also returns the length of the datagram that pays for the frame's answers.
+// appendFrame appends an action's frame. It also returns the length to which a datagram must be
+// padded, because a gateway sends back no more bytes than it got.
 func (m *Machine) appendFrame(dst []byte, a Action) (frame []byte, padTo int) {
 	r := m.outstanding(a.Round)
 	switch {
@@ -90,7 +92,8 @@ func (m *Machine) AppendRequest(dst []byte, a Action, id ticket.RequestID) []byt
 		asks: a.asks, chain: m.chain, link: a.Link, stream: a.Kind == Write, hedged: a.Hedged,
 	})
 
-	// The frame and the request are built in dst's spare room, each behind what will precede it.
+	// To avoid allocating, the frame and the request are built in dst's spare capacity, each at an
+	// offset that leaves room for the header that will precede it.
 	dst = slices.Grow(dst, wire.UploadDatagram)
 	spare := dst[len(dst):cap(dst)]
 	frame, padTo := m.appendFrame(spare[ticket.RequestOverhead:][:0], a)
@@ -104,7 +107,8 @@ func (m *Machine) AppendRequest(dst []byte, a Action, id ticket.RequestID) []byt
 // owner returns the request of which an attempt was a sending, unless that has ended.
 func (m *Machine) owner(a *attempt) *request { return m.find(a.belongsTo) }
 
-// remember makes room by forgetting the request's oldest attempt. It spares the hedged Claim
+// remember adds an attempt. If the request has maxAttempts, it forgets the oldest, but spares
+// the hedged Claim
 // and the last attempt that was answered, since the outcome may come under their keys.
 func (m *Machine) remember(added attempt) {
 	r := m.owner(&added)
@@ -159,7 +163,7 @@ func (m *Machine) Open(now time.Time, response []byte) (frames []byte, from Sour
 		m.conn.dialFailed = false
 		m.silences = 0
 		m.blocked = 0
-		m.end(m.asking(probe))
+		m.end(m.findByQuestion(probe))
 	}
 	return frames, from, true
 }

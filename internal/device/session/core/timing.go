@@ -40,9 +40,9 @@ func (m *Machine) backoff(first, limit time.Duration, failures uint8) time.Durat
 // maxInterval is the limit of the backoff between two requests for the same thing.
 func (m *Machine) maxInterval() time.Duration { return max(m.net.Period/5, minTimeout) }
 
-// sharedInterval is maxInterval for each outstanding round, so that a stall or an outage does not
-// multiply the client's rate.
-func (m *Machine) sharedInterval() time.Duration {
+// maxClaimInterval is maxInterval times the number of outstanding rounds, up to a period. So a stall
+// or an outage does not multiply the client's rate of claims.
+func (m *Machine) maxClaimInterval() time.Duration {
 	return min(m.roundsOutstanding()*m.maxInterval(), m.net.Period)
 }
 
@@ -62,8 +62,8 @@ func (m *Machine) timeout(r *request) time.Duration {
 		return m.streamTimeout(r, first+2*minTimeout) // TCP may have to retransmit
 	}
 
-	// Tries look for a gateway that works, so they stay quick, even after one slow round trip.
-	// It is the retry budget that slows them down.
+	// Each retry goes to another gateway, so the timeout stays short, even after one slow round trip.
+	// The retry budget, and not the timeout, limits the rate of retries.
 	limit := max(m.net.Period/20, 2*minTimeout)
 	if r.asks != upload {
 		return min(max(first, m.backoff(first, limit, r.misses)), limit)
@@ -74,7 +74,7 @@ func (m *Machine) timeout(r *request) time.Duration {
 	return max(min(m.uploadTimeout(first), left/3), m.rtt()*3/2, minTimeout)
 }
 
-// uploadTimeout allows for a gateway that gathers uploads for a sixtieth of a period. The random
+// uploadTimeout allows for a gateway that batches uploads for a sixtieth of a period. The random
 // part keeps a repeat apart from a line's other steps, which follow its upload at fixed times.
 func (m *Machine) uploadTimeout(least time.Duration) time.Duration {
 	return max(least, time.Second+m.net.Period/60) + m.draw(m.now, minTimeout/5, saltDelay)
@@ -103,10 +103,10 @@ func (m *Machine) rtt() time.Duration {
 // clockSlack is the longest that an answer is assumed to take on its way.
 func (m *Machine) clockSlack() time.Duration { return max(m.net.Period/10, time.Second) }
 
-// hedgeWindow is the end of a round, which lines leave free of uploads.
+// hedgeWindow is the last part of a round, in which hedged Claims are sent. Lines do not upload then.
 func (m *Machine) hedgeWindow() time.Duration { return m.net.Period * 15 / 100 }
 
-// burstWindow is the end of a round in which a first upload counts as part of a burst.
+// burstWindow is the last part of a round, in which a first upload counts as part of a burst.
 func (m *Machine) burstWindow() time.Duration { return m.net.Period / 10 }
 
 // hedgeAt is when a datagram client asks a second gateway for the round's outcome. It is late
