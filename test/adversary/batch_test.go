@@ -177,7 +177,7 @@ func (r *round) provoke(taken *atomic.Bool, e exit, workers []netconf.ID) {
 // appendLate is the only way to change position 1's batch from outside.
 func (r *round) appendLate(workers []netconf.ID) {
 	late, _ := r.couple()
-	sealed := r.wrap(r.route, late, nil).sealed // its home is one of the shards
+	sealed := r.wrap(r.route, late, nil).sealed // it is assigned to one of the shards
 	for i := range shards * netconf.LogsPerShard {
 		for _, id := range workers {
 			call := rpc.Call{To: id, Path: r.path("append", i), Body: sealed, Limit: limit}

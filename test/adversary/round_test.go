@@ -308,9 +308,9 @@ func (r *round) deal(inputs []inputOnion) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	home := assignment.ShardKey.Chooser(assignment.Shards())
+	shardOf := assignment.ShardKey.Chooser(assignment.Shards())
 	for _, o := range onions {
-		i := home((*onion.Onion)(o).ID())
+		i := shardOf((*onion.Onion)(o).ID())
 		r.batch[i] = append(r.batch[i], o...)
 	}
 	return r.batch, nil

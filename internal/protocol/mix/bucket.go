@@ -85,29 +85,29 @@ func (b *Bucket) merge(entries []entry, contents [][]byte, key ShuffleKey) {
 	})
 }
 
-// match swaps the bodies of each mailbox that holds exactly two distinct ones. A knock shares
-// its tag only with its own duplicates, and so gets the empty reply.
+// match swaps the bodies of each mailbox that holds exactly two distinct ones. Only a knock's own
+// duplicates have its tag, so it gets the empty reply. Its box is added to the board.
 func (b *Bucket) match(entries []entry, contents [][]byte) {
 	b.swapped = Touched[byte](len(b.answers) * onion.BodySize)[:0]
 	for run := range runs(entries) {
-		var v mailbox
+		var m mailbox
 		for _, e := range run {
-			v.add(contents[e.index][:onion.BodySize])
-			v.overfull = v.overfull || contents[e.index][onion.BodySize] == overfullMark
+			m.add(contents[e.index][:onion.BodySize])
+			m.overfull = m.overfull || contents[e.index][onion.BodySize] == overfullMark
 		}
 		if slot := contents[run[0].index]; slot[onion.BodySize] == knockMark {
 			b.Board = append(b.Board, slot[:onion.BodySize]...)
 		}
 		first := int32(len(b.swapped) / onion.BodySize)
-		pair := v.n == 2 && !v.overfull
+		pair := m.n == 2 && !m.overfull
 		if pair {
-			b.swapped = append(append(b.swapped, v.items[0]...), v.items[1]...)
+			b.swapped = append(append(b.swapped, m.items[0]...), m.items[1]...)
 		}
 		for _, e := range run {
 			switch {
 			case !pair:
 				b.answers[e.index] = -1
-			case bytes.Equal(contents[e.index][:onion.BodySize], v.items[0]):
+			case bytes.Equal(contents[e.index][:onion.BodySize], m.items[0]):
 				b.answers[e.index] = first + 1
 			default:
 				b.answers[e.index] = first

@@ -55,9 +55,9 @@ type scattered struct {
 func scatterTargets(r *Round, noiseOnly []*Shard, targets [][]byte, p placement) (s scattered) {
 	inputs := make([][]byte, leakShards)
 	for _, o := range targets {
-		home := mixtest.Upstream{}.ShardOf(o, leakShards)
+		assigned := mixtest.Upstream{}.ShardOf(o, leakShards)
 		for k := range p.shards {
-			i := (home + k) % leakShards
+			i := (assigned + k) % leakShards
 			inputs[i] = append(inputs[i], slices.Repeat(o, p.perShard)...)
 		}
 	}

@@ -23,7 +23,7 @@ type Shard struct {
 
 	input   []byte    // what has been peeled so far
 	digest  hash.Hash // of what Peel was last given
-	results []byte
+	results []byte    // what was inside each onion's layer
 	keys    []onion.ReplyKey
 	tags    []tag
 	opened  []bool
@@ -124,8 +124,9 @@ func (s *Shard) open(from, to int) {
 	junk.Key(r.junkKey)
 	for k := from; k < to; k++ {
 		if !s.opened[k] && int(s.original[k]) == k {
-			// Zeros sealed under this key look like any other reply, and
-			// duplicates get equal replies, as those of a valid onion do.
+			// An onion that does not open still needs a reply key, which is derived from its
+			// bytes. Zeros sealed under it look like any other reply, and duplicates get equal
+			// replies, as those of a valid onion do.
 			var key [1][32]byte
 			junk.Sum(key[:], item(s.input, in, k))
 			s.keys[k] = key[0]
@@ -210,7 +211,7 @@ func (s *Shard) result(k int32) []byte {
 
 func (s *Shard) body(e entry) []byte { return s.result(e.index)[onion.MailboxSize:] }
 
-// tagged returns the results in order of tag.
+// tagged returns an entry for each opened onion and each noise onion, in order of tag.
 func (s *Shard) tagged() []entry {
 	entries := make([]entry, 0, len(s.tags)+len(s.noiseTags))
 	for k, t := range s.tags {
@@ -287,14 +288,14 @@ func (s *Shard) scatter(input []byte, source Source) (*Peeled, error) {
 
 const overflow = -1
 
-// At the last position a slot ends with zero, or one of these.
+// At the last position, the last byte of a slot is zero or one of these marks.
 const (
 	overfullMark = 1
 	knockMark    = 2
 )
 
-// fillCell makes cell j from its sorted entries, and returns how many slots they
-// take, or overflow.
+// fillCell makes cell j from its sorted entries. It returns the number of slots that they take,
+// or the constant overflow if they do not fit.
 func (s *Shard) fillCell(p *Peeled, j int, entries []entry) (used int) {
 	r := s.round
 	n := len(s.keys)
@@ -357,24 +358,24 @@ type mailbox struct {
 	overfull bool
 }
 
-func (v *mailbox) add(body []byte) {
+func (m *mailbox) add(body []byte) {
 	switch {
-	case v.overfull, v.n > 0 && bytes.Equal(body, v.items[0]), v.n > 1 && bytes.Equal(body, v.items[1]):
-	case v.n == 2:
-		v.n = 1
-		v.overfull = true
-	case v.n == 1 && bytes.Compare(body, v.items[0]) < 0:
-		v.items = [2][]byte{body, v.items[0]}
-		v.n = 2
+	case m.overfull, m.n > 0 && bytes.Equal(body, m.items[0]), m.n > 1 && bytes.Equal(body, m.items[1]):
+	case m.n == 2:
+		m.n = 1
+		m.overfull = true
+	case m.n == 1 && bytes.Compare(body, m.items[0]) < 0:
+		m.items = [2][]byte{body, m.items[0]}
+		m.n = 2
 	default:
-		v.items[v.n] = body
-		v.n++
+		m.items[m.n] = body
+		m.n++
 	}
 }
 
 // Replies seals an answer for each onion of the shard, in the shard's order.
-// Answers to noise end here. replies is the logged record; the last position has
-// none, since nothing reaches it from downstream.
+// The answers to this position's noise are dropped. replies is the replies record. The last
+// position has no such record, because it makes the answers itself.
 func (p *Peeled) Replies(back [][]byte, replies Manifest) ([]byte, error) {
 	s := p.shape
 	n := len(p.keys)

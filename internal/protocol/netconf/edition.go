@@ -53,8 +53,9 @@ func (e *Edition) Order(position, piece int) []ID {
 	return order
 }
 
-// Ranked puts n workers in order for a piece. The first is piece modulo n, and the second is its backup.
-// One worker's pieces have different backups, so that several machines share its work if it fails.
+// Ranked puts n workers in order for a piece. The first is piece modulo n, and the second is the
+// backup worker. One worker's pieces have different backup workers, so that its work is spread over
+// several machines if it fails.
 func Ranked[W comparable](workers []W, piece int) []W {
 	n := len(workers)
 	first := workers[piece%n]

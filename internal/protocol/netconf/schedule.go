@@ -93,7 +93,7 @@ func (s Schedule) Cutoff(round uint64) time.Time { return s.Deadline(round).Add(
 // Expiry is when the round's replies can no longer be claimed.
 func (s Schedule) Expiry(round uint64) time.Time { return s.Deadline(round + Retention + 1) }
 
-// Overdue is when a gateway that has no outcome yet tells its clients so.
+// Overdue is when a client that has no outcome yet reports that the round is slow.
 func (s Schedule) Overdue(round uint64) time.Time { return s.Deadline(round).Add(s.period / 5) }
 
 // WorkerBegins is when workers start to follow a round, in time to open its intake logs.
@@ -114,7 +114,7 @@ func (s Schedule) SubmitEnds(round uint64) time.Time { return s.LastFreeze(round
 // PlanStagger is how long each replica waits for the previous one to draw a secret.
 func (s Schedule) PlanStagger() time.Duration { return s.period / 50 }
 
-// AssignTimeout is how long a replica waits for workers to volunteer for intake logs.
+// AssignTimeout is how long a replica waits to hear which workers can store intake logs.
 func (s Schedule) AssignTimeout() time.Duration { return max(time.Second, s.period/15) }
 
 // HedgeDelay is how long a replica waits for an overdue shard before it asks a backup worker,
@@ -122,14 +122,14 @@ func (s Schedule) AssignTimeout() time.Duration { return max(time.Second, s.peri
 // raises it to at least rpc.MinHedgeDelay, and rpc.Client.HedgeGroup decides what is overdue.
 func (s Schedule) HedgeDelay() time.Duration { return s.period / 60 }
 
-// IntakeSyncInterval is how often an intake log syncs the batches that it has gathered, until
+// IntakeSyncInterval is how often an intake log syncs the batches that it has collected, until
 // Start. It is at most a fifth of HedgeDelay.
 func (s Schedule) IntakeSyncInterval() time.Duration { return min(s.period/300, 100*time.Millisecond) }
 
 // MaxPeelSpread is the most that a bucket adds to its hedge delay because peeling is slow.
 func (s Schedule) MaxPeelSpread() time.Duration { return s.period / 20 }
 
-// HeldInterval is how often a gateway tells clients that their uploads are still held up.
+// HeldInterval is the shortest time between two reports that no intake log is accepting a batch.
 func (s Schedule) HeldInterval() time.Duration { return s.period / 6 }
 
 // PingTimeout is how long a gateway waits for workers, to learn whether it is cut off.

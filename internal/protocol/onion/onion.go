@@ -1,5 +1,5 @@
 // Package onion defines the bytes that travel the chain: three layers of HPKE
-// around a mailbox and a body, and the reply that comes back under three seals.
+// around a mailbox and a body, and the reply, which each position seals on its way back.
 //
 // Everything here is a pure function. Randomness is passed in, so that a
 // position can rebuild its noise byte for byte after a crash.
@@ -59,7 +59,8 @@ func (o *Onion) ID() ID {
 	return ID(sum[:])
 }
 
-// A Route wraps onions for one round. It is safe for concurrent use.
+// A Route is the three positions' public keys for one round, ready for wrapping onions. It is safe
+// for concurrent use.
 type Route struct {
 	set    KeySet
 	hash   [32]byte
@@ -97,8 +98,8 @@ func (r *Route) Wrap(core *Core, random io.Reader) (o Onion, keys ReplyKeys, err
 }
 
 // WrapFrom fills dst with an onion as it would enter a position. It takes one
-// private key from ephemeral for each layer, outermost first. Noise has these
-// same bytes, so that no later layer can tell it from a client's onion.
+// private key from ephemeral for each layer, outermost first. Noise onions have the
+// same format, so no later position can tell them from a client's.
 func (r *Route) WrapFrom(dst []byte, position int, core *Core, ephemeral []byte) (keys ReplyKeys) {
 	copy(dst[(Positions+1-position)*KeySize:], core[:])
 	for p := Positions; p >= position; p-- {

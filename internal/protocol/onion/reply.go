@@ -7,8 +7,8 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 )
 
-// A ReplyKey is exported from one layer's HPKE context. It seals one plaintext
-// only, which the ledger's replies record enforces, so the nonce is zero.
+// A ReplyKey is exported from one layer's HPKE context. The ledger's replies record
+// ensures that it seals only one plaintext, so the nonce can be zero.
 type ReplyKey [chacha20poly1305.KeySize]byte
 
 // Format keeps the key out of logs.
@@ -22,7 +22,7 @@ func (k *ReplyKey) Seal(dst, inner []byte) {
 // ReplyKeys are an onion's reply keys, in the order of the positions.
 type ReplyKeys [Positions]ReplyKey
 
-// Open removes the three seals. It reports false if the reply is not the one
+// Open removes the reply's three layers of encryption. It reports false if the reply is not the one
 // that the chain made for this onion.
 func (k *ReplyKeys) Open(reply Reply) (Body, bool) {
 	sealed := reply[:]

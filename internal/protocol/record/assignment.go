@@ -23,13 +23,13 @@ import (
 type Assignment struct {
 	ShardKey ShardKey
 	// Logs holds the head and the tail of each intake log. See LogsOf.
-	Logs [][2]Holder
+	Logs [][2]IntakeReplica
 }
 
-// NewAssignment spreads the logs over at least two workers. A shard's first log goes to
-// its worker and that worker's backup. A shard's logs have as few workers in common as possible.
-func NewAssignment(shards int, workers []Holder, random io.Reader) (Assignment, error) {
-	a := Assignment{Logs: make([][2]Holder, shards*netconf.LogsPerShard)}
+// NewAssignment spreads the logs over at least two workers. A shard's first log goes to the shard's
+// worker and its backup worker. A shard's logs have as few workers in common as possible.
+func NewAssignment(shards int, workers []IntakeReplica, random io.Reader) (Assignment, error) {
+	a := Assignment{Logs: make([][2]IntakeReplica, shards*netconf.LogsPerShard)}
 	if _, err := io.ReadFull(random, a.ShardKey[:]); err != nil {
 		return Assignment{}, fmt.Errorf("draw the key for assigned shards: %w", err)
 	}
@@ -39,7 +39,7 @@ func NewAssignment(shards int, workers []Holder, random io.Reader) (Assignment, 
 		ring := netconf.Ranked(workers, shard)
 		for k, log := range a.LogsOf(shard) {
 			head := k * n / netconf.LogsPerShard
-			a.Logs[log] = [2]Holder{ring[head], ring[(head+1)%n]}
+			a.Logs[log] = [2]IntakeReplica{ring[head], ring[(head+1)%n]}
 		}
 	}
 	return a, nil
@@ -61,21 +61,21 @@ func (a Assignment) LogsOf(shard int) (logs [netconf.LogsPerShard]int) {
 // onions when either of its workers restarts, so without these a restart of all workers would
 // leave a round with nobody in it. The reserve is chosen when a gateway finds that a shard accepts
 // nothing. In most rounds none does, and an empty Reserve is logged just before the deadline.
-type Reserve [][2]Holder
+type Reserve [][2]IntakeReplica
 
 // NewReserve spreads the logs over at least two workers.
-func NewReserve(shards int, workers []Holder) Reserve {
+func NewReserve(shards int, workers []IntakeReplica) Reserve {
 	reserve := make(Reserve, shards)
 	for shard := range reserve {
-		reserve[shard] = [2]Holder{workers[shard%len(workers)], workers[(shard+1)%len(workers)]}
+		reserve[shard] = [2]IntakeReplica{workers[shard%len(workers)], workers[(shard+1)%len(workers)]}
 	}
 	return reserve
 }
 
 // A Log is one intake log.
 type Log struct {
-	Number  int
-	Holders [2]Holder
+	Number         int
+	IntakeReplicas [2]IntakeReplica
 }
 
 // AllLogsOf returns a shard's logs in order, with its reserve log last if it has one.
@@ -94,12 +94,13 @@ func (a Assignment) AllLogsOf(shard int, reserve Reserve) (logs []Log) {
 type ShardKey [16]byte
 
 // Chooser returns the function that gives an onion's assigned shard, by its ID.
+// That function is not safe for concurrent use.
 func (k ShardKey) Chooser(shards int) func(onion.ID) int {
 	block, err := aes.NewCipher(k[:])
 	if err != nil {
 		panic(err) // the key's length is fixed
 	}
-	buffer := new(onion.ID) // so the function is for one goroutine
+	buffer := new(onion.ID)
 	return func(id onion.ID) int {
 		*buffer = id
 		block.Encrypt(buffer[:], buffer[:])
@@ -122,9 +123,9 @@ func (a Assignment) Admits(log int, batch []byte) bool {
 // Order is the order in which position 1's workers are asked for a shard's pieces:
 // first the two that hold its first log.
 func (a Assignment) Order(e *netconf.Edition, shard int) []netconf.ID {
-	holders := a.Logs[shard]
-	order := Workers(holders[0].Worker, holders[1].Worker)
-	for _, id := range e.Order(1, holders[1].Worker) {
+	pair := a.Logs[shard]
+	order := Workers(pair[0].Worker, pair[1].Worker)
+	for _, id := range e.Order(1, pair[1].Worker) {
 		if id != order[0] && id != order[1] {
 			order = append(order, id)
 		}

@@ -12,7 +12,7 @@ import (
 // three, and two of at least six, whichever backup the shard has.
 func TestAShardsLogsShareAsFewWorkersAsPossible(t *testing.T) {
 	for n := 3; n <= 12; n++ {
-		workers := make([]record.Holder, n)
+		workers := make([]record.IntakeReplica, n)
 		for k := range workers {
 			workers[k].Worker = k
 		}
@@ -27,13 +27,13 @@ func TestAShardsLogsShareAsFewWorkersAsPossible(t *testing.T) {
 		}
 		for shard := range a.Shards() {
 			logs := a.AllLogsOf(shard, nil)
-			if want := [2]record.Holder(netconf.Ranked(workers, shard)); logs[0].Holders != want {
-				t.Errorf("with %d workers, the first log of shard %d is at %v, want %v", n, shard, logs[0].Holders, want)
+			if want := [2]record.IntakeReplica(netconf.Ranked(workers, shard)); logs[0].IntakeReplicas != want {
+				t.Errorf("with %d workers, the first log of shard %d is at %v, want %v", n, shard, logs[0].IntakeReplicas, want)
 			}
 
 			held := map[int]int{}
 			for _, log := range logs {
-				for _, holder := range log.Holders {
+				for _, holder := range log.IntakeReplicas {
 					held[holder.Worker]++
 					if held[holder.Worker] > limit {
 						t.Fatalf("with %d workers, one holds over %d of the logs of shard %d: %v", n, limit, shard, logs)

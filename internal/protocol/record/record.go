@@ -77,9 +77,9 @@ type Offered struct {
 	Edition mix.Digest
 }
 
-// A Holder is an intake replica: one run of a worker that stores an intake log. After a
+// An IntakeReplica is one run of a worker that stores an intake log. After a
 // restart the worker's Boot differs, so it can tell that it restarted even if it has lost its disk.
-type Holder struct {
+type IntakeReplica struct {
 	Worker int
 	Boot   uint64
 }
@@ -92,10 +92,11 @@ type ReceivedShard struct {
 }
 
 // Ended is the value of the outcome record. It says whether a round committed, and its zero
-// value is an abort, which the ledger serves but does not store. After a commit, ReplyReplicas holds the indexes of each shard's reply replicas,
-// the two workers that store its replies and its page of the board.
+// value is an abort, which the ledger serves but does not store.
 type Ended struct {
-	Committed     bool
+	Committed bool
+	// ReplyReplicas holds, for each shard, the indexes of the two workers that store its replies
+	// and its page of the board.
 	ReplyReplicas [][2]int `json:",omitempty"`
 	// ShardKey is the intake record's. It says in which shard to look for an onion.
 	ShardKey ShardKey `json:",omitzero"`

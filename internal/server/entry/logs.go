@@ -25,7 +25,8 @@ import (
 // Uploads are stored by chain replication. A shard is made of several intake logs
 // (record.Assignment), and each log is synced by two workers, its head and its tail.
 //
-//	gateway ─ /append ─ head ─ /copy ─ tail;  replica ─ /freeze ─ either;  then input i
+// A gateway sends a batch to the head (/append), which passes it to the tail (/copy). After the
+// deadline a replica freezes either copy (/freeze). The shard's worker then reads the logs (Input).
 
 // intakeFile holds a log's onions until the round's cutoff. An attacker who seizes it learns
 // only what the clients' own connections carried.
@@ -34,8 +35,8 @@ const intakeFile = "intake"
 // ProbeFile is written each round, to see whether the disk works.
 const ProbeFile = "probe"
 
-// expected is a guess at the length of an intake shard.
-func (s *store) expected() int { return int(s.lastShard.Load()) * 9 / 8 }
+// expectedShardLen guesses how many onions the next intake shard will have.
+func (s *store) expectedShardLen() int { return int(s.lastShard.Load()) * 9 / 8 }
 
 // serveBoot offers this worker for the next round's intake logs, if its disk still takes
 // writes. The answer is the ID of this process, Config.Boot.
@@ -51,15 +52,15 @@ func (s *store) serveBoot(context.Context, rpc.Request, api.None) ([]byte, error
 type logCopy struct {
 	*intake.Log
 	head, tail netconf.ID
-	// lastBatch is when a batch last came to any of this worker's logs, or was confirmed.
-	// It is one value for all the logs, because an empty log may yet be sent what another failed to accept.
+	// lastBatch is when any of this worker's logs last received or confirmed a batch. All of them
+	// use one value, because an idle log may yet be sent a batch that another log failed to accept.
 	lastBatch *atomic.Pointer[time.Time]
 }
 
 // quietTime is how long a worker must have had no batch, on any of its logs, before it freezes one.
 const quietTime = 250 * time.Millisecond
 
-func (h logCopy) touch() { h.lastBatch.Store(new(time.Now())) }
+func (c logCopy) noteBatch() { c.lastBatch.Store(new(time.Now())) }
 
 // logs opens the logs that the intake record gives to this worker.
 func (r *round) logs() *worker.Future[map[int]logCopy] {
@@ -88,29 +89,29 @@ func (r *round) reserveLogs() *worker.Future[map[int]logCopy] {
 }
 
 // open returns this worker's copies of some logs, which are numbered from first.
-func (r *round) open(logs [][2]record.Holder, first int) (held map[int]logCopy, err error) {
-	held = map[int]logCopy{}
-	for k, holders := range logs {
+func (r *round) open(logs [][2]record.IntakeReplica, first int) (copies map[int]logCopy, err error) {
+	copies = map[int]logCopy{}
+	for k, replicas := range logs {
 		i := first + k
-		pair := record.Workers(holders[0].Worker, holders[1].Worker)
-		h := logCopy{head: pair[0], tail: pair[1], lastBatch: &r.lastBatch}
+		pair := record.Workers(replicas[0].Worker, replicas[1].Worker)
+		local := logCopy{head: pair[0], tail: pair[1], lastBatch: &r.lastBatch}
 		name := durable.Name(intakeFile, r.Number, i)
 		switch me := slices.Index(pair, r.Self); {
 		case me < 0:
 			continue
-		case holders[me].Boot == r.store.Boot:
-			h.Log = intake.Create(r.store.Disk, name, r.Edition.LogLimit())
-			h.Expect(r.store.expected())
+		case replicas[me].Boot == r.store.Boot:
+			local.Log = intake.Create(r.store.Disk, name, r.Edition.LogLimit())
+			local.Expect(r.store.expectedShardLen())
 		default:
-			h.Log, err = intake.Recover(r.store.Disk, name)
+			local.Log, err = intake.Recover(r.store.Disk, name)
 			if err != nil {
 				return nil, err
 			}
-			worker.Once(r.Round, worker.Step{Name: "catch up", Index: i}, func() (any, error) { return nil, r.catchUp(h.Log, i, pair[1-me]) })
+			worker.Once(r.Round, worker.Step{Name: "catch up", Index: i}, func() (any, error) { return nil, r.catchUp(local.Log, i, pair[1-me]) })
 		}
-		held[i] = h
+		copies[i] = local
 	}
-	return held, nil
+	return copies, nil
 }
 
 // catchUp restores a log that this worker stored before it restarted. It freezes the other copy
@@ -148,8 +149,8 @@ func (s *store) findLog(ctx context.Context, number uint64, log int) (*round, lo
 	if err != nil {
 		return nil, logCopy{}, err
 	}
-	h, err := r.findLog(ctx, log)
-	return r, h, err
+	local, err := r.findLog(ctx, log)
+	return r, local, err
 }
 
 func (r *round) findLog(ctx context.Context, log int) (logCopy, error) {
@@ -157,48 +158,50 @@ func (r *round) findLog(ctx context.Context, log int) (logCopy, error) {
 	if log >= netconf.LogsPerShard*r.Edition.Positions[0].Shards {
 		logs = r.reserveLogs()
 	}
-	held, err := logs.Wait(ctx)
+	copies, err := logs.Wait(ctx)
 	if err != nil {
 		return logCopy{}, err
 	}
-	h, ok := held[log]
+	local, ok := copies[log]
 	if !ok {
 		return logCopy{}, rpc.ErrMissing
 	}
-	return h, nil
+	return local, nil
 }
 
 func (s *store) serveAppend(ctx context.Context, req rpc.Request, args api.LogArgs) ([]byte, error) {
-	r, h, err := s.findLog(ctx, args.Round, args.Log)
+	r, local, err := s.findLog(ctx, args.Round, args.Log)
 	if err != nil {
 		return nil, err
 	}
-	if h.head != r.Self {
+	if local.head != r.Self {
 		return nil, rpc.ErrConflict
 	}
 	assignment, _ := worker.Fetch(r.Round, record.Intake).Known() // the log was opened from it
 	if !assignment.Admits(args.Log, req.Body) {
 		return nil, rpc.ErrBadRequest
 	}
-	r.monitor(h.tail)
-	if r.Client.Suspects(h.tail) {
+	r.monitor(local.tail)
+	if r.Client.Suspects(local.tail) {
 		return nil, rpc.ErrUnavailable // the gateway turns to the shard's next log
 	}
 
-	var gather time.Duration // near the deadline a receipt must not wait, or its client repeats the upload
+	// Near the deadline each batch is synced at once. A client that had to wait for Accepted would
+	// repeat its upload.
+	var syncInterval time.Duration
 	if r.Clock.Now().Before(r.Net.Start(r.Number)) {
-		gather = r.Net.IntakeSyncInterval()
+		syncInterval = r.Net.IntakeSyncInterval()
 	}
 
-	h.touch()
-	err = h.Append(r.Ctx, req.Body, gather, func(offset int, onions []byte) error {
-		_, err := r.Client.Do(r.Ctx, api.Copy.Call(api.CopyArgs{Round: r.Number, Log: args.Log, Offset: offset}, onions).At(h.tail))
+	local.noteBatch()
+	err = local.Append(r.Ctx, req.Body, syncInterval, func(offset int, onions []byte) error {
+		_, err := r.Client.Do(r.Ctx, api.Copy.Call(api.CopyArgs{Round: r.Number, Log: args.Log, Offset: offset}, onions).At(local.tail))
 		if err == nil {
-			h.touch()
+			local.noteBatch()
 		}
 		return err
 	})
-	return binary.BigEndian.AppendUint32(nil, uint32(h.Confirmed())), err
+	return binary.BigEndian.AppendUint32(nil, uint32(local.Confirmed())), err
 }
 
 // monitor keeps the failure detector's view of a worker up to date, from now until the round ends.
@@ -210,43 +213,43 @@ func (r *round) monitor(id netconf.ID) {
 }
 
 func (s *store) serveCopy(ctx context.Context, req rpc.Request, args api.CopyArgs) ([]byte, error) {
-	r, h, err := s.findLog(ctx, args.Round, args.Log)
+	r, local, err := s.findLog(ctx, args.Round, args.Log)
 	if err != nil {
 		return nil, err
 	}
-	if h.tail != r.Self || h.head != req.From {
+	if local.tail != r.Self || local.head != req.From {
 		return nil, rpc.ErrConflict
 	}
-	h.touch()
-	defer h.touch()
-	return nil, h.Copy(r.Ctx, args.Offset, req.Body)
+	local.noteBatch()
+	defer local.noteBatch()
+	return nil, local.Copy(r.Ctx, args.Offset, req.Body)
 }
 
 // serveFreeze lets the gateways finish forwarding the uploads that reached them in time. After
 // the deadline it waits until no batch has come for quietTime, but never past LastFreeze.
 func (s *store) serveFreeze(ctx context.Context, req rpc.Request, args api.LogArgs) ([]byte, error) {
-	r, h, err := s.findLog(ctx, args.Round, args.Log)
+	r, local, err := s.findLog(ctx, args.Round, args.Log)
 	if err != nil {
 		return nil, err
 	}
-	if req.From.Role == netconf.Worker && req.From != h.head && req.From != h.tail {
+	if req.From.Role == netconf.Worker && req.From != local.head && req.From != local.tail {
 		return nil, rpc.ErrConflict // among workers, only the log's other replica may freeze it, in order to catch up
 	}
-	for h.lastBatch.Load() != nil && !r.Clock.Now().Before(r.Net.Deadline(r.Number)) {
-		left := min(time.Until(h.lastBatch.Load().Add(quietTime)), r.Net.LastFreeze(r.Number).Sub(r.Clock.Now()))
+	for local.lastBatch.Load() != nil && !r.Clock.Now().Before(r.Net.Deadline(r.Number)) {
+		left := min(time.Until(local.lastBatch.Load().Add(quietTime)), r.Net.LastFreeze(r.Number).Sub(r.Clock.Now()))
 		if left <= 0 || !sleep.For(r.Ctx, left) {
 			break
 		}
 	}
-	return json.Marshal(h.Freeze())
+	return json.Marshal(local.Freeze())
 }
 
 func (s *store) serveOnions(ctx context.Context, req rpc.Request, args api.OnionsArgs) ([]byte, error) {
-	_, h, err := s.findLog(ctx, args.Round, args.Log)
+	_, local, err := s.findLog(ctx, args.Round, args.Log)
 	if err != nil {
 		return nil, err
 	}
-	if all := h.All(); args.Count <= len(all)/onion.Size {
+	if all := local.All(); args.Count <= len(all)/onion.Size {
 		return all[:args.Count*onion.Size], nil
 	}
 	return nil, rpc.ErrMissing
@@ -255,10 +258,10 @@ func (s *store) serveOnions(ctx context.Context, req rpc.Request, args api.Onion
 // PeelEarly decrypts the onions of shard i's first log as they arrive, if this worker stores
 // that log, so that little is left for after the deadline. The first log has the shard's number.
 func (r *round) PeelEarly(shard *mix.Shard, i int, frozen <-chan struct{}) {
-	held, _ := r.logs().Wait(r.Ctx)
-	shard.Reserve(r.store.expected())
-	for h, ok := held[i]; ok; {
-		shard.Peel(h.All())
+	copies, _ := r.logs().Wait(r.Ctx)
+	shard.Reserve(r.store.expectedShardLen())
+	for local, ok := copies[i]; ok; {
+		shard.Peel(local.All())
 		select {
 		case <-time.After(100 * time.Millisecond):
 		case <-frozen:
@@ -291,7 +294,7 @@ func (r *round) Input(i int) *worker.Future[[]byte] {
 		var g errgroup.Group
 		for k, log := range logs {
 			g.Go(func() (err error) {
-				parts[k], err = r.frozenLog(log.Number, log.Holders, logged.Shards[i][k], r.Late(step))
+				parts[k], err = r.frozenLog(log.Number, log.IntakeReplicas, logged.Shards[i][k], r.Late(step))
 				return err
 			})
 		}
@@ -310,15 +313,15 @@ func (r *round) Input(i int) *worker.Future[[]byte] {
 
 // frozenLog returns the wanted prefix of an intake log, from this worker's own copy
 // or from one of the two workers that store it.
-func (r *round) frozenLog(log int, holders [2]record.Holder, want mix.Source, late <-chan struct{}) ([]byte, error) {
+func (r *round) frozenLog(log int, replicas [2]record.IntakeReplica, want mix.Source, late <-chan struct{}) ([]byte, error) {
 	if want.Len == 0 {
 		return nil, nil
 	}
-	if h, err := r.findLog(r.Ctx, log); err == nil {
-		if own, ok := h.Prefix(want); ok {
+	if local, err := r.findLog(r.Ctx, log); err == nil {
+		if own, ok := local.Prefix(want); ok {
 			return own, nil
 		}
 	}
-	workers := record.Workers(holders[0].Worker, holders[1].Worker)
+	workers := record.Workers(replicas[0].Worker, replicas[1].Worker)
 	return r.Client.First(r.Ctx, rpc.Hedge{Calls: r.onionsCall(log, want).Each(workers), Late: late})
 }

@@ -121,7 +121,7 @@ func (s *store) repairFiles(ctx context.Context, number uint64, ended record.End
 	claimable := number >= s.Net.Oldest(s.Clock.Now())
 	for i := range max(len(ended.ReplyReplicas), board.Pages(edition)) {
 		if i >= len(ended.ReplyReplicas) || !slices.Contains(ended.ReplyReplicas[i][:], s.Self.Index) {
-			if s.boards.Has(number, i) { // the round aborted, or others were quicker
+			if s.boards.Has(number, i) { // the round aborted, or two other workers stored the page first
 				err = errors.Join(err, s.boards.Drop(number, i))
 			}
 			continue
@@ -129,12 +129,12 @@ func (s *store) repairFiles(ctx context.Context, number uint64, ended record.End
 
 		others := slices.DeleteFunc(record.Remaining(s.Net, number, ended.ReplyReplicas[i]), func(id netconf.ID) bool { return id == s.Self })
 		if table := durable.Name(repliesFile, number, i); claimable && !durable.Has(s.Disk, table) {
-			err = errors.Join(err, s.copy(ctx, others, s.tableCall(api.StoredTable, number, i), func(b []byte) error { return s.Disk.Write(table, b) }))
+			err = errors.Join(err, s.fetchCopy(ctx, others, s.tableCall(api.StoredTable, number, i), func(b []byte) error { return s.Disk.Write(table, b) }))
 		}
 		if (claimable || !s.boards.Full()) && !s.boards.Has(number, i) {
 			call := api.StoredPage.CallUpTo(board.PageLimit(edition, i), api.ShardArgs{Round: number, Shard: i}, nil)
 			call.Check = func(b []byte) error { return ended.PageDigests.Check(i, b) }
-			err = errors.Join(err, s.copy(ctx, others, call, func(b []byte) error {
+			err = errors.Join(err, s.fetchCopy(ctx, others, call, func(b []byte) error {
 				return s.boards.Put(number, len(ended.ReplyReplicas), map[int][]byte{i: b})
 			}))
 		}
@@ -142,8 +142,9 @@ func (s *store) repairFiles(ctx context.Context, number uint64, ended record.End
 	return err
 }
 
-// copy saves the first answer. It returns nil also if they all lack the file.
-func (s *store) copy(ctx context.Context, from []netconf.ID, call rpc.Call, save func([]byte) error) (failed error) {
+// fetchCopy asks workers for a file in turn, and saves the first answer. It also returns nil if
+// all of them lack the file, since there is then nothing to repair it from.
+func (s *store) fetchCopy(ctx context.Context, from []netconf.ID, call rpc.Call, save func([]byte) error) (failed error) {
 	for _, id := range from {
 		if b, err := s.Client.DoUnlessSuspected(ctx, call.At(id)); err == nil {
 			return save(b)

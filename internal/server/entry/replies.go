@@ -13,8 +13,8 @@ import (
 // A shard's replies are stored as a table on two workers. A replica's call to /keep starts
 // the requests that pull the replies back through all three positions.
 //
-//	replies i ─ /table ─ two workers ─┬─ disks ─ /lookup ─ gateway
-//	                                      └─ /prefetch, before the commit ─ gateway
+//	the shard's worker ─ /table ─ two reply replicas ─┬─ /prefetch, before the commit ─ gateway
+//	                                                  └─ /lookup, after the commit ─ gateway
 
 // repliesFile holds a shard's table while its replies can be claimed. Nothing in it can be
 // decrypted without a client's keys.
@@ -74,7 +74,7 @@ func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardAr
 			return nil, err
 		}
 
-		r.MarkLate(worker.Step{Name: "page", Index: step.Index}, true) // the page has a shorter path than the replies
+		r.MarkLate(worker.Step{Name: "page", Index: step.Index}, true) // its path is shorter, so it should have come by now
 		if err := s.Disk.Write(durable.Name(repliesFile, r.Number, step.Index), table); err != nil {
 			return nil, err
 		}

@@ -19,8 +19,8 @@ import (
 type intakeState struct {
 	mu           sync.Mutex
 	stuck        uint64 // the latest round in which a gateway found a shard that accepts nothing
-	uploads      int    // in the last input
-	leftOut      uint64 // uploads that gateways admitted in time, and that their rounds lacked
+	uploads      int    // how many onions the last input record counted
+	leftOut      uint64 // uploads that gateways admitted in time, but that missed their rounds
 	leftOutRound uint64 // the latest such round
 }
 
@@ -49,7 +49,8 @@ func (s *intakeState) isStuck(round uint64) bool {
 	return s.stuck == round
 }
 
-// serveReassignment takes a gateway's request for the record as a request for reserve logs.
+// serveReassignment returns the reassignment record. A gateway asks for it only when a shard accepts
+// nothing, so its request also makes this replica propose reserve logs.
 func (r *Replica) serveReassignment(ctx context.Context, req rpc.Request, round uint64) ([]byte, error) {
 	if req.From.Role == netconf.Gateway && round == r.Net.RoundAt(r.clock.Now()) {
 		r.intake.mu.Lock()
@@ -59,17 +60,18 @@ func (r *Replica) serveReassignment(ctx context.Context, req rpc.Request, round 
 	return r.Ledger.Wait(ctx, round, string(record.Reassignment))
 }
 
-// volunteers returns the workers that answer now and can write to their disks, if there are enough.
-func (r round) volunteers(ctx context.Context, enough int) ([]record.Holder, error) {
+// writableWorkers returns the workers that answer now and can write to their disks. It fails if
+// there are not enough.
+func (r round) writableWorkers(ctx context.Context, enough int) ([]record.IntakeReplica, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
 	defer cancel()
 	workers := r.Net.At(r.number).Serving(1, netconf.Worker)
 	boots, _ := r.Client.BroadcastAll(ctx, api.Boot.Call(api.None{}, nil).Each(workers))
 
-	var live []record.Holder
+	var live []record.IntakeReplica
 	for i, boot := range boots {
 		if len(boot) == 8 {
-			live = append(live, record.Holder{Worker: workers[i].Index, Boot: binary.BigEndian.Uint64(boot)})
+			live = append(live, record.IntakeReplica{Worker: workers[i].Index, Boot: binary.BigEndian.Uint64(boot)})
 		}
 	}
 	if len(live) < enough {
@@ -83,7 +85,7 @@ func (r round) assign(ctx context.Context, shards int) (record.Assignment, error
 	if err := r.clock.SleepUntil(ctx, r.Net.Assign(r.number)); err != nil {
 		return record.Assignment{}, err
 	}
-	live, err := r.volunteers(ctx, 2)
+	live, err := r.writableWorkers(ctx, 2)
 	if err != nil {
 		return record.Assignment{}, err
 	}
@@ -94,8 +96,8 @@ func (r round) assign(ctx context.Context, shards int) (record.Assignment, error
 // restart it waits for most of the workers, so that the first two do not get the whole round.
 func (r round) reassign(ctx context.Context, assignment record.Assignment) (record.Reserve, error) {
 	assigned := map[int]bool{}
-	for _, holders := range assignment.Logs {
-		assigned[holders[0].Worker] = true
+	for _, pair := range assignment.Logs {
+		assigned[pair[0].Worker] = true
 	}
 
 	waiting, cancel := r.clock.Until(ctx, r.Net.LastReassign(r.number))
@@ -104,7 +106,7 @@ func (r round) reassign(ctx context.Context, assignment record.Assignment) (reco
 		if !r.intake.isStuck(r.number) {
 			continue
 		}
-		if live, err := r.volunteers(waiting, max(2, len(assigned)/2+1)); err == nil {
+		if live, err := r.writableWorkers(waiting, max(2, len(assigned)/2+1)); err == nil {
 			return record.NewReserve(assignment.Shards(), live), nil
 		}
 	}

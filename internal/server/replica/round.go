@@ -135,10 +135,11 @@ func decide[T any](ctx context.Context, r round, kind record.Kind[T], propose fu
 	return wait(ctx, r.Replica, kind, r.number)
 }
 
-// plan draws the secret, and has a majority sync its shares before the record names it. If
+// plan draws the secret, and has a majority sync its secret shares before the record names it. If
 // another replica's plan is logged instead, these shares are erased with the round.
 func (r round) plan(ctx context.Context) (record.Planned, error) {
-	// Replicas take turns to go first, so that one draw is normally enough.
+	// Replicas take turns to go first, so that normally only one draws a secret. A replica also
+	// waits while its ledger is unhealthy.
 	turn := (uint64(r.Self.Index) + r.number) % uint64(r.Net.Replicas(r.Self.Position))
 	for sleep.For(ctx, time.Duration(turn)*r.Net.PlanStagger()) && !r.Ledger.Healthy() {
 		turn = max(turn, 1)
@@ -254,7 +255,7 @@ func (r round) freeze(ctx context.Context, assignment record.Assignment, reserve
 		input.Shards[shard] = parts
 		for k, log := range logs {
 			g.Go(func() (err error) {
-				parts[k], err = r.freezeLog(ctx, log.Number, log.Holders)
+				parts[k], err = r.freezeLog(ctx, log.Number, log.IntakeReplicas)
 				return err
 			})
 		}
@@ -296,7 +297,7 @@ func (r round) collectInput(ctx context.Context, shards int) (mix.Input, error) 
 	return input, nil
 }
 
-func (r round) freezeLog(ctx context.Context, i int, pair [2]record.Holder) (mix.Source, error) {
+func (r round) freezeLog(ctx context.Context, i int, pair [2]record.IntakeReplica) (mix.Source, error) {
 	var mu sync.Mutex
 	var copies [2]intake.Frozen
 	calls := api.Freeze.Call(api.LogArgs{Round: r.number, Log: i}, nil).Each(record.Workers(pair[0].Worker, pair[1].Worker))
@@ -345,14 +346,14 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 		return record.Ended{}, err
 	}
 	ended := record.Ended{Committed: true, ShardKey: assignment.ShardKey, ReplyReplicas: make([][2]int, len(hedges))}
-	for i, kept := range answers {
+	for i, stored := range answers {
 		// Each answer is the digest of the shard's page of the board. If the two could
 		// differ, position 3 could choose which readers see which knocks.
-		if !bytes.Equal(kept[0].Body, kept[1].Body) {
+		if !bytes.Equal(stored[0].Body, stored[1].Body) {
 			return record.Ended{}, errors.New("the last position gave out two versions of the board")
 		}
-		ended.ReplyReplicas[i] = [2]int{hedges[i].Calls[kept[0].Index].To.Index, hedges[i].Calls[kept[1].Index].To.Index}
-		ended.PageDigests = append(ended.PageDigests, kept[0].Body...)
+		ended.ReplyReplicas[i] = [2]int{hedges[i].Calls[stored[0].Index].To.Index, hedges[i].Calls[stored[1].Index].To.Index}
+		ended.PageDigests = append(ended.PageDigests, stored[0].Body...)
 	}
 	return ended, nil
 }

@@ -54,8 +54,8 @@ func (a *arrival) set(onions []byte) {
 	}
 }
 
-// peel opens onions of the given size until done is closed. It returns the shard,
-// which the arrival then no longer keeps in memory, and how long it worked.
+// peel opens onions of the given size as they arrive, until done is closed. It returns all the
+// onions, which the arrival then no longer keeps in memory, and the time that it spent peeling.
 func (a *arrival) peel(shard *mix.Shard, size int, done <-chan struct{}) (onions []byte, spent time.Duration) {
 	for last := false; !last; {
 		select {

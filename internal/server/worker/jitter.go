@@ -33,7 +33,7 @@ func jittered[T any](r *Round, s Step, compute func() (T, error)) *Future[T] {
 	})
 }
 
-// jitter waits for a time that is drawn from the same distribution as the noise.
+// jitter waits for a random time, whose distribution has the same shape as that of the noise.
 func jitter(ctx context.Context) {
 	var sum [sha256.Size]byte
 	for range draw(maxJitterHashes) {

@@ -26,9 +26,9 @@ import (
 // At position 1, the input comes from the entry store and not from received. At positions
 // 1 and 2, Replies has the replies record logged before it yields anything.
 //
-// Each step makes its calls before it waits for anything else. So when a worker
-// dies, those waiting on it for the way back turn to its backup worker at once, and
-// the backup worker has peeled again by the time the replies arrive.
+// Each step makes its calls before it waits for anything else. So when a worker dies, the
+// callers that are already waiting for its replies turn to its backup worker at once. That
+// worker has then peeled the shard again by the time the replies arrive.
 
 // shape returns the round's public sizes, from the keys record. Every piece waits for it. It
 // fails if this worker might compute different bytes from the other workers, which keeps the
@@ -60,8 +60,8 @@ func Fetch[T any](r *Round, kind record.Kind[T]) *Future[T] {
 	})
 }
 
-func (r *Round) keys() *Future[onion.KeySet] { return Fetch(r, record.Keys) }
-func (r *Round) logged() *Future[mix.Input]  { return Fetch(r, record.Input) }
+func (r *Round) keys() *Future[onion.KeySet]     { return Fetch(r, record.Keys) }
+func (r *Round) inputRecord() *Future[mix.Input] { return Fetch(r, record.Input) }
 
 // mixer fetches the round secret from the replicas, and returns the mix.Round made from it.
 func (r *Round) mixer() *Future[*mix.Round] {
@@ -103,7 +103,7 @@ func (r *Round) ShardOrder(i int) ([]netconf.ID, error) {
 }
 
 // received fetches an input shard from the previous position, and describes it for
-// the input record. The onions go to the shard's arrival.
+// the input record. The onions themselves go to r.arrival(i), from which peelInput reads them.
 func (r *Round) received(shape mix.Shape, i int) *Future[record.ReceivedShard] {
 	s := InputStep(i)
 	return Once(r, s, func() (record.ReceivedShard, error) {
@@ -135,7 +135,7 @@ func (r *Round) checkOutput(shape mix.Shape, i int, output []byte) error {
 	if err != nil {
 		return err
 	}
-	logged, known := r.logged().Known()
+	logged, known := r.inputRecord().Known()
 	if known && mix.SourceOf(onions, onion.SizeAt(shape.Position)) != logged.Shards[i][0] {
 		r.Log.Warn("refused a changed batch", "round", r.Number, "shard", i)
 		return mix.ErrChanged
@@ -165,7 +165,7 @@ func (r *Round) peeled(i int) *Future[*mix.Peeled] {
 		if err != nil {
 			return nil, err
 		}
-		logged, err := r.logged().Wait(r.Ctx)
+		logged, err := r.inputRecord().Wait(r.Ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -229,7 +229,8 @@ func (r *Round) pullAll(n int, hedgeDelay time.Duration, calls func(k int) ([]rp
 }
 
 // gathered fetches bucket j's cell from every shard, and sorts their onions by tag. At the last
-// position it shares the jitter of returned, so nothing of it may be served before that step ends.
+// position, the jitter of the step returned hides this step's duration too. So nothing from this
+// step may be served there until returned has ended.
 func (r *Round) gathered(shape mix.Shape, j int) *Future[*mix.Bucket] {
 	return Once(r, Step{Name: "gather", Index: j}, func() (*mix.Bucket, error) {
 		pending := r.mixer()
@@ -244,7 +245,7 @@ func (r *Round) gathered(shape mix.Shape, j int) *Future[*mix.Bucket] {
 		if err != nil {
 			return nil, err
 		}
-		input, err := r.logged().Wait(r.Ctx)
+		input, err := r.inputRecord().Wait(r.Ctx)
 		if err != nil {
 			return nil, err
 		}

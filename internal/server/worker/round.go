@@ -52,7 +52,7 @@ func newRound(ctx context.Context, w *Worker, number uint64) *Round {
 
 // run begins the steps for which this worker is the first choice, and waits for the round's end.
 func (r *Round) run() {
-	r.logged()
+	r.inputRecord()
 	shape, err := r.shape().Wait(r.Ctx)
 	if err == nil && r.Clock.SleepUntil(r.Ctx, r.Net.Prepare(r.Number)) == nil {
 		for i := range shape.Shards {
@@ -83,6 +83,8 @@ func (r *Round) eraseAtEnd(erase func()) {
 	r.erasers = append(r.erasers, erase)
 }
 
+// takeOn adds a shard or bucket to one of the worker's duties. It reports false if that would
+// exceed the limit.
 func (r *Round) takeOn(d Duty, index, limit int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

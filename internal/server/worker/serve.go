@@ -21,7 +21,7 @@ const (
 	StoreReplies
 )
 
-// maxLoad is how many times its fair share of each duty a worker takes on in a round.
+// maxLoad is how many times the average load of each duty a worker takes on in a round.
 // Without it, a corrupt neighbour could make every worker hold the whole batch in memory.
 const maxLoad = 5
 
@@ -53,8 +53,8 @@ func (w *Worker) Admit(ctx context.Context, duty Duty, piece api.CellArgs) (*Rou
 		return nil, shape, rpc.ErrForbidden
 	}
 
-	fairShare := 1 + (total-1)/len(r.Edition.Serving(w.Self.Position, netconf.Worker))
-	if !r.takeOn(duty, index, maxLoad*fairShare) {
+	average := 1 + (total-1)/len(r.Edition.Serving(w.Self.Position, netconf.Worker))
+	if !r.takeOn(duty, index, maxLoad*average) {
 		return nil, shape, rpc.ErrUnavailable
 	}
 	return r, shape, nil
@@ -90,7 +90,8 @@ func (w *Worker) serveCell(ctx context.Context, req rpc.Request, args api.CellAr
 	return peeled.Cells[args.Bucket], nil
 }
 
-// admitOutsider is Admit for a worker of another position, which must name this one's keys.
+// admitOutsider is Admit for a caller from another position. It also checks that the caller has
+// the same round keys as this position.
 func (w *Worker) admitOutsider(ctx context.Context, req rpc.Request, duty Duty, piece api.CellArgs) (*Round, mix.Shape, error) {
 	r, shape, err := w.Admit(ctx, duty, piece)
 	if err != nil {

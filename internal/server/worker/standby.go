@@ -16,7 +16,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// A worker is the first backup for some shards and buckets. Computing those in every round would
+// A worker is the first backup worker for some shards and buckets. Computing those in every round would
 // double the cost of mixing, so it does only what is cheap in advance: it keeps the connections that
 // it would need at full speed, and it monitors the workers that it would replace or call.
 

@@ -3,9 +3,9 @@
 //
 // Pieces are immutable, and are pulled by whoever needs them. A worker computes a piece
 // that it is asked for, once, and pulls that piece's inputs in turn (pieces.go). A backup
-// worker therefore needs no coordination: it simply gets asked. Demand starts at position
-// 1's replicas, which ask for the replies to be stored. It travels down the chain and back
-// before the deadline, so every request is already waiting when its data appears.
+// worker therefore needs no coordination: it simply gets asked. The requests for onions start
+// at each worker's own shards (round.go), and those for replies at position 1's replicas. All are
+// sent before the deadline, so every request is already waiting when its data appears.
 //
 // At position 1 the input comes from the uploads, and the replies must be stored. Package
 // entry does both, behind the Store interface.
@@ -121,7 +121,7 @@ func (w *Worker) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { w.Records.Poll(ctx, replicaclient.PollInterval, w.Clock.Read, w.Sync) })
 	if w.CatchUp != nil {
-		w.CatchUp(ctx) // or the store might copy an outcome from a revoked replica
+		w.CatchUp(ctx) // otherwise the store might believe a revoked replica
 	}
 	if w.store != nil {
 		wg.Go(func() { w.store.Run(ctx) })

@@ -29,17 +29,17 @@ import (
 const (
 	// MaxBatch is the most onions that a gateway sends at once.
 	MaxBatch = 4096
-	// MaxBacklog is the most that a head holds unconfirmed.
+	// MaxBacklog is the most onions that a head holds unconfirmed.
 	MaxBacklog = 8 * MaxBatch
 )
 
 var (
-	errFrozen    = errors.New("the shard is frozen")
+	errFrozen    = errors.New("the intake log is frozen")
 	errNotOnions = errors.New("a batch must be whole onions")
-	errFull      = errors.New("the shard is full")
+	errFull      = errors.New("the intake log is full")
 )
 
-// A Log is one worker's copy of one shard. It is safe for concurrent use.
+// A Log is one worker's copy of one intake log. It is safe for concurrent use.
 type Log struct {
 	folder durable.Folder
 	name   string
@@ -53,7 +53,7 @@ type Log struct {
 	mu        sync.Mutex
 	data      []byte // only ever appended to, so any prefix can be shared
 	expected  int
-	offsets   map[uint64]int32 // at the head: the index of each onion, by its hash
+	indexes   map[uint64]int32 // at the head: the index of each onion, by its hash
 	confirmed int
 	digest    hash.Hash // of the confirmed onions, so that freezing takes no time
 	frozen    bool
@@ -71,11 +71,11 @@ const (
 )
 
 // Create starts an empty log, of at most limit onions. If the disk fails, the
-// log takes nothing, but can still be frozen.
+// log accepts nothing, but can still be frozen.
 func Create(folder durable.Folder, name string, limit int) *Log {
 	return &Log{
 		folder: folder, name: name, limit: limit * onion.Size, state: Whole, digest: sha256.New(),
-		seed: maphash.MakeSeed(), offsets: map[uint64]int32{},
+		seed: maphash.MakeSeed(), indexes: map[uint64]int32{},
 		writing: make(chan struct{}, 1), broken: folder.Write(name, nil),
 	}
 }
@@ -96,7 +96,7 @@ func Recover(folder durable.Folder, name string) (*Log, error) {
 }
 
 // CatchUp makes a recovered log whole, from the other worker's whole and frozen
-// copy, so that the shard can lose that worker next. It stays frozen.
+// copy, so that the onions survive if that worker fails next. The log stays frozen.
 func (l *Log) CatchUp(onions []byte) (err error) {
 	data := l.All()
 	if !bytes.HasPrefix(data, onions) {
@@ -117,20 +117,21 @@ func (l *Log) CatchUp(onions []byte) (err error) {
 // After an error they may still end up in the round. forward calls the tail's
 // Copy.
 //
-// This is group commit: batches that arrive during one sync all go in the next. If gather is
+// This is group commit: batches that arrive during one sync all go in the next. If syncInterval is
 // not zero, so do all that arrive before the clock's next multiple of it.
-func (l *Log) Append(ctx context.Context, onions []byte, gather time.Duration, forward func(offset int, onions []byte) error) error {
+func (l *Log) Append(ctx context.Context, onions []byte, syncInterval time.Duration, forward func(offset int, onions []byte) error) error {
 	end, err := l.addNew(onions)
 	if err != nil {
 		return err
 	}
-	if gather > 0 && !sleep.UntilTick(ctx, gather) {
+	if syncInterval > 0 && !sleep.UntilTick(ctx, syncInterval) {
 		return ctx.Err()
 	}
 
 	return l.exclusively(ctx, func() error {
 		l.mu.Lock()
-		data, from := l.data, l.confirmed
+		data := l.data
+		from := l.confirmed
 		l.mu.Unlock()
 		if from >= end {
 			return nil
@@ -159,14 +160,14 @@ func (l *Log) addNew(onions []byte) (end int, err error) {
 
 	for o := range slices.Chunk(onions, onion.Size) {
 		hash := maphash.Bytes(l.seed, o)
-		index, known := l.offsets[hash]
+		index, known := l.indexes[hash]
 		if known && bytes.HasPrefix(l.data[int(index)*onion.Size:], o) {
 			continue
 		}
 		if err := l.add(o); err != nil {
 			return 0, err
 		}
-		l.offsets[hash] = int32(len(l.data)/onion.Size - 1)
+		l.indexes[hash] = int32(len(l.data)/onion.Size - 1)
 	}
 	return len(l.data), nil
 }
@@ -253,10 +254,11 @@ func (l *Log) Expect(n int) {
 	l.expected = min(n*onion.Size, l.limit)
 }
 
-// Prefix returns the onions that a source names, if this worker has them.
+// Prefix returns the first want.Len onions, if this copy has that many and they have the wanted digest.
 func (l *Log) Prefix(want mix.Source) ([]byte, bool) {
 	l.mu.Lock()
-	data, confirmed := l.data, l.source()
+	data := l.data
+	confirmed := l.source()
 	l.mu.Unlock()
 	size := want.Len * onion.Size
 	if size > len(data) || (want != confirmed && want != mix.SourceOf(data[:size], onion.Size)) {
@@ -295,7 +297,7 @@ func (l *Log) Freeze() Frozen {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.frozen = true
-	l.offsets = nil
+	l.indexes = nil
 	return Frozen{l.source(), l.state}
 }
 

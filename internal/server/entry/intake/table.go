@@ -14,18 +14,19 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// A table is a shard's replies, each after its onion's ID, in order of ID. It
-// can be searched on disk as it is, and outlives the onions.
+// A reply table has a row for each onion of a shard: the onion's ID, and then its reply. The rows
+// are sorted by ID, so the table can be searched on disk, and after the onions have been deleted.
 const (
 	IDSize  = len(onion.ID{})
 	RowSize = IDSize + onion.ReplySize
-	// AnswerSize is a byte that says whether an ID was found, and its reply.
+	// AnswerSize is the length of a lookup's answer for one ID: a byte that is 1 if it was found, and its reply.
 	AnswerSize = 1 + onion.ReplySize
 	// MaxLookup is the most IDs in one lookup.
 	MaxLookup = 1 << 15
 )
 
-// An Index is the order of a shard's table, which is known before its replies.
+// An Index gives the order of a table's rows. It needs only the onions, so it is made while the
+// replies are still on their way.
 type Index []row
 
 type row struct {
@@ -33,8 +34,8 @@ type row struct {
 	onion int32
 }
 
-// NewIndex sorts a shard's onions by ID. IDs are hashes, so one pass of counting
-// leaves small groups, unless a client has searched for IDs that cluster.
+// NewIndex sorts a shard's onions by ID. It is a bucket sort. IDs are hashes, so the
+// groups are small, unless a client has searched for onions with similar IDs.
 func NewIndex(onions []byte) Index {
 	ids := make([]onion.ID, len(onions)/onion.Size)
 	ends := make([]int32, len(ids)/2+2)
@@ -60,7 +61,7 @@ func NewIndex(onions []byte) Index {
 	return index
 }
 
-// place is where an ID is expected among n that are sorted.
+// place estimates an ID's index in a sorted list of n uniformly random IDs.
 func place(id []byte, n int) int { return int(uint64(binary.BigEndian.Uint32(id)) * uint64(n) >> 32) }
 
 // Table joins the index with the replies, which are in the order of the onions.
@@ -92,7 +93,7 @@ type Table struct {
 	starts []int32 // the IDs whose place is g are in the rows from starts[g] to starts[g+1]
 }
 
-// NewTable makes the directory. It keeps rows.
+// NewTable makes the directory for a table. It does not copy rows.
 func NewTable(rows []byte) (*Table, error) {
 	if len(rows)%RowSize != 0 {
 		return nil, errMalformed

@@ -12,7 +12,7 @@ import (
 )
 
 // An intake log's head answers each batch with the length that both workers have synced. The
-// relay remembers the greatest, and reports it to the replicas. If both of their disks are
+// relay remembers the greatest length of each log, and reports it to the replicas. If both of their disks are
 // then rolled back, this is the only evidence that the log was longer (replica/rollback.go).
 
 // acceptedLengths is safe for concurrent use.
@@ -26,7 +26,7 @@ type roundLengths struct {
 	lengths []int // in onions, by log
 }
 
-// note takes the answer to an /append.
+// note records the length in the head's answer to an /append.
 func (a *acceptedLengths) note(round uint64, log int, answer []byte) {
 	if len(answer) != 4 {
 		return

@@ -75,7 +75,7 @@ func (r *Relay) Announcement(ctx context.Context, round uint64) (netconf.Announc
 	return replicaclient.Get(ctx, r.Client, record.Announcement, round)
 }
 
-// Open waits until a round's intake is logged.
+// Open waits until a round's intake record is logged, and keeps it for Submit.
 func (r *Relay) Open(ctx context.Context, round uint64) error {
 	if r.IsOpen(round) {
 		return nil
@@ -122,10 +122,10 @@ func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, 
 		return errors.New("intake has closed")
 	}
 
-	home := intake.ShardKey.Chooser(intake.Shards())
+	shardOf := intake.ShardKey.Chooser(intake.Shards())
 	byShard := map[int][]int{}
 	for k := range onions {
-		shard := home(onions[k].ID())
+		shard := shardOf(onions[k].ID())
 		byShard[shard] = append(byShard[shard], k)
 	}
 
@@ -153,17 +153,18 @@ func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, 
 
 // submitToShard returns nil once one of a shard's logs has accepted a batch. If a
 // log is slow or fails, it sends the batch to the next one too. The shard's worker
-// sets the duplicates aside before it opens them.
+// then finds duplicates, and opens only one of each.
 //
 // A failed machine delays only the first few batches. If it is a log's head, this gateway then
 // suspects it. If it is the tail, the head suspects it, and refuses batches at once.
 func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int, body []byte, held func()) error {
 	round := intake.round
-	for told := (time.Time{}); ; {
+	var lastHeld time.Time
+	for {
 		logs := r.logsOf(intake, shard)
 		calls := make([]rpc.Call, len(logs))
 		for k, log := range logs {
-			head := record.Workers(log.Holders[0].Worker)[0]
+			head := record.Workers(log.IntakeReplicas[0].Worker)[0]
 			calls[k] = api.Append.Call(api.LogArgs{Round: round, Log: log.Number}, body).At(head)
 		}
 		answers, err := r.client.Hedge(ctx, rpc.Hedge{Calls: calls, Once: true, Eager: true, Delay: r.net.HedgeDelay()})
@@ -177,8 +178,8 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 		// A call to a silent worker fails last. So if the last error is a refusal, every
 		// worker was reachable.
 		_, refused := errors.AsType[rpc.Status](err)
-		if refused && ctx.Err() == nil && time.Since(told) > r.net.HeldInterval() && r.Now().Before(r.net.Deadline(round)) {
-			told = time.Now()
+		if refused && ctx.Err() == nil && time.Since(lastHeld) > r.net.HeldInterval() && r.Now().Before(r.net.Deadline(round)) {
+			lastHeld = time.Now()
 			held()
 		}
 		if !r.Now().Before(r.net.Freeze(round)) || !sleep.For(ctx, retryInterval) {
@@ -214,8 +215,9 @@ func (r *Relay) logsOf(intake openIntake, shard int) []record.Log {
 
 // State says why an outcome may be late. It distinguishes a position that has lost its ledger
 // from a gateway that is cut off from its position, because clients should change gateway only
-// in the second case. A gateway that reaches as many workers as make a majority of the replicas
-// reaches a machine other than its own, so it is not cut off.
+// in the second case. If too few replicas have answered the polls, it pings the workers.
+// It needs as many answers as make a majority of the replicas, which shows that it can reach
+// machines other than its own.
 func (r *Relay) State(ctx context.Context) wire.State {
 	heard, healthy := r.Contact()
 	if healthy {
