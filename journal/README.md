@@ -160,7 +160,7 @@ The pages above are kept as they were written. The [glossary](../docs/glossary.m
 | backlog; settle | repair queue; repair |
 | beat; echo | heartbeat; ping |
 | bed; story; judge; breach | test fixture; scenario; checker; violation |
-| calm; mend; rooms | fault-free; fix; packages |
+| calm; rooms | fault-free; packages |
 | clerk | replica client; cluster clock |
 | courier; errand | session; pending request |
 | dawdle | timing jitter |

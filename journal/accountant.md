@@ -55,7 +55,7 @@ largest noise is too little for 10¹¹ rounds.
 **What went wrong.**
 
 - We first composed from the highest bit of k down. Each small factor then cost a full coarse regridding: 25,699,392 rounds, and δ 7%
-  too high in the coin's tail. Lowest bit first mended it.
+  too high in the coin's tail. Lowest bit first fixed it.
 - The first table said "an observer's odds at most double, apart from a chance of δ". That is false: by the normal approximation, the
   chance that they more than double is 1 in 600 after 24 years, sixteen times δ. The table now says what (ε, δ) does bound: how many talkers a
   method can catch for a given share of false accusations.

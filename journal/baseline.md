@@ -48,7 +48,7 @@ counts client connections.
 checker listed were in round 2, the first measured. The record and logs were lost with the machine, and we do not know the cause
 of the violations or of the stall. One untested guess for the former: a gateway's time runs on the monotonic clock between polls of the
 replicas, while the checker reads the wall clock, so a step of the wall clock would part them until the next poll.
-*Later:* that guess was taken as the cause, and mended (96e4f85, [clocks.md](clocks.md)). It remains an inference.
+*Later:* that guess was taken as the cause, and fixed (96e4f85, [clocks.md](clocks.md)). It remains an inference.
 
 **B2** broke no promise, but its generator fell 10.6 s behind, and the last uploads are due 9 s before the deadline. That fits
 the refusals, and the cores waited for the host nearly thirty times as long as in B1 and B3.

@@ -24,7 +24,7 @@ Likewise a gateway could have said *expired* by its own wrong clock, just after 
 That copy left a gap, which we first wrote down as a limit and the independent check called a loss: if every worker died between the commit
 and its copy, and stayed down for 24 rounds, the board expired. Now the ledger forgets nothing of the last day until another round commits, and
 a worker with a page but no outcome keeps asking for it (`sim.TestABoardOutlastsAnOutageThatBeginsAtItsCommit`).
-The first mend (cc25fec) asked only at a start, and so missed workers that were cut off, and one that came back with an empty disk.
+The first fix (cc25fec) asked only at a start, and so missed workers that were cut off, and one that came back with an empty disk.
 
 **One loop.** By then three loops put outcomes on the shelf: one followed the ledger, one went through the others' shelves once at a start,
 and one asked about pages with no outcome. A case fell between them. A wiped worker read the others' shelves before any had heard of a

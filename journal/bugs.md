@@ -81,13 +81,13 @@ None gave a wrong answer. The runs are in fault-injection.md.
 
 One run of `hostile.toml`, at a load average of 1,000, ended with 2 aborts and 9,807 violations: 4,846 stray, 4,933 split, 14 bad onions
 accepted and 14 unreadable. Its record was deleted. Reading the load generator found three faults of its own that show when it is rounds
-behind, and they were mended: a client claimed an onion that it had never sent; an onion meant for a wrong round (r+3) reached that round; and a
+behind, and they were fixed: a client claimed an onion that it had never sent; an onion meant for a wrong round (r+3) reached that round; and a
 reply whose keys had been dropped passed for unreadable. That left *split* open.
 
 **The second fault gives the splits too.** A wrong-round onion that reaches r+3 is rightly accepted there, and answered as junk. The generator
 filed that reply under r: one bad onion accepted, and one unreadable. If r had aborted, the checker now took it for committed, and counted every
 client that was told of the abort as split. We staged it with 6,000 clients and 8 s rounds: the load stopped for 2.6 periods amid its
-uploads, and position 2's workers until that round's cutoff. The tree before those mends gave 8 bad accepted, 8 unreadable and 760 split; the
+uploads, and position 2's workers until that round's cutoff. The tree before those fixes gave 8 bad accepted, 8 unreadable and 760 split; the
 tree after them, an abort and no violation. The strays did not come back. That the lost run went the same way is an inference from its counts.
 
 **Starving it on purpose**, 8 s rounds, all 26 or more nodes and the load on two cores, the generator up to 77 s behind:
@@ -95,7 +95,7 @@ tree after them, an abort and no violation. The strays did not come back. That t
 | | runs | clients | violations |
 |---|---|---|---|
 | load, gateways, workers, replicas or whole positions stopped at random, for up to 3.5 periods | 12 | 3,000 to 8,000 | *no outcome* in two: 7 and 46 |
-| the seeds of those two, after the mend below | 2 | 8,000 | none |
+| the seeds of those two, after the fix below | 2 | 8,000 | none |
 | nothing stopped | 4 | 15,000 to 30,000 | *no outcome* in three: 520, 370 and 561 |
 | two of those three, with the load waiting 110 s at the end instead of 16 | 2 | 20,000 and 25,000 | none |
 
@@ -109,7 +109,7 @@ The first such run (seeds from 5,000,000) failed 13 times, all on the check that
 
 - **A worker that started with a slow replica's time skipped the latest round when it fetched its lost reply tables** (seeds 5000962,
   5003615, 5007704). That round's replies then had one copy for good, and one more lost disk would have lost them. It now follows every round.
-- **It waited a whole period before writing again to a disk that had been full** (5000700, 5006116). Now a second. These two mends also
+- **It waited a whole period before writing again to a disk that had been full** (5000700, 5006116). Now a second. These two fixes also
   cleared 5002532 and 5006191.
 - **Six were the check's fault.** A secret had reached only two disks, because the third replica was cut off or could not write; then all three
   stopped, and one of the two came back without its share. One share says nothing, by design, so the round aborts, and nothing is drawn again.

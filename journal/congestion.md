@@ -61,7 +61,7 @@ The first guess was that the triggers, changes 1 and 2, mattered most. Alone the
 
 ## Costs, and what is left
 
-- For up to five rounds after an outage or congestion, a lost datagram, a dead gateway or newly blocked UDP takes longer to mend, and may cost the round.
+- For up to five rounds after an outage or congestion, a lost datagram, a dead gateway or newly blocked UDP takes longer to fix, and may cost the round.
 - In the round after four slow ones, a datagram client that loses both copies of its Outcome asks up to 19 s after the deadline. It was 7.5 s.
 - A gateway says at most P/5 until it has measured four slow rounds, and Claims still come within a quarter of `ask after`, since a wider window would delay the repair of every lost Outcome.
   So the first four rounds that take over 6 s each still get a burst of Claims. In the model, that and one round of the old quick retries cost a quarter of the next round's clients.

@@ -44,7 +44,7 @@ All on one 32-core machine that other work shared. 100,000 connections unless sa
 The first guess was that overload explained the long tails. The record said otherwise: the late clients all ended at the same two
 gateways, which were the only ones with room. bugs.md has that, and the two about deaf machines.
 
-The failure at 0bb18ab was mended in the client (9108f99). With a fault in every round, it soon had a failure on record for each host, and
+The failure at 0bb18ab was fixed in the client (9108f99). With a fault in every round, it soon had a failure on record for each host, and
 then thought the silent machine's other gateway as good as any. A fresh failure now outweighs old ones. We found that by reading, and one run of each cannot show its worth.
 
 ## A change to the test bed after a failure

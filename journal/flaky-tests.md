@@ -31,7 +31,7 @@ syncs and, under `-race` on an idle machine, 1.1 s. A host that starts late foun
 More time for the test would have hidden that `fleet plan --within` gave less than it said. Leaving out the syncs needs a switch in the
 operators' code. So a set-up that takes over 0.3 s is done again, with its length allowed for: the same plan now leaves 3.0 s.
 
-That first mend covered only leads above zero, and the next run failed `TestOneRoundUnderEveryAttack` and `TestAFloodOfKnocksThenALostDisk`: their
+That first fix covered only leads above zero, and the next run failed `TestOneRoundUnderEveryAttack` and `TestAFloodOfKnocksThenALostDisk`: their
 nodes were up with only seconds of their 20 and 18 left. It now covers every lead, and the operators' steps run side by side: 1.2 s where it was 6.4,
 with syncs held to 20 ms, in three runs each. In the first run the adversary's bed also panicked, reading a key after its folder was gone, which
 may have hidden the same miss. The simulation took 399 s of its 600 under `-race`, so its two longest stories now run in a process beside the rest.

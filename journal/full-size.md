@@ -6,7 +6,7 @@ The figures are in [earlier-runs](earlier-runs.md). This is how they were reache
 
 Six machines of 2 cores a position, 200,000 connections, at a4c8f53. No promise was broken. 99.9% had their replies in 4.94, 5.08 and
 5.64 s when calm, and in 9.2, 16.5 and 17.0 s with one machine of each position killed, frozen and cut from power, and paused.
-The four transfers between positions took 2.4 to 3.2 s (mended in long-links.md), and handing out replies 1.4 s.
+The four transfers between positions took 2.4 to 3.2 s (fixed in long-links.md), and handing out replies 1.4 s.
 
 We put the fault misses down to the small cluster, where a sixth of all clients needed a handshake with five machines, and changed nothing for
 them. At the full size a thirtieth do, and the same faults take 11 s at worst.

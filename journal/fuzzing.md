@@ -24,7 +24,7 @@ re-encoding where the format is canonical, a stable second encoding for JSON and
 ## Ten minutes each
 
 `JOBS=64 .ci/fuzz 10m`: one worker a target, all at once, under `nice`, on 32 cores that other work kept at a load of 70 to 110.
-`FuzzFolder`, `FuzzDescription` and `FuzzFiles` ran again after the mends, and their rows are those runs. 33 targets,
+`FuzzFolder`, `FuzzDescription` and `FuzzFiles` ran again after the fixes, and their rows are those runs. 33 targets,
 82 million inputs, no crash. `lab/workload/FuzzFile` ran its full time and then ended with the fuzzer's false report above.
 
 | target | reads | inputs |

@@ -40,7 +40,7 @@ stood still for 88 s, until the kernel killed one of them. That is 44 of these r
 told *expired*. No answer was wrong, but a client that is out of reach for longer than that never learns its round's fate. With 30 s
 rounds it takes 12 minutes. We changed nothing, and ran a fourth time.
 
-## Not mended
+## Not fixed
 
 A load process keeps one record file and 64 KB of buffer for each round. With 18,000 connections it runs out of files before round 2,000.
-*Later:* mended (211ecee). It holds 32 at most, and opens an older one again if it must.
+*Later:* fixed (211ecee). It holds 32 at most, and opens an older one again if it must.

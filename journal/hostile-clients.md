@@ -51,7 +51,7 @@ no honest onion that was sent before the deadline went without an answer. Anyone
 Everyone was back 6.2 s after each storm.
 
 **Not met: 2 honest onions were stranded** (and 16 in the warm-up). Each was written 0.1 to 0.2 s before the deadline, and refused
-as late, since a gateway goes by when it reads a frame, and the machine had no core free. The kernel's receive timestamps would mend
+as late, since a gateway goes by when it reads a frame, and the machine had no core free. The kernel's receive timestamps would fix
 that; not tried. Another 507 were due in good time and sent later, nearly all in the round with both strangers and a storm, when the
 generator was up to 0.47 s behind.
 

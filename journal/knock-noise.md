@@ -62,7 +62,7 @@ fakes where 450 were expected. A flooded board is 9 MB. The last of the 20 desks
 
 **The first run broke promises 481 times.** Some of the onions addressed one bit from the board were published on it. The constant-time
 comparison was `a ^ b | c ^ d`, and Go reads that from left to right. A random mailbox practically never passes it, so no test with honest
-clients could have failed. It is mended, with a test of all 128 bits, of which 33 got through.
+clients could have failed. It is fixed, with a test of all 128 bits, of which 33 got through.
 
 ## Knocks under faults
 

@@ -1,7 +1,7 @@
 # From 17 s to under 3 s on one machine
 
 **The problem.** The baseline took 17 to 22 s for 2,000,000 onions on 32 cores (baseline.md), nearly all of it X25519 (x25519.md).
-With that mended, what was left ran on one core for each shard: hashing, sorting, copying and one TLS stream. Three workers with a shard
+With that fixed, what was left ran on one core for each shard: hashing, sorting, copying and one TLS stream. Three workers with a shard
 each would have used three cores of 32. [earlier-runs](earlier-runs.md) has the final runs and a round's timeline.
 
 ## First pass: 3.2 to 3.5 s

@@ -20,14 +20,14 @@ For 2 the reviewer proposed refusing a shard that holds copies, since an honest 
 works at position 1 too, where resends are normal, and saves their X25519 operations.
 
 Writing the privacy argument found that noise pairs all went to the first shards (noise.md). Writing a second client found that
-`NOISE = 60` was read as `noise`. Both are mended.
+`NOISE = 60` was read as `noise`. Both are fixed.
 
 **Found later.** A client went back to its first gateway by closing the connection as an outcome arrived, and shook hands within the
 next second: just while the application had the reply, so on a busy processor their timing could show a message. It now goes at a fixed
 moment, 7.5 s after the deadline. Likewise a reply held back until just before the upload was handled during it; it now waits until 1.5 s
 after. `client/processor_test.go` fails on both old forms. No leak was measured on a real machine. A forced reconnect can still probe.
 
-**Recorded, not mended.**
+**Recorded, not fixed.**
 
 - No operator's floor on noise yet: a node accepts any description that its own root signed, down to 60. It belongs with the tool
   that signs descriptions, which does not exist yet. *Later:* `deaddrop operator` refuses to sign under its floor ([set-up.md](set-up.md)).
@@ -40,7 +40,7 @@ after. `client/processor_test.go` fails on both old forms. No leak was measured 
 
 An independent reading of 0566d3a..6194926 found no second output and no wrong answer, and these:
 
-| finding | mend |
+| finding | fix |
 |---|---|
 | A worker's patience with its siblings followed its last scatter's time, so the network could read that time to 1 ms, past the last position's random delay. | At the last position it follows the peeling alone. |
 | Dealing cells on every core let a neighbour time the end of that scatter by its echoes, to about 0.5 ms. | The last position deals on one core again. The channel is older and **still there**, about twice as coarse; privacy.md says so. |
@@ -50,10 +50,10 @@ An independent reading of 0566d3a..6194926 found no second output and no wrong a
 
 ## A third review, of the messenger
 
-Again by a reader who had written none of it. Each mend has a test that fails on the code before it: in `messenger/hostile_test.go`,
+Again by a reader who had written none of it. Each fix has a test that fails on the code before it: in `messenger/hostile_test.go`,
 but for `onion.TestCopiesOfABoxAreOpenedOnce` and `client.TestEachRunHasItsOwnOffsetAndNoSecondOnion`. The timings are on a fake clock.
 
-| finding | mend | what is left |
+| finding | fix | what is left |
 |---|---|---|
 | With a backlog, a desk's next fetch waited for the last knocks to be saved, so the gateway could see whether a board held one for it. Copies of a box multiplied the time of opening it. | Fetching, opening and saving are three goroutines, and nothing waits for the saving. Copies are set aside first. | They share a processor. |
 | An unsigned announcement made the clock look wrong, and disappearing messages then stayed in the store. | What expired by the last answered round is erased regardless. Only a signed announcement counts. | A gateway that calls the clock wrong and answers no round. |
@@ -68,10 +68,10 @@ second half of a window now sits that round out.
 
 ## A review of the chat page and the commands
 
-| finding | mend |
+| finding | fix |
 |---|---|
 | **High.** The tab went on polling after the chat had stopped. Another local user could take the port and answer 423, and the page reloaded into theirs, to ask for the passphrase or leave a service worker. | The page stops for good at its first failed request, and never reloads. `TestPageStopsForGood`. |
-| Found while mending that: the port can change hands between two polls, and the squatter was then sent the passphrase. | Every answer has a proof that no request repeats, and the page checks it just before each post. `TestPageKnowsItsServer`. |
+| Found while fixing that: the port can change hands between two polls, and the squatter was then sent the passphrase. | Every answer has a proof that no request repeats, and the page checks it just before each post. `TestPageKnowsItsServer`. |
 | A service worker left at an origin saw the next chat there. | A random 127.x.y.z and port at each start. `TestFreshOrigin`. Not a name under .localhost: a browser may try ::1 for it, where someone else can listen. |
 | After a crash, a command that found the store locked by another command trusted the old address. | The chat locks the address file itself. `TestStaleAddress`. *Later:* it locks [a file beside it](libraries.md). |
 | One start without `--socks5` tied a user's address to their Tor sessions. | The store remembers, and wants a proxy or `--direct` from then on; also if damage took its settings. `testdata/store.txt`. |
@@ -85,7 +85,7 @@ Still open: a user who reloads a stopped tab, against its advice, gets the squat
 
 By a reader who had written none of it. Without a theft it found no second output, no round under the floor, and nothing secret in a report.
 
-| finding | mend |
+| finding | fix |
 |---|---|
 | **High.** A node caught up only when it started. `Publish` needs two replicas, and news has connections of its own. By blocking those, the adversary kept the third replica, or any worker, serving secrets and cells to a revoked machine until its certificate ran out. | Replicas and workers catch up before each round. `TestANodeThatHearsNoNewsDoesNotStayCaughtUp`, `TestANodeWithoutNewsStaysOutOfRounds`. Making the whole node behind again would also have stopped claims and boards in a stall. |
 | **High.** A replica signed whatever key set was in the ledger. A stolen one could log its own round keys for years ahead, and have them signed after its revocation, under the new signing key. | A replica signs only for a secret that it holds. `TestKeysThatAThiefLoggedAreNotSigned`. Other planted records need `ledger replace`, and the runbook now says so. |
@@ -93,12 +93,12 @@ By a reader who had written none of it. Without a theft it found no second outpu
 | A draft could cancel an accepted edition that had not begun, such as a rise in noise, and show "changes 0". | It is listed as a change. `TestASignerIsToldOfACancelledEdition`. |
 | "May seize one replica's disk at any time" was false if its keys are on that disk. | The threat model says data folders. |
 
-**Stated in privacy.md, not mended.** Two corrupt operators can veto a new signing key. A client can show more noise than its rounds had, and a
-privately released edition marks it. Naming the edition in the announcement would mend the level shown, but would cost a client that is behind
+**Stated in privacy.md, not fixed.** Two corrupt operators can veto a new signing key. A client can show more noise than its rounds had, and a
+privately released edition marks it. Naming the edition in the announcement would fix the level shown, but would cost a client that is behind
 its rounds, and change the wire format.
 
-Of the earlier mends, these were read again, with no finding: the limit on handshakes, the last position's timers, the line's timing, the desk's reading, the
+Of the earlier fixes, these were read again, with no finding: the limit on handshakes, the last position's timers, the line's timing, the desk's reading, the
 choice of line, and the page's stop and proof. Those in the gateway, in `mix` and in the commands were not.
 
-**One failure is unexplained.** With these mends, `lab/e2e` failed once, beside three other packages on four cores of a busy machine. Only the end
+**One failure is unexplained.** With these fixes, `lab/e2e` failed once, beside three other packages on four cores of a busy machine. Only the end
 of its output was kept, which shows no restart and no aborted round. A second such run passed, and so did three runs of the likeliest three tests.

@@ -8,7 +8,7 @@ watched. Such machines differ up to twofold in speed, and spend their own cores 
 
 **Faults.** One draw a round from a shuffled deck (seed 1), caused from outside the machines. A power cut drops unsynced writes, and
 peers get no reset until they send. The repair is `fleet run` again. We ran the same schedule twice: at 20898b2, and after the
-mends below, and others made meanwhile, at dcf47d0.
+fixes below, and others made meanwhile, at dcf47d0.
 
 | | first run | second run |
 |---|---|---|
@@ -40,7 +40,7 @@ aborts had a whole position down for 20 and 26 s.
   of each position took 11 s at worst ([full-size.md](full-size.md)).
 - **A restart of all of position 1 after the next intake is logged empties that round** (27, 29; in 26 it was down for nearly all of intake).
   Intake is logged 35 s before the deadline, and a restarted holder takes no uploads. Every sender is told, and no promise breaks, but
-  `committed` flatters such a round. Not mended: it needs a second intake record for a round.
+  `committed` flatters such a round. Not fixed: it needs a second intake record for a round.
 - **In those rounds all clients also changed gateway**, having had no receipt, on top of the restart's own storm. A gateway whose shards all
   refuse now says *waiting* (134fef4). Some clients still move after the deadline, probably because searches without a receipt are rationed.
 - **Two gateways down leave 98,000 seats**, so rounds 8 and 30 lost 4% of their uploads. The network is sized for one.

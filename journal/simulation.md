@@ -38,7 +38,7 @@ The last three survived the first version, which looked only at the end. It now 
 last repair, and asks for old replies at the moment that a machine returns.
 
 **A mistake of the test's own.** In the first run, 200 schedules, a repair armed the "crash in a write" fault again, so nodes died
-later and never came back. That was mended in the simulation, and no check was changed.
+later and never came back. That was fixed in the simulation, and no check was changed.
 
 **10,000 schedules.** At ec8f6ec, seeds from 5,000,000: no violation; 58,536 of 60,000 rounds committed, and 510,184 replies were checked.
 bugs.md has the first run of those seeds, which failed 13 times. One more defence was taken out then, and **survived** 200 schedules:

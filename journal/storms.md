@@ -44,7 +44,7 @@ and it needs code for each system. We left it out.
 
 C is two lines. Accepting waits in the handshakes' queue, which therefore stays a few long. The rest wait in the kernel's queue
 (`somaxconn`, here 4,096), and beyond that the kernel drops their SYNs. Giving the turn back in the new goroutine is for one processor, where a turn would
-otherwise always look free. Seating more people sooner made going home worse (12,800 in A), hence D. E mends a slip: a client that began in a
+otherwise always look free. Seating more people sooner made going home worse (12,800 in A), hence D. E fixes a slip: a client that began in a
 storm waited 3, 6, 3 and 6 s, where 3, 6, 12 and 24 were meant. None of this looks at whether a client talks.
 
 Not tried: newest first, which does not make an attempt cheaper; a shorter kernel queue; and a sign of life before TLS, so that

@@ -195,10 +195,10 @@ func TestADeskLosesNoKnockToItsDisk(t *testing.T) {
 
 func TestAnUnreadableBoardHoldsUpNoOtherAndIsNotForgotten(t *testing.T) {
 	withFixture(t, func(b fixture) {
-		var mended atomic.Bool
+		var fixed atomic.Bool
 		b.Script = func(c *gw.Conn, f wire.Frame) bool {
 			fetch, _ := f.(wire.Fetch)
-			if fetch.Round == 1 && !mended.Load() {
+			if fetch.Round == 1 && !fixed.Load() {
 				c.Close()
 				return true
 			}
@@ -212,7 +212,7 @@ func TestAnUnreadableBoardHoldsUpNoOtherAndIsNotForgotten(t *testing.T) {
 			t.Fatalf("%d requests while one board is out", len(desk.requests()))
 		}
 		desk.reopen()
-		mended.Store(true)
+		fixed.Store(true)
 		desk.start()
 		if b.rounds(1); len(desk.requests()) != 2 || len(desk.Status().Warnings) > 0 {
 			t.Fatalf("%d requests; %+v", len(desk.requests()), desk.Status())

@@ -144,7 +144,7 @@ func (h *history) play() {
 	}
 
 	for _, a := range h.actors {
-		h.mend(a)
+		h.fix(a)
 	}
 	h.finishSending()
 	h.finishReading()
@@ -242,14 +242,14 @@ func (h *history) disturb(a *actor) {
 	case dice < 55:
 		h.rest()
 	default:
-		h.mend(a)
+		h.fix(a)
 	}
 }
 
 // rest lets both stay online for a while and write nothing, so that a renewal can get on.
 func (h *history) rest() {
 	for _, a := range h.actors {
-		h.mend(a)
+		h.fix(a)
 		check(a.Resume(a.id))
 	}
 	for range h.rng.IntN(60) {
@@ -259,7 +259,7 @@ func (h *history) rest() {
 
 func (a *actor) well() bool { return a.online && a.skew == 0 && a.diskFault == diskWorks }
 
-func (h *history) mend(a *actor) {
+func (h *history) fix(a *actor) {
 	if a.well() {
 		return
 	}
@@ -497,7 +497,7 @@ func (h *history) look(a *actor) {
 }
 
 // checkOverdue fails if a message has outlived its lifetime. A timer that could not be saved, or
-// had a wrong clock, starts in the first round after that is mended.
+// had a wrong clock, starts in the first round after that is fixed.
 func (h *history) checkOverdue(a *actor) {
 	if !a.well() {
 		return

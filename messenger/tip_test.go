@@ -187,8 +187,8 @@ func TestADamagedTipIsReportedAndSentAgain(t *testing.T) {
 
 func TestATipThatCannotBePostedIsReportedAndSentLater(t *testing.T) {
 	withFixture(t, func(b fixture) {
-		var mended atomic.Bool
-		b.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round > 5 && !mended.Load() }
+		var fixed atomic.Bool
+		b.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round > 5 && !fixed.Load() }
 		desk := b.create(Options{Desk: "Desk"}).start()
 		source, toDesk := b.sendTip(desk, shortTip)
 		b.until("it fails", func() bool { return source.tipState(toDesk) == TipFailed })
@@ -196,7 +196,7 @@ func TestATipThatCannotBePostedIsReportedAndSentLater(t *testing.T) {
 			b.Fatalf("the source sees %+v", c)
 		}
 
-		mended.Store(true)
+		fixed.Store(true)
 		toSource := desk.requests()[0]
 		check(desk.Accept(toSource, ""))
 		b.meetAfterTip(desk, source, toSource, toDesk, shortTip)
@@ -206,9 +206,9 @@ func TestATipThatCannotBePostedIsReportedAndSentLater(t *testing.T) {
 // The board with the knock comes after those with the pieces.
 func TestATipOutlastsALateBoard(t *testing.T) {
 	withFixture(t, func(b fixture) {
-		var mended atomic.Bool
+		var fixed atomic.Bool
 		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			if fetch, _ := f.(wire.Fetch); fetch.Round != 2 || mended.Load() {
+			if fetch, _ := f.(wire.Fetch); fetch.Round != 2 || fixed.Load() {
 				return false
 			}
 			c.Close()
@@ -222,7 +222,7 @@ func TestATipOutlastsALateBoard(t *testing.T) {
 			b.Fatal("the knock was not withheld")
 		}
 
-		mended.Store(true)
+		fixed.Store(true)
 		b.rounds(2)
 		if texts := desk.texts(desk.requests()[0], false); !slices.Equal(texts, []string{shortTip}) {
 			b.Errorf("the desk has %q", texts)
@@ -233,9 +233,9 @@ func TestATipOutlastsALateBoard(t *testing.T) {
 // The source hears a hello from before the tip was whole, and so sends the text again.
 func TestATipThatArrivesBothWaysIsShownOnce(t *testing.T) {
 	withFixture(t, func(b fixture) {
-		var mended atomic.Bool
+		var fixed atomic.Bool
 		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			if fetch, _ := f.(wire.Fetch); fetch.Round < 10 || mended.Load() {
+			if fetch, _ := f.(wire.Fetch); fetch.Round < 10 || fixed.Load() {
 				return false
 			}
 			c.Close()
@@ -249,7 +249,7 @@ func TestATipThatArrivesBothWaysIsShownOnce(t *testing.T) {
 		b.until("the source hears the desk", func() bool { return source.sees(toDesk).State == Active })
 		check(source.Close())
 
-		mended.Store(true)
+		fixed.Store(true)
 		b.until("it is whole", func() bool { return desk.tipState(toSource) == TipWhole })
 		if source.reopen().Messages(toDesk)[0].State == Delivered {
 			b.Fatal("the hello confirmed the tip")
@@ -415,12 +415,12 @@ func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 // X25519 alone would protect it.
 func TestATipIsSentAgainOnlyUnderHybridKeys(t *testing.T) {
 	withFixture(t, func(b fixture) {
-		var mended atomic.Bool
-		b.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round > 5 && !mended.Load() }
+		var fixed atomic.Bool
+		b.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round > 5 && !fixed.Load() }
 		desk := b.create(Options{Desk: "Desk"}).start()
 		source, toDesk := b.sendTip(desk, shortTip)
 		b.until("it fails", func() bool { return source.tipState(toDesk) == TipFailed })
-		mended.Store(true)
+		fixed.Store(true)
 		toSource := desk.requests()[0]
 		check(desk.Accept(toSource, ""))
 		b.until("they meet", func() bool { return source.sees(toDesk).State == Active })

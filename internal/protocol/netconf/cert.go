@@ -181,7 +181,7 @@ func (n *Network) Identify(chain ...*x509.Certificate) (ID, error) {
 // ErrNotListed is wrapped in the error for the certificate of a node that no present edition lists.
 var ErrNotListed = errors.New("not in the network configuration")
 
-// ErrLapsed is wrapped in the error for a certificate that a renewal would mend: it has
+// ErrLapsed is wrapped in the error for a certificate that a renewal would fix: it has
 // expired or its issuer is revoked, but its node is listed and its key is not revoked.
 var ErrLapsed = errors.New("renew it with deaddrop-server operator renew")
 

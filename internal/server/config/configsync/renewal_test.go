@@ -61,7 +61,7 @@ func (w *world) awaitRenewed(nodes ...*config.Node) {
 	}
 }
 
-func TestOneRenewalMendsAPositionWhoseCertificatesHaveAllExpired(t *testing.T) {
+func TestOneRenewalFixesAPositionWhoseCertificatesHaveAllExpired(t *testing.T) {
 	w := newWorld(t)
 	issuer := w.issuer(3)
 	var nodes []*config.Node
