@@ -7,7 +7,7 @@ The first fix, [caution](congestion.md), missed its own test, and [make-before-b
 
 ## What filled the link
 
-We made the model of congestion count its packets by kind (0a2d7fc, which also has a switch for every rule below). The narrow link passes 0.3 packets a second for each client, and a steady round needs 0.18. In the round after a slow one:
+We made the model of congestion count its packets by kind (fbc427b, which also has a switch for every rule below). The narrow link passes 0.3 packets a second for each client, and a steady round needs 0.18. In the round after a slow one:
 
 - **Handshakes of datagram clients** were up to 0.95. A burst of claims lost five datagrams in a row, and that looked like blocked UDP.
 - **Claims** were up to 0.88, and went on at 0.1 to 0.3. Even a client under caution sent 13 datagrams in a period, which alone is more than the link passes.
