@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -14,7 +16,7 @@ const (
 	requestBurst = 4
 
 	// A prefix is busy if it sends more than busyPrefix requests in a period. A gateway is behind
-	// when requests wait this long to be read, and it then ignores busy prefixes.
+	// when requests wait this long to be read, and it then ignores most of what busy prefixes send.
 	behind     = 100 * time.Millisecond
 	busyPrefix = 64
 
@@ -34,6 +36,8 @@ type budget struct {
 	seed    maphash.Seed
 	started time.Time
 	fullAt  []atomic.Int64 // in nanoseconds since started, and the owner
+
+	allowance *rate.Limiter // for all busy prefixes together, while the gateway is behind
 }
 
 // An account is what a request is charged to: either a prefix alone, or the other fields.
@@ -50,7 +54,20 @@ type account struct {
 }
 
 func newBudget() *budget {
-	return &budget{seed: maphash.MakeSeed(), started: time.Now(), fullAt: make([]atomic.Int64, budgetBuckets)}
+	return &budget{
+		seed:      maphash.MakeSeed(),
+		started:   time.Now(),
+		fullAt:    make([]atomic.Int64, budgetBuckets),
+		allowance: rate.NewLimiter(0, 0),
+	}
+}
+
+// setAllowance gives busy prefixes two requests in a period for each client of the gateway's
+// share, which is the work of an ordinary round.
+func (b *budget) setAllowance(share int, period time.Duration) {
+	perSecond := 2 * float64(share) / period.Seconds()
+	b.allowance.SetLimit(rate.Limit(perSecond))
+	b.allowance.SetBurst(1 + int(perSecond*calmReadPause.Seconds()))
 }
 
 // take reports whether an account had a token. It gains one in each interval, and holds at most burst.
@@ -100,13 +117,14 @@ func (g *Gateway) withinBudget(req *request, now time.Time, open uint64) bool {
 
 	// Honest clients share prefixes, so a busy one is ignored only when someone has to be.
 	// Without a flood, that is never an upload, or the claim of a client that has uploaded.
-	// But their copies from all addresses then share one bucket.
+	// Their other requests share an allowance. With no answers at all, honest clients would
+	// retry and make handshakes, and so keep the gateway behind.
 	req.busy = !g.budget.take(account{prefix: req.route.ticket.Prefix}, g.Net.Period/busyPrefix, busyPrefix)
 	if !req.busy || req.age < behind {
 		return true
 	}
 	participates := req.Kind == wire.ClaimRequest && classOf(req) == participant
 	spared := (req.Kind == wire.UploadRequest || participates) && g.flooded.Load() != req.Round
-	sender.from = peer{}
-	return spared && g.budget.take(sender, g.Net.RequestInterval(), requestBurst)
+	sender.from = peer{} // so that copies from all addresses share one bucket
+	return g.budget.take(sender, g.Net.RequestInterval(), requestBurst) && (spared || g.budget.allowance.Allow())
 }

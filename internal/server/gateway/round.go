@@ -49,6 +49,7 @@ func (g *Gateway) round(number uint64) *round {
 	}
 
 	share := g.Net.At(number).GatewayShare()
+	g.budget.setAllowance(share, g.Net.Period) // an edition may have changed the share
 	r := &round{
 		gateway:   g,
 		number:    number,

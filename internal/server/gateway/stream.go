@@ -72,7 +72,14 @@ func (g *Gateway) accept(l net.Listener) error {
 
 func (g *Gateway) startStream(raw net.Conn) {
 	if conn, ok := raw.(*net.TCPConn); ok {
-		raw = g.poller.Wrap(conn)
+		wrapped := g.poller.Wrap(conn)
+		// A busy gateway leaves connections in the kernel's queue for longer than their clients
+		// wait. If it made their handshakes all the same, it would never reach one that is wanted.
+		if wrapped.HungUp() {
+			wrapped.Close()
+			return
+		}
+		raw = wrapped
 	}
 	address, _ := netip.ParseAddrPort(raw.RemoteAddr().String())
 	prefix := ticket.PrefixOf(address.Addr())

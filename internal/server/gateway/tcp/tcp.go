@@ -22,6 +22,8 @@ type Conn interface {
 	// false before Batch, and for good once a Write has found the socket full: crypto/tls
 	// may still hold its lock for that Write when the peer has emptied the socket.
 	HasRoom() bool
+	// HungUp reports whether the peer is known to have closed its end.
+	HungUp() bool
 	// Age is a lower bound on how long ago the latest input reached the machine.
 	Age() time.Duration
 }

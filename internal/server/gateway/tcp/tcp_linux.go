@@ -167,10 +167,20 @@ func (c *conn) HasRoom() bool {
 	if c.ready == nil || c.closed || c.filled.Load() {
 		return false
 	}
-	asked := unix.PollFd{Fd: int32(c.fd), Events: unix.POLLOUT}
+	return polled(c.fd, unix.POLLOUT)
+}
+
+func (c *conn) HungUp() (hungUp bool) {
+	c.control(func(fd int) { hungUp = polled(fd, unix.POLLRDHUP) })
+	return hungUp
+}
+
+// polled reports whether a socket has an event. It does not wait.
+func polled(fd int, event int16) bool {
+	asked := unix.PollFd{Fd: int32(fd), Events: event}
 	var noWait unix.Timespec
 	unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&asked)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
-	return asked.Revents&unix.POLLOUT != 0
+	return asked.Revents&event != 0
 }
 
 func (c *conn) Age() (age time.Duration) {

@@ -148,3 +148,20 @@ func TestCloseLeavesNoDescriptor(t *testing.T) {
 		}
 	})
 }
+
+// The peer's first bytes are still unread, as a ClientHello is when a connection is accepted.
+func TestAPeerThatHasHungUpIsNoticedBeforeAnyRead(t *testing.T) {
+	eachMode(t, func(t *testing.T, c Conn, peer net.Conn) {
+		peer.Write([]byte("hello"))
+		if c.HungUp() {
+			t.Fatal("a peer that is waiting counts as gone")
+		}
+
+		peer.Close()
+		for start := time.Now(); !c.HungUp(); time.Sleep(time.Millisecond) {
+			if time.Since(start) > time.Minute {
+				t.Fatal("the peer still counts as waiting")
+			}
+		}
+	})
+}

@@ -26,4 +26,5 @@ type plain struct{ net.Conn }
 
 func (plain) Batch()             {}
 func (plain) HasRoom() bool      { return false }
+func (plain) HungUp() bool       { return false }
 func (plain) Age() time.Duration { return 0 }
