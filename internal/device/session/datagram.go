@@ -43,7 +43,7 @@ func (s *Session) closeSocket() {
 }
 
 func (s *Session) readDatagrams(socket Socket) {
-	buffer := make([]byte, ticket.MaxSize+1) // so that a longer datagram shows
+	buffer := make([]byte, ticket.MaxSize+1) // one byte more, to detect a datagram that is too long
 	for {
 		n, err := socket.Receive(buffer)
 		switch {

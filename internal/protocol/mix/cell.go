@@ -39,19 +39,18 @@ func (d *Digest) UnmarshalText(text []byte) error {
 	return err
 }
 
-// A Source names a shard that came from outside the position.
+// A Source identifies a shard that came from outside the position, by its length and digest.
 type Source struct {
 	Len    int // in items
 	Digest Digest
 }
 
-// SourceOf names a shard of items of the given size.
+// SourceOf returns the Source of a shard of items of the given size.
 func SourceOf(shard []byte, size int) Source {
 	return Source{len(shard) / size, sha256.Sum256(shard)}
 }
 
-// A Manifest names several shards, or the parts of one. The replies record is a
-// manifest.
+// A Manifest identifies several shards, or the parts of one. The replies record is a Manifest.
 type Manifest []Source
 
 // A cell, forward or back, is a header followed by slots. Unused slots are zero. The header
@@ -75,7 +74,8 @@ func cellSource(cell []byte) (Source, error) {
 	return Source{int(binary.BigEndian.Uint32(cell[sha256.Size:])), Digest(cell)}, nil
 }
 
-// Sources is the replies record to propose for a full set of back cells.
+// Sources returns the Source in each cell's header. For a full set of back cells, that is the
+// replies record that the worker should propose.
 func Sources(cells [][]byte) (Manifest, error) {
 	m := make(Manifest, len(cells))
 	for i, cell := range cells {
@@ -101,8 +101,8 @@ func (m Manifest) check(cells [][]byte, want int) error {
 	return nil
 }
 
-// A tag is 128 bits of a keyed hash, so two different results share one with
-// probability about 2^-85 a round.
+// A tag is 128 bits of a keyed hash. The probability that two different peeled onions in a round
+// have the same tag is about 2^-85.
 type tag struct{ hi, lo uint64 }
 
 const tagSize = 16

@@ -31,9 +31,10 @@ func (c Commits) Since(round uint64) []uint64 {
 	return c.Rounds[k:]
 }
 
-// Update is a replica's answer to a caller whose own list covers every round before next. It is
-// only for Apply, because it leaves out the commits that the caller has. It also covers the
-// commits that directly follow Below, which are final before their rounds are closed.
+// Update makes a replica's answer to a caller whose own list covers every round before next. The
+// answer leaves out the commits that the caller has, so it is useful only as an argument of Apply.
+// It extends Below over any commits that directly follow it, since a commit is final even before
+// its round is closed.
 func (c Commits) Update(next uint64) Commits {
 	for _, round := range c.Since(c.Below) {
 		if round == c.Next() {

@@ -3,9 +3,9 @@ package wire
 import "github.com/harborline/deaddrop/internal/protocol/onion"
 
 // A datagram's source address may be forged, so a gateway must not send more bytes than it
-// received, or it would amplify attacks on others. Each request is therefore padded to pay
-// for all its answers, with their IP and UDP headers. A shorter datagram is ignored. Requests
-// over TLS need no padding.
+// received, or it would amplify attacks on others. Each request is therefore padded to the total
+// size of all its answers, with their IP and UDP headers. We say that it pays for them. A shorter
+// datagram is ignored. Requests over TLS need no padding.
 const (
 	// UploadDatagram pays for Waiting, for Accepted with a Ticket and an Announce, and for an Outcome.
 	UploadDatagram = 920
