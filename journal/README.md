@@ -139,6 +139,7 @@ translates them.
 | [replanted-bugs](replanted-bugs.md) | After the test fixtures were merged, 89 bugs were planted again. 86 were caught, and the tests now catch the other three |
 | [one-independent-client](one-independent-client.md) | The audit's client replaces the second one, and 22 of 23 planted bugs were caught. Each mechanism is described on one page |
 | [one-poll](one-poll.md) | One poll of each replica for time, health, configuration and keys: half the calls, but 200 more lines. Of 44 planted bugs, 14 needed new tests |
+| [one-mechanism](one-mechanism.md) | The mechanisms that were merged, with lines before and after. There are fewer of them, but product code did not shrink |
 | [libraries](libraries.md) | Two findings on renewal and expiry are closed. Which hand-written parsers and locks gave way to libraries, and which stay |
 | [flaky-tests](flaky-tests.md) | Go's race detector crashed in 40 fake-clock runs of 40; on one processor, in none |
 | [test-suite](test-suite.md) | A plain `go test` in about 4½ minutes on two cores, where it took 11; CI in lanes; the causes of three failures; and where each old CI step went |
