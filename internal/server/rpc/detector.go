@@ -17,8 +17,7 @@ const PingPath = "/echo"
 
 const (
 	// A watched peer is pinged every minPingInterval, unless it has just answered a call. With many
-	// watched peers the interval grows, so that a node sends one ping in pingSpacing at most, for
-	// each kind of watch.
+	// watched peers the interval grows, so that a node sends one ping in pingSpacing at most.
 	minPingInterval = 200 * time.Millisecond
 	pingSpacing     = 15 * time.Millisecond
 
@@ -42,24 +41,13 @@ type detector struct {
 
 	mu      sync.Mutex
 	peers   map[netconf.ID]*peerState
-	watched [watchKinds]int // how many peers have watchers of each kind
+	watched int // how many peers have watchers
 }
-
-// A watchKind says why a peer is watched. Each kind has its own allowance of pings. A worker has calls
-// open to every other worker, which must not slow the pings to the few that it monitors in particular.
-type watchKind int
-
-const (
-	calling watchKind = iota
-	monitoring
-	watchKinds
-)
 
 type peerState struct {
 	id        netconf.ID
 	watchers  map[*watcher]bool
-	ofKind    [watchKinds]int // how many of the watchers
-	unwatched time.Time       // when the last watcher left
+	unwatched time.Time // when the last watcher left
 
 	quietSince time.Time // the last answer, or the first watcher's arrival if that is later
 	firstPing  time.Time // when the first ping of a silence was sent
@@ -86,7 +74,7 @@ func newDetector(ping func(context.Context, netconf.ID) error) *detector {
 
 // watch monitors a peer until stop is called. When the peer becomes suspected, it sends on
 // changed without blocking.
-func (d *detector) watch(ctx context.Context, id netconf.ID, kind watchKind, changed chan<- struct{}) (stop func()) {
+func (d *detector) watch(ctx context.Context, id netconf.ID, changed chan<- struct{}) (stop func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p := d.peers[id]
@@ -98,11 +86,8 @@ func (d *detector) watch(ctx context.Context, id netconf.ID, kind watchKind, cha
 
 	w := &watcher{ctx, changed}
 	p.watchers[w] = true
-	p.ofKind[kind]++
-	if p.ofKind[kind] == 1 {
-		d.watched[kind]++
-	}
 	if len(p.watchers) == 1 {
+		d.watched++
 		p.suspected = p.suspected && p.recentlyWatched()
 		p.quietSince = time.Now()
 		d.schedule(p)
@@ -112,11 +97,8 @@ func (d *detector) watch(ctx context.Context, id netconf.ID, kind watchKind, cha
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		delete(p.watchers, w)
-		p.ofKind[kind]--
-		if p.ofKind[kind] == 0 {
-			d.watched[kind]--
-		}
 		if len(p.watchers) == 0 {
+			d.watched--
 			p.unwatched = time.Now()
 			p.timer.Stop()
 		}
@@ -177,18 +159,14 @@ func (p *peerState) timeout() time.Duration {
 	return min(minPingTimeout+2*p.roundTrip(), maxPingTimeout)
 }
 
-func (d *detector) pingInterval(p *peerState) time.Duration {
-	peers := d.watched[calling]
-	if p.ofKind[monitoring] > 0 {
-		peers = d.watched[monitoring]
-	}
-	return max(minPingInterval, time.Duration(peers)*pingSpacing)
+func (d *detector) pingInterval() time.Duration {
+	return max(minPingInterval, time.Duration(d.watched)*pingSpacing)
 }
 
 // deadlines returns when a peer is to be pinged, and when suspected, if it stays silent.
 func (d *detector) deadlines(p *peerState) (ping, suspect time.Time) {
 	// Pings leave together, on a tick of the clock, because that takes less processor time.
-	interval := d.pingInterval(p)
+	interval := d.pingInterval()
 	tickAfter := func(t time.Time) time.Time { return t.Add(t.Add(interval * 3 / 2).Truncate(interval).Sub(t)) }
 
 	ping = tickAfter(p.quietSince)
@@ -303,14 +281,14 @@ func (c *Client) probe(ctx context.Context, call Call) error {
 // Watch monitors a node until ctx ends. If the node falls silent, a later hedged request
 // need not wait for it.
 func (c *Client) Watch(ctx context.Context, id netconf.ID) {
-	defer c.detector.watch(ctx, id, monitoring, nil)()
+	defer c.detector.watch(ctx, id, nil)()
 	<-ctx.Done()
 }
 
 // AwaitSuspicion monitors a node, and returns true once it is suspected, or false when ctx ends.
 func (c *Client) AwaitSuspicion(ctx context.Context, id netconf.ID) bool {
 	changed := make(chan struct{}, 1)
-	defer c.detector.watch(ctx, id, monitoring, changed)()
+	defer c.detector.watch(ctx, id, changed)()
 	for !c.Suspects(id) {
 		select {
 		case <-changed:
@@ -332,7 +310,7 @@ func (c *Client) DoUnlessSuspected(ctx context.Context, call Call) ([]byte, erro
 		return nil, errSilent
 	}
 	if !c.isSelf(call.To) {
-		defer c.detector.watch(ctx, call.To, calling, nil)()
+		defer c.detector.watch(ctx, call.To, nil)()
 	}
 	return c.Do(ctx, call)
 }

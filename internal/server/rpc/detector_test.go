@@ -115,27 +115,6 @@ func TestPingsAreLimited(t *testing.T) {
 	})
 }
 
-func TestCallsToManyPeersDoNotSlowTheMonitoringOfOne(t *testing.T) {
-	for fails := 3 * time.Second; fails < 4*time.Second; fails += 100 * time.Millisecond {
-		bubble.Test(t, func(t *testing.T) {
-			p := &peers{list: slices.Repeat([]peer{{after: time.Hour}}, 60)}
-			p.list[0].roundTrip = between(fails, time.Hour, time.Hour, time.Millisecond)
-			client := NewClient(p)
-			ctx, stop := context.WithCancel(t.Context())
-			for _, call := range p.inOrder()[1:] {
-				go client.DoUnlessSuspected(ctx, call)
-			}
-
-			start := time.Now()
-			client.AwaitSuspicion(ctx, p.inOrder()[0].To)
-			if waited := time.Since(start) - fails; waited > 510*time.Millisecond {
-				t.Errorf("a silent peer was suspected after %v", waited)
-			}
-			stop()
-		})
-	}
-}
-
 // A node that can send but not hear finds every peer silent. It must not make them all work.
 func TestANodeThatCannotHearAsksNoBackup(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
@@ -218,7 +197,7 @@ func TestAShorterIntervalCausesNoSuspicion(t *testing.T) {
 			}
 
 			suspected := make(chan struct{}, 1)
-			stop := client.detector.watch(t.Context(), p.inOrder()[0].To, calling, suspected)
+			stop := client.detector.watch(t.Context(), p.inOrder()[0].To, suspected)
 			time.Sleep(2 * callsEnd)
 			stop()
 			if len(suspected) > 0 {

@@ -201,7 +201,7 @@ func (f *fanOutState) start(i int, state callState) {
 	late := f.overdue > 0
 	unwatch := func() {}
 	if f.hedged() && !f.client.isSelf(call.To) {
-		unwatch = f.client.detector.watch(f.ctx, call.To, calling, f.suspicion)
+		unwatch = f.client.detector.watch(f.ctx, call.To, f.suspicion)
 	}
 
 	go func() {

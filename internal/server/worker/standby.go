@@ -76,17 +76,17 @@ func (r *Round) standBy(shape mix.Shape) {
 	defer cancel()
 	var watches sync.WaitGroup
 	for _, a := range assignments {
-		// A backup takes over without being asked, since the callers in other positions are slower to notice.
-		if a.first != r.Self {
-			watches.Go(func() {
-				if r.Client.AwaitSuspicion(ctx, a.first) {
-					a.begin()
-					r.Client.Watch(ctx, a.first) // a false suspicion ends with the next answer
-				}
-			})
+		if a.first == r.Self {
+			continue
 		}
-		// A monitored source is suspected sooner. And if the first choice and its source both fail, that
-		// costs the backup one timeout, and not one each.
+		// It takes over without being asked, since the callers in other positions are slower to notice.
+		watches.Go(func() {
+			if r.Client.AwaitSuspicion(ctx, a.first) {
+				a.begin()
+				r.Client.Watch(ctx, a.first) // a false suspicion ends with the next answer
+			}
+		})
+		// If the source has failed too, both failures then cost one timeout, and not one each.
 		if a.sources != nil {
 			watches.Go(func() { r.Client.Watch(ctx, a.sources[0]) })
 		}
