@@ -53,6 +53,8 @@ translates them.
 | [one-machine](one-machine.md) | More shards than workers, and memory that is kept: under 3 s a round. Huge pages gained nothing |
 | [long-links](long-links.md) | One paced connection for each piece, with BBR: a transfer over 80 ms falls from 0.7 to 0.2 s |
 | [critical-path](critical-path.md) | A round follows the load on each machine's network, so more and smaller machines are faster. Six kinds of tuning gained nothing |
+| [tail-loss](tail-loss.md) | Bytes of padding after each piece let TCP find a loss at its end. A second connection and more frequent pings lost |
+| [after-the-deadline](after-the-deadline.md) | A profile of one machine's round. Cheaper lookups and a postponed collection save about 0.4 s after the commit |
 | [earlier-runs](earlier-runs.md) | The measurements of earlier versions, on one machine and on many, with their plots |
 | [full-size](full-size.md) | 2,000,000 connections on 30 machines a position; gateways pace their writes at 14,000 a second. One calm round of 30 missed 5 s |
 | [failure-detector](failure-detector.md) | Ping a peer while a hedged request waits, and probe a backup before using it. A silent machine is suspected after 0.6 to 0.9 s, not 1.5 |

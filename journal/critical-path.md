@@ -52,6 +52,7 @@ The settings were changed during [the run](../docs/performance.md#on-separate-ma
 The last row has three changes at once, so we do not know each one's share. The slowest reply table had taken about 0.45 s to reach its second worker, and now takes 0.25. Positions 2 and 3 get the shorter timeout too, and were not measured with it at this size.
 
 **Worth trying next:** when a long transfer stalls, ask the same worker for the rest on a second, warm connection. A backup worker must compute the piece first, and so helps only after a second.
+*Later:* that lost to [loss probes](tail-loss.md).
 
 ## The heap
 
