@@ -5,6 +5,9 @@
 // answer's delay measures that work. So every dial, write, datagram and close passes a Gate,
 // below TLS. The gate shuts before the work starts, and opens at a time that was fixed
 // beforehand. Work that outlasts that time is not hidden.
+//
+// What arrives waits at the gate too. A busy processor notices it late, and a session sets its
+// timers from that moment, so a later retry would show the delay.
 package quiet
 
 import (
@@ -33,6 +36,7 @@ func (g Gate) Transport(ctx context.Context, dial DialFunc, listen ListenFunc) (
 	gatedDial := func(dialing context.Context, network, address string) (net.Conn, error) {
 		g.wait(dialing)
 		raw, err := dial(dialing, network, address)
+		g.wait(dialing)
 		if err != nil {
 			return nil, err
 		}
@@ -124,6 +128,12 @@ type conn struct {
 	queue queue
 }
 
+func (c *conn) Read(buffer []byte) (int, error) {
+	n, err := c.Conn.Read(buffer)
+	c.queue.gate.wait(c.queue.ctx)
+	return n, err
+}
+
 func (c *conn) Write(data []byte) (int, error) {
 	if !c.queue.mustWait() {
 		return c.Conn.Write(data)
@@ -167,6 +177,12 @@ func (s *socket) Send(address string, datagram []byte) {
 		return
 	}
 	s.Socket.Send(address, datagram)
+}
+
+func (s *socket) Receive(buffer []byte) (int, error) {
+	n, err := s.Socket.Receive(buffer)
+	s.queue.gate.wait(s.queue.ctx)
+	return n, err
 }
 
 // Close does not wait, because closing a UDP socket sends nothing.
