@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -103,7 +104,8 @@ func (l *Line) keysAt(round uint64) time.Time    { return l.sendAt(round).Add(-l
 // hold stops all of the line's traffic for a twentieth of a period. The session postpones what
 // it would begin, and a gate below TLS postpones what a peer provokes, such as an alert.
 func (l *Line) hold() {
-	l.heldUntil.Store(new(time.Now().Add(l.net.Period / 20)))
+	now := time.Now()
+	l.heldUntil.Store(new(now.Add(core.HoldLeft(l.net.Period, l.heldUntil.Load().Sub(now)))))
 	l.session.Hold()
 }
 
@@ -301,7 +303,7 @@ func build(route *onion.Route, m *Message, random io.Reader) (entry, error) {
 	}
 
 	drop := route.Drop(&m.Secret, m.First)
-	core := drop.Seal((*onion.Payload)(&m.Payload))
+	inner := drop.Seal((*onion.Payload)(&m.Payload))
 	e.BodyKey = drop.Incoming()
 
 	k := cmp.Or(m.Knock, &Knock{To: basePoint})
@@ -315,10 +317,10 @@ func build(route *onion.Route, m *Message, random io.Reader) (entry, error) {
 		return build(route, nil, random) // the reader's key has small order
 	}
 	if e.Kind == knockKind {
-		core = knock
+		inner = knock
 	}
 
-	e.Onion, e.ReplyKeys, err = route.Wrap(&core, random)
+	e.Onion, e.ReplyKeys, err = route.Wrap(&inner, random)
 	return e, err
 }
 

@@ -97,3 +97,21 @@ func testAnOutcomeCannotTimeCompose(t *testing.T, datagrams bool) {
 		}
 	})
 }
+
+// Work that has just begun delays the goroutine that starts the next hold. A gateway can arrange
+// that, with two outcomes in one record, or with one just before Compose is due.
+func TestASecondHoldCannotTimeTheFirstOnesWork(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		line, err := New(Config{Network: &Network{gw.New(t, 1).Net}, Store: new(memoryStore)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		began := time.Now()
+		line.hold()
+		time.Sleep(20 * time.Millisecond)
+		line.hold()
+		if opens := time.Since(began) + line.holdLeft(); opens != gw.Period/20 {
+			t.Errorf("the gate opens after %v", opens)
+		}
+	})
+}

@@ -440,6 +440,22 @@ func TestAFailureDuringAHoldIsAnsweredWhenTheHoldEnds(t *testing.T) {
 	}
 }
 
+// The second hold is late by as long as the work on the outcome took.
+func TestASecondHoldDoesNotShowWhenItBegan(t *testing.T) {
+	c := newClient(network(3), true)
+	c.connect()
+	c.serve(1)
+	served := c.now
+	c.now = c.now.Add(456 * time.Microsecond)
+	c.Hold(c.now)
+	c.Disconnected(c.now, 0)
+
+	c.until(core.HangUp)
+	if got := c.now.Sub(served); got != gw.Period/20 {
+		t.Errorf("it hung up %v after the outcome", got)
+	}
+}
+
 func TestAnOutcomeEndsARequestOnceAndOnlyIfAuthentic(t *testing.T) {
 	c := newDatagramClient(network(3))
 	c.Deliver(c.now, 1, &anOnion)

@@ -206,7 +206,18 @@ func (m *Machine) Hold(now time.Time) {
 	m.hold()
 }
 
-func (m *Machine) hold() { m.holdUntil = m.now + m.net.Period/20 }
+func (m *Machine) hold() { m.holdUntil = m.now + HoldLeft(m.net.Period, m.holdUntil-m.now) }
+
+// HoldLeft returns how long a hold that starts now lasts, given what is left of the last one.
+// A hold that has only just begun is not extended. Its work may have delayed the caller, and the
+// end of the extension would show by how much.
+func HoldLeft(period, left time.Duration) time.Duration {
+	length := period / 20
+	if left > length-length/10 {
+		return min(left, length)
+	}
+	return length
+}
 
 // Status returns the state at the given time.
 func (m *Machine) Status(now time.Time) Status {
