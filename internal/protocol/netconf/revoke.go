@@ -221,10 +221,14 @@ func (n *Network) recheck(w *watch) {
 	}
 }
 
-// LastRevocation is the time of a position's latest revocation, or zero if it has none.
-func (n *Network) LastRevocation(position int) (unix int64) {
-	for _, r := range n.trust.list(position) {
-		unix = max(unix, r.Unix)
+// RevocationLevel is a number that rises with each revocation of a position, and is zero if there is
+// none. It combines the latest one's time with their count. The time alone would not do: whoever passes
+// revocations on can leave one out, and the node that it names would then be given what follows the others.
+func (n *Network) RevocationLevel(position int) int64 {
+	list := n.trust.list(position)
+	var latest int64
+	for _, r := range list {
+		latest = max(latest, r.Unix)
 	}
-	return unix
+	return latest*(MaxRevocations+1) + int64(len(list))
 }

@@ -13,8 +13,8 @@ type TicketKey struct {
 	ID     ticket.KeyID
 	Secret [32]byte
 	Round  uint64 // the round that was open when it was made
-	// Revoked is the time of the latest revocation in position 1 that the replica knew
-	// of then. After a later one, the key may be in a thief's hands.
+	// Revoked is position 1's netconf.Network.RevocationLevel, as the replica knew it
+	// then. Once the level is higher, the key may be in a thief's hands.
 	Revoked int64
 }
 

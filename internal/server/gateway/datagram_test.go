@@ -245,7 +245,7 @@ func TestAfterARevocationOldTicketsBuyOnlyAHandshake(t *testing.T) {
 		if err := f.net.Revoke(root.Revoke(f.founders.Authorities[1].Cert, time.Now())); err != nil {
 			f.Fatal(err)
 		}
-		newKey := record.TicketKey{ID: ticket.KeyID{2}, Secret: [32]byte{2}, Round: 1, Revoked: f.net.LastRevocation(1)}
+		newKey := record.TicketKey{ID: ticket.KeyID{2}, Secret: [32]byte{2}, Round: 1, Revoked: f.net.RevocationLevel(1)}
 		f.change(func() { f.keys = append(f.keys, newKey) })
 
 		// For four periods an old ticket still uploads, but is told to renew and gets no successor.

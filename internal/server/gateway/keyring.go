@@ -29,7 +29,7 @@ type ticketKey struct {
 	ticket.SealingKey
 	round   uint64 // as in record.TicketKey
 	revoked int64
-	// listedAfter is the latest revocation that this gateway knew of when a replica last listed the key.
+	// listedAfter is the revocation level that this gateway knew when a replica last listed the key.
 	listedAfter int64
 	// replacedIn is zero if the key is trusted. Otherwise a revoked node may have it, and this
 	// is the round in which its replacement was made, or the open round if none has been.
@@ -53,8 +53,8 @@ func (r *keyring) find(id ticket.KeyID) *ticketKey {
 	return nil
 }
 
-// update takes one replica's list of keys, oldest first. revoked is the time of position 1's
-// latest revocation.
+// update takes one replica's list of keys, oldest first. revoked is position 1's
+// revocation level.
 func (r *keyring) update(listed []record.TicketKey, revoked int64, open uint64) {
 	r.updating.Lock()
 	defer r.updating.Unlock()
@@ -107,12 +107,12 @@ func replacedIn(key *ticketKey, all []ticketKey, revoked int64, open uint64) uin
 
 // receiveKeys is the replicaclient.Subscriber that keeps the keyring up to date.
 func (g *Gateway) receiveKeys(context.Context, netconf.ID) replicaclient.PollHandler {
-	revoked := g.Net.LastRevocation(1)
+	revoked := g.Net.RevocationLevel(1)
 	return func(answer api.PollAnswer, err error) bool {
 		if !g.Relay.HasAgreed() {
 			return err == nil // keys cannot be dated yet
 		}
-		if g.Net.LastRevocation(1) != revoked {
+		if g.Net.RevocationLevel(1) != revoked {
 			return true // the answer may be the last word of a stolen replica
 		}
 

@@ -22,7 +22,7 @@ func (f *fixture) revoke() ticket.KeyID {
 		f.Fatal(err)
 	}
 
-	key := record.TicketKey{ID: ticket.KeyID{2}, Secret: [32]byte{2}, Round: f.net.RoundAt(time.Now()), Revoked: f.net.LastRevocation(1)}
+	key := record.TicketKey{ID: ticket.KeyID{2}, Secret: [32]byte{2}, Round: f.net.RoundAt(time.Now()), Revoked: f.net.RevocationLevel(1)}
 	f.change(func() { f.keys = append(f.keys, key) })
 	time.Sleep(20 * time.Second)
 	return key.ID
@@ -193,7 +193,7 @@ func TestAKeyThatIsPlantedAfterItsReplacementLosesItsGrace(t *testing.T) {
 		if err := f.net.Revoke(f.founders.Authorities[0].Revoke(f.founders.Authorities[1].Cert, time.Now())); err != nil {
 			f.Fatal(err)
 		}
-		replacement := record.TicketKey{ID: ticket.KeyID{2}, Secret: [32]byte{2}, Round: 1, Revoked: f.net.LastRevocation(1)}
+		replacement := record.TicketKey{ID: ticket.KeyID{2}, Secret: [32]byte{2}, Round: 1, Revoked: f.net.RevocationLevel(1)}
 		f.change(func() { f.keys = append(f.keys, replacement) })
 
 		f.sleepUntil(8, -period/2)

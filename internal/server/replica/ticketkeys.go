@@ -51,7 +51,7 @@ type ticketKeyStore struct {
 // copiedSalts is one answer from another replica.
 type copiedSalts struct {
 	salts   []ticketSalt
-	revoked int64 // the latest revocation before the poll, which therefore is not that replica's own
+	revoked int64 // the revocation level before the poll, which therefore does not count that replica's own
 }
 
 func newTicketKeyStore(r *Replica) *ticketKeyStore {
@@ -69,7 +69,7 @@ func (s *ticketKeyStore) run(ctx context.Context) {
 	var swept uint64
 	for ctx.Err() == nil {
 		open := r.Net.RoundAt(r.clock.Now())
-		revoked := r.Net.LastRevocation(1)
+		revoked := r.Net.RevocationLevel(1)
 		expired := func(round uint64) bool { return r.Net.TicketKeyExpired(round, open) }
 		s.mu.Lock()
 		s.keys = slices.DeleteFunc(s.keys, func(k saltedKey) bool { return expired(k.key.Round) })
@@ -102,7 +102,7 @@ func (s *ticketKeyStore) run(ctx context.Context) {
 
 // receive is the replicaclient.Subscriber that copies the other replicas' salts.
 func (s *ticketKeyStore) receive(_ context.Context, peer netconf.ID) replicaclient.PollHandler {
-	revoked := s.replica.Net.LastRevocation(1)
+	revoked := s.replica.Net.RevocationLevel(1)
 	return func(answer api.PollAnswer, _ error) bool {
 		salts := make([]ticketSalt, len(answer.Salts)/binary.Size(ticketSalt{}))
 		if peer == s.replica.Self || len(salts) == 0 {

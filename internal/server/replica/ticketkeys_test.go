@@ -185,7 +185,7 @@ func TestASaltFromAPollThatSpansARevocationIsRefused(t *testing.T) {
 	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
 		handle := f.replica.ticketKeys.receive(t.Context(), netconf.ID{Position: 1, Role: netconf.Replica, Index: 1})
 		f.revoke(1)
-		planted := ticketSalt{Round: 1, Revoked: f.net.LastRevocation(1)}
+		planted := ticketSalt{Round: 1, Revoked: f.net.RevocationLevel(1)}
 		handle(api.PollAnswer{Salts: nt.Must(binary.Append(nil, binary.BigEndian, planted))}, nil)
 		time.Sleep(2 * time.Second)
 		f.keys(2) // its own, from before the revocation and after
@@ -253,7 +253,7 @@ func TestARevocationInPosition1ReplacesTheTicketKey(t *testing.T) {
 		// The old key stays, so that gateways can tell its clients to renew.
 		f.revoke(1)
 		keys := f.keys(2)
-		if keys[0] != old || keys[1].Secret == old.Secret || keys[1].Revoked != f.net.LastRevocation(1) || keys[1].Revoked <= old.Revoked {
+		if keys[0] != old || keys[1].Secret == old.Secret || keys[1].Revoked != f.net.RevocationLevel(1) || keys[1].Revoked <= old.Revoked {
 			t.Errorf("the keys are marked with the revocations %d and %d, or the secret has not changed", keys[0].Revoked, keys[1].Revoked)
 		}
 
@@ -262,6 +262,29 @@ func TestARevocationInPosition1ReplacesTheTicketKey(t *testing.T) {
 			t.Error("the restart changed the keys")
 		}
 	})
+}
+
+// The operator revokes a machine's gateway and its worker with one command. Another position hears
+// of that first, and passes on only the worker's revocation. The gateway is thus given the next key.
+func TestAKeyThatFollowsOnlySomeRevocationsIsReplaced(t *testing.T) {
+	for _, earlier := range []time.Duration{0, time.Minute} {
+		withKeyFixture(t, func(t *testing.T, f *keyFixture) {
+			root := f.founders.Authorities[0]
+			gateway := nt.Must(nt.Issue(root, netconf.ID{Position: 1, Role: netconf.Gateway}, time.Now(), time.Hour))
+			withheld := root.Revoke(gateway.Leaf, time.Now().Add(-earlier))
+			f.revoke(1)
+			stolen := f.keys(2)
+
+			if err := f.net.Revoke(withheld); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(2 * time.Second)
+			trusted := slices.DeleteFunc(f.listed(), func(k record.TicketKey) bool { return k.Revoked < f.net.RevocationLevel(1) })
+			if len(trusted) != 1 || slices.Contains(stolen, trusted[0]) {
+				t.Error("the revoked gateway has the key that seals new tickets")
+			}
+		})
+	}
 }
 
 func TestTheDataFolderAloneDoesNotGiveATicketKey(t *testing.T) {
