@@ -31,6 +31,12 @@ func (c Commits) Since(round uint64) []uint64 {
 	return c.Rounds[k:]
 }
 
+// Before returns the list without what it says about the given round and later ones.
+func (c Commits) Before(round uint64) Commits {
+	end, _ := slices.BinarySearch(c.Rounds, round)
+	return Commits{From: min(c.From, round), Below: min(c.Below, round), Rounds: c.Rounds[:end]}
+}
+
 // Update makes a replica's answer to a caller whose own list covers every round before next. The
 // answer leaves out the commits that the caller has, so it is useful only as an argument of Apply.
 // It extends Below over any commits that directly follow it, since a commit is final even before

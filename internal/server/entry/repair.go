@@ -85,7 +85,7 @@ func (s *store) updateCommits(ctx context.Context, list record.Commits) record.C
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Net.RepairTimeout())
 	defer cancel()
-	list, _ = s.Records.Commits(ctx, list)
+	list, _ = s.Records.Commits(ctx, list, s.Clock.Now)
 	return list
 }
 

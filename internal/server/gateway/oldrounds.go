@@ -16,7 +16,7 @@ import (
 // followCommits brings the list up to date once a period, whatever clients ask.
 func (g *Gateway) followCommits() {
 	for g.Relay.Agreed(g.ctx) == nil && g.ctx.Err() == nil {
-		list, err := g.Relay.Commits(g.ctx, *g.committed.Load())
+		list, err := g.Relay.Commits(g.ctx, *g.committed.Load(), g.Relay.Now)
 		if err != nil {
 			sleep.For(g.ctx, time.Second)
 			continue

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -19,12 +20,13 @@ import (
 // A Client is safe for concurrent use.
 type Client struct {
 	rpc      *rpc.Client
+	schedule netconf.Schedule
 	replicas []netconf.ID
 }
 
 // New returns a client of the replicas in the given position.
 func New(n *netconf.Network, position int, client *rpc.Client) *Client {
-	return &Client{rpc: client, replicas: n.All(position, netconf.Replica)}
+	return &Client{rpc: client, schedule: n.Schedule, replicas: n.All(position, netconf.Replica)}
 }
 
 func (c *Client) ask(ctx context.Context, call rpc.Call, final error) ([]byte, error) {
@@ -56,8 +58,8 @@ func exchange[T any](ctx context.Context, c *Client, kind record.Kind[T], round 
 }
 
 // Commits waits until position 1 knows the outcome of the first round that a list does not cover,
-// and returns the list brought up to date.
-func (c *Client) Commits(ctx context.Context, list record.Commits) (record.Commits, error) {
+// and returns the list brought up to date. now tells the position's time.
+func (c *Client) Commits(ctx context.Context, list record.Commits, now func() time.Time) (record.Commits, error) {
 	b, err := c.ask(ctx, api.Commits.Call(list.Next(), nil), nil)
 	if err != nil {
 		return list, err
@@ -66,7 +68,14 @@ func (c *Client) Commits(ctx context.Context, list record.Commits) (record.Commi
 	if err := json.Unmarshal(b, &update); err != nil {
 		return list, fmt.Errorf("decode the list of commits: %w", err)
 	}
-	return list.Apply(update), nil
+
+	// A list is never corrected. If it took a stolen replica's word on rounds to come, it would go on
+	// calling them aborted after that replica's revocation.
+	updated := list.Apply(update).Before(c.schedule.RoundAt(now()))
+	if !updated.Covers(list.Next()) {
+		return list, errors.New("the list of commits has no news of a round that has closed")
+	}
+	return updated, nil
 }
 
 // SecretCall asks a replica for the secret that a round's plan names.

@@ -1,0 +1,40 @@
+package gateway_test
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// A stolen replica says in round 1 that every round to come has aborted. It is then revoked, and
+// the other replicas tell the truth: every round commits.
+func TestALieAboutFutureRoundsDoesNotOutliveTheLiar(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		f.override = func(route string, next uint64) ([]byte, bool) {
+			open := f.net.RoundAt(time.Now())
+			list := record.Commits{Below: open}
+			for round := next; round < open; round++ {
+				list.Rounds = append(list.Rounds, round)
+			}
+			if open == 1 {
+				list = record.Commits{Below: 1 << 60}
+			} else if next >= open {
+				return nil, route == "commits"
+			}
+			return nt.Must(json.Marshal(list)), route == "commits"
+		}
+		s := f.start(0)
+
+		const committed = 5
+		f.sleepUntil(committed+netconf.Retention+2, time.Second)
+		got := s.newClient(0).ask(s, claimOf(upload(committed)))
+		if len(got) != 1 || got[0] != (wire.Outcome{Round: committed, Status: wire.Expired}) {
+			f.Errorf("a claim for a round that committed got %+v", got)
+		}
+	})
+}
