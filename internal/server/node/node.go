@@ -89,9 +89,6 @@ func openLedger(cfg *config.Node, client *rpc.Client, log *slog.Logger) (*ledger
 		Dir: LedgerDir(cfg), Self: cfg.ID.Index, Node: cfg, Log: log,
 		Cluster: fmt.Sprintf("%s/%d/%d", cfg.Net.Name, cfg.Net.Genesis.UnixNano(), p),
 		Call: func(ctx context.Context, peer int, req []byte) ([]byte, error) {
-			if cfg.Stale() { // the peer may be revoked, or replaced
-				return nil, rpc.ErrUnavailable
-			}
 			return client.Do(ctx, api.Rejoin.Call(api.None{}, req).At(replica(peer)))
 		},
 		AwaitSuspicion: func(ctx context.Context, peer int) bool { return client.AwaitSuspicion(ctx, replica(peer)) },

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -59,7 +60,8 @@ type Client struct {
 	self         netconf.ID
 	own          http.Handler // nil without a Shortcut
 	routedToSelf bool
-	overTCP      bool // the transport can lose packets, so loss probes help
+	overTCP      bool        // the transport can lose packets, so loss probes help
+	stale        func() bool // nil without a node; see servedWhileStale
 	detector     *detector
 	warming      chan struct{} // held during a call by Warm
 
@@ -80,6 +82,7 @@ func NewClient(transport http.RoundTripper) *Client {
 func Connect(node *config.Node) *Client {
 	c := NewClient(nil)
 	c.overTCP = true
+	c.stale = node.Stale
 	_, c.routedToSelf = node.Routes[node.ID.String()]
 	c.newPool = func() http.RoundTripper {
 		return &http.Transport{
@@ -127,12 +130,18 @@ func (c *Client) Do(ctx context.Context, call Call) ([]byte, error) {
 	return c.do(ctx, call, false)
 }
 
-var errSilent = errors.New("the peer stopped sending")
+var (
+	errSilent = errors.New("the peer stopped sending")
+	errStale  = errors.New("this node has yet to hear from its replicas")
+)
 
 func (c *Client) do(ctx context.Context, call Call, late bool) (body []byte, err error) {
-	if c.isSelf(call.To) {
+	switch {
+	case c.isSelf(call.To):
 		body, err = c.askSelf(ctx, call, late)
-	} else {
+	case c.stale != nil && c.stale() && !slices.Contains(servedWhileStale, call.Path):
+		err = errStale // the peer may be revoked
+	default:
 		body, err = c.askOther(ctx, call, late)
 	}
 	if err == nil && call.Check != nil {

@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -29,7 +28,7 @@ func Dial(ctx context.Context, node *config.Node, to netconf.ID, address string)
 
 func dial(ctx context.Context, node *config.Node, to netconf.ID, address string, wan *atomic.Int64) (net.Conn, error) {
 	if !node.MayDial(to) {
-		return nil, errors.New("this node has yet to hear from its replicas")
+		return nil, errStale
 	}
 	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
 	defer cancel()

@@ -151,7 +151,7 @@ func Listen(ctx context.Context, node *config.Node) (net.Listener, error) {
 	return l, err
 }
 
-// A node whose configuration is stale may not know of a revocation. It serves only these
+// A node whose configuration is stale may not know of a revocation. It serves and calls only these
 // paths, which disclose nothing that a revoked node may not have. For that reason a stale
 // replica leaves the ticket keys out of its answer to a poll.
 var servedWhileStale = []string{PingPath, "/poll", syncPath}

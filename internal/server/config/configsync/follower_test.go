@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
@@ -201,6 +202,28 @@ func TestAnEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	w.eventually("the worker has caught up", func() bool { return !worker.Stale() })
 	if worker.Net.Newest().Noise != 80 || len(worker.Net.Revocations()) != 1 {
 		t.Error("the worker went ahead without the news")
+	}
+}
+
+// A node was off when a replica was revoked, and the thief still answers at that replica's address.
+func TestAStaleNodeTakesNoOutcomeFromARevokedReplica(t *testing.T) {
+	w := newWorld(t)
+	w.serve(w.enrol("replica0.p1"), func(m *rpc.Mux) {
+		api.Record(record.Outcome).Serve(m, func(context.Context, rpc.Request, uint64) ([]byte, error) {
+			return record.Outcome.Encode(record.Ended{}), nil
+		})
+	}, func(context.Context) {})
+	node := w.enrol("worker0.p1")
+	replicas := replicaclient.New(node.Net, 1, rpc.Connect(node))
+	if _, err := replicaclient.Get(t.Context(), replicas, record.Outcome, 1); err != nil {
+		t.Fatal(err)
+	}
+
+	node.MarkStale()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := replicaclient.Get(ctx, replicas, record.Outcome, 1); err == nil {
+		t.Error("it believed that a round aborted, before it knew which replicas are revoked")
 	}
 }
 
