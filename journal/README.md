@@ -136,6 +136,7 @@ translates them.
 | [traffic-and-work](traffic-and-work.md) | A bad TLS record timed a client's work on a reply, and late keys timed its disk. Traffic now waits at a gate below TLS, and the work is padded |
 | [tips](tips.md) | A first message on the boards: 33 rounds for 1,000 characters, under ML-KEM, and with no write at the desk that depends on it |
 | [messenger-review](messenger-review.md) | An independent attack on tips, turns and the shared desk. A failed tip lost its ML-KEM protection, a cancelled one stayed in the store, and one knock could double two sizes |
+| [final-privacy-attack](final-privacy-attack.md) | An independent attack on the second version. An outcome could time a client's work, a revoked gateway could keep the ticket keys, and a revoked replica could have commits called aborted |
 | [fuzzing](fuzzing.md) | 82 million inputs to 33 targets. Two bugs, of which fuzzing found one |
 | [bugs](bugs.md) | What the fault tests found, and what each would have cost |
 | [replanted-bugs](replanted-bugs.md) | After the test fixtures were merged, 89 bugs were planted again. 86 were caught, and the tests now catch the other three |
