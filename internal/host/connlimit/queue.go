@@ -1,13 +1,11 @@
 package connlimit
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"os"
-	"slices"
 	"sync"
 	"time"
 )
@@ -22,17 +20,22 @@ import (
 //   - Turns go to the sources in rotation, and within a source to its oldest connection.
 //
 // A source is a remote address, or a group of addresses that the caller has numbered.
-// Choosing whom to close scans every slot, which takes about 0.1 ms for 20,000.
+// No operation scans the slots. A server accepts connections one at a time, so a flood that made
+// each arrival slow would fill the kernel's queue, which is fair to nobody.
 type Queue struct {
 	slots int
 
 	mu        sync.Mutex
 	freeTurns int
-	pending   []*Pending // oldest first
-	waiting   []*Pending // those that wait for a turn
-	protected int        // how many of pending are
+	held      int // slots
+	protected int // how many of those are
 	sources   map[sourceKey]*source
 	clock     uint64 // counts arrivals and turns, to put them in order
+
+	// Each of these two begins with the source that would lose a connection.
+	unprotectedSources ranking[*source]
+	protectedSources   ranking[*source]
+	rotation           ranking[*source] // the sources that wait for a turn
 }
 
 // A sourceKey has either an address or a group.
@@ -44,13 +47,52 @@ type sourceKey struct {
 
 type source struct {
 	key      sourceKey
-	slots    int
 	lastTurn uint64
+	held     ranking[*Pending] // the first is the one that it would lose
+	waiting  ranking[*Pending] // those that wait for a turn, oldest first
+
+	lossPlace     int // in Queue.unprotectedSources or Queue.protectedSources
+	rotationPlace int
+}
+
+func newSource(key sourceKey, clock uint64) *source {
+	return &source{
+		key:      key,
+		lastTurn: clock,
+		held:     ranking[*Pending]{before: (*Pending).goesBefore, place: func(p *Pending) *int { return &p.heldPlace }},
+		waiting:  ranking[*Pending]{before: (*Pending).cameBefore, place: func(p *Pending) *int { return &p.waitingPlace }},
+	}
+}
+
+func (s *source) losesBefore(other *source) bool {
+	switch {
+	case s.held.Len() != other.held.Len():
+		return s.held.Len() > other.held.Len()
+	case s.key.protected != other.key.protected:
+		return other.key.protected
+	default:
+		return s.held.first().goesBefore(other.held.first())
+	}
+}
+
+func (s *source) computesBefore(other *source) bool {
+	if s.lastTurn != other.lastTurn {
+		return s.lastTurn < other.lastTurn
+	}
+	return s.waiting.first().cameBefore(other.waiting.first())
 }
 
 // NewQueue returns an empty queue.
 func NewQueue(slots, turns int) *Queue {
-	return &Queue{slots: slots, freeTurns: turns, sources: map[sourceKey]*source{}}
+	byLoss := ranking[*source]{before: (*source).losesBefore, place: func(s *source) *int { return &s.lossPlace }}
+	return &Queue{
+		slots:              slots,
+		freeTurns:          turns,
+		sources:            map[sourceKey]*source{},
+		unprotectedSources: byLoss,
+		protectedSources:   byLoss,
+		rotation:           ranking[*source]{before: (*source).computesBefore, place: func(s *source) *int { return &s.rotationPlace }},
+	}
 }
 
 // Source returns the address under which a "host:port" is counted: the IPv4 address, or
@@ -77,6 +119,9 @@ type Pending struct {
 	waiter   chan bool // not nil while it waits; receives whether it got a turn
 	left     bool
 	arrival  uint64
+
+	heldPlace    int // in source.held
+	waitingPlace int // in source.waiting
 }
 
 // Add gives raw a slot, and closes another connection if there was none free.
@@ -101,7 +146,7 @@ func (q *Queue) Backlogged(group uint64) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 
-	if len(q.pending) < q.slots {
+	if q.held < q.slots {
 		return false
 	}
 	victim := q.victim()
@@ -116,10 +161,9 @@ func (q *Queue) add(raw net.Conn, key sourceKey) *Pending {
 	q.clock++
 	p := &Pending{Conn: raw, queue: q, progress: time.Now(), arrival: q.clock}
 	q.join(p, key)
-	q.pending = append(q.pending, p)
 
 	var evicted *Pending
-	if len(q.pending) > q.slots {
+	if q.held > q.slots {
 		evicted = q.victim()
 		q.remove(evicted)
 	}
@@ -134,66 +178,81 @@ func (q *Queue) add(raw net.Conn, key sourceKey) *Pending {
 // join counts a connection under a source, and leave reverses that.
 func (q *Queue) join(p *Pending, key sourceKey) {
 	if q.sources[key] == nil {
-		q.sources[key] = &source{key: key, lastTurn: q.clock}
+		q.sources[key] = newSource(key, q.clock)
 	}
 	p.source = q.sources[key]
-	p.source.slots++
+	q.rank(p, true)
+
+	q.held++
 	if key.protected {
 		q.protected++
 	}
 }
 
 func (q *Queue) leave(p *Pending) {
-	p.source.slots--
-	if p.source.slots == 0 {
+	q.rank(p, false)
+	if p.source.held.Len() == 0 {
 		delete(q.sources, p.source.key)
 	}
+
+	q.held--
 	if p.source.key.protected {
 		q.protected--
 	}
 }
 
-// victim chooses whom a full queue closes.
-func (q *Queue) victim() (victim *Pending) {
-	spare := q.protected <= q.slots*3/4
-	for _, p := range q.pending {
-		if !(spare && p.source.key.protected) && (victim == nil || p.goesBefore(victim)) {
-			victim = p
-		}
+// rank brings every ranking up to date, after a change to a connection or its source.
+func (q *Queue) rank(p *Pending, holdsSlot bool) {
+	s := p.source
+	s.held.update(p, holdsSlot)
+	s.waiting.update(p, holdsSlot && p.waiter != nil)
+
+	peers := &q.unprotectedSources
+	if s.key.protected {
+		peers = &q.protectedSources
 	}
-	return victim
+	peers.update(s, s.held.Len() > 0)
+	q.rotation.update(s, s.waiting.Len() > 0)
 }
 
-// goesBefore takes a source's protected connections newest first. A flood can always make more
-// progress than the clients that share its prefix, but it cannot have come before them.
+// victim chooses whom a full queue closes.
+func (q *Queue) victim() *Pending {
+	if q.protected <= q.slots*3/4 {
+		return q.unprotectedSources.first().held.first()
+	}
+	loser := q.protectedSources.first()
+	if q.unprotectedSources.Len() > 0 && q.unprotectedSources.first().losesBefore(loser) {
+		loser = q.unprotectedSources.first()
+	}
+	return loser.held.first()
+}
+
+// goesBefore compares connections of one kind. It takes protected ones newest first. A flood can always
+// make more progress than the clients that share its prefix, but it cannot have come before them.
 func (p *Pending) goesBefore(other *Pending) bool {
 	switch {
-	case p.source.slots != other.source.slots:
-		return p.source.slots > other.source.slots
-	case p.source.key.protected != other.source.key.protected:
-		return other.source.key.protected
 	case p.source.key.protected:
-		return p.arrival > other.arrival
+		return other.cameBefore(p)
+	case p.progress.Equal(other.progress):
+		return p.cameBefore(other)
 	default:
 		return p.progress.Before(other.progress)
 	}
 }
 
+func (p *Pending) cameBefore(other *Pending) bool { return p.arrival < other.arrival }
+
 func (q *Queue) remove(p *Pending) {
 	p.left = true
-	i := slices.Index(q.pending, p)
-	q.pending = slices.Delete(q.pending, i, i+1)
 	q.leave(p)
 
 	if p.waiter != nil {
-		q.wake(p, false)
+		p.wake(false)
 	}
 }
 
 // wake ends a connection's wait for a turn.
-func (q *Queue) wake(p *Pending, granted bool) {
-	i := slices.Index(q.waiting, p)
-	q.waiting = slices.Delete(q.waiting, i, i+1)
+func (p *Pending) wake(granted bool) {
 	p.waiter <- granted
 	p.waiter = nil
 }
@@ -245,7 +304,7 @@ func (p *Pending) requestTurn() chan bool {
 		granted <- false
 	} else {
 		p.waiter = granted
-		q.waiting = append(q.waiting, p)
+		q.rank(p, true)
 		q.grantTurn()
 	}
 	q.mu.Unlock()
@@ -262,18 +321,17 @@ func (q *Queue) returnTurn() {
 }
 
 func (q *Queue) grantTurn() {
-	if q.freeTurns == 0 || len(q.waiting) == 0 {
+	if q.freeTurns == 0 || q.rotation.Len() == 0 {
 		return
 	}
-	next := slices.MinFunc(q.waiting, func(a, b *Pending) int {
-		return cmp.Or(cmp.Compare(a.source.lastTurn, b.source.lastTurn), cmp.Compare(a.arrival, b.arrival))
-	})
+	next := q.rotation.first().waiting.first()
 
 	q.freeTurns--
 	q.clock++
 	next.progress = time.Now()
 	next.source.lastTurn = q.clock
-	q.wake(next, true)
+	next.wake(true)
+	q.rank(next, true)
 }
 
 // HandshakeQueued is Handshake for a connection in a Queue. It computes only during the

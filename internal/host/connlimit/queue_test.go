@@ -1,9 +1,11 @@
 package connlimit
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -37,8 +39,8 @@ func TestAFloodDisplacesOnlyItsOwnConnections(t *testing.T) {
 		arrive(q, fmt.Sprintf("2001:db8::%x", i)) // one /64
 	}
 
-	if len(q.pending) != 8 || len(q.sources) != 3 {
-		t.Errorf("the queue holds %d connections from %d sources, want 8 from 3", len(q.pending), len(q.sources))
+	if q.held != 8 || len(q.sources) != 3 {
+		t.Errorf("the queue holds %d connections from %d sources, want 8 from 3", q.held, len(q.sources))
 	}
 	if !peer.release() {
 		t.Error("the peer lost its slot")
@@ -88,8 +90,8 @@ func TestHandshakesComputeInTurnsThatRotateBetweenSources(t *testing.T) {
 		if !slices.Equal(order, want) {
 			t.Errorf("got %q, want %q", order, want)
 		}
-		if len(q.pending) != 0 || len(q.sources) != 0 || q.freeTurns != 1 {
-			t.Errorf("left over: %d connections, %d sources, %d free turns", len(q.pending), len(q.sources), q.freeTurns)
+		if q.held != 0 || len(q.sources) != 0 || q.freeTurns != 1 {
+			t.Errorf("left over: %d connections, %d sources, %d free turns", q.held, len(q.sources), q.freeTurns)
 		}
 	})
 }
@@ -157,4 +159,88 @@ func TestALongRequestMayArriveWhileItsHandshakeWaits(t *testing.T) {
 			t.Errorf("read %d of %d bytes: %v", len(got), size, err)
 		}
 	})
+}
+
+// The rankings must choose what a scan of every connection would, by the rules on Queue.
+func TestTheRankingsAgreeWithAScan(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const slots = 40
+		random := rand.New(rand.NewPCG(1, 2))
+		q := NewQueue(slots, 0)
+		conn, _ := net.Pipe()
+		var held []*Pending // oldest first
+
+		for step := range 50_000 {
+			time.Sleep(time.Duration(random.IntN(2)))
+			held = append(held, q.AddToGroup(conn, random.Uint64N(1+random.Uint64N(uint64(1+step/500)))))
+			held = slices.DeleteFunc(held, func(p *Pending) bool { return p.left })
+			if len(held) == slots && q.victim() != scanForVictim(held, slots) {
+				t.Fatalf("step %d: the wrong connection would be closed", step)
+			}
+
+			switch p := held[random.IntN(len(held))]; random.IntN(8) {
+			case 0:
+				p.release()
+			case 1, 2:
+				p.Protect()
+			case 3:
+				if next := scanForTurn(held); next != nil {
+					granted := next.waiter
+					q.returnTurn()
+					if len(granted) == 0 {
+						t.Fatalf("step %d: the wrong connection got the turn", step)
+					}
+				}
+			default:
+				if p.waiter == nil {
+					p.requestTurn()
+				}
+			}
+		}
+	})
+}
+
+func scanForVictim(held []*Pending, slots int) *Pending {
+	counts := map[sourceKey]int{}
+	for _, p := range held {
+		counts[p.source.key]++
+	}
+	candidates := slices.DeleteFunc(slices.Clone(held), func(p *Pending) bool { return p.source.key.protected })
+	slices.SortStableFunc(candidates, func(a, b *Pending) int { return a.progress.Compare(b.progress) })
+	if protected := len(held) - len(candidates); protected > slots*3/4 {
+		for _, p := range slices.Backward(held) {
+			if p.source.key.protected {
+				candidates = append(candidates, p)
+			}
+		}
+	}
+	return slices.MaxFunc(candidates, func(a, b *Pending) int { return counts[a.source.key] - counts[b.source.key] })
+}
+
+func scanForTurn(held []*Pending) *Pending {
+	waiting := slices.DeleteFunc(slices.Clone(held), func(p *Pending) bool { return p.waiter == nil })
+	if len(waiting) == 0 {
+		return nil
+	}
+	return slices.MinFunc(waiting, func(a, b *Pending) int { return cmp.Compare(a.source.lastTurn, b.source.lastTurn) })
+}
+
+// BenchmarkArrivalAtAFullQueue measures what one more connection of a flood costs. A gateway pays
+// that in its one accepting goroutine.
+func BenchmarkArrivalAtAFullQueue(b *testing.B) {
+	for _, slots := range []int{20_000, 65_536} {
+		b.Run(fmt.Sprint(slots), func(b *testing.B) {
+			q := NewQueue(slots, 1)
+			conn, _ := net.Pipe()
+			for k := range slots / 4 {
+				q.AddToGroup(conn, uint64(1+k)).Protect()
+			}
+			for range slots {
+				q.AddToGroup(conn, 0)
+			}
+			for b.Loop() {
+				q.AddToGroup(conn, 0)
+			}
+		})
+	}
 }
