@@ -6,6 +6,8 @@ package gateway
 // It is one loop. Each step chooses a board, newest first, and adds one file of pages to it. So a
 // new board waits for at most one step of a day's backlog, and a failure or a restart loses at
 // most one step's work. A page is stored only if it has the digest that the outcome record gives.
+// In a flood of knocks a board can take longer than a period, and newest first would finish none.
+// So a gateway first finishes the boards that are owed: the new ones whose home it is.
 //
 // A round that is not in the store is unknown, never absent. It counts as expired only on the
 // workers' word, or if this gateway is its home and has had to evict it or can no longer find it.
@@ -39,6 +41,9 @@ const (
 	callTimeout    = 5 * time.Second
 
 	stepSize = 1 << 20 // a step ends with the page that brings it to this many bytes
+
+	// An owed board loses its precedence after this many failures, or after netconf.Retention rounds.
+	owedFailures = 3
 )
 
 var errStorage = errors.New("could not store a board")
@@ -62,6 +67,7 @@ type missingBoard struct {
 	// lost with an earlier ledger, and other gateways may then still have the board.
 	end      relay.Ending
 	gone     bool // the workers no longer have the board
+	owed     bool // this gateway is its home, and was running in the period after its deadline
 	failures int
 	retryAt  time.Time
 }
@@ -119,7 +125,9 @@ func (m *mirror) listMissing(open uint64) {
 	missing := map[uint64]missingBoard{}
 	for round := oldest; round < open; round++ {
 		if _, whole := m.store.Whole(round); !whole {
-			missing[round] = m.missing[round]
+			b := m.missing[round]
+			b.owed = b.owed || (round+1 == open && m.isHome(round))
+			missing[round] = b
 		}
 	}
 	for round := g.Net.Oldest(g.Relay.Now()); round < open; round++ {
@@ -187,23 +195,27 @@ func (m *mirror) awaitTurn(ctx context.Context) error {
 	return err
 }
 
-// next chooses the board for the next step: the newest of those that have failed least often, so
-// that boards which cannot be had do not hold up the rest. Failures do not count against a
-// recent board.
+// next chooses the board for the next step: the oldest that is owed, or else the newest of those
+// that have failed least often, so that boards which cannot be had do not hold up the rest.
+// Failures do not count against a recent board.
 func (m *mirror) next() (best uint64, ok bool) {
 	now := time.Now()
+	open := m.openRound()
 	recent := m.firstRecent()
-	var fewest int
+	var lowest [2]int64
 	for round, b := range m.missing {
-		failures := b.failures
-		if round >= recent {
-			failures = 0
+		rank := [2]int64{int64(b.failures), -int64(round)}
+		switch {
+		case b.owed && b.failures < owedFailures && round+netconf.Retention >= open:
+			rank = [2]int64{-1, int64(round)}
+		case round >= recent:
+			rank[0] = 0
 		}
 
-		better := !ok || failures < fewest || (failures == fewest && round > best)
+		better := !ok || slices.Compare(rank[:], lowest[:]) < 0
 		if better && !now.Before(b.retryAt) && m.canProceed(round, b) {
 			best = round
-			fewest = failures
+			lowest = rank
 			ok = true
 		}
 	}

@@ -1,14 +1,23 @@
 package gateway_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"fmt"
+	"path"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/rpc"
@@ -86,6 +95,56 @@ func TestBoardsThatCannotBeHadDoNotHoldUpOlderOnes(t *testing.T) {
 		f.sleepUntil(18, period/2)
 		if !slices.ContainsFunc(calls(), func(call leafCall) bool { return call.round == 1 }) {
 			t.Error("the oldest board was never asked for")
+		}
+	})
+}
+
+// In a flood of knocks, a board takes a gateway longer than a period. If it always turned to the
+// newest board, it would finish none.
+func TestAGatewayFinishesItsOwnBoardsInAFloodOfKnocks(t *testing.T) {
+	const gateways, pages, leaves, leafTime, rounds = 6, 8, 11, 450 * time.Millisecond, 9
+	withFixture(t, 1, 1000, func(f *fixture) {
+		f.net, f.founders = nt.Found(func(d *netconf.Configuration) {
+			d.Period = period
+			d.Capacity = 200_000
+			d.Positions[0].Shards = pages
+			d.Positions[2].Shards = pages
+			d.Positions[0].Gateways = nil
+			for k := range gateways {
+				d.Positions[0].Gateways = append(d.Positions[0].Gateways, netconf.Node{Address: fmt.Sprintf("gateway%d.example.org:443", k)})
+			}
+		})
+		digest := sha256.Sum256(make([]byte, leaves*board.LeafSize))
+		ended := record.Ended{Committed: true, ReplyReplicas: slices.Repeat([][2]int{{0, 1}}, pages), PageDigests: bytes.Repeat(digest[:], pages)}
+
+		flooded := rpctest.Peers(func(ctx context.Context, _ netconf.ID, at string, body []byte) []byte {
+			answer := f.answer(ctx, at, body)
+			switch route := rpctest.Endpoint(at); {
+			case route == "outcome" && answer != nil:
+				return record.Outcome.Encode(ended)
+			case route == "leaf" && path.Base(at) == strconv.Itoa(leaves):
+				return []byte{}
+			case route == "leaf":
+				time.Sleep(leafTime)
+				return make([]byte, board.LeafSize)
+			}
+			return answer
+		})
+		disk := durable.Dir(f.TempDir())
+		f.start(0, func(cfg *gateway.Config) {
+			cfg.Disk = disk
+			cfg.Relay = relay.New(f.net, rpc.NewClient(flooded))
+		})
+		f.sleepUntil(rounds, commitTime)
+
+		store := boardstore.New(disk, boardstore.DefaultRoom)
+		if err := store.Sweep(0); err != nil {
+			f.Fatal(err)
+		}
+		for _, own := range []uint64{gateways - 1, gateways} {
+			if lacking := len(store.Missing(own, pages)); lacking > 0 {
+				f.Errorf("the board of round %d lacks %d of %d pages", own, lacking, pages)
+			}
 		}
 	})
 }
