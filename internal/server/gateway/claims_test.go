@@ -366,3 +366,87 @@ func TestAGatewayThatIsBehindStillAnswersACrowdedPrefixAtAnOrdinaryRate(t *testi
 		}
 	})
 }
+
+// Copies of an onion all belong to one shard. If each row were looked up, one ticket could make
+// one worker send a share of replies to every gateway, just when the round waits for that worker.
+func TestOneTicketCannotAimLookupsAtOneWorker(t *testing.T) {
+	const ports, clients = 1000, 20
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		attacker, copied := s.newClient(0), upload(1)
+		attacker.ask(s, copied)
+		for port := range uint16(ports) {
+			attacker.address = netip.AddrPortFrom(attacker.address.Addr(), 2000+port)
+			attacker.hedge(s, copied)
+		}
+		honest := s.newClients(clients, 1, clients)
+		var uploads []wire.Upload
+		for k, c := range honest {
+			uploads = append(uploads, upload(1))
+			c.send(s, uploads[k])
+		}
+		f.sleepUntil(1, commitTime+time.Second)
+
+		f.change(func() {
+			if f.sought > clients+2 { // the attacker has an urgent row and others
+				f.Errorf("the workers looked up %d IDs for %d onions", f.sought, clients+1)
+			}
+		})
+		for k, c := range honest {
+			if f.replies(c.receive(s), uploads[k]) != 1 {
+				f.Errorf("client %d did not get one reply", k)
+			}
+		}
+	})
+}
+
+// A client's rows share one lookup, and each must still get that client's reply.
+func TestEveryAddressOfAClientGetsItsReply(t *testing.T) {
+	const clients, addresses = 20, 3
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		sent := map[*client]wire.Upload{}
+		for _, c := range s.newClients(clients, 0, clients) {
+			u := upload(1)
+			for k := range uint16(addresses) {
+				moved := *c
+				moved.address = netip.AddrPortFrom(c.address.Addr(), 100+k)
+				moved.send(s, u)
+				sent[&moved] = u
+			}
+		}
+		f.sleepUntil(1, commitTime+time.Second)
+
+		for c, u := range sent {
+			if f.replies(c.receive(s), u) != 1 {
+				f.Errorf("%v did not get one reply", c.address)
+			}
+		}
+	})
+}
+
+// The attacker's rows come first in the table, and sending all their outcomes takes a second.
+func TestOneUploadFromManyPortsDelaysNoOutcome(t *testing.T) {
+	const ports, clients = 2000, 20
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0, func(cfg *gateway.Config) { cfg.Datagrams = ports })
+		attacker, copied := s.newClient(0), upload(1)
+		for port := range uint16(ports) {
+			attacker.address = netip.AddrPortFrom(attacker.address.Addr(), 2000+port)
+			attacker.send(s, copied)
+		}
+		honest := s.newClients(clients, 1, clients)
+		var uploads []wire.Upload
+		for k, c := range honest {
+			uploads = append(uploads, upload(1))
+			c.send(s, uploads[k])
+		}
+		f.sleepUntil(1, commitTime+200*time.Millisecond)
+
+		for k, c := range honest {
+			if f.replies(c.receive(s), uploads[k]) != 1 {
+				f.Errorf("client %d waited behind the copies", k)
+			}
+		}
+	})
+}

@@ -55,6 +55,7 @@ type fixture struct {
 	keys    []record.TicketKey
 	aborts  bool   // every round aborts instead
 	leftOut uint32 // as last reported
+	sought  int    // counts the IDs that the workers have looked up
 	// override may answer a call in place of the position. It runs without the lock.
 	override func(route string, round uint64) (answer []byte, handled bool)
 }
@@ -146,6 +147,7 @@ func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 	case "lookup", "prefetch":
 		var answers []byte
 		for id := range slices.Chunk(body, len(onion.ID{})) {
+			f.sought++
 			answer := make([]byte, 1+onion.ReplySize)
 			if slices.Contains(f.onions[round], onion.ID(id)) {
 				answer[0] = 1

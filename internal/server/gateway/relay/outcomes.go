@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,7 +48,8 @@ func (e Ending) Shards() int { return len(e.storedBy) }
 type Answers struct {
 	Indexes []int // which onions
 	end     Ending
-	found   []byte // as intake.Lookup returns it; nil unless the round committed
+	places  []int32 // where each is in found
+	found   []byte  // as intake.Lookup returns it; nil unless the round committed
 }
 
 // Outcome returns that of the onion at Indexes[k].
@@ -58,7 +58,7 @@ func (a Answers) Outcome(k int) wire.Outcome {
 	if a.end.Status != wire.Replied {
 		return outcome
 	}
-	if found := a.found[k*intake.AnswerSize:]; found[0] == 1 {
+	if found := a.found[int(a.places[k])*intake.AnswerSize:]; found[0] == 1 {
 		outcome.Reply = onion.Reply(found[1:])
 	} else {
 		outcome.Status = wire.NotIncluded
@@ -69,8 +69,9 @@ func (a Answers) Outcome(k int) wire.Outcome {
 // A lookup is one call's worth of onions, which all have one assigned shard.
 type lookup struct {
 	shard   int
-	indexes []int
-	ids     []byte
+	ids     []byte  // all different
+	indexes []int   // the onions that it answers for
+	places  []int32 // where the ID of each of those is in ids
 
 	prefetched chan struct{} // nil without a prefetch; closed when that has ended
 	found      []byte        // the prefetch's result, or nil
@@ -87,20 +88,49 @@ func divide(ids []onion.ID, key record.ShardKey, shards int) (lookups []*lookup)
 		byShard[shard] = append(byShard[shard], i)
 	}
 
+	seen := map[onion.ID]int{}
 	for shard, all := range byShard {
-		for indexes := range slices.Chunk(all, intake.MaxLookup) {
-			l := &lookup{shard: shard, indexes: indexes, ids: make([]byte, 0, len(indexes)*intake.IDSize)}
-			for _, i := range indexes {
-				l.ids = append(l.ids, ids[i][:]...)
-			}
-			lookups = append(lookups, l)
+		clear(seen)
+		lookups = append(lookups, lookupsOf(shard, ids, all, seen)...)
+	}
+	return lookups
+}
+
+// lookupsOf asks for each ID once, and puts its copies last. Copies all have one shard, so whoever
+// sent them could otherwise aim a whole table's lookups at one worker. seen is empty scratch space.
+func lookupsOf(shard int, ids []onion.ID, indexes []int, seen map[onion.ID]int) (lookups []*lookup) {
+	answerFor := func(index, number int) *lookup {
+		l := lookups[number/intake.MaxLookup]
+		l.indexes = append(l.indexes, index)
+		l.places = append(l.places, int32(number%intake.MaxLookup))
+		return l
+	}
+
+	var copies []int
+	for k, index := range indexes {
+		if _, ok := seen[ids[index]]; ok {
+			copies = append(copies, index)
+			continue
 		}
+
+		number := len(seen)
+		seen[ids[index]] = number
+		if number%intake.MaxLookup == 0 {
+			size := min(len(indexes)-k, intake.MaxLookup)
+			lookups = append(lookups, &lookup{shard: shard, ids: make([]byte, 0, size*intake.IDSize), indexes: make([]int, 0, size), places: make([]int32, 0, size)})
+		}
+		l := answerFor(index, number)
+		l.ids = append(l.ids, ids[index][:]...)
+	}
+
+	for _, index := range copies {
+		answerFor(index, seen[ids[index]])
 	}
 	return lookups
 }
 
 func (l *lookup) call(endpoint api.Endpoint[api.ShardArgs], round uint64) rpc.Call {
-	size := len(l.indexes) * intake.AnswerSize
+	size := len(l.ids) / intake.IDSize * intake.AnswerSize
 	call := endpoint.CallUpTo(size, api.ShardArgs{Round: round, Shard: l.shard}, l.ids)
 	call.Check = func(found []byte) error {
 		if len(found) != size {
@@ -174,7 +204,7 @@ func (r *Relay) Answer(ctx context.Context, end Ending, ids []onion.ID, early *P
 	var g errgroup.Group
 	for _, l := range early.lookups {
 		g.Go(func() (err error) {
-			answers := Answers{Indexes: l.indexes, end: end}
+			answers := Answers{Indexes: l.indexes, end: end, places: l.places}
 			if end.Status == wire.Replied {
 				answers.found, err = r.find(ctx, end, l)
 			}
