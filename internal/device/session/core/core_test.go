@@ -632,3 +632,16 @@ func TestALateUploadIsHedgedAfterTheDeadline(t *testing.T) {
 		}
 	}
 }
+
+// The caller may read more frames before it hangs up. To get such an outcome again would take a
+// handshake, which an overloaded gateway may not give for minutes.
+func TestAnOutcomeCountsAlthoughItsConnectionIsBeingClosed(t *testing.T) {
+	c := newClient(network(3), true)
+	c.connect()
+	c.Deliver(c.now, 1, &anOnion)
+	upload := c.seal(c.until(core.Write), nil)
+	c.Drop(c.now)
+	if ended := c.take(upload.answer(wire.Outcome{Round: 1, Status: wire.Replied})); ended != 1 {
+		t.Errorf("the request ended %d times", ended)
+	}
+}

@@ -39,6 +39,10 @@ func (m *Machine) Receive(now time.Time, from *Source, frame wire.Frame) (done b
 	if from.Stream && from.sealed && from.Link != m.conn.link && m.handingOver() {
 		m.callOffHandover()
 	}
+	// An outcome counts even from a connection that has been given up. Nothing else does.
+	if f, ok := frame.(wire.Outcome); ok && f.Status >= wire.Replied && f.Status <= wire.Expired {
+		return m.receiveOutcome(from, f.Round)
+	}
 	established := m.conn.state == greeting || m.conn.state == open
 	if from.Stream && (from.Link != m.conn.link || !established) {
 		return false
@@ -55,8 +59,6 @@ func (m *Machine) Receive(now time.Time, from *Source, frame wire.Frame) (done b
 		m.receiveWaiting(from, f)
 	case wire.Refused:
 		m.receiveRefused(from, f)
-	case wire.Outcome:
-		return m.receiveOutcome(from, &f)
 	case wire.Edition:
 		m.awaitGreeting() // the greeting's ticket comes after the edition, which may be a long download
 	default:
@@ -110,12 +112,8 @@ func (m *Machine) receiveAccepted(from *Source, f wire.Accepted) {
 	m.stopUploading(r)
 }
 
-func (m *Machine) receiveOutcome(from *Source, f *wire.Outcome) bool {
-	if f.Status < wire.Replied || f.Status > wire.Expired {
-		m.reject(from, ErrProtocol)
-		return false
-	}
-	r := m.answeredRequest(from, f.Round)
+func (m *Machine) receiveOutcome(from *Source, round uint64) bool {
+	r := m.answeredRequest(from, round)
 	if r == nil {
 		return false
 	}
