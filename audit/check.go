@@ -230,7 +230,7 @@ func (c *checker) refusal(o *trace, e Event, x exchangeCounts) {
 	case second:
 		untrue = o.Who != "extra"
 	case full:
-		// Before the flood, the clients would fit in two shares even if only one gateway worked.
+		// Before the flood, the clients would fit in two quotas even if only one gateway worked.
 		untrue = e.Round < c.Flood
 	default:
 		untrue = e.Status != closed
@@ -292,12 +292,12 @@ func (c *checker) admission(r int) {
 	if r >= c.Flood {
 		c.tally[fmt.Sprintf("onions admitted in round %d, of %d built, with capacity %d", r, len(rt.onions), c.Capacity)] = admitted
 	}
-	if most := 3 * c.share() * gateways; admitted > most {
+	if most := 3 * c.quota() * gateways; admitted > most {
 		c.violation("over capacity", "round %d took %d onions, where the most is %d", r, admitted, most)
 	}
 	for g, n := range byDatagram {
-		// The third share is for TLS connections. A gateway that restarts begins to count again.
-		if most := 2 * c.share() * (1 + c.restarts(g, r)); n > most {
+		// The third quota is for TLS connections. A gateway that restarts begins to count again.
+		if most := 2 * c.quota() * (1 + c.restarts(g, r)); n > most {
 			c.violation("over capacity", "round %d: gateway %d took %d onions by datagram, where the most is %d", r, g, n, most)
 		}
 	}

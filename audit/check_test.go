@@ -69,7 +69,7 @@ func TestPlantedViolations(t *testing.T) {
 	type record = map[string]*Event
 	again := func(r record, name string) *Event { e := *r[name]; r["again"] = &e; return &e }
 	without := func(e *Event, status int) { e.Status, e.Hash, e.Body = status, noReply, "" }
-	// crowd has gateway 0 accept more onions on a connection, or by datagram if that is 0. A share is one onion.
+	// crowd has gateway 0 accept more onions on a connection, or by datagram if that is 0. A quota is one onion.
 	crowd := func(r record, onions, conn int) {
 		for i := range onions {
 			name := fmt.Sprint("more ", i)

@@ -92,8 +92,8 @@ func (p *Plan) noise(round int) int {
 	return p.Noise[0]
 }
 
-// share is that of docs/protocol.md, "Admission".
-func (p *Plan) share() int { return (p.Capacity + gateways - 2) / (gateways - 1) }
+// quota is that of docs/protocol.md, "Admission".
+func (p *Plan) quota() int { return (p.Capacity + gateways - 2) / (gateways - 1) }
 
 func readPlan() (*Plan, error) {
 	b, err := os.ReadFile(filepath.Join(*dir, "plan.json"))

@@ -175,6 +175,7 @@ The pages above are kept as they were written. The [glossary](../docs/glossary.m
 | gossip, news; behind | configuration sync; stale |
 | holder; keeper | intake replica; reply replica |
 | home shard | assigned shard |
+| a gateway's share; receipt | its quota; the Accepted frame |
 | homesick; shun | fail back; deprioritise |
 | law; chance | distribution; randomness |
 | life | incarnation: one run of a process |

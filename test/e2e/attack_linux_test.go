@@ -311,16 +311,16 @@ func TestAReplayDoesNotFindAClientsPreviousAddress(t *testing.T) {
 }
 
 // Promise: a flood from a few prefixes displaces nobody in a sparse one, whatever has
-// happened before. The attacker always comes first, with more tickets than two shares.
+// happened before. The attacker always comes first, with more tickets than two quotas.
 func TestAFloodFromFewPrefixesDisplacesNobody(t *testing.T) {
 	const rounds = 6
 	for _, prefixes := range []int{1, 9} {
 		t.Run(fmt.Sprint(prefixes, " prefixes"), func(t *testing.T) {
 			b := startAttacked(t, cluster.Config{Period: 4 * time.Second, Clients: 100})
-			share := b.Net.Newest().GatewayShare()
+			quota := b.Net.Newest().GatewayQuota()
 			var hostile []*datagramClient
 			for k := range prefixes {
-				hostile = append(hostile, b.newHost(200+k).newClients(4*share/prefixes)...)
+				hostile = append(hostile, b.newHost(200+k).newClients(4*quota/prefixes)...)
 			}
 			regulars := b.sparseClients(0, 30)
 			absentees := b.sparseClients(30, 30)
@@ -353,8 +353,8 @@ func TestAFloodFromFewPrefixesDisplacesNobody(t *testing.T) {
 				}
 				admitted := count(hostile, func(c *datagramClient) bool { return c.accepted[round] })
 				refused := count(hostile, func(c *datagramClient) bool { return c.refused[round] == wire.Full })
-				if admitted > 2*share || refused < share {
-					t.Errorf("round %d: with a share of %d, the flood had %d uploads admitted and %d refused", round, share, admitted, refused)
+				if admitted > 2*quota || refused < quota {
+					t.Errorf("round %d: with a quota of %d, the flood had %d uploads admitted and %d refused", round, quota, admitted, refused)
 				}
 			}
 		})
@@ -368,7 +368,7 @@ func TestAFloodDoesNotDisplaceAnOpenConnection(t *testing.T) {
 	const perConnection = 60
 	b := startAttacked(t, cluster.Config{Period: 6 * time.Second, Clients: 100})
 	exit := b.newHost(0)
-	tickets := exit.newClients(5 * b.Net.Newest().GatewayShare())
+	tickets := exit.newClients(5 * b.Net.Newest().GatewayQuota())
 	hostile := b.dialMany(0, len(tickets)/perConnection, exit.dialer)
 	victims := b.dialMany(0, 40, exit.dialer)
 

@@ -54,11 +54,11 @@ func (w *world) noteAdmission(client, gateway int, f wire.Frame) {
 	}
 }
 
-// checkCapacity holds each gateway to two shares, and a third for uploads on streams. It allows
+// checkCapacity holds each gateway to two quotas, and a third for uploads on streams. It allows
 // for gateways that restarted, since each then starts to count again.
 func (w *world) checkCapacity(round uint64) {
 	edition := w.net.At(round)
-	share := edition.GatewayShare()
+	quota := edition.GatewayQuota()
 	most := 0
 	for gateway := range edition.Nodes(1, netconf.Gateway) {
 		at := [2]int{int(round), gateway}
@@ -69,10 +69,10 @@ func (w *world) checkCapacity(round uint64) {
 				streamed++
 			}
 		}
-		if limit := 2*share*runs + min(streamed, share*runs); len(w.admitted[at]) > limit {
+		if limit := 2*quota*runs + min(streamed, quota*runs); len(w.admitted[at]) > limit {
 			w.violate("round %d: gateway %d accepted %d onions, and may admit %d", round, gateway, len(w.admitted[at]), limit)
 		}
-		most += 3 * share * runs
+		most += 3 * quota * runs
 	}
 
 	included := 0

@@ -19,7 +19,7 @@ const GoodTime = 100 * time.Millisecond
 const Margin = 500 * time.Millisecond
 
 // EstablishedRounds is for how many rounds after it was last in one a client counts as
-// established. Gateways treat it like a newcomer, which the two shares should show.
+// established. Gateways treat it like a newcomer, which the two quotas should show.
 const EstablishedRounds = 3
 
 // An Inclusion counts some onions, and those of them that are known to be in their round.

@@ -78,11 +78,11 @@ func (s Spec) floodClients(n *netconf.Network) int {
 	return s.Workload.FloodClients(n.At(1).Capacity)
 }
 
-// flooded reports whether hostile clients send some gateway more than its share of a round.
+// flooded reports whether hostile clients send some gateway more than its quota of a round.
 func (s Spec) flooded(n *netconf.Network, round uint64) bool {
 	hostile := s.traffic(round).Hostile
 	pinned := int(hostile.OneGateway * float64(s.Workload.Clients))
-	return (hostile.Flood > 0 && s.floodClients(n) > 0) || pinned > n.At(round).GatewayShare()
+	return (hostile.Flood > 0 && s.floodClients(n) > 0) || pinned > n.At(round).GatewayQuota()
 }
 
 // perProcess is the most clients of one generator on any transport. It keeps each

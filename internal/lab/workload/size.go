@@ -31,7 +31,7 @@ func (w Workload) FloodClients(capacity int) int {
 }
 
 // floodWindow is the quarter of a period before the other clients' uploads. An attacker
-// comes first, since a gateway admits its first share of uploads as they arrive.
+// comes first, since a gateway admits its first quota of uploads as they arrive.
 func (t Traffic) floodWindow() (from, to float64) {
 	from = max(min(t.Timing.From, 0)-0.25, -1)
 	return from, from + 0.25

@@ -71,15 +71,15 @@ func Ranked[W comparable](workers []W, piece int) []W {
 // uploads after any one machine fails, even if the position has only three.
 const LogsPerShard = 3
 
-// GatewayShare is how many uploads a gateway admits as they arrive, in each round. The
-// shares add up to the capacity even when one gateway has failed.
-func (e *Edition) GatewayShare() int {
+// GatewayQuota is how many uploads a gateway admits as they arrive, in each round. The
+// quotas add up to the capacity even when one gateway has failed.
+func (e *Edition) GatewayQuota() int {
 	others := max(len(e.Serving(1, Gateway))-1, 1)
 	return (e.Capacity + others - 1) / others
 }
 
 // MaxUploads is the most that the gateways together admit to a flooded round. Each admits
-// a share on arrival, a share by a draw, and a share from TLS connections that were open
+// a quota on arrival, a quota by a draw, and a quota from TLS connections that were open
 // before the round. A drained gateway does too, since its clients leave it gradually.
 func (e *Edition) MaxUploads() int {
 	gateways := 0
@@ -88,7 +88,7 @@ func (e *Edition) MaxUploads() int {
 			gateways++
 		}
 	}
-	return 3 * e.GatewayShare() * gateways
+	return 3 * e.GatewayQuota() * gateways
 }
 
 // LogLimit is the most onions in one intake log. Any two of a shard's logs have room for

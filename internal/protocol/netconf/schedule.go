@@ -66,7 +66,7 @@ func (s Schedule) Prepare(round uint64) time.Time { return s.Deadline(round).Add
 // Start is when workers begin to serve the round's pieces.
 func (s Schedule) Start(round uint64) time.Time { return s.Deadline(round).Add(-s.period / 10) }
 
-// Draw is when a gateway that has had more than its share of uploads admits the first of
+// Draw is when a gateway that has had more than its quota of uploads admits the first of
 // those that wait.
 func (s Schedule) Draw(round uint64) time.Time { return s.Deadline(round).Add(-s.period / 15) }
 

@@ -13,8 +13,8 @@ import (
 )
 
 // An admission decides which uploads one gateway takes into one round. It uses nothing from
-// earlier rounds, and nothing about the other gateways. It gives out three shares
-// (netconf.Edition.GatewayShare):
+// earlier rounds, and nothing about the other gateways. It gives out three quotas
+// (netconf.Edition.GatewayQuota):
 //
 //   - one to TLS connections that were open before the round. Tor users share few address
 //     prefixes, and would lose most draws;
@@ -25,7 +25,7 @@ import (
 // any prefix's second. So a flood displaces nobody in a prefix that has few clients, however
 // many tickets it has, and however early it comes.
 type admission struct {
-	// These are what is left of each share.
+	// These are what is left of each quota.
 	forConnections int
 	forArrivals    int
 	forDraw        int
@@ -43,7 +43,7 @@ type entrant struct {
 	onion onion.Onion
 }
 
-func newAdmission(share int) *admission {
+func newAdmission(quota int) *admission {
 	var key [16]byte
 	rand.Read(key[:])
 	hash, err := aes.NewCipher(key[:])
@@ -52,9 +52,9 @@ func newAdmission(share int) *admission {
 	}
 
 	return &admission{
-		forConnections: share,
-		forArrivals:    share,
-		forDraw:        share,
+		forConnections: quota,
+		forArrivals:    quota,
+		forDraw:        quota,
 		hash:           hash,
 		bySerial:       map[ticket.Serial]int{},
 		won:            map[ticket.Prefix]int{},
@@ -96,7 +96,7 @@ func (a *admission) enter(r *row, o *onion.Onion) (losers []route) {
 	return losers
 }
 
-// draw admits the best entrants. The first draw leaves a quarter of the share to the last,
+// draw admits the best entrants. The first draw leaves a quarter of the quota to the last,
 // for the clients of a gateway that failed while they were its entrants.
 func (a *admission) draw(last bool) (winners []entrant, losers []route) {
 	kept := a.forDraw / 4

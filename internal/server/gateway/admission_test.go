@@ -67,16 +67,16 @@ func TestAFloodDisplacesNobody(t *testing.T) {
 					f.Errorf("in round %d gateway %d took %d of %d honest uploads", round, s.index, in, len(uploads))
 				}
 			}
-			if most := 2 * f.net.Newest().GatewayShare() * len(servers); f.inRound(round) != most {
+			if most := 2 * f.net.Newest().GatewayQuota() * len(servers); f.inRound(round) != most {
 				f.Errorf("round %d has %d onions, want %d", round, f.inRound(round), most)
 			}
 		}
 	})
 }
 
-// A gateway that gets twice its share, as when most others have failed, refuses nobody,
+// A gateway that gets twice its quota, as when most others have failed, refuses nobody,
 // although all its clients are in one prefix.
-func TestTwoSharesGetInFromOnePrefix(t *testing.T) {
+func TestTwoQuotasGetInFromOnePrefix(t *testing.T) {
 	const capacity = 100
 	withFixture(t, 1, capacity, func(f *fixture) {
 		s := f.start(0)
@@ -187,7 +187,7 @@ func TestAnOpenConnectionSkipsTheDrawOnce(t *testing.T) {
 		conn := s.connectFrom(7)
 		f.sleepUntil(2, -period/2)
 		uploadAll(s, 2, s.newClients(capacity, 0, 1))
-		time.Sleep(time.Second) // they have taken the first share
+		time.Sleep(time.Second) // they have taken the first quota
 		for _, c := range s.newClients(10, 7, 1) {
 			conn.ticket = c.ticket
 			conn.request(upload(2))

@@ -63,9 +63,9 @@ func newBudget() *budget {
 }
 
 // setAllowance gives busy prefixes two requests in a period for each client of the gateway's
-// share, which is the work of an ordinary round.
-func (b *budget) setAllowance(share int, period time.Duration) {
-	perSecond := 2 * float64(share) / period.Seconds()
+// quota, which is the work of an ordinary round.
+func (b *budget) setAllowance(quota int, period time.Duration) {
+	perSecond := 2 * float64(quota) / period.Seconds()
 	b.allowance.SetLimit(rate.Limit(perSecond))
 	b.allowance.SetBurst(1 + int(perSecond*calmReadPause.Seconds()))
 }

@@ -347,13 +347,13 @@ func TestClaimsForOldRoundsDoNotDelayTheLatest(t *testing.T) {
 // If all of a gateway's clients are behind a few NATs, every prefix is busy. With no answers they
 // would take UDP for blocked, and their handshakes would keep the gateway behind for ever.
 func TestAGatewayThatIsBehindStillAnswersACrowdedPrefixAtAnOrdinaryRate(t *testing.T) {
-	const share = 300
-	withFixture(t, 1, share, func(f *fixture) {
+	const quota = 300
+	withFixture(t, 1, quota, func(f *fixture) {
 		s := f.start(0)
-		crowd := s.newClients(share, 0, 1)
+		crowd := s.newClients(quota, 0, 1)
 		for _, c := range crowd {
 			s.in <- gateway.Datagram{Peer: c.address, Data: c.seal(s, wire.Poll{Round: 1}), Age: time.Second}
-			time.Sleep(period / share)
+			time.Sleep(period / quota)
 		}
 		time.Sleep(time.Second)
 
@@ -361,8 +361,8 @@ func TestAGatewayThatIsBehindStillAnswersACrowdedPrefixAtAnOrdinaryRate(t *testi
 		for _, c := range crowd {
 			answered += min(1, len(c.receive(s)))
 		}
-		if answered < share*9/10 {
-			f.Errorf("it answered %d polls of %d", answered, share)
+		if answered < quota*9/10 {
+			f.Errorf("it answered %d polls of %d", answered, quota)
 		}
 	})
 }

@@ -331,10 +331,10 @@ func TestTheWaitForAnOutcomeFollowsRoundsUpToHalfAPeriod(t *testing.T) {
 
 // Otherwise the claims of one slow round fill the machine's network, which the round itself needs.
 func TestClientsAreToldToWaitUntilAllTheirClaimsWouldFitThePace(t *testing.T) {
-	const share = 1000
+	const quota = 1000
 	for _, want := range []time.Duration{period / 3, period / 2} {
-		withFixture(t, 1, share, func(f *fixture) {
-			s := f.start(0, func(cfg *gateway.Config) { cfg.Datagrams = int(8 * share * time.Second / want) })
+		withFixture(t, 1, quota, func(f *fixture) {
+			s := f.start(0, func(cfg *gateway.Config) { cfg.Datagrams = int(8 * quota * time.Second / want) })
 			c := s.newClient(0)
 			f.sleepUntil(3, -period/2)
 			wait := time.Duration(all[wire.Accepted](c.ask(s, upload(3)))[0].AskAfterMillis) * time.Millisecond

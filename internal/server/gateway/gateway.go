@@ -155,7 +155,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 	g.announcements.Store(new(map[uint64][]byte))
 	g.committed.Store(new(record.Commits))
 	g.state.Store(uint32(wire.Slow))
-	g.budget.setAllowance(g.Net.Newest().GatewayShare(), g.Net.Period)
+	g.budget.setAllowance(g.Net.Newest().GatewayQuota(), g.Net.Period)
 	g.expectedLatency.Store(int64(g.usualAskLimit()))
 	return g
 }

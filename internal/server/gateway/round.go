@@ -26,7 +26,7 @@ const (
 type round struct {
 	gateway *Gateway
 	number  uint64
-	share   int
+	quota   int
 	done    chan struct{} // closed once the table's clients have been answered
 
 	ending  atomic.Pointer[relay.Ending] // set before table becomes nil
@@ -48,15 +48,15 @@ func (g *Gateway) round(number uint64) *round {
 		return r
 	}
 
-	share := g.Net.At(number).GatewayShare()
-	g.budget.setAllowance(share, g.Net.Period) // an edition may have changed the share
+	quota := g.Net.At(number).GatewayQuota()
+	g.budget.setAllowance(quota, g.Net.Period) // an edition may have changed the quota
 	r := &round{
 		gateway:   g,
 		number:    number,
-		share:     share,
+		quota:     quota,
 		done:      make(chan struct{}),
-		table:     newTable(share),
-		admission: newAdmission(share),
+		table:     newTable(quota),
+		admission: newAdmission(quota),
 	}
 	g.rounds[number] = r
 	g.tasks.Go(r.run)
@@ -297,7 +297,7 @@ func (g *Gateway) noteRound(round uint64, t *table) {
 func (g *Gateway) askAfter(round uint64) time.Duration {
 	wait := time.Duration(g.expectedLatency.Load())
 	if g.Datagrams > 0 {
-		packets := 2 * g.Net.At(round).GatewayShare()
+		packets := 2 * g.Net.At(round).GatewayQuota()
 		wait = max(wait, 4*time.Second*time.Duration(packets)/time.Duration(g.Datagrams))
 	}
 	return min(wait, g.Net.Period/2)

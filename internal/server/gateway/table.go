@@ -78,11 +78,11 @@ func classOf(req *request) class {
 }
 
 // newTable has room for a hedged Claim from everyone whom a flooded gateway admits.
-func newTable(share int) *table {
+func newTable(quota int) *table {
 	return &table{
 		first: map[ticket.Serial]int32{},
 		later: map[rowKey]int32{},
-		room:  [classes]int{participant: 3 * share, sparse: share + 1024, other: share + 1024},
+		room:  [classes]int{participant: 3 * quota, sparse: quota + 1024, other: quota + 1024},
 	}
 }
 

@@ -123,7 +123,7 @@ func (r *round) draw(ctx context.Context, last bool) {
 func (r *round) refuse(losers []route) {
 	g := r.gateway
 	g.refusedFull.Add(uint64(len(losers)))
-	if len(losers) == 0 || g.untold.Load() > int64(2*r.share) {
+	if len(losers) == 0 || g.untold.Load() > int64(2*r.quota) {
 		return
 	}
 
