@@ -49,7 +49,7 @@ type File struct {
 	// A round's replies are one packet each. Sent all at once they overflow the
 	// machine's queue, and each one lost waits 200 ms or more to be sent again.
 	PaceWrites uint32 `toml:"pace_writes,omitempty"`
-	// PaceDatagrams is the same limit for receipts and replies by datagram. A client that
+	// PaceDatagrams is the same limit for Accepted frames and replies by datagram. A client that
 	// loses both copies of its reply waits seconds before it asks for it. Replies over TLS
 	// count against this limit too, so set it to what the machine can send in all. If several
 	// gateways share a machine, divide that among them.

@@ -86,43 +86,43 @@ func (a *admission) entrant(serial ticket.Serial) *entrant {
 
 // enter adds an entrant. When there are twice as many as can win, it drops those that
 // cannot, and returns them. Later entrants could only have moved them further back.
-func (a *admission) enter(r *row, o *onion.Onion) (losers []route) {
-	a.bySerial[r.route.ticket.Serial] = len(a.entrants)
+func (a *admission) enter(r *row, o *onion.Onion) (losers []requester) {
+	a.bySerial[r.requester.ticket.Serial] = len(a.entrants)
 	a.entrants = append(a.entrants, entrant{*r, *o})
 	if len(a.entrants) < 2*a.forDraw {
 		return nil
 	}
-	_, losers = a.split(0, a.forDraw)
+	_, losers = a.partition(0, a.forDraw)
 	return losers
 }
 
 // draw admits the best entrants. The first draw leaves a quarter of the quota to the last,
 // for the clients of a gateway that failed while they were its entrants.
-func (a *admission) draw(last bool) (winners []entrant, losers []route) {
+func (a *admission) draw(last bool) (winners []entrant, losers []requester) {
 	kept := a.forDraw / 4
 	if last {
 		kept = 0
 	}
-	winners, losers = a.split(a.forDraw-kept, kept)
+	winners, losers = a.partition(a.forDraw-kept, kept)
 
 	a.drawn = last
 	a.forDraw -= len(winners)
 	for k := range winners {
-		a.won[winners[k].row.route.ticket.Prefix]++
+		a.won[winners[k].row.requester.ticket.Prefix]++
 	}
 	return winners, losers
 }
 
-// A lot is an entrant's place in the draw.
-type lot struct {
+// A sortKey gives an entrant's place in the draw.
+type sortKey struct {
 	prefix, serial uint64 // keyed hashes
 	rank           int32  // among the entrants and winners of its prefix
 	entrant        int32
 }
 
-// split removes and returns the best entrants, up to admitted of them. It keeps the next
+// partition removes and returns the best entrants, up to admitted of them. It keeps the next
 // best, up to kept of them, and removes the rest as losers.
-func (a *admission) split(admitted, kept int) (winners []entrant, losers []route) {
+func (a *admission) partition(admitted, kept int) (winners []entrant, losers []requester) {
 	stays := make([]bool, len(a.entrants))
 	for place, l := range a.order() {
 		switch e := &a.entrants[l.entrant]; {
@@ -131,7 +131,7 @@ func (a *admission) split(admitted, kept int) (winners []entrant, losers []route
 		case place < admitted+kept:
 			stays[l.entrant] = true
 		default:
-			losers = append(losers, e.row.route)
+			losers = append(losers, e.row.requester)
 		}
 	}
 
@@ -139,7 +139,7 @@ func (a *admission) split(admitted, kept int) (winners []entrant, losers []route
 	remaining := a.entrants[:0]
 	for k := range a.entrants {
 		if stays[k] {
-			a.bySerial[a.entrants[k].row.route.ticket.Serial] = len(remaining)
+			a.bySerial[a.entrants[k].row.requester.ticket.Serial] = len(remaining)
 			remaining = append(remaining, a.entrants[k])
 		}
 	}
@@ -148,7 +148,7 @@ func (a *admission) split(admitted, kept int) (winners []entrant, losers []route
 }
 
 // order sorts the entrants by their rank within their prefix, and then by their prefix.
-func (a *admission) order() []lot {
+func (a *admission) order() []sortKey {
 	var block [aes.BlockSize]byte
 	hash := func(input [aes.BlockSize]byte) uint64 {
 		block = input
@@ -156,12 +156,12 @@ func (a *admission) order() []lot {
 		return binary.BigEndian.Uint64(block[:])
 	}
 
-	lots := make([]lot, len(a.entrants))
+	keys := make([]sortKey, len(a.entrants))
 	for k := range a.entrants {
-		t := &a.entrants[k].row.route.ticket
+		t := &a.entrants[k].row.requester.ticket
 		var prefix [aes.BlockSize]byte
 		binary.BigEndian.PutUint64(prefix[:], uint64(t.Prefix))
-		lots[k] = lot{
+		keys[k] = sortKey{
 			prefix:  hash(prefix),
 			serial:  hash(t.Serial),
 			rank:    int32(a.won[t.Prefix]),
@@ -169,16 +169,16 @@ func (a *admission) order() []lot {
 		}
 	}
 
-	slices.SortFunc(lots, func(x, y lot) int {
+	slices.SortFunc(keys, func(x, y sortKey) int {
 		return cmp.Or(cmp.Compare(x.prefix, y.prefix), cmp.Compare(x.serial, y.serial))
 	})
-	for k := 1; k < len(lots); k++ {
-		if lots[k].prefix == lots[k-1].prefix {
-			lots[k].rank = lots[k-1].rank + 1
+	for k := 1; k < len(keys); k++ {
+		if keys[k].prefix == keys[k-1].prefix {
+			keys[k].rank = keys[k-1].rank + 1
 		}
 	}
-	slices.SortFunc(lots, func(x, y lot) int {
+	slices.SortFunc(keys, func(x, y sortKey) int {
 		return cmp.Or(cmp.Compare(x.rank, y.rank), cmp.Compare(x.prefix, y.prefix))
 	})
-	return lots
+	return keys
 }

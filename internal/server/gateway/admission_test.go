@@ -242,11 +242,11 @@ func TestARestartWithinARoundDisplacesNobody(t *testing.T) {
 func TestAStallDoesNotFillTheGateway(t *testing.T) {
 	const capacity = 80
 	withFixture(t, 1, capacity, func(f *fixture) {
-		f.override = func(route string, round uint64) ([]byte, bool) {
-			if route == "outcome" && round <= 3 && time.Now().After(f.net.Deadline(round)) {
+		f.override = func(endpoint string, round uint64) ([]byte, bool) {
+			if endpoint == "outcome" && round <= 3 && time.Now().After(f.net.Deadline(round)) {
 				return record.Outcome.Encode(record.Ended{}), true
 			}
-			return nil, round <= 3 && (route == "intake" || route == "outcome")
+			return nil, round <= 3 && (endpoint == "intake" || endpoint == "outcome")
 		}
 		s := f.start(0)
 		established := s.newClients(capacity/2, 0, 1)

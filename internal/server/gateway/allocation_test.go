@@ -63,8 +63,8 @@ func TestTheDatagramPathAllocatesOnlyCiphers(t *testing.T) {
 			requests = requests[1:]
 
 			rows := g.round(1).table.rows
-			g.sendAccepted(out, &rows[len(rows)-1].route, 1)
-			respond(out, &rows[len(rows)-1].route, wire.Outcome{Round: 1})
+			g.sendAccepted(out, &rows[len(rows)-1].requester, 1)
+			respond(out, &rows[len(rows)-1].requester, wire.Outcome{Round: 1})
 			out.flush()
 		})
 		if allocations > ciphers || socket.sent < 5*clients {

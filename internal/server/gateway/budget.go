@@ -17,12 +17,13 @@ const (
 
 	// A prefix is busy if it sends more than busyPrefix requests in a period. A gateway is behind
 	// when requests wait this long to be read, and it then ignores most of what busy prefixes send.
-	behind     = 100 * time.Millisecond
-	busyPrefix = 64
+	behindAfter = 100 * time.Millisecond
+	busyPrefix  = 64
 
-	// budgetBuckets is so many that two busy accounts seldom use the same one.
+	// budgetBuckets is large enough that two busy accounts seldom use the same one.
 	budgetBuckets = 1 << 20
-	// ownerMask is the bits of a bucket that tell its account from others. The time loses 65 µs by it.
+	// ownerMask selects the low bits of a bucket, which identify its account. They cost the time
+	// in the other bits 65 µs of precision.
 	ownerMask = 1<<16 - 1
 )
 
@@ -67,7 +68,7 @@ func newBudget() *budget {
 func (b *budget) setAllowance(quota int, period time.Duration) {
 	perSecond := 2 * float64(quota) / period.Seconds()
 	b.allowance.SetLimit(rate.Limit(perSecond))
-	b.allowance.SetBurst(1 + int(perSecond*calmReadPause.Seconds()))
+	b.allowance.SetBurst(1 + int(perSecond*longReadPause.Seconds()))
 }
 
 // take reports whether an account had a token. It gains one in each interval, and holds at most burst.
@@ -89,7 +90,7 @@ func (b *budget) take(a account, interval time.Duration, burst int) bool {
 }
 
 func senderOf(req *request) account {
-	return account{serial: req.route.ticket.Serial, from: req.route.peer, kind: req.Kind, round: req.Round}
+	return account{serial: req.requester.ticket.Serial, from: req.requester.peer, kind: req.Kind, round: req.Round}
 }
 
 // preload brings the buckets of up to batchSize requests into the processor's cache. Reads that
@@ -98,7 +99,7 @@ func (b *budget) preload(requests []request) {
 	hashes := make([]uint64, 0, 2*batchSize)
 	for k := range requests {
 		hashes = append(hashes, maphash.Comparable(b.seed, senderOf(&requests[k])))
-		hashes = append(hashes, maphash.Comparable(b.seed, account{prefix: requests[k].route.ticket.Prefix}))
+		hashes = append(hashes, maphash.Comparable(b.seed, account{prefix: requests[k].requester.ticket.Prefix}))
 	}
 	for _, hash := range hashes {
 		b.fullAt[hash%budgetBuckets].Load()
@@ -119,8 +120,8 @@ func (g *Gateway) withinBudget(req *request, now time.Time, open uint64) bool {
 	// Without a flood, that is never an upload, or the claim of a client that has uploaded.
 	// Their other requests share an allowance. With no answers at all, honest clients would
 	// retry and make handshakes, and so keep the gateway behind.
-	req.busy = !g.budget.take(account{prefix: req.route.ticket.Prefix}, g.Net.Period/busyPrefix, busyPrefix)
-	if !req.busy || req.age < behind {
+	req.busy = !g.budget.take(account{prefix: req.requester.ticket.Prefix}, g.Net.Period/busyPrefix, busyPrefix)
+	if !req.busy || req.age < behindAfter {
 		return true
 	}
 	participates := req.Kind == wire.ClaimRequest && classOf(req) == participant

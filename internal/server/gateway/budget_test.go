@@ -21,8 +21,8 @@ func TestOtherPrefixesDoNotSpendAClientsBudget(t *testing.T) {
 		firstUploadPasses := func(prefix ticket.Prefix) bool {
 			serial++
 			req := request{Request: wire.Request{Kind: wire.UploadRequest}}
-			req.route.ticket.Prefix = prefix
-			binary.BigEndian.PutUint64(req.route.ticket.Serial[:], serial)
+			req.requester.ticket.Prefix = prefix
+			binary.BigEndian.PutUint64(req.requester.ticket.Serial[:], serial)
 			return g.withinBudget(&req, time.Now(), 1)
 		}
 
@@ -48,7 +48,7 @@ func TestOneTicketDoesNotSpendAClientsBudget(t *testing.T) {
 		for port := range uint16(50_000) {
 			for range requestBurst {
 				req := request{Request: wire.Request{Kind: wire.ClaimRequest}}
-				req.route.peer.port = port
+				req.requester.peer.port = port
 				g.withinBudget(&req, time.Now(), 1)
 			}
 		}
@@ -57,7 +57,7 @@ func TestOneTicketDoesNotSpendAClientsBudget(t *testing.T) {
 		dropped := 0
 		for k := range uint64(clients) {
 			req := request{Request: wire.Request{Kind: wire.UploadRequest}}
-			binary.BigEndian.PutUint64(req.route.ticket.Serial[:], 1+k)
+			binary.BigEndian.PutUint64(req.requester.ticket.Serial[:], 1+k)
 			if !g.withinBudget(&req, time.Now(), 1) {
 				dropped++
 			}

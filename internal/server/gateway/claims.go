@@ -35,7 +35,7 @@ type claimQueue struct {
 
 	mu      sync.Mutex
 	waiting [classes][]lateClaim
-	// participants has those who wait in that class. Each may do so once for each round.
+	// participants lists the waiting claims of the class participant. A client may have one for each round.
 	participants map[claimant]bool
 }
 
@@ -57,7 +57,7 @@ func newClaimQueue() *claimQueue {
 func (q *claimQueue) add(round uint64, r *row, c class) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	who := claimant{round, r.route.ticket.Serial}
+	who := claimant{round, r.requester.ticket.Serial}
 	if q.participants[who] {
 		c = other
 	}
@@ -96,7 +96,7 @@ func (q *claimQueue) take(c class, latest bool) (round uint64, rows []row) {
 		}
 		rows = append(rows, claim.row)
 		if c == participant {
-			delete(q.participants, claimant{round, claim.row.route.ticket.Serial})
+			delete(q.participants, claimant{round, claim.row.requester.ticket.Serial})
 		}
 	}
 	q.waiting[c] = rest
@@ -105,7 +105,7 @@ func (q *claimQueue) take(c class, latest bool) (round uint64, rows []row) {
 
 // handleClaim takes a claim for a round that is open, or whose replies are still kept.
 func (g *Gateway) handleClaim(out *outbox, req *request, open uint64) {
-	claim := row{route: req.route, id: req.ID}
+	claim := row{requester: req.requester, id: req.ID}
 	c := classOf(req)
 	a, lookUp := g.round(req.Round).await(&claim, c)
 	if lookUp {
@@ -119,8 +119,9 @@ func (r *round) await(claim *row, c class) (a answer, lookUp bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.answering != nil {
-		// In a slow round everybody claims. Answering twice would delay those who have had nothing.
-		index, ok := r.answering.find(&claim.route)
+		// In a slow round everybody claims. If this client's outcome is about to be sent anyway,
+		// answering its claim too would only delay the clients that have had nothing.
+		index, ok := r.answering.find(&claim.requester)
 		due := ok && !r.answering.rows[index].hedged() && atomic.LoadUint32(&r.answering.rows[index].sent) == 0
 		return answer{waiting: due}, !due
 	}
@@ -128,7 +129,7 @@ func (r *round) await(claim *row, c class) (a answer, lookUp bool) {
 		return answer{}, true
 	}
 
-	serial := claim.route.ticket.Serial
+	serial := claim.requester.ticket.Serial
 	known := r.table.client(serial)
 	if e := r.admission.entrant(serial); e != nil {
 		known = &e.row
@@ -136,7 +137,7 @@ func (r *round) await(claim *row, c class) (a answer, lookUp bool) {
 	if known != nil && known.id != claim.id {
 		return answer{refusal: wire.Second}, false
 	}
-	if index, ok := r.table.find(&claim.route); ok && c == participant && r.table.rows[index].hedged() {
+	if index, ok := r.table.find(&claim.requester); ok && c == participant && r.table.rows[index].hedged() {
 		r.table.rows[index].stranded = true
 	}
 	r.table.addIfRoom(claim, c)
@@ -161,7 +162,7 @@ func (g *Gateway) answerClaims() {
 	}
 }
 
-// answerBatch returns the number of claims, after the pause that they call for.
+// answerBatch answers some claims for one round, pauses, and returns their number.
 func (g *Gateway) answerBatch(round uint64, rows []row) int {
 	g.mu.Lock()
 	r := g.rounds[round]

@@ -19,8 +19,8 @@ func TestClaimsCannotOverloadWorkers(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		var mu sync.Mutex
 		var running, most, calls int
-		f.override = func(route string, _ uint64) ([]byte, bool) {
-			if route == "lookup" {
+		f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+			if endpoint == "lookup" {
 				mu.Lock()
 				calls++
 				running++
@@ -87,8 +87,8 @@ func TestOneTicketBuysFewSearches(t *testing.T) {
 func TestAReplayedClaimCrowdsOutNoOther(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		var slow atomic.Bool
-		f.override = func(route string, _ uint64) ([]byte, bool) {
-			if route == "lookup" && slow.Load() {
+		f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+			if endpoint == "lookup" && slow.Load() {
 				time.Sleep(300 * time.Millisecond)
 			}
 			return nil, false
@@ -205,8 +205,8 @@ func TestPrefetchedRepliesWaitForTheCommit(t *testing.T) {
 	for _, aborts := range []bool{false, true} {
 		withFixture(t, 1, 1000, func(f *fixture) {
 			var prefetches, lookups atomic.Int32
-			f.override = func(route string, _ uint64) ([]byte, bool) {
-				switch route {
+			f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+				switch endpoint {
 				case "prefetch":
 					prefetches.Add(1)
 				case "lookup":
@@ -240,8 +240,8 @@ func TestPrefetchedRepliesWaitForTheCommit(t *testing.T) {
 // The workers that were asked early are silent, and others store the replies.
 func TestAStuckPrefetchIsNotWaitedFor(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
-		f.override = func(route string, _ uint64) ([]byte, bool) {
-			if route == "prefetch" {
+		f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+			if endpoint == "prefetch" {
 				time.Sleep(period)
 			}
 			return nil, false
@@ -286,8 +286,8 @@ func TestAReplayFromManyPortsIsShedWhenTheGatewayIsBehind(t *testing.T) {
 // One stranger fills what it can of the round's table, and then of the queue of lookups.
 func TestOneAddressCrowdsOutNoClaimWithANewTicket(t *testing.T) {
 	withFixture(t, 2, 1000, func(f *fixture) {
-		f.override = func(route string, _ uint64) ([]byte, bool) {
-			if route == "lookup" {
+		f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+			if endpoint == "lookup" {
 				time.Sleep(100 * time.Millisecond)
 			}
 			return nil, false
@@ -320,8 +320,8 @@ func TestOneAddressCrowdsOutNoClaimWithANewTicket(t *testing.T) {
 func TestClaimsForOldRoundsDoNotDelayTheLatest(t *testing.T) {
 	const last = netconf.Retention
 	withFixture(t, 1, 1000, func(f *fixture) {
-		f.override = func(route string, _ uint64) ([]byte, bool) {
-			if route == "lookup" {
+		f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+			if endpoint == "lookup" {
 				time.Sleep(50 * time.Millisecond)
 			}
 			return nil, false
@@ -368,7 +368,7 @@ func TestAGatewayThatIsBehindStillAnswersACrowdedPrefixAtAnOrdinaryRate(t *testi
 }
 
 // Copies of an onion all belong to one shard. If each row were looked up, one ticket could make
-// one worker send a share of replies to every gateway, just when the round waits for that worker.
+// one worker send a quota of replies to every gateway, just when the round waits for that worker.
 func TestOneTicketCannotAimLookupsAtOneWorker(t *testing.T) {
 	const ports, clients = 1000, 20
 	withFixture(t, 1, 1000, func(f *fixture) {

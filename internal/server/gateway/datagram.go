@@ -20,7 +20,7 @@ type Datagram struct {
 	Age time.Duration
 }
 
-// A Socket reads and writes datagrams in batches. All of a gateway's have one address.
+// A Socket reads and writes datagrams in batches. All of a gateway's sockets have the same address.
 type Socket interface {
 	// ReadBatch returns how many datagrams it has filled in. If none has arrived, it may
 	// wait for one or return zero.
@@ -32,19 +32,20 @@ type Socket interface {
 	Close() error
 }
 
-// Readers pause to let requests gather. Waking up costs more than handling one, and the wait
-// makes none late, since each carries its time of arrival. The pause is shorter in a round's
+// The goroutines that read sockets pause between batches, because waking up costs more than handling
+// a request. The wait makes no request late, since each carries its time of arrival.
+// The pause is shorter in a round's
 // last tenth, when the most requests arrive and the intake logs are about to be frozen.
 const (
 	readPause     = 20 * time.Millisecond
-	calmReadPause = 50 * time.Millisecond
+	longReadPause = 50 * time.Millisecond
 )
 
-// pauseReading ends at a multiple of the pause, so that all of a gateway's readers wake together.
+// pauseReading ends at a multiple of the pause, so that all those goroutines wake together.
 func (g *Gateway) pauseReading() {
 	pause := readPause
 	if now := g.Relay.Now(); now.Before(g.Net.Start(g.Net.RoundAt(now))) {
-		pause = calmReadPause
+		pause = longReadPause
 	}
 	time.Sleep(pause - time.Duration(time.Now().UnixNano())%pause)
 }
@@ -52,7 +53,7 @@ func (g *Gateway) pauseReading() {
 func (g *Gateway) readDatagrams(socket Socket) {
 	datagrams := make([]Datagram, batchSize)
 	for k := range datagrams {
-		datagrams[k].Data = make([]byte, ticket.MaxSize+1) // so that a longer one shows
+		datagrams[k].Data = make([]byte, ticket.MaxSize+1) // one byte more, to detect a datagram that is too long
 	}
 	out := &outbox{gateway: g}
 
@@ -71,8 +72,8 @@ func (g *Gateway) readDatagrams(socket Socket) {
 	}
 }
 
-// handleDatagrams takes up to batchSize of them. It ignores whatever fails authentication, or
-// is too short to pay for its answers. Any answer could be aimed at a victim.
+// handleDatagrams handles up to batchSize datagrams. It ignores any that fails authentication or is
+// shorter than its answers, because its source address may be a victim's.
 func (g *Gateway) handleDatagrams(out *outbox, datagrams []Datagram) {
 	requests := make([]request, 0, batchSize)
 	for _, d := range datagrams {

@@ -130,8 +130,8 @@ func TestAnAddressGetsNoMoreThanItSent(t *testing.T) {
 		capacity    int
 	}{{0, 100_000}, {15 * time.Second, 100_000}, {0, 1000}} {
 		withFixture(t, 1, c.capacity, func(f *fixture) {
-			f.override = func(route string, round uint64) ([]byte, bool) {
-				return nil, route == "intake" && time.Now().Before(f.net.Opens(round).Add(c.intakeDelay))
+			f.override = func(endpoint string, round uint64) ([]byte, bool) {
+				return nil, endpoint == "intake" && time.Now().Before(f.net.Opens(round).Add(c.intakeDelay))
 			}
 			s := f.start(0)
 			type attack struct {
@@ -214,8 +214,8 @@ func TestAReplayFromElsewhereCostsNoReply(t *testing.T) {
 func TestATicketLapsesByCommitsAndNotByTheClock(t *testing.T) {
 	for _, stalled := range []bool{false, true} {
 		withFixture(t, 1, 1000, func(f *fixture) {
-			f.override = func(route string, _ uint64) ([]byte, bool) {
-				return record.Outcome.Encode(record.Ended{}), stalled && route == "outcome"
+			f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+				return record.Outcome.Encode(record.Ended{}), stalled && endpoint == "outcome"
 			}
 			s := f.start(0)
 			usable, idle := s.newClient(0), s.newClient(1)

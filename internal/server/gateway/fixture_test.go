@@ -57,7 +57,7 @@ type fixture struct {
 	leftOut uint32 // as last reported
 	sought  int    // counts the IDs that the workers have looked up
 	// override may answer a call in place of the position. It runs without the lock.
-	override func(route string, round uint64) (answer []byte, handled bool)
+	override func(endpoint string, round uint64) (answer []byte, handled bool)
 }
 
 func withFixture(t *testing.T, gateways, capacity int, test func(*fixture)) {
@@ -95,7 +95,7 @@ func (f *fixture) sleepUntil(round uint64, offset time.Duration) {
 
 // answer plays the replicas and the workers. An onion's reply begins with its ID.
 func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
-	route := rpctest.Endpoint(at)
+	endpoint := rpctest.Endpoint(at)
 	round, _ := strconv.ParseUint(path.Base(at), 10, 64)
 	if parts := strings.Split(at, "/"); len(parts) > 2 {
 		round, _ = strconv.ParseUint(parts[2], 10, 64)
@@ -103,22 +103,22 @@ func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 	var override func(string, uint64) ([]byte, bool)
 	f.change(func() { override = f.override })
 	if override != nil {
-		if answer, handled := override(route, round); handled {
+		if answer, handled := override(endpoint, round); handled {
 			return answer
 		}
 	}
 	commit := f.net.Deadline(round).Add(commitTime + f.slower)
 	logged := map[string]time.Time{"intake": f.net.Assign(round), "prefetch": commit.Add(-syncTime), "outcome": commit}
-	for time.Now().Before(logged[route]) {
+	for time.Now().Before(logged[endpoint]) {
 		httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil) // a heartbeat
-		if !sleep.For(ctx, min(time.Until(logged[route]), 400*time.Millisecond)) {
+		if !sleep.For(ctx, min(time.Until(logged[endpoint]), 400*time.Millisecond)) {
 			return nil
 		}
 	}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	switch route {
+	switch endpoint {
 	case "echo":
 		return []byte{}
 	case "poll":

@@ -50,14 +50,14 @@ type Config struct {
 	TLS *tls.Config
 	// Sockets take datagrams. Serve closes them. Without any, clients can use only TLS.
 	Sockets []Socket
-	// MaxConns is the most TLS connections at once; connlimit.Queue says who then leaves.
+	// MaxConns is the most TLS connections at once; connlimit.Queue decides which is then closed.
 	MaxConns int
-	// Handshakes is the most that compute at once, so that a storm of them
-	// leaves processors to the round.
+	// Handshakes is the most TLS handshakes that compute at once, so that a storm of them
+	// leaves some processors free for the round.
 	Handshakes int
 	// Writes, if not zero, is the most outcomes a second to all TLS clients together.
 	Writes int
-	// Datagrams, if not zero, is the most receipts and outcomes a second by datagram.
+	// Datagrams, if not zero, is the most Accepted frames and outcomes a second by datagram.
 	// Outcomes over TLS count against it too.
 	Datagrams int
 	Log       *slog.Logger
@@ -85,18 +85,18 @@ type Gateway struct {
 	committed     atomic.Pointer[record.Commits]    // never nil; see oldrounds.go
 	state         atomic.Uint32                     // a wire.State
 	keys          *keyring
-	commits       commits
+	recentCommits recentCommits
 
 	// Requests.
-	budget      *budget
-	claims      *claimQueue
-	batches     sync.Pool     // of *batch
-	unconfirmed atomic.Int64  // uploads that wait for an intake log
-	flooded     atomic.Uint64 // the latest round that had entrants
-	untold      atomic.Int64  // losers of a draw that wait to be told
-	refusedFull atomic.Uint64
-	lastRows    atomic.Int64          // how many rows the last round's table had
-	spareTable  atomic.Pointer[table] // an earlier round's, emptied
+	budget         *budget
+	claims         *claimQueue
+	batches        sync.Pool     // of *batch
+	unconfirmed    atomic.Int64  // uploads that wait for an intake log
+	flooded        atomic.Uint64 // the latest round that had entrants
+	unsentRefusals atomic.Int64  // losers of a draw that wait to be told
+	refusedFull    atomic.Uint64
+	lastRows       atomic.Int64          // how many rows the last round's table had
+	spareTable     atomic.Pointer[table] // an earlier round's, emptied
 
 	// Responses.
 	expectedLatency atomic.Int64 // a time.Duration; see noteRound
@@ -172,7 +172,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 		g.tasks.Go(func() { g.mirror.run(ctx) })
 	}
 	g.tasks.Go(func() { g.Relay.Run(ctx, g.receiveKeys, g.Sync) })
-	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.follow) })
+	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.prepareRound) })
 	g.tasks.Go(g.recallCommits)
 	g.tasks.Go(g.followCommits)
 	g.tasks.Go(g.watchPosition)
@@ -198,9 +198,9 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	return err
 }
 
-// follow fetches what a round's clients will need, before they need it.
-func (g *Gateway) follow(ctx context.Context, round uint64) {
-	g.round(round) // it notes whether the round commits
+// prepareRound fetches what a round's clients will need, before they need it.
+func (g *Gateway) prepareRound(ctx context.Context, round uint64) {
+	g.round(round) // so that its outcome is followed even if no client comes
 	a, err := g.Relay.Announcement(ctx, round)
 	if err != nil {
 		return
@@ -216,7 +216,7 @@ func (g *Gateway) follow(ctx context.Context, round uint64) {
 	g.announcements.Store(&known)
 	g.mu.Unlock()
 
-	g.Relay.SleepUntil(ctx, g.Net.Assign(round)) // a request that waits costs heartbeats
+	g.Relay.SleepUntil(ctx, g.Net.Assign(round)) // asking any sooner would only cost heartbeats
 	g.Relay.Open(ctx, round)
 	g.Relay.ReportAccepted(ctx, round)
 }

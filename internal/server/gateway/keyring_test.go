@@ -81,8 +81,8 @@ func TestAKeyFromAPollThatSpansARevocationIsRefused(t *testing.T) {
 		planted := record.TicketKey{ID: ticket.KeyID{9}, Secret: [32]byte{9}, Round: 1, Revoked: math.MaxInt64}
 		var told atomic.Bool
 		f.change(func() {
-			f.override = func(route string, _ uint64) ([]byte, bool) {
-				if route != "poll" || told.Swap(true) {
+			f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+				if endpoint != "poll" || told.Swap(true) {
 					return nil, false
 				}
 				time.Sleep(2 * time.Second)
@@ -158,8 +158,8 @@ func TestARestartAfterALongStallDoesNotReviveALapsedTicket(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		f.aborts = true
 		list := commitsExcept(31, 100, 100)
-		f.override = func(route string, round uint64) ([]byte, bool) {
-			return nt.Must(json.Marshal(list.Update(round))), route == "commits" && list.Covers(round)
+		f.override = func(endpoint string, round uint64) ([]byte, bool) {
+			return nt.Must(json.Marshal(list.Update(round))), endpoint == "commits" && list.Covers(round)
 		}
 		var clients []*client
 		for _, round := range []uint64{6, 7} {

@@ -34,8 +34,8 @@ type leafCall struct {
 // may delay each, and reports whether the worker has a right answer.
 func (f *fixture) startMirror(serve func(round uint64) bool) (calls func() []leafCall) {
 	var all []leafCall
-	f.override = func(route string, round uint64) ([]byte, bool) {
-		if route != "leaf" {
+	f.override = func(endpoint string, round uint64) ([]byte, bool) {
+		if endpoint != "leaf" {
 			return nil, false
 		}
 		f.change(func() { all = append(all, leafCall{round, time.Now()}) })
@@ -119,12 +119,12 @@ func TestAGatewayFinishesItsOwnBoardsInAFloodOfKnocks(t *testing.T) {
 
 		flooded := rpctest.Peers(func(ctx context.Context, _ netconf.ID, at string, body []byte) []byte {
 			answer := f.answer(ctx, at, body)
-			switch route := rpctest.Endpoint(at); {
-			case route == "outcome" && answer != nil:
+			switch endpoint := rpctest.Endpoint(at); {
+			case endpoint == "outcome" && answer != nil:
 				return record.Outcome.Encode(ended)
-			case route == "leaf" && path.Base(at) == strconv.Itoa(leaves):
+			case endpoint == "leaf" && path.Base(at) == strconv.Itoa(leaves):
 				return []byte{}
-			case route == "leaf":
+			case endpoint == "leaf":
 				time.Sleep(leafTime)
 				return make([]byte, board.LeafSize)
 			}

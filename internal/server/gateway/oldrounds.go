@@ -24,7 +24,7 @@ func (g *Gateway) followCommits() {
 
 		next := g.Net.Oldest(g.Relay.Now()) // the next round to expire
 		g.committed.Store(&list)
-		g.commits.addFrom(list, next)
+		g.recentCommits.addFrom(list, next)
 		if list.Covers(next) {
 			g.Relay.SleepUntil(g.ctx, g.Net.Expiry(next))
 		}
@@ -37,8 +37,8 @@ func (g *Gateway) answerOldClaim(out *outbox, req *request) {
 	case !list.Covers(req.Round):
 		g.sendAnswer(out, req, answer{waiting: true}, 0)
 	case list.Aborted(req.Round):
-		respond(out, &req.route, wire.Outcome{Round: req.Round, Status: wire.Aborted})
+		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.Aborted})
 	default:
-		respond(out, &req.route, wire.Outcome{Round: req.Round, Status: wire.Expired})
+		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.Expired})
 	}
 }

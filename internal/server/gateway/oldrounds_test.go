@@ -15,7 +15,7 @@ import (
 // the other replicas tell the truth: every round commits.
 func TestALieAboutFutureRoundsDoesNotOutliveTheLiar(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
-		f.override = func(route string, next uint64) ([]byte, bool) {
+		f.override = func(endpoint string, next uint64) ([]byte, bool) {
 			open := f.net.RoundAt(time.Now())
 			list := record.Commits{Below: open}
 			for round := next; round < open; round++ {
@@ -24,9 +24,9 @@ func TestALieAboutFutureRoundsDoesNotOutliveTheLiar(t *testing.T) {
 			if open == 1 {
 				list = record.Commits{Below: 1 << 60}
 			} else if next >= open {
-				return nil, route == "commits"
+				return nil, endpoint == "commits"
 			}
-			return nt.Must(json.Marshal(list)), route == "commits"
+			return nt.Must(json.Marshal(list)), endpoint == "commits"
 		}
 		s := f.start(0)
 

@@ -23,8 +23,8 @@ type peer struct {
 	local  [16]byte // the address of this machine that the datagram was sent to
 }
 
-// A route is all that is needed to answer a request, now or later.
-type route struct {
+// A requester is the sender of a request. It holds all that is needed to answer, now or later.
+type requester struct {
 	peer     peer
 	request  ticket.RequestID
 	ticket   ticket.Contents
@@ -40,8 +40,8 @@ type outbox struct {
 	flushed   int    // counts the datagrams that have been sent
 
 	// These are scratch space for the outbox's user.
-	frames [ticket.MaxSize]byte
-	routes [batchSize]route
+	frames     [ticket.MaxSize]byte
+	requesters [batchSize]requester
 }
 
 // batchSize is the most datagrams for one system call.
@@ -60,11 +60,11 @@ func (o *outbox) release() {
 func (o *outbox) scratch() []byte { return o.frames[:0] }
 
 // respond sends one frame.
-func respond[F wire.Frame](o *outbox, to *route, f F) { o.send(to, wire.Append(o.scratch(), f)) }
+func respond[F wire.Frame](o *outbox, to *requester, f F) { o.send(to, wire.Append(o.scratch(), f)) }
 
 // sendWithTicket is send for frames that may include a Ticket. A Ticket names the newest
 // edition, so a TLS connection is first sent that edition, unless it has been already.
-func (o *outbox) sendWithTicket(to *route, frames []byte) {
+func (o *outbox) sendWithTicket(to *requester, frames []byte) {
 	if s := o.gateway.stream(to.peer.stream); s != nil {
 		s.sendEdition()
 	}
@@ -72,7 +72,7 @@ func (o *outbox) sendWithTicket(to *route, frames []byte) {
 }
 
 // send seals frames as one response. It does not keep them.
-func (o *outbox) send(to *route, frames []byte) {
+func (o *outbox) send(to *requester, frames []byte) {
 	start := len(o.sealed)
 	o.sealed = slices.Grow(o.sealed, len(frames)+ticket.ResponseOverhead)
 	o.sealed = ticket.AppendResponse(o.sealed, &to.ticket.Key, o.gateway.Self.Index, to.request, frames)
@@ -110,7 +110,7 @@ func (o *outbox) flush() {
 // answers never wait, but responses in bulk leave room for them.
 type pace struct {
 	limiter *rate.Limiter
-	answers *rate.Limiter // the part of limiter that immediate answers can take
+	answers *rate.Limiter // limits how much of limiter's rate immediate answers can take
 	step    int           // how many responses wait for the limiter together
 	urgent  atomic.Int64  // how many goroutines are sending urgent responses
 }
@@ -148,7 +148,7 @@ const (
 
 // sendMany calls send for each k from 0 to n-1, at the pace of the transport of to(k).
 // The two transports send at the same time.
-func (g *Gateway) sendMany(u urgency, n int, to func(k int) *route, send func(out *outbox, k int)) {
+func (g *Gateway) sendMany(u urgency, n int, to func(k int) *requester, send func(out *outbox, k int)) {
 	var streams, datagrams []int32
 	for k := range n {
 		if to(k).peer.stream != 0 {

@@ -15,7 +15,7 @@ const maxAge = 2 * time.Second
 // A request is one authenticated frame from a client, by either transport.
 type request struct {
 	wire.Request
-	route route
+	requester requester
 	// size is the length of the datagram, which limits what may be sent back. Over TLS
 	// there is no such limit, and size is that of the longest datagram.
 	size int
@@ -40,16 +40,16 @@ func (g *Gateway) openRequest(sealed []byte, from peer) (request, error) {
 		return request{}, ticket.ErrInvalid
 	}
 
-	req := request{route: route{peer: from, sealedBy: key.ID}, size: len(sealed)}
-	req.route.ticket, err = key.Open(shown)
+	req := request{requester: requester{peer: from, sealedBy: key.ID}, size: len(sealed)}
+	req.requester.ticket, err = key.Open(shown)
 	if err != nil {
 		return request{}, err
 	}
-	id, padded, err := ticket.OpenRequest(sealed, &req.route.ticket.Key, g.Self.Index)
+	id, padded, err := ticket.OpenRequest(sealed, &req.requester.ticket.Key, g.Self.Index)
 	if err != nil {
 		return request{}, err
 	}
-	req.route.request = id
+	req.requester.request = id
 	req.Request, err = wire.ParseRequest(padded)
 	return req, err
 }
@@ -62,8 +62,8 @@ func (g *Gateway) handle(out *outbox, req *request) {
 	if !g.withinBudget(req, now, open) {
 		return
 	}
-	if err := g.checkTicket(&req.route, open); err != nil {
-		respond(out, &req.route, g.renewal(&req.route, req.Round, open, errors.Is(err, errStolen)))
+	if err := g.checkTicket(&req.requester, open); err != nil {
+		respond(out, &req.requester, g.renewal(&req.requester, req.Round, open, errors.Is(err, errStolen)))
 		return
 	}
 
@@ -73,7 +73,7 @@ func (g *Gateway) handle(out *outbox, req *request) {
 	case req.Kind == wire.UploadRequest:
 		g.handleUpload(out, req, now)
 	case req.Round > open:
-		respond(out, &req.route, wire.Refused{Round: req.Round, Reason: wire.Early, Open: open})
+		respond(out, &req.requester, wire.Refused{Round: req.Round, Reason: wire.Early, Open: open})
 	case req.Round < g.Net.Oldest(now):
 		g.answerOldClaim(out, req)
 	default:
@@ -92,11 +92,11 @@ type answer struct {
 func (g *Gateway) sendAnswer(out *outbox, req *request, a answer, open uint64) {
 	switch {
 	case a.accepted:
-		g.sendAccepted(out, &req.route, req.Round)
+		g.sendAccepted(out, &req.requester, req.Round)
 	case a.refusal != 0:
-		respond(out, &req.route, wire.Refused{Round: req.Round, Reason: a.refusal, Open: open})
-	case a.waiting && req.size >= wire.ClaimDatagram: // a hedged Claim pays only for its Outcome
-		respond(out, &req.route, g.waiting(req.Round))
+		respond(out, &req.requester, wire.Refused{Round: req.Round, Reason: a.refusal, Open: open})
+	case a.waiting && req.size >= wire.ClaimDatagram: // a hedged Claim is only long enough for an Outcome
+		respond(out, &req.requester, g.waiting(req.Round))
 	}
 }
 
@@ -112,7 +112,7 @@ func (g *Gateway) handleUpload(out *outbox, req *request, now time.Time) {
 		a.refusal = wire.Closed // this machine was suspended, and may be past the deadline
 	}
 
-	// A repeat must not be refused as late, because the first may be in the round.
+	// A repeated upload must not be refused as late, because its first copy may be in the round.
 	if req.Round == open || req.Round+1 == open {
 		a = g.round(req.Round).upload(req, a.refusal)
 	}
@@ -120,7 +120,7 @@ func (g *Gateway) handleUpload(out *outbox, req *request, now time.Time) {
 }
 
 func (g *Gateway) handlePoll(out *outbox, req *request, open uint64) {
-	frames := g.appendSuccessor(out.scratch(), &req.route, open, req.route.ticket.Accepted)
+	frames := g.appendSuccessor(out.scratch(), &req.requester, open, req.requester.ticket.Accepted)
 
 	// Positions plan a round when the one two before it is open.
 	soon := open <= req.Round && req.Round <= open+2
@@ -133,14 +133,14 @@ func (g *Gateway) handlePoll(out *outbox, req *request, open uint64) {
 		frames = wire.Append(frames, g.waiting(req.Round))
 	}
 	if len(frames) > 0 {
-		out.sendWithTicket(&req.route, frames)
+		out.sendWithTicket(&req.requester, frames)
 	}
 }
 
 // sendAccepted also gives the client all that it needs for the next round. That keeps
 // the work out of the time after the deadline, and a client that loses this answer
 // sends its upload again anyway.
-func (g *Gateway) sendAccepted(out *outbox, to *route, round uint64) {
+func (g *Gateway) sendAccepted(out *outbox, to *requester, round uint64) {
 	frames := wire.Append(out.scratch(), wire.Accepted{Round: round, AskAfterMillis: millis(g.askAfter(round))})
 	frames = g.appendSuccessor(frames, to, round, round)
 	frames = append(frames, g.announcement(round+1)...)

@@ -29,9 +29,9 @@ type round struct {
 	quota   int
 	done    chan struct{} // closed once the table's clients have been answered
 
-	ending  atomic.Pointer[relay.Ending] // set before table becomes nil
-	leftOut atomic.Int64                 // admitted uploads that the committed round lacks
-	lost    sync.Once                    // some of those had been accepted
+	ending      atomic.Pointer[relay.Ending] // set before table becomes nil
+	leftOut     atomic.Int64                 // admitted uploads that the committed round lacks
+	lostWarning sync.Once                    // logs that some of those had been accepted
 
 	mu        sync.Mutex
 	table     *table     // nil once the round has ended
@@ -63,8 +63,8 @@ func (g *Gateway) round(number uint64) *round {
 	return r
 }
 
-// writableTable returns the table, which takes over the memory of an earlier round's.
-// That waits for the first admission, so that claims for other rounds do not take it.
+// writableTable returns the table. If that is empty, it takes over the memory of an earlier round's
+// table. Only uploads call it, so that a claim for another round cannot take that memory.
 // The caller holds r.mu.
 func (r *round) writableTable() *table {
 	if len(r.table.rows) == 0 {
@@ -99,7 +99,7 @@ func (g *Gateway) groups(t *table, from int) []*group {
 	served := map[uint64]bool{} // connections
 	for k := from; k < len(t.rows); k++ {
 		isUrgent := t.rows[k].uploaded
-		if stream := t.rows[k].route.peer.stream; stream != 0 {
+		if stream := t.rows[k].requester.peer.stream; stream != 0 {
 			isUrgent = !served[stream] && g.stream(stream) != nil
 			served[stream] = true
 		}
@@ -125,7 +125,7 @@ func (r *round) run() {
 	untilEnd, ended := context.WithCancel(ctx)
 	intake.Go(func() { prefetched = r.closeIntake(untilEnd, ctx) })
 
-	g.Relay.SleepUntil(ctx, g.Net.Start(r.number)) // a request that waits costs heartbeats
+	g.Relay.SleepUntil(ctx, g.Net.Start(r.number)) // asking any sooner would only cost heartbeats
 	end, err := sleep.Retry(ctx, time.Second, func() (relay.Ending, error) { return g.Relay.End(ctx, r.number) })
 	ended()
 	intake.Wait()
@@ -133,7 +133,7 @@ func (r *round) run() {
 	if err == nil {
 		r.ending.Store(&end)
 		if end.Status == wire.Replied {
-			g.commits.add(r.number)
+			g.recentCommits.add(r.number)
 		}
 		r.answerTable(ctx, prefetched)
 	}
@@ -231,7 +231,7 @@ func (r *round) answer(ctx context.Context, group *group, rows []row) {
 
 	err := g.Relay.Answer(fetching, *r.ending.Load(), group.ids, group.early, func(answers relay.Answers) {
 		rowOf := func(k int) *row { return &rows[group.rows[answers.Indexes[k]]] }
-		to := func(k int) *route { return &rowOf(k).route }
+		to := func(k int) *requester { return &rowOf(k).requester }
 		g.sendMany(group.urgency, len(answers.Indexes), to, func(out *outbox, k int) {
 			outcome := answers.Outcome(k)
 			if outcome.Status == wire.NotIncluded {
@@ -251,13 +251,13 @@ func (r *round) noteNotIncluded(p progress) {
 		r.leftOut.Add(1)
 	}
 	if p == accepted {
-		r.lost.Do(func() {
+		r.lostWarning.Do(func() {
 			r.gateway.Log.Error("a round committed without onions that were accepted; were several workers' disks rolled back?", "round", r.number)
 		})
 	}
 }
 
-// checkExpired follows a failure to fetch replies. The position may have lost its disks
+// checkExpired is called after a failure to fetch replies. The position may have lostWarning its disks
 // and been given a new ledger, and the round has then expired early.
 func (r *round) checkExpired(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)

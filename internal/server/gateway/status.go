@@ -42,7 +42,7 @@ func countUploads(t *table) (counts uploadCounts) {
 	for k := range t.rows {
 		switch r := &t.rows[k]; {
 		case r.progress == claimed:
-		case r.route.peer.stream == 0:
+		case r.requester.peer.stream == 0:
 			counts.datagram++
 		default:
 			counts.tls++

@@ -34,7 +34,7 @@ func TestAGatewayReportsItsAdmissions(t *testing.T) {
 // No intake log accepts anything. Only the upload counts, and not a claim for an onion that was never sent.
 func TestUploadsThatAreLeftOutAreReported(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
-		f.override = func(route string, _ uint64) ([]byte, bool) { return nil, route == "append" }
+		f.override = func(endpoint string, _ uint64) ([]byte, bool) { return nil, endpoint == "append" }
 		s := f.start(0)
 		s.newClient(0).send(s, upload(1))
 		s.newClient(1).send(s, claimOf(upload(1)))

@@ -30,8 +30,8 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// keyTimeout is how long a gateway that has just started keeps a client waiting for a ticket.
 	keyTimeout = 2 * time.Second
-	// lastWords is how long a client has to read the reason for a hang-up.
-	lastWords = time.Second
+	// hangUpGrace is how long a client has to read the reason for a hang-up.
+	hangUpGrace = time.Second
 )
 
 // A stream is one client's TLS connection. One goroutine reads it. Another exists only
@@ -211,7 +211,7 @@ func (s *stream) read() {
 // hangUp gives the client a moment to read why, since closing discards what is unread.
 func (s *stream) hangUp(why wire.Refused) {
 	s.send(wire.Append(nil, why))
-	s.conn.SetReadDeadline(time.Now().Add(lastWords))
+	s.conn.SetReadDeadline(time.Now().Add(hangUpGrace))
 	io.CopyN(io.Discard, s.conn, maxFrames*ticket.MaxSize)
 }
 

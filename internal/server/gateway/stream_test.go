@@ -56,8 +56,8 @@ func TestOutcomesArePaced(t *testing.T) {
 func TestAStallBringsNoOldKeys(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		stalls := f.net.Opens(2).Add(period / 2)
-		f.override = func(route string, _ uint64) ([]byte, bool) {
-			return nil, route == "announcement" && time.Now().After(stalls)
+		f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+			return nil, endpoint == "announcement" && time.Now().After(stalls)
 		}
 		s := f.start(0)
 		for open := uint64(1); open < 9; open++ {
@@ -132,17 +132,17 @@ func TestClaimsForOldRoundsAreCheap(t *testing.T) {
 		// Rounds 10 to 19 aborted, and position 1 has been stalled since round 990.
 		list := commitsExcept(10, 20, 990)
 		claiming := f.net.Opens(1126)
-		f.override = func(route string, round uint64) ([]byte, bool) {
-			if route == "commits" && list.Covers(round) {
+		f.override = func(endpoint string, round uint64) ([]byte, bool) {
+			if endpoint == "commits" && list.Covers(round) {
 				return nt.Must(json.Marshal(list.Update(round))), true
 			}
-			if route == "lookup" || (route == "outcome" && round < 1100 && time.Now().After(claiming)) {
-				f.Errorf("a server was asked for %s of round %d", route, round)
+			if endpoint == "lookup" || (endpoint == "outcome" && round < 1100 && time.Now().After(claiming)) {
+				f.Errorf("a server was asked for %s of round %d", endpoint, round)
 			}
-			if route == "outcome" && list.Covers(round) { // the mirror asks once
+			if endpoint == "outcome" && list.Covers(round) { // the mirror asks once
 				return record.Outcome.Encode(record.Ended{Committed: !list.Aborted(round)}), true
 			}
-			return nil, route != "poll"
+			return nil, endpoint != "poll"
 		}
 		f.keys[0].Round = 1000
 		time.Sleep(time.Until(f.net.Opens(1000)))
@@ -181,8 +181,8 @@ func TestClaimsForOldRoundsAreCheap(t *testing.T) {
 // An upload waits for the intake logs. Meanwhile its client connects anew, and only claims.
 func TestAReceiptGoesOnlyWhereTheOnionCameFrom(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
-		f.override = func(route string, _ uint64) ([]byte, bool) {
-			if route == "append" {
+		f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+			if endpoint == "append" {
 				time.Sleep(time.Second)
 			}
 			return nil, false

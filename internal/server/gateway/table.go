@@ -7,12 +7,12 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 )
 
-// A table holds those who wait for one round's outcome. It is all that a gateway keeps
-// about a datagram client, and it goes when the outcomes have been sent.
+// A table holds the clients that wait for one round's outcome. It is all that a gateway keeps
+// about a datagram client, and it is erased when the outcomes have been sent.
 //
 // A client has one row for each peer that its requests came from. The gateway cannot tell
-// a client that has moved from a replay with a forged address, so it answers both. Each has
-// paid for its answers with its padding.
+// a client that has moved from a replay with a forged address, so it answers both. That is no
+// amplification, because each request is padded to the size of its answers.
 type table struct {
 	rows  []row
 	first map[ticket.Serial]int32 // each client's first row
@@ -28,19 +28,20 @@ type rowKey struct {
 }
 
 type row struct {
-	route    route
-	id       onion.ID
-	next     int32    // the client's next row, or zero
-	uploaded bool     // the onion came this way, and not only a claim for it
-	progress progress // in the client's first row only
-	// stranded says that a participant has followed its hedged Claim with another, which it does
-	// when its first gateway is silent. It gets an urgent copy of the outcome as well.
+	requester requester
+	id        onion.ID
+	next      int32    // the client's next row, or zero
+	uploaded  bool     // the onion came this way, and not only a claim for it
+	progress  progress // in the client's first row only
+	// stranded says that the client has claimed again after its hedged Claim, which it does when
+	// its first gateway is silent. It then gets an urgent copy of the outcome as well. Only a claim
+	// of the class participant counts.
 	stranded bool
 	sent     uint32 // 1 once the outcome has been sent; atomic, since claims look at it meanwhile
 }
 
 // hedged reports whether the row is a datagram client's that has only claimed here.
-func (r *row) hedged() bool { return !r.uploaded && r.route.peer.stream == 0 }
+func (r *row) hedged() bool { return !r.uploaded && r.requester.peer.stream == 0 }
 
 // progress is how far a client's onion has come through this gateway.
 type progress uint8
@@ -52,8 +53,9 @@ const (
 	accepted                  // synced on two machines
 )
 
-// A class says which limited space a claim competes for. Anyone can invent claims, but few in
-// a flood can show that they had an upload accepted, and few addresses make only busy prefixes.
+// A class says which limited space a claim competes for. Anyone can invent claims, so the classes
+// protect those that are hard to invent. Few of a flood's tickets can show that they had an upload
+// accepted. And an attacker with few addresses makes all of its prefixes busy (budget.go).
 type class int
 
 const (
@@ -66,7 +68,7 @@ const (
 // classOf allows a round either way, because a hedged Claim shows the previous round's
 // ticket, and a slow client may already have the next one's.
 func classOf(req *request) class {
-	accepted := req.route.ticket.Accepted
+	accepted := req.requester.ticket.Accepted
 	switch {
 	case accepted != 0 && accepted+1 >= req.Round && accepted <= req.Round+1:
 		return participant
@@ -101,10 +103,10 @@ func (t *table) client(serial ticket.Serial) *row {
 	return nil
 }
 
-// find returns the index of the row for a route's client and peer.
-func (t *table) find(r *route) (int32, bool) {
+// find returns the index of the row for a requester's client and peer.
+func (t *table) find(r *requester) (int32, bool) {
 	index, ok := t.first[r.ticket.Serial]
-	if ok && t.rows[index].route.peer != r.peer {
+	if ok && t.rows[index].requester.peer != r.peer {
 		index, ok = t.later[rowKey{r.ticket.Serial, r.peer}]
 	}
 	return index, ok
@@ -113,9 +115,9 @@ func (t *table) find(r *route) (int32, bool) {
 // refresh gives a peer's row the key and ID of its latest request. It reports false if
 // there is no such row.
 func (t *table) refresh(latest *row) bool {
-	index, ok := t.find(&latest.route)
+	index, ok := t.find(&latest.requester)
 	if ok {
-		t.rows[index].route = latest.route
+		t.rows[index].requester = latest.requester
 		t.rows[index].uploaded = t.rows[index].uploaded || latest.uploaded
 	}
 	return ok
@@ -123,7 +125,7 @@ func (t *table) refresh(latest *row) bool {
 
 // add adds or refreshes a row, whatever the room, and returns the index of the client's first.
 func (t *table) add(r *row) int32 {
-	serial := r.route.ticket.Serial
+	serial := r.requester.ticket.Serial
 	index := int32(len(t.rows))
 	first, known := t.first[serial]
 	if !known {
@@ -136,14 +138,14 @@ func (t *table) add(r *row) int32 {
 		t.rows = append(t.rows, *r)
 		t.rows[index].next = t.rows[first].next
 		t.rows[first].next = index
-		t.later[rowKey{serial, r.route.peer}] = index
+		t.later[rowKey{serial, r.requester.peer}] = index
 	}
 	return first
 }
 
-// addIfRoom is add for a request that admits nothing. Without a row, its sender has to ask again.
+// addIfRoom is add for a claim or a repeated upload. If there is no room, its sender has to ask again.
 func (t *table) addIfRoom(r *row, c class) {
-	if t.client(r.route.ticket.Serial) != nil {
+	if t.client(r.requester.ticket.Serial) != nil {
 		if t.refresh(r) {
 			return
 		}

@@ -37,12 +37,12 @@ var (
 )
 
 // checkTicket returns an error if the client must get a new ticket by a handshake first.
-func (g *Gateway) checkTicket(r *route, open uint64) error {
+func (g *Gateway) checkTicket(r *requester, open uint64) error {
 	key := g.keys.find(r.sealedBy)
 	switch {
 	case key == nil || (key.replacedIn != 0 && open > key.replacedIn+graceRounds):
 		return errStolen
-	case r.ticket.Issued < g.commits.oldest.Load():
+	case r.ticket.Issued < g.recentCommits.oldest.Load():
 		return errLapsed
 	case g.Net.Deadline(open).Sub(g.Net.Deadline(r.ticket.Handshake)) > chainLife:
 		return errLapsed
@@ -50,8 +50,9 @@ func (g *Gateway) checkTicket(r *route, open uint64) error {
 	return nil
 }
 
-// renewal tells a client when to make that handshake. With round 0 it refuses nothing.
-func (g *Gateway) renewal(to *route, round, open uint64, stolen bool) wire.Refused {
+// renewal makes the frame that tells a client when to make that handshake. With round 0, the frame
+// is only a warning.
+func (g *Gateway) renewal(to *requester, round, open uint64, stolen bool) wire.Refused {
 	refusal := wire.Refused{Round: round, Reason: wire.Renew, Open: open}
 	if stolen {
 		random := binary.BigEndian.Uint32(to.ticket.Serial[:])
@@ -61,7 +62,7 @@ func (g *Gateway) renewal(to *route, round, open uint64, stolen bool) wire.Refus
 }
 
 // appendSuccessor appends the ticket that follows the one which a request showed.
-func (g *Gateway) appendSuccessor(frames []byte, to *route, open, accepted uint64) []byte {
+func (g *Gateway) appendSuccessor(frames []byte, to *requester, open, accepted uint64) []byte {
 	// A thief who has opened the old ticket could read the new one's key from this answer.
 	if key := g.keys.find(to.sealedBy); key == nil || key.replacedIn != 0 {
 		return wire.Append(frames, g.renewal(to, 0, open, true))
@@ -84,16 +85,16 @@ func (g *Gateway) appendTicket(frames []byte, contents ticket.Contents) []byte {
 	return wire.Append(frames, wire.Ticket{Edition: uint64(newest.Edition), From: newest.From, Key: contents.Key, Ticket: key.Seal(&contents)})
 }
 
-// commits holds the latest rounds that are known to have committed. Tickets lapse by these
+// recentCommits holds the latest rounds that are known to have committed. Tickets lapse by these
 // and not by the clock, so that a stall does not end in a handshake by every client.
-type commits struct {
+type recentCommits struct {
 	oldest atomic.Uint64 // of the last ticketCommits rounds; zero until that many are known
 
 	mu     sync.Mutex
 	rounds []uint64 // in order
 }
 
-func (c *commits) add(round uint64) {
+func (c *recentCommits) add(round uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if k, known := slices.BinarySearch(c.rounds, round); !known {
@@ -106,7 +107,7 @@ func (c *commits) add(round uint64) {
 }
 
 // addFrom adds the latest commits before a round, which a gateway that has restarted did not see.
-func (c *commits) addFrom(list record.Commits, before uint64) {
+func (c *recentCommits) addFrom(list record.Commits, before uint64) {
 	for round := before - 1; round > c.oldest.Load(); round-- {
 		if list.Covers(round) && !list.Aborted(round) {
 			c.add(round)

@@ -14,7 +14,7 @@ import (
 const (
 	// maxUnconfirmed bounds the uploads that wait for an intake log, at about 70 MB.
 	maxUnconfirmed = 1 << 17
-	// The winners of a draw are submitted only while fewer than this many wait. All gateways
+	// The winners of a draw are submitted only while fewer uploads than this wait. All gateways
 	// draw at once, and together must stay within an intake log's backlog.
 	winnersUnconfirmed = 4 * relay.MaxBatch
 
@@ -25,22 +25,22 @@ const (
 // A batch is uploads for one round that are submitted together.
 type batch struct {
 	onions  []onion.Onion
-	clients []int32       // the index of each one's first row
-	full    chan struct{} // signalled when it has relay.MaxBatch onions
+	clients []int32       // for each onion, the index of its client's first row in the table
+	full    chan struct{} // closed when it has relay.MaxBatch onions
 }
 
 // upload takes an onion, or answers a repeat of one. refusal says why a new onion
 // cannot be taken now, if it cannot.
 func (r *round) upload(req *request, refusal wire.Reason) answer {
 	g := r.gateway
-	latest := row{route: req.route, id: req.Onion.ID(), uploaded: true}
+	latest := row{requester: req.requester, id: req.Onion.ID(), uploaded: true}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.table == nil {
 		return answer{refusal: wire.Late}
 	}
-	if a, repeated := r.repeat(&latest); repeated {
+	if a, repeated := r.answerRepeat(&latest); repeated {
 		return a
 	}
 
@@ -62,17 +62,17 @@ func (r *round) upload(req *request, refusal wire.Reason) answer {
 	}
 }
 
-// repeat answers an upload whose serial has uploaded already. While the onion is simply on
-// its way to a log, nothing is said, so that a client leaves a gateway that cannot reach the
-// logs. The caller holds r.mu.
-func (r *round) repeat(latest *row) (a answer, repeated bool) {
-	serial := latest.route.ticket.Serial
+// answerRepeat answers an upload if its ticket's serial has already uploaded in this round. While the
+// onion is on its way to an intake log, the answer is empty. So if this gateway cannot reach the
+// logs, the client times out and leaves it. The caller holds r.mu.
+func (r *round) answerRepeat(latest *row) (a answer, repeated bool) {
+	serial := latest.requester.ticket.Serial
 	c := r.table.client(serial)
 	e := r.admission.entrant(serial)
 	switch {
 	case (c != nil && c.id != latest.id) || (e != nil && e.row.id != latest.id):
 		return answer{refusal: wire.Second}, true
-	case e != nil && e.row.route.peer == latest.route.peer:
+	case e != nil && e.row.requester.peer == latest.requester.peer:
 		e.row = *latest
 		return answer{waiting: true}, true
 	case e != nil:
@@ -120,18 +120,18 @@ func (r *round) draw(ctx context.Context, last bool) {
 
 // refuse tells the losers of a draw, unless too many others are still waiting to be told.
 // A client that is not told learns the same from its Claim.
-func (r *round) refuse(losers []route) {
+func (r *round) refuse(losers []requester) {
 	g := r.gateway
 	g.refusedFull.Add(uint64(len(losers)))
-	if len(losers) == 0 || g.untold.Load() > int64(2*r.quota) {
+	if len(losers) == 0 || g.unsentRefusals.Load() > int64(2*r.quota) {
 		return
 	}
 
-	g.untold.Add(int64(len(losers)))
+	g.unsentRefusals.Add(int64(len(losers)))
 	g.tasks.Go(func() {
-		defer g.untold.Add(-int64(len(losers)))
+		defer g.unsentRefusals.Add(-int64(len(losers)))
 		refusal := wire.Refused{Round: r.number, Reason: wire.Full, Open: r.number}
-		to := func(k int) *route { return &losers[k] }
+		to := func(k int) *requester { return &losers[k] }
 		g.sendMany(background, len(losers), to, func(out *outbox, k int) { respond(out, to(k), refusal) })
 	})
 }
@@ -156,9 +156,9 @@ func (r *round) enqueue(client int32, o *onion.Onion) {
 	}
 }
 
-// linger is how long a batch waits to fill. It costs a call and two syncs for each
-// shard, so the wait is long, but it shrinks as the deadline nears. A client sends its
-// upload again after a third of the time that is left. The receipt must come well before
+// linger is how long a batch waits to fill. Each batch costs a call and two syncs for
+// each shard, so the wait is long, but it shrinks as the deadline nears. A client sends its
+// upload again after a third of the time that is left. Accepted must come well before
 // that, or the repeats would double a burst.
 func (r *round) linger() time.Duration {
 	g := r.gateway
@@ -181,8 +181,8 @@ func (r *round) submit(b *batch) {
 	}
 	r.mu.Unlock()
 
-	// After an error the onions may still be in the round, so nothing is said:
-	// the outcome will tell.
+	// After an error the onions may still be in the round, so their clients are not refused.
+	// They learn the result from the round's outcome.
 	g.Relay.Submit(g.ctx, r.number, b.onions, relay.Progress{
 		Accepted: func(onions []int) { r.advance(b, onions, accepted) },
 		Held:     func(onions []int) { r.advance(b, onions, held) },
@@ -202,7 +202,7 @@ func (r *round) advance(b *batch, onions []int, to progress) {
 	defer out.release()
 
 	for some := range slices.Chunk(onions, batchSize) {
-		receipts := out.routes[:0]
+		uploaders := out.requesters[:0]
 
 		r.mu.Lock()
 		for _, k := range some {
@@ -212,20 +212,20 @@ func (r *round) advance(b *batch, onions []int, to progress) {
 			r.table.rows[b.clients[k]].progress = to
 			for row := range r.table.rowsOf(b.clients[k]) {
 				if to == accepted && row.uploaded {
-					receipts = append(receipts, row.route)
+					uploaders = append(uploaders, row.requester)
 				}
 			}
 		}
 		r.mu.Unlock()
 
-		g.sendReceipts(out, receipts, r.number)
+		g.sendAcceptedToAll(out, uploaders, r.number)
 	}
 }
 
-// sendReceipts uses the datagrams' pace for both transports. The pace of TLS is for outcomes,
-// and would delay receipts in a burst until their clients gave up.
-func (g *Gateway) sendReceipts(out *outbox, receipts []route, round uint64) {
-	for some := range slices.Chunk(receipts, batchSize) {
+// sendAcceptedToAll uses the datagrams' pace for both transports. The pace of TLS is for outcomes,
+// and would delay Accepted in a burst until their clients gave up.
+func (g *Gateway) sendAcceptedToAll(out *outbox, uploaders []requester, round uint64) {
+	for some := range slices.Chunk(uploaders, batchSize) {
 		if g.datagramPace.limiter.WaitN(g.ctx, len(some)) != nil {
 			return
 		}
