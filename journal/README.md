@@ -83,6 +83,7 @@ translates them.
 | [client-second-pass](client-second-pass.md) | One kind of request, one backoff and a shuffled list of gateways. A dead gateway costs a datagram client nothing, and a TLS client under 3 s |
 | [leaving-a-gateway](leaving-a-gateway.md) | Leave a silent gateway 9 s after the deadline, stay with one that says it waits, and try eight others quickly |
 | [gateway-attack](gateway-attack.md) | An independent attack on the second gateway: seven defects, most of which needed one address. What became of each old test |
+| [final-flood-attack](final-flood-attack.md) | An independent attack by floods on the final code: a slow accept loop, lookups aimed at one worker, and boards that were never finished |
 | [hostile-clients](hostile-clients.md) | Limit handshakes by processor and not by rate, keep a lobby, and seal after a lull. A storm ends in 11.9 s, not 22.5 |
 | [before-authentication](before-authentication.md) | Meter the bytes below TLS, on every listener and dial. Attacks that took a node 2 to 4 GB now take under 80 MB |
 | [storms](storms.md) | Accept no faster than hellos are answered: 62,000 clients on one core are seated in 40 to 45 s, not 64 or more |
