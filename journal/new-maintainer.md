@@ -42,3 +42,30 @@ The table in the design now covers these cases, and about a hundred passages of 
 - *Replica* has three meanings: a node of the ledger, an intake replica and a reply replica. *Log* is both a file of uploads and the act of writing to the ledger.
   *Home* is both an onion's shard and a board's gateway. `api.Ping` is not the ping that detects one-way partitions.
 - A worker's steps are futures that start each other across processes, and `entry` and `worker` call each other through interfaces. No one file shows their order at run time.
+
+## A second reader
+
+After the [mechanisms were merged](one-mechanism.md), another engineer followed an onion from the client to the mailbox and back, and rewrote the names and comments that needed a second reading.
+
+| word | what it also meant | that is now |
+|---|---|---|
+| home | an onion's shard | its assigned shard |
+| share | a gateway's part of the capacity | its quota |
+| route | the sender of a request, in the gateway | a requester |
+| seal | a layer of a reply's encryption | a layer |
+| backup | a backup worker | written in full, except in `rpc`, which can ask any kind of node |
+| holder; receipt | an intake replica; the Accepted frame | called by those names |
+
+These statements were wrong, and have been corrected.
+
+| the documents or comments said | the code does |
+|---|---|
+| Position 1 erases a round's secret when the outcome is logged. | An abort is no longer logged, so it then erases the secret at the cutoff. |
+| A backup worker gets four hedge delays. | It gets three if it was asked because of lateness. |
+| A piece is late only once two thirds of its group have arrived. | It is also late eight hedge delays after the first has arrived. |
+| An `intake.Log` is a copy of a shard. | It is a copy of one of the shard's three or four logs. |
+| At `Overdue`, a gateway tells its clients that it has no outcome. | A gateway only answers. The client reports the round as slow. |
+| All of a round's requests start at position 1's replicas. | Only those for the replies do. |
+
+Some second meanings remain, because they are in formats that operators use: `routes` in a node's file, and `share` for a fraction in workload files and benchmark results.
+*Hedge* is used both for a hedged Claim and for a hedged request between servers, and *probe* for a client's poll, a ping before a hedged request, a loss probe and a test write to the disk.

@@ -45,3 +45,18 @@ timing, workload or assertions changed, but in a plain run the other fault tests
   should", with 0 violations. `TestOneRoundUnderEveryAttack` said that a replica "did not forbid" a route, at two positions within 10 ms. That fits
   calls unanswered for their 20 s, but the message did not tell silence from a wrong answer. It does now. The run was not repeated.
 - A lead: of the adversary's own CPU, 31% goes to handshakes and 30% to searching disks, over half of that to trimming zeros.
+
+## A later trial
+
+Someone else repeated the trial with a fresh clone and an empty build cache. The modules were already downloaded. Other programs were using the same two cores for part of the time. Each figure is from one run.
+
+| | commit | result |
+|---|---|---|
+| `go test ./...` | cd1eb2c | passed in 4 min 53 s |
+| the same | 118041a | passed in 4 min 26 s, with 463 CPU-seconds and a build cache of 685 MB |
+| `go run ./cmd/deaddrop-lab dev`, until it printed the two addresses | cd1eb2c | 147 s, on busy cores |
+| its build alone | a few commits later | 63 s, with 117 CPU-seconds |
+| a tip of one sentence, from the source to the desk | cd1eb2c | 75 s, or 25 rounds |
+| the desk's acceptance and answer, back to the source | cd1eb2c | 24 s |
+
+The tip and the answer went through the pages' local API, and not a browser. An interrupt stopped every node and removed the folder. The README needed no change.

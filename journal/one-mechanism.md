@@ -4,7 +4,7 @@
 Someone who reviews the system has to read all of them.
 
 **Result.** The mechanisms below are gone, **but product code did not shrink.** We had expected outcomes, boards, polls and libraries to remove 1,400 lines. Together they removed 182.
-With the other work of the same hours, product code grew by 486 lines.
+With the other work of the same hours, product code grew by 696 lines.
 
 ## How lines are counted
 
@@ -45,7 +45,7 @@ Four planned changes were not made: [a binary configuration, a signed list of no
 |---|---:|---:|---:|---:|---:|
 | a4e442c, when these changes were planned | 38,993 | 15,112 | 38,016 | 3,779 | 4,407 |
 | 2abe9b3, just before they began | 44,854 | 15,648 | 47,500 | 4,583 | 6,584 |
-| 506206b, after them | 45,340 | 15,921 | 48,511 | 4,563 | 7,064 |
+| e52c887, after them | 45,550 | 15,921 | 49,011 | 4,575 | 7,392 |
 
 ## Where code grew
 
@@ -53,7 +53,7 @@ Four planned changes were not made: [a binary configuration, a signed list of no
   The gateway lost about 1,000.
 - **Five of the nine rows that touch product code made it longer.** A loop or an endpoint is short. What it does with an answer is longer, and is still needed after a merge.
 - **The rest of the growth since 2abe9b3 is new behaviour.** Two fixes to renewal and expiry added 147 lines, loss probes 93, faster lookups of replies 91, and two limits on corrupt peers 39.
-  Smaller fixes and longer comments make up the remainder.
+  Fixes from the last attacks, and longer comments, make up most of the remainder.
 - **Tests grew,** mostly because bugs that we planted in the merged code showed what had not been tested.
 - **The documents are still a fifth longer than at a4e442c.**
 
