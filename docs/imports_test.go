@@ -26,8 +26,8 @@ var importRules = []struct {
 
 	// The client's side never imports the servers' side, nor the reverse.
 	{"app", "messenger client device protocol host", ""},
-	{"messenger", "client device protocol", ""},
-	{"client", "device protocol host", ""},
+	{"messenger", "client device/quiet device/store protocol", ""},
+	{"client", "device/quiet device/session protocol host/durable host/lockfile", ""},
 	{"device", "protocol host", ""},
 	{"ops", "server protocol host", ""},
 	{"server", "protocol host", ""},

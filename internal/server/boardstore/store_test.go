@@ -112,6 +112,9 @@ func TestAStoreOffersOnlyWhatIsWhole(t *testing.T) {
 
 	s = New(folder, DefaultRoom)
 	nt.Must(0, s.Sweep(1))
+	if leftovers := int64(3*fileOverhead + 2*len(file) - onion.BoxSize); footprint(slices.Concat(s.index[2], s.index[3], s.index[4])...) != leftovers {
+		t.Errorf("the damaged and unfinished files should take %d bytes of the room", leftovers)
+	}
 	nt.Must(0, folder.Remove(name(5)))
 	nt.Must(0, s.Sweep(1))
 	for round := uint64(1); round <= 5; round++ {

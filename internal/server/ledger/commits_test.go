@@ -59,6 +59,7 @@ func TestClose(t *testing.T) {
 	c.commit(0, 1)
 	var stale clientv3.Op
 	l.update(func() { stale = l.closeOp(7, 100) })
+	c.put(0, 5, "late", "late")
 	c.commit(0, 5)
 	do(stale)
 
@@ -72,6 +73,7 @@ func TestClose(t *testing.T) {
 	do(putOp(name{8, outcomeKind}, record.Outcome.Encode(record.Ended{Committed: true})))
 	c.commit(0, 10)
 	c.wantOutcomes(10, map[uint64]string{1: committed, 4: aborted, 5: committed, 8: aborted, 9: aborted, 10: committed})
+	c.holds(5, "late") // a closed round keeps its records until they are forgotten
 	c.gone(6)
 
 	// The outcomes outlive the other records, and a restart.

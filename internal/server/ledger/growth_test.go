@@ -31,7 +31,7 @@ func TestLongLife(t *testing.T) {
 		t.Skip("it needs -rounds")
 	}
 	// About the records of position 1 with 60 shards.
-	sizes := map[string]int{"plan": 250, "keys": 500, "announcement": 1200, "intake": 5000, "input": 5500, "replies": 5500, "outcome": 500}
+	sizes := map[string]int{"plan": 250, "keys": 500, "announcement": 1200, "intake": 5000, "input": 5500, "replies": 5500, "outcome": 3100}
 	c := bootCluster(t)
 	var first life
 	var revision int64
