@@ -2,13 +2,14 @@
 """Audit the messenger and the operators' commands as a black box, from the documents alone.
 
     go build -o /tmp/bin/ ./cmd/...    # deaddrop-server must be beside deaddrop
-    python3 audit/messenger.py /tmp/bin/deaddrop /tmp/run1 --seed 1    # about 5 minutes, 4 cores, 6 GB; Linux, with ss
+    python3 audit/messenger.py /tmp/bin/deaddrop /tmp/run1 --seed 1    # about 6 minutes, 4 cores, 8 GB; Linux, with ss
     python3 audit/messenger.py --check /tmp/run1                   # check a record again
 
-Three operators set up a network with 2 s rounds. On it run 37 messengers, one of them a desk, each behind a SOCKS5 proxy that
+Three operators set up a network with 2 s rounds. On it run 47 messengers, one of them a desk, each behind a SOCKS5 proxy that
 notes every TLS record, and 300 idle lines. After a calm spell, nodes and messengers are killed, paused, cut off, revoked and
 given old or empty disks, and an edition is published. The nodes' first certificates expire before the faults begin, so from then
-on they depend on renewals from the replicas. The seed draws the faults and the traffic, but not the scheduler's timing.
+on they depend on renewals from the replicas. Meanwhile sources post tips, partners renew their keys, three stores are restored
+from backups, and the gateways are starved of processor time. The seed draws the faults and the traffic, but not the scheduler's timing.
 All that is sent and shown goes to record.jsonl. The checker reads only that, and must then also catch violations planted in copies
 of it. The exit status is 0 only if no promise was broken and every plant was caught.
 """
@@ -72,7 +73,7 @@ def launch(name, *args):
 
 def kill(*names):
     for name in names:
-        expect("no crash", procs[name].poll() is None, f"{name} ran until it was killed")
+        expect("no crash", procs[name].poll() is None, f"{name} ran until it was killed", procs[name].returncode)
         procs[name].kill(), procs[name].wait()
 
 def pause(name, during):
@@ -183,7 +184,7 @@ def renewal():
     for name in list(nodes):
         worker, new, old = (HOST + name[-1], 17023), caller(name, renewed(name)), caller(name, enrolled(name))
         expect("renewal", enrolled(name).read_text() == first[name], f"{name}'s cert.pem stays as it is")
-        expect("renewal", new(worker, path=b"/echo", answer=b"HTTP/1.1 204"), f"a worker serves {name}'s new certificate")
+        expect("renewal", new(worker, path=b"/echo", answer=b"HTTP/1.1 200"), f"a worker serves {name}'s new certificate")
         # A worker holds the renewal of its own key, so that key gets as far as an error. No other finishes the handshake.
         shut_out = old(worker, path=b"/echo", answer=b"HTTP/1.1 503") if name.startswith("worker3.") else not old(worker)
         expect("renewal", shut_out, f"a worker refuses {name}'s expired certificate")
@@ -218,8 +219,16 @@ def lane(p):
         fault(how, f"{role}{r.randrange(3)}.p{p}", r.uniform(1, 6))
         time.sleep(r.uniform(0, 2) if p == 1 else r.uniform(3, 7))
 
+def starve(name, seconds):
+    """Lets a node run for 2 ms at a time, and for about 1% of the time."""
+    end = now() + seconds
+    while now() < end: pause(name, lambda: time.sleep(random.uniform(0.1, 0.3))), time.sleep(0.002)
+
 def disasters():
     r = draw("disasters")
+    note("fault", how="overload", who="gateways")
+    for t in [spawn(starve, f"gateway{i}.p1", 6 * P) for i in range(3)]: t.join()
+    time.sleep(4 * P)
     p = r.randint(1, 3)
     a, b, c = r.sample([f"replica{i}.p{p}" for i in range(3)], 3)
     note("fault", how="no majority", who=f"p{p}"), kill(a, b)
@@ -345,6 +354,7 @@ class User:
         if not ok: return note("blind", who=self.name, new=bool(more), error=out)
         note("new" if more else "view", who=self.name, since=since, status=out["status"], contacts={c["id"]: dict(
             state=c["state"], safety=c.get("safetyNumber"), out=[[digest(m["text"]), m["state"]] for m in c["messages"] if m["mine"]],
+            renewals=c["renewals"], told=bool(c.get("problem")), missing=[digest(m["text"]) for m in c["messages"] if m.get("mayBeMissing")],
             got=[digest(m["text"]) for m in c["messages"] if not m["mine"]]) for c in out["contacts"]})
         return out
 
@@ -370,9 +380,12 @@ def meet(u, partner, contact):
     u.partners.append(partner), note("meet", who=u.name, contact=contact["id"], partner=partner)
     return contact["id"]
 
-def pair(a, b, first, pieces, gap):
+def introduce(a, b):
     invitation = must(users[a].run("invite", MARK + b))
-    ids = meet(users[a], b, invitation), meet(users[b], a, must(users[b].run("join", MARK + a, text=invitation["invitation"])))
+    return meet(users[a], b, invitation), meet(users[b], a, must(users[b].run("join", MARK + a, text=invitation["invitation"])))
+
+def pair(a, b, first, pieces, gap):
+    ids = introduce(a, b)
     for t in [spawn(talk, users[a], ids[0], pieces[0], gap, first), spawn(talk, users[b], ids[1], pieces[1], gap)]: t.join()
 
 def source(u, card, when):
@@ -380,10 +393,37 @@ def source(u, card, when):
     with u.busy: contact = meet(u, "desk", must(u.run("knock", "--name", MARK + "desk", text=card)))
     talk(u, contact, 8, 20)
 
+def tipper(u, card, when):
+    r = draw(f"tip {u.name}")
+    text, file = " ".join(f"{MARK}{r.getrandbits(32):x}" for _ in range(r.choice([2, 10, 25]))), Path(f"{u.name}.tip")
+    file.write_text(text), until(when)
+    with u.busy:
+        since, contact = now(), meet(u, "desk", must(u.run("knock", "--name", MARK + "desk", "--tip", file, text=card)))
+    note("send", who=u.name, contact=contact, text=digest(text), size=len(text), since=since, ok=True, delivered=False, tip=True)
+    talk(u, contact, 4, 20)
+
+def restore(u, v, stale):
+    """Backs up u's store, lets u and v talk, and puts the backup in its place. A stale backup is from before their keys were renewed."""
+    r, sides = draw(f"restore {u.name}"), list(zip((u, v), introduce(u.name, v.name)))
+    both = lambda test: within(TALK, lambda: time.sleep(P) or all(test(w.view()["contacts"][0]) for w in (u, v)))
+    renewed_keys = lambda: both(lambda c: c["renewals"])
+    def exchange(wait=True):
+        for w, contact in sides * 2: w.send(contact, r.choice([30, 139, 280]), r)
+        both(lambda c: all(m["state"] == "delivered" for m in c["messages"] if m["mine"])) if wait else time.sleep(SLACK * P)
+    exchange(), stale or renewed_keys()
+    must(u.run("backup", f"{u.store}.backup")), exchange(), renewed_keys()
+    u.up = False
+    kill(u.name), u.view()
+    old, u.store = u.store, f"{u.store}.restored"
+    must(u.run("restore", f"{old}.backup")), note("restore", who=u.name, partner=v.name, stale=stale)
+    u.start(), exchange(wait=not stale)
+
 def desk(u):
     r = draw("desk")
     while not over.wait(1):
         for c in ((u.up and u.view("--new")) or {}).get("contacts", []):
+            if c["state"] == "request" and c.get("tip", {}).get("state") == "arriving" and ord(c["id"][-1]) % 2 and now() < TALK:
+                continue  # It accepts about half of the tips before they are whole.
             if c["state"] == "request": u.run("accept", c["id"], "--name", MARK + c["id"])
             elif c["messages"] and now() < TALK: u.send(c["id"], r.choice([30, 100]), r)
 
@@ -440,8 +480,9 @@ def last_checks():
 
 def run():
     fingerprint, r = set_up(), draw("cast")
-    cast = [["desk", "--desk", "Times", "--lines", 14]] + [[f"source{i}"] for i in range(12)] + [[f"idle{i}"] for i in range(4)]
+    cast = [["desk", "--desk", "Times", "--lines", 18]] + [[f"source{i}"] for i in range(12)] + [[f"idle{i}"] for i in range(4)]
     cast += [[f"{pair}{side}"] for pair in [f"pair{i}" for i in range(9)] + ["canary"] for side in "ab"]
+    cast += [[f"tipsource{i}"] for i in range(4)] + [[f"restored{i}{side}"] for i in range(3) for side in "ab"]
     list(ThreadPoolExecutor(4).map(lambda c: User(c[0], fingerprint, *c[1:]), cast))
     launch("crowd", "chat", "--store", "stores/crowd", "--network", "network.toml", "--lines", 300)
     card, talkers = must(users["desk"].run("card"))["card"], [spawn(pair, "canarya", "canaryb", 0, (99, 0), 2 * P)]
@@ -450,6 +491,8 @@ def run():
         talkers.append(spawn(pair, f"pair{i}a", f"pair{i}b", {0: 4000, 1: 1500}.get(i, 0), pieces, r.choice([4, 12, 25])))
     for i in range(12):
         talkers.append(spawn(source, users[f"source{i}"], card, r.uniform(*[(12, 22), (STORM, STORM + 12), (60, 170)][i % 3])))
+    talkers += [spawn(tipper, users[f"tipsource{i}"], card, r.uniform(12, 30) + 25 * i) for i in range(4)]
+    talkers += [spawn(restore, users[f"restored{i}a"], users[f"restored{i}b"], i == 0) for i in range(3)]
     spawn(renewal), spawn(desk, users["desk"]), [spawn(watch, u) for u in users.values()]
     until(CALM[1] * P + 1), refusals(), until(STORM)
     for name, n in nodes.items(): pause(name, lambda: shutil.copytree(n["data"], f"old/{name}"))
@@ -457,7 +500,7 @@ def run():
         for t in [spawn(lane, p) for p in (1, 2, 3)] + [spawn(lambda: (time.sleep(r.uniform(5, 40)), edition()))]: t.join()
         disasters()
     upsets, s = [spawn(upset, users["desk"], "away", 28 * P)], draw("upsets")
-    faults, victims = spawn(storm), sorted(n for n in users if "canary" not in n)
+    faults, victims = spawn(storm), sorted(n for n in users if not re.match("canary|restored", n))
     while faults.is_alive():
         u, how, seconds = users[s.choice(victims + ["desk"] * 2)], s.choice(["kill"] * 4 + ["pause", "cut"]), s.uniform(0, 6)
         if not u.busy.locked(): upsets.append(spawn(upset, u, how, seconds))
@@ -468,7 +511,7 @@ def run():
 def drain():
     """With all faults over, waits a round for each piece of the longest queue, and SLACK more."""
     def left():
-        contacts = [(u, c) for u in users.values() for c in u.view()["contacts"]]
+        contacts = [(u, c) for u in users.values() if "restored" not in u.name for c in u.view()["contacts"]]
         return contacts, max(sum(pieces_of(len(m["text"].encode())) - (m["sent"] + 4) // 71 + 1 for m in c["messages"]
                                  if m["mine"] and m["state"] != "delivered") for _, c in contacts)
     contacts, pieces = left()
@@ -500,7 +543,16 @@ def check(record):
     for e in of["meet"]:
         hold("knocks" if e["partner"] == "desk" else "right person", peer.get((e["who"], e["contact"]), [0])[0] == e["partner"], e)
     hold("knocks", len(views["desk"][-1]["contacts"]) == sum(e["partner"] == "desk" for e in of["meet"]), "not one contact a source")
+    for e in of["restore"]: check_restore(e, views, of["send"], hold)
+    for e in (e for e in of["send"] if e.get("tip")):
+        there = last.get(peer.get((e["who"], e["contact"])), dict(got=[]))
+        hold("tips", there["got"].count(e["text"]) == 1, e["who"], "the desk shows", there["got"])
     for (who, i), c in last.items():
+        if (who, i) in peer and "restored0" not in who:
+            turns = [v["contacts"][i]["renewals"] for v in views[who] if i in v["contacts"]]
+            hold("key renewal", abs(turns[-1] - last[peer[who, i]]["renewals"]) <= 1 and (turns[-1] or "restored" not in who), who, turns[-1])
+            count["conversations with renewed keys"] += turns[-1] > 0
+        if "restored" in who: continue
         mine, out = sends[who, i], [text for text, _ in c["out"]]
         hold("queued survives", out == [s["text"] for s in mine if s["ok"] or s["text"] in out], who, i, "queue is not what was sent")
         theirs = [text for text, _ in last[peer[who, i]]["out"]] if (who, i) in peer else []
@@ -525,9 +577,24 @@ def check(record):
             read, lost = [x for e in of["new"] for x in at(e, i)["got"]], any(e["new"] for e in of["blind"])
             hold("inbox --new", read == [x for x in c["got"] if x in read or not lost], i, read, c["got"])
     check_wire(of["wire"], hold)
-    for promise in "stall", "delivered means stored", "equal wire", "inbox --new", "revocation", "renewal", "wipe":
+    for promise in "stall", "delivered means stored", "equal wire", "inbox --new", "revocation", "renewal", "wipe", "tips", "restores", "conversations with renewed keys":
         hold("the run", count[promise], promise, "was never put to the test")
     return count, bad
+
+def check_restore(e, views, sends, hold):
+    """A restore may lose what came after the backup, and both users must be told. Nothing is mangled, doubled or wrongly delivered."""
+    seen = {who: [c for v in views[who] for c in v["contacts"].values()] for who in (e["who"], e["partner"])}
+    for who, other in (e["who"], e["partner"]), (e["partner"], e["who"]):
+        sent, end = [s for s in sends if s["who"] == who], seen[who][-1]
+        later, arrived = [s["text"] for s in sent if s["since"] > e["t"]], seen[other][-1]["got"]
+        for c in seen[other]: hold("restores", c["got"] == [s["text"] for s in sent if s["text"] in c["got"]], other, "shows", c["got"])
+        delivered = {text for c in seen[who] for text, state in c["out"] if state == "delivered"}
+        hold("restores", delivered <= {text for c in seen[other] for text in c["got"]}, who, "calls a text delivered that never arrived")
+        hold("restores", later and all((text in arrived) == (text in delivered) != e["stale"] for text in later), who, "sent", later, "afterwards")
+        hold("restores", end["told"] or e["stale"] and who == e["partner"], who, "is not told")
+        if who == e["partner"] and not e["stale"]:
+            lost = delivered - set(arrived)
+            hold("restores", lost and lost <= set(end["missing"]), who, "has lost", lost, "and marked", end["missing"])
 
 def in_order(got, sent, long):
     """Each text that arrived was the oldest one outstanding, except that a short text may overtake long ones."""
@@ -556,7 +623,7 @@ def check_wire(wire, hold):
         hold("equal wire", not any(int(a) == int(t) and a + 0.02 < t for a in arrivals for t in claims), who, "claimed after its outcome", claims)
         hold("equal wire", len(up) <= len(arrivals) <= len(up) + len(claims), who, "outcomes", arrivals)
         down[who] = sum(size for size in sizes if size not in (WAITING, OUTCOME))
-    hold("equal wire", len(down) == 36 and len(set(down.values())) == 1, "bytes received", down)
+    hold("equal wire", len(down) == 46 and len(set(down.values())) == 1, "bytes received", down)
 
 def plants(record):
     """Violations to plant, one at a time: each is a promise, the events to pick from, and what to do to the last of them."""
@@ -573,6 +640,12 @@ def plants(record):
             ("delivered means stored", view("pair0a", hi=30), lambda e: one(e)["out"][0].__setitem__(1, "delivered")),
             ("nothing goes back", view("canaryb", hi=100), lambda e: one(e)["got"].clear()),
             ("stall", view("canaryb", hi=stall["t"]), lambda e: one(e).update(got=sent)),
+            ("tips", view("desk"), lambda e: [c["got"].extend(c["got"]) for c in e["contacts"].values()]),
+            ("restores", view("restored1a"), lambda e: one(e)["got"].append(one(e)["got"][0])),
+            ("restores", view("restored1a"), lambda e: one(e).update(told=False)),
+            ("restores", view("restored1b"), lambda e: one(e)["missing"].clear()),
+            ("restores", view("restored0b"), lambda e: one(e)["out"][-1].__setitem__(1, "delivered")),
+            ("key renewal", view("restored1b"), lambda e: one(e).update(renewals=0)),
             ("knocks", view("desk"), lambda e: e["contacts"].popitem()),
             ("inbox --new", lambda e: e["kind"] == "new" and any(c["got"] for c in e["contacts"].values()),
              lambda e: [c["got"].extend(c["got"]) for c in e["contacts"].values()]),
