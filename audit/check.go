@@ -93,6 +93,7 @@ func check(p *Plan, events []Event) *checker {
 		c.progress(r)
 		c.admission(r)
 		c.expiry(r)
+		c.overload(r)
 	}
 	c.fakes()
 	for _, e := range events {
@@ -345,6 +346,32 @@ func (c *checker) expiry(r int) {
 	}
 }
 
+// overload tallies the signs that the gateways were overloaded, and the rounds that show their
+// recovery. The other rules judge those rounds as they do any.
+func (c *checker) overload(r int) {
+	i := slices.IndexFunc(c.Faults, func(f Fault) bool { return c.Steps[f.Start].Do == "starve" })
+	if i < 0 || float64(r) < c.Steps[c.Faults[i].Start].At {
+		return
+	}
+	if float64(r) > c.Steps[c.Faults[i].End].At {
+		if excused, calm := c.nearbyFaults(r); calm && !excused && r < c.Flood {
+			c.tally["rounds after the overload that had to take every punctual onion"]++
+		}
+		return
+	}
+
+	for _, o := range c.round(r).onions {
+		switch {
+		case o.accepted && c.time(o.outcome) > float64(r+1):
+			c.tally["in the overload, accepted onions whose outcome took over a period"]++
+		case o.accepted:
+			c.tally["in the overload, accepted onions whose outcome took under a period"]++
+		case o.timely && o.outcome.Status == notIncluded:
+			c.tally["in the overload, punctual onions that were left out"]++
+		}
+	}
+}
+
 var noReply = short(make([]byte, 144))
 
 func (c *checker) outcome(o *trace, e Event) {
@@ -581,7 +608,8 @@ func report(p *Plan) error {
 	}
 	tested := strings.Join(slices.Collect(maps.Keys(c.tally)), "\n")
 	for _, need := range []string{"messages delivered", "after a restart: output", "no majority", "new editions", "refused, reason 1", "later, status 1", "boards read, status 1",
-		"accepted over TLS", "accepted by datagram", "replayed after", "repeated outcomes", "bytes to and from", "hedged Claim", "refused, reason 3", "refused, reason 7", "over 25 periods later", "tickets honoured"} {
+		"accepted over TLS", "accepted by datagram", "replayed after", "repeated outcomes", "bytes to and from", "hedged Claim", "refused, reason 3", "refused, reason 7", "over 25 periods later", "tickets honoured",
+		"outcome took over a period", "rounds after the overload"} {
 		if !strings.Contains(tested, need) {
 			c.violation("untested", "nothing like %q", need)
 		}

@@ -165,12 +165,38 @@ func TestPlantedViolations(t *testing.T) {
 
 func TestScheduleFollowsItsSeed(t *testing.T) {
 	draw := func(seed uint64) string {
-		p := &Plan{Seed: seed}
-		p.lay(strings.Split("abcdefghijk", ""))
+		p := &Plan{Seed: seed, Replicas: 5}
+		p.lay(nil)
 		p.draw()
 		return fmt.Sprint(p.Steps)
 	}
 	if first := draw(1); first != draw(1) || first == draw(2) {
 		t.Error("the seed does not decide the schedule")
+	}
+}
+
+// A fault that is caused from outside hits whole hosts, but only one machine of a position loses its disk.
+func TestRealFaultsStayWithinTheFaultModel(t *testing.T) {
+	for seed := range uint64(20) {
+		hosts := strings.Split("abcd", "")[:3+seed%2]
+		p := &Plan{Seed: seed, Replicas: 5}
+		p.lay(hosts)
+		p.draw()
+		p.makeReal(hosts[:len(hosts)-1])
+
+		for i, s := range p.Steps {
+			machines := map[int]bool{}
+			for _, n := range p.Nodes {
+				hit := slices.Contains(s.Nodes, n.Name)
+				if hit {
+					machines[n.Machine] = true
+				} else if slices.Contains(s.Hosts, n.Host) {
+					t.Errorf("seed %d: step %d spares %s on a host that it hits", seed, i, n.Name)
+				}
+			}
+			if (s.Do == "wipe" || s.Do == "restore") && len(machines) > 1 {
+				t.Errorf("seed %d: step %d loses the disks of machines %v", seed, i, machines)
+			}
+		}
 	}
 }

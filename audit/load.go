@@ -104,6 +104,8 @@ type conn struct {
 	slices      []byte
 }
 
+const floodPrefixes = 256
+
 // newAddress returns a source address that has not been used. Honest clients are spread
 // over 7,680 prefixes, and the flood over 256 others. Across hosts it returns nil, which
 // lets the system choose.
@@ -113,7 +115,7 @@ func (c *crowd) newAddress(flood bool) net.IP {
 	}
 	if flood {
 		n := c.floodSources.Add(1)
-		return net.IPv4(127, byte(124+c.Seed%4), byte(n), byte(1+n/256%250))
+		return net.IPv4(127, byte(124+c.Seed%4), byte(n%floodPrefixes), byte(1+n/floodPrefixes%250))
 	}
 	n := c.sources.Add(1)
 	return net.IPv4(127, byte(128+int64(c.Seed%4)*30+n/256%30), byte(n), byte(1+n/256/30%250))

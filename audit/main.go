@@ -8,25 +8,28 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 )
 
 var (
-	dir     = flag.String("dir", "", "the network's folder: keys, disks and plan.json")
-	out     = flag.String("out", "", "the folder for records and logs (default: out, in -dir)")
-	binary  = flag.String("deaddrop", "deaddrop-server", "the deaddrop-server program under audit")
-	seed    = flag.Uint64("seed", 1, "setup: draws the faults and the clients' habits")
-	clients = flag.Int("clients", 4000, "setup: lines in each load process")
-	loads   = flag.Int("loads", 1, "setup: how many load processes will run")
-	period  = flag.Duration("period", 5*time.Second, "setup: time between rounds")
-	begin   = flag.Duration("begin", 10*time.Second, "setup: time until the network begins")
-	hosts   = flag.String("hosts", "", "setup: 11 hosts, with commas (default: loopback addresses)")
-	host    = flag.String("host", "", "play: only this host's nodes, with power and cuts left to the outside")
-	step    = flag.Int("step", 0, "play: the first step; wait, mark: the step")
-	part    = flag.Int("part", 0, "load: a number of its own for each load process")
-	limit   = flag.Duration("limit", time.Hour, "wait: return after this long at the latest")
+	dir      = flag.String("dir", "", "the network's folder: keys, disks and plan.json")
+	out      = flag.String("out", "", "the folder for records and logs (default: out, in -dir)")
+	binary   = flag.String("deaddrop", "deaddrop-server", "the deaddrop-server program under audit")
+	seed     = flag.Uint64("seed", 1, "setup: draws the faults and the clients' habits")
+	clients  = flag.Int("clients", 4000, "setup: lines in each load process")
+	loads    = flag.Int("loads", 1, "setup: how many load processes will run")
+	replicas = flag.Int("replicas", 5, "setup: replicas in each position, 3 or 5")
+	period   = flag.Duration("period", 5*time.Second, "setup: time between rounds")
+	begin    = flag.Duration("begin", 10*time.Second, "setup: time until the network begins")
+	hosts    = flag.String("hosts", "", "setup: three or four hosts, with commas, of which the last runs the load (default: loopback addresses)")
+	host     = flag.String("host", "", "play: only this host's nodes")
+	step     = flag.Int("step", 0, "play: the first step; wait, mark: the step")
+	part     = flag.Int("part", 0, "load: a number of its own for each load process")
+	limit    = flag.Duration("limit", time.Hour, "wait: return after this long at the latest")
 )
 
 func main() {
@@ -64,9 +67,12 @@ func command(verb string) error {
 	}
 	switch verb {
 	case "run":
-		played := make(chan error)
-		go func() { played <- play(p, "", 0) }()
-		if err := errors.Join(load(p, 0), <-played); err != nil {
+		// The taps and the clients each need many open files, so each has a process of its own.
+		player := exec.Command(must(os.Executable()), "play", "-dir", *dir, "-out", *out, "-deaddrop", *binary)
+		player.Stderr = os.Stderr
+		player.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		must(0, player.Start())
+		if err := errors.Join(load(p, 0), player.Wait()); err != nil {
 			return err
 		}
 		return report(p)

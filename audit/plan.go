@@ -26,6 +26,7 @@ type Plan struct {
 	Last     int           // the last round with uploads
 	Flood    int           // the first round with more clients than the capacity
 	Capacity int
+	Replicas int  // in each position
 	Loopback bool // all nodes and clients are on one machine
 	Nodes    []Node
 	Steps    []Step
@@ -44,7 +45,9 @@ type Step struct {
 	At     float64
 	Do     string
 	Nodes  []string `json:",omitempty"`
+	Hosts  []string `json:",omitempty"` // power, cut, heal: the hosts on which it is real, and caused from outside
 	Toward int      `json:",omitempty"` // hold: the position that gets no answers
+	Duty   float64  `json:",omitempty"` // starve: the part of the time for which the nodes may run
 }
 
 // A Fault lasts from one step to another. Unless it is Severe, no round may abort
@@ -73,13 +76,12 @@ func (p *Plan) periods(field []byte) float64 {
 	return float64(number(field[:4])) * float64(time.Millisecond) / float64(p.Period)
 }
 
-// isCut reports whether the schedule now has this gateway cut off. Across hosts, the
-// cuts are real and need no simulation.
+// isCut reports whether the clients must now simulate that this gateway is cut off.
 func (p *Plan) isCut(gateway int) bool {
 	now := p.now()
 	for _, f := range p.Faults {
 		if s := p.Steps[f.Start]; s.Do == "cut" && s.At <= now && now < p.Steps[f.End].At {
-			return p.Loopback && slices.Contains(s.Nodes, fmt.Sprintf("gateway%d.p1", gateway))
+			return s.Hosts == nil && slices.Contains(s.Nodes, fmt.Sprintf("gateway%d.p1", gateway))
 		}
 	}
 	return false
@@ -107,26 +109,62 @@ func readPlan() (*Plan, error) {
 func (n Node) short() string  { return strings.Split(n.Name, ".")[0] }
 func (n Node) folder() string { return filepath.Join(*dir, fmt.Sprint("nodes", n.Position), n.short()) }
 
-// lay puts four machines in position 1, three in each other, and the late workers on the eleventh host.
+// lay places the nodes. Machine m of a position has its replica m, worker m and gateway m, if there
+// are so many. Position 1 has four workers and four gateways, and the others have three workers.
 func (p *Plan) lay(hosts []string) {
-	add := func(role string, i, position, machine, port int, host string) {
-		p.Nodes = append(p.Nodes, Node{fmt.Sprintf("%s%d.p%d", role, i, position), role, host, position, machine, port})
+	add := func(role string, i, position, machine, port int) {
+		n := Node{fmt.Sprintf("%s%d.p%d", role, i, position), role, "", position, machine, port + 20*(position-1)}
+		switch {
+		case hosts == nil:
+			n.Host = fmt.Sprintf("127.77.%d.%d", p.Seed%256, 10*position+machine+1)
+		case machine < 0 || machine >= 3 && role != "replica":
+			n.Host = hosts[len(hosts)-1]
+		default:
+			n.Host = hosts[machine%3]
+		}
+		if machine >= 3 {
+			n.Port += 10 // it may share a host with another machine of its position
+		}
+		p.Nodes = append(p.Nodes, n)
 	}
-	for i, machines := range []int{4, 3, 3} {
-		for m := range machines {
-			if m < 3 {
-				add("replica", m, i+1, m, 7700, hosts[0]) // and 7701, for its ledger
+	for i, workers := range []int{4, 3, 3} {
+		for m := range max(workers, p.Replicas) {
+			if m < p.Replicas {
+				add("replica", m, i+1, m, 7700) // and 7701, for its ledger
 			}
-			add("worker", m, i+1, m, 7702, hosts[0])
-			if i == 0 {
-				add("gateway", m, 1, m, 7703, hosts[0])
+			if m < workers {
+				add("worker", m, i+1, m, 7702)
 			}
-			hosts = hosts[1:]
+			if m < gateways && i == 0 {
+				add("gateway", m, 1, m, 7703)
+			}
 		}
 	}
-	add("worker", 4, 1, -1, 7704, hosts[0])
-	add("worker", 5, 1, -1, 7705, hosts[0])
-	add("worker", 3, 2, -1, 7706, hosts[0])
+	add("worker", 4, 1, -1, 7704)
+	add("worker", 5, 1, -1, 7705)
+	add("worker", 3, 2, -1, 7706)
+}
+
+// makeReal leaves to the outside every power loss and cut that hits all the workers of one of
+// these hosts. Such a fault hits the host's other nodes too.
+func (p *Plan) makeReal(hosts []string) {
+	for _, f := range p.Faults {
+		start, end := &p.Steps[f.Start], &p.Steps[f.End]
+		for _, host := range hosts {
+			spared := p.pick(func(n Node) bool {
+				return n.Host == host && n.Role == "worker" && !slices.Contains(start.Nodes, n.Name)
+			})
+			if spared != nil || start.Do != "power" && start.Do != "cut" {
+				continue
+			}
+			start.Hosts = append(start.Hosts, host)
+			start.Nodes = p.pick(func(n Node) bool { return n.Host == host || slices.Contains(start.Nodes, n.Name) })
+			end.Nodes = start.Nodes
+			if end.Do == "heal" {
+				end.Hosts = start.Hosts
+			}
+		}
+	}
 }
 
 func (p *Plan) pick(keep func(Node) bool) (names []string) {
@@ -180,10 +218,17 @@ func (d *drawing) done(f Fault, gap float64) {
 	d.clock = math.Round(d.Steps[f.End].At) + gap
 }
 
+// bareMajority picks just over half of a position's replicas, and names one machine that it spares.
+func (d *drawing) bareMajority(position int) (replicas []string, spared int) {
+	spared = d.rng.IntN(d.Replicas)
+	return d.pick(func(n Node) bool {
+		return n.Position == position && n.Role == "replica" && (n.Machine-spared+d.Replicas)%d.Replicas >= d.Replicas/2
+	}), spared
+}
+
 func (d *drawing) majority(position int, do, undo string) {
-	spared := d.rng.IntN(3)
-	nodes := d.pick(func(n Node) bool { return n.Position == position && n.Role == "replica" && n.Machine != spared })
-	f := Fault{Name: fmt.Sprintf("%s two replicas of position %d", do, position), Severe: true, Stalls: position}
+	nodes, _ := d.bareMajority(position)
+	f := Fault{Name: fmt.Sprintf("%s most replicas of position %d", do, position), Severe: true, Stalls: position}
 	f.Start = d.step(d.clock-0.3, do, nodes)
 	f.End = d.step(d.clock+2, undo, nodes)
 	d.done(f, 2)
@@ -192,8 +237,7 @@ func (d *drawing) majority(position int, do, undo string) {
 // longStall leaves position 1 without a majority for longer than replies are kept. Two
 // gateways restart meanwhile, one of them with an empty disk.
 func (d *drawing) longStall() {
-	spared := d.rng.IntN(3)
-	replicas := d.pick(func(n Node) bool { return n.Position == 1 && n.Role == "replica" && n.Machine != spared })
+	replicas, spared := d.bareMajority(1)
 	victims := d.pick(func(n Node) bool { return n.Role == "gateway" && n.Machine%2 == spared%2 })
 	f := Fault{Name: "a stall of 28 periods in position 1", Severe: true, Stalls: 1}
 	f.Start = d.step(d.clock-0.3, "kill", replicas)
@@ -201,6 +245,34 @@ func (d *drawing) longStall() {
 	d.step(d.clock+13, "wipe", victims[:1])
 	d.step(d.clock+13, "start", victims)
 	f.End = d.step(d.clock+28, "start", replicas)
+	d.done(f, 3)
+}
+
+// secondReplica restarts a replica of each position with an empty disk, while another machine is down.
+// With five replicas, that must cost no round.
+func (d *drawing) secondReplica() {
+	down, m := d.machine(d.rng.IntN(3)), 3+d.rng.IntN(2)
+	second := d.pick(func(n Node) bool { return n.Role == "replica" && n.Machine == m })
+	at := d.moment()
+	f := Fault{Name: "a replica loses its disk while another is down", Start: d.step(at, "kill", down)}
+	for _, do := range []string{"kill", "wipe", "start"} {
+		d.step(at+1, do, second)
+	}
+	f.End = d.step(at+3, "start", down)
+	d.done(f, 2)
+}
+
+// overload starves all gateways of processor time, for three rounds and then harder for three more.
+// The rounds that follow have no other fault near them, so the checker demands a full recovery.
+func (d *drawing) overload() {
+	all := d.pick(func(n Node) bool { return n.Role == "gateway" })
+	f := Fault{Name: "the gateways are overloaded", Severe: true, Start: len(d.Steps)}
+	at := d.moment()
+	for i, duty := range []float64{0.02, 0.005} {
+		step := d.step(at+3*float64(i), "starve", all)
+		d.Steps[step].Duty = duty
+	}
+	f.End = d.step(at+6, "feed", all)
 	d.done(f, 3)
 }
 
@@ -304,6 +376,12 @@ func (p *Plan) draw() {
 		d.storm,
 		d.longStall,
 	)
+	if p.Replicas == 5 {
+		d.secondReplica()
+	}
+	d.fault(Fault{Name: "power, in all positions at once", Severe: true}, d.pick(func(Node) bool { return true }), 1, "power", "start")
+	d.clock += 3 // so that the rounds must resume before the overload excuses them
+	d.overload()
 	d.flood()
 	d.step(float64(p.Last+afterwards)+0.3, "kill", p.pick(func(Node) bool { return true }))
 }

@@ -1,13 +1,16 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,14 +26,14 @@ type process struct {
 // faults.
 type player struct {
 	*Plan
-	outside bool // power losses and cuts are real, and another tool causes them
 	rec     *recorder
 	tap     *tap
 	running map[string]*process
+	feed    func() // ends the starving, if there is any
 }
 
 func play(p *Plan, host string, from int) error {
-	pl := &player{Plan: p, outside: host != "", rec: newRecorder("play", false), running: map[string]*process{}}
+	pl := &player{Plan: p, feed: func() {}, rec: newRecorder("play", false), running: map[string]*process{}}
 	pl.tap = newTap(pl.rec)
 	mine := slices.DeleteFunc(slices.Clone(p.Nodes), func(n Node) bool { return host != "" && n.Host != host })
 	for _, n := range mine {
@@ -41,7 +44,8 @@ func play(p *Plan, host string, from int) error {
 	for i := from; i < len(p.Steps); i++ {
 		s := p.Steps[i]
 		nodes := slices.DeleteFunc(slices.Clone(mine), func(n Node) bool { return !slices.Contains(s.Nodes, n.Name) })
-		if len(nodes) == 0 || pl.outside && (s.Do == "cut" || s.Do == "heal") {
+		isCut := s.Do == "cut" || s.Do == "heal" // a simulated one needs the taps of every host
+		if isCut && s.Hosts != nil || !isCut && len(nodes) == 0 {
 			continue
 		}
 		select {
@@ -50,10 +54,11 @@ func play(p *Plan, host string, from int) error {
 			pl.kill(mine)
 			os.Exit(1)
 		}
-		if s.Do == "power" && pl.outside {
+		if s.Do == "power" && slices.Contains(s.Hosts, host) {
 			// The host stops all traffic at the scheduled moment, and waits for the real power
 			// loss.
 			pl.signal(nodes, syscall.SIGSTOP)
+			pl.rec.add(Event{Kind: "step", N: i})
 			<-stop
 			pl.kill(mine)
 			break
@@ -78,6 +83,10 @@ func (pl *player) do(i int, nodes []Node) (err error) {
 		pl.signal(nodes, syscall.SIGSTOP)
 	case "resume":
 		pl.signal(nodes, syscall.SIGCONT)
+	case "starve":
+		pl.starve(nodes, s.Duty)
+	case "feed":
+		pl.feed()
 	case "cut", "hold", "heal", "release":
 		pl.tap.set(s)
 	case "snapshot":
@@ -98,6 +107,32 @@ func (pl *player) do(i int, nodes []Node) (err error) {
 	return err
 }
 
+// starve lets each node run only for the given part of the time, in short slices, as a CPU quota does.
+func (pl *player) starve(nodes []Node, duty float64) {
+	const slice = 2 * time.Millisecond
+	pl.feed()
+	ctx, cancel := context.WithCancel(context.Background())
+	var wg sync.WaitGroup
+	for _, n := range nodes {
+		proc := pl.running[n.Name]
+		wg.Go(func() {
+			for ctx.Err() == nil {
+				_ = proc.Signal(syscall.SIGSTOP) // if it has ended, that is recorded
+				select {
+				case <-time.After(time.Duration(float64(slice) / duty * (0.5 + rand.Float64()))):
+				case <-ctx.Done():
+				}
+				_ = proc.Signal(syscall.SIGCONT)
+				time.Sleep(slice)
+			}
+		})
+	}
+	pl.feed = func() {
+		cancel()
+		wg.Wait()
+	}
+}
+
 // replace makes one of a node's folders a copy of another, or empty.
 func (pl *player) replace(n Node, to, from string) error {
 	to = filepath.Join(n.folder(), to)
@@ -107,7 +142,7 @@ func (pl *player) replace(n Node, to, from string) error {
 	if from == "" {
 		return os.Mkdir(to, 0o700)
 	}
-	if err := exec.Command("cp", "-a", "--sparse=always", filepath.Join(n.folder(), from), to).Run(); err != nil || !pl.outside {
+	if err := exec.Command("cp", "-a", "--sparse=always", filepath.Join(n.folder(), from), to).Run(); err != nil || pl.Loopback {
 		return err
 	}
 	return exec.Command("sync", "-f", to).Run() // or a later power loss would spoil our copy

@@ -103,20 +103,29 @@ func (s *shell) enrol(n Node, life time.Duration) {
 // setup follows docs/operating.md, as all three operators.
 func setup() error {
 	p := &Plan{Seed: *seed, Clients: *clients, Period: *period, Skew: 100 * time.Millisecond, Noise: [2]int{6000, 9000}}
+	p.Replicas = *replicas
 	p.Capacity = 2 * p.Clients * *loads
 	p.Loopback = *hosts == ""
-	list := strings.Split(*hosts, ",")
-	if *hosts == "" {
-		list, p.Skew = nil, 25*time.Millisecond
-		for i := range 11 {
-			list = append(list, fmt.Sprintf("127.77.%d.%d", *seed%256, i+1))
-		}
+	var list []string
+	if p.Loopback {
+		p.Skew = 25 * time.Millisecond
+	} else {
+		list = strings.Split(*hosts, ",")
 	}
-	if len(list) != 11 {
-		return errors.New("give 11 hosts: four for position 1, three each for 2 and 3, and one for the operators")
+	switch {
+	case !p.Loopback && len(list) != 3 && len(list) != 4:
+		return errors.New("give three or four hosts; the last one runs the load, and never fails")
+	case p.Replicas != 3 && p.Replicas != 5:
+		return errors.New("a position has 3 or 5 replicas")
+	case p.Loopback && p.quota() < floodPrefixes+p.Clients/3:
+		return fmt.Errorf("give at least %d clients, or the flood's prefixes may displace honest ones", 3*floodPrefixes)
 	}
 	p.lay(list)
 	p.draw()
+	if !p.Loopback {
+		p.makeReal(list[:len(list)-1])
+	}
+
 	s := &shell{os.Mkdir(*dir, 0o700)}
 	for _, n := range p.Nodes {
 		if n.Machine >= 0 {

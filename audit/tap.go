@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -165,6 +166,9 @@ func readRequests(r io.Reader, to chan<- *http.Request) {
 	}
 }
 
+// lossProbes is how many zero bytes may follow a piece; see docs/api.md.
+const lossProbes = 64
+
 func (t *tap) readAnswers(n Node, r io.Reader, requests <-chan *http.Request) {
 	for br := bufio.NewReader(r); ; {
 		resp, err := http.ReadResponse(br, nil)
@@ -175,7 +179,12 @@ func (t *tap) readAnswers(n Node, r io.Reader, requests <-chan *http.Request) {
 			continue // a heartbeat
 		}
 		req := <-requests
-		body, err := io.ReadAll(resp.Body)
+		// A caller has its answer before the loss probes come, so the record must have it by then too.
+		piece := io.Reader(resp.Body)
+		if resp.Header.Get("Deaddrop-Loss-Probes") != "" {
+			piece = io.LimitReader(piece, resp.ContentLength-lossProbes)
+		}
+		body, err := io.ReadAll(piece)
 		if err != nil || req == nil {
 			return
 		}
@@ -183,6 +192,14 @@ func (t *tap) readAnswers(n Node, r io.Reader, requests <-chan *http.Request) {
 			boot, _ := t.boots.Load(n.Name)
 			step, _ := boot.(int)
 			t.rec.add(Event{Kind: "piece", Who: n.Name, Path: req.URL.RequestURI(), Hash: short(body), N: len(body), Step: step})
+		}
+
+		probes, err := io.ReadAll(resp.Body)
+		if len(bytes.Trim(probes, "\x00")) > 0 {
+			t.rec.wrong(n.Name, "the loss probes after %s are %x", req.URL.Path, probes)
+		}
+		if err != nil {
+			return
 		}
 	}
 }

@@ -169,11 +169,11 @@ func (e *endpoint) openSocket() *socket {
 	go func() {
 		buffer := make([]byte, maxResponse+1)
 		for {
-			n, err := s.Read(buffer)
+			n, from, err := s.ReadFromUDP(buffer)
 			if err != nil {
 				return
 			}
-			e.receiveDatagram(s, buffer[:n])
+			e.receiveDatagram(s, from, buffer[:n])
 		}
 	}()
 	return s
@@ -242,7 +242,7 @@ func (e *endpoint) write(s *socket, r *request, datagram []byte) {
 	_, _ = s.WriteToUDP(datagram, e.addresses[r.gateway]) // a failure is one more lost datagram
 }
 
-func (e *endpoint) receiveDatagram(s *socket, datagram []byte) {
+func (e *endpoint) receiveDatagram(s *socket, from *net.UDPAddr, datagram []byte) {
 	r := e.requestOf(datagram)
 	if r == nil {
 		// On one machine no address is used twice, so it cannot be meant for an earlier socket.
@@ -250,6 +250,10 @@ func (e *endpoint) receiveDatagram(s *socket, datagram []byte) {
 			e.rec.wrong("gateway", "a datagram that answers no request")
 		}
 		return
+	}
+
+	if want := e.addresses[r.gateway]; !from.IP.Equal(want.IP) || from.Port != want.Port {
+		e.rec.wrong("gateway", "%v answered a datagram to %v, which no NAT would let through", from, want)
 	}
 
 	s.mu.Lock()
