@@ -65,6 +65,10 @@ func (m *Machine) timeout(r *request) time.Duration {
 	// Each retry goes to another gateway, so the timeout stays short, even after one slow round trip.
 	// The retry budget, and not the timeout, limits the rate of retries.
 	limit := max(m.net.Period/20, 2*minTimeout)
+	if r.asks == poll {
+		// A poll has seconds to spare. After an outage every client sends one, so answers are slow.
+		first = max(first, m.net.Period/40)
+	}
 	if r.asks != upload {
 		return min(max(first, m.backoff(first, limit, r.misses)), limit)
 	}
