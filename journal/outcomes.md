@@ -35,7 +35,7 @@ We had estimated 450 lines, and saved 295. Gateways still need a list in memory,
 - **Replacing the ledger loses the place of the last day's boards.** The workers' copies used to outlive it. A gateway with an empty disk would have called those boards *expired* while other gateways had them,
   and that needs only one stolen machine. It now sends the reader to the board's homes (`sim.TestABoardOutlastsTheLedger`). A board that neither home has copied is lost to readers, and its pages are no longer repaired.
 - **Repair needs a replica that has joined the ledger,** and so does a gateway that copies an old board. A restarted worker reads each of the day's commits from the replicas, eight at a time. We did not measure that with 30 workers.
-- **An earlier ledger must be replaced,** because it lacks its old commits, and their rounds would pass for aborted. Its folder counts as an empty disk.
+- **An earlier ledger must be replaced,** because it lacks its old commits, and their rounds would pass for aborted. Its folder is refused.
 - **The ledger is larger.** Three members ran in one process on four busy cores. One was wiped three times, and timed until it listed every commit. A record has about 550 bytes at 60 shards; 3,200 allows for a digest of each page.
 
 | commits kept | bytes in each | database | heap of all three | a wiped replica is back after |

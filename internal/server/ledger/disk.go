@@ -25,7 +25,7 @@ import (
 // epoch from replicas that are running it. If the folder has no log, the member has not yet
 // acknowledged anything.
 //
-// A folder in another format counts as an empty disk, and members with different formats cannot
+// A folder in the earlier format, from-N, is refused, and members with different formats cannot
 // join each other. An earlier format lacks the old commits, whose rounds would pass for aborted.
 
 const (
@@ -66,6 +66,10 @@ func epochs(dir string) (found []uint64, err error) {
 		return nil, nil
 	}
 	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), "from-") {
+			const remedy = "move it away on every replica, and start a new ledger with \"deaddrop-server ledger replace\""
+			return nil, fmt.Errorf("%s is a ledger in an earlier format; %s", filepath.Join(dir, entry.Name()), remedy)
+		}
 		if digits, ok := strings.CutPrefix(entry.Name(), epochPrefix); ok {
 			// A stray folder v2-from-007 must not count as evidence for epoch 7.
 			if epoch, err := strconv.ParseUint(digits, 10, 64); err == nil && strconv.FormatUint(epoch, 10) == digits {
