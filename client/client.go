@@ -215,7 +215,11 @@ func New(cfg Config) (*Line, error) {
 
 	var life context.Context
 	life, l.end = context.WithCancel(context.Background())
-	dial, listen := quiet.Gate(l.holdLeft).Transport(life, cfg.Dial, cfg.Listen)
+
+	// The session's timers resume when a hold ends. They must find the waiting answers read, or
+	// they would repeat requests needlessly, and only if their goroutine happened to run first.
+	readLead := n.Period / 200
+	dial, listen := quiet.Gate(l.holdLeft).Transport(life, readLead, cfg.Dial, cfg.Listen)
 	l.session = session.New(session.Config{Net: n, Dial: session.TLS(n, dial), Listen: listen, Gateway: -1, Seed: timing.Seed})
 	return l, nil
 }

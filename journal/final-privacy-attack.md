@@ -61,3 +61,10 @@ All by reading.
 | Enough shares from replicas that missed a revocation | A publication leaves at most one honest replica of five unaware, and the thief gets no new share of its own. |
 | A second input through a reserve log | The reassignment is logged before the input, and a reserve log belongs to the same shard. |
 | More than five timings of a step at position 3, through hedging or standby | Both use the same five workers, and each runs a step once. |
+
+## A race that the first fix brought in
+
+With reads waiting at the gate, a hold's end released both the waiting answers and the session's timers. Whichever goroutine ran first decided whether a request was repeated.
+`TestIdleTalkingAndKnockingLookTheSame` then failed in six runs of six on its lossy path, and the messenger's audit once saw a Claim 106 ms after its Outcome.
+
+A line now lets answers in a two-hundredth of a period before its hold ends, which is 150 ms. The test is unchanged, and passed in 20 runs of 20. The price is that reads are hidden from work of up to 1.35 s, or 1.2 s if the work joins a hold.

@@ -23,7 +23,7 @@ type run struct {
 func (m *Messenger) newRun(ctx context.Context, t Transport) *run {
 	r := &run{ctx: ctx, slots: quiet.NewSlots(m.net.Period())}
 	dial, listen := quiet.Defaults(t.Dial, t.Listen, t.TLSOnly)
-	r.dial, r.listen = quiet.Gate(r.slots.Gate).Transport(ctx, dial, listen)
+	r.dial, r.listen = quiet.Gate(r.slots.Gate).Transport(ctx, 0, dial, listen)
 	return r
 }
 

@@ -30,17 +30,18 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 // A ListenFunc opens a socket for datagrams.
 type ListenFunc = func() (session.Socket, error)
 
-// Transport returns functions whose traffic waits at the gate, until ctx ends. If listen is
-// nil, so is the second result.
-func (g Gate) Transport(ctx context.Context, dial DialFunc, listen ListenFunc) (DialFunc, ListenFunc) {
+// Transport returns functions whose traffic waits at the gate, until ctx ends. What arrives is let
+// in readLead before the gate opens. If listen is nil, so is the second result.
+func (g Gate) Transport(ctx context.Context, readLead time.Duration, dial DialFunc, listen ListenFunc) (DialFunc, ListenFunc) {
+	inbound := Gate(func() time.Duration { return max(g(), 0) - readLead })
 	gatedDial := func(dialing context.Context, network, address string) (net.Conn, error) {
 		g.wait(dialing)
 		raw, err := dial(dialing, network, address)
-		g.wait(dialing)
+		inbound.wait(dialing)
 		if err != nil {
 			return nil, err
 		}
-		return &conn{Conn: raw, queue: queue{ctx: ctx, gate: g}}, nil
+		return &conn{Conn: raw, inbound: inbound, queue: queue{ctx: ctx, gate: g}}, nil
 	}
 	if listen == nil {
 		return gatedDial, nil
@@ -51,7 +52,7 @@ func (g Gate) Transport(ctx context.Context, dial DialFunc, listen ListenFunc) (
 		if err != nil {
 			return nil, err
 		}
-		return &socket{Socket: raw, queue: queue{ctx: ctx, gate: g}}, nil
+		return &socket{Socket: raw, inbound: inbound, queue: queue{ctx: ctx, gate: g}}, nil
 	}
 }
 
@@ -125,12 +126,13 @@ func (q *queue) close() {
 
 type conn struct {
 	net.Conn
-	queue queue
+	inbound Gate
+	queue   queue
 }
 
 func (c *conn) Read(buffer []byte) (int, error) {
 	n, err := c.Conn.Read(buffer)
-	c.queue.gate.wait(c.queue.ctx)
+	c.inbound.wait(c.queue.ctx)
 	return n, err
 }
 
@@ -168,7 +170,8 @@ func (c *conn) Close() error {
 
 type socket struct {
 	session.Socket
-	queue queue
+	inbound Gate
+	queue   queue
 }
 
 func (s *socket) Send(address string, datagram []byte) {
@@ -181,7 +184,7 @@ func (s *socket) Send(address string, datagram []byte) {
 
 func (s *socket) Receive(buffer []byte) (int, error) {
 	n, err := s.Socket.Receive(buffer)
-	s.queue.gate.wait(s.queue.ctx)
+	s.inbound.wait(s.queue.ctx)
 	return n, err
 }
 
