@@ -57,6 +57,7 @@ func play(p *Plan, host string, from int) error {
 		if s.Do == "power" && slices.Contains(s.Hosts, host) {
 			// The host stops all traffic at the scheduled moment, and waits for the real power
 			// loss.
+			pl.expectEnd(nodes)
 			pl.signal(nodes, syscall.SIGSTOP)
 			pl.rec.add(Event{Kind: "step", N: i})
 			<-stop
@@ -181,13 +182,22 @@ func (pl *player) start(n Node, step int) error {
 func (pl *player) signal(nodes []Node, sig syscall.Signal) {
 	for _, n := range nodes {
 		if proc := pl.running[n.Name]; proc != nil {
-			proc.killed.Store(sig == syscall.SIGKILL || sig == syscall.SIGSTOP)
 			_ = proc.Signal(sig) // if it has ended, that is recorded
 		}
 	}
 }
 
+// expectEnd keeps the end of these nodes from counting as a crash.
+func (pl *player) expectEnd(nodes []Node) {
+	for _, n := range nodes {
+		if proc := pl.running[n.Name]; proc != nil {
+			proc.killed.Store(true)
+		}
+	}
+}
+
 func (pl *player) kill(nodes []Node) {
+	pl.expectEnd(nodes)
 	pl.signal(nodes, syscall.SIGKILL)
 	for _, n := range nodes {
 		if proc := pl.running[n.Name]; proc != nil {
