@@ -304,3 +304,15 @@ Three of the ordinary rounds missed the aim of 5 s. [journal/gateways-on-real-ma
 - Without AVX-512: other sizes since the AVX2 code, and processors older than that EPYC.
 - On separate machines: 10,000,000 clients, other numbers of shards, ordinary 1,500-byte packets, and faults with datagram clients.
 - Memory and disk over 200 rounds at full size, or a whole network for more than 280.
+
+## Too few machines, before the retry budget
+
+**With 24 cores a position the network did not keep up, and broke a promise.** The goal was every round within 10 s. Position 1 was overwhelmed by its clients' packets in all three runs.
+
+| machines a position | commit | result |
+|---|---|---|
+| 12 of 2 cores; clients connect over 75 s | 87be758 | The clients never all got connected. All 11 rounds committed, with 39% of the uploads. **94,775 onions of TLS clients got no outcome** before the run ended. |
+| 6 of 4 cores; over 195 s | 4c6816c | The first loaded round took 16.7 s, and the clients' retries then kept the network full. We stopped the run, and did not check it. |
+| the same; over 165 s, with the [new backoff](congestion.md) | 7702c68 | Nine rounds committed, including one with a machine of each position killed, and two aborted. Between 3% and 87% of the uploads got in. **483 onions got no outcome, and 17 outcomes were received but not passed to the application** before the run ended. |
+
+No checked run lost, duplicated or misdelivered a message in a reply.

@@ -34,15 +34,32 @@ The bucket's size, between 7 and 10, made little difference. Early polls, priori
 **Wrong guesses.** We expected that answers should return tokens, as they do in gRPC. A congested link passes enough answers to keep the retries going. We also expected that claims should never cause a probe.
 That only moved the handshakes into the time of the uploads.
 
-**This is tuned on a model,** and near its edge: letting a probe begin with three tokens missing, and not two, gives 94%. The model has no limit on CPU time. [performance.md](../docs/performance.md#fewer-machines) has the run on real machines.
+**This is tuned on a model,** and near its edge: letting a probe begin with three tokens missing, and not two, gives 94%. The model has no limit on CPU time.
 
 ## The gateway's part
 
 The collapse began when every client claimed within 1.5 s. A gateway knows its share of the clients and its pace, so it now says an `ask after` that is long enough for all those claims and their answers to fit.
 That needs no measurement, and so covers the first slow round too. With 2,000,000 clients it is 4 s on 30 machines, which changes nothing, and half a period on six. The model leaves this out, so that it tests the client alone.
 
+## On real machines
+
+**The model was cured, and 24 cores a position still failed.** [performance.md](../docs/performance.md#fewer-machines) has every run. They showed four faults that the model lacks.
+
+| what we saw | the change |
+|---|---|
+| Connections waited in the kernel's queue for longer than their clients did. The queue is first in, first out, so every handshake was made for a peer that had left. | A gateway closes a connection whose peer has hung up, before any handshake (506206b). |
+| A gateway that was behind ignored nearly all polls and claims from busy prefixes. Our clients shared a few dozen addresses, so they all took UDP for blocked, and made handshakes. | Busy prefixes share an allowance of an ordinary round's work (506206b). |
+| A client dropped an outcome that arrived on a connection that it was closing. | It takes that outcome (5406695). |
+| After an outage every client polls, and the answers took longer than the timeout of 280 ms. | A poll waits for at least a fortieth of a period (1abf06e). |
+
+With the first two changes, a quarter of the cluster with a quarter of the clients recovered. With three, the whole did not. Its machines were spending their time in the kernel, receiving.
+We did not try 24 cores again after the fourth change. Forty kept up.
+
+What remains is the handshake. A gateway that is short of CPU time completes few of them, and a client without a ticket has no cheaper way in.
+
 ## Costs
 
+- On a small cluster `ask after` is half a period. A client that loses both copies of its outcome then has its reply after about 19 s.
 - A client that has used up its budget retries about once in 5 s. After an outage, its claims for old rounds wait up to 24 s behind its uploads and polls.
 - If UDP becomes blocked and the next gateway is paused as well, a client is cut off for up to two periods.
 - If UDP becomes blocked just after other losses, the client turns to TLS after eight misses and not two.
