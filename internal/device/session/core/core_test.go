@@ -645,3 +645,25 @@ func TestAnOutcomeCountsAlthoughItsConnectionIsBeingClosed(t *testing.T) {
 		t.Errorf("the request ended %d times", ended)
 	}
 }
+
+// A gateway sends the outcome under the key of the latest request that reached it. An overloaded
+// one drops most requests and reads the rest late, so that may be any request that the client sent.
+func TestAnOutcomeMayComeUnderTheKeyOfAnyRecentRequest(t *testing.T) {
+	const requests = 24 // what the retry budget allows in about four periods
+	n := network(3)
+	for which := range requests {
+		c := newDatagramClient(n)
+		c.Deliver(c.now, 1, &anOnion)
+
+		var answers [][]byte
+		for len(answers) < requests {
+			request := c.send(nil)
+			if _, poll := c.Frame(request.Action).(wire.Poll); !poll {
+				answers = append(answers, request.answer(wire.Outcome{Round: 1, Status: wire.Replied}))
+			}
+		}
+		if c.take(answers[which]) != 1 {
+			t.Errorf("the outcome under the key of request %d was ignored", which+1)
+		}
+	}
+}

@@ -36,9 +36,10 @@ func (a *attempt) belongsTo(r *request) bool {
 	return a.asks == r.asks
 }
 
-// maxAttempts is how many attempts are remembered for each request. A gateway answers the
-// latest that it got, and a request moves among few gateways.
-const maxAttempts = 6
+// maxAttempts is how many attempts are remembered for each request. A gateway sends the outcome
+// under the key of the latest attempt that reached it, and under overload that may be any of them.
+// The retry budget allows about this many in five periods.
+const maxAttempts = 32
 
 // Ticket returns the newest ticket, if there is one. The load generator uses it to send what
 // no real client would.
@@ -107,27 +108,20 @@ func (m *Machine) AppendRequest(dst []byte, a Action, id ticket.RequestID) []byt
 // owner returns the request of which an attempt was a sending, unless that has ended.
 func (m *Machine) owner(a *attempt) *request { return m.find(a.belongsTo) }
 
-// remember adds an attempt. If the request has maxAttempts, it forgets the oldest, but spares
-// the hedged Claim
-// and the last attempt that was answered, since the outcome may come under their keys.
+// remember adds an attempt, and forgets the request's oldest if it has maxAttempts already.
 func (m *Machine) remember(added attempt) {
 	r := m.owner(&added)
 	count := 0
-	spared := -1
-	for k := range m.sent {
-		if a := &m.sent[k]; a.belongsTo(r) {
+	oldest := 0
+	for k := len(m.sent) - 1; k >= 0; k-- {
+		if m.sent[k].belongsTo(r) {
 			count++
-			if a.answered {
-				spared = k
-			}
+			oldest = k
 		}
 	}
 
-	for k := 0; count == maxAttempts; k++ {
-		if a := &m.sent[k]; a.belongsTo(r) && !a.hedged && k != spared {
-			m.sent = slices.Delete(m.sent, k, k+1)
-			count--
-		}
+	if count == maxAttempts {
+		m.sent = slices.Delete(m.sent, oldest, oldest+1)
 	}
 	m.sent = append(m.sent, added)
 }
