@@ -257,7 +257,7 @@ func (r *round) noteNotIncluded(p progress) {
 	}
 }
 
-// checkExpired is called after a failure to fetch replies. The position may have lostWarning its disks
+// checkExpired is called after a failure to fetch replies. The position may have lost its disks
 // and been given a new ledger, and the round has then expired early.
 func (r *round) checkExpired(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
