@@ -667,3 +667,27 @@ func TestAnOutcomeMayComeUnderTheKeyOfAnyRecentRequest(t *testing.T) {
 		}
 	}
 }
+
+// Gateways ignore a ticket whose sealing key has been lost, and only a handshake replaces it.
+// A late answer to a request with an earlier ticket must not put that handshake off.
+func TestAnAnswerToAnOlderTicketDoesNotVouchForTheNewest(t *testing.T) {
+	n := network(3)
+	c := newDatagramClient(n)
+	c.Want(c.now, 2)
+	var polls []sent
+	for range 3 {
+		polls = append(polls, c.send(nil))
+	}
+	c.take(polls[2].answer(c.newTicket()))
+
+	// No poll with the new ticket is answered. The eighth miss begins a probe, which has three tries.
+	for range 7 {
+		c.send(nil)
+	}
+	c.take(polls[0].answer(wire.Waiting{Round: 2, State: wire.Slow}))
+	answered := c.now
+	c.until(core.Dial)
+	if took := c.now.Sub(answered); took > n.Period*2/3 {
+		t.Errorf("the handshake began %v after the late answer", took)
+	}
+}

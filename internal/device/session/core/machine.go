@@ -134,7 +134,7 @@ type Machine struct {
 	uploaded credential // the one that sealed the latest upload
 
 	chain       uint8 // counts handshakes, each of which begins a new chain of tickets
-	silences    uint8 // datagrams that have timed out since one was last answered
+	silences    uint8 // datagrams that have timed out since one with the newest ticket was answered
 	blocked     uint8 // probes in a row that have failed although a connection worked
 	unannounced uint8 // wanted rounds in a row that have closed unannounced
 

@@ -155,9 +155,12 @@ func (m *Machine) Open(now time.Time, response []byte) (frames []byte, from Sour
 	if !a.stream && m.hasTicket {
 		m.datagramsWork = true
 		m.conn.dialFailed = false
-		m.silences = 0
 		m.blocked = 0
 		m.end(m.findByQuestion(probe))
+	}
+	// The gateways may have lost the key to the newest ticket, and still answer an older one.
+	if !a.stream && a.key == m.newest.key {
+		m.silences = 0
 	}
 	return frames, from, true
 }
