@@ -61,6 +61,7 @@ translates them.
 | [fast-failover](fast-failover.md) | Backups take over by themselves, on connections that are already at full speed, and a suspected leader is replaced at once. Three failed machines cost 1 to 2 s where they cost 3.5 to 4, in a small network |
 | [congestion](congestion.md) | The clients' retries and handshakes made congestion permanent. A client that meets a long silence now stays slow for five rounds. That cured a model, but not the real machines |
 | [retry-budget](retry-budget.md) | One token bucket limits all of a client's retries, and a TLS client keeps a slow connection until it has another |
+| [lasting-overload](lasting-overload.md) | Starved gateways showed that a client could discard the key of its own outcome. Two ways to favour datagrams got no more uploads in |
 | [small-networks](small-networks.md) | Waking processes for single polls cost more than the mixing. Polling together takes 33 nodes from 30 to 21 CPU-seconds a round |
 | [growth](growth.md) | Memory and disks stay level over 200 rounds. Only crashes left anything behind |
 

@@ -47,3 +47,27 @@ The commit did not move, and the gateways need about 5% more memory. One earlier
 - After the commit, the time is now that of sending: 4.7 µs for each datagram on loopback, which includes its delivery.
 - Prefetching only the first copies could save at most the 0.15 s in the table, and was not tried.
 - Most of a gateway's memory is probably its TLS connections, as [gateway-cpu](gateway-cpu.md) found. We did not reduce it.
+
+## Two more attempts
+
+A second profile, at dd474d7 on nine Intel cores with IFMA, had 500,000 clients. The commit came at 2.4 s, and 99.9% had their reply at 2.9 s. The cores were nearly always busy until then,
+except for about 0.4 s of position 3's jitters and the transfers round them.
+
+| what | CPU-seconds |
+|---|---|
+| Positions 2 and 3 decrypt; the X25519 ladder is 6.3 of this | 7.9 |
+| The rest of the mixing, its transfers, and storing and finding the replies | 5.9 |
+| Gateways and clients until the commit, mostly for the TLS clients' Claims | about 3 |
+| Gateways and clients after the commit; `sendmmsg` is 2.1 of this | 5.9 |
+
+**The order of the second copies does not matter.** We guessed that they delayed the TLS clients' only copies. One run of 1,000,000 clients on 18 cores used four orders in turn (9860d24).
+
+| second copies | latency in three rounds, s |
+|---|---|
+| **begin after 0.1 s, and wait for first copies by datagram** | 3.22, 3.30, 3.20 |
+| wait for those over TLS too | 3.39, 3.31, 3.27 |
+| and begin after 0.4 s | 3.29, 3.09, 3.34 |
+| and are not prefetched | 3.25, 3.32, 3.00 |
+
+**The TLS clients' early Claims stay.** Without them, a round of 150,000 clients took 1.12 s in place of 1.22. But with a gateway paused, TLS clients needed 3.29 s in place of 2.88, and that cost grows with the length of a round.
+On separate machines, those Claims do not compete with the mixing at positions 2 and 3. This trial was not committed.
