@@ -23,6 +23,9 @@ import (
 // No operation scans the slots. A server accepts connections one at a time, so a flood that made
 // each arrival slow would fill the kernel's queue, which is fair to nobody.
 type Queue struct {
+	// Rest, if set, says how long a turn that has ended stays unused. Set it before the first use.
+	Rest func() time.Duration
+
 	slots int
 
 	mu        sync.Mutex
@@ -313,6 +316,16 @@ func (p *Pending) requestTurn() chan bool {
 }
 
 func (q *Queue) returnTurn() {
+	if q.Rest != nil {
+		if rest := q.Rest(); rest > 0 {
+			time.AfterFunc(rest, q.freeTurn)
+			return
+		}
+	}
+	q.freeTurn()
+}
+
+func (q *Queue) freeTurn() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 

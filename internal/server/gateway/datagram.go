@@ -83,6 +83,9 @@ func (g *Gateway) handleDatagrams(out *outbox, datagrams []Datagram) {
 			requests = append(requests, req)
 		}
 	}
+	if len(requests) > 0 && requests[0].age > behindAfter {
+		g.behindAt.Store(time.Now().UnixNano())
+	}
 
 	g.budget.preload(requests)
 	for k := range requests {
@@ -94,4 +97,12 @@ func (g *Gateway) handleDatagrams(out *outbox, datagrams []Datagram) {
 func (g *Gateway) writeDatagrams(datagrams []Datagram) {
 	socket := g.Sockets[g.nextSocket.Add(1)%uint32(len(g.Sockets))]
 	socket.WriteBatch(datagrams)
+}
+
+// handshakeRest slows the handshakes of a gateway that has lately been behind with its datagrams.
+func (g *Gateway) handshakeRest() time.Duration {
+	if time.Since(time.Unix(0, g.behindAt.Load())) < time.Second {
+		return 50 * time.Millisecond
+	}
+	return 0
 }

@@ -93,7 +93,8 @@ type Gateway struct {
 	batches        sync.Pool     // of *batch
 	unconfirmed    atomic.Int64  // uploads that wait for an intake log
 	flooded        atomic.Uint64 // the latest round that had entrants
-	unsentRefusals atomic.Int64  // losers of a draw that wait to be told
+	behindAt       atomic.Int64
+	unsentRefusals atomic.Int64 // losers of a draw that wait to be told
 	refusedFull    atomic.Uint64
 	lastRows       atomic.Int64          // how many rows the last round's table had
 	spareTable     atomic.Pointer[table] // an earlier round's, emptied
@@ -146,6 +147,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 		readers:      newReaders(cfg.BoardRate),
 		rounds:       map[uint64]*round{},
 	}
+	g.slots.Rest = g.handshakeRest
 	g.poller = tcp.NewPoller(g.pauseReading)
 	if cfg.TLS != nil {
 		g.secure = connlimit.NewPublicServer(cfg.TLS)
