@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,14 +43,9 @@ func (p *Poller) Close() { p.closed.Store(true) }
 // Such a wait costs more than many polls, for the reason that is given at instant.
 const idleAfter = time.Second
 
-// wakeAtOnce is how many readers the poller wakes before it lets other goroutines run. Go's scheduler
-// is fair to goroutines, and all datagrams share a few. Behind thousands of woken readers, those would
-// get almost no time on a busy machine. Their clients would then turn to TLS, which costs more.
-const wakeAtOnce = 32
-
 func (p *Poller) run(epoll int) {
 	defer unix.Close(epoll)
-	events := make([]unix.EpollEvent, wakeAtOnce)
+	events := make([]unix.EpollEvent, 1024)
 	var lastInput time.Time
 	for !p.closed.Load() {
 		n, _ := instant(unix.SYS_EPOLL_PWAIT, epoll, unsafe.Pointer(&events[0]), len(events), 0)
@@ -70,8 +64,6 @@ func (p *Poller) run(epoll int) {
 
 		if n < len(events) {
 			p.pause()
-		} else {
-			runtime.Gosched()
 		}
 	}
 }
