@@ -176,7 +176,7 @@ func (g *Gateway) sendPaced(p *pace, u urgency, all []int32, send func(out *outb
 	defer out.release()
 
 	for some := range slices.Chunk(all, p.step) {
-		for u == background && p.urgent.Load() > 0 && sleep.For(g.ctx, paceInterval) {
+		for u == background && (p.urgent.Load() > 0 || waitForBoth.Load() && g.streamPace.urgent.Load() > 0) && sleep.For(g.ctx, paceInterval) {
 		}
 		if p.limiter.WaitN(g.ctx, len(some)) != nil {
 			return
@@ -190,3 +190,6 @@ func (g *Gateway) sendPaced(p *pace, u urgency, all []int32, send func(out *outb
 		out.flush()
 	}
 }
+
+// waitForBoth is an experiment's switch: second copies also wait for the outcomes of TLS clients.
+var waitForBoth atomic.Bool

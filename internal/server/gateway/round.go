@@ -167,6 +167,9 @@ func (r *round) closeIntake(untilEnd, ctx context.Context) []*group {
 	groups := g.groups(r.table, 0)
 	r.mu.Unlock()
 	for _, group := range groups {
+		if group.urgency == background && r.number%4 == 3 {
+			continue
+		}
 		group.early = g.Relay.Prefetch(ctx, r.number, group.ids)
 	}
 	return groups
@@ -183,6 +186,7 @@ func (r *round) answerTable(ctx context.Context, prefetched []*group) {
 	r.admission = nil
 	r.mu.Unlock()
 
+	waitForBoth.Store(r.number%4 != 0)
 	covered := 0
 	for _, group := range prefetched {
 		covered += len(group.rows)
@@ -201,7 +205,7 @@ func (r *round) answerTable(ctx context.Context, prefetched []*group) {
 		}
 		sending.Go(func() {
 			if group.urgency == background {
-				sleep.For(ctx, hedgeDelay)
+				sleep.For(ctx, [4]time.Duration{1, 1, 4, 4}[r.number%4]*hedgeDelay)
 			}
 			r.answer(ctx, group, t.rows)
 		})
