@@ -88,6 +88,7 @@ func (m *Machine) greeted() {
 
 	m.chain++
 	m.hasTicket = true
+	m.silences = 0
 	m.unannounced = 0
 	m.sentAt = m.now
 	m.renewAt = m.now + renewalInterval + m.draw(m.now, renewalInterval, saltRenewal)

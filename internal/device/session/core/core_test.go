@@ -691,3 +691,23 @@ func TestAnAnswerToAnOlderTicketDoesNotVouchForTheNewest(t *testing.T) {
 		t.Errorf("the handshake began %v after the late answer", took)
 	}
 }
+
+// Silences count against one ticket. If they outlived it, a client on a slow path would follow each
+// handshake with another probe, and so with another handshake.
+func TestAHandshakeRestartsTheCountOfSilences(t *testing.T) {
+	c := newDatagramClient(network(3))
+	c.Want(c.now, 2)
+	late := c.send(nil)
+	for range 10 {
+		c.send(nil) // a probe fails meanwhile, and a dial begins
+	}
+	c.Connected(c.now)
+	c.Receive(c.now, &core.Source{Stream: true}, c.newTicket())
+	c.send(nil) // the greeting's probe
+	c.take(late.answer(wire.Waiting{Round: 2, State: wire.Slow}))
+
+	c.Next(c.now)
+	if a := c.Next(c.now.Add(10 * time.Millisecond)); a.Kind == core.Send {
+		t.Error("it probed again, although a datagram had just been answered")
+	}
+}
