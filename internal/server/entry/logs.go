@@ -177,7 +177,10 @@ func (s *store) serveAppend(ctx context.Context, req rpc.Request, args api.LogAr
 	if local.head != r.Self {
 		return nil, rpc.ErrConflict
 	}
-	assignment, _ := worker.Fetch(r.Round, record.Intake).Known() // the log was opened from it
+	assignment, err := worker.Fetch(r.Round, record.Intake).Wait(ctx)
+	if err != nil {
+		return nil, err // the round has ended since the log was found
+	}
 	if !assignment.Admits(args.Log, req.Body) {
 		return nil, rpc.ErrBadRequest
 	}
