@@ -1,12 +1,10 @@
 package worker
 
 import (
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -28,18 +26,19 @@ func jittered[T any](r *Round, s Step, compute func() (T, error)) *Future[T] {
 		return Once(r, s, compute)
 	}
 	return Once(r, s, func() (T, error) {
-		defer jitter(r.Ctx)
+		defer jitter()
 		return compute()
 	})
 }
 
 // jitter waits for a random time, whose distribution has the same shape as that of the noise.
-func jitter(ctx context.Context) {
+// The end of the round does not cut it short, because the previous position can choose when a step ends.
+func jitter() {
 	var sum [sha256.Size]byte
 	for range draw(maxJitterHashes) {
 		sum = sha256.Sum256(sum[:])
 	}
-	sleep.For(ctx, time.Duration(draw(int(maxJitter))))
+	time.Sleep(time.Duration(draw(int(maxJitter))))
 }
 
 func draw(n int) int {

@@ -99,3 +99,15 @@ func TestOnlyAFewWorkersComputeOnePiece(t *testing.T) {
 		}
 	}
 }
+
+// The previous position can delay its output so that a step ends just as the round does.
+func TestTheEndOfARoundDoesNotShortenAJitter(t *testing.T) {
+	n, _ := nt.Found()
+	atLastPosition(t, n, func(ctx context.Context, l *lone) {
+		time.Sleep(time.Until(n.Cutoff(1)) - time.Nanosecond)
+		rpctest.Call(ctx, l, l.Self, "/cell/1/1/0", nil)
+		if delay := time.Since(n.Cutoff(1)); delay <= 0 {
+			t.Errorf("the answer left %v after the cutoff", delay)
+		}
+	})
+}
