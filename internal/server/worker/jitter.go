@@ -26,8 +26,13 @@ func jittered[T any](r *Round, s Step, compute func() (T, error)) *Future[T] {
 		return Once(r, s, compute)
 	}
 	return Once(r, s, func() (T, error) {
-		defer jitter()
-		return compute()
+		result, err := compute()
+		jitter()
+		// Otherwise the answer would show whether the step itself had ended before the round did.
+		if ended := r.Ctx.Err(); ended != nil {
+			return *new(T), ended
+		}
+		return result, err
 	})
 }
 

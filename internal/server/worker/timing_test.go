@@ -105,7 +105,9 @@ func TestTheEndOfARoundDoesNotShortenAJitter(t *testing.T) {
 	n, _ := nt.Found()
 	atLastPosition(t, n, func(ctx context.Context, l *lone) {
 		time.Sleep(time.Until(n.Cutoff(1)) - time.Nanosecond)
-		rpctest.Call(ctx, l, l.Self, "/cell/1/1/0", nil)
+		if rpctest.Call(ctx, l, l.Self, "/cell/1/1/0", nil) != nil {
+			t.Error("the answer shows that the step ended before the cutoff")
+		}
 		if delay := time.Since(n.Cutoff(1)); delay <= 0 {
 			t.Errorf("the answer left %v after the cutoff", delay)
 		}
