@@ -246,8 +246,9 @@ func (c *checker) ticket(e Event) {
 	received := c.when(time.UnixMilli(e.Asked))
 	age := 0
 	for r := int(received); float64(r) <= c.time(e); r++ {
-		// Rounds before the first upload commit too.
-		if c.round(r).status == replied || r < firstRound {
+		// Rounds before the first upload commit too. A round with no onions shows its commit only by its board.
+		_, hasBoard := c.firsts[fmt.Sprint("board ", r)]
+		if c.round(r).status == replied || hasBoard || r < firstRound {
 			age++
 		}
 	}
