@@ -316,3 +316,24 @@ Three of the ordinary rounds missed the aim of 5 s. [journal/gateways-on-real-ma
 | the same; over 165 s, with the [new backoff](congestion.md) | 7702c68 | Nine rounds committed, including one with a machine of each position killed, and two aborted. Between 3% and 87% of the uploads got in. **483 onions got no outcome, and 17 outcomes were received but not passed to the application** before the run ended. |
 
 No checked run lost, duplicated or misdelivered a message in a reply.
+
+## The second gateways, without IFMA
+
+This is the benchmark of [performance.md](../docs/performance.md#on-one-machine), with 2,000,000 mixed clients.
+The machine had 32 AMD EPYC cores **without IFMA**, which also ran the clients, and its host was busy. The two versions ran alternately. Every round committed, and no promise was broken.
+
+| three runs of each | a4e442c | 09e2282 | goal, with IFMA |
+|---|---|---|---|
+| worst round, s | 13.7, 10.3, 8.6 | **45.5**, 10.8, 10.4 | |
+| the same, in yardsticks | 0.65, 0.51, 0.43 | **2.23**, 0.51, 0.51 | 0.33 |
+| server CPU a round, in yardsticks | 0.77, 0.72, 0.65 | 0.64, 0.60, 0.61 | 0.48 |
+| the gateways' CPU a round, s | 269, 183, 145 | 146, 147, 141 | |
+| memory, GB | 24.3, 19.2, 19.3 | **26.2**, 19.8, 19.8 | 24 |
+
+**Here the new version uses less CPU time, and is no faster.** In the first run of each, the load generator fell 22 s and 10 s behind, and did not send its whole load. We have not profiled these runs, or repeated them with IFMA.
+With IFMA, a4e442c took 4.0 to 4.3 s. The gateways' memory rose from 4.9 GB to 8.8.
+
+Two more workloads ran on another such machine, with no violation:
+
+- **Without gateways** (`--direct`, at 5c5af3b), three runs needed **13.0**, 10.9 and 10.8 GB, against a goal of 12, and took 8.8, 6.2 and 5.7 s. The host was busy during the first, in which one round took only 99.64% of its uploads.
+- **[faults.toml](../workloads/faults.toml)** (at a88a2bf) ran twice. All 18 rounds committed, the slowest in 6.00 s against a limit of 7. The last reply came after 6.84 s, and the worst round took 99.946% of its uploads.

@@ -46,6 +46,7 @@ Four planned changes were not made: [a binary configuration, a signed list of no
 | a4e442c, when these changes were planned | 38,993 | 15,112 | 38,016 | 3,779 | 4,407 |
 | 2abe9b3, just before they began | 44,854 | 15,648 | 47,500 | 4,583 | 6,584 |
 | e52c887, after them | 45,550 | 15,921 | 49,011 | 4,575 | 7,392 |
+| c28ecb4, after the audits' fixes | 45,570 | 16,111 | 49,169 | about 4,750 | about 7,560 |
 
 ## Where code grew
 

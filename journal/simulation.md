@@ -76,10 +76,14 @@ about twice as much as an ordinary one. The mixture averaged 1.6 CPU-seconds on 
 **31,913 schedules,** after the gateway, the client's session, the failure detector and intake had been rewritten. They ran at 9bacbf0, af1f097 and a2823cb, and 120 of them had the
 race detector. There was no violation: 186,345 of 191,478 rounds committed, and 3,461,463 replies were checked, 1,234,600 of them to uploads on streams.
 
-**42,776 in all so far,** with no violation. The others were 6,140 up to d3821ec, and 4,723 at 094fd36. The goal of 100,000 has not been reached.
+**42,776 by 094fd36,** with no violation. The others were 6,140 up to d3821ec, and 4,723 at 094fd36.
 
 **A seed that failed.** About 32,700 more schedules passed while the retry budget and the merges of mechanisms were being added. Then one of 11,277 at dd474d7 failed: `TestLargeFloodSchedules/70090427`.
 All of position 1 restarted twice within a second, which lost a ticket key that had just been used. Gateways ignore such tickets, and a client makes a handshake after eight silences.
 A delayed answer to an earlier ticket restarted that count, so a client still had no announcement two periods after the repair. No answer was wrong.
 
 Since f617779, only an answer to the newest ticket restarts the count. Goroutines are not scheduled alike in each run, so we repeated the seed: it failed 18 times in 26 before the fix, and never in 78 after it.
+
+**A crash.** One of the next 5,138 failed too: `TestEditionSchedules/71090159`. A round ended between two lookups in a worker's handler for appends, which then divided by zero. That seed failed 8 times in 28, and never in 84 after 6da5e89.
+
+**About 100,500 in all,** of which those two failed. The last 8,631 ran after both fixes, at 6da5e89, c4f39c1 and c28ecb4. The total is spread over many commits, so it is much weaker evidence than as many schedules of the final code.
