@@ -1,0 +1,142 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// gatewayFastClock returns the network as a machine sees it whose clock is fast by the given time.
+func gatewayFastClock(w *gw.World, fast time.Duration) *Network {
+	n := nt.Must(netconf.Parse(w.Net.Text()))
+	shifted, _, err := nt.Fresh(gw.Describe(1, n.Genesis.Add(-fast)), time.Now())
+	n.Genesis, n.Schedule = nt.Must(shifted, err).Genesis, shifted.Schedule
+	return &Network{n}
+}
+
+// gatewayRunLine runs a user's line, over TLS, until a moment by the true clock.
+func gatewayRunLine(u *user, n *Network, until time.Time) {
+	line := nt.Must(New(Config{
+		Network: n, Store: &u.store, Compose: u.compose, Dial: u.w.Dial,
+		Report: func(r Result) { u.results = append(u.results, r) },
+	}))
+	line.phase = line.state.Phase
+	ctx, cancel := context.WithDeadline(u.t.Context(), until)
+	defer cancel()
+	line.Run(ctx)
+}
+
+// gatewayFirstResults is what an application keeps if it follows Config.Report, and
+// recognises a result that it has had before by its round.
+func gatewayFirstResults(u *user) map[uint64]Outcome {
+	kept := map[uint64]Outcome{}
+	for _, r := range u.results {
+		if _, seen := kept[r.Round]; !seen {
+			kept[r.Round] = r.Outcome
+		}
+	}
+	return kept
+}
+
+// A flooded gateway refuses the onion as full, and the line reports Missed. The program crashes, and
+// is restarted before the deadline. Either the onion stays out of the round, or the application must
+// not have been told that no gateway took it.
+func TestBugAnOnionThatWasReportedMissedStaysOutOfItsRound(t *testing.T) {
+	if knownbug.Fails(t, "and Bob got her message in it") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 3)
+		var refuse sync.Once
+		alice := newUser(t, w, says("from Alice", true))
+		bob := newUser(t, w, says("from Bob", false))
+		bob.datagrams = true
+		w.Script = func(c *gw.Conn, f wire.Frame) (refused bool) {
+			if _, ok := f.(wire.Upload); ok && !c.Datagram {
+				refuse.Do(func() {
+					refused = true
+					c.Send(wire.Refused{Round: 2, Reason: wire.Full, Open: 2})
+				})
+			}
+			return refused
+		}
+
+		var partner sync.WaitGroup
+		partner.Go(func() { bob.must(bob.run(2, 10)) })
+		alice.crash(2, -5)
+		alice.must(alice.run(2, 10))
+		partner.Wait()
+
+		if told, partnerHas := gatewayFirstResults(alice)[2], gatewayFirstResults(bob)[2]; told == Missed && partnerHas == Delivered {
+			t.Errorf("Alice was told %q for round 2, and Bob got her message in it; her results were %v", told, gatewayOutcomes(alice))
+		}
+	})
+}
+
+func gatewayOutcomes(u *user) (all [][2]any) {
+	for _, r := range u.results {
+		all = append(all, [2]any{r.Round, r.Outcome})
+	}
+	return all
+}
+
+// A machine's clock is five minutes fast for a while, and is then corrected. Each round must still
+// get one result, so that an application which recognises results by their round loses no message.
+func TestBugAClockThatWasFastGivesNoRoundTwoResults(t *testing.T) {
+	if knownbug.Fails(t, "was reported as .*, and later as") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		time.Sleep(24 * time.Hour) // a genesis cannot be earlier than the fake clock's start
+		w := gw.New(t, 3)
+		alice := newUser(t, w, says("from Alice", true))
+		bob := newUser(t, w, says("from Bob", false))
+
+		var partner sync.WaitGroup
+		partner.Go(func() { bob.must(bob.run(16, 10)) })
+		gatewayRunLine(alice, gatewayFastClock(w, 5*time.Minute), w.Net.Deadline(4))
+		gatewayRunLine(alice, &Network{w.Net}, w.Net.Deadline(16).Add(10*time.Second))
+		partner.Wait()
+
+		kept := gatewayFirstResults(alice)
+		for _, r := range alice.results {
+			if kept[r.Round] != r.Outcome {
+				t.Errorf("round %d was reported as %q, and later as %q", r.Round, kept[r.Round], r.Outcome)
+			}
+		}
+	})
+}
+
+// A line stops while it is owed a reply. It starts again at once, with a clock that is an hour fast, as
+// after a change of operating system. Soon after, the clock is corrected. The network has kept the reply
+// all along, so the line must report it.
+func TestBugAFastClockDoesNotDiscardAReplyThatIsStillKept(t *testing.T) {
+	if knownbug.Fails(t, "although its reply could be claimed") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		time.Sleep(24 * time.Hour)
+		w := gw.New(t, 3)
+		alice := newUser(t, w, says("from Alice", true))
+		bob := newUser(t, w, says("from Bob", false))
+
+		var partner sync.WaitGroup
+		partner.Go(func() { bob.must(bob.run(2, 10)) })
+		gatewayRunLine(alice, &Network{w.Net}, w.Net.Deadline(2))
+		gatewayRunLine(alice, gatewayFastClock(w, time.Hour), w.Net.Deadline(3))
+		gatewayRunLine(alice, &Network{w.Net}, w.Net.Deadline(5))
+		partner.Wait()
+
+		if got := gatewayFirstResults(alice)[2]; got != Delivered {
+			t.Errorf("round 2 was reported as %q, although its reply could be claimed for 24 more rounds", got)
+		}
+	})
+}

@@ -1,0 +1,205 @@
+package appcmd
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/app/web"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+const messengerPassphrase = "correct horse battery"
+
+func messengerMust[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// messengerNewStore makes a store, and returns the flags of a command that uses it.
+func messengerNewStore(t *testing.T, w *gw.World, lines int) storeFlags {
+	f := storeFlags{Store: filepath.Join(t.TempDir(), "store"), PassphraseFile: filepath.Join(t.TempDir(), "passphrase")}
+	f.JSON = true
+	messengerMust(0, os.WriteFile(f.PassphraseFile, []byte(messengerPassphrase+"\n"), 0o600))
+	network := messengerMust(w.Net.Newest().Configuration.Marshal())
+	messengerMust(0, messenger.Create(f.Store, []byte(messengerPassphrase), messenger.Options{Network: network, Lines: lines}))
+	return f
+}
+
+func messengerStart(t *testing.T, w *gw.World, f storeFlags) *messenger.Messenger {
+	m := messengerMust(messenger.Open(f.Store, []byte(messengerPassphrase)))
+	t.Cleanup(func() { m.Close() })
+	go m.Run(context.Background(), messenger.Transport{Dial: w.Dial, Listen: w.Listen})
+	return m
+}
+
+func messengerIntroduce(a, b *messenger.Messenger, name string) (toB, toA messenger.ID) {
+	toB = messengerMust(a.Invite(name))
+	return toB, messengerMust(b.Join(name, messengerMust(a.Contact(toB)).Invitation))
+}
+
+// messengerPrinted runs a command, and returns the texts of the messages that it prints.
+func messengerPrinted(t *testing.T, run func() error) (texts []string, err error) {
+	file := messengerMust(os.Create(filepath.Join(t.TempDir(), "stdout")))
+	defer file.Close()
+	stdout := os.Stdout
+	os.Stdout = file
+	err = run()
+	os.Stdout = stdout
+
+	var box struct {
+		Contacts []struct{ Messages []messenger.Message }
+	}
+	json.Unmarshal(messengerMust(os.ReadFile(file.Name())), &box)
+	for _, c := range box.Contacts {
+		for _, m := range c.Messages {
+			texts = append(texts, m.Text)
+		}
+	}
+	return texts, err
+}
+
+// The new passphrase is "contraseña del periódico" in a file that was saved as Latin-1 or
+// Windows-1252. A file of random bytes has the same effect.
+func TestBugAChangedPassphraseOpensTheStore(t *testing.T) {
+	if knownbug.Fails(t, "now the same file gives") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		flags := messengerNewStore(t, gw.New(t, 1), 1)
+		newFile := filepath.Join(t.TempDir(), "new")
+		messengerMust(0, os.WriteFile(newFile, []byte("contrase\xf1a del peri\xf3dico\n"), 0o600))
+
+		change := passphraseCommand{NewFile: newFile, storeFlags: flags}
+		if _, err := messengerPrinted(t, func() error { return change.Run(t.Context()) }); err == nil {
+			flags.PassphraseFile = newFile // otherwise it was refused, and the old one must still work
+		}
+
+		list := inboxCommand{storeFlags: flags}
+		if _, err := messengerPrinted(t, func() error { return list.Run(t.Context()) }); err != nil {
+			t.Errorf("the command said that it changed the passphrase, and now the same file gives: %v", err)
+		}
+	})
+}
+
+// A plain inbox prints a disappearing message, which stays unread and later disappears.
+func TestBugInboxNewPrintsNoMessageTwice(t *testing.T) {
+	if knownbug.Fails(t, "which was read before") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		flags := messengerNewStore(t, w, 1)
+		alice, bob := messengerStart(t, w, messengerNewStore(t, w, 1)), messengerStart(t, w, flags)
+		toBob, toAlice := messengerIntroduce(alice, bob, "friend")
+		messengerMust(alice.Send(toBob, "Publish it today."))
+		time.Sleep(15 * gw.Period)
+		messengerMust(0, bob.MarkRead(toAlice))
+
+		messengerMust(0, alice.SetExpiry(toBob, time.Hour))
+		messengerMust(alice.Send(toBob, "Wait, do not."))
+		time.Sleep(15 * gw.Period)
+		alice.Close()
+		bob.Close()
+
+		all := inboxCommand{storeFlags: flags}
+		if texts := messengerMust(messengerPrinted(t, func() error { return all.Run(t.Context()) })); len(texts) != 2 {
+			t.Fatalf("inbox printed %q", texts)
+		}
+		time.Sleep(2 * time.Hour)
+
+		unread := inboxCommand{New: true, storeFlags: flags}
+		if texts := messengerMust(messengerPrinted(t, func() error { return unread.Run(t.Context()) })); len(texts) != 0 {
+			t.Errorf("inbox --new printed %q, which was read before", texts)
+		}
+	})
+}
+
+// A colleague removes one conversation while a script's inbox --new is going through them.
+func TestBugInboxNewMarksOnlyWhatItPrints(t *testing.T) {
+	if knownbug.Fails(t, "yet it marked .* as read") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		flags := messengerNewStore(t, w, 2)
+		sources, desk := messengerStart(t, w, messengerNewStore(t, w, 2)), messengerStart(t, w, flags)
+		for _, name := range []string{"one", "two"} {
+			toDesk, _ := messengerIntroduce(sources, desk, name)
+			messengerMust(0, sources.SetExpiry(toDesk, time.Hour))
+			messengerMust(sources.Send(toDesk, "from source "+name))
+		}
+		time.Sleep(20 * gw.Period)
+		kept, removed := desk.Contacts()[0], desk.Contacts()[1]
+		if kept.Unread != 1 || removed.Unread != 1 {
+			t.Fatalf("the desk has %+v", desk.Contacts())
+		}
+
+		api := web.API(desk)
+		withColleague := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.Contains(r.URL.Path, string(kept.ID)) {
+				desk.Remove(removed.ID)
+			}
+			api.ServeHTTP(w, r)
+		})
+
+		c := inboxCommand{New: true, storeFlags: flags}
+		texts, err := messengerPrinted(t, func() error {
+			return c.Print(c.read(&store{ctx: t.Context(), url: "http://store/", transport: inProcess{withColleague}}))
+		})
+		if len(texts) == 0 && messengerMust(desk.Contact(kept.ID)).Unread == 0 {
+			time.Sleep(2 * time.Hour)
+			t.Errorf("inbox --new printed no message and failed with %q, yet it marked %q as read; two hours later %d messages are left",
+				err, kept.Last.Text, len(desk.Messages(kept.ID)))
+		}
+	})
+}
+
+// A restore that was killed, or that ran out of disk, leaves the key in key.new, beside pages
+// that hold the backup's records.
+func TestBugWipeDestroysAnUnfinishedRestore(t *testing.T) {
+	if knownbug.Fails(t, "so nothing was wiped") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		flags := messengerNewStore(t, gw.New(t, 1), 1)
+		messengerMust(0, os.Rename(filepath.Join(flags.Store, "key"), filepath.Join(flags.Store, "key.new")))
+
+		c := wipeCommand{Yes: true, storeFlags: flags}
+		_, err := messengerPrinted(t, func() error { return c.Run(t.Context()) })
+		if left := messengerMust(filepath.Glob(filepath.Join(flags.Store, "[kp]*"))); len(left) > 0 {
+			t.Errorf("wipe says %q, and leaves %d files of the store", err, len(left))
+		}
+	})
+}
+
+// The store is held by a process that the command cannot reach: a desk that started on a full
+// disk and could not write its address, a paused chat, or a command that waits at a prompt.
+func TestBugWipeDestroysTheKeyOfAStoreInUse(t *testing.T) {
+	if knownbug.Fails(t, "the store still opens") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		flags := messengerNewStore(t, gw.New(t, 1), 1)
+		holder := messengerMust(messenger.Open(flags.Store, []byte(messengerPassphrase)))
+
+		c := wipeCommand{Yes: true, storeFlags: flags}
+		_, refusal := messengerPrinted(t, func() error { return c.Run(t.Context()) })
+		holder.Close()
+
+		if m, err := messenger.Open(flags.Store, []byte(messengerPassphrase)); err == nil {
+			m.Close()
+			t.Errorf("wipe --yes says %q, and the store still opens", refusal)
+		}
+	})
+}

@@ -1,0 +1,362 @@
+//go:build cluster
+
+package web
+
+// These tests need Chromium, and so the tags cluster and full.
+
+import (
+	"fmt"
+	"net"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/input"
+	"github.com/chromedp/chromedp"
+
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+// edgeWithin reports whether something happens in time.
+func edgeWithin(limit time.Duration, happened func() bool) bool {
+	for end := time.Now().Add(limit); !happened(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(end) {
+			return false
+		}
+	}
+	return true
+}
+
+func edgeShows(b tab, text string) bool {
+	return b.holds(fmt.Sprintf("document.body.innerText.includes(%q)", text))
+}
+
+// edgeType types into whatever has the focus.
+func edgeType(b tab, text string) {
+	b.t.Helper()
+	_, err := chromedp.Call(b.ctx, input.InsertText, input.InsertTextParams{Text: text})
+	must(b.t, err)
+}
+
+func edgeEnter(b tab) {
+	b.t.Helper()
+	_, err := chromedp.Call(b.ctx, input.DispatchKeyEvent, input.DispatchKeyEventParams{Type: input.DispatchKeyEventTypeRawKeyDown, Key: "Enter"})
+	must(b.t, err)
+}
+
+func edgeDesk(t *testing.T, network []byte) (*Server, *messenger.Messenger) {
+	s := serve(t, Config{Network: network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "Desk", Lines: 2}})
+	return s, s.open.Load().m
+}
+
+// edgePair returns two users who have met on a running network. The sender's messages to the
+// reader have the given lifetime.
+func edgePair(t *testing.T, lifetime time.Duration) (reader *Server, toSender messenger.ID, send func(string)) {
+	_, network := runningNetwork(t)
+	reader = serve(t, Config{Network: network, Passphrase: []byte(passphrase)})
+	r := reader.open.Load().m
+	s := serve(t, Config{Network: network, Passphrase: []byte(passphrase)}).open.Load().m
+
+	toSender, err := r.Invite("Maya")
+	must(t, err)
+	invited, err := r.Contact(toSender)
+	must(t, err)
+	toReader, err := s.Join("Reader", invited.Invitation)
+	must(t, err)
+	must(t, s.SetExpiry(toReader, lifetime))
+	if !edgeWithin(patience, func() bool { c, _ := r.Contact(toSender); return c.Expiry == lifetime }) {
+		t.Fatal("the two never met")
+	}
+
+	return reader, toSender, func(text string) {
+		t.Helper()
+		_, err := s.Send(toReader, text)
+		must(t, err)
+		if !edgeWithin(patience, func() bool { c, _ := s.Contact(toReader); return c.Last == nil || c.Last.State == messenger.Delivered }) {
+			t.Fatal("the message was never delivered")
+		}
+	}
+}
+
+// Two journalists open one new request. Ana is typing the name "which only you see" when Ben accepts.
+func TestBugAPrivateNameIsNeverSentToTheSource(t *testing.T) {
+	if knownbug.Fails(t, "the private name was sent as a message") {
+		return
+	}
+	chromium := browser(t)
+	_, network := runningNetwork(t)
+	server, desk := edgeDesk(t, network)
+	owner := caller{t, server.URL()}
+	ana := newTab(t, chromium, owner.addJournalist("Ana").url)
+	ben := owner.addJournalist("Ben")
+
+	card, err := desk.Card()
+	must(t, err)
+	source := serve(t, Config{Network: network, Passphrase: []byte(passphrase)}).open.Load().m
+	toDesk, err := source.Knock("", card)
+	must(t, err)
+	if !edgeWithin(patience, func() bool {
+		if c, _ := source.Contact(toDesk); c.State == messenger.Waiting && c.Problem != "" {
+			source.KnockAgain(toDesk)
+		}
+		return len(desk.Contacts()) > 0
+	}) {
+		t.Fatal("no knock arrived")
+	}
+	id := desk.Contacts()[0].ID
+
+	ana.work("#inbox button", "")
+	ana.fill("#request input", "Ferries, ")
+	ben.post("contacts/"+string(id)+"/accept", Request{}, nil)
+	ana.until("document.querySelector('#inbox').hidden") // the page's next update
+	edgeType(ana, "probably the deputy's secretary")
+	edgeEnter(ana)
+
+	if edgeWithin(3*time.Second, func() bool { return len(desk.Messages(id)) > 0 }) {
+		arrived := edgeWithin(patience, func() bool { return len(source.Messages(toDesk)) > 0 })
+		t.Fatalf("the rest of the private name was sent as a message: %q; it reached the source: %v", desk.Messages(id)[0].Text, arrived)
+	}
+}
+
+// edgeTunnel forwards connections until it is cut. From then on it keeps them open and passes
+// nothing on, as ssh does when its link has died.
+func edgeTunnel(t *testing.T, page string) (through string, cut func()) {
+	u, err := url.Parse(page)
+	must(t, err)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { l.Close() })
+
+	var dead atomic.Bool
+	pass := func(to, from net.Conn) {
+		for buffer := make([]byte, 64<<10); ; {
+			n, err := from.Read(buffer)
+			if !dead.Load() {
+				to.Write(buffer[:n])
+			}
+			if err != nil {
+				break
+			}
+		}
+		if dead.Load() {
+			<-t.Context().Done()
+		}
+		to.Close()
+	}
+	go func() {
+		for {
+			near, err := l.Accept()
+			if err != nil {
+				return
+			}
+			if far, err := net.Dial("tcp", u.Host); err == nil {
+				go pass(near, far)
+				go pass(far, near)
+			}
+		}
+	}()
+	return strings.Replace(page, u.Host, l.Addr().String(), 1), func() { dead.Store(true) }
+}
+
+// docs/newsroom.md: "After a restart, or a break in your tunnel, the page stops and asks you to reload it."
+func TestBugAPageThatHearsNothingStopsSayingConnected(t *testing.T) {
+	if knownbug.Fails(t, "after the desk went off, the page says") {
+		return
+	}
+	chromium := browser(t)
+	_, network := runningNetwork(t)
+	server, _ := edgeDesk(t, network)
+	page, cut := edgeTunnel(t, caller{t, server.URL()}.addJournalist("Ana").url)
+	ana := newTab(t, chromium, page)
+	ana.sees("#connection", "Connected")
+
+	cut()
+	server.stop(nil) // the desk has lost its power
+	must(t, server.Wait())
+
+	// An answer is due every three seconds, and the owner's every twenty.
+	if !edgeWithin(75*time.Second, func() bool { return !edgeShows(ana, "Connected") && !edgeShows(ana, "Next round in") }) {
+		t.Fatalf("75 s after the desk went off, the page says %q, with the banners %q",
+			ana.eval("document.querySelector('nav footer div').innerText"), ana.eval("document.querySelector('#banners').innerText"))
+	}
+}
+
+// The wipe is the documented step when a desk is about to be seized.
+func TestBugAWipeClearsTheJournalistsPages(t *testing.T) {
+	if knownbug.Fails(t, "still shows the conversation") {
+		return
+	}
+	const text = "The inspector is called Okafor"
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	server, desk := edgeDesk(t, network)
+	owner := caller{t, server.URL()}
+	id, err := desk.Invite("Ferry source")
+	must(t, err)
+	_, err = desk.Send(id, text)
+	must(t, err)
+
+	ana := newTab(t, chromium, owner.addJournalist("Ana").url)
+	ana.press("Ferry source")
+	ana.sees(".text", text)
+	owner.post("wipe", Request{}, nil)
+
+	if !edgeWithin(15*time.Second, func() bool { return !edgeShows(ana, text) && !edgeShows(ana, "Ferry source") }) {
+		t.Fatalf("15 s after the wipe the journalist's page still shows the conversation, under the banner %q",
+			ana.eval("document.querySelector('#banners').innerText"))
+	}
+}
+
+// docs/messenger.md: "A disappearing message is hidden on time."
+func TestBugAMessageDisappearsFromAPageThatHasStopped(t *testing.T) {
+	if knownbug.Fails(t, "long after its lifetime") {
+		return
+	}
+	const text, lifetime = "Meet me at the north gate", 8 * time.Second
+	chromium := browser(t)
+	reader, _, send := edgePair(t, lifetime)
+	b := newTab(t, chromium, reader.URL())
+	b.press("Maya")
+	send(text)
+	b.sees(".theirs .meta", "disappears")
+
+	reader.stop(nil)
+	must(t, reader.Wait())
+	b.sees("#banners", "deaddrop has stopped")
+	if !edgeWithin(3*lifetime, func() bool { return !edgeShows(b, text) }) {
+		t.Errorf("the page shows a message long after its lifetime: %q", b.eval("document.querySelector('.theirs .bubble').innerText"))
+	}
+}
+
+// The padlock hides the conversations from whoever comes to the computer next.
+func TestBugThePadlockHidesAPageThatHasStopped(t *testing.T) {
+	if knownbug.Fails(t, "the page still shows the conversation") {
+		return
+	}
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase)})
+	b := newTab(t, chromium, server.URL())
+	b.invite("Maya Okafor")
+
+	server.stop(nil)
+	must(t, server.Wait())
+	b.sees("#banners", "deaddrop has stopped")
+	b.eval(`document.querySelector("[data-lock]").click(); ""`)
+	if !edgeWithin(3*time.Second, func() bool { return !edgeShows(b, "Maya Okafor") }) {
+		t.Error("after a click on the padlock, the page still shows the conversation and its invitation")
+	}
+}
+
+// docs/messenger.md: the receiver's copy is erased "that long after it is first shown".
+func TestBugAMessageThatTheListShowsStartsItsLifetime(t *testing.T) {
+	if knownbug.Fails(t, "its timer has not started") {
+		return
+	}
+	const text, lifetime = "Meet me at the north gate", 5 * time.Second
+	chromium := browser(t)
+	reader, toSender, send := edgePair(t, lifetime)
+	b := newTab(t, chromium, reader.URL())
+	send(text)
+	b.sees(".badge", "1")
+	if !edgeShows(b, text) {
+		return // a list that withholds the text is sound too
+	}
+
+	m := reader.open.Load().m
+	if !edgeWithin(4*lifetime, func() bool { return len(m.Messages(toSender)) == 0 }) {
+		t.Errorf("the list has shown the whole message for four lifetimes, and its timer has not started: %+v", m.Messages(toSender)[0])
+	}
+}
+
+// The page's window is behind another one, so the page notifies its user, who is not looking.
+func TestBugAMessageIsNotErasedWhileThePageCallsItsReader(t *testing.T) {
+	if knownbug.Fails(t, "was gone before its reader came back") {
+		return
+	}
+	const text, lifetime = "Do not go to work tomorrow", 5 * time.Second
+	chromium := browser(t)
+	reader, toSender, send := edgePair(t, lifetime)
+	b := newTab(t, chromium, reader.URL())
+	b.press("Maya")
+	b.sees("#name", "Maya")
+
+	// Headless Chromium has no windows and shows no notifications, so these stand in for both.
+	b.eval(`window.notes = [];
+		window.Notification = class {
+			static permission = "granted";
+			static requestPermission = async () => "granted";
+			constructor(title, options) { notes.push(options.body); }
+		};
+		document.hasFocus = () => false; ""`)
+	b.open("settings")
+	b.eval(`document.querySelector("[name=notify]").click(); ""`)
+	b.dismiss()
+
+	send(text)
+	b.until("notes.length > 0")
+	m := reader.open.Load().m
+	if edgeWithin(3*lifetime, func() bool { return len(m.Messages(toSender)) == 0 }) {
+		t.Errorf("the page said %q, and the message was gone before its reader came back", b.eval("notes.join()"))
+	}
+}
+
+// The user sends a message, and locks the page as soon as the message has left its field.
+func TestBugASentMessageDoesNotComeBackAsADraft(t *testing.T) {
+	if knownbug.Fails(t, "is in the composer again") {
+		return
+	}
+	const text = "I have the logs"
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	b := newTab(t, chromium, serve(t, Config{Network: network, Passphrase: []byte(passphrase)}).URL())
+	b.invite("Maya Okafor")
+	b.say(text)
+	b.eval(`document.querySelector("[data-lock]").click(); ""`)
+	b.sees("#locked", "Locked")
+
+	b.fill("#unlock input", passphrase)
+	b.press("Unlock")
+	b.press("Maya Okafor")
+	b.sees(".mine .text", text)
+	if draft := b.eval("document.querySelector('#composer textarea').value"); draft != "" {
+		t.Errorf("a message that has been sent is in the composer again, ready to be sent twice: %q", draft)
+	}
+}
+
+// The answer to "Make invitation" is slow. The user closes the dialog, and writes to Jonas meanwhile.
+func TestBugALateAnswerDoesNotRedirectWhatIsBeingTyped(t *testing.T) {
+	if knownbug.Fails(t, "are queued for Stranger") {
+		return
+	}
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase)})
+	b := newTab(t, chromium, server.URL())
+	b.invite("Jonas")
+	b.eval(`const real = fetch, held = new Promise(done => (window.release = done));
+		window.fetch = (path, options) => real(path, options).then(answer => (path.endsWith("/invite") ? held.then(() => answer) : answer)); ""`)
+
+	b.work("#new", "")
+	b.press("Invite someone")
+	b.fill("#invite input", "Stranger")
+	b.press("Make invitation")
+	b.dismiss()
+	b.press("Jonas")
+	b.fill("#composer textarea", "Jonas, ")
+	b.eval(`release(); ""`)
+	b.sees("#contacts", "Stranger")
+	time.Sleep(time.Second)
+	edgeType(b, "the source is Maya")
+	edgeEnter(b)
+
+	time.Sleep(2 * time.Second)
+	for _, c := range server.open.Load().m.Contacts() {
+		if c.Name != "Jonas" && c.Last != nil {
+			t.Errorf("words for Jonas are queued for %s: %q", c.Name, c.Last.Text)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package quiet
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/device/session"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// A privacyOneProcessor makes a session's goroutine wait for the only processor. Session.Run calls
+// Err each time that it wakes, before it reads the clock.
+type privacyOneProcessor struct {
+	context.Context
+	busyFrom, busyUntil time.Time
+}
+
+func (p privacyOneProcessor) Err() error {
+	if now := time.Now(); !now.Before(p.busyFrom) && now.Before(p.busyUntil) {
+		time.Sleep(time.Until(p.busyUntil))
+	}
+	return p.Context.Err()
+}
+
+// privacyUploadTimes runs a session behind the slots' gate, as a messenger does, and returns when
+// its uploads left. The gateway answers none of them. The first is placed so that its timeout, which
+// near the deadline is a third of the time left, ends 10 µs into a slot's work.
+func privacyUploadTimes(t *testing.T, work time.Duration) (times []time.Duration) {
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		w.Script = func(_ *gw.Conn, f wire.Frame) bool { _, upload := f.(wire.Upload); return upload }
+		slots := NewSlots(gw.Period)
+		deadline := w.Net.Deadline(1)
+		workStarts := deadline.Add(-2500*time.Millisecond + 380*time.Millisecond)
+		timerFires := workStarts.Add(10 * time.Microsecond)
+		firstUpload := deadline.Add(-deadline.Sub(timerFires) * 3 / 2)
+
+		ctx, stop := context.WithDeadline(t.Context(), deadline)
+		defer stop()
+		dial, listen := Gate(slots.Gate).Transport(ctx, 0, w.Dial, w.Listen)
+		s := session.New(session.Config{Net: w.Net, Dial: session.TLS(w.Net, dial), Listen: listen, Seed: 1})
+		var running sync.WaitGroup
+		running.Go(func() { s.Run(privacyOneProcessor{ctx, workStarts, workStarts.Add(work)}) })
+
+		time.Sleep(time.Until(firstUpload))
+		s.Deliver(ctx, 1, new(onion.Onion))
+		running.Wait()
+		for _, e := range gw.Seen[wire.Upload](w) {
+			times = append(times, e.At.Sub(w.Net.Genesis))
+		}
+	})
+	return times
+}
+
+// Promise: "The clock decides when traffic leaves" (docs/privacy.md). The work lies wholly inside
+// a slot, while the gate is shut.
+func TestBugATimerThatFiresDuringWorkDoesNotMoveALaterRetry(t *testing.T) {
+	if knownbug.Fails(t, "uploads left at") {
+		return
+	}
+	const idle, talking = 63 * time.Microsecond, 70 * time.Microsecond
+	a, b := privacyUploadTimes(t, idle), privacyUploadTimes(t, talking)
+	if len(a) < 3 {
+		t.Fatalf("only %d uploads", len(a))
+	}
+	if !slices.Equal(a, b) {
+		t.Errorf("uploads left at\n%v after work of %v, and at\n%v after work of %v", a, idle, b, talking)
+	}
+}

@@ -1,0 +1,139 @@
+package gateway_test
+
+import (
+	"context"
+	"crypto/rand"
+	"net"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway"
+	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
+)
+
+// gatewayInventClaims has one ticket from each of 64 prefixes, such as Tor exits. Each sends every
+// gateway 60 Claims at first, and then two a second, so no prefix is ever busy. That is 128 datagrams
+// a second for each gateway, or 0.25 Mbit/s.
+func gatewayInventClaims(ctx context.Context, servers []*server, round uint64) {
+	const prefixes = 64
+	var tickets []*client
+	port := uint16(0)
+	for tick := 0; tick == 0 || sleep.For(ctx, time.Second); tick++ {
+		if tick%300 == 0 { // before the tickets lapse
+			tickets = servers[0].newClients(prefixes, 100, prefixes)
+		}
+		claims := 2
+		if tick == 0 {
+			claims = 60
+		}
+		for range claims {
+			port = (port + 1) % 100
+			for _, c := range tickets {
+				clear(c.keys)
+				for _, s := range servers {
+					claim := wire.Claim{Round: round}
+					rand.Read(claim.ID[:])
+					s.in <- gateway.Datagram{Peer: netip.AddrPortFrom(c.address.Addr(), 2000+port), Data: c.sealPadded(s, claim, wire.HedgeDatagram)}
+				}
+			}
+		}
+		for _, s := range servers {
+			s.outMu.Lock()
+			clear(s.out)
+			s.outMu.Unlock()
+		}
+	}
+}
+
+// Round 1 has committed, and the two workers that store the replies of shard 1 have since gone down.
+// A TLS client, alone in its prefix, comes back after a minute and claims its reply. That reply is in
+// shard 0, whose workers answer at once. The client must get it before it expires, whatever Claims
+// a stranger invents.
+func TestBugInventedClaimsKeepNobodyFromAReplyThatWorkersStillHave(t *testing.T) {
+	if knownbug.Fails(t, "had no reply when the round expired") {
+		return
+	}
+	const round, home, gateways = 1, 7, 3
+	for _, c := range []struct {
+		name                  string
+		shardIsDown, stranger bool
+	}{
+		{"only the stranger", false, true},
+		{"only the failed workers", true, false},
+		{"both", true, true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			withFixture(t, gateways, 1000, func(f *fixture) {
+				failsAt := f.net.Deadline(round).Add(period / 3)
+				peers := rpctest.Peers(func(ctx context.Context, _ netconf.ID, at string, body []byte) []byte {
+					if c.shardIsDown && strings.HasPrefix(at, "/lookup/1/1") && time.Now().After(failsAt) {
+						return nil
+					}
+					return f.answer(ctx, at, body)
+				})
+				var servers []*server
+				for k := range gateways {
+					servers = append(servers, f.start(k, func(cfg *gateway.Config) { cfg.Relay = relay.New(f.net, rpc.NewClient(peers)) }))
+				}
+
+				shardOf := record.ShardKey{}.Chooser(2)
+				sent := upload(round)
+				for shardOf(sent.Onion.ID()) != 0 {
+					sent = upload(round)
+				}
+				servers[0].newClient(home).ask(servers[0], sent)
+				time.Sleep(time.Until(failsAt))
+
+				ctx, stop := context.WithDeadline(f.ctx, f.net.Expiry(round))
+				defer stop()
+				attacking, stopAttack := context.WithCancel(ctx)
+				attacked := make(chan struct{})
+				go func() {
+					defer close(attacked)
+					if c.stranger {
+						gatewayInventClaims(attacking, servers, round)
+					}
+				}()
+				f.sleepUntil(round+2, 0) // too late for a new upload to make it a participant
+
+				handshakes := 0
+				victim := session.New(session.Config{
+					Net: f.net, Seed: 1,
+					Dial: func(_ context.Context, gateway int) (net.Conn, error) {
+						handshakes++
+						return servers[gateway].dial(home), nil
+					},
+					Route: func(netconf.Announcement) (*onion.Route, error) { return nil, nil },
+				})
+				ran := make(chan struct{})
+				go func() {
+					defer close(ran)
+					victim.Run(ctx)
+				}()
+				asked := time.Now()
+				outcome, _ := victim.Claim(ctx, round, sent.Onion.ID())
+				waited := time.Since(asked)
+				stopAttack()
+				stop()
+				<-attacked
+				<-ran
+
+				t.Logf("waited %v, with %d handshakes", waited.Round(time.Millisecond), handshakes)
+				if outcome.Status != wire.Replied {
+					t.Errorf("the client asked for %v, made %d handshakes, and had no reply when the round expired", waited.Round(time.Second), handshakes)
+				}
+			})
+		})
+	}
+}

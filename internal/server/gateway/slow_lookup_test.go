@@ -1,0 +1,77 @@
+package gateway_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptrace"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway"
+	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
+)
+
+// overloadSlowLookups makes each fetch of replies take longer, as it does for a gateway that is short
+// of processor time. The workers are alive throughout, and every fetch that is waited for succeeds.
+func overloadSlowLookups(f *fixture, by time.Duration) func(*gateway.Config) {
+	peers := rpctest.Peers(func(ctx context.Context, _ netconf.ID, at string, body []byte) []byte {
+		answer := f.answer(ctx, at, body)
+		if endpoint := rpctest.Endpoint(at); endpoint == "lookup" || endpoint == "prefetch" {
+			for end := time.Now().Add(by); time.Now().Before(end); {
+				httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil) // a heartbeat
+				if !sleep.For(ctx, 250*time.Millisecond) {
+					return nil
+				}
+			}
+		}
+		return answer
+	})
+	return func(cfg *gateway.Config) { cfg.Relay = relay.New(f.net, rpc.NewClient(peers)) }
+}
+
+// The brief: "Every client that submitted to a committed round gets exactly one reply". protocol.md:
+// "When the round ends, the gateway sends the Outcome of each upload that it admitted, once and without
+// being asked". The fault model has any number of nodes slowed. The period is 30 s.
+func TestBugAnAcceptedOnionGetsItsReplyFromASlowGateway(t *testing.T) {
+	if knownbug.Fails(t, "its reply expired unsent") {
+		return
+	}
+	for _, c := range []struct {
+		name   string
+		lookup time.Duration
+		claims bool // an overloaded gateway reads few of a client's Claims, or none
+	}{
+		{"lookups of 4 s, and no Claim arrives", 4 * time.Second, false},
+		{"lookups of 7 s, and no Claim arrives", 7 * time.Second, false},
+		{"lookups of 7 s, and every Claim arrives", 7 * time.Second, true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			withFixture(t, 1, 1000, func(f *fixture) {
+				s := f.start(0, overloadSlowLookups(f, c.lookup))
+				client, u := s.newClient(0), upload(1)
+				if got := client.ask(s, u); len(all[wire.Accepted](got)) != 1 {
+					f.Fatalf("the upload was answered with %v", got)
+				}
+
+				claims := 0
+				for f.sleepUntil(1, period/5); time.Now().Before(f.net.Expiry(1)); time.Sleep(period / 5) {
+					if f.replies(client.receive(s), u) > 0 {
+						return
+					}
+					if c.claims {
+						client.send(s, wire.Poll{Round: f.net.RoundAt(time.Now())}) // it keeps the ticket fresh
+						client.send(s, claimOf(u))
+						claims++
+					}
+				}
+				f.Errorf("the onion was accepted and its round committed, but its reply expired unsent, after %d Claims", claims)
+			})
+		})
+	}
+}

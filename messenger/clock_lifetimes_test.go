@@ -1,0 +1,180 @@
+package messenger
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// The source's clock is nine hours ahead, as with a wrong time zone, and so already in the card's
+// next day. The source writes a tip, is told that the clock is wrong, and sets it.
+func TestBugATipWrittenWithTheClockAheadIsPostedOnceTheClockIsSet(t *testing.T) {
+	if knownbug.Fails(t, "knocks have left and no problem is shown") {
+		return
+	}
+	withFixtureOver(t, false, func(b fixture) {
+		b.compress = true
+		time.Sleep(16 * time.Hour)
+		desk := b.create(Options{Desk: "Desk"}).start()
+		source := b.create(Options{})
+
+		source.clockError.Store(int64(9 * time.Hour))
+		toDesk := must(source.KnockWithTip("", must(desk.Card()), shortTip))
+		promised := source.Messages(toDesk)[0].Left
+		source.clockError.Store(0)
+
+		source.start()
+		b.rounds(240)
+		c := source.sees(toDesk)
+		if len(desk.requests()) == 0 && c.Problem == "" {
+			b.Errorf("the tip was to take %v, and after two hours online %d knocks have left and no problem is shown: state %q, tip %+v, message %q with %v left",
+				promised, b.knocksSent(), c.State, *c.Tip, c.Last.State, c.Last.Left)
+		}
+	})
+}
+
+// messengerBuffered gives a pipe the buffers that a socket has, so that a failing handshake can send its alert.
+func messengerBuffered(conn net.Conn) net.Conn {
+	near, far := net.Pipe()
+	relay := func(to, from net.Conn) {
+		io.Copy(to, from)
+		to.Close()
+		from.Close()
+	}
+	go relay(far, conn)
+	go relay(conn, far)
+	return near
+}
+
+// The machine starts with its clock ten days ahead. The network is in reach, but the gateway's
+// certificate has expired by that clock, so no handshake succeeds.
+func TestBugAClockAheadOfTheCertificatesErasesNoMessageEarly(t *testing.T) {
+	if knownbug.Fails(t, "is erased after an hour") {
+		return
+	}
+	m := &timeMachine{t: t}
+	m.run(func(b fixture, alice, bob *user) {
+		check(alice.start().SetExpiry(m.ids[0], 7*24*time.Hour))
+		must(alice.Send(m.ids[0], "to be kept for a week"))
+		bob.start()
+		b.until("it arrives", func() bool { return len(bob.Messages(m.ids[1])) == 1 })
+		check(bob.MarkRead(m.ids[1]))
+	})
+
+	var seen Status
+	m.run(func(b fixture, _, bob *user) {
+		// These connections present the certificate of the true time.
+		b.rounds(20)
+		early := make(chan net.Conn, 200)
+		for range cap(early) {
+			early <- must(b.Dial(context.Background(), "tcp", "gateway0:443"))
+		}
+		dial := func(context.Context, string, string) (net.Conn, error) {
+			select {
+			case conn := <-early:
+				return messengerBuffered(conn), nil
+			default:
+				return nil, errors.New("the test has run out of connections")
+			}
+		}
+
+		time.Sleep(10 * 24 * time.Hour)
+		go bob.Run(context.Background(), Transport{Dial: dial})
+		b.rounds(5)
+		seen = bob.Status()
+		if !strings.Contains(seen.Err, "certificate") {
+			b.Fatalf("the test expects the handshake to fail: %+v", seen)
+		}
+	})
+
+	m.run(func(b fixture, _, bob *user) {
+		time.Sleep(time.Hour) // the clock has been set
+		if len(bob.Messages(m.ids[1])) != 1 {
+			b.Errorf("a message with a lifetime of a week is erased after an hour; clockWrong was %v, and the error was %q", seen.ClockWrong, seen.Err)
+		}
+	})
+}
+
+// Bob's clock is right. His messenger reads one old announcement, as after a sleep or from a
+// corrupt gateway, and then loses the network.
+func TestBugAMessageIsErasedOnTimeWhileTheClockIsInDoubt(t *testing.T) {
+	if knownbug.Fails(t, "is still in the store") {
+		return
+	}
+	withFixtureOver(t, true, func(b fixture) {
+		var stale atomic.Bool
+		b.Greet = func(c *gw.Conn) bool {
+			if stale.Load() {
+				c.Send(b.Announce(1))
+			}
+			return stale.Load()
+		}
+		alice, bob, toBob, toAlice := b.pair()
+		check(alice.SetExpiry(toBob, 10*time.Minute))
+		must(alice.Send(toBob, "my name is Ann Lee"))
+		b.until("it arrives", func() bool { return len(bob.Messages(toAlice)) == 1 })
+		check(bob.MarkRead(toAlice))
+		check(alice.Close())
+
+		stale.Store(true)
+		b.Set(0, gw.Down)
+		b.Set(0, gw.Up)
+		for i := 0; !bob.Status().clockSuspect && i < 600; i++ {
+			time.Sleep(100 * time.Millisecond)
+		}
+		b.Set(0, gw.Down)
+
+		time.Sleep(6 * time.Hour)
+		if len(bob.Messages(toAlice)) != 0 {
+			b.Fatal("the message is still shown")
+		}
+		if bob.holds("Ann Lee") {
+			b.Error("a message with a lifetime of ten minutes is still in the store of a running messenger after six hours")
+		}
+	})
+}
+
+// Bob's machine has been off for eight hours, and starts with its clock five hours behind, as with
+// a wrong time zone. The messenger is online, and says that the clock is wrong. Bob reads a
+// message, and sets the clock.
+func TestBugReadingWhileTheGatewaysDisputeTheClockErasesNoMessageEarly(t *testing.T) {
+	if knownbug.Fails(t, "is gone three minutes after it was read") {
+		return
+	}
+	m := &timeMachine{t: t}
+	m.run(func(b fixture, alice, bob *user) {
+		check(alice.start().SetExpiry(m.ids[0], time.Hour))
+		must(alice.Send(m.ids[0], "to be kept for an hour"))
+		bob.start()
+		b.until("it arrives", func() bool { return len(bob.Messages(m.ids[1])) == 1 })
+	})
+
+	m.run(func(b fixture, _, bob *user) {
+		open := b.Net.RoundAt(time.Now().Add(8 * time.Hour))
+		b.Greet = func(c *gw.Conn) bool { c.Send(b.Announce(open), b.Announce(open+1)); return true }
+		b.Script = func(c *gw.Conn, f wire.Frame) bool { c.Send(b.Announce(open)); return true }
+		time.Sleep(3 * time.Hour)
+		bob.start()
+		if b.rounds(4); !bob.Status().ClockWrong {
+			b.Fatalf("the test expects the gateway to dispute the clock: %+v", bob.Status())
+		}
+		check(bob.MarkRead(m.ids[1]))
+	})
+
+	m.run(func(b fixture, _, bob *user) {
+		time.Sleep(8*time.Hour + 3*time.Minute) // the clock has been set
+		bob.start()
+		if b.rounds(4); len(bob.Messages(m.ids[1])) != 1 {
+			b.Error("a message with a lifetime of an hour is gone three minutes after it was read")
+		}
+	})
+}

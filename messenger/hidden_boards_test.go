@@ -1,0 +1,50 @@
+package messenger
+
+import (
+	"testing"
+	"time"
+
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// One gateway of four is stolen, and tells readers that every round aborted. The desk happens to
+// connect to it. The desk's own line sees those rounds commit, and the other gateways have their boards.
+func TestBugOneGatewayCannotSilentlyHideEveryBoard(t *testing.T) {
+	if knownbug.Fails(t, "the desk has no request and no warning") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		const gateways, stolen = 4, 0
+		b := fixture{World: gw.New(t, gateways), T: t}
+		b.Script = func(c *gw.Conn, f wire.Frame) bool {
+			fetch, isFetch := f.(wire.Fetch)
+			if !isFetch || c.Gateway != stolen {
+				return false
+			}
+			c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Aborted})
+			return true
+		}
+
+		for g := 1; g < gateways; g++ {
+			b.Set(g, gw.Down)
+		}
+		desk := b.create(Options{Desk: "Desk"}).start()
+		b.rounds(10)
+		for g := 1; g < gateways; g++ {
+			b.Set(g, gw.Up)
+		}
+
+		source := b.create(Options{}).start()
+		toDesk := must(source.KnockWithTip("", must(desk.Card()), "The ferries are not inspected."))
+		b.until("the tip is posted", func() bool { return source.sees(toDesk).Last.State == Posted })
+		b.rounds(int(2 * time.Hour / gw.Period))
+
+		if s := desk.Status(); len(desk.Contacts()) == 0 && len(s.Warnings) == 0 {
+			t.Errorf("two hours after a tip was posted, the desk has no request and no warning; it is %v, %d boards behind, and its last round was %q",
+				s.State, s.BoardsBehind, s.LastOutcome)
+		}
+	})
+}

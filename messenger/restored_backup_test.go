@@ -1,0 +1,137 @@
+package messenger
+
+import (
+	"bytes"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/device/store"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+)
+
+// This is what "deaddrop backup" does while no chat runs: open, back up, close.
+func TestBugABackupHoldsNoMessageThatHasDisappeared(t *testing.T) {
+	if knownbug.Fails(t, "holds a message that disappeared") {
+		return
+	}
+	withFixtureOver(t, false, func(b fixture) {
+		alice, bob, toBob, toAlice := b.pair()
+		check(alice.SetExpiry(toBob, time.Hour))
+		must(alice.Send(toBob, "my name is Ann Lee"))
+		b.until("it arrives", func() bool { return len(bob.Messages(toAlice)) == 1 })
+		check(bob.MarkRead(toAlice))
+		check(alice.Close())
+		check(bob.Close())
+
+		time.Sleep(30 * 24 * time.Hour)
+		if len(bob.reopen().Messages(toAlice)) != 0 {
+			b.Fatal("the message is still shown")
+		}
+		for name, data := range must(store.OpenBackup(secret, must(bob.backup(secret)))) {
+			if bytes.Contains(data, []byte("Ann Lee")) {
+				b.Errorf("the record %s of a new backup holds a message that disappeared a month ago", name)
+			}
+		}
+	})
+}
+
+// The backup has a message in its queue, which the original store then delivers.
+func TestBugARestoredStoreDoesNotCallADeliveredMessageCancelled(t *testing.T) {
+	if knownbug.Fails(t, "is told that it was cancelled") {
+		return
+	}
+	text := string(bytes.Repeat([]byte("the name of my source "), 20)) // more than fits in the window
+	restorers := map[string]func(b fixture, alice *user) func() string{
+		"deaddrop restore": func(b fixture, alice *user) func() string {
+			file := must(alice.backup(secret))
+			return func() string {
+				dir := filepath.Join(b.TempDir(), "restored")
+				check(restore(dir, secret, file))
+				return dir
+			}
+		},
+		"a copy of the folder": func(b fixture, alice *user) func() string {
+			dir := b.copyStore(alice.dir)
+			return func() string { return dir }
+		},
+	}
+
+	for name, backUp := range restorers {
+		t.Run(name, func(t *testing.T) {
+			withFixtureOver(t, false, func(b fixture) {
+				alice, bob, toBob, toAlice := b.settledPair()
+				number := must(alice.Send(toBob, text))
+				restored := backUp(b, alice)
+				b.until("it is delivered", func() bool { return !alice.waiting(toBob) })
+				check(alice.Close())
+
+				alice = b.open(restored())
+				if alice.Cancel(toBob, number) != nil {
+					return // refusing is honest too
+				}
+				alice.start()
+				b.rounds(20)
+				m := alice.Messages(toBob)[0]
+				if slices.Contains(bob.texts(toAlice, false), text) && m.State == Cancelled && !m.MayHaveArrived {
+					b.Error("Bob has the whole message, and even after hearing him Alice is told that it was cancelled and certainly did not arrive")
+				}
+			})
+		})
+	}
+}
+
+// The desk accepts a request while its tip is arriving, and is backed up. The tip then becomes
+// whole and is confirmed, and the desk is restored when the boards are gone.
+func TestBugATipThatARestoreHasLostIsMarkedForItsSource(t *testing.T) {
+	if knownbug.Fails(t, "the desk lacks the tip") {
+		return
+	}
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"}).start()
+		source, toDesk := b.sendTip(desk, shortTip)
+		b.rounds(6)
+		toSource := desk.requests()[0]
+		check(desk.Accept(toSource, ""))
+		file := must(desk.backup(secret))
+		b.until("it is delivered", func() bool { return source.Messages(toDesk)[0].State == Delivered })
+		check(source.Close())
+		check(desk.Close())
+
+		time.Sleep(25 * time.Hour)
+		dir := filepath.Join(b.TempDir(), "restored")
+		check(restore(dir, secret, file))
+		desk = b.open(dir).start()
+		source.reopen().start()
+		b.until("they meet again", func() bool { return desk.sees(toSource).State == Active })
+		b.rounds(80)
+
+		m := source.Messages(toDesk)[0]
+		if len(desk.texts(toSource, false)) == 0 && m.State == Delivered && !m.MayBeMissing && source.sees(toDesk).Problem == "" {
+			b.Errorf("the desk lacks the tip, and the source sees it as delivered with no notice; the desk is told %q", desk.sees(toSource).Problem)
+		}
+	})
+}
+
+// The backup is from before the partners met, so it can never continue the conversation.
+func TestBugARestoreWarnsOfAConversationFromBeforeTheMeeting(t *testing.T) {
+	if knownbug.Fails(t, "no notice that it comes from a backup") {
+		return
+	}
+	withFixtureOver(t, false, func(b fixture) {
+		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
+		toDesk := must(source.Knock("", must(desk.Card())))
+		b.until("a request", func() bool { return len(desk.requests()) == 1 && source.sees(toDesk).State == Waiting })
+		file := must(source.backup(secret))
+		check(desk.Accept(desk.requests()[0], ""))
+		b.until("they meet", func() bool { return source.sees(toDesk).State == Active })
+		check(source.Close())
+
+		dir := filepath.Join(b.TempDir(), "restored")
+		check(restore(dir, secret, file))
+		if c := b.open(dir).sees(toDesk); c.Problem == "" {
+			b.Errorf("the restored conversation is %q, with no notice that it comes from a backup", c.State)
+		}
+	})
+}

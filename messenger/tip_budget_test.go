@@ -1,0 +1,42 @@
+package messenger
+
+import (
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// Promise: "The messenger offers a tip only if the budget covers that tip's worst case"
+// (docs/privacy.md), and that budget "is never refilled".
+func TestBugATipIsNotCalledHiddenOnceTheKnockBudgetIsSpent(t *testing.T) {
+	if knownbug.Fails(t, "is offered as hidden") {
+		return
+	}
+	withFixtureOver(t, false, func(b fixture) {
+		const text = "The harbour's accounts for March were signed twice."
+		b.Publish(1, func(d *netconf.Configuration) { d.Noise = 100_000 })
+		card := must(b.create(Options{Desk: "Desk"}).Card())
+		source := b.create(Options{}).start()
+		b.rounds(1)
+		_, budget, err := source.Budget()
+		check(err)
+
+		for range 8 {
+			used := source.Status().KnocksUsed
+			cost, err := source.TipCost(text)
+			if err != nil || !cost.Hidden {
+				if used == 0 {
+					b.Fatalf("the first tip is not offered: %+v, %v", cost, err)
+				}
+				return
+			}
+			if int64(used) >= budget {
+				b.Fatalf("with %d of %d knocks used, a tip of up to %d more is offered as hidden", used, budget, cost.MostKnocks)
+			}
+			id := must(source.KnockWithTip("", card, text))
+			b.until("the tip is posted", func() bool { return source.sees(id).Tip.State == TipPosted })
+			check(source.Remove(id))
+		}
+	})
+}

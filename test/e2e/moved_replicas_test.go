@@ -1,0 +1,68 @@
+//go:build cluster
+
+package e2e
+
+import (
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// An operator has moved each of its replicas to a new machine, one at a time, as docs/operating.md
+// says. A worker that ran throughout then loses its disk. The guide promises that it catches up.
+func TestBugAWorkerWithAnEmptyDiskCatchesUpAfterItsReplicasHaveMoved(t *testing.T) {
+	if knownbug.Fails(t, "a minute after its start with an empty data folder") {
+		return
+	}
+	const position = 2
+	c := testnet.New(t, cluster.Config{Period: 2 * time.Second, Noise: 100, Clients: 10})
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	caughtUp := func(n *cluster.Node) error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		return n.AwaitCaughtUp(ctx)
+	}
+	must(c.EnableMetrics())
+	must(c.Start(t.Context()))
+
+	worker := c.Node(netconf.ID{Position: position, Role: netconf.Worker})
+	loseDisk := func() error {
+		worker.Kill()
+		must(os.RemoveAll(worker.Data()))
+		must(os.Mkdir(worker.Data(), 0o700))
+		must(worker.Start())
+		return caughtUp(worker)
+	}
+
+	for k, id := range c.Net.All(position, netconf.Replica) {
+		if k == c.Net.Replicas(position)-1 {
+			must(loseDisk()) // it works while one replica is where it was
+		}
+		must(caughtUp(c.Node(id)))
+		must(c.Operators[position-1].Revoke(t.Context(), []netconf.ID{id}, time.Now()))
+		c.Node(id).Kill()
+		must(c.Place(id))
+		from, err := c.Publish(t.Context(), operator.Terms{})
+		must(err)
+		moved, err := c.Join(id)
+		must(err)
+		must(caughtUp(moved))
+		time.Sleep(time.Until(c.Net.Deadline(from)))
+	}
+
+	must(caughtUp(worker))
+	if err := loseDisk(); err != nil {
+		t.Errorf("a minute after its start with an empty data folder: %v", err)
+	}
+}

@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/worker"
+)
+
+func serversNode(w *world, role netconf.Role, index int) *node {
+	return w.nodes[netconf.ID{Position: 1, Role: role, Index: index}]
+}
+
+// Replica 0's clock jumps ahead, and its machine is switched off and put right. While it is off, replica 1's
+// clock jumps ahead for a few seconds. No two clocks are ever wrong together.
+func TestBugTwoClocksThatAreWrongInTurnHaveNoEffect(t *testing.T) {
+	if knownbug.Fails(t, "the ledger refuses every round before") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
+		w.sleepUntil(period + period/2)
+		first, second := serversNode(w, netconf.Replica, 0), serversNode(w, netconf.Replica, 1)
+		w.do(func() { first.skew = 48 * time.Hour })
+		time.Sleep(3 * time.Second)
+		w.change(func() {
+			w.stop(first)
+			first.skew = 0
+		})
+		time.Sleep(4 * period)
+		w.do(func() { second.skew = 48 * time.Hour })
+		time.Sleep(3 * time.Second)
+		w.do(func() { second.skew = 0 })
+		w.change(func() { w.start(first) })
+
+		time.Sleep(period)
+		w.each(w.stop) // even a restart of every node does not help
+		w.each(w.start)
+		time.Sleep(6 * period)
+		w.do(func() {
+			last := w.net.RoundAt(time.Now()) - 2
+			if committed, _ := w.committed(last); !committed {
+				t.Errorf("round %d did not commit; the ledger refuses every round before %d", last, w.ledgers[0].firstOpen())
+			}
+			w.violations = nil
+		})
+		if _, err := session.NewReader(w.net, w.dial).Read(ctx, 1); err != nil {
+			t.Errorf("a board that is six minutes old: %v", err)
+		}
+		w.finish(t, cancel)
+	})
+}
+
+// One replica's clock is slow, and another replica is down. Two of three replicas run, so the ledger works.
+// The workers are then restarted one at a time.
+func TestBugOneSlowClockHasNoEffectWhileAReplicaIsDown(t *testing.T) {
+	if knownbug.Fails(t, "did not commit, three minutes after") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
+		defer w.finish(t, cancel)
+		w.sleepUntil(period / 3)
+		w.change(func() {
+			serversNode(w, netconf.Replica, 1).skew = -2 * time.Minute
+			w.stop(serversNode(w, netconf.Replica, 0))
+		})
+		wantStatus(t, "before the restarts", <-w.sendOne(ctx, 2, true).outcome, wire.Replied)
+		for index := range 3 {
+			w.change(func() { w.stop(serversNode(w, netconf.Worker, index)) })
+			w.change(func() { w.start(serversNode(w, netconf.Worker, index)) })
+			time.Sleep(2 * period)
+		}
+		time.Sleep(4 * period)
+		w.do(func() {
+			last := w.net.RoundAt(time.Now()) - 2
+			if committed, _ := w.committed(last); !committed {
+				t.Errorf("round %d did not commit, three minutes after the last restart", last)
+			}
+		})
+	})
+}
+
+// A worker starts with an empty disk while the workers that have the other copies are down. One replica's clock is
+// slow, and another replica's first answer takes two seconds.
+func TestBugAWorkerIsNotReadyBeforeItsRepairDespiteOneSlowClock(t *testing.T) {
+	if knownbug.Fails(t, "says that it has all its copies") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
+		defer w.finish(t, cancel)
+		w.sleepUntil(3*period + period/3)
+		wiped, late := serversNode(w, netconf.Worker, 0), serversNode(w, netconf.Replica, 0)
+		delay := &cut{func(from, to netconf.ID) bool { return from == late.id && to == wiped.id }}
+		w.position1(netconf.Worker, w.stop)
+		w.change(func() {
+			serversNode(w, netconf.Replica, 1).skew = -time.Hour
+			w.cuts[delay] = true
+			clear(wiped.files)
+			w.start(wiped)
+		})
+		time.Sleep(2 * time.Second)
+		w.change(func() { delete(w.cuts, delay) })
+		time.Sleep(2 * period)
+
+		var k *worker.Worker
+		var pages []string
+		w.do(func() {
+			k = wiped.process.handler.(*worker.Worker)
+			for name := range wiped.files {
+				pages = append(pages, name)
+			}
+		})
+		if k.CaughtUp() {
+			t.Errorf("the worker says that it has all its copies, and its files are %v", pages)
+		}
+	})
+}
