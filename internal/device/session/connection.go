@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
@@ -32,8 +33,8 @@ func TLS(n *netconf.Network, dial func(ctx context.Context, network, address str
 		config := n.DialTLS(netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway})
 		config.NextProtos = []string{wire.ALPN}
 		conn, err := connlimit.Client(ctx, raw, config)
-		if err == nil && conn.ConnectionState().NegotiatedProtocol != wire.ALPN {
-			err = fmt.Errorf("it does not speak %s", wire.ALPN)
+		if otherVersion(conn, err) {
+			err = fmt.Errorf("it does not speak %s; upgrade this program, or wait until the gateway is upgraded", wire.ALPN)
 		}
 		if err != nil {
 			raw.Close()
@@ -41,6 +42,14 @@ func TLS(n *netconf.Network, dial func(ctx context.Context, network, address str
 		}
 		return conn, nil
 	}
+}
+
+// otherVersion reports whether a handshake found a gateway with another version of the protocol.
+func otherVersion(conn *connlimit.Conn, err error) bool {
+	if err != nil {
+		return strings.Contains(err.Error(), "no application protocol") // crypto/tls exports no type for this alert
+	}
+	return conn.ConnectionState().NegotiatedProtocol != wire.ALPN
 }
 
 // A connection is one dial, and the TLS connection that comes of it. Once it is no longer

@@ -32,8 +32,8 @@ const (
 type RequestID [8]byte
 
 const (
-	requestLabel  = "deaddrop/3 request"
-	responseLabel = "deaddrop/3 response"
+	requestLabel  = "deaddrop/4 request"
+	responseLabel = "deaddrop/4 response"
 )
 
 func associatedData(dst []byte, label string, gateway int) []byte {
