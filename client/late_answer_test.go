@@ -8,7 +8,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // A promisesLateConn holds back what arrives between two moments, as a pause or a stuck link does.
@@ -28,10 +27,7 @@ func (c promisesLateConn) Read(b []byte) (int, error) {
 // The answer to round 2's upload, which holds round 3's keys, is read three rounds late. The
 // network is stalled by then. The machine's clock is right throughout, so the line must not
 // go on saying that it is wrong. The messenger tells its user after two and a half rounds.
-func TestBugARightClockIsNotCalledWrongAfterALateAnswer(t *testing.T) {
-	if knownbug.Fails(t, "called its right clock wrong") {
-		return
-	}
+func TestARightClockIsNotCalledWrongAfterALateAnswer(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
 		from, until := w.Net.Deadline(1).Add(10*time.Second), w.Net.Deadline(4).Add(10*time.Second)

@@ -72,10 +72,7 @@ func (s *knownSleeper) sleep(b fixture, wakesOffline bool) {
 
 // docs/audit.md, promise 13: "no correct clock is reported as wrong". The messenger wakes to an
 // announcement that is three rounds old, and then gets no keys.
-func TestBugACorrectClockIsNotBlamedAfterAPause(t *testing.T) {
-	if knownbug.Fails(t, "a correct clock is wrong") {
-		return
-	}
+func TestACorrectClockIsNotBlamedAfterAPause(t *testing.T) {
 	for name, offline := range map[string]bool{"a position has stalled": false, "the machine wakes offline": true} {
 		t.Run(name, func(t *testing.T) {
 			withFixtureOver(t, false, func(b fixture) {
@@ -107,10 +104,7 @@ func TestBugACorrectClockIsNotBlamedAfterAPause(t *testing.T) {
 
 // docs/promises.md: "A message that has been read is gone from both stores after its lifetime". The
 // clock is right, and no gateway has said otherwise.
-func TestBugAPauseDoesNotKeepADisappearingMessageInTheStore(t *testing.T) {
-	if knownbug.Fails(t, "is still in the store") {
-		return
-	}
+func TestAPauseDoesNotKeepADisappearingMessageInTheStore(t *testing.T) {
 	for name, pause := range map[string]bool{"offline": false, "paused and then offline": true} {
 		t.Run(name, func(t *testing.T) {
 			withFixtureOver(t, false, func(b fixture) {

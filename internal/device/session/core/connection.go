@@ -25,6 +25,7 @@ const (
 type connection struct {
 	why       error         // while closing, the reason
 	since     instant       // when the dial began, then when it succeeded, and then when the pause began
+	dialedAt  instant       // when the latest dial began
 	pause     time.Duration // before the next dial
 	notBefore instant       // no handshake begins before this
 	giveUpAt  instant       // when to leave a gateway that owes a ticket or an announcement
@@ -251,6 +252,7 @@ func (m *Machine) stepDial() Action {
 	c.state = dialing
 	c.gateway = m.order[0]
 	c.since = m.now
+	c.dialedAt = m.now
 	c.probed = false
 	return Action{Kind: Dial, Link: c.link, Gateway: int(c.gateway), Until: m.net.Genesis.Add(m.now + m.dialTimeout())}
 }

@@ -54,7 +54,7 @@ func (m *Machine) Receive(now time.Time, from *Source, frame wire.Frame) (done b
 	case wire.Ticket:
 		m.receiveTicket(from, &f)
 	case wire.Announce:
-		m.receiveAnnounce(f.Keys.Round)
+		m.receiveAnnounce(from, f.Keys.Round)
 	case wire.Waiting:
 		m.receiveWaiting(from, f)
 	case wire.Refused:
@@ -155,9 +155,19 @@ func (m *Machine) receiveWaiting(from *Source, f wire.Waiting) {
 	}
 }
 
-func (m *Machine) receiveAnnounce(round uint64) {
+// askedAt is when the client asked for what a frame answers. The gateway wrote the frame between
+// then and now, however long it has waited to be read, as it does while the machine is paused.
+func (m *Machine) askedAt(from *Source) time.Time {
+	asked := m.conn.dialedAt
+	if from.sealed {
+		asked = from.attempt.at
+	}
+	return m.net.Genesis.Add(min(asked, m.now))
+}
+
+func (m *Machine) receiveAnnounce(from *Source, round uint64) {
 	// A signed announcement may still be a replay, so a stray one proves nothing.
-	if round < m.round-1 || round > m.round+Lookahead {
+	if round < m.net.RoundAt(m.askedAt(from))-1 || round > m.round+Lookahead {
 		m.clockWrong = true
 	}
 
@@ -177,7 +187,7 @@ func (m *Machine) receiveRefused(from *Source, f wire.Refused) {
 		// A client whose clock is ahead is refused as early, never as late. So if a refusal as late
 		// names an old round, it was only delayed, and says nothing about the clock.
 		now := m.net.Genesis.Add(m.now)
-		ahead := f.Reason == wire.Early && f.Open < m.net.RoundAt(now.Add(-m.clockSlack()))
+		ahead := f.Reason == wire.Early && f.Open < m.net.RoundAt(m.askedAt(from).Add(-m.clockSlack()))
 		m.clockWrong = ahead || f.Open > m.net.RoundAt(now.Add(m.clockSlack()))
 	}
 	if f.Reason == wire.Renew {
