@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -129,7 +130,7 @@ func (s *secretStore) recover(ctx context.Context, round uint64, hash mix.Digest
 	mu.Lock()
 	secret, ok := s.sharing().combine(shares, hash)
 	mu.Unlock()
-	if b := answers[0].Body; len(b) == len(mix.Secret{}) {
+	if b := answers[0].Body; len(b) == len(mix.Secret{}) && (*mix.Secret)(b).Hash() == hash { // a truncated share can have that length too
 		secret = (*mix.Secret)(b)
 	} else if !ok {
 		return
@@ -142,17 +143,32 @@ func (s *secretStore) recover(ctx context.Context, round uint64, hash mix.Digest
 	sleep.Retry(ctx, time.Second, func() (any, error) { return nil, s.store(name, own) })
 }
 
-// store syncs a share. It never writes over one, which would free the old
-// file's blocks with the share still in them.
+// store syncs a share. A stored share needs no checksum, since the plan's hash checks the secret.
 func (s *secretStore) store(name string, share []byte) error {
 	s.storing <- struct{}{}
 	defer func() { <-s.storing }()
-	if stored, err := durable.Read(s.Disk, name); err == nil && bytes.Equal(stored, share) {
+	return writeSecret(s.Disk, name, share)
+}
+
+// writeSecret makes sure that a file holds a secret. It never writes over a file, which would free the
+// old file's blocks with the secret still in them: it erases a damaged one first. It leaves alone
+// a file that it cannot read, which may be intact.
+func writeSecret(disk durable.Folder, name string, secret []byte) error {
+	stored, err := durable.Read(disk, name)
+	defer clear(stored)
+	if err == nil && bytes.Equal(stored, secret) {
 		return nil
 	}
-	err := s.Disk.Write(name, share)
+	if err == nil {
+		err = disk.Erase(name)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+
+	err = disk.Write(name, secret)
 	if err != nil {
-		s.Disk.Erase(name) // it may be there, and not synced
+		disk.Erase(name) // it may be there, and not synced
 	}
 	return err
 }

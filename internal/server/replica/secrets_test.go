@@ -3,8 +3,10 @@ package replica
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -104,5 +106,40 @@ func TestEveryReplicaOfFiveThatAnswersSyncsItsShare(t *testing.T) {
 				t.Errorf("with %d replicas silent, %d shares were synced: %v", silent, shares, err)
 			}
 		})
+	}
+}
+
+// A recordingDisk lists the writes and erasures that it is asked for.
+type recordingDisk struct {
+	durable.Folder
+	unreadable bool
+	calls      []string
+}
+
+func (d *recordingDisk) Open(name string) (durable.File, error) {
+	if d.unreadable {
+		return nil, errors.New("input/output error")
+	}
+	return d.Folder.Open(name)
+}
+
+func (d *recordingDisk) Write(name string, data []byte) error {
+	d.calls = append(d.calls, "write")
+	return d.Folder.Write(name, data)
+}
+
+func (d *recordingDisk) Erase(name string) error {
+	d.calls = append(d.calls, "erase")
+	return d.Folder.Erase(name)
+}
+
+func TestADamagedShareIsErasedAndAnUnreadableOneIsLeft(t *testing.T) {
+	for unreadable, want := range map[bool][]string{false: {"erase", "write"}, true: nil} {
+		disk := &recordingDisk{Folder: durable.Dir(t.TempDir()), unreadable: unreadable}
+		nt.Must(0, disk.Folder.Write("share", []byte("a shard")))
+		err := newSecretStore(Config{Disk: disk}, nil).store("share", []byte("a share"))
+		if (err != nil) != unreadable || !slices.Equal(disk.calls, want) {
+			t.Errorf("unreadable %v: the disk was told to %v, with the result %v", unreadable, disk.calls, err)
+		}
 	}
 }

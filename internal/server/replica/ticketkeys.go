@@ -164,7 +164,7 @@ func (s *ticketKeyStore) store(salt ticketSalt) {
 		return
 	}
 	// The key works from memory too, and the other replicas will have it.
-	if err := s.replica.Disk.Write(ticketKeyName(key), salt.Salt[:]); err != nil {
+	if err := writeSecret(s.replica.Disk, ticketKeyName(key), salt.Salt[:]); err != nil {
 		s.replica.Log.Warn("could not store a ticket key", "err", err)
 	}
 }
@@ -173,7 +173,8 @@ func ticketKeyName(key record.TicketKey) string {
 	return durable.Name(ticketKeyFile, key.Round, fmt.Sprintf("%d-%x", key.Revoked, key.ID[:]))
 }
 
-// load adds the stored keys. It leaves out any that it cannot read.
+// load adds the stored keys. It leaves out any that it cannot read, or that is damaged, and so
+// copies those from the other replicas. A file's name has its key's ID, which serves as a checksum.
 func (s *ticketKeyStore) load() {
 	disk := s.replica.Disk
 	names, _ := disk.List()
@@ -186,7 +187,9 @@ func (s *ticketKeyStore) load() {
 		stored, err := durable.Read(disk, name)
 		if err == nil && len(stored) == len(salt.Salt) {
 			copy(salt.Salt[:], stored)
-			s.add(salt)
+			if key, err := s.derive(salt); err == nil && ticketKeyName(key) == name {
+				s.add(salt)
+			}
 		}
 		clear(stored)
 	}

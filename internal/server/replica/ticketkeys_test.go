@@ -297,7 +297,8 @@ func TestTheDataFolderAloneDoesNotGiveATicketKey(t *testing.T) {
 		// A thief runs the same code on the folder, with a signing key of his own.
 		f.signing = func([]byte) ed25519.PrivateKey { return f.founders.SigningKeys[1] }
 		f.restartAfter(0)
-		if stolen := f.keys(1)[0]; stolen.ID == key.ID || stolen.Secret == key.Secret {
+		salt := ticketSalt{Round: key.Round, Revoked: key.Revoked, Salt: [32]byte(nt.Must(os.ReadFile(f.path(key))))}
+		if stolen := nt.Must(f.replica.ticketKeys.derive(salt)); stolen.ID == key.ID || stolen.Secret == key.Secret {
 			t.Error("the key does not depend on the signing key")
 		}
 
@@ -307,6 +308,27 @@ func TestTheDataFolderAloneDoesNotGiveATicketKey(t *testing.T) {
 		f.restartAfter(0)
 		if fresh := f.keys(1)[0]; fresh.Round != key.Round || fresh.Secret == key.Secret {
 			t.Error("the key does not depend on the folder")
+		}
+	})
+}
+
+func TestADamagedTicketKeyIsNotUsedAndIsCopiedAgain(t *testing.T) {
+	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
+		key := f.keys(1)[0]
+		salts := f.poll(netconf.Replica).Salts
+		f.stop()
+		intact := nt.Must(os.ReadFile(f.path(key)))
+		damaged := bytes.Clone(intact)
+		damaged[7] ^= 1
+		nt.Must(0, os.WriteFile(f.path(key), damaged, 0o600))
+
+		f.peerSalts = salts
+		f.restartAfter(0)
+		if bytes.Contains(f.poll(netconf.Replica).Salts, damaged) {
+			t.Error("the damaged salt is given to the other replicas")
+		}
+		if !slices.Contains(f.listed(), key) || !bytes.Equal(nt.Must(os.ReadFile(f.path(key))), intact) {
+			t.Error("the key was not repaired")
 		}
 	})
 }
