@@ -17,6 +17,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
+	"github.com/harborline/deaddrop/internal/server/entry"
+	"github.com/harborline/deaddrop/internal/server/entry/intake"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
@@ -95,8 +97,8 @@ func (w *world) emitted(from netconf.ID, path string, body []byte) {
 func (w *world) synced(by netconf.ID, name string, data []byte) {
 	held := []string{name}
 	if strings.HasPrefix(name, "intake") {
-		for o := range slices.Chunk(data, onion.Size) {
-			held = append(held, string(o))
+		for o := range slices.Chunk(data, intake.StoredSize) {
+			held = append(held, string(o[:min(len(o), onion.Size)]))
 		}
 	}
 	for _, what := range held {
@@ -106,6 +108,7 @@ func (w *world) synced(by netconf.ID, name string, data []byte) {
 		w.holders[what][by] = true
 	}
 	delete(w.nodes[by].wiped, name)
+	delete(w.nodes[by].damaged, name)
 }
 
 // logged checks that the data which a ledger record names was first synced on two
@@ -128,7 +131,7 @@ func (w *world) logged(position int, k key, value []byte) {
 			w.violate("round %d: an abort was logged, and would be listed as a commit", k.round)
 		}
 		for i, replyReplicas := range ended.ReplyReplicas {
-			held, ids := w.holders[durable.Name("replies", k.round, i)], record.Workers(replyReplicas[:]...)
+			held, ids := w.holders[durable.Name(entry.RepliesFile, k.round, i)], record.Workers(replyReplicas[:]...)
 			if ids[0] == ids[1] || !held[ids[0]] || !held[ids[1]] {
 				w.violate("round %d committed before two machines had synced shard %d", k.round, i)
 			}
@@ -214,7 +217,7 @@ func (w *world) delivered(round uint64, u *upload, outcome wire.Outcome) {
 // be on both of its reply replicas.
 func (w *world) caughtUp(inMemory map[key]bool) {
 	want := func(id netconf.ID, name string) {
-		if w.nodes[id].files[name] == nil {
+		if !w.nodes[id].has(name) {
 			w.violate("%v has not caught up on %s", id, name)
 		}
 	}
@@ -222,7 +225,7 @@ func (w *world) caughtUp(inMemory map[key]bool) {
 		ended, _ := record.Outcome.Decode(w.value(1, round, string(record.Outcome)))
 		for i, replyReplicas := range ended.ReplyReplicas {
 			for _, id := range record.Workers(replyReplicas[:]...) {
-				want(id, durable.Name("replies", round, i))
+				want(id, durable.Name(entry.RepliesFile, round, i))
 				want(id, durable.Name(boardstore.PageFile, round, i))
 			}
 		}
@@ -264,9 +267,9 @@ func (w *world) beyondRepair(share string, majority int) bool {
 	left, wiped, other := 0, 0, 0
 	for id := range w.holders[share] {
 		switch n := w.nodes[id]; {
-		case n.files[share] != nil:
+		case n.has(share):
 			left++
-		case n.wiped[share]:
+		case n.wiped[share] || n.damaged[share]:
 			wiped++
 		case n.confirmed[share]:
 			other++

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -110,10 +111,8 @@ func serversKeepers(w *world, id onion.ID) (log, table [2]*node) {
 }
 
 // One bit changes in one of the two copies of a reply table. The other copy is good, and its worker runs.
-func TestBugOneDamagedReplyTableGivesNoWrongAnswer(t *testing.T) {
-	if knownbug.Fails(t, "the reply is right: false") {
-		return
-	}
+// The client must get its right reply.
+func TestOneDamagedReplyTableGivesNoWrongAnswer(t *testing.T) {
 	for _, field := range []string{"ID", "reply"} {
 		for copy := range 2 {
 			serversCase(t, fmt.Sprint(field, " in copy ", copy), func(t *testing.T) {
@@ -137,10 +136,8 @@ func TestBugOneDamagedReplyTableGivesNoWrongAnswer(t *testing.T) {
 }
 
 // One bit changes in one gateway's copy of a board. The other gateways and both workers have it right.
-func TestBugOneDamagedGatewayGivesNoWrongBoard(t *testing.T) {
-	if knownbug.Fails(t, "got a board without the knock") {
-		return
-	}
+// No desk may get a wrong board.
+func TestOneDamagedGatewayGivesNoWrongBoard(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
@@ -166,10 +163,9 @@ func TestBugOneDamagedGatewayGivesNoWrongBoard(t *testing.T) {
 }
 
 // One copy of a page is damaged. Ten minutes later the machine with the other copy comes back with an empty disk.
-func TestBugADamagedPageIsRepairedBeforeTheOtherCopyIsLost(t *testing.T) {
-	if knownbug.Fails(t, "the knock is lost|does not become ready") {
-		return
-	}
+// The first copy must have been repaired by then.
+func TestADamagedPageIsRepairedBeforeTheOtherCopyIsLost(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
@@ -202,10 +198,8 @@ func TestBugADamagedPageIsRepairedBeforeTheOtherCopyIsLost(t *testing.T) {
 }
 
 // Both workers of an intake log restart. One copy is good, and one bit has changed in the other.
-func TestBugOneDamagedIntakeLogLosesNoAcceptedOnion(t *testing.T) {
-	if knownbug.Fails(t, "the accepted onion was told not included") {
-		return
-	}
+// The round must not commit without the accepted onion.
+func TestOneDamagedIntakeLogLosesNoAcceptedOnion(t *testing.T) {
 	for copy := range 2 {
 		serversCase(t, fmt.Sprint("copy ", copy), func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())

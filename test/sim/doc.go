@@ -12,6 +12,8 @@
 // node learns late. The test delivers the edition, so configuration sync between nodes
 // is not simulated.
 //
+// TestDamagedDiskSchedules runs a fifth as many, in which machines come back with damaged files.
+//
 // Two in three clients use datagrams, which are lost, duplicated, reordered and replayed,
 // also from other addresses. The rest use streams. TestFloodSchedules runs a third as many
 // schedules with a flood of twice the capacity, and TestLargeFloodSchedules as many with

@@ -13,6 +13,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/entry"
+	"github.com/harborline/deaddrop/internal/server/entry/intake"
 )
 
 // withClients runs a scenario on a network of the given size while every client plays.
@@ -54,7 +56,8 @@ func testLostAcknowledgements(t *testing.T, pingsPass bool) {
 		logs := map[string][]int{} // by onion
 		w.each(func(n *node) {
 			for log := range machines * netconf.LogsPerShard {
-				for o := range slices.Chunk(n.files[fmt.Sprintf("intake-%d-%d", round, log)], onion.Size) {
+				for o := range slices.Chunk(n.files[fmt.Sprintf("%s-%d-%d", entry.IntakeFile, round, log)], intake.StoredSize) {
+					o = o[:onion.Size]
 					if !slices.Contains(logs[string(o)], log) {
 						logs[string(o)] = append(logs[string(o)], log)
 					}

@@ -227,12 +227,13 @@ func TestADamagedPageIsNotCopied(t *testing.T) {
 
 		w.change(func() {
 			w.stop(intact)
+			damaged.files[page] = file // it has been repaired meanwhile
 			clear(intact.files)
 			w.start(intact)
 		})
 		w.wipeGateways()
-		if err := w.read(ctx, session.NewReader(w.net, w.dial), 1); err == nil {
-			t.Error("a board was read, although its only copy is damaged")
+		if boxes, err := session.NewReader(w.net, w.dial).Read(ctx, 1); boxes != nil || err != session.ErrExpired {
+			t.Errorf("a board whose only copy is damaged must count as lost, but gave %d bytes and %v", len(boxes), err)
 		}
 		w.do(func() {
 			if intact.files[page] != nil {

@@ -14,6 +14,7 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/entry"
 )
 
 // The random schedules rarely produce the faults in this file, so they are staged.
@@ -137,7 +138,7 @@ func TestRepairIsRepeatedSoonAfterAFullDisk(t *testing.T) {
 
 		time.Sleep(3 * time.Second)
 		w.do(func() {
-			if tables := w.filesOf(netconf.Worker, "replies-1-"); len(tables) != 6 {
+			if tables := w.filesOf(netconf.Worker, entry.RepliesFile+"-1-"); len(tables) != 6 {
 				w.violate("three shards have the reply tables %v", tables)
 			}
 		})

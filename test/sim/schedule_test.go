@@ -227,7 +227,9 @@ func (w *world) inject(f fault) {
 		w.applyFault(f, -1)
 		for _, id := range f.who {
 			if n := w.nodes[id]; f.disk != "" {
-				if w.stop(n); f.disk != "kept" {
+				if w.stop(n); f.disk == "damaged" {
+					w.damage(n)
+				} else if f.disk != "kept" {
 					for name := range n.files {
 						n.wiped[name] = old[id][name] == nil
 					}

@@ -69,6 +69,7 @@ type node struct {
 	files     map[string][]byte
 	confirmed map[string]bool // the files that it was ever told were synced
 	wiped     map[string]bool // the files that a fault removed, and that it has not synced since
+	damaged   map[string]bool // the files that a fault changed, and that it has not synced since
 
 	paused, slow int // faults in force
 	flaky, full  int
@@ -136,7 +137,7 @@ func (w *world) addNodes() {
 			for _, id := range w.net.All(p, role) {
 				if w.nodes[id] == nil {
 					known := nt.Must(netconf.Parse(w.net.Text()))
-					w.nodes[id] = &node{id: id, net: known, files: map[string][]byte{}, confirmed: map[string]bool{}, wiped: map[string]bool{}}
+					w.nodes[id] = &node{id: id, net: known, files: map[string][]byte{}, confirmed: map[string]bool{}, wiped: map[string]bool{}, damaged: map[string]bool{}}
 					w.hosts[id.String()] = id
 					w.start(w.nodes[id])
 				}

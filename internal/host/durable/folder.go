@@ -50,15 +50,6 @@ func Read(f Folder, name string) ([]byte, error) {
 	return data, err
 }
 
-// Has reports whether a file can be opened.
-func Has(f Folder, name string) bool {
-	file, err := f.Open(name)
-	if err == nil {
-		file.Close()
-	}
-	return err == nil
-}
-
 // Name is the name of a file that belongs to a round.
 func Name(kind string, round uint64, part any) string {
 	return fmt.Sprintf("%s-%d-%v", kind, round, part)

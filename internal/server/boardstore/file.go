@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"strings"
 
@@ -20,14 +19,16 @@ import (
 //	int32 each   for each page of the board, how many boxes it has, or absent
 //	the rest     the boxes of the pages that are not absent, in order
 //
+// That is the content of a checked file (durable.WithSums), so checksums follow it.
+//
 // An attacker who seizes the files gets what any reader can get, and the pages of a round
 // that has not yet ended, which already include all their noise.
 //
 // A new format needs a new kind, because only its name tells an old file from a damaged one.
-const PageFile = "pages"
+const PageFile = "pages3"
 
-// oldKinds are the kinds of file that version 1 wrote.
-var oldKinds = []string{"page", "outcome", "boxes", "index"}
+// oldKinds are the kinds of file that versions 1 and 2 wrote.
+var oldKinds = []string{"page", "outcome", "boxes", "index", "pages"}
 
 // CheckFormat returns an error if a folder holds boards in an earlier format. A Store would
 // neither serve those files nor ever remove them.
@@ -36,7 +37,7 @@ func CheckFormat(folder durable.Folder) error {
 	for _, name := range names {
 		for _, kind := range oldKinds {
 			if _, old := durable.RoundOf(name, kind); old {
-				return fmt.Errorf("%s holds a board in format 1, but this program reads only format %d; delete the files whose names begin with %s-, and start the node again",
+				return fmt.Errorf("%s holds a board in an earlier format, but this program reads only format %d; delete the files whose names begin with %s-, and start the node again",
 					name, formatVersion, strings.Join(oldKinds, "-, "))
 			}
 		}
@@ -45,12 +46,9 @@ func CheckFormat(folder durable.Folder) error {
 }
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	absent        = -1
 )
-
-// errDamaged counts as a missing file, so that its pages are fetched again.
-var errDamaged = fmt.Errorf("a file of pages is damaged: %w", fs.ErrNotExist)
 
 // A header is the number of boxes in each page of a board, or absent.
 type header []int32
@@ -91,10 +89,10 @@ func encodeFile(total int, pages map[int][]byte) (header, []byte) {
 	return h, data
 }
 
-// readHeader also checks that the file is as long as its header says.
+// readHeader takes a file's checked content. It also checks that it is as long as its header says.
 func readHeader(f durable.File) (header, error) {
 	if f.Size() < 4 {
-		return nil, errDamaged
+		return nil, durable.ErrDamaged
 	}
 	in := io.NewSectionReader(f, 0, f.Size())
 	start := make([]uint16, 2)
@@ -104,13 +102,13 @@ func readHeader(f durable.File) (header, error) {
 
 	h := make(header, start[1])
 	if start[0] != formatVersion || f.Size() < h.offset(0) {
-		return nil, errDamaged
+		return nil, durable.ErrDamaged
 	}
 	if err := binary.Read(in, binary.BigEndian, []int32(h)); err != nil {
 		return nil, err
 	}
 	if f.Size() != h.offset(len(h)) || slices.ContainsFunc(h, func(boxes int32) bool { return boxes < absent }) {
-		return nil, errDamaged
+		return nil, durable.ErrDamaged
 	}
 	return h, nil
 }

@@ -2,12 +2,13 @@
 // position 1 stores the pages that it replicates, one to a file. A gateway stores whole boards,
 // and writes many small pages to one file, because it would otherwise sync each of them.
 //
-// A page is whole or missing, whatever a crash has left. A missing page says nothing about
-// its round.
+// A page is whole or missing, whatever a crash has left. Every byte is checked as it is read, and
+// the pages of a damaged file count as missing. A missing page says nothing about its round.
 package boardstore
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -50,6 +51,9 @@ type file struct {
 	// header is nil if the file is damaged or temporary. Such a file only takes room, until it is
 	// replaced or its round is removed.
 	header header
+	// unread is set if reading the file failed. It may be intact, so it is not replaced, and
+	// the next Sweep tries again.
+	unread bool
 }
 
 func (f *file) aborted() bool { return f.header != nil && len(f.header) == 0 }
@@ -72,8 +76,14 @@ func New(folder durable.Folder, room int64) *Store {
 // Put syncs some pages, by number, of a board that has total pages. A total of 0 records that
 // the round aborted.
 func (s *Store) Put(round uint64, total int, pages map[int][]byte) error {
-	h, data := encodeFile(total, pages)
-	f := &file{name: h.fileName(round), size: int64(len(data)), header: h}
+	h, content := encodeFile(total, pages)
+	name := h.fileName(round)
+	if slices.ContainsFunc(s.filesOf(round), func(f *file) bool { return f.name == name && f.unread }) {
+		return fmt.Errorf("%s cannot be read; delete it if that lasts", name)
+	}
+
+	data := durable.WithSums(name, content)
+	f := &file{name: name, size: int64(len(data)), header: h}
 	if err := s.folder.Write(f.name, data); err != nil {
 		return err
 	}
@@ -87,6 +97,22 @@ func (s *Store) add(round uint64, f *file) {
 	s.forget(round, f.name)
 	s.index[round] = append(s.index[round], f)
 	s.used += footprint(f)
+}
+
+// replace changes an entry of the index, unless its file has been written or removed since.
+func (s *Store) replace(round uint64, old, f *file) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.Contains(s.index[round], old) {
+		s.forget(round, old.name)
+		s.index[round] = append(s.index[round], f)
+		s.used += footprint(f)
+	}
+}
+
+// markDamaged makes a file's pages missing, so that they are fetched again.
+func (s *Store) markDamaged(round uint64, f *file) {
+	s.replace(round, f, &file{name: f.name, size: f.size})
 }
 
 // forget takes a file out of the index. The caller holds s.mu.
@@ -157,15 +183,19 @@ func (s *Store) load(round uint64, name string) (*file, error) {
 	entry := &file{name: name}
 	err := s.read(name, func(f durable.File) (err error) {
 		entry.size = f.Size()
+		if f, err = durable.Checked(name, f); err != nil {
+			return err
+		}
 		entry.header, err = readHeader(f)
 		return err
 	})
 	if name != entry.header.fileName(round) { // it is the temporary file of an unfinished write
 		entry.header = nil
 	}
-	if errors.Is(err, errDamaged) {
+	if errors.Is(err, durable.ErrDamaged) {
 		err = nil
 	}
+	entry.unread = err != nil
 	return entry, err
 }
 
@@ -182,7 +212,7 @@ func (s *Store) Page(round uint64, page int) (_ *io.SectionReader, err error) {
 	if !f.header.has(page) {
 		return nil, fs.ErrNotExist
 	}
-	return io.NewSectionReader(pageReader{s, f.name, page}, 0, f.header.pageSize(page)), nil
+	return io.NewSectionReader(pageReader{s, round, f, page}, 0, f.header.pageSize(page)), nil
 }
 
 // Has reports whether Page would succeed.
@@ -203,14 +233,19 @@ func (s *Store) Leaf(round uint64, page int, box int64) (*io.SectionReader, erro
 
 type pageReader struct {
 	store *Store
-	name  string
+	round uint64
+	file  *file
 	page  int
 }
 
 // ReadAt reads the header each time, because the file may have been evicted and then written
 // again with other pages.
 func (r pageReader) ReadAt(b []byte, offset int64) (int, error) {
-	err := r.store.read(r.name, func(f durable.File) error {
+	err := r.store.read(r.file.name, func(f durable.File) error {
+		f, err := durable.Checked(r.file.name, f)
+		if err != nil {
+			return err
+		}
 		h, err := readHeader(f)
 		if err != nil {
 			return err
@@ -223,6 +258,9 @@ func (r pageReader) ReadAt(b []byte, offset int64) (int, error) {
 		}
 		return nil
 	})
+	if errors.Is(err, durable.ErrDamaged) {
+		r.store.markDamaged(r.round, r.file)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -282,10 +320,42 @@ func (s *Store) Sweep(first uint64) error {
 		case !ours:
 		case round < first:
 			err = errors.Join(err, s.remove(round, name))
-		case !slices.ContainsFunc(known[round], func(f *file) bool { return f.name == name }):
-			if f, failed := s.load(round, name); failed == nil { // the next Sweep tries again
+		case !slices.ContainsFunc(known[round], func(f *file) bool { return f.name == name && !f.unread }):
+			if f, failed := s.load(round, name); !errors.Is(failed, fs.ErrNotExist) {
 				s.add(round, f)
 			}
+		}
+	}
+	return err
+}
+
+// ScrubDue reports whether a round's files should be read again while round open is open. That is
+// so when their age in rounds is a power of two, which covers the short life of a reply table, and
+// then once in 120 rounds, which is normally an hour.
+func ScrubDue(round, open uint64) bool {
+	const every = 120
+	age := open - round
+	return round+1 < open && (age%every == 0 || (age < every && age&(age-1) == 0))
+}
+
+// Scrub reads the whole of each file that is due, so that damage is found before a reader needs
+// the file. Call it once in each round.
+func (s *Store) Scrub(open uint64) (err error) {
+	s.mu.Lock()
+	due := maps.Clone(s.index)
+	s.mu.Unlock()
+	maps.DeleteFunc(due, func(round uint64, _ []*file) bool { return !ScrubDue(round, open) })
+
+	for round, files := range due {
+		for _, f := range files {
+			if f.header == nil {
+				continue
+			}
+			failed := durable.Verify(s.folder, f.name)
+			if errors.Is(failed, durable.ErrDamaged) {
+				s.markDamaged(round, f)
+			}
+			err = errors.Join(err, failed)
 		}
 	}
 	return err

@@ -161,7 +161,7 @@ func TestAFloodPushesOutTheOldest(t *testing.T) {
 	nt.Must(0, folder.Write(durable.Name(PageFile, 19, "0.1.tmp"), nil))
 	nt.Must(0, s.Sweep(19))
 	nt.Must(s.Trim(20, always))
-	if got := nt.Must(folder.List()); !slices.Equal(got, []string{"pages-20-0", "pages-20-1"}) || !s.Full() {
+	if got := nt.Must(folder.List()); !slices.Equal(got, []string{PageFile + "-20-0", PageFile + "-20-1"}) || !s.Full() {
 		t.Errorf("the store holds %v", got)
 	}
 }
@@ -171,7 +171,7 @@ func TestAFloodPushesOutTheOldest(t *testing.T) {
 func TestAFullStorePrefersItsOwnBoards(t *testing.T) {
 	pages := map[int][]byte{0: randomBoxes(100)}
 	_, file := encodeFile(1, pages)
-	s := New(durable.Dir(t.TempDir()), 8*(int64(len(file))+fileOverhead))
+	s := New(durable.Dir(t.TempDir()), 8*(int64(len(durable.WithSums("", file)))+fileOverhead))
 	isHome := func(round uint64) bool { return round%10 == 0 }
 	for round := uint64(1); round <= 69; round++ {
 		nt.Must(0, s.Put(round, 1, pages))
@@ -201,11 +201,60 @@ func TestTheOldFormatIsRefusedButDamageIsNot(t *testing.T) {
 		t.Errorf("a folder in the current format: %v", err)
 	}
 
-	for _, name := range []string{"page-7-0", "outcome-7-0", "boxes-7-0", "index-7-0"} {
+	for _, name := range []string{"page-7-0", "outcome-7-0", "boxes-7-0", "index-7-0", "pages-7-0"} {
 		nt.Must(0, folder.Write(name, nil))
 		if err := CheckFormat(folder); err == nil || !strings.Contains(err.Error(), name) {
 			t.Errorf("a folder with %s: %v", name, err)
 		}
 		nt.Must(0, folder.Remove(name))
+	}
+}
+
+// Promise: a damaged file counts as a missing one, whether a reader or the scrubbing finds it.
+func TestADamagedFileCountsAsMissing(t *testing.T) {
+	pages := map[int][]byte{0: randomBoxes(200)}
+	name := durable.Name(PageFile, 1, 0)
+	for how, damage := range map[string]func(file, other []byte) []byte{
+		"a changed bit":  func(file, _ []byte) []byte { file[10000] ^= 1; return file },
+		"a zeroed block": func(file, _ []byte) []byte { clear(file[8192:][:4096]); return file },
+		"truncated":      func(file, _ []byte) []byte { return file[:8192] },
+		"emptied":        func(_, _ []byte) []byte { return nil },
+		"another's file": func(_, other []byte) []byte { return other },
+	} {
+		for finder, find := range map[string]func(*Store) error{
+			"a reader": func(s *Store) error { _, err := io.ReadAll(nt.Must(s.Page(1, 0))); return err },
+			"Scrub":    func(s *Store) error { return s.Scrub(121) },
+		} {
+			folder := durable.Dir(t.TempDir())
+			s := New(folder, DefaultRoom)
+			nt.Must(0, errors.Join(s.Put(1, 1, pages), s.Put(2, 1, map[int][]byte{0: randomBoxes(200)})))
+			nt.Must(0, folder.Write(name, damage(nt.Must(durable.Read(folder, name)), nt.Must(durable.Read(folder, durable.Name(PageFile, 2, 0))))))
+
+			err := find(s)
+			nt.Must(0, s.Sweep(1))
+			if !errors.Is(err, fs.ErrNotExist) || isWhole(s, 1) || !isWhole(s, 2) {
+				t.Errorf("%s, found by %s: %v, and whole is %v", how, finder, err, isWhole(s, 1))
+			}
+			nt.Must(0, s.Put(1, 1, pages))
+			if err := find(s); err != nil || !isWhole(s, 1) {
+				t.Errorf("%s: the file was not replaced: %v", how, err)
+			}
+		}
+	}
+}
+
+// Promise: a read error is no reason to overwrite a file, which may hold more pages than the new one.
+func TestAFileThatCannotBeReadIsNotReplaced(t *testing.T) {
+	folder := durable.Dir(t.TempDir())
+	nt.Must(0, New(folder, DefaultRoom).Put(1, 2, map[int][]byte{0: randomBoxes(1), 1: randomBoxes(1)}))
+
+	s := New(unreadable{folder}, DefaultRoom)
+	nt.Must(0, s.Sweep(1))
+	if s.Put(1, 2, map[int][]byte{0: randomBoxes(1)}) == nil {
+		t.Error("the file was replaced")
+	}
+	s.folder = folder
+	if nt.Must(0, s.Sweep(1)); !isWhole(s, 1) {
+		t.Error("the board did not come back with the disk")
 	}
 }

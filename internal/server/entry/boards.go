@@ -81,9 +81,10 @@ func wholeBoxes(b []byte) error {
 	return nil
 }
 
-// stored returns ErrMissing only if there is no such file, because gateways treat that as
-// final.
-func stored(b []byte, err error) ([]byte, error) {
+// stored turns the result of reading a round's file into an answer. It returns ErrMissing only if
+// the file is absent or damaged, because gateways treat that as final. The repair loop then looks at the round again.
+func (s *store) stored(round uint64, b []byte, err error) ([]byte, error) {
+	s.rechecks.note(round, err)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = rpc.ErrMissing
 	}
@@ -101,11 +102,13 @@ func readAll(boxes *io.SectionReader, err error) ([]byte, error) {
 
 // serveLeaf answers a gateway that is copying a board. Readers never cause this call.
 func (s *store) serveLeaf(_ context.Context, _ rpc.Request, args api.LeafArgs) ([]byte, error) {
-	return stored(readAll(s.boards.Leaf(args.Round, args.Page, int64(args.Leaf)*board.LeafBoxes)))
+	leaf, err := readAll(s.boards.Leaf(args.Round, args.Page, int64(args.Leaf)*board.LeafBoxes))
+	return s.stored(args.Round, leaf, err)
 }
 
 func (s *store) serveStoredPage(_ context.Context, _ rpc.Request, args api.ShardArgs) ([]byte, error) {
-	return stored(readAll(s.boards.Page(args.Round, args.Shard)))
+	page, err := readAll(s.boards.Page(args.Round, args.Shard))
+	return s.stored(args.Round, page, err)
 }
 
 func (s *store) sweepBoards() {

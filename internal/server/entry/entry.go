@@ -4,12 +4,13 @@
 // It stores uploads in intake logs (logs.go) and supplies them to the worker as input. It
 // stores the reply tables (replies.go) and boards (boards.go) that come back, and serves them
 // to the gateways. Everything is synced on two workers, and a repair loop (repair.go) fetches
-// the copies that this worker has lost.
+// the copies that this worker has lost. Every file has checksums, and a damaged copy counts as lost.
 package entry
 
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,8 +38,23 @@ type store struct {
 	*worker.Worker
 	boards    *boardstore.Store
 	wake      chan struct{} // tells the repair loop that a round has stopped
+	rechecks  rechecks
 	caughtUp  atomic.Bool
 	lastShard atomic.Int64 // how many onions the last intake shard had
+}
+
+// CheckFormat returns an error if a folder holds intake logs or reply tables from before they had
+// checksums. A worker would neither serve those files nor ever remove them.
+func CheckFormat(folder durable.Folder) error {
+	names, err := folder.List()
+	for _, name := range names {
+		_, log := durable.RoundOf(name, "intake")
+		_, table := durable.RoundOf(name, "replies")
+		if log || table {
+			return fmt.Errorf("%s is in format 1, but this program reads only format 2; delete the files whose names begin with intake-, replies-, and start the node again", name)
+		}
+	}
+	return err
 }
 
 // Open adds the storage's endpoints to a worker. Use it as worker.Config.OpenStore.
@@ -114,8 +130,8 @@ func (s *store) round(number uint64) (*round, error) {
 func (s *store) Sweep() {
 	now := s.Clock.Now()
 	err := errors.Join(
-		durable.Sweep(s.Disk, intakeFile, func(r uint64) bool { return !now.Before(s.Net.Cutoff(r)) }, s.Disk.Remove),
-		durable.Sweep(s.Disk, repliesFile, func(r uint64) bool { return r+1 < s.Net.Oldest(now) }, s.Disk.Remove),
+		durable.Sweep(s.Disk, IntakeFile, func(r uint64) bool { return !now.Before(s.Net.Cutoff(r)) }, s.Disk.Remove),
+		durable.Sweep(s.Disk, RepliesFile, func(r uint64) bool { return r+1 < s.Net.Oldest(now) }, s.Disk.Remove),
 	)
 	if err != nil {
 		s.Log.Warn("could not remove old files", "err", err)
@@ -130,7 +146,7 @@ func (s *store) CaughtUp() bool { return s.caughtUp.Load() }
 func (s *store) HasCopies() bool {
 	names, err := s.Disk.List()
 	return err != nil || slices.ContainsFunc(names, func(name string) bool {
-		_, table := durable.RoundOf(name, repliesFile)
+		_, table := durable.RoundOf(name, RepliesFile)
 		_, page := durable.RoundOf(name, boardstore.PageFile)
 		return table || page
 	})

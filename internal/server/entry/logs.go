@@ -28,9 +28,9 @@ import (
 // A gateway sends a batch to the head (/append), which passes it to the tail (/copy). After the
 // deadline a replica freezes either copy (/freeze). The shard's worker then reads the logs (Input).
 
-// intakeFile holds a log's onions until the round's cutoff. An attacker who seizes it learns
-// only what the clients' own connections carried.
-const intakeFile = "intake"
+// IntakeFile holds a log's onions until the round's cutoff. An attacker who seizes it learns
+// only what the clients' own connections carried. The name includes the format's version.
+const IntakeFile = "intake2"
 
 // ProbeFile is written each round, to see whether the disk works.
 const ProbeFile = "probe"
@@ -95,7 +95,7 @@ func (r *round) open(logs [][2]record.IntakeReplica, first int) (copies map[int]
 		i := first + k
 		pair := record.Workers(replicas[0].Worker, replicas[1].Worker)
 		local := logCopy{head: pair[0], tail: pair[1], lastBatch: &r.lastBatch}
-		name := durable.Name(intakeFile, r.Number, i)
+		name := durable.Name(IntakeFile, r.Number, i)
 		switch me := slices.Index(pair, r.Self); {
 		case me < 0:
 			continue
@@ -105,7 +105,7 @@ func (r *round) open(logs [][2]record.IntakeReplica, first int) (copies map[int]
 		default:
 			local.Log, err = intake.Recover(r.store.Disk, name)
 			if err != nil {
-				return nil, err
+				r.Log.Warn("could not read a stored file; check this worker's disk", "round", r.Number, "err", err)
 			}
 			worker.Once(r.Round, worker.Step{Name: "catch up", Index: i}, func() (any, error) { return nil, r.catchUp(local.Log, i, pair[1-me]) })
 		}

@@ -1,8 +1,11 @@
 package entry
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -13,6 +16,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
@@ -21,7 +25,8 @@ import (
 // the tables and pages that the round's outcome assigns to this worker, or when no worker has
 // those any more. The loop goes through every round of the last day once, as the ledger's list of
 // commits comes to cover it. So the same code runs after a commit, a restart or a lost disk, and
-// on a new machine.
+// on a new machine. It reads the whole of each file, and a damaged one counts as missing. Rounds
+// come back to it later, to be read again (recheck.go).
 
 // maxConcurrentRepairs also limits the calls that one worker has waiting at the replicas.
 const maxConcurrentRepairs = 8
@@ -31,6 +36,9 @@ type repair struct {
 	round uint64
 	ended *record.Ended // nil until it has been read from the ledger
 	done  bool
+	again bool // it has been repaired once
+	// warned is set once a failed read has been logged.
+	warned bool
 }
 
 // Run makes a repair pass each second, and when a round ends, until ctx ends.
@@ -57,17 +65,23 @@ func (s *store) Run(ctx context.Context) {
 			queue = append(queue, r)
 		}
 
+		queue = append(queue, s.dueAgain(now)...)
+		slices.SortFunc(queue, func(a, b repair) int { return cmp.Compare(a.round, b.round) })
+
 		var g errgroup.Group
 		g.SetLimit(maxConcurrentRepairs)
 		for k := range slices.Backward(queue) { // if disk space is short, the newest rounds get it
 			g.Go(func() error {
 				queue[k].done = ctx.Err() == nil && s.repairRound(ctx, &queue[k]) == nil
+				if queue[k].done {
+					s.rechecks.add(queue[k])
+				}
 				return nil
 			})
 		}
 		g.Wait()
 		queue = slices.DeleteFunc(queue, func(r repair) bool { return r.done || r.round < oldest })
-		s.caughtUp.Store(next >= started && (len(queue) == 0 || queue[0].round >= started))
+		s.caughtUp.Store(next >= started && !slices.ContainsFunc(queue, func(r repair) bool { return r.round < started && !r.again }))
 
 		select {
 		case <-tick:
@@ -112,7 +126,13 @@ func (s *store) repairRound(ctx context.Context, r *repair) error {
 		}
 		r.ended = &ended
 	}
-	return s.repairFiles(ctx, r.round, *r.ended)
+
+	err := s.repairFiles(ctx, r.round, *r.ended)
+	if errors.Is(err, errUnreadable) && !r.warned {
+		r.warned = true
+		s.Log.Warn("could not read a stored file; check this worker's disk", "round", r.round, "err", err)
+	}
+	return err
 }
 
 // repairFiles fetches the files that an outcome assigns to this worker, and drops the other pages.
@@ -128,18 +148,55 @@ func (s *store) repairFiles(ctx context.Context, number uint64, ended record.End
 		}
 
 		others := slices.DeleteFunc(record.Remaining(s.Net, number, ended.ReplyReplicas[i]), func(id netconf.ID) bool { return id == s.Self })
-		if table := durable.Name(repliesFile, number, i); claimable && !durable.Has(s.Disk, table) {
-			err = errors.Join(err, s.fetchCopy(ctx, others, s.tableCall(api.StoredTable, number, i), func(b []byte) error { return s.Disk.Write(table, b) }))
+		if table := durable.Name(RepliesFile, number, i); claimable {
+			save := func(b []byte) error { return durable.WriteChecked(s.Disk, table, b) }
+			err = errors.Join(err, s.restore(ctx, durable.Verify(s.Disk, table), others, s.tableCall(api.StoredTable, number, i), save))
 		}
-		if (claimable || !s.boards.Full()) && !s.boards.Has(number, i) {
+
+		found := s.verifyPage(ended, number, i)
+		hasRoom := !s.boards.Full() && !s.boards.CrowdedOut(number, true)
+		if claimable || hasRoom || errors.Is(found, durable.ErrDamaged) {
 			call := api.StoredPage.CallUpTo(board.PageLimit(edition, i), api.ShardArgs{Round: number, Shard: i}, nil)
 			call.Check = func(b []byte) error { return ended.PageDigests.Check(i, b) }
-			err = errors.Join(err, s.fetchCopy(ctx, others, call, func(b []byte) error {
+			err = errors.Join(err, s.restore(ctx, found, others, call, func(b []byte) error {
 				return s.boards.Put(number, len(ended.ReplyReplicas), map[int][]byte{i: b})
 			}))
 		}
 	}
 	return err
+}
+
+// verifyPage reads a page, and compares it with its digest in the outcome record.
+func (s *store) verifyPage(ended record.Ended, number uint64, i int) error {
+	if err := durable.Verify(s.Disk, durable.Name(boardstore.PageFile, number, i)); err != nil {
+		return err // reading an empty page would not have touched its file
+	}
+	page, err := readAll(s.boards.Page(number, i))
+	if err == nil && ended.PageDigests.Check(i, page) != nil {
+		return durable.ErrDamaged
+	}
+	return err
+}
+
+var errUnreadable = errors.New("it is fetched again if you delete it")
+
+// restore fetches a file if reading it showed that it is absent or damaged. found is the result of
+// that read. A file that could not be read may be intact, so it is left for the next pass.
+func (s *store) restore(ctx context.Context, found error, from []netconf.ID, call rpc.Call, save func([]byte) error) error {
+	switch {
+	case found == nil:
+		return nil
+	case !errors.Is(found, fs.ErrNotExist):
+		return fmt.Errorf("%w; %w", found, errUnreadable)
+	}
+
+	return s.fetchCopy(ctx, from, call, func(b []byte) error {
+		err := save(b)
+		if err == nil && errors.Is(found, durable.ErrDamaged) {
+			s.Log.Warn("replaced a damaged file with the other worker's copy; check this worker's disk")
+		}
+		return err
+	})
 }
 
 // fetchCopy asks workers for a file in turn, and saves the first answer. It also returns nil if

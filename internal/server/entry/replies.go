@@ -16,9 +16,10 @@ import (
 //	the shard's worker ─ /table ─ two reply replicas ─┬─ /prefetch, before the commit ─ gateway
 //	                                                  └─ /lookup, after the commit ─ gateway
 
-// repliesFile holds a shard's table while its replies can be claimed. Nothing in it can be
-// decrypted without a client's keys.
-const repliesFile = "replies"
+// RepliesFile holds a shard's table while its replies can be claimed. Nothing in it can be
+// decrypted without a client's keys. It is a checked file (durable.WithSums), and the name includes
+// the format's version.
+const RepliesFile = "replies2"
 
 // serveTable computes a shard's reply table.
 func (s *store) serveTable(ctx context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
@@ -75,7 +76,7 @@ func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardAr
 		}
 
 		r.MarkLate(worker.Step{Name: "page", Index: step.Index}, true) // its path is shorter, so it should have come by now
-		if err := s.Disk.Write(durable.Name(repliesFile, r.Number, step.Index), table); err != nil {
+		if err := durable.WriteChecked(s.Disk, durable.Name(RepliesFile, r.Number, step.Index), table); err != nil {
 			return nil, err
 		}
 
@@ -149,21 +150,23 @@ func (s *store) servePrefetch(ctx context.Context, req rpc.Request, args api.Sha
 	}
 }
 
-// serveLookup finds replies by their onions' IDs. A table is either complete or missing, so a
-// worker with an old or empty disk never wrongly reports an onion as absent.
+// serveLookup finds replies by their onions' IDs. A table is either right or missing, so a
+// worker with an old, empty or damaged disk never wrongly reports an onion as absent.
 func (s *store) serveLookup(_ context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
 	if t := s.tableInMemory(args); t != nil {
 		return t.Lookup(req.Body)
 	}
 
-	file, err := s.Disk.Open(durable.Name(repliesFile, args.Round, args.Shard))
+	file, err := durable.OpenChecked(s.Disk, durable.Name(RepliesFile, args.Round, args.Shard))
 	if err != nil {
-		return nil, rpc.ErrMissing
+		return s.stored(args.Round, nil, err)
 	}
 	defer file.Close()
-	return intake.Lookup(file, file.Size(), req.Body)
+	answers, err := intake.Lookup(file, file.Size(), req.Body)
+	return s.stored(args.Round, answers, err)
 }
 
 func (s *store) serveStoredTable(_ context.Context, _ rpc.Request, args api.ShardArgs) ([]byte, error) {
-	return stored(durable.Read(s.Disk, durable.Name(repliesFile, args.Round, args.Shard)))
+	table, err := durable.ReadChecked(s.Disk, durable.Name(RepliesFile, args.Round, args.Shard))
+	return s.stored(args.Round, table, err)
 }

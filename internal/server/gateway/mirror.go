@@ -121,6 +121,9 @@ func (m *mirror) listMissing(open uint64) {
 	if err := m.store.Sweep(oldest); err != nil {
 		g.Log.Warn("could not remove old boards", "err", err)
 	}
+	if err := m.store.Scrub(open); err != nil {
+		g.Log.Warn("a stored board is damaged or cannot be read; check this gateway's disk", "err", err)
+	}
 
 	missing := map[uint64]missingBoard{}
 	for round := oldest; round < open; round++ {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -57,7 +58,7 @@ func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
 	if err := forbidCoreDumps(); err != nil {
 		return fmt.Errorf("turn off core dumps: %w", err)
 	}
-	if err := boardstore.CheckFormat(durable.Dir(cfg.Data)); err != nil {
+	if err := errors.Join(boardstore.CheckFormat(durable.Dir(cfg.Data)), entry.CheckFormat(durable.Dir(cfg.Data))); err != nil {
 		return fmt.Errorf("data folder %s: %w", cfg.Data, err)
 	}
 

@@ -11,16 +11,16 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// A file of any bytes recovers to its whole onions, and a tail that is sent any
+// A file recovers to its whole onions, whatever bytes follow them, and a tail that is sent any
 // batch at any offset keeps what it had, in memory and on disk alike.
 func FuzzLog(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{1}, 2*onion.Size+5), uint32(1), bytes.Repeat([]byte{2}, 2*onion.Size))
 	dir := f.TempDir()
 	f.Fuzz(func(t *testing.T, file []byte, offset uint32, batch []byte) {
-		if err := os.WriteFile(filepath.Join(dir, "old"), file, 0o600); err != nil {
+		whole := file[:len(file)/onion.Size*onion.Size]
+		if err := os.WriteFile(filepath.Join(dir, "old"), append(encode("old", whole, 0), file...), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		whole := file[:len(file)/onion.Size*onion.Size]
 		old, err := Recover(durable.Dir(dir), "old")
 		if err != nil || !bytes.Equal(old.All(), whole) || old.Freeze().Len*onion.Size != len(whole) || old.Copy(t.Context(), 0, batch) == nil {
 			t.Fatalf("a file of %d bytes was recovered wrongly: %v", len(file), err)
@@ -30,7 +30,7 @@ func FuzzLog(f *testing.F) {
 		before := tail.All()
 		tail.Copy(t.Context(), int(offset>>1), batch)
 		stored, err := durable.Read(durable.Dir(dir), "new")
-		if all := tail.All(); err != nil || !bytes.HasPrefix(all, before) || !bytes.Equal(all, stored) || len(all)%onion.Size != 0 || len(all) > 8*onion.Size {
+		if all := tail.All(); err != nil || !bytes.HasPrefix(all, before) || !bytes.Equal(encode("new", all, 0), stored) || len(all)%onion.Size != 0 || len(all) > 8*onion.Size {
 			t.Fatalf("%d bytes became %d, with %d on disk: %v", len(before), len(all), len(stored), err)
 		}
 	})

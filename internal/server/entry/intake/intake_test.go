@@ -228,3 +228,40 @@ func TestBatchesWithinOneIntervalShareASync(t *testing.T) {
 		}
 	})
 }
+
+// A damaged copy is a prefix of the log, so the other copy is the longer one.
+func TestADamagedLogEndsBeforeTheDamage(t *testing.T) {
+	data := onions(3)
+	file := encode("log", data, 0)
+	for at := range file {
+		file[at] ^= 1
+		if got := decode("log", file); !bytes.Equal(got, data[:at/StoredSize*onion.Size]) {
+			t.Fatalf("with byte %d changed, %d bytes were recovered", at, len(got))
+		}
+		file[at] ^= 1
+	}
+	if len(decode("another", file))+len(decode("log", file[StoredSize:]))+len(decode("log", make([]byte, len(file)))) != 0 {
+		t.Error("onions were recovered from a renamed, shifted or zeroed file")
+	}
+}
+
+type unreadable struct{ durable.Folder }
+
+func (unreadable) Open(string) (durable.File, error) { return nil, errors.New("input/output error") }
+
+func TestALogThatCannotBeReadIsNotOverwritten(t *testing.T) {
+	folder := durable.Dir(t.TempDir())
+	data := onions(3)
+	if err := Create(folder, "log", 3).Copy(t.Context(), 0, data); err != nil {
+		t.Fatal(err)
+	}
+
+	log, err := Recover(unreadable{folder}, "log")
+	if err == nil || log.Freeze().State != Lost {
+		t.Fatalf("the error is %v, and the state %v", err, log.Freeze().State)
+	}
+	log.CatchUp(data[:onion.Size])
+	if log, err = Recover(folder, "log"); err != nil || !bytes.Equal(log.All(), data) {
+		t.Errorf("the file has changed: %v", err)
+	}
+}

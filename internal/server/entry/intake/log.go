@@ -11,9 +11,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash"
+	"hash/crc32"
 	"hash/maphash"
 	"io/fs"
 	"slices"
@@ -48,7 +50,7 @@ type Log struct {
 
 	writing chan struct{} // held while writing to disk
 	written int
-	broken  error // after a failed write the file's length is unknown
+	broken  error // after a failed write the file's length is unknown; after a failed read it may be intact
 
 	mu        sync.Mutex
 	data      []byte // only ever appended to, so any prefix can be shared
@@ -60,14 +62,41 @@ type Log struct {
 	state     State
 }
 
+// StoredSize is the size of an onion in a log's file, where a checksum follows it (durable.Sum).
+const StoredSize = onion.Size + crc32.Size
+
+// encode returns the part of a log's file that holds data from an offset on.
+func encode(name string, data []byte, from int) []byte {
+	file := make([]byte, 0, (len(data)-from)/onion.Size*StoredSize)
+	for at := from; at < len(data); at += onion.Size {
+		o := data[at:][:onion.Size]
+		file = binary.BigEndian.AppendUint32(append(file, o...), durable.Sum(name, int64(at), o))
+	}
+	return file
+}
+
+// decode stops at the first onion that is torn or damaged. So a damaged copy is a prefix of the
+// log, as an old one is.
+func decode(name string, file []byte) []byte {
+	data := make([]byte, 0, len(file)/StoredSize*onion.Size)
+	for ; len(file) >= StoredSize; file = file[StoredSize:] {
+		o := file[:onion.Size]
+		if durable.Sum(name, int64(len(data)), o) != binary.BigEndian.Uint32(file[onion.Size:]) {
+			break
+		}
+		data = append(data, o...)
+	}
+	return data
+}
+
 // A State says how far a copy can be trusted.
 type State int
 
 // The states.
 const (
 	Whole     State = iota + 1 // held by one process from the start, or caught up from such a copy
-	Restarted                  // read back from a disk that may be old
-	Lost                       // the worker restarted, and found no file
+	Restarted                  // read back from a disk that may be old or damaged
+	Lost                       // the worker restarted, and found no file that it could read
 )
 
 // Create starts an empty log, of at most limit onions. If the disk fails, the
@@ -81,16 +110,19 @@ func Create(folder durable.Folder, name string, limit int) *Log {
 }
 
 // Recover reads the log of a worker that has restarted. It is frozen, because
-// the worker cannot know what it has forgotten.
+// the worker cannot know what it has forgotten. If the read fails, Recover returns
+// the error with a log that is Lost, and that will not overwrite the file.
 func Recover(folder durable.Folder, name string) (*Log, error) {
 	l := &Log{folder: folder, name: name, state: Restarted, digest: sha256.New(), frozen: true, writing: make(chan struct{}, 1)}
 	data, err := durable.Read(folder, name)
-	if errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		l.state = Lost
-	} else if err != nil {
-		return nil, fmt.Errorf("recover intake: %w", err)
+		if !errors.Is(err, fs.ErrNotExist) {
+			l.broken = fmt.Errorf("recover intake: %w", err)
+		}
+		return l, l.broken
 	}
-	l.data = data[:len(data)-len(data)%onion.Size]
+	l.data = decode(name, data)
 	l.advance(len(l.data))
 	return l, nil
 }
@@ -101,7 +133,9 @@ func (l *Log) CatchUp(onions []byte) (err error) {
 	data := l.All()
 	if !bytes.HasPrefix(data, onions) {
 		data = onions
-		err = l.folder.Write(l.name, onions)
+		if err = l.broken; err == nil {
+			err = l.folder.Write(l.name, encode(l.name, onions, 0))
+		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -224,7 +258,7 @@ func (l *Log) exclusively(ctx context.Context, f func() error) error {
 
 func (l *Log) sync(data []byte) error {
 	if l.broken == nil && len(data) > l.written {
-		l.broken = l.folder.Append(l.name, data[l.written:])
+		l.broken = l.folder.Append(l.name, encode(l.name, data, l.written))
 		l.written = len(data)
 	}
 	return l.broken

@@ -1,0 +1,168 @@
+package durable
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+)
+
+// A checked file is its content, and then a big-endian CRC-32C for each block of the content, so
+// that a part can be read and checked without the rest. The last block is always short, and may be
+// empty. Each checksum also covers the file's name, the content's size and the block's number. So a
+// file fails the check if it was truncated, emptied or renamed, or if a block lies in the wrong place.
+//
+// The checksums find accidents. They do not stop an attacker who can write to the disk.
+const (
+	blockSize = 4096
+	sumSize   = crc32.Size
+)
+
+// ErrDamaged means that a file was read without an error, and is not what was written. It wraps
+// fs.ErrNotExist, because a damaged copy counts as a missing one. A read that fails is neither.
+var ErrDamaged = fmt.Errorf("a file is damaged: %w", fs.ErrNotExist)
+
+// Sum is the checksum of some data, and of the place where it belongs: a file's name and an offset.
+func Sum(name string, offset int64, data []byte) uint32 {
+	table := crc32.MakeTable(crc32.Castagnoli) // this returns a shared table
+	place := binary.BigEndian.AppendUint64([]byte(name), uint64(offset))
+	return crc32.Update(crc32.Checksum(place, table), table, data)
+}
+
+// sizedName is the name that the checksums of a checked file cover.
+func sizedName(name string, size int64) string { return fmt.Sprint(name, "/", size) }
+
+// WithSums returns the checked file that has this name and content.
+func WithSums(name string, content []byte) []byte {
+	size := int64(len(content))
+	name = sizedName(name, size)
+	file := slices.Grow(slices.Clip(content), (len(content)/blockSize+1)*sumSize)
+	for at := int64(0); at <= size; at += blockSize {
+		file = binary.BigEndian.AppendUint32(file, Sum(name, at, content[at:min(at+blockSize, size)]))
+	}
+	return file
+}
+
+// WriteChecked replaces a checked file atomically.
+func WriteChecked(folder Folder, name string, content []byte) error {
+	return folder.Write(name, WithSums(name, content))
+}
+
+// Checked returns the content of an open checked file. A read that touches a changed block
+// returns ErrDamaged and no data.
+func Checked(name string, f File) (File, error) {
+	last := (f.Size() - sumSize) / (blockSize + sumSize)
+	rest := (f.Size() - sumSize) % (blockSize + sumSize)
+	if rest < 0 || rest >= blockSize {
+		return nil, ErrDamaged
+	}
+
+	size := last*blockSize + rest
+	content := checkedFile{f, sizedName(name, size), size}
+	if _, err := content.blocks(last, last); err != nil { // this checks the size
+		return nil, err
+	}
+	return content, nil
+}
+
+// OpenChecked opens a checked file, and returns its content as Checked does.
+func OpenChecked(folder Folder, name string) (File, error) {
+	f, err := folder.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	content, err := Checked(name, f)
+	if err != nil {
+		f.Close()
+	}
+	return content, err
+}
+
+// ReadChecked returns the whole content of a checked file.
+func ReadChecked(folder Folder, name string) ([]byte, error) {
+	content, err := OpenChecked(folder, name)
+	if err != nil {
+		return nil, err
+	}
+	defer content.Close()
+	return content.(checkedFile).blocks(0, content.Size()/blockSize)
+}
+
+// Verify reads the whole of a checked file, a little at a time.
+func Verify(folder Folder, name string) error {
+	content, err := OpenChecked(folder, name)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+
+	const step = 64
+	last := content.Size() / blockSize
+	for first := int64(0); first <= last && err == nil; first += step {
+		_, err = content.(checkedFile).blocks(first, min(first+step-1, last))
+	}
+	return err
+}
+
+type checkedFile struct {
+	File
+	name string // see sizedName
+	size int64
+}
+
+func (c checkedFile) Size() int64 { return c.size }
+
+func (c checkedFile) ReadAt(b []byte, offset int64) (int, error) {
+	if offset < 0 {
+		return 0, errors.New("read a checked file: negative offset")
+	}
+	if len(b) == 0 {
+		return 0, nil
+	}
+	if offset >= c.size {
+		return 0, io.EOF
+	}
+
+	end := min(offset+int64(len(b)), c.size)
+	data, err := c.blocks(offset/blockSize, (end-1)/blockSize)
+	if err != nil {
+		return 0, err
+	}
+	n := copy(b, data[offset%blockSize:])
+	if n < len(b) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+// blocks reads and checks the blocks from first to last.
+func (c checkedFile) blocks(first, last int64) ([]byte, error) {
+	data := make([]byte, min((last+1)*blockSize, c.size)-first*blockSize)
+	sums := make([]byte, (last-first+1)*sumSize)
+	if err := errors.Join(c.readAll(data, first*blockSize), c.readAll(sums, c.size+first*sumSize)); err != nil {
+		return nil, err
+	}
+
+	for k := range last - first + 1 {
+		block := data[k*blockSize : min((k+1)*blockSize, int64(len(data)))]
+		if Sum(c.name, (first+k)*blockSize, block) != binary.BigEndian.Uint32(sums[k*sumSize:]) {
+			return nil, ErrDamaged
+		}
+	}
+	return data, nil
+}
+
+// readAll never returns io.EOF, which a caller could take for the end of the content.
+func (c checkedFile) readAll(b []byte, offset int64) error {
+	switch n, err := c.File.ReadAt(b, offset); {
+	case n == len(b):
+		return nil
+	case errors.Is(err, io.EOF):
+		return ErrDamaged // it was truncated after it was opened
+	default:
+		return err
+	}
+}

@@ -1,0 +1,74 @@
+package entry
+
+import (
+	"errors"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
+)
+
+// rechecks holds the committed rounds that have been repaired, and hands them back to the repair loop
+// when their files should be read again. That is at once if a caller has found a file missing or
+// damaged, and otherwise on a schedule (scrubbing), so that damage is found while the other copy
+// is still good. It keeps the outcomes, so this needs no ledger. It is safe for concurrent use.
+type rechecks struct {
+	mu       sync.Mutex
+	rounds   map[uint64]*recheck
+	scrubbed uint64 // the open round at the last scheduled pass
+}
+
+type recheck struct {
+	ended *record.Ended
+	due   bool
+	asked bool // a caller has already made it due in this period, so a file that is lost for good costs little
+}
+
+func (c *rechecks) add(r repair) {
+	if r.ended == nil || !r.ended.Committed {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.rounds == nil {
+		c.rounds = map[uint64]*recheck{}
+	}
+	c.rounds[r.round] = &recheck{ended: r.ended, asked: r.again}
+}
+
+// note takes the result of reading one of a round's files.
+func (c *rechecks) note(round uint64, err error) {
+	if !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r := c.rounds[round]; r != nil {
+		r.due = true
+	}
+}
+
+// dueAgain takes out the rounds whose files should be read now.
+func (s *store) dueAgain(now time.Time) (due []repair) {
+	open := s.Net.RoundAt(now.Add(-s.Net.Period / 2)) // it changes half way between two deadlines, when little else runs
+	oldest := s.Net.OldestBoard(now)
+
+	c := &s.rechecks
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	scheduled := open != c.scrubbed
+	c.scrubbed = open
+	for round, r := range c.rounds {
+		r.asked = r.asked && !scheduled
+		switch {
+		case round < oldest:
+			delete(c.rounds, round)
+		case (r.due && !r.asked) || (scheduled && boardstore.ScrubDue(round, open)):
+			due = append(due, repair{round: round, ended: r.ended, again: true})
+			delete(c.rounds, round)
+		}
+	}
+	return due
+}

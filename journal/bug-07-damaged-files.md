@@ -1,0 +1,27 @@
+# Bug 7: a damaged file was served as right, and hid the good copy
+
+**How it showed.** With one changed bit on one disk, desks got a board without a knock and no error, and a client was told *not included* or got a garbled reply.
+An accepted onion was left out of a round after both workers of its log restarted. A worker never repaired a damaged page, so the loss of the other copy lost the board.
+
+**Cause.** No stored file had a checksum. A page's digest was checked only while the page was copied, and the repair loop asked only whether a file existed.
+
+**Fix.** [Every file is checked as it is read](../docs/design.md#damaged-files), and a damaged copy counts as a missing one, so the existing repair replaces it.
+The checksums cover the file's name and size, which catches truncated, emptied and misplaced files. Workers and gateways also scrub their files, so damage is found while the other copy is good.
+
+The other files that servers store had smaller faults:
+
+- A damaged ticket key became a new key, which the other replicas then copied, and the file was never repaired.
+- A share was overwritten after a read error, and erased if that write failed. A damaged share was replaced without being erased.
+- A share that was truncated to the length of a secret could be taken for the secret, if its answer won a race. This was found by reading, and has no test.
+- A read error on one intake log kept the worker from opening any of its logs in that round.
+- The probe file is never read.
+
+**Tests.** In `sim`: `TestOneDamagedReplyTableGivesNoWrongAnswer`, `TestOneDamagedGatewayGivesNoWrongBoard`, `TestOneDamagedIntakeLogLosesNoAcceptedOnion`, `TestADamagedPageIsRepairedBeforeTheOtherCopyIsLost`,
+`TestDamageThatNobodyReadsIsRepaired` and the random `TestDamagedDiskSchedules`. Also `durable.TestACheckedFileGivesItsContentOrAnError`, `boardstore.TestADamagedFileCountsAsMissing`,
+`replica.TestADamagedTicketKeyIsNotUsedAndIsCopiedAgain`, and one test of read errors in each of `durable`, `boardstore`, `intake` and `replica`.
+
+**Cost.** Three formats changed, and the old files are refused: pages (version 3), reply tables and intake logs (version 2). Tables and pages grow by 0.1%, and intake logs by 1.6%.
+A table is copied once more before it is synced. A lookup on disk reads 4 KiB at each step, and no longer only an ID. Every stored board is read once an hour, and a worker keeps a day's outcome records in memory, about 9 MB at 60 shards.
+The effect on a round's latency was not measured. A file that keeps giving read errors is not repaired until an operator deletes it, and a worker that started with such a file is not ready until then.
+
+**Attempts that failed.** None.
