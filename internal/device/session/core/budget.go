@@ -11,9 +11,13 @@ import "time"
 // The bucket is one number, Machine.budgetFullAt, which is when it will be full again.
 const (
 	retryTokens = 8
-	// claimTokens is the part of the bucket that claims may use. A late claim only delays a reply,
-	// but a late upload or poll costs a round.
+	// claimTokens is the part of the bucket that claims may normally use. A late claim only delays
+	// a reply, but a late upload or poll costs a round.
 	claimTokens = retryTokens / 2
+	// overdraftTokens is how far an urgent claim may overdraw the bucket, so that uploads and polls
+	// cannot leave it without retries. Later retries wait until that debt is repaid, so a lasting
+	// fault gets no more of them.
+	overdraftTokens = 10
 )
 
 // refilledAt returns the time from which the bucket lacks no more than the given number of tokens.
@@ -21,23 +25,35 @@ func (m *Machine) refilledAt(missing int) instant {
 	return m.budgetFullAt - time.Duration(missing)*m.maxInterval()
 }
 
-// allowance is how far a kind of request may empty the bucket.
-func (q question) allowance() int {
-	if q == upload || q == poll {
+// allowance is how far a request may empty the bucket.
+func (m *Machine) allowance(r *request) int {
+	switch {
+	case r.asks == upload || r.asks == poll:
 		return retryTokens
+	case r.asks == claim && m.isUrgent(r):
+		return retryTokens + overdraftTokens
+	default:
+		return claimTokens
 	}
-	return claimTokens
+}
+
+// isUrgent reports whether a claim comes before the client's other requests. That is so for an
+// accepted onion until half a period after its deadline, when the next message may depend on the
+// reply. It is also so for any claim that has waited for a period, or its reply could expire.
+func (m *Machine) isUrgent(r *request) bool {
+	inTime := r.accepted && m.now < m.deadline(r.round)+m.net.Period/2
+	return inTime || m.reached(r.due+m.net.Period)
 }
 
 // tokenAt is when there will be a token for a request.
-func (m *Machine) tokenAt(r *request) instant { return m.refilledAt(r.asks.allowance() - 1) }
+func (m *Machine) tokenAt(r *request) instant { return m.refilledAt(m.allowance(r) - 1) }
 
 // takeToken empties the bucket no further than the request's allowance. The time that a token takes
 // to return has a random part, which keeps clients apart.
 func (m *Machine) takeToken(r *request) {
 	interval := m.maxInterval()
 	fullAt := max(m.budgetFullAt, m.now) + m.backoff(interval, interval, 0)
-	limit := m.now + time.Duration(r.asks.allowance())*interval - interval/3
+	limit := m.now + time.Duration(m.allowance(r))*interval - interval/3
 	m.budgetFullAt = max(m.budgetFullAt, min(fullAt, limit))
 }
 

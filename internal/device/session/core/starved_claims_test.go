@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -136,10 +135,7 @@ func overloadPlay(n *netconf.Network, seed uint64, share float64, rounds uint64,
 
 // The brief: "Every client that submitted to a committed round gets exactly one reply". A client gets
 // its reply here if it asks eight times in the 25 periods for which replies are kept.
-func TestBugAnAcceptedOnionIsClaimedWhileAnOverloadLasts(t *testing.T) {
-	if knownbug.Fails(t, "expired before their clients had them") {
-		return
-	}
+func TestAnAcceptedOnionIsClaimedWhileAnOverloadLasts(t *testing.T) {
 	const clients, rounds, share = 100, 20, 0.125
 	n := network(6)
 	var counts overloadCounts
@@ -155,5 +151,40 @@ func TestBugAnAcceptedOnionIsClaimedWhileAnOverloadLasts(t *testing.T) {
 	}
 	if counts.expired > 0 {
 		t.Errorf("the replies to %d of %d accepted onions expired before their clients had them", counts.expired, counts.accepted)
+	}
+}
+
+// A client whose uploads have used up its retry budget must still ask for its reply often enough to get
+// it within half a period, even if the gateway told it to begin late and ten Claims in a row are lost.
+func TestLostClaimsAreRepeatedInTimeAfterManyUploads(t *testing.T) {
+	const lostUploads, lostClaims = 8, 10
+	n := network(3)
+	for seed := range uint64(50) {
+		c := &client{Machine: core.New(core.Config{Net: n, Seed: seed}, n.Genesis), now: n.Genesis}
+		c.useDatagrams()
+		c.now = n.Deadline(1).Add(-gw.Period / 2)
+		c.Deliver(c.now, 1, &anOnion)
+
+		for uploads, claims := 0, 0; claims <= lostClaims; {
+			a := c.until(core.Send)
+			f := c.Frame(a)
+			s := c.seal(a, nil)
+			switch f.(type) {
+			case wire.Poll:
+				c.take(s.answer(wire.Waiting{Round: a.Round, State: wire.Slow}))
+			case wire.Upload:
+				uploads++
+				if uploads > lostUploads {
+					c.take(s.answer(wire.Accepted{Round: 1, AskAfterMillis: 6000}))
+				}
+			case wire.Claim:
+				if !a.Hedged {
+					claims++
+				}
+			}
+		}
+		if after := c.now.Sub(n.Deadline(1)); after > gw.Period/2 {
+			t.Errorf("seed %d: the Claim after %d lost ones left %v after the deadline", seed, lostClaims, after)
+		}
 	}
 }

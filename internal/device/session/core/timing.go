@@ -69,6 +69,11 @@ func (m *Machine) timeout(r *request) time.Duration {
 		// A poll has seconds to spare. After an outage every client sends one, so answers are slow.
 		first = max(first, m.net.Period/40)
 	}
+	if r.asks == claim {
+		// The first claim may leave a quarter of a period after the deadline. About ten more then fit
+		// into the time for which it is urgent.
+		return min(max(first, m.backoff(first, limit/2, r.misses)), limit)
+	}
 	if r.asks != upload {
 		return min(max(first, m.backoff(first, limit, r.misses)), limit)
 	}
