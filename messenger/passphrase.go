@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/sethvargo/go-diceware/diceware"
 
@@ -13,6 +14,8 @@ import (
 
 // ErrTrivial is the error for a new passphrase that would be among an attacker's first guesses.
 var ErrTrivial = errors.New("that passphrase is too easy to guess; use several random words, with at least 10 characters in all")
+
+var errNotUTF8 = errors.New("the new passphrase is not text in UTF-8; save its file as UTF-8, or set the terminal to UTF-8")
 
 const (
 	shortestPassphrase = 10 // characters
@@ -31,7 +34,12 @@ func SuggestPassphrase() string { return strings.Join(diceware.MustGenerate(6), 
 
 // CheckNewPassphrase returns ErrTrivial for a passphrase that is short, a very common
 // password, or mostly repetition and sequences. Passing this check does not make one strong.
+// It also refuses one that is not UTF-8, which nobody could type on the page.
 func CheckNewPassphrase(passphrase []byte) error {
+	if !utf8.Valid(passphrase) {
+		return errNotUTF8
+	}
+
 	text := strings.ToLower(strings.TrimSpace(string(passphrase)))
 	characters := []rune(text)
 	word := strings.TrimFunc(text, func(r rune) bool { return !unicode.IsLetter(r) })

@@ -39,7 +39,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 			return cli.Answer{}, err
 		}
 		var made struct{ Backup []byte }
-		if err := s.post("backup", web.Request{Passphrase: string(passphrase)}, &made); err != nil {
+		if err := s.post("backup", web.Request{RawPassphrase: passphrase}, &made); err != nil {
 			return cli.Answer{}, err
 		}
 		if err := writeNew(c.File, made.Backup); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/app/web"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	devicestore "github.com/harborline/deaddrop/internal/device/store"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/messenger"
@@ -69,12 +70,9 @@ func messengerPrinted(t *testing.T, run func() error) (texts []string, err error
 	return texts, err
 }
 
-// The new passphrase is "contraseña del periódico" in a file that was saved as Latin-1 or
-// Windows-1252. A file of random bytes has the same effect.
-func TestBugAChangedPassphraseOpensTheStore(t *testing.T) {
-	if knownbug.Fails(t, "now the same file gives") {
-		return
-	}
+// After the command, the passphrase that it says is in force must open the store. The new one is
+// "contraseña del periódico" in a file that was saved as Latin-1 or Windows-1252.
+func TestAChangedPassphraseOpensTheStore(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		flags := messengerNewStore(t, gw.New(t, 1), 1)
 		newFile := filepath.Join(t.TempDir(), "new")
@@ -88,6 +86,28 @@ func TestBugAChangedPassphraseOpensTheStore(t *testing.T) {
 		list := inboxCommand{storeFlags: flags}
 		if _, err := messengerPrinted(t, func() error { return list.Run(t.Context()) }); err != nil {
 			t.Errorf("the command said that it changed the passphrase, and now the same file gives: %v", err)
+		}
+	})
+}
+
+// Earlier versions made stores with any bytes as the passphrase. Every command must take those.
+func TestAnOlderStoreKeepsAPassphraseThatIsNotUTF8(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		flags := messengerNewStore(t, gw.New(t, 1), 1)
+		flags.known = []byte("contrase\xf1a del peri\xf3dico")
+		old := devicestore.Passphrase([]byte(messengerPassphrase))
+		v, _, err := devicestore.Open(flags.Store, old, nil)
+		messengerMust(0, err)
+		messengerMust(0, v.ChangeSecret(old, devicestore.Passphrase(flags.known)))
+		v.Close()
+
+		backup := backupCommand{File: filepath.Join(t.TempDir(), "backup"), storeFlags: flags}
+		if _, err := messengerPrinted(t, func() error { return backup.Run(t.Context()) }); err != nil {
+			t.Errorf("backup: %v", err)
+		}
+		change := passphraseCommand{NewFile: flags.PassphraseFile, storeFlags: flags}
+		if _, err := messengerPrinted(t, func() error { return change.Run(t.Context()) }); err != nil {
+			t.Errorf("passphrase: %v", err)
 		}
 	})
 }

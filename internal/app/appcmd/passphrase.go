@@ -43,7 +43,10 @@ func (c *passphraseCommand) Run(ctx context.Context) error {
 			next, err = askPassphrase(ctx, true, "use --new-file")
 		}
 		if err == nil {
-			err = s.post("passphrase", web.Request{Passphrase: string(old), Next: string(next)}, nil)
+			err = messenger.CheckNewPassphrase(next) // before JSON encoding, which silently changes invalid UTF-8
+		}
+		if err == nil {
+			err = s.post("passphrase", web.Request{RawPassphrase: old, Next: string(next)}, nil)
 		}
 		return cli.Answer{Value: map[string]string{"store": c.Store}, Text: "Changed the passphrase."}, err
 	})
@@ -80,7 +83,7 @@ func (c *unlockCommand) Run(ctx context.Context) error {
 	}
 	passphrase, err := c.passphrase(ctx, false)
 	if err == nil {
-		err = s.post("unlock", web.Request{Passphrase: string(passphrase)}, nil)
+		err = s.post("unlock", web.Request{RawPassphrase: passphrase}, nil)
 	}
 	return c.Print(cli.Answer{Value: map[string]bool{"locked": false}, Text: "Unlocked."}, err)
 }

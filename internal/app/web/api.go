@@ -96,6 +96,10 @@ type Request struct {
 	Notify     bool   `json:"notify,omitempty"`
 	StayUntil  int64  `json:"stayUntil,omitempty"`
 
+	// RawPassphrase replaces Passphrase. It is for commands, because an older store may have a
+	// passphrase that is not UTF-8, which a JSON string cannot carry.
+	RawPassphrase []byte `json:"rawPassphrase,omitempty"`
+
 	id         messenger.ID
 	journalist string // empty for the store's owner
 }
@@ -275,6 +279,8 @@ func (f endpoint) serve(w http.ResponseWriter, r *http.Request, limit int64) {
 			return
 		}
 	}
+	in.Passphrase = cmp.Or(string(in.RawPassphrase), in.Passphrase)
+
 	switch out, err := f(in); {
 	case err != nil:
 		fail(w, http.StatusBadRequest, err)

@@ -1,0 +1,11 @@
+# Bug 14: `deaddrop passphrase` set a passphrase that the user did not have
+
+**How it showed.** With a new passphrase that was not UTF-8, such as a Latin-1 file with "ñ", the command reported success. Afterwards neither passphrase opened the store. `init` accepted such bytes, and `backup` then refused them.
+
+**Cause.** The commands pass passphrases to the messenger as JSON strings. Encoding replaces each invalid byte with U+FFFD.
+
+**Fix.** A new passphrase must be UTF-8, so that it can also be typed on the page, and the command checks that before encoding it. An existing passphrase travels as bytes, so an older store works with every command. A store that the bug has already hit opens with the passphrase in which each invalid byte is replaced by U+FFFD.
+
+**Tests.** `appcmd.TestAChangedPassphraseOpensTheStore` and `appcmd.TestAnOlderStoreKeepsAPassphraseThatIsNotUTF8`.
+
+**Cost.** `init` and `passphrase` refuse a file of random bytes. Encode those as base64 first.
