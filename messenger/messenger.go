@@ -65,6 +65,7 @@ var (
 	ErrDamaged    = store.ErrDamaged
 	ErrMixed      = store.ErrMixed
 	ErrLocked     = store.ErrLocked
+	ErrInMemory   = store.ErrInMemory
 	ErrNoStore    = store.ErrMissing
 	ErrExists     = store.ErrExists
 	ErrTooLong    = convo.ErrTooLong
@@ -141,6 +142,12 @@ type Messenger struct {
 
 // Exists reports whether dir holds a store, even a damaged one.
 func Exists(dir string) bool { return store.Exists(dir) }
+
+// Remains reports whether dir holds anything for Wipe to destroy, such as an unfinished restore.
+func Remains(dir string) bool { return store.Remains(dir) }
+
+// InUse reports whether a process has the store in dir open, or is making one there.
+func InUse(dir string) bool { return store.InUse(dir) }
 
 // Create makes a store, whole or not at all. Nothing can recover its passphrase.
 func Create(dir string, passphrase []byte, o Options) error {
@@ -230,9 +237,14 @@ func (m *Messenger) Close() error {
 	return m.store.Close()
 }
 
-// Wipe destroys a store that nobody has open, its key first. It needs no
-// passphrase. A disk may keep what was overwritten, and backups are not touched.
+// Wipe destroys a store, its key first. It needs no passphrase. If a process has the store open,
+// Wipe destroys only the key, and returns ErrInMemory. A disk may keep what was overwritten, and
+// backups are not touched.
 func Wipe(dir string) error { return store.Wipe(dir) }
+
+// DestroyKey is the first step of Wipe, after which nobody can open the store. It waits for no
+// process.
+func DestroyKey(dir string) error { return store.DestroyKey(dir) }
 
 // Wipe closes the messenger and destroys its store. It destroys the key first, before it waits
 // for the lines to stop.

@@ -3,6 +3,7 @@ package appcmd
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -186,11 +187,8 @@ func TestBugInboxNewMarksOnlyWhatItPrints(t *testing.T) {
 }
 
 // A restore that was killed, or that ran out of disk, leaves the key in key.new, beside pages
-// that hold the backup's records.
-func TestBugWipeDestroysAnUnfinishedRestore(t *testing.T) {
-	if knownbug.Fails(t, "so nothing was wiped") {
-		return
-	}
+// that hold the backup's records. Wipe must destroy them all.
+func TestWipeDestroysAnUnfinishedRestore(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		flags := messengerNewStore(t, gw.New(t, 1), 1)
 		messengerMust(0, os.Rename(filepath.Join(flags.Store, "key"), filepath.Join(flags.Store, "key.new")))
@@ -203,12 +201,9 @@ func TestBugWipeDestroysAnUnfinishedRestore(t *testing.T) {
 	})
 }
 
-// The store is held by a process that the command cannot reach: a desk that started on a full
-// disk and could not write its address, a paused chat, or a command that waits at a prompt.
-func TestBugWipeDestroysTheKeyOfAStoreInUse(t *testing.T) {
-	if knownbug.Fails(t, "the store still opens") {
-		return
-	}
+// Wipe must destroy the key although a process that it cannot reach holds the store: a desk that
+// started on a full disk and could not write its address, or a command that waits at a prompt.
+func TestWipeDestroysTheKeyOfAStoreInUse(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		flags := messengerNewStore(t, gw.New(t, 1), 1)
 		holder := messengerMust(messenger.Open(flags.Store, []byte(messengerPassphrase)))
@@ -220,6 +215,32 @@ func TestBugWipeDestroysTheKeyOfAStoreInUse(t *testing.T) {
 		if m, err := messenger.Open(flags.Store, []byte(messengerPassphrase)); err == nil {
 			m.Close()
 			t.Errorf("wipe --yes says %q, and the store still opens", refusal)
+		}
+	})
+}
+
+// Neither lock nor wipe may say that all is well while another process has the store in memory.
+func TestLockAndWipeTellOfAProcessThatHoldsTheStore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		flags := messengerNewStore(t, gw.New(t, 1), 1)
+		holder := messengerMust(messenger.Open(flags.Store, []byte(messengerPassphrase)))
+		run := func(command func(context.Context) error) error {
+			_, err := messengerPrinted(t, func() error { return command(t.Context()) })
+			return err
+		}
+
+		if err := run((&lockCommand{flags}).Run); !errors.Is(err, errUnreachable) {
+			t.Errorf("lock says: %v", err)
+		}
+		wipe := wipeCommand{Yes: true, storeFlags: flags}
+		if err := run(wipe.Run); !errors.Is(err, messenger.ErrInMemory) {
+			t.Errorf("wipe says: %v", err)
+		}
+
+		holder.Close()
+		err := run(wipe.Run)
+		if left, _ := os.ReadDir(flags.Store); err != nil || len(left) > 0 {
+			t.Errorf("the second wipe says %v, and leaves %v", err, left)
 		}
 	})
 }

@@ -160,10 +160,7 @@ func TestBugAServedDeskDoesNotStayOfflineAfterAWipeAndARestore(t *testing.T) {
 
 // The user presses Ctrl-Z to get a prompt, and types deaddrop wipe. The suspended chat keeps its
 // locks and its port, and answers nothing. docs/newsroom.md: wipe "destroys the store at once".
-func TestBugWipeDestroysTheKeyWhileTheChatIsSuspended(t *testing.T) {
-	if knownbug.Fails(t, "the store's key is still there") {
-		return
-	}
+func TestWipeDestroysTheKeyWhileTheChatIsSuspended(t *testing.T) {
 	flags := securityDesk(t)
 	defer nt.Must(messenger.Open(flags.Store, flags.known)).Close()
 	port := nt.Must(net.Listen("tcp", "127.0.0.1:0"))

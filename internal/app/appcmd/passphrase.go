@@ -54,6 +54,16 @@ func (c *passphraseCommand) Run(ctx context.Context) error {
 
 var errNotRunning = errors.New("no messenger is running on this store, so it is locked already; deaddrop chat opens it")
 
+var errUnreachable = errors.New("another process has the store open and does not answer, so nothing was changed; end that process")
+
+// whyNoChat is the error of a command that found no chat to talk to.
+func (f *storeFlags) whyNoChat() error {
+	if messenger.InUse(f.Store) {
+		return errUnreachable
+	}
+	return errNotRunning
+}
+
 type lockCommand struct{ storeFlags }
 
 func (*lockCommand) Help() string {
@@ -65,10 +75,11 @@ Example:
 }
 
 func (c *lockCommand) Run(ctx context.Context) error {
-	err := errNotRunning
-	if s := runningChat(ctx, c.Store); s != nil {
-		err = s.post("lock", web.Request{}, nil)
+	s := runningChat(ctx, c.Store)
+	if s == nil {
+		return c.Print(cli.Answer{}, c.whyNoChat())
 	}
+	err := s.post("lock", web.Request{}, nil)
 	return c.Print(cli.Answer{Value: map[string]bool{"locked": true}, Text: "Locked. The lines keep running."}, err)
 }
 
@@ -79,7 +90,7 @@ func (*unlockCommand) Help() string { return "Undoes deaddrop lock.\n\nExample:\
 func (c *unlockCommand) Run(ctx context.Context) error {
 	s := runningChat(ctx, c.Store)
 	if s == nil {
-		return c.Print(cli.Answer{}, errNotRunning)
+		return c.Print(cli.Answer{}, c.whyNoChat())
 	}
 	passphrase, err := c.passphrase(ctx, false)
 	if err == nil {

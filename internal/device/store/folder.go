@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
@@ -32,6 +33,24 @@ type Tap func(File) File
 func Exists(dir string) bool {
 	has := func(name string) bool { _, err := os.Lstat(filepath.Join(dir, name)); return err == nil }
 	return has(keyFile) || !has(newFile) && (has(mirrorFiles[0]) || has(mirrorFiles[1]))
+}
+
+// Remains reports whether dir holds a store, or what an unfinished Create has left of one.
+func Remains(dir string) bool {
+	_, err := os.Lstat(filepath.Join(dir, newFile))
+	return err == nil || Exists(dir)
+}
+
+// InUse reports whether a process has the store in dir open, or is making one there.
+func InUse(dir string) bool {
+	if _, err := os.Lstat(filepath.Join(dir, lockFile)); err != nil {
+		return false
+	}
+	lock, err := lockFolder(dir)
+	if err == nil {
+		lock.Close()
+	}
+	return errors.Is(err, ErrLocked)
 }
 
 // Create makes a store with its first records, whole or not at all.
@@ -157,17 +176,25 @@ func newOpening() uint64 {
 	return binary.BigEndian.Uint64(b[:])
 }
 
-// Wipe destroys a store that nobody has open. It needs no passphrase, and
-// touches no file but the store's own.
+// Wipe destroys a store, or what an unfinished Create has left of one. It needs no passphrase,
+// and touches no file but the store's own. If a process has the store open, Wipe destroys only
+// the key, and returns ErrInMemory.
 func Wipe(dir string) error {
-	if _, err := os.Lstat(filepath.Join(dir, newFile)); err != nil && !Exists(dir) {
+	if !Remains(dir) {
 		return ErrMissing
 	}
+
+	// The key goes first, because the lock may be held, or may need room on a full disk.
+	keyErr := DestroyKey(dir)
 	lock, err := lockFolder(dir)
-	if err != nil {
-		return err
+	if keyErr == nil && errors.Is(err, ErrLocked) {
+		return ErrInMemory
+	} else if err != nil {
+		return errors.Join(keyErr, err)
 	}
-	return errors.Join(DestroyKey(dir), removeAll(dir, lock))
+
+	// A Create that held the lock until now may have written a key since.
+	return errors.Join(cmp.Or(keyErr, DestroyKey(dir)), removeAll(dir, lock))
 }
 
 // Wipe closes the store and destroys it. No write may be under way.
@@ -180,7 +207,8 @@ func (v *Store) Wipe() error {
 // DestroyKey is the first step of a wipe, after which the pages cannot be decrypted. It waits
 // for nothing else, and may be called while the store is in use.
 func DestroyKey(dir string) error {
-	return errors.Join(shred(filepath.Join(dir, keyFile)), shred(filepath.Join(dir, newFile)), durable.SyncDir(dir))
+	// In this order, a key that a running Create renames meanwhile is found under one of its names.
+	return errors.Join(shred(filepath.Join(dir, newFile)), shred(filepath.Join(dir, keyFile)), durable.SyncDir(dir))
 }
 
 func removeAll(dir string, lock *lockfile.Lock) error {
@@ -191,7 +219,7 @@ func removeAll(dir string, lock *lockfile.Lock) error {
 	return err
 }
 
-// shred overwrites a file, if it is there, and removes it.
+// shred overwrites a file, if it is there, and removes it even if it could not be overwritten.
 func shred(path string) error {
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {

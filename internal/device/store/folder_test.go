@@ -158,6 +158,27 @@ func TestWipeOverwritesTheKeyAndSparesOtherFiles(t *testing.T) {
 	}
 }
 
+// The lock may be held, or impossible to make, as on a disk with no room for another file.
+func TestWipeDestroysTheKeyWithoutTheLock(t *testing.T) {
+	held := created(t)
+	v, _ := mustOpen(t, held)
+	defer v.Close()
+	if err := Wipe(held); !errors.Is(err, ErrInMemory) {
+		t.Errorf("the wipe of an open store says: %v", err)
+	}
+
+	broken := created(t)
+	os.Remove(filepath.Join(broken, lockFile))
+	os.Symlink(filepath.Join("no", "such", "file"), filepath.Join(broken, lockFile))
+	Wipe(broken)
+
+	for _, dir := range []string{held, broken} {
+		if _, err := os.Stat(filepath.Join(dir, keyFile)); err == nil {
+			t.Errorf("the key is still in %s", dir)
+		}
+	}
+}
+
 // BenchmarkPut is a line's save, from 1 and from 500 lines at once.
 func BenchmarkPut(b *testing.B) {
 	for _, lines := range []int{1, 500} {

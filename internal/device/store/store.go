@@ -52,7 +52,19 @@ var (
 	ErrLocked  = errors.New("the store is in use by another process; stop that one first")
 	ErrMissing = errors.New("there is no store here")
 	ErrExists  = errors.New("there is a store here already")
+
+	ErrInMemory error = inMemoryError{}
 )
+
+// An inMemoryError is also an ErrLocked.
+type inMemoryError struct{}
+
+func (inMemoryError) Unwrap() error { return ErrLocked }
+
+func (inMemoryError) Error() string {
+	return "the store's key is destroyed, but another process still has the store's messages and keys in its memory; " +
+		"end that process or turn the computer off, and then wipe again to remove the remaining files"
+}
 
 // A File is a mirror, or the key file.
 type File interface {
