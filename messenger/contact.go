@@ -133,15 +133,18 @@ func (s *snapshot) deduplicate() bool {
 	return len(s.Recent) < before
 }
 
-// unread counts the partner's messages that the user has not seen.
-func (s *snapshot) unread() (count, size int) {
+// unread counts the partner's messages that the user has not seen. The count leaves out those
+// that have disappeared by now. The size is that of all that are still stored.
+func (s *snapshot) unread(now time.Time) (count, size int) {
 	for _, entries := range [][]entry{s.history, s.Recent} {
 		for _, e := range slices.Backward(entries) {
 			if e.Number <= s.Read {
 				break
 			} else if !e.Mine {
-				count = count + 1
-				size = size + e.size()
+				size += e.size()
+				if !e.expired(now) {
+					count++
+				}
 			}
 		}
 	}
@@ -203,7 +206,7 @@ func (c *contact) handleResult(line int, r client.Result) bool {
 		if !s.owns(line, r.Round) {
 			return ErrNoContact
 		}
-		if _, size := s.unread(); size >= maxUnread && r.Outcome == client.Delivered {
+		if _, size := s.unread(c.m.now()); size >= maxUnread && r.Outcome == client.Delivered {
 			r.Outcome = client.PartnerAbsent
 		}
 		s.apply(s.Talk.HandleResult(r), c.m.now())

@@ -43,6 +43,8 @@ type Contact struct {
 	Fingerprint string `json:"fingerprint,omitempty"`
 	Unread      int    `json:"unread"`
 	Knocks      int    `json:"knocks"` // how many we have sent to it
+	// Read is the number up to which the messages have been marked as read.
+	Read uint64 `json:"read"`
 	// Accepted says that it began as a request at this desk.
 	Accepted bool `json:"accepted,omitempty"`
 	// Assignee is the journalist who is responsible for it, if any.
@@ -211,7 +213,8 @@ func (c *contact) view() Contact {
 	v.Dismissible = s.Notice != notice{}
 	v.Accepted = s.Accepted
 	v.Assignee = m.journalistNamed(s.Assignee)
-	v.Unread, _ = s.unread()
+	v.Unread, _ = s.unread(m.now())
+	v.Read = s.Read
 	if s.Talk != nil {
 		v.Renewals = s.Talk.Epoch()
 		v.Expiry = s.Talk.Lifetime()
@@ -240,7 +243,7 @@ func (c *contact) view() Contact {
 }
 
 func (c *contact) problem(s *snapshot) string {
-	_, unread := s.unread()
+	_, unread := s.unread(c.m.now())
 	switch state := s.state(); {
 	case c.failing.Load():
 		return "This conversation could not be saved, and waits until it can be. Check that the disk has room."

@@ -15,7 +15,6 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	devicestore "github.com/harborline/deaddrop/internal/device/store"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -113,11 +112,9 @@ func TestAnOlderStoreKeepsAPassphraseThatIsNotUTF8(t *testing.T) {
 	})
 }
 
-// A plain inbox prints a disappearing message, which stays unread and later disappears.
-func TestBugInboxNewPrintsNoMessageTwice(t *testing.T) {
-	if knownbug.Fails(t, "which was read before") {
-		return
-	}
+// A plain inbox prints a disappearing message, which stays unread and later disappears. An older
+// message must not be printed in its place.
+func TestInboxNewPrintsNoMessageTwice(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
 		flags := messengerNewStore(t, w, 1)
@@ -146,11 +143,9 @@ func TestBugInboxNewPrintsNoMessageTwice(t *testing.T) {
 	})
 }
 
-// A colleague removes one conversation while a script's inbox --new is going through them.
-func TestBugInboxNewMarksOnlyWhatItPrints(t *testing.T) {
-	if knownbug.Fails(t, "yet it marked .* as read") {
-		return
-	}
+// A colleague removes one conversation while a script's inbox --new is going through them. What
+// the command then does not print must stay unread.
+func TestInboxNewMarksOnlyWhatItPrints(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
 		flags := messengerNewStore(t, w, 2)
@@ -176,7 +171,7 @@ func TestBugInboxNewMarksOnlyWhatItPrints(t *testing.T) {
 
 		c := inboxCommand{New: true, storeFlags: flags}
 		texts, err := messengerPrinted(t, func() error {
-			return c.Print(c.read(&store{ctx: t.Context(), url: "http://store/", transport: inProcess{withColleague}}))
+			return c.runOn(&store{ctx: t.Context(), url: "http://store/", transport: inProcess{withColleague}}, c.read)
 		})
 		if len(texts) == 0 && messengerMust(desk.Contact(kept.ID)).Unread == 0 {
 			time.Sleep(2 * time.Hour)
@@ -241,6 +236,40 @@ func TestLockAndWipeTellOfAProcessThatHoldsTheStore(t *testing.T) {
 		err := run(wipe.Run)
 		if left, _ := os.ReadDir(flags.Store); err != nil || len(left) > 0 {
 			t.Errorf("the second wipe says %v, and leaves %v", err, left)
+		}
+	})
+}
+
+// A message's lifetime must not start if the command's output could not be written.
+func TestAFailedOutputStartsNoLifetime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		flags := messengerNewStore(t, w, 1)
+		alice, bob := messengerStart(t, w, messengerNewStore(t, w, 1)), messengerStart(t, w, flags)
+		toBob, toAlice := messengerIntroduce(alice, bob, "friend")
+		messengerMust(0, alice.SetExpiry(toBob, time.Hour))
+		messengerMust(alice.Send(toBob, "Read this once."))
+		time.Sleep(15 * gw.Period)
+		alice.Close()
+		bob.Close()
+
+		export := new(exportCommand)
+		export.storeFlags = flags
+		export.Contact = string(toAlice)
+		for _, run := range []func(context.Context) error{(&inboxCommand{storeFlags: flags}).Run, export.Run} {
+			_, err := messengerPrinted(t, func() error {
+				os.Stdout.Close()
+				return run(t.Context())
+			})
+			if err == nil {
+				t.Error("a command succeeded with its output closed")
+			}
+		}
+
+		time.Sleep(2 * time.Hour)
+		list := inboxCommand{New: true, storeFlags: flags}
+		if texts := messengerMust(messengerPrinted(t, func() error { return list.Run(t.Context()) })); len(texts) != 1 {
+			t.Errorf("a message that was never printed has disappeared; inbox --new printed %q", texts)
 		}
 	})
 }

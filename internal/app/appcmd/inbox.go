@@ -82,17 +82,13 @@ func (c *inboxCommand) read(s *store) (_ cli.Answer, err error) {
 	return cli.Answer{Value: box, Text: box.String()}, nil
 }
 
-// showAll returns a contact's messages, and starts their lifetimes. They still count as unread, so
-// that a script that waits or polls with inbox hides nothing from a later --new.
+// showAll returns a contact's messages, whose lifetimes start once they are printed. They still
+// count as unread, so that a script that waits or polls with inbox hides nothing from a later --new.
 func (s *store) showAll(k messenger.Contact) (messages []messenger.Message, err error) {
-	path := "contacts/" + string(k.ID)
-	if err := s.get(path+"/messages", &messages); err != nil || len(messages) == 0 {
-		return messages, err
+	if err := s.get("contacts/"+string(k.ID)+"/messages", &messages); err != nil {
+		return nil, err
 	}
-
-	if err := s.post(path+"/shown", web.Request{Number: messages[len(messages)-1].Number}, nil); err != nil {
-		cli.Notice("The messages of %s could not be marked as shown, so they will not disappear yet: %v.", k.Name, err)
-	}
+	s.markOncePrinted(k, "shown", messages)
 	return messages, nil
 }
 
@@ -101,8 +97,11 @@ func (s *store) takeUnread(c messenger.Contact) (messages []messenger.Message, e
 	if err := s.get("contacts/"+string(c.ID)+"/messages", &messages); err != nil {
 		return nil, err
 	}
-	messages = slices.DeleteFunc(messages, func(m messenger.Message) bool { return m.Mine || m.Number > c.Last.Number })
-	return messages[max(len(messages)-c.Unread, 0):], s.post("contacts/"+string(c.ID)+"/read", web.Request{Number: c.Last.Number}, nil)
+	messages = slices.DeleteFunc(messages, func(m messenger.Message) bool {
+		return m.Mine || m.Number <= c.Read || m.Number > c.Last.Number
+	})
+	s.markOncePrinted(c, "read", messages)
+	return messages, nil
 }
 
 func (box inbox) String() string {

@@ -44,7 +44,8 @@ func TestInboxMarksWhatItPrints(t *testing.T) {
 
 		var c inboxCommand
 		c.JSON = asJSON
-		if _, err := c.read(&store{ctx: t.Context(), url: "http://store/", transport: inProcess{api}}); err != nil || marked != want {
+		s := &store{ctx: t.Context(), url: "http://store/", transport: inProcess{api}}
+		if _, err := messengerPrinted(t, func() error { return c.runOn(s, c.read) }); err != nil || marked != want {
 			t.Errorf("got %q and %v, want %q", marked, err, want)
 		}
 	}

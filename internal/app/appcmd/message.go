@@ -75,11 +75,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return cli.Answer{}, err
 		}
-		var messages []messenger.Message
-		err = s.get("contacts/"+string(contact.ID)+"/messages", &messages)
-		if err == nil && len(messages) > 0 { // showing a message starts its lifetime
-			err = s.post("contacts/"+string(contact.ID)+"/shown", web.Request{Number: messages[len(messages)-1].Number}, nil)
-		}
+		messages, err := s.showAll(contact)
 		text := transcript(contact, messages)
 		return cli.Answer{Value: map[string]string{"name": contact.Name, "text": text}, Text: text}, err
 	})

@@ -6,6 +6,7 @@ package appcmd
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -61,11 +62,39 @@ func (f *storeFlags) use(ctx context.Context, command func(*store) (cli.Answer, 
 	if err != nil {
 		return f.Print(cli.Answer{}, err)
 	}
+	return f.runOn(s, command)
+}
+
+// runOn runs a command, prints its answer, marks the messages in that, and closes the store.
+func (f *storeFlags) runOn(s *store, command func(*store) (cli.Answer, error)) error {
 	a, err := command(s)
-	if s.own != nil {
-		err = errors.Join(err, s.own.Close())
+	if err != nil || len(s.marks) == 0 {
+		return f.Print(a, errors.Join(err, s.close()))
 	}
-	return f.Print(a, err)
+
+	if err := cmp.Or(f.Print(a, nil), syncOutput()); err != nil {
+		return errors.Join(err, s.close())
+	}
+
+	// Nothing fails the command from here on. A script would discard the output, although some
+	// of its messages are marked.
+	for _, m := range s.marks {
+		if err := s.post("contacts/"+string(m.contact.ID)+"/"+m.verb, web.Request{Number: m.upTo}, nil); err != nil {
+			cli.Notice("The messages of %s could not be marked as %s, so they may be printed again, and will not disappear yet: %v.", m.contact.Name, m.verb, err)
+		}
+	}
+	if err := s.close(); err != nil {
+		cli.Notice("The store could not be closed: %v.", err)
+	}
+	return nil
+}
+
+// syncOutput makes standard output survive a power cut, as a mark does, if it is a file.
+func syncOutput() error {
+	if info, err := os.Stdout.Stat(); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	return os.Stdout.Sync()
 }
 
 func (f *storeFlags) open(ctx context.Context) (*store, error) {
@@ -125,6 +154,28 @@ type store struct {
 	url       string
 	transport http.RoundTripper
 	own       *messenger.Messenger // nil if a chat has it
+	marks     []mark               // to be made once the command's answer is printed
+}
+
+// A mark says that a contact's messages, up to a number, have been "shown" or "read". Both start
+// their lifetimes, so neither may be made for a message that did not reach the user.
+type mark struct {
+	contact messenger.Contact
+	verb    string
+	upTo    uint64
+}
+
+func (s *store) markOncePrinted(c messenger.Contact, verb string, messages []messenger.Message) {
+	if len(messages) > 0 {
+		s.marks = append(s.marks, mark{c, verb, messages[len(messages)-1].Number})
+	}
+}
+
+func (s *store) close() error {
+	if s.own == nil {
+		return nil
+	}
+	return s.own.Close()
 }
 
 func (s *store) get(path string, out any) error { return s.call(http.MethodGet, path, nil, out) }
