@@ -4,10 +4,10 @@ import (
 	"errors"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // A knownCachedFile has the failure of Linux's fsync. When writing back fails, every dirty page of
@@ -51,10 +51,7 @@ func (f *knownCachedFile) Sync() error {
 
 // The package's promise: "Once Put has returned nil, the record survives a power cut". Between one
 // writer's write and its sync, another record's sync fails. That happens once in each mirror.
-func TestBugAPutThatSucceedsSurvivesAnotherWritersFailedSync(t *testing.T) {
-	if knownbug.Fails(t, "Put returned nil, and after a restart") {
-		return
-	}
+func TestAPutThatSucceedsSurvivesAnotherWritersFailedSync(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "store")
 	secret := func([]byte) []byte { return make([]byte, 32) }
 	if err := Create(dir, secret, map[string][]byte{"contact": []byte("old"), "line": []byte("old")}); err != nil {
@@ -106,4 +103,40 @@ func TestBugAPutThatSucceedsSurvivesAnotherWritersFailedSync(t *testing.T) {
 	if got := string(contents.Records["contact"]); confirmed && got == "old" {
 		t.Errorf("Put returned nil, and after a restart the record is %q; lost pages reported: %d", got, contents.Lost)
 	}
+}
+
+// A lateFailureFile gives its first sync an error, which that call is slow to return.
+type lateFailureFile struct {
+	File
+	taken   atomic.Bool
+	release chan struct{}
+}
+
+func (f *lateFailureFile) Sync() error {
+	if f.taken.Swap(true) {
+		return nil
+	}
+	<-f.release
+	return errDisk
+}
+
+// The sync that was given the error may return after the one whose pages were dropped.
+func TestAWriteFailsWithAnOverlappingSyncThatReturnsLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &lateFailureFile{release: make(chan struct{})}
+		var s syncs
+		results := make(chan error)
+		for range 2 {
+			go func() { results <- s.writeAndSync(f, func() error { return nil }) }()
+			synctest.Wait()
+		}
+
+		close(f.release)
+		if first, second := <-results, <-results; first == nil || second == nil {
+			t.Errorf("the writes returned %v and %v", first, second)
+		}
+		if err := s.writeAndSync(f, func() error { return nil }); err != nil {
+			t.Errorf("a later write: %v", err)
+		}
+	})
 }

@@ -18,7 +18,7 @@ package store
 // Records are split into pages. Both mirrors have the same pages at the same offsets, and a
 // write is synced in one mirror before it begins in the other, so one of them always holds a
 // complete version. Writes to different records share no lock while they wait for the disk,
-// and the files grow before the space is needed.
+// though each waits for the syncs that overlap its own. The files grow before the space is needed.
 
 import (
 	"crypto/cipher"
@@ -81,6 +81,7 @@ type Store struct {
 	lock    *lockfile.Lock
 	aead    cipher.AEAD
 	mirrors [2]File
+	syncs   [2]syncs
 	version atomic.Uint64 // the last version number that was assigned
 	opening uint64        // see stamp
 
@@ -143,12 +144,15 @@ func (v *Store) newStamp() stamp { return stamp{version: v.version.Add(1), openi
 func (v *Store) write(r *record, content func(index int) page) error {
 	for range v.mirrors {
 		f := v.mirrors[r.first]
-		for i, at := range r.pages[:r.dirty] {
-			if _, err := f.WriteAt(content(i).seal(v.aead, at), int64(at)*pageSize); err != nil {
-				return err
+		err := v.syncs[r.first].writeAndSync(f, func() error {
+			for i, at := range r.pages[:r.dirty] {
+				if _, err := f.WriteAt(content(i).seal(v.aead, at), int64(at)*pageSize); err != nil {
+					return err
+				}
 			}
-		}
-		if err := f.Sync(); err != nil {
+			return nil
+		})
+		if err != nil {
 			return err
 		}
 		r.first = 1 - r.first
@@ -233,17 +237,18 @@ func (v *Store) double(from int, pace func()) error {
 	if to > maxPages {
 		return fmt.Errorf("the store has reached %d MiB; remove some conversations", maxPages*pageSize>>20)
 	}
-	for _, f := range v.mirrors {
+	for m, f := range v.mirrors {
 		for start := from; start < to; start += growStep {
 			pace()
 			blank := make([]byte, 0, growStep*pageSize)
 			for at := start; at < start+growStep; at++ {
 				blank = append(blank, page{}.seal(v.aead, at)...)
 			}
-			if _, err := f.WriteAt(blank, int64(start)*pageSize); err != nil {
+			err := v.syncs[m].writeAndSync(f, func() error {
+				_, err := f.WriteAt(blank, int64(start)*pageSize)
 				return err
-			}
-			if err := f.Sync(); err != nil {
+			})
+			if err != nil {
 				return err
 			}
 		}

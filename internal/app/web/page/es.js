@@ -334,6 +334,7 @@ export default {
     "that passphrase is wrong": "esa frase de contraseña es incorrecta",
     "the store is damaged": "el almacén está dañado",
     "the store's key is destroyed, but another process still has the store's messages and keys in its memory; end that process or turn the computer off, and then wipe again to remove the remaining files": "la clave del almacén está destruida, pero otro proceso aún tiene en su memoria los mensajes y las claves del almacén; termine ese proceso o apague el equipo, y después vuelva a borrarlo todo para eliminar los archivos restantes",
+    "another write to the same file could not be synced": "otra escritura en el mismo archivo no se pudo confirmar en el disco",
     "the store is in use by another process; stop that one first": "otro proceso está usando el almacén; deténgalo primero",
     "there is no store here": "aquí no hay ningún almacén",
     "there is a store here already": "aquí ya hay un almacén",

@@ -1,0 +1,11 @@
+# Bug 19: one writer's failed sync dropped another writer's confirmed record
+
+**How it showed.** On a model of Linux's `fsync`, `Put` returned nil, and after a restart the record had its old value, with no damage reported.
+
+**Cause.** All writers share one descriptor for each mirror. When writing back fails, Linux drops every writer's dirty pages, and reports the error to only one call.
+
+**Fix.** Each mirror counts its failed syncs. A write succeeds only if that count has not changed between its first page and the end of every sync that overlapped its own. The messenger already repeats a failed write.
+
+**Tests.** `store.TestAPutThatSucceedsSurvivesAnotherWritersFailedSync` and `store.TestAWriteFailsWithAnOverlappingSyncThatReturnsLater`.
+
+**Cost.** In each mirror, a write also waits for the syncs that were running when its own ended. On one virtual disk, `BenchmarkPut` was unchanged for one line, and rose from about 80 ms to 106 ms for 500 lines at once.
