@@ -64,6 +64,7 @@ var (
 	ErrPassphrase = store.ErrPassphrase
 	ErrDamaged    = store.ErrDamaged
 	ErrMixed      = store.ErrMixed
+	ErrUnreadable = store.ErrUnreadable
 	ErrLocked     = store.ErrLocked
 	ErrInMemory   = store.ErrInMemory
 	ErrNoStore    = store.ErrMissing

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -126,27 +127,45 @@ func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) 
 	return v, c, nil
 }
 
+// loadKey opens the key file, and repairs a copy in it that differs from the one that it used.
 func loadKey(path string, secret Secret) (aead cipher.AEAD, repaired int, err error) {
-	file := make([]byte, 2*pageSize)
-	f, err := os.Open(path)
-	if err == nil {
-		f.ReadAt(file[:pageSize], 0) // what cannot be read fails its checksum
-		f.ReadAt(file[pageSize:], pageSize)
-		f.Close()
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, 0, err
-	}
-	master, intact, err := openKey(file, secret)
+	copies, readErr := readKey(path)
+	master, intact, err := openKey(copies, readErr, secret)
 	if err != nil {
 		return nil, 0, err
 	}
-	for at := 0; at < len(file) && err == nil; at += pageSize {
-		if !bytes.Equal(file[at:][:summedSize+32], intact[:summedSize+32]) {
+	for i, page := range copies {
+		if err == nil && page != nil && !bytes.Equal(page[:summedSize+32], intact[:summedSize+32]) {
 			repaired = 1
-			err = durable.WriteAt(path, 0, int64(at), intact)
+			err = durable.WriteAt(path, 0, int64(i)*pageSize, intact)
 		}
 	}
 	return newCipher(master), repaired, err
+}
+
+// readKey returns the two pages of the key file. One that the disk failed to read is nil, and
+// the error says why. What the file lacks is zeros.
+func readKey(path string) (copies [2][]byte, err error) {
+	f, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return copies, nil
+	} else if err != nil {
+		return copies, err
+	}
+	defer f.Close()
+	return readKeyPages(f)
+}
+
+func readKeyPages(f io.ReaderAt) (copies [2][]byte, failed error) {
+	for i := range copies {
+		page := make([]byte, pageSize)
+		if _, err := f.ReadAt(page, int64(i)*pageSize); err != nil && err != io.EOF {
+			failed = readError(err)
+		} else {
+			copies[i] = page
+		}
+	}
+	return copies, failed
 }
 
 // attach opens the mirrors. It creates a missing one, which recover then fills.

@@ -65,10 +65,11 @@ func keyPage(master []byte, secret Secret) []byte {
 	return slices.Concat(page, sum[:], make([]byte, pageSize-summedSize-len(sum)))
 }
 
-// openKey returns the master key, and an intact copy of the page that held it.
-func openKey(file []byte, secret Secret) (master, intact []byte, err error) {
-	for page := range slices.Chunk(file[:min(len(file), 2*pageSize)], pageSize) {
-		if len(page) < pageSize || !bytes.HasPrefix(page, []byte(magic)) {
+// openKey returns the master key, and an intact copy of the page that held it. It takes
+// both results of readKey.
+func openKey(copies [2][]byte, readErr error, secret Secret) (master, intact []byte, err error) {
+	for _, page := range copies {
+		if !bytes.HasPrefix(page, []byte(magic)) {
 			continue
 		}
 		if sum := sha256.Sum256(page[:summedSize]); !bytes.HasPrefix(page[summedSize:], sum[:]) {
@@ -80,6 +81,9 @@ func openKey(file []byte, secret Secret) (master, intact []byte, err error) {
 			return nil, nil, ErrPassphrase
 		}
 		return master, page, nil
+	}
+	if readErr != nil {
+		return nil, nil, readErr
 	}
 	return nil, nil, fmt.Errorf("%w: its key is unreadable, or from another version", ErrDamaged)
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"os"
 	"path/filepath"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
@@ -41,10 +40,7 @@ func (v *Store) ChangeSecret(old, next Secret) error {
 }
 
 func (v *Store) readMaster(secret Secret) ([]byte, error) {
-	file, err := os.ReadFile(filepath.Join(v.dir, keyFile))
-	if err != nil {
-		return nil, err
-	}
-	master, _, err := openKey(file, secret)
+	copies, readErr := readKey(filepath.Join(v.dir, keyFile))
+	master, _, err := openKey(copies, readErr, secret)
 	return master, err
 }

@@ -2,11 +2,13 @@ package store
 
 import (
 	"bytes"
+	"errors"
+	"maps"
+	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
-
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // A messengerFlakyFile is on a device that fails every read for a while, as in a reset of a USB
@@ -24,10 +26,8 @@ func (f messengerFlakyFile) ReadAt(data []byte, at int64) (int, error) {
 	return f.File.ReadAt(data, at)
 }
 
-func TestBugAPassingReadErrorDestroysNoRecord(t *testing.T) {
-	if knownbug.Fails(t, "is gone for good") {
-		return
-	}
+// Reads fail in both mirrors while the store opens, and writes work.
+func TestAPassingReadErrorDestroysNoRecord(t *testing.T) {
 	key := func([]byte) []byte { return make([]byte, 32) }
 	dir := filepath.Join(t.TempDir(), "store")
 	records := map[string][]byte{"desk": []byte("the desk's keys"), "contact/1": []byte("a conversation"), "contact/2": []byte("another")}
@@ -49,6 +49,93 @@ func TestBugAPassingReadErrorDestroysNoRecord(t *testing.T) {
 	for name, data := range records {
 		if !bytes.Equal(contents.Records[name], data) {
 			t.Errorf("the disk works again, and the record %q is gone for good; %d pages were overwritten with zeros", name, contents.Lost)
+		}
+	}
+}
+
+// A badSectorFile fails to read one page, or every page if bad is negative.
+type badSectorFile struct {
+	File
+	bad int
+}
+
+func (f badSectorFile) ReadAt(data []byte, at int64) (int, error) {
+	if f.bad < 0 || at == int64(f.bad)*pageSize {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(data, at)
+}
+
+func (m *machine) openWithBadSector(mirror, bad int) (Contents, error) {
+	m.failAt = 0
+	v := m.attach()
+	v.mirrors[mirror] = badSectorFile{v.mirrors[mirror], bad}
+	return v.recover()
+}
+
+func (m *machine) sameFiles(other *machine) bool {
+	return slices.EqualFunc(m.files[0].cache, other.files[0].cache, bytes.Equal) &&
+		slices.EqualFunc(m.files[1].cache, other.files[1].cache, bytes.Equal)
+}
+
+func TestTheStoreOpensWithoutAPageThatOneMirrorCannotRead(t *testing.T) {
+	base, start := started(t)
+	for mirror := range 2 {
+		for bad := -1; bad < 8; bad++ {
+			m := base.clone()
+			c, err := m.openWithBadSector(mirror, bad)
+			if err != nil || c.Unread == 0 || !maps.EqualFunc(c.Records, start, bytes.Equal) || !m.sameFiles(base) {
+				t.Fatalf("mirror %d, page %d: %d records, %d pages unread, files unchanged: %v, error: %v",
+					mirror, bad, len(c.Records), c.Unread, m.sameFiles(base), err)
+			}
+		}
+	}
+}
+
+// The mirror that cannot be read holds the only good copy of a record, because the other was
+// half written, is damaged, or is old.
+func TestAReadErrorInTheOnlyGoodCopyDestroysNothing(t *testing.T) {
+	base, _ := started(t)
+	v, _ := base.open(t)
+	old := base.clone()
+	want := filled(7, 9000)
+	if err := v.Put("b", want); err != nil {
+		t.Fatal(err)
+	}
+	pages := v.records["b"].pages
+
+	for name, spoil := range map[string]func(m *machine){
+		"half written": func(m *machine) {
+			v, _ := m.open(t)
+			m.calls = 0
+			m.failAt = 2
+			v.Put("b", filled(8, 9000))
+		},
+		"damaged": func(m *machine) { m.files[0].cache[pages[0]] = filled(0xff, pageSize) },
+		"old":     func(m *machine) { m.files[0].cache = slices.Clone(old.files[0].cache) },
+	} {
+		for _, bad := range []int{-1, pages[0]} {
+			m := base.clone()
+			spoil(m)
+			m.openWithBadSector(1, bad)
+			if _, c := m.open(t); !bytes.Equal(c.Records["b"], want) {
+				t.Errorf("%s, and page %d unread: the record is gone", name, bad)
+			}
+		}
+	}
+}
+
+func TestAKeyThatCannotBeReadIsNotCalledDamaged(t *testing.T) {
+	f, err := os.Open(filepath.Join(created(t), keyFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+
+	for bad, want := range map[int]error{0: nil, -1: ErrUnreadable} {
+		copies, readErr := readKeyPages(badSectorFile{f, bad})
+		if _, _, err := openKey(copies, readErr, passphrase); !errors.Is(err, want) || copies[0] != nil {
+			t.Errorf("page %d: got %v, want %v", bad, err, want)
 		}
 	}
 }

@@ -4,7 +4,9 @@
 // survives a power cut or the loss of either mirror, and its old value has been overwritten in
 // place. A Put that failed or was interrupted leaves the old value or the new one. A page that
 // is lost from both mirrors is counted, and affects no other record. If one mirror is older than
-// the other, as after an interrupted restore, it is brought up to date.
+// the other, as after an interrupted restore, it is brought up to date. A page that the disk
+// fails to read is not taken for damaged: Open does without it if that is safe, and otherwise fails
+// and changes nothing.
 //
 // Without the passphrase, the folder reveals four files with fixed names, a size that is a
 // power of two, and when it was last written. Two snapshots of it reveal which pages changed
@@ -49,6 +51,8 @@ var (
 	ErrDamaged    = errors.New("the store is damaged")
 	ErrMixed      = errors.New("the store's files pages.1 and pages.2 come from two copies of it that were both used, and nothing has been changed; " +
 		"restore both from one backup, or move one of them out of the folder to go on with the other")
+	ErrUnreadable = errors.New("the disk failed to read the store, and nothing has been changed; try again, and if that keeps failing, " +
+		"copy the store's files to a good disk with a tool that skips unreadable blocks, such as ddrescue")
 	ErrLocked  = errors.New("the store is in use by another process; stop that one first")
 	ErrMissing = errors.New("there is no store here")
 	ErrExists  = errors.New("there is a store here already")
