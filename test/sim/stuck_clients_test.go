@@ -133,10 +133,7 @@ func TestBugClientsLeaveAGatewayThatIsCutOffWithAnotherMachine(t *testing.T) {
 // One replica of position 1 has a slow clock, a second is down, and a gateway restarts. All of that
 // is in the fault model, and every round commits. The clients that use the restarted gateway must
 // take part in those rounds, there or at one of the three other gateways.
-func TestBugOneSlowReplicaClockCostsNoClientItsRounds(t *testing.T) {
-	if knownbug.Fails(t, "rounds from .* it lost") {
-		return
-	}
+func TestOneSlowReplicaClockCostsNoClientItsRounds(t *testing.T) {
 	const healthy, restarted, first, last = 0, 3, 12, 18
 	for _, skew := range []time.Duration{-25 * time.Second, -time.Hour} {
 		t.Run(skew.String(), func(t *testing.T) {

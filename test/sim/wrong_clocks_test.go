@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/worker"
@@ -18,11 +17,8 @@ func serversNode(w *world, role netconf.Role, index int) *node {
 }
 
 // Replica 0's clock jumps ahead, and its machine is switched off and put right. While it is off, replica 1's
-// clock jumps ahead for a few seconds. No two clocks are ever wrong together.
-func TestBugTwoClocksThatAreWrongInTurnHaveNoEffect(t *testing.T) {
-	if knownbug.Fails(t, "the ledger refuses every round before") {
-		return
-	}
+// clock jumps ahead for a few seconds. No two clocks are ever wrong together, so rounds must go on and no board may expire.
+func TestTwoClocksThatAreWrongInTurnHaveNoEffect(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
@@ -59,11 +55,8 @@ func TestBugTwoClocksThatAreWrongInTurnHaveNoEffect(t *testing.T) {
 }
 
 // One replica's clock is slow, and another replica is down. Two of three replicas run, so the ledger works.
-// The workers are then restarted one at a time.
-func TestBugOneSlowClockHasNoEffectWhileAReplicaIsDown(t *testing.T) {
-	if knownbug.Fails(t, "did not commit, three minutes after") {
-		return
-	}
+// The workers are then restarted one at a time, and rounds must still commit.
+func TestOneSlowClockHasNoEffectWhileAReplicaIsDown(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
@@ -90,11 +83,8 @@ func TestBugOneSlowClockHasNoEffectWhileAReplicaIsDown(t *testing.T) {
 }
 
 // A worker starts with an empty disk while the workers that have the other copies are down. One replica's clock is
-// slow, and another replica's first answer takes two seconds.
-func TestBugAWorkerIsNotReadyBeforeItsRepairDespiteOneSlowClock(t *testing.T) {
-	if knownbug.Fails(t, "says that it has all its copies") {
-		return
-	}
+// slow, and another replica's first answer takes two seconds. The worker must not say that it has caught up.
+func TestAWorkerIsNotReadyBeforeItsRepairDespiteOneSlowClock(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})

@@ -14,11 +14,18 @@ import (
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
 )
 
-const contactTimeout = 3 * replicaclient.PollInterval
+const (
+	contactTimeout = 3 * replicaclient.PollInterval
+	tolerance      = time.Second // clocks that differ by no more give the same time
+)
 
 // A Clock tells the position's time: the median of the replicas' clocks, so that
 // no one wrong clock, this node's included, opens, freezes or aborts a round.
 // Between readings it runs on the local monotonic clock.
+//
+// A node that hears only a bare majority cannot tell which of two clocks is wrong. The time that was
+// last agreed settles that. A running node has its own, and the replicas give theirs to a worker or
+// gateway in place of their machines' clocks (see Vote).
 type Clock struct {
 	schedule netconf.Schedule
 
@@ -26,11 +33,13 @@ type Clock struct {
 	wall   func() time.Time
 	offset atomic.Int64
 	// checked is the drift that had already happened when a majority was last read.
-	checked atomic.Int64
-	agreed  chan struct{} // closed once a majority has answered
+	checked   atomic.Int64
+	agreed    chan struct{} // closed once a majority has answered, and the time has been set
+	confirmed atomic.Bool
 
 	mu       sync.Mutex
 	readings []reading
+	disputed time.Time     // when a majority first answered with different times
 	advanced chan struct{} // closed and replaced when the offset grows
 }
 
@@ -39,6 +48,7 @@ type reading struct {
 	at      time.Time
 	drift   time.Duration
 	healthy bool
+	failed  bool // a later poll got no answer
 }
 
 // New returns the clock of a position. Its Read method must be subscribed to the node's poll.
@@ -68,6 +78,15 @@ func (c *Clock) Latest() time.Time {
 	return c.Now().Add(max(0, jump))
 }
 
+// Vote is the time that a replica gives to a node that polls it. wall is the replica's machine's clock.
+// The replicas must get that from each other, or nothing would tie their time to the real one.
+func (c *Clock) Vote(caller netconf.Role, wall time.Time) time.Time {
+	if (caller == netconf.Worker || caller == netconf.Gateway) && c.Confirmed() {
+		return c.Latest() // Now would be behind just after this machine was suspended
+	}
+	return wall
+}
+
 // Read is the replicaclient.Subscriber that reads the replicas' clocks.
 func (c *Clock) Read(_ context.Context, replica netconf.ID) replicaclient.PollHandler {
 	drift := c.drift()
@@ -75,6 +94,10 @@ func (c *Clock) Read(_ context.Context, replica netconf.ID) replicaclient.PollHa
 	return func(answer api.PollAnswer, err error) bool {
 		if err == nil {
 			c.record(replica.Index, answer, drift, sent, c.local())
+		} else {
+			c.mu.Lock()
+			c.readings[replica.Index].failed = true
+			c.mu.Unlock()
 		}
 		return false
 	}
@@ -87,33 +110,77 @@ func (c *Clock) record(i int, p api.PollAnswer, drift time.Duration, sent, recei
 	// only as far as that demands, so that a slow answer cannot distort it.
 	theirs := time.Unix(0, p.UnixNano)
 	offset := min(max(c.readings[i].offset, theirs.Sub(received)), theirs.Sub(sent))
-	c.readings[i] = reading{offset, time.Now(), drift, p.Healthy}
+	c.readings[i] = reading{offset: offset, at: time.Now(), drift: drift, healthy: p.Healthy}
 
-	var offsets, drifts []time.Duration
-	for _, r := range c.readings {
-		if !r.at.IsZero() { // an old reading is still good, because clocks run at the same rate
-			offsets = append(offsets, r.offset)
-			drifts = append(drifts, r.drift)
-		}
-	}
 	majority := netconf.Majority(len(c.readings))
-	if len(offsets) < majority {
+	fresh, drifts := c.usableReadings()
+	confirmed := c.Confirmed() || len(fresh) == len(c.readings) || haveMajority(fresh, majority)
+
+	votes := fresh
+	if c.Confirmed() {
+		// A silent replica votes for the time that was last agreed, since clocks run at the same rate. Its
+		// own last reading may have been wrong, and would form a majority with the next wrong clock.
+		votes = append(votes, slices.Repeat([]time.Duration{time.Duration(c.offset.Load())}, len(c.readings)-len(fresh))...)
+	}
+	if len(votes) < majority || (!confirmed && !c.waitedForOthers()) {
 		return
 	}
 
-	slices.Sort(offsets)
-	latest := int64(offsets[len(offsets)-majority]) // the latest time that a majority has reached
+	slices.Sort(votes)
+	latest := int64(votes[len(votes)-majority]) // the latest time that a majority has reached
 	if c.offset.Swap(latest) < latest {
 		close(c.advanced)
 		c.advanced = make(chan struct{})
 	}
-	slices.Sort(drifts)
 	c.checked.Store(int64(drifts[len(drifts)-majority]))
 
+	c.confirmed.Store(confirmed)
 	if !c.HasAgreed() {
 		close(c.agreed)
 	}
 }
+
+// usableReadings returns the offsets of the replicas that are answering, and the drifts of all that
+// ever have. Both are sorted. The caller holds c.mu.
+func (c *Clock) usableReadings() (offsets, drifts []time.Duration) {
+	for _, r := range c.readings {
+		if r.at.IsZero() {
+			continue
+		}
+		drifts = append(drifts, r.drift)
+		if !r.failed && time.Since(r.at) < contactTimeout {
+			offsets = append(offsets, r.offset)
+		}
+	}
+	slices.Sort(offsets)
+	slices.Sort(drifts)
+	return offsets, drifts
+}
+
+// haveMajority reports whether that many of some sorted offsets are close together.
+func haveMajority(offsets []time.Duration, majority int) bool {
+	for k := majority - 1; k < len(offsets); k++ {
+		if offsets[k]-offsets[k-majority+1] <= tolerance {
+			return true
+		}
+	}
+	return false
+}
+
+// waitedForOthers is called when a majority has answered, and their clocks differ. Any may be the
+// wrong one, so the other replicas get a moment to answer. After that the earlier time is
+// taken, which ends no round and deletes nothing early. The caller holds c.mu.
+func (c *Clock) waitedForOthers() bool {
+	if c.disputed.IsZero() {
+		c.disputed = time.Now()
+	}
+	return time.Since(c.disputed) >= contactTimeout
+}
+
+// Confirmed reports whether one wrong clock cannot have set the time: a majority of the replicas
+// have given the same time, or all have answered. It is false after Agreed only if this node has
+// heard a bare majority whose clocks differ.
+func (c *Clock) Confirmed() bool { return c.confirmed.Load() }
 
 // Contact is how many replicas have answered lately, and whether any of those
 // had a working ledger.

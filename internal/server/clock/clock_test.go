@@ -147,3 +147,59 @@ func TestAnAnswerFromBeforeAJumpDoesNotExplainIt(t *testing.T) {
 		}
 	})
 }
+
+// answer gives a clock one replica's reading, which is wrong by skew.
+func answer(t *testing.T, c *clock.Clock, replica int, skew time.Duration) {
+	c.Read(t.Context(), netconf.ID{Index: replica})(api.PollAnswer{UnixNano: time.Now().Add(skew).UnixNano()}, nil)
+}
+
+func TestTheFirstAnswersDoNotSetAWrongTime(t *testing.T) {
+	n, _ := nt.Found()
+	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
+		bubble.Test(t, func(t *testing.T) {
+			c := clock.New(n, 1)
+			answer(t, c, 0, wrong)
+			answer(t, c, 1, 0)
+			if c.HasAgreed() {
+				t.Errorf("it agreed on two clocks that differ by %v", wrong)
+			}
+
+			// Without the third replica it must go on, but must not pass its guess to others.
+			for range 3 {
+				time.Sleep(time.Second)
+				answer(t, c, 0, wrong)
+				answer(t, c, 1, 0)
+			}
+			if !c.HasAgreed() || c.Confirmed() || time.Until(c.Now()) > 0 || time.Until(c.Vote(netconf.Worker, time.Now())) != 0 {
+				t.Errorf("agreed %v, confirmed %v, and %v ahead", c.HasAgreed(), c.Confirmed(), time.Until(c.Now()))
+			}
+
+			answer(t, c, 2, 0)
+			wall := time.Now().Add(wrong)
+			if !c.Confirmed() || time.Until(c.Vote(netconf.Worker, wall)) != 0 || c.Vote(netconf.Replica, wall) != wall {
+				t.Errorf("with all three answers: confirmed %v, and %v ahead", c.Confirmed(), time.Until(c.Now()))
+			}
+		})
+	}
+}
+
+func TestAReplicaThatIsDownTakesNoSideWithAWrongClock(t *testing.T) {
+	n, _ := nt.Found()
+	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
+		for _, wasWrong := range []bool{false, true} { // otherwise it has never answered
+			bubble.Test(t, func(t *testing.T) {
+				c := clock.New(n, 1)
+				answer(t, c, 0, 0)
+				answer(t, c, 1, 0)
+				if wasWrong {
+					answer(t, c, 2, wrong)
+					c.Read(t.Context(), netconf.ID{Index: 2})(api.PollAnswer{}, rpc.ErrUnavailable)
+				}
+				answer(t, c, 1, wrong)
+				if ahead := time.Until(c.Now()); ahead != 0 {
+					t.Errorf("a clock that is wrong by %v moved the time by %v", wrong, ahead)
+				}
+			})
+		}
+	}
+}

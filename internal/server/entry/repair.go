@@ -48,13 +48,18 @@ func (s *store) Run(ctx context.Context) {
 	}
 	s.sweepBoards()
 
-	started := s.Net.RoundAt(s.Clock.Now()) // only earlier rounds can have had files before this process began
+	// Only earlier rounds can have had files before this process began. It is zero while a slow clock
+	// may have set the time.
+	var started uint64
 	var list record.Commits
 	var queue []repair // in order
 	for next := uint64(1); ctx.Err() == nil; {
 		tick := time.After(time.Second)
 		list = s.updateCommits(ctx, list)
 
+		if started == 0 && s.Clock.Confirmed() {
+			started = s.Net.RoundAt(s.Clock.Now())
+		}
 		now := s.Clock.Now()
 		oldest := s.Net.OldestBoard(now)
 		for next = max(next, oldest); list.Covers(next) && next < s.Net.RoundAt(now); next++ {
@@ -81,7 +86,7 @@ func (s *store) Run(ctx context.Context) {
 		}
 		g.Wait()
 		queue = slices.DeleteFunc(queue, func(r repair) bool { return r.done || r.round < oldest })
-		s.caughtUp.Store(next >= started && !slices.ContainsFunc(queue, func(r repair) bool { return r.round < started && !r.again }))
+		s.caughtUp.Store(started > 0 && next >= started && !slices.ContainsFunc(queue, func(r repair) bool { return r.round < started && !r.again }))
 
 		select {
 		case <-tick:
