@@ -220,11 +220,8 @@ func TestOneDamagedIntakeLogLosesNoAcceptedOnion(t *testing.T) {
 }
 
 // All of position 1 loses power after an onion is accepted, and both workers that have it come back
-// with old disks.
-func TestBugTwoOldDisksNeverCommitWithoutAnAcceptedOnion(t *testing.T) {
-	if knownbug.Fails(t, "the accepted onion was told not included") {
-		return
-	}
+// with old disks. The round must not commit without the onion.
+func TestTwoOldDisksNeverCommitWithoutAnAcceptedOnion(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})

@@ -14,11 +14,12 @@ import (
 
 // All of position 1's workers restart during intake, and some come back with a disk from
 // before an onion was accepted. One old disk is within the fault model, and must cost
-// nothing. More are not, but the round must then abort rather than commit without the onion.
+// nothing while the gateways run. More are not, but the round must then abort rather than commit without the onion.
 func TestRolledBackIntakeAbortsTheRound(t *testing.T) {
 	for name, tc := range map[string]struct {
 		old          []int // the workers whose disks are rolled back
 		losesReports bool
+		gateways     string
 		want         wire.Status
 		logged       string
 	}{
@@ -27,9 +28,10 @@ func TestRolledBackIntakeAbortsTheRound(t *testing.T) {
 		"worker 1 is old": {old: []int{1}, want: wire.Replied},
 		"worker 2 is old": {old: []int{2}, want: wire.Replied},
 		"all are old":     {old: []int{0, 1, 2}, want: wire.Aborted, logged: "disks were rolled back"},
-		"all are old, and no report arrives": {
-			old: []int{0, 1, 2}, losesReports: true, want: wire.NotIncluded, logged: "committed without onions that were accepted",
-		},
+
+		"all are old, and no report arrives":    {old: []int{0, 1, 2}, losesReports: true, want: wire.Aborted},
+		"all are old, and the gateways restart": {old: []int{0, 1, 2}, gateways: "restart", want: wire.Aborted},
+		"no old disk, and one gateway is down":  {gateways: "one stops", want: wire.Aborted},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -50,6 +52,13 @@ func TestRolledBackIntakeAbortsTheRound(t *testing.T) {
 				})
 				w.position1(netconf.Worker, w.start)
 
+				switch tc.gateways {
+				case "restart":
+					w.position1(netconf.Gateway, w.stop)
+					w.position1(netconf.Gateway, w.start)
+				case "one stops": // it might have seen a longer log
+					w.change(func() { w.stop(w.nodes[netconf.ID{Position: 1, Role: netconf.Gateway, Index: 2}]) })
+				}
 				if tc.losesReports { // the replicas are down for both, and the gateways stay
 					w.position1(netconf.Replica, w.stop)
 					time.Sleep(time.Until(w.net.LastFreeze(1).Add(time.Second)))

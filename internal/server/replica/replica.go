@@ -88,7 +88,7 @@ func New(cfg Config) *Replica {
 	p := cfg.Self.Position
 	r := &Replica{Config: cfg, Mux: api.NewMux(p, cfg.Client), clock: clock.New(cfg.Net, p)}
 	r.secrets = newSecretStore(cfg, r.clock)
-	r.reported.rounds = map[uint64][]int{}
+	r.reported.rounds = map[uint64]roundReports{}
 	r.Recorder.SetServer(r.clock.Now, func(report *health.Report) { report.Majority = r.Ledger.Healthy() })
 
 	api.Poll.Serve(r.Mux, r.servePoll)

@@ -344,8 +344,8 @@ func Choose(a, b Frozen) (mix.Source, bool) {
 	if a.State == Whole {
 		return a.Source, true
 	}
-	// Both have restarted. By the fault model at most one has lost data, so the longer copy
-	// is complete. If both files are gone, the model was violated, and the round aborts.
+	// Both have restarted. The longer copy is complete unless both have lost data, which the caller
+	// must rule out (replica/rollback.go). If both files are gone, the round aborts.
 	if a.State == 0 || b.State == 0 || (a.State == Lost && b.State == Lost) {
 		return mix.Source{}, false
 	}

@@ -37,6 +37,7 @@ type Relay struct {
 	net    *netconf.Network
 	client *rpc.Client
 
+	started  time.Time
 	accepted acceptedLengths
 
 	mu sync.Mutex
@@ -62,7 +63,7 @@ func Connect(node *config.Node) *Relay { return New(node.Net, rpc.Connect(node))
 
 // New is Connect over any client. Run must be running while it is used.
 func New(n *netconf.Network, client *rpc.Client) *Relay {
-	return &Relay{Clock: clock.New(n, 1), Client: replicaclient.New(n, 1, client), net: n, client: client}
+	return &Relay{Clock: clock.New(n, 1), Client: replicaclient.New(n, 1, client), net: n, client: client, started: time.Now()}
 }
 
 // Run polls the replicas until ctx ends, for the relay's clock and for any other subscribers.
@@ -122,6 +123,9 @@ func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, 
 		return errors.New("intake has closed")
 	}
 
+	r.accepted.update(round, func(known *roundLengths) { known.pending++ })
+	defer r.accepted.update(round, func(known *roundLengths) { known.pending-- })
+
 	shardOf := intake.ShardKey.Chooser(intake.Shards())
 	byShard := map[int][]int{}
 	for k := range onions {
@@ -169,8 +173,11 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 		}
 		answers, err := r.client.Hedge(ctx, rpc.Hedge{Calls: calls, Once: true, Eager: true, Delay: r.net.HedgeDelay()})
 		if err == nil {
-			r.accepted.note(round, logs[answers[0].Index].Number, answers[0].Body)
-			return nil
+			// A process that starts before intake opens relies on this: nothing has been accepted yet.
+			if err := r.SleepUntil(ctx, r.net.Opens(round)); err != nil {
+				return err
+			}
+			return r.accepted.note(round, logs[answers[0].Index].Number, answers[0].Body)
 		}
 
 		r.askForReserve(ctx, intake)
