@@ -27,18 +27,22 @@ import (
 // A new format needs a new kind, because only its name tells an old file from a damaged one.
 const PageFile = "pages3"
 
-// oldKinds are the kinds of file that versions 1 and 2 wrote.
-var oldKinds = []string{"page", "outcome", "boxes", "index", "pages"}
+// oldKinds lists the kinds of file that each earlier version wrote, from version 1 on.
+var oldKinds = [][]string{{"page", "outcome", "boxes", "index"}, {"pages"}}
 
 // CheckFormat returns an error if a folder holds boards in an earlier format. A Store would
 // neither serve those files nor ever remove them.
 func CheckFormat(folder durable.Folder) error {
 	names, err := folder.List()
 	for _, name := range names {
-		for _, kind := range oldKinds {
-			if _, old := durable.RoundOf(name, kind); old {
-				return fmt.Errorf("%s holds a board in an earlier format, but this program reads only format %d; delete the files whose names begin with %s-, and start the node again",
-					name, formatVersion, strings.Join(oldKinds, "-, "))
+		isOfKind := func(kind string) bool {
+			_, ok := durable.RoundOf(name, kind)
+			return ok
+		}
+		for k, kinds := range oldKinds {
+			if slices.ContainsFunc(kinds, isOfKind) {
+				return fmt.Errorf("%s holds a board in format %d, but this program reads only format %d; delete the files whose names begin with %s-, and start the node again",
+					name, k+1, formatVersion, strings.Join(kinds, "-, "))
 			}
 		}
 	}
