@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -134,6 +135,7 @@ func TestBugClientsLeaveAGatewayThatIsCutOffWithAnotherMachine(t *testing.T) {
 // is in the fault model, and every round commits. The clients that use the restarted gateway must
 // take part in those rounds, there or at one of the three other gateways.
 func TestOneSlowReplicaClockCostsNoClientItsRounds(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const healthy, restarted, first, last = 0, 3, 12, 18
 	for _, skew := range []time.Duration{-25 * time.Second, -time.Hour} {
 		t.Run(skew.String(), func(t *testing.T) {
