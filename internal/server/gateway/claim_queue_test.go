@@ -6,12 +6,12 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/host/sleep"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -60,10 +60,7 @@ func gatewayInventClaims(ctx context.Context, servers []*server, round uint64) {
 // A TLS client, alone in its prefix, comes back after a minute and claims its reply. That reply is in
 // shard 0, whose workers answer at once. The client must get it before it expires, whatever Claims
 // a stranger invents.
-func TestBugInventedClaimsKeepNobodyFromAReplyThatWorkersStillHave(t *testing.T) {
-	if knownbug.Fails(t, "had no reply when the round expired") {
-		return
-	}
+func TestInventedClaimsKeepNobodyFromAReplyThatWorkersStillHave(t *testing.T) {
 	const round, home, gateways = 1, 7, 3
 	for _, c := range []struct {
 		name                  string
@@ -136,4 +133,51 @@ func TestBugInventedClaimsKeepNobodyFromAReplyThatWorkersStillHave(t *testing.T)
 			})
 		})
 	}
+}
+
+// A stranger claims in a shard whose workers are down, for every round that is kept. That must neither
+// delay a Claim in another shard, nor pile up lookups for the workers' return.
+func TestClaimsForADeadShardOfManyRoundsDelayNoOther(t *testing.T) {
+	const rounds = 12
+	withFixture(t, 1, 1000, func(f *fixture) {
+		var calls atomic.Int64
+		peers := rpctest.Peers(func(ctx context.Context, _ netconf.ID, at string, body []byte) []byte {
+			if rpctest.Endpoint(at) == "lookup" && strings.HasSuffix(at, "/1") {
+				calls.Add(1)
+				return nil
+			}
+			return f.answer(ctx, at, body)
+		})
+		s := f.start(0, func(cfg *gateway.Config) { cfg.Relay = relay.New(f.net, rpc.NewClient(peers)) })
+		shardOf := record.ShardKey{}.Chooser(2)
+		sent := upload(1)
+		for shardOf(sent.Onion.ID()) != 0 {
+			sent = upload(1)
+		}
+		s.newClient(0).ask(s, sent)
+
+		f.sleepUntil(rounds, period/3)
+		victim, strangers := s.newClient(20), s.newClients(8, 1, 8)
+		for second := range 20 {
+			calls.Store(0)
+			for _, c := range strangers {
+				for round := range uint64(rounds) {
+					c.send(s, claimOf(upload(1+round)))
+				}
+			}
+			if second < 19 {
+				time.Sleep(time.Second)
+			}
+		}
+		victim.send(s, claimOf(sent))
+		time.Sleep(time.Second)
+
+		if f.replies(victim.receive(s), sent) != 1 {
+			f.Error("a Claim for a healthy shard was not answered within a second")
+		}
+		const classes, workers = 2, 2
+		if n := calls.Load(); n == 0 || n > 2*rounds*classes*workers {
+			f.Errorf("the dead shard's workers were called %d times in a second", n)
+		}
+	})
 }

@@ -13,20 +13,34 @@ import (
 )
 
 // A claim for a round that has ended costs a worker a search on disk, and anyone can invent
-// claims. So one goroutine looks them all up, one batch at a time, with a pause after each.
+// claims. So one goroutine starts all their lookups, one batch at a time, with a pause after each.
 // No number of claims can then raise the load on the workers above a fixed level.
+//
+// A lookup lasts until it succeeds or the round expires, and must not hold up the others meanwhile.
+// So each batch is divided by shard, and a lane has at most one lookup in progress. Further claims
+// for that lane are set aside until it ends, and take neither room nor time from other lanes.
 
-// A batch of claims is followed by a pause of claimPause, and pausePerClaim more for each claim.
 const (
+	// A batch of claims is followed by a pause of claimPause, and pausePerClaim more for each claim.
 	claimPause    = 25 * time.Millisecond
 	pausePerClaim = 5 * time.Microsecond
+	// batchWait is the longest that the pause waits for the batch's lookups to end.
+	batchWait = 100 * time.Millisecond
 )
 
-// claimLimits holds, for each class, the most claims that wait and the most in one batch.
-var claimLimits = [classes]struct{ waiting, batch int }{
-	participant: {waiting: 1 << 16, batch: 1 << 14},
-	sparse:      {waiting: 1 << 13, batch: 1 << 9},
-	other:       {waiting: 1 << 13, batch: 1 << 9},
+// claimLimits holds, for each class, the most claims that wait, the most in one batch, and the most
+// that are set aside for one round. That round's shards have equal parts of the last.
+var claimLimits = [classes]struct{ waiting, batch, aside int }{
+	participant: {waiting: 1 << 16, batch: 1 << 14, aside: 1 << 14},
+	sparse:      {waiting: 1 << 13, batch: 1 << 9, aside: 1 << 13},
+	other:       {waiting: 1 << 13, batch: 1 << 9, aside: 1 << 13},
+}
+
+// A lane is the claims of one class for one shard of one round.
+type lane struct {
+	round uint64
+	shard int
+	class class
 }
 
 // A claimQueue holds the claims for rounds that have ended. It is safe for concurrent use.
@@ -37,6 +51,8 @@ type claimQueue struct {
 	waiting [classes][]lateClaim
 	// participants lists the waiting claims of the class participant. A client may have one for each round.
 	participants map[claimant]bool
+	// aside has an entry for each lane with a lookup in progress.
+	aside map[lane][]row
 }
 
 type lateClaim struct {
@@ -50,7 +66,7 @@ type claimant struct {
 }
 
 func newClaimQueue() *claimQueue {
-	return &claimQueue{wake: make(chan struct{}, 1), participants: map[claimant]bool{}}
+	return &claimQueue{wake: make(chan struct{}, 1), participants: map[claimant]bool{}, aside: map[lane][]row{}}
 }
 
 // add drops a claim for which there is no room. The client will ask again.
@@ -103,6 +119,31 @@ func (q *claimQueue) take(c class, latest bool) (round uint64, rows []row) {
 	return round, rows
 }
 
+// enter reports whether a lookup may start in a lane. If not, it sets the claims aside, as far as the
+// lane has room.
+func (q *claimQueue) enter(l lane, rows []row, room int) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	aside, occupied := q.aside[l]
+	if occupied {
+		aside = append(aside, rows[:min(len(rows), max(room-len(aside), 0))]...)
+	}
+	q.aside[l] = aside
+	return !occupied
+}
+
+// leave ends a lane's lookup, and queues the claims that were set aside.
+func (q *claimQueue) leave(l lane) {
+	q.mu.Lock()
+	aside := q.aside[l]
+	delete(q.aside, l)
+	q.mu.Unlock()
+
+	for k := range aside {
+		q.add(l.round, &aside[k], l.class)
+	}
+}
+
 // handleClaim takes a claim for a round that is open, or whose replies are still kept.
 func (g *Gateway) handleClaim(out *outbox, req *request, open uint64) {
 	claim := row{requester: req.requester, id: req.ID}
@@ -120,10 +161,11 @@ func (r *round) await(claim *row, c class) (a answer, lookUp bool) {
 	defer r.mu.Unlock()
 	if r.answering != nil {
 		// In a slow round everybody claims. If this client's outcome is about to be sent anyway,
-		// answering its claim too would only delay the clients that have had nothing.
+		// answering its claim too would only delay the clients that have had nothing. Once that is
+		// overdue, silence makes the client try another gateway, which may be able to reach its shard.
 		index, ok := r.answering.find(&claim.requester)
 		due := ok && !r.answering.rows[index].hedged() && atomic.LoadUint32(&r.answering.rows[index].sent) == 0
-		return answer{waiting: due}, !due
+		return answer{waiting: due && !r.overdue}, !due
 	}
 	if r.table == nil {
 		return answer{}, true
@@ -150,7 +192,9 @@ func (g *Gateway) answerClaims() {
 	for latest := true; g.ctx.Err() == nil; latest = !latest {
 		answered := 0
 		for c := range classes {
-			answered += g.answerBatch(g.claims.take(c, latest))
+			round, rows := g.claims.take(c, latest)
+			g.answerBatch(round, c, rows)
+			answered += len(rows)
 		}
 		if answered > 0 {
 			continue
@@ -162,20 +206,44 @@ func (g *Gateway) answerClaims() {
 	}
 }
 
-// answerBatch answers some claims for one round, pauses, and returns their number.
-func (g *Gateway) answerBatch(round uint64, rows []row) int {
+// answerBatch starts to answer some claims for one round, and pauses.
+func (g *Gateway) answerBatch(round uint64, c class, rows []row) {
 	g.mu.Lock()
 	r := g.rounds[round]
 	g.mu.Unlock()
 	if len(rows) == 0 || r == nil || r.ending.Load() == nil { // the round may have expired meanwhile
-		return len(rows)
+		return
 	}
 
-	claims := &group{urgency: urgent}
+	end := r.ending.Load()
+	shardOf := end.ShardOf()
+	lanes := make([][]row, max(end.Shards(), 1))
 	for k := range rows {
-		claims.add(k, &rows[k])
+		shard := shardOf(rows[k].id)
+		lanes[shard] = append(lanes[shard], rows[k])
 	}
-	r.answer(g.ctx, claims, rows)
+
+	var lookups sync.WaitGroup
+	for shard, rows := range lanes {
+		l := lane{round, shard, c}
+		if len(rows) == 0 || !g.claims.enter(l, rows, claimLimits[c].aside/len(lanes)) {
+			continue
+		}
+		lookups.Add(1)
+		g.tasks.Go(func() {
+			defer lookups.Done()
+			defer g.claims.leave(l)
+			claims := &group{urgency: urgent}
+			for k := range rows {
+				claims.add(k, &rows[k])
+			}
+			r.answer(claims, rows)
+		})
+	}
+
+	select {
+	case <-whenDone(&lookups):
+	case <-time.After(batchWait):
+	}
 	sleep.For(g.ctx, claimPause+time.Duration(len(rows))*pausePerClaim)
-	return len(rows)
 }

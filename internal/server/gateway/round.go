@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	lookupTimeout = 5 * time.Second
+	// lookupOverdue is how long a fetch of replies may take before the gateway suspects that it cannot
+	// reach their workers. The fetch goes on, but clients are no longer told to wait for it.
+	lookupOverdue = 5 * time.Second
 
 	// hedgeDelay is how long after a commit the answers to hedged Claims begin. By then the
 	// uploaders' outcomes are being sent, and those go first. It is also longer than most
@@ -27,7 +29,11 @@ type round struct {
 	gateway *Gateway
 	number  uint64
 	quota   int
-	done    chan struct{} // closed once the table's clients have been answered
+	done    chan struct{} // closed once the table's clients have been answered, or that is overdue
+
+	// kept ends when the round's replies can no longer be fetched. It is set before ending.
+	kept   context.Context
+	expire context.CancelFunc
 
 	ending      atomic.Pointer[relay.Ending] // set before table becomes nil
 	leftOut     atomic.Int64                 // admitted uploads that the committed round lacks
@@ -38,6 +44,7 @@ type round struct {
 	admission *admission // likewise
 	batch     *batch
 	answering *table // the table, from the round's end until its rows have been answered
+	overdue   bool   // that has taken longer than lookupOverdue
 }
 
 // round returns the state of a round that is open, or can still be claimed.
@@ -119,6 +126,7 @@ func (r *round) run() {
 	ctx, cancel := g.Relay.Until(g.ctx, g.Net.Expiry(r.number))
 	defer cancel()
 	defer r.forget()
+	r.kept, r.expire = context.WithCancel(ctx)
 
 	var prefetched []*group
 	var intake sync.WaitGroup
@@ -136,8 +144,9 @@ func (r *round) run() {
 			g.recentCommits.add(r.number)
 		}
 		r.answerTable(ctx, prefetched)
+	} else {
+		close(r.done)
 	}
-	close(r.done)
 	<-ctx.Done()
 }
 
@@ -203,33 +212,64 @@ func (r *round) answerTable(ctx context.Context, prefetched []*group) {
 			if group.urgency == background {
 				sleep.For(ctx, hedgeDelay)
 			}
-			r.answer(ctx, group, t.rows)
+			r.answer(group, t.rows)
 		})
 	}
-	sending.Wait()
+	answered := whenDone(&sending)
 
+	// A shard whose workers are down may keep its rows unanswered until the round expires.
+	select {
+	case <-answered:
+	case <-time.After(lookupOverdue):
+	}
 	r.mu.Lock()
-	r.answering = nil
+	r.overdue = true
 	r.mu.Unlock()
 	if r.number+1 == g.Net.RoundAt(g.Relay.Now()) {
 		g.noteRound(r.number, t)
 	}
+	r.reportLeftOut(ctx)
+	close(r.done)
+
+	<-answered
+	r.mu.Lock()
+	r.answering = nil
+	r.mu.Unlock()
 	if len(t.rows) > cap(t.rows)/2 { // the memory that a flood needed is not kept for long
 		g.spareTable.Store(t.emptied())
 	}
-	if leftOut := int(r.leftOut.Load()); leftOut > 0 {
+	r.reportLeftOut(ctx)
+}
+
+// whenDone returns a channel that is closed when a group has finished.
+func whenDone(tasks *sync.WaitGroup) <-chan struct{} {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		tasks.Wait()
+	}()
+	return done
+}
+
+// reportLeftOut tells the replicas of the uploads that have been found missing since the last report.
+func (r *round) reportLeftOut(ctx context.Context) {
+	g := r.gateway
+	if leftOut := int(r.leftOut.Swap(0)); leftOut > 0 {
 		g.tasks.Go(func() { g.Relay.ReportLeftOut(ctx, r.number, leftOut) })
 	}
 }
 
-// answer fetches a group's outcomes, and sends each shard's as they arrive. Those that
-// cannot be fetched get no answer, so their clients ask again, or elsewhere.
-func (r *round) answer(ctx context.Context, group *group, rows []row) {
+// answer fetches a group's outcomes, and sends each shard's as they arrive. It keeps trying for as
+// long as the replies are kept. A fetch may be slow because this gateway is, and a fresh attempt
+// would then only be as slow again.
+func (r *round) answer(group *group, rows []row) {
 	g := r.gateway
-	fetching, cancel := context.WithTimeout(ctx, lookupTimeout)
+	fetching, cancel := context.WithCancel(r.kept)
 	defer cancel()
+	watch := time.AfterFunc(lookupOverdue, func() { r.watchExpiry(fetching) })
+	defer watch.Stop()
 
-	err := g.Relay.Answer(fetching, *r.ending.Load(), group.ids, group.early, func(answers relay.Answers) {
+	g.Relay.Answer(fetching, *r.ending.Load(), group.ids, group.early, func(answers relay.Answers) {
 		rowOf := func(k int) *row { return &rows[group.rows[answers.Indexes[k]]] }
 		to := func(k int) *requester { return &rowOf(k).requester }
 		g.sendMany(group.urgency, len(answers.Indexes), to, func(out *outbox, k int) {
@@ -241,9 +281,6 @@ func (r *round) answer(ctx context.Context, group *group, rows []row) {
 			respond(out, to(k), outcome)
 		})
 	})
-	if err != nil {
-		r.checkExpired(ctx)
-	}
 }
 
 func (r *round) noteNotIncluded(p progress) {
@@ -257,14 +294,15 @@ func (r *round) noteNotIncluded(p progress) {
 	}
 }
 
-// checkExpired is called after a failure to fetch replies. The position may have lost its disks
+// watchExpiry runs while a fetch of replies is overdue. The position may have lost its disks
 // and been given a new ledger, and the round has then expired early.
-func (r *round) checkExpired(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	end, err := r.gateway.Relay.End(ctx, r.number)
-	if err == nil && end.Status == wire.Expired {
-		r.ending.Store(&end)
+func (r *round) watchExpiry(ctx context.Context) {
+	for more := true; more; more = sleep.For(ctx, lookupOverdue) {
+		end, err := r.gateway.Relay.End(ctx, r.number)
+		if err == nil && end.Status == wire.Expired {
+			r.ending.Store(&end)
+			r.expire()
+		}
 	}
 }
 

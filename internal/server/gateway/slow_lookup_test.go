@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
@@ -38,10 +37,7 @@ func overloadSlowLookups(f *fixture, by time.Duration) func(*gateway.Config) {
 // The brief: "Every client that submitted to a committed round gets exactly one reply". protocol.md:
 // "When the round ends, the gateway sends the Outcome of each upload that it admitted, once and without
 // being asked". The fault model has any number of nodes slowed. The period is 30 s.
-func TestBugAnAcceptedOnionGetsItsReplyFromASlowGateway(t *testing.T) {
-	if knownbug.Fails(t, "its reply expired unsent") {
-		return
-	}
+func TestAnAcceptedOnionGetsItsReplyFromASlowGateway(t *testing.T) {
 	for _, c := range []struct {
 		name   string
 		lookup time.Duration
@@ -74,4 +70,44 @@ func TestBugAnAcceptedOnionGetsItsReplyFromASlowGateway(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The client's own gateway has failed, so it claims at another, whose lookups are slow too.
+func TestASlowGatewayAnswersAClaim(t *testing.T) {
+	withFixture(t, 2, 1000, func(f *fixture) {
+		first, second := f.start(0), f.start(1, overloadSlowLookups(f, 40*time.Second))
+		client, u := first.newClient(0), upload(1)
+		client.ask(first, u)
+		first.kill()
+
+		f.sleepUntil(1, period/5)
+		client.send(second, claimOf(u))
+		time.Sleep(45 * time.Second)
+		if f.replies(client.receive(second), u) != 1 {
+			f.Error("the Claim was not answered")
+		}
+	})
+}
+
+// Waiting keeps a client at its gateway. One that cannot reach a shard's workers must stop saying so,
+// since another gateway may reach them, and must send the reply if it reaches them after all.
+func TestAGatewayThatCannotReachAShardHoldsNoClientAndKeepsTrying(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		repaired := f.net.Deadline(5)
+		f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+			return nil, (endpoint == "lookup" || endpoint == "prefetch") && time.Now().Before(repaired)
+		}
+		s := f.start(0)
+		client, u := s.newClient(0), upload(1)
+		client.ask(s, u)
+
+		f.sleepUntil(1, commitTime+6*time.Second)
+		if got := client.ask(s, claimOf(u)); len(got) > 0 {
+			f.Errorf("the Claim was answered with %v", got)
+		}
+		time.Sleep(time.Until(repaired) + 5*time.Second)
+		if f.replies(client.receive(s), u) != 1 {
+			f.Error("the reply was not sent once it could be fetched")
+		}
+	})
 }

@@ -44,6 +44,9 @@ func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
 // Shards is the number of shards in a round that committed.
 func (e Ending) Shards() int { return len(e.storedBy) }
 
+// ShardOf returns a function that gives the shard which has an onion's outcome.
+func (e Ending) ShardOf() func(onion.ID) int { return e.shardKey.Chooser(max(e.Shards(), 1)) }
+
 // Answers holds the outcomes of some of the onions that were asked for.
 type Answers struct {
 	Indexes []int // which onions
