@@ -179,6 +179,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 func (b *Bench) evaluate(spec load.Spec, cost Costs, growth *Growth, ledgers ledgerReadings, progress io.Writer) (*Result, error) {
 	w := b.workload
 	run := spec.Covers(b.Cluster.Net)
+	run.Committed = Committed(ledgers.commits)
 	if b.injector != nil {
 		if err := b.injector.Close(); err != nil {
 			return nil, err

@@ -27,6 +27,13 @@ func FollowCommits(ctx context.Context, worker *config.Node, first, last uint64,
 	})
 }
 
+// Committed returns a function that reports whether a round is among some commits.
+func Committed(commits []Commit) func(round uint64) bool {
+	return func(round uint64) bool {
+		return slices.ContainsFunc(commits, func(c Commit) bool { return c.Round == round })
+	}
+}
+
 // AddCommits adds the time of the commit to each of the measured rounds. Of several observers
 // the median counts, as it does among position 1's clocks.
 func (r *Result) AddCommits(n *netconf.Network, measured []check.Round, commits []Commit) {

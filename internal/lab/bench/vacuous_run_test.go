@@ -10,18 +10,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 // docs/bench.md: bench "exits 1 on a broken promise". These gateways accept uploads, send no outcome,
 // and tell every claim that the network is stalled. Position 1's ledger, which bench follows, commits
-// every round. So no client of a committed round gets its reply.
-func TestBugBenchFailsWhenCommittedRoundsAreCalledStalled(t *testing.T) {
-	if knownbug.Fails(t, "bench exited with status 0") {
-		return
-	}
+// every round. So no client of a committed round gets its reply, and bench must fail.
+func TestBenchFailsWhenCommittedRoundsAreCalledStalled(t *testing.T) {
 	dir := t.TempDir()
 	write := func(name string, data []byte) string {
 		path := filepath.Join(dir, name)
@@ -51,6 +47,7 @@ func TestBugBenchFailsWhenCommittedRoundsAreCalledStalled(t *testing.T) {
 	out, err := run.Output()
 	var result struct {
 		Committed, Stalled, Violations, Accepted int
+		Breaches                                 map[string]int
 		Replies                                  int `json:"replies_checked"`
 	}
 	if json.Unmarshal(out, &result) != nil || result.Accepted == 0 || result.Replies > 0 {
@@ -58,5 +55,8 @@ func TestBugBenchFailsWhenCommittedRoundsAreCalledStalled(t *testing.T) {
 	}
 	if err == nil {
 		t.Errorf("bench exited with status 0: %+v", result)
+	}
+	if result.Breaches["no outcome"] < result.Accepted || result.Breaches["nothing checked"] != 1 {
+		t.Errorf("bench did not report what was wrong: %+v", result)
 	}
 }

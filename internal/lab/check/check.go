@@ -25,6 +25,8 @@ const (
 	Forgotten        ViolationKind = "forgotten"            // a reply that came after its client had dropped the keys
 	Split            ViolationKind = "split outcome"        // one round ended in two ways, for one client or for two
 	NoOutcome        ViolationKind = "no outcome"           // an accepted onion never learnt its fate
+	NeverTold        ViolationKind = "never told"           // nor did one that was neither accepted nor finally refused
+	NothingChecked   ViolationKind = "nothing checked"      // no client had a reply in any measured round
 	WronglyExpired   ViolationKind = "wrongly expired"      // "expired" for a round that no client saw commit
 	LeftOut          ViolationKind = "left out"             // an accepted onion was not in its committed round
 	LateAccepted     ViolationKind = "late accepted"        // an onion first sent after the deadline was taken
@@ -52,7 +54,7 @@ func (v Violation) String() string {
 	return fmt.Sprintf("%s: round %d, client %d", v.Kind, v.Round, v.Client)
 }
 
-// A Verdict is how a round ended, as far as its clients know.
+// A Verdict is how a round ended, as far as its clients or the ledger show.
 type Verdict string
 
 // The verdicts.
@@ -131,6 +133,12 @@ type Run struct {
 	MaxUploads func(round uint64) int
 	// Flooded, if set, says in which rounds a gateway may refuse an upload as full.
 	Flooded func(round uint64) bool
+	// Committed, if set, says which rounds position 1's ledger is known to have committed. Their
+	// clients are owed replies, whatever the gateways told them.
+	Committed func(round uint64) bool
+	// Sending, if set, says in which measured rounds clients should send. At least one of those
+	// rounds must have a reply, or the run has shown nothing.
+	Sending func(round uint64) bool
 }
 
 // Check evaluates a record. It fails only if the record cannot be read.
@@ -139,6 +147,7 @@ func Check(run Run, record Record) (*Report, error) {
 	c.fakes, c.maxFakes = map[Digest]uint64{}, run.MaxFakes
 	c.maxUploads = run.MaxUploads
 	c.flooded = run.Flooded
+	c.committed = run.Committed
 	c.lastIn = make([]uint64, run.Clients)
 	for round := run.First; round <= run.Last; round++ {
 		if err := c.read(round, record); err != nil {
@@ -146,6 +155,7 @@ func Check(run Run, record Record) (*Report, error) {
 		}
 		c.Rounds = append(c.Rounds, c.checkRound(round, run.Deadline(round).UnixNano()))
 	}
+	c.checkSomeReply(run)
 	for e, err := range record(0) {
 		if err != nil {
 			return nil, err
@@ -181,7 +191,22 @@ type checker struct {
 
 	maxUploads func(round uint64) int
 	flooded    func(round uint64) bool
+	committed  func(round uint64) bool
 	lastIn     []uint64 // by client, the last round that took its onion
+}
+
+// checkSomeReply fails a run in which clients should have sent, and no reply was checked.
+func (c *checker) checkSomeReply(run Run) {
+	sending, replies := false, 0
+	for _, r := range c.Rounds {
+		if run.Sending != nil && run.Sending(r.Round) {
+			sending = true
+			replies += r.Replies
+		}
+	}
+	if sending && replies == 0 {
+		c.AddBetween(NothingChecked, run.Last, "and every measured round before it")
+	}
 }
 
 // trace reads the record again to classify each wrong reply. A correct run has none.

@@ -195,12 +195,6 @@ func TestWhatIsNoViolation(t *testing.T) {
 			s.drop(bob, Outcome)
 			s.tell(alice, wire.Replied, empty)
 		}, Committed, 2},
-		{"a partner in doubt was in", func(s script) { s.drop(bob, Accepted, Outcome) }, Committed, 3},
-		{"a partner in doubt was out", func(s script) {
-			s.drop(bob, Accepted, Outcome)
-			s.tell(alice, wire.Replied, empty)
-		}, Committed, 2},
-		{"a third in doubt was in", func(s script) { s.drop(crowd3, Accepted, Outcome) }, Committed, 4},
 		{"a copy gets the same reply", func(s script) {
 			s.event(alone, Built).Mailbox, s.event(alone, Built).Body = [16]byte{1}, message(2, alice)
 			s.tell(alone, wire.Replied, message(2, bob))
@@ -223,6 +217,28 @@ func TestWhatIsNoViolation(t *testing.T) {
 				t.Errorf("got %v and %+v, want %s with %d delivered", report.Examples, r, tc.verdict, tc.delivered)
 			}
 		})
+	}
+}
+
+// A sender who never learnt its outcome is reported, and nobody else is for that reason.
+func TestAnOnionInDoubtMayHaveBeenInOrOut(t *testing.T) {
+	for _, tc := range []struct {
+		name      string
+		inDoubt   uint32
+		aliceGot  Digest
+		delivered int
+	}{
+		{"a partner was in", bob, message(2, bob), 3},
+		{"a partner was out", bob, empty, 2},
+		{"a third was in", crowd3, message(2, bob), 4},
+	} {
+		s := correctRun()
+		s.drop(tc.inDoubt, Accepted, Outcome)
+		s.tell(alice, wire.Replied, tc.aliceGot)
+		report, want := s.check(t), []Violation{{Kind: NeverTold, Round: 2, Client: tc.inDoubt}}
+		if r := report.Rounds[1]; !slices.Equal(report.Examples, want) || r.Verdict != Committed || r.Delivered != tc.delivered {
+			t.Errorf("%s: got %v and %+v, want %v with %d delivered", tc.name, report.Examples, r, want, tc.delivered)
+		}
 	}
 }
 

@@ -26,6 +26,9 @@ type Event struct {
 
 	Mailbox [onion.MailboxSize]byte // Built only
 	Body    Digest                  // Built: what the onion holds. Outcome: what the reply held
+	// Sealed stands for a reply as it came, in an Outcome or a Delivered. It lets copies be compared
+	// when their keys are gone.
+	Sealed Digest
 }
 
 // A Kind is a sort of event. Those from Uploaded to Outcome stand for a frame.
@@ -54,6 +57,8 @@ const (
 	Delivered
 	// Overflowed is in round 0. At is how many datagrams a generator's sockets dropped.
 	Overflowed
+	// Rejected is the client library telling its application that a refusal is final.
+	Rejected
 )
 
 // Marks say what is special about an onion or its sender.
@@ -76,6 +81,12 @@ type Digest [16]byte
 // DigestOf shortens a body.
 func DigestOf(b onion.Body) Digest {
 	sum := sha256.Sum256(b[:])
+	return Digest(sum[:])
+}
+
+// DigestOfReply shortens a reply that has not been opened.
+func DigestOfReply(r *onion.Reply) Digest {
+	sum := sha256.Sum256(r[:])
 	return Digest(sum[:])
 }
 

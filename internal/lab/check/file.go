@@ -17,17 +17,19 @@ import (
 
 // A record on disk is a folder with one file for each round and writer, so the
 // records of many hosts are joined by copying them into one folder. An event is
-// a header, then the mailbox and the body if its kind has them.
+// a header, then the mailbox or the sealed reply, and then the body, if its kind has them.
 const headerSize = 18
 
 func prefix(round uint64) string { return fmt.Sprintf("round%d.", round) }
 
 // tail lists the fields that follow the header.
-func (e *Event) tail() (mailbox, body []byte) {
+func (e *Event) tail() (first, body []byte) {
 	switch e.Kind {
 	case Built:
 		return e.Mailbox[:], e.Body[:]
-	case Outcome, Delivered, BoardRead, Posted:
+	case Outcome, Delivered:
+		return e.Sealed[:], e.Body[:]
+	case BoardRead, Posted:
 		return nil, e.Body[:]
 	}
 	return nil, nil
@@ -73,8 +75,8 @@ func (w *Writer) Add(round uint64, e Event) {
 	b = binary.BigEndian.AppendUint32(b, e.Client)
 	b = binary.BigEndian.AppendUint64(b, uint64(e.At))
 	b = append(b, byte(e.Reason), byte(e.Marks))
-	mailbox, body := e.tail()
-	_, w.err = out.Write(append(append(b, mailbox...), body...))
+	first, body := e.tail()
+	_, w.err = out.Write(append(append(b, first...), body...))
 }
 
 func (w *Writer) openRound(round uint64) error {
@@ -153,8 +155,8 @@ func readFile(path string, yield func(Event, error) bool) error {
 		be := binary.BigEndian
 		e = Event{Kind: Kind(h[0]), Status: wire.Status(h[1]), Gateway: be.Uint16(h[2:]), Client: be.Uint32(h[4:]), At: int64(be.Uint64(h[8:]))}
 		e.Reason, e.Marks = wire.Reason(h[16]), Marks(h[17])
-		mailbox, body := e.tail()
-		for _, field := range [][]byte{mailbox, body} {
+		first, body := e.tail()
+		for _, field := range [][]byte{first, body} {
 			if err == nil {
 				_, err = io.ReadFull(in, field)
 			}

@@ -15,6 +15,7 @@ import (
 type client struct {
 	mailbox   [onion.MailboxSize]byte
 	body, got Digest
+	sealed    Digest // the reply that held got
 
 	due, sent, answered       int64 // sent is the first upload, and answered the first outcome
 	handed, dropped, rejoined int64
@@ -29,6 +30,7 @@ type client struct {
 
 	built, accepted, wrongReason, stalled, expired bool
 	full                                           bool // a gateway refused it as full
+	rejected                                       bool // the client library told the application that a refusal was final
 	owedToApplication                              bool // the client library received an outcome
 }
 
@@ -37,6 +39,20 @@ type client struct {
 // so its refusal proves nothing, and the client must claim.
 func (s *client) finallyRefused() bool {
 	return s.marks&Datagram == 0 && s.uploads > 0 && s.refusals >= s.uploads
+}
+
+// mustBeTold reports whether the sender of an onion that was not accepted still needs an outcome, to
+// know whether the onion was in its round. A hostile client is owed one only if it asked.
+func (s *client) mustBeTold() bool {
+	knows := s.finallyRefused() || (s.rejected && s.uploads == 1) || s.demanded != 0
+	return s.uploads > 0 && !knows && (s.marks&Hostile == 0 || s.claims > 0)
+}
+
+// undelivered reports whether the client library kept an outcome from its application. One that follows
+// a final refusal is no news to the application, unless it is a reply.
+func (s *client) undelivered() bool {
+	known := s.rejected && s.status != wire.Replied
+	return s.handed != 0 && s.owedToApplication && s.deliveries == 0 && !known
 }
 
 // taken reports whether a gateway is known to have taken this client's upload.
@@ -92,6 +108,8 @@ func (c *checker) read(round uint64, record Record) error {
 			}
 			s.full = s.full || e.Reason == wire.Full
 			s.wrongReason = s.wrongReason || (s.demanded != 0 && e.Reason != s.demanded && e.Reason != wire.Renew)
+		case Rejected:
+			s.rejected = true
 		case Stalled:
 			s.stalled = true
 		case Outcome:
@@ -136,16 +154,18 @@ func (c *checker) outcome(round uint64, s *client, e Event) {
 }
 
 // compare requires every outcome of an onion to be the same, except that "expired" may
-// follow. It keeps the first, and the earliest time of arrival.
+// follow. It keeps the first, and the earliest time of arrival. A copy that came too late to be
+// opened is compared only as it came.
 func (c *checker) compare(round uint64, s *client, e Event) {
 	s.expired = s.expired || e.Status == wire.Expired
 	switch {
 	case !s.informed():
 		s.status = e.Status
 		s.got = e.Body
+		s.sealed = e.Sealed
 		s.answered = e.At
 	case e.Status == wire.Expired:
-	case e.Status != s.status || e.Body != s.got:
+	case e.Status != s.status, e.Sealed != s.sealed, e.Body != s.got && e.Body != KeysDiscarded():
 		c.add(Split, round, s.id)
 	default:
 		s.answered = min(s.answered, e.At)
@@ -154,9 +174,10 @@ func (c *checker) compare(round uint64, s *client, e Event) {
 
 func (c *checker) checkRound(round uint64, deadline int64) Round {
 	r := Round{Round: round, Verdict: Undecided}
+	logged := c.committed != nil && c.committed(round)
 	for i := range c.clients {
 		switch status := c.clients[i].status; {
-		case status == wire.Replied || status == wire.NotIncluded:
+		case status == wire.Replied, status == wire.NotIncluded, logged && c.clients[i].uploads > 0:
 			r.Verdict = Committed
 		case status == wire.Aborted && r.Verdict == Undecided:
 			r.Verdict = Aborted
@@ -184,6 +205,7 @@ func (c *checker) checkRound(round uint64, deadline int64) Round {
 // violation checks a client against the promises about intake and outcome.
 func (s *client) violation(verdict Verdict, deadline int64) ViolationKind {
 	taken := s.taken()
+	uninformed := !s.informed() && !(verdict == Undecided && s.stalled)
 	switch {
 	case s.uploads == 0 && (s.accepted || s.outcomes > 0):
 		return Stray
@@ -191,7 +213,7 @@ func (s *client) violation(verdict Verdict, deadline int64) ViolationKind {
 		return BadAccepted
 	case taken && s.sent > deadline:
 		return LateAccepted
-	case taken && s.finallyRefused():
+	case taken && s.finallyRefused(), taken && s.rejected && s.uploads == 1:
 		return RefusedIncluded
 	case s.status == wire.Aborted && verdict == Committed:
 		return Split
@@ -199,11 +221,13 @@ func (s *client) violation(verdict Verdict, deadline int64) ViolationKind {
 		return WronglyExpired
 	case s.accepted && s.status == wire.NotIncluded:
 		return LeftOut
-	case s.accepted && !s.informed() && !(verdict == Undecided && s.stalled):
+	case s.accepted && uninformed:
 		return NoOutcome
+	case s.mustBeTold() && uninformed:
+		return NeverTold
 	case s.deliveries > 1:
 		return Doubled
-	case s.handed != 0 && s.owedToApplication && s.deliveries == 0:
+	case s.undelivered():
 		return Undelivered
 	}
 	return ""

@@ -71,6 +71,7 @@ func Judge(dir, gathered string) (*Result, error) {
 	}
 	w := p.Spec.Workload
 	run := p.Spec.Covers(n)
+	run.Committed = bench.Committed(ev.commits)
 	clocks := map[string]HostClock{}
 	var unmeasured []string
 	for _, host := range slices.Sorted(maps.Keys(ev.records)) {

@@ -146,6 +146,9 @@ func (l *loop) step(c *client) {
 		case core.Write, core.Send:
 			l.sendRequest(c, a, now)
 		case core.Fail:
+			if a.Err != core.ErrMissed {
+				l.g.recorder.mark(a.Round, int(c.number), check.Rejected)
+			}
 			l.failed(c, a.Round, now)
 		}
 	}

@@ -68,6 +68,10 @@ func (s Spec) Covers(n *netconf.Network) check.Run {
 		MaxFakes:   onion.Positions * n.Newest().Distribution.K,
 		MaxUploads: func(round uint64) int { return n.At(round).MaxUploads() },
 		Flooded:    func(round uint64) bool { return s.flooded(n, round) },
+		Sending: func(round uint64) bool {
+			t := s.traffic(round)
+			return round >= s.Measured() && t.Sending*t.Connected > 0
+		},
 	}
 }
 

@@ -120,6 +120,9 @@ func (r *recorder) saw(client, stream int, f wire.Frame, at time.Time) check.Eve
 	case wire.Outcome:
 		// Every copy is decrypted, so that the checker can compare them.
 		round, e = f.Round, check.Event{Kind: check.Outcome, Status: f.Status, Body: r.digest(client, &f)}
+		if f.Status == wire.Replied {
+			e.Sealed = check.DigestOfReply(&f.Reply)
+		}
 		if stream >= rawStream {
 			e.Marks = check.Raw
 		}
