@@ -118,10 +118,7 @@ func TestBugAClockThatWasFastGivesNoRoundTwoResults(t *testing.T) {
 // A line stops while it is owed a reply. It starts again at once, with a clock that is an hour fast, as
 // after a change of operating system. Soon after, the clock is corrected. The network has kept the reply
 // all along, so the line must report it.
-func TestBugAFastClockDoesNotDiscardAReplyThatIsStillKept(t *testing.T) {
-	if knownbug.Fails(t, "although its reply could be claimed") {
-		return
-	}
+func TestAFastClockDoesNotDiscardAReplyThatIsStillKept(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		time.Sleep(24 * time.Hour)
 		w := gw.New(t, 3)

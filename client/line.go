@@ -238,13 +238,13 @@ func (l *Line) startDelivery(running context.Context, e entry, due time.Time, re
 }
 
 // giveUpOvertaken stops waiting for a round's outcome once more than maxOvertaken later rounds
-// have had an onion. Results are reported in order, so a gateway that withheld one outcome
+// may have committed with its onions. Results are reported in order, so a gateway that withheld one outcome
 // could otherwise hold back every later result for good.
 func (l *Line) giveUpOvertaken() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for round, giveUp := range l.giveUp {
-		if l.state.onionsAfter(round) > maxOvertaken {
+		if l.state.commitsAfter(round) > maxOvertaken {
 			l.hold() // the result is reported next
 			giveUp()
 		}
@@ -365,17 +365,20 @@ func (l *Line) send(ctx context.Context, e *entry, resumed bool) (wire.Outcome, 
 			return out, err
 		}
 	}
-	if time.Now().Before(l.net.Expiry(e.Round + 1)) { // one period allows for the clocks
-		return l.session.Claim(ctx, e.Round, e.Onion.ID())
-	}
 
-	// The replies are gone, so the answer is the same for every onion of the round.
-	// Naming ours would only link this run to the one that sent it.
-	out, err := l.session.Claim(ctx, e.Round, onion.ID{})
-	if out.Status != wire.Aborted {
-		out.Status = wire.Expired // any other answer is about an onion that is not ours
+	// After this long the replies are normally gone, and the answer is the same for every onion of the
+	// round. Naming ours would only link this run to the one that sent it. But "not included" says that
+	// the replies are still kept, after a stall or because our clock is fast, and the reply matters more.
+	if !time.Now().Before(l.net.Expiry(e.Round + 1)) { // one period allows for the clocks
+		out, err := l.session.Claim(ctx, e.Round, onion.ID{})
+		if out.Status == wire.Replied {
+			out.Status = wire.Expired // the answer is about an onion that is not ours
+		}
+		if out.Status != wire.NotIncluded {
+			return out, err
+		}
 	}
-	return out, err
+	return l.session.Claim(ctx, e.Round, e.Onion.ID())
 }
 
 // open decrypts the reply in an outcome, and classifies the round.

@@ -73,10 +73,29 @@ func TestAWithheldOutcomeExpires(t *testing.T) {
 	})
 }
 
-// A line that restarts long after its last round must ask how that round ended, but
-// has no need to say which onion was its own.
+// Rounds that abort do not bring a reply nearer to its expiry, so they do not make a line give up on it.
+func TestALineWaitsForAReplyWhileLaterRoundsAbort(t *testing.T) {
+	const last = 2 + Backlog + 10
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		w.Takes = func(round uint64) (time.Duration, bool) {
+			if round == 2 {
+				return w.Net.Deadline(last).Sub(w.Net.Deadline(2)), false
+			}
+			return gw.Latency, true
+		}
+		u := newUser(t, w, nil)
+		u.must(u.run(last, 10))
+		if first := u.results[0]; first.Round != 2 || first.Outcome != Idle {
+			t.Errorf("the first result is %v for round %d", first.Outcome, first.Round)
+		}
+	})
+}
+
+// A line that restarts long after its last round must ask how that round ended. It has no need to
+// say which onion was its own, unless the answer shows that the round's replies are still kept.
 func TestAnOnionFromLongAgoIsNotNamed(t *testing.T) {
-	for status, want := range map[wire.Status]Outcome{wire.Aborted: Aborted, wire.Expired: Expired, wire.NotIncluded: Expired} {
+	for status, want := range map[wire.Status]Outcome{wire.Aborted: Aborted, wire.Expired: Expired, wire.Replied: Expired} {
 		bubble.Test(t, func(t *testing.T) {
 			w := gw.New(t, 1)
 			w.Script = func(c *gw.Conn, f wire.Frame) bool {
@@ -100,4 +119,24 @@ func TestAnOnionFromLongAgoIsNotNamed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A line restarts after a long stall, and the replies of its last round are still kept.
+func TestAnOnionFromLongAgoIsNamedIfItsReplyIsKept(t *testing.T) {
+	onBothTransports(t, func(t *testing.T, datagrams bool) {
+		bubble.Test(t, func(t *testing.T) {
+			w := gw.New(t, 2)
+			u := newUser(t, w, nil)
+			u.datagrams = datagrams
+			u.must(u.run(2, 1))
+			time.Sleep(100 * gw.Period)
+			u.must(u.run(102, 10))
+			u.want(2, Idle)
+
+			claims := slices.DeleteFunc(gw.Seen[wire.Claim](w), func(e gw.Event) bool { return e.At.Before(w.Net.Deadline(3)) })
+			if len(claims) != 2 || claims[0].Frame != (wire.Claim{Round: 2}) {
+				t.Errorf("it did not ask first whether the replies are kept: %+v", claims)
+			}
+		})
+	})
 }

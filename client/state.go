@@ -115,29 +115,32 @@ func offset(phase uint16, period time.Duration) time.Duration {
 }
 
 // maxOvertaken is how many later onions a line builds before it gives up on a round's
-// outcome. An onion needs keys that all three positions have signed, so none is built
-// while a position stalls. The number is below Backlog, and long enough for a reply
-// to be claimed for as long as it is kept.
+// outcome, not counting those whose rounds aborted. An onion needs keys that all three positions
+// have signed, so none is built while a position stalls. The number is below Backlog, and long
+// enough for a reply to be claimed for as long as it is kept.
 const maxOvertaken = netconf.Retention + 1
 
-// onionsAfter counts the unreported rounds after the given one, except missed ones.
-func (s *state) onionsAfter(round uint64) (n int) {
+// commitsAfter counts the unreported rounds after the given one, except missed and aborted ones.
+func (s *state) commitsAfter(round uint64) (n int) {
 	for _, e := range s.entries {
-		if e.Round > round && e.Outcome != Missed {
+		if e.Round > round && !e.isVoid() {
 			n++
 		}
 	}
 	return n
 }
 
+// isVoid reports whether the entry's round is known to have carried nothing for this line.
+func (e entry) isVoid() bool { return e.Outcome == Missed || e.Outcome == Aborted }
+
 // add appends an entry. If the backlog is full, it drops the oldest result. It avoids dropping
 // a pending round, so that a slow Report changes nothing on the wire: when results are waiting
-// behind a pending round, as in a long stall, it drops the oldest missed round instead.
+// behind a pending round, as in a long stall, it drops the oldest missed or aborted round instead.
 func (s *state) add(e entry) {
 	if len(s.entries) == Backlog {
 		drop := 0
 		if s.entries[0].Outcome == pending {
-			drop = max(0, slices.IndexFunc(s.entries, func(e entry) bool { return e.Outcome == Missed }))
+			drop = max(0, slices.IndexFunc(s.entries, entry.isVoid))
 		}
 		s.entries = slices.Delete(s.entries, drop, drop+1)
 		s.Dropped++
