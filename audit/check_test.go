@@ -126,6 +126,15 @@ func TestPlantedViolations(t *testing.T) {
 		{"two answers", func(r record) { r["claimed"].Hash = "another" }},
 		{"two answers", func(r record) { without(r["claimed"], notIncluded) }},
 		{"expired early", func(r record) { without(r["claimed"], expired) }},
+		{"expired early", func(r record) { // 25 periods have passed, but rounds 4 and 5 aborted
+			without(r["claimed"], expired)
+			r["claimed"].Time = 28010
+			for _, step := range []string{"built ", "upload ", "accepted ", "outcome "} {
+				e := *r[step+"carol"]
+				e.Time, e.Round, e.Onion = e.Time+1000, 5, "erin"
+				r[step+"erin"] = &e
+			}
+		}},
 		{"late accepted", func(r record) { r["accepted tardy"].Kind = "accepted" }},
 		{"late accepted", func(r record) { r["upload x"].Time = 3020; delete(r, "accepted x") }},
 		{"refused yet included", func(r record) { r["accepted x"].Kind, r["accepted x"].Status = "refused", closed }},

@@ -35,6 +35,7 @@ const (
 	maxResponse = 1200
 	headerSize  = 48 // what a gateway counts for a datagram's IP and UDP headers
 	ticketLife  = 24 // committed rounds
+	replyLife   = 24 // committed rounds
 )
 
 var lengths = map[byte]int{announce: 334, accepted: 12, refused: 21, outcome: 153, waiting: 9, leaf: 11, edition: 1034, newTicket: 172}

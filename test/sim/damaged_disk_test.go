@@ -252,10 +252,7 @@ func TestTwoOldDisksNeverCommitWithoutAnAcceptedOnion(t *testing.T) {
 
 // Position 1's replicas lose power just as a round commits, and return after a quarter of an hour.
 // The client, the gateways and the workers run all the time, and the client keeps asking.
-func TestBugAReplyOutlastsAStallThatBeginsAtItsCommit(t *testing.T) {
-	if knownbug.Fails(t, "told expired, want replied") {
-		return
-	}
+func TestAReplyOutlastsAStallThatBeginsAtItsCommit(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -201,7 +202,16 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		w.sleepUntil(netconf.BoardsKept + 3*period)
 		w.each(w.start)
 		time.Sleep(period)
-		state("after a day", drained, true, false)
+		w.do(func() {
+			if pages := w.filesOf(netconf.Worker, boardstore.PageFile+"-1-"); len(pages) > 0 {
+				t.Errorf("after a day, %v are left", pages)
+			}
+		})
+		state("after a day without commits, with replies left", drained, true, true)
+		if effort.Full {
+			time.Sleep((netconf.Retention + 2) * period)
+			state("when those have lapsed too", drained, true, false)
+		}
 		w.finish(t, cancel)
 	})
 }

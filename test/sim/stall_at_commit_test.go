@@ -6,18 +6,16 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/entry"
 )
 
 // Round 1 commits while the gateways restart, and position 1 then loses its majority for 28
 // periods. No disk is lost, every worker runs, and the client never stops asking. It submitted
 // to a committed round, so it must get its reply, at the latest soon after the stall.
-func TestBugAReplyOutlastsAStallThatBeginsAfterTheCommit(t *testing.T) {
-	if knownbug.Fails(t, "told expired, want replied") {
-		return
-	}
+func TestAReplyOutlastsAStallThatBeginsAfterTheCommit(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{2, 2, 2}})
@@ -37,5 +35,54 @@ func TestBugAReplyOutlastsAStallThatBeginsAfterTheCommit(t *testing.T) {
 		time.Sleep(4 * period)
 		wantStatus(t, "a client of the round that committed", client.told(), wire.Replied)
 		w.finish(t, cancel)
+	})
+}
+
+// The whole network is down for three days just after a commit, and a worker loses its disk. The reply
+// must get its second copy back, must last until Retention later rounds have committed, and must then be deleted.
+func TestAReplyLapsesOnlyByCommits(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{2, 2, 2}})
+		defer w.finish(t, cancel)
+		client := w.sendOne(ctx, 1, false)
+		w.sleepUntil(period + period/3)
+
+		tables := func() (names []string) {
+			w.do(func() { names = w.filesOf(netconf.Worker, entry.RepliesFile+"-1-") })
+			return names
+		}
+		_, keepers := serversKeepers(w, client.id)
+		w.each(w.stop)
+		w.do(func() { clear(keepers[0].files) })
+		w.skip(72 * time.Hour)
+
+		// awaitCommits returns just after the deadline that follows the nth later commit.
+		next, later := uint64(2), 0
+		awaitCommits := func(n int) {
+			for ; later < n; next++ {
+				time.Sleep(time.Until(w.net.Deadline(next + 1).Add(time.Second)))
+				w.do(func() {
+					if first(w.committed(next)) {
+						later++
+					}
+				})
+			}
+		}
+		awaitCommits(1)
+		if got := tables(); len(got) != 4 {
+			t.Errorf("after the repair, the copies of two tables are %v", got)
+		}
+
+		awaitCommits(netconf.Retention - 1)
+		wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.id), wire.Replied)
+		awaitCommits(netconf.Retention)
+		wantStatus(t, "at the expiry", w.claimAnew(1, client.id), wire.Expired)
+		awaitCommits(netconf.Retention + 2)
+		if got := tables(); len(got) != 0 {
+			t.Errorf("%v were not deleted", got)
+		}
 	})
 }

@@ -153,6 +153,9 @@ func TestLongStallIsReportedAsAborted(t *testing.T) {
 				t.Error("the ledger has not forgotten the stalled round, so the rest tests nothing")
 			}
 		})
+		wantStatus(t, "the committed round, after a few more commits", w.claimAnew(1, committed.id), wire.Replied)
+
+		time.Sleep(netconf.Retention * period)
 		w.position1(netconf.Worker, w.stop) // such claims must not need them
 		wantStatus(t, "after later commits", w.claimAnew(2, stalled.id), wire.Aborted)
 		wantStatus(t, "the committed round", w.claimAnew(1, committed.id), wire.Expired)
@@ -171,7 +174,7 @@ func TestLongStallIsReportedAsAborted(t *testing.T) {
 
 		w.skip(23 * time.Hour)
 		wantStatus(t, "almost a day later", w.claimAnew(2, stalled.id), wire.Aborted)
-		wantStatus(t, "the committed round", w.claimAnew(1, committed.id), wire.Expired)
+		wantStatus(t, "the committed round", w.claimAnew(1, committed.id), wire.Replied)
 	})
 
 	// Nobody can then know what the lost ledger held.

@@ -5,7 +5,8 @@ import (
 	"time"
 )
 
-// Retention is for how many later rounds a reply can still be claimed.
+// Retention is how many later rounds must commit before a reply can no longer be claimed. Aborted
+// rounds do not count, because clients may be unable to claim anything during a stall.
 const Retention = 24
 
 // BoardsKept is how long after its deadline a round's board can be read.
@@ -43,7 +44,8 @@ func (s Schedule) RoundAt(t time.Time) uint64 {
 	return uint64(max(0, t.Sub(s.genesis)/s.period)) + 1
 }
 
-// Oldest is the first round whose replies can still be claimed at t.
+// Oldest is the first round whose Expiry is after t. An earlier round's replies can be claimed only
+// if it is among the latest Retention commits.
 func (s Schedule) Oldest(t time.Time) uint64 {
 	return max(s.RoundAt(t), Retention+2) - Retention - 1
 }
@@ -90,7 +92,7 @@ func (s Schedule) LastFreeze(round uint64) time.Time {
 // Cutoff is when the round ends, one way or the other.
 func (s Schedule) Cutoff(round uint64) time.Time { return s.Deadline(round).Add(s.period * 5 / 6) }
 
-// Expiry is when the round's replies can no longer be claimed.
+// Expiry is when the round's replies can no longer be claimed, if all later rounds commit.
 func (s Schedule) Expiry(round uint64) time.Time { return s.Deadline(round + Retention + 1) }
 
 // Overdue is when a client that has no outcome yet reports that the round is slow.

@@ -25,6 +25,20 @@ func (c Commits) Aborted(round uint64) bool {
 	return !committed && max(c.From, 1) <= round && round < c.Below
 }
 
+// AmongLatest reports whether a round committed, and fewer than n later rounds are known to have.
+func (c Commits) AmongLatest(round uint64, n int) bool {
+	since := c.Since(round)
+	return len(since) > 0 && since[0] == round && len(since) <= n
+}
+
+// FirstOfLatest returns the first round that is among the latest n commits, or may turn out to be.
+func (c Commits) FirstOfLatest(n int) uint64 {
+	if len(c.Rounds) == 0 {
+		return c.Next()
+	}
+	return c.Rounds[max(len(c.Rounds)-n, 0)]
+}
+
 // Since returns the commits in the given round and later ones.
 func (c Commits) Since(round uint64) []uint64 {
 	k, _ := slices.BinarySearch(c.Rounds, round)

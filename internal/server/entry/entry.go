@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
@@ -39,6 +40,7 @@ type store struct {
 	boards    *boardstore.Store
 	wake      chan struct{} // tells the repair loop that a round has stopped
 	rechecks  rechecks
+	commits   atomic.Pointer[record.Commits] // the repair loop's list; never nil
 	caughtUp  atomic.Bool
 	lastShard atomic.Int64 // how many onions the last intake shard had
 }
@@ -65,6 +67,7 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 		boards: boardstore.New(c.Disk, cmp.Or(c.BoardRoom, boardstore.DefaultRoom)),
 		wake:   make(chan struct{}, 1),
 	}
+	s.commits.Store(new(record.Commits))
 
 	api.Boot.Serve(w.Mux, s.serveBoot)
 	api.Append.Serve(w.Mux, s.serveAppend)
@@ -126,12 +129,19 @@ func (s *store) round(number uint64) (*round, error) {
 	return mixing.Store.(*round), nil
 }
 
+// repliesLapsed reports whether a round's tables may be deleted. They stay for one period and one commit
+// longer than gateways look them up. They also stay while it is not known how the round ended.
+func (s *store) repliesLapsed(round uint64, now time.Time) bool {
+	list := s.commits.Load()
+	return round+1 < s.Net.Oldest(now) && list.Covers(round) && !list.AmongLatest(round, netconf.Retention+1)
+}
+
 // Sweep implements worker.Store.
 func (s *store) Sweep() {
 	now := s.Clock.Now()
 	err := errors.Join(
 		durable.Sweep(s.Disk, IntakeFile, func(r uint64) bool { return !now.Before(s.Net.Cutoff(r)) }, s.Disk.Remove),
-		durable.Sweep(s.Disk, RepliesFile, func(r uint64) bool { return r+1 < s.Net.Oldest(now) }, s.Disk.Remove),
+		durable.Sweep(s.Disk, RepliesFile, func(r uint64) bool { return s.repliesLapsed(r, now) }, s.Disk.Remove),
 	)
 	if err != nil {
 		s.Log.Warn("could not remove old files", "err", err)

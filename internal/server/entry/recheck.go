@@ -53,7 +53,7 @@ func (c *rechecks) note(round uint64, err error) {
 // dueAgain takes out the rounds whose files should be read now.
 func (s *store) dueAgain(now time.Time) (due []repair) {
 	open := s.Net.RoundAt(now.Add(-s.Net.Period / 2)) // it changes half way between two deadlines, when little else runs
-	oldest := s.Net.OldestBoard(now)
+	oldest := s.oldestStored(now)
 
 	c := &s.rechecks
 	c.mu.Lock()

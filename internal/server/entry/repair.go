@@ -23,8 +23,8 @@ import (
 
 // Repair is anti-entropy between position 1's workers. A round is repaired when this disk has
 // the tables and pages that the round's outcome assigns to this worker, or when no worker has
-// those any more. The loop goes through every round of the last day once, as the ledger's list of
-// commits comes to cover it. So the same code runs after a commit, a restart or a lost disk, and
+// those any more. The loop goes through every round that may have files once, as the ledger's list
+// of commits comes to cover it. So the same code runs after a commit, a restart or a lost disk, and
 // on a new machine. It reads the whole of each file, and a damaged one counts as missing. Rounds
 // come back to it later, to be read again (recheck.go).
 
@@ -56,18 +56,21 @@ func (s *store) Run(ctx context.Context) {
 	for next := uint64(1); ctx.Err() == nil; {
 		tick := time.After(time.Second)
 		list = s.updateCommits(ctx, list)
+		s.commits.Store(new(list))
 
 		if started == 0 && s.Clock.Confirmed() {
 			started = s.Net.RoundAt(s.Clock.Now())
 		}
 		now := s.Clock.Now()
-		oldest := s.Net.OldestBoard(now)
+		oldest := s.oldestStored(now)
 		for next = max(next, oldest); list.Covers(next) && next < s.Net.RoundAt(now); next++ {
 			r := repair{round: next}
 			if list.Aborted(next) {
 				r.ended = new(record.Ended)
 			}
-			queue = append(queue, r)
+			if r.ended == nil || next >= s.Net.OldestBoard(now) { // an older round that aborted has left no page
+				queue = append(queue, r)
+			}
 		}
 
 		queue = append(queue, s.dueAgain(now)...)
@@ -94,6 +97,11 @@ func (s *store) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// oldestStored is the first round that may have files. After a long stall, replies outlast their boards.
+func (s *store) oldestStored(now time.Time) uint64 {
+	return min(s.Net.OldestBoard(now), s.commits.Load().FirstOfLatest(netconf.Retention))
 }
 
 // updateCommits asks the ledger for the rounds that have ended since list was made, if there should
@@ -143,7 +151,9 @@ func (s *store) repairRound(ctx context.Context, r *repair) error {
 // repairFiles fetches the files that an outcome assigns to this worker, and drops the other pages.
 func (s *store) repairFiles(ctx context.Context, number uint64, ended record.Ended) (err error) {
 	edition := s.Net.At(number)
-	claimable := number >= s.Net.Oldest(s.Clock.Now())
+	now := s.Clock.Now()
+	recent := number >= s.Net.Oldest(now)
+	claimable := recent || s.commits.Load().AmongLatest(number, netconf.Retention)
 	for i := range max(len(ended.ReplyReplicas), board.Pages(edition)) {
 		if i >= len(ended.ReplyReplicas) || !slices.Contains(ended.ReplyReplicas[i][:], s.Self.Index) {
 			if s.boards.Has(number, i) { // the round aborted, or two other workers stored the page first
@@ -157,10 +167,13 @@ func (s *store) repairFiles(ctx context.Context, number uint64, ended record.End
 			save := func(b []byte) error { return durable.WriteChecked(s.Disk, table, b) }
 			err = errors.Join(err, s.restore(ctx, durable.Verify(s.Disk, table), others, s.tableCall(api.StoredTable, number, i), save))
 		}
+		if number < s.Net.OldestBoard(now) {
+			continue
+		}
 
 		found := s.verifyPage(ended, number, i)
 		hasRoom := !s.boards.Full() && !s.boards.CrowdedOut(number, true)
-		if claimable || hasRoom || errors.Is(found, durable.ErrDamaged) {
+		if recent || hasRoom || errors.Is(found, durable.ErrDamaged) {
 			call := api.StoredPage.CallUpTo(board.PageLimit(edition, i), api.ShardArgs{Round: number, Shard: i}, nil)
 			call.Check = func(b []byte) error { return ended.PageDigests.Check(i, b) }
 			err = errors.Join(err, s.restore(ctx, found, others, call, func(b []byte) error {

@@ -1,14 +1,16 @@
 package gateway
 
 import (
+	"context"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// Replies are kept for netconf.Retention rounds. A claim for an older round is answered
-// from the gateway's copy of the ledger's list of commits (record.Commits): "aborted" if the
+// Replies are kept until netconf.Retention later rounds have committed. A claim for an older round is
+// answered from the gateway's copy of the ledger's list of commits (record.Commits): "aborted" if the
 // round never committed, and "expired" if it did or may have. Such a claim causes no
 // call to any server, so invented ones cost only a search in memory. During a stall the
 // list stops growing, and the client is told to wait and ask again.
@@ -29,6 +31,25 @@ func (g *Gateway) followCommits() {
 			g.Relay.SleepUntil(g.ctx, g.Net.Expiry(next))
 		}
 	}
+}
+
+// keeps reports whether a round's claims are still looked up. If the list lags, that may go on after
+// the workers have deleted the replies, but it never stops too soon.
+func (g *Gateway) keeps(round uint64, now time.Time) bool {
+	return round >= g.Net.Oldest(now) || g.committed.Load().AmongLatest(round, netconf.Retention)
+}
+
+// whileKept returns a context that ends within a period of when keeps turns false.
+func (g *Gateway) whileKept(round uint64) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(g.ctx)
+	g.tasks.Go(func() {
+		defer cancel()
+		g.Relay.SleepUntil(ctx, g.Net.Expiry(round))
+		for ctx.Err() == nil && g.keeps(round, g.Relay.Now()) {
+			sleep.For(ctx, g.Net.Period)
+		}
+	})
+	return ctx, cancel
 }
 
 // answerOldClaim answers for a round whose replies are no longer kept.

@@ -74,7 +74,7 @@ func (g *Gateway) handle(out *outbox, req *request) {
 		g.handleUpload(out, req, now)
 	case req.Round > open:
 		respond(out, &req.requester, wire.Refused{Round: req.Round, Reason: wire.Early, Open: open})
-	case req.Round < g.Net.Oldest(now):
+	case !g.keeps(req.Round, now):
 		g.answerOldClaim(out, req)
 	default:
 		g.handleClaim(out, req, open)

@@ -123,7 +123,7 @@ func (g *Gateway) groups(t *table, from int) []*group {
 // run takes a round through its steps. After the last, the list of commits answers for it (oldrounds.go).
 func (r *round) run() {
 	g := r.gateway
-	ctx, cancel := g.Relay.Until(g.ctx, g.Net.Expiry(r.number))
+	ctx, cancel := g.whileKept(r.number)
 	defer cancel()
 	defer r.forget()
 	r.kept, r.expire = context.WithCancel(ctx)
