@@ -1,9 +1,11 @@
 package operator
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -60,6 +62,13 @@ func (o *Operator) NewIssuer(now time.Time) error {
 	if err != nil {
 		return err
 	}
+	revoked, err := o.revocations()
+	if err != nil {
+		return err
+	}
+	if r, ok := netconf.NewestOldIssuers(revoked); ok && now.Unix() <= r.Unix {
+		now = time.Unix(r.Unix+1, 0) // or it would be revoked from the start
+	}
 	if err := replaceFile(o.path(retiredDir, fmt.Sprintf("issuer.%x.pem", netconf.KeyHash(old.Cert)[:8])), config.CertPEM(old.Cert.Raw)); err != nil {
 		return err
 	}
@@ -81,10 +90,24 @@ func (o *Operator) NewSigningKey() error {
 	return o.writeSettings()
 }
 
+// signingKeys returns the text of SigningFile, with the newest revocation of old issuers added.
 func (o *Operator) signingKeys() ([]byte, error) {
 	text, err := os.ReadFile(o.path(SigningFile))
 	if err != nil {
-		err = fmt.Errorf("%w; restore it from a replica, or from the folder's backup", err)
+		return nil, fmt.Errorf("%w; restore it from a replica, or from the folder's backup", err)
+	}
+
+	revoked, err := o.revocations()
+	if err != nil {
+		return nil, err
+	}
+	r, ok := netconf.NewestOldIssuers(revoked)
+	if !ok {
+		return text, nil
+	}
+	encoded, err := toml.Marshal(r)
+	if block := pem.EncodeToMemory(&pem.Block{Type: config.RevocationBlock, Bytes: encoded}); !bytes.Contains(text, block) {
+		text = append(block, text...) // first, so that a truncated file cannot have a key without it
 	}
 	return text, err
 }
@@ -187,7 +210,11 @@ func (o *Operator) issue(id netconf.ID, dir string, now time.Time, life time.Dur
 	if err != nil {
 		return nil, err
 	}
-	cert, err := issuer.Issue(id, now, life)
+	revoked, err := o.revocations()
+	if err != nil {
+		return nil, err
+	}
+	cert, err := issuer.Issue(id, now, life, revoked...)
 	if err != nil {
 		return nil, err
 	}
@@ -205,7 +232,12 @@ type Renewal struct {
 // Renew issues a new certificate for the existing key of each node that is enrolled and
 // still listed. The operator's own key never leaves this folder, so it is replaced as well.
 // PublishRenewals then delivers them.
-func (o *Operator) Renew(now time.Time, life time.Duration) (renewed []Renewal, err error) {
+func (o *Operator) Renew(now time.Time, life time.Duration) ([]Renewal, error) {
+	return o.renew(now, func(*x509.Certificate) time.Duration { return life })
+}
+
+// renew is Renew with a lifetime that depends on the certificate that is replaced.
+func (o *Operator) renew(now time.Time, life func(old *x509.Certificate) time.Duration) (renewed []Renewal, err error) {
 	n, err := o.Network()
 	if err != nil {
 		return nil, err
@@ -214,7 +246,11 @@ func (o *Operator) Renew(now time.Time, life time.Duration) (renewed []Renewal, 
 	if err != nil {
 		return nil, err
 	}
-	if _, err := o.issue(o.self(), o.Dir, now, life); err != nil {
+	revoked, err := o.revocations()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := o.issue(o.self(), o.Dir, now, life(new(x509.Certificate))); err != nil {
 		return nil, err
 	}
 	paths, err := o.list(certsDir, ".pem")
@@ -230,7 +266,7 @@ func (o *Operator) Renew(now time.Time, life time.Duration) (renewed []Renewal, 
 		if !o.lists(n, id) {
 			continue
 		}
-		chain, err := issuer.Renew(old, now, life)
+		chain, err := issuer.Renew(old, now, life(old), revoked...)
 		if err == nil {
 			err = replaceFile(path, config.CertPEM(chain...))
 		}

@@ -6,17 +6,12 @@ import (
 	"time"
 
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // docs/privacy.md: the theft of the operator folder ends "after revoke --old-issuers". Its help says
 // that it revokes "all issuers before the present one". Here the backup is older than the issuer that
-// was stolen. The command may refuse, but it must not report success while that issuer still works.
-func TestBugRevokingOldIssuersEndsAnIssuerThatTheBackupDoesNotKnow(t *testing.T) {
-	if knownbug.Fails(t, "takes the thief's new key") {
-		return
-	}
+// was stolen. That issuer must stop working too.
+func TestRevokingOldIssuersEndsAnIssuerThatTheBackupDoesNotKnow(t *testing.T) {
 	p := startPosition(t, 0)
 	ctx := t.Context()
 	backup := p.copyFolder()
@@ -27,9 +22,8 @@ func TestBugRevokingOldIssuersEndsAnIssuerThatTheBackupDoesNotKnow(t *testing.T)
 
 	// The recovery in docs/operating.md.
 	time.Sleep(1100 * time.Millisecond)
-	if p.replaceIssuer(ctx, backup) != nil || backup.RevokeIssuers(ctx, nil, time.Now()) != nil {
-		return
-	}
+	p.check(p.replaceIssuer(ctx, backup))
+	p.check(backup.RevokeIssuers(ctx, nil, time.Now()))
 
 	forged := nt.Must(stolen.Issue(p.nodes["worker0"].ID, time.Now(), day))
 	var chain []*x509.Certificate

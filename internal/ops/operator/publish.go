@@ -1,12 +1,12 @@
 package operator
 
 import (
-	"bytes"
 	"context"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -141,17 +141,13 @@ func (o *Operator) credentials(renewals []netconf.Bytes, now time.Time) (cfg *co
 		return nil, nil, err
 	}
 
-	paths, err := o.list(revokedDir, ".toml")
+	revoked, err := o.revocations()
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, path := range paths {
-		var r netconf.Revocation
-		if err := decodeOwn(path, &r); err != nil {
+	for some := range slices.Chunk(revoked, netconf.MaxRevocations) {
+		if err := cfg.Net.Revoke(some...); err != nil {
 			return nil, nil, err
-		}
-		if err := cfg.Net.Revoke(r); err != nil {
-			return nil, nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
 
@@ -164,6 +160,36 @@ func (o *Operator) credentials(renewals []netconf.Bytes, now time.Time) (cfg *co
 	return cfg, listed, nil
 }
 
+// revocations reads and verifies the folder's revocations.
+func (o *Operator) revocations() (list []netconf.Revocation, err error) {
+	paths, err := o.list(revokedDir, ".toml")
+	if err != nil || len(paths) == 0 {
+		return nil, err
+	}
+	n, err := o.Network()
+	if err != nil {
+		return nil, err
+	}
+
+	for _, path := range paths {
+		var r netconf.Revocation
+		if err := decodeOwn(path, &r); err != nil {
+			return nil, fmt.Errorf("%w; restore it from the folder's backup", err)
+		}
+		if err := n.Revoke(r); err != nil {
+			return nil, fmt.Errorf("%s: %w; restore it from the folder's backup", path, err)
+		}
+		list = append(list, r)
+	}
+	return list, nil
+}
+
+// hasRevoked reports whether the folder has ever revoked a key of that name.
+func (o *Operator) hasRevoked(id netconf.ID) bool {
+	paths, _ := o.list(revokedDir, ".toml")
+	return slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), id.String()+".") })
+}
+
 // Revoke revokes nodes' keys, and frees their names for new keys. If the replicas cannot be
 // reached, the keys are still never renewed, and a second call publishes the revocations.
 func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) error {
@@ -171,64 +197,17 @@ func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) 
 	if err != nil {
 		return err
 	}
-	done, err := o.list(revokedDir, ".toml")
-	if err != nil {
-		return err
-	}
 	var paths []string
 	for _, id := range ids {
 		if _, err := os.Stat(o.Cert(id)); err == nil {
 			paths = append(paths, o.Cert(id))
-		} else if !slices.ContainsFunc(done, func(path string) bool { return strings.HasPrefix(filepath.Base(path), id.String()+".") }) {
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		} else if !o.hasRevoked(id) {
 			return fmt.Errorf("%v is not enrolled from this folder; check the name, or replace and revoke the issuer", id)
 		}
 	}
 	return o.revoke(ctx, issuer, slices.Compact(slices.Sorted(slices.Values(paths))), nil, now)
-}
-
-// RevokeIssuers revokes every issuer before the present one. It sends the nodes' newest
-// certificates with the revocations, for any node that does not have its own yet.
-//
-// Revoking an issuer undoes its revocations. So RevokeIssuers refuses if that would let a
-// key back in whose node is not named in readmit.
-func (o *Operator) RevokeIssuers(ctx context.Context, readmit []netconf.ID, now time.Time) error {
-	root, err := o.Root()
-	if err != nil {
-		return err
-	}
-	issuer, err := o.Issuer()
-	if err != nil {
-		return err
-	}
-	paths, err := o.list(retiredDir, ".pem")
-	if err != nil {
-		return err
-	}
-	// A crash in NewIssuer can leave the present one among them.
-	paths = slices.DeleteFunc(paths, func(path string) bool {
-		cert, err := readCert(path)
-		return err == nil && bytes.Equal(cert.Raw, issuer.Cert.Raw)
-	})
-	if done, _ := filepath.Glob(o.path(revokedDir, "issuer.*")); len(paths)+len(done) == 0 {
-		return errors.New("there is no earlier issuer; make a new one first")
-	}
-	renewals, err := o.certificates()
-	if err != nil {
-		return err
-	}
-
-	// With no paths, an earlier call has passed this check and failed to publish.
-	if len(paths) > 0 {
-		revoked, err := o.revokedElsewhere(ctx, renewals, now)
-		revoked = slices.DeleteFunc(revoked, func(id netconf.ID) bool { return slices.Contains(readmit, id) })
-		if len(revoked) > 0 {
-			err = revokedElsewhereError(revoked)
-		}
-		if err != nil {
-			return fmt.Errorf("nothing is revoked yet: %w", err)
-		}
-	}
-	return o.revoke(ctx, (*netconf.Issuer)(root), paths, renewals, now)
 }
 
 // revoke replaces each certificate file with a revocation file, and publishes the revocations.

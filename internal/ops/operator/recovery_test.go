@@ -8,10 +8,13 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -153,4 +156,35 @@ func TestNoIssuerIsRevokedUntilEnoughReplicasHaveListedTheRevocations(t *testing
 	if _, err := p.replicas[0].Net.Identify(worker.TLS.Leaf, old.Cert); errors.Is(err, netconf.ErrRevoked) {
 		t.Error("the issuer was revoked although the command refused")
 	}
+}
+
+// Only the replicas run. One worker is revoked, and the folder has no key for another.
+func TestConfirmationNamesEveryNodeThatMayTrustTheOldIssuers(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	p := startPosition(t, 0)
+	o := p.ops[0]
+	p.check(o.Revoke(t.Context(), p.ids("worker0"), p.now))
+	p.check(os.Remove(o.Cert(p.nodes["worker1"].ID)))
+	p.check(p.replaceIssuer(t.Context(), o))
+	_, err := o.ConfirmIssuers(t.Context(), p.now)
+	p.refused(err, "are not revoked")
+	p.check(o.RevokeIssuers(t.Context(), nil, p.now))
+
+	leftOut, err := o.ConfirmIssuers(t.Context(), p.now)
+	p.refused(err, "worker1: this folder has no key")
+	for name := range p.nodes {
+		want := name != "worker0" && !strings.HasPrefix(name, "replica")
+		if strings.Contains(err.Error(), name+":") != want {
+			t.Errorf("%s should be named: %v; got %v", name, want, err)
+		}
+	}
+	if !slices.Equal(leftOut, p.ids("worker0")) {
+		t.Errorf("left out %v", leftOut)
+	}
+
+	// An issuer from the same second as the revocation must work.
+	p.check(o.NewIssuer(p.now))
+	nt.Must(o.Renew(p.now, day))
+	p.check(o.PublishRenewals(t.Context(), p.now))
 }

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -120,10 +120,9 @@ func securityGetsSecret(ctx context.Context, thief *config.Node, replica netconf
 
 // The thief of an operator's folder can certify any node, and so can pose as all the other replicas
 // to one replica whose links it controls. The operator then does all that docs/operating.md asks.
-func TestBugAStolenIssuerCannotKeepAReplicaAfterItsRevocation(t *testing.T) {
-	if knownbug.Fails(t, "serves the thief's worker") {
-		return
-	}
+// That replica must not serve the thief once it has the new signing key.
+func TestAStolenIssuerCannotKeepAReplicaAfterItsRevocation(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	p := securityEnrol(t)
 	o, ctx := p.ops[0], t.Context()
 	stolen := nt.Must(o.Issuer())
@@ -150,8 +149,7 @@ func TestBugAStolenIssuerCannotKeepAReplicaAfterItsRevocation(t *testing.T) {
 	time.Sleep(time.Second) // certificates are dated in whole seconds
 	p.check(p.replaceIssuer(ctx, o))
 	if err := o.RevokeIssuers(ctx, nil, time.Now()); err != nil {
-		t.Log("the operator is told that the theft is not over:", err)
-		return
+		t.Fatal(err)
 	}
 	p.check(o.NewSigningKey())
 	keys := nt.Must(os.ReadFile(filepath.Join(o.Dir, operator.SigningFile)))
@@ -169,10 +167,8 @@ func TestBugAStolenIssuerCannotKeepAReplicaAfterItsRevocation(t *testing.T) {
 }
 
 // The backup is from before the yearly change of issuer, and the folder is stolen after it.
-func TestBugRevokingOldIssuersCoversOneThatTheBackupLacks(t *testing.T) {
-	if knownbug.Fails(t, "still serves a worker that the stolen issuer certified") {
-		return
-	}
+// The revocation must cover the stolen issuer all the same.
+func TestRevokingOldIssuersCoversOneThatTheBackupLacks(t *testing.T) {
 	p := securityEnrol(t)
 	ctx := t.Context()
 	p.start("replica0", "replica1", "replica2")
@@ -189,8 +185,7 @@ func TestBugRevokingOldIssuersCoversOneThatTheBackupLacks(t *testing.T) {
 		err = backup.RevokeIssuers(ctx, nil, time.Now())
 	}
 	if err != nil {
-		t.Log("the operator is told that the theft is not over:", err)
-		return
+		t.Fatal(err)
 	}
 
 	time.Sleep(2 * time.Second)
@@ -201,11 +196,9 @@ func TestBugRevokingOldIssuersCoversOneThatTheBackupLacks(t *testing.T) {
 	}
 }
 
-// The thief of an operator's folder revokes all the replicas. docs/operating.md says to name them with --readmit.
-func TestBugReadmittedReplicasAreTrustedAgainByTheOtherNodes(t *testing.T) {
-	if knownbug.Fails(t, "still cannot reach its replicas") {
-		return
-	}
+// The thief of an operator's folder revokes all the replicas. docs/operating.md says to name them with --readmit,
+// and the other nodes must then trust them again.
+func TestReadmittedReplicasAreTrustedAgainByTheOtherNodes(t *testing.T) {
 	p := securityEnrol(t)
 	o, ctx := p.ops[0], t.Context()
 	p.start("replica0", "replica1", "replica2", "worker0")
@@ -225,8 +218,7 @@ func TestBugReadmittedReplicasAreTrustedAgainByTheOtherNodes(t *testing.T) {
 	time.Sleep(time.Second) // certificates are dated in whole seconds
 	p.refused(p.replaceIssuer(ctx, o), "--readmit replica0,replica1,replica2")
 	if err := o.RevokeIssuers(ctx, p.ids("replica0", "replica1", "replica2"), time.Now()); err != nil {
-		t.Log("the operator is told to do something else:", err)
-		return
+		t.Fatal(err)
 	}
 
 	client := rpc.Connect(worker)

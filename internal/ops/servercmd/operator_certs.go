@@ -134,7 +134,7 @@ func (c operatorIssuerCommand) Run(ctx context.Context) error {
 
 type operatorRevokeCommand struct {
 	Nodes      []string `arg:"" optional:"" help:"Every node that was on the machine."`
-	OldIssuers bool     `help:"Revoke all issuers before the present one, and every certificate from them. Needs the root key."`
+	OldIssuers bool     `help:"Revoke all issuers before the present one, and every certificate from them. Fails unless every node confirms it. Needs the root key."`
 	Readmit    []string `placeholder:"NODE" help:"With --old-issuers: the nodes that a thief has revoked with an old issuer, and whose keys may work again."`
 	rootFlag
 	folderFlags
@@ -158,7 +158,7 @@ func (c operatorRevokeCommand) Run(ctx context.Context) error {
 			if err != nil {
 				return cli.Answer{}, err
 			}
-			return cli.Answer{Value: map[string]bool{"old_issuers": true}, Text: "The earlier issuers are revoked."}, o.RevokeIssuers(ctx, readmit, time.Now())
+			return revokeIssuers(ctx, o, readmit)
 		}
 
 		ids, err := nodeNames(o, c.Nodes)
@@ -171,4 +171,19 @@ func (c operatorRevokeCommand) Run(ctx context.Context) error {
 		}
 		return cli.Answer{Value: map[string]any{"nodes": ids}, Text: text}, o.Revoke(ctx, ids, time.Now())
 	})
+}
+
+func revokeIssuers(ctx context.Context, o *operator.Operator, readmit []netconf.ID) (cli.Answer, error) {
+	if err := o.RevokeIssuers(ctx, readmit, time.Now()); err != nil {
+		return cli.Answer{}, err
+	}
+	leftOut, err := o.ConfirmIssuers(ctx, time.Now())
+
+	text := "The earlier issuers are revoked, and every node has confirmed it."
+	if len(leftOut) > 0 {
+		text = fmt.Sprintf("The earlier issuers are revoked, and every node has confirmed it except %v, which you revoked.\n"+
+			"Keep those switched off until you have enrolled them again.", leftOut)
+	}
+	text += "\nIf one was stolen, run deaddrop-server operator rekey next, and then replace the ledger."
+	return cli.Answer{Value: map[string]any{"old_issuers": true, "left_out": append([]netconf.ID{}, leftOut...)}, Text: text}, err
 }

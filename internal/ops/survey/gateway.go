@@ -1,7 +1,6 @@
 package survey
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,7 +8,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -48,15 +46,7 @@ func (g Gateway) report() health.Report {
 // tryGateway makes a handshake, and tries the greeting's ticket by UDP. It never uploads, so it
 // takes no part in a round. It returns an error only if the handshake fails.
 func tryGateway(ctx context.Context, from *config.Node, id netconf.ID) (Gateway, error) {
-	listed, _ := from.Net.Node(id)
-	address := cmp.Or(from.Routes[id.String()], listed.Address)
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return Gateway{}, err
-	}
-	secure := from.Net.DialTLS(id)
-	secure.NextProtos = []string{wire.ALPN}
-	conn, err := connlimit.Client(ctx, raw, secure)
+	conn, err := handshake(ctx, from, id)
 	if err != nil {
 		return Gateway{}, err
 	}
@@ -85,7 +75,7 @@ func tryGateway(ctx context.Context, from *config.Node, id netconf.ID) (Gateway,
 
 	if r.Ticket {
 		poll := wire.Append(nil, wire.Poll{Round: open})
-		r.Datagrams = answersDatagram(ctx, raw.RemoteAddr().String(), id.Index, &given, poll)
+		r.Datagrams = answersDatagram(ctx, conn.RemoteAddr().String(), id.Index, &given, poll)
 	}
 	return r, nil
 }

@@ -1,15 +1,20 @@
-// Package survey calls a list of nodes at once, for the status and doctor commands. It asks each
+// Package survey calls a list of nodes at once, for the operator's commands. It asks each
 // server for its report, and tries each gateway as a client would. It changes nothing on any node.
 package survey
 
 import (
+	"cmp"
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 
+	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/health"
@@ -70,4 +75,34 @@ func askServer(ctx context.Context, from *config.Node, client *rpc.Client, id ne
 		conn.Close()
 	}
 	return r, nil
+}
+
+// Certificate returns the certificate that a node of any role presents, once a handshake has
+// shown that it is valid and that the node has its key.
+func Certificate(ctx context.Context, from *config.Node, id netconf.ID) (*x509.Certificate, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	conn, err := handshake(ctx, from, id)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	return conn.ConnectionState().PeerCertificates[0], nil
+}
+
+// handshake connects to a gateway as a client would, and to any other node as from.
+func handshake(ctx context.Context, from *config.Node, id netconf.ID) (*connlimit.Conn, error) {
+	listed, _ := from.Net.Node(id)
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", cmp.Or(from.Routes[id.String()], listed.Address))
+	if err != nil {
+		return nil, err
+	}
+
+	secure := from.Net.DialTLS(id)
+	if id.Role == netconf.Gateway {
+		secure.NextProtos = []string{wire.ALPN}
+	} else {
+		from.Present(secure)
+	}
+	return connlimit.Client(ctx, raw, secure)
 }

@@ -82,9 +82,10 @@ func (a *Authority) Delegate(now time.Time, life time.Duration) (*Issuer, error)
 }
 
 // Issue makes a key and a certificate for a node. It ends no later than the issuer's own.
-func (i *Issuer) Issue(id ID, now time.Time, life time.Duration) (tls.Certificate, error) {
+// The certificate carries the newest of the given revocations of old issuers, if there is one.
+func (i *Issuer) Issue(id ID, now time.Time, life time.Duration, carry ...Revocation) (tls.Certificate, error) {
 	public, key, _ := ed25519.GenerateKey(nil)
-	chain, err := i.certify(id, public, now, life)
+	chain, err := i.certify(id, public, now, life, carry)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
@@ -94,15 +95,15 @@ func (i *Issuer) Issue(id ID, now time.Time, life time.Duration) (tls.Certificat
 
 // Renew certifies the same name and key again, so that no secret has to be sent to
 // the node. It does not verify old, which must come from the operator's own records.
-func (i *Issuer) Renew(old *x509.Certificate, now time.Time, life time.Duration) (chain [][]byte, err error) {
+func (i *Issuer) Renew(old *x509.Certificate, now time.Time, life time.Duration, carry ...Revocation) (chain [][]byte, err error) {
 	id, err := Named(old)
 	if err != nil {
 		return nil, err
 	}
-	return i.certify(id, old.PublicKey, now, life)
+	return i.certify(id, old.PublicKey, now, life, carry)
 }
 
-func (i *Issuer) certify(id ID, public any, now time.Time, life time.Duration) ([][]byte, error) {
+func (i *Issuer) certify(id ID, public any, now time.Time, life time.Duration, carry []Revocation) ([][]byte, error) {
 	if now.After(i.Cert.NotAfter) {
 		return nil, fmt.Errorf("the issuer expired on %s; make a new one with the root key", day(i.Cert.NotAfter))
 	}
@@ -113,6 +114,9 @@ func (i *Issuer) certify(id ID, public any, now time.Time, life time.Duration) (
 		NotAfter:    now.Add(min(life, i.Cert.NotAfter.Sub(now))),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	if r, ok := NewestOldIssuers(carry); ok {
+		template.ExtraExtensions = []pkix.Extension{r.extension()}
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, i.Cert, public, i.Key)
 	if err != nil {

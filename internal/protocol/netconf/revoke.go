@@ -38,6 +38,10 @@ type Revocation struct {
 	Unix      int64 `toml:"unix"`             // when it was made
 	Issuer    Bytes `toml:"issuer,omitempty"` // the signer's certificate; empty for the root
 	Signature Bytes `toml:"signature"`
+
+	// OldIssuers reverses the meaning of Key: every issuer made until Unix is revoked, except the
+	// one with that key. Only the root can sign this. See oldissuers.go.
+	OldIssuers bool `toml:"old_issuers,omitempty"`
 }
 
 // KeyHash names a certificate's key, which renewal does not change.
@@ -47,7 +51,11 @@ func KeyHash(cert *x509.Certificate) Bytes {
 }
 
 func (r Revocation) message() []byte {
-	b := append([]byte("deaddrop revocation"), byte(r.Position))
+	label := "deaddrop revocation"
+	if r.OldIssuers {
+		label = "deaddrop old issuers"
+	}
+	b := append([]byte(label), byte(r.Position))
 	return slices.Concat(binary.BigEndian.AppendUint64(b, uint64(r.Unix)), r.Key, r.Issuer)
 }
 
@@ -99,13 +107,31 @@ func (t *trust) list(position int) []verifiedRevocation {
 
 func (t *trust) isRevoked(position int, chain []*x509.Certificate) bool {
 	list := t.list(position)
-	for i, cert := range chain {
-		key := KeyHash(cert)
-		if slices.ContainsFunc(list, func(v verifiedRevocation) bool { return bytes.Equal(v.Key, key) && (i == 0 || v.byRoot()) }) {
-			return true
-		}
+	if len(chain) > 0 && revokesKey(list, chain[0]) {
+		return true
 	}
-	return false
+	return len(chain) > 1 && rootRevokes(list, chain[1])
+}
+
+func revokesKey(list []verifiedRevocation, node *x509.Certificate) bool {
+	key := KeyHash(node)
+	return slices.ContainsFunc(list, func(v verifiedRevocation) bool { return !v.OldIssuers && bytes.Equal(v.Key, key) })
+}
+
+// rootRevokes reports whether the root has revoked a certificate's key, by name or as an old issuer.
+func rootRevokes(list []verifiedRevocation, cert *x509.Certificate) bool {
+	key := KeyHash(cert)
+	return slices.ContainsFunc(list, func(v verifiedRevocation) bool {
+		if v.OldIssuers {
+			return cert.IsCA && Made(cert).Unix() <= v.Unix && !bytes.Equal(v.Key, key)
+		}
+		return v.byRoot() && bytes.Equal(v.Key, key)
+	})
+}
+
+// RevokedByRoot reports whether a key's revocation is permanent. An issuer's can be undone.
+func (n *Network) RevokedByRoot(position int, cert *x509.Certificate) bool {
+	return rootRevokes(n.trust.list(position), cert)
 }
 
 func (n *Network) verify(r Revocation) (v verifiedRevocation, err error) {
@@ -129,6 +155,9 @@ func (n *Network) Revoke(list ...Revocation) error {
 	for _, r := range list {
 		if r.Position < 1 || r.Position > onion.Positions || len(r.Key) != sha256.Size || len(r.Issuer) > maxIssuerSize {
 			return errors.New("a revocation is malformed")
+		}
+		if r.OldIssuers && len(r.Issuer) > 0 {
+			return errors.New("only a root can revoke issuers")
 		}
 
 		// Each may cost 30 kB to verify, and an honest node never holds more than this.
@@ -165,14 +194,9 @@ func (n *Network) enforce(fresh [onion.Positions][]verifiedRevocation) {
 
 // inForce puts one position's revocations in order, and drops those that no longer count.
 func inForce(list []verifiedRevocation) []verifiedRevocation {
-	byRoot := map[string]bool{}
-	for _, v := range list {
-		if v.byRoot() {
-			byRoot[string(v.Key)] = true
-		}
-	}
+	byRoot := slices.DeleteFunc(slices.Clone(list), func(v verifiedRevocation) bool { return !v.byRoot() })
 	list = slices.DeleteFunc(list, func(v verifiedRevocation) bool {
-		return !v.byRoot() && (byRoot[string(KeyHash(v.signer))] || time.Now().After(v.signer.NotAfter))
+		return !v.byRoot() && (rootRevokes(byRoot, v.signer) || time.Now().After(v.signer.NotAfter))
 	})
 	slices.SortFunc(list, func(a, b verifiedRevocation) int {
 		return cmp.Or(cmp.Compare(min(len(a.Issuer), 1), min(len(b.Issuer), 1)), cmp.Compare(b.Unix, a.Unix), bytes.Compare(a.Signature, b.Signature))

@@ -145,3 +145,42 @@ func TestWatchedConnectionsEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestRevokingOldIssuers(t *testing.T) {
+	n, f := nt.Found()
+	now := time.Now()
+	root := f.Authorities[0]
+	stolen := nt.Must(root.Delegate(now, netconf.IssuerLife))
+	kept := nt.Must(root.Delegate(now, netconf.IssuerLife))
+	next := nt.Must(root.Delegate(now.Add(time.Second), netconf.IssuerLife))
+	old := root.RevokeOldIssuers(kept.Cert, now)
+	carrying := func(r netconf.Revocation) []*x509.Certificate {
+		return nt.Must(netconf.Chain(nt.Must(kept.Issue(id("replica0.p1"), now, time.Hour, r))))
+	}
+
+	// Neither an issuer nor another root can make one, and a plain revocation cannot be turned into one.
+	relabelled := root.Revoke(stolen.Cert, now)
+	relabelled.OldIssuers = true
+	byIssuer := (*netconf.Authority)(stolen).RevokeOldIssuers(stolen.Cert, now)
+	named := byIssuer
+	named.Issuer = stolen.Cert.Raw
+	byNeighbour := (&netconf.Authority{Position: 1, Key: f.Authorities[1].Key}).RevokeOldIssuers(stolen.Cert, now)
+	for _, forged := range []netconf.Revocation{relabelled, byIssuer, named, byNeighbour} {
+		n.LearnFrom(carrying(forged))
+		if n.Revoke(forged) == nil || len(n.Revocations()) > 0 {
+			t.Fatalf("took %+v", forged)
+		}
+	}
+
+	replica := carrying(old)
+	if err := n.Revoke(stolen.Revoke(replica[0], now)); err != nil || admits(n, replica) {
+		t.Fatal("the thief could not revoke the replica:", err)
+	}
+	n.LearnFrom(replica)
+	if admits(n, enrol(stolen, "worker0.p1")) {
+		t.Error("an issuer from the same second as the present one is still valid")
+	}
+	if !admits(n, replica) || !admits(n, enrol(next, "worker0.p1")) || !admits(n, enrol(issuer(f, 2), "worker0.p2")) {
+		t.Error("the present issuer, a later one or another position's is refused")
+	}
+}

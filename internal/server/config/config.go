@@ -6,6 +6,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -88,7 +89,8 @@ type Node struct {
 }
 
 // Load reads a node's file. The node's certificate may have lapsed (see CheckCertificate),
-// because only a node that runs can fetch its renewal.
+// because only a node that runs can fetch its renewal. An issuer may have revoked its key,
+// because only a node that runs can learn that the issuer was stolen. Its peers refuse it meanwhile.
 func Load(path string) (*Node, error) {
 	n, err := Inspect(path)
 	if err != nil {
@@ -125,8 +127,11 @@ func Inspect(path string) (*Node, error) {
 		return n, fmt.Errorf("load cert and key: %w", err)
 	}
 	n.ID, err = n.identify(n.TLS)
-	if errors.Is(err, netconf.ErrLapsed) {
-		n.ID, err = netconf.Named(n.TLS.Leaf)
+	if errors.Is(err, netconf.ErrLapsed) || errors.Is(err, netconf.ErrRevoked) {
+		if id, _ := netconf.Named(n.TLS.Leaf); !n.Net.RevokedByRoot(id.Position, n.TLS.Leaf) {
+			n.ID = id
+			err = nil
+		}
 	}
 	if err != nil {
 		return n, err
@@ -189,7 +194,7 @@ func (n *Node) completeForRole() error {
 		return errors.New("signing_key must be set for a replica")
 	}
 	var err error
-	if n.Signing, err = readKeys(n.SigningKey); err != nil {
+	if n.Signing, err = n.readKeys(n.SigningKey); err != nil {
 		return fmt.Errorf("signing_key: %w", err)
 	}
 	if n.SigningKeyFor(n.Net.Newest().Positions[n.ID.Position-1].SigningKey) == nil {
@@ -198,14 +203,45 @@ func (n *Node) completeForRole() error {
 	return nil
 }
 
-func readKeys(path string) ([]ed25519.PrivateKey, error) {
+func (n *Node) readKeys(path string) ([]ed25519.PrivateKey, error) {
 	text, err := os.ReadFile(path)
-	keys := parseKeys(text)
-	if err == nil && len(keys) == 0 {
-		err = fmt.Errorf("%s is not an Ed25519 private key in PEM", path)
+	if err != nil {
+		return nil, err
 	}
-	return keys, err
+	keys := parseKeys(text)
+	if len(keys) == 0 {
+		return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM", path)
+	}
+	return keys, n.applyRevocations(text)
 }
+
+// RevocationBlock is the type of a PEM block, in the file of signing keys, that holds a revocation in
+// TOML. That file is outside the data folder. So even with an empty disk, a replica cannot have
+// the signing key that followed a theft, and still trust the stolen issuer.
+const RevocationBlock = "DEADDROP REVOCATION"
+
+// applyRevocations must succeed before the keys in the same text are used.
+func (n *Node) applyRevocations(text []byte) error {
+	blocks := 0
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		blocks++
+		if block.Type == "PRIVATE KEY" {
+			continue
+		}
+		var r netconf.Revocation
+		if block.Type != RevocationBlock || netconf.DecodeTOML(block.Bytes, &r) != nil || n.Net.Revoke(r) != nil {
+			return errDamagedSigning
+		}
+	}
+
+	// pem.Decode skips a block that it cannot read. Each has two lines with two rows of dashes.
+	if bytes.Count(text, []byte("-----")) != 4*blocks {
+		return errDamagedSigning
+	}
+	return nil
+}
+
+var errDamagedSigning = errors.New("the file of signing keys is damaged; copy it again from the operator's folder")
 
 func parseKeys(text []byte) (keys []ed25519.PrivateKey) {
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {

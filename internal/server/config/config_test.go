@@ -124,3 +124,18 @@ func TestBadFilesGetClearErrors(t *testing.T) {
 		}
 	}
 }
+
+// The issuer may be in a thief's hands, and only a node that runs can learn that it is revoked.
+func TestANodeThatAnIssuerRevokedStarts(t *testing.T) {
+	f := newFolder(t, netconf.Replica)
+	n := nt.Must(f.load())
+	issuer := nt.Must(f.founders.Authorities[0].Delegate(time.Now(), time.Hour))
+	f.check(n.Net.Revoke(issuer.Revoke(n.TLS.Leaf, time.Now())))
+	f.check(n.Persist())
+
+	n, err := f.load()
+	f.check(err)
+	if err := n.CheckCertificate(); err == nil || !strings.Contains(err.Error(), "is revoked") {
+		t.Errorf("got %v, want it to know that it is revoked", err)
+	}
+}

@@ -121,6 +121,7 @@ func (n *Node) reloadCert(texts [][]byte) error {
 	if err != nil {
 		return err
 	}
+	n.Net.LearnFrom(chain)
 
 	n.renewals.mu.Lock()
 	defer n.renewals.mu.Unlock()
@@ -143,6 +144,7 @@ func (n *Node) identify(cert tls.Certificate) (netconf.ID, error) {
 	if err != nil {
 		return netconf.ID{}, err
 	}
+	n.Net.LearnFrom(chain)
 	return n.Net.Identify(chain...)
 }
 
@@ -154,6 +156,9 @@ func (n *Node) CheckCertificate() error {
 
 // reloadSigning keeps an old key for as long as a future round needs it.
 func (n *Node) reloadSigning(texts [][]byte) error {
+	if err := n.applyRevocations(texts[0]); err != nil {
+		return err
+	}
 	keys := parseKeys(texts[0])
 	named := false
 	for _, e := range n.Net.Since(n.Net.RoundAt(time.Now())) {

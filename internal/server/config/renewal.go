@@ -35,9 +35,16 @@ func newer(a, b []*x509.Certificate) bool {
 	return cmp.Or(
 		a[len(a)-1].NotBefore.Compare(b[len(b)-1].NotBefore),
 		a[0].NotBefore.Compare(b[0].NotBefore),
+		cmp.Compare(carriedAt(a[0]), carriedAt(b[0])),
 		a[0].NotAfter.Compare(b[0].NotAfter),
 		bytes.Compare(a[0].Raw, b[0].Raw),
 	) > 0
+}
+
+// carriedAt is the time of the revocation that a certificate carries, or zero.
+func carriedAt(cert *x509.Certificate) int64 {
+	r, _ := netconf.Carried(cert)
+	return r.Unix
 }
 
 func sameKey(a, b []*x509.Certificate) bool {
@@ -97,6 +104,7 @@ func (n *Node) AdoptRenewal(der []byte) error {
 	if err != nil {
 		return err
 	}
+	n.Net.LearnFrom(chain)
 	if err := n.Net.CheckStillValid(id, chain); err != nil {
 		return err
 	}

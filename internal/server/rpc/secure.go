@@ -20,6 +20,9 @@ import (
 // Two exceptions let a lapsed certificate be renewed. Each rests on a valid renewal of the
 // same key, which the side that makes the exception holds. An operator reaches the replicas
 // that it is renewing, and a replica lets a node fetch its renewal and nothing else.
+//
+// Each side first applies any revocation that the other's certificate carries, since that can undo
+// a thief's revocation of this very peer. See netconf.Network.LearnFrom.
 
 // Dial connects to a node at the given address.
 func Dial(ctx context.Context, node *config.Node, to netconf.ID, address string) (net.Conn, error) {
@@ -54,6 +57,11 @@ func dial(ctx context.Context, node *config.Node, to netconf.ID, address string,
 		return watched{conn, node.Net.Watch(to, renewal, raw)}, nil
 	}
 
+	verify := cfg.VerifyConnection
+	cfg.VerifyConnection = func(s tls.ConnectionState) error {
+		node.Net.LearnFrom(s.PeerCertificates)
+		return verify(s)
+	}
 	conn, err := connlimit.Client(ctx, raw, cfg)
 	if err != nil {
 		return nil, err
@@ -87,6 +95,7 @@ func ServeTLS(server *http.Server, l net.Listener, node *config.Node, only *Grou
 		if from := Peer(&s); only != nil && *only != (Group{from.Position, from.Role}) {
 			return ErrForbidden
 		}
+		node.Net.LearnFrom(s.PeerCertificates)
 		if only == nil && node.RenewalOfLapsed(s.PeerCertificates) != nil {
 			return nil
 		}

@@ -51,7 +51,7 @@ func Publish(ctx context.Context, client *rpc.Client, n *netconf.Network, positi
 // renewal of its own certificate. It returns once a majority has answered, since any majority
 // has all that was published. It returns with what it has if too few answer or ctx ends.
 func Learn(ctx context.Context, client *rpc.Client, node *config.Node) {
-	ask(ctx, client, node.Net, node.ID.Position, func(chain []byte) {
+	ask(ctx, client, node.Net, node.ID.Position, math.MaxInt32, func(chain []byte) {
 		node.AdoptRenewal(chain) // a bad one leaves the certificate that it has
 	})
 }
@@ -62,18 +62,23 @@ func Learn(ctx context.Context, client *rpc.Client, node *config.Node) {
 func LearnRevocations(ctx context.Context, client *rpc.Client, n *netconf.Network, position int) error {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	if !ask(ctx, client, n, position, func([]byte) {}) {
-		return errors.New("too few replicas answered; it takes all of them, or a majority that has caught up")
-	}
-	return nil
+	return ask(ctx, client, n, position, math.MaxInt32, func([]byte) {})
 }
 
-// ask applies the replicas' revocations to n, and passes on the caller's renewals. It reports
-// whether it has heard from a majority that is not stale, or from every replica.
-func ask(ctx context.Context, client *rpc.Client, n *netconf.Network, position int, renewal func([]byte)) bool {
+// LearnEdition is like LearnRevocations, but also gives n the replicas' newest edition.
+func LearnEdition(ctx context.Context, client *rpc.Client, n *netconf.Network, position int) error {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	return ask(ctx, client, n, position, n.Newest().Edition, func([]byte) {})
+}
+
+// ask applies the replicas' revocations to n, with any edition later than the given one, and passes on
+// the caller's renewals. It returns an error unless it has heard from a majority that is not stale,
+// or from every replica.
+func ask(ctx context.Context, client *rpc.Client, n *netconf.Network, position, edition int, renewal func([]byte)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	body, _ := json.Marshal(syncRequest{Edition: math.MaxInt32}) // so that no configuration is sent
+	body, _ := json.Marshal(syncRequest{Edition: edition})
 
 	var answered, current atomic.Int32
 	call := api.ConfigSync.Call(api.None{}, body)
@@ -81,6 +86,11 @@ func ask(ctx context.Context, client *rpc.Client, n *netconf.Network, position i
 		var a syncResponse
 		if a.decode(b) != nil || n.Revoke(a.Revocations...) != nil {
 			return errors.New("the answer is malformed")
+		}
+		if len(a.Configuration) > 0 && edition < math.MaxInt32 {
+			if _, err := n.Adopt(a.Configuration); err != nil {
+				return err
+			}
 		}
 		answered.Add(1)
 		if a.Stale {
@@ -95,6 +105,9 @@ func ask(ctx context.Context, client *rpc.Client, n *netconf.Network, position i
 		}
 		return nil
 	}
-	client.BroadcastAll(ctx, call.Each(n.All(position, netconf.Replica)))
-	return int(current.Load()) >= n.Majority(position) || int(answered.Load()) == n.Replicas(position)
+	_, errs := client.BroadcastAll(ctx, call.Each(n.All(position, netconf.Replica)))
+	if int(current.Load()) >= n.Majority(position) || int(answered.Load()) == n.Replicas(position) {
+		return nil
+	}
+	return fmt.Errorf("too few replicas answered; it takes all of them, or a majority that has caught up: %w", errors.Join(errs...))
 }

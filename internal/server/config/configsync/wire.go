@@ -22,11 +22,11 @@ import (
 //
 // and then, for each revocation,
 //
-//	u8(position) u64(time) u16(length) key u16(length) issuer u16(length) signature
+//	u8(position) u8(old issuers) u64(time) u16(length) key u16(length) issuer u16(length) signature
 //
 // A corrupt position writes these bytes, so decoding them must be cheap. Version 1
 // was JSON, in which three bytes made the decoder allocate a whole revocation.
-const version = 3
+const version = 4
 
 // maxRenewal is two certificates of the greatest size that a handshake accepts.
 const maxRenewal = 2 * 768
@@ -47,7 +47,10 @@ func (a syncResponse) encode() []byte {
 	}
 
 	for _, r := range a.Revocations {
-		b = append(b, byte(r.Position))
+		b = append(b, byte(r.Position), 0)
+		if r.OldIssuers {
+			b[len(b)-1] = 1
+		}
 		b = binary.BigEndian.AppendUint64(b, uint64(r.Unix))
 		for _, field := range []netconf.Bytes{r.Key, r.Issuer, r.Signature} {
 			b = binary.BigEndian.AppendUint16(b, uint16(len(field)))
@@ -65,7 +68,7 @@ func (a *syncResponse) decode(body []byte) error {
 	s := cryptobyte.String(body)
 	var got, stale uint8
 	if !s.ReadUint8(&got) || got != version {
-		return errors.New("the configuration sync message is not of version 3; upgrade the older of the two programs")
+		return errors.New("the configuration sync message is not of version 4; upgrade the older of the two programs")
 	}
 	if !s.ReadUint8(&stale) || stale > 1 || !s.ReadUint24LengthPrefixed((*cryptobyte.String)(&a.Configuration)) {
 		return errMalformed
@@ -85,13 +88,16 @@ func (a *syncResponse) decode(body []byte) error {
 	}
 
 	for !s.Empty() {
-		var position uint8
+		var position, oldIssuers uint8
 		var unix uint64
-		if len(a.Revocations) == onion.Positions*netconf.MaxRevocations || !s.ReadUint8(&position) || !s.ReadUint64(&unix) {
+		if len(a.Revocations) == onion.Positions*netconf.MaxRevocations {
+			return errMalformed
+		}
+		if !s.ReadUint8(&position) || !s.ReadUint8(&oldIssuers) || oldIssuers > 1 || !s.ReadUint64(&unix) {
 			return errMalformed
 		}
 
-		r := netconf.Revocation{Position: int(position), Unix: int64(unix)}
+		r := netconf.Revocation{Position: int(position), Unix: int64(unix), OldIssuers: oldIssuers == 1}
 		for _, field := range []*netconf.Bytes{&r.Key, &r.Issuer, &r.Signature} {
 			var value cryptobyte.String
 			if !s.ReadUint16LengthPrefixed(&value) {

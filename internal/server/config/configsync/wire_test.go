@@ -19,10 +19,10 @@ func TestAHostileMessageCostsLittleMemory(t *testing.T) {
 	follower := Follow(&config.Node{Net: n}, slog.New(slog.DiscardHandler))
 	for name, body := range map[string]string{
 		"empty revocations in JSON": `{"Revocations":[` + strings.Repeat("{},", api.ConfigSync.MaxAnswer/3-10) + "{}]}",
-		"empty revocations":         "\x03" + strings.Repeat("\x00", api.ConfigSync.MaxAnswer-1),
-		"long revocations":          "\x03\x00\x00\x00\x00\x00\x00" + strings.Repeat("\xff", api.ConfigSync.MaxAnswer-7),
-		"long renewals":             "\x03\x00\x00\x00\x00\x04\x00" + strings.Repeat("\x06\x00"+strings.Repeat("0", maxRenewal), config.MaxRenewals),
-		"a long configuration":      "\x03\x00\x0f\x42\x40" + strings.Repeat("[[position.worker]]\n", 50_000) + "\x00\x00",
+		"empty revocations":         "\x04" + strings.Repeat("\x00", api.ConfigSync.MaxAnswer-1),
+		"long revocations":          "\x04\x00\x00\x00\x00\x00\x00\x01\x00" + strings.Repeat("\xff", api.ConfigSync.MaxAnswer-9),
+		"long renewals":             "\x04\x00\x00\x00\x00\x04\x00" + strings.Repeat("\x06\x00"+strings.Repeat("0", maxRenewal), config.MaxRenewals),
+		"a long configuration":      "\x04\x00\x0f\x42\x40" + strings.Repeat("[[position.worker]]\n", 50_000) + "\x00\x00",
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -38,7 +38,7 @@ func TestTheLargestAnswerFitsAndSurvives(t *testing.T) {
 	sent := syncResponse{Stale: true, Update: Update{Configuration: make([]byte, netconf.MaxFile)}}
 	for i := range 3 * netconf.MaxRevocations {
 		sent.Revocations = append(sent.Revocations, netconf.Revocation{
-			Position: 1 + i%3, Unix: int64(i - 1), Key: make([]byte, 32), Issuer: make([]byte, 600), Signature: make([]byte, 64),
+			Position: 1 + i%3, OldIssuers: i%2 == 0, Unix: int64(i - 1), Key: make([]byte, 32), Issuer: make([]byte, 600), Signature: make([]byte, 64),
 		})
 	}
 	for range config.MaxRenewals {

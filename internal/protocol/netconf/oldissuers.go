@@ -1,0 +1,83 @@
+package netconf
+
+// This file ends the theft of an issuer. The thief can certify any node, so it can pose as all of a
+// node's replicas, or revoke the real ones. Either way the node's usual source of revocations is gone.
+//
+// So the root's revocation of the old issuers also travels inside every node certificate that is
+// issued after it. That has three effects:
+//
+//   - A node applies the revocation before it presents such a certificate.
+//   - So the operator can tell from a handshake whether a node has it. That works for gateways too.
+//   - Any server learns of it from one handshake with such a node, even one that the thief has revoked.
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"encoding/binary"
+	"slices"
+	"time"
+)
+
+// oldIssuersOID names the certificate extension. It is under the arc for examples (RFC 5612), because no
+// other program reads it. The extension's value is u64(time) key signature.
+var oldIssuersOID = asn1.ObjectIdentifier{1, 3, 6, 1, 4, 1, 32473, 1}
+
+// Made is when a certificate was made, by its signer's clock.
+func Made(cert *x509.Certificate) time.Time { return cert.NotBefore.Add(backdate) }
+
+// RevokeOldIssuers revokes every issuer made until now except one, including those that the
+// caller has no record of. The next issuer must be made in a later second.
+func (a *Authority) RevokeOldIssuers(keep *x509.Certificate, now time.Time) Revocation {
+	r := Revocation{Position: a.Position, Key: KeyHash(keep), Unix: max(now.Unix(), Made(keep).Unix()), OldIssuers: true}
+	r.Signature = ed25519.Sign(a.Key, r.message())
+	return r
+}
+
+// NewestOldIssuers returns the latest result of RevokeOldIssuers in one position's list.
+func NewestOldIssuers(list []Revocation) (newest Revocation, ok bool) {
+	for _, r := range list {
+		if r.OldIssuers && (!ok || r.Unix > newest.Unix) {
+			newest = r
+			ok = true
+		}
+	}
+	return newest, ok
+}
+
+func (r Revocation) extension() pkix.Extension {
+	return pkix.Extension{Id: oldIssuersOID, Value: slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(r.Unix)), r.Key, r.Signature)}
+}
+
+// Carried returns the revocation of old issuers that is in a node's certificate. It does not verify it.
+func Carried(cert *x509.Certificate) (r Revocation, ok bool) {
+	at := slices.IndexFunc(cert.Extensions, func(e pkix.Extension) bool { return e.Id.Equal(oldIssuersOID) })
+	if at < 0 || len(cert.Extensions[at].Value) != 8+sha256.Size+ed25519.SignatureSize {
+		return r, false
+	}
+	id, err := Named(cert)
+	if err != nil {
+		return r, false
+	}
+
+	value := slices.Clone(cert.Extensions[at].Value)
+	return Revocation{
+		Position: id.Position, OldIssuers: true,
+		Unix: int64(binary.BigEndian.Uint64(value)), Key: value[8 : 8+sha256.Size], Signature: value[8+sha256.Size:],
+	}, true
+}
+
+// LearnFrom applies the revocation that a chain carries, if the root has signed it. The chain itself
+// need not be valid. Only servers call it: what a client accepts must not depend on which gateways
+// it has met, or they could use that to recognise it.
+func (n *Network) LearnFrom(chain []*x509.Certificate) {
+	if len(chain) == 0 {
+		return
+	}
+	r, ok := Carried(chain[0])
+	if ok && !slices.ContainsFunc(n.trust.list(r.Position), func(v verifiedRevocation) bool { return v.same(r) }) {
+		n.Revoke(r) // a forgery changes nothing
+	}
+}

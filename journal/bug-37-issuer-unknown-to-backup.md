@@ -1,0 +1,14 @@
+# Bug 37: a stolen issuer that the backup did not know stayed valid
+
+**How it showed.** `revoke --old-issuers` printed "The earlier issuers are revoked", and every node went on serving the thief's worker. The restored backup was older than the stolen issuer.
+
+**Cause.** The command revoked, by name, the issuers in the folder's `retired/`.
+
+**Fix.** The root now signs one statement: every issuer made until this second is revoked, except the one with this key (`Authority.RevokeOldIssuers`).
+It names the issuer to keep, and is dated when it is made, because a cut-off at the new issuer's date would miss an issuer from the same second. `issuer` dates the next issuer after the statement.
+Known issuers are still revoked by name too, in case a wrong clock dated one in the future.
+
+**Tests.** `operator.TestRevokingOldIssuersCoversOneThatTheBackupLacks`, `operator.TestRevokingOldIssuersEndsAnIssuerThatTheBackupDoesNotKnow`, `netconf.TestRevokingOldIssuers` and `e2e.TestTheRecoveryFromAStolenOperatorFolder`.
+
+**Cost.** A revocation has a new flag, so the configuration sync message is now version 4, and version 3 is refused. Between nodes of the two versions no edition, revocation or renewal passes,
+so upgrade all nodes of all three positions before the next edition or renewal is due. Files on disk are read as before.
