@@ -91,6 +91,9 @@ type trust struct {
 	mu      sync.Mutex
 	revoked [onion.Positions][]verifiedRevocation // replaced, never changed
 	watched map[*watch]bool
+	levels  [onion.Positions]int64 // see RevocationLevel
+
+	enforcing sync.Mutex // held from a change of revoked until levels follows it
 }
 
 type watch struct {
@@ -181,6 +184,9 @@ func (n *Network) Revoke(list ...Revocation) error {
 
 // enforce adds verified revocations, and then applies all that are in force.
 func (n *Network) enforce(fresh [onion.Positions][]verifiedRevocation) {
+	n.trust.enforcing.Lock()
+	defer n.trust.enforcing.Unlock()
+
 	n.trust.mu.Lock()
 	for i, held := range n.trust.revoked {
 		n.trust.revoked[i] = inForce(slices.Concat(held, fresh[i]))
@@ -189,6 +195,14 @@ func (n *Network) enforce(fresh [onion.Positions][]verifiedRevocation) {
 	n.trust.mu.Unlock()
 	for _, w := range all {
 		n.recheck(w)
+	}
+
+	// The levels rise last. A ticket key that is made for the new level must not reach a revoked
+	// node over a connection that is about to be closed.
+	n.trust.mu.Lock()
+	defer n.trust.mu.Unlock()
+	for i, list := range n.trust.revoked {
+		n.trust.levels[i] = levelOf(list)
 	}
 }
 
@@ -245,14 +259,26 @@ func (n *Network) recheck(w *watch) {
 	}
 }
 
-// RevocationLevel is a number that rises with each revocation of a position, and is zero if there is
-// none. It combines the latest one's time with their count. The time alone would not do: whoever passes
-// revocations on can leave one out, and the node that it names would then be given what follows the others.
+// RevocationLevel is a number that rises with each revocation of a position, once the revoked node's
+// connections are closed. It is zero if there is none.
 func (n *Network) RevocationLevel(position int) int64 {
-	list := n.trust.list(position)
-	var latest int64
+	n.trust.mu.Lock()
+	defer n.trust.mu.Unlock()
+	return n.trust.levels[position-1]
+}
+
+// levelOf orders lists by the number of the root's revocations, then by the latest time, and then by
+// their length. The root's count first, because they undo those of a stolen issuer, whose thief chose
+// their times. The time alone would not do for the rest: whoever passes revocations on can leave one
+// out, and the node that it names would then be given what follows the others.
+func levelOf(list []verifiedRevocation) int64 {
+	const timeBits = 39 // 17,000 years
+	var byRoot, latest int64
 	for _, r := range list {
-		latest = max(latest, r.Unix)
+		latest = max(latest, min(r.Unix, 1<<timeBits-1))
+		if r.byRoot() {
+			byRoot++
+		}
 	}
-	return latest*(MaxRevocations+1) + int64(len(list))
+	return (byRoot<<timeBits+latest)*(MaxRevocations+1) + int64(len(list))
 }

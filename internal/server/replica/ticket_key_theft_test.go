@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -24,10 +23,7 @@ import (
 
 // The thief of an issuer revokes a key of its own, with a date of its choice, and then fetches the
 // ticket keys as a gateway. Revoking that issuer must replace them.
-func TestBugRevokingAStolenIssuerReplacesTheTicketKey(t *testing.T) {
-	if knownbug.Fails(t, "the thief still has the newest ticket key") {
-		return
-	}
+func TestRevokingAStolenIssuerReplacesTheTicketKey(t *testing.T) {
 	for name, ahead := range map[string]time.Duration{"dated now": 0, "dated next year": 365 * 24 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			withKeyFixture(t, func(t *testing.T, f *keyFixture) {
@@ -74,10 +70,8 @@ func (c securitySlowConn) Close() error {
 }
 
 // A stolen gateway polls without a break, on a connection that it opened before its revocation.
-func TestBugARevokedGatewayNeverGetsTheKeyThatFollowsItsRevocation(t *testing.T) {
-	if knownbug.Fails(t, "the revoked gateway has the newest ticket key") {
-		return
-	}
+// It must never get the key that is made to shut it out.
+func TestARevokedGatewayNeverGetsTheKeyThatFollowsItsRevocation(t *testing.T) {
 	l := securitySlowListener{nt.Must(net.Listen("tcp", "127.0.0.1:0")), make(chan struct{})}
 	proceed := sync.OnceFunc(func() { close(l.proceed) })
 	n, founders := nt.Found(func(d *netconf.Configuration) { d.Positions[0].Replicas[0].Address = l.Addr().String() })
