@@ -8,8 +8,10 @@ package config
 // starts may have lost its disk, and could then trust a revoked key. So it is stale
 // until a majority of its position's replicas have answered. An attacker could also cut a
 // running node off from updates, so before each round it needs a majority of recent answers.
+// A gateway passes records on at any time, so without those it believes none about a later round.
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -104,4 +106,26 @@ func (n *Node) Fresh() bool {
 		current++
 	}
 	return max(recent, current) >= n.Net.Majority(n.ID.Position) && !n.Stale()
+}
+
+// CutOffFor is zero while the node is fresh. Otherwise it is the age of the newest answers that make
+// a majority of the replicas. The node may have missed any revocation from that time.
+// It is also zero until a majority has answered at all, which is for Stale to say.
+func (n *Node) CutOffFor() time.Duration {
+	if n.Fresh() {
+		return 0
+	}
+	f := &n.freshness
+	f.mu.Lock()
+	defer f.mu.Unlock()
+
+	var ages []time.Duration
+	for _, result := range f.synced {
+		ages = append(ages, time.Since(result.requested))
+	}
+	slices.Sort(ages)
+	if majority := n.Net.Majority(n.ID.Position); len(ages) >= majority {
+		return ages[majority-1]
+	}
+	return 0
 }

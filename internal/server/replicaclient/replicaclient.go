@@ -8,8 +8,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -22,11 +24,41 @@ type Client struct {
 	rpc      *rpc.Client
 	schedule netconf.Schedule
 	replicas []netconf.ID
+	now      func() time.Time // nil unless the client is Wary
 }
 
 // New returns a client of the replicas in the given position.
 func New(n *netconf.Network, position int, client *rpc.Client) *Client {
 	return &Client{rpc: client, schedule: n.Schedule, replicas: n.All(position, netconf.Replica)}
+}
+
+// Wary returns a client for a node that does not wait to be fresh before each round. While that node is
+// cut off from a majority of the replicas, the one that answers may be revoked. So the client waits for
+// fresh news before it believes anything about a round that closed after the node was cut off. Earlier
+// rounds stay readable during a stall. now tells the position's time.
+func (c Client) Wary(now func() time.Time) *Client {
+	c.now = now
+	return &c
+}
+
+// firstDoubted is the first round about which an answer that comes now is not believed.
+func (c *Client) firstDoubted() uint64 {
+	cutOff := c.rpc.CutOffFor()
+	if c.now == nil || cutOff == 0 {
+		return math.MaxUint64
+	}
+	return c.schedule.RoundAt(c.now().Add(-cutOff))
+}
+
+// checkTrusted is the check of a call about a round. It runs when the answer comes, because a
+// replica can hold a call for as long as it likes.
+func (c *Client) checkTrusted(round uint64) func([]byte) error {
+	return func([]byte) error {
+		if round >= c.firstDoubted() {
+			return errors.New("this node is cut off from most replicas, so the one that answered may be revoked")
+		}
+		return nil
+	}
 }
 
 func (c *Client) ask(ctx context.Context, call rpc.Call, final error) ([]byte, error) {
@@ -50,7 +82,17 @@ func Propose[T any](ctx context.Context, c *Client, kind record.Kind[T], round u
 }
 
 func exchange[T any](ctx context.Context, c *Client, kind record.Kind[T], round uint64, proposal []byte) (v T, err error) {
-	b, err := c.ask(ctx, api.Record(kind).Call(round, proposal), rpc.ErrGone)
+	call := api.Record(kind).Call(round, proposal)
+	call.Check = c.checkTrusted(round)
+	b, err := c.ask(ctx, call, rpc.ErrGone)
+
+	// That the ledger has forgotten the round is no more to be believed than a record.
+	for errors.Is(err, rpc.ErrGone) && round >= c.firstDoubted() {
+		if !sleep.For(ctx, PollInterval) {
+			return v, ctx.Err()
+		}
+		b, err = c.ask(ctx, call, rpc.ErrGone)
+	}
 	if err != nil {
 		return v, err
 	}
@@ -60,7 +102,9 @@ func exchange[T any](ctx context.Context, c *Client, kind record.Kind[T], round 
 // Commits waits until position 1 knows the outcome of the first round that a list does not cover,
 // and returns the list brought up to date. now tells the position's time.
 func (c *Client) Commits(ctx context.Context, list record.Commits, now func() time.Time) (record.Commits, error) {
-	b, err := c.ask(ctx, api.Commits.Call(list.Next(), nil), nil)
+	call := api.Commits.Call(list.Next(), nil)
+	call.Check = c.checkTrusted(list.Next())
+	b, err := c.ask(ctx, call, nil)
 	if err != nil {
 		return list, err
 	}
@@ -71,7 +115,7 @@ func (c *Client) Commits(ctx context.Context, list record.Commits, now func() ti
 
 	// A list is never corrected. If it took a stolen replica's word on rounds to come, it would go on
 	// calling them aborted after that replica's revocation.
-	updated := list.Apply(update).Before(c.schedule.RoundAt(now()))
+	updated := list.Apply(update).Before(min(c.schedule.RoundAt(now()), c.firstDoubted()))
 	if !updated.Covers(list.Next()) {
 		return list, errors.New("the list of commits has no news of a round that has closed")
 	}

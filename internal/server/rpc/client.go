@@ -60,8 +60,9 @@ type Client struct {
 	self         netconf.ID
 	own          http.Handler // nil without a Shortcut
 	routedToSelf bool
-	overTCP      bool        // the transport can lose packets, so loss probes help
-	stale        func() bool // nil without a node; see servedWhileStale
+	overTCP      bool                 // the transport can lose packets, so loss probes help
+	stale        func() bool          // nil without a node; see servedWhileStale
+	cutOffFor    func() time.Duration // nil without a node
 	detector     *detector
 	warming      chan struct{} // held during a call by Warm
 
@@ -83,6 +84,7 @@ func Connect(node *config.Node) *Client {
 	c := NewClient(nil)
 	c.overTCP = true
 	c.stale = node.Stale
+	c.cutOffFor = node.CutOffFor
 	_, c.routedToSelf = node.Routes[node.ID.String()]
 	c.newPool = func() http.RoundTripper {
 		return &http.Transport{
@@ -124,6 +126,14 @@ func (c *Client) dial(ctx context.Context, node *config.Node, name string) (net.
 
 // WANBytes counts the bytes, in both directions, on connections dialled to other positions.
 func (c *Client) WANBytes() int64 { return c.wan.Load() }
+
+// CutOffFor is config.Node.CutOffFor of the calling node, or zero if there is none.
+func (c *Client) CutOffFor() time.Duration {
+	if c.cutOffFor == nil {
+		return 0
+	}
+	return c.cutOffFor()
+}
 
 // Do makes one call, once.
 func (c *Client) Do(ctx context.Context, call Call) ([]byte, error) {

@@ -10,13 +10,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -40,11 +41,10 @@ func securityLink(ctx context.Context, to string) string {
 }
 
 // A gateway keeps running while the thief of replica0 cuts it off from the other replicas.
-// The thief says that a round aborted, and answers both a waiting call and a new one.
-func TestBugACutOffGatewayTakesNoOutcomeFromARevokedReplica(t *testing.T) {
-	if knownbug.Fails(t, "took the revoked replica's word") {
-		return
-	}
+// The thief says that a round aborted, and answers both a waiting call and a new one. The gateway must
+// believe neither. It must still take the outcome of a round that closed before it was cut off.
+func TestACutOffGatewayTakesNoOutcomeFromARevokedReplica(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	w := newWorld(t)
 	discard := slog.New(slog.DiscardHandler)
 
@@ -93,6 +93,7 @@ func TestBugACutOffGatewayTakesNoOutcomeFromARevokedReplica(t *testing.T) {
 	}
 	ask("a waiting call")
 
+	closed := w.net.RoundAt(time.Now().Add(-5*time.Second)) - 1
 	cut()
 	time.Sleep(100 * time.Millisecond)
 	w.check(w.publish(Update{Revocations: w.revocation(stolen)}))
@@ -102,5 +103,13 @@ func TestBugACutOffGatewayTakesNoOutcomeFromARevokedReplica(t *testing.T) {
 	time.Sleep(11 * time.Second)
 	close(lie)
 	ask("a new call")
+	if state := position.State(t.Context()); state != wire.CutOff {
+		t.Errorf("the gateway tells its clients %v, so they stay", state)
+	}
+	earlier, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if _, err := replicaclient.Get(earlier, position.Client, record.Outcome, closed); err != nil {
+		t.Error("an earlier round's outcome cannot be read:", err)
+	}
 	calls.Wait()
 }

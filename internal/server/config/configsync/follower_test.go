@@ -114,7 +114,7 @@ func (w *world) run(f *Follower) *server {
 		f.Serve(m)
 		api.Poll.Serve(m, func(_ context.Context, req rpc.Request, _ api.None) ([]byte, error) {
 			digest, stale := f.Describe(req.From)
-			return json.Marshal(api.PollAnswer{Config: digest, Stale: stale})
+			return json.Marshal(api.PollAnswer{UnixNano: time.Now().UnixNano(), Config: digest, Stale: stale})
 		})
 	}
 	return w.serve(f.node, endpoints, func(ctx context.Context) {

@@ -63,7 +63,8 @@ func Connect(node *config.Node) *Relay { return New(node.Net, rpc.Connect(node))
 
 // New is Connect over any client. Run must be running while it is used.
 func New(n *netconf.Network, client *rpc.Client) *Relay {
-	return &Relay{Clock: clock.New(n, 1), Client: replicaclient.New(n, 1, client), net: n, client: client, started: time.Now()}
+	positionClock := clock.New(n, 1)
+	return &Relay{Clock: positionClock, Client: replicaclient.New(n, 1, client).Wary(positionClock.Now), net: n, client: client, started: time.Now()}
 }
 
 // Run polls the replicas until ctx ends, for the relay's clock and for any other subscribers.
@@ -227,6 +228,9 @@ func (r *Relay) logsOf(intake openIntake, shard int) []record.Log {
 // machines other than its own.
 func (r *Relay) State(ctx context.Context) wire.State {
 	heard, healthy := r.Contact()
+	if healthy && r.client.CutOffFor() > 0 {
+		return wire.CutOff // the ledger runs, but this gateway hears too few replicas to believe them
+	}
 	if healthy {
 		return wire.Slow
 	}
