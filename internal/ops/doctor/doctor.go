@@ -76,6 +76,9 @@ func Examine(ctx context.Context, path string) (r Report) {
 	} else {
 		r.add("config", OK, "", "%v", n.ID)
 	}
+	if n.Damaged != nil {
+		r.add("disk", Warn, "check the disk; the node fetches the contents again from the replicas when it starts", "%v", n.Damaged)
+	}
 	if identified {
 		// A certificate that has only expired is reported below.
 		err := catchUp(ctx, n, syncWait)

@@ -85,6 +85,7 @@ type Node struct {
 	Net     *netconf.Network
 	TLS     tls.Certificate      // as loaded; see Certificate
 	Signing []ed25519.PrivateKey // the present key, and perhaps the next, as loaded; see SigningKeyFor
+	Damaged error                // names the files in Data that counted as missing; see persist.go
 	live
 }
 
@@ -120,7 +121,8 @@ func Inspect(path string) (*Node, error) {
 	if n.Net, err = netconf.Load(n.Network); err != nil {
 		return n, err
 	}
-	if err := n.loadPersisted(); err != nil {
+	n.lastSeen = map[string][]byte{}
+	if err := errors.Join(n.loadFile(persistedNetwork, n.loadNetwork), n.loadFile(persistedRevocations, n.loadRevocations)); err != nil {
 		return n, err
 	}
 	if n.TLS, err = tls.LoadX509KeyPair(n.Cert, n.Key); err != nil {
@@ -136,7 +138,9 @@ func Inspect(path string) (*Node, error) {
 	if err != nil {
 		return n, err
 	}
-	n.loadRenewals()
+	if err := n.loadFile(persistedRenewals, n.loadRenewals); err != nil {
+		return n, err
+	}
 	if err := n.checkAddresses(); err != nil {
 		return n, err
 	}

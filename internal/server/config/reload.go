@@ -4,33 +4,15 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/tls"
-	"encoding/base64"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/BurntSushi/toml"
-
-	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
-
-// These files in the data folder hold what a node has learnt from its peers. All are public and signed.
-const (
-	persistedNetwork     = "network.toml"
-	persistedRevocations = "revoked.toml"
-	persistedRenewals    = "renewals.txt" // one chain a line, in base64
-)
-
-type revokedFile struct {
-	Revoked []netconf.Revocation `toml:"revoked"`
-}
 
 // live is the part of a Node that changes while it runs.
 type live struct {
@@ -175,72 +157,4 @@ func (n *Node) reloadSigning(texts [][]byte) error {
 	}
 	n.signing.Store(&keys)
 	return nil
-}
-
-// Persist syncs the newest network configuration, the revocations and the renewals to the data folder, if there is one.
-func (n *Node) Persist() error {
-	if n.Data == "" {
-		return nil
-	}
-	n.files.Lock()
-	defer n.files.Unlock()
-	revoked, err := toml.Marshal(revokedFile{n.Net.Revocations()})
-	if err != nil {
-		return err
-	}
-	var renewals []byte
-	for _, chain := range n.RenewalsFor(n.ID) {
-		renewals = append(base64.StdEncoding.AppendEncode(renewals, chain), '\n')
-	}
-
-	for name, text := range map[string][]byte{persistedRevocations: revoked, persistedNetwork: n.Net.Text(), persistedRenewals: renewals} {
-		path := filepath.Join(n.Data, name)
-		if bytes.Equal(n.lastSeen[path], text) {
-			continue
-		}
-		if err := errors.Join(durable.Tidy(durable.Dir(n.Data), name), durable.Dir(n.Data).Write(name, text)); err != nil {
-			return err
-		}
-		n.lastSeen[path] = text
-	}
-	return nil
-}
-
-// loadPersisted applies what Persist wrote before a restart.
-func (n *Node) loadPersisted() error {
-	n.lastSeen = map[string][]byte{}
-	if info, err := os.Stat(n.Data); err != nil || !info.IsDir() {
-		return nil // completeForRole reports it, if the role needs a folder
-	}
-	revoke := func(texts [][]byte) error {
-		var f revokedFile
-		if err := netconf.DecodeTOML(texts[0], &f); err != nil {
-			return err
-		}
-		return n.Net.Revoke(f.Revoked...)
-	}
-	for _, err := range []error{
-		n.ifChanged(n.reloadNetwork, filepath.Join(n.Data, persistedNetwork)),
-		n.ifChanged(revoke, filepath.Join(n.Data, persistedRevocations)),
-	} {
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%w; is this the right data folder? If the file is only damaged, remove it", err)
-		}
-	}
-	return nil
-}
-
-// loadRenewals skips whatever is missing, damaged or no longer valid. The node then
-// fetches it from its replicas, as it would with an empty disk.
-func (n *Node) loadRenewals() {
-	if n.Data == "" {
-		return
-	}
-	text, _ := os.ReadFile(filepath.Join(n.Data, persistedRenewals))
-	for line := range bytes.FieldsSeq(text) {
-		var chain netconf.Bytes
-		if chain.UnmarshalText(line) == nil {
-			n.AdoptRenewal(chain)
-		}
-	}
 }

@@ -17,6 +17,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -192,6 +193,9 @@ func (f *Follower) adoptRenewals(renewals []netconf.Bytes) (first error) {
 // maintain reloads the node's files, persists what it has learnt, and closes
 // connections whose certificates are no longer valid.
 func (f *Follower) maintain(ctx context.Context) {
+	if f.node.Damaged != nil {
+		f.log.Warn("not up to date", "err", fmt.Errorf("%w; fetching it again from the replicas", f.node.Damaged))
+	}
 	lastWarning := ""
 	var warnedOfExpiry time.Time
 	before := f.held(f.node.ID)
@@ -278,7 +282,7 @@ func (f *Follower) handlePublish(_ context.Context, req rpc.Request, _ api.None)
 		f.log.Warn("refused what the operator published", "err", err)
 		return nil, rpc.ErrConflict
 	}
-	return nil, f.node.Persist()
+	return nil, f.node.Rewrite()
 }
 
 // checkInForce returns an error if an update is correctly signed but has no effect.

@@ -368,3 +368,28 @@ func TestANodeThatGetsNoAnswersDoesNotStayFresh(t *testing.T) {
 	w.start(others[1].Node)
 	w.eventually("both have caught up again", func() bool { return caughtUp(worker) && caughtUp(replica) })
 }
+
+// A replica's revocations are damaged twice: while it runs, and while it is stopped.
+func TestDamagedRevocationsAreStoredAndFetchedAgain(t *testing.T) {
+	w := newWorld(t)
+	replicas := w.startAll("replica0.p1", "replica1.p1", "replica2.p1")
+	update := Update{Revocations: w.revocation(w.enrol("worker1.p1"))}
+	w.check(w.publish(update))
+	revoked := filepath.Join(replicas[0].Data, "revoked.toml")
+	load := func() *config.Node { return nt.Must(config.Load(filepath.Join(replicas[0].Data, "node.toml"))) }
+
+	w.check(os.WriteFile(revoked, nil, 0o600))
+	w.check(w.publish(update))
+	if len(load().Net.Revocations()) != 1 {
+		t.Fatal("the replica said that it had stored a revocation, which is not on its disk")
+	}
+
+	replicas[0].stop()
+	w.check(os.WriteFile(revoked, []byte("[[revo"), 0o600))
+	restarted := w.start(load())
+	w.eventually("it has caught up", func() bool { return !restarted.Stale() })
+	if len(restarted.Net.Revocations()) != 1 {
+		t.Error("the replica serves without the revocation")
+	}
+	w.eventually("the file is whole again", func() bool { return len(load().Net.Revocations()) == 1 })
+}

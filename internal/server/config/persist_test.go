@@ -1,0 +1,67 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+)
+
+// persisted is a replica's folder, whose data folder holds three revocations.
+func persisted(t *testing.T) *folder {
+	f := newFolder(t, netconf.Replica)
+	n := nt.Must(f.load())
+	root := f.founders.Authorities[0]
+	for range 3 {
+		f.check(n.Net.Revoke(root.Revoke(nt.Must(nt.Issue(root, n.ID, time.Now(), time.Hour)).Leaf, time.Now())))
+	}
+	f.check(n.Persist())
+	return f
+}
+
+func flip(text string, at int) string { return text[:at] + string(text[at]^1) + text[at+1:] }
+
+func TestADamagedFileIsNoticedAndCountsAsMissing(t *testing.T) {
+	for name, c := range map[string]struct {
+		file   string
+		damage func(string) string
+		kept   int // revocations
+	}{
+		"no revocations":       {persistedRevocations, func(string) string { return "" }, 0},
+		"zeroed revocations":   {persistedRevocations, func(s string) string { return strings.Repeat("\x00", len(s)) }, 0},
+		"a lost last entry":    {persistedRevocations, func(s string) string { return s[:strings.LastIndex(s, "[[")] }, 2},
+		"half of an entry":     {persistedRevocations, func(s string) string { return s[:strings.LastIndex(s, "unix")] }, 2},
+		"a changed revocation": {persistedRevocations, func(s string) string { return flip(s, strings.Index(s, "unix = ")+9) }, 2},
+		"no edition":           {persistedNetwork, func(string) string { return "" }, 3},
+		"half of an edition":   {persistedNetwork, func(s string) string { return s[:len(s)/2] }, 3},
+		"a changed edition":    {persistedNetwork, func(s string) string { return flip(s, strings.Index(s, "noise = ")+9) }, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := persisted(t)
+			path := filepath.Join("data", c.file)
+			f.put(path, c.damage(f.get(path)))
+
+			n, err := f.load()
+			f.check(err)
+			if n.Damaged == nil || !strings.Contains(n.Damaged.Error(), c.file) || len(n.Net.Revocations()) != c.kept {
+				t.Errorf("it kept %d revocations, want %d, and noticed %v", len(n.Net.Revocations()), c.kept, n.Damaged)
+			}
+			f.check(n.Persist())
+			f.check(nt.Must(f.load()).Damaged)
+		})
+	}
+}
+
+func TestANodeDoesNotStartOverAFileThatItCannotRead(t *testing.T) {
+	for _, name := range []string{persistedNetwork, persistedRevocations, persistedRenewals} {
+		f := newFolder(t, netconf.Replica)
+		f.check(os.Mkdir(filepath.Join(f.dir, "data", name), 0o700))
+		if _, err := f.load(); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("with an unreadable %s: %v", name, err)
+		}
+	}
+}
