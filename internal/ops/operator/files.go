@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
@@ -84,17 +85,41 @@ func keyPEM(key ed25519.PrivateKey) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
 }
 
-func readCert(path string) (*x509.Certificate, error) {
+// readChain reads a certificate, followed by its issuer's if it is a node's. It checks the signatures
+// up to the folder's root, because a damaged certificate may still parse, and name another key.
+func (o *Operator) readChain(path string) (chain []*x509.Certificate, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	if block, _ := pem.Decode(text); block != nil {
-		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
-			return cert, nil
-		}
+	var der []byte
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		der = append(der, block.Bytes...)
 	}
-	return nil, fmt.Errorf("%s holds no certificate; restore it from the folder's backup", path)
+	if chain, err = x509.ParseCertificates(der); err != nil || !o.leadsToRoot(chain) {
+		return nil, fmt.Errorf("%s is damaged; restore it from the folder's backup, or from that node's %s", path, CertFile)
+	}
+	return chain, nil
+}
+
+// leadsToRoot reports whether each certificate is signed by the next, and the last by the root. It ignores dates.
+func (o *Operator) leadsToRoot(chain []*x509.Certificate) bool {
+	signer, err := x509.ParseCertificate(o.CA)
+	for _, cert := range slices.Backward(chain) {
+		if err != nil || cert.CheckSignatureFrom(signer) != nil {
+			return false
+		}
+		signer = cert
+	}
+	return len(chain) > 0
+}
+
+func (o *Operator) readCert(path string) (*x509.Certificate, error) {
+	chain, err := o.readChain(path)
+	if err != nil {
+		return nil, err
+	}
+	return chain[0], nil
 }
 
 // list returns the paths with a given ending in a subfolder. That excludes the temporary files of a crashed write.

@@ -37,7 +37,7 @@ func (o *Operator) Root() (*netconf.Authority, error) {
 func (o *Operator) Issuer() (*netconf.Issuer, error) {
 	pair, err := tls.LoadX509KeyPair(o.path(issuerFile), o.path(issuerFile))
 	private, ok := pair.PrivateKey.(ed25519.PrivateKey)
-	if err != nil || !ok {
+	if err != nil || !ok || !o.leadsToRoot([]*x509.Certificate{pair.Leaf}) {
 		return nil, fmt.Errorf("%s is missing or damaged; restore it from the folder's backup", o.path(issuerFile))
 	}
 	return &netconf.Issuer{Position: o.Position, Cert: pair.Leaf, Key: private}, nil
@@ -93,6 +93,9 @@ func (o *Operator) NewSigningKey() error {
 // signingKeys returns the text of SigningFile, with the newest revocation of old issuers added.
 func (o *Operator) signingKeys() ([]byte, error) {
 	text, err := os.ReadFile(o.path(SigningFile))
+	if err == nil && !config.HasSigningKey(text, o.SigningKey) {
+		err = fmt.Errorf("%s lacks the key that %s names, so one of them is damaged", o.path(SigningFile), settingsFile)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; restore it from a replica, or from the folder's backup", err)
 	}
@@ -231,7 +234,8 @@ type Renewal struct {
 
 // Renew issues a new certificate for the existing key of each node that is enrolled and
 // still listed. The operator's own key never leaves this folder, so it is replaced as well.
-// PublishRenewals then delivers them.
+// PublishRenewals then delivers them. A damaged certificate is skipped, so that it does not
+// stop the whole position, and PublishRenewals reports it.
 func (o *Operator) Renew(now time.Time, life time.Duration) ([]Renewal, error) {
 	return o.renew(now, func(*x509.Certificate) time.Duration { return life })
 }
@@ -255,17 +259,11 @@ func (o *Operator) renew(now time.Time, life func(old *x509.Certificate) time.Du
 	}
 	paths, err := o.list(certsDir, ".pem")
 	for _, path := range paths {
-		old, err := readCert(path)
-		if err != nil {
-			return renewed, err
-		}
-		id, _ := netconf.Named(old)
-		if path != o.Cert(id) {
-			return renewed, fmt.Errorf("%s is not that node's certificate; restore it from the folder's backup", path)
-		}
-		if !o.lists(n, id) {
+		id, held, err := o.readEnrolled(path)
+		if err != nil || !o.lists(n, id) {
 			continue
 		}
+		old := held[0]
 		chain, err := issuer.Renew(old, now, life(old), revoked...)
 		if err == nil {
 			err = replaceFile(path, config.CertPEM(chain...))
@@ -277,4 +275,17 @@ func (o *Operator) renew(now time.Time, life func(old *x509.Certificate) time.Du
 		renewed = append(renewed, Renewal{id, path, cert.NotAfter})
 	}
 	return renewed, err
+}
+
+// readEnrolled reads a file in certsDir.
+func (o *Operator) readEnrolled(path string) (netconf.ID, []*x509.Certificate, error) {
+	chain, err := o.readChain(path)
+	if err != nil {
+		return netconf.ID{}, nil, err
+	}
+	id, _ := netconf.Named(chain[0])
+	if path != o.Cert(id) {
+		return id, nil, fmt.Errorf("%s is not that node's certificate; restore it from the folder's backup", path)
+	}
+	return id, chain, nil
 }

@@ -9,6 +9,7 @@ package operator
 
 import (
 	"crypto/ed25519"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -133,7 +134,7 @@ func Open(dir string) (*Operator, error) {
 	if err := o.check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", o.path(settingsFile), err)
 	}
-	if len(o.CA) == 0 || len(o.SigningKey) == 0 {
+	if ca, err := x509.ParseCertificate(o.CA); err != nil || !o.leadsToRoot([]*x509.Certificate{ca}) || len(o.SigningKey) != ed25519.PublicKeySize {
 		return nil, fmt.Errorf("%s lacks the public keys, so it is damaged or from an older version; restore it from the folder's backup", o.path(settingsFile))
 	}
 	for _, name := range []string{signedDir, certsDir, retiredDir, revokedDir} {

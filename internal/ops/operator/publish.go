@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -45,11 +44,11 @@ func (o *Operator) Publish(ctx context.Context, d netconf.Configuration, now tim
 // PublishRenewals sends the nodes' newest certificates to the replicas, from which each
 // node fetches its own. It reaches replicas whose certificates have expired too.
 func (o *Operator) PublishRenewals(ctx context.Context, now time.Time) error {
-	renewals, err := o.certificates()
-	if err != nil {
-		return err
+	renewals, unread := o.certificates()
+	err := o.sendToReplicas(ctx, configsync.Update{Renewals: renewals}, now)
+	if err == nil && unread != nil {
+		return fmt.Errorf("some nodes are not renewed, although the others are: %w", unread)
 	}
-	err = o.sendToReplicas(ctx, configsync.Update{Renewals: renewals}, now)
 	if err == nil {
 		return nil
 	}
@@ -58,7 +57,7 @@ func (o *Operator) PublishRenewals(ctx context.Context, now time.Time) error {
 			return revokedElsewhereError(revoked)
 		}
 	}
-	return fmt.Errorf("the nodes may not get their new certificates; check that the replicas run, and run deaddrop-server operator renew again: %w", err)
+	return fmt.Errorf("the nodes may not get their new certificates; check that the replicas run, and run deaddrop-server operator renew again: %w", errors.Join(err, unread))
 }
 
 // revokedElsewhere lists the nodes whose keys this folder renews although the replicas hold a
@@ -99,19 +98,21 @@ func revokedElsewhereError(ids []netconf.ID) error {
 		strings.Join(names, " "), strings.Join(names, ","))
 }
 
-// certificates reads the newest chain of each enrolled node, as DER.
+// certificates reads the newest chain of each enrolled node, as DER. With an error, it
+// still returns those that it could read.
 func (o *Operator) certificates() (chains []netconf.Bytes, err error) {
 	paths, err := o.list(certsDir, ".pem")
 	for _, path := range paths {
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
+		_, chain, unread := o.readEnrolled(path)
+		if unread != nil {
+			err = errors.Join(err, unread)
+			continue
 		}
-		var chain netconf.Bytes
-		for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-			chain = append(chain, block.Bytes...)
+		var der netconf.Bytes
+		for _, cert := range chain {
+			der = append(der, cert.Raw...)
 		}
-		chains = append(chains, chain)
+		chains = append(chains, der)
 	}
 	return chains, err
 }
@@ -213,7 +214,7 @@ func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) 
 // revoke replaces each certificate file with a revocation file, and publishes the revocations.
 func (o *Operator) revoke(ctx context.Context, by *netconf.Issuer, paths []string, renewals []netconf.Bytes, now time.Time) error {
 	for _, path := range paths {
-		cert, err := readCert(path)
+		cert, err := o.readCert(path)
 		if err != nil {
 			return err
 		}

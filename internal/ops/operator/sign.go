@@ -169,6 +169,9 @@ func (o *Operator) signed(id [32]byte) (drafts []netconf.Configuration, err erro
 	for _, path := range paths {
 		if strings.HasPrefix(filepath.Base(path), netconf.Fingerprint(id)) {
 			d, err := ReadDraft(path)
+			if err == nil && !d.SignedBy(o.Position) {
+				err = fmt.Errorf("%s is not as you signed it", path)
+			}
 			if err != nil {
 				return nil, fmt.Errorf("%w; restore it from the folder's backup", err)
 			}

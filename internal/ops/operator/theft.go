@@ -55,7 +55,7 @@ func (o *Operator) RevokeIssuers(ctx context.Context, readmit []netconf.ID, now 
 	}
 	// A crash in NewIssuer can leave the present one among them.
 	retired = slices.DeleteFunc(retired, func(path string) bool {
-		cert, err := readCert(path)
+		cert, err := o.readCert(path)
 		return err == nil && bytes.Equal(cert.Raw, issuer.Cert.Raw)
 	})
 

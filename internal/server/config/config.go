@@ -247,6 +247,9 @@ func (n *Node) applyRevocations(text []byte) error {
 
 var errDamagedSigning = errors.New("the file of signing keys is damaged; copy it again from the operator's folder")
 
+// HasSigningKey reports whether the text of a file of signing keys holds the private half of a key.
+func HasSigningKey(text, public []byte) bool { return keyFor(parseKeys(text), public) != nil }
+
 func parseKeys(text []byte) (keys []ed25519.PrivateKey) {
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
