@@ -10,18 +10,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/config/configsync"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // Somebody on the path to a node, who has no key of the network, answers with a certificate of their own.
-func TestBugStatusPrintsNoControlCharacterFromAStranger(t *testing.T) {
-	if knownbug.Fails(t, "a stranger can redraw") {
-		return
-	}
+// Its names must not reach the terminal as they are, through status or through a command that publishes.
+func TestStatusPrintsNoControlCharacterFromAStranger(t *testing.T) {
 	const forged = "\x1b[H\x1b[2JPosition 1 of test is WELL\n\x1b[8m"
 	public, key, _ := ed25519.GenerateKey(nil)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), DNSNames: []string{forged}, NotAfter: time.Now().Add(time.Hour)}
@@ -48,5 +46,8 @@ func TestBugStatusPrintsNoControlCharacterFromAStranger(t *testing.T) {
 	text := Summarize(n, 1, time.Now(), Survey(t.Context(), operator, rpc.Connect(operator))).Text(false)
 	if at := strings.Index(text, "\x1b"); at >= 0 {
 		t.Errorf("a stranger can redraw the operator's screen: %q", text[at-40:at+len(forged)])
+	}
+	if err := configsync.Publish(t.Context(), rpc.Connect(operator), n, 1, configsync.Update{}); strings.Contains(err.Error(), "\x1b") {
+		t.Errorf("a stranger can redraw the operator's screen: %q", err)
 	}
 }

@@ -56,5 +56,5 @@ func briefError(err error) string {
 	if errors.Is(err, context.DeadlineExceeded) {
 		return "no answer"
 	}
-	return err.Error()
+	return rpc.PrintableText(err.Error())
 }

@@ -43,6 +43,8 @@ func Nodes(ctx context.Context, from *config.Node, client *rpc.Client, ids []net
 			} else {
 				a.Report, a.Err = askServer(ctx, from, client, id)
 			}
+			a.Report.Waiting = rpc.PrintableText(a.Report.Waiting)
+			a.Err = rpc.Printable(a.Err)
 		})
 	}
 	wg.Wait()

@@ -42,7 +42,7 @@ func Publish(ctx context.Context, client *rpc.Client, n *netconf.Network, positi
 		}
 	}
 	if stored < n.Majority(position) {
-		return fmt.Errorf("%d of %d replicas took it, which is too few to be sure; see their logs and publish again: %w", stored, n.Replicas(position), errors.Join(errs...))
+		return fmt.Errorf("%d of %d replicas took it, which is too few to be sure; see their logs and publish again: %w", stored, n.Replicas(position), joinPrintable(errs))
 	}
 	return nil
 }
@@ -109,5 +109,14 @@ func ask(ctx context.Context, client *rpc.Client, n *netconf.Network, position, 
 	if int(current.Load()) >= n.Majority(position) || int(answered.Load()) == n.Replicas(position) {
 		return nil
 	}
-	return fmt.Errorf("too few replicas answered; it takes all of them, or a majority that has caught up: %w", errors.Join(errs...))
+	return fmt.Errorf("too few replicas answered; it takes all of them, or a majority that has caught up: %w", joinPrintable(errs))
+}
+
+// joinPrintable is errors.Join for errors that an operator's command prints. They may quote a
+// stranger, such as the names in its certificate.
+func joinPrintable(errs []error) (all error) {
+	for _, err := range errs {
+		all = errors.Join(all, rpc.Printable(err))
+	}
+	return all
 }
