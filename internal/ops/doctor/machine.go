@@ -48,6 +48,10 @@ func (r *Report) disk(n *config.Node) {
 	if inMemory {
 		r.add("disk", Warn, "put it on a disk, or a power cut loses what the node has promised to keep", "%s is in memory", n.Data)
 	}
+	if n.Net == nil {
+		r.add("disk", Warn, "fix the config, and run this again", "room not checked: it depends on the network configuration")
+		return
+	}
 	r.room(free, used(os.DirFS(n.Data)), spaceNeeded(n)+n.DiskReserve())
 }
 

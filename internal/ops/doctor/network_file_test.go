@@ -6,15 +6,11 @@ import (
 	"os"
 	"testing"
 
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/server/config"
 )
 
-func TestBugDoctorReportsAMissingOrDamagedNetworkFile(t *testing.T) {
-	if knownbug.Fails(t, "doctor crashed") {
-		return
-	}
+func TestDoctorReportsAMissingOrDamagedNetworkFile(t *testing.T) {
 	for name, spoil := range map[string]func(path string) error{
 		"missing":   os.Remove,
 		"cut short": func(path string) error { return os.Truncate(path, 500) },
