@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -89,6 +90,7 @@ func Examine(ctx context.Context, path string) (r Report) {
 	if n.Net != nil {
 		r.add("network", OK, "", "%s, edition %d, fingerprint %s", n.Net.Name, n.Net.Newest().Edition, netconf.Fingerprint(n.Net.ID))
 		r.configurationExpiry(n.Net, time.Now())
+		r.routes(n)
 	}
 	r.keyPermissions(n.Key, n.SigningKey)
 	if n.ID.Role == netconf.Operator {
@@ -120,6 +122,16 @@ func (r *Report) keyPermissions(keys ...string) {
 		mode := info.Mode().Perm()
 		r.add("key", grade(mode&0o070 != 0, mode&0o007 != 0),
 			"chmod 600 it; if anyone else may have read it, revoke it", "%s has mode %03o", key, mode)
+	}
+}
+
+// routes finds names that are mistyped or out of date. The node itself ignores them.
+func (r *Report) routes(n *config.Node) {
+	for _, name := range slices.Sorted(maps.Keys(n.Routes)) {
+		id, err := netconf.ParseID(name)
+		if _, listed := n.Net.Node(id); err == nil && !listed {
+			r.add("config", Warn, "correct the name, or delete the line", "routes: %v is not in the network configuration", id)
+		}
 	}
 }
 

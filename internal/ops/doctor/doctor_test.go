@@ -210,3 +210,11 @@ func TestAReplicaTriesTheOthersLedgers(t *testing.T) {
 
 	expect(t, Examine(t.Context(), c.Node(id("replica0.p1")).Config()), "peers", Fail, "replica1.p1: its ledger")
 }
+
+func TestARouteToAnUnlistedPeerIsReported(t *testing.T) {
+	t.Parallel()
+	n := testnet.Files(t, smallNetwork).Node(id("worker0.p1"))
+	n.Route(id("worker9.p2"), "192.0.2.7:7000")
+	check(t, n.Save())
+	expect(t, Examine(t.Context(), n.Config()), "config", Warn, "worker9.p2 is not in")
+}

@@ -160,12 +160,9 @@ func (n *Node) checkAddresses() error {
 		return fmt.Errorf("source: %q is not an IPv4 address", n.Source)
 	}
 	for name, address := range n.Routes {
-		id, err := netconf.ParseID(name)
-		if err != nil {
+		// The peer need not be listed. An edition may have removed it, or this node may lack the one that adds it.
+		if _, err := netconf.ParseID(name); err != nil {
 			return fmt.Errorf("routes: %w", err)
-		}
-		if _, listed := n.Net.Node(id); !listed {
-			return fmt.Errorf("routes: %v is not in the network configuration", id)
 		}
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("routes: %q is not host:port", address)

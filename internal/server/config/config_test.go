@@ -104,7 +104,6 @@ func TestBadFilesGetClearErrors(t *testing.T) {
 		"incompatible types":          func(f *folder) { f.add("listen = 7000\n") },
 		`listen: "7000" is not host`:  func(f *folder) { f.add("listen = '7000'\n") },
 		"routes: \"bob\"":             func(f *folder) { f.add("[routes]\nbob = 'a:1'\n") },
-		"worker9.p2 is not in":        func(f *folder) { f.add("[routes]\n'worker9.p2' = 'a:1'\n") },
 		`"nowhere" is not host:port`:  func(f *folder) { f.add("[routes]\n'worker0.p2' = 'nowhere'\n") },
 		"read network configuration":  func(f *folder) { f.remove("network.toml") },
 		"did not sign":                func(f *folder) { f.edit("network.toml", "noise = 3000", "noise = 60") },

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
@@ -25,10 +24,8 @@ func lifecycleAdopt(f *folder, n *Node, edit func(*netconf.Configuration)) {
 }
 
 // Nobody has touched this node's files. Another organisation has removed one of its own workers.
-func TestBugANodeRestartsAfterAPeerInItsRoutesIsRemoved(t *testing.T) {
-	if knownbug.Fails(t, "the node does not start: .*routes") {
-		return
-	}
+// The node must still start.
+func TestANodeRestartsAfterAPeerInItsRoutesIsRemoved(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		f := newFolder(t, netconf.Worker)
 		f.add("[routes]\n'worker0.p2' = '192.0.2.7:7000'\n")
@@ -41,10 +38,7 @@ func TestBugANodeRestartsAfterAPeerInItsRoutesIsRemoved(t *testing.T) {
 }
 
 // docs/operating.md: "One replica or worker at a time may come back with an empty data folder".
-func TestBugANodeWithAnEmptyDiskStartsWithARouteToANewerPeer(t *testing.T) {
-	if knownbug.Fails(t, "the node does not start: .*routes") {
-		return
-	}
+func TestANodeWithAnEmptyDiskStartsWithARouteToANewerPeer(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		f := newFolder(t, netconf.Worker)
 		lifecycleAdopt(f, nt.Must(f.load()), func(d *netconf.Configuration) {
