@@ -155,7 +155,7 @@ func (o *Operator) Enrol(id netconf.ID, dir string, f config.File, now time.Time
 		if err := errors.Join(replaceFile(filepath.Join(dir, NetworkFile), n.Text()), writeNodeFile(dir, f)); err != nil {
 			return err
 		}
-		return createFile(o.Cert(id), chain)
+		return replaceFile(o.Cert(id), chain) // after a crash, createFile would leave an empty file
 	})
 	return f, err
 }
