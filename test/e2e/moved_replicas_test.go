@@ -5,11 +5,12 @@ package e2e
 import (
 	"context"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -17,10 +18,8 @@ import (
 
 // An operator has moved each of its replicas to a new machine, one at a time, as docs/operating.md
 // says. A worker that ran throughout then loses its disk. The guide promises that it catches up.
-func TestBugAWorkerWithAnEmptyDiskCatchesUpAfterItsReplicasHaveMoved(t *testing.T) {
-	if knownbug.Fails(t, "a minute after its start with an empty data folder") {
-		return
-	}
+// Until the operator has copied the new network.toml to it, doctor must say so.
+func TestAWorkerWithAnEmptyDiskCatchesUpAfterItsReplicasHaveMoved(t *testing.T) {
 	const position = 2
 	c := testnet.New(t, cluster.Config{Period: 2 * time.Second, Noise: 100, Clients: 10})
 	must := func(err error) {
@@ -45,6 +44,11 @@ func TestBugAWorkerWithAnEmptyDiskCatchesUpAfterItsReplicasHaveMoved(t *testing.
 		return caughtUp(worker)
 	}
 
+	warned := func() bool {
+		out, _ := server(t, worker.Dir, "doctor node.toml")
+		return strings.Contains(out, "has an old address")
+	}
+
 	for k, id := range c.Net.All(position, netconf.Replica) {
 		if k == c.Net.Replicas(position)-1 {
 			must(loseDisk()) // it works while one replica is where it was
@@ -59,6 +63,17 @@ func TestBugAWorkerWithAnEmptyDiskCatchesUpAfterItsReplicasHaveMoved(t *testing.
 		must(err)
 		must(caughtUp(moved))
 		time.Sleep(time.Until(c.Net.Deadline(from)))
+
+		if !warned() {
+			t.Error("doctor does not warn that the worker's file has a replica's old address")
+		}
+		readGuide(t, "**Replacing a replica's machine.**").says("copy the new `network.toml` into the folder of every node of your position")
+		for _, n := range c.Position(position) {
+			must(n.InstallFile(filepath.Join(c.Operators[position-1].Dir, operator.NetworkFile), operator.NetworkFile))
+		}
+		if warned() {
+			t.Error("doctor still warns after the copy")
+		}
 	}
 
 	must(caughtUp(worker))

@@ -91,6 +91,7 @@ func Examine(ctx context.Context, path string) (r Report) {
 		r.add("network", OK, "", "%s, edition %d, fingerprint %s", n.Net.Name, n.Net.Newest().Edition, netconf.Fingerprint(n.Net.ID))
 		r.configurationExpiry(n.Net, time.Now())
 		r.routes(n)
+		r.replicasInFile(n)
 	}
 	r.keyPermissions(n.Key, n.SigningKey)
 	if n.ID.Role == netconf.Operator {
@@ -132,6 +133,28 @@ func (r *Report) routes(n *config.Node) {
 		if _, listed := n.Net.Node(id); err == nil && !listed {
 			r.add("config", Warn, "correct the name, or delete the line", "routes: %v is not in the network configuration", id)
 		}
+	}
+}
+
+// replicasInFile checks the network file beside a server's keys. With an empty data folder, the
+// server can learn of later editions only from the replicas at the addresses in that file.
+func (r *Report) replicasInFile(n *config.Node) {
+	file, err := netconf.Load(n.Network)
+	if err != nil || n.ID.Role == netconf.Operator {
+		return
+	}
+	replicas := n.Net.All(n.ID.Position, netconf.Replica)
+	moved := 0
+	for _, id := range replicas {
+		then, _ := file.Node(id)
+		now, _ := n.Net.Node(id)
+		if then.Address != now.Address && n.Routes[id.String()] == "" {
+			moved++
+		}
+	}
+	if moved > 0 {
+		r.add("network", grade(true, moved == len(replicas)), "copy the newest network.toml over it, or this node may never join after it loses its data folder",
+			"%s has an old address for %d of the %d replicas", n.Network, moved, len(replicas))
 	}
 }
 
