@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -134,11 +135,9 @@ func TestBugARoundCommitsWhenOneWorkerLosesItsReplicas(t *testing.T) {
 }
 
 // docs/operating.md begins a change of mix.Format with "Upgrade half of the workers". Unless it says
-// which half, an operator starts at worker0 and goes on in order.
-func TestBugRoundsCommitWhileHalfOfTheWorkersAreUpgraded(t *testing.T) {
-	if knownbug.Fails(t, "told aborted, want replied") {
-		return
-	}
+// which half, an operator starts at worker0 and goes on in order. Rounds must commit throughout.
+func TestRoundsCommitWhileHalfOfTheWorkersAreUpgraded(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const machines = 10
 	step := regexp.MustCompile(`(?m)^1\. Upgrade .*`).Find(nt.Must(os.ReadFile("../../docs/operating.md")))
 	stride := 1

@@ -202,3 +202,34 @@ func TestAnExpiringConfigurationIsAProblem(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpgradeOfTheWrongHalfIsReported(t *testing.T) {
+	n, _ := netconftest.Found(func(d *netconf.Configuration) {
+		last := &d.Positions[2]
+		for len(last.Workers) < 60 {
+			last.Workers = append(last.Workers, netconf.Node{Address: fmt.Sprint("added:", len(last.Workers))})
+		}
+		last.Shards = 60
+	})
+	for name, c := range map[string]struct {
+		upgraded func(netconf.ID) bool
+		want     string
+	}{
+		"every second worker":           {func(id netconf.ID) bool { return id.Role == netconf.Worker && id.Index%2 == 0 }, ""},
+		"those, and some replicas":      {func(id netconf.ID) bool { return id.Index%2 == 0 }, ""},
+		"the first five workers":        {func(id netconf.ID) bool { return id.Role == netconf.Worker && id.Index < 5 }, "format 0 abort, because shard 0"},
+		"a replica, and too few others": {func(id netconf.ID) bool { return id.Index == 0 }, "format 1 abort, because shard 1"},
+	} {
+		now := time.Now()
+		answers := calm(now)
+		for i := range answers {
+			if c.upgraded(answers[i].ID) {
+				answers[i].Report.Format = 1
+			}
+		}
+		problems := strings.Join(Summarize(n, 3, now, answers).Problems, " ")
+		if !strings.Contains(problems, c.want) || strings.Contains(problems, "format") != (c.want != "") {
+			t.Errorf("%s: got %q, want %q", name, problems, c.want)
+		}
+	}
+}

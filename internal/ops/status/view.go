@@ -141,6 +141,7 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []survey
 	if err := n.CheckExpiry(now); err != nil {
 		v.problem("A new edition is due: %v.", err)
 	}
+	v.checkFormats(n.At(v.Open), answers)
 	v.checkMachines(n, answers)
 	if v.LeftOutRound > 0 && v.LeftOutRound+recentRounds >= v.Open {
 		v.problem("Round %d committed without some uploads that came in time. Check the workers' disks, and the gateways' links to them.", v.LeftOutRound)
@@ -251,6 +252,41 @@ func (v *View) checkMachines(n *netconf.Network, answers []survey.Answer) {
 	reportNodes("Disk nearly full", func(_ Node, a survey.Answer) bool {
 		return a.Report.DiskHeadroom != nil && *a.Report.DiskHeadroom < minHeadroom
 	})
+}
+
+// checkFormats finds a shard whose workers cannot run the rounds that some replica plans. That happens
+// during an upgrade, if all the workers that may compute it are in the same half.
+func (v *View) checkFormats(e *netconf.Edition, answers []survey.Answer) {
+	formats := map[netconf.ID]int{}
+	var planned []int
+	for _, a := range answers {
+		if a.Err != nil {
+			continue
+		}
+		formats[a.ID] = a.Report.Format
+		if a.ID.Role == netconf.Replica && !slices.Contains(planned, a.Report.Format) {
+			planned = append(planned, a.Report.Format)
+		}
+	}
+
+	for _, format := range planned {
+		for shard := range e.Positions[v.Position-1].Shards {
+			var others []string
+			able := false
+			for _, id := range e.Order(v.Position, shard) {
+				if has, answered := formats[id]; answered && has == format {
+					able = true
+				} else if answered {
+					others = append(others, name(id))
+				}
+			}
+			if !able && len(others) > 0 {
+				v.problem("Rounds in format %d abort, because shard %d has only workers with another: %s. Give every second worker each format.",
+					format, shard, joinFew(others))
+				break
+			}
+		}
+	}
 }
 
 func (v *View) renewalDue(n Node) bool {
