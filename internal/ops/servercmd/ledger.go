@@ -61,11 +61,19 @@ func (c ledgerReplaceCommand) Run() error {
 	}
 	now := time.Now()
 	// Rounds open 2.5 periods ahead; one period more allows for the clocks.
-	if safe := cfg.Net.RoundAt(now) + 4; c.From < safe {
-		return fmt.Errorf("the lost ledger may have opened rounds up to %d; give --from %d to leave ten minutes for all the replicas",
-			safe-1, cfg.Net.RoundAt(now.Add(10*time.Minute))+4)
+	safeIn := func(wait time.Duration) uint64 { return cfg.Net.RoundAt(now.Add(wait)) + 4 }
+	advice := fmt.Sprintf("give --from %d to leave ten minutes for all the replicas", safeIn(10*time.Minute))
+	if c.From < safeIn(0) {
+		return fmt.Errorf("the lost ledger may have opened rounds up to %d; %s", safeIn(0)-1, advice)
 	}
-	return ledger.Init(node.LedgerDir(cfg), c.From)
+	// No later command can lower the number, so a mistyped one would stop the network until then.
+	if c.From > safeIn(time.Hour) {
+		return fmt.Errorf("round %d is more than an hour away, and no round would run before it; %s", c.From, advice)
+	}
+	if err := ledger.Init(node.LedgerDir(cfg), c.From); err != nil {
+		return fmt.Errorf("%w. If that ledger begins far in the future, by a mistake or a thief's doing, delete its folder on every replica and run this again", err)
+	}
+	return nil
 }
 
 func loadReplica(path string) (*config.Node, error) {
