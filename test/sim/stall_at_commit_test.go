@@ -16,6 +16,7 @@ import (
 // periods. No disk is lost, every worker runs, and the client never stops asking. It submitted
 // to a committed round, so it must get its reply, at the latest soon after the stall.
 func TestAReplyOutlastsAStallThatBeginsAfterTheCommit(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{2, 2, 2}})

@@ -10,7 +10,6 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -80,10 +79,8 @@ func gatewayRunClient(ctx context.Context, w *world, gateway int, datagrams bool
 // servers, as when a rack or a zone is cut off. Clients still reach them. The position keeps all its
 // replicas, and every round commits. The clients of those gateways must get the reply that they are
 // owed, and must take part in later rounds, since five gateways are working.
-func TestBugClientsLeaveAGatewayThatIsCutOffWithAnotherMachine(t *testing.T) {
-	if knownbug.Fails(t, "which all committed, it lost") {
-		return
-	}
+func TestClientsLeaveAGatewayThatIsCutOffWithAnotherMachine(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const (
 		healthy, lost, alsoLost = 0, 4, 6
 		first, last             = 12, 2 + netconf.Retention + 2

@@ -8,6 +8,7 @@ import (
 var (
 	errUnanswered     = errors.New("the gateway did not answer")
 	errNothingOffered = errors.New("the gateway sent no ticket, or announces no rounds")
+	errNotServing     = errors.New("the gateway keeps saying that its position has stalled, or that the round is not open")
 	errDropped        = errors.New("the connection was dropped on request")
 )
 
@@ -29,6 +30,7 @@ type connection struct {
 	pause     time.Duration // before the next dial
 	notBefore instant       // no handshake begins before this
 	giveUpAt  instant       // when to leave a gateway that owes a ticket or an announcement
+	leaveAt   instant       // when to leave a gateway that keeps putting the client off; see putOff
 
 	editionSought uint32 // the newest edition that has already brought the next handshake forward
 	gateway       uint16
@@ -42,6 +44,7 @@ type connection struct {
 	slowDials  uint8 // those of them that timed out
 	timeouts   uint8 // handovers that were begun lately
 	postponed  uint8 // rounds for which a renewal has waited for outcomes
+	desertions uint8 // gateways that were left for putting the client off, since one served it
 	dialFailed bool
 	probed     bool // see stepDial
 }
@@ -83,6 +86,7 @@ func (m *Machine) greeted() {
 	c := &m.conn
 	c.state = open
 	c.giveUpAt = never
+	c.leaveAt = never
 	c.notBefore = m.now
 	c.editionSought = 0
 	c.postponed = 0
@@ -152,10 +156,17 @@ func (m *Machine) abandon(why error) {
 	if c.state == open && m.now-c.since >= m.net.Period {
 		c.resetBackoff()
 	}
-	if c.departures == 0 && c.state == open && !m.datagramsWork && m.serves(c.gateway) {
+
+	// Finding out that a gateway answers but does not serve costs rounds, so the client does not go back to one.
+	useless := c.state == open && (why == errNotServing || why == errNothingOffered)
+	switch {
+	case useless && c.gateway == c.origin:
+		c.departures = 0
+	case useless:
+	case c.departures == 0 && c.state == open && !m.datagramsWork && m.serves(c.gateway):
 		c.origin = c.gateway
 		c.departures = 1
-	} else if c.departures > 0 && c.gateway == c.origin {
+	case c.departures > 0 && c.gateway == c.origin:
 		increment(&c.departures)
 	}
 

@@ -250,7 +250,7 @@ func (m *Machine) advance(now time.Time) {
 		for k := range m.requests {
 			m.requests[k].due = m.now
 		}
-		for _, timer := range []*instant{&m.holdUntil, &m.sentAt, &m.renewAt, &m.budgetFullAt, &m.conn.since, &m.conn.notBefore, &m.conn.giveUpAt, &m.old.giveUpAt} {
+		for _, timer := range []*instant{&m.holdUntil, &m.sentAt, &m.renewAt, &m.budgetFullAt, &m.conn.since, &m.conn.notBefore, &m.conn.giveUpAt, &m.conn.leaveAt, &m.old.giveUpAt} {
 			*timer = min(*timer, m.now)
 		}
 	}

@@ -127,7 +127,9 @@ func (m *Machine) receiveOutcome(from *Source, round uint64) bool {
 // served records that a gateway has accepted an onion or sent an outcome.
 func (m *Machine) served(from *Source) {
 	m.stalled = false
+	m.conn.desertions = 0
 	if from.Stream {
+		m.conn.leaveAt = never
 		m.conn.resetBackoff()
 	}
 	if from.Gateway == int(m.conn.origin) {
@@ -152,6 +154,32 @@ func (m *Machine) receiveWaiting(from *Source, f wire.Waiting) {
 	}
 	if fresh && from.attempt.asks == claim && !from.attempt.answered {
 		m.immediateDelay = m.now - from.attempt.at
+	}
+	if m.stalled {
+		m.putOff(from, r)
+	}
+}
+
+// putOff handles "stalled" and "early". Either may be true of the whole position, or only of this
+// gateway, which cannot tell: it may be on the small side of a partition, or have a slow clock. So
+// the client asks another. r is the round's request that the frame answers, or nil.
+func (m *Machine) putOff(from *Source, r *request) {
+	c := &m.conn
+	switch {
+	case !from.Stream:
+		if r != nil && r.isFresh(from) {
+			m.demote(r.gateway)
+			r.gateway = m.order[0]
+		}
+	case c.state != open:
+	case c.leaveAt == never:
+		// Leaving costs a handshake, and in a real stall every TLS client leaves. So the wait doubles with
+		// every third gateway. That still lets a client try seven before a reply can expire.
+		period := m.net.Period
+		c.leaveAt = m.now + doubled(2*period, 8*period, c.desertions/3) + m.draw(m.now, period, saltDelay)
+	case m.now >= c.leaveAt:
+		increment(&c.desertions)
+		m.abandon(errNotServing)
 	}
 }
 
@@ -197,6 +225,9 @@ func (m *Machine) receiveRefused(from *Source, f wire.Refused) {
 
 	if r := m.answeredRequest(from, f.Round); r != nil {
 		m.refuse(r, from, f)
+		if f.Reason == wire.Early {
+			m.putOff(from, r)
+		}
 	}
 	aboutOneRound := f.Reason == wire.Late || f.Reason == wire.Early || f.Reason == wire.Second || f.Reason == wire.Full
 	if !aboutOneRound {

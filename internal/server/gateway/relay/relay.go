@@ -222,8 +222,9 @@ func (r *Relay) logsOf(intake openIntake, shard int) []record.Log {
 }
 
 // State says why an outcome may be late. It distinguishes a position that has lost its ledger
-// from a gateway that is cut off from its position, because clients should change gateway only
-// in the second case. If too few replicas have answered the polls, it pings the workers.
+// from a gateway that is cut off from its position, because clients should change gateway at
+// once in the second case. The small side of a partition can still look like the first.
+// If too few replicas have answered the polls, it pings the workers.
 // It needs as many answers as make a majority of the replicas, which shows that it can reach
 // machines other than its own.
 func (r *Relay) State(ctx context.Context) wire.State {
