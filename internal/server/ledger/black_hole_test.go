@@ -15,15 +15,15 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// A lifecycleBlackHole stands between the replicas' ledger ports. One replica's large packets are
+// A blackHole stands between the replicas' ledger ports. One replica's large packets are
 // lost, as behind a link whose MTU has shrunk. As in TCP, whatever follows a lost packet on the
 // same connection waits for it. Connections that carry only small messages go on working.
-type lifecycleBlackHole struct {
+type blackHole struct {
 	t      *testing.T
 	victim atomic.Int32 // -1 for none
 }
 
-func (h *lifecycleBlackHole) serve(l net.Listener, replica int, address string) {
+func (h *blackHole) serve(l net.Listener, replica int, address string) {
 	for {
 		caller, err := l.Accept()
 		if err != nil {
@@ -40,7 +40,7 @@ func (h *lifecycleBlackHole) serve(l net.Listener, replica int, address string) 
 	}
 }
 
-func (h *lifecycleBlackHole) copy(to, from net.Conn, sender int) {
+func (h *blackHole) copy(to, from net.Conn, sender int) {
 	for buf := make([]byte, 64<<10); ; {
 		n, err := from.Read(buf)
 		if n > 1400 && int(h.victim.Load()) == sender {
@@ -64,7 +64,7 @@ func TestBugTheLedgerSoonReplacesALeaderWhoseWritesDoNotArrive(t *testing.T) {
 		t.Run(fmt.Sprint(size, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			c := newClusterOf(t, size)
-			hole := &lifecycleBlackHole{t: t}
+			hole := &blackHole{t: t}
 			hole.victim.Store(-1)
 			for _, i := range c.all {
 				node := c.cfg[i].Node

@@ -29,13 +29,13 @@ func (l *Ledger) Close(ctx context.Context, below uint64, keep int) error {
 // closeOp builds the transaction of Close from the view. The lock must be held. A view that lags
 // does no harm: the mark of the deleted commits is raised in the transaction that deletes them.
 func (l *Ledger) closeOp(below uint64, keep int) clientv3.Op {
-	ops := []clientv3.Op{clientv3.OpPut(closedKey, ordered(below))}
+	ops := []clientv3.Op{checkedPut(closedKey, ordered(below))}
 
 	closed, _ := slices.BinarySearch(l.commits, below)
 	if closed > keep {
 		last := l.commits[closed-keep-1]
 		ops = append(ops, unlessUnder(keptKey, last,
-			clientv3.OpPut(keptKey, ordered(last+1)),
+			checkedPut(keptKey, ordered(last+1)),
 			clientv3.OpDelete(commitPrefix, clientv3.WithRange(commitPrefix+ordered(last+1)))))
 	}
 	return unlessUnder(closedKey, below-1, ops...)

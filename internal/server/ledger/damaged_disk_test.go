@@ -4,23 +4,31 @@ import (
 	"bytes"
 	"context"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
-func serversDatabase(c *cluster, i int) string {
+func databaseOf(c *cluster, i int) string {
 	return datadir.ToBackendFileName(dataDir(c.cfg[i].Dir, 0))
 }
 
-// serversSupervise runs the replicas until the test ends, and starts any that exits again, as systemd does.
-func serversSupervise(c *cluster, which ...int) {
+// supervise runs the replicas until the test ends, and starts any that exits again, as systemd does.
+func supervise(c *cluster, which ...int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	c.t.Cleanup(func() {
@@ -41,8 +49,8 @@ func serversSupervise(c *cluster, which ...int) {
 	}
 }
 
-// serversOutcome returns what a replica says of a round, if it says anything within the limit.
-func serversOutcome(c *cluster, i int, round uint64, limit time.Duration) (ended record.Ended, answered bool) {
+// outcomeAt returns what a replica says of a round, if it says anything within the limit.
+func outcomeAt(c *cluster, i int, round uint64, limit time.Duration) (ended record.Ended, answered bool) {
 	for ctx := c.within(limit); sleep.For(ctx, 50*time.Millisecond); {
 		if n := c.node(i); n != nil {
 			if b, err := n.Wait(c.within(time.Second), round, outcomeKind); err == nil {
@@ -55,10 +63,7 @@ func serversOutcome(c *cluster, i int, round uint64, limit time.Duration) (ended
 }
 
 // One bit changes in one replica's database. Servers take the first answer that any replica gives.
-func TestBugOneDamagedDatabaseCallsNoCommittedRoundAborted(t *testing.T) {
-	if knownbug.Fails(t, "the replica says that it aborted") {
-		return
-	}
+func TestOneDamagedDatabaseCallsNoCommittedRoundAborted(t *testing.T) {
 	for what, damaged := range map[string]string{"the key": ordered(4) + outcomeKind, "the value": "Committed"} {
 		t.Run(what, func(t *testing.T) {
 			t.Parallel()
@@ -68,29 +73,150 @@ func TestBugOneDamagedDatabaseCallsNoCommittedRoundAborted(t *testing.T) {
 			c.wantOutcomes(5, map[uint64]string{4: committed, 5: aborted})
 
 			c.stop(0)
-			b, err := os.ReadFile(serversDatabase(c, 0))
+			b, err := os.ReadFile(databaseOf(c, 0))
 			check(t, err)
 			flipped := []byte(damaged)
 			flipped[7] ^= 1
 			if !bytes.Contains(b, []byte(damaged)) {
 				t.Fatal("the record was not found")
 			}
-			check(t, os.WriteFile(serversDatabase(c, 0), bytes.ReplaceAll(b, []byte(damaged), flipped), 0o600))
-			serversSupervise(c, 0)
+			check(t, os.WriteFile(databaseOf(c, 0), bytes.ReplaceAll(b, []byte(damaged), flipped), 0o600))
+			supervise(c, 0)
 
-			if ended, answered := serversOutcome(c, 0, 4, 20*time.Second); answered && !ended.Committed {
+			if ended, answered := outcomeAt(c, 0, 4, 20*time.Second); answered && !ended.Committed {
 				t.Error("round 4 committed, and the replica says that it aborted")
+			} else if !answered {
+				t.Error("the replica has not copied the ledger")
 			}
 		})
 	}
 }
 
+// edit changes a stopped replica's database, and leaves its pages in good order.
+func edit(c *cluster, i int, change func(backend.UnsafeReadWriter)) {
+	db := backend.NewDefaultBackend(zap.NewNop(), databaseOf(c, i))
+	tx := db.BatchTx()
+	tx.LockOutsideApply()
+	change(tx)
+	tx.Unlock()
+	check(c.t, db.Close())
+}
+
+// A record vanishes without a trace, as when the count in a page's header changes. No checksum shows
+// that. In a cold start the damaged replica may be the first, and so have only one other beside it.
+func TestAVanishedCommitDoesNotPassForAnAbort(t *testing.T) {
+	t.Parallel()
+	for name, stopped := range map[string][]int{"a restart": {0}, "a cold start": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := bootCluster(t)
+			c.commit(0, 4)
+			check(t, c.node(0).Close(c.within(patience), 6, 100))
+			c.wantOutcomes(5, map[uint64]string{4: committed})
+
+			c.stop(stopped...)
+			edit(c, 0, func(tx backend.UnsafeReadWriter) {
+				revisions, writes := tx.UnsafeRange(schema.Key, []byte{0}, []byte{0xff}, 0)
+				k := slices.IndexFunc(writes, func(w []byte) bool { return bytes.Contains(w, []byte(ordered(4)+outcomeKind)) })
+				tx.UnsafeDelete(schema.Key, revisions[k])
+			})
+			c.start(stopped...)
+			c.wantOutcomes(5, map[uint64]string{4: committed, 5: aborted})
+		})
+	}
+}
+
+// etcd would skip every entry up to the one that its database claims to include, or refuse to start.
+func TestDamageToEtcdsOwnKeysIsRepaired(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(backend.UnsafeReadWriter){
+		"the applied index": func(tx backend.UnsafeReadWriter) {
+			tx.UnsafePut(schema.Meta, schema.MetaConsistentIndexKeyName, []byte(ordered(1<<20)))
+		},
+		"the version": func(tx backend.UnsafeReadWriter) {
+			tx.UnsafePut(schema.Cluster, schema.ClusterClusterVersionKeyName, []byte("3.'.0"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := bootCluster(t)
+			c.put(0, 1, "first", "first")
+			c.holds(1, "first")
+			c.stop(0, 1, 2)
+			edit(c, 0, change)
+			c.start(0, 1, 2)
+			c.put(0, 2, "second", "second")
+			c.holds(1, "first")
+		})
+	}
+}
+
+// Whichever byte of a database changes, the check ends, and passes no value that was not written.
+func TestTheCheckOfADatabasePassesNoChangedRecord(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	for round := range uint64(40) { // enough for a branch page
+		value := strings.Repeat("x", 100)
+		c.put(0, round, value, value)
+	}
+	c.stop(0)
+	file, err := os.ReadFile(databaseOf(c, 0))
+	check(t, err)
+	members, _, _, err := clusterOf(c.cfg[0], 0)
+	check(t, err)
+
+	records := func() map[string]bool {
+		found := map[string]bool{}
+		check(t, walkDatabase(file, func(bucket, _, stored []byte) error {
+			var kv mvccpb.KeyValue
+			if bytes.Equal(bucket, schema.Key.Name()) && proto.Unmarshal(stored, &kv) == nil {
+				found[string(kv.Key)+string(kv.Value)] = true
+			}
+			return nil
+		}))
+		return found
+	}
+	written := records()
+	if _, err := checkDatabaseFile(file, members); err != nil || len(written) != 40 {
+		t.Fatalf("the sound database has %d records: %v", len(written), err)
+	}
+
+	end := len(bytes.TrimRight(file, "\x00")) // the file is made longer than its pages
+	for at := 0; at < end; at += effort.Pick(37, 3) {
+		bit := byte(1) << (at % 8)
+		file[at] ^= bit
+		if _, err := checkDatabaseFile(file, members); err == nil {
+			for record := range records() {
+				if !written[record] {
+					t.Fatalf("with byte %d changed, the record %q passed", at, record)
+				}
+			}
+		}
+		file[at] ^= bit
+	}
+}
+
+// A disk that cannot be read may be sound. If it counted as lost, it would be overwritten.
+func TestAnUnreadableDiskDoesNotCountAsLost(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	c.put(0, 1, "first", "first")
+	c.stop(0)
+	log, _ := c.logFile(0)
+	for _, path := range []string{databaseOf(c, 0), log} {
+		away := filepath.Join(t.TempDir(), "away")
+		check(t, os.Rename(path, away))
+		check(t, os.Symlink(path, path)) // opening it fails, even for root
+		if d, err := inspectDisk(c.cfg[0]); err == nil {
+			t.Errorf("without %s, the disk passed for %+v", filepath.Base(path), d)
+		}
+		check(t, os.Rename(away, path))
+	}
+}
+
 // After a power cut, etcd cannot open the database of the replica with the newest log. The other two
 // have every record. An empty disk in its place would cost nothing.
-func TestBugAColdStartSurvivesOneDamagedDatabase(t *testing.T) {
-	if knownbug.Fails(t, "the ledger has not started") {
-		return
-	}
+func TestAColdStartSurvivesOneDamagedDatabase(t *testing.T) {
 	t.Parallel()
 	c := bootCluster(t)
 	c.commit(0, 1)
@@ -105,13 +231,13 @@ func TestBugAColdStartSurvivesOneDamagedDatabase(t *testing.T) {
 	}
 	for i := range c.all {
 		if next(i, all).action == startFirst {
-			check(t, os.WriteFile(serversDatabase(c, i), bytes.Repeat([]byte{1}, 1<<15), 0o600))
+			check(t, os.WriteFile(databaseOf(c, i), bytes.Repeat([]byte{1}, 1<<15), 0o600))
 		}
 	}
 
-	serversSupervise(c, c.all...)
+	supervise(c, c.all...)
 	for i := range c.all {
-		if ended, _ := serversOutcome(c, i, 1, 30*time.Second); !ended.Committed {
+		if ended, _ := outcomeAt(c, i, 1, 30*time.Second); !ended.Committed {
 			t.Fatal("all three replicas have run for 30 s, two of them with good disks, and the ledger has not started")
 		}
 	}

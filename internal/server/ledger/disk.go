@@ -20,20 +20,22 @@ import (
 	"github.com/harborline/deaddrop/internal/host/durable"
 )
 
-// A replica's folder holds one etcd data folder, named v2-from-N. N is the ledger's epoch: the
+// A replica's folder holds one etcd data folder, named v3-from-N. N is the ledger's epoch: the
 // low-water mark with which it began. Only Init creates that folder, or a replica that learns the
 // epoch from replicas that are running it. If the folder has no log, the member has not yet
 // acknowledged anything.
 //
-// A folder in the earlier format, from-N, is refused, and members with different formats cannot
-// join each other. An earlier format lacks the old commits, whose rounds would pass for aborted.
+// A folder in an earlier format, from-N or v2-from-N, is refused, and members with different formats
+// cannot join each other. The earlier formats have no checksums.
 
 const (
-	format       = "v2"
+	format       = "v3"
 	epochPrefix  = format + "-from-"
 	trashName    = "trash"
 	probeName    = "probe"
 	spaceToStart = 4 * walSegment
+
+	damagedMessage = "the ledger's disk is damaged, and counts as lost"
 )
 
 // Init starts a new ledger that refuses rounds below lowWater, and discards any earlier one in dir.
@@ -66,12 +68,12 @@ func epochs(dir string) (found []uint64, err error) {
 		return nil, nil
 	}
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), "from-") {
+		if strings.HasPrefix(strings.TrimPrefix(entry.Name(), "v2-"), "from-") {
 			const remedy = "move it away on every replica, and start a new ledger with \"deaddrop-server ledger replace\""
 			return nil, fmt.Errorf("%s is a ledger in an earlier format; %s", filepath.Join(dir, entry.Name()), remedy)
 		}
 		if digits, ok := strings.CutPrefix(entry.Name(), epochPrefix); ok {
-			// A stray folder v2-from-007 must not count as evidence for epoch 7.
+			// A stray folder v3-from-007 must not count as evidence for epoch 7.
 			if epoch, err := strconv.ParseUint(digits, 10, 64); err == nil && strconv.FormatUint(epoch, 10) == digits {
 				found = append(found, epoch)
 			}
@@ -133,56 +135,75 @@ func inspectDisk(cfg Config) (disk, error) {
 		return disk{}, err
 	}
 	walDir := datadir.ToWALDir(dataDir(cfg.Dir, epoch))
+	lost := func(cause error) (disk, error) {
+		if isSystemError(cause) {
+			return disk{}, fmt.Errorf("cannot read the ledger; if that lasts and the other replicas are healthy, empty the folder: %w", cause)
+		}
+		cfg.Log.Warn(damagedMessage, "err", cause)
+		return disk{Epoch: epoch}, nil
+	}
+	if _, err := os.ReadDir(walDir); isSystemError(err) { // wal.Exist would take that for an empty folder
+		return lost(err)
+	}
 	if !wal.Exist(walDir) {
 		return disk{Valid: true, Epoch: epoch}, nil
 	}
-	owner, term, index, err := readLog(walDir)
+	log, err := readLog(walDir)
 	if err != nil {
-		cfg.Log.Warn("the ledger's log is damaged, and counts as lost", "err", err)
-		return disk{Epoch: epoch}, nil
+		return lost(err)
 	}
 	cluster, _, _, err := clusterOf(cfg, epoch)
 	if err != nil {
 		return disk{}, err
 	}
-	if owner != memberID(cluster, cfg.Self) {
+	if log.owner != memberID(cluster, cfg.Self) {
 		return disk{}, errors.New("the log is of another replica or network; check the configuration, or empty the folder")
 	}
-	if index <= uint64(cfg.replicas()) {
+	if log.index <= uint64(cfg.replicas()) {
 		// The log holds at most the entries that add the members. A crash may have left only some, so start afresh.
-		term, index = 0, 0
+		return disk{Valid: true, Epoch: epoch}, nil
 	}
-	return disk{Valid: true, Epoch: epoch, Term: term, Index: index}, nil
+	if err := checkDatabase(dataDir(cfg.Dir, epoch), cluster, log); err != nil {
+		return lost(err)
+	}
+	return disk{Valid: true, Epoch: epoch, Term: log.term, Index: log.index}, nil
+}
+
+// logEnds says whose a log is, and where it begins and ends.
+type logEnds struct {
+	owner       uint64
+	snapshot    uint64 // the index at which it begins
+	term, index uint64 // of its last entry
 }
 
 // readLog finds a log's member and last entry as etcd will, leaving out a torn tail.
-func readLog(walDir string) (owner, term, index uint64, err error) {
+func readLog(walDir string) (logEnds, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDir)
 	if err != nil {
-		return 0, 0, 0, err
+		return logEnds{}, err
 	}
 	if len(snapshots) == 0 {
-		return 0, 0, 0, errors.New("no starting point")
+		return logEnds{}, errors.New("no starting point")
 	}
 	start := snapshots[len(snapshots)-1]
 	log, err := wal.OpenForRead(zap.NewNop(), walDir, start)
 	if err != nil {
-		return 0, 0, 0, err
+		return logEnds{}, err
 	}
 	defer log.Close()
 	header, _, entries, err := log.ReadAll()
 	if err != nil {
-		return 0, 0, 0, err
+		return logEnds{}, err
 	}
 	var metadata etcdserverpb.Metadata
 	if err := proto.Unmarshal(header, &metadata); err != nil {
-		return 0, 0, 0, err
+		return logEnds{}, err
 	}
 	if len(entries) == 0 {
-		return metadata.GetNodeID(), start.GetTerm(), start.GetIndex(), nil
+		return logEnds{metadata.GetNodeID(), start.GetIndex(), start.GetTerm(), start.GetIndex()}, nil
 	}
 	last := entries[len(entries)-1]
-	return metadata.GetNodeID(), last.GetTerm(), last.GetIndex(), nil
+	return logEnds{metadata.GetNodeID(), start.GetIndex(), last.GetTerm(), last.GetIndex()}, nil
 }
 
 func checkFreeSpace(dir string) error {

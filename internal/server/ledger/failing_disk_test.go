@@ -15,9 +15,9 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
-// serversAnswers reports whether a replica gives round 1's record within the limit. It starts the
+// answersSoon reports whether a replica gives round 1's record within the limit. It starts the
 // replica again whenever it exits, as systemd does.
-func serversAnswers(c *processes, i int, limit time.Duration) (answered bool, exits int) {
+func answersSoon(c *processes, i int, limit time.Duration) (answered bool, exits int) {
 	for began := time.Now(); time.Since(began) < limit; time.Sleep(100 * time.Millisecond) {
 		c.start(i)
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
@@ -42,8 +42,8 @@ func serversAnswers(c *processes, i int, limit time.Duration) (answered bool, ex
 	return false, exits
 }
 
-// serversDelaySyncs makes each sync of a replica take this long, until the returned function is called.
-func serversDelaySyncs(c *processes, i int, d time.Duration) (undo func()) {
+// delaySyncs makes each sync of a replica take this long, until the returned function is called.
+func delaySyncs(c *processes, i int, d time.Duration) (undo func()) {
 	if _, err := exec.LookPath("strace"); err != nil {
 		c.t.Skip("it needs strace")
 	}
@@ -59,10 +59,7 @@ func serversDelaySyncs(c *processes, i int, d time.Duration) (undo func()) {
 }
 
 // One block of one replica's database reads as zeros. The other two replicas run all the time.
-func TestBugAReplicaWithAZeroedBlockCopiesTheLedger(t *testing.T) {
-	if knownbug.Fails(t, "has not rejoined after") {
-		return
-	}
+func TestAReplicaWithAZeroedBlockCopiesTheLedger(t *testing.T) {
 	c := newProcesses(t, replicas)
 	c.start(0, 1, 2)
 	c.must(0, "put", 1, "first")
@@ -73,16 +70,16 @@ func TestBugAReplicaWithAZeroedBlockCopiesTheLedger(t *testing.T) {
 	time.Sleep(time.Second) // etcd writes its database every 100 ms
 	c.kill(2)
 
-	b, err := os.ReadFile(serversDatabase(c.cluster, 2))
+	b, err := os.ReadFile(databaseOf(c.cluster, 2))
 	check(t, err)
 	for at := 0; at < len(b); at += 4096 {
 		if block := b[at : at+4096]; bytes.Contains(block, []byte("first")) { // all but one are free blocks
 			clear(block)
 		}
 	}
-	check(t, os.WriteFile(serversDatabase(c.cluster, 2), b, 0o600))
+	check(t, os.WriteFile(databaseOf(c.cluster, 2), b, 0o600))
 
-	if answered, exits := serversAnswers(c, 2, 20*time.Second); !answered {
+	if answered, exits := answersSoon(c, 2, 20*time.Second); !answered {
 		t.Errorf("the replica has not rejoined after 20 s, and has exited %d times", exits)
 	}
 }
@@ -100,7 +97,7 @@ func TestBugAReplicaRejoinsWhileAnotherHasASlowDisk(t *testing.T) {
 	leader := c.leaderProcess()
 	slow, restarted := (leader+1)%replicas, (leader+2)%replicas
 
-	defer serversDelaySyncs(c, slow, 1500*time.Millisecond)()
+	defer delaySyncs(c, slow, 1500*time.Millisecond)()
 
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
@@ -111,7 +108,7 @@ func TestBugAReplicaRejoinsWhileAnotherHasASlowDisk(t *testing.T) {
 		}
 	}()
 	c.kill(restarted)
-	if answered, _ := serversAnswers(c, restarted, patience); !answered {
+	if answered, _ := answersSoon(c, restarted, patience); !answered {
 		t.Errorf("the replica has not rejoined after %v", patience)
 	}
 }
@@ -137,12 +134,12 @@ func TestBugAReplicaRejoinsWhileAFormerLeadersDiskHangs(t *testing.T) {
 		return leader == 0
 	})
 
-	defer serversDelaySyncs(c, 0, 10*time.Minute)()
+	defer delaySyncs(c, 0, 10*time.Minute)()
 	c.must(1, "put", 2, "second")
 	c.must(1, "put", 3, "third") // by now the leader has changed
 	c.kill(4)
 	c.must(1, "put", 4, "without it")
-	if answered, _ := serversAnswers(c, 4, 45*time.Second); !answered {
+	if answered, _ := answersSoon(c, 4, 45*time.Second); !answered {
 		t.Error("three of five replicas log records, and the restarted one has not rejoined after 45 s")
 	}
 }

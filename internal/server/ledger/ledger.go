@@ -4,7 +4,7 @@
 // low-water mark: the records of earlier rounds are deleted, and can never be written again.
 // Only the records of commits are kept for longer (commits.go).
 // This holds through any number of crashes, pauses and partitions, provided that only a minority
-// at a time comes back with old or empty disks. Without a safe quorum, calls block.
+// at a time comes back with old, empty or damaged disks. Without a safe quorum, calls block.
 //
 // The cost is that a replica cannot tell whether its own disk is old, so after a restart it
 // needs a running majority of the replicas, or else all of them, before it takes part.
@@ -43,6 +43,7 @@ type Ledger struct {
 	address     string // this replica's address in the network configuration, when it started
 	measureDisk func() (time.Duration, error)
 	peerWaits   chan struct{} // signalled when a peer that is not running asks for our status
+	damaged     bool          // the disk counts as lost until etcd has started afresh; only Run uses it
 
 	mu         sync.Mutex
 	status     status

@@ -24,10 +24,7 @@ const (
 // probeQuorum supplies the evidence for Healthy. A linearizable read needs a majority, but no disk.
 func (l *Ledger) probeQuorum(ctx context.Context, m *member) {
 	for sleep.UntilTick(ctx, quorumProbeEvery) {
-		attempt, cancel := m.attempt(ctx, peerTimeout)
-		_, err := m.client.Get(attempt, lowWaterKey)
-		cancel()
-		if err == nil {
+		if _, err := m.read(ctx, lowWaterKey); err == nil {
 			l.mu.Lock()
 			l.lastQuorum = time.Now()
 			l.mu.Unlock()

@@ -38,6 +38,7 @@ func init() { wal.SegmentSizeBytes = walSegment } // etcd has no setting for it 
 var (
 	errStopped       = errors.New("etcd was stopped")
 	errStoppedItself = errors.New("etcd stopped by itself")
+	errNotStopped    = errors.New("etcd did not stop; check the disk")
 )
 
 // A member is one incarnation of an embedded etcd. It has no client listener.
@@ -120,6 +121,11 @@ func startMember(cfg Config, peers http.RoundTripper, epoch, term uint64, keep b
 }
 
 func (m *member) open(settings config.ServerConfig, peers http.RoundTripper, term uint64) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // etcd panics on some values that it cannot parse
+			err = fmt.Errorf("etcd failed: %v", cause)
+		}
+	}()
 	if m.server, err = etcdserver.NewServer(settings); err != nil {
 		return err
 	}
@@ -171,9 +177,11 @@ func (m *member) stop(waitForUsers func()) error {
 	// A failed etcd may never finish stopping. Until this process exits it answers pings, so
 	// the others do not suspect it, and wait for Raft's own timeout.
 	limit := 100 * time.Millisecond
+	if cause == errStopped || errors.Is(cause, errDamaged) {
+		limit = stopTimeout
+	}
 	if cause == errStopped {
 		cause = nil
-		limit = stopTimeout
 	}
 	stopped := make(chan struct{})
 	go func() {
@@ -186,7 +194,7 @@ func (m *member) stop(waitForUsers func()) error {
 	case <-stopped:
 		return cause
 	case <-time.After(limit):
-		return errors.Join(cause, errors.New("etcd did not stop; check the disk"))
+		return errors.Join(cause, errNotStopped)
 	}
 }
 
@@ -247,19 +255,17 @@ func (m *member) commit(ctx context.Context, sync time.Duration) (term uint64, e
 
 // agreedAddresses returns the last list of addresses that every replica confirmed, if there is one.
 func (m *member) agreedAddresses(ctx context.Context) ([]string, error) {
-	ctx, cancel := m.attempt(ctx, peerTimeout)
-	defer cancel()
-	resp, err := m.client.Get(ctx, addressesKey)
+	resp, err := m.read(ctx, addressesKey)
 	if err != nil || len(resp.Kvs) == 0 {
 		return nil, err
 	}
-	return strings.Fields(string(resp.Kvs[0].Value)), nil
+	return strings.Fields(string(valueOf(resp.Kvs[0]))), nil
 }
 
 func (m *member) setAgreedAddresses(ctx context.Context, addresses []string) error {
 	ctx, cancel := m.attempt(ctx, admitTimeout)
 	defer cancel()
-	_, err := m.client.Put(ctx, addressesKey, strings.Join(addresses, " "))
+	_, err := m.client.Do(ctx, checkedPut(addressesKey, strings.Join(addresses, " ")))
 	return err
 }
 

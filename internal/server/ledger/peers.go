@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,22 +28,25 @@ const (
 	opAdmit    = "admit"
 	opCheck    = "check"
 	opTimeDisk = "time-disk"
+	opDigest   = "digest"
 )
 
 var errAddressesDiffer = errors.New("the replicas' addresses differ")
 
 type request struct {
-	Op      string
-	Waiting bool     // status: the sender's etcd is not running
-	Epoch   uint64   // admit: the ledger that the sender means to join
-	Address string   // the sender's own; see transport.go
-	Peers   []string // admit and check: where the sender believes the replicas are
+	Op       string
+	Waiting  bool     // status: the sender's etcd is not running
+	Epoch    uint64   // admit and digest: the ledger that the sender means to join
+	Address  string   // the sender's own; see transport.go
+	Peers    []string // admit and check: where the sender believes the replicas are
+	Revision int64    // digest
 }
 
 type response struct {
 	Status status
 	Sync   time.Duration
-	Term   uint64 // admit
+	Term   uint64            // admit
+	Digest [sha256.Size]byte `json:",omitzero"`
 }
 
 // Serve answers a Call from replica from, whom the caller has authenticated. It works before Run.
@@ -78,6 +82,8 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 	case opTimeDisk:
 		resp.Status = l.ownStatus()
 		resp.Sync, err = l.measureDisk()
+	case opDigest:
+		resp.Digest, err = l.digestAt(ctx, r.Epoch, r.Revision)
 	default:
 		err = errors.New("unknown request")
 	}

@@ -83,7 +83,7 @@ func (l *Ledger) Put(ctx context.Context, round uint64, kind string, value []byt
 func putOp(n name, value []byte) clientv3.Op {
 	putIfAbsent := clientv3.OpTxn(
 		[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(n.key()), "=", 0)},
-		[]clientv3.Op{clientv3.OpPut(n.key(), string(value))}, nil)
+		[]clientv3.Op{checkedPut(n.key(), string(value))}, nil)
 	return unlessGone(n.round, unlessUnder(closedKey, n.round, putIfAbsent))
 }
 
@@ -115,7 +115,7 @@ func (l *Ledger) Forget(ctx context.Context, below uint64) error {
 		return nil
 	}
 	raise := unlessGone(below-1,
-		clientv3.OpPut(lowWaterKey, ordered(below)),
+		checkedPut(lowWaterKey, ordered(below)),
 		clientv3.OpDelete(recordPrefix, clientv3.WithRange(name{round: below}.key())))
 	return l.propose(ctx, func() clientv3.Op { return raise }, func() bool { return l.lowWater >= below })
 }
@@ -128,7 +128,7 @@ func unlessGone(round uint64, ops ...clientv3.Op) clientv3.Op {
 
 // unlessUnder runs ops unless round is under the one stored at key. Comparing an absent key is false.
 func unlessUnder(key string, round uint64, ops ...clientv3.Op) clientv3.Op {
-	under := clientv3.Compare(clientv3.Value(key), ">", ordered(round))
+	under := clientv3.Compare(clientv3.Value(key), ">", ordered(round)+highestChecksum)
 	return clientv3.OpTxn([]clientv3.Cmp{under}, nil, ops)
 }
 
@@ -172,14 +172,17 @@ func (l *Ledger) propose(ctx context.Context, build func() clientv3.Op, done fun
 func (l *Ledger) follow(ctx context.Context, m *member) {
 	for {
 		// This read is linearizable, so an old disk has caught up by the time it returns.
-		attempt, cancel := m.attempt(ctx, peerTimeout)
-		all, err := m.client.Get(attempt, "", clientv3.WithPrefix())
-		cancel()
-		if err == nil {
+		all, err := m.read(ctx, "", clientv3.WithPrefix())
+		pause := 10 * time.Millisecond
+		switch {
+		case err != nil:
+		case l.confirmed(ctx, m, all):
 			l.load(m, all)
 			l.watch(ctx, m, all.Header.Revision+1)
+		default:
+			pause = pollEvery
 		}
-		if !sleep.For(ctx, 10*time.Millisecond) {
+		if !sleep.For(ctx, pause) {
 			return
 		}
 	}
@@ -213,6 +216,10 @@ func (l *Ledger) watch(ctx context.Context, m *member, from int64) {
 		if batch.Err() != nil {
 			return
 		}
+		if slices.ContainsFunc(batch.Events, func(event *clientv3.Event) bool { return !intact(event.Kv) }) {
+			m.fail(errChanged)
+			return
+		}
 		l.update(func() {
 			for _, event := range batch.Events {
 				l.learn(event.Kv)
@@ -239,7 +246,7 @@ func (l *Ledger) learn(kv *mvccpb.KeyValue) {
 	default:
 		key := kv.Key[len(recordPrefix):]
 		n := name{binary.BigEndian.Uint64(key), string(key[8:])}
-		l.records[n] = kv.Value
+		l.records[n] = valueOf(kv)
 		if k, listed := slices.BinarySearch(l.commits, n.round); n.kind == outcomeKind && !listed {
 			l.commits = slices.Insert(l.commits, k, n.round)
 		}

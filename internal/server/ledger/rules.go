@@ -46,7 +46,7 @@ type status struct {
 
 // disk sums up a replica's folder.
 type disk struct {
-	Valid       bool   // false if the folder is empty or its log cannot be read
+	Valid       bool   // false if the folder is empty or damaged
 	Epoch       uint64 // the low-water mark given to Init, which tells one ledger from the next
 	Term, Index uint64 // of the log's last entry; zero before the first
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -59,6 +60,9 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if l.damaged {
+		d = disk{Epoch: d.Epoch}
+	}
 	if err := bindToAddress(l.cfg.Dir, l.address); err != nil {
 		return err
 	}
@@ -71,20 +75,35 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 	peers := l.dialPeers()
 	defer peers.CloseIdleConnections()
 	m, err := startMember(l.cfg, peers, mv.epoch, term, keep)
-	if err != nil && keep && mv.action == askAdmission {
-		l.cfg.Log.Warn("etcd cannot start from this disk; copying the ledger from the others", "err", err)
-		m, err = startMember(l.cfg, peers, mv.epoch, term, false)
+	if err != nil && keep && !isSystemError(err) {
+		l.giveUpDisk(err)
+		return nil
 	}
 	if err != nil {
-		return fmt.Errorf("start etcd (if the other replicas are healthy, empty the folder): %w", err)
+		return fmt.Errorf("start etcd (check the disk): %w", err)
 	}
+	l.damaged = false
 	l.update(func() { l.member = m })
 	defer l.update(func() {
 		l.member = nil
 		l.joined = false
 		l.status = status{}
 	})
-	return l.participate(ctx, m)
+
+	err = l.participate(ctx, m)
+	if errors.Is(err, errDamaged) && !errors.Is(err, errNotStopped) {
+		l.giveUpDisk(err)
+		return nil
+	}
+	return err
+}
+
+// giveUpDisk makes this replica start again as if its disk were empty. Its files stay as they are
+// until a majority runs without it.
+func (l *Ledger) giveUpDisk(cause error) {
+	l.cfg.Log.Warn(damagedMessage, "err", cause)
+	l.damaged = true
+	l.update(func() { l.status = status{} })
 }
 
 // awaitTurn blocks until this replica may start etcd, and leaves its status at running. If the
