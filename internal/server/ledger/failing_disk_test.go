@@ -115,10 +115,7 @@ func TestBugAReplicaRejoinsWhileAnotherHasASlowDisk(t *testing.T) {
 
 // The disk of the leader of five replicas stops answering, and the other four elect a new leader. Then
 // one of the four restarts. A majority runs without it.
-func TestBugAReplicaRejoinsWhileAFormerLeadersDiskHangs(t *testing.T) {
-	if knownbug.Fails(t, "has not rejoined after") {
-		return
-	}
+func TestAReplicaRejoinsWhileAFormerLeadersDiskHangs(t *testing.T) {
 	c := newProcesses(t, five)
 	c.start(c.all...)
 	c.must(0, "put", 1, "first")

@@ -112,7 +112,10 @@ func (l *Ledger) ownStatus() status {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := l.status
-	s.Leader = l.member != nil && l.member.leads()
+	if l.member != nil && l.member.leads() {
+		s.Leader = true
+		s.Term = l.member.server.Term()
+	}
 	return s
 }
 

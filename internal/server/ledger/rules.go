@@ -41,6 +41,7 @@ type status struct {
 	ID      string // random, and new whenever etcd has stopped: while it stays, so does Disk
 	Disk    disk
 	Leader  bool
+	Term    uint64   // in which it leads
 	Seconds []string // the IDs that this replica named when it started first
 }
 
@@ -85,6 +86,10 @@ func next(self int, all []status) move {
 			mayRun++
 		}
 	}
+	// A leader whose disk hangs never learns that it was replaced.
+	replaced := func(p status) bool {
+		return slices.ContainsFunc(all, func(q status) bool { return q.Leader && q.Disk.Epoch == p.Disk.Epoch && q.Term > p.Term })
+	}
 
 	for i, p := range all {
 		if i == self || p.Phase != running {
@@ -95,7 +100,7 @@ func next(self int, all []status) move {
 			return move{why: "the others still run an earlier ledger; start the new one on them too"}
 		case slices.Contains(p.Seconds, me.ID):
 			return move{action: startSecond, peer: i, epoch: p.Disk.Epoch}
-		case p.Leader && mayRun >= netconf.Majority(len(all)):
+		case p.Leader && !replaced(p) && mayRun >= netconf.Majority(len(all)):
 			return move{action: askAdmission, peer: i, epoch: p.Disk.Epoch}
 		}
 	}
