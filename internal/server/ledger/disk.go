@@ -126,7 +126,7 @@ func dropBroken(data string) {
 
 // inspectDisk reads the state from which etcd would start. It changes no log.
 func inspectDisk(cfg Config) (disk, error) {
-	// Each admission changes the leader, so a replica that would only fail again must not ask for one.
+	// An admission may change the leader, so a replica that would only fail again must not ask for one.
 	if err := checkFreeSpace(cfg.Dir); err != nil {
 		return disk{}, fmt.Errorf("cannot write %d MiB; free some space or check the disk: %w", spaceToStart>>20, err)
 	}

@@ -11,8 +11,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // answersSoon reports whether a replica gives round 1's record within the limit. It starts the
@@ -86,10 +84,7 @@ func TestAReplicaWithAZeroedBlockCopiesTheLedger(t *testing.T) {
 
 // One of three replicas has a disk whose syncs take 1.5 s. Another restarts, with its disk as it left it.
 // Two replicas with fast disks are then running.
-func TestBugAReplicaRejoinsWhileAnotherHasASlowDisk(t *testing.T) {
-	if knownbug.Fails(t, "has not rejoined after") {
-		return
-	}
+func TestAReplicaRejoinsWhileAnotherHasASlowDisk(t *testing.T) {
 	c := newProcesses(t, replicas)
 	c.start(0, 1, 2)
 	c.must(0, "put", 1, "first")

@@ -46,6 +46,8 @@ type member struct {
 	epoch   uint64
 	cluster *membership.RaftCluster
 	server  *etcdserver.EtcdServer
+	raft    raft.Node
+	log     *raft.MemoryStorage // Raft's recent entries
 	client  *clientv3.Client
 	handler http.Handler
 
@@ -139,6 +141,9 @@ func (m *member) open(settings config.ServerConfig, peers http.RoundTripper, ter
 	if err := reroute(m.server, peers); err != nil {
 		return err
 	}
+	if m.raft, m.log, err = raftOf(m.server); err != nil {
+		return err
+	}
 	m.server.Start()
 	m.client = v3client.New(m.server)
 	m.handler = etcdhttp.NewPeerHandler(settings.Logger, m.server)
@@ -199,6 +204,22 @@ func (m *member) stop(waitForUsers func()) error {
 }
 
 func (m *member) leads() bool { return m.server.Leader() == m.server.MemberID() }
+
+// expectsNoMore reports whether this member leads in the given term, and a replica's log is a prefix of
+// its own that has all that the replica has acknowledged in that term. No message of the term can then
+// make the replica commit an entry that it lacks, or a wrong one.
+func (m *member) expectsNoMore(replica int, d disk, term uint64) bool {
+	if !d.Valid || d.Epoch != m.epoch || d.Index == 0 {
+		return false
+	}
+	// Two logs that have an entry of the same term at the same index agree up to there. In its own
+	// term the leader wrote every entry, so it need not still have that one.
+	ours, err := m.log.Term(d.Index)
+	isPrefix := d.Term == term || (err == nil && ours == d.Term)
+
+	s := m.raft.Status()
+	return isPrefix && s.RaftState == raft.StateLeader && s.GetTerm() == term && s.Progress[memberID(m.cluster, replica)].Match <= d.Index
+}
 
 // leader returns the replica that this member follows, if there is one.
 func (m *member) leader() (replica int, known bool) {

@@ -39,6 +39,7 @@ type request struct {
 	Epoch    uint64   // admit and digest: the ledger that the sender means to join
 	Address  string   // the sender's own; see transport.go
 	Peers    []string // admit and check: where the sender believes the replicas are
+	Disk     disk     // admit: what the sender will start from
 	Revision int64    // digest
 }
 
@@ -140,8 +141,8 @@ func (l *Ledger) collect(ctx context.Context) []status {
 	return all
 }
 
-// admit makes it safe for replica from, whose etcd is stopped, to start with any disk.
-// It returns the first term in which no leader knows what that replica had before.
+// admit makes it safe for replica from, whose etcd is stopped, to start with the disk that it reports.
+// It returns a term in which no leader expects more of that replica than its disk has.
 func (l *Ledger) admit(ctx context.Context, from int, r request) (uint64, error) {
 	m := l.runningMember()
 	if m == nil || m.epoch != r.Epoch || !m.leads() {
@@ -155,17 +156,21 @@ func (l *Ledger) admit(ctx context.Context, from int, r request) (uint64, error)
 	if err != nil {
 		return 0, fmt.Errorf("compare addresses with the other replicas: %w", err)
 	}
-	// Admission forces an election. On a slow disk that might never end, and rounds would stop.
-	took, _ := l.measureDisk() // if it fails, so will etcd
-	if took > slowestVote {
-		return 0, errors.New("the leader's disk is too slow for an election")
-	}
+	took := l.slowerSync(ctx, successor)
 	// This write is newer than the request, so the joining replica can have had no part in committing it.
 	term, err := m.commit(ctx, took)
 	if err != nil {
 		return 0, fmt.Errorf("commit without the joining replica: %w", err)
 	}
+	if m.expectsNoMore(from, r.Disk, term) {
+		return term, nil // the usual restart, in which nothing was forgotten
+	}
+
 	// A leader remembers how much each follower has, and would never resend it. A new term resets that.
+	// On a slow disk the election might never end, and rounds would stop.
+	if took > slowestVote {
+		return 0, fmt.Errorf("the disk of the leader or of replica %d is too slow for an election", successor)
+	}
 	// Only the change of term is checked, because on slow disks the transfer outlasts its timeout.
 	moved := m.transferLeadership(ctx, successor)
 	newTerm, err := m.commit(ctx, took)
@@ -176,6 +181,20 @@ func (l *Ledger) admit(ctx context.Context, from int, r request) (uint64, error)
 		return 0, errors.Join(errors.New("the term did not change"), moved)
 	}
 	return newTerm, nil
+}
+
+// slowerSync measures a sync here and at a peer, and returns the longer time.
+func (l *Ledger) slowerSync(ctx context.Context, peer int) time.Duration {
+	theirs := make(chan time.Duration, 1)
+	go func() {
+		resp, err := l.call(ctx, peer, request{Op: opTimeDisk}, peerTimeout)
+		if err != nil {
+			resp.Sync = peerTimeout
+		}
+		theirs <- resp.Sync
+	}()
+	ours, _ := l.measureDisk() // if it fails, so will etcd
+	return max(ours, <-theirs)
 }
 
 // checkAddress makes sure that no replica still accepts a machine which the joining one replaces.

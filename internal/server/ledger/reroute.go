@@ -13,16 +13,31 @@ package ledger
 // placeholder addresses and fail. TestRerouteCoversEveryEtcdTransport catches both cases.
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"reflect"
 	"strings"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/raft/v3"
 )
 
 // etcdTransports lists the field paths from an EtcdServer to its HTTP transports.
 var etcdTransports = []string{"peerRt", "r.transport.pipelineRt", "r.transport.streamRt"}
+
+// raftOf returns etcd's Raft node and its log. etcd has no methods that tell a follower's progress
+// or an entry's term.
+func raftOf(server *etcdserver.EtcdServer) (raft.Node, *raft.MemoryStorage, error) {
+	r := reflect.ValueOf(server).Elem().FieldByName("r")
+	if r.Kind() == reflect.Struct {
+		node, log := r.FieldByName("Node"), r.FieldByName("raftStorage")
+		if node.IsValid() && node.Type() == reflect.TypeFor[raft.Node]() && log.IsValid() && log.Type() == reflect.TypeFor[*raft.MemoryStorage]() {
+			return *(*raft.Node)(node.Addr().UnsafePointer()), (*raft.MemoryStorage)(log.UnsafePointer()), nil
+		}
+	}
+	return nil, nil, errors.New("this version of etcd keeps its Raft node elsewhere")
+}
 
 // reroute makes etcd send all its requests through peers.
 func reroute(server *etcdserver.EtcdServer, peers http.RoundTripper) error {

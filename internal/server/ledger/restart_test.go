@@ -265,3 +265,63 @@ func TestBadStartsAreExplained(t *testing.T) {
 	c.restore(0, c.backup(1))
 	fails(c.cfg[0], "of another replica")
 }
+
+// An election costs time, and on a slow disk it may never end.
+func TestOnlyADiskThatHasForgottenCostsAnElection(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	c.put(0, 1, "first", "first")
+	c.holds(1, "first")
+	leader := c.leader()
+	m := c.node(leader).runningMember()
+	restarted := (leader + 1) % replicas
+
+	c.stop(restarted)
+	old, err := inspectDisk(c.cfg[restarted])
+	check(t, err)
+	c.start(restarted)
+	c.put(restarted, 2, "second", "second")
+	term := m.raft.Status().GetTerm()
+	if !m.leads() || term != old.Term {
+		t.Fatalf("a plain restart took the ledger from term %d to %d", old.Term, term)
+	}
+
+	c.eventually("the leader knows that it has the record", func() bool { return !m.expectsNoMore(restarted, old, term) })
+	c.stop(restarted)
+	now, err := inspectDisk(c.cfg[restarted])
+	check(t, err)
+	for name, d := range map[string]disk{
+		"an empty disk":          {},
+		"a log that has forked":  {Valid: true, Term: term - 1, Index: now.Index},
+		"another ledger's log":   {Valid: true, Epoch: 1, Term: term, Index: now.Index},
+		"a log that is too long": {Valid: true, Term: term - 1, Index: now.Index + 100},
+	} {
+		if m.expectsNoMore(restarted, d, term) {
+			t.Errorf("%s would be admitted without an election", name)
+		}
+	}
+}
+
+// The election would hand the lead to the slow replica, and stall a ledger that was working.
+func TestAnEmptyDiskForcesNoElectionBesideASlowOne(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.put(0, 1, "first", "first")
+	c.holds(1, "first")
+	leader := c.leader()
+	slow, emptied := (leader+1)%replicas, (leader+2)%replicas
+	m := c.node(leader).runningMember()
+	term := m.server.Term()
+
+	c.slow[slow].Store(true)
+	c.stop(emptied)
+	c.restore(emptied, "")
+	c.start(emptied)
+	time.Sleep(quiet)
+	if m.server.Term() != term {
+		t.Error("the admission forced an election")
+	}
+	c.slow[slow].Store(false)
+	c.holds(1, "first")
+}

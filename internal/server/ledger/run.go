@@ -107,7 +107,7 @@ func (l *Ledger) giveUpDisk(cause error) {
 }
 
 // awaitTurn blocks until this replica may start etcd, and leaves its status at running. If the
-// replica was admitted, it also returns the term that the admission began.
+// replica was admitted, it also returns the term in which that happened.
 func (l *Ledger) awaitTurn(ctx context.Context) (move, uint64, bool) {
 	var why string
 	for began := time.Now(); ; {
@@ -133,7 +133,7 @@ func (l *Ledger) awaitTurn(ctx context.Context) (move, uint64, bool) {
 func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (term uint64, ok bool) {
 	l.update(func() { l.status.Phase = busy })
 	if mv.action == askAdmission {
-		admitted, err := l.call(ctx, mv.peer, request{Op: opAdmit, Epoch: mv.epoch, Peers: l.cfg.peers()}, admitTimeout)
+		admitted, err := l.call(ctx, mv.peer, request{Op: opAdmit, Epoch: mv.epoch, Disk: before[l.cfg.Self].Disk, Peers: l.cfg.peers()}, admitTimeout)
 		term = admitted.Term
 		ok = err == nil
 		if !ok && ctx.Err() == nil {

@@ -1,0 +1,20 @@
+# Bug 56: one slow disk kept a healthy replica out, and its attempts stalled the ledger
+
+**How it showed.** One of three replicas took 1.5 s for each sync. Another restarted, with its disk as it had left it, and had not rejoined after a minute. With syncs of 3 s, its attempts also stopped all writes.
+
+**Cause.** Every admission forced an election, so that the leader would forget how much of the log the replica had acknowledged. With three replicas the only possible successor was the slow one, and the guard against slow disks measured only the leader.
+
+**Fix.** The replica says where its log ends. The leader still commits a write without it, which is what makes a forgotten vote or record harmless. It then skips the election if that log is a prefix of its own, and has all that the replica has acknowledged in this term.
+Where an election is needed, the leader measures the successor's disk too, and refuses rather than stall a ledger that works.
+
+**Why that is safe.** The election protected against a heartbeat that tells the replica to commit entries which it no longer has. A heartbeat never goes beyond what the replica has acknowledged.
+An acknowledgement from before the restart may still be on its way. Because the log is a prefix of the leader's, the worst that this can do is to stop the replica's etcd, and the next admission then holds an election. It cannot commit a wrong entry.
+
+**What was rejected.** Skipping the election whenever the leader has heard nothing from the replica in its term. The log may then have forked, and a late acknowledgement could make the replica commit its own version.
+
+**Tests.** `TestAReplicaRejoinsWhileAnotherHasASlowDisk`, `TestOnlyADiskThatHasForgottenCostsAnElection` and `TestAnEmptyDiskForcesNoElectionBesideASlowOne`, in `ledger`.
+
+**Cost.** The ledger reads two more of etcd's private fields, and refuses to start if an upgrade moves them. An admission costs one more sync at one replica.
+
+**What remains.** A replica with an old or empty disk still needs an election, and so does one that missed a change of leader and more of the log than the leader still has. Beside a disk that needs over 1.2 s for a sync, such a replica of three waits, while the other two go on.
+Raft has no way to reset a follower's progress within a term, short of a change of membership.
