@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -56,10 +55,7 @@ func (h *blackHole) copy(to, from net.Conn, sender int) {
 
 // The leader's machine can no longer send large packets. The other replicas are a healthy majority.
 // A lost machine is promised to cost a round about 5 s, and this test allows twice that.
-func TestBugTheLedgerSoonReplacesALeaderWhoseWritesDoNotArrive(t *testing.T) {
-	if knownbug.Fails(t, "no record was logged for") {
-		return
-	}
+func TestTheLedgerSoonReplacesALeaderWhoseWritesDoNotArrive(t *testing.T) {
 	for _, size := range []int{netconf.MinReplicas, netconf.MaxReplicas} {
 		t.Run(fmt.Sprint(size, " replicas"), func(t *testing.T) {
 			t.Parallel()

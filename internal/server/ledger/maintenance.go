@@ -1,10 +1,18 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 const (
@@ -15,6 +23,8 @@ const (
 	slowSync   = 50 * time.Millisecond
 	slowProbes = 3 // in a row, before the leader looks for a better disk
 	fasterBy   = 4 // so that equally slow disks do not pass leadership around
+
+	stalledAfter = 3 * time.Second // more than two syncs on the slowest disk that can win an election
 
 	// Followers that suspect the leader take turns to stand for election, so as not to split the vote.
 	firstCampaign   = 30 * time.Millisecond
@@ -55,6 +65,56 @@ func (l *Ledger) replaceSilentLeader(ctx context.Context, m *member) {
 		}
 		cancel()
 	}
+}
+
+// resignIfWritesStall asks a follower to take over if this leader's entries are not committed although a
+// majority of the others answer it. Heartbeats are small and have a connection of their own, so Raft
+// keeps a leader whose large packets are lost. Raft's own transfer would first need those entries.
+func (l *Ledger) resignIfWritesStall(ctx context.Context, m *member) {
+	var committed uint64
+	for since := time.Now(); sleep.UntilTick(ctx, pollEvery); {
+		s := m.raft.Status()
+		waiting := s.RaftState == raft.StateLeader && s.Progress[s.ID].Match > s.GetCommit()
+		if !waiting || s.GetCommit() != committed {
+			committed = s.GetCommit()
+			since = time.Now()
+		}
+		if time.Since(since) < stalledAfter {
+			continue
+		}
+
+		var answering []int
+		for _, peer := range rand.Perm(l.cfg.replicas()) {
+			if peer != l.cfg.Self && s.Progress[memberID(m.cluster, peer)].RecentActive {
+				answering = append(answering, peer)
+			}
+		}
+		if len(answering) < netconf.Majority(l.cfg.replicas()) {
+			continue
+		}
+		longest := slices.MaxFunc(answering, func(a, b int) int {
+			return cmp.Compare(s.Progress[memberID(m.cluster, a)].Match, s.Progress[memberID(m.cluster, b)].Match)
+		})
+		_, err := l.call(ctx, longest, request{Op: opTakeOver, Epoch: m.epoch}, peerTimeout)
+		l.cfg.Log.Warn("asked another replica to lead the ledger, because this one's writes are not committed", "to", longest, "err", err)
+		since = time.Now()
+	}
+}
+
+// takeOver starts an election at the leader's request. An election is always safe.
+func (l *Ledger) takeOver(ctx context.Context, from int, epoch uint64) error {
+	m := l.runningMember()
+	if m == nil || m.epoch != epoch {
+		return errors.New("not running that ledger")
+	}
+	if took, err := l.measureDisk(); err != nil || took > slowestVote {
+		return errors.New("this disk is too slow for an election")
+	}
+	if leader, known := m.leader(); !known || leader != from {
+		return errors.New("the caller is not the leader")
+	}
+	m.tellRaft(ctx, raftpb.MsgTimeoutNow) // unlike campaign, this overrides the leader's heartbeats
+	return nil
 }
 
 // compact has the leader drop etcd's history of the records that Forget deleted.

@@ -29,6 +29,7 @@ const (
 	opCheck    = "check"
 	opTimeDisk = "time-disk"
 	opDigest   = "digest"
+	opTakeOver = "take-over"
 )
 
 var errAddressesDiffer = errors.New("the replicas' addresses differ")
@@ -36,7 +37,7 @@ var errAddressesDiffer = errors.New("the replicas' addresses differ")
 type request struct {
 	Op       string
 	Waiting  bool     // status: the sender's etcd is not running
-	Epoch    uint64   // admit and digest: the ledger that the sender means to join
+	Epoch    uint64   // admit, digest and take-over: the ledger that is meant
 	Address  string   // the sender's own; see transport.go
 	Peers    []string // admit and check: where the sender believes the replicas are
 	Disk     disk     // admit: what the sender will start from
@@ -83,6 +84,8 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 	case opTimeDisk:
 		resp.Status = l.ownStatus()
 		resp.Sync, err = l.measureDisk()
+	case opTakeOver:
+		err = l.takeOver(ctx, from, r.Epoch)
 	case opDigest:
 		resp.Digest, err = l.digestAt(ctx, r.Epoch, r.Revision)
 	default:
