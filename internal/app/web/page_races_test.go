@@ -82,10 +82,8 @@ func edgePair(t *testing.T, lifetime time.Duration) (reader *Server, toSender me
 }
 
 // Two journalists open one new request. Ana is typing the name "which only you see" when Ben accepts.
-func TestBugAPrivateNameIsNeverSentToTheSource(t *testing.T) {
-	if knownbug.Fails(t, "the private name was sent as a message") {
-		return
-	}
+// The rest of it must not go to the composer.
+func TestAPrivateNameIsNeverSentToTheSource(t *testing.T) {
 	chromium := browser(t)
 	_, network := runningNetwork(t)
 	server, desk := edgeDesk(t, network)
@@ -328,10 +326,8 @@ func TestBugASentMessageDoesNotComeBackAsADraft(t *testing.T) {
 }
 
 // The answer to "Make invitation" is slow. The user closes the dialog, and writes to Jonas meanwhile.
-func TestBugALateAnswerDoesNotRedirectWhatIsBeingTyped(t *testing.T) {
-	if knownbug.Fails(t, "are queued for Stranger") {
-		return
-	}
+// The page must stay with Jonas.
+func TestALateAnswerDoesNotRedirectWhatIsBeingTyped(t *testing.T) {
 	chromium := browser(t)
 	_, network := newNetwork(t, "")
 	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase)})

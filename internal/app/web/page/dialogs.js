@@ -1,20 +1,20 @@
 // The dialogs. A button with data-open="name" opens one, and the button's other data attributes
 // set the fields of the same names. Each may have a fill, which gets its fields, and a submit,
-// which gets their values. Both get the conversation as it was on opening. A submit may
-// return { next: "name" } to open another dialog.
+// which gets their values and, last, its button. Both get the conversation as it was on opening. A submit may
+// return { next: "name" } to open another dialog, or { conversation: id } to show a conversation.
 
-import { $, $$, announce, clone, complain, onSubmit, put, saveFile } from "./dom.js";
+import { $, $$, announce, clone, complain, idleFromNow, onSubmit, put, saveFile } from "./dom.js";
 import { fromProgram, t } from "./language.js";
 import { current, get, model, post, select, tell } from "./model.js";
 import { settingsDialogs } from "./settings.js";
 import { tipDialogs } from "./tip.js";
 import * as words from "./words.js";
 
-const start = endpoint => async values => select((await post(endpoint, values)).id);
+const start = endpoint => async values => ({ conversation: (await post(endpoint, values)).id });
 
 const end = verb => async (_, c) => {
   await tell(c.id, verb);
-  select();
+  if (model.open === c.id) select();
 };
 
 let cardFile = "";
@@ -107,11 +107,14 @@ const dialogs = {
 };
 
 let subject;
+let openings = 0;
 
 export async function openDialog(name, values = {}) {
   $("dialog[open]")?.close();
   const dialog = $(`dialog#${name}`);
   const form = $("form", dialog);
+  const opening = ++openings;
+  const idle = idleFromNow();
   subject = current();
   form.reset();
   for (const field of $$("[type=hidden]", form)) field.value = ""; // a reset leaves these alone
@@ -122,7 +125,7 @@ export async function openDialog(name, values = {}) {
   } catch (error) {
     complain(form, error.message);
   }
-  dialog.showModal();
+  if (opening === openings && idle()) dialog.showModal();
 }
 
 for (const [name, { submit }] of Object.entries(dialogs)) {
@@ -136,10 +139,17 @@ for (const [name, { submit }] of Object.entries(dialogs)) {
   // A dialog that only asks starts on Close, so that a stray Enter does no harm.
   if ($("label", form)) form.append(closer);
   else form.prepend(closer);
-  onSubmit(form, async values => {
-    const outcome = await submit?.(values, subject);
-    dialog.close();
-    if (outcome?.next) await openDialog(outcome.next);
+  onSubmit(form, async (values, button) => {
+    const opening = openings;
+    const idle = idleFromNow();
+    const { next, conversation } = (await submit?.(values, subject, button)) ?? {};
+
+    // A user who has closed the dialog meanwhile may be typing elsewhere, so the page stays as it
+    // is. A dialog without fields still opens: it takes no text, and says what has happened.
+    const waiting = dialog.open && opening === openings;
+    if (waiting) dialog.close();
+    if (waiting && conversation) select(conversation, idle);
+    if (next && (waiting || !$(`dialog#${next} label`))) await openDialog(next);
   });
 }
 

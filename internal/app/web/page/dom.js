@@ -33,6 +33,16 @@ export function saveFile(name, content) {
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
+let actions = 0;
+for (const type of ["keydown", "pointerdown", "input"]) document.addEventListener(type, () => actions++, { capture: true });
+
+// idleFromNow returns a function that tells whether the user has typed and clicked nothing since.
+// A late answer may move the focus only if so, or the rest of a text would go to the wrong place.
+export function idleFromNow() {
+  const then = actions;
+  return () => actions === then;
+}
+
 export const clone = template => $(template).content.firstElementChild.cloneNode(true);
 
 // reconcile gives a list one child for each item, and keeps the children that it
@@ -76,8 +86,8 @@ export const sentence = message => (message.charAt(0).toUpperCase() + message.sl
 
 export const complain = (form, message) => put($(".error", form), sentence(message));
 
-// onSubmit runs action with a form's fields, once at a time, and shows in the
-// form what it throws. What the user typed stays.
+// onSubmit runs action with a form's fields and the button that was pressed, once at a time, and
+// shows in the form what it throws. What the user typed stays.
 export function onSubmit(form, action) {
   form.addEventListener("submit", async event => {
     event.preventDefault();
@@ -85,7 +95,7 @@ export function onSubmit(form, action) {
     form.ariaBusy = "true";
     complain(form, "");
     try {
-      await action(Object.fromEntries(new FormData(form)));
+      await action(Object.fromEntries(new FormData(form)), event.submitter);
     } catch (error) {
       complain(form, error.message);
     }

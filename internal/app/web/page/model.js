@@ -1,7 +1,7 @@
 // What the server has told us, in memory only, and the calls that change it.
 // api.go lists the endpoints.
 
-import { sentence } from "./dom.js";
+import { idleFromNow, sentence } from "./dom.js";
 import { fromProgram } from "./language.js";
 import { stopped } from "./words.js";
 
@@ -13,6 +13,7 @@ export const model = {
   open: "", // the conversation on show
   loaded: "", // the conversation that state.messages belongs to
   query: "", // what the user is searching for
+  mayFocus: idleFromNow(), // whether the conversation may take the focus when it, or its composer, appears
   gone: false, // the server has failed us once, so the page has stopped for good
   ended: "", // "wiped" or "revoked", if that is why it stopped
 };
@@ -81,8 +82,9 @@ export async function post(path, body) {
 export const tell = (id, verb, body) => post(`contacts/${encodeURIComponent(id)}/${verb}`, body);
 
 // select shows a conversation, or with no id the ways to start one.
-export function select(id = "") {
+export function select(id = "", mayFocus = idleFromNow()) {
   model.open = id;
+  model.mayFocus = mayFocus;
   reload();
   draw();
 }

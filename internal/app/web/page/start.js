@@ -1,6 +1,6 @@
 // The screens that come before the conversations: a first run, and unlocking.
 
-import { $, $$, complain, onSubmit, put } from "./dom.js";
+import { $, $$, complain, idleFromNow, onSubmit, put } from "./dom.js";
 import { t } from "./language.js";
 import { get, model, post, send } from "./model.js";
 
@@ -61,6 +61,7 @@ onSubmit(create, async ({ passphrase, again, desk, lines, network }) => {
 
 onSubmit($("#unlock"), async ({ passphrase }) => {
   $("#unlock input").select();
+  model.mayFocus = idleFromNow();
   await post("unlock", { passphrase });
   $("#unlock").reset();
 });
@@ -71,7 +72,9 @@ for (const button of $$("[data-suggest]")) {
   const shown = $(".suggestion", form);
   button.addEventListener("click", async () => {
     try {
+      const idle = idleFromNow();
       const { passphrase } = await get("suggestion");
+      if (!idle()) return;
       put($("code", shown), passphrase);
       shown.hidden = false;
       form.elements[button.dataset.suggest].value = passphrase;

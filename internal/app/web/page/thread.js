@@ -1,6 +1,6 @@
 // The open conversation: how far it has come, its messages, and the composer.
 
-import { $, $$, clone, complain, onSubmit, paintAvatar, put, reconcile } from "./dom.js";
+import { $, $$, clone, complain, idleFromNow, onSubmit, paintAvatar, put, reconcile } from "./dom.js";
 import { t } from "./language.js";
 import { current, keepDraft, model, tell } from "./model.js";
 import * as words from "./words.js";
@@ -50,7 +50,8 @@ export function drawThread() {
   if (arrived || (wasHidden && !composer.hidden)) {
     fit();
     $("#scroll").scrollTop = c.last && !reading ? 0 : -$("#scroll").scrollHeight;
-    (composer.hidden ? $("#name") : field).focus();
+    if (model.mayFocus()) (composer.hidden ? $("#name") : field).focus();
+    model.mayFocus = () => false;
   }
   drawCost();
   revealMatch();
@@ -193,4 +194,7 @@ $("#dismiss").addEventListener("click", () => {
   field.focus(); // the button is about to be hidden
 });
 
-onSubmit($("#request"), ({ name }) => tell(shown, "accept", { name }));
+onSubmit($("#request"), ({ name }) => {
+  model.mayFocus = idleFromNow();
+  return tell(shown, "accept", { name });
+});

@@ -3,7 +3,7 @@
 
 import { $, complain, put } from "./dom.js";
 import { locale, t } from "./language.js";
-import { keepDraft, model, post, prefer, select, send } from "./model.js";
+import { keepDraft, model, post, prefer, send } from "./model.js";
 import * as words from "./words.js";
 
 const tipDraft = "tip"; // the key of the tip among the drafts
@@ -40,7 +40,7 @@ async function inspect(card) {
 async function knock(text) {
   const { id } = await post("knock", { name: contactName, card: desk.card, text });
   if (text) keepDraft(tipDraft, "");
-  select(id);
+  return { conversation: id };
 }
 
 export const tipDialogs = {
@@ -72,7 +72,8 @@ export const tipDialogs = {
       priced = "";
       drawTip();
     },
-    async submit() {
+    async submit(values, c, button) {
+      if (button === $("#knock-only")) return knock("");
       const text = textField.value;
       if (text === priced) return knock(text);
       throw new Error(model.costs.get(tipDraft)?.refusal ?? t("Look at what this tip costs first, and then send it."));
@@ -110,10 +111,4 @@ $("#knock [name=file]").addEventListener("change", async ({ target }) => {
 textField.addEventListener("input", () => {
   complain(textField.form, "");
   keepDraft(tipDraft, textField.value);
-});
-
-$("#knock-only").addEventListener("click", async ({ target }) => {
-  target.disabled = true;
-  await knock("").then(() => $("#tip").close(), error => complain(target.form, error.message));
-  target.disabled = false;
 });
