@@ -271,10 +271,8 @@ func TestBugAMessageThatTheListShowsStartsItsLifetime(t *testing.T) {
 }
 
 // The page's window is behind another one, so the page notifies its user, who is not looking.
-func TestBugAMessageIsNotErasedWhileThePageCallsItsReader(t *testing.T) {
-	if knownbug.Fails(t, "was gone before its reader came back") {
-		return
-	}
+// The message must wait, unseen, until the user comes back.
+func TestAMessageIsNotErasedWhileThePageCallsItsReader(t *testing.T) {
 	const text, lifetime = "Do not go to work tomorrow", 5 * time.Second
 	chromium := browser(t)
 	reader, toSender, send := edgePair(t, lifetime)
@@ -299,6 +297,15 @@ func TestBugAMessageIsNotErasedWhileThePageCallsItsReader(t *testing.T) {
 	m := reader.open.Load().m
 	if edgeWithin(3*lifetime, func() bool { return len(m.Messages(toSender)) == 0 }) {
 		t.Errorf("the page said %q, and the message was gone before its reader came back", b.eval("notes.join()"))
+	}
+	if edgeShows(b, text) {
+		t.Error("the page shows a message whose lifetime has not started")
+	}
+
+	b.eval(`document.hasFocus = () => true; dispatchEvent(new Event("focus")); ""`)
+	b.receives(text)
+	if !edgeWithin(patience, func() bool { return len(m.Messages(toSender)) == 0 }) {
+		t.Error("the message stays after it has been read")
 	}
 }
 

@@ -168,7 +168,10 @@ function takeFile(event) {
   }
 }
 
+// Each of these may bring the user back to a conversation with unread messages.
 document.addEventListener("visibilitychange", draw);
+document.addEventListener("close", draw, { capture: true });
+window.addEventListener("focus", draw);
 
 useLanguage("");
 setInterval(tick, 250);

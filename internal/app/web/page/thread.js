@@ -11,6 +11,7 @@ const assignee = $("#assignee");
 let shown = ""; // the conversation that the composer's text is for
 let marking = false;
 let looked = false; // the user has opened or touched the conversation since it was last drawn
+let readTo = 0; // the number of the newest message that the user has been there to see
 let wasReading = false;
 let revealed = ""; // the conversation and search whose match has been scrolled to
 
@@ -31,6 +32,7 @@ export function drawThread() {
   ].filter(Boolean).join(" · "));
   drawAssignment(c);
   drawStage(c);
+  markRead(c);
   const moving = (c.present || c.tip?.state === "sending") && !c.parked && !model.gone && ["connected", "slow"].includes(status.state);
   reconcile($("#messages"), messages, m => m.number, () => clone("#bubble"),
     (item, m, i) => drawBubble(item, m, messages[i - 1], c, moving));
@@ -55,17 +57,18 @@ export function drawThread() {
   }
   drawCost();
   revealMatch();
-  markRead(c);
 }
 
-// markRead waits for a journalist to act, because a request that followed each arriving message
-// would show the message's round to whoever watches their tunnel.
+// markRead starts the lifetimes of disappearing messages, so it needs a user who can see them. It
+// waits for a journalist to act, because a request that followed each arriving message would show
+// the message's round to whoever watches their tunnel.
 function markRead(c) {
   if (model.loaded !== c.id) return;
-  const attentive = model.setup.journalist ? looked : !document.hidden;
+  const attentive = model.setup.journalist ? looked : !document.hidden && document.hasFocus() && !$("dialog[open]");
   const newest = model.state.messages.at(-1);
   looked = false;
   if (!c.unread || !newest || !attentive || marking) return;
+  readTo = newest.number;
   marking = true;
   tell(c.id, "read", { number: newest.number }).catch(() => {}).finally(() => (marking = false));
 }
@@ -92,6 +95,7 @@ function drawAssignment(c) {
 
 function switchTo(id) {
   shown = id;
+  readTo = 0;
   wasReading = false;
   looked = true;
   field.value = model.drafts.get(id) ?? "";
@@ -129,13 +133,15 @@ function drawIncoming({ incoming }, moving) {
 function drawBubble(item, m, before, c, moving) {
   item.className = `${m.mine ? "mine" : "theirs"} ${m.state}`;
   put($(".day", item), before && words.day(before.at) === words.day(m.at) ? "" : words.day(m.at));
-  item.classList.toggle("match", !!model.query && m.text.toLowerCase().includes(model.query.toLowerCase()));
+  const withheld = c.unread > 0 && m.number > readTo && words.unstarted(m);
+  item.classList.toggle("match", !withheld && !!model.query && m.text.toLowerCase().includes(model.query.toLowerCase()));
   put($(".who", item), m.mine ? words.author(m, model.setup.journalist) : c.name);
   $(".who", item).classList.toggle("unseen", !m.mine || !model.state.journalists.length);
   for (const button of $$("button", item)) button.dataset.number = m.number;
   $("[data-open=cancel]", item).hidden = !words.unfinished(m);
   $("[data-open=delete]", item).hidden = words.unfinished(m) || m.state === "posted" || !!m.mayHaveArrived;
-  put($(".text", item), m.text);
+  put($(".text", item), withheld ? t("A disappearing message. Click here to read it.") : m.text);
+  $(".text", item).classList.toggle("quiet", withheld);
   put($(".meta span", item), words.progress(m, moving));
   $(".meta use", item).setAttribute("href", { delivered: "#i-check", posted: "#i-check", failed: "#i-close", cancelled: "#i-close" }[m.state] ?? "#i-clock");
   Object.assign($("progress", item), { hidden: m.state !== "sending", max: m.total || 1, value: m.sent });
@@ -164,7 +170,7 @@ field.addEventListener("input", () => {
 for (const type of ["pointerdown", "keydown"]) {
   $("#thread").addEventListener(type, () => {
     looked = true;
-    if (current()) markRead(current());
+    if (current()?.unread) drawThread();
   });
 }
 

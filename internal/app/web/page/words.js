@@ -104,6 +104,10 @@ export function presence(c) {
 // author names the writer of one of our messages, as the given journalist sees it.
 export const author = (m, journalist) => ((m.by ?? "") === journalist ? t("You") : m.by ?? t("The desk's owner"));
 
+// unstarted is true of a received disappearing message whose lifetime has not begun. Showing its
+// text begins the lifetime, so only the open conversation may, and only to a user who is there.
+export const unstarted = m => !m.mine && !!m.lifetime && !m.expires;
+
 export function preview(c, draft, journalist) {
   if (c.dismissible) return t("Needs your attention");
   if (draft) return t("Draft: {text}", { text: draft.slice(0, 120) });
@@ -199,7 +203,7 @@ export function arrived(was, c) {
 export function news(was, c, isOpen) {
   if (!was) return c.state === "request" ? t("Someone has knocked") : "";
   if (c.dismissible && !was.dismissible) return `${c.name}: ${fromProgram(c.problem)}`;
-  if (arrived(was, c)) return isOpen ? `${c.name}: ${c.last.text}` : t("New message from {name}.", c);
+  if (arrived(was, c)) return isOpen && !unstarted(c.last) ? `${c.name}: ${c.last.text}` : t("New message from {name}.", c);
   if (c.last?.state === "delivered" && was.last?.number === c.last.number && was.last.state !== "delivered") {
     return t("Delivered to {name}.", c);
   }
