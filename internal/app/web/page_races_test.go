@@ -250,10 +250,7 @@ func TestBugThePadlockHidesAPageThatHasStopped(t *testing.T) {
 }
 
 // docs/messenger.md: the receiver's copy is erased "that long after it is first shown".
-func TestBugAMessageThatTheListShowsStartsItsLifetime(t *testing.T) {
-	if knownbug.Fails(t, "its timer has not started") {
-		return
-	}
+func TestAMessageThatTheListShowsStartsItsLifetime(t *testing.T) {
 	const text, lifetime = "Meet me at the north gate", 5 * time.Second
 	chromium := browser(t)
 	reader, toSender, send := edgePair(t, lifetime)
@@ -361,5 +358,23 @@ func TestALateAnswerDoesNotRedirectWhatIsBeingTyped(t *testing.T) {
 		if c.Name != "Jonas" && c.Last != nil {
 			t.Errorf("words for Jonas are queued for %s: %q", c.Name, c.Last.Text)
 		}
+	}
+}
+
+// A search must not show a disappearing message before its lifetime has started.
+func TestASearchDoesNotShowAnUnreadDisappearingMessage(t *testing.T) {
+	reader, toSender, send := edgePair(t, time.Hour)
+	send("Meet me at the north gate")
+	owner := caller{t, reader.URL()}
+	found := func() bool {
+		return !strings.Contains(owner.expect(200, "GET", "state?find=north", Request{}), `"found":{}`)
+	}
+
+	if found() {
+		t.Error("the search shows a message whose lifetime has not started")
+	}
+	owner.post("contacts/"+string(toSender)+"/read", Request{}, nil)
+	if !edgeWithin(patience, found) {
+		t.Error("the search does not find a message that has been read")
 	}
 }

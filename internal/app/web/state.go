@@ -178,7 +178,8 @@ func (a *api) state(r *http.Request) State {
 	return s
 }
 
-// search looks through every stored message, ignoring case.
+// search looks through the stored messages, ignoring case. It leaves out a disappearing message that
+// has not been shown, because an excerpt would show it without starting its lifetime.
 func (a *api) search(contacts []messenger.Contact, query string) map[messenger.ID]string {
 	found := map[messenger.ID]string{}
 	if query == "" {
@@ -187,6 +188,9 @@ func (a *api) search(contacts []messenger.Contact, query string) map[messenger.I
 	query = strings.ToLower(query)
 	for _, c := range contacts {
 		for _, m := range slices.Backward(a.m.Messages(c.ID)) {
+			if !m.Mine && m.Lifetime > 0 && m.Expires.IsZero() {
+				continue
+			}
 			if before, _, ok := strings.Cut(strings.ToLower(m.Text), query); ok {
 				found[c.ID] = excerpt(m.Text, utf8.RuneCountInString(before))
 				break

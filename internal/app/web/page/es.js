@@ -276,6 +276,7 @@ export default {
     "A message is on its way": "Hay un mensaje en camino",
     "Cancelled, but it may already have arrived": "Cancelado, pero puede que ya haya llegado",
     "A disappearing message. Click here to read it.": "Un mensaje que desaparece. Haga clic aquí para leerlo.",
+    "A disappearing message": "Un mensaje que desaparece",
     "Cancelled": "Cancelado",
     "Part of a message has come. The rest follows when you are both online.": "Ha llegado parte de un mensaje. El resto llegará cuando ambos estén conectados.",
     "It is slow.": "Es lento.",

@@ -112,7 +112,8 @@ export function preview(c, draft, journalist) {
   if (c.dismissible) return t("Needs your attention");
   if (draft) return t("Draft: {text}", { text: draft.slice(0, 120) });
   if (c.incoming && !c.unread) return t("A message is on its way");
-  const last = c.last && (c.last.mine ? `${author(c.last, journalist)}: ` : "") + c.last.text.slice(0, 120);
+  const text = c.last && (unstarted(c.last) ? t("A disappearing message") : c.last.text.slice(0, 120));
+  const last = c.last && (c.last.mine ? `${author(c.last, journalist)}: ` : "") + text;
   if (!last || (c.state !== "active" && c.state !== "request" && !c.accepted)) return presence(c);
   return c.parked ? `${t("Parked")} · ${last}` : last;
 }
