@@ -13,7 +13,7 @@ package web
 //	POST   api/join                    {"name","invitation"} Contact
 //	GET    api/contacts/ID/messages                          [Message]
 //	GET    api/contacts/ID/qr                                the invitation as a PNG
-//	POST   api/contacts/ID/send        {"text"}              {"number"}
+//	POST   api/contacts/ID/send        {"text","draft"}      {"number"}; if draft is true, the user's draft is dropped
 //	POST   api/contacts/ID/accept      {"name"}
 //	POST   api/contacts/ID/assign      {"name"}              a journalist's, or none
 //	POST   api/contacts/ID/rename      {"name"}
@@ -27,7 +27,7 @@ package web
 //
 // These are for the store's owner, and give a journalist 403:
 //
-//	POST   api/knock                   {"name","card","text"} Contact; the text is a tip, and is optional
+//	POST   api/knock                   {"name","card","text"} Contact; the text is a tip, and is optional; "draft" is as for send
 //	POST   api/tipcost                 {"text"}              TipCost
 //	POST   api/drafts/tip              {"text"}              {"tip"}, a TipCost, or {"refusal"}
 //	POST   api/contacts/ID/knock
@@ -83,6 +83,7 @@ type Request struct {
 	Invitation string `json:"invitation,omitempty"`
 	Card       string `json:"card,omitempty"`
 	Text       string `json:"text,omitempty"`
+	Draft      bool   `json:"draft,omitempty"` // Text is the final form of the user's draft
 	Number     uint64 `json:"number,omitempty"`
 	Verified   bool   `json:"verified,omitempty"`
 	Seconds    int32  `json:"seconds,omitempty"`
@@ -154,6 +155,9 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 		},
 		"POST /api/contacts/{id}/send": func(r Request) (any, error) {
 			number, err := m.SendAs(r.journalist, r.id, r.Text)
+			if err == nil && r.Draft {
+				a.drafts.put(draftKey{r.journalist, r.id}, "")
+			}
 			return map[string]uint64{"number": number}, err
 		},
 		"POST /api/contacts/{id}/accept":  a.accept,
@@ -207,15 +211,19 @@ func (a *api) ownerEndpoints() map[string]endpoint {
 	}
 }
 
-// made answers with a contact that was just made.
 func (a *api) knock(r Request) (any, error) {
 	card := messenger.BareCard(r.Card)
 	if r.Text == "" {
 		return a.made(a.m.Knock(r.Name, card))
 	}
-	return a.made(a.m.KnockWithTip(r.Name, card, r.Text))
+	id, err := a.m.KnockWithTip(r.Name, card, r.Text)
+	if err == nil && r.Draft {
+		a.drafts.put(draftKey{contact: tipDraft}, "")
+	}
+	return a.made(id, err)
 }
 
+// made answers with a contact that was just made.
 func (a *api) made(id messenger.ID, err error) (any, error) {
 	if err != nil {
 		return nil, err

@@ -12,6 +12,9 @@ import (
 // maxDraft leaves room for a text that is too long to send, so that it can still be edited.
 const maxDraft = 256 << 10
 
+// tipDraft stands for the contact in the key of a tip's draft.
+const tipDraft = "tip"
+
 // drafts holds what each user has typed and not yet sent. They are kept in this process's
 // memory only: they survive a reload of the page, and reach neither the browser's storage nor
 // the disk.
@@ -43,7 +46,7 @@ func (a *api) saveTip(r Request) (any, error) {
 	if len(r.Text) > maxDraft {
 		return nil, messenger.ErrTipTooLong
 	}
-	a.drafts.put(draftKey{contact: "tip"}, r.Text)
+	a.drafts.put(draftKey{contact: tipDraft}, r.Text)
 
 	cost, err := a.m.TipCost(r.Text)
 	if err != nil {

@@ -307,10 +307,8 @@ func TestAMessageIsNotErasedWhileThePageCallsItsReader(t *testing.T) {
 }
 
 // The user sends a message, and locks the page as soon as the message has left its field.
-func TestBugASentMessageDoesNotComeBackAsADraft(t *testing.T) {
-	if knownbug.Fails(t, "is in the composer again") {
-		return
-	}
+// The message must not be a draft afterwards.
+func TestASentMessageDoesNotComeBackAsADraft(t *testing.T) {
 	const text = "I have the logs"
 	chromium := browser(t)
 	_, network := newNetwork(t, "")

@@ -36,6 +36,18 @@ func (b tab) delay(part string) (release func()) {
 	}
 }
 
+// chooseDesk gives the dialog for a knock the card of a new desk on a server's network.
+func (b tab) chooseDesk(server *Server) {
+	b.t.Helper()
+	desk := serve(b.t, Config{Network: server.cfg.Network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "Desk", Lines: 1}})
+	card, err := desk.open.Load().m.CardFile()
+	must(b.t, err)
+	b.work("#new", "")
+	b.open("knock")
+	b.choose("#knock [name=file]", []byte(card))
+	b.sees("#claim", "Fingerprint")
+}
+
 func (b tab) requireFocus(selector string, want bool) {
 	b.t.Helper()
 	if b.holds(fmt.Sprintf("document.activeElement.matches(%q)", selector)) != want {
@@ -71,9 +83,6 @@ func TestTheComposerTakesTheFocusOnlyFromAnIdleUser(t *testing.T) {
 
 func TestALateAnswerLeavesTheComposerAlone(t *testing.T) {
 	b, server := alone(t)
-	desk := serve(t, Config{Network: server.cfg.Network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "Desk", Lines: 1}})
-	card, err := desk.open.Load().m.CardFile()
-	must(t, err)
 	b.invite("Jonas")
 	b.invite("Maya")
 
@@ -97,10 +106,42 @@ func TestALateAnswerLeavesTheComposerAlone(t *testing.T) {
 	writeToJonasUntil(release, "#remove form")
 
 	release = b.delay("preferences")
-	b.work("#new", "")
-	b.open("knock")
-	b.choose("#knock [name=file]", []byte(card))
-	b.sees("#claim", "Fingerprint")
+	b.chooseDesk(server)
 	b.press("Continue")
 	writeToJonasUntil(release, "#knock form")
+}
+
+// The page may be closed the moment that its request has left, so it gets no answer here.
+func TestSendingDropsTheDraftWithoutThePage(t *testing.T) {
+	b, server := alone(t)
+	owner := caller{t, server.URL()}
+	requireNoDraft := func() {
+		t.Helper()
+		b.until("delayed")
+		if drafts := owner.expect(200, "GET", "drafts", Request{}); drafts != "{}\n" {
+			t.Errorf("a text has been sent, and the drafts are %s", drafts)
+		}
+	}
+
+	b.invite("Jonas")
+	b.fill("#composer textarea", "I have teh logs")
+	b.sees("#cost", "to send")
+	release := b.delay("/send")
+	b.eval(`{
+		const field = document.querySelector("#composer textarea");
+		field.value = "I have the logs";
+		field.dispatchEvent(new Event("input"));
+		field.form.requestSubmit();
+	} ""`)
+	requireNoDraft()
+	release()
+
+	b.until("!document.querySelector('#composer').ariaBusy")
+	b.chooseDesk(server)
+	b.press("Continue")
+	b.fill("#tip textarea", "The ferries are not inspected.")
+	b.sees("#tip-cost", "It counts as")
+	b.delay("knock")
+	b.press("Send the tip")
+	requireNoDraft()
 }

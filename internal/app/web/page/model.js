@@ -105,6 +105,24 @@ export function prefer(changes) {
 const unsaved = new Set();
 const draftGap = 400; // milliseconds between two saves, which also hides the rhythm of typing
 let saving = false;
+let turn = Promise.resolve();
+
+// inTurn runs an action once the earlier ones have ended. A draft that was saved while its text was
+// being sent could otherwise reach the server last, and stay there.
+function inTurn(action) {
+  const result = turn.then(action);
+  turn = result.catch(() => {});
+  return result;
+}
+
+// sendDraft posts a draft's text. The server drops the draft in the same step, because the page may
+// be locked or closed before it can say more. What the user has typed since stays a draft.
+export const sendDraft = (id, path, body) => inTurn(async () => {
+  const answer = await post(path, { ...body, draft: true });
+  const draft = model.drafts.get(id) ?? "";
+  if (draft) keepDraft(id, draft.startsWith(body.text) ? draft.slice(body.text.length) : draft);
+  return answer;
+});
 
 // keepDraft has the server hold a draft, so that a reload does not lose it, and learns what it would cost.
 export async function keepDraft(id, text) {
@@ -115,7 +133,7 @@ export async function keepDraft(id, text) {
   saving = true;
   for (const next of unsaved) {
     unsaved.delete(next);
-    if (model.drafts.has(next)) await saveDraft(next, model.drafts.get(next));
+    await inTurn(() => model.drafts.has(next) && saveDraft(next, model.drafts.get(next)));
     await new Promise(resume => setTimeout(resume, draftGap));
   }
   saving = false;

@@ -2,7 +2,7 @@
 
 import { $, $$, clone, complain, idleFromNow, onSubmit, paintAvatar, put, reconcile } from "./dom.js";
 import { t } from "./language.js";
-import { current, keepDraft, model, tell } from "./model.js";
+import { current, keepDraft, model, sendDraft, tell } from "./model.js";
 import * as words from "./words.js";
 
 const composer = $("#composer");
@@ -186,9 +186,7 @@ field.addEventListener("keydown", event => {
 onSubmit(composer, async () => {
   const [id, text] = [shown, field.value];
   if (!text.trim()) return;
-  await tell(id, "send", { text });
-  const draft = model.drafts.get(id) ?? "";
-  if (draft.startsWith(text)) keepDraft(id, draft.slice(text.length));
+  await sendDraft(id, `contacts/${encodeURIComponent(id)}/send`, { text });
   if (id !== shown) return;
   if (field.value.startsWith(text)) field.value = field.value.slice(text.length);
   fit();

@@ -3,7 +3,7 @@
 
 import { $, complain, put } from "./dom.js";
 import { locale, t } from "./language.js";
-import { keepDraft, model, post, prefer, send } from "./model.js";
+import { keepDraft, model, post, prefer, send, sendDraft } from "./model.js";
 import * as words from "./words.js";
 
 const tipDraft = "tip"; // the key of the tip among the drafts
@@ -38,8 +38,9 @@ async function inspect(card) {
 }
 
 async function knock(text) {
-  const { id } = await post("knock", { name: contactName, card: desk.card, text });
-  if (text) keepDraft(tipDraft, "");
+  const body = { name: contactName, card: desk.card, text };
+  const { id } = await (text ? sendDraft(tipDraft, "knock", body) : post("knock", body));
+  textField.value = model.drafts.get(tipDraft) ?? ""; // the user may have opened the dialog again
   return { conversation: id };
 }
 
