@@ -182,11 +182,8 @@ func TestBugAPageThatHearsNothingStopsSayingConnected(t *testing.T) {
 	}
 }
 
-// The wipe is the documented step when a desk is about to be seized.
-func TestBugAWipeClearsTheJournalistsPages(t *testing.T) {
-	if knownbug.Fails(t, "still shows the conversation") {
-		return
-	}
+// The wipe is the documented step when a desk is about to be seized, so no page may keep its messages.
+func TestAWipeClearsTheJournalistsPages(t *testing.T) {
 	const text = "The inspector is called Okafor"
 	chromium := browser(t)
 	_, network := newNetwork(t, "")
@@ -209,10 +206,7 @@ func TestBugAWipeClearsTheJournalistsPages(t *testing.T) {
 }
 
 // docs/messenger.md: "A disappearing message is hidden on time."
-func TestBugAMessageDisappearsFromAPageThatHasStopped(t *testing.T) {
-	if knownbug.Fails(t, "long after its lifetime") {
-		return
-	}
+func TestAMessageDisappearsFromAPageThatHasStopped(t *testing.T) {
 	const text, lifetime = "Meet me at the north gate", 8 * time.Second
 	chromium := browser(t)
 	reader, _, send := edgePair(t, lifetime)
@@ -230,10 +224,7 @@ func TestBugAMessageDisappearsFromAPageThatHasStopped(t *testing.T) {
 }
 
 // The padlock hides the conversations from whoever comes to the computer next.
-func TestBugThePadlockHidesAPageThatHasStopped(t *testing.T) {
-	if knownbug.Fails(t, "the page still shows the conversation") {
-		return
-	}
+func TestThePadlockHidesAPageThatHasStopped(t *testing.T) {
 	chromium := browser(t)
 	_, network := newNetwork(t, "")
 	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase)})

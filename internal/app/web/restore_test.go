@@ -56,10 +56,11 @@ func TestBrowserTellsOfARestoredStore(t *testing.T) {
 
 	// Making a message fail takes hundreds of rounds, so the page's model is told that one has.
 	alice.eval(`Promise.all([import("./model.js"), import("./thread.js")]).then(([{ model }, { drawThread }]) => {
-		setInterval(() => { model.state.messages[0].state = "failed"; drawThread(); }, 20);
+		window.failing = setInterval(() => { model.state.messages[0].state = "failed"; drawThread(); }, 20);
 	}), ""`)
 	alice.sees(".failed .meta", "Failed: it will not be delivered")
 	alice.screen("failed")
+	alice.eval(`clearInterval(failing); ""`) // the page drops its messages when the server stops
 }
 
 // introduce makes two stores, of which the second has taken the first's invitation.

@@ -145,3 +145,59 @@ func TestSendingDropsTheDraftWithoutThePage(t *testing.T) {
 	b.press("Send the tip")
 	requireNoDraft()
 }
+
+func (b tab) requireNoTrace(pattern string) {
+	b.t.Helper()
+	b.until(`![document.body.outerHTML, ...[...document.querySelectorAll("textarea, input")].map(e => e.value)].some(text => /%s/.test(text))`, pattern)
+}
+
+func TestAPageThatHasStoppedKeepsOnlyItsDraftsAndNotForLong(t *testing.T) {
+	b, server := alone(t)
+	b.invite("Maya Okafor")
+	b.say("I have the logs")
+	b.fill("#composer textarea", "Half a thought")
+	b.open("details")
+	b.eval(`const real = setTimeout;
+		window.setTimeout = (f, delay) => (delay === 5 * 60_000 ? (window.fiveMinutesLater = f) : real(f, delay)); ""`)
+
+	server.stop(nil)
+	must(t, server.Wait())
+	b.sees("#unsent", "Half a thought")
+	b.requireNoTrace("Maya|the logs|DEADDROP-INVITE")
+	b.picture("stopped")
+
+	b.eval(`fiveMinutesLater(); ""`)
+	b.sees("h1", "This page has stopped")
+	b.requireNoTrace("Half a thought")
+}
+
+func TestAWipeClearsAJournalistsDraftToo(t *testing.T) {
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	owner := caller{t, serve(t, Config{Network: network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "Harbor", Lines: 1}}).URL()}
+	ana := newTab(t, chromium, owner.addJournalist("Ana").url)
+	ana.invite("Maya Okafor")
+	ana.fill("#composer textarea", "Half a thought")
+
+	owner.post("wipe", Request{}, nil)
+	ana.sees("#ended", "The desk has probably been wiped")
+	ana.requireNoTrace("Maya|Half a thought|Harbor")
+}
+
+// A suspended server keeps its port, and answers nothing.
+func TestThePadlockDoesNotWaitForTheServer(t *testing.T) {
+	b, server := alone(t)
+	b.invite("Maya Okafor")
+	release := b.delay("alive")
+	b.work("[data-lock]", "")
+	b.until("delayed")
+	if !b.holds("!document.body.outerHTML.includes('Maya')") {
+		t.Error("the page waits for the server before it hides the conversation")
+	}
+
+	b.fill("#unlock input", "not the passphrase")
+	b.press("Unlock")
+	release()
+	b.sees("#unlock .error", "passphrase is wrong")
+	caller{t, server.URL()}.expect(423, "GET", "state", Request{})
+}

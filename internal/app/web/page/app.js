@@ -12,6 +12,7 @@ import { drawTip, stayUntil } from "./tip.js";
 import * as words from "./words.js";
 
 let screen = "";
+let stopped = false; // model.gone at the last drawing
 let atHome = false; // on a narrow screen: the ways to start are on show, not the list
 let before = null; // the contacts at the last drawing
 
@@ -26,11 +27,14 @@ function chooseScreen() {
 function draw() {
   const next = chooseScreen();
   if (useLanguage(model.setup?.preferences.language ?? "")) emptyLists();
-  if (next !== screen) enter(next);
+  if (next !== screen || (next === "app" && model.gone !== stopped)) enter(next);
+  stopped = model.gone;
 
   for (const choice of $$("select[name=language]")) choice.value = language;
   for (const note of $$(".caveat")) put(note, caveat());
   reconcile($("#banners"), words.banners(model), text => text, () => document.createElement("p"), put);
+  reconcile($("#unsent div"), model.unsent, text => model.unsent.indexOf(text), () => clone("#unsent-text"), put);
+  $("#unsent").hidden = !model.unsent.length;
   if (screen !== "app") put($("title"), "Chat");
   ({ app: drawApp, welcome: drawWelcome, locked: drawLocked, ended: drawEnded })[screen]?.();
 }
@@ -58,7 +62,7 @@ function enter(next) {
 }
 
 function drawEnded() {
-  const [title, text] = words.ending(model.ended);
+  const [title, text] = words.ending(model.ended, model.setup);
   put($("#ended h1"), title);
   put($("#ended p"), text);
 }

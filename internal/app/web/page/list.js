@@ -33,7 +33,7 @@ export function drawList() {
   $("#inbox-head").hidden = $("#inbox").hidden = !requests.length;
   $("#clear-button").hidden = requests.length < 5 || shown.length < model.state.contacts.length;
   $("#contacts-title").hidden = !requests.length || !others.length;
-  put($("#none"), shown.length ? "" : model.state.contacts.length ? t("Nothing matches.") : t("No conversations yet."));
+  put($("#none"), shown.length ? "" : model.gone ? t("A page that has stopped shows no conversations.") : model.state.contacts.length ? t("Nothing matches.") : t("No conversations yet."));
 }
 
 function drawRow(row, c, isStop) {

@@ -15,14 +15,18 @@ export const model = {
   query: "", // what the user is searching for
   mayFocus: idleFromNow(), // whether the conversation may take the focus when it, or its composer, appears
   gone: false, // the server has failed us once, so the page has stopped for good
-  ended: "", // "wiped" or "revoked", if that is why it stopped
+  ended: "", // why the page shows nothing any more: a key of words.ending
+  unsent: [], // the drafts of a page that has stopped, for the user to copy
 };
 
 const revokedStatus = 401;
+const unknownStatus = 404;
 const lockedStatus = 423;
+const unsentLifetime = 5 * 60_000; // milliseconds
 
 let draw = () => {};
 let proof; // the server's, which we never send
+let locking; // the request to lock, once there has been one
 let watching = new AbortController();
 let seen = ""; // the version of the state that we have, unless we have asked for another
 
@@ -30,7 +34,19 @@ export const current = () => model.state?.contacts.find(c => c.id === model.open
 
 // stop ends the page for good. Once deaddrop has gone, any user of this machine
 // can take its port, so nothing more is sent there or loaded from there.
+//
+// No wipe, lock or lifetime reaches the page after that, so it drops the conversations now. Drafts
+// may have no other copy, so they stay for a short time.
 function stop() {
+  if (!model.gone && model.state) {
+    const { status, period } = model.state;
+    const unsent = [...new Set(model.drafts.values())].filter(Boolean);
+    forget();
+    model.state = { status, period, contacts: [], journalists: [], messages: [], found: {} };
+    model.setup.cards = [];
+    model.unsent = unsent;
+    setTimeout(() => model.ended || end("stopped"), unsentLifetime);
+  }
   model.gone = true;
   watching.abort();
   queueMicrotask(draw);
@@ -38,10 +54,10 @@ function stop() {
 
 // forget drops everything that came from the store.
 function forget() {
-  Object.assign(model, { state: null, drafts: new Map(), costs: new Map(), open: "", loaded: "", query: "" });
+  Object.assign(model, { state: null, drafts: new Map(), costs: new Map(), open: "", loaded: "", query: "", unsent: [] });
 }
 
-// end follows a wipe or a revocation, here or elsewhere.
+// end stops the page and empties it, as after a wipe or a revocation.
 export function end(reason) {
   forget();
   model.ended = reason;
@@ -52,6 +68,7 @@ async function call(path, options) {
   const response = model.gone ? null : await fetch("api/" + path, { ...options, redirect: "error" }).catch(() => null);
   proof ??= response?.headers.get("Proof");
   const answer = proof && response?.headers.get("Proof") === proof && (await response.json().catch(() => null));
+  if (!model.gone && model.setup?.journalist && response?.status === unknownStatus && !answer) end("unknown");
   if (!answer && !options?.signal?.aborted) stop();
   if (!answer || model.gone) throw new Error(stopped(model.setup));
   if (response.status === revokedStatus) end("revoked");
@@ -139,6 +156,18 @@ export async function keepDraft(id, text) {
   saving = false;
 }
 
+// lock hides everything at once, because the server may be slow to answer, or may never do so.
+export function lock() {
+  if (model.gone) return end("stopped");
+  model.setup.open = false;
+  forget();
+  locking = inTurn(() => send("lock")).catch(() => end("stopped"));
+  reload();
+  draw();
+}
+
+export const unlock = passphrase => inTurn(() => post("unlock", { passphrase }));
+
 async function saveDraft(id, text) {
   const cost = await send(`drafts/${encodeURIComponent(id)}`, { text }).catch(() => null); // the text is still in its field
   if (!cost || !model.state) return;
@@ -147,6 +176,7 @@ async function saveDraft(id, text) {
 }
 
 async function refresh(signal) {
+  await locking;
   if (!model.state || model.state.status.noise !== model.setup.noise) {
     model.setup = await call("setup", { signal });
     if (!model.setup.open) return forget();

@@ -2,7 +2,7 @@
 
 import { $, $$, clone, complain, put, reconcile, saveFile } from "./dom.js";
 import { t } from "./language.js";
-import { end, model, post, prefer, send } from "./model.js";
+import { end, lock, model, post, prefer, send } from "./model.js";
 import { requireSame } from "./start.js";
 import * as words from "./words.js";
 
@@ -97,8 +97,7 @@ export function drawJournalists() {
 
 $("#access").addEventListener("close", () => put($("#access-text"), ""));
 
-// A page that has stopped shows why in its banner.
-for (const button of $$("[data-lock]")) button.addEventListener("click", () => post("lock").catch(() => {}));
+for (const button of $$("[data-lock]")) button.addEventListener("click", lock);
 
 for (const choice of $$("select[name=language]")) {
   choice.append(...$("#languages").content.cloneNode(true).children);

@@ -2,7 +2,7 @@
 
 import { $, $$, complain, idleFromNow, onSubmit, put } from "./dom.js";
 import { t } from "./language.js";
-import { get, model, post, send } from "./model.js";
+import { get, model, post, send, unlock } from "./model.js";
 
 const create = $("#create");
 const fileField = create.elements.network;
@@ -33,6 +33,7 @@ export function drawLocked() {
   put($("#locked-text"), running
     ? t("Messages still come and go, so the network sees no change. The keys stay in memory: if this computer may be seized, turn it off.")
     : t("Nothing is sent or received until you unlock."));
+  $("#locked-text").hidden = model.gone;
 }
 
 fileField.addEventListener("change", async () => {
@@ -62,7 +63,7 @@ onSubmit(create, async ({ passphrase, again, desk, lines, network }) => {
 onSubmit($("#unlock"), async ({ passphrase }) => {
   $("#unlock input").select();
   model.mayFocus = idleFromNow();
-  await post("unlock", { passphrase });
+  await unlock(passphrase);
   $("#unlock").reset();
 });
 

@@ -53,7 +53,9 @@ export const stopped = setup => (setup?.journalist
   ? t("This page has lost the desk. Check that your tunnel to it is open, and only then reload. The desk keeps your drafts unless it has restarted.")
   : t("deaddrop has stopped, or this page has lost it. Close this tab, and do not reload it: another program may answer in its place. Start deaddrop again if need be, and paste the address that it prints into a new tab."));
 
-export const ending = reason => ({
+export const ending = (reason, setup) => ({
+  stopped: [t("This page has stopped"), stopped(setup)],
+  unknown: [t("This address no longer opens the desk"), t("The desk has probably been wiped. Close this tab, and ask the person who runs the desk.")],
   wiped: [t("Everything has been wiped"), t("Close this tab. To start afresh, paste the address that deaddrop printed into a new one.")],
   revoked: [t("Your access has been revoked"), t("This address no longer opens the desk. Your earlier answers stay there. If this is a mistake, ask the person who runs the desk for a new address.")],
 })[reason];
