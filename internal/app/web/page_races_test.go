@@ -16,7 +16,6 @@ import (
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -160,10 +159,7 @@ func edgeTunnel(t *testing.T, page string) (through string, cut func()) {
 }
 
 // docs/newsroom.md: "After a restart, or a break in your tunnel, the page stops and asks you to reload it."
-func TestBugAPageThatHearsNothingStopsSayingConnected(t *testing.T) {
-	if knownbug.Fails(t, "after the desk went off, the page says") {
-		return
-	}
+func TestAPageThatHearsNothingStopsSayingConnected(t *testing.T) {
 	chromium := browser(t)
 	_, network := runningNetwork(t)
 	server, _ := edgeDesk(t, network)
@@ -179,6 +175,24 @@ func TestBugAPageThatHearsNothingStopsSayingConnected(t *testing.T) {
 	if !edgeWithin(75*time.Second, func() bool { return !edgeShows(ana, "Connected") && !edgeShows(ana, "Next round in") }) {
 		t.Fatalf("75 s after the desk went off, the page says %q, with the banners %q",
 			ana.eval("document.querySelector('nav footer div').innerText"), ana.eval("document.querySelector('#banners').innerText"))
+	}
+	ana.sees("#banners", "This page has lost the desk")
+}
+
+// A server that is slow to build the state is still there, so the page warns and then goes on.
+func TestAPageOutlastsAServerThatIsOnlyBusy(t *testing.T) {
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	server, _ := edgeDesk(t, network)
+	ana := newTab(t, chromium, caller{t, server.URL()}.addJournalist("Ana").url)
+	ana.sees("#home", "Start a conversation")
+
+	release := ana.delay("state")
+	ana.sees("#connection", "No answer from deaddrop")
+	release()
+	ana.invite("Maya")
+	if edgeShows(ana, "not answering") {
+		t.Error("the warning outlasts the silence")
 	}
 }
 

@@ -96,14 +96,14 @@ function drawStatus() {
   const { status } = model.state;
   put($("#level-text"), fromProgram(model.setup.level.headline));
   $("#level").classList.toggle("weak", model.setup.level.weak);
-  const state = model.gone ? "offline" : status.state;
+  const state = model.gone ? "offline" : model.silent ? "silent" : status.state;
   const aborted = state === "connected" && status.lastOutcome === "aborted";
   put($("#connection"), aborted ? t("Last round called off") : words.connection(state));
   $("#connection").title = words.lastRound(status);
-  put($("#transport"), model.gone ? "" : words.transport(status.transport));
+  put($("#transport"), model.gone || model.silent ? "" : words.transport(status.transport));
   $("#stay").hidden = !stayUntil();
   for (const reminder of $$(".stay")) put(reminder, stayUntil() ? words.stay(stayUntil()) : "");
-  $("#ring").dataset.state = aborted ? "slow" : state;
+  $("#ring").dataset.state = aborted || state === "silent" ? "slow" : state;
   tick();
 }
 
@@ -114,7 +114,7 @@ function tick() {
   const period = words.seconds(model.state.period);
   const until = (Date.parse(status.nextDeadline) - Date.now()) / 1000;
   const left = ((until % period) + period) % period;
-  const running = !model.gone && ["connected", "slow"].includes(status.state);
+  const running = !model.gone && !model.silent && ["connected", "slow"].includes(status.state);
   for (const timer of $$(".countdown")) put(timer, running ? t("Next round in {n} s", { n: Math.ceil(left) }) : "");
   $("#arc").style.strokeDasharray = `${running ? 100 * (1 - left / period) : 100} 100`;
 }

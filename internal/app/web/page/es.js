@@ -283,6 +283,8 @@ export default {
     "The desk has probably been wiped. Close this tab, and ask the person who runs the desk.": "Es probable que se haya borrado todo en la mesa. Cierre esta pestaña y pregunte a quien la administra.",
     "This is what you were writing. Copy it if you need it, because the page clears itself within five minutes.": "Esto es lo que estaba escribiendo. Cópielo si lo necesita, porque la página se vacía sola en cinco minutos como máximo.",
     "Clear it now": "Vaciarla ahora",
+    "No answer from deaddrop": "deaddrop no responde",
+    "deaddrop is not answering, so this page may be out of date, and messages may not be moving.": "deaddrop no responde, así que esta página puede estar desactualizada y puede que los mensajes no circulen.",
     "Cancelled": "Cancelado",
     "Part of a message has come. The rest follows when you are both online.": "Ha llegado parte de un mensaje. El resto llegará cuando ambos estén conectados.",
     "It is slow.": "Es lento.",

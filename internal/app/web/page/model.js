@@ -14,6 +14,7 @@ export const model = {
   loaded: "", // the conversation that state.messages belongs to
   query: "", // what the user is searching for
   mayFocus: idleFromNow(), // whether the conversation may take the focus when it, or its composer, appears
+  silent: false, // an answer is overdue, so the state may be out of date
   gone: false, // the server has failed us once, so the page has stopped for good
   ended: "", // why the page shows nothing any more: a key of words.ending
   unsent: [], // the drafts of a page that has stopped, for the user to copy
@@ -22,11 +23,16 @@ export const model = {
 const revokedStatus = 401;
 const unknownStatus = 404;
 const lockedStatus = 423;
-const unsentLifetime = 5 * 60_000; // milliseconds
+
+// These are in milliseconds. The server answers the owner within 20 s, and a journalist within 4 s.
+const overdue = { owner: 25_000, journalist: 10_000 };
+const probeLimit = 25_000;
+const unsentLifetime = 5 * 60_000;
 
 let draw = () => {};
 let proof; // the server's, which we never send
 let locking; // the request to lock, once there has been one
+let silenceTimer;
 let watching = new AbortController();
 let seen = ""; // the version of the state that we have, unless we have asked for another
 
@@ -203,9 +209,22 @@ async function learnWhyLocked() {
   forget();
 }
 
+// awaitSilence starts the wait for the next answer, since a dead tunnel or a suspended server fails
+// no request. A server that is only busy, or a computer that has slept, must not stop the page. So
+// the page first sends a probe, which the server answers without any work.
+function awaitSilence() {
+  clearTimeout(silenceTimer);
+  silenceTimer = setTimeout(() => {
+    model.silent = true;
+    queueMicrotask(draw);
+    call("alive", { signal: AbortSignal.timeout(probeLimit) }).then(awaitSilence, stop);
+  }, model.setup?.journalist ? overdue.journalist : overdue.owner);
+}
+
 // watch calls onChange whenever the model may have changed, until the page stops.
 export async function watch(onChange) {
   draw = onChange;
+  awaitSilence();
   while (!model.gone) {
     watching = new AbortController();
     const { signal } = watching;
@@ -216,6 +235,8 @@ export async function watch(onChange) {
       if (error.status !== lockedStatus) return stop();
       await learnWhyLocked();
     }
+    model.silent = false;
+    awaitSilence();
     queueMicrotask(draw); // so that a fault in drawing does not end the loop
     if (!model.state && !signal.aborted) {
       await new Promise(resume => {

@@ -33,7 +33,7 @@ export function drawThread() {
   drawAssignment(c);
   drawStage(c);
   markRead(c);
-  const moving = (c.present || c.tip?.state === "sending") && !c.parked && !model.gone && ["connected", "slow"].includes(status.state);
+  const moving = (c.present || c.tip?.state === "sending") && !c.parked && !model.silent && ["connected", "slow"].includes(status.state);
   reconcile($("#messages"), messages, m => m.number, () => clone("#bubble"),
     (item, m, i) => drawBubble(item, m, messages[i - 1], c, moving));
   drawIncoming(c, moving);

@@ -29,6 +29,7 @@ export const connection = state => ({
   slow: t("A round is late"),
   stalled: t("Rounds have stopped"),
   offline: t("Offline"),
+  silent: t("No answer from deaddrop"),
 })[state];
 
 export const transport = name => ({ datagrams: t("over UDP"), tls: t("over TLS") })[name] ?? "";
@@ -61,10 +62,11 @@ export const ending = (reason, setup) => ({
 })[reason];
 
 // banners lists what is wrong, the worst first.
-export function banners({ gone, ended, setup, state }) {
+export function banners({ gone, silent, ended, setup, state }) {
   if (ended) return [];
   if (gone) return [stopped(setup)];
   if (!state) return [];
+  if (silent) return [t("deaddrop is not answering, so this page may be out of date, and messages may not be moving.")];
   const { status } = state;
   return [
     status.clockWrong && t("This computer's clock is wrong, so it misses rounds. Set the date and time, and messages will move again."),
