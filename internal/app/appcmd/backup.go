@@ -38,11 +38,11 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return cli.Answer{}, err
 		}
-		var made struct{ Backup []byte }
-		if err := s.post("backup", web.Request{RawPassphrase: passphrase}, &made); err != nil {
+		var backup fileAnswer
+		if err := s.post("backup", web.Request{RawPassphrase: passphrase}, &backup); err != nil {
 			return cli.Answer{}, err
 		}
-		if err := writeNew(c.File, made.Backup); err != nil {
+		if err := writeNew(c.File, backup); err != nil {
 			return cli.Answer{}, fmt.Errorf("write the backup: %w", err)
 		}
 		text := "Wrote " + c.File + ". Whoever has it and the passphrase has your messages and keys, so keep the two apart."

@@ -203,7 +203,21 @@ func (s *store) call(method, path string, body []byte, out any) error {
 		reply.Decode(&failure)
 		return errors.New(failure.Error)
 	}
+	if content, ok := out.(*fileAnswer); ok {
+		return content.read(resp)
+	}
 	return reply.Decode(&out)
+}
+
+// A fileAnswer receives an answer that is not JSON.
+type fileAnswer []byte
+
+func (f *fileAnswer) read(resp *http.Response) (err error) {
+	if resp.Header.Get("Content-Type") != web.FileType {
+		return errors.New("the running chat is from another version of deaddrop; restart it")
+	}
+	*f, err = io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
+	return err
 }
 
 // find returns the contact with an ID, or the only one with a name.
@@ -270,15 +284,16 @@ func (s *store) warnOfExpiry() {
 type inProcess struct{ http.Handler }
 
 func (p inProcess) RoundTrip(req *http.Request) (*http.Response, error) {
-	w := &recorder{status: http.StatusOK}
+	w := &recorder{status: http.StatusOK, header: http.Header{}}
 	p.ServeHTTP(w, req)
-	return &http.Response{StatusCode: w.status, Status: http.StatusText(w.status), Body: io.NopCloser(w)}, nil
+	return &http.Response{StatusCode: w.status, Status: http.StatusText(w.status), Header: w.header, Body: io.NopCloser(w)}, nil
 }
 
 type recorder struct {
 	bytes.Buffer
 	status int
+	header http.Header
 }
 
-func (*recorder) Header() http.Header      { return http.Header{} }
+func (r *recorder) Header() http.Header    { return r.header }
 func (r *recorder) WriteHeader(status int) { r.status = status }

@@ -34,7 +34,7 @@ package web
 //	POST   api/lines                   {"lines"}
 //	POST   api/journalists/add         {"name"}              {"token"}
 //	POST   api/journalists/revoke      {"name"}
-//	POST   api/backup                  {"passphrase"}        {"backup"}, in base64
+//	POST   api/backup                  {"passphrase"}        the backup's bytes
 //	POST   api/passphrase              {"passphrase","next"}
 //	POST   api/wipe
 //
@@ -49,7 +49,7 @@ package web
 //	GET    api/suggestion                                    {"passphrase"}
 //	POST   api/preview                 {"network"}           the fingerprints in a card file or a configuration
 //	POST   api/create                  {"passphrase","desk","lines","network"}
-//	POST   api/restore                 {"passphrase","backup"}
+//	POST   api/restore                 {"passphrase"}, followed at once by the backup's bytes
 //	POST   api/lock
 //	POST   api/unlock                  {"passphrase"}
 
@@ -61,6 +61,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/boombuler/barcode"
@@ -73,6 +74,8 @@ const (
 	maxBody = 2 * messenger.MaxCardFile
 	// MaxBackup is the size limit of a backup that the API carries, in bytes.
 	MaxBackup = 1<<30 + 1<<10
+	// FileType is the Content-Type of an answer that is a file, and not JSON.
+	FileType = "application/octet-stream"
 )
 
 var errBadBody = errors.New("the request is too long, or is not the JSON that this endpoint takes")
@@ -92,7 +95,6 @@ type Request struct {
 	Next       string `json:"next,omitempty"` // a new passphrase
 	Desk       string `json:"desk,omitempty"`
 	Network    string `json:"network,omitempty"` // a card file, or a network's configuration
-	Backup     []byte `json:"backup,omitempty"`
 	Language   string `json:"language,omitempty"`
 	Notify     bool   `json:"notify,omitempty"`
 	StayUntil  int64  `json:"stayUntil,omitempty"`
@@ -203,7 +205,10 @@ func (a *api) ownerEndpoints() map[string]endpoint {
 		},
 		"POST /api/backup": func(r Request) (any, error) {
 			backup, err := m.Backup([]byte(r.Passphrase))
-			return map[string][]byte{"backup": backup}, err
+			if len(backup) > MaxBackup {
+				return nil, errors.New("the store is too large for a backup; decline some requests, and try again")
+			}
+			return file(backup), err
 		},
 		"POST /api/passphrase": func(r Request) (any, error) {
 			return nil, m.ChangePassphrase([]byte(r.Passphrase), []byte(r.Next))
@@ -274,13 +279,10 @@ func drawQR(w http.ResponseWriter, invitation string) error {
 // An endpoint answers one request with a value to send as JSON, or nil for {}.
 type endpoint func(Request) (any, error)
 
-func (f endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) { f.serve(w, r, maxBody) }
-
-// serve refuses a body of more than limit bytes.
-func (f endpoint) serve(w http.ResponseWriter, r *http.Request, limit int64) {
+func (f endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	in := Request{id: messenger.ID(r.PathValue("id")), journalist: userOf(r).journalist}
 	if r.Body != nil {
-		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit))
+		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBody))
 		body.DisallowUnknownFields()
 		if err := body.Decode(&in); err != nil && err != io.EOF {
 			fail(w, http.StatusBadRequest, errBadBody)
@@ -299,7 +301,17 @@ func (f endpoint) serve(w http.ResponseWriter, r *http.Request, limit int64) {
 	}
 }
 
+// A file is an answer that is sent as it is, because a browser cannot hold a long one in a string.
+type file []byte
+
 func reply(w http.ResponseWriter, status int, value any) {
+	if content, ok := value.(file); ok {
+		w.Header().Set("Content-Type", FileType)
+		w.Header().Set("Content-Length", strconv.Itoa(len(content)))
+		w.WriteHeader(status)
+		w.Write(content)
+		return
+	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	json.NewEncoder(w).Encode(value)

@@ -209,8 +209,6 @@ func (s *Server) endpoints() *http.ServeMux {
 	} {
 		mux.Handle(pattern, ownerOnly(f))
 	}
-	mux.Handle("POST /api/restore", ownerOnly(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		endpoint(s.restore).serve(w, r, MaxBackup/3*4+maxBody)
-	})))
+	mux.Handle("POST /api/restore", ownerOnly(http.HandlerFunc(s.restore)))
 	return mux
 }

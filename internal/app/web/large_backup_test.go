@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/store"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -43,11 +42,9 @@ func edgeFlood(t *testing.T, dir string, tips, pieces int) {
 	must(t, v.Close())
 }
 
-// A desk holds up to 101,000 tips from anybody. This one has 36,000.
-func TestBugAFloodedDeskCanBeBackedUpFromItsPage(t *testing.T) {
-	if knownbug.Fails(t, "no backup; after") {
-		return
-	}
+// A desk holds up to 101,000 tips from anybody. This one has 36,000, and its page must still
+// save a backup, which is longer than a browser's longest string.
+func TestAFloodedDeskCanBeBackedUpFromItsPage(t *testing.T) {
 	chromium := browser(t)
 	_, network := newNetwork(t, "")
 	dir := t.TempDir()
@@ -72,10 +69,7 @@ func TestBugAFloodedDeskCanBeBackedUpFromItsPage(t *testing.T) {
 	}
 }
 
-func TestBugAFloodedDesksBackupCanBeRestoredFromThePage(t *testing.T) {
-	if knownbug.Fails(t, "a good backup of .* is refused") {
-		return
-	}
+func TestAFloodedDesksBackupCanBeRestoredFromThePage(t *testing.T) {
 	chromium := browser(t)
 	_, network := newNetwork(t, "")
 	dir := t.TempDir()

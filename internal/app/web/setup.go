@@ -3,9 +3,13 @@ package web
 // What the page needs before it shows conversations: a first run, a restore, and its settings.
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -30,6 +34,7 @@ type setup struct {
 
 	MaxLines   int `json:"maxLines"`
 	MaxMessage int `json:"maxMessage"`
+	MaxBackup  int `json:"maxBackup"`
 
 	// These are set only if Open is, because the network's configuration is in the store.
 	Noise int           `json:"noise"` // the noise that Level was computed for
@@ -64,7 +69,7 @@ func (s *Server) setup(r Request) (_ any, err error) {
 	out := setup{
 		Exists: exists, Running: open != nil, Open: open != nil && open.access(r.journalist).Err() == nil,
 		Journalist: r.journalist, Cards: []offer{},
-		MaxLines: messenger.MaxLines, MaxMessage: messenger.MaxMessage,
+		MaxLines: messenger.MaxLines, MaxMessage: messenger.MaxMessage, MaxBackup: MaxBackup,
 	}
 	if chosen, ok := s.preferences.Load(r.journalist); ok {
 		out.Preferences = chosen.(preferences)
@@ -172,9 +177,24 @@ func (s *Server) createStore(passphrase []byte, o messenger.Options, file string
 	return nil
 }
 
-func (s *Server) restore(r Request) (any, error) {
-	if err := messenger.Restore(s.cfg.Dir, []byte(r.Passphrase), r.Backup); err != nil {
-		return nil, err
+// restore reads a body of a JSON object and then the bytes of a backup.
+func (s *Server) restore(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, MaxBackup+maxBody))
+	head := json.NewDecoder(bytes.NewReader(body[:min(len(body), maxBody)]))
+	head.DisallowUnknownFields()
+	var in Request
+	if err != nil || head.Decode(&in) != nil {
+		fail(w, http.StatusBadRequest, errBadBody)
+		return
 	}
-	return nil, s.unlock([]byte(r.Passphrase))
+
+	err = messenger.Restore(s.cfg.Dir, []byte(in.Passphrase), body[head.InputOffset():])
+	if err == nil {
+		err = s.unlock([]byte(in.Passphrase))
+	}
+	if err != nil {
+		fail(w, http.StatusBadRequest, err)
+		return
+	}
+	reply(w, http.StatusOK, struct{}{})
 }

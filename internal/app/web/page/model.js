@@ -2,7 +2,7 @@
 // api.go lists the endpoints.
 
 import { idleFromNow, sentence } from "./dom.js";
-import { fromProgram } from "./language.js";
+import { fromProgram, t } from "./language.js";
 import { stopped } from "./words.js";
 
 export const model = {
@@ -70,10 +70,18 @@ export function end(reason) {
   stop();
 }
 
+// read returns an answer's JSON or its file. A file can fail for want of room, with the server still there.
+function read(response) {
+  if (response.headers.get("Content-Type") !== "application/octet-stream") return response.json().catch(() => null);
+  return response.blob().catch(() => {
+    throw new Error(t("The browser could not take the whole file. Use the command deaddrop backup."));
+  });
+}
+
 async function call(path, options) {
   const response = model.gone ? null : await fetch("api/" + path, { ...options, redirect: "error" }).catch(() => null);
   proof ??= response?.headers.get("Proof");
-  const answer = proof && response?.headers.get("Proof") === proof && (await response.json().catch(() => null));
+  const answer = proof && response?.headers.get("Proof") === proof && (await read(response));
   if (!model.gone && model.setup?.journalist && response?.status === unknownStatus && !answer) end("unknown");
   if (!answer && !options?.signal?.aborted) stop();
   if (!answer || model.gone) throw new Error(stopped(model.setup));
@@ -87,7 +95,7 @@ export const get = path => call(path);
 // send makes a call that changes nothing that the page shows.
 export async function send(path, body = {}) {
   await call("alive"); // the port may have changed hands since the last answer
-  return call(path, { method: "POST", body: JSON.stringify(body) });
+  return call(path, { method: "POST", body: body instanceof Blob ? body : JSON.stringify(body) });
 }
 
 // reload asks for the state at once, without waiting for a change.

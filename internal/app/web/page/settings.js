@@ -6,18 +6,6 @@ import { end, lock, model, post, prefer, send } from "./model.js";
 import { requireSame } from "./start.js";
 import * as words from "./words.js";
 
-const toBase64 = file => new Promise((resolve, reject) => {
-  const reader = new FileReader();
-  reader.onload = () => resolve(reader.result.split(",")[1] ?? "");
-  reader.onerror = () => reject(reader.error);
-  reader.readAsDataURL(file);
-});
-
-function fromBase64(text) {
-  const binary = atob(text);
-  return new Uint8Array(binary.length).map((_, i) => binary.charCodeAt(i));
-}
-
 export const settingsDialogs = {
   settings: {
     fill(fields) {
@@ -49,13 +37,18 @@ export const settingsDialogs = {
 
   backup: {
     async submit({ passphrase }) {
-      const { backup } = await send("backup", { passphrase });
-      saveFile(`${new Date().toISOString().slice(0, 10)}.backup`, fromBase64(backup));
+      const backup = await send("backup", { passphrase });
+      saveFile(`${new Date().toISOString().slice(0, 10)}.backup`, backup);
     },
   },
 
   restore: {
-    submit: async ({ passphrase, backup }) => post("restore", { passphrase, backup: await toBase64(backup) }),
+    async submit({ passphrase, backup }) {
+      // An upload that fails stops the page, so check first that the file can be sent.
+      if (backup.size > model.setup.maxBackup) throw new Error(t("This file is larger than any deaddrop backup."));
+      await backup.slice(0, 1).arrayBuffer();
+      await post("restore", new Blob([JSON.stringify({ passphrase }), backup]));
+    },
   },
 
   journalists: {
