@@ -55,6 +55,7 @@ func (c *serveCommand) start(ctx context.Context) (*web.Server, error) {
 	}
 	cfg.Dir = c.Store
 	cfg.Listen = c.Listen
+	cfg.Service = true
 	cfg.Passphrase, err = c.passphrase(ctx, false)
 	if err != nil {
 		return nil, err

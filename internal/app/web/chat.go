@@ -68,6 +68,9 @@ type Config struct {
 	Options messenger.Options
 	// Cards are desks' cards or card files that the page offers to knock at.
 	Cards []string
+	// Service says that nobody is at the page to open another store. A wipe then stops the server,
+	// so that whatever runs it starts it again, or reports that it is down.
+	Service bool
 }
 
 // maxUnauthenticated is the most connections that have not shown the secret in the

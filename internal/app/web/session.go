@@ -18,6 +18,11 @@ import (
 // ErrPageLocked is the answer to the owner's requests while the store is closed or locked.
 var ErrPageLocked = errors.New("the messenger is locked; unlock it on its page, or with deaddrop unlock")
 
+var errWiped = errors.New("the store was wiped; restore a backup or make a new desk, and start deaddrop serve again")
+
+// wipeNotice is how long a service outlives a wipe, so that the command and every open page learn of it.
+const wipeNotice = 3 * time.Second
+
 // A session is an open store with its lines running.
 type session struct {
 	m       *messenger.Messenger
@@ -165,6 +170,9 @@ func (s *Server) wipe(Request) (any, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.cards = slices.Clone(s.cfg.Cards)
+	if s.cfg.Service {
+		defer time.AfterFunc(wipeNotice, func() { s.stop(errWiped) })
+	}
 	if s.open.Load() == nil {
 		return nil, messenger.Wipe(s.cfg.Dir)
 	}

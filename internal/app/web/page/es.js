@@ -343,6 +343,7 @@ export default {
     "its key is unreadable, or from another version": "su clave es ilegible, o de otra versión",
     "none of its pages can be read": "no se puede leer ninguna de sus páginas",
     "the store is too large for a backup; decline some requests, and try again": "el almacén es demasiado grande para una copia de seguridad; rechace algunas solicitudes y vuelva a intentarlo",
+    "the store was wiped; restore a backup or make a new desk, and start deaddrop serve again": "se ha borrado el almacén; restaure una copia de seguridad o cree una mesa nueva, y vuelva a iniciar deaddrop serve",
     "a record is unreadable in both copies; restart deaddrop to see what is lost": "un registro es ilegible en ambas copias; reinicie deaddrop para ver qué se ha perdido",
     "that passphrase is wrong": "esa frase de contraseña es incorrecta",
     "the store is damaged": "el almacén está dañado",
