@@ -4,6 +4,7 @@ package web
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/harborline/deaddrop/messenger"
@@ -200,4 +201,21 @@ func TestThePadlockDoesNotWaitForTheServer(t *testing.T) {
 	release()
 	b.sees("#unlock .error", "passphrase is wrong")
 	caller{t, server.URL()}.expect(423, "GET", "state", Request{})
+}
+
+func TestAnExportDoesNotDenyWhatMayHaveArrived(t *testing.T) {
+	b, _ := alone(t)
+	for message, want := range map[string]string{
+		`state: "delivered"`:                       "You\n",
+		`state: "delivered", mayBeMissing: true`:   "possibly missing",
+		`state: "posted"`:                          "Posted, and not yet confirmed",
+		`state: "sending"`:                         "not confirmed yet",
+		`state: "cancelled", mayHaveArrived: true`: "may already have arrived",
+		`state: "cancelled"`:                       "not delivered",
+	} {
+		got := b.await(`import("./words.js").then(words => words.transcript({name: "Maya"}, [{mine: true, at: "", text: "", ` + message + `}]))`)
+		if !strings.Contains(got, want) {
+			t.Errorf("a message with %s is exported as %q", message, got)
+		}
+	}
 }

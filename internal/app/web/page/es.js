@@ -287,6 +287,7 @@ export default {
     "deaddrop is not answering, so this page may be out of date, and messages may not be moving.": "deaddrop no responde, así que esta página puede estar desactualizada y puede que los mensajes no circulen.",
     "This file is larger than any deaddrop backup.": "Este archivo es más grande que cualquier copia de seguridad de deaddrop.",
     "The browser could not take the whole file. Use the command deaddrop backup.": "El navegador no pudo recibir el archivo entero. Use el comando deaddrop backup.",
+    "not confirmed yet": "aún sin confirmar",
     "Cancelled": "Cancelado",
     "Part of a message has come. The rest follows when you are both online.": "Ha llegado parte de un mensaje. El resto llegará cuando ambos estén conectados.",
     "It is slow.": "Es lento.",

@@ -188,11 +188,20 @@ export function incoming({ left }, moving) {
   return [t("A message is on its way"), left > 0 && t("about {time} left", { time: span(seconds(left)) })].filter(Boolean).join(" · ");
 }
 
+// doubt says what is known of one of our messages, unless the other side certainly has it.
+function doubt(m) {
+  if (!m.mine) return "";
+  if (m.state === "delivered") return m.mayBeMissing ? t("Delivered, but possibly missing since they restored a backup") : "";
+  if (m.state === "posted") return t("Posted, and not yet confirmed by the newsroom");
+  if (m.state === "sending") return t("not confirmed yet");
+  return m.mayHaveArrived ? t("Cancelled, but it may already have arrived") : t("not delivered");
+}
+
 // transcript is a conversation as plain text. It leaves out the times, because the times at which
 // a source was online can identify them. The bars keep a message from passing for a heading.
 export function transcript(c, messages) {
   const entries = messages.map(m => {
-    const unsent = m.mine && m.state !== "delivered" ? ` (${t("not delivered")})` : "";
+    const unsent = doubt(m) ? ` (${doubt(m)})` : "";
     return `${m.at.slice(0, 10)}, ${m.mine ? m.by ?? t("You") : c.name}${unsent}\n| ${m.text.replaceAll("\n", "\n| ")}`;
   });
   return [t("Conversation with {name}", c), ...entries].join("\n\n") + "\n";
