@@ -23,7 +23,7 @@ import (
 const (
 	upload, claim, announce, accepted, refused, outcome, waiting, fetch, leaf, edition = 1, 2, 3, 4, 5, 6, 7, 8, 9, 10
 
-	newTicket, poll, sealed = 11, 12, 13
+	newTicket, poll, sealed, summary = 11, 12, 13, 14
 
 	replied, aborted, notIncluded, expired   = 1, 2, 3, 4
 	late, early, second, closed, full, renew = 1, 2, 3, 4, 7, 8
@@ -38,7 +38,7 @@ const (
 	replyLife   = 24 // committed rounds
 )
 
-var lengths = map[byte]int{announce: 334, accepted: 12, refused: 21, outcome: 153, waiting: 9, leaf: 11, edition: 1034, newTicket: 172}
+var lengths = map[byte]int{announce: 334, accepted: 12, refused: 21, outcome: 153, waiting: 9, leaf: 11, edition: 1034, newTicket: 172, summary: 74}
 
 // datagramSizes are the lengths to which requests are padded in datagrams.
 var datagramSizes = map[byte]int{upload: 920, claim: 300, poll: 560}
@@ -131,7 +131,7 @@ func (t *ticket) openResponse(gateway int, datagram []byte) (frames []frame, err
 
 	for rest := bytes.NewReader(plain); rest.Len() > 0; {
 		f, err := readFrame(rest)
-		if err != nil || f.kind == leaf || f.kind == edition || f.kind == sealed {
+		if err != nil || f.kind == leaf || f.kind == summary || f.kind == edition || f.kind == sealed {
 			return nil, fmt.Errorf("a bad frame of type %d: %v", f.kind, err)
 		}
 		frames = append(frames, f)
@@ -161,6 +161,26 @@ func (d *description) keySet(f frame) (*keySet, error) {
 		s.keys, s.shards = append(s.keys, must(kem.NewPublicKey(b[:32]))), append(s.shards, shards)
 	}
 	return s, nil
+}
+
+// signedBoard checks the signature of a Summary frame and its entries.
+func (d *description) signedBoard(f frame, entries []byte) bool {
+	message := join([]byte("deaddrop board summary"), d.id(), u64(f.round), entries)
+	return slices.ContainsFunc(d.editions(), func(e *description) bool {
+		return e.Edition >= d.of(f.round).Edition && ed25519.Verify([]byte(e.Position[0].SigningKey), message, f.fields[2:])
+	})
+}
+
+// matchesEntries reports whether boxes is the board that a summary's entries describe.
+func matchesEntries(entries, boxes []byte) bool {
+	for entry := range slices.Chunk(entries, 36) {
+		size := 96 * number(entry[32:])
+		if size > len(boxes) || !bytes.Equal(sum(boxes[:size]), entry[:32]) {
+			return false
+		}
+		boxes = boxes[size:]
+	}
+	return len(boxes) == 0
 }
 
 // primeOrder runs the ladder of RFC 7748 on the group's order.

@@ -136,6 +136,14 @@ func TestScheduleVectors(t *testing.T) {
 // open is the round that takes uploads at a time.
 func (d *description) open(t time.Time) int { return int(max(0, t.Sub(d.Genesis)/d.Period)) + 1 }
 
+func TestSummaryVectors(t *testing.T) {
+	eachVector(t, "summaries.json", func(_ *testing.T, v vector) bool {
+		f := must(readFrame(bytes.NewReader(v.Frame)))
+		entries := v.Frame[len(f.bytes()):]
+		return vectorNetwork().signedBoard(f, entries) && matchesEntries(entries, v.Box)
+	})
+}
+
 func TestRoundKeyVectors(t *testing.T) {
 	eachVector(t, "round_keys.json", func(_ *testing.T, v vector) bool { return primeOrder(v.Key) })
 }

@@ -6,16 +6,13 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // One gateway of four is stolen, and tells readers that every round aborted. The desk happens to
 // connect to it. The desk's own line sees those rounds commit, and the other gateways have their boards.
-func TestBugOneGatewayCannotSilentlyHideEveryBoard(t *testing.T) {
-	if knownbug.Fails(t, "the desk has no request and no warning") {
-		return
-	}
+// The desk must get the tip.
+func TestOneGatewayCannotSilentlyHideEveryBoard(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const gateways, stolen = 4, 0
 		b := fixture{World: gw.New(t, gateways), T: t}
@@ -42,8 +39,8 @@ func TestBugOneGatewayCannotSilentlyHideEveryBoard(t *testing.T) {
 		b.until("the tip is posted", func() bool { return source.sees(toDesk).Last.State == Posted })
 		b.rounds(int(2 * time.Hour / gw.Period))
 
-		if s := desk.Status(); len(desk.Contacts()) == 0 && len(s.Warnings) == 0 {
-			t.Errorf("two hours after a tip was posted, the desk has no request and no warning; it is %v, %d boards behind, and its last round was %q",
+		if s := desk.Status(); len(desk.Contacts()) == 0 {
+			t.Errorf("two hours after a tip was posted, the desk has no request; it is %v, %d boards behind, and its last round was %q",
 				s.State, s.BoardsBehind, s.LastOutcome)
 		}
 	})

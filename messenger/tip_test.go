@@ -136,7 +136,7 @@ func TestAnIncompleteTipIsReportedAndSentAgain(t *testing.T) {
 			if fetch.Round < 10 || fetch.Round > 12 {
 				return false
 			}
-			c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Aborted})
+			c.SendAbort(fetch.Round)
 			return true
 		}
 		desk := b.create(Options{Desk: "Desk"}).start()

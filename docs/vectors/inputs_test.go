@@ -12,6 +12,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -38,6 +39,7 @@ func writeInputs(t *testing.T) {
 	})
 	write("round_keys", roundKeys())
 	write("announcements", announcements(n, f))
+	write("summaries", summaries(n, f))
 	write("frames", frames(nt.Announce(nt.Keys(n, round), f)))
 	pair := []vector{partner("the first partner", true), partner("the second partner", false)}
 	write("onions", pair)
@@ -189,6 +191,27 @@ func announcements(n *netconf.Network, f *nt.Founders) []vector {
 	}
 }
 
+func summaries(n *netconf.Network, f *nt.Founders) []vector {
+	pages := [][]byte{bytes.Repeat([]byte{0xaa}, 2*onion.BoxSize), nil}
+	summary := func(name string, valid bool, signer int, change func(*board.Summary), pages ...[]byte) vector {
+		s := board.Sign(f.SigningKeys[signer-1], n, round, board.Entries(pages...))
+		change(&s)
+		header := wire.Summary{Round: s.Round, Pages: uint16(s.Pages()), Signature: s.Signature}
+		return vector{Name: name, Valid: valid, Frame: append(wire.Append(nil, header), s.Entries...), Box: bytes.Join(pages, nil)}
+	}
+	unchanged := func(*board.Summary) {}
+	otherBoxes := summary("a box changed after signing", false, 1, unchanged, pages...)
+	otherBoxes.Box[0] ^= 1
+	return []vector{
+		summary("a board of two pages", true, 1, unchanged, pages...),
+		summary("an abort", true, 1, unchanged),
+		summary("signed by position 2", false, 2, unchanged, pages...),
+		summary("the round changed after signing", false, 1, func(s *board.Summary) { s.Round++ }),
+		summary("a page removed after signing", false, 1, func(s *board.Summary) { s.Entries = s.Entries[:board.EntrySize] }, pages...),
+		otherBoxes,
+	}
+}
+
 func frames(a netconf.Announcement) []vector {
 	sound := func(name string, f wire.Frame) vector {
 		return vector{Name: name, Valid: true, Frame: wire.Append(nil, f)}
@@ -208,11 +231,12 @@ func frames(a netconf.Announcement) []vector {
 		sound("Poll", wire.Poll{Round: round}),
 		sound("Sealed, of the least length", wire.Sealed{0xaa}),
 		sound("Sealed, of the greatest length", wire.Sealed{0xaa, 1199: 0xbb}),
+		sound("Summary, without the entries that follow it", wire.Summary{Round: round, Pages: 258, Signature: netconf.Signature{0xaa, 63: 0xbb}}),
 		{Name: "an empty Sealed", Frame: []byte{13, 0, 0}},
 		{Name: "a Sealed of 1,201 bytes", Frame: wire.Append(nil, make(wire.Sealed, 1201))},
 		{Name: "a Ticket of version 2", Frame: []byte{11, 0, 180, 182: 0}},
 		{Name: "type 0", Frame: []byte{0, 0, 0}},
-		{Name: "type 14", Frame: []byte{14, 0, 9, 11: 1}},
+		{Name: "type 15", Frame: []byte{15, 0, 9, 11: 1}},
 		{Name: "a Claim that names a shard", Frame: []byte{2, 0, 26, 10: 1, 28: 0}},
 		{Name: "a Waiting that is too short", Frame: []byte{7, 0, 8, 10: 1}},
 		{Name: "a Waiting that is too long", Frame: []byte{7, 0, 10, 11: 1, 0}},

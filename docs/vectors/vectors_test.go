@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -90,6 +91,7 @@ func TestVectors(t *testing.T) {
 		"round_keys":    func(v vector) vector { return vector{Valid: onion.PublicKey(v.Key).Validate() == nil, Key: v.Key} },
 		"frames":        workFrame,
 		"announcements": func(v vector) vector { return workAnnouncement(n, v) },
+		"summaries":     func(v vector) vector { return workSummary(n, v) },
 		"onions":        func(v vector) vector { return workOnion(set, v) },
 		"replies":       workReply,
 		"requests":      workRequest,
@@ -170,6 +172,8 @@ func workFrame(v vector) vector {
 		fields = []any{f.Round, f.State}
 	case wire.Fetch:
 		fields = []any{f.Round, f.Page, f.Box}
+	case wire.Summary:
+		fields = []any{f.Round, f.Pages, f.Signature}
 	case wire.Leaf:
 		fields = []any{f.Round, f.Status, f.Boxes}
 	case wire.Edition:
@@ -190,6 +194,19 @@ func workFrame(v vector) vector {
 		got.Fields = append(got.Fields, fmt.Sprintf(format, field))
 	}
 	return got
+}
+
+func workSummary(n *netconf.Network, v vector) vector {
+	frame, entries, _ := wire.Parse(v.Frame)
+	header := frame.(wire.Summary)
+	s := board.Summary{Round: header.Round, Signature: header.Signature, Entries: entries}
+	valid := s.Verify(n) == nil
+
+	boxes := bytes.NewBuffer(v.Box)
+	for page := range s.Pages() {
+		valid = valid && s.Matches(page, boxes.Next(int(s.Boxes(page))*onion.BoxSize))
+	}
+	return vector{Valid: valid, Frame: v.Frame, Box: v.Box}
 }
 
 func workAnnouncement(n *netconf.Network, v vector) vector {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -21,10 +20,8 @@ import (
 
 // Position 1 changes its number of shards, as it does by default whenever it adds a worker. Position 2
 // signs last, keeps its signature to itself, and releases the edition after its first round.
-func TestBugAnEditionThatIsReleasedLateLeavesCommittedBoardsReadable(t *testing.T) {
-	if knownbug.Fails(t, "which could be read before, no longer can") {
-		return
-	}
+// The boards of the rounds that are over must stay readable.
+func TestAnEditionThatIsReleasedLateLeavesCommittedBoardsReadable(t *testing.T) {
 	b := &fixture{Cluster: testnet.Start(t, cluster.Config{Period: 4 * time.Second, Noise: 60}), t: t}
 	b.must(b.EditInventory(1, func(i *operator.Inventory) { i.Shards = 4 }))
 	b.round = b.Net.RoundAt(time.Now()) + netconf.Notice + 1

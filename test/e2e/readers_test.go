@@ -52,6 +52,9 @@ func fetches(round uint64, count int) (frames []byte) {
 func awaitLeaf(conn net.Conn) bool {
 	for {
 		f, err := wire.Read(conn)
+		if summary, ok := f.(wire.Summary); ok {
+			_, err = io.CopyN(io.Discard, conn, int64(summary.Pages)*board.EntrySize)
+		}
 		if _, ok := f.(wire.Leaf); ok || err != nil {
 			return ok
 		}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/oracle"
+	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -34,7 +35,7 @@ var (
 	// The length of a JSON body follows its values, so all must be public.
 	jsonEndpoints = strings.Fields("plan offer keys announcement intake reassignment freeze received input replies outcome commits")
 	publicFields  = strings.Fields(`Format Edition Secret Offer Key Shards Network Round Offers Keys
-		Signatures Worker Boot Len Digest State Committed ReplyReplicas From Below Rounds ShardKey PageDigests Logs UpstreamKey`)
+		Signatures Worker Boot Len Digest State Committed ReplyReplicas From Below Rounds ShardKey PageDigests PageBoxes Logs UpstreamKey`)
 	// These are for /config alone: the caller's edition, and digests of its revocations and renewals.
 	syncFields = strings.Fields("Edition Digest Renewals")
 	// These have one length of request and of answer; a share has two.
@@ -136,6 +137,9 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = asked%onion.Size == 0 && got == 0
 		case x.endpoint == "board", x.endpoint == "page", x.endpoint == "leaf": // bare boxes, which any reader can count
 			ok = asked == requestSize(x) && got%onion.BoxSize == 0
+		case x.endpoint == "summary": // a signature, and an entry for each page unless the round aborted
+			entries := got - len(netconf.Signature{})
+			ok = asked == 0 && (entries == 0 || entries == board.Pages(v.net.Newest())*board.EntrySize)
 		case x.endpoint == "filler": // its length follows from the edition
 			edition := v.net.Newest()
 			p := x.caller.Position

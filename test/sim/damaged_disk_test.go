@@ -14,7 +14,6 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -283,11 +282,9 @@ func TestAReplyOutlastsAStallThatBeginsAtItsCommit(t *testing.T) {
 }
 
 // A worker's machine is lost, and an edition removes it, as docs/operating.md says. Ten minutes later
-// one other machine, which runs a worker and a gateway, comes back with an empty disk.
-func TestBugABoardOutlastsARemovedWorkerAndOneEmptyDisk(t *testing.T) {
-	if knownbug.Fails(t, "although . gateways have the board") {
-		return
-	}
+// one other machine, which runs a worker and a gateway, comes back with an empty disk. Every desk
+// must still get the board, because other gateways have it.
+func TestABoardOutlastsARemovedWorkerAndOneEmptyDisk(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{4, 3, 3}, shards: [3]int{4, 2, 4}})

@@ -25,11 +25,27 @@ var ErrExpired = errors.New("the board of that round is no longer kept")
 const (
 	readTimeout = 20 * time.Second // for a connection, or for one leaf
 	maxFailures = 4                // in a row, with nothing gained
+	turnPeriods = 5                // see turn
+
+	// A connection that brings fewer bytes a second than this counts as having gained nothing. It
+	// is a fifth of what it takes to keep up with normal boards.
+	minRate = 1000
+)
+
+var (
+	errUnconfirmed = errors.New("a gateway says that the board has expired, but the others have not confirmed that")
+	errWrongPage   = errors.New("a gateway sent a page that position 1 did not sign")
+	errMixedPage   = errors.New("one of the gateways that sent parts of a page sent a wrong part")
+	errSlow        = errors.New("a gateway took too long to send the board")
 )
 
 // A Reader fetches boards over TLS, on a connection that it reuses. If that breaks, it resumes
-// at another gateway from the knock that it had reached. A gateway can make it hold no more
-// than the largest board that the network allows. It is safe for concurrent use.
+// at another gateway from the knock that it had reached. It is safe for concurrent use.
+//
+// It believes no single gateway. A board, or the news that a round aborted, must match a summary
+// that position 1 has signed, which also limits what the reader holds in memory. An expiry needs
+// several gateways' word, and a gateway that stalls keeps the reader for at most two turns. What the
+// reader sends depends only on the clock and on what the gateways send, for it opens no box.
 type Reader struct {
 	net  *netconf.Network
 	dial func(ctx context.Context, gateway int) (net.Conn, error)
@@ -43,6 +59,7 @@ type Reader struct {
 type link struct {
 	net.Conn
 	gateway netconf.ID
+	dialed  time.Time
 }
 
 // NewReader connects to nothing until Read. dial is as in Config.
@@ -50,10 +67,26 @@ func NewReader(n *netconf.Network, dial func(ctx context.Context, gateway int) (
 	return &Reader{net: n, dial: dial}
 }
 
+// turn is how long one connection may work on one board, and for how long it is given new boards.
+// Without the second limit, a gateway that sent each board just in time would keep a desk from
+// ever catching up.
+func (r *Reader) turn() time.Duration { return readTimeout + turnPeriods*r.net.Period }
+
 // A download is a board that has been partly read.
 type download struct {
-	next  wire.Fetch
-	boxes []byte
+	next    wire.Fetch
+	summary *board.Summary // nil until it has been verified
+	boxes   []byte         // only those of the pages before next.Page have been checked
+	mixed   bool           // an earlier connection brought part of the page next.Page
+}
+
+func (in *download) done() bool { return in.summary != nil && int(in.next.Page) == in.summary.Pages() }
+
+// A search is the failed attempts at a board since the last one that gained something.
+type search struct {
+	failures uint8
+	asked    []netconf.ID
+	expired  []netconf.ID // those that said so
 }
 
 // Read waits for a round to end, and returns all its boxes or an error. An aborted
@@ -67,56 +100,79 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 	}
 
 	in := download{next: wire.Fetch{Round: round}}
-	homes := board.Homes(r.net.Current(), round)
-	unasked := slices.Clone(homes)
 	choices := r.serving()
-	for failures := uint8(0); ; {
-		reached := in.next
+	var s search
+	for most := 0; ; most = max(most, len(in.boxes)) {
+		began := time.Now()
 		gateway, err := r.try(ctx, choices, &in)
 		switch {
 		case err == nil:
 			return in.boxes, nil
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
-		case errors.Is(err, ErrExpired):
-			// Each of a board's two home gateways evicts it on its own, so both must agree.
-			// Any other gateway says "expired" only if the workers do.
-			if round < r.net.OldestBoard(time.Now()) || len(unasked) == 1 || !slices.Contains(unasked, gateway) {
-				return nil, err
-			}
-			unasked = without(unasked, gateway)
-			choices = unasked
+		case err == ErrExpired && round < r.net.OldestBoard(time.Now()):
+			return nil, err
+		case err == errMixedPage: // this gateway may be the honest one, so it sends the page again
+			choices = []netconf.ID{gateway}
 			continue
+		case err == ErrExpired:
+			s.failures++
+			s.expired = append(s.expired, gateway)
+			err = errUnconfirmed
+		case float64(len(in.boxes)-most) > minRate*time.Since(began).Seconds():
+			s = search{}
+		case hungUp(err) && time.Now().Before(r.net.Cutoff(round)):
+			s = search{failures: 1} // a crowded gateway ends the connections that are waiting for the round's end
+		default:
+			s.failures++
 		}
 
-		choices = without(r.serving(), gateway)
-		switch {
-		case in.next != reached:
-			failures = 0
-		case hungUp(err) && time.Now().Before(r.net.Cutoff(round)):
-			failures = 1 // a crowded gateway ends the connections that are waiting for the round's end
-		default:
-			failures++
-			// After a flood of knocks, an old board's home gateways may be the only ones that still have it.
-			if round+board.Recent < r.net.RoundAt(time.Now()) && int(failures) <= len(homes) {
-				choices = homes[failures-1:][:1]
-			}
+		if !slices.Contains(s.asked, gateway) {
+			s.asked = append(s.asked, gateway)
 		}
-		if failures == maxFailures {
+		if r.hasExpired(round, s) {
+			return nil, ErrExpired
+		}
+		if s.failures == maxFailures {
 			return nil, err
 		}
-		sleep.For(ctx, core.Backoff(r.net.Period/60, r.net.Period/5, failures, rand.Uint64()))
+
+		choices = r.nextChoices(round, s, gateway)
+		if len(s.expired) == 0 {
+			sleep.For(ctx, core.Backoff(r.net.Period/60, r.net.Period/5, s.failures, rand.Uint64()))
+		}
 	}
+}
+
+// hasExpired reports whether a board that is less than a day old is certainly gone. Each of its two
+// home gateways evicts it on its own, so both must say so. They may also have lost it, or have become
+// its homes only lately, so other gateways must have been tried as well.
+func (r *Reader) hasExpired(round uint64, s search) bool {
+	homes := board.Homes(r.net.Current(), round)
+	return len(without(homes, s.expired...)) == 0 && len(s.asked) >= min(len(r.serving()), maxFailures)
+}
+
+// nextChoices lists the gateways of which one is tried after the gateway last has failed.
+func (r *Reader) nextChoices(round uint64, s search, last netconf.ID) []netconf.ID {
+	// After a flood of knocks, an old board's home gateways may be the only ones that still have it.
+	var homes []netconf.ID
+	if len(s.expired) > 0 || (s.failures > 0 && round+board.Recent < r.net.RoundAt(time.Now())) {
+		homes = board.Homes(r.net.Current(), round)
+	}
+
+	serving := r.serving()
+	for _, choices := range [][]netconf.ID{without(homes, s.asked...), without(serving, s.asked...), without(serving, last)} {
+		if len(choices) > 0 {
+			return choices
+		}
+	}
+	return serving
 }
 
 func (r *Reader) serving() []netconf.ID { return r.net.Current().Serving(1, netconf.Gateway) }
 
-// without leaves a gateway out of a list, unless it is the only one.
-func without(gateways []netconf.ID, gateway netconf.ID) []netconf.ID {
-	if len(gateways) == 1 {
-		return gateways
-	}
-	return slices.DeleteFunc(slices.Clone(gateways), func(id netconf.ID) bool { return id == gateway })
+func without(gateways []netconf.ID, unwanted ...netconf.ID) []netconf.ID {
+	return slices.DeleteFunc(slices.Clone(gateways), func(id netconf.ID) bool { return slices.Contains(unwanted, id) })
 }
 
 // hungUp reports whether an error is the end of a connection that had been made.
@@ -130,12 +186,15 @@ func hungUp(err error) bool {
 // try continues a download at one of the given gateways, for as long as one connection lasts.
 func (r *Reader) try(ctx context.Context, choices []netconf.ID, in *download) (gateway netconf.ID, err error) {
 	l := r.swapIdle(nil)
+	if l != nil && time.Since(l.dialed) > r.turn() && len(choices) > 1 {
+		choices = without(choices, l.gateway)
+	}
 	if l != nil && !slices.Contains(choices, l.gateway) {
 		closeSocketOf(l.Conn)
 		l = nil
 	}
 	if l == nil {
-		l = &link{gateway: choices[rand.N(len(choices))]}
+		l = &link{gateway: choices[rand.N(len(choices))], dialed: time.Now()}
 		dialing, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
 		if l.Conn, err = r.dial(dialing, l.gateway.Index); err != nil {
@@ -143,8 +202,14 @@ func (r *Reader) try(ctx context.Context, choices []netconf.ID, in *download) (g
 		}
 	}
 
-	stop := context.AfterFunc(ctx, func() { closeSocketOf(l.Conn) })
+	turn, cancel := context.WithTimeout(ctx, r.turn())
+	defer cancel()
+	stop := context.AfterFunc(turn, func() { closeSocketOf(l.Conn) })
 	err = in.readFrom(l, r.net)
+	if err != nil && turn.Err() != nil {
+		err = errSlow
+	}
+
 	unwanted := l
 	if stop() && (err == nil || err == ErrExpired) {
 		unwanted = r.swapIdle(l)
@@ -174,10 +239,15 @@ func (in *download) readFrom(conn net.Conn, n *netconf.Network) error {
 	if _, err := conn.Write(wire.Append(nil, in.next)); err != nil {
 		return err
 	}
+	if in.next.IsFirst() {
+		in.summary = nil
+	}
+	in.mixed = in.next.Box > 0
+
 	var editions editionReceiver
 	slicesLeft := 2 * wire.MaxSlices // one edition on connecting, and one before the board
 	// An honest gateway sends Waiting ten times a period, until the cutoff.
-	for idle := 0; int(in.next.Page) < board.Pages(n.At(in.next.Round)); {
+	for idle := 0; !in.done(); {
 		conn.SetReadDeadline(time.Now().Add(readTimeout + n.Period/10))
 		f, err := wire.Read(conn)
 		if err != nil {
@@ -198,8 +268,12 @@ func (in *download) readFrom(conn net.Conn, n *netconf.Network) error {
 			editions.take(n, f)
 		case wire.Refused:
 			return fmt.Errorf("%w; is this machine's clock right?", &RefusedError{Refused: f})
+		case wire.Summary:
+			if err := in.takeSummary(conn, n, f); err != nil {
+				return err
+			}
 		case wire.Leaf:
-			if err := in.take(conn, n, f); err != nil {
+			if err := in.takeLeaf(conn, f); err != nil {
 				return err
 			}
 		default:
@@ -209,33 +283,63 @@ func (in *download) readFrom(conn net.Conn, n *netconf.Network) error {
 	return nil
 }
 
-// take adds a leaf to the download. If the connection breaks, it keeps the boxes that arrived
-// whole, because a crowded gateway may end every connection in the middle of a leaf.
-func (in *download) take(conn io.Reader, n *netconf.Network, f wire.Leaf) error {
-	at := &in.next
-	size := int(f.Boxes) * onion.BoxSize
-	switch {
-	case f.Round != at.Round, size > board.LeafSize, f.Status != wire.Replied && size > 0:
+// takeSummary reads and verifies a summary, and makes room for its board.
+func (in *download) takeSummary(conn io.Reader, n *netconf.Network, f wire.Summary) error {
+	if in.summary != nil || f.Round != in.next.Round || f.Pages > onion.MaxShards {
 		return core.ErrProtocol
-	case f.Status == wire.Expired:
+	}
+	summary := board.Summary{Round: f.Round, Signature: f.Signature, Entries: make([]byte, int(f.Pages)*board.EntrySize)}
+	if _, err := io.ReadFull(conn, summary.Entries); err != nil {
+		return err
+	}
+	if err := summary.Verify(n); err != nil {
+		return err
+	}
+
+	in.summary = &summary
+	in.boxes = slices.Grow(in.boxes, int(summary.Size()))
+	return nil
+}
+
+// takeLeaf adds a leaf to the download. If the connection breaks, it keeps the boxes that arrived
+// whole, because a crowded gateway may end every connection in the middle of a leaf.
+func (in *download) takeLeaf(conn io.Reader, f wire.Leaf) error {
+	at := &in.next
+	switch {
+	case f == wire.Leaf{Round: at.Round, Status: wire.Expired}:
 		return ErrExpired
-	case f.Status == wire.Aborted && at.Page == 0 && at.Box == 0:
-		at.Page = uint16(board.Pages(n.At(at.Round)))
-		return nil
-	case f.Status != wire.Replied, int(at.Box)*onion.BoxSize+size > board.PageLimit(n.At(at.Round), int(at.Page)):
+	case f.Round != at.Round, f.Status != wire.Replied, in.summary == nil:
+		return core.ErrProtocol
+	case int64(f.Boxes) != min(in.summary.Boxes(int(at.Page))-int64(at.Box), board.LeafBoxes):
 		return core.ErrProtocol
 	}
 
 	had := len(in.boxes)
-	grown := slices.Grow(in.boxes, size)[:had+size]
-	arrived, err := io.ReadFull(conn, grown[had:])
+	arrived, err := io.ReadFull(conn, in.boxes[had:had+int(f.Boxes)*onion.BoxSize])
 	whole := arrived / onion.BoxSize
-	in.boxes = grown[:had+whole*onion.BoxSize]
+	in.boxes = in.boxes[:had+whole*onion.BoxSize]
 	at.Box += uint32(whole)
 
-	if err == nil && size < board.LeafSize {
-		at.Page++
-		at.Box = 0
+	if err != nil || f.Boxes == board.LeafBoxes {
+		return err
 	}
-	return err
+	return in.endPage()
+}
+
+// endPage checks the page that has just arrived, and discards it if it is wrong.
+func (in *download) endPage() error {
+	at := &in.next
+	start := len(in.boxes) - int(at.Box)*onion.BoxSize
+	at.Box = 0
+	if in.summary.Matches(int(at.Page), in.boxes[start:]) {
+		at.Page++
+		in.mixed = false
+		return nil
+	}
+
+	in.boxes = in.boxes[:start]
+	if in.mixed {
+		return errMixedPage
+	}
+	return errWrongPage
 }

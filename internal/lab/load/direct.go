@@ -102,8 +102,12 @@ func (d *direct) board(ctx context.Context, round uint64, _ int) (boxes []byte, 
 	case end.Status != wire.Replied:
 		return nil, session.ErrExpired
 	}
+	summary, err := d.relay.Summary(ctx, round)
+	if err != nil {
+		return nil, err
+	}
 	for page := range end.Shards() {
-		some, err := d.relay.Page(ctx, end, page, context.Context.Err) // with no pause between leaves
+		some, err := d.relay.Page(ctx, end, summary, page, context.Context.Err) // with no pause between leaves
 		if err != nil {
 			return nil, err
 		}

@@ -4,6 +4,7 @@
 // buckets makes one part. Each shard of position 1 has one page, which is a run of parts and
 // is stored by the two workers that store the shard's replies. Readers get a page in
 // fixed-size chunks, called leaves. Sizes are public, since anyone can read the board.
+// Position 1 signs a Summary of each board, against which readers check every page.
 package board
 
 import (
@@ -31,10 +32,15 @@ func Parts(e *netconf.Edition, page int) (from, to int) {
 	return page * parts(e) / Pages(e), (page + 1) * parts(e) / Pages(e)
 }
 
+// maxBoxes is the size of the board if all that intake can take is knocks.
+func maxBoxes(e *netconf.Edition) int {
+	return Pages(e)*e.ShardLimit(1) + onion.Positions*e.Distribution.K
+}
+
 // PartLimit is the most bytes in a part. If all that intake can take is knocks,
 // that is still 32 standard deviations above the mean, and nobody can aim at a part.
 func PartLimit(e *netconf.Edition) int {
-	total := Pages(e)*e.ShardLimit(1) + onion.Positions*e.Distribution.K
+	total := maxBoxes(e)
 	return min(total, total/parts(e)*5/4+1026) * onion.BoxSize
 }
 

@@ -102,6 +102,15 @@ type Ended struct {
 	ShardKey ShardKey `json:",omitzero"`
 	// PageDigests identifies the round's board.
 	PageDigests PageDigests `json:",omitempty"`
+	// PageBoxes holds the number of boxes in each page of the board.
+	PageBoxes []int `json:",omitempty"`
+}
+
+// DescribesBoard reports whether the record gives each page's digest and size. An earlier
+// release logged no sizes, and the boards of its rounds count as expired.
+func (e Ended) DescribesBoard() bool {
+	pages := len(e.ReplyReplicas)
+	return pages > 0 && len(e.PageBoxes) == pages && len(e.PageDigests) == pages*sha256.Size
 }
 
 // PageDigests is the SHA-256 digest of each page of a board, one after another.

@@ -4,7 +4,7 @@
 // with integers big-endian. Each type has exactly one length, so no frame's
 // size says anything about what it holds. The exception is Sealed, which is as long as
 // the frames inside it. Whatever Read accepts, Append turns back into the same bytes.
-// Only a Leaf has more behind it: boxes of a board.
+// Only two types have more behind them: a Summary has its entries, and a Leaf has boxes of a board.
 package wire
 
 import (
@@ -109,11 +109,22 @@ type Fetch struct {
 	Box   uint32
 }
 
-// Leaf answers a Fetch. With Replied, that many boxes follow the frame; any other
-// status ends the answer.
+// IsFirst reports whether f asks for a board from its beginning.
+func (f Fetch) IsFirst() bool { return f.Page == 0 && f.Box == 0 }
+
+// Summary begins the answer to a Fetch for a board's first box. The entries of that many
+// pages follow the frame; see board.Summary. With no pages, the round aborted and the answer ends.
+type Summary struct {
+	Round     uint64
+	Pages     uint16
+	Signature netconf.Signature
+}
+
+// Leaf answers a Fetch. With Replied, that many boxes follow the frame. Expired ends the
+// answer, and says that this gateway will never have the board.
 type Leaf struct {
 	Round  uint64
-	Status Status // Replied, Aborted or Expired
+	Status Status // Replied or Expired
 	Boxes  uint16
 }
 
@@ -188,6 +199,7 @@ const (
 	kindTicket
 	kindPoll
 	kindSealed
+	kindSummary
 )
 
 func (Upload) kind() byte   { return kindUpload }
@@ -203,6 +215,7 @@ func (Edition) kind() byte  { return kindEdition }
 func (Ticket) kind() byte   { return kindTicket }
 func (Poll) kind() byte     { return kindPoll }
 func (Sealed) kind() byte   { return kindSealed }
+func (Summary) kind() byte  { return kindSummary }
 
 var be = binary.BigEndian
 
@@ -227,6 +240,9 @@ func (f Outcome) appendTo(b []byte) []byte {
 func (f Waiting) appendTo(b []byte) []byte { return append(be.AppendUint64(b, f.Round), byte(f.State)) }
 func (f Fetch) appendTo(b []byte) []byte {
 	return be.AppendUint32(be.AppendUint16(be.AppendUint64(b, f.Round), f.Page), f.Box)
+}
+func (f Summary) appendTo(b []byte) []byte {
+	return append(be.AppendUint16(be.AppendUint64(b, f.Round), f.Pages), f.Signature[:]...)
 }
 func (f Leaf) appendTo(b []byte) []byte {
 	return be.AppendUint16(append(be.AppendUint64(b, f.Round), byte(f.Status)), f.Boxes)
@@ -256,7 +272,7 @@ func Size(f Frame) int { return HeaderSize + fieldSizes[f.kind()] }
 
 // fieldSizes holds the length of each type's fields. It is zero for an unknown type.
 var fieldSizes = func() (sizes [256]int) {
-	for _, f := range []Frame{Upload{}, Claim{}, Announce{}, Accepted{}, Refused{}, Outcome{}, Waiting{}, Fetch{}, Leaf{}, Edition{}, Ticket{}, Poll{}} {
+	for _, f := range []Frame{Upload{}, Claim{}, Announce{}, Accepted{}, Refused{}, Outcome{}, Waiting{}, Fetch{}, Leaf{}, Edition{}, Ticket{}, Poll{}, Summary{}} {
 		sizes[f.kind()] = len(f.appendTo(nil))
 	}
 	return sizes
@@ -344,6 +360,8 @@ func decode(kind byte, fields []byte) Frame {
 		return Waiting{round, State(b[0])}
 	case kindFetch:
 		return Fetch{round, be.Uint16(b), be.Uint32(b[2:])}
+	case kindSummary:
+		return Summary{round, be.Uint16(b), netconf.Signature(b[2:])}
 	case kindLeaf:
 		return Leaf{round, Status(b[0]), be.Uint16(b[1:])}
 	case kindEdition:

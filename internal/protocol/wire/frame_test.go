@@ -49,6 +49,7 @@ var vectors = []struct {
 	{Ticket{round, 0x0a, [32]byte{0xaa}, [124]byte{0xbb}}, "0b00ac" + roundHex + "000000000000000a" + padded("aa", 32) + padded("bb", 124)},
 	{Poll{round}, "0c0008" + roundHex},
 	{Sealed{0xaa, 0xbb}, "0d0002aabb"},
+	{Summary{round, 0x0b0c, [64]byte{0xaa}}, "0e004a" + roundHex + "0b0c" + padded("aa", 64)},
 }
 
 func TestVectors(t *testing.T) {

@@ -49,7 +49,7 @@ const MaxFiller = 16 << 20
 
 // Served by position 1's workers, in package entry: replies and boards on their way out.
 var (
-	Keep     = define[ShardArgs]("/keep/{round}/{shard}", 0, len(mix.Digest{}), replicas)
+	Keep     = define[ShardArgs]("/keep/{round}/{shard}", 0, board.EntrySize, replicas)
 	Table    = define[ShardArgs]("/table/{round}/{shard}", 0, Varies, workers)
 	Lookup   = define[ShardArgs]("/lookup/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)
 	Prefetch = define[ShardArgs]("/prefetch/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)
@@ -74,6 +74,7 @@ var (
 	Secret    = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
 	Share     = define[uint64]("/share/{round}", len(mix.Digest{})+MaxSecretShare, MaxSecretShare, replicas)
 	Commits   = define[uint64]("/commits/{round}", 0, maxCommits, workers, gateways)
+	Summary   = define[uint64]("/summary/{round}", 0, board.MaxSummary, gateways)
 	Accepted  = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
 	LeftOut   = define[uint64]("/leftout/{round}", 4, 0, gateways)
 	Rejoin    = define[None]("/rejoin", 64<<10, 64<<10, replicas)

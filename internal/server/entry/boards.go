@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/deaddrop/internal/protocol/board"
-	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
@@ -24,14 +23,14 @@ import (
 //
 // The round's outcome record says whether there is a board, and which workers store its pages.
 
-// storePage syncs a page here, and returns its digest.
-func (r *round) storePage(i int) *worker.Future[mix.Digest] {
-	return worker.Once(r.Round, worker.Step{Name: "store page", Index: i}, func() (mix.Digest, error) {
+// storePage syncs a page here, and returns its entry for the board's summary.
+func (r *round) storePage(i int) *worker.Future[[]byte] {
+	return worker.Once(r.Round, worker.Step{Name: "store page", Index: i}, func() ([]byte, error) {
 		page, err := r.fetchPage(i).Take(r.Ctx)
 		if err != nil {
-			return mix.Digest{}, err
+			return nil, err
 		}
-		return mix.SourceOf(page, onion.BoxSize).Digest, r.store.boards.Put(r.Number, board.Pages(r.Edition), map[int][]byte{i: page})
+		return board.Entries(page), r.store.boards.Put(r.Number, board.Pages(r.Edition), map[int][]byte{i: page})
 	})
 }
 

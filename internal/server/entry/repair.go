@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
@@ -173,8 +174,8 @@ func (s *store) repairFiles(ctx context.Context, number uint64, ended record.End
 
 		found := s.verifyPage(ended, number, i)
 		hasRoom := !s.boards.Full() && !s.boards.CrowdedOut(number, true)
-		if recent || hasRoom || errors.Is(found, durable.ErrDamaged) {
-			call := api.StoredPage.CallUpTo(board.PageLimit(edition, i), api.ShardArgs{Round: number, Shard: i}, nil)
+		if ended.DescribesBoard() && (recent || hasRoom || errors.Is(found, durable.ErrDamaged)) {
+			call := api.StoredPage.CallUpTo(ended.PageBoxes[i]*onion.BoxSize, api.ShardArgs{Round: number, Shard: i}, nil)
 			call.Check = func(b []byte) error { return ended.PageDigests.Check(i, b) }
 			err = errors.Join(err, s.restore(ctx, found, others, call, func(b []byte) error {
 				return s.boards.Put(number, len(ended.ReplyReplicas), map[int][]byte{i: b})

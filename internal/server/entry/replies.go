@@ -88,11 +88,7 @@ func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardAr
 		}
 		close(fetched.ready)
 
-		digest, err := page.Wait(r.Ctx)
-		if err != nil {
-			return nil, err
-		}
-		return digest[:], nil
+		return page.Wait(r.Ctx)
 	}).Wait(ctx)
 }
 

@@ -28,7 +28,7 @@ func (g *Gateway) newestEdition() packedEdition {
 	return g.packed
 }
 
-// describe sends the newest edition before a board, whose pages a reader counts by it.
+// describe sends the newest edition before a board, because a reader needs its signing key.
 func (r *reader) describe() error {
 	newest := r.gateway.newestEdition()
 	if r.edition >= newest.number {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -108,7 +109,7 @@ func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 		}
 	}
 	commit := f.net.Deadline(round).Add(commitTime + f.slower)
-	logged := map[string]time.Time{"intake": f.net.Assign(round), "prefetch": commit.Add(-syncTime), "outcome": commit}
+	logged := map[string]time.Time{"intake": f.net.Assign(round), "prefetch": commit.Add(-syncTime), "outcome": commit, "summary": commit}
 	for time.Now().Before(logged[endpoint]) {
 		httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil) // a heartbeat
 		if !sleep.For(ctx, min(time.Until(logged[endpoint]), 400*time.Millisecond)) {
@@ -142,6 +143,11 @@ func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 		}
 		page := sha256.Sum256(make([]byte, onion.BoxSize))
 		return record.Outcome.Encode(record.Ended{Committed: true, ReplyReplicas: [][2]int{{0, 1}, {1, 0}}, PageDigests: bytes.Repeat(page[:], 2)})
+	case "summary":
+		if f.aborts {
+			return f.summary(round)
+		}
+		return f.summary(round, make([]byte, onion.BoxSize), make([]byte, onion.BoxSize))
 	case "leaf":
 		return make([]byte, onion.BoxSize)
 	case "lookup", "prefetch":
@@ -158,6 +164,10 @@ func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 		return answers
 	}
 	return nil
+}
+
+func (f *fixture) summary(round uint64, pages ...[]byte) []byte {
+	return board.Sign(f.founders.SigningKeys[0], f.net, round, board.Entries(pages...)).Encode()
 }
 
 func (f *fixture) inRound(round uint64) (n int) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -131,6 +132,10 @@ func checkAnswers(t *testing.T, conn *connection, asked map[uint64]int) {
 		case wire.Outcome:
 			if asked[fr.Round]--; asked[fr.Round] < 0 {
 				t.Errorf("an outcome too many for round %d", fr.Round)
+			}
+		case wire.Summary:
+			if io.CopyN(io.Discard, conn.in, int64(fr.Pages)*board.EntrySize); asked[fr.Round] == 0 {
+				t.Errorf("%+v, unasked", fr)
 			}
 		case wire.Leaf:
 			if io.CopyN(io.Discard, conn.in, int64(fr.Boxes)*onion.BoxSize); asked[fr.Round] == 0 {

@@ -5,12 +5,13 @@ package gateway
 //
 // It is one loop. Each step chooses a board, newest first, and adds one file of pages to it. So a
 // new board waits for at most one step of a day's backlog, and a failure or a restart loses at
-// most one step's work. A page is stored only if it has the digest that the outcome record gives.
+// most one step's work. A board's first step fetches its signed summary (summaries.go), which
+// an aborted round also has. A page is stored only if it has the digest that the summary gives.
 // In a flood of knocks a board can take longer than a period, and newest first would finish none.
 // So a gateway first finishes the boards that are owed: the new ones whose home it is.
 //
-// A round that is not in the store is unknown, never absent. It counts as expired only on the
-// workers' word, or if this gateway is its home and has had to evict it or can no longer find it.
+// A round that is not in the store is unknown, never absent. It counts as expired only if this
+// gateway is its home, and has had to evict it or can no longer find it. Readers ask both homes.
 
 import (
 	"cmp"
@@ -51,6 +52,7 @@ var errStorage = errors.New("could not store a board")
 type mirror struct {
 	gateway   *Gateway
 	store     *boardstore.Store
+	summaries *summaryStore
 	calls     *rate.Limiter
 	delivered uint64 // the latest round whose replies awaitQuiet has waited for
 
@@ -74,11 +76,12 @@ type missingBoard struct {
 
 func newMirror(g *Gateway) *mirror {
 	return &mirror{
-		gateway: g,
-		store:   boardstore.New(g.Disk, cmp.Or(g.BoardRoom, boardstore.DefaultRoom)),
-		calls:   rate.NewLimiter(callsPerSecond, callBurst),
-		missing: map[uint64]missingBoard{},
-		changed: make(chan struct{}),
+		gateway:   g,
+		store:     boardstore.New(g.Disk, cmp.Or(g.BoardRoom, boardstore.DefaultRoom)),
+		summaries: &summaryStore{net: g.Net, disk: g.Disk, valid: map[uint64]board.Summary{}},
+		calls:     rate.NewLimiter(callsPerSecond, callBurst),
+		missing:   map[uint64]missingBoard{},
+		changed:   make(chan struct{}),
 	}
 }
 
@@ -92,6 +95,12 @@ func (m *mirror) isHome(round uint64) bool {
 }
 
 func (m *mirror) crowdedOut(round uint64) bool { return m.store.CrowdedOut(round, m.isHome(round)) }
+
+// whole reports whether a round's summary and all the pages that it lists are here.
+func (m *mirror) whole(round uint64) (board.Summary, bool) {
+	summary, ok := m.summaries.get(round)
+	return summary, ok && len(m.store.Missing(round, summary.Pages())) == 0
+}
 
 // run keeps the store complete until ctx ends.
 func (m *mirror) run(ctx context.Context) {
@@ -118,7 +127,7 @@ func (m *mirror) run(ctx context.Context) {
 func (m *mirror) listMissing(open uint64) {
 	g := m.gateway
 	oldest := g.Net.OldestBoard(g.Relay.Now())
-	if err := m.store.Sweep(oldest); err != nil {
+	if err := errors.Join(m.store.Sweep(oldest), m.summaries.sweep(oldest)); err != nil {
 		g.Log.Warn("could not remove old boards", "err", err)
 	}
 	if err := m.store.Scrub(open); err != nil {
@@ -127,7 +136,7 @@ func (m *mirror) listMissing(open uint64) {
 
 	missing := map[uint64]missingBoard{}
 	for round := oldest; round < open; round++ {
-		if _, whole := m.store.Whole(round); !whole {
+		if _, whole := m.whole(round); !whole {
 			b := m.missing[round]
 			b.owed = b.owed || (round+1 == open && m.isHome(round))
 			missing[round] = b
@@ -230,7 +239,7 @@ func (m *mirror) next() (best uint64, ok bool) {
 func (m *mirror) canProceed(round uint64, b missingBoard) bool {
 	switch b.end.Status {
 	case wire.Aborted:
-		return true
+		return !b.gone
 	case wire.Replied:
 		return !b.gone && !m.crowdedOut(round)
 	case wire.Expired:
@@ -257,7 +266,7 @@ func (m *mirror) step(ctx context.Context, round uint64) {
 
 	m.mu.Lock()
 	m.missing[round] = b
-	if _, whole := m.store.Whole(round); whole {
+	if _, whole := m.whole(round); whole {
 		delete(m.missing, round)
 	}
 	// Readers of older boards look again by themselves. A mirror that is catching up
@@ -282,18 +291,19 @@ func (m *mirror) copy(ctx context.Context, round uint64, b *missingBoard) (err e
 		}
 	}
 
-	switch {
-	case b.end.Status == wire.Aborted:
-		return m.put(round, 0, nil)
-	case b.end.Status == wire.Expired:
-		return nil
-	case b.end.Shards() != board.Pages(m.gateway.Net.At(round)):
-		return errors.New("the round's edition is not known here yet") // part of its board would pass for the whole
-	case m.crowdedOut(round):
+	if b.end.Status == wire.Expired || (b.end.Status == wire.Replied && m.crowdedOut(round)) {
 		return nil
 	}
 
-	pages, err := m.download(ctx, b.end)
+	summary, err := m.summary(ctx, round)
+	if err != nil {
+		return err
+	}
+	if summary.Pages() != b.end.Shards() {
+		return errors.New("the replicas gave two different outcomes")
+	}
+
+	pages, err := m.download(ctx, b.end, summary)
 	if len(pages) > 0 && !errors.Is(err, rpc.ErrGone) {
 		err = errors.Join(err, m.put(round, b.end.Shards(), pages))
 	}
@@ -317,9 +327,30 @@ func (m *mirror) outcome(ctx context.Context, round uint64) (relay.Ending, error
 	return g.Relay.End(calling, round)
 }
 
+// summary returns a round's summary, which it first fetches and stores if necessary.
+func (m *mirror) summary(ctx context.Context, round uint64) (board.Summary, error) {
+	if summary, ok := m.summaries.get(round); ok {
+		return summary, nil
+	}
+	if err := m.awaitTurn(ctx); err != nil {
+		return board.Summary{}, err
+	}
+
+	calling, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	summary, err := m.gateway.Relay.Summary(calling, round)
+	if err != nil {
+		return summary, err
+	}
+	if err := m.summaries.put(summary); err != nil {
+		return summary, fmt.Errorf("%w: %w", errStorage, err)
+	}
+	return summary, nil
+}
+
 // download fetches a step's worth of a board's missing pages. With an error, it returns
 // the pages that came before it.
-func (m *mirror) download(ctx context.Context, end relay.Ending) (map[int][]byte, error) {
+func (m *mirror) download(ctx context.Context, end relay.Ending, summary board.Summary) (map[int][]byte, error) {
 	// Gateways take the pages in different orders, or all would ask the same two workers at once.
 	missing := m.store.Missing(end.Round, end.Shards())
 	rand.Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
@@ -327,7 +358,7 @@ func (m *mirror) download(ctx context.Context, end relay.Ending) (map[int][]byte
 	pages := map[int][]byte{}
 	size := 0
 	for _, page := range missing {
-		boxes, err := m.gateway.Relay.Page(ctx, end, page, m.awaitTurn)
+		boxes, err := m.gateway.Relay.Page(ctx, end, summary, page, m.awaitTurn)
 		if err != nil {
 			return pages, err
 		}
@@ -360,38 +391,38 @@ func (m *mirror) put(round uint64, total int, pages map[int][]byte) error {
 type availability int
 
 const (
-	stored    availability = iota // the store has the whole board, or the record of an abort
+	stored    availability = iota // the summary is here, with every page that it lists
 	expired                       // nobody keeps it any more
 	coming                        // the round has not ended, or its board is on its way here
 	delayed                       // other gateways probably have it sooner
 	elsewhere                     // it will not come here, but its home gateways may have it
 )
 
-// look says what there is of a round, and how many pages its board has if it is stored. The
+// look says what there is of a round, and gives its summary if its board is stored. The
 // channel is closed when that may have changed. look starts no work. The gateway's clock must
 // be the position's.
-func (m *mirror) look(round uint64) (_ availability, pages int, changed <-chan struct{}) {
+func (m *mirror) look(round uint64) (_ availability, summary board.Summary, changed <-chan struct{}) {
 	g := m.gateway
 	m.mu.Lock()
 	b := m.missing[round]
 	changed = m.changed
 	m.mu.Unlock()
 
-	pages, whole := m.store.Whole(round)
+	summary, whole := m.whole(round)
 	_, waiting := m.followed(round)
-	onlyAtHomes := m.crowdedOut(round) || b.end.Status == wire.Expired
+	onlyAtHomes := m.crowdedOut(round) || b.end.Status == wire.Expired || b.gone
 	switch {
 	case round < g.Net.OldestBoard(g.Relay.Now()):
-		return expired, 0, nil
+		return expired, summary, nil
 	case whole:
-		return stored, pages, nil
-	case b.gone || (onlyAtHomes && m.isHome(round)):
-		return expired, 0, nil
+		return stored, summary, nil
+	case onlyAtHomes && m.isHome(round):
+		return expired, summary, nil
 	case onlyAtHomes:
-		return elsewhere, 0, nil
+		return elsewhere, summary, nil
 	case waiting || (round >= m.firstRecent() && b.failures == 0):
-		return coming, 0, changed
+		return coming, summary, changed
 	default:
-		return delayed, 0, changed
+		return delayed, summary, changed
 	}
 }

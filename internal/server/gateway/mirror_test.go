@@ -3,18 +3,22 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"net"
 	"path"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
@@ -116,12 +120,16 @@ func TestAGatewayFinishesItsOwnBoardsInAFloodOfKnocks(t *testing.T) {
 		})
 		digest := sha256.Sum256(make([]byte, leaves*board.LeafSize))
 		ended := record.Ended{Committed: true, ReplyReplicas: slices.Repeat([][2]int{{0, 1}}, pages), PageDigests: bytes.Repeat(digest[:], pages)}
+		entries := bytes.Repeat(board.AppendEntry(nil, digest[:], leaves*board.LeafBoxes), pages)
 
 		flooded := rpctest.Peers(func(ctx context.Context, _ netconf.ID, at string, body []byte) []byte {
 			answer := f.answer(ctx, at, body)
 			switch endpoint := rpctest.Endpoint(at); {
 			case endpoint == "outcome" && answer != nil:
 				return record.Outcome.Encode(ended)
+			case endpoint == "summary" && answer != nil:
+				round, _ := strconv.ParseUint(path.Base(at), 10, 64)
+				return board.Sign(f.founders.SigningKeys[0], f.net, round, entries).Encode()
 			case endpoint == "leaf" && path.Base(at) == strconv.Itoa(leaves):
 				return []byte{}
 			case endpoint == "leaf":
@@ -174,5 +182,31 @@ func TestAGatewaysOwnClockExpiresNoBoard(t *testing.T) {
 				f.Errorf("a gateway that has not been told the time answered %v", leaf.Status)
 			}
 		}
+	})
+}
+
+// An edition that is released late names another signing key, and another number of pages, for a
+// round that is over. Readers then refuse the summary that the gateway has stored.
+func TestASummaryIsSignedAgainAfterALateEdition(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		disk := durable.Dir(f.TempDir())
+		s := f.start(0, func(cfg *gateway.Config) { cfg.Disk = disk })
+		read := func(when string) {
+			dial := func(context.Context, int) (net.Conn, error) { return s.dial(0), nil }
+			if boxes, err := session.NewReader(f.net, dial).Read(f.Context(), 2); err != nil || len(boxes) != 2*onion.BoxSize {
+				f.Errorf("%s: got %d bytes and the error %v", when, len(boxes), err)
+			}
+		}
+		read("before")
+
+		public, key, _ := ed25519.GenerateKey(nil)
+		late := f.net.Newest().Next(2, time.Now())
+		late.Positions[0].SigningKey = netconf.Bytes(public)
+		late.Positions[0].Shards = 1
+		f.change(func() { f.founders.SigningKeys[0] = key })
+		nt.Must(f.net.Adopt(nt.Must(nt.Sign(late, f.founders).Marshal())))
+		time.Sleep(period)
+		read("after")
+		time.Sleep(3 * period) // the readers keep their connections a while
 	})
 }

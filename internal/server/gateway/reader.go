@@ -6,12 +6,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -147,11 +149,6 @@ func (s *stream) serveReader(f wire.Fetch) {
 // answer serves one Fetch from the mirror, which holds only rounds that have ended.
 func (r *reader) answer(f wire.Fetch) error {
 	g := r.gateway
-	edition := g.Net.At(f.Round)
-	if int(f.Page) >= board.Pages(edition) || int64(f.Box)*onion.BoxSize > int64(board.PageLimit(edition, int(f.Page))) {
-		return wire.ErrMalformed
-	}
-
 	// A desk takes "expired" as final, so it must not come from this machine's own clock.
 	agreeing, cancel := context.WithTimeout(r.ctx, callTimeout)
 	defer cancel()
@@ -162,7 +159,7 @@ func (r *reader) answer(f wire.Fetch) error {
 		return r.writeFrame(wire.Refused{Round: f.Round, Reason: wire.Early, Open: open})
 	}
 
-	state, pages, err := r.awaitBoard(f.Round)
+	state, summary, err := r.awaitBoard(f.Round)
 	if err != nil {
 		return err
 	}
@@ -173,28 +170,32 @@ func (r *reader) answer(f wire.Fetch) error {
 	switch {
 	case state == expired:
 		return r.writeFrame(wire.Leaf{Round: f.Round, Status: wire.Expired})
-	case pages == 0:
-		return r.writeFrame(wire.Leaf{Round: f.Round, Status: wire.Aborted})
-	case pages != board.Pages(g.Net.At(f.Round)) || int(f.Page) >= pages:
-		return errors.New("the round's edition is not known here yet") // part of its board would pass for the whole
+	case !f.IsFirst() && !inRange(f, summary, g.Net.At(f.Round)):
+		return wire.ErrMalformed
 	default:
-		return r.sendBoard(f, pages)
+		return r.sendBoard(f, summary)
 	}
 }
 
+// inRange reports whether a board has the page that a Fetch names, and that page could have the box.
+func inRange(f wire.Fetch, summary board.Summary, e *netconf.Edition) bool {
+	page := int(f.Page)
+	return page < summary.Pages() && int64(f.Box) <= max(summary.Boxes(page), int64(board.PageLimit(e, page)/onion.BoxSize))
+}
+
 // awaitBoard waits until the mirror says that a round's board is stored or has expired.
-func (r *reader) awaitBoard(round uint64) (_ availability, pages int, _ error) {
+func (r *reader) awaitBoard(round uint64) (availability, board.Summary, error) {
 	g := r.gateway
 	reminders := time.NewTicker(g.Net.Period / 10)
 	defer reminders.Stop()
 
 	for reminded := 0; ; {
-		state, pages, changed := g.mirror.look(round)
+		state, summary, changed := g.mirror.look(round)
 		switch {
 		case state == stored || state == expired:
-			return state, pages, nil
+			return state, summary, nil
 		case state == elsewhere || (state == delayed && reminded >= 2):
-			return state, 0, errNotHere
+			return state, summary, errNotHere
 		}
 
 		select {
@@ -202,24 +203,35 @@ func (r *reader) awaitBoard(round uint64) (_ availability, pages int, _ error) {
 		case <-reminders.C:
 			reminded++
 			if err := r.writeFrame(g.waiting(round)); err != nil {
-				return state, 0, err
+				return state, summary, err
 			}
 		case <-r.ctx.Done():
-			return state, 0, r.ctx.Err()
+			return state, summary, r.ctx.Err()
 		}
 	}
 }
 
-// sendBoard sends everything from the box that f names, packed into chunks.
-func (r *reader) sendBoard(f wire.Fetch, pages int) error {
+// sendBoard sends everything from the box that f names, packed into chunks. A reader that
+// asks for a later box than the first already has the summary.
+func (r *reader) sendBoard(f wire.Fetch, summary board.Summary) error {
 	buffers := &r.gateway.readers.buffers
 	out := buffers.Get().(*bufio.Writer)
 	out.Reset(chunkWriter{r})
 	defer buffers.Put(out)
 	defer out.Reset(nil)
 
+	if f.IsFirst() {
+		header := wire.Summary{Round: f.Round, Pages: uint16(summary.Pages()), Signature: summary.Signature}
+		// In pieces, because a bufio.Writer passes a long write on whole.
+		for piece := range slices.Chunk(append(wire.Append(nil, header), summary.Entries...), chunkSize) {
+			if _, err := out.Write(piece); err != nil {
+				return err
+			}
+		}
+	}
+
 	box := int64(f.Box)
-	for page := int(f.Page); page < pages; {
+	for page := int(f.Page); page < summary.Pages(); {
 		boxes, err := r.gateway.mirror.store.Leaf(f.Round, page, box)
 		if err != nil {
 			return err

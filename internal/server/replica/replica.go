@@ -105,6 +105,7 @@ func New(cfg Config) *Replica {
 		r.serve(api.Record(record.Reassignment), r.serveReassignment)
 		serveRecord(r, record.Outcome)
 		r.serve(api.Commits, r.serveCommits)
+		r.serve(api.Summary, r.serveSummary)
 		r.serve(api.Accepted, r.serveAccepted)
 		r.serve(api.LeftOut, r.intake.serveLeftOut)
 		r.ticketKeys = newTicketKeyStore(r)

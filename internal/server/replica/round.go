@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -339,6 +340,7 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 	hedges := make([]rpc.Hedge, assignment.Shards())
 	for i := range hedges {
 		call := api.Keep.Call(api.ShardArgs{Round: r.number, Shard: i}, nil)
+		call.Check = checkEntry
 		hedges[i] = rpc.Hedge{Calls: call.Each(assignment.Order(r.Net.At(r.number), i)), Need: 2, Delay: r.Net.HedgeDelay()}
 	}
 	answers, err := r.Client.HedgeGroup(ctx, hedges)
@@ -347,13 +349,22 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 	}
 	ended := record.Ended{Committed: true, ShardKey: assignment.ShardKey, ReplyReplicas: make([][2]int, len(hedges))}
 	for i, stored := range answers {
-		// Each answer is the digest of the shard's page of the board. If the two could
+		// Each answer is the digest and size of the shard's page of the board. If the two could
 		// differ, position 3 could choose which readers see which knocks.
 		if !bytes.Equal(stored[0].Body, stored[1].Body) {
 			return record.Ended{}, errors.New("the last position gave out two versions of the board")
 		}
 		ended.ReplyReplicas[i] = [2]int{hedges[i].Calls[stored[0].Index].To.Index, hedges[i].Calls[stored[1].Index].To.Index}
-		ended.PageDigests = append(ended.PageDigests, stored[0].Body...)
+		digest, boxes := board.ParseEntry(stored[0].Body)
+		ended.PageDigests = append(ended.PageDigests, digest...)
+		ended.PageBoxes = append(ended.PageBoxes, boxes)
 	}
 	return ended, nil
+}
+
+func checkEntry(b []byte) error {
+	if len(b) != board.EntrySize {
+		return errors.New("the worker did not give its page's digest and size; upgrade it")
+	}
+	return nil
 }

@@ -26,7 +26,7 @@ func (c *Conn) answer(f wire.Frame) {
 	switch f := f.(type) {
 	case wire.Fetch:
 		c.sendEdition()
-		c.w.tasks.Go(func() { c.sendBoard(f.Round) })
+		c.w.tasks.Go(func() { c.sendWhenEnded(f.Round) })
 	case wire.Poll:
 		c.answerPoll(f.Round, open)
 	case wire.Claim:

@@ -194,20 +194,58 @@ func (w *World) filter(keep func(Event) bool) []Event {
 	return slices.DeleteFunc(slices.Clone(w.events), func(e Event) bool { return !keep(e) })
 }
 
-// sendBoard sends a round's knocks when it ends, all on the first page.
-func (c *Conn) sendBoard(round uint64) {
+// sendWhenEnded sends a round's knocks when it ends.
+func (c *Conn) sendWhenEnded(round uint64) {
 	latency, aborts := c.w.Takes(round)
 	if !c.sleepUntil(c.w.Net.Deadline(round).Add(latency)) {
 		return
 	} else if aborts {
-		c.Send(wire.Leaf{Round: round, Status: wire.Aborted})
+		c.SendAbort(round)
 		return
 	}
-	boxes := c.w.Board(round)
-	c.stream.out <- append(wire.Append(nil, wire.Leaf{Round: round, Status: wire.Replied, Boxes: uint16(len(boxes) / onion.BoxSize)}), boxes...)
-	for range board.Pages(c.w.Net.At(round)) - 1 {
-		c.Send(wire.Leaf{Round: round, Status: wire.Replied})
+	c.SendBoard(round, c.w.Board(round))
+}
+
+// SendAbort tells a reader that a round aborted, with position 1's signature.
+func (c *Conn) SendAbort(round uint64) { c.sendPages(round, nil) }
+
+// SendBoard sends boxes as a round's board, all on the first page, with position 1's signature.
+func (c *Conn) SendBoard(round uint64, boxes []byte) {
+	pages := make([][]byte, board.Pages(c.w.Net.At(round)))
+	pages[0] = boxes
+	c.sendPages(round, pages)
+}
+
+func (c *Conn) sendPages(round uint64, pages [][]byte) {
+	c.w.mu.Lock()
+	key := c.w.signers[string(c.w.Net.At(round).Positions[0].SigningKey)]
+	c.w.mu.Unlock()
+	c.SendBytes(Answer(board.Sign(key, c.w.Net, round, board.Entries(pages...)), pages, wire.Fetch{Round: round}))
+}
+
+// SendBytes sends anything on a connection. A gateway that is not up sends nothing.
+func (c *Conn) SendBytes(data []byte) {
+	if c.w.Mode(c.Gateway) == Up {
+		c.stream.out <- data
 	}
+}
+
+// Answer is what a gateway that has a summary and pages sends in answer to a Fetch.
+func Answer(s board.Summary, pages [][]byte, f wire.Fetch) (answer []byte) {
+	if f.IsFirst() {
+		answer = append(wire.Append(nil, wire.Summary{Round: s.Round, Pages: uint16(s.Pages()), Signature: s.Signature}), s.Entries...)
+	}
+
+	from := int(f.Box) * onion.BoxSize
+	for _, page := range pages[f.Page:] {
+		for ; from <= len(page); from += board.LeafSize {
+			boxes := page[from:min(from+board.LeafSize, len(page))]
+			answer = wire.Append(answer, wire.Leaf{Round: f.Round, Status: wire.Replied, Boxes: uint16(len(boxes) / onion.BoxSize)})
+			answer = append(answer, boxes...)
+		}
+		from = 0
+	}
+	return answer
 }
 
 // Board is a round's knocks so far. There are no fakes among them.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
@@ -16,10 +17,25 @@ import (
 // leafTimeout limits the calls for one leaf.
 const leafTimeout = 5 * time.Second
 
-// Page downloads a page of a committed round's board, and checks it against the outcome record.
+// Summary waits for a round's outcome, and returns it as the replicas sign it for readers. It
+// returns rpc.ErrGone if the ledger no longer knows the round's board.
+func (r *Relay) Summary(ctx context.Context, round uint64) (board.Summary, error) {
+	call := api.Summary.Call(round, nil)
+	call.Check = func(b []byte) error {
+		_, err := board.ParseSummary(r.net, round, b)
+		return err
+	}
+	answers, err := r.client.Broadcast(ctx, rpc.Broadcast{Calls: call.Each(r.net.All(1, netconf.Replica)), Final: rpc.ErrGone})
+	if err != nil {
+		return board.Summary{}, err
+	}
+	return board.ParseSummary(r.net, round, answers[0].Body)
+}
+
+// Page downloads a page of a committed round's board, and checks it against the board's summary.
 // It calls awaitTurn before each leaf. It returns rpc.ErrGone if each of the workers that stored
 // the page has been removed, or says that it no longer has it.
-func (r *Relay) Page(ctx context.Context, end Ending, page int, awaitTurn func(context.Context) error) ([]byte, error) {
+func (r *Relay) Page(ctx context.Context, end Ending, summary board.Summary, page int, awaitTurn func(context.Context) error) ([]byte, error) {
 	storedBy := record.Remaining(r.net, end.Round, end.storedBy[page])
 	if len(storedBy) == 0 {
 		return nil, rpc.ErrGone
@@ -28,11 +44,11 @@ func (r *Relay) Page(ctx context.Context, end Ending, page int, awaitTurn func(c
 
 	// If the first worker's copy is damaged, the second attempt begins with the other worker.
 	for range storedBy {
-		boxes, err := r.leaves(ctx, storedBy, api.LeafArgs{Round: end.Round, Page: page}, awaitTurn)
+		boxes, err := r.leaves(ctx, storedBy, api.LeafArgs{Round: end.Round, Page: page}, summary.Boxes(page)*onion.BoxSize, awaitTurn)
 		if err != nil {
 			return nil, err
 		}
-		if err := end.digests.Check(page, boxes); err == nil {
+		if summary.Matches(page, boxes) {
 			return boxes, nil
 		}
 		slices.Reverse(storedBy)
@@ -40,10 +56,9 @@ func (r *Relay) Page(ctx context.Context, end Ending, page int, awaitTurn func(c
 	return nil, record.ErrWrongPage
 }
 
-// leaves reads a page to its end, or until it is longer than any page can be.
-func (r *Relay) leaves(ctx context.Context, from []netconf.ID, next api.LeafArgs, awaitTurn func(context.Context) error) (boxes []byte, _ error) {
-	limit := board.PageLimit(r.net.At(next.Round), next.Page)
-	for ; len(boxes) == next.Leaf*board.LeafSize && len(boxes) <= limit; next.Leaf++ {
+// leaves reads a page to its end, or until it is longer than its size.
+func (r *Relay) leaves(ctx context.Context, from []netconf.ID, next api.LeafArgs, size int64, awaitTurn func(context.Context) error) (boxes []byte, _ error) {
+	for ; len(boxes) == next.Leaf*board.LeafSize && int64(len(boxes)) <= size; next.Leaf++ {
 		if err := awaitTurn(ctx); err != nil {
 			return nil, err
 		}

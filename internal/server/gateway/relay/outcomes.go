@@ -22,7 +22,6 @@ type Ending struct {
 	Status   wire.Status
 	storedBy [][2]int
 	shardKey record.ShardKey
-	digests  record.PageDigests
 }
 
 // End waits for a round's outcome. The ledger knows that of any round of the last day. The Status is
@@ -37,7 +36,7 @@ func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
 	case !ended.Committed:
 		return Ending{Round: round, Status: wire.Aborted}, nil
 	default:
-		return Ending{round, wire.Replied, ended.ReplyReplicas, ended.ShardKey, ended.PageDigests}, nil
+		return Ending{round, wire.Replied, ended.ReplyReplicas, ended.ShardKey}, nil
 	}
 }
 

@@ -1,0 +1,215 @@
+package session_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/device/session"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// A theft is a network in which gateway 0 is stolen. Every round has the same board.
+type theft struct {
+	net      *netconf.Network
+	founders *nt.Founders
+	pages    [][]byte
+}
+
+// A responder answers one Fetch. If it returns an error, the gateway hangs up.
+type responder func(th *theft, f wire.Fetch, w io.Writer) error
+
+func newTheft(gateways int) *theft {
+	th := &theft{pages: [][]byte{make([]byte, 5*onion.BoxSize), make([]byte, 7*onion.BoxSize)}}
+	th.net, th.founders, _ = nt.Fresh(gw.Describe(gateways, time.Now()), time.Now())
+	for _, page := range th.pages {
+		rand.Read(page)
+	}
+	return th
+}
+
+func (th *theft) summary(round uint64, pages ...[]byte) board.Summary {
+	return board.Sign(th.founders.SigningKeys[0], th.net, round, board.Entries(pages...))
+}
+
+func (th *theft) answer(f wire.Fetch) []byte {
+	return gw.Answer(th.summary(f.Round, th.pages...), th.pages, f)
+}
+
+// reader returns the Read function of a reader whose first connection goes to the stolen gateway.
+func (th *theft) reader(ctx context.Context, stolen responder, others func(gateway int) responder) func(uint64) ([]byte, error) {
+	var startAgain context.CancelFunc
+	caught := false
+	reader := session.NewReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
+		respond := stolen
+		switch {
+		case gateway == 0:
+			caught = true
+		case !caught:
+			startAgain()
+			return nil, context.Canceled
+		default:
+			respond = others(gateway)
+		}
+
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			for f, err := wire.Read(far); err == nil; f, err = wire.Read(far) {
+				if respond(th, f.(wire.Fetch), far) != nil {
+					return
+				}
+			}
+		}()
+		return near, nil
+	})
+
+	return func(round uint64) ([]byte, error) {
+		for {
+			reading, cancel := context.WithCancel(ctx)
+			startAgain = cancel
+			boxes, err := reader.Read(reading, round)
+			cancel()
+			if caught {
+				return boxes, err
+			}
+		}
+	}
+}
+
+func sends(answer func(*theft, wire.Fetch) []byte) responder {
+	return func(th *theft, f wire.Fetch, w io.Writer) error {
+		_, err := w.Write(answer(th, f))
+		return err
+	}
+}
+
+func says(status wire.Status) responder {
+	return sends(func(_ *theft, f wire.Fetch) []byte {
+		return wire.Append(nil, wire.Leaf{Round: f.Round, Status: status})
+	})
+}
+
+func honest(int) responder { return sends((*theft).answer) }
+
+// drips sends the right answer, in pieces with a pause before each.
+func drips(size int, pause time.Duration) responder {
+	return func(th *theft, f wire.Fetch, w io.Writer) error {
+		for piece := range slices.Chunk(th.answer(f), size) {
+			time.Sleep(pause)
+			if _, err := w.Write(piece); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+var lies = map[string]responder{
+	"says aborted": says(wire.Aborted),
+	"says expired": says(wire.Expired),
+	"sends empty pages": sends(func(th *theft, f wire.Fetch) []byte {
+		return gw.Answer(th.summary(f.Round, th.pages...), [][]byte{nil, nil}, f)
+	}),
+	"changes a box": sends(func(th *theft, f wire.Fetch) []byte {
+		answer := th.answer(f)
+		answer[len(answer)-1] ^= 1
+		return answer
+	}),
+	"leaves a page out of the summary": sends(func(th *theft, f wire.Fetch) []byte {
+		summary := th.summary(f.Round, th.pages...)
+		summary.Entries = summary.Entries[:board.EntrySize]
+		return gw.Answer(summary, th.pages[:1], f)
+	}),
+	"replays another round's abort": sends(func(th *theft, f wire.Fetch) []byte {
+		summary := th.summary(f.Round + 1)
+		summary.Round = f.Round
+		return gw.Answer(summary, nil, wire.Fetch{Round: f.Round})
+	}),
+	"has position 2 sign an abort": sends(func(th *theft, f wire.Fetch) []byte {
+		return gw.Answer(board.Sign(th.founders.SigningKeys[1], th.net, f.Round, nil), nil, wire.Fetch{Round: f.Round})
+	}),
+	"spoils part of a page and hangs up": func(th *theft, f wire.Fetch, w io.Writer) error {
+		answer := th.answer(f)
+		answer = answer[:len(answer)-onion.BoxSize]
+		answer[len(answer)-1] ^= 1
+		w.Write(answer)
+		return io.EOF
+	},
+	"is silent": func(*theft, wire.Fetch, io.Writer) error { return nil },
+	"says wait, slowly": func(_ *theft, f wire.Fetch, w io.Writer) (err error) {
+		for err == nil {
+			time.Sleep(20 * time.Second)
+			_, err = w.Write(wire.Append(nil, wire.Waiting{Round: f.Round, State: wire.Slow}))
+		}
+		return err
+	},
+	"sends each board just in time": drips(1000, 10*time.Second),
+}
+
+// Promise: one stolen gateway can neither hide a board nor alter one, nor keep a desk from catching up.
+func TestOneGatewayCannotHideOrAlterABoard(t *testing.T) {
+	const backlog, limit = 60, 6 * time.Minute
+	for name, lie := range lies {
+		for _, gateways := range []int{2, 5} {
+			t.Run(fmt.Sprint(name, ", of ", gateways), func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
+					th := newTheft(gateways)
+					time.Sleep(backlog * gw.Period)
+					read := th.reader(t.Context(), lie, honest)
+					began := time.Now()
+					for round := uint64(1); round <= backlog; round++ {
+						if boxes, err := read(round); err != nil || !bytes.Equal(boxes, slices.Concat(th.pages...)) {
+							t.Errorf("round %d: got %d bytes and the error %v", round, len(boxes), err)
+							break
+						}
+					}
+					if took := time.Since(began); took > limit {
+						t.Errorf("catching up took %v", took)
+					}
+					time.Sleep(limit) // the connection is kept a while
+				})
+			})
+		}
+	}
+}
+
+// One home is stolen, and the other has lost its copy. The remaining gateways still have the board.
+func TestABoardHasExpiredOnlyIfNoGatewayThatIsAskedHasIt(t *testing.T) {
+	for _, kept := range []bool{true, false} {
+		bubble.Test(t, func(t *testing.T) {
+			const gateways, round = 6, 6 // its homes are gateways 0 and 1
+			th := newTheft(gateways)
+			time.Sleep(2 * round * gw.Period)
+			read := th.reader(t.Context(), says(wire.Expired), func(gateway int) responder {
+				switch {
+				case gateway == 1:
+					return says(wire.Expired)
+				case kept:
+					return honest(gateway)
+				default:
+					return func(*theft, wire.Fetch, io.Writer) error { return io.EOF }
+				}
+			})
+
+			for range 20 {
+				if boxes, err := read(round); (kept && (err != nil || len(boxes) == 0)) || (!kept && err != session.ErrExpired) {
+					t.Errorf("kept is %v, and the reader got %d bytes and the error %v", kept, len(boxes), err)
+				}
+			}
+			time.Sleep(3 * gw.Period)
+		})
+	}
+}

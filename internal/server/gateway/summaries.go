@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"maps"
+	"sync"
+
+	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/protocol/board"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// summaryFile is the kind of file that holds one round's encoded board.Summary. Its signature
+// also serves as its checksum.
+const summaryFile = "summary"
+
+// A summaryStore keeps the signed summaries of the last day's rounds. They are on disk as well as
+// in memory, so that boards can be read after a restart even if the ledger is down or was replaced.
+// A summary that does not verify counts as missing, and so is fetched again.
+//
+// Only the mirror's loop calls put and sweep.
+type summaryStore struct {
+	net     *netconf.Network
+	disk    durable.Folder
+	edition *netconf.Edition // the newest edition when the files were last loaded
+
+	mu    sync.Mutex
+	valid map[uint64]board.Summary
+}
+
+func (s *summaryStore) get(round uint64) (board.Summary, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	summary, ok := s.valid[round]
+	return summary, ok
+}
+
+// put syncs a summary that has been verified.
+func (s *summaryStore) put(summary board.Summary) error {
+	if err := s.disk.Write(durable.Name(summaryFile, summary.Round, 0), summary.Encode()); err != nil {
+		return err
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.valid[summary.Round] = summary
+	return nil
+}
+
+// sweep removes the summaries from before round first. It loads the rest when it is first called,
+// and again after each new edition, which may name another signing key for rounds that are over.
+func (s *summaryStore) sweep(first uint64) error {
+	if newest := s.net.Newest(); newest != s.edition {
+		if err := s.load(); err != nil {
+			return err
+		}
+		s.edition = newest
+	}
+
+	s.mu.Lock()
+	maps.DeleteFunc(s.valid, func(round uint64, _ board.Summary) bool { return round < first })
+	s.mu.Unlock()
+	return durable.Sweep(s.disk, summaryFile, func(round uint64) bool { return round < first }, s.disk.Remove)
+}
+
+func (s *summaryStore) load() error {
+	names, err := s.disk.List()
+	if err != nil {
+		return err
+	}
+
+	valid := map[uint64]board.Summary{}
+	for _, name := range names {
+		round, ours := durable.RoundOf(name, summaryFile)
+		if !ours {
+			continue
+		}
+		data, err := durable.Read(s.disk, name)
+		if err != nil {
+			continue
+		}
+		if summary, err := board.ParseSummary(s.net, round, data); err == nil {
+			valid[round] = summary
+		}
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.valid = valid
+	return nil
+}

@@ -1,0 +1,19 @@
+# Bug 12: one stolen gateway hid every board from a desk
+
+**How it showed.** A gateway told a desk's reader that every round had aborted. The desk said that it was connected and up to date, and never got a tip that its source saw as posted.
+
+**Cause.** Nothing about a board was authenticated, and a reader kept its connection for as long as answers came. An empty or altered board, *expired*, or very slow answers would have worked as well.
+
+**Fix.** A replica of position 1 signs each final outcome on request: the digest and size of each page, or no pages for an abort. Gateways store this summary, and send it before the board.
+The reader checks the signature and every page. It believes *expired* only from several gateways ([bug 10](bug-10-board-called-expired.md)), and one connection keeps it for at most two turns of five periods and 20 s each.
+The reader's check also catches a gateway's damaged disk.
+
+The signature is not part of the outcome record, because an abort has no record, and because a late edition can change the key ([bug 11](bug-11-late-edition.md)).
+Each page has its own digest, so that a wrong page does not spoil a large download that has passed through several gateways.
+
+**Tests.** `messenger.TestOneGatewayCannotSilentlyHideEveryBoard`; `session.TestOneGatewayCannotHideOrAlterABoard`, with eleven ways to lie or stall; `docs/vectors/summaries.json`.
+
+**Cost.** The client protocol is now version 4, and boards from before the upgrade count as expired. A board grows by 77 bytes, and 36 for each page. A desk makes a handshake about every six periods.
+A gateway makes one more call to the replicas for each round, including each round of a stall, and syncs one more small file, which `board_mib` does not count.
+
+**What remains.** A corrupt position 1 can sign anything. In a flood of knocks, a stolen gateway can withhold a board of which it has the last copy, and can delay the desk at each board whose home it is.
