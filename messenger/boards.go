@@ -199,8 +199,8 @@ func (d *desk) saveLoop(r *run, found *batchBuffer) {
 		}
 		if b.count == 0 {
 			tipsShown = tipsShown || d.showTips(s.pace)
-			d.showRequests(s.pace)
 		}
+		d.showRequests(s.pace) // even if the store is full, because declining requests frees it
 
 		// Boards that are gone need no key, even if they were never read.
 		if confirmed := d.m.confirmed.Load(); confirmed > kept {

@@ -54,6 +54,9 @@ func (m *Messenger) loadDesk(has func(name string, into any) bool, records map[s
 	d.showTips(func() {})
 	d.showRequests(func() {})
 	m.pruneKnocks() // a crash may have left answered knocks in the log
+
+	// Declining is how the user frees room in a full store, so it must need none.
+	m.store.Reserve(settingsRecord, maxRemoved*removedSize+spareBytes)
 }
 
 func (m *Messenger) deskKeys() (*convo.Desk, error) {

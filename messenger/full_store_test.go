@@ -2,25 +2,26 @@ package messenger
 
 import (
 	"crypto/rand"
+	"math"
+	"os"
+	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 // A part of the log takes its whole room for as long as it has one entry. So a stranger with 1,024
 // clients puts a piece of a late tip into every part, for two days. The desk declines the earlier
-// tips, as its warning tells it to, and the stranger replaces them. It never has 101,000 requests.
+// tips, as its warning tells it to, and the stranger replaces them. It never has 101,000 requests,
+// so the store must not fill up.
 //
 // The knocks and pieces go straight to the log, in the order that such boards would give them.
 // The test takes 2 GB of disk and 2 GB of memory, and so needs the tag full.
-func TestBugAFloodWithinTheLimitCannotFillTheStore(t *testing.T) {
+func TestAFloodWithinTheLimitCannotFillTheStore(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "the store has reached") {
-		return
-	}
 	withFixtureOver(t, false, func(b fixture) {
 		const early, late, pieces, clients = 96_000, 200, 60, 1024
 		desk := b.create(Options{Desk: "Desk", Lines: 2})
@@ -96,6 +97,114 @@ func TestBugAFloodWithinTheLimitCannotFillTheStore(t *testing.T) {
 		}
 		if _, err := desk.Send(friend, strings.Repeat("a", MaxMessage)); err != nil {
 			b.Errorf("a message after that: %v", err)
+		}
+	})
+}
+
+// addTips puts tips straight into a desk's log. Their pieces take turns, so that every part has
+// pieces of every tip.
+func addTips(desk *user, tips, pieces int) {
+	s := saver{desk: desk.desk, pace: func() {}}
+	notes := make([]foundNote, tips)
+	for i := range notes {
+		rand.Read(notes[i].note[:])
+		notes[i].note[len(notes[i].note)-1] |= 0x80
+		notes[i].round = 1
+	}
+	before := len(s.knocks.arriving())
+	s.addKnocks(notes)
+
+	added := s.knocks.arriving()[before:]
+	for piece := range pieces {
+		for _, tip := range added {
+			s.knocks.addPiece(tip.id, convo.TipPiece{byte(piece), byte(pieces)})
+		}
+	}
+}
+
+// The worst fragmentation leaves every part just over half full, so that no two neighbours fit in
+// one. Whatever is left of each, the log must be packed, and a failed write must lose nothing.
+func TestADesksLogStaysPacked(t *testing.T) {
+	const tips, pieces = 128, 60
+	for _, declined := range effort.Pick([]int{63}, []int{15, 17, 63, 100, 127}) {
+		for _, writes := range effort.Pick([]int{200, math.MaxInt}, []int{10, 20, 40, 70, 130, 200, 330, math.MaxInt}) {
+			withFixtureOver(t, false, func(b fixture) {
+				desk := b.create(Options{Desk: "Desk"})
+				addTips(desk, tips, pieces)
+				check(desk.desk.knocks.saveAll())
+				desk.desk.showRequests(func() {})
+				all := desk.desk.knocks.arriving()
+				for i := range all {
+					all[i], _ = desk.desk.knocks.get(all[i].id)
+				}
+
+				var ids []ID
+				for _, tip := range all[:declined] {
+					ids = append(ids, tip.id)
+				}
+				left := writes
+				desk.disk.set(func(int64) error {
+					left--
+					if left < 0 {
+						return errDisk
+					}
+					return nil
+				})
+				desk.remove(ids...)
+				desk.reopen()
+
+				kept := desk.desk.knocks.arriving()
+				for i := range kept {
+					kept[i], _ = desk.desk.knocks.get(kept[i].id)
+				}
+				if !reflect.DeepEqual(kept, all[declined:]) {
+					b.Errorf("%d declined, and a fault after %d writes: the %d tips that are left are not the rest", declined, writes, len(kept))
+				}
+
+				parts := 0
+				for name := range desk.records() {
+					if strings.HasPrefix(name, knocksPrefix) {
+						parts++
+					}
+				}
+				if needed := len(kept) * (1 + pieces) / entriesPerPart; parts > needed*8/7+2 {
+					b.Errorf("%d declined, and a fault after %d writes: the log has %d parts, and needs %d", declined, writes, parts, needed)
+				}
+			})
+		}
+	}
+}
+
+// The disk is full, and a board has more knocks than fit. Each DeclineAll must work, and must bring
+// the next requests, until there is room for that board.
+func TestDecliningFreesAFullStore(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withFixtureOver(t, false, func(b fixture) {
+		const old, fresh = 4 * MaxRequests, 3 * MaxRequests
+		desk := b.create(Options{Desk: "Desk"})
+		addTips(desk, old, 0)
+		check(desk.desk.knocks.saveAll())
+		desk.start()
+		b.rounds(1)
+
+		size := must(os.Stat(filepath.Join(desk.dir, "pages.1"))).Size()
+		desk.disk.set(func(at int64) error {
+			if at >= size {
+				return errDisk
+			}
+			return nil
+		})
+		for room := 1; desk.store.Reserve("filler", room) == nil; room += pageSize / 2 {
+		}
+		addTips(desk, fresh, 0)
+
+		for i := range (old + fresh) / MaxRequests {
+			if b.rounds(1); len(desk.requests()) != MaxRequests {
+				b.Fatalf("after declining %d times, there are %d requests", i, len(desk.requests()))
+			}
+			if err := desk.DeclineAll(); err != nil {
+				b.Fatalf("declining, time %d: %v", i+1, err)
+			}
 		}
 	})
 }

@@ -16,8 +16,15 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
-// entriesPerPart is how many entries of the log share a record.
-const entriesPerPart = 512
+const (
+	// entriesPerPart is how many entries of the log share a record.
+	entriesPerPart = 512
+
+	// packedRun is how many neighbouring parts are packed together, if their entries fit in fewer.
+	// So erased entries waste less than an eighth of the log, and freeing a part costs under eight
+	// writes. The largest log, of 101,000 tips with 60 pieces each, then takes 700 MiB of the store.
+	packedRun = 8
+)
 
 // An entryKind says what an entry of the log holds. They are stored, so new ones go last.
 type entryKind uint8
@@ -99,6 +106,7 @@ type knockLog struct {
 	mu      sync.Mutex          // held across its writes
 	parts   map[int][]*logEntry // by the number of their record
 	last    int                 // the part that is being filled
+	unused  int                 // the first part after those that have been written
 	grown   map[int]bool        // parts with entries that are not on the disk
 	dirty   map[int]bool        // parts with any other change
 	sources map[ID]*source
@@ -127,8 +135,11 @@ func (l *knockLog) load(m *Messenger, records map[string][]byte) {
 
 	for _, number := range numbers {
 		l.last = number
+		l.unused = number + 1
+		l.parts[number] = nil // even if it has no entries, so that pack finds it
 		for data := range slices.Chunk(records[knocksRecord(number)], logEntrySize) {
-			// A piece is left without its knock if a crash interrupts their erasure.
+			// A piece is left without its knock if a crash interrupts their erasure. An entry
+			// is there twice if a crash interrupts pack.
 			if e := decodeLogEntry(data); e.kind != erasedEntry && !l.insert(e) {
 				l.dirty[number] = true
 			}
@@ -230,7 +241,7 @@ func (l *knockLog) get(id ID) (knock, bool) {
 	return k, true
 }
 
-// next takes the oldest knock that is not shown yet.
+// next takes the oldest knock that is not shown yet, unless it may not be on the disk.
 func (l *knockLog) next() (ID, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -239,6 +250,9 @@ func (l *knockLog) next() (ID, bool) {
 	}
 
 	id := l.queue[0]
+	if s := l.sources[id]; s != nil && l.grown[s.head.part] {
+		return "", false
+	}
 	l.queue = l.queue[1:]
 	l.waiting.Store(int64(len(l.queue)))
 	return id, true
@@ -319,23 +333,111 @@ func (l *knockLog) save(records int) error {
 	return nil
 }
 
-// saveAll writes every change. The number of its writes is secret, so only the user's actions
-// may lead to it.
+// saveAll packs the log, and writes every change. The number of its writes is secret, so only the
+// user's actions may lead to it. It frees room and erases before it adds anything, so that a full
+// store prevents neither. It returns errLogBehind if only new entries could not be written.
 func (l *knockLog) saveAll() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, part := range l.due() {
+	if err := l.pack(); err != nil {
+		return err
+	}
+
+	for _, part := range slices.Sorted(maps.Keys(l.dirty)) {
+		if l.grown[part] {
+			continue
+		}
 		if err := l.write(part); err != nil {
 			return err
 		}
 	}
 
-	for part, entries := range l.parts {
-		if len(entries) == 0 && part != l.last && l.m.store.Delete(knocksRecord(part)) == nil {
-			delete(l.parts, part)
+	for _, part := range l.due() {
+		err := l.write(part)
+		if err != nil && (len(l.dirty) == 0 || part >= l.unused) {
+			return fmt.Errorf("%w: %w", errLogBehind, err)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// pack deletes the empty parts, and moves entries towards the start of the log wherever that empties
+// another. It keeps their order. It writes only records that exist, and so needs no room.
+func (l *knockLog) pack() error {
+	parts, err := l.deleteEmpty(slices.Sorted(maps.Keys(l.parts)))
+	parts = slices.DeleteFunc(parts, func(part int) bool { return l.grown[part] || part == l.last })
+
+	for i := 0; i < len(parts) && err == nil; {
+		run := parts[i:min(i+packedRun, len(parts))]
+		free := 0
+		for _, part := range run {
+			free += entriesPerPart - len(l.parts[part])
+		}
+		if free < entriesPerPart {
+			i++
+			continue
+		}
+
+		for k := range run {
+			if err := l.fill(run[k], run[k+1:]); err != nil {
+				return err
+			}
+		}
+		var left []int
+		left, err = l.deleteEmpty(run)
+		parts = slices.Replace(parts, i, i+len(run), left...)
+		i = max(0, i-packedRun) // earlier runs now reach further
+	}
+	return err
+}
+
+// fill moves as many entries as fit into a part, from the start of the parts that follow it. They are
+// on the disk in their new place before they leave the old one.
+func (l *knockLog) fill(into int, later []int) error {
+	kept := l.parts[into]
+	filled := slices.Clone(kept)
+	for _, part := range later {
+		filled = append(filled, l.parts[part][:min(len(l.parts[part]), entriesPerPart-len(filled))]...)
+	}
+	if len(filled) == len(kept) {
+		return nil
+	}
+
+	l.parts[into] = filled
+	if err := l.write(into); err != nil {
+		l.parts[into] = kept
+		l.dirty[into] = true // the write may have landed
+		return err
+	}
+
+	for _, e := range filled[len(kept):] {
+		l.parts[e.part] = l.parts[e.part][1:]
+		l.dirty[e.part] = true
+		e.part = into
+	}
+	return nil
+}
+
+// deleteEmpty deletes those of the given parts that are empty, except the last part of the log, and
+// returns the others.
+func (l *knockLog) deleteEmpty(parts []int) (left []int, _ error) {
+	for _, part := range parts {
+		if len(l.parts[part]) > 0 || part == l.last {
+			left = append(left, part)
+			continue
+		}
+
+		if err := l.m.store.Delete(knocksRecord(part)); err != nil {
+			return nil, diskError(err)
+		}
+		delete(l.parts, part)
+		delete(l.grown, part)
+		delete(l.dirty, part)
+	}
+	return left, nil
 }
 
 // due lists the parts to write. New entries go first and in order, so that a knock reaches the
@@ -356,6 +458,7 @@ func (l *knockLog) write(part int) error {
 		return err
 	}
 
+	l.unused = max(l.unused, part+1)
 	delete(l.grown, part)
 	delete(l.dirty, part)
 	return nil

@@ -5,6 +5,7 @@ package messenger
 // the boards causes no writes but the log's, which are padded.
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -167,5 +168,8 @@ func (m *Messenger) pruneKnocks() error {
 		return nil
 	}
 	m.desk.prune()
-	return m.desk.knocks.saveAll()
+	if err := m.desk.knocks.saveAll(); !errors.Is(err, errLogBehind) {
+		return err
+	}
+	return nil // the desk keeps trying to save its new knocks
 }

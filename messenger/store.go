@@ -64,6 +64,9 @@ const (
 	maxRemoved = MaxContacts + MaxRequests
 	warnFor    = 7 * 24 * time.Hour
 
+	// removedSize is the length of an entry of settings.Removed, in JSON.
+	removedSize = 2*idSize + len(`"":"2006-01-02T15:04:05Z",`)
+
 	// spareBytes is kept free in a record, for when the disk has filled up.
 	spareBytes = 8000
 )
