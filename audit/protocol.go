@@ -38,7 +38,7 @@ const (
 	replyLife   = 24 // committed rounds
 )
 
-var lengths = map[byte]int{announce: 334, accepted: 12, refused: 21, outcome: 153, waiting: 9, leaf: 11, edition: 1034, newTicket: 172, summary: 74}
+var lengths = map[byte]int{announce: 338, accepted: 12, refused: 21, outcome: 153, waiting: 9, leaf: 11, edition: 1034, newTicket: 172, summary: 74}
 
 // datagramSizes are the lengths to which requests are padded in datagrams.
 var datagramSizes = map[byte]int{upload: 920, claim: 300, poll: 560}
@@ -150,11 +150,15 @@ var kem = hpke.DHKEM(ecdh.X25519())
 
 func (d *description) keySet(f frame) (*keySet, error) {
 	s := &keySet{round: f.round, id: d.id()}
-	parts := slices.Collect(slices.Chunk(f.fields[32:], 98))
+	parts := slices.Collect(slices.Chunk(f.fields[32:][:3*98], 98))
+	noise := f.fields[32+3*98:]
+	if number(noise) < 60 || number(noise) > 100_000_000 {
+		return nil, fmt.Errorf("round %d: the announced noise is %d", f.round, number(noise))
+	}
 	s.hash = sum([]byte("deaddrop key set"), s.id, u64(f.round), parts[0][:34], parts[1][:34], parts[2][:34])
 	for i, b := range parts {
 		shards := number(b[32:34])
-		signed := ed25519.Verify([]byte(d.of(f.round).Position[i].SigningKey), join([]byte("deaddrop announcement"), s.hash), b[34:])
+		signed := ed25519.Verify([]byte(d.of(f.round).Position[i].SigningKey), join([]byte("deaddrop announcement"), s.hash, noise), b[34:])
 		if !signed || !bytes.Equal(f.fields[:32], s.id) || shards < 1 || shards > 512 || !primeOrder(b[:32]) {
 			return nil, fmt.Errorf("round %d: position %d's part of the announcement fails its checks", f.round, i+1)
 		}

@@ -123,15 +123,9 @@ func (n *Network) Period() time.Duration { return n.n.Period }
 
 // Noise is the mean number of noise onions that each position adds to a round. An edition can
 // change it, so this is the lowest value among the open round and all known later rounds. A
-// user's privacy depends on the lowest noise under which they have sent.
-func (n *Network) Noise() int {
-	editions := n.n.Since(n.RoundAt(time.Now()))
-	least := editions[0].Noise
-	for _, e := range editions {
-		least = min(least, e.Noise)
-	}
-	return least
-}
+// user's privacy depends on the lowest noise under which they have sent. So if a client on this
+// Network has been announced a round with less noise than its edition says, that value counts too.
+func (n *Network) Noise() int { return n.n.LeastNoise(n.RoundAt(time.Now())) }
 
 // Deadline is when a round stops taking onions. Its results follow in seconds.
 func (n *Network) Deadline(round uint64) time.Time { return n.n.Deadline(round) }

@@ -162,6 +162,7 @@ func workFrame(v vector) vector {
 		for i, o := range f.Keys.Offers {
 			fields = append(fields, o.Key, o.Shards, f.Signatures[i])
 		}
+		fields = append(fields, f.Keys.Noise)
 	case wire.Accepted:
 		fields = []any{f.Round, f.AskAfterMillis}
 	case wire.Refused:

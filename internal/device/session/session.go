@@ -285,6 +285,7 @@ func (s *Session) verify(a netconf.Announcement) error {
 	if err != nil || stray {
 		return err
 	}
+	s.cfg.Net.NoteNoise(a.Keys)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()

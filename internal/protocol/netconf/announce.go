@@ -1,10 +1,13 @@
 package netconf
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
+	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
@@ -19,7 +22,7 @@ type Announcement struct {
 
 func keySetMessage(set onion.KeySet) []byte {
 	hash := set.Hash()
-	return append([]byte("deaddrop announcement"), hash[:]...)
+	return binary.BigEndian.AppendUint32(append([]byte("deaddrop announcement"), hash[:]...), set.Noise)
 }
 
 // SignKeys must be called only for a set that the position has logged.
@@ -43,5 +46,29 @@ func (n *Network) Route(a Announcement) (*onion.Route, error) {
 			return nil, fmt.Errorf("position %d did not sign the announced keys", i+1)
 		}
 	}
+	if _, err := noise.ForMean(int(a.Keys.Noise)); err != nil {
+		return nil, fmt.Errorf("the announced %w", err)
+	}
 	return onion.NewRoute(a.Keys)
+}
+
+// NoteNoise takes the keys of a verified announcement, for a round in which the client may send. It
+// remembers if the round has less noise than the known editions say. That happens if corrupt
+// operators withhold an edition from a client, or give it one that the servers do not have.
+func (n *Network) NoteNoise(set onion.KeySet) {
+	for int(set.Noise) < n.At(set.Round).Noise {
+		old := n.unlisted.Load()
+		if (old != 0 && old <= set.Noise) || n.unlisted.CompareAndSwap(old, set.Noise) {
+			return
+		}
+	}
+}
+
+// LeastNoise is the lowest noise among a round, all known later rounds, and all that NoteNoise has remembered.
+func (n *Network) LeastNoise(round uint64) int {
+	least := int(n.unlisted.Load())
+	for _, e := range n.Since(round) {
+		least = min(cmp.Or(least, e.Noise), e.Noise)
+	}
+	return least
 }

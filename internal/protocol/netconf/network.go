@@ -33,6 +33,8 @@ type Network struct {
 	roots [onion.Positions]*x509.Certificate
 	trust trust
 	known atomic.Pointer[verified]
+
+	unlisted atomic.Uint32 // the lowest noise that NoteNoise has remembered, or zero
 }
 
 // verified is one configuration, with its signatures checked.

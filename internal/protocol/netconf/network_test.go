@@ -99,7 +99,7 @@ func TestSignedNonsenseIsRefused(t *testing.T) {
 
 func TestAnAnnouncementNeedsThreeSignaturesOnOneSet(t *testing.T) {
 	n, f := found(t)
-	set := onion.KeySet{Network: n.ID, Round: 7}
+	set := onion.KeySet{Network: n.ID, Round: 7, Noise: uint32(n.Newest().Noise)}
 	for i := range set.Offers {
 		var key onion.PrivateKey
 		rand.Read(key[:])

@@ -74,6 +74,9 @@ type KeySet struct {
 	Network [32]byte
 	Round   uint64
 	Offers  [Positions]Offer
+	// Noise is the mean noise of the edition under which the round runs. It is signed with the
+	// keys, because a client's own edition may not be that one.
+	Noise uint32
 }
 
 // Validate checks every offer.
@@ -86,9 +89,10 @@ func (s KeySet) Validate() error {
 	return nil
 }
 
-// Hash covers the fields in order, with integers big-endian.
+// Hash covers the fields in order, with integers big-endian, except for Noise, on which no onion depends.
 func (s KeySet) Hash() [32]byte {
-	return sha256.Sum256(must(binary.Append([]byte("deaddrop key set"), binary.BigEndian, s)))
+	b := binary.BigEndian.AppendUint64(append([]byte("deaddrop key set"), s.Network[:]...), s.Round)
+	return sha256.Sum256(must(binary.Append(b, binary.BigEndian, s.Offers)))
 }
 
 // Info is the HPKE info of a position's layer. It binds the whole set, so an

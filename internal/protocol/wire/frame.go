@@ -255,7 +255,7 @@ func (f Announce) appendTo(b []byte) []byte {
 	for i, o := range f.Keys.Offers {
 		b = append(be.AppendUint16(append(b, o.Key[:]...), o.Shards), f.Signatures[i][:]...)
 	}
-	return b
+	return be.AppendUint32(b, f.Keys.Noise)
 }
 
 // Append adds a frame's bytes to b. It is generic so that a frame of a known type
@@ -382,5 +382,6 @@ func decodeAnnounce(round uint64, b []byte) (f Announce) {
 		f.Keys.Offers[i].Shards, b = be.Uint16(b), b[2:]
 		b = b[copy(f.Signatures[i][:], b):]
 	}
+	f.Keys.Noise = be.Uint32(b)
 	return f
 }

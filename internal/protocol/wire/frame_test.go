@@ -20,7 +20,7 @@ const round, roundHex = 0x0102030405060708, "0102030405060708"
 func padded(first string, n int) string { return first + strings.Repeat("00", n-1) }
 
 func announce() (f Announce) {
-	f.Keys = onion.KeySet{Network: [32]byte{0xaa}, Round: round}
+	f.Keys = onion.KeySet{Network: [32]byte{0xaa}, Round: round, Noise: 0x0d0e}
 	for i := range byte(onion.Positions) {
 		f.Keys.Offers[i] = onion.Offer{Key: onion.PublicKey{0xb0 + i}, Shards: 0x100 + uint16(i)}
 		f.Signatures[i][0] = 0xc0 + i
@@ -35,10 +35,10 @@ var vectors = []struct {
 }{
 	{Upload{round, onion.Onion{0xaa}}, "010108" + roundHex + padded("aa", 256)},
 	{Claim{round, onion.ID{0xaa}}, "020018" + roundHex + padded("aa", 16)},
-	{announce(), "03014e" + roundHex + padded("aa", 32) +
+	{announce(), "030152" + roundHex + padded("aa", 32) +
 		padded("b0", 32) + "0100" + padded("c0", 64) +
 		padded("b1", 32) + "0101" + padded("c1", 64) +
-		padded("b2", 32) + "0102" + padded("c2", 64)},
+		padded("b2", 32) + "0102" + padded("c2", 64) + "00000d0e"},
 	{Accepted{round, 0x0b0c}, "04000c" + roundHex + "00000b0c"},
 	{Refused{round, Full, 0x0b0c, 0x0d0e}, "050015" + roundHex + "07" + "0000000000000b0c" + "00000d0e"},
 	{Outcome{round, NotIncluded, onion.Reply{0xaa}}, "060099" + roundHex + "03" + padded("aa", 144)},

@@ -213,7 +213,7 @@ func (r round) keys(ctx context.Context, plan record.Planned) (onion.KeySet, err
 	if err != nil {
 		return onion.KeySet{}, err
 	}
-	set := onion.KeySet{Network: r.Net.ID, Round: r.number}
+	set := onion.KeySet{Network: r.Net.ID, Round: r.number, Noise: uint32(edition.Noise)}
 	for i, b := range offers {
 		offer, _ := parseOffer(b)
 		set.Offers[i] = offer.Offer

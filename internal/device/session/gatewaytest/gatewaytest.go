@@ -65,6 +65,8 @@ type World struct {
 	Script func(*Conn, wire.Frame) bool
 	// Takes says how long after its deadline a round ends, and whether it aborts.
 	Takes func(round uint64) (latency time.Duration, aborts bool)
+	// WithholdEditions keeps the gateways from sending any edition.
+	WithholdEditions bool
 
 	ctx      context.Context
 	tasks    sync.WaitGroup
@@ -119,7 +121,7 @@ func New(t *testing.T, gateways int) *World {
 
 // Announce signs a round's keys.
 func (w *World) Announce(round uint64) (a wire.Announce) {
-	a.Keys = onion.KeySet{Network: w.Net.ID, Round: round}
+	a.Keys = onion.KeySet{Network: w.Net.ID, Round: round, Noise: uint32(w.Net.At(round).Noise)}
 	for i := range a.Keys.Offers {
 		a.Keys.Offers[i] = onion.Offer{Key: w.public, Shards: 2}
 	}

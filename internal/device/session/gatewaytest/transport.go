@@ -180,7 +180,7 @@ func (c *Conn) serve(conn *tls.Conn) {
 
 // sendEdition sends the newest edition on a connection, once.
 func (c *Conn) sendEdition() {
-	if e := c.w.Net.Newest(); !c.Datagram && len(e.Earlier) > 0 && e.Edition > c.stream.edition {
+	if e := c.w.Net.Newest(); !c.Datagram && !c.w.WithholdEditions && len(e.Earlier) > 0 && e.Edition > c.stream.edition {
 		c.stream.edition = e.Edition
 		c.stream.out <- must(wire.Pack(uint64(e.Edition), c.w.Net.Text()))
 	}

@@ -86,7 +86,7 @@ func RoundKey(position int) *onion.PrivateKey {
 
 // Keys is a sound key set for a round.
 func Keys(n *netconf.Network, round uint64) onion.KeySet {
-	set := onion.KeySet{Network: n.ID, Round: round}
+	set := onion.KeySet{Network: n.ID, Round: round, Noise: uint32(n.At(round).Noise)}
 	for i, p := range n.Newest().Positions {
 		set.Offers[i] = onion.Offer{Key: RoundKey(i + 1).Public(), Shards: uint16(p.Shards)}
 	}
