@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
@@ -104,10 +103,7 @@ func (c *knownSkewedClient) runRounds(n int) {
 // docs/scripts.md: clockWrong is true if, "according to the gateways, this machine's clock has been
 // wrong for two and a half rounds". The clock jumps while the line runs. Either the line gets replies
 // again, or the user must be told why it does not.
-func TestBugAClockThatCostsEveryRoundIsReported(t *testing.T) {
-	if knownbug.Fails(t, "cost every round, and are not reported") {
-		return
-	}
+func TestAClockThatCostsEveryRoundIsReported(t *testing.T) {
 	var unreported []time.Duration
 	for jump := -3 * period; jump <= 4*period; jump += 3 * time.Second {
 		withFixture(t, 1, 1000, func(f *fixture) {

@@ -124,8 +124,10 @@ func (g *Gateway) handlePoll(out *outbox, req *request, open uint64) {
 
 	// Positions plan a round when the one two before it is open.
 	soon := open <= req.Round && req.Round <= open+2
+	// Only a client whose clock is ahead lacks keys that far ahead, and Waiting would not tell it so.
+	ahead := req.Round == open+2 && g.announcement(req.Round) == nil && g.announcement(open) != nil
 	switch {
-	case !soon:
+	case !soon || ahead:
 		frames = append(frames, g.announcement(open)...) // it shows the client that its clock is wrong
 	case g.announcement(req.Round) != nil:
 		frames = append(frames, g.announcement(req.Round)...)
