@@ -17,6 +17,13 @@ var ErrNoKnock = errors.New("this contact is not a desk that has yet to answer")
 // in every round, and must not be larger than any other.
 const keptDays = 32
 
+// earlierDays is how many of those keys are for the days before the knock was written, in case
+// the clock was ahead. Time zones differ by up to 26 hours.
+const earlierDays = 2
+
+// ErrClockWasAhead is KnockAgain's answer if the knock's keys are all for later days.
+var ErrClockWasAhead = errors.New("this knock was written while the clock was days ahead, and cannot be sent; check the clock, remove this contact, and knock afresh")
+
 // Knock starts a conversation with a card's desk. Round is the present one.
 func Knock(n Network, card string, round uint64) (*Conversation, error) {
 	desk, err := parseCurrentCard(n, card, round)
@@ -37,7 +44,8 @@ func parseCurrentCard(n Network, card string, round uint64) (*Card, error) {
 
 func knockWith(n Network, desk *Card, private [32]byte, note Note, round uint64) *Conversation {
 	c := host(n.ID(), desk.identity, private, note)
-	c.s.Meeting.Desk = desk.keys.some(round, keptDays)
+	before := min(earlierDays*desk.keys.Span, round-desk.From)
+	c.s.Meeting.Desk = desk.keys.some(round-before, keptDays)
 	c.s.Meeting.Note = note
 	c.s.Tries = MaxTries
 	return c
@@ -49,12 +57,21 @@ func (c *Conversation) KnockAgain(round uint64) error {
 	if m == nil || m.Desk == nil {
 		return ErrNoKnock
 	}
+	if c.TooEarly(round) {
+		return ErrClockWasAhead
+	}
 	if _, err := m.Desk.at(round); err != nil {
 		return err
 	}
 	c.s.Tries = MaxTries
 	m.Posted = false
 	return nil
+}
+
+// TooEarly reports whether a round is before all of the keys that were kept for a knock.
+func (c *Conversation) TooEarly(round uint64) bool {
+	m := c.s.Meeting
+	return m != nil && m.Desk != nil && round/m.Desk.Span < m.Desk.First
 }
 
 // Posted reports whether the knock is known to have reached a board. If the state
@@ -108,6 +125,9 @@ func (c *Conversation) countKnock(r exchange.Result, step step, known bool) bool
 	case step.knock && (r.Outcome == exchange.Posted || (tipping && onBoard(r))):
 		s.Tries = 0
 		m.Posted = true
+	case s.Tries > 0 && Confirmed(r.Outcome) && c.TooEarly(r.Round+1):
+		s.Tries = 0
+		m.Tip.finish()
 	case s.Tries > 0:
 		if _, err := m.Desk.at(r.Round + 1); errors.Is(err, ErrCardExpired) {
 			s.Tries = 0
