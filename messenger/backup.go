@@ -2,7 +2,9 @@ package messenger
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/device/store"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
@@ -20,7 +22,7 @@ var (
 // the caller must give. The lines keep running, and never wait for it.
 //
 // Whoever has the file and the passphrase has what a thief of the device would have had at this
-// moment: every stored message, every conversation's keys, and a desk's identity and card keys.
+// moment: every message that has not disappeared, every conversation's keys, and a desk's identity and card keys.
 // Nothing that the messenger erases later is erased from the file.
 func (m *Messenger) Backup(passphrase []byte) ([]byte, error) {
 	return m.backup(store.Passphrase(passphrase))
@@ -37,6 +39,8 @@ func (m *Messenger) backup(secret store.Secret) (file []byte, err error) {
 		if err != nil {
 			return err
 		}
+
+		dropExpired(records, m.now())
 
 		// A line keeps only its budget use. Its state holds its latest onions, which would tie
 		// the backup to a recording of the network.
@@ -61,6 +65,25 @@ func (m *Messenger) backup(secret store.Secret) (file []byte, err error) {
 		return nil
 	})
 	return file, err
+}
+
+// dropExpired removes the messages that have disappeared from a copy of the store's records. The
+// store itself may still hold them, if it is not running or its clock is in doubt.
+func dropExpired(records map[string][]byte, now time.Time) {
+	expired := func(e entry) bool { return e.expired(now) }
+	for name, data := range records {
+		var s saved
+		var part []entry
+		switch {
+		case strings.HasPrefix(name, contactPrefix) && json.Unmarshal(data, &s) == nil && slices.ContainsFunc(s.Recent, expired):
+			s.Recent = slices.DeleteFunc(s.Recent, expired)
+			records[name] = encode(s)
+			clear(data)
+		case strings.HasPrefix(name, historyPrefix) && json.Unmarshal(data, &part) == nil && slices.ContainsFunc(part, expired):
+			records[name] = encode(slices.DeleteFunc(part, expired))
+			clear(data)
+		}
+	}
 }
 
 // Restore makes a store from a backup, whole or not at all, with the backup's passphrase. It

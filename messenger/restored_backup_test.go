@@ -12,10 +12,7 @@ import (
 )
 
 // This is what "deaddrop backup" does while no chat runs: open, back up, close.
-func TestBugABackupHoldsNoMessageThatHasDisappeared(t *testing.T) {
-	if knownbug.Fails(t, "holds a message that disappeared") {
-		return
-	}
+func TestABackupHoldsNoMessageThatHasDisappeared(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		check(alice.SetExpiry(toBob, time.Hour))
