@@ -106,6 +106,10 @@ type Config struct {
 	// machine, work that takes over a twentieth of a period can show in the timing of the
 	// line's traffic. Any work can show in the timing of the program's other traffic, that of
 	// other lines included, so do the same work for every result.
+	//
+	// Rounds that have come only by a clock that the gateways dispute get no result. A line that
+	// is offline cannot know that its clock is ahead, and reports such rounds as Missed, with
+	// Talked false. They get a real result when they come, so do not count that one as seen.
 	Report func(Result)
 
 	// By default a line sends UDP datagrams. It uses TLS to get a ticket for them, and for
@@ -161,11 +165,18 @@ type Status struct {
 	Transport Transport
 	// ClockWrong says that this machine's clock is wrong, according to the gateway.
 	ClockWrong bool
+	// Signed is the latest round whose keys have come, signed by all three positions. Unlike
+	// ClockWrong it cannot be forged: that round's deadline is at most three periods away.
+	Signed uint64
 	// Err is why there is no connection, if that is known.
 	Err error
 	// Expiry is what Network.CheckExpiry returns now. Show it to the user, unless it is nil.
 	Expiry error
 }
+
+// A DatesError in Status.Err says that the clock is outside the dates of a gateway's genuine
+// certificate. Its fields NotBefore and NotAfter are those dates.
+type DatesError = session.DatesError
 
 // These are the results of Network.CheckExpiry. A line that is running fetches a newer
 // edition by itself, so either one lasts only if there is none, or if it is being withheld.
@@ -227,7 +238,7 @@ func New(cfg Config) (*Line, error) {
 // Status returns the present state. It may be called at any time.
 func (l *Line) Status() Status {
 	s := l.session.Status()
-	status := Status{State: State(s.State.String()), ClockWrong: s.ClockWrong, Err: s.Err, Expiry: l.cfg.Network.CheckExpiry(time.Now())}
+	status := Status{State: State(s.State.String()), ClockWrong: s.ClockWrong, Signed: s.Signed, Err: s.Err, Expiry: l.cfg.Network.CheckExpiry(time.Now())}
 	switch {
 	case s.Datagrams:
 		status.Transport = Datagrams

@@ -159,6 +159,10 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 		due = due[1:]
 		if err != nil && !errors.Is(err, client.ErrExpired) {
 			due = append(due, round)
+			if missed { // saveLoop must give up old tips and erase their keys, even if no board ever comes
+				emit(fetched{missed: true, through: slices.Min(due) - 1})
+				missed = false
+			}
 			sleep(ctx, n.Period()/4)
 			continue
 		}
@@ -186,7 +190,6 @@ type saver struct {
 // saveLoop saves a batch in each slot, and keeps retrying a batch until it is saved.
 func (d *desk) saveLoop(r *run, found *batchBuffer) {
 	s := saver{desk: d, pace: func() { r.slots.Await(r.ctx) }, reached: *d.progress.Load()}
-	kept := uint64(client.BoardsKept/d.m.net.Period()) + 1
 	var b batch
 	tipsShown := true
 	for r.slots.Next(r.ctx) {
@@ -203,8 +206,8 @@ func (d *desk) saveLoop(r *run, found *batchBuffer) {
 		d.showRequests(s.pace) // even if the store is full, because declining requests frees it
 
 		// Boards that are gone need no key, even if they were never read.
-		if confirmed := d.m.confirmed.Load(); confirmed > kept {
-			d.eraseKeys(confirmed - kept) // if this fails, the next iteration tries again
+		if gone := d.lastGone(); gone > 0 {
+			d.eraseKeys(gone) // if this fails, the next iteration tries again
 		}
 	}
 }
@@ -225,7 +228,7 @@ func (s *saver) save(b batch) error {
 
 	// A tip's key is replaced only once its pieces are on the disk. These writes erase keys,
 	// and catch up within a few boards if there are too many.
-	s.endTips(tips, min(b.through, s.m.confirmed.Load()))
+	s.endTips(tips, max(s.lastRead(b.through), s.lastGone()))
 	s.pace()
 	s.prune()
 	if err := s.knocks.save(1 + min(boxes, maxBoxes)/(8*entriesPerPart)); err != nil {
@@ -332,11 +335,25 @@ func (s *saver) endTips(tips []knock, through uint64) {
 	}
 }
 
-// advance saves the progress, and erases the keys that are no longer needed. It never goes
-// past the last confirmed round, so neither a wrong clock nor a gateway that calls every board
-// expired can destroy a later key.
+// lastGone is the latest round whose board is certainly no longer kept.
+func (d *desk) lastGone() uint64 {
+	kept := uint64(client.BoardsKept/d.m.net.Period()) + 1
+	return max(d.m.over(), kept) - kept
+}
+
+// lastRead says how much of the reader's progress is certain. It never goes past a round that is
+// over, so neither a wrong clock nor a gateway that calls every board expired can destroy a later
+// key. The reader skips the boards that are old by the clock, so that must be right too.
+func (d *desk) lastRead(through uint64) uint64 {
+	if !d.m.clockAgrees() {
+		return 0
+	}
+	return min(through, d.m.over())
+}
+
+// advance saves the progress, and erases the keys that are no longer needed.
 func (d *desk) advance(round uint64, p *progress) error {
-	round = min(round, d.m.confirmed.Load())
+	round = d.lastRead(round)
 	if round > 0 {
 		p.Next = round + 1
 	}

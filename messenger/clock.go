@@ -1,36 +1,310 @@
 package messenger
 
-// The machine's clock may be wrong in either direction, and may be set right at any moment.
-// The network only confirms that rounds are over, which gives a lower bound on the true time.
+// This file alone decides what time has certainly passed, and so what may be erased.
+//
+// The machine's clock may be wrong in either direction, and may be set at any moment. Gateways
+// may lie, or say nothing. Two things can be believed:
+//
+//   - A round's keys are signed by all three positions, and an honest one signs only shortly
+//     before the round. So signed keys, and the outcome of an onion that was built with them, give
+//     a lower bound on the true time. Gateways can withhold them, but cannot forge them.
+//   - The monotonic clock measures how long the messenger has run. It misses the time for which
+//     the machine was off or asleep, so it also gives only a lower bound.
+//
+// Keys are erased only by the sum of the two, which is saved. A disappearing message is erased
+// once the messenger has run for its lifetime, or once its expiry has come. For that the machine's
+// clock is believed unless there is a reason for doubt, because it is all that an offline
+// messenger has.
 
-import "time"
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+)
+
+// These are in periods.
+const (
+	// signedAhead is how long before a round's deadline its keys can exist. Positions plan 2.5
+	// periods ahead, and the rest allows for their clocks.
+	signedAhead = 3
+	// agreesWithin is how far a correct clock can be ahead of the lower bound while rounds run.
+	agreesWithin = signedAhead + 1
+	// behindBy is how far a clock must be behind the lower bound to be called wrong.
+	behindBy = 2
+	// settlesAfter is how long the gateways get to dispute the clock after a start or a jump.
+	settlesAfter = 3
+)
+
+const (
+	ticksPerPeriod = 10
+	// clockGraceTicks is for how many ticks the clock must seem wrong before the user is told, so
+	// that one stray answer raises no warning.
+	clockGraceTicks = 25
+
+	clockRecordSize = 200
+)
+
+// clockState is what the store remembers about time. A store without it starts from zero, which
+// can only make erasure later.
+type clockState struct {
+	Passed time.Time     // a lower bound on the true time
+	Ran    time.Duration // how long Run has run, in all
+	Agreed time.Duration // what Ran was when a round's outcome last showed that the clock was right
+	// Doubt says that the gateways have disputed the clock, and that it has not agreed with Passed since.
+	Doubt bool
+}
+
+// A clock is the messenger's knowledge of the time. Only Run changes it.
+type clock struct {
+	mu sync.Mutex // never held across a write
+	clockState
+	ticks        int
+	tickedAt     time.Time // for its monotonic reading; zero unless Run is running
+	reading      time.Time // the machine's time at the last tick, without a monotonic reading
+	steadySince  time.Time // the machine's time at the start of Run, or after the last jump
+	lastOutcome  uint64    // Messenger.confirmed at the last tick
+	disputed     bool      // the gateways have disputed the clock since steadySince
+	tooEarly     bool      // the clock is before the dates of a gateway's certificate
+	suspectTicks int       // consecutive ticks in which the clock seemed wrong
+}
+
+// clockEvidence is what the lines have heard about the time.
+type clockEvidence struct {
+	signed   uint64 // the latest round whose signed keys have come
+	disputed bool   // one line is enough, since a slow clock stops only those that upload last
+	tooEarly bool
+}
+
+// hear adds a line's status to the evidence.
+func (m *Messenger) hear(e *clockEvidence, line client.Status) {
+	e.signed = max(e.signed, line.Signed)
+
+	if dates, ok := errors.AsType[*client.DatesError](line.Err); ok {
+		if dates.NotAfter.Before(m.passed()) {
+			return // the certificate has really expired
+		}
+		e.tooEarly = e.tooEarly || m.now().Before(dates.NotBefore)
+	}
+	e.disputed = e.disputed || line.ClockWrong
+}
 
 // now is this machine's time.
 func (m *Messenger) now() time.Time { return time.Now().Add(time.Duration(m.clockError.Load())) }
 
 func (m *Messenger) round() uint64 { return m.net.RoundAt(m.now()) }
 
+func (m *Messenger) periods(n int) time.Duration { return time.Duration(n) * m.net.Period() }
+
 // lastEnded is the latest round that is known to be over, from this run or an earlier one.
-func (m *Messenger) lastEnded() uint64 { return max(m.confirmed.Load(), m.endedBefore) }
+func (m *Messenger) lastEnded() uint64 { return max(m.over(), m.endedBefore) }
 
-// clockBehind reports whether the clock is certainly behind. It allows a period for the
-// difference between our clock and the servers'.
-func (m *Messenger) clockBehind() bool { return m.round()+1 < m.lastEnded() }
-
-// timerStart is the time from which a message's lifetime counts if it starts now. It is zero
-// while the clock is behind, because the message would go early once the clock is set.
-func (m *Messenger) timerStart() time.Time {
-	if m.clockBehind() {
-		return time.Time{}
-	}
-	return m.now().UTC()
+// passed is the best lower bound on the true time.
+func (m *Messenger) passed() time.Time {
+	m.clock.mu.Lock()
+	defer m.clock.mu.Unlock()
+	return later(m.clock.Passed, m.net.Deadline(max(m.confirmed.Load(), m.endedBefore)))
 }
 
-// confirmedTime is the clock's time, but no later than the end of the last confirmed round.
-func (m *Messenger) confirmedTime() time.Time {
-	now := m.now()
-	if ended := m.net.Deadline(m.confirmed.Load()); ended.Before(now) {
-		return ended
+// over is the latest round that has certainly committed or aborted, so that keys for it may be
+// erased. It is zero before Run, so that merely opening a store writes nothing.
+func (m *Messenger) over() uint64 {
+	m.clock.mu.Lock()
+	defer m.clock.mu.Unlock()
+	if m.clock.ticks == 0 {
+		return m.confirmed.Load()
+	}
+	return max(m.confirmed.Load(), max(m.net.RoundAt(m.clock.Passed), 2)-2)
+}
+
+// clockBehind reports whether the clock is certainly behind.
+func (m *Messenger) clockBehind() bool { return m.now().Add(m.periods(behindBy)).Before(m.passed()) }
+
+// clockAgrees reports whether the clock is as close to the lower bound as a correct one would be.
+func (m *Messenger) clockAgrees() bool {
+	return !m.clockBehind() && m.now().Sub(m.passed()) < m.periods(agreesWithin)
+}
+
+// clockWrong reports whether the user should be told to set the clock.
+func (m *Messenger) clockWrong() bool {
+	behind := m.clockBehind()
+	m.clock.mu.Lock()
+	defer m.clock.mu.Unlock()
+	return behind || m.clock.suspectTicks > clockGraceTicks
+}
+
+// confirmedTime is the clock's time, but no later than what has certainly passed.
+func (m *Messenger) confirmedTime() time.Time { return earlier(m.now(), m.passed()) }
+
+// erasable is the time up to which messages that have expired may be erased.
+func (m *Messenger) erasable() time.Time {
+	c := &m.clock
+	c.mu.Lock()
+	settling := !c.tickedAt.IsZero() && (c.suspectTicks > 0 || c.reading.Sub(c.steadySince) < m.periods(settlesAfter))
+	doubt := c.Doubt || settling
+	now := c.reading // the clock may have jumped since it was checked
+	if c.tickedAt.IsZero() {
+		now = m.now()
+	}
+	c.mu.Unlock()
+
+	if doubt {
+		return m.confirmedTime()
 	}
 	return now
+}
+
+// A moment is the present, as the timers of disappearing messages need it.
+type moment struct {
+	// wall is the clock's time. It is zero while the clock is behind, because a timer that started
+	// from it would run out early once the clock is set.
+	wall time.Time
+	// ran and agreed are as in clockState.
+	ran, agreed time.Duration
+}
+
+// timerStart is the moment from which a message's lifetime counts if it starts now.
+func (m *Messenger) timerStart() moment {
+	behind := m.clockBehind()
+	c := &m.clock
+	c.mu.Lock()
+	defer c.mu.Unlock()
+
+	now := moment{ran: c.Ran, agreed: c.Agreed}
+	if !c.tickedAt.IsZero() {
+		now.ran += time.Since(c.tickedAt)
+	}
+	if !behind && !c.tooEarly {
+		now.wall = m.now().UTC()
+	}
+	return now
+}
+
+// timed returns an entry with its two timers started or corrected.
+func (now moment) timed(e entry) entry {
+	// A timer with more than its lifetime left was started by a clock that has since gone back.
+	if e.RunsOut == 0 || e.RunsOut-now.ran > e.Keep {
+		e.RunsOut = now.ran + e.Keep
+	}
+
+	switch {
+	case now.wall.IsZero() && e.RunsOut-e.Keep >= now.agreed:
+		e.Expires = time.Time{} // the clock may already have been behind when this timer started
+	case now.wall.IsZero():
+	case e.Expires.IsZero() || e.Expires.Sub(now.wall) > e.Keep:
+		e.Expires = now.wall.Add(e.Keep)
+	}
+	return e
+}
+
+// startClock begins to count running time.
+func (m *Messenger) startClock() {
+	c := &m.clock
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tickedAt = time.Now()
+	c.reading = m.now().Round(0)
+	c.steadySince = c.reading
+	c.disputed = false
+}
+
+// stopClock ends the count, and saves it.
+func (m *Messenger) stopClock() error {
+	c := &m.clock
+	c.mu.Lock()
+	c.Ran += time.Since(c.tickedAt)
+	c.tickedAt = time.Time{}
+	c.suspectTicks = 0
+	c.tooEarly = false
+	state := c.clockState
+	c.mu.Unlock()
+	return m.put(clockRecord, encode(state))
+}
+
+// tick advances the clock, and saves it once a period. When it writes depends on nothing secret.
+func (m *Messenger) tick(heard clockEvidence) error {
+	m.advanceClock(heard.signed)
+	agrees := m.clockAgrees()
+	confirmed := m.confirmed.Load()
+
+	c := &m.clock
+	c.mu.Lock()
+	doubted := c.Doubt
+	c.Doubt = !agrees && (c.Doubt || heard.disputed)
+	c.disputed = c.Doubt && (c.disputed || heard.disputed)
+	c.tooEarly = heard.tooEarly
+	if agrees && confirmed > c.lastOutcome {
+		c.Agreed = c.Ran
+	}
+	c.lastOutcome = confirmed
+
+	c.suspectTicks++
+	if !heard.disputed && !c.disputed {
+		c.suspectTicks = 0
+	}
+	c.ticks++
+	due := c.ticks%ticksPerPeriod == 0 || c.Doubt != doubted
+	state := c.clockState
+	c.mu.Unlock()
+
+	if !due {
+		return nil
+	}
+	return m.put(clockRecord, encode(state))
+}
+
+// advanceClock adds the time since the last tick and the latest signed keys to the lower bound.
+func (m *Messenger) advanceClock(signed uint64) {
+	known := m.net.Deadline(max(m.confirmed.Load(), m.endedBefore, max(signed, signedAhead)-signedAhead))
+	now := m.now().Round(0)
+
+	c := &m.clock
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	tickedAt := time.Now()
+	ran := tickedAt.Sub(c.tickedAt)
+	c.tickedAt = tickedAt
+	c.Ran += ran
+
+	// The monotonic clock can run fast, as while a time service corrects a slow machine. So it
+	// never carries the bound past the machine's time.
+	counted := earlier(c.Passed.Add(ran), now)
+	c.Passed = later(c.Passed, later(counted, known)).UTC()
+
+	if now.Sub(c.reading).Abs() > m.net.Period() {
+		c.steadySince = now
+		c.disputed = false
+	}
+	c.reading = now
+}
+
+// warnOfKeptKeys tells a desk's user when the lower bound is so old that dated keys outlive their boards.
+func (m *Messenger) warnOfKeptKeys() {
+	c := &m.clock
+	c.mu.Lock()
+	kept := c.reading.Sub(c.steadySince) > m.periods(unreachableAfter) && c.reading.Sub(c.Passed) > convo.KeyLife
+	c.mu.Unlock()
+
+	text := ""
+	if kept && m.desk != nil {
+		text = "The network has not confirmed today's date, so the desk erases its old keys late. Whoever seizes it meanwhile can read recent tips, even deleted ones. " +
+			"Check this machine's clock. If that is right, the gateways are down or are withholding the rounds' keys."
+	}
+	m.warn("keys", text)
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
 }

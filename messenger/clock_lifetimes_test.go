@@ -11,16 +11,12 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // The source's clock is nine hours ahead, as with a wrong time zone, and so already in the card's
 // next day. The source writes a tip, is told that the clock is wrong, and sets it.
-func TestBugATipWrittenWithTheClockAheadIsPostedOnceTheClockIsSet(t *testing.T) {
-	if knownbug.Fails(t, "knocks have left and no problem is shown") {
-		return
-	}
+func TestATipWrittenWithTheClockAheadIsPostedOnceTheClockIsSet(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		b.compress = true
 		time.Sleep(16 * time.Hour)
@@ -57,10 +53,7 @@ func messengerBuffered(conn net.Conn) net.Conn {
 
 // The machine starts with its clock ten days ahead. The network is in reach, but the gateway's
 // certificate has expired by that clock, so no handshake succeeds.
-func TestBugAClockAheadOfTheCertificatesErasesNoMessageEarly(t *testing.T) {
-	if knownbug.Fails(t, "is erased after an hour") {
-		return
-	}
+func TestAClockAheadOfTheCertificatesErasesNoMessageEarly(t *testing.T) {
 	m := &timeMachine{t: t}
 	m.run(func(b fixture, alice, bob *user) {
 		check(alice.start().SetExpiry(m.ids[0], 7*24*time.Hour))
@@ -106,10 +99,7 @@ func TestBugAClockAheadOfTheCertificatesErasesNoMessageEarly(t *testing.T) {
 
 // Bob's clock is right. His messenger reads one old announcement, as after a sleep or from a
 // corrupt gateway, and then loses the network.
-func TestBugAMessageIsErasedOnTimeWhileTheClockIsInDoubt(t *testing.T) {
-	if knownbug.Fails(t, "is still in the store") {
-		return
-	}
+func TestAMessageIsErasedOnTimeWhileTheClockIsInDoubt(t *testing.T) {
 	withFixtureOver(t, true, func(b fixture) {
 		var stale atomic.Bool
 		b.Greet = func(c *gw.Conn) bool {
@@ -128,7 +118,7 @@ func TestBugAMessageIsErasedOnTimeWhileTheClockIsInDoubt(t *testing.T) {
 		stale.Store(true)
 		b.Set(0, gw.Down)
 		b.Set(0, gw.Up)
-		for i := 0; !bob.Status().clockSuspect && i < 600; i++ {
+		for i := 0; !bob.Status().heard.disputed && i < 600; i++ {
 			time.Sleep(100 * time.Millisecond)
 		}
 		b.Set(0, gw.Down)
@@ -146,10 +136,7 @@ func TestBugAMessageIsErasedOnTimeWhileTheClockIsInDoubt(t *testing.T) {
 // Bob's machine has been off for eight hours, and starts with its clock five hours behind, as with
 // a wrong time zone. The messenger is online, and says that the clock is wrong. Bob reads a
 // message, and sets the clock.
-func TestBugReadingWhileTheGatewaysDisputeTheClockErasesNoMessageEarly(t *testing.T) {
-	if knownbug.Fails(t, "is gone three minutes after it was read") {
-		return
-	}
+func TestReadingWhileTheGatewaysDisputeTheClockErasesNoMessageEarly(t *testing.T) {
 	m := &timeMachine{t: t}
 	m.run(func(b fixture, alice, bob *user) {
 		check(alice.start().SetExpiry(m.ids[0], time.Hour))

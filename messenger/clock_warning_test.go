@@ -11,7 +11,6 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -139,10 +138,7 @@ func TestAPauseDoesNotKeepADisappearingMessageInTheStore(t *testing.T) {
 // docs/scripts.md: clockWrong is true if, "according to the gateways, this machine's clock has been
 // wrong for two and a half rounds". This clock is 7 s slow. The lines that upload last are refused as
 // late in every round, so their contacts get no message for as long as the messenger runs.
-func TestBugASlowClockThatStopsSomeLinesIsReported(t *testing.T) {
-	if knownbug.Fails(t, "lines are refused as late in every round") {
-		return
-	}
+func TestASlowClockThatStopsSomeLinesIsReported(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		const slow, lines, rounds = 7 * time.Second, 60, 10
 		var refusals atomic.Int64
@@ -177,10 +173,7 @@ func knownDisappearing(b fixture, lifetime time.Duration) (alice *user, toBob ID
 
 // The same promise, against a gateway that answers every request with a round's keys from long ago.
 // The messenger runs throughout, so its monotonic clock shows that the lifetime is over.
-func TestBugAGatewayThatAnswersNoRoundCannotKeepAMessageInTheStore(t *testing.T) {
-	if knownbug.Fails(t, "is still in the store") {
-		return
-	}
+func TestAGatewayThatAnswersNoRoundCannotKeepAMessageInTheStore(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		var lying atomic.Bool
 		b.Script = func(c *gw.Conn, _ wire.Frame) bool {
@@ -210,10 +203,7 @@ func (c knownAlertless) Write(data []byte) (int, error) {
 
 // docs/promises.md: a message is gone "after its lifetime, and not before". The machine starts with a
 // clock that is 8 days ahead. Its link works, and the gateways show certificates that are valid now.
-func TestBugAClockThatIsDaysAheadIsReportedAndErasesNothing(t *testing.T) {
-	if knownbug.Fails(t, "was erased after minutes|the wrong clock is not reported") {
-		return
-	}
+func TestAClockThatIsDaysAheadIsReportedAndErasesNothing(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		alice, toBob := knownDisappearing(b, 24*time.Hour)
 		check(alice.Close())

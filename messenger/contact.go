@@ -20,7 +20,7 @@ const (
 	partSize = 3000
 	// maxUnread bounds what a contact can make us store unasked, in bytes.
 	maxUnread = 1 << 20
-	// parkedLag is how many rounds of old keys a contact without a line may keep.
+	// parkedLag is how many rounds of old keys a contact may keep while it gets no outcomes.
 	parkedLag = 20
 )
 
@@ -37,7 +37,7 @@ type contact struct {
 	removed       bool
 	stale         bool   // its record holds something that the snapshot does not
 	partUncertain bool   // a failed write of the next history part may have reached the disk
-	erased        uint64 // the round up to which cleanUp has erased its keys
+	erased        uint64 // the round up to which its keys were last erased
 }
 
 // A snapshot is never changed once it is in contact.now.
@@ -94,6 +94,7 @@ type entry struct {
 	Receipt        convo.Receipt `json:",omitzero"` // set once it is delivered
 	Keep           time.Duration `json:",omitzero"` // how long it stays once delivered or read
 	Expires        time.Time     `json:",omitzero"`
+	RunsOut        time.Duration `json:",omitzero"` // the messenger's running time at which it has expired, whatever the clock says
 
 	part int // the number of the history record that holds it
 }
@@ -216,6 +217,11 @@ func (c *contact) handleResult(line int, r client.Result) bool {
 		s.Recent, _ = s.aged(s.Recent, c.m.timerStart(), time.Time{})
 		return nil
 	})
+	if err == nil && convo.Confirmed(r.Outcome) {
+		c.mu.Lock()
+		c.erased = max(c.erased, r.Round)
+		c.mu.Unlock()
+	}
 	return !errors.Is(err, ErrNoContact)
 }
 
@@ -255,39 +261,41 @@ func (s *snapshot) add(e entry, now time.Time) {
 	s.Recent = append(s.Recent, e)
 }
 
-// aged starts the expiry timer of messages that have been delivered or read, and drops those
-// that had expired by the time erase. It starts no timer if now is zero. It returns the new list
-// and the history parts that changed, and does not modify its argument.
-func (s *snapshot) aged(entries []entry, now, erase time.Time) ([]entry, []int) {
-	starts := func(e entry) bool {
-		if now.IsZero() || e.Keep == 0 || e.Item != 0 || (!e.Mine && e.Number > s.Shown) {
-			return false
+// aged starts the timers of messages that have been delivered or read. Unless erase is zero, it
+// also drops those that had expired by then, or whose running time is over. It returns the new
+// list and the history parts that changed, and does not modify its argument.
+func (s *snapshot) aged(entries []entry, now moment, erase time.Time) ([]entry, []int) {
+	age := func(e entry) (aged entry, gone bool) {
+		if e.Keep != 0 && e.Item == 0 && (e.Mine || e.Number <= s.Shown) {
+			e = now.timed(e)
 		}
-		// A timer with more than its lifetime left was started by a clock that was ahead.
-		return e.Expires.IsZero() || e.Expires.Sub(now) > e.Keep
+		ranOut := e.RunsOut != 0 && now.ran >= e.RunsOut
+		return e, !erase.IsZero() && (ranOut || e.expired(erase))
 	}
-	if !slices.ContainsFunc(entries, func(e entry) bool { return starts(e) || e.expired(erase) }) {
+	changes := func(e entry) bool {
+		aged, gone := age(e)
+		return gone || aged.RunsOut != e.RunsOut || !aged.Expires.Equal(e.Expires)
+	}
+	if !slices.ContainsFunc(entries, changes) {
 		return entries, nil
 	}
+
 	var kept []entry
 	var changed []int
 	for _, e := range entries {
-		switch {
-		case e.expired(erase):
-			changed = append(changed, e.part)
-			continue
-		case starts(e):
-			e.Expires = now.Add(e.Keep)
+		if changes(e) {
 			changed = append(changed, e.part)
 		}
-		kept = append(kept, e)
+		if aged, gone := age(e); !gone {
+			kept = append(kept, aged)
+		}
 	}
 	slices.Sort(changed)
 	return kept, slices.Compact(changed)
 }
 
 // cleanUp expires messages, moves finished ones to the history, erases the old keys of a contact
-// without a line, and corrects a first round that came from a wrong clock. Whatever fails is
+// that gets no outcomes, and corrects a first round that came from a wrong clock. Whatever fails is
 // tried again in the next call. The caller must hold c.mu.
 func (c *contact) cleanUp(erase time.Time) error {
 	if c.removed {
@@ -296,9 +304,9 @@ func (c *contact) cleanUp(erase time.Time) error {
 	now := c.m.timerStart()
 	err := errors.Join(c.archive(), c.ageHistory(now, erase)) // in this order, or an expired message could slip between them
 	s := c.now.Load()
-	confirmed := c.m.confirmed.Load()
+	over := c.m.over()
 	recent, changed := s.aged(s.Recent, now, erase)
-	advance := s.Line == 0 && s.Talk != nil && confirmed >= c.erased+parkedLag
+	advance := s.Talk != nil && over >= c.erased+parkedLag
 	next := max(c.m.round(), c.m.lastEnded()) + 1 // no line has composed this round
 	if changed == nil && !advance && s.From <= next && !c.stale {
 		return err
@@ -307,18 +315,18 @@ func (c *contact) cleanUp(erase time.Time) error {
 		s.Recent = recent
 		s.From = min(s.From, next)
 		if advance {
-			s.Talk.Advance(confirmed)
+			s.Talk.Advance(over)
 		}
 		return nil
 	})
 	if failed == nil && advance {
-		c.erased = confirmed
+		c.erased = over
 	}
 	c.m.notify()
 	return errors.Join(err, failed)
 }
 
-func (c *contact) ageHistory(now, erase time.Time) error {
+func (c *contact) ageHistory(now moment, erase time.Time) error {
 	s := *c.now.Load()
 	history, changed := s.aged(s.history, now, erase)
 	for _, part := range changed {

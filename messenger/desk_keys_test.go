@@ -6,7 +6,6 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -18,10 +17,7 @@ import (
 // Position 1 serves every board and every round's signed keys, and lies only about the outcomes of
 // the desk's lines. The desk gets a tip, and the user deletes it. Ten days later the desk is
 // online again and reads all the boards that are kept. Then it is seized.
-func TestBugAGatewayCannotMakeADeskKeepItsOldKeys(t *testing.T) {
-	if knownbug.Fails(t, "the store has the first day's key") {
-		return
-	}
+func TestAGatewayCannotMakeADeskKeepItsOldKeys(t *testing.T) {
 	lies := map[string]func(*gw.Conn, wire.Upload){
 		"honest": nil,
 		"every outcome has expired": func(c *gw.Conn, u wire.Upload) {

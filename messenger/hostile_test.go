@@ -264,7 +264,7 @@ func TestOldKeysOnWakingDoNotBlameTheClock(t *testing.T) {
 		for range 50 {
 			time.Sleep(b.Net.Period / 10)
 			for _, s := range []Status{alice.Status(), bob.Status()} {
-				if suspected = suspected || s.clockSuspect; s.ClockWrong {
+				if suspected = suspected || s.heard.disputed; s.ClockWrong {
 					t.Fatal("the user was told that the clock is wrong")
 				}
 			}

@@ -199,7 +199,7 @@ func testAWrongClockLosesNothing(t *testing.T, tlsOnly bool) {
 		}
 	})
 	withSameFixture(func(b fixture, desk, source *user) {
-		b.rounds(20)
+		b.rounds(15 + 2*parkedLag) // the true time at which the last run ended
 		desk.start()
 		must(source.start().Knock("", card))
 		b.rounds(6)

@@ -77,6 +77,19 @@ func (m *Messenger) newDummy(line int) *contact {
 	return c
 }
 
+// dummies lists the dummy contacts of the free lines.
+func (m *Messenger) dummies() (free []*contact) {
+	m.mu.Lock()
+	lines := m.lines
+	m.mu.Unlock()
+	for _, l := range lines {
+		if l.contact() == nil {
+			free = append(free, l.dummy)
+		}
+	}
+	return free
+}
+
 // decode loads the line's record, and reports whether there was one. Without it the client
 // gets an empty state, and then skips the open round, in which it may already have sent an
 // onion.

@@ -119,11 +119,11 @@ type Messenger struct {
 	calls   sync.WaitGroup // calls in progress that may write
 	closing sync.Mutex
 
-	changed           atomic.Pointer[chan struct{}]
-	confirmed         atomic.Uint64 // the latest round that the network has confirmed to be over
-	endedBefore       uint64        // the same, as the store recorded it in earlier runs
-	clockError        atomic.Int64  // nanoseconds; tests set it to give one messenger a wrong clock
-	clockSuspectTicks atomic.Int64  // consecutive maintenance ticks in which the clock seemed wrong
+	changed     atomic.Pointer[chan struct{}]
+	confirmed   atomic.Uint64 // the latest round that the network has confirmed to be over
+	endedBefore uint64        // the same, as the store recorded it in earlier runs
+	clockError  atomic.Int64  // nanoseconds; tests set it to give one messenger a wrong clock
+	clock       clock
 
 	networkMu    sync.Mutex
 	networkState networkState // as last saved
@@ -232,7 +232,7 @@ func (m *Messenger) Close() error {
 	}
 	m.halt()
 	if !m.ran {
-		m.cleanUp(m.now())
+		m.cleanUp(m.erasable())
 	}
 	m.forget()
 	return m.store.Close()

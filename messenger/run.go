@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -105,47 +106,30 @@ func (m *Messenger) finish() {
 	m.run = nil
 }
 
-// clockGraceTicks is how many maintenance ticks the clock must seem wrong before the user is
-// told. A machine that wakes from sleep reads old announcements first, and needs a round to
-// find that its clock is right.
-const clockGraceTicks = 25
-
 // maintain does the background work that no round waits for, ten times a period.
 func (m *Messenger) maintain(r *run) {
 	var was Status
 	reached := time.Now()
-	var lastTick, steadySince time.Time
-	for sleep(r.ctx, m.net.Period()/10-m.net.Period()/120) && r.slots.Next(r.ctx) {
+	m.startClock()
+	defer m.stopClock() // if this fails, erasure is later by up to a period
+	for sleep(r.ctx, m.net.Period()/ticksPerPeriod-m.net.Period()/120) && r.slots.Next(r.ctx) {
 		s := m.Status()
-		m.clockSuspectTicks.Add(1)
-		if !s.clockSuspect {
-			m.clockSuspectTicks.Store(0)
-		}
 		if s.State != was.State || s.Transport != was.Transport || s.ClockWrong != was.ClockWrong || s.Round != was.Round || s.Edition != was.Edition {
 			m.notify()
 		}
 		was = s
 		reached = m.trackNetwork(s, reached)
 
-		// A clock that is ahead would erase messages early. So for a period after the start or a
-		// jump of the clock, and while the clock is suspect, erase only what had expired by the
-		// end of the last confirmed round.
-		erase := m.now().Round(0) // without the monotonic reading, which hides a jump
-		if erase.Sub(lastTick).Abs() > m.net.Period() {
-			steadySince = erase
-		}
-		lastTick = erase
-		if s.clockSuspect || erase.Sub(steadySince) < m.net.Period() {
-			erase = m.confirmedTime()
-		}
-		m.cleanUp(erase)
+		m.tick(s.heard) // if its write fails, it is repeated within a period
+		m.warnOfKeptKeys()
+		m.cleanUp(m.erasable())
 	}
 }
 
 // cleanUp grows the store if necessary, and erases what had expired by the given time.
 func (m *Messenger) cleanUp(erase time.Time) {
 	err := cmp.Or(diskError(m.store.Grow(m.awaitQuiet)), m.keepNetwork())
-	for _, c := range m.all() {
+	for _, c := range slices.Concat(m.all(), m.dummies()) {
 		if c.mu.TryLock() {
 			err = cmp.Or(c.cleanUp(erase), err)
 			c.mu.Unlock()

@@ -23,6 +23,7 @@ const (
 	format = 3
 
 	settingsRecord = "settings"
+	clockRecord    = "clock"  // holds a clockState
 	deskRecord     = "desk"   // holds a convo.Desk
 	boardsRecord   = "boards" // holds a progress
 	linePrefix     = "line/"
@@ -168,6 +169,8 @@ func (m *Messenger) load(c store.Contents) (err error) {
 			}
 		}
 	}
+	has(clockRecord, &m.clock.clockState)
+	m.store.Reserve(clockRecord, clockRecordSize)
 	m.reportDamage(c)
 	m.loadLines(c.Records)
 	if err := m.loadContacts(names, c.Records); err != nil {

@@ -129,10 +129,10 @@ type Status struct {
 	Running bool         `json:"running"`
 	State   client.State `json:"state"` // the state that most lines are in
 	// Transport is the one that most connected lines use. It is empty if there are none.
-	Transport    client.Transport `json:"transport,omitempty"`
-	ClockWrong   bool             `json:"clockWrong"`
-	clockSuspect bool             // like ClockWrong, but without the grace period
-	Err          string           `json:"err,omitempty"` // why there is no connection
+	Transport  client.Transport `json:"transport,omitempty"`
+	ClockWrong bool             `json:"clockWrong"`
+	heard      clockEvidence
+	Err        string `json:"err,omitempty"` // why there is no connection
 	// Warnings are sentences about damage, a full disk, or an overflowing inbox.
 	Warnings  []string `json:"warnings,omitempty"`
 	Lines     int      `json:"lines"`
@@ -256,6 +256,8 @@ func (c *contact) problem(s *snapshot) string {
 	case state == Active && s.Talk.Stalled() && !c.m.waitedLong(s):
 		return "When last heard, their messenger was running but was not storing what you send. Their disk may be full, or they may have too much unread. " +
 			"Your messages wait, and none is lost."
+	case state == Waiting && !s.Talk.Posted() && s.Talk.TooEarly(c.m.round()):
+		return "Nothing has been sent, because this was written while the computer's clock was days ahead. Copy your text, remove this contact, and start again."
 	case state == Waiting && !s.Talk.Posted():
 		return "The knock may not have reached the desk, and is not tried again unless you ask."
 	case state == Waiting && time.Since(s.Knocked) > client.BoardsKept:
@@ -352,18 +354,17 @@ func (m *Messenger) Status() Status {
 	if m.desk != nil {
 		m.desk.describe(&s)
 	}
-	describeLines(&s, lines)
+	m.describeLines(&s, lines)
 	m.describeExpiry(&s)
-	s.ClockWrong = m.clockBehind() || (s.clockSuspect && m.clockSuspectTicks.Load() > clockGraceTicks)
+	s.ClockWrong = m.clockWrong()
 	return s
 }
 
-func describeLines(s *Status, lines []*line) {
+func (m *Messenger) describeLines(s *Status, lines []*line) {
 	var last client.Result
 	var failing, why error
 	states := map[client.State]int{}
 	transports := map[client.Transport]int{}
-	wrong := 0
 	for _, l := range lines {
 		l.mu.Lock()
 		if l.serves == nil {
@@ -390,9 +391,7 @@ func describeLines(s *Status, lines []*line) {
 			s.Transport = now.Transport
 		}
 		why = cmp.Or(why, now.Err)
-		if now.ClockWrong {
-			wrong++
-		}
+		m.hear(&s.heard, now)
 	}
 	if last.Round > 0 {
 		s.LastOutcome = last.Outcome.String()
@@ -400,7 +399,6 @@ func describeLines(s *Status, lines []*line) {
 	if why != nil && (s.State == client.Offline || s.State == client.Connecting) {
 		s.Err = why.Error()
 	}
-	s.clockSuspect = 2*wrong > len(lines)
 	if failing != nil {
 		s.Warnings = append(s.Warnings, "A line is missing rounds, since "+failing.Error()+".")
 	}

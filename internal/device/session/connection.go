@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -30,9 +31,16 @@ func TLS(n *netconf.Network, dial func(ctx context.Context, network, address str
 			return nil, err
 		}
 
-		config := n.DialTLS(netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway})
+		id := netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway}
+		config := n.DialTLS(id)
 		config.NextProtos = []string{wire.ALPN}
-		conn, err := connlimit.Client(ctx, raw, config)
+		conn, err := connlimit.DatedClient(ctx, raw, config)
+		if dates, ok := errors.AsType[*connlimit.DatesError](err); ok {
+			// The thief of a revoked key has no say about the clock.
+			if invalid := n.CheckStillValid(id, dates.Chain); errors.Is(invalid, netconf.ErrRevoked) {
+				err = invalid
+			}
+		}
 		if otherVersion(conn, err) {
 			err = fmt.Errorf("it does not speak %s; upgrade this program, or wait until the gateway is upgraded", wire.ALPN)
 		}
@@ -71,6 +79,7 @@ func (s *Session) dial(ctx context.Context, a core.Action) {
 		dialing, cancel := context.WithDeadline(ctx, a.Until)
 		conn, err := s.cfg.Dial(dialing, c.gateway)
 		cancel()
+		s.noteDates(err)
 		if err != nil {
 			s.disconnected(c, err)
 			return
@@ -81,6 +90,15 @@ func (s *Session) dial(ctx context.Context, a core.Action) {
 		s.updateIfCurrent(c, s.machine.Connected)
 		s.disconnected(c, s.read(c))
 	})
+}
+
+// noteDates remembers a dial that failed only for a certificate's dates, until one succeeds.
+func (s *Session) noteDates(err error) {
+	if _, outdated := errors.AsType[*connlimit.DatesError](err); outdated || err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.outdated = err
+	}
 }
 
 func (s *Session) updateIfCurrent(c *connection, event func(now time.Time)) {

@@ -15,12 +15,14 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"net"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
@@ -54,6 +56,9 @@ var ErrMissed = core.ErrMissed
 // A RefusedError from Deliver is final: that call put the onion in no round.
 type RefusedError = core.RefusedError
 
+// A DatesError says that the clock is outside the dates of a gateway's genuine certificate.
+type DatesError = connlimit.DatesError
+
 // The values of Status.State.
 const (
 	Connecting = core.Connecting
@@ -68,6 +73,8 @@ type Status struct {
 	core.Status
 	// Err is why the last connection or dial ended, while no gateway is in reach.
 	Err error
+	// Signed is the latest round whose verified announcement has come, whatever the clock says.
+	Signed uint64
 }
 
 // Announcements are kept from the round before the open one on.
@@ -87,6 +94,8 @@ type Session struct {
 	conns     [core.Links]*connection // nil where there is neither a connection nor a dial
 	socket    Socket                  // nil until a datagram is sent
 	lastErr   error
+	outdated  error                    // see noteDates
+	signed    uint64                   // see Status
 	waiters   map[uint64]chan<- result // by round
 	routes    [keptRoutes]*onion.Route // by round, modulo the length
 	announced chan struct{}            // closed when a route is added
@@ -209,9 +218,14 @@ func (s *Session) update(event func(now time.Time)) {
 func (s *Session) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status := Status{Status: s.machine.Status(time.Now())}
+	status := Status{Status: s.machine.Status(time.Now()), Signed: s.signed}
 	if status.State == Connecting || status.State == Offline {
 		status.Err = s.lastErr
+		// A clock that is wrong by days gets no further than the gateways' certificates.
+		if dates, ok := errors.AsType[*connlimit.DatesError](s.outdated); ok && dates.Excludes(time.Now()) {
+			status.ClockWrong = true
+			status.Err = s.outdated
+		}
 	}
 	return status
 }
@@ -268,27 +282,33 @@ func (s *Session) route(round uint64) *onion.Route {
 }
 
 // verify checks and keeps an announcement. One for a round that is far from the open one is
-// not kept, and matters only as a sign that the clock is wrong.
+// not kept, and matters only as a sign of the time.
 func (s *Session) verify(a netconf.Announcement) error {
 	round := a.Keys.Round
 	open := s.cfg.Net.RoundAt(time.Now())
 	stray := round < open-1 || round > open+core.Lookahead
 
 	s.mu.Lock()
-	known := s.route(round) != nil || (stray && s.machine.Status(time.Now()).ClockWrong)
+	known := s.route(round) != nil || (stray && round <= s.signed && s.machine.Status(time.Now()).ClockWrong)
 	s.mu.Unlock()
 	if known {
 		return nil
 	}
 
 	route, err := s.cfg.Route(a)
-	if err != nil || stray {
+	if err != nil {
 		return err
 	}
 	s.cfg.Net.NoteNoise(a.Keys)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.cfg.Net.Expired(round) { // an expired configuration may name stolen keys
+		s.signed = max(s.signed, round)
+	}
+	if stray {
+		return nil
+	}
 	s.routes[round%keptRoutes] = route
 	close(s.announced)
 	s.announced = make(chan struct{})

@@ -23,6 +23,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -71,11 +72,72 @@ func Client(ctx context.Context, raw net.Conn, config *tls.Config) (*Conn, error
 	// check up to 100 signatures under keys of the peer's choice. So its search is turned
 	// off, and the same one runs once checkCertificates has passed.
 	restricted := restrict(config, func(chain []*x509.Certificate) error {
-		return verifyServer(chain, config)
+		return verifyServer(chain, config, time.Now())
 	})
 	restricted.InsecureSkipVerify = true
 
 	return handshake(ctx, raw, tls.Client, restricted, nil)
+}
+
+// A DatesError says that the server has proved that it holds the key of a genuine certificate,
+// and that this machine's time is outside that certificate's dates.
+type DatesError struct {
+	Chain               []*x509.Certificate
+	NotBefore, NotAfter time.Time // when all of the chain is valid
+	err                 error
+}
+
+func (e *DatesError) Error() string { return e.err.Error() }
+func (e *DatesError) Unwrap() error { return e.err }
+
+// Excludes reports whether a time is outside the dates.
+func (e *DatesError) Excludes(t time.Time) bool { return t.Before(e.NotBefore) || t.After(e.NotAfter) }
+
+// DatedClient is Client for a caller whose clock may be wrong. It fails whenever Client does, but
+// with a *DatesError if only the dates are at fault; config.VerifyConnection has then not been
+// called. Anyone can replay an old certificate, so it finishes the handshake before it says so.
+func DatedClient(ctx context.Context, raw net.Conn, config *tls.Config) (*Conn, error) {
+	var outdated *DatesError
+	dated := config.Clone()
+	dated.VerifyConnection = func(state tls.ConnectionState) error {
+		now := time.Now()
+		err := verifyServer(state.PeerCertificates, config, now)
+		if err == nil && config.VerifyConnection != nil {
+			return config.VerifyConnection(state)
+		}
+		if err == nil || len(state.PeerCertificates) == 0 {
+			return err
+		}
+
+		dates := datesOf(state.PeerCertificates, err)
+		if !dates.Excludes(now) || verifyServer(dates.Chain, config, dates.NotBefore) != nil {
+			return err
+		}
+		outdated = dates
+		return nil
+	}
+	restricted := restrict(dated, nil)
+	restricted.InsecureSkipVerify = true
+
+	conn, err := handshake(ctx, raw, tls.Client, restricted, nil)
+	if err == nil && outdated != nil {
+		raw.Close()
+		return nil, outdated
+	}
+	return conn, err
+}
+
+func datesOf(chain []*x509.Certificate, err error) *DatesError {
+	dates := &DatesError{Chain: chain, NotBefore: chain[0].NotBefore, NotAfter: chain[0].NotAfter, err: err}
+	for _, issuer := range chain[1:] {
+		if issuer.NotBefore.After(dates.NotBefore) {
+			dates.NotBefore = issuer.NotBefore
+		}
+		if issuer.NotAfter.Before(dates.NotAfter) {
+			dates.NotAfter = issuer.NotAfter
+		}
+	}
+	return dates
 }
 
 // PinnedClient is Client for a caller that already has a verified certificate of the server.
@@ -92,7 +154,7 @@ func PinnedClient(ctx context.Context, raw net.Conn, config *tls.Config, pinned 
 	return handshake(ctx, raw, tls.Client, restricted, nil)
 }
 
-func verifyServer(chain []*x509.Certificate, config *tls.Config) error {
+func verifyServer(chain []*x509.Certificate, config *tls.Config, now time.Time) error {
 	if config.RootCAs == nil || config.ServerName == "" || len(chain) == 0 {
 		return errors.New("a server cannot be verified without a root, a name and a certificate")
 	}
@@ -101,7 +163,7 @@ func verifyServer(chain []*x509.Certificate, config *tls.Config) error {
 	for _, cert := range chain[1:] {
 		issuers.AddCert(cert)
 	}
-	_, err := chain[0].Verify(x509.VerifyOptions{DNSName: config.ServerName, Roots: config.RootCAs, Intermediates: issuers})
+	_, err := chain[0].Verify(x509.VerifyOptions{DNSName: config.ServerName, Roots: config.RootCAs, Intermediates: issuers, CurrentTime: now})
 	if err != nil {
 		return &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: err}
 	}

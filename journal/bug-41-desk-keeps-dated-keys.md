@@ -1,0 +1,18 @@
+# Bug 41: a corrupt position 1 could make a desk keep its dated keys
+
+**How it showed.** Gateways served the boards, and called every outcome expired, or refused every upload, or withheld the rounds' keys. A desk that was seized ten days later gave away a deleted tip.
+
+**Cause.** All erasure waited for an outcome, which position 1 chooses. The same held for conversations' keys, and the key of an unfinished tip waited for a board.
+
+**Fix.** Keys are erased by the [lower bound on the time](../docs/messenger.md#what-time-has-certainly-passed), which signed keys raise and the running time advances. A contact that gets no outcomes erases its keys every 20 rounds, and a free line's dummy contact
+does the same writes. Boards that expire unread end the tips that waited for them. The reader's progress counts only while the clock agrees with the bound, because the reader skips boards by the clock.
+
+**Tests.** In `messenger`: `TestAGatewayCannotMakeADeskKeepItsOldKeys`, `TestWithheldKeysAndBoardsKeepNoDatedKeyAcrossRestarts`, `TestWithheldBoardsKeepNoKeyOfAnUnfinishedTip`, `TestWithheldKeysKeepNoConversationKey` and `TestADeskThatCannotLearnTheDateKeepsItsKeysAndSaysSo`.
+`TestAWrongClockLosesNothing` ran for 40 rounds from round 15 and then resumed in round 20, which no real clock allows. It now resumes in round 55.
+
+**Cost.** One write for each line every 20 rounds, while no outcomes come.
+
+**Left, because the desk cannot tell the cases apart.**
+
+- Time for which the desk was off counts only once signed keys come, and a desk that never had any keeps its keys. Until then it sees the same as a desk whose clock has jumped ahead, and erasing would destroy the keys of days to come, which its published card names. The user is warned.
+- A withheld board keeps its day's key until that board expires, which is at most a day. The board may as well be on a gateway that is down, and only that key opens its knocks.

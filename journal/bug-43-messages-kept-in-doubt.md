@@ -1,0 +1,13 @@
+# Bug 43: disappearing messages stayed in the store while the clock was in doubt
+
+**How it showed.** After one old announcement and no further outcome, a message with a lifetime of ten minutes was hidden, but still in the store six hours later.
+
+**Cause.** While the clock was in doubt, time stopped at the last confirmed round.
+
+**Fix.** The [lower bound on the time](../docs/messenger.md#what-time-has-certainly-passed) advances while the messenger runs. Each message also has a second timer, which counts the running time across restarts. That one needs no date, so it also works if the clock is never set.
+
+**Tests.** In `messenger`: `TestAMessageIsErasedOnTimeWhileTheClockIsInDoubt`, `TestAPauseDoesNotKeepADisappearingMessageInTheStore`, `TestAGatewayThatAnswersNoRoundCannotKeepAMessageInTheStore` and `TestAClockThatStaysWrongKeepsNoMessageForEver`.
+
+**Cost.** One more field in each disappearing message. Messages in an existing store get it when the store is next opened.
+
+**Left.** Gateways that dispute the clock and withhold all keys delay erasure by the time for which the device is off or asleep. An honest gateway says the same to a clock that has jumped ahead, and then erasing would lose the message. The user is told that the clock is wrong.

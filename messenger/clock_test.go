@@ -1,0 +1,205 @@
+package messenger
+
+// What is erased, and when, while gateways withhold the time or the clock is wrong.
+
+import (
+	"bytes"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// blackout makes the gateways withhold every round's keys and every board while it is set.
+func (b fixture) blackout() *atomic.Bool {
+	on := new(atomic.Bool)
+	b.Announced = func(uint64) bool { return !on.Load() }
+	b.Script = func(_ *gw.Conn, f wire.Frame) bool {
+		_, fetch := f.(wire.Fetch)
+		return fetch && on.Load()
+	}
+	return on
+}
+
+// stopAt makes the gateways answer everything with one round's keys, as if that round were open.
+func (b fixture) stopAt(open uint64) {
+	b.Greet = func(c *gw.Conn) bool { c.Send(b.Announce(open)); return true }
+	b.Script = func(c *gw.Conn, _ wire.Frame) bool { c.Send(b.Announce(open)); return true }
+}
+
+func TestWithheldKeysAndBoardsKeepNoDatedKeyAcrossRestarts(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		var withheld atomic.Bool
+		b.Announced = func(uint64) bool { return !withheld.Load() }
+		b.Script = func(_ *gw.Conn, f wire.Frame) bool { _, fetch := f.(wire.Fetch); return fetch }
+		desk := b.create(Options{Desk: "Desk"})
+		time.Sleep(convo.KeyLife + client.BoardsKept - 20*gw.Period)
+		desk.start()
+		b.rounds(4)
+
+		withheld.Store(true)
+		for _, want := range []bool{true, true, true, false} {
+			desk.reopen().start()
+			b.rounds(5)
+			if _, kept := desk.desk.keys.Load().Key(1); kept != want {
+				b.Fatalf("in round %d, the first day's key is kept: %v", desk.round(), kept)
+			}
+		}
+	})
+}
+
+func TestWithheldBoardsKeepNoKeyOfAnUnfinishedTip(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		var withheld atomic.Bool
+		b.Script = func(_ *gw.Conn, f wire.Frame) bool { _, fetch := f.(wire.Fetch); return fetch && withheld.Load() }
+		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
+		must(source.KnockWithTip("", must(desk.Card()), shortTip))
+		b.until("the tip begins", func() bool { return len(desk.desk.knocks.arriving()) == 1 })
+		check(source.Close())
+		check(desk.Close())
+
+		withheld.Store(true)
+		time.Sleep(4 * day)
+		desk.reopen().start()
+		b.rounds(10)
+		if len(desk.desk.knocks.arriving()) != 0 {
+			b.Error("the desk still has the key of a tip whose boards are all gone")
+		}
+	})
+}
+
+// The desk cannot tell whether its clock is ahead, or a day has passed and the gateways hide that.
+func TestADeskThatCannotLearnTheDateKeepsItsKeysAndSaysSo(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		withheld := b.blackout()
+		desk := b.create(Options{Desk: "Desk"})
+		withheld.Store(true)
+		time.Sleep(3 * day)
+		desk.start()
+		b.rounds(unreachableAfter + 2)
+		if _, kept := desk.desk.keys.Load().Key(1); !kept || !desk.warned("erases its old keys late") {
+			b.Errorf("the key is kept: %v; the warnings are %q", kept, desk.Status().Warnings)
+		}
+
+		withheld.Store(false)
+		b.rounds(3)
+		if _, kept := desk.desk.keys.Load().Key(1); kept || desk.warned("erases its old keys late") {
+			b.Errorf("the key is kept: %v; the warnings are %q", kept, desk.Status().Warnings)
+		}
+	})
+}
+
+func TestWithheldKeysKeepNoConversationKey(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		withheld := b.blackout()
+		alice, bob, toBob, toAlice := b.pair()
+		idle := b.create(Options{}).start()
+		b.rounds(3)
+		check(bob.Park(toAlice))
+		withheld.Store(true)
+		b.rounds(3)
+
+		talkingWork, idleWork := alice.countDiskWork(), idle.countDiskWork()
+		b.rounds(2 * parkedLag)
+		if talking, free := talkingWork(), idleWork(); talking != free {
+			b.Errorf("pages and syncs were %v on a free line, and %v on a talking one", free, talking)
+		}
+		for name, c := range map[string]*contact{"has a line": must(alice.find(toBob)), "is parked": must(bob.find(toAlice))} {
+			if erased := c.now.Load().Talk.Erased(); erased+parkedLag+3 < bob.round() || erased >= bob.round() {
+				b.Errorf("in round %d, a contact that %s has erased its keys up to round %d", bob.round(), name, erased)
+			}
+		}
+
+		withheld.Store(false)
+		check(bob.Resume(toAlice))
+		must(alice.Send(toBob, "still there"))
+		b.until("it arrives", func() bool { return len(bob.Messages(toAlice)) == 1 })
+	})
+}
+
+// Bob is told that his clock is wrong, quits, and runs a command before he sets it.
+func TestADisputedClockErasesNothingAfterARestart(t *testing.T) {
+	m := &timeMachine{t: t}
+	m.sendFleeting()
+	m.run(func(b fixture, _, bob *user) {
+		time.Sleep(48*time.Hour + 10*time.Minute)
+		check(bob.MarkRead(m.ids[1]))
+		b.stopAt(bob.round())
+
+		time.Sleep(9 * time.Hour) // stands for the jump of the clock
+		bob.start()
+		b.rounds(5)
+		bob.reopen()
+		b.Set(0, gw.Down)
+		bob.reopen().start()
+		b.rounds(5)
+		if !bytes.Contains(bob.records()[contactRecord(m.ids[1])], []byte("fleeting")) {
+			b.Error("the message went early")
+		}
+	})
+}
+
+// Bob never sets his clock, and runs the messenger for 25 minutes at a time.
+func TestAClockThatStaysWrongKeepsNoMessageForEver(t *testing.T) {
+	for name, clock := range map[string]time.Duration{"behind": 0, "ahead": 300 * day} {
+		t.Run(name, func(t *testing.T) {
+			m := &timeMachine{t: t}
+			m.sendFleeting()
+			m.run(func(b fixture, _, bob *user) {
+				b.stopAt(b.Net.RoundAt(time.Now().Add(49 * time.Hour)))
+				time.Sleep(clock)
+				bob.start()
+				b.rounds(4)
+				check(bob.MarkRead(m.ids[1]))
+				for i, want := range []bool{true, true, false} {
+					b.rounds(50)
+					if held := bob.holds("fleeting"); held != want {
+						b.Errorf("after %d minutes, a message that lasts an hour is in the store: %v", 25*(i+1), held)
+					}
+				}
+			})
+		})
+	}
+}
+
+// Bob's clock is five hours behind, and he reads a message before the messenger has connected.
+func TestReadingBeforeTheClockIsFoundBehindErasesNoMessageEarly(t *testing.T) {
+	m := &timeMachine{t: t}
+	m.sendFleeting()
+	m.run(func(b fixture, _, bob *user) {
+		b.stopAt(b.Net.RoundAt(time.Now().Add(55 * time.Hour)))
+		time.Sleep(50 * time.Hour)
+		check(bob.MarkRead(m.ids[1]))
+		bob.start()
+		b.rounds(1)
+	})
+	m.run(func(b fixture, _, bob *user) {
+		time.Sleep(55*time.Hour + 3*time.Minute)
+		bob.start()
+		if b.rounds(5); len(bob.Messages(m.ids[1])) != 1 {
+			b.Error("the message went early")
+		}
+	})
+}
+
+func TestATipWrittenWithTheClockWeeksAheadIsReportedAsNotSent(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk, source := b.create(Options{Desk: "Desk"}), b.create(Options{})
+		source.clockError.Store(int64(30 * day))
+		toDesk := must(source.KnockWithTip("", must(desk.Card()), shortTip))
+		source.clockError.Store(0)
+
+		source.start()
+		b.rounds(5)
+		c := source.sees(toDesk)
+		if c.Tip.State != TipFailed || !strings.Contains(c.Problem, "Nothing has been sent") {
+			b.Errorf("the tip is %q, and the user is told %q", c.Tip.State, c.Problem)
+		}
+		b.want(source.KnockAgain(toDesk), convo.ErrClockWasAhead)
+	})
+}
