@@ -426,6 +426,21 @@ func (s *scenario) claimAfterOutcome(earliest time.Duration) time.Duration {
 	return claims[next].At.Sub(ends)
 }
 
+// A clock may have been set since a gateway disputed it, and no upload shows that during a stall.
+func TestADisputeAboutTheClockLapsesUnlessItIsRepeated(t *testing.T) {
+	playDatagrams(t, "stalled", func(s *scenario) {
+		s.Announced = func(uint64) bool { return false }
+		s.Greet = func(c *gw.Conn) bool { c.Send(s.Announce(100)); return true }
+		s.start()
+		if s.at(10); !s.c.Status().ClockWrong {
+			s.Error("the clock was not suspected")
+		}
+		if s.at(100); s.c.Status().ClockWrong {
+			s.Error("the clock is still blamed")
+		}
+	})
+}
+
 func TestAWrongClockIsNoticedByDatagram(t *testing.T) {
 	playDatagrams(t, "ahead", func(s *scenario) {
 		s.Announced = func(round uint64) bool { return round == 1 }

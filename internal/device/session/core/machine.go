@@ -97,7 +97,7 @@ type Status struct {
 	Gateway int // the one in use, or last tried
 	// Datagrams says that requests go by datagram, and not over TLS.
 	Datagrams bool
-	// ClockWrong says that a gateway disagrees with us about which round is open.
+	// ClockWrong says that a gateway has lately disagreed with us about which round is open.
 	// That cannot be verified, so nothing on the wire depends on it.
 	ClockWrong bool
 }
@@ -118,6 +118,7 @@ type Machine struct {
 	sentAt    instant // when it last sent anything
 	renewAt   instant // when to get a new ticket by TLS
 
+	disputedAt   instant // see judgeClock
 	budgetFullAt instant // see budget.go
 
 	immediateDelay time.Duration // how long the latest immediate answer took; see rtt
@@ -142,7 +143,7 @@ type Machine struct {
 	hasTicket     bool
 	datagramsWork bool
 	stalled       bool
-	clockWrong    bool
+	disputed      bool // see judgeClock
 }
 
 // New returns a machine whose first action is to dial.
@@ -221,7 +222,7 @@ func HoldLeft(period, left time.Duration) time.Duration {
 
 // Status returns the state at the given time.
 func (m *Machine) Status(now time.Time) Status {
-	s := Status{State: Connected, Gateway: int(m.order[0]), Datagrams: m.datagramsWork, ClockWrong: m.clockWrong}
+	s := Status{State: Connected, Gateway: int(m.order[0]), Datagrams: m.datagramsWork, ClockWrong: m.clockWrong(now)}
 	if !m.datagramsWork {
 		s.Gateway = int(m.conn.gateway)
 	}

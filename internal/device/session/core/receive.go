@@ -100,7 +100,7 @@ func (m *Machine) receiveAccepted(from *Source, f wire.Accepted) {
 	if from.Stream {
 		m.askAfter = min(m.askAfter, m.net.Period/5) // only its claims show a TLS client that its gateway is alive
 	}
-	m.clockWrong = false
+	m.judgeClock(false)
 	m.served(from)
 
 	from.newAccepted = true
@@ -193,10 +193,23 @@ func (m *Machine) askedAt(from *Source) time.Time {
 	return m.net.Genesis.Add(min(asked, m.now))
 }
 
+// judgeClock records what a gateway's answer has just said about the clock.
+func (m *Machine) judgeClock(wrong bool) {
+	m.disputed = wrong
+	m.disputedAt = m.now
+}
+
+// clockWrong reports whether a gateway has disputed the clock lately. A client that is in reach
+// asks something every idlePeriods, so a clock that is still wrong is disputed again in time.
+// Without this limit, a clock that has been set would be blamed for as long as rounds stall.
+func (m *Machine) clockWrong(now time.Time) bool {
+	return m.disputed && (m.instant(now)-m.disputedAt).Abs() < idlePeriods*m.net.Period+m.net.Period/4
+}
+
 func (m *Machine) receiveAnnounce(from *Source, round uint64) {
 	// A signed announcement may still be a replay, so a stray one proves nothing.
 	if round < m.net.RoundAt(m.askedAt(from))-1 || round > m.round+Lookahead {
-		m.clockWrong = true
+		m.judgeClock(true)
 	}
 
 	m.announced = max(m.announced, min(round, m.round+1))
@@ -216,7 +229,7 @@ func (m *Machine) receiveRefused(from *Source, f wire.Refused) {
 		// names an old round, it was only delayed, and says nothing about the clock.
 		now := m.net.Genesis.Add(m.now)
 		ahead := f.Reason == wire.Early && f.Open < m.net.RoundAt(m.askedAt(from).Add(-m.clockSlack()))
-		m.clockWrong = ahead || f.Open > m.net.RoundAt(now.Add(m.clockSlack()))
+		m.judgeClock(ahead || f.Open > m.net.RoundAt(now.Add(m.clockSlack())))
 	}
 	if f.Reason == wire.Renew {
 		m.receiveRenew(from, f)
