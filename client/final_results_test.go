@@ -8,7 +8,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -49,10 +48,7 @@ func gatewayFirstResults(u *user) map[uint64]Outcome {
 // A flooded gateway refuses the onion as full, and the line reports Missed. The program crashes, and
 // is restarted before the deadline. Either the onion stays out of the round, or the application must
 // not have been told that no gateway took it.
-func TestBugAnOnionThatWasReportedMissedStaysOutOfItsRound(t *testing.T) {
-	if knownbug.Fails(t, "and Bob got her message in it") {
-		return
-	}
+func TestAnOnionThatWasReportedMissedStaysOutOfItsRound(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 3)
 		var refuse sync.Once
@@ -90,10 +86,7 @@ func gatewayOutcomes(u *user) (all [][2]any) {
 
 // A machine's clock is five minutes fast for a while, and is then corrected. Each round must still
 // get one result, so that an application which recognises results by their round loses no message.
-func TestBugAClockThatWasFastGivesNoRoundTwoResults(t *testing.T) {
-	if knownbug.Fails(t, "was reported as .*, and later as") {
-		return
-	}
+func TestAClockThatWasFastGivesNoRoundTwoResults(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		time.Sleep(24 * time.Hour) // a genesis cannot be earlier than the fake clock's start
 		w := gw.New(t, 3)

@@ -149,6 +149,9 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 
 	l.hold()
 	missed := entry{Round: round, Outcome: Missed}
+	if s := l.session.Status(); route == nil && s.ClockWrong && round > s.Signed {
+		return nil // the round may be still to come, and would then get a second result
+	}
 	if route == nil {
 		l.update(func(s *state) { s.add(missed) }) // so that it is reported during the hold
 		return nil
@@ -330,6 +333,10 @@ func (l *Line) deliver(running, waiting context.Context, e entry, due time.Time,
 	l.sleepUntil(waiting, due)
 	out, err := l.send(waiting, &e, resumed)
 
+	// Until the deadline, a run that follows a crash would send a refused onion again.
+	if err != nil && waiting.Err() == nil {
+		l.sleepUntil(running, l.net.Deadline(e.Round))
+	}
 	if err != nil && running.Err() != nil {
 		return // still pending, for the next run
 	}
