@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -56,6 +57,8 @@ func (h *blackHole) copy(to, from net.Conn, sender int) {
 // The leader's machine can no longer send large packets. The other replicas are a healthy majority.
 // A lost machine is promised to cost a round about 5 s, and this test allows twice that.
 func TestTheLedgerSoonReplacesALeaderWhoseWritesDoNotArrive(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
 	for _, size := range []int{netconf.MinReplicas, netconf.MaxReplicas} {
 		t.Run(fmt.Sprint(size, " replicas"), func(t *testing.T) {
 			t.Parallel()

@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // One machine dies for good, and the other two carry on without it. Later one of them restarts, or both do.
 // Their disks are as they left them.
 func TestBugTwoOfThreeCarryOnAfterARestartWhileTheThirdIsLongDead(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	if knownbug.Fails(t, "nothing can be logged") {
 		return
 	}

@@ -1,0 +1,67 @@
+//go:build cluster
+
+package e2e
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
+)
+
+// One machine of three is gone for good, and the others restart. The operator follows the guide.
+func TestANewMachineEndsTheStallThatADeadReplicaCauses(t *testing.T) {
+	b := &fixture{Cluster: testnet.New(t, cluster.Config{Period: 3 * time.Second, Noise: 100, Clients: 10}), t: t}
+	b.must(b.EnableMetrics())
+	b.must(b.Start(t.Context()))
+	client, err := b.Connect(netconf.ID{Position: 1, Role: netconf.Worker})
+	b.must(err)
+	commits := func(round uint64) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		ended, err := replicaclient.Get(ctx, replicaclient.New(b.Net, 1, client), record.Outcome, round)
+		return err == nil && ended.Committed
+	}
+	aRoundCommits := func() bool {
+		b.round = b.Net.RoundAt(time.Now()) + 1
+		return commits(b.round)
+	}
+
+	replicas := b.Net.All(1, netconf.Replica)
+	dead, left := replicas[2], []*cluster.Node{b.Node(replicas[0]), b.Node(replicas[1])}
+	b.within(time.Minute, "a round commits", aRoundCommits)
+	b.Node(dead).Kill()
+	b.within(time.Minute, "a round commits without the dead replica", aRoundCommits)
+	before := b.round
+	cluster.Kill(left...)
+	b.restart(left)
+
+	guide := readGuide(t, "When a dead replica stalls the position\n")
+	guide.says("Run `publish` yourself")
+	b.must(b.Place(dead))
+	for _, n := range left {
+		b.must(n.Ready(t.Context()))
+	}
+	edition, err := b.Agree(operator.Terms{From: b.Net.RoundAt(time.Now()) + netconf.Notice}, time.Now())
+	b.must(err)
+	published, err := b.Operators[0].Publish(t.Context(), edition, time.Now())
+	b.must(err)
+	_, err = b.Net.Adopt(published.Text())
+	b.must(err)
+	guide.says("`revoke` the dead replica, and `enrol` it again")
+	b.must(b.Operators[0].Revoke(t.Context(), []netconf.ID{dead}, time.Now()))
+	guide.says("Start it with an empty data folder")
+	_, err = b.Join(dead)
+	b.must(err)
+
+	b.within(time.Minute, "rounds resume", aRoundCommits)
+	if !commits(before) {
+		t.Errorf("round %d, which committed before the stall, is no longer known to have", before)
+	}
+}
