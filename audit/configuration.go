@@ -38,6 +38,7 @@ type position struct {
 	CA                       base64Bytes
 	SigningKey               base64Bytes `toml:"signing_key"`
 	Shards                   int
+	IssuersFrom              int `toml:"issuers_from"`
 	Replica, Worker, Gateway []place
 }
 
@@ -72,6 +73,11 @@ func (d *description) canonical() []byte {
 			for _, n := range list {
 				b = join(b, str([]byte(n.Address)), str([]byte(n.Ledger)), u64(map[bool]int{true: 1}[n.Drained]))
 			}
+		}
+	}
+	if slices.ContainsFunc(d.Position, func(p position) bool { return p.IssuersFrom != 0 }) {
+		for _, p := range d.Position {
+			b = join(b, u64(p.IssuersFrom))
 		}
 	}
 	return b

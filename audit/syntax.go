@@ -27,7 +27,7 @@ var (
 	lineForm = regexp.MustCompile(`^` + space + `(` + strings.Join([]string{
 		`\[\[(earlier|(earlier\.)?position(\.(replica|worker|gateway))?)\]\]`,
 		`(name|ca|signing_key|address|ledger)` + equals + aString,
-		`(period|edition|from|noise|capacity|shards)` + equals + anInteger,
+		`(period|edition|from|noise|capacity|shards|issuers_from)` + equals + anInteger,
 		`period` + equals + `"(` + aTerm + `)+"`,
 		`(genesis|expires)` + equals + aTime,
 		`drained` + equals + `(true|false)`,

@@ -114,6 +114,7 @@ func descriptions(n *netconf.Network, f *nt.Founders) []vector {
 			d.Name, d.Genesis, d.Period = "Zürich", d.Genesis.Add(123456789), 61500*time.Millisecond
 		}),
 		signed("a second edition", true, func(d *D) { *d = second(n) }),
+		signed("a position that has ended its earlier issuers", true, func(d *D) { *d = second(n); d.Positions[1].IssuersFrom = 1_790_000_000 }),
 		signed("an earlier edition that begins later", false, func(d *D) { *d = second(n); d.Earlier[0].From = d.From }),
 		signed("an earlier edition of another network", false, func(d *D) { *d = second(n); d.Earlier[0].Name = "another" }),
 		signed("every gateway drained", false, func(d *D) { *d = second(n); d.Positions[0].Gateways[2].Drained = true }),

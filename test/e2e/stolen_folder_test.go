@@ -159,6 +159,7 @@ func TestTheRecoveryFromAStolenOperatorFolder(t *testing.T) {
 		})
 	}
 	b.must(replicas[2].Pause())
+	time.Sleep(time.Second) // certificates are dated in whole seconds
 
 	g := readGuide(t, "### If your operator folder is stolen")
 	g.says("Restore a backup")
@@ -211,6 +212,11 @@ func TestTheRecoveryFromAStolenOperatorFolder(t *testing.T) {
 		stored, err := netconf.Load(filepath.Join(replicas[0].Data(), operator.NetworkFile))
 		return err == nil && stored.Newest().From == from
 	})
+
+	client := nt.Must(netconf.Parse(b.Net.Text()))
+	if client.CheckStillValid(gateway.ID, nt.Must(netconf.Chain(b.forge(stolen, gateway.ID).TLS))) == nil {
+		t.Error("a client with the new edition accepts the thief's gateway")
+	}
 
 	g.says("[Replace the ledger]")
 	cluster.Kill(replicas...)

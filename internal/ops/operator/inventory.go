@@ -62,7 +62,10 @@ func (o *Operator) Part(now time.Time) (Part, error) {
 		return Part{}, err
 	}
 
-	p := Part{o.Position, netconf.Position{CA: o.CA, SigningKey: o.SigningKey}}
+	p := Part{o.Position, netconf.Position{CA: o.CA, SigningKey: o.SigningKey, IssuersFrom: o.IssuersFrom}}
+	if n != nil { // the folder may be an old backup
+		p.IssuersFrom = max(p.IssuersFrom, n.Newest().Positions[o.Position-1].IssuersFrom)
+	}
 	if err := o.fill(&p, inv, n, now); err != nil {
 		return Part{}, fmt.Errorf("correct the inventory: %w", err)
 	}

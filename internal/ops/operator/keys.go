@@ -77,11 +77,22 @@ func (o *Operator) NewIssuer(now time.Time) error {
 
 // NewSigningKey puts a new key for announcements into the operator's part. The
 // replicas need SigningFile before an edition with that part is published.
+// If the earlier issuers are revoked, the part says so too, so that the same edition tells clients.
 func (o *Operator) NewSigningKey() error {
 	keys, err := o.signingKeys()
 	if err != nil {
 		return err
 	}
+	issuer, err := o.Issuer()
+	if err != nil {
+		return err
+	}
+	if _, err := o.oldIssuersRevocation(issuer); err == nil {
+		o.IssuersFrom = uint64(netconf.Made(issuer.Cert).Unix())
+	} else if !errors.Is(err, errNotRevoked) {
+		return err
+	}
+
 	public, key, _ := ed25519.GenerateKey(nil)
 	if err := o.write(SigningFile, append(keys, keyPEM(key)...)); err != nil {
 		return err

@@ -50,6 +50,9 @@ type Settings struct {
 	// These are the public keys of the operator's part. Init sets them.
 	CA         netconf.Bytes `toml:"ca"`
 	SigningKey netconf.Bytes `toml:"signing_key"`
+
+	// IssuersFrom goes into the part too. NewSigningKey sets it.
+	IssuersFrom uint64 `toml:"issuers_from,omitzero"`
 }
 
 func (s Settings) check() error {

@@ -145,6 +145,8 @@ func (p Position) Check(position int) error {
 	switch {
 	case !validKey(p.SigningKey):
 		return errors.New("signing_key is not an Ed25519 public key")
+	case p.IssuersFrom > math.MaxInt64:
+		return errors.New("issuers_from is out of range")
 	case p.Shards < 1 || p.Shards > onion.MaxShards:
 		return fmt.Errorf("shards must be between 1 and %d", onion.MaxShards)
 	case (len(p.Replicas) != MinReplicas && len(p.Replicas) != MaxReplicas) || len(serving(p.Replicas)) != len(p.Replicas):

@@ -58,7 +58,10 @@ type Position struct {
 	CA         Bytes // the root certificate, DER
 	SigningKey Bytes // Ed25519; signs each round's key set
 	Shards     int   // about one a worker
-	Replicas   []Node
+	// IssuersFrom, in seconds of Unix time, ends all trust in issuers that were made earlier. It is how
+	// clients, who hear of no revocation, learn that an issuer was stolen. Only the newest edition's counts.
+	IssuersFrom uint64
+	Replicas    []Node
 	// Workers must each be on a machine of their own: any two of position 1
 	// may hold the only copies of an upload or a reply.
 	Workers []Node
@@ -162,7 +165,16 @@ func (d Configuration) Canonical() []byte {
 			}
 		}
 	}
+	if d.limitsIssuers() {
+		for _, p := range d.Positions {
+			e.number(int64(p.IssuersFrom))
+		}
+	}
 	return e
+}
+
+func (d Configuration) limitsIssuers() bool {
+	return slices.ContainsFunc(d.Positions, func(p Position) bool { return p.IssuersFrom != 0 })
 }
 
 const (
@@ -175,6 +187,9 @@ const (
 // canonicalSize is the length of Canonical.
 func (d Configuration) canonicalSize() int {
 	size := len(editionLabel) + sha256.Size + 5*8
+	if d.limitsIssuers() {
+		size += 8 * len(d.Positions)
+	}
 	for _, p := range d.Positions {
 		size += len(p.SigningKey) + 5*8
 		for _, nodes := range [][]Node{p.Replicas, p.Workers, p.Gateways} {

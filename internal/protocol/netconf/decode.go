@@ -157,6 +157,8 @@ func (p *Position) field(key string) any {
 		return &p.SigningKey
 	case "shards":
 		return &p.Shards
+	case "issuers_from":
+		return &p.IssuersFrom
 	}
 	return nil
 }

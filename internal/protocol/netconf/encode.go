@@ -91,6 +91,9 @@ func (t *fileText) position(p Position, prefix string) {
 	t.pair("ca", quoted(p.CA))
 	t.pair("signing_key", quoted(p.SigningKey))
 	t.pair("shards", strconv.Itoa(p.Shards))
+	if p.IssuersFrom != 0 {
+		t.pair("issuers_from", strconv.FormatUint(p.IssuersFrom, 10))
+	}
 	t.nodes(prefix, Replica, p.Replicas)
 	t.nodes(prefix, Worker, p.Workers)
 	t.nodes(prefix, Gateway, p.Gateways)

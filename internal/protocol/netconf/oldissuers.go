@@ -9,6 +9,8 @@ package netconf
 //   - A node applies the revocation before it presents such a certificate.
 //   - So the operator can tell from a handshake whether a node has it. That works for gateways too.
 //   - Any server learns of it from one handshake with such a node, even one that the thief has revoked.
+//
+// Clients learn of the theft from the next edition instead. See Position.IssuersFrom.
 
 import (
 	"crypto/ed25519"

@@ -184,3 +184,25 @@ func TestRevokingOldIssuers(t *testing.T) {
 		t.Error("the present issuer, a later one or another position's is refused")
 	}
 }
+
+// A client has editions, and no revocations.
+func TestAnEditionEndsTrustInEarlierIssuers(t *testing.T) {
+	n, f := nt.Found()
+	now := time.Now()
+	stolen := nt.Must(f.Authorities[0].Delegate(now.Add(-time.Second), netconf.IssuerLife))
+	neighbour := nt.Must(f.Authorities[1].Delegate(now.Add(-time.Second), netconf.IssuerLife))
+	kept := nt.Must(f.Authorities[0].Delegate(now, netconf.IssuerLife))
+
+	d := n.Newest().Next(n.RoundAt(now)+1000, now)
+	d.Positions[0].IssuersFrom = uint64(now.Unix())
+	d = nt.Sign(d, f)
+	nt.Must(n.Adopt(nt.Must(d.Marshal())))
+	if admits(n, enrol(stolen, "gateway0.p1")) || !admits(n, enrol(kept, "gateway0.p1")) || !admits(n, enrol(neighbour, "worker0.p2")) {
+		t.Error("the edition must end position 1's earlier issuer, and no other")
+	}
+
+	d.Positions[0].IssuersFrom = 0
+	if _, err := netconf.Parse(nt.Must(d.Marshal())); err == nil {
+		t.Error("the signatures do not cover issuers_from")
+	}
+}

@@ -1,0 +1,15 @@
+# New bug: clients trusted a stolen issuer for up to a year after the recovery
+
+**How it showed.** We found it while fixing [bug 38](bug-38-thief-keeps-a-node.md). After every step of the recovery, a client with the newest edition still accepted a gateway that the thief had certified.
+A thief on its path could then say *accepted* or *aborted* falsely, and hide boards.
+
+**Cause.** Clients hear of no revocation. For one stolen gateway that lasts a week, or until an edition removes it. A stolen issuer can certify any gateway again, until it expires.
+
+**Fix.** A position's part has an optional key, `issuers_from`. Whoever has that edition refuses every issuer that was made earlier. `rekey` sets it if the earlier issuers are revoked, so the edition that the recovery already needs carries it.
+A later part keeps the value of the newest edition, so an old backup cannot undo it.
+
+**Tests.** `netconf.TestAnEditionEndsTrustInEarlierIssuers`, and the client's check in `e2e.TestTheRecoveryFromAStolenOperatorFolder`.
+
+**Cost.** A file without the key has the same encoding and signatures as before. An earlier release refuses a file with it, as it does any unknown key.
+
+**Limits.** A connection or ticket that a client already has from the thief lasts until its next handshake, because a client must not react to an edition. The date has a resolution of one second.
