@@ -147,6 +147,10 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 		return ctx.Err()
 	}
 
+	if route != nil {
+		route = l.session.KnownRoute(round) // an edition may have replaced a signing key meanwhile
+	}
+
 	l.hold()
 	missed := entry{Round: round, Outcome: Missed}
 	if s := l.session.Status(); route == nil && s.ClockWrong && round > s.Signed {

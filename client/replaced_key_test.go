@@ -7,7 +7,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -17,10 +16,7 @@ import (
 //
 // A thief announces the next rounds' keys to a client that is an edition behind, under the old
 // signing key. The client then gets the edition that replaced that key.
-func TestBugAReplacedSigningKeyIsNotTrustedOnceItsEditionIsKnown(t *testing.T) {
-	if knownbug.Fails(t, "only the replaced signing key had signed") {
-		return
-	}
+func TestAReplacedSigningKeyIsNotTrustedOnceItsEditionIsKnown(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const replacedFrom, lastForged = 2, 5
 		w := gw.New(t, 1)
@@ -58,4 +54,41 @@ func TestBugAReplacedSigningKeyIsNotTrustedOnceItsEditionIsKnown(t *testing.T) {
 			t.Errorf("round %d got an onion, under keys that only the replaced signing key had signed", e.Frame.(wire.Upload).Round)
 		}
 	})
+}
+
+// The edition comes after the line has looked its keys up, and before it composes. Only an edition
+// that replaces a signing key costs the round.
+func TestAnEditionThatComesJustBeforeComposeIsHeeded(t *testing.T) {
+	for _, replaced := range []bool{true, false} {
+		bubble.Test(t, func(t *testing.T) {
+			const round = 2
+			w := gw.New(t, 1)
+			network, err := ParseNetwork(w.Net.Text())
+			if err != nil {
+				t.Fatal(err)
+			}
+			line, err := New(Config{Network: network, Store: new(memoryStore), Dial: w.Dial})
+			if err != nil {
+				t.Fatal(err)
+			}
+
+			time.AfterFunc(time.Until(line.composeAt(round))-time.Second, func() {
+				w.Publish(round, func(d *netconf.Configuration) {
+					if replaced {
+						d.Positions[2].SigningKey = w.NewSigningKey()
+					}
+				})
+				if err := network.Adopt(w.Net.Text()); err != nil {
+					t.Error(err)
+				}
+			})
+			ctx, cancel := context.WithDeadline(t.Context(), w.Net.Deadline(round))
+			defer cancel()
+			line.Run(ctx)
+
+			if uploaded := len(gw.Seen[wire.Upload](w)) > 0; uploaded == replaced {
+				t.Errorf("the key is replaced: %v; the round got an onion: %v", replaced, uploaded)
+			}
+		})
+	}
 }

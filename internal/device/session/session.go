@@ -94,11 +94,17 @@ type Session struct {
 	conns     [core.Links]*connection // nil where there is neither a connection nor a dial
 	socket    Socket                  // nil until a datagram is sent
 	lastErr   error
-	outdated  error                    // see noteDates
-	signed    uint64                   // see Status
-	waiters   map[uint64]chan<- result // by round
-	routes    [keptRoutes]*onion.Route // by round, modulo the length
-	announced chan struct{}            // closed when a route is added
+	outdated  error                     // see noteDates
+	signed    uint64                    // see Status
+	waiters   map[uint64]chan<- result  // by round
+	routes    [keptRoutes]verifiedRoute // by round, modulo the length
+	announced chan struct{}             // closed when a route is added
+}
+
+// A verifiedRoute is a round's route, and the edition whose signing keys it was checked against.
+type verifiedRoute struct {
+	route   *onion.Route
+	edition *netconf.Edition
 }
 
 // A result is how a request ended.
@@ -273,12 +279,27 @@ func (s *Session) Route(ctx context.Context, round uint64) (*onion.Route, error)
 	return nil, ctx.Err()
 }
 
-// route returns a round's route, if it is known. The caller must hold s.mu.
+// KnownRoute is like Route, but asks for nothing, and returns nil in place of waiting.
+func (s *Session) KnownRoute(round uint64) *onion.Route {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.route(round)
+}
+
+// route returns a round's route, if it is known. A route is no longer known once a later edition
+// has replaced a key that signed it, since that key may be stolen. The caller must hold s.mu.
 func (s *Session) route(round uint64) *onion.Route {
-	if r := s.routes[round%keptRoutes]; r != nil && r.Round() == round {
-		return r
+	v := s.routes[round%keptRoutes]
+	if v.route == nil || v.route.Round() != round {
+		return nil
 	}
-	return nil
+
+	for k, position := range s.cfg.Net.At(round).Positions {
+		if !slices.Equal(position.SigningKey, v.edition.Positions[k].SigningKey) {
+			return nil
+		}
+	}
+	return v.route
 }
 
 // verify checks and keeps an announcement. One for a round that is far from the open one is
@@ -295,6 +316,7 @@ func (s *Session) verify(a netconf.Announcement) error {
 		return nil
 	}
 
+	edition := s.cfg.Net.At(round) // first, so that it is never newer than the one that checks
 	route, err := s.cfg.Route(a)
 	if err != nil {
 		return err
@@ -309,7 +331,7 @@ func (s *Session) verify(a netconf.Announcement) error {
 	if stray {
 		return nil
 	}
-	s.routes[round%keptRoutes] = route
+	s.routes[round%keptRoutes] = verifiedRoute{route, edition}
 	close(s.announced)
 	s.announced = make(chan struct{})
 	return nil
