@@ -222,7 +222,6 @@ func New(cfg Config) (*Line, error) {
 		giveUp:  map[uint64]context.CancelFunc{},
 		changed: make(chan struct{}, 1),
 	}
-	l.heldUntil.Store(new(time.Time))
 
 	var life context.Context
 	life, l.end = context.WithCancel(context.Background())

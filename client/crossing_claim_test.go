@@ -12,7 +12,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -110,10 +109,7 @@ func knownCrossing(t *testing.T, compose func(uint64) *Message) (late []time.Dur
 
 // docs/protocol.md: a client claims "unless you have the Outcome by then". A Claim that crosses its
 // Outcome must leave at once or not at all, and not a whole hold later.
-func TestBugAClaimThatCrossesItsOutcomeIsNotSentAHoldLater(t *testing.T) {
-	if knownbug.Fails(t, "a Claim left .* after its Outcome") {
-		return
-	}
+func TestAClaimThatCrossesItsOutcomeIsNotSentAHoldLater(t *testing.T) {
 	idle := knownCrossing(t, nil)
 	talking := knownCrossing(t, says("hello", true))
 	if !slices.Equal(idle, talking) {
@@ -125,12 +121,9 @@ func TestBugAClaimThatCrossesItsOutcomeIsNotSentAHoldLater(t *testing.T) {
 }
 
 // The same without a race. Two rounds are outstanding. The first one's Outcome comes 100 ms before
-// replies may be opened again after an upload, so the line's hold ends 100 ms after its session's.
-// The second one's Outcome comes between those two ends.
-func TestBugNoClaimIsChosenWhileTheGateIsShut(t *testing.T) {
-	if knownbug.Fails(t, "Claims left .* after their Outcomes") {
-		return
-	}
+// replies may be opened again after an upload, so its reply joins a hold that is 100 ms old.
+// The second one's Outcome comes just after that hold's end, when the gate must be open too.
+func TestNoClaimIsChosenWhileTheGateIsShut(t *testing.T) {
 	onBothTransports(t, func(t *testing.T, datagrams bool) {
 		play := func(compose func(uint64) *Message) (late []time.Duration) {
 			bubble.Test(t, func(t *testing.T) {

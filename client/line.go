@@ -26,7 +26,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
-	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -44,7 +43,6 @@ type Line struct {
 	started    atomic.Bool
 	composing  atomic.Bool
 	uploadOver atomic.Pointer[chan struct{}] // closed when replies may be opened again after the latest upload
-	heldUntil  atomic.Pointer[time.Time]     // see hold
 	end        context.CancelFunc            // ends any hold for good
 	tasks      sync.WaitGroup
 	changed    chan struct{} // wakes the goroutine that calls Report
@@ -103,13 +101,10 @@ func (l *Line) keysAt(round uint64) time.Time    { return l.sendAt(round).Add(-l
 
 // hold stops all of the line's traffic for a twentieth of a period. The session postpones what
 // it would begin, and a gate below TLS postpones what a peer provokes, such as an alert.
-func (l *Line) hold() {
-	now := time.Now()
-	l.heldUntil.Store(new(now.Add(core.HoldLeft(l.net.Period, l.heldUntil.Load().Sub(now)))))
-	l.session.Hold()
-}
+// The session alone decides when a hold ends, so the two always agree.
+func (l *Line) hold() { l.session.Hold() }
 
-func (l *Line) holdLeft() time.Duration { return time.Until(*l.heldUntil.Load()) }
+func (l *Line) holdLeft() time.Duration { return l.session.HoldLeft() }
 
 // clearOfUpload returns the first moment from t on at which a reply may be opened and
 // reported. Otherwise an attacker who delays a reply could make that work compete with an

@@ -19,6 +19,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
@@ -89,6 +90,8 @@ type Session struct {
 	wake  chan struct{} // tells Run that there has been an event
 	tasks sync.WaitGroup
 
+	heldUntil atomic.Pointer[time.Time] // see HoldLeft
+
 	mu        sync.Mutex
 	machine   core.Machine
 	conns     [core.Links]*connection // nil where there is neither a connection nor a dial
@@ -99,6 +102,7 @@ type Session struct {
 	waiters   map[uint64]chan<- result  // by round
 	routes    [keptRoutes]verifiedRoute // by round, modulo the length
 	announced chan struct{}             // closed when a route is added
+	sending   chan struct{}             // closed once the request that Run is sending has left it; nil if there is none
 }
 
 // A verifiedRoute is a round's route, and the edition whose signing keys it was checked against.
@@ -180,6 +184,11 @@ func (s *Session) step(ctx context.Context) (until time.Time, waiting bool) {
 		frame = s.machine.Frame(a)
 		send = s.prepare(a, s.machine.AppendRequest(nil, a, randomID()))
 	}
+	s.sending = nil
+	if send != nil {
+		s.sending = make(chan struct{})
+		defer close(s.sending)
+	}
 	s.mu.Unlock()
 
 	if send != nil {
@@ -247,7 +256,37 @@ func (s *Session) Drop() {
 
 // Hold postpones everything but an onion's first upload for a twentieth of a period.
 // Call it before work whose duration must not show in the timing of what is sent.
-func (s *Session) Hold() { s.update(s.machine.Hold) }
+//
+// HoldLeft reports the hold from then on, for a gate below TLS. A request that was chosen just before
+// leaves first, or the gate would keep it for the whole hold, and then send it needlessly.
+func (s *Session) Hold() {
+	var sending <-chan struct{}
+	s.update(func(now time.Time) {
+		s.machine.Hold(now)
+		sending = s.sending
+	})
+	if sending != nil {
+		select {
+		case <-sending:
+		case <-time.After(s.cfg.Net.Period / 200): // the gateway reads nothing
+		}
+	}
+
+	// The end is put on the monotonic clock, so that setting the clock back cannot keep a gate shut.
+	s.update(func(now time.Time) {
+		left := min(s.machine.HeldUntil().Sub(now), s.cfg.Net.Period/20)
+		s.heldUntil.Store(new(now.Add(left)))
+	})
+}
+
+// HoldLeft returns what is left of the latest call of Hold, which is zero or less if that is over.
+// The session itself starts nothing but a first upload until then. It takes no lock.
+func (s *Session) HoldLeft() time.Duration {
+	if until := s.heldUntil.Load(); until != nil {
+		return time.Until(*until)
+	}
+	return 0
+}
 
 // Route waits for the round's verified announcement, and asks for it if necessary. It
 // returns ErrMissed if the round's deadline comes first.

@@ -207,6 +207,9 @@ func (m *Machine) Hold(now time.Time) {
 	m.hold()
 }
 
+// HeldUntil returns when the latest hold ends.
+func (m *Machine) HeldUntil() time.Time { return m.net.Genesis.Add(m.holdUntil) }
+
 func (m *Machine) hold() { m.holdUntil = m.now + HoldLeft(m.net.Period, m.holdUntil-m.now) }
 
 // HoldLeft returns how long a hold that starts now lasts, given what is left of the last one.
