@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -42,8 +43,8 @@ type Line struct {
 
 	started    atomic.Bool
 	composing  atomic.Bool
-	uploadOver atomic.Pointer[chan struct{}] // closed when replies may be opened again after the latest upload
-	end        context.CancelFunc            // ends any hold for good
+	uploadOver atomic.Pointer[uploadEnd] // of the latest upload
+	end        context.CancelFunc        // ends any hold for good
 	tasks      sync.WaitGroup
 	changed    chan struct{} // wakes the goroutine that calls Report
 
@@ -51,6 +52,12 @@ type Line struct {
 	state *state
 	// giveUp ends the wait for a pending round's outcome.
 	giveUp map[uint64]context.CancelFunc
+}
+
+// An uploadEnd says when replies may be opened again after an upload.
+type uploadEnd struct {
+	reached chan struct{}
+	at      time.Time // set before reached is closed
 }
 
 // Run sends an onion in every round until ctx ends, and returns ctx's error
@@ -99,12 +106,15 @@ func (l *Line) buildAt(round uint64) time.Time   { return l.sendAt(round).Add(-l
 func (l *Line) composeAt(round uint64) time.Time { return l.sendAt(round).Add(-l.net.Period * 3 / 20) }
 func (l *Line) keysAt(round uint64) time.Time    { return l.sendAt(round).Add(-l.net.Period * 6 / 20) }
 
-// hold stops all of the line's traffic for a twentieth of a period. The session postpones what
+// holdFrom stops all of the line's traffic for a twentieth of a period. The session postpones what
 // it would begin, and a gate below TLS postpones what a peer provokes, such as an alert.
 // The session alone decides when a hold ends, so the two always agree.
-func (l *Line) hold() { l.session.Hold() }
+//
+// The hold counts from when it was due, so its end does not show how late the line woke.
+func (l *Line) holdFrom(due time.Time) { l.session.Hold(due) }
 
 func (l *Line) holdLeft() time.Duration { return l.session.HoldLeft() }
+func (l *Line) holdJustBegun() bool     { return core.JustBegun(l.net.Period, l.holdLeft()) }
 
 // clearOfUpload returns the first moment from t on at which a reply may be opened and
 // reported. Otherwise an attacker who delays a reply could make that work compete with an
@@ -136,7 +146,7 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 	if !l.sleepUntil(ctx, l.keysAt(round)) {
 		return ctx.Err()
 	}
-	l.giveUpOvertaken()
+	l.giveUpOvertaken(l.keysAt(round))
 	route := l.route(ctx, round)
 	if !l.sleepUntil(ctx, l.composeAt(round)) {
 		return ctx.Err()
@@ -146,7 +156,7 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 		route = l.session.KnownRoute(round) // an edition may have replaced a signing key meanwhile
 	}
 
-	l.hold()
+	l.holdFrom(l.composeAt(round))
 	missed := entry{Round: round, Outcome: Missed}
 	if s := l.session.Status(); route == nil && s.ClockWrong && round > s.Signed {
 		return nil // the round may be still to come, and would then get a second result
@@ -164,12 +174,13 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 	// A slow disk postpones the upload, so replies wait for the upload itself and not only for
 	// its usual time.
 	due := l.sendAt(round)
-	sent := make(chan struct{})
-	l.uploadOver.Store(&sent)
+	over := &uploadEnd{reached: make(chan struct{})}
+	l.uploadOver.Store(over)
 	defer func() {
 		l.tasks.Go(func() {
-			l.sleepUntil(ctx, due.Add(l.net.Period/20))
-			close(sent)
+			over.at = due.Add(l.net.Period / 20)
+			l.sleepUntil(ctx, over.at)
+			close(over.reached)
 		})
 	}()
 
@@ -217,7 +228,7 @@ func (l *Line) route(ctx context.Context, round uint64) *onion.Route {
 	// The minimum is for a line that woke late, and has only to look the keys up.
 	window, cancel := context.WithTimeout(ctx, max(time.Until(l.composeAt(round)), l.net.Period/100))
 	defer cancel()
-	route, _ := l.session.Route(window, round)
+	route, _ := l.session.RouteFrom(window, l.keysAt(round), round)
 	return route
 }
 
@@ -242,12 +253,12 @@ func (l *Line) startDelivery(running context.Context, e entry, due time.Time, re
 // giveUpOvertaken stops waiting for a round's outcome once more than maxOvertaken later rounds
 // may have committed with its onions. Results are reported in order, so a gateway that withheld one outcome
 // could otherwise hold back every later result for good.
-func (l *Line) giveUpOvertaken() {
+func (l *Line) giveUpOvertaken(due time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for round, giveUp := range l.giveUp {
 		if l.state.commitsAfter(round) > maxOvertaken {
-			l.hold() // the result is reported next
+			l.holdFrom(due) // the result is reported next
 			giveUp()
 		}
 	}
@@ -330,7 +341,7 @@ func build(route *onion.Route, m *Message, random io.Reader) (entry, error) {
 // running ends with the line, and waiting ends sooner if the line gives up on this round.
 func (l *Line) deliver(running, waiting context.Context, e entry, due time.Time, resumed bool) {
 	l.sleepUntil(waiting, due)
-	out, err := l.send(waiting, &e, resumed)
+	out, err := l.send(waiting, &e, due, resumed)
 
 	// Until the deadline, a run that follows a crash would send a refused onion again.
 	if err != nil && waiting.Err() == nil {
@@ -340,6 +351,12 @@ func (l *Line) deliver(running, waiting context.Context, e entry, due time.Time,
 		return // still pending, for the next run
 	}
 	gaveUp := waiting.Err() != nil
+
+	// A failure at the deadline comes from a timer, so its hold counts from the deadline.
+	deadline := l.net.Deadline(e.Round)
+	if late := time.Since(deadline); err != nil && late >= 0 && late < l.net.Period/200 {
+		l.holdFrom(deadline)
+	}
 	l.awaitUpload(running)
 
 	done := entry{Round: e.Round, Kind: e.Kind}
@@ -356,18 +373,30 @@ func (l *Line) deliver(running, waiting context.Context, e entry, due time.Time,
 
 // awaitUpload returns once a result can be handled without delaying anything that is sent.
 func (l *Line) awaitUpload(ctx context.Context) {
-	l.sleepUntil(ctx, l.clearOfUpload(time.Now()))
-	if sent := l.uploadOver.Load(); sent != nil {
-		<-*sent
+	due := l.clearOfUpload(time.Now())
+	over := l.uploadOver.Load()
+
+	// The work of a hold that has just begun may have delayed the two readings above. So the result
+	// then joins that hold, and they decide nothing.
+	if l.holdJustBegun() {
+		return
 	}
-	l.hold()
+
+	l.sleepUntil(ctx, due)
+	if over != nil {
+		<-over.reached
+		if over.at.After(due) {
+			due = over.at
+		}
+	}
+	l.holdFrom(due)
 }
 
 // send uploads an onion and waits for its outcome. A resumed onion is one that an earlier run
 // stored and may have sent, so no refusal of it is final.
-func (l *Line) send(ctx context.Context, e *entry, resumed bool) (wire.Outcome, error) {
+func (l *Line) send(ctx context.Context, e *entry, due time.Time, resumed bool) (wire.Outcome, error) {
 	if !resumed || time.Now().Before(l.net.Deadline(e.Round)) {
-		if out, err := l.session.Deliver(ctx, e.Round, &e.Onion); err == nil || !resumed {
+		if out, err := l.session.DeliverFrom(ctx, due, e.Round, &e.Onion); err == nil || !resumed {
 			return out, err
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // Promise: "The clock decides when traffic leaves" (docs/privacy.md).
@@ -15,10 +14,7 @@ import (
 // before the line's upload time. The work on the first reply delays the second reply's goroutine. As in
 // TestASecondHoldCannotTimeTheFirstOnesWork, the test supplies that delay. The gateway can see
 // when the gate is shut, since a probe then gets no answer.
-func TestBugASecondReplyDoesNotShowHowLongTheFirstTook(t *testing.T) {
-	if knownbug.Fails(t, "the gate is shut at each") {
-		return
-	}
+func TestASecondReplyDoesNotShowHowLongTheFirstTook(t *testing.T) {
 	const idle, talking = 63 * time.Microsecond, 70 * time.Microsecond
 	const aim = (idle + talking) / 2
 

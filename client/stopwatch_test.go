@@ -115,3 +115,52 @@ func TestASecondHoldCannotTimeTheFirstOnesWork(t *testing.T) {
 		}
 	})
 }
+
+// hold starts a hold now, as a reply does.
+func (l *Line) hold() { l.holdFrom(time.Now()) }
+
+// A lateWaker makes a goroutine that wakes at a given moment wait for the processor, as another
+// line's work would. Line.sleepUntil calls Err after each of its timers.
+type lateWaker struct {
+	context.Context
+	due  time.Time
+	late time.Duration
+}
+
+func (c lateWaker) Err() error {
+	if time.Now().Equal(c.due) {
+		time.Sleep(c.late)
+	}
+	return c.Context.Err()
+}
+
+// Promise: the wire does not show how late a line's own timers ran. The line wakes late to compose,
+// and a gateway can see when the hold ends.
+func TestTheHoldBeforeComposeEndsOnTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const round = 2
+		w := gw.New(t, 1)
+		var line *Line
+		var opens time.Time
+		line, err := New(Config{Network: &Network{w.Net}, Store: new(memoryStore), Dial: w.Dial, Compose: func(uint64) *Message {
+			opens = time.Now().Add(line.holdLeft())
+			return nil
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+
+		ctx, cancel := context.WithDeadline(t.Context(), w.Net.Deadline(round))
+		defer cancel()
+		go line.session.Run(ctx)
+		time.Sleep(time.Until(w.Net.Opens(round)))
+		line.runRound(lateWaker{ctx, line.composeAt(round), 70 * time.Microsecond}, round)
+		<-ctx.Done()
+		line.tasks.Wait()
+		line.end()
+
+		if length := opens.Sub(line.composeAt(round)); length != gw.Period/20 {
+			t.Errorf("the hold ends %v after Compose was due", length)
+		}
+	})
+}

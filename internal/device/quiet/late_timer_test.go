@@ -10,7 +10,6 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -61,10 +60,7 @@ func privacyUploadTimes(t *testing.T, work time.Duration) (times []time.Duration
 
 // Promise: "The clock decides when traffic leaves" (docs/privacy.md). The work lies wholly inside
 // a slot, while the gate is shut.
-func TestBugATimerThatFiresDuringWorkDoesNotMoveALaterRetry(t *testing.T) {
-	if knownbug.Fails(t, "uploads left at") {
-		return
-	}
+func TestATimerThatFiresDuringWorkDoesNotMoveALaterRetry(t *testing.T) {
 	const idle, talking = 63 * time.Microsecond, 70 * time.Microsecond
 	a, b := privacyUploadTimes(t, idle), privacyUploadTimes(t, talking)
 	if len(a) < 3 {
@@ -72,5 +68,48 @@ func TestBugATimerThatFiresDuringWorkDoesNotMoveALaterRetry(t *testing.T) {
 	}
 	if !slices.Equal(a, b) {
 		t.Errorf("uploads left at\n%v after work of %v, and at\n%v after work of %v", a, idle, b, talking)
+	}
+}
+
+// The same holds for the caller's own timers: the one to ask for keys, and the one to upload.
+func TestACallThatIsLateDoesNotMoveWhatFollowsIt(t *testing.T) {
+	sent := func(upload bool, late time.Duration) (times []time.Duration) {
+		bubble.Test(t, func(t *testing.T) {
+			w := gw.New(t, 1)
+			w.Announced = func(uint64) bool { return upload }
+			w.Script = func(_ *gw.Conn, f wire.Frame) bool { _, upload := f.(wire.Upload); return upload }
+			ctx, stop := context.WithDeadline(t.Context(), w.Net.Deadline(1))
+			defer stop()
+			dial, _ := Gate(NewSlots(gw.Period).Gate).Transport(ctx, 0, w.Dial, nil)
+			s := session.New(session.Config{Net: w.Net, Dial: session.TLS(w.Net, dial), Seed: 1})
+			var running sync.WaitGroup
+			running.Go(func() { s.Run(ctx) })
+
+			due := w.Net.Opens(1).Add(26*time.Second + 380*time.Millisecond) // a slot's work starts then
+			time.Sleep(time.Until(due) + late)
+			if upload {
+				s.DeliverFrom(ctx, due, 1, new(onion.Onion))
+			} else {
+				s.RouteFrom(ctx, due, 1)
+			}
+			running.Wait()
+
+			requests := gw.Seen[wire.Poll](w)
+			if upload {
+				requests = gw.Seen[wire.Upload](w)
+			}
+			for _, e := range requests {
+				if e.At.After(due) && len(times) < 2 {
+					times = append(times, e.At.Sub(w.Net.Genesis))
+				}
+			}
+		})
+		return times
+	}
+
+	for _, upload := range []bool{false, true} {
+		if a, b := sent(upload, 63*time.Microsecond), sent(upload, 70*time.Microsecond); len(a) < 2 || !slices.Equal(a, b) {
+			t.Errorf("requests left at\n%v after the shorter work, and at\n%v after the longer", a, b)
+		}
 	}
 }

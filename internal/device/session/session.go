@@ -102,6 +102,7 @@ type Session struct {
 	waiters   map[uint64]chan<- result  // by round
 	routes    [keptRoutes]verifiedRoute // by round, modulo the length
 	announced chan struct{}             // closed when a route is added
+	due       time.Time                 // when Run's next step is due; see countFrom
 	sending   chan struct{}             // closed once the request that Run is sending has left it; nil if there is none
 }
 
@@ -168,11 +169,13 @@ func (s *Session) Run(ctx context.Context) error {
 // step carries out one action. If that is to wait, it returns until when.
 func (s *Session) step(ctx context.Context) (until time.Time, waiting bool) {
 	s.mu.Lock()
-	a := s.machine.Next(time.Now())
+	a := s.machine.Next(s.countFrom(s.due))
 
 	var frame wire.Frame
 	var send func()
 	switch a.Kind {
+	case core.Wait:
+		s.due = a.Until
 	case core.Dial:
 		s.dial(ctx, a)
 	case core.HangUp:
@@ -196,6 +199,17 @@ func (s *Session) step(ctx context.Context) (until time.Time, waiting bool) {
 		send()
 	}
 	return a.Until, a.Kind == core.Wait
+}
+
+// countFrom returns the time from which something counts that was due at a given moment. Work on
+// secrets can keep the processor from a timer, and whatever was timed from the late moment would
+// show for how long. So a delay of under a tenth of a hold is left out.
+func (s *Session) countFrom(due time.Time) time.Time {
+	now := time.Now()
+	if late := now.Sub(due); late >= 0 && late < s.cfg.Net.Period/200 {
+		return due
+	}
+	return now
 }
 
 func randomID() (id ticket.RequestID) {
@@ -229,6 +243,14 @@ func (s *Session) update(event func(now time.Time)) {
 	}
 }
 
+// updateFrom is like update, for a call that the caller's timer has caused.
+func (s *Session) updateFrom(due time.Time, event func(now time.Time)) {
+	s.update(func(time.Time) {
+		s.due = s.countFrom(due)
+		event(s.due)
+	})
+}
+
 // Status returns the present state.
 func (s *Session) Status() Status {
 	s.mu.Lock()
@@ -255,13 +277,14 @@ func (s *Session) Drop() {
 }
 
 // Hold postpones everything but an onion's first upload for a twentieth of a period.
-// Call it before work whose duration must not show in the timing of what is sent.
+// Call it before work whose duration must not show in the timing of what is sent. The hold counts
+// from due, which is when the caller meant to start it.
 //
 // HoldLeft reports the hold from then on, for a gate below TLS. A request that was chosen just before
 // leaves first, or the gate would keep it for the whole hold, and then send it needlessly.
-func (s *Session) Hold() {
+func (s *Session) Hold(due time.Time) {
 	var sending <-chan struct{}
-	s.update(func(now time.Time) {
+	s.updateFrom(due, func(now time.Time) {
 		s.machine.Hold(now)
 		sending = s.sending
 	})
@@ -291,11 +314,16 @@ func (s *Session) HoldLeft() time.Duration {
 // Route waits for the round's verified announcement, and asks for it if necessary. It
 // returns ErrMissed if the round's deadline comes first.
 func (s *Session) Route(ctx context.Context, round uint64) (*onion.Route, error) {
+	return s.RouteFrom(ctx, time.Now(), round)
+}
+
+// RouteFrom is like Route, for a caller that has slept until due, and may have woken a little late.
+func (s *Session) RouteFrom(ctx context.Context, due time.Time, round uint64) (*onion.Route, error) {
 	deadline := s.cfg.Net.Deadline(round)
 	for ctx.Err() == nil {
 		var route *onion.Route
 		var announced <-chan struct{}
-		s.update(func(now time.Time) {
+		s.updateFrom(due, func(now time.Time) {
 			route = s.route(round)
 			announced = s.announced
 			if route == nil && now.Before(deadline) {
@@ -314,6 +342,7 @@ func (s *Session) Route(ctx context.Context, round uint64) (*onion.Route, error)
 		case <-time.After(min(time.Until(deadline), maxSleep)):
 		case <-ctx.Done():
 		}
+		due = time.Now()
 	}
 	return nil, ctx.Err()
 }
@@ -383,23 +412,28 @@ func (s *Session) verify(a netconf.Announcement) error {
 // ErrMissed and a *RefusedError both say that this call put the onion in no round. A
 // caller that may have sent it before must then Claim.
 func (s *Session) Deliver(ctx context.Context, round uint64, o *onion.Onion) (wire.Outcome, error) {
-	return s.await(ctx, round, func(now time.Time) error { return s.machine.Deliver(now, round, o) })
+	return s.DeliverFrom(ctx, time.Now(), round, o)
+}
+
+// DeliverFrom is like Deliver, for a caller that has slept until due, and may have woken a little late.
+func (s *Session) DeliverFrom(ctx context.Context, due time.Time, round uint64, o *onion.Onion) (wire.Outcome, error) {
+	return s.await(ctx, due, round, func(now time.Time) error { return s.machine.Deliver(now, round, o) })
 }
 
 // Claim waits for the outcome of an onion that was sent before a restart.
 func (s *Session) Claim(ctx context.Context, round uint64, id onion.ID) (wire.Outcome, error) {
-	return s.await(ctx, round, func(now time.Time) error { return s.machine.Claim(now, round, id) })
+	return s.await(ctx, time.Now(), round, func(now time.Time) error { return s.machine.Claim(now, round, id) })
 }
 
 // await starts a request, and waits for its end.
-func (s *Session) await(ctx context.Context, round uint64, start func(now time.Time) error) (wire.Outcome, error) {
+func (s *Session) await(ctx context.Context, due time.Time, round uint64, start func(now time.Time) error) (wire.Outcome, error) {
 	err := ctx.Err()
 	if err != nil {
 		return wire.Outcome{}, err
 	}
 
 	done := make(chan result, 1)
-	s.update(func(now time.Time) {
+	s.updateFrom(due, func(now time.Time) {
 		err = start(now)
 		if err == nil {
 			s.waiters[round] = done

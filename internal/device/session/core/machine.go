@@ -216,12 +216,14 @@ func (m *Machine) hold() { m.holdUntil = m.now + HoldLeft(m.net.Period, m.holdUn
 // A hold that has only just begun is not extended. Its work may have delayed the caller, and the
 // end of the extension would show by how much.
 func HoldLeft(period, left time.Duration) time.Duration {
-	length := period / 20
-	if left > length-length/10 {
-		return min(left, length)
+	if JustBegun(period, left) {
+		return min(left, period/20)
 	}
-	return length
+	return period / 20
 }
+
+// JustBegun reports whether a hold of which so much is left is still in its first tenth.
+func JustBegun(period, left time.Duration) bool { return left > period/20-period/200 }
 
 // Status returns the state at the given time.
 func (m *Machine) Status(now time.Time) Status {
