@@ -13,7 +13,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -63,10 +62,7 @@ func privacySlowDNS(t *testing.T) (asked <-chan struct{}, release func()) {
 // Promise: "A client sends nothing while it handles a reply, even if it is provoked"
 // (docs/promises.md). A gateway has a host name, and the answer to its lookup comes just after the
 // line has shut its gate. This needs real sockets, so it runs on the real clock.
-func TestBugADNSAnswerProvokesNoTrafficWhileTheGateIsShut(t *testing.T) {
-	if knownbug.Fails(t, "after the gate had shut") {
-		return
-	}
+func TestADNSAnswerProvokesNoTrafficWhileTheGateIsShut(t *testing.T) {
 	probe := func(t *testing.T, w *gw.World, at net.Addr, cfg Config, arrived <-chan time.Time) {
 		asked, release := privacySlowDNS(t)
 		_, port, _ := net.SplitHostPort(at.String())

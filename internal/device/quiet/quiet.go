@@ -36,7 +36,7 @@ func (g Gate) Transport(ctx context.Context, readLead time.Duration, dial DialFu
 	inbound := Gate(func() time.Duration { return max(g(), 0) - readLead })
 	gatedDial := func(dialing context.Context, network, address string) (net.Conn, error) {
 		g.wait(dialing)
-		raw, err := dial(dialing, network, address)
+		raw, err := g.addTo(dial)(dialing, network, address)
 		inbound.wait(dialing)
 		if err != nil {
 			return nil, err
@@ -52,7 +52,9 @@ func (g Gate) Transport(ctx context.Context, readLead time.Duration, dial DialFu
 		if err != nil {
 			return nil, err
 		}
-		return &socket{Socket: raw, inbound: inbound, queue: queue{ctx: ctx, gate: g}}, nil
+		s := &socket{Socket: raw, inbound: inbound, queue: queue{ctx: ctx, gate: g}}
+		s.LookUpWith(dialDirect)
+		return s, nil
 	}
 }
 
@@ -203,7 +205,7 @@ func Defaults(dial DialFunc, listen ListenFunc, tlsOnly bool) (DialFunc, ListenF
 		listen = session.ListenUDP
 	}
 	if dial == nil {
-		dial = new(net.Dialer).DialContext
+		dial = dialDirect
 	}
 	return dial, listen
 }

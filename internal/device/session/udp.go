@@ -21,12 +21,13 @@ func ListenUDP() (Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &udpSocket{UDPConn: conn, names: map[string]*lookup{}}, nil
+	return &udpSocket{UDPConn: conn, dial: new(net.Dialer).DialContext, names: map[string]*lookup{}}, nil
 }
 
 // A udpSocket is not connected, so that one port serves for every gateway.
 type udpSocket struct {
 	*net.UDPConn
+	dial func(ctx context.Context, network, address string) (net.Conn, error) // looks names up
 
 	mu    sync.Mutex
 	names map[string]*lookup // by host:port; only gateways' addresses get here
@@ -38,6 +39,12 @@ type lookup struct {
 	expires time.Time
 	running bool
 	waiting []byte // the latest datagram that could not be sent yet
+}
+
+// LookUpWith replaces the function that looks names up. A datagram that has waited for its address
+// leaves as soon as that function returns. Call it before Send.
+func (s *udpSocket) LookUpWith(dial func(ctx context.Context, network, address string) (net.Conn, error)) {
+	s.dial = dial
 }
 
 func (s *udpSocket) Receive(buffer []byte) (int, error) { return s.Read(buffer) }
@@ -77,7 +84,7 @@ func (s *udpSocket) refresh(name string, l *lookup) {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
 	// Dialing UDP sends nothing, and picks an address to which this machine has a route.
-	conn, err := new(net.Dialer).DialContext(ctx, "udp", name)
+	conn, err := s.dial(ctx, "udp", name)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,0 +1,15 @@
+# Bug 50: a DNS answer, or a backlog of results, made a client send while it worked on secrets
+
+## A DNS answer
+
+**How it showed.** Someone on the link kept back the answer for a gateway's name, and released it during the work on a reply. The SYN, or the first datagram, left at once, and its delay measured the work. A failure made the resolver's next query do the same.
+
+**Cause.** A dial passed the gate before it looked the name up, and nothing after that passed it again.
+
+**Fix.** A dial's context carries every gate that it has passed (`quiet/lookup.go`). The resolver's own connections are behind those gates, and the dial waits at them again before each SYN. A UDP socket looks names up through the same dial.
+
+**Tests.** `client.TestADNSAnswerProvokesNoTrafficWhileTheGateIsShut` and `quiet.TestAFailedLookupIsNotRepeatedWhileTheGateIsShut`.
+
+**Cost.** A lookup can wait for a hold. Lines that look one name up at the same moment no longer share their queries.
+
+**What remains.** On macOS and Windows the system's resolver repeats queries by itself. Forcing Go's resolver there would bypass a VPN's name servers. A program that gives `client` its own `Dial` does its own lookups.
