@@ -7,7 +7,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -15,12 +14,9 @@ import (
 // (docs/promises.md), if Report takes under a twentieth of a period.
 //
 // A gateway keeps one outcome back, so that the next 24 results wait behind it. It lets that
-// outcome go 5 s before an upload. All 25 are then reported in a row, and each takes a sixth of
-// what is allowed.
-func TestBugABacklogOfReportsKeepsClearOfTraffic(t *testing.T) {
-	if knownbug.Fails(t, "came .* into a callback") {
-		return
-	}
+// outcome go 5 s before an upload. All 25 are then ready, and each takes a sixth of
+// what is allowed, so they do not fit in one hold.
+func TestABacklogOfReportsKeepsClearOfTraffic(t *testing.T) {
 	onBothTransports(t, func(t *testing.T, datagrams bool) {
 		bubble.Test(t, func(t *testing.T) {
 			const withheld, released = 2, 27

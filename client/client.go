@@ -110,7 +110,14 @@ type Config struct {
 	// Rounds that have come only by a clock that the gateways dispute get no result. A line that
 	// is offline cannot know that its clock is ahead, and reports such rounds as Missed, with
 	// Talked false. They get a real result when they come, so do not count that one as seen.
+	//
+	// A line stops its traffic about twice a round, and starts Report only at the beginning of such
+	// a pause. So slow work on a backlog of results is spread over the next rounds.
 	Report func(Result)
+	// AwaitQuiet is for a program that has pauses of its own, in which Dial and Listen pass no
+	// traffic. It must return when one begins, or when ctx ends. The line then calls it before each
+	// Report, and a backlog need not wait for the line's pauses.
+	AwaitQuiet func(ctx context.Context)
 
 	// By default a line sends UDP datagrams. It uses TLS to get a ticket for them, and for
 	// everything while datagrams are blocked.
@@ -221,6 +228,7 @@ func New(cfg Config) (*Line, error) {
 		state:   s,
 		giveUp:  map[uint64]context.CancelFunc{},
 		changed: make(chan struct{}, 1),
+		held:    make(chan struct{}),
 	}
 
 	var life context.Context

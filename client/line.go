@@ -47,6 +47,7 @@ type Line struct {
 	end        context.CancelFunc        // ends any hold for good
 	tasks      sync.WaitGroup
 	changed    chan struct{} // wakes the goroutine that calls Report
+	held       chan struct{} // wakes it if it is waiting for a hold; it has no buffer
 
 	mu    sync.Mutex
 	state *state
@@ -111,7 +112,13 @@ func (l *Line) keysAt(round uint64) time.Time    { return l.sendAt(round).Add(-l
 // The session alone decides when a hold ends, so the two always agree.
 //
 // The hold counts from when it was due, so its end does not show how late the line woke.
-func (l *Line) holdFrom(due time.Time) { l.session.Hold(due) }
+func (l *Line) holdFrom(due time.Time) {
+	l.session.Hold(due)
+	select {
+	case l.held <- struct{}{}:
+	default:
+	}
+}
 
 func (l *Line) holdLeft() time.Duration { return l.session.HoldLeft() }
 func (l *Line) holdJustBegun() bool     { return core.JustBegun(l.net.Period, l.holdLeft()) }
@@ -441,21 +448,49 @@ func (e *entry) open(out wire.Outcome) (Outcome, onion.Payload) {
 	return Delivered, payload
 }
 
-// report hands results to the application, oldest first.
+// report hands results to the application, oldest first. A result that it was waiting for has just
+// started a hold. One that had to wait behind another is a backlog, whose hold may be long over.
 func (l *Line) report(ctx context.Context) {
-	for ctx.Err() == nil {
+	oldest := func() (Result, bool) {
 		l.mu.Lock()
-		r, ok := l.state.oldest()
-		l.mu.Unlock()
-		if ok {
-			l.cfg.Report(r)
-			l.update(func(s *state) { s.reported(r) })
+		defer l.mu.Unlock()
+		return l.state.oldest()
+	}
+
+	for backlog := true; ctx.Err() == nil; {
+		if _, ok := oldest(); !ok {
+			select {
+			case <-l.changed:
+			case <-ctx.Done():
+			}
+			backlog = false
 			continue
 		}
-		select {
-		case <-l.changed:
-		case <-ctx.Done():
+
+		if l.cfg.AwaitQuiet != nil {
+			l.cfg.AwaitQuiet(ctx)
+		} else if backlog && !l.awaitHold(ctx) {
+			return
 		}
+		if r, ok := oldest(); ok { // the wait may have been long enough to drop the first one
+			l.cfg.Report(r)
+			l.update(func(s *state) { s.reported(r) })
+		}
+		backlog = true
+	}
+}
+
+// awaitHold waits for the beginning of a hold, and reports whether that came before ctx ended. It
+// starts none, because the wire would then show how far behind the application is.
+func (l *Line) awaitHold(ctx context.Context) bool {
+	if l.holdJustBegun() {
+		return true
+	}
+	select {
+	case <-l.held:
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 

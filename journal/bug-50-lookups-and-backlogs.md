@@ -13,3 +13,16 @@
 **Cost.** A lookup can wait for a hold. Lines that look one name up at the same moment no longer share their queries.
 
 **What remains.** On macOS and Windows the system's resolver repeats queries by itself. Forcing Go's resolver there would bypass a VPN's name servers. A program that gives `client` its own `Dial` does its own lookups.
+
+## A backlog of results
+
+**How it showed.** A gateway kept one outcome back for 25 rounds, and released it just before an upload. A program that uses `client` directly got 25 calls of `Report` in a row, which outlasted the hold and delayed the upload.
+
+**Cause.** A hold began when an outcome came, but its `Report` could run many rounds later.
+
+**Fix.** A result that has waited behind another, or in the store, is reported only in the first tenth of a hold. A messenger gives the line its slots to wait for instead (`Config.AwaitQuiet`), so it catches up as fast as before.
+Starting a hold for each `Report` is no cure, because the wire would then depend on the application.
+
+**Test.** `client.TestABacklogOfReportsKeepsClearOfTraffic`.
+
+**Cost.** A program whose `Report` takes over 150 ms catches up by only one result a round. After a restart, stored results come with the line's first hold, up to two periods later.

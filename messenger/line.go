@@ -183,14 +183,13 @@ func (l *line) config(ctx context.Context, r *run) client.Config {
 		return l.compose(round)
 	}
 	report := func(result client.Result) {
-		r.slots.Await(ctx)
 		l.report(result)
 		r.slots.Await(ctx) // the disk took time, and those who watch for changes work on secrets too
 		l.m.notify()
 	}
 	return client.Config{
 		Network: l.m.net, Store: l, Compose: compose, Report: report, Rand: l.m.random,
-		Dial: r.dial, Listen: r.listen,
+		Dial: r.dial, Listen: r.listen, AwaitQuiet: r.slots.Await,
 	}
 }
 
