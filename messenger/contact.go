@@ -65,7 +65,7 @@ type saved struct {
 	Assignee string `json:",omitzero"` // see Messenger.Assign
 
 	Tip            Tip    `json:",omitzero"` // at a desk, the source's tip
-	UnconfirmedTip uint64 `json:",omitzero"` // its message, if the source may send that again
+	UnconfirmedTip uint64 `json:",omitzero"` // its message, if an earlier version showed it without confirming it
 
 	Line       int    // from 1; 0 if it has none
 	From       uint64 // its first round on that line

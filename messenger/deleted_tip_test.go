@@ -5,16 +5,12 @@ import (
 	"testing"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // The desk is behind with the boards, so the source hears a hello from before the tip was whole.
-// The journalist reads the tip and deletes it, and the source then sends the text again.
-func TestBugADeletedTipDoesNotComeBack(t *testing.T) {
-	if knownbug.Fails(t, "shown again as a new message") {
-		return
-	}
+// The journalist reads the tip and deletes it. It must not be shown again when the source returns.
+func TestADeletedTipDoesNotComeBack(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		var caughtUp atomic.Bool
 		b.Script = func(c *gw.Conn, f wire.Frame) bool {

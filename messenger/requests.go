@@ -121,12 +121,11 @@ func (s *snapshot) showTip(k knock) {
 	if s.Talk != nil {
 		s.Talk = s.Talk.Clone()
 		s.Talk.ConfirmTip()
-		s.UnconfirmedTip = s.Count
 	}
 }
 
 // repeatsTip notes that a message has come from the source, and reports whether it is a tip
-// that is shown already. That happens if the source heard our hello before the tip was whole.
+// that is shown already. Only a store of an earlier version can have such a tip unconfirmed.
 func (s *snapshot) repeatsTip(text string) bool {
 	if s.Tip.State != TipWhole {
 		s.Tip = Tip{}

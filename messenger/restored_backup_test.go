@@ -81,10 +81,7 @@ func TestBugARestoredStoreDoesNotCallADeliveredMessageCancelled(t *testing.T) {
 
 // The desk accepts a request while its tip is arriving, and is backed up. The tip then becomes
 // whole and is confirmed, and the desk is restored when the boards are gone.
-func TestBugATipThatARestoreHasLostIsMarkedForItsSource(t *testing.T) {
-	if knownbug.Fails(t, "the desk lacks the tip") {
-		return
-	}
+func TestATipThatARestoreHasLostIsMarkedForItsSource(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"}).start()
 		source, toDesk := b.sendTip(desk, shortTip)

@@ -13,10 +13,7 @@ import (
 // docs/promises.md: after a restore "no message is wrongly marked delivered, and both users are
 // notified", and "a message that a restore has lost is marked for its sender". The desk's backup is
 // from after a journalist accepted the source, and before the tip was whole.
-func TestBugATipThatARestoreHasLostIsSentAgainOrMarked(t *testing.T) {
-	if knownbug.Fails(t, "the source shows the tip as delivered") {
-		return
-	}
+func TestATipThatARestoreHasLostIsSentAgainOrMarked(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"}).start()
 		source, toDesk := b.sendTip(desk, shortTip)

@@ -94,8 +94,9 @@ func TestATipNeedsNobodyAtTheDesk(t *testing.T) {
 		}
 		source.start()
 		b.until("they meet", func() bool { return source.sees(toDesk).State == Active })
+		b.rounds(1)
 		if source.Messages(toDesk)[0].State != Delivered {
-			b.Errorf("the desk's hello left it %+v", source.Messages(toDesk)[0])
+			b.Errorf("the desk's first frame left it %+v", source.Messages(toDesk)[0])
 		}
 		b.until("the answer arrives", func() bool { return len(source.texts(toDesk, false)) == 1 })
 		b.meetAfterTip(desk, source, toSource, toDesk, text)

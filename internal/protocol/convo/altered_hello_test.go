@@ -3,16 +3,12 @@ package convo
 import (
 	"testing"
 
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
 // Two copies of a desk that answer one knock give position 3 the round's Poly1305 key. It can
 // then flip any bits of a hello. It knows no key of the conversation, and has not seen the tip.
-func TestBugAnAlteredHelloDoesNotMarkATipDelivered(t *testing.T) {
-	if knownbug.Fails(t, "yet it is delivered") {
-		return
-	}
+func TestAnAlteredHelloDoesNotMarkATipDelivered(t *testing.T) {
 	desk := must(NewDesk(net, "The Harbour Post"))
 	source := must(KnockWithTip(net, desk.Card(firstRound), Pack("The accounts were signed twice."), firstRound))
 

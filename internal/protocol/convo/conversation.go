@@ -111,6 +111,9 @@ func (c *Conversation) UnmarshalJSON(data []byte) error {
 		return errors.New("the conversation's state is damaged")
 	}
 	*c = Conversation{s: s, history: &history{restarted: true}}
+	if s.Meeting != nil && s.Meeting.HasTip {
+		c.ConfirmTip()
+	}
 	return nil
 }
 
@@ -308,7 +311,7 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 		// the rendezvous. It counts as lost, and the partner sends it again.
 	case step.rendezvous: // anyone with a copy of the note can send to the rendezvous
 		if s.Host && s.Meeting != nil {
-			c.receiveHello(r, &events)
+			c.receiveHello(r)
 		}
 	case s.Keys != nil && s.followEpoch(step):
 		s.Met = true
@@ -340,6 +343,7 @@ func (s *saved) receive(f frame, step step, events *Events) {
 			s.Out.SettingDue = true // the partner may have lost its own choice
 		}
 	}
+	s.acknowledgeTip(f.ack, step.round, events)
 	s.Out.acknowledge(f.ack, step, events)
 	if s.holdsTextBack() {
 		s.Out.Ignored = 0 // the partner has been sent nothing to store

@@ -51,6 +51,8 @@ const (
 	// These are pieces of a turn, which are not in the stream.
 	typeOffer
 	typeAnswer
+
+	typeTip // never sent: it stands in the stream for a tip that the boards have brought
 )
 
 // A piece is the part of a frame that is not its two marks. Data is never changed.

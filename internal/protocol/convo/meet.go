@@ -58,7 +58,8 @@ type meeting struct {
 	Posted bool       `json:",omitzero"`
 	Tip    tip        `json:",omitzero"`
 
-	HasTip bool `json:",omitzero"` // guest only; the desk has stored the source's tip
+	// HasTip is only read, from the state of an earlier version, in which ConfirmTip set it.
+	HasTip bool `json:",omitzero"`
 }
 
 func (m *meeting) valid() bool { return m.Tip.valid() && (m.Desk == nil || m.Desk.Span > 0) }
@@ -69,11 +70,7 @@ func (m *meeting) hello(host bool) [exchange.PayloadSize]byte {
 	if host {
 		return frame{piece: piece{Control: typeHello}}.encode()
 	}
-	data := slices.Clone(m.Public[:])
-	if m.HasTip {
-		data = append(data, 1)
-	}
-	return frame{piece: piece{Control: typeHello, Data: data}}.encode()
+	return frame{piece: piece{Control: typeHello, Data: m.Public[:]}}.encode()
 }
 
 func must[T any](v T, err error) T {
@@ -181,11 +178,10 @@ func digits(sum [32]byte) string {
 
 // receiveHello completes the key agreement, if the host received a valid hello at the
 // rendezvous.
-func (c *Conversation) receiveHello(r exchange.Result, events *Events) {
+func (c *Conversation) receiveHello(r exchange.Result) {
 	f := decodeFrame(&r.Payload)
 	m := c.s.Meeting
-	hasTip := len(f.Data) == 33 && f.Data[32] == 1
-	if f.Control != typeHello || (len(f.Data) != 32 && !hasTip) {
+	if f.Control != typeHello || len(f.Data) != 32 {
 		return
 	}
 	secret, err := shared(m.Private, [32]byte(f.Data))
@@ -194,9 +190,6 @@ func (c *Conversation) receiveHello(r exchange.Result, events *Events) {
 	}
 	c.s.agree(secret, m.Salt, [32]byte(f.Data))
 	c.s.Keys.erase(max(m.Keys.From, 1) - 1)
-	if hasTip {
-		c.tipConfirmed(events)
-	}
 	*m = meeting{}
 	c.s.Met = true
 	c.s.Meeting = nil

@@ -25,7 +25,7 @@ const (
 // An outgoing is a queued item. It travels as a record: its ID and then its body, cut into pieces.
 type outgoing struct {
 	Number   uint64
-	ID       [idSize]byte // random, so that the receiver can tell a repeat from a new item
+	ID       [idSize]byte // random, except for a tip, so that the receiver can tell a repeat from a new item
 	Body     []byte       // never changed
 	Earliest uint64       // no copy of this state can have sent it before this round
 
@@ -186,8 +186,8 @@ func (c *Conversation) Cancel(number uint64) (certain bool, err error) {
 	return certain, nil
 }
 
-// withdrawUnsent erases every trace of an item. Call it only before the partners have met, when
-// no piece has been sent and the window can be filled afresh.
+// withdrawUnsent erases every trace of an item. Call it only while
+// no piece has been sent, so that the window can be filled afresh.
 func (s *saved) withdrawUnsent(number uint64) {
 	if number == TipItem && s.Meeting != nil {
 		s.Meeting.Tip.finish()
@@ -197,7 +197,7 @@ func (s *saved) withdrawUnsent(number uint64) {
 	for i := range s.Out.Queue {
 		s.Out.Queue[i].Cut = 0
 	}
-	s.Out = outbox{Queue: s.Out.Queue, Count: s.Out.Count, Acked: s.Out.Acked, SettingDue: true}
+	s.Out = outbox{Queue: s.Out.Queue, Count: s.Out.Count, Acked: s.Out.Acked, Next: s.Out.Acked.Count, SettingDue: true}
 	s.Out.fill(s.Setting)
 }
 

@@ -1,10 +1,15 @@
 package convo
 
 // This file is the source's side of a tip. The text is also the first item in the outbox. It is
-// withdrawn from there only if the desk's hello says that the desk has it, so a tip that is lost
+// withdrawn from there only if the desk confirms that it has it, so a tip that is lost
 // on the boards arrives as the conversation's first message, after the first turn.
+//
+// A desk confirms a tip by counting it as the first piece of the source's stream. The
+// confirmation is then an ordinary acknowledgement: it travels in enciphered frames, and a restore
+// that loses the tip moves the desk's position back, which the source notices.
 
 import (
+	"bytes"
 	"errors"
 	"math/bits"
 	"slices"
@@ -81,7 +86,8 @@ func KnockWithTip(n Network, card string, packed []byte, round uint64) (*Convers
 	tipNote[len(tipNote)-1] |= tipFlag
 	note, key := splitTipNote(n.ID(), desk.identity, tipNote)
 	c := knockWith(n, desk, private, note, round)
-	must(c.SayPacked(packed))
+	must(c.s.Out.add(encodeBody(packed, 0), 0, bytes.NewReader(c.s.tipID())))
+	c.s.Out.fill(c.s.Setting)
 
 	shards := encodeTip(&key, desk.kemKey(round), packed)
 	pieces := len(shards) / shardSize
@@ -170,18 +176,42 @@ func (c *Conversation) countPiece(r exchange.Result, step step, spent bool) {
 	}
 }
 
-// ConfirmTip makes a desk tell the source that it has stored the whole tip. It changes c.
+// tipID is the ID of the record that holds the tip. A desk can derive it too, and so recognises
+// the tip if a restored source sends it again.
+func (s *saved) tipID() []byte {
+	id := derive([]byte(s.ID), nil, "tip record")
+	return id[:idSize]
+}
+
+// afterTip is the position of a source's stream whose first piece is a tip from the boards.
+func afterTip(start position) position { return start.after(piece{Control: typeTip}) }
+
+// ConfirmTip makes a desk tell the source that it has stored the whole tip. It does nothing once
+// the desk has heard the source. It changes c.
 func (c *Conversation) ConfirmTip() {
-	if c.s.Meeting != nil {
-		c.s.Meeting.HasTip = true
+	if in := &c.s.In; c.s.Meeting != nil && in.At.Count == 0 {
+		in.At = afterTip(in.At)
+		in.Seen.New = append(in.Seen.New, c.s.tipID()...)
 	}
 }
 
-// tipConfirmed delivers the tip's item. No piece of the outbox has been sent yet.
-func (c *Conversation) tipConfirmed(events *Events) {
-	if !c.s.tipQueued() {
+// acknowledgeTip delivers the tip's item if the desk's acknowledgement confirms it.
+func (s *saved) acknowledgeTip(ack mark, round uint64, events *Events) {
+	o := &s.Out
+	if !s.holdsTextBack() || o.Acked.Count != 0 || ack != afterTip(o.Acked).mark(round) {
 		return
 	}
+
+	o.Acked = afterTip(o.Acked)
 	events.Delivered = append(events.Delivered, TipItem)
-	c.s.withdrawUnsent(TipItem)
+	events.Receipt = Receipt{Count: o.Acked.Count}
+
+	// No piece has been sent yet, so nothing that was cancelled meanwhile has arrived.
+	for _, r := range slices.Clone(o.Queue) {
+		if r.Cancelled {
+			o.remove(r.Number)
+			events.Withdrawn = append(events.Withdrawn, r.Number)
+		}
+	}
+	s.withdrawUnsent(TipItem)
 }

@@ -1,0 +1,101 @@
+package convo
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
+)
+
+// A tipMeeting is a source whose tip is posted, and the desk's side of its conversation.
+type tipMeeting struct {
+	*tipLine
+	guest *Conversation
+
+	atSource, atDesk Events // all so far
+}
+
+func newTipMeeting() *tipMeeting {
+	l := newTipLine(tipText).post()
+	note, _, _ := l.desk.SplitNote(l.note)
+	return &tipMeeting{tipLine: l, guest: must(l.desk.Accept(note, nil))}
+}
+
+// talk runs rounds in which both are online.
+func (m *tipMeeting) talk(rounds int) {
+	for range rounds {
+		m.round++
+		sides := []*Conversation{m.source, m.guest}
+		sent := []*exchange.Message{m.source.Compose(m.round), m.guest.Compose(m.round)}
+		for i, all := range []*Events{&m.atSource, &m.atDesk} {
+			r := exchange.Result{Round: m.round, Outcome: exchange.PartnerAbsent, Talked: true}
+			if sent[0].Secret == sent[1].Secret {
+				r.Outcome = exchange.Delivered
+				r.Payload = sent[1-i].Payload
+			}
+
+			events := sides[i].HandleResult(r)
+			all.Arrived = append(all.Arrived, events.Arrived...)
+			all.Delivered = append(all.Delivered, events.Delivered...)
+			all.Withdrawn = append(all.Withdrawn, events.Withdrawn...)
+			all.Restored |= events.Restored
+		}
+	}
+}
+
+func (m *tipMeeting) untilTheSourceHearsTheHello() {
+	for m.source.State() != Active {
+		m.talk(1)
+	}
+}
+
+func TestATipIsConfirmedByTheFirstAcknowledgement(t *testing.T) {
+	for name, confirm := range map[string]func(*tipMeeting){
+		"before the hello": func(m *tipMeeting) { m.guest.ConfirmTip() },
+		"after the hello": func(m *tipMeeting) {
+			m.untilTheSourceHearsTheHello()
+			m.guest.ConfirmTip()
+		},
+		"by an earlier version": func(m *tipMeeting) {
+			m.guest.s.Meeting.HasTip = true
+			m.guest = reload(reload(m.guest))
+		},
+	} {
+		m := newTipMeeting()
+		next := must(m.source.Say("Did you read it?"))
+		confirm(m)
+		m.talk(12)
+
+		delivered := slices.Equal(m.atSource.Delivered, []uint64{TipItem, next})
+		if !delivered || len(m.atDesk.Arrived) != 1 || m.atSource.Restored|m.atDesk.Restored != 0 {
+			t.Errorf("confirmed %s: the source has %+v, and the desk %+v", name, m.atSource, m.atDesk)
+		}
+	}
+}
+
+func TestAMessageThatWasCancelledBehindATipIsWithdrawn(t *testing.T) {
+	m := newTipMeeting()
+	next := must(m.source.Say("My name is Ann Lee."))
+	m.guest.ConfirmTip()
+	m.untilTheSourceHearsTheHello()
+	must(m.source.Cancel(next))
+	m.talk(12)
+	if !slices.Equal(m.atSource.Withdrawn, []uint64{next}) || len(m.atDesk.Arrived) > 0 || len(m.source.Pending()) > 0 {
+		t.Errorf("the source has %+v, and the desk %+v", m.atSource, m.atDesk)
+	}
+}
+
+func TestARestoredSourceDoesNotMakeItsTipShowTwice(t *testing.T) {
+	m := newTipMeeting()
+	m.guest.ConfirmTip()
+	m.untilTheSourceHearsTheHello()
+	backup := reload(m.source)
+	must(m.source.Say("Did you read it?"))
+	m.talk(8)
+
+	m.source = backup
+	m.talk(100)
+	if len(m.atDesk.Arrived) != 1 || len(m.source.Pending()) > 0 {
+		t.Errorf("the desk has %+v, and %d items are pending", m.atDesk.Arrived, len(m.source.Pending()))
+	}
+}

@@ -1,0 +1,13 @@
+# Bug 21: a tip was *delivered* although the desk lacked it
+
+**How it showed.** A desk that was restored from a backup made between accepting a source and receiving its whole tip lost the tip. The source still showed it as delivered, and nobody was told. Separately, if two copies of a desk answered one knock, position 3 could mark a tip as delivered by flipping two bits.
+
+**Cause.** The desk confirmed a tip with a byte in its hello. A hello is not enciphered, and is outside both streams, whose positions are all that reveals a restore.
+
+**Fix.** A desk that has the whole tip counts it as the first piece of the source's stream. The confirmation is then the ordinary acknowledgement in each enciphered frame. After a restore that loses the tip, that acknowledgement moves back, both users are notified, and the source marks the tip as possibly missing, like any other message. The tip's record has a derived ID, so the desk skips it if a restored source sends it again.
+
+**Tests.** `messenger.TestATipThatARestoreHasLostIsMarkedForItsSource` and `messenger.TestATipThatARestoreHasLostIsSentAgainOrMarked`. In `convo`: `TestAnAlteredHelloDoesNotMarkATipDelivered`, `TestATipIsConfirmedByTheFirstAcknowledgement`, `TestAMessageThatWasCancelledBehindATipIsWithdrawn` and `TestARestoredSourceDoesNotMakeItsTipShowTwice`.
+
+**Cost.** A tip is shown as delivered one or two rounds later. The conversation protocol changed, as part of version 4 of the client protocol. Stores and cards are unchanged, and a confirmation that an earlier version saved is converted when it is loaded. A tip that an earlier version had already marked as delivered is not covered. If the upgrade falls between that hello and the next frame, both users get a needless notice of a restore.
+
+**Not chosen.** A MAC in the hello stops the forgery, but does not reveal a restore. A piece in the desk's own stream reveals the restore, but needs a second mechanism to tell the source that it was the tip that was lost.
