@@ -111,8 +111,9 @@ func restore(dir string, secret store.Secret, backup []byte) error {
 
 	for name, data := range records {
 		var s saved
-		if strings.HasPrefix(name, contactPrefix) && json.Unmarshal(data, &s) == nil && s.Talk != nil && s.Talk.State() == convo.Active {
+		if strings.HasPrefix(name, contactPrefix) && json.Unmarshal(data, &s) == nil && s.Talk != nil && s.Talk.State() != convo.Expired {
 			s.Notice.FromBackup = true
+			s.AfterRestore = s.Count + 1
 			records[name] = encode(s)
 		}
 	}

@@ -73,6 +73,9 @@ type saved struct {
 
 	Notice  notice   `json:",omitzero"`
 	Missing []uint64 `json:",omitzero"` // the delivered messages that the partner may have lost, sorted; never changed, only replaced
+	// AfterRestore is the number of the first message since this store was last known to have been
+	// restored or copied, or 0. Another copy may have delivered any earlier one.
+	AfterRestore uint64 `json:",omitzero"`
 
 	Count  uint64  // messages so far
 	Read   uint64  // how many of those the user has seen

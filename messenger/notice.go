@@ -33,6 +33,9 @@ func (m *Messenger) Dismiss(id ID) error {
 // noteRestore records that the two sides' histories differ.
 func (s *snapshot) noteRestore(events convo.Events) {
 	s.Notice.Restored |= events.Restored
+	if events.Restored&convo.RestoredHere != 0 {
+		s.AfterRestore = s.Count + 1
+	}
 	if events.PartnerHas == nil {
 		return
 	}
@@ -88,7 +91,9 @@ func (m *Messenger) explain(s *snapshot) string {
 	say := func(text string) { sentences = append(sentences, text) }
 
 	n := s.Notice
-	if n.FromBackup {
+	if n.FromBackup && s.state() != Active {
+		say("This conversation comes from a backup that was made before you were first both online. If that has happened since, it may be unable to go on, and you or they must then start a new one.")
+	} else if n.FromBackup {
 		say("This conversation comes from a backup, and they have not been heard since. If its keys were renewed after the backup was made, it cannot go on, " +
 			"and you or they must start a new one. Keys are renewed about once a day, while you are both online. If they were not, it goes on when you next are.")
 	}

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/store"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // This is what "deaddrop backup" does while no chat runs: open, back up, close.
@@ -34,11 +34,9 @@ func TestABackupHoldsNoMessageThatHasDisappeared(t *testing.T) {
 	})
 }
 
-// The backup has a message in its queue, which the original store then delivers.
-func TestBugARestoredStoreDoesNotCallADeliveredMessageCancelled(t *testing.T) {
-	if knownbug.Fails(t, "is told that it was cancelled") {
-		return
-	}
+// The backup has a message in its queue, which the original store then delivers. The restored
+// store must not say that cancelling it was certain.
+func TestARestoredStoreDoesNotCallADeliveredMessageCancelled(t *testing.T) {
 	text := string(bytes.Repeat([]byte("the name of my source "), 20)) // more than fits in the window
 	restorers := map[string]func(b fixture, alice *user) func() string{
 		"deaddrop restore": func(b fixture, alice *user) func() string {
@@ -105,14 +103,14 @@ func TestATipThatARestoreHasLostIsMarkedForItsSource(t *testing.T) {
 		if len(desk.texts(toSource, false)) == 0 && m.State == Delivered && !m.MayBeMissing && source.sees(toDesk).Problem == "" {
 			b.Errorf("the desk lacks the tip, and the source sees it as delivered with no notice; the desk is told %q", desk.sees(toSource).Problem)
 		}
+		if problem := desk.sees(toSource).Problem; !strings.Contains(problem, "ask the source to repeat it") {
+			b.Errorf("the tip will not come again, and the desk is told %q", problem)
+		}
 	})
 }
 
 // The backup is from before the partners met, so it can never continue the conversation.
-func TestBugARestoreWarnsOfAConversationFromBeforeTheMeeting(t *testing.T) {
-	if knownbug.Fails(t, "no notice that it comes from a backup") {
-		return
-	}
+func TestARestoreWarnsOfAConversationFromBeforeTheMeeting(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
 		toDesk := must(source.Knock("", must(desk.Card())))

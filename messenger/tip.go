@@ -167,7 +167,9 @@ func (s *snapshot) explainTip() string {
 	}
 
 	again := "If you accept, the source's messenger sends it again as its first message."
-	if s.Note == nil {
+	if s.AfterRestore > 0 { // another copy may have confirmed it
+		again = "This store has been restored, so ask the source to repeat it if it does not come by itself."
+	} else if s.Note == nil {
 		again = "The source's messenger sends it again while you are both online."
 	}
 	pieces := "None of its pieces has come."

@@ -115,7 +115,8 @@ type Message struct {
 	// restored from a backup that may not have it.
 	MayBeMissing bool `json:"mayBeMissing,omitempty"`
 	// MayHaveArrived says that it was cancelled when its last piece may already have left. If the
-	// partner turns out to have it, the state becomes Delivered.
+	// partner turns out to have it, the state becomes Delivered. It is also set, for good, on a
+	// cancelled message from before a restore, which another copy of the store may have delivered.
 	MayHaveArrived bool `json:"mayHaveArrived,omitempty"`
 	// Lifetime is how long it stays once delivered or read, as its writer chose. Zero is for ever.
 	Lifetime time.Duration `json:"lifetime,omitempty"`
@@ -305,7 +306,7 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 		v.State = Delivered
 		v.Sent = len(e.Text)
 		v.Total = len(e.Text)
-		v.MayHaveArrived = e.MayHaveArrived
+		v.MayHaveArrived = e.MayHaveArrived || (e.Cancelled && e.Number < s.AfterRestore)
 
 		at := slices.IndexFunc(pending, func(p convo.Progress) bool { return p.Number == e.Item })
 		switch {

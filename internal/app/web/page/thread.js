@@ -139,7 +139,7 @@ function drawBubble(item, m, before, c, moving) {
   $(".who", item).classList.toggle("unseen", !m.mine || !model.state.journalists.length);
   for (const button of $$("button", item)) button.dataset.number = m.number;
   $("[data-open=cancel]", item).hidden = !words.unfinished(m);
-  $("[data-open=delete]", item).hidden = words.unfinished(m) || m.state === "posted" || !!m.mayHaveArrived;
+  $("[data-open=delete]", item).hidden = words.unfinished(m) || m.state === "posted";
   put($(".text", item), withheld ? t("A disappearing message. Click here to read it.") : m.text);
   $(".text", item).classList.toggle("quiet", withheld);
   put($(".meta span", item), words.progress(m, moving));
