@@ -230,7 +230,7 @@ func (c *contact) handleResult(line int, r client.Result) bool {
 
 func (s *snapshot) apply(events convo.Events, now time.Time) {
 	if events.Knocked {
-		s.Knocks = s.Knocks + 1
+		s.Knocks = s.Talk.Knocks()
 		s.Knocked = now.UTC().Truncate(time.Hour).Add(time.Hour)
 	}
 	for i := range s.Recent {

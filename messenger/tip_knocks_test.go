@@ -6,7 +6,6 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -82,10 +81,7 @@ func (p *privacyKnockPump) script(c *gw.Conn, f wire.Frame) bool {
 
 // Promise: "Boxes are repeated only on a round's public outcome, and at most 16 times, so the
 // longest tip costs 81 knocks and ε = 0.17 whatever the adversary does" (docs/privacy.md).
-func TestBugATipCostsNoMoreKnocksThanTheUserWasTold(t *testing.T) {
-	if knownbug.Fails(t, "knocks at most") {
-		return
-	}
+func TestATipCostsNoMoreKnocksThanTheUserWasTold(t *testing.T) {
 	withFixtureOver(t, true, func(b fixture) {
 		const text = "The harbour's accounts for March were signed twice."
 		const knockRound = 2
@@ -106,6 +102,9 @@ func TestBugATipCostsNoMoreKnocksThanTheUserWasTold(t *testing.T) {
 		}
 		if boxes < 4 {
 			b.Fatalf("only %d boxes were posted, so the attack never began", boxes)
+		}
+		if shown := source.sees(toDesk).Knocks; shown < boxes {
+			b.Errorf("%d knocks are on the boards, and the contact shows %d", boxes, shown)
 		}
 		if boxes > cost.MostKnocks {
 			b.Errorf("the user was told of %d knocks at most; %d are on the boards, the contact shows %d, and the tip is still %q",

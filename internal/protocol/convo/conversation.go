@@ -256,7 +256,7 @@ type Events struct {
 	Receipt    Receipt  // covers the items in Delivered
 	Withdrawn  []uint64 // the numbers of cancelled items that are now certain not to have arrived
 	Unreadable bool     // the partner sent a message that could not be unpacked
-	Knocked    bool     // a knock of ours went out, or may have, and spent privacy budget
+	Knocked    bool     // knocks of ours went out, or may have, and spent privacy budget; see Knocks
 
 	// Restored is not zero if the two sides' histories turned out to differ.
 	Restored Restored
@@ -295,12 +295,15 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 	if r.Round <= s.Round {
 		return events
 	}
+	events.Knocked = c.countDropped(r)
 	step, known := c.history.find(r.Round)
 	if !r.Talked && !Confirmed(r.Outcome) && !(known && step.knock) {
 		c.history.forget(r.Round)
 		return events // only our own clock says that this round has passed
 	}
-	events.Knocked = c.countKnock(r, step, known)
+	if c.countKnock(r, step, known) {
+		events.Knocked = true
+	}
 	if known && step.met {
 		s.Tries = 0 // no knock is outstanding
 	}

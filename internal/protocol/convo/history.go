@@ -88,10 +88,25 @@ func (t *history) outstandingPieces(round uint64) (pieces uint64, known bool) {
 	return pieces, t.knowsAllAfter(round)
 }
 
-func (t *history) lastKnock() uint64 {
+// knocksIn counts the pieces of a tip that were sent after one round and up to another, and
+// reports whether a knock of the other kind was.
+func (t *history) knocksIn(after, upTo uint64) (pieces int, knock bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.knock
+	for sent := range t.pieces {
+		if after < sent && sent <= upTo {
+			pieces++
+		}
+	}
+	_, isPiece := t.pieces[t.knock]
+	return pieces, !isPiece && after < t.knock && t.knock <= upTo
+}
+
+// complete reports whether the history has every knock that was sent after the given round.
+func (t *history) complete(round uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.knowsAllAfter(round)
 }
 
 // forget removes a round for which no onion was built. If the clock was ahead, that round is

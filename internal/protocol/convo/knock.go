@@ -96,29 +96,75 @@ func (c *Conversation) knock(round uint64) *exchange.Knock {
 	return &exchange.Knock{To: key, Note: m.Note}
 }
 
-// countKnock reports whether a result used up a try. When in doubt it says yes: for a knock
-// whose result was dropped, and for a round from before a restart that may have held a knock.
+// Knocks is how many knocks have gone out, or may have. Each piece of a tip is one.
+func (c *Conversation) Knocks() int { return c.s.Knocks }
+
+// KnocksAllowed is how many more knocks may go out without the user asking for them.
+func (c *Conversation) KnocksAllowed() int {
+	if m := c.s.Meeting; m != nil {
+		return c.s.Tries + m.Tip.Tries
+	}
+	return 0
+}
+
+// spend counts pieces of a tip and a knock against their tries, and reports whether there were any.
+func (s *saved) spend(pieces int, knock bool) bool {
+	s.Knocks += pieces
+	if m := s.Meeting; m != nil && m.Tip.sending() {
+		m.Tip.Tries -= pieces
+		if m.Tip.posted() == m.Tip.Pieces || m.Tip.Tries <= 0 {
+			m.Tip.finish()
+		}
+	}
+	if knock {
+		s.Knocks++
+		s.Tries = max(s.Tries-1, 0)
+	}
+	return knock || pieces > 0
+}
+
+// countDropped takes dropped results for knocks if an earlier process may have sent some, since
+// the history has no trace of those. It reports whether it counted any.
+func (c *Conversation) countDropped(r exchange.Result) bool {
+	s := &c.s
+	if r.Dropped == 0 || s.Meeting == nil || c.history.complete(s.Round) {
+		return false
+	}
+	if s.Meeting.Posted && s.Meeting.Tip.sending() {
+		return s.spend(min(r.Dropped, maxOutstanding, s.Meeting.Tip.Tries), false)
+	}
+	return s.spend(0, s.Tries > 0)
+}
+
+// countKnock counts every knock since the last result, whether or not its own result came, and
+// reports whether there were any. When in doubt it counts a round from before a restart too.
 // A knock may still be outstanding after the desk has answered an earlier one.
 func (c *Conversation) countKnock(r exchange.Result, step step, known bool) bool {
 	s := &c.s
-	last := c.history.lastKnock()
+	upTo := r.Round
+	if !r.Talked {
+		upTo-- // no onion took what was composed for this round
+	}
+	pieces, knock := c.history.knocksIn(s.Round, upTo)
+
 	tipping := c.sendsTip(r.Round)
-	maybeKnock := (s.Tries > 0 || tipping) && r.Outcome != exchange.PartnerAbsent && r.Outcome != exchange.Delivered
-	unsure := !known && c.history.restarted && maybeKnock
-	spent := (r.Talked && (step.knock || unsure)) || (s.Round < last && last < r.Round)
-	if spent {
-		s.Knocks++
+	maybeKnock := r.Talked && r.Outcome != exchange.PartnerAbsent && r.Outcome != exchange.Delivered
+	if !known && c.history.restarted && maybeKnock {
+		if tipping && s.Meeting.Posted {
+			pieces++
+		} else if tipping || s.Tries > 0 {
+			knock = true
+		}
 	}
-	if tipping && (step.tip || s.Meeting.Posted) {
-		c.countPiece(r, step, spent)
+
+	if tipping && step.tip && onBoard(r) {
+		s.Meeting.Tip.Posted |= 1 << step.piece
 	}
+	spent := s.spend(pieces, knock)
 	if step.tip {
 		return spent
 	}
 
-	if spent {
-		s.Tries = max(s.Tries-1, 0)
-	}
 	m := s.Meeting
 	switch {
 	case m == nil || m.Desk == nil:

@@ -161,21 +161,6 @@ func onBoard(r exchange.Result) bool {
 	return r.Outcome == exchange.Posted || (r.Outcome == exchange.Garbled && r.Talked)
 }
 
-// countPiece processes a result that came after the tip's knock was posted.
-func (c *Conversation) countPiece(r exchange.Result, step step, spent bool) {
-	t := &c.s.Meeting.Tip
-	if step.tip && onBoard(r) {
-		t.Posted |= 1 << step.piece
-	}
-	if spent {
-		t.Tries--
-	}
-	t.Tries -= min(r.Dropped, maxOutstanding) // those results may have been of boxes
-	if t.posted() == t.Pieces || t.Tries <= 0 {
-		t.finish()
-	}
-}
-
 // tipID is the ID of the record that holds the tip. A desk can derive it too, and so recognises
 // the tip if a restored source sends it again.
 func (s *saved) tipID() []byte {

@@ -234,6 +234,33 @@ func TestATipsRetriesAreCapped(t *testing.T) {
 	}
 }
 
+// The results of the boxes are dropped, and the news of that comes with a result that says nothing
+// else. The source may also restart each time, and forget what it sent.
+func TestBoxesWhoseResultsAreDroppedAreCounted(t *testing.T) {
+	_, most, _ := TipKnocks(Pack(tipText))
+	for _, restarts := range []bool{false, true} {
+		l := newTipLine(tipText)
+		l.play(exchange.Posted)
+		for range 2 * most {
+			idle := l.round + maxOutstanding + 1
+			for l.round < idle {
+				l.round++
+				if m := l.source.Compose(l.round); m != nil && m.Knock != nil {
+					l.knocks++
+				}
+			}
+			if restarts {
+				l.source = reload(l.source)
+			}
+			l.source.HandleResult(exchange.Result{Round: idle, Outcome: exchange.Expired, Dropped: maxOutstanding})
+			l.play(exchange.Aborted)
+		}
+		if l.knocks > most || l.source.s.Knocks != l.knocks {
+			t.Errorf("with restarts %v: %d knocks sent and %d counted, of at most %d", restarts, l.knocks, l.source.s.Knocks, most)
+		}
+	}
+}
+
 // Promise: what a reply holds causes no further knock.
 func TestAGarbledReplyDoesNotRepeatABox(t *testing.T) {
 	l := newTipLine(tipText)

@@ -1,0 +1,11 @@
+# Bug 45: a corrupt position 1 could nearly triple the knocks of a tip
+
+**How it showed.** A tip that was priced at 81 knocks at most put 226 on the boards, and the contact showed 79. The gateway made the line drop the results of three boxes at a time, and the news of that came with an *expired* result of an idle round.
+
+**Cause.** Boxes whose results were dropped were charged from `Result.Dropped`, and `HandleResult` returned early for that result. Three boxes then cost one try.
+
+**Fix.** Each result now charges every box and knock that the conversation composed since the last result, whether or not its own result came. `Dropped` is needed only for rounds from before a restart, and is then read from every new result. The contact's count, and the test of whether a tip can still be cancelled, use the same number.
+
+**Tests.** `messenger.TestATipCostsNoMoreKnocksThanTheUserWasTold` and `convo.TestBoxesWhoseResultsAreDroppedAreCounted`.
+
+**Cost.** After a restart, dropped results of idle rounds may be counted as knocks.
