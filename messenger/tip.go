@@ -17,6 +17,7 @@ const MaxTip = convo.MaxTipLength
 var (
 	ErrTipTooLong    = convo.ErrTipTooLong
 	ErrTipNotCovered = errors.New("this network has too little cover traffic to hide this tip; knock without it, and write once the desk has answered")
+	ErrTipOverBudget = errors.New("what is left of this store's knock budget cannot hide this tip; knock without it, and write once the desk has answered")
 )
 
 // A TipState is how far a tip has come.
@@ -60,7 +61,32 @@ func (m *Messenger) TipCost(text string) (TipCost, error) {
 	if err != nil {
 		return TipCost{}, err
 	}
-	return tipCost(packed, m.noise(), m.net.Period())
+	return m.affordableTip(packed)
+}
+
+// affordableTip is tipCost, but also refuses a tip whose worst case exceeds what is left of the
+// knock budget. The knocks that other contacts may still send count as spent.
+func (m *Messenger) affordableTip(packed []byte) (TipCost, error) {
+	cost, err := tipCost(packed, m.noise(), m.net.Period())
+	if err != nil || !cost.Hidden {
+		return cost, err
+	}
+	_, budget, err := m.Budget()
+	if err != nil {
+		return TipCost{}, err
+	}
+
+	// A knock that leaves meanwhile is counted twice in this order, and in the other not at all.
+	knocks := cost.MostKnocks
+	for _, c := range m.all() {
+		if t := c.now.Load().Talk; t != nil {
+			knocks += t.KnocksAllowed()
+		}
+	}
+	if int64(knocks+m.Status().KnocksUsed) > budget {
+		return TipCost{}, ErrTipOverBudget
+	}
+	return cost, nil
 }
 
 func (m *Messenger) prepareTip(text string) (clean string, packed []byte, err error) {
@@ -105,7 +131,7 @@ func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
 	}
 	text, packed, err := m.prepareTip(text)
 	if err == nil {
-		_, err = tipCost(packed, m.noise(), m.net.Period())
+		_, err = m.affordableTip(packed) // the first call is slow, so it holds no lock
 	}
 	if err != nil {
 		return "", err
@@ -114,6 +140,9 @@ func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
 	s := snapshot{saved: saved{Fingerprint: desk.Fingerprint}}
 	s.add(entry{Mine: true, Text: text, Item: convo.TipItem}, m.now())
 	return m.add(name, desk.Name, s.saved, func() (*convo.Conversation, error) {
+		if _, err := m.affordableTip(packed); err != nil { // another tip may have been added since
+			return nil, err
+		}
 		return convo.KnockWithTip(m.net, card, packed, m.round())
 	})
 }

@@ -3,16 +3,12 @@ package messenger
 import (
 	"testing"
 
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // Promise: "The messenger offers a tip only if the budget covers that tip's worst case"
 // (docs/privacy.md), and that budget "is never refilled".
-func TestBugATipIsNotCalledHiddenOnceTheKnockBudgetIsSpent(t *testing.T) {
-	if knownbug.Fails(t, "is offered as hidden") {
-		return
-	}
+func TestATipIsNotCalledHiddenOnceTheKnockBudgetIsSpent(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		const text = "The harbour's accounts for March were signed twice."
 		b.Publish(1, func(d *netconf.Configuration) { d.Noise = 100_000 })
@@ -38,5 +34,22 @@ func TestBugATipIsNotCalledHiddenOnceTheKnockBudgetIsSpent(t *testing.T) {
 			b.until("the tip is posted", func() bool { return source.sees(id).Tip.State == TipPosted })
 			check(source.Remove(id))
 		}
+	})
+}
+
+// Tips that are written before any is sent must fit in the budget together.
+func TestQueuedTipsShareTheKnockBudget(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		b.Publish(1, func(d *netconf.Configuration) { d.Noise = 100_000 })
+		b.rounds(2)
+		card := must(b.create(Options{Desk: "Desk"}).Card())
+		source := b.create(Options{})
+		_, budget, err := source.Budget()
+		check(err)
+
+		for range int(budget) / must(source.TipCost(shortTip)).MostKnocks {
+			must(source.KnockWithTip("", card, shortTip))
+		}
+		b.want(errorOf(source.KnockWithTip("", card, shortTip)), ErrTipOverBudget)
 	})
 }

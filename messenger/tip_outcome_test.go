@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -42,10 +41,7 @@ func TestATipThatARestoreHasLostIsSentAgainOrMarked(t *testing.T) {
 }
 
 // docs/privacy.md: "The messenger offers a tip only if the budget covers that tip's worst case".
-func TestBugATipIsRefusedOnceTheKnockBudgetIsSpent(t *testing.T) {
-	if knownbug.Fails(t, "is sent, and called hidden") {
-		return
-	}
+func TestATipIsRefusedOnceTheKnockBudgetIsSpent(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		b.Publish(2, func(d *netconf.Configuration) { d.Noise = 300_000 })
 		b.rounds(2)

@@ -470,6 +470,7 @@ export default {
     "this message is no longer on its way, so it cannot be cancelled": "este mensaje ya no está en camino, así que no se puede cancelar",
     "the message is damaged, or expands to more than a message may hold": "el mensaje está dañado, o al descomprimirse supera el tamaño permitido",
     "not all knocks have been saved yet": "aún no se han guardado todas las llamadas",
+    "what is left of this store's knock budget cannot hide this tip; knock without it, and write once the desk has answered": "lo que queda del presupuesto de llamadas de este almacén no puede ocultar esta pista; llame sin ella, y escriba cuando la mesa haya respondido",
     "this network has too little cover traffic to hide this tip; knock without it, and write once the desk has answered": "esta red tiene demasiado poco tráfico de cobertura para ocultar esta pista; llame sin ella, y escriba cuando la mesa haya respondido",
     "This store has been restored, so ask the source to repeat it if it does not come by itself.": "Este almacén se ha restaurado, así que pida a la fuente que la repita si no llega por sí sola.",
     "If you accept, the source's messenger sends it again as its first message.": "Si acepta, el programa de la fuente la enviará de nuevo como primer mensaje.",

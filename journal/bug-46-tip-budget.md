@@ -1,0 +1,11 @@
+# Bug 46: a tip was called hidden after the knock budget was spent
+
+**How it showed.** With 135 of 109 knocks used, another tip of up to 45 was offered as hidden, and sent.
+
+**Cause.** A tip's worst case was compared with the whole budget.
+
+**Fix.** It is compared with what is left after the knocks already sent and those that other contacts may still send. The check is repeated under the lock that adds the contact, so two tips cannot both take the last of the budget. The refusal is `ErrTipOverBudget`.
+
+**Tests.** In `messenger`: `TestATipIsNotCalledHiddenOnceTheKnockBudgetIsSpent`, `TestATipIsRefusedOnceTheKnockBudgetIsSpent` and `TestQueuedTipsShareTheKnockBudget`.
+
+**Cost.** A source whose budget is spent can only knock without a tip, and write once the desk has answered.
