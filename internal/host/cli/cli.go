@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -23,16 +24,33 @@ func Run(program, description string, commands any) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second Ctrl-C ends the process at once
 
-	command := kong.Parse(commands,
+	parser := kong.Must(commands,
 		kong.Name(program),
 		kong.Description(description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
-	if err := command.Run(); err != nil {
+	command, err := parser.Parse(os.Args[1:])
+	switch {
+	case err == nil:
+		err = command.Run()
+	case asksForJSON(os.Args[1:]):
+		err = JSONFlag{JSON: true}.Print(Answer{}, err)
+	default:
+		parser.FatalIfErrorf(err)
+	}
+	if err != nil {
 		Notice("%s: %v", program, err)
 		os.Exit(1)
 	}
+}
+
+// asksForJSON looks for --json in arguments that could not be parsed.
+func asksForJSON(args []string) bool {
+	if end := slices.Index(args, "--"); end >= 0 {
+		args = args[:end]
+	}
+	return slices.Contains(args, "--json") || slices.Contains(args, "--json=true")
 }
 
 // Override replaces a setting with a flag's value, if the flag was given.
