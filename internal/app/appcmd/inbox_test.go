@@ -50,3 +50,13 @@ func TestInboxMarksWhatItPrints(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportKeepsEveryDoubt(t *testing.T) {
+	text := transcript(messenger.Contact{}, []messenger.Message{
+		{Mine: true, State: messenger.Cancelled, MayHaveArrived: true},
+		{Mine: true, State: messenger.Delivered, MayBeMissing: true},
+	})
+	if !strings.Contains(text, "may already have arrived") || !strings.Contains(text, "possibly missing") {
+		t.Errorf("the export is:\n%s", text)
+	}
+}

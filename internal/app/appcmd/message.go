@@ -36,7 +36,7 @@ func (c *messageArgs) act(ctx context.Context, verb, state string) error {
 		var messages []messenger.Message
 		err = s.get(path+"messages", &messages)
 		if slices.ContainsFunc(messages, func(m messenger.Message) bool { return m.Number == c.Number && m.MayHaveArrived }) {
-			cli.Notice("Its last piece may have left already, so it may still arrive.")
+			cli.Notice("Its last piece may have left already, from this store or from a copy of it, so it may have arrived or may still arrive.")
 		}
 		value := map[string]any{"contact": contact.ID, state: c.Number}
 		return cli.Answer{Value: value, Text: fmt.Sprintf("Message %d is %s.", c.Number, state)}, err
@@ -87,7 +87,11 @@ func transcript(c messenger.Contact, messages []messenger.Message) string {
 	for _, m := range messages {
 		author := c.Name
 		if m.Mine {
-			author = fmt.Sprintf("%s (%s)", cmp.Or(m.By, "You"), m.State)
+			state := string(m.State)
+			if m.MayHaveArrived || m.MayBeMissing {
+				state = progress(m)
+			}
+			author = fmt.Sprintf("%s (%s)", cmp.Or(m.By, "You"), state)
 		}
 		parts = append(parts, fmt.Sprintf("%s, %s\n| %s", m.At.UTC().Format(time.DateOnly), author, strings.ReplaceAll(m.Text, "\n", "\n| ")))
 	}
