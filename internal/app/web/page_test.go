@@ -145,9 +145,12 @@ func TestBrowserLocksBacksUpAndRestores(t *testing.T) {
 	b.screen("restore")
 	b.fill("#restore [type=password]", next)
 	b.finish("Restore")
-	b.sees(".preview", "Invitation not used yet")
+	b.sees(".preview", "Needs your attention") // the invitation may have been used since the backup
 	b.press("Maya Okafor")
 	b.sees(".mine .text", "Hello, Maya")
+	b.sees("#notice-text", "comes from a backup")
+	b.press("Got it")
+	b.sees(".preview", "Invitation not used yet")
 }
 
 // The network has full noise, so the page shows a privacy level and a tip's privacy loss.
