@@ -13,7 +13,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -28,10 +27,8 @@ var edgeControl = flag.Bool("edge-control", false, "behave as honest neighbours 
 // The network is the pilot of docs/operating.md, which says that "2 GB for each machine should
 // leave a wide margin". Positions 1 and 2 are corrupt. For five rounds they send position 3 the
 // largest shards that are allowed, ask one worker for every piece, and do not read its replies.
-func TestBugCorruptNeighboursCannotExhaustAPilotsWorker(t *testing.T) {
-	if knownbug.Fails(t, "MiB, and its machine has") {
-		return
-	}
+// That worker must still fit on its machine.
+func TestCorruptNeighboursCannotExhaustAPilotsWorker(t *testing.T) {
 	const (
 		honest, machines, rounds = 3, 5, 5
 		memory                   = 2 << 30

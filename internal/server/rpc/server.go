@@ -30,6 +30,16 @@ type Request struct {
 	Args []uint64 // the path's numbers, in order; all but a {round} fit in 31 bits
 	Late bool     // the caller is asking because another node is late
 	Body []byte
+
+	answerBy *time.Time // nil unless the request came through a Mux
+}
+
+// AnswerWithin gives the caller only this long, from now, to take the answer. A handler calls it
+// if the answer is large, and is of no use after that time.
+func (r Request) AnswerWithin(d time.Duration) {
+	if r.answerBy != nil {
+		*r.answerBy = time.Now().Add(d)
+	}
 }
 
 // A Handler may block until its answer exists. It must not change the answer
@@ -63,13 +73,20 @@ func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) { m.mux.ServeHTT
 func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {
 	m.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		var body []byte
+		var answerBy time.Time
 		req, err := parse(r, limit, allowed)
+		req.answerBy = &answerBy
 		if err == nil {
 			body, err = await(r.Context(), w, h, req)
 		}
+
 		// A caller that never reads must not hold a piece in memory for good.
+		deadline := time.Now().Add(2 * time.Minute)
+		if err == nil && !answerBy.IsZero() && answerBy.Before(deadline) {
+			deadline = answerBy
+		}
 		control := http.NewResponseController(w)
-		control.SetWriteDeadline(time.Now().Add(2 * time.Minute))
+		control.SetWriteDeadline(deadline)
 		defer control.SetWriteDeadline(time.Time{})
 		if err != nil {
 			w.WriteHeader(int(statusOf(err))) // the reason stays here: the caller may be the adversary

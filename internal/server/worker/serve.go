@@ -91,12 +91,15 @@ func (w *Worker) serveCell(ctx context.Context, req rpc.Request, args api.CellAr
 }
 
 // admitOutsider is Admit for a caller from another position. It also checks that the caller has
-// the same round keys as this position.
+// the same round keys as this position. The caller must take its answer by the round's cutoff, or
+// by leaving answers unread it could keep several rounds' pieces in memory.
 func (w *Worker) admitOutsider(ctx context.Context, req rpc.Request, duty Duty, piece api.CellArgs) (*Round, mix.Shape, error) {
 	r, shape, err := w.Admit(ctx, duty, piece)
 	if err != nil {
 		return nil, shape, err
 	}
+
+	req.AnswerWithin(w.Net.Cutoff(piece.Round).Sub(w.Clock.Now()))
 	return r, shape, r.checkKeys(ctx, req)
 }
 

@@ -1,9 +1,13 @@
 package worker_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -110,6 +114,37 @@ func TestTheEndOfARoundDoesNotShortenAJitter(t *testing.T) {
 		}
 		if delay := time.Since(n.Cutoff(1)); delay <= 0 {
 			t.Errorf("the answer left %v after the cutoff", delay)
+		}
+	})
+}
+
+// A stuckCaller never reads its answer, so a write lasts until its deadline.
+type stuckCaller struct {
+	*httptest.ResponseRecorder
+	deadline time.Time
+	offered  bool
+}
+
+func (c *stuckCaller) SetWriteDeadline(t time.Time) error {
+	c.deadline = t
+	return nil
+}
+
+func (c *stuckCaller) Write([]byte) (int, error) {
+	c.offered = true
+	time.Sleep(time.Until(c.deadline))
+	return 0, os.ErrDeadlineExceeded
+}
+
+// A corrupt neighbour that leaves answers unread must not keep a round's pieces in memory after the round.
+func TestAnUnreadAnswerEndsAtTheCutoff(t *testing.T) {
+	n, _ := nt.Found()
+	atLastPosition(t, n, func(ctx context.Context, l *lone) {
+		ctx = rpc.WithCaller(ctx, netconf.ID{Position: 2, Role: netconf.Worker})
+		caller := &stuckCaller{ResponseRecorder: httptest.NewRecorder()}
+		l.ServeHTTP(caller, httptest.NewRequestWithContext(ctx, http.MethodPost, "/reply/1/0", bytes.NewReader(l.keys[:])))
+		if late := time.Since(n.Cutoff(1)); !caller.offered || late != 0 {
+			t.Errorf("an answer was offered: %v; it was given up %v after the cutoff", caller.offered, late)
 		}
 	})
 }
