@@ -66,7 +66,11 @@ type batchBuffer struct {
 }
 
 func (t *batchBuffer) add(f fetched, notes []convo.Note) {
-	board := convo.NewTipBoard(f.round, f.Contents())
+	var board convo.TipBoard
+	if f.Len() <= maxBoxes { // a larger one is not kept, and copying it would take gigabytes
+		board = convo.NewTipBoard(f.round, f.Contents())
+	}
+
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.count++

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -212,4 +213,26 @@ func TestABoardHasExpiredOnlyIfNoGatewayThatIsAskedHasIt(t *testing.T) {
 			time.Sleep(3 * gw.Period)
 		})
 	}
+}
+
+// A gateway sends the largest pages that the network allows. The reader's memory must go by the
+// size that position 1 has signed.
+func TestAGatewayCannotMakeAReaderHoldMoreThanTheBoard(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		th := newTheft(2)
+		limit := board.PageLimit(th.net.Newest(), 0)
+		flood := gw.Answer(th.summary(1, th.pages...), [][]byte{make([]byte, limit), make([]byte, limit)}, wire.Fetch{Round: 1})
+		var taken atomic.Int64
+		read := th.reader(t.Context(), func(_ *theft, _ wire.Fetch, w io.Writer) error {
+			n, err := w.Write(flood)
+			taken.Add(int64(n))
+			return err
+		}, honest)
+
+		boxes, err := read(1)
+		time.Sleep(3 * gw.Period)
+		if err != nil || cap(boxes) > 2*len(slices.Concat(th.pages...)) || taken.Load() > 1000 {
+			t.Errorf("the reader took %d bytes from the gateway, and holds %d: %v", taken.Load(), cap(boxes), err)
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/crypto/aead16"
@@ -65,7 +66,7 @@ func OpenKnocks(network [32]byte, round uint64, key *PrivateKey, boxes []byte) (
 	plain := make([]byte, step*NoteSize)
 	keys := make([]ReplyKey, step)
 	ok := make([]bool, step)
-	for some := range slices.Chunk(distinctBoxes(boxes), step*BoxSize) {
+	for some := range distinctBoxes(boxes, step) {
 		n := len(some) / BoxSize
 		for k := range n {
 			ok[k] = true
@@ -83,16 +84,28 @@ func OpenKnocks(network [32]byte, round uint64, key *PrivateKey, boxes []byte) (
 	return notes
 }
 
-func distinctBoxes(boxes []byte) []byte {
-	distinct := make([]byte, 0, len(boxes))
-	seen := make(map[[sha256.Size]byte]bool)
-	for box := range slices.Chunk(boxes[:len(boxes)/BoxSize*BoxSize], BoxSize) {
-		if sum := sha256.Sum256(box); !seen[sum] {
-			seen[sum] = true
-			distinct = append(distinct, box...)
+// distinctBoxes yields the boxes without their duplicates, count at a time. It reuses one buffer,
+// because a hostile board can have gigabytes.
+func distinctBoxes(boxes []byte, count int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		distinct := make([]byte, 0, count*BoxSize)
+		seen := make(map[[sha256.Size]byte]bool)
+		for box := range slices.Chunk(boxes[:len(boxes)/BoxSize*BoxSize], BoxSize) {
+			if sum := sha256.Sum256(box); !seen[sum] {
+				seen[sum] = true
+				distinct = append(distinct, box...)
+			}
+			if len(distinct) == count*BoxSize {
+				if !yield(distinct) {
+					return
+				}
+				distinct = distinct[:0]
+			}
+		}
+		if len(distinct) > 0 {
+			yield(distinct)
 		}
 	}
-	return distinct
 }
 
 // FakeBoxes turns bodies of random bytes into boxes that no key opens and that
