@@ -35,7 +35,7 @@ var (
 	// The length of a JSON body follows its values, so all must be public.
 	jsonEndpoints = strings.Fields("plan offer keys announcement intake reassignment freeze received input replies outcome commits")
 	publicFields  = strings.Fields(`Format Edition Secret Offer Key Shards Network Round Offers Noise Keys
-		Signatures Worker Boot Len Digest State Committed ReplyReplicas From Below Rounds ShardKey PageDigests PageBoxes Logs UpstreamKey`)
+		Signatures Worker Boot Len Digest State Committed Empty ReplyReplicas From Below Rounds ShardKey PageDigests PageBoxes Logs UpstreamKey`)
 	// These are for /config alone: the caller's edition, and digests of its revocations and renewals.
 	syncFields = strings.Fields("Edition Digest Renewals")
 	// These have one length of request and of answer; a share has two.

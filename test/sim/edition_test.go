@@ -209,7 +209,8 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		})
 		state("after a day without commits, with replies left", drained, true, true)
 		if effort.Full {
-			time.Sleep((netconf.Retention + 2) * period)
+			w.commitOnions(ctx, netconf.Retention+1)
+			time.Sleep(period)
 			state("when those have lapsed too", drained, true, false)
 		}
 		w.finish(t, cancel)

@@ -40,7 +40,8 @@ func TestAReplyOutlastsAStallThatBeginsAfterTheCommit(t *testing.T) {
 }
 
 // The whole network is down for three days just after a commit, and a worker loses its disk. The reply
-// must get its second copy back, must last until Retention later rounds have committed, and must then be deleted.
+// must get its second copy back, must last until Retention later rounds have committed with onions,
+// and must then be deleted.
 func TestAReplyLapsesOnlyByCommits(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
@@ -60,30 +61,54 @@ func TestAReplyLapsesOnlyByCommits(t *testing.T) {
 		w.do(func() { clear(keepers[0].files) })
 		w.skip(72 * time.Hour)
 
-		// awaitCommits returns just after the deadline that follows the nth later commit.
-		next, later := uint64(2), 0
-		awaitCommits := func(n int) {
-			for ; later < n; next++ {
-				time.Sleep(time.Until(w.net.Deadline(next + 1).Add(time.Second)))
-				w.do(func() {
-					if first(w.committed(next)) {
-						later++
-					}
-				})
-			}
-		}
-		awaitCommits(1)
+		time.Sleep(4 * period)
+		w.commitOnions(ctx, 1)
 		if got := tables(); len(got) != 4 {
 			t.Errorf("after the repair, the copies of two tables are %v", got)
 		}
 
-		awaitCommits(netconf.Retention - 1)
+		w.commitOnions(ctx, netconf.Retention-2)
+		time.Sleep(period)
 		wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.id), wire.Replied)
-		awaitCommits(netconf.Retention)
+		w.commitOnions(ctx, 1)
+		time.Sleep(period)
 		wantStatus(t, "at the expiry", w.claimAnew(1, client.id), wire.Expired)
-		awaitCommits(netconf.Retention + 2)
+		w.commitOnions(ctx, 2)
+		time.Sleep(period)
 		if got := tables(); len(got) != 0 {
 			t.Errorf("%v were not deleted", got)
 		}
 	})
+}
+
+// Every gateway is down from just before a commit, for 28 periods. Rounds go on committing, but nobody can
+// upload or claim. The client must get its reply afterwards, and must learn that the next round lacks its onion.
+func TestAReplyOutlastsAnOutageOfAllGateways(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{2, 2, 2}})
+		defer w.finish(t, cancel)
+		client := w.sendOne(ctx, 1, true)
+		w.position1(netconf.Gateway, w.stop)
+
+		w.sleepUntil(29 * period)
+		w.position1(netconf.Gateway, w.start)
+		time.Sleep(4 * period)
+		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
+		wantStatus(t, "an onion that reached no gateway", w.claimAnew(2, client.id), wire.NotIncluded)
+	})
+}
+
+// commitOnions puts an onion in each of the next rounds, and returns just after the last has committed.
+func (w *world) commitOnions(ctx context.Context, rounds int) {
+	round := w.net.RoundAt(time.Now())
+	for range rounds {
+		round++
+		sending, stop := context.WithCancel(ctx)
+		w.sendOne(sending, round, false)
+		stop()
+	}
+	time.Sleep(time.Until(w.net.Deadline(round).Add(period / 6)))
 }

@@ -155,7 +155,8 @@ func TestLongStallIsReportedAsAborted(t *testing.T) {
 		})
 		wantStatus(t, "the committed round, after a few more commits", w.claimAnew(1, committed.id), wire.Replied)
 
-		time.Sleep(netconf.Retention * period)
+		w.commitOnions(w.ctx, netconf.Retention)
+		time.Sleep(period)
 		w.position1(netconf.Worker, w.stop) // such claims must not need them
 		wantStatus(t, "after later commits", w.claimAnew(2, stalled.id), wire.Aborted)
 		wantStatus(t, "the committed round", w.claimAnew(1, committed.id), wire.Expired)

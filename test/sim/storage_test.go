@@ -128,6 +128,11 @@ func (r *records) commits() record.Commits {
 		}
 	}
 	slices.Sort(list.Rounds)
+	for _, round := range list.Rounds {
+		if ended, _ := record.Outcome.Decode(r.values[key{round, string(record.Outcome)}]); ended.Empty {
+			list.Empty = append(list.Empty, round)
+		}
+	}
 	return list
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // Retention is how many later rounds must commit before a reply can no longer be claimed. Aborted
-// rounds do not count, because clients may be unable to claim anything during a stall.
+// and empty rounds do not count, because clients may have been unable to claim anything in those.
 const Retention = 24
 
 // BoardsKept is how long after its deadline a round's board can be read.

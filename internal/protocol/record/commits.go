@@ -1,15 +1,19 @@
 package record
 
-import "slices"
+import (
+	"slices"
+	"sort"
+)
 
 // Commits lists the rounds that committed, from the round From up to, but not including, the round
 // Below. Every other round in that range aborted, so a stall of any length takes no space.
 // A round before From may have committed: its record was deleted, or was lost with an earlier ledger.
 //
-// The methods never change the elements of Rounds, so a copy may be read while the next is made.
+// The methods never change the elements of the slices, so a copy may be read while the next is made.
 type Commits struct {
 	From, Below uint64
 	Rounds      []uint64 // in order
+	Empty       []uint64 `json:",omitempty"` // those of Rounds that had no onion
 }
 
 // Covers reports whether the list has its final answer for a round. Rounds count from 1, so even
@@ -25,30 +29,48 @@ func (c Commits) Aborted(round uint64) bool {
 	return !committed && max(c.From, 1) <= round && round < c.Below
 }
 
-// AmongLatest reports whether a round committed, and fewer than n later rounds are known to have.
-func (c Commits) AmongLatest(round uint64, n int) bool {
-	since := c.Since(round)
-	return len(since) > 0 && since[0] == round && len(since) <= n
+// IsEmpty reports whether a round committed with no onion in it.
+func (c Commits) IsEmpty(round uint64) bool {
+	_, empty := slices.BinarySearch(c.Empty, round)
+	return empty
 }
 
-// FirstOfLatest returns the first round that is among the latest n commits, or may turn out to be.
+// UsedAfter counts the commits after a round, except empty ones. Replies lapse by this count. In an
+// aborted or empty round, clients may have had no way to reach the position.
+func (c Commits) UsedAfter(round uint64) int {
+	return len(c.Since(round+1)) - len(since(c.Empty, round+1))
+}
+
+// AmongLatest reports whether a round committed with onions, and fewer than n later rounds are known to have.
+func (c Commits) AmongLatest(round uint64, n int) bool {
+	_, committed := slices.BinarySearch(c.Rounds, round)
+	return committed && !c.IsEmpty(round) && c.UsedAfter(round) < n
+}
+
+// FirstOfLatest returns a round before which AmongLatest is false, and will stay so.
 func (c Commits) FirstOfLatest(n int) uint64 {
 	if len(c.Rounds) == 0 {
 		return c.Next()
 	}
-	return c.Rounds[max(len(c.Rounds)-n, 0)]
+	return c.Rounds[sort.Search(len(c.Rounds)-1, func(k int) bool { return c.UsedAfter(c.Rounds[k]) < n })]
 }
 
 // Since returns the commits in the given round and later ones.
-func (c Commits) Since(round uint64) []uint64 {
-	k, _ := slices.BinarySearch(c.Rounds, round)
-	return c.Rounds[k:]
+func (c Commits) Since(round uint64) []uint64 { return since(c.Rounds, round) }
+
+func since(rounds []uint64, round uint64) []uint64 {
+	k, _ := slices.BinarySearch(rounds, round)
+	return rounds[k:]
+}
+
+func before(rounds []uint64, round uint64) []uint64 {
+	k, _ := slices.BinarySearch(rounds, round)
+	return rounds[:k]
 }
 
 // Before returns the list without what it says about the given round and later ones.
 func (c Commits) Before(round uint64) Commits {
-	end, _ := slices.BinarySearch(c.Rounds, round)
-	return Commits{From: min(c.From, round), Below: min(c.Below, round), Rounds: c.Rounds[:end]}
+	return Commits{From: min(c.From, round), Below: min(c.Below, round), Rounds: before(c.Rounds, round), Empty: before(c.Empty, round)}
 }
 
 // Update makes a replica's answer to a caller whose own list covers every round before next. The
@@ -62,14 +84,18 @@ func (c Commits) Update(next uint64) Commits {
 		}
 	}
 
-	news := c.Since(next)
-	end, _ := slices.BinarySearch(news, c.Below)
-	c.Rounds = slices.Clone(news[:end])
+	c.Rounds = slices.Clone(before(c.Since(next), c.Below))
+	c.Empty = slices.Clone(before(since(c.Empty, next), c.Below))
 	return c
 }
 
 // Apply returns the list with an Update for c.Next() added. It forgets what the ledger has forgotten.
 func (c Commits) Apply(update Commits) Commits {
 	from := max(c.From, update.From)
-	return Commits{From: from, Below: update.Below, Rounds: slices.Concat(c.Since(from), update.Since(from))}
+	return Commits{
+		From:   from,
+		Below:  update.Below,
+		Rounds: slices.Concat(c.Since(from), update.Since(from)),
+		Empty:  slices.Concat(since(c.Empty, from), since(update.Empty, from)),
+	}
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -24,6 +25,9 @@ func TestAFollowersListOfCommits(t *testing.T) {
 				if len(ledger.Since(ahead)) == 0 {
 					ledger.Rounds = append(ledger.Rounds, ahead)
 					committed[ahead] = true
+					if ahead%3 == 0 {
+						ledger.Empty = append(ledger.Empty, ahead)
+					}
 				}
 			case "close":
 				ledger.Below = ahead + 1
@@ -50,6 +54,16 @@ func TestAFollowersListOfCommits(t *testing.T) {
 				want := max(forgotten, 1) <= round && round < list.Below && !committed[round]
 				if list.Aborted(round) != want || (want && round >= ledger.Below) {
 					t.Fatalf("round %d of %+v: aborted should be %v, and the ledger is %+v", round, list, want, ledger)
+				}
+			}
+			used := 0
+			for _, round := range slices.Backward(list.Rounds) {
+				kept := round%3 != 0 && used < 2
+				if list.IsEmpty(round) != (round%3 == 0) || list.AmongLatest(round, 2) != kept || (kept && round < list.FirstOfLatest(2)) {
+					t.Fatalf("round %d of %+v: it should be among the latest two with onions: %v", round, list, kept)
+				}
+				if round%3 != 0 {
+					used++
 				}
 			}
 			if len(list.Since(list.From)) != len(list.Rounds) {

@@ -95,6 +95,8 @@ type ReceivedShard struct {
 // value is an abort, which the ledger serves but does not store.
 type Ended struct {
 	Committed bool
+	// Empty says that the round had no client's onion, as when no gateway can be reached.
+	Empty bool `json:",omitempty"`
 	// ReplyReplicas holds, for each shard, the indexes of the two workers that store its replies
 	// and its page of the board.
 	ReplyReplicas [][2]int `json:",omitempty"`

@@ -18,6 +18,7 @@ func TestADaysCommitsFitOneAnswer(t *testing.T) {
 	for round := list.From; round < list.Below; round++ {
 		list.Rounds = append(list.Rounds, round)
 	}
+	list.Empty = list.Rounds
 	if size := len(nt.Must(json.Marshal(list.Update(1)))); size > Commits.MaxAnswer {
 		t.Errorf("%d commits take %d bytes, and the limit is %d", len(list.Rounds), size, Commits.MaxAnswer)
 	}

@@ -62,7 +62,7 @@ var (
 // MaxSecretShare is the length of one replica's share of a round's secret, where there are five replicas.
 const MaxSecretShare = 6 * len(mix.Secret{})
 
-// maxCommits holds a day's round numbers in JSON, at the shortest period.
+// maxCommits holds a day's round numbers twice in JSON, at the shortest period.
 const maxCommits = 2 << 20
 
 // Served by replicas. Other positions learn only an offer and a signature, and gateways

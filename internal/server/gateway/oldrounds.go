@@ -9,11 +9,12 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// Replies are kept until netconf.Retention later rounds have committed. A claim for an older round is
-// answered from the gateway's copy of the ledger's list of commits (record.Commits): "aborted" if the
-// round never committed, and "expired" if it did or may have. Such a claim causes no
-// call to any server, so invented ones cost only a search in memory. During a stall the
-// list stops growing, and the client is told to wait and ask again.
+// Replies are kept until netconf.Retention later rounds have committed with onions in them. A claim for
+// an older round is answered from the gateway's copy of the ledger's list of commits (record.Commits):
+// "aborted" if the round never committed, and "expired" if it did or may have. An empty round needs no
+// replies, so the list answers for that sooner. Such a claim causes no call to any server, so invented
+// ones cost only a search in memory. During a stall the list stops growing, and the client is told to
+// wait and ask again.
 
 // followCommits brings the list up to date once a period, whatever clients ask.
 func (g *Gateway) followCommits() {
@@ -59,6 +60,8 @@ func (g *Gateway) answerOldClaim(out *outbox, req *request) {
 		g.sendAnswer(out, req, answer{waiting: true}, 0)
 	case list.Aborted(req.Round):
 		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.Aborted})
+	case list.IsEmpty(req.Round) && list.UsedAfter(req.Round) < netconf.Retention:
+		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.NotIncluded})
 	default:
 		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.Expired})
 	}

@@ -53,7 +53,15 @@ func (l *Ledger) Commits(ctx context.Context, next uint64) (update record.Commit
 
 // allCommits lists the view's commits. The lock must be held while the result is in use.
 func (l *Ledger) allCommits() record.Commits {
-	return record.Commits{From: l.keptFrom, Below: l.firstOpen(), Rounds: l.commits}
+	return record.Commits{From: l.keptFrom, Below: l.firstOpen(), Rounds: l.commits, Empty: l.empty}
+}
+
+// noteIfEmpty adds a new outcome record to the view's empty commits, if it is one. The lock must be held.
+func (l *Ledger) noteIfEmpty(outcome name) {
+	if ended, err := record.Outcome.Decode(l.records[outcome]); err == nil && ended.Empty {
+		k, _ := slices.BinarySearch(l.empty, outcome.round)
+		l.empty = slices.Insert(l.empty, k, outcome.round)
+	}
 }
 
 // firstOpen is the first round that can still be written. The lock must be held.

@@ -127,3 +127,27 @@ func TestANewLedgerKnowsNoEarlierOutcome(t *testing.T) {
 	check(t, c.node(0).Close(c.within(patience), 52, 100))
 	c.wantOutcomes(51, map[uint64]string{3: unknown, 49: unknown, 50: aborted, 51: aborted})
 }
+
+// Every replica lists the empty commits that it keeps, also after a restart.
+func TestEmptyCommitsAreListed(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	ctx := c.within(patience)
+	for round := uint64(1); round <= 4; round++ {
+		ended := record.Ended{Committed: true, Empty: round != 3}
+		_, err := c.node(0).Put(ctx, round, outcomeKind, record.Outcome.Encode(ended))
+		check(t, err)
+	}
+	check(t, c.node(0).Close(ctx, 6, 3))
+	c.stop(2)
+	c.start(2)
+
+	c.wantOutcomes(5, map[uint64]string{1: unknown, 2: committed})
+	for i := range replicas {
+		list, err := c.node(i).Commits(c.within(patience), 1)
+		check(t, err)
+		if !slices.Equal(list.Empty, []uint64{2, 4}) {
+			t.Errorf("replica %d: the list is %+v", i, list)
+		}
+	}
+}

@@ -57,6 +57,7 @@ type Ledger struct {
 	closed   uint64   // earlier rounds are read-only; see Close
 	keptFrom uint64   // earlier rounds' commits are deleted, or belonged to an earlier ledger
 	commits  []uint64 // the rounds that have an outcome record, in order
+	empty    []uint64 // those of them that had no onion
 
 	proposed map[name]bool // records that some Put is proposing now
 	changed  chan struct{} // closed and replaced when any of the above changes

@@ -196,6 +196,7 @@ func (l *Ledger) load(m *member, all *clientv3.GetResponse) {
 		l.closed = 0
 		l.keptFrom = m.epoch
 		l.commits = nil
+		l.empty = nil
 		for _, kv := range all.Kvs {
 			l.learn(kv)
 		}
@@ -242,6 +243,7 @@ func (l *Ledger) learn(kv *mvccpb.KeyValue) {
 			delete(l.records, name{l.commits[0], outcomeKind})
 			l.commits = l.commits[1:]
 		}
+		l.empty = slices.DeleteFunc(l.empty, func(round uint64) bool { return round < l.keptFrom })
 	case addressesKey: // not part of the view
 	default:
 		key := kv.Key[len(recordPrefix):]
@@ -249,6 +251,7 @@ func (l *Ledger) learn(kv *mvccpb.KeyValue) {
 		l.records[n] = valueOf(kv)
 		if k, listed := slices.BinarySearch(l.commits, n.round); n.kind == outcomeKind && !listed {
 			l.commits = slices.Insert(l.commits, k, n.round)
+			l.noteIfEmpty(n)
 		}
 	}
 }

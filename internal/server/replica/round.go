@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -347,7 +348,12 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 	if err != nil {
 		return record.Ended{}, err
 	}
-	ended := record.Ended{Committed: true, ShardKey: assignment.ShardKey, ReplyReplicas: make([][2]int, len(hedges))}
+	input, err := wait(ctx, r.Replica, record.Input, r.number) // no reply exists before it is logged
+	if err != nil {
+		return record.Ended{}, err
+	}
+
+	ended := record.Ended{Committed: true, Empty: isEmpty(input), ShardKey: assignment.ShardKey, ReplyReplicas: make([][2]int, len(hedges))}
 	for i, stored := range answers {
 		// Each answer is the digest and size of the shard's page of the board. If the two could
 		// differ, position 3 could choose which readers see which knocks.
@@ -360,6 +366,10 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 		ended.PageBoxes = append(ended.PageBoxes, boxes)
 	}
 	return ended, nil
+}
+
+func isEmpty(input mix.Input) bool {
+	return !slices.ContainsFunc(slices.Concat(input.Shards...), func(log mix.Source) bool { return log.Len > 0 })
 }
 
 func checkEntry(b []byte) error {

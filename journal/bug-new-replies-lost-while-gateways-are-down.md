@@ -1,0 +1,15 @@
+# Replies expired while every gateway was down
+
+**How it showed.** It was found by reading, while fixing [bug 1](bug-01-replies-lost-to-a-stall.md), and then reproduced in the simulator. All gateways stop just before a commit, for 28 periods. A client that keeps asking is then told *expired*.
+
+**Cause.** Rounds need no gateway to commit. They went on committing with no onions, and those commits counted towards the 24 after which a reply lapses, although nobody could claim one.
+
+**Fix.** The outcome record says whether the round had any client's onion (`record.Ended.Empty`), which the sizes of the input already made public. The list of commits names the empty rounds, and they do not count (`record.Commits.UsedAfter`).
+Their own tables still go by the clock, and a gateway answers *not included* for them from the list.
+
+**Tests.** `sim.TestAReplyOutlastsAnOutageOfAllGateways`; `ledger.TestEmptyCommitsAreListed`.
+
+**Cost.** The outcome record and the answer of `/commits` each have a new optional field. A record without it counts as a round with onions, so an operator need do nothing.
+A restarted line whose pending round was empty names its onion needlessly, since it is told *not included* ([bug 31](bug-31-fast-clock-discards-reply.md)).
+
+**What remains.** The ledger keeps a day's worth of commits, empty or not, so an outage of all gateways that lasts longer still loses the replies. A round counts if anyone at all got an onion into it.
