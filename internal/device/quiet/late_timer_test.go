@@ -71,21 +71,21 @@ func TestATimerThatFiresDuringWorkDoesNotMoveALaterRetry(t *testing.T) {
 	}
 }
 
-// The same holds for the caller's own timers: the one to ask for keys, and the one to upload.
+// The same holds for the caller's own timers: the one to ask for keys, and the one to upload. The
+// request that leaves at once would wait at the gate, so the test looks at the first one that a timer sends.
 func TestACallThatIsLateDoesNotMoveWhatFollowsIt(t *testing.T) {
-	sent := func(upload bool, late time.Duration) (times []time.Duration) {
+	sent := func(upload bool, late time.Duration) (at time.Duration) {
 		bubble.Test(t, func(t *testing.T) {
 			w := gw.New(t, 1)
 			w.Announced = func(uint64) bool { return upload }
 			w.Script = func(_ *gw.Conn, f wire.Frame) bool { _, upload := f.(wire.Upload); return upload }
 			ctx, stop := context.WithDeadline(t.Context(), w.Net.Deadline(1))
 			defer stop()
-			dial, _ := Gate(NewSlots(gw.Period).Gate).Transport(ctx, 0, w.Dial, nil)
-			s := session.New(session.Config{Net: w.Net, Dial: session.TLS(w.Net, dial), Seed: 1})
+			s := session.New(session.Config{Net: w.Net, Dial: session.TLS(w.Net, w.Dial), Seed: 1})
 			var running sync.WaitGroup
 			running.Go(func() { s.Run(ctx) })
 
-			due := w.Net.Opens(1).Add(26*time.Second + 380*time.Millisecond) // a slot's work starts then
+			due := w.Net.Opens(1).Add(26 * time.Second)
 			time.Sleep(time.Until(due) + late)
 			if upload {
 				s.DeliverFrom(ctx, due, 1, new(onion.Onion))
@@ -99,17 +99,18 @@ func TestACallThatIsLateDoesNotMoveWhatFollowsIt(t *testing.T) {
 				requests = gw.Seen[wire.Upload](w)
 			}
 			for _, e := range requests {
-				if e.At.After(due) && len(times) < 2 {
-					times = append(times, e.At.Sub(w.Net.Genesis))
+				if e.At.After(due.Add(late)) {
+					at = e.At.Sub(w.Net.Genesis)
+					break
 				}
 			}
 		})
-		return times
+		return at
 	}
 
 	for _, upload := range []bool{false, true} {
-		if a, b := sent(upload, 63*time.Microsecond), sent(upload, 70*time.Microsecond); len(a) < 2 || !slices.Equal(a, b) {
-			t.Errorf("requests left at\n%v after the shorter work, and at\n%v after the longer", a, b)
+		if a, b := sent(upload, 63*time.Microsecond), sent(upload, 70*time.Microsecond); a == 0 || a != b {
+			t.Errorf("a request left at %v after the shorter work, and at %v after the longer", a, b)
 		}
 	}
 }
