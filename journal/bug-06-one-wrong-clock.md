@@ -12,7 +12,7 @@ If none comes it takes the earlier time, as before, but as a guess: a replica do
 **Tests.** In `sim`: `TestTwoClocksThatAreWrongInTurnHaveNoEffect`, `TestOneSlowClockHasNoEffectWhileAReplicaIsDown`, `TestAWorkerIsNotReadyBeforeItsRepairDespiteOneSlowClock` and `TestOneSlowReplicaClockCostsNoClientItsRounds`.
 In `clock`: `TestTheFirstAnswersDoNotSetAWrongTime` and `TestAReplicaThatIsDownTakesNoSideWithAWrongClock`.
 
-**Cost.** A correction of the replicas' clocks reaches workers and gateways up to one poll later. No format changed.
+**Cost.** A correction of the replicas' clocks reaches workers and gateways up to one poll later. A poll's answer has one more field, which older nodes ignore.
 
 **What is left.** If one of three replicas is down and another restarts, the position stalls whatever the clocks say. A node that starts in that stall can still take a slow time, until the third replica answers.
 

@@ -178,7 +178,7 @@ func isPollAnswerFor(caller netconf.ID, body []byte) bool {
 		return false
 	}
 
-	allowed := strings.Fields("UnixNano Healthy Config Stale")
+	allowed := strings.Fields("UnixNano Agreed Healthy Config Stale")
 	secrets := map[netconf.Role]string{netconf.Gateway: "TicketKeys", netconf.Replica: "Salts"}
 	if field, ok := secrets[caller.Role]; ok && caller.Position == 1 && !answer.Stale {
 		allowed = append(allowed, field)

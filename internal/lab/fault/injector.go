@@ -192,6 +192,9 @@ func (b *Injector) modify(caller, server netconf.ID, resp *http.Response) error 
 			b.mu.Lock()
 			defer b.mu.Unlock()
 			pulse.UnixNano += int64(b.skews[server])
+			if pulse.Agreed != 0 { // or workers and gateways would never see the wrong clock
+				pulse.Agreed += int64(b.skews[server])
+			}
 			return json.Marshal(pulse)
 		})
 	}

@@ -149,8 +149,10 @@ type (
 // A PollAnswer is a replica's answer to Poll, in JSON. It is always short, because the caller
 // sets its clock by the round trip. So it carries only a digest of the configuration.
 type PollAnswer struct {
-	UnixNano int64 // the replica's own clock; for a worker or a gateway, the time that the replicas have agreed
-	Healthy  bool  // its ledger is in contact with a majority
+	UnixNano int64 // the replica's own clock
+	// Agreed is the time that the replicas have agreed, or zero. See clock.Clock.Vote.
+	Agreed  int64 `json:",omitempty"`
+	Healthy bool  // its ledger is in contact with a majority
 
 	Config []byte `json:",omitempty"` // a digest of all that ConfigSync could give this caller
 	Stale  bool   `json:",omitempty"` // the replica may have missed an edition or a revocation

@@ -3,6 +3,7 @@
 package clock
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -78,13 +79,14 @@ func (c *Clock) Latest() time.Time {
 	return c.Now().Add(max(0, jump))
 }
 
-// Vote is the time that a replica gives to a node that polls it. wall is the replica's machine's clock.
-// The replicas must get that from each other, or nothing would tie their time to the real one.
-func (c *Clock) Vote(caller netconf.Role, wall time.Time) time.Time {
+// Vote is the api.PollAnswer.Agreed that a replica gives to a node that polls it, which then counts in
+// place of the replica's own clock. It is zero for another replica, or nothing would tie the agreed
+// time to the real one.
+func (c *Clock) Vote(caller netconf.Role) int64 {
 	if (caller == netconf.Worker || caller == netconf.Gateway) && c.Confirmed() {
-		return c.Latest() // Now would be behind just after this machine was suspended
+		return c.Latest().UnixNano() // Now would be behind just after this machine was suspended
 	}
-	return wall
+	return 0
 }
 
 // Read is the replicaclient.Subscriber that reads the replicas' clocks.
@@ -108,7 +110,7 @@ func (c *Clock) record(i int, p api.PollAnswer, drift time.Duration, sent, recei
 	defer c.mu.Unlock()
 	// The replica read its clock between sent and received. Move the estimate
 	// only as far as that demands, so that a slow answer cannot distort it.
-	theirs := time.Unix(0, p.UnixNano)
+	theirs := time.Unix(0, cmp.Or(p.Agreed, p.UnixNano))
 	offset := min(max(c.readings[i].offset, theirs.Sub(received)), theirs.Sub(sent))
 	c.readings[i] = reading{offset: offset, at: time.Now(), drift: drift, healthy: p.Healthy}
 

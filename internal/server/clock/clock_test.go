@@ -170,13 +170,12 @@ func TestTheFirstAnswersDoNotSetAWrongTime(t *testing.T) {
 				answer(t, c, 0, wrong)
 				answer(t, c, 1, 0)
 			}
-			if !c.HasAgreed() || c.Confirmed() || time.Until(c.Now()) > 0 || time.Until(c.Vote(netconf.Worker, time.Now())) != 0 {
+			if !c.HasAgreed() || c.Confirmed() || time.Until(c.Now()) > 0 || c.Vote(netconf.Worker) != 0 {
 				t.Errorf("agreed %v, confirmed %v, and %v ahead", c.HasAgreed(), c.Confirmed(), time.Until(c.Now()))
 			}
 
 			answer(t, c, 2, 0)
-			wall := time.Now().Add(wrong)
-			if !c.Confirmed() || time.Until(c.Vote(netconf.Worker, wall)) != 0 || c.Vote(netconf.Replica, wall) != wall {
+			if !c.Confirmed() || c.Vote(netconf.Worker) != time.Now().UnixNano() || c.Vote(netconf.Replica) != 0 {
 				t.Errorf("with all three answers: confirmed %v, and %v ahead", c.Confirmed(), time.Until(c.Now()))
 			}
 		})

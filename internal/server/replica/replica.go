@@ -232,7 +232,7 @@ func (r *Replica) serveReplies(ctx context.Context, req rpc.Request, round uint6
 }
 
 func (r *Replica) servePoll(_ context.Context, req rpc.Request, _ api.None) ([]byte, error) {
-	answer := api.PollAnswer{UnixNano: r.clock.Vote(req.From.Role, r.Wall()).UnixNano(), Healthy: r.Ledger.Healthy()}
+	answer := api.PollAnswer{UnixNano: r.Wall().UnixNano(), Agreed: r.clock.Vote(req.From.Role), Healthy: r.Ledger.Healthy()}
 	if r.Describe != nil {
 		answer.Config, answer.Stale = r.Describe(req.From)
 	}
