@@ -39,6 +39,7 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/reply/R/0":   {{Position: p - 1, Role: worker}},
 		"/board/R/0":   {{Position: 1, Role: worker}},
 		"/filler/1":    {{Position: p + 1, Role: worker}, {Position: p - 1, Role: worker}},
+		"/selftest":    own(worker),
 		"/offer/R":     {{Position: 1, Role: replica}, {Position: 2, Role: replica}, {Position: 3, Role: replica}},
 		"/signature/R": {{Position: 1, Role: replica}},
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/entry"
@@ -52,10 +51,7 @@ func promisesRestartBehindFirewall(w *world, n *node, shut *atomic.Bool) {
 // One worker of each position can no longer make calls, but still answers them, as when a
 // firewall rule or a full table of connections stops only what is outgoing. A round is promised to
 // survive the loss of one machine in each position if it has about 5 s to spare.
-func TestBugAWorkerThatCannotCallCostsARoundAtMostFiveSeconds(t *testing.T) {
-	if knownbug.Fails(t, "and a round with no fault") {
-		return
-	}
+func TestAWorkerThatCannotCallCostsARoundAtMostFiveSeconds(t *testing.T) {
 	for _, machines := range []int{3, 5} {
 		t.Run(fmt.Sprint(machines, " machines"), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -53,11 +52,9 @@ func lifecycleWorker(position, index int) netconf.ID {
 
 // One worker of each position can no longer open connections to the workers' port, as after a wrong
 // firewall rule. It still reaches its replicas, and still answers. Each position has four healthy
-// workers, and rounds commit in 1.3 s if the three are switched off.
-func TestBugRoundsCommitWhileOneWorkerOfEachPositionCannotCallOtherWorkers(t *testing.T) {
-	if knownbug.Fails(t, "told aborted, want replied") {
-		return
-	}
+// workers, and rounds commit in 1.3 s if the three are switched off. They must commit with them too.
+func TestRoundsCommitWhileOneWorkerOfEachPositionCannotCallOtherWorkers(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	dropCallsToWorkers := func(p *process, req *http.Request) (*http.Response, error) {
 		if nt.Must(netconf.ParseID(req.Host)).Role == netconf.Worker {
 			<-req.Context().Done()
@@ -82,10 +79,8 @@ func TestBugRoundsCommitWhileOneWorkerOfEachPositionCannotCallOtherWorkers(t *te
 
 // One worker of each position receives no large packets, as behind a link whose MTU is too small.
 // Pings and small calls pass. The test allows the first rounds to abort, but not all the later ones.
-func TestBugRoundsResumeWhileOneWorkerOfEachPositionLosesLargePackets(t *testing.T) {
-	if knownbug.Fails(t, "told aborted, want replied") {
-		return
-	}
+func TestRoundsResumeWhileOneWorkerOfEachPositionLosesLargePackets(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	dropLargeAnswers := func(p *process, req *http.Request) (*http.Response, error) {
 		resp, err := p.RoundTrip(req)
 		if to := nt.Must(netconf.ParseID(req.Host)); err == nil && resp.ContentLength > 1200 && to.Role == netconf.Worker {
@@ -109,11 +104,9 @@ func TestBugRoundsResumeWhileOneWorkerOfEachPositionLosesLargePackets(t *testing
 	})
 }
 
-// One worker of position 1 loses its links to the replicas while intake is open. Nothing else fails.
-func TestBugARoundCommitsWhenOneWorkerLosesItsReplicas(t *testing.T) {
-	if knownbug.Fails(t, "told aborted, want replied") {
-		return
-	}
+// One worker of position 1 loses its links to the replicas while intake is open. Nothing else fails,
+// so the round must commit.
+func TestARoundCommitsWhenOneWorkerLosesItsReplicas(t *testing.T) {
 	for _, machines := range []int{3, 4, 5} {
 		t.Run(fmt.Sprint(machines, " machines"), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {

@@ -44,6 +44,13 @@ var (
 // neighbours can take a new connection through TCP's slow start before they need it.
 var Filler = define[int]("/filler/{bytes}", 0, Varies, Caller{netconf.Worker, Next}, Caller{netconf.Worker, Previous})
 
+// SelfTest lets a worker find out whether it can fetch pieces. The answer's first byte is 1 if the
+// worker that answers reaches a replica with a working ledger, and the rest are zero.
+var SelfTest = define[None]("/selftest", 0, SelfTestSize, workers)
+
+// SelfTestSize is more than fits in one packet of any link.
+const SelfTestSize = 10 << 10
+
 // MaxFiller is more than a link of 1 Gbit/s holds in flight, with a round trip of 100 ms.
 const MaxFiller = 16 << 20
 

@@ -32,7 +32,8 @@ const (
 
 // A detector is a node's failure detector. It suspects a peer that has answered nothing, not even
 // a ping, for an adaptive timeout. Only answers count, and not heartbeats: behind a one-way
-// partition a peer would send those for ever, on calls that it cannot finish.
+// partition a peer would send those for ever, on calls that it cannot finish. It also suspects a peer
+// whose last answer to a ping was ErrImpaired.
 //
 // It pings a peer only while somebody watches it. A hedged request does so while it has another
 // node to turn to. A suspicion cancels no call, so a false one costs only duplicate work.
@@ -52,6 +53,7 @@ type peerState struct {
 	quietSince time.Time // the last answer, or the first watcher's arrival if that is later
 	firstPing  time.Time // when the first ping of a silence was sent
 	suspected  bool
+	impaired   bool
 	pinging    bool
 	pingEnded  time.Time
 	pingFailed bool
@@ -66,6 +68,13 @@ type peerState struct {
 type watcher struct {
 	ctx     context.Context // for pings
 	changed chan<- struct{}
+}
+
+func (w *watcher) notify() {
+	select {
+	case w.changed <- struct{}{}:
+	default:
+	}
 }
 
 func newDetector(ping func(context.Context, netconf.ID) error) *detector {
@@ -89,6 +98,7 @@ func (d *detector) watch(ctx context.Context, id netconf.ID, changed chan<- stru
 	if len(p.watchers) == 1 {
 		d.watched++
 		p.suspected = p.suspected && p.recentlyWatched()
+		p.impaired = p.impaired && p.recentlyWatched()
 		p.quietSince = time.Now()
 		d.schedule(p)
 	}
@@ -107,10 +117,19 @@ func (d *detector) watch(ctx context.Context, id netconf.ID, changed chan<- stru
 
 // suspects reports whether a peer is suspected.
 func (d *detector) suspects(id netconf.ID) bool {
+	silent, impaired := d.verdict(id)
+	return silent || impaired
+}
+
+// verdict says why a peer is suspected, if it is.
+func (d *detector) verdict(id netconf.ID) (silent, impaired bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p := d.peers[id]
-	return p != nil && p.suspected && (len(p.watchers) > 0 || p.recentlyWatched())
+	if p == nil || (len(p.watchers) == 0 && !p.recentlyWatched()) {
+		return false, false
+	}
+	return p.suspected, p.impaired
 }
 
 // heard records that a peer has sent an answer, or part of one.
@@ -223,10 +242,7 @@ func (d *detector) check(p *peerState) {
 		}
 		if _, suspect := d.deadlines(p); !now.Before(suspect) {
 			p.suspected = true
-			select {
-			case w.changed <- struct{}{}:
-			default:
-			}
+			w.notify()
 		}
 	}
 	d.schedule(p)
@@ -240,7 +256,9 @@ func (d *detector) measure(ctx context.Context, p *peerState) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { start.Store(new(time.Now())) },
 	})
-	answered := d.ping(ctx, p.id) == nil
+	err := d.ping(ctx, p.id)
+	impaired := errors.Is(err, ErrImpaired)
+	answered := err == nil || impaired
 	took := time.Since(*start.Load())
 
 	d.mu.Lock()
@@ -251,16 +269,24 @@ func (d *detector) measure(ctx context.Context, p *peerState) {
 		p.slowest = max(min(took, maxPingTimeout), p.roundTrip())
 		p.slowestAt = time.Now()
 	}
+	if answered {
+		p.impaired = impaired
+	}
+	if impaired {
+		for w := range p.watchers {
+			w.notify()
+		}
+	}
 	p.pinging = false
 	p.pingFailed = !answered
 	p.pingEnded = time.Now()
 	d.schedule(p)
 }
 
-// ping returns nil if a node answers at all. dedicated is as in a Call.
+// ping returns nil or ErrImpaired if a node answers at all. dedicated is as in a Call.
 func (c *Client) ping(ctx context.Context, id netconf.ID, dedicated string) error {
 	_, err := c.Do(ctx, Call{To: id, Path: PingPath, Dedicated: dedicated})
-	if _, answered := errors.AsType[Status](err); answered {
+	if status, answered := errors.AsType[Status](err); answered && status != ErrImpaired {
 		return nil
 	}
 	return err
@@ -272,6 +298,9 @@ func (c *Client) probe(ctx context.Context, call Call) error {
 	for {
 		deadline := time.Now().Add(minPingTimeout + c.detector.allowance(call.To))
 		err := c.ping(ctx, call.To, call.Dedicated)
+		if errors.Is(err, ErrImpaired) {
+			err = nil // it may be wrong about that, or have the answer already
+		}
 		if err != nil || time.Now().Before(deadline) {
 			return err
 		}
@@ -304,9 +333,9 @@ func (c *Client) Suspects(id netconf.ID) bool { return c.detector.suspects(id) }
 
 // DoUnlessSuspected is Do for a caller that makes many calls to one node. It monitors the node
 // while it waits, and fails at once if the node is already suspected. So a silent node holds up
-// the first calls only.
+// the first calls only. An impaired node is still asked, since it can serve what it has stored.
 func (c *Client) DoUnlessSuspected(ctx context.Context, call Call) ([]byte, error) {
-	if c.Suspects(call.To) {
+	if silent, _ := c.detector.verdict(call.To); silent {
 		return nil, errSilent
 	}
 	if !c.isSelf(call.To) {

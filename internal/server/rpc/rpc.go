@@ -28,12 +28,14 @@ type Status int
 
 // The errors that a caller can distinguish. Any other error reaches the caller as ErrUnavailable.
 const (
-	ErrBadRequest  Status = http.StatusBadRequest
-	ErrForbidden   Status = http.StatusForbidden
-	ErrMissing     Status = http.StatusNotFound
-	ErrConflict    Status = http.StatusConflict // it contradicts what is logged or frozen
-	ErrGone        Status = http.StatusGone     // the round has ended
-	ErrEarly       Status = http.StatusTooEarly // the round has not begun
+	ErrBadRequest Status = http.StatusBadRequest
+	ErrForbidden  Status = http.StatusForbidden
+	ErrMissing    Status = http.StatusNotFound
+	ErrConflict   Status = http.StatusConflict // it contradicts what is logged or frozen
+	ErrGone       Status = http.StatusGone     // the round has ended
+	ErrEarly      Status = http.StatusTooEarly // the round has not begun
+	// ErrImpaired answers only pings. The node runs, but cannot fetch what it needs; see Mux.Impaired.
+	ErrImpaired    Status = http.StatusFailedDependency
 	ErrUnavailable Status = http.StatusServiceUnavailable
 )
 

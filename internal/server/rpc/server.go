@@ -49,14 +49,25 @@ type Handler func(context.Context, Request) ([]byte, error)
 // A Mux is a node's endpoints. Each endpoint names who may call it.
 type Mux struct {
 	Position int // the node's own
+	// Impaired, if set, is called at each ping by a replica or a worker, and must not block. While it
+	// reports true, their failure detectors suspect this node. Set it before the Mux is used.
+	Impaired func() bool
 	mux      http.ServeMux
 }
 
 // NewMux returns a Mux that answers only pings.
 func NewMux(position int) *Mux {
 	m := &Mux{Position: position}
-	m.mux.HandleFunc(PingPath, func(http.ResponseWriter, *http.Request) {})
+	m.mux.HandleFunc(PingPath, m.servePing)
 	return m
+}
+
+func (m *Mux) servePing(w http.ResponseWriter, r *http.Request) {
+	from, _ := r.Context().Value(callerKey{}).(netconf.ID)
+	waitsForPieces := from.Role == netconf.Replica || from.Role == netconf.Worker
+	if waitsForPieces && m.Impaired != nil && m.Impaired() {
+		w.WriteHeader(int(ErrImpaired))
+	}
 }
 
 type callerKey struct{}

@@ -77,7 +77,9 @@ type Worker struct {
 
 	store    Store // nil except at position 1
 	started  time.Time
-	lastPeel atomic.Int64 // how long the last shard took, as a time.Duration
+	lastPeel atomic.Int64  // how long the last shard took, as a time.Duration
+	pinged   chan struct{} // asks for a self-test
+	impaired atomic.Bool
 
 	mu     sync.Mutex
 	rounds map[uint64]*Round
@@ -92,12 +94,15 @@ func New(cfg Config) *Worker {
 		Clock:   clock.New(cfg.Net, p),
 		Records: replicaclient.New(cfg.Net, p, cfg.Client),
 		started: time.Now(),
+		pinged:  make(chan struct{}, 1),
 		rounds:  map[uint64]*Round{},
 	}
 
 	api.Cell.Serve(w.Mux, Timed(w, health.Scattered, w.serveCell))
 	api.Back.Serve(w.Mux, Timed(w, health.Returned, w.serveBackCell))
 	api.Filler.Serve(w.Mux, newFillerHandler(cfg.Net.Period))
+	api.SelfTest.Serve(w.Mux, w.serveSelfTest)
+	w.Mux.Impaired = w.notePing
 	if p < onion.Positions {
 		api.Output.Serve(w.Mux, Timed(w, health.Forwarded, w.serveOutput))
 	} else {
@@ -123,6 +128,7 @@ func (w *Worker) Run(ctx context.Context) {
 	if w.CatchUp != nil {
 		w.CatchUp(ctx) // otherwise the store might believe a revoked replica
 	}
+	wg.Go(func() { w.testSelf(ctx) })
 	if w.store != nil {
 		wg.Go(func() { w.store.Run(ctx) })
 	}
