@@ -143,7 +143,7 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 	var due []uint64 // rounds that have ended and are unread; a day's worth at most
 	for missed := false; ctx.Err() == nil; {
 		open := d.m.round()
-		oldest := n.RoundAt(time.Now().Add(-client.BoardsKept))
+		oldest := n.RoundAt(d.m.now().Add(-client.BoardsKept))
 		if next > open+1 { // the clock was ahead, or is behind
 			next = oldest
 			due = nil
@@ -160,6 +160,9 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 		}
 		round := due[0]
 		board, err := boards.Read(ctx, round)
+		if next > d.m.round()+1 {
+			continue // the clock has been set back, so boards that were skipped may still be kept
+		}
 		due = due[1:]
 		if err != nil && !errors.Is(err, client.ErrExpired) {
 			due = append(due, round)

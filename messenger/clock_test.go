@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -90,6 +91,35 @@ func TestADeskThatCannotLearnTheDateKeepsItsKeysAndSaysSo(t *testing.T) {
 		b.rounds(3)
 		if _, kept := desk.desk.keys.Load().Key(1); kept || desk.warned("erases its old keys late") {
 			b.Errorf("the key is kept: %v; the warnings are %q", kept, desk.Status().Warnings)
+		}
+	})
+}
+
+// The desk has been off for 20 hours, and starts with its clock 23 hours ahead. So it skips boards
+// that are still kept, until the clock is set.
+func TestBoardsThatAWrongClockSkippedKeepTheirKey(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"})
+		time.Sleep(23 * time.Hour)
+		b.knock(desk, randomNotes(1)...)
+		time.Sleep(20 * time.Hour)
+
+		// The first of the skipped boards takes a moment to come.
+		var delayed atomic.Bool
+		b.Script = func(_ *gw.Conn, f wire.Frame) bool {
+			if fetch, ok := f.(wire.Fetch); ok && b.Net.Deadline(fetch.Round).Sub(b.Net.Genesis) < day && !delayed.Swap(true) {
+				time.Sleep(time.Second)
+			}
+			return false
+		}
+		desk.clockError.Store(int64(23 * time.Hour))
+		desk.start()
+		b.rounds(4)
+		desk.clockError.Store(0)
+		b.rounds(4)
+		if len(desk.requests()) != 1 {
+			b.Error("the knock is lost")
 		}
 	})
 }
