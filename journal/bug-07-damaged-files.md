@@ -21,7 +21,8 @@ The other files that servers store had smaller faults:
 `replica.TestADamagedTicketKeyIsNotUsedAndIsCopiedAgain`, and one test of read errors in each of `durable`, `boardstore`, `intake` and `replica`.
 
 **Cost.** Three formats changed, and the old files are refused: pages (version 3), reply tables and intake logs (version 2). Tables and pages grow by 0.1%, and intake logs by 1.6%.
-A table is copied once more before it is synced. A lookup on disk reads 4 KiB at each step, and no longer only an ID. Every stored board is read once an hour, and a worker keeps a day's outcome records in memory, about 9 MB at 60 shards.
+The checksums of a table of 40,000 replies take about 1 ms, and a lookup on disk takes 3.9 µs for each ID where it took 3.3.
+Every stored board is read once an hour, and a worker keeps a day's outcome records in memory, about 9 MB at 60 shards.
 The effect on a round's latency was not measured. A file that keeps giving read errors is not repaired until an operator deletes it, and a worker that started with such a file is not ready until then.
 
-**Attempts that failed.** None.
+**Attempts that failed.** At first each step of a lookup read and checked a whole block anew, which took 13.5 µs for each ID. An open file now keeps the last blocks that it has checked.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync"
 )
 
 // A checked file is its content, and then a big-endian CRC-32C for each block of the content, so
@@ -61,8 +62,8 @@ func Checked(name string, f File) (File, error) {
 	}
 
 	size := last*blockSize + rest
-	content := checkedFile{f, sizedName(name, size), size}
-	if _, err := content.blocks(last, last); err != nil { // this checks the size
+	content := &checkedFile{File: f, name: sizedName(name, size), size: size}
+	if _, err := content.blocks(nil, last, last); err != nil { // this checks the size
 		return nil, err
 	}
 	return content, nil
@@ -88,7 +89,7 @@ func ReadChecked(folder Folder, name string) ([]byte, error) {
 		return nil, err
 	}
 	defer content.Close()
-	return content.(checkedFile).blocks(0, content.Size()/blockSize)
+	return content.(*checkedFile).blocks(nil, 0, content.Size()/blockSize)
 }
 
 // Verify reads the whole of a checked file, a little at a time.
@@ -100,9 +101,10 @@ func Verify(folder Folder, name string) error {
 	defer content.Close()
 
 	const step = 64
+	var buffer []byte
 	last := content.Size() / blockSize
 	for first := int64(0); first <= last && err == nil; first += step {
-		_, err = content.(checkedFile).blocks(first, min(first+step-1, last))
+		buffer, err = content.(*checkedFile).blocks(buffer, first, min(first+step-1, last))
 	}
 	return err
 }
@@ -111,11 +113,16 @@ type checkedFile struct {
 	File
 	name string // see sizedName
 	size int64
+
+	// The blocks of the last read are kept, because a search reads many places that are close together.
+	mu       sync.Mutex
+	kept     []byte
+	keptFrom int64
 }
 
-func (c checkedFile) Size() int64 { return c.size }
+func (c *checkedFile) Size() int64 { return c.size }
 
-func (c checkedFile) ReadAt(b []byte, offset int64) (int, error) {
+func (c *checkedFile) ReadAt(b []byte, offset int64) (int, error) {
 	if offset < 0 {
 		return 0, errors.New("read a checked file: negative offset")
 	}
@@ -126,21 +133,28 @@ func (c checkedFile) ReadAt(b []byte, offset int64) (int, error) {
 		return 0, io.EOF
 	}
 
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	end := min(offset+int64(len(b)), c.size)
-	data, err := c.blocks(offset/blockSize, (end-1)/blockSize)
-	if err != nil {
-		return 0, err
+	if offset < c.keptFrom || end > c.keptFrom+int64(len(c.kept)) {
+		var err error
+		c.keptFrom = offset / blockSize * blockSize
+		if c.kept, err = c.blocks(c.kept, offset/blockSize, (end-1)/blockSize); err != nil {
+			return 0, err
+		}
 	}
-	n := copy(b, data[offset%blockSize:])
+
+	n := copy(b, c.kept[offset-c.keptFrom:])
 	if n < len(b) {
 		return n, io.EOF
 	}
 	return n, nil
 }
 
-// blocks reads and checks the blocks from first to last.
-func (c checkedFile) blocks(first, last int64) ([]byte, error) {
-	data := make([]byte, min((last+1)*blockSize, c.size)-first*blockSize)
+// blocks reads and checks the blocks from first to last. It uses buffer if that is large enough.
+func (c *checkedFile) blocks(buffer []byte, first, last int64) ([]byte, error) {
+	length := int(min((last+1)*blockSize, c.size) - first*blockSize)
+	data := slices.Grow(buffer[:0], length)[:length]
 	sums := make([]byte, (last-first+1)*sumSize)
 	if err := errors.Join(c.readAll(data, first*blockSize), c.readAll(sums, c.size+first*sumSize)); err != nil {
 		return nil, err
@@ -156,7 +170,7 @@ func (c checkedFile) blocks(first, last int64) ([]byte, error) {
 }
 
 // readAll never returns io.EOF, which a caller could take for the end of the content.
-func (c checkedFile) readAll(b []byte, offset int64) error {
+func (c *checkedFile) readAll(b []byte, offset int64) error {
 	switch n, err := c.File.ReadAt(b, offset); {
 	case n == len(b):
 		return nil
