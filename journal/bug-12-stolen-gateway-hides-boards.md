@@ -6,12 +6,13 @@
 
 **Fix.** A replica of position 1 signs each final outcome on request: the digest and size of each page, or no pages for an abort. Gateways store this summary, and send it before the board.
 The reader checks the signature and every page. It believes *expired* only from several gateways ([bug 10](bug-10-board-called-expired.md)), and one connection keeps it for at most two turns of five periods and 20 s each.
+A desk now reads untried boards before it retries any, so boards at which a gateway stalls cannot keep new ones waiting for hours.
 The reader's check also catches a gateway's damaged disk.
 
 The signature is not part of the outcome record, because an abort has no record, and because a late edition can change the key ([bug 11](bug-11-late-edition.md)).
 Each page has its own digest, so that a wrong page does not spoil a large download that has passed through several gateways.
 
-**Tests.** `messenger.TestOneGatewayCannotSilentlyHideEveryBoard`; `session.TestOneGatewayCannotHideOrAlterABoard`, with eleven ways to lie or stall; `docs/vectors/summaries.json`.
+**Tests.** `messenger.TestOneGatewayCannotSilentlyHideEveryBoard`; `session.TestOneGatewayCannotHideOrAlterABoard`, with eleven ways to lie or stall; `messenger.TestBoardsThatStallDoNotDelayNewOnes`; `docs/vectors/summaries.json`.
 
 **Cost.** The client protocol is now version 4, and boards from before the upgrade count as expired. A board grows by 77 bytes, and 36 for each page. A desk makes a handshake about every six periods.
 A gateway makes one more call to the replicas for each round, including each round of a stall, and syncs one more small file, which `board_mib` does not count.

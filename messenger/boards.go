@@ -9,6 +9,7 @@ package messenger
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -136,18 +137,21 @@ func (d *desk) run(r *run) {
 }
 
 // read fetches the oldest boards first, because they expire first. A board that cannot be read
-// goes to the back of the queue, so that it delays no other.
+// is tried again only while no untried board waits, because each failure can take minutes.
 func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetched)) {
 	n := d.m.net
 	next := d.progress.Load().Next
-	var due []uint64 // rounds that have ended and are unread; a day's worth at most
+	var due []uint64            // rounds that have ended and are unread; a day's worth at most
+	failed := map[uint64]bool{} // those of them that have been tried
 	for missed := false; ctx.Err() == nil; {
 		open := d.m.round()
 		oldest := n.RoundAt(d.m.now().Add(-client.BoardsKept))
 		if next > open+1 { // the clock was ahead, or is behind
 			next = oldest
 			due = nil
+			clear(failed)
 		}
+		maps.DeleteFunc(failed, func(round uint64, _ bool) bool { return round < oldest })
 		had := len(due)
 		due = slices.DeleteFunc(due, func(round uint64) bool { return round < oldest })
 		missed = missed || next < oldest || len(due) < had
@@ -158,13 +162,17 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 			sleep(ctx, min(time.Until(n.Deadline(next)), n.Period()))
 			continue
 		}
-		round := due[0]
+
+		first := max(0, slices.IndexFunc(due, func(round uint64) bool { return !failed[round] }))
+		round := due[first]
 		board, err := boards.Read(ctx, round)
 		if next > d.m.round()+1 {
 			continue // the clock has been set back, so boards that were skipped may still be kept
 		}
-		due = due[1:]
+		due = slices.Delete(due, first, first+1)
+		delete(failed, round)
 		if err != nil && !errors.Is(err, client.ErrExpired) {
+			failed[round] = true
 			due = append(due, round)
 			if missed { // saveLoop must give up old tips and erase their keys, even if no board ever comes
 				emit(fetched{missed: true, through: slices.Min(due) - 1})

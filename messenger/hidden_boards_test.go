@@ -45,3 +45,22 @@ func TestOneGatewayCannotSilentlyHideEveryBoard(t *testing.T) {
 		}
 	})
 }
+
+// A gateway keeps the desk waiting for each of many old boards that no other gateway has. The desk
+// goes on asking for them, but new boards must not wait for that.
+func TestBoardsThatStallDoNotDelayNewOnes(t *testing.T) {
+	withFixture(t, func(b fixture) {
+		const stalled = 20
+		b.Script = func(_ *gw.Conn, f wire.Frame) bool {
+			fetch, isFetch := f.(wire.Fetch)
+			return isFetch && fetch.Round <= stalled
+		}
+		desk := b.create(Options{Desk: "Desk"}).start()
+		b.rounds(5 * stalled) // by now each has failed once
+
+		b.knock(desk, randomNotes(1)...)
+		if b.rounds(6); len(desk.requests()) != 1 {
+			t.Errorf("six rounds after a knock, the desk has %d requests", len(desk.requests()))
+		}
+	})
+}
