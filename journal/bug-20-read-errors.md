@@ -4,10 +4,10 @@
 
 **Cause.** Recovery took a page that could not be read for one that had failed its check.
 
-**Fix.** Opening never overwrites an unread page, of a mirror or of the key file. The store opens without it only if its copy is intact and repair would overwrite no piece of any record, and then warns the user. Otherwise `Open` fails with `ErrUnreadable` and changes nothing. The client's other stored file, the state of a line in a `client.FileStore`, already has a checksum and is not replaced after a read error; backups have a checksum too.
+**Fix.** If the disk fails to read any page of a mirror, `Open` fails with `ErrUnreadable` and changes nothing. A copy of the key that cannot be read is left alone, and the other copy is used. The client's other stored file, the state of a line in a `client.FileStore`, already has a checksum and is not replaced after a read error; backups have a checksum too.
 
-**Tests.** In `store`: `TestAPassingReadErrorDestroysNoRecord`, `TestAReadErrorInTheOnlyGoodCopyDestroysNothing`, `TestTheStoreOpensWithoutAPageThatOneMirrorCannotRead` and `TestAKeyThatCannotBeReadIsNotCalledDamaged`.
+**Tests.** In `store`: `TestAPassingReadErrorDestroysNoRecord`, `TestAReadErrorInTheOnlyGoodCopyDestroysNothing`, `TestAnOldMirrorIsNotUsedWhileTheNewerCannotBeRead`, `TestAReadErrorInOneMirrorChangesNothing` and `TestAKeyThatCannotBeReadIsNotCalledDamaged`.
 
-**Cost.** A store with a lasting bad sector in both copies of a page, or with one together with an interrupted write, no longer opens by itself. The error says to copy its files to a good disk, where the unreadable pages count as damage. A single bad sector is no longer rewritten at once, so the warning can recur.
+**Cost.** A store with a lasting bad sector no longer opens by itself. The error names the file, and says to copy the files to a good disk, where the unreadable pages count as damage, or to move the failing mirror away.
 
-**Not chosen.** Reading a failed page again before the repair. That only narrows the window.
+**Failed attempts.** The first fix opened the store without an unread page if everything that could be read agreed. A review found that this still lost records: with one old mirror, and the newer pages of the other unread, the store ran on the old data, and its next writes overwrote the newer records. One unread page was enough, and no other page shows that case. Reading a failed page again before the repair only narrows the window.

@@ -195,8 +195,6 @@ func (m *Messenger) reportDamage(c store.Contents) {
 	}
 	if c.Lost > 0 && time.Since(m.settings.LostAt) < warnFor {
 		m.warn("damage", "Part of the store is damaged beyond repair. A contact or some old messages may be missing; all else is intact. Have the disk checked.")
-	} else if c.Unread > 0 {
-		m.warn("damage", "The disk failed to read part of the store, so its second copy was used. Have the disk checked.")
 	} else if c.Outdated > 0 {
 		m.warn("damage", "One of the store's two files was older than the other, as after a crash or an unfinished restore. "+
 			"It has been brought up to date, and nothing was lost. If you meant to go back to a backup, restore the whole folder.")

@@ -123,7 +123,7 @@ func (m *machine) open(t *testing.T) (*Store, Contents) {
 // leftovers fails the test if any page holds what no record does.
 func (m *machine) leftovers(t *testing.T, c Contents) {
 	t.Helper()
-	s, _, _ := m.clone().attach().scan()
+	s, _ := m.clone().attach().scan()
 	for _, p := range slices.Concat(s[0], s[1]) {
 		if p != nil && !p.free() && p.name != sizeRecord {
 			if now := c.Records[p.name]; len(now) != p.size || !bytes.Equal(pageOf(p.name, stamp{}, now, p.index).piece, p.piece) {

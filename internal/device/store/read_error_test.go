@@ -78,15 +78,48 @@ func (m *machine) sameFiles(other *machine) bool {
 		slices.EqualFunc(m.files[1].cache, other.files[1].cache, bytes.Equal)
 }
 
-func TestTheStoreOpensWithoutAPageThatOneMirrorCannotRead(t *testing.T) {
+// Once the disk reads again, or the user has moved the failing file away, every record is there.
+func TestAReadErrorInOneMirrorChangesNothing(t *testing.T) {
 	base, start := started(t)
 	for mirror := range 2 {
 		for bad := -1; bad < 8; bad++ {
 			m := base.clone()
-			c, err := m.openWithBadSector(mirror, bad)
-			if err != nil || c.Unread == 0 || !maps.EqualFunc(c.Records, start, bytes.Equal) || !m.sameFiles(base) {
-				t.Fatalf("mirror %d, page %d: %d records, %d pages unread, files unchanged: %v, error: %v",
-					mirror, bad, len(c.Records), c.Unread, m.sameFiles(base), err)
+			if _, err := m.openWithBadSector(mirror, bad); !errors.Is(err, ErrUnreadable) || !m.sameFiles(base) {
+				t.Fatalf("mirror %d, page %d: files unchanged: %v, error: %v", mirror, bad, m.sameFiles(base), err)
+			}
+
+			if bad%2 == 0 {
+				m.files[mirror].cache = nil
+			}
+			if _, c := m.open(t); !maps.EqualFunc(c.Records, start, bytes.Equal) || c.Lost > 0 {
+				t.Fatalf("mirror %d, page %d: %d records, and %d pages lost", mirror, bad, len(c.Records), c.Lost)
+			}
+		}
+	}
+}
+
+// One mirror is old, and the disk fails to read the pages in which the other is newer. All that
+// can be read agrees, yet a store that opened would show old records, and write over the new ones.
+func TestAnOldMirrorIsNotUsedWhileTheNewerCannotBeRead(t *testing.T) {
+	base, _ := started(t)
+	v, _ := base.open(t)
+	old := base.clone()
+	want := []byte("a tip")
+	if err := v.Put("tip", want); err != nil {
+		t.Fatal(err)
+	}
+
+	for newer := range 2 {
+		for _, bad := range []int{-1, v.records["tip"].pages[0]} {
+			m := base.clone()
+			m.files[1-newer].cache = slices.Clone(old.files[1-newer].cache)
+			failing := m.attach()
+			failing.mirrors[newer] = badSectorFile{failing.mirrors[newer], bad}
+			if _, err := failing.recover(); err == nil {
+				failing.Put("next", []byte("a later write"))
+			}
+			if _, c := m.open(t); !bytes.Equal(c.Records["tip"], want) {
+				t.Errorf("mirror %d is newer, and page %d unread: the record is gone", newer, bad)
 			}
 		}
 	}

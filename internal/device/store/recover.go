@@ -21,19 +21,10 @@ type Contents struct {
 	// Lost counts the pages that are gone from both, at this opening or any
 	// before. Their records are missing.
 	Lost int
-	// Unread counts the pages that the disk failed to read in one mirror. The other mirror was
-	// used, and they have been left as they are.
-	Unread int
 }
 
-// A scan is every page of both mirrors. One that is damaged, missing or unread is nil.
+// A scan is every page of both mirrors. One that is damaged or missing is nil.
 type scan [2][]*page
-
-// An unreadPage is one whose read failed. Unlike a damaged page, it may be intact.
-type unreadPage struct {
-	mirror, at int
-	err        error
-}
 
 func readError(err error) error {
 	return fmt.Errorf("%w: %w", ErrUnreadable, err)
@@ -50,14 +41,16 @@ type candidate struct {
 
 func (d *candidate) whole() bool { return d.found == len(d.at) }
 
-func (v *Store) scan() (s scan, unread []unreadPage, err error) {
+// scan fails if the disk fails to read any page. That page may be intact, and newer than its copy.
+// Nothing else need show that, so a store that did without it could overwrite the latest records.
+func (v *Store) scan() (s scan, err error) {
 	var lengths [2]int
 	for m, f := range v.mirrors {
 		// A killed process may have left writes in the cache. They must be on the
 		// disk before the other mirror is changed to match them.
 		info, err := f.Stat()
 		if err = errors.Join(err, f.Sync()); err != nil {
-			return s, nil, err
+			return s, err
 		}
 		lengths[m] = int(min(info.Size()/pageSize, maxPages))
 	}
@@ -67,42 +60,12 @@ func (v *Store) scan() (s scan, unread []unreadPage, err error) {
 		s[m] = make([]*page, max(lengths[0], lengths[1]))
 		for at := range lengths[m] {
 			if n, err := f.ReadAt(sealed, int64(at)*pageSize); n < pageSize {
-				unread = append(unread, unreadPage{m, at, err})
-			} else {
-				s[m][at] = openPage(v.aead, sealed, at)
+				return s, readError(err)
 			}
+			s[m][at] = openPage(v.aead, sealed, at)
 		}
 	}
-	return s, unread, nil
-}
-
-// doWithout puts the other mirror's page in the place of each unread one, so that repair leaves
-// it alone. It fails if the unread pages could have changed the choice of records: if one has no
-// intact copy, or if repair would overwrite an intact piece of some version of a record.
-func (s scan) doWithout(unread []unreadPage, want map[int]*page) error {
-	if len(unread) == 0 {
-		return nil
-	}
-	for _, u := range unread {
-		if s.newest(u.at) == nil {
-			return readError(u.err)
-		}
-	}
-	for m := range s {
-		for at, p := range s[m] {
-			if p == nil || (p.free() && want[at] == nil) {
-				continue
-			}
-			if want[at] == nil || want[at].stamp != p.stamp {
-				return readError(unread[0].err)
-			}
-		}
-	}
-
-	for _, u := range unread {
-		s[u.mirror][u.at] = s.newest(u.at)
-	}
-	return nil
+	return s, nil
 }
 
 // newest returns the later of the two pages at a place, or nil if neither can be read.
@@ -204,7 +167,7 @@ func (s scan) choose() (chosen []*candidate, want map[int]*page) {
 // intact page of those, so a crash during recovery loses nothing.
 func (v *Store) recover() (Contents, error) {
 	c := Contents{Records: map[string][]byte{}}
-	s, unread, err := v.scan()
+	s, err := v.scan()
 	if err != nil {
 		return c, err
 	}
@@ -218,10 +181,6 @@ func (v *Store) recover() (Contents, error) {
 	}
 
 	chosen, want := s.choose()
-	if err := s.doWithout(unread, want); err != nil {
-		return c, err
-	}
-	c.Unread = len(unread)
 	if len(chosen) == 0 {
 		return c, fmt.Errorf("%w: none of its pages can be read", ErrDamaged)
 	}
@@ -230,11 +189,6 @@ func (v *Store) recover() (Contents, error) {
 		v.records[d.name] = &record{pages: d.at, dirty: len(d.at)}
 		c.Records[d.name] = slices.Concat(d.pieces...)
 		needed = max(needed, slices.Max(d.at)+1)
-	}
-	for _, u := range unread {
-		if p := want[u.at]; p != nil {
-			v.records[p.name].first = u.mirror // only the other is known to be whole
-		}
 	}
 
 	if size := c.Records[sizeRecord]; size != nil {

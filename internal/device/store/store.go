@@ -5,8 +5,7 @@
 // place. A Put that failed or was interrupted leaves the old value or the new one. A page that
 // is lost from both mirrors is counted, and affects no other record. If one mirror is older than
 // the other, as after an interrupted restore, it is brought up to date. A page that the disk
-// fails to read is not taken for damaged: Open does without it if that is safe, and otherwise fails
-// and changes nothing.
+// fails to read is not taken for damaged: Open fails, and changes nothing.
 //
 // Without the passphrase, the folder reveals four files with fixed names, a size that is a
 // power of two, and when it was last written. Two snapshots of it reveal which pages changed
@@ -52,7 +51,8 @@ var (
 	ErrMixed      = errors.New("the store's files pages.1 and pages.2 come from two copies of it that were both used, and nothing has been changed; " +
 		"restore both from one backup, or move one of them out of the folder to go on with the other")
 	ErrUnreadable = errors.New("the disk failed to read the store, and nothing has been changed; try again, and if that keeps failing, " +
-		"copy the store's files to a good disk with a tool that skips unreadable blocks, such as ddrescue")
+		"copy the store's files to a good disk with a tool that skips unreadable blocks, such as ddrescue; " +
+		"if only one of pages.1 and pages.2 fails, you can instead move that file out of the folder, and go on with the other")
 	ErrLocked  = errors.New("the store is in use by another process; stop that one first")
 	ErrMissing = errors.New("there is no store here")
 	ErrExists  = errors.New("there is a store here already")
