@@ -154,6 +154,11 @@ func (b tab) requireNoTrace(pattern string) {
 
 func TestAPageThatHasStoppedKeepsOnlyItsDraftsAndNotForLong(t *testing.T) {
 	b, server := alone(t)
+	b.invite("Jonas")
+	b.fill("#composer textarea", "Goodbye")
+	b.open("details")
+	b.open("remove")
+	b.finish("Remove")
 	b.invite("Maya Okafor")
 	b.say("I have the logs")
 	b.fill("#composer textarea", "Half a thought")
@@ -164,7 +169,7 @@ func TestAPageThatHasStoppedKeepsOnlyItsDraftsAndNotForLong(t *testing.T) {
 	server.stop(nil)
 	must(t, server.Wait())
 	b.sees("#unsent", "Half a thought")
-	b.requireNoTrace("Maya|the logs|DEADDROP-INVITE")
+	b.requireNoTrace("Maya|Goodbye|the logs|DEADDROP-INVITE")
 	b.picture("stopped")
 
 	b.eval(`fiveMinutesLater(); ""`)

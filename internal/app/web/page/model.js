@@ -46,7 +46,8 @@ export const current = () => model.state?.contacts.find(c => c.id === model.open
 function stop() {
   if (!model.gone && model.state) {
     const { status, period } = model.state;
-    const unsent = [...new Set(model.drafts.values())].filter(Boolean);
+    const ids = ["tip", ...model.state.contacts.map(c => c.id)]; // a removed conversation's draft goes with it
+    const unsent = [...new Set(ids.map(id => model.drafts.get(id)))].filter(Boolean);
     forget();
     model.state = { status, period, contacts: [], journalists: [], messages: [], found: {} };
     model.setup.cards = [];
