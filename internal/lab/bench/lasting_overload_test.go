@@ -11,12 +11,17 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
@@ -26,10 +31,10 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// overloadWorkload uploads when lines do. Its first measured round has no overload.
+// overloadWorkload uploads when lines do.
 const overloadWorkload = `
 clients = 20000
-warmup = 1
+warmup = 2
 period = "5s"
 noise = 1000
 [knock]
@@ -41,7 +46,7 @@ to = -0.15
 
 // An overloadRound is what the clients saw of one round.
 type overloadRound struct {
-	cpu           time.Duration // of all gateways
+	cpu, granted  time.Duration // of all gateways
 	sent, in      int
 	accepted      int
 	slowest       float64 // in periods, of the accepted onions that had their outcome
@@ -50,13 +55,52 @@ type overloadRound struct {
 	boardWasFound bool
 }
 
-// overloadRun plays so many rounds. From the second to the end of the run, the three gateways share one
-// core with a busy loop, at the given niceness. Everything else has the other cores. In the round numbered
-// squeeze, if that is not zero, there are two more busy loops.
-func overloadRun(t *testing.T, niceness, rounds, squeeze int) (result []overloadRound) {
+// freeRounds is how many measured rounds come before the overload. They show what the gateways need.
+const freeRounds = 2
+
+// A throttle limits a process to a share of a core, by pausing it whenever it has used more. A busy loop
+// and a niceness would do the same, but only in coarse steps, and differently on each processor.
+type throttle struct {
+	node  *cluster.Node
+	pid   int
+	share atomic.Int64 // of processor time in a second
+}
+
+func (th *throttle) used() time.Duration {
+	var used unix.Timespec
+	unix.ClockGettime(int32(^th.pid<<3|2), &used) // the clock that clock_getcpuclockid(3) returns
+	return time.Duration(used.Nano())
+}
+
+// run lets the process save up only a few milliseconds, as a scheduler would.
+func (th *throttle) run(ctx context.Context) {
+	const step, mostSaved = 2 * time.Millisecond, 4 * time.Millisecond
+	defer th.node.Resume()
+	var credit time.Duration
+	paused := false
+	for at, used := time.Now(), th.used(); sleep.For(ctx, step); {
+		now, usedNow := time.Now(), th.used()
+		earned := time.Duration(now.Sub(at).Seconds() * float64(th.share.Load()))
+		credit = min(credit+earned-max(usedNow-used, 0), mostSaved)
+		at, used = now, usedNow
+
+		switch {
+		case credit < 0 && !paused:
+			th.node.Pause()
+		case credit >= 0 && paused:
+			th.node.Resume()
+		}
+		paused = credit < 0
+	}
+}
+
+// overloadRun plays freeRounds rounds, in which the three gateways share one core, and then so many more.
+// In each of those, counted from 0, they get the part of their need that grant returns. The last part
+// holds until the run ends. Everything else has the other cores. It returns the last free round, and the others.
+func overloadRun(t *testing.T, rounds int, grant func(round int) float64) (free overloadRound, limited []overloadRound) {
 	cores := proc.Cores()
 	if len(cores) < 3 {
-		t.Skip("it needs three cores")
+		t.Fatal("this test needs three cores")
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3)) // which decides the time for the first handshakes
 	narrow := cores[len(cores)-1]
@@ -65,63 +109,65 @@ func overloadRun(t *testing.T, niceness, rounds, squeeze int) (result []overload
 		others = append(others, strconv.Itoa(core))
 	}
 
-	dir := t.TempDir()
-	wrapper := filepath.Join(dir, "lab")
+	wrapper := filepath.Join(t.TempDir(), "lab")
 	script := fmt.Sprintf(`#!/bin/sh
 case "$2" in
-*/gateway*/node.toml) echo $$ >"$2.pid"; exec nice -n %d %[3]q "$@" ;;
-*) exec taskset -c %[2]s %[3]q "$@" ;;
+*/gateway*/node.toml) echo $$ >"$2.pid"; exec %[2]q "$@" ;;
+*) exec taskset -c %[1]s %[2]q "$@" ;;
 esac
-`, niceness, strings.Join(others, ","), testnet.Path(t, testnet.Lab))
+`, strings.Join(others, ","), testnet.Path(t, testnet.Lab))
 	if err := os.WriteFile(wrapper, []byte(script), 0o700); err != nil {
 		t.Fatal(err)
 	}
 
 	w := nt.Must(workload.Parse([]byte(overloadWorkload)))
-	w.Rounds = rounds
+	w.Rounds = freeRounds + rounds
 	b := nt.Must(bench.New(w, wrapper, t.ArtifactDir()))
 	c := b.Cluster
-	gateways := c.Net.All(1, netconf.Gateway)
-	result = make([]overloadRound, rounds)
+	result := make([]overloadRound, w.Rounds)
 
-	var loops []*proc.Process
-	startLoop := func() {
-		cmd := exec.Command("bash", "-c", "while ((SECONDS < 600)); do :; done")
-		loop := nt.Must(proc.Start(cmd, filepath.Join(dir, "loop.log"), []int{narrow}))
-		t.Cleanup(loop.Kill)
-		loops = append(loops, loop)
-	}
+	var throttling sync.WaitGroup
+	running, stop := context.WithCancel(t.Context())
+	defer throttling.Wait()
+	defer stop()
 
 	var first uint64
 	b.Meanwhile = func(ctx context.Context, measured uint64) error {
 		first = measured
-		var before time.Duration
-		for k := 0; k <= rounds && sleep.For(ctx, time.Until(c.Net.Opens(first+uint64(k)).Add(c.Net.Period*3/10))); k++ {
+		var gateways []*throttle
+		var before, need time.Duration
+		for k := 0; k <= w.Rounds && sleep.For(ctx, time.Until(c.Net.Opens(first+uint64(k)).Add(c.Net.Period*3/10))); k++ {
+			if k == 0 {
+				for _, id := range c.Net.All(1, netconf.Gateway) {
+					pid := strings.TrimSpace(string(nt.Must(os.ReadFile(c.Node(id).Config() + ".pid"))))
+					if err := exec.Command("taskset", "-a", "-p", "-c", strconv.Itoa(narrow), pid).Run(); err != nil {
+						return err
+					}
+					gateways = append(gateways, &throttle{node: c.Node(id), pid: nt.Must(strconv.Atoi(pid))})
+				}
+			}
+
 			var used time.Duration
-			for _, id := range gateways {
-				used += c.Node(id).Usage().CPU
+			for _, g := range gateways {
+				used += g.used()
 			}
 			if k > 0 {
 				result[k-1].cpu = used - before
 			}
 			before = used
+			if k > 0 && k <= freeRounds {
+				need += result[k-1].cpu / freeRounds
+			}
+			if k < freeRounds || k == w.Rounds {
+				continue
+			}
 
-			switch k {
-			case 0:
-				for _, id := range gateways {
-					pid := strings.TrimSpace(string(nt.Must(os.ReadFile(c.Node(id).Config() + ".pid"))))
-					if err := exec.Command("taskset", "-a", "-p", "-c", strconv.Itoa(narrow), pid).Run(); err != nil {
-						return err
-					}
+			result[k].granted = time.Duration(grant(k-freeRounds) * float64(need))
+			for _, g := range gateways {
+				g.share.Store(int64(float64(result[k].granted) / c.Net.Period.Seconds() / float64(len(gateways))))
+				if k == freeRounds {
+					throttling.Go(func() { g.run(running) })
 				}
-			case 1:
-				startLoop()
-			case squeeze - 1:
-				startLoop()
-				startLoop()
-			case squeeze:
-				loops[1].Kill()
-				loops[2].Kill()
 			}
 		}
 		return nil
@@ -136,10 +182,20 @@ esac
 	for k := range result {
 		r := &result[k]
 		r.count(t, record, first+uint64(k), c.Net, w.Clients)
-		t.Logf("round %2d: gateways used %.2f s; %5d sent, %5d in, %5d accepted; slowest outcome %5.2f periods; no reply or expired: %d accepted, %d others; board read: %v",
-			k+1, r.cpu.Seconds(), r.sent, r.in, r.accepted, r.slowest, r.lost, r.uninformed, r.boardWasFound)
+		t.Logf("round %2d: gateways used %.2f s of %.2f; %5d sent, %5d in, %5d accepted; slowest outcome %5.2f periods; no reply or expired: %d accepted, %d others; board read: %v",
+			k+1, r.cpu.Seconds(), r.granted.Seconds(), r.sent, r.in, r.accepted, r.slowest, r.lost, r.uninformed, r.boardWasFound)
 	}
-	return result
+
+	for kind, n := range summary.ByKind {
+		if kind != check.NoOutcome && kind != check.NeverTold && kind != check.NoBoard { // the last rounds' may be outstanding
+			t.Errorf("the checker found %d violations of the kind %q", n, kind)
+		}
+	}
+	free = result[freeRounds-1]
+	if free.in < w.Clients*99/100 {
+		t.Fatalf("only %d uploads got in before the overload, so the gateways' need is unknown", free.in)
+	}
+	return free, result[freeRounds:]
 }
 
 func (r *overloadRound) count(t *testing.T, record check.Record, round uint64, n *netconf.Network, clients int) {
@@ -201,9 +257,10 @@ func TestBugEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
 	if knownbug.Fails(t, "never got their replies|never learnt whether") {
 		return
 	}
-	const judged = 11
+	const judged = 10
 	var lost, uninformed, boards int
-	for _, r := range overloadRun(t, 15, judged+netconf.Retention+2, 0)[:judged] {
+	_, rounds := overloadRun(t, judged+netconf.Retention+2, func(int) float64 { return 2.0 / 3 })
+	for _, r := range rounds[:judged] {
 		lost += r.lost
 		uninformed += r.uninformed
 		if !r.boardWasFound {
@@ -227,35 +284,36 @@ func TestBugGatewaysThatAreALittleShortStillCarryManyUploads(t *testing.T) {
 	if knownbug.Fails(t, "of the uploads got in") {
 		return
 	}
-	rounds := overloadRun(t, 12, 15, 0)
+	free, rounds := overloadRun(t, 14, func(int) float64 { return 1.14 })
 	var in, wanted int
-	for _, r := range rounds[5:] {
+	for _, r := range rounds[4:] {
 		in += r.in
-		wanted += rounds[0].in
+		wanted += free.in
 	}
 	if in < wanted/3 {
 		t.Errorf("only %d%% of the uploads got in, from the fifth round of the overload on", 100*in/wanted)
 	}
 }
 
-// The gateways have enough processor time, and carry every upload for eight rounds. For one round they
-// have less than half of it. Afterwards they have as much as before. It takes three minutes.
+// For eight rounds the gateways have half as much processor time again as they need. For one round they
+// have less than half of that. Afterwards they have as much as before. It takes three minutes.
 func TestBugGatewaysRecoverFromOneSlowRound(t *testing.T) {
 	if knownbug.Fails(t, "of the uploads got in") {
 		return
 	}
-	const squeeze, recovered = 10, 22
-	rounds := overloadRun(t, 10, 30, squeeze)
-	all := rounds[0].in
-	if rounds[squeeze-2].in < all*99/100 {
-		t.Skip("this machine is too slow: the gateways were overloaded before the slow round")
-	}
+	const slow, recovered = 8, 21
+	free, rounds := overloadRun(t, 29, func(round int) float64 {
+		if round == slow {
+			return 0.61
+		}
+		return 1.56
+	})
 	var in, wanted int
 	for _, r := range rounds[recovered:] {
 		in += r.in
-		wanted += all
+		wanted += free.in
 	}
 	if in < wanted*8/10 {
-		t.Errorf("only %d%% of the uploads got in, %d to %d rounds after the slow one", 100*in/wanted, recovered+1-squeeze, len(rounds)-squeeze)
+		t.Errorf("only %d%% of the uploads got in, %d to %d rounds after the slow one", 100*in/wanted, recovered-slow, len(rounds)-1-slow)
 	}
 }
