@@ -22,7 +22,6 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
@@ -253,10 +252,7 @@ func (r *overloadRound) count(t *testing.T, record check.Record, round uint64, n
 // The brief: "Every client that submitted to a committed round gets exactly one reply". The gateways get
 // about two thirds of the processor time of an ordinary round. Only the rounds whose replies expire before
 // the run ends are judged, so nothing here is merely outstanding. It takes four minutes.
-func TestBugEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
-	if knownbug.Fails(t, "never got their replies|never learnt whether") {
-		return
-	}
+func TestEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
 	const judged = 10
 	var lost, uninformed, boards int
 	_, rounds := overloadRun(t, judged+netconf.Retention+2, func(int) float64 { return 2.0 / 3 })
@@ -280,10 +276,7 @@ func TestBugEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
 
 // The gateways get about as much processor time in a period as an ordinary round takes, and so too
 // little only at the peaks. It takes two minutes.
-func TestBugGatewaysThatAreALittleShortStillCarryManyUploads(t *testing.T) {
-	if knownbug.Fails(t, "of the uploads got in") {
-		return
-	}
+func TestGatewaysThatAreALittleShortStillCarryManyUploads(t *testing.T) {
 	free, rounds := overloadRun(t, 14, func(int) float64 { return 1.14 })
 	var in, wanted int
 	for _, r := range rounds[4:] {
@@ -297,10 +290,7 @@ func TestBugGatewaysThatAreALittleShortStillCarryManyUploads(t *testing.T) {
 
 // For eight rounds the gateways have half as much processor time again as they need. For one round they
 // have less than half of that. Afterwards they have as much as before. It takes three minutes.
-func TestBugGatewaysRecoverFromOneSlowRound(t *testing.T) {
-	if knownbug.Fails(t, "of the uploads got in") {
-		return
-	}
+func TestGatewaysRecoverFromOneSlowRound(t *testing.T) {
 	const slow, recovered = 8, 21
 	free, rounds := overloadRun(t, 29, func(round int) float64 {
 		if round == slow {

@@ -170,13 +170,14 @@ const (
 	Slow    State = iota + 1 // the round is still running; stay
 	Stalled                  // the ledger has no majority; stay
 	CutOff                   // this gateway cannot reach its position; try another
+	Busy                     // this gateway is overloaded; ask it less
 )
 
 func (r Reason) String() string {
 	return name(r, "late", "early", "second onion", "closed", "malformed", "flooding", "full", "renew")
 }
 func (s Status) String() string { return name(s, "replied", "aborted", "not included", "expired") }
-func (s State) String() string  { return name(s, "slow", "stalled", "cut off") }
+func (s State) String() string  { return name(s, "slow", "stalled", "cut off", "busy") }
 
 func name[T ~uint8](v T, names ...string) string {
 	if v < 1 || int(v) > len(names) {

@@ -148,9 +148,12 @@ func (q *claimQueue) leave(l lane) {
 func (g *Gateway) handleClaim(out *outbox, req *request, open uint64) {
 	claim := row{requester: req.requester, id: req.ID}
 	c := classOf(req)
-	a, lookUp := g.round(req.Round).await(&claim, c)
+	r := g.round(req.Round)
+	a, lookUp := r.await(&claim, c)
 	if lookUp {
 		g.claims.add(req.Round, &claim, c)
+		// A busy gateway's lookups take longer than a TLS client waits, and a new connection would cost it more.
+		a.waiting = req.requester.peer.stream != 0 && g.overload.isBusy() && r.overdue.Load() == 0
 	}
 	g.sendAnswer(out, req, a, open)
 }
@@ -165,7 +168,7 @@ func (r *round) await(claim *row, c class) (a answer, lookUp bool) {
 		// overdue, silence makes the client try another gateway, which may be able to reach its shard.
 		index, ok := r.answering.find(&claim.requester)
 		due := ok && !r.answering.rows[index].hedged() && atomic.LoadUint32(&r.answering.rows[index].sent) == 0
-		return answer{waiting: due && !r.overdue}, !due
+		return answer{waiting: due && r.overdue.Load() == 0}, !due
 	}
 	if r.table == nil {
 		return answer{}, true

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A Datagram is one UDP packet.
@@ -56,18 +57,22 @@ func (g *Gateway) readDatagrams(socket Socket) {
 		datagrams[k].Data = make([]byte, ticket.MaxSize+1) // one byte more, to detect a datagram that is too long
 	}
 	out := &outbox{gateway: g}
+	queue := &queueWatch{gateway: g, socket: socket}
 
 	for g.ctx.Err() == nil {
 		n, err := socket.ReadBatch(datagrams)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
+		queue.note(datagrams[:n])
 		g.handleDatagrams(out, datagrams[:n])
 		out.flush()
 		g.datagramPace.charge(min(out.flushed, batchSize))
 		out.flushed = 0
 		if n < batchSize {
 			g.pauseReading()
+		} else {
+			queue.yield()
 		}
 	}
 }
@@ -76,7 +81,11 @@ func (g *Gateway) readDatagrams(socket Socket) {
 // shorter than its answers, because its source address may be a victim's.
 func (g *Gateway) handleDatagrams(out *outbox, datagrams []Datagram) {
 	requests := make([]request, 0, batchSize)
+	busy := g.overload.isBusy()
 	for _, d := range datagrams {
+		if busy && len(d.Data) < wire.ClaimDatagram {
+			continue // a hedged Claim asks only for a second copy
+		}
 		req, err := g.openRequest(d.Data, peer{ip: d.Peer.Addr().As16(), port: d.Peer.Port(), local: d.Local.As16()})
 		if err == nil && req.size >= req.Kind.MinDatagram() && d.Peer.Port() != 0 {
 			req.age = d.Age

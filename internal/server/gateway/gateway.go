@@ -15,6 +15,8 @@
 // open (tickets.go). So a client whose answer is lost, or whose gateway has failed, can
 // claim its outcome at any gateway (claims.go).
 //
+// A gateway that is short of processor time lets fewer clients into each round (overload.go).
+//
 // Board readers use TLS connections of their own (reader.go), and are served from a
 // local copy (mirror.go).
 package gateway
@@ -89,6 +91,7 @@ type Gateway struct {
 
 	// Requests.
 	budget         *budget
+	overload       *overload
 	claims         *claimQueue
 	batches        sync.Pool     // of *batch
 	unconfirmed    atomic.Int64  // uploads that wait for an intake log
@@ -138,6 +141,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 		ctx:          ctx,
 		keys:         newKeyring(cfg.Net.Schedule),
 		budget:       newBudget(),
+		overload:     newOverload(cfg.Net.Period),
 		claims:       newClaimQueue(),
 		streamPace:   newPace(cfg.Writes, 1),
 		datagramPace: newPace(cfg.Datagrams, batchSize),

@@ -129,10 +129,12 @@ func (g *Gateway) handlePoll(out *outbox, req *request, open uint64) {
 	switch {
 	case !soon || ahead:
 		frames = append(frames, g.announcement(open)...) // it shows the client that its clock is wrong
+	case !g.overload.letsIn(req.requester.ticket.Serial, req.Round):
+		frames = wire.Append(frames, g.waiting(req.Round))
 	case g.announcement(req.Round) != nil:
 		frames = append(frames, g.announcement(req.Round)...)
-	default:
-		frames = wire.Append(frames, g.waiting(req.Round))
+	default: // "busy" would stop the client from asking again
+		frames = wire.Append(frames, wire.Waiting{Round: req.Round, State: wire.State(g.state.Load())})
 	}
 	if len(frames) > 0 {
 		out.sendWithTicket(&req.requester, frames)
@@ -145,12 +147,19 @@ func (g *Gateway) handlePoll(out *outbox, req *request, open uint64) {
 func (g *Gateway) sendAccepted(out *outbox, to *requester, round uint64) {
 	frames := wire.Append(out.scratch(), wire.Accepted{Round: round, AskAfterMillis: millis(g.askAfter(round))})
 	frames = g.appendSuccessor(frames, to, round, round)
-	frames = append(frames, g.announcement(round+1)...)
+	if g.overload.letsIn(to.ticket.Serial, round+1) {
+		frames = append(frames, g.announcement(round+1)...)
+	}
 	out.sendWithTicket(to, frames)
 }
 
+// waiting says "busy" only in place of "slow", since the other states matter more to a client.
 func (g *Gateway) waiting(round uint64) wire.Waiting {
-	return wire.Waiting{Round: round, State: wire.State(g.state.Load())}
+	state := wire.State(g.state.Load())
+	if state == wire.Slow && g.overload.isBusy() {
+		state = wire.Busy
+	}
+	return wire.Waiting{Round: round, State: state}
 }
 
 func millis(d time.Duration) uint32 { return uint32(max(d, 0).Milliseconds()) }

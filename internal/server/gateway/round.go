@@ -37,6 +37,7 @@ type round struct {
 
 	ending      atomic.Pointer[relay.Ending] // set before table becomes nil
 	leftOut     atomic.Int64                 // admitted uploads that the committed round lacks
+	overdue     atomic.Int64                 // fetches of replies that have taken longer than lookupOverdue
 	lostWarning sync.Once                    // logs that some of those had been accepted
 
 	mu        sync.Mutex
@@ -44,7 +45,6 @@ type round struct {
 	admission *admission // likewise
 	batch     *batch
 	answering *table // the table, from the round's end until its rows have been answered
-	overdue   bool   // that has taken longer than lookupOverdue
 }
 
 // round returns the state of a round that is open, or can still be claimed.
@@ -222,9 +222,6 @@ func (r *round) answerTable(ctx context.Context, prefetched []*group) {
 	case <-answered:
 	case <-time.After(lookupOverdue):
 	}
-	r.mu.Lock()
-	r.overdue = true
-	r.mu.Unlock()
 	if r.number+1 == g.Net.RoundAt(g.Relay.Now()) {
 		g.noteRound(r.number, t)
 	}
@@ -297,6 +294,8 @@ func (r *round) noteNotIncluded(p progress) {
 // watchExpiry runs while a fetch of replies is overdue. The position may have lost its disks
 // and been given a new ledger, and the round has then expired early.
 func (r *round) watchExpiry(ctx context.Context) {
+	r.overdue.Add(1)
+	defer r.overdue.Add(-1)
 	for more := true; more; more = sleep.For(ctx, lookupOverdue) {
 		end, err := r.gateway.Relay.End(ctx, r.number)
 		if err == nil && end.Status == wire.Expired {
@@ -333,6 +332,9 @@ func (g *Gateway) noteRound(round uint64, t *table) {
 // do so in a slow round, within a further quarter of that time. It must be long enough for those
 // claims and their answers to fit the pace, or they would make the round slower still.
 func (g *Gateway) askAfter(round uint64) time.Duration {
+	if g.overload.isBusy() {
+		return g.Net.Period / 2
+	}
 	wait := time.Duration(g.expectedLatency.Load())
 	if g.Datagrams > 0 {
 		packets := 2 * g.Net.At(round).GatewayQuota()

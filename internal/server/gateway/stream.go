@@ -98,6 +98,7 @@ func (g *Gateway) startStream(raw net.Conn) {
 		}
 		g.tasks.Go(s.read) // the handshake has left this goroutine with a large stack
 	})
+	g.paceHandshakes()
 }
 
 // stream returns nil if no open connection has the number.
@@ -161,7 +162,9 @@ func (s *stream) greet(prefix ticket.Prefix) bool {
 	// Closed rounds are left out. Their keys linger in a stall, and would tell the
 	// client that its clock is ahead.
 	for round := open; round <= open+2; round++ {
-		frames = append(frames, g.announcement(round)...)
+		if g.overload.letsIn(contents.Serial, round) {
+			frames = append(frames, g.announcement(round)...)
+		}
 	}
 	s.sendEdition()
 	s.send(frames)
@@ -218,6 +221,7 @@ func (s *stream) hangUp(why wire.Refused) {
 // handle takes the n'th frame in a round's window. It returns the reason to hang up, if any.
 func (s *stream) handle(f wire.Frame, n int, open uint64) wire.Reason {
 	g := s.gateway
+	g.overload.streamReads.Add(streamReads)
 	if n > maxFrames {
 		return wire.Flooding
 	}

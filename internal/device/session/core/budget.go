@@ -72,5 +72,8 @@ func (m *Machine) mayRetry(r *request) bool {
 // with no other recent retries, or eight in a row. Congestion causes neither.
 func (m *Machine) datagramsMayBeBlocked() bool {
 	const sudden, long = 2, 8
+	if m.sparing() {
+		return false
+	}
 	return m.silences >= long || (m.silences >= sudden && m.reached(m.refilledAt(sudden)))
 }

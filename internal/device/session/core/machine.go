@@ -138,6 +138,11 @@ type Machine struct {
 	silences    uint8 // datagrams that have timed out since one with the newest ticket was answered
 	blocked     uint8 // probes in a row that have failed although a connection worked
 	unannounced uint8 // wanted rounds in a row that have closed unannounced
+	turnedAway  uint8 // polls in a row that busy gateways have turned away
+
+	// These count rounds, from the open one on. See busy.go.
+	sparingRounds uint8
+	sitsOutRounds uint8
 
 	tlsOnly       bool
 	hasTicket     bool
@@ -263,6 +268,7 @@ func (m *Machine) advance(now time.Time) {
 
 	round := m.net.RoundAt(now)
 	if edition := m.net.At(round); round != m.round || edition.Edition != m.edition.Edition {
+		m.forgetBusy(round)
 		m.beginRound(round, edition)
 	}
 }

@@ -138,6 +138,10 @@ func (m *Machine) served(from *Source) {
 }
 
 func (m *Machine) receiveWaiting(from *Source, f wire.Waiting) {
+	if f.State == wire.Busy {
+		m.receiveBusy(from)
+		f.State = wire.Slow
+	}
 	r := m.answeredRequest(from, f.Round)
 	fresh := r != nil && r.isFresh(from)
 	if f.State != wire.Slow && f.State != wire.Stalled {
@@ -214,6 +218,7 @@ func (m *Machine) receiveAnnounce(from *Source, round uint64) {
 
 	m.announced = max(m.announced, min(round, m.round+1))
 	m.unannounced = 0
+	m.turnedAway = 0
 	if m.conn.state == open {
 		m.conn.giveUpAt = never
 	}

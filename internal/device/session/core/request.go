@@ -131,6 +131,9 @@ func (m *Machine) Cancel(round uint64) { m.end(m.outstanding(round)) }
 func (m *Machine) Want(now time.Time, round uint64) {
 	m.advance(now)
 	m.expireWant()
+	if m.sitsOut(round) {
+		return
+	}
 	r := m.findByQuestion(poll)
 	if r == nil {
 		r = m.start(request{asks: poll, waits: m.unannounced})
@@ -166,7 +169,7 @@ func (m *Machine) expireWant() {
 
 // startPolls starts the machine's own polls: one after a long idle time, and a probe after losses.
 func (m *Machine) startPolls() {
-	if m.hasTicket && m.findByQuestion(poll) == nil && m.reached(m.sentAt+idlePeriods*m.net.Period) {
+	if m.hasTicket && m.findByQuestion(poll) == nil && m.reached(m.sentAt+m.idleTime()) {
 		m.start(request{asks: poll})
 	}
 	if m.datagramsWork && m.datagramsMayBeBlocked() {

@@ -62,6 +62,11 @@ func (m *Machine) timeout(r *request) time.Duration {
 		return m.streamTimeout(r, first+2*minTimeout) // TCP may have to retransmit
 	}
 
+	if r.asks == poll && m.sparing() {
+		// Quick retries of polls that will be turned away would keep the gateways overloaded.
+		return m.backoff(m.net.Period, 2*m.net.Period, r.misses)
+	}
+
 	// Each retry goes to another gateway, so the timeout stays short, even after one slow round trip.
 	// The retry budget, and not the timeout, limits the rate of retries.
 	limit := max(m.net.Period/20, 2*minTimeout)
@@ -91,6 +96,10 @@ func (m *Machine) uploadTimeout(least time.Duration) time.Duration {
 
 // streamTimeout is the timeout of a request over TLS, where a miss begins a handover.
 func (m *Machine) streamTimeout(r *request, first time.Duration) time.Duration {
+	if m.sparing() {
+		return max(first, m.net.Period)
+	}
+
 	// The repeat of an upload is the last try at this gateway. Near the deadline it gets no extra
 	// time, so that there is still time to upload elsewhere.
 	lastChance := r.misses > 0 && m.deadline(r.round)-m.now < m.net.Period/15
@@ -146,6 +155,8 @@ func (m *Machine) overdueAt(r *request) instant {
 func (m *Machine) claimAt(r *request) instant {
 	liveness := m.deadline(r.round) + m.askAfter/8 + m.claimSpread(r)*3/2
 	switch {
+	case m.sparing():
+		return m.deadline(r.round) + m.net.Period/2 + m.claimSpread(r)
 	case !r.onStream:
 		return m.overdueAt(r)
 	case m.now < liveness:

@@ -1,0 +1,246 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+)
+
+// A gateway that is short of processor time sheds load, so that it can finish what it has begun. A client
+// that is left out of a round by chance costs more than one that is served, since it retries and claims.
+// So the gateway sheds whole clients, before they upload: it gives each round's announcement to only a
+// share of them, and tells the others that it is busy. It never sheds an upload or an ordinary Claim.
+//
+// The share falls while a socket's queue is standing, which means that its reader does not keep
+// up. It rises at all other times. A flood makes queues stand too, and must not be able to keep
+// clients out that way. So the share has a floor, which follows from how fast the gateway reads and from
+// its quota, and not from what anyone sends. The floor of a gateway that is fast enough for its quota is 1.
+
+const (
+	// A queue is standing if its reader has been behind for three quarters of a sample of this length.
+	sampleTime = 500 * time.Millisecond
+	// A reader that gets to no batch for longestGap was paused or blocked, which says nothing about its rate.
+	longestGap = 1500 * time.Millisecond
+
+	// readsPerClient is how many requests a gateway must be able to read in a period, for each client that
+	// it is sure to let in. A client sends two. But uploads come in a third of the period, outcomes take
+	// time too, and a standing queue holds many requests that are cheap to drop.
+	readsPerClient = 16
+	// A request over TLS, and a handshake, cost about as much as so many datagrams.
+	streamReads    = 2
+	handshakeReads = 32
+	// A busy gateway gives handshakes a quarter of its time, and accepts at least minHandshakes a second.
+	handshakesDivisor = 4
+	minHandshakes     = 4
+	handshakeBurst    = 8
+
+	// The share changes like TCP's congestion window. These are rates of exponential change in a period. It
+	// falls while a queue stands. It then rises quickly to safePart of what it was before. Above that it rises
+	// at a rate that starts at slowRise, and grows by as much in each period.
+	fall      = 2
+	quickRise = 1.1
+	slowRise  = 0.05
+	safePart  = 0.6
+
+	// While the gateway is busy, its queues hold what it can read in longestQueue, or else minQueue datagrams.
+	// It would otherwise spend its time on requests whose answers come too late.
+	longestQueue = time.Second
+	minQueue     = 4 * batchSize
+
+	// turnRounds is for how many rounds in a row a client is let in or turned away.
+	turnRounds = 4
+)
+
+// An overload is a gateway's measure of how many clients it can serve. It is safe for concurrent use.
+type overload struct {
+	period     time.Duration
+	warning    rate.Sometimes
+	handshakes *rate.Limiter
+
+	busy        atomic.Bool  // the share is below 1
+	streamReads atomic.Int64 // counts the work of TLS connections, in requests
+
+	mu      sync.Mutex
+	safe    float64   // the share up to which it rises quickly
+	lowest  float64   // the share when a queue last stood
+	stoodAt time.Time // when that was
+	speed   float64   // requests a second, as a moving average until then
+}
+
+func newOverload(period time.Duration) *overload {
+	return &overload{
+		period:     period,
+		warning:    rate.Sometimes{Interval: 10 * period},
+		handshakes: rate.NewLimiter(minHandshakes, handshakeBurst),
+	}
+}
+
+// share returns the part of all clients that may be let in.
+func (o *overload) share() float64 {
+	if !o.busy.Load() {
+		return 1
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	share := o.shareAt(time.Now())
+	o.busy.Store(share < 1)
+	return share
+}
+
+func (o *overload) isBusy() bool { return o.share() < 1 }
+
+// shareAt needs o.mu.
+func (o *overload) shareAt(t time.Time) float64 {
+	if !o.busy.Load() {
+		return 1
+	}
+	// A queue may stand at only one time of each round, so it takes a while to see that it has stopped.
+	calm := max(float64(t.Sub(o.stoodAt))/float64(o.period)-0.5, 0)
+	quick := min(calm, max(math.Log(o.safe/o.lowest), 0)/quickRise)
+	slow := calm - quick
+	return min(o.lowest*math.Exp(quickRise*quick+slowRise*(slow+slow*slow/2)), 1)
+}
+
+// stood records that the queues have stood for a time, while the gateway read so many requests a second.
+func (o *overload) stood(d time.Duration, speed float64, quota int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := time.Now()
+	if now.Sub(o.stoodAt) < o.period {
+		speed = o.speed + (speed-o.speed)*min(float64(d)/float64(o.period)*2, 1)
+	}
+	floor := speed * o.period.Seconds() / readsPerClient / float64(quota)
+
+	share := o.shareAt(now)
+	if share == 1 || now.Sub(o.stoodAt) > o.period {
+		o.safe = share * safePart
+	}
+
+	o.lowest = min(max(share*math.Exp(-fall*float64(d)/float64(o.period)), floor), 1)
+	o.stoodAt = now
+	o.speed = speed
+	o.handshakes.SetLimit(rate.Limit(max(speed/handshakeReads/handshakesDivisor, minHandshakes)))
+	o.busy.Store(o.lowest < 1)
+}
+
+// letsIn reports whether a client may have a round's announcement. All gateways make the same draw, so
+// asking several gains a client only the largest of their shares. The draw is new every turnRounds
+// rounds, or two partners might never be in the same round.
+func (o *overload) letsIn(serial ticket.Serial, round uint64) bool {
+	share := o.share()
+	if share == 1 {
+		return true
+	}
+	turn := (round + uint64(serial[0])) / turnRounds
+	draw := sha256.Sum256(binary.BigEndian.AppendUint64(serial[:], turn))
+	return float64(binary.BigEndian.Uint32(draw[:])) < share*(1<<32)
+}
+
+// paceHandshakes is called between accepting one connection and the next. Clients whose datagrams go
+// unanswered make handshakes, which would leave a busy gateway no time for anything else.
+func (g *Gateway) paceHandshakes() {
+	g.overload.streamReads.Add(handshakeReads)
+	if g.overload.isBusy() {
+		g.overload.handshakes.Wait(g.ctx)
+	}
+}
+
+// A queueLimiter is a Socket whose queue can be shortened. What the kernel drops costs the gateway nothing.
+type queueLimiter interface {
+	// LimitQueue makes the queue hold about so many datagrams. Zero restores its full length.
+	LimitQueue(datagrams int)
+}
+
+// A queueWatch tells the gateway when a socket's queue is standing. It belongs to the socket's reader.
+type queueWatch struct {
+	gateway *Gateway
+	socket  Socket
+	limited bool
+
+	yieldAt   time.Time
+	lastBatch time.Time
+	paused    bool // after the last batch
+
+	// These are of the sample that is being taken.
+	from        time.Time
+	behind      time.Duration // for how long requests waited for the reader
+	reads       int           // in that time
+	streamReads int64         // the gateway's count at the start
+}
+
+// note takes each batch that has been read.
+func (w *queueWatch) note(batch []Datagram) {
+	g := w.gateway
+	if w.limited && !g.overload.isBusy() {
+		w.limit(0)
+	}
+
+	now := time.Now()
+	gap := now.Sub(w.lastBatch)
+	if gap > longestGap {
+		w.restart(now)
+	} else if len(batch) == batchSize && batch[0].Age >= behindAfter {
+		waited := min(gap, batch[0].Age)
+		if w.paused {
+			waited -= min(waited, longReadPause)
+		}
+		w.behind += waited
+		w.reads += len(batch)
+	}
+	w.lastBatch = now
+	w.paused = len(batch) < batchSize
+
+	if passed := now.Sub(w.from); passed >= sampleTime {
+		if w.behind >= passed*3/4 {
+			w.report()
+		}
+		w.restart(now)
+	}
+}
+
+// report passes on a sample in which the queue stood.
+func (w *queueWatch) report() {
+	g := w.gateway
+	sockets := len(g.Sockets) // they share the processors, and the senders, about equally
+	reads := float64(w.reads*sockets) + float64(g.overload.streamReads.Load()-w.streamReads)
+	g.overload.stood(w.behind/time.Duration(sockets), reads/w.behind.Seconds(), g.Net.Newest().GatewayQuota())
+	if !g.overload.isBusy() {
+		return
+	}
+
+	g.overload.warning.Do(func() {
+		g.Log.Warn("this gateway is short of processor time, and lets only some clients into each round; give it more, or add gateways")
+	})
+	w.limit(max(int(float64(w.reads)*float64(longestQueue)/float64(w.behind)), minQueue))
+}
+
+// yield lets a busy gateway's other goroutines run between batches, or the lookups for the Claims that it
+// reads would hardly get a turn. They may be thousands, so the reader then goes on for as long as they took.
+func (w *queueWatch) yield() {
+	if began := time.Now(); w.limited && !began.Before(w.yieldAt) {
+		runtime.Gosched()
+		w.yieldAt = time.Now().Add(min(time.Since(began), longestGap))
+	}
+}
+
+func (w *queueWatch) restart(now time.Time) {
+	w.from = now
+	w.behind = 0
+	w.reads = 0
+	w.streamReads = w.gateway.overload.streamReads.Load()
+}
+
+func (w *queueWatch) limit(datagrams int) {
+	if socket, ok := w.socket.(queueLimiter); ok {
+		socket.LimitQueue(datagrams)
+	}
+	w.limited = datagrams > 0
+}

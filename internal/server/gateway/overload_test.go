@@ -1,0 +1,228 @@
+package gateway_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway"
+)
+
+// overloadCapacity is the quota of a lone gateway, or of each of two. A gateway must read 533 requests a
+// second to be fast enough for it.
+const overloadCapacity = 1000
+
+// A backloggedSocket has a queue that never empties while perSecond is set, and is read at that rate.
+// Real requests are not lost in it. The rest of each batch is junk.
+type backloggedSocket struct {
+	socket
+	perSecond atomic.Int64
+	limit     atomic.Int64
+}
+
+func (b *backloggedSocket) LimitQueue(datagrams int) { b.limit.Store(int64(datagrams)) }
+
+func (b *backloggedSocket) ReadBatch(datagrams []gateway.Datagram) (n int, err error) {
+	perSecond := b.perSecond.Load()
+	if perSecond > 0 {
+		time.Sleep(time.Duration(len(datagrams)) * time.Second / time.Duration(perSecond))
+	}
+	if len(b.in) > 0 {
+		n, err = b.socket.ReadBatch(datagrams)
+	}
+	for k := 0; perSecond > 0 && k < len(datagrams); k++ {
+		if k == n {
+			datagrams[k].Data = datagrams[k].Data[:0]
+			n++
+		}
+		datagrams[k].Age = 1500 * time.Millisecond
+	}
+	return n, err
+}
+
+func (f *fixture) startBacklogged(index int) (*server, *backloggedSocket) {
+	b := new(backloggedSocket)
+	return f.start(index, func(cfg *gateway.Config) {
+		b.socket = cfg.Sockets[0].(socket)
+		cfg.Sockets = []gateway.Socket{b}
+	}), b
+}
+
+// letIn polls for the next round with each client, and says who was given its announcement. All
+// others must have been told that the gateway is busy.
+func (s *server) letIn(clients []*client) (in []bool, count int) {
+	s.Helper()
+	round := s.net.RoundAt(time.Now()) + 1
+	for _, c := range clients {
+		c.send(s, wire.Poll{Round: round})
+	}
+	time.Sleep(3 * time.Second)
+	for _, c := range clients {
+		got := c.receive(s)
+		announced := len(all[wire.Announce](got)) == 1
+		if !announced && !isBusy(got) {
+			s.Fatalf("a Poll was answered with %v", got)
+		}
+		if in = append(in, announced); announced {
+			count++
+		}
+	}
+	return in, count
+}
+
+func isBusy(frames []wire.Frame) bool {
+	waiting := all[wire.Waiting](frames)
+	return len(waiting) == 1 && waiting[0].State == wire.Busy
+}
+
+// The gateway reads at a quarter of the rate that its quota needs.
+func TestASlowGatewayShedsClientsAndRecovers(t *testing.T) {
+	withFixture(t, 1, overloadCapacity, func(f *fixture) {
+		s, queue := f.startBacklogged(0)
+		clients := s.newClients(200, 0, 200)
+		queue.perSecond.Store(133)
+
+		f.sleepUntil(5, time.Second)
+		if _, n := s.letIn(clients); n < 20 || n > 85 { // 50, give or take 6
+			f.Errorf("%d of 200 clients were let in, want about a quarter", n)
+		}
+		if limit := queue.limit.Load(); limit == 0 || limit > 500 {
+			f.Errorf("the socket's queue is limited to %d datagrams", limit)
+		}
+
+		queue.perSecond.Store(0)
+		f.sleepUntil(12, time.Second)
+		if _, n := s.letIn(clients); n != len(clients) || queue.limit.Load() != 0 {
+			f.Errorf("seven rounds later, %d of 200 clients were let in, and the queue's limit is %d", n, queue.limit.Load())
+		}
+	})
+}
+
+// However long a flood keeps its queue standing, a gateway that is fast enough for its quota turns nobody
+// away, and still answers hedged Claims. Nor does a pause in the middle of the flood change that.
+func TestAFloodDoesNotMakeAGatewayShedClients(t *testing.T) {
+	withFixture(t, 2, overloadCapacity, func(f *fixture) {
+		first := f.start(0)
+		s, queue := f.startBacklogged(1)
+		clients := s.newClients(200, 0, 200)
+		queue.perSecond.Store(600)
+
+		f.sleepUntil(4, time.Second)
+		queue.perSecond.Store(8) // one batch takes 8 s
+		time.Sleep(20 * time.Second)
+		if queue.limit.Load() != 0 {
+			f.Error("a pause was taken for a lack of processor time")
+		}
+		queue.perSecond.Store(600)
+
+		f.sleepUntil(5, time.Second)
+		if _, n := s.letIn(clients); n != len(clients) || queue.limit.Load() != 0 {
+			f.Errorf("%d of 200 clients were let in, and the queue's limit is %d", n, queue.limit.Load())
+		}
+		u := upload(6)
+		clients[0].ask(first, u)
+		clients[0].hedge(s, u)
+		f.sleepUntil(6, period/5)
+		if f.replies(clients[0].receive(s), u) != 1 {
+			f.Error("a hedged Claim was not answered")
+		}
+	})
+}
+
+// A client that would be turned away may have the announcement from elsewhere, or be owed an outcome.
+func TestABusyGatewayShedsNoUploadAndNoClaim(t *testing.T) {
+	withFixture(t, 1, overloadCapacity, func(f *fixture) {
+		s, queue := f.startBacklogged(0)
+		clients := s.newClients(100, 0, 100)
+		queue.perSecond.Store(133)
+
+		f.sleepUntil(4, time.Second)
+		in, _ := s.letIn(clients)
+		var uploads []wire.Upload
+		for k, c := range clients {
+			uploads = append(uploads, upload(5))
+			c.send(s, uploads[k])
+		}
+		time.Sleep(3 * time.Second)
+		for k, c := range clients {
+			got := c.receive(s)
+			accepted := all[wire.Accepted](got)
+			if len(accepted) != 1 || time.Duration(accepted[0].AskAfterMillis)*time.Millisecond != period/2 {
+				f.Fatalf("an upload was answered with %v", got)
+			}
+			if announced := len(all[wire.Announce](got)) == 1; announced != in[k] {
+				f.Errorf("a Poll brought the next announcement: %v; Accepted did: %v", in[k], announced)
+			}
+		}
+
+		f.sleepUntil(5, period/5)
+		for k, c := range clients {
+			if f.replies(c.receive(s), uploads[k]) != 1 {
+				f.Fatal("an accepted onion had no reply")
+			}
+			c.hedge(s, uploads[k])
+			c.send(s, claimOf(uploads[k]))
+		}
+		time.Sleep(3 * time.Second)
+		for k, c := range clients {
+			if n := f.replies(c.receive(s), uploads[k]); n != 1 {
+				f.Fatalf("a Claim and a hedged Claim had %d replies, want one", n)
+			}
+		}
+
+		if got := listen(s.connect(claimOf(uploads[0])), time.Second); !isBusy(got) || f.replies(got, uploads[0]) != 1 {
+			f.Errorf("a Claim over TLS was answered with %v", got)
+		}
+	})
+}
+
+// Two partners can talk only in a round that both are in.
+func TestBusyGatewaysLetEveryPairOfClientsMeet(t *testing.T) {
+	withFixture(t, 2, overloadCapacity, func(f *fixture) {
+		first, firstQueue := f.startBacklogged(0)
+		second, secondQueue := f.startBacklogged(1)
+		clients := first.newClients(40, 0, 40)
+		firstQueue.perSecond.Store(266)
+		secondQueue.perSecond.Store(266)
+
+		met := map[int]bool{}
+		for round := uint64(3); round < 400 && len(met) < len(clients)/2; round++ {
+			f.sleepUntil(round, time.Second)
+			here, letInHere := first.letIn(clients)
+			there, letInThere := second.letIn(clients)
+			for k := range clients {
+				if here[k] != there[k] && here[k] != (letInHere > letInThere) {
+					f.Fatal("a client was let in only by the gateway with the smaller share")
+				}
+				if here[k] && here[k^1] {
+					met[k/2] = true
+				}
+			}
+		}
+		if len(met) < len(clients)/2 {
+			f.Errorf("only %d of 20 pairs were ever in a round together", len(met))
+		}
+	})
+}
+
+func TestABusyGatewayPacesHandshakes(t *testing.T) {
+	withFixture(t, 1, overloadCapacity, func(f *fixture) {
+		s, queue := f.startBacklogged(0)
+		queue.perSecond.Store(50)
+		f.sleepUntil(4, time.Second)
+
+		began, announced := time.Now(), 0
+		for k := range 20 {
+			c := s.connectFrom(k)
+			announced += len(all[wire.Announce](listen(c, time.Millisecond)))
+			c.Close()
+		}
+		if took := time.Since(began); took < 2*time.Second || took > 4*time.Second {
+			f.Errorf("20 handshakes took %v", took)
+		}
+		if announced >= 36 {
+			f.Errorf("the greetings had %d announcements", announced)
+		}
+	})
+}
