@@ -17,6 +17,8 @@ it exited, was chosen to start first again, and so kept the whole ledger down. W
 `TestDamageToEtcdsOwnKeysIsRepaired`, `TestTheCheckOfADatabasePassesNoChangedRecord` and `TestAnUnreadableDiskDoesNotCountAsLost`, all in `ledger`.
 In a one-off run, real replicas were restarted 1,521 times with one changed bit that the walk of the file alone does not notice, mostly in etcd's own keys and in page headers. None exited, and all gave the right records.
 
+The audit's plan `damage` then found that a truncated `address` file passed for a move, so that the replica refused to start and told its operator to retire it. That file has a checksum now (`TestADamagedAddressFileRetiresNoMachine`).
+
 **Cost.** The ledger's format is now v3. A v2 folder is refused, and the position needs `ledger replace`. Each value has four more bytes. A start reads the whole database once more, and each of the other replicas reads its records once.
 
 **What was rejected.** bbolt's own `Check` would have been shorter than our walk, but by reading it scans the pages on a goroutine whose panic nobody can catch, and it does not notice a cycle.

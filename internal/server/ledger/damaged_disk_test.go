@@ -242,3 +242,15 @@ func TestAColdStartSurvivesOneDamagedDatabase(t *testing.T) {
 		}
 	}
 }
+
+// Damage to the file that ties a folder to its address must not pass for a move to another address.
+func TestADamagedAddressFileRetiresNoMachine(t *testing.T) {
+	const address = "192.0.2.1:7001"
+	dir := t.TempDir()
+	check(t, bindToAddress(dir, address))
+	check(t, os.Truncate(filepath.Join(dir, addressFile), 5))
+	check(t, bindToAddress(dir, address))
+	if err := bindToAddress(dir, "192.0.2.2:7001"); err != errReplaced {
+		t.Errorf("the repaired folder was used at another address: %v", err)
+	}
+}

@@ -60,11 +60,12 @@ func (c Config) peers() (addresses []string) {
 
 // bindToAddress ties a data folder to an address. Otherwise a replaced machine that
 // restarts would read its successor's address and take it for its own.
+// A damaged file counts as a missing one, as in a folder that was emptied.
 func bindToAddress(dir, address string) error {
-	first, err := durable.Read(durable.Dir(dir), addressFile)
+	first, err := durable.ReadChecked(durable.Dir(dir), addressFile)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return durable.Dir(dir).Write(addressFile, []byte(address))
+		return durable.WriteChecked(durable.Dir(dir), addressFile, []byte(address))
 	case err == nil && string(first) != address:
 		return errReplaced
 	}
