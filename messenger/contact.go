@@ -70,6 +70,9 @@ type saved struct {
 	Line       int    // from 1; 0 if it has none
 	From       uint64 // its first round on that line
 	AssignedAt int64  `json:"Seated"` // when it was given the line, in nanoseconds
+	// LeftKnocking says that it left a line on which knocks may have been waiting for their results,
+	// and has had no result since.
+	LeftKnocking bool `json:",omitzero"`
 
 	Notice  notice   `json:",omitzero"`
 	Missing []uint64 `json:",omitzero"` // the delivered messages that the partner may have lost, sorted; never changed, only replaced
@@ -212,6 +215,10 @@ func (c *contact) handleResult(line int, r client.Result) bool {
 		}
 		if _, size := s.unread(c.m.now()); size >= maxUnread && r.Outcome == client.Delivered {
 			r.Outcome = client.PartnerAbsent
+		}
+		if s.LeftKnocking {
+			r.Dropped += client.Backlog // it never gets the results that were due on its last line
+			s.LeftKnocking = false
 		}
 		s.apply(s.Talk.HandleResult(r), c.m.now())
 		if s.Talk.LastHeard() == r.Round {

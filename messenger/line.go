@@ -254,6 +254,9 @@ func freeLine(lines []*line) *line {
 func (m *Messenger) move(c *contact, to *line, change func(*snapshot) error) error {
 	was := c.now.Load().Line
 	err := c.update(func(s *snapshot) error {
+		if was > 0 && s.Talk != nil && s.Talk.KnocksAllowed() > 0 {
+			s.LeftKnocking = true
+		}
 		s.Line = 0
 		if to != nil {
 			to.mu.Lock()

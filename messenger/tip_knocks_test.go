@@ -112,3 +112,28 @@ func TestATipCostsNoMoreKnocksThanTheUserWasTold(t *testing.T) {
 		}
 	})
 }
+
+// The messenger stops while boxes wait for their outcomes, and the contact is parked and resumed
+// before it runs again. Those outcomes then belong to no contact, and no history knows of the boxes.
+func TestBoxesFromBeforeARestartAreCountedThoughTheContactWasParked(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		b.Takes = func(uint64) (time.Duration, bool) { return 3 * gw.Period, false }
+		source, toDesk := b.sendTip(b.create(Options{Desk: "Desk"}), shortTip)
+		cost := must(source.TipCost(shortTip))
+		for cycle := 0; cycle < 20 && source.tipState(toDesk) == TipSending; cycle++ {
+			b.rounds(8)
+			check(source.reopen().Park(toDesk))
+			check(source.Resume(toDesk))
+			source.start()
+		}
+		b.rounds(8)
+
+		boxes := 0
+		for round := range source.round() {
+			boxes += len(b.Board(round)) / onion.BoxSize
+		}
+		if shown := source.sees(toDesk).Knocks; boxes < 4 || boxes > cost.MostKnocks || shown < boxes {
+			b.Errorf("%d knocks are on the boards, of at most %d, and the contact shows %d", boxes, cost.MostKnocks, shown)
+		}
+	})
+}
