@@ -8,6 +8,8 @@
 
 **Tests.** `messenger.TestATipThatARestoreHasLostIsMarkedForItsSource` and `messenger.TestATipThatARestoreHasLostIsSentAgainOrMarked`. In `convo`: `TestAnAlteredHelloDoesNotMarkATipDelivered`, `TestATipIsConfirmedByTheFirstAcknowledgement`, `TestAMessageThatWasCancelledBehindATipIsWithdrawn` and `TestARestoredSourceDoesNotMakeItsTipShowTwice`.
 
-**Cost.** A tip is shown as delivered one or two rounds later. The conversation protocol changed, as part of version 4 of the client protocol. Stores and cards are unchanged, and a confirmation that an earlier version saved is converted when it is loaded. A tip that an earlier version had already marked as delivered is not covered. If the upgrade falls between that hello and the next frame, both users get a needless notice of a restore.
+**Cost.** A tip is shown as delivered one or two rounds later. The conversation protocol changed, as part of version 4 of the client protocol. Stores and cards are unchanged, and a confirmation that an earlier version saved is converted when it is loaded. A tip that an earlier version had already marked as delivered is not covered.
+
+A review stopped the earlier version at 129 points of a tip and its conversation, and went on with this one. No message was lost or repeated, but if the upgrade fell between that hello and the next frame, both users were told of a restore, and that someone else might have a copy. The source now accepts the desk's position in that case (`convo.TestAnUpgradeJustAfterATipWasConfirmedIsNotTakenForARestore`). A copy that has cancelled the tip still learns of the restore (`convo.TestACopyThatCancelledAConfirmedTipLearnsOfTheRestore`).
 
 **Not chosen.** A MAC in the hello stops the forgery, but does not reveal a restore. A piece in the desk's own stream reveals the restore, but needs a second mechanism to tell the source that it was the tip that was lost.

@@ -73,6 +73,41 @@ func TestATipIsConfirmedByTheFirstAcknowledgement(t *testing.T) {
 	}
 }
 
+// An earlier version saved both sides after the source had heard a hello that confirmed the tip,
+// and before the desk had heard the source. Nobody must be told of a restore.
+func TestAnUpgradeJustAfterATipWasConfirmedIsNotTakenForARestore(t *testing.T) {
+	m := newTipMeeting()
+	next := must(m.source.Say("Did you read it?"))
+	m.untilTheSourceHearsTheHello()
+	m.source.s.withdrawUnsent(TipItem)
+	m.guest.s.Meeting.HasTip = true
+	m.source = reload(m.source)
+	m.guest = reload(m.guest)
+
+	m.talk(12)
+	delivered := slices.Equal(m.atSource.Delivered, []uint64{next})
+	if !delivered || len(m.atDesk.Arrived) != 1 || m.atSource.Restored|m.atDesk.Restored != 0 {
+		t.Errorf("the source has %+v, and the desk %+v", m.atSource, m.atDesk)
+	}
+}
+
+// The source goes back to before its tip was posted, and cancels it. The desk has it all the same.
+func TestACopyThatCancelledAConfirmedTipLearnsOfTheRestore(t *testing.T) {
+	l := newTipLine(tipText)
+	l.play(exchange.Posted)
+	backup := reload(l.source)
+	must(backup.Cancel(TipItem))
+	note, _, _ := l.desk.SplitNote(l.post().note)
+	m := &tipMeeting{tipLine: l, guest: must(l.desk.Accept(note, nil))}
+	m.guest.ConfirmTip()
+
+	m.source = backup
+	m.talk(20)
+	if m.atSource.Restored&RestoredHere == 0 {
+		t.Errorf("the source has %+v", m.atSource)
+	}
+}
+
 func TestAMessageThatWasCancelledBehindATipIsWithdrawn(t *testing.T) {
 	m := newTipMeeting()
 	next := must(m.source.Say("My name is Ann Lee."))
