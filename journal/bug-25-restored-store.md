@@ -8,4 +8,6 @@
 
 **Tests.** `messenger.TestARestoredStoreDoesNotCallADeliveredMessageCancelled`, `messenger.TestARestoreWarnsOfAConversationFromBeforeTheMeeting` and `messenger.TestATipThatARestoreHasLostIsMarkedForItsSource`.
 
+A review found that a restored request still got no notice. If the original store had accepted it, accepting it again left the desk waiting for ever, and it was told only after a day. The store now records when it was restored, and accepting an earlier knock adds the notice (`messenger.TestARestoredDeskWarnsOfARequestThatItMayHaveAccepted`).
+
 **Cost.** The doubt also falls on messages that were cancelled before the backup, and never lifts, so the page now lets the user delete such a message. A folder that was copied back by hand is identical to the original, so nothing can tell it of the restore until it hears the partner.

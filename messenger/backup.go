@@ -117,5 +117,11 @@ func restore(dir string, secret store.Secret, backup []byte) error {
 			records[name] = encode(s)
 		}
 	}
+
+	var s settings
+	if json.Unmarshal(records[settingsRecord], &s) == nil {
+		s.RestoredAt = time.Now()
+		records[settingsRecord] = encode(s)
+	}
 	return store.Create(dir, secret, records)
 }

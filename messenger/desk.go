@@ -105,6 +105,7 @@ func (m *Messenger) Accept(id ID, name string) error {
 			}
 			s.Note = nil
 			s.Accepted = true
+			s.Notice.FromBackup = s.Added.Before(m.settings.RestoredAt)
 			return err
 		})
 		if err != nil {

@@ -13,7 +13,7 @@ import (
 type notice struct {
 	Restored    convo.Restored `json:",omitzero"`
 	PartnerLost bool           `json:",omitzero"` // the partner's store went back to before something that it had stored
-	FromBackup  bool           `json:",omitzero"` // Restore made this record, and the partner has not been heard since
+	FromBackup  bool           `json:",omitzero"` // it began before Restore made this store, and the partner has not been heard since
 	Unreadable  bool           `json:",omitzero"` // see convo.Events
 	// Messages have failed because the partner may have had them before a restore,
 	// or because the invitation ran out.

@@ -127,3 +127,35 @@ func TestARestoreWarnsOfAConversationFromBeforeTheMeeting(t *testing.T) {
 		}
 	})
 }
+
+// The backup holds a request, which the original store then accepts. Accepting it again makes
+// other keys, so the source never hears the restored desk. A later knock needs no warning.
+func TestARestoredDeskWarnsOfARequestThatItMayHaveAccepted(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
+		toDesk := must(source.Knock("", must(desk.Card())))
+		b.until("a request", func() bool { return len(desk.requests()) == 1 })
+		toSource := desk.requests()[0]
+		file := must(desk.backup(secret))
+		check(desk.Accept(toSource, ""))
+		b.until("they meet", func() bool { return source.sees(toDesk).State == Active })
+		check(desk.Close())
+
+		dir := filepath.Join(b.TempDir(), "restored")
+		check(restore(dir, secret, file))
+		desk = b.open(dir).start()
+		check(desk.Accept(toSource, ""))
+		b.rounds(10)
+		if c := desk.sees(toSource); c.State != Active && !strings.Contains(c.Problem, "comes from a backup") {
+			b.Errorf("the conversation stays %q, and the desk is told %q", c.State, c.Problem)
+		}
+
+		must(b.create(Options{}).start().Knock("", must(desk.Card())))
+		b.until("another request", func() bool { return len(desk.requests()) == 1 })
+		later := desk.requests()[0]
+		check(desk.Accept(later, ""))
+		if problem := desk.sees(later).Problem; problem != "" {
+			b.Errorf("a knock from after the restore has the notice %q", problem)
+		}
+	})
+}

@@ -58,6 +58,8 @@ type settings struct {
 	Removed map[ID]time.Time `json:",omitzero"`
 	Lost    int              // how many lost pages the user has been told of
 	LostAt  time.Time        `json:",omitzero"`
+	// RestoredAt is when Restore made the store. Another copy may have accepted any earlier knock.
+	RestoredAt time.Time `json:",omitzero"`
 }
 
 const (
