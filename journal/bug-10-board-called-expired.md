@@ -6,7 +6,11 @@
 
 **Fix.** Within a board's day, only its two home gateways say *expired*. A reader believes it only if both say so, and it has tried four gateways in all. The other two cover a home that is stolen, or new.
 
-**Tests.** `sim.TestABoardOutlastsARemovedWorkerAndOneEmptyDisk`; `session.TestABoardHasExpiredOnlyIfNoGatewayThatIsAskedHasIt`.
+A review found that a gateway counted as tried even if the desk could not connect to it, so a moment offline could lose the board. Now only one that says *expired* or hangs up counts.
 
-**Cost.** A board that really has expired takes up to four connections, where it took one to three. While one of its homes is down, the desk keeps asking for it.
+**Tests.** `session.TestAGatewayThatCannotBeReachedConfirmsNoExpiry`; `sim.TestABoardOutlastsARemovedWorkerAndOneEmptyDisk`; `session.TestABoardHasExpiredOnlyIfNoGatewayThatIsAskedHasIt`.
+
+**Cost.** A board that really has expired takes up to four connections, where it took one to three. While one of its homes is down, or any gateway in a network of at most four, the desk keeps asking for it.
 We did not make the reader ask every gateway: after a flood, that would be 120 handshakes for each of a day's 2,880 boards.
+
+**What remains.** A crowded gateway hangs up just as one that lacks the board does. If both homes say *expired*, two crowded gateways therefore confirm that, although they may have the board.

@@ -12,9 +12,14 @@ The reader's check also catches a gateway's damaged disk.
 The signature is not part of the outcome record, because an abort has no record, and because a late edition can change the key ([bug 11](bug-11-late-edition.md)).
 Each page has its own digest, so that a wrong page does not spoil a large download that has passed through several gateways.
 
-**Tests.** `messenger.TestOneGatewayCannotSilentlyHideEveryBoard`; `session.TestOneGatewayCannotHideOrAlterABoard`, with eleven ways to lie or stall; `messenger.TestBoardsThatStallDoNotDelayNewOnes`; `docs/vectors/summaries.json`.
+A review found two more ways for one stolen gateway to keep boards from a desk.
+- In a flood of knocks, it stalled at each board whose home it was. With three gateways a board then took 77 s, and with five 41 s, so the desk fell behind for good. A reader now avoids, for 120 periods, the gateway that has kept it longest.
+- While hostile readers crowded the other gateways, each large page came from many of them, and the stolen one spoiled every attempt. After a wrong page, a reader now returns to the same gateway for a turn.
+
+**Tests.** `session.TestAStolenHomeCannotKeepADeskBehindInAFlood`; `session.TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersAreCrowded`; `messenger.TestOneGatewayCannotSilentlyHideEveryBoard`; `session.TestOneGatewayCannotHideOrAlterABoard`, with eleven ways to lie or stall; `messenger.TestBoardsThatStallDoNotDelayNewOnes`; `docs/vectors/summaries.json`.
 
 **Cost.** The client protocol is now version 4, and boards from before the upgrade count as expired. A board grows by 77 bytes, and 36 for each page. A desk makes a handshake about every six periods.
 A gateway makes one more call to the replicas for each round, including each round of a stall, and syncs one more small file, which `board_mib` does not count.
 
-**What remains.** A corrupt position 1 can sign anything. In a flood of knocks, a stolen gateway can withhold a board of which it has the last copy, and can delay the desk at each board whose home it is.
+**What remains.** A corrupt position 1 can sign anything. In a flood of knocks, a stolen gateway can withhold a board of which it has the last copy, and can delay the desk at each board that the other home does not supply at once.
+A reader avoids only one gateway, so for an hour after an honest one was slow, the stolen one can be nearly as slow.

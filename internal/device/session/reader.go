@@ -26,6 +26,7 @@ const (
 	readTimeout = 20 * time.Second // for a connection, or for one leaf
 	maxFailures = 4                // in a row, with nothing gained
 	turnPeriods = 5                // see turn
+	shunPeriods = 120              // see slowest
 
 	// A connection that brings fewer bytes a second than this counts as having gained nothing. It
 	// is a fifth of what it takes to keep up with normal boards.
@@ -53,6 +54,16 @@ type Reader struct {
 	mu     sync.Mutex
 	idle   *link
 	expiry *time.Timer // closes idle
+	// slowest is the longest attempt of the last shunPeriods. Its gateway is used only if there is no
+	// other choice. In a flood of knocks, a stolen one could otherwise stall at each board whose home it is.
+	slowest attempt
+}
+
+// An attempt is one gateway's work on one board.
+type attempt struct {
+	gateway netconf.ID
+	took    time.Duration
+	ended   time.Time
 }
 
 // A link is a reader's connection.
@@ -77,7 +88,9 @@ type download struct {
 	next    wire.Fetch
 	summary *board.Summary // nil until it has been verified
 	boxes   []byte         // only those of the pages before next.Page have been checked
-	mixed   bool           // an earlier connection brought part of the page next.Page
+	source  netconf.ID     // the gateway that sent the latest leaf
+	mixed   bool           // another gateway brought part of the page next.Page
+	spoiled bool           // some page has been wrong
 }
 
 func (in *download) done() bool { return in.summary != nil && int(in.next.Page) == in.summary.Pages() }
@@ -86,6 +99,7 @@ func (in *download) done() bool { return in.summary != nil && int(in.next.Page) 
 type search struct {
 	failures uint8
 	asked    []netconf.ID
+	lacking  []netconf.ID // those that said "expired", or hung up
 	expired  []netconf.ID // those that said so
 }
 
@@ -104,7 +118,7 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 	var s search
 	for most := 0; ; most = max(most, len(in.boxes)) {
 		began := time.Now()
-		gateway, err := r.try(ctx, choices, &in)
+		gateway, err := r.visit(ctx, choices, &in)
 		switch {
 		case err == nil:
 			return in.boxes, nil
@@ -130,6 +144,9 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 		if !slices.Contains(s.asked, gateway) {
 			s.asked = append(s.asked, gateway)
 		}
+		if (err == errUnconfirmed || hungUp(err)) && !slices.Contains(s.lacking, gateway) {
+			s.lacking = append(s.lacking, gateway)
+		}
 		if r.hasExpired(round, s) {
 			return nil, ErrExpired
 		}
@@ -146,10 +163,10 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 
 // hasExpired reports whether a board that is less than a day old is certainly gone. Each of its two
 // home gateways evicts it on its own, so both must say so. They may also have lost it, or have become
-// its homes only lately, so other gateways must have been tried as well.
+// its homes only lately, so other gateways must lack it as well. One that cannot be reached may have it.
 func (r *Reader) hasExpired(round uint64, s search) bool {
 	homes := board.Homes(r.net.Current(), round)
-	return len(without(homes, s.expired...)) == 0 && len(s.asked) >= min(len(r.serving()), maxFailures)
+	return len(without(homes, s.expired...)) == 0 && len(s.lacking) >= min(len(r.serving()), maxFailures)
 }
 
 // nextChoices lists the gateways of which one is tried after the gateway last has failed.
@@ -183,12 +200,52 @@ func hungUp(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
+// visit continues a download at one of the given gateways. That normally ends with its connection. But
+// once a page has been wrong, the reader returns to a gateway that hangs up, for as long as it sends
+// boxes and its turn lasts. If each page came from many crowded gateways, a stolen one could spoil them all.
+func (r *Reader) visit(ctx context.Context, choices []netconf.ID, in *download) (gateway netconf.ID, err error) {
+	began := time.Now()
+	defer func() { r.noteAttempt(attempt{gateway, time.Since(began), time.Now()}) }()
+
+	had := len(in.boxes)
+	gateway, err = r.try(ctx, choices, in)
+	turn, cancel := context.WithDeadline(ctx, began.Add(r.turn()))
+	defer cancel()
+	for in.spoiled && hungUp(err) && len(in.boxes) > had && sleep.For(turn, r.net.Period/60) {
+		had = len(in.boxes)
+		_, err = r.try(turn, []netconf.ID{gateway}, in)
+	}
+	return gateway, err
+}
+
+// noteAttempt updates r.slowest. It ignores attempts that leave a desk ample time.
+func (r *Reader) noteAttempt(a attempt) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if a.took > r.net.Period/3 && (a.took >= r.slowest.took || !r.shuns()) {
+		r.slowest = a
+	}
+}
+
+// shuns reports whether r.slowest still counts. The caller holds r.mu.
+func (r *Reader) shuns() bool { return time.Since(r.slowest.ended) < shunPeriods*r.net.Period }
+
+func (r *Reader) withoutSlowest(choices []netconf.ID) []netconf.ID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(choices) > 1 && r.shuns() {
+		return without(choices, r.slowest.gateway)
+	}
+	return choices
+}
+
 // try continues a download at one of the given gateways, for as long as one connection lasts.
 func (r *Reader) try(ctx context.Context, choices []netconf.ID, in *download) (gateway netconf.ID, err error) {
 	l := r.swapIdle(nil)
 	if l != nil && time.Since(l.dialed) > r.turn() && len(choices) > 1 {
 		choices = without(choices, l.gateway)
 	}
+	choices = r.withoutSlowest(choices)
 	if l != nil && !slices.Contains(choices, l.gateway) {
 		closeSocketOf(l.Conn)
 		l = nil
@@ -234,7 +291,7 @@ func (r *Reader) swapIdle(l *link) (kept *link) {
 	return kept
 }
 
-func (in *download) readFrom(conn net.Conn, n *netconf.Network) error {
+func (in *download) readFrom(conn *link, n *netconf.Network) error {
 	conn.SetWriteDeadline(time.Now().Add(readTimeout))
 	if _, err := conn.Write(wire.Append(nil, in.next)); err != nil {
 		return err
@@ -242,7 +299,6 @@ func (in *download) readFrom(conn net.Conn, n *netconf.Network) error {
 	if in.next.IsFirst() {
 		in.summary = nil
 	}
-	in.mixed = in.next.Box > 0
 
 	var editions editionReceiver
 	slicesLeft := 2 * wire.MaxSlices // one edition on connecting, and one before the board
@@ -303,7 +359,7 @@ func (in *download) takeSummary(conn io.Reader, n *netconf.Network, f wire.Summa
 
 // takeLeaf adds a leaf to the download. If the connection breaks, it keeps the boxes that arrived
 // whole, because a crowded gateway may end every connection in the middle of a leaf.
-func (in *download) takeLeaf(conn io.Reader, f wire.Leaf) error {
+func (in *download) takeLeaf(conn *link, f wire.Leaf) error {
 	at := &in.next
 	switch {
 	case f == wire.Leaf{Round: at.Round, Status: wire.Expired}:
@@ -313,6 +369,9 @@ func (in *download) takeLeaf(conn io.Reader, f wire.Leaf) error {
 	case int64(f.Boxes) != min(in.summary.Boxes(int(at.Page))-int64(at.Box), board.LeafBoxes):
 		return core.ErrProtocol
 	}
+
+	in.mixed = at.Box > 0 && (in.mixed || in.source != conn.gateway)
+	in.source = conn.gateway
 
 	had := len(in.boxes)
 	arrived, err := io.ReadFull(conn, in.boxes[had:had+int(f.Boxes)*onion.BoxSize])
@@ -333,11 +392,11 @@ func (in *download) endPage() error {
 	at.Box = 0
 	if in.summary.Matches(int(at.Page), in.boxes[start:]) {
 		at.Page++
-		in.mixed = false
 		return nil
 	}
 
 	in.boxes = in.boxes[:start]
+	in.spoiled = true
 	if in.mixed {
 		return errMixedPage
 	}

@@ -49,6 +49,20 @@ func (th *theft) answer(f wire.Fetch) []byte {
 	return gw.Answer(th.summary(f.Round, th.pages...), th.pages, f)
 }
 
+// serve returns a connection to a gateway.
+func (th *theft) serve(respond responder) net.Conn {
+	near, far := net.Pipe()
+	go func() {
+		defer far.Close()
+		for f, err := wire.Read(far); err == nil; f, err = wire.Read(far) {
+			if respond(th, f.(wire.Fetch), far) != nil {
+				return
+			}
+		}
+	}()
+	return near
+}
+
 // reader returns the Read function of a reader whose first connection goes to the stolen gateway.
 func (th *theft) reader(ctx context.Context, stolen responder, others func(gateway int) responder) func(uint64) ([]byte, error) {
 	var startAgain context.CancelFunc
@@ -64,17 +78,7 @@ func (th *theft) reader(ctx context.Context, stolen responder, others func(gatew
 		default:
 			respond = others(gateway)
 		}
-
-		near, far := net.Pipe()
-		go func() {
-			defer far.Close()
-			for f, err := wire.Read(far); err == nil; f, err = wire.Read(far) {
-				if respond(th, f.(wire.Fetch), far) != nil {
-					return
-				}
-			}
-		}()
-		return near, nil
+		return th.serve(respond), nil
 	})
 
 	return func(round uint64) ([]byte, error) {
@@ -234,5 +238,102 @@ func TestAGatewayCannotMakeAReaderHoldMoreThanTheBoard(t *testing.T) {
 		if err != nil || cap(boxes) > 2*len(slices.Concat(th.pages...)) || taken.Load() > 1000 {
 			t.Errorf("the reader took %d bytes from the gateway, and holds %d: %v", taken.Load(), cap(boxes), err)
 		}
+	})
+}
+
+// In a flood of knocks, an older board is only at its two homes. A stolen home must not take so much
+// of a desk's time that the desk falls further behind, until it loses boards.
+func TestAStolenHomeCannotKeepADeskBehindInAFlood(t *testing.T) {
+	const backlog, download = 200, gw.Period / 3
+	stalls := map[string]responder{
+		"says wait, slowly":             lies["says wait, slowly"],
+		"sends each board just in time": drips(200, 19*time.Second),
+	}
+	for name, stall := range stalls {
+		for _, gateways := range []int{3, 5} {
+			t.Run(fmt.Sprint(name, ", of ", gateways), func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
+					th := newTheft(gateways)
+					time.Sleep((backlog + 5) * gw.Period)
+					read := th.reader(t.Context(), stall, func(gateway int) responder {
+						return func(th *theft, f wire.Fetch, w io.Writer) error {
+							if !slices.ContainsFunc(board.Homes(th.net.Current(), f.Round), func(id netconf.ID) bool { return id.Index == gateway }) {
+								return io.EOF
+							}
+							return drips(1<<20, download)(th, f, w)
+						}
+					})
+
+					began := time.Now()
+					for round := uint64(1); round <= backlog; round++ {
+						if boxes, err := read(round); err != nil || len(boxes) == 0 {
+							t.Errorf("round %d: got %d bytes and the error %v", round, len(boxes), err)
+						}
+					}
+					if each := time.Since(began) / backlog; each > 2*download {
+						t.Errorf("a board took %v, of which the download takes %v", each, download)
+					}
+					time.Sleep(6 * time.Minute)
+				})
+			})
+		}
+	}
+}
+
+// Hostile readers crowd the honest gateways, which therefore end each connection after one chunk. The
+// stolen gateway spoils every page that it is asked for, and a page takes many connections.
+func TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersAreCrowded(t *testing.T) {
+	const chunk = 8 << 10
+	crowded := func(int) responder {
+		return func(th *theft, f wire.Fetch, w io.Writer) error {
+			answer := th.answer(f)
+			w.Write(answer[:min(len(answer), chunk)])
+			return io.EOF
+		}
+	}
+	for name, length := range map[string]int{"a part": chunk, "all": 1 << 20} {
+		t.Run("it spoils "+name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				th := newTheft(3)
+				th.pages = [][]byte{make([]byte, 2*board.LeafSize), make([]byte, 2*board.LeafSize)}
+				spoiled := [][]byte{bytes.Repeat([]byte{1}, 2*board.LeafSize), bytes.Repeat([]byte{1}, 2*board.LeafSize)}
+				time.Sleep(10 * gw.Period)
+				read := th.reader(t.Context(), func(th *theft, f wire.Fetch, w io.Writer) error {
+					answer := gw.Answer(th.summary(f.Round, th.pages...), spoiled, f)
+					w.Write(answer[:min(len(answer), length)])
+					return io.EOF
+				}, crowded)
+
+				for round := uint64(1); round <= 3; round++ {
+					if boxes, err := read(round); err != nil || !bytes.Equal(boxes, slices.Concat(th.pages...)) {
+						t.Errorf("round %d: got %d bytes and the error %v", round, len(boxes), err)
+					}
+				}
+				time.Sleep(3 * gw.Period)
+			})
+		})
+	}
+}
+
+// One home is stolen, and the other has lost its copy. The remaining gateways have the board, but the
+// desk cannot reach them just now. It must ask again later.
+func TestAGatewayThatCannotBeReachedConfirmsNoExpiry(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const gateways, round = 6, 6 // its homes are gateways 0 and 1
+		th := newTheft(gateways)
+		time.Sleep(2 * round * gw.Period)
+		reader := session.NewReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
+			if gateway > 1 {
+				return nil, &net.OpError{Op: "dial", Err: context.DeadlineExceeded}
+			}
+			return th.serve(says(wire.Expired)), nil
+		})
+
+		for range 20 {
+			if _, err := reader.Read(t.Context(), round); err == nil || err == session.ErrExpired {
+				t.Errorf("the reader gave the error %v", err)
+			}
+		}
+		time.Sleep(3 * gw.Period)
 	})
 }
