@@ -7,7 +7,9 @@
 **Fix.** The outcome record now gives each page's size, and all three go by it, or by the [signed summary](bug-12-stolen-gateway-hides-boards.md) of it.
 A late edition can also change the signing key. So a gateway checks its summaries again after each new edition, and has the replicas sign those that fail.
 
-**Tests.** `e2e.TestAnEditionThatIsReleasedLateLeavesCommittedBoardsReadable`; `gateway.TestASummaryIsSignedAgainAfterALateEdition`.
+A review found that a passing read error during that check, or at start, dropped a good summary until the next edition. If the ledger had been replaced, the gateway could then not serve the board. It now keeps its copy in memory, and reads the files again in the next round.
+
+**Tests.** `gateway.TestABoardOutlastsAFaultInItsSummarysFile`; `e2e.TestAnEditionThatIsReleasedLateLeavesCommittedBoardsReadable`; `gateway.TestASummaryIsSignedAgainAfterALateEdition`.
 
 **Cost.** The outcome record has a new field, `PageBoxes`, and the answer to `/keep` has four more bytes. Position 1's replicas and workers must therefore be upgraded together.
 After a late change of the key, the boards concerned cannot be read until the gateway has their new summaries, which it starts to fetch within a period.

@@ -10,6 +10,8 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -209,4 +211,62 @@ func TestASummaryIsSignedAgainAfterALateEdition(t *testing.T) {
 		read("after")
 		time.Sleep(3 * period) // the readers keep their connections a while
 	})
+}
+
+// A summaryFault is a disk on which the summary of round 2 cannot be opened while failing is set.
+type summaryFault struct {
+	durable.Folder
+	failing *atomic.Bool
+}
+
+func (d summaryFault) Open(name string) (durable.File, error) {
+	if name == durable.Name("summary", 2, 0) && d.failing.Load() {
+		return nil, syscall.EIO
+	}
+	return d.Folder.Open(name)
+}
+
+// A gateway reads its summaries again after each edition. One that is damaged must be fetched again.
+// One that cannot be read for a moment must not be lost, because the ledger may no longer have it.
+func TestABoardOutlastsAFaultInItsSummarysFile(t *testing.T) {
+	for _, fault := range []string{"damaged", "empty", "another round's", "unreadable"} {
+		withFixture(t, 1, 1000, func(f *fixture) {
+			var failing, ledgerLost atomic.Bool
+			f.override = func(endpoint string, round uint64) ([]byte, bool) {
+				return []byte("no summary"), endpoint == "summary" && round == 2 && ledgerLost.Load()
+			}
+			disk := summaryFault{durable.Dir(f.TempDir()), &failing}
+			s := f.start(0, func(cfg *gateway.Config) { cfg.Disk = disk })
+			f.sleepUntil(3, period/2)
+
+			name := durable.Name("summary", 2, 0)
+			data := nt.Must(durable.Read(disk, name))
+			switch fault {
+			case "damaged":
+				data[len(data)-1] ^= 1
+			case "empty":
+				data = nil
+			case "another round's":
+				data = nt.Must(durable.Read(disk, durable.Name("summary", 1, 0)))
+			case "unreadable":
+				failing.Store(true)
+				ledgerLost.Store(true)
+			}
+			if err := disk.Write(name, data); err != nil {
+				f.Fatal(err)
+			}
+
+			next := f.net.Newest().Next(1000, time.Now())
+			nt.Must(f.net.Adopt(nt.Must(nt.Sign(next, f.founders).Marshal())))
+			time.Sleep(period)
+			failing.Store(false)
+			time.Sleep(period)
+
+			dial := func(context.Context, int) (net.Conn, error) { return s.dial(0), nil }
+			if boxes, err := session.NewReader(f.net, dial).Read(f.Context(), 2); err != nil || len(boxes) != 2*onion.BoxSize {
+				f.Errorf("the file was %s, and the reader got %d bytes and the error %v", fault, len(boxes), err)
+			}
+			time.Sleep(3 * period) // the reader keeps its connection a while
+		})
+	}
 }

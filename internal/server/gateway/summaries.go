@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"maps"
 	"sync"
 
@@ -48,18 +49,18 @@ func (s *summaryStore) put(summary board.Summary) error {
 
 // sweep removes the summaries from before round first. It loads the rest when it is first called,
 // and again after each new edition, which may name another signing key for rounds that are over.
-func (s *summaryStore) sweep(first uint64) error {
+// If a file cannot be read, the next call loads them again, for the ledger may no longer know that round.
+func (s *summaryStore) sweep(first uint64) (err error) {
 	if newest := s.net.Newest(); newest != s.edition {
-		if err := s.load(); err != nil {
-			return err
+		if err = s.load(); err == nil {
+			s.edition = newest
 		}
-		s.edition = newest
 	}
 
 	s.mu.Lock()
 	maps.DeleteFunc(s.valid, func(round uint64, _ board.Summary) bool { return round < first })
 	s.mu.Unlock()
-	return durable.Sweep(s.disk, summaryFile, func(round uint64) bool { return round < first }, s.disk.Remove)
+	return errors.Join(err, durable.Sweep(s.disk, summaryFile, func(round uint64) bool { return round < first }, s.disk.Remove))
 }
 
 func (s *summaryStore) load() error {
@@ -74,9 +75,12 @@ func (s *summaryStore) load() error {
 		if !ours {
 			continue
 		}
-		data, err := durable.Read(s.disk, name)
-		if err != nil {
-			continue
+		data, failed := durable.Read(s.disk, name)
+		if failed != nil {
+			err = failed
+			if known, ok := s.get(round); ok {
+				data = known.Encode()
+			}
 		}
 		if summary, err := board.ParseSummary(s.net, round, data); err == nil {
 			valid[round] = summary
@@ -86,5 +90,5 @@ func (s *summaryStore) load() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.valid = valid
-	return nil
+	return err
 }
