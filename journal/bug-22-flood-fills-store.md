@@ -8,6 +8,8 @@ Three more things stood in the way once the store was full: declining had to enl
 **Fix.** Each action that erases from the log now packs it first. Wherever eight neighbouring parts fit in seven, their entries move forward in order, and the emptied parts are deleted. An entry is synced in its new part before it leaves the old one, and `load` ignores a second copy.
 The largest log thus takes at most about 700 MiB. A desk reserves the room for its list of declined knocks when it opens, writes erasures before new entries, and goes on showing saved requests while a board waits.
 
+A review left every part seven-eighths full, and refilled the log to 101,000 tips of 60 pieces. It took 13,440 parts, or 683 MiB, and sending and declining still worked. A store from before this fix is packed when it is first opened, even on a full disk.
+
 Merging only neighbours that fit in one part was not enough: with every part just over half full, the log would take 1.2 GiB.
 
 **Tests.** `TestAFloodWithinTheLimitCannotFillTheStore`; `TestADesksLogStaysPacked`, with half-full parts and failed writes; `TestDecliningFreesAFullStore`.

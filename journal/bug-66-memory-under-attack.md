@@ -8,8 +8,11 @@ Separately, reading a board of 506 MiB took a reader 1.8 GB, and any gateway cou
 **Fix.** A worker gives a caller from another position only until the round's cutoff to take an answer. In the same attack, the worker now levels off, and peaked at 1,511 MiB.
 A reader allocates once, the size that position 1 has [signed](bug-12-stolen-gateway-hides-boards.md). The desk removes duplicates a batch at a time, and no longer copies a board that is too large to be searched for tips.
 
-**Tests.** `worker.TestAnUnreadAnswerEndsAtTheCutoff`; `adversary.TestCorruptNeighboursCannotExhaustAPilotsWorker`; `session.TestAGatewayCannotMakeAReaderHoldMoreThanTheBoard`.
+A review ran the largest board, of 20,000,000 boxes and 1,850 MiB. The table that finds duplicates raised the heap to 3,663 MiB. It now holds indexes in place of digests, and the heap reaches 1,995 MiB.
+
+**Tests.** `onion.TestFindingDuplicatesTakesLittleMemory`; `worker.TestAnUnreadAnswerEndsAtTheCutoff`; `adversary.TestCorruptNeighboursCannotExhaustAPilotsWorker`; `session.TestAGatewayCannotMakeAReaderHoldMoreThanTheBoard`.
 
 **Cost.** None that we know of: an answer after the cutoff is of no use.
 
-**What remains.** A corrupt position 1 can still sign a board of about 2 GB at a capacity of 2,500,000. A desk then needs that much, and a table of the boxes' digests. We did not run that size.
+**What remains.** A corrupt position 1 can still sign a board of about 2 GB at a capacity of 2,500,000. A desk then needs that much, and up to twice as much if it reads the next board before the last is collected.
+`session.TestBugTheLargestBoardFitsInAGibibyte` shows this, and is expected to fail. A reader cannot refuse such a board, because an honest intake admits as much in a flood. A fix must open a board in parts, without letting a gateway time that work. We have not tried that.

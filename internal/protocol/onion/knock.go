@@ -1,10 +1,12 @@
 package onion
 
 import (
+	"bytes"
 	"crypto/ecdh"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"hash/maphash"
 	"iter"
 	"slices"
 
@@ -89,11 +91,11 @@ func OpenKnocks(network [32]byte, round uint64, key *PrivateKey, boxes []byte) (
 func distinctBoxes(boxes []byte, count int) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		distinct := make([]byte, 0, count*BoxSize)
-		seen := make(map[[sha256.Size]byte]bool)
-		for box := range slices.Chunk(boxes[:len(boxes)/BoxSize*BoxSize], BoxSize) {
-			if sum := sha256.Sum256(box); !seen[sum] {
-				seen[sum] = true
-				distinct = append(distinct, box...)
+		total := len(boxes) / BoxSize
+		seen := boxSet{boxes, maphash.MakeSeed(), make([]uint32, 2*total)}
+		for i := range total {
+			if seen.add(i) {
+				distinct = append(distinct, item(boxes, BoxSize, i)...)
 			}
 			if len(distinct) == count*BoxSize {
 				if !yield(distinct) {
@@ -104,6 +106,29 @@ func distinctBoxes(boxes []byte, count int) iter.Seq[[]byte] {
 		}
 		if len(distinct) > 0 {
 			yield(distinct)
+		}
+	}
+}
+
+// A boxSet is a hash table of some of a board's boxes, with linear probing. It takes 8 bytes for each
+// box of the board, where a map of their digests would take most of the board's size again.
+type boxSet struct {
+	boxes []byte
+	seed  maphash.Seed
+	slots []uint32 // a box's index plus one, or zero; at most half are used
+}
+
+// add adds the box with the given index, unless an equal one is there.
+func (s boxSet) add(index int) bool {
+	box := item(s.boxes, BoxSize, index)
+	for at := maphash.Bytes(s.seed, box); ; at++ {
+		slot := &s.slots[at%uint64(len(s.slots))]
+		if *slot == 0 {
+			*slot = uint32(index + 1)
+			return true
+		}
+		if bytes.Equal(box, item(s.boxes, BoxSize, int(*slot-1))) {
+			return false
 		}
 	}
 }
