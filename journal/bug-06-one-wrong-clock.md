@@ -14,6 +14,10 @@ In `clock`: `TestTheFirstAnswersDoNotSetAWrongTime` and `TestAReplicaThatIsDownT
 
 **Cost.** A correction of the replicas' clocks reaches workers and gateways up to one poll later. A poll's answer has one more field, which older nodes ignore.
 
-**What is left.** If one of three replicas is down and another restarts, the position stalls whatever the clocks say. A node that starts in that stall can still take a slow time, until the third replica answers.
+**A review found** that a worker or gateway still took the slow time if it started while one replica was down and the slow one had restarted. In such a dispute it now prefers a replica's agreed time to a machine's clock.
+For that to be safe, a replica gives no agreed time from a jump of its own clock until it has read a majority again (`sim.TestOneSlowClockHasNoEffectOnNodesThatStartInAStall`, `clock.TestAReplicaDoesNotPassOffItsOwnJumpAsAgreed`).
+
+**What is left.** If one of three replicas is down and another restarts, the position stalls whatever the clocks say. The restarted replica hears two clocks, and takes the earlier until the third replica answers.
+If both running replicas have restarted, so does a node that starts then: nothing in the position can tell which clock is right.
 
 **Rejected.** A node's own clock could break the tie. But a worker often shares its machine with a replica, and that machine's clock would then count twice.

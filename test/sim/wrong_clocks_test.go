@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/worker"
@@ -114,5 +115,44 @@ func TestAWorkerIsNotReadyBeforeItsRepairDespiteOneSlowClock(t *testing.T) {
 		if k.CaughtUp() {
 			t.Errorf("the worker says that it has all its copies, and its files are %v", pages)
 		}
+	})
+}
+
+// One replica is down, and the one whose clock is slow restarts, so the ledger stalls. Every worker and gateway
+// restarts in that stall. They must take the right time, and serve the boards that they have.
+func TestOneSlowClockHasNoEffectOnNodesThatStartInAStall(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
+		defer w.finish(t, cancel)
+		w.sleepUntil(2*period + period/2)
+		down, slow := serversNode(w, netconf.Replica, 0), serversNode(w, netconf.Replica, 1)
+		w.change(func() {
+			w.stop(down)
+			w.stop(slow)
+			slow.skew = -time.Hour
+		})
+		w.change(func() { w.start(slow) })
+		for _, role := range []netconf.Role{netconf.Worker, netconf.Gateway} {
+			w.position1(role, w.stop)
+			w.position1(role, w.start)
+		}
+		time.Sleep(period / 2)
+
+		var k *worker.Worker
+		w.do(func() { k = serversNode(w, netconf.Worker, 0).process.handler.(*worker.Worker) })
+		if behind := time.Since(k.Clock.Now()); behind.Abs() > time.Second {
+			t.Errorf("a worker's time is %v behind", behind)
+		}
+		reading, stop := context.WithTimeout(ctx, period)
+		defer stop()
+		if _, err := session.NewReader(w.net, w.dial).Read(reading, 1); err != nil {
+			t.Errorf("a board that the gateways have stored: %v", err)
+		}
+
+		w.change(func() { w.start(down) })
+		time.Sleep(2 * period)
+		wantStatus(t, "after the stall", <-w.sendOne(ctx, w.net.RoundAt(time.Now())+1, true).outcome, wire.Replied)
 	})
 }

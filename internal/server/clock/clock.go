@@ -49,8 +49,11 @@ type reading struct {
 	at      time.Time
 	drift   time.Duration
 	healthy bool
+	agreed  bool // it is the replica's agreed time, and not its machine's clock
 	failed  bool // a later poll got no answer
 }
+
+func (r reading) fresh() bool { return !r.failed && time.Since(r.at) < contactTimeout }
 
 // New returns the clock of a position. Its Read method must be subscribed to the node's poll.
 func New(n *netconf.Network, position int) *Clock {
@@ -81,10 +84,12 @@ func (c *Clock) Latest() time.Time {
 
 // Vote is the api.PollAnswer.Agreed that a replica gives to a node that polls it, which then counts in
 // place of the replica's own clock. It is zero for another replica, or nothing would tie the agreed
-// time to the real one.
+// time to the real one. It is also zero from a jump of this machine's clock until a majority has been read
+// again. The machine may have been suspended, and Now be behind, or the jump may be wrong.
 func (c *Clock) Vote(caller netconf.Role) int64 {
-	if (caller == netconf.Worker || caller == netconf.Gateway) && c.Confirmed() {
-		return c.Latest().UnixNano() // Now would be behind just after this machine was suspended
+	latest := c.Latest()
+	if (caller == netconf.Worker || caller == netconf.Gateway) && c.Confirmed() && latest.Sub(c.Now()) <= tolerance {
+		return latest.UnixNano()
 	}
 	return 0
 }
@@ -112,7 +117,7 @@ func (c *Clock) record(i int, p api.PollAnswer, drift time.Duration, sent, recei
 	// only as far as that demands, so that a slow answer cannot distort it.
 	theirs := time.Unix(0, cmp.Or(p.Agreed, p.UnixNano))
 	offset := min(max(c.readings[i].offset, theirs.Sub(received)), theirs.Sub(sent))
-	c.readings[i] = reading{offset: offset, at: time.Now(), drift: drift, healthy: p.Healthy}
+	c.readings[i] = reading{offset: offset, at: time.Now(), drift: drift, healthy: p.Healthy, agreed: p.Agreed != 0}
 
 	majority := netconf.Majority(len(c.readings))
 	fresh, drifts := c.usableReadings()
@@ -130,6 +135,9 @@ func (c *Clock) record(i int, p api.PollAnswer, drift time.Duration, sent, recei
 
 	slices.Sort(votes)
 	latest := int64(votes[len(votes)-majority]) // the latest time that a majority has reached
+	if agreed := c.agreedOffsets(); !confirmed && len(agreed) > 0 {
+		latest = int64(slices.Min(agreed)) // a majority has set this time, whereas the others are single clocks
+	}
 	if c.offset.Swap(latest) < latest {
 		close(c.advanced)
 		c.advanced = make(chan struct{})
@@ -150,13 +158,23 @@ func (c *Clock) usableReadings() (offsets, drifts []time.Duration) {
 			continue
 		}
 		drifts = append(drifts, r.drift)
-		if !r.failed && time.Since(r.at) < contactTimeout {
+		if r.fresh() {
 			offsets = append(offsets, r.offset)
 		}
 	}
 	slices.Sort(offsets)
 	slices.Sort(drifts)
 	return offsets, drifts
+}
+
+// agreedOffsets returns the offsets of the replicas that are answering with their agreed time. The caller holds c.mu.
+func (c *Clock) agreedOffsets() (offsets []time.Duration) {
+	for _, r := range c.readings {
+		if r.agreed && r.fresh() {
+			offsets = append(offsets, r.offset)
+		}
+	}
+	return offsets
 }
 
 // haveMajority reports whether that many of some sorted offsets are close together.
@@ -170,8 +188,8 @@ func haveMajority(offsets []time.Duration, majority int) bool {
 }
 
 // waitedForOthers is called when a majority has answered, and their clocks differ. Any may be the
-// wrong one, so the other replicas get a moment to answer. After that the earlier time is
-// taken, which ends no round and deletes nothing early. The caller holds c.mu.
+// wrong one, so the other replicas get a moment to answer. After that an agreed time is taken, or
+// else the earlier one. Neither ends a round or deletes anything early. The caller holds c.mu.
 func (c *Clock) waitedForOthers() bool {
 	if c.disputed.IsZero() {
 		c.disputed = time.Now()

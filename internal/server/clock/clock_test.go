@@ -202,3 +202,25 @@ func TestAReplicaThatIsDownTakesNoSideWithAWrongClock(t *testing.T) {
 		}
 	}
 }
+
+// A node that starts may go by one replica's agreed time alone, so no single clock may have moved that.
+func TestAReplicaDoesNotPassOffItsOwnJumpAsAgreed(t *testing.T) {
+	n, _ := nt.Found()
+	bubble.Test(t, func(t *testing.T) {
+		var jump time.Duration
+		c := clock.New(n, 1)
+		c.SetWall(func() time.Time { return time.Now().Add(jump) })
+		answer(t, c, 0, 0)
+		answer(t, c, 1, 0)
+
+		jump = time.Hour
+		answer(t, c, 0, jump)
+		if vote := c.Vote(netconf.Worker); vote != 0 {
+			t.Errorf("it gives a time that is %v ahead as agreed", time.Until(time.Unix(0, vote)))
+		}
+		answer(t, c, 1, 0)
+		if c.Vote(netconf.Worker) != time.Now().UnixNano() {
+			t.Error("it does not give the agreed time once a majority has been read")
+		}
+	})
+}
