@@ -23,6 +23,10 @@ The other files that servers store had smaller faults:
 **Cost.** Three formats changed, and the old files are refused: pages (version 3), reply tables and intake logs (version 2). Tables and pages grow by 0.1%, and intake logs by 1.6%.
 The checksums of a table of 40,000 replies take about 1 ms, and a lookup on disk takes 3.9 µs for each ID where it took 3.3.
 Every stored board is read once an hour, and a worker keeps a day's outcome records in memory, about 9 MB at 60 shards.
-The effect on a round's latency was not measured. A file that keeps giving read errors is not repaired until an operator deletes it, and a worker that started with such a file is not ready until then.
+The effect on a round's latency was not measured.
+
+**A review found** that a file with a lasting read error, which is how a bad sector shows, was never repaired. The loss of the other worker's disk then lost the knock and the reply, and neither worker became ready.
+A worker now stores a spare beside such a file, and leaves the file alone (`sim.TestAnUnreadablePageIsCopiedAgainBeforeTheOtherCopyIsLost`, `sim.TestOneUnreadableDiskCostsNoReplyAndNoBoard`).
+That costs one more `open` call for each read and write. A spare that cannot be read either is not replaced. Nor is a gateway's unreadable file, since a gateway's boards are copies of the workers'.
 
 **Attempts that failed.** At first each step of a lookup read and checked a whole block anew, which took 13.5 µs for each ID. An open file now keeps the last blocks that it has checked.

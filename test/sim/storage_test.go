@@ -16,7 +16,10 @@ import (
 	"github.com/harborline/deaddrop/internal/server/ledger"
 )
 
-var errWrite = errors.New("the write failed, and may have landed")
+var (
+	errWrite = errors.New("the write failed, and may have landed")
+	errRead  = errors.New("input/output error")
+)
 
 // durably makes one durable write. If the node is flaky or is set to crash here, the
 // write fails in one of three ways: it is lost, it is torn, or it succeeds but is
@@ -84,8 +87,12 @@ func (d diskOf) Append(name string, data []byte) error {
 
 func (d diskOf) Open(name string) (durable.File, error) {
 	var data []byte
-	if d.w.do(func() { data = d.files[name] }); data == nil {
+	var unreadable bool
+	if d.w.do(func() { data, unreadable = d.files[name], d.unreadable[name] }); data == nil {
 		return nil, fs.ErrNotExist
+	}
+	if unreadable {
+		return nil, errRead
 	}
 	return struct {
 		*bytes.Reader

@@ -70,6 +70,8 @@ type node struct {
 	confirmed map[string]bool // the files that it was ever told were synced
 	wiped     map[string]bool // the files that a fault removed, and that it has not synced since
 	damaged   map[string]bool // the files that a fault changed, and that it has not synced since
+	// unreadable is the files whose every read fails, as on a bad sector.
+	unreadable map[string]bool
 
 	paused, slow int // faults in force
 	flaky, full  int

@@ -91,6 +91,13 @@ func (s *Store) Put(round uint64, total int, pages map[int][]byte) error {
 	return nil
 }
 
+// PutSpare syncs a new copy of a page that was Put alone, and whose file cannot be read. It leaves that
+// file as it is. The store's folder must be from durable.WithSpares.
+func (s *Store) PutSpare(round uint64, total, page int, boxes []byte) error {
+	h, content := encodeFile(total, map[int][]byte{page: boxes})
+	return durable.WriteSpare(s.folder, h.fileName(round), content)
+}
+
 func (s *Store) add(round uint64, f *file) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

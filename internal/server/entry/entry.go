@@ -61,6 +61,7 @@ func CheckFormat(folder durable.Folder) error {
 
 // Open adds the storage's endpoints to a worker. Use it as worker.Config.OpenStore.
 func (c Config) Open(w *worker.Worker) worker.Store {
+	c.Disk = durable.WithSpares(c.Disk)
 	s := &store{
 		Config: c,
 		Worker: w,

@@ -1,8 +1,6 @@
 package entry
 
 import (
-	"errors"
-	"io/fs"
 	"sync"
 	"time"
 
@@ -11,8 +9,8 @@ import (
 )
 
 // rechecks holds the committed rounds that have been repaired, and hands them back to the repair loop
-// when their files should be read again. That is at once if a caller has found a file missing or
-// damaged, and otherwise on a schedule (scrubbing), so that damage is found while the other copy
+// when their files should be read again. That is at once if a caller has found a file missing,
+// damaged or unreadable, and otherwise on a schedule (scrubbing), so that damage is found while the other copy
 // is still good. It keeps the outcomes, so this needs no ledger. It is safe for concurrent use.
 type rechecks struct {
 	mu       sync.Mutex
@@ -40,7 +38,7 @@ func (c *rechecks) add(r repair) {
 
 // note takes the result of reading one of a round's files.
 func (c *rechecks) note(round uint64, err error) {
-	if !errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
 		return
 	}
 	c.mu.Lock()

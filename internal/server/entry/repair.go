@@ -38,8 +38,8 @@ type repair struct {
 	ended *record.Ended // nil until it has been read from the ledger
 	done  bool
 	again bool // it has been repaired once
-	// warned is set once a failed read has been logged.
-	warned bool
+	// unreadable is set once a read has failed. If it fails again, the file gets a spare.
+	unreadable bool
 }
 
 // Run makes a repair pass each second, and when a round ends, until ctx ends.
@@ -141,16 +141,17 @@ func (s *store) repairRound(ctx context.Context, r *repair) error {
 		r.ended = &ended
 	}
 
-	err := s.repairFiles(ctx, r.round, *r.ended)
-	if errors.Is(err, errUnreadable) && !r.warned {
-		r.warned = true
+	err := s.repairFiles(ctx, *r)
+	if errors.Is(err, errUnreadable) && !r.unreadable {
+		r.unreadable = true
 		s.Log.Warn("could not read a stored file; check this worker's disk", "round", r.round, "err", err)
 	}
 	return err
 }
 
 // repairFiles fetches the files that an outcome assigns to this worker, and drops the other pages.
-func (s *store) repairFiles(ctx context.Context, number uint64, ended record.Ended) (err error) {
+func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
+	number, ended := r.round, *r.ended
 	edition := s.Net.At(number)
 	now := s.Clock.Now()
 	recent := number >= s.Net.Oldest(now)
@@ -165,8 +166,12 @@ func (s *store) repairFiles(ctx context.Context, number uint64, ended record.End
 
 		others := slices.DeleteFunc(record.Remaining(s.Net, number, ended.ReplyReplicas[i]), func(id netconf.ID) bool { return id == s.Self })
 		if table := durable.Name(RepliesFile, number, i); claimable {
-			save := func(b []byte) error { return durable.WriteChecked(s.Disk, table, b) }
-			err = errors.Join(err, s.restore(ctx, durable.Verify(s.Disk, table), others, s.tableCall(api.StoredTable, number, i), save))
+			err = errors.Join(err, s.restore(ctx, r, others, s.tableCall(api.StoredTable, number, i), storedFile{
+				name:      table,
+				found:     durable.Verify(s.Disk, table),
+				save:      func(b []byte) error { return durable.WriteChecked(s.Disk, table, b) },
+				saveSpare: func(b []byte) error { return durable.WriteSpare(s.Disk, table, b) },
+			}))
 		}
 		if number < s.Net.OldestBoard(now) {
 			continue
@@ -177,8 +182,11 @@ func (s *store) repairFiles(ctx context.Context, number uint64, ended record.End
 		if ended.DescribesBoard() && (recent || hasRoom || errors.Is(found, durable.ErrDamaged)) {
 			call := api.StoredPage.CallUpTo(ended.PageBoxes[i]*onion.BoxSize, api.ShardArgs{Round: number, Shard: i}, nil)
 			call.Check = func(b []byte) error { return ended.PageDigests.Check(i, b) }
-			err = errors.Join(err, s.restore(ctx, found, others, call, func(b []byte) error {
-				return s.boards.Put(number, len(ended.ReplyReplicas), map[int][]byte{i: b})
+			err = errors.Join(err, s.restore(ctx, r, others, call, storedFile{
+				name:      durable.Name(boardstore.PageFile, number, i),
+				found:     found,
+				save:      func(b []byte) error { return s.boards.Put(number, len(ended.ReplyReplicas), map[int][]byte{i: b}) },
+				saveSpare: func(b []byte) error { return s.boards.PutSpare(number, len(ended.ReplyReplicas), i, b) },
 			}))
 		}
 	}
@@ -197,21 +205,31 @@ func (s *store) verifyPage(ended record.Ended, number uint64, i int) error {
 	return err
 }
 
-var errUnreadable = errors.New("it is fetched again if you delete it")
+var errUnreadable = errors.New("if that lasts, a new copy is stored beside it")
 
-// restore fetches a file if reading it showed that it is absent or damaged. found is the result of
-// that read. A file that could not be read may be intact, so it is left for the next pass.
-func (s *store) restore(ctx context.Context, found error, from []netconf.ID, call rpc.Call, save func([]byte) error) error {
+// A storedFile is a table or a page that this worker should have.
+type storedFile struct {
+	name            string
+	found           error // the result of reading it
+	save, saveSpare func([]byte) error
+}
+
+// restore fetches a file if reading it showed that it is absent or damaged. A file that could not be
+// read may be intact, so it is never replaced. If a later pass cannot read it either, it gets a spare.
+func (s *store) restore(ctx context.Context, r repair, from []netconf.ID, call rpc.Call, f storedFile) error {
 	switch {
-	case found == nil:
+	case f.found == nil:
 		return nil
-	case !errors.Is(found, fs.ErrNotExist):
-		return fmt.Errorf("%w; %w", found, errUnreadable)
+	case errors.Is(f.found, fs.ErrNotExist):
+	case r.unreadable && durable.MayAddSpare(s.Disk, f.name):
+		return s.fetchCopy(ctx, from, call, f.saveSpare)
+	default:
+		return fmt.Errorf("%w; %w", f.found, errUnreadable)
 	}
 
 	return s.fetchCopy(ctx, from, call, func(b []byte) error {
-		err := save(b)
-		if err == nil && errors.Is(found, durable.ErrDamaged) {
+		err := f.save(b)
+		if err == nil && errors.Is(f.found, durable.ErrDamaged) {
 			s.Log.Warn("replaced a damaged file with the other worker's copy; check this worker's disk")
 		}
 		return err
