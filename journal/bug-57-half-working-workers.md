@@ -6,10 +6,10 @@
 
 **Fix.** Only the worker itself can tell "I cannot fetch" from "I am waiting for my input", so it tests itself (`worker/selftest.go`). While it is being pinged, it fetches 10 KiB from another worker each second.
 If twice in a row no worker answers, or the others reach a working ledger and it does not, it answers pings with status 424, *impaired*. The detector then suspects it, and it is replaced like a dead machine.
-It is still asked, and still serves what it has stored, so a wrong verdict costs only duplicate work.
+It is still asked, and still serves what it has stored, so a wrong verdict costs duplicate work and, at position 1, sends uploads to other intake logs.
 
 **Tests.** In `sim`: `TestAWorkerThatCannotCallCostsARoundAtMostFiveSeconds`, in which the rounds now take 1.2 to 1.7 s, `TestRoundsCommitWhileOneWorkerOfEachPositionCannotCallOtherWorkers`,
-`TestRoundsResumeWhileOneWorkerOfEachPositionLosesLargePackets` and `TestNoWorkerBlamesItselfForAnothersFault`.
+`TestRoundsResumeWhileOneWorkerOfEachPositionLosesLargePackets`, `TestNoWorkerBlamesItselfForAnothersFault` and `TestACorruptNeighbourMakesNoWorkerImpaired`.
 On real processes, the audit's plan `calls` with seed 9614 committed 9 rounds of 9, where it had committed 7. Only the three faulty workers called themselves impaired.
 
 **Cost.** One new endpoint, and up to 10 KiB a second for each worker, or 40 KiB after a failed test. An older node takes status 424 for an ordinary answer, so nodes can be upgraded in any order.
@@ -20,7 +20,7 @@ In an overload it added no duplicate work. With 24 nodes and the load on one cor
 | 120,000 | 6.3 | 6.5 | 3.8 s | 4.4 s |
 | 230,000 | 6.7 | 6.8 | 18.3 s | 18.1 s |
 
-**What is left.** The test covers the links inside a position. A worker that cannot call only the other positions, or only some workers, is still replaced by lateness alone. The verdict takes up to 3 s from the first ping.
+**What is left.** The test covers the links inside a position. A worker that cannot call only the other positions, or only some workers, is still replaced by lateness alone ([an open bug](bug-new-worker-cut-off-from-other-positions.md)). The verdict takes up to 3 s from the first ping.
 
 **Rejected.** Callers could remember a worker that its backup overtook, and ask both from the start. But an overload makes workers late too, and would then double their work.
 A worker could hold back its pings when it hears no replica. That misses the other two faults, and silences every worker in a stall.

@@ -9,11 +9,13 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -169,4 +171,41 @@ func TestRoundsCommitWhileHalfOfTheWorkersAreUpgraded(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One worker of each position can no longer call the other positions. It reaches everyone in its own, and still
+// answers. A round is promised to survive the loss of one machine in each position if it has about 5 s to spare.
+func TestBugAWorkerThatCannotCallOtherPositionsCostsARoundAtMostFiveSeconds(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if knownbug.Fails(t, "and a round with no fault") {
+		return
+	}
+	var shut atomic.Bool
+	dropCallsToOtherPositions := func(p *process, req *http.Request) (*http.Response, error) {
+		if shut.Load() && nt.Must(netconf.ParseID(req.Host)).Position != p.id.Position {
+			<-req.Context().Done()
+			return nil, req.Context().Err()
+		}
+		return p.RoundTrip(req)
+	}
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 3, 3}})
+		w.change(func() {
+			for position := 1; position <= 3; position++ {
+				lifecycleRestart(w, lifecycleWorker(position, position-1), dropCallsToOtherPositions)
+			}
+		})
+		latency := func(round uint64) time.Duration {
+			wantStatus(t, fmt.Sprint("round ", round), <-w.sendOne(ctx, round, true).outcome, wire.Replied)
+			return time.Since(w.net.Deadline(round)).Round(100 * time.Millisecond)
+		}
+
+		healthy := latency(2)
+		shut.Store(true)
+		if took := latency(4); took > healthy+6*time.Second {
+			t.Errorf("round 4 took %v, and a round with no fault %v", took, healthy)
+		}
+		w.finish(t, cancel)
+	})
 }
