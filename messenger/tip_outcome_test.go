@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -13,6 +14,7 @@ import (
 // notified", and "a message that a restore has lost is marked for its sender". The desk's backup is
 // from after a journalist accepted the source, and before the tip was whole.
 func TestATipThatARestoreHasLostIsSentAgainOrMarked(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"}).start()
 		source, toDesk := b.sendTip(desk, shortTip)
