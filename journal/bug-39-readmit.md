@@ -14,3 +14,6 @@ The alternative was to fetch revocations from revoked replicas, over a second cl
 **Cost.** A revoked node that is started by mistake now logs that its key is revoked, and does not exit.
 
 **Limit.** The command still needs answers from all the replicas, or from a majority that has not restarted since the thief revoked it. Otherwise it refuses, and names the silent ones.
+
+**A review found** that the thief could take all of a replica's 1,024 places for renewals. The publication that revoked its issuer was then refused, and the command had to be run again.
+A replica now frees those places before it takes a publication's renewals (`operator.TestAThiefWhoFillsTheReplicasTablesCannotHoldUpTheRecovery`).

@@ -160,6 +160,16 @@ func (n *Node) validRenewal(id netconf.ID) []*x509.Certificate {
 	return n.renewals.chains[id]
 }
 
+// ForgetInvalidRenewals frees the places of the renewals that are no longer valid. The thief of an
+// issuer can take them all.
+func (n *Node) ForgetInvalidRenewals() {
+	n.renewals.mu.Lock()
+	defer n.renewals.mu.Unlock()
+	for id := range n.renewals.chains {
+		n.validRenewal(id)
+	}
+}
+
 // Renewal returns the renewed chain of a node, or nil if none is held that is still valid.
 func (n *Node) Renewal(id netconf.ID) []*x509.Certificate {
 	n.renewals.mu.Lock()

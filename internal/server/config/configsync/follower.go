@@ -278,6 +278,7 @@ func (f *Follower) handlePublish(_ context.Context, req rpc.Request, _ api.None)
 		f.log.Warn("refused what the operator published", "err", err)
 		return nil, rpc.ErrBadRequest
 	}
+	f.node.ForgetInvalidRenewals() // the message may have revoked their issuer
 	if err := errors.Join(f.adoptRenewals(message.Renewals), f.checkInForce(message.Update)); err != nil {
 		f.log.Warn("refused what the operator published", "err", err)
 		return nil, rpc.ErrConflict
