@@ -12,3 +12,5 @@ Known issuers are still revoked by name too, in case a wrong clock dated one in 
 
 **Cost.** A revocation has a new flag, so the configuration sync message is now version 4, and version 3 is refused. Between nodes of the two versions no edition, revocation or renewal passes,
 so upgrade all nodes of all three positions before the next edition or renewal is due. Files on disk are read as before.
+
+**Limit.** The statement is dated by the operator's machine. It misses an issuer that the backup does not know of if that issuer's date is later, which takes a wrong clock and an issuer that is younger than the error. The guide says to check the clock.

@@ -13,3 +13,9 @@ A later part keeps the value of the newest edition, so an old backup cannot undo
 **Cost.** A file without the key has the same encoding and signatures as before. An earlier release refuses a file with it, as it does any unknown key.
 
 **Limits.** A connection or ticket that a client already has from the thief lasts until its next handshake, because a client must not react to an edition. The date has a resolution of one second.
+
+**A review found** two gaps, which are fixed.
+
+- If the operator made one more issuer between the revocation and `rekey`, `rekey` silently left the key out. It now uses the date of the issuer that the revocation kept (`operator.TestClientsRefuseAStolenIssuerAlthoughAnotherWasMadeBeforeTheRekey`).
+- One damaged digit of `issuers_from` in `operator.toml` went into the next edition. That would have shut out the whole position, and no later part could lower the date.
+  No part is now made with a date later than the folder's issuer (`operator.TestADamagedDateOfIssuersGetsIntoNoPart`).

@@ -62,6 +62,11 @@ func (o *Operator) Part(now time.Time) (Part, error) {
 		return Part{}, err
 	}
 
+	// A date that is too late would shut the position out. A copy of the folder without keys cannot check it.
+	if issuer, err := o.Issuer(); err == nil && o.IssuersFrom > uint64(netconf.Made(issuer.Cert).Unix()) {
+		return Part{}, fmt.Errorf("issuers_from in %s is later than your issuer, so one of them is damaged or out of date; restore it from the folder's backup", o.path(settingsFile))
+	}
+
 	p := Part{o.Position, netconf.Position{CA: o.CA, SigningKey: o.SigningKey, IssuersFrom: o.IssuersFrom}}
 	if n != nil { // the folder may be an old backup
 		p.IssuersFrom = max(p.IssuersFrom, n.Newest().Positions[o.Position-1].IssuersFrom)

@@ -69,10 +69,15 @@ func (o *Operator) NewIssuer(now time.Time) error {
 	if r, ok := netconf.NewestOldIssuers(revoked); ok && now.Unix() <= r.Unix {
 		now = time.Unix(r.Unix+1, 0) // or it would be revoked from the start
 	}
-	if err := replaceFile(o.path(retiredDir, fmt.Sprintf("issuer.%x.pem", netconf.KeyHash(old.Cert)[:8])), config.CertPEM(old.Cert.Raw)); err != nil {
+	if err := replaceFile(o.retiredIssuer(netconf.KeyHash(old.Cert)), config.CertPEM(old.Cert.Raw)); err != nil {
 		return err
 	}
 	return o.delegate(root, now)
+}
+
+// retiredIssuer is the path of an earlier issuer's certificate.
+func (o *Operator) retiredIssuer(keyHash []byte) string {
+	return o.path(retiredDir, fmt.Sprintf("issuer.%x.pem", keyHash[:8]))
 }
 
 // NewSigningKey puts a new key for announcements into the operator's part. The
@@ -83,14 +88,12 @@ func (o *Operator) NewSigningKey() error {
 	if err != nil {
 		return err
 	}
-	issuer, err := o.Issuer()
+	kept, err := o.keptIssuer()
 	if err != nil {
 		return err
 	}
-	if _, err := o.oldIssuersRevocation(issuer); err == nil {
-		o.IssuersFrom = uint64(netconf.Made(issuer.Cert).Unix())
-	} else if !errors.Is(err, errNotRevoked) {
-		return err
+	if kept != nil {
+		o.IssuersFrom = uint64(netconf.Made(kept).Unix())
 	}
 
 	public, key, _ := ed25519.GenerateKey(nil)

@@ -106,6 +106,24 @@ func (o *Operator) oldIssuersRevocation(present *netconf.Issuer) (netconf.Revoca
 	return r, nil
 }
 
+// keptIssuer returns the issuer that the newest revocation of old issuers left valid, which need not
+// be the present one any more. It returns nil if there is no such revocation.
+func (o *Operator) keptIssuer() (*x509.Certificate, error) {
+	present, err := o.Issuer()
+	if err != nil {
+		return nil, err
+	}
+	switch r, err := o.oldIssuersRevocation(present); {
+	case err == nil:
+		return present.Cert, nil
+	case !errors.Is(err, errNotRevoked):
+		return nil, err
+	case r.OldIssuers:
+		return o.readCert(o.retiredIssuer(r.Key))
+	}
+	return nil, nil
+}
+
 // checkReadmitted returns an error if the replicas may hold a revocation of a key that this
 // folder renews, unless its node is in readmit.
 func (o *Operator) checkReadmitted(ctx context.Context, readmit []netconf.ID, now time.Time) error {
