@@ -176,8 +176,15 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		w.change(func() { w.stop(removed) })
 		read("with one reply replica drained and the other removed", 1, 2, 3)
 
-		// Evict a page whose other replica is gone for good, as a flood of knocks would.
-		w.do(func() { delete(drained.files, durable.Name(boardstore.PageFile, 2, 0)) })
+		// Evict a page whose other replica is gone for good, as a flood of knocks would. Nobody needs
+		// to fetch an empty page, so if no knock fell on that one, evict both copies of the next.
+		w.do(func() {
+			ended := nt.Must(record.Outcome.Decode(w.ledgers[0].values[key{2, string(record.Outcome)}]))
+			page := slices.IndexFunc(ended.PageBoxes, func(boxes int) bool { return boxes > 0 })
+			for _, id := range ids {
+				delete(w.nodes[id].files, durable.Name(boardstore.PageFile, 2, page))
+			}
+		})
 		w.wipeGateways()
 		if _, err := session.NewReader(w.net, w.dial).Read(ctx, 2); err != session.ErrExpired {
 			t.Errorf("a board with a page that nobody has: %v", err)
