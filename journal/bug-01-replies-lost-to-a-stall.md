@@ -15,5 +15,7 @@
 `sim.TestLongStallIsReportedAsAborted` demanded *expired* a few commits after a stall. It now demands the reply then, and *expired* after 24 more commits.
 Likewise, `sim.TestBoardsOutliveTheirEdition` now demands that a drained worker is *spare* once its replies have lapsed, and not after a day in which nothing committed.
 
+A review found that the latter test failed once in about twenty runs. The page that it evicts was then empty, and a gateway need not fetch an empty page. It now evicts one that holds a knock.
+
 **Cost.** No format changed. The tables of 25 committed rounds stay on disk through a stall, so waiting no longer frees a full disk. Tables of aborted rounds still go by the clock, and come on top of those.
 A drained worker becomes *spare* later after a stall. For the cost in privacy, see bug 31.

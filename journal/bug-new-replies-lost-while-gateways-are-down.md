@@ -12,4 +12,9 @@ Their own tables still go by the clock, and a gateway answers *not included* for
 **Cost.** The outcome record and the answer of `/commits` each have a new optional field. A record without it counts as a round with onions, so an operator need do nothing.
 A restarted line whose pending round was empty names its onion needlessly, since it is told *not included* ([bug 31](bug-31-fast-clock-discards-reply.md)).
 
-**What remains.** The ledger keeps a day's worth of commits, empty or not, so an outage of all gateways that lasts longer still loses the replies. A round counts if anyone at all got an onion into it.
+**A review found** that an outage of over a day still lost the replies, because the empty commits pushed the round out of the ledger, which keeps a day's worth.
+The ledger now spares the latest 25 commits with onions (`ledger.closeOp`), and every answer of `/commits` lists the spared ones. Keeping all the commits since then would have had no limit on an idle network.
+The tests are `sim.TestAReplyOutlastsTheLedgersMemoryOfEmptyRounds`, `ledger.TestEmptyCommitsDoNotPushOutReplies` and `record.TestAFollowerKeepsSparedCommits`.
+It costs up to 25 more records, and the ledger's mark of deleted commits holds a second round number. On a network without clients, the last reply tables stay on disk, and a drained worker that has one is not *spare*, until clients return.
+
+**What remains.** A round counts if anyone at all got an onion into it.

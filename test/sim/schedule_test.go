@@ -24,12 +24,13 @@ const (
 
 // A schedule is everything that a seed determines.
 type schedule struct {
-	gateways   gatewayLimits
-	workerRoom int64 // for boards; the default if zero
-	datagrams  datagramFaults
-	capacity   int // 100 if zero
-	replicas   int // in each position; three if zero
-	flood      int // further clients, which begin in round 2
+	gateways    gatewayLimits
+	workerRoom  int64 // for boards; the default if zero
+	datagrams   datagramFaults
+	capacity    int // 100 if zero
+	replicas    int // in each position; three if zero
+	flood       int // further clients, which begin in round 2
+	commitsKept int // by the ledger; a day's worth if zero
 
 	seed uint64
 	// A tolerable schedule fails only one machine of a position at a time. Every round

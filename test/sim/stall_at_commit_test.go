@@ -101,6 +101,37 @@ func TestAReplyOutlastsAnOutageOfAllGateways(t *testing.T) {
 	})
 }
 
+// The same outage lasts until the ledger has forgotten the rounds after the client's. That takes a day,
+// so this ledger keeps fewer commits. A worker also loses its disk, and must get its copies back.
+func TestAReplyOutlastsTheLedgersMemoryOfEmptyRounds(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{2, 2, 2}, commitsKept: 27})
+		defer w.finish(t, cancel)
+		client := w.sendOne(ctx, 1, true)
+		w.position1(netconf.Gateway, w.stop)
+
+		w.sleepUntil(33*period + period/3)
+		_, keepers := serversKeepers(w, client.id)
+		w.each(w.stop)
+		w.do(func() { clear(keepers[0].files) })
+		w.skip(25 * time.Hour)
+		time.Sleep(4 * period)
+
+		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
+		w.do(func() {
+			if w.ledgers[0].keptFrom <= 2 {
+				t.Error("the ledger has forgotten nothing, so this tests nothing")
+			}
+			if got := w.filesOf(netconf.Worker, entry.RepliesFile+"-1-"); len(got) != 4 {
+				t.Errorf("after the repair, the copies of two tables are %v", got)
+			}
+		})
+	})
+}
+
 // commitOnions puts an onion in each of the next rounds, and returns just after the last has committed.
 func (w *world) commitOnions(ctx context.Context, rounds int) {
 	round := w.net.RoundAt(time.Now())

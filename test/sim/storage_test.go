@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -122,6 +123,7 @@ type records struct {
 	floor    uint64
 	closed   uint64
 	keptFrom uint64
+	spared   uint64 // see record.Commits.Forget
 }
 
 func (r *records) firstOpen() uint64 { return max(r.floor, r.closed) }
@@ -130,7 +132,7 @@ func (r *records) firstOpen() uint64 { return max(r.floor, r.closed) }
 func (r *records) commits() record.Commits {
 	list := record.Commits{From: r.keptFrom, Below: r.firstOpen()}
 	for k := range r.values {
-		if k.kind == string(record.Outcome) && k.round >= r.keptFrom {
+		if k.kind == string(record.Outcome) {
 			list.Rounds = append(list.Rounds, k.round)
 		}
 	}
@@ -140,7 +142,7 @@ func (r *records) commits() record.Commits {
 			list.Empty = append(list.Empty, round)
 		}
 	}
-	return list
+	return list.Forget(r.keptFrom, r.spared)
 }
 
 // read returns a record, or reports that it is gone. It does neither if the record may yet be written.
@@ -152,7 +154,7 @@ func (r *records) read(k key) (value []byte, gone bool) {
 	if value == nil && k.round < r.firstOpen() {
 		value = record.Outcome.Encode(record.Ended{})
 	}
-	return value, k.round < max(r.keptFrom, 1)
+	return value, k.round < max(r.keptFrom, 1) && !slices.Contains(r.commits().Spared(), k.round)
 }
 
 type key struct {
@@ -254,9 +256,10 @@ func (l ledgerOf) Close(ctx context.Context, below uint64, keep int) error {
 		}
 		l.w.closed(below - 1)
 		r.closed = below
-		commits := r.commits().Rounds
-		if closed, _ := slices.BinarySearch(commits, below); closed > keep {
-			r.keptFrom = commits[closed-keep-1] + 1
+		keep := cmp.Or(l.w.commitsKept, keep)
+		if closed := r.commits().Before(below); len(closed.Rounds) > keep {
+			r.keptFrom = max(r.keptFrom, closed.Rounds[len(closed.Rounds)-keep-1]+1)
+			r.spared = closed.FirstOfLatest(min(keep, netconf.Retention+1))
 		}
 	})
 	return nil

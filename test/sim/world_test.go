@@ -46,12 +46,13 @@ type world struct {
 	ledgers [onion.Positions]records
 	trace   []string
 	// boardCalls counts the calls for leaves and past outcomes that gateways have made.
-	boardCalls int
-	gateways   gatewayLimits
-	workerRoom int64
-	flooded    bool // the schedule has a flood
-	udp        datagramNetwork
-	pingsPass  bool // answers to pings are never held up by a cut
+	boardCalls  int
+	gateways    gatewayLimits
+	workerRoom  int64
+	commitsKept int
+	flooded     bool // the schedule has a flood
+	udp         datagramNetwork
+	pingsPass   bool // answers to pings are never held up by a cut
 	checker
 }
 
@@ -122,7 +123,7 @@ func newWorld(ctx context.Context, s schedule) *world {
 	w := &world{
 		ctx: ctx, net: n, founders: founders, changed: make(chan struct{}), random: mrand.New(mrand.NewPCG(s.seed, 1)),
 		nodes: map[netconf.ID]*node{}, hosts: map[string]netconf.ID{}, cuts: map[*cut]bool{}, checker: newChecker(), gateways: s.gateways, workerRoom: s.workerRoom,
-		udp: newDatagramNetwork(s.datagrams), seed: s.seed, streams: map[string]int{},
+		udp: newDatagramNetwork(s.datagrams), commitsKept: s.commitsKept, seed: s.seed, streams: map[string]int{},
 	}
 	w.flooded = s.flood > 0
 	for i := range w.ledgers {

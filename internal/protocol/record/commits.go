@@ -8,6 +8,7 @@ import (
 // Commits lists the rounds that committed, from the round From up to, but not including, the round
 // Below. Every other round in that range aborted, so a stall of any length takes no space.
 // A round before From may have committed: its record was deleted, or was lost with an earlier ledger.
+// Rounds also has the few commits before From that were spared because their replies are still kept.
 //
 // The methods never change the elements of the slices, so a copy may be read while the next is made.
 type Commits struct {
@@ -73,8 +74,18 @@ func (c Commits) Before(round uint64) Commits {
 	return Commits{From: min(c.From, round), Below: min(c.Below, round), Rounds: before(c.Rounds, round), Empty: before(c.Empty, round)}
 }
 
+// Forget returns the list without the commits before the round from. It spares those that had
+// onions, from the round spared on.
+func (c Commits) Forget(from, spared uint64) Commits {
+	old := slices.DeleteFunc(slices.Clone(since(before(c.Rounds, from), spared)), c.IsEmpty)
+	return Commits{From: from, Below: c.Below, Rounds: append(old, c.Since(from)...), Empty: slices.Clone(since(c.Empty, from))}
+}
+
+// Spared returns the commits before From.
+func (c Commits) Spared() []uint64 { return before(c.Rounds, c.From) }
+
 // Update makes a replica's answer to a caller whose own list covers every round before next. The
-// answer leaves out the commits that the caller has, so it is useful only as an argument of Apply.
+// answer leaves out the commits that the caller has, except spared ones, so it is useful only as an argument of Apply.
 // It extends Below over any commits that directly follow it, since a commit is final even before
 // its round is closed.
 func (c Commits) Update(next uint64) Commits {
@@ -84,18 +95,21 @@ func (c Commits) Update(next uint64) Commits {
 		}
 	}
 
-	c.Rounds = slices.Clone(before(c.Since(next), c.Below))
+	c.Rounds = slices.Concat(c.Spared(), before(c.Since(max(next, c.From)), c.Below))
 	c.Empty = slices.Clone(before(since(c.Empty, next), c.Below))
 	return c
 }
 
 // Apply returns the list with an Update for c.Next() added. It forgets what the ledger has forgotten.
 func (c Commits) Apply(update Commits) Commits {
-	from := max(c.From, update.From)
+	from, spared := update.From, update.Spared()
+	if from < c.From { // the replica lags
+		from, spared = c.From, c.Spared()
+	}
 	return Commits{
 		From:   from,
 		Below:  update.Below,
-		Rounds: slices.Concat(c.Since(from), update.Since(from)),
+		Rounds: slices.Concat(spared, c.Since(from), update.Since(from)),
 		Empty:  slices.Concat(since(c.Empty, from), since(update.Empty, from)),
 	}
 }

@@ -80,3 +80,23 @@ func TestAnUpdateCoversTheCommitsThatFollowTheClosedRounds(t *testing.T) {
 		t.Errorf("the update is %+v", update)
 	}
 }
+
+// A follower has the commits that the ledger spares, whenever it began, and loses them when the ledger does.
+func TestAFollowerKeepsSparedCommits(t *testing.T) {
+	early := Commits{Below: 4, Rounds: []uint64{1, 2, 3}, Empty: []uint64{3}}
+	late := Commits{Below: 7, Rounds: []uint64{1, 2, 3, 4, 5, 6}, Empty: []uint64{3, 5, 6}}.Forget(6, 2)
+	lagging := Commits{Below: 8, Rounds: []uint64{1, 2, 3, 4, 5, 6, 7}, Empty: []uint64{3, 5, 6, 7}}
+
+	for _, list := range []Commits{{}, early} {
+		follow := func(ledger Commits, want ...uint64) {
+			t.Helper()
+			list = list.Apply(ledger.Update(list.Next()))
+			if !slices.Equal(list.Rounds, want) || list.AmongLatest(2, 2) != slices.Contains(want, 2) || list.Aborted(3) {
+				t.Errorf("the list is %+v, want the commits %v", list, want)
+			}
+		}
+		follow(late, 2, 4, 6)
+		follow(lagging, 2, 4, 6, 7)
+		follow(Commits{From: 50, Below: 50}) // the ledger was replaced
+	}
+}

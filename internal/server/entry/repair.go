@@ -69,7 +69,7 @@ func (s *store) Run(ctx context.Context) {
 			if list.Aborted(next) {
 				r.ended = new(record.Ended)
 			}
-			if r.ended == nil || next >= s.Net.OldestBoard(now) { // an older round that aborted has left no page
+			if next >= min(s.Net.OldestBoard(now), s.Net.Oldest(now)) || list.AmongLatest(next, netconf.Retention) { // no other has files
 				queue = append(queue, r)
 			}
 		}

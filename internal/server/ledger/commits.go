@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
@@ -15,11 +17,14 @@ import (
 //
 // The ledger keeps a fixed number of commits, and not those of a fixed time. So neither a stall nor
 // a jump of the clocks deletes any, and every round since the last deleted commit has a known outcome.
+//
+// Empty rounds commit even while no client can reach the position, so the latest commits with onions
+// are spared however many of those follow. Their replies can still be claimed.
 
 const outcomeKind = string(record.Outcome)
 
 // Close makes the rounds under below read-only, which aborts those that have not committed. It also
-// deletes the oldest commits, so that keep of the closed rounds' commits are left.
+// deletes the oldest commits, so that keep of the closed rounds' commits are left, and any spared ones.
 // It never reopens a round. It retries until ctx ends.
 func (l *Ledger) Close(ctx context.Context, below uint64, keep int) error {
 	build := func() clientv3.Op { return l.closeOp(below, keep) }
@@ -31,12 +36,19 @@ func (l *Ledger) Close(ctx context.Context, below uint64, keep int) error {
 func (l *Ledger) closeOp(below uint64, keep int) clientv3.Op {
 	ops := []clientv3.Op{checkedPut(closedKey, ordered(below))}
 
-	closed, _ := slices.BinarySearch(l.commits, below)
-	if closed > keep {
-		last := l.commits[closed-keep-1]
-		ops = append(ops, unlessUnder(keptKey, last,
-			checkedPut(keptKey, ordered(last+1)),
-			clientv3.OpDelete(commitPrefix, clientv3.WithRange(commitPrefix+ordered(last+1)))))
+	if closed := l.allCommits().Before(below); len(closed.Rounds) > keep {
+		from := closed.Rounds[len(closed.Rounds)-keep-1] + 1
+		spared := closed.FirstOfLatest(min(keep, netconf.Retention+1))
+
+		forget := []clientv3.Op{checkedPut(keptKey, ordered(from)+ordered(spared))}
+		var start uint64
+		for _, end := range append(closed.Forget(from, spared).Spared(), from) {
+			if start < end {
+				forget = append(forget, clientv3.OpDelete(commitPrefix+ordered(start), clientv3.WithRange(commitPrefix+ordered(end))))
+			}
+			start = end + 1
+		}
+		ops = append(ops, unlessUnder(keptKey, from-1, forget...))
 	}
 	return unlessUnder(closedKey, below-1, ops...)
 }
@@ -54,6 +66,19 @@ func (l *Ledger) Commits(ctx context.Context, next uint64) (update record.Commit
 // allCommits lists the view's commits. The lock must be held while the result is in use.
 func (l *Ledger) allCommits() record.Commits {
 	return record.Commits{From: l.keptFrom, Below: l.firstOpen(), Rounds: l.commits, Empty: l.empty}
+}
+
+// forgetCommits applies a value of keptKey to the view. The lock must be held.
+func (l *Ledger) forgetCommits(mark []byte) {
+	from := binary.BigEndian.Uint64(mark)
+	spared := binary.BigEndian.Uint64(mark[len(mark)-8:]) // a mark of one round spares nothing
+	left := l.allCommits().Forget(from, spared)
+	for _, round := range l.commits {
+		if round < from && !slices.Contains(left.Spared(), round) {
+			delete(l.records, name{round, outcomeKind})
+		}
+	}
+	l.keptFrom, l.commits, l.empty = from, left.Rounds, left.Empty
 }
 
 // noteIfEmpty adds a new outcome record to the view's empty commits, if it is one. The lock must be held.

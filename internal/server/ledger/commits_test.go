@@ -7,6 +7,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
@@ -150,4 +151,39 @@ func TestEmptyCommitsAreListed(t *testing.T) {
 			t.Errorf("replica %d: the list is %+v", i, list)
 		}
 	}
+}
+
+// Promise: no number of empty commits deletes one whose replies are still kept, and no other is spared.
+func TestEmptyCommitsDoNotPushOutReplies(t *testing.T) {
+	t.Parallel()
+	const keep, used, last = netconf.Retention + 2, netconf.Retention + 2, 3 * (netconf.Retention + 2)
+	c := bootCluster(t)
+	ctx := c.within(patience)
+	l := c.node(0)
+	wantStored := func(want int64) {
+		t.Helper()
+		left, err := l.runningMember().client.Get(ctx, commitPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+		check(t, err)
+		if left.Count != want {
+			t.Errorf("etcd holds %d commits, want %d", left.Count, want)
+		}
+	}
+
+	// Rounds with and without onions take turns, and then all are empty.
+	for round := uint64(1); round <= last; round++ {
+		ended := record.Ended{Committed: true, Empty: round%2 == 1 || round > 2*used}
+		_, err := l.Put(ctx, round, outcomeKind, record.Outcome.Encode(ended))
+		check(t, err)
+	}
+	check(t, l.Close(ctx, last+2, keep)) // a replica that knows of the abort has seen this
+	check(t, l.Forget(ctx, last))
+	c.stop(2)
+	c.start(2)
+	c.wantOutcomes(last+1, map[uint64]string{2: unknown, 3: unknown, 4: committed, 5: unknown, 6: committed, 2*used - 1: unknown, 2 * used: committed})
+	wantStored(keep + netconf.Retention + 1)
+
+	c.commit(0, last+2)
+	check(t, l.Close(ctx, last+4, keep))
+	c.wantOutcomes(last+3, map[uint64]string{4: unknown, 6: committed, 2 * used: committed, 2*used + 1: unknown})
+	wantStored(keep + netconf.Retention)
 }

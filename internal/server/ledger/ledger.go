@@ -55,7 +55,7 @@ type Ledger struct {
 	lowWater uint64 // earlier rounds are deleted; see Forget
 	records  map[name][]byte
 	closed   uint64   // earlier rounds are read-only; see Close
-	keptFrom uint64   // earlier rounds' commits are deleted, or belonged to an earlier ledger
+	keptFrom uint64   // earlier rounds' commits are deleted unless spared, or belonged to an earlier ledger
 	commits  []uint64 // the rounds that have an outcome record, in order
 	empty    []uint64 // those of them that had no onion
 

@@ -102,7 +102,7 @@ func startMember(cfg Config, peers http.RoundTripper, epoch, term uint64, keep b
 		TickMs: 100, ElectionTicks: 10, PreVote: true,
 
 		SnapshotCount: 256, SnapshotCatchUpEntries: 64, MaxSnapFiles: 2, MaxWALFiles: 2,
-		QuotaBackendBytes: 1 << 30, MaxRequestBytes: 2 * maxRecord, MaxTxnOps: 16,
+		QuotaBackendBytes: 1 << 30, MaxRequestBytes: 2 * maxRecord, MaxTxnOps: 64,
 		WarningApplyDuration: time.Minute, WarningUnaryRequestDuration: time.Minute,
 	}
 	// etcd is opened on its own goroutine, because OnWrite may end that goroutine.

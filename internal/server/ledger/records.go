@@ -29,7 +29,7 @@ const (
 
 	lowWaterKey  = "floor"     // absent until the first Forget
 	closedKey    = "closed"    // absent until the first Close
-	keptKey      = "kept"      // absent until Close first deletes a commit
+	keptKey      = "kept"      // absent until Close first deletes a commit; holds the arguments of record.Commits.Forget
 	addressesKey = "addresses" // see checkAddress
 	recordPrefix = "r"         // then the round, big-endian, then the kind
 	commitPrefix = "o"         // takes the place of recordPrefix for outcome records, which Forget leaves
@@ -238,12 +238,7 @@ func (l *Ledger) learn(kv *mvccpb.KeyValue) {
 	case closedKey:
 		l.closed = binary.BigEndian.Uint64(kv.Value)
 	case keptKey:
-		l.keptFrom = binary.BigEndian.Uint64(kv.Value)
-		for len(l.commits) > 0 && l.commits[0] < l.keptFrom {
-			delete(l.records, name{l.commits[0], outcomeKind})
-			l.commits = l.commits[1:]
-		}
-		l.empty = slices.DeleteFunc(l.empty, func(round uint64) bool { return round < l.keptFrom })
+		l.forgetCommits(valueOf(kv))
 	case addressesKey: // not part of the view
 	default:
 		key := kv.Key[len(recordPrefix):]
