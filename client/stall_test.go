@@ -92,6 +92,33 @@ func TestALineWaitsForAReplyWhileLaterRoundsAbort(t *testing.T) {
 	})
 }
 
+// Nor do rounds that commit without the line's onion. They may have had none at all, as when the
+// gateways cannot reach the workers.
+func TestALineWaitsForAReplyWhileLaterRoundsAreEmpty(t *testing.T) {
+	const last = 2 + Backlog + 10
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		w.Takes = func(round uint64) (time.Duration, bool) {
+			if round == 2 {
+				return w.Net.Deadline(last).Sub(w.Net.Deadline(2)), false
+			}
+			return gw.Latency, false
+		}
+		w.Script = func(_ *gw.Conn, f wire.Frame) bool {
+			_, upload := f.(wire.Upload)
+			return upload && time.Now().After(w.Net.Deadline(2))
+		}
+		u := newUser(t, w, nil)
+		u.must(u.run(last, 10))
+		if first := u.results[0]; first.Round != 2 || first.Outcome != Idle {
+			t.Errorf("the first result is %v for round %d", first.Outcome, first.Round)
+		}
+		if !slices.ContainsFunc(u.results, func(r Result) bool { return r.Outcome == NotIncluded }) {
+			t.Errorf("no round lacked the line's onion, so this tests nothing: %v", u.results)
+		}
+	})
+}
+
 // A line that restarts long after its last round must ask how that round ended. It has no need to
 // say which onion was its own, unless the answer shows that the round's replies are still kept.
 func TestAnOnionFromLongAgoIsNotNamed(t *testing.T) {

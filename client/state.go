@@ -115,12 +115,12 @@ func offset(phase uint16, period time.Duration) time.Duration {
 }
 
 // maxOvertaken is how many later onions a line builds before it gives up on a round's
-// outcome, not counting those whose rounds aborted. An onion needs keys that all three positions
-// have signed, so none is built while a position stalls. The number is below Backlog, and long
+// outcome, not counting those that no committed round included. An onion needs keys that all three
+// positions have signed, so none is built while a position stalls. The number is below Backlog, and long
 // enough for a reply to be claimed for as long as it is kept.
 const maxOvertaken = netconf.Retention + 1
 
-// commitsAfter counts the unreported rounds after the given one, except missed and aborted ones.
+// commitsAfter counts the unreported rounds after the given one, except void ones.
 func (s *state) commitsAfter(round uint64) (n int) {
 	for _, e := range s.entries {
 		if e.Round > round && !e.isVoid() {
@@ -131,11 +131,13 @@ func (s *state) commitsAfter(round uint64) (n int) {
 }
 
 // isVoid reports whether the entry's round is known to have carried nothing for this line.
-func (e entry) isVoid() bool { return e.Outcome == Missed || e.Outcome == Aborted }
+func (e entry) isVoid() bool {
+	return e.Outcome == Missed || e.Outcome == Aborted || e.Outcome == NotIncluded
+}
 
 // add appends an entry. If the backlog is full, it drops the oldest result. It avoids dropping
 // a pending round, so that a slow Report changes nothing on the wire: when results are waiting
-// behind a pending round, as in a long stall, it drops the oldest missed or aborted round instead.
+// behind a pending round, as in a long stall, it drops the oldest void round instead.
 func (s *state) add(e entry) {
 	if len(s.entries) == Backlog {
 		drop := 0

@@ -17,4 +17,8 @@ The ledger now spares the latest 25 commits with onions (`ledger.closeOp`), and 
 The tests are `sim.TestAReplyOutlastsTheLedgersMemoryOfEmptyRounds`, `ledger.TestEmptyCommitsDoNotPushOutReplies` and `record.TestAFollowerKeepsSparedCommits`.
 It costs up to 25 more records, and the ledger's mark of deleted commits holds a second round number. On a network without clients, the last reply tables stay on disk, and a drained worker that has one is not *spare*, until clients return.
 
+**The review also found** that a line gave up on a reply that was still kept, if the gateways ran but could not reach the workers for 26 rounds. It went on building onions, and counted their rounds although those were empty.
+A gateway now answers *not included* for an empty round without asking a worker, and a line does not count a round that left its onion out. Such a result may be dropped from a full backlog, as an aborted one may.
+The tests are `sim.TestAnEmptyRoundIsAnsweredWithoutTheWorkers` and `client.TestALineWaitsForAReplyWhileLaterRoundsAreEmpty`.
+
 **What remains.** A round counts if anyone at all got an onion into it.

@@ -132,6 +132,28 @@ func TestAReplyOutlastsTheLedgersMemoryOfEmptyRounds(t *testing.T) {
 	})
 }
 
+// The gateways lose the workers just before a commit, but still hand out keys. A line goes on building
+// onions, and would give up on its reply unless it learned that those rounds did not include them.
+func TestAnEmptyRoundIsAnsweredWithoutTheWorkers(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{2, 2, 2}})
+		defer w.finish(t, cancel)
+		client := w.sendOne(ctx, 1, true)
+		w.change(func() {
+			w.cuts[&cut{func(from, to netconf.ID) bool { return from.Role == netconf.Gateway && to.Role == netconf.Worker }}] = true
+		})
+
+		w.sleepUntil(2*period + period/3)
+		wantStatus(t, "the empty round", w.claimAnew(2, client.id), wire.NotIncluded)
+		wantStatus(t, "while the gateways are cut off", client.told(), 0)
+		w.change(func() { clear(w.cuts) })
+		time.Sleep(period)
+		wantStatus(t, "afterwards", client.told(), wire.Replied)
+	})
+}
+
 // commitOnions puts an onion in each of the next rounds, and returns just after the last has committed.
 func (w *world) commitOnions(ctx context.Context, rounds int) {
 	round := w.net.RoundAt(time.Now())

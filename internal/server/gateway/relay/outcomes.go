@@ -22,6 +22,7 @@ type Ending struct {
 	Status   wire.Status
 	storedBy [][2]int
 	shardKey record.ShardKey
+	empty    bool // it committed with no onion, so no worker need be asked
 }
 
 // End waits for a round's outcome. The ledger knows that of any round of the last day. The Status is
@@ -36,7 +37,7 @@ func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
 	case !ended.Committed:
 		return Ending{Round: round, Status: wire.Aborted}, nil
 	default:
-		return Ending{round, wire.Replied, ended.ReplyReplicas, ended.ShardKey}, nil
+		return Ending{round, wire.Replied, ended.ReplyReplicas, ended.ShardKey, ended.Empty}, nil
 	}
 }
 
@@ -51,7 +52,7 @@ type Answers struct {
 	Indexes []int // which onions
 	end     Ending
 	places  []int32 // where each is in found
-	found   []byte  // as intake.Lookup returns it; nil unless the round committed
+	found   []byte  // as intake.Lookup returns it; nil unless the round committed with onions
 }
 
 // Outcome returns that of the onion at Indexes[k].
@@ -60,7 +61,9 @@ func (a Answers) Outcome(k int) wire.Outcome {
 	if a.end.Status != wire.Replied {
 		return outcome
 	}
-	if found := a.found[int(a.places[k])*intake.AnswerSize:]; found[0] == 1 {
+	if a.end.empty {
+		outcome.Status = wire.NotIncluded
+	} else if found := a.found[int(a.places[k])*intake.AnswerSize:]; found[0] == 1 {
 		outcome.Reply = onion.Reply(found[1:])
 	} else {
 		outcome.Status = wire.NotIncluded
@@ -207,7 +210,7 @@ func (r *Relay) Answer(ctx context.Context, end Ending, ids []onion.ID, early *P
 	for _, l := range early.lookups {
 		g.Go(func() (err error) {
 			answers := Answers{Indexes: l.indexes, end: end, places: l.places}
-			if end.Status == wire.Replied {
+			if end.Status == wire.Replied && !end.empty {
 				answers.found, err = r.find(ctx, end, l)
 			}
 			if err == nil {
