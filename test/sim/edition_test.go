@@ -213,6 +213,11 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 			if pages := w.filesOf(netconf.Worker, boardstore.PageFile+"-1-"); len(pages) > 0 {
 				t.Errorf("after a day, %v are left", pages)
 			}
+			for name := range drained.files {
+				if _, page := durable.RoundOf(name, boardstore.PageFile); page {
+					t.Errorf("after a day, the drained worker still has %s", name)
+				}
+			}
 		})
 		state("after a day without commits, with replies left", drained, true, true)
 		if effort.Full {
