@@ -145,14 +145,21 @@ func TestABusyGatewayShedsNoUploadAndNoClaim(t *testing.T) {
 			c.send(s, uploads[k])
 		}
 		time.Sleep(3 * time.Second)
-		for k, c := range clients {
+		var announced []bool
+		for _, c := range clients {
 			got := c.receive(s)
 			accepted := all[wire.Accepted](got)
 			if len(accepted) != 1 || time.Duration(accepted[0].AskAfterMillis)*time.Millisecond != period/2 {
 				f.Fatalf("an upload was answered with %v", got)
 			}
-			if announced := len(all[wire.Announce](got)) == 1; announced != in[k] {
-				f.Errorf("a Poll brought the next announcement: %v; Accepted did: %v", in[k], announced)
+			announced = append(announced, len(all[wire.Announce](got)) == 1)
+		}
+
+		// The share is still falling a little, so it may pass a client between two of its requests.
+		still, _ := s.letIn(clients)
+		for k := range clients {
+			if announced[k] != in[k] && announced[k] != still[k] {
+				f.Errorf("the Polls before and after brought the next announcement: %v; Accepted did: %v", in[k], announced[k])
 			}
 		}
 
