@@ -2,7 +2,9 @@ package messenger
 
 import (
 	"testing"
+	"time"
 
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -26,6 +28,24 @@ func TestAWithheldEditionCannotRaiseTheNoiseShown(t *testing.T) {
 		}
 		if shown := alice.reopen().Status().Noise; shown != less {
 			b.Errorf("after a restart, the client shows a noise of %d, and its rounds had %d", shown, less)
+		}
+	})
+}
+
+// A gateway replays the keys of a round from before the noise was raised. The client never sends in that round.
+func TestReplayedKeysCannotLowerTheNoiseShown(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		old := b.Announce(1)
+		more := 2 * b.Net.Newest().Noise
+		b.Publish(1+netconf.Notice, func(d *netconf.Configuration) { d.Noise = more })
+		time.Sleep(2 * day)
+		b.Publish(b.Net.RoundAt(time.Now())+netconf.Notice, func(*netconf.Configuration) {}) // it no longer lists the first edition
+		b.Greet = func(c *gw.Conn) bool { c.Send(old); return false }
+
+		alice := b.create(Options{}).start()
+		b.rounds(3)
+		if shown := alice.Status().Noise; shown != more {
+			b.Errorf("the client shows a noise of %d, and its rounds had %d", shown, more)
 		}
 	})
 }

@@ -389,7 +389,9 @@ func (s *Session) verify(a netconf.Announcement) error {
 	if err != nil {
 		return err
 	}
-	s.cfg.Net.NoteNoise(a.Keys)
+	if !stray {
+		s.cfg.Net.NoteNoise(a.Keys)
+	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
