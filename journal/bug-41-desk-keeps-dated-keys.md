@@ -10,6 +10,8 @@ does the same writes. Boards that expire unread end the tips that waited for the
 **Tests.** In `messenger`: `TestAGatewayCannotMakeADeskKeepItsOldKeys`, `TestWithheldKeysAndBoardsKeepNoDatedKeyAcrossRestarts`, `TestWithheldBoardsKeepNoKeyOfAnUnfinishedTip`, `TestWithheldKeysKeepNoConversationKey`, `TestBoardsThatAWrongClockSkippedKeepTheirKey` and `TestADeskThatCannotLearnTheDateKeepsItsKeysAndSaysSo`.
 `TestAWrongClockLosesNothing` ran for 40 rounds from round 15 and then resumed in round 20, which no real clock allows. It now resumes in round 55.
 
+**A review found** that the clock was checked when the progress was saved, and not when it was made. If the clock was set in between, the desk erased the key of boards that it had skipped. The reader now checks it (`TestProgressMadeWithAWrongClockErasesNoKeyOnceTheClockIsSet`).
+
 **Cost.** One write for each line every 20 rounds, while no outcomes come.
 
 **Left, because the desk cannot tell the cases apart.**

@@ -41,6 +41,7 @@ type fetched struct {
 	through uint64    // every board up to this round has been read
 	key     *[32]byte // nil if it has been erased
 	missed  bool      // this board, or one just before, was no longer kept
+	unsure  bool      // the clock may have been ahead, so through may include boards that are unread
 }
 
 // A foundNote is a note for this desk, and the round of its board.
@@ -55,6 +56,7 @@ type batch struct {
 	boxes        int
 	boards       []convo.TipBoard
 	through      uint64 // from the last board
+	unsure       bool   // likewise
 	notes        []foundNote
 	seen         map[convo.Note]bool
 	missed, full bool
@@ -80,6 +82,7 @@ func (t *batchBuffer) add(f fetched, notes []convo.Note) {
 		t.boards = append(t.boards, board)
 	}
 	t.through = f.through
+	t.unsure = f.unsure
 	t.missed = t.missed || f.missed
 	if t.seen == nil {
 		t.seen = map[convo.Note]bool{}
@@ -166,6 +169,7 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 		first := max(0, slices.IndexFunc(due, func(round uint64) bool { return !failed[round] }))
 		round := due[first]
 		board, err := boards.Read(ctx, round)
+		unsure := !d.m.clockAgrees() // first, in case the clock is set between the two checks
 		if next > d.m.round()+1 {
 			continue // the clock has been set back, so boards that were skipped may still be kept
 		}
@@ -175,13 +179,13 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 			failed[round] = true
 			due = append(due, round)
 			if missed { // saveLoop must give up old tips and erase their keys, even if no board ever comes
-				emit(fetched{missed: true, through: slices.Min(due) - 1})
+				emit(fetched{missed: true, unsure: unsure, through: slices.Min(due) - 1})
 				missed = false
 			}
 			sleep(ctx, n.Period()/4)
 			continue
 		}
-		f := fetched{round: round, missed: missed || err != nil, through: slices.Min(append(due, next)) - 1}
+		f := fetched{round: round, missed: missed || err != nil, unsure: unsure, through: slices.Min(append(due, next)) - 1}
 		if key, kept := d.keys.Load().Key(round); kept {
 			f.Board = board
 			f.key = &key
@@ -243,7 +247,8 @@ func (s *saver) save(b batch) error {
 
 	// A tip's key is replaced only once its pieces are on the disk. These writes erase keys,
 	// and catch up within a few boards if there are too many.
-	s.endTips(tips, max(s.lastRead(b.through), s.lastGone()))
+	read := s.lastRead(b)
+	s.endTips(tips, max(read, s.lastGone()))
 	s.pace()
 	s.prune()
 	if err := s.knocks.save(1 + min(boxes, maxBoxes)/(8*entriesPerPart)); err != nil {
@@ -256,7 +261,7 @@ func (s *saver) save(b batch) error {
 	if b.full || !fitted {
 		s.reached.FullAt = time.Now()
 	}
-	if err := s.advance(b.through, &s.reached); err != nil {
+	if err := s.advance(read, &s.reached); err != nil {
 		return err
 	}
 	s.hold(b)
@@ -358,17 +363,16 @@ func (d *desk) lastGone() uint64 {
 
 // lastRead says how much of the reader's progress is certain. It never goes past a round that is
 // over, so neither a wrong clock nor a gateway that calls every board expired can destroy a later
-// key. The reader skips the boards that are old by the clock, so that must be right too.
-func (d *desk) lastRead(through uint64) uint64 {
-	if !d.m.clockAgrees() {
+// key. The reader skips the boards that are old by the clock, so that must have been right too.
+func (d *desk) lastRead(b batch) uint64 {
+	if b.unsure {
 		return 0
 	}
-	return min(through, d.m.over())
+	return min(b.through, d.m.over())
 }
 
 // advance saves the progress, and erases the keys that are no longer needed.
 func (d *desk) advance(round uint64, p *progress) error {
-	round = d.lastRead(round)
 	if round > 0 {
 		p.Next = round + 1
 	}

@@ -233,3 +233,24 @@ func TestATipWrittenWithTheClockWeeksAheadIsReportedAsNotSent(t *testing.T) {
 		b.want(source.KnockAgain(toDesk), convo.ErrClockWasAhead)
 	})
 }
+
+// The reader skips boards while the clock is ahead, and its progress is saved only after the clock is set.
+func TestProgressMadeWithAWrongClockErasesNoKeyOnceTheClockIsSet(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		b.Script = func(_ *gw.Conn, f wire.Frame) bool { _, fetch := f.(wire.Fetch); return fetch }
+		desk := b.create(Options{Desk: "Desk"})
+		time.Sleep(43 * time.Hour)
+		desk.start()
+		b.rounds(3)
+
+		desk.disk.set(func(int64) error { return errDisk })
+		desk.clockError.Store(int64(23 * time.Hour))
+		b.rounds(8)
+		desk.clockError.Store(0)
+		desk.disk.set(nil)
+		b.rounds(2)
+		if _, kept := desk.desk.keys.Load().Key(b.Net.RoundAt(time.Now().Add(-20 * time.Hour))); !kept {
+			b.Error("the key of boards that are unread and still kept is erased")
+		}
+	})
+}
