@@ -11,6 +11,12 @@ No timer starts from a clock that is behind, and timers that began since the clo
 **Tests.** In `messenger`: `TestAClockAheadOfTheCertificatesErasesNoMessageEarly`, `TestAClockThatIsDaysAheadIsReportedAndErasesNothing`, `TestReadingWhileTheGatewaysDisputeTheClockErasesNoMessageEarly`,
 `TestADisputedClockErasesNothingAfterARestart` and `TestReadingBeforeTheClockIsFoundBehindErasesNoMessageEarly`. Also `session.TestOnlyAGatewayCanDisputeTheClockWithItsCertificate`.
 
+**A review found** three faults in how a certificate that begins in the future was used (`messenger/clock_certificate_test.go`).
+
+- It was forgotten when the messenger stopped. The next command started the timers from the slow clock, and the messages went as soon as that was set. The date is now saved, until the clock passes it or a new round's keys agree with the clock.
+- A corrupt position 1 can issue such a certificate, and so brought back messages that had disappeared. A timer that has run out now stays so.
+- It could also restart a timer in every other run, by serving keys and no outcomes in the rest. New signed keys now show that the clock is right, as an outcome does.
+
 **Cost.** One more synced page in each round, whoever talks. After a start or a jump, the clock is believed after three periods instead of one. `client.Status` has a new field, `Signed`. Existing stores open unchanged, and start with an empty `clock`.
 
 **Left.** A messenger that no gateway has reached since its clock went wrong has only that clock.

@@ -52,9 +52,12 @@ const (
 type clockState struct {
 	Passed time.Time     // a lower bound on the true time
 	Ran    time.Duration // how long Run has run, in all
-	Agreed time.Duration // what Ran was when a round's outcome last showed that the clock was right
+	Agreed time.Duration // what Ran was when a new round last showed that the clock was right
 	// Doubt says that the gateways have disputed the clock, and that it has not agreed with Passed since.
 	Doubt bool
+	// NotBefore is when a gateway's certificate begins, if the clock was before that and has not
+	// been shown right since. It proves nothing, because position 1 chooses the dates.
+	NotBefore time.Time `json:",omitzero"`
 }
 
 // A clock is the messenger's knowledge of the time. Only Run changes it.
@@ -65,17 +68,16 @@ type clock struct {
 	tickedAt     time.Time // for its monotonic reading; zero unless Run is running
 	reading      time.Time // the machine's time at the last tick, without a monotonic reading
 	steadySince  time.Time // the machine's time at the start of Run, or after the last jump
-	lastOutcome  uint64    // Messenger.confirmed at the last tick
+	latestRound  uint64    // the latest round whose signed keys or outcome had come at the last tick
 	disputed     bool      // the gateways have disputed the clock since steadySince
-	tooEarly     bool      // the clock is before the dates of a gateway's certificate
 	suspectTicks int       // consecutive ticks in which the clock seemed wrong
 }
 
 // clockEvidence is what the lines have heard about the time.
 type clockEvidence struct {
-	signed   uint64 // the latest round whose signed keys have come
-	disputed bool   // one line is enough, since a slow clock stops only those that upload last
-	tooEarly bool
+	signed    uint64    // the latest round whose signed keys have come
+	disputed  bool      // one line is enough, since a slow clock stops only those that upload last
+	notBefore time.Time // as in clockState
 }
 
 // hear adds a line's status to the evidence.
@@ -86,7 +88,9 @@ func (m *Messenger) hear(e *clockEvidence, line client.Status) {
 		if dates.NotAfter.Before(m.passed()) {
 			return // the certificate has really expired
 		}
-		e.tooEarly = e.tooEarly || m.now().Before(dates.NotBefore)
+		if m.now().Before(dates.NotBefore) {
+			e.notBefore = later(e.notBefore, dates.NotBefore)
+		}
 	}
 	e.disputed = e.disputed || line.ClockWrong
 }
@@ -161,6 +165,8 @@ type moment struct {
 	// wall is the clock's time. It is zero while the clock is behind, because a timer that started
 	// from it would run out early once the clock is set.
 	wall time.Time
+	// unproven is the clock's time if nothing but a certificate says that it is behind.
+	unproven time.Time
 	// ran and agreed are as in clockState.
 	ran, agreed time.Duration
 }
@@ -176,8 +182,12 @@ func (m *Messenger) timerStart() moment {
 	if !c.tickedAt.IsZero() {
 		now.ran += time.Since(c.tickedAt)
 	}
-	if !behind && !c.tooEarly {
-		now.wall = m.now().UTC()
+	switch reading := m.now().UTC(); {
+	case behind:
+	case reading.Before(c.NotBefore):
+		now.unproven = reading
+	default:
+		now.wall = reading
 	}
 	return now
 }
@@ -190,6 +200,7 @@ func (now moment) timed(e entry) entry {
 	}
 
 	switch {
+	case e.expired(now.unproven): // its lifetime has passed, even by a clock that is behind
 	case now.wall.IsZero() && e.RunsOut-e.Keep >= now.agreed:
 		e.Expires = time.Time{} // the clock may already have been behind when this timer started
 	case now.wall.IsZero():
@@ -217,7 +228,6 @@ func (m *Messenger) stopClock() error {
 	c.Ran += time.Since(c.tickedAt)
 	c.tickedAt = time.Time{}
 	c.suspectTicks = 0
-	c.tooEarly = false
 	state := c.clockState
 	c.mu.Unlock()
 	return m.put(clockRecord, encode(state))
@@ -227,25 +237,26 @@ func (m *Messenger) stopClock() error {
 func (m *Messenger) tick(heard clockEvidence) error {
 	m.advanceClock(heard.signed)
 	agrees := m.clockAgrees()
-	confirmed := m.confirmed.Load()
+	latest := max(m.confirmed.Load(), heard.signed)
 
 	c := &m.clock
 	c.mu.Lock()
-	doubted := c.Doubt
+	was := c.clockState
 	c.Doubt = !agrees && (c.Doubt || heard.disputed)
 	c.disputed = c.Doubt && (c.disputed || heard.disputed)
-	c.tooEarly = heard.tooEarly
-	if agrees && confirmed > c.lastOutcome {
+	c.NotBefore = later(c.NotBefore, heard.notBefore).UTC()
+	if agrees && latest > c.latestRound {
 		c.Agreed = c.Ran
+		c.NotBefore = time.Time{}
 	}
-	c.lastOutcome = confirmed
+	c.latestRound = max(c.latestRound, latest)
 
 	c.suspectTicks++
 	if !heard.disputed && !c.disputed {
 		c.suspectTicks = 0
 	}
 	c.ticks++
-	due := c.ticks%ticksPerPeriod == 0 || c.Doubt != doubted
+	due := c.ticks%ticksPerPeriod == 0 || c.Doubt != was.Doubt || c.NotBefore.IsZero() != was.NotBefore.IsZero()
 	state := c.clockState
 	c.mu.Unlock()
 

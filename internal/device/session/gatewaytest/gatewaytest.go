@@ -67,6 +67,8 @@ type World struct {
 	Takes func(round uint64) (latency time.Duration, aborts bool)
 	// WithholdEditions keeps the gateways from sending any edition.
 	WithholdEditions bool
+	// CertificatesAhead moves the dates of the certificates that are issued from now on.
+	CertificatesAhead time.Duration
 
 	ctx      context.Context
 	tasks    sync.WaitGroup

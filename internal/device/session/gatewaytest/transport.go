@@ -122,7 +122,7 @@ func (w *World) certificate(gateway int) tls.Certificate {
 	}
 
 	id := netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway}
-	w.certificates[gateway] = must(netconftest.Issue(w.founders.Authorities[0], id, time.Now(), lifetime))
+	w.certificates[gateway] = must(netconftest.Issue(w.founders.Authorities[0], id, time.Now().Add(w.CertificatesAhead), lifetime))
 	return w.certificates[gateway]
 }
 

@@ -1,0 +1,75 @@
+package messenger
+
+// A gateway's certificate begins after this machine's time. Either the clock is behind, or
+// position 1 is corrupt, since it can issue certificates with any dates.
+
+import (
+	"testing"
+	"time"
+
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// Bob's clock is five days behind. He is told so, reads a message, quits, and runs a command before he sets it.
+func TestAClockBehindTheCertificatesStartsNoTimerAfterARestart(t *testing.T) {
+	m := &timeMachine{t: t}
+	m.sendFleeting()
+	m.run(func(b fixture, _, bob *user) {
+		b.CertificatesAhead = 5 * day
+		time.Sleep(3 * day)
+		bob.start()
+		if b.rounds(4); !bob.Status().ClockWrong {
+			b.Fatalf("the test expects the certificate to dispute the clock: %+v", bob.Status())
+		}
+		check(bob.MarkRead(m.ids[1]))
+		bob.reopen().reopen()
+	})
+	m.run(func(b fixture, _, bob *user) {
+		time.Sleep(8*day + 3*time.Minute)
+		bob.start()
+		if b.rounds(5); len(bob.Messages(m.ids[1])) != 1 {
+			b.Error("the message went early")
+		}
+		check(bob.Close())
+		time.Sleep(time.Hour)
+		if bob.reopen().reopen().holds("fleeting") {
+			b.Error("the message is still there an hour after the clock was set")
+		}
+	})
+}
+
+func TestACertificateBringsBackNoMessageThatHasDisappeared(t *testing.T) {
+	m := &timeMachine{t: t}
+	m.sendFleeting()
+	m.run(func(b fixture, _, bob *user) {
+		b.CertificatesAhead = 5 * day
+		time.Sleep(49 * time.Hour)
+		check(bob.MarkRead(m.ids[1]))
+		time.Sleep(day)
+		bob.start()
+		if b.rounds(4); len(bob.Messages(m.ids[1])) != 0 {
+			b.Error("a message that lasts an hour is shown again after a day")
+		}
+	})
+}
+
+// Bob runs his messenger for a few rounds every 20 minutes. Position 1 shows a certificate from
+// the future in every other run. In the rest it serves the rounds' keys, and gives no outcome.
+func TestCertificatesCannotRestartATimerAgainAndAgain(t *testing.T) {
+	m := &timeMachine{t: t}
+	m.sendFleeting()
+	for i := range 6 {
+		m.run(func(b fixture, _, bob *user) {
+			b.CertificatesAhead = time.Duration(i%2) * 5 * day
+			b.Script = func(_ *gw.Conn, f wire.Frame) bool { _, poll := f.(wire.Poll); return !poll }
+			time.Sleep(49*time.Hour + time.Duration(i)*20*time.Minute)
+			check(bob.MarkRead(m.ids[1]))
+			bob.start()
+			b.rounds(4)
+			if i == 5 && bob.holds("fleeting") {
+				b.Error("a message that lasts an hour is in the store after 100 minutes")
+			}
+		})
+	}
+}
