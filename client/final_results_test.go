@@ -8,6 +8,7 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -127,6 +128,30 @@ func TestAFastClockDoesNotDiscardAReplyThatIsStillKept(t *testing.T) {
 
 		if got := gatewayFirstResults(alice)[2]; got != Delivered {
 			t.Errorf("round 2 was reported as %q, although its reply could be claimed for 24 more rounds", got)
+		}
+	})
+}
+
+// Bug 30. As in TestAClockThatWasFastGivesNoRoundTwoResults, but no gateway is in reach while the clock is fast.
+func TestBugAClockThatWasFastOfflineGivesNoRoundTwoResults(t *testing.T) {
+	if knownbug.Fails(t, "was reported as .*, and later as") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		time.Sleep(24 * time.Hour)
+		w := gw.New(t, 1)
+		alice := newUser(t, w, says("from Alice", true))
+
+		w.Set(0, gw.Down)
+		gatewayRunLine(alice, gatewayFastClock(w, 5*time.Minute), w.Net.Deadline(4))
+		w.Set(0, gw.Up)
+		gatewayRunLine(alice, &Network{w.Net}, w.Net.Deadline(16).Add(10*time.Second))
+
+		kept := gatewayFirstResults(alice)
+		for _, r := range alice.results {
+			if kept[r.Round] != r.Outcome {
+				t.Errorf("round %d was reported as %q, and later as %q", r.Round, kept[r.Round], r.Outcome)
+			}
 		}
 	})
 }

@@ -19,4 +19,6 @@ No timer starts from a clock that is behind, and timers that began since the clo
 
 **Cost.** One more synced page in each round, whoever talks. After a start or a jump, the clock is believed after three periods instead of one. `client.Status` has a new field, `Signed`. Existing stores open unchanged, and start with an empty `clock`.
 
-**Left.** A messenger that no gateway has reached since its clock went wrong has only that clock.
+**Left.** A messenger that no gateway has reached since its clock went wrong has only that clock (expected failure: `TestBugAnOfflineClockThatIsAheadErasesNoMessageEarly`).
+No fix is possible. A store that is opened after a week offline, and one that is opened after a minute with the clock a week ahead, have the same inputs. The first must erase a message and the second must not.
+Waiting for a gateway only moves the fault: an offline store, or one whose gateways are blocked, would keep its messages for ever. A slow clock that is set before any gateway is reached looks the same as time spent off, too.

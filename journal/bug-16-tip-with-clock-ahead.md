@@ -9,3 +9,6 @@
 **Tests.** `messenger.TestATipWrittenWithTheClockAheadIsPostedOnceTheClockIsSet`, `messenger.TestATipWrittenWithTheClockWeeksAheadIsReportedAsNotSent`.
 
 **Cost.** A source can knock again for 30 days instead of 32. Keeping the whole card would cover any error, but the record is written in every round and must be no larger than any other.
+
+**Left.** With the clock more than two days ahead, the user must write the tip again; its text is kept (expected failure: `TestBugATipWrittenWithTheClockWeeksAheadIsPosted`).
+A fix is possible, and has not been tried: keep the card in a record of its own until the first outcome, and then choose the daily keys and encrypt the tip again. The work and the write that this adds must not show which line has the tip.

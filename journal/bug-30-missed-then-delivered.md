@@ -11,4 +11,5 @@
 **Cost.** A refusal is reported up to half a period later.
 
 **Left.** A line that is offline cannot know that its clock is ahead, and still reports those rounds as Missed with Talked false. The alternatives are to report nothing while offline, or to sit out every round that the wrong clock has shown, which may be a year of them.
-`Config.Report` says how to recognise such a result, and the messenger ignores it.
+`Config.Report` says how to recognise such a result, and the messenger ignores it. The expected failure is `client.TestBugAClockThatWasFastOfflineGivesNoRoundTwoResults`.
+Reporting no round that is later than the signed keys was tried. It passes that test, but a line with a right clock then gives no result for the rounds of an outage, and `TestOfflineAndBack` and `TestALineWhoseKeysAreLateMissesTheRound` fail. Offline, the two lines have the same inputs.

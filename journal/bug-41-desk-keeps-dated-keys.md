@@ -17,4 +17,7 @@ does the same writes. Boards that expire unread end the tips that waited for the
 **Left, because the desk cannot tell the cases apart.**
 
 - Time for which the desk was off counts only once signed keys come, and a desk that never had any keeps its keys. Until then it sees the same as a desk whose clock has jumped ahead, and erasing would destroy the keys of days to come, which its published card names. The user is warned.
+  A clock that counts sleep would not help: the system takes that time from the hardware clock, which may be the wrong one. The expected failure is `TestBugWithheldKeysCannotHideTheTimeThatADeskWasOff`.
 - A withheld board keeps its day's key until that board expires, which is at most a day. The board may as well be on a gateway that is down, and only that key opens its knocks.
+  Whatever can open the missing board can open the day's others, so no fix is possible with one X25519 key a day. Erasing the key would lose knocks whenever a gateway is down at midnight, and a key for each round would make a card 17 MB.
+  The expected failure is `TestBugAWithheldBoardKeepsNoKeyToTheDaysOtherBoards`.

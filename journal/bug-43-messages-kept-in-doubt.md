@@ -11,3 +11,4 @@
 **Cost.** One more field in each disappearing message. Messages in an existing store get it when the store is next opened.
 
 **Left.** Gateways that dispute the clock and withhold all keys delay erasure by the time for which the device is off or asleep. An honest gateway says the same to a clock that has jumped ahead, and then erasing would lose the message. The user is told that the clock is wrong.
+If they dispute it with a certificate from the future, messages that were read since the last signed keys stay visible, and their lifetime by the clock starts only when keys come. The running time still counts. [Bug 41](bug-41-desk-keeps-dated-keys.md) has the expected failure for time that gateways hide.

@@ -1,0 +1,87 @@
+package messenger
+
+// What the messenger still gets wrong about time. The journal says why, under each bug's number.
+
+import (
+	"testing"
+	"time"
+
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// Bug 15. Bob's clock jumps ahead, and he runs a command before any gateway can tell him.
+func TestBugAnOfflineClockThatIsAheadErasesNoMessageEarly(t *testing.T) {
+	if knownbug.Fails(t, "the message went early") {
+		return
+	}
+	m := &timeMachine{t: t}
+	m.sendFleeting()
+	m.run(func(b fixture, _, bob *user) {
+		time.Sleep(48*time.Hour + 10*time.Minute)
+		check(bob.MarkRead(m.ids[1]))
+		bob.clockError.Store(int64(9 * time.Hour))
+		if len(bob.reopen().Messages(m.ids[1])) != 1 {
+			b.Error("the message went early")
+		}
+	})
+}
+
+// Bug 16.
+func TestBugATipWrittenWithTheClockWeeksAheadIsPosted(t *testing.T) {
+	if knownbug.Fails(t, `the tip is "failed"`) {
+		return
+	}
+	withFixtureOver(t, false, func(b fixture) {
+		desk, source := b.create(Options{Desk: "Desk"}), b.create(Options{})
+		source.clockError.Store(int64(30 * day))
+		toDesk := must(source.KnockWithTip("", must(desk.Card()), shortTip))
+		source.clockError.Store(0)
+
+		source.start()
+		b.rounds(40)
+		if state := source.sees(toDesk).Tip.State; state != TipPosted {
+			b.Errorf("the tip is %q", state)
+		}
+	})
+}
+
+// Bug 41. The desk is off for three days, and then gets no round's keys.
+func TestBugWithheldKeysCannotHideTheTimeThatADeskWasOff(t *testing.T) {
+	if knownbug.Fails(t, "still has the first day's key") {
+		return
+	}
+	withFixtureOver(t, false, func(b fixture) {
+		withheld := b.blackout()
+		desk := b.create(Options{Desk: "Desk"}).start()
+		b.rounds(3)
+		desk.reopen()
+
+		withheld.Store(true)
+		time.Sleep(3 * day)
+		desk.start()
+		b.rounds(10)
+		if _, kept := desk.desk.keys.Load().Key(1); kept {
+			b.Error("after three days, the desk still has the first day's key")
+		}
+	})
+}
+
+// Bug 41. The gateways withhold the last board of a day, and serve all others.
+func TestBugAWithheldBoardKeepsNoKeyToTheDaysOtherBoards(t *testing.T) {
+	if knownbug.Fails(t, "can still open a board that it has read") {
+		return
+	}
+	withFixtureOver(t, false, func(b fixture) {
+		last := uint64(convo.KeyLife/gw.Period) - 1
+		b.Script = func(_ *gw.Conn, f wire.Frame) bool { fetch, ok := f.(wire.Fetch); return ok && fetch.Round == last }
+		time.Sleep(convo.KeyLife - 10*gw.Period)
+		desk := b.create(Options{Desk: "Desk"}).start()
+		b.rounds(40)
+		if _, kept := desk.desk.keys.Load().Key(last - 1); kept {
+			b.Error("the day is over, and the desk can still open a board that it has read")
+		}
+	})
+}
