@@ -16,7 +16,7 @@ A review found two more ways for one stolen gateway to keep boards from a desk.
 - In a flood of knocks, it stalled at each board whose home it was. With three gateways a board then took 77 s, and with five 41 s, so the desk fell behind for good. A reader now avoids, for 120 periods, the gateway that has kept it longest.
 - While hostile readers crowded the other gateways, each large page came from many of them, and the stolen one spoiled every attempt. After a wrong page, a reader now returns to the same gateway for a turn.
 
-**Tests.** `session.TestAStolenHomeCannotKeepADeskBehindInAFlood`; `session.TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersAreCrowded`; `messenger.TestOneGatewayCannotSilentlyHideEveryBoard`; `session.TestOneGatewayCannotHideOrAlterABoard`, with eleven ways to lie or stall; `messenger.TestBoardsThatStallDoNotDelayNewOnes`; `docs/vectors/summaries.json`.
+**Tests.** `session.TestAStolenHomeCannotKeepADeskBehindInAFlood`; `session.TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersAreCrowded`; `messenger.TestOneGatewayCannotSilentlyHideEveryBoard`; `session.TestOneGatewayCannotHideOrAlterABoard`, with twelve ways to lie or stall; `messenger.TestBoardsThatStallDoNotDelayNewOnes`; `docs/vectors/summaries.json`.
 
 **Cost.** The client protocol is now version 4, and boards from before the upgrade count as expired. A board grows by 77 bytes, and 36 for each page. A desk makes a handshake about every six periods.
 A gateway makes one more call to the replicas for each round, including each round of a stall, and syncs one more small file, which `board_mib` does not count.

@@ -161,7 +161,8 @@ var lies = map[string]responder{
 		}
 		return err
 	},
-	"sends each board just in time": drips(1000, 10*time.Second),
+	"sends each board just in time":      drips(1000, 10*time.Second),
+	"is never slow enough to be avoided": drips(1<<20, gw.Period/3-time.Second),
 }
 
 // Promise: one stolen gateway can neither hide a board nor alter one, nor keep a desk from catching up.
