@@ -1,5 +1,7 @@
 # Bug 33: gateways that fell behind collapsed, and stayed so
 
+**This bug is fixed only in part;** the end of this page says what is still open.
+
 **How it showed.** With 20,000 clients and two thirds of the processor time that they need, three gateways left up to 1,168 accepted onions without a reply for good, and about 100,000 other uploads without an outcome. With half as much again as they need, one slow round left them at a tenth to a fifth of the uploads, and they did not recover.
 
 **Cause.** This was congestion collapse. A client that is left out by chance costs far more than one that is served: it repeats its upload, claims, polls, probes, and then makes a handshake. Nothing told a client to stay away, and the sockets held seconds of a slow gateway's work, so most answers came too late. [Bug 2](bug-02-slow-lookups.md) made it worse.
@@ -29,8 +31,18 @@ The first two figures for before are from the tests' earlier form, which used a 
 - A busy gateway drops hedged Claims. For eight rounds after *busy*, a client that loses its Outcome claims it half a period after the deadline, and a TLS client takes up to two periods to leave a dead gateway.
 - The TLS clients of one slow gateway stay there for up to 16 rounds, although another might have room.
 
-**What is left.** Only datagrams show a gateway that it is behind, so one whose clients all use TLS never sheds. A gateway that is too slow for its quota can be held at its floor by a flood that keeps it behind for a part of each round. While it is busy, connections wait in the kernel's queue, which is not fair among prefixes.
-An overload so deep that the gateways cannot read one request from each client in 25 periods still loses replies.
+**Floods.** Three workloads were scaled to 5,000 clients and a 10 s period, and run once before and once after, with no violation. The honest uploads that got in were 100% and 100% for `flood`, 30.1% and 30.4% for `flood-wide`, and 41.6% and 41.5% for `flood-neighbours`.
+A gateway that is too slow for its quota can be held at its floor by a flood that keeps it behind for a part of each round. While it is busy, connections wait in the kernel's queue, which is not fair among prefixes.
+
+**What is still open.** Each has a test that is marked as an expected failure.
+
+| | figures, from one run | test |
+|---|---|---|
+| Only datagrams show a gateway that it is behind, so one whose clients all use TLS never sheds. | With 12,000 such clients and two thirds of the need, 4,376 accepted onions had no reply. | `bench.TestBugEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts` |
+| A very deep overload still loses replies. | The audit's plan `long` (seed 9613, 800 clients, three replicas) lets the gateways run for 0.5% of the time, for 32 periods. 150 onions had no outcome, and 49 real lines' replies expired. | `bench.TestBugEveryUploaderLearnsItsOutcomeInADeepOverload` |
+| The share rises too slowly once an overload has ended. This fix caused that. | In the same run, clients were still left out in the fifth to seventh rounds after the overload, which the audit counts as a violation. | `gateway.TestBugAGatewayLetsEveryoneInSoonAfterAnOverload` |
+
+A gateway cannot tell that it has more processor time again without using it, and a share that rises too far brings the next collapse. No fix has been tried for any of the three.
 
 **Attempts that failed.**
 

@@ -22,6 +22,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
@@ -96,7 +97,7 @@ func (th *throttle) run(ctx context.Context) {
 // overloadRun plays freeRounds rounds, in which the three gateways share one core, and then so many more.
 // In each of those, counted from 0, they get the part of their need that grant returns. The last part
 // holds until the run ends. Everything else has the other cores. It returns the last free round, and the others.
-func overloadRun(t *testing.T, rounds int, grant func(round int) float64) (free overloadRound, limited []overloadRound) {
+func overloadRun(t *testing.T, rounds int, grant func(round int) float64, edits ...func(*workload.Workload)) (free overloadRound, limited []overloadRound) {
 	cores := proc.Cores()
 	if len(cores) < 3 {
 		t.Fatal("this test needs three cores")
@@ -121,6 +122,9 @@ esac
 
 	w := nt.Must(workload.Parse([]byte(overloadWorkload)))
 	w.Rounds = freeRounds + rounds
+	for _, edit := range edits {
+		edit(&w)
+	}
 	b := nt.Must(bench.New(w, wrapper, t.ArtifactDir()))
 	c := b.Cluster
 	result := make([]overloadRound, w.Rounds)
@@ -253,9 +257,32 @@ func (r *overloadRound) count(t *testing.T, record check.Record, round uint64, n
 // about two thirds of the processor time of an ordinary round. Only the rounds whose replies expire before
 // the run ends are judged, so nothing here is merely outstanding. It takes four minutes.
 func TestEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
+	everyUploaderLearnsItsOutcome(t, 2.0/3)
+}
+
+// The same, with a tenth of the processor time that the gateways need.
+func TestBugEveryUploaderLearnsItsOutcomeInADeepOverload(t *testing.T) {
+	if knownbug.Fails(t, "never got their replies|never learnt whether") {
+		return
+	}
+	everyUploaderLearnsItsOutcome(t, 0.1)
+}
+
+// The same, with two thirds of what the gateways need for clients that all use TLS.
+func TestBugEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
+	if knownbug.Fails(t, "never got their replies|never learnt whether") {
+		return
+	}
+	everyUploaderLearnsItsOutcome(t, 2.0/3, func(w *workload.Workload) {
+		w.Clients = 12000
+		w.TLSShare = 1
+	})
+}
+
+func everyUploaderLearnsItsOutcome(t *testing.T, grant float64, edits ...func(*workload.Workload)) {
 	const judged = 10
 	var lost, uninformed, boards int
-	_, rounds := overloadRun(t, judged+netconf.Retention+2, func(int) float64 { return 2.0 / 3 })
+	_, rounds := overloadRun(t, judged+netconf.Retention+2, func(int) float64 { return grant }, edits...)
 	for _, r := range rounds[:judged] {
 		lost += r.lost
 		uninformed += r.uninformed

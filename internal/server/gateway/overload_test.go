@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 )
@@ -95,6 +96,26 @@ func TestASlowGatewayShedsClientsAndRecovers(t *testing.T) {
 		f.sleepUntil(12, time.Second)
 		if _, n := s.letIn(clients); n != len(clients) || queue.limit.Load() != 0 {
 			f.Errorf("seven rounds later, %d of 200 clients were let in, and the queue's limit is %d", n, queue.limit.Load())
+		}
+	})
+}
+
+// The audit demands every punctual onion from the fifth round after an overload. A client that was turned
+// away asks again two rounds later, so the gateway must let everyone in within three.
+func TestBugAGatewayLetsEveryoneInSoonAfterAnOverload(t *testing.T) {
+	if knownbug.Fails(t, "clients were let in") {
+		return
+	}
+	withFixture(t, 1, overloadCapacity, func(f *fixture) {
+		s, queue := f.startBacklogged(0)
+		clients := s.newClients(200, 0, 200)
+		queue.perSecond.Store(50)
+		f.sleepUntil(5, 0)
+		queue.perSecond.Store(0)
+
+		f.sleepUntil(8, 0)
+		if _, n := s.letIn(clients); n != len(clients) {
+			f.Errorf("three rounds after the overload, %d of 200 clients were let in", n)
 		}
 	})
 }
