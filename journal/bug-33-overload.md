@@ -12,12 +12,12 @@
 - **The share has a floor that a flood cannot move.** It follows from the rate at which the gateway reads while it is behind, and from its quota. At the reference size, a gateway that reads 46,000 to 95,000 requests a second (with 30 or 15 gateways) never sheds anyone.
 - Nothing in it depends on whether a client talks.
 
-**Tests.** In `bench`, with real processes: `TestEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts`, `TestGatewaysThatAreALittleShortStillCarryManyUploads` and `TestGatewaysRecoverFromOneSlowRound`. They measure what the gateways need in two free rounds, and then pause each whenever it has used more than its part of that.
+**Tests.** In `bench`, with real processes: `TestBugEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts`, `TestGatewaysThatAreALittleShortStillCarryManyUploads` and `TestGatewaysRecoverFromOneSlowRound`. They measure what the gateways need in two free rounds, and then pause each whenever it has used more than its part of that.
 Each rule has a test on a fake clock, in `gateway/overload_test.go` and `core/busy_test.go`.
 
 | the gateways get | before | after |
 |---|---|---|
-| two thirds of their need | replies lost, as above | Every uploader learnt its outcome, and every board was read. About a tenth of the uploads got in. |
+| two thirds of their need | replies lost, as above | In one of two runs, every uploader learnt its outcome, every board was read, and about a tenth of the uploads got in. **In the other, 214 accepted onions had no reply,** 5,466 other uploads no outcome, and two boards were not read. |
 | 1.14 times their need | 10% of the uploads got in | about half, in a run that includes one collapse |
 | 1.56 times, and 0.61 for one round | 22%, 13 to 20 rounds later | every upload from the tenth round on |
 
@@ -39,10 +39,11 @@ A gateway that is too slow for its quota can be held at its floor by a flood tha
 | | figures, from one run | test |
 |---|---|---|
 | Only datagrams show a gateway that it is behind, so one whose clients all use TLS never sheds. | With 12,000 such clients and two thirds of the need, 4,376 accepted onions had no reply. | `bench.TestBugEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts` |
-| A very deep overload still loses replies. | The audit's plan `long` (seed 9613, 800 clients, three replicas) lets the gateways run for 0.5% of the time, for 32 periods. 150 onions had no outcome, and 49 real lines' replies expired. | `bench.TestBugEveryUploaderLearnsItsOutcomeInADeepOverload` |
+| A deep overload still loses replies, and one of two thirds sometimes does. | With a tenth of the need, 337 accepted onions had no reply. The audit's plan `long` (seed 9613, 800 clients, three replicas) lets the gateways run for 0.5% of the time, for 32 periods. 150 onions had no outcome, and 49 real lines' replies expired. | `bench.TestBugEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts` |
 | The share rises too slowly once an overload has ended. This fix caused that. | In the same run, clients were still left out in the fifth to seventh rounds after the overload, which the audit counts as a violation. | `gateway.TestBugAGatewayLetsEveryoneInSoonAfterAnOverload` |
 
-A gateway cannot tell that it has more processor time again without using it, and a share that rises too far brings the next collapse. No fix has been tried for any of the three.
+A gateway cannot tell that it has more processor time again without using it, and a share that rises too far brings the next collapse. No further fix has been tried for any of the three.
+Six runs at two thirds passed with earlier versions, whose readers yielded after every batch. So the present rule in `queueWatch.yield` is the first suspect for the run that failed.
 
 **Attempts that failed.**
 
