@@ -172,18 +172,26 @@ func TestABoardThatOneHomeEvictedIsStillRead(t *testing.T) {
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{8, 3, 3}, shards: [3]int{2, 2, 2}, gateways: gatewayLimits{boardRoom: room}})
 		w.sleepUntil(rounds*period + period/3)
 		for round := uint64(1); round <= rounds; round++ {
-			var errs []error
-			for _, home := range board.Homes(w.net.Current(), round) {
-				dial := func(ctx context.Context, _ int) (net.Conn, error) { return w.dial(ctx, home.Index) }
-				_, err := session.NewReader(w.net, dial).Read(ctx, round)
-				errs = append(errs, err)
+			askHomes := func() (errs []error) {
+				for _, home := range board.Homes(w.net.Current(), round) {
+					dial := func(ctx context.Context, _ int) (net.Conn, error) { return w.dial(ctx, home.Index) }
+					_, err := session.NewReader(w.net, dial).Read(ctx, round)
+					errs = append(errs, err)
+				}
+				return errs
 			}
+			errs := askHomes()
 			if (errs[0] == nil) == (errs[1] == nil) {
 				continue
 			}
 			expired := 0
 			for range 10 {
 				if _, err := session.NewReader(w.net, w.dial).Read(ctx, round); errors.Is(err, session.ErrExpired) {
+					// Rounds go on while the readers back off, so the second home may have evicted it by now.
+					if now := askHomes(); errors.Is(now[0], session.ErrExpired) && errors.Is(now[1], session.ErrExpired) {
+						t.Logf("round %d: the second home has evicted the board too", round)
+						break
+					}
 					expired++
 				}
 			}
