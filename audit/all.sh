@@ -4,7 +4,8 @@
 #     audit/all.sh 0-8 /dev/shm/audit [NAME[:SEED]]...    # from the repository's root; Linux; the folder must be new
 #
 # Each run's report is NAME-SEED.txt in the folder, and runs.txt has a line for each. Only a failed run keeps its record.
-# The exit status is 1 if any run failed. Several of these may run at once, on different cores and with different names.
+# The exit status is 1 if any run failed. Several of these may run at once, on different cores.
+# A seed modulo 256 picks the nodes' loopback addresses, so runs that overlap must differ in that.
 set -eu
 cores=$1 folder=$2
 shift 2
