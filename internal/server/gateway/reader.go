@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -135,7 +136,14 @@ func (s *stream) serveReader(f wire.Fetch) {
 	g.readers.admit(r)
 	defer g.readers.leave(r)
 
-	for r.answer(f) == nil {
+	for {
+		if err := r.answer(f); err != nil {
+			if err == errNotHere {
+				r.sayGoodbye()
+			}
+			return
+		}
+
 		r.conn.SetReadDeadline(time.Now().Add(idlePeriods * g.Net.Period))
 		next, _ := wire.Read(r.conn)
 		fetch, ok := next.(wire.Fetch)
@@ -143,6 +151,14 @@ func (s *stream) serveReader(f wire.Fetch) {
 			return
 		}
 		f = fetch
+	}
+}
+
+// sayGoodbye ends the connection inside TLS, and gives the reader a moment to hear that. Closing the socket sends
+// only a reset. TCP does not repeat one that is lost, and the reader would then wait for its whole timeout.
+func (r *reader) sayGoodbye() {
+	if secure, ok := r.conn.(*connlimit.Conn); ok && secure.CloseWrite() == nil {
+		r.awaitHangUp()
 	}
 }
 

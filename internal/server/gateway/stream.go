@@ -214,6 +214,11 @@ func (s *stream) read() {
 // hangUp gives the client a moment to read why, since closing discards what is unread.
 func (s *stream) hangUp(why wire.Refused) {
 	s.send(wire.Append(nil, why))
+	s.awaitHangUp()
+}
+
+// awaitHangUp waits for the client to close the connection, for hangUpGrace at most.
+func (s *stream) awaitHangUp() {
 	s.conn.SetReadDeadline(time.Now().Add(hangUpGrace))
 	io.CopyN(io.Discard, s.conn, maxFrames*ticket.MaxSize)
 }
