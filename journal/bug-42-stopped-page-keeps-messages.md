@@ -7,6 +7,9 @@
 **Fix.** A page drops every conversation when it stops, and closes its dialogs. It shows the user's drafts, without names, for five minutes or until the user clears them, since they may have no other copy.
 A journalist's page whose address the desk no longer knows drops its drafts too. The padlock hides everything before it asks the server, so it also works if the server is suspended or gone.
 
+A review found that the page then said *Locked* before the server had locked. If the server was slow, a user who closed the tab left the store open. The page now says *Locking…*, and asks to be kept open,
+until the answer has come (`web.TestThePageSaysLockedOnlyOnceTheServerHasLocked`).
+
 **Tests.** `web.TestAWipeClearsTheJournalistsPages`, `TestAWipeClearsAJournalistsDraftToo`, `TestAMessageDisappearsFromAPageThatHasStopped`, `TestThePadlockHidesAPageThatHasStopped`,
 `TestThePadlockDoesNotWaitForTheServer` and `TestAPageThatHasStoppedKeepsOnlyItsDraftsAndNotForLong`.
 

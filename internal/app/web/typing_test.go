@@ -224,3 +224,21 @@ func TestAnExportDoesNotDenyWhatMayHaveArrived(t *testing.T) {
 		}
 	}
 }
+
+// A user who reads "Locked" closes the tab and leaves, so the page must not say it before it is true.
+func TestThePageSaysLockedOnlyOnceTheServerHasLocked(t *testing.T) {
+	b, server := alone(t)
+	owner := caller{t, server.URL()}
+	b.invite("Maya Okafor")
+	release := b.delay("alive")
+	b.work("[data-lock]", "")
+	b.until("delayed")
+
+	owner.expect(200, "GET", "state", Request{})
+	if text := b.eval("document.querySelector('#locked').innerText"); strings.Contains(text, "Locked") || !strings.Contains(text, "Keep this tab open") {
+		t.Errorf("anyone who opens the address can still read the messages, and the page says:\n%s", text)
+	}
+	release()
+	b.sees("#locked h1", "Locked")
+	owner.expect(423, "GET", "state", Request{})
+}

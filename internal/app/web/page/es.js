@@ -189,6 +189,8 @@ export default {
     "since {date}": "desde el {date}",
     "The browser does not allow notifications from this page.": "El navegador no permite avisos de esta página.",
     "Locked": "Bloqueado",
+    "Locking…": "Bloqueando…",
+    "Keep this tab open until deaddrop has answered. Until then, anyone who opens this address may see your messages.": "Mantenga abierta esta pestaña hasta que deaddrop responda. Hasta entonces, cualquiera que abra esta dirección podría ver sus mensajes.",
     "Welcome back": "Hola de nuevo",
     "Messages still come and go, so the network sees no change. The keys stay in memory: if this computer may be seized, turn it off.": "Los mensajes siguen entrando y saliendo, así que la red no ve ningún cambio. Las claves siguen en memoria: si pueden incautar este equipo, apáguelo.",
     "Nothing is sent or received until you unlock.": "No se envía ni se recibe nada hasta que desbloquee.",

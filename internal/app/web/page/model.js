@@ -14,6 +14,7 @@ export const model = {
   loaded: "", // the conversation that state.messages belongs to
   query: "", // what the user is searching for
   mayFocus: idleFromNow(), // whether the conversation may take the focus when it, or its composer, appears
+  unconfirmedLock: false, // the page has hidden everything, and the server has yet to say that it has locked
   silent: false, // an answer is overdue, so the state may be out of date
   gone: false, // the server has failed us once, so the page has stopped for good
   ended: "", // why the page shows nothing any more: a key of words.ending
@@ -175,8 +176,9 @@ export async function keepDraft(id, text) {
 export function lock() {
   if (model.gone) return end("stopped");
   model.setup.open = false;
+  model.unconfirmedLock = true;
   forget();
-  locking = inTurn(() => send("lock")).catch(() => end("stopped"));
+  locking = inTurn(() => send("lock")).then(() => (model.unconfirmedLock = false), () => end("stopped"));
   reload();
   draw();
 }

@@ -28,12 +28,16 @@ export function drawWelcome() {
 }
 
 export function drawLocked() {
-  const { running } = model.setup;
-  put($("#locked h1"), running ? t("Locked") : t("Welcome back"));
-  put($("#locked-text"), running
-    ? t("Messages still come and go, so the network sees no change. The keys stay in memory: if this computer may be seized, turn it off.")
-    : t("Nothing is sent or received until you unlock."));
+  const [title, text] = describeLock();
+  put($("#locked h1"), title);
+  put($("#locked-text"), text);
   $("#locked-text").hidden = model.gone;
+}
+
+function describeLock() {
+  if (model.unconfirmedLock) return [t("Locking…"), t("Keep this tab open until deaddrop has answered. Until then, anyone who opens this address may see your messages.")];
+  if (!model.setup.running) return [t("Welcome back"), t("Nothing is sent or received until you unlock.")];
+  return [t("Locked"), t("Messages still come and go, so the network sees no change. The keys stay in memory: if this computer may be seized, turn it off.")];
 }
 
 fileField.addEventListener("change", async () => {
