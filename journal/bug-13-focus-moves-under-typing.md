@@ -9,6 +9,9 @@ conversation was open, the tip's dialog could open over the composer, and `deadd
 **Fix.** There are two rules. The page moves the focus only after an action of the user's own, and only if the user has typed and clicked nothing since (`idleFromNow` in `dom.js`).
 A dialog's answer changes the conversation, or opens the next dialog, only if that dialog is still open. The two dialogs that only report a result (a changed passphrase, a journalist's address) still open.
 
+A review found that a late answer showed a journalist's address even on a page that had been locked meanwhile. The page now discards it, so the owner must revoke that journalist and add them again
+(`web.TestALateAnswerShowsNoAddressOnALockedPage`).
+
 **Tests.** `web.TestAPrivateNameIsNeverSentToTheSource`, `TestALateAnswerDoesNotRedirectWhatIsBeingTyped`, `TestTheComposerTakesTheFocusOnlyFromAnIdleUser` and `TestALateAnswerLeavesTheComposerAlone`.
 
 **Cost.** A user who types ahead of a slow answer has to click the composer. A dialog that must first ask the server does not open if the user types meanwhile.

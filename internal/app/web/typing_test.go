@@ -242,3 +242,26 @@ func TestThePageSaysLockedOnlyOnceTheServerHasLocked(t *testing.T) {
 	b.sees("#locked h1", "Locked")
 	owner.expect(423, "GET", "state", Request{})
 }
+
+// A journalist's address opens the desk even while the owner's page is locked.
+func TestALateAnswerShowsNoAddressOnALockedPage(t *testing.T) {
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "Harbor", Lines: 1}})
+	b := newTab(t, chromium, server.URL())
+	b.open("settings")
+	b.open("journalists")
+	release := b.delay("journalists/add")
+	b.fill("#journalists input", "Ana")
+	b.work("#journalists button.primary", "")
+	b.until("delayed")
+	b.dismiss()
+	b.work("[data-lock]", "")
+	b.sees("#locked h1", "Locked")
+
+	release()
+	b.until("!document.querySelector('#journalists form').ariaBusy")
+	if address := b.eval("document.querySelector('#access-text').textContent"); address != "" {
+		t.Errorf("the locked page has the address %s", address)
+	}
+}

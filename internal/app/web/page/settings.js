@@ -54,6 +54,7 @@ export const settingsDialogs = {
   journalists: {
     async submit({ name }) {
       const { token } = await post("journalists/add", { name });
+      if (!model.state) return; // the page has been locked meanwhile, and this address would still open the desk
       put($("#access-title"), t("The address for {name}", { name }));
       put($("#access-text"), new URL(`../${token}/`, document.baseURI).href);
       return { next: "access" };
