@@ -10,6 +10,9 @@ A journalist's page whose address the desk no longer knows drops its drafts too.
 A review found that the page then said *Locked* before the server had locked. If the server was slow, a user who closed the tab left the store open. The page now says *Locking…*, and asks to be kept open,
 until the answer has come (`web.TestThePageSaysLockedOnlyOnceTheServerHasLocked`).
 
+It also found that a server which had begun to stop could still say that it was running. The page took that for a lock, and dropped the drafts that it should have offered
+(`web.TestAServerThatIsStoppingIsNotTakenForALockedOne`).
+
 **Tests.** `web.TestAWipeClearsTheJournalistsPages`, `TestAWipeClearsAJournalistsDraftToo`, `TestAMessageDisappearsFromAPageThatHasStopped`, `TestThePadlockHidesAPageThatHasStopped`,
 `TestThePadlockDoesNotWaitForTheServer` and `TestAPageThatHasStoppedKeepsOnlyItsDraftsAndNotForLong`.
 

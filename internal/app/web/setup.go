@@ -67,7 +67,7 @@ func (s *Server) setup(r Request) (_ any, err error) {
 
 	o := s.cfg.Options
 	out := setup{
-		Exists: exists, Running: open != nil, Open: open != nil && open.access(r.journalist).Err() == nil,
+		Exists: exists, Running: open != nil && open.ctx.Err() == nil, Open: open != nil && open.access(r.journalist).Err() == nil,
 		Journalist: r.journalist, Cards: []offer{},
 		MaxLines: messenger.MaxLines, MaxMessage: messenger.MaxMessage, MaxBackup: MaxBackup,
 	}

@@ -265,3 +265,17 @@ func TestALateAnswerShowsNoAddressOnALockedPage(t *testing.T) {
 		t.Errorf("the locked page has the address %s", address)
 	}
 }
+
+// A server that is stopping ends its session first, and may answer a few more requests. The page must
+// not take that for a lock, after which it would rely on the server for its drafts.
+func TestAServerThatIsStoppingIsNotTakenForALockedOne(t *testing.T) {
+	b, server := alone(t)
+	b.invite("Maya Okafor")
+	b.fill("#composer textarea", "Half a thought")
+
+	server.open.Load().stop()
+	b.until("%s || %s", visible("#unsent", "Half a thought"), visible("#locked", ""))
+	if !b.holds(visible("#unsent", "Half a thought")) {
+		t.Errorf("the draft is gone, and the page says:\n%s", b.eval("document.body.innerText"))
+	}
+}
