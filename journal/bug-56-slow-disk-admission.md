@@ -10,6 +10,10 @@ Where an election is needed, the leader measures the successor's disk too, and r
 **Why that is safe.** The election protected against a heartbeat that tells the replica to commit entries which it no longer has. A heartbeat never goes beyond what the replica has acknowledged.
 An acknowledgement from before the restart may still be on its way. Because the log is a prefix of the leader's, the worst that this can do is to stop the replica's etcd, and the next admission then holds an election. It cannot commit a wrong entry.
 
+**A review found** that this argument left out votes. The election had also moved the replica to a term in which it could not have voted. Without it, a replica with an old disk could vote a second time in the leader's term, if a losing candidate's request was delayed.
+With five replicas that can make two leaders of one term. An admitted replica now spends its vote in that term on itself, before it hears any peer (`TestAnAdmittedReplicaCannotVoteTwiceInATerm`).
+A forgotten vote in a later term is harmless as before, because that candidate lacks the write of the admission.
+
 **What was rejected.** Skipping the election whenever the leader has heard nothing from the replica in its term. The log may then have forked, and a late acknowledgement could make the replica commit its own version.
 
 **Tests.** `TestAReplicaRejoinsWhileAnotherHasASlowDisk`, `TestOnlyADiskThatHasForgottenCostsAnElection` and `TestAnEmptyDiskForcesNoElectionBesideASlowOne`, in `ledger`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"runtime"
 	"strconv"
@@ -151,14 +152,18 @@ func (m *member) open(settings config.ServerConfig, peers http.RoundTripper, ter
 }
 
 // enterTerm raises the member's term, before it can hear from any peer. A message from an earlier
-// term may still be on its way, and would assume that the member has all that it had then. Raft
-// adopts the term of any message, and this one has no other effect.
+// term may still be on its way, and would assume that the member has all that it had then.
+//
+// The member may also have forgotten its vote in this term, and a second one could elect a second
+// leader. So it spends that vote on itself. It is no candidate, so this elects nobody.
 func (m *member) enterTerm(term uint64) error {
 	if term == 0 {
 		return nil
 	}
 	self := uint64(m.server.MemberID())
-	return m.server.Process(m.ctx, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), To: &self, Term: &term})
+	return m.server.Process(m.ctx, &raftpb.Message{
+		Type: raftpb.MsgVote.Enum(), From: &self, To: &self, Term: &term, LogTerm: &term, Index: new(uint64(math.MaxUint64)),
+	})
 }
 
 // OnWrite is called where etcd would exit the process, such as when a write to its log fails. It ends

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -324,4 +325,40 @@ func TestAnEmptyDiskForcesNoElectionBesideASlowOne(t *testing.T) {
 	}
 	c.slow[slow].Store(false)
 	c.holds(1, "first")
+}
+
+// Of five replicas, two stood in one term, and each had one other's vote. The fifth decided the election,
+// and comes back with a disk from before it did. If it now answered the loser's request, which was
+// delayed, the term would have two leaders.
+func TestAnAdmittedReplicaCannotVoteTwiceInATerm(t *testing.T) {
+	t.Parallel()
+	c := bootClusterOf(t, five)
+	c.put(0, 1, "first", "first")
+	c.holds(1, "first")
+	loser := c.leader()
+	voter, winner := (loser+1)%five, (loser+2)%five
+	c.stop(voter)
+	old, err := inspectDisk(c.cfg[voter])
+	check(t, err)
+
+	var term uint64
+	c.eventually("it is admitted in a later term", func() bool {
+		if c.leader() != winner {
+			c.node(c.leader()).runningMember().transferLeadership(t.Context(), winner)
+		}
+		term, err = c.node(winner).admit(t.Context(), voter, request{Disk: old, Peers: c.cfg[voter].peers()})
+		return err == nil && term > old.Term
+	})
+	m, err := startMember(c.cfg[voter], http.NewFileTransport(http.Dir(t.TempDir())), 0, term, true) // it hears no leader yet
+	check(t, err)
+	defer m.stop(func() {})
+
+	rival := memberID(m.cluster, loser)
+	check(t, m.server.Process(t.Context(), &raftpb.Message{
+		Type: raftpb.MsgVote.Enum(), From: &rival, To: new(memberID(m.cluster, voter)),
+		Term: &term, LogTerm: &old.Term, Index: &old.Index,
+	}))
+	if s := m.raft.Status(); s.GetTerm() != term || s.GetVote() == rival {
+		t.Errorf("the replica was admitted in term %d, and has voted for %x in term %d", term, s.GetVote(), s.GetTerm())
+	}
 }
