@@ -362,3 +362,16 @@ func TestAnAdmittedReplicaCannotVoteTwiceInATerm(t *testing.T) {
 		t.Errorf("the replica was admitted in term %d, and has voted for %x in term %d", term, s.GetVote(), s.GetTerm())
 	}
 }
+
+// A later ledger replaces the one on the disk, and no command can lower its first round again.
+func TestOneReplicaCannotMoveAnotherToALaterLedger(t *testing.T) {
+	me := status{Phase: waiting, ID: "me", Disk: disk{Valid: true, Term: 2, Index: 9}}
+	stolen := status{Phase: running, Leader: true, Term: 99, Disk: disk{Epoch: 1 << 40}, Seconds: []string{me.ID}}
+	honest := status{Phase: running, Leader: true, Term: 2}
+	if mv := next(2, []status{stolen, honest, me}); mv.action != askAdmission || mv.peer != 1 {
+		t.Errorf("beside an honest leader, the move is %+v", mv)
+	}
+	if mv := next(2, []status{stolen, {Phase: silent}, me}); mv.action != wait {
+		t.Errorf("beside a silent replica, the move is %+v", mv)
+	}
+}

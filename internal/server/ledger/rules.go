@@ -98,6 +98,8 @@ func next(self int, all []status) move {
 		switch {
 		case p.Disk.Epoch < me.Disk.Epoch:
 			return move{why: "the others still run an earlier ledger; start the new one on them too"}
+		case p.Disk.Epoch > me.Disk.Epoch && !mostHold(all, p.Disk.Epoch):
+			// Joining would destroy our ledger, so one replica's word is not enough.
 		case slices.Contains(p.Seconds, me.ID):
 			return move{action: startSecond, peer: i, epoch: p.Disk.Epoch}
 		case p.Leader && !replaced(p) && mayRun >= netconf.Majority(len(all)):
@@ -115,6 +117,17 @@ func next(self int, all []status) move {
 		}
 	}
 	return coldStart(self, all)
+}
+
+// mostHold reports whether a majority of the replicas say that they have the given ledger.
+func mostHold(all []status, epoch uint64) bool {
+	holders := 0
+	for _, p := range all {
+		if p.Disk.Epoch == epoch {
+			holders++
+		}
+	}
+	return holders >= netconf.Majority(len(all))
 }
 
 // coldStart chooses the move when nobody runs.
