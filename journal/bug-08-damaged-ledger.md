@@ -23,4 +23,13 @@ The audit's plan `damage` then found that a truncated `address` file passed for 
 
 **What was rejected.** bbolt's own `Check` would have been shorter than our walk, but by reading it scans the pages on a goroutine whose panic nobody can catch, and it does not notice a cycle.
 
-**What remains.** The database is not checked again while the replica runs, because its answers then come from memory. A record that has vanished from a leader's database can be copied to a replica with an empty or very old disk, and the two would then agree. That needs two bad disks at once.
+**A review found** three ways in which one damaged disk still called a committed round aborted, and one sound disk that counted as lost. Each has a test that failed before.
+
+- A database that has lost its latest write equals the others' of one revision earlier, and the replica chose the revision to compare. Now the other replica does (`TestAVanishedLatestWriteDoesNotPassForAnAbort`).
+- A damaged leader sent its database to a replica that had merely been down for long. The two then agreed, and the only sound disk was given up. A leader now sends no copy while another replica disputes its records (`TestADamagedDatabaseIsNotCopiedToAReplicaThatLags`).
+  The cost is a stall in that case, which [the guide](../docs/operating.md#when-two-replicas-disagree) says how to end.
+- etcd compares each write with the stored mark of the closed rounds, unchecked. With that mark damaged while it ran, a replica alone refused a commit. The marks are now checked before each write enters the view, which costs one local read (`TestDamageWhileAReplicaRunsDoesNotPassForAnAbort`).
+- A follower applies entries while it still logs them. A replica with slow writes that was killed had a database ahead of its log, and counted as lost, which used up the one loss that three replicas can bear.
+  A database is now damaged only if it is ahead of what is committed (`TestADatabaseAheadOfItsLogIsSound`).
+
+**What remains.** A leader that no other replica can answer still sends its database, because that may be the only way to a majority. If a record has vanished from it, the two then agree. Short of a timeout at that moment, that needs a second bad disk.

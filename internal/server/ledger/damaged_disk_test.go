@@ -115,15 +115,118 @@ func TestAVanishedCommitDoesNotPassForAnAbort(t *testing.T) {
 			c.wantOutcomes(5, map[uint64]string{4: committed})
 
 			c.stop(stopped...)
-			edit(c, 0, func(tx backend.UnsafeReadWriter) {
-				revisions, writes := tx.UnsafeRange(schema.Key, []byte{0}, []byte{0xff}, 0)
-				k := slices.IndexFunc(writes, func(w []byte) bool { return bytes.Contains(w, []byte(ordered(4)+outcomeKind)) })
-				tx.UnsafeDelete(schema.Key, revisions[k])
-			})
+			loseCommit(c, 0, 4)
 			c.start(stopped...)
 			c.wantOutcomes(5, map[uint64]string{4: committed, 5: aborted})
 		})
 	}
+}
+
+// loseCommit removes a round's outcome from a stopped replica's database.
+func loseCommit(c *cluster, i int, round uint64) {
+	edit(c, i, func(tx backend.UnsafeReadWriter) {
+		revisions, writes := tx.UnsafeRange(schema.Key, []byte{0}, []byte{0xff}, 0)
+		k := slices.IndexFunc(writes, func(w []byte) bool { return bytes.Contains(w, []byte(ordered(round)+outcomeKind)) })
+		tx.UnsafeDelete(schema.Key, revisions[k])
+	})
+}
+
+// Without its latest write, a database is exactly what the others' were one revision earlier.
+func TestAVanishedLatestWriteDoesNotPassForAnAbort(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	c.commit(0, 3)
+	c.commit(0, 4)
+	c.stop(0)
+	loseCommit(c, 0, 4)
+	c.start(0)
+	c.joined(0)
+	check(t, c.node(1).Close(c.within(patience), 6, 100))
+	c.wantOutcomes(5, map[uint64]string{4: committed, 5: aborted})
+}
+
+// One replica has been down for so long that it needs a copy of the leader's database. If that is the
+// damaged one, the two would outvote the only sound disk.
+func TestADamagedDatabaseIsNotCopiedToAReplicaThatLags(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.stop(2)
+	c.commit(0, 4)
+	check(t, c.node(0).Close(c.within(patience), 6, 100))
+	for round := range uint64(300) { // more than etcd keeps of its log
+		c.put(0, 10+round, "later", "later")
+	}
+	c.put(1, 309, "a second draw", "later")
+	c.stop(0, 1)
+
+	loseCommit(c, 0, 4)
+	c.start(0, 1, 2)
+	// The sound replica may win the election, which would show nothing.
+	c.eventually("replica 0 leads", func() bool {
+		m := c.node(c.leader()).runningMember()
+		return c.node(0).Leads() || (m != nil && m.transferLeadership(t.Context(), 0) == nil) || c.node(2).Healthy()
+	})
+	for _, i := range c.all {
+		if ended, answered := outcomeAt(c, i, 4, quiet); answered && !ended.Committed {
+			t.Fatalf("round 4 committed, and replica %d says that it aborted", i)
+		}
+	}
+
+	// This is what the guide says to do about the stall.
+	c.stop(0, 1, 2)
+	c.restore(0, "")
+	c.start(0, 1, 2)
+	c.wantOutcomes(5, map[uint64]string{4: committed, 5: aborted})
+}
+
+// Each replica decides by its own database whether a write's round is still open. One bit of that mark
+// changes while a replica runs, so that it alone refuses a commit.
+func TestDamageWhileAReplicaRunsDoesNotPassForAnAbort(t *testing.T) {
+	t.Parallel()
+	const round = 0x5a5a5a04
+	c := bootCluster(t)
+	check(t, c.node(0).Close(c.within(patience), round, 100))
+	c.node(0).runningMember().server.Backend().ForceCommit()
+
+	b, err := os.ReadFile(databaseOf(c, 0))
+	check(t, err)
+	f, err := os.OpenFile(databaseOf(c, 0), os.O_WRONLY, 0)
+	check(t, err)
+	defer f.Close()
+	mark := []byte(ordered(round) + checksum(closedKey, ordered(round)))
+	for at := range b {
+		if bytes.HasPrefix(b[at:], mark) {
+			_, err := f.WriteAt([]byte(ordered(round|1)), int64(at))
+			check(t, err)
+		}
+	}
+
+	c.commit(1, round)
+	check(t, c.node(1).Close(c.within(patience), round+2, 100))
+	if ended, answered := outcomeAt(c, 0, round, patience); !ended.Committed {
+		t.Errorf("the round committed, and the replica does not say so; it answered: %v", answered)
+	}
+}
+
+// A follower applies entries that the others have committed while it still writes them to its own log.
+// So a crash can leave a sound database ahead of its log, and that must not count as a second lost disk.
+func TestADatabaseAheadOfItsLogIsSound(t *testing.T) {
+	t.Parallel()
+	c := bootCluster(t)
+	c.put(0, 1, "first", "first")
+	c.holds(1, "first")
+	path, log := c.logFile(0)
+	c.put(0, 2, "second", "second")
+	c.holds(2, "second")
+	c.stop(0, 1, 2)
+	check(t, os.WriteFile(path, log, 0o600))
+	if d, err := inspectDisk(c.cfg[0]); err != nil || !d.Valid {
+		t.Fatalf("the disk counts as lost: %+v, %v", d, err)
+	}
+	c.restore(1, "")
+	c.start(0, 1, 2)
+	c.holds(2, "second")
 }
 
 // etcd would skip every entry up to the one that its database claims to include, or refuse to start.

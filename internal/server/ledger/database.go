@@ -51,8 +51,9 @@ func checkDatabase(data string, cluster *membership.RaftCluster, log logEnds) er
 		// A snapshot had arrived when the replica stopped, and etcd will now put it in place.
 		applied, err = inspect(filepath.Join(datadir.ToSnapDir(data), fmt.Sprintf("%016x.snap.db", log.snapshot)))
 	}
-	if err == nil && (applied < log.snapshot || applied > log.index) {
-		return fmt.Errorf("the database is at entry %d, and the log runs from %d to %d", applied, log.snapshot, log.index)
+	// A sound database may be ahead of its log, because etcd applies entries while it logs them.
+	if err == nil && applied < log.snapshot {
+		return fmt.Errorf("the database is at entry %d, and the log begins at %d", applied, log.snapshot)
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -20,6 +21,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -51,6 +53,9 @@ type member struct {
 	log     *raft.MemoryStorage // Raft's recent entries
 	client  *clientv3.Client
 	handler http.Handler
+
+	skipsTo  uint64      // the last entry that the database claimed to include at the start
+	disputed atomic.Bool // another replica has reported other records, and none the same ones since
 
 	ctx  context.Context // ends when the member stops or fails
 	fail context.CancelCauseFunc
@@ -145,6 +150,7 @@ func (m *member) open(settings config.ServerConfig, peers http.RoundTripper, ter
 	if m.raft, m.log, err = raftOf(m.server); err != nil {
 		return err
 	}
+	m.skipsTo, _ = schema.ReadConsistentIndex(m.server.Backend().ReadTx())
 	m.server.Start()
 	m.client = v3client.New(m.server)
 	m.handler = etcdhttp.NewPeerHandler(settings.Logger, m.server)

@@ -35,20 +35,20 @@ const (
 var errAddressesDiffer = errors.New("the replicas' addresses differ")
 
 type request struct {
-	Op       string
-	Waiting  bool     // status: the sender's etcd is not running
-	Epoch    uint64   // admit, digest and take-over: the ledger that is meant
-	Address  string   // the sender's own; see transport.go
-	Peers    []string // admit and check: where the sender believes the replicas are
-	Disk     disk     // admit: what the sender will start from
-	Revision int64    // digest
+	Op      string
+	Waiting bool     // status: the sender's etcd is not running
+	Epoch   uint64   // admit, digest and take-over: the ledger that is meant
+	Address string   // the sender's own; see transport.go
+	Peers   []string // admit and check: where the sender believes the replicas are
+	Disk    disk     // admit: what the sender will start from
 }
 
 type response struct {
-	Status status
-	Sync   time.Duration
-	Term   uint64            // admit
-	Digest [sha256.Size]byte `json:",omitzero"`
+	Status   status
+	Sync     time.Duration
+	Term     uint64            // admit
+	Revision int64             `json:",omitzero"` // digest
+	Digest   [sha256.Size]byte `json:",omitzero"`
 }
 
 // Serve answers a Call from replica from, whom the caller has authenticated. It works before Run.
@@ -87,7 +87,7 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 	case opTakeOver:
 		err = l.takeOver(ctx, from, r.Epoch)
 	case opDigest:
-		resp.Digest, err = l.digestAt(ctx, r.Epoch, r.Revision)
+		resp, err = l.digest(ctx, r.Epoch)
 	default:
 		err = errors.New("unknown request")
 	}

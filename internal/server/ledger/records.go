@@ -171,16 +171,12 @@ func (l *Ledger) propose(ctx context.Context, build func() clientv3.Op, done fun
 // follow keeps the view equal to m's store until ctx ends.
 func (l *Ledger) follow(ctx context.Context, m *member) {
 	for {
-		// This read is linearizable, so an old disk has caught up by the time it returns.
-		all, err := m.read(ctx, "", clientv3.WithPrefix())
-		pause := 10 * time.Millisecond
-		switch {
-		case err != nil:
-		case l.confirmed(ctx, m, all):
-			l.load(m, all)
-			l.watch(ctx, m, all.Header.Revision+1)
-		default:
-			pause = pollEvery
+		// These reads are linearizable, so an old disk has caught up by the time they return.
+		pause := pollEvery
+		if kvs, revision, ok := l.confirmedRecords(ctx, m); ok {
+			l.load(m, kvs)
+			l.watch(ctx, m, revision+1)
+			pause = 10 * time.Millisecond
 		}
 		if !sleep.For(ctx, pause) {
 			return
@@ -188,7 +184,7 @@ func (l *Ledger) follow(ctx context.Context, m *member) {
 	}
 }
 
-func (l *Ledger) load(m *member, all *clientv3.GetResponse) {
+func (l *Ledger) load(m *member, kvs []*mvccpb.KeyValue) {
 	var first bool
 	l.update(func() {
 		clear(l.records)
@@ -197,7 +193,7 @@ func (l *Ledger) load(m *member, all *clientv3.GetResponse) {
 		l.keptFrom = m.epoch
 		l.commits = nil
 		l.empty = nil
-		for _, kv := range all.Kvs {
+		for _, kv := range kvs {
 			l.learn(kv)
 		}
 		first = !l.joined
@@ -209,7 +205,7 @@ func (l *Ledger) load(m *member, all *clientv3.GetResponse) {
 	}
 }
 
-// watch returns when ctx ends, or when compaction has overtaken it.
+// watch returns when ctx ends, when compaction has overtaken it, or when it cannot check a write.
 func (l *Ledger) watch(ctx context.Context, m *member, from int64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -217,9 +213,14 @@ func (l *Ledger) watch(ctx context.Context, m *member, from int64) {
 		if batch.Err() != nil {
 			return
 		}
-		if slices.ContainsFunc(batch.Events, func(event *clientv3.Event) bool { return !intact(event.Kv) }) {
-			m.fail(errChanged)
-			return
+		for _, event := range batch.Events {
+			if !intact(event.Kv) {
+				m.fail(errChanged)
+				return
+			}
+			if m.checkMarks(ctx, event.Kv.ModRevision) != nil {
+				return
+			}
 		}
 		l.update(func() {
 			for _, event := range batch.Events {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -98,6 +99,10 @@ func (c *peerTransport) CloseIdleConnections() {
 }
 
 func (c *peerTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == rafthttp.RaftSnapshotPrefix && !c.ledger.mayBeCopied(r.Context()) {
+		r.Body.Close()
+		return nil, errors.New("this replica's records are in doubt")
+	}
 	cfg := c.ledger.cfg
 	for i, address := range cfg.peers() {
 		if r.URL.Host != placeholderAddress(i) {

@@ -22,6 +22,7 @@ import (
 var (
 	errDamaged = errors.New("the database is damaged")
 	errChanged = fmt.Errorf("%w: a record does not match its checksum", errDamaged)
+	errAhead   = fmt.Errorf("%w: it claims to include entries that are not committed", errDamaged)
 	errDiffers = fmt.Errorf("%w: a majority of the replicas have other records", errDamaged)
 )
 
@@ -45,7 +46,7 @@ func intact(kv *mvccpb.KeyValue) bool {
 	return string(kv.Value[len(value):]) == checksum(string(kv.Key), string(value))
 }
 
-// read is a linearizable read that stops the member if it meets a damaged value.
+// read is linearizable, unless an option says otherwise. It stops the member if it meets a damaged value.
 func (m *member) read(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
 	ctx, cancel := m.attempt(ctx, peerTimeout)
 	defer cancel()
@@ -72,60 +73,110 @@ func digestOf(kvs []*mvccpb.KeyValue) (digest [sha256.Size]byte) {
 	return [sha256.Size]byte(h.Sum(nil))
 }
 
-// digestAt sums up this replica's records as they were at a revision. If the ledger has not reached
-// that revision, the digest is zero, which differs from every true one.
-func (l *Ledger) digestAt(ctx context.Context, epoch uint64, revision int64) (digest [sha256.Size]byte, err error) {
-	m := l.runningMember()
-	if m == nil || m.epoch != epoch {
-		return digest, errors.New("not running that ledger")
+// catchUp waits until this member has every committed entry. A sound database includes no others.
+func (m *member) catchUp(ctx context.Context) error {
+	if _, err := m.read(ctx, lowWaterKey); err != nil {
+		return err
 	}
-	all, err := m.read(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(revision))
-	if errors.Is(err, rpctypes.ErrFutureRev) {
-		return digest, nil
+	if m.server.CommittedIndex() < m.skipsTo {
+		m.fail(errAhead)
+		return errAhead
 	}
-	if err != nil {
-		return digest, err
-	}
-	return digestOf(all.Kvs), nil
+	return nil
 }
 
-// confirmed reports whether another replica had the same records at the same revision. If a majority
-// had other ones, it stops the member. While only two disagree, neither answers from its records.
-func (l *Ledger) confirmed(ctx context.Context, m *member, all *clientv3.GetResponse) bool {
+// digest sums up all of this replica's latest records, for another replica to compare.
+func (l *Ledger) digest(ctx context.Context, epoch uint64) (response, error) {
+	m := l.runningMember()
+	if m == nil || m.epoch != epoch {
+		return response{}, errors.New("not running that ledger")
+	}
+	all, err := m.read(ctx, "", clientv3.WithPrefix())
+	if err != nil {
+		return response{}, err
+	}
+	return response{Revision: all.Header.Revision, Digest: digestOf(all.Kvs)}, nil
+}
+
+// confirmedRecords returns this replica's records at a recent revision, if another replica has the same.
+// If a majority have other ones, it stops the member. While only two disagree, neither answers.
+//
+// The other replica names the revision. A database that has lost its latest write is exactly
+// what the others' were one revision earlier, so it would pass at a revision of its own choice.
+func (l *Ledger) confirmedRecords(ctx context.Context, m *member) (kvs []*mvccpb.KeyValue, revision int64, ok bool) {
+	if m.catchUp(ctx) != nil {
+		return nil, 0, false
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
 	replicas := l.cfg.replicas()
-	answers := make(chan *response, replicas)
+	answers := make(chan response, replicas)
 	for peer := range replicas {
-		if peer == l.cfg.Self {
-			continue
+		if peer != l.cfg.Self {
+			go func() {
+				resp, _ := l.call(ctx, peer, request{Op: opDigest, Epoch: m.epoch}, peerTimeout)
+				answers <- resp
+			}()
 		}
-		go func() {
-			resp, err := l.call(ctx, peer, request{Op: opDigest, Epoch: m.epoch, Revision: all.Header.Revision}, peerTimeout)
-			if err != nil {
-				answers <- nil
-				return
-			}
-			answers <- &resp
-		}()
 	}
 
-	ours := digestOf(all.Kvs)
 	others := map[[sha256.Size]byte]int{}
 	for range replicas - 1 {
-		answer := <-answers
-		if answer == nil {
+		theirs := <-answers
+		if theirs.Revision <= 0 { // it gave no answer
 			continue
 		}
-		if answer.Digest == ours {
-			return true
+		ours, err := m.read(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(theirs.Revision))
+		if err == nil && digestOf(ours.Kvs) == theirs.Digest {
+			m.disputed.Store(false)
+			return ours.Kvs, theirs.Revision, true
 		}
-		others[answer.Digest]++
-		if others[answer.Digest] == netconf.Majority(replicas) {
+		if err != nil && !errors.Is(err, rpctypes.ErrFutureRev) {
+			continue
+		}
+		if !m.disputed.Swap(true) {
+			l.cfg.Log.Warn("another replica has other records, so one of the two disks is damaged", "commits_here", m.countCommits(ctx))
+		}
+		others[theirs.Digest]++
+		if others[theirs.Digest] == netconf.Majority(replicas) {
 			m.fail(errDiffers)
-			return false
+			break
 		}
 	}
-	return false
+	return nil, 0, false
+}
+
+// countCommits helps an operator to tell which of two replicas has lost one. It returns -1 if it fails.
+func (m *member) countCommits(ctx context.Context) int64 {
+	resp, err := m.read(ctx, commitPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly(), clientv3.WithSerializable())
+	if err != nil {
+		return -1
+	}
+	return resp.Count
+}
+
+// mayBeCopied reports whether a replica that lags may be sent this one's database. The copy would
+// confirm any damage in it, and the two would outvote a sound disk. If no other replica can
+// be asked, the copy may be the only way to a majority, so it is allowed.
+func (l *Ledger) mayBeCopied(ctx context.Context) bool {
+	l.mu.Lock()
+	m, joined := l.member, l.joined
+	l.mu.Unlock()
+	if m == nil {
+		return false
+	}
+	if joined { // etcd's index in memory knows the confirmed records, so a read notices any damage since
+		_, err := m.read(ctx, "", clientv3.WithPrefix(), clientv3.WithSerializable())
+		return err == nil
+	}
+	l.confirmedRecords(ctx, m)
+	return !m.disputed.Load() && m.ctx.Err() == nil
+}
+
+// checkMarks reads the marks as they were just before a revision. etcd compared them with every write
+// since the one before, and checked nothing, so damage would have made this replica decide differently.
+func (m *member) checkMarks(ctx context.Context, revision int64) error {
+	_, err := m.read(ctx, closedKey, clientv3.WithRange(commitPrefix), clientv3.WithRev(revision-1), clientv3.WithSerializable())
+	return err
 }
