@@ -74,8 +74,9 @@ func edgePair(t *testing.T, lifetime time.Duration) (reader *Server, toSender me
 		t.Helper()
 		_, err := s.Send(toReader, text)
 		must(t, err)
-		if !edgeWithin(patience, func() bool { c, _ := s.Contact(toReader); return c.Last == nil || c.Last.State == messenger.Delivered }) {
-			t.Fatal("the message was never delivered")
+		// The sender's confirmation can be rounds later, and a short lifetime may be over by then.
+		if !edgeWithin(patience, func() bool { c, _ := r.Contact(toSender); return c.Last != nil && c.Last.Text == text }) {
+			t.Fatal("the message never arrived")
 		}
 	}
 }
