@@ -25,4 +25,4 @@ Starting a hold for each `Report` is no cure, because the wire would then depend
 
 **Test.** `client.TestABacklogOfReportsKeepsClearOfTraffic`.
 
-**Cost.** A program whose `Report` takes over 150 ms catches up by only one result a round. After a restart, stored results come with the line's first hold, up to two periods later.
+**Cost.** A program whose `Report` takes over 150 ms catches up by only one result a round. A review found that one which always takes 10 s may stay behind, though it loses no result. After a restart, stored results come with the line's first hold, up to two periods later.
