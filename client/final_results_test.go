@@ -17,7 +17,9 @@ import (
 // gatewayFastClock returns the network as a machine sees it whose clock is fast by the given time.
 func gatewayFastClock(w *gw.World, fast time.Duration) *Network {
 	n := nt.Must(netconf.Parse(w.Net.Text()))
-	shifted, _, err := nt.Fresh(gw.Describe(1, n.Genesis.Add(-fast)), time.Now())
+	d := gw.Describe(1, n.Genesis.Add(-fast))
+	d.Period = n.Period
+	shifted, _, err := nt.Fresh(d, time.Now())
 	n.Genesis, n.Schedule = nt.Must(shifted, err).Genesis, shifted.Schedule
 	return &Network{n}
 }

@@ -9,3 +9,8 @@
 **Tests.** `messenger.TestASlowClockThatStopsSomeLinesIsReported`, `gateway.TestAClockThatCostsEveryRoundIsReported`.
 
 **Cost.** One lying gateway can raise the warning on a desk with many lines. It cannot delay erasure by that, because the running time counts ([bug 43](bug-43-messages-kept-in-doubt.md)). One row of protocol.md changes, and no frame.
+
+**An audit found** that short periods were still affected: with rounds of 2 s, a clock that was 1.4 s slow stopped every message with no warning. A refusal was held against the clock only if it showed an error of at least a second, which is longer than the time between an upload and its deadline.
+The margin is now a tenth of a period, the protocol's tolerance, as it already was from 10 s on. It needs no part for transit, because the comparison is with the request and with the answer's arrival ([bug 28](bug-28-right-clock-called-wrong.md)).
+Tests: `client.TestAClockThatCostsEveryRoundIsReportedAtAnyPeriod`, and `client.TestAnUploadThatWasDelayedDoesNotBlameTheClock` for the other side.
+A refusal that arrives less than a tenth of a period before the deadline proves nothing, since a delayed upload looks the same. So a line whose round trip is over a twentieth of a period may not notice an error of less than a period.

@@ -233,8 +233,8 @@ func (m *Machine) receiveRefused(from *Source, f wire.Refused) {
 		// A client whose clock is ahead is refused as early, never as late. So if a refusal as late
 		// names an old round, it was only delayed, and says nothing about the clock.
 		now := m.net.Genesis.Add(m.now)
-		ahead := f.Reason == wire.Early && f.Open < m.net.RoundAt(m.askedAt(from).Add(-m.clockSlack()))
-		m.judgeClock(ahead || f.Open > m.net.RoundAt(now.Add(m.clockSlack())))
+		ahead := f.Reason == wire.Early && f.Open < m.net.RoundAt(m.askedAt(from).Add(-m.clockTolerance()))
+		m.judgeClock(ahead || f.Open > m.net.RoundAt(now.Add(m.clockTolerance())))
 	}
 	if f.Reason == wire.Renew {
 		m.receiveRenew(from, f)

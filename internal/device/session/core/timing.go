@@ -121,6 +121,11 @@ func (m *Machine) rtt() time.Duration {
 // clockSlack is the longest that an answer is assumed to take on its way.
 func (m *Machine) clockSlack() time.Duration { return max(m.net.Period/10, time.Second) }
 
+// clockTolerance is how far a clock may be from the gateway's and still be right. It allows nothing
+// for transit: a gateway writes its answer between the request and the answer's arrival. It must be
+// less than hedgeWindow, or a line whose uploads are all refused as late might never learn why.
+func (m *Machine) clockTolerance() time.Duration { return m.net.Period / 10 }
+
 // hedgeWindow is the last part of a round, in which hedged Claims are sent. Lines do not upload then.
 func (m *Machine) hedgeWindow() time.Duration { return m.net.Period * 15 / 100 }
 

@@ -101,9 +101,14 @@ func Describe(gateways int, genesis time.Time) netconf.Configuration {
 }
 
 // New makes a world that lasts as long as the test.
-func New(t *testing.T, gateways int) *World {
+func New(t *testing.T, gateways int) *World { return NewWithPeriod(t, gateways, Period) }
+
+// NewWithPeriod is like New, for rounds of another length.
+func NewWithPeriod(t *testing.T, gateways int, period time.Duration) *World {
+	d := Describe(gateways, time.Now())
+	d.Period = period
 	w := &World{ctx: t.Context(), modes: map[int]Mode{}, signers: map[string]ed25519.PrivateKey{}, intake: map[uint64]map[onion.ID]peeled{}}
-	w.Net, w.founders = must2(netconftest.Fresh(Describe(gateways, time.Now()), time.Now()))
+	w.Net, w.founders = must2(netconftest.Fresh(d, time.Now()))
 	for _, key := range w.founders.SigningKeys {
 		w.signers[string(key[ed25519.SeedSize:])] = key
 	}
