@@ -89,12 +89,12 @@ func (m *Messenger) edit(id ID, change func(*snapshot) error) error {
 // Invite makes a contact whose Invitation one person can use. Like every new
 // contact it takes a free line, or else starts parked.
 func (m *Messenger) Invite(name string) (ID, error) {
-	return m.add(name, "New contact", saved{}, func() (*convo.Conversation, error) { return convo.Invite(m.net, m.round()), nil })
+	return m.add(name, "New contact", saved{}, nil, func() (*convo.Conversation, error) { return convo.Invite(m.net, m.round()), nil })
 }
 
 // Join takes someone's invitation.
 func (m *Messenger) Join(name, invitation string) (ID, error) {
-	return m.add(name, "New contact", saved{}, func() (*convo.Conversation, error) {
+	return m.add(name, "New contact", saved{}, nil, func() (*convo.Conversation, error) {
 		var others []*convo.Conversation
 		for _, c := range m.all() {
 			if t := c.now.Load().Talk; t != nil {
@@ -128,7 +128,7 @@ func (m *Messenger) Knock(name, card string) (ID, error) {
 	if err != nil {
 		return "", err
 	}
-	return m.add(name, desk.Name, saved{Fingerprint: desk.Fingerprint}, func() (*convo.Conversation, error) { return convo.Knock(m.net, card, m.round()) })
+	return m.add(name, desk.Name, saved{Fingerprint: desk.Fingerprint}, desk, func() (*convo.Conversation, error) { return convo.Knock(m.net, card, m.round()) })
 }
 
 // KnockAgain allows three more tries. The desk still sees one request.
@@ -141,8 +141,8 @@ func (m *Messenger) KnockAgain(id ID) error {
 	})
 }
 
-// add makes a contact whose record begins as s.
-func (m *Messenger) add(name, otherwise string, s saved, start func() (*convo.Conversation, error)) (ID, error) {
+// add makes a contact whose record begins as s. Desk is nil unless it begins with a knock.
+func (m *Messenger) add(name, otherwise string, s saved, desk *convo.Card, start func() (*convo.Conversation, error)) (ID, error) {
 	name, err := cleanName(name, otherwise)
 	if err != nil {
 		return "", err
@@ -162,9 +162,16 @@ func (m *Messenger) add(name, otherwise string, s saved, start func() (*convo.Co
 		s.Added = time.Now()
 		s.Talk = t
 		c := m.newContact(m.localID(t.ID()), s)
+		if desk != nil {
+			c.card = desk.SpareKeys(m.round())
+		}
 		if err := m.move(c, freeLine(m.lines), nil); err != nil {
 			m.store.Delete(contactRecord(c.id))
 			return err
+		}
+		if c.card != nil {
+			// A full disk must not stop a knock. Without this record, the user may be told to start again.
+			m.put(cardRecord(c.id), encode(c.card))
 		}
 		id = m.register(c)
 		return nil

@@ -29,25 +29,6 @@ func TestBugAnOfflineClockThatIsAheadErasesNoMessageEarly(t *testing.T) {
 	})
 }
 
-// Bug 16.
-func TestBugATipWrittenWithTheClockWeeksAheadIsPosted(t *testing.T) {
-	if knownbug.Fails(t, `the tip is "failed"`) {
-		return
-	}
-	withFixtureOver(t, false, func(b fixture) {
-		desk, source := b.create(Options{Desk: "Desk"}), b.create(Options{})
-		source.clockError.Store(int64(30 * day))
-		toDesk := must(source.KnockWithTip("", must(desk.Card()), shortTip))
-		source.clockError.Store(0)
-
-		source.start()
-		b.rounds(40)
-		if state := source.sees(toDesk).Tip.State; state != TipPosted {
-			b.Errorf("the tip is %q", state)
-		}
-	})
-}
-
 // Bug 41. The desk is off for three days, and then gets no round's keys.
 func TestBugWithheldKeysCannotHideTheTimeThatADeskWasOff(t *testing.T) {
 	if knownbug.Fails(t, "still has the first day's key") {

@@ -217,14 +217,15 @@ func TestReadingBeforeTheClockIsFoundBehindErasesNoMessageEarly(t *testing.T) {
 	})
 }
 
+// The store lacks the card, because an earlier version wrote the tip or the disk was full.
 func TestATipWrittenWithTheClockWeeksAheadIsReportedAsNotSent(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}), b.create(Options{})
 		source.clockError.Store(int64(30 * day))
 		toDesk := must(source.KnockWithTip("", must(desk.Card()), shortTip))
-		source.clockError.Store(0)
+		check(source.store.Delete(cardRecord(toDesk)))
 
-		source.start()
+		source.reopen().start()
 		b.rounds(5)
 		c := source.sees(toDesk)
 		if c.Tip.State != TipFailed || !strings.Contains(c.Problem, "Nothing has been sent") {

@@ -32,6 +32,9 @@ type contact struct {
 	record  string
 	now     atomic.Pointer[snapshot]
 	failing atomic.Bool // its last save failed
+	// card is set if we knocked, and the clock may have been days ahead. Its record stays as long as
+	// the contact, because deleting it after the knock would be a write that shows when that was.
+	card *convo.CardKeys
 
 	mu            sync.Mutex // held across its writes
 	removed       bool
@@ -220,6 +223,9 @@ func (c *contact) handleResult(line int, r client.Result) bool {
 			r.Dropped += client.Backlog // it never gets the results that were due on its last line
 			s.LeftKnocking = false
 		}
+		if convo.Confirmed(r.Outcome) {
+			s.Talk.Redate(c.card, r.Round+1)
+		}
 		s.apply(s.Talk.HandleResult(r), c.m.now())
 		if s.Talk.LastHeard() == r.Round {
 			s.Notice.FromBackup = false
@@ -397,7 +403,7 @@ func (c *contact) erase() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.removed = true
-	err := c.m.store.Delete(contactRecord(c.id))
+	err := errors.Join(c.m.store.Delete(contactRecord(c.id)), c.m.store.Delete(cardRecord(c.id)))
 	for part := range c.now.Load().parts + 1 {
 		err = errors.Join(err, c.m.store.Delete(historyRecord(c.id, part+1)))
 	}

@@ -31,6 +31,7 @@ const (
 	coverPrefix    = "cover/" // a line's dummy contact
 	contactPrefix  = "contact/"
 	historyPrefix  = "history/"
+	cardPrefix     = "card/" // holds a convo.CardKeys
 )
 
 // The store is unusable without its origin, so that is stored twice.
@@ -39,6 +40,7 @@ var originRecords = [2]string{"origin", "origin again"}
 func lineRecord(number int) string         { return fmt.Sprint(linePrefix, number) }
 func coverRecord(number int) string        { return fmt.Sprint(coverPrefix, number) }
 func contactRecord(id ID) string           { return contactPrefix + string(id) }
+func cardRecord(id ID) string              { return cardPrefix + string(id) }
 func historyRecord(id ID, part int) string { return fmt.Sprintf("%s%s/%d", historyPrefix, id, part) }
 
 // An origin holds the settings that never change after a store is created.
@@ -254,6 +256,9 @@ func (m *Messenger) loadContacts(names []string, records map[string][]byte) erro
 			s.Talk.Rand = m.random
 			m.endedBefore = max(m.endedBefore, s.Talk.Erased())
 		}
+		if s.Talk != nil && s.Talk.State() == convo.Knocking {
+			json.Unmarshal(records[cardRecord(id)], &c.card) // without it, a knock cannot be redated
+		}
 		c.stale = s.deduplicate()
 		if s.Line > len(m.lines) || (s.Line > 0 && m.lines[s.Line-1].contact() != nil) {
 			s.Line = 0
@@ -264,6 +269,12 @@ func (m *Messenger) loadContacts(names []string, records map[string][]byte) erro
 		if s.Line > 0 {
 			m.lines[s.Line-1].assign(c)
 			m.store.Reserve(contactRecord(id), len(records[contactRecord(id)])+spareBytes)
+		}
+	}
+
+	for _, name := range names {
+		if id, isCard := strings.CutPrefix(name, cardPrefix); isCard && found[ID(id)] == nil {
+			m.store.Delete(name) // Remove was cut short
 		}
 	}
 	return nil

@@ -139,7 +139,7 @@ func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
 
 	s := snapshot{saved: saved{Fingerprint: desk.Fingerprint}}
 	s.add(entry{Mine: true, Text: text, Item: convo.TipItem}, m.now())
-	return m.add(name, desk.Name, s.saved, func() (*convo.Conversation, error) {
+	return m.add(name, desk.Name, s.saved, desk, func() (*convo.Conversation, error) {
 		if _, err := m.affordableTip(packed); err != nil { // another tip may have been added since
 			return nil, err
 		}

@@ -44,11 +44,16 @@ func parseCurrentCard(n Network, card string, round uint64) (*Card, error) {
 
 func knockWith(n Network, desk *Card, private [32]byte, note Note, round uint64) *Conversation {
 	c := host(n.ID(), desk.identity, private, note)
-	before := min(earlierDays*desk.keys.Span, round-desk.From)
-	c.s.Meeting.Desk = desk.keys.some(round-before, keptDays)
+	c.s.Meeting.Desk = desk.keysToKeep(round)
 	c.s.Meeting.Note = note
 	c.s.Tries = MaxTries
 	return c
+}
+
+// keysToKeep returns the daily keys for a knock that is written in a round. The card must be valid in that round.
+func (c *Card) keysToKeep(round uint64) *datedKeys {
+	days := min(earlierDays, round/c.keys.Span-c.keys.First)
+	return c.keys.some(round-days*c.keys.Span, keptDays)
 }
 
 // KnockAgain allows MaxTries more tries of the same knock. It changes c.

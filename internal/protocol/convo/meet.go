@@ -53,7 +53,7 @@ type meeting struct {
 
 	Invitation string `json:",omitzero"`
 
-	Desk   *datedKeys `json:",omitzero"` // never changed; set only if we knocked
+	Desk   *datedKeys `json:",omitzero"` // never changed, only replaced; set only if we knocked
 	Note   Note       `json:",omitzero"`
 	Posted bool       `json:",omitzero"`
 	Tip    tip        `json:",omitzero"`

@@ -39,7 +39,7 @@ type tip struct {
 	// The rest is erased once the tip is posted, or has failed.
 	Note   Note   `json:",omitzero"` // the note that announces it
 	Key    TipKey `json:",omitzero"`
-	Shards []byte `json:",omitzero"` // never changed
+	Shards []byte `json:",omitzero"` // never changed, only replaced
 	Tries  int    `json:",omitzero"` // boxes still allowed
 	Until  uint64 `json:",omitzero"` // the last round for a box
 }
@@ -89,14 +89,17 @@ func KnockWithTip(n Network, card string, packed []byte, round uint64) (*Convers
 	must(c.s.Out.add(encodeBody(packed, 0), 0, bytes.NewReader(c.s.tipID())))
 	c.s.Out.fill(c.s.Setting)
 
-	shards := encodeTip(&key, desk.kemKey(round), packed)
-	pieces := len(shards) / shardSize
-	c.s.TipNeeded = pieces - sparePieces
-	c.s.Meeting.Tip = tip{
-		Pieces: pieces, Note: tipNote, Key: key, Shards: shards,
-		Tries: pieces + tipRetries, Until: round + tipDays*desk.keys.Span,
-	}
+	c.s.TipNeeded = piecesNeeded(len(packed))
+	pieces := c.s.TipNeeded + sparePieces
+	c.s.Meeting.Tip = tip{Pieces: pieces, Note: tipNote, Key: key, Tries: pieces + tipRetries}
+	c.s.Meeting.Tip.encrypt(desk, packed, round)
 	return c, nil
+}
+
+// encrypt makes the shards of a tip that is to be posted from this round on.
+func (t *tip) encrypt(desk *Card, packed []byte, round uint64) {
+	t.Shards = encodeTip(&t.Key, desk.kemKey(round), packed)
+	t.Until = round + tipDays*desk.keys.Span
 }
 
 // A TipProgress says how much of a source's tip is on the boards. If the tip is neither being
