@@ -11,3 +11,5 @@
 **Cost.** While the store is held, its encrypted pages stay, so that a second `wipe` can confirm that the holder has gone.
 
 **Not chosen.** Killing the holder. A lock does not portably name its process, and the command might end the wrong one.
+
+A review found that `wipe` failed with "no space left" on a full disk if the page files had holes, and did not overwrite the pages after the first hole. The key was destroyed all the same. Pages that read as zeros are now skipped (`store.TestWipeOverwritesEveryPageAndFillsNoHole`).

@@ -246,12 +246,44 @@ func shred(path string) error {
 	} else if err != nil {
 		return err
 	}
-	noise := make([]byte, min(info.Size(), growStep*pageSize))
-	for at := int64(0); at < info.Size() && err == nil; at += int64(len(noise)) {
-		rand.Read(noise)
-		err = durable.WriteAt(path, 0, at, noise)
+	return errors.Join(overwrite(path, info.Size()), os.Remove(path))
+}
+
+// overwrite replaces a file's pages with noise. It skips those that read as zeros, which may be
+// holes: they hold nothing, and filling them fails on a full disk.
+func overwrite(path string, size int64) error {
+	old, openErr := os.Open(path)
+	if openErr == nil {
+		defer old.Close()
 	}
-	return errors.Join(err, os.Remove(path))
+	page := make([]byte, pageSize)
+	isBlank := func(at int64) bool {
+		if openErr != nil {
+			return false
+		}
+		n, _ := old.ReadAt(page, at)
+		return n == pageSize && bytes.Count(page, []byte{0}) == pageSize
+	}
+
+	noise := make([]byte, min(size, growStep*pageSize))
+	for at := int64(0); at < size; {
+		end := at
+		for end < size && end-at < int64(len(noise)) && !isBlank(end) {
+			end += pageSize
+		}
+		if end == at {
+			at += pageSize
+			continue
+		}
+
+		run := noise[:min(end, size)-at]
+		rand.Read(run)
+		if err := durable.WriteAt(path, 0, at, run); err != nil {
+			return err
+		}
+		at = end
+	}
+	return nil
 }
 
 // lockFolder keeps other processes out until Close, or until this one dies.
