@@ -13,3 +13,5 @@
 A review stopped the earlier version at 129 points of a tip and its conversation, and went on with this one. No message was lost or repeated, but if the upgrade fell between that hello and the next frame, both users were told of a restore, and that someone else might have a copy. The source now accepts the desk's position in that case (`convo.TestAnUpgradeJustAfterATipWasConfirmedIsNotTakenForARestore`). A copy that has cancelled the tip still learns of the restore (`convo.TestACopyThatCancelledAConfirmedTipLearnsOfTheRestore`).
 
 **Not chosen.** A MAC in the hello stops the forgery, but does not reveal a restore. A piece in the desk's own stream reveals the restore, but needs a second mechanism to tell the source that it was the tip that was lost.
+
+A second review found that a tip which the earlier version had written was shown twice if its source was later restored from a backup, because its record had a random ID. The ID is now replaced when the conversation is loaded, if no piece of the stream can have left (`convo.TestARestoredSourceDoesNotMakeAnEarlierVersionsTipShowTwice`).

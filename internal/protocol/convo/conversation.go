@@ -114,6 +114,7 @@ func (c *Conversation) UnmarshalJSON(data []byte) error {
 	if s.Meeting != nil && s.Meeting.HasTip {
 		c.ConfirmTip()
 	}
+	c.s.restoreTipID()
 	return nil
 }
 

@@ -171,6 +171,20 @@ func (s *saved) tipID() []byte {
 	return id[:idSize]
 }
 
+// restoreTipID replaces the random ID that an earlier version gave the tip's record, as long as
+// no piece of the stream can have been sent.
+func (s *saved) restoreTipID() {
+	if !s.tipQueued() || (s.Met && !s.holdsTextBack()) || s.Out.Acked.Count > 0 {
+		return
+	}
+	o := &s.Out
+	r := &o.Queue[slices.IndexFunc(o.Queue, func(r outgoing) bool { return r.Number == TipItem })]
+	r.ID = [idSize]byte(s.tipID())
+	if first := slices.IndexFunc(o.Window, func(w slot) bool { return w.Number == TipItem }); first >= 0 {
+		o.Window[first].piece = r.piece(0)
+	}
+}
+
 // afterTip is the position of a source's stream whose first piece is a tip from the boards.
 func afterTip(start position) position { return start.after(piece{Control: typeTip}) }
 

@@ -134,3 +134,29 @@ func TestARestoredSourceDoesNotMakeItsTipShowTwice(t *testing.T) {
 		t.Errorf("the desk has %+v, and %d items are pending", m.atDesk.Arrived, len(m.source.Pending()))
 	}
 }
+
+// An earlier version gave the tip's record a random ID, which the desk cannot recognise.
+func TestARestoredSourceDoesNotMakeAnEarlierVersionsTipShowTwice(t *testing.T) {
+	for _, met := range []bool{false, true} {
+		m := newTipMeeting()
+		m.guest.ConfirmTip()
+		if met {
+			m.untilTheSourceHearsTheHello()
+		}
+		out := &m.source.s.Out
+		out.Queue[0].ID[0]++
+		out.Window[0].Data[0]++
+		m.source = reload(m.source)
+
+		m.untilTheSourceHearsTheHello()
+		backup := reload(m.source)
+		must(m.source.Say("Did you read it?"))
+		m.talk(8)
+
+		m.source = backup
+		m.talk(100)
+		if len(m.atDesk.Arrived) != 1 || len(m.source.Pending()) > 0 {
+			t.Errorf("upgraded after the meeting: %v; the desk has %d items, and %d are pending", met, len(m.atDesk.Arrived), len(m.source.Pending()))
+		}
+	}
+}
