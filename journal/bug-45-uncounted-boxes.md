@@ -11,3 +11,5 @@
 A review found another route. If the messenger restarted and the contact was parked and resumed, the outstanding results went to no contact: 64 knocks were on the boards, of at most 45, and the contact showed 2. A contact that leaves its line while it may be knocking now records that, and its next result is treated as following dropped ones. `messenger.TestBoxesFromBeforeARestartAreCountedThoughTheContactWasParked` shows it.
 
 **Cost.** After a restart, dropped results of idle rounds may be counted as knocks, and so may up to three rounds of a contact that was parked. The count that the budget uses is the line's own, which is saved with each onion.
+
+A second review lost the line's own record in the middle of a tip: 29 knocks were on the boards, and the contact showed 27. A contact whose line has no record is now charged as if it had been parked (`messenger.TestBoxesAreCountedThoughTheLinesRecordWasLost`).

@@ -260,6 +260,10 @@ func (m *Messenger) loadContacts(names []string, records map[string][]byte) erro
 			json.Unmarshal(records[cardRecord(id)], &c.card) // without it, a knock cannot be redated
 		}
 		c.stale = s.deduplicate()
+		if s.Line > 0 && records[lineRecord(s.Line)] == nil && s.Talk != nil && s.Talk.KnocksAllowed() > 0 {
+			s.LeftKnocking = true // the results that were due have been lost with the line's record
+			c.stale = true
+		}
 		if s.Line > len(m.lines) || (s.Line > 0 && m.lines[s.Line-1].contact() != nil) {
 			s.Line = 0
 			c.stale = true

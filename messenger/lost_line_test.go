@@ -1,0 +1,31 @@
+package messenger
+
+import (
+	"testing"
+	"time"
+
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+)
+
+// The line's record is lost while boxes wait for their outcomes, so their results never come.
+func TestBoxesAreCountedThoughTheLinesRecordWasLost(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		b.Takes = func(uint64) (time.Duration, bool) { return 3 * gw.Period, false }
+		source, toDesk := b.sendTip(b.create(Options{Desk: "Desk"}), shortTip)
+		b.until("a piece is posted", func() bool { return source.sees(toDesk).Tip.Pieces > 0 })
+		check(source.reopen().store.Delete(lineRecord(1)))
+
+		source.reopen().start()
+		b.until("the tip is posted", func() bool { return source.tipState(toDesk) == TipPosted })
+		b.rounds(8)
+
+		boxes := 0
+		for round := range source.round() {
+			boxes += len(b.Board(round)) / onion.BoxSize
+		}
+		if shown := source.sees(toDesk).Knocks; shown < boxes {
+			b.Errorf("%d knocks are on the boards, and the contact shows %d", boxes, shown)
+		}
+	})
+}
