@@ -14,3 +14,6 @@ Known issuers are still revoked by name too, in case a wrong clock dated one in 
 so upgrade all nodes of all three positions before the next edition or renewal is due. Files on disk are read as before.
 
 **Limit.** The statement is dated by the operator's machine. It misses an issuer that the backup does not know of if that issuer's date is later, which takes a wrong clock and an issuer that is younger than the error. The guide says to check the clock.
+
+A review reproduced that limit, with an issuer that a clock an hour fast had dated: the revocation succeeded, and the replicas still served the thief. The expected failure is `operator.TestBugRevokingOldIssuersCoversOneThatAFastClockDated`. Clients miss such an issuer too, since `issuers_from` is also a date.
+No fix has been tried. Dating the statement later only moves the limit. A full fix must order issuers without a clock: each new issuer's certificate would name the last revocation, and an edition would name the issuer that was kept.
