@@ -108,8 +108,8 @@ type Config struct {
 	// other lines included, so do the same work for every result.
 	//
 	// Rounds that have come only by a clock that the gateways dispute get no result. A line that
-	// is offline cannot know that its clock is ahead, and reports such rounds as Missed, with
-	// Talked false. They get a real result when they come, so do not count that one as seen.
+	// is offline counts the rounds from the last keys that it got. If it has got none since it started,
+	// or the machine has slept since, it reports its missed rounds only when keys come again.
 	//
 	// A line stops its traffic about twice a round, and starts Report only at the beginning of such
 	// a pause. So slow work on a backlog of results is spread over the next rounds.

@@ -8,7 +8,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -134,11 +133,8 @@ func TestAFastClockDoesNotDiscardAReplyThatIsStillKept(t *testing.T) {
 	})
 }
 
-// Bug 30. As in TestAClockThatWasFastGivesNoRoundTwoResults, but no gateway is in reach while the clock is fast.
-func TestBugAClockThatWasFastOfflineGivesNoRoundTwoResults(t *testing.T) {
-	if knownbug.Fails(t, "was reported as .*, and later as") {
-		return
-	}
+// As in TestAClockThatWasFastGivesNoRoundTwoResults, but no gateway is in reach while the clock is fast.
+func TestAClockThatWasFastOfflineGivesNoRoundTwoResults(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		time.Sleep(24 * time.Hour)
 		w := gw.New(t, 1)
@@ -156,4 +152,38 @@ func TestBugAClockThatWasFastOfflineGivesNoRoundTwoResults(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The clock is right. The first run never reaches a gateway, and the second does so after a while.
+func TestALineThatStartsOfflineReportsItsRoundsOnceKeysCome(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		u := newUser(t, w, nil)
+		w.Set(0, gw.Down)
+		u.must(u.run(3, -1)) // a line that has never sent skips the round in which it starts
+		time.AfterFunc(time.Until(w.Net.Deadline(5)), func() { w.Set(0, gw.Up) })
+		u.must(u.run(7, 5))
+		u.want(2, Missed, Missed, Missed, Missed, Idle, Idle)
+	})
+}
+
+// A line that has had keys reports an outage as it goes. Whatever its clock was in the outage, it
+// must send no onion in a round that it has reported, and must soon send again.
+func TestAClockThatJumpsAheadInAnOutageGivesNoRoundTwoResults(t *testing.T) {
+	for _, fast := range []time.Duration{0, gw.Period, 2 * gw.Period, 5 * gw.Period} {
+		bubble.Test(t, func(t *testing.T) {
+			time.Sleep(24 * time.Hour)
+			w := gw.New(t, 1)
+			u := newUser(t, w, nil)
+			gatewayRunLine(u, &Network{w.Net}, w.Net.Deadline(3).Add(5*time.Second))
+			time.AfterFunc(time.Second, func() { w.Set(0, gw.Down) }) // after the greeting's keys
+			gatewayRunLine(u, gatewayFastClock(w, fast), w.Net.Deadline(8).Add(-10*time.Second))
+			w.Set(0, gw.Up)
+			gatewayRunLine(u, &Network{w.Net}, w.Net.Deadline(14).Add(5*time.Second))
+
+			if kept := gatewayFirstResults(u); len(kept) != len(u.results) || kept[13] != Idle {
+				t.Errorf("with the clock %v fast, the results are %v", fast, gatewayOutcomes(u))
+			}
+		})
+	}
 }

@@ -40,6 +40,9 @@ type Line struct {
 	// phase sets T. Each run draws a new one, because a fixed upload time would link a line's
 	// runs, even through Tor.
 	phase uint16
+	// The network had reached round signed, or nearly, at signedAt. Only Run's goroutine uses them.
+	signed   uint64
+	signedAt time.Time // for its monotonic reading
 
 	started    atomic.Bool
 	composing  atomic.Bool
@@ -165,13 +168,19 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 
 	l.holdFrom(l.composeAt(round))
 	missed := entry{Round: round, Outcome: Missed}
-	if s := l.session.Status(); route == nil && s.ClockWrong && round > s.Signed {
+	status := l.session.Status()
+	reached := l.reached(status.Signed)
+	if route == nil && status.ClockWrong && round > status.Signed {
 		return nil // the round may be still to come, and would then get a second result
 	}
 	if route == nil {
-		l.update(func(s *state) { s.add(missed) }) // so that it is reported during the hold
+		l.update(func(s *state) { // so that it is reported during the hold
+			s.add(missed)
+			s.confirm(reached)
+		})
 		return nil
 	}
+	l.confirmBefore(round)
 	composed := l.startCompose(round)
 	l.sleepUntil(ctx, l.buildAt(round))
 	if ctx.Err() != nil {
@@ -197,7 +206,10 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 	default:
 	}
 	if !time.Now().Before(l.net.Deadline(round)) { // the machine slept
-		l.update(func(s *state) { s.add(missed) })
+		l.update(func(s *state) {
+			s.add(missed)
+			s.confirm(round)
+		})
 		return nil
 	}
 
@@ -226,6 +238,35 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 	}
 	l.startDelivery(ctx, e, due, false)
 	return nil
+}
+
+// reached returns a round that is at most a few ahead of the open one, whatever the wall clock
+// says. It counts from the latest signed keys by the monotonic clock, and is zero without any.
+func (l *Line) reached(signed uint64) uint64 {
+	var counted uint64
+	if l.signed > 0 {
+		counted = l.signed + uint64(time.Since(l.signedAt).Round(l.net.Period)/l.net.Period)
+	}
+	if signed > counted {
+		l.signed = signed
+		l.signedAt = time.Now()
+		counted = signed
+	}
+	if counted == 0 {
+		return 0
+	}
+	return counted + 1 // a round's keys may come just too late
+}
+
+// confirmBefore releases the results that a round's keys have confirmed. It wakes the goroutine that
+// calls Report only if there are any.
+func (l *Line) confirmBefore(round uint64) {
+	l.mu.Lock()
+	waiting := slices.ContainsFunc(l.state.entries, l.state.unconfirmed)
+	l.mu.Unlock()
+	if waiting {
+		l.update(func(s *state) { s.confirm(round - 1) })
+	}
 }
 
 // route returns a round's keys, or nil if they have not come when Compose is due. Waiting for

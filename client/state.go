@@ -44,7 +44,7 @@ type entry struct {
 type header struct {
 	Version uint8
 	Network [32]byte
-	Phase   uint16 // sets when the onion of round Spent was due; see offset
+	Phase   uint16 // sets when the latest onion was due; see offset
 	Spent   uint64 // no onion may be built for this round or an earlier one
 	Dropped uint32 // results lost since the last report
 }
@@ -139,6 +139,9 @@ func (e entry) isVoid() bool {
 // a pending round, so that a slow Report changes nothing on the wire: when results are waiting
 // behind a pending round, as in a long stall, it drops the oldest void round instead.
 func (s *state) add(e entry) {
+	// If the clock has been set back, the rounds that it had shown are still to come.
+	s.entries = slices.DeleteFunc(s.entries, func(old entry) bool { return s.unconfirmed(old) && old.Round >= e.Round })
+
 	if len(s.entries) == Backlog {
 		drop := 0
 		if s.entries[0].Outcome == pending {
@@ -148,10 +151,22 @@ func (s *state) add(e entry) {
 		s.Dropped++
 	}
 	s.entries = append(s.entries, e)
-	// A missed round does not advance Spent. Otherwise a clock that was once a year fast would
-	// silence the line for a year.
 	if e.Outcome == pending {
 		s.Spent = e.Round
+	}
+}
+
+// unconfirmed reports whether only the wall clock says that an entry's round has come. Its result
+// is held back, because that round could still get an onion, and a second result.
+func (s *state) unconfirmed(e entry) bool { return e.Outcome == Missed && e.Round > s.Spent }
+
+// confirm lets the missed rounds up to this one be reported, and so gives them up for good. The wall
+// clock alone must not choose the round, or one that was a year fast would silence the line for a year.
+func (s *state) confirm(round uint64) {
+	for _, e := range s.entries {
+		if s.unconfirmed(e) && e.Round <= round {
+			s.Spent = e.Round
+		}
 	}
 }
 
@@ -166,7 +181,7 @@ func (s *state) finish(done entry) {
 
 // oldest is the next result to report, if its round has ended.
 func (s *state) oldest() (Result, bool) {
-	if len(s.entries) == 0 || s.entries[0].Outcome == pending {
+	if len(s.entries) == 0 || s.entries[0].Outcome == pending || s.unconfirmed(s.entries[0]) {
 		return Result{}, false
 	}
 	e := &s.entries[0]

@@ -10,6 +10,13 @@
 
 **Cost.** A refusal is reported up to half a period later.
 
-**Left.** A line that is offline cannot know that its clock is ahead, and still reports those rounds as Missed with Talked false. The alternatives are to report nothing while offline, or to sit out every round that the wrong clock has shown, which may be a year of them.
-`Config.Report` says how to recognise such a result, and the messenger ignores it. The expected failure is `client.TestBugAClockThatWasFastOfflineGivesNoRoundTwoResults`.
-Reporting no round that is later than the signed keys was tried. It passes that test, but a line with a right clock then gives no result for the rounds of an outage, and `TestOfflineAndBack` and `TestALineWhoseKeysAreLateMissesTheRound` fail. Offline, the two lines have the same inputs.
+**The offline line.** A line that is offline cannot know that its clock is ahead, and went on reporting future rounds as Missed. Now a missed round is reported only once it is *confirmed*:
+by later keys, or by the monotonic clock, counted from the latest signed keys. It is then spent, so that it never gets an onion. An unconfirmed result waits in the line's state, and is discarded if the clock goes back to its round.
+The tests are `client.TestAClockThatWasFastOfflineGivesNoRoundTwoResults`, `client.TestALineThatStartsOfflineReportsItsRoundsOnceKeysCome` and `client.TestAClockThatJumpsAheadInAnOutageGivesNoRoundTwoResults`.
+
+That has a cost. A line that starts offline, or wakes offline, reports nothing until keys come; its status still says that it is offline. It keeps `Backlog` such results, and counts the others as dropped, for which a messenger that is knocking may count up to three knocks that it did not send ([bug 45](bug-45-uncounted-boxes.md)).
+After a clock that was a few rounds fast, a line may sit out up to four rounds. The state's format is unchanged.
+
+**Left.** A missed round causes no write, so a crash forgets that it was spent. If the line restarts before that round's upload is due by the true time, the round can still get a second result. That is at most four rounds, and the first result has Talked false.
+
+**What failed.** Reporting no round that is later than the signed keys: a line with a right clock then gave no result for the rounds of an outage, and `TestOfflineAndBack` and `TestALineWhoseKeysAreLateMissesTheRound` failed.
