@@ -22,3 +22,5 @@ No timer starts from a clock that is behind, and timers that began since the clo
 **Left.** A messenger that no gateway has reached since its clock went wrong has only that clock (expected failure: `TestBugAnOfflineClockThatIsAheadErasesNoMessageEarly`).
 No fix is possible. A store that is opened after a week offline, and one that is opened after a minute with the clock a week ahead, have the same inputs. The first must erase a message and the second must not.
 Waiting for a gateway only moves the fault: an offline store, or one whose gateways are blocked, would keep its messages for ever. A slow clock that is set before any gateway is reached looks the same as time spent off, too.
+
+A second review found that saving a certificate's date could crash the messenger: with a time zone, it can lie in the year 10000, which JSON cannot hold. That needs a root that position 1 made for the purpose. The date is now limited to a century ahead (`messenger.TestACertificatesDateCannotCrashTheMessenger`).

@@ -89,7 +89,8 @@ func (m *Messenger) hear(e *clockEvidence, line client.Status) {
 			return // the certificate has really expired
 		}
 		if m.now().Before(dates.NotBefore) {
-			e.notBefore = later(e.notBefore, dates.NotBefore)
+			storable := earlier(dates.NotBefore, m.now().AddDate(100, 0, 0)) // JSON has no year 10000
+			e.notBefore = later(e.notBefore, storable)
 		}
 	}
 	e.disputed = e.disputed || line.ClockWrong

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -72,4 +73,21 @@ func TestCertificatesCannotRestartATimerAgainAndAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A corrupt position 1 chooses all the dates of its chain. This one is in the year 10000 in UTC,
+// which JSON cannot hold.
+func TestACertificatesDateCannotCrashTheMessenger(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		alice := b.create(Options{})
+		last := time.Date(9999, 12, 31, 23, 59, 0, 0, time.FixedZone("", -3600))
+		var heard clockEvidence
+		alice.hear(&heard, client.Status{Err: &client.DatesError{NotBefore: last, NotAfter: last}})
+
+		alice.startClock()
+		check(alice.tick(heard))
+		if !alice.timerStart().wall.IsZero() {
+			b.Error("the certificate was ignored")
+		}
+	})
 }
