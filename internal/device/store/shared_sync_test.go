@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 )
 
 // A knownCachedFile has the failure of Linux's fsync. When writing back fails, every dirty page of
@@ -122,7 +124,7 @@ func (f *lateFailureFile) Sync() error {
 
 // The sync that was given the error may return after the one whose pages were dropped.
 func TestAWriteFailsWithAnOverlappingSyncThatReturnsLater(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := &lateFailureFile{release: make(chan struct{})}
 		var s syncs
 		results := make(chan error)
