@@ -27,20 +27,31 @@ func (c *client) wanting(n *netconf.Network, until uint64, act func(core.Action)
 func busy(a core.Action) wire.Waiting { return wire.Waiting{Round: a.Round, State: wire.Busy} }
 
 func TestAClientThatIsTurnedAwayTriesAnotherGatewayAndThenAsksLess(t *testing.T) {
+	const clients = 200
 	n := network(3)
-	c := newDatagramClient(n)
-	var rounds []uint64
-	var gateways []int
-	c.wanting(n, 9, func(a core.Action) {
-		if a.Kind != core.Send {
-			t.Fatalf("it did more than poll: %+v", a)
+	returned := 0
+	for range clients {
+		c := newDatagramClient(n)
+		var rounds []uint64
+		var gateways []int
+		c.wanting(n, 9, func(a core.Action) {
+			if a.Kind != core.Send {
+				t.Fatalf("it did more than poll: %+v", a)
+			}
+			rounds = append(rounds, a.Round)
+			gateways = append(gateways, a.Gateway)
+			c.answer(a, c.newTicket(), busy(a))
+		})
+		if !slices.Equal(rounds, []uint64{2, 2, 4, 6, 8}) || gateways[0] == gateways[1] {
+			t.Fatalf("it asked for rounds %v, at gateways %v", rounds, gateways)
 		}
-		rounds = append(rounds, a.Round)
-		gateways = append(gateways, a.Gateway)
-		c.answer(a, c.newTicket(), busy(a))
-	})
-	if !slices.Equal(rounds, []uint64{2, 2, 4, 6, 8}) || len(slices.Compact(gateways)) != len(rounds) {
-		t.Errorf("it asked for rounds %v, at gateways %v", rounds, gateways)
+		if len(slices.Compact(gateways)) != len(rounds) {
+			returned++
+		}
+	}
+	// A client shuffles its gateways once in 32 rounds, on average, and may then ask the same one again.
+	if returned > clients/4 {
+		t.Errorf("%d of %d clients went straight back to a busy gateway", returned, clients)
 	}
 }
 
