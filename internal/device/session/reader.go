@@ -78,10 +78,16 @@ func NewReader(n *netconf.Network, dial func(ctx context.Context, gateway int) (
 	return &Reader{net: n, dial: dial}
 }
 
-// turn is how long one connection may work on one board, and for how long it is given new boards.
+// turn is how long one connection may work on one board, and for how long it is given late boards.
 // Without the second limit, a gateway that sent each board just in time would keep a desk from
 // ever catching up.
 func (r *Reader) turn() time.Duration { return readTimeout + turnPeriods*r.net.Period }
+
+// isLate reports whether the reader has fallen behind: the round after this board's has closed too.
+// Until then no gateway has cost it anything, so it keeps its connection.
+func (r *Reader) isLate(in *download) bool {
+	return time.Now().After(r.net.Deadline(in.next.Round + 1))
+}
 
 // A download is a board that has been partly read.
 type download struct {
@@ -205,7 +211,11 @@ func hungUp(err error) bool {
 // boxes and its turn lasts. If each page came from many crowded gateways, a stolen one could spoil them all.
 func (r *Reader) visit(ctx context.Context, choices []netconf.ID, in *download) (gateway netconf.ID, err error) {
 	began := time.Now()
-	defer func() { r.noteAttempt(attempt{gateway, time.Since(began), time.Now()}) }()
+	defer func() {
+		if r.isLate(in) {
+			r.noteAttempt(attempt{gateway, time.Since(began), time.Now()})
+		}
+	}()
 
 	had := len(in.boxes)
 	gateway, err = r.try(ctx, choices, in)
@@ -242,7 +252,7 @@ func (r *Reader) withoutSlowest(choices []netconf.ID) []netconf.ID {
 // try continues a download at one of the given gateways, for as long as one connection lasts.
 func (r *Reader) try(ctx context.Context, choices []netconf.ID, in *download) (gateway netconf.ID, err error) {
 	l := r.swapIdle(nil)
-	if l != nil && time.Since(l.dialed) > r.turn() && len(choices) > 1 {
+	if l != nil && r.isLate(in) && time.Since(l.dialed) > r.turn() && len(choices) > 1 {
 		choices = without(choices, l.gateway)
 	}
 	choices = r.withoutSlowest(choices)
