@@ -22,6 +22,9 @@ import (
 // The test takes 2 GB of disk and 2 GB of memory, and so needs the tag full.
 func TestAFloodWithinTheLimitCannotFillTheStore(t *testing.T) {
 	effort.SkipUnlessFull(t)
+	if effort.Racing {
+		t.Skip("with the race detector it takes over eight minutes")
+	}
 	withFixtureOver(t, false, func(b fixture) {
 		const early, late, pieces, clients = 96_000, 200, 60, 1024
 		desk := b.create(Options{Desk: "Desk", Lines: 2})
