@@ -13,4 +13,6 @@ A review found that a gateway counted as tried even if the desk could not connec
 **Cost.** A board that really has expired takes up to four connections, where it took one to three. While one of its homes is down, or any gateway in a network of at most four, the desk keeps asking for it.
 We did not make the reader ask every gateway: after a flood, that would be 120 handshakes for each of a day's 2,880 boards.
 
+A second review found that a gateway which only timed out counted as lacking the board too. It no longer does (`session.TestASilentGatewayConfirmsNoExpiry`).
+
 **What remains.** A crowded gateway hangs up just as one that lacks the board does. If both homes say *expired*, two crowded gateways therefore confirm that, although they may have the board.

@@ -201,7 +201,7 @@ func without(gateways []netconf.ID, unwanted ...netconf.ID) []netconf.ID {
 // hungUp reports whether an error is the end of a connection that had been made.
 func hungUp(err error) bool {
 	if failed, ok := errors.AsType[*net.OpError](err); ok {
-		return failed.Op == "read" || failed.Op == "write"
+		return (failed.Op == "read" || failed.Op == "write") && !failed.Timeout()
 	}
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }

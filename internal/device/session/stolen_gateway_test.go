@@ -338,3 +338,26 @@ func TestAGatewayThatCannotBeReachedConfirmsNoExpiry(t *testing.T) {
 		time.Sleep(3 * gw.Period)
 	})
 }
+
+// The same, but the remaining gateways accept the connection and are then too slow to answer.
+func TestASilentGatewayConfirmsNoExpiry(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const gateways, round = 6, 6 // its homes are gateways 0 and 1
+		th := newTheft(gateways)
+		time.Sleep(2 * round * gw.Period)
+		reader := session.NewReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
+			if gateway > 1 {
+				silent, _ := net.Pipe()
+				return silent, nil
+			}
+			return th.serve(says(wire.Expired)), nil
+		})
+
+		for range 20 {
+			if _, err := reader.Read(t.Context(), round); err == nil || err == session.ErrExpired {
+				t.Errorf("the reader gave the error %v", err)
+			}
+		}
+		time.Sleep(3 * gw.Period)
+	})
+}
